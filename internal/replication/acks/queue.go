@@ -1,7 +1,5 @@
 // Package acks keeps the proposals of one replica that wait for an answer, and decides when each may have it.
-//
-// A proposal is answered with its result when its entry is applied. The caller may then hold back the acknowledgment
-// to its own client until the entry is anchored, which anchor.go explains.
+// A proposal is answered with its result when its entry is applied.
 //
 // A Queue reads no clock and takes no lock. Its owner calls every method, and so runs every callback, under one lock.
 package acks
@@ -33,15 +31,13 @@ type Proposal struct {
 
 type pending struct {
 	Proposal
-	took   int // ticks until it was committed
 	waited int // ticks since it was committed
 }
 
-// Queue is the unanswered proposals and the held acknowledgments of one replica. The zero Queue is empty.
+// Queue is the unanswered proposals of one replica. The zero Queue is empty.
 type Queue struct {
 	pending      []pending // in order of index
 	pendingBytes int64
-	anchors
 }
 
 // Full reports whether a proposal of some size must be refused. An empty queue takes any.
@@ -56,7 +52,7 @@ func (q *Queue) Add(p Proposal) {
 }
 
 // Empty reports whether no one waits for an answer.
-func (q *Queue) Empty() bool { return len(q.pending)+len(q.held) == 0 }
+func (q *Queue) Empty() bool { return len(q.pending) == 0 }
 
 // IsNext reports whether the oldest unanswered proposal has an index.
 func (q *Queue) IsNext(index uint64) bool { return len(q.pending) > 0 && q.pending[0].Index == index }
@@ -66,8 +62,6 @@ func (q *Queue) Tick(committed uint64) {
 	for i := range q.pending {
 		if p := &q.pending[i]; p.Index <= committed {
 			p.waited++
-		} else {
-			p.took++
 		}
 	}
 }
@@ -91,11 +85,9 @@ func (q *Queue) Answer(index, term uint64, result []byte) {
 		q.pending[0], q.pending = pending{}, q.pending[1:]
 		q.pendingBytes -= p.Size
 		if p.Index == index && p.Term == term {
-			q.answering = p
 			p.Done(result, nil)
 		} else {
 			p.Done(nil, ErrUncertain)
 		}
 	}
-	q.answering = pending{}
 }

@@ -185,14 +185,8 @@ func (a *applier) apply(entry slot) (err error) {
 	}
 	r.checkpointer.unsavedBytes += int64(entry.size) + slotBytes
 	r.acks.Answer(r.applied, entry.term, result)
-	r.releaseAnswers()
-	urgent := r.acks.NeedsNoticeNow()
 	r.mu.Unlock()
 	r.changed.Changed()
-	if urgent {
-		r.drive(r.giveNotice)
-		r.host.flush()
-	}
 	return nil
 }
 

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -69,15 +70,26 @@ func (r *Replica) whenDurable(responses []*pb.Message) func() {
 
 // standAtOnce has the first leader of a new group, or a lone voter, skip the timeout.
 func (r *Replica) standAtOnce(preferred bool) {
-	if r.leader == 0 && r.election.ballots == 0 && (len(r.conf().Voters) == 1 || preferred && r.hard.Term == 1) {
+	if r.leader == 0 && r.election.ballots == 0 && r.prover.whole() && (len(r.conf().Voters) == 1 || preferred && r.hard.Term == 1) {
 		_ = r.node.Campaign()
 	}
 }
 
 // canvass asks for votes once the candidate's own term is durable. The library would ask at once, and could win
 // on the others' votes alone. After a crash it could then win the same term again, and give one index two entries.
+// The term must be stored at the witnesses too, where a voter that forgets its vote will find it.
 func (r *Replica) canvass(requests []*pb.Message) {
-	r.host.write(nil, nil, func() { r.deliver(requests) })
+	var pending atomic.Int32
+	done := func() {
+		if pending.Add(-1) == 0 {
+			r.deliver(requests)
+		}
+	}
+	if pending.Add(1); len(r.memberships().Witnesses()) > 0 {
+		pending.Add(1)
+		r.recorder.announce(requests[0].GetTerm(), done)
+	}
+	r.host.write(nil, nil, done)
 }
 
 func (r *Replica) changeRole(ready raft.Ready) {
@@ -91,11 +103,11 @@ func (r *Replica) changeRole(ready raft.Ready) {
 	if r.leading && !was {
 		r.logger.Info("leading", "term", r.hard.Term)
 		r.termStart, r.changes.ledAt = 0, r.ticks
-		r.acks.BeginLeading()
 		r.beginLeadership(ready)
 	}
 	if was && !r.leading {
 		r.logger.Info("no longer leading")
+		r.recorder.gate = nil
 		r.acks.Fail(r.hard.Commit)
 	}
 	r.changed.Changed()

@@ -23,7 +23,7 @@ func (r *Replica) reviewLead(group *cluster.Group) {
 		r.changes.stopLeading()
 		r.standAtOnce(group != nil && group.Leader == r.host.Name && r.contender.mayClaim(r.ticks))
 		r.carryOut(move, to)
-		if r.succession.due(group, r.ID, r.hard.Term, r.ticks) {
+		if r.prover.proven && r.succession.due(group, r.ID, r.hard.Term, r.ticks) {
 			_ = r.node.Campaign()
 		}
 		return
@@ -79,6 +79,9 @@ func (r *Replica) GiveWay(heir uint64) {
 // an exchange votes out takes a leaving one too, since no other change can follow until another leads.
 func (r *Replica) heir(group *cluster.Group) heir {
 	best, match, members := heir{standing: behind}, uint64(0), r.conf()
+	if r.recorder.stranded() {
+		return best
+	}
 	for id, p := range r.followers() {
 		s := r.peers.standing(id)
 		votes := !p.IsLearner && !members.VotesOut(id)

@@ -2,12 +2,15 @@ package consensus
 
 import (
 	"encoding/binary"
+	"encoding/json"
+	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
+	"github.com/veltra-grid/wattshed/internal/replication/insync"
 )
 
 // memberChanges is a leader's memory of its changes of membership.
@@ -28,7 +31,7 @@ func (r *Replica) reconcile(group *cluster.Group) {
 	}
 	in := memberSituation{
 		self: r.ID, view: r.host.view.Load(), group: group, members: r.conf(), peers: &r.peers, followers: r.followers,
-		commit: r.hard.Commit, ledFor: r.ticks - r.changes.ledAt, unconfirmed: r.log.last() < r.changes.confirmAt,
+		commit: r.hard.Commit, ledFor: r.ticks - r.changes.ledAt, unconfirmed: r.log.last() < r.changes.confirmAt, witnesses: r.recorder.prepare(group.Witnesses),
 	}
 	if change := in.nextChange(); change != nil && r.node.ProposeConfChange(change) == nil {
 		r.changes.proposed = r.log.last() + 1
@@ -38,7 +41,7 @@ func (r *Replica) reconcile(group *cluster.Group) {
 // settledRevision returns the membership's revision, or 0 while most voters may not know that a removal is committed. They learn
 // that for good with any later entry, such as a new leader's first.
 func (r *Replica) settledRevision() uint64 {
-	if r.committed < r.changes.confirmAt {
+	if r.committed < r.changes.confirmAt || len(r.conf().Former) > 0 {
 		return 0
 	}
 	return r.conf().Revision
@@ -59,21 +62,83 @@ func confChangeOf(e *pb.Entry) (_ *pb.ConfChangeV2, ok bool) {
 		return nil, true
 	}
 	err := proto.Unmarshal(e.Data, change)
-	return change.AsV2(), err == nil && len(change.AsV2().Context) == 8
+	return change.AsV2(), err == nil && len(change.AsV2().Context) >= revisionBytes
+}
+
+// A change's context is the revision of the group's record. One that changes the witnesses goes on with a witnessList in JSON.
+const revisionBytes = 8
+
+type witnessList struct {
+	ID    uint64
+	Nodes []string
+}
+
+// changed returns the membership after a change. It returns false for one from before the group was rebuilt, which is passed over.
+func changed(conf durable.Membership, change *pb.ConfChangeV2) (next durable.Membership, ok bool) {
+	next = conf
+	if next.Revision = binary.LittleEndian.Uint64(change.Context); next.Revision < conf.Revision {
+		return conf, false
+	}
+	if list := (witnessList{}); json.Unmarshal(change.Context[revisionBytes:], &list) == nil {
+		next.Witnesses, next.WitnessList = list.Nodes, list.ID
+	}
+	if _, joint := change.EnterJoint(); joint {
+		next.Outgoing = conf.Voters
+	} else if change.LeaveJoint() {
+		next.Outgoing = nil
+	}
+	for _, c := range change.Changes {
+		if c.GetType() != pb.ConfChangeUpdateNode {
+			next.Voters = withOrWithout(next.Voters, c.GetNodeId(), c.GetType() == pb.ConfChangeAddNode)
+			next.Learners = withOrWithout(next.Learners, c.GetNodeId(), c.GetType() == pb.ConfChangeAddLearnerNode)
+		}
+	}
+	next.Former = slices.DeleteFunc(slices.Clone(conf.Voting()), func(id uint64) bool { return slices.Contains(next.Voting(), id) })
+	return next, true
+}
+
+// withOrWithout returns a new set of ids, in order.
+func withOrWithout(ids []uint64, id uint64, with bool) []uint64 {
+	ids = slices.DeleteFunc(slices.Clone(ids), func(other uint64) bool { return other == id })
+	if with {
+		ids = append(ids, id)
+	}
+	return slices.Sorted(slices.Values(ids))
+}
+
+// memberships returns the membership that is in force here, and those that the rest of the log would bring.
+func (r *Replica) memberships() insync.Memberships {
+	if len(r.conf().Voters) == 0 {
+		return nil
+	}
+	all := insync.Memberships{r.conf()}
+	for index := max(r.committed, r.log.base) + 1; index <= r.log.last(); index++ {
+		if s := r.log.at(index); !s.ordinary() {
+			if change, _ := confChangeOf(&pb.Entry{Type: pb.EntryType(s.kind).Enum(), Data: s.data}); change != nil {
+				if next, ok := changed(all[len(all)-1], change); ok {
+					all = append(all, next)
+				}
+			}
+		}
+	}
+	return all
 }
 
 func (r *Replica) changeConf(index uint64, change *pb.ConfChangeV2) {
-	revision := binary.LittleEndian.Uint64(change.Context)
-	if revision < r.conf().Revision {
-		return // it is from before the group was rebuilt
+	next, ok := changed(r.conf(), change)
+	if !ok {
+		return
 	}
-	state := r.node.ApplyConfChange(change)
-	next := durable.Membership{Voters: state.Voters, Learners: state.Learners, Outgoing: state.VotersOutgoing, Revision: revision}
+	r.node.ApplyConfChange(change)
 	if r.leading && len(next.All()) < len(r.conf().All()) {
 		r.changes.confirmAt = r.log.last() + 1
 	}
+	if next.WitnessList != r.conf().WitnessList {
+		r.logger.Info("witnesses changed", "nodes", next.Witnesses)
+	} else {
+		r.logger.Info("membership changed", "voters", len(next.Voters), "learners", len(next.Learners), "exchanging", next.Exchanging())
+	}
 	r.confs = append(r.confs, confAt{index, next})
-	r.logger.Info("membership changed", "voters", len(next.Voters), "learners", len(next.Learners), "exchanging", next.Exchanging())
 }
 
 // confAt is a membership, and the index from which it holds.

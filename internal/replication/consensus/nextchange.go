@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"iter"
 	"slices"
 
@@ -26,6 +27,8 @@ type memberSituation struct {
 	ledFor    uint64 // ticks
 	// unconfirmed says that no entry has been logged since the last removal was committed.
 	unconfirmed bool
+	// witnesses are the ones that control wants, once they are ready and until they are in force.
+	witnesses witnessList
 }
 
 func revisionContext(revision uint64) []byte { return binary.LittleEndian.AppendUint64(nil, revision) }
@@ -45,6 +48,10 @@ func (s *memberSituation) nextChange() pb.ConfChangeI {
 		// With the same revision, a rebuilt group passes over both entries of an exchange or neither.
 		return &pb.ConfChangeV2{Context: revisionContext(conf.Revision)}
 	}
+	if s.witnesses.ID != 0 {
+		list, _ := json.Marshal(s.witnesses) // it holds only numbers and strings
+		return &pb.ConfChange{Type: pb.ConfChangeUpdateNode.Enum(), NodeId: new(s.self), Context: append(revisionContext(s.group.Revision), list...)}
+	}
 	for _, m := range s.group.Members {
 		if !m.Leaving && !slices.Contains(conf.Voters, m.Replica) {
 			allVote = false
@@ -53,7 +60,7 @@ func (s *memberSituation) nextChange() pb.ConfChangeI {
 			}
 		}
 	}
-	if allVote && len(conf.Voters)+len(conf.Learners) == len(s.group.Members) && len(s.group.Staying()) == len(s.group.Members) {
+	if allVote && len(conf.Former) == 0 && len(conf.Voters)+len(conf.Learners) == len(s.group.Members) && len(s.group.Staying()) == len(s.group.Members) {
 		return nil
 	}
 	for id, p := range s.followers() {
@@ -66,7 +73,7 @@ func (s *memberSituation) nextChange() pb.ConfChangeI {
 	}
 	// Control forgets a leaving member only when no leader could add it again, which takes the new revision, and no voter
 	// could still need it, which takes an entry after its removal.
-	if conf.Revision < s.group.Revision || s.unconfirmed {
+	if conf.Revision < s.group.Revision || s.unconfirmed || len(conf.Former) > 0 {
 		return simpleChange(s.group, pb.ConfChangeUpdateNode, s.self)
 	}
 	return nil

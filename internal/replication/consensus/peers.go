@@ -16,6 +16,7 @@ type peers struct {
 	node    diskState
 	now     uint64 // in ticks
 	heard   map[uint64]heard
+	broken  map[uint64]bool   // the connection has broken since the last message
 	ackedAt map[uint64]uint64 // by follower, the tick in which it last acknowledged entries
 }
 
@@ -32,10 +33,18 @@ type heard struct {
 }
 
 func newPeers(self uint64, control bool, node diskState) peers {
-	return peers{self: self, control: control, node: node, heard: map[uint64]heard{}, ackedAt: map[uint64]uint64{}}
+	return peers{self: self, control: control, node: node, heard: map[uint64]heard{}, ackedAt: map[uint64]uint64{}, broken: map[uint64]bool{}}
 }
 
-func (p *peers) hear(from uint64, a remark) { p.heard[from] = heard{a, p.now} }
+func (p *peers) hear(from uint64, a remark) {
+	p.heard[from] = heard{a, p.now}
+	delete(p.broken, from)
+}
+
+func (p *peers) disconnect(id uint64) { p.broken[id] = true }
+
+// disconnected reports whether the connection to a peer has broken since its last message, as it does when its process ends.
+func (p *peers) disconnected(id uint64) bool { return p.broken[id] }
 
 func (p *peers) noteAck(follower uint64) { p.ackedAt[follower] = p.now }
 

@@ -26,7 +26,7 @@ func (r *Replica) Propose(data []byte, done func(result []byte, err error)) erro
 			// The answer would wait for the whole replay, even if another member led long before that.
 		case r.acks.Full(size):
 			err = errBusy
-		case r.logProposal(data): // it fails while leadership is being handed over
+		case r.node.Propose(data) == nil: // it fails while leadership is being handed over
 			r.acks.Add(acks.Proposal{Index: r.log.last() + 1, Term: r.hard.Term, Size: size, Done: done})
 			err = nil
 			r.rounds.askWanted(r.ticks, r.sharing())

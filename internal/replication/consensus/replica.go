@@ -90,6 +90,8 @@ type Replica struct {
 	applier      applier
 	checkpointer checkpointer
 	copier       copier
+	recorder     recorder
+	prover       prover
 }
 
 func (h *Host) newReplica(note durable.Replica, hard durable.HardState, log *raftLog) (*Replica, error) {
@@ -110,6 +112,7 @@ func (h *Host) newReplica(note durable.Replica, hard durable.HardState, log *raf
 		peers: newPeers(note.ID, note.Group == cluster.ControlGroup, h),
 	}
 	r.Files, r.storage.r, r.applier.r, r.checkpointer.r, r.copier.r = newFiles(r), r, r, r, r
+	r.recorder.r, r.prover.r = r, r
 	r.rounds.random, r.rounds.request = h.Runtime.Rand, func(id []byte) { r.node.ReadIndex(id) }
 	r.applied, r.applier.credited, r.lineage = cp.Index, cp.Tally, cp.Lineage
 	for i, s := range log.slots {
@@ -141,7 +144,6 @@ func (r *Replica) drive(act func()) {
 		r.reconcile(r.host.group(r.Group))
 		r.processReady(false)
 	}
-	r.releaseAnswers()
 }
 
 // tick advances the replica's clock, and makes the decisions that depend on time.
@@ -150,13 +152,13 @@ func (r *Replica) tick(host condition) {
 		r.ticks, r.condition = r.ticks+1, host
 		r.peers.now = r.ticks
 		r.commits.record(r.ticks, r.groupCommit())
-		if r.election.clockRuns(r.ticks, r.leader == 0, host) {
+		if r.prover.proven && r.election.clockRuns(r.ticks, r.leader == 0, host) {
 			r.node.Tick()
 		}
 		r.processReady(false)
 		r.rounds.retry(r.ticks)
 		r.acks.Tick(r.committed)
-		r.giveNotice()
+		r.recorder.tick()
 		// A checkpoint can fall due with nothing to apply.
 		if r.committed > r.applied && !r.resting() || r.ticks%ticksPerChore == 0 {
 			r.wake.Notify()
@@ -176,7 +178,10 @@ func (r *Replica) tick(host condition) {
 // step takes a message from a peer.
 func (r *Replica) step(m *pb.Message, a remark, from string) {
 	r.drive(func() {
-		if r.election.deaf(m.GetType(), r.host.logStuck()) || !plausible(m, r.ID, r.leading, r.hard.Term, r.log.last()) || !r.vet(m, a) {
+		if r.prover.bars(m) || r.election.deaf(m.GetType(), r.host.logStuck()) || m.GetType() == pb.MsgTransferLeader && r.recorder.stranded() {
+			return
+		}
+		if !plausible(m, r.ID, r.leading, r.hard.Term, r.log.last()) || !r.vet(m, a) {
 			return
 		}
 		if m.GetType() == pb.MsgHeartbeat && m.GetTerm() >= r.hard.Term && m.GetCommit() > r.log.last() {
@@ -200,7 +205,8 @@ func (r *Replica) step(m *pb.Message, a remark, from string) {
 		if m.GetType() == pb.MsgSnap && r.copier.takeOffer(m, from) {
 			return
 		}
-		_ = r.node.Step(m) // it refuses only messages from strangers
+		r.recorder.hear(m, a.round)
+		r.recorder.step(m, a.round)
 		acked := m.GetType() == pb.MsgAppResp && !m.GetReject()
 		if acked {
 			r.peers.noteAck(m.GetFrom())
@@ -278,6 +284,7 @@ func (r *Replica) persist(m *pb.Message) {
 		r.lineage = r.lineage.Put(e)
 		if r.leading && r.termStart == 0 && e.Term == r.hard.Term {
 			r.termStart = e.Index
+			r.recorder.lead(e.Term, e.Index)
 		}
 	}
 }
@@ -296,7 +303,7 @@ func (r *Replica) deliver(responses []*pb.Message) {
 
 func (r *Replica) respond(m *pb.Message) {
 	if m.GetTo() == r.ID {
-		_ = r.node.Step(m)
+		r.recorder.step(m, 0)
 	} else {
 		r.send(m)
 	}
@@ -332,9 +339,8 @@ func (r *Replica) eager() bool {
 }
 
 func (r *Replica) stopLocked() {
-	r.stopped, r.leading = true, false
+	r.stopped, r.leading, r.recorder.gate = true, false, nil
 	r.acks.Fail(0)
-	r.releaseAnswers()
 	r.wake.Notify()
 	r.changed.Changed()
 }

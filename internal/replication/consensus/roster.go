@@ -83,7 +83,7 @@ func (h *Host) dismiss(replicas []*Replica, view *cluster.View) {
 func (h *Host) start(group *cluster.Group, m *cluster.Member) {
 	c := h.Quarantine.Inherited(m)
 	if c == nil {
-		h.add(group, m.Replica)
+		h.add(group, m)
 		return
 	}
 	for attempt := 0; ; attempt++ {
@@ -99,7 +99,8 @@ func (h *Host) start(group *cluster.Group, m *cluster.Member) {
 	}
 }
 
-func (h *Host) add(group *cluster.Group, id uint64) {
+func (h *Host) add(group *cluster.Group, m *cluster.Member) {
+	id := m.Replica
 	note := durable.Replica{Group: group.ID, ID: id, Stream: h.Runtime.Rand(), RebuiltAt: group.RebuiltAt}
 	if slices.Contains(group.Founders, id) {
 		// Index 1 is never in the log, so every later member starts from a copy, which names the founders.
@@ -109,6 +110,8 @@ func (h *Host) add(group *cluster.Group, id uint64) {
 	if err != nil {
 		panic(err) // a new replica has nothing that could be wrong
 	}
+	// A member that control made during this boot has never run, so it cannot have forgotten anything.
+	r.prover.proven = m.Boot == h.Mark().Nonce
 	h.writeAndWait(note.Note(), durable.Note(rosterKey, h.revision))
 	h.launch(r)
 }
@@ -140,6 +143,7 @@ func (h *Host) launch(replicas ...*Replica) {
 	for _, r := range replicas {
 		r.locked(func() { r.applier.finished = false })
 		h.Runtime.Go(r.applier.run)
+		h.Runtime.Go(r.prover.run)
 	}
 }
 

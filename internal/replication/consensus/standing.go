@@ -37,6 +37,7 @@ type remark struct {
 	bulk     uint64   // from a leader, the size of its machine
 	saved    uint64   // the index of the sender's checkpoint
 	tally    uint64   // the sender's, which a resting replica takes as its own
+	round    uint64   // from a leader, its gate's; from a follower, the last that it has heard from that leader
 	// following is the id of the last reign that the sender led or vetted. A leader adds its lineage where needed.
 	following uint64
 	lineage   durable.Lineage
@@ -75,7 +76,7 @@ func (r *Replica) caughtUp() bool {
 	switch {
 	case r.leader == 0 || r.applier.unopened || r.Files.folder.HasDamage() || !r.isVoter(r.ID) || r.host.stuck.Load() || r.peers.brims(r.ID):
 		return false
-	case r.leading && r.peers.paralysed(r.conf()):
+	case r.leading && r.peers.paralysed(r.conf()) || !r.prover.whole():
 		return false
 	case r.rester.duty != applying && r.rester.excused(r.peers.said(r.leader)):
 		return !r.lags(r.committed)
@@ -88,6 +89,7 @@ func (r *Replica) isVoter(id uint64) bool { return slices.Contains(r.conf().Voti
 // remarkFor returns what to send with a message to a peer.
 func (r *Replica) remarkFor(m *pb.Message) remark {
 	a := remark{standing: r.standing(), saved: r.note.Checkpoint.Index, tally: r.tally, following: r.following, lineage: r.lineageFor(m)}
+	a.round = r.recorder.roundFor(m)
 	if machine, ok := r.machine.(bulky); ok && r.leading {
 		a.bulk = uint64(machine.Bulk() / bulkUnit)
 	} else if ok {

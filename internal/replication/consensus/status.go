@@ -82,12 +82,17 @@ func (r *Replica) Report() cluster.ReplicaReport {
 	report := cluster.ReplicaReport{Group: r.Group, Replica: r.ID, Votes: r.isVoter(r.ID), CaughtUp: r.caughtUp(), Leads: r.established() && !r.peers.paralysed(r.conf())}
 	report.LastIndex, report.Commit, report.Lacks = r.log.last(), r.hard.Commit, r.echoes.undeclared(group)
 	report.LastTerm, _ = r.log.term(report.LastIndex)
+	if report.Awaits = r.prover.awaits(); report.Awaits == nil {
+		report.Awaits = r.recorder.awaits()
+	}
 	if !report.CaughtUp {
 		report.Voters, report.Outgoing, report.Learners = r.conf().Voters, r.conf().Outgoing, r.conf().Learners
 		report.Reign = r.lineage.Stamp(report.LastIndex).Reign
 	}
 	if report.Leads {
 		report.Term, report.Conf, report.ConfRevision = r.hard.Term, r.conf().All(), r.settledRevision()
+		group := r.host.group(r.Group)
+		report.Witnessed = group != nil && slices.Equal(group.Witnesses, r.conf().Witnesses) && r.recorder.gate.NamesAll(r.memberships())
 		report.Tally, report.Disproves = r.tally, disproved(group, r.lineage, r.hard.Commit)
 	}
 	return report

@@ -24,6 +24,12 @@ func (h *Host) lostTouch(addr string) {
 			if r.leader != 0 && !r.leading && !r.succession.bereft(r.hard.Term) && h.addressOf(r.Group, r.leader) == addr {
 				r.succession = succession{r.leader, r.hard.Term, r.ticks}
 			}
+			for _, id := range r.conf().Voting() {
+				if id != r.ID && h.addressOf(r.Group, id) == addr {
+					r.peers.disconnect(id)
+					r.recorder.review()
+				}
+			}
 		})
 	}
 }

@@ -19,7 +19,7 @@ import (
 // entries are sent from, and kept in, the buffers that they came in. docs/formats/consensus.md draws it.
 
 const (
-	frameVersion = 3
+	frameVersion = 4
 	// inlineBytes is the size up to which copying an entry costs less than a part of its own.
 	inlineBytes = 1024
 	// frameBytes is the size at which a frame is sent without waiting for the flush.
@@ -77,7 +77,7 @@ func (f *frame) add(group timeline.GroupID, m *pb.Message, a remark) {
 		f.bytes(e.Data)
 	}
 	f.bytes(m.Context)
-	f.numbers(uint64(a.standing), uint64(a.cover), a.word(), a.saved, a.tally, a.following, uint64(len(a.lineage)))
+	f.numbers(uint64(a.standing), uint64(a.cover), a.word(), a.saved, a.tally, a.round, a.following, uint64(len(a.lineage)))
 	for _, r := range a.lineage {
 		f.numbers(r.ID, r.Term, r.First)
 	}
@@ -113,7 +113,7 @@ func readMessage(r *varint.Reader) (timeline.GroupID, *pb.Message, remark) {
 	word := r.Uint()
 	a.bereaved, a.stuck, a.room = word&1 != 0, word&2 != 0, room(word>>2&3)
 	a.crowding, a.sought, a.bulk = Crowding(word>>4&3), word>>6&1 != 0, word>>8
-	a.saved, a.tally, a.following = r.Uint(), r.Uint(), r.Uint()
+	a.saved, a.tally, a.round, a.following = r.Uint(), r.Uint(), r.Uint(), r.Uint()
 	for range r.Below(durable.MaxLineage + 1) {
 		a.lineage = append(a.lineage, durable.Leadership{ID: r.Uint(), Term: r.Uint(), First: r.Uint()})
 	}

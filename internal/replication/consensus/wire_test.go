@@ -27,7 +27,7 @@ func appendMessage(sizes ...int) *pb.Message {
 }
 
 func remarkOf(i int) remark {
-	return remark{current, behind, i == 0, room(i % 3), i == 1, Crowding(i % 4), i%3 == 0, uint64(i) << 20, uint64(i), 1 << 40, 7, durable.Lineage{{ID: 7, Term: 3, First: 2}}}
+	return remark{current, behind, i == 0, room(i % 3), i == 1, Crowding(i % 4), i%3 == 0, uint64(i) << 20, uint64(i), 1 << 40, 77, 7, durable.Lineage{{ID: 7, Term: 3, First: 2}}}
 }
 
 func encodeFrame(mark cluster.Mark, messages ...*pb.Message) []byte {

@@ -48,6 +48,11 @@ type Membership struct {
 	// Outgoing are the voters from before an exchange that is under way. Until it ends, a decision needs most of them too.
 	Outgoing []uint64 `json:",omitempty"`
 	Revision uint64   // of the group's record that the last change was made for
+	// Former is the voter that the last change removed, if any. It may not know that yet, and still be elected.
+	Former []uint64 `json:",omitempty"`
+	// Witnesses are the nodes that keep the record of in-sync members. WitnessList is a random id, drawn when they last changed.
+	Witnesses   []string `json:",omitempty"`
+	WitnessList uint64   `json:",omitempty"`
 }
 
 // Exchanging reports whether one voter is taking another's place, by Raft's joint consensus.

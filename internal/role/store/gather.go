@@ -3,7 +3,6 @@ package store
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
@@ -42,8 +41,6 @@ type gatherer struct {
 	onPhase func() // is called first when calls have been held for long enough
 	// record is called at once with the outcomes of an entry that had lines refused. Their calls are answered then.
 	record func(entry, outcomes []byte, then func(recorded bool))
-	// anchor is called at once for an entry that has its outcomes. The other calls are answered then.
-	anchor func(then func(error))
 
 	mu      sync.Mutex
 	calls   []call // not yet proposed
@@ -159,8 +156,6 @@ func (g *gatherer) answer(calls []call, joined, outcomes []byte, err error) {
 		own := rest[:min(c.points, len(rest))]
 		if rest = rest[len(own):]; slices.ContainsFunc(own, recovery.IsRefusal) {
 			refusing = append(refusing, func() { c.answer(grants[i], own, err) })
-		} else if err == nil {
-			g.anchor(func(err error) { c.answer(grants[i], own, err) })
 		} else {
 			c.answer(grants[i], own, err)
 		}
@@ -168,11 +163,9 @@ func (g *gatherer) answer(calls []call, joined, outcomes []byte, err error) {
 	if refusing == nil {
 		return
 	}
-	var anchored atomic.Bool // the record itself anchors the entry, unless it fails
-	g.anchor(func(err error) { anchored.Store(err == nil) })
 	g.record(joined, outcomes, func(recorded bool) {
 		for i := 0; !recorded && i < len(outcomes); i++ {
-			if recovery.IsRefusal(outcomes[i]) || !anchored.Load() {
+			if recovery.IsRefusal(outcomes[i]) {
 				outcomes[i] = byte(point.Unavailable)
 			}
 		}

@@ -31,7 +31,7 @@ func simulateGathering(t *testing.T, body func(r *gatherRig)) {
 	t.Helper()
 	if err := sim.Run(1, func(w *sim.World) {
 		r := &gatherRig{World: w}
-		r.onPhase, r.anchor = func() {}, func(then func(error)) { then(nil) }
+		r.onPhase = func() {}
 		r.rt, r.beat, r.propose = w, rpc.NewBeat(w), func(entry []byte, done func([]byte, error)) error {
 			if r.refusal == nil {
 				r.log = append(r.log, string(entry[1:]))

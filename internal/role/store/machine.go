@@ -93,7 +93,7 @@ func (s *Store) OpenMachine(r *consensus.Replica, dir string, encoded []byte) (c
 	settings := &view.Settings
 	m := &machine{store: s, replica: r, dir: dir, fields: len(settings.Fields), unsaved: restoring}
 	m.borrower, m.downloading = s.newBorrower(saved.Borrowed), sched.NewSemaphore(s.rt, 1)
-	m.gatherer.rt, m.gatherer.onPhase, m.gatherer.record, m.gatherer.anchor = s.rt, s.passOn, m.recordRefusals, r.WhenAnchored
+	m.gatherer.rt, m.gatherer.onPhase, m.gatherer.record = s.rt, s.passOn, m.recordRefusals
 	m.gatherer.propose = func(data []byte, done func([]byte, error)) error { return r.Propose(data, failingUnfit(done)) }
 	m.load.since = s.rt.Elapsed()
 	m.extents.restore(saved.Extents)

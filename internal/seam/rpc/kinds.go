@@ -66,6 +66,7 @@ const (
 	KindConfirm      // ask control for its horizon, for me
 	KindAwaited      // whose silence stops your replica of control?
 	KindReinstate
+	KindProof // how far are this replica's term and log?
 	kindsEnd
 )
 

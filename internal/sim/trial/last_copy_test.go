@@ -57,15 +57,10 @@ func TestAMemberThatMissesManyChangesOfLeaderKeepsItsReplicas(test *testing.T) {
 	})
 }
 
-// forgetLastWrite has two stores go on without what a function writes, and returns the one that has it, which is down. If all had
-// taken the write, that one does not know that it was committed.
-func (r *ruin) forgetLastWrite(all bool, write func()) (whole *host) {
-	whole, old, away := r.stores[0], r.stores[1], r.stores[2]
-	forgetting := []*host{old, away}
-	if !all {
-		forgetting = forgetting[:1]
-		r.takeDown(away, true)
-	}
+// forgetLastWrite has two stores go back to disks from before what a function writes, and returns the one that has it, which is down.
+// That one does not know that the write was committed.
+func (r *ruin) forgetLastWrite(write func()) (whole *host) {
+	whole, forgetting := r.stores[0], r.stores[1:]
 	r.writeFor(3*time.Second, time.Second)
 	defer r.isolate(r.with(cluster.Control))()
 	var images []sim.Image
@@ -77,25 +72,16 @@ func (r *ruin) forgetLastWrite(all bool, write func()) (whole *host) {
 	for i, h := range forgetting {
 		r.takeDown(h, true)
 		h.machine.Disk.Restore(images[i])
+		h.keptDown--
 	}
-	old.keptDown--
-	away.keptDown--
 	return whole
 }
 
-// stageLastWrite is stage for both ways of forgetLastWrite.
-func stageLastWrite(test *testing.T, lateWindow time.Duration, cold bool, script func(r *ruin, all bool)) {
-	for _, all := range []bool{false, true} {
-		test.Logf("all stores take the write: %v", all)
-		stage(test, lateWindow, cold, func(r *ruin) { script(r, all) })
-	}
-}
-
 func TestARefusedLineOfALastWriteHidesNoAcknowledgedOne(test *testing.T) {
-	stageLastWrite(test, salvageWindow, false, func(r *ruin, all bool) {
+	stage(test, salvageWindow, false, func(r *ruin) {
 		e := r.newPoint(r.meters[0], r.Now())
 		r.check("the writer", r.ask(r.writer, func() error { return r.write(r.writer, []line{{entry: e}}) }))
-		whole := r.forgetLastWrite(all, func() {
+		whole := r.forgetLastWrite(func() {
 			_ = r.ask(r.writer, func() error { return r.write(r.writer, []line{{entry: e, voltage: 1}, {entry: e, warm: true}}) })
 		})
 		r.Sleep(witnessTime)
@@ -109,10 +95,10 @@ func TestARefusedLineOfALastWriteHidesNoAcknowledgedOne(test *testing.T) {
 }
 
 func TestAnEchoOfALastWriteThatHasBeenSalvagedDeclaresNothing(test *testing.T) {
-	stageLastWrite(test, salvageWindow, false, func(r *ruin, all bool) {
+	stage(test, salvageWindow, false, func(r *ruin) {
 		var mend func()
 		r.writeOnce()
-		whole := r.forgetLastWrite(all, func() {
+		whole := r.forgetLastWrite(func() {
 			// One of its lines is refused, which must not pass for a point that salvage has left over.
 			lines := append(r.liveLines(), line{entry: r.ledger.all[0], voltage: 1})
 			_ = r.ask(r.writer, func() error { return r.write(r.writer, lines) })
@@ -135,8 +121,8 @@ func TestTheOnlyCopyOfALastWriteIsNotOverwritten(test *testing.T) {
 		away   time.Duration
 	}{"declared": {true, 0}, "unseen": {false, 0}, "unseen, until its time is sealed": {false, 4 * shortWindow}} {
 		test.Run(name, func(test *testing.T) {
-			stageLastWrite(test, shortWindow+2*witnessTime, false, func(r *ruin, all bool) {
-				whole := r.forgetLastWrite(all, r.writeOnce)
+			stage(test, shortWindow+2*witnessTime, false, func(r *ruin) {
+				whole := r.forgetLastWrite(r.writeOnce)
 				if !c.echoes {
 					r.forgetEchoes()
 				}

@@ -10,9 +10,9 @@ func TestTheStoreThatSharedALastWriteExposesTheOthersOldDisk(test *testing.T) {
 		old, away := r.stores[1], r.stores[2]
 		r.writeOnce()
 		disk := old.node.Host.Disk()
-		whole := r.forgetLastWrite(false, r.writeOnce)
+		r.takeDown(away, true)
+		whole := r.forgetLastWrite(r.writeOnce)
 		old.keptDown++
-		away.keptDown++
 		whole.keptDown--
 		r.forgetEchoes()
 		r.Sleep(2 * time.Second)

@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
 	"github.com/veltra-grid/wattshed/test/breadth"
 )
@@ -171,6 +174,7 @@ func TestAVoterThatReturnsStandsInForOneThatDiedDuringItsReplacement(test *testi
 }
 
 // The survivor waits long enough to take a checkpoint, so it starts from one that was made halfway through the exchange.
+// Where it and the victim were the only members in sync, nothing but the victim can prove that its disk is not an old one.
 func TestAnExchangeOfVotersOutlastsARestart(test *testing.T) {
 	eachStep(test, 2, func(t *trial, wire *tripwire, victim int) {
 		stores := t.with(cluster.Store)
@@ -183,8 +187,21 @@ func TestAnExchangeOfVotersOutlastsARestart(test *testing.T) {
 		stores[1-victim].keptDown--
 		stores[2].keptDown--
 		t.Sleep(10 * time.Second)
+		t.returnForProofs(stores[victim])
 		t.awaitService()
 	})
+}
+
+// returnForProofs starts a store that is down, for only as long as any other store's replicas lack their proofs.
+func (t *trial) returnForProofs(dead *host) {
+	lacking := func(h *host) bool {
+		return h != dead && h.up() && slices.ContainsFunc(h.node.Host.Replicas(), func(r *consensus.Replica) bool { return !r.Proven() })
+	}
+	dead.keptDown--
+	for deadline := sched.After(t, 10*time.Second); slices.ContainsFunc(t.with(cluster.Store), lacking) && deadline.Left() > 0; {
+		t.Sleep(10 * time.Millisecond)
+	}
+	t.takeDown(dead, true)
 }
 
 // replaceThirdStore adds a fourth, retires the third, and returns all four.

@@ -69,11 +69,11 @@ func (r *ruin) crashWithTail(group timeline.GroupID, via *host) (leader *host) {
 }
 
 func TestALastWriteThatCannotBeServedIsDeclaredAndKept(test *testing.T) {
-	stageLastWrite(test, shortWindow, true, func(r *ruin, all bool) {
+	stage(test, shortWindow, true, func(r *ruin) {
 		var lines []line
 		r.writeOnce()
 		r.cold.Failure = 1 // so that no manifest tells of the write
-		whole := r.forgetLastWrite(all, func() {
+		whole := r.forgetLastWrite(func() {
 			lines = r.liveLines()
 			r.check("the writer", r.ask(r.writer, func() error { return r.write(r.writer, lines) }))
 		})
@@ -108,9 +108,10 @@ func TestAnAcknowledgedWriteThatClashesAfterARollbackIsDeclaredAndKept(test *tes
 		var lines []line
 		write := func() error { return r.ask(r.writer, func() error { return r.write(r.writer, lines) }) }
 		r.writeOnce()
-		whole := r.forgetLastWrite(false, func() {
+		whole := r.forgetLastWrite(func() {
 			lines = r.liveLines()
 			r.check("the writer", write())
+			r.writeOnce() // which tells the stores that the lines are committed
 		})
 		r.forgetEchoes()
 		for i := range lines {

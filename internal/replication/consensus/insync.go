@@ -1,0 +1,225 @@
+package consensus
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/veltra-grid/wattshed/internal/replication/insync"
+	"github.com/veltra-grid/wattshed/internal/replication/witness"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// recorder carries out the first two rules of package insync. It puts a leader's acknowledgments through its gate, stores the
+// records that the gate makes, and stores a candidate's term. The replica's lock guards its fields.
+type recorder struct {
+	r      *Replica
+	gate   *insync.Gate // nil unless the replica leads
+	coming witnessList  // the one that a leader is to propose next, if any
+	// A follower repeats the last round of the leader of roundTerm.
+	round, roundTerm uint64
+	// silent are the voters that did not take a term or a record which the witnesses did not take either, in silentTerm.
+	silent     []uint64
+	silentTerm uint64
+}
+
+func (r *Replica) caller() insync.Caller {
+	h := r.host
+	return insync.Caller{Runtime: h.Runtime, Endpoint: h.Endpoint, Node: h.Name, Group: r.Group, Replica: r.ID}
+}
+
+// places returns where the group's members and some witnesses are, as far as the node's view says.
+func (r *Replica) places(witnesses []string) (places []insync.Place) {
+	h := r.host
+	view := h.view.Load()
+	if group := h.group(r.Group); group != nil {
+		for _, m := range group.Members {
+			places = append(places, insync.Place{Replica: m.Replica, Node: m.Node, Addr: h.addressOfNode(view.Node(m.Node)), Disk: m.Disk})
+		}
+	}
+	for _, name := range witnesses {
+		if node := view.Node(name); node != nil {
+			places = append(places, insync.Place{Node: name, Addr: h.addressOfNode(node)})
+		}
+	}
+	return places
+}
+
+// takeTerm makes the replica a follower in a term, if that is above its own.
+func (r *Replica) takeTerm(term uint64) {
+	if term > r.hard.Term {
+		_ = r.node.Step(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: &term})
+	}
+}
+
+// lead gives the recorder of a new leader its gate.
+func (c *recorder) lead(term, first uint64) {
+	c.gate, c.coming = insync.NewGate(c.r.ID, term, first, c.r.memberships()), witnessList{}
+}
+
+// hear comes before each message.
+func (c *recorder) hear(m *pb.Message, round uint64) {
+	switch {
+	case !fromLeader(m) || m.GetTerm() < c.roundTerm:
+	case m.GetTerm() == c.roundTerm:
+		c.round = max(c.round, round)
+	default:
+		c.round, c.roundTerm = round, m.GetTerm()
+	}
+}
+
+// roundFor returns the round that a message carries.
+func (c *recorder) roundFor(m *pb.Message) uint64 {
+	switch {
+	case c.gate != nil:
+		return c.gate.Round()
+	case m.GetTerm() == c.roundTerm:
+		return c.round
+	}
+	return 0
+}
+
+// step gives the library a message. An acknowledgment goes only as far as the gate lets it, and may release those of others.
+func (c *recorder) step(m *pb.Message, round uint64) {
+	r, gate := c.r, c.gate
+	if gate == nil || m.GetType() != pb.MsgAppResp || m.GetReject() || m.GetTerm() != r.hard.Term {
+		_ = r.node.Step(m) // it refuses only messages from strangers
+		return
+	}
+	m.Index = new(gate.Acknowledged(m.GetFrom(), m.GetIndex(), round))
+	_ = r.node.Step(m)
+	for id, index := range gate.Released() {
+		_ = r.node.Step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: &id, To: m.To, Term: m.Term, Index: &index})
+	}
+	if r.hard.Commit < r.termStart || gate.WaitsFor(c.absent) {
+		c.review() // writes may wait for a record, so it does not wait for a tick
+	}
+}
+
+// absent reports whether a member is known to take no entries.
+func (c *recorder) absent(id uint64) bool {
+	p := &c.r.peers
+	return !p.logs(id) || p.disconnected(id) || c.r.capacity.sparing && p.brims(id)
+}
+
+func (c *recorder) situation() insync.Situation {
+	members := c.r.memberships()
+	if last := members[len(members)-1]; c.coming.ID != 0 && c.coming.ID != last.WitnessList {
+		last.Witnesses, last.WitnessList = c.coming.Nodes, c.coming.ID
+		members = append(members, last)
+	}
+	return insync.Situation{Members: members, Last: c.r.log.last(), Absent: c.absent}
+}
+
+// prepare returns a list of some witnesses once a leader may propose it, and until then the zero list. The new witnesses are first
+// offered a record. Without one they could prove nothing, should the leader die just after its proposal.
+func (c *recorder) prepare(nodes []string) (ready witnessList) {
+	if slices.Equal(nodes, c.r.conf().Witnesses) {
+		c.coming = witnessList{}
+		return ready
+	}
+	if c.coming.ID == 0 || !slices.Equal(nodes, c.coming.Nodes) {
+		c.coming = witnessList{c.r.host.Runtime.Rand() | 1, nodes}
+		c.review()
+	}
+	if len(nodes) == 0 || c.gate.Offered(c.coming.ID) {
+		return c.coming
+	}
+	return ready
+}
+
+func (c *recorder) tick() {
+	if c.gate != nil {
+		c.gate.Tick(c.situation())
+		c.review()
+	}
+}
+
+// review has a leader send the record that is due, if any.
+func (c *recorder) review() {
+	r, gate := c.r, c.gate
+	if gate == nil {
+		return
+	}
+	in, round := c.situation(), gate.Round()
+	record, due := gate.Review(in)
+	c.askAgain(round)
+	if !due {
+		return
+	}
+	places, timeout := r.places(in.Members.Witnesses()), insync.Timeout(gate.Failures()+1)
+	r.host.Runtime.Go(func() {
+		outcome := r.caller().Store(in.Members, places, witness.State{Term: record.Term, Record: record}, timeout)
+		r.drive(func() {
+			if c.gate == gate {
+				c.sent(record, outcome)
+			}
+		})
+		r.host.flush()
+	})
+}
+
+func (c *recorder) sent(record witness.Record, outcome insync.Outcome) {
+	r, round := c.r, c.gate.Round()
+	if !c.gate.Sent(record, outcome.Stored) {
+		return
+	}
+	c.silent, c.silentTerm = outcome.Silent, record.Term
+	if c.gate.Round() != round {
+		r.logger.Info("goes on with fewer members in sync", "members", len(record.InSync))
+	}
+	if outcome.Outranked != 0 {
+		// Another leader has been elected, or the group has been rebuilt and its witnesses remember higher terms.
+		r.takeTerm(max(outcome.Outranked, r.hard.Term+1))
+		return
+	}
+	c.askAgain(round)
+	c.review()
+}
+
+// askAgain has the followers repeat their acknowledgments, if the gate has left a round. If that is lost, a heartbeat does the same.
+func (c *recorder) askAgain(round uint64) {
+	r := c.r
+	if c.gate.Round() == round {
+		return
+	}
+	for id, index := range c.gate.Stale() {
+		r.send(&pb.Message{
+			Type: pb.MsgApp.Enum(), From: new(r.ID), To: &id, Term: new(r.hard.Term), Index: &index, LogTerm: new(r.hard.Term), Commit: new(r.hard.Commit),
+		})
+	}
+}
+
+// announce stores a candidate's term, and then calls then without the lock. It tries for as long as the candidacy lasts.
+func (c *recorder) announce(term uint64, then func()) {
+	r := c.r
+	members := r.memberships()
+	places := r.places(members.Witnesses())
+	r.host.Runtime.Go(func() {
+		for failures, standing := 0, true; standing; failures++ {
+			outcome := r.caller().Store(members, places, witness.State{Term: term}, insync.Timeout(failures+1))
+			r.locked(func() {
+				c.silent, c.silentTerm = outcome.Silent, term
+				standing = !r.stopped && r.hard.Term == term && r.leader == 0
+			})
+			if outcome.Stored {
+				then()
+				r.host.flush()
+				return
+			}
+			sched.Sleep(r.host.Runtime, tickInterval)
+		}
+	})
+}
+
+// stranded reports whether a leader has failed to store its record. A successor could then hardly store its term.
+func (c *recorder) stranded() bool { return c.gate != nil && c.gate.Failures() > 0 }
+
+// awaits returns the voters whose silence stops the replica from being elected or from committing, since the witnesses are silent too.
+func (c *recorder) awaits() []uint64 {
+	r := c.r
+	if r.leader == 0 && c.silentTerm+1 >= r.hard.Term || c.stranded() && c.gate.HoldsBack(r.conf()) {
+		return slices.Clone(c.silent)
+	}
+	return nil
+}

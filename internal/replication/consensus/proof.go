@@ -1,0 +1,138 @@
+package consensus
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/replication/insync"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// prover carries out the third rule of package insync: it keeps a replica that has started out of its group until it has a
+// proof, and then holds it to that proof. The replica's lock guards its fields.
+type prover struct {
+	r      *Replica
+	proven bool
+	proof  insync.Proof
+	silent []uint64 // the voters that did not answer the last attempt
+}
+
+// Proven reports whether the replica is known to hold all that its group may rely on it for, even if its disk is an old copy.
+func (r *Replica) Proven() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.prover.whole()
+}
+
+func (p *prover) end() insync.Position {
+	term, _ := p.r.log.term(p.r.log.last())
+	return insync.Position{Term: term, Index: p.r.log.last()}
+}
+
+// whole reports whether the replica has a proof, and its own log has reached the proof's.
+func (p *prover) whole() bool { return p.proven && !p.end().Before(p.proof.Log) }
+
+// bars reports whether the replica must drop a message.
+func (p *prover) bars(m *pb.Message) bool {
+	switch m.GetType() {
+	case pb.MsgPreVote, pb.MsgVote:
+		candidate := insync.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
+		// The library refuses a pre-vote for an old term, which tells its sender of the new one.
+		return !p.proven || candidate.Before(p.proof.Log) || m.GetType() == pb.MsgVote && m.GetTerm() <= p.proof.Term
+	case pb.MsgPreVoteResp, pb.MsgVoteResp, pb.MsgTimeoutNow:
+		return !p.whole()
+	}
+	return !p.proven
+}
+
+// run looks for a proof. While the replica has no leader and is short of its proof's log, it looks for one that asks less, since
+// the only member with that log may have died.
+func (p *prover) run() {
+	r := p.r
+	for failures := 0; ; sched.Sleep(r.host.Runtime, tickInterval) {
+		var own insync.Answer
+		var done, proven, led bool
+		r.locked(func() { own, done, proven, led = p.answer(), r.stopped || p.whole(), p.proven, r.leader != 0 })
+		if done {
+			return
+		}
+		if led {
+			continue
+		}
+		proof, silent, found := r.caller().Prove(own, insync.Timeout(failures/attemptsPerTimeout), proven)
+		if failures++; found {
+			failures = 0
+		}
+		r.drive(func() {
+			if p.silent = silent; found {
+				p.accept(proof)
+			}
+		})
+		r.host.flush()
+	}
+}
+
+// attemptsPerTimeout is how many attempts fail before they are given more time. Most fail only because a peer is still starting.
+const attemptsPerTimeout = 4
+
+func (p *prover) accept(proof insync.Proof) {
+	if !p.proven {
+		p.proven, p.proof = true, proof
+		p.r.takeTerm(proof.Term)
+	} else if proof.Log.Before(p.proof.Log) {
+		p.proof.Log = proof.Log
+	}
+}
+
+// awaits returns the voters whose silence keeps the replica from electing a leader.
+func (p *prover) awaits() []uint64 {
+	if p.whole() || p.r.leader != 0 {
+		return nil
+	}
+	return slices.Clone(p.silent)
+}
+
+func (p *prover) answer() insync.Answer {
+	r := p.r
+	a := insync.Answer{Term: r.hard.Term, Log: p.end(), Commit: r.committed, Leads: r.leading, Members: r.memberships()}
+	if group := r.host.group(r.Group); group != nil {
+		a.Revision = group.Revision
+	}
+	a.Places = r.places(a.Members.Witnesses())
+	return a
+}
+
+func (h *Host) serveProof(_ string, q insync.Question) (a insync.Answer, err error) {
+	if r := h.Replica(q.Group); r != nil && r.ID == q.Replica {
+		r.locked(func() { a = r.prover.answer() })
+		return a, nil
+	}
+	if !h.Started() || !h.roster.Acquire(1, insync.Timeout(0)) {
+		return a, rpc.Errorf(rpc.Unavailable, "%s is starting or stopping replicas", h.Name)
+	}
+	defer h.roster.Release(1)
+	if a.Lost = h.hasLost(q); !a.Lost {
+		return a, rpc.Errorf(rpc.NotFound, "%s does not run that member of group %d", h.Name, q.Group)
+	}
+	return a, nil
+}
+
+// hasLost reports whether a member of a group ran on this node, and never will again because its disk or its replica has gone bad.
+// A member that its group has removed is not lost: the asker's memberships are then out of date. It needs the roster.
+func (h *Host) hasLost(q insync.Question) bool {
+	if r := h.Replica(q.Group); q.Node != h.Name || r != nil && r.ID == q.Replica {
+		return false
+	}
+	disk := q.Disk
+	if group := h.group(q.Group); group != nil && group.Revision >= q.Revision {
+		i := slices.IndexFunc(group.Members, func(m cluster.Member) bool { return m.Replica == q.Replica })
+		if i < 0 {
+			return false
+		}
+		disk = group.Members[i].Disk
+	}
+	return disk != h.Disk() || h.barred[q.Group] == q.Replica
+}

@@ -1,0 +1,229 @@
+package insync
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
+	"github.com/veltra-grid/wattshed/internal/replication/witness"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+// A replica that starts supposes that its own disk is the old one, and so that all others are sound. If it is wrong, the proof
+// costs it only time. So the peers that it asks need no proofs of their own.
+
+// Position is the end of a log.
+type Position struct{ Term, Index uint64 }
+
+// Before reports whether a log that ends at p would lose an election to one that ends at other.
+func (p Position) Before(other Position) bool {
+	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index)) < 0
+}
+
+// Proof bounds what a replica may have forgotten. It may take part in its group once it has taken Term, provided that it gives no
+// vote in that term, and backs no log that ends before Log, not even its own.
+type Proof struct {
+	Term uint64
+	Log  Position
+}
+
+// Question asks the node at a place about the member there.
+type Question struct {
+	Group timeline.GroupID
+	Place
+	Revision uint64 // of the group's record, as far as the asker has heard
+}
+
+// Answer is what a replica says of itself.
+type Answer struct {
+	// Lost is set in place of all the rest by a node that has lost the replica, or set it aside. That is then the one bad disk.
+	Lost    bool `json:",omitempty"`
+	Term    uint64
+	Log     Position
+	Commit  uint64
+	Leads   bool
+	Members Memberships
+	// Places and Revision are from its node's record of the group.
+	Places   []Place
+	Revision uint64
+}
+
+// newer reports whether a has the later log, or else knows more of it to be committed.
+func (a Answer) newer(other Answer) bool {
+	return other.Log.Before(a.Log) || a.Log == other.Log && a.Commit > other.Commit
+}
+
+// inquiry is what a starting replica has heard in one attempt.
+type inquiry struct {
+	self    uint64
+	own     Answer
+	answers map[uint64]Answer // by replica
+}
+
+// Prove makes one attempt to find a proof for a replica that would give the answer own. Without one, it returns the voters
+// that did not answer. It takes the first proof that it finds, unless it is to be thorough and look for the one that asks least.
+func (c Caller) Prove(own Answer, timeout time.Duration, thorough bool) (proof Proof, silent []uint64, found bool) {
+	q := c.ask(own, own.Places, timeout, inquiry.settled)
+	if places := q.places(); len(places) > len(own.Places) && !q.settled() {
+		own.Places = places
+		q = c.ask(own, places, timeout, inquiry.settled)
+	}
+	if found = q.allAnswered() || q.neverVoted(); found {
+		proof = Proof{q.term(), q.newest().Log}
+	}
+	if !found || thorough {
+		if other, ok := c.proveByWitnesses(q, timeout); ok && (!found || other.Log.Before(proof.Log)) {
+			proof, found = other, true
+		}
+	}
+	return proof, q.silent(), found
+}
+
+// ask questions the members at some places, until their answers are enough.
+func (c Caller) ask(own Answer, places []Place, timeout time.Duration, enough func(inquiry) bool) inquiry {
+	var ids []uint64
+	for _, p := range places {
+		if p.Replica != 0 && p.Replica != c.Replica {
+			ids = append(ids, p.Replica)
+		}
+	}
+	heard := func(answers map[uint64]Answer) inquiry { return inquiry{c.Replica, own, answers} }
+	return heard(poll(c.Runtime, ids, func(answers map[uint64]Answer) bool { return enough(heard(answers)) }, func(id uint64) (Answer, error) {
+		place := places[slices.IndexFunc(places, func(p Place) bool { return p.Replica == id })]
+		return rpc.CallJSON[Answer](c.Endpoint, place.Addr, rpc.KindProof, timeout, Question{c.Group, place, own.Revision})
+	}))
+}
+
+// each returns the replica's own answer, and then the others in order of replica.
+func (q inquiry) each() []Answer {
+	all := []Answer{q.own}
+	for _, id := range slices.Sorted(maps.Keys(q.answers)) {
+		all = append(all, q.answers[id])
+	}
+	return all
+}
+
+// newest returns the answer with the latest log. Its memberships are the ones to go by, since the replica's own may be outdated.
+func (q inquiry) newest() (newest Answer) {
+	for _, a := range q.each() {
+		if a.newer(newest) {
+			newest = a
+		}
+	}
+	return newest
+}
+
+func (q inquiry) term() (term uint64) {
+	for _, a := range q.each() {
+		term = max(term, a.Term)
+	}
+	return term
+}
+
+// places returns the replica's own places, and any others that its peers know of.
+func (q inquiry) places() (places []Place) {
+	for _, a := range q.each() {
+		for _, p := range a.Places {
+			if !slices.ContainsFunc(places, func(known Place) bool { return known.Replica == p.Replica && known.Node == p.Node }) {
+				places = append(places, p)
+			}
+		}
+	}
+	return places
+}
+
+func (q inquiry) answered(id uint64) bool {
+	_, ok := q.answers[id]
+	return ok
+}
+
+// silent returns the other voters that have not answered. A voter that has just been removed counts, since it may not know that
+// and still be elected. That is over once control has forgotten it.
+func (q inquiry) silent() []uint64 {
+	members := q.newest().Members
+	needed := members.Voters()
+	if len(members) > 0 {
+		needed = append(needed, those(members[0].Former, func(id uint64) bool {
+			return !slices.ContainsFunc(q.each(), func(a Answer) bool {
+				return a.Revision >= members[0].Revision && !slices.ContainsFunc(a.Places, func(p Place) bool { return p.Replica == id })
+			})
+		})...)
+	}
+	return those(needed, func(id uint64) bool { return id != q.self && !q.answered(id) })
+}
+
+// allAnswered reports whether every other voter has. Whatever the replica voted for or acknowledged came from one of them.
+func (q inquiry) allAnswered() bool { return len(q.newest().Members) > 0 && len(q.silent()) == 0 }
+
+// neverVoted reports whether a leader and a majority show that the replica has never had a vote, so that nothing rests on it.
+func (q inquiry) neverVoted() bool {
+	newest := q.newest()
+	led := slices.ContainsFunc(q.each(), func(a Answer) bool { return a.Leads && a.Term == q.term() && a.Log == newest.Log })
+	return led && newest.Members.all(func(m durable.Membership) bool {
+		return !slices.Contains(m.Voting(), q.self) && !slices.Contains(m.Former, q.self) &&
+			m.Majority(func(id uint64) bool { return q.answered(id) && !q.answers[id].Lost })
+	})
+}
+
+// settled reports whether no further answer is needed. A lone voter hears out whomever it can ask, since its group may have grown.
+func (q inquiry) settled() bool {
+	return q.allAnswered() && len(q.newest().Members.Voters()) > 1 || q.neverVoted()
+}
+
+// proveByWitnesses reads the witnesses and the nodes of the peers that have answered, and then asks those peers again. The order
+// matters: a peer may have been behind until just before the record named it.
+func (c Caller) proveByWitnesses(first inquiry, timeout time.Duration) (best Proof, found bool) {
+	members, places := first.newest().Members, first.places()
+	peers := those(places, func(p Place) bool { return first.answered(p.Replica) && !first.answers[p.Replica].Lost })
+	witnesses := those(places, func(p Place) bool { return slices.Contains(members.Witnesses(), p.Node) && p.Node != c.Node })
+	if len(peers) == 0 || len(witnesses) == 0 {
+		return best, false
+	}
+	kept := c.exchange(slices.Concat(witnesses, peers), witness.State{}, timeout, func(kept map[string]witness.State) bool {
+		return covers(kept, members) && every(peers, func(p Place) bool { return isKey(kept, p.Node) })
+	})
+	var state witness.State
+	for _, node := range slices.Sorted(maps.Keys(kept)) {
+		state = state.Merge(kept[node])
+	}
+	sources := those(peers, func(p Place) bool { return isKey(kept, p.Node) && slices.Contains(state.Record.InSync, p.Replica) })
+	if !covers(kept, members) {
+		return best, false
+	}
+	q := c.ask(first.own, sources, timeout, func(inquiry) bool { return false })
+	for _, source := range sources {
+		pair := inquiry{q.self, q.own, map[uint64]Answer{source.Replica: q.answers[source.Replica]}}
+		newest := pair.newest()
+		valid := len(q.answers[source.Replica].Members) > 0 && covers(kept, newest.Members) && vouches(state.Record, source.Replica, q.self, newest.Members)
+		if valid && (!found || newest.Log.Before(best.Log)) {
+			best, found = Proof{max(state.Term, q.term()), newest.Log}, true
+		}
+	}
+	return best, found
+}
+
+func isKey(kept map[string]witness.State, node string) bool {
+	_, ok := kept[node]
+	return ok
+}
+
+// covers reports whether a read quorum of each witness list has answered. A witness counts only with a record that was made for
+// that list. One that has been emptied, or was on the list before, may lack the records since.
+func covers(kept map[string]witness.State, members Memberships) bool {
+	return members.all(func(m durable.Membership) bool {
+		return len(those(m.Witnesses, func(node string) bool { return slices.Contains(kept[node].Record.Lists, m.WitnessList) })) >= readQuorum(m)
+	})
+}
+
+// vouches reports whether the log of a peer that the record names bounds all that may depend on the replica self. The peer has
+// all that is committed. But entries that self acknowledged before it stopped may yet be committed. The peer has those too if it
+// is their leader, none are if self was, and they do not depend on self if the record names a majority without it.
+func vouches(record witness.Record, peer, self uint64, members Memberships) bool {
+	return members.all(func(m durable.Membership) bool {
+		others := m.Majority(func(id uint64) bool { return id != self && slices.Contains(record.InSync, id) })
+		return slices.Contains(m.Voting(), peer) && (record.Leader == peer || record.Leader == self || others)
+	})
+}

@@ -1,0 +1,193 @@
+package trial
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+)
+
+// witnessLayouts give the groups of three stores each number of witnesses.
+var witnessLayouts = map[string]shape{
+	"no witness":      nodes(3, cluster.Control, cluster.Store, cluster.Router),
+	"one witness":     controlOnStores(3, 1),
+	"two witnesses":   controlOnStores(3, 2),
+	"three witnesses": controlApart(3),
+}
+
+// playWitnessed plays a script on each of those, once every group has stored a record of all its members.
+func playWitnessed(test *testing.T, script func(t *trial)) {
+	for name, layout := range witnessLayouts {
+		test.Run(name, func(test *testing.T) {
+			play(test, layout, func(t *trial) {
+				t.awaitRecords()
+				script(t)
+			})
+		})
+	}
+}
+
+func (t *trial) awaitRecords() {
+	t.Sleep(time.Second)
+	t.await("storing the records", formLimit, func() error {
+		for _, g := range t.routersView().Groups {
+			if h := t.leading(g.ID); h == nil || !h.node.Host.Replica(g.ID).Report().Witnessed {
+				return fmt.Errorf("%s has none of all its members", g.Name())
+			}
+		}
+		return nil
+	})
+}
+
+// leading returns a host whose replica leads a group, or nil.
+func (t *trial) leading(group timeline.GroupID) *host {
+	for _, h := range t.where(func(h *host) bool { return h.up() && h.node.Host != nil }) {
+		if r := h.node.Host.Replica(group); r != nil && r.Leads() != 0 {
+			return h
+		}
+	}
+	return nil
+}
+
+func (t *trial) send(via *host, lines []line) error {
+	return t.ask(via, func() error { return t.write(via, lines) })
+}
+
+// requireAllServed waits for a read, which the ledger holds against every acknowledgment, and requires that no loss was ever declared.
+func (t *trial) requireAllServed() {
+	router := t.with(cluster.Router)[0]
+	t.await("serving everything", recoveryLimit, func() error { return errors.Join(t.writeEverywhere(), t.readAll()) })
+	t.await("becoming whole", recoveryLimit, t.whole)
+	t.Sleep(3 * witnessTime)
+	t.check(router.Name, t.readAll())
+	for _, g := range t.routersView().Groups {
+		if g.ReckonedAt != 0 {
+			t.Fail(fmt.Errorf("%s has declared a loss", g.Name()))
+		}
+	}
+}
+
+// Two stores acknowledge a write while the third is away. One of them returns on a disk from before it, with the third.
+func TestAnOldDiskAndAStoreThatWasAwayServeNothingWithoutTheThird(test *testing.T) {
+	for _, sync := range []time.Duration{time.Millisecond, 600 * time.Millisecond} {
+		test.Run(fmt.Sprint("syncs of ", sync), func(test *testing.T) {
+			playWitnessed(test, func(t *trial) {
+				stores := t.with(cluster.Store)
+				old, whole, away := stores[0], stores[1], stores[2]
+				router := t.with(cluster.Router)[0]
+				t.takeDown(away, true)
+				slowSyncs(sync, old, whole)
+				t.Sleep(2 * witnessTime)
+				lines := t.liveLines()
+				t.Sleep(time.Second)
+				// No other node sees how far the disk gets.
+				mend := t.isolate(t.where(func(h *host) bool { return h.Has(cluster.Control) && !h.Has(cluster.Store) }))
+				image := old.machine.Disk.Copy()
+				t.await("a write without the third store", recoveryLimit, func() error { return t.send(router, lines) })
+				others := t.where(func(h *host) bool { return h != away })
+				for _, h := range others {
+					t.takeDown(h, true)
+				}
+				mend()
+				old.machine.Disk.Restore(image)
+				slowSyncs(time.Millisecond, old, whole)
+				for _, h := range t.where(func(h *host) bool { return h != whole }) {
+					h.keptDown--
+				}
+				for i := range lines {
+					lines[i].voltage = 1
+				}
+				for range 10 {
+					if t.Sleep(time.Second); t.readAll() == nil || t.send(router, lines) == nil {
+						t.Fail(errors.New("a request was served without the only store that has the write"))
+					}
+				}
+				whole.keptDown--
+				t.requireAllServed()
+			})
+		})
+	}
+}
+
+// A leader sleeps through its successor's writes, and wakes to a follower whose disk is from before that election.
+func TestALeaderThatWakesToAnOldDiskConfirmsNoRead(test *testing.T) {
+	playWitnessed(test, func(t *trial) {
+		group := t.routersView().Timeline.Place([]byte(t.meters[0]), t.Now()).Group
+		sleeper := t.leading(group)
+		rest := t.where(func(h *host) bool { return h.Has(cluster.Store) && h != sleeper })
+		old, whole, router := rest[0], rest[1], t.where(func(h *host) bool { return h.Has(cluster.Router) && h != sleeper })[0]
+		mend := t.isolate([]*host{sleeper})
+		sleeper.process.Pause()
+		image := old.machine.Disk.Copy()
+		t.await("a write under another leader", recoveryLimit, func() error { return t.send(router, t.liveLines()) })
+		t.takeDown(old, true)
+		t.takeDown(whole, true)
+		old.machine.Disk.Restore(image)
+		mendControl := t.isolate(t.where(func(h *host) bool { return h.Has(cluster.Control) && !h.Has(cluster.Store) }))
+		old.keptDown--
+		t.Sleep(2 * witnessTime)
+		mend()
+		sleeper.process.Resume()
+		err := t.ask(sleeper, func() error {
+			_, err := sleeper.node.Host.Replica(group).Read(5 * time.Second)
+			return err
+		})
+		if err == nil {
+			t.Fail(errors.New("the former leader confirmed a read"))
+		}
+		mendControl()
+		whole.keptDown--
+		t.requireAllServed()
+	})
+}
+
+func TestDeadWitnessesStopNoGroupThatHasAllItsMembers(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		t.awaitRecords()
+		// Only control could name other witnesses, and the router's disk takes no record.
+		for _, h := range t.with(cluster.Control) {
+			t.takeDown(h, true)
+		}
+		t.with(cluster.Router)[0].machine.Disk.Stall(time.Hour)
+		stores := t.with(cluster.Store)
+		for _, h := range stores {
+			t.takeDown(h, true)
+			h.keptDown--
+		}
+		t.await("electing every leader", 10*time.Second, func() error {
+			for _, g := range t.routersView().Groups[1:] {
+				if t.leading(g.ID) == nil {
+					return fmt.Errorf("%s has none", g.Name())
+				}
+			}
+			return nil
+		})
+	})
+}
+
+func TestAnEmptiedWitnessIsGivenTheRecordAgain(test *testing.T) {
+	play(test, controlOnStores(3, 1), func(t *trial) {
+		t.awaitRecords()
+		router, stores := t.with(cluster.Router)[0], t.with(cluster.Store)
+		t.takeDown(router, true)
+		router.machine.Disk.Wipe()
+		router.keptDown--
+		t.Sleep(10 * time.Second)
+		for _, h := range stores {
+			t.takeDown(h, true)
+		}
+		stores[0].keptDown--
+		stores[1].keptDown--
+		t.Sleep(2 * witnessTime)
+		for _, h := range stores[:2] {
+			if slices.ContainsFunc(h.node.Host.Replicas(), func(r *consensus.Replica) bool { return !r.Proven() }) {
+				t.Fail(fmt.Errorf("a replica on %s has no proof", h.Name))
+			}
+		}
+	})
+}
