@@ -21,8 +21,8 @@ type State int
 const (
 	// Lacking means that the group may lack acknowledged points of the copy. Control declares that as a known loss.
 	Lacking State = iota
-	// Quiet means that the group lacks only last entries, and nothing shows that they were committed. They are salvaged with no
-	// loss declared.
+	// Quiet means that the group lacks only last entries, and nothing shows that they were committed. By the in-sync rule they were
+	// not, unless several disks have gone back at once. They are salvaged as far as they can be, with no loss declared.
 	Quiet
 	// Unsettled means that a Quiet copy has been salvaged whole, and a router may still cite one of its entries as acknowledged.
 	// Control has to record the salvage, or that would pass for a new loss.
@@ -64,7 +64,7 @@ func Review(c Case) (Verdict, Salvaging) {
 		*s = Salvaging{into: c.Group.RebuiltAt}
 	}
 	inLog := c.inLog(quiet)
-	// What is left of a thorough salvage may have been acknowledged, though nothing else shows it.
+	// A salvage is thorough only once something has shown a loss, and what it leaves over stays one.
 	if s.state == salvaged && !s.quiet && s.leftover.Until != 0 {
 		quiet = false
 	}

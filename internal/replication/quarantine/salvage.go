@@ -39,10 +39,7 @@ type Surplus struct {
 }
 
 // Leftover is the times, From up to Until, of the points that salvage could not add. It is empty if there are none.
-type Leftover struct {
-	From, Until int64
-	onlyClashes bool // the group has every one of those points, with another value
-}
+type Leftover struct{ From, Until int64 }
 
 // Cover extends l over a stretch of time.
 func (l *Leftover) Cover(from, until int64) {
@@ -50,13 +47,6 @@ func (l *Leftover) Cover(from, until int64) {
 		l.From = from
 	}
 	*l = Leftover{From: min(l.From, from), Until: max(l.Until, until)}
-}
-
-// Clash extends l over a point for which the group has another value.
-func (l *Leftover) Clash(at int64) {
-	only := l.Until == 0 || l.onlyClashes
-	l.Cover(at, at+1)
-	l.onlyClashes = only
 }
 
 // NotYet is the error of a salvage that has done what it can for now, and should be repeated after so long.
@@ -92,13 +82,6 @@ func (c *Copy) salvage(a Account, quiet bool) {
 	k := c.keeper
 	k.salvageTurn.Acquire(1, sched.Forever)
 	leftover, reach, err := c.offer(a, quiet)
-	// A quiet offer cannot tell a point that the group has lost from one that was refused at the time. So if it leaves any over, the
-	// copy's own state is replayed, which can.
-	if quiet && err == nil && leftover.Until != 0 && c.suspect(k.group(c.Replica.Group), a) {
-		leftover, reach, err = c.offer(a, false)
-		// A sender that had no answer may have sent another value, so a clash does not show that the copy's value was acknowledged.
-		quiet = leftover.onlyClashes
-	}
 	k.removeGently(workDir)
 	k.salvageTurn.Release(1)
 	state := salvaged
@@ -113,7 +96,7 @@ func (c *Copy) salvage(a Account, quiet bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.salvaging.putOff = c.salvaging.putOff || err != nil && !durable.IsDamage(err)
-	c.salvaging.state, c.salvaging.quiet, c.salvaging.leftover, c.salvaging.reach = state, quiet, leftover, reach
+	c.salvaging.state, c.salvaging.leftover, c.salvaging.reach = state, leftover, reach
 }
 
 func (c *Copy) leaveOut(damage *disk.CorruptError) {

@@ -76,6 +76,8 @@ func TestALastWriteThatCannotBeServedIsDeclaredAndKept(test *testing.T) {
 		whole := r.forgetLastWrite(func() {
 			lines = r.liveLines()
 			r.check("the writer", r.ask(r.writer, func() error { return r.write(r.writer, lines) }))
+			// This tells the stores that the lines are committed.
+			r.check("the writer", r.ask(r.writer, func() error { return r.write(r.writer, lines) }))
 		})
 		r.cold.Failure = 0
 		r.forgetEchoes()
@@ -158,32 +160,25 @@ func TestAnUnansweredWriteThatClashesIsNoLossAfterAPowerCut(test *testing.T) {
 	})
 }
 
-// The next leader acknowledges the router's retry, and forgets it with the third store.
-func TestAWriteThatItsLeaderGaveUpOnMayStillBeTheLastCopy(test *testing.T) {
+// All stores lose power during a write that only one has logged. That one stays away until the write's time is cold.
+func TestAnUnansweredWriteThatGoesColdIsNoLossAfterAPowerCut(test *testing.T) {
 	stage(test, shortWindow, true, func(r *ruin) {
 		r.writeOnce()
-		r.cold.Failure = 1 // so that no manifest tells of the write
-		leader := r.leaderOf(r.firstGroup())
-		others := slices.DeleteFunc(slices.Clone(r.stores), func(h *host) bool { return h == leader })
-		mend, mendControl := r.sever([]*host{leader}, others), r.isolate(r.with(cluster.Control))
-		images := []sim.Image{others[0].machine.Disk.Copy(), others[1].machine.Disk.Copy()}
-		lines := r.liveLines()[:1]
-		r.check("the writer", r.ask(r.writer, func() error { return r.write(r.writer, lines) }))
-		r.Sleep(time.Second)
-		r.takeDown(leader, true)
-		for i, h := range others {
-			r.takeDown(h, true)
-			h.machine.Disk.Restore(images[i])
-			h.keptDown--
+		group := r.firstGroup()
+		leader := r.crashWithTail(group, r.writer)
+		r.writer.process.Kill() // so that it does not repeat the write
+		for _, h := range r.where(func(h *host) bool { return h.Has(cluster.Store) && h.up() }) {
+			h.machine.CutPower()
 		}
-		mend()
-		mendControl()
-		r.forgetEchoes()
-		r.cold.Failure = 0
-		r.writeFor(8*shortWindow, time.Second)
+		r.Sleep(witnessTime)
+		r.writeFor(24*shortWindow, time.Second)
 		leader.keptDown--
 		r.Sleep(4 * witnessTime)
-		r.requireDeclared(lines)
+		if g := r.routersView().Groups[group]; g.ReckonedAt != 0 {
+			test.Errorf("a loss was declared: %+v", g.Gaps)
+		}
+		r.awaitSurvey("serving everything", nothingLost)
+		r.await("letting the copies go", recoveryLimit, r.nothingAside)
 	})
 }
 

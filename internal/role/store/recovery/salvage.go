@@ -302,8 +302,6 @@ func (v *salvager) send(group timeline.GroupID) (err error) {
 		case point.Repeat, point.Stored:
 		case point.Unavailable:
 			v.deferred = true
-		case point.Conflict:
-			v.leftover.Clash(points.Times[i])
 		default:
 			v.leftover.Cover(points.Times[i], points.Times[i]+1)
 		}
