@@ -23,8 +23,9 @@ var ErrTooOld = errors.New("this program is too old for the cluster's format; up
 
 // CommonFormat returns the highest format that all the nodes support, less those that are retired. A node that last
 // ran a program below BaseFormat can only return with one that has at least that.
-func (v *View) CommonFormat() Format {
-	common := NewestFormat
+func (v *View) CommonFormat() Format { return v.commonFormat(NewestFormat) }
+
+func (v *View) commonFormat(common Format) Format {
 	for _, n := range v.Nodes {
 		if !n.Retiring || v.HoldsReplica(n.Name) {
 			common = min(common, max(n.Format, BaseFormat))

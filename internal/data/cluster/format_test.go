@@ -5,7 +5,27 @@ import (
 	"testing"
 )
 
-// test/scenarios checks, with a build of a later format, that a rise waits for every node.
+func TestTheFormatWaitsForEveryNodeThatIsNotRetired(t *testing.T) {
+	const next = NewestFormat + 1
+	view := EmptyView()
+	view.Nodes = []Node{{Identity: Identity{Name: "new", Format: next}}, {Identity: Identity{Name: "old", Format: NewestFormat}, Down: true}}
+	view.Groups = []Group{{Members: []Member{{Node: "old"}}}}
+	for _, step := range []struct {
+		when   string
+		change func()
+		want   Format
+	}{
+		{"an old node is down", func() {}, NewestFormat},
+		{"it is retiring", func() { view.Nodes[1].Retiring = true }, NewestFormat},
+		{"it is retired", func() { view.Groups[0].Members = nil }, next},
+	} {
+		step.change()
+		if got := view.commonFormat(next); got != step.want {
+			t.Errorf("while %s, the format is %d", step.when, got)
+		}
+	}
+}
+
 func TestWhatEarlierReleasesStoredHasTheBaseFormat(t *testing.T) {
 	for format := range BaseFormat {
 		stored := EmptyView()

@@ -85,6 +85,9 @@ func (k *Keeper) Present(r Readings, now time.Duration) int64 {
 		return never
 	case k.outvoted:
 		shown = k.nodesOrigin + int64(now)
+	case k.state.Resumed:
+		// The live time may still lack the stop, and the clocks may have gone back since Advance last judged them.
+		shown = max(shown, k.Eager(now))
 	}
 	return max(shown, k.Live(now), r.Counted+int64(k.state.Followed))
 }

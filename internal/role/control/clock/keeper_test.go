@@ -92,6 +92,14 @@ func stop(length time.Duration) step {
 	}
 }
 
+// lag is a time that no node counts, though none has stopped.
+func lag(length time.Duration) step {
+	return func(r *rig) {
+		failover(length)(r)
+		r.counted -= int64(length)
+	}
+}
+
 func accept(r *rig) {
 	r.keeper.Accept(r.readings(), r.elapsed)
 	run(time.Second, r.errs)(r)
@@ -126,6 +134,9 @@ func TestTheTimesThatFollowFromTheClocks(t *testing.T) {
 		"all stay a little ahead":           {steps: []step{run(61*minute, all(7*minute))}, aged: 7 * minute, live: 7 * minute, present: 7 * minute},
 		"and are mended an hour ago":        {steps: []step{run(61*minute, all(7*minute)), run(61*minute, right)}},
 		"late reports look like slow ones":  {steps: []step{stop(6 * second), run(minute, right), run(3*second, control(-2*second))}, aged: -6 * second},
+		"even very late ones":               {steps: []step{stop(6 * second), run(minute, right), run(3*second, all(-5*second))}, aged: -6 * second},
+		"control is outvoted as time lags":  {steps: []step{lag(9 * second), run(20*second, control(day))}, aged: -9 * second, live: -9 * second, state: cluster.ClocksJumped},
+		"a step back is not yet read":       {steps: []step{stop(minute), run(3*second, right), func(r *rig) { r.errs = all(-hour) }}, aged: -minute, live: -minute, state: cluster.ClocksJumped},
 		"control is away":                   {steps: []step{failover(day), run(second, right)}},
 		"a jump is not timed without it":    {steps: []step{run(5*second, all(day)), failover(minute), run(second, all(day))}, present: day, state: cluster.ClocksJumped},
 		"a short stop has just ended":       {steps: []step{stop(7 * minute), run(59*minute, right)}, aged: -7 * minute, state: cluster.ClocksAhead},
