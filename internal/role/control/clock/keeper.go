@@ -216,6 +216,10 @@ func (k *Keeper) settle(settings *cluster.Settings, r Readings, now time.Duratio
 	}
 	s.Followed, s.Resumed, s.Adrift = max(believed, 0), false, false
 	if believed <= limit && r.Nodes.halfPrefer(k.time(now)+int64(believed), k.time(now)) {
+		if believed-s.Jump <= noise {
+			// The live time gives up a small excess only slowly, and cluster time must not take that over.
+			believed = min(believed, max(s.Jump, 0))
+		}
 		k.correct(believed)
 	}
 }
