@@ -53,10 +53,11 @@ func addTrafficFlags(set *pflag.FlagSet, c *fleet.Config) {
 	set.DurationVar(&c.Jitter, "jitter", 0, "move each stamp by up to this much either way")
 	set.BoolVar(&c.Shuffle, "shuffle", false, "give each batch's lines a random order")
 	set.BoolVar(&c.LongDecimals, "long-decimals", false, "send values of 16 or 17 digits")
-	set.DurationVar(&c.Backlog, "backlog", 0, "a tenth of the collectors deliver this much held-back data")
+	set.Var((*duration)(&c.Backlog), "backlog", "a tenth of the collectors deliver this much held-back data, such as 6h")
 	set.DurationVar(&c.BacklogAt, "backlog-at", 0, "when they start to (default a third of the duration)")
-	set.DurationVar(&c.BacklogDrain, "backlog-drain", time.Minute, "how long they take")
-	set.BoolVar(&c.BacklogResent, "backlog-resent", false, "they had delivered it, and send it again in other batches")
+	set.DurationVar(&c.BacklogDrain, "backlog-drain", 0, "they take at least this long (default as fast as the cluster takes it)")
+	set.BoolVar(&c.BacklogByMeter, "backlog-by-meter", false, "they send it meter by meter, and not in order of time")
+	set.BoolVar(&c.BacklogResent, "backlog-resent", false, "they then send all of it again, in other requests")
 	set.TimeVar(&c.Start, "start", time.Time{}, []string{time.RFC3339}, "when to start, in RFC 3339; all shards need the same")
 }
 

@@ -60,7 +60,7 @@ func (f *fake) serve(t *testing.T) string {
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
 	for path, answer := range map[string]any{
-		"/v1/settings":   settings{time.Minute, time.Hour, fakeBucket, time.Hour},
+		"/v1/settings":   settings{time.Minute, time.Hour, fakeBucket, time.Hour, 0},
 		"/v1/status":     client.Status{Settled: true, Nodes: []client.NodeStatus{{Name: "s1", HTTP: server.Listener.Addr().String()}}},
 		"/v1/partitions": map[string]any{"partitions": fakePartitions},
 		"/v1/schemes":    client.Timeline{},

@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"bytes"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -24,13 +23,16 @@ type load struct {
 	run      *run
 	schedule []fleet.Batch
 	// outcomes has an entry for each batch of the schedule.
-	outcomes []outcome
-	// collectors send the live batches, and catchingUp those of a backlog.
-	collectors, catchingUp []*client.Client
-	begin, end             time.Time
+	outcomes   []outcome
+	collectors []*client.Client
+	backlog    *backlog
+	// end is when the last live batch was answered. It is set under mu.
+	begin, end time.Time
 
 	accepted atomic.Int64
 	longest  atomic.Int64
+	// unsent counts the requests of a backlog that were given up.
+	unsent atomic.Int64
 	// reached is the Due of the newest live batch sent.
 	reached atomic.Int64
 
@@ -45,17 +47,20 @@ type outcome struct {
 	sent   bool
 }
 
-// newLoad gives each connection a client of its own, which stays with one router as a collector does.
-func newLoad(r *run) (*load, error) {
-	l := &load{run: r, schedule: r.fleet.Schedule(r.Shard)}
+func newLoad(r *run) (l *load, err error) {
+	l = &load{run: r, schedule: r.fleet.Schedule(r.Shard)}
 	l.outcomes = make([]outcome, len(l.schedule))
 	l.writes = Writes{Retried: map[client.Reason]int64{}, Refused: map[client.Reason]int64{}}
-	connections := r.Connections
-	if r.Fleet.Backlog > 0 {
-		// A tenth of the collectors have a backlog.
-		connections += max(r.Connections/10, openConnections)
+	if l.collectors, err = r.newCollectors(r.Connections); err != nil {
+		return nil, err
 	}
-	for i := range connections {
+	l.backlog, err = newBacklog(l)
+	return l, err
+}
+
+// newCollectors gives each of n connections a client of its own, which stays with one router as a collector does.
+func (r *run) newCollectors(n int) (collectors []*client.Client, _ error) {
+	for i := range n {
 		config := r.Client
 		first := (i + r.Shard.Index*r.Connections) % len(config.URLs)
 		config.URLs, config.InOrder = slices.Concat(config.URLs[first:], config.URLs[:first]), true
@@ -66,10 +71,9 @@ func newLoad(r *run) (*load, error) {
 		if err != nil {
 			return nil, err
 		}
-		l.collectors = append(l.collectors, collector)
+		collectors = append(collectors, collector)
 	}
-	l.collectors, l.catchingUp = l.collectors[:r.Connections], l.collectors[r.Connections:]
-	return l, nil
+	return collectors, nil
 }
 
 // open makes the collectors' connections, as a running fleet has them. One generator that began thousands of TLS handshakes in
@@ -93,17 +97,18 @@ func (l *load) open(ctx context.Context, patience time.Duration) {
 
 func (l *load) send(ctx context.Context) {
 	var backlog sync.WaitGroup
-	backlog.Go(func() { l.sendOn(ctx, l.catchingUp, true) })
-	l.sendOn(ctx, l.collectors, false)
-	backlog.Wait()
+	backlog.Go(func() { l.backlog.send(ctx) })
+	l.sendLive(ctx)
+	l.mu.Lock()
 	l.end = time.Now()
+	l.mu.Unlock()
+	backlog.Wait()
 }
 
-// sendOn sends either the batches of the backlog or the live ones, so that neither kind waits for the other's connections.
-func (l *load) sendOn(ctx context.Context, collectors []*client.Client, held bool) {
+func (l *load) sendLive(ctx context.Context) {
 	due := make(chan int)
 	var senders sync.WaitGroup
-	for _, collector := range collectors {
+	for _, collector := range l.collectors {
 		senders.Go(func() {
 			defer collector.Close()
 			for i := range due {
@@ -112,17 +117,12 @@ func (l *load) sendOn(ctx context.Context, collectors []*client.Client, held boo
 		})
 	}
 	for i, batch := range l.schedule {
-		if batch.Held != held {
-			continue
-		}
 		wait := time.Until(l.run.Fleet.Start.Add(batch.Due))
 		if !Sleep(ctx, wait) || !l.run.Saturate && -wait > giveUpAfter {
 			break
 		}
 		due <- i
-		if !held {
-			l.reached.Store(int64(batch.Due))
-		}
+		l.reached.Store(int64(batch.Due))
 	}
 	close(due)
 	senders.Wait()
@@ -133,22 +133,13 @@ var bodies = sync.Pool{New: func() any { return new([]byte) }}
 func (l *load) sendBatch(ctx context.Context, collector *client.Client, i int) {
 	batch, body := l.schedule[i], bodies.Get().(*[]byte)
 	*body = l.run.fleet.AppendLines((*body)[:0], batch.ID)
-	if batch.Reversed {
-		lines := slices.Collect(bytes.Lines(*body))
-		slices.Reverse(lines)
-		*body = bytes.Join(lines, nil)
-	}
 	since := l.run.Fleet.Start.Add(batch.Due)
 	if l.run.Saturate {
 		since = time.Now()
 	}
 	l.run.ledger.Sending(batch.ID)
-	result, err := collector.WriteLines(ctx, *body, client.Nanoseconds)
-	now, size := time.Now(), len(*body)
-	if err == nil && len(result.Retried) == 0 {
-		bodies.Put(body)
-	}
-
+	result, err := l.write(ctx, collector, body, batch.Replay)
+	now := time.Now()
 	l.outcomes[i] = outcome{wait: now.Sub(since), sent: true}
 	if err != nil {
 		l.outcomes[i].wait = giveUpAfter
@@ -165,15 +156,26 @@ func (l *load) sendBatch(ctx context.Context, collector *client.Client, i int) {
 			l.run.queries.offer(acknowledgment{batch.ID, now})
 		}
 	}
-	l.count(batch, result, size, l.outcomes[i].wait)
-}
-
-func (l *load) count(batch fleet.Batch, result client.Result, size int, wait time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.longest.Store(max(l.longest.Load(), int64(wait)))
+	l.longest.Store(max(l.longest.Load(), int64(l.outcomes[i].wait)))
+}
+
+// write sends a body from the pool, and counts its bytes, retries and refusals.
+func (l *load) write(ctx context.Context, collector *client.Client, body *[]byte, replay bool) (client.Result, error) {
+	result, err := collector.WriteLines(ctx, *body, client.Nanoseconds)
+	l.count(result, len(*body), replay)
+	if err == nil && len(result.Retried) == 0 {
+		bodies.Put(body)
+	}
+	return result, err
+}
+
+func (l *load) count(result client.Result, size int, replay bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	l.writes.Bytes += int64(size)
-	if batch.Replay {
+	if replay {
 		l.writes.Replayed += int64(result.Accepted)
 	}
 	for reason, n := range result.Retried {

@@ -68,8 +68,32 @@ func (r *Report) printWrites(s sheet) {
 	if len(r.Cutovers) > 0 {
 		s.line("", "worst p99 at %d cutovers: %.1f ms", len(r.Cutovers), r.WorstCutoverP99)
 	}
+	w.Backlog.print(s, false)
+	w.Resent.print(s, true)
 	if w.BacklogWaits.Count > 0 {
-		s.line("Backlog", "%s", w.BacklogWaits)
+		s.line("", "its own requests: %s", w.BacklogWaits)
+	}
+}
+
+func (d *Delivery) summary(again bool) string {
+	verb := "arrived"
+	if again {
+		verb = "were sent again"
+	}
+	return fmt.Sprintf("%s points of backlog %s in %.1f s, %s a second", count(d.Points), verb, d.Seconds, count(ratio(float64(d.Points), d.Seconds)))
+}
+
+func (d *Delivery) print(s sheet, again bool) {
+	if d.Points == 0 {
+		return
+	}
+	s.line("Backlog", "%s", d.summary(again))
+	if d.CPUSeconds > 0 {
+		s.line("", "about %.1f CPU-seconds beyond the live fleet's, %s points for each", d.CPUSeconds, count(float64(d.Points)/d.CPUSeconds))
+	}
+	s.line("", "live waits meanwhile: %s", d.LiveWaits)
+	if d.BesideLive < d.Points {
+		s.line("", "only %d%% of it came beside the live fleet; a longer --duration covers more", 100*d.BesideLive/d.Points)
 	}
 }
 

@@ -36,6 +36,13 @@ func AuditAgain(ctx context.Context, cluster client.Config, report *Report, prog
 			r.ledger.Acknowledged(batch.ID, r.Fleet.Start, nil)
 		}
 	}
+	for _, requests := range r.fleet.Backlogs(r.Shard, false) {
+		for request := range requests {
+			for i := 0; request.Last && i < len(request.Batches); i++ {
+				r.ledger.Acknowledged(request.Batches[i], r.Fleet.Start, nil)
+			}
+		}
+	}
 	first := report.Audit
 	r.readBack(ctx, report, nil)
 	report.Audit.Replicas.Add(first.Replicas)

@@ -85,6 +85,8 @@ func (r *Report) judge() {
 func (r *Report) dropSamples() {
 	r.Writes.Waits.dropSamples()
 	r.Writes.BacklogWaits.dropSamples()
+	r.Writes.Backlog.LiveWaits.dropSamples()
+	r.Writes.Resent.LiveWaits.dropSamples()
 	for i := range r.Writes.Windows {
 		r.Writes.Windows[i].dropSamples()
 	}
@@ -210,6 +212,8 @@ func (w *Writes) add(shard *Writes) {
 	}
 	w.Waits = w.Waits.join(shard.Waits)
 	w.BacklogWaits = w.BacklogWaits.join(shard.BacklogWaits)
+	w.Backlog.add(shard.Backlog)
+	w.Resent.add(shard.Resent)
 	for i, window := range shard.Windows {
 		w.Windows[i] = w.Windows[i].join(window)
 	}

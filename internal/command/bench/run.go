@@ -79,6 +79,7 @@ type settings struct {
 	HotRetention  time.Duration `json:"hot_retention"`
 	ColdBucket    time.Duration `json:"cold_bucket"`
 	ColdRetention time.Duration `json:"cold_retention"`
+	MaxAge        time.Duration `json:"max_age"`
 }
 
 type run struct {
@@ -151,16 +152,20 @@ func (r *run) connect(ctx context.Context) (err error) {
 // fitCluster shortens the delays of late points to what the cluster must accept.
 func (r *run) fitCluster() error {
 	usable := r.settings.LateWindow * 9 / 10
-	oldest := r.Fleet.Backlog + r.Fleet.BacklogDrain
+	var oldest time.Duration
 	// A late report waits up to an interval for its batch, and that batch may be sent again later still.
 	r.Fleet.MaxDelay = min(r.Fleet.MaxDelay, r.settings.LateWindow*2/3, max(0, usable-r.Fleet.Interval-r.Fleet.ReplayWithin()))
 	if r.Saturate {
 		r.Fleet.MaxDelay = min(r.Fleet.MaxDelay, usable-r.Fleet.Duration)
-		oldest = r.Fleet.Backlog + r.Fleet.Duration
+		oldest = r.Fleet.Duration
 	}
 	// A busy meter's reports wait up to an interval for their batch.
 	if oldest = max(oldest, r.Fleet.Interval) + r.Fleet.Interval/10; oldest > usable {
-		return fmt.Errorf("some points would be %s old, too near the cluster's late window of %s; shorten the interval, the backlog or a saturating run", oldest, r.settings.LateWindow)
+		return fmt.Errorf("some points would be %s old, too near the cluster's late window of %s; shorten the interval or a saturating run", oldest, r.settings.LateWindow)
+	}
+	limit := cmp.Or(r.settings.MaxAge, r.settings.HotRetention)
+	if oldest += r.Fleet.Backlog + r.Fleet.BacklogDrain; r.Fleet.Backlog > 0 && oldest > limit*9/10 {
+		return fmt.Errorf("some of the backlog would be %s old, too near the cluster's max-age of %s; shorten it", oldest, limit)
 	}
 	return nil
 }

@@ -91,6 +91,14 @@ func (s *servers) standing(ctx context.Context) (backlog, arrears float64) {
 	return s.usage.Backlog, s.usage.Arrears
 }
 
+// cpuSeconds returns what the servers have used up to now.
+func (s *servers) cpuSeconds(ctx context.Context) float64 {
+	s.sample(ctx)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.usage.CPUSeconds
+}
+
 func (s *servers) sample(ctx context.Context) {
 	if s.run.Shard.Index > 0 {
 		return

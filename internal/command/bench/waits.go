@@ -104,8 +104,11 @@ type Writes struct {
 	// Waits run from when a batch was due to its last acknowledgment. Windows start after the warm-up.
 	Waits   Percentiles   `json:"waits"`
 	Windows []Percentiles `json:"windows"`
-	// BacklogWaits are those of the batches that were held back or resent, which Waits and Windows leave out.
+	// BacklogWaits are those of the backlog's requests, from when each was sent. Waits and Windows leave them out.
 	BacklogWaits Percentiles `json:"backlog_waits"`
+	// Backlog is its first delivery, and Resent the second.
+	Backlog Delivery `json:"backlog,omitzero"`
+	Resent  Delivery `json:"resent,omitzero"`
 
 	GeneratorCores float64 `json:"generator_cores"`
 }
@@ -124,6 +127,8 @@ type Cutover struct {
 func (l *load) dueFrom(offset time.Duration) int {
 	return sort.Search(len(l.schedule), func(i int) bool { return l.schedule[i].Due >= offset })
 }
+
+func anyBatch(fleet.Batch) bool { return true }
 
 // waits describes the chosen batches of those due in [from, to).
 func (l *load) waits(from, to time.Duration, chosen func(fleet.Batch) bool) Percentiles {
@@ -144,9 +149,8 @@ func (l *load) waits(from, to time.Duration, chosen func(fleet.Batch) bool) Perc
 func (l *load) summarize() Writes {
 	w, config := l.writes, l.run.Fleet
 	w.Points, w.Seconds = l.accepted.Load(), l.end.Sub(l.begin).Seconds()
-	live := func(batch fleet.Batch) bool { return !batch.Held }
-	w.Waits = l.waits(0, config.Duration, live)
-	w.BacklogWaits = l.waits(0, config.Duration, func(batch fleet.Batch) bool { return batch.Held })
+	w.Waits, w.UnsentBatches = l.waits(0, config.Duration, anyBatch), int(l.unsent.Load())
+	l.backlog.summarize(&w)
 	for _, o := range l.outcomes {
 		if !o.sent {
 			w.UnsentBatches++
@@ -157,7 +161,7 @@ func (l *load) summarize() Writes {
 	}
 	w.Seconds = max(w.Seconds, config.Duration.Seconds())
 	for from := l.run.Warmup; from < config.Duration; from += Window {
-		w.Windows = append(w.Windows, l.waits(from, from+Window, live))
+		w.Windows = append(w.Windows, l.waits(from, from+Window, anyBatch))
 	}
 	for _, o := range l.outcomes[l.dueFrom(config.HeatAt):l.dueFrom(config.HeatAt+config.HeatFor)] {
 		w.HeatRate += float64(o.points) / config.HeatFor.Seconds()
@@ -183,7 +187,7 @@ func (l *load) cutovers(ctx context.Context) ([]Cutover, error) {
 		ended := slices.DeleteFunc(slices.Clone(partitions), func(p client.Partition) bool { return !slices.Contains(scheme.Ends, p.ID) })
 		at := scheme.Effective.Sub(start)
 		waits := l.waits(at-Window/2, at+Window/2, func(batch fleet.Batch) bool {
-			return !batch.Held && slices.ContainsFunc(ended, func(p client.Partition) bool { return l.run.fleet.MayHold(batch.ID, p.Start, p.End) })
+			return slices.ContainsFunc(ended, func(p client.Partition) bool { return l.run.fleet.MayHold(batch.ID, p.Start, p.End) })
 		})
 		cutovers = append(cutovers, Cutover{scheme.Version, at.Seconds(), len(scheme.Ends), len(scheme.Begins), waits})
 	}

@@ -22,10 +22,8 @@ type Batch struct {
 	ID BatchID
 	// Due counts from the fleet's start.
 	Due time.Duration
-	// Replay marks the second sending of a batch, and Reversed one whose lines must go in the opposite order.
-	Replay, Reversed bool
-	// Held marks a batch of a backlog, whether it was held back or is resent.
-	Held bool
+	// Replay marks the second sending of a batch.
+	Replay bool
 }
 
 // Shard is one of Count equal parts of a fleet. Every region is dealt among all parts.
@@ -50,18 +48,32 @@ func (s *Shard) Set(text string) error {
 // Type names the value in a command's help.
 func (s *Shard) Type() string { return "i/n" }
 
+// firstLiveTick is the earliest at which a batch may be due within the run. Before it only the squads with a backlog have
+// batches, one in each interval, and those are numbered after the others.
+const firstLiveTick = 1 - ticksPerInterval
+
+func (f *Fleet) liveIDs() int { return len(f.squads) * int(f.endTick-firstLiveTick) }
+
 // BatchIDs returns a bound above every BatchID.
-func (f *Fleet) BatchIDs() int { return len(f.squads) * int(f.endTick-f.firstTick) }
+func (f *Fleet) BatchIDs() int {
+	return f.liveIDs() + len(f.backlogged)*int(-f.firstTick/ticksPerInterval)
+}
 
 func (f *Fleet) batchID(s *squad, tick int64) BatchID {
-	return BatchID(int(tick-f.firstTick)*len(f.squads) + s.number)
+	if tick < firstLiveTick {
+		return BatchID(f.liveIDs() + int(-tick/ticksPerInterval-1)*len(f.backlogged) + s.backlogNumber)
+	}
+	return BatchID(int(tick-firstLiveTick)*len(f.squads) + s.number)
 }
 
 func (f *Fleet) locate(id BatchID) (*squad, int64) {
-	return &f.squads[int(id)%len(f.squads)], f.firstTick + int64(int(id)/len(f.squads))
+	if early := int(id) - f.liveIDs(); early >= 0 {
+		return f.backlogged[early%len(f.backlogged)], -ticksPerInterval * int64(early/len(f.backlogged)+1)
+	}
+	return &f.squads[int(id)%len(f.squads)], firstLiveTick + int64(int(id)/len(f.squads))
 }
 
-// Schedule lists a shard's batches in the order in which they are due.
+// Schedule lists a shard's live batches in the order in which they are due. Backlogs has the others.
 func (f *Fleet) Schedule(shard Shard) []Batch {
 	// A long run has tens of millions, so they are sorted by counting those of each millisecond.
 	next := make([]int, f.config.Duration/time.Millisecond+2)
@@ -85,8 +97,8 @@ func (f *Fleet) batches(shard Shard) iter.Seq[Batch] {
 	return func(yield func(Batch) bool) {
 		for i := shard.Index; i < len(f.squads); i += shard.Count {
 			s := &f.squads[i]
-			for tick := s.firstTick; tick < s.endTick; tick++ {
-				if !f.sends(s, tick) {
+			for tick := max(s.firstTick, firstLiveTick); tick < s.endTick; tick++ {
+				if !f.sends(s, tick) || f.held(s, tick) {
 					continue
 				}
 				first, again := f.sendings(s, tick)
@@ -102,18 +114,10 @@ func (f *Fleet) batches(shard Shard) iter.Seq[Batch] {
 func (f *Fleet) sendings(s *squad, tick int64) (first, again Batch) {
 	c := &f.config
 	first = Batch{ID: f.batchID(s, tick), Due: f.offset(s, tick)}
-	if held := first.Due - (c.BacklogAt - c.Backlog); s.backlogged && held >= 0 && first.Due < c.BacklogAt {
-		drained := c.BacklogAt + time.Duration(float64(held)/float64(c.Backlog)*float64(c.BacklogDrain))
-		drained = drained.Truncate(time.Millisecond)
-		if c.BacklogResent {
-			return first, Batch{ID: first.ID, Due: drained, Replay: true, Reversed: true, Held: true}
-		}
-		first.Due, first.Held = drained, true
-	}
 	chance := draw(c.Seed, saltReplay, int64(first.ID))
 	due := first.Due + time.Duration(1+below(chance<<32, c.ReplayWithin().Milliseconds()))*time.Millisecond
 	if fraction(chance) < c.ReplayShare && due < c.Duration {
-		again = Batch{ID: first.ID, Due: due, Replay: true, Held: first.Held}
+		again = Batch{ID: first.ID, Due: due, Replay: true}
 	}
 	return first, again
 }
@@ -123,10 +127,7 @@ func (f *Fleet) sendings(s *squad, tick int64) (first, again Batch) {
 func (f *Fleet) Reports(id BatchID) iter.Seq[Report] {
 	return func(yield func(Report) bool) {
 		s, tick := f.locate(id)
-		previous := tick - 1
-		for !f.sends(s, previous) {
-			previous--
-		}
+		previous := f.tickBefore(s, tick)
 		var m Meter
 		for i := range s.count {
 			if f.config.Shuffle {
@@ -137,6 +138,14 @@ func (f *Fleet) Reports(id BatchID) iter.Seq[Report] {
 			}
 		}
 	}
+}
+
+// tickBefore returns the last earlier tick at which the squad sends.
+func (f *Fleet) tickBefore(s *squad, tick int64) int64 {
+	for tick--; !f.sends(s, tick); {
+		tick--
+	}
+	return tick
 }
 
 // arriving yields the reports that reach the collector after one tick and by another.
@@ -180,18 +189,22 @@ var fieldLabels = [3]string{" " + Fields[0] + "=", "," + Fields[1] + "=", "," + 
 // AppendLines appends a batch as line protocol with nanosecond stamps.
 func (f *Fleet) AppendLines(dst []byte, id BatchID) []byte {
 	for report := range f.Reports(id) {
-		dst = report.Meter.AppendID(append(dst, "reading,meter="...))
-		if f.config.LongDecimals {
-			for i, value := range report.Values() {
-				dst = strconv.AppendFloat(append(dst, fieldLabels[i]...), value, 'f', -1, 64)
-			}
-		} else {
-			for i, scaled := range report.Scaled() {
-				dst = strconv.AppendUint(append(dst, fieldLabels[i]...), scaled/scales[i], 10)
-				dst = appendDigits(append(dst, '.'), scaled%scales[i], Decimals[i])
-			}
-		}
-		dst = append(strconv.AppendInt(append(dst, ' '), report.Stamp(), 10), '\n')
+		dst = report.appendLine(dst)
 	}
 	return dst
+}
+
+func (r Report) appendLine(dst []byte) []byte {
+	dst = r.Meter.AppendID(append(dst, "reading,meter="...))
+	if r.Meter.fleet.config.LongDecimals {
+		for i, value := range r.Values() {
+			dst = strconv.AppendFloat(append(dst, fieldLabels[i]...), value, 'f', -1, 64)
+		}
+	} else {
+		for i, scaled := range r.Scaled() {
+			dst = strconv.AppendUint(append(dst, fieldLabels[i]...), scaled/scales[i], 10)
+			dst = appendDigits(append(dst, '.'), scaled%scales[i], Decimals[i])
+		}
+	}
+	return append(strconv.AppendInt(append(dst, ' '), r.Stamp(), 10), '\n')
 }

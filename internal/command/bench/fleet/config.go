@@ -58,11 +58,13 @@ type Config struct {
 	SurgeAt time.Duration `json:"surge_at_ns"`
 
 	// A tenth of the collectors are cut off for Backlog, until BacklogAt. They
-	// then send what they held over BacklogDrain.
+	// then send what they held as fast as it is taken, but over at least BacklogDrain.
 	Backlog      time.Duration `json:"backlog_ns"`
 	BacklogAt    time.Duration `json:"backlog_at_ns"`
 	BacklogDrain time.Duration `json:"backlog_drain_ns"`
-	// BacklogResent has them deliver it on time as well, so that the backlog is all repeats, in requests that differ from the first.
+	// BacklogByMeter has them send one meter's backlog after another's, and not all in order of time.
+	BacklogByMeter bool `json:"backlog_by_meter"`
+	// BacklogResent has them send all of it a second time, in other requests. What falls within the run is first sent on time.
 	BacklogResent bool `json:"backlog_resent"`
 }
 
@@ -91,8 +93,8 @@ func (c Config) Check() error {
 		return errors.New("the id prefix may hold no white space, comma, backslash or equals sign")
 	case c.BatchPoints < 0 || c.BatchPoints > MaxBatchPoints:
 		return fmt.Errorf("a batch must have 1 to %d points, or 0 for collectors' traffic", MaxBatchPoints)
-	case c.BacklogResent && (c.Backlog == 0 || c.Backlog > c.BacklogAt):
-		return errors.New("a resent backlog must lie within the run: give it a length, and start it at least that late")
+	case (c.BacklogResent || c.BacklogByMeter) && c.Backlog == 0:
+		return errors.New("a backlog that is resent, or sent meter by meter, needs a length")
 	case 2*c.Jitter >= c.Interval/slotsPerInterval:
 		return fmt.Errorf("the jitter must be under %s, to keep a meter's reports in order", c.Interval/slotsPerInterval/2)
 	case min(c.LateShare, c.ReplayShare, c.HeatShare) < 0 || max(c.LateShare, c.ReplayShare, c.HeatShare) > 1:
@@ -101,7 +103,7 @@ func (c Config) Check() error {
 		return errors.New("a time cannot be negative")
 	case c.HeatAt+c.HeatFor > c.Duration || c.SurgeAt > c.Duration || c.BacklogAt+c.BacklogDrain > c.Duration:
 		return errors.New("the heatwave, the surge and the backlog must end within the duration")
-	case float64(c.Meters/cmp.Or(c.BatchPoints, meanFlush))*float64((c.Duration+c.Backlog)/c.Interval) > maxBatches:
+	case float64(c.Meters/cmp.Or(c.BatchPoints, meanFlush))*float64((c.Duration+c.Backlog/backlogEvery)/c.Interval) > maxBatches:
 		return fmt.Errorf("that is over %d batches; use larger batches, fewer meters or a shorter run", maxBatches)
 	}
 	return nil

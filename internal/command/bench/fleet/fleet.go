@@ -34,6 +34,7 @@ var Fields = [3]string{"voltage", "load", "temperature"}
 type Fleet struct {
 	config     Config
 	squads     []squad
+	backlogged []*squad
 	collectors int
 	// These are in milliseconds.
 	start, slot, tick, jitter int64
@@ -58,6 +59,8 @@ type squad struct {
 	*collector
 	number       int
 	first, count int
+	// backlogNumber is its place among the squads with a backlog.
+	backlogNumber int
 	// phase is when the batch of tick 0 is due, in milliseconds from the start.
 	phase              int64
 	firstTick, endTick int64
@@ -78,6 +81,11 @@ func New(config Config) (*Fleet, error) {
 		f.collectors++
 		for first := c.first; first < c.first+c.size; first += c.batch {
 			f.addSquad(c, first, min(c.batch, c.first+c.size-first))
+		}
+	}
+	for i := range f.squads {
+		if s := &f.squads[i]; s.backlogged {
+			s.backlogNumber, f.backlogged = len(f.backlogged), append(f.backlogged, s)
 		}
 	}
 	return f, nil

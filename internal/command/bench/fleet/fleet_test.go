@@ -30,6 +30,12 @@ var shapes = map[string]func(*Config){
 	"resent": func(c *Config) {
 		c.Backlog, c.BacklogAt, c.BacklogDrain, c.BacklogResent = 30*time.Second, 40*time.Second, 10*time.Second, true
 	},
+	"by meter": func(c *Config) {
+		c.Backlog, c.BacklogAt, c.BacklogByMeter, c.HeatFor = time.Hour, 30*time.Second, true, time.Minute
+	},
+	"long and resent": func(c *Config) {
+		c.Meters, c.BatchPoints, c.Backlog, c.BacklogAt, c.BacklogResent = 20_000, 0, 5*time.Minute, 30*time.Second, true
+	},
 	"backlog": func(c *Config) {
 		c.Backlog, c.BacklogAt, c.BacklogDrain, c.LateShare = 10*time.Minute, 30*time.Second, time.Minute, 0.3
 	},
@@ -46,7 +52,7 @@ func TestMetersAndBatchesHoldTheSamePoints(t *testing.T) {
 			for i, id := range roster.IDs() {
 				for report, batch := range roster.Meter(i).Reports(from.UnixNano(), to.UnixNano()) {
 					line := fmt.Sprint(id, report.Values(), report.Stamp())
-					if carrier, ok := sent[line]; !ok || carrier != batch || !f.MayHold(batch, id, id+"\x00") {
+					if carrier, ok := sent[line]; !ok || !slices.Contains(carrier, batch) || int(batch) >= f.BatchIDs() || !f.MayHold(batch, id, id+"\x00") {
 						t.Fatalf("batch %d does not carry %s", batch, line)
 					}
 					delete(sent, line)
@@ -59,20 +65,35 @@ func TestMetersAndBatchesHoldTheSamePoints(t *testing.T) {
 	}
 }
 
-func linesSent(t *testing.T, f *Fleet) map[string]BatchID {
-	sent := map[string]BatchID{}
-	for _, batch := range slices.Concat(f.Schedule(Shard{0, 2}), f.Schedule(Shard{1, 2})) {
-		for line := range strings.Lines(string(f.AppendLines(nil, batch.ID))) {
+// linesSent returns each line with the batches of the request that first carries it.
+func linesSent(t *testing.T, f *Fleet) map[string][]BatchID {
+	sent := map[string][]BatchID{}
+	note := func(body []byte, replay bool, batches ...BatchID) {
+		for line := range strings.Lines(string(body)) {
 			var id string
 			var v [3]float64
 			var stamp int64
 			if _, err := fmt.Sscanf(line, "reading,meter=%s voltage=%f,load=%f,temperature=%f %d", &id, &v[0], &v[1], &v[2], &stamp); err != nil {
 				t.Fatal(line, err)
 			}
-			if _, again := sent[fmt.Sprint(id, v, stamp)]; again != batch.Replay {
-				t.Fatalf("%q sent again: %v, in %+v", line, again, batch)
+			key := fmt.Sprint(id, v, stamp)
+			if _, again := sent[key]; again != replay {
+				t.Fatalf("%q sent again: %v, in %v", line, again, batches)
+			} else if !again {
+				sent[key] = batches
 			}
-			sent[fmt.Sprint(id, v, stamp)] = batch.ID
+		}
+	}
+	for _, shard := range []Shard{{0, 2}, {1, 2}} {
+		for _, batch := range f.Schedule(shard) {
+			note(f.AppendLines(nil, batch.ID), batch.Replay, batch.ID)
+		}
+		for _, again := range []bool{false, true} {
+			for _, requests := range f.Backlogs(shard, again) {
+				for request := range requests {
+					note(f.AppendRequest(nil, request), again, request.Batches...)
+				}
+			}
 		}
 	}
 	return sent

@@ -38,7 +38,7 @@ func (f *Fleet) meter(s *squad, number int) Meter {
 	// A collector gathers a batch over one slot.
 	m.phase = f.start + s.phase - int64(s.first+s.count-1-number)*f.slot/int64(s.count)
 	m.busy = m.seed%busyEvery == 0
-	// A backlog on top of a delay would be older than any late window.
+	// A collector with a backlog has no other delays.
 	m.flaky = !m.busy && !s.backlogged && fraction(m.seed) < f.config.LateShare
 	return m
 }
