@@ -52,7 +52,7 @@ func (l *leader) status(none) (*cluster.Status, error) {
 		if !control {
 			leads[leaders[g.ID].node]++
 		}
-		whole := control || leaders[g.ID].Leads && len(leaders[g.ID].Awaits) == 0 && len(g.Members) >= view.Settings.Replicas
+		whole := control || leaders[g.ID].Witnessed && len(g.Members) >= view.Settings.Replicas
 		for _, m := range g.Members {
 			holding[m.Node] = true
 			behind[m.Node] = behind[m.Node] || !view.Intact(m) || !m.Leaving && !replicaOf(reports[m.Node], m).CaughtUp
