@@ -169,6 +169,16 @@ func newInitCommand() *cobra.Command {
 
 // formCluster repeats the request while the nodes come up, and says what it waits for.
 func formCluster(cmd *cobra.Command, conn *connection, request cluster.InitRequest, timeout time.Duration) error {
+	return whileNodesStart(cmd, conn, timeout, func(ctx context.Context, api *client.Client) error {
+		if request.Restore != nil {
+			request.Restore.Time = time.Now().UnixNano()
+		}
+		return api.Call(ctx, http.MethodPost, "/v1/init", request, nil)
+	})
+}
+
+// whileNodesStart repeats a call until it gets an answer other than 503.
+func whileNodesStart(cmd *cobra.Command, conn *connection, timeout time.Duration, call func(context.Context, *client.Client) error) error {
 	api, err := conn.open(client.Config{RetryFor: -1})
 	if err != nil {
 		return err
@@ -178,10 +188,7 @@ func formCluster(cmd *cobra.Command, conn *connection, request cluster.InitReque
 	defer cancel()
 	waiting := "no answer"
 	for {
-		if request.Restore != nil {
-			request.Restore.Time = time.Now().UnixNano()
-		}
-		err := api.Call(ctx, http.MethodPost, "/v1/init", request, nil)
+		err := call(ctx, api)
 		answer, answered := errors.AsType[*client.Error](err)
 		switch {
 		case err == nil, answered && answer.Status != http.StatusServiceUnavailable,

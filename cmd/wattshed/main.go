@@ -70,6 +70,7 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(),
 		newBackupCommand(),
 		newCheckColdCommand(),
+		newLoansCommand(),
 		newPartitionsCommand(),
 		newSchemesCommand(),
 		newSplitCommand(),

@@ -1,16 +1,19 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"math"
+	"net/http"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
@@ -22,10 +25,13 @@ import (
 // reprieve is how long a restored cluster keeps history that its source's retention would expire at once.
 const reprieve = 7 * 24 * time.Hour
 
+const withoutLoanHelp = "write nothing to the source, and accept that its cluster may delete history which is not copied yet"
+
 type restoreFlags struct {
 	from, cluster, coldURL string
 	stores, replicas       int
-	hot, cold              time.Duration
+	hot, cold, timeout     time.Duration
+	withoutLoan            bool
 }
 
 func newRestoreCommand() *cobra.Command {
@@ -33,7 +39,8 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore",
 		Short: "Form a cluster from a backup, or from a lost cluster's bucket",
 		Long: "Restore takes the place of init, on empty nodes at any addresses. It returns once the cluster serves.\n" +
-			"The stores read from the source until they have copied it. They change nothing that is there.",
+			"The stores read from the source until they have copied it. A loan, which restore writes there, keeps\n" +
+			"what they need from being deleted until then.",
 		GroupID: groupRun,
 		Args:    noArguments,
 		Example: "  wattshed restore --from https://s3.example.net/backups/grid --stores 3 --cold-url https://s3.example.net/grid2",
@@ -48,7 +55,9 @@ func newRestoreCommand() *cobra.Command {
 	flags.Var((*duration)(&f.cold), "cold-retention", "keep history this long, if not as long as the source did")
 	asOf := flags.Time("as-of", time.Time{}, []string{time.RFC3339}, "restore the last backup that began by this time, in RFC 3339 (default the newest)")
 	site := flags.Uint64("site", 0, "`number` of the copy to restore, if several have written to the cold URL; restore names them")
-	timeout := flags.Duration("timeout", 24*time.Hour, "stop waiting after this long")
+	flags.BoolVar(&f.withoutLoan, "without-loan", false, withoutLoanHelp)
+	flags.DurationVar(&f.timeout, "timeout", 24*time.Hour, "stop waiting after this long")
+	commandLineOnly(flags, "without-loan")
 	cobra.CheckErr(cmd.MarkFlagRequired("from"))
 	cobra.CheckErr(cmd.MarkFlagRequired("stores"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -70,29 +79,60 @@ func newRestoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		f.dropFilledRetentions(cmd)
-		request, err := f.request(plan, cmd.OutOrStdout())
-		if err != nil {
-			return err
-		}
-		if err := source.Borrow(plan, time.Now().UnixNano()); errors.Is(err, backup.ErrPruned) {
-			return err
-		} else if err != nil {
-			fmt.Fprintf(cmd.ErrOrStderr(), "The source takes no loan, so let no backup run there until all is copied: %v\n", err)
-		}
-		if err := awaitSilence(cmd, source, plan); err != nil {
-			return err
-		}
-		if err := formInSteps(cmd, conn, request, source, plan, *timeout); err != nil {
-			return err
-		}
-		if err := source.CheckStill(plan); errors.Is(err, backup.ErrSourceRuns) {
-			return fmt.Errorf("the new cluster has formed, but %w", err)
-		}
-		describeRestored(cmd.OutOrStdout(), plan)
-		return nil
+		return f.restore(cmd, conn, source, plan)
 	}
 	return cmd
+}
+
+// restore takes the loans of a plan, and then forms the cluster.
+func (f *restoreFlags) restore(cmd *cobra.Command, conn *connection, source *backup.Archive, plan *backup.Plan) error {
+	end := time.Now().Add(f.timeout)
+	f.dropFilledRetentions(cmd)
+	request, err := f.request(plan, cmd.OutOrStdout())
+	if err != nil {
+		return err
+	}
+	var heir cluster.Beginning
+	err = whileNodesStart(cmd, conn, f.timeout, func(ctx context.Context, api *client.Client) error {
+		return api.Call(ctx, http.MethodPost, "/v1/init/begin", nil, &heir)
+	})
+	if err != nil {
+		return err
+	}
+	// An earlier run that made the groups has taken the loans, and the stores may have released some since.
+	borrows := !f.withoutLoan && !heir.HasGroups
+	if borrows {
+		err = source.Borrow(plan, heir.Cluster, catalog.Loan{Taken: time.Now().UnixNano(), Router: conn.host()})
+	}
+	if errors.Is(err, backup.ErrNoLoan) {
+		err = fmt.Errorf("%w\nIts cluster could then delete what the new one has yet to copy. Give a key that may write there. Or keep that "+
+			"cluster stopped until all is copied, and give --without-loan", err)
+	}
+	if err == nil {
+		err = awaitSilence(cmd, source, plan)
+	}
+	if err != nil {
+		if borrows && source.Return(plan, heir.Cluster) != nil {
+			f.describeLoan(cmd.ErrOrStderr(), heir.Cluster)
+		}
+		return err
+	}
+	err = formInSteps(cmd, conn, request, source, plan, time.Until(end))
+	if err == nil && errors.Is(source.CheckStill(plan), backup.ErrSourceRuns) {
+		err = fmt.Errorf("the new cluster has formed, but %w", backup.ErrSourceRuns)
+	}
+	if err == nil {
+		describeRestored(cmd.OutOrStdout(), plan)
+	}
+	if borrows {
+		f.describeLoan(cmd.OutOrStdout(), heir.Cluster)
+	}
+	return err
+}
+
+func (f *restoreFlags) describeLoan(out io.Writer, borrower string) {
+	fmt.Fprintf(out, "A loan keeps the source's objects until the new cluster has copied them. If you discard that cluster first, run\n"+
+		"  wattshed loans --from %s --release %s\n", f.from, borrower)
 }
 
 // dropFilledRetentions leaves it to the command line to override a retention. A settings file has those with which the source
@@ -221,6 +261,10 @@ func describeRestored(out io.Writer, plan *backup.Plan) {
 	}
 	if len(plan.Unknown) > 0 {
 		fmt.Fprintf(out, "That leaves out %s, of which the bucket had no data. Any points there had not been sealed yet.\n", cluster.Named("group", plan.Unknown))
+	}
+	if len(plan.CutOffs) > 0 {
+		fmt.Fprintln(out, "Whatever the old cluster took after that is a known loss, and reads of that time say so. Once the collectors have\n"+
+			"sent again what they have, run `wattshed recover --accept-loss`.")
 	}
 	if plan.LacksRevocations {
 		fmt.Fprintln(out, "An earlier release wrote the source, and kept no revocations in it. Revoke again any host that was revoked.")

@@ -30,14 +30,14 @@ func newUpCommand() *cobra.Command {
 	flags.IntVar(&config.Routers, "routers", 0, "router nodes (default 1)")
 	flags.StringVar(&config.RouterAddress, "http", defaultRouter, "loopback `HOST:PORT` of the first router")
 	flags.StringVar(&config.RestoreFrom, "restore-from", "", "`URL` of a backup, or a lost cluster's cold URL, to form the new cluster from")
-	site := flags.Uint64("site", 0, "`number` of the copy to restore, if several have written to that URL")
+	flags.Uint64("site", 0, "`number` of the copy to restore, if several have written to that URL")
+	flags.String("as-of", "", "`time` of the backup or history to restore, in RFC 3339")
+	flags.Bool("without-loan", false, withoutLoanHelp)
+	commandLineOnly(flags, "without-loan")
 	flags.BoolVar(&config.Secure, "secure", false, "issue credentials, and require TLS and tokens")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if (flags.Changed("stores") && config.Stores < 1) || (flags.Changed("routers") && config.Routers < 1) {
 			return usagef("a cluster needs at least one store and one router")
-		}
-		if flags.Changed("site") && config.RestoreFrom == "" {
-			return usagef("--site needs --restore-from")
 		}
 		if err := checkAddress("http", config.RouterAddress); err != nil {
 			return err
@@ -45,8 +45,13 @@ func newUpCommand() *cobra.Command {
 		config.Settings, config.Check = settings.arguments(config.RestoreFrom != ""), settings.checkLocal
 		if config.RestoreFrom != "" {
 			config.Check, config.Said = nil, cmd.OutOrStdout()
-			if flags.Changed("site") {
-				config.Settings = append(config.Settings, fmt.Sprint("--site=", *site))
+		}
+		for _, name := range []string{"site", "as-of", "without-loan"} {
+			if flags.Changed(name) && config.RestoreFrom == "" {
+				return usagef("--%s needs --restore-from", name)
+			}
+			if flags.Changed(name) {
+				config.Settings = append(config.Settings, "--"+name+"="+cmd.Flag(name).Value.String())
 			}
 		}
 		running, err := local.Start(cmd.Context(), config)

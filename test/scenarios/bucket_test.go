@@ -36,7 +36,8 @@ type switchedStore struct {
 	dir     string
 	serving atomic.Pointer[coldstore.Server]
 	full    atomic.Bool
-	hung    sync.RWMutex // requests wait while a test holds it
+	refused atomic.Pointer[string] // it takes no object with this in its name
+	hung    sync.RWMutex           // requests wait while a test holds it
 }
 
 func newSwitchedStore(t *testing.T) *switchedStore {
@@ -45,7 +46,7 @@ func newSwitchedStore(t *testing.T) *switchedStore {
 	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		s.hung.RLock()
 		defer s.hung.RUnlock()
-		if s.full.Load() && r.Method == http.MethodPut {
+		if text := s.refused.Load(); (s.full.Load() || text != nil && strings.Contains(r.URL.Path, *text)) && r.Method == http.MethodPut {
 			http.Error(w, "no space left", http.StatusInsufficientStorage)
 			return
 		}

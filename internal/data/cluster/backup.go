@@ -54,4 +54,6 @@ type BackupAnswer struct {
 	Part *BackupPart `json:"part,omitempty"`
 	// Refused is set if the Trouble is that the bucket did not take an object.
 	Refused bool `json:"refused,omitempty"`
+	// Borrowers are the restored clusters whose loans limit what the group may prune.
+	Borrowers []string `json:"borrowers,omitempty"`
 }

@@ -124,6 +124,9 @@ type Gap struct {
 	// Strayed is set if the group holds the points, but beyond the ends of their partitions. Reads look for them in other
 	// groups, so the loss covers the time after those ends too. No copy can close it.
 	Strayed bool `json:"-"`
+	// CutOff is set for the time after the last that a restore found in its source. No copy has those points, so the
+	// cold tier does not wait for them.
+	CutOff bool `json:",omitempty"`
 }
 
 // Awaited returns where in g.Awaits a copy stands, or -1.

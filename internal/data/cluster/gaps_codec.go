@@ -35,6 +35,7 @@ func (g *Gap) code(c *coder) {
 		list(c, &g.GivenUp, func(id *uint64) { numbers(c, id) })
 		list(c, &g.Awaits, func(id *uint64) { numbers(c, id) })
 		c.flag(&g.Strayed)
+		c.flag(&g.CutOff)
 	}
 }
 

@@ -71,6 +71,9 @@ type Group struct {
 
 	// Origin is set in a group that was restored from a bucket.
 	Origin *Origin `json:",omitempty"`
+	// Lenders outlasts the Origin of a group that is rebuilt, and is empty once the Loans are released.
+	Lenders []Lender `json:",omitempty"`
+	Loans   Loans    `json:",omitempty"`
 
 	// RebuiltAt is when the group was last made again, from one copy or from none, or 0.
 	RebuiltAt int64 `json:",omitempty"`

@@ -90,6 +90,7 @@ type ReplicaReport struct {
 	Final               int64    // it holds every point that its group ever stores below this
 	Meters              int64
 	HotBytes            int64
+	Loans               Loans
 	// Awaits are the voters whose silence stops this replica, since nothing else can prove that it holds all that is committed.
 	Awaits []uint64
 	// The rest is set by the group's leader alone, once it has committed an entry in its term.

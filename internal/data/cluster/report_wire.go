@@ -129,6 +129,7 @@ func (r *ReplicaReport) code(c *coder) {
 	c.flag(&r.Witnessed)
 	list(c, &r.Awaits, func(id *uint64) { numbers(c, id) })
 	numbers(c, &r.Bucket)
+	numbers(c, &r.Loans)
 	list(c, &r.Conf, func(id *uint64) { numbers(c, id) })
 	loaded := r.Load != nil
 	c.flag(&loaded)

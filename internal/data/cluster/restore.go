@@ -102,6 +102,36 @@ type Origin struct {
 	// The group takes the manifest's stranded copies too if Reclaims is set, and in any case none of the objects Without.
 	Reclaims bool     `json:"reclaims,omitempty"`
 	Without  []string `json:"without,omitempty"`
+	// Lenders are the folders that the group reads from, and so has a loan of.
+	Lenders []Lender `json:"lenders,omitempty"`
+}
+
+// Lender is a folder of a bucket.
+type Lender struct {
+	URL    string `json:"url"`
+	Folder string `json:"folder"`
+}
+
+// Loans is how far a restored group is from ending its loans. In a report it is what one replica can tell.
+type Loans uint32
+
+// The stages of a group's loans.
+const (
+	// NoLoans is the stage of a group that has none, and the report of a replica that can tell nothing.
+	NoLoans Loans = iota
+	// LoansNeeded lasts while some replica may read from a lender.
+	LoansNeeded
+	// LoansUnneeded means that all replicas have their own copies, so that the leader is to release the loans.
+	LoansUnneeded
+	// LoansReleased means that it has.
+	LoansReleased
+)
+
+// Beginning is what a node knows of a cluster that is to be restored.
+type Beginning struct {
+	Cluster string `json:"cluster"`
+	// HasGroups is set once an init or a restore has made groups of stores. The loans of a restore come before that.
+	HasGroups bool `json:"has_groups"`
 }
 
 // Restore makes an InitRequest form the cluster from a bucket, with the timeline and the groups of another.
@@ -109,6 +139,9 @@ type Restore struct {
 	Portrait *Portrait `json:"portrait"`
 	// Origins lacks the groups that begin empty.
 	Origins map[timeline.GroupID]*Origin `json:"origins"`
+	// CutOffs has, for a restore from a cluster's own bucket, the time from which each group may lack points that had not
+	// reached the bucket. All from then until the new cluster forms is declared as a known loss.
+	CutOffs map[timeline.GroupID]int64 `json:"cut_offs,omitempty"`
 	// A timeline may be far larger than a request, so the Portrait goes without. Each request but the last has a Piece of
 	// it. All name its end, by Version and Hash.
 	Piece   *Piece           `json:"piece,omitempty"`
@@ -140,7 +173,7 @@ func (r *Restore) Steps(folded []timeline.Scheme) ([]*Restore, error) {
 	bare.Past, bare.Schemes = nil, nil
 	var steps []*Restore
 	add := func(piece *Piece) {
-		steps = append(steps, &Restore{Portrait: &bare, Origins: r.Origins, Piece: piece, Version: line.Version(), Hash: line.Hash()})
+		steps = append(steps, &Restore{Portrait: &bare, Origins: r.Origins, CutOffs: r.CutOffs, Piece: piece, Version: line.Version(), Hash: line.Hash()})
 	}
 	if len(folded) == 0 && r.Portrait.Past != nil {
 		add(&Piece{Past: r.Portrait.Past})

@@ -60,7 +60,11 @@ func (l *leader) foundGroups(d *draft, restore *cluster.Restore) {
 	for i, change := range l.planner.Found(d.view, restore.Portrait.Groups-1, l.rt.Elapsed()) {
 		id := timeline.GroupID(i + 1)
 		change.Leader = change.Add[0]
-		d.setGroup(withBoots(l.changed(d.view, cluster.Group{ID: id, Origin: restore.Origins[id]}, change), change, l.markOf))
+		g := cluster.Group{ID: id, Origin: restore.Origins[id]}
+		if g.Origin != nil && len(g.Origin.Lenders) > 0 {
+			g.Lenders, g.Loans = g.Origin.Lenders, cluster.LoansNeeded
+		}
+		d.setGroup(withBoots(l.changed(d.view, g, change), change, l.markOf))
 	}
 }
 
@@ -89,10 +93,38 @@ func (l *leader) takeTimeline(d *draft, restore *cluster.Restore) error {
 	d.revise()
 	d.Folded = line.Past().Version
 	d.Clock.Version, d.Clock.Hash, d.Clock.Horizon = line.Version(), line.Hash(), max(d.Clock.Horizon, source.Horizon)
-	for _, id := range slices.Sorted(maps.Keys(source.Gaps)) {
-		if int(id) < len(d.view.Groups) {
-			g := d.view.Groups[id]
-			g.Gaps = source.Gaps[id]
+	for _, g := range d.view.Groups[1:] {
+		g.Gaps = source.Gaps[g.ID]
+		// The source may have run on for any time after its last manifest, but not beyond the start of this cluster.
+		if from, ok := restore.CutOffs[g.ID]; ok {
+			until := max(d.Clock.Horizon, max(l.rt.Now(), restore.Time)+int64(d.view.Settings.Reach()), from+1)
+			g.Gaps = append(slices.Clip(g.Gaps), cluster.Gap{ID: l.rt.Rand() | 1, From: from, Until: until, Needed: 1, CutOff: true})
+		}
+		if len(g.Gaps) > 0 {
+			d.setGroup(g)
+		}
+	}
+	return nil
+}
+
+// recordLoans lets a restored group release its loans once every member has its own copy of all, and notes when it has.
+func (l *leader) recordLoans(d *draft) error {
+	if !d.view.Formed() || !slices.ContainsFunc(d.view.Groups, func(g cluster.Group) bool { return len(g.Lenders) > 0 }) {
+		return nil
+	}
+	reports := l.fresh(downAfter)
+	for _, g := range d.view.Groups {
+		needs := func(m cluster.Member) bool {
+			r := replicaOf(reports[m.Node], m)
+			return !r.CaughtUp || r.Loans < cluster.LoansUnneeded
+		}
+		released := func(m cluster.Member) bool { return replicaOf(reports[m.Node], m).Loans == cluster.LoansReleased }
+		switch {
+		case g.Loans == cluster.LoansNeeded && !slices.ContainsFunc(g.Members, needs):
+			g.Loans = cluster.LoansUnneeded
+			d.setGroup(g)
+		case g.Loans == cluster.LoansUnneeded && slices.ContainsFunc(g.Members, released):
+			g.Lenders, g.Loans = nil, cluster.LoansReleased
 			d.setGroup(g)
 		}
 	}

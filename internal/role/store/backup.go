@@ -101,7 +101,7 @@ func (s *Store) serveBackup(req *rpc.Request) ([]byte, error) {
 			progress.Part = &b.Part
 		}
 		if b.whole {
-			progress.Trouble, progress.Refused = "", false
+			progress.Trouble, progress.Refused, progress.Borrowers = "", false, b.Borrowers
 		} else if b.troubled != nil {
 			progress.Trouble, progress.Refused, b.troubled = b.troubled.Error(), errors.Is(b.troubled, objstore.ErrNotPut), nil
 		}

@@ -9,12 +9,9 @@ import (
 	"slices"
 	"sync"
 	"syscall"
-	"time"
 
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
-	"github.com/veltra-grid/wattshed/internal/storage/backup"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
@@ -22,9 +19,6 @@ import (
 
 // A restored replica opens before it has its blocks. Its engine gets a file system in which they seem to be there, and
 // reads each from the source until it has been downloaded. A checkpoint lists as files only those that are on the disk.
-
-// loanPause is shorter than any cluster waits before it deletes what it had at its start.
-const loanPause = 2 * time.Second
 
 // borrowing is the part of a checkpoint that names the other blocks.
 type borrowing struct {
@@ -172,34 +166,6 @@ func (b *borrower) owes() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.owing
-}
-
-// owed returns the blocks that some replica may still borrow.
-func (b *borrower) owed() (copies []catalog.Copy) {
-	if b.owes() {
-		for _, block := range b.blocks {
-			copies = append(copies, block.Copy)
-		}
-	}
-	return copies
-}
-
-// startLoans has the leader of a restored group ask its source to keep what it borrows.
-func (m *machine) startLoans() {
-	origin := m.group().Origin
-	if origin == nil && !m.Borrows() {
-		return
-	}
-	loans, manifest := &backup.Loans{Store: m.store.tier.Store, Group: m}, cmp.Or(origin, new(cluster.Origin)).Manifest
-	step := func() (more bool, err error) {
-		if m.Leading() {
-			err = loans.Renew(m.Catalog(), m.borrower.url, m.borrower.owed(), manifest)
-		}
-		return false, err
-	}
-	m.store.rt.Go(func() {
-		m.repeat("keep the source of the restore from deleting what is not copied yet", step, func() time.Duration { return loanPause })
-	})
 }
 
 // downloader is a machine's chore of getting the blocks that it borrows.

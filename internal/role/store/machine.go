@@ -45,8 +45,9 @@ type machine struct {
 	backups        backups
 	recovery       *recovery.Replica
 	// downloading is held while the machine gets a borrowed block. downloaded is set from the last until the next entry.
-	downloading *sched.Semaphore
-	downloaded  atomic.Bool
+	downloading   *sched.Semaphore
+	downloaded    atomic.Bool
+	loansReleased atomic.Bool
 
 	mu      sync.Mutex // guards extents
 	extents extents

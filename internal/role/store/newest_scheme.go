@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -78,8 +77,8 @@ func (n *schemeNote) list(view *cluster.View) (versions []timeline.Version, err 
 
 // write puts the view's note, and removes the others. A higher one is of a history that control has left.
 func (n *schemeNote) write(view *cluster.View) error {
-	if marked, err := objstore.IsMarked(n.bucket, view.Cluster); !marked {
-		return errors.Join(err, objstore.ErrWrongBucket)
+	if err := objstore.Recognize(n.bucket, view.Cluster, view.BucketNonce); err != nil {
+		return err
 	}
 	versions, err := n.list(view)
 	if err == nil && !slices.Contains(versions, view.Timeline.Version()) {

@@ -114,6 +114,7 @@ func (s *Store) Describe(report *cluster.Report) {
 			stats := m.engine.Stats()
 			floors := m.Floors()
 			r.Meters, r.HotBytes, r.Floor, r.Final = stats.Meters, stats.DiskBytes, floors.Floor, floors.Final
+			r.Loans = m.loanStage()
 			if load := m.load.take(s.rt.Elapsed()); r.Leads {
 				load.Thin(len(s.agent.View().Groups))
 				r.Load = load

@@ -21,9 +21,28 @@ type backups struct {
 	control Control
 }
 
-// BackupRoutes copy the cluster to another bucket.
+// BackupRoutes copy the cluster to another bucket, and begin a restore.
 func BackupRoutes(groups Groups, control Control) []Route {
-	return []Route{{"POST /v1/backup", auth.Admin, answerJSON(http.StatusOK, backups{groups, control}.advance)}}
+	s := backups{groups, control}
+	return []Route{
+		{"POST /v1/backup", auth.Admin, answerJSON(http.StatusOK, s.advance)},
+		{"POST /v1/init/begin", auth.Admin, answerJSON(http.StatusOK, withoutBody(s.begin))},
+	}
+}
+
+// begin gives the cluster its id, under which a restore takes its loans. The nodes can still be formed with any settings.
+func (s backups) begin(r *http.Request) (any, error) {
+	settings := cluster.DefaultSettings()
+	if s.control.View().Cluster == "" {
+		if err := adminOf(s.control, r).Begin(cluster.InitRequest{Settings: settings, Stores: settings.Replicas}); err != nil {
+			return nil, err
+		}
+	}
+	view, err := s.groups.Fresh(catalogTimeout)
+	if err != nil {
+		return nil, rpc.Errorf(rpc.Unavailable, "waiting for control: %v", err)
+	}
+	return cluster.Beginning{Cluster: view.Cluster, HasGroups: len(view.Groups) > 1}, nil
 }
 
 func (s backups) advance(r *http.Request) (any, error) {

@@ -203,6 +203,15 @@ paths:
       responses: &settings
         "200": {description: The settings, content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}}
         default: *error
+  /v1/init/begin:
+    post:
+      summary: Give a cluster that is not formed its id, under which `wattshed restore` takes its loans
+      x-scope: admin
+      responses:
+        "200":
+          description: The id, and whether the cluster has groups of stores yet
+          content: {application/json: {schema: {type: object, properties: {cluster: {type: string}, has_groups: {type: boolean}}}}}
+        default: *error
   /v1/recover:
     post:
       summary: Rebuild the named groups (0 is control) without their missing members. With without, rebuild control and every group that waits only for those nodes. With accept_loss, give up on the spans that are known to lack points. With none, only list what that would cost
@@ -588,6 +597,7 @@ components:
         pending: {type: array, nullable: true, items: {type: integer}}
         parts: {type: object, description: "By group, what each that has finished has put there. A part's `lacks` are the times of which points were lost"}
         recorded: {type: boolean}
+        borrowers: {type: array, items: {type: string}, description: The restored clusters whose loans have limited the pruning}
         finished_bytes: {type: integer}
         done_bytes: {type: integer}
         total_bytes: {type: integer}

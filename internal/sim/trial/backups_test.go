@@ -289,7 +289,7 @@ func TestABackupThatIsRefusedPrunesAsTheLastWholeOneWould(t *testing.T) {
 		_, err := s.runBackup(time.Second, 5*time.Second)
 		records, left := named(s.vault, "/backup-"), named(s.vault, ".block.")
 		s.require(err != nil && len(records) == 2 && len(left) < len(objects), "after %v there are %v, and %d of %d blocks", err, records, len(left), len(objects))
-		s.acked, s.vault.changed = owed, func() {}
+		s.acked, s.vault.changed, s.vault.refuses = owed, func() {}, func(string) bool { return false }
 		heir, plan := s.restored(s.buckets[backupURL])
 		s.require(plan.Until == whole.Began, "the plan is %+v", plan)
 		heir.holdsAll(0)

@@ -215,6 +215,9 @@ func (t *trial) loseEverything() {
 		claims := func(e *entry, acknowledged time.Duration) bool {
 			p := line.Place([]byte(e.meter), e.time)
 			onTime := acknowledged < time.Duration(e.time-sim.Epoch.UnixNano())+catalog.Grace(t.settings.LateWindow)-clockSlack
+			if p != nil && e.time < plan.CutOffs[p.Group] {
+				return true // Reads call that time complete.
+			}
 			return (e.time < plan.Until || onTime && e.time < plan.OnTimeUntil) && (p == nil || !slices.Contains(plan.Unknown, p.Group))
 		}
 		for _, e := range t.ledger.all {
@@ -225,6 +228,9 @@ func (t *trial) loseEverything() {
 		t.disaster.claimed = func(e *entry) bool { return claims(e, e.stored) }
 	}
 	heir := t.restoreFrom(plan, source)
+	if t.disaster.kind == keptBucket {
+		t.acceptCutOffs(heir)
+	}
 	for _, summed := range []bool{false, true} {
 		t.await("reading the restored cluster", recoveryLimit, func() error {
 			t.check("the restored cluster", t.gapsOnlyOf(heir))
@@ -233,6 +239,9 @@ func (t *trial) loseEverything() {
 		})
 		// The second answer has to do without the source.
 		t.await("copying the source", recoveryLimit, heir.independent)
+		if !summed {
+			t.await("releasing the loans", recoveryLimit, func() error { return noLoansIn(source) })
+		}
 		source.Failure = 1
 		for _, h := range heir.hosts[1:] {
 			h.machine.CutPower()
@@ -310,6 +319,7 @@ func (s *site) formBy(plan *backup.Plan, source *sim.Bucket) {
 		s.Fail(err)
 	}
 	deadline := sched.After(s, recoveryLimit)
+	s.borrow(plan, source)
 	for _, request.Restore = range steps {
 		s.await("restoring", deadline.Left(), func() error {
 			request.Restore.Time = s.Now()

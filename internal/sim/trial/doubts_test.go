@@ -100,7 +100,7 @@ func (s *site) gapsOnlyOf(heir *site) error {
 	for _, h := range heir.where((*host).up) {
 		for _, group := range h.node.Agent.View().Groups {
 			for _, gap := range group.Gaps {
-				if !s.declared[declaration{group.ID, gap.From, gap.Until}] {
+				if !gap.CutOff && !s.declared[declaration{group.ID, gap.From, gap.Until}] {
 					return fmt.Errorf("lost: group %d declares %s to %s, which its original never did", group.ID, clock(gap.From), clock(gap.Until))
 				}
 			}

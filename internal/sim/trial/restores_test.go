@@ -3,6 +3,7 @@ package trial
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -92,8 +93,11 @@ func TestAMissingBlockCostsOnlyItsOwnPointsAndReadsSaySo(t *testing.T) {
 				}
 			}
 			heir, plan := s.restored(source)
-			a, lostOfA := heir.read("a", 0)
-			z, lostOfZ := heir.read("z", 0)
+			end := slices.Min(append(slices.Collect(maps.Values(plan.CutOffs)), s.Now()))
+			s.require(end > s.acked[len(s.acked)-1]-int64(5*time.Second), "the restore is cut off early")
+			s.acked = slices.DeleteFunc(s.acked, func(at int64) bool { return at >= end })
+			a, lostOfA := heir.readUntil("a", 0, end)
+			z, lostOfZ := heir.readUntil("z", 0, end)
 			stamps, lost := slices.MinFunc([][]int64{a, z}, func(a, b []int64) int { return len(a) - len(b) }), slices.Concat(lostOfA, lostOfZ)
 			s.require(len(lost) == 1 && len(plan.Lacks) == 1, "reads call %v lost, and the plan lacks %v", lost, plan.Lacks)
 			want := slices.DeleteFunc(slices.Clone(s.acked), func(at int64) bool { return lost[0].From <= at && at < lost[0].Until })
@@ -228,33 +232,11 @@ func TestASourceThatRunsAgainKeepsWhatARestoredClusterHasYetToCopy(t *testing.T)
 		s.Sleep(18 * time.Second)
 		heir, own, startAgain := s.restoredSlowly()
 		heir.mergeEvery(time.Minute)
-		before := contentsOf(s.cold.Objects)
-		s.Sleep(10 * time.Second)
-		s.require(reflect.DeepEqual(contentsOf(s.cold.Objects), before) && len(named(s.cold.Objects, "/loan-")) == 0, "a source that is still was written")
 		startAgain()
 		s.Sleep(200 * time.Second)
 		own.refuses = func(string) bool { return false }
 		heir.await("copying the source", time.Minute, heir.independent)
-		s.Sleep(5 * time.Second)
-		s.cold.Failure = 1
-		heir.holdsAll(0)
-	})
-}
-
-func TestARestoredClusterFollowsTheMergesOfASourceThatRunsAgain(t *testing.T) {
-	inSaver(t, 12*time.Second, func(s *saver) {
-		s.mergeEvery(40 * time.Second)
-		s.writeFor(10)
-		s.Sleep(18 * time.Second)
-		guard(s.cold).refuses = func(name string) bool { return strings.Contains(name, "/loan-") } // The heir's key may only read.
-		heir, own, startAgain := s.restoredSlowly()
-		borrowed := named(s.cold.Objects, ".sum.")
-		startAgain()
-		s.Sleep(150 * time.Second)
-		s.require(len(borrowed) > 4 && !slices.Contains(named(s.cold.Objects, ".sum."), borrowed[0]), "the source has not deleted any of %v", borrowed)
-		own.refuses = func(string) bool { return false }
-		heir.await("copying the source", time.Minute, heir.independent)
-		s.Sleep(5 * time.Second)
+		heir.await("releasing the loans", time.Minute, func() error { return noLoansIn(s.cold) })
 		s.cold.Failure = 1
 		heir.holdsAll(0)
 	})

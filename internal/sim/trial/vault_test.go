@@ -65,6 +65,8 @@ type saver struct {
 	*site
 	vault *guarded
 	acked []int64 // the stamps at which both have reported
+	// keepsCutOffs leaves the loss standing that a restore from a cold store declares.
+	keepsCutOffs bool
 }
 
 func inSaver(t *testing.T, hot time.Duration, script func(*saver)) {
@@ -164,6 +166,9 @@ func (s *saver) restored(source *sim.Bucket, prepare ...func(*saver)) (*saver, *
 	heir.buckets[url] = source
 	heir.formBy(plan, source)
 	heir.await("settling", time.Minute, heir.whole)
+	if !plan.FromBackup && len(plan.Portrait.Gaps) == 0 && !heir.keepsCutOffs {
+		heir.acceptLoss()
+	}
 	return heir, plan
 }
 

@@ -22,7 +22,7 @@ func NewArchive(rt sched.Runtime, b bucket.Bucket) *Archive {
 	return &Archive{Store: objstore.New(rt, b)}
 }
 
-// Group is what backups and loans need of one replica of a group. Anything that it returns may be stale.
+// Group is what a backup needs of one replica of a group. Anything that it returns may be stale.
 type Group interface {
 	// ID returns the cluster's id, and the group's folder in a bucket.
 	ID() (cluster, folder string)

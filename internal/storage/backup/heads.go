@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -14,9 +15,9 @@ import (
 // A cluster's own bucket may hold several histories: those of drills, and those that its disks have forgotten. A restore and a check
 // go by one of them, which must be the same in every folder.
 
-// head is the last sound manifest of one history in a folder.
+// head is the tip by which a folder is restored or checked.
 type head struct {
-	objstore.Head
+	tip
 	// damaged are those that could not be read, and may be later. ambiguity is set if another history has as good a claim.
 	damaged   []string
 	ambiguity error
@@ -59,27 +60,27 @@ func quietOf(m *catalog.Manifest) int64 {
 
 // outranks reports whether a history is the cluster's own beyond doubt. The other must have ended long before. If it is of
 // another site, it must be a copy that has stored nothing of its own: one that has may be the cluster, after it moved.
-func (l *descent) outranks(h, other *objstore.Head) bool {
+func (l *descent) outranks(h, other *tip) bool {
 	own, theirs := h.Receipt, other.Receipt
 	idle := !slices.ContainsFunc(l.storedAt[theirs.Site], func(site uint64) bool { return site != own.Site })
 	return objstore.WrittenAt(h.Manifest)-objstore.WrittenAt(other.Manifest) >= quietOf(h.Manifest) && (own.Site == theirs.Site || own.Moves < theirs.Moves && idle)
 }
 
-func (h *head) ambiguityWith(other *objstore.Head) error {
+func (h *head) ambiguityWith(other *tip) error {
 	if h.Receipt.Site == other.Receipt.Site {
 		return fmt.Errorf("two copies of the cluster wrote to the bucket until the end, up to %s and %s; "+
 			"remove the manifests of the one that is not wanted", h.Name, other.Name)
 	}
-	until := func(h *objstore.Head) string {
+	until := func(h *tip) string {
 		return time.Unix(0, objstore.WrittenAt(h.Manifest)).UTC().Format(time.RFC3339)
 	}
 	return fmt.Errorf("two copies of the cluster wrote to the bucket, at site %d until %s and at site %d until %s; "+
-		"choose one with --site, where 0 is the site at which the cluster was formed", h.Receipt.Site, until(&h.Head), other.Receipt.Site, until(other))
+		"choose one with --site, where 0 is the site at which the cluster was formed", h.Receipt.Site, until(&h.tip), other.Receipt.Site, until(other))
 }
 
 // headOf returns the head by which a group's folder is restored or checked. It has no Manifest if there is none.
 func (t *Archive) headOf(line *descent, group timeline.GroupID, manifests []objstore.Object) (last head, _ error) {
-	heads, damaged, err := t.Heads(manifests, func(m *catalog.Manifest) bool {
+	heads, damaged, err := t.tipsOf(manifests, func(m *catalog.Manifest) bool {
 		sharedUntil := m.InheritedUntil
 		if m.Receipt.Moves < line.moves {
 			sharedUntil = m.PointsUntil()
@@ -88,8 +89,8 @@ func (t *Archive) headOf(line *descent, group timeline.GroupID, manifests []objs
 		return line.disowns(group, m)
 	})
 	if len(heads) > 0 {
-		last.Head = heads[0]
-		if i := slices.IndexFunc(heads[1:], func(other objstore.Head) bool { return !line.outranks(&last.Head, &other) }); i >= 0 {
+		last.tip = heads[0]
+		if i := slices.IndexFunc(heads[1:], func(other tip) bool { return !line.outranks(&last.tip, &other) }); i >= 0 {
 			last.ambiguity = last.ambiguityWith(&heads[1+i])
 		}
 	}
@@ -99,11 +100,11 @@ func (t *Archive) headOf(line *descent, group timeline.GroupID, manifests []objs
 
 // descentOf follows the history that was written last, at the Archive's Site if it has one. Another site is a rival's if it has lost to that in some folder.
 func (t *Archive) descentOf(h *holdings) (*descent, error) {
-	var folders [][]objstore.Head
+	var folders [][]tip
 	var last *catalog.Manifest
 	line := &descent{storedAt: map[uint64][]uint64{}}
 	for _, group := range h.groups() {
-		heads, _, err := t.Heads(h.folders[group].Manifests, func(*catalog.Manifest) bool { return false })
+		heads, _, err := t.tipsOf(h.folders[group].Manifests, func(*catalog.Manifest) bool { return false })
 		if err != nil {
 			return nil, err
 		}
@@ -127,7 +128,7 @@ func (t *Archive) descentOf(h *holdings) (*descent, error) {
 	line.recent, line.groups, line.moves = reachOf(last)-quietOf(last), last.Cluster.Groups, last.Receipt.Moves
 	line.retained = max(last.RetainedFrom, last.Written-int64(last.Cluster.Settings.ColdRetention))
 	for _, heads := range folders {
-		own := slices.IndexFunc(heads, func(h objstore.Head) bool { return h.Receipt.Site == last.Receipt.Site })
+		own := slices.IndexFunc(heads, func(h tip) bool { return h.Receipt.Site == last.Receipt.Site })
 		for _, other := range heads {
 			if site := other.Receipt.Site; own >= 0 && site != last.Receipt.Site && !slices.Contains(line.rivalSites, site) && (t.Site != nil || line.outranks(&heads[own], &other)) {
 				line.rivalSites = append(line.rivalSites, site)
@@ -144,4 +145,33 @@ func outlineOf(m *catalog.Manifest) *catalog.Manifest {
 		outline.Cluster = &cluster.Portrait{Settings: c.Settings, Groups: c.Groups, Time: c.Time, Horizon: c.Horizon}
 	}
 	return outline
+}
+
+// tip is the last sound manifest of one history in a folder.
+type tip struct {
+	Name string
+	*catalog.Manifest
+}
+
+// tipsOf returns the tip of each history in a folder, the one that was written last first. It passes over manifests that are disowned.
+func (t *Archive) tipsOf(manifests []objstore.Object, disowned func(*catalog.Manifest) bool) (heads []tip, damaged []string, _ error) {
+	var strangers []uint64 // the writers of those
+	for _, o := range slices.Backward(manifests) {
+		if o.Writer != 0 && slices.Contains(strangers, o.Writer) || slices.ContainsFunc(heads, func(h tip) bool { return h.Committed(o.Stamp) }) {
+			continue
+		}
+		switch m, err := t.ReadManifest(o); {
+		case errors.Is(err, objstore.ErrDamaged):
+			damaged = append(damaged, err.Error())
+		case err != nil:
+			return nil, nil, err
+		case disowned(m):
+			strangers = append(strangers, o.Writer)
+		case len(heads) > 0 && objstore.WrittenAt(m) > objstore.WrittenAt(heads[0].Manifest):
+			heads = slices.Insert(heads, 0, tip{Name: o.Name, Manifest: m})
+		default:
+			heads = append(heads, tip{Name: o.Name, Manifest: m})
+		}
+	}
+	return heads, damaged, nil
 }

@@ -41,6 +41,8 @@ type Job struct {
 	DoneBytes, TotalBytes atomic.Int64
 	// Part is whole once Copy has succeeded.
 	Part cluster.BackupPart
+	// Borrowers are the clusters whose loans the last pruning met.
+	Borrowers []string
 
 	to                *Archive
 	clusterID, folder string

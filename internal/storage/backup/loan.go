@@ -1,123 +1,143 @@
 package backup
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
 	"path"
 	"slices"
-	"time"
+	"strings"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
-// A restored group borrows objects from a bucket whose own cluster may run again, and then deletes what it no longer needs. So a
-// group that sees that cluster at work leaves a loan in its folder, which names what must stay. The loan lapses unless it is
-// renewed, since the restored cluster may be thrown away. A cluster's own bucket in which nothing stirs is only read.
-
-const (
-	// A loan outlasts a day's silence of its borrower.
-	loanRenewal = 6 * time.Hour
-	loanTerm    = 24*time.Hour + loanRenewal
+var (
+	// ErrPruned refuses a restore of a backup that is being deleted.
+	ErrPruned = errors.New("a later backup has just pruned that one; run the command again, with a later --as-of or none")
+	// ErrNoLoan refuses a restore whose source could delete what the new cluster has yet to copy.
+	ErrNoLoan = errors.New("the source takes no loan")
 )
 
-// Loans is a restored group's side of that. It is for one task.
-type Loans struct {
-	Store *objstore.Store
-	Group Group
-
-	folders map[[2]string]*lender // by URL and folder
-}
-
-type lender struct {
-	manifests []objstore.Object // at the last look
-	stirs     bool
-	due       time.Duration
-}
-
-// Renew does what is due for a catalog's borrowed segments, and for the copies that the replica borrows from a URL. The group was
-// restored from the manifest of that name.
-func (l *Loans) Renew(c *catalog.Catalog, url string, copies []catalog.Copy, manifest string) (err error) {
-	borrowed := map[[2]string][]string{}
-	add := func(url, name string) {
-		key := [2]string{url, path.Dir(name)}
-		borrowed[key] = append(borrowed[key], name)
+// lend notes that the group which is restored from an origin needs an object of the bucket at a URL.
+func (p *Plan) lend(origin *cluster.Origin, url, name string) {
+	lender := cluster.Lender{URL: url, Folder: path.Dir(name)}
+	if p.lent[lender] = append(p.lent[lender], name); !slices.Contains(origin.Lenders, lender) {
+		origin.Lenders = append(origin.Lenders, lender)
 	}
-	for _, s := range c.Segments {
-		if s.Source != "" && !s.Damaged {
-			add(s.Source, s.Name)
+}
+
+// lenders returns the folders that the plan reads from, in order.
+func (p *Plan) lenders() (all []cluster.Lender) {
+	for _, group := range slices.Sorted(maps.Keys(p.Origins)) {
+		all = append(all, p.Origins[group].Lenders...)
+	}
+	return all
+}
+
+// withLenders runs a call on the bucket of each folder that a plan reads from.
+func (t *Archive) withLenders(p *Plan, call func(bucket.Bucket, cluster.Lender) error) error {
+	lenders := p.lenders()
+	return sched.Parallel(t.Runtime, len(lenders), objstore.ReadsAtOnce, func(i int) (err error) {
+		b := t.Bucket.Bucket
+		if lenders[i].URL != p.url {
+			if b, err = t.OpenOther(lenders[i].URL); err != nil {
+				return err
+			}
 		}
-	}
-	for _, copied := range copies {
-		add(url, copied.Object)
-	}
-	if l.folders == nil {
-		l.folders = map[[2]string]*lender{}
-	}
-	for _, key := range slices.SortedFunc(maps.Keys(borrowed), func(a, b [2]string) int { return slices.Compare(a[:], b[:]) }) {
-		if l.folders[key] == nil {
-			l.folders[key] = new(lender)
-		}
-		err = errors.Join(err, l.renew(l.folders[key], key[0], key[1], manifest, borrowed[key]))
-	}
-	return err
+		return call(b, lenders[i])
+	})
 }
 
-func (l *Loans) renew(from *lender, url, folder, manifest string, names []string) error {
-	rt := l.Store.Runtime
-	if rt.Elapsed() < from.due {
-		return nil
-	}
-	from.due = rt.Elapsed() + objstore.Beat(l.Group.Settings())
-	source, err := l.Store.OpenOther(url)
+// Borrow puts a loan to a cluster into each folder that a plan reads from. The note says when and where it was taken.
+// After an error some of the loans may be there.
+func (t *Archive) Borrow(p *Plan, borrower string, note catalog.Loan) error {
+	err := t.withLenders(p, func(b bucket.Bucket, from cluster.Lender) error {
+		loan := note
+		loan.Objects = p.lent[from]
+		data := loan.Encode()
+		return b.Put(objstore.LoanName(from.Folder, borrower), bytes.NewReader(data), int64(len(data)))
+	})
 	if err != nil {
-		return err
+		return fmt.Errorf("%w: %w", ErrNoLoan, err)
 	}
-	if !from.stirs {
-		listed, err := NewArchive(rt, source).ListManifests(folder)
-		if err != nil {
-			return err
+	// Pruning deletes the record and the manifests before it last reads the loans, so a backup that still has them is safe.
+	for _, name := range p.anchors() {
+		if there, err := objstore.Has(t.Bucket, name); !there {
+			return cmp.Or(err, ErrPruned)
 		}
-		// A cluster on older disks writes manifests that are not the last by their names.
-		from.stirs = len(listed) > 0 && (listed[len(listed)-1].Name != manifest || from.manifests != nil && !slices.Equal(listed, from.manifests))
-		from.manifests = listed
 	}
-	if !from.stirs {
-		return nil
-	}
-	borrower, _ := l.Group.ID()
-	until := max(l.Group.Aged(), l.Group.Receipt().Clock) + int64(loanTerm)
-	if err := objstore.PutLoan(source, folder, until, borrower, &catalog.Loan{Objects: names}); err != nil {
-		return err
-	}
-	from.due = rt.Elapsed() + loanRenewal
 	return nil
 }
 
-// ErrPruned refuses a restore of a backup that is being deleted.
-var ErrPruned = errors.New("a later backup has just pruned that one; run the command again, with a later --as-of or none")
-
-// Borrow keeps a backup from being pruned before the restored groups have opened, which may take any time. Each loan names a manifest,
-// which keeps all that it needs.
-func (t *Archive) Borrow(p *Plan, now int64) error {
-	if !p.FromBackup {
-		return nil
-	}
-	for _, group := range slices.Sorted(maps.Keys(p.Origins)) {
-		manifest := p.Origins[group].Manifest
-		borrower := fmt.Sprintf("%016x", t.Runtime.Rand()) // The cluster has no id yet.
-		if err := objstore.PutLoan(t.Bucket, path.Dir(manifest), now+int64(loanTerm), borrower, &catalog.Loan{Objects: []string{manifest}}); err != nil {
-			return err
+// anchors returns the objects that a pruning of the plan's backup would delete first.
+func (p *Plan) anchors() (names []string) {
+	switch {
+	case p.record != "":
+		return []string{p.record}
+	case p.FromBackup:
+		for _, group := range slices.Sorted(maps.Keys(p.Origins)) {
+			names = append(names, p.Origins[group].Manifest)
 		}
 	}
-	if p.record == "" {
-		return nil
+	return names
+}
+
+// Return undoes Borrow, for a cluster that will not be formed from the plan.
+func (t *Archive) Return(p *Plan, borrower string) error {
+	return t.withLenders(p, func(b bucket.Bucket, from cluster.Lender) error {
+		return Release(b, objstore.LoanName(from.Folder, borrower))
+	})
+}
+
+// Release ends a loan. If there is none, it only reads.
+func Release(b bucket.Bucket, loan string) error {
+	if there, err := objstore.Has(b, loan); !there {
+		return err
 	}
-	// Pruning deletes the record before it reads the loans.
-	there, err := objstore.Has(t.Bucket, p.record)
-	if err == nil && !there {
-		err = ErrPruned
+	err := b.Delete(loan)
+	if versioned, ok := b.(bucket.Versioned); ok && err == nil {
+		_ = versioned.Purge(loan, func(name string) bool { return name == loan }) // Its versions hold no points.
 	}
 	return err
+}
+
+// A Borrower is a cluster with loans in a bucket.
+type Borrower struct {
+	Cluster string `json:"cluster"`
+	// Taken and Router are those of a catalog.Loan. They are missing from one that is damaged or of an earlier release.
+	Taken  int64  `json:"taken,omitempty"`
+	Router string `json:"router,omitempty"`
+	// Loans are the names of the objects.
+	Loans []string `json:"loans"`
+}
+
+// Borrowers returns those of the bucket, in order of id.
+func (t *Archive) Borrowers() ([]Borrower, error) {
+	found := map[string]*Borrower{}
+	err := t.Bucket.List("", func(name string, size int64) error {
+		// Deeper folders are under the prefix of another cluster.
+		id := objstore.BorrowerOf(name)
+		if id == "" || strings.Count(name, "/") != 2 {
+			return nil
+		}
+		if found[id] == nil {
+			found[id] = &Borrower{Cluster: id}
+			if loan, err := objstore.ReadWhole(t.Store, name, size, catalog.DecodeLoan); err == nil {
+				found[id].Taken, found[id].Router = loan.Taken, loan.Router
+			}
+		}
+		found[id].Loans = append(found[id].Loans, name)
+		return nil
+	})
+	all := []Borrower{}
+	for _, id := range slices.Sorted(maps.Keys(found)) {
+		all = append(all, *found[id])
+	}
+	return all, err
 }

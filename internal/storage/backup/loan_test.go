@@ -2,7 +2,9 @@ package backup
 
 import (
 	"errors"
+	"fmt"
 	"math"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -15,22 +17,29 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
-// borrowFrom restores the rig's group from a bucket. It returns the first catalog, and the step that renews its loans.
+const heir = "00000000000000c2"
+
+// borrowFrom restores the rig's group from a bucket. It returns the first catalog, and the step that releases its loans.
 func borrowFrom(r *coldtest.Rig, source bucket.Bucket) (*catalog.Catalog, func()) {
 	r.T.Helper()
-	l := r.Lead()
-	own := opening(l, source)
-	plan, err := NewArchive(r, source).PlanRestore("source", "", math.MaxInt64)
+	archive := NewArchive(r, source)
+	plan, err := archive.PlanRestore("source", "", math.MaxInt64)
+	if err == nil {
+		err = archive.Borrow(plan, heir, catalog.Loan{})
+	}
 	if err != nil {
 		r.T.Fatal(err)
 	}
-	image, err := OpenImage(own, plan.Origins[1])
-	if err != nil || len(image.First.Segments) == 0 {
-		r.T.Fatalf("the group borrows no segment: %v", err)
+	open := func() *Image {
+		image, err := OpenImage(opening(r.Lead(), source), plan.Origins[1])
+		if err != nil || len(image.First.Segments) == 0 {
+			r.T.Fatalf("the group borrows no segment: %v", err)
+		}
+		return image
 	}
-	loans := &Loans{Store: own, Group: l}
-	return image.First, func() {
-		if err := loans.Renew(image.First, "source", image.AllCopies(), plan.Origins[1].Manifest); err != nil {
+	return open().First, func() {
+		open() // A replica may need the manifest until then.
+		if err := archive.Return(plan, heir); err != nil {
 			r.T.Fatal(err)
 		}
 	}
@@ -45,27 +54,37 @@ func missingFrom(r *coldtest.Rig, b bucket.Bucket, c *catalog.Catalog) []catalog
 	return slices.DeleteFunc(slices.Clone(c.Segments), func(s catalog.Segment) bool { return held.Bytes[s.Name] > 0 })
 }
 
-func TestALoanKeepsExpiredSegmentsForAsLongAsItIsRenewed(t *testing.T) {
+func TestALoanKeepsExpiredSegmentsUntilItIsReleased(t *testing.T) {
 	t.Parallel()
 	r := coldtest.New(t, time.Minute)
 	r.QuietFrom = coldtest.Origin + int64(time.Hour)
 	k := newKeeper(r)
 	r.MustRun(k, 3*time.Hour, time.Minute)
-	borrowed, renew := borrowFrom(r, r.Objects)
-	before := r.Names()
-	if renew(); !slices.Equal(r.Names(), before) {
-		t.Error("a source that is still was written")
-	}
-	for range 3 * 24 * 6 {
-		r.MustRun(k, 10*time.Minute, 10*time.Minute)
-		renew()
-	}
-	r.MustRun(k, day-time.Hour, 10*time.Minute)
-	if missing, problems := missingFrom(r, r.Objects, borrowed), k.Health().Problems(); len(missing) > 0 || len(problems) != 1 {
+	borrowed, release := borrowFrom(r, r.Objects)
+	r.MustRun(k, day, 10*time.Minute)
+	r.MustRun(k, 400*day, day)
+	if missing, problems := missingFrom(r, r.Objects, borrowed), k.Health().Problems(); len(missing) > 0 || len(problems) != 1 || !strings.Contains(problems[0].Message, heir) {
 		t.Errorf("the source has deleted %v, and says %v", missing, problems)
 	}
-	if r.MustRun(k, loanRenewal+3*time.Hour, 10*time.Minute); len(r.Names()) > 0 || len(k.Health().Problems()) > 0 {
+	release()
+	if r.MustRun(k, 3*time.Hour, 10*time.Minute); len(r.Names()) > 0 || len(k.Health().Problems()) > 0 {
 		t.Errorf("%v outlived the loan, and the source says %v", r.Names(), k.Health().Problems())
+	}
+}
+
+func TestTheDatedLoanOfAnEarlierReleaseStandsAndIsListed(t *testing.T) {
+	t.Parallel()
+	r := coldtest.NewMerging(t)
+	k := newKeeper(r)
+	r.MustRun(k, 30*time.Second, time.Second)
+	borrowed := r.Applied
+	name := fmt.Sprintf("%s/1%s%d-%s", coldtest.ClusterID, objstore.LoanPrefix, r.Clock, heir)
+	r.PutObject(name, (&catalog.Loan{Objects: catalog.Names(borrowed.Segments)}).Encode())
+	if r.MustRun(k, 250*time.Second, time.Second); len(missingFrom(r, r.Objects, borrowed)) > 0 {
+		t.Errorf("the source has deleted %v", missingFrom(r, r.Objects, borrowed))
+	}
+	if listed, err := NewArchive(r, r.Objects).Borrowers(); err != nil || !reflect.DeepEqual(listed, []Borrower{{Cluster: heir, Loans: []string{name}}}) {
+		t.Errorf("the bucket lists %+v and %v", listed, err)
 	}
 }
 
@@ -74,9 +93,7 @@ func TestADamagedLoanKeepsEverySegment(t *testing.T) {
 	r := coldtest.NewMerging(t)
 	k := newKeeper(r)
 	r.MustRun(k, 30*time.Second, time.Second)
-	borrowed, renew := borrowFrom(r, r.Objects)
-	r.MustRun(k, time.Second, time.Second)
-	renew()
+	borrowed, _ := borrowFrom(r, r.Objects)
 	r.PutObject(r.Names()[slices.IndexFunc(r.Names(), func(name string) bool { return strings.Contains(name, objstore.LoanPrefix) })], []byte("garbled"))
 	if r.MustRun(k, 250*time.Second, time.Second); len(missingFrom(r, r.Objects, borrowed)) > 0 {
 		t.Errorf("the source has deleted %v", missingFrom(r, r.Objects, borrowed))
@@ -90,38 +107,18 @@ func TestPruningKeepsWhatARestoredClusterBorrows(t *testing.T) {
 	g := backingUpTo(r, target)
 	r.MustRun(g.keeper, 28*time.Second, time.Second)
 	g.backUp()
-	borrowed, renew := borrowFrom(r, target)
+	borrowed, release := borrowFrom(r, target)
 	r.MustRun(g.keeper, 250*time.Second, time.Second)
 	for range 4 {
+		r.Clock += int64(month)
 		g.backUp()
-		renew()
 	}
 	if missing := missingFrom(r, target, borrowed); len(missing) > 0 {
 		t.Errorf("pruning has deleted %v", missing)
 	}
-	r.Clock += int64(loanTerm)
+	release()
 	if g.backUp(); len(missingFrom(r, target, borrowed)) < len(borrowed.Segments) {
 		t.Error("a segment outlived the loan")
-	}
-}
-
-func TestASourcesSlowClocksEndNoLoan(t *testing.T) {
-	t.Parallel()
-	r, target := coldtest.NewMerging(t), membucket.New()
-	r.QuietFrom = coldtest.Origin + int64(5*time.Second)
-	g := backingUpTo(r, target)
-	r.MustRun(g.keeper, 28*time.Second, time.Second)
-	g.backUp()
-	borrowed, renew := borrowFrom(r, target)
-	r.MustRun(g.keeper, 250*time.Second, time.Second)
-	g.backUp()
-	renew()
-	for _, ahead := range []time.Duration{-2 * day, 0, 0} {
-		g.Ahead = int64(ahead)
-		g.backUp()
-	}
-	if missing := missingFrom(r, target, borrowed); len(missing) > 0 {
-		t.Errorf("pruning has deleted %v", missing)
 	}
 }
 
@@ -140,16 +137,18 @@ func TestARestoreOfAnEarlierBackupKeepsItOrIsRefused(t *testing.T) {
 	second := g.backUp()
 	tooSlow := plan(first)
 	g.backUp()
-	if err := archive.Borrow(plan(second), g.Clock); err != nil {
+	if err := archive.Borrow(plan(second), heir, catalog.Loan{}); err != nil {
 		t.Fatal(err)
 	}
-	if err := archive.Borrow(tooSlow, g.Clock); !errors.Is(err, ErrPruned) {
+	if err := archive.Borrow(tooSlow, "00000000000000c3", catalog.Loan{}); !errors.Is(err, ErrPruned) {
 		t.Errorf("a restore of a backup that was pruned gives %v", err)
 	}
 	g.backUp()
 	g.backUp()
 	plan(second)
-	g.Clock += int64(loanTerm)
+	if err := archive.Return(plan(second), heir); err != nil {
+		t.Fatal(err)
+	}
 	g.backUp()
 	if _, err := archive.PlanRestore("", "", second); !errors.Is(err, errTooLate) {
 		t.Errorf("after the loan, a restore gives %v", err)
@@ -163,7 +162,7 @@ func TestARestoreOfTheNewestBackupKeepsItOrIsRefused(t *testing.T) {
 		archive, began := NewArchive(g, target), g.backUp()
 		plan, err := archive.PlanRestore("", "", math.MaxInt64)
 		if err == nil && inTime {
-			err = archive.Borrow(plan, g.Clock)
+			err = archive.Borrow(plan, heir, catalog.Loan{})
 		}
 		if err != nil {
 			t.Fatal(err)
@@ -171,7 +170,7 @@ func TestARestoreOfTheNewestBackupKeepsItOrIsRefused(t *testing.T) {
 		g.backUp()
 		g.backUp()
 		if !inTime {
-			if err := archive.Borrow(plan, g.Clock); !errors.Is(err, ErrPruned) {
+			if err := archive.Borrow(plan, heir, catalog.Loan{}); !errors.Is(err, ErrPruned) {
 				t.Errorf("a restore of a backup that was pruned gives %v", err)
 			}
 		} else if left, err := archive.PlanRestore("", "", began); err != nil || len(left.Lacks) > 0 {

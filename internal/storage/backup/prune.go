@@ -115,10 +115,11 @@ func (b *Job) outdated(name string, kept retention, needed map[string]bool) bool
 }
 
 func (b *Job) pruneObjects(chosen func(owner string) bool, needed map[string]bool) error {
-	lent, err := b.to.LentFrom(b.folder, b.Group.Aged())
+	lent, err := b.to.LentFrom(b.folder)
 	if err != nil {
 		return err
 	}
+	b.Borrowers = lent.Borrowers
 	return b.deleteAll(b.folder+"/", func(o objstore.Object) bool { return chosen(o.Owner) && !needed[o.Owner] && !lent.Keeps(o) })
 }
 
@@ -243,13 +244,13 @@ func (b *Job) pruneManifests(kept retention) (needed map[string]bool, err error)
 			return nil, fmt.Errorf("%w: %s is not listed", objstore.ErrDamaged, name)
 		}
 	}
-	lent, err := b.to.LentFrom(b.folder, b.Group.Aged())
+	lent, err := b.to.LentFrom(b.folder)
 	if err != nil {
 		return nil, err
 	}
 	needed = map[string]bool{}
 	for _, o := range listed {
-		named := slices.Contains(kept.manifests, o.Name) || lent.Owners[o.Name]
+		named := slices.Contains(kept.manifests, o.Name) || lent.Keeps(o)
 		m, err := b.to.ReadManifest(o)
 		switch {
 		case errors.Is(err, objstore.ErrDamaged) && kept.outlives(o.Name):

@@ -51,12 +51,13 @@ type Plan struct {
 	archive     *Archive
 	url         string
 	held        *holdings
-	record      string             // the backup's, if it has one
-	wallClock   int64              // the latest of the stores that wrote the manifests
-	recent      int64              // an older view may be of another history, whatever its revision
-	gathered    cluster.Portrait   // the gaps, the revocations and the times of all the manifests
-	holders     []timeline.GroupID // those with data in the bucket
-	unreachable map[string]error   // those of Borrows that do not answer
+	record      string                      // the backup's, if it has one
+	wallClock   int64                       // the latest of the stores that wrote the manifests
+	recent      int64                       // an older view may be of another history, whatever its revision
+	gathered    cluster.Portrait            // the gaps, the revocations and the times of all the manifests
+	holders     []timeline.GroupID          // those with data in the bucket
+	lent        map[cluster.Lender][]string // the objects that the restore reads
+	unreachable map[string]error            // those of Borrows that do not answer
 }
 
 // PlanRestore reads the manifests of the bucket at a URL, which must be the Archive's. The id may be empty unless the bucket
@@ -92,6 +93,7 @@ func (t *Archive) PlanRestore(url, clusterID string, asOf int64) (*Plan, error) 
 
 func (t *Archive) newPlan(url string, held *holdings) *Plan {
 	p := &Plan{Until: math.MaxInt64, OnTimeUntil: math.MaxInt64, Oldest: math.MaxInt64, OldestHot: math.MaxInt64, archive: t, url: url, held: held}
+	p.lent, p.CutOffs = map[cluster.Lender][]string{}, map[timeline.GroupID]int64{}
 	p.Origins, p.Unreadable, p.unreachable = map[timeline.GroupID]*cluster.Origin{}, map[timeline.GroupID][]point.Span{}, map[string]error{}
 	return p
 }
@@ -174,9 +176,13 @@ func (p *Plan) add(group timeline.GroupID, name string, m *catalog.Manifest) {
 		// Another group's manifest may be from after the points came back.
 		all.AddGaps(group, m.Cluster.Gaps[group]...)
 	}
-	p.addSegments(group, m)
 	origin := &cluster.Origin{URL: p.url, Manifest: name, Sealed: max(m.Mirrored, m.Below), Early: m.MirroredOnTime()}
+	p.lend(origin, p.url, name)
+	p.addSegments(group, origin, m)
 	until, onTimeUntil := origin.Sealed, origin.Early
+	if !p.FromBackup {
+		p.CutOffs[group] = until
+	}
 	short := p.addCopies(group, origin, m)
 	// A manifest of format 1 has no horizon, and pledges let points pass one.
 	all.Horizon = max(all.Horizon, origin.Sealed, origin.Early)
@@ -190,7 +196,7 @@ func (p *Plan) add(group timeline.GroupID, name string, m *catalog.Manifest) {
 }
 
 // addSegments declares no gap for one that is missing. Its reads fail, until an operator puts it back.
-func (p *Plan) addSegments(group timeline.GroupID, m *catalog.Manifest) {
+func (p *Plan) addSegments(group timeline.GroupID, origin *cluster.Origin, m *catalog.Manifest) {
 	sources := lenders{}
 	for _, s := range m.Segments {
 		err := p.unreachable[s.Source]
@@ -205,6 +211,9 @@ func (p *Plan) addSegments(group timeline.GroupID, m *catalog.Manifest) {
 		}
 		if err != nil {
 			p.Lacks, p.Unreadable[group] = append(p.Lacks, err.Error()), append(p.Unreadable[group], point.Span{From: s.From, To: s.To})
+		}
+		if p.unreachable[s.Source] == nil {
+			p.lend(origin, cmp.Or(s.Source, p.url), s.Name)
 		}
 		if s.Source != "" && !slices.Contains(p.Borrows, s.Source) {
 			p.Borrows = append(p.Borrows, s.Source)
@@ -237,6 +246,7 @@ func (p *Plan) addCopies(group timeline.GroupID, origin *cluster.Origin, m *cata
 			lack(copied.Block, fmt.Errorf("group %d had not finished taking back %s, which overlaps another block", group, copied.Object))
 		default:
 			taken = append(taken, copied)
+			p.lend(origin, p.url, copied.Object)
 			continue
 		}
 		origin.Without = append(origin.Without, copied.Object)
@@ -279,6 +289,7 @@ func (p *Plan) finish() error {
 	return err
 }
 
+// findUnknown finds the groups that Until does not cover, and the time from which each group may lack points.
 func (p *Plan) findUnknown() error {
 	if len(p.holders) == 0 {
 		// All the sealed data had expired, and nothing is known of the time since the last manifests.
@@ -291,7 +302,12 @@ func (p *Plan) findUnknown() error {
 		return err
 	}
 	retained := p.Until - int64(p.Portrait.Settings.ColdRetention)
+	copiedUntil := p.CutOffs
+	p.CutOffs = map[timeline.GroupID]int64{}
 	for _, partition := range line.Partitions() {
+		if from := max(copiedUntil[partition.Group], retained); partition.Until > from {
+			p.CutOffs[partition.Group] = from
+		}
 		known := slices.Contains(p.holders, partition.Group) || slices.Contains(p.Unknown, partition.Group)
 		if !known && partition.From < p.Until && partition.Until > retained {
 			p.Unknown = append(p.Unknown, partition.Group)

@@ -23,6 +23,8 @@ type Run struct {
 	Pending       []timeline.GroupID `json:"pending"`
 	FinishedBytes int64              `json:"finished_bytes"`
 	Recorded      bool               `json:"recorded,omitempty"`
+	// Borrowers are the restored clusters whose loans have limited the pruning, in order.
+	Borrowers []string `json:"borrowers,omitempty"`
 }
 
 // A GroupCall takes a request for a backup to a group's leader.
@@ -53,6 +55,7 @@ func (r *Run) Advance(rt sched.Runtime, call GroupCall) {
 	asked := r.Pending
 	r.Pending = []timeline.GroupID{}
 	for i, answer := range ask(rt, asked, r.BackupRequest, call) {
+		r.Borrowers = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Borrowers, answer.Borrowers))))
 		// A group that is in trouble prunes after the next backup.
 		if !answer.Whole && answer.Trouble == "" {
 			r.Pending = append(r.Pending, asked[i])

@@ -130,9 +130,12 @@ func (v *Volume) Encode() []byte { return wrap(v) }
 // DecodeVolume returns the volume that was encoded.
 func DecodeVolume(encoded []byte) (*Volume, error) { return decodeBody[Volume](encoded) }
 
-// Loan names the segments and copies in a folder that a restored cluster has yet to copy.
+// Loan names the manifest, the segments and the copies in a folder that a restored cluster may still need.
 type Loan struct {
 	Objects []string `json:"objects"`
+	// Taken is when, by the clock of the command, and Router is the address that this restored to. They only help an operator.
+	Taken  int64  `json:"taken,omitempty"`
+	Router string `json:"router,omitempty"`
 }
 
 // Encode returns the bytes that DecodeLoan reads.

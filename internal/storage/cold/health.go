@@ -19,8 +19,8 @@ type Health struct {
 	Doubts bool
 	// searched says that the Keeper has looked for such points.
 	searched bool
-	// lends says that the last sweep left dead objects for a restored cluster.
-	lends bool
+	// borrowers names the restored clusters for whose loans the last sweep left dead objects.
+	borrowers string
 	// Refused says that the last upload of some kind failed. A bucket that is nearly full still takes manifests.
 	Refused bool
 	// The last outcomes of looking for the mark, putting a manifest, and removing old versions.
@@ -58,9 +58,9 @@ func (h Health) Problems() (problems []cluster.Problem) {
 		add("bucket_rival", "A copy of this cluster, or a history that its disks have forgotten, has just written to the same bucket. All is served, "+
 			"but nothing there is deleted until a day after that has stopped. `wattshed check-cold` lists its manifests.")
 	}
-	if h.lends {
-		add("bucket_rival", "A cluster that was restored from this one's bucket may still read from it. All is served, but what that one "+
-			"borrows is not deleted until a day after it has stopped, or has copied it.")
+	if h.borrowers != "" {
+		add("bucket_rival", "Loans keep old objects in the bucket for %s, which was restored from it. All is served. A loan ends once "+
+			"its cluster has copied all. If that cluster is gone, end it with `wattshed loans --release`.", h.borrowers)
 	}
 	if h.purging != nil {
 		add("versions_kept", "The bucket may keep versions of expired data: %v", h.purging)

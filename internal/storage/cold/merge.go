@@ -20,9 +20,6 @@ func (k *Keeper) merge() (bool, error) {
 	merged, sources := k.nextMerge()
 	replaced := sources
 	if k.remake.stands(k.catalog) {
-		if k.remake.wider {
-			return k.withUploadTurn(func() (bool, error) { return true, k.dropBadRemake(k.cutOut(k.remake)) })
-		}
 		merged, sources, replaced = k.remake.next(k.catalog), k.remake.sources, k.remake.window
 	}
 	var inputs []segment

@@ -12,11 +12,9 @@ import (
 // A bucket that is put back may lack a merged window, and still hold what that was made from. The window is then merged again.
 // The old segments cannot be made live instead, since what is dead in one catalog must be dead in all later ones.
 
-// remake is a damaged window, and other segments that have all its points: those of an older manifest or, if the window is
-// borrowed, the wider ones into which its owner has merged it.
+// remake is a damaged window, and the segments of an older manifest that have all its points.
 type remake struct {
 	window, sources []segment
-	wider           bool
 }
 
 // search is the state of the search for those.
@@ -44,7 +42,7 @@ func (r remake) next(c *catalog.Catalog) segment {
 	return next
 }
 
-// findRemake looks now and then for what the buckets can still give of the damaged windows.
+// findRemake looks now and then for what the bucket can still give of the damaged windows.
 func (k *Keeper) findRemake() (bool, error) {
 	now, damaged := k.tier.Runtime.Elapsed(), k.catalog.Usage().Damaged
 	k.search.damaged = min(k.search.damaged, damaged)
@@ -65,22 +63,15 @@ func (k *Keeper) findRemake() (bool, error) {
 		if former.window != nil {
 			standIns = append(standIns, former)
 		}
-		switch {
-		case k.remake.window != nil || slices.Contains(k.search.failed, window[0].Name):
-		case former.whole():
+		if k.remake.window == nil && !slices.Contains(k.search.failed, window[0].Name) && former.whole() {
 			k.remake = remake{window: window, sources: former.sources}
-		default:
-			wider, failure := k.tier.successorsOf(window)
-			if err = errors.Join(err, failure); wider != nil {
-				k.remake = remake{window, wider, true}
-			}
 		}
 	}
 	k.standIns.Store(&standIns)
-	if k.search.due = 0; k.remake.window == nil && err == nil {
+	if k.search.due = 0; k.remake.window == nil {
 		k.search = search{due: now + k.ages.sweep, damaged: damaged}
 	}
-	return k.remake.window != nil, err
+	return k.remake.window != nil, nil
 }
 
 // dropBadRemake gives the remake up for a while, if the failure of a merge shows that its sources are damaged too.

@@ -74,7 +74,7 @@ func (k *Keeper) sight(o objstore.Object, now time.Duration) (sighting, error) {
 			k.rivals.forgotten = forgotten{} // That history goes on.
 		}
 	case err == nil && theirs.Written > 0:
-		s.writtenAt -= time.Duration(max(0, k.group.Aged()-theirs.Written))
+		s.writtenAt -= time.Duration(max(0, k.group.Aged()-objstore.WrittenAt(theirs)))
 		s.local = theirs.Receipt.Site == k.group.Receipt().Site
 		k.recall(&theirs.Catalog, now)
 	}

@@ -134,7 +134,11 @@ func (k *Keeper) sweepBy(earlier *catalog.Catalog) (finished bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	k.health.update(func(h *Health) { h.lends = slices.ContainsFunc(dead, v.lent.Keeps) })
+	k.health.update(func(h *Health) {
+		if h.borrowers = ""; slices.ContainsFunc(dead, v.lent.Keeps) {
+			h.borrowers = strings.Join(v.lent.Borrowers, " and ")
+		}
+	})
 	// The catalog may forget who made an object only once that is gone.
 	finished = !slices.ContainsFunc(dead, func(o objstore.Object) bool { return v.waits(o) || earlier.Committed(o.Stamp) && v.spares(o) })
 	pauseAt := k.tier.Runtime.Elapsed() + k.ages.watch
@@ -169,7 +173,7 @@ func (k *Keeper) judge(earlier *catalog.Catalog, held *objstore.Inventory) (*ver
 	if err := k.noteRivals(held.Manifests); err != nil {
 		return nil, err
 	}
-	lent, err := k.tier.LentFrom(k.folder, k.group.Aged())
+	lent, err := k.tier.LentFrom(k.folder)
 	if err != nil {
 		return nil, err
 	}

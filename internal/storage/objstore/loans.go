@@ -1,59 +1,58 @@
 package objstore
 
 import (
-	"bytes"
 	"errors"
-	"fmt"
+	"path"
 	"slices"
-	"strconv"
 	"strings"
 
-	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
+
+// A restored cluster reads from its source until it has copied all, while the source's own cluster may sweep or prune there. A loan
+// in a group's folder names what must stay. No clock ends it: it lasts until its borrower or an operator releases it.
 
 // LoanPrefix follows a folder in the name of a loan.
 const LoanPrefix = "/loan-"
 
-func PutLoan(source bucket.Bucket, folder string, until int64, borrower string, loan *catalog.Loan) error {
-	data := loan.Encode()
-	return source.Put(fmt.Sprintf("%s%s%d-%s", folder, LoanPrefix, until, borrower), bytes.NewReader(data), int64(len(data)))
+// LoanName names the loan of a folder to a cluster. Cluster format 2 wrote a date in the place of "for", and would end a loan by it.
+func LoanName(folder, borrower string) string { return folder + LoanPrefix + "for-" + borrower }
+
+// BorrowerOf returns the cluster that an object lends to, or "" if the object is no loan.
+func BorrowerOf(name string) string {
+	if !strings.HasPrefix("/"+path.Base(name), LoanPrefix) {
+		return ""
+	}
+	return name[strings.LastIndex(name, "-")+1:]
 }
 
 // Lent is what the loans in a folder keep.
 type Lent struct {
-	Owners map[string]bool
-	all    bool // a loan is damaged
+	// Borrowers are the ids of their clusters, in order.
+	Borrowers []string
+	owners    map[string]bool
+	all       bool // a loan is damaged
 }
 
-func (l Lent) Keeps(o Object) bool { return !o.Manifest && (l.all || l.Owners[o.Owner]) }
+// Keeps reports whether an object must stay.
+func (l Lent) Keeps(o Object) bool { return l.all || l.owners[o.Owner] }
 
-// LentFrom reads a folder's loans, and removes those that have lapsed by a time.
-func (t *Store) LentFrom(folder string, now int64) (Lent, error) {
-	kept := Lent{Owners: map[string]bool{}}
-	var lapsed []string
+// LentFrom reads a folder's loans.
+func (t *Store) LentFrom(folder string) (Lent, error) {
+	kept := Lent{owners: map[string]bool{}}
 	err := t.Bucket.List(folder+LoanPrefix, func(name string, size int64) error {
-		digits, _, _ := strings.Cut(strings.TrimPrefix(name, folder+LoanPrefix), "-")
-		until, err := strconv.ParseInt(digits, 10, 64)
-		if err == nil && until <= now {
-			lapsed = append(lapsed, name)
-			return nil
-		}
+		kept.Borrowers = append(kept.Borrowers, BorrowerOf(name))
 		loan, err := ReadWhole(t, name, size, catalog.DecodeLoan)
 		if errors.Is(err, ErrDamaged) {
 			kept.all = true
 			return nil
 		}
 		for i := 0; err == nil && i < len(loan.Objects); i++ {
-			kept.Owners[loan.Objects[i]] = true
+			kept.owners[loan.Objects[i]] = true
 		}
 		return err
 	})
-	for i := 0; err == nil && i < len(lapsed); i++ {
-		err = t.Bucket.Delete(lapsed[i])
-	}
-	if versioned, ok := t.Bucket.Bucket.(bucket.Versioned); ok && len(lapsed) > 0 {
-		_ = versioned.Purge(folder+LoanPrefix, func(name string) bool { return slices.Contains(lapsed, name) }) // They hold no points.
-	}
+	slices.Sort(kept.Borrowers)
+	kept.Borrowers = slices.Compact(kept.Borrowers)
 	return kept, err
 }

@@ -1,9 +1,7 @@
 package objstore
 
 import (
-	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -55,39 +53,10 @@ func RivalWait(s *cluster.Settings) time.Duration {
 	return max(min(24*time.Hour, s.ColdRetention/4), QuietBeats*Beat(s))
 }
 
-// Head is the last sound manifest of one history in a folder.
-type Head struct {
-	Name string
-	*catalog.Manifest
-}
-
 // WrittenAt returns the time that live points bore when a manifest was written. Written itself lags after a stop of all nodes.
 func WrittenAt(m *catalog.Manifest) int64 {
 	if m.Cluster == nil {
 		return m.Written
 	}
 	return max(m.Written, m.Cluster.Time)
-}
-
-// Heads returns the head of each history in a folder, the one that was written last first. It passes over manifests that are disowned.
-func (t *Store) Heads(manifests []Object, disowned func(*catalog.Manifest) bool) (heads []Head, damaged []string, _ error) {
-	var strangers []uint64 // the writers of those
-	for _, o := range slices.Backward(manifests) {
-		if o.Writer != 0 && slices.Contains(strangers, o.Writer) || slices.ContainsFunc(heads, func(h Head) bool { return h.Committed(o.Stamp) }) {
-			continue
-		}
-		switch m, err := t.ReadManifest(o); {
-		case errors.Is(err, ErrDamaged):
-			damaged = append(damaged, err.Error())
-		case err != nil:
-			return nil, nil, err
-		case disowned(m):
-			strangers = append(strangers, o.Writer)
-		case len(heads) > 0 && WrittenAt(m) > WrittenAt(heads[0].Manifest):
-			heads = slices.Insert(heads, 0, Head{Name: o.Name, Manifest: m})
-		default:
-			heads = append(heads, Head{Name: o.Name, Manifest: m})
-		}
-	}
-	return heads, damaged, nil
 }

@@ -36,7 +36,7 @@ func (m *Replica) AwaitedFrom() int64 {
 	from, below := int64(math.MaxInt64), m.engine.Catalog().Below
 	for _, gap := range m.group().Gaps {
 		// What a copy has of cold time cannot be added, however long the rest waits.
-		if gap.Until > below || gap.Shown.Index == 0 {
+		if !gap.CutOff && (gap.Until > below || gap.Shown.Index == 0) {
 			from = min(from, gap.From)
 		}
 	}

@@ -1,0 +1,60 @@
+package scenarios_test
+
+import (
+	"bytes"
+	"os/exec"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/command/local"
+	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
+)
+
+func TestARestoreNeedsALoanOrConsentAndLoansCanBeListedAndReleased(t *testing.T) {
+	own, backups := newSwitchedStore(t), newSwitchedStore(t)
+	r := start(t, local.Config{Stores: 1}, append(quicklyCold, "--cold-url="+own.url)...)
+	r.write(spread(time.Now()))
+	own.awaitMore(1)
+	r.command("backup", "--to", backups.url)
+	restore := func(settings ...string) (*rig, string) {
+		var said bytes.Buffer
+		heir := &rig{T: t, acked: r.acked, config: local.Config{Dir: t.TempDir(), Stores: 1, RestoreFrom: backups.url, Said: &said, Settings: settings}}
+		heir.resume()
+		return heir, said.String()
+	}
+	loans := func(args ...string) string {
+		out, _ := exec.Command(localtest.Binary(t), append([]string{"loans", "--from", backups.url}, args...)...).CombinedOutput()
+		return string(out)
+	}
+
+	backups.full.Store(true)
+	refused, err := local.Start(t.Context(), local.Config{Binary: localtest.Binary(t), Dir: t.TempDir(), Stores: 1, RestoreFrom: backups.url})
+	if err == nil {
+		refused.Close()
+		t.Fatal("a source that takes no loan was restored without consent")
+	}
+	r.must(localtest.Contains(err.Error(), "takes no loan", "--without-loan"))
+	heir, _ := restore("--without-loan")
+	heir.checkReadings()
+	heir.Close()
+	backups.full.Store(false)
+
+	// This drill cannot copy the cold segments, and is thrown away.
+	slow := newSwitchedStore(t)
+	slow.refused.Store(new(".sum."))
+	heir, said := restore("--cold-url=" + slow.url)
+	heir.Close()
+	id := regexp.MustCompile(`--release (\S+)`).FindStringSubmatch(said)
+	if id == nil {
+		t.Fatalf("restore said: %s", said)
+	}
+	r.must(localtest.Contains(loans(), id[1]))
+	r.must(localtest.Contains(r.command("backup", "--to", backups.url), "--release "+id[1]))
+	r.must(localtest.Contains(loans("--release", "unknown"), "no loan to"))
+	r.must(localtest.Contains(loans("--release", id[1]), "has no loans"))
+
+	heir, _ = restore()
+	backups.await("the restored cluster has released its loans", func() bool { return len(backups.objects("/loan-")) == 0 })
+	heir.checkReadings()
+}
