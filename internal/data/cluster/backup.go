@@ -19,6 +19,8 @@ type BackupRequest struct {
 	// A group that is sent no Parts copies its own. One that is sent them all closes the backup: it writes the record
 	// if there is none, and then prunes its folder.
 	Parts map[timeline.GroupID]BackupPart `json:"parts,omitempty"`
+	// Attempt rises whenever some groups have to make their parts again.
+	Attempt int `json:"attempt,omitempty"`
 	// MakeRoom asks a group whose part is whole to prune as if the bucket had refused its own object.
 	MakeRoom bool `json:"make_room,omitempty"`
 }
@@ -26,6 +28,8 @@ type BackupRequest struct {
 // BackupPart is what one group has put into a backup.
 type BackupPart struct {
 	Manifest string `json:"manifest"`
+	// Draft names the object that keeps the part from being pruned until the backup has its record.
+	Draft string `json:"draft,omitempty"`
 	// Number is above that of every backup that was whole when the group began.
 	Number uint64 `json:"number"`
 	Bytes  int64  `json:"bytes"`
@@ -54,6 +58,8 @@ type BackupAnswer struct {
 	Part *BackupPart `json:"part,omitempty"`
 	// Refused is set if the Trouble is that the bucket did not take an object.
 	Refused bool `json:"refused,omitempty"`
+	// Dropped are the groups whose parts were pruned before the record could be written.
+	Dropped []timeline.GroupID `json:"dropped,omitempty"`
 	// Borrowers are the restored clusters whose loans limit what the group may prune.
 	Borrowers []string `json:"borrowers,omitempty"`
 }

@@ -54,8 +54,10 @@ type backups struct {
 }
 
 // find returns the work for one step of a backup, or nil.
-func (all *backups) find(id string, step backupStep) *backupWork {
-	if i := slices.IndexFunc(all.latest, func(b *backupWork) bool { return b.Request.ID == id && b.step() == step }); i >= 0 {
+func (all *backups) find(request *cluster.BackupRequest) *backupWork {
+	if i := slices.IndexFunc(all.latest, func(b *backupWork) bool {
+		return b.Request.ID == request.ID && b.Request.Attempt == request.Attempt && b.step() == stepOf(request)
+	}); i >= 0 {
 		return all.latest[i]
 	}
 	return nil
@@ -64,8 +66,6 @@ func (all *backups) find(id string, step backupStep) *backupWork {
 // backupWork's own fields are guarded by the mutex of its backups.
 type backupWork struct {
 	backup.Job
-	// copied is the work that made the group's part, if this work closes the same backup.
-	copied  *backup.Job
 	lease   sched.Deadline
 	running bool
 	whole   bool
@@ -103,6 +103,9 @@ func (s *Store) serveBackup(req *rpc.Request) ([]byte, error) {
 		if b.whole {
 			progress.Trouble, progress.Refused, progress.Borrowers = "", false, b.Borrowers
 		} else if b.troubled != nil {
+			if dropped, ok := errors.AsType[backup.DroppedError](b.troubled); ok {
+				progress.Dropped = dropped
+			}
 			progress.Trouble, progress.Refused, b.troubled = b.troubled.Error(), errors.Is(b.troubled, objstore.ErrNotPut), nil
 		}
 		return b.whole
@@ -116,7 +119,7 @@ func (m *machine) backUp(request cluster.BackupRequest) *backupWork {
 	rt, all, step := m.store.rt, &m.backups, stepOf(&request)
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	b := all.find(request.ID, step)
+	b := all.find(&request)
 	if b == nil || !b.running && !b.whole {
 		rival := func(other *backupWork) bool { return step == copyPart && other.step() == copyPart && other.running }
 		if slices.ContainsFunc(all.latest, func(other *backupWork) bool { return rival(other) && other.lease.Left() > backupLease-backupYields }) {
@@ -124,9 +127,6 @@ func (m *machine) backUp(request cluster.BackupRequest) *backupWork {
 		}
 		all.latest = slices.DeleteFunc(all.latest, func(other *backupWork) bool { return other == b || rival(other) })
 		b = &backupWork{running: true}
-		if part := all.find(request.ID, copyPart); step == closeBackup && part != nil && part.whole {
-			b.copied = &part.Job
-		}
 		b.Request, b.GroupID, b.Group, b.Editor, b.Scheduler = request, m.replica.Group, m, m.engine.Editor(), m.store.host.Scheduler
 		b.Own, b.Snapshot, b.Portrait, b.Stopped = m.store.tier.Store, m.trustedSnapshot, m.freshPortrait, func() error { return m.backupStopped(b) }
 		if i := slices.IndexFunc(all.latest, func(other *backupWork) bool { return !other.running }); i >= 0 && len(all.latest) >= backupsKept {
@@ -184,7 +184,7 @@ func (m *machine) attemptBackup(b *backupWork) error {
 	if err := b.Record(); err != nil {
 		return err
 	}
-	if err := b.Prune(b.copied); err != nil {
+	if err := b.Prune(); err != nil {
 		m.store.log.Warn("cannot delete old backups", "group", m.replica.Group, "error", err)
 	}
 	return nil

@@ -596,6 +596,7 @@ components:
         groups: {type: array, nullable: true, items: {type: integer}}
         pending: {type: array, nullable: true, items: {type: integer}}
         parts: {type: object, description: "By group, what each that has finished has put there. A part's `lacks` are the times of which points were lost"}
+        attempt: {type: integer}
         recorded: {type: boolean}
         borrowers: {type: array, items: {type: string}, description: The restored clusters whose loans have limited the pruning}
         finished_bytes: {type: integer}

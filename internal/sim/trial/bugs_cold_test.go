@@ -30,6 +30,9 @@ var coldBugs = []bug{
 	{"prune what a backup needs", ordinary, []edit{
 		{"storage/backup/prune.go", "needed[name] = true", "needed[name] = false"},
 	}},
+	{"record a part whose draft is gone", directed("storage/backup", "TestNoBackupIsRecordedWithoutWhatAnotherHasPruned"), []edit{
+		{"storage/backup/drafts.go", "return []string{part.Draft}", "return nil"},
+	}},
 	{"a backup lacks the open window", ordinary, []edit{
 		{"storage/backup/job.go", "point.Selector{From: sealed, To: math.MaxInt64}", "point.Selector{From: sealed, To: min(sealed, math.MaxInt64)}"},
 	}},

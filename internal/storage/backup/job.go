@@ -51,7 +51,6 @@ type Job struct {
 	sound             map[string]bool // the segments in the target that have been read back
 	lost              map[string]bool // those that neither bucket has whole
 	deleted           map[string]bool // by pruning
-	released          map[string]bool // the segments and copies that the pruned manifests named
 	madeRoom          bool
 	// firstSize is that of the files at the first attempt, and grown is how much larger they are at this one.
 	firstSize *int64
@@ -69,7 +68,13 @@ func (b *Job) Copy() error {
 	if err := b.reach(); err != nil {
 		return err
 	}
-	return b.makeRoom(b.copyPart())
+	err := b.putDraft()
+	if err == nil {
+		if err = b.copyPart(); err != nil {
+			_ = b.delete(b.Part.Draft) // The next pruning deletes one that stays.
+		}
+	}
+	return b.makeRoom(err)
 }
 
 func (b *Job) copyPart() error {
@@ -92,11 +97,16 @@ func (b *Job) copyPart() error {
 	if err != nil {
 		return err
 	}
-	// Once this edit is applied, so is all that was acknowledged before it. It changes nothing but the revision.
-	if _, err := b.Editor.Propose(catalog.Edit{Kind: catalog.Abandon}); err != nil {
+	if err := b.catchUp(); err != nil {
 		return err
 	}
 	return b.withSnapshot(b.Snapshot, func(hot objstore.Snapshot) error { return b.finish(hot, earlier) })
+}
+
+// catchUp returns once the replica has applied all that its group had committed at the call. Its edit changes only the revision.
+func (b *Job) catchUp() error {
+	_, err := b.Editor.Propose(catalog.Edit{Kind: catalog.Abandon})
+	return err
 }
 
 func (b *Job) reach() error {
@@ -107,7 +117,7 @@ func (b *Job) reach() error {
 	b.clusterID, b.folder = b.Group.ID()
 	b.to = NewArchive(b.Own.Runtime, target)
 	if b.deleted == nil {
-		b.deleted, b.released = map[string]bool{}, map[string]bool{}
+		b.deleted = map[string]bool{}
 	}
 	return nil
 }
@@ -128,7 +138,7 @@ func numberAt(t int64) uint64 { return uint64(max(0, t) / int64(time.Second)) }
 
 // survey lists what the target has. A segment that no manifest names may be of an attempt that had not read it back.
 func (b *Job) survey() error {
-	b.sound, b.lost, b.Part = map[string]bool{}, map[string]bool{}, cluster.BackupPart{}
+	b.sound, b.lost = map[string]bool{}, map[string]bool{}
 	records, err := b.to.listRecords(b.clusterID)
 	if err != nil {
 		return err
@@ -202,6 +212,18 @@ func (b *Job) copyFiles(hot objstore.Snapshot) (*catalog.Manifest, error) {
 // nameOf returns the target's name for a file that never changes under its own.
 func (b *Job) nameOf(file string, until int64) string {
 	return objstore.SegmentName(b.folder, catalog.Stamp{Writer: xxhash.Sum64String(file)}, until)
+}
+
+// namesOf returns the target's names for all the files of a catalog.
+func (b *Job) namesOf(c *catalog.Catalog) map[string]bool {
+	names := map[string]bool{}
+	for _, hotBlock := range c.Blocks {
+		names[b.nameOf(hotBlock.Name, hotBlock.To)] = true
+	}
+	for _, s := range c.Segments {
+		names[b.nameOf(s.Name, s.To)] = true
+	}
+	return names
 }
 
 func (b *Job) labour(work func(*objstore.Labour) error) error {
@@ -313,7 +335,10 @@ func (b *Job) finish(hot objstore.Snapshot, earlier *cluster.Portrait) error {
 		return err
 	}
 	portrait.AddGaps(b.GroupID, earlier.Gaps[b.GroupID]...)
-	m.Cluster, m.Backup = portrait, &catalog.Backup{ID: b.Request.ID, Number: b.Part.Number, First: b.first, Began: b.Request.Began, Groups: b.Request.Groups}
+	m.Cluster, m.Backup = portrait, &catalog.Backup{
+		ID: b.Request.ID, Number: b.Part.Number, Draft: b.Part.Draft,
+		First: b.first, Began: b.Request.Began, Groups: b.Request.Groups,
+	}
 	m.Backup.Tail, err = b.copyWindow(hot, len(portrait.Settings.Fields))
 	if err != nil {
 		return err
@@ -373,7 +398,7 @@ func (b *Job) copyWindow(hot objstore.Snapshot, fields int) (tail *catalog.Copy,
 		return nil, nil
 	}
 	if errors.Is(err, objstore.ErrNotPut) { // Nothing names its first objects, and they would take the room of the next attempt.
-		_ = b.deleteAll(name+objstore.CopySuffix, func(objstore.Object) bool { return true })
+		_ = b.deleteListed(name+objstore.CopySuffix, func(string) bool { return true })
 	}
 	return tail, err
 }

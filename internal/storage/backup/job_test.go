@@ -93,7 +93,7 @@ func (g *gapped) backUpInFormat1(groups ...timeline.GroupID) int64 {
 		if err := b.Copy(); err != nil {
 			g.T.Fatal(err)
 		}
-		g.rewrite(b, func(part *catalog.Backup) { part.Number = 0 })
+		g.rewrite(b, func(part *catalog.Backup) { part.Number, part.Draft = 0, "" })
 	}
 	g.Group = 1
 	return request.Began
@@ -101,14 +101,14 @@ func (g *gapped) backUpInFormat1(groups ...timeline.GroupID) int64 {
 
 func TestAFullBucketIsFreedOfBackupsFromBeforeAnUpgrade(t *testing.T) {
 	for name, c := range map[string]struct {
-		keep          time.Duration
-		lossAtTheLast bool
-		recorded      int
-		pruned        int
+		keep            time.Duration
+		lossAtTheLast   bool
+		recorded        int
+		pruned, dropped int
 	}{
-		"outdated":        {keep: time.Second, pruned: 2},
-		"with one record": {keep: time.Second, recorded: 1, pruned: 3},
-		"young":           {keep: day},
+		"outdated":        {keep: time.Second, pruned: 2, dropped: 2},
+		"with one record": {keep: time.Second, recorded: 1, pruned: 3, dropped: 2},
+		"young":           {keep: day, dropped: 2},
 		"before a loss":   {keep: time.Second, lossAtTheLast: true},
 	} {
 		objects := &coldtest.Versioned{Bucket: membucket.New()}
@@ -129,7 +129,7 @@ func TestAFullBucketIsFreedOfBackupsFromBeforeAnUpgrade(t *testing.T) {
 			g.backUp()
 		}
 		target.text = "/"
-		if err := g.nextBackup().Copy(); !errors.Is(err, objstore.ErrNotPut) || len(objects.Deleted) != 2*c.pruned {
+		if err := g.nextBackup().Copy(); !errors.Is(err, objstore.ErrNotPut) || len(withPoints(objects.Deleted)) != 2*(c.pruned+c.dropped) {
 			t.Errorf("%s: the backup gives %v, and has deleted %v", name, err, objects.Deleted)
 		}
 		for _, began := range whole[c.pruned:] {

@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
@@ -75,4 +76,21 @@ func claimedEarlier(b bucket.Bucket, clusterID string, site uint64) (claimed boo
 // deleted its manifest once it had a later one, whether or not that backup became whole.
 func standInFor(loose []loosePart, group timeline.GroupID, began int64) int {
 	return slices.IndexFunc(loose, func(p loosePart) bool { return p.group == group && p.ID == "" && p.Began > began })
+}
+
+// wholeWithoutRecord returns the group's manifests of the whole backups that earlier releases left with no record. Those wrote no
+// closings, so it reads the other folders too, if one of the parts is such a release's.
+func (b *Job) wholeWithoutRecord(parts map[string]*part, closed func(id string) bool) (map[string]bool, error) {
+	if !slices.ContainsFunc(slices.Collect(maps.Values(parts)), func(p *part) bool { return p.Draft == "" && !closed(p.ID) }) {
+		return nil, nil
+	}
+	var damaged []string
+	_, loose, err := b.to.readBackups(&holdings{clusterID: b.clusterID}, &damaged)
+	whole, _ := assemble(loose)
+	names := map[string]bool{}
+	for name, p := range parts {
+		// A manifest that cannot be read may be the one that makes a backup whole.
+		names[name] = p.Draft == "" && (len(damaged) > 0 || slices.ContainsFunc(whole, func(r *catalog.Record) bool { return r.Parts[b.GroupID].Manifest == name }))
+	}
+	return names, err
 }

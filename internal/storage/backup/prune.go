@@ -3,11 +3,10 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
-	"time"
+	"strings"
 
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
-	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
@@ -15,18 +14,11 @@ import (
 
 // Prune follows Record. It deletes the backups that a whole one replaced over Request.Keep ago, as far as they are in the
 // group's folder, and then the objects there that no manifest or loan names.
-//
-// It deletes only objects that copied, the work that made the group's part, knew of before it took its snapshot. Those that the
-// snapshot lacks have left the group for good, so no later backup can count on them, however stale this one has become. If
-// another leader did that work, copied is nil, and the objects wait for the next backup.
-func (b *Job) Prune(copied *Job) error {
-	if copied == nil {
-		return b.prune(b.record(), nil, nil)
+func (b *Job) Prune() error {
+	if err := b.delete(b.Request.Parts[b.GroupID].Draft); err != nil || b.Request.Keep <= 0 {
+		return err
 	}
-	return b.prune(b.record(), nil, func(owner string) bool {
-		_, known := copied.held.Bytes[owner]
-		return known
-	})
+	return (&pruning{Job: b}).run(b.record(), nil)
 }
 
 // makeRoom returns the failure of a step. If the bucket has refused an object it may be full, so the group prunes, once.
@@ -45,8 +37,7 @@ func (b *Job) MakeRoom() error {
 	return b.pruneEarly()
 }
 
-// pruneEarly has the last whole backup prune again, at the present time. Only what the pruned manifests named goes, since
-// this backup may count on anything else.
+// pruneEarly has the last whole backup prune again, at the present time, and drops the parts of other backups that are unfinished.
 func (b *Job) pruneEarly() error {
 	if b.Request.Keep <= 0 {
 		return nil
@@ -71,63 +62,191 @@ func (b *Job) pruneEarly() error {
 	case len(unrecorded) > 0:
 		last = unrecorded[len(unrecorded)-1]
 	}
-	if err != nil || last == nil {
+	if err != nil {
 		return err
 	}
-	return b.prune(last, unrecorded, func(owner string) bool { return b.released[owner] })
+	return (&pruning{Job: b, makesRoom: true}).run(last, unrecorded)
 }
 
-// prune deletes what a whole backup has outdated. Of the segments and copies that are not needed, it deletes the chosen.
-// The unrecorded backups count as whole too.
-func (b *Job) prune(whole *catalog.Record, unrecorded []*catalog.Record, chosen func(owner string) bool) error {
-	if b.Request.Keep <= 0 {
-		return nil
+// pruning is one pass over a group's folder. It keeps nothing for the next, which finds whatever an interrupted one has left.
+type pruning struct {
+	*Job
+	makesRoom bool
+	kept      retention
+	// read has what the folder's remaining manifests say of their backups, and needed the segments and copies that must stay.
+	read   map[string]*part
+	needed map[string]bool
+}
+
+// part is what pruning needs of a manifest.
+type part struct {
+	*catalog.Backup
+	needs map[string]bool
+}
+
+// run deletes what a whole backup, which may be nil, has outdated. The unrecorded backups count as whole too.
+func (p *pruning) run(whole *catalog.Record, unrecorded []*catalog.Record) (err error) {
+	if whole != nil {
+		p.kept, err = p.pruneRecords(whole, unrecorded)
 	}
-	var needed map[string]bool
-	kept, err := b.pruneRecords(whole, unrecorded)
 	if err == nil {
-		needed, err = b.pruneManifests(kept)
+		err = p.pruneFolder()
 	}
 	// An earlier run may have left versions, as under an object lock. They go only beside a backup that is Keep old, so those of a bucket
 	// that was emptied by mistake stay for that long.
-	leftOver := func(string) bool { return false }
-	if err == nil && kept.oldest != nil && !kept.lossStands && !kept.unread && len(kept.manifests) > 0 {
-		leftOver = func(name string) bool { return b.outdated(name, kept, needed) }
-	}
-	if err == nil && chosen != nil {
-		err = b.pruneObjects(chosen, needed)
-	}
-	if versioned, ok := b.to.Bucket.Bucket.(bucket.Versioned); ok {
-		for _, prefix := range []string{b.clusterID + recordPrefix, b.folder + "/"} {
-			err = errors.Join(err, versioned.Purge(prefix, func(name string) bool { return b.deleted[name] || leftOver(name) }))
+	tidies := err == nil && p.kept.oldest != nil && !p.kept.lossStands && !p.kept.unread && len(p.kept.manifests) > 0
+	if versioned, ok := p.to.Bucket.Bucket.(bucket.Versioned); ok {
+		for _, prefix := range []string{p.clusterID + recordPrefix, p.clusterID + closingPrefix, p.folder + "/"} {
+			err = errors.Join(err, versioned.Purge(prefix, func(name string) bool { return p.deleted[name] || tidies && p.outdated(name) }))
 		}
 	}
 	return err
 }
 
 // outdated reports whether a name is of a backup from before all that stay.
-func (b *Job) outdated(name string, kept retention, needed map[string]bool) bool {
-	if record, ok := parseRecordName(b.clusterID, name); ok {
-		return kept.expires(record)
+func (p *pruning) outdated(name string) bool {
+	for _, prefix := range []string{recordPrefix, closingPrefix} {
+		if backup, ok := parseRank(p.clusterID+prefix, name); ok {
+			return p.kept.expires(backup)
+		}
 	}
 	o, ok := objstore.ParseName(name)
-	return ok && (o.Manifest && kept.outlives(name) || !o.Manifest && !needed[o.Owner])
+	return strings.HasPrefix(name, p.folder+draftPrefix) || ok && (o.Manifest && p.kept.outlives(name) || !o.Manifest && !p.needed[o.Owner])
 }
 
-func (b *Job) pruneObjects(chosen func(owner string) bool, needed map[string]bool) error {
-	lent, err := b.to.LentFrom(b.folder)
+// pruneFolder is safe however long it pauses. An object that was listed before the catalog was taken, and that the catalog lacks,
+// has left the group for good. So no backup that begins later needs it. One that began earlier has lost its draft, or has a
+// manifest by the last listing.
+func (p *pruning) pruneFolder() error {
+	var listed []objstore.Object
+	err := p.to.List(p.folder+"/", func(o objstore.Object) error {
+		listed = append(listed, o)
+		return nil
+	})
+	if err == nil {
+		err = p.catchUp()
+	}
 	if err != nil {
 		return err
 	}
-	b.Borrowers = lent.Borrowers
-	return b.deleteAll(b.folder+"/", func(o objstore.Object) bool { return chosen(o.Owner) && !needed[o.Owner] && !lent.Keeps(o) })
+	current := p.Editor.Catalog()
+	p.read, p.needed = map[string]*part{}, p.namesOf(current)
+	// While points are lost, an unfinished backup may have the last copy.
+	drops := p.makesRoom && !p.kept.lossStands && current.Usage().Damaged == 0
+	if err := p.pruneManifests(); err != nil {
+		return err
+	}
+	var spared []string
+	for _, part := range p.read {
+		if !drops || part.ID == p.Request.ID {
+			spared = append(spared, part.Draft)
+		}
+	}
+	if err = p.revokeDrafts(spared); err == nil && drops {
+		err = p.dropUnfinished()
+	}
+	if err != nil {
+		return err
+	}
+	return p.pruneObjects(listed)
 }
 
-func (b *Job) deleteAll(prefix string, chosen func(objstore.Object) bool) error {
+// readPart remembers a manifest's part.
+func (p *pruning) readPart(o objstore.Object) (*part, error) {
+	if p.read[o.Name] != nil {
+		return p.read[o.Name], nil
+	}
+	m, err := p.to.ReadManifest(o)
+	if err != nil {
+		return nil, err
+	}
+	if m.Backup == nil {
+		return nil, fmt.Errorf("%s is not of a backup", o.Name)
+	}
+	p.read[o.Name] = &part{m.Backup, map[string]bool{}}
+	noteNeeds(p.read[o.Name].needs, m)
+	return p.read[o.Name], nil
+}
+
+// pruneManifests deletes those of outdated backups, and reads the others.
+func (p *pruning) pruneManifests() error {
+	listed, err := p.to.ListManifests(p.folder)
+	if err != nil {
+		return err
+	}
+	for _, name := range p.kept.manifests {
+		if !slices.ContainsFunc(listed, func(o objstore.Object) bool { return o.Name == name }) {
+			return fmt.Errorf("%w: %s is not listed", objstore.ErrDamaged, name)
+		}
+	}
+	lent, err := p.to.LentFrom(p.folder)
+	for i := 0; i < len(listed) && err == nil; i++ {
+		o := listed[i]
+		var read *part
+		read, err = p.readPart(o)
+		named := slices.Contains(p.kept.manifests, o.Name) || lent.Keeps(o)
+		if errors.Is(err, objstore.ErrDamaged) && p.kept.outlives(o.Name) || err == nil && !named && p.kept.outdates(read.Backup) {
+			delete(p.read, o.Name)
+			err = p.delete(o.Name)
+		}
+	}
+	return err
+}
+
+// dropUnfinished deletes the manifests of the other backups that can never get a record. It follows the revocation of their drafts.
+func (p *pruning) dropUnfinished() error {
+	closed, err := p.closedBackups()
+	if err != nil {
+		return err
+	}
+	lent, err := p.to.LentFrom(p.folder)
+	if err != nil {
+		return err
+	}
+	whole, err := p.wholeWithoutRecord(p.read, closed)
+	if err != nil {
+		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(p.read)) {
+		if id := p.read[name].ID; id == p.Request.ID || closed(id) || whole[name] || lent.Keeps(objstore.Object{Owner: name}) {
+			continue
+		}
+		if err := p.delete(name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// pruneObjects deletes those of the listed segments and copies that nothing needs.
+func (p *pruning) pruneObjects(listed []objstore.Object) error {
+	manifests, err := p.to.ListManifests(p.folder)
+	if err != nil {
+		return err
+	}
+	for _, o := range manifests {
+		read, err := p.readPart(o)
+		if err != nil {
+			return err
+		}
+		maps.Copy(p.needed, read.needs)
+	}
+	lent, err := p.to.LentFrom(p.folder)
+	p.Borrowers = lent.Borrowers
+	for i := 0; i < len(listed) && err == nil; i++ {
+		if o := listed[i]; !o.Manifest && !p.needed[o.Owner] && !lent.Keeps(o) {
+			err = p.delete(o.Name)
+		}
+	}
+	return err
+}
+
+// deleteListed deletes the chosen objects of those whose names begin with prefix.
+func (b *Job) deleteListed(prefix string, chosen func(name string) bool) error {
 	var unneeded []string
-	err := b.to.List(prefix, func(o objstore.Object) error {
-		if chosen(o) {
-			unneeded = append(unneeded, o.Name)
+	err := b.to.Bucket.List(prefix, func(name string, _ int64) error {
+		if chosen(name) {
+			unneeded = append(unneeded, name)
 		}
 		return nil
 	})
@@ -143,132 +262,6 @@ func (b *Job) delete(name string) error {
 	}
 	b.deleted[name] = true
 	return b.to.Bucket.Delete(name)
-}
-
-// retention says which backups stay.
-type retention struct {
-	// oldest is the newest whole backup that is Keep old, if there is one. It stays, and all that rank after it.
-	oldest    *rank
-	manifests []string // the group's, of the backups that stay
-	// lossStands also keeps the backups from before the first record, as of format 1, which may be from before the loss.
-	lossStands bool
-	// unread is set if a record that stays could not be read. Its manifests stay by their own rank.
-	unread bool
-}
-
-func (r *retention) keep(backup *catalog.Record, group timeline.GroupID) {
-	if part, ok := backup.Parts[group]; ok {
-		r.manifests = append(r.manifests, part.Manifest)
-	}
-}
-
-func (r *retention) expires(backup rank) bool {
-	return r.oldest != nil && backup.compare(*r.oldest) < 0
-}
-
-// outlives reports whether a manifest that cannot be read is surely older than all that stays. The damage may be only in this read.
-func (r *retention) outlives(manifest string) bool {
-	return r.oldest != nil && !r.lossStands && !r.unread && len(r.manifests) > 0 && manifest < slices.Min(r.manifests)
-}
-
-// pruneRecords comes first, so that no record names what is gone.
-func (b *Job) pruneRecords(own *catalog.Record, unrecorded []*catalog.Record) (kept retention, err error) {
-	listed, err := b.to.listRecords(b.clusterID)
-	if err != nil {
-		return kept, err
-	}
-	at := slices.IndexFunc(listed, func(o listedRecord) bool { return o.name == recordName(b.clusterID, own) })
-	if at < 0 && !slices.Contains(unrecorded, own) {
-		return kept, errors.New("the bucket does not list the backup's record")
-	}
-	consider := func(earlier rank) {
-		if time.Duration(min(b.Request.Began, b.Group.Aged())-earlier.began) >= b.Request.Keep && !kept.expires(earlier) {
-			kept.oldest = &earlier
-		}
-	}
-	for _, o := range listed[:max(at, 0)] {
-		consider(o.rank)
-	}
-	for _, r := range unrecorded {
-		if rankOf(r).compare(rankOf(own)) < 0 {
-			consider(rankOf(r))
-		}
-	}
-	for _, r := range unrecorded {
-		if !kept.expires(rankOf(r)) {
-			kept.keep(r, b.GroupID)
-		}
-	}
-	kept.lossStands = predatesLoss(new(catalog.Record), own)
-	for _, o := range listed {
-		r, err := b.to.readRecord(o)
-		switch {
-		case errors.Is(err, objstore.ErrDamaged) && !kept.expires(o.rank):
-			kept.unread, err = true, nil
-		case errors.Is(err, objstore.ErrDamaged) && !kept.lossStands: // While a loss stands, it may be from before that.
-			err = b.delete(o.name)
-		case err != nil:
-		case kept.expires(o.rank) && !predatesLoss(r, own):
-			err = b.delete(o.name)
-		default:
-			kept.keep(r, b.GroupID)
-		}
-		if err != nil {
-			return kept, err
-		}
-	}
-	return kept, nil
-}
-
-// predatesLoss reports whether a backup is from before a loss that the newest still has. It may have the last copy, even if a
-// later one does not know of the loss either.
-func predatesLoss(r, newest *catalog.Record) bool {
-	for group, part := range newest.Parts {
-		for _, lack := range part.Lacks {
-			if !slices.ContainsFunc(r.Parts[group].Lacks, func(other cluster.Lack) bool { return other.ID == lack.ID }) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// pruneManifests returns the names of the segments and copies that the remaining ones need.
-func (b *Job) pruneManifests(kept retention) (needed map[string]bool, err error) {
-	listed, err := b.to.ListManifests(b.folder)
-	if err != nil {
-		return nil, err
-	}
-	for _, name := range kept.manifests {
-		if !slices.ContainsFunc(listed, func(o objstore.Object) bool { return o.Name == name }) {
-			return nil, fmt.Errorf("%w: %s is not listed", objstore.ErrDamaged, name)
-		}
-	}
-	lent, err := b.to.LentFrom(b.folder)
-	if err != nil {
-		return nil, err
-	}
-	needed = map[string]bool{}
-	for _, o := range listed {
-		named := slices.Contains(kept.manifests, o.Name) || lent.Keeps(o)
-		m, err := b.to.ReadManifest(o)
-		switch {
-		case errors.Is(err, objstore.ErrDamaged) && kept.outlives(o.Name):
-			err = b.delete(o.Name)
-		case err != nil:
-		case m.Backup == nil:
-			err = fmt.Errorf("%s is not of a backup", o.Name)
-		case !named && (m.Backup.Number > 0 && !m.Backup.First || !kept.lossStands) && kept.expires(rank{m.Backup.Number, m.Backup.Began}):
-			noteNeeds(b.released, m)
-			err = b.delete(o.Name)
-		default:
-			noteNeeds(needed, m)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return needed, nil
 }
 
 func noteNeeds(needed map[string]bool, m *catalog.Manifest) {

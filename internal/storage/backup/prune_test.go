@@ -63,7 +63,7 @@ func (g *gapped) backUp() int64 {
 		err = b.Record()
 	}
 	if err == nil {
-		if failure := b.Prune(b); !g.mayFailToPrune {
+		if failure := b.Prune(); !g.mayFailToPrune {
 			err = failure
 		}
 	}
@@ -80,7 +80,7 @@ func TestPruningLeavesNoVersions(t *testing.T) {
 		g.backUp()
 	}
 	// Two backups have gone, each with a record, a manifest and a tail.
-	if len(target.Deleted) != 6 || len(target.Hidden) > 0 {
+	if len(withPoints(target.Deleted)) != 6 || len(target.Hidden) > 0 {
 		t.Errorf("of %v, the bucket keeps versions of %v", target.Deleted, target.Hidden)
 	}
 }
@@ -93,7 +93,7 @@ func TestVersionsThatALockKeptGoWithALaterBackup(t *testing.T) {
 		g.backUp()
 	}
 	target.Locked = false
-	if g.backUp(); len(target.Deleted) != 9 || len(target.Hidden) > 0 {
+	if g.backUp(); len(withPoints(target.Deleted)) != 9 || len(target.Hidden) > 0 {
 		t.Errorf("of %v, the bucket keeps versions of %v", target.Deleted, target.Hidden)
 	}
 }
@@ -103,7 +103,7 @@ func TestTheNextBackupLeavesTheVersionsOfABucketThatWasEmptied(t *testing.T) {
 	g := backingUpTo(coldtest.New(t, time.Second), target)
 	g.backUp()
 	_ = target.List(coldtest.ClusterID, func(name string, _ int64) error { return target.Delete(name) })
-	if g.backUp(); len(target.Hidden) != 3 {
+	if g.backUp(); len(withPoints(target.Hidden)) != 3 {
 		t.Errorf("of %v, the bucket keeps versions of %v", target.Deleted, target.Hidden)
 	}
 }
@@ -155,7 +155,7 @@ func TestAJumpOfTheClocksPrunesNoYoungBackup(t *testing.T) {
 		g.backUp()
 	}
 	g.Ahead = int64(month)
-	if g.backUp(); len(target.Deleted) > 0 {
+	if g.backUp(); len(withPoints(target.Deleted)) > 0 {
 		t.Errorf("%v are deleted", target.Deleted)
 	}
 }
@@ -350,11 +350,11 @@ func TestADamagedManifestHoldsPruningUpOnlyUntilItsBackupExpires(t *testing.T) {
 		t.Fatal(err)
 	}
 	g.mayFailToPrune = true
-	if g.backUp(); len(target.Deleted) > 0 {
+	if g.backUp(); len(withPoints(target.Deleted)) > 0 {
 		t.Errorf("%v are deleted, though the manifest may name them", target.Deleted)
 	}
 	g.mayFailToPrune = false
-	if g.backUp(); len(target.Deleted) != 3 || !slices.Contains(target.Deleted, manifests[0].Name) {
+	if g.backUp(); len(withPoints(target.Deleted)) != 3 || !slices.Contains(target.Deleted, manifests[0].Name) {
 		t.Errorf("once that backup has expired, %v are deleted", target.Deleted)
 	}
 }
@@ -376,4 +376,11 @@ func TestACheckFindsThatAVolumeOfSchemesIsGone(t *testing.T) {
 			t.Errorf("without volume %q, the check gives %+v and %v", gone, reports, err)
 		}
 	}
+}
+
+// withPoints leaves out the drafts and the closings.
+func withPoints(names []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		return strings.Contains(name, draftPrefix) || strings.Contains(name, closingPrefix)
+	})
 }

@@ -25,7 +25,6 @@ import (
 
 const (
 	recordPrefix = "/backup-"
-	recordStem   = "%012d-%d-%016x"
 	// manifestsAtOnce bounds the reads of manifests that no record names.
 	manifestsAtOnce = 4
 )
@@ -50,11 +49,19 @@ type listedRecord struct {
 }
 
 func recordName(clusterID string, r *catalog.Record) string {
-	return clusterID + recordPrefix + fmt.Sprintf(recordStem, r.Number, r.Began, xxhash.Sum64String(r.ID))
+	return clusterID + recordPrefix + stemOf(r)
 }
 
-func parseRecordName(clusterID, name string) (r rank, ok bool) {
-	stem, ok := strings.CutPrefix(name, clusterID+recordPrefix)
+// stemOf returns how the names of a backup's record and closing end.
+func stemOf(r *catalog.Record) string {
+	return fmt.Sprintf("%012d-%d-%s", r.Number, r.Began, hashOfID(r.ID))
+}
+
+func hashOfID(id string) string { return fmt.Sprintf("%016x", xxhash.Sum64String(id)) }
+
+// parseRank reads the name of a record or a closing, after its prefix.
+func parseRank(prefix, name string) (r rank, ok bool) {
+	stem, ok := strings.CutPrefix(name, prefix)
 	_, err := fmt.Sscanf(stem, "%d-%d-", &r.number, &r.began)
 	return r, ok && err == nil
 }
@@ -62,7 +69,7 @@ func parseRecordName(clusterID, name string) (r rank, ok bool) {
 // listRecords returns those of a cluster, oldest first.
 func (t *Archive) listRecords(clusterID string) (records []listedRecord, err error) {
 	err = t.Bucket.List(clusterID+recordPrefix, func(name string, size int64) error {
-		if r, ok := parseRecordName(clusterID, name); ok {
+		if r, ok := parseRank(clusterID+recordPrefix, name); ok {
 			records = append(records, listedRecord{name, size, r})
 		}
 		return nil
@@ -85,28 +92,21 @@ func (b *Job) Record() error {
 	if there, err := objstore.Has(b.to.Bucket, name); there || err != nil {
 		return err
 	}
-	err := sched.Parallel(b.Own.Runtime, len(b.Request.Groups), objstore.ReadsAtOnce, func(i int) error {
-		group := b.Request.Groups[i]
-		there, err := objstore.Has(b.to.Bucket, r.Parts[group].Manifest)
-		if err == nil && !there {
-			err = fmt.Errorf("the bucket has lost the part of group %d", group)
-		}
-		return err
-	})
-	if err != nil {
-		return err
-	}
 	volumes, _, err := listVolumes(b.to.Bucket, b.clusterID)
 	if err != nil {
 		return err
 	}
 	r.Volumes = len(volumes)
 	if b.Group.Receipt().Site == 0 { // Mark may have had no room.
-		if err := claim(b.to.Bucket, b.clusterID, 0); err != nil {
-			return b.makeRoom(err)
-		}
+		err = claim(b.to.Bucket, b.clusterID, 0)
 	}
-	return b.makeRoom(b.put(name, r.Encode()))
+	if err == nil {
+		err = b.close(r)
+	}
+	if err == nil {
+		err = b.put(name, r.Encode())
+	}
+	return b.makeRoom(err)
 }
 
 func (b *Job) record() *catalog.Record {

@@ -44,7 +44,10 @@ func (r *Run) Advance(rt sched.Runtime, call GroupCall) {
 		answers := ask(rt, r.Groups[:1], r.BackupRequest, call)
 		r.shareRoom(rt, answers, call)
 		answer := answers[0]
-		if r.Trouble = answer.Trouble; r.Trouble != "" {
+		if r.Trouble = answer.Trouble; len(answer.Dropped) > 0 {
+			maps.DeleteFunc(r.Parts, func(g timeline.GroupID, _ cluster.BackupPart) bool { return slices.Contains(answer.Dropped, g) })
+			r.Attempt++
+		} else if r.Trouble != "" {
 			r.Groups = slices.Concat(r.Groups[1:], r.Groups[:1])
 		}
 		if !answer.Whole {

@@ -23,6 +23,8 @@ type Backup struct {
 	// ID and Number are as in the backup's request and the group's part. A program of cluster format 1 wrote neither.
 	ID     string `json:"id,omitempty"`
 	Number uint64 `json:"number,omitempty"`
+	// Draft names the object without which the part cannot get into a record. Earlier releases wrote none.
+	Draft string `json:"draft,omitempty"`
 	// First is set if the bucket had no record when it began.
 	First bool `json:"first,omitempty"`
 	// It holds all that was acknowledged before Began, when the cluster had Groups.
