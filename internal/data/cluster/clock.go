@@ -97,9 +97,14 @@ func (v *View) WithClock(c Clock) *View {
 	return &next
 }
 
-// Oldest returns the bound below which a point is too old. Any view, however stale, may refuse by it.
+// Oldest returns where the late window begins. Floors follow it, and an older point is late.
 func (v *View) Oldest() int64 {
 	return cmp.Or(v.Clock.Aged, v.Clock.Time) - int64(v.Settings.LateWindow)
+}
+
+// TooOldBelow returns the bound below which a point is too old. Any view, however stale, may refuse by it.
+func (v *View) TooOldBelow() int64 {
+	return cmp.Or(v.Clock.Aged, v.Clock.Time) - int64(v.Settings.AgeLimit())
 }
 
 // ClockProblems says how the cluster's times are out of step with the clocks, and what ends that. shared says whether all nodes'

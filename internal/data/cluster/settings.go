@@ -16,7 +16,8 @@ type Settings struct {
 	Replicas      int           `json:"replicas"`
 	Lead          time.Duration `json:"lead"`
 	LateWindow    time.Duration `json:"late_window"`
-	MaxFuture     time.Duration `json:"max_future"` // 0 stands for the default, which FutureLimit gives
+	MaxFuture     time.Duration `json:"max_future"`        // 0 stands for the default, which FutureLimit gives
+	MaxAge        time.Duration `json:"max_age,omitempty"` // 0 stands for the default, which AgeLimit gives
 	HotRetention  time.Duration `json:"hot_retention"`
 	ColdBucket    time.Duration `json:"cold_bucket"`
 	ColdRetention time.Duration `json:"cold_retention"`
@@ -52,6 +53,21 @@ func (s *Settings) FutureLimit() time.Duration {
 	return cmp.Or(s.MaxFuture, max(min(fastClock, s.Lead+longestWait), s.Lead/2))
 }
 
+// lateByDefault gives MaxAge the default of the hot retention, in place of the late window. It is off until every part of the
+// cluster knows late points: journal/late-points.md.
+const lateByDefault = false
+
+// AgeLimit is how far behind cluster time a point may be stamped. It is from the late window up to the hot retention.
+func (s *Settings) AgeLimit() time.Duration {
+	if s.MaxAge == 0 && !lateByDefault {
+		return s.LateWindow
+	}
+	return min(cmp.Or(s.MaxAge, s.HotRetention), s.HotRetention)
+}
+
+// TakesLate reports whether the cluster takes points from before the late window.
+func (s *Settings) TakesLate() bool { return s.AgeLimit() > s.LateWindow }
+
 // Reach is how far ahead control sets the horizon. It covers a given MaxFuture between two pulses, since a point
 // that can be neither placed nor refused for good would make its sender repeat a whole batch.
 func (s *Settings) Reach() time.Duration { return max(s.Lead, s.MaxFuture+2*s.Pulse()) }
@@ -78,6 +94,8 @@ func (s *Settings) Validate() error {
 		return errors.New("max-future must not be negative")
 	case s.HotRetention < s.LateWindow:
 		return errors.New("hot-retention must be at least the late-window, since only closed time goes cold")
+	case s.MaxAge != 0 && (s.MaxAge < s.LateWindow || s.MaxAge > s.HotRetention):
+		return errors.New("max-age must be from the late-window up to the hot-retention")
 	case s.ColdBucket <= 0 || s.ColdBucket%time.Millisecond != 0:
 		return errors.New("cold-bucket must be a positive, whole number of milliseconds")
 	case s.ColdRetention < s.HotRetention:

@@ -17,12 +17,13 @@ const (
 	kindEdit
 	kindFlush
 	kindRefusals
+	kindPosting
 )
 
 // HeadBytes is the length of what precedes the body of an entry.
 const HeadBytes = 1
 
-// An Entry is one of Points, Floor, Edit, Flush and Refusals.
+// An Entry is one of Points, Floor, Edit, Flush, Refusals and Posting.
 type Entry interface {
 	// Encode returns the entry as the log holds it.
 	Encode() []byte
@@ -37,6 +38,7 @@ type Handler interface {
 	Edit(Edit) error
 	Flush(Flush) error
 	Refusals(Refusals) error
+	Posting(Posting) error
 }
 
 // Decode returns the entry that data holds, which may share data's memory. It fails for an unknown kind or a malformed body.
@@ -56,6 +58,8 @@ func Decode(data []byte) (Entry, error) {
 		return decodeFlush(body)
 	case kindRefusals:
 		return decodeRefusals(body)
+	case kindPosting:
+		return decodePosting(body)
 	default:
 		return nil, fmt.Errorf("an entry has the unknown kind %d", kind)
 	}

@@ -98,6 +98,9 @@ func (q *request) refusesBackfill(postings []posting, now time.Duration) bool {
 
 // isBackfill judges points by the age of the newest, and remembers when the lane last had fresh ones.
 func (l *lane) isBackfill(age, now time.Duration) bool {
+	if l.kind == lateLane {
+		return true
+	}
 	if age <= lateAge {
 		l.freshUntil.Store(int64(now + usedFor))
 		return false
@@ -107,9 +110,12 @@ func (l *lane) isBackfill(age, now time.Duration) bool {
 
 // backfillLimit returns the most backfill in flight at which more may be sent. It needs the lock.
 func (l *lane) backfillLimit() int {
+	if l.kind == lateLane {
+		return l.credit
+	}
 	now := l.router.rt.Elapsed()
 	// A relay's own lanes know what its groups' points cost.
-	if l.toRelay || now-l.usedAt >= usedFor {
+	if l.kind == relayLane || now-l.usedAt >= usedFor {
 		return l.credit / backfillShare
 	}
 	return min(l.credit/backfillShare, l.allowance.at(now))

@@ -52,7 +52,7 @@ func (r *Router) untilSending() time.Duration {
 func (r *Router) sendEarly() {
 	step, beat := time.Duration(r.step.Load()), r.agent.Beat().Number()
 	for _, l := range *r.lanes.Load() {
-		if l.toRelay || step > 0 && step < rpc.BeatLength && l.waiting(beat) && r.takeCall() {
+		if l.kind == relayLane || step > 0 && step < rpc.BeatLength && l.waiting(beat) && r.takeCall() {
 			l.release()
 		}
 	}
@@ -63,13 +63,13 @@ func (r *Router) atOnce() bool { return r.step.Load() == 0 }
 
 // takeCall reports whether a small call may start before the next beat. With few lanes, eagerCalls is bound enough.
 func (r *Router) takeCall() bool {
-	return len(*r.lanes.Load()) <= callsPerBeat || r.spareCalls.Add(-1) >= 0
+	return r.liveLanes.Load() <= callsPerBeat || r.spareCalls.Add(-1) >= 0
 }
 
 // tick lets every lane refuse, and as many send as the router's cores allow. It begins with the lane whose turn it
 // is, and returns the next such.
 func (r *Router) tick(turn int) (next int) {
-	now, lanes, used, waiting := r.rt.Elapsed(), *r.lanes.Load(), 0, 0
+	now, lanes, used, waiting, late := r.rt.Elapsed(), *r.lanes.Load(), 0, 0, 0
 	beat := r.agent.Beat().Number()
 	for _, l := range lanes {
 		if l.sweep(now) {
@@ -77,10 +77,13 @@ func (r *Router) tick(turn int) (next int) {
 		}
 		if l.waiting(beat) {
 			waiting++
+			if l.kind == lateLane {
+				late++
+			}
 		}
 	}
 	r.used.Store(int64(used))
-	r.relays.noteBeat(waiting, len(lanes), now)
+	r.relays.noteBeat(waiting-late, int(r.liveLanes.Load()), now)
 	spare := max(callsPerBeat*r.cores, (waiting+longestRound-1)/longestRound)
 	for i := 0; i < len(lanes) && spare > 0; i++ {
 		if l := lanes[(turn+i)%len(lanes)]; l.waiting(beat) {

@@ -38,8 +38,8 @@ var (
 type lane struct {
 	router *Router
 	// send makes one call, and returns an encoded batch.Answer.
-	send    func(timeout time.Duration, segments [][]byte) ([]byte, error)
-	toRelay bool
+	send func(timeout time.Duration, segments [][]byte) ([]byte, error)
+	kind laneKind
 	// down is why the group is taken for dead, or nil. Parcels are then refused at once.
 	down atomic.Pointer[failure]
 	// freshUntil is usedFor after the last points that were not even late.
@@ -60,6 +60,15 @@ type lane struct {
 	resumedAt      time.Duration // the first answer after the last silence
 }
 
+// A laneKind says what a lane carries: a group's live points, its late ones, or live points for a relay.
+type laneKind uint8
+
+const (
+	liveLane laneKind = iota
+	lateLane
+	relayLane
+)
+
 // A queue is the parcels of one priority that wait to be sent.
 type queue struct {
 	parcels []*parcel
@@ -67,11 +76,14 @@ type queue struct {
 	flight  int // points that have left it, and have no answer
 }
 
-func (r *Router) newLane(send func(time.Duration, [][]byte) ([]byte, error), toRelay bool) *lane {
-	l := &lane{router: r, send: send, toRelay: toRelay, credit: batch.LeastCredit, pace: 1, usedAt: r.rt.Elapsed() - usedFor}
+func (r *Router) newLane(send func(time.Duration, [][]byte) ([]byte, error), kind laneKind) *lane {
+	l := &lane{router: r, send: send, kind: kind, credit: batch.LeastCredit, pace: 1, usedAt: r.rt.Elapsed() - usedFor}
 	r.adding.Lock()
 	defer r.adding.Unlock()
 	r.lanes.Store(new(append(*r.lanes.Load(), l)))
+	if kind != lateLane {
+		r.liveLanes.Add(1)
+	}
 	return l
 }
 

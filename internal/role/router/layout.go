@@ -13,18 +13,30 @@ import (
 type layout struct {
 	timeline *timeline.Timeline
 	index    *index[target] // of the current partitions
-	groups   []*lane        // by id; a group passes from one layout to the next
-	serving  []*lane        // those that have a current partition
+	lanes    []*lane        // by route; each passes from one layout to the next
+	serving  []*lane        // the live lanes of the groups that have a current partition
 }
+
+// A route names one of a group's two lanes. Late points have their own, with its own calls and credit, since their leader compares
+// them with its files before it answers. So no live point waits behind them.
+type route uint32
+
+func liveRoute(group timeline.GroupID) route { return 2 * route(group) }
+
+func lateRoute(group timeline.GroupID) route { return 2*route(group) + 1 }
+
+func (r route) group() timeline.GroupID { return timeline.GroupID(r / 2) }
+
+func (r route) kind() laneKind { return [...]laneKind{liveLane, lateLane}[r%2] }
 
 // A target is as much of a partition as nearly every point needs.
 type target struct {
 	from      int64
 	partition timeline.PartitionID
-	group     timeline.GroupID
+	route     route
 }
 
-func targetOf(p *timeline.Partition) target { return target{p.From, p.ID, p.Group} }
+func targetOf(p *timeline.Partition) target { return target{p.From, p.ID, liveRoute(p.Group)} }
 
 // current returns the newest view and its layout.
 func (r *Router) current() (*cluster.View, *layout) {
@@ -35,26 +47,26 @@ func (r *Router) current() (*cluster.View, *layout) {
 	defer r.rebuilding.Unlock()
 	view, l := r.agent.View(), r.layout.Load()
 	if l.timeline != view.Timeline {
-		l = r.newLayout(view.Timeline, slices.Clip(l.groups))
+		l = r.newLayout(view.Timeline, slices.Clip(l.lanes))
 		r.layout.Store(l)
 	}
 	return view, l
 }
 
-func (r *Router) newLayout(line *timeline.Timeline, groups []*lane) *layout {
+func (r *Router) newLayout(line *timeline.Timeline, lanes []*lane) *layout {
 	for _, p := range line.Partitions() {
-		for int(p.Group) >= len(groups) {
-			groups = append(groups, r.newGroup(timeline.GroupID(len(groups))))
+		for int(lateRoute(p.Group)) >= len(lanes) {
+			lanes = append(lanes, r.newRoute(route(len(lanes))))
 		}
 	}
-	l := &layout{timeline: line, groups: groups}
+	l := &layout{timeline: line, lanes: lanes}
 	var starts []string
 	var targets []target
-	seen := make([]bool, len(groups))
+	seen := make([]bool, len(lanes))
 	for _, p := range line.Current() {
 		starts, targets = append(starts, p.Keys.Start), append(targets, targetOf(p))
 		if !seen[p.Group] {
-			seen[p.Group], l.serving = true, append(l.serving, groups[p.Group])
+			seen[p.Group], l.serving = true, append(l.serving, lanes[liveRoute(p.Group)])
 		}
 	}
 	if len(starts) > 0 {
@@ -63,10 +75,10 @@ func (r *Router) newLayout(line *timeline.Timeline, groups []*lane) *layout {
 	return l
 }
 
-func (r *Router) newGroup(id timeline.GroupID) *lane {
+func (r *Router) newRoute(to route) *lane {
 	return r.newLane(func(timeout time.Duration, segments [][]byte) ([]byte, error) {
-		return r.agent.CallGroup(id, rpc.KindWrite, timeout, segments...)
-	}, false)
+		return r.agent.CallGroup(to.group(), rpc.KindWrite, timeout, segments...)
+	}, to.kind())
 }
 
 // answers reports whether any group that has a current partition is not taken for dead.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
-	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
 const (
@@ -95,28 +94,28 @@ func (p *parcel) recycle() *parcel {
 	return next
 }
 
-// A sorter gathers a request's points into one chain of parcels for each group.
+// A sorter gathers a request's points into one chain of parcels for each route.
 type sorter struct {
 	chains []chain
-	places []int32 // by group: how many chains there are up to and including its own, or 0
+	places []int32 // by route: how many chains there are up to and including its own, or 0
 	// before links each chosen point of a stage to the one before it in its chain.
 	before [stageSize]uint16
 }
 
 type chain struct {
-	group       timeline.GroupID
+	route       route
 	first, last *parcel
 	newest      int64 // the highest timestamp in it
 	// The last of its chosen points, and how many there are.
 	chosen, count uint16
 }
 
-// choose gives a point of a stage to a group. The points must be chosen in their order.
-func (s *sorter) choose(group timeline.GroupID, place int, time int64) {
-	if int(group) >= len(s.places) || s.places[group] == 0 {
-		s.begin(group)
+// choose gives a point of a stage to a route. The points must be chosen in their order.
+func (s *sorter) choose(to route, place int, time int64) {
+	if int(to) >= len(s.places) || s.places[to] == 0 {
+		s.begin(to)
 	}
-	c := &s.chains[s.places[group]-1]
+	c := &s.chains[s.places[to]-1]
 	s.before[place], c.chosen, c.count, c.newest = c.chosen, uint16(place), c.count+1, max(c.newest, time)
 }
 
@@ -142,18 +141,18 @@ func (s *sorter) take(stage *batch.Points, lines []uint32) {
 	}
 }
 
-func (s *sorter) begin(group timeline.GroupID) {
+func (s *sorter) begin(to route) {
 	first := parcels.Get().(*parcel)
-	s.chains = append(s.chains, chain{group: group, first: first, last: first, newest: math.MinInt64})
-	s.places = append(s.places, make([]int32, max(0, int(group)+1-len(s.places)))...)
-	s.places[group] = int32(len(s.chains))
+	s.chains = append(s.chains, chain{route: to, first: first, last: first, newest: math.MinInt64})
+	s.places = append(s.places, make([]int32, max(0, int(to)+1-len(s.places)))...)
+	s.places[to] = int32(len(s.chains))
 }
 
 // drain returns the chains, which are valid until the next choice, and leaves the sorter empty.
 func (s *sorter) drain() []chain {
 	chains := s.chains
 	for _, c := range chains {
-		s.places[c.group] = 0
+		s.places[c.route] = 0
 	}
 	s.chains = chains[:0]
 	return chains

@@ -86,7 +86,7 @@ func (p *pass) flush() {
 		return
 	}
 	p.layout.index.findAll(&p.search, stage, 0, stage.Len(), 0)
-	oldest, horizon := p.oldest(), p.view.Horizon()-p.doubt
+	oldest, horizon := max(p.oldest(), p.view.Oldest()), p.view.Horizon()-p.doubt
 	for i, time := range stage.Times {
 		to, placed := p.search.found[i], true
 		if time < max(oldest, to.from) || time >= horizon {
@@ -94,7 +94,7 @@ func (p *pass) flush() {
 		}
 		if placed {
 			stage.Partitions[i] = uint32(to.partition)
-			p.sorter.choose(to.group, i, time)
+			p.sorter.choose(to.route, i, time)
 		}
 	}
 	p.sorter.take(stage, p.lines[:])
@@ -112,6 +112,9 @@ func (p *pass) placeOther(i int, to target) (_ target, placed bool) {
 	if time < to.from {
 		to = p.rewind(to, meter, time)
 	}
+	if time < view.Oldest() {
+		to.route = lateRoute(to.route.group())
+	}
 	if time < view.Horizon()-p.doubt || time < view.Sure(view.Timeline.Partition(to.partition))-p.doubt {
 		return to, true
 	}
@@ -121,7 +124,7 @@ func (p *pass) placeOther(i int, to target) (_ target, placed bool) {
 
 // oldest returns the bound below which a point is too old. No partition starts before the epoch. Folded time has
 // outlived the hot retention once, whatever a slow clock has made of ages since.
-func (p *pass) oldest() int64 { return max(p.view.Oldest(), p.view.Timeline.Past().Effective, 0) }
+func (p *pass) oldest() int64 { return max(p.view.TooOldBelow(), p.view.Timeline.Past().Effective, 0) }
 
 // rewind returns the target of a point, given that of its meter's newest points.
 func (p *pass) rewind(current target, meter []byte, time int64) target {
@@ -141,7 +144,7 @@ func (p *pass) finish() {
 		}
 	}
 	for _, c := range chains {
-		p.send(p.layout.groups[c.group], c, now)
+		p.send(p.layout.lanes[c.route], c, now)
 	}
 	refused := p.request.refusesBackfill(p.postings, now)
 	for _, posted := range p.postings {

@@ -154,7 +154,7 @@ func (r *Router) relayOnLocked(node *cluster.Node) *relay {
 			}
 			via.shunnedUntil.Store(int64(start + shunFor))
 			return nil, errRelayFailed
-		}, true)
+		}, relayLane)
 		s.byAddr[addr] = via
 	}
 	return s.byAddr[addr]
@@ -203,9 +203,9 @@ func (via *relay) usable(now time.Duration) bool {
 func (p *pass) bundle(chains []chain, relays []*relay, now time.Duration) []chain {
 	direct, bundles := chains[:0], make([]chain, len(relays))
 	for _, c := range chains {
-		i := int(c.group) % len(relays)
+		i := int(c.route.group()) % len(relays)
 		switch into := &bundles[i]; {
-		case !relays[i].usable(now) || c.first.next != nil || c.first.points.Size() >= smallCall:
+		case c.route.kind() == lateLane || !relays[i].usable(now) || c.first.next != nil || c.first.points.Size() >= smallCall:
 			direct = append(direct, c)
 		case into.first == nil:
 			*into = c
@@ -272,7 +272,7 @@ func (q *request) sendPlaced(segments []byte) error {
 		place := p.stage.Len()
 		p.lines[place] = uint32(i)
 		p.stage.Add(id, points.Meter(i), points.Times[i], points.ValuesOf(i))
-		p.sorter.choose(p.view.Timeline.Partition(timeline.PartitionID(id)).Group, place, points.Times[i])
+		p.sorter.choose(liveRoute(p.view.Timeline.Partition(timeline.PartitionID(id)).Group), place, points.Times[i])
 		if place+1 == stageSize || i+1 == points.Len() {
 			p.sorter.take(&p.stage, p.lines[:])
 			p.stage.Truncate(0)

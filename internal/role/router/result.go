@@ -155,8 +155,8 @@ func (q *request) refuseInvalid(line *lineproto.Parser, settings *cluster.Settin
 func (q *request) refuseTime(reason point.Outcome, line uint32, stamp int64, view *cluster.View) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	cause, limit := "the timestamp is behind cluster time by more than ", view.Settings.LateWindow
-	judged := view.Oldest() + int64(limit)
+	cause, limit := "the timestamp is behind cluster time by more than ", view.Settings.AgeLimit()
+	judged := view.TooOldBelow() + int64(limit)
 	if reason == point.Future {
 		cause, limit = "the timestamp is ahead of cluster time by more than ", view.Settings.FutureLimit()
 		judged = max(view.Present, view.Clock.Now())

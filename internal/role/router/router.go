@@ -60,8 +60,9 @@ type Router struct {
 	layout     atomic.Pointer[layout]
 	rebuilding sync.Mutex
 
-	lanes  atomic.Pointer[[]*lane] // all that there have ever been
-	adding sync.Mutex
+	lanes     atomic.Pointer[[]*lane] // all that there have ever been
+	liveLanes atomic.Int64            // how many of them are not for late points
+	adding    sync.Mutex
 	// step is the time from one sending to the next: the beat, a part of it, or 0 if parcels go as they come.
 	step atomic.Int64
 	// spareCalls is how many more calls may start before the next beat, unless they are full or overdue.

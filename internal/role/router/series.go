@@ -180,7 +180,7 @@ func firstMeasurement(body []byte, unit time.Duration, view *cluster.View, fresh
 	var line lineproto.Parser
 	for line.Reset(body, unit, &view.Settings); line.Next(); {
 		future := fresh && line.Time > view.Newest()+int64(claimPatience/2)
-		if line.Fault == 0 && line.Time >= view.Oldest() && !future && string(line.Measurement) != cluster.NoMeasurement {
+		if line.Fault == 0 && line.Time >= view.TooOldBelow() && !future && string(line.Measurement) != cluster.NoMeasurement {
 			return string(line.Measurement)
 		}
 	}

@@ -87,6 +87,24 @@ func (a *applier) Flush(e entry.Flush) error {
 // Refusals does nothing, since a replica that applies every entry has reached those outcomes by itself.
 func (a *applier) Refusals(entry.Refusals) error { return nil }
 
+// Posting leaves a result only if the entry is void.
+func (a *applier) Posting(e entry.Posting) error {
+	switch taken, err := a.m.engine.Post(e); {
+	case errors.Is(err, hot.ErrClosed):
+		return err
+	case err != nil:
+		return a.refuse(err)
+	case taken:
+		a.stored = int(e.Points + e.Amends)
+	default:
+		a.result = []byte(voidPosting)
+	}
+	return nil
+}
+
+// voidPosting is the result of a posting that something has overtaken.
+const voidPosting = "void"
+
 func (m *machine) applyEdit(edit []byte) (answer []byte, err error) {
 	before := m.engine.Catalog()
 	answer, err = m.engine.Edit(edit)

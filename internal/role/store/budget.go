@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -106,7 +107,7 @@ func (s *Store) describeBudget(report *cluster.Report) {
 
 // offer proposes a write, less the points of the meters that there is no room for, and those that are known to meet damage.
 func (s *Store) offer(w *write, view *cluster.View) {
-	c := call{entry: w.entry, points: w.points.Len(), from: w.request.From, reply: w.reply}
+	c := w.whole()
 	if w.request.OnBeat() {
 		c.pace = s.pacer.count(s.rt.Elapsed(), s.host.Scheduler.Busy)
 		c.hold = s.agent.Beat().PassOnDelay(c.pace > 1)
@@ -117,7 +118,7 @@ func (s *Store) offer(w *write, view *cluster.View) {
 	var refused []int
 	retryFrom := int64(math.MinInt64)
 	if crowding := w.crowding(); crowding >= crowded {
-		refused = w.machine.engine.Strangers(w.points)
+		refused = slices.DeleteFunc(w.machine.engine.Strangers(w.points), w.isLate) // those need no room
 		switch crowding {
 		case crowded:
 			refused = slices.DeleteFunc(refused, func(i int) bool { return w.mayHaveMoved(view, i) })
@@ -136,7 +137,7 @@ func (s *Store) offer(w *write, view *cluster.View) {
 			refused, retryFrom = slices.Compact(slices.Sorted(slices.Values(append(refused, unread...)))), math.MinInt64
 		}
 	}
-	w.machine.gatherer.offer(without(c, w.points, refused, retryFrom))
+	w.machine.gatherer.offer(w.without(w.machine.thenLate(c), refused, retryFrom))
 }
 
 // letTrickle returns those of the new meters' places that the trickle has no room for. A segment holds points of one
@@ -162,13 +163,13 @@ func (b *budget) letTrickle(w *write, strangers []int, now, lateWindow time.Dura
 }
 
 // without returns a call that lacks the points at some rising places, and answers them as Unavailable, or as Invalid if
-// they are older than a time.
-func without(c call, points *batch.Points, refused []int, retryFrom int64) call {
-	if len(refused) == 0 {
+// they are older than a time. It also lacks the late ones, and answers them as TooOld.
+func (w *write) without(c call, refused []int, retryFrom int64) call {
+	if len(refused) == 0 && !w.someLate {
 		return c
 	}
 	var kept batch.Encoder
-	all := make([]byte, points.Len())
+	points, all := w.points, make([]byte, w.points.Len())
 	for _, i := range refused {
 		all[i] = byte(point.Unavailable)
 		if points.Times[i] < retryFrom {
@@ -176,11 +177,13 @@ func without(c call, points *batch.Points, refused []int, retryFrom int64) call 
 		}
 	}
 	for i, outcome := range all {
-		if outcome == 0 {
+		if w.isLate(i) {
+			all[i] = byte(point.TooOld)
+		} else if outcome == 0 {
 			kept.Add(points.Partitions[i], points.Meter(i), points.Times[i], points.ValuesOf(i))
 		}
 	}
-	return call{entry.Points{Segments: kept.Bytes()}.Encode(), len(all) - len(refused), c.from, c.hold, c.pace, func(encoded []byte, err error) {
+	return call{entry.Points{Segments: kept.Bytes()}.Encode(), bytes.Count(all, []byte{0}), c.from, c.hold, c.pace, func(encoded []byte, err error) {
 		answer, _ := batch.ReadAnswer(encoded)
 		for i := 0; i < len(all) && len(answer.Outcomes) > 0; i++ {
 			if all[i] == 0 {

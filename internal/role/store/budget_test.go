@@ -48,7 +48,7 @@ func TestAPointThatFindsNoRoomIsRetryableUntilItWouldHoldUpOthers(t *testing.T) 
 		points.Add(1, []byte("new"), at, []point.Value{point.FromFloat(1)})
 	}
 	var got batch.Answer
-	c := without(call{reply: func(encoded []byte, _ error) { got, _ = batch.ReadAnswer(encoded) }}, &points, []int{0, 1}, 100)
+	c := (&write{points: &points}).without(call{reply: func(encoded []byte, _ error) { got, _ = batch.ReadAnswer(encoded) }}, []int{0, 1}, 100)
 	if c.reply(batch.Answer{}.Append(nil), nil); !slices.Equal(got.Outcomes, []byte{byte(point.Invalid), byte(point.Unavailable)}) {
 		t.Errorf("the outcomes are %v", got.Outcomes)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/entry"
+	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
 const (
@@ -18,19 +19,19 @@ const (
 // startChores starts the tasks that work beside Apply until the machine is closed.
 func (m *machine) startChores() {
 	rt := m.store.rt
-	step := m.Settings().LateWindow / floorSteps
-	pause := min(step, maxChorePause)
+	pause := min(m.Settings().LateWindow/floorSteps, maxChorePause)
 	for _, chore := range []struct {
 		what string
 		step func() (bool, error)
 	}{
 		{"maintain the open window", m.engine.Maintain}, {"seal a block", m.engine.Seal}, {"merge blocks", m.engine.Merge},
+		{"merge fresh annexes", m.engine.MergeFreshAnnexes}, {"merge annexes", m.engine.MergeOlderAnnexes},
 		{"mend a block", m.mendFromBucket},
 	} {
 		rt.Go(func() { m.repeat(chore.what, m.unlessResting(chore.step), func() time.Duration { return pause }) })
 	}
 	rt.Go(func() {
-		m.repeat("raise the floor", func() (bool, error) { return false, m.raiseFloor(step) }, func() time.Duration { return pause })
+		m.repeat("raise the floor", func() (bool, error) { return false, m.raiseFloor() }, func() time.Duration { return pause })
 	})
 	if m.borrower.owes() {
 		download := m.unlessResting((&downloader{machine: m}).step)
@@ -70,19 +71,26 @@ func (m *machine) unlessResting(step func() (bool, error)) func() (bool, error) 
 	}
 }
 
-// raiseFloor closes the time that has left the late window. It follows cluster time alone, so the floor
-// waits while control is away, and no store's own clock can make a point too old. A floor never falls, so a group
-// closes nothing before its first point: the cluster may have been formed with its clocks ahead.
-func (m *machine) raiseFloor(step time.Duration) error {
-	floor := m.store.agent.View().Oldest()
-	floor -= floor % int64(step)
-	if floor <= max(0, m.engine.Floor()) || !m.Leading() {
+// dueFloor returns the floor that closes the time which has left the late window. It follows cluster time alone, so the floor
+// waits while control is away, and no store's own clock can make a point too old.
+func dueFloor(view *cluster.View) int64 {
+	return point.AlignDown(view.Oldest(), int64(view.Settings.LateWindow/floorSteps))
+}
+
+// raiseFloor is closeDue for a leader's chore. A floor never falls, so that closes nothing before the group's first point: the
+// cluster may have been formed with its clocks ahead.
+func (m *machine) raiseFloor() error {
+	if !m.Leading() || m.engine.Floor() <= 0 && m.engine.Stats().Points == 0 && m.RebuiltAt() == 0 {
 		return nil
 	}
-	if m.engine.Floor() <= 0 && m.engine.Stats().Points == 0 && m.RebuiltAt() == 0 {
-		return nil
+	return m.closeDue()
+}
+
+// closeDue raises the floor to where cluster time has it. Only a leader can.
+func (m *machine) closeDue() (err error) {
+	if floor := dueFloor(m.store.agent.View()); floor > max(0, m.engine.Floor()) {
+		_, err = m.replica.Commit(entry.Floor{Time: floor}.Encode(), commitTimeout)
 	}
-	_, err := m.replica.Commit(entry.Floor{Time: floor}.Encode(), commitTimeout)
 	return err
 }
 

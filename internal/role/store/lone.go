@@ -68,7 +68,7 @@ func (m *machine) inTheWay(name string) bool {
 	if catalog.IsBlock(name) && !retiring && m.Settings().ColdURL == "" {
 		return false
 	}
-	if !catalog.IsBlock(name) && !strings.HasPrefix(label, "run") && label != "roster" {
+	if !catalog.IsBlock(name) && !catalog.IsAnnex(name) && !strings.HasPrefix(label, "run") && label != "roster" {
 		return retiring // it has no points
 	}
 	snap, err := m.snapshot()

@@ -42,6 +42,7 @@ type machine struct {
 	keeper, mirror *cold.Keeper
 	load           loadMeter
 	gatherer       gatherer
+	poster         poster
 	backups        backups
 	recovery       *recovery.Replica
 	// downloading is held while the machine gets a borrowed block. downloaded is set from the last until the next entry.

@@ -144,8 +144,8 @@ func (s *Store) ReplicaScan(id timeline.PartitionID, timeout time.Duration) (poi
 		sel = e.selector()
 	}
 	m.mu.Unlock()
-	// Blocks that a rebuilt group has reclaimed are in no extent.
-	if p := s.agent.View().Timeline.Partition(id); p != nil && p.From < m.RebuiltAt() {
+	// Annexes, and the blocks that a rebuilt group has reclaimed, are in no extent.
+	if p := s.agent.View().Timeline.Partition(id); p != nil && (p.From < m.RebuiltAt() || len(snap.catalog.AnnexesIn(p.From, p.Until)) > 0) {
 		sel = widened(sel, p)
 	}
 	return &partitionCursor{snap.Scan(sel), snap, m, uint32(id)}, nil

@@ -1,12 +1,16 @@
 package store
 
 import (
+	"bytes"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/bulk"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/entry"
+	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/role/store/recovery"
@@ -30,7 +34,10 @@ type write struct {
 	machine *machine
 	entry   []byte
 	points  *batch.Points
-	placed  int // how many of the points are known to belong to the group
+	// If someLate is set, the points below lateBelow are late. allLate is set if there are no others.
+	lateBelow         int64
+	someLate, allLate bool
+	placed            int // how many of the points are known to belong to the group
 	// denials counts, by a point's place, the former groups of its meter that do not know it.
 	denials map[int]int
 	known   map[int]bool // some former group does know it
@@ -42,11 +49,14 @@ func (s *Store) serveWrite(req *rpc.Request) {
 	w := &write{request: req, points: decoded.Get().(*batch.Points)}
 	err := s.decode(w)
 	if err == nil {
-		w.machine.load.count(w.points, s.rt.Rand())
+		// No scheme can move late points, so the autopilot is not told of them.
+		if w.findLate(s.agent.View()); !w.allLate {
+			w.machine.load.count(w.points, s.rt.Rand())
+		}
 		err = w.place(s.agent.View())
 	}
 	size, unsure := int64(len(req.Body)+callBytes), rpc.CodeOf(err) == rpc.Unsure
-	waits := unsure || err == nil && len(w.questions(s.agent.View())) > 0
+	waits := unsure || err == nil && !w.allLate && len(w.questions(s.agent.View())) > 0
 	switch {
 	case waits && s.checking.Acquire(size, 0):
 		s.rt.Go(func() {
@@ -95,9 +105,41 @@ func (s *Store) conclude(w *write, err error) {
 		w.request.Reply(nil, err)
 	case !w.replica.HasRoom():
 		w.request.Reply(nil, recovery.ErrNoRoom)
+	case w.allLate:
+		w.machine.queueLate(&lateCall{call: w.whole(), outcomes: bytes.Repeat([]byte{byte(point.TooOld)}, w.points.Len())})
 	default:
 		s.offer(w, view)
 	}
+}
+
+// findLate takes a point for late if the floor has passed it or is due to, so a group whose floor lags closes that time first.
+func (w *write) findLate(view *cluster.View) {
+	if w.points.Len() > 0 && view.Settings.TakesLate() {
+		oldest, newest := bulk.Extremes(w.points.Times)
+		w.lateBelow = max(w.machine.engine.Floor(), dueFloor(view))
+		w.someLate, w.allLate = oldest < w.lateBelow, newest < w.lateBelow
+	}
+}
+
+func (w *write) isLate(i int) bool { return w.someLate && w.points.Times[i] < w.lateBelow }
+
+// whole returns the call of all the write's points, whose answer goes straight to the router.
+func (w *write) whole() call {
+	return call{entry: w.entry, points: w.points.Len(), from: w.request.From, reply: w.reply}
+}
+
+// thenLate returns a call like c, whose points are taken as late ones if they come out TooOld. The floor may pass one on its way to the log.
+func (m *machine) thenLate(c call) call {
+	first := c
+	first.reply = func(encoded []byte, err error) {
+		answer, _ := batch.ReadAnswer(encoded)
+		if err != nil || !slices.Contains(answer.Outcomes, byte(point.TooOld)) || !m.Settings().TakesLate() {
+			c.reply(encoded, err)
+		} else {
+			m.queueLate(&lateCall{call: c, outcomes: answer.Outcomes, liveCredit: answer.Credit})
+		}
+	}
+	return first
 }
 
 func (w *write) reply(answer []byte, err error) {

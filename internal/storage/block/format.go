@@ -12,7 +12,7 @@ import (
 	"hash/crc32"
 	"slices"
 
-	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/column"
 )
 
 const (
@@ -113,7 +113,7 @@ func parseTail(tail []byte, fileSize int64) (f footer, root span, err error) {
 	}
 	// The footer of version 1 ends before the totals.
 	_, err = binary.Decode(slices.Concat(payload, make([]byte, 16)), binary.LittleEndian, &f)
-	if err != nil || int64(f.RootSize) > int64(start) || f.Fields > point.MaxFields || f.Levels > maxLevels {
+	if err != nil || int64(f.RootSize) > int64(start) || f.Fields > column.MaxColumns || f.Levels > maxLevels {
 		return f, root, errMalformed
 	}
 	return f, span{offset - int64(f.RootSize), int64(f.RootSize)}, nil

@@ -31,8 +31,14 @@ type Catalog struct {
 	// From Sealed up to Early, if that is later, Blocks hold the points that came on time. That time may still be open.
 	Early int64 `json:"early,omitempty"`
 
-	Segments []Segment `json:"segments"`         // disjoint, in order of time and then of id
-	Blocks   []Block   `json:"blocks,omitempty"` // in order of From
+	Segments []Segment `json:"segments"`          // disjoint, in order of time and then of id
+	Blocks   []Block   `json:"blocks,omitempty"`  // in order of From
+	Annexes  []Annex   `json:"annexes,omitempty"` // in order of posting
+	// Posted is the time of the last posting. Postings counts them, and the edits that gave blocks points which the group lacked.
+	Posted   int64  `json:"posted,omitempty"`
+	Postings uint64 `json:"postings,omitempty"`
+	// Shut only rises. No later posting has a point below it, so that a handover can have all the points of its time.
+	Shut int64 `json:"shut,omitempty"`
 	// No point has been added to sealed time below AddedFrom, nor since the floor passed AddedUnder.
 	AddedFrom  int64 `json:"added_from,omitempty"`
 	AddedUnder int64 `json:"added_under,omitempty"`
@@ -264,7 +270,7 @@ func (c *Catalog) check() error {
 	if n := len(c.Segments); n > 0 && c.Segments[n-1].End != "" {
 		return errors.New("the catalog lacks a segment")
 	}
-	return errors.Join(c.checkBlocks(), checkOrder(c.Segments, c.Below), checkOrder(c.Merging, c.Below))
+	return errors.Join(c.checkBlocks(), c.checkAnnexes(), checkOrder(c.Segments, c.Below), checkOrder(c.Merging, c.Below))
 }
 
 // checkOrder requires windows that follow each other below the bound, and leave no gap in their ids.

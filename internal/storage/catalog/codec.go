@@ -9,7 +9,7 @@ import (
 )
 
 // formatVersion is the version that is written. legacy.go says how earlier ones are read.
-const formatVersion = 5
+const formatVersion = 6
 
 // envelope carries a catalog or an edit as JSON, so that a person can read a manifest in the bucket.
 type envelope struct {

@@ -30,8 +30,12 @@ const (
 	Add Kind = "add"
 	// Merge replaces the neighbouring blocks Inputs by the one in Blocks. Its intent is of Task.
 	Merge Kind = "merge"
+	// MergeAnnexes replaces the neighbouring annexes Inputs by Annex. It needs no intent, since each replica can make that from those.
+	MergeAnnexes Kind = "merge_annexes"
+	// Shut closes the time below To to postings.
+	Shut Kind = "shut"
 	// HandOver says that Segment, or nothing, holds all the points from From, which is the catalog's Below, up to
-	// To. Inputs are all the blocks with some of that time.
+	// To. Inputs are all the blocks with some of that time, and Late of the points were in annexes alone. Shut is that of its snapshot.
 	HandOver Kind = "hand_over"
 	// Join adds Segment to the window that is to replace the segments Inputs, and replaces them if it is the last.
 	Join Kind = "join"
@@ -66,6 +70,9 @@ type Edit struct {
 	Blocks  []Block  `json:"blocks,omitempty"`
 	Bodies  [][]byte `json:"bodies,omitempty"`
 	Segment *Segment `json:"segment,omitempty"`
+	Annex   *Annex   `json:"annex,omitempty"`
+	Late    int64    `json:"late,omitempty"`
+	Shut    int64    `json:"shut,omitempty"`
 	Copy    *Copy    `json:"copy,omitempty"`
 	Lost    *Catalog `json:"lost,omitempty"`
 	Receipt Receipt  `json:"receipt,omitzero"`
@@ -97,6 +104,7 @@ func (c *Catalog) after(e *Edit, floor int64) (*Catalog, error) {
 	if err := next.change(e, floor); err != nil {
 		return nil, err
 	}
+	next.settleAnnexes(e)
 	next.settleStranded()
 	next.settleMirror()
 	uploadEnded := slices.ContainsFunc(c.Intents, func(in Intent) bool { return c.Uploads(in.Revision) && !next.Uploads(in.Revision) })
@@ -113,7 +121,7 @@ func (e *Edit) touchesBucket() bool {
 	if e.Kind == Intend {
 		return e.Task == Uploading || e.Task == Mirroring
 	}
-	return !slices.Contains([]Kind{Abandon, Seal, Layer, SealEarly, Add, Merge, Announce, Resume}, e.Kind)
+	return !slices.Contains([]Kind{Abandon, Seal, Layer, SealEarly, Add, Merge, MergeAnnexes, Announce, Resume}, e.Kind)
 }
 
 // change works on a copy of a catalog, which shares its slices with the original.
@@ -132,6 +140,10 @@ func (c *Catalog) change(e *Edit, floor int64) error {
 		return c.addBlocks(e, floor)
 	case Merge:
 		return c.merge(e, floor)
+	case MergeAnnexes:
+		return c.mergeAnnexes(e)
+	case Shut:
+		c.Shut = max(c.Shut, e.To)
 	case HandOver:
 		return c.handOver(e)
 	case Join:
@@ -249,22 +261,23 @@ func unaccounted(name string, has, want int64) error {
 
 func (c *Catalog) handOver(e *Edit) error {
 	inputs := c.BlocksBelow(e.To)
-	if !c.fulfil(Uploading, e) || e.From != c.Below || e.To <= e.From || !slices.Equal(Names(inputs), e.Inputs) {
+	if !c.fulfil(Uploading, e) || e.From != c.Below || e.To <= e.From || !slices.Equal(Names(inputs), e.Inputs) || c.MayLackLate(e) {
 		return ErrOvertaken
 	}
 	segment := cmp.Or(e.Segment, &Segment{Name: "a handover of nothing"})
+	ofBlocks := segment.Points - e.Late
 	// Some inputs may go on beyond the handover. They give the points that the others do not account for.
 	whole := slices.DeleteFunc(slices.Clone(inputs), func(b Block) bool { return b.To > e.To })
 	cut := slices.DeleteFunc(slices.Clone(inputs), func(b Block) bool { return b.To <= e.To })
 	least, most := pointsOf(whole)
-	if _, room := pointsOf(cut); segment.Points < least || segment.Points > most+room {
-		return unaccounted(segment.Name, segment.Points, least)
+	if _, room := pointsOf(cut); ofBlocks < least || ofBlocks > most+room {
+		return unaccounted(segment.Name, segment.Points, least+e.Late)
 	}
 	for i := range cut {
 		cut[i].Uncounted = cut[i].Uncounted || least != most || len(cut) > 1
 	}
 	if len(cut) == 1 {
-		cut[0].Points -= max(0, segment.Points-most)
+		cut[0].Points -= max(0, ofBlocks-most)
 	}
 	c.Blocks, c.Below = slices.Concat(cut, c.Blocks[len(inputs):]), e.To
 	if e.Segment != nil {

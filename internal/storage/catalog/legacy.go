@@ -11,6 +11,10 @@ import (
 // as it was first applied, so they keep the rules of that time. Versions 3 and 4 need no other care, and are read as the present one.
 func (c *Catalog) underFormat1() bool { return c.Format < cluster.Format2 }
 
+// countsPostings reports whether the catalog has had an edit of a cluster format that knows annexes. Earlier edits count for nothing,
+// since some replicas of a group may have applied them under an earlier program.
+func (c *Catalog) countsPostings() bool { return c.Format > cluster.Format2 }
+
 // The first release kept a catalog of the cold tier alone, in versions 1 and 2. The rest of this file reads those, and applies
 // the ops that it left in the log. Its blocks enter the catalog later, by an ordinary Seal of the first leader's.
 

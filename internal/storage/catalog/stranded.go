@@ -41,9 +41,9 @@ func (c *Catalog) unstrand(objects []string) {
 	c.Stranded = slices.DeleteFunc(slices.Clone(c.Stranded), func(s Copy) bool { return slices.Contains(objects, s.Object) })
 }
 
-// Entangles reports whether the group has a block in the time of a stranded copy, and so may have some of its points.
+// Entangles reports whether the group has a block or an annex in the time of a stranded copy, and so may have some of its points.
 func (c *Catalog) Entangles(s Copy) bool {
-	return slices.ContainsFunc(c.Blocks, func(b Block) bool { return b.overlaps(s.From, s.To) })
+	return slices.ContainsFunc(c.Blocks, func(b Block) bool { return b.overlaps(s.From, s.To) }) || len(c.AnnexesIn(s.From, s.To)) > 0
 }
 
 // StrandedIn reports whether a stranded copy has some of the time in [from, to).

@@ -51,7 +51,7 @@ func (k *Keeper) bringHome() (bool, error) {
 		own := borrowed
 		own.Source = ""
 		return k.withUploadTurn(func() (bool, error) {
-			err := k.addSegment(catalog.Edit{Kind: catalog.BringHome, Inputs: []string{borrowed.Name}, Segment: &own},
+			err := k.addSegment(&catalog.Edit{Kind: catalog.BringHome, Inputs: []string{borrowed.Name}, Segment: &own},
 				func(l *objstore.Labour, s *segment) error {
 					return l.CopySegment(k.tier.Store, borrowed, *s, k.beforePut)
 				})

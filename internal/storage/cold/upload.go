@@ -29,8 +29,14 @@ func (k *Keeper) handOver() (bool, error) {
 			return false, nil
 		case edit.Segment == nil:
 			return true, k.edit(edit)
+		case k.catalog.MayLackLate(&edit):
+			// The next snapshot will have all the late points that this time can ever get.
+			return true, k.edit(catalog.Edit{Kind: catalog.Shut, To: edit.To})
 		}
-		return true, k.addSegment(edit, func(l *objstore.Labour, s *segment) error {
+		return true, k.addSegment(&edit, func(l *objstore.Labour, s *segment) (err error) {
+			if edit.Late, err = hot.CountLate(s.From, s.To, l.Job); err != nil {
+				return err
+			}
 			if err := k.uploadHot(l, s, hot); err != nil || s.Points == 0 {
 				return err
 			}
@@ -42,14 +48,14 @@ func (k *Keeper) handOver() (bool, error) {
 // nextHandover plans the edit for the oldest width that has points, or for all the time that is due if none has.
 func (k *Keeper) nextHandover() (edit catalog.Edit, due bool) {
 	c, width := k.catalog, k.ages.widths[0]
-	edit = catalog.Edit{Kind: catalog.HandOver, From: c.Below, To: k.ripe(k.settings.HotRetention, min(c.Sealed, k.group.AwaitedFrom()))}
+	edit = catalog.Edit{Kind: catalog.HandOver, From: c.Below, Shut: c.Shut, To: k.ripe(k.settings.HotRetention, min(c.Sealed, k.group.AwaitedFrom()))}
 	edit.To = min(edit.To, point.AlignDown(c.StrandedFrom(), width))
 	if edit.To <= c.Below {
 		return edit, false
 	}
-	if blocks := c.BlocksBelow(edit.To); len(blocks) > 0 {
-		start := point.AlignDown(max(blocks[0].From, c.Below), width)
-		edit.To = k.endOfPiece(start, max(blocks[0].From, c.Below))
+	if first := c.HotFrom(); first < edit.To {
+		start := point.AlignDown(first, width)
+		edit.To = k.endOfPiece(start, first)
 		edit.Segment = &segment{From: max(start, c.Below), To: edit.To}
 		edit.Inputs = catalog.Names(c.BlocksBelow(edit.To))
 	}
@@ -101,9 +107,9 @@ func (k *Keeper) uploadHot(l *objstore.Labour, s *segment, hot objstore.Snapshot
 }
 
 // addSegment lets fill upload and verify the edit's segment, and then proposes the edit.
-func (k *Keeper) addSegment(edit catalog.Edit, fill func(*objstore.Labour, *segment) error) error {
+func (k *Keeper) addSegment(edit *catalog.Edit, fill func(*objstore.Labour, *segment) error) error {
 	s := edit.Segment
-	return k.withIntent(&edit, s.To, func(l *objstore.Labour, name string) error {
+	return k.withIntent(edit, s.To, func(l *objstore.Labour, name string) error {
 		s.Name = name
 		err := fill(l, s)
 		if s.Points == 0 {

@@ -18,6 +18,9 @@ const rowBits = 10
 // MaxRows is the most rows that a chunk holds.
 const MaxRows = 1 << rowBits
 
+// MaxColumns is the most that a chunk of points holds: the fields, and room for what a file keeps beside them.
+const MaxColumns = point.MaxFields + 2
+
 // ErrMalformed reports bytes that no Codec wrote.
 var ErrMalformed = errors.New("a chunk is malformed")
 
@@ -34,9 +37,9 @@ type Codec struct {
 	rows      int
 	unpacking bool
 
-	packed       [point.MaxFields]Scaled
+	packed       [MaxColumns]Scaled
 	packedFields int
-	packedRoom   [point.MaxFields][packedRows]int64
+	packedRoom   [MaxColumns][packedRows]int64
 }
 
 // Rows returns how many rows a chunk holds, without decoding it.
@@ -80,7 +83,7 @@ func (c *Codec) DecodeSeries(s *point.Series, chunk []byte, firstTime int64, ski
 
 // WantedFields returns how many fields there are up to the last that is not skipped.
 func WantedFields(fields int, skip point.FieldSet) int {
-	return bits.Len(uint(^skip) & (1<<fields - 1))
+	return bits.Len(^uint(skip) & (1<<fields - 1))
 }
 
 // writeTimes begins a chunk.

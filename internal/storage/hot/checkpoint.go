@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/annex"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window"
 )
 
@@ -20,8 +21,11 @@ func (e *Engine) Urge() window.Urge {
 		return window.Content
 	}
 	defer e.leave()
-	urge := e.window.Urge(e.shelf.Changed())
-	if urge == window.Content && e.window.AwaitsCut(e.NextCut()) {
+	urge := e.window.Urge(e.shelf.Changed() || e.annexes.Changed())
+	switch {
+	case e.annexes.Crowded():
+		return Pressing
+	case urge == window.Content && (e.annexes.Full() || e.window.AwaitsCut(e.NextCut())):
 		return Due
 	}
 	return urge
@@ -33,7 +37,7 @@ func (e *Engine) Crowded() bool {
 		return false
 	}
 	defer e.leave()
-	return e.window.Crowded()
+	return e.window.Crowded() || e.annexes.Crowded()
 }
 
 // Checkpoint is an engine's state at one place in the log, on its way to the disk.
@@ -41,6 +45,7 @@ type Checkpoint struct {
 	engine  *Engine
 	catalog *catalog.Catalog
 	flush   *window.Flush
+	annexes *annex.Frozen
 	figures manifest
 	state   []byte
 }
@@ -52,7 +57,8 @@ func (e *Engine) Freeze() *Checkpoint {
 		return c
 	}
 	defer e.leave()
-	c.figures.sealedState, c.catalog = e.shelf.Freeze(func() { c.flush = e.window.Freeze() })
+	c.figures.sealedState, c.catalog = e.shelf.Freeze(func() { c.flush, c.annexes = e.window.Freeze(), e.annexes.Freeze() })
+	c.figures.annexState = c.annexes.State
 	return c
 }
 
@@ -68,6 +74,9 @@ func (c *Checkpoint) Write() (state []byte, files []string, err error) {
 		if err := e.shelf.WriteAdded(c.figures.sealedState); err != nil {
 			return nil, nil, err
 		}
+		if err := c.annexes.Write(); err != nil {
+			return nil, nil, err
+		}
 		c.figures.openState, err = c.flush.Write(e.leadersWindow)
 		if err != nil {
 			return nil, nil, err
@@ -78,7 +87,7 @@ func (c *Checkpoint) Write() (state []byte, files []string, err error) {
 			return nil, nil, err
 		}
 	}
-	return c.state, slices.Sorted(slices.Values(append(c.figures.Files(), c.figures.Blocks...))), nil
+	return c.state, slices.Sorted(slices.Values(slices.Concat(c.figures.Files(), c.figures.Blocks, catalog.Names(c.figures.Annexes)))), nil
 }
 
 func (e *Engine) leadersWindow(patience time.Duration) (window.State, bool) {
@@ -96,4 +105,5 @@ func (c *Checkpoint) Commit() {
 	defer e.leave()
 	c.flush.Commit()
 	e.shelf.Sweep(c.figures.sealedState)
+	c.annexes.Commit()
 }

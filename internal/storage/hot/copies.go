@@ -27,7 +27,7 @@ func (e *Engine) SealedSnapshot() *Snapshot {
 // Lacks reports whether the group has points in [from, to) that this replica has yet to fetch. Scans then miss those.
 func (s *Snapshot) Lacks(from, to int64) bool { return s.version != nil && s.version.Lacks(from, to) }
 
-// CopyBlock writes the bytes of one of the catalog's blocks, and then checks them against its name. It returns
+// CopyBlock writes the bytes of one of the catalog's blocks or annexes, and then checks them against its name. It returns
 // catalog.ErrOvertaken if the replica does not have that block yet.
 func (s *Snapshot) CopyBlock(w io.Writer, name string) error {
 	for _, b := range s.version.Blocks {
@@ -35,14 +35,14 @@ func (s *Snapshot) CopyBlock(w io.Writer, name string) error {
 			return disk.CopySealed(w, b.Source, b.Size, path.Join(s.engine.cfg.Dir, name))
 		}
 	}
-	return catalog.ErrOvertaken
+	return s.annexes.Copy(w, name)
 }
 
-// StateOf returns the state from which Open makes an engine with a catalog's blocks, and an empty window. The blocks
+// StateOf returns the state from which Open makes an engine with a catalog's blocks and annexes, and an empty window. Those
 // must be in its folder.
 func StateOf(c *catalog.Catalog) ([]byte, error) {
 	blocks := sealed.State{Sealed: c.Sealed, Early: c.Early, Blocks: catalog.Names(c.Blocks)}
-	return manifest{openState: openState{Cut: c.Early}, sealedState: blocks, Catalog: c.Encode()}.encode()
+	return manifest{openState: openState{Cut: c.Early}, sealedState: blocks, annexState: annexState{Annexes: c.Annexes}, Catalog: c.Encode()}.encode()
 }
 
 // CatalogOf returns the catalog in a state, and opens no file. That of the first release's is empty.

@@ -2,9 +2,10 @@
 //
 // New points go into the open window. Soon after a span of time ends, its points are sealed into a block. Those
 // that come later follow as a layer once the floor has passed it. Blocks are merged as they age.
+// A point that comes later still is posted to an annex.
 // The engine also holds the group's catalog, so that a Snapshot has both tiers at one moment.
 //
-// Apply, RaiseFloor, Cut, Edit and Freeze follow the group's log, and must be called from one task. The other
+// Apply, RaiseFloor, Cut, Edit, Post and Freeze follow the group's log, and must be called from one task. The other
 // methods may be called from any.
 package hot
 
@@ -12,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +23,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/annex"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/sealed"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window"
 )
@@ -73,6 +76,7 @@ type Engine struct {
 	changed sched.Watch  // of closed and calls
 	window  *window.Window
 	shelf   *sealed.Shelf
+	annexes *annex.Set
 	leftOut leftOut
 }
 
@@ -80,10 +84,11 @@ type Engine struct {
 type limits struct {
 	window window.Limits
 	sealed sealed.Limits
+	annex  annex.Limits
 }
 
 func defaultLimits(cfg Config) limits {
-	return limits{window.DefaultLimits(cfg.LateWindow), sealed.DefaultLimits(cfg.LateWindow, cfg.HotRetention)}
+	return limits{window.DefaultLimits(cfg.LateWindow), sealed.DefaultLimits(cfg.LateWindow, cfg.HotRetention), annex.DefaultLimits(cfg.LateWindow, cfg.HotRetention)}
 }
 
 // Open returns the engine that a checkpoint's state describes, or an empty one for a nil state. It reads only
@@ -123,12 +128,21 @@ func open(cfg Config, limits limits, state []byte) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
+	e.annexes, err = annex.OpenSet(annex.Config{
+		Runtime: cfg.Runtime, Scheduler: cfg.Scheduler, FS: cfg.FS, Dir: cfg.Dir, Cache: cfg.Shared.cache, Limits: limits.annex,
+		Obtain: func(name string) bool { return cfg.Log != nil && cfg.Log.Obtain(name) }, Floor: e.window.Floor, Stopped: e.stopped,
+	}, saved.annexState)
+	if err != nil {
+		e.window.Close()
+		return nil, err
+	}
 	e.shelf, err = sealed.Open(sealed.Config{
 		Runtime: cfg.Runtime, Scheduler: cfg.Scheduler, FS: cfg.FS, Dir: cfg.Dir, Fields: cfg.Fields, Cache: cfg.Shared.cache,
-		Limits: limits.sealed, Group: cfg.Log, Turn: cfg.Turn, Window: e.window, Scan: e.scan, Stopped: e.stopped,
+		Limits: limits.sealed, Group: cfg.Log, Turn: cfg.Turn, Window: e.window, Scan: e.scanOnTime, Follow: e.annexes.Follow, Stopped: e.stopped,
 	}, saved.sealedState, files)
 	if err != nil {
 		e.window.Close()
+		e.annexes.Close()
 		return nil, err
 	}
 	return e, nil
@@ -223,7 +237,8 @@ func (e *Engine) Catalog() *catalog.Catalog { return e.shelf.Catalog() }
 func (e *Engine) SpanOf(name string) (from, until int64) {
 	v := e.shelf.Hold(func() {})
 	defer v.Release()
-	if _, notBlock := fmt.Sscanf(name, "block-%d-%d", &from, &until); notBlock != nil {
+	_, times, _ := strings.Cut(name, "-")
+	if _, err := fmt.Sscanf(times, "%d-%d", &from, &until); err != nil || !catalog.IsBlock(name) && !catalog.IsAnnex(name) {
 		return v.Sealed, math.MaxInt64
 	}
 	return from, until
@@ -266,10 +281,10 @@ func (e *Engine) Stats() Stats {
 		return Stats{}
 	}
 	defer e.leave()
-	open, blocks := e.window.Stats(), e.shelf.Stats()
+	open, blocks, late := e.window.Stats(), e.shelf.Stats(), e.annexes.Stats()
 	return Stats{
-		Meters: open.Meters, Points: blocks.Points, DiskBytes: open.DiskBytes + blocks.DiskBytes,
-		MemoryBytes: open.MemoryBytes + blocks.MemoryBytes, BytesWritten: open.BytesWritten + blocks.BytesWritten,
+		Meters: open.Meters, Points: blocks.Points + late.Points, DiskBytes: open.DiskBytes + blocks.DiskBytes + late.DiskBytes,
+		MemoryBytes: open.MemoryBytes + blocks.MemoryBytes + late.MemoryBytes, BytesWritten: open.BytesWritten + blocks.BytesWritten + late.BytesWritten,
 	}
 }
 
@@ -283,4 +298,5 @@ func (e *Engine) Close() {
 	e.changed.Await(e.cfg.Runtime, sched.Forever, func() bool { return e.calls.Load() == 0 })
 	e.window.Close()
 	e.shelf.Close()
+	e.annexes.Close()
 }

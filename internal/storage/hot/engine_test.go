@@ -27,8 +27,8 @@ const (
 	testWindow = 3 * time.Second
 )
 
-// entry is one step of a group's log.
-type entry struct {
+// step is one entry of a group's log.
+type step struct {
 	rows        []row
 	outcomes    []point.Outcome
 	cut         int64
@@ -130,7 +130,7 @@ func (r *replica) boot() {
 	})
 }
 
-func (r *replica) catchUp(log []entry) {
+func (r *replica) catchUp(log []step) {
 	for ; r.applied < len(log); r.poll() {
 		next := log[r.applied]
 		outcomes := make([]point.Outcome, len(next.rows))
@@ -208,7 +208,7 @@ func (r *replica) verify(m *model, sel point.Selector) {
 	})
 }
 
-func (r *replica) suffer(log []entry) {
+func (r *replica) suffer(log []step) {
 	if r.world.Chance(0.02) {
 		r.machine.Disk.Full = !r.machine.Disk.Full && r.world.Chance(0.3)
 	}
@@ -219,7 +219,7 @@ func (r *replica) suffer(log []entry) {
 	r.catchUp(log)
 }
 
-func (t *traffic) entry(m *model, now int64) (next entry) {
+func (t *traffic) entry(m *model, now int64) (next step) {
 	for range t.IntN(1 << t.IntN(10)) {
 		next.rows = append(next.rows, t.row(now))
 		next.outcomes = append(next.outcomes, m.apply(next.rows[len(next.rows)-1]))
@@ -246,7 +246,7 @@ func blocksOf(r *replica) []string {
 func runModel(w *sim.World, seed uint64) {
 	t := &traffic{Rand: rand.New(rand.NewPCG(seed, 1)), window: testWindow, grain: []int64{1, 1e3, 1e6, 1e7}[seed%4]}
 	t.fleet = 1 + t.IntN(1<<(2+t.IntN(9)))
-	m, log := newModel(), []entry{}
+	m, log := newModel(), []step{}
 	calm, unlucky := &replica{world: w, machine: w.NewMachine("calm")}, &replica{world: w, machine: w.NewMachine("unlucky")}
 	calm.boot()
 	unlucky.boot()
@@ -260,7 +260,7 @@ func runModel(w *sim.World, seed uint64) {
 		}
 	}
 	m.floor = w.Now() + int64(5*testWindow)
-	log = append(log, entry{floor: m.floor, drop: m.dropped})
+	log = append(log, step{floor: m.floor, drop: m.dropped})
 	for _, r := range []*replica{calm, unlucky} {
 		r.catchUp(log)
 		r.verify(m, everything)

@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/annex"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/sealed"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window"
 )
@@ -19,12 +21,14 @@ type manifest struct {
 	Version int `json:"version"`
 	openState
 	sealedState
+	annexState
 	Catalog json.RawMessage `json:"catalog"`
 }
 
 type (
 	openState   = window.State
 	sealedState = sealed.State
+	annexState  = annex.State
 )
 
 func (m manifest) encode() ([]byte, error) {
@@ -37,6 +41,10 @@ func (m manifest) encode() ([]byte, error) {
 func (m *manifest) leaveOut(name string, out *leftOut) {
 	if slices.Contains(m.Blocks, name) {
 		out.blocks = append(out.blocks, name)
+	}
+	if i := slices.Index(catalog.Names(m.Annexes), name); i >= 0 {
+		out.annexes = append(out.annexes, m.Annexes[i])
+		m.Annexes = slices.Delete(m.Annexes, i, i+1)
 	}
 	m.Blocks, m.Meters = slices.DeleteFunc(m.Blocks, func(block string) bool { return block == name }), window.Meters{}
 	for i := len(m.Runs) - 1; i >= 0; i-- {

@@ -54,7 +54,7 @@ func TestAFollowerCopiesFlushesOrMakesThemWhenNoneCome(t *testing.T) {
 		follower.flushesAt = func(index int) bool { return index%4 == 0 || index%50 == 1 }
 		leader.boot()
 		follower.boot()
-		m, log := newModel(), []entry{}
+		m, log := newModel(), []step{}
 		for step := range 400 {
 			w.Sleep(testWindow / 30)
 			peers.away = step >= 200

@@ -8,18 +8,20 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/annex"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
 )
 
-// leftOut is the files with points that an engine was opened without: blocks, and runs with their rosters.
+// leftOut is the files with points that an engine was opened without: blocks, annexes, and runs with their rosters.
 type leftOut struct {
-	blocks []string
-	runs   [][2]string
+	blocks  []string
+	annexes []catalog.Annex
+	runs    [][2]string
 }
 
 // Remains passes on what can still be read of the files that the engine was opened without, until visit fails. A point may come
-// more than once, and may have gone cold. It returns the blocks that gave as many points as the catalog says that they have.
+// more than once, and may have gone cold. It returns the blocks and annexes that gave as many points as the catalog says that they have.
 func (e *Engine) Remains(visit func(*point.Series) error) (whole []string, _ error) {
 	files := held.Opener{FS: e.cfg.FS, Dir: e.cfg.Dir}
 	defer files.Release()
@@ -41,6 +43,19 @@ func (e *Engine) Remains(visit func(*point.Series) error) (whole []string, _ err
 			return b.Name == name && b.From >= c.Below && !b.Uncounted && b.Points == points
 		}) {
 			whole = append(whole, name)
+		}
+	}
+	for _, a := range e.leftOut.annexes {
+		var rows int64
+		file, err := files.Open(a.Name)
+		if err == nil {
+			rows, err = annex.Remains(file.Source, file.Size, e.cfg.Fields, visit)
+		}
+		if disk.UnlessCorrupt(err) != nil {
+			return nil, err
+		}
+		if rows == a.Points+a.Amends {
+			whole = append(whole, a.Name)
 		}
 	}
 	for _, pair := range e.leftOut.runs {

@@ -7,6 +7,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/annex"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/sealed"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window"
 )
@@ -23,7 +24,9 @@ const (
 // closed, and is safe for concurrent use until then.
 type Snapshot struct {
 	engine  *Engine
+	floor   int64
 	open    window.Snapshot
+	annexes *annex.Version
 	version *sealed.Version // nil if the engine was closed, and after Release
 }
 
@@ -33,16 +36,17 @@ func (e *Engine) Snapshot() *Snapshot {
 		return &Snapshot{}
 	}
 	defer e.leave()
-	s := &Snapshot{engine: e}
-	s.version = e.shelf.Hold(func() { s.open = e.window.Snapshot() })
+	// The floor is read first, so all that lies below it has been applied by the time of the rest.
+	s := &Snapshot{engine: e, floor: e.window.Floor()}
+	s.version = e.shelf.Hold(func() { s.open, s.annexes = e.window.Snapshot(), e.annexes.Hold() })
 	return s
 }
 
-// scan reads everything applied so far.
-func (e *Engine) scan(sel point.Selector) point.Cursor[point.Series] {
+// scanOnTime reads all that has been applied so far, less the annexes.
+func (e *Engine) scanOnTime(sel point.Selector) point.Cursor[point.Series] {
 	s := e.Snapshot()
 	defer s.Release()
-	return s.Scan(sel)
+	return s.ScanOnTime(sel)
 }
 
 // Catalog returns that of the snapshot's moment, or nil if the engine was closed.
@@ -57,6 +61,7 @@ func (s *Snapshot) Catalog() *catalog.Catalog {
 func (s *Snapshot) Release() {
 	if s.version != nil {
 		s.open.Release()
+		s.annexes.Release()
 		s.version.Release()
 		s.version = nil
 	}
@@ -72,11 +77,21 @@ func (s *Snapshot) Oldest() (int64, bool) {
 	if len(v.Blocks) > 0 {
 		oldest = min(oldest, v.Blocks[0].Info().From)
 	}
+	for _, f := range s.annexes.In(point.Selector{From: v.Catalog.Below, To: math.MaxInt64}) {
+		oldest = min(oldest, f.From)
+	}
 	return max(oldest, v.Catalog.Below), oldest != math.MaxInt64
 }
 
-// Scan returns the selected points. A meter's series is cut wherever its partition changes.
-func (s *Snapshot) Scan(sel point.Selector) point.Cursor[point.Series] {
+// Scan returns the selected points, each once and whole. A meter's series is cut wherever its partition changes.
+func (s *Snapshot) Scan(sel point.Selector) point.Cursor[point.Series] { return s.scan(sel, s.annexes) }
+
+// ScanOnTime is Scan without what the annexes add. It gives what belongs in blocks.
+func (s *Snapshot) ScanOnTime(sel point.Selector) point.Cursor[point.Series] {
+	return s.scan(sel, new(annex.Version))
+}
+
+func (s *Snapshot) scan(sel point.Selector, annexes *annex.Version) point.Cursor[point.Series] {
 	if s.version == nil {
 		return &heldCursor{}
 	}
@@ -92,23 +107,30 @@ func (s *Snapshot) Scan(sel point.Selector) point.Cursor[point.Series] {
 			}
 		}
 	}
-	if sel.Milestones = false; sel.To > v.Sealed {
-		cursors = append(cursors, s.open.Scan(sel))
+	if open := sel; sel.To > max(v.Sealed, sel.From) {
+		open.Milestones = false
+		cursors = append(cursors, s.open.Scan(open))
 	}
-	v.Retain()
-	if len(cursors) == 1 {
-		return &heldCursor{cursors[0], v}
-	}
-	if sel.Newest {
-		return &heldCursor{block.Newest(sel.Meters, cursors...), v}
-	}
-	return &heldCursor{block.MergeAtOnce(s.engine.cfg.Runtime, old/blocksPerTask, cursors...), v}
+	return s.hold(annexes.Join(sel, cursors, func(cursors ...point.Cursor[point.Series]) point.Cursor[point.Series] {
+		if sel.Newest && len(cursors) > 1 {
+			return block.Newest(sel.Meters, cursors...)
+		}
+		return block.MergeAtOnce(s.engine.cfg.Runtime, old/blocksPerTask, cursors...)
+	}))
 }
 
-// heldCursor holds the version that its cursor reads. Without one it fails.
+// hold keeps the snapshot's blocks and annexes open for as long as a cursor is.
+func (s *Snapshot) hold(cursor point.Cursor[point.Series]) point.Cursor[point.Series] {
+	s.version.Retain()
+	s.annexes.Retain()
+	return &heldCursor{cursor, s.version, s.annexes}
+}
+
+// heldCursor holds the versions that its cursor reads. Without them it fails.
 type heldCursor struct {
 	cursor  point.Cursor[point.Series]
 	version *sealed.Version
+	annexes *annex.Version
 }
 
 func (c *heldCursor) Next() (*point.Series, error) {
@@ -122,6 +144,7 @@ func (c *heldCursor) Close() {
 	if c.version != nil {
 		c.cursor.Close()
 		c.version.Release()
+		c.annexes.Release()
 		c.version = nil
 	}
 }

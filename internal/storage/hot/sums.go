@@ -8,7 +8,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
-// Blocks returns the sealed files that touch the selector's time, and what of the selector may be read in them. They are
+// Blocks returns the blocks and annexes that touch the selector's time, and what of the selector may be read in them. They are
 // valid until Release.
 func (s *Snapshot) Blocks(sel point.Selector) (files []*block.Reader[point.Series], _ point.Selector) {
 	if s.version == nil {
@@ -20,7 +20,7 @@ func (s *Snapshot) Blocks(sel point.Selector) (files []*block.Reader[point.Serie
 			files = append(files, b.Reader)
 		}
 	}
-	return files, sel
+	return append(files, s.annexes.Plain(sel)...), sel
 }
 
 // OpenFrom returns a lower bound of the times that SumOpen may add.
@@ -28,7 +28,7 @@ func (s *Snapshot) OpenFrom() int64 {
 	if s.version == nil {
 		return math.MinInt64
 	}
-	return s.open.Oldest()
+	return min(s.open.Oldest(), max(s.annexes.AmendingFrom(), s.version.Catalog.Below))
 }
 
 // SumOpen adds one of so many shares of the selected points that are in none of Blocks.
@@ -36,6 +36,12 @@ func (s *Snapshot) SumOpen(sel point.Selector, share, shares int, into *block.Su
 	if s.version == nil {
 		return ErrClosed
 	}
-	sel.From = max(sel.From, s.version.Sealed, s.version.Catalog.Below)
+	sel.From, sel.Skip = max(sel.From, s.version.Catalog.Below), s.fieldsIn(sel.Skip)
+	if err := s.annexes.SumAmending(sel, share, shares, into); err != nil {
+		return err
+	}
+	if sel.From = max(sel.From, s.version.Sealed); sel.From >= sel.To {
+		return nil
+	}
 	return s.open.Sum(sel, share, shares, into)
 }

@@ -15,7 +15,10 @@ type Snapshot interface {
 	Catalog() *catalog.Catalog
 	// Scan returns the hot points, each once.
 	Scan(point.Selector) point.Cursor[point.Series]
-	// CopyBlock writes the bytes of one of the catalog's blocks, and then checks them.
+	// ScanOnTime is Scan without what the annexes add, and CountLate counts the points of some time that are in annexes alone.
+	ScanOnTime(point.Selector) point.Cursor[point.Series]
+	CountLate(from, to int64, job *sched.Job) (int64, error)
+	// CopyBlock writes the bytes of one of the catalog's blocks or annexes, and then checks them.
 	CopyBlock(w io.Writer, name string) error
 	Release()
 }

@@ -40,6 +40,11 @@ func (m *Replica) Searching(c *catalog.Catalog) bool {
 	return m.agent.View().Settings.ColdURL != "" && c.SurvivedAt(m.group().RebuiltAt) != nil
 }
 
+// HoldsLate reports whether ordinary late points must wait, since the snapshot may lack what they should be compared with.
+func (m *Replica) HoldsLate(snap *hot.Snapshot) bool {
+	return m.Searching(snap.Catalog()) || len(snap.Catalog().Stranded) > 0
+}
+
 // Whole fails if the snapshot may lack selected points that are on their way back, unless the answer will say so.
 func (m *Replica) Whole(snap *hot.Snapshot, sel point.Selector) error {
 	g, c := m.group(), snap.Catalog()

@@ -82,6 +82,21 @@ func (r *replayer) Edit(e entry.Edit) error {
 	return err
 }
 
+// Posting offers the late points that the entry stored, or would have if nothing had overtaken it.
+func (r *replayer) Posting(e entry.Posting) error {
+	if !r.surplus {
+		return nil
+	}
+	points, err := r.engine.PostedBy(e)
+	if err != nil {
+		return r.unreadable(err)
+	}
+	for i := 0; err == nil && i < points.Len(); i++ {
+		err = r.offer(points.Partitions[i], points.Meter(i), points.Times[i], points.ValuesOf(i))
+	}
+	return err
+}
+
 // Flush does nothing. Its cut decides only which file a point goes to, and salvage makes no files.
 func (r *replayer) Flush(entry.Flush) error { return nil }
 

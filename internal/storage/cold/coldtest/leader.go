@@ -8,6 +8,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
@@ -89,6 +90,10 @@ func (snapshot) Release() {}
 func (s snapshot) Scan(sel point.Selector) point.Cursor[point.Series] {
 	return s.Written(max(sel.From, s.of.Below), sel.To)
 }
+
+func (s snapshot) ScanOnTime(sel point.Selector) point.Cursor[point.Series] { return s.Scan(sel) }
+
+func (snapshot) CountLate(int64, int64, *sched.Job) (int64, error) { return 0, nil }
 
 // Commit applies the edit even when it reports a failure, as a log may.
 func (l *Leader) Commit(edit []byte) ([]byte, error) {

@@ -29,12 +29,13 @@ func (s *Shelf) follow(change func(*Version) (*catalog.Catalog, []*Block)) {
 	if next.Sealed > old.Sealed || next.Early > old.Early {
 		s.shed()
 	}
-	unstaged := s.unstage()
+	unstaged, finish := s.unstage(), s.cfg.Follow(c)
 	s.changed = s.changed || len(unstaged) > 0 || !slices.Equal(next.Blocks, old.Blocks)
 	s.mu.Unlock()
 	// Closing a removed file can take a while.
 	old.Release()
 	release(unstaged)
+	finish()
 }
 
 // shed has the window give up what the blocks have. It also corrects the count of unsealed points, which cannot follow time

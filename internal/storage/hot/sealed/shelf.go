@@ -39,6 +39,8 @@ type Config struct {
 	Window *window.Window
 	// Scan reads the blocks and the window as one.
 	Scan func(point.Selector) point.Cursor[point.Series]
+	// Follow is called with each catalog before any Version shows it, and must not wait. Its result is called once no lock is held.
+	Follow func(*catalog.Catalog) (finish func())
 	// Stopped is asked now and then during long work, which ends with its error.
 	Stopped func() error
 }
@@ -230,6 +232,11 @@ func (s *Shelf) Edit(encoded []byte) (answer []byte, err error) {
 		return next, added
 	})
 	return answer, err
+}
+
+// Change replaces the catalog by one with the same blocks and bounds. It follows the log, as Edit does, and change must not wait.
+func (s *Shelf) Change(change func(*catalog.Catalog) *catalog.Catalog) {
+	s.follow(func(old *Version) (*catalog.Catalog, []*Block) { return change(old.Catalog), nil })
 }
 
 func pointsFrom(c *catalog.Catalog, from int64) (points int64) {

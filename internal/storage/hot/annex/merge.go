@@ -1,0 +1,180 @@
+package annex
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
+)
+
+// Merges go by count and not by the clock, since cluster time stands still while control is away. The leader commits one without
+// waiting for its followers: each has the inputs, and goes on reading them until it has fetched the output or made the same.
+
+// Limits holds the sizes that a Set works by. None of them changes an outcome or an answer.
+type Limits struct {
+	// FanIn is how many neighbours of one level call for a merge.
+	FanIn int
+	// No annex spans two Periods of posted time, so none outlives its postings by more. Each that has ended becomes one annex.
+	Period int64
+	// MaxUnmerged is how many annexes may stand, beside one for each period, before postings have to wait.
+	MaxUnmerged int
+	// A checkpoint is wanted CheckpointAfter the files change, or once postings of CheckpointBytes have come.
+	CheckpointAfter time.Duration
+	CheckpointBytes int64
+}
+
+// DefaultLimits returns the Limits that suit a cluster's settings.
+func DefaultLimits(lateWindow, hotRetention time.Duration) Limits {
+	return Limits{FanIn: 16, Period: int64(max(hotRetention, lateWindow) / 20), MaxUnmerged: 256, CheckpointAfter: lateWindow / 30, CheckpointBytes: 64 << 20}
+}
+
+// A Lane is a kind of merge. Each needs a task of its own, so that a long merge never holds up those of fresh postings.
+type Lane bool
+
+// The lanes.
+const (
+	Fresh Lane = true  // makes annexes of level 1
+	Older Lane = false // makes all the others
+)
+
+func laneOf(a catalog.Annex) Lane { return a.Level <= 1 }
+
+// periods cuts annexes wherever a new period begins.
+func (l Limits) periods(annexes []catalog.Annex) (periods [][]catalog.Annex) {
+	return runs(annexes, func(a catalog.Annex) int64 { return point.AlignDown(a.PostedFrom, l.Period) })
+}
+
+// runs cuts annexes wherever a key changes.
+func runs(annexes []catalog.Annex, key func(catalog.Annex) int64) (all [][]catalog.Annex) {
+	for first, end := 0, 1; first < len(annexes); end++ {
+		if end == len(annexes) || key(annexes[end]) != key(annexes[first]) {
+			all, first = append(all, annexes[first:end]), end
+		}
+	}
+	return all
+}
+
+// Backlogged reports whether merges are so far behind that postings should wait. Each annex costs every read of its time a page.
+func (s *Set) Backlogged(c *catalog.Catalog) bool {
+	return len(c.Annexes)-len(s.cfg.Limits.periods(c.Annexes)) >= s.cfg.Limits.MaxUnmerged
+}
+
+// plan returns the inputs of a lane's next merge, or nil. Nothing more is posted below closed. Newer annexes are smaller, and go first.
+func (l Limits) plan(lane Lane, annexes []catalog.Annex, closed int64) []catalog.Annex {
+	for _, period := range slices.Backward(l.periods(annexes)) {
+		var due [][]catalog.Annex
+		if point.AlignDown(period[0].PostedFrom, l.Period)+l.Period > closed {
+			due = held.Keep(runs(period, func(a catalog.Annex) int64 { return int64(a.Level) }), func(run []catalog.Annex) bool { return len(run) >= l.FanIn })
+		} else if len(period) > 1 {
+			due = append(due, period)
+		}
+		for _, inputs := range slices.Backward(due) {
+			if laneOf(catalog.Merged(inputs)) == lane {
+				return inputs
+			}
+		}
+	}
+	return nil
+}
+
+// Merge gets the lane's next annex that the replica lacks or, on the leader, makes and commits one. It reports whether there may be
+// more to do.
+func (s *Set) Merge(lane Lane, editor *catalog.Editor) (worked bool, err error) {
+	c := editor.Catalog()
+	for _, a := range slices.Backward(c.Annexes) {
+		if laneOf(a) == lane && !worked && err == nil && !s.reads(a.Name) {
+			worked, err = s.get(a)
+		}
+	}
+	if !worked && err == nil && editor.Leading() {
+		if inputs := s.cfg.Limits.plan(lane, c.Annexes, max(c.Posted, s.cfg.Floor())); inputs != nil {
+			worked, err = s.lead(inputs, editor)
+		}
+	}
+	if errors.Is(err, catalog.ErrOvertaken) {
+		return false, nil
+	}
+	return worked && err == nil, err
+}
+
+// get fetches a merged annex of the catalog's, or else makes it.
+func (s *Set) get(a catalog.Annex) (got bool, err error) {
+	if !s.fits(a.Bytes) || !s.claim(a.Label()) {
+		return false, nil
+	}
+	defer s.unclaim(a.Label())
+	if !s.cfg.Obtain(a.Name) {
+		if a, err = s.make(a, s.cfg.Stopped); err != nil {
+			return false, err
+		}
+	}
+	withdraw, err := s.offer(a)
+	if err == nil {
+		withdraw()
+	}
+	return true, err
+}
+
+// lead makes the annex that replaces the inputs, and commits it.
+func (s *Set) lead(inputs []catalog.Annex, editor *catalog.Editor) (worked bool, _ error) {
+	planned := catalog.Merged(inputs)
+	for _, a := range inputs {
+		planned.Bytes += a.Bytes
+	}
+	if !s.fits(planned.Bytes) || !s.claim(planned.Label()) {
+		return false, nil
+	}
+	defer s.unclaim(planned.Label())
+	made, err := s.make(planned, func() error {
+		if !editor.Leading() {
+			return catalog.ErrOvertaken
+		}
+		return s.cfg.Stopped()
+	})
+	if err != nil {
+		return false, err
+	}
+	withdraw, err := s.offer(made)
+	if err != nil {
+		return false, err
+	}
+	defer withdraw()
+	_, err = editor.Propose(catalog.Edit{Kind: catalog.MergeAnnexes, Inputs: catalog.Names(inputs), Annex: &made})
+	return true, err
+}
+
+// fits reports whether a merged annex would leave the disk as much room as it takes. A merge can wait, and the log cannot.
+func (s *Set) fits(bytes int64) bool {
+	free, _, err := s.cfg.FS.Space()
+	return err == nil && free >= 2*bytes
+}
+
+// make writes the annex of the same postings as a, from the replica's own files. It ends with the error of stopped. It fails with
+// catalog.ErrOvertaken if the replica has those postings in one file already, or has dropped some.
+func (s *Set) make(a catalog.Annex, stopped func() error) (made catalog.Annex, err error) {
+	v := s.Hold()
+	inputs := held.Keep(v.Files, func(f *File) bool { return a.Covers(f.Annex) })
+	sources := s.newVersion(inputs)
+	v.Release()
+	defer sources.Release()
+	if len(inputs) < 2 || catalog.Merged(annexesOf(inputs)).Label() != a.Label() {
+		return made, catalog.ErrOvertaken
+	}
+	// Postings stop once too many wait for a merge, so it is overdue in about the time that its inputs took to come.
+	job := s.cfg.Scheduler.Begin(sched.Upkeep, time.Duration(a.PostedTo-a.PostedFrom))
+	defer job.End()
+	name, err := s.create(a.Label(), func(w io.Writer) (err error) {
+		made, err = writeMerged(w, inputs, func() error {
+			job.Yield()
+			return stopped()
+		})
+		return err
+	})
+	made.Name, made.Level = name, a.Level
+	return made, err
+}

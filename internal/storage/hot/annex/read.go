@@ -1,0 +1,256 @@
+package annex
+
+import (
+	"bytes"
+	"io"
+	"math"
+	"path"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
+)
+
+type cursor = point.Cursor[point.Series]
+
+// Version keeps the annexes of one moment readable for as long as it is held. It never changes.
+type Version struct {
+	held.Count
+	// Files have each posting of the catalog's once, and are in order of posting. Where the replica lacks a merged annex of the
+	// catalog's, they are what that was made from.
+	Files []*File
+	dir   string
+}
+
+// In returns the files that may have a point stamped in the selector's time, newest first.
+func (v *Version) In(sel point.Selector) (files []*File) {
+	for _, f := range slices.Backward(v.Files) {
+		if sel.Overlaps(f.From, f.To) {
+			files = append(files, f)
+		}
+	}
+	return files
+}
+
+func amends(f *File) bool { return f.Amends > 0 }
+
+// Join returns each selected point once and whole, given the cursors of the on-time points and the function that would merge those.
+// It closes the cursors when it is closed.
+func (v *Version) Join(sel point.Selector, onTime []cursor, merge func(...cursor) cursor) cursor {
+	files := v.In(sel)
+	if len(files) == 0 {
+		return merge(onTime...)
+	}
+	var late []cursor
+	for _, f := range files {
+		late = append(late, f.reader.Scan(sel))
+	}
+	fields := files[0].fields()
+	if !slices.ContainsFunc(files, amends) {
+		return Narrow(merge(append(late, onTime...)...), fields)
+	}
+	// Of rows with one timestamp, both kinds of merge give first that of a leading cursor which is no plain scan of a file.
+	return firstOfEach(merge(append([]cursor{Narrow(firstOfEach(block.Merge(late...)), fields)}, onTime...)...))
+}
+
+// Changes returns the selected points that were posted in a span, with one more column: the posted time, in units of
+// catalog.PostedUnit. It takes in the cursor's points, for which that column is Missing. Of a point's versions it gives the last.
+func (v *Version) Changes(sel point.Selector, posted point.Span, onTime cursor) cursor {
+	var cursors []cursor
+	for _, f := range v.In(sel) {
+		if f.PostedFrom < posted.To && f.PostedTo > posted.From {
+			cursors = append(cursors, f.postedIn(sel, posted))
+		}
+	}
+	var missing []point.Value
+	var out point.Series
+	return firstOfEach(block.Merge(append(cursors, &mapped{onTime, func(in *point.Series) *point.Series {
+		for len(missing) < len(in.Times) {
+			missing = append(missing, point.Missing)
+		}
+		out = point.Series{Meter: in.Meter, Partition: in.Partition, Times: in.Times, Values: append(append(out.Values[:0], in.Values...), missing[:len(in.Times)])}
+		return &out
+	}})...))
+}
+
+// postedIn is Changes for one file. In place of a long stretch of rows of other postings it gives a milestone, if the selector allows.
+func (f *File) postedIn(sel point.Selector, posted point.Span) cursor {
+	const rowsPerMilestone = 1 << 12
+	fields, passed := f.fields(), 0
+	out := point.Series{Values: make([][]point.Value, fields+1)}
+	return &mapped{f.reader.Scan(sel), func(in *point.Series) *point.Series {
+		reset(&out, in)
+		for row := 0; row < len(in.Times) && in.Times[0] != point.Milestone; row++ {
+			if at := f.PostedFrom + numberIn(in.Values[fields+postedColumn][row])*catalog.PostedUnit; posted.From <= at && at < posted.To {
+				appendRow(&out, in, row)
+				out.Values[fields][len(out.Times)-1] = number(at / catalog.PostedUnit)
+			}
+		}
+		if passed += len(in.Times); len(out.Times) == 0 {
+			if in.Times[0] != point.Milestone && (!sel.Milestones || passed < rowsPerMilestone) {
+				return nil
+			}
+			out.Times = append(out.Times, point.Milestone)
+		}
+		passed = 0
+		return &out
+	}}
+}
+
+// reset empties a series, and gives it the meter and partition of another.
+func reset(s, like *point.Series) {
+	s.Meter, s.Partition, s.Times = append(s.Meter[:0], like.Meter...), like.Partition, s.Times[:0]
+	for i := range s.Values {
+		s.Values[i] = s.Values[i][:0]
+	}
+}
+
+// appendRow copies a row, with as many of its columns as dst has.
+func appendRow(dst, src *point.Series, row int) {
+	dst.Times = append(dst.Times, src.Times[row])
+	for i := range dst.Values {
+		dst.Values[i] = append(dst.Values[i], src.Values[i][row])
+	}
+}
+
+// mapped is a cursor whose pieces are made from another's. A piece for which change returns nil is left out.
+type mapped struct {
+	cursor
+	change func(*point.Series) *point.Series
+}
+
+func (m *mapped) Next() (*point.Series, error) {
+	for {
+		in, err := m.cursor.Next()
+		if in == nil {
+			return nil, err
+		}
+		if out := m.change(in); out != nil {
+			return out, nil
+		}
+	}
+}
+
+// Narrow leaves out the columns after so many fields.
+func Narrow(c cursor, fields int) cursor {
+	var out point.Series
+	return &mapped{c, func(in *point.Series) *point.Series {
+		out = *in
+		out.Values = in.Values[:fields]
+		return &out
+	}}
+}
+
+// firstOfEach keeps the first of the rows that have one meter and timestamp. A merge gives those in separate pieces.
+func firstOfEach(c cursor) cursor {
+	var meter []byte
+	var last int64
+	var rest point.Series
+	return &mapped{c, func(in *point.Series) *point.Series {
+		if in.Times[0] == point.Milestone {
+			return in
+		}
+		repeats := in.Times[0] == last && bytes.Equal(in.Meter, meter)
+		meter, last = append(meter[:0], in.Meter...), in.Times[len(in.Times)-1]
+		switch {
+		case !repeats:
+			return in
+		case len(in.Times) == 1:
+			return nil
+		}
+		rest = point.Series{Meter: in.Meter, Partition: in.Partition, Times: in.Times[1:], Values: rest.Values[:0]}
+		for _, column := range in.Values {
+			rest.Values = append(rest.Values, column[1:])
+		}
+		return &rest
+	}}
+}
+
+// Plain returns the files of the selector's time that a sum can take as it takes blocks, since all their rows are new points.
+func (v *Version) Plain(sel point.Selector) (readers []*block.Reader[point.Series]) {
+	for _, f := range v.In(sel) {
+		if !amends(f) {
+			readers = append(readers, f.reader)
+		}
+	}
+	return readers
+}
+
+// AmendingFrom returns a lower bound of the timestamps in the other files, or math.MaxInt64 if there are none.
+func (v *Version) AmendingFrom() int64 {
+	from := int64(math.MaxInt64)
+	for _, f := range v.Files {
+		if amends(f) {
+			from = min(from, f.From)
+		}
+	}
+	return from
+}
+
+// SumAmending adds one of so many shares of those other files. Of a point that was there before, it adds only the new fields.
+func (v *Version) SumAmending(sel point.Selector, share, shares int, into *block.Sums) error {
+	var err error
+	for i, f := range held.Keep(v.In(sel), amends) {
+		if i%shares != share || err != nil {
+			continue
+		}
+		fields := f.fields()
+		fresh := point.Series{Values: make([][]point.Value, fields)}
+		err = block.Each(f.reader.Scan(sel), func(in *point.Series) error {
+			reset(&fresh, in)
+			for row, time := range in.Times {
+				prior := point.FieldSet(numberIn(in.Values[fields+priorColumn][row]))
+				if prior == 0 {
+					appendRow(&fresh, in, row)
+					continue
+				}
+				for field := range fields {
+					if !prior.Has(field) && !sel.Skip.Has(field) {
+						into.At(time).Fields[field].Add(in.Values[field][row : row+1])
+					}
+				}
+			}
+			return into.AddSeries(&fresh)
+		})
+	}
+	return err
+}
+
+// CountNew returns how many of the points stamped in [from, to) are in no block. It calls pause between pieces.
+func (v *Version) CountNew(from, to int64, pause func()) (points int64, err error) {
+	sel := point.Selector{From: from, To: to}
+	for _, f := range v.In(sel) {
+		if from <= f.From && f.To <= to {
+			points += f.Points
+			continue
+		}
+		sel.Skip = point.AllFields >> (point.MaxFields - f.fields())
+		err := block.Each(f.reader.Scan(sel), func(in *point.Series) error {
+			pause()
+			for _, prior := range in.Values[f.fields()+priorColumn] {
+				if prior == point.Zero {
+					points++
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return 0, err
+		}
+	}
+	return points, nil
+}
+
+// Copy writes the bytes of an annex, and then checks them against its name. It returns catalog.ErrOvertaken if the replica
+// does not have that annex yet.
+func (v *Version) Copy(w io.Writer, name string) error {
+	for _, f := range v.Files {
+		if f.Name == name {
+			return disk.CopySealed(w, f.source, f.Bytes, path.Join(v.dir, name))
+		}
+	}
+	return catalog.ErrOvertaken
+}

@@ -1,0 +1,126 @@
+package hot
+
+import (
+	"errors"
+	"math"
+
+	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/entry"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/annex"
+)
+
+// Post applies a posting of late points, and reports whether it has taken effect. A void one changes nothing. An error other than
+// ErrClosed means that the entry is malformed.
+func (e *Engine) Post(p entry.Posting) (taken bool, err error) {
+	if !e.enter() {
+		return false, ErrClosed
+	}
+	defer e.leave()
+	file, err := annex.Of(p, e.cfg.Fields, e.cfg.Shared.cache)
+	if err != nil {
+		return false, err
+	}
+	e.shelf.Change(func(c *catalog.Catalog) *catalog.Catalog {
+		var next *catalog.Catalog
+		if next, err = c.Post(file.Annex, p.After, e.window.Floor()); err != nil {
+			return c
+		}
+		e.annexes.Receive(file)
+		return next
+	})
+	if errors.Is(err, catalog.ErrOvertaken) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// PostedBy returns the whole points of a posting, whether or not it takes effect.
+func (e *Engine) PostedBy(p entry.Posting) (*batch.Points, error) {
+	file, err := annex.Of(p, e.cfg.Fields, e.cfg.Shared.cache)
+	if err != nil {
+		return nil, err
+	}
+	return file.Rows()
+}
+
+// MergeFreshAnnexes and MergeOlderAnnexes are background work like Maintain, on the two lanes of merges.
+func (e *Engine) MergeFreshAnnexes() (worked bool, err error) { return e.mergeAnnexes(annex.Fresh) }
+
+// MergeOlderAnnexes is described with MergeFreshAnnexes.
+func (e *Engine) MergeOlderAnnexes() (worked bool, err error) { return e.mergeAnnexes(annex.Older) }
+
+func (e *Engine) mergeAnnexes(lane annex.Lane) (worked bool, err error) {
+	return e.work(func() (bool, error) { return e.annexes.Merge(lane, e.Editor()) })
+}
+
+// Backlogged reports whether so many annexes wait for a merge that no more should be posted.
+func (e *Engine) Backlogged() bool { return e.annexes.Backlogged(e.Catalog()) }
+
+// Floor returns a time such that the snapshot has every point that is, or ever will be, posted below it. A point that came on time
+// counts as posted at its timestamp.
+func (s *Snapshot) Floor() int64 { return s.floor }
+
+// CompareLate sets the outcome of each point, by the rules of Apply. One whose time is cold or shut is TooOld, and one whose time is
+// still open is Unavailable. It returns the posting that makes the Stored ones true, or nil if there are none. That is void unless the
+// group applies it before any other. The snapshot must lack no block, and now is cluster time.
+func (s *Snapshot) CompareLate(pts *batch.Points, outcomes []point.Outcome, now int64, job *sched.Job) (*entry.Posting, error) {
+	v := s.version
+	if v == nil {
+		return nil, ErrClosed
+	}
+	places := make([]int32, 0, pts.Len())
+	for i, time := range pts.Times {
+		switch {
+		case time < v.Catalog.PostableFrom():
+			outcomes[i] = point.TooOld
+		case time >= s.floor:
+			outcomes[i] = point.Unavailable
+		default:
+			places = append(places, int32(i))
+		}
+	}
+	c := annex.NewComparison(pts, places, job)
+	for _, b := range v.Closed {
+		if err := c.Search(b.Info().From, b.Info().To, b.Scan); err != nil {
+			return nil, err
+		}
+	}
+	if err := c.Search(max(v.Sealed, s.open.Oldest()), math.MaxInt64, s.open.Scan); err != nil {
+		return nil, err
+	}
+	if err := c.SearchAnnexes(s.annexes); err != nil {
+		return nil, err
+	}
+	return c.Decide(outcomes, v.Catalog, max(now, s.floor))
+}
+
+// Changes returns the selected points that were posted in a span, in order of meter and timestamp. Each piece has one more column after
+// the fields: the posted time in units of catalog.PostedUnit, or Missing for a point that came on time. It leaves those out if lateOnly
+// is set. Of a point that was posted several times, an earlier version may be left out. The span must not begin in cold time.
+func (s *Snapshot) Changes(sel point.Selector, posted point.Span, lateOnly bool) point.Cursor[point.Series] {
+	if s.version == nil {
+		return &heldCursor{}
+	}
+	sel.Newest, sel.During, sel.Skip = false, nil, s.fieldsIn(sel.Skip)
+	onTime := sel
+	if onTime.From, onTime.To = max(sel.From, posted.From), min(sel.To, posted.To); lateOnly {
+		onTime.To = onTime.From
+	}
+	return s.hold(s.annexes.Changes(sel, posted, s.ScanOnTime(onTime)))
+}
+
+// fieldsIn leaves out of a set the numbers beyond the last field, which would name an annex's hidden columns.
+func (s *Snapshot) fieldsIn(set point.FieldSet) point.FieldSet {
+	return set & (point.AllFields >> (point.MaxFields - s.engine.cfg.Fields))
+}
+
+// CountLate returns how many of the points stamped in [from, to) are in annexes alone.
+func (s *Snapshot) CountLate(from, to int64, job *sched.Job) (int64, error) {
+	if s.version == nil {
+		return 0, ErrClosed
+	}
+	return s.annexes.CountNew(from, to, job.Yield)
+}
