@@ -56,7 +56,7 @@ func (t *trial) nextPoint() *entry {
 	case draw < 25 && len(t.ledger.all) > 0:
 		return pick(t.World, t.ledger.all[max(0, len(t.ledger.all)-pick(t.World, 30, 400)):]...)
 	case draw < 45:
-		at -= int64(t.Between(0, late+late/4))
+		at -= int64(t.Between(0, t.ageLimit()+late/4))
 	case draw < 52:
 		at += int64(t.Between(0, t.settings.Lead+time.Second))
 	case draw < 53:
@@ -69,6 +69,14 @@ func (t *trial) nextPoint() *entry {
 		meter = (heatwave + meter/5) % len(t.meters)
 	}
 	return t.newPoint(t.meters[meter], at)
+}
+
+// ageLimit returns how old a point the cluster takes now. That is at least the limit of t.settings, since faults only lengthen the retention.
+func (t *trial) ageLimit() time.Duration {
+	if h := t.with(cluster.Router)[0]; h.up() {
+		return max(t.settings.AgeLimit(), min(h.node.Agent.View().Settings.AgeLimit(), t.Elapsed()))
+	}
+	return t.settings.AgeLimit()
 }
 
 func (t *trial) newPoint(meter string, at int64) *entry {
@@ -131,7 +139,7 @@ func (t *trial) judge(l line, outcome point.Outcome, sent int64) error {
 	case point.Future:
 		justified = l.time > sent
 	case point.TooOld:
-		justified = l.time < t.Now()-int64(t.settings.LateWindow)+int64(clockSlack)
+		justified = l.time < t.Now()-int64(t.settings.AgeLimit())+int64(clockSlack)
 	}
 	if !justified {
 		return fmt.Errorf("refused: %v, sent at %s, was refused for good as %v", l.identity, clock(sent), outcome)
