@@ -100,6 +100,6 @@ var storageBugs = []bug{
 		{"storage/catalog/edit.go", " || !slices.Equal(Names(c.Blocks[first:end]), e.Inputs)", ""},
 	}},
 	{"a handover that is not counted", directed("storage/catalog", "TestAnEditNeedsLiveInputsAndAllTheirPoints"), []edit{
-		{"storage/catalog/edit.go", "segment.Points < least || ", ""},
+		{"storage/catalog/edit.go", "ofBlocks < least || ", ""},
 	}},
 }
