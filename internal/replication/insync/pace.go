@@ -19,7 +19,7 @@ const (
 	tickPenalty, dropPenalty, maxPenalty, absentPenalty = 10, 25, 40, 3
 	// An absent member that holds up no entry is dropped after goneTicks, so that the witnesses need not answer when the next write comes.
 	goneTicks = 10
-	// On slow disks the members' syncs end far apart. So each is allowed as long again as a majority has lately taken, up to maxSlack.
+	// On slow disks the members' syncs end far apart. So each may also lag by twice the time that a majority has lately taken, up to maxSlack.
 	maxSlack = 30
 )
 
@@ -41,7 +41,7 @@ func (p *pace) tick(majority, last uint64) {
 	if p.slack > 0 && p.now%2 == 0 {
 		p.slack--
 	}
-	p.slack = min(max(p.slack, p.now-p.timedAt), maxSlack)
+	p.slack = min(max(p.slack, 2*(p.now-p.timedAt)), maxSlack)
 }
 
 // due returns the index that a member should have logged, if it may be so many ticks behind the majority.

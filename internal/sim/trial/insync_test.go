@@ -191,3 +191,18 @@ func TestAnEmptiedWitnessIsGivenTheRecordAgain(test *testing.T) {
 		}
 	})
 }
+
+// A voter that forgot its vote could find the term nowhere else, while the candidate was silent.
+func TestACandidateAsksForNoVoteUntilItsTermIsStored(test *testing.T) {
+	play(test, controlOnStores(3, 1), func(t *trial) {
+		t.awaitRecords()
+		witness, elections := t.with(cluster.Router)[0], len(t.elected)
+		t.takeDown(witness, true)
+		t.takeDown(t.leading(1), true)
+		if t.Sleep(2 * witnessTime); len(t.elected) > elections {
+			t.Fail(errors.New("a leader was elected with no witness and without one voter"))
+		}
+		witness.keptDown--
+		t.awaitService()
+	})
+}
