@@ -111,7 +111,11 @@ var proofs = map[string]struct {
 	"the peer led":                        {Proof{2, Position{2, 20}}, func(g *group) { g.witnessed(); g.keep(recordOf(2, 2, 1, 2), "x", "y") }},
 	"the peer catches up after its first answer": {Proof{2, Position{2, 30}}, func(g *group) {
 		g.witnessed()
-		g.asked = func(uint64) { g.answers[2].Log.Index = 30 }
+		g.asked = func(id uint64) {
+			if id == 2 {
+				g.answers[2].Log.Index = 30
+			}
+		}
 	}},
 	"the records are for another list": {Proof{}, func(g *group) {
 		g.witnessed()
