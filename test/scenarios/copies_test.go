@@ -274,17 +274,21 @@ func TestARouterTellsStoresThatWereRolledBackWithEveryWitness(t *testing.T) {
 	r.write(spread(time.Now()))
 }
 
+// forgetWhatS2Has stops s2, and has the other two stores go on from old copies of their disks.
+func (r *rig) forgetWhatS2Has() {
+	restore := r.snapshot("s1", "s3")
+	r.writeFor(r.api, time.Second)
+	r.kill("s2")
+	time.Sleep(3 * time.Second) // until every group has recorded that those two are in sync, so that they prove each other
+	restore()
+	r.restart("s1", "s3")
+}
+
 func TestAMajorityThatForgetsGetsItsPointsBackFromTheStoreThatDidNot(t *testing.T) {
 	r := start(t, local.Config{}, "--lead=1s")
 	r.writeFor(r.api, 300*time.Millisecond)
-	r.kill("s3")
-	r.write(spread(time.Now()))
-	restore := r.snapshot("s1")
-	r.writeFor(r.api, time.Second)
-	r.kill("s2")
-	restore()
-	r.restart("s1", "s3")
-	// The two go on from where s1 was, and take points that s2 never sees.
+	r.forgetWhatS2Has()
+	// The two go on from where they were, and take points that s2 never sees.
 	r.write(spread(time.Now()))
 	r.restart("s2")
 	r.awaitSurvey(nothingLost)
@@ -295,13 +299,7 @@ func TestAMajorityThatForgetsGetsItsPointsBackFromTheStoreThatDidNot(t *testing.
 func TestAStoreThatReturnsAfterTheLateWindowStillGivesItsPointsBack(t *testing.T) {
 	r := start(t, local.Config{}, "--lead=1s", "--late-window=6s")
 	r.writeFor(r.api, 300*time.Millisecond)
-	r.kill("s3")
-	r.write(spread(time.Now()))
-	restore := r.snapshot("s1")
-	r.writeFor(r.api, time.Second)
-	r.kill("s2")
-	restore()
-	r.restart("s1", "s3")
+	r.forgetWhatS2Has()
 	// The two go on for longer than s2 had, so the group does not go back to its copy.
 	localtest.Eventually(t, func() error { return r.send(r.api, spread(time.Now())) })
 	r.writeFor(r.api, 10*time.Second)
