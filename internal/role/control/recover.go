@@ -127,13 +127,15 @@ func (l *leader) unledFor(group timeline.GroupID) time.Duration {
 	return now - cmp.Or(l.leaderless[group].since, now)
 }
 
-// rebuildStranded drafts the recovery of the groups whose members are all there, with most of them set aside.
+// rebuildStranded drafts the recovery of the groups whose members are all there, with most of them set aside. It does
+// the same for a group that has stalled before it was live, which has no points for a silent member to hold.
 func (l *leader) rebuildStranded(d *draft, reports map[string]*cluster.Report) (err error) {
 	for _, g := range d.view.Groups[1:] {
 		if l.unledFor(g.ID) < electionPatience {
 			continue
 		}
-		if w := assess(d.view, g, reports); len(w.absent) == w.forgotten && len(w.aside) > 0 && cannotElect(w.live) {
+		w := assess(d.view, g, reports)
+		if len(w.absent) == w.forgotten && len(w.aside) > 0 && cannotElect(w.live) || !g.Live && len(stalledOn(&g, reports)) > 0 {
 			err = cmp.Or(err, l.rebuild(d, w))
 		}
 	}

@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +11,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+	"github.com/veltra-grid/wattshed/internal/sim"
+	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
 // witnessLayouts give the groups of three stores each number of witnesses.
@@ -159,14 +162,7 @@ func TestDeadWitnessesStopNoGroupThatHasAllItsMembers(test *testing.T) {
 			t.takeDown(h, true)
 			h.keptDown--
 		}
-		t.await("electing every leader", 10*time.Second, func() error {
-			for _, g := range t.routersView().Groups[1:] {
-				if t.leading(g.ID) == nil {
-					return fmt.Errorf("%s has none", g.Name())
-				}
-			}
-			return nil
-		})
+		t.await("electing every leader", 10*time.Second, func() error { return t.allLed(t.routersView().Groups[1:]) })
 	})
 }
 
@@ -205,4 +201,63 @@ func TestACandidateAsksForNoVoteUntilItsTermIsStored(test *testing.T) {
 		witness.keptDown--
 		t.awaitService()
 	})
+}
+
+func TestAGroupWhoseFoundersFailAtOnceNeedsNoOperator(test *testing.T) {
+	err := sim.Run(*firstSeed, func(w *sim.World) {
+		wire := &tripwire{words: "has too few groups"}
+		t := shapedTrial(w, wire, controlApart(6))
+		groups := len(t.routersView().Groups)
+		newcomer := t.addHost("", cluster.Store)
+		wire.act = func() {
+			founders := t.where(func(h *host) bool { return h != newcomer && bytes.Contains(wire.line, []byte(" "+h.Name)) })
+			t.Go(func() {
+				t.takeDown(founders[0], true)
+				founders[1].machine.CutPower()
+			})
+		}
+		t.await("founding a group", recoveryLimit, func() error {
+			if all := t.routersView().Groups; len(all) == groups || !all[groups].Live {
+				return errors.New("it is not live")
+			}
+			return nil
+		})
+	})
+	if err != nil {
+		test.Fatal(err)
+	}
+}
+
+func TestTwoVotersOnSlowDisksElectALeader(test *testing.T) {
+	for name, layout := range witnessLayouts {
+		var longest time.Duration
+		for seed := *firstSeed; seed < *firstSeed+breadth.Of[uint64](2, 30); seed++ {
+			err := sim.Run(seed, func(w *sim.World) {
+				t := shapedTrial(w, nil, layout)
+				t.awaitRecords()
+				victim := t.leading(cluster.ControlGroup)
+				for _, h := range t.hosts {
+					h.machine.Disk.MinSync, h.machine.Disk.MaxSync = 400*time.Millisecond, 800*time.Millisecond
+				}
+				t.Sleep(witnessTime)
+				t.takeDown(victim, true)
+				began := t.Elapsed()
+				t.await("electing", 20*time.Second, func() error { return t.allLed(t.routersView().Groups) })
+				longest = max(longest, t.Elapsed()-began)
+			})
+			if err != nil {
+				test.Errorf("%s, seed %d: %v", name, seed, err)
+			}
+		}
+		test.Logf("%s: at most %v", name, longest)
+	}
+}
+
+func (t *trial) allLed(groups []cluster.Group) error {
+	for _, g := range groups {
+		if t.leading(g.ID) == nil {
+			return fmt.Errorf("%s has no leader", g.Name())
+		}
+	}
+	return nil
 }
