@@ -16,20 +16,20 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/wal"
 )
 
-// An old copy of a disk has the right identity but has forgotten votes and entries, and a voter that forgets
-// can erase committed data. So every message carries its sender's mark, peers remember the highest, and a
-// node that starts asks them before it votes or answers.
+// An old copy of a disk has the right identity, but has forgotten votes and entries. Package insync keeps one such disk from doing
+// harm. This file detects it, so that it is replaced: every message carries its sender's mark, peers remember the highest, and a node
+// that starts asks them. It waits a little for their answers, which makes it less likely that several old disks go on together.
 
 const (
-	// clearTimeout is how long a starting node waits for witnesses that do not answer.
+	// clearTimeout is how long a starting node waits for peers that do not answer.
 	clearTimeout = 4 * time.Second
 	// controlTimeout takes its place for control members that share no group with it, since reads must go on while control is down.
 	controlTimeout = 300 * time.Millisecond
 	markAskTimeout = time.Second
 	markAskPause   = 100 * time.Millisecond
-	// lateWitnessPause is the pause between questions once the node runs without a witness's answer.
-	lateWitnessPause = time.Second
-	bootsKept        = 256
+	// lateAskPause is the pause between questions once the node runs without a peer's answer.
+	lateAskPause = time.Second
+	bootsKept    = 256
 )
 
 type marks struct {
@@ -76,8 +76,8 @@ func (h *Host) Mark() cluster.Mark {
 // Disk returns the identity of this disk, or 0 until it is cleared.
 func (h *Host) Disk() uint64 { return h.Mark().Disk }
 
-// Witness remembers how far another node's disk has come.
-func (h *Host) Witness(mark cluster.Mark) {
+// NoteMark remembers how far another node's disk has come.
+func (h *Host) NoteMark(mark cluster.Mark) {
 	m := &h.marks
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -122,7 +122,7 @@ func (h *Host) serveMark(_ string, id uint64) (cluster.Mark, error) {
 	return h.marks.seen[id], nil
 }
 
-// remembers reports whether the disk holds all that it held when a witness saw it at the mark.
+// remembers reports whether the disk holds all that it held when a peer saw it at the mark.
 func (m *marks) remembers(seen cluster.Mark) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -132,7 +132,7 @@ func (m *marks) remembers(seen cluster.Mark) bool {
 	return slices.ContainsFunc(m.earlier, func(end cluster.Mark) bool { return end.Nonce == seen.Nonce && end.Synced >= seen.Synced })
 }
 
-// clearDisk compares the disk with its witnesses' marks, and then starts a new boot: of the same disk if it
+// clearDisk compares the disk with the marks that its observers have seen, and then starts a new boot: of the same disk if it
 // has forgotten nothing, and otherwise of a new one.
 func (h *Host) clearDisk(view *cluster.View, control []string) {
 	earlier := h.marks.earlier
@@ -143,9 +143,9 @@ func (h *Host) clearDisk(view *cluster.View, control []string) {
 	last := earlier[len(earlier)-1]
 	var mu sync.Mutex
 	var answered sched.Watch
-	witnesses := h.witnesses(view, control)
-	waiting, behind, cleared := slices.Clone(witnesses), "", false
-	for _, addr := range witnesses {
+	observers := h.observers(view, control)
+	waiting, behind, cleared := slices.Clone(observers), "", false
+	for _, addr := range observers {
 		h.Runtime.Go(func() {
 			seen := h.askMark(addr, last.Disk)
 			mu.Lock()
@@ -167,11 +167,11 @@ func (h *Host) clearDisk(view *cluster.View, control []string) {
 			return behind != "" || !slices.ContainsFunc(addrs, func(addr string) bool { return slices.Contains(waiting, addr) })
 		})
 	}
-	await(controlTimeout, witnesses)
-	if peers := h.witnesses(view, nil); len(peers) > 0 {
-		witnesses = peers
+	await(controlTimeout, observers)
+	if peers := h.observers(view, nil); len(peers) > 0 {
+		observers = peers
 	}
-	await(clearTimeout-controlTimeout, witnesses)
+	await(clearTimeout-controlTimeout, observers)
 	boot := cluster.Mark{Disk: last.Disk, Boot: last.Boot + 1, Nonce: h.Runtime.Rand()}
 	h.writeAndWait(durable.Note(durable.SelfKey, durable.Identity{Name: h.Name, Boots: slices.Concat(earlier[max(0, len(earlier)-bootsKept):], []cluster.Mark{boot})}))
 	mu.Lock()
@@ -185,14 +185,27 @@ func (h *Host) clearDisk(view *cluster.View, control []string) {
 	}
 }
 
+func (m *marks) giveUp(disk uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.leaving = disk
+}
+
+// gone reports whether the node is known not to be on a disk, or to be giving it up.
+func (m *marks) gone(disk uint64) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.leaving != 0 && (m.own.Disk == 0 || disk == m.leaving) || m.own.Disk != 0 && disk != m.own.Disk
+}
+
 func (m *marks) begin(boot cluster.Mark) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.own = boot
 }
 
-// witnesses returns the addresses of the control members, and of the nodes that share a group with this one.
-func (h *Host) witnesses(view *cluster.View, control []string) []string {
+// observers returns the addresses of the control members, and of the nodes that share a group with this one.
+func (h *Host) observers(view *cluster.View, control []string) []string {
 	addrs := slices.Clone(control)
 	for _, group := range view.Groups {
 		if slices.ContainsFunc(group.Members, func(m cluster.Member) bool { return m.Node == h.Name }) {
@@ -205,7 +218,7 @@ func (h *Host) witnesses(view *cluster.View, control []string) []string {
 	return slices.DeleteFunc(slices.Compact(addrs), func(addr string) bool { return addr == h.Endpoint.Addr() })
 }
 
-// askMark asks one witness until it answers or leaves the cluster's service.
+// askMark asks one observer until it answers or leaves the cluster's service.
 func (h *Host) askMark(addr string, id uint64) cluster.Mark {
 	for pause := markAskPause; ; sched.Sleep(h.Runtime, pause) {
 		seen, err := rpc.CallJSON[cluster.Mark](h.Endpoint, addr, rpc.KindMark, markAskTimeout, id)
@@ -213,8 +226,8 @@ func (h *Host) askMark(addr string, id uint64) cluster.Mark {
 			return seen
 		}
 		if h.Disk() != 0 {
-			pause = lateWitnessPause
-			if !slices.Contains(h.witnesses(h.view.Load(), nil), addr) {
+			pause = lateAskPause
+			if !slices.Contains(h.observers(h.view.Load(), nil), addr) {
 				return cluster.Mark{}
 			}
 		}
@@ -242,6 +255,7 @@ func (h *Host) forget(id uint64, reason string) {
 	if reason != "" {
 		h.Log.Warn("this disk cannot be trusted; the node rejoins with a new identity", "reason", reason)
 	}
+	h.marks.giveUp(h.marks.disk())
 	boot := cluster.Mark{Disk: h.Runtime.Rand() | 1, Boot: 1, Nonce: h.Runtime.Rand()}
 	h.setAside(slices.Concat(h.stored, h.Replicas()), quarantine.Doubt{Reason: reason}, durable.Note(durable.SelfKey, durable.Identity{Name: h.Name, Boots: []cluster.Mark{boot}}))
 	h.stored = nil

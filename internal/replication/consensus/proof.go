@@ -110,10 +110,6 @@ func (h *Host) serveProof(_ string, q insync.Question) (a insync.Answer, err err
 		r.locked(func() { a = r.prover.answer() })
 		return a, nil
 	}
-	if !h.Started() || !h.roster.Acquire(1, insync.Timeout(0)) {
-		return a, rpc.Errorf(rpc.Unavailable, "%s is starting or stopping replicas", h.Name)
-	}
-	defer h.roster.Release(1)
 	if a.Lost = h.hasLost(q); !a.Lost {
 		return a, rpc.Errorf(rpc.NotFound, "%s does not run that member of group %d", h.Name, q.Group)
 	}
@@ -121,7 +117,8 @@ func (h *Host) serveProof(_ string, q insync.Question) (a insync.Answer, err err
 }
 
 // hasLost reports whether a member of a group ran on this node, and never will again because its disk or its replica has gone bad.
-// A member that its group has removed is not lost: the asker's memberships are then out of date. It needs the roster.
+// A member that its group has removed is not lost: the asker's memberships are then out of date.
+// It does not wait until a bad disk's replicas have been set aside, which takes many syncs.
 func (h *Host) hasLost(q insync.Question) bool {
 	if r := h.Replica(q.Group); q.Node != h.Name || r != nil && r.ID == q.Replica {
 		return false
@@ -134,5 +131,12 @@ func (h *Host) hasLost(q insync.Question) bool {
 		}
 		disk = group.Members[i].Disk
 	}
-	return disk != h.Disk() || h.barred[q.Group] == q.Replica
+	if h.marks.gone(disk) {
+		return true
+	}
+	if !h.roster.Acquire(1, insync.Timeout(0)) {
+		return false
+	}
+	defer h.roster.Release(1)
+	return h.barred[q.Group] == q.Replica
 }

@@ -122,14 +122,14 @@ func readMessage(r *varint.Reader) (timeline.GroupID, *pb.Message, remark) {
 }
 
 // readFrame passes on the sender's mark, and then each of its messages.
-func readFrame(data []byte, witness func(cluster.Mark), take func(timeline.GroupID, *pb.Message, remark)) error {
+func readFrame(data []byte, noteMark func(cluster.Mark), take func(timeline.GroupID, *pb.Message, remark)) error {
 	r := varint.Reader{Rest: data}
 	version := r.Uint()
 	mark := cluster.Mark{Disk: r.Uint(), Boot: r.Uint(), Nonce: r.Uint(), Synced: r.Uint()}
 	if r.Bad || version != frameVersion {
 		return errBadFrame
 	}
-	witness(mark)
+	noteMark(mark)
 	for len(r.Rest) > 0 {
 		group, m, a := readMessage(&r)
 		if r.Bad {
@@ -199,7 +199,7 @@ func (h *Host) flush() {
 }
 
 func (h *Host) receive(req *rpc.Request) {
-	err := readFrame(req.Body, h.Witness, func(group timeline.GroupID, m *pb.Message, a remark) {
+	err := readFrame(req.Body, h.NoteMark, func(group timeline.GroupID, m *pb.Message, a remark) {
 		if r := h.Replica(group); r != nil && r.ID == m.GetTo() && req.Sender().Has(roleIn(group)) {
 			h.learnAddress(group, m.GetFrom(), req.From)
 			r.step(m, a, req.From)

@@ -63,7 +63,7 @@ func (l *leader) takeReport(encoded []byte, passedOn bool) error {
 	if report.Position.Cluster != view.Cluster {
 		return rpc.Errorf(rpc.Conflict, "this node's folder belongs to another cluster; give it an empty one")
 	}
-	l.host.Witness(report.Mark)
+	l.host.NoteMark(report.Mark)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now, old := l.rt.Elapsed(), l.reports[report.Name]

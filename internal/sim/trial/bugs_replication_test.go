@@ -11,7 +11,7 @@ var replicationBugs = []bug{
 	{"checkpoint files are not synced", ordinary, []edit{
 		{"seam/disk/sealed.go", "errors.Join(w.Flush(), w.sink.file.Sync())", "w.Flush()"},
 	}},
-	{"an old copy of a disk votes", ordinary.under("old copy of a disk", "kill"), []edit{
+	{"an old copy of a disk goes unnoticed", directed(trialFolder, "TestTheStoreThatSharedALastWriteExposesTheOthersOldDisk"), []edit{
 		{"replication/consensus/marks.go", "if seen.Boot < m.earlier[0].Boot ||", "if true ||"},
 	}},
 	{"an emptied disk keeps its identity", ordinary, []edit{

@@ -261,3 +261,19 @@ func (t *trial) allLed(groups []cluster.Group) error {
 	}
 	return nil
 }
+
+// Setting its replicas aside takes the store with the old disk many syncs. The others need its word before that.
+func TestAnOldDiskThatIsSlowHoldsUpNoProof(test *testing.T) {
+	play(test, witnessLayouts["no witness"], func(t *trial) {
+		old, groups := t.hosts[0], t.routersView().Groups
+		image := old.machine.Disk.Copy()
+		t.Sleep(witnessTime)
+		for _, h := range t.hosts {
+			t.takeDown(h, true)
+			h.keptDown--
+		}
+		old.machine.Disk.Restore(image)
+		slowSyncs(800*time.Millisecond, old)
+		t.await("electing every leader", 15*time.Second, func() error { return t.allLed(groups) })
+	})
+}
