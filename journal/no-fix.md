@@ -1,0 +1,63 @@
+# Known issues that seem to have no fix
+
+Seven known issues were argued to have no fix. Someone who wrote neither the code nor the arguments tried to break each one, against
+the code and its script in `test/known`. This is reasoning, with S3's reference checked for the first. Nothing was built.
+
+Five arguments stand. One stands only for logs as they are written today, and one is wrong.
+
+## A late deletion empties a restored bucket: stands
+
+| Tried | Why it fails |
+|---|---|
+| `If-Match` on the deletion | The object that was put back has the same bytes, and so the same ETag |
+| A condition on the time of modification | AWS has it only for directory buckets, and a restored volume keeps the old time |
+| Deleting by version id | It helps only in a versioned bucket whose objects are put back as new versions. A snapshot keeps the ids |
+| Names that are never reused | They already are. The copy brings the same name back |
+| A signature that expires in seconds | It shortens the window from minutes, by the service's clock, and does not close it |
+| Never deleting before expiry | It closes the window, but keeps every merge's inputs for three years |
+
+The loss is not silent: the segment is marked as damaged, and reads of it fail. The copy that was put back still has the object.
+
+## A drill at the same addresses is taken for a rollback: stands
+
+Disks, bucket and addresses are the same in both stories. A machine id or inode number does not part them, since the drill may run on the
+same machines and a rollback may restore into new files. A new incarnation for each start shows that two histories exist, which is already
+known, but not which one clients relied on. So the cluster declares a loss, and the operator accepts it if it was a drill.
+
+## Two holes in the only log: stands for today's log
+
+The first hole hides a point's first value, and the second hides the record that a later value was refused.
+
+- More copies of that record, or a count of refusals in later entries, only raise the number of holes that it takes.
+- Withholding all that lies between two holes serves no refused value. It drops acknowledged points that the copy holds, which breaks another promise, and far more often.
+- **Never logging a refused line would fix it.** The leader would have to look each point up before it proposes, against applied state and the entries in flight.
+  That is a second lookup for every point, to protect groups that have lost all other copies. It is worth taking if a later write path judges points before logging them anyway.
+
+The value that is served was sent for that very point, and the read names its time as lost.
+
+## An old PromQL window: stands
+
+A summary from before cluster format 2 does not say whether a point lay on its bucket's edge. The script would accept a refusal, but a refusal
+cannot be kept to such meters: it would end every aligned query of that history, exact ones included. The answer carries a warning, and `offset 1ms` is exact.
+
+## A whole old backup is called short: stands
+
+`0e7b62a` cleared the list of stranded blocks before it wrote a backup's manifest. Blocks need not tile time, so one that is missing looks like silent
+meters. Only the old cluster or its cold store could tell, and a backup must restore without them. The error is on the safe side.
+
+## Recovery beyond a cut: stands
+
+Requiring most stores or witnesses on the recovering side would refuse the script's case. It would also refuse the recovery of a cluster that has
+really lost most nodes, and a working control with few stores could still be beyond the cut. Fencing the old control needs to reach it. The command is
+itself the operator's word that the silent nodes have stopped. The other side stops and keeps its disks, and gives no wrong answer.
+
+## A half-closed client: has a fix
+
+The argument says that only writing tells a client that has left from one that has finished sending. That is true, and the server can write.
+`front/halfclose.go` runs out of probes only because it spends the seven bytes of `HTTP/1.`.
+
+- Before the answer, an HTTP/1.1 client must accept any number of `100 Continue` lines.
+- Within the answer, the end of the client's stream need not end the query, since the next write fails if it has left. While a JSON answer stalls, a space between tokens is a probe.
+- A stalled CSV or Parquet answer has no filler, so its query would run until its next write or its timeout.
+
+No point is lost and no answer is wrong here, so this stays an open bug, and is not a limit of the promises.
