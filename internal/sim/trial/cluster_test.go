@@ -63,6 +63,8 @@ type host struct {
 	awaitCallers func()
 	// wokeTo counts what waited out the pauses that have ended since the node's messages were last counted.
 	wokeTo int
+	// events counts the lines that its nodes have logged.
+	events int
 }
 
 func newSite(w *sim.World, log io.Writer) *site {

@@ -37,7 +37,7 @@ func (e eventHandler) Handle(ctx context.Context, record slog.Record) error {
 			e.site.noteElection(e.host, e.group, attr.Value.String())
 		}
 	}
-	if e.site.onEvent != nil {
+	if e.host.events++; e.site.onEvent != nil {
 		e.site.onEvent(e.host)
 	}
 	return e.Handler.Handle(ctx, record)

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// The seeds from firstSluggishSeed up to firstRestfulSeed give sluggish trials, in which disks are often slow.
+	// The seeds from firstSluggishSeed up to firstForgetfulSeed give sluggish trials, in which disks are often slow.
 	firstSluggishSeed = 500_000_001
 	sluggishSeeds     = 30
 )

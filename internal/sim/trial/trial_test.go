@@ -39,6 +39,7 @@ type trial struct {
 	crowded     bool
 	sluggish    bool
 	moving      bool
+	forgetful   bool
 	// merging trials mostly have hot retentions under which blocks merge.
 	merging bool
 
@@ -53,7 +54,7 @@ type trial struct {
 	// fickle are the control members whose clocks may be wrong, and sheltered the hosts that no fault may strike.
 	fickle, sheltered []*host
 	striking          []*int
-	losing            bool
+	losing, replacing bool
 	// acceptedAt is when the operator last asked to accept a loss.
 	acceptedAt time.Duration
 	// calm ends the faults, and quiet the clients' traffic. While they are resting, clients change nothing.
@@ -75,7 +76,8 @@ func runTrial(seed uint64, log io.Writer) outcome {
 	err := sim.Run(seed, func(w *sim.World) {
 		t := &trial{site: newSite(w, log), counts: result.Counts, crowded: seed >= firstCrowdedSeed}
 		t.restful = seed >= firstRestfulSeed && !t.crowded
-		t.sluggish = seed >= firstSluggishSeed && seed < firstRestfulSeed
+		t.sluggish = seed >= firstSluggishSeed && seed < firstForgetfulSeed
+		t.forgetful = seed >= firstForgetfulSeed && seed < firstRestfulSeed
 		t.moving = seed >= firstMovingSeed && seed < firstSluggishSeed
 		defer func() { result.Fingerprint = w.Fingerprint() }()
 		if seed >= firstRuinousSeed {
@@ -113,6 +115,10 @@ func (t *trial) build() {
 	w := t.World
 	controls, stores, zones := pick(w, 3, 3, 3, 5), pick(w, 3, 3, 4, 5, 6), pick(w, 1, 3)
 	shared := t.Chance(0.4)
+	if t.forgetful && t.Chance(0.4) {
+		// The smallest clusters have few witnesses or none.
+		controls, stores, shared = 3, pick(w, 3, 3, 4), true
+	}
 	for i := range controls {
 		roles := []cluster.Role{cluster.Control}
 		if shared && stores > 0 {
@@ -125,6 +131,9 @@ func (t *trial) build() {
 		t.addHost(fmt.Sprint("zone", i%zones), cluster.Store)
 	}
 	for len(t.with(cluster.Router)) < 2 {
+		t.addHost("", cluster.Router)
+	}
+	if t.forgetful && t.Chance(0.3) {
 		t.addHost("", cluster.Router)
 	}
 	if t.crowded {
@@ -143,6 +152,9 @@ func (t *trial) configure() {
 		s.Replicas = 5
 	}
 	s.Lead, s.LateWindow = pick(w, 1, 2, s.Lead/time.Second)*time.Second, pick(w, 3*time.Second, 6*time.Second, 12*time.Second)
+	if t.forgetful && t.Chance(0.4) {
+		s.LateWindow = 15 * time.Second // so that resent points are still judged after a long wait
+	}
 	mustMerge := slices.Contains(aim, changedSpans)
 	if mustMerge {
 		s.LateWindow = 3 * time.Second
@@ -183,7 +195,7 @@ func (t *trial) storm() {
 		}
 		return nil
 	})
-	if !early && (!t.restful || t.Chance(0.3)) {
+	if !early && (!t.restful || t.Chance(0.3)) && (!t.forgetful || t.Chance(0.6)) {
 		t.Go(t.keepStriking)
 	}
 	if t.restful {
@@ -197,6 +209,8 @@ func (t *trial) storm() {
 	lasting := t.keepLosing
 	if t.moving {
 		lasting = t.keepMoving
+	} else if t.forgetful {
+		lasting = t.keepForgetting
 	}
 	for _, task := range []func(){t.keepWriting, t.keepReading, t.keepChanging, lasting} {
 		t.Go(task)
