@@ -25,6 +25,29 @@ func (t *trial) jumpControl(*host) {
 	setClocks(members, 0)
 }
 
+// jumpMany gives control, or every node, one wrong time for as long as any fault lasts, or for the rest of the storm. The
+// jump is too large to pass for drift, even when stops of all nodes are set against it.
+func (t *trial) jumpMany(*host) {
+	if !slices.ContainsFunc(t.hosts, func(h *host) bool { return h.up() && h.node.Agent.View().Clock.Aged != 0 }) {
+		return // A new cluster has only its clocks to go by.
+	}
+	struck := pick(t.World, t.with(cluster.Control), t.hosts, t.hosts)
+	by := pick(t.World, 15*time.Second, 10*time.Minute, 3*365*24*time.Hour, -10*time.Minute, -3*365*24*time.Hour)
+	t.log.Warn("FAULT set clocks wrong", "by", by, "hosts", len(struck))
+	setClocks(struck, by)
+	t.jumpedAhead = max(t.jumpedAhead, by)
+	t.calmed.Await(t, pick(t.World, t.length(), stormLength), func() bool { return t.calm })
+	setClocks(struck, 0)
+}
+
+// schemesWait reports whether a jump of many clocks has left a store's pledge far ahead. No scheme can take effect before that.
+func (t *trial) schemesWait() bool {
+	return t.jumpedAhead > recoveryLimit && slices.ContainsFunc(t.with(cluster.Store), func(h *host) bool {
+		pledge, _ := t.askPledge(h)
+		return pledge.Below > t.Now()+int64(recoveryLimit)
+	})
+}
+
 func setClocks(hosts []*host, wrongBy time.Duration) {
 	for _, h := range hosts {
 		h.machine.ClockError = wrongBy

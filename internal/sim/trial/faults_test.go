@@ -32,6 +32,7 @@ var passingFaults = []fault{
 	{"bad network", (*trial).spoilNetwork},
 	{"clock jump", (*trial).jumpClock},
 	{"clock jump on all of control", (*trial).jumpControl},
+	{"long jump of many clocks", (*trial).jumpMany},
 	{"full disk", func(t *trial, h *host) { t.raise(&h.machine.Disk.Full) }},
 	{"failed sync", func(t *trial, h *host) { t.raise(&h.machine.Disk.FailSync) }},
 	{"stalled disk", (*trial).stallDisk},

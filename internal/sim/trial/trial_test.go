@@ -55,6 +55,8 @@ type trial struct {
 	fickle, sheltered []*host
 	striking          []*int
 	losing, replacing bool
+	// jumpedAhead is the furthest that many clocks have been ahead.
+	jumpedAhead time.Duration
 	// acceptedAt is when the operator last asked to accept a loss.
 	acceptedAt time.Duration
 	// calm ends the faults, and quiet the clients' traffic. While they are resting, clients change nothing.
@@ -236,7 +238,11 @@ func (t *trial) recover() {
 	routers, restored := t.with(cluster.Router), t.Elapsed()
 	t.restoreRetentions()
 	t.await("changing the scheme", recoveryLimit, func() error {
-		return t.ask(routers[0], func() error { return t.change(routers[0], t.nextChange()) })
+		err := t.ask(routers[0], func() error { return t.change(routers[0], t.nextChange()) })
+		if err != nil && t.schemesWait() {
+			return nil
+		}
+		return err
 	})
 	t.await("moving old data to the cold tier", recoveryLimit, t.tiered)
 	t.await("auditing the replicas", recoveryLimit, t.auditReplicas)
