@@ -27,8 +27,7 @@ func (b *breaker) victim() *local.Process { return b.victimAmong() }
 // victimAmong is victim, with a new one taken from the preferred nodes if there are any.
 func (b *breaker) victimAmong(preferred ...*local.Process) *local.Process {
 	if b.damaged == nil || time.Now().After(b.damageEnds) && b.clients.Settled() == nil {
-		nodes := slices.Concat(preferred, b.nodes())
-		b.damaged = nodes[slices.IndexFunc(nodes, hasDisk)]
+		b.damaged = slices.Concat(preferred, slices.DeleteFunc(b.nodes(), func(p *local.Process) bool { return !hasDisk(p) }))[0]
 	}
 	b.damageEnds = time.Now().Add(b.Longest + 2*b.Load.Settings.HotRetention)
 	return b.damaged
@@ -58,7 +57,7 @@ func (b *breaker) restore() string { return b.rollBack(b.victim()) }
 func (b *breaker) rollBack(processes ...*local.Process) string {
 	b.kill(processes...)
 	for _, p := range processes {
-		b.must(os.CopyFS(p.Dir()+".copy", os.DirFS(p.Dir())))
+		b.copyAside(p)
 	}
 	b.startAll(processes)
 	time.Sleep(copyAge)
@@ -68,8 +67,7 @@ func (b *breaker) rollBack(processes ...*local.Process) string {
 	}
 	b.kill(processes...)
 	for _, p := range processes {
-		backup := p.Dir() + ".copy"
-		b.must(errors.Join(empty(p.Dir()), os.CopyFS(p.Dir(), os.DirFS(backup)), os.RemoveAll(backup)))
+		b.putBack(p)
 	}
 	b.startAll(processes)
 	return names(processes)

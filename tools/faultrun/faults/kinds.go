@@ -51,6 +51,7 @@ func (b *breaker) kinds() []kind {
 		{name: "set clocks wrong", inject: b.skewClocks},
 		{name: "damage: wipe a disk", inject: b.wipe},
 		{name: "damage: restore an old copy", alone: true, inject: b.restore},
+		{name: "damage: put a disk back at the worst moment", alone: true, least: temptTime, inject: b.forget},
 		{name: "damage: flip bits on a running node", inject: func() string { return b.flipBits(false) }},
 		{name: "damage: flip bits on a stopped node", alone: true, inject: func() string { return b.flipBits(true) }},
 		{name: "damage: flip a bit in the cold store", inject: b.flipColdBit},
@@ -59,7 +60,8 @@ func (b *breaker) kinds() []kind {
 		change := kind{name: "change the hot retention", alone: true, inject: b.changeRetention}
 		kinds = append(kinds, change, change,
 			kind{name: "change the lead", inject: b.changeLead},
-			kind{name: "set most of control's clocks wrong", alone: true, inject: b.jumpClocks})
+			kind{name: "set most of control's clocks wrong", alone: true, inject: b.jumpClocks},
+			kind{name: "set all clocks wrong for long", alone: true, least: 3 * b.Load.Settings.HotRetention, inject: b.jumpAllClocks})
 	}
 	if b.Longest >= outageLength {
 		kinds = append(kinds, b.outages()...)
@@ -195,6 +197,27 @@ func (b *breaker) jumpClocks() string {
 	b.kill(members...)
 	b.startAll(members)
 	return names(members) + " by " + offset
+}
+
+// jumpAllClocks gives every node one wrong time. A jump ahead is short, since it delays scheme changes by its size, and yet it
+// would age every hot point.
+func (b *breaker) jumpAllClocks() string {
+	offset := load.Pick(b.random, []time.Duration{b.Load.Settings.HotRetention + cluster.SmallJump, -24 * time.Hour})
+	restartAll := func(flags ...string) {
+		if b.random.IntN(2) == 0 {
+			b.kill(b.nodes()...)
+		}
+		for _, p := range b.nodes() {
+			if p.Running() {
+				time.Sleep(time.Second)
+				b.kill(p)
+			}
+			b.start(p, flags...)
+		}
+	}
+	restartAll("--clock-offset", offset.String())
+	b.undo = append(b.undo, func() { restartAll() })
+	return "by " + offset.String()
 }
 
 func (b *breaker) killInMidChange() string {

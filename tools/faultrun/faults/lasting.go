@@ -2,7 +2,6 @@ package faults
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -35,13 +34,11 @@ func (b *breaker) lastingFaults() (kinds []kind) {
 			return b.cutBetween(b.any(cluster.Store, 1), b.cluster.WithRole(cluster.Control), true)
 		}},
 		{name: "one cut link", least: fillTime, inject: b.cutOneLink},
+		{name: "a store that stays dead after a power cut", inject: b.loseStoreInPowerCut},
 	}
 	if b.Cluster.Controls >= 3 {
 		faults = append(faults, kind{name: "control recovered without its lost members", inject: b.loseControl},
 			kind{name: "control recovered during a cut that heals", inject: b.strandControl})
-	}
-	if b.SmallDisks {
-		faults = append(faults, kind{name: "a store that stays dead after a power cut", inject: b.loseStoreInPowerCut})
 	}
 	for _, fault := range faults {
 		kinds = append(kinds, kind{name: "lasting: " + fault.name, alone: true, least: max(fault.least, adaptTime+bearTime), inject: func() string {
@@ -108,8 +105,8 @@ func (b *breaker) slowSyncs() string {
 func (b *breaker) killAtPromotion() string {
 	p := b.victimAmong(b.any(cluster.Store, 1)...)
 	b.kill(p)
-	own := p.Dir() + ".copy"
-	b.must(errors.Join(os.CopyFS(own, os.DirFS(p.Dir())), empty(p.Dir())))
+	b.copyAside(p)
+	b.must(empty(p.Dir()))
 	var peers []*local.Process
 	for _, store := range b.cluster.WithRole(cluster.Store) {
 		if store != p && !store.Has(cluster.Control) {
@@ -120,7 +117,7 @@ func (b *breaker) killAtPromotion() string {
 	b.start(p)
 	time.Sleep(unmountedTime)
 	b.kill(p)
-	b.must(errors.Join(empty(p.Dir()), os.CopyFS(p.Dir(), os.DirFS(own)), os.RemoveAll(own)))
+	b.putBack(p)
 	b.network.setCuts(nil)
 	before := promotions(peers)
 	b.start(p)
@@ -143,7 +140,7 @@ func promotions(stores []*local.Process) (count int) {
 
 func (b *breaker) loseStoreInPowerCut() string {
 	lost := b.any(cluster.Store, 1)[0]
-	b.cutPower(b.cluster.Processes()...)
+	b.crash(b.cluster.Processes()...)
 	for _, p := range b.cluster.Processes() {
 		if p != lost {
 			b.start(p)

@@ -1,5 +1,5 @@
-// Package faults runs a local cluster under load and breaks it in seeded ways. A majority of the control members keep
-// right clocks but for seconds and, unless the run is ruinous, a majority of every group keeps its disk.
+// Package faults runs a local cluster under load and breaks it in seeded ways. Unless the run is ruinous, only one disk
+// at a time is old, empty or damaged.
 package faults
 
 import (
