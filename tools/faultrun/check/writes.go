@@ -109,6 +109,7 @@ func (c *checker) checkCarried(w *record.Write) {
 // future, so while it is away, or its clocks are ahead, the limit is the lead.
 func (c *checker) futureLimit(call *record.Call) time.Duration {
 	lead, away := c.Settings.Lead, !c.Supervised
+	var ahead time.Duration
 	for _, f := range c.Faults {
 		if f.Start >= call.End {
 			break
@@ -119,11 +120,15 @@ func (c *checker) futureLimit(call *record.Call) time.Duration {
 		if f.Lead > lead || f.Lead != 0 && !recent {
 			lead = f.Lead
 		}
+		// So does one that wrong clocks have set, and the cluster is slow to follow them back.
+		if call.Start < f.End+cureLag {
+			ahead = max(ahead, f.Ahead)
+		}
 	}
 	if !away {
-		return c.Settings.MaxFuture
+		return c.Settings.MaxFuture + ahead
 	}
-	return max(c.Settings.MaxFuture, lead)
+	return max(c.Settings.MaxFuture, lead) + ahead
 }
 
 func (c *checker) checkOutcome(p *point, a attempt) {

@@ -215,6 +215,7 @@ func (b *breaker) jumpAllClocks() string {
 			b.start(p, flags...)
 		}
 	}
+	b.fault.Ahead = max(offset, 0)
 	restartAll("--clock-offset", offset.String())
 	b.undo = append(b.undo, func() { restartAll() })
 	return "by " + offset.String()

@@ -292,6 +292,8 @@ type Fault struct {
 	Control bool `json:",omitzero"`
 	// Lead, if set, is the cluster's lead from then on.
 	Lead time.Duration `json:",omitempty"`
+	// Ahead, if set, is how far all clocks were ahead.
+	Ahead time.Duration `json:",omitempty"`
 	// Down, if set, is the time from which a node was killed or paused until the End.
 	Down int64 `json:",omitempty"`
 	// Borne, if set, is the time from which the cluster has to serve in spite of the fault.
