@@ -48,6 +48,13 @@ func (t *trial) schemesWait() bool {
 	})
 }
 
+// holdsFarFuture reports whether a jump of many clocks may have let in a point that will not expire within the run.
+func (t *trial) holdsFarFuture() bool {
+	return t.jumpedAhead > recoveryLimit && slices.ContainsFunc(t.ledger.all, func(e *entry) bool {
+		return e.open[0]+e.open[1] > 0 && e.time > t.Now()+int64(recoveryLimit)
+	})
+}
+
 func setClocks(hosts []*host, wrongBy time.Duration) {
 	for _, h := range hosts {
 		h.machine.ClockError = wrongBy

@@ -35,10 +35,6 @@ type site struct {
 	onEvent func(*host)
 	// elected has the winner of each election, by group and term.
 	elected map[[2]string]string
-	// successions are by group.
-	successions map[string]*succession
-	// declared has every gap that a store's view has shown.
-	declared map[declaration]bool
 	// wereResting has the replicas that rested a moment ago, by host and group. wonAtRest counts their elections.
 	wereResting [][2]string
 	wonAtRest   int
@@ -69,7 +65,6 @@ type host struct {
 
 func newSite(w *sim.World, log io.Writer) *site {
 	s := &site{World: w, cold: w.NewBucket(), buckets: map[string]*sim.Bucket{}, elected: map[[2]string]string{}, log: slog.New(slog.DiscardHandler)}
-	s.successions, s.declared = map[string]*succession{}, map[declaration]bool{}
 	if log != nil {
 		s.log = slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
 			if a.Key == slog.TimeKey {

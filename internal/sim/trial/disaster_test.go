@@ -233,8 +233,7 @@ func (t *trial) loseEverything() {
 	}
 	for _, summed := range []bool{false, true} {
 		t.await("reading the restored cluster", recoveryLimit, func() error {
-			t.check("the restored cluster", t.gapsOnlyOf(heir))
-			t.acceptDoubts(heir) // A backup that was made while one stood has it still.
+			t.check("the restored cluster", heir.noLossDeclared())
 			return t.ask(heir.hosts[0], func() error { return t.read(heir.hosts[0], everything(), summed) })
 		})
 		// The second answer has to do without the source.

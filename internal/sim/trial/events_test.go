@@ -50,7 +50,6 @@ func (s *site) noteElection(winner *host, group, term string) {
 		s.Fail(fmt.Errorf("diverged: term %s of group %s was won by %s, and again by %s", term, group, earlier, winner.Name))
 	}
 	s.elected[key] = winner.Name
-	s.noteSuccession(winner, group, term)
 	if slices.Contains(s.wereResting, [2]string{winner.Name, group}) {
 		s.wonAtRest++
 	}

@@ -176,11 +176,7 @@ func (t *trial) keepObserving() {
 	for sent := map[*sim.Process]int64{}; ; t.Sleep(pause) {
 		t.observeViews()
 		t.observeLags()
-		if t.forgetful {
-			t.check("every node", t.noLossDeclared())
-		} else {
-			t.acceptDoubts(t.site)
-		}
+		t.check("every node", t.noLossDeclared())
 		for _, h := range t.where(func(h *host) bool { return h.process != nil }) {
 			total := h.process.Network().Stats().MessagesSent
 			if burst := total - sent[h.process]; burst > maxMessages+int64(h.wokeTo) {

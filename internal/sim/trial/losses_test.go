@@ -229,19 +229,22 @@ func (t *trial) replace(h *host) {
 	}
 	t.addHost(h.Zone, h.Roles...)
 	t.Sleep(t.Between(0, witnessTime))
-	t.await("retiring "+h.Name, stormLength+recoveryLimit, func() error {
-		via := pick(t.World, t.with(cluster.Router)...)
-		return t.ask(via, func() error {
-			if err := via.node.Agent.Retire(h.Name); err != nil {
-				return err
-			}
-			status, err := via.node.Agent.Status()
-			if err == nil && !slices.ContainsFunc(status.Nodes, func(n cluster.NodeStatus) bool { return n.Name == h.Name && n.State == cluster.Retired }) {
-				err = fmt.Errorf("%s still holds replicas", h.Name)
-			}
-			return err
-		})
-	})
+	t.await("retiring "+h.Name, stormLength+recoveryLimit, func() error { return t.askToRetire(h) })
 	t.takeDown(h, true)
 	h.gone = true
+}
+
+// askToRetire asks for a node's retirement, and returns nil once that is complete.
+func (t *trial) askToRetire(h *host) error {
+	via := pick(t.World, t.with(cluster.Router)...)
+	return t.ask(via, func() error {
+		if err := via.node.Agent.Retire(h.Name); err != nil {
+			return err
+		}
+		status, err := via.node.Agent.Status()
+		if err == nil && !slices.ContainsFunc(status.Nodes, func(n cluster.NodeStatus) bool { return n.Name == h.Name && n.State == cluster.Retired }) {
+			err = fmt.Errorf("%s still holds replicas", h.Name)
+		}
+		return err
+	})
 }

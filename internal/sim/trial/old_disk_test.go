@@ -11,7 +11,7 @@ import (
 )
 
 // In a forgetful trial one node starts on an old or empty disk at the worst moment. No host is sheltered from other faults
-// meanwhile, no loss may be declared, and no operator helps.
+// meanwhile, and no operator helps.
 
 const (
 	// The seeds from firstForgetfulSeed up to firstRestfulSeed give forgetful trials.
@@ -31,7 +31,12 @@ func TestPromisesHoldWithOneOldDisk(t *testing.T) {
 // only when the cluster has been whole and free of faults.
 func (t *trial) keepForgetting() {
 	defer func() { t.losing = false }()
-	for t.Sleep(t.Between(0, 10*time.Second)); !t.calm; {
+	for t.Sleep(t.Between(0, 10*time.Second)); !t.calm; t.sheltered = nil {
+		if t.Chance(0.15) {
+			t.killInPowerCut()
+			t.shelterAll()
+			continue
+		}
 		group := t.drawGroup()
 		victim := pick(t.World, pick(t.World, group, group, group, t.where(func(*host) bool { return true }))...)
 		var images []sim.Image
@@ -42,7 +47,6 @@ func (t *trial) keepForgetting() {
 			t.Sleep(t.length() / 4)
 		}
 		t.shelterAll()
-		t.sheltered = nil
 	}
 }
 
@@ -77,11 +81,11 @@ func (t *trial) forget(victim *host, group []*host, image sim.Image) {
 	informed := slices.DeleteFunc(slices.Concat(peers[minority:], outsiders(pick(t.World, 0, 0.3, 1))),
 		func(h *host) bool { return slices.Contains(behind, h) })
 
-	if t.Chance(0.3) {
-		defer t.slowDown(pick(t.World, 100*time.Millisecond, 800*time.Millisecond), t.some(pick(t.World, 0.5, 1)))()
-	}
 	if t.Chance(0.2) {
 		defer t.replaceMeanwhile(pick(t.World, group...))()
+	}
+	if t.Chance(0.3) {
+		defer t.slowDown(pick(t.World, 100*time.Millisecond, 800*time.Millisecond), t.some(pick(t.World, 0.5, 1)))()
 	}
 	bringBack := t.sideline("are left behind", behind)
 	if t.Chance(0.3) {
@@ -221,8 +225,8 @@ func (t *trial) replaceMeanwhile(h *host) (await func()) {
 }
 
 // noLossDeclared returns an error if any node's view has a known loss.
-func (t *trial) noLossDeclared() error {
-	for _, h := range t.where((*host).up) {
+func (s *site) noLossDeclared() error {
+	for _, h := range s.where((*host).up) {
 		for _, g := range h.node.Agent.View().Groups {
 			if len(g.Gaps) > 0 {
 				return fmt.Errorf("lost: group %d declares %s to %s, after ordinary faults", g.ID, clock(g.Gaps[0].From), clock(g.Gaps[0].Until))

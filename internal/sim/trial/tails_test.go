@@ -16,29 +16,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
-// acceptDoubts is the operator of an ordinary trial. After an unsafe election, the last entries of a store that stays away
-// until they are cold may have been acknowledged for all that the cluster can tell. It declares
-// just their times. Only such a span is accepted, and every point that was acknowledged still has to be read.
-func (t *trial) acceptDoubts(s *site) {
-	s.observeMembers()
-	sent := func(at int64) bool {
-		return slices.ContainsFunc(t.ledger.all, func(e *entry) bool { return e.time == at })
-	}
-	other := func(gap cluster.Gap) bool { return gap.Shown.Index == 0 || !sent(gap.From) || !sent(gap.Until-1) }
-	for _, h := range s.where(func(h *host) bool { return h.Has(cluster.Router) && h.up() }) {
-		var gaps []cluster.Gap
-		excused := true // a restored cluster has only gaps that the original was excused
-		for _, g := range h.node.Agent.View().Groups {
-			gaps, excused = append(gaps, g.Gaps...), excused && (len(g.Gaps) == 0 || s != t.site || s.mayDoubt(g.ID))
-		}
-		if len(gaps) > 0 && excused && !slices.ContainsFunc(gaps, other) && t.Elapsed() > t.acceptedAt+time.Second {
-			t.acceptedAt = t.Elapsed()
-			t.counts["requests to accept last entries that are in doubt"]++
-			h.spawn(func() { _, _ = h.node.Agent.Recover(cluster.RecoverRequest{AcceptLoss: true}) })
-		}
-	}
-}
-
 func (r *ruin) firstGroup() timeline.GroupID {
 	return r.routersView().Timeline.Place([]byte(r.meters[0]), r.Now()).Group
 }

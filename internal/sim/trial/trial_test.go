@@ -57,8 +57,6 @@ type trial struct {
 	losing, replacing bool
 	// jumpedAhead is the furthest that many clocks have been ahead.
 	jumpedAhead time.Duration
-	// acceptedAt is when the operator last asked to accept a loss.
-	acceptedAt time.Duration
 	// calm ends the faults, and quiet the clients' traffic. While they are resting, clients change nothing.
 	calm, quiet, resting bool
 	calmed               sched.Watch
@@ -231,6 +229,7 @@ func (t *trial) recover() {
 	if slices.ContainsFunc(t.hosts, func(h *host) bool { return h.up() && t.lacksWitnesses(h.node.Agent.View()) }) {
 		t.Go(t.endWaitForLostWitnesses)
 	}
+	t.Go(func() { t.endWaitForProof() })
 	t.await("taking writes", recoveryLimit, t.writeEverywhere)
 	t.counts[fmt.Sprintf("runs that took writes again within %2d s", 1<<bits.Len(uint((t.Elapsed()-start)/time.Second)))]++
 	t.await("becoming whole", recoveryLimit, t.whole)
@@ -255,7 +254,7 @@ func (t *trial) recover() {
 	t.checkChanges()
 	if t.disaster.kind != noDisaster {
 		t.loseEverything()
-	} else if t.settings.ColdRetention < recoveryLimit && t.Chance(0.3) {
+	} else if t.settings.ColdRetention < recoveryLimit && t.Chance(0.3) && !t.holdsFarFuture() {
 		limit := sched.After(t, 3*recoveryLimit)
 		// An operator's request that was still being retried may rightly take effect after the restoring one.
 		if t.reconfiguringUntil > restored {
