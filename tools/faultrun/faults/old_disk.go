@@ -109,9 +109,10 @@ func (b *breaker) sideline(nodes ...*local.Process) string {
 }
 
 // crash cuts the power of processes if they have disks of their own, and otherwise kills them.
-func (b *breaker) crash(processes ...*local.Process) string {
+func (b *breaker) crash(processes ...*local.Process) {
 	if b.SmallDisks {
-		return b.cutPower(processes...)
+		b.cutPower(processes...)
+	} else {
+		b.kill(processes...)
 	}
-	return b.kill(processes...)
 }
