@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -217,7 +218,12 @@ func (b *breaker) jumpAllClocks() string {
 	}
 	b.fault.Ahead = max(offset, 0)
 	restartAll("--clock-offset", offset.String())
-	b.undo = append(b.undo, func() { restartAll() })
+	b.undo = append(b.undo, func() {
+		restartAll()
+		// Status names this command for clocks that are right again. Without it, the cluster waits for twice the hot retention.
+		time.Sleep(2 * cluster.HorizonPatience)
+		b.must(b.await(time.Minute, func() error { return b.manage(http.MethodPost, "/v1/clocks/accept", nil, nil) }))
+	})
 	return "by " + offset.String()
 }
 
