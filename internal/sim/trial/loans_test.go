@@ -64,7 +64,7 @@ func (t *trial) acceptCutOffs(heir *site) {
 			t.Fail(fmt.Errorf("lost: the restore does not claim %v, and reads call its time complete", e.identity))
 		}
 	}
-	t.check("the restored cluster", t.gapsOnlyOf(heir))
+	t.check("the restored cluster", heir.noLossDeclared())
 	heir.acceptLoss()
 }
 
