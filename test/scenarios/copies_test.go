@@ -319,8 +319,10 @@ func TestAGroupThatWasGivenUpAndOnlyCutOffLosesNothing(t *testing.T) {
 	cutOff := []string{r.owner("a").Leader, "r2"}
 	others := []string{map[string]string{"s1": "s2", "s2": "s1"}[cutOff[0]], "r1", "c1"}
 
-	// The two sides of the cut take turns to run.
-	r.kill(cutOff...)
+	// The two sides of the cut take turns to run. This one is paused, since a store that starts without control pledges nothing.
+	for _, name := range cutOff {
+		r.Process(name).Pause()
+	}
 	localtest.Eventually(t, func() error {
 		plan, err := r.plan("--dry-run")
 		if err != nil || len(plan.Losses) == 0 {
@@ -336,7 +338,9 @@ func TestAGroupThatWasGivenUpAndOnlyCutOffLosesNothing(t *testing.T) {
 	localtest.Eventually(t, func() error { return r.send(r.via("r1"), spread(time.Now())) })
 	r.awaitSurvey(func(missing int, _ []lostSpan) bool { return missing > 0 })
 	r.kill(others...)
-	r.restart(cutOff...)
+	for _, name := range cutOff {
+		r.Process(name).Resume()
+	}
 	late := spread(time.Now())
 	localtest.Eventually(t, func() error { return r.send(r.via("r2"), late) })
 

@@ -121,7 +121,7 @@ func TestControlOnOldDisksTakesTheNodesNewerView(t *testing.T) {
 	r.kill("r1", "s1", "s2", "s3", "s4") // so that control is alone with the new router at first
 	r.restart("c1", "c2", "c3", "r2")
 	r.api = r.via("r2")
-	r.awaitStatus("waits to hear from the stores")
+	r.awaitStatus("waits for the stores to show")
 	r.rejoin("s1", "s2", "s3", "s4", "r1")
 	r.must(r.Process("r2").WaitReady(t.Context()))
 	r.api = localtest.Client(t, r.Cluster)

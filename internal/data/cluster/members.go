@@ -149,6 +149,11 @@ func (g *Group) Spare(node string) bool {
 	return min(leader, own) >= 0 && (own-leader+n)%n > n/2
 }
 
+// Peers returns the members of a group, leaving or not, that still have their disks and are not on the given one.
+func (v *View) Peers(g *Group, disk uint64) []Member {
+	return slices.DeleteFunc(slices.Clone(g.Members), func(m Member) bool { return m.Disk == disk || !v.Intact(m) })
+}
+
 // HoldsReplica reports whether a node is a member of any group, leaving or not.
 func (v *View) HoldsReplica(name string) bool {
 	return slices.ContainsFunc(v.Groups, func(g Group) bool {

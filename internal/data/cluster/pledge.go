@@ -25,6 +25,14 @@ type Pledge struct {
 	Below    int64
 	Revision uint64
 	Fences   []Fence `json:",omitempty"`
+	// VouchedAt is set if only its peers have proved that the store has forgotten no fence. It is the revision that named those peers.
+	VouchedAt uint64 `json:",omitempty"`
+}
+
+// Covers reports whether the pledge counts for a group. The word of peers does not once its members have changed, since one
+// that has left may hold a deposit that the store no longer honours.
+func (p *Pledge) Covers(g *Group) bool {
+	return p.VouchedAt == 0 || !slices.ContainsFunc(g.Members, func(m Member) bool { return m.Since > p.VouchedAt })
 }
 
 // PledgeAnswer is a store's answer to a node that asks for its pledge. It has no Disk while the store may have forgotten a fence.
@@ -38,7 +46,7 @@ type PledgeAnswer struct {
 type FenceRequest struct {
 	Disk  uint64
 	Fence Fence
-	Peers []uint64 // the disks of the group's other staying members
+	Peers []uint64 // the disks of the group's other members
 }
 
 // FenceAnswer is the store's pledge, which lists the fence if it was given.
@@ -87,7 +95,7 @@ func (e *extension) add(v *View, g *Group, pledges map[string]Pledge) {
 	bound := int64(math.MaxInt64)
 	for _, m := range g.Staying() {
 		pledge := pledges[m.Node]
-		if pledge.Disk != m.Disk || pledge.Revision > v.Revision {
+		if pledge.Disk != m.Disk || !pledge.Covers(g) || pledge.Revision > v.Revision {
 			return
 		}
 		bound = min(bound, pledge.Below)

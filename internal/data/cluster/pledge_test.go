@@ -90,3 +90,14 @@ func TestAHorizonCountsOnlyForItsOwnSchemesAndCluster(t *testing.T) {
 		t.Error("an update with a gap before it was taken")
 	}
 }
+
+func TestAPledgeThatPeersVouchedForCountsOnlyWhileTheMembersStayTheSame(t *testing.T) {
+	view := EmptyView()
+	view.Revision, view.Groups = 9, []Group{{}, {ID: 1, Members: []Member{{Node: "a", Disk: 1}, {Node: "b", Disk: 2, Since: 5}}}}
+	for vouchedAt, want := range map[uint64]int64{0: 100, 4: 0, 5: 100} {
+		pledges := map[string]Pledge{"a": {Disk: 1, Below: 100, VouchedAt: vouchedAt}, "b": {Disk: 2, Below: 100}}
+		if got := view.WithPledges(pledges).Pledged(1); got != want {
+			t.Errorf("vouched for at revision %d, the group is sure below %d", vouchedAt, got)
+		}
+	}
+}

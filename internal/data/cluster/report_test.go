@@ -15,7 +15,7 @@ import (
 func randomReport(seed int64) *Report {
 	value, _ := quick.Value(reflect.TypeFor[Report](), rand.New(rand.NewSource(seed)))
 	report := value.Interface().(Report)
-	report.Pledge.Fences = nil
+	report.Pledge.Fences, report.Pledge.VouchedAt = nil, 0
 	return &report
 }
 

@@ -27,7 +27,8 @@ const (
 type peer struct {
 	state   depositState
 	version uint64 // of the peer's box, as last seen
-	vouched bool   // it has shown a deposit, which the store's own pledge now includes
+	// shown is the first deposit that it has shown this process, or nil. The store's own pledge includes it.
+	shown *cluster.Pledge
 	// pledgedBelow bounds every pledge of the store that the peer had used when the deposit was withdrawn.
 	pledgedBelow int64
 }
@@ -60,7 +61,10 @@ func (p *peers) allowAlone(disks []uint64, threshold int64) bool {
 
 // peerList returns one member for each store that shares a data group with this one.
 func (k *Keeper) peerList(view *cluster.View) []cluster.Member {
-	all := slices.Concat(peersByGroup(view, k.host.Disk())...)
+	var all []cluster.Member
+	for _, g := range groupsOf(view, k.host.Disk()) {
+		all = append(all, view.Peers(g, k.host.Disk())...)
+	}
 	slices.SortFunc(all, func(a, b cluster.Member) int { return cmp.Compare(a.Disk, b.Disk) })
 	return slices.CompactFunc(all, func(a, b cluster.Member) bool { return a.Disk == b.Disk })
 }
@@ -90,8 +94,9 @@ func (k *Keeper) depositLoop() {
 
 // wanted returns the state that the deposits should be in, or unread if they must be left as they are.
 func (k *Keeper) wanted(view *cluster.View) depositState {
+	_, proven := k.proven(view)
 	switch silent := k.agent.Overdue(); {
-	case silent && k.proven(view):
+	case silent && proven:
 		return deposited
 	case !silent && k.confirmed.Load():
 		return withdrawn
@@ -108,20 +113,16 @@ func (k *Keeper) visit(view *cluster.View, m cluster.Member) (again bool) {
 		k.peers.set(m.Disk, account)
 	}
 	if request.Version != 0 && wanted == deposited {
-		// The turn ends any fence that is being given alone.
-		pledge, err := k.revise(func(*cluster.Pledge) bool { return false })
-		if err != nil {
+		if request.Pledge = k.deposit(); request.Pledge == nil {
 			return false
 		}
-		pledge.Revision = max(pledge.Revision, k.agent.View().Revision)
-		request.Pledge = &pledge
 	}
 	answer, err := rpc.CallJSON[depositAnswer](k.agent.Endpoint, view.Node(m.Node).Addr, rpc.KindDeposit, depositTimeout, request)
 	if err != nil {
 		return false
 	}
-	if answer.Pledge != nil && !account.vouched {
-		account.vouched = k.include(answer.Pledge) == nil
+	if answer.Pledge != nil && account.shown == nil && k.include(answer.Pledge) == nil {
+		account.shown = answer.Pledge
 	}
 	switch {
 	case answer.Changed && wanted == withdrawn:
@@ -134,6 +135,18 @@ func (k *Keeper) visit(view *cluster.View, m cluster.Member) (again bool) {
 	account.version = answer.Version
 	k.peers.set(m.Disk, account)
 	return again
+}
+
+// deposit returns the pledge as a peer is to keep it, or nil if the store cannot give one now.
+func (k *Keeper) deposit() *cluster.Pledge {
+	vouchedAt, proven := k.proven(k.agent.View())
+	// The turn ends any fence that is being given alone.
+	pledge, err := k.revise(func(*cluster.Pledge) bool { return false })
+	if err != nil || !proven {
+		return nil
+	}
+	pledge.Revision, pledge.VouchedAt = max(pledge.Revision, k.agent.View().Revision), vouchedAt
+	return &pledge
 }
 
 // include adds to the store's pledge whatever a deposit has beyond it.

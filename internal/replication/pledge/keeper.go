@@ -87,8 +87,9 @@ func (k *Keeper) revise(change func(*cluster.Pledge) bool) (cluster.Pledge, erro
 func (k *Keeper) servePledge(from string, wanted int64) (answer cluster.PledgeAnswer, err error) {
 	view := k.agent.View()
 	answer.Horizon, answer.Revision = view.Clock.Horizon, view.Revision
-	if k.proven(view) {
+	if vouchedAt, ok := k.proven(view); ok {
 		answer.Pledge, err = k.raise(from, wanted)
+		answer.VouchedAt = vouchedAt
 	}
 	return answer, err
 }

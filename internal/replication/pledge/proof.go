@@ -14,24 +14,27 @@ const (
 	confirmPause   = 100 * time.Millisecond
 )
 
-// proven reports whether the store knows of every fence that it has given alone.
-func (k *Keeper) proven(view *cluster.View) bool {
+// proven reports whether the store knows of every fence that it has given alone. If only deposits show that, vouchedAt is the view's revision.
+func (k *Keeper) proven(view *cluster.View) (vouchedAt uint64, ok bool) {
 	mark := k.host.Mark()
 	if k.confirmed.Load() || mark.Boot == 1 { // a disk in its first boot has no past to forget
-		return true
+		return 0, true
 	}
-	groups := peersByGroup(view, mark.Disk)
-	return len(groups) > 0 && !slices.ContainsFunc(groups, func(peers []cluster.Member) bool {
-		return !slices.ContainsFunc(peers, func(m cluster.Member) bool { return k.peers.get(m.Disk).vouched })
+	groups := groupsOf(view, mark.Disk)
+	return view.Revision, len(groups) > 0 && !slices.ContainsFunc(groups, func(g *cluster.Group) bool {
+		return !slices.ContainsFunc(g.Staying(), func(m cluster.Member) bool {
+			shown := k.peers.get(m.Disk).shown
+			return shown != nil && shown.Covers(g)
+		})
 	})
 }
 
-// peersByGroup returns the other staying members of each data group in which the disk has a staying member.
-func peersByGroup(view *cluster.View, disk uint64) (groups [][]cluster.Member) {
+// groupsOf returns the data groups in which the disk has a staying member.
+func groupsOf(view *cluster.View, disk uint64) (groups []*cluster.Group) {
 	for i := range view.Groups {
 		g := &view.Groups[i]
 		if own := g.On(disk); disk != 0 && g.ID != cluster.ControlGroup && own != nil && !own.Leaving {
-			groups = append(groups, slices.DeleteFunc(g.Staying(), func(m cluster.Member) bool { return m.Disk == disk || !view.Intact(m) }))
+			groups = append(groups, g)
 		}
 	}
 	return groups

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -63,9 +64,52 @@ func TestWhoMayVouchForANewMember(t *testing.T) {
 	} {
 		c.old.Node, c.old.Disk = "a", 1
 		g := cluster.Group{Members: []cluster.Member{c.old, {Node: "b", Disk: 3, Since: 5, FencesFrom: timeline.Open}}}
-		waiting := vouch(&g, map[string]*cluster.Report{"a": {Pledge: c.pledge}})
+		waiting := vouch(&g, map[string]*cluster.Report{"a": {Pledge: c.pledge}}, func(cluster.Member) bool { return false })
 		if got := g.Members[1].FencesFrom; got != c.want || waiting != (got == timeline.Open) {
 			t.Errorf("%s: the new member may fence from %d", name, got)
+		}
+	}
+}
+
+func TestANewMemberNeedsTheWordOfTwoOlderOnes(t *testing.T) {
+	for name, c := range map[string]struct {
+		heard, gone string
+		want        int64
+	}{
+		"one may be on an old disk": {"a", "", timeline.Open},
+		"two":                       {"ac", "", 30},
+		"all":                       {"abc", "", 20},
+		"one of two that remain":    {"a", "c", timeline.Open},
+		"the last that remains":     {"a", "bc", 10},
+	} {
+		g, reports := cluster.Group{}, map[string]*cluster.Report{}
+		for i, node := range []string{"a", "b", "c"} {
+			g.Members = append(g.Members, cluster.Member{Node: node, Disk: uint64(i + 1)})
+			if strings.Contains(c.heard, node) {
+				reports[node] = &cluster.Report{Pledge: cluster.Pledge{Disk: uint64(i + 1), Below: int64(10 * (i + 1)), Revision: 5}}
+			}
+		}
+		g.Members = append(g.Members, cluster.Member{Node: "new", Since: 5, FencesFrom: timeline.Open})
+		vouch(&g, reports, func(m cluster.Member) bool { return strings.Contains(c.gone, m.Node) })
+		if got := g.Members[3].FencesFrom; got != c.want {
+			t.Errorf("%s: the new member may fence from %d", name, got)
+		}
+	}
+}
+
+func TestAFenceNeedsOneStoreThatMayStandAloneOrTwo(t *testing.T) {
+	for name, c := range map[string]struct {
+		consents []consent
+		want     int64
+	}{
+		"none":                {nil, never},
+		"one alone":           {[]consent{{10, true}, {never, false}}, 10},
+		"one that may not be": {[]consent{{10, false}, {never, false}}, never},
+		"the lowest two":      {[]consent{{30, false}, {10, false}, {20, false}}, 20},
+		"two below one alone": {[]consent{{30, true}, {10, false}, {10, false}}, 10},
+	} {
+		if got := fencedFrom(c.consents); got != c.want {
+			t.Errorf("%s: the group is fenced from %d", name, got)
 		}
 	}
 }

@@ -49,9 +49,8 @@ const never = math.MaxInt64
 
 // consent is one store's answer to a request for a fence.
 type consent struct {
-	from    int64 // the lowest threshold that the store has accepted, or would
-	alone   bool  // its fence needs no second one
-	seconds bool  // it may be one of two stores that fence together
+	from  int64 // the lowest threshold that the store has accepted, or would
+	alone bool  // its fence needs no second one
 }
 
 // fencedFrom returns the lowest threshold that one store accepts alone, or two together.
@@ -61,17 +60,9 @@ func fencedFrom(consents []consent) int64 {
 		if c.alone {
 			alone = min(alone, c.from)
 		}
-		if c.seconds {
-			first, second = min(first, c.from), min(second, max(first, c.from))
-		}
+		first, second = min(first, c.from), min(second, max(first, c.from))
 	}
 	return min(alone, second)
-}
-
-// maySecond reports whether a member may be one of two that fence together. One that is still replacing another may
-// not, since a node with an older view does not ask for its pledge.
-func maySecond(g *cluster.Group, m cluster.Member) bool {
-	return !slices.ContainsFunc(g.Members, func(old cluster.Member) bool { return old.Leaving && m.Since >= old.Since })
 }
 
 // fencing collects the stores' answers for one threshold.
@@ -138,36 +129,46 @@ func (l *leader) askFence(view *cluster.View, g *cluster.Group, m cluster.Member
 		return consent{from: never} // every other change would wait out the call
 	}
 	request := cluster.FenceRequest{Disk: m.Disk, Fence: fence}
-	for _, peer := range g.Staying() {
-		if peer.Disk != m.Disk && view.Intact(peer) {
-			request.Peers = append(request.Peers, peer.Disk)
-		}
+	for _, peer := range view.Peers(g, m.Disk) {
+		request.Peers = append(request.Peers, peer.Disk)
 	}
 	answer, err := rpc.CallJSON[cluster.FenceAnswer](l.agent.Endpoint, view.Node(m.Node).Addr, rpc.KindFence, fenceTimeout, request)
 	if err != nil || answer.Disk != m.Disk {
 		return consent{from: never}
 	}
-	c := consent{from: fence.Threshold, alone: answer.Alone, seconds: maySecond(g, m)}
+	c := consent{from: fence.Threshold, alone: answer.Alone}
 	if !answer.Lists(fence) {
 		c.from = max(answer.Below, fence.Threshold+1)
 	}
 	return c
 }
 
-// vouch lets a group's new members fence, from a threshold on that no one can have passed on the pledges of
-// the earlier members alone. It reports whether any member is still waiting for that.
-func vouch(g *cluster.Group, reports map[string]*cluster.Report) (waiting bool) {
+// vouch lets a group's new members fence, from a threshold on that no one can have passed on the pledges of the earlier
+// members alone. One of those may be on an old disk, so it takes the reports of two, unless all others are gone. It reports
+// whether any member is still waiting for that.
+func vouch(g *cluster.Group, reports map[string]*cluster.Report, gone func(cluster.Member) bool) (waiting bool) {
 	for i := range g.Members {
 		joined := &g.Members[i]
 		if joined.FencesFrom != timeline.Open || joined.Leaving {
 			continue
 		}
+		var bounds []int64
+		remaining := 0
 		for _, m := range g.Members {
 			// Every view from before the new member needs m's pledge, or is covered by m's own FencesFrom.
-			needed, report := !m.Leaving || m.Since >= joined.Since, reports[m.Node]
-			if needed && report != nil && report.Pledge.Disk == m.Disk && report.Pledge.Revision >= joined.Since {
-				joined.FencesFrom = min(joined.FencesFrom, max(m.FencesFrom, report.Pledge.Below))
+			if m.FencesFrom == timeline.Open || m.Leaving && m.Since < joined.Since {
+				continue
 			}
+			if !gone(m) {
+				remaining++
+			}
+			if report := reports[m.Node]; report != nil && report.Pledge.Disk == m.Disk && report.Pledge.Revision >= joined.Since {
+				bounds = append(bounds, max(m.FencesFrom, report.Pledge.Below))
+			}
+		}
+		if needed := min(max(remaining, 1), 2); len(bounds) >= needed {
+			slices.Sort(bounds)
+			joined.FencesFrom = bounds[needed-1]
 		}
 		waiting = waiting || joined.FencesFrom == timeline.Open
 	}

@@ -36,11 +36,12 @@ func (l *leader) recordGroups(d *draft) error {
 	for _, old := range d.view.Groups {
 		g, leader := old, leaders[old.ID]
 		g.Live, g.Members = g.Live || leader.Leads, slices.Clone(g.Members)
+		left := func(m cluster.Member) bool {
+			return m.Leaving && leader.ConfRevision >= g.Revision && !slices.Contains(leader.Conf, m.Replica)
+		}
 		// A leaving member may be the only one that can vouch.
-		if waiting := vouch(&g, reports); !waiting && leader.ConfRevision >= g.Revision {
-			g.Members = slices.DeleteFunc(g.Members, func(m cluster.Member) bool {
-				return m.Leaving && !slices.Contains(leader.Conf, m.Replica)
-			})
+		if waiting := vouch(&g, reports, func(m cluster.Member) bool { return left(m) || !d.view.Intact(m) }); !waiting {
+			g.Members = slices.DeleteFunc(g.Members, left)
 		}
 		if g.Live != old.Live || !slices.Equal(g.Members, old.Members) {
 			d.setGroup(g)
@@ -72,16 +73,18 @@ func (l *leader) planGroups(d *draft) error {
 
 // planWitnesses commits the planner's changes to the groups' witnesses.
 func (l *leader) planWitnesses(d *draft) error {
-	reports := l.fresh(downAfter)
-	failing := func(node string) bool {
-		return reports[node] != nil && slices.ContainsFunc(reports[node].Problems, func(p cluster.Problem) bool { return p.Kind == cluster.WitnessFailing })
-	}
-	for _, change := range planner.Witnesses(d.view, failing) {
+	for _, change := range witnessChanges(d.view, l.fresh(downAfter)) {
 		g := d.view.Groups[change.Group]
 		g.Witnesses = change.Witnesses
 		d.setGroup(g)
 	}
 	return nil
+}
+
+func witnessChanges(view *cluster.View, reports map[string]*cluster.Report) []planner.WitnessChange {
+	return planner.Witnesses(view, func(node string) bool {
+		return reports[node] != nil && slices.ContainsFunc(reports[node].Problems, func(p cluster.Problem) bool { return p.Kind == cluster.WitnessFailing })
+	})
 }
 
 // markOf returns the mark in a node's last report. It needs the leader's lock.

@@ -62,6 +62,7 @@ func (l *leader) status(none) (*cluster.Status, error) {
 		}
 		status.Settled = status.Settled && whole
 	}
+	status.Settled = status.Settled && len(witnessChanges(view, reports)) == 0
 	awaited := l.awaited(view, reports)
 	for _, n := range view.Nodes {
 		node := cluster.NodeStatus{

@@ -88,6 +88,7 @@ func (p *witnessPool) choose(g *cluster.Group) (chosen []string) {
 		return size < 5 && !joining && isMember(g, n.Name)
 	})
 	inZone := map[string]int{}
+	hasOthers := slices.ContainsFunc(candidates, func(n *cluster.Node) bool { return witnessRank(n) != controlOnly })
 	for len(chosen) < witnessesPerGroup && len(candidates) > 0 {
 		best := slices.MinFunc(candidates, func(a, b *cluster.Node) int {
 			return cmp.Or(
@@ -99,16 +100,26 @@ func (p *witnessPool) choose(g *cluster.Group) (chosen []string) {
 			)
 		})
 		chosen, inZone[best.Zone] = append(chosen, best.Name), inZone[best.Zone]+1
-		candidates = slices.DeleteFunc(candidates, func(n *cluster.Node) bool { return n == best })
+		// Control's nodes may fail together, so one of them is enough beside any other node.
+		mixed := slices.ContainsFunc(chosen, func(name string) bool { return witnessRank(p.byName[name]) == controlOnly }) && hasOthers
+		candidates = slices.DeleteFunc(candidates, func(n *cluster.Node) bool { return n == best || mixed && witnessRank(n) == controlOnly })
 	}
 	slices.Sort(chosen)
 	return chosen
 }
 
+const controlOnly = 2
+
 // witnessRank puts stores first, since their disks are made to last, and nodes with only the control role last, since
 // the groups must go on while all of control is down.
 func witnessRank(n *cluster.Node) int {
-	return oneIf(!n.Has(cluster.Store)) + oneIf(!n.Has(cluster.Store) && !n.Has(cluster.Router))
+	switch {
+	case n.Has(cluster.Store):
+		return 0
+	case n.Has(cluster.Router):
+		return 1
+	}
+	return controlOnly
 }
 
 func isMember(g *cluster.Group, node string) bool {
