@@ -173,16 +173,18 @@ func (t *trial) checkChanges() {
 // starting too, and lets one that wakes from a pause answer what waited for it.
 func (t *trial) keepObserving() {
 	const pause, maxMessages = 100 * time.Millisecond, 5000
-	for sent := map[*sim.Process]int64{}; ; t.Sleep(pause) {
+	for sent, looked := map[*sim.Process]int64{}, false; ; looked = true {
 		t.observeViews()
 		t.observeLags()
 		t.check("every node", t.noLossDeclared())
 		for _, h := range t.where(func(h *host) bool { return h.process != nil }) {
 			total := h.process.Network().Stats().MessagesSent
-			if burst := total - sent[h.process]; burst > maxMessages+int64(h.wokeTo) {
+			// A node that has run since before the first look may have taken any time to send its total.
+			if burst := total - sent[h.process]; looked && burst > maxMessages+int64(h.wokeTo) {
 				t.check(h.Name, fmt.Errorf("progress: a node sent %d messages in %v, with %d to answer", burst, pause, h.wokeTo))
 			}
 			sent[h.process], h.wokeTo = total, 0
 		}
+		t.Sleep(pause)
 	}
 }

@@ -54,7 +54,7 @@ func (s *site) acceptLoss() {
 }
 
 // acceptCutOffs requires a cluster that was restored from the cold store to call lost each acknowledged point that the restore
-// does not claim, and nothing more than its original did before those. Its operator then accepts that.
+// does not claim, and nothing before those. Its operator then accepts that.
 func (t *trial) acceptCutOffs(heir *site) {
 	view := heir.hosts[0].node.Agent.View()
 	retained := t.ago(t.settings.ColdRetention)

@@ -224,12 +224,14 @@ func (t *trial) replaceMeanwhile(h *host) (await func()) {
 	}
 }
 
-// noLossDeclared returns an error if any node's view has a known loss.
+// noLossDeclared returns an error if any node's view has a known loss, other than the time that a restore could not reach.
 func (s *site) noLossDeclared() error {
 	for _, h := range s.where((*host).up) {
 		for _, g := range h.node.Agent.View().Groups {
-			if len(g.Gaps) > 0 {
-				return fmt.Errorf("lost: group %d declares %s to %s, after ordinary faults", g.ID, clock(g.Gaps[0].From), clock(g.Gaps[0].Until))
+			for _, gap := range g.Gaps {
+				if !gap.CutOff {
+					return fmt.Errorf("lost: group %d declares %s to %s, after ordinary faults", g.ID, clock(gap.From), clock(gap.Until))
+				}
 			}
 		}
 	}
