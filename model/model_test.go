@@ -21,6 +21,7 @@ var sizes = map[string][]string{
 	"handover.pml": {""},
 	"catalog.pml":  {""},
 	"layers.pml":   {""},
+	"annex.pml":    {""},
 	"pledges.pml":  {"-DFOUNDERS=2 -DSTORES=4", "-DFOUNDERS=3 -DSTORES=4", "-DFOUNDERS=1 -DSTORES=3"},
 }
 
