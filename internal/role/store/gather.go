@@ -18,8 +18,10 @@ import (
 // four messages and three syncs. So a leader joins the calls of one beat into one entry.
 
 const (
-	// Off the beat, calls wait only while eagerEntries have no answer.
+	// Off the beat, calls wait only while eagerEntries have no answer, and for maxWait at most. On slow disks they would otherwise
+	// miss the next sync.
 	eagerEntries = 3
+	maxWait      = 100 * time.Millisecond
 	// An entry takes no call that would bring it beyond maxGatheredBytes.
 	maxGatheredBytes = 512 << 10
 )
@@ -46,6 +48,7 @@ type gatherer struct {
 	calls   []call // not yet proposed
 	bytes   int    // in those
 	tended  bool   // a task will propose them
+	limited bool   // a task will propose them within maxWait
 	entries int    // proposed, with no answer
 	credit  credit
 }
@@ -67,6 +70,9 @@ func (g *gatherer) offer(c call) {
 		g.tend(c.hold)
 	case c.hold == 0 && g.entries < eagerEntries:
 		own = g.take()
+	case c.hold == 0 && !g.limited:
+		g.limited = true
+		g.rt.Go(g.passOnLater)
 	}
 	g.mu.Unlock()
 	g.commit(ready)
@@ -87,6 +93,14 @@ func (g *gatherer) tend(wait time.Duration) {
 		}
 		g.passOn()
 	})
+}
+
+func (g *gatherer) passOnLater() {
+	sched.Sleep(g.rt, maxWait)
+	g.mu.Lock()
+	g.limited = false
+	g.mu.Unlock()
+	g.passOn()
 }
 
 // passOn proposes the calls that wait.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/sim"
@@ -275,5 +276,32 @@ func TestAnOldDiskThatIsSlowHoldsUpNoProof(test *testing.T) {
 		old.machine.Disk.Restore(image)
 		slowSyncs(800*time.Millisecond, old)
 		t.await("electing every leader", 15*time.Second, func() error { return t.allLed(groups) })
+	})
+}
+
+// Each request has a conflicting line for each meter, so its group logs a second entry, of the refusals, before it answers.
+func TestSlowSyncsAndADeadStoreRefuseNoWrite(test *testing.T) {
+	play(test, slices.Concat(controlApart(5), nodes(2, cluster.Router)), func(t *trial) {
+		stores := t.with(cluster.Store)
+		slowSyncs(600*time.Millisecond, stores[1:]...)
+		t.Sleep(3 * time.Second)
+		t.takeDown(stores[0], false)
+		for _, h := range slices.Repeat(t.with(cluster.Router), 16) {
+			h.spawn(func() {
+				for t.Sleep(t.Between(0, time.Second)); ; t.Sleep(200 * time.Millisecond) {
+					lines := t.liveLines()
+					for _, l := range lines {
+						lines = append(lines, line{entry: l.entry, voltage: 1})
+					}
+					_ = t.write(h, lines) // it counts the outcomes
+				}
+			})
+		}
+		t.Sleep(30 * time.Second)
+		clear(t.counts)
+		t.Sleep(25 * time.Second)
+		if len(t.counts) != 2 || t.counts["points "+point.Stored.String()] == 0 || t.counts["points "+point.Conflict.String()] == 0 {
+			test.Errorf("the outcomes were %v", t.counts)
+		}
 	})
 }
