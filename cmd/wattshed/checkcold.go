@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"path"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -34,7 +35,7 @@ func newCheckColdCommand() *cobra.Command {
 		Args:    noArguments,
 		Example: "  wattshed check-cold --deep\n  wattshed check-cold --cold-url http://127.0.0.1:9086/wattshed",
 	}
-	check := &coldCheck{conn: addConnectionFlags(cmd)}
+	check := &coldCheck{conn: addConnectionFlags(cmd), asOf: addAsOfFlag(cmd)}
 	cmd.Flags().StringVar(&check.url, "cold-url", "", "`URL` of the bucket, if not the one in the cluster's settings")
 	cmd.Flags().BoolVar(&check.deep, "deep", false, "read back and decode every byte, instead of comparing sizes")
 	site := cmd.Flags().Uint64("site", 0, "`number` of the copy whose manifests count, if several have written to the cold URL")
@@ -49,6 +50,8 @@ func newCheckColdCommand() *cobra.Command {
 		if check.url != "" && (!router.Changed || onCommandLine(bucket) && !onCommandLine(router)) {
 			run = check.againstManifests
 			fmt.Fprintln(cmd.ErrOrStderr(), "Going by the bucket's own manifests. Only a check with --url finds a lost folder or an old copy.")
+		} else if onCommandLine(cmd.Flag("as-of")) {
+			return usagef("--as-of needs a --cold-url, and no --url")
 		}
 		reports, err := run(cmd.Context())
 		if err != nil {
@@ -67,6 +70,7 @@ type coldCheck struct {
 	url  string
 	deep bool
 	site *uint64
+	asOf *time.Time
 }
 
 // openArchive reaches the bucket that a flag names.
@@ -90,7 +94,7 @@ func (c *coldCheck) againstManifests(context.Context) ([]backup.GroupReport, err
 		return nil, err
 	}
 	archive.Site = c.site
-	return archive.Check(c.deep)
+	return archive.CheckAsOf(lastOfSecond(*c.asOf), c.deep)
 }
 
 func (c *coldCheck) againstCluster(ctx context.Context) ([]backup.GroupReport, error) {
@@ -130,7 +134,7 @@ func describeCold(out io.Writer, reports []backup.GroupReport) {
 	}
 	if r := reports[0]; r.Began != 0 {
 		fmt.Fprintf(out, "The newest whole backup began at %s.\n", instant(r.Began))
-		describePassedOver(out, r.Unfinished, r.Outranked)
+		describePassedOver(out, r.Unfinished)
 	}
 	fmt.Fprintln(out, "CLUSTER/GROUP\tSEGMENTS\tPOINTS\tSUMMARIES\tSIZE\tHOT COPIES\tUNLISTED\tPROBLEMS")
 	for _, r := range reports {

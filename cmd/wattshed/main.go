@@ -71,6 +71,7 @@ func newRootCommand() *cobra.Command {
 		newBackupCommand(),
 		newCheckColdCommand(),
 		newLoansCommand(),
+		newHistoriesCommand(),
 		newPartitionsCommand(),
 		newSchemesCommand(),
 		newSplitCommand(),

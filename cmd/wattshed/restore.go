@@ -53,7 +53,7 @@ func newRestoreCommand() *cobra.Command {
 	flags.IntVar(&f.replicas, "replicas", 0, "copies of each partition, if not as many as the source had")
 	flags.Var((*duration)(&f.hot), "hot-retention", "keep full resolution this long, if not as long as the source did")
 	flags.Var((*duration)(&f.cold), "cold-retention", "keep history this long, if not as long as the source did")
-	asOf := flags.Time("as-of", time.Time{}, []string{time.RFC3339}, "restore the last backup that began by this time, in RFC 3339 (default the newest)")
+	asOf := addAsOfFlag(cmd)
 	site := flags.Uint64("site", 0, "`number` of the copy to restore, if several have written to the cold URL; restore names them")
 	flags.BoolVar(&f.withoutLoan, "without-loan", false, withoutLoanHelp)
 	flags.DurationVar(&f.timeout, "timeout", 24*time.Hour, "stop waiting after this long")
@@ -68,20 +68,26 @@ func newRestoreCommand() *cobra.Command {
 		if flags.Changed("site") {
 			source.Site = site
 		}
-		latest := int64(math.MaxInt64)
-		if !asOf.IsZero() {
-			latest = asOf.Add(time.Second).UnixNano() - 1 // backup prints its time to the second
-		}
-		plan, err := source.PlanRestore(f.from, f.cluster, latest)
-		if err == nil && !asOf.IsZero() && !plan.FromBackup {
-			err = usagef("--as-of needs a backup; a cluster's own bucket holds only its last state")
-		}
+		plan, err := source.PlanRestore(f.from, f.cluster, lastOfSecond(*asOf))
 		if err != nil {
 			return err
 		}
 		return f.restore(cmd, conn, source, plan)
 	}
 	return cmd
+}
+
+func addAsOfFlag(cmd *cobra.Command) *time.Time {
+	return cmd.Flags().Time("as-of", time.Time{}, []string{time.RFC3339},
+		"take the last backup that began, or the last history that ended, by this time, in RFC 3339 (default the newest)")
+}
+
+// lastOfSecond returns the last nanosecond of a time that was printed to the second, or math.MaxInt64 for no time.
+func lastOfSecond(t time.Time) int64 {
+	if t.IsZero() {
+		return math.MaxInt64
+	}
+	return t.Add(time.Second).UnixNano() - 1
 }
 
 // restore takes the loans of a plan, and then forms the cluster.
@@ -220,7 +226,7 @@ func (f *restoreFlags) request(plan *backup.Plan, out io.Writer) (request cluste
 			(*duration)(&s.ColdRetention), (*duration)(&longer))
 		s.ColdRetention = longer
 	}
-	describePassedOver(out, plan.Unfinished, plan.Outranked)
+	describePassedOver(out, plan.Unfinished)
 	for _, site := range plan.RivalSites {
 		fmt.Fprintf(out, "Another copy of the cluster wrote to the bucket, and its points are left out. To restore that one, give --site %d.\n", site)
 	}
@@ -233,12 +239,9 @@ func (f *restoreFlags) request(plan *backup.Plan, out io.Writer) (request cluste
 	return request, nil
 }
 
-func describePassedOver(out io.Writer, unfinished, outranked int64) {
+func describePassedOver(out io.Writer, unfinished int64) {
 	if unfinished != 0 {
 		fmt.Fprintf(out, "A later backup, which began at %s, is not finished, and is passed over.\n", instant(unfinished))
-	}
-	if outranked != 0 {
-		fmt.Fprintf(out, "Another whole backup bears a later time, and is passed over. If the clocks were right, it is the newer: restore it with --as-of %s.\n", instant(outranked))
 	}
 }
 

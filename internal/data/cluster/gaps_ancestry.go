@@ -36,3 +36,8 @@ func (a *Ancestry) WholeBelow(s Stamp) int64 {
 		return a.Tenures[i].Final
 	}
 }
+
+// Lists reports whether the log is known to hold an entry of one of its earlier leaderships.
+func (a *Ancestry) Lists(s Stamp) bool {
+	return a != nil && slices.ContainsFunc(a.Tenures, func(t Tenure) bool { return t.ID == s.Reign && s.Index <= t.Last })
+}

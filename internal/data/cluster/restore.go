@@ -189,3 +189,26 @@ func (r *Restore) Steps(folded []timeline.Scheme) ([]*Restore, error) {
 	add(nil)
 	return steps, nil
 }
+
+// History is one of the histories that a rebuilt group has found in the cold store, and has to be told to choose from.
+type History struct {
+	// ID is the stamp of its last manifest, which was Written at a Site.
+	ID      string `json:"id"`
+	Written int64  `json:"written"`
+	Site    uint64 `json:"site,string"`
+	// Points counts those that it has in the cold store.
+	Points int64 `json:"points"`
+}
+
+// NoHistory is the choice of a group that is to take up none of them.
+const NoHistory = "none"
+
+// Histories lists the histories of each group that waits for an operator's choice.
+type Histories struct {
+	Groups map[timeline.GroupID][]History `json:"groups"`
+}
+
+// HistoryChoice has, for some of those groups, the id of a History or NoHistory.
+type HistoryChoice struct {
+	Take map[timeline.GroupID]string `json:"take,omitempty"`
+}

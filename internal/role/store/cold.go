@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/json"
 	"math"
 	"slices"
 
@@ -35,6 +36,7 @@ func (s *Store) startColdSide(openBucket func(url string) (bucket.Bucket, error)
 		s.rt.Go(s.schemeNote.run)
 	}
 	s.agent.Endpoint.Handle(rpc.KindCatalog, s.serveCatalog)
+	s.agent.Endpoint.HandleBlocking(rpc.KindColdHistory, s.serveHistories)
 	s.agent.Endpoint.HandleBlocking(rpc.KindBackup, s.serveBackup)
 	s.rt.Go(func() {
 		for ; ; sched.Sleep(s.rt, cold.ProbePeriod) {
@@ -185,6 +187,23 @@ func (s *Store) serveCatalog(req *rpc.Request) {
 		}
 		req.Reply(applied.(*machine).Catalog().Encode(), nil)
 	})
+}
+
+// serveHistories takes an operator's choice, which may be empty, and answers with the histories between which the group still waits for one.
+func (s *Store) serveHistories(req *rpc.Request) ([]byte, error) {
+	r, choice, err := s.leaderFor(req)
+	if err != nil {
+		return nil, err
+	}
+	m := s.machine(r.Group)
+	if m == nil {
+		return nil, errClosed
+	}
+	histories := m.keeper.Histories(string(choice))
+	if len(histories) == 0 && m.recovery.Searching(m.Catalog()) {
+		return nil, rpc.Errorf(rpc.Unavailable, "group %d is still searching the cold store", r.Group)
+	}
+	return json.Marshal(histories)
 }
 
 // ColdStats counts, among the groups that a node leads, those with each kind of trouble in the bucket.

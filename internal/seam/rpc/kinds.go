@@ -66,7 +66,8 @@ const (
 	KindConfirm      // ask control for its horizon, for me
 	KindAwaited      // whose silence stops your replica of control?
 	KindReinstate
-	KindProof // how far are this replica's term and log?
+	KindProof       // how far are this replica's term and log?
+	KindColdHistory // take up this history of the cold store; between which do you have to choose?
 	kindsEnd
 )
 

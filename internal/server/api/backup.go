@@ -2,6 +2,7 @@ package api
 
 import (
 	"crypto/rand"
+	"encoding/json"
 	"net/http"
 	"slices"
 
@@ -21,11 +22,12 @@ type backups struct {
 	control Control
 }
 
-// BackupRoutes copy the cluster to another bucket, and begin a restore.
+// BackupRoutes copy the cluster to another bucket, begin a restore, and choose what a rebuilt group takes from the cold store.
 func BackupRoutes(groups Groups, control Control) []Route {
 	s := backups{groups, control}
 	return []Route{
 		{"POST /v1/backup", auth.Admin, answerJSON(http.StatusOK, s.advance)},
+		{"POST /v1/histories", auth.Admin, answerJSON(http.StatusOK, s.histories)},
 		{"POST /v1/init/begin", auth.Admin, answerJSON(http.StatusOK, withoutBody(s.begin))},
 	}
 }
@@ -69,4 +71,37 @@ func (s backups) advance(r *http.Request) (any, error) {
 		return s.groups.CallGroup(group, rpc.KindBackup, catalogTimeout, request, rpc.Signature(callerOf(r).Token))
 	})
 	return b, nil
+}
+
+// histories passes an operator's choices to the rebuilt groups, and lists those that have yet to take one up.
+func (s backups) histories(r *http.Request) (any, error) {
+	var choice cluster.HistoryChoice
+	if err := readJSON(r, &choice); err != nil {
+		return nil, err
+	}
+	view, err := s.groups.Fresh(catalogTimeout)
+	if err != nil {
+		return nil, err
+	}
+	rebuilt := slices.DeleteFunc(liveGroups(view), func(g timeline.GroupID) bool { return view.Groups[g].RebuiltAt == 0 })
+	for group := range choice.Take {
+		if !slices.Contains(rebuilt, group) {
+			return nil, rpc.Errorf(rpc.Invalid, "the cluster has no rebuilt group %d", group)
+		}
+	}
+	found := make([][]cluster.History, len(rebuilt))
+	err = sched.Parallel(sched.Real{}, len(rebuilt), groupsAtOnce, func(i int) error {
+		answer, err := s.groups.CallGroup(rebuilt[i], rpc.KindColdHistory, catalogTimeout, []byte(choice.Take[rebuilt[i]]), rpc.Signature(callerOf(r).Token))
+		if err != nil {
+			return err
+		}
+		return json.Unmarshal(answer, &found[i])
+	})
+	all := cluster.Histories{Groups: map[timeline.GroupID][]cluster.History{}}
+	for i, histories := range found {
+		if len(histories) > 0 {
+			all.Groups[rebuilt[i]] = histories
+		}
+	}
+	return all, err
 }

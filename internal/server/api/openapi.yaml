@@ -248,6 +248,20 @@ paths:
       responses:
         "200": {description: How far the backup is, content: {application/json: {schema: {$ref: "#/components/schemas/Backup"}}}}
         default: *error
+  /v1/histories:
+    post:
+      summary: List the histories in the cold store between which rebuilt groups cannot choose, and pass on some choices. Ask again until those groups are gone from the list
+      x-scope: admin
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, properties: {take: {type: object, description: "By group, the id of a history, or none"}}}
+            example: {}
+      responses:
+        "200":
+          description: By group, each history's id, site, points and the time of its last manifest
+          content: {application/json: {schema: {type: object, required: [groups], properties: {groups: {type: object}}}}}
+        default: *error
   /v1/cold:
     get:
       summary: Where the cluster keeps its cold data, for `wattshed check-cold`

@@ -3,6 +3,8 @@
 package backup
 
 import (
+	"time"
+
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -37,3 +39,14 @@ type Group interface {
 	// Receipt says at which site the group runs, and what its clock shows.
 	Receipt() catalog.Receipt
 }
+
+// ChoiceError refuses to choose between two backups or two histories. Its text names the flags by which an operator can.
+type ChoiceError struct {
+	// AsOf has the times that select each, if time can. The first is that of the one which the bucket puts last.
+	AsOf []int64
+	text string
+}
+
+func (e *ChoiceError) Error() string { return e.text }
+
+func instant(nanoseconds int64) string { return time.Unix(0, nanoseconds).UTC().Format(time.RFC3339) }

@@ -17,7 +17,8 @@ import (
 type GroupReport struct {
 	Folder string `json:"folder"`
 	// Manifest is the newest one, or empty if the group has none. In a backup's bucket it is that of the newest whole backup,
-	// which Began then. Unfinished is when a later one began, and Outranked is as in a Plan.
+	// which Began then. Unfinished is when a later one began, and Outranked is the time of one that comes
+	// earlier in the bucket's order, and yet bears a later time.
 	Manifest   string `json:"manifest"`
 	Began      int64  `json:"backup_began,omitempty"`
 	Unfinished int64  `json:"unfinished_backup_began,omitempty"`
@@ -43,7 +44,10 @@ const checkAttempts = 3
 // Check holds each group's objects against the manifest that a restore would take, while the cluster runs or not. It compares
 // sizes and, if deep, reads everything back. Damage goes into the reports; an error means that the bucket
 // could not be read, is empty, or has no whole backup.
-func (t *Archive) Check(deep bool) ([]GroupReport, error) {
+func (t *Archive) Check(deep bool) ([]GroupReport, error) { return t.CheckAsOf(math.MaxInt64, deep) }
+
+// CheckAsOf is Check for what PlanRestore would take by a time.
+func (t *Archive) CheckAsOf(asOf int64, deep bool) ([]GroupReport, error) {
 	all, err := t.listHoldings("")
 	if err == nil && len(all) == 0 {
 		err = t.checkEmpty()
@@ -51,7 +55,7 @@ func (t *Archive) Check(deep bool) ([]GroupReport, error) {
 	reports := []GroupReport{}
 	for i := 0; i < len(all) && err == nil; i++ {
 		var more []GroupReport
-		if more, err = t.checkHoldings(all[i], deep); err == nil {
+		if more, err = t.checkHoldings(all[i], asOf, deep); err == nil {
 			more, err = t.checkVolumes(all[i].clusterID, more, deep)
 		}
 		reports = append(reports, more...)
@@ -68,15 +72,15 @@ func (t *Archive) checkEmpty() error {
 	return cmp.Or(err, objstore.Refuse(t.Bucket, objstore.BackupPrefix+occupant, errUnfinished))
 }
 
-func (t *Archive) checkHoldings(h *holdings, deep bool) ([]GroupReport, error) {
+func (t *Archive) checkHoldings(h *holdings, asOf int64, deep bool) ([]GroupReport, error) {
 	backup, err := t.isBackup(h)
 	if err != nil {
 		return nil, err
 	}
 	if backup {
-		return t.checkBackup(h, deep)
+		return t.checkBackup(h, asOf, deep)
 	}
-	line, err := t.descentOf(h)
+	line, err := t.descentOf(h, asOf)
 	if err != nil {
 		return nil, err
 	}
@@ -89,8 +93,8 @@ func (t *Archive) checkHoldings(h *holdings, deep bool) ([]GroupReport, error) {
 	return t.checkFolders(folders, func(folder string) (survey, error) { return t.surveyByHead(folder, line, groups[folder]) }, deep)
 }
 
-func (t *Archive) checkBackup(h *holdings, deep bool) (reports []GroupReport, err error) {
-	err = t.withBackup(h, math.MaxInt64, func(chosen choice) (sound bool, err error) {
+func (t *Archive) checkBackup(h *holdings, asOf int64, deep bool) (reports []GroupReport, err error) {
+	err = t.withBackup(h, asOf, func(chosen choice) (sound bool, err error) {
 		reports, err = t.checkParts(h, chosen, deep)
 		return !slices.ContainsFunc(reports, func(r GroupReport) bool { return len(r.Problems) > 0 }), err
 	})
@@ -122,6 +126,9 @@ func (t *Archive) checkParts(h *holdings, chosen choice, deep bool) (reports []G
 	volumes, lost, err := listVolumes(t.Bucket, h.clusterID)
 	if !lost && len(volumes) < chosen.Volumes {
 		chosen.damaged = append(chosen.damaged, lossAfter(h.clusterID, volumes))
+	}
+	if doubt := chosen.doubt(); doubt != nil {
+		chosen.damaged = append(chosen.damaged, "A restore would refuse, since "+doubt.Error())
 	}
 	if len(chosen.damaged) > 0 {
 		reports = append(reports, GroupReport{Folder: h.clusterID, Problems: chosen.damaged})

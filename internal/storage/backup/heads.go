@@ -3,8 +3,8 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
-	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
@@ -27,6 +27,8 @@ type head struct {
 
 // descent is what the whole bucket shows of the history that counts.
 type descent struct {
+	// asOf is the time by which the operator says that it ended, or math.MaxInt64.
+	asOf       int64
 	rivalSites []uint64
 	// storedAt has, for each site, the sites at which its groups stored their last points.
 	storedAt map[uint64][]uint64
@@ -58,68 +60,99 @@ func quietOf(m *catalog.Manifest) int64 {
 	return int64(objstore.QuietBeats * objstore.Beat(&m.Cluster.Settings))
 }
 
-// outranks reports whether a history is the cluster's own beyond doubt. The other must have ended long before. If it is of
-// another site, it must be a copy that has stored nothing of its own: one that has may be the cluster, after it moved.
+// outranks reports whether a history is the one to restore, beyond doubt. The other must have ended long before. It must also
+// have stored nothing of its own, unless the operator has chosen between the two.
 func (l *descent) outranks(h, other *tip) bool {
 	own, theirs := h.Receipt, other.Receipt
-	idle := !slices.ContainsFunc(l.storedAt[theirs.Site], func(site uint64) bool { return site != own.Site })
-	return objstore.WrittenAt(h.Manifest)-objstore.WrittenAt(other.Manifest) >= quietOf(h.Manifest) && (own.Site == theirs.Site || own.Moves < theirs.Moves && idle)
+	if !endedBefore(other, h) {
+		return false
+	}
+	if own.Site == theirs.Site {
+		return l.asOf != math.MaxInt64 || theirs.Echo.Index == 0 || own.Echo.Stamp == theirs.Echo.Stamp || own.Ancestry.Lists(theirs.Echo.Stamp)
+	}
+	// A copy at another site that has stored points may be the cluster, after it moved.
+	return own.Moves < theirs.Moves && !slices.ContainsFunc(l.storedAt[theirs.Site], func(site uint64) bool { return site != own.Site })
 }
 
-func (h *head) ambiguityWith(other *tip) error {
-	if h.Receipt.Site == other.Receipt.Site {
-		return fmt.Errorf("two copies of the cluster wrote to the bucket until the end, up to %s and %s; "+
-			"remove the manifests of the one that is not wanted", h.Name, other.Name)
+// endedBefore reports whether one history had surely stopped while another still ran.
+func endedBefore(first, second *tip) bool {
+	return objstore.WrittenAt(second.Manifest)-objstore.WrittenAt(first.Manifest) >= quietOf(second.Manifest)
+}
+
+// choosesBy returns a time that selects a history in every folder. Its other groups may have written a little later.
+func (h *tip) choosesBy() int64 {
+	return objstore.WrittenAt(h.Manifest) + quietOf(h.Manifest)/4
+}
+
+// ambiguityWith says how to choose between a tip and one that was written no later.
+func (h *tip) ambiguityWith(other *tip) error {
+	until, otherUntil := instant(objstore.WrittenAt(h.Manifest)), instant(objstore.WrittenAt(other.Manifest))
+	switch {
+	case h.Receipt.Site != other.Receipt.Site:
+		return &ChoiceError{text: fmt.Sprintf("two copies of the cluster wrote to the bucket, at site %d until %s and at site %d until %s; "+
+			"choose one with --site, where 0 is the site at which the cluster was formed", h.Receipt.Site, until, other.Receipt.Site, otherUntil)}
+	case endedBefore(other, h):
+		return &ChoiceError{AsOf: []int64{h.choosesBy(), other.choosesBy()}, text: fmt.Sprintf(
+			"the bucket has two histories from the same addresses, as after a drill or a rollback, which ended at %s and at %s; "+
+				"choose the first with --as-of %s, or the second with --as-of %s", until, otherUntil, instant(h.choosesBy()), instant(other.choosesBy()))}
 	}
-	until := func(h *tip) string {
-		return time.Unix(0, objstore.WrittenAt(h.Manifest)).UTC().Format(time.RFC3339)
-	}
-	return fmt.Errorf("two copies of the cluster wrote to the bucket, at site %d until %s and at site %d until %s; "+
-		"choose one with --site, where 0 is the site at which the cluster was formed", h.Receipt.Site, until(&h.tip), other.Receipt.Site, until(other))
+	return &ChoiceError{text: fmt.Sprintf("two copies of the cluster wrote to the bucket until the end, up to %s and %s; "+
+		"remove the manifests of the one that is not wanted", h.Name, other.Name)}
 }
 
 // headOf returns the head by which a group's folder is restored or checked. It has no Manifest if there is none.
 func (t *Archive) headOf(line *descent, group timeline.GroupID, manifests []objstore.Object) (last head, _ error) {
-	heads, damaged, err := t.tipsOf(manifests, func(m *catalog.Manifest) bool {
+	disowned := func(m *catalog.Manifest) bool {
 		sharedUntil := m.InheritedUntil
 		if m.Receipt.Moves < line.moves {
 			sharedUntil = m.PointsUntil()
 		}
 		last.orphaned = last.orphaned || int(group) < line.groups && sharedUntil > line.retained
 		return line.disowns(group, m)
-	})
+	}
+	late := func(h tip) bool { return objstore.WrittenAt(h.Manifest) > line.asOf }
+	heads, damaged, err := t.tipsOf(manifests, disowned)
+	later := slices.DeleteFunc(slices.Clone(heads), func(h tip) bool { return !late(h) })
+	if heads = slices.DeleteFunc(heads, late); len(heads) == 0 && len(later) > 0 {
+		// The later history went on from the chosen one's last manifest in this folder.
+		heads, damaged, err = t.tipsOf(manifests, func(m *catalog.Manifest) bool { return late(tip{Manifest: m}) || disowned(m) })
+		last.orphaned, later = last.orphaned || int(group) < line.groups, nil
+	}
 	if len(heads) > 0 {
 		last.tip = heads[0]
 		if i := slices.IndexFunc(heads[1:], func(other tip) bool { return !line.outranks(&last.tip, &other) }); i >= 0 {
 			last.ambiguity = last.ambiguityWith(&heads[1+i])
+		}
+		if i := slices.IndexFunc(later, func(other tip) bool { return !endedBefore(&last.tip, &other) }); i >= 0 {
+			last.ambiguity = later[i].ambiguityWith(&last.tip)
 		}
 	}
 	last.damaged = damaged
 	return last, err
 }
 
-// descentOf follows the history that was written last, at the Archive's Site if it has one. Another site is a rival's if it has lost to that in some folder.
-func (t *Archive) descentOf(h *holdings) (*descent, error) {
+// descentOf follows the history that was written last by a time, at the Archive's Site if it has one. Another site is a rival's if it
+// has lost to that in some folder.
+func (t *Archive) descentOf(h *holdings, asOf int64) (*descent, error) {
 	var folders [][]tip
-	var last *catalog.Manifest
-	line := &descent{storedAt: map[uint64][]uint64{}}
+	line := &descent{asOf: asOf, storedAt: map[uint64][]uint64{}}
 	for _, group := range h.groups() {
 		heads, _, err := t.tipsOf(h.folders[group].Manifests, func(*catalog.Manifest) bool { return false })
 		if err != nil {
 			return nil, err
 		}
 		for i := range heads {
-			m := outlineOf(heads[i].Manifest)
-			if heads[i].Manifest = m; (t.Site == nil || *t.Site == m.Receipt.Site) && (last == nil || objstore.WrittenAt(m) > objstore.WrittenAt(last)) {
-				last = m
-			}
-			if r := m.Receipt; r.Echo.Index != 0 {
+			heads[i].Manifest = outlineOf(heads[i].Manifest)
+			if r := heads[i].Receipt; r.Echo.Index != 0 {
 				line.storedAt[r.Site] = append(line.storedAt[r.Site], r.StoredAt)
 			}
 		}
 		folders = append(folders, heads)
 	}
+	last := t.lastOf(folders, asOf)
 	switch {
+	case last == nil && asOf != math.MaxInt64:
+		return nil, errors.New("no history in the bucket had ended by that time; a cluster's own bucket holds only the last state of each")
 	case last == nil && t.Site != nil:
 		return nil, fmt.Errorf("no copy of the cluster ran until its end at site %d", *t.Site)
 	case last == nil || last.Cluster == nil:
@@ -136,6 +169,21 @@ func (t *Archive) descentOf(h *holdings) (*descent, error) {
 		}
 	}
 	return line, nil
+}
+
+// lastOf returns the tip that was written last by a time, or nil. If any is later, only the folders with several count: the one
+// tip of another may be that of an idle group, whose history went on.
+func (t *Archive) lastOf(folders [][]tip, asOf int64) (last *catalog.Manifest) {
+	anyLater := slices.ContainsFunc(slices.Concat(folders...), func(h tip) bool { return objstore.WrittenAt(h.Manifest) > asOf })
+	for _, heads := range folders {
+		for _, h := range heads {
+			at := objstore.WrittenAt(h.Manifest)
+			if at <= asOf && (!anyLater || len(heads) > 1) && (t.Site == nil || *t.Site == h.Receipt.Site) && (last == nil || at > objstore.WrittenAt(last)) {
+				last = h.Manifest
+			}
+		}
+	}
+	return last
 }
 
 // outlineOf leaves out the files and the timeline, which are too large to keep for every folder.

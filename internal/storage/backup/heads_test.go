@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket/membucket"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/cold/coldtest"
@@ -274,5 +275,50 @@ func TestADrillsOwnPointsDoNotMakeAGroupLookLost(t *testing.T) {
 	archive.Site = &r.Site
 	if plan, err := archive.PlanRestore("", "", math.MaxInt64); err != nil || len(plan.Portrait.Gaps) > 0 {
 		t.Errorf("a restore gives %v, or declares a loss", err)
+	}
+}
+
+func TestTheOperatorChoosesBetweenTwoHistoriesWithPointsAtTheSameAddresses(t *testing.T) {
+	t.Parallel()
+	for _, stores := range []bool{false, true} {
+		r := coldtest.NewMerging(t)
+		r.View.Groups, r.Stored = 3, cluster.Stamp{Reign: 1, Index: 100}
+		idle := r.Clone()
+		idle.Group, idle.QuietFrom = 2, math.MaxInt64
+		coldtest.RunBoth(r, newKeeper(r), idle, newKeeper(idle), 40)
+		// The drill starts once the original is lost, from an older copy of group 1 and the last state of group 2.
+		drill := r.Clone()
+		if stores {
+			r.Stored = cluster.Stamp{Reign: 2, Index: 200}
+		}
+		coldtest.RunBoth(r, newKeeper(r), idle, newKeeper(idle), 5)
+		idleDrill := idle.Clone()
+		drill.Clock, idleDrill.Clock = r.Clock+int64(10*time.Second), r.Clock+int64(10*time.Second)
+		kd, ki := newKeeper(drill), newKeeper(idleDrill)
+		coldtest.RunBoth(drill, kd, idleDrill, ki, 10)
+
+		archive := NewArchive(r, r.Objects)
+		_, err := archive.PlanRestore("", "", math.MaxInt64)
+		doubt, refused := errors.AsType[*ChoiceError](err)
+		if refused != stores {
+			t.Fatalf("if the earlier history has points of its own: %v, a restore says %v", stores, err)
+		}
+		if !refused {
+			continue
+		}
+		for i, want := range [][]*coldtest.Rig{{drill, idleDrill}, {r, idle}} {
+			plan, err := archive.PlanRestore("", "", doubt.AsOf[i])
+			if err != nil || len(plan.Lacks) > 0 {
+				t.Fatalf("choice %d gives %+v and %v", i, plan, err)
+			}
+			for group, of := range want {
+				if o, _ := objstore.ParseName(plan.Origins[timeline.GroupID(group+1)].Manifest); o.Stamp != of.Applied.Receipt.Announced {
+					t.Errorf("choice %d takes %s", i, o.Name)
+				}
+			}
+		}
+		if _, err := archive.PlanRestore("", "", r.Clock-int64(20*time.Second)); err == nil {
+			t.Error("a time at which no history ended is accepted")
+		}
 	}
 }

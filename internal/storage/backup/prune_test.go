@@ -2,6 +2,7 @@ package backup
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -122,11 +123,11 @@ func TestABackupIntoAnEmptiedBucketIsStillTheNewestOnceTheOthersAreBack(t *testi
 	}
 }
 
-func TestABackupThatIsOutrankedByAnEarlierTimeIsNamedAndCanBeChosen(t *testing.T) {
+func TestTheOperatorChoosesBetweenBackupsWhoseOrderAndTimesDisagree(t *testing.T) {
 	target, emptied := membucket.New(), membucket.New()
 	r := coldtest.New(t, time.Second)
 	older := backingUpTo(r, target).backUp()
-	if plan, err := NewArchive(r, target).PlanRestore("", "", math.MaxInt64); err != nil || plan.Outranked != 0 {
+	if plan, err := NewArchive(r, target).PlanRestore("", "", math.MaxInt64); err != nil {
 		t.Fatalf("a lone backup gives %+v and %v", plan, err)
 	}
 	// Cluster time has gone back with the disks, and the clocks have not.
@@ -137,11 +138,15 @@ func TestABackupThatIsOutrankedByAnEarlierTimeIsNamedAndCanBeChosen(t *testing.T
 	newer := g.backUp() + g.Ahead
 	coldtest.CopyInto(t, emptied, target)
 	archive := NewArchive(r, emptied)
-	if plan, err := archive.PlanRestore("", "", math.MaxInt64); err != nil || plan.Until != older || plan.Outranked != newer {
-		t.Errorf("a restore does not name the backup that it passes over: %v", err)
+	_, err := archive.PlanRestore("", "", math.MaxInt64)
+	if doubt, ok := errors.AsType[*ChoiceError](err); !ok || !slices.Equal(doubt.AsOf, []int64{older, newer}) || !strings.Contains(err.Error(), "--as-of "+instant(newer)) {
+		t.Errorf("a restore says %v", err)
+	}
+	if reports, err := archive.Check(false); err != nil || len(reports[len(reports)-1].Problems) != 1 {
+		t.Errorf("a check gives %+v and %v", reports, err)
 	}
 	for _, began := range []int64{older, newer} {
-		if plan, err := archive.PlanRestore("", "", began+int64(time.Second)-1); err != nil || plan.Until != began || plan.Outranked != 0 {
+		if plan, err := archive.PlanRestore("", "", began+int64(time.Second)-1); err != nil || plan.Until != began {
 			t.Errorf("the backup of %d cannot be chosen by its time: %v", began, err)
 		}
 	}

@@ -129,6 +129,16 @@ type choice struct {
 	damaged []string
 }
 
+// doubt returns a *ChoiceError if the order of the backups and their times disagree on which is the newest.
+func (c choice) doubt() error {
+	if c.outranked == 0 {
+		return nil
+	}
+	return &ChoiceError{AsOf: []int64{c.Began, c.outranked}, text: fmt.Sprintf(
+		"the backup of %s comes last in the bucket's order, but that of %s bears a later time, so the clocks or the disks went back; "+
+			"choose the one that was really made last, with --as-of %[1]s or --as-of %[2]s", instant(c.Began), instant(c.outranked))}
+}
+
 var (
 	errUnfinished = errors.New("the backup was never finished; run it again")
 	errTooLate    = errors.New("no backup that the bucket still has began by that time; give a later one")

@@ -39,8 +39,6 @@ type Plan struct {
 	Unreadable map[timeline.GroupID][]point.Span
 	// Unfinished is when a later backup began that is not whole, or 0.
 	Unfinished int64
-	// Outranked is the latest time of a whole backup that counts as older and yet bears a later one, or 0.
-	Outranked int64
 	// RivalSites are those of the copies of the cluster whose histories are passed over.
 	RivalSites []uint64
 	// LacksRevocations is set if the manifests are of cluster format 1, which kept none.
@@ -61,7 +59,9 @@ type Plan struct {
 }
 
 // PlanRestore reads the manifests of the bucket at a URL, which must be the Archive's. The id may be empty unless the bucket
-// holds several clusters. Of backups it takes the newest whole one that began by a time.
+// holds several clusters. Of backups it takes the newest whole one that began by a time, and of the histories in a cluster's own
+// bucket the one that ended last by then. With math.MaxInt64 the operator has given no time. Where only an operator can choose, its
+// error is a *ChoiceError.
 func (t *Archive) PlanRestore(url, clusterID string, asOf int64) (*Plan, error) {
 	all, err := t.listHoldings(clusterID)
 	switch {
@@ -83,7 +83,7 @@ func (t *Archive) PlanRestore(url, clusterID string, asOf int64) (*Plan, error) 
 	if p.FromBackup {
 		err = t.planBackup(p, asOf)
 	} else {
-		err = t.planBucket(p)
+		err = t.planBucket(p, asOf)
 	}
 	if err == nil {
 		err = p.finish()
@@ -102,6 +102,9 @@ var errNoData = errors.New("the bucket holds no data to restore")
 
 func (t *Archive) planBackup(p *Plan, asOf int64) error {
 	return t.withBackup(p.held, asOf, func(chosen choice) (bool, error) {
+		if err := chosen.doubt(); err != nil {
+			return false, err
+		}
 		*p = *t.newPlan(p.url, p.held)
 		err := t.planParts(p, chosen)
 		return len(p.Lacks) == 0, err
@@ -109,7 +112,7 @@ func (t *Archive) planBackup(p *Plan, asOf int64) error {
 }
 
 func (t *Archive) planParts(p *Plan, chosen choice) error {
-	p.FromBackup, p.Unfinished, p.Outranked, p.Lacks = true, chosen.unfinished, chosen.outranked, chosen.damaged
+	p.FromBackup, p.Unfinished, p.Lacks = true, chosen.unfinished, chosen.damaged
 	if chosen.ID != "" {
 		p.record = recordName(p.held.clusterID, chosen.Record)
 	}
@@ -132,8 +135,8 @@ func (t *Archive) planParts(p *Plan, chosen choice) error {
 	return nil
 }
 
-func (t *Archive) planBucket(p *Plan) error {
-	line, err := t.descentOf(p.held)
+func (t *Archive) planBucket(p *Plan, asOf int64) error {
+	line, err := t.descentOf(p.held, asOf)
 	if err != nil {
 		return err
 	}

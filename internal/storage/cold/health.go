@@ -17,6 +17,8 @@ type Health struct {
 	Rival string
 	// Doubts says that the bucket shows points which the group may have forgotten, and no gap stands for them yet.
 	Doubts bool
+	// Undecided says that the group was rebuilt, and waits for an operator to choose its history.
+	Undecided bool
 	// searched says that the Keeper has looked for such points.
 	searched bool
 	// borrowers names the restored clusters for whose loans the last sweep left dead objects.
@@ -54,6 +56,10 @@ func (h Health) Problems() (problems []cluster.Problem) {
 		add("reclaiming", "The cold store shows points that a group lacks, as after its disks were put back. Its reads fail until it has told that from a "+
 			"copy of the cluster, which takes up to a late window.")
 	}
+	if h.Undecided {
+		add("reclaiming", "A group that was rebuilt has found several histories in the cold store, as after a drill at the cluster's addresses. "+
+			"It waits until you choose one with `wattshed histories`.")
+	}
 	if h.Rival != "" {
 		add("bucket_rival", "A copy of this cluster, or a history that its disks have forgotten, has just written to the same bucket. All is served, "+
 			"but nothing there is deleted until a day after that has stopped. `wattshed check-cold` lists its manifests.")
@@ -83,5 +89,6 @@ func (s *sharedHealth) update(change func(*Health)) {
 // Health may be called from any task.
 func (k *Keeper) Health() (h Health) {
 	k.health.update(func(current *Health) { h = *current })
+	h.Undecided = len(k.Histories("")) > 0
 	return h
 }

@@ -66,6 +66,7 @@ type Keeper struct {
 	intended   uint64 // the last of its intents
 	published  publication
 	rivals     rivals
+	fork       fork
 	watchDue   time.Duration
 	recheckDue time.Duration
 	sweeper    sweeper

@@ -1,12 +1,10 @@
 package cold
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
-	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 // resume is the one way in which a catalog comes from the bucket. When an operator has rebuilt the group from a
@@ -15,6 +13,10 @@ import (
 func (k *Keeper) resume() error {
 	survived := k.catalog.SurvivedAt(k.editor.RebuiltAt())
 	if survived == nil {
+		k.fork.clear()
+		return nil
+	}
+	if !k.fork.worthALook(k.tier.Runtime.Elapsed(), k.ages.watch) {
 		return nil
 	}
 	if _, err := k.recognize(); err != nil && !errors.Is(err, errUnmarked) {
@@ -24,9 +26,9 @@ func (k *Keeper) resume() error {
 	if err != nil {
 		return err
 	}
-	heir, err := k.heirAmong(heads)
-	if err != nil {
-		return err
+	heir, decided := k.fork.decide(k.atOwnSite(heads))
+	if !decided {
+		return nil
 	}
 	if heir != nil && !k.group.Accounts(heir.Receipt.Echo) {
 		k.group.Heed(heir.Receipt.Echo)
@@ -73,26 +75,12 @@ func (k *Keeper) goesOnFrom(later *catalog.Catalog, s catalog.Stamp) bool {
 		later.Written >= c.Written && later.Below >= c.Below && later.RetainedFrom >= c.RetainedFrom
 }
 
-// heirAmong returns the history that the group lost, or nil if it cannot be told from a copy's. That one is from this site, fell
-// silent with the loss, and outlasted the others: past drills, and histories that disks have forgotten.
-func (k *Keeper) heirAmong(heads []*catalog.Catalog) (*catalog.Catalog, error) {
-	site, quiet := k.group.Receipt().Site, int64(objstore.QuietBeats*k.ages.beat)
-	// Another site's history is the group's own only if the cluster has moved, and has written nothing since.
+// atOwnSite leaves out the histories of copies of the cluster. Another site's history can be the group's own only if the cluster
+// has moved, and has written nothing since.
+func (k *Keeper) atOwnSite(heads []*catalog.Catalog) []*catalog.Catalog {
+	site := k.group.Receipt().Site
 	if site == 0 || k.catalog.Receipt.Site == site || slices.ContainsFunc(heads, func(c *catalog.Catalog) bool { return c.Receipt.Site == site }) {
-		heads = slices.DeleteFunc(heads, func(c *catalog.Catalog) bool { return c.Receipt.Site != site })
+		return slices.DeleteFunc(heads, func(c *catalog.Catalog) bool { return c.Receipt.Site != site })
 	}
-	if len(heads) == 1 {
-		return heads[0], nil
-	}
-	heads = slices.DeleteFunc(heads, func(c *catalog.Catalog) bool { return c.Written > k.editor.RebuiltAt() })
-	slices.SortStableFunc(heads, func(a, b *catalog.Catalog) int { return cmp.Compare(b.Written, a.Written) })
-	switch {
-	case len(heads) == 0:
-		return nil, nil
-	case k.group.Aged() < k.editor.RebuiltAt()+int64(silentBeats*k.ages.beat):
-		return nil, catalog.ErrOvertaken // A copy that still runs has yet to show itself.
-	case len(heads) > 1 && heads[0].Written-heads[1].Written < quiet:
-		return nil, nil
-	}
-	return heads[0], nil
+	return heads
 }

@@ -30,7 +30,9 @@ func requireResumed(r *coldtest.Rig, survived *catalog.Catalog) {
 	r.Applied, r.Rebuilt = survived, r.Clock
 	_, k := newLeader(r)
 	for r.Applied.SurvivedAt(r.Rebuilt) != nil {
-		r.MustRun(k, time.Second, time.Second)
+		if r.MustRun(k, time.Second, time.Second); k.Health().Undecided {
+			r.T.Fatalf("the group cannot choose among %v", k.Histories(""))
+		}
 	}
 	if !r.Applied.Committed(lost.Receipt.Announced) {
 		r.T.Fatalf("the group goes on from revision %d, and not from %d", r.Applied.Revision, lost.Revision)
@@ -74,21 +76,49 @@ func TestTheLineageKeepsTheWritersOfManifestsThatASweepSpares(t *testing.T) {
 	requireResumed(r, &catalog.Catalog{})
 }
 
-func TestADrillDoesNotKeepAGroupFromItsOwnHistory(t *testing.T) {
+func TestADrillElsewhereDoesNotKeepAGroupFromItsOwnHistory(t *testing.T) {
 	t.Parallel()
-	for _, elsewhere := range []bool{false, true} {
-		r := steadyRig(t)
-		drill := r.Clone()
-		if elsewhere {
-			drill.Site = 1
+	r := steadyRig(t)
+	drill := r.Clone()
+	drill.Site = 1
+	_, k := newLeader(r)
+	_, kd := newLeader(drill)
+	coldtest.RunBoth(r, k, drill, kd, 10)
+	requireResumed(r, &catalog.Catalog{})
+}
+
+func TestAGroupWithTwoHistoriesAtItsAddressesWaitsForTheOperatorsChoice(t *testing.T) {
+	t.Parallel()
+	for _, longer := range []string{"own", "drill", "neither"} {
+		for _, takesOwn := range []bool{true, false} {
+			r := steadyRig(t)
+			survived, drill := r.Applied, r.Clone()
+			_, k := newLeader(r)
+			_, kd := newLeader(drill)
+			coldtest.RunBoth(r, k, drill, kd, 10)
+			switch longer {
+			case "own":
+				r.MustRun(k, 20*time.Second, time.Second)
+			case "drill":
+				drill.MustRun(kd, 20*time.Second, time.Second)
+			}
+			own := r.Applied.Receipt.Announced
+			r.Clock = max(r.Clock, drill.Clock)
+			r.Applied, r.Rebuilt = survived, r.Clock
+			_, k = newLeader(r)
+			r.MustRun(k, 10*time.Second, time.Second)
+			k.Histories("1-1") // No history has that.
+			r.MustRun(k, 10*time.Second, time.Second)
+			if r.Applied.SurvivedAt(r.Rebuilt) == nil || len(k.Histories("")) != 2 || !k.Health().Undecided {
+				t.Fatalf("when %s ran longer, the group has chosen by itself, or offers %v", longer, k.Histories(""))
+			}
+			k.Histories(map[bool]string{true: idOf(own), false: cluster.NoHistory}[takesOwn])
+			r.MustRun(k, 2*time.Second, time.Second)
+			if r.Applied.Committed(own) != takesOwn || r.Applied.Committed(drill.Applied.Receipt.Announced) || k.Health().Undecided {
+				t.Errorf("when %s ran longer, the group has not obeyed the choice", longer)
+			}
+			audit(r, r.Applied)
 		}
-		_, k := newLeader(r)
-		_, kd := newLeader(drill)
-		coldtest.RunBoth(r, k, drill, kd, 10)
-		if !elsewhere {
-			r.MustRun(k, 20*time.Second, time.Second)
-		}
-		requireResumed(r, &catalog.Catalog{})
 	}
 }
 

@@ -82,21 +82,6 @@ func TestDeletionResumesOnceTheRivalHasStopped(t *testing.T) {
 	}
 }
 
-func TestASurvivorTakesNeitherOfTwoHistories(t *testing.T) {
-	r := coldtest.NewMerging(t)
-	_, k := newLeader(r)
-	r.MustRun(k, 40*time.Second, time.Second)
-	survived, drill := r.Applied, r.Clone()
-	_, kd := newLeader(drill)
-	coldtest.RunBoth(r, k, drill, kd, 30)
-	r.Applied, r.Rebuilt = survived, 1
-	_, survivor := newLeader(r)
-	r.MustRun(survivor, 30*time.Second, time.Second)
-	if audit(r, r.Applied); r.Applied.Committed(catalog.Stamp{Revision: survived.Revision + 1, Writer: kd.editor.Writer}) {
-		t.Error("the survivor took the clone's history")
-	}
-}
-
 func TestAnOldCopyOfTheBucketIsNotSwept(t *testing.T) {
 	r := coldtest.NewMerging(t)
 	_, k := newLeader(r)
