@@ -274,7 +274,10 @@ func (b *Job) copySegment(s, copied catalog.Segment) (err error) {
 					return err
 				}
 			}
-			return l.CopySegment(b.Own, s, copied, proceed)
+			if err := l.CopySegment(b.Own, s, copied, proceed); err != nil {
+				return err
+			}
+			return l.Verify(copied)
 		})
 	}
 	if errors.Is(err, objstore.ErrDamaged) && b.isLost(s, copied) {

@@ -45,6 +45,8 @@ type Catalog struct {
 	// Merging holds the segments that an unfinished join has made. Nothing reads them until the last is added.
 	Merging []Segment `json:"merging,omitempty"`
 	Intents []Intent  `json:"intents,omitempty"` // at most one for each Task
+	// Handover is the last that was begun. It outlasts its intent, so that a new leader knows what was too much for the one before.
+	Handover Attempt `json:"handover,omitzero"`
 
 	// The bucket has Copies of all the blocks' points below Mirrored. Later ones may lack late points. They are in order of From.
 	Mirrored int64  `json:"mirrored,omitempty"`
@@ -69,6 +71,12 @@ type Catalog struct {
 	Inherited uint64 `json:"inherited,omitempty"`
 	// InheritedUntil is where the history's sealed points then ended.
 	InheritedUntil int64 `json:"inherited_until,omitempty"`
+}
+
+// Attempt is a writer's try at handing over the time up to Until. It has succeeded once Below has reached that.
+type Attempt struct {
+	Writer uint64 `json:"writer,string"`
+	Until  int64  `json:"until"`
 }
 
 // Receipt says where and when the last manifest was written, and what the group had stored by then.

@@ -130,6 +130,9 @@ func (c *Catalog) change(e *Edit, floor int64) error {
 	case Intend:
 		c.end(e.Task)
 		c.Intents = append(c.Intents, Intent{Task: e.Task, Revision: c.Revision, Blocks: e.Blocks, Until: e.To})
+		if e.Task == Uploading && e.To > c.Below && c.Format >= cluster.BaseFormat {
+			c.Handover = Attempt{e.Writer, e.To}
+		}
 	case Abandon:
 		c.end(e.Task)
 	case Seal, Layer:

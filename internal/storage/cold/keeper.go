@@ -61,9 +61,11 @@ type Keeper struct {
 	ages     ages
 	catalog  *catalog.Catalog
 
-	chores     []chore
-	uploading  uint64 // the intent of the upload under way
-	intended   uint64 // the last of its intents
+	chores    []chore
+	uploading uint64 // the intent of the upload under way
+	// firstLook has the manifests of a new leader's first look at the bucket, until its first manifest or the end of that Step.
+	// A leader that may not last then needs no second look.
+	firstLook  *[]objstore.Object
 	published  publication
 	rivals     rivals
 	fork       fork
@@ -138,6 +140,7 @@ func (k *Keeper) Step() (worked bool, err error) {
 		}
 		worked, c.refused = worked || did && failure == nil, errors.Is(failure, objstore.ErrNotPut)
 	}
+	k.firstLook = nil
 	k.health.update(func(h *Health) { h.Refused = slices.ContainsFunc(k.chores, func(c chore) bool { return c.refused }) })
 	return worked, err
 }

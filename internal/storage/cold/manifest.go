@@ -56,6 +56,10 @@ func (k *Keeper) publish() (bool, error) {
 
 // lookAround lists the manifests of a bucket that may be written, and takes note of what they show.
 func (k *Keeper) lookAround() ([]objstore.Object, error) {
+	if look := k.firstLook; look != nil {
+		k.firstLook = nil
+		return *look, nil
+	}
 	if err := k.claim(); err != nil {
 		return nil, err
 	}

@@ -38,7 +38,10 @@ func (k *Keeper) watch() (bool, error) {
 	if h := k.Health(); h.searched && !h.Doubts {
 		err = k.claim()
 	} else {
-		_, err = k.lookAround()
+		var manifests []objstore.Object
+		if manifests, err = k.lookAround(); err == nil {
+			k.firstLook = &manifests
+		}
 	}
 	if k.Health().reaching != nil {
 		k.rivals.blindAt(now, k.ages)

@@ -37,13 +37,7 @@ func (k *Keeper) merge() (bool, error) {
 	rows := max(k.tier.minMergeRows, catalog.UsageOf(sources).Rows/int64(len(inputs)))
 	return k.withUploadTurn(func() (bool, error) {
 		edit := catalog.Edit{Kind: catalog.Join, Inputs: catalog.Names(replaced), Segment: &merged}
-		err := k.addSegment(&edit, func(l *objstore.Labour, s *segment) (err error) {
-			if err = k.uploadMerged(l, s, inputs, rows); err == nil {
-				// The catalog holds the count against that of the sources.
-				s.Points, _, err = l.Count(*s, "", math.MaxInt64)
-			}
-			return err
-		})
+		err := k.addSegment(&edit, func(l *objstore.Labour, s *segment) error { return k.uploadMerged(l, s, inputs, rows) })
 		return true, k.blame(k.dropBadRemake(err), inputs...)
 	})
 }

@@ -3,6 +3,7 @@ package cold
 import (
 	"errors"
 	"io"
+	"math"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -37,10 +38,7 @@ func (k *Keeper) handOver() (bool, error) {
 			if edit.Late, err = hot.CountLate(s.From, s.To, l.Job); err != nil {
 				return err
 			}
-			if err := k.uploadHot(l, s, hot); err != nil || s.Points == 0 {
-				return err
-			}
-			return l.Verify(*s)
+			return k.uploadHot(l, s, hot)
 		})
 	})
 }
@@ -62,36 +60,20 @@ func (k *Keeper) nextHandover() (edit catalog.Edit, due bool) {
 	return edit, true
 }
 
-// endOfPiece returns how much of the width from start to hand over, whose first hot point is at first. An upload cannot resume, so a
-// leader takes half of what the one before did not finish, and then twice as much each time.
+// endOfPiece returns how much of the width from start to hand over, whose first hot point is at first. Each piece that is committed
+// stays, so a leader takes a quarter of what the one before did not finish, and then twice as much each time.
 func (k *Keeper) endOfPiece(start, first int64) int64 {
 	c, bucket, length := k.catalog, int64(k.settings.ColdBucket), k.ages.widths[0]
 	first = point.AlignDown(first, bucket)
-	if until := k.interrupted(); until > first {
-		length = (until - first) / 2
+	if begun := c.Handover; begun.Writer != k.editor.Writer && begun.Until > first {
+		length = (begun.Until - first) / 4
 	} else if n := len(c.Segments); n > 0 && c.Segments[n-1].From >= start {
 		length = 2 * (c.Segments[n-1].To - c.Segments[n-1].From)
 	}
 	return min(start+k.ages.widths[0], first+max(bucket, point.AlignDown(length, bucket)))
 }
 
-// interrupted returns the end of the handover that another leader has left unfinished, or 0.
-func (k *Keeper) interrupted() int64 {
-	if in := k.catalog.Intent(catalog.Uploading); in != nil && in.Revision != k.intended && in.Until > k.catalog.Below {
-		return in.Until
-	}
-	return 0
-}
-
-// tidy leaves the intent of an interrupted handover for the next to replace, however many leaders that takes.
-func (k *Keeper) tidy() (bool, error) {
-	if k.task == catalog.Uploading && k.interrupted() != 0 {
-		if _, due := k.nextHandover(); due {
-			return false, nil
-		}
-	}
-	return false, k.editor.Tidy(k.task)
-}
+func (k *Keeper) tidy() (bool, error) { return false, k.editor.Tidy(k.task) }
 
 func (k *Keeper) uploadHot(l *objstore.Labour, s *segment, hot objstore.Snapshot) error {
 	sel, fields := point.Selector{From: s.From, To: s.To}, len(k.settings.Fields)
@@ -106,13 +88,13 @@ func (k *Keeper) uploadHot(l *objstore.Labour, s *segment, hot objstore.Snapshot
 	return err
 }
 
-// addSegment lets fill upload and verify the edit's segment, and then proposes the edit.
+// addSegment lets fill upload the edit's segment, reads that back, and then proposes the edit.
 func (k *Keeper) addSegment(edit *catalog.Edit, fill func(*objstore.Labour, *segment) error) error {
 	s := edit.Segment
 	return k.withIntent(edit, s.To, func(l *objstore.Labour, name string) error {
 		s.Name = name
 		err := fill(l, s)
-		if s.Points == 0 {
+		if s.Rows == 0 {
 			edit.Segment = nil
 		}
 		return err
@@ -122,14 +104,21 @@ func (k *Keeper) addSegment(edit *catalog.Edit, fill func(*objstore.Labour, *seg
 // withIntent commits an intent, lets upload put an object of some time under the name that this gives, and then
 // proposes the edit.
 func (k *Keeper) withIntent(edit *catalog.Edit, until int64, upload func(l *objstore.Labour, name string) error) (err error) {
-	if err := k.claim(); err != nil {
-		return err
+	if k.firstLook == nil {
+		if err := k.claim(); err != nil {
+			return err
+		}
 	}
 	if edit.Intent, err = k.commit(catalog.Edit{Kind: catalog.Intend, Task: k.task, To: edit.To}); err != nil {
 		return err
 	}
-	k.uploading, k.intended = edit.Intent, edit.Intent
+	k.uploading = edit.Intent
 	defer func() { k.uploading = 0 }()
+	if k.firstLook != nil { // The look would be stale by the first object.
+		if _, err := k.publish(); err != nil {
+			return err
+		}
+	}
 	name := objstore.SegmentName(k.folder, catalog.Stamp{Revision: edit.Intent, Writer: k.editor.Writer}, until)
 	err = k.labour(time.Duration(k.ages.widths[0]), func(l *objstore.Labour) error { return upload(l, name) })
 	// Once the intent has fallen, the new leader may have swept the upload away.
@@ -140,13 +129,23 @@ func (k *Keeper) withIntent(edit *catalog.Edit, until int64, upload func(l *objs
 	if err := k.claim(); err != nil {
 		return err
 	}
-	// It may also have gone again, with a segment that it was given whole.
-	if s := edit.Segment; s != nil {
-		if err := k.tier.Bucket.ReadAt(objstore.FileOf[point.Summaries](*s).Stripe(0), make([]byte, 1), 0); err != nil {
+	// It may also have gone again with some of the objects, so they are read back only now.
+	if edit.Segment != nil {
+		err = k.labour(time.Duration(k.ages.widths[0]), func(l *objstore.Labour) error { return readBack(l, edit) })
+		if err := errors.Join(err, k.intentStands()); err != nil {
 			return err
 		}
 	}
 	return k.edit(*edit)
+}
+
+// readBack decodes the segment of an edit. That of a join gets its count of points so, which the catalog holds against the sources'.
+func readBack(l *objstore.Labour, edit *catalog.Edit) (err error) {
+	if edit.Kind != catalog.Join {
+		return l.Verify(*edit.Segment)
+	}
+	edit.Segment.Points, _, err = l.Count(*edit.Segment, "", math.MaxInt64)
+	return err
 }
 
 // intentStands renews k.catalog, and fails once the upload under way can no longer be committed.

@@ -153,3 +153,28 @@ func (w *stripeWriter) flush() error {
 	w.stripes, w.pending = w.stripes+1, w.pending[:0]
 	return err
 }
+
+// prefetch returns a bucket from which to read all of a file. One of a single object then costs one request, and not one for
+// each level of its index.
+func prefetch(b bucket.Bucket, f File) (bucket.Bucket, error) {
+	if f.Size == 0 || f.Size > StripeBytes {
+		return b, nil
+	}
+	data := make([]byte, f.Size)
+	err := b.ReadAt(f.Stripe(0), data, 0)
+	return fetched{b, bytes.NewReader(data)}, BlameBucket(err)
+}
+
+// fetched serves every read from one object in memory.
+type fetched struct {
+	bucket.Bucket
+	object *bytes.Reader
+}
+
+func (f fetched) ReadAt(_ string, p []byte, offset int64) error {
+	_, err := io.ReadFull(io.NewSectionReader(f.object, offset, int64(len(p))), p)
+	if errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF
+	}
+	return err
+}

@@ -50,7 +50,7 @@ func (l *Labour) PutFile(f File, proceed func() error, write func(io.Writer) err
 	return out.flush()
 }
 
-// CopySegment copies a segment of some Store into the labour's bucket under another name, and reads it back.
+// CopySegment copies a segment of some Store into the labour's bucket under another name. The caller reads it back.
 func (l *Labour) CopySegment(from *Store, original, copied catalog.Segment, proceed func() error) error {
 	source := labourReader{from.HomeOf(original), l}
 	for _, pair := range [][2]File{
@@ -60,7 +60,7 @@ func (l *Labour) CopySegment(from *Store, original, copied catalog.Segment, proc
 			return err
 		}
 	}
-	return l.Verify(copied)
+	return nil
 }
 
 type labourReader struct {

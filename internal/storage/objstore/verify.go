@@ -19,7 +19,13 @@ const readBackCacheBytes = 1 << 20
 // readBack decodes a segment's file of Ts straight from the bucket, for the meters in keys. After limit
 // points it stops at a new meter, and returns its id.
 func readBack[T block.Piece](l *Labour, s catalog.Segment, keys point.KeyRange, limit int64) (points int64, stop string, err error) {
-	r, err := OpenFile[T](l.ReaderOf(s), s, block.NewCache(readBackCacheBytes))
+	home := l.ReaderOf(s)
+	if keys.Start == "" && limit == math.MaxInt64 {
+		if home, err = prefetch(home, FileOf[T](s)); err != nil {
+			return 0, "", err
+		}
+	}
+	r, err := OpenFile[T](home, s, block.NewCache(readBackCacheBytes))
 	if err == nil && keys.Start == "" {
 		err = BlameBucket(r.CheckTotals())
 	}
