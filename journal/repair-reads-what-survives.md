@@ -54,3 +54,18 @@ to closed time. `recover --dry-run` did not know the patch, and promised that ea
 
 The price is that a loss now covers the whole hot retention, and all time in a cluster with no cold store, until salvage narrows it to what a copy could not give back.
 Nothing goes cold while it stands. Only disasters declare one. Salvage still starts its scan at the floor, or where the catalog says that points were added, since reading a week would take days.
+
+## Pruning from the bucket alone
+
+Pruning went by two sets in one leader's memory: what its backup had seen, and what the manifests that it deleted had named. A restart lost them, and the parts of failed backups were in neither.
+A pass now deletes whatever no kept manifest, loan or the group's current catalog names. The difficulty is another backup, under another leader, that counts on the same objects.
+
+| Fence | Result |
+|---|---|
+| An intent in the group's log | Guards the copying, but not the wait between a part and its record. A confirming round over all groups would start again with each change of leader |
+| One conditional write of the verdict, whole or abandoned | The simplest, but pruning would need room in a bucket that is full |
+| Delete the manifest, look for the record, and put it back | A pruner that dies in between leaves a recorded backup with no manifest |
+| Let a later part stand in for a dropped one | Safe, but the newest failed part must stay, so a bucket with room for three backups can still jam |
+| A draft for each part, and a closing for each backup | Chosen. The pruner deletes the draft and then looks for the closing. The recorder puts the closing and then looks for the drafts |
+
+It costs one empty object, two reads and one edit for each group, and one empty object for each backup. A test pauses either side at each of its calls while the other runs. It fails if the second look for the drafts, or the look for the closing, is taken out.
