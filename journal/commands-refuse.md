@@ -58,6 +58,6 @@ It now waits for `wattshed histories`. The choice goes to the group's leader, an
 An incarnation number in the manifests does not tell the two apart. A drill on copied disks at the same addresses has the same one, and runs no command that would raise it.
 
 `restore` passes over a history at the same addresses only if the chosen one's log holds its last entry, or it stored none. Otherwise it names an `--as-of` for each. The same goes for two backups whose
-order and times disagree. That also refuses after clocks went back between two backups that did see each other. Telling those apart would need each record to name its predecessor, and saves one flag.
+order and times disagree. At first that also refused after the clocks went back between two backups that did see each other, which a test of the simulator caught. A part now lists the later-dated records that it saw.
 
 **What is left.** A drill that starts from the very last state of the original leaves one history, and nothing can show where the original ended.

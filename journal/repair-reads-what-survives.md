@@ -55,6 +55,20 @@ to closed time. `recover --dry-run` did not know the patch, and promised that ea
 The price is that a loss now covers the whole hot retention, and all time in a cluster with no cold store, until salvage narrows it to what a copy could not give back.
 Nothing goes cold while it stands. Only disasters declare one. Salvage still starts its scan at the floor, or where the catalog says that points were added, since reading a week would take days.
 
+## Handovers under short-lived leaders
+
+With 1.5 s for each request to the cold store and a new leader every 14 s, nothing went cold in 150 s. The plan was to log each uploaded object, so that a new leader could go on with the same segment. I did not build that:
+
+- By the code, a new leader spent six of its nine requests before its first object. A fresh process also paces an upload with five pings before 8 MiB are through, so there would have been no object to log.
+- The segment's name would have to outlast its writer. A drill on copied disks would then put other bytes under it, unless all the hashes were logged first, in a second pass over the data.
+- Reading back would have to resume as well.
+
+A committed piece is already progress that lasts. What failed was the choice of its size. A new leader was to take half of the intent that it found, but any earlier edit of its sealer or mirror ends that intent.
+The catalog now keeps the last attempt, and the next leader takes a quarter. The smallest handover takes six requests, where it took a few dozen: the first look serves for the first manifest, a file of one object is read back at once,
+and reading back comes after the second look for the mark, which makes a third check needless. Without either the logged attempt or the reused look, 50 leaders of six requests each handed over nothing.
+
+In one run of the script on real processes, the oldest points were cold after 74 s and 4 restarts. It looks only at those. Such leaders move little each, so a busy group would still fall behind.
+
 ## Pruning from the bucket alone
 
 Pruning went by two sets in one leader's memory: what its backup had seen, and what the manifests that it deleted had named. A restart lost them, and the parts of failed backups were in neither.

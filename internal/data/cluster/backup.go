@@ -32,8 +32,10 @@ type BackupPart struct {
 	Draft string `json:"draft,omitempty"`
 	// Number is above that of every backup that was whole when the group began.
 	Number uint64 `json:"number"`
-	Bytes  int64  `json:"bytes"`
-	Lacks  []Lack `json:"lacks,omitempty"`
+	// Follows has the times of those among them that bear a later time than this backup, as after the clocks went back.
+	Follows []int64 `json:"follows,omitempty"`
+	Bytes   int64   `json:"bytes"`
+	Lacks   []Lack  `json:"lacks,omitempty"`
 }
 
 // Lack is a time of which a group has lost points. It keeps its ID when its bounds change.

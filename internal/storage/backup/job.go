@@ -147,6 +147,9 @@ func (b *Job) survey() error {
 	b.first, b.Part.Number = len(records) == 0, numberAt(min(b.Request.Began, b.Group.Time()))
 	for _, o := range records {
 		b.Part.Number = max(b.Part.Number, o.number+1)
+		if o.began > b.Request.Began {
+			b.Part.Follows = append(b.Part.Follows, o.began)
+		}
 	}
 	b.held, err = b.to.InventoryOf(b.folder)
 	if err != nil || len(b.held.Manifests) == 0 {

@@ -122,8 +122,8 @@ type choice struct {
 	*catalog.Record
 	// unfinished is when the last of the later backups began, which are not whole, or 0.
 	unfinished int64
-	// outranked is the latest time of a whole backup that ranks lower and bears a later one, or 0. Either the clocks were
-	// wrong, or it is the newer, and was numbered by a cluster time that had gone back, with no record in sight.
+	// outranked is the latest time of a whole backup that ranks lower, bears a later one, and is not known to be older; or 0.
+	// Either the clocks were wrong, or it is the newer, and was numbered by a cluster time that had gone back, with no record in sight.
 	outranked int64
 	// damaged are the records and manifests that could not be read on the way, and may be of a later one.
 	damaged []string
@@ -168,7 +168,7 @@ func (t *Archive) chooseBackup(h *holdings, asOf int64) (c choice, err error) {
 		}
 	}
 	for _, r := range all {
-		if r.Began-c.Began >= int64(time.Second) {
+		if r.Began-c.Began >= int64(time.Second) && !follows(c.Record, r) {
 			c.outranked = max(c.outranked, r.Began)
 		}
 	}
@@ -178,6 +178,16 @@ func (t *Archive) chooseBackup(h *holdings, asOf int64) (c choice, err error) {
 		}
 	}
 	return c, nil
+}
+
+// follows reports whether a backup is known to be the newer of two, though it bears the earlier time: each part saw the other's record.
+func follows(r, other *catalog.Record) bool {
+	for _, part := range r.Parts {
+		if !slices.Contains(part.Follows, other.Began) {
+			return false
+		}
+	}
+	return true
 }
 
 // readBackups returns the records and the parts that have none, and renews h.
