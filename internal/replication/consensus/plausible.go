@@ -12,7 +12,8 @@ func plausible(m *pb.Message, self uint64, leading bool, term, last uint64) bool
 	}
 	switch m.GetType() {
 	case pb.MsgReadIndex:
-		return m.GetTerm() == 0 && len(m.Entries) == 1
+		// A follower would pass it on under the first sender's id, with its own remark. That sender asks again anyway.
+		return leading && m.GetTerm() == 0 && len(m.Entries) == 1
 	case pb.MsgTransferLeader:
 		if !leading {
 			return false

@@ -305,3 +305,24 @@ func TestSlowSyncsAndADeadStoreRefuseNoWrite(test *testing.T) {
 		}
 	})
 }
+
+func TestARollingRestartRefusesNoWriteWithAnyNumberOfWitnesses(test *testing.T) {
+	playWitnessed(test, func(t *trial) {
+		for _, h := range t.with(cluster.Store) {
+			via, restarting := t.where(func(other *host) bool { return other.Has(cluster.Router) && other != h })[0], true
+			t.Go(func() {
+				for ; restarting; t.Sleep(50 * time.Millisecond) {
+					via.spawn(func() { t.check(via.Name, t.write(via, t.liveLines())) })
+				}
+			})
+			_ = t.ask(h, func() error { h.node.Drain(2 * time.Second); return nil })
+			t.takeDown(h, false)
+			t.Sleep(2 * time.Second)
+			h.keptDown--
+			t.await("becoming ready", recoveryLimit, func() error { return t.ask(h, func() error { return h.node.Ready() }) })
+			restarting = false
+			t.Sleep(100 * time.Millisecond)
+		}
+		t.requireAllServed()
+	})
+}
