@@ -262,6 +262,9 @@ func describeRestored(out io.Writer, plan *backup.Plan) {
 		grace := duration(catalog.Grace(plan.Portrait.Settings.LateWindow))
 		fmt.Fprintf(out, "Up to %s it holds those that came within %s of their stamps.\n", instant(plan.OnTimeUntil), &grace)
 	}
+	if plan.LateUntil != 0 {
+		fmt.Fprintf(out, "That leaves out late points that were acknowledged from %s on. They may bear any hot time, so all of that is in the known loss.\n", instant(plan.LateUntil))
+	}
 	if len(plan.Unknown) > 0 {
 		fmt.Fprintf(out, "That leaves out %s, of which the bucket had no data. Any points there had not been sealed yet.\n", cluster.Named("group", plan.Unknown))
 	}

@@ -17,13 +17,13 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
 )
 
-// A restored replica opens before it has its blocks. Its engine gets a file system in which they seem to be there, and
+// A restored replica opens before it has its blocks and annexes, which this file treats alike. Its engine gets a file system in which they seem to be there, and
 // reads each from the source until it has been downloaded. A checkpoint lists as files only those that are on the disk.
 
 // borrowing is the part of a checkpoint that names the other blocks.
 type borrowing struct {
 	URL    string
-	Copies []catalog.Copy // in order of time
+	Copies []catalog.Copy // the blocks in order of time, and then the annexes
 }
 
 // borrower is that file system.
@@ -227,5 +227,6 @@ func (m *machine) stopped() error {
 // leader. That also keeps it from resting: in an idle group it would wait a minute for a checkpoint of the leader's. A segment
 // that the source could not give has a problem of its own.
 func (m *machine) Borrows() bool {
-	return m.borrower.owes() || slices.ContainsFunc(m.Catalog().Segments, func(s catalog.Segment) bool { return s.Source != "" && !s.Damaged })
+	c := m.Catalog()
+	return m.borrower.owes() || c.BorrowsStranded() || slices.ContainsFunc(c.Segments, func(s catalog.Segment) bool { return s.Source != "" && !s.Damaged })
 }

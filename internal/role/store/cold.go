@@ -112,9 +112,12 @@ func (m *machine) startKeepers() {
 	tier, editor, scheduler := m.store.tier, m.engine.Editor(), m.store.host.Scheduler
 	group := coldGroup{m, m.recovery}
 	m.keeper, m.mirror = tier.NewKeeper(group, editor, scheduler), tier.NewMirror(group, editor, scheduler)
-	for _, keeper := range []*cold.Keeper{m.keeper, m.mirror} {
+	m.lateMirror = tier.NewLateMirror(group, editor, scheduler)
+	for _, keeper := range []*cold.Keeper{m.keeper, m.mirror, m.lateMirror} {
 		step := func() (more bool, err error) {
-			if view := m.store.agent.View(); !m.Leading() || view.Settings.ColdURL == "" || !view.Formed() {
+			// A restored group absorbs from its source even if it has no bucket of its own.
+			absorbs := keeper == m.mirror && m.Catalog().BorrowsStranded()
+			if view := m.store.agent.View(); !m.Leading() || view.Settings.ColdURL == "" && !absorbs || !view.Formed() {
 				return false, nil
 			}
 			return keeper.Step()
@@ -130,7 +133,7 @@ func (m *machine) coldHealth() cold.Health {
 		return cold.Health{}
 	}
 	health := m.keeper.Health()
-	health.Refused = health.Refused || m.mirror.Health().Refused
+	health.Refused = health.Refused || m.mirror.Health().Refused || m.lateMirror.Health().Refused
 	return health
 }
 
@@ -157,7 +160,7 @@ func (m *machine) describeCold(report *cluster.Report, replica *cluster.ReplicaR
 	m.recovery.Describe(replica)
 	report.Forgetful = report.Forgetful || health.Doubts
 	if c := m.Catalog(); len(c.Stranded) > 0 || m.recovery.Searching(c) {
-		problems = append(problems, cluster.Problemf("reclaiming", "A group that was rebuilt is taking its data back from the cold store. Until this ends, reads of that time fail or say what they lack."))
+		problems = append(problems, cluster.Problemf("reclaiming", "A group that was rebuilt or restored is taking its data back from a bucket. Until this ends, reads of that time fail or say what they lack."))
 	}
 	// Control would end a restore for this, though the rest can be restored.
 	if usage.Damaged > 0 && m.store.agent.View().Formed() {

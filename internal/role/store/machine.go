@@ -40,6 +40,7 @@ type machine struct {
 	borrower       *borrower
 	engine         *hot.Engine
 	keeper, mirror *cold.Keeper
+	lateMirror     *cold.Keeper
 	load           loadMeter
 	gatherer       gatherer
 	poster         poster

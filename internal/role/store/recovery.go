@@ -2,9 +2,12 @@ package store
 
 import (
 	"encoding/json"
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
@@ -82,4 +85,16 @@ func (m *machine) Obtain(name string) bool {
 type coldGroup struct {
 	*machine
 	*recovery.Replica
+}
+
+// StoreLate has the points wait while the group is busy or has no room, since an error would make its caller read them all again.
+func (g coldGroup) StoreLate(points *batch.Points) (outcomes []point.Outcome, err error) {
+	err = errLateBusy
+	if g.store.agent.View().HasRoom(g.group()) {
+		outcomes, err = g.storeLate(points)
+	}
+	if errors.Is(err, errLateBusy) {
+		return slices.Repeat([]point.Outcome{point.Unavailable}, points.Len()), nil
+	}
+	return outcomes, err
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/backup"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window"
 )
@@ -39,8 +40,8 @@ func (s *Store) restoredState(r *consensus.Replica, dir string, origin *cluster.
 	}
 	saved.Version = stateVersion
 	saved.Borrowed.URL = origin.URL
-	for _, copied := range image.Taken(origin) {
-		if copied.To <= image.First.Sealed {
+	for _, copied := range image.Files {
+		if copied.To <= image.First.Sealed || catalog.IsAnnex(copied.Name) {
 			saved.Borrowed.Copies = append(saved.Borrowed.Copies, copied)
 			continue
 		}
@@ -81,7 +82,7 @@ func (s *Store) download(r *consensus.Replica, attempt func() error) (err error)
 	return err
 }
 
-// withTail returns the state of an engine with the image's blocks, and its tail in the open window.
+// withTail returns the state of an engine with the image's files, and its tail in the open window.
 func (s *Store) withTail(image *backup.Image, files disk.FS, dir string) (saved []byte, err error) {
 	saved, err = hot.StateOf(image.First)
 	if err != nil {
@@ -105,6 +106,7 @@ func (s *Store) withTail(image *backup.Image, files disk.FS, dir string) (saved 
 	if err != nil {
 		return nil, err
 	}
+	engine.RaiseFloor(image.Floor())
 	return loader.flush()
 }
 

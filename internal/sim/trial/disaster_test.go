@@ -218,6 +218,10 @@ func (t *trial) loseEverything() {
 			if p != nil && e.time < plan.CutOffs[p.Group] {
 				return true // Reads call that time complete.
 			}
+			stamped := time.Duration(e.time - sim.Epoch.UnixNano())
+			if plan.LateUntil != 0 && acknowledged >= max(stamped+t.settings.LateWindow, time.Duration(plan.LateUntil-sim.Epoch.UnixNano()))-clockSlack {
+				return false // It may be a late point that had not reached the bucket.
+			}
 			return (e.time < plan.Until || onTime && e.time < plan.OnTimeUntil) && (p == nil || !slices.Contains(plan.Unknown, p.Group))
 		}
 		for _, e := range t.ledger.all {

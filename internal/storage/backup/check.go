@@ -24,7 +24,7 @@ type GroupReport struct {
 	Unfinished int64  `json:"unfinished_backup_began,omitempty"`
 	Outranked  int64  `json:"outranked_backup_began,omitempty"`
 	catalog.Usage
-	// HotBytes are those of the copies of hot blocks.
+	// HotBytes are those of the copies of hot blocks and annexes.
 	HotBytes int64 `json:"hot_bytes"`
 	// Unlisted counts the bytes of uploads in progress, of objects that wait to be swept, and of a rival's.
 	Unlisted int64 `json:"unlisted_bytes"`
@@ -195,7 +195,7 @@ func (t *Archive) surveyByCatalog(folder string, catalogOf func(string) (*catalo
 	if s.Inventory, err = t.InventoryOf(folder); err != nil {
 		return s, err
 	}
-	s.copies = slices.Concat(s.before.Copies, s.before.Stranded)
+	s.copies = slices.Concat(s.before.OwnCopies(), s.before.Stranded)
 	s.after, err = catalogOf(folder)
 	return s, err
 }
@@ -269,8 +269,10 @@ func (t *Archive) checkFolder(folder string, s *survey, deep bool) (GroupReport,
 		}
 	}
 	for _, copied := range s.copies {
-		report.HotBytes += copied.Bytes
-		note(s.LacksCopy(copied), func() error { return l.VerifyCopy(copied) })
+		if copied.Source == "" {
+			report.HotBytes += copied.Bytes
+			note(s.LacksCopy(copied), func() error { return l.VerifyCopy(copied) })
+		}
 	}
 	return report, failure
 }

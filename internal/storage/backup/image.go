@@ -13,8 +13,9 @@ import (
 // Image is what one replica of a restored group begins with.
 type Image struct {
 	*catalog.Manifest
-	// First is the group's first catalog.
+	// First is the group's first catalog, and Files are the copies of its blocks and annexes.
 	First  *catalog.Catalog
+	Files  []catalog.Copy
 	source *Archive
 }
 
@@ -32,11 +33,25 @@ func OpenImage(t *objstore.Store, origin *cluster.Origin) (*Image, error) {
 	if err != nil {
 		return nil, err
 	}
+	image.First, err = image.Restored(origin)
+	image.Files = slices.Concat(image.Taken(origin), image.Adopted(origin))
 	if backup := image.Backup; backup != nil && backup.Tail != nil && slices.Contains(origin.Without, backup.Tail.Object) {
 		backup.Tail = nil
 	}
-	image.First, err = image.Restored(origin)
 	return image, err
+}
+
+// Floor returns the least floor that the group may have once it holds the tail. The open window would take again a point that
+// is in an annex, so the time of all those is closed.
+func (i *Image) Floor() int64 {
+	floor := i.First.Sealed
+	for _, a := range i.First.Annexes {
+		floor = max(floor, a.To)
+	}
+	for _, s := range i.First.Stranded {
+		floor = max(floor, s.To)
+	}
+	return floor
 }
 
 // ScanTail visits the points that a backup took from the open window, in order of meter.

@@ -61,7 +61,7 @@ type Job struct {
 // overdueAfter is how long the copy of one file may yield to other work.
 const overdueAfter = 24 * time.Hour
 
-var errReclaiming = errors.New("a group that was rebuilt is still taking its data back from the cold store")
+var errReclaiming = errors.New("a group that was rebuilt or restored is still taking its data back from a bucket")
 
 // Copy makes one attempt at a backup. After an error it may be called again.
 func (b *Job) Copy() error {
@@ -176,6 +176,9 @@ func sizeOf(c *catalog.Catalog) int64 {
 	for _, hotBlock := range c.Closed() {
 		size += hotBlock.Bytes
 	}
+	for _, a := range c.Annexes {
+		size += a.Bytes
+	}
 	return size
 }
 
@@ -189,7 +192,7 @@ func (b *Job) setCopied(size int64) {
 func (b *Job) copyFiles(hot objstore.Snapshot) (*catalog.Manifest, error) {
 	c := hot.Catalog()
 	m := &catalog.Manifest{Catalog: *c}
-	m.Segments, m.Merging, m.Intents, m.Copies, m.Mirrored = nil, nil, nil, nil, c.Sealed
+	m.Segments, m.Merging, m.Intents, m.Copies, m.AnnexCopies, m.Mirrored = nil, nil, nil, nil, nil, c.Sealed
 	m.Blocks, m.Early = c.Closed(), 0 // the tail has the points of the early blocks
 	b.setCopied(0)
 	b.TotalBytes.Store(sizeOf(c))
@@ -199,6 +202,13 @@ func (b *Job) copyFiles(hot objstore.Snapshot) (*catalog.Manifest, error) {
 			return nil, err
 		}
 		m.Copies = append(m.Copies, copied)
+	}
+	for _, a := range c.Annexes {
+		copied := catalog.AnnexCopy{Annex: a, Object: b.nameOf(a.Name, a.PostedTo)}
+		if err := b.copyBlock(hot, copied.File()); err != nil {
+			return nil, err
+		}
+		m.AnnexCopies = append(m.AnnexCopies, copied)
 	}
 	for _, s := range c.Segments {
 		copied := s
@@ -222,6 +232,9 @@ func (b *Job) namesOf(c *catalog.Catalog) map[string]bool {
 	names := map[string]bool{}
 	for _, hotBlock := range c.Blocks {
 		names[b.nameOf(hotBlock.Name, hotBlock.To)] = true
+	}
+	for _, a := range c.Annexes {
+		names[b.nameOf(a.Name, a.PostedTo)] = true
 	}
 	for _, s := range c.Segments {
 		names[b.nameOf(s.Name, s.To)] = true

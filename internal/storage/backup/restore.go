@@ -28,6 +28,9 @@ type Plan struct {
 	FromBackup bool
 	// OnTimeUntil is the same for the points that were acknowledged within catalog.Grace of their stamps. It is never earlier.
 	OnTimeUntil int64
+	// LateUntil is set if the source is the bucket of a cluster that took late points. Until then leaves out those that were
+	// acknowledged from LateUntil on, whatever their stamps.
+	LateUntil int64
 	// Unknown are the groups that Until does not cover. They had partitions, and nothing in the bucket, so they may
 	// have had points that were not sealed yet.
 	Unknown []timeline.GroupID
@@ -186,7 +189,11 @@ func (p *Plan) add(group timeline.GroupID, name string, m *catalog.Manifest) {
 	if !p.FromBackup {
 		p.CutOffs[group] = until
 	}
+	if m.MayLackPostings() {
+		p.CutOffs[group], p.LateUntil = m.Below, min(cmp.Or(p.LateUntil, math.MaxInt64), m.PostingsUntil())
+	}
 	short := p.addCopies(group, origin, m)
+	p.addAnnexes(group, origin, m)
 	// A manifest of format 1 has no horizon, and pledges let points pass one.
 	all.Horizon = max(all.Horizon, origin.Sealed, origin.Early)
 	for _, copied := range slices.Concat(m.AllCopies(), m.Stranded) {
@@ -236,7 +243,7 @@ func (p *Plan) addCopies(group timeline.GroupID, origin *cluster.Origin, m *cata
 		lack(b, fmt.Errorf("the bucket had no copy yet of some points that group %d had got back in %s", group, b.Name))
 	}
 	// Of copies that may have the same points, the largest is taken.
-	copies := slices.Concat(m.AllCopies(), m.Stranded)
+	copies := slices.Concat(m.BlockCopies(), m.StrandedBlocks())
 	slices.SortStableFunc(copies, func(a, b catalog.Copy) int { return cmp.Compare(b.Bytes, a.Bytes) })
 	var taken []catalog.Copy
 	for _, copied := range copies {
@@ -264,6 +271,22 @@ func (p *Plan) addCopies(group timeline.GroupID, origin *cluster.Origin, m *cata
 		}
 	}
 	return short
+}
+
+// addAnnexes has a group do without the copies of annexes that the bucket lacks, and declares their time as lost. If all that time
+// is cold, only the change feed lacks their points, and the first instant of hot time stands for them.
+func (p *Plan) addAnnexes(group timeline.GroupID, origin *cluster.Origin, m *catalog.Manifest) {
+	for _, copied := range slices.Concat(m.OwnCopies(), m.Stranded) {
+		if !catalog.IsAnnex(copied.Name) {
+			continue
+		}
+		if err := p.held.folders[group].LacksCopy(copied); err != nil {
+			p.lack(group, origin.Manifest+copied.Name, max(copied.From, m.Below), max(copied.To, m.Below+1), err)
+			origin.Without = append(origin.Without, copied.Object)
+		} else {
+			p.lend(origin, p.url, copied.Object)
+		}
+	}
 }
 
 func (p *Plan) finish() error {

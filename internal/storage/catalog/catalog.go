@@ -51,7 +51,9 @@ type Catalog struct {
 	// The bucket has Copies of all the blocks' points below Mirrored. Later ones may lack late points. They are in order of From.
 	Mirrored int64  `json:"mirrored,omitempty"`
 	Copies   []Copy `json:"copies,omitempty"`
-	// Stranded are the copies that a lost history made, with points that the group may lack. They are in order of From.
+	// AnnexCopies have all the postings up to the end of the last. They are in order of posting.
+	AnnexCopies []AnnexCopy `json:"annex_copies,omitempty"`
+	// Stranded are the copies of blocks and annexes that a lost history made, with points that the group may lack. They are in order of From.
 	Stranded []Copy `json:"stranded,omitempty"`
 
 	// Lineage says who made the revisions above Unsigned, in order.
@@ -139,6 +141,8 @@ const (
 	Merging   Task = "merge"
 	Uploading Task = "upload"
 	Mirroring Task = "mirror"
+	// MirroringLate copies new postings, which must not wait for the copy of a large block.
+	MirroringLate Task = "mirror_late"
 )
 
 // Intent announces files that are not live yet, and keeps them from being removed. It ends when its edit commits,
@@ -174,13 +178,16 @@ func (c *Catalog) BlocksBelow(t int64) []Block {
 	return c.Blocks
 }
 
-// PointsUntil returns a time above all the points of the segments and blocks, or 0 if there are none.
+// PointsUntil returns a time above all the points of the segments, blocks and annexes, or 0 if there are none.
 func (c *Catalog) PointsUntil() (until int64) {
 	for _, s := range c.Segments {
 		until = max(until, s.To)
 	}
 	for _, b := range c.Blocks {
 		until = max(until, b.To)
+	}
+	for _, a := range c.Annexes {
+		until = max(until, a.To)
 	}
 	return until
 }
@@ -191,7 +198,7 @@ func (c *Catalog) InBucket(name string) bool { return slices.Contains(c.objects(
 // objects returns the names of those.
 func (c *Catalog) objects() []string {
 	names := slices.Concat(Names(c.Segments), Names(c.Merging))
-	for _, copied := range slices.Concat(c.Copies, c.Stranded) {
+	for _, copied := range slices.Concat(c.OwnCopies(), c.Stranded) {
 		names = append(names, copied.Object)
 	}
 	return names
@@ -199,7 +206,7 @@ func (c *Catalog) objects() []string {
 
 // Uploads reports whether the intent that was made at a revision still stands, and is for an object.
 func (c *Catalog) Uploads(revision uint64) bool {
-	return c.Stands(Uploading, revision) || c.Stands(Mirroring, revision)
+	return c.Stands(Uploading, revision) || c.Stands(Mirroring, revision) || c.Stands(MirroringLate, revision)
 }
 
 func (b Block) name() string   { return b.Name }

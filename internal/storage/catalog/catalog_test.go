@@ -170,7 +170,7 @@ func TestASurvivorSealsOnAndTakesOnlyItsOwnLostHistory(t *testing.T) {
 func TestTheMirrorAlwaysHoldsAllThePointsBelowItsBound(t *testing.T) {
 	log, ed := newGroup(t)
 	mirror := func(b Block) error {
-		return ed.make(Mirroring, Edit{Kind: Mirror, Copy: &Copy{b, "copy of " + b.Name}})
+		return ed.make(Mirroring, Edit{Kind: Mirror, Copy: &Copy{Block: b, Object: "copy of " + b.Name}})
 	}
 	require := func(err error, bound, points int64) {
 		t.Helper()

@@ -42,9 +42,12 @@ const (
 	// Mirror says that the bucket has Copy. BringHome replaces the borrowed segment Inputs by its copy, Segment.
 	Mirror    Kind = "mirror"
 	BringHome Kind = "bring_home"
+	// MirrorAnnexes says that the bucket has AnnexCopies. They leave out no posting, provided that it has all those before From.
+	// Its intent is of Task.
+	MirrorAnnexes Kind = "mirror_annexes"
 	// Expire gives up the time below To.
 	Expire Kind = "expire"
-	// Damaged and Sound mark the segments Inputs. A damaged copy of a block is forgotten.
+	// Damaged and Sound mark the segments Inputs. A damaged copy of a block or an annex is forgotten.
 	Damaged Kind = "damaged"
 	Sound   Kind = "sound"
 	// Announce makes a revision for a manifest that is written at the cluster time To, with Receipt.
@@ -53,7 +56,7 @@ const (
 	Resume Kind = "resume"
 	// Reclaim makes Blocks, which are stranded copies, live. Its intent is of Merging.
 	Reclaim Kind = "reclaim"
-	// Absorb lets go of the stranded copy Inputs. Each of its points is in the blocks, or declared as lost.
+	// Absorb lets go of the stranded copy Inputs. Each of its points is stored, or declared as lost.
 	Absorb Kind = "absorb"
 )
 
@@ -76,6 +79,8 @@ type Edit struct {
 	Copy    *Copy    `json:"copy,omitempty"`
 	Lost    *Catalog `json:"lost,omitempty"`
 	Receipt Receipt  `json:"receipt,omitzero"`
+	// AnnexCopies are in order of posting.
+	AnnexCopies []AnnexCopy `json:"annex_copies,omitempty"`
 	// Swept says that the bucket holds nothing that is dead at this revision.
 	Swept uint64 `json:"swept,omitempty"`
 
@@ -107,6 +112,7 @@ func (c *Catalog) after(e *Edit, floor int64) (*Catalog, error) {
 	next.settleAnnexes(e)
 	next.settleStranded()
 	next.settleMirror()
+	next.settleAnnexCopies()
 	uploadEnded := slices.ContainsFunc(c.Intents, func(in Intent) bool { return c.Uploads(in.Revision) && !next.Uploads(in.Revision) })
 	if uploadEnded || !slices.Equal(next.objects(), c.objects()) {
 		next.Edition = next.Revision
@@ -119,7 +125,7 @@ func (c *Catalog) after(e *Edit, floor int64) (*Catalog, error) {
 // touchesBucket reports whether an edit would make the cold tier part from a history that was lost.
 func (e *Edit) touchesBucket() bool {
 	if e.Kind == Intend {
-		return e.Task == Uploading || e.Task == Mirroring
+		return e.Task == Uploading || e.Task == Mirroring || e.Task == MirroringLate
 	}
 	return !slices.Contains([]Kind{Abandon, Seal, Layer, SealEarly, Add, Merge, MergeAnnexes, Announce, Resume}, e.Kind)
 }
@@ -153,6 +159,8 @@ func (c *Catalog) change(e *Edit, floor int64) error {
 		return c.join(e)
 	case Mirror:
 		return c.mirror(e)
+	case MirrorAnnexes:
+		return c.mirrorAnnexes(e)
 	case BringHome:
 		return c.bringHome(e)
 	case Expire:
@@ -160,6 +168,7 @@ func (c *Catalog) change(e *Edit, floor int64) error {
 	case Damaged, Sound:
 		c.mark(e.Inputs, e.Kind == Damaged)
 		c.unmirror(e.Inputs)
+		c.unmirrorAnnexes(e.Inputs)
 		if c.underFormat1() {
 			c.unstrand(e.Inputs)
 		}
@@ -207,7 +216,7 @@ func (c *Catalog) end(task Task) {
 func (c *Catalog) fulfil(task Task, e *Edit) bool {
 	stood := c.Stands(task, e.Intent)
 	c.end(task)
-	return stood || len(e.Blocks) == 0 && e.Segment == nil && e.Copy == nil
+	return stood || len(e.Blocks)+len(e.AnnexCopies) == 0 && e.Segment == nil && e.Copy == nil
 }
 
 func (c *Catalog) merge(e *Edit, floor int64) error {
@@ -369,11 +378,12 @@ func (c *Catalog) resume(lost *Catalog, floor int64) error {
 	c.Segments, c.Merging, c.RetainedFrom, c.Inherited = lost.Segments, lost.Merging, lost.RetainedFrom, lost.Inherited
 	c.Receipt.StoredAt, c.InheritedUntil, c.LostAncestry = lost.Receipt.StoredAt, lost.InheritedUntil, lost.Receipt.Ancestry
 	// The lost history may have deleted the survivor's copies.
-	c.Copies, c.Mirrored = nil, 0
+	c.Copies, c.Mirrored, c.AnnexCopies = nil, 0, nil
 	c.strand(lost)
 	c.raiseBelow(lost.Below)
 	if !c.underFormat1() {
 		c.inheritCopies()
+		c.inheritAnnexCopies()
 	}
 	return nil
 }

@@ -51,15 +51,18 @@ func DecodeManifest(encoded []byte) (*Manifest, error) {
 	return &whole.Body, nil
 }
 
-// AllCopies returns the copies of the blocks, and the tail of a backup.
-func (m *Manifest) AllCopies() []Copy {
+// AllCopies returns the copies of the blocks and the annexes, and the tail of a backup.
+func (m *Manifest) AllCopies() []Copy { return slices.Concat(m.BlockCopies(), filesOf(m.AnnexCopies)) }
+
+// BlockCopies is AllCopies without the annexes.
+func (m *Manifest) BlockCopies() []Copy {
 	if m.Backup == nil || m.Backup.Tail == nil {
 		return m.Copies
 	}
 	return append(slices.Clip(m.Copies), *m.Backup.Tail)
 }
 
-// MayShare reports whether two of the copies may have the same point. Those of one history never do. Stranded ones may be
+// MayShare reports whether two of the copies of blocks may have the same point. Those of one history never do. Stranded ones may be
 // of several, and then some overlap that are not layers.
 func (m *Manifest) MayShare(a, b Copy) bool {
 	if !a.overlaps(b.From, b.To) {
@@ -68,7 +71,7 @@ func (m *Manifest) MayShare(a, b Copy) bool {
 	if first, second := slices.Contains(m.Stranded, a), slices.Contains(m.Stranded, b); !first || !second {
 		return first || second
 	}
-	bases := slices.DeleteFunc(slices.Clone(m.Stranded), func(s Copy) bool { return s.Late })
+	bases := slices.DeleteFunc(m.StrandedBlocks(), func(s Copy) bool { return s.Late })
 	for i := 1; i < len(bases); i++ {
 		if bases[i].From < bases[i-1].To {
 			return true
@@ -81,16 +84,23 @@ func (m *Manifest) MayShare(a, b Copy) bool {
 func (m *Manifest) Taken(origin *cluster.Origin) []Copy {
 	copies := slices.Clone(m.Copies)
 	if origin.Reclaims {
-		copies = append(copies, m.Stranded...)
-		slices.SortStableFunc(copies, func(a, b Copy) int { return compareBlocks(a.Block, b.Block) })
+		copies = append(copies, m.StrandedBlocks()...)
+		sortCopies(copies)
 	}
 	return slices.DeleteFunc(copies, func(c Copy) bool {
 		return max(c.From, m.Below) >= max(origin.Sealed, origin.Early) || slices.Contains(origin.Without, c.Object)
 	})
 }
 
+// Adopted returns the copies that become the annexes of such a group, in order of posting.
+func (m *Manifest) Adopted(origin *cluster.Origin) []Copy {
+	adopted, _ := m.restoredAnnexes(origin)
+	return filesOf(adopted)
+}
+
 // Restored returns the first catalog of a group that is made from a manifest. It has the taken blocks as
-// its own, those from origin.Sealed up to origin.Early as early ones, and borrows the segments where they are.
+// its own, those from origin.Sealed up to origin.Early as early ones, and borrows the segments where they are. Nothing is shut in it, since
+// it has no handover under way, and must be able to post what is stranded.
 func (m *Manifest) Restored(origin *cluster.Origin) (*Catalog, error) {
 	c := &Catalog{RetainedFrom: m.RetainedFrom, Below: m.Below, Sealed: origin.Sealed, Early: origin.Early, Mirrored: m.Below}
 	for _, s := range m.Segments {
@@ -101,6 +111,12 @@ func (m *Manifest) Restored(origin *cluster.Origin) (*Catalog, error) {
 		copied.Uncounted, copied.Mixed, copied.Amended = copied.From < c.Below, false, false
 		c.Blocks = append(c.Blocks, copied.Block)
 	}
+	var adopted []AnnexCopy
+	adopted, c.Stranded = m.restoredAnnexes(origin)
+	for _, a := range adopted {
+		c.Annexes = append(c.Annexes, a.Annex)
+	}
+	c.Posted = m.Posted
 	return c, c.check()
 }
 

@@ -8,10 +8,23 @@ import (
 // The bucket also keeps copies of the blocks, so that a group can be made again from it alone. They follow the blocks
 // at their own pace, and nothing waits for them.
 
-// Copy is a block in a bucket.
+// Copy is a block or an annex in a bucket.
 type Copy struct {
 	Block
 	Object string `json:"object"` // named like a segment
+	// Source is the URL of the bucket that has a stranded annex of a restored group. Any other copy is in the group's own.
+	Source string `json:"source,omitempty"`
+}
+
+func sortCopies(copies []Copy) {
+	slices.SortStableFunc(copies, func(a, b Copy) int { return compareBlocks(a.Block, b.Block) })
+}
+
+func blocksOf(copies []Copy) (blocks []Block) {
+	for _, copied := range copies {
+		blocks = append(blocks, copied.Block)
+	}
+	return blocks
 }
 
 // NextToMirror returns the block that the bucket needs most, or nil. New time comes before merges.
@@ -55,8 +68,8 @@ func (c *Catalog) mirror(e *Edit) error {
 	c.Copies = slices.DeleteFunc(slices.Clone(c.Copies), func(old Copy) bool {
 		return old.Name == b.Name || old.overlaps(b.From, b.To) && c.live(old.Name) < 0
 	})
-	c.Copies = append(c.Copies, Copy{b, e.Copy.Object})
-	slices.SortStableFunc(c.Copies, func(a, b Copy) int { return compareBlocks(a.Block, b.Block) })
+	c.Copies = append(c.Copies, Copy{Block: b, Object: e.Copy.Object})
+	sortCopies(c.Copies)
 	return nil
 }
 
@@ -83,11 +96,7 @@ func (c *Catalog) unmirror(objects []string) {
 
 // StackFrom returns the time below which the other copies do without one.
 func (c *Catalog) StackFrom(copied Copy) int64 {
-	var blocks []Block
-	for _, other := range c.Copies {
-		blocks = append(blocks, other.Block)
-	}
-	from, _ := StackOf(copied.Block, blocks)
+	from, _ := StackOf(copied.Block, blocksOf(c.Copies))
 	return from
 }
 
@@ -139,9 +148,9 @@ func (c *Catalog) bringHome(e *Edit) error {
 	return nil
 }
 
-// CopyOf returns the bucket's copy of a block, which may be stranded.
+// CopyOf returns the bucket's copy of a block or an annex, which may be stranded.
 func (c *Catalog) CopyOf(name string) (_ Copy, ok bool) {
-	copies := slices.Concat(c.Copies, c.Stranded)
+	copies := slices.Concat(c.OwnCopies(), c.Stranded)
 	i := slices.IndexFunc(copies, func(c Copy) bool { return c.Name == name })
 	if i < 0 {
 		return Copy{}, false

@@ -70,7 +70,7 @@ func TestTheMirrorHoldsOnTimePointsBeforeTheirTimeCloses(t *testing.T) {
 		t.Helper()
 		for range copies {
 			b := *log.catalog.NextToMirror()
-			err = errors.Join(err, ed.make(Mirroring, Edit{Kind: Mirror, Copy: &Copy{b, "copy of " + b.Name}}))
+			err = errors.Join(err, ed.make(Mirroring, Edit{Kind: Mirror, Copy: &Copy{Block: b, Object: "copy of " + b.Name}}))
 		}
 		m := Manifest{Catalog: *log.catalog}
 		restored, failure := m.Restored(&cluster.Origin{Sealed: m.Mirrored, Early: m.MirroredOnTime()})

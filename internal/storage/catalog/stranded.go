@@ -7,12 +7,12 @@ import (
 
 // A group that is made again may lack blocks that its lost history had mirrored. Those copies are stranded. Once the group
 // has sealed a copy's time, it reclaims the copy as a block if it has none there. Otherwise it absorbs the copy: it adds the
-// points that it lacks, as salvage does.
+// points that it lacks, as salvage does. The copy of an annex is always absorbed, since its counts hold only beside the lost history's files.
 
 // strand takes over the copies of a lost history.
 func (c *Catalog) strand(lost *Catalog) {
-	c.Stranded = slices.Concat(lost.Copies, lost.Stranded)
-	slices.SortStableFunc(c.Stranded, func(a, b Copy) int { return compareBlocks(a.Block, b.Block) })
+	c.Stranded = slices.Concat(lost.OwnCopies(), lost.Stranded)
+	sortCopies(c.Stranded)
 }
 
 // inheritCopies makes the stranded copies of live blocks the group's own, since a block may be damaged and have no other. It stops
@@ -23,16 +23,16 @@ func (c *Catalog) inheritCopies() {
 		if i < 0 {
 			break
 		}
-		c.Copies = append(c.Copies, Copy{*next, c.Stranded[i].Object})
+		c.Copies = append(c.Copies, Copy{Block: *next, Object: c.Stranded[i].Object})
 	}
-	slices.SortStableFunc(c.Copies, func(a, b Copy) int { return compareBlocks(a.Block, b.Block) })
+	sortCopies(c.Copies)
 }
 
-// settleStranded lets go of the copies whose time is cold, and those of live blocks. Format 1 gives up any that overlaps a block.
+// settleStranded lets go of the copies whose time is cold, and those of live files. Format 1 gives up any that overlaps a block.
 func (c *Catalog) settleStranded() {
 	if len(c.Stranded) > 0 {
 		c.Stranded = slices.DeleteFunc(slices.Clone(c.Stranded), func(s Copy) bool {
-			return s.To <= c.Below || c.live(s.Name) >= 0 || c.underFormat1() && c.Entangles(s)
+			return s.To <= c.Below || c.live(s.Name) >= 0 || slices.Contains(Names(c.Annexes), s.Name) || c.underFormat1() && c.Entangles(s)
 		})
 	}
 }
@@ -59,13 +59,32 @@ func (c *Catalog) StrandedFrom() int64 {
 	return c.Stranded[0].From
 }
 
+// StrandedBlocks returns the stranded copies that are not of annexes.
+func (c *Catalog) StrandedBlocks() []Copy {
+	return slices.DeleteFunc(slices.Clone(c.Stranded), func(s Copy) bool { return IsAnnex(s.Name) })
+}
+
+// BorrowsStranded reports whether some stranded copy is in the bucket that the group was restored from.
+func (c *Catalog) BorrowsStranded() bool {
+	return slices.ContainsFunc(c.Stranded, func(s Copy) bool { return s.Source != "" })
+}
+
+// Absorbable reports whether it is time to absorb a stranded copy. An annex waits for the stranded blocks of its time, since its
+// points would keep those from coming back whole.
+func (c *Catalog) Absorbable(s Copy, damaged bool) bool {
+	if IsAnnex(s.Name) {
+		return !slices.ContainsFunc(c.StrandedBlocks(), func(b Copy) bool { return b.overlaps(s.From, s.To) })
+	}
+	return s.To <= c.Sealed && (damaged || c.Entangles(s))
+}
+
 // Reclaimable returns the sets of stranded blocks that one edit can make live, oldest first. Stranded copies that overlap may
 // have the same points, so only the largest comes back as a block. Under format 1 they never do, and a whole stack comes back.
 func (c *Catalog) Reclaimable() (sets [][]Block) {
-	end := int64(math.MinInt64)
-	for _, s := range c.Stranded {
+	end, stranded := int64(math.MinInt64), c.StrandedBlocks()
+	for _, s := range stranded {
 		if !c.underFormat1() {
-			if !c.Entangles(s) && !slices.ContainsFunc(c.Stranded, func(other Copy) bool { return other.overlaps(s.From, s.To) && other.Bytes > s.Bytes }) {
+			if !c.Entangles(s) && !slices.ContainsFunc(stranded, func(other Copy) bool { return other.overlaps(s.From, s.To) && other.Bytes > s.Bytes }) {
 				sets = append(sets, []Block{s.Block})
 			}
 			continue
@@ -93,6 +112,6 @@ func (c *Catalog) reclaim(e *Edit) error {
 		}
 	}
 	slices.SortStableFunc(c.Blocks, compareBlocks)
-	slices.SortStableFunc(c.Copies, func(a, b Copy) int { return compareBlocks(a.Block, b.Block) })
+	sortCopies(c.Copies)
 	return nil
 }

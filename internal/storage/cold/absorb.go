@@ -14,7 +14,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
-// A stranded copy that cannot come back as a block is absorbed: the group adds those of its points that it lacks. The copy is
+// A stranded copy that cannot come back as a file of the group's is absorbed: the group adds those of its points that it lacks. The copy is
 // let go only once the group has them all, or control has declared the time of the others as lost.
 
 const absorbBatchPoints = 1 << 15
@@ -29,7 +29,7 @@ type absorbed struct {
 func (k *Keeper) absorb() (bool, error) {
 	c := k.catalog
 	if !slices.ContainsFunc(c.Stranded, func(s catalog.Copy) bool { return s.Object == k.absorbed.object }) {
-		i := slices.IndexFunc(c.Stranded, func(s catalog.Copy) bool { return s.To <= c.Sealed && (c.Entangles(s) || k.tier.suspects(s.Object)) })
+		i := slices.IndexFunc(c.Stranded, func(s catalog.Copy) bool { return c.Absorbable(s, k.tier.suspects(s.Object)) })
 		if i < 0 {
 			return false, nil
 		}
@@ -59,11 +59,14 @@ func (k *Keeper) absorbCopy(copied catalog.Copy) (gap cluster.Gap, err error) {
 		if !errors.Is(err, objstore.ErrDamaged) {
 			return gap, err
 		}
+		if copied.Source != "" {
+			continue
+		}
 		if err := k.claim(); err != nil {
 			return gap, err
 		}
 	}
-	leave(copied.From, copied.To)
+	leave(max(copied.From, k.catalog.Below), copied.To)
 	return gap, nil
 }
 
@@ -93,8 +96,11 @@ func (k *Keeper) offerCopy(l *objstore.Labour, copied catalog.Copy, leave func(f
 
 // offer waits until the group has taken or refused each of the points, and then empties them.
 func (k *Keeper) offer(points *batch.Points, leave func(from, until int64)) error {
+	if points.Len() == 0 {
+		return nil
+	}
 	for ; k.editor.Leading(); sched.Sleep(k.tier.Runtime, k.Pause()) {
-		outcomes, err := k.group.AddClosed(points)
+		outcomes, err := k.group.StoreLate(points)
 		if err != nil {
 			return err
 		}

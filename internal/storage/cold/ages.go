@@ -33,6 +33,8 @@ type ages struct {
 	// beat is the time between the manifests of a group that does not change, and watch that between two looks
 	// for the bucket's mark.
 	beat, watch time.Duration
+	// late is the least time between two copies of new postings. Each costs a manifest.
+	late time.Duration
 	// wait is how long a process must have met no rival before it deletes objects that it did not upload.
 	wait time.Duration
 }
@@ -45,7 +47,7 @@ func agesOf(s *cluster.Settings) ages {
 	a := ages{grace: min(15*time.Minute, s.ColdRetention/32), scrub: min(month, s.ColdRetention)}
 	a.sweep, a.retry = 8*a.grace, min(time.Minute, width/8)
 	a.beat, a.wait = objstore.Beat(s), objstore.RivalWait(s)
-	a.watch = min(a.beat, 10*time.Second)
+	a.watch, a.late = min(a.beat, 10*time.Second), a.beat/2
 	for previous := time.Duration(0); width/minFanIn >= previous; width = multipleWithin(width, min(widest, fanIn*min(width, month))) {
 		a.widths, previous = append(a.widths, int64(width)), width
 	}

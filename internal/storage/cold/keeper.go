@@ -33,8 +33,8 @@ type Group interface {
 	Portrait() *cluster.Portrait
 	// SealedSnapshot captures the applied state at one position in the log. It may lack the time that is not sealed.
 	SealedSnapshot() (objstore.Snapshot, error)
-	// AddClosed stores those points of sealed time that the group lacks. One that it cannot take yet is Unavailable.
-	AddClosed(*batch.Points) ([]point.Outcome, error)
+	// StoreLate stores those points of closed time that the group lacks, whatever their age. One that it cannot take yet is Unavailable.
+	StoreLate(*batch.Points) ([]point.Outcome, error)
 	// Declare asks control to record a gap, and reports whether it has.
 	Declare(cluster.Gap) bool
 	// Receipt is for the next manifest. Accounts reports whether the log holds the entry of another manifest's, or its loss has been
@@ -78,6 +78,7 @@ type Keeper struct {
 	search     search
 	standIns   atomic.Pointer[[]standIn]
 
+	lateDue        time.Duration // of the next copy of new postings
 	copiesScrubbed uint64
 	copyScrubDue   time.Duration
 }

@@ -17,13 +17,15 @@ type publication struct {
 	name     string
 	revision uint64
 	due      time.Duration // of the next
+	// takesLate is as its settings had it. A restore declares less if they say that the cluster takes no late points.
+	takesLate bool
 }
 
 // publish puts a manifest after each change of the segments, and once a beat while there are any. Each has a
 // revision of its own, or a copy could take it for one from before the two parted.
 func (k *Keeper) publish() (bool, error) {
 	state, now := k.catalog, k.tier.Runtime.Elapsed()
-	unchanged := state.Edition <= k.published.revision
+	unchanged := state.Edition <= k.published.revision && (k.published.takesLate || k.published.name == "" || !k.settings.TakesLate())
 	if unchanged && now < k.published.due && (k.published.name != "" || !objstore.HoldsData(state)) {
 		return false, nil
 	}
@@ -48,7 +50,7 @@ func (k *Keeper) publish() (bool, error) {
 	data, name := (&catalog.Manifest{Catalog: *state, Cluster: k.group.Portrait()}).Encode(), objstore.ManifestName(k.folder, state.Stamp(), state.Below)
 	err = k.tier.Bucket.Put(name, bytes.NewReader(data), int64(len(data)))
 	if err == nil {
-		k.published = publication{name, state.Revision, now + k.ages.beat}
+		k.published = publication{name, state.Revision, now + k.ages.beat, k.settings.TakesLate()}
 	}
 	k.health.update(func(h *Health) { h.writing = err })
 	return false, err

@@ -3,7 +3,6 @@ package cold
 import (
 	"cmp"
 	"errors"
-	"io"
 	"slices"
 	"time"
 
@@ -16,14 +15,15 @@ import (
 // own, since a handover or a merge of the other Keeper's may take hours.
 func (t *Tier) NewMirror(g Group, editor *catalog.Editor, scheduler *sched.Scheduler) *Keeper {
 	k := t.newKeeper(g, editor, scheduler, catalog.Mirroring)
-	k.chores = append(k.chores, chore{name: "mirror", run: k.mirror}, chore{name: "stranded copy", run: k.absorb})
+	k.chores = append(k.chores, chore{name: "mirror", run: k.mirror}, chore{name: "stranded copy", run: k.absorb},
+		chore{name: "mirror of a merged annex", run: k.mirrorMerged})
 	return k
 }
 
 // mirror copies one block. The service checks each object's digest, and the block's own hash is checked before
 // its last object goes, so nothing is read back.
 func (k *Keeper) mirror() (bool, error) {
-	if k.catalog.NextToMirror() == nil {
+	if k.settings.ColdURL == "" || k.catalog.NextToMirror() == nil {
 		return false, nil
 	}
 	hot, err := k.group.SealedSnapshot()
@@ -38,7 +38,7 @@ func (k *Keeper) mirror() (bool, error) {
 	edit := catalog.Edit{Kind: catalog.Mirror, Copy: &catalog.Copy{Block: *next}}
 	return true, k.withIntent(&edit, next.To, func(l *objstore.Labour, name string) error {
 		edit.Copy.Object = name
-		return l.PutFile(objstore.FileOfCopy(*edit.Copy), k.intentStands, func(w io.Writer) error { return hot.CopyBlock(w, next.Name) })
+		return k.putCopy(l, hot, *edit.Copy)
 	})
 }
 
@@ -62,9 +62,9 @@ func (k *Keeper) bringHome() (bool, error) {
 }
 
 // scrubCopy reads one copy back, at the pace that covers them all in a hot retention. A corrupt one is made again, while
-// the stores still have its block.
+// the stores still have its file.
 func (k *Keeper) scrubCopy() (bool, error) {
-	copies, now := k.catalog.Copies, k.tier.Runtime.Elapsed()
+	copies, now := k.catalog.OwnCopies(), k.tier.Runtime.Elapsed()
 	if len(copies) == 0 || k.copyScrubDue == 0 {
 		k.copyScrubDue = now + k.ages.sweep
 	}

@@ -213,7 +213,7 @@ func (k *Keeper) noteMissing(held *objstore.Inventory) error {
 		return s.Damaged || held.Lacks(s) == nil
 	})
 	names := catalog.Names(missing)
-	for _, copied := range k.catalog.Copies {
+	for _, copied := range k.catalog.OwnCopies() {
 		if held.LacksCopy(copied) != nil {
 			names = append(names, copied.Object)
 		}

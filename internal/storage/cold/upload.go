@@ -120,7 +120,7 @@ func (k *Keeper) withIntent(edit *catalog.Edit, until int64, upload func(l *objs
 		}
 	}
 	name := objstore.SegmentName(k.folder, catalog.Stamp{Revision: edit.Intent, Writer: k.editor.Writer}, until)
-	err = k.labour(time.Duration(k.ages.widths[0]), func(l *objstore.Labour) error { return upload(l, name) })
+	err = k.tier.Labour(k.scheduler, k.uploadPatience(), func(l *objstore.Labour) error { return upload(l, name) })
 	// Once the intent has fallen, the new leader may have swept the upload away.
 	if err := errors.Join(err, k.intentStands()); err != nil {
 		return err
@@ -146,6 +146,14 @@ func readBack(l *objstore.Labour, edit *catalog.Edit) (err error) {
 	}
 	edit.Segment.Points, _, err = l.Count(*edit.Segment, "", math.MaxInt64)
 	return err
+}
+
+// uploadPatience returns how long an upload may yield to other work.
+func (k *Keeper) uploadPatience() time.Duration {
+	if k.task == catalog.MirroringLate {
+		return k.ages.late
+	}
+	return max(time.Duration(k.ages.widths[0]), k.settings.LateWindow)
 }
 
 // intentStands renews k.catalog, and fails once the upload under way can no longer be committed.

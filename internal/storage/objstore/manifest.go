@@ -12,7 +12,7 @@ import (
 const MaxManifestBytes = 2 << 30
 
 // HoldsData reports whether the bucket has, or is about to get, some of the group's points.
-func HoldsData(c *catalog.Catalog) bool { return len(c.Segments)+len(c.Blocks) > 0 }
+func HoldsData(c *catalog.Catalog) bool { return len(c.Segments)+len(c.Blocks)+len(c.Annexes) > 0 }
 
 // ReadManifest returns ErrDamaged if the manifest is gone or corrupt.
 func (t *Store) ReadManifest(o Object) (*catalog.Manifest, error) {

@@ -100,10 +100,10 @@ func (l *Labour) VerifyCopy(copied catalog.Copy) error {
 	return nil
 }
 
-// ScanCopy visits the points of a block's copy, in order of meter.
+// ScanCopy visits the points of a copy, in order of meter. Those of an annex have more columns than there are fields.
 func (l *Labour) ScanCopy(copied catalog.Copy, visit func(*point.Series) error) error {
 	f := FileOfCopy(copied)
-	r, err := block.Open[point.Series](stripeReader{labourReader{l.Bucket, l}, f}, f.Size, f.Name, block.NewCache(readBackCacheBytes))
+	r, err := block.Open[point.Series](stripeReader{l.ReaderOf(catalog.Segment{Source: copied.Source}), f}, f.Size, f.Name, block.NewCache(readBackCacheBytes))
 	if err == nil {
 		err = r.CheckTotals()
 	}

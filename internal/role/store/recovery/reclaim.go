@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
@@ -16,7 +15,7 @@ import (
 // A group that was rebuilt takes back what its lost history left in the bucket. Until it has, no read of that time may
 // pass for whole.
 
-var errReclaiming = rpc.Errorf(rpc.Unavailable, "the group was rebuilt, and is taking the points of that time back from the cold store")
+var errReclaiming = rpc.Errorf(rpc.Unavailable, "the group was rebuilt or restored, and is taking the points of that time back from a bucket")
 
 // Replica is the part of recovery that belongs to one open state machine.
 type Replica struct {
@@ -55,21 +54,6 @@ func (m *Replica) Whole(snap *hot.Snapshot, sel point.Selector) error {
 		return errReclaiming
 	}
 	return nil
-}
-
-// AddClosed implements cold.Group.
-func (m *Replica) AddClosed(points *batch.Points) ([]point.Outcome, error) {
-	snap := m.engine.Snapshot()
-	if snap.Catalog() == nil {
-		return nil, hot.ErrClosed
-	}
-	defer snap.Release()
-	outcomes := slices.Repeat([]point.Outcome{point.TooOld}, points.Len())
-	closed, err := m.compare(snap, points, outcomes)
-	if err != nil {
-		return nil, err
-	}
-	return outcomes, closed.Add(!m.agent.View().HasRoom(m.group()))
 }
 
 // Accounts implements cold.Group.

@@ -22,7 +22,7 @@ type Leader struct {
 
 	Ahead int64 // how far its clocks have jumped, which cluster time has not followed; it may be negative
 
-	Added, ClashAt int64       // see AddClosed
+	Added, ClashAt int64       // see StoreLate
 	Asked          cluster.Gap // the last that was to be declared
 	Declares       bool
 }
@@ -139,8 +139,8 @@ func (l *Leader) List(prefix string, visit func(string, int64) error) error {
 	return l.Objects.List(prefix, visit)
 }
 
-// AddClosed counts the points, and finds a clash at one time.
-func (l *Leader) AddClosed(points *batch.Points) (outcomes []point.Outcome, _ error) {
+// StoreLate counts the points, and finds a clash at one time.
+func (l *Leader) StoreLate(points *batch.Points) (outcomes []point.Outcome, _ error) {
 	for _, stamp := range points.Times {
 		if stamp == l.ClashAt {
 			outcomes = append(outcomes, point.Conflict)
