@@ -6,7 +6,7 @@ Four timers stood in for proof. A store that had just started pledged after cont
 Two scripts showed points that were acknowledged under a scheme that had ended, but both put back most disks. We first took the matter for one of disasters only.
 
 That was wrong. Reading the protocol for *one* old disk gave this: two stores of a group and a router are cut off, control moves a range with a fence from the third store alone, and that store comes back on an old disk on the other side of the cut.
-Its peers "vouch" for it, since they have followed control and have no newer view. `TestOneOldDiskCannotForgetAFenceThatItGaveAlone` misplaced a point within 2 s on the old code. So the peer's word, which we had counted as proof, was none.
+Its peers "vouch" for it, since they have followed control and have no newer view. `TestOneOldDiskCannotForgetAFenceThatItGaveAlone` misplaced a point on the old code. So the peer's word, which we had counted as proof, was none.
 
 ## Fences and pledges
 
@@ -32,7 +32,16 @@ Three things that we did not expect:
 
 What waits now: stores that restart together, or within 2 s of losing control, pledge nothing until control is back. A store that has restarted and not reached a peer cannot fence alone, so after a power cut that kills two of three, the range stays until `recover`.
 
-Not covered: the argument is by hand, and `model/pledges.pml` has no old disks. A new member's first threshold still rests on one older member's report. We keep it from being one of two fencers until the old member has left, and know of no failing order of events, but have no proof for that part.
+We landed that on an argument by hand, and modelled it afterwards, in `model/deposits.pml`. The argument had three holes, all during a change of members, and no simulated seed had met one:
+
+| Hole | Cure |
+|---|---|
+| A member that has left still holds a deposit, and proves a store whose old view names it. The checker found this one | A proof by deposits carries its revision, and lapses when the group's members change |
+| A store fences alone while a leaving member leads the group with the store's forgotten pledge | It must have withdrawn from leaving members too |
+| One report from an old disk lets a new member fence too low. We had kept a newcomer from being one of two fencers, which only narrowed that | The reports of two older members |
+
+The first model had not ended after 27 million states. Leaving out all that can only hold the observer back brought it to 1.8 million, with no violation, and each of nine weakenings fails.
+It has one change of members. A newcomer still goes by one report once both other members have been replaced, since it could otherwise never fence.
 
 ## Control's start
 
@@ -57,3 +66,6 @@ So a scheme is still forgotten if it was never noted, all of control's disks are
 A register is written whole to each of two files in turn. That is one sync for any number of groups, where a rename takes two, and it needs no room on a full disk. The price is that one damaged file reads as the state one write earlier, which counts as the one old disk.
 
 A witness that is down is dropped at once, even with no replacement. We had expected to wait, as for replicas, but a change costs one log entry, and a dead sole witness stops a group that would go on with none.
+
+Two first choices were wrong. Filling a list with control's nodes gave three stores and a router a majority of witnesses that fail together, so a list now takes one of them beside other nodes.
+And five members with three of their own as witnesses waited after a power cut that killed one of the three, since none counts itself. All five are witnesses now.

@@ -22,6 +22,7 @@ var sizes = map[string][]string{
 	"catalog.pml":  {""},
 	"layers.pml":   {""},
 	"annex.pml":    {""},
+	"deposits.pml": {""},
 	"pledges.pml":  {"-DFOUNDERS=2 -DSTORES=4", "-DFOUNDERS=3 -DSTORES=4", "-DFOUNDERS=1 -DSTORES=3"},
 }
 

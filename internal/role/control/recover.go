@@ -308,7 +308,8 @@ func (l *leader) rebuild(d *draft, w wreck) error {
 	g = l.changed(d.view, g, planner.GroupChange{New: w.heir.node == "", Add: []string{home}, Leader: home})
 	g.Members[0].Disk = w.reports[home].Disk // its record may not show a new identity yet
 	g.Members[0].Inherits, g.Members[0].FencesFrom = w.heir.ID, horizon
-	if gap := w.gap(); gap.Needed > 0 {
+	// No scheme names a group before it is live, so until then it has nothing to lose.
+	if gap := w.gap(); gap.Needed > 0 && g.Live {
 		gap.ID, gap.Until = rebuildingGap(&g), bound
 		switch {
 		case len(w.absent) == 0:
@@ -327,7 +328,7 @@ func (l *leader) rebuild(d *draft, w wreck) error {
 // markGivenUp drafts that for the stores of the silent members.
 func (w wreck) markGivenUp(d *draft) {
 	for _, m := range w.absent {
-		if n := *d.view.Node(m.Node); w.reports[m.Node] == nil && d.view.Intact(m) {
+		if n := *d.view.Node(m.Node); w.group.Live && w.reports[m.Node] == nil && d.view.Intact(m) {
 			n.GivenUp = m.Disk
 			d.setNode(n)
 		}
@@ -338,7 +339,7 @@ func (w wreck) markGivenUp(d *draft) {
 func (w wreck) successor(horizon int64) cluster.Group {
 	old, g := w.group, w.group
 	g.Members, g.Founders, g.Witnesses, g.RebuiltAt, g.RebuiltFrom = nil, nil, nil, max(horizon, old.RebuiltAt+1), w.heir.Final
-	if w.heir.node == "" {
+	if w.heir.node == "" && old.Live {
 		g.Origin = nil // its source may be long gone, and all of its past is declared
 	}
 	if old.AcceptedAt < old.ReckonedAt {

@@ -82,17 +82,28 @@ func (p *witnessPool) choose(g *cluster.Group) (chosen []string) {
 	if size < 3 {
 		return nil // it cannot go on without a member anyway
 	}
-	// No member counts its own node. Five may still be each other's witnesses, and a witness that is copying a replica can go on serving the others.
-	candidates := slices.DeleteFunc(slices.Clone(p.nodes), func(n *cluster.Node) bool {
-		joining := size < len(g.Members) && slices.Contains(g.Witnesses, n.Name)
-		return size < 5 && !joining && isMember(g, n.Name)
-	})
+	outside := slices.DeleteFunc(slices.Clone(p.nodes), func(n *cluster.Node) bool { return isMember(g, n.Name) })
+	chosen = p.spread(g, outside)
+	// No member counts its own node. So five can be each other's witnesses only if all are, and a witness that is copying
+	// a replica can go on serving the others.
+	short := len(chosen) < witnessesPerGroup
+	for _, m := range g.Members {
+		name := m.Node
+		if joining := size < len(g.Members) && slices.Contains(g.Witnesses, name); short && p.byName[name] != nil && (size >= 5 || joining) {
+			chosen = append(chosen, name)
+		}
+	}
+	slices.Sort(chosen)
+	return slices.Compact(chosen)
+}
+
+// spread picks a group's witnesses among some nodes.
+func (p *witnessPool) spread(g *cluster.Group, candidates []*cluster.Node) (chosen []string) {
 	inZone := map[string]int{}
 	hasOthers := slices.ContainsFunc(candidates, func(n *cluster.Node) bool { return witnessRank(n) != controlOnly })
 	for len(chosen) < witnessesPerGroup && len(candidates) > 0 {
 		best := slices.MinFunc(candidates, func(a, b *cluster.Node) int {
 			return cmp.Or(
-				oneIf(isMember(g, a.Name))-oneIf(isMember(g, b.Name)),
 				inZone[a.Zone]-inZone[b.Zone],
 				witnessRank(a)-witnessRank(b),
 				oneIf(slices.Contains(g.Witnesses, b.Name))-oneIf(slices.Contains(g.Witnesses, a.Name)),
@@ -104,7 +115,6 @@ func (p *witnessPool) choose(g *cluster.Group) (chosen []string) {
 		mixed := slices.ContainsFunc(chosen, func(name string) bool { return witnessRank(p.byName[name]) == controlOnly }) && hasOthers
 		candidates = slices.DeleteFunc(candidates, func(n *cluster.Node) bool { return n == best || mixed && witnessRank(n) == controlOnly })
 	}
-	slices.Sort(chosen)
 	return chosen
 }
 

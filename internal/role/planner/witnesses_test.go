@@ -57,7 +57,7 @@ func TestWhichNodesAreAGroupsWitnesses(t *testing.T) {
 		"the only one is down":   {members: "s1 s2 s3", others: "r1!", before: "r1"},
 		"one has become member":  {members: "s1 s2 s4", others: "s3 s5 s6", before: "s4 s5 s6", want: "s3 s5 s6"},
 		"it replaces a member":   {members: "s1! s2 s3 s4", before: "s4", want: "s4"},
-		"five witness their own": {members: "s1 s2 s3 s4 s5", others: "r1", want: "r1 s1 s2"},
+		"five witness their own": {members: "s1 s2 s3 s4 s5", others: "r1", want: "r1 s1 s2 s3 s4 s5"},
 	} {
 		g := groupOf(strings.Fields(c.members)...)
 		g.Witnesses = strings.Fields(c.before)

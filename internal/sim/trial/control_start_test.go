@@ -32,6 +32,7 @@ func TestAPowerCutThatKillsOneStoreNeedsNoOperator(test *testing.T) {
 		"control on three of four stores":    controlOnStores(4, 1),
 		"the same with no router apart":      slices.Concat(nodes(3, cluster.Control, cluster.Store, cluster.Router), nodes(1, cluster.Store)),
 		"control on three of five stores":    controlOnStores(5, 1),
+		"five nodes with all roles":          nodes(5, cluster.Control, cluster.Store, cluster.Router),
 		"control apart, and three stores":    controlApart(3),
 		"three stores and a router, no more": controlOnStores(3, 1),
 	} {

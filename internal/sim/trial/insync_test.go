@@ -223,6 +223,9 @@ func TestAGroupWhoseFoundersFailAtOnceNeedsNoOperator(test *testing.T) {
 			}
 			return nil
 		})
+		if view := t.routersView(); len(view.Groups[groups].Gaps) > 0 || slices.ContainsFunc(view.Nodes, func(n cluster.Node) bool { return n.GivenUp != 0 }) {
+			t.Fail(errors.New("a group that never had a point is taken to have lost some"))
+		}
 	})
 	if err != nil {
 		test.Fatal(err)
