@@ -224,7 +224,7 @@ func (p *Probe) Problems() (problems []cluster.Problem) {
 	}
 	if p.unsure.lasts() {
 		problems = append(problems, cluster.Problemf("no_horizon",
-			"Router %s has no current horizon for %v, and refuses their new points as scheme_unsure. Without control, that takes a pledge from every store of the group, and a store that restarted with its peers cannot prove one. "+
+			"Router %s has no current horizon for %v, and refuses their new points as scheme_unsure. Without control, that takes a pledge from every store of the group, which one that has started since may be unable to prove. "+
 				"Bring back a majority of control, or the router's link to it; if control's disks are lost, run `wattshed recover --control`.",
 			name, p.unsure.err))
 	}

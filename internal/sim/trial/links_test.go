@@ -152,11 +152,13 @@ func TestAGroupThatCannotBeFencedHoldsUpNoOtherEvacuation(test *testing.T) {
 func TestWithoutControlAStoreThatWasDownIsAskedForItsPledgeByEveryRouter(test *testing.T) {
 	play(test, slices.Concat(controlApart(64), nodes(1, cluster.Router)), func(t *trial) {
 		away := t.membersOf(t.groupOf(t.meters[0]))[:2] // one for each router's share
-		t.takeDown(away[0], false)
-		t.takeDown(away[1], false)
+		// They are paused, since a store that starts after control has gone has no deposit to prove it.
+		away[0].process.Pause()
+		away[1].process.Pause()
 		t.Sleep(4500 * time.Millisecond)
 		t.lose(t.with(cluster.Control)...)
-		away[0].keptDown, away[1].keptDown = 0, 0
+		away[0].process.Resume()
+		away[1].process.Resume()
 		t.await("writing without control", recoveryLimit, t.writeEverywhere)
 		t.lose(t.with(cluster.Router)[1])
 		t.requireNoRefusal(10 * time.Second)
