@@ -58,3 +58,4 @@ It, `TestARecoveredControlBelievesNoJump` and `TestAClusterThatIsRestoredOnFastN
 
 - Control's clocks went back in the 8 s after a stop of all nodes, and live points were `future` until the next reading (4 of 360 seeds aimed at long jumps). The present is now never put below the last reading while a stop is unsettled.
 - A wrong reading left the live time 0.8 s above the clocks, which it gives up at 1 ms a reading. Cluster time was then corrected to the live time, and refused a point 2.8 s old in a late window of 3 s. It is now corrected to the clocks.
+- A new leader gave the present in the 100 ms before its first reading, when it did not yet know that all nodes had stopped. It now gives no bound until then.

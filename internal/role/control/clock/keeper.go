@@ -81,7 +81,7 @@ func (k *Keeper) Counting(now time.Duration) bool { return !k.started || now < k
 func (k *Keeper) Present(r Readings, now time.Duration) int64 {
 	_, shown := r.Control.middle()
 	switch {
-	case k.state.Adrift:
+	case k.state.Adrift, !k.started && !r.Carried: // In the second case, Advance has yet to judge a stop of all nodes.
 		return never
 	case k.outvoted:
 		shown = k.nodesOrigin + int64(now)

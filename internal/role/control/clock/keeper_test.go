@@ -138,6 +138,7 @@ func TestTheTimesThatFollowFromTheClocks(t *testing.T) {
 		"control is outvoted as time lags":  {steps: []step{lag(9 * second), run(20*second, control(day))}, aged: -9 * second, live: -9 * second, state: cluster.ClocksJumped},
 		"a step back is not yet read":       {steps: []step{stop(minute), run(3*second, right), func(r *rig) { r.errs = all(-hour) }}, aged: -minute, live: -minute, state: cluster.ClocksJumped},
 		"a wrong moment is not made up":     {steps: []step{stop(minute), run(59*minute+58*second, right), run(second/2, all(second*9/10)), run(3*second, right)}},
+		"a stop is not yet read":            {steps: []step{stop(minute), func(r *rig) { r.errs = all(-hour) }}, aged: -minute, live: -minute, present: unknown},
 		"control is away":                   {steps: []step{failover(day), run(second, right)}},
 		"a jump is not timed without it":    {steps: []step{run(5*second, all(day)), failover(minute), run(second, all(day))}, present: day, state: cluster.ClocksJumped},
 		"a short stop has just ended":       {steps: []step{stop(7 * minute), run(59*minute, right)}, aged: -7 * minute, state: cluster.ClocksAhead},
