@@ -1,0 +1,157 @@
+package hot
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+)
+
+const (
+	benchInterval = int64(15 * time.Second)
+	// Every second meter misses lateRounds of readings, which the others have stored on time.
+	lateRounds = 120
+	// A backlog comes in full postings. A trickle of 2,700 points a second comes in trickleBatch, and lasts for tricklePostings.
+	backlogBatch, trickleBatch, tricklePostings = 64 << 10, 270, 6000
+)
+
+func benchReading(pts *batch.Points, meter int, time int64) {
+	wave := int64(meter)*7 + time/benchInterval*3
+	pts.Add(uint32(meter>>14), fmt.Appendf(nil, "north/f%03d/m%07d", meter/2000, meter), time,
+		[]point.Value{point.FromDecimal(2290+wave%23, 1), point.FromDecimal(1000+wave%211, 3), point.FromDecimal(200+wave%7, 1)})
+}
+
+// afterOutage returns an engine that has sealed the readings of the meters with even numbers.
+func afterOutage(b *testing.B) *life {
+	l := &life{figures: map[string][2]float64{}}
+	var err error
+	l.Engine, err = Open(testConfig(&l.clock, disk.OS(b.TempDir()), ".", benchWindow, 7*24*time.Hour), nil)
+	check(err)
+	b.Cleanup(l.Close)
+	for round := range int64(lateRounds) {
+		pts := &batch.Points{Fields: testFields}
+		for meter := 0; meter < 2**benchMeters; meter += 2 {
+			benchReading(pts, meter, benchStart+round*benchInterval)
+		}
+		check(l.Apply(pts, make([]point.Outcome, pts.Len())))
+		if round%20 == 19 {
+			l.save()
+		}
+	}
+	l.clock.elapsed = 3 * time.Hour
+	l.RaiseFloor(l.clock.Now() - int64(benchWindow))
+	for worked := true; worked; check(err) {
+		worked, err = l.upkeep()
+	}
+	return l
+}
+
+func (l *life) save() {
+	c := l.Freeze()
+	_, _, err := c.Write()
+	check(err)
+	c.Commit()
+}
+
+// post stores a batch of late points, with all the work that it brings.
+func (l *life) post(pts *batch.Points) {
+	l.clock.elapsed += 100 * time.Millisecond
+	written := l.Stats().BytesWritten
+	l.time("post-ns/point", pts.Len(), func() {
+		snapshot := l.Snapshot()
+		defer snapshot.Release()
+		posting, err := snapshot.CompareLate(pts, make([]point.Outcome, pts.Len()), l.clock.Now(), nil)
+		if check(err); posting != nil {
+			written -= int64(len(posting.Body)) // for the log
+			_, err = l.Post(*posting)
+			check(err)
+		}
+	})
+	l.time("merge-ns/point", pts.Len(), func() {
+		for _, merge := range []func() (bool, error){l.MergeFreshAnnexes, l.MergeOlderAnnexes} {
+			_, err := merge()
+			check(err)
+		}
+		if l.annexes.Changed() {
+			l.save()
+		}
+	})
+	l.add("written-B/point", float64(l.Stats().BytesWritten-written), float64(pts.Len()))
+	l.figures["most-annexes"] = [2]float64{max(l.figures["most-annexes"][0], float64(len(l.Catalog().Annexes))), 1}
+	pts.Reset(testFields)
+}
+
+// deliver sends the backlog, meter by meter or in order of time.
+func (l *life) deliver(byMeter bool) {
+	pts := &batch.Points{Fields: testFields}
+	for n := range *benchMeters * lateRounds {
+		meter, round := n%*benchMeters, n / *benchMeters
+		if byMeter {
+			meter, round = n/lateRounds, n%lateRounds
+		}
+		if benchReading(pts, 2*meter+1, benchStart+int64(round)*benchInterval); pts.Len() == backlogBatch {
+			l.post(pts)
+		}
+	}
+	l.post(pts)
+}
+
+// trickle sends lone points of any meter, from the last six days.
+func (l *life) trickle() {
+	pts, random := &batch.Points{Fields: testFields}, rand.New(rand.NewPCG(1, 2))
+	for range tricklePostings {
+		for range trickleBatch {
+			benchReading(pts, random.IntN(2**benchMeters), benchStart+int64(time.Hour)-random.Int64N(6*24*3600)*1e9)
+		}
+		l.post(pts)
+	}
+}
+
+// readMeters times reads of one meter's last day.
+func (l *life) readMeters() {
+	snapshot := l.Snapshot()
+	defer snapshot.Release()
+	for meter := 0; meter < 2**benchMeters; meter += 199 {
+		pts := &batch.Points{Fields: testFields}
+		benchReading(pts, meter, 0)
+		sel := point.Selector{Meters: []string{string(pts.Meter(0))}, From: l.clock.Now() - int64(24*time.Hour), To: l.clock.Now()}
+		l.time("one-meter-µs", 1000, func() { check(block.Each(snapshot.Scan(sel), func(*point.Series) error { return nil })) })
+	}
+}
+
+// BenchmarkLate reports what late points cost their leader, in the processor time of one thread.
+func BenchmarkLate(b *testing.B) {
+	for _, c := range []struct {
+		name string
+		load func(*life)
+	}{
+		{"none", func(*life) {}},
+		{"in order of time", func(l *life) { l.deliver(false) }},
+		{"meter by meter", func(l *life) { l.deliver(true) }},
+		{"resent", func(l *life) {
+			l.deliver(false)
+			clear(l.figures)
+			l.deliver(false)
+		}},
+		{"trickle", (*life).trickle},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			for b.Loop() {
+				l := afterOutage(b)
+				c.load(l)
+				l.readMeters()
+				for unit, figure := range l.figures {
+					b.ReportMetric(figure[0]/figure[1], unit)
+				}
+			}
+		})
+	}
+}
