@@ -31,7 +31,10 @@ func (m *machine) startChores() {
 		rt.Go(func() { m.repeat(chore.what, m.unlessResting(chore.step), func() time.Duration { return pause }) })
 	}
 	rt.Go(func() {
-		m.repeat("raise the floor", func() (bool, error) { return false, m.raiseFloor() }, func() time.Duration { return pause })
+		m.repeat("raise the floor", func() (bool, error) {
+			m.poster.dropVacancies(rt.Elapsed())
+			return false, m.raiseFloor()
+		}, func() time.Duration { return pause })
 	})
 	if m.borrower.owes() {
 		download := m.unlessResting((&downloader{machine: m}).step)

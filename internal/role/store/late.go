@@ -15,6 +15,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/annex"
 )
 
 // The open window takes no point below the floor. The leader queues those, compares a batch of them at a time with a snapshot,
@@ -31,6 +32,8 @@ const (
 	postingTimeout, lateQueueTime = 4 * time.Second, 2500 * time.Millisecond
 	// A posting is void only if a new leader, or a block that comes back from the bucket, overtakes it.
 	postingAttempts = 3
+	// The vacancies of all a store's groups may take vacancyShare of its memory. They are dropped after vacanciesLast, to make room for other meters.
+	vacancyShare, vacanciesLast = 0.05, 5 * time.Minute
 )
 
 var errLateBusy = rpc.Errorf(rpc.Overloaded, "the group has more late points than it can take now")
@@ -62,6 +65,9 @@ type poster struct {
 	running bool
 	credit  credit
 	pacer   sched.Pacer
+
+	vacancies      *annex.Vacancies // nil while there are none
+	vacanciesUntil time.Duration
 }
 
 // queueLate sees that a call is answered. It neither blocks nor calls the replica.
@@ -197,6 +203,9 @@ func (m *machine) post(calls []*lateCall) error {
 		if posting != nil {
 			result, err = m.replica.Commit(posting.Encode(), postingTimeout)
 		}
+		if err != nil || len(result) > 0 {
+			m.poster.dropVacancies(math.MaxInt64)
+		}
 		switch {
 		case errors.Is(err, hot.ErrClosed):
 			return errClosed
@@ -239,8 +248,29 @@ func (m *machine) compareLate(calls []*lateCall, late *lateBatch) (*entry.Postin
 		}
 	}
 	late.outcomes = slices.Grow(late.outcomes, late.points.Len())[:late.points.Len()]
-	posting, err := snap.CompareLate(&late.points, late.outcomes, view.Clock.Time, job)
+	posting, err := snap.CompareLate(annex.Batch{Points: &late.points, Outcomes: late.outcomes, Now: view.Clock.Time, Known: m.vacancies(), Job: job})
 	return posting, m.borrower.blame(err)
+}
+
+// vacancies returns the poster's, which it makes if need be.
+func (m *machine) vacancies() *annex.Vacancies {
+	room := vacancyShare * float64(m.store.budget.memory.Load()) / float64(max(1, len(m.store.host.Replicas())))
+	p := &m.poster
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.vacancies == nil {
+		p.vacancies, p.vacanciesUntil = annex.NewVacancies(int64(room)), m.store.rt.Elapsed()+vacanciesLast
+	}
+	return p.vacancies
+}
+
+// dropVacancies does so if they are due to go by an elapsed time.
+func (p *poster) dropVacancies(now time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if now >= p.vacanciesUntil {
+		p.vacancies = nil
+	}
 }
 
 // A lateBatch is the points of some calls that are compared together.

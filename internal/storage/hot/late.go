@@ -63,38 +63,17 @@ func (e *Engine) Backlogged() bool { return e.annexes.Backlogged(e.Catalog()) }
 // counts as posted at its timestamp.
 func (s *Snapshot) Floor() int64 { return s.floor }
 
-// CompareLate sets the outcome of each point, by the rules of Apply. One whose time is cold or shut is TooOld, and one whose time is
-// still open is Unavailable. It returns the posting that makes the Stored ones true, or nil if there are none. That is void unless the
-// group applies it before any other. The snapshot must lack no block, and now is cluster time.
-func (s *Snapshot) CompareLate(pts *batch.Points, outcomes []point.Outcome, now int64, job *sched.Job) (*entry.Posting, error) {
+// CompareLate judges late points by the rules of Apply, as annex.Closed.Compare says. The snapshot must lack no block.
+func (s *Snapshot) CompareLate(points annex.Batch) (*entry.Posting, error) {
 	v := s.version
 	if v == nil {
 		return nil, ErrClosed
 	}
-	places := make([]int32, 0, pts.Len())
-	for i, time := range pts.Times {
-		switch {
-		case time < v.Catalog.PostableFrom():
-			outcomes[i] = point.TooOld
-		case time >= s.floor:
-			outcomes[i] = point.Unavailable
-		default:
-			places = append(places, int32(i))
-		}
-	}
-	c := annex.NewComparison(pts, places, job)
+	onTime := []annex.Source{{From: max(v.Sealed, s.open.Oldest()), To: math.MaxInt64, Scan: s.open.Scan}}
 	for _, b := range v.Closed {
-		if err := c.Search(b.Info().From, b.Info().To, b.Scan); err != nil {
-			return nil, err
-		}
+		onTime = append(onTime, annex.Source{From: b.Info().From, To: b.Info().To, Scan: b.Scan})
 	}
-	if err := c.Search(max(v.Sealed, s.open.Oldest()), math.MaxInt64, s.open.Scan); err != nil {
-		return nil, err
-	}
-	if err := c.SearchAnnexes(s.annexes); err != nil {
-		return nil, err
-	}
-	return c.Decide(outcomes, v.Catalog, max(now, s.floor))
+	return annex.Closed{Catalog: v.Catalog, Floor: s.floor, OnTime: onTime, Annexes: s.annexes}.Compare(points)
 }
 
 // Changes returns the selected points that were posted in a span, in order of meter and timestamp. Each piece has one more column after

@@ -1,6 +1,7 @@
 package hot
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -11,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/annex"
 )
 
 const (
@@ -21,6 +23,13 @@ const (
 	backlogBatch, trickleBatch, tricklePostings = 64 << 10, 270, 6000
 )
 
+var vacancyBytes = flag.Int64("vacancies", 50<<20, "how many bytes BenchmarkLate's leader has for its vacancies")
+
+type lateLife struct {
+	life
+	known *annex.Vacancies
+}
+
 func benchReading(pts *batch.Points, meter int, time int64) {
 	wave := int64(meter)*7 + time/benchInterval*3
 	pts.Add(uint32(meter>>14), fmt.Appendf(nil, "north/f%03d/m%07d", meter/2000, meter), time,
@@ -28,8 +37,8 @@ func benchReading(pts *batch.Points, meter int, time int64) {
 }
 
 // afterOutage returns an engine that has sealed the readings of the meters with even numbers.
-func afterOutage(b *testing.B) *life {
-	l := &life{figures: map[string][2]float64{}}
+func afterOutage(b *testing.B) *lateLife {
+	l := &lateLife{life{figures: map[string][2]float64{}}, annex.NewVacancies(*vacancyBytes)}
 	var err error
 	l.Engine, err = Open(testConfig(&l.clock, disk.OS(b.TempDir()), ".", benchWindow, 7*24*time.Hour), nil)
 	check(err)
@@ -52,7 +61,7 @@ func afterOutage(b *testing.B) *life {
 	return l
 }
 
-func (l *life) save() {
+func (l *lateLife) save() {
 	c := l.Freeze()
 	_, _, err := c.Write()
 	check(err)
@@ -60,13 +69,13 @@ func (l *life) save() {
 }
 
 // post stores a batch of late points, with all the work that it brings.
-func (l *life) post(pts *batch.Points) {
+func (l *lateLife) post(pts *batch.Points) {
 	l.clock.elapsed += 100 * time.Millisecond
 	written := l.Stats().BytesWritten
 	l.time("post-ns/point", pts.Len(), func() {
 		snapshot := l.Snapshot()
 		defer snapshot.Release()
-		posting, err := snapshot.CompareLate(pts, make([]point.Outcome, pts.Len()), l.clock.Now(), nil)
+		posting, err := snapshot.CompareLate(annex.Batch{Points: pts, Outcomes: make([]point.Outcome, pts.Len()), Now: l.clock.Now(), Known: l.known})
 		if check(err); posting != nil {
 			written -= int64(len(posting.Body)) // for the log
 			_, err = l.Post(*posting)
@@ -87,11 +96,12 @@ func (l *life) post(pts *batch.Points) {
 	pts.Reset(testFields)
 }
 
-// deliver sends the backlog, meter by meter or in order of time.
-func (l *life) deliver(byMeter bool) {
+// deliver sends the backlog, meter by meter or in order of time. A hundred collectors each begin at a time of their own.
+func (l *lateLife) deliver(byMeter bool) {
 	pts := &batch.Points{Fields: testFields}
 	for n := range *benchMeters * lateRounds {
-		meter, round := n%*benchMeters, n / *benchMeters
+		meter := n % *benchMeters
+		round := (n / *benchMeters + meter*100 / *benchMeters) % lateRounds
 		if byMeter {
 			meter, round = n/lateRounds, n%lateRounds
 		}
@@ -103,7 +113,7 @@ func (l *life) deliver(byMeter bool) {
 }
 
 // trickle sends lone points of any meter, from the last six days.
-func (l *life) trickle() {
+func (l *lateLife) trickle() {
 	pts, random := &batch.Points{Fields: testFields}, rand.New(rand.NewPCG(1, 2))
 	for range tricklePostings {
 		for range trickleBatch {
@@ -114,7 +124,7 @@ func (l *life) trickle() {
 }
 
 // readMeters times reads of one meter's last day.
-func (l *life) readMeters() {
+func (l *lateLife) readMeters() {
 	snapshot := l.Snapshot()
 	defer snapshot.Release()
 	for meter := 0; meter < 2**benchMeters; meter += 199 {
@@ -129,17 +139,17 @@ func (l *life) readMeters() {
 func BenchmarkLate(b *testing.B) {
 	for _, c := range []struct {
 		name string
-		load func(*life)
+		load func(*lateLife)
 	}{
-		{"none", func(*life) {}},
-		{"in order of time", func(l *life) { l.deliver(false) }},
-		{"meter by meter", func(l *life) { l.deliver(true) }},
-		{"resent", func(l *life) {
+		{"none", func(*lateLife) {}},
+		{"in order of time", func(l *lateLife) { l.deliver(false) }},
+		{"meter by meter", func(l *lateLife) { l.deliver(true) }},
+		{"resent", func(l *lateLife) {
 			l.deliver(false)
 			clear(l.figures)
 			l.deliver(false)
 		}},
-		{"trickle", (*life).trickle},
+		{"trickle", (*lateLife).trickle},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			runtime.LockOSThread()

@@ -16,6 +16,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/annex"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
 	"github.com/veltra-grid/wattshed/test/breadth"
 )
@@ -24,6 +25,7 @@ import (
 type lateTrio struct {
 	*trio
 	now, floor int64
+	known      map[*member]*annex.Vacancies
 	// copied is what a consumer of the feed has, up to the cursor. fed counts how often it got each version of a point.
 	copied map[pointKey]row
 	fed    map[row]int
@@ -31,7 +33,9 @@ type lateTrio struct {
 }
 
 func newLateTrio(t *testing.T) *lateTrio {
-	return &lateTrio{trio: newTrio(t), copied: map[pointKey]row{}, fed: map[row]int{}}
+	g := &lateTrio{trio: newTrio(t), known: map[*member]*annex.Vacancies{}, copied: map[pointKey]row{}, fed: map[row]int{}}
+	g.each(func(m *member) { g.known[m] = annex.NewVacancies(2000) })
+	return g
 }
 
 func (g *lateTrio) raiseFloor(floor int64) {
@@ -46,7 +50,7 @@ func (g *lateTrio) raiseFloor(floor int64) {
 func (g *lateTrio) compare(rows []row) ([]point.Outcome, *entry.Posting) {
 	snapshot, outcomes := g.leader.Snapshot(), make([]point.Outcome, len(rows))
 	defer snapshot.Release()
-	posting, err := snapshot.CompareLate(batchOf(rows), outcomes, g.now, nil)
+	posting, err := snapshot.CompareLate(annex.Batch{Points: batchOf(rows), Outcomes: outcomes, Now: g.now, Known: g.known[g.leader]})
 	check(err)
 	return outcomes, posting
 }
@@ -325,4 +329,33 @@ func TestAnnexesStayFewUnderATrickle(t *testing.T) {
 	if g.requireWhole(); most > 3*15 {
 		t.Errorf("%d annexes stood at once", most)
 	}
+}
+
+func TestABacklogInOrderOfTimeMeetsEachPointThatIsInItsWay(t *testing.T) {
+	other := func(second int) []row {
+		rows := round(second, 3)
+		rows[1].values[0] = point.Zero
+		return rows[1:2]
+	}
+	g := newLateTrio(t)
+	g.send(other(10))
+	g.now = 60e9
+	g.raiseFloor(15e9)
+	g.each((*member).save)
+	g.work()
+	g.send(slices.Concat(other(6), other(17)))
+	g.raiseFloor(30e9)
+	for second := range 40 {
+		switch second {
+		case 20: // Another leader posts in the vacancy.
+			g.leader = g.members[1]
+			g.send(other(24))
+			g.leader = g.members[0]
+		case 27: // A point comes on time, beyond the floor under which the vacancy was found.
+			g.send(other(33))
+			g.raiseFloor(50e9)
+		}
+		g.send(round(second, 3))
+	}
+	g.requireWhole()
 }

@@ -14,12 +14,67 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
-// pauseRows is how many rows a comparison or a merge passes before it gives way to other work.
-const pauseRows = 1 << 10
+// A comparison or a merge gives way to other work after pauseRows. Finding and decoding a piece counts for pieceWork of those.
+const pauseRows, pieceWork = 1 << 10, 16
 
-// A Comparison judges a batch of late points by what their group holds. The caller has it Search each place that may hold one of
-// them, with later postings after earlier ones, and then calls Decide.
-type Comparison struct {
+// A Source has some of a group's points, all stamped in [From, To).
+type Source struct {
+	From, To int64
+	Scan     func(point.Selector) cursor
+}
+
+// A Closed is what one snapshot of a group holds of its closed time.
+type Closed struct {
+	Catalog *catalog.Catalog
+	Floor   int64
+	OnTime  []Source
+	Annexes *Version
+}
+
+// A Batch is some late points, and what judging them needs.
+type Batch struct {
+	Points   *batch.Points
+	Outcomes []point.Outcome
+	Now      int64      // cluster time
+	Known    *Vacancies // may be nil
+	Job      *sched.Job
+}
+
+// Compare sets the outcome of each point, as if they came one after the other: Stored, Repeat or Conflict. One whose time is cold or
+// shut is TooOld, and one whose time is still open is Unavailable. It returns the posting that makes the Stored ones true, or nil if
+// there are none. That is void unless the group applies it before any other.
+func (g Closed) Compare(b Batch) (*entry.Posting, error) {
+	places := make([]int32, 0, b.Points.Len())
+	for i, time := range b.Points.Times {
+		switch {
+		case time < g.Catalog.PostableFrom():
+			b.Outcomes[i] = point.TooOld
+		case time >= g.Floor:
+			b.Outcomes[i] = point.Unavailable
+		default:
+			places = append(places, int32(i))
+		}
+	}
+	// A later row of a point stands for the earlier ones, so the sources are in order of posting.
+	c, sources, known := newComparison(b.Points, places, b.Job), slices.Clip(g.OnTime), cmp.Or(b.Known, NewVacancies(0))
+	for _, f := range g.Annexes.Files {
+		sources = append(sources, Source{f.From, f.To, f.reader.Scan})
+	}
+	known.follow(g.Catalog.Postings)
+	if err := c.lookUp(sources, known, g.Floor); err != nil {
+		return nil, err
+	}
+	posting, err := c.decide(b.Outcomes)
+	if posting != nil {
+		known.postings++
+		posting.After = g.Catalog.Postings
+		posting.Posted = point.AlignDown(max(b.Now-1, g.Floor-1, g.Catalog.Posted), catalog.PostedUnit) + catalog.PostedUnit
+	}
+	return posting, err
+}
+
+// comparison is the state of Compare.
+type comparison struct {
 	points *batch.Points
 	job    *sched.Job
 	places []int32 // of the points to judge, in order of meter, time and place
@@ -30,11 +85,9 @@ type Comparison struct {
 	times  []int64
 	stored []point.Value // what the group has of each, a row after a row
 	under  []uint32      // the partition of each
-	span   point.Span    // of all the times
 }
 
-// NewComparison prepares to judge the points at some places, which it sorts. It gives way to other work through the job.
-func NewComparison(points *batch.Points, places []int32, job *sched.Job) *Comparison {
+func newComparison(points *batch.Points, places []int32, job *sched.Job) *comparison {
 	slices.SortFunc(places, func(i, j int32) int {
 		if order := bytes.Compare(points.Meter(int(i)), points.Meter(int(j))); order != 0 {
 			return order
@@ -42,7 +95,7 @@ func NewComparison(points *batch.Points, places []int32, job *sched.Job) *Compar
 		return cmp.Or(cmp.Compare(points.Times[i], points.Times[j]), cmp.Compare(i, j))
 	})
 	job.Yield()
-	c := &Comparison{points: points, job: job, places: places, span: point.Span{From: math.MaxInt64}}
+	c := &comparison{points: points, job: job, places: places}
 	ids := string(points.IDs)
 	for _, i := range places {
 		end, time := int(points.IDEnds[i]), points.Times[i]
@@ -53,66 +106,106 @@ func NewComparison(points *batch.Points, places []int32, job *sched.Job) *Compar
 			continue
 		}
 		c.times, c.under = append(c.times, time), append(c.under, points.Partitions[i])
-		c.span = point.Span{From: min(c.span.From, time), To: max(c.span.To, time+1)}
 	}
 	c.starts, c.stored = append(c.starts, len(c.times)), slices.Repeat([]point.Value{point.Missing}, len(c.times)*points.Fields)
 	return c
 }
 
-func (c *Comparison) row(n int) []point.Value { return c.stored[n*c.points.Fields:][:c.points.Fields] }
+func (c *comparison) row(n int) []point.Value { return c.stored[n*c.points.Fields:][:c.points.Fields] }
 
-// Search looks for the points stamped in [from, to) in a cursor that scan opens. It asks only for the meters that have such a
-// point, so that one old point does not make the others read all the time in between.
-func (c *Comparison) Search(from, to int64, scan func(point.Selector) cursor) error {
-	sel, numbers := c.selector(from, to)
-	if len(numbers) == 0 {
-		return nil
+func (c *comparison) timesOf(m int) []int64 { return c.times[c.starts[m]:c.starts[m+1]] }
+
+// lookUp finds what the group has of the points, and brings the vacancies up to date as if all were stored.
+func (c *comparison) lookUp(sources []Source, known *Vacancies, floor int64) error {
+	var unknown, inOrder []int
+	vacancies := make([]*vacancy, len(c.meters))
+	for m, meter := range c.meters {
+		v, times := known.of(meter), c.timesOf(m)
+		first, last := times[0], times[len(times)-1]
+		if first <= v.last || last >= v.until {
+			if unknown, v.until = append(unknown, m), 0; v.last < first && first < v.last+inOrderGap {
+				inOrder = append(inOrder, m)
+			}
+		}
+		v.last, vacancies[m] = last, v
 	}
-	meters, rows := sel.Meters, 0
-	return block.Each(scan(sel), func(series *point.Series) error {
-		for meters[0] != string(series.Meter) {
-			meters, numbers = meters[1:], numbers[1:]
+	err := c.search(sources, unknown, 0, func(m int, s Source) (from, to int64) {
+		times := c.timesOf(m)
+		first, _ := slices.BinarySearch(times, s.From)
+		if end, _ := slices.BinarySearch(times, s.To); first < end {
+			return times[first], times[end-1] + 1
 		}
-		c.take(numbers[0], series)
-		if rows += len(series.Times); rows >= pauseRows {
-			rows = 0
-			c.job.Yield()
+		return 0, 0
+	}, c.take)
+	if err != nil {
+		return err
+	}
+	// A meter whose last point is stored is probably sending its backlog again, and has no vacancy.
+	inOrder = slices.DeleteFunc(inOrder, func(m int) bool { return fieldsOf(c.row(c.starts[m+1]-1)) != 0 })
+	until := make([]int64, len(c.meters))
+	for _, m := range inOrder {
+		until[m] = min(floor, vacancies[m].last+lookAhead)
+	}
+	err = c.search(sources, inOrder, point.AllFields, func(m int, s Source) (from, to int64) {
+		return max(vacancies[m].last+1, s.From), min(until[m], s.To)
+	}, func(m int, series *point.Series) {
+		if next, _ := slices.BinarySearch(series.Times, vacancies[m].last+1); next < len(series.Times) {
+			until[m] = min(until[m], series.Times[next])
 		}
-		return nil
 	})
+	for i := 0; i < len(inOrder) && err == nil; i++ {
+		vacancies[inOrder[i]].until = until[inOrder[i]]
+	}
+	return err
 }
 
-// SearchAnnexes is Search for all the files of a Version.
-func (c *Comparison) SearchAnnexes(v *Version) error {
-	for _, f := range v.Files {
-		if err := c.Search(f.From, f.To, f.reader.Scan); err != nil {
+// search passes on the rows of some meters, given by their rising numbers, from one source after the other. wanted returns the time
+// for which a meter needs a source. A source is asked only for the meters that do, so one old point does not make the others read all
+// the time in between. The skipped fields of the rows may hold anything.
+func (c *comparison) search(sources []Source, meters []int, skip point.FieldSet, wanted func(m int, s Source) (from, to int64), take func(m int, rows *point.Series)) error {
+	all := point.Span{From: math.MaxInt64}
+	for _, m := range meters {
+		from, to := wanted(m, Source{To: math.MaxInt64})
+		all = point.Span{From: min(all.From, from), To: max(all.To, to)}
+	}
+	var ids []string
+	var numbers []int
+	for _, s := range sources {
+		if s.From >= all.To || s.To <= all.From {
+			continue
+		}
+		sel := point.Selector{From: math.MaxInt64, Skip: skip}
+		ids, numbers = ids[:0], numbers[:0]
+		for _, m := range meters {
+			if from, to := wanted(m, s); from < to {
+				ids, numbers, sel.From, sel.To = append(ids, c.meters[m]), append(numbers, m), min(sel.From, from), max(sel.To, to)
+			}
+		}
+		if sel.Meters = ids; len(ids) == 0 {
+			continue
+		}
+		at, work := 0, pauseRows
+		err := block.Each(s.Scan(sel), func(series *point.Series) error {
+			for ids[at] != string(series.Meter) {
+				at++
+			}
+			take(numbers[at], series)
+			if work += len(series.Times) + pieceWork; work >= pauseRows {
+				work = 0
+				c.job.Yield()
+			}
+			return nil
+		})
+		if c.job.Yield(); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// selector chooses the meters that have a point in [from, to), and returns their numbers too.
-func (c *Comparison) selector(from, to int64) (sel point.Selector, numbers []int) {
-	if from >= c.span.To || to <= c.span.From {
-		return sel, nil
-	}
-	c.job.Yield()
-	sel.From = math.MaxInt64
-	for m, meter := range c.meters {
-		times := c.times[c.starts[m]:c.starts[m+1]]
-		first, _ := slices.BinarySearch(times, from)
-		if end, _ := slices.BinarySearch(times, to); first < end {
-			sel.Meters, numbers = append(sel.Meters, meter), append(numbers, m)
-			sel.From, sel.To = min(sel.From, times[first]), max(sel.To, times[end-1]+1)
-		}
-	}
-	return sel, numbers
-}
-
 // take notes the rows of a series that are among the points of meter m.
-func (c *Comparison) take(m int, series *point.Series) {
-	skipped, _ := slices.BinarySearch(c.times[c.starts[m]:c.starts[m+1]], series.Times[0])
+func (c *comparison) take(m int, series *point.Series) {
+	skipped, _ := slices.BinarySearch(c.timesOf(m), series.Times[0])
 	for n, row := c.starts[m]+skipped, 0; n < c.starts[m+1] && row < len(series.Times); {
 		switch time := series.Times[row]; {
 		case time < c.times[n]:
@@ -128,11 +221,8 @@ func (c *Comparison) take(m int, series *point.Series) {
 	}
 }
 
-// Decide sets the outcome of each point that was to be judged, as if they came one after the other: Stored, Repeat or Conflict. It
-// returns the posting that makes the Stored ones true, or nil if there are none. The posting follows the catalog that was searched,
-// and its time is the first free one from now on.
-func (c *Comparison) Decide(outcomes []point.Outcome, searched *catalog.Catalog, now int64) (*entry.Posting, error) {
-	posting := &entry.Posting{After: searched.Postings, Posted: point.AlignDown(max(now-1, searched.Posted), catalog.PostedUnit) + catalog.PostedUnit}
+// decide sets the outcomes, and returns a posting of the rows that they change, or nil.
+func (c *comparison) decide(outcomes []point.Outcome) (*entry.Posting, error) {
 	var body bytes.Buffer
 	fields, places := c.points.Fields, c.places
 	w := newRowWriter(&body, fields)
@@ -154,8 +244,7 @@ func (c *Comparison) Decide(outcomes []point.Outcome, searched *catalog.Catalog,
 	if _, err := w.close(); err != nil || w.points+w.amends == 0 {
 		return nil, err
 	}
-	posting.Points, posting.Amends, posting.Body = w.points, w.amends, body.Bytes()
-	return posting, nil
+	return &entry.Posting{Points: w.points, Amends: w.amends, Body: body.Bytes()}, nil
 }
 
 func fieldsOf(row []point.Value) (set point.FieldSet) {
