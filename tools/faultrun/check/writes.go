@@ -140,13 +140,16 @@ func (c *checker) checkOutcome(p *point, a attempt) {
 				c.fail(FirstStands, "two values were acknowledged for %v", p)
 			}
 		}
+		if p.time < a.Start-int64(c.Settings.LateWindow) {
+			c.Seen["lines acknowledged after the late window"]++
+		}
 		just = p.time < a.End+int64(c.futureLimit(a.Call))+clockSlack
 	case "conflict":
 		just = slices.ContainsFunc(p.attempts, func(rival attempt) bool {
 			return rival.mayBeStored() && rival.Start < a.End && disagree(rival.values, a.values)
 		})
 	case "too_old":
-		just = p.time < a.End-int64(c.Settings.LateWindow)+clockSlack
+		just = p.time < a.End-int64(c.Settings.MaxAge)+clockSlack
 	case "future":
 		just = p.time > a.Start+int64(c.Settings.MaxFuture)-clockSlack
 	case "invalid":

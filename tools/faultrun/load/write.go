@@ -97,6 +97,8 @@ func (c *collector) plan(random *rand.Rand, line record.Line, now time.Time) {
 	hold := func(line record.Line, d time.Duration) { c.held = append(c.held, heldLine{line, now.Add(d)}) }
 	// Some delays pass the late window, so that points race the closing of their time.
 	delay := time.Duration(random.Int64N(int64(c.Settings.LateWindow * 5 / 4)))
+	// Others reach closed time, and some of those race its going cold.
+	longDelay := c.Settings.LateWindow + time.Duration(random.Int64N(int64(Pick(random, []time.Duration{c.Settings.MaxAge - c.Settings.LateWindow*3/4, 4 * c.Settings.MaxAge}))))
 	other := line
 	other.Values[2] = 1 + random.Float64()
 	switch random.IntN(40) {
@@ -120,6 +122,22 @@ func (c *collector) plan(random *rand.Rand, line record.Line, now time.Time) {
 		line.Time += random.Int64N(int64(c.Settings.MaxFuture / 4))
 	case 11: // The meter's clock is far out.
 		line.Time += int64(time.Hour)
+	case 12, 13: // It waits out an outage of its collector.
+		hold(line, longDelay)
+		return
+	case 14: // It is resent long after.
+		hold(line, longDelay)
+	case 15: // A field is added long after.
+		other.Values[0] = 0
+		hold(other, longDelay)
+	case 16: // A rival value follows it long after.
+		other.Values[0]++
+		hold(other, longDelay)
+	case 17: // It waits out an outage, and then races a rival value.
+		other.Values[0]++
+		hold(other, longDelay)
+		hold(line, longDelay)
+		return
 	}
 	hold(line, 0)
 }

@@ -8,7 +8,7 @@ import (
 	"os"
 )
 
-const version = 4
+const version = 5
 
 // Cell is one field of a row: Value in a point, and the rest in a summary.
 type Cell struct {

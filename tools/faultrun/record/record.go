@@ -26,6 +26,8 @@ type Values [len(Fields)]float64
 // Settings are the cluster's settings that the promises refer to.
 type Settings struct {
 	Lead, LateWindow, MaxFuture, HotRetention, ColdBucket, ColdRetention time.Duration
+	// MaxAge is how old a point the cluster has to take. It takes older ones while a fault has lengthened the hot retention.
+	MaxAge time.Duration
 }
 
 // Record is a whole run.
