@@ -52,6 +52,11 @@ type Extent struct {
 	FirstStep time.Time
 	// Next is set if a limit cut a listing. As the parameter after, it asks for the next page.
 	Next string
+	// Cluster is the cluster's id, in an answer of the change feed.
+	Cluster string
+
+	// rereads is set if the change feed has listed ranges to be read afresh.
+	rereads bool
 }
 
 // readEnding reads a JSON answer that has no rows. Its times are in the unit, or else in RFC 3339.
@@ -65,8 +70,9 @@ func readEnding(in io.Reader, unit Precision) (Extent, error) {
 			Start, End  string
 			From, Until json.RawMessage
 		}
-		Complete    bool
-		Error, Next string
+		Complete             bool
+		Error, Next, Cluster string
+		Reread               []json.RawMessage
 	}
 	if err := json.NewDecoder(io.LimitReader(in, maxErrorBytes)).Decode(&end); err != nil {
 		return Extent{}, fmt.Errorf("%w: it breaks off after its rows: %w", ErrIncomplete, err)
@@ -84,6 +90,7 @@ func readEnding(in io.Reader, unit Precision) (Extent, error) {
 	return Extent{
 		From: unit.instant(end.From), To: unit.instant(end.To), RetainedFrom: unit.instant(end.RetainedFrom),
 		Since: unit.instant(end.Since), LookedBackTo: unit.instant(end.LookedBackTo), FirstStep: unit.instant(end.FirstStep), Next: end.Next,
+		Cluster: end.Cluster, rereads: len(end.Reread) > 0,
 	}, nil
 }
 

@@ -83,6 +83,8 @@ type Row struct {
 	// Meter is empty in an aggregate over several meters.
 	Meter     string
 	Time, End time.Time
+	// Posted is set in the change feed. It is Time, unless the reading came late.
+	Posted time.Time
 	// Count is 1 in a raw row.
 	Count  int64
 	Fields []Field
@@ -130,7 +132,9 @@ func (c *Client) Ask(ctx context.Context, question string, parameters url.Values
 	if err != nil {
 		return nil, err
 	}
-	return newRows(body), nil
+	rows := newRows(body)
+	rows.feed = question == "changes"
+	return rows, nil
 }
 
 // Export copies the router's own spelling of an answer to out: JSON, or with the parameter

@@ -25,6 +25,7 @@ type Rows struct {
 	readErr error
 	scan    scanner
 	started bool
+	feed    bool // the rows are those of the change feed
 	names   []string
 	row     Row
 	extent  Extent
@@ -66,6 +67,9 @@ func (r *Rows) Next() bool {
 
 // Row returns the current row. Next overwrites it and its Fields.
 func (r *Rows) Row() *Row { return &r.row }
+
+// HasPosted reports whether the rows are those of the change feed, and so have Posted.
+func (r *Rows) HasPosted() bool { return r.feed }
 
 // Err is nil after the last row only if the answer was complete.
 func (r *Rows) Err() error { return r.err }
@@ -134,13 +138,25 @@ func (r *Rows) parseRow() {
 		case "count":
 			row.Count = s.integer()
 		default:
-			row.Fields = append(row.Fields, parseField(s, r.intern(key)))
+			r.parseOther(key)
 		}
 		if !s.take(',') {
 			break
 		}
 	}
 	s.expect('}')
+}
+
+// parseOther reads a field, or one of the keys that only the change feed has. A field of that name has a suffix there.
+func (r *Rows) parseOther(key []byte) {
+	switch {
+	case r.feed && string(key) == "posted":
+		r.row.Posted = time.Unix(0, r.scan.integer())
+	case r.feed && string(key) == "edit":
+		r.scan.number()
+	default:
+		r.row.Fields = append(r.row.Fields, parseField(&r.scan, r.intern(bytes.TrimSuffix(key, []byte(".value")))))
+	}
 }
 
 func parseField(s *scanner, name string) Field {

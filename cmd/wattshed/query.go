@@ -32,6 +32,7 @@ var questions = []question{
 	{"meters", "List meter ids", "--prefix north/ --limit 20", []string{"limit", "after"}, ""},
 	{"band", "Print the meters whose values left a band", "--prefix north/ --field voltage --min 207 --max 253", []string{"field", "min", "max", "step"}, "1h"},
 	{"top", "Rank meters by a field", "--prefix north/ --field load --rank max --n 5", []string{"field", "rank", "order", "n", "step"}, "1h"},
+	{"changes", "Print the readings that were posted from a time on, late ones included", "--prefix north/ --from 2h --format csv", []string{"cluster", "late", "span"}, "1h"},
 }
 
 var parameterHelp = map[string]string{
@@ -49,6 +50,9 @@ var parameterHelp = map[string]string{
 	"max":     "highest `value` inside the band",
 	"rank":    "`statistic` to rank by: mean (the default), min, max, sum or count",
 	"order":   "`direction`: desc (the default) or asc",
+	"cluster": "`id` that the last answer gave; another cluster refuses it",
+	"late":    "`only` leaves out the readings that came on time",
+	"span":    "end at the next multiple of this `duration`, if that comes before the newest final time",
 	"n":       "`number` of meters to print (default 10)",
 }
 
@@ -132,7 +136,7 @@ func (q question) read(cmd *cobra.Command, format string) (r queryRequest, err e
 			parameters.Set(name, value)
 		}
 	}
-	if q.from != "" && !parameters.Has("to") {
+	if q.from != "" && q.name != "changes" && !parameters.Has("to") {
 		parameters.Set("to", "now")
 	}
 	if q.name == "meters" && !parameters.Has("limit") {

@@ -80,6 +80,9 @@ func (r *queryRequest) answer(cmd *cobra.Command, router *client.Client, out io.
 		cmd.PrintErrf("Steps of %s are counted from 1970, so the first begins on %s %s. --step week begins on Monday, month on the 1st, and year on 1 January.\n",
 			r.parameters.Get("step"), first.In(r.zone).Weekday(), local(first))
 	}
+	if extent.Cluster != "" {
+		cmd.PrintErrf("That is all that was posted before %[1]s; continue with --from %[1]s --cluster %[2]s\n", extent.To.In(r.zone).Format(time.RFC3339Nano), extent.Cluster)
+	}
 	if extent.Next != "" {
 		cmd.PrintErrf("There are more meters; continue with --after %q.\n", extent.Next)
 	}

@@ -25,12 +25,18 @@ func Table(out io.Writer, rows *client.Rows, fields []string, zone *time.Locatio
 	if len(fields) > 0 {
 		head = slices.Concat(head, []string{"time", "end", "count"}, fields)
 	}
+	if rows.HasPosted() {
+		head = append(head, "posted")
+	}
 	t := &table{zone: zone, widths: make([]int, len(head))}
 	for _, name := range head {
 		t.cell(append(t.text, strings.ToUpper(name)...))
 	}
 	for n := 1; rows.Next(); n++ {
 		t.addRow(rows.Row(), fields)
+		if rows.HasPosted() {
+			t.cell(appendInstant(t.text, rows.Row().Posted.In(zone)))
+		}
 		if n%alignedRows == 0 {
 			if err := t.flush(out); err != nil {
 				return err

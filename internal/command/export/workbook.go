@@ -67,7 +67,11 @@ func Workbook(out io.Writer, rows *client.Rows, fields []string, zone *time.Loca
 		b.beginPart(part[0], part[1])
 	}
 	b.beginSheet(1, `<sheetViews><sheetView workbookViewId="0"><pane ySplit="1" topLeftCell="A2" activePane="bottomLeft" state="frozen"/></sheetView></sheetViews>`)
-	b.textRow(columnNames(fields)...)
+	names := columnNames(fields)
+	if rows.HasPosted() {
+		names = append(names, "posted")
+	}
+	b.textRow(names...)
 	for rows.Next() {
 		if b.row == sheetRows {
 			return fmt.Errorf("a worksheet holds only %d rows; ask for less, or for csv or parquet", sheetRows-1)
@@ -214,6 +218,10 @@ func (b *book) addRow(row *client.Row, fields []string) {
 			b.numberCell("", n)
 		}
 	}
+	if !row.Posted.IsZero() {
+		b.column += 4 * len(fields)
+		b.timeCell(row.Posted)
+	}
 	b.write(`</row>`)
 }
 
@@ -228,7 +236,7 @@ func (b *book) describe(extent client.Extent) {
 	for _, fact := range [][]string{
 		{"zone of the times", b.zone.String()}, {"exact from", spell(extent.From)}, {"exact to", spell(extent.To)},
 		{"expired before", spell(extent.RetainedFrom)}, {"silent since", spell(extent.Since)}, {"more meters after", extent.Next},
-		{"leaves out meters last heard before", spell(extent.LookedBackTo)}, {"first step begins", spell(extent.FirstStep)},
+		{"leaves out meters last heard before", spell(extent.LookedBackTo)}, {"first step begins", spell(extent.FirstStep)}, {"cluster", extent.Cluster},
 	} {
 		if fact[1] != "" {
 			b.textRow(fact...)

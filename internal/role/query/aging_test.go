@@ -165,6 +165,8 @@ func (b bothTiers) HasCold(point.Selector) bool { return true }
 func (b bothTiers) ColdBelow() int64            { return b.Catalog().Below }
 func (b bothTiers) RetainedFrom() int64         { return b.Catalog().RetainedFrom }
 
+func (b bothTiers) FinalBelow(int64) (int64, error) { return b.Floor(), nil }
+
 func (b bothTiers) Hot(sel point.Selector) point.Cursor[point.Series] { return b.Scan(sel) }
 
 func (b bothTiers) ColdRaw(sel point.Selector) point.Cursor[point.Series] {

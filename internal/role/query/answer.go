@@ -34,6 +34,7 @@ type Answer struct {
 	// More is set once Limit has held rows back.
 	More bool
 
+	plan     plan
 	rows     cursor
 	release  func()
 	steps    steps
@@ -122,6 +123,14 @@ func (a *Answer) begin() {
 		a.freeMemory()
 		rowCodecs.Put(a.codec)
 	}
+}
+
+// columns returns how many the stores' raw rows have.
+func (a *Answer) columns() int {
+	if a.IsFeed() {
+		return len(a.Fields) + 1
+	}
+	return len(a.Fields)
 }
 
 // spend counts rows that have been decoded, and now and then lets other work run.

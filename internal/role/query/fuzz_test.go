@@ -37,6 +37,11 @@ func askEverything(ctx context.Context, agent query.Agent) (errs []error) {
 			return reader.Aggregate(ctx, q, query.Grouping{Step: 7 * time.Second, ByMeter: true, Lag: 1})
 		},
 		func() (*query.Answer, error) { return reader.Sampled(ctx, q, query.Grouping{Step: time.Minute}) },
+		func() (*query.Answer, error) {
+			hot := q
+			hot.From += 10 * bucket
+			return reader.Changes(ctx, hot, query.Feed{})
+		},
 	} {
 		answer, err := ask()
 		if err == nil {
@@ -52,6 +57,7 @@ func FuzzMessages(f *testing.F) {
 	rng := rand.New(rand.NewPCG(3, 3))
 	cluster := querytest.New(querytest.Settings(time.Duration(bucket)), querytest.Timeline(rng, 1, ids), querytest.Points(rng, ids[:2], begin, end, time.Minute))
 	cluster.SetTiers(querytest.Tiers{ColdBelow: begin + 10*bucket})
+	cluster.Current.Clock.Horizon = end
 	var adding sync.Mutex
 	askEverything(f.Context(), tapped{cluster, func(request []byte) ([]byte, error) {
 		page, err := cluster.CallGroup(1, rpc.KindQuery, 0, request)

@@ -34,8 +34,29 @@ const (
 
 var errMoving = rpc.Errorf(rpc.Unavailable, "the range keeps moving between tiers; ask again")
 
-// edges are the times below which some group may hold only summaries, or nothing.
-type edges struct{ cold, retained int64 }
+// A plan says what the stores are to make of a query's points.
+type plan struct {
+	op       operation
+	grouping Grouping // of an operation that has steps
+	feed     Feed     // of opChanges
+}
+
+func (p plan) edges(view *cluster.View) edges {
+	if p.op == opChanges {
+		return p.feed.edges(view)
+	}
+	return edgesOf(view)
+}
+
+func (p plan) extent(q Query, known edges, grain int64) (Extent, error) {
+	if p.op == opChanges {
+		return p.feed.extent(q.From, q.To, known)
+	}
+	return known.extent(q.From, q.To, grain), nil
+}
+
+// edges are the times below which some group may hold only summaries, or nothing, and from which some group may still post points.
+type edges struct{ cold, retained, final int64 }
 
 // edgesOf returns the edges that cluster time implies. A group knows better if the view is old or a
 // retention was lengthened.
@@ -64,7 +85,7 @@ func (e edges) extent(from, to, grain int64) Extent {
 }
 
 // open returns an answer once every group has sent a first page that fits the answer's extent.
-func (r *Reader) open(ctx context.Context, q Query, op operation, g Grouping) (*Answer, error) {
+func (r *Reader) open(ctx context.Context, q Query, p plan) (*Answer, error) {
 	view := r.agent.View()
 	switch {
 	case q.From > q.To:
@@ -72,25 +93,29 @@ func (r *Reader) open(ctx context.Context, q Query, op operation, g Grouping) (*
 	case !view.Formed():
 		return nil, rpc.Errorf(rpc.Unavailable, "the cluster has not been formed, or this router has not joined it yet")
 	}
-	known, deadline := edgesOf(view), sched.After(r.rt, cmp.Or(q.Timeout, DefaultTimeout))
-	grain := coldGrain(op, &view.Settings)
+	known, deadline := p.edges(view), sched.After(r.rt, cmp.Or(q.Timeout, DefaultTimeout))
+	grain := coldGrain(p.op, &view.Settings)
 	large := false
 	for range maxAttempts {
+		extent, err := p.extent(q, known, grain)
+		if err != nil {
+			return nil, err
+		}
 		a := &Answer{
-			Extent: known.extent(q.From, q.To, grain), Fields: kept(nil, view.Settings.Fields, q.Skip),
+			Extent: extent, plan: p, Fields: kept(nil, view.Settings.Fields, q.Skip),
 			reader: r, ctx: ctx, deadline: deadline, grain: grain,
 		}
-		a.Widened = a.From != q.From || a.To != q.To
+		a.Widened = a.From < q.From || a.To > q.To
 		a.begin()
 		a.calls.cold = a.From < known.cold
 		a.steps.width, a.steps.edged = int64(view.Settings.ColdBucket), q.Parts
-		streams, err := a.start(request{op: op, sel: q.Selector, large: large, watchZeros: g.WatchZeros}, g, q.Wanted)
+		streams, err := a.start(request{op: p.op, sel: q.Selector, large: large, watchZeros: p.grouping.WatchZeros}, q.Wanted)
 		if err == nil && a.cost.flags&flagShifted == 0 {
 			a.coldBelow = known.cold
 			for _, s := range streams {
 				a.coldBelow = max(a.coldBelow, s.page.coldBelow)
 			}
-			if err = a.combine(op, streams); err == nil {
+			if err = a.combine(p.op, streams); err == nil {
 				return a, nil
 			}
 		}
@@ -102,7 +127,7 @@ func (r *Reader) open(ctx context.Context, q Query, op operation, g Grouping) (*
 			return nil, err
 		}
 		for _, s := range streams {
-			known = edges{max(known.cold, s.page.coldBelow), max(known.retained, s.page.retainedFrom)}
+			known = edges{max(known.cold, s.page.coldBelow), max(known.retained, s.page.retainedFrom), min(known.final, s.page.finalBelow)}
 		}
 	}
 	return nil, errMoving
@@ -119,8 +144,14 @@ func (g Grouping) steps(x Extent, firstPoint int64) steps {
 }
 
 // start asks each group that the request touches for its first page, and waits for them all.
-func (a *Answer) start(req request, g Grouping, wanted int) ([]*stream, error) {
+func (a *Answer) start(req request, wanted int) ([]*stream, error) {
+	g, feed := a.plan.grouping, a.plan.feed
 	req.sel.From, req.sel.To = max(a.From, a.RetainedFrom), a.To
+	if a.IsFeed() {
+		req.posted, req.lateOnly = point.Span{From: a.From, To: a.To}, feed.LateOnly
+		stamps := feed.stamps(a.Extent)
+		req.sel.From, req.sel.To = stamps.From, stamps.To
+	}
 	if g.Period != 0 {
 		// There is a bound for each day at most, which may be 100,000.
 		if err := a.Reserve(boundBytes * int(req.sel.To/day-req.sel.From/day)); err != nil {
@@ -184,7 +215,7 @@ func (a *Answer) pageBytes(groups int) int {
 
 func (a *Answer) firstPages(req request, groups []timeline.GroupID) ([]*stream, error) {
 	streams := make([]*stream, len(groups))
-	if req.op == opReadings {
+	if req.op == opReadings || req.op == opChanges {
 		a.calls.window.share(len(groups))
 	}
 	for i, group := range groups {

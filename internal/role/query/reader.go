@@ -89,16 +89,16 @@ type Grouping struct {
 
 // Readings returns each chosen point, as a raw row or counted in one cold summary.
 func (r *Reader) Readings(ctx context.Context, q Query) (*Answer, error) {
-	return r.open(ctx, q, opReadings, Grouping{})
+	return r.open(ctx, q, plan{op: opReadings})
 }
 
 // Aggregate returns a summary for each step that has a point.
 func (r *Reader) Aggregate(ctx context.Context, q Query, g Grouping) (*Answer, error) {
 	if !g.ByMeter && len(q.Meters) != 1 {
-		return r.open(ctx, q, opSumOverall, g)
+		return r.open(ctx, q, plan{op: opSumOverall, grouping: g})
 	}
 	// One meter's steps come in order, so they can stream.
-	a, err := r.open(ctx, q, opSumByMeter, g)
+	a, err := r.open(ctx, q, plan{op: opSumByMeter, grouping: g})
 	if err == nil && !g.ByMeter {
 		a.rows = unnamed(a.rows)
 	}
@@ -108,7 +108,7 @@ func (r *Reader) Aggregate(ctx context.Context, q Query, g Grouping) (*Answer, e
 // Sampled is Readings for hot data, but may leave out any point that has no field's last value in a step. It
 // fails as rpc.Invalid if it meets cold data.
 func (r *Reader) Sampled(ctx context.Context, q Query, g Grouping) (*Answer, error) {
-	return r.open(ctx, q, opLastOfSteps, g)
+	return r.open(ctx, q, plan{op: opLastOfSteps, grouping: g})
 }
 
 func unnamed(source cursor) cursor {
@@ -126,7 +126,7 @@ func unnamed(source cursor) cursor {
 
 // Latest returns the last row that Readings would give for each meter.
 func (r *Reader) Latest(ctx context.Context, q Query) (*Answer, error) {
-	a, err := r.open(ctx, q, opNewest, Grouping{})
+	a, err := r.open(ctx, q, plan{op: opNewest})
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +145,7 @@ func (r *Reader) Latest(ctx context.Context, q Query) (*Answer, error) {
 // Meters returns one row for each meter that has a chosen point. Only its Meter has a meaning.
 func (r *Reader) Meters(ctx context.Context, q Query) (*Answer, error) {
 	q.Skip = point.AllFields &^ 1
-	a, err := r.open(ctx, q, opNewest, Grouping{})
+	a, err := r.open(ctx, q, plan{op: opNewest})
 	if err == nil {
 		a.rows = newest(a.rows)
 	}

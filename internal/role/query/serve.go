@@ -72,6 +72,10 @@ func (c *Call) Serve(src Source) ([]byte, error) {
 	if fields == 0 {
 		return nil, errMalformed
 	}
+	finalBelow, err := req.finalBelow(src)
+	if err != nil {
+		return nil, err
+	}
 	if err := src.Whole(req.sel); err != nil {
 		return nil, err
 	}
@@ -86,10 +90,11 @@ func (c *Call) Serve(src Source) ([]byte, error) {
 		return nil, err
 	}
 	p := &pager{Call: c, job: job, src: src, req: req, pageScratch: pageScratches.Get().(*pageScratch), pending: req.remainder()}
+	p.finalBelow = finalBelow
 	defer pageScratches.Put(p.pageScratch)
 	defer p.tiers.close()
 	if err := p.fill(fields); errors.Is(err, errShifted) {
-		p.page = page{flags: flagShifted}
+		p.page = page{flags: flagShifted, finalBelow: finalBelow}
 	} else if err != nil {
 		return nil, err
 	}
@@ -278,12 +283,19 @@ func (p *pager) nextTier() (*lookahead, error) {
 		}
 		sel := p.pending[0]
 		sel.Milestones = true
-		if err := p.tiers.open(p.src, p.req, sel, p.awaitCold); err != nil {
+		if err := p.openTiers(sel); err != nil {
 			return nil, err
 		}
 		p.pending = p.pending[1:]
 	}
 	return nil, nil
+}
+
+func (p *pager) openTiers(sel point.Selector) error {
+	if p.req.op == opChanges {
+		return p.tiers.openChanges(p.src, p.req, sel, p.finalBelow)
+	}
+	return p.tiers.open(p.src, p.req, sel, p.awaitCold)
 }
 
 // pass takes a tier's milestone, and ends the page there if that is full. Otherwise a long stretch of meters with no row would

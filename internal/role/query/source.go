@@ -22,6 +22,12 @@ type Source interface {
 	Blocks(point.Selector) ([]*block.Reader[point.Series], point.Selector)
 	SumOpen(sel point.Selector, share, shares int, into *block.Sums) error
 	OpenFrom() int64
+	// FinalBelow returns a time below which nothing more will be posted. It first tries to make that at least the given time,
+	// for which it may move on to a later snapshot.
+	FinalBelow(wanted int64) (int64, error)
+	// Changes gives the selected points that were posted in a span that is hot, whatever the tier of their timestamps. A column
+	// after the fields has that time in units of catalog.PostedUnit, or Missing for a point that came on time.
+	Changes(sel point.Selector, posted point.Span, lateOnly bool) point.Cursor[point.Series]
 	// HasCold reports whether the cold tier may have rows of the selection. If not, it is left alone.
 	HasCold(point.Selector) bool
 	// ColdSummaries is given only bounds that are multiples of the bucket.

@@ -131,7 +131,7 @@ func (s *stream) nextRows() (*Rows, error) {
 		}
 	}
 	a, rows := s.answer, &s.decoded
-	rest, err := a.codec.decodeRows(rows, s.page.body, len(a.Fields))
+	rest, err := a.codec.decodeRows(rows, s.page.body, a.columns())
 	if err != nil || !slices.IsSorted(rows.Times) || !a.steps.covers(rows.Times[0], rows.Times[len(rows.Times)-1]) {
 		return nil, errMalformed
 	}

@@ -25,7 +25,7 @@ type tiers struct {
 
 // coldGrain returns the width of the cold rows that the operation reads, or 1 if it reads every point.
 func coldGrain(op operation, s *cluster.Settings) int64 {
-	if s.ColdURL == "" || s.KeepRaw && !op.stepped() {
+	if s.ColdURL == "" || s.KeepRaw && !op.stepped() || op == opChanges {
 		return 1
 	}
 	return int64(s.ColdBucket)

@@ -11,7 +11,7 @@ import (
 )
 
 // wireVersion begins every request and page. docs/formats/query.md draws both.
-const wireVersion = 5
+const wireVersion = 6
 
 // operation says what a store makes of the points that it scans.
 type operation uint8
@@ -22,10 +22,11 @@ const (
 	opSumByMeter
 	opSumOverall
 	opLastOfSteps
+	opChanges
 	operations
 )
 
-func (op operation) stepped() bool { return op != opReadings && op != opNewest }
+func (op operation) stepped() bool { return op != opReadings && op != opNewest && op != opChanges }
 
 // position is a place in the order of rows. The zero position is the beginning.
 type position struct {
@@ -73,6 +74,9 @@ type request struct {
 	large bool
 	// watchZeros asks for flagNegativeZero.
 	watchZeros bool
+	// A request for changes chooses points by when they were posted, too. With lateOnly it leaves out those that came on time.
+	posted   point.Span
+	lateOnly bool
 }
 
 // The flags of a page.
@@ -85,12 +89,14 @@ const (
 	flagParts        // the request is for the parts of cold buckets
 	flagWhole        // it was, and the page has a bucket that was not stored in parts
 	flagNegativeZero // the request asks whether a value is -0, or the page may have added one up
+	flagLateOnly     // the request is for the changes that came late
 )
 
 // page is a store's answer to a request.
 type page struct {
 	flags                   int64
 	coldBelow, retainedFrom int64
+	finalBelow              int64    // the group's floor, in a page of changes
 	scanned, meters         int64    // rows read from the tiers, and of how many meters
 	earliest, latest        int64    // among the times of those rows
 	next                    position // zero after the last page
@@ -150,7 +156,11 @@ func (r *request) encode() []byte {
 	if r.watchZeros {
 		flags |= flagNegativeZero
 	}
+	if r.lateOnly {
+		flags |= flagLateOnly
+	}
 	out := appendInts(make([]byte, 0, 256), int64(r.op), int64(r.pageBytes), flags, int64(r.sel.Skip), r.sel.From, r.sel.To, r.resume.time)
+	out = appendInts(out, r.posted.From, r.posted.To)
 	out = appendText(appendText(appendText(out, r.resume.meter), r.sel.Keys.Start), r.sel.Keys.End)
 	out = appendInts(out, int64(len(r.sel.Meters)))
 	for _, meter := range r.sel.Meters {
@@ -169,6 +179,7 @@ func decodeRequest(body []byte) (*request, error) {
 	flags := p.Int()
 	r.inOrder, r.large, r.sel.Skip = flags&flagInOrder != 0, flags&flagLarge != 0, point.FieldSet(p.Int())
 	r.sel.From, r.sel.To, r.resume.time = p.Int(), p.Int(), p.Int()
+	r.posted.From, r.posted.To, r.lateOnly = p.Int(), p.Int(), flags&flagLateOnly != 0
 	r.resume.meter, r.sel.Keys.Start, r.sel.Keys.End = string(p.text()), string(p.text()), string(p.text())
 	for range p.count() {
 		r.sel.Meters = append(r.sel.Meters, string(p.text()))
@@ -189,7 +200,7 @@ func decodeRequest(body []byte) (*request, error) {
 }
 
 func (r *request) valid() bool {
-	return r.op < operations && r.pageBytes > 0 && 0 <= r.sel.From && r.sel.From < r.sel.To &&
+	return r.op < operations && r.pageBytes > 0 && 0 <= r.sel.From && r.sel.From < r.sel.To && (r.op != opChanges || r.sel.Skip == 0) &&
 		slices.IsSorted(r.sel.Meters) && slices.IsSorted(r.steps.bounds) &&
 		len(slices.Compact(r.steps.bounds)) == len(r.steps.bounds) && (r.steps.lag == 0 || r.steps.lag > 0 && r.steps.width > 0) &&
 		(!r.op.stepped() || r.steps.covers(r.sel.From, r.sel.To-1))
@@ -197,7 +208,7 @@ func (r *request) valid() bool {
 
 func (g *page) encode() []byte {
 	out := append(make([]byte, 0, len(g.next.meter)+len(g.body)+96), wireVersion)
-	out = appendInts(out, g.flags, g.coldBelow, g.retainedFrom, g.scanned, g.meters, g.earliest, g.latest, g.next.time)
+	out = appendInts(out, g.flags, g.coldBelow, g.retainedFrom, g.finalBelow, g.scanned, g.meters, g.earliest, g.latest, g.next.time)
 	out = appendInts(appendInts(appendText(out, g.next.meter), int64(len(g.cuts))), g.cuts...)
 	return append(out, g.body...)
 }
@@ -207,7 +218,7 @@ func decodePage(message []byte) (page, error) {
 	if err != nil {
 		return page{}, err
 	}
-	g := page{flags: p.Int(), coldBelow: p.Int(), retainedFrom: p.Int(), scanned: p.Int(), meters: p.Int()}
+	g := page{flags: p.Int(), coldBelow: p.Int(), retainedFrom: p.Int(), finalBelow: p.Int(), scanned: p.Int(), meters: p.Int()}
 	g.earliest, g.latest, g.next.time = p.Int(), p.Int(), p.Int()
 	g.next.meter = string(p.text())
 	for range p.count() {

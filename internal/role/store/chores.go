@@ -6,12 +6,9 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/entry"
-	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
 const (
-	// floorSteps is how many times the floor rises in one late window.
-	floorSteps    = 30
 	commitTimeout = 2 * time.Second
 	maxChorePause = time.Second
 )
@@ -19,7 +16,7 @@ const (
 // startChores starts the tasks that work beside Apply until the machine is closed.
 func (m *machine) startChores() {
 	rt := m.store.rt
-	pause := min(m.Settings().LateWindow/floorSteps, maxChorePause)
+	pause := min(m.Settings().FloorStep(), maxChorePause)
 	for _, chore := range []struct {
 		what string
 		step func() (bool, error)
@@ -74,12 +71,6 @@ func (m *machine) unlessResting(step func() (bool, error)) func() (bool, error) 
 	}
 }
 
-// dueFloor returns the floor that closes the time which has left the late window. It follows cluster time alone, so the floor
-// waits while control is away, and no store's own clock can make a point too old.
-func dueFloor(view *cluster.View) int64 {
-	return point.AlignDown(view.Oldest(), int64(view.Settings.LateWindow/floorSteps))
-}
-
 // raiseFloor is closeDue for a leader's chore. A floor never falls, so that closes nothing before the group's first point: the
 // cluster may have been formed with its clocks ahead.
 func (m *machine) raiseFloor() error {
@@ -91,7 +82,7 @@ func (m *machine) raiseFloor() error {
 
 // closeDue raises the floor to where cluster time has it. Only a leader can.
 func (m *machine) closeDue() (err error) {
-	if floor := dueFloor(m.store.agent.View()); floor > max(0, m.engine.Floor()) {
+	if floor := m.store.agent.View().DueFloor(); floor > max(0, m.engine.Floor()) {
 		_, err = m.replica.Commit(entry.Floor{Time: floor}.Encode(), commitTimeout)
 	}
 	return err

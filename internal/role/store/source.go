@@ -63,6 +63,23 @@ func (p *pageSource) Whole(sel point.Selector) error {
 	return nil
 }
 
+// FinalBelow closes the time that is due, which the leader's chore does only once a second, and never in an empty group.
+func (p *pageSource) FinalBelow(wanted int64) (int64, error) {
+	if p.Floor() >= wanted {
+		return p.Floor(), nil
+	}
+	if err := p.machine.closeDue(); err != nil {
+		return 0, err
+	}
+	later, err := p.machine.snapshot()
+	if err != nil {
+		return 0, err
+	}
+	p.Release()
+	p.snapshot = later
+	return p.Floor(), nil
+}
+
 func (p *pageSource) HasCold(sel point.Selector) bool { return len(cold.Touched(p.catalog, sel)) > 0 }
 
 func (p *pageSource) admit() (err error) {

@@ -116,7 +116,7 @@ func (s *Store) conclude(w *write, err error) {
 func (w *write) findLate(view *cluster.View) {
 	if w.points.Len() > 0 && view.Settings.TakesLate() {
 		oldest, newest := bulk.Extremes(w.points.Times)
-		w.lateBelow = max(w.machine.engine.Floor(), dueFloor(view))
+		w.lateBelow = max(w.machine.engine.Floor(), view.DueFloor())
 		w.someLate, w.allLate = oldest < w.lateBelow, newest < w.lateBelow
 	}
 }

@@ -119,6 +119,15 @@ paths:
     parameters: *listing
     get: &meters {tags: [router], summary: The ids of the meters that have data, x-scope: read, responses: *rows}
     post: *meters
+  /v1/changes:
+    parameters: [*meter, *prefix, *precision, *format, *ids, *end_mark, *timeout, *explain,
+      {name: from, in: query, required: true, description: "The `to` of the last complete answer. One that has gone cold is a 410", schema: {type: string}, example: "2100-01-01T00:00:00Z"},
+      {name: to, in: query, description: "By default the newest final time. A later one is a 503", schema: {type: string}},
+      {name: span, in: query, description: "In place of `to`, end at the next multiple of this duration if that is final", schema: {type: string}},
+      {name: cluster, in: query, description: "That of the last answer. Another cluster's is a 409", schema: {type: string}},
+      {name: late, in: query, description: "`only` leaves out the readings that came on time", schema: {type: string, default: also, enum: [also, only]}}]
+    get: &changes {tags: [router], summary: The readings that were posted in a range of time, x-scope: read, responses: *rows}
+    post: *changes
   /v1/replicas/{partition}/readings:
     parameters: [{name: partition, in: path, required: true, schema: {type: integer}, example: 1}, *precision, *format, *ids, *end_mark]
     get: &replica {tags: [store], summary: Every hot point that this store holds under one partition, x-scope: read, responses: *rows}
@@ -460,6 +469,8 @@ components:
         since: {description: "In silent, the earlier time by which the meters had to be judged", oneOf: *times}
         looked_back_to: {description: "In latest, silent and meters without `from`. A meter with no point since then is left out", oneOf: *times}
         first_step: {description: "If `step` is a duration of a week or more, when the first step of the range begins", oneOf: *times}
+        cluster: {type: string, description: "In changes, the id to give with the next call"}
+        reread: {type: array, items: {type: object}, description: "In changes, the meters [start, end) and times [from, to) to read afresh"}
         next: *text
         explain: {type: object}
         warnings: {type: array, items: *text}
@@ -473,7 +484,7 @@ components:
     Row:
       type: object
       description: One point, or with `end` a summary. Every other key is a field's name
-      properties: {meter: *text, time: *time, end: *time, count: *integer}
+      properties: {meter: *text, time: *time, end: *time, posted: *time, count: *integer}
       additionalProperties:
         oneOf: [&number {type: number}, {$ref: "#/components/schemas/Summary"}]
     Summary:

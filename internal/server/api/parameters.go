@@ -42,6 +42,7 @@ var formParameters = map[string]parameters{
 	"/v1/latest":    takes(ofEveryRead, ofPages),
 	"/v1/silent":    takes(ofEveryRead, ofPages, "since"),
 	"/v1/meters":    takes(ofEveryRead, ofPages),
+	"/v1/changes":   takes(ofEveryRead, "cluster late span"),
 
 	"/v1/replicas/{partition}/readings": takes("precision format ids end_mark"),
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -34,7 +35,7 @@ func ReadRoutes(reader *query.Reader) []Route {
 	routes := prometheusRoutes(reader, forms)
 	for path, ask := range map[string]question{
 		"/v1/readings": askReadings, "/v1/aggregate": askAggregate, "/v1/latest": askLatest,
-		"/v1/silent": askSilent, "/v1/meters": askMeters, "/v1/band": askBand, "/v1/top": askTop,
+		"/v1/silent": askSilent, "/v1/meters": askMeters, "/v1/band": askBand, "/v1/top": askTop, "/v1/changes": askChanges,
 	} {
 		routes = append(routes, forms.routes(path, writeReadError, func(w http.ResponseWriter, r *http.Request) {
 			form := newReadForm(r, reader.View().Settings.Fields)
@@ -51,6 +52,9 @@ func ReadRoutes(reader *query.Reader) []Route {
 }
 
 func readStatus(err error) int {
+	if _, cold := errors.AsType[*query.ColdError](err); cold {
+		return http.StatusGone
+	}
 	return cmp.Or(statusOfCode[rpc.CodeOf(err)], http.StatusServiceUnavailable)
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 // csvFormat spells an answer as a table whose columns do not depend on the tier: meter, time, end, count,
-// each field's value or mean, and then each field's count, min, max and sum.
+// each field's value or mean, and then each field's count, min, max and sum. The change feed adds posted.
 type csvFormat struct {
 	form   *readForm
 	answer *query.Answer
@@ -33,6 +33,9 @@ func (c *csvFormat) begin(dst []byte, header http.Header) []byte {
 	}
 	for _, name := range c.answer.Fields {
 		dst = append(dst, ","+name+".count,"+name+".min,"+name+".max,"+name+".sum"...)
+	}
+	if c.answer.IsFeed() {
+		dst = append(dst, ",posted"...)
 	}
 	return append(dst, '\n')
 }
@@ -70,6 +73,9 @@ func (c *csvFormat) appendRows(dst []byte, r *query.Rows) []byte {
 			dst = appendCSVPoint(dst, r, i)
 		} else {
 			dst = appendCSVSummary(c.times.append(dst, c.answer.End(t)), r, i)
+		}
+		if r.Posted != nil {
+			dst = c.times.append(append(dst, ','), r.Posted[i])
 		}
 		dst = append(dst, '\n')
 	}

@@ -14,6 +14,9 @@ func setExtentHeaders(header http.Header, form *readForm, answer *query.Answer) 
 	set := func(name string, t int64) { header.Set(name, string(form.precision.appendBareTime(nil, t))) }
 	set("Wattshed-From", answer.From)
 	set("Wattshed-To", answer.To)
+	if answer.IsFeed() {
+		header.Set("Wattshed-Cluster", answer.Cluster())
+	}
 	if answer.RetainedFrom != 0 {
 		set("Wattshed-Retained-From", answer.RetainedFrom)
 	}

@@ -15,6 +15,7 @@ type jsonFormat struct {
 	form   *readForm
 	answer *query.Answer
 	times  timePrinter
+	posted timePrinter
 	quote  string   // around a time
 	keys   []string // what comes before each field's value
 	meter  []byte   // of the last row
@@ -23,7 +24,7 @@ type jsonFormat struct {
 }
 
 func newJSONFormat(form *readForm, answer *query.Answer) rowFormat {
-	j := &jsonFormat{form: form, answer: answer, times: timePrinter{precision: form.precision}}
+	j := &jsonFormat{form: form, answer: answer, times: timePrinter{precision: form.precision}, posted: timePrinter{precision: form.precision}}
 	if form.precision == rfc3339 {
 		j.quote = `"`
 	}
@@ -76,7 +77,17 @@ func (j *jsonFormat) appendRows(dst []byte, r *query.Rows) []byte {
 
 func (j *jsonFormat) appendPoints(dst []byte, r *query.Rows) []byte {
 	for i, t := range r.Times {
-		dst = append(j.times.append(append(dst, j.head...), t), j.quote...)
+		dst = append(dst, j.head...)
+		stamp := len(dst)
+		dst = append(j.times.append(dst, t), j.quote...)
+		if spelt := dst[stamp:]; r.Posted != nil {
+			dst = append(append(dst, `,"posted":`...), j.quote...)
+			if r.Posted[i] == t {
+				dst = append(dst, spelt...)
+			} else {
+				dst = append(j.posted.append(dst, r.Posted[i]), j.quote...)
+			}
+		}
 		for f, values := range r.Values {
 			if values[i] != point.Missing {
 				dst = appendValue(append(dst, j.keys[f]...), values[i], "")
@@ -117,6 +128,9 @@ func (j *jsonFormat) end(dst []byte, err error) []byte {
 		return append(dst, '\n')
 	}
 	a, p := j.answer, j.form.precision
+	if a.IsFeed() {
+		dst = appendJSON(append(dst, `,"reread":[],"cluster":`...), a.Cluster())
+	}
 	dst = p.appendTime(append(dst, `,"from":`...), a.From)
 	dst = p.appendTime(append(dst, `,"to":`...), a.To)
 	if a.RetainedFrom != 0 {

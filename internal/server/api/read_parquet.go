@@ -68,7 +68,7 @@ func (a *appender) Write(p []byte) (int, error) {
 func newParquetFormat(form *readForm, answer *query.Answer) *parquetFormat {
 	p := &parquetFormat{form: form, answer: answer}
 	options := []parquet.WriterOption{
-		parquetSchema(form.idsOnly, answer.Fields), parquet.Compression(parquetCodec), parquet.PageBufferSize(parquetPageBytes),
+		parquetSchema(form.idsOnly, answer), parquet.Compression(parquetCodec), parquet.PageBufferSize(parquetPageBytes),
 		// fastparquet cannot read all pages of version 2, nor timestamps coded as differences.
 		parquet.DataPageVersion(1),
 	}
@@ -84,7 +84,8 @@ func newParquetFormat(form *readForm, answer *query.Answer) *parquetFormat {
 }
 
 // parquetSchema is derived from a struct type, because a parquet.Group would sort the columns by name.
-func parquetSchema(idsOnly bool, fields []string) *parquet.Schema {
+func parquetSchema(idsOnly bool, answer *query.Answer) *parquet.Schema {
+	fields := answer.Fields
 	var columns []reflect.StructField
 	add := func(name, options string, kind any) {
 		columns = append(columns, reflect.StructField{
@@ -105,6 +106,9 @@ func parquetSchema(idsOnly bool, fields []string) *parquet.Schema {
 				add(name+part, "", 0.0)
 			}
 		}
+	}
+	if answer.IsFeed() {
+		add("posted", ",timestamp(nanosecond)", int64(0))
 	}
 	return parquet.NewSchema("readings", parquet.SchemaOf(reflect.New(reflect.StructOf(columns)).Interface()))
 }
@@ -146,6 +150,9 @@ func (p *parquetFormat) appendRows(dst []byte, r *query.Rows) []byte {
 
 func (p *parquetFormat) setRow(r *query.Rows, i int) {
 	p.set(timeColumn, parquet.Int64Value(r.Times[i]))
+	if r.Posted != nil {
+		p.set(len(p.batch)-1, parquet.Int64Value(r.Posted[i]))
+	}
 	if r.Raw() {
 		p.set(countColumn, parquet.Int64Value(1))
 		for f, values := range r.Values {

@@ -29,6 +29,8 @@ type Point struct {
 // Tiers says where a group's tiers meet.
 type Tiers struct {
 	ColdBelow, RetainedFrom int64
+	// Floor is the time below which the group posts nothing more. Zero stands for all time.
+	Floor int64
 	// Unparted stores whole cold buckets, as cluster format 1 does.
 	Unparted bool
 }
@@ -42,6 +44,8 @@ type Cluster struct {
 	BeforePage func(timeline.GroupID, *Tiers) error
 	// Folded is what control would know of the schemes that the view's timeline has folded.
 	Folded timeline.Volume
+	// PostedAt returns when a point was posted, or 0 if it came on time.
+	PostedAt func(Point) int64
 	// Stores serves the pages of all the groups.
 	Stores *query.Server
 
@@ -53,11 +57,14 @@ type group struct {
 	Tiers
 	settings *cluster.Settings
 	points   *block.Reader[point.Series]
+	owned    []Point
+	cluster  *Cluster
 }
 
 // New returns a cluster in which each point lies hot in the group that the timeline names.
 func New(settings cluster.Settings, line *timeline.Timeline, points []Point) *Cluster {
 	c := &Cluster{Current: &cluster.View{Settings: settings, Timeline: line}, Stores: query.NewServer(sched.Real{}, nil), groups: map[timeline.GroupID]*group{}}
+	c.PostedAt = func(Point) int64 { return 0 }
 	owned := map[timeline.GroupID][]Point{}
 	for _, p := range points {
 		id := line.Place([]byte(p.Meter), p.Time).Group
@@ -65,7 +72,7 @@ func New(settings cluster.Settings, line *timeline.Timeline, points []Point) *Cl
 	}
 	for _, p := range line.Partitions() {
 		if c.groups[p.Group] == nil {
-			c.groups[p.Group] = &group{settings: &c.Current.Settings, points: Block(owned[p.Group], len(settings.Fields))}
+			c.groups[p.Group] = &group{cluster: c, owned: owned[p.Group], settings: &c.Current.Settings, points: Block(owned[p.Group], len(settings.Fields))}
 		}
 	}
 	return c

@@ -1,0 +1,150 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+)
+
+// Defaults for the zero values of Feed.
+const (
+	DefaultFeedSpan  = time.Hour
+	DefaultFeedEvery = 30 * time.Second
+)
+
+// Cursor is a consumer's place in the change feed. All that was posted before From has been consumed.
+type Cursor struct {
+	// Cluster is empty until the first answer. It keeps a cursor from being used with another cluster, such as a restored one.
+	Cluster string    `json:"cluster"`
+	From    time.Time `json:"from"`
+}
+
+// ChangeQuery chooses the readings that were posted from a cursor on. A reading that came on time counts as posted at its
+// timestamp, and a late one when it was stored.
+type ChangeQuery struct {
+	// Meters lists ids. If it is empty, Prefix chooses the meters, and an empty Prefix chooses all.
+	Meters []string
+	Prefix string
+	Cursor
+	// To must be final, which time is after a late window. If it is zero, the answer ends at the newest final time, or at the
+	// next multiple of Span if that is set and earlier.
+	To   time.Time
+	Span time.Duration
+	// LateOnly leaves out the readings that came on time.
+	LateOnly bool
+}
+
+// Changes returns the chosen readings, ordered by meter and then by time, with Posted set. If they are complete, the
+// Extent's Cursor asks for the next ones. Follow does that in a loop.
+func (c *Client) Changes(ctx context.Context, q ChangeQuery) (*Rows, error) {
+	values := Query{Meters: q.Meters, Prefix: q.Prefix, From: q.From, To: q.To}.Values()
+	if q.Cluster != "" {
+		values.Set("cluster", q.Cluster)
+	}
+	if q.Span != 0 {
+		values.Set("span", q.Span.String())
+	}
+	if q.LateOnly {
+		values.Set("late", "only")
+	}
+	return c.Ask(ctx, "changes", values)
+}
+
+// Cursor returns the place in the feed that follows a complete answer of Changes.
+func (e Extent) Cursor() Cursor { return Cursor{e.Cluster, e.To} }
+
+// Feed describes a consumer of the change feed. It gets the readings in batches, like transactions: any number of calls of
+// Store, and then one of Commit or of Rollback.
+type Feed struct {
+	// Meters, Prefix and LateOnly are as in ChangeQuery. Consumers share out a fleet by prefix, and each has its own cursor.
+	Meters   []string
+	Prefix   string
+	LateOnly bool
+
+	// Store takes a reading, which is valid only during the call. One that has gained fields comes again, whole, so it
+	// should replace any that has its meter and time.
+	Store func(*Row) error
+	// Commit must make the batch's readings durable together with the cursor, or else before it.
+	Commit func(Cursor) error
+	// Rollback, if set, hears why a batch was given up. Its readings will come again, so it must discard them unless
+	// Store replaces.
+	Rollback func(cause error) error
+
+	// Span is the most posted time in one batch. Follow takes less for a while after a batch has broken off.
+	Span time.Duration
+	// Every is how long Follow waits once it has caught up.
+	Every time.Duration
+}
+
+var errRereads = errors.New("the change feed asks for a range to be read afresh, which this version of the client cannot do")
+
+// Follow gives the feed's consumer every reading that is posted from the cursor on. After a restart, call it with the cursor
+// that was last committed. It outlasts outages and known losses, and returns only with the context's error, with one of the
+// consumer's, or with a final *Error. That has the Status 410 if the cursor has gone cold, and 409 if it is another cluster's.
+func (c *Client) Follow(ctx context.Context, at Cursor, feed Feed) error {
+	if at.From.IsZero() || feed.Store == nil || feed.Commit == nil || min(feed.Span, feed.Every) < 0 {
+		return errors.New("to follow the change feed, give a cursor with From, both Store and Commit, and no negative time")
+	}
+	const mostHalvings = 12
+	longest, halvings := cmp.Or(feed.Span, DefaultFeedSpan), 0
+	for {
+		span := max(longest>>halvings, time.Millisecond).Truncate(time.Millisecond)
+		b, err := c.consume(ctx, ChangeQuery{Meters: feed.Meters, Prefix: feed.Prefix, LateOnly: feed.LateOnly, Cursor: at, Span: span}, feed)
+		var pause time.Duration
+		switch {
+		case err != nil:
+			return err
+		case b.broken != nil && b.rows > 0:
+			// A batch that is too long for the query's timeout, or for the time between faults, would never end.
+			halvings, pause = min(halvings+1, mostHalvings), maxPause
+		case b.broken != nil:
+			pause = maxPause
+		case b.next.From.Equal(at.From) || b.next.From.UnixNano()%int64(span) != 0:
+			at, pause = b.next, cmp.Or(feed.Every, DefaultFeedEvery)
+		default:
+			at, halvings = b.next, max(halvings-1, 0)
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// A feedBatch is how one answer of the feed ended.
+type feedBatch struct {
+	rows   int
+	next   Cursor
+	broken error // if it is to be asked for again
+}
+
+// consume gives one answer to the consumer. An error is final.
+func (c *Client) consume(ctx context.Context, q ChangeQuery, feed Feed) (b feedBatch, err error) {
+	rows, failure := c.Changes(ctx, q)
+	final := failure != nil && !retryable(failure)
+	if failure == nil {
+		defer rows.Close()
+		for ; failure == nil && rows.Next(); b.rows++ {
+			failure = feed.Store(rows.Row())
+		}
+		if failure == nil && rows.Extent().rereads {
+			failure = errRereads
+		}
+		final, failure = failure != nil, cmp.Or(failure, rows.Err())
+	}
+	if failure == nil {
+		if b.next = rows.Extent().Cursor(); b.next.From.After(q.From) {
+			err = feed.Commit(b.next)
+		}
+		return b, err
+	}
+	if feed.Rollback != nil {
+		err = feed.Rollback(failure)
+	}
+	if b.broken = failure; final {
+		return b, errors.Join(failure, err)
+	}
+	return b, err
+}

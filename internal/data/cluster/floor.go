@@ -1,0 +1,14 @@
+package cluster
+
+import (
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+// FloorStep is how far a group's floor rises at a time.
+func (s *Settings) FloorStep() time.Duration { return s.LateWindow / 30 }
+
+// DueFloor returns the floor that closes the time which has left the late window. It follows cluster time alone, so floors
+// wait while control is away, and no store's own clock can make a point late.
+func (v *View) DueFloor() int64 { return point.AlignDown(v.Oldest(), int64(v.Settings.FloorStep())) }
