@@ -15,7 +15,8 @@ import (
 // Prune follows Record. It deletes the backups that a whole one replaced over Request.Keep ago, as far as they are in the
 // group's folder, and then the objects there that no manifest or loan names.
 func (b *Job) Prune() error {
-	if err := b.delete(b.Request.Parts[b.GroupID].Draft); err != nil || b.Request.Keep <= 0 {
+	own := b.Request.Parts[b.GroupID].Draft
+	if err := b.deleteListed(b.folder+draftPrefix, func(name string) bool { return name == own }); err != nil || b.Request.Keep <= 0 {
 		return err
 	}
 	return (&pruning{Job: b}).run(b.record(), nil)
