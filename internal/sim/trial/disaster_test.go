@@ -215,8 +215,10 @@ func (t *trial) loseEverything() {
 		claims := func(e *entry, acknowledged time.Duration) bool {
 			p := line.Place([]byte(e.meter), e.time)
 			onTime := acknowledged < time.Duration(e.time-sim.Epoch.UnixNano())+catalog.Grace(t.settings.LateWindow)-clockSlack
-			if p != nil && e.time < plan.CutOffs[p.Group] {
-				return true // Reads call that time complete.
+			if p != nil {
+				if from, cut := plan.CutOffs[p.Group]; !cut || e.time < from {
+					return true // Reads call that time complete.
+				}
 			}
 			stamped := time.Duration(e.time - sim.Epoch.UnixNano())
 			if plan.LateUntil != 0 && acknowledged >= max(stamped+t.settings.LateWindow, time.Duration(plan.LateUntil-sim.Epoch.UnixNano()))-clockSlack {
@@ -258,10 +260,11 @@ func (t *trial) planRestore(source *sim.Bucket, site uint64) *backup.Plan {
 	tier := backup.NewArchive(t, source.Objects)
 	plan, err := tier.PlanRestore(sourceURL, "", math.MaxInt64)
 	// A bucket that a drill also wrote until lately has two histories, and only an operator can choose. So has one with a
-	// drill at other addresses that could be the cluster after a move: it took points, or the cluster has moved too.
+	// drill at other addresses that could be the cluster after a move: it took points, the cluster has moved too, or wrong
+	// clocks have dated its manifests after the cluster's last.
 	drilled := t.disaster.drilled > 0
 	lately := drilled && t.Elapsed()-t.lagOf(source.Objects)-t.disaster.drilled < t.quietTime()
-	unclear := t.moving && (lately || t.disaster.rivalled || drilled && t.counts["fault: move"] > 0)
+	unclear := t.moving && (lately || t.disaster.rivalled || drilled && t.counts["fault: move"]+t.counts["fault: long jump of many clocks"] > 0)
 	if drilled && t.moving && !unclear {
 		t.counts["restores that must pass over an idle drill"]++
 	}
