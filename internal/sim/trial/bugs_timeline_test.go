@@ -16,6 +16,12 @@ var timelineBugs = []bug{
 	{"trust the pledges of some members", ordinary, []edit{
 		{"data/cluster/pledge.go", "pledge.Revision > v.Revision {\n\t\t\treturn", "pledge.Revision > v.Revision {\n\t\t\tcontinue"},
 	}},
+	{"pledge without proof after a start", directed(trialFolder, "TestOneOldDiskCannotForgetAFenceThatItGaveAlone"), []edit{
+		{"replication/pledge/proof.go", "k.confirmed.Load() || mark.Boot == 1 {", "mark.Disk != 0 {"},
+	}},
+	{"fence alone beside a deposit", directed(trialFolder, "TestAStoreDoesNotFenceAloneWhileItsPeersHoldItsDeposit"), []edit{
+		{"replication/pledge/deposit.go", "account.state != withdrawn || ", ""},
+	}},
 	{"read from a stale timeline", ordinary, []edit{
 		{"replication/member/fresh.go", "view.Formed() && sel.To <= view.Horizon()", "view.Formed()"},
 	}},
