@@ -110,7 +110,7 @@ func (s *Store) OpenMachine(r *consensus.Replica, dir string, encoded []byte) (c
 	if err != nil {
 		return nil, err
 	}
-	m.recovery = s.Recovery.NewReplica(r, m.engine)
+	m.recovery = s.Recovery.NewReplica(r, m.engine, m.storeLate)
 	s.noteSource(r.Group, nil)
 	m.startChores()
 	return m, nil

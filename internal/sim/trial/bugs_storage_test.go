@@ -55,10 +55,10 @@ var storageBugs = []bug{
 		{"storage/catalog/mirror.go", " && c.live(old.Name) < 0", ""},
 	}},
 	{"salvage adds a point that the blocks have", late, []edit{
-		{"storage/hot/closed.go", "c.found(i, series, row)", "_ = row"},
+		{"storage/hot/annex/compare.go", "c.take(numbers[0], series)", "_ = numbers"},
 	}},
-	{"a checkpoint does not write an added layer", directed("storage/hot", "TestPointsOfSealedTimeAreAddedOnce"), []edit{
-		{"storage/hot/sealed/added.go", "s.unwritten[b.Name] = bodies[i]", ""},
+	{"a checkpoint does not write an added layer", directed("storage/hot", "TestLayersThatAnEarlierReleaseAddedAreReplayedOnceAndFolded"), []edit{
+		{"storage/hot/sealed/legacy.go", "s.unwritten[b.Name] = bodies[i]", ""},
 	}},
 	{"a later loss leaves out what salvage had added", directed("sim/trial", "TestPointsThatWereAddedAndThenRolledBackAreDeclared"), []edit{
 		{"role/store/recovery.go", "Final: m.Catalog().Below", "Final: m.engine.Floor()"},
@@ -66,8 +66,20 @@ var storageBugs = []bug{
 	{"cold history that comes back excuses an earlier loss", directed("sim/trial", "TestColdHistoryThatComesBackHidesNoEarlierLoss"), []edit{
 		{"role/store/recovery/reclaim.go", "min(below, c.LostAncestry.WholeBelow(gap.Shown))", "min(below)"},
 	}},
-	{"an addition overlooks another", directed("storage/hot", "TestPointsOfSealedTimeAreAddedOnce"), []edit{
-		{"storage/catalog/added.go", " || !slices.Equal(Names(c.BlocksIn(e.From, e.To)), e.Inputs)", ""},
+	{"a loss leaves out late points", directed("sim/trial", "TestALatePointThatIsRolledBackIsDeclared"), []edit{
+		{"replication/consensus/echo.go", "len(r.lineage)-1)].Final", "len(r.lineage)-1)].Floor"},
+	}},
+	{"salvage passes over a copy's annexes", directed("sim/trial", "TestLatePointsThatOnlyACopyHoldsAreSalvaged/from_its_checkpoint"), []edit{
+		{"role/store/recovery/salvage.go", "err == nil && c.Below < from", "false"},
+	}},
+	{"salvage passes over a copy's postings", directed("sim/trial", "TestLatePointsThatOnlyACopyHoldsAreSalvaged/from_its_log"), []edit{
+		{"role/store/recovery/replay.go", "void != nil && r.exact && r.fromState", "true"},
+	}},
+	{"salvage stores a void posting", directed("sim/trial", "TestSalvageStoresNothingOfAVoidPosting"), []edit{
+		{"role/store/recovery/replay.go", " || void != nil && r.exact && r.fromState", ""},
+	}},
+	{"an addition overlooks another", directed("storage/hot", "TestLayersThatAnEarlierReleaseAddedAreReplayedOnceAndFolded"), []edit{
+		{"storage/catalog/legacy_added.go", " || !slices.Equal(Names(c.BlocksIn(e.From, e.To)), e.Inputs)", ""},
 	}},
 	{"store a resent point again", ordinary, []edit{
 		{"storage/hot/window/load.go", "w.blindBelow = v.filesBelow", "if v != nil {\nreturn\n}"},

@@ -14,14 +14,15 @@ import (
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
-// salvageEntries has a store salvage a copy of a group whose log has only those entries, none of which the group holds.
-func (r *ruin) salvageEntries(group timeline.GroupID, entries ...[]byte) (leftover quarantine.Leftover) {
-	surplus := quarantine.Surplus{Group: group, Dir: "aside", Replay: func(apply func([]byte, bool, bool) error) (err error) {
+// salvage has a store salvage a copy whose log has only some entries, none of which the group holds. They are exact if they are all
+// that follows the copy's state.
+func (r *ruin) salvage(surplus quarantine.Surplus, exact bool, entries ...[]byte) (leftover quarantine.Leftover) {
+	surplus.Dir, surplus.Replay = "aside", func(apply func([]byte, bool, bool) error) (err error) {
 		for i := 0; i < len(entries) && err == nil; i++ {
-			err = apply(entries[i], true, false)
+			err = apply(entries[i], true, exact)
 		}
 		return err
-	}}
+	}
 	h := r.stores[2]
 	r.await("salvaging", recoveryLimit, func() error {
 		return r.ask(h, func() (err error) {
@@ -36,7 +37,7 @@ func TestSalvageLeavesOverTheTimeOfAnEntryThatItCannotRead(test *testing.T) {
 	stage(test, shortWindow, false, func(r *ruin) {
 		r.writeOnce()
 		for _, data := range []string{"\xc8 of a later program", "\x02 short", "\x03 no edit", "\x01\x03\x03 cut short"} {
-			leftover := r.salvageEntries(r.firstGroup(), []byte(data))
+			leftover := r.salvage(quarantine.Surplus{Group: r.firstGroup()}, false, []byte(data))
 			if leftover.From > r.Now()-int64(time.Hour) || leftover.Until < r.Now() {
 				test.Errorf("the entry %q leaves only %+v over", data, leftover)
 			}
@@ -105,7 +106,7 @@ func TestAFoldedPointThatMayHaveStrayedIsLeftOver(test *testing.T) {
 		points.Add(uint32(p.ID), []byte(r.meters[0]), at, slices.Repeat([]point.Value{point.FromFloat(1)}, points.Fields))
 		r.foldSchemes()
 		r.Sleep(witnessTime) // until the stores have heard of the fold
-		if leftover := r.salvageEntries(p.Group, points.Encode([]byte{1})); leftover.From != at || leftover.Until != at+1 {
+		if leftover := r.salvage(quarantine.Surplus{Group: p.Group}, false, points.Encode([]byte{1})); leftover.From != at || leftover.Until != at+1 {
 			test.Errorf("%+v is left over of a point at %d", leftover, at)
 		}
 	})

@@ -3,6 +3,7 @@ package hot
 import (
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/entry"
@@ -37,6 +38,15 @@ func (e *Engine) Post(p entry.Posting) (taken bool, err error) {
 	return err == nil, err
 }
 
+// AnnexOf returns what a catalog lists for a posting that takes effect.
+func (e *Engine) AnnexOf(p entry.Posting) (catalog.Annex, error) {
+	file, err := annex.Of(p, e.cfg.Fields, e.cfg.Shared.cache)
+	if err != nil {
+		return catalog.Annex{}, err
+	}
+	return file.Annex, nil
+}
+
 // PostedBy returns the whole points of a posting, whether or not it takes effect.
 func (e *Engine) PostedBy(p entry.Posting) (*batch.Points, error) {
 	file, err := annex.Of(p, e.cfg.Fields, e.cfg.Shared.cache)
@@ -65,15 +75,40 @@ func (s *Snapshot) Floor() int64 { return s.floor }
 
 // CompareLate judges late points by the rules of Apply, as annex.Closed.Compare says. The snapshot must lack no block.
 func (s *Snapshot) CompareLate(points annex.Batch) (*entry.Posting, error) {
-	v := s.version
-	if v == nil {
+	if s.version == nil {
 		return nil, ErrClosed
 	}
+	return s.closed().Compare(points)
+}
+
+func (s *Snapshot) closed() annex.Closed {
+	v := s.version
 	onTime := []annex.Source{{From: max(v.Sealed, s.open.Oldest()), To: math.MaxInt64, Scan: s.open.Scan}}
 	for _, b := range v.Closed {
 		onTime = append(onTime, annex.Source{From: b.Info().From, To: b.Info().To, Scan: b.Scan})
 	}
-	return annex.Closed{Catalog: v.Catalog, Floor: s.floor, OnTime: onTime, Annexes: s.annexes}.Compare(points)
+	return annex.Closed{Catalog: v.Catalog, Floor: s.floor, OnTime: onTime, Annexes: s.annexes}
+}
+
+// Recognize looks for the points whose outcome is TooOld, in all of hot time. One becomes a Repeat if the snapshot has all its values,
+// and a Conflict if it has another in some field. The others stay as they are. The snapshot must lack no block.
+func (s *Snapshot) Recognize(points *batch.Points, outcomes []point.Outcome, job *sched.Job) error {
+	if s.version == nil {
+		return ErrClosed
+	}
+	if !slices.Contains(outcomes, point.TooOld) {
+		return nil
+	}
+	// Nothing is posted, so time that is shut or still open can be compared too.
+	all, found := s.closed(), make([]point.Outcome, len(outcomes))
+	all.Catalog, all.Floor = &catalog.Catalog{Below: all.Catalog.Below}, slices.Max(points.Times)+1
+	_, err := all.Compare(annex.Batch{Points: points, Outcomes: found, Job: job})
+	for i := 0; err == nil && i < len(found); i++ {
+		if outcomes[i] == point.TooOld && found[i] != point.Stored {
+			outcomes[i] = found[i]
+		}
+	}
+	return err
 }
 
 // Changes returns the selected points that were posted in a span, in order of meter and timestamp. Each piece has one more column after

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
@@ -20,16 +21,18 @@ var errReclaiming = rpc.Errorf(rpc.Unavailable, "the group was rebuilt or restor
 // Replica is the part of recovery that belongs to one open state machine.
 type Replica struct {
 	*Service
-	replica *consensus.Replica
-	engine  *hot.Engine
+	replica   *consensus.Replica
+	engine    *hot.Engine
+	storeLate func(*batch.Points) ([]point.Outcome, error)
 
 	expected   expected
 	undeclared atomic.Pointer[cluster.Gap] // what a stranded copy has left
 }
 
-// NewReplica returns the Replica for a state machine that has opened an engine.
-func (s *Service) NewReplica(r *consensus.Replica, engine *hot.Engine) *Replica {
-	return &Replica{Service: s, replica: r, engine: engine}
+// NewReplica returns the Replica for a state machine that has opened an engine. storeLate has the group store points below its floor,
+// whatever their age, and returns their outcomes.
+func (s *Service) NewReplica(r *consensus.Replica, engine *hot.Engine, storeLate func(*batch.Points) ([]point.Outcome, error)) *Replica {
+	return &Replica{Service: s, replica: r, engine: engine, storeLate: storeLate}
 }
 
 func (m *Replica) group() *cluster.Group { return &m.agent.View().Groups[m.replica.Group] }

@@ -14,12 +14,14 @@ type replayer struct {
 	*salvager
 	// surplus is set if the group may lack the present entry, and exact if the replay has had all that came before it.
 	surplus, exact bool
-	points         batch.Points
-	outcomes       []point.Outcome
+	// fromState is set if the replay began at a checkpoint. A restored group's log does not begin with an empty catalog.
+	fromState bool
+	points    batch.Points
+	outcomes  []point.Outcome
 }
 
 func (v *salvager) replay(surplus quarantine.Surplus) error {
-	r := &replayer{salvager: v}
+	r := &replayer{salvager: v, fromState: len(surplus.State) > 0}
 	return surplus.Replay(func(data []byte, isSurplus, exact bool) error {
 		v.job.Yield()
 		r.surplus, r.exact = isSurplus, exact
@@ -66,7 +68,7 @@ func (r *replayer) Floor(e entry.Floor) error {
 	return nil
 }
 
-// Edit follows the copy's catalog, and offers the points that an earlier salvage had given the copy.
+// Edit follows the copy's catalog, and offers the points that an earlier release's salvage had given the copy.
 func (r *replayer) Edit(e entry.Edit) error {
 	next, _, err := r.catalog.Apply(e.Encoded, r.engine.Floor())
 	if err != nil {
@@ -76,21 +78,34 @@ func (r *replayer) Edit(e entry.Edit) error {
 		return nil
 	}
 	points, err := r.engine.AddedBy(e.Encoded)
-	for i := 0; err == nil && i < points.Len(); i++ {
-		err = r.offer(points.Partitions[i], points.Meter(i), points.Times[i], points.ValuesOf(i))
+	if err != nil {
+		return err
 	}
-	return err
+	return r.offerAll(points)
 }
 
-// Posting offers the late points that the entry stored, or would have if nothing had overtaken it.
+// Posting follows the copy's catalog, and offers the late points that the entry stored. A void one is passed over only if the replay
+// is sure of that: its points may later have been refused, but otherwise they may have been acknowledged.
 func (r *replayer) Posting(e entry.Posting) error {
-	if !r.surplus {
+	posted, err := r.engine.AnnexOf(e)
+	if err != nil {
+		return r.unreadable(err)
+	}
+	next, void := r.catalog.Post(posted, e.After, r.engine.Floor())
+	if void == nil {
+		r.catalog = next
+	}
+	if !r.surplus || void != nil && r.exact && r.fromState {
 		return nil
 	}
 	points, err := r.engine.PostedBy(e)
 	if err != nil {
 		return r.unreadable(err)
 	}
+	return r.offerAll(points)
+}
+
+func (r *replayer) offerAll(points *batch.Points) (err error) {
 	for i := 0; err == nil && i < points.Len(); i++ {
 		err = r.offer(points.Partitions[i], points.Meter(i), points.Times[i], points.ValuesOf(i))
 	}

@@ -24,13 +24,14 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
-// Salvage writes again the points that a copy holds and its group lacks. They take the ordinary way through the log,
-// so a repeat stores nothing and the first value stands. The leader compares those below the floor with its blocks, and adds
-// the missing ones as layers. A point that is cold, or whose value clashes, stays in the copy, and its span stays declared.
+// Salvage writes again the points that a copy holds and its group lacks. They take the ways of ordinary live and late writes,
+// so a repeat stores nothing and the first value stands. A point that is cold, or whose value clashes, stays in the copy, and its
+// time stays declared.
 
 const (
-	salvageBatchPoints = 8192
-	salvageTimeout     = 10 * time.Second
+	// A batch that ends in closed time is larger, since it is not compared within Apply and becomes a file.
+	openBatchPoints, closedBatchPoints = 8 << 10, 32 << 10
+	salvageTimeout                     = 10 * time.Second
 	// salvageDue is how long salvage makes do with the time that live writes leave.
 	salvageDue = 30 * time.Second
 	// Points that the group cannot take yet are offered again after a salvageRetries part of the late window.
@@ -56,6 +57,7 @@ type salvager struct {
 	leftover  quarantine.Leftover
 	group     timeline.GroupID // the copy's
 	rebuiltAt int64            // as the copy knew it
+	floor     int64            // the group's, when the salvage began
 	damaged   []string         // the copy's files that the engine lacks
 	deferred  bool             // some have to be offered again
 	// committed is set while the points that wait are the checkpoint's.
@@ -75,7 +77,7 @@ func (s *Service) Salvage(surplus quarantine.Surplus) (quarantine.Leftover, erro
 			return leftover, err
 		}
 		name := path.Base(corrupt.Path)
-		if surplus.InCheckpoint && catalog.IsBlock(name) && !slices.Contains(fetched, name) {
+		if surplus.InCheckpoint && (catalog.IsBlock(name) || catalog.IsAnnex(name)) && !slices.Contains(fetched, name) {
 			err := s.mendCopy(surplus, name)
 			if fetched = append(fetched, name); err == nil {
 				continue
@@ -87,7 +89,7 @@ func (s *Service) Salvage(surplus quarantine.Surplus) (quarantine.Leftover, erro
 	}
 }
 
-// mendCopy replaces a damaged block in the links to a copy by the cold store's. It fails with objstore.ErrDamaged if that has none.
+// mendCopy replaces a damaged block or annex in the links to a copy by the cold store's. It fails with objstore.ErrDamaged if that has none.
 func (s *Service) mendCopy(surplus quarantine.Surplus, name string) error {
 	view := s.agent.View()
 	own, err := s.store.CatalogOfCopy(surplus)
@@ -120,7 +122,9 @@ func (s *Service) groupsCatalog(group timeline.GroupID) (*catalog.Catalog, error
 
 func (s *Service) salvageWithout(damaged []string, surplus quarantine.Surplus) (quarantine.Leftover, error) {
 	settings := &s.agent.View().Settings
-	v := &salvager{Service: s, group: surplus.Group, rebuiltAt: surplus.RebuiltAt, fields: len(settings.Fields), waiting: map[timeline.GroupID]*batch.Points{}}
+	v := &salvager{
+		Service: s, group: surplus.Group, rebuiltAt: surplus.RebuiltAt, floor: surplus.Floor, fields: len(settings.Fields), waiting: map[timeline.GroupID]*batch.Points{},
+	}
 	var err error
 	v.engine, err = s.store.OpenCopy(surplus, damaged)
 	if err != nil {
@@ -131,7 +135,7 @@ func (s *Service) salvageWithout(damaged []string, surplus quarantine.Surplus) (
 	v.job = s.host.Scheduler.Begin(sched.CatchUp, salvageDue)
 	defer v.job.End()
 	if surplus.InCheckpoint {
-		err = v.offerCheckpoint(surplus.Parting, surplus.Floor)
+		err = v.offerCheckpoint(surplus.Parting)
 	}
 	if err == nil {
 		err = v.replay(surplus)
@@ -148,9 +152,9 @@ func (s *Service) salvageWithout(damaged []string, surplus quarantine.Surplus) (
 	return v.leftover, err
 }
 
-// offerRemains offers what the damaged files still hold from a time on, and leaves over the time of each that may have held more.
-func (v *salvager) offerRemains(from int64) error {
-	whole, err := v.engine.Remains(func(series *point.Series) error { return v.offerSeries(series, from) })
+// offerRemains offers the hot points that the damaged files still hold, and leaves over the time of each that may have held more.
+func (v *salvager) offerRemains(hotFrom int64) error {
+	whole, err := v.engine.Remains(func(series *point.Series) error { return v.offerSeries(series, hotFrom) })
 	for _, name := range v.damaged {
 		if !slices.Contains(whole, name) {
 			from, until := v.engine.SpanOf(name)
@@ -160,39 +164,39 @@ func (v *salvager) offerRemains(from int64) error {
 	return err
 }
 
-// offerCheckpoint offers the checkpoint's points of the time that has changed since the parting, and leaves over what is cold of that.
-// Open time goes first, before it closes. Closed time goes a block at a time, so that a batch makes few layers.
-func (v *salvager) offerCheckpoint(parting durable.Floors, floor int64) error {
+// offerCheckpoint offers the points that the checkpoint has gained since the parting, and leaves over the cold time that may have such points.
+func (v *salvager) offerCheckpoint(parting durable.Floors) error {
 	snap := v.engine.Snapshot()
 	defer snap.Release()
 	v.committed = true
 	defer func() { v.committed = false }()
-	from := snap.Catalog().ChangedFrom(parting.Floor)
+	c := snap.Catalog()
+	from := c.ChangedFrom(parting.Floor)
 	coldFrom := from
-	if from < parting.Floor { // The catalog forgets where points were added once that time is cold.
+	if from < parting.Floor || c.Posted >= parting.Floor { // Cold time does not show which of its points came late.
 		coldFrom = min(from, parting.Final)
 	}
-	for _, segment := range snap.Catalog().Segments {
+	for _, segment := range c.Segments {
 		if segment.To > coldFrom {
 			v.leftover.Cover(max(coldFrom, segment.From), segment.To)
 		}
 	}
-	until := max(from, floor)
-	err := v.scan(snap.Scan(point.Selector{From: until, To: math.MaxInt64}))
+	// Open time goes first, before it closes.
+	open := max(from, v.floor)
+	err := v.scan(snap.Scan(point.Selector{From: open, To: math.MaxInt64}))
 	if err == nil {
-		err = v.offerRemains(max(from, snap.Catalog().Below))
+		err = v.scan(snap.Scan(point.Selector{From: from, To: open}))
 	}
-	starts := []int64{from}
-	for _, b := range snap.Catalog().BlocksIn(from, until) {
-		if !b.Late && b.From > from {
-			starts = append(starts, b.From)
-		}
+	if err == nil && c.Below < from {
+		// Older points may have come late. Every posting since the parting is dated at or after the floor of that moment.
+		posted := point.Span{From: max(parting.Floor, c.Below), To: math.MaxInt64}
+		err = v.scan(snap.Changes(point.Selector{From: c.Below, To: from}, posted, true))
 	}
-	for _, start := range slices.Backward(starts) {
-		if err == nil {
-			err = v.scan(snap.Scan(point.Selector{From: start, To: until}))
-		}
-		until = start
+	if err == nil {
+		err = v.offerRemains(c.Below)
+	}
+	if err == nil {
+		err = v.sendAll()
 	}
 	return err
 }
@@ -261,7 +265,7 @@ func (v *salvager) offer(partition uint32, meter []byte, stamp int64, values []p
 	}
 	points := v.waiting[p.Group]
 	points.Add(uint32(p.ID), meter, stamp, values)
-	if points.Len() < salvageBatchPoints {
+	if points.Len() < openBatchPoints || stamp < v.floor && points.Len() < closedBatchPoints {
 		return nil
 	}
 	return v.send(p.Group)
@@ -300,7 +304,7 @@ func (v *salvager) send(group timeline.GroupID) (err error) {
 	for i, outcome := range outcomes {
 		switch point.Outcome(outcome) {
 		case point.Repeat, point.Stored:
-		case point.Unavailable:
+		case point.Unavailable, point.Overloaded:
 			v.deferred = true
 		default:
 			v.leftover.Cover(points.Times[i], points.Times[i]+1)

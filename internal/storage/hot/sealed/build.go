@@ -19,7 +19,6 @@ type build struct {
 	name     string        // of the block, if it has been made before
 	suffix   string        // of its label
 	mixed    bool          // see catalog.Block
-	amended  bool          // it has values that were never in the log
 	within   time.Duration // when it is overdue
 
 	feed    func(*block.Writer[point.Series]) feed // nil if there is no block to make
@@ -94,7 +93,7 @@ func (s *Shelf) write(b *build) (made []catalog.Block, err error) {
 		return nil, err
 	}
 	entry, err := s.stage(name)
-	entry.Mixed, entry.Reclaimed = b.mixed, b.amended
+	entry.Mixed = b.mixed
 	return []catalog.Block{entry}, err
 }
 

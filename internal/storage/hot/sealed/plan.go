@@ -106,12 +106,6 @@ func (s *Shelf) planMerge(v *Version) *build {
 	if upload := c.Intent(catalog.Uploading); upload != nil {
 		hotFrom = max(hotFrom, upload.Until)
 	}
-	if s.mergesWait(c) {
-		return nil
-	}
-	if b := s.planAmend(v, hotFrom); b != nil {
-		return b
-	}
 	if stack := stackToFold(c, hotFrom); stack != nil {
 		from, to := catalog.StackOf(stack[0], stack)
 		return s.mergeOf(v, from, to, stack)

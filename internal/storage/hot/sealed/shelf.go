@@ -11,7 +11,6 @@ import (
 	"path"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -137,19 +136,17 @@ type Shelf struct {
 	lanes  struct{ sealing, merging, reclaiming lane }
 
 	// mu also makes the boundary between the blocks and the window move in one step.
-	mu         sync.Mutex
-	current    *Version
-	staged     map[string]*Block // here and open, and not yet in current
-	owned      map[string]bool   // the files that Sweep may remove
-	claimed    map[string]bool   // the labels of the files that some task is making, offering or removing
-	surplus    error             // why some blocks here cannot give way to the catalog's
-	changed    bool              // files have come or gone since the last Freeze
-	durable    []string          // the blocks of the last checkpoint
-	unwritten  map[string][]byte // the added layers that no checkpoint has
-	mergeAfter time.Duration     // when none has been added for a while
-	amendments map[amendment][]point.Value
-	unsealed   int64
-	written    int64
+	mu        sync.Mutex
+	current   *Version
+	staged    map[string]*Block // here and open, and not yet in current
+	owned     map[string]bool   // the files that Sweep may remove
+	claimed   map[string]bool   // the labels of the files that some task is making, offering or removing
+	surplus   error             // why some blocks here cannot give way to the catalog's
+	changed   bool              // files have come or gone since the last Freeze
+	durable   []string          // the blocks of the last checkpoint
+	unwritten map[string][]byte // the added layers that no checkpoint has
+	unsealed  int64
+	written   int64
 }
 
 // Open reads only the indexes of the saved blocks.

@@ -7,8 +7,8 @@ import (
 	"strings"
 )
 
-// Salvage may find points of time that is sealed already. The leader compares them with the blocks, and commits the new ones
-// as small layers. Their bytes are in the edit, so a replica has them as soon as it applies that.
+// Earlier releases committed salvaged points of sealed time as small layers, whose bytes are in the edit. Those edits are still
+// replayed, and such points now go into annexes.
 
 // AddedSuffix ends the label of such a layer.
 const AddedSuffix = "-added"
@@ -34,7 +34,7 @@ func (c *Catalog) noteAdded(from, floor int64) {
 	c.AddedFrom, c.AddedUnder = min(c.AddedFrom, from), floor
 }
 
-// ChangedFrom returns a time below which no point has been stored since the group's floor was the given one.
+// ChangedFrom returns a time below which no block has gained a point since the group's floor was the given one.
 func (c *Catalog) ChangedFrom(floor int64) int64 {
 	if c.AddedUnder > 0 && floor <= c.AddedUnder {
 		return min(floor, c.AddedFrom)

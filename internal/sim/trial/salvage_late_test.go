@@ -1,0 +1,105 @@
+package trial
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	logentry "github.com/veltra-grid/wattshed/internal/data/entry"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
+	"github.com/veltra-grid/wattshed/internal/sim"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/annex"
+)
+
+// stageLate runs a script on a cluster that takes late points, and has closed some time. writeLate stores a point of every meter there.
+func stageLate(test *testing.T, script func(r *ruin, writeLate func())) {
+	for _, cold := range []bool{false, true} {
+		test.Logf("with a cold store: %v", cold)
+		stage(test, shortWindow, cold, func(r *ruin) {
+			r.changeSettings(func(s *cluster.Settings) { s.HotRetention, s.MaxAge = time.Hour, time.Hour })
+			closed := r.Now()
+			r.writeFor(6*shortWindow, time.Second)
+			r.changeLeaders(1) // so that a leadership has a floor above that time
+			script(r, func() {
+				closed++
+				var lines []line
+				for _, meter := range r.meters {
+					lines = append(lines, line{entry: r.newPoint(meter, closed)})
+				}
+				r.await("taking late points", recoveryLimit, func() error {
+					return r.ask(r.writer, func() error { return r.write(r.writer, lines) })
+				})
+			})
+		})
+	}
+}
+
+func TestALatePointThatIsRolledBackIsDeclared(test *testing.T) {
+	stageLate(test, func(r *ruin, writeLate func()) {
+		var images []sim.Image
+		for _, h := range r.stores {
+			images = append(images, h.machine.Disk.Copy())
+		}
+		writeLate()
+		r.whileOff(func(i int, d *sim.Disk) { d.Restore(images[i]) })
+		r.awaitWhole()
+		r.awaitSurvey("declaring the loss", func(missing, _ int) bool { return missing == len(r.meters) })
+	})
+}
+
+func TestLatePointsThatOnlyACopyHoldsAreSalvaged(test *testing.T) {
+	for name, later := range map[string]time.Duration{"from its log": 0, "from its checkpoint": time.Second} {
+		test.Run(name, func(test *testing.T) {
+			stageLate(test, func(r *ruin, writeLate func()) {
+				r.loseFrom(func() {
+					writeLate()
+					r.writeFor(later, 50*time.Millisecond)
+				})
+				r.awaitSurvey("declaring the loss", func(missing, _ int) bool { return missing >= len(r.meters) })
+				r.stores[0].keptDown--
+				r.awaitSurvey("serving everything", nothingLost)
+			})
+		})
+	}
+}
+
+func TestADamagedAnnexOnEveryStoreCostsNoSoundPage(test *testing.T) {
+	stageLate(test, func(r *ruin, writeLate func()) {
+		writeLate()
+		r.writeFor(time.Second, 50*time.Millisecond)
+		r.whileOff(func(i int, d *sim.Disk) {
+			file := largestFile(r.stores[i], fmt.Sprintf("groups/%d/annex-", r.firstGroup()))
+			d.FlipBit(file, d.Files()[file]-12)
+		})
+		r.Sleep(4 * witnessTime)
+		r.awaitSurvey("serving everything", nothingLost)
+	})
+}
+
+// The sender of the void posting's value was later told of a conflict.
+func TestSalvageStoresNothingOfAVoidPosting(test *testing.T) {
+	stage(test, shortWindow, false, func(r *ruin) {
+		e := r.newPoint(r.meters[0], r.Now())
+		r.writeFor(4*shortWindow, time.Second)
+		post := func(voltage float64, after uint64) []byte {
+			points := batch.Points{Fields: len(r.settings.Fields)}
+			points.Add(1, []byte(e.meter), e.time, []point.Value{point.FromFloat(voltage), point.FromFloat(e.load), point.Missing})
+			empty := annex.Closed{Catalog: &catalog.Catalog{Postings: after}, Floor: e.time + 1, Annexes: new(annex.Version)}
+			posting, err := empty.Compare(annex.Batch{Points: &points, Outcomes: make([]point.Outcome, 1), Now: r.Now()})
+			r.check("an annex", err)
+			return posting.Encode()
+		}
+		e.open[0]++
+		entries := [][]byte{logentry.Floor{Time: e.time + 1}.Encode(), post(e.voltages[1], 7), post(e.voltages[0], 0)}
+		leftover := r.salvage(quarantine.Surplus{Group: r.firstGroup(), State: []byte(`{"Version":2}`)}, true, entries...)
+		if leftover.Until != 0 {
+			test.Errorf("%+v is left over", leftover)
+		}
+		e.stored = r.Elapsed()
+		r.awaitSurvey("serving the value that was stored", nothingLost)
+	})
+}
