@@ -15,8 +15,15 @@ import (
 // stage plays a script on three stores, with control apart. Three more stores wait for a rebuilding.
 func stage(test *testing.T, lateWindow time.Duration, cold bool, script func(*ruin)) {
 	test.Helper()
+	stageAs(test, ruin{staysHot: !cold, goesCold: cold}, lateWindow, script)
+}
+
+// stageAs is stage for a ruin with some of its choices made.
+func stageAs(test *testing.T, chosen ruin, lateWindow time.Duration, script func(*ruin)) {
+	test.Helper()
 	err := sim.Run(1, func(w *sim.World) {
-		r := &ruin{trial: &trial{site: newSite(w, nil), counts: map[string]int{}}, keptBefore: never, staysHot: !cold, goesCold: cold}
+		r := &chosen
+		r.trial, r.keptBefore = &trial{site: newSite(w, nil), counts: map[string]int{}}, never
 		r.form(true, lateWindow)
 		r.spares = r.with(cluster.Store)[len(r.stores):]
 		for _, h := range r.spares {

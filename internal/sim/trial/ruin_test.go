@@ -49,6 +49,8 @@ type ruin struct {
 	owed int
 	// A trial with a short late window may have a cold store, unless staysHot or goesCold decides.
 	staysHot, goesCold bool
+	// maxAge is the hot retention of a trial whose writer sends points of any hot time, and otherwise 0.
+	maxAge time.Duration
 }
 
 type ruinKind struct {
@@ -102,13 +104,16 @@ func TestAGroupThatWasGivenUpGetsItsWholePastBack(test *testing.T) {
 func (t *trial) runRuin(seed uint64) {
 	kinds := aimed(ruins, func(k ruinKind) string { return k.name })
 	r, kind := &ruin{trial: t, keptBefore: never}, kinds[seed%uint64(len(kinds))]
-	if seed >= firstLateSeed {
+	if seed >= firstLateSeed && seed < firstBacklogSeed || seed >= firstBacklogSeed && t.Chance(0.25) {
 		kind = ruinKind{lateReturn, (*ruin).returnLate}
 	}
 	t.counts["ruin: "+kind.name]++
 	lateWindow := pick(t.World, salvageWindow, salvageWindow, shortWindow)
 	if kind.name == lateReturn {
 		lateWindow, r.staysHot = shortWindow, t.Chance(0.7)
+	}
+	if seed >= firstBacklogSeed {
+		lateWindow, r.maxAge = shortWindow, pick(t.World, 3*shortWindow, 10*time.Minute)
 	}
 	r.form(kind.name == "group given up while cut off", lateWindow)
 	t.Go(r.keepWriting)
@@ -147,6 +152,9 @@ func (r *ruin) form(wide bool, lateWindow time.Duration) {
 	if s := &r.settings; s.LateWindow < salvageWindow && (r.Chance(0.7) || r.goesCold) && !r.staysHot {
 		s.ColdURL, s.HotRetention, s.ColdBucket = "simulated", 2*s.LateWindow, time.Second
 	}
+	if r.maxAge != 0 {
+		r.settings.HotRetention, r.settings.MaxAge = r.maxAge, r.maxAge
+	}
 	r.meters, r.ledger = []string{"a", "b", "k", "m", "x", "z"}, newLedger(time.Second)
 	r.site.form(r.settings, []string{"b", "m"}, formLimit)
 	r.await("becoming whole", formLimit, r.whole)
@@ -160,6 +168,9 @@ func (r *ruin) keepWriting() {
 		var lines []line
 		for range 1 + r.Random.IntN(4) {
 			late := r.Between(0, pick(r.World, time.Millisecond, 4*time.Second))
+			if r.maxAge != 0 && r.Chance(0.3) {
+				late = r.Between(0, r.maxAge)
+			}
 			if e := r.newPoint(pick(r.World, r.meters...), r.Now()-int64(late)); e != nil {
 				lines = append(lines, line{entry: e})
 			}

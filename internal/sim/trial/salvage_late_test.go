@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	logentry "github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
@@ -15,12 +14,18 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot/annex"
 )
 
+// From firstBacklogSeed on, a ruinous trial's writer also sends points of any hot time.
+const firstBacklogSeed = 5_000_000_001
+
+func TestNoLatePointIsLostInSilence(t *testing.T) {
+	requirePromises(t, firstBacklogSeed-1+*firstSeed, ruinousSeeds**seedCount/fullSeeds)
+}
+
 // stageLate runs a script on a cluster that takes late points, and has closed some time. writeLate stores a point of every meter there.
 func stageLate(test *testing.T, script func(r *ruin, writeLate func())) {
 	for _, cold := range []bool{false, true} {
 		test.Logf("with a cold store: %v", cold)
-		stage(test, shortWindow, cold, func(r *ruin) {
-			r.changeSettings(func(s *cluster.Settings) { s.HotRetention, s.MaxAge = time.Hour, time.Hour })
+		stageAs(test, ruin{staysHot: !cold, goesCold: cold, maxAge: time.Hour}, shortWindow, func(r *ruin) {
 			closed := r.Now()
 			r.writeFor(6*shortWindow, time.Second)
 			r.changeLeaders(1) // so that a leadership has a floor above that time
@@ -46,7 +51,6 @@ func TestALatePointThatIsRolledBackIsDeclared(test *testing.T) {
 		}
 		writeLate()
 		r.whileOff(func(i int, d *sim.Disk) { d.Restore(images[i]) })
-		r.awaitWhole()
 		r.awaitSurvey("declaring the loss", func(missing, _ int) bool { return missing == len(r.meters) })
 	})
 }
@@ -76,7 +80,7 @@ func TestADamagedAnnexOnEveryStoreCostsNoSoundPage(test *testing.T) {
 			d.FlipBit(file, d.Files()[file]-12)
 		})
 		r.Sleep(4 * witnessTime)
-		r.awaitSurvey("serving everything", nothingLost)
+		r.awaitSurvey("serving everything", func(missing, _ int) bool { return missing == 0 })
 	})
 }
 
