@@ -57,9 +57,11 @@ var replicationBugs = []bug{
 	{"rebuild from a doubtful copy and declare nothing", ruinous, []edit{
 		{"role/control/recover.go", "gap := w.gap(); gap.Needed > 0", "gap := w.gap(); false"},
 	}},
-	{"salvage forgets the points that were too old", late, []edit{
-		{"role/store/recovery/salvage.go", "			v.deferred = true\n", ""},
+	{"salvage forgets the points that were too old", directed("sim/trial", "TestSalvageLeavesOverAPointWhoseTimeHasGoneCold"), []edit{
 		{"role/store/recovery/salvage.go", "case point.Repeat, point.Stored:", "case point.Repeat, point.Stored, point.TooOld:"},
+	}},
+	{"salvage takes closed points for repeats", late, []edit{
+		{"role/store/recovery/intake.go", "err = in.post(m, places)", "for _, i := range places {\nin.outcomes[i] = point.Repeat\n}"},
 	}},
 	{"read from a deposed leader", directed("replication/consensus", "TestALeaderThatIsCutOffConfirmsNoRead"), []edit{
 		{"replication/consensus/read.go", "confirmed := term == 0", "confirmed := true"},

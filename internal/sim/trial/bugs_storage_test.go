@@ -54,7 +54,7 @@ var storageBugs = []bug{
 	{"the copy of a layer replaces that of its block", directed("storage/catalog", "TestTheMirrorHoldsOnTimePointsBeforeTheirTimeCloses"), []edit{
 		{"storage/catalog/mirror.go", " && c.live(old.Name) < 0", ""},
 	}},
-	{"salvage adds a point that the blocks have", late, []edit{
+	{"a late point is not compared with the blocks", directed("storage/hot", "TestLatePointsAgreeWithAPlainMapWhateverBefallsTheReplicas"), []edit{
 		{"storage/hot/annex/compare.go", "c.take(numbers[0], series)", "_ = numbers"},
 	}},
 	{"a checkpoint does not write an added layer", directed("storage/hot", "TestLayersThatAnEarlierReleaseAddedAreReplayedOnceAndFolded"), []edit{

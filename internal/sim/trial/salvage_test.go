@@ -33,6 +33,14 @@ func (r *ruin) salvage(surplus quarantine.Surplus, exact bool, entries ...[]byte
 	return leftover
 }
 
+// copyWithPoint returns a copy of the group that owns the first meter at a time, and an entry with a point of that meter.
+func (r *ruin) copyWithPoint(at int64) (quarantine.Surplus, []byte) {
+	meter, points := []byte(r.meters[0]), batch.Points{Fields: len(r.settings.Fields)}
+	p := r.routersView().Timeline.Place(meter, at)
+	points.Add(uint32(p.ID), meter, at, slices.Repeat([]point.Value{point.FromFloat(1)}, points.Fields))
+	return quarantine.Surplus{Group: p.Group}, points.Encode([]byte{1})
+}
+
 func TestSalvageLeavesOverTheTimeOfAnEntryThatItCannotRead(test *testing.T) {
 	stage(test, shortWindow, false, func(r *ruin) {
 		r.writeOnce()
@@ -101,12 +109,11 @@ func TestAFoldedPointThatMayHaveStrayedIsLeftOver(test *testing.T) {
 		r.changeSettings(func(s *cluster.Settings) { s.HotRetention = 2 * shortWindow })
 		r.loseFrom(r.writeOnce)
 		r.Sleep(2 * r.settings.Lead)
-		at, points := r.Now(), batch.Points{Fields: len(r.settings.Fields)}
-		p := r.routersView().Timeline.Place([]byte(r.meters[0]), at)
-		points.Add(uint32(p.ID), []byte(r.meters[0]), at, slices.Repeat([]point.Value{point.FromFloat(1)}, points.Fields))
+		at := r.Now()
+		surplus, log := r.copyWithPoint(at)
 		r.foldSchemes()
 		r.Sleep(witnessTime) // until the stores have heard of the fold
-		if leftover := r.salvage(quarantine.Surplus{Group: p.Group}, false, points.Encode([]byte{1})); leftover.From != at || leftover.Until != at+1 {
+		if leftover := r.salvage(surplus, false, log); leftover.From != at || leftover.Until != at+1 {
 			test.Errorf("%+v is left over of a point at %d", leftover, at)
 		}
 	})
@@ -153,4 +160,15 @@ func TestColdHistoryThatComesBackHidesNoEarlierLoss(test *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSalvageLeavesOverAPointWhoseTimeHasGoneCold(test *testing.T) {
+	stage(test, shortWindow, true, func(r *ruin) {
+		at := r.Now()
+		r.writeFor(6*shortWindow, time.Second)
+		surplus, log := r.copyWithPoint(at)
+		if leftover := r.salvage(surplus, false, log); leftover.From != at || leftover.Until != at+1 {
+			test.Errorf("%+v is left over of a point at %d", leftover, at)
+		}
+	})
 }
