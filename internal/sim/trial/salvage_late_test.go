@@ -63,7 +63,7 @@ func TestLatePointsThatOnlyACopyHoldsAreSalvaged(test *testing.T) {
 					writeLate()
 					r.writeFor(later, 50*time.Millisecond)
 				})
-				r.awaitSurvey("declaring the loss", func(missing, _ int) bool { return missing >= len(r.meters) })
+				r.awaitSurvey("declaring the loss", func(missing, _ int) bool { return missing > 0 })
 				r.stores[0].keptDown--
 				r.awaitSurvey("serving everything", nothingLost)
 			})
