@@ -55,7 +55,7 @@ var storageBugs = []bug{
 		{"storage/catalog/mirror.go", " && c.live(old.Name) < 0", ""},
 	}},
 	{"a late point is not compared with the blocks", directed("storage/hot", "TestLatePointsAgreeWithAPlainMapWhateverBefallsTheReplicas"), []edit{
-		{"storage/hot/annex/compare.go", "c.take(numbers[0], series)", "_ = numbers"},
+		{"storage/hot/annex/compare.go", "}, c.take)", "}, func(int, *point.Series) {})"},
 	}},
 	{"a checkpoint does not write an added layer", directed("storage/hot", "TestLayersThatAnEarlierReleaseAddedAreReplayedOnceAndFolded"), []edit{
 		{"storage/hot/sealed/legacy.go", "s.unwritten[b.Name] = bodies[i]", ""},
