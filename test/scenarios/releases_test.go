@@ -1,6 +1,7 @@
 package scenarios_test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -40,13 +41,7 @@ func TestAReleaseAndThisProgramRefuseEachOther(t *testing.T) {
 		r.install(localtest.Binary(t))
 		r.Process("s1").Kill()
 		r.must(r.Process("s1").Start())
-		explaining := []string{"s1", "s2"}
-		if strings.Contains(release, releases[0]) {
-			explaining = explaining[:1] // The first release refuses a peer without logging why.
-		}
-		for _, name := range explaining {
-			localtest.Eventually(t, func() error { return localtest.Contains(r.logsOf(name), "stop all nodes, upgrade them") })
-		}
+		r.awaitRefusal("s1")
 		r.write(spread(time.Now()))
 
 		r.killAll()
@@ -60,6 +55,13 @@ func TestAReleaseAndThisProgramRefuseEachOther(t *testing.T) {
 			r.must(r.Process(name).Start())
 			r.awaitExit(name)
 			r.must(localtest.Contains(r.logsOf(name), "which this program does not know"))
+		}
+		// With no folder to stop it, the release meets the upgraded nodes. They say why they refuse it, and so does it.
+		r.must(errors.Join(os.RemoveAll(r.Process("r2").Dir()), os.Truncate(r.Process("r2").LogFile(), 0), os.Truncate(r.Process("s2").LogFile(), 0)))
+		r.must(r.Process("r2").Start())
+		r.awaitRefusal("s2")
+		if !strings.Contains(release, releases[0]) { // The first release does not log it.
+			r.awaitRefusal("r2")
 		}
 		r.restartAs(localtest.Binary(t), "s3", "r2")
 		r.audit()
@@ -129,6 +131,11 @@ func TestAReleasesBackupRestoresWhole(t *testing.T) {
 		heir.acked = maps.Clone(r.acked)
 		heir.checkReadings()
 	})
+}
+
+func (r *rig) awaitRefusal(name string) {
+	r.Helper()
+	localtest.Eventually(r.T, func() error { return localtest.Contains(r.logsOf(name), "stop all nodes, upgrade them") })
 }
 
 func (r *rig) killAll() {

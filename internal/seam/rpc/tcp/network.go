@@ -183,6 +183,9 @@ func (n *Network) dial(r route) (*connection, error) {
 // meet greets a peer and vets its certificate. It closes the connection if either fails.
 func (n *Network) meet(conn net.Conn, own hello) (hello, *rpc.Sender, error) {
 	peer, err := greet(conn, own)
+	if errors.Is(err, errOtherVersion) {
+		n.complain("refused a peer", "peer", conn.RemoteAddr().String(), "error", err)
+	}
 	if err != nil {
 		return peer, nil, err
 	}

@@ -34,7 +34,8 @@ var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 	order      = binary.LittleEndian
 
-	errChecksum = errors.New("a frame fails its checksum")
+	errChecksum     = errors.New("a frame fails its checksum")
+	errOtherVersion = errors.New("stop all nodes, upgrade them, and start them again")
 )
 
 // hello is what each side of a connection sends first.
@@ -60,7 +61,7 @@ func readHello(r io.Reader) (hello, error) {
 		return hello{}, errors.New("the other end is not a Wattshed node port")
 	}
 	if b[4] != wireVersion {
-		return hello{}, fmt.Errorf("the other node speaks wire version %d, and this one speaks %d; stop all nodes, upgrade them, and start them again", b[4], wireVersion)
+		return hello{}, fmt.Errorf("the other node speaks wire version %d, and this one speaks %d; %w", b[4], wireVersion, errOtherVersion)
 	}
 	addr := make([]byte, order.Uint16(b[6:]))
 	_, err := io.ReadFull(r, addr)
