@@ -42,6 +42,8 @@ type ruin struct {
 	// the copies can prove it, the cluster must heal with no operator.
 	keptBefore time.Duration
 	heals      bool
+	// forked is like heals, unless both old copies are found out. They might then have forgotten a write that the third never had.
+	forked bool
 	// blind is set while no one who could be asked can know of the loss.
 	blind bool
 	// owed is how many points had been sent when a loss was first declared, or else when the ruin was over, or 0 until then.
@@ -286,32 +288,33 @@ func (r *ruin) rollBackAll() {
 	r.whileOff(func(i int, d *sim.Disk) { d.Restore(images[i]) })
 }
 
-// fork lets an old copy and a member that was away go on together, while the one that holds everything reboots.
+// fork lets two old copies go on together, while the store that holds everything reboots. One old copy would only make the group wait.
 func (r *ruin) fork() { r.forkFor(func(func()) { r.Sleep(r.Between(0, 20*time.Second)) }) }
 
 // forkFor has that store stay away for as long as a function takes, which may let control back in.
 func (r *ruin) forkFor(stayAway func(mend func())) {
 	order := r.Random.Perm(3)
-	old, whole, away := r.stores[order[0]], r.stores[order[1]], r.stores[order[2]]
-	r.takeDown(away, true)
-	r.Sleep(r.Between(0, 3*time.Second))
-	image := old.machine.Disk.Copy()
+	whole, old := r.stores[order[0]], []*host{r.stores[order[1]], r.stores[order[2]]}
+	images := []sim.Image{old[0].machine.Disk.Copy(), old[1].machine.Disk.Copy()}
 	r.Sleep(r.Between(2*time.Second, 6*time.Second))
 	if r.Chance(0.5) {
 		r.forgetEchoes()
 	}
-	// Control would tell the old copy what it is.
+	// Control would tell the old copies what they are.
 	mend := r.isolate(r.where(func(h *host) bool { return h.Has(cluster.Control) && !h.Has(cluster.Store) }))
 	r.takeDown(whole, true)
-	r.takeDown(old, true)
-	old.machine.Disk.Restore(image)
-	old.keptDown--
-	away.keptDown--
+	for i, h := range old {
+		r.takeDown(h, true)
+		h.machine.Disk.Restore(images[i])
+	}
+	for _, h := range old {
+		h.keptDown--
+	}
 	stayAway(mend)
 	whole.keptDown--
 	r.Sleep(r.Between(0, 3*time.Second))
 	mend()
-	r.heals = true
+	r.forked = true
 }
 
 // abandon has an operator give up on stores that go on serving the writer, on the other side of a cut.
@@ -387,7 +390,7 @@ func (r *ruin) settle() {
 				return fmt.Errorf("%v was acknowledged after the loss, and is not served", missing[later].identity)
 			case kept >= 0 && (salvageable || r.keptBefore != never):
 				return fmt.Errorf("%v is in a copy, and is not served", missing[kept].identity)
-			case len(lost) > 0 && salvageable && r.heals:
+			case len(lost) > 0 && salvageable && (r.heals || r.forked && !r.anyRebuilt()):
 				return fmt.Errorf("%d spans are declared lost, though the copies prove that nothing is", len(lost))
 			}
 			return err
@@ -404,6 +407,10 @@ func (r *ruin) settle() {
 	r.await("reading everything", recoveryLimit, func() error {
 		return r.ask(r.writer, func() error { return r.read(r.writer, everything(), false) })
 	})
+}
+
+func (r *ruin) anyRebuilt() bool {
+	return slices.ContainsFunc(r.routersView().Groups, func(g cluster.Group) bool { return g.RebuiltAt != 0 })
 }
 
 // awaitWhole calls an operator only where a log is lost before its replica has any checkpoint to show.

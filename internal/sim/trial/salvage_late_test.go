@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	logentry "github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
 	"github.com/veltra-grid/wattshed/internal/sim"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
@@ -105,5 +107,40 @@ func TestSalvageStoresNothingOfAVoidPosting(test *testing.T) {
 		}
 		e.stored = r.Elapsed()
 		r.awaitSurvey("serving the value that was stored", nothingLost)
+	})
+}
+
+// A power cut leaves an unanswered write in one log. Its sender repeats it once that time is closed, before the log returns.
+func TestAPointOfATailThatWasSentAgainLateCountsOnce(test *testing.T) {
+	stageLate(test, func(r *ruin, _ func()) {
+		sent := len(r.ledger.all)
+		leader := r.crashWithTail(r.firstGroup(), r.writer)
+		var lines []line
+		for _, e := range r.ledger.all[sent:] {
+			lines = append(lines, line{entry: e})
+		}
+		r.writeFor(4*shortWindow, time.Second)
+		r.check("the writer", r.ask(r.writer, func() error { return r.write(r.writer, lines) }))
+		leader.keptDown--
+		r.await("keeping the tail", recoveryLimit, func() error {
+			if r.nothingAside() == nil {
+				return errors.New("no copy is set aside")
+			}
+			return nil
+		})
+		r.await("letting it go", recoveryLimit, r.nothingAside)
+		r.awaitSurvey("serving everything", nothingLost)
+		var stored, counted int64
+		for _, e := range r.ledger.all {
+			if e.stored != never {
+				stored++
+			}
+		}
+		for group := range timeline.GroupID(len(r.routersView().Groups) - 1) {
+			counted += int64(r.leaderOf(group + 1).node.Host.Replica(group + 1).Report().Tally)
+		}
+		if len(lines) == 0 || counted != stored {
+			test.Errorf("with %d points sent again, the groups have stored %d of %d", len(lines), counted, stored)
+		}
 	})
 }
