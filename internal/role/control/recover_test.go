@@ -33,7 +33,7 @@ func TestARebuiltGroupKeepsAllOfItsRecordButItsMembers(t *testing.T) {
 	old := cluster.Group{
 		ID: 1, Revision: 2, Members: []cluster.Member{{Replica: 3}}, Founders: []uint64{3}, Leader: "s1", Live: true, Witnesses: []string{"s4"},
 		Origin: &cluster.Origin{URL: "backup"}, RebuiltAt: 4, RebuiltFrom: 5, Gaps: []cluster.Gap{{ID: 6}}, Closed: []uint64{7},
-		Settled: []cluster.Settlement{{After: 8}}, ReckonedAt: 10, AcceptedAt: 10,
+		Settled: []cluster.Settlement{{After: 8}}, ReckonedAt: 10, AcceptedAt: 10, Lenders: []cluster.Lender{{}}, Loans: 1,
 	}
 	for field, value := range reflect.ValueOf(old).Fields() {
 		if value.IsZero() {
@@ -60,7 +60,7 @@ func TestColdHistoryThatComesBackBoundsNoLaterEcho(t *testing.T) {
 func TestTheStoreOfASilentMemberIsMarkedAsGivenUp(t *testing.T) {
 	view := &cluster.View{Nodes: []cluster.Node{{Identity: cluster.Identity{Name: "s1", Disk: 7}}}}
 	d := &draft{&cluster.Update{}, view}
-	if (wreck{absent: []cluster.Member{{Node: "s1", Disk: 7}}}).markGivenUp(d); len(d.Nodes) != 1 || d.Nodes[0].GivenUp != 7 {
+	if (wreck{group: cluster.Group{Live: true}, absent: []cluster.Member{{Node: "s1", Disk: 7}}}).markGivenUp(d); len(d.Nodes) != 1 || d.Nodes[0].GivenUp != 7 {
 		t.Errorf("the draft has %+v", d.Nodes)
 	}
 }
