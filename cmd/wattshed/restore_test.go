@@ -93,10 +93,22 @@ func TestNoBackupPrunesTheOneThatARestoreHasChosen(t *testing.T) {
 	_, began, _ := strings.Cut(expect(t, "backup --to "+vault+router, "", 0), "before ")
 	time.Sleep(2 * time.Second)
 	expect(t, "backup --to "+vault+router, "", 0)
-	// It gets as far as asking nodes to form.
-	restore := "restore --stores 1 --cold-url " + vault + "2 --from " + vault + " --as-of " + strings.TrimSuffix(began, ".\n") + router
-	refusal := expect(t, restore, "", 1, "needs empty ones")
+	restore := func(settings ...string) (*local.Cluster, error) {
+		settings = append(settings, "--as-of="+strings.TrimSuffix(began, ".\n"))
+		return local.Start(t.Context(), local.Config{Dir: t.TempDir(), Binary: localtest.Binary(t), Stores: 1, RestoreFrom: vault, Settings: settings})
+	}
+	// It gets as far as asking the nodes to form.
+	if heir, err := restore("--cold-url=" + vault); err == nil {
+		heir.Close()
+		t.Fatal("the source was taken as the new cluster's bucket")
+	}
 	time.Sleep(2 * time.Second)
-	expect(t, "backup --keep 1ms --to "+vault+router, "", 0)
-	expect(t, restore, "", 1, refusal)
+	expect(t, "backup --keep 1ms --to "+vault+router, "", 0, "A loan keeps")
+	heir, err := restore()
+	localtest.Must(t, err)
+	heir.Close()
+	// A cluster that has groups already could never release a loan, so it is given none.
+	loans := expect(t, "loans --from "+vault, "", 0)
+	expect(t, "restore --stores 1 --cold-url "+vault+"2 --from "+vault+router, "", 1, "needs empty ones")
+	expect(t, "loans --from "+vault, "", 0, loans)
 }

@@ -274,10 +274,14 @@ func (t *trial) planRestore(source *sim.Bucket, site uint64) *backup.Plan {
 		plan, err = tier.PlanRestore(sourceURL, "", math.MaxInt64)
 	}
 	// The order of two backups and their times disagree after clocks went back, and a drill at the cluster's own addresses
-	// leaves points that no one owes. The operator knows that the cluster itself wrote last.
+	// leaves points that no one owes. The operator knows that the cluster itself ran until now.
 	if doubt, ok := errors.AsType[*backup.ChoiceError](err); ok && doubt.AsOf != nil && (t.disaster.kind == keptBackup || drilled && !t.moving) {
 		t.counts["restores of a chosen time"]++
-		plan, err = tier.PlanRestore(sourceURL, "", doubt.AsOf[0])
+		asOf := doubt.AsOf[0]
+		if off := func(i int) time.Duration { return time.Duration(doubt.AsOf[i] - t.Now()).Abs() }; t.disaster.kind == keptBucket && off(1) < off(0) {
+			asOf = doubt.AsOf[1] // The drill's clocks were ahead.
+		}
+		plan, err = tier.PlanRestore(sourceURL, "", asOf)
 	}
 	if lately && !t.moving && err != nil && strings.Contains(err.Error(), "two copies of the cluster") {
 		return nil

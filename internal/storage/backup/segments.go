@@ -1,0 +1,83 @@
+package backup
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
+)
+
+func (b *Job) copySegment(s, copied catalog.Segment) (err error) {
+	there := b.held.Lacks(copied) == nil
+	proceed, done := b.counting(s.SummaryBytes + s.RawBytes)
+	if (!there || !b.sound[copied.Name]) && !b.lost[copied.Name] {
+		err = b.labour(func(l *objstore.Labour) error {
+			if there && l.Verify(copied) == nil {
+				return nil
+			}
+			if s.Source != "" && s.Damaged { // The source may be gone, since it has nothing more to give.
+				b.lost[copied.Name] = true
+				return nil
+			}
+			if there && !failsAgain(l, copied) { // The fault may have been in the reading, and the copy be the last sound one.
+				if err := l.In(b.Own).Verify(s); err != nil {
+					return err
+				}
+			}
+			if err := l.CopySegment(b.Own, s, copied, proceed); err != nil {
+				return err
+			}
+			return l.Verify(copied)
+		})
+	}
+	if errors.Is(err, objstore.ErrDamaged) && b.isLost(s, copied) {
+		b.lost[copied.Name], err = true, nil
+	}
+	if err != nil {
+		return err
+	}
+	if !b.lost[copied.Name] {
+		b.held.Bytes[copied.Name], b.sound[copied.Name] = s.SummaryBytes+s.RawBytes, true
+	}
+	done()
+	return nil
+}
+
+// isLost reports whether the cluster itself cannot read a segment that it needs, and has the catalog say so. One that was
+// merged away meanwhile is not lost, and neither is one that another bucket lacks in the place of the cluster's.
+func (b *Job) isLost(s, copied catalog.Segment) bool {
+	outcome := b.Own.Labour(b.Scheduler, overdueAfter, func(l *objstore.Labour) error {
+		// Bytes may also be garbled on their way, but then not alike in the copy and in a second read.
+		second, err := digestOf(l.ReaderOf(s), s)
+		if err != nil {
+			return err
+		}
+		if first, _ := digestOf(l.In(b.to.Store).ReaderOf(copied), copied); first != second {
+			return nil
+		}
+		return l.Verify(s)
+	})
+	if objstore.Recognize(b.Own.Bucket, b.clusterID, b.Group.BucketNonce()) != nil || !errors.Is(outcome, objstore.ErrDamaged) {
+		return false
+	}
+	_, err := b.Editor.Propose(catalog.Edit{Kind: catalog.Damaged, Inputs: []string{s.Name}})
+	return err == nil && b.Editor.Catalog().InBucket(s.Name)
+}
+
+// failsAgain reports whether a segment gives the same bytes twice, and still does not read back.
+func failsAgain(l *objstore.Labour, s catalog.Segment) bool {
+	first, err := digestOf(l.ReaderOf(s), s)
+	second, failure := digestOf(l.ReaderOf(s), s)
+	return cmp.Or(err, failure) == nil && first == second && errors.Is(l.Verify(s), objstore.ErrDamaged)
+}
+
+func digestOf(home bucket.Bucket, s catalog.Segment) (uint64, error) {
+	hash := xxhash.New()
+	err := cmp.Or(objstore.FileOf[point.Summaries](s).CopyTo(hash, home), objstore.FileOf[point.Series](s).CopyTo(hash, home))
+	return hash.Sum64(), err
+}
