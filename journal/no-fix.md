@@ -61,3 +61,7 @@ The argument says that only writing tells a client that has left from one that h
 - A stalled CSV or Parquet answer has no filler, so its query would run until its next write or its timeout.
 
 No point is lost and no answer is wrong here, so this stays an open bug, and is not a limit of the promises.
+
+It has since been fixed, though not with spaces. The sender holds back the last 4 KiB of each part of any answer, and those are the probes, one byte every 250 ms. That serves CSV and Parquet
+too, and lasts through a stall of 17 minutes. Interim answers go only to reads, and only after 1.75 s, so a writer never sees one. An HTTP/1.0 client cannot be sent any:
+if it half-closes, takes the first seven bytes and leaves, its query still runs until its first part. TCP's urgent byte looked like a probe that needs no filler, but an unread one falls into the stream when the next is sent.

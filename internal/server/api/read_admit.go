@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
+	"github.com/veltra-grid/wattshed/internal/server/front"
 )
 
 const (
@@ -65,6 +66,7 @@ func (g formGate) routes(path string, refuse func(http.ResponseWriter, error), h
 			return
 		}
 		noteForm(r)
+		front.AllowInterim(r)
 		handler(w, r)
 	}
 	return []Route{{"GET " + path, auth.Read, admit}, {"POST " + path, auth.Read, admit}}

@@ -150,7 +150,7 @@ func (p *promAPI) evaluate(w http.ResponseWriter, f *readForm, r promql.Request)
 	if f.err != nil {
 		return f.err
 	}
-	return p.engine.Evaluate(f.ctx, r, func(result parser.Value, notes promql.Notes) { sendPromResult(w, result, notes, limit) })
+	return p.engine.Evaluate(f.ctx, r, func(result parser.Value, notes promql.Notes) { sendPromResult(f.ctx, w, result, notes, limit) })
 }
 
 // promLimit reads limit, for which 0 means none.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"math"
 	"net/http"
 	"strconv"
@@ -15,10 +16,10 @@ import (
 
 // sendPromResult writes at most limit series of the result. It spells vectors and matrices itself, because the
 // engine's own encoder takes several allocations for each sample.
-func sendPromResult(w http.ResponseWriter, result parser.Value, notes promql.Notes, limit int) {
+func sendPromResult(request context.Context, w http.ResponseWriter, result parser.Value, notes promql.Notes, limit int) {
 	warnings, infos := notes.Warnings, notes.Infos
 	w.Header().Set("Content-Type", "application/json")
-	out := newSender(w)
+	out := newSender(request, w)
 	defer out.release()
 	out.bytes = append(out.bytes, `{"status":"success","data":{"resultType":"`+result.Type()+`","result":`...)
 	series := 0

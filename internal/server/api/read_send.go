@@ -1,10 +1,10 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -44,7 +44,7 @@ func (f *readForm) send(w http.ResponseWriter, answer *query.Answer) {
 	}
 	// JSON, and an answer with a mark, say themselves whether they are whole.
 	table := f.format != "json" && f.endMark == ""
-	out := newSender(w)
+	out := newSender(f.ctx, w)
 	defer out.release()
 	if table && f.unframed {
 		out.spool, out.spooling = newSpool(f.ctx), true
@@ -73,7 +73,7 @@ func (f *readForm) send(w http.ResponseWriter, answer *query.Answer) {
 
 // sender gathers the bytes of an answer and sends them in large parts.
 type sender struct {
-	w     http.ResponseWriter
+	*outlet
 	bytes []byte
 	begun bool
 	// spool takes the parts in the client's place until the answer is whole, if spooling is set.
@@ -83,15 +83,16 @@ type sender struct {
 
 var senders = sync.Pool{New: func() any { return new(sender) }}
 
-func newSender(w http.ResponseWriter) *sender {
+func newSender(request context.Context, w http.ResponseWriter) *sender {
 	s := senders.Get().(*sender)
-	*s = sender{w: w, bytes: s.bytes[:0]}
+	*s = sender{outlet: newOutlet(request, w), bytes: s.bytes[:0]}
 	return s
 }
 
 func (s *sender) release() {
 	s.spool.close()
-	s.w = nil
+	s.close()
+	s.outlet = nil
 	senders.Put(s)
 }
 
@@ -104,18 +105,14 @@ func (s *sender) sendIfFull() error {
 		defer func() { s.bytes = s.bytes[:0] }()
 		return s.spool.write(s.bytes)
 	}
-	// HTTP/2 ends a stream at its deadline even if nothing is being written, and the next rows may be far off.
-	defer s.setDeadline(time.Time{})
-	return s.send()
-}
-
-func (s *sender) setDeadline(t time.Time) {
-	// A writer that has no deadlines cannot stall either.
-	_ = http.NewResponseController(s.w).SetWriteDeadline(t)
+	gathered := s.bytes
+	s.bytes, s.begun = s.bytes[:0], true
+	return s.sendPart(gathered)
 }
 
 // finish sends the rest. An answer that is not whole gets no length, or one that it falls short of.
 func (s *sender) finish(whole bool) {
+	s.close()
 	length := s.spool.size + int64(len(s.bytes))
 	if !whole {
 		length++
@@ -129,18 +126,5 @@ func (s *sender) finish(whole bool) {
 			return
 		}
 	}
-	_ = s.send() // there is no one to tell
-}
-
-// send gives each part its own deadline, since a format may add megabytes at once.
-func (s *sender) send() error {
-	gathered := s.bytes
-	s.bytes, s.begun = s.bytes[:0], true
-	for part := range slices.Chunk(gathered, stallBytes) {
-		s.setDeadline(time.Now().Add(stallTimeout))
-		if _, err := s.w.Write(part); err != nil {
-			return err
-		}
-	}
-	return nil
+	_ = s.write(s.held, s.bytes) // there is no one to tell
 }

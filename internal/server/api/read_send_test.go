@@ -31,7 +31,7 @@ func TestAClientThatKeepsReadingGetsALargePartWhole(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const rowGroup = 3 << 20
 		client := &slowClient{ResponseRecorder: httptest.NewRecorder()}
-		out := newSender(client)
+		out := newSender(t.Context(), client)
 		defer out.release()
 		out.bytes = make([]byte, rowGroup)
 		if err := out.sendIfFull(); err != nil || client.Code != http.StatusOK || client.Body.Len() != rowGroup {

@@ -112,6 +112,7 @@ func New(config Config) (*Server, error) {
 		if connContext != nil {
 			ctx = connContext(ctx, stream)
 		}
+		ctx = context.WithValue(ctx, earlyKey{}, &stream.(*loan).early)
 		return context.WithValue(ctx, connKey{}, stream.(*loan).owner)
 	}
 	s.HTTP.ConnState = func(stream net.Conn, state http.ConnState) {
