@@ -150,12 +150,6 @@ func TestALatePointIsSoonInTheBucketWhateverElseGoesOn(t *testing.T) {
 
 func TestTheBucketKeepsNoMoreCopiesThanThereAreAnnexesAndReplacesLostOnes(t *testing.T) {
 	inPoster(t, 2*time.Minute, posterURL, func(p *poster) {
-		p.run("shortening the sweeps", func(h *host) error {
-			from := h.node.Agent.View().Settings
-			to := from
-			to.ColdRetention = to.HotRetention
-			return h.node.Agent.Configure(from, to)
-		})
 		for range 40 {
 			p.post(0)
 			p.Sleep(400 * time.Millisecond)
@@ -168,7 +162,19 @@ func TestTheBucketKeepsNoMoreCopiesThanThereAreAnnexesAndReplacesLostOnes(t *tes
 		p.require(len(problemsIn(p.cold.Objects)) == 1, "the check finds %v", problemsIn(p.cold.Objects))
 		p.Sleep(45 * time.Second)
 		p.requireMirrored(40)
-	})
+	}, func(s *cluster.Settings) { s.ColdRetention = s.HotRetention }) // Sweeps are then frequent.
+}
+
+func TestALoneReplicaMendsAnAnnexFromTheColdStore(t *testing.T) {
+	inPoster(t, time.Hour, posterURL, func(p *poster) {
+		p.post(0)
+		p.Sleep(3 * posterWindow)
+		store := p.where(func(h *host) bool { return h.Has(cluster.Store) && h.node.Host.Replica(1) != nil })[0]
+		store.machine.CutPower()
+		store.machine.Disk.FlipBit(largestFile(store, "groups/1/annex"), 20)
+		p.holds()
+		p.require(!p.hasProblem("points_lost"), "a loss is declared")
+	}, func(s *cluster.Settings) { s.Replicas = 1 })
 }
 
 func TestARestoreFromTheColdStoreHasItsLatePointsAndDeclaresTheRest(t *testing.T) {
@@ -319,5 +325,30 @@ func TestARebuiltGroupDeclaresAnAnnexThatTheBucketHasLost(t *testing.T) {
 		})
 		delete(p.want, lost)
 		p.holds()
+	})
+}
+
+// A restore finds a copy only through a manifest, which the task that reads segments back has to write.
+func TestALatePointIsSoonInAManifestWhileASegmentIsReadBackSlowly(t *testing.T) {
+	inPoster(t, 2*posterWindow, posterURL, func(p *poster) {
+		own, slowReads := guard(p.cold), 0
+		own.hides = func(name string) bool {
+			if strings.Contains(name, ".sum.") || strings.Contains(name, ".raw.") {
+				slowReads++
+				p.Sleep(posterWindow / 2)
+			}
+			return false
+		}
+		var postedAt []int64
+		for range 300 {
+			postedAt = append(postedAt, p.stamp(time.Second)) // Cluster time is up to half a second behind.
+			p.post(0)
+			if due, _ := slices.BinarySearch(postedAt, p.stamp(time.Second+mirrorLimit)); due > 0 {
+				until := lastManifest(&sim.Bucket{Objects: own.Bucket}).PostingsUntil()
+				p.require(until > postedAt[due-1], "the newest manifest has the late points before %s", clock(until))
+			}
+			p.Sleep(200 * time.Millisecond)
+		}
+		p.require(slowReads > 10, "segments were read only %d times", slowReads)
 	})
 }

@@ -32,6 +32,9 @@ var annexCopyBugs = []bug{
 	{"mirror late points only after a late window", directed(trialFolder, "TestALatePointIsSoonInTheBucketWhateverElseGoesOn/nothing"), []edit{
 		{"storage/cold/annexes.go", "k.lateDue = now + k.ages.late", "k.lateDue = now + k.settings.LateWindow"},
 	}},
+	{"write no manifest during long work", directed(trialFolder, "TestALatePointIsSoonInAManifestWhileASegmentIsReadBackSlowly"), []edit{
+		{"storage/cold/keeper.go", "l.Meanwhile = k.publishMeanwhile", ""},
+	}},
 	{"miss a lost copy of an annex", directed(trialFolder, "TestTheBucketKeepsNoMoreCopiesThanThereAreAnnexesAndReplacesLostOnes"), []edit{
 		{"storage/catalog/edit.go", "c.unmirrorAnnexes(e.Inputs)", ""},
 	}},

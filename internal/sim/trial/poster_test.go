@@ -31,12 +31,15 @@ type poster struct {
 // readings has the values of points by their stamps. A field that a point lacks is 0.
 type readings map[int64][3]float64
 
-func inPoster(t *testing.T, hot time.Duration, coldURL string, script func(*poster)) {
+func inPoster(t *testing.T, hot time.Duration, coldURL string, script func(*poster), changes ...func(*cluster.Settings)) {
 	inSavedSite(t, func(s *site) error {
 		s.buckets[backupURL] = s.NewBucket()
 		settings := cluster.DefaultSettings()
 		settings.LateWindow, settings.HotRetention, settings.MaxAge, settings.ColdBucket = posterWindow, hot, hot, time.Second
 		settings.ColdURL, settings.KeepRaw, settings.Autopilot = coldURL, coldURL != "", false
+		for _, change := range changes {
+			change(&settings)
+		}
 		s.control = []string{s.addHost("", cluster.Control, cluster.Router).Addr}
 		for range 3 {
 			s.addHost("", cluster.Store)

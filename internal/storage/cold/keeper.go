@@ -67,6 +67,7 @@ type Keeper struct {
 	// A leader that may not last then needs no second look.
 	firstLook  *[]objstore.Object
 	published  publication
+	publishDue time.Duration // after a failure of publishMeanwhile
 	rivals     rivals
 	fork       fork
 	watchDue   time.Duration
@@ -187,7 +188,15 @@ func (k *Keeper) withUploadTurn(job func() (bool, error)) (bool, error) {
 	return job()
 }
 
-// labour runs work that is overdue after some time.
+// labour runs work that is overdue after some time. That is at least a late window, except for the copies of new postings.
 func (k *Keeper) labour(within time.Duration, work func(*objstore.Labour) error) error {
-	return k.tier.Labour(k.scheduler, max(within, k.settings.LateWindow), work)
+	if k.task != catalog.MirroringLate {
+		within = max(within, k.settings.LateWindow)
+	}
+	return k.tier.Labour(k.scheduler, within, func(l *objstore.Labour) error {
+		if k.task == catalog.Uploading {
+			l.Meanwhile = k.publishMeanwhile
+		}
+		return work(l)
+	})
 }

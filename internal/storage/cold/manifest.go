@@ -56,6 +56,18 @@ func (k *Keeper) publish() (bool, error) {
 	return false, err
 }
 
+// publishMeanwhile keeps the manifests coming through work that puts no object, such as reading a large segment back. A restore
+// finds the mirrors' new copies only through those. A failure does not end that work, and the chore of the manifest reports it later.
+func (k *Keeper) publishMeanwhile() {
+	if !k.editor.Leading() || k.tier.Runtime.Elapsed() < k.publishDue {
+		return
+	}
+	k.catalog = k.editor.Catalog()
+	if _, err := k.publish(); err != nil {
+		k.publishDue = k.tier.Runtime.Elapsed() + k.ages.retry
+	}
+}
+
 // lookAround lists the manifests of a bucket that may be written, and takes note of what they show.
 func (k *Keeper) lookAround() ([]objstore.Object, error) {
 	if look := k.firstLook; look != nil {

@@ -120,7 +120,7 @@ func (k *Keeper) withIntent(edit *catalog.Edit, until int64, upload func(l *objs
 		}
 	}
 	name := objstore.SegmentName(k.folder, catalog.Stamp{Revision: edit.Intent, Writer: k.editor.Writer}, until)
-	err = k.tier.Labour(k.scheduler, k.uploadPatience(), func(l *objstore.Labour) error { return upload(l, name) })
+	err = k.labour(k.uploadPatience(), func(l *objstore.Labour) error { return upload(l, name) })
 	// Once the intent has fallen, the new leader may have swept the upload away.
 	if err := errors.Join(err, k.intentStands()); err != nil {
 		return err
@@ -153,7 +153,7 @@ func (k *Keeper) uploadPatience() time.Duration {
 	if k.task == catalog.MirroringLate {
 		return k.ages.late
 	}
-	return max(time.Duration(k.ages.widths[0]), k.settings.LateWindow)
+	return time.Duration(k.ages.widths[0])
 }
 
 // intentStands renews k.catalog, and fails once the upload under way can no longer be committed.

@@ -16,6 +16,8 @@ import (
 type Labour struct {
 	*Store
 	Job *sched.Job // nil lets it run at once
+	// Meanwhile, if set, is called after each wait, and outside the slices too. It is for a duty of the task that long work would put off.
+	Meanwhile func()
 	// waiting is set while the task is outside its slices. Only then do other tasks read for it.
 	waiting bool
 }
@@ -33,7 +35,11 @@ func (l *Labour) Aside(wait func() error) (err error) {
 		return wait()
 	}
 	l.waiting = true
-	l.Job.Aside(func() { err = wait() })
+	l.Job.Aside(func() {
+		if err = wait(); err == nil && l.Meanwhile != nil {
+			l.Meanwhile()
+		}
+	})
 	l.waiting = false
 	return err
 }
