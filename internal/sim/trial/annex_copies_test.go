@@ -73,6 +73,7 @@ func TestARestoredClusterWithSlowClocksTakesNoLatePointAgain(t *testing.T) {
 
 func TestBackupsCopyEachAnnexOnceAndPruneThoseThatWereMerged(t *testing.T) {
 	inPoster(t, time.Hour, posterURL, func(p *poster) {
+		earlier := p.backUp(time.Nanosecond)
 		for range 5 {
 			for range 10 {
 				p.post(0)
@@ -80,7 +81,10 @@ func TestBackupsCopyEachAnnexOnceAndPruneThoseThatWereMerged(t *testing.T) {
 			p.Sleep(2 * time.Second)
 			before := named(p.vault, objstore.CopySuffix)
 			p.vault.refuses = func(name string) bool { return slices.Contains(before, name) }
-			p.backUp(time.Nanosecond)
+			last := p.backUp(time.Nanosecond)
+			plan, err := tierOf(p.vault).PlanRestore("", "", earlier.Began)
+			p.require(err == nil && len(plan.Lacks) == 0, "the backup before the last gives %+v and %v", plan, err)
+			earlier = last
 			p.require(len(problemsIn(p.vault))+len(unnamedIn(p.vault)) == 0, "the check finds %v, and nothing names %v", problemsIn(p.vault), unnamedIn(p.vault))
 		}
 		heir, _ := p.heir(p.buckets[backupURL])
