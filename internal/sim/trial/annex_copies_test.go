@@ -111,6 +111,7 @@ func TestAMissingAnnexIsDeclaredAndCostsNoOtherPoint(t *testing.T) {
 			source.Failure = 1
 			delete(heir.want, lost)
 			heir.holds()
+			heir.feeds()
 		})
 	}
 }
@@ -194,6 +195,7 @@ func TestARestoreFromTheColdStoreHasItsLatePointsAndDeclaresTheRest(t *testing.T
 		heir.run("reading", func(h *host) error { _, err := heir.survey(h); return err })
 		delete(heir.want, lost)
 		heir.keepsFirstValues()
+		heir.feeds()
 	})
 }
 
@@ -298,6 +300,7 @@ func TestARebuiltGroupGetsItsLatePointsBackFromTheBucket(t *testing.T) {
 				p.awaitAll()
 				p.acceptLoss()
 				p.keepsFirstValues()
+				p.feeds()
 				// The bucket has them again, as the new history's own.
 				p.Sleep(3 * posterWindow)
 				heir, _ := p.heir(p.cold)

@@ -128,15 +128,21 @@ func valueOr0(v point.Value) float64 {
 	return v.Float()
 }
 
+func valuesOf(rows *query.Rows, i int) (values [3]float64) {
+	for field := range values {
+		values[field] = valueOr0(rows.Values[field][i])
+	}
+	return values
+}
+
 // survey reads every point. It fails the run if one is doubled or invented, or lacks something outside the spans that are called lost.
 func (p *poster) survey(h *host) (found readings, err error) {
 	found = readings{}
 	answer, err := h.reader.Readings(context.Background(), query.Query{Selector: everything()})
 	lost, err := rowsOf(answer, err, func(rows *query.Rows, i int) {
 		_, doubled := found[rows.Times[i]]
-		var values [3]float64
+		values := valuesOf(rows, i)
 		for field := range values {
-			values[field] = valueOr0(rows.Values[field][i])
 			p.require(!doubled && (values[field] == 0 || values[field] == p.want[rows.Times[i]][field]), "the point of %s is doubled or wrong", clock(rows.Times[i]))
 		}
 		found[rows.Times[i]] = values
@@ -174,6 +180,22 @@ func (p *poster) holds() {
 	}
 	p.require(maps.Equal(found, p.want), "%d points are read, and the %d that are wanted differ", len(found), len(p.want))
 	p.require(count == int64(len(p.want)) && sums == wanted, "the sum has %d points and %v, and should have %d and %v", count, sums, len(p.want), wanted)
+}
+
+// feeds requires that the change feed of the last ten minutes gives each wanted point once, and no other.
+func (p *poster) feeds() {
+	p.Sleep(2 * posterWindow)
+	p.run("following the feed", func(h *host) error {
+		found, q := readings{}, query.Query{Selector: point.Selector{From: p.stamp(10 * time.Minute), To: p.stamp(0)}}
+		answer, err := h.reader.Changes(context.Background(), q, query.Feed{UpToFinal: true})
+		_, err = rowsOf(answer, err, func(rows *query.Rows, i int) {
+			_, doubled := found[rows.Times[i]]
+			p.require(!doubled, "the feed doubles the point of %s", clock(rows.Times[i]))
+			found[rows.Times[i]] = valuesOf(rows, i)
+		})
+		p.require(err != nil || maps.Equal(found, p.want), "the feed has %d points, and the %d that are wanted differ", len(found), len(p.want))
+		return err
+	})
 }
 
 // keepsFirstValues sends each point again, with its own load and then with another.
