@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/replication/insync"
 	"github.com/veltra-grid/wattshed/internal/replication/witness"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
@@ -147,9 +148,13 @@ func (c *recorder) review() {
 	if !due {
 		return
 	}
-	places, timeout := r.places(in.Members.Witnesses()), insync.Timeout(gate.Failures()+1)
+	places, timeout := r.places(in.Members.Witnesses()), insync.Timeout(gate.Failures())
+	store := r.caller().Store
+	if gate.Failures() > 0 {
+		store = r.caller().StoreAnyWay
+	}
 	r.host.Runtime.Go(func() {
-		outcome := r.caller().Store(in.Members, places, witness.State{Term: record.Term, Record: record}, timeout)
+		outcome := store(in.Members, places, witness.State{Term: record.Term, Record: record}, timeout)
 		r.drive(func() {
 			if c.gate == gate {
 				c.sent(record, outcome)
@@ -157,6 +162,14 @@ func (c *recorder) review() {
 		})
 		r.host.flush()
 	})
+}
+
+func (h *Host) serveErrand(_ string, e insync.Errand) (insync.Outcome, error) {
+	r := h.Replica(e.Group)
+	if r == nil {
+		return insync.Outcome{}, rpc.Errorf(rpc.NotFound, "%s has no replica of group %d", h.Name, e.Group)
+	}
+	return r.caller().Store(e.Members, r.places(e.Members.Witnesses()), e.Offer, e.Timeout), nil
 }
 
 func (c *recorder) sent(record witness.Record, outcome insync.Outcome) {
@@ -212,8 +225,8 @@ func (c *recorder) announce(term uint64, then func()) {
 	})
 }
 
-// stranded reports whether a leader has failed to store its record. A successor could then hardly store its term.
-func (c *recorder) stranded() bool { return c.gate != nil && c.gate.Failures() > 0 }
+// stranded reports whether a leader has failed to store its record, through its followers too. A successor could then hardly store its term.
+func (c *recorder) stranded() bool { return c.gate != nil && c.gate.Failures() > 1 }
 
 // awaits returns the voters whose silence stops the replica from being elected or from committing, since the witnesses are silent too.
 func (c *recorder) awaits() []uint64 {

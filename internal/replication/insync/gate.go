@@ -45,8 +45,9 @@ type member struct {
 	fresh  uint64 // by those of the present round
 	passed uint64 // what Raft has been told
 
-	penalty   int // see tickPenalty
-	absentFor int // ticks
+	penalty   int  // see latePenalty
+	late      bool // at the last tick
+	absentFor int  // ticks
 }
 
 // NewGate returns the gate of a leader whose first entry has an index.
@@ -175,9 +176,9 @@ func (g *Gate) waitOnlyFor(inSync []uint64) {
 	g.waits = inSync
 }
 
-// Offered reports whether an attempt to store a record for a witness list has ended.
+// Offered reports whether a record for a witness list has been stored, or has failed more than once.
 func (g *Gate) Offered(list uint64) bool {
-	return slices.Contains(g.record.Lists, list) && (g.stored || g.failures > 0)
+	return slices.Contains(g.record.Lists, list) && (g.stored || g.failures > 1)
 }
 
 // Failures returns how many attempts in a row have failed to store a record.

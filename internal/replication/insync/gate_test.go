@@ -8,6 +8,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/replication/witness"
 )
 
+// lateTicks is how many ticks it takes to find a member late: one to note what the majority has, and the next.
+const lateTicks = 2
+
 // leadership is the gate of member 1 of three, whose first entry is 10, with what Raft has been told through it.
 type leadership struct {
 	*Gate
@@ -94,7 +97,7 @@ func TestALeaderGoesOnWithoutAMemberOnlyAfterItsRecordAndNewAcknowledgments(t *t
 	l := lead("w")
 	l.log(10, 1, 2)
 	l.requireCommit(t, 9, "while a new leader lacks one voter")
-	record := l.pass(lateTicks + 1)
+	record := l.pass(lateTicks)
 	if !slices.Equal(record.InSync, []uint64{1, 2}) {
 		t.Fatalf("the record is %+v", record)
 	}
@@ -138,7 +141,7 @@ func TestAMemberIsWaitedForBeforeARecordNamesItAndNamedOnlyOnceItHasAll(t *testi
 func TestARecordThatWasOvertakenEndsNoWait(t *testing.T) {
 	l := lead("w")
 	l.log(10, 1, 2)
-	without := l.pass(lateTicks + 1)
+	without := l.pass(lateTicks)
 	l.log(10, 3)
 	if with := l.pass(1); len(with.InSync) != 3 || !with.After(without) {
 		t.Fatalf("the next record is %+v", with)
@@ -168,7 +171,7 @@ func TestAnAbsentMemberOfAnIdleGroupIsDroppedButNotAtOnce(t *testing.T) {
 	l.settle(t, 1, 1, 2)
 }
 
-func TestAMemberThatIsOftenALittleLateStaysOut(t *testing.T) {
+func TestAMemberThatIsOftenLateStaysOut(t *testing.T) {
 	l := lead("w")
 	l.log(10, 1, 2, 3)
 	var records []witness.Record

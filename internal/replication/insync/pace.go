@@ -11,12 +11,10 @@ import (
 // that is out cannot prove its peers whole. All times are in ticks.
 
 const (
-	// The gate goes on without a member that lacks an entry which a majority had lateTicks ago.
-	lateTicks = 2
-	// A member earns a penalty for each tick at which it lacks an entry that a majority had at the one before, and loses a point
-	// at any other. The gate goes on without it from dropPenalty, and waits for it again at 0. So a member that is often a little
-	// late stays out. One that is absent has absentPenalty, and is soon back.
-	tickPenalty, dropPenalty, maxPenalty, absentPenalty = 10, 25, 40, 3
+	// A member is late if it lacks an entry that a majority had a tick ago, and the gate then goes on without it. It earns a penalty
+	// each time that it falls late, loses a point at each tick at which it keeps pace, and is waited for again at 0. So a member that
+	// is often late stays out. One that was only absent is soon back.
+	latePenalty, maxPenalty, absentPenalty = 20, 300, 3
 	// An absent member that holds up no entry is dropped after goneTicks, so that the witnesses need not answer when the next write comes.
 	goneTicks = 10
 	// On slow disks the members' syncs end far apart. So each may also lag by twice the time that a majority has lately taken, up to maxSlack.
@@ -26,7 +24,7 @@ const (
 // pace is how fast a majority logs the leader's entries.
 type pace struct {
 	now      uint64
-	majority [maxSlack + lateTicks + 1]uint64 // what it had logged at the last ticks, newest first
+	majority [maxSlack + 2]uint64 // what it had logged at the last ticks, newest first
 	slack    uint64
 	// timed is the end of the leader's log as of timedAt, until a majority has logged that.
 	timed, timedAt uint64
@@ -44,8 +42,8 @@ func (p *pace) tick(majority, last uint64) {
 	p.slack = min(max(p.slack, 2*(p.now-p.timedAt)), maxSlack)
 }
 
-// due returns the index that a member should have logged, if it may be so many ticks behind the majority.
-func (p *pace) due(ticks uint64) uint64 { return p.majority[ticks+p.slack] }
+// due returns the index that a member should have logged if it is not late.
+func (p *pace) due() uint64 { return p.majority[1+p.slack] }
 
 func (g *Gate) logged(id uint64) uint64 {
 	if i := slices.IndexFunc(g.members, func(m *member) bool { return m.id == id }); i >= 0 {
@@ -68,14 +66,18 @@ func (g *Gate) loggedByMajority(conf durable.Membership) (index uint64) {
 func (g *Gate) Tick(in Situation) {
 	g.tick(g.loggedByMajority(in.Members[0]), in.Last)
 	for _, id := range in.Members[0].All() {
-		switch m := g.member(id); {
-		case in.Absent(id):
-			m.penalty, m.absentFor = absentPenalty, m.absentFor+1
-		case m.logged < g.due(1):
-			m.penalty, m.absentFor = min(m.penalty+tickPenalty, maxPenalty), 0
-		default:
-			m.penalty, m.absentFor = max(m.penalty-1, 0), 0
+		m := g.member(id)
+		if in.Absent(id) {
+			m.penalty, m.absentFor = max(m.penalty, absentPenalty), m.absentFor+1
+			continue
 		}
+		late := m.logged < g.due()
+		if !late {
+			m.penalty = max(m.penalty-1, 0)
+		} else if !m.late {
+			m.penalty = min(m.penalty+latePenalty, maxPenalty)
+		}
+		m.late, m.absentFor = late, 0
 	}
 }
 
@@ -86,11 +88,11 @@ func (g *Gate) wanted(in Situation) []uint64 {
 	wanted := those(conf.Voting(), func(id uint64) bool {
 		switch m := g.member(id); {
 		case !slices.Contains(g.waits, id):
-			return m.penalty == 0 && m.logged >= max(g.due(1), g.first) && !in.Absent(id)
+			return m.penalty == 0 && m.logged >= max(g.due(), g.first) && !in.Absent(id)
 		case in.Absent(id):
 			return m.logged >= latest && m.absentFor < goneTicks
 		default:
-			return m.logged >= latest || m.logged >= g.due(lateTicks) && m.penalty < dropPenalty
+			return m.logged >= min(latest, g.due())
 		}
 	})
 	rest := those(conf.Voting(), func(id uint64) bool { return !slices.Contains(wanted, id) })

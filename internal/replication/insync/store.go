@@ -4,8 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/replication/witness"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
 // Outcome is how an attempt to store a term or a record ended.
@@ -41,4 +43,32 @@ func (c Caller) Store(members Memberships, places []Place, offer witness.State, 
 		return o
 	}
 	return judge(c.exchange(places, offer, timeout, func(kept map[string]witness.State) bool { return judge(kept).Stored }))
+}
+
+// Errand asks another member to Store a record.
+type Errand struct {
+	Group   timeline.GroupID
+	Members Memberships
+	Offer   witness.State
+	Timeout time.Duration
+}
+
+// StoreAnyWay is Store, and has each other voter try the same. A leader that is cut off from all but one follower can so go on
+// until it has handed over.
+func (c Caller) StoreAnyWay(members Memberships, places []Place, offer witness.State, timeout time.Duration) Outcome {
+	ways := []Place{{}}
+	ways = append(ways, those(places, func(p Place) bool { return p.Replica != c.Replica && slices.Contains(members.Voters(), p.Replica) })...)
+	stored := func(outcomes map[Place]Outcome) bool {
+		return slices.ContainsFunc(ways, func(way Place) bool { return outcomes[way].Stored })
+	}
+	outcomes := poll(c.Runtime, ways, stored, func(way Place) (Outcome, error) {
+		if way == (Place{}) {
+			return c.Store(members, places, offer, timeout), nil
+		}
+		return rpc.CallJSON[Outcome](c.Endpoint, way.Addr, rpc.KindErrand, timeout, Errand{c.Group, members, offer, timeout})
+	})
+	if stored(outcomes) {
+		return Outcome{Stored: true}
+	}
+	return outcomes[Place{}]
 }

@@ -68,6 +68,7 @@ const (
 	KindReinstate
 	KindProof       // how far are this replica's term and log?
 	KindColdHistory // take up this history of the cold store; between which do you have to choose?
+	KindErrand      // store this record at the group's witnesses for me
 	kindsEnd
 )
 

@@ -56,6 +56,7 @@ var rules = [1 << 8]rule{
 	KindState:     {callers: replicas, answerers: replicas},
 	KindWitness:   {callers: replicas, answerers: anyNode},
 	KindProof:     {callers: replicas, answerers: replicas},
+	KindErrand:    {callers: replicas, answerers: replicas},
 	KindLineage:   {callers: replicas, answerers: replicas},
 	KindHolding:   {callers: Store, answerers: Store},
 	KindHole:      {callers: Store, answerers: Store},

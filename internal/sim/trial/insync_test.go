@@ -329,3 +329,17 @@ func TestARollingRestartRefusesNoWriteWithAnyNumberOfWitnesses(test *testing.T) 
 		t.requireAllServed()
 	})
 }
+
+func TestALeaderThatReachesOnlyOneFollowerStoresItsRecordThroughIt(test *testing.T) {
+	play(test, controlApart(6), func(t *trial) {
+		t.awaitRecords()
+		g := t.groupOf(t.meters[0])
+		leader := t.leading(g.ID)
+		follower := slices.DeleteFunc(t.membersOf(g), func(h *host) bool { return h == leader })[0]
+		t.sever([]*host{leader}, t.where(func(h *host) bool { return h != leader && h != follower }))
+		t.check(leader.Name, t.ask(leader, func() error {
+			_, err := leader.node.Host.Replica(g.ID).Commit(nil, 1500*time.Millisecond)
+			return err
+		}))
+	})
+}
