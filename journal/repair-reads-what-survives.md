@@ -83,3 +83,14 @@ A pass now deletes whatever no kept manifest, loan or the group's current catalo
 | A draft for each part, and a closing for each backup | Chosen. The pruner deletes the draft and then looks for the closing. The recorder puts the closing and then looks for the drafts |
 
 It costs one empty object, two reads and one edit for each group, and one empty object for each backup. A test pauses either side at each of its calls while the other runs. It fails if the second look for the drafts, or the look for the closing, is taken out.
+
+## Salvage and late points
+
+Salvage had its own ways into closed time: an `add` edit for a new point, and a rebuilt block for a new field. Neither saw a posting in flight. With late writes on, a fault run
+doubled a point that was salvaged from a tail and sent again at the same moment. Our first test, which sent it again well before, passed on the faulty code. One that races the two doubles 14 of 40.
+Salvage now goes through the leader's one queue of late points, and those two ways are deleted. The price is that a group which is salvaged whole keeps its past in annexes, which stay for a hot retention after they are posted.
+
+A copy's log also has postings that were void. A sender may since have been told that such a value conflicts, so an exact replay judges each as Apply did. An inexact one offers them all, and a clash is then declared.
+
+After that change two planted bugs survived 1,000 seeds each. We guessed that salvage had become too forgiving for the checks. In fact the trials of a fork no longer forked: under the in-sync rule one old disk only makes its group
+wait, and seven seeds that we replayed salvaged no copy at all. They now put two disks back. A trial that passes may be doing nothing, and only a planted bug said so.

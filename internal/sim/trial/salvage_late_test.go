@@ -9,8 +9,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	logentry "github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/sim"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/annex"
@@ -130,17 +130,60 @@ func TestAPointOfATailThatWasSentAgainLateCountsOnce(test *testing.T) {
 		})
 		r.await("letting it go", recoveryLimit, r.nothingAside)
 		r.awaitSurvey("serving everything", nothingLost)
-		var stored, counted int64
-		for _, e := range r.ledger.all {
-			if e.stored != never {
-				stored++
-			}
+		if len(lines) == 0 {
+			test.Error("no point was sent again")
 		}
-		for group := range timeline.GroupID(len(r.routersView().Groups) - 1) {
-			counted += int64(r.leaderOf(group + 1).node.Host.Replica(group + 1).Report().Tally)
-		}
-		if len(lines) == 0 || counted != stored {
-			test.Errorf("with %d points sent again, the groups have stored %d of %d", len(lines), counted, stored)
-		}
+		r.requireFiledOnce()
 	})
+}
+
+func TestAPointThatIsSalvagedAndSentLateAtOnceCountsOnce(test *testing.T) {
+	stageLate(test, func(r *ruin, _ func()) {
+		closed := r.ledger.all[0].time
+		for delay := range 40 {
+			e := r.newPoint(r.meters[0], closed+int64(1+delay)*int64(300*time.Millisecond))
+			points := batch.Points{Fields: len(r.settings.Fields)}
+			points.Add(1, []byte(e.meter), e.time, []point.Value{point.FromFloat(e.voltages[0]), point.FromFloat(e.load), point.Missing})
+			e.open[0]++
+			r.writer.spawn(func() {
+				r.Sleep(time.Duration(delay) * 100 * time.Microsecond)
+				_ = r.write(r.writer, []line{{entry: e}})
+			})
+			r.salvage(quarantine.Surplus{Group: r.firstGroup()}, false, points.Encode([]byte{1}))
+			r.Sleep(time.Second)
+		}
+		r.requireFiledOnce()
+	})
+}
+
+// requireFiledOnce waits until all points are in files, and holds the catalogs' counts against the ledger. A scan would hide a point
+// that is in both a block and an annex, but sums and the cold tier would count it twice.
+func (r *ruin) requireFiledOnce() {
+	r.Sleep(3 * shortWindow)
+	var stored, filed int64
+	for _, e := range r.ledger.all {
+		if e.stored != never {
+			stored++
+		}
+	}
+	h := r.stores[0]
+	for _, g := range r.routersView().Groups[1:] {
+		r.check(h.Name, r.ask(h, func() error {
+			encoded, err := h.node.Agent.CallGroup(g.ID, rpc.KindCatalog, readTimeout)
+			c, malformed := catalog.Decode(encoded)
+			if err = errors.Join(err, malformed); err != nil {
+				return err
+			}
+			for _, b := range c.Blocks {
+				filed += b.Points
+			}
+			for _, a := range c.Annexes {
+				filed += a.Points
+			}
+			return nil
+		}))
+	}
+	if filed != stored {
+		r.Fail(fmt.Errorf("doubled: the files have %d points, and %d were stored", filed, stored))
+	}
 }
