@@ -275,7 +275,7 @@ func (t *trial) planRestore(source *sim.Bucket, site uint64) *backup.Plan {
 	}
 	// The order of two backups and their times disagree after clocks went back, and a drill at the cluster's own addresses
 	// leaves points that no one owes. The operator knows that the cluster itself ran until now.
-	if doubt, ok := errors.AsType[*backup.ChoiceError](err); ok && doubt.AsOf != nil && (t.disaster.kind == keptBackup || drilled && !t.moving) {
+	if doubt, ok := errors.AsType[*backup.ChoiceError](err); ok && doubt.AsOf != nil && (t.disaster.kind == keptBackup && t.hadWrongClocks() || drilled && !t.moving) {
 		t.counts["restores of a chosen time"]++
 		asOf := doubt.AsOf[0]
 		if off := func(i int) time.Duration { return time.Duration(doubt.AsOf[i] - t.Now()).Abs() }; t.disaster.kind == keptBucket && off(1) < off(0) {

@@ -116,3 +116,7 @@ func TestALoanStandsUntilEveryReplicaCanDoWithoutIt(t *testing.T) {
 		heir.holdsAll(0)
 	})
 }
+
+func (t *trial) hadWrongClocks() bool {
+	return t.counts["fault: clock jump"]+t.counts["fault: clock jump on all of control"]+t.counts["fault: long jump of many clocks"] > 0
+}

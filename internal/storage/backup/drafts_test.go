@@ -129,7 +129,10 @@ func TestNoBackupIsRecordedWithoutWhatAnotherHasPruned(t *testing.T) {
 			r, target := coldtest.NewMerging(t), membucket.New()
 			paused := pausing{&busy{Bucket: target, calls: call}}
 			slow, quick := backingUpTo(r, target), backingUpTo(r, target)
-			r.MustRun(quick.keeper, 16*time.Second, time.Second)
+			r.MustRun(quick.keeper, 25*time.Second, time.Second)
+			if len(r.Applied.Segments) == 0 {
+				t.Fatal("nothing is cold")
+			}
 			slow.own = opening(slow.Leader, paused)
 			saver, pruner := slow.nextBackup(), quick.nextBackup()
 			if prunerPauses {

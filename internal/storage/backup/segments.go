@@ -51,6 +51,11 @@ func (b *Job) copySegment(s, copied catalog.Segment) (err error) {
 // isLost reports whether the cluster itself cannot read a segment that it needs, and has the catalog say so. One that was
 // merged away meanwhile is not lost, and neither is one that another bucket lacks in the place of the cluster's.
 func (b *Job) isLost(s, copied catalog.Segment) bool {
+	// The right bucket may come back at any moment, so its mark must be there both before and after the read that fails.
+	isOwn := func() bool { return objstore.Recognize(b.Own.Bucket, b.clusterID, b.Group.BucketNonce()) == nil }
+	if !isOwn() {
+		return false
+	}
 	outcome := b.Own.Labour(b.Scheduler, overdueAfter, func(l *objstore.Labour) error {
 		// Bytes may also be garbled on their way, but then not alike in the copy and in a second read.
 		second, err := digestOf(l.ReaderOf(s), s)
@@ -62,7 +67,7 @@ func (b *Job) isLost(s, copied catalog.Segment) bool {
 		}
 		return l.Verify(s)
 	})
-	if objstore.Recognize(b.Own.Bucket, b.clusterID, b.Group.BucketNonce()) != nil || !errors.Is(outcome, objstore.ErrDamaged) {
+	if !errors.Is(outcome, objstore.ErrDamaged) || !isOwn() {
 		return false
 	}
 	_, err := b.Editor.Propose(catalog.Edit{Kind: catalog.Damaged, Inputs: []string{s.Name}})
