@@ -24,13 +24,14 @@ In a healthy cluster this costs two calls for each peer after a start, and a fen
 
 "Has seen four pulses" was no proof either, since control may hold a fence from the store's last process and use it later. The store now takes a confirmed view and waits for one more horizon.
 
-Three things that we did not expect:
+Four things that we did not expect:
 
 - Rolling restarts without control failed at first. A store waited 4 s for control's members to judge its disk, so the next one restarted before deposits were made again. Only nodes that share a group now get that long.
+- They still failed on 6 of 16 seeds. The restarted store pulled a peer's old horizon, took that for control's pulse, and gathered no pledges while it led. Now none of 60 fails.
 - A read asked for pledges once, and then waited for control alone. It now asks again until its time is up.
 - A store that is not proven must not even show its standing pledge. For a write that is harmless, but a read takes it as a list of all that has ended.
 
-What waits now: stores that restart together, or within 2 s of losing control, pledge nothing until control is back. A store that has restarted and not reached a peer cannot fence alone, so after a power cut that kills two of three, the range stays until `recover`.
+What waits now: a store that has no deposit with a running peer pledges nothing until control is back. That is one which restarts with all its peers, or was not running 2 s after control went. A store that has restarted and not reached a peer cannot fence alone, so after a power cut that kills two of three, the range stays until `recover`.
 
 We landed that on an argument by hand, and modelled it afterwards, in `model/deposits.pml`. The argument had three holes, all during a change of members, and no simulated seed had met one:
 

@@ -48,7 +48,7 @@ type Agent struct {
 
 	// adoptMu is held while the view is replaced, and guards the fields below. Moments are Elapsed times.
 	adoptMu   sync.Mutex
-	renewed   time.Duration // when control's horizon last rose
+	renewed   time.Duration // when control was last seen to raise its horizon
 	extended  time.Duration // when the view's own horizon last rose, by pledges or not; 0 until it has
 	pulses    int           // how often that was a while after the time before
 	pulsed    bool          // its last rise came from control at work, and not from some node's disk
@@ -141,7 +141,9 @@ func (a *Agent) adopt(u *cluster.Update, followed bool) error {
 			if followed && now-a.renewed >= next.Settings.Pulse()/2 {
 				a.pulses++
 			}
-			a.renewed, a.pulsed = now, followed
+			if a.pulsed = followed; followed {
+				a.renewed = now
+			}
 			a.reckoning.hear(next.Clock, now)
 		}
 		if version := next.Timeline.Version(); version > old.Timeline.Version() && a.Identity.Has(cluster.Router) {
