@@ -10,7 +10,7 @@ import (
 // Defaults for the zero values of Feed.
 const (
 	DefaultFeedSpan  = time.Hour
-	DefaultFeedEvery = 30 * time.Second
+	DefaultFeedEvery = 5 * time.Minute
 )
 
 // Cursor is a consumer's place in the change feed. All that was posted before From has been consumed.
@@ -73,7 +73,7 @@ type Feed struct {
 
 	// Span is the most posted time in one batch. Follow takes less for a while after a batch has broken off.
 	Span time.Duration
-	// Every is how long Follow waits once it has caught up.
+	// Every is how long Follow waits once it has caught up. Each batch visits every meter, so frequent ones cost more for each reading.
 	Every time.Duration
 }
 

@@ -18,7 +18,7 @@
 
 A `100 Continue` passed for the answer's beginning, so such a request was still ended. It no longer does, and the same test fails without that.
 
-**Open.** Two cases are left where no byte can be sent ahead, and `test/known/half-closed-client-is-misjudged.py` shows both.
+Two cases were left where no byte could be sent ahead. [Both have since been fixed](../no-fix.md#a-half-closed-client-has-a-fix), the second except for HTTP/1.0.
 
 - A stream that ends once the answer has begun ends the read, which says that it is cut. Waiting for the answer's next bytes was considered. But every interrupted export looks the same, and a sparse one would then scan on for minutes.
 - A client that half-closes, reads all seven early bytes and then leaves is noticed only at the answer's first write or its timeout. That is new with the fix, and is kept as the lesser fault: it costs what a client that stayed would.

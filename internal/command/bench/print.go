@@ -91,7 +91,9 @@ func (d *Delivery) print(s sheet, again bool) {
 	if d.CPUSeconds > 0 {
 		s.line("", "about %.1f CPU-seconds beyond the live fleet's, %s points for each", d.CPUSeconds, count(float64(d.Points)/d.CPUSeconds))
 	}
-	s.line("", "live waits meanwhile: %s", d.LiveWaits)
+	if d.LiveWaits.Count > 0 {
+		s.line("", "live waits meanwhile: %s", d.LiveWaits)
+	}
 	if d.BesideLive < d.Points {
 		s.line("", "only %d%% of it came beside the live fleet; a longer --duration covers more", 100*d.BesideLive/d.Points)
 	}
