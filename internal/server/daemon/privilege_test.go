@@ -126,7 +126,7 @@ func checkRouterCalls(s secured) {
 
 // checkStoreVotes sends control a call for votes, as docs/formats/consensus.md draws it. Only a control host's is answered.
 func checkStoreVotes(s secured) {
-	const version, vote, term, urgent, emptyRemark = 3, 5, 1000, "\x10CampaignTransfer", "\x00\x00\x00\x00\x00\x00\x00"
+	const version, vote, term, urgent, emptyRemark = 4, 5, 1000, "\x10CampaignTransfer", "\x00\x00\x00\x00\x00\x00\x00\x00"
 	control, answered := s.Process("c1").Listen, map[string]*atomic.Bool{"store": {}, "control": {}}
 	for _, role := range []string{"store", "control"} {
 		peer := s.peer("new-"+role, role, "")
@@ -134,7 +134,7 @@ func checkStoreVotes(s secured) {
 		view, err := s.view(peer)
 		must(s.T, err)
 		var frame []byte
-		for _, n := range [16]uint64{0: version, 6: vote, 7: view.Groups[cluster.ControlGroup].Members[0].Replica, 8: 7, 9: term} {
+		for _, n := range [16]uint64{0: version, 6: vote, 7: view.Groups[cluster.ControlGroup].Members[0].Replica, 8: 7, 9: term, 10: term} {
 			frame = binary.AppendUvarint(frame, n)
 		}
 		peer.Send(control, rpc.KindRaft, frame, []byte(urgent+emptyRemark))
