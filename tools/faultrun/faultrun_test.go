@@ -26,7 +26,7 @@ func TestEveryPromiseHoldsUnderFaults(t *testing.T) {
 	if report.Print(t.Output()); len(report.Broken) > 0 {
 		t.FailNow()
 	}
-	for _, evidence := range []string{"lines conflict", "lines too_old", "lines future", "rows cold", "rows aggregated", "replicas audited", "changes answered", "health ok",
+	for _, evidence := range []string{"lines conflict", "lines too_old", "lines future", "rows cold", "rows aggregated", "replicas audited", "changes answered", "health ok", "rows of the feed",
 		"lines acknowledged through the Go Writer", "lines acknowledged through the command line"} {
 		if report.Seen[evidence] == 0 {
 			t.Errorf("the run had no %s", evidence)
@@ -103,6 +103,16 @@ func editAnswers(kind record.Kind, edit func(*record.Read)) func(*record.Record)
 	}
 }
 
+func editFeed(edit func(*record.Read)) func(*record.Record) {
+	return func(r *record.Record) {
+		for i := range r.Feed {
+			if page := &r.Feed[i]; len(page.Rows) > 0 {
+				edit(page)
+			}
+		}
+	}
+}
+
 func dropFirst(read *record.Read) { read.Rows = read.Rows[1:] }
 
 // lastWrite is a fresh point from every meter, which was acknowledged and then read.
@@ -138,6 +148,8 @@ var plants = []struct {
 	{"a listed meter that never reported", check.OnlySent, editAnswers(record.Meters, func(read *record.Read) { read.Rows[0].Meter += "x" })},
 	{"a lost series", check.Durable, editAnswers(record.Prometheus, dropFirst)},
 	{"a sum over time that is off", check.Summaries, editAnswers(record.Prometheus, func(read *record.Read) { read.Rows[0].Load.Sum *= 2 })},
+	{"points that the feed leaves out", check.Durable, editFeed(dropFirst)},
+	{"points that the feed gives twice", check.Once, editFeed(func(page *record.Read) { page.Rows = append(page.Rows, page.Rows[0]) })},
 	{"a doubled point", check.Once, func(r *record.Record) {
 		read, i := lastRow(r, false, raw)
 		read.Rows = slices.Insert(read.Rows, i, read.Rows[i])

@@ -68,6 +68,7 @@ func Check(r *record.Record) Report {
 	c.checkLayout()
 	c.checkWrites()
 	c.checkReads()
+	c.checkFeed()
 	c.checkHealth()
 	if c.Seen["lines acknowledged"] == 0 || c.Seen["answers complete"] == 0 {
 		c.fail(Heals, "the record has no acknowledged point, or no complete answer")

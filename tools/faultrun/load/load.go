@@ -97,6 +97,7 @@ func (c *Clients) Run(ctx context.Context) *record.Record {
 	}
 	start(oddInterval, (&oddSender{Clients: c}).send)
 	start(oddInterval, c.readOdd)
+	start(500*time.Millisecond, (&follower{c, c.began.UnixNano()}).next)
 	start(time.Second, (&monitor{Clients: c}).scrape)
 	clients.Wait()
 	c.finish()

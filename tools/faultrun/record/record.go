@@ -40,6 +40,7 @@ type Record struct {
 	Prefix   string
 	Writes   []Write
 	Reads    []Read
+	Feed     []Read // one consumer's calls, in order
 	Schemes  []SchemeCopy
 	Listings [][]Partition
 	Changes  []Change
@@ -170,6 +171,8 @@ const (
 	Latest Kind = "latest"
 	Silent Kind = "silent"
 	Meters Kind = "meters"
+	// Changes follows the change feed, whose range is one of posted time.
+	Changes Kind = "changes"
 	// Prometheus asks for each meter's sum of marks in PromQL.
 	Prometheus Kind = "prometheus"
 
@@ -230,7 +233,7 @@ type Loss struct {
 type Row struct {
 	Meter                      string `json:",omitempty"`
 	Time                       int64
-	End                        int64 `json:",omitempty"`
+	End, Posted                int64 `json:",omitempty"`
 	Count                      int   `json:",omitempty"`
 	Voltage, Load, Temperature Cell  `json:",omitzero"`
 }
