@@ -212,7 +212,7 @@ func (t *trial) storm() {
 	} else if t.forgetful {
 		lasting = t.keepForgetting
 	}
-	for _, task := range []func(){t.keepWriting, t.keepReading, t.keepChanging, lasting} {
+	for _, task := range []func(){t.keepWriting, t.keepReading, t.keepFollowing, t.keepChanging, lasting} {
 		t.Go(task)
 	}
 	t.foreseeDisaster()
