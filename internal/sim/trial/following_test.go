@@ -78,10 +78,11 @@ func (t *trial) follow(h *host, c *consumer) error {
 }
 
 // lacks returns an error for a point that is stamped in the consumer's time and was stored before its end, but has not come whole.
+// One that may yet gain its temperature is owed only with that, since the feed may skip an earlier version.
 func (c *consumer) lacks(l *ledger) error {
 	end := time.Duration(c.to-sim.Epoch.UnixNano()) - postingSlack
 	for _, e := range l.all {
-		if warm, given := c.given[e]; e.time >= c.from && e.time < c.to && (!given && e.stored < end || !warm && e.warmed < end) {
+		if warm, given := c.given[e]; e.time >= c.from && e.time < c.to && (!given && !e.warmSent && e.stored < end || !warm && e.warmed < end) {
 			return fmt.Errorf("lost: the feed from %s to %s lacks %v, or its temperature", clock(c.from), clock(c.to), e.identity)
 		}
 	}

@@ -69,8 +69,12 @@ func (c *checker) checkChange(s *stream, page *record.Read, row record.Row) {
 // stamped within the stream cannot have been posted before it.
 func (c *checker) checkStream(s stream) {
 	for _, p := range c.pointsOf(c.Prefix, s.from, s.to) {
+		// The feed may skip a version that a later line has superseded.
+		if p.doubted || slices.ContainsFunc(p.attempts, func(a attempt) bool { return a.mayBeStored() && a.End >= s.to-clockSlack }) {
+			continue
+		}
 		for field, value := range p.known {
-			if value != 0 && p.since[field] < s.to-clockSlack && !p.doubted && s.given[p][field] != value {
+			if value != 0 && p.since[field] < s.to-clockSlack && s.given[p][field] != value {
 				c.fail(Durable, "the feed from %s to %s lacks the %s of %v", clock(s.from), clock(s.to), record.Fields[field], p)
 			}
 		}
