@@ -30,8 +30,9 @@ and could deadlock behind Raft's flow control, whose window the capped acknowled
 
 ## The model
 
-`model/insync` has 12 scenarios with 35 million states in all, and 22 weakenings that each fail. It takes 36 s on eight cores. One run of the exchange of a member with two records held too, in 140 million states and ten minutes.
-Cases have two or three terms, so this is no proof. It leaves out groups of five, a learner's shorter proof, a member whose disk is known to be lost, and the record that new witnesses get before their entry. Tests and trials cover those.
+`model/insync` has 13 scenarios with 38 million states in all, and 22 weakenings that each fail. It takes 50 s on five cores. One run of the exchange of a member with two records held too, in 140 million states and ten minutes.
+Cases have two or three terms, so this is no proof. It leaves out a member whose disk is known to be lost, and the record that new witnesses get before their entry, which only tests and trials cover.
+A learner's shorter proof holds in it, but so does a weakened one that needs no majority, so the bounds are too small to show what that condition is for.
 
 It found a hole in our design within minutes. A starting member did not ask a voter whose removal it knew to be committed. That voter may not know, and can still be elected with the forgotten vote.
 Our first cure had such a candidate tell the remaining voters of its term, and the model broke that too, by letting it lead. It is now asked until the next change is committed.
@@ -48,7 +49,7 @@ None of these lost a point. Each was a wait that nothing justified.
 | A store that was paused for 250 of every 280 ms kept coming back in. Doubling its probation failed on the one seed tried, and a penalty for each late tick on 7 of 16 | A penalty for each time that it falls late, of up to 30 s. 0 of 24 fail |
 | A node answered no question while it set its replicas aside, which takes most of a minute on a slow disk | It says at once that they are lost |
 | A group was founded on one store that was dead and one that was restarting | Control rebuilds a group that stalls before it is live |
-| A leader that reached only one follower could store no record, and so neither commit nor hand over. Writes were refused for 68 s | After a failure it has its followers try too. Stepping down would have stopped reads whenever the witnesses are really dead |
+| A leader that reached only one follower could store no record, and so neither commit nor hand over. Writes were refused for 68 s, where it had been 8 to 12 s | After a failure it has its followers try too. That gives 4 to 8 s. Stepping down would have stopped reads whenever the witnesses are really dead |
 
 We took "slow syncs and a dead store refuse writes" for the anchor's price. Without the anchor, 121 of 350 writes were still refused. The cause was that a leader held calls until one of three entries had its answer. It now holds them for
 100 ms at most, and refuses 0 of 480.

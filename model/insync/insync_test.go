@@ -8,9 +8,9 @@ import (
 	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
-// The members are A to D, and the other nodes X to Z.
+// The members are A to E, and the other nodes X to Z.
 const (
-	a, b, c, d, x, y, z set = 1, 2, 4, 8, 16, 32, 64
+	a, b, c, d, e, x, y, z set = 1, 2, 4, 8, 16, 32, 64, 128
 
 	abc = a | b | c
 )
@@ -53,6 +53,7 @@ var scenarios = []struct {
 	{"a member is replaced, with no witness", model{configs: exchange(0), terms: 3, oldMember: a | b | d},
 		[]weakening{trustsOwnConfig, forgetsFormerVoter}},
 	{"a member is replaced", model{configs: exchange(x), terms: 2, records: 1, oldMember: a | b | d}, nil},
+	{"five members", model{configs: []config{{voters: abc | d | e, witnesses: x}}, terms: 2, records: 1, oldMember: a | b}, nil},
 	{"a fourth member leaves", model{
 		configs: []config{{voters: abc | d, witnesses: x}, {voters: abc, former: d, witnesses: x}, {voters: abc, witnesses: x}}, terms: 2, records: 1, oldMember: a | b,
 	}, []weakening{removedIsSource}},
@@ -110,7 +111,7 @@ func search(m *model) (states int, failure string) {
 }
 
 func (st step) String() string {
-	const names = "ABCDXYZ"
+	const names = "ABCDEXYZ"
 	var whom []byte
 	for i := range st.whom.each {
 		whom = append(whom, names[i])

@@ -28,7 +28,7 @@ func (m *model) prove(s *state, i int, yield func(step)) {
 			needed |= configs[0].former
 		}
 		allAnswered := needed.within(asked|only(i)) || m.weak == onePeerProves && asked != 0
-		if p.role == unproven && allAnswered || p.role == informed && m.witnessed(p, i, asked, configs) {
+		if p.role == unproven && (allAnswered || m.neverVoted(newest, i, asked, term)) || p.role == informed && m.witnessed(p, i, asked, configs) {
 			yield(step{what: "has its proof from", who: i, whom: asked, next: m.begin(*s, i, term, floor)})
 		}
 	}
@@ -39,6 +39,15 @@ func (m *model) prove(s *state, i int, yield func(step)) {
 			yield(step{what: "asks", who: i, whom: only(j), next: n})
 		}
 	}
+}
+
+// neverVoted reports whether the peers that a member has asked, of which one has the newest log, show that it has never had a vote.
+func (m *model) neverVoted(newest *member, i int, asked set, term uint8) bool {
+	shown := newest.role == leader && newest.term == term
+	for _, c := range m.live(newest) {
+		shown = shown && !(c.voting() | c.former).has(i) && c.majority(asked)
+	}
+	return shown
 }
 
 // readRegisters reads some witnesses and one peer's node. Reading more could only show later terms and records.

@@ -16,8 +16,8 @@ import (
 
 // The first nodes can be members, and the others only witnesses. Every node has a register.
 const (
-	memberNodes = 4
-	allNodes    = 7
+	memberNodes = 5
+	allNodes    = 8
 	maxEntries  = 7
 )
 
@@ -63,14 +63,14 @@ func (c config) readQuorum() int  { return c.witnesses.size() - c.writeQuorum() 
 type entry uint8
 
 func newEntry(term uint8, author int, changes bool) entry {
-	e := entry(term<<3) | entry(author<<1)
+	e := entry(term<<4) | entry(author<<1)
 	if changes {
 		e |= 1
 	}
 	return e
 }
 
-func (e entry) term() uint8 { return uint8(e >> 3) }
+func (e entry) term() uint8 { return uint8(e >> 4) }
 
 type log struct {
 	entries [maxEntries]entry
