@@ -20,10 +20,12 @@ type TokenRequest struct {
 	Revoke bool
 }
 
-// Revocations holds, by host, the time before which its certificates were issued that no longer count.
+// Revocations maps a host to a time. The host's certificates that were issued before it are
+// revoked.
 type Revocations map[string]int64
 
-// RevokeRequest ends, in one step, what an intruder may hold.
+// RevokeRequest revokes, in one step, the certificates and tokens that an
+// intruder may hold.
 type RevokeRequest struct {
 	Hosts []string `json:"hosts,omitempty"`
 	// IssuedBefore is by the clock that issued the hosts' certificates.
@@ -35,7 +37,8 @@ type RevokeRequest struct {
 // Revoked says what a RevokeRequest has ended.
 type Revoked struct {
 	Tokens []string `json:"tokens"`
-	// Nodes are those of the hosts. Retiring are those of them whose replicas are now rebuilt elsewhere.
+	// Nodes are the nodes on the revoked hosts. Retiring are those of them whose replicas are now
+	// rebuilt elsewhere.
 	Nodes    []string `json:"nodes"`
 	Retiring []string `json:"retiring"`
 	// Unmatched are the hosts under whose names no node has joined.

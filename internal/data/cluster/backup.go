@@ -16,8 +16,8 @@ type BackupRequest struct {
 	Groups []timeline.GroupID `json:"groups"`
 	// Keep is how long a backup stays once a later one has replaced it. 0 is for ever.
 	Keep time.Duration `json:"keep,omitempty"`
-	// A group that is sent no Parts copies its own. One that is sent them all closes the backup: it writes the record
-	// if there is none, and then prunes its folder.
+	// Without Parts, the request makes a group copy its own part. With the parts of all groups, it
+	// makes the group close the backup: write the record if there is none, and then prune its folder.
 	Parts map[timeline.GroupID]BackupPart `json:"parts,omitempty"`
 	// Attempt rises whenever some groups have to make their parts again.
 	Attempt int `json:"attempt,omitempty"`
@@ -32,13 +32,14 @@ type BackupPart struct {
 	Draft string `json:"draft,omitempty"`
 	// Number is above that of every backup that was whole when the group began.
 	Number uint64 `json:"number"`
-	// Follows has the times of those among them that bear a later time than this backup, as after the clocks went back.
+	// Follows has the times of the earlier backups that bear a later time than this one, as happens
+	// after the clocks went back.
 	Follows []int64 `json:"follows,omitempty"`
 	Bytes   int64   `json:"bytes"`
 	Lacks   []Lack  `json:"lacks,omitempty"`
 }
 
-// Lack is a time of which a group has lost points. It keeps its ID when its bounds change.
+// Lack is a known loss as a backup records it. It keeps its ID when its bounds change.
 type Lack struct {
 	ID    uint64 `json:"id,string"`
 	From  int64  `json:"from"`

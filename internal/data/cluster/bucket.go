@@ -6,12 +6,14 @@ type BucketState uint32
 
 // The states of a bucket.
 const (
-	// BucketUnknown may hold cold data, and lack the cluster's mark. Only a group that finds its own objects there
-	// may mark it.
+	// BucketUnknown means that the bucket may hold cold data, and yet lack the cluster's mark. Only a
+	// group that finds its own objects there may mark it.
 	BucketUnknown BucketState = iota
-	// BucketUnused holds nothing that is needed, so whichever bucket the cold URL leads to may be marked.
+	// BucketUnused means that no group has data in the bucket, so whichever bucket the cold URL leads
+	// to may be marked.
 	BucketUnused
-	// BucketMarked has had the mark. A bucket without one is some other.
+	// BucketMarked means that the cluster has marked its bucket, so a bucket
+	// without the mark is the wrong one.
 	BucketMarked
 )
 

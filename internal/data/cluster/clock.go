@@ -12,7 +12,8 @@ import (
 // wall clocks part from cluster time, that is a jump. Package role/control/clock has the rules.
 
 const (
-	// SmallJump is how far the live time follows the clocks at once. A wrong one delays a scheme by no more.
+	// SmallJump is the largest jump that the live time follows at once. If the jump was wrong, it
+	// delays a scheme by no more than this.
 	SmallJump = 10 * time.Second
 	// HorizonPatience is how long a larger jump must last before the live time and the pledges follow it.
 	HorizonPatience = 8 * time.Second
@@ -47,7 +48,8 @@ type Clock struct {
 	JumpFor time.Duration `json:",omitempty"`
 	// Followed is how far the live time is ahead of Time. It is never negative.
 	Followed time.Duration `json:",omitempty"`
-	// Resumed is set from a stop of all nodes until the clocks have been steady for the AgePatience. Only they say how long the stop was.
+	// Resumed is set from a stop of all nodes until the clocks have been steady for the AgePatience,
+	// since only the wall clocks can tell how long the stop was.
 	Resumed bool `json:",omitempty"`
 	// Adrift is set while Resumed is, if control's clocks are behind Time or behind most nodes' clocks.
 	Adrift bool `json:",omitempty"`
@@ -72,7 +74,8 @@ const (
 	ClocksAhead
 )
 
-// State returns the first of the states after ClocksInStep that holds, or else that one.
+// State returns the first state that applies, in the order of their declaration after
+// ClocksInStep. If none does, it returns ClocksInStep.
 func (c Clock) State() ClockState {
 	switch {
 	case c.Jump-c.Followed > SmallJump:

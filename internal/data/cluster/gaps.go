@@ -10,14 +10,15 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
-// Stamp names one entry of a group's log. The index alone does not: after a majority has forgotten, two histories
-// can hold different entries at it.
+// Stamp names one entry of a group's log. The index alone is not enough: after a majority has lost
+// entries, two histories can hold different entries at one index.
 type Stamp struct {
 	Reign uint64 // the random id of the leadership that made the entry
 	Index uint64
 }
 
-// Echo is what a router repeats to a group's leader of the last acknowledgment that it had.
+// Echo is the last acknowledgment that a router had from a group. The router repeats it to
+// the group's leader, which can then tell whether its log has lost that entry.
 type Echo struct {
 	Stamp
 	ReckonedAt int64 // as in the router's view of the group
@@ -49,7 +50,7 @@ func ReadEcho(data []byte) Echo {
 	return Echo{ReadStamp(data), int64(binary.LittleEndian.Uint64(data[StampBytes:]))}
 }
 
-// ReckonedAt returns when a gap was last declared or given up on in a group, or 0.
+// ReckonedAt returns when a loss was last declared or accepted in a group, or 0.
 func (v *View) ReckonedAt(group timeline.GroupID) int64 {
 	if int(group) >= len(v.Groups) {
 		return 0
@@ -65,8 +66,9 @@ func (v *View) AcceptedAt(group timeline.GroupID) int64 {
 	return v.Groups[group].AcceptedAt
 }
 
-// Settlement is the entries of one leadership above the index After, up to that of its Stamp. The group's log
-// lacks them, but they need no further known loss: salvage has left nothing of them missing, or one has been declared.
+// Settlement names the entries of one leadership above the index After, up to that of its Stamp.
+// The group's log lacks them, but they need no further known loss: either salvage has restored all
+// their points, or a loss has been declared for them.
 type Settlement struct {
 	Stamp
 	After uint64 `json:",omitempty"`
@@ -78,26 +80,30 @@ type Reclaimed struct {
 	Below int64  // the group has all the points below this that the loss stands for
 }
 
-// Strays returns the known loss of a group that has taken points beyond the ends of its partitions, from a threshold on.
-// One that follows an accepted loss has another id.
+// Strays returns the known loss of a group that has taken points beyond the ends of its partitions,
+// from a threshold on. The id depends on acceptedAt, so that a loss which recurs after it was
+// accepted counts as new.
 func Strays(threshold, until, acceptedAt int64) Gap {
 	return Gap{ID: uint64(threshold+acceptedAt) << 1, From: threshold, Until: until, Strayed: true}
 }
 
-// Knows reports whether a gap stands, or has lately been closed.
+// Knows reports whether the known loss with this id is open, or has lately been
+// closed.
 func (g *Group) Knows(gap uint64) bool {
 	return slices.Contains(g.Closed, gap) || slices.ContainsFunc(g.Gaps, func(other Gap) bool { return other.ID == gap })
 }
 
-// HasSettled reports whether an entry that the group's log lacks has been salvaged, or has had its gap.
+// HasSettled reports whether an entry that the group's log lacks has been salvaged, or has had a
+// loss declared for it.
 func (g *Group) HasSettled(s Stamp) bool {
 	return slices.ContainsFunc(g.Settled, func(done Settlement) bool {
 		return done.Reign == s.Reign && done.After < s.Index && s.Index <= done.Index
 	})
 }
 
-// Excuses reports whether an echo needs no gap even if the log lacks its entry: that has been settled, or the router has
-// yet to hear that an operator accepted a loss, and will then forget it.
+// Excuses reports whether a router's last acknowledgment needs no new known loss, even if the log
+// lacks its entry. Either the entry has been settled, or an operator has accepted a loss, and the
+// router will forget the acknowledgment when it hears of that.
 func (g *Group) Excuses(e Echo) bool {
 	return g.HasSettled(e.Stamp) || e.ReckonedAt < min(g.AcceptedAt, g.ReckonedAt)
 }
@@ -107,25 +113,27 @@ func AsideFolder(group timeline.GroupID, id uint64) string {
 	return fmt.Sprintf("aside/%d-%016x", group, id)
 }
 
-// Gap is a known loss: a stretch of time in which a group may lack points that were acknowledged. It stands
-// until salvage has brought them back, or an operator accepts the loss. Any entry can add points to time that is still hot,
-// so the loss of unseen entries begins where cold time ended before them.
+// Gap is a known loss: a stretch of time in which a group may lack points that were acknowledged.
+// It stays open until salvage has brought them back, or an operator accepts the loss. Any entry can
+// add points to any time that is still hot, so a loss of entries whose content is unknown begins
+// where cold time ended before them.
 type Gap struct {
 	ID          uint64
 	From, Until int64
-	// Salvage closes the gap with any copy that holds the entry Shown, or with whole copies of as many of the
-	// replicas GivenUp as are Needed.
+	// Salvage closes the loss with any copy that holds the entry Shown, or with whole copies of Needed
+	// of the replicas in GivenUp.
 	Shown   Stamp    `json:",omitzero"`
 	GivenUp []uint64 `json:",omitempty"`
 	Needed  int64    `json:",omitempty"`
-	// Awaits is another way to close it: copies that hold everything between them, and have not been salvaged yet.
-	// Each is named by its own id or, if it was not set aside yet, by its replica's.
+	// Awaits lists copies that together hold everything, and have not been salvaged yet. Salvaging all
+	// of them closes the loss too. Each is named by its own id or, if it was not set aside yet, by its
+	// replica's.
 	Awaits []uint64 `json:",omitempty"`
 	// Strayed is set if the group holds the points, but beyond the ends of their partitions. Reads look for them in other
 	// groups, so the loss covers the time after those ends too. No copy can close it.
 	Strayed bool `json:"-"`
-	// CutOff is set for the time after the last that a restore found in its source. No copy has those points, so the
-	// cold tier does not wait for them.
+	// CutOff is set if the loss covers the time after the newest point that a restore found in its
+	// source. No copy has those points, so the cold tier does not wait for them.
 	CutOff bool `json:",omitempty"`
 }
 
@@ -140,8 +148,8 @@ type LostSpan struct {
 	From, Until int64
 }
 
-// Lost returns the spans with gaps that a read touches, cut to its range of time, in order of meter and time. An
-// answer is complete only if there are none.
+// Lost returns the spans of known loss that a read touches, cut to its range of time, in order of
+// meter and time. An answer is complete only if there are none.
 func (v *View) Lost(sel point.Selector) (spans []LostSpan) {
 	for i := range v.Groups {
 		if g := &v.Groups[i]; len(g.Gaps) > 0 {
@@ -151,7 +159,7 @@ func (v *View) Lost(sel point.Selector) (spans []LostSpan) {
 	return joinSpans(spans)
 }
 
-// LostBy is Lost for the gaps of one group.
+// LostBy is Lost for the known losses of one group.
 func (v *View) LostBy(g *Group, sel point.Selector) (spans []LostSpan) {
 	for _, gap := range g.Gaps {
 		within := sel

@@ -16,13 +16,15 @@ type Ancestry struct {
 // Tenure is one leadership of an Ancestry.
 type Tenure struct {
 	ID uint64 `json:"id,string"`
-	// Last is its last entry in the log, and Final the end of cold time after that. The newest leadership has neither.
+	// Last is the leadership's last entry in the log, and Final is where cold time ended after that
+	// entry. The newest leadership has neither.
 	Last  uint64 `json:"last,omitempty"`
 	Final int64  `json:"final,omitempty"`
 }
 
-// WholeBelow returns a time below which the log's history has, once that time is cold, all that was stored up to an entry. That is
-// math.MaxInt64 unless the entry may be of another history, which the log had parted from. A nil Ancestry proves nothing.
+// WholeBelow returns a time below which this history's cold data holds every point that was stored
+// up to the entry s. It is math.MaxInt64 unless the entry may belong to another history, from which
+// this log had parted. A nil Ancestry proves nothing, and returns 0.
 func (a *Ancestry) WholeBelow(s Stamp) int64 {
 	if a == nil {
 		return 0

@@ -44,10 +44,12 @@ type Node struct {
 	Stuck    bool   `json:",omitempty"` // it cannot write its log, or reaches no other store
 	// DownSince is the cluster time at which it came to be Down, so that a new leader need not start that wait again; or 0.
 	DownSince int64 `json:",omitempty"`
-	// MaintenanceUntil is when an operator's leave for it to be away ends.
+	// MaintenanceUntil is when its maintenance ends. Until then it may be away
+	// without being replaced.
 	MaintenanceUntil int64 `json:",omitempty"`
 	Retiring         bool  // it is to hold no replica; once it holds none it is retired
-	// Retired is set once it has been, so that no later loss waits for its disk.
+	// Retired is set once its retirement is complete, so that no later loss waits
+	// for its disk.
 	Retired bool `json:",omitempty"`
 	// GivenUp is the disk that this store had when a group was rebuilt in its absence. It is 0 again once the groups have all
 	// that was on that disk, or an operator has accepted a loss.
@@ -71,20 +73,23 @@ type Group struct {
 
 	// Origin is set in a group that was restored from a bucket.
 	Origin *Origin `json:",omitempty"`
-	// Lenders outlasts the Origin of a group that is rebuilt, and is empty once the Loans are released.
+	// Lenders are the folders that a restored group reads from. They are kept when a rebuilding drops
+	// the Origin, and cleared once the Loans are released.
 	Lenders []Lender `json:",omitempty"`
 	Loans   Loans    `json:",omitempty"`
 
 	// RebuiltAt is when the group was last made again, from one copy or from none, or 0.
 	RebuiltAt int64 `json:",omitempty"`
-	// RebuiltFrom is a time below which no rebuilding has cost a point, but for losses that were accepted before the last.
+	// RebuiltFrom is a time below which no rebuilding has lost a point. Losses that were accepted
+	// before the last rebuilding do not count.
 	RebuiltFrom int64 `json:",omitempty"`
 	Gaps        []Gap `json:",omitempty"`
-	// Closed holds the ids of the last gaps that were filled or given up on. Settled holds the entries of other
-	// histories that need no new gap.
+	// Closed holds the ids of the last known losses that were salvaged or accepted. Settled holds the
+	// entries of other histories that need no new known loss.
 	Closed  []uint64     `json:",omitempty"`
 	Settled []Settlement `json:",omitempty"`
-	// AcceptedAt is when an operator last gave up on a gap, and ReckonedAt when one was last declared or given up on.
+	// AcceptedAt is when an operator last accepted a loss, and ReckonedAt is when a loss was last
+	// declared or accepted.
 	ReckonedAt int64 `json:",omitempty"`
 	AcceptedAt int64 `json:",omitempty"`
 }
@@ -97,7 +102,8 @@ type Member struct {
 	Leaving bool   // it is to be removed once its replacement votes
 	Away    bool   `json:",omitempty"` // it is leaving only because its node stayed away
 	Since   uint64 // the revision at which it joined or, if it is leaving, began to
-	// Boot is set for a founder: the Nonce of its node's mark when the group was founded, or 0. In that boot it has nothing to forget.
+	// Boot is set for a founder. It is the Nonce of its node's mark when the group was founded, or 0.
+	// During that boot the replica cannot have forgotten anything.
 	Boot uint64 `json:",omitempty"`
 	// Inherits is set by a recovery: the replica, or the copy set aside, on the same disk whose log this one takes over.
 	Inherits uint64 `json:",omitempty"`

@@ -7,9 +7,10 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
-// Pledges keep writes going while control is away. Control may end a partition only with a fence from SOME
-// staying member of its group, and a store never fences below what it has pledged. So whoever holds pledges
-// from ALL those members knows that the group's partitions do not end below the lowest of them.
+// Pledges keep writes going while control is away. Control may end a partition only with a fence
+// from at least one staying member of its group, and a store never fences below what it has
+// pledged. So a node that holds pledges from all those members knows that the group's partitions do
+// not end below the lowest pledge.
 
 // Fence is a store's consent that some partitions may end at a threshold. It lapses when the horizon passes
 // the threshold, since control has then either committed the scheme or lost the right to.
@@ -18,8 +19,8 @@ type Fence struct {
 	Partitions []timeline.PartitionID
 }
 
-// Pledge is a store's word: beyond the schemes in the view at Revision and the Fences listed, it has let no
-// partition end below Below, and never will.
+// Pledge is a store's promise that it has let no partition end below the time Below, and never
+// will. The only exceptions are the schemes in the view at Revision, and the Fences listed.
 type Pledge struct {
 	Disk     uint64
 	Below    int64
@@ -29,8 +30,9 @@ type Pledge struct {
 	VouchedAt uint64 `json:",omitempty"`
 }
 
-// Covers reports whether the pledge counts for a group. The word of peers does not once its members have changed, since one
-// that has left may hold a deposit that the store no longer honours.
+// Covers reports whether the pledge counts for a group. A pledge that only peers have proved stops
+// counting once the group's members change, since a member that has left may hold a deposit that
+// the store no longer honours.
 func (p *Pledge) Covers(g *Group) bool {
 	return p.VouchedAt == 0 || !slices.ContainsFunc(g.Members, func(m Member) bool { return m.Since > p.VouchedAt })
 }
@@ -38,7 +40,8 @@ func (p *Pledge) Covers(g *Group) bool {
 // PledgeAnswer is a store's answer to a node that asks for its pledge. It has no Disk while the store may have forgotten a fence.
 type PledgeAnswer struct {
 	Pledge
-	// Horizon is control's, in the store's view. It shows an asker that has lost touch with control who has not.
+	// Horizon is control's horizon in the store's view. From it, a node that has lost touch with
+	// control learns which stores still reach control.
 	Horizon int64 `json:",omitempty"`
 }
 
@@ -112,8 +115,9 @@ func (e *extension) add(v *View, g *Group, pledges map[string]Pledge) {
 	}
 }
 
-// Sure returns the bound below which this view is certain of p's extent. A point that Timeline.Place puts in
-// p belongs there for good if it is stamped below the bound; any other may not be written.
+// Sure returns the time below which this view is certain of p's extent. A point that Timeline.Place
+// puts in p belongs there for good if it is stamped below that time. A later point may not be
+// written yet.
 func (v *View) Sure(p *timeline.Partition) int64 {
 	if v.extension == nil {
 		return v.Clock.Horizon
@@ -125,7 +129,8 @@ func (v *View) Sure(p *timeline.Partition) int64 {
 	return max(v.Clock.Horizon, bound)
 }
 
-// Pledged returns the bound below which the pledges in v vouch for a group's partitions that have no fence, or the horizon.
+// Pledged returns the time below which the pledges in v guarantee that a group's unfenced
+// partitions do not end. It is never below the horizon.
 func (v *View) Pledged(group timeline.GroupID) int64 {
 	if v.extension == nil || int(group) >= len(v.extension.groups) {
 		return v.Clock.Horizon
@@ -133,8 +138,8 @@ func (v *View) Pledged(group timeline.GroupID) int64 {
 	return max(v.Clock.Horizon, v.extension.groups[group])
 }
 
-// Unended reports whether the pledges in v show that p, which is open in v, had no end below a time at the
-// moment when the first of them was given.
+// Unended reports whether the pledges in v show that, when the first of them was given, p had no
+// end below the given time. p must be open in v.
 func (v *View) Unended(p *timeline.Partition, below int64) bool {
 	if v.extension == nil || v.extension.groups[p.Group] == 0 {
 		return false
@@ -143,7 +148,8 @@ func (v *View) Unended(p *timeline.Partition, below int64) bool {
 	return !fenced || threshold >= below
 }
 
-// Horizon returns the bound below which this view is sure for every meter.
+// Horizon returns the time below which this view places the points of every
+// meter for good.
 func (v *View) Horizon() int64 {
 	if v.extension == nil {
 		return v.Clock.Horizon

@@ -25,7 +25,8 @@ type Recovery struct {
 // Loss describes a group that cannot go on, and what recovering it gives up.
 type Loss struct {
 	Group timeline.GroupID `json:"group"`
-	// AwaitingProof is set if most members run, and cannot prove without the missing ones that they are whole.
+	// AwaitingProof is set if most members run, but cannot prove without the missing ones that they
+	// hold all that was acknowledged.
 	AwaitingProof bool `json:"awaiting_proof,omitempty"`
 	// Missing are the nodes whose copies are given up. For control, they are all that cannot be reached.
 	Missing []string `json:"missing"`

@@ -43,23 +43,26 @@ type AsideReport struct {
 	Sound, Whole                bool
 	LastTerm, LastIndex, Commit uint64
 	Reign                       uint64 // that made the entry at LastIndex
-	// HoleEnd is set if the copy would be whole but for entries of that reign above LastIndex and up to HoleEnd. It has
-	// those from there up to End.
+	// HoleEnd is set if the copy would be whole but for a hole: entries of that leadership above
+	// LastIndex and up to HoleEnd. It has the entries after the hole, up to End.
 	HoleEnd, End uint64
 	// Floor and Final are as in a ReplicaReport, at the copy's checkpoint.
 	Floor, Final int64
-	// Surplus is the gap that the copy shows in its group, with the copy's ID. Its ID is 0 if none is known.
+	// Surplus is the known loss that the copy shows in its group, with the copy's ID. Its ID is 0 if
+	// none is known.
 	Surplus Gap
 	// Settled is set in place of Surplus if salvage has left nothing missing of the copy's last entries, which the group has replaced.
 	Settled Settlement `json:",omitzero"`
-	// Closes holds the ids of the gaps that salvage has filled from the copy.
+	// Closes holds the ids of the known losses that salvage has filled from the
+	// copy.
 	Closes []uint64
 }
 
 // Differs reports whether the copy is known to have entries that its group's log lacks.
 func (a *AsideReport) Differs() bool { return a.Surplus.ID != 0 || a.Settled.Index != 0 }
 
-// Mark says how far a disk has come. Others remember it, so that an old copy of the disk can be told from it.
+// Mark says how far a disk has come. Peers remember it, so that they can detect an old copy of the
+// disk.
 type Mark struct {
 	Disk   uint64
 	Boot   uint64 // how often a node has started on the disk

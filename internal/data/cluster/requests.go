@@ -14,7 +14,8 @@ type InitRequest struct {
 	Cuts []string `json:"cuts"`
 	// Restore, if set, takes the place of scheme 1.
 	Restore *Restore `json:"restore,omitempty"`
-	// BucketNonce is that of the mark which a store has just left at the cold URL, or 0. The router sets it.
+	// BucketNonce is the nonce of the mark that a store has just written at the cold URL, or 0. The
+	// router sets it.
 	BucketNonce uint64 `json:"bucket_nonce,omitempty,string"`
 }
 

@@ -24,7 +24,7 @@ type Portrait struct {
 	Revoked Revocations `json:"revoked,omitempty"`
 }
 
-// Portrait returns that of a formed cluster.
+// Portrait returns the portrait of a formed cluster.
 func (v *View) Portrait() *Portrait {
 	p := &Portrait{
 		Revision: v.Revision, Settings: v.Settings, Schemes: v.Timeline.Schemes(), Groups: len(v.Groups),
@@ -42,8 +42,9 @@ func (v *View) Portrait() *Portrait {
 	return p
 }
 
-// addReach gives the gaps of a rebuilt group to those that have taken over its meters, as far as reads of them call that time
-// lost. A restored group does not know when its source was rebuilt.
+// addReach copies the known losses of a rebuilt group to the groups that have taken over its
+// meters, for the time that reads report as lost. A restored group could not work that out, since
+// it does not know when its source was rebuilt.
 func (p *Portrait) addReach(v *View, g Group) {
 	for _, gap := range g.Gaps {
 		g.Gaps = []Gap{gap}
@@ -57,7 +58,8 @@ func (p *Portrait) addReach(v *View, g Group) {
 	}
 }
 
-// AddGaps adds those that the portrait lacks, and widens those that it has.
+// AddGaps adds the known losses that the portrait lacks, and widens those that
+// it has.
 func (p *Portrait) AddGaps(group timeline.GroupID, gaps ...Gap) {
 	for _, gap := range gaps {
 		if p.Gaps == nil {
@@ -73,7 +75,7 @@ func (p *Portrait) AddGaps(group timeline.GroupID, gaps ...Gap) {
 	}
 }
 
-// Timeline returns the one that was portrayed.
+// Timeline returns the timeline that the portrait records.
 func (p *Portrait) Timeline() (*timeline.Timeline, error) {
 	line := &timeline.Timeline{}
 	if p.Past != nil {
@@ -82,7 +84,7 @@ func (p *Portrait) Timeline() (*timeline.Timeline, error) {
 	return line.Append(p.Schemes...)
 }
 
-// With returns all that either has revoked.
+// With returns the union of two sets of revocations.
 func (r Revocations) With(other Revocations) Revocations {
 	all := Revocations{}
 	maps.Copy(all, r)
@@ -99,20 +101,24 @@ type Origin struct {
 	// Sealed is the time below which the manifest's blocks are closed. The group takes them up to Early, if that is later.
 	Sealed int64 `json:"sealed"`
 	Early  int64 `json:"early,omitempty"`
-	// The group takes the manifest's stranded copies too if Reclaims is set, and in any case none of the objects Without.
+	// The group also takes the manifest's stranded copies if Reclaims is set. It never takes the
+	// objects listed in Without.
 	Reclaims bool     `json:"reclaims,omitempty"`
 	Without  []string `json:"without,omitempty"`
 	// Lenders are the folders that the group reads from, and so has a loan of.
 	Lenders []Lender `json:"lenders,omitempty"`
 }
 
-// Lender is a folder of a bucket.
+// Lender is a folder of a bucket from which a restored group reads. The group
+// leaves a loan there: a note that keeps the folder's objects from being
+// deleted.
 type Lender struct {
 	URL    string `json:"url"`
 	Folder string `json:"folder"`
 }
 
-// Loans is how far a restored group is from ending its loans. In a report it is what one replica can tell.
+// Loans is the stage that a restored group has reached in ending its loans. In a report it is what
+// one replica can tell.
 type Loans uint32
 
 // The stages of a group's loans.
@@ -123,14 +129,15 @@ const (
 	LoansNeeded
 	// LoansUnneeded means that all replicas have their own copies, so that the leader is to release the loans.
 	LoansUnneeded
-	// LoansReleased means that it has.
+	// LoansReleased means that the leader has released them.
 	LoansReleased
 )
 
 // Beginning is what a node knows of a cluster that is to be restored.
 type Beginning struct {
 	Cluster string `json:"cluster"`
-	// HasGroups is set once an init or a restore has made groups of stores. The loans of a restore come before that.
+	// HasGroups is set once an init or a restore has made groups of stores. A restore writes its loans
+	// before that.
 	HasGroups bool `json:"has_groups"`
 }
 
@@ -142,8 +149,8 @@ type Restore struct {
 	// CutOffs has, for a restore from a cluster's own bucket, the time from which each group may lack points that had not
 	// reached the bucket. All from then until the new cluster forms is declared as a known loss.
 	CutOffs map[timeline.GroupID]int64 `json:"cut_offs,omitempty"`
-	// A timeline may be far larger than a request, so the Portrait goes without. Each request but the last has a Piece of
-	// it. All name its end, by Version and Hash.
+	// A timeline may be far larger than a request, so it is left out of the Portrait. Each request but
+	// the last carries a Piece of it, and every request names the whole timeline by Version and Hash.
 	Piece   *Piece           `json:"piece,omitempty"`
 	Version timeline.Version `json:"version"`
 	Hash    uint64           `json:"hash,string"`
@@ -190,13 +197,14 @@ func (r *Restore) Steps(folded []timeline.Scheme) ([]*Restore, error) {
 	return steps, nil
 }
 
-// History is one of the histories that a rebuilt group has found in the cold store, and has to be told to choose from.
+// History is one of several histories that a rebuilt group has found in the cold store. An operator
+// has to choose between them.
 type History struct {
 	// ID is the stamp of its last manifest, which was Written at a Site.
 	ID      string `json:"id"`
 	Written int64  `json:"written"`
 	Site    uint64 `json:"site,string"`
-	// Points counts those that it has in the cold store.
+	// Points counts the history's points in the cold store.
 	Points int64 `json:"points"`
 }
 

@@ -8,11 +8,13 @@ import (
 // sectionSize is how many nodes share a deputy. A larger section would spare control more, and cost its deputy more.
 const sectionSize = 16
 
-// Deputy returns the node that deals with control for the named one, which may be itself, and how far down the list of
-// sections theirs is, from 0 to 1. There is none for a member of control, for a stranger, or in a cluster so small
-// that it would make one section. It is a store, since a router may not speak for others.
+// Deputy returns the store that passes on the named node's reports to control, which may be the
+// node itself. place says how far down the list of sections the node's own is, from 0 to 1. A
+// member of control has no deputy, nor has an unknown node, or any node of a cluster that would
+// make only one section. A router is never a deputy, since it may not speak for other nodes.
 //
-// Sections follow the zones, so that a zone which is cut off takes few other nodes' deputies with it.
+// Sections follow the zones, so that a zone which is cut off takes few other nodes' deputies with
+// it.
 func (v *View) Deputy(name string) (deputy *Node, place float64) {
 	var listed []*Node
 	for i := range v.Nodes {

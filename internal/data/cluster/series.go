@@ -17,7 +17,8 @@ type Series struct {
 	IgnoreTags Names `json:"ignore_tags"`
 	// FieldTags add their values to the names of a line's fields, in this order.
 	FieldTags Names `json:"field_tags"`
-	// Measurements is empty until the first valid line claims its name.
+	// Measurements is empty until the first valid line claims it, which makes that
+	// line's measurement the cluster's.
 	Measurements Names `json:"measurements"`
 	// Dropping is set in a cluster that was formed before these settings existed. It has the key DroppedTags or
 	// DroppedMeasurements until an operator chooses that setting, and lists the names that routers have dropped.
@@ -64,7 +65,7 @@ func (s Series) upgraded() Series {
 	}
 }
 
-// SameRules reports whether every line fares alike under s and other.
+// SameRules reports whether s and other treat every line alike.
 func (s *Series) SameRules(other *Series) bool {
 	return slices.Equal(s.IgnoreTags, other.IgnoreTags) && slices.Equal(s.FieldTags, other.FieldTags) &&
 		slices.Equal(s.Measurements, other.Measurements)
@@ -73,7 +74,8 @@ func (s *Series) SameRules(other *Series) bool {
 // Unclaimed reports whether the cluster waits for its first measurement name.
 func (s *Series) Unclaimed() bool { return len(s.Measurements) == 0 }
 
-// Choose returns the rules with each list replaced that is not nil.
+// Choose returns the rules with each list replaced for which the argument is
+// not nil.
 func (s Series) Choose(ignoreTags, fieldTags, measurements *Names) Series {
 	s.Dropping = maps.Clone(s.Dropping)
 	if ignoreTags != nil {

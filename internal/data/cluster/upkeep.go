@@ -5,10 +5,11 @@ import "time"
 // Serves reports whether the node's replicas can take part in their groups.
 func (n *Node) Serves() bool { return !n.Down && !n.Stuck }
 
-// InMaintenance reports whether an operator has excused the node for now.
+// InMaintenance reports whether the node is in maintenance now.
 func (v *View) InMaintenance(n *Node) bool { return n.MaintenanceUntil > v.Clock.Now() }
 
-// HasRoom reports whether a group can take points without a majority that has to use a disk's reserve.
+// HasRoom reports whether a group can take points: either no member is full, or a majority serves
+// and is not full.
 func (v *View) HasRoom(g *Group) bool {
 	return g.HasRoom(func(m Member) (full, serves bool) {
 		node := v.Node(m.Node)
@@ -40,7 +41,8 @@ func (u Usage) Reserve() int64 {
 	return min(max(u.DiskTotal/20, least), most, u.DiskTotal/4)
 }
 
-// Full reports whether a disk is down to its reserve. One that was stays so until it has half as much again.
+// Full reports whether a disk is down to its reserve. A disk that was full stays so until 1.5 times
+// the reserve is free.
 func (u Usage) Full(was bool) bool {
 	reserve := u.Reserve()
 	if was {
@@ -55,7 +57,8 @@ type Lines struct {
 	Refused int64 // because the cluster was too busy, or did not answer
 }
 
-// MaintenanceRequest excuses nodes for a time from now. A time of 0 ends that.
+// MaintenanceRequest puts nodes into maintenance for a time from now. A time of
+// 0 ends their maintenance.
 type MaintenanceRequest struct {
 	Nodes []string      `json:"nodes"`
 	For   time.Duration `json:"for"`

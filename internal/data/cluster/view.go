@@ -26,12 +26,14 @@ type View struct {
 	Groups      []Group // group n is at index n
 	Timeline    *timeline.Timeline
 	Clock       Clock
-	// Present is set in a view that control has just confirmed: a time that live points had
-	// not passed. The Clock cannot tell that, since it stands still through an outage.
+	// Present is set in a view that control has just confirmed. It is a time that live
+	// points had not passed then. The Clock cannot give that bound, since it stands still
+	// through an outage.
 	Present int64
 	// FormerColdURL is where the bucket was before it last moved.
 	FormerColdURL string
-	// BucketNonce is that of the bucket's mark. It is 0 if an earlier release set the bucket up.
+	// BucketNonce is the nonce of the bucket's mark. It is 0 if an earlier release set the
+	// bucket up.
 	BucketNonce uint64
 
 	extension *extension // this node's own, and nil unless control has fallen silent
@@ -76,8 +78,8 @@ func (v *View) Newest() int64 {
 	return max(v.Present, v.Clock.Now()) + int64(v.Settings.Pulse()+v.Settings.FutureLimit())
 }
 
-// Incarnation rises each time that control's state is rebuilt from the nodes' views, which may lack the last of the
-// old one's work. Its low bits are random, so that two rebuildings differ.
+// Incarnation rises each time that control's state is rebuilt from the nodes' views, which may lack
+// the old control's last changes. Its low bits are random, so that two rebuildings differ.
 type Incarnation uint64
 
 // Next returns the incarnation after i.

@@ -15,8 +15,9 @@ type Answer struct {
 	Effective int64
 }
 
-// Answers is a packed list of those, each after a hash of its request's id. Every node keeps it for good, so it is small. If two
-// ids should have one hash, the later request is refused as a reuse, since its changes differ.
+// Answers is a packed list of Answer values, each preceded by a hash of its request's id. Every
+// node keeps it for good, so it must be small. If two ids have the same hash, the later request is
+// refused as a reuse, since its changes differ.
 type Answers []byte
 
 const answerBytes = 4 * 8
@@ -46,7 +47,8 @@ func (a Answers) Find(id string) (Answer, bool) {
 	return Answer{}, false
 }
 
-// Answer returns the answer to a request id, if one of the schemes was made for it. Of the folded ones it knows Past.Answered.
+// Answer returns the answer to a request id, if a scheme was made for it. Among the folded schemes
+// it searches only the last Past.Answered.
 func (t *Timeline) Answer(id string) (Answer, bool) {
 	if answer, found := Answers(nil).With(t.schemes).Find(id); found {
 		return answer, true

@@ -43,8 +43,9 @@ type Past struct {
 	Founding  []Scheme    // the first two
 	// Coarse covers the partitions that they ended, each with a span of the same group, and with no ids.
 	Coarse []Span
-	// Answers has the operators' requests among the last Answered of them. That is all of them, unless a release that kept
-	// none folded the first. Holders that upgraded between different folds differ in these two fields alone.
+	// Answers has the operators' requests among the last Answered folded schemes. That is all the
+	// folded schemes, unless a release that kept no answers folded the first ones. Nodes that upgraded
+	// between different folds differ only in these two fields.
 	Answers  Answers `json:",omitempty"`
 	Answered Version `json:",omitempty"`
 }
@@ -57,7 +58,8 @@ type Volume struct {
 	Partial bool `json:",omitempty"`
 }
 
-// Folds reports whether some schemes are all those of the past.
+// Folds reports whether the given schemes are exactly those that were folded
+// into p.
 func (p *Past) Folds(schemes []Scheme) bool {
 	var hash uint64
 	for _, s := range schemes {

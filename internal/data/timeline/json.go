@@ -12,7 +12,8 @@ import (
 
 const schemesKey = "Schemes"
 
-// WriteJSON writes the object rest, which must have some key but not that one, with the schemes added.
+// WriteJSON writes the object rest with the schemes added. rest must have at least one key, and
+// none named "Schemes".
 func WriteJSON(w io.Writer, rest any, schemes []Scheme) error {
 	text, err := json.Marshal(rest)
 	if err != nil {
@@ -91,7 +92,8 @@ func readElements(in *json.Decoder, open json.Delim, read func() error) error {
 	return err
 }
 
-// read lets neighbours share the cut between them, as they did when the scheme was made.
+// read decodes a scheme. Neighbouring partitions share one string for the cut between
+// them, which saves memory.
 func (s *Scheme) read(in *json.Decoder) error {
 	err := in.Decode(s)
 	for i := 1; i < len(s.Begins); i++ {

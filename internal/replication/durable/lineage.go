@@ -9,9 +9,10 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/wal"
 )
 
-// Raft takes two entries of one index and term for the same. That fails once a majority has forgotten: a term can
-// then recur, and two logs can commit different entries at one index. So the first entry of each leadership holds a
-// random id. Two logs agree up to an index if the same leadership made their entries at it.
+// Raft takes two entries with the same index and term to be the same. That fails once a majority
+// has lost entries: a term can then recur, and two logs can commit different entries at one index.
+// So the first entry of each leadership holds a random id. Two logs agree up to an index if the
+// same leadership made their entries at it.
 
 const (
 	// EntryOrdinary is the type of an entry for the state machine, as the Raft library numbers it.
@@ -21,7 +22,8 @@ const (
 	EntryLeadership = 3
 	// MaxLineage is how many leaderships a lineage lists at most.
 	MaxLineage = 1024
-	// forgotten is the id of a first leadership that stands for all those that a lineage no longer lists.
+	// forgotten is the id of a placeholder at the start of a lineage, which stands for all the
+	// leaderships that it no longer lists.
 	forgotten = 1
 )
 
@@ -65,8 +67,9 @@ func LeadershipID(random uint64, seamless bool) []byte {
 // forget only while it is stopped, so the entries that such a leadership replaces were never committed.
 func (l Leadership) Seamless() bool { return l.ID&seamBits == seamlessBits }
 
-// Disowns reports whether another log's entries after the index at which the two part are known never to have been committed. The
-// leadership that replaced them can vouch for that only if it was elected after the last of them was made.
+// Disowns reports whether the entries of another log after the index parting are known never to
+// have been committed. That is so if the leadership that replaced them is seamless, and was elected
+// after the last of them was made.
 func (l Lineage) Disowns(other Lineage, parting uint64) bool {
 	replacing := l.UpTo(parting + 1).Newest()
 	return replacing.Seamless() && replacing.Term > other.Newest().Term

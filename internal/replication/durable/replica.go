@@ -20,7 +20,8 @@ type Replica struct {
 	RebuiltAt  int64 `json:",omitempty"` // as in the group's record when the replica began
 }
 
-// Inherited returns the record of the only voter of a rebuilt group, which takes over from this replica.
+// Inherited returns the record of the only voter of a rebuilt group, which takes over this
+// replica's log and files.
 func (r Replica) Inherited(group *cluster.Group, m *cluster.Member) Replica {
 	r.ID, r.RebuiltAt, r.Checkpoint.Conf = m.Replica, group.RebuiltAt, Membership{Voters: []uint64{m.Replica}, Revision: m.Since}
 	return r
@@ -82,7 +83,8 @@ func (m Membership) Majority(counts func(id uint64) bool) bool {
 	return cluster.Majority(m.Voters, m.Outgoing, counts)
 }
 
-// Identity is the history of a disk: a mark for where each boot ended, and one for this boot.
+// Identity is the history of a disk: one mark for the end of each earlier boot, and one for
+// this boot.
 type Identity struct {
 	Name  string // of the node
 	Boots []cluster.Mark

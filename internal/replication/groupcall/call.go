@@ -22,7 +22,8 @@ const (
 	// An attempt gets a third of a call's time, but no less than minAttempt, so that a leader which has
 	// fallen silent does not use it all.
 	minAttempt = time.Second
-	// shunFor is how long after a silent attempt a redirect to the same node is ignored.
+	// shunFor is how long a redirect to a node is ignored after an attempt at that node
+	// got no answer.
 	shunFor            = 400 * time.Millisecond
 	minRetry, maxRetry = 2 * time.Millisecond, 50 * time.Millisecond
 
@@ -132,8 +133,8 @@ func Open(request []byte) (group timeline.GroupID, echo cluster.Echo, body []byt
 	return timeline.GroupID(binary.LittleEndian.Uint32(request[1:])), cluster.ReadEcho(request[5:]), request[groupCallHead:], nil
 }
 
-// CallLeader tries the group's members, and follows their redirects, until one gives an answer that another
-// could not better.
+// CallLeader tries the group's members, and follows their redirects, until the timeout, or until an
+// attempt ends in something other than rpc.Unavailable or rpc.NotLeader.
 func (c *Caller) CallLeader(group timeline.GroupID, timeout time.Duration, attempt Attempt) error {
 	deadline, attemptTime := sched.After(c.rt, timeout), max(minAttempt, timeout/3)
 	addr, silent, shunned := c.LeaderAddr(group), "", deadline
@@ -166,7 +167,8 @@ func (c *Caller) CallLeader(group timeline.GroupID, timeout time.Duration, attem
 		if next == silent && shunned.Left() > 0 {
 			next = c.insteadOf(group, silent, addr)
 		}
-		// The search is shared, so a call that runs out of time on silent members leaves the next further on.
+		// Calls share the search, so the next call goes on from where this one ran out of time on silent
+		// members.
 		if first := c.LeaderAddr(group); first == addr || first == "" {
 			c.groups.setLeader(group, next)
 		}
@@ -179,8 +181,9 @@ func (c *Caller) CallLeader(group timeline.GroupID, timeout time.Duration, attem
 	return rpc.Errorf(rpc.Unavailable, "%s cannot serve: %v", groupName(group), failure)
 }
 
-// insteadOf returns the member to ask while a silent one is shunned. Whoever is asked passes on that the leader is missed, which
-// this node's own replica cannot do over the same link. So that is not asked twice in a row.
+// insteadOf returns the member to ask while a silent one is shunned. The member that is asked tells
+// the leader that a caller cannot reach it. This node's own replica would use the same broken link,
+// so it is not asked twice in a row.
 func (c *Caller) insteadOf(group timeline.GroupID, silent, asked string) string {
 	next := c.candidateAfter(group, silent)
 	if other := c.candidateAfter(group, next); next == asked && next == c.endpoint.Addr() && other != silent {
@@ -189,9 +192,10 @@ func (c *Caller) insteadOf(group timeline.GroupID, silent, asked string) string 
 	return next
 }
 
-// unlessDown returns addr or, if control has lost touch with that member of the group, one that is up.
-// Otherwise each caller would wait out an attempt for each group that the node led, however long ago it fell
-// silent. If the node does still lead, the others redirect to it. A control that has fallen silent may have only that member left.
+// unlessDown returns addr or, if control has lost touch with that member of the group, a member
+// that is up. Otherwise each caller would wait out an attempt for each group that the node led,
+// however long ago it fell silent. If the node does still lead, the others redirect to it. Members
+// of a silent control are not skipped, since the one that is marked down may be the only one left.
 func (c *Caller) unlessDown(group timeline.GroupID, addr string) string {
 	view := c.view.View()
 	if int(group) >= len(view.Groups) || group == cluster.ControlGroup && c.view.Overdue() {

@@ -11,9 +11,11 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-// A leader that only some routers miss keeps its lead until control has heard of that, which takes longer than a call may wait, and control hears nothing of reads.
-// Meanwhile such a router has another make its attempts. It takes that detour only to a store that answers the other and not itself,
-// so one that is dead or merely slow gets no more calls than before.
+// If only some routers cannot reach a leader, it keeps the lead until control hears of that. That
+// takes longer than a call may wait, and control never hears of failed reads. Meanwhile such a
+// router takes a detour: another router makes its attempts. It does so only for a store that
+// answers the other router and not itself, so a store that is dead or merely slow gets no more
+// calls than before.
 
 const (
 	// ScoutTime is how long a store gets to answer by each way. It ends just before a call comes back to a silent store.
@@ -40,7 +42,8 @@ func (c *Caller) serveDetours() {
 	})
 }
 
-// detourOf returns the kind in which another router passes on a call, if one does.
+// detourOf returns the kind of message by which another router passes on a call,
+// and whether the call may take a detour.
 func detourOf(kind rpc.Kind) (_ rpc.Kind, ok bool) {
 	if kind == rpc.KindQuery {
 		return rpc.KindReadDetour, true
@@ -81,7 +84,8 @@ func (c *Caller) PledgeAnyWay(addr string, timeout time.Duration, ask func() clu
 
 var errBypassed = rpc.Errorf(rpc.Unavailable, "the store does not answer this router")
 
-// seekDetour keeps trying the ways to a store in the background, for as long as calls need another than its own.
+// seekDetour keeps trying the routes to a store in the background, for as long as calls need a
+// detour.
 func (c *Caller) seekDetour(addr string) {
 	if !c.health.beginScouting(addr, c.rt.Elapsed()) {
 		return
@@ -101,7 +105,8 @@ func ping() []byte {
 	return call
 }
 
-// scout tries the ways to a store once. It is given the router that calls go through, or "", and returns the one that they go through next.
+// scout tries each route to a store once. via is the router that calls go through now, or "". It
+// returns the one that they go through next.
 func (c *Caller) scout(addr, via string) string {
 	round := sched.After(c.rt, ScoutTime)
 	routers := append([]string{""}, c.nextScouts(via)...)
@@ -149,7 +154,8 @@ func (c *Caller) callVia(router, store string, kind rpc.Kind, timeout time.Durat
 	return c.endpoint.Call(router, kind, timeout, append([][]byte{head}, request...)...)
 }
 
-// serveDetour takes no detour itself, so no call goes round in a circle. The call holds a share of room meanwhile.
+// serveDetour makes one attempt for another router, and holds a share of room meanwhile. It takes
+// no detour itself, so no call goes round in a circle.
 func (c *Caller) serveDetour(body []byte, kind rpc.Kind, room *sched.Semaphore, share int64) ([]byte, error) {
 	const longest = 10 * time.Second
 	if len(body) < detourHead || body[0] != detourVersion {

@@ -45,7 +45,8 @@ func (g *groups) setLeader(id timeline.GroupID, addr string) {
 	})
 }
 
-// noteWrite takes how long an attempt took that succeeded. After a quick one, no member gets all the time.
+// noteWrite records how long a successful attempt took. After a quick one, no member counts as slow
+// any more.
 func (g *groups) noteWrite(id timeline.GroupID, took time.Duration) {
 	g.change(id, func(known group) group {
 		if known.took = took; took < minAttempt/2 {
@@ -62,7 +63,8 @@ func (g *groups) noteSlow(id timeline.GroupID, addr string) {
 	})
 }
 
-// lastAcknowledgment leaves out one from before an operator accepted a loss.
+// lastAcknowledgment returns the stamp to repeat to a group's leader. It leaves
+// out one from before an operator accepted a loss.
 func (g *groups) lastAcknowledgment(id timeline.GroupID, view *cluster.View) cluster.Echo {
 	echo := cluster.Echo{ReckonedAt: view.ReckonedAt(id)}
 	if last := g.get(id); last.acceptedAt == view.AcceptedAt(id) {

@@ -14,7 +14,8 @@ const (
 	// An answer is late if it takes over longWait, and waitRatio times as long as most leaders' do. A leader is slow if its
 	// answers are late on average, or a quarter of them are, as when it is stopped for a part of each second.
 	longWait, waitRatio = 100 * time.Millisecond, 3
-	// It is named only after leastLong long waits. Among many stores each gets few calls, and a lost packet would decide its average.
+	// A leader is reported as slow only after leastLong long waits. Among many stores each gets few
+	// calls, and one lost packet would decide its average.
 	leastLong = 3
 	// unanswered is the least that a write with no answer counts for.
 	unanswered = time.Second
@@ -53,10 +54,12 @@ type waitSum struct {
 	calls, answered, late int
 }
 
-// PeerHealth follows how each store answers this node, and by which route. It reads no clock and makes no call.
+// PeerHealth follows how each store answers this node, and by which route. It reads no clock and
+// makes no call.
 //
-// A store cannot see how long a write waited before it was read, so the routers tell control which leaders are slow. A route
-// leaves direct only by beginScouting, whose caller then reports each round of scouting, and alone brings it back.
+// A store cannot see how long a write waited before it was read, so the routers tell control which
+// leaders are slow. A route stops being direct only through beginScouting. Its caller reports each
+// round with scouted, and no one else makes the route direct again.
 type PeerHealth struct {
 	mu    sync.Mutex
 	peers map[string]*peer // by address
@@ -121,7 +124,8 @@ func (h *PeerHealth) endScouting(addr string) {
 	p.route, p.via = direct, ""
 }
 
-// note takes one attempt at a call. A probe counts only if it gets no answer, since it does none of a write's work.
+// note records one attempt at a call. A probe counts only if it gets no answer, since it does none
+// of a write's work.
 func (h *PeerHealth) note(addr string, kind rpc.Kind, waited time.Duration, err error) {
 	if kind != rpc.KindWrite && kind != rpc.KindProbe {
 		return
@@ -136,7 +140,7 @@ func (h *PeerHealth) note(addr string, kind rpc.Kind, waited time.Duration, err 
 	case err != nil:
 		return
 	case kind == rpc.KindProbe:
-		// With no traffic, that is all there is to compare a silent store with.
+		// With no traffic, probes give the only times to compare a silent store with.
 		if !p.timed || p.mean >= unanswered {
 			p.mean, p.timed = waited, true
 		}
@@ -197,7 +201,8 @@ func (h *PeerHealth) takeSlow() (slow, silent []string) {
 	h.usual = means[(len(means)-1)/2]
 	for _, addr := range called {
 		p := h.peers[addr]
-		// Most stores may be beyond a cut. That is not this node's own fault while it reaches some.
+		// Most stores may be beyond a network cut. A silent one is still reported, as long as this
+		// node reaches some store.
 		cut := p.mute && means[0] < unanswered
 		// If all have slowed down, the late answers were counted against too low a bound.
 		often := 4*p.period.late >= p.period.calls && h.lateFrom() < 2*before

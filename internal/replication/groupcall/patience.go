@@ -8,13 +8,15 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-// An attempt is cut short so that a call can outlive a leader that falls silent. On slow disks no write is stored in that
-// time, however often it is sent. So a member that a write comes back to, and that is silent again, gets all the time of later ones.
+// An attempt is cut short so that a call can outlive a leader that falls silent. On slow disks no
+// write is stored in that time, however often it is sent. So if one write times out twice at the
+// same member, later attempts at that member get all the time that their calls have.
 
 const (
 	// A write takes one sync at least and four at most, so its attempt may take paceSlack times as long as the group's last.
 	paceSlack = 5
-	// Beyond its usual time, that holds only while the member says within vouchTime, again and again, that it would take a write.
+	// An attempt is extended beyond its usual time only while the member keeps answering probes within
+	// vouchTime.
 	vouchTime = 200 * time.Millisecond
 )
 

@@ -124,14 +124,17 @@ func (a *Agent) Await(timeout time.Duration, done func(*cluster.View) bool) *clu
 // Adopt takes whatever is new in an update, from any source.
 func (a *Agent) Adopt(u *cluster.Update) error { return a.adopt(u, true) }
 
-// adopt counts a later horizon as control's pulse only if followed is set. One that is pulled may be a peer's stored one.
+// adopt takes what is new in an update. A later horizon counts as a sign that control is at work
+// only if followed is set, since a horizon that was pulled from a peer may come from that peer's
+// disk.
 func (a *Agent) adopt(u *cluster.Update, followed bool) error {
 	a.adoptMu.Lock()
 	defer a.adoptMu.Unlock()
 	old := a.View()
 	next, err := old.With(u)
 	if errors.Is(err, cluster.ErrSuperseded) && !a.Identity.Has(cluster.Store) && !a.Identity.Has(cluster.Router) {
-		// This node has placed no point by its horizon. Any that has will stop by itself.
+		// This node has placed no point by its horizon, so it may drop it. Any node that
+		// has placed one stops by itself.
 		unused := *old
 		unused.Clock.Horizon = 0
 		next, err = unused.With(u)
@@ -207,8 +210,9 @@ func (a *Agent) poll(addr string, wait, timeout time.Duration) error {
 	return err
 }
 
-// serveView also lets a node that has lost its disk learn from those who poll it, since the control members that it was
-// given may have lost theirs too, or have been replaced.
+// serveView answers a poll. A node that has lost its disk also learns the view from those who poll
+// it, since the control members that it was given may have lost their disks too, or have been
+// replaced.
 func (a *Agent) serveView(from string, req viewRequest) (Delivery, error) {
 	if req.Have.Cluster != "" && a.View().Cluster == "" && a.isExpectedBy(req.From) && a.pulling.CompareAndSwap(false, true) {
 		_ = a.Pull(from, pullTimeout) // the next poll tries again
@@ -225,9 +229,10 @@ func (a *Agent) serveView(from string, req viewRequest) (Delivery, error) {
 	return d, nil
 }
 
-// followLoop polls the node's deputy or else one control member, for as long as that has news, and then the next.
-// Nodes start at random members. The leader has the reports to read, so a node leaves it once, and stays only if
-// it comes back for want of news elsewhere.
+// followLoop keeps the view fresh. It polls the node's deputy, or else one control member for as
+// long as that has news, and then the next. Nodes start at random members. The leader is busy with
+// reports, so a node moves on from it the first time, and stays only if the other members had no
+// news.
 func (a *Agent) followLoop() {
 	complaints := map[string]string{}
 	var spared string
@@ -237,7 +242,7 @@ func (a *Agent) followLoop() {
 		if deputy := a.viewDeputy(); deputy != "" {
 			if a.poll(deputy, wait, wait+pollSlack) != nil {
 				a.trust(deputy, false)
-				a.borrowFrom("")
+				a.followPeer("")
 			}
 			continue
 		}

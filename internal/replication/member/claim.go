@@ -9,9 +9,10 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-// The first measurement can be named while control is away. Each store of the first few groups keeps the first name that it
-// is offered. A router goes by a name that all of them keep but as many as a group can spare. So control has to hear only
-// one more than that number to know which name a router may be using.
+// The cluster's first measurement name can be claimed while control is away. Each store of the
+// first few groups keeps the first name that it is offered. Let f be the number of members that a
+// group can lose. A router uses a name that all but f of those stores keep, so control has to hear
+// f+1 of them to know which name a router may be using.
 
 const (
 	claimTimeout = 500 * time.Millisecond
@@ -39,7 +40,8 @@ func (a *Agent) Claim(name string) (string, error) {
 	return "", errUnclaimed
 }
 
-// SettleClaim is Claim for control. It returns a name that no router can have a rival to, now or later.
+// SettleClaim is Claim for control. It returns a name such that no router can use a different one,
+// now or later.
 func (a *Agent) SettleClaim(name string) (string, error) {
 	view := a.View()
 	if !view.Formed() {
@@ -54,7 +56,8 @@ func (a *Agent) SettleClaim(name string) (string, error) {
 	return agreed, nil
 }
 
-// canvass offers a name to the stores, if enough of them answer. Otherwise nothing is kept in its ballot.
+// canvass offers a name to the stores, if enough of them answer a first query. Otherwise it returns
+// a ballot with no names.
 func (a *Agent) canvass(view *cluster.View, name string, enough func(ballot) bool) (b ballot) {
 	stores := stayingStores(view.Groups[1:min(len(view.Groups), 1+claimGroups)])
 	b.stores, b.spare = len(stores), (min(len(stores), view.Settings.Replicas)-1)/2
@@ -63,11 +66,12 @@ func (a *Agent) canvass(view *cluster.View, name string, enough func(ballot) boo
 		b.kept = nil
 		return b
 	}
-	// A name that some keep already goes first, since one that has lost its disk may have kept it too.
+	// A name that some stores keep already is offered instead, since a store that has lost its disk
+	// may have kept it too.
 	if earlier, _ := commonest(b.kept); earlier != "" {
 		name = earlier
 	}
-	// The first decides between callers that ask at once.
+	// The first store decides between callers that ask at once.
 	_, first := a.offer(view, stores[:1], name)
 	_, b.kept = a.offer(view, stores, append(first, name)[0])
 	return b

@@ -61,11 +61,13 @@ func (a *Agent) horizons() (reckoned, byWall int64) {
 	return a.Reckon() + int64(view.Clock.Followed) + reach, a.Runtime.Now() + reach
 }
 
-// NextHorizon returns about where the horizon would be now if control were up. It serves progress alone.
+// NextHorizon returns about where the horizon would be now if control were up. Only progress
+// depends on it, never safety.
 func (a *Agent) NextHorizon() int64 { return max(a.horizons()) }
 
-// PledgeLimit is NextHorizon for a pledge, which cannot be taken back. Like the horizon, it follows a large jump of
-// the wall clock only once that has lasted. A store that has just started cannot know that it has, but a pledge can show it.
+// PledgeLimit is NextHorizon for a pledge, which cannot be taken back. Like the horizon, it follows
+// a large jump of the wall clock only once the jump has lasted. A store that has just started
+// cannot know that, so it also follows if another store has pledged that far.
 func (a *Agent) PledgeLimit() int64 {
 	reckoned, byWall := a.horizons()
 	if time.Duration(byWall-reckoned) > cluster.SmallJump && a.wallSteadyFor() < cluster.HorizonPatience && !a.pledgedNear(byWall) {
@@ -94,7 +96,7 @@ func (a *Agent) pledgedNear(t int64) bool {
 	return false
 }
 
-// wallSteadyFor looks at the wall clock, and returns for how long it has run without a jump.
+// wallSteadyFor reads the wall clock, and returns how long it has run without a jump.
 func (a *Agent) wallSteadyFor() time.Duration {
 	a.adoptMu.Lock()
 	defer a.adoptMu.Unlock()
@@ -112,8 +114,9 @@ func (a *Agent) Live() bool {
 	return a.current && a.extended != 0 && a.Runtime.Elapsed()-a.extended < view.Settings.Lead
 }
 
-// awaitPresent ends once the horizon has reached the present. After a stop of the whole cluster that takes a while,
-// since the gap looks like a jump. A router whose own clock is ahead needs control to tell it.
+// awaitPresent ends once the horizon has reached the present. After a stop of the whole cluster
+// that takes a while, since the stop looks like a jump of the clocks. A router whose own clock is
+// ahead needs control to tell it.
 func (a *Agent) awaitPresent() {
 	for view := a.Await(sched.Forever, (*cluster.View).Formed); !a.Live(); {
 		if fresh, err := a.Fresh(freshTimeout); err == nil && fresh.Horizon() > fresh.Present {

@@ -39,12 +39,12 @@ func (s section) untilBeat(now int64) time.Duration {
 	return reportPause + early - (time.Duration(now)+early-s.phase)%reportPause
 }
 
-// deputies is a node's dealings with its deputy, and its own work as one.
+// deputies is a node's state for using its deputy, and for acting as one.
 type deputies struct {
 	mu      sync.Mutex
 	section section
 	failed  string // a deputy that has not done its job since
-	lender  string // a peer that passes the view on in the deputy's place, while the node's reports reach no leader
+	peer    string // a peer that passes the view on in the deputy's place, while the node's reports reach no leader
 	bundle  []*rpc.Request
 }
 
@@ -70,15 +70,16 @@ func (a *Agent) trust(deputy string, works bool) {
 	}
 }
 
-// borrowFrom sets the lender, or with "" ends the loan.
-func (a *Agent) borrowFrom(peer string) {
+// followPeer sets the peer from which the node takes its views. With "", it
+// goes back to its deputy or control.
+func (a *Agent) followPeer(peer string) {
 	a.deputies.mu.Lock()
 	defer a.deputies.mu.Unlock()
-	a.deputies.lender = peer
+	a.deputies.peer = peer
 }
 
-// viewDeputy returns the lender or deputy to poll for views, or "" if the node should poll control. Routers heed no
-// deputy, so that no other node can keep a scheme from them.
+// viewDeputy returns the peer or deputy to poll for views, or "" if the node should poll control.
+// Routers never poll a deputy, so that no other node can keep a scheme from them.
 func (a *Agent) viewDeputy() string {
 	deputy := a.section().deputy
 	if a.View().Formed() && a.Overdue() {
@@ -89,7 +90,7 @@ func (a *Agent) viewDeputy() string {
 	if deputy == a.Endpoint.Addr() || a.Identity.Has(cluster.Router) || deputy == a.deputies.failed {
 		deputy = ""
 	}
-	return cmp.Or(a.deputies.lender, deputy)
+	return cmp.Or(a.deputies.peer, deputy)
 }
 
 // servePassReport adds a report to the next bundle.

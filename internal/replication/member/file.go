@@ -117,7 +117,8 @@ func (w *viewWriter) append(view *cluster.View) error {
 	u := view.Since(w.saved)
 	schemes := u.Schemes
 	u.Schemes = nil
-	// The checksum begins with the length, and the text may be too long to hold. So it is made twice.
+	// The checksum starts with the text's length, and the text may be too long to hold in memory. So
+	// it is encoded twice.
 	length := timeline.JSONBytes(u, schemes)
 	head := append(binary.LittleEndian.AppendUint32(make([]byte, 4), uint32(1+length)), viewFileVersion)
 	sum := crc32.NewIEEE()

@@ -129,7 +129,8 @@ func (a *Agent) Covering(sel point.Selector, timeout time.Duration) (*cluster.Vi
 			return view, nil
 		}
 	}
-	// While control is asked, a store that was silent may have started, or another way to it may have been found.
+	// While control is being asked, a silent store may start, or a detour to it may be found. So
+	// pledges are tried again.
 	var confirmed func(time.Duration) error
 	for patience := pledgePatience; ; patience = pledgePatience / 2 {
 		if view := a.coveringByPledges(sel, min(patience, deadline.Left())); view != nil {
@@ -149,8 +150,8 @@ func (a *Agent) Covering(sel point.Selector, timeout time.Duration) (*cluster.Vi
 	}
 }
 
-// coveringByPledges returns nil unless every open partition that sel touches is shown to have no end that
-// matters. Only pledges given after the read began can show that.
+// coveringByPledges returns the view if pledges show that no open partition which sel touches ends
+// below sel.To, and otherwise nil. Only pledges given after the read began can show that.
 func (a *Agent) coveringByPledges(sel point.Selector, timeout time.Duration) *cluster.View {
 	doubtful := func(view *cluster.View) (partitions []*timeline.Partition, groups []cluster.Group) {
 		for _, p := range view.Timeline.Touching(sel) {

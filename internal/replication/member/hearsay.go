@@ -10,14 +10,15 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-// A pledge is true whoever passes it on. So the routers of a large cluster deal the stores among themselves:
-// each asks its own share, and asks the other routers what theirs have said. A router whose pledge from
-// some store is about to run out asks that store itself.
+// A pledge is true whoever passes it on. So the routers of a large cluster divide the stores among
+// themselves: each asks its own share, and asks the other routers for the pledges of theirs. A
+// router whose pledge from some store is about to run out asks that store itself.
 
 const (
 	// sharedFrom is the number of stores from which routers share out the asking.
 	sharedFrom = 64
-	// A router asks a store outside its share once it is sure of fewer than this many pulses to come.
+	// A router asks a store outside its share once that store's pledge covers fewer than this many
+	// more pulses.
 	lastPulses = 3
 )
 
@@ -118,7 +119,8 @@ func (h *hearsay) serveShare(string, struct{}) (map[string]cluster.Pledge, error
 	return maps.Clone(h.share), nil
 }
 
-// forget drops the share, since the stores may be dealt differently next time.
+// forget drops the share, since the stores may be divided differently next
+// time.
 func (h *hearsay) forget() {
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -13,14 +13,16 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
-// An address may pass to a node of another cluster, so one answer from it proves nothing. A node with no cluster
-// joins that of a control member which was given the same control members, or has a record of it, or else the one
-// that most of its control members name. From then on its endpoint refuses every message of any other.
+// An address may pass to a node of another cluster, so one answer from it proves nothing. A node
+// with no cluster joins a control member's cluster if that member was given the same --control, or
+// has a record of the node. Otherwise it joins the cluster that most of its control members name.
+// From then on its endpoint refuses every message from any other cluster.
 
 // introduction is what a node tells of itself when it asks for a view.
 type introduction struct {
 	Control uint64 // a hash of the addresses of the control members that it was given
-	// Name is its own if it has no cluster, and otherwise the one that its view gives the node it asks, if any.
+	// Name is the caller's own if the caller has no cluster. Otherwise it is the name that the caller's
+	// view gives the node that is asked, if any.
 	Name string `json:",omitempty"`
 }
 

@@ -98,9 +98,11 @@ func (a *Agent) gather(view *cluster.View, stores []string, timeout time.Duratio
 func (a *Agent) askPledge(addr string, wanted int64, timeout time.Duration) cluster.Pledge {
 	deadline := sched.After(a.Runtime, timeout)
 	answer, _ := rpc.CallJSON[cluster.PledgeAnswer](a.Endpoint, addr, rpc.KindPledge, timeout, wanted)
-	// A store's own pledge rises only when others ask for it, and they do not while they hear control.
+	// Control is at work for that store, so this node takes its views from there. Pledges would not
+	// do: this store's own rises only when others ask for it, and they do not ask while they hear
+	// control.
 	if a.Identity.Has(cluster.Store) && answer.Horizon > a.View().Clock.Horizon && a.Overdue() && a.Pull(addr, deadline.Left()) == nil {
-		a.borrowFrom(addr)
+		a.followPeer(addr)
 	}
 	a.catchUp(addr, answer.Revision, deadline)
 	return answer.Pledge

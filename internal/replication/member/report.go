@@ -10,7 +10,8 @@ import (
 
 const (
 	reportPause = time.Second
-	// eagerPause replaces reportPause while a node with no deputy starts, and for as long as control waits on its word.
+	// eagerPause replaces reportPause while a node with no deputy is not ready, since control may be
+	// waiting for its report.
 	eagerPause = 200 * time.Millisecond
 	// After an attempt that found no leader, a report waits this long for each node of the cluster. All nodes search
 	// at once, and must leave the members time for their election.
@@ -20,7 +21,7 @@ const (
 // KeepReporting tells the control leader how the node is, for as long as it runs. It skips a report that is nil.
 func (a *Agent) KeepReporting(describe func() *cluster.Report) {
 	started := a.Runtime.Elapsed()
-	// Until control has committed something, there is no leader for any but its founders to find.
+	// Until control has committed something, only its founders have a leader to find.
 	a.Await(sched.Forever, func(v *cluster.View) bool {
 		return v.Revision > 1 || v.Revision == 1 && a.Identity.Has(cluster.Control)
 	})
@@ -44,7 +45,7 @@ func (a *Agent) KeepReporting(describe func() *cluster.Report) {
 			report.Slow, report.Silent = a.SlowStores()
 			err := a.report(section.deputy, report.Encode())
 			if err == nil {
-				a.borrowFrom("")
+				a.followPeer("")
 			}
 			a.stopIfOutcast(err)
 			if rpc.CodeOf(err) == rpc.Conflict && err.Error() != complaint {
@@ -56,7 +57,8 @@ func (a *Agent) KeepReporting(describe func() *cluster.Report) {
 	}
 }
 
-// report goes to the leader itself unless a deputy brings word that the leader has the report.
+// report sends a report through the deputy, if there is one. Unless the deputy confirms that
+// the leader has it, the node then sends it directly.
 func (a *Agent) report(deputy string, body []byte) error {
 	if deputy != "" {
 		_, err := a.Endpoint.Call(deputy, rpc.KindPassReport, deputyTimeout, body)
@@ -73,7 +75,7 @@ func (a *Agent) tellLeader(kind rpc.Kind, timeout time.Duration, body []byte) (r
 	err = a.CallLeader(cluster.ControlGroup, timeout, func(addr string, timeout time.Duration) (err error) {
 		allowed := sched.After(a.Runtime, timeout)
 		reply, err = a.Endpoint.Call(addr, kind, timeout, body)
-		// The members do not wait, since a new leader needs their clocks.
+		// Control's members do not wait, since a new leader needs their clocks.
 		if err != nil && rpc.LeaderOf(err) == "" && !a.Identity.Has(cluster.Control) {
 			sched.Sleep(a.Runtime, min(allowed.Left(), searchPausePerNode*time.Duration(len(a.View().Nodes))))
 		}

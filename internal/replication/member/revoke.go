@@ -46,14 +46,15 @@ func CheckRemainder(view *cluster.View, hosts []string) error {
 	return nil
 }
 
-// ShutOut has RevokedBefore heed a request for a while.
+// ShutOut makes RevokedBefore apply a request for a while, before control has
+// committed it.
 func (a *Agent) ShutOut(req cluster.RevokeRequest) {
 	a.shutOut.mu.Lock()
 	defer a.shutOut.mu.Unlock()
 	a.shutOut.request, a.shutOut.until = req, a.Runtime.Elapsed()+shutOutFor
 }
 
-// RevokedBefore returns the time before which a host's certificates must not have been issued.
+// RevokedBefore returns the time before which a host's certificates count as revoked.
 func (a *Agent) RevokedBefore(host string) int64 {
 	s, before := &a.shutOut, a.View().Revoked[host]
 	s.mu.Lock()

@@ -37,7 +37,8 @@ type siteAnswer struct {
 	Site    uint64
 }
 
-// findSite does without a file that it cannot read, since the control members then name the site.
+// findSite sets the node's site as it starts. It does without a site file that it cannot read,
+// since the control members then name the site.
 func (a *Agent) findSite(view *cluster.View) {
 	var saved site
 	if file, err := a.FS.Open(siteFile); err == nil {
@@ -64,7 +65,8 @@ func (a *Agent) site() uint64 {
 	return a.sites.own
 }
 
-// enterSite takes effect at the next join.
+// enterSite sets and stores the node's site. The endpoint uses it from the next
+// call of join.
 func (a *Agent) enterSite(id uint64) {
 	a.sites.mu.Lock()
 	a.sites.own = id
@@ -80,7 +82,8 @@ func (a *Agent) serveSite(string, struct{}) (siteAnswer, error) {
 	return siteAnswer{a.View().Cluster, a.site()}, nil
 }
 
-// askSite is for a member of those given that has refused this node. The node goes to the site that most of them name.
+// askSite asks a configured control member that has refused this node for its site. The node moves
+// to the site that most of those members name.
 func (a *Agent) askSite(addr string) {
 	theirs, err := rpc.CallJSON[siteAnswer](a.Endpoint, addr, rpc.KindSite, pollSlack, struct{}{})
 	if err != nil || theirs.Cluster != a.View().Cluster {

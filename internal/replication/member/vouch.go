@@ -5,7 +5,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
-// CheckReport refuses a node's own report if it claims more than the sender's certificate proves.
+// CheckReport refuses a node's own report if it states a role, host or address that the sender
+// cannot prove.
 func CheckReport(req *rpc.Request, view *cluster.View) error {
 	sender := req.Sender()
 	if sender == nil {

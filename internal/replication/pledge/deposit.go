@@ -29,7 +29,8 @@ type peer struct {
 	version uint64 // of the peer's box, as last seen
 	// shown is the first deposit that it has shown this process, or nil. The store's own pledge includes it.
 	shown *cluster.Pledge
-	// pledgedBelow bounds every pledge of the store that the peer had used when the deposit was withdrawn.
+	// pledgedBelow is an upper bound on the store's pledges that the peer had used when the deposit was
+	// withdrawn.
 	pledgedBelow int64
 }
 
@@ -140,7 +141,7 @@ func (k *Keeper) visit(view *cluster.View, m cluster.Member) (again bool) {
 // deposit returns the pledge as a peer is to keep it, or nil if the store cannot give one now.
 func (k *Keeper) deposit() *cluster.Pledge {
 	vouchedAt, proven := k.proven(k.agent.View())
-	// The turn ends any fence that is being given alone.
+	// revise takes the turn, so it waits for any fence that is being given alone.
 	pledge, err := k.revise(func(*cluster.Pledge) bool { return false })
 	if err != nil || !proven {
 		return nil

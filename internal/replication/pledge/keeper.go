@@ -1,11 +1,12 @@
-// Package pledge is a store's side of pledges and fences, which package cluster describes. It keeps both right when the
-// store starts on an old copy of its disk, and so has forgotten some of them.
+// Package pledge is a store's side of pledges and fences, which package cluster describes. It keeps
+// both right when the store starts on an old copy of its disk, and so has forgotten some of them.
 //
-// A fence normally needs two stores of the group, so that one of them remembers it. A store may fence alone only while
-// no peer in the group holds a deposit: a copy of its pledge, which it leaves with its peers when control falls silent
-// and withdraws when control is back. So a store that has just started knows all the fences that it gave alone once
-// either control has confirmed its view or, in each of its groups, a peer has shown it a deposit. Until then its pledge
-// counts for nothing.
+// A fence normally needs two stores of the group, so that one of them remembers it. A store may
+// fence alone only while no peer in the group holds a deposit: a copy of its pledge, which it
+// leaves with its peers when control falls silent and withdraws when control is back. So a store
+// that has just started has two ways to learn all the fences that it gave alone: control confirms
+// its view, or a peer in each of its groups shows it a deposit. Until then its pledge counts for
+// nothing.
 package pledge
 
 import (
@@ -27,7 +28,8 @@ const (
 
 var errDiskNotReady = rpc.Errorf(rpc.Unavailable, "the store's disk is not ready")
 
-// Keeper gives a store's pledges and fences, and never the two against each other. It says nothing that is not on its disk.
+// Keeper gives a store's pledges and fences. It never gives a fence below a pledge, and it stores
+// each on disk before it answers.
 type Keeper struct {
 	agent *member.Agent
 	host  *consensus.Host
@@ -94,13 +96,15 @@ func (k *Keeper) servePledge(from string, wanted int64) (answer cluster.PledgeAn
 	return answer, err
 }
 
-// raise lifts the pledge at most once a pulse, however many nodes ask. A pledge cannot be taken back, so it rises only
-// as far as two nodes agree: one clock that is days ahead would keep the store from fencing for as long.
+// raise lifts the pledge at most once a pulse, however many nodes ask. A pledge cannot be taken
+// back, so it rises only as far as two nodes agree. Otherwise one clock that is days ahead would
+// keep the store from fencing for days.
 func (k *Keeper) raise(from string, wanted int64) (cluster.Pledge, error) {
 	view := k.agent.View()
 	below, step := min(wanted, k.agent.PledgeLimit()), int64(view.Settings.Pulse())
 	unseconded := from == k.agent.Endpoint.Addr() && view.Settings.Replicas > 1
-	// A read takes the standing pledge as a list of all that has ended, so that must name the view that proved it.
+	// A read relies on the pledge's view to list every partition that has ended, so the pledge must
+	// name the view that proved it.
 	if pledge := k.Pledge(); unseconded || below < pledge.Below+step || k.mayBeOld() {
 		pledge.Revision = max(pledge.Revision, view.Revision)
 		return pledge, nil
@@ -116,7 +120,8 @@ func (k *Keeper) raise(from string, wanted int64) (cluster.Pledge, error) {
 
 func (k *Keeper) serveFence(_ string, req cluster.FenceRequest) (answer cluster.FenceAnswer, err error) {
 	answer.Pledge, err = k.revise(func(p *cluster.Pledge) bool {
-		// A deposit that is made after this look has the fence, since it waits for the turn.
+		// A deposit that is made after this check includes the fence, since it waits for the
+		// turn.
 		answer.Alone = k.peers.allowAlone(req.Peers, req.Fence.Threshold)
 		if req.Disk != k.host.Disk() || req.Fence.Threshold < p.Below || p.Lists(req.Fence) {
 			return false

@@ -40,8 +40,9 @@ func groupsOf(view *cluster.View, disk uint64) (groups []*cluster.Group) {
 	return groups
 }
 
-// confirm ends once control has confirmed the view. Control may have held a fence from the store's last process when it
-// answered. It commits one change at a time, so by the next horizon it has used that fence or never will.
+// confirm ends once control has confirmed the view. When control answered, it may still have held a
+// fence from the store's previous process. It commits one change at a time, so by the next horizon
+// it has used that fence or never will.
 func (k *Keeper) confirm() {
 	k.agent.Await(sched.Forever, (*cluster.View).Formed)
 	for turn := 0; k.host.Mark().Boot != 1; turn++ {

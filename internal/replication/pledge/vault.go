@@ -18,7 +18,8 @@ type depositRequest struct {
 type depositAnswer struct {
 	box
 	Changed bool
-	// Used bounds the depositor's pledges that this store has relied on, or still holds.
+	// Used is an upper bound on the depositor's pledges that this store has relied on,
+	// or still holds.
 	Used int64
 }
 

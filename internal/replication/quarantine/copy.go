@@ -59,8 +59,8 @@ type Copy struct {
 	salvaging Salvaging
 }
 
-// Keep makes the folder of a copy, which appears whole or not at all. The caller holds the Roster, and the replica has
-// stopped unless the record is a tail.
+// Keep makes the folder of a copy, which appears whole or not at all. The caller must hold the
+// Roster, and must have stopped the replica unless the record is a tail.
 func (k *Keeper) Keep(record Record) error {
 	return k.keepFrom(durable.GroupDir(record.Replica.Group), durable.LogDir, record)
 }
@@ -134,8 +134,9 @@ func (c *Copy) report() *cluster.AsideReport {
 	return report
 }
 
-// superseded reports whether the group has been rebuilt since the copy, and may have left another history in the cold store. To go
-// on from the copy would then cost the cold points of one or the other, so the group takes up the later and salvages the copy.
+// superseded reports whether the group has been rebuilt since the copy, and may have left another
+// history in the cold store. Going on from the copy would then lose the cold points of one history
+// or the other. So the group takes up the later history, and the copy is salvaged into it.
 func (c *Copy) superseded() bool {
 	group := c.keeper.group(c.Replica.Group)
 	return group != nil && group.RebuiltAt > c.Replica.RebuiltAt && c.keeper.View().Settings.ColdURL != ""

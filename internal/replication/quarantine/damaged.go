@@ -133,7 +133,8 @@ func (k *Keeper) KeepDamagedLog(damage error) error {
 	return errors.Join(k.FS.RemoveAll(discarded), k.FS.MakeDir(durable.LogDir))
 }
 
-// outlived reports whether a checkpoint covers entries beyond the apparent end of its stream.
+// outlived reports whether a checkpoint covers entries beyond the apparent end of its stream,
+// which shows that the log has lost its end.
 func (k *Keeper) outlived(streams map[uint64]*fragment) bool {
 	groups, _ := durable.Groups(k.FS) // keepOrphans reports the error
 	return slices.ContainsFunc(groups, func(group timeline.GroupID) bool {
@@ -165,9 +166,10 @@ func (k *Keeper) keepOrphans(streams map[uint64]*fragment, logged []timeline.Gro
 	return err
 }
 
-// keepRest looks whether the log of a copy goes on past its record, as it does once a read error at its end has passed. If its
-// group was rebuilt without those entries, they make a further copy. It reports false if the copy must stay for another attempt.
-// Only the task that reviews copies may call it.
+// keepRest checks whether the log of a copy goes on past its record, as it does once a read error
+// at its end has passed. If the group was rebuilt without those entries, they become a further
+// copy. It returns false if the copy must stay for another attempt. Only the task that reviews
+// copies may call it.
 func (c *Copy) keepRest(group *cluster.Group) bool {
 	if c.Sound || c.Tail != nil || group.ID == cluster.ControlGroup || group.RebuiltAt == c.Replica.RebuiltAt ||
 		c.sifted && !slices.ContainsFunc(c.refused, c.readsWhole) {

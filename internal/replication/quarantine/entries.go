@@ -58,9 +58,10 @@ func (c *Copy) tailEntries(above uint64, visit func(wal.Entry) error) error {
 	return nil
 }
 
-// Rewrite passes on the entries after the copy's checkpoint for a new replica to log, with no index missing. It returns how many
-// of them no copy had. Those become empty entries. The first of them begins a new leadership, so that a copy which does hold them
-// is later seen to hold more than the group. write may keep an entry's Data.
+// Rewrite passes on the entries after the copy's checkpoint for a new replica to log, with no index
+// missing. It returns how many entries no copy had. Those become empty entries, and the first
+// begins a new leadership, so that a copy which does hold them is later seen to differ from the
+// group. write may keep an entry's Data.
 func (c *Copy) Rewrite(write func(wal.Entry)) (lost int, err error) {
 	index, term := c.Replica.Checkpoint.Index, c.Replica.Checkpoint.Term
 	next := func(kind uint8, data []byte) {

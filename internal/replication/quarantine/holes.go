@@ -78,9 +78,9 @@ func (k *Keeper) askHole(req holeRequest) [][]wal.Entry {
 	return slices.Concat(answers...)
 }
 
-// between returns the longest run of entries that is known to belong in a hole. The entry before the hole is of some term, and
-// next is the entry after it. A run that contains next belongs there. So does a run of that term if next is of it too, since no
-// entry is replaced within a term.
+// between returns the longest run of entries that is known to belong in a hole. term is that of the
+// entry before the hole, and next is the entry after it. A run that contains next belongs there. So
+// does a run of that term if next has the same term, since no entry is replaced within a term.
 func between(term uint64, next wal.Entry, runs [][]wal.Entry) (longest []wal.Entry) {
 	for _, run := range runs {
 		n := slices.IndexFunc(run, func(e wal.Entry) bool {

@@ -38,10 +38,11 @@ type Config struct {
 // Keeper is all the copies of one node.
 type Keeper struct {
 	Config
-	// Salvage adds the surplus of a data group's copy to the cluster. After an error it is called again. It is nil
-	// on a node that is no store.
+	// Salvage writes the surplus of a data group's copy to the cluster. After an error it is called
+	// again. It is nil on a node that is not a store.
 	Salvage func(Surplus) (Leftover, error)
-	// NewRefusals returns an empty Refusals for a data group's log. It is nil on a node that is no store.
+	// NewRefusals returns an empty Refusals for a data group's log. It is nil on a node that is not a
+	// store.
 	NewRefusals func() Refusals
 
 	aside    atomic.Pointer[[]*Copy]
@@ -121,7 +122,8 @@ func (k *Keeper) loadCopies() error {
 	return err
 }
 
-// Reports describes the copies that the node has set aside, but for tails that have no bearing on a known loss.
+// Reports describes the copies that the node has set aside, except for tails that have no bearing
+// on a known loss.
 func (k *Keeper) Reports() (reports []cluster.AsideReport) {
 	for _, c := range k.copies() {
 		c.mu.Lock()

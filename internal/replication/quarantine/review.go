@@ -24,8 +24,9 @@ const (
 	// Quiet means that the group lacks only last entries, and nothing shows that they were committed. By the in-sync rule they were
 	// not, unless several disks have gone back at once. They are salvaged as far as they can be, with no loss declared.
 	Quiet
-	// Unsettled means that a Quiet copy has been salvaged whole, and a router may still cite one of its entries as acknowledged.
-	// Control has to record the salvage, or that would pass for a new loss.
+	// Unsettled means that a Quiet copy has been salvaged whole, but a router's last acknowledgment may
+	// still name one of its entries. Control has to record the salvage, or that acknowledgment would
+	// look like a new loss.
 	Unsettled
 	// Accepted means that an operator has accepted the loss, and salvage has not finished.
 	Accepted
@@ -64,7 +65,8 @@ func Review(c Case) (Verdict, Salvaging) {
 		*s = Salvaging{into: c.Group.RebuiltAt}
 	}
 	inLog := c.inLog(quiet)
-	// A salvage is thorough only once something has shown a loss, and what it leaves over stays one.
+	// A thorough salvage runs only after something has shown a loss, so what it leaves over remains
+	// a loss.
 	if s.state == salvaged && !s.quiet && s.leftover.Until != 0 {
 		quiet = false
 	}
@@ -96,7 +98,8 @@ func Review(c Case) (Verdict, Salvaging) {
 
 // inLog reports whether the group needs no salvage to have all that it needs of the copy.
 func (c *Case) inLog(quiet bool) bool {
-	// Every node has the view, so of control's copy only an archive of schemes can be missed, which takes a second file.
+	// Every node has the view, so control can miss nothing of a copy but the archive of schemes. A
+	// checkpoint with only one file has no archive.
 	return c.Account.holds(c.last()) || c.Group.ID == cluster.ControlGroup && (quiet || len(c.Replica.Checkpoint.Files) <= 1)
 }
 
@@ -135,8 +138,8 @@ func (c *Case) salvageDue() bool {
 	if !c.CanSalvage || c.Group.ID == cluster.ControlGroup {
 		return false
 	}
-	// A failure is final only once the loss is accepted. Even then the loss of a rebuilding may need this copy, and points
-	// that merely had to wait are no loss to accept.
+	// A failed salvage is retried until the loss is accepted. It is retried even then while the group
+	// has another known loss, which may need this copy, or if its points merely had to wait.
 	final := c.accepted() && len(c.Group.Gaps) == 0 && !c.Salvaging.putOff
 	return c.Salvaging.state == notSalvaged || c.Salvaging.state == salvageFailed && !final
 }
@@ -161,8 +164,9 @@ func (c *Case) declares(own cluster.Gap) bool {
 	})
 }
 
-// closes returns the known losses that the copy ends, or brings nearer to that. One that an entry shows needs the copy to be
-// held, since two copies with a leftover would otherwise close each other's.
+// closes returns the known losses that the copy closes, or counts toward. A loss that an entry
+// shows needs the copy to be held, since two copies with leftovers would otherwise close each
+// other's losses.
 func (c *Case) closes(held bool) (ids []uint64) {
 	self := &cluster.AsideReport{ID: c.ID, Replica: c.Replica.ID, Sound: c.Sound}
 	for _, loss := range c.Group.Gaps {
@@ -175,8 +179,9 @@ func (c *Case) closes(held bool) (ids []uint64) {
 	return ids
 }
 
-// needless reports whether the group has no more use for the copy. It has one while it has a known loss or still names the
-// replica, and until it is back at full strength, unless the copy takes the room that is needed for that.
+// needless reports whether the group no longer needs the copy. The group needs it while it has a
+// known loss or still names the replica. It also needs it until it is back at full strength, unless
+// the copy takes the disk space that the repair needs.
 func (c *Case) needless() bool {
 	group, voters := c.Group, c.Account.Voters
 	named := slices.ContainsFunc(group.Staying(), func(m cluster.Member) bool { return m.Replica == c.Replica.ID })

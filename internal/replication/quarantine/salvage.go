@@ -27,14 +27,15 @@ type Surplus struct {
 	// Dir and State are those of the copy's checkpoint, as for OpenMachine.
 	Dir   string
 	State []byte
-	// InCheckpoint is set if the checkpoint itself holds some of it.
+	// InCheckpoint is set if the checkpoint itself holds some of the surplus.
 	InCheckpoint bool
 	Parting      durable.Floors // hold for all of it
 	Floor        int64          // the group's, below which its log takes no point
 	// LeaveOut is told of each damaged file that the salvage does without.
 	LeaveOut func(*disk.CorruptError)
-	// Replay passes on the entries after the checkpoint until apply fails, and says of each whether it is surplus.
-	// It is exact if State and the entries so far are all that came before it, so that its lines have the outcomes that they had.
+	// Replay passes on the entries after the checkpoint until apply fails, and says of each whether it
+	// is surplus. exact is set if State and the entries so far are all that came before the entry, so
+	// that its lines get their original outcomes.
 	Replay func(apply func(entry []byte, surplus, exact bool) error) error
 }
 
@@ -64,7 +65,8 @@ type Salvaging struct {
 	putOff   bool  // it has failed through no fault of the copy, so more of it may be taken later
 	leftover Leftover
 	reach    uint64 // the group has been offered every entry of the copy's history up to here
-	// unread has the files and segments of the log that the device refused, which may pass.
+	// unread lists the files and log segments that gave a read error, which may be
+	// temporary.
 	unread []string
 }
 

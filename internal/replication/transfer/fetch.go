@@ -31,7 +31,8 @@ var ErrNoRoom = fmt.Errorf("the disk has no room for the copy: %w", syscall.ENOS
 type Terms struct {
 	// Stopped is asked before each write, and ends the copy with any error that it returns. It may be nil.
 	Stopped func() error
-	// KeepFree is the share of the disk's reserve that has to stay free, unless all that the copy has taken is less than that.
+	// KeepFree is the share of the disk's reserve that has to stay free. A copy that is smaller in all
+	// than that share is exempt.
 	KeepFree float64
 
 	taken int64 // the bytes of the copy's earlier files
@@ -48,7 +49,8 @@ func (t Terms) stopped() error {
 type Fetcher struct {
 	FS  disk.FS
 	Dir string
-	// Fits reports whether the disk can take some bytes of a copy that has a whole size so far, as Terms.KeepFree describes.
+	// Fits reports whether the disk can take some more bytes of a copy whose size so far is whole, as
+	// Terms.KeepFree describes.
 	Fits func(bytes int, keepFree float64, whole int64) bool
 }
 

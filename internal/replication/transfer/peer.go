@@ -16,7 +16,8 @@ const (
 	ChunkBytes = 1 << 20
 	// Timeout is how long a peer may take over one call.
 	Timeout = 5 * time.Second
-	// A copy makes do with the time that live writes leave for catchUpTime, and then for as long as it keeps up leastRate bytes a second.
+	// For catchUpTime a copy uses only the time that live writes leave. After that it does so only
+	// while it keeps up leastRate bytes a second.
 	catchUpTime = 30 * time.Second
 	leastRate   = 16 << 20
 )

@@ -63,7 +63,8 @@ func (l *leader) expireTokens(d *draft) error {
 	return nil
 }
 
-// serveRevoke has a member stop following a leader on one of the hosts, since the order never goes to that.
+// serveRevoke revokes hosts and tokens. The request is never sent to a leader on a revoked host, so
+// a member that follows such a leader shuts it out, which forces an election.
 func (s *Service) serveRevoke(_ string, req cluster.RevokeRequest) (done cluster.Revoked, err error) {
 	l, err := s.leading()
 	if err == nil {
@@ -110,8 +111,10 @@ func (l *leader) revoke(req cluster.RevokeRequest) (done cluster.Revoked, err er
 	return done, err
 }
 
-// dismiss drafts the retirement of the hosts' nodes whose replicas have somewhere to go, and a majority to be copied
-// from. The others are merely down. It marks them in after, a copy of the view, so that each is judged without those before it.
+// dismiss drafts the retirement of those of the hosts' nodes whose replicas can be rebuilt: there
+// is another node to take them, and a majority to copy them from. The other nodes only count as
+// down. It marks each retirement in after, a copy of the view, so that later decisions take it into
+// account.
 func (d *draft) dismiss(hosts []string, after *cluster.View) (nodes, retiring []string) {
 	nodes, retiring = []string{}, []string{}
 	for i := range after.Nodes {

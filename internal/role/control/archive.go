@@ -14,8 +14,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
-// Schemes that are folded out of the view stay in full on the control members' disks, one sealed file for each
-// fold. Only the listings read them, and legacyAnswers.
+// Schemes that are folded out of the view stay in full on the control members' disks, one sealed
+// file for each fold. Only the listings and legacyAnswers read them.
 
 // keptSchemes is how many of the newest schemes stay in the view however old they are.
 const keptSchemes = 1024

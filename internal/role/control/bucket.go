@@ -6,7 +6,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
 
-// recordMark drafts the nonce of the mark that a store has left at a URL, which is to be the cold URL. The first mark of a URL stands.
+// recordMark drafts the nonce of the mark that a store has written at a URL, which is about to
+// become the cold URL. Only the first mark of a URL is recorded.
 func (d *draft) recordMark(url string, nonce uint64) {
 	if nonce != 0 && !d.view.HasMarked(url) {
 		d.revise()

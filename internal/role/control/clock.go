@@ -80,8 +80,8 @@ func (l *leader) advanceClock(d *draft) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := l.rt.Elapsed()
-	// A node that took the horizon of a control that has been given up would stop as forked. So the horizon stands still until
-	// there has been time to meet the other control.
+	// If a recovery has replaced this control, a node that accepted a new horizon from it would have to
+	// stop as forked. So the horizon stands still until there has been time to meet the replacement.
 	if l.mayBeGivenUp(d.view, now) {
 		l.clock.stillUntil = now + downAfter
 	}
@@ -90,7 +90,8 @@ func (l *leader) advanceClock(d *draft) {
 	}
 }
 
-// mayBeGivenUp reports whether control has lost a member, and every store and router. It is called with l.mu held.
+// mayBeGivenUp reports whether a recovery elsewhere may have replaced this control: it has lost
+// contact with one of its members, and with every store and router. It is called with l.mu held.
 func (l *leader) mayBeGivenUp(view *cluster.View, now time.Duration) bool {
 	for _, h := range l.reports {
 		if now-h.at < downAfter && placesPoints(h.Identity) {
@@ -117,9 +118,10 @@ func (l *leader) acceptClocks(none) (none, error) {
 	})
 }
 
-// electorate counts the nodes whose clocks have a say. Silent ones count, or a control that is cut off would believe its own.
-// But those that the cluster has gone on without do not, since no one need retire them: they hold no replica, while some router
-// and most stores are up.
+// electorate returns how many nodes count when a majority of clocks is needed. Silent nodes count,
+// or a control that is cut off would believe its own clocks. The exception is a silent node that
+// holds no replica, while some router and most stores are up: the cluster runs without it, so it
+// may never be retired.
 func electorate(view *cluster.View) (count int) {
 	routed := slices.ContainsFunc(view.Routers(), func(n *cluster.Node) bool { return !n.Down })
 	lead := 0 // of the stores that are up over those that are missed

@@ -28,7 +28,9 @@ func (l *leader) fence(view *cluster.View, ends []timeline.PartitionID, earliest
 	if needed == earliest {
 		return earliest, nil
 	}
-	// Pledges are in use, and may rise once more meanwhile. A distant threshold would hold up all later ones.
+	// The stores have pledged beyond the earliest threshold, and may raise their pledges once more
+	// before the second attempt. A distant threshold is refused, since it would delay all later
+	// schemes.
 	latest := earliest + int64(2*view.Settings.Reach())
 	if later := floorMilli(min(needed, math.MaxInt64/2) + int64(2*view.Settings.Pulse())); later <= latest {
 		lacking, needed = l.gatherFences(view, byGroup, later)
@@ -120,7 +122,8 @@ func (l *leader) gatherFences(view *cluster.View, byGroup map[timeline.GroupID][
 	return worst, needed
 }
 
-// askFence returns a consent from the fence's threshold if the member gave it, and otherwise from a higher one that it might give.
+// askFence asks one member for a fence. The consent names the fence's threshold if the member gave
+// it, and otherwise the lowest threshold that the member might accept.
 func (l *leader) askFence(view *cluster.View, g *cluster.Group, m cluster.Member, fence cluster.Fence) consent {
 	if m.FencesFrom > fence.Threshold {
 		return consent{from: m.FencesFrom, alone: true}
@@ -143,9 +146,10 @@ func (l *leader) askFence(view *cluster.View, g *cluster.Group, m cluster.Member
 	return c
 }
 
-// vouch lets a group's new members fence, from a threshold on that no one can have passed on the pledges of the earlier
-// members alone. One of those may be on an old disk, so it takes the reports of two, unless all others are gone. It reports
-// whether any member is still waiting for that.
+// vouch sets the threshold from which each new member of a group may fence. It is a bound on the
+// earlier members' pledges, so no node can have written past it on those pledges alone. One earlier
+// member may be on an old disk, so the bound needs the reports of two, unless only one remains.
+// vouch reports whether any new member still lacks its threshold.
 func vouch(g *cluster.Group, reports map[string]*cluster.Report, gone func(cluster.Member) bool) (waiting bool) {
 	for i := range g.Members {
 		joined := &g.Members[i]
@@ -155,7 +159,8 @@ func vouch(g *cluster.Group, reports map[string]*cluster.Report, gone func(clust
 		var bounds []int64
 		remaining := 0
 		for _, m := range g.Members {
-			// Every view from before the new member needs m's pledge, or is covered by m's own FencesFrom.
+			// Only a member that counts in the bound may report one. A view from before the new member
+			// joined either needs m's pledge, or is covered by m's own FencesFrom.
 			if m.FencesFrom == timeline.Open || m.Leaving && m.Since < joined.Since {
 				continue
 			}

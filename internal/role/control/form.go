@@ -19,7 +19,8 @@ import (
 
 const founderTimeout = 500 * time.Millisecond
 
-// founder is a control member's account of itself, for when control has no leader.
+// founder is what a control member reports about itself. The members exchange it
+// while control has no leader.
 type founder struct {
 	cluster.Identity
 	Cluster string

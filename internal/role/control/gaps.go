@@ -14,10 +14,12 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
-// closedKept is how many ids of closed gaps a group's record keeps. They are needed only until the nodes have acted.
+// closedKept is how many ids of closed known losses a group's record keeps. They are needed only
+// until the nodes have acted.
 const closedKept = 32
 
-// promptEcho is too short for a group that was just rebuilt to forget again.
+// promptEcho is a time too short for a group that was just rebuilt to lose
+// entries again.
 const promptEcho = 5 * time.Second
 
 // findings is what the nodes' reports say about the points of one group.
@@ -67,7 +69,8 @@ func (f *findings) empty() bool {
 	return len(f.copies)+len(f.losses)+len(f.reclaimed) == 0
 }
 
-// recordCopies acts on what the nodes say of the copies that they have set aside, and the leaders of their groups' losses.
+// recordCopies updates each group's known losses and members from the reports: what nodes say of
+// the copies that they have set aside, and what leaders say that their groups lack.
 func (l *leader) recordCopies(d *draft) error {
 	reports := l.fresh(downAfter)
 	l.noteLeaderless(d.view, reports)
@@ -104,9 +107,10 @@ func (l *leader) recordCopies(d *draft) error {
 	return l.rebuildStranded(d, reports)
 }
 
-// bounded gives a gap that a copy or an echo shows the end of the last rebuilding's gap, if it is part of the same loss.
-// That holds for a member that was given up, and for an echo that comes at once, if the group is known to have
-// stopped before it was rebuilt.
+// bounded sets the end of a loss that a copy or a router's last acknowledgment has shown, if it is
+// part of the loss from the group's last rebuilding. That is so if the group is known to have
+// stopped before it was rebuilt, and the evidence either is from a member that was given up, or
+// came right after the rebuilding.
 func bounded(shown cluster.Gap, g *cluster.Group, replica uint64, view *cluster.View) cluster.Gap {
 	if shown.Until != 0 {
 		return shown
@@ -120,16 +124,19 @@ func bounded(shown cluster.Gap, g *cluster.Group, replica uint64, view *cluster.
 	return shown
 }
 
-// rebuildingGap returns the id of the gap that a group's last rebuilding has, if it has one.
+// rebuildingGap returns the id of the known loss from a group's last rebuilding, if there is
+// one.
 func rebuildingGap(g *cluster.Group) uint64 { return (uint64(g.RebuiltAt)+uint64(g.ID))<<1 | 1 }
 
-// isVoid reports whether the group had no partition in the time of a gap. No operator would hear of that gap.
+// isVoid reports whether the group had no partition during a known loss. Such a loss covers no
+// points, and is never shown to an operator.
 func isVoid(gap cluster.Gap, g cluster.Group, view *cluster.View) bool {
 	g.Gaps = []cluster.Gap{gap}
 	return gap.Until <= view.Clock.Horizon && len(view.LostBy(&g, point.Selector{To: math.MaxInt64})) == 0
 }
 
-// unbind marks a member that stood aside by itself as having lost its disk, so that the planner replaces it.
+// unbind marks a member that set its own replica aside as having lost its disk, so that the planner
+// replaces it.
 func unbind(g *cluster.Group, c relic, view *cluster.View) {
 	for i, m := range g.Members {
 		if m.Replica == c.Replica && view.Intact(m) {
@@ -144,7 +151,8 @@ func (l *leader) pointsBelow(view *cluster.View) int64 {
 	return max(l.nextHorizon(), view.Clock.Horizon)
 }
 
-// openGaps declares the gaps that are news, and ends those that can no longer grow.
+// openGaps declares the losses that are new, and gives an end time to those that
+// can no longer grow.
 func (l *leader) openGaps(g *cluster.Group, f *findings, view *cluster.View) {
 	horizon, routerIsSilent := l.pointsBelow(view), l.routerIsSilent(view)
 	for i := range g.Gaps {
@@ -161,7 +169,8 @@ func (l *leader) openGaps(g *cluster.Group, f *findings, view *cluster.View) {
 		case i < 0:
 			gap.Until = cmp.Or(gap.Until, horizon)
 			l.declare(g, gap)
-			// The gap stands for these entries from now on. Later ones of that history get a gap of their own.
+			// This known loss covers those entries from now on. Later entries of that history get a known loss
+			// of their own.
 			noteSettled(g, cluster.Settlement{Stamp: gap.Shown})
 		case gap.Until != 0: // it is known more closely
 			g.Gaps[i].From, g.Gaps[i].Until = gap.From, gap.Until
@@ -172,7 +181,8 @@ func (l *leader) openGaps(g *cluster.Group, f *findings, view *cluster.View) {
 	}
 }
 
-// raiseGap has a gap begin where its group's leader says. That of a copy is left to the copy's own reports.
+// raiseGap moves the start of a known loss forward to where the group's leader says. A loss that a
+// copy has shown is left alone, since the copy's own reports bound it.
 func raiseGap(g *cluster.Group, raised cluster.Reclaimed, f *findings) {
 	i := slices.IndexFunc(g.Gaps, func(gap cluster.Gap) bool { return gap.ID == raised.Loss })
 	if i >= 0 && !slices.ContainsFunc(f.copies, func(c relic) bool { return c.ID == raised.Loss && c.Differs() }) {
@@ -186,7 +196,8 @@ func (l *leader) declare(g *cluster.Group, gap cluster.Gap) {
 	g.ReckonedAt = max(l.nextHorizon(), g.ReckonedAt+1)
 }
 
-// closeGaps counts a copy, all of which the group now holds, toward the gaps that it names.
+// closeGaps counts a fully salvaged copy toward each known loss that it names, and closes
+// those that need no more copies.
 func closeGaps(g *cluster.Group, c relic) {
 	for _, id := range c.Closes {
 		i := slices.IndexFunc(g.Gaps, func(gap cluster.Gap) bool { return gap.ID == id })
@@ -222,8 +233,9 @@ func noteClosed(g *cluster.Group, id uint64) {
 	}
 }
 
-// reviewGaps lists what is known to be missing, and the copies that are set aside. If the loss is accepted, it drafts
-// the end of every gap, and the release of the copies that were kept for it.
+// reviewGaps lists what is known to be missing, and the copies that are set aside. If accept is
+// set, it also drafts the closing of every known loss, and the release of the copies that were kept
+// for them.
 func (l *leader) reviewGaps(d *draft, accept bool) (lost []cluster.Missing, aside []cluster.SetAside) {
 	reports := l.fresh(downAfter)
 	leaders := leadersOf(reports)
@@ -272,7 +284,8 @@ func missingOf(view *cluster.View, g *cluster.Group, accepted bool) (lost []clus
 	return lost
 }
 
-// gapProblems returns the status's word on what is known to be missing.
+// gapProblems returns the status problem for the known losses, if there are
+// any.
 func gapProblems(view *cluster.View) []cluster.Problem {
 	lost := view.Lost(point.Selector{To: math.MaxInt64})
 	if len(lost) == 0 {

@@ -39,7 +39,8 @@ func (l *leader) recordGroups(d *draft) error {
 		left := func(m cluster.Member) bool {
 			return m.Leaving && leader.ConfRevision >= g.Revision && !slices.Contains(leader.Conf, m.Replica)
 		}
-		// A leaving member may be the only one that can vouch.
+		// A leaving member stays listed while a new one waits, since its pledge may be
+		// the only one that can bound the new member's fences.
 		if waiting := vouch(&g, reports, func(m cluster.Member) bool { return left(m) || !d.view.Intact(m) }); !waiting {
 			g.Members = slices.DeleteFunc(g.Members, left)
 		}
@@ -95,7 +96,8 @@ func (l *leader) markOf(node string) (mark cluster.Mark) {
 	return mark
 }
 
-// withBoots notes in a group that a change has just founded in which boot each member's node is.
+// withBoots records, in a group that the change has just founded, the current boot of each
+// member's node.
 func withBoots(g cluster.Group, change planner.GroupChange, markOf func(node string) cluster.Mark) cluster.Group {
 	for i, m := range g.Members {
 		if mark := markOf(m.Node); change.New && mark.Disk == m.Disk {
@@ -114,7 +116,8 @@ func (s *Service) changed(view *cluster.View, g cluster.Group, change planner.Gr
 			g.Members[i].Leaving, g.Members[i].Since, place = true, view.Revision+1, i+1
 			g.Members[i].Away = change.Away
 		}
-		// No one has needed its pledge since it began to leave, so it may fence only as a new member may.
+		// A member that is kept after all may fence only as a new member may, since no node has needed
+		// its pledge since it began to leave.
 		if slices.Contains(change.Keep, m.Replica) {
 			m.Leaving, m.Away, m.Since, m.FencesFrom = false, false, view.Revision+1, timeline.Open
 			g.Members[i] = m

@@ -21,8 +21,8 @@ const (
 	pausePerNode = 2 * time.Millisecond
 )
 
-// leader is one term of leadership. All that it knows beyond the view is soft, and comes again with the
-// nodes' next reports.
+// leader is the state of one leadership of control. All that it knows beyond the view is kept only
+// in memory, and is rebuilt from the nodes' next reports.
 type leader struct {
 	*Service
 	replica *consensus.Replica
@@ -31,7 +31,8 @@ type leader struct {
 
 	// turn is held from reading the view until the update drafted against it is applied.
 	turn *sched.Semaphore
-	// leaderless has since when each data group has had no leader. It is guarded by turn.
+	// leaderless records since when each data group has had no leader. It is guarded by
+	// turn.
 	leaderless map[timeline.GroupID]vacancy
 
 	statusTurns, steerTurns sched.Pacer
@@ -179,7 +180,8 @@ func (l *leader) editInTurn(fill func(*draft) error) error {
 	return l.commit(d.Update)
 }
 
-// amend is edit for a change that often turns out to be none, and then commits nothing.
+// amend is edit for a change that often turns out to be empty. It then commits nothing,
+// not even the clock.
 func (l *leader) amend(fill func(*draft) error) error {
 	err := l.edit(func(d *draft) error {
 		if err := fill(d); err != nil || d.Revision > d.view.Revision {

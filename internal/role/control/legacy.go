@@ -2,7 +2,8 @@ package control
 
 import "github.com/veltra-grid/wattshed/internal/data/timeline"
 
-// legacyAnswers are those to the requests whose schemes were folded before cluster format 3. Only the archive has them.
+// legacyAnswers are the answers to requests whose schemes were folded before cluster format 3. Only
+// the archive has them.
 type legacyAnswers struct {
 	through timeline.Version // the last such scheme
 	timeline.Answers

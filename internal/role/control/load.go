@@ -90,7 +90,8 @@ func extendRing(ring []*loadSlot, now, step int64) []*loadSlot {
 	return append(slices.Delete(ring, 0, max(0, len(ring)-loadSteps)), newLoadSlot(from, now))
 }
 
-// count leaves out whatever covers so long a time that the leader cannot say when it happened.
+// count adds what happened between a node's two reports. It leaves out reports that are so far
+// apart that the leader cannot say when their points came.
 func (s *loadSlot) count(report, before *cluster.Report) {
 	if before == nil || before.Mark.Nonce != report.Mark.Nonce {
 		return
@@ -156,8 +157,8 @@ func (s *loadSlot) step() *cluster.LoadStep {
 	return step
 }
 
-// slots returns, safe to read, those of the shortest ring that covers the span, and the sum of the last few
-// seconds, which is nil if they were not seen.
+// slots returns the slots of the shortest ring that covers the span, and the sum of the last few
+// seconds, which is nil if the leader did not see them. The caller may read both without the lock.
 func (h *loadLog) slots(now int64, span time.Duration) (slots []*loadSlot, latest *loadSlot) {
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -77,11 +77,11 @@ type machine struct {
 	mu      sync.Mutex
 	archive []shelved
 	legacy  atomic.Pointer[legacyAnswers]
-	// staged is as much as has come of the timeline of a cluster that is being restored, or nil.
+	// staged is the part of a restored cluster's timeline that has arrived so far, or nil.
 	staged atomic.Pointer[timeline.Timeline]
 }
 
-// entry is one of the control log. It may have a Piece in place of the update.
+// entry is one entry of the control log. It has either an update or a Piece.
 type entry struct {
 	cluster.Update
 	Piece *cluster.Piece `json:",omitempty"`
@@ -94,7 +94,7 @@ type state struct {
 	Staged  *cluster.Piece `json:",omitempty"`
 }
 
-// encode spares a long timeline the copies that the plain function would make of its text.
+// encode is like the function encode, but makes no extra copies of a long timeline's text.
 func (s state) encode() ([]byte, error) {
 	schemes := s.Schemes
 	s.Schemes = nil

@@ -9,10 +9,11 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
-// checkName refuses a report that would take a name from a disk which may yet return with replicas. The same
-// address shows that the disk is gone, and a copy that was set aside on it shows that this is the disk itself.
-// Any other must wait until the name holds nothing, or until its groups have gone on without it for the repair delay.
-// It needs the leader's lock.
+// checkName refuses a report that would take a node's name from a disk which may yet return with
+// replicas. A report from the same address passes, since that shows the old disk to be gone. So
+// does one with a copy that was set aside on the old disk, since it comes from that disk. Any other
+// must wait until the name holds no replica, or its groups have gone on without it for the repair
+// delay. It needs the leader's lock.
 func (l *leader) checkName(view *cluster.View, report *cluster.Report, now time.Duration) error {
 	owner := view.Node(report.Name)
 	if owner == nil || owner.Disk == report.Disk || owner.Addr == report.Addr ||

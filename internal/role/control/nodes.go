@@ -46,7 +46,8 @@ func (l *leader) recordNodes(d *draft) error {
 	return nil
 }
 
-// recordRetired notes which retiring stores have no more use for their disks.
+// recordRetired marks as retired the retiring stores whose disks are no longer
+// needed.
 func (l *leader) recordRetired(d *draft) error {
 	if l.listened() < downAfter {
 		return nil
@@ -75,7 +76,8 @@ func recordOf(report *cluster.Report, old *cluster.Node) cluster.Node {
 	return n
 }
 
-// stillGivenUp returns the identity that a disk which was given up now has, or 0 once its groups have let go of all that it held.
+// stillGivenUp returns the new value of a node's GivenUp: the identity that the disk now has, or 0
+// once the disk holds no copy or former replica that its groups may need.
 func stillGivenUp(disk uint64, report *cluster.Report, view *cluster.View) uint64 {
 	former := func(r cluster.ReplicaReport) bool {
 		return int(r.Group) >= len(view.Groups) || !slices.ContainsFunc(view.Groups[r.Group].Members, func(m cluster.Member) bool { return m.Replica == r.Replica })

@@ -8,9 +8,10 @@ import (
 
 // This file decides whether the copies of a group that is rebuilt hold all that it ever acknowledged.
 
-// gap returns what rebuilding the group may cost. Its Needed is 0 if that is nothing. Every majority has a member
-// among any half of them, so whole copies of a half hold all that was acknowledged. An operator who goes on from
-// sound copies of fewer has given up on the others, and only evidence of a loss makes a gap then.
+// gap returns the loss that rebuilding the group may cause. Its Needed is 0 if there is none. Any
+// half of the members overlaps every majority, so whole copies of half of them hold all that was
+// acknowledged. An operator who goes on from sound copies of fewer has given up on the others, so a
+// loss is then declared only on evidence.
 func (w wreck) gap() cluster.Gap {
 	gap := cluster.Gap{From: w.heir.Final}
 	for _, m := range w.group.Members {
@@ -21,7 +22,8 @@ func (w wreck) gap() cluster.Gap {
 	if !w.heir.Whole || w.forgotten > 0 || slices.ContainsFunc(w.aside, func(r relic) bool { return !r.Whole }) {
 		gap.Needed = int64(w.half()) - int64(len(w.group.Members)-len(gap.GivenUp))
 	}
-	// Histories may have parted, so each other whole copy has to be held against the heir.
+	// Histories may have parted, so each other whole copy has to be compared with the
+	// heir.
 	var others int64
 	for _, r := range slices.Concat(w.running, w.aside) {
 		if r.Whole && r.Replica != w.heir.Replica && len(w.aside) > 0 {
@@ -39,8 +41,9 @@ func (w wreck) gap() cluster.Gap {
 	return gap
 }
 
-// half returns how many whole copies prove that. Once a successor has voted, a majority may have done without both it and the
-// member that it replaces, so each such pair takes one more.
+// half returns how many whole copies it takes to hold all that was acknowledged. Once a successor
+// has voted, a majority may have formed without both it and the member that it replaces, so each
+// such pair needs one more copy.
 func (w wreck) half() int {
 	half, all := (len(w.group.Staying())+1)/2, slices.Concat(w.running, w.aside)
 	voted := func(m cluster.Member) bool {

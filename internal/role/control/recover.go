@@ -76,8 +76,8 @@ func (l *leader) awaitReports() {
 	}
 }
 
-// recoverGroups describes every data group that has lost its majority or is stalled. It drafts the recovery of the chosen,
-// and of those that lack only some lost nodes.
+// recoverGroups describes every data group that has lost its majority or is stalled. It drafts the
+// recovery of the chosen groups, and of those whose silent members are all on the lost nodes.
 func (l *leader) recoverGroups(d *draft, chosen []timeline.GroupID, lost []string) (losses []cluster.Loss, err error) {
 	reports := l.fresh(downAfter)
 	leaders := leadersOf(reports)
@@ -104,7 +104,8 @@ func (l *leader) recoverGroups(d *draft, chosen []timeline.GroupID, lost []strin
 	return losses, err
 }
 
-// vacancy is when a group was first seen with no leader, and a time that all its points were then below.
+// vacancy is when a group was first seen with no leader, and a time above all the points that it
+// had taken by then.
 type vacancy struct {
 	since   time.Duration
 	horizon int64
@@ -142,8 +143,8 @@ func (l *leader) rebuildStranded(d *draft, reports map[string]*cluster.Report) (
 	return err
 }
 
-// cannotElect reports whether the replicas that run are no majority of the voters, as the most up-to-date of them knows
-// those. The view does not say which members vote.
+// cannotElect reports whether the running replicas are too few to elect a leader. It takes the
+// voters from the most up-to-date of them, since the view does not say which members vote.
 func cannotElect(running []cluster.ReplicaReport) bool {
 	var newest cluster.ReplicaReport
 	for _, r := range running {
@@ -165,8 +166,9 @@ type relic struct {
 	node string
 }
 
-// outranks reports whether r is the better copy to go on from. Raft's own rule decides, unless one has committed beyond
-// the other's end. Of two histories the later goes on, since the group may have made its points cold, out of salvage's reach.
+// outranks reports whether r is the better copy to go on from. Raft's own rule decides, unless one
+// has committed beyond the other's end. Of two histories that have parted, the one with the higher
+// floor wins, since the group may have made its points cold, where salvage cannot reach them.
 func (r relic) outranks(other relic) bool {
 	if r.Floor != other.Floor && (r.partsFrom(other) || other.partsFrom(r)) {
 		return r.Floor > other.Floor
@@ -178,7 +180,8 @@ func (r relic) outranks(other relic) bool {
 	return order > 0 || order == 0 && r.Whole && !other.Whole
 }
 
-// partsFrom reports whether r's log cannot be of the history that other has committed beyond r's end.
+// partsFrom reports whether other has committed up to r's end or beyond, and r's log cannot belong
+// to that history.
 func (r relic) partsFrom(other relic) bool {
 	rival := r.LastTerm == other.LastTerm && r.Reign != other.Reign && r.Reign != 0 && other.Reign != 0
 	return r.LastIndex <= other.Commit && (r.LastTerm > other.LastTerm || rival)
@@ -219,8 +222,9 @@ func assess(view *cluster.View, g cluster.Group, reports map[string]*cluster.Rep
 	}
 	w.heir = best(slices.Concat(w.running, w.aside))
 	if w.heir.node == "" && len(w.aside) == 0 {
-		// Only the copy of a former member is left, if any. It cannot know what came after it. Where a member's own copy is
-		// unusable, this may be the very one that it was made from.
+		// At most a former member's copy is left. It is never whole, since the group went on after it. If a
+		// member's own copy is unusable, no former one is used, since it may be the very copy that the
+		// unusable one was made from.
 		var former []relic
 		for _, n := range view.Nodes {
 			former = append(former, copiesOf(reports[n.Name], g.ID)...)
@@ -237,7 +241,8 @@ func (w wreck) lacksOnly(lost []string) bool {
 	return len(silent) > 0 && !slices.ContainsFunc(silent, func(m cluster.Member) bool { return !slices.Contains(lost, m.Node) })
 }
 
-// starting reports whether the group has just been founded or rebuilt, on stores that are up and have yet to show all of it.
+// starting reports whether the group has just been founded or rebuilt, and most of its stores are
+// up but have not reported their replicas yet.
 func (w wreck) starting() bool {
 	g, ready := w.group, 0
 	for _, m := range g.Members {
@@ -293,9 +298,9 @@ func (w wreck) describe(view *cluster.View, recovered bool) cluster.Loss {
 	return loss
 }
 
-// rebuild drafts the group as one member that takes over the heir's log, or else starts an empty one. Its id is new,
-// so the old members are strangers to it if they come back. The planner then adds members as to any group that is
-// short of them.
+// rebuild drafts the group as a single member that takes over the heir's log, or starts an empty
+// one if there is no heir. The member's id is new, so the old members cannot rejoin if they come
+// back. The planner then adds members, as to any group that has too few.
 func (l *leader) rebuild(d *draft, w wreck) error {
 	home := cmp.Or(w.heir.node, w.newHome(d.view))
 	if home == "" {
@@ -313,7 +318,7 @@ func (l *leader) rebuild(d *draft, w wreck) error {
 		gap.ID, gap.Until = rebuildingGap(&g), bound
 		switch {
 		case len(w.absent) == 0:
-			// It took no point beyond the horizon of the moment when it was last led.
+			// The group took no point beyond the horizon that held when it lost its leader.
 			gap.Until = cmp.Or(l.leaderless[g.ID].horizon, bound)
 		case w.mostAreSilent() && l.routerIsSilent(d.view): // they may be cut off together, and go on
 			gap.Until = timeline.Open
@@ -325,7 +330,7 @@ func (l *leader) rebuild(d *draft, w wreck) error {
 	return nil
 }
 
-// markGivenUp drafts that for the stores of the silent members.
+// markGivenUp drafts the GivenUp field of the stores of the silent members.
 func (w wreck) markGivenUp(d *draft) {
 	for _, m := range w.absent {
 		if n := *d.view.Node(m.Node); w.group.Live && w.reports[m.Node] == nil && d.view.Intact(m) {
@@ -361,14 +366,15 @@ func (w wreck) mostAreSilent() bool {
 	return 2*silent > len(w.group.Members)
 }
 
-// routerIsSilent does not wait for downAfter, since a router may have reported just before a cut.
+// routerIsSilent reports whether some router lacks a current report. It does not wait for
+// downAfter, since a router may have reported just before a cut.
 func (l *leader) routerIsSilent(view *cluster.View) bool {
 	reports := l.fresh(currentFor)
 	return slices.ContainsFunc(view.Routers(), func(n *cluster.Node) bool { return reports[n.Name] == nil })
 }
 
-// newHome returns a store that can take a group with no copy, or "". It prefers those that had one, which the lost
-// replicas have left with room, and spreads groups over the rest.
+// newHome returns a store that can take a group with no copy, or "". It prefers the group's former
+// stores, where the lost replicas have left room, and spreads the groups over the candidates.
 func (w wreck) newHome(view *cluster.View) string {
 	g := w.group
 	var former, others []string

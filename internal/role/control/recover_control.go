@@ -62,8 +62,10 @@ func checkWithout(view *cluster.View, missing, lost []string) error {
 	return nil
 }
 
-// othersLackControl reports whether some other node cannot find a leader either: one without the control role, if the
-// cluster has any. A member that has a leader is not cut off, and the last of three nodes may go by its members' machines.
+// othersLackControl reports whether some other node cannot find control's leader either, which
+// suggests that this member is not merely cut off. That node must lack the control role, if the
+// cluster has any such node. No other node is needed if this member has a leader, or if the cluster
+// is up to three control nodes and no majority of them can be running elsewhere.
 func (s *Service) othersLackControl(view *cluster.View) bool {
 	if r := s.host.Replica(cluster.ControlGroup); r != nil && r.Report().CaughtUp {
 		return true
@@ -79,8 +81,8 @@ func (s *Service) othersLackControl(view *cluster.View) bool {
 	return slices.ContainsFunc(s.callers.recent(s.rt.Elapsed(), 0), func(addr string) bool { return !slices.Contains(excluded, addr) })
 }
 
-// mostMembersSilent reports whether a majority of control may be at work beyond a cut. A member whose machine refuses
-// the connection is not.
+// mostMembersSilent reports whether a majority of control may be running beyond a network cut. A
+// member whose machine refuses the connection is known not to run.
 func (s *Service) mostMembersSilent(view *cluster.View) bool {
 	members, silent := view.Groups[cluster.ControlGroup].Staying(), 0
 	for _, m := range members {
@@ -92,8 +94,9 @@ func (s *Service) mostMembersSilent(view *cluster.View) bool {
 	return 2*silent > len(members)
 }
 
-// restartControl starts a new control group, of the members that answer, from the newest view that any node has. It does
-// so only if decide agrees, which is given the nodes that did not answer.
+// restartControl starts a new control group, of the members that answer, from the newest view that
+// any node has. It first calls decide with the nodes that did not answer, and changes nothing
+// unless that returns true.
 func (s *Service) restartControl(decide func(missing []string) (bool, error)) (loss cluster.Loss, err error) {
 	s.founding.Acquire(1, sched.Forever)
 	defer s.founding.Release(1)
@@ -148,7 +151,8 @@ func (s *Service) nextIncarnation(view *cluster.View, founders []founder, missin
 			d.setNode(n)
 		}
 	}
-	// A group may have followed a later record of the old control's, and heeds only one that is newer still.
+	// A group may have followed a later record from the old control, and obeys only a record that is
+	// newer still.
 	for _, g := range view.Groups[1:] {
 		d.setGroup(g)
 	}

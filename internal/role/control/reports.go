@@ -34,8 +34,8 @@ func (s *Service) serveReport(req *rpc.Request) ([]byte, error) {
 	return nil, l.takeReport(req.Body, false)
 }
 
-// serveReports takes a deputy's bundle, and answers with a byte for each report: 1 if it was taken. The node
-// brings any other itself, and then learns what is wrong.
+// serveReports takes a deputy's bundle, and answers with a byte for each report: 1 if it was
+// accepted. A node whose report was refused then sends it directly, and so learns the reason.
 func (s *Service) serveReports(req *rpc.Request) ([]byte, error) {
 	l, err := s.leading()
 	if err != nil {
@@ -89,15 +89,16 @@ func (l *leader) takeReport(encoded []byte, passedOn bool) error {
 	return nil
 }
 
-// continues reports whether a report only carries on from a node's record and its last report, either of which may
-// be nil. A deputy may have held it for any time, so it must not raise a node from the dead, bring back an
-// earlier disk, or replace a later report.
+// continues reports whether a report is only the next one from a node that is up, with the same
+// identity. record and last may be nil. A deputy may have held the report for any time, so it must
+// not mark a down node as up, bring back an earlier disk, or replace a later report.
 func continues(report *cluster.Report, record *cluster.Node, last *cluster.Report) bool {
 	return record != nil && !record.Down && reflect.DeepEqual(record.Identity, report.Identity) &&
 		(last == nil || reflect.DeepEqual(last.Identity, report.Identity) && last.Clock < report.Clock)
 }
 
-// listened returns for how long the leader would have heard any node that reported.
+// listened returns how long the leader has been receiving reports without a break.
+// A node that was silent for that long really did not reach it.
 func (l *leader) listened() time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()

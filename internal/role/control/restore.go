@@ -16,8 +16,8 @@ import (
 // maxRestoredGroups is far above the groups of the largest cluster.
 const maxRestoredGroups = 1 << 14
 
-// checkRestore also refuses a request that differs from the one that made the groups. Its cluster would lack
-// data, or serve it under another timeline.
+// checkRestore validates a request to restore. It refuses one that differs from the request that
+// made the groups, since the cluster would then lack data, or serve it under another timeline.
 func checkRestore(view *cluster.View, restore *cluster.Restore) error {
 	var origins map[timeline.GroupID]*cluster.Origin
 	groups := 0
@@ -45,8 +45,9 @@ func checkRestore(view *cluster.View, restore *cluster.Restore) error {
 	return nil
 }
 
-// onlyKeepsLonger reports whether a request repeats an unfinished restore, but for a longer cold retention. The command chooses
-// that by the age of the source's data.
+// onlyKeepsLonger reports whether a request repeats an unfinished restore, and differs only in a
+// longer cold retention. The command derives that retention from the age of the source's data, so
+// it grows between attempts.
 func onlyKeepsLonger(view *cluster.View, req cluster.InitRequest) bool {
 	longer := view.Settings
 	longer.ColdRetention = max(longer.ColdRetention, req.Settings.ColdRetention)
@@ -107,7 +108,8 @@ func (l *leader) takeTimeline(d *draft, restore *cluster.Restore) error {
 	return nil
 }
 
-// recordLoans lets a restored group release its loans once every member has its own copy of all, and notes when it has.
+// recordLoans lets a restored group release its loans once every member has its own copy of all the
+// data, and records the release when a member reports it.
 func (l *leader) recordLoans(d *draft) error {
 	if !d.view.Formed() || !slices.ContainsFunc(d.view.Groups, func(g cluster.Group) bool { return len(g.Lenders) > 0 }) {
 		return nil

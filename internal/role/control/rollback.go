@@ -11,9 +11,10 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
-// Control's disks may all have been put back to an earlier state, which its members cannot tell from each other. The
-// other nodes' views show it. So control that has just started issues nothing until it has heard from a quorum of the
-// stores outside it, and control that meets a newer view issues nothing until that is in its log.
+// All of control's disks may have been put back to an earlier state. Its members cannot detect that
+// from each other, but the other nodes' views show it. So a control that has just started issues
+// nothing until it has heard from a quorum of the stores outside it, and a control that meets a
+// newer view issues nothing until that view is in its log.
 
 // assurance is how far a leader knows that its log is the cluster's newest history.
 type assurance int
@@ -109,9 +110,10 @@ func (l *leader) mayIssue() error {
 	return nil
 }
 
-// quorumOf returns the stores outside control that it has not heard, and whether it may go on without them. That takes
-// half of those stores, with the cold store counted as one if it has shown its newest scheme. It takes all of them if the cold
-// store shows that some disks are old. A node with the control role does not count, since it would have been put back too.
+// quorumOf returns the stores outside control that have not reported, and whether control may go on
+// without them. It may once half of those stores have reported, with the cold store counted as one
+// if it has shown its newest scheme. All must report if the cold store shows that some disks are
+// old. A store with the control role does not count, since its disk would have been put back too.
 func quorumOf(view *cluster.View, reports map[string]*cluster.Report) (silent []string, quorate bool) {
 	var heard int
 	var noted timeline.Version
@@ -138,7 +140,8 @@ func quorumOf(view *cluster.View, reports map[string]*cluster.Report) (silent []
 	return silent, heard >= len(silent)
 }
 
-// isAwaited reports whether a node was at work as far as the log knows.
+// isAwaited reports whether the view records a node as up and still in use, so
+// that control waits for its report.
 func isAwaited(view *cluster.View, n cluster.Node) bool {
 	return !n.Down && (!n.Retiring || view.HoldsReplica(n.Name))
 }
@@ -165,7 +168,8 @@ func (l *leader) pulse() error {
 	}
 	before := l.view().Clock
 	err := l.editUnchecked(func(*draft) error { return nil })
-	// Without a majority's clocks the horizon stays, and changes to control's members may be what it needs.
+	// Without the clocks of a majority the horizon cannot move. After a while the leader goes on
+	// regardless, since a change to control's members may be the cure.
 	if err == nil && (l.view().Clock != before || l.listened() >= downAfter) {
 		l.setAssurance(assured)
 	}
@@ -179,7 +183,8 @@ func (l *leader) catchUp(newer []*cluster.Report) error {
 			continue
 		}
 		err := l.agent.Pull(r.Addr, gatherTimeout)
-		// A router's view is not believed. The new incarnation makes it join control's history, or stop.
+		// Control does not trust a router's view. The new incarnation makes the router join control's
+		// history, or stop.
 		if rpc.CodeOf(err) == rpc.Denied && r.Position.Incarnation <= l.agent.View().Incarnation {
 			continue
 		}

@@ -20,7 +20,8 @@ const (
 	fewPartitions, maxTimelineBytes = 64, 256 << 20
 	// A split that is to halve the load waits up to loadWait for the stores to report points that have just come.
 	loadWait, loadPoll = 1500 * time.Millisecond, 100 * time.Millisecond
-	// The autopilot thinks at most once in steerGap for each node, since a thought costs more the more there are.
+	// The autopilot plans at most once in steerGap times the number of nodes, since a plan costs more
+	// in a larger cluster.
 	steerGap = time.Millisecond
 )
 
@@ -143,13 +144,15 @@ func (l *leader) nextScheme(view *cluster.View) *timeline.Scheme {
 
 // cutOver gives the scheme the earliest threshold that no one can have written past, and drafts it.
 func (l *leader) cutOver(d *draft, scheme timeline.Scheme) (err error) {
-	// If the jump is a stop of all nodes, some may have used a later horizon than control remembers.
+	// If the jump comes from a stop of all nodes, some of them may have used a later horizon than
+	// control remembers.
 	if c := d.view.Clock; c.State() == cluster.ClocksJumped && !l.outvoted() {
 		return rpc.Errorf(rpc.Failed, "the clocks have just jumped %v ahead of cluster time; ask again in a few seconds", c.Jump.Round(time.Second))
 	}
 	scheme.Effective, err = l.fence(d.view, scheme.Ends, earliestThreshold(d.view))
 	if err != nil {
-		// The horizon has waited for the attempt, and more of them may be queued ahead of the next pulse.
+		// The attempt has delayed the horizon, and more attempts may be queued ahead of the next pulse,
+		// so the horizon is renewed now.
 		return cmp.Or(l.editInTurn(func(*draft) error { return nil }), err)
 	}
 	l.log.Info("changing the scheme", "version", d.view.Timeline.Version()+1, "ends", len(scheme.Ends), "begins", len(scheme.Begins), "reason", scheme.Reason)

@@ -16,7 +16,8 @@ func (l *leader) configure(req cluster.ConfigureRequest) (none, error) {
 	return none{}, l.amend(func(d *draft) error {
 		allowed, req, settings := d.view.Settings, req, settings
 		if reflect.DeepEqual(req.From.Series, settings.Series) {
-			// What routers have taught control since does not cross a change of other settings.
+			// The request leaves the series rules alone, so names that routers have reported
+			// since it was made must not make it conflict.
 			req.From.Series, settings.Series = allowed.Series, allowed.Series
 		}
 		if reflect.DeepEqual(allowed, settings) {
@@ -42,7 +43,8 @@ func (l *leader) configure(req cluster.ConfigureRequest) (none, error) {
 	})
 }
 
-// learn takes in a router's sighting. Of two claims, the one that commits first stands.
+// learn records the names that a router has seen. If two routers offer a first
+// measurement name, the one that commits first wins.
 func (l *leader) learn(seen cluster.Sighting) (none, error) {
 	if seen.Claim != "" && l.view().Settings.Unclaimed() {
 		// A router that is cut off from control may have stored points under a name already.

@@ -12,7 +12,8 @@ import (
 // A restored cluster's timeline comes in pieces, which wait in the machine. No view has any of it until one update takes it
 // whole, so no node ever places or reads by a part.
 
-// stage commits a piece, once the groups have been made. Their origins then fix which timeline it is of.
+// stage commits one piece of the timeline. The groups must exist already, since their origins fix
+// which timeline the piece may belong to.
 func (l *leader) stage(restore *cluster.Restore) error {
 	view := l.view()
 	if err := checkRestore(view, restore); err != nil || view.Formed() {

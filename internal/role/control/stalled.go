@@ -7,8 +7,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
-// A group is stalled if most of its members run, and yet it cannot go on: nothing but a silent member could prove that they
-// hold all that was acknowledged. Only that member's return or an operator's recovery ends that.
+// A group is stalled if most of its members run, but only a silent member could prove that they
+// hold all that was acknowledged. The stall ends when that member returns, or an operator recovers
+// the group.
 
 // stalledOn returns the silent nodes that keep a group from going on, in order of name.
 func stalledOn(g *cluster.Group, reports map[string]*cluster.Report) (silent []string) {

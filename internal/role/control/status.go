@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// currentFor is how long a report vouches for its replicas: a little over the time between two.
+	// currentFor is how long a report counts as the current state of its replicas: a little over
+	// the time between two reports.
 	currentFor = 1500 * time.Millisecond
 	// A status is given at most once in statusGap for each node that it lists, or a crowd of callers could keep the
 	// leader from its heartbeats. A caller waits for its turn for up to maxStatusWait.
@@ -56,7 +57,8 @@ func (l *leader) status(none) (*cluster.Status, error) {
 		for _, m := range g.Members {
 			holding[m.Node] = true
 			behind[m.Node] = behind[m.Node] || !view.Intact(m) || !m.Leaving && !replicaOf(reports[m.Node], m).CaughtUp
-			// A control member that is away holds no partition, but one that is rejoining is worth waiting for.
+			// A control member that is away does not keep the cluster from being settled, since it holds no
+			// partition. One that is rejoining does.
 			away := control && reports[m.Node] == nil
 			whole = whole && (away || !m.Leaving && replicaOf(current[m.Node], m).CaughtUp)
 		}
@@ -111,8 +113,9 @@ func replicaOf(report *cluster.Report, m cluster.Member) cluster.ReplicaReport {
 	return cluster.ReplicaReport{}
 }
 
-// mayKeepCopy reports whether a node that holds no replica may have one on its disk, which may be the last. A silent store
-// may have any point that is known to be missing, and one that was given up may have points that nobody has missed yet.
+// mayKeepCopy reports whether a node that is in no group may still have a copy on its disk, which
+// may be the last. A silent store may have any point that is known to be missing, and a store that
+// was given up may have points whose loss is not known yet.
 func mayKeepCopy(view *cluster.View, n cluster.Node, report *cluster.Report) bool {
 	switch {
 	case n.GivenUp != 0:

@@ -14,7 +14,8 @@ import (
 // maxMaintenance bounds how long repair may be put off.
 const maxMaintenance = 7 * 24 * time.Hour
 
-// maintain excuses nodes, unless a group could not do without them.
+// maintain puts nodes into maintenance, or ends it. It refuses if a group would
+// have no majority without them.
 func (l *leader) maintain(req cluster.MaintenanceRequest) (none, error) {
 	if req.For < 0 || req.For > maxMaintenance {
 		return none{}, rpc.Errorf(rpc.Invalid, "maintenance lasts from 0 to 7 days")
@@ -119,7 +120,8 @@ func (l *leader) reinstate(name string) (none, error) {
 
 var errUnheard = rpc.Errorf(rpc.Unavailable, "the new control leader has not heard from every node yet")
 
-// asHeard returns a copy of the view in which the nodes are down that the status shows so. Their records lag behind that.
+// asHeard returns a copy of the view in which exactly the nodes without a recent report are down,
+// as in the status. The committed records lag behind that.
 func (l *leader) asHeard(view *cluster.View) *cluster.View {
 	heard, reports := *view, l.fresh(downAfter)
 	heard.Nodes = slices.Clone(view.Nodes)
@@ -129,8 +131,8 @@ func (l *leader) asHeard(view *cluster.View) *cluster.View {
 	return &heard
 }
 
-// checkRetirement returns an error if a node's replicas have nowhere to go, or control would be left unable to lose
-// a member, as it can now.
+// checkRetirement returns an error if a node's replicas have nowhere to go, or if control can
+// survive the loss of a member now and could not afterwards.
 func checkRetirement(view *cluster.View, leaver *cluster.Node) error {
 	var stores, controls, controlsUp int
 	for i := range view.Nodes {
@@ -148,7 +150,8 @@ func checkRetirement(view *cluster.View, leaver *cluster.Node) error {
 			controlsUp++
 		}
 	}
-	// One that stayed away, or that a recovery gave up, has left control already.
+	// A node that stayed away, or that a recovery gave up, has left control
+	// already.
 	member := leaver.Has(cluster.Control) && (!leaver.Down ||
 		slices.ContainsFunc(view.Groups[cluster.ControlGroup].Staying(), func(m cluster.Member) bool { return m.Node == leaver.Name }))
 	switch {

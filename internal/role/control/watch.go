@@ -37,9 +37,11 @@ func movedNodes(view *cluster.View, founders []founder) (moved []cluster.Node) {
 	return moved
 }
 
-// stranded reports whether the node of every member of control is there, and too few run their replicas. Some must have
-// set one aside, since empty disks alone are for an operator to judge. On a disk that was put back, that may be an earlier
-// replica than the member's, and another such disk may have dropped its own as replaced.
+// stranded reports whether control must be rebuilt: every member's node answers, too few of them
+// run their replicas to elect a leader, and at least one has set a replica aside. Empty disks alone
+// are left for an operator to judge. Any replica that was set aside counts, since a disk that was
+// put back may hold an earlier replica than the member's, and another such disk may have dropped
+// its own as replaced.
 func stranded(g cluster.Group, founders []founder) bool {
 	var running []cluster.ReplicaReport
 	aside := false
@@ -55,16 +57,18 @@ func stranded(g cluster.Group, founders []founder) bool {
 	return aside && cannotElect(running)
 }
 
-// rebuildControl does an operator's recovery, unless a node that could hold a newer scheme does not answer.
+// rebuildControl recovers control as an operator would, unless a node that could hold a newer
+// scheme does not answer.
 func (s *Service) rebuildControl() {
 	if _, err := s.restartControl(func(missing []string) (bool, error) { return len(missing) == 0, nil }); err != nil {
 		s.log.Error("cannot rebuild the control group", "error", err)
 	}
 }
 
-// seekLoop asks the nodes that are down for their views. A recovery may have made another control of some beyond a cut:
-// of two that meet, the earlier incarnation ends, and its nodes go over to the later or stop. And a node on an empty
-// disk may know only the addresses of members that have been replaced since.
+// seekLoop asks the nodes that are down for their views, for two reasons. A recovery may have
+// formed another control beyond a network cut: when the two meet, the earlier incarnation ends, and
+// its nodes join the later one or stop. And a node on an empty disk may know only the addresses of
+// members that have since been replaced.
 func (l *leader) seekLoop() {
 	for turn := 0; l.leads(); turn++ {
 		for _, control := range []bool{true, false} {

@@ -10,20 +10,23 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-// Raft keeps a leader that reaches the other members, though it may reach nobody else. A node that cannot bring its
-// report to the leader tries another member, which so learns that it would lead better.
+// Raft keeps a leader that reaches the other members, even if it reaches no other node. A node that
+// cannot bring its report to the leader tries another member. That member remembers its callers,
+// and the leader gives way to it.
 
 const (
 	// A node that only looks for the leader calls a member for less than callersFor.
 	callersFor = 2 * time.Second
-	// One that finds none calls each member once in callersRound, though most of them are silent.
+	// A node that finds no leader calls each member at least once in callersRound, even if most
+	// members are silent.
 	callersRound = 8 * time.Second
-	// No member may reach every node. So each gives up the lead at most once in yieldGap, or in urgentYieldGap if it
-	// misses half of the stores or routers.
+	// There may be no member that reaches every node, so each gives up the lead at most once in
+	// yieldGap. It may do so once in urgentYieldGap if it misses half of the stores or routers.
 	yieldGap, urgentYieldGap = 10 * time.Minute, 20 * time.Second
 )
 
-// callers has, by address, when nodes have brought their reports to this member while it did not lead.
+// callers records, by address, when nodes have brought their reports to this member while it did
+// not lead.
 type callers struct {
 	mu    sync.Mutex
 	calls map[string]calling
@@ -44,7 +47,8 @@ func (c *callers) note(addr string, now time.Duration) {
 	c.calls[addr] = calling{call.first, now}
 }
 
-// recent returns, in order, those that have called in the last round and have been at it for at least some time.
+// recent returns the sorted addresses that have called within the last round, and have kept calling
+// for atLeast.
 func (c *callers) recent(now, atLeast time.Duration) []string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -52,7 +56,8 @@ func (c *callers) recent(now, atLeast time.Duration) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.calls)), func(addr string) bool { return c.calls[addr].last-c.calls[addr].first < atLeast })
 }
 
-// yieldLoop has another member lead if that hears nodes which this one does not.
+// yieldLoop hands the lead to another member if that member hears nodes which
+// this one does not.
 func (l *leader) yieldLoop() {
 	for ; l.leads(); sched.Sleep(l.rt, chorePause) {
 		waits := l.mayIssue() != nil
@@ -94,7 +99,8 @@ func (l *leader) betterLeader() (heir founder, missed []string) {
 	return founder{}, nil
 }
 
-// yieldGapFor returns the gap that applies, and those of another member's callers that are down in the view.
+// yieldGapFor returns the least time between two yields that applies, and those of another member's
+// callers that are down in the view.
 func yieldGapFor(view *cluster.View, callers []string) (gap time.Duration, missed []string) {
 	balance := map[cluster.Role]int{} // the nodes that are missed, less those that are heard
 	for _, n := range view.Nodes {
