@@ -49,6 +49,7 @@ func (t *trial) keepSlowing() {
 
 // serveSlowly requires a cluster that has come through the storm to do without one store while all its disks are slow.
 func (t *trial) serveSlowly() {
+	t.Go(func() { t.endWaitForProof() })
 	t.await("becoming whole", recoveryLimit, t.whole)
 	old := everything()
 	old.To = t.Now()
