@@ -59,3 +59,5 @@ It, `TestARecoveredControlBelievesNoJump` and `TestAClusterThatIsRestoredOnFastN
 - Control's clocks went back in the 8 s after a stop of all nodes, and live points were `future` until the next reading (4 of 360 seeds aimed at long jumps). The present is now never put below the last reading while a stop is unsettled.
 - A wrong reading left the live time 0.8 s above the clocks, which it gives up at 1 ms a reading. Cluster time was then corrected to the live time, and refused a point 2.8 s old in a late window of 3 s. It is now corrected to the clocks.
 - A new leader gave the present in the 100 ms before its first reading, when it did not yet know that all nodes had stopped. It now gives no bound until then.
+- After a stop, a silent member's slow clock could be heard between two readings, and lower the present. While a stop is unsettled, clocks behind cluster time now give no bound at once.
+- Cluster time can lag with no stop: nodes that were paused or stalled heard old clocks, and their count fell by 22 s. With all clocks three years slow, live points were `future`. Our first cure took any new leader that finds the clocks gone back for a stop, which also made `future` retryable when only control's clocks were wrong. Now the present is unknown whenever most nodes' clocks are behind cluster time.

@@ -51,7 +51,7 @@ type Clock struct {
 	// Resumed is set from a stop of all nodes until the clocks have been steady for the AgePatience,
 	// since only the wall clocks can tell how long the stop was.
 	Resumed bool `json:",omitempty"`
-	// Adrift is set while Resumed is, if control's clocks are behind Time or behind most nodes' clocks.
+	// Adrift is set if most clocks are behind Time or, while Resumed is set, if control's are behind Time or most nodes' clocks.
 	Adrift bool `json:",omitempty"`
 }
 
@@ -66,7 +66,7 @@ const (
 	ClocksInStep ClockState = iota
 	// ClocksJumped means that they are ahead of the live time, which has not followed them yet, or may not.
 	ClocksJumped
-	// ClocksAdrift means that they seem slow after a stop of all nodes. The present is unknown, so no point is from the future.
+	// ClocksAdrift means that they seem slow, and no other clocks bear cluster time out. The present is unknown, so no point is from the future.
 	ClocksAdrift
 	// ClocksBehind means that they have gone back from the live time, which goes on without them.
 	ClocksBehind
@@ -127,7 +127,7 @@ func (v *View) ClockProblems(shared bool) (problems []Problem) {
 	case ClocksJumped:
 		report("clock", "Points that bear their time wait until they have stayed so, and half of all nodes' clocks agree.")
 	case ClocksAdrift:
-		report("clock", "They seem to have come back slow from a stop of all nodes, so no point is refused as `future`.")
+		report("clock", "They seem to be slow, and the true time is unknown, so no point is refused as `future`.")
 	case ClocksBehind:
 		report("clock", "They have gone back, and live points are still taken to bear "+stamp(c.Now())+".")
 	case ClocksAhead:

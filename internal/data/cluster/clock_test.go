@@ -16,7 +16,7 @@ func TestEachStateOfTheClocksHasItsProblem(t *testing.T) {
 	}{
 		{clock: Clock{Jump: SmallJump}, state: ClocksInStep},
 		{Clock{Jump: day}, true, ClocksJumped, "clock", "wait until"},
-		{Clock{Jump: -day, Adrift: true}, true, ClocksAdrift, "clock", "come back slow"},
+		{Clock{Jump: -day, Adrift: true}, true, ClocksAdrift, "clock", "seem to be slow"},
 		{Clock{Jump: -day}, true, ClocksBehind, "clock", "gone back"},
 		{Clock{Jump: 80 * time.Second, Followed: 2 * minute}, true, ClocksBehind, "clock", "gone back"},
 		{Clock{Jump: minute, Followed: minute, JumpFor: 20 * minute}, true, ClocksAhead, "time_lags", "follows them in 40m0s"},

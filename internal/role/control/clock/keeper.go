@@ -80,13 +80,17 @@ func (k *Keeper) Counting(now time.Duration) bool { return !k.started || now < k
 // Control and Counted of the readings.
 func (k *Keeper) Present(r Readings, now time.Duration) int64 {
 	_, shown := r.Control.middle()
+	slow := time.Duration(shown-k.time(now)) < -noise
 	switch {
-	case k.state.Adrift, !k.started && !r.Carried: // In the second case, Advance has yet to judge a stop of all nodes.
+	case k.state.Adrift:
+		return never
+	case !k.started && (slow || !r.Carried), k.state.Resumed && slow:
+		// Advance has yet to judge how much time the count may lack.
 		return never
 	case k.outvoted:
 		shown = k.nodesOrigin + int64(now)
-	case k.state.Resumed:
-		// The live time may still lack the stop, and the clocks may have gone back since Advance last judged them.
+	default:
+		// The live time may not have followed the last reading yet, and the clocks may have gone back since Advance last judged them.
 		shown = max(shown, k.Eager(now))
 	}
 	return max(shown, k.Live(now), r.Counted+int64(k.state.Followed))
@@ -169,8 +173,10 @@ func (k *Keeper) watch(settings *cluster.Settings, r Readings, now time.Duration
 	}
 	s.Jump, k.readAt = jump, now
 
-	slow := jump < -noise || k.othersJump(r, now)-max(jump, 0) > settings.FutureLimit()
-	s.Adrift = s.Resumed && slow || s.Adrift && k.Counting(now) // A new leader has yet to hear most nodes.
+	// Even with no stop the count can lack time, as when nodes hear old clocks after a pause. Only a right clock would show that.
+	others := k.othersJump(r, now)
+	slow := jump < -noise || others-max(jump, 0) > settings.FutureLimit()
+	s.Adrift = slow && (s.Resumed || others < -noise) || s.Adrift && k.Counting(now) // A new leader has yet to hear most nodes.
 
 	k.outvoted = s.State() == cluster.ClocksJumped && s.JumpFor >= cluster.HorizonPatience && !s.Resumed &&
 		r.Nodes.mostPrefer(k.Live(now), k.time(now)+int64(jump))
