@@ -35,10 +35,12 @@ type Config struct {
 	Usage      func() cluster.Usage
 	// Problems, if set, returns those that the process has found by itself.
 	Problems func() []cluster.Problem
-	// Cores and Idle describe the machine to the scheduler, as in sched.Machine. No cores count as one.
+	// Cores and Idle describe the machine to the scheduler, as in sched.Machine. Zero Cores counts as
+	// one.
 	Cores int
 	Idle  func() time.Duration
-	// AwaitCallers, if set, returns once other nodes can call this one. Until then its replicas ask for no lead, and it is not ready.
+	// AwaitCallers, if set, returns once other nodes can call this one. Until then its replicas do not
+	// ask to lead, and it is not ready.
 	AwaitCallers func()
 	// Fatal ends the process. It is called when a sync of the log fails, or the node cannot serve its cluster.
 	Fatal func(error)
@@ -144,7 +146,8 @@ func (n *Node) identity() cluster.Identity {
 	return id
 }
 
-// report returns nil until the disk is cleared and its replicas are listed.
+// report describes the node for control. It returns nil until the disk has been
+// checked and its replicas are listed.
 func (n *Node) report() *cluster.Report {
 	report := &cluster.Report{
 		Identity: n.identity(), Clock: n.cfg.Runtime.Now(),
@@ -154,7 +157,8 @@ func (n *Node) report() *cluster.Report {
 		if report.Disk == 0 || !n.Host.Started() {
 			return nil
 		}
-		// In this order, a replica that is being set aside is in at least one of the lists.
+		// The replicas are read before the copies, so that a replica which is being set
+		// aside is in at least one of the lists.
 		replicas := n.Host.Replicas()
 		report.Mark, report.Aside, report.Problems = n.Host.Mark(), n.Host.Aside(), n.Host.Problems()
 		for _, r := range replicas {

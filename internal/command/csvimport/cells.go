@@ -28,9 +28,10 @@ type record struct {
 	pass pass
 }
 
-// peekRecord cuts the row that is so many lines ahead into cells, which it appends to the given ones, and returns how
-// many lines it takes. A quoted cell may go on in the next line, unless isRow takes that for a row of its own. Even
-// then it does if that line closes the cell, and completes a row that would not be one without it.
+// peekRecord cuts the row that starts at lines ahead into cells, and returns it with the number of
+// lines that it takes. It appends to the given cells. A quoted cell may go on in the next line,
+// unless isRow takes that line for a row of its own. It goes on even then if that line closes the
+// cell, and completes a row that would not be one without it.
 func (s *source) peekRecord(at int, cells []string, delimiter byte, isRow func([]string) bool) (record, int) {
 	first := s.peek(at)
 	if first.err != nil {
@@ -98,8 +99,9 @@ func split(text string, delimiter byte, cells []string) (row record, closed bool
 
 func inSingleQuotes(cell string) bool { return closingQuote(cell) == len(cell)-1 }
 
-// withoutApostrophes takes a cell that begins with one. It removes a pair of single quotes, or the lone apostrophe
-// that marks a spreadsheet's cell as text. That of a Dutch name, such as 's-Gravenhage, stays.
+// withoutApostrophes takes a cell that begins with an apostrophe. It removes a pair of single
+// quotes, or the lone apostrophe that marks a spreadsheet's cell as text. The apostrophe of a Dutch
+// name, such as 's-Gravenhage, stays.
 func withoutApostrophes(cell string) string {
 	switch {
 	case inSingleQuotes(cell):

@@ -21,7 +21,7 @@ type clock struct {
 // stamp is the instant that a text means.
 type stamp struct {
 	at time.Time
-	// again is set if the clocks showed that time once more.
+	// again is the second instant, if the clocks showed that time twice.
 	again time.Time
 	// nearChange means that the clocks changed within a day.
 	nearChange bool
@@ -52,7 +52,8 @@ func (c clock) wall() (time.Time, error) {
 	return midnight.Add(sinceMidnight), nil
 }
 
-// offset reads one such as +01:00, and reports whether any place uses it.
+// offset reads a UTC offset such as +01:00, and reports whether any place uses
+// it.
 func offset(text string) (d time.Duration, used bool) {
 	hours, minutes := number(text[1:3]), number(strings.TrimPrefix(text[3:], ":"))
 	d = time.Duration(hours)*time.Hour + time.Duration(minutes)*time.Minute

@@ -52,7 +52,8 @@ func (d *dashed) spans() [2]time.Duration {
 	return [2]time.Duration{time.Duration(hour)*time.Hour + time.Duration(number(d.minute))*time.Minute, -behind}
 }
 
-// readDash spells a time that ends in a period's end or an offset so that it has only the one meaning.
+// readDash rewrites a time that ends in a period's end or in an offset, so that it can be read in
+// only one way.
 func (r *timeReader) readDash(text string) (string, error) {
 	m := r.dashed.match(dashedTime, text)
 	if len(m) == 0 {
@@ -109,7 +110,8 @@ func (r *timeReader) meaningOf(d *dashed) (Dash, error) {
 	return "", question
 }
 
-// learnDash compares a time with the file's first: ends that stay are offsets, and those that move along are not.
+// learnDash compares a time with the file's first. What follows the dash is an offset if it stays
+// the same as the time moves, and a period's end if it moves along.
 func (r *timeReader) learnDash(this [2]time.Duration, usedOffset bool) {
 	switch first := r.firstDash; {
 	case r.dash != "":

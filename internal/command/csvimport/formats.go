@@ -136,7 +136,8 @@ var (
 	}
 )
 
-// Spreadsheets number the days from 1970 to 2099 so.
+// These are a spreadsheet's numbers for the first day of 1970 and the last of
+// 2099.
 const firstSheetDay, lastSheetDay = 25569, 73050
 
 // chooseFormat decides from a file's first number what all its numbers mean, if that can be only one thing.

@@ -58,7 +58,8 @@ func sameName(a, b string) bool {
 	return strings.EqualFold(strings.Map(keep, a), strings.Map(keep, b))
 }
 
-// position reads a column's number, and is 0 for a name.
+// position returns the column number that an option gives, or 0 if it gives a
+// name.
 func position(given string) int {
 	if n, err := strconv.ParseUint(given, 10, 16); err == nil {
 		return int(n)

@@ -8,8 +8,8 @@ import (
 	"strings"
 )
 
-// Files that are joined end to end have a header each, under any names. So no row is read after a line that could be a
-// header, unless the first header has come again since.
+// Files that are joined end to end have a header each, and those may use any names. So no row is
+// read after a line that could be another header, unless the first header has come again since.
 
 var (
 	errOtherHeader = errors.New("this is another header, whose columns differ from those above; import the rest as a file of its own")
@@ -86,8 +86,9 @@ func (r *Reader) repeatsHeader(cells []string) bool {
 	return h.absent || !slices.ContainsFunc(h.unused(), func(i int) bool { return !sameName(cells[i], h.names[i]) })
 }
 
-// gluedHeaders returns the headers into which a row may run, as the last of a file does if it has no line end. The first name
-// shares a cell with the row's last value, or follows the separators that end each row.
+// gluedHeaders returns the headers that may be joined to the end of a row, as happens when a file
+// with no final line end is joined to another. The header's first name then shares a cell with the
+// row's last value, or follows the separators that end each row.
 func (r *Reader) gluedHeaders(cells []string) (headers [][]string) {
 	h := &r.header
 	last := r.shape.rowNames + len(h.names) - 1
@@ -102,7 +103,8 @@ func (r *Reader) gluedHeaders(cells []string) (headers [][]string) {
 	if filled(cells) <= last+1 || r.endsInHeader(cells) {
 		return nil
 	}
-	// Text may hold separators of its own. But the rows under a header of another width would be refused.
+	// Extra cells may just be text that holds separators. A header of another width can be ignored,
+	// since the rows under it would be refused.
 	add := func(glued []string, anyWidth bool) {
 		if anyWidth || r.padded || len(glued) >= filled(h.names) && filled(glued) <= r.shape.rowNames+len(h.names) {
 			headers = append(headers, glued)
@@ -115,12 +117,14 @@ func (r *Reader) gluedHeaders(cells []string) (headers [][]string) {
 	return headers
 }
 
-// showsRowNames reports whether a line is a row that begins with a name, of which the survey has yet to learn.
+// showsRowNames reports whether a line is a row that begins with a row name, before the survey has
+// learnt that the file has those.
 func (r *Reader) showsRowNames(cells []string) bool {
 	return !r.shape.surveyed && len(cells) > len(r.header.names) && r.header.timeIsLate(cells)
 }
 
-// isOtherHeader reports whether a line names two columns, and is not the first header run into by a row.
+// isOtherHeader reports whether a line names two columns, and is not a row with the first header
+// joined to its end.
 func (r *Reader) isOtherHeader(text string, cells []string) bool {
 	return !r.endsInHeader(cells) && slices.ContainsFunc([]byte(delimiters), func(delimiter byte) bool {
 		row, _ := split(text, delimiter, nil)
@@ -159,14 +163,16 @@ func (r *Reader) kindOf(cell string) cellKind {
 	return word
 }
 
-// hasTimesName reports whether a cell, in any column, is the word over the header's times.
+// hasTimesName reports whether a cell, in any column, is the header's name for the time
+// column.
 func (r *Reader) hasTimesName(cells []string) bool {
 	name := r.header.names[max(r.header.time, r.header.date)]
 	return slices.Contains(cells, name) && r.kindOf(name) == word
 }
 
-// possibleName returns a cell that may be a column's name, if the cells could be a header. They could if they have
-// no time and are not plainly a row that has lost it, with values in their places.
+// possibleName reports whether the cells could be a header, and returns a cell that may be a
+// column's name. They could be one if they have no time, and are not plainly a row with values in
+// their places and only the time missing.
 func (r *Reader) possibleName(cells []string) (name string, could bool) {
 	h := &r.header
 	if len(cells) > len(h.names) {
@@ -203,7 +209,7 @@ func (r *Reader) possibleName(cells []string) (name string, could bool) {
 		suspects = append(suspects, h.unused()...)
 	}
 	for _, i := range suspects {
-		// No header calls a value what it calls the time.
+		// No header gives a value's column the same name as the time's.
 		if i < len(cells) && (r.kindOf(cells[i]) == word || kind == word && isSerial(cells[i])) && cells[i] != over {
 			return cells[i], true
 		}
@@ -214,7 +220,8 @@ func (r *Reader) possibleName(cells []string) (name string, could bool) {
 	return over, likeHeader || r.namesTime([]string{over})
 }
 
-// weigh puts the rows that follow in doubt if a line could be a header, and returns an error if it also has the name of the time.
+// weigh puts the rows that follow in doubt if a line could be a header. It returns an error if the
+// line also has the time column's name.
 func (r *Reader) weigh(line int, cells []string) error {
 	name, could := r.possibleName(cells)
 	switch {
@@ -229,7 +236,8 @@ func (r *Reader) weigh(line int, cells []string) error {
 	return nil
 }
 
-// weighTitle takes a title that has come again. One from above the header may itself have been a header with no rows.
+// weighTitle judges a title line that has come again. A line from above the header may itself have
+// been the header of an export with no rows.
 func (r *Reader) weighTitle(line int, cells []string) {
 	if r.titles[titleKey(cells)] != aboveHeader {
 		return
@@ -240,7 +248,8 @@ func (r *Reader) weighTitle(line int, cells []string) {
 	r.weighWidth(cells, false)
 }
 
-// weighGlued puts the rows that follow in doubt if a line could run into a header.
+// weighGlued puts the rows that follow in doubt if a header may be joined to the
+// end of a line.
 func (r *Reader) weighGlued(line int, cells []string) {
 	for _, glued := range r.gluedHeaders(cells) {
 		if _, could := r.possibleName(glued); could {
@@ -249,7 +258,8 @@ func (r *Reader) weighGlued(line int, cells []string) {
 	}
 }
 
-// weighWidth puts the short rows that follow in doubt if a line could be, or run into, the header of fewer columns.
+// weighWidth puts the short rows that follow in doubt if a line could be, or end in, a header of
+// fewer columns.
 func (r *Reader) weighWidth(cells []string, isRow bool) {
 	tooFew := !isRow && filled(cells) >= 2 && len(cells) <= r.lastUsed && !r.holdsTime(cells)
 	tooMany := r.widths.short == 0 && r.shape.surveyed && filled(cells) > r.shape.rowNames+len(r.header.names)

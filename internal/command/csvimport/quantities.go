@@ -18,7 +18,8 @@ const noColumn = "none"
 var (
 	// quantityNames are those of a column that says what each row measures.
 	quantityNames = []string{"field", "field_name", "metric", "metric_name", "variable", "quantity", "parameter", "measure_name", "measure", "measurement"}
-	// channelNames say as much, though their cells are seldom the names of fields.
+	// channelNames are also such names, but their cells are seldom the names of
+	// fields.
 	channelNames = []string{"channel", "register", "obis", "obis_code", "entity_id", "topic", "signal", "attribute", "property", "reading_type", "direction", "phase"}
 	// vagueNames are also used for what describes a meter.
 	vagueNames = []string{"key", "name", "type", "tag", "sensor"}
@@ -122,7 +123,7 @@ type label struct {
 	column int
 	seen   map[string]bool
 	last   string
-	// quantity is the first cell that stood for one.
+	// quantity is the first cell that named a quantity.
 	quantity string
 }
 
@@ -190,7 +191,8 @@ func (r *Reader) checkLabels(cells []string) error {
 	return nil
 }
 
-// standsForQuantity takes no single letter but V and W for a unit, since such letters also grade a reading.
+// standsForQuantity reports whether a cell of a column names a quantity or a unit. Outside a column
+// of units, it takes no single letter but V and W for one, since such letters also grade a reading.
 func (r *Reader) standsForQuantity(column int, cell string) bool {
 	if r.kindOf(cell) == missing {
 		return false

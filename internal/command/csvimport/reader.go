@@ -16,7 +16,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/command/lines"
 )
 
-// These bound the rows that are held while a later one may yet show how to read them, and the wait for a stream's.
+// maxLookAhead bounds the rows that are held while a later row may yet show how to read them, and
+// maxWait the wait for those of a stream.
 const maxLookAhead, maxWait = 200_000, 30 * time.Second
 
 // Options say what a file does not. Only Fields is required.
@@ -35,17 +36,20 @@ type Options struct {
 	Dash       Dash
 	TimeFormat TimeFormat
 	Decimal    byte
-	// Relative means that only the gaps between times matter, so that they may count seconds from anything.
+	// Relative means that only the intervals between times matter, so that they may count seconds from
+	// any origin.
 	Relative bool
 	// Missing adds to the usual marks of a missing value, such as ? and NA.
 	Missing []string
-	// OneHeader means that the text is not several exports joined, so a line that only could be a header is none.
+	// OneHeader means that the text is not several exports joined, so a line that merely could be a
+	// header is not taken for one.
 	OneHeader bool
 	// ShortRows means that a row with too few cells lacks only empty ones at its end.
 	ShortRows bool
 	// Stream means that the text comes as another program writes it, which may pause, or die within a line.
 	Stream bool
-	// Checked means that a text which is cut short ends in an error, so that a stream's last line needs no line end.
+	// Checked means that the reader returns an error if the text is cut short, so a stream's last line
+	// needs no line end.
 	Checked bool
 }
 
@@ -60,7 +64,8 @@ func (e *RowError) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.
 // An undecided error is about the whole file, and ends the reading unless later rows settle it.
 type undecided struct {
 	error
-	// settled is nil if no row can. If none does, otherwise settles it, unless that is nil.
+	// settled reports whether later rows have answered the question, and is nil if no row
+	// can. If none does, otherwise applies a default, unless it is nil.
 	settled   func() bool
 	otherwise func()
 }
@@ -178,7 +183,8 @@ func (r *Reader) Next() (client.Point, int, error) {
 	}
 }
 
-// inspect learns what the file's habits say of the current row. Its errors are final.
+// inspect surveys the rows around the current one, to learn how to read it. Its
+// errors are final.
 func (r *Reader) inspect() error {
 	if !r.shape.surveyed {
 		if err := r.survey(); err != nil {
@@ -277,8 +283,8 @@ func (r *Reader) standsAlone(cells []string) bool {
 		!closesCell && len(cells) > r.lastUsed && r.namesTime(cells) && r.countNames(cells) >= 2
 }
 
-// following yields the current row and those after it that fit the header, as far as it may look ahead.
-// It waits so long in all for those of a stream.
+// following yields the current row and those after it that fit the header, as far as it may look
+// ahead. For a stream's rows it waits at most patience in all.
 func (r *Reader) following(patience time.Duration) iter.Seq2[int, []string] {
 	return func(yield func(int, []string) bool) {
 		for i := 0; i < maxLookAhead && r.await(i, &patience); i++ {
@@ -319,7 +325,8 @@ func (r *Reader) meterOf(cells []string) string {
 	return cells[r.header.meter]
 }
 
-// seriesOf tells apart the runs of rows in which no time comes twice.
+// seriesOf returns the key of a row's series, within which no time should come
+// twice.
 func (r *Reader) seriesOf(cells []string) string {
 	if r.header.field < 0 {
 		return r.meterOf(cells)

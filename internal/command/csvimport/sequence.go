@@ -104,8 +104,8 @@ type stretch struct {
 	course course
 }
 
-// judgeRepeatedHour gives a pass to the current row, and to the other rows of that hour up to where each of their
-// meters has left it.
+// judgeRepeatedHour decides which instant the current row means, in an hour that came twice. It
+// does the same for the following rows, until each of their meters has left that hour.
 func (r *Reader) judgeRepeatedHour() {
 	open, passed, last := map[string]*stretch{}, map[string]course{}, 0
 	courseOf := func(meter string) course {

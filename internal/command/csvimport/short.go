@@ -8,7 +8,7 @@ import (
 // Some programs leave out a row's last cells when they are empty. But a row is also short if it was cut off, or has
 // lost a cell so that the later ones have moved. So short rows are read only where they are a habit of the file.
 
-// shortShare is the most rows that a file may have for each short one, if those are to count as a habit.
+// Short rows count as a habit of the file if at least one row in shortShare is short.
 const shortShare = 10
 
 // widths sums up the rows that have been read, those ahead included.

@@ -7,8 +7,9 @@ import (
 	"unicode"
 )
 
-// A header may have several rows: loggers add units, descriptions, serial numbers and how each value is sampled.
-// But the first header may also be all of an export with no rows, and the next line the header of another.
+// A header may have several rows: loggers add units, descriptions, serial numbers and how each
+// value is sampled. But the first header may also belong to an export with no rows, and the next
+// line may then be the header of another.
 
 // A verdict says whether a line between the header and the first row belongs to the header.
 type verdict int
@@ -29,7 +30,7 @@ func (r *Reader) skipSubheads() {
 	for at := 0; at < maxTitleLines; {
 		row, n := r.text.peekRecord(at, nil, r.header.delimiter, r.standsAlone)
 		v := r.judgeSubhead(r.text.peek(at).text, row)
-		// After the header's repeat, other units would be those of another export.
+		// Once the header has come again, any further units belong to another export.
 		if v == foreign || taken > 0 && r.repeatsHeader(row.cells) {
 			break
 		}
@@ -81,7 +82,8 @@ func (r *Reader) isBlank(cell string) bool {
 	})
 }
 
-// belies reports whether a line puts another column's name or unit under an imported one.
+// belies reports whether a line puts another column's name or unit under an imported
+// column.
 func (r *Reader) belies(cells []string) bool {
 	h := &r.header
 	return slices.ContainsFunc(h.fields, func(c fieldColumn) bool {

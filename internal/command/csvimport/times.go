@@ -118,7 +118,7 @@ func newTimeReader(o Options) timeReader {
 	}
 }
 
-// matcher spares a pattern the texts that differ from the last only in their
+// matcher skips its pattern for a text that differs from the last only in its
 // digits. The patterns treat all digits alike, so their groups stay in place.
 type matcher struct {
 	last   string

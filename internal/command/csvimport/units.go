@@ -45,7 +45,8 @@ func (r *Reader) checkUnit(field string, cells []string) error {
 	return nil
 }
 
-// givesUnits reports whether a line has a unit or nothing for each value, and none that belies its column's name.
+// givesUnits reports whether a line has a unit or nothing under each value, and no unit that
+// contradicts its column's name.
 func (r *Reader) givesUnits(cells []string) bool {
 	h := &r.header
 	some := false

@@ -54,8 +54,9 @@ func (r *Reader) survey() error {
 	return nil
 }
 
-// beginsWithRowName reports whether a row with too many cells begins with a name, and no cut cell explains it as well.
-// R quotes both the name and the header, or counts from 1.
+// beginsWithRowName reports whether a row with too many cells begins with a row name, and no cell
+// that was cut in two explains it as well. R either quotes both the row names and the header, or
+// numbers the rows from 1.
 func (r *Reader) beginsWithRowName(row record) bool {
 	h, cells := &r.header, row.cells
 	cut := h.delimiter == ',' && h.mayBeCut(cells[:max(h.time, h.date)+1]) && r.numbers.mark != '.'

@@ -111,7 +111,8 @@ type ReplicaReport struct {
 	// there is none.
 	Lacks     Gap
 	Reclaimed []Reclaimed
-	// Disproves is the id of a gap whose entries the leader holds after all, since the group was rebuilt from their history; or 0.
+	// Disproves is the id of a known loss whose entries the leader holds after all, since the group was
+	// rebuilt from their history; or 0.
 	Disproves uint64
 }
 

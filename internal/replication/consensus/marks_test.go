@@ -6,7 +6,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
 
-func TestADiskIsBehindOnlyIfAWitnessSawMore(t *testing.T) {
+func TestADiskIsBehindOnlyIfAPeerSawMore(t *testing.T) {
 	m := marks{earlier: []cluster.Mark{{Boot: 4, Nonce: 40, Synced: 100}, {Boot: 5, Nonce: 50, Synced: 200}}, own: cluster.Mark{Boot: 6, Nonce: 60}}
 	for name, c := range map[string]struct {
 		seen  cluster.Mark

@@ -16,9 +16,9 @@ import (
 // Holder is a replica whose files a Server gives out.
 type Holder interface {
 	Dir() string
-	// Check reads a file through, and has it mended if it should be there and is damaged or missing.
+	// Check reads a whole file, and has it repaired if it should be there and is damaged or missing.
 	Check(name string)
-	// Damage has the file that err blames mended.
+	// Damage starts the repair of the file that err blames.
 	Damage(err error) bool
 }
 
@@ -37,7 +37,8 @@ type Server struct {
 
 // Serve handles rpc.KindFile.
 func (s *Server) Serve(req *rpc.Request) {
-	// A chunk waits for room, but not for so long that the peer would do better to make the file itself.
+	// A chunk waits for room on the link, but not for so long that the peer would do better to make the
+	// file itself.
 	const patience, look = 100 * time.Millisecond, 10 * time.Millisecond
 	s.Runtime.Go(func() {
 		chunk, err := s.answer(req.Body)

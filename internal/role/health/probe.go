@@ -1,5 +1,6 @@
-// Package health finds out what callers meet. Control knows what each node says of itself; a router also tries the way
-// from itself to the groups' leaders, even with no traffic, and watches what becomes of its writes.
+// Package health finds the problems that clients would meet. Control knows only what each node says
+// of itself. So a router also probes the groups' leaders, even with no traffic, and watches the
+// outcomes of its writes.
 package health
 
 import (
@@ -29,10 +30,12 @@ const (
 	probeWidth  = 64
 )
 
-// Writes counts the lines that a router has accepted, and the lines or whole requests that it has told to come again.
+// Writes counts the lines that a router has accepted, and the lines or whole requests that it has
+// asked the sender to retry.
 type Writes struct{ Accepted, Deferred int64 }
 
-// Probe is one router's picture of what it can serve. A nil Probe, of a node that is no router, is ready and has no problems.
+// Probe is one router's picture of what it can serve. A node that is not a router has a nil Probe,
+// which is ready and has no problems.
 type Probe struct {
 	agent *member.Agent
 	rt    sched.Runtime
@@ -117,7 +120,7 @@ func (p *Probe) round() (answered bool) {
 		return nil
 	})
 	unsure, now := p.unsureOf(ids), p.rt.Elapsed()
-	// Time for which this process was paused is no evidence against another.
+	// Time during which this process was paused does not count against a group.
 	began = max(began, now-probeTimeout)
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -161,7 +164,8 @@ func unsureError(unsure []timeline.GroupID) error {
 	return errors.New(cluster.Named("group", unsure))
 }
 
-// refusals fails if writes were told to come again since the last round.
+// refusals returns an error if senders were asked to retry writes since the
+// last round.
 func (p *Probe) refusals() error {
 	before := p.counted
 	p.counted = p.writes()
@@ -174,8 +178,8 @@ func (p *Probe) refusals() error {
 	return errors.New("some")
 }
 
-// Ready returns why the router can store nothing, or nil. One that can store a part is ready, since in an outage of
-// control or of stores its peers can do no better.
+// Ready returns why the router can store nothing, or nil. A router that can store some points is
+// ready, since in an outage of control or of stores the other routers can do no better.
 func (p *Probe) Ready() error {
 	if p == nil {
 		return nil

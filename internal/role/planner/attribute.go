@@ -12,9 +12,10 @@ import (
 // their samples.
 const trickle = 0.03
 
-// attribute returns the load of each piece's meters. What an ended partition is offered counts for its heirs,
-// where those meters' points will go once their stamps pass the threshold. A change therefore shows in the
-// figures before it takes effect, however late the points are, and is not made twice.
+// attribute returns the load of each piece's meters. The load on a partition that has ended counts
+// for the partitions that replace it, where those meters' points will go once their stamps pass the
+// threshold. So a change shows in the figures before it takes effect, however late the points are,
+// and is not made twice.
 func (l *layout) attribute() []seconds {
 	loads := make([]seconds, len(l.pieces))
 	var samples []sample

@@ -13,8 +13,8 @@ import (
 const (
 	// leastLoad is the cluster's load, in points a second, below which balance is not worth a scheme.
 	leastLoad = 50
-	// leastRelief is the part of a spared store's distance from its share that a scheme must make up. Its neighbours may
-	// never let it get all the way.
+	// leastRelief applies to a store whose share has been cut. A scheme must bring it at least this
+	// part of the way to that share, since its neighbours may never let it get all the way.
 	leastRelief = 0.2
 	// movesPerCut is how many partitions a merge may end for each cut that it saves.
 	movesPerCut = 6
@@ -104,7 +104,8 @@ func (l *layout) rebalance() string {
 	return l.relief(alarms)
 }
 
-// rebalanceHeld is the last resort for a store or group that has too much.
+// rebalanceHeld is the last resort for an overloaded store or group. It may
+// also move or cut the pieces of a requested split.
 func (l *layout) rebalanceHeld() string {
 	if !slices.ContainsFunc(l.alarms(), func(a alarm) bool { return a.was > 1 }) || !l.release() {
 		return ""
@@ -122,15 +123,16 @@ func (l *layout) tidy() string {
 	return ""
 }
 
-// unsettled reports whether some group cannot take writes but soon may: it is starting, or has only just
-// ceased to.
+// unsettled reports whether some group cannot take writes but soon may: it is starting, or has only
+// just stopped taking them.
 func (l *layout) unsettled() bool {
 	return slices.ContainsFunc(l.groups[1:], func(g *group) bool {
 		return !g.usable && !peek(l.planner.groups, g.id).lost.lasted(lostFor)
 	})
 }
 
-// sinceLastScheme is negative until the last scheme is in force.
+// sinceLastScheme returns how long the last scheme has been in force. It is
+// negative until then.
 func (l *layout) sinceLastScheme() time.Duration {
 	return time.Duration(l.view.Clock.Now() - l.view.Timeline.LastThreshold())
 }
@@ -179,7 +181,8 @@ func (l *layout) alarms() []alarm {
 	return alarms
 }
 
-// relief describes the alarm that the draft does most for, or returns "" if it does too little for any.
+// relief describes the alarm that the draft relieves most, or returns "" if it does too little for
+// any.
 func (l *layout) relief(alarms []alarm) string {
 	var best *alarm
 	most := 0.0

@@ -61,8 +61,9 @@ func (l *layout) shift() {
 	}
 }
 
-// flows shifts load between pairs of groups, dearest first, until every resource is within its inner band or
-// no shift helps. It returns the net flows and leaves the layout as it was.
+// flows shifts load between pairs of groups, starting from the group with the highest price, until
+// every resource is within its inner band or no shift helps. It returns the net flows and leaves
+// the layout as it was.
 func (l *layout) flows() []flow {
 	given := make([]float64, len(l.groups))
 	movable := map[*group]float64{}
@@ -97,8 +98,9 @@ func (l *layout) flows() []flow {
 	return flows
 }
 
-// bestTaker returns the group that g does best to shift load to, out of the cheapest of all and those that
-// share a store with g. A shift must relieve or fill some resource that is astray.
+// bestTaker returns the best group for g to shift load to. It considers the cheapest group of all,
+// and those that share a store with g. A shift must help some resource that is outside its inner
+// band.
 func bestTaker(g, cheapest *group) (best *group, bestRate float64) {
 	bestGain := 0.0
 	consider := func(other *group) {

@@ -18,15 +18,17 @@ const (
 	unfencedFor = 3 * time.Second
 )
 
-// NoteUnfenced takes word that no member of a group consented to the end of its partitions.
+// NoteUnfenced records that control could not get a fence from a group, so that its
+// partitions could not end.
 func (p *Planner) NoteUnfenced(id timeline.GroupID, now time.Duration) {
 	entry(p.groups, id).unfencedUntil = now + unfencedFor
 }
 
 func (p *Planner) unfenced(id timeline.GroupID) bool { return p.now < peek(p.groups, id).unfencedUntil }
 
-// evacuate moves every range off the groups that cannot take writes, and off those that will not for long if there
-// is a sound home for them. Like the other steps, it returns its reason, or "" if the draft is not to be used.
+// evacuate moves every range off the groups that cannot take writes. If there is a sound group to
+// move to, it also empties those with a store that is full or cannot be replaced. Like the other
+// steps, it returns its reason, or "" if the draft is not to be used.
 func (l *layout) evacuate() string {
 	var reasons []string
 	for _, record := range dataGroups(l.view) {

@@ -62,9 +62,9 @@ func median(values []float64) float64 {
 	return values[len(values)/2]
 }
 
-// unrest learns how much a group's load differs from one period to the next when nothing has changed, as a
-// part of the mean load. It is near zero for meters that keep to the period. For any other traffic it keeps
-// the autopilot from chasing bursts.
+// unrest measures how much a group's load differs from one period to the next when nothing has
+// changed, as a part of the mean load. It is near zero for meters that keep to the period. For
+// other traffic it keeps the autopilot from chasing bursts.
 type unrest struct {
 	readings [24]float64
 	count    int
@@ -85,7 +85,8 @@ func (p *Planner) survey(view *cluster.View) {
 	}
 	l, peaks := p.newLayout(view), map[timeline.PartitionID]float64{}
 	for _, piece := range l.pieces {
-		// Only a steady rate that was counted makes a peak: not one inherited by samples, or seen in a surge or a backlog.
+		// Only a steady, counted rate sets a peak. One that was estimated from samples, or seen in a surge
+		// or a backlog, does not.
 		peaks[piece.origin.ID] = peakDecay * piece.peak
 		if piece.span == periodSeconds && l.age(piece.origin) >= period && !p.weather.troubled.on {
 			peaks[piece.origin.ID] = max(peakDecay*piece.peak, piece.rate)
@@ -117,8 +118,9 @@ func (u *unrest) add(l *layout) {
 	u.count++
 }
 
-// level returns a low reading, since a real change of load raises those of the next two periods. The first
-// readings are joined by a few zeros, so that a surge just after the start is not taken for unrest.
+// level returns a low quantile of the readings, since a real change of load raises the readings for
+// two periods. The first readings are padded with a few zeros, so that a surge just after the start
+// is not taken for unrest.
 func (u unrest) level() float64 {
 	const zeros = 4
 	readings := u.readings[:min(u.count+zeros, len(u.readings))]

@@ -6,8 +6,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
 
-// Found lays out so many groups in a cluster that has none, as a restore needs. It returns nil while too few
-// stores can take one.
+// Found lays out the given number of groups in a cluster that has none, as a restore needs. It
+// returns nil while too few stores can take one.
 func (p *Planner) Found(view *cluster.View, groups int, now time.Duration) (changes []GroupChange) {
 	p.watch(view, now)
 	p.survey(view)

@@ -21,8 +21,9 @@ const (
 	gatherFor = 2 * time.Second
 )
 
-// grow gives every store as many groups as a group has members. It takes seats in groups that are there if that
-// costs little, since a group never ends. Otherwise it makes new ones, which hold nothing, so that nothing is copied.
+// grow gives every store as many groups as a group has members. Since a group never ends, it
+// prefers to move a store into existing groups, if that costs little. Otherwise it makes new
+// groups, which are empty, so that nothing is copied.
 func (r *roster) grow() {
 	replicas := r.view.Settings.Replicas
 	want := replicas
@@ -60,8 +61,8 @@ func (r *roster) grow() {
 
 func (r *roster) mostGroups() int { return max(minGroups, maxGroupsPerStore*len(r.ready)) }
 
-// reuse moves replicas to the stores that lack groups, from those that have over want. It reports whether it has, or can
-// once the copies under way are done.
+// reuse moves replicas to the stores that lack groups, from stores that have more than want. It
+// reports whether it has moved any, or can once the copies under way are done.
 func (r *roster) reuse(lacking func(*host) bool, want int) (pending bool) {
 	plenty, full := len(r.teams) >= len(r.ready) && len(r.teams) > 2*minGroups, len(r.teams) >= r.mostGroups()
 	for _, h := range r.ready {

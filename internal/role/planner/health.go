@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	// leaderSilence is how long a leader's report vouches for its group.
+	// leaderSilence is how long a leader's report counts as proof that its group
+	// has a leader.
 	leaderSilence = 3 * time.Second
 	// stepDownTime is how long after losing its majority a leader may still be heard to say that it leads.
 	stepDownTime = 1500 * time.Millisecond
@@ -56,7 +57,7 @@ func (p *Planner) usable(view *cluster.View, g *cluster.Group) bool {
 // overdue reports whether a node has been away for so long, and no maintenance excuses it.
 func (p *Planner) overdue(view *cluster.View, node *cluster.Node, patience time.Duration) bool {
 	away := peek(p.nodes, node.Name).away
-	// An earlier leader may have seen most of the wait.
+	// An earlier control leader may have seen most of the wait.
 	recorded := node.DownSince != 0 && time.Duration(view.Clock.Time-node.DownSince) >= patience && away.lasted(leaderSilence)
 	return !node.Serves() && (away.lasted(patience) || recorded) && !view.InMaintenance(node)
 }
@@ -69,8 +70,9 @@ func mostAlive(view *cluster.View, g *cluster.Group) bool {
 	return living > len(g.Members)/2
 }
 
-// hasMajority reports whether a group can commit. The view does not say which members vote: a newcomer may not yet, and
-// one that is leaving may no longer. So where most members are gone, a leader that has outlasted their loss decides.
+// hasMajority reports whether a group can commit. The view does not say which members vote: a
+// newcomer may not yet, and one that is leaving may no longer. So if most members are gone, the
+// group still counts as able if a leader has reported well after they went.
 func (p *Planner) hasMajority(view *cluster.View, g *cluster.Group) bool {
 	state := peek(p.groups, g.ID)
 	// A group that waits for proof has most of its members, and no leader.

@@ -8,14 +8,16 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
-// While a request's hold lasts, its cuts stay and its partitions are left alone. A split asks only for cuts, though. So
-// once its pieces have had time to settle, they may move or be cut again if nothing else relieves a store.
+// While a request's hold lasts, its cuts stay and its partitions are left alone. But a split asks
+// only for cuts. So once its pieces have had time to settle, they may move or be cut again if
+// nothing else relieves a store.
 
 // settleTime returns how long a split's pieces are left alone whatever the load. It is also the hold of a request that
 // the first release took.
 func settleTime(s cluster.Settings) time.Duration { return max(time.Minute, s.LateWindow*2/3) }
 
-// holds reports whether a scheme is a request whose hold lasts.
+// holds reports whether a scheme was requested by an operator, and its hold
+// still lasts.
 func (l *layout) holds(s *timeline.Scheme) bool {
 	hold := settleTime(l.view.Settings)
 	if s.Hold != nil {

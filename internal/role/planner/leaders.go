@@ -13,8 +13,9 @@ const maxLeaderChains = 64
 // Routers' packets and queries follow the leader. It was measured on one-core machines, and is less on large ones.
 const leadershipCost = 0.4
 
-// relieve has a store that lags hand over one leadership if it is short of CPU, and otherwise all of them. A full core that
-// no caller notices moves nothing, since a handover also rouses a spare.
+// relieve has a store that lags hand over one leadership if it is short of CPU, and otherwise all
+// of them. A busy CPU that no caller notices moves nothing, since a handover also wakes a resting
+// replica.
 func (r *roster) relieve() {
 	p := r.planner
 	for _, h := range r.ready {
@@ -23,7 +24,8 @@ func (r *roster) relieve() {
 			continue
 		}
 		for t, heir := r.bestHeir(h); t != nil; t, heir = r.bestHeir(h) {
-			// A store that only gives up what it had too much of may be given it again.
+			// A store that only gives up leaderships beyond its share is not marked as
+			// having yielded, so it may be given them again.
 			if r.acting(h) <= r.acting(heir)+1 || cause != shortOfCPU {
 				h.state.yield(p.now)
 			}
@@ -55,8 +57,9 @@ func (r *roster) bestHeir(h *host) (best *team, heir *host) {
 	return best, heir
 }
 
-// mayInherit reports whether a member can lead t in place of h. The one that stands by applies the log already, and h then
-// becomes the group's spare, which does not. Any other member, or one that has had to yield, only evens out the leaderships.
+// mayInherit reports whether a member can lead t in place of h. The member that stands by is
+// preferred: it applies the log already, and h then rests, which saves it that work. Any other
+// member, or one that has had to yield, takes over only to even out the leaderships.
 func (r *roster) mayInherit(t *team, h, heir *host) bool {
 	state, standsBy := heir.state, heir == t.after(h)
 	if !r.fitToLead(t, heir) {
@@ -75,7 +78,8 @@ func (r *roster) mayInherit(t *team, h, heir *host) bool {
 	case r.acting(heir)+1 < r.acting(h):
 		return r.cpuAsHeir(heir) < h.state.busy()
 	}
-	// The heir must end up better off than h is, and the spare has to start applying.
+	// The heir must end up less busy than h is, and the resting member needs the CPU
+	// to start applying.
 	most := cpuFull
 	if r.planner.weather.refusing() {
 		most = cpuOverfull
@@ -149,8 +153,8 @@ func (r *roster) spreadLeaders() {
 	}
 }
 
-// ledUnheard reports whether t's leader is down and yet still leads, so that control is blind to the group's load: no
-// other member says that it leads, and heir has a leader all the same.
+// ledUnheard reports whether t's leader counts as down but still leads, so that control cannot see
+// the group's load. The sign is that heir has a leader, though no member reports that it leads.
 func (r *roster) ledUnheard(t *team, heir *host) bool {
 	if t.record == nil || !t.leader.Down || !t.leader.state.away.lasted(leaderSilence) {
 		return false
@@ -177,8 +181,9 @@ func (r *roster) mayLeadMore(h *host, t *team) bool {
 	return h.canLead() && h.state.yielded == 0 && (t.record == nil || !r.planner.tight(h.Name) && r.acting(h) == h.leads)
 }
 
-// passOn finds the shortest chain of handovers from a store with the given burden to one with at least two
-// less, and makes it. The stores in between end up leading as many groups as before.
+// passOn finds the shortest chain of handovers from a store with the given burden to one whose
+// burden is at least two lower, and drafts it. The stores in between end up leading as many groups
+// as before.
 func (r *roster) passOn(burden int) bool {
 	queue := slices.DeleteFunc(slices.Clone(r.ready), func(h *host) bool { return r.burden(h) != burden })
 	via := map[*host]*team{}

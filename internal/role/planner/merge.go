@@ -46,8 +46,8 @@ func (l *layout) spent() map[*piece]bool {
 	return spent
 }
 
-// merge removes every cut that balance can do without, and those beside a spent piece whatever that does to
-// the balance. It returns how many. The pieces must be in key order.
+// merge removes every cut that the balance does not need, and every cut beside a spent piece even
+// if that harms the balance. It returns how many it removed. The pieces must be in key order.
 func (l *layout) merge(spent map[*piece]bool) (merged int) {
 	lasting := l.lastingCuts()
 	ripe := func(p *piece) bool {

@@ -62,7 +62,7 @@ type copyState struct {
 	bytes    int64
 }
 
-// A spell is a stretch of time during which something held.
+// A spell is a stretch of time during which a condition was true.
 type spell struct {
 	on          bool
 	first, last time.Duration
@@ -153,7 +153,7 @@ func entry[K comparable, V any](m map[K]*V, key K) *V {
 	return m[key]
 }
 
-// peek is entry for callers that must leave no trace.
+// peek is like entry, but adds nothing to the map.
 func peek[K comparable, V any](m map[K]*V, key K) *V {
 	if m[key] == nil {
 		return new(V)

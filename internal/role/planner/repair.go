@@ -91,7 +91,8 @@ func (r *roster) fill(t *team) bool {
 
 func (t *team) changing() bool { return len(t.record.Members) > len(t.members) }
 
-// allMayFence reports whether every member has been vouched for. Until then the older ones must stay to do it.
+// allMayFence reports whether control has set every member's FencesFrom. Until then the older
+// members must stay, since it is derived from their pledges.
 func (t *team) allMayFence() bool {
 	return !slices.ContainsFunc(t.record.Members, func(m cluster.Member) bool { return m.FencesFrom == timeline.Open })
 }

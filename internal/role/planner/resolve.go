@@ -60,7 +60,7 @@ func (p *Planner) Resolve(view *cluster.View, changes []cluster.Change) (timelin
 func (p *Planner) Blind(view *cluster.View, changes []cluster.Change) bool {
 	l := p.newLayout(view)
 	return slices.ContainsFunc(changes, func(c cluster.Change) bool {
-		piece, err := l.claim(c.Split)
+		piece, err := l.takePiece(c.Split)
 		return err == nil && len(c.At) == 0 && len(l.sampled(piece)) < 2
 	})
 }
@@ -81,8 +81,9 @@ func (l *layout) apply(c cluster.Change) (reason string, err error) {
 	return fmt.Sprintf("merge %d with %d more", c.Merge[0], len(c.Merge)-1), l.mergeAll(c.Merge)
 }
 
-// claim returns the piece of an open partition that no other change of the request has named.
-func (l *layout) claim(id timeline.PartitionID) (*piece, error) {
+// takePiece returns the piece of an open partition, and fails if another change of the
+// request has named it.
+func (l *layout) takePiece(id timeline.PartitionID) (*piece, error) {
 	if err := l.view.Timeline.CheckOpen(id); errors.Is(err, timeline.ErrEnded) {
 		return nil, rpc.Errorf(rpc.Conflict, "%v", err)
 	} else if err != nil {
@@ -98,7 +99,7 @@ func (l *layout) claim(id timeline.PartitionID) (*piece, error) {
 
 // split leaves the lowest child where the parent was, since its meters are in memory there.
 func (l *layout) split(id timeline.PartitionID, at []string) error {
-	p, err := l.claim(id)
+	p, err := l.takePiece(id)
 	if err != nil {
 		return err
 	}
@@ -151,7 +152,7 @@ func (l *layout) mergeAll(ids []timeline.PartitionID) error {
 	var parts []*piece
 	var busiest *piece
 	for _, id := range ids {
-		p, err := l.claim(id)
+		p, err := l.takePiece(id)
 		if err != nil {
 			return err
 		}
@@ -171,7 +172,7 @@ func (l *layout) mergeAll(ids []timeline.PartitionID) error {
 }
 
 func (l *layout) move(id timeline.PartitionID, to string) error {
-	p, err := l.claim(id)
+	p, err := l.takePiece(id)
 	if err != nil {
 		return err
 	}

@@ -16,8 +16,8 @@ type band struct {
 
 var (
 	storeBand = band{0.70, 0.85, 1.08, 1.17}
-	// One task applies each group, so groups must be even too. That is all there is to balance when every
-	// store holds every group; otherwise the stores come first.
+	// One task applies each group's log, so the groups must be even too. If every store holds every
+	// group, only the groups need balancing. Otherwise the stores come first.
 	onlyGroupsBand = band{0, 0, 1.12, 1.25}
 	groupBand      = band{0, 0, 1.35, 1.70}
 )
@@ -25,7 +25,8 @@ var (
 // groupImportance is what a group's own imbalance counts for, beside a store's.
 const groupImportance = 0.1
 
-// A resource is something that load wears on: a store, or the task that applies a group.
+// A resource is something that load uses up: a store, or the task that applies a group's
+// log.
 type resource struct {
 	band
 	store      string // empty for a group's task
@@ -141,7 +142,8 @@ func (l *layout) addGroups() {
 	l.shareOut(l.view.Settings)
 }
 
-// newStore returns a store's resource, with its share still as a part of an equal one.
+// newStore returns a store's resource. Its fair share is a multiple of an equal share
+// until shareOut scales it.
 func (l *layout) newStore(node *cluster.Node) *resource {
 	r := &resource{band: storeBand, store: node.Name, importance: 1, fair: 1 - peek(l.planner.nodes, node.Name).shed}
 	if r.closed = !node.Serves() || node.Full || l.planner.tight(node.Name) || l.planner.untried(node.Name); r.closed {

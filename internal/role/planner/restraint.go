@@ -9,8 +9,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
-// A leader counts only the points that reach it. In a fault, the groups that suffer most look idlest, and afterwards
-// their senders' backlog looks like a heatwave. So the autopilot stands still until the figures mean something again.
+// A leader counts only the points that reach it. In a fault, the groups that suffer most look
+// idlest, and afterwards their senders' backlog looks like a heatwave. So the autopilot does not
+// rebalance until the figures can be trusted again.
 
 const (
 	// The cluster is refusing while the routers turn away over refusedShare of their lines, averaged over refusalMemory.
@@ -34,7 +35,8 @@ const (
 // A heatwave takes one or two. Any more mean that they are not working.
 var pauses = [...]time.Duration{0, 0, 5 * time.Second, 15 * time.Second, 30 * time.Second}
 
-// weather is what distorts the figures of load. Its moments are 0 for never.
+// weather records the refusals and faults that distort the figures of load. Its
+// moments are 0 for never.
 type weather struct {
 	stored, refused float64 // fading sums of the routers' lines
 	faded           time.Duration
@@ -85,8 +87,9 @@ func (p *Planner) shaken() bool {
 // roomless reports whether the stores are too busy on the whole for any move to help.
 func (p *Planner) roomless() bool { return p.weather.troubled.on && p.mean.cpu > cpuHigh }
 
-// addRefused makes the pieces' rates what they were offered. A piece is taken to get no less than it lately did. What was
-// refused beyond that belongs to the stores that are short of CPU, though it at most doubles a rate, since senders repeat it.
+// addRefused raises the pieces' rates to what they were offered, while the cluster is refusing.
+// Each piece gets at least its recent peak. The remaining refusals are put down to the stores that
+// are short of CPU. They at most double a rate, since senders repeat what is refused.
 func (l *layout) addRefused() {
 	p := l.planner
 	if !p.weather.refusing() {
@@ -135,7 +138,7 @@ func (l *layout) pause() time.Duration {
 
 func requested(s *timeline.Scheme) bool { return s.RequestID != "" }
 
-// harmless reports whether the draft spares every store that may be given nothing more.
+// harmless reports whether the draft adds no load to a store that may be given no more.
 func (l *layout) harmless() bool {
 	const rounding = 0.05
 	return !slices.ContainsFunc(l.resources, func(r *resource) bool { return r.closed && r.load > r.before+rounding*r.fair })

@@ -136,8 +136,8 @@ func (h *host) fits(t *team) bool {
 // wanted reports whether the node should hold data.
 func (h *host) wanted() bool { return h.Has(cluster.Store) && !h.Retiring }
 
-// lags reports whether a store that shares a running group with h has more groups. Load can be even only if
-// stores with the same groups get new ones together.
+// lags reports whether h has fewer groups than some store that shares a running group with it. Load
+// can be even only if stores with the same groups get new ones together.
 func (h *host) lags() bool {
 	return slices.ContainsFunc(h.teams, func(t *team) bool {
 		return t.record != nil && slices.ContainsFunc(t.members, func(m *host) bool { return len(m.teams) > len(h.teams) })
@@ -171,9 +171,10 @@ func (t *team) inZone(zone string, except *host) int {
 	return count
 }
 
-// recruit returns the best store to join t in place of leaver, which may be nil, or nil if none can.
-// It takes one that is not full, then the emptiest zone, the fewest groups, one that lags its peers, and the next in turn. Taking
-// turns lays new groups out as a ring, in which a store has the same few peers however large the cluster is.
+// recruit returns the best store to join t in place of leaver, which may be nil. It returns nil if
+// none can join. In order, it prefers a store that is not full, the emptiest zone, the fewest
+// groups, a store with fewer groups than its peers, and the next in turn. Taking turns lays new
+// groups out as a ring, in which a store has the same few peers however large the cluster is.
 func (r *roster) recruit(t *team, leaver *host) *host {
 	var best *host
 	var bestAt, bestCrowd int

@@ -2,11 +2,12 @@ package planner
 
 import "slices"
 
-// spreadStandbys orders the founders of each new group of three, so that the stores stand by in equally many. The
-// member after the leader stands by, and the other follower rests.
+// spreadStandbys orders the founders of each new group of three, so that every store stands by in
+// as many groups as it rests in. The member after the leader stands by, and the other follower
+// rests.
 //
-// It walks from group to group, and the store that rests in one stands by in the next. So each store that is
-// passed gets one part of each kind.
+// It walks from group to group, and the store that rests in one stands by in the next. So each
+// store on the walk gets each job once.
 func (r *roster) spreadStandbys() {
 	done := map[*team]bool{}
 	open := func(t *team) bool { return t.record == nil && len(t.members) == 3 && !done[t] }

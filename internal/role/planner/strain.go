@@ -9,9 +9,10 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
 
-// A store is relieved only when callers feel its shortage, by the cheapest means first, and one step at a time. The first is
-// handing over a group's leadership, which moves no meter. If the store still cannot keep up once that has had its effect,
-// its share of the load is cut. CPU here is always less what background work took, since that only fills idle time.
+// A store is relieved only when callers feel its shortage, by the cheapest means first, and one
+// step at a time. The first step is to hand over a group's leadership, which moves no meter. If the
+// store still cannot keep up once that has had its effect, its share of the load is cut. CPU here
+// never includes background work, since that only fills idle time.
 
 // A node is strained above the high mark of any resource, and at ease below all the low marks. In between its
 // share of the load holds still, which keeps load from swinging back once it has been shed.
@@ -32,12 +33,13 @@ const (
 	// cpuMemory is about how long a node's CPU is averaged over.
 	cpuMemory = 8 * time.Second
 
-	// A store lags once routers have called it slow in lagStrikes seconds, none over blameFor after the last. One
-	// stall of a second makes two.
+	// A store lags once routers have called it slow in lagStrikes different seconds, each within
+	// blameFor of the one before. One stall of a second counts twice.
 	lagStrikes, blameFor = 3, 3500 * time.Millisecond
-	// It is unreachable once they have had no answer in silentStrikes of those, though control has heard from it within heardWithin.
+	// It is unreachable once routers have had no answer in silentStrikes of those seconds, though
+	// control has heard from it within heardWithin.
 	silentStrikes, heardWithin = 2, 1500 * time.Millisecond
-	// While the cluster is shaken, that takes shakenStrikes.
+	// Just after a store has left or returned, that takes shakenStrikes.
 	shakenStrikes = 6
 	// trialTime is how long routers take to try every group, and to report on it.
 	trialTime = 6 * time.Second
@@ -70,7 +72,7 @@ var lagReasons = [...]string{
 	shortOfCPU: "is short of CPU", slowDevice: "answers slowly", unreachable: "does not answer the routers", bucketless: "cannot use the cold store",
 }
 
-// strain is what a node is short of, and what it has been spared for that.
+// strain is what a node is short of, and the relief that it has been given.
 type strain struct {
 	cpu    float64       // a moving average
 	cpuNow float64       // in its last report
@@ -136,7 +138,8 @@ func (s *nodeState) observe(now time.Duration, u cluster.Usage, mean busyness) {
 	s.regain(now)
 }
 
-// regain gives back the leaderships, once a share that was cut for want of CPU is whole again.
+// regain lets a store at ease take back its leaderships one at a time. A share that was cut
+// for lack of CPU must be whole again first.
 func (s *strain) regain(now time.Duration) {
 	switch {
 	case s.yielded > 0 && (s.shed == 0 || s.short != "CPU") && s.atEase.lasted(s.returnWait):
@@ -149,7 +152,7 @@ func (s *strain) regain(now time.Duration) {
 // busy returns the CPU of a store that may be given work. A rise counts at once, and a fall only on average.
 func (s *strain) busy() float64 { return max(s.cpu, s.cpuNow) }
 
-// rested reports whether the last relief has had its time.
+// rested reports whether the last relief has had time to take effect.
 func (s *strain) rested(now time.Duration) bool {
 	return s.relieved == 0 || now-s.relieved >= effectTime
 }
@@ -185,8 +188,9 @@ func (b *blame) note(now time.Duration, router string, silent bool) {
 	}
 }
 
-// watchLag follows which stores the routers call slow. Just after a store has left or returned, a wait is more likely
-// a backlog's, so only a long silence of a store with CPU to spare counts.
+// watchLag follows which stores the routers call slow. Just after a store has left or returned, a
+// wait is more likely caused by a backlog, so only a long silence of a store with CPU to spare
+// counts.
 func (p *Planner) watchLag(view *cluster.View) {
 	shaken := p.weather.shakenAt != 0 && p.now-p.weather.shakenAt < effectTime
 	sound := p.soundRouters(view)
@@ -225,7 +229,7 @@ func (p *Planner) watchLag(view *cluster.View) {
 		if s.lag == notLagging && bucketWorks && !node.Down && s.coldless.lasted(bucketPatience) {
 			s.lag = bucketless
 		}
-		// A store without the cold store says so itself.
+		// A store that cannot use the cold store reports that problem itself.
 		if s.lag != bucketless && (s.lag != notLagging || s.yielded > 0 && s.yieldedFor != bucketless && p.lately(s.relieved)) {
 			message := fmt.Sprintf("Store %s has been slow or short of CPU, so it is to lead fewer groups.", node.Name)
 			p.problems = append(p.problems, cluster.Problem{Kind: "slow_store", Message: message})
@@ -233,7 +237,8 @@ func (p *Planner) watchLag(view *cluster.View) {
 	}
 }
 
-// soundRouters forgets the silences that are over, and returns the test of whether a router reaches half of the stores.
+// soundRouters forgets the silences that are over, and returns a function that reports whether a
+// router reaches half of the stores.
 func (p *Planner) soundRouters(view *cluster.View) func(router string) bool {
 	stores, silent := 0, map[string]int{}
 	for _, n := range view.Nodes {
@@ -249,7 +254,7 @@ func (p *Planner) soundRouters(view *cluster.View) func(router string) bool {
 	return func(router string) bool { return 2*silent[router] <= stores }
 }
 
-// seatedStores returns those that are members of a live group.
+// seatedStores returns the stores that are members of a live group.
 func seatedStores(view *cluster.View) map[string]bool {
 	seated := map[string]bool{}
 	for _, g := range dataGroups(view) {
@@ -287,14 +292,15 @@ func (p *Planner) tight(name string) bool {
 	return s.choked.on || s.lag != notLagging || s.cpu > max(cpuTight, p.mean.cpu+cpuMargin/2)
 }
 
-// mayShedCPU reports whether a store's full core holds its groups up, and the others have the CPU for taking over its work.
-// Meters that have just moved cost more than usual, so relieving one store in a busy cluster overloads several.
+// mayShedCPU reports whether a store's lack of CPU holds its groups up, and the other stores have
+// the CPU to take over its work. Meters that have just moved cost more than usual, so relieving one
+// store in a busy cluster overloads several.
 func (p *Planner) mayShedCPU(s *nodeState) bool {
 	return p.mean.cpu <= cpuLow && (s.lag != notLagging || !s.keepsUp || p.weather.refusing())
 }
 
-// shed cuts the share of each store that is still short once every earlier change has had its effect. One that has
-// over an equal share needs no cut to be relieved.
+// shed cuts the share of each store that is still short once every earlier change has had its
+// effect. A store with well over an equal share needs no cut, since rebalancing relieves it.
 func (p *Planner) shed(view *cluster.View) {
 	if p.shaken() || time.Duration(view.Clock.Now()-view.Timeline.LastThreshold()) < effectTime {
 		return

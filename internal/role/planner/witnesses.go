@@ -84,8 +84,9 @@ func (p *witnessPool) choose(g *cluster.Group) (chosen []string) {
 	}
 	outside := slices.DeleteFunc(slices.Clone(p.nodes), func(n *cluster.Node) bool { return isMember(g, n.Name) })
 	chosen = p.spread(g, outside)
-	// No member counts its own node. So five can be each other's witnesses only if all are, and a witness that is copying
-	// a replica can go on serving the others.
+	// With too few nodes outside the group, members serve as witnesses too, though none counts its own
+	// node. In a group of five or more they all do. A witness that is joining the group stays one for
+	// the other members while it copies its replica.
 	short := len(chosen) < witnessesPerGroup
 	for _, m := range g.Members {
 		name := m.Node
@@ -111,7 +112,8 @@ func (p *witnessPool) spread(g *cluster.Group, candidates []*cluster.Node) (chos
 			)
 		})
 		chosen, inZone[best.Zone] = append(chosen, best.Name), inZone[best.Zone]+1
-		// Control's nodes may fail together, so one of them is enough beside any other node.
+		// Control's nodes may fail together, so only one of them is chosen if there are
+		// other nodes.
 		mixed := slices.ContainsFunc(chosen, func(name string) bool { return witnessRank(p.byName[name]) == controlOnly }) && hasOthers
 		candidates = slices.DeleteFunc(candidates, func(n *cluster.Node) bool { return n == best || mixed && witnessRank(n) == controlOnly })
 	}

@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// InstanceRoleVariable, set to true, lets a process with no key ask its platform for one. That is off by
-	// default since it calls a metadata address, which elsewhere hangs or may be anyone's.
+	// InstanceRoleVariable, set to true, lets a process with no key ask its platform for one. That is
+	// off by default, since it calls a metadata address, which outside such a platform hangs or may
+	// belong to anyone.
 	InstanceRoleVariable = "WATTSHED_S3_INSTANCE_ROLE"
 	// TrialPrefix begins the names of the objects that Prove writes.
 	TrialPrefix = "wattshed-trial/"
@@ -26,8 +27,8 @@ const (
 	keyRest       = 250 * time.Millisecond
 )
 
-// restedChain keeps a key for a moment. A file's key names no expiry, nor does the lack of any, so the library would
-// read the files for each request.
+// restedChain caches a key for keyRest. A key from a file has no expiry, and neither has the lack
+// of a key, so the library would otherwise read the files for each request.
 type restedChain struct {
 	credentials.Chain
 	askedAt time.Time
@@ -69,8 +70,8 @@ func withBundle(roots *x509.CertPool) (*x509.CertPool, error) {
 	return roots, nil
 }
 
-// patiently repeats a call for as long as the service asks for fewer, and the context lasts. The library gives up
-// within a second, which suits a service that is down.
+// patiently repeats a call for as long as the service throttles it, and the context lasts. The
+// library's own retries give up within a second, which suits only a service that is down.
 func patiently(ctx context.Context, call func() error) error {
 	for {
 		err := call()

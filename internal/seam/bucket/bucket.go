@@ -34,14 +34,14 @@ type Bucket interface {
 
 // Witnessing is a Bucket whose service may be able to tie a deletion to another object.
 type Witnessing interface {
-	// DeleteBeside is Delete. Such a service refuses it if the witness is not there when the request arrives.
-	DeleteBeside(name, witness string) error
+	// DeleteBeside is Delete, but such a service refuses it unless the object required exists when the request arrives.
+	DeleteBeside(name, required string) error
 }
 
 // DeleteBeside uses that method of a bucket that has it, and otherwise Delete.
-func DeleteBeside(b Bucket, name, witness string) error {
-	if witnessing, ok := b.(Witnessing); ok {
-		return witnessing.DeleteBeside(name, witness)
+func DeleteBeside(b Bucket, name, required string) error {
+	if conditional, ok := b.(Witnessing); ok {
+		return conditional.DeleteBeside(name, required)
 	}
 	return b.Delete(name)
 }

@@ -130,20 +130,20 @@ func checkListings(t *testing.T, b bucket.Bucket) {
 	}
 }
 
-func TestAColdStoreDeletesOnlyBesideTheWitness(t *testing.T) {
-	const witness = "odd/sp ace+&%=é"
+func TestAColdStoreDeletesOnlyBesideTheRequiredObject(t *testing.T) {
+	const required = "odd/sp ace+&%=é"
 	for name, open := range buckets {
 		t.Run(name, func(t *testing.T) {
 			b := open(t)
 			there := func() bool { return b.ReadAt("dead", make([]byte, 1), 0) == nil }
 			must(t, b.Put("dead", strings.NewReader("x"), 1))
-			if err := bucket.DeleteBeside(b, "dead", witness); name == "cold-store" && (err == nil || !there()) {
-				t.Errorf("a deletion without its witness gave %v", err)
+			if err := bucket.DeleteBeside(b, "dead", required); name == "cold-store" && (err == nil || !there()) {
+				t.Errorf("a deletion without the required object gave %v", err)
 			}
 			must(t, b.Put("dead", strings.NewReader("x"), 1))
-			must(t, b.Put(witness, strings.NewReader("x"), 1))
-			if err := bucket.DeleteBeside(b, "dead", witness); err != nil || there() {
-				t.Errorf("a deletion beside its witness gave %v", err)
+			must(t, b.Put(required, strings.NewReader("x"), 1))
+			if err := bucket.DeleteBeside(b, "dead", required); err != nil || there() {
+				t.Errorf("a deletion beside the required object gave %v", err)
 			}
 		})
 	}

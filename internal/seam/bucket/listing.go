@@ -7,8 +7,8 @@ import (
 	"net/http"
 )
 
-// checkedListings makes a failure of a listing that is answered with status 200 and some other document, as S3 may do. The
-// library would take that for the last page, and an empty one.
+// checkedListings turns a listing into a failure if it is answered with status 200 and some other
+// document, as S3 may do. The library would take that for an empty last page.
 type checkedListings struct{ http.RoundTripper }
 
 func (c checkedListings) RoundTrip(r *http.Request) (*http.Response, error) {

@@ -9,9 +9,10 @@ import (
 	"github.com/minio/minio-go/v7"
 )
 
-// Uploads that nothing holds back fill every buffer on the way to the service, and the requests of all its readers then wait
-// behind them. So a client sends one window of bytes at a time. It then times a request that queues behind those, and sizes the
-// next window by how much longer than usual that took. A link with room thus costs a round trip for each maxWindow.
+// Unlimited uploads fill every buffer on the way to the service, and all its readers' requests then
+// wait behind them. So a client sends one window of bytes at a time. It then times a request that
+// queues behind those bytes, and sizes the next window by how much longer than usual that took. On
+// a link with room, this costs one round trip for each maxWindow.
 
 const (
 	// queueTarget is the wait that uploads may cause. A cold read takes several round trips, and has seconds for them.
@@ -67,7 +68,8 @@ func (p *pacer) resize(queued time.Duration) {
 		p.usual, p.stubborn = p.usual+queued, 0
 	}
 	growth := float64(queueTarget) / float64(max(queued, queueTarget/maxGrowth))
-	// One slow answer may be the service's own. Since the window then shrinks less than it grows, those do not keep it small.
+	// One slow answer may be the service's own fault. It shrinks the window by at most half, so such
+	// answers alone cannot keep the window small.
 	if !p.slow {
 		growth = max(growth, 0.5)
 	}
@@ -84,8 +86,9 @@ func (s *S3) ping() time.Duration {
 	})
 }
 
-// firstAnswer repeats a request that is slow, and returns how long it is until any is answered. A queue on the way holds them all
-// back, and a service that is slow by itself only some.
+// firstAnswer repeats a request that is slow, and returns the time until any of the tries is
+// answered. A queue on the way delays them all, while a service that is slow by itself delays only
+// some.
 func firstAnswer(ask func()) time.Duration {
 	began, answered := time.Now(), make(chan struct{}, pingTries)
 	for range pingTries {

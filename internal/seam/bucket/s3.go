@@ -33,10 +33,12 @@ const (
 	callTimeout = 20 * time.Second
 )
 
-// CodeUnreadable is the error code of a cold-store for bytes of an object that its disk does not give.
+// CodeUnreadable is the error code with which a cold-store says that its disk cannot read an
+// object's bytes.
 const CodeUnreadable = "ObjectUnreadable"
 
-// ErrUnconditional is the outcome of PutNew on a service that does not have it.
+// ErrUnconditional is the error of PutNew on a service that has no conditional
+// writes.
 var ErrUnconditional = errors.New("the service must support conditional writes, with the header If-None-Match")
 
 var (
@@ -62,7 +64,7 @@ func OpenS3(address string, roots *x509.CertPool) (*S3, error) {
 	return OpenVetted(address, roots, nil)
 }
 
-// OpenVetted is OpenS3 for a caller that may know more of a certificate than that it is valid.
+// OpenVetted is like OpenS3, but lets vet refuse a certificate that is otherwise valid.
 func OpenVetted(address string, roots *x509.CertPool, vet Vet) (*S3, error) {
 	u, err := url.Parse(address)
 	if err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") || u.RawQuery != "" {
@@ -89,7 +91,7 @@ func OpenVetted(address string, roots *x509.CertPool, vet Vet) (*S3, error) {
 		Secure:     u.Scheme == "https",
 		Region:     cmp.Or(s3utils.GetRegionFromURL(*u), os.Getenv("AWS_REGION"), "us-east-1"),
 		MaxRetries: maxAttempts,
-		Transport:  checkedListings{witnessed{vetted{newTransport(roots), vet}}},
+		Transport:  checkedListings{withRequired{vetted{newTransport(roots), vet}}},
 	})
 	if err != nil {
 		return nil, fmt.Errorf("cold URL %s: %w", address, err)
@@ -225,7 +227,8 @@ func (s *S3) readRange(ctx *transfer, name string, p []byte, off int64) (got int
 	if off > 0 && !strings.HasPrefix(header.Get("Content-Range"), fmt.Sprintf("bytes %d-", off)) {
 		return 0, errors.New("the service ignored the range that was asked for")
 	}
-	// A proxy that has got only some of an answer may give that its own length, but leaves the range.
+	// A proxy that got only part of an answer may shorten its length, but leaves its Content-Range as
+	// it was.
 	promised := strings.HasPrefix(header.Get("Content-Range"), fmt.Sprintf("bytes %d-%d/", off, off+int64(len(p))-1))
 	if info.Size >= 0 && info.Size < int64(len(p)) && !promised {
 		return 0, errShort
@@ -251,7 +254,8 @@ func (s *S3) removeWithin(ctx context.Context, name, version string) error {
 	})
 }
 
-// List reads the listing a page at a time. If the service asks for fewer calls, it goes on from the last name.
+// List reads the listing a page at a time. If the service throttles it, it goes on from the last
+// name.
 func (s *S3) List(prefix string, visit func(name string, size int64) error) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()

@@ -41,7 +41,8 @@ func (t *transfer) end() {
 	t.cancel(nil)
 }
 
-// advance counts some bytes. Those of endless retries gain no time.
+// advance counts some bytes as moved, and restarts the timeout. Bytes beyond
+// maxAttempts times the size do not, so retries cannot go on for ever.
 func (t *transfer) advance(bytes int, buffered int64) {
 	if moved := t.moved.Add(int64(bytes)); moved <= maxAttempts*t.size {
 		t.stalled.Reset(t.patience + time.Duration(min(moved, buffered)/drainRate)*time.Second)
@@ -60,7 +61,8 @@ func (t *transfer) fill(p []byte, body io.Reader) (got int, err error) {
 	return got, nil
 }
 
-// uploaded is a reader that the library reads from as much as it is about to send.
+// uploaded is the library's progress reader: the library reads from it as many
+// bytes as it is about to send.
 type uploaded struct {
 	*transfer
 	pacer *pacer

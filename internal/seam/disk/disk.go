@@ -65,7 +65,8 @@ func UnlessCorrupt(err error) error {
 	return err
 }
 
-// Unreadable reports whether an error is a device's or a file system's word that some stored bytes are bad.
+// Unreadable reports whether an error means that the device or the file system cannot give some
+// stored bytes.
 func Unreadable(err error) bool {
 	errno, _ := errors.AsType[syscall.Errno](err)
 	return slices.Contains([]syscall.Errno{syscall.EIO, syscall.ENODATA, syscall.EILSEQ, syscall.EBADMSG, syscall.EUCLEAN}, errno)
@@ -149,7 +150,8 @@ func (o OS) Space() (free, total int64, err error) {
 	return freeBytes(&stat), int64(stat.Blocks) * stat.Bsize, err
 }
 
-// freeBytes counts a disk as nearly full if it has room for only a few more files. One with no such limit reports no files at all.
+// freeBytes returns the free space. It counts a disk as nearly full if it has inodes for only a few
+// more files. A file system with no such limit reports zero inodes.
 func freeBytes(stat *syscall.Statfs_t) int64 {
 	const fewFiles, fileBytes = 4096, 64 << 10
 	free := int64(stat.Bavail) * stat.Bsize
@@ -161,7 +163,8 @@ func freeBytes(stat *syscall.Statfs_t) int64 {
 
 type osFile struct{ *os.File }
 
-// Sync goes on after a signal, as the os package's calls do. The runtime sends its own threads signals.
+// Sync retries after a signal, as the os package's calls do, since the runtime sends signals to its
+// own threads.
 func (f osFile) Sync() error {
 	for {
 		if err := syscall.Fdatasync(int(f.Fd())); !errors.Is(err, syscall.EINTR) {

@@ -164,8 +164,8 @@ func CopySealed(w io.Writer, f io.ReaderAt, size int64, file string) error {
 	return nil
 }
 
-// RemoveGently removes whatever has the name, and after a large file it pauses. A disk that is told of freed space
-// serves no sync meanwhile, so the log would stall if many files left together.
+// RemoveGently removes a file or folder, and pauses after a large file. A disk serves no sync while
+// it discards freed space, so the log would stall if many files were removed together.
 func RemoveGently(rt sched.Runtime, fsys FS, file string) error {
 	var size int64
 	if f, err := fsys.Open(file); err == nil {

@@ -7,18 +7,21 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-// Waking a node costs more than the points that it is woken for. So a busy cluster does each step of its writes
-// at one phase of a common beat. The beat only saves work: no answer depends on it.
+// Waking a node costs more than handling the points that it is woken for. So a busy cluster does
+// each step of its writes at one phase of a common beat. The beat only saves work: no answer
+// depends on it.
 const (
 	BeatLength = 40 * time.Millisecond
 	// Routers send at phase 0. Leaders pass on what they have at passOn, and what came too late for that one step
 	// afterwards. Stores sync at the end of each of those two steps.
 	passOn, step = 5 * time.Millisecond, 10 * time.Millisecond
-	// FullCall is how many points cost so much more than their messages do that they wait for no phase.
+	// FullCall is the number of points from which a call waits for no phase, since they cost far more
+	// than its messages do.
 	FullCall = 12 << 10
 )
 
-// Strike is what the sender of a frame knows of the present beat.
+// Strike says whether the sender of a frame, or some other node, is sending
+// writes on the present beat.
 type Strike uint8
 
 // The values of a Strike.
@@ -34,7 +37,8 @@ const (
 type Beat struct {
 	rt     sched.Runtime
 	offset atomic.Int64
-	// The ends of the last beat that this node struck, and of the last that any node is known to have.
+	// struck is the end of the last beat on which this node sent, and heard that of the last on which
+	// any node is known to have.
 	struck, heard atomic.Int64
 }
 

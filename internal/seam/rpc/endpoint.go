@@ -39,7 +39,8 @@ type call struct {
 
 // NewEndpoint attaches an Endpoint to net.
 func NewEndpoint(rt sched.Runtime, net Network) *Endpoint {
-	// Call numbers start at random, so that a late answer to this node's last life matches no call of this one.
+	// Call numbers start at random, so that a late answer to this node's previous process matches no
+	// call of this one.
 	e := &Endpoint{rt: rt, net: net, beat: NewBeat(rt), lastCall: rt.Rand(), pending: map[uint64]*call{}}
 	net.Attach((*receiver)(e))
 	return e
@@ -48,8 +49,9 @@ func NewEndpoint(rt sched.Runtime, net Network) *Endpoint {
 // Addr is the address at which other nodes reach this one.
 func (e *Endpoint) Addr() string { return e.net.Addr() }
 
-// Join makes the endpoint part of a cluster, which is not 0. From then on it refuses the messages of any other, and
-// takes from a node with none only the kinds by which that finds one.
+// Join makes the endpoint part of a cluster, whose id must not be 0. From then on it refuses the
+// messages of any other cluster. From a node with no cluster it takes only the kinds of message
+// that are needed to join one.
 func (e *Endpoint) Join(cluster uint64) { e.cluster.Store(cluster) }
 
 // refusal returns why a message may not reach its handler, or nil.
@@ -85,7 +87,8 @@ func (e *Endpoint) Beat() *Beat { return e.beat }
 // Stats counts the traffic with other nodes.
 func (e *Endpoint) Stats() Stats { return e.net.Stats() }
 
-// Congested returns for how long so far slow frames have been arriving from any peer.
+// Congested returns the total time so far during which slow frames were arriving from
+// any peer.
 func (e *Endpoint) Congested() time.Duration { return e.net.Congested() }
 
 // Handle sets the handler for a kind. The handler runs on the connection's reader, or on the caller's task if
@@ -113,7 +116,8 @@ func (e *Endpoint) Call(addr string, kind Kind, timeout time.Duration, body ...[
 	return e.CallLonger(addr, kind, timeout, nil, body...)
 }
 
-// CallLonger is Call. Whenever its time is up it asks more, if that is set, how much longer to wait.
+// CallLonger is like Call, but whenever its time is up it calls more, if that is set, to learn how
+// much longer to wait.
 func (e *Endpoint) CallLonger(addr string, kind Kind, timeout time.Duration, more func() time.Duration, body ...[]byte) ([]byte, error) {
 	c := &call{peer: addr, kind: kind, answered: e.rt.NewSignal()}
 	e.mu.Lock()
@@ -137,8 +141,8 @@ func (e *Endpoint) CallLonger(addr string, kind Kind, timeout time.Duration, mor
 	return c.body, c.err
 }
 
-// await reports whether a call ends in time. A page that is asked for again would only queue behind itself, so a query's time
-// stands still while frames from its peer are arriving.
+// await reports whether a call ends in time. A page that is asked for again would only queue behind
+// itself, so a query's timeout is paused while frames from its peer are arriving.
 func (e *Endpoint) await(c *call, timeout time.Duration) bool {
 	if !c.kind.isPage() {
 		return c.answered.Wait(timeout)

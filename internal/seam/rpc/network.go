@@ -44,14 +44,15 @@ type Network interface {
 	Send(to string, header Header, body [][]byte) error
 	// Transit returns how long frames from a peer have so far spent arriving on the bulk lane.
 	Transit(from string) time.Duration
-	// Congested returns how long slow frames from any peer have.
+	// Congested returns the total time so far during which slow frames were
+	// arriving from any peer.
 	Congested() time.Duration
 	Stats() Stats
 }
 
 // Receiver takes what a Network delivers. Its methods do not block.
 type Receiver interface {
-	// Receive owns body.
+	// Receive takes a frame, and may keep body.
 	Receive(from string, header Header, body []byte)
 	// Broken reports that frames to or from peer on one lane may have been lost.
 	Broken(peer string, bulk bool, cause error)

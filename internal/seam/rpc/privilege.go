@@ -96,7 +96,8 @@ var rules = [1 << 8]rule{
 	KindPlan:    {callers: anyNode, answerers: Control},
 	KindHistory: {callers: anyNode, answerers: Control},
 	KindCatalog: {callers: anyNode, answerers: Store},
-	// This is no order, since that would show the admin's token to every router.
+	// This is not an order, since an order would show the admin's token to every
+	// router.
 	KindQueries: {callers: anyNode, answerers: Router},
 
 	KindBegin:        {callers: anyNode, answerers: Control, order: true},

@@ -21,7 +21,8 @@ const (
 	roomPeriod = 100 * time.Millisecond
 	// quietAfter is how long after the last live write the Jobs may fill the machine.
 	quietAfter = time.Second
-	// idleReserve is how much of one core is kept idle. It grows with the root of the number of cores, as queues need.
+	// idleReserve is how much of one core is kept idle. It grows with the square root of the number of
+	// cores, as queues need.
 	idleReserve = 0.15
 	// busySpan is about how far back busy looks.
 	busySpan = 2 * time.Second
@@ -51,13 +52,15 @@ func newRoom(machine Machine) room {
 func (r *room) take(ran, now time.Duration) {
 	r.taken += ran
 	if r.cores < float64(r.machine.Cores) {
-		// Slices that a class ran on its own share would otherwise pile up a debt without end.
+		// The debt is capped, since slices that a class ran on its own share would otherwise
+		// add to it without end.
 		r.freeAt = min(max(r.freeAt, now-ran-burst)+time.Duration(float64(ran)/r.cores), now+roomPeriod)
 	}
 }
 
-// measure sets the rate from the last period: what the Jobs took, and half of the idle time beyond the reserve. Half, since
-// other stores may see the same idle cores. A full machine does not show by how much it is short, so the rate then falls steeply.
+// measure sets the rate from the last period: what the Jobs took, plus half of the idle time beyond
+// the reserve. It takes only half, since other stores may see the same idle cores. A full machine
+// does not show by how much it is short, so the rate then falls steeply.
 func (r *room) measure(now time.Duration) {
 	period := now - r.measuredAt
 	if r.machine.Idle == nil || period < roomPeriod {

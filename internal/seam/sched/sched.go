@@ -59,7 +59,8 @@ func (Real) Go(task func()) {
 	}
 }
 
-// A few goroutines stay for the next task, since growing a new one's stack is a twentieth of a short read.
+// A few goroutines wait for the next task, since growing a new goroutine's stack costs a twentieth
+// of a short read.
 const maxIdle = 4
 
 var (

@@ -33,18 +33,20 @@ const (
 	// The share of a class with an overdue Job rises evenly, and is lateShare once that is lateAfter overdue. So it takes
 	// from live writes only what it needs, and its arrears stay under lateAfter while half of the cores are enough for it.
 	lateShare, lateAfter = 0.5, 20 * time.Second
-	// pageCost is what a query's Job is charged for the messages that brought it and take its answer, which cost a short
-	// one more than its slices do.
+	// pageCost is what a query's Job is charged for receiving its request and sending its answer. For a
+	// short query those cost more than its slices do.
 	pageCost = 300 * time.Microsecond
-	// megabyteCost is what the network of a small machine takes to send that much.
+	// megabyteCost is the processor time that a small machine takes to send a
+	// megabyte.
 	megabyteCost = 8 * time.Millisecond
 	// queryAging is how far back in its queue a query falls for each moment that it has run, so short ones pass long ones.
 	queryAging = 20
 )
 
-// classRules ranks the classes. Each may take the room that lies up to ahead in the future, and so finds room where
-// a later class finds none. Each has share of one core when there is no room at all. That grows only with the root of the
-// number of cores, since several stores may have the same ones.
+// classRules ranks the classes. A class may borrow the room of up to ahead in the future, so it
+// finds room where a later class finds none. When there is no room at all, each class still gets
+// share of one core. That grows only with the square root of the number of cores, since several
+// stores may share the same cores.
 var classRules = [Classes]struct {
 	ahead time.Duration
 	share float64
@@ -74,7 +76,8 @@ func NewScheduler(rt Runtime, machine Machine) *Scheduler {
 	return &Scheduler{rt: rt, room: newRoom(machine)}
 }
 
-// Cores returns how many Jobs can run at once, and so into how many it pays to divide a piece of work.
+// Cores returns how many Jobs can run at once, which is the most parts that it pays to divide a
+// piece of work into.
 func (s *Scheduler) Cores() int {
 	if s == nil {
 		return 1
@@ -160,8 +163,9 @@ func (j *Job) End() {
 	s.wakeNext(now)
 }
 
-// MaySend reports whether there is room to send some bytes to a peer that catches up, and charges them if so. It does not
-// wait, and the caller must see to it that the peer makes some progress where there is never room.
+// MaySend reports whether there is room to send some bytes to a peer that catches up, and charges
+// them if so. It does not wait. The caller must make sure that the peer progresses even if there is
+// never room.
 func (s *Scheduler) MaySend(bytes int) bool {
 	if s == nil {
 		return true

@@ -56,8 +56,9 @@ func Load(dir string) (*Credentials, error) {
 	return c, nil
 }
 
-// Reload takes the certificate and the built-in tokens that the folder holds now, and reports whether they differ from
-// the old ones, which stay after an error. If only fits refuses the certificate, the tokens are taken, since the old ones may have leaked.
+// Reload loads the certificate and the built-in tokens that the folder holds now, and reports
+// whether they have changed. After an error the old ones stay. The exception is an error from fits:
+// the new tokens are then loaded all the same, since the old ones may have leaked.
 func (c *Credentials) Reload(fits func(Holder) error) (changed bool, err error) {
 	certificate, err := tls.LoadX509KeyPair(filepath.Join(c.dir, certificateFile), filepath.Join(c.dir, keyFile))
 	if err != nil {
@@ -102,7 +103,8 @@ func (c *Credentials) Vouches(certificate *x509.Certificate) bool {
 // Holder returns this host's present certificate.
 func (c *Credentials) Holder() Holder { return Holder{c.current().Leaf} }
 
-// builtInGrant gives a built-in token a name that no other token can have.
+// builtInGrant returns the grant of a built-in token, under a name that no
+// other token can have. It is empty for any other hash.
 func (c *Credentials) builtInGrant(hash Hash) Grant {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
@@ -143,7 +145,8 @@ func (h Holder) Allows(role string) error {
 	return nil
 }
 
-// Issued is in nanoseconds, by the operator's clock.
+// Issued returns when the certificate was issued, in nanoseconds by the
+// operator's clock.
 func (h Holder) Issued() int64 { return h.SerialNumber.Int64() }
 
 // TrustedRoots returns the system's authorities and those in the PEM file. With no file it returns

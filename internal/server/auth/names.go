@@ -7,8 +7,9 @@ import (
 	"strings"
 )
 
-// A web page can point its own name at a process, and then counts as the same origin. Only the name tells it from the console,
-// so a process with no tokens refuses a browser that uses a name which a stranger could own. Other programs may use any.
+// A web page can point its own name at a process, and then counts as the same origin (DNS
+// rebinding). Only the name tells it from the console, so a process with no tokens refuses a
+// browser that uses a name which a stranger could own. Other programs may use any name.
 
 // privateDomains are in no public DNS.
 var privateDomains = []string{".localhost", ".local", ".internal", ".home.arpa", ".svc"}
@@ -34,7 +35,8 @@ func fromPlainPage(r *http.Request) bool {
 	case r.Header["Origin"] != nil:
 		return true
 	}
-	// A page's own reads have no Origin. A program that passes on its user's languages, as Grafana may, drops Connection.
+	// A page's same-origin reads have no Origin, but have these two headers. A proxy that passes on its
+	// user's languages, as Grafana may, drops Connection.
 	reads := r.Method == http.MethodGet || r.Method == http.MethodHead
 	return reads && r.Header["Accept-Language"] != nil && strings.EqualFold(r.Header.Get("Connection"), "keep-alive")
 }

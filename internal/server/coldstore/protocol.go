@@ -26,7 +26,7 @@ var (
 	errBucketName   = refusal(http.StatusBadRequest, "InvalidBucketName", "a bucket's name is 3 to 63 lower-case letters, digits, dots and hyphens")
 	errKey          = refusal(http.StatusBadRequest, "InvalidArgument", "a key is at most 1,024 bytes of UTF-8, in segments of 1 to 255 bytes other than . and ..")
 	errKeyClash     = refusal(http.StatusConflict, "InvalidArgument", "one key cannot be both an object and a folder of other objects")
-	errNoWitness    = refusal(http.StatusPreconditionFailed, "PreconditionFailed", "the bucket lacks the object on which this deletion depends, and may be an older copy")
+	errNoRequired   = refusal(http.StatusPreconditionFailed, "PreconditionFailed", "the bucket lacks the object on which this deletion depends, and may be an older copy")
 	errExists       = refusal(http.StatusPreconditionFailed, "PreconditionFailed", "the object exists already")
 	errMaxKeys      = refusal(http.StatusBadRequest, "InvalidArgument", "max-keys must be a positive integer")
 	errBadDigest    = refusal(http.StatusBadRequest, "BadDigest", "the content does not match its Content-MD5")

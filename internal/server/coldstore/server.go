@@ -131,7 +131,7 @@ func (s *Server) serveObject(w http.ResponseWriter, r *http.Request, bucket, key
 	case r.Method == http.MethodPut:
 		return s.put(w, r, name)
 	case r.Method == http.MethodDelete:
-		if err := s.checkWitness(r, bucket); err != nil {
+		if err := s.checkRequired(r, bucket); err != nil {
 			return err
 		}
 		if err := s.dir.remove(name); err != nil {
@@ -143,8 +143,9 @@ func (s *Server) serveObject(w http.ResponseWriter, r *http.Request, bucket, key
 	return errUnsupported
 }
 
-// checkWitness keeps a deletion that was long on its way out of an older copy of the bucket.
-func (s *Server) checkWitness(r *http.Request, bucketName string) error {
+// checkRequired refuses a deletion if the bucket lacks the object that the request requires. So a deletion that was
+// delayed cannot hit an older copy of the bucket that has been put back meanwhile.
+func (s *Server) checkRequired(r *http.Request, bucketName string) error {
 	key, err := url.QueryUnescape(r.Header.Get(bucket.WitnessHeader))
 	switch {
 	case err == nil && key == "":
@@ -154,7 +155,7 @@ func (s *Server) checkWitness(r *http.Request, bucketName string) error {
 	}
 	file, _, err := s.dir.open(bucketName + "/" + key)
 	if errors.Is(err, errNoSuchKey) {
-		return errNoWitness
+		return errNoRequired
 	}
 	if err != nil {
 		return err

@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	// reviewPause is how long a revoked host or token may keep what it has open, once this node has heard.
+	// reviewPause is how long a revoked host or token may keep its connections and queries, once this
+	// node has heard of the revocation.
 	reviewPause = 250 * time.Millisecond
 	reloadPause = 2 * time.Second
 )
@@ -37,7 +38,7 @@ func (c *NodeConfig) fits(holder auth.Holder) error {
 	return nil
 }
 
-// followCredentials takes up what the operator puts in the host's folder, for as long as the context lasts.
+// followCredentials reloads the host's credentials folder at intervals, until the context ends.
 func (p *process) followCredentials(ctx context.Context, fits func(auth.Holder) error) {
 	credentials := p.guard.Credentials
 	host, complaint := credentials.Holder().Host(), ""
@@ -74,7 +75,8 @@ func (p *process) vet(certificate *x509.Certificate) (*rpc.Sender, error) {
 	return sender, nil
 }
 
-// checkOrder judges the token of an admin's request that another node has passed on, or this one.
+// checkOrder checks the token of an admin's request, which another node or this one has passed
+// on.
 func (p *process) checkOrder(req *rpc.Request, token string) error {
 	<-p.viewRead
 	caller, refusal := p.guard.CheckToken(token, auth.Admin)

@@ -29,7 +29,8 @@ func (p *process) openBucket(url string) (*bucket.S3, error) {
 	return bucket.OpenVetted(url, p.guard.Credentials.Roots, p.vetColdStore)
 }
 
-// vetColdStore holds a certificate of the cluster's own authority to its roles and to the revocations.
+// vetColdStore checks the role and revocation of a cold store's certificate, if the cluster's own
+// authority issued it.
 func (p *process) vetColdStore(certificate *x509.Certificate) error {
 	if !p.guard.Credentials.Vouches(certificate) {
 		return nil
@@ -42,9 +43,11 @@ func (p *process) vetColdStore(certificate *x509.Certificate) error {
 	return holder.Allows(auth.ColdStoreRole)
 }
 
-// prepareBucket makes sure that a URL leads to a bucket that the cluster may use. A cluster with no bucket yet takes
-// one that is no other's, and leaves its mark. Any other takes only its own, at a new address. A backup's bucket
-// must be neither the cluster's own nor another's, nor that of this cluster at another site. The nonce is 0 unless it has left a mark.
+// prepareBucket makes sure that a URL leads to a bucket that the cluster may use. A cluster with no
+// cold data yet takes any bucket that no other cluster uses, and marks it. A cluster with cold data
+// takes only its own bucket, at a new address. A backup's bucket must not be this cluster's cold
+// bucket, another cluster's bucket, or one that this cluster uses from another site. The nonce is 0
+// unless it has marked a cold bucket.
 func (p *process) prepareBucket(_ string, req cluster.BucketRequest) (nonce uint64, _ error) {
 	objects, err := p.openBucket(req.URL)
 	if err != nil {
@@ -69,7 +72,8 @@ func (p *process) prepareBucket(_ string, req cluster.BucketRequest) (nonce uint
 	return nonce, final(err)
 }
 
-// final keeps a caller from retrying a refusal.
+// final turns a refusal that no retry can cure into an rpc.Conflict, which
+// callers do not retry.
 func final(err error) error {
 	switch {
 	case errors.Is(err, objstore.ErrBackup) || errors.Is(err, objstore.ErrOwnBucket) || errors.Is(err, backup.ErrOtherSite),
@@ -123,7 +127,8 @@ func (p *process) prove(objects *bucket.S3) error {
 	return objects.Prove(p.agent.Identity.Name)
 }
 
-// watchBucket finds a key that has lost a right before any data needs it.
+// watchBucket tries the bucket at intervals, so that a key which has lost a
+// permission is found before any data needs it.
 func (p *process) watchBucket(ctx context.Context) {
 	var due time.Time
 	every(ctx, time.Second, func() {
@@ -144,7 +149,8 @@ func (p *process) watchBucket(ctx context.Context) {
 	})
 }
 
-// tryBucket writes only to the cluster's own bucket. The store itself reports one that is another's or cannot be read.
+// tryBucket tries the bucket only if it is the cluster's own. The store reports by itself a bucket
+// that is another's or cannot be read.
 func (p *process) tryBucket(view *cluster.View) error {
 	objects, err := p.openBucket(view.Settings.ColdURL)
 	if err != nil {

@@ -64,8 +64,8 @@ func RunColdStore(ctx context.Context, config ColdStoreConfig) error {
 	return p.serve(ctx, server, listener)
 }
 
-// coldPort takes only as many connections as the store has open files for. Further callers displace those that have
-// shown no key, or else wait in the system's queue.
+// coldPort accepts only as many connections as the cold store has open files for. Further callers
+// displace those that have shown no key, or else wait in the system's queue.
 func (p *process) coldPort(ctx context.Context, handler http.Handler) (server *front.Server, err error) {
 	places, err := coldstore.ConnectionLimit()
 	if err != nil {

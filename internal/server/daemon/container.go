@@ -12,7 +12,8 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
-// cores is how many the process may keep busy. Go has worked that out from its affinity, its container and GOMAXPROCS.
+// cores is how many cores the process may keep busy. Go derives that from its affinity, its
+// container and GOMAXPROCS.
 var cores = min(runtime.GOMAXPROCS(0), runtime.NumCPU())
 
 // containerMemory returns the limit of the process's control group, if it has one.

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// These bound the memory of connections where open files do not.
+	// These bound the memory of connections if the limit on open files is high.
 	maxRouterConnections, maxOtherConnections = 1 << 16, 1 << 12
 	// readyEvery is how often a router looks whether it has become ready.
 	readyEvery = 250 * time.Millisecond
@@ -44,7 +44,8 @@ func (d *door) writeRoutes(writer *router.Router, ready func() error) []api.Rout
 	return api.WriteRoutes(d.queue, ready)
 }
 
-// connectionLimit gives the port a share of the open files. The rest are for the store and for other nodes.
+// connectionLimit returns the HTTP port's share of the open files. The rest are for the store and
+// for connections to other nodes.
 func connectionLimit(roles []cluster.Role) (int, error) {
 	var files syscall.Rlimit
 	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files)

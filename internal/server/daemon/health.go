@@ -10,8 +10,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/role/router"
 )
 
-// healthMetrics shows the cluster's problems on a control member, and its own on any other node, since a scrape of a
-// thousand nodes must not ask control a thousand times. The worst over all nodes is the health in the status.
+// healthMetrics shows the cluster's problems on a control member, and only the node's own on any
+// other, since a scrape of a thousand nodes must not ask control a thousand times. The worst value
+// over all nodes is the health in the status.
 func healthMetrics(m metrics, n *node.Node) {
 	problems := n.Probe.Problems()
 	if n.Agent.Identity.Has(cluster.Control) && n.Agent.View().Formed() {

@@ -11,13 +11,15 @@ import (
 const (
 	// logBacklog is how many lines may wait for the log's reader.
 	logBacklog = 4096
-	// logPatience is how long a task waits for its line, so that a sound log has it even if the process is then killed.
+	// logPatience is how long a task waits for its line to be written, so that a working log has the
+	// line even if the process is then killed.
 	logPatience = 20 * time.Millisecond
 	// lastWords is how long a process that ends waits for its log.
 	lastWords = 5 * time.Second
 )
 
-// logQueue keeps a log that has stopped, on a hung disk or in a pipe that nobody reads, from stopping those who write to it.
+// logQueue keeps a stalled log, on a hung disk or in a pipe that nobody reads, from blocking the
+// tasks that write to it.
 type logQueue struct {
 	lines   chan logLine
 	behind  atomic.Bool // a line has been waited for in vain, and some are still to be written
@@ -32,13 +34,13 @@ type logLine struct {
 // LogEnd is how a process that is ending writes to its log.
 type LogEnd struct{ queue *logQueue }
 
-// Write waits for the text and all before it, but not for good.
+// Write waits up to lastWords for the text and all before it to be written.
 func (e LogEnd) Write(text []byte) (int, error) {
 	e.queue.put(slices.Clone(text)).await(lastWords)
 	return len(text), nil
 }
 
-// Flush waits likewise for what has been logged.
+// Flush waits up to lastWords for all that has been logged to be written.
 func (e LogEnd) Flush() { _, _ = e.Write(nil) }
 
 // NewLog returns a logger that never waits for long.

@@ -43,7 +43,8 @@ type Options struct {
 	CredentialsDir string
 	// Insecure allows listening beyond loopback without credentials.
 	Insecure bool
-	// BrowserHosts are the public names under which a browser may then reach it.
+	// BrowserHosts are the public names under which a browser may reach an Insecure
+	// process.
 	BrowserHosts []string
 	Version      string
 	Log          *slog.Logger
@@ -56,7 +57,8 @@ type process struct {
 	registry *prometheus.Registry
 	lock     io.Closer
 
-	// The rest is a node's. Its peers wait until viewRead is closed, since only then are agent and the revocations known.
+	// Only a node has the fields below. Its peers wait until viewRead is closed, since only then are
+	// agent and the revocations known.
 	viewRead      chan struct{}
 	agent         *member.Agent
 	queries       api.Queries

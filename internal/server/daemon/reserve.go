@@ -20,12 +20,13 @@ const (
 	reserveEvery = time.Second
 	// reserveWithin puts the reserve behind all other upkeep.
 	reserveWithin = 24 * time.Hour
-	// The heap's limit moves in steps of the process's memory. It leaves some spare, and has some at the least.
+	// The heap's limit is counted in steps, of which the process's memory has heapSteps. It leaves
+	// spareSteps unused, and is at least leastSteps.
 	heapSteps, spareSteps, leastSteps = 32, 6, 6
 )
 
-// takeReserve fills a new store's reserve of memory on all cores, before it joins. A store that has data is needed at
-// once, and leaves that to keepReserve.
+// takeReserve fills a new store's reserve of memory on all cores, before it joins. A store that has
+// data must start at once, so it leaves that to keepReserve.
 func takeReserve(config *NodeConfig) error {
 	if !slices.Contains(config.Roles, cluster.Store) {
 		return nil
@@ -55,7 +56,8 @@ func keepReserve(bytes int64, scheduler *sched.Scheduler) {
 	}
 }
 
-// fitHeap has the collector keep the heap within the memory that the tables leave, which it cannot see.
+// fitHeap limits the Go heap to the memory that the hot tier's tables leave. The garbage collector
+// cannot see those tables.
 func fitHeap() {
 	step := memoryLimit() / heapSteps
 	if step == 0 {

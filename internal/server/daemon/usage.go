@@ -16,8 +16,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 )
 
-// memoryLimit returns how much memory the process may use, or 0 if the system does not say. It is as at the start,
-// since a store then lowers the limit of its heap.
+// memoryLimit returns how much memory the process may use, or 0 if the system does not say. It is
+// read once, at the start, since a store later lowers the limit of its heap.
 var memoryLimit = sync.OnceValue(func() int64 {
 	var machine syscall.Sysinfo_t
 	if syscall.Sysinfo(&machine) != nil {
@@ -72,10 +72,12 @@ func idleTime() time.Duration {
 	return time.Duration(idle * float64(time.Second))
 }
 
-// cpuSeconds adds up the time of the CPUs that the process may use, since the machine started. The scheduler asks ten
-// times a second, for which a parser of the whole file would take a hundredth of a core.
+// cpuSeconds adds up the time of the CPUs that the process may use, since the machine started. The
+// scheduler asks ten times a second, and a general parser of the whole file would then take a
+// hundredth of a core.
 func cpuSeconds() (idle, total float64) {
-	// A CPU's line counts hundredths of a second in each of its states. The columns after those count some time again.
+	// A CPU's line counts hundredths of a second in each of its states. The later columns repeat time
+	// that is counted already.
 	const states, idleState, diskState = 8, 3, 4
 	var allowed unix.CPUSet
 	_ = unix.SchedGetaffinity(0, &allowed)

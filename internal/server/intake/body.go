@@ -1,5 +1,5 @@
-// Package intake is where writes wait for a router: the memory of the bodies that are still arriving, and one queue
-// for those that have. It knows nothing of sockets.
+// Package intake holds writes until a router can take them. It bounds the memory of the bodies that
+// are still arriving, and queues those that have arrived. It knows nothing of sockets.
 package intake
 
 import (
@@ -20,8 +20,8 @@ import (
 const (
 	// MaxBody bounds a write's body, before and after decompression.
 	MaxBody = 32 << 20
-	// usualBody bounds the bodies that collectors send. Larger ones have a line of their own, and their buffers
-	// are not pooled, since a pool keeps an idle buffer of each size for every processor.
+	// usualBody bounds the bodies that collectors send. Larger ones wait in a separate line, and their
+	// buffers are not pooled, since a pool keeps an idle buffer of each size for every processor.
 	usualBody = 2 << 20
 	// usualRatio is how much line protocol is expected to grow when it is decompressed.
 	usualRatio     = 6

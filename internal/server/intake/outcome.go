@@ -11,17 +11,17 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-// Receiving a body can cost a router more than parsing it. So a router that is itself the bottleneck gains little by
-// refusing large bodies, and can spend all its time on those that are sent again. It paces those refusals, and lets
-// clients ask before they send.
+// Receiving a body can cost a router more than parsing it. So a router that is itself the
+// bottleneck gains little by refusing large bodies, and can spend all its time receiving them
+// again. It therefore delays those refusals, and lets clients ask before they send.
 
 const (
 	// A body of under pacedBody is too cheap to pace.
 	pacedBody = 32 << 10
-	// spareRate is the bytes a second, for each processor, that may come to nothing: those refused, and those
-	// invited that do not arrive.
+	// spareRate is how many bytes a second, for each processor, may be wasted: bodies that are refused,
+	// and bodies that are invited but do not arrive.
 	spareRate = 16 << 20
-	// maxAskWait is how long a question waits for room.
+	// maxAskWait is how long Ask waits for room.
 	maxAskWait = 2 * time.Second
 )
 
@@ -37,8 +37,9 @@ type Outcome struct {
 // Stored reports whether every line is durable. Any other outcome must go through Conclude.
 func (o *Outcome) Stored() bool { return o.Fault == nil && len(o.Refused) == 0 }
 
-// Broken returns the outcome of a body that did not arrive whole. Clients drop a batch on most 4xx answers, and a
-// slow link is no reason to lose it. It does not count among the router's refusals, by which health is judged.
+// Broken returns the outcome of a body that did not arrive whole. It asks for a retry, since
+// clients drop a batch on most 4xx answers, and a slow link is no reason to lose one. It does not
+// count among the router's refusals, by which health is judged.
 func (q *Queue) Broken() Outcome {
 	refusal := router.Refusal{Reason: point.Unavailable, Detail: "the body broke off or arrived too slowly; nothing was stored"}
 	return Outcome{Result: router.Result{Refused: []router.Refusal{refusal}}}
@@ -80,9 +81,10 @@ type asker struct {
 	invited chan struct{}
 }
 
-// Ask waits until a body of the given size is worth sending, and then gives an outcome that is Stored. Otherwise it
-// gives that of a write that is refused whole. The sender has been trying for as long as waited, and the one that has
-// tried longest goes first. If each question were answered by the luck of its moment, some batches would lose every draw.
+// Ask waits until a body of the given size is worth sending, and then returns an outcome that is
+// Stored. Otherwise it returns the outcome of a write that is refused whole. waited is how long the
+// sender has been trying, and the sender that has tried longest goes first, so that no batch is
+// refused for ever by bad luck.
 func (q *Queue) Ask(ctx context.Context, bytes int, waited time.Duration) Outcome {
 	outcome := Outcome{arrived: elapsed(), bytes: bytes}
 	reason, detail := q.router.Prospect()
@@ -105,7 +107,8 @@ func (q *Queue) Ask(ctx context.Context, bytes int, waited time.Duration) Outcom
 	defer q.mu.Unlock()
 	if i := slices.Index(q.askers, a); i >= 0 {
 		q.askers = slices.Delete(q.askers, i, i+1)
-		// Those before it may have been invited and sent nothing.
+		// It is refused only if the router was busy meanwhile. The askers before it may
+		// have been invited and sent nothing.
 		if q.busyAt >= outcome.arrived {
 			outcome.Result = q.router.Shed(point.Overloaded, cmp.Or(detail, routerBehind))
 		}

@@ -27,8 +27,9 @@ const (
 	misjudged = 4
 	// usageHalfLife is how quickly the queue forgets what a sender has used.
 	usageHalfLife = time.Second
-	// A sender that uses less than a modestShare of what is typical needs no credit: it is not what the stores are short
-	// of, and the router shares each group fairly. What is typical is judged by the last typicalOver of cost.
+	// A sender that uses less than one part in modestShare of what is typical needs no credit: it does
+	// not cause the stores' overload, and the router shares each group fairly. What is typical is
+	// averaged over the last typicalOver of cost.
 	modestShare, typicalOver = 8, 16 << 20
 	// workerShare is the cost that is worth waking another processor for.
 	workerShare = 256 << 10
@@ -69,7 +70,8 @@ func (s *Sender) charge(cost int64, now time.Duration) int64 {
 	return int64(s.used)
 }
 
-// A Write is a whole body with its format. The queue owns it from Offer until it calls Done.
+// A Write is a whole body with its format. The queue owns it from Offer until the queue
+// calls Done.
 type Write struct {
 	Body
 	Format
@@ -86,9 +88,10 @@ type Write struct {
 
 // Queue hands writes to a router as fast as its processors and its credit allow.
 //
-// The sender that has lately offered least goes first. So one that asks for less than an equal share does not wait for
-// those that ask for more, and under overload it is the greedy whose writes grow old and are refused. Bodies of over
-// usualBody have a line of their own, since one of them can take a processor for longer than a collector should wait.
+// The sender that has lately offered least goes first. So a sender that asks for less than an equal
+// share does not wait for those that ask for more, and under overload the heaviest senders' writes
+// time out and are refused. Bodies of over usualBody wait in a separate line, since one of them can
+// take a processor for longer than a collector should wait.
 type Queue struct {
 	router Router
 	pace   pace
@@ -146,7 +149,8 @@ func (q *Queue) pushLocked(w *Write) {
 	if w.cost > usualBody {
 		l = &q.lines[large]
 	}
-	// Its own cost counts only in part, or a sender of large bodies would get nothing while small ones overload the router.
+	// The write's own cost counts only in part, or a sender of large bodies would get nothing while
+	// small ones overload the router.
 	w.turn = w.Sender.charge(w.cost+requestCost, w.arrived) - w.cost*3/4
 	q.typicalTurn += (w.turn - q.typicalTurn) * min(w.cost, typicalOver) / typicalOver
 	heap.Push(&l.waiting, w)
@@ -213,7 +217,8 @@ func (q *Queue) work(which int) {
 		}
 		cost = w.cost + requestCost
 		q.serve(which, w)
-		// The answers of the stores must not wait for a worker that always has more to do.
+		// A worker that always has more to do yields now and then, so that the stores'
+		// answers are handled.
 		unbroken += cost
 		if unbroken > usualBody/2 {
 			unbroken = 0
@@ -277,8 +282,9 @@ func (q *Queue) serve(which int, w *Write) {
 	body.Release()
 }
 
-// weigh decompresses a write, makes its sender pay what it really costs, and reports whether to submit it now. A sender
-// that opens a new connection for each write never pays, so one that costs far more than its guess is queued again.
+// weigh decompresses a write, charges its sender the real cost, and reports whether to submit it
+// now. A sender that opens a new connection for each write escapes the charge, so a write that
+// costs far more than was guessed is queued again.
 func (q *Queue) weigh(which int, w *Write) bool {
 	var fault *Fault
 	var cost int64
@@ -307,7 +313,8 @@ func (q *Queue) weigh(which int, w *Write) bool {
 	return fault == nil && !again
 }
 
-// charge puts a write's cost in the place of what was guessed, and may queue it again.
+// charge replaces a write's guessed cost with the real one, and queues the write again
+// if again is set.
 func (q *Queue) charge(w *Write, cost int64, again bool) {
 	if cost == w.cost && !again {
 		return
@@ -324,7 +331,7 @@ func (q *Queue) charge(w *Write, cost int64, again bool) {
 	q.staffLocked()
 }
 
-// NextSending is the router's.
+// NextSending returns the router's NextSending.
 func (q *Queue) NextSending() (until, step time.Duration) { return q.router.NextSending() }
 
 // Waiting returns how many writes wait for their turn.

@@ -14,15 +14,18 @@ const (
 	// Small buffers are granted up to maxGrantedSmall in all, those of over usualBody up to maxGrantedLarge, and the rest
 	// up to maxGranted. So larger uploads always leave room for smaller ones.
 	maxGrantedLarge, maxGranted, maxGrantedSmall = 192 << 20, 256 << 20, 384 << 20
-	// An upload may hold trustFactor times what it has sent. It has stalled if it has not filled that share of its
-	// buffer, or of a usualBody, within stallAfter, and then loses its memory to an upload that needs it.
+	// An upload's buffer may be trustFactor times what it has sent. The upload has stalled if, within
+	// stallAfter, it has not filled one part in trustFactor of its buffer, or of a usualBody if that is
+	// smaller. It then loses its memory to an upload that needs it.
 	trustFactor = 16
 	stallAfter  = 500 * time.Millisecond
-	// A collector on a slow link may look stalled, so a large upload displaces a usual one that still gets bytes only after
-	// deadAfter. One that will end within its time makes progress more often.
+	// A collector on a slow link may look stalled. So a large upload displaces a usual one that still
+	// gets bytes only after deadAfter. An upload that will end in time makes progress more often than
+	// that.
 	deadAfter = 4 * time.Second
-	// An upload of usual size that waits for memory has not stalled. The excuse ends after maxMemoryWait, since all
-	// that hold some may be waiting for more. A large one is excused while another large one moves.
+	// An upload of usual size that waits for memory does not count as stalled, for up to maxMemoryWait.
+	// That limit breaks a deadlock in which all that hold memory wait for more. A large upload that
+	// waits does not count as stalled while another large one makes progress.
 	maxMemoryWait = 4 * time.Second
 )
 
@@ -30,7 +33,8 @@ const (
 type Memory struct {
 	mu                    sync.Mutex
 	granted, grantedLarge int
-	// grants has the usual ones and the large ones, each with the one that has gone longest without progress first.
+	// grants has one list for usual uploads and one for large ones. Each starts with the upload that
+	// has gone longest without progress.
 	grants       [2]list.List
 	largeMovedAt atomic.Int64 // when a large upload last made progress
 }
@@ -63,8 +67,8 @@ func (m *Memory) resize(g *grant, bytes, limit int) bool {
 	return true
 }
 
-// stalled returns the stalled grant of a line, other than g, that has gone longest without progress, or nil. If it is to
-// spare the slow, it passes over those that still get bytes.
+// stalled returns the stalled grant of a line, other than g, that has gone longest without
+// progress, or nil. With spareSlow, it skips those that still get bytes, until deadAfter.
 func (m *Memory) stalled(line int, g *grant, spareSlow bool) *grant {
 	now := elapsed()
 	for place := m.grants[line].Front(); place != nil; place = place.Next() {
@@ -213,7 +217,8 @@ func (u *Upload) Filled(n int) {
 	}
 }
 
-// Excuse says that the reader, and not the sender, is what holds the upload up.
+// Excuse records that the reader, and not the sender, is holding the upload up,
+// so that it does not count as stalled.
 func (u *Upload) Excuse(now time.Duration) {
 	if u.grant != nil && now-u.excused > stallAfter/4 {
 		u.excused = now

@@ -43,8 +43,9 @@ func (l *Log) tidy() {
 	}
 }
 
-// discard makes keep the first segment. An empty file records that in its name, which tells a released segment
-// from a lost one and needs no room on a full disk. It reports false if the log can go no further.
+// discard makes keep the first segment. It records that in the name of an empty file, which tells a
+// released segment from a lost one and needs no room on a full disk. It returns false if the log
+// can go no further.
 func (l *Log) discard(first, keep uint64) bool {
 	fs := l.cfg.FS
 	marker, err := fs.Create(l.path(fmt.Sprintf(startName, keep)))

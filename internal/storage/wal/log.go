@@ -63,7 +63,8 @@ type Config struct {
 	Completed func()
 	// SegmentBytes is the size at which a segment ends. Zero means the default.
 	SegmentBytes int
-	// Linked, if set, reports whether a segment's file may have another name. No file is then used again.
+	// Linked, if set, reports whether a segment's file may have another hard link. If so, no file is
+	// reused.
 	Linked func() bool
 }
 
@@ -92,7 +93,8 @@ type Log struct {
 	// progressed is when the writer last got a sync done.
 	progressed time.Duration
 	lastSync   atomic.Int64
-	// Segments below released may go, but not those from durable on: it has the newest synced copy of the notes.
+	// Segments below released may be removed, but not those from durable on, since that segment has the
+	// newest synced copy of the notes.
 	released, durable uint64
 	closed            bool
 }
@@ -229,7 +231,7 @@ func (l *Log) Backlog() (bytes int64, oldest time.Duration) {
 	return bytes, oldest
 }
 
-// Stalled returns for how long a write has been due while no sync has ended.
+// Stalled returns how long a write has been due without any sync finishing.
 func (l *Log) Stalled() time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()

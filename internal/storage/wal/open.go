@@ -190,8 +190,8 @@ func (r *recovery) readAround(s *segment, from, to int) error {
 	return nil
 }
 
-// confirmBad tells bad sectors from a disk that fails for a while, whose log may be whole: a sector stays unreadable while
-// another can be read. It leaves zeros in their place.
+// confirmBad tells bad sectors from a disk that fails for a while, whose log may be whole. A sector
+// is bad if it stays unreadable while another can be read. It fills the bad ones with zeros.
 func (r *recovery) confirmBad(s *segment) error {
 	if len(r.bad) == 0 {
 		return nil
@@ -210,7 +210,8 @@ func (r *recovery) confirmBad(s *segment) error {
 	return nil
 }
 
-// loadWhole is load for a log that has to be intact. A bad sector at its end could not be told from a torn write.
+// loadWhole is load for a log that has to be intact. It fails on any bad sector, since one at the
+// log's end could not be told from a torn write.
 func (r *recovery) loadWhole(s *segment) error {
 	err := r.load(s)
 	if err == nil && len(r.bad) > 0 {

@@ -67,7 +67,8 @@ func (l *Log) await(b *batch, done func()) {
 
 // hurry has a batch synced after the delay at the latest.
 func (l *Log) hurry(b *batch, delay time.Duration) {
-	// Delays that end at one moment are worked out at different ones, so they differ a little.
+	// Delays that aim at the same moment are computed at different times and differ a little,
+	// so a small gain does not wake the writer.
 	if due := l.cfg.Runtime.Elapsed() + delay; due+delay/8 < b.due {
 		b.due = due
 		l.wakeWriter.Notify()

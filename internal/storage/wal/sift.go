@@ -7,9 +7,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 )
 
-// Sift reads every intact record of the log in dir, which may be damaged, and changes nothing. It calls replay as
-// Open does, damage at each place where records may be missing, and refused with each segment that has a sector which the device
-// does not give. It returns the newest readable notes.
+// Sift reads every intact record of the log in dir, which may be damaged, and changes nothing. It
+// calls replay as Open does, damage at each place where records may be missing, and refused for
+// each segment with an unreadable sector. It returns the newest readable notes.
 func Sift(fs disk.FS, dir string, replay func(Entry, Position), damage func(), refused func(segment string)) (map[string][]byte, error) {
 	r := recovery{Log: &Log{cfg: Config{FS: fs, Dir: dir}, notes: map[string][]byte{}}, replay: replay}
 	_, found, err := r.list()
@@ -31,7 +31,8 @@ func Sift(fs disk.FS, dir string, replay func(Entry, Position), damage func(), r
 	return r.notes, nil
 }
 
-// Readable reports whether the device gives all of a segment, when it is read as Sift reads it.
+// Readable reports whether every sector of a segment can be read, in the way that Sift reads
+// it.
 func Readable(fs disk.FS, dir, name string) bool {
 	r := recovery{Log: &Log{cfg: Config{FS: fs, Dir: dir}}}
 	_, found, _ := r.list()

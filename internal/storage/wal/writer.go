@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// confirmDelay is how long the log rests before it writes an empty batch after the last real one. Damage to
-	// a batch is told from a torn write by the batch that follows it.
+	// confirmDelay is how long the log stays idle before it writes an empty batch after the last real
+	// one. Only a later batch can show that damage to a batch is not a torn write.
 	confirmDelay = 2 * time.Second
 	// retryPause follows a write that failed, as on a full disk.
 	retryPause = 100 * time.Millisecond
@@ -167,8 +167,8 @@ func (l *Log) syncDir() bool {
 	return l.survive(err)
 }
 
-// survive reports whether a sync succeeded. One that failed is never repeated, since the kernel may have
-// dropped the bytes and would then report success.
+// survive reports whether a sync succeeded, and calls Fatal if not. A failed sync is never
+// repeated, since the kernel may have dropped the bytes and would then report success.
 func (l *Log) survive(syncErr error) bool {
 	if syncErr != nil {
 		l.cfg.Fatal(fmt.Errorf("cannot sync the log in %s: %w", l.cfg.Dir, syncErr))

@@ -57,7 +57,7 @@ func NewKeeper(last cluster.Clock, now time.Duration) Keeper {
 	return Keeper{state: last, origin: last.Time - int64(now), founded: last.Time != 0, inherited: last.Followed, readAt: now}
 }
 
-// StartNoLaterThan bounds the time that a new cluster takes from the clocks, given another witness of the present.
+// StartNoLaterThan bounds the time that a new cluster takes from the clocks, given another reading of the present.
 func (k *Keeper) StartNoLaterThan(t int64, now time.Duration) { k.latestStart = t - int64(now) }
 
 func (k *Keeper) time(now time.Duration) int64 { return k.origin + int64(now) }

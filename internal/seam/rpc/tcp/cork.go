@@ -27,8 +27,9 @@ func newCork(conn net.Conn) *cork {
 	return &cork{Conn: conn, raw: raw}
 }
 
-// transfer reads or writes a socket that does not block. It does not tell the runtime, which would wake its
-// monitor thread for each call of a process that was idle. That costs more than a small message does.
+// transfer reads or writes a non-blocking socket with a raw system call. An ordinary one would wake
+// the runtime's monitor thread each time in an idle process, which costs more than a small message
+// does.
 func transfer(call, fd uintptr, p []byte) (int, syscall.Errno) {
 	for {
 		n, _, errno := syscall.RawSyscall(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))

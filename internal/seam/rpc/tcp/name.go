@@ -9,9 +9,10 @@ import (
 
 const namePause = 250 * time.Millisecond
 
-// AwaitName returns once the advertised name is likely to lead every peer here. That is at once if it leads this process
-// here at the first try. Otherwise the first call to arrive shows that the name has changed, and other caches get
-// cached to follow. It gives up after limit, since some networks let no node call itself.
+// AwaitName returns once the advertised name is likely to lead every peer to this node. It returns
+// at once if this process reaches itself by that name at the first try. Otherwise it waits for a
+// call to arrive, which shows that the name has changed, and then for the time cached, so that
+// other caches expire. It gives up after limit, since some networks let no node call itself.
 func (n *Network) AwaitName(cached, limit time.Duration) {
 	if host, _, _ := net.SplitHostPort(n.addr); net.ParseIP(host) != nil {
 		return

@@ -40,7 +40,8 @@ func (n *Network) lookUp(host string) ([]string, error) {
 	return addrs, err
 }
 
-// complain logs a warning, unless it has lately logged the same one of any peer.
+// complain logs a warning, unless it has lately logged the same message about
+// any peer.
 func (n *Network) complain(message string, details ...any) {
 	const pause = 10 * time.Second
 	if last, ok := n.complaints.Load(message); !ok || time.Since(last.(time.Time)) > pause {

@@ -16,7 +16,8 @@ type strangers struct {
 	conns []net.Conn // oldest first
 }
 
-// strangerLimit is a sixteenth of the open files, within reason.
+// strangerLimit returns a sixteenth of the limit on open files, from 16 to
+// 4,096.
 func strangerLimit() int {
 	var files syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // it cannot fail for this resource

@@ -18,7 +18,8 @@ func (n *Network) identify(conn net.Conn, from string) (*rpc.Sender, error) {
 		return nil, nil
 	}
 	certificate := secure.ConnectionState().PeerCertificates[0]
-	// A peer's connection replaces the others of its address, so it must not claim another host's.
+	// A peer's connection replaces the others from its address, so it must not advertise another
+	// host's.
 	host, _, _ := net.SplitHostPort(from)
 	if err := certificate.VerifyHostname(host); err != nil {
 		return nil, fmt.Errorf("the peer advertises an address that is not its own: %w", err)

@@ -10,20 +10,20 @@ import (
 // condition on another object, and other services ignore it.
 const WitnessHeader = "X-Wattshed-Witness"
 
-type witnessKey struct{}
+type requiredKey struct{}
 
 // DeleteBeside implements Witnessing.
-func (s *S3) DeleteBeside(name, witness string) error {
+func (s *S3) DeleteBeside(name, required string) error {
 	ctx, cancel := callContext()
 	defer cancel()
-	return s.describe("delete", name, s.removeWithin(context.WithValue(ctx, witnessKey{}, s.folder+witness), name, ""))
+	return s.describe("delete", name, s.removeWithin(context.WithValue(ctx, requiredKey{}, s.folder+required), name, ""))
 }
 
-// witnessed adds that header, since the library has no option for it.
-type witnessed struct{ http.RoundTripper }
+// withRequired adds WitnessHeader, since the library has no option for it.
+type withRequired struct{ http.RoundTripper }
 
-func (w witnessed) RoundTrip(r *http.Request) (*http.Response, error) {
-	if key, ok := r.Context().Value(witnessKey{}).(string); ok {
+func (w withRequired) RoundTrip(r *http.Request) (*http.Response, error) {
+	if key, ok := r.Context().Value(requiredKey{}).(string); ok {
 		r = r.Clone(r.Context())
 		r.Header.Set(WitnessHeader, url.QueryEscape(key))
 	}
