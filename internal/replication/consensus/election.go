@@ -101,7 +101,7 @@ func (r *Replica) changeRole(ready raft.Ready) {
 		r.election.candidacies = 0
 	}
 	if r.leading && !was {
-		r.logger.Info("leading", "term", r.hard.Term)
+		r.logger.Info("leading", "term", r.hard.Term, "rebuilt_at", r.note.RebuiltAt)
 		r.termStart, r.changes.ledAt = 0, r.ticks
 		r.beginLeadership(ready)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
@@ -32,10 +33,13 @@ func (e eventHandler) Handle(ctx context.Context, record slog.Record) error {
 	if !e.process.Alive() {
 		return nil
 	}
-	for attr := range record.Attrs {
-		if record.Message == "leading" && attr.Key == "term" {
-			e.site.noteElection(e.host, e.group, attr.Value.String())
+	if record.Message == "leading" {
+		// A rebuilt group has other members, and counts its terms apart from those that it replaces.
+		var term []string
+		for attr := range record.Attrs {
+			term = append(term, attr.Value.String())
 		}
+		e.site.noteElection(e.host, e.group, strings.Join(term, "/"))
 	}
 	if e.host.events++; e.site.onEvent != nil {
 		e.site.onEvent(e.host)
