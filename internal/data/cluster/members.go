@@ -98,7 +98,7 @@ type Group struct {
 type Member struct {
 	Replica uint64 // its Raft id, never used again
 	Node    string
-	Disk    uint64 // 0 once the replica has been set aside, though its disk goes on
+	Disk    uint64 // 0 once the replica has been set aside on a disk that keeps its identity
 	Leaving bool   // it is to be removed once its replacement votes
 	Away    bool   `json:",omitempty"` // it is leaving only because its node stayed away
 	Since   uint64 // the revision at which it joined or, if it is leaving, began to

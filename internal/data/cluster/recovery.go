@@ -51,7 +51,7 @@ type Missing struct {
 type SetAside struct {
 	Node   string           `json:"node"`
 	Group  timeline.GroupID `json:"group"`
-	Folder string           `json:"folder"` // within the node's
+	Folder string           `json:"folder"` // relative to the node's folder
 	Reason string           `json:"reason"`
 	// Surplus is set if the copy is known to hold something that its group lacks.
 	Surplus  bool `json:"surplus"`

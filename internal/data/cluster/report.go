@@ -42,7 +42,7 @@ type AsideReport struct {
 	// Sound is set unless the copy is known to have lost or forgotten entries, and Whole if it also voted.
 	Sound, Whole                bool
 	LastTerm, LastIndex, Commit uint64
-	Reign                       uint64 // that made the entry at LastIndex
+	Reign                       uint64 // the id of the leadership that made the entry at LastIndex
 	// HoleEnd is set if the copy would be whole but for a hole: entries of that leadership above
 	// LastIndex and up to HoleEnd. It has the entries after the hole, up to End.
 	HoleEnd, End uint64
@@ -88,7 +88,7 @@ type ReplicaReport struct {
 	Votes               bool
 	Voters, Learners    []uint64 // as far as it knows, unless it is CaughtUp
 	Outgoing            []uint64 // likewise the former voters, while an exchange needs most of them too
-	Reign               uint64   // that made the end of its log, unless it is CaughtUp
+	Reign               uint64   // the id of the leadership that made its last entry, unless it is CaughtUp
 	Floor               int64    // its open window takes no point below this
 	Final               int64    // it holds every point that its group ever stores below this
 	Meters              int64

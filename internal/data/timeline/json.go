@@ -39,7 +39,7 @@ func WriteJSON(w io.Writer, rest any, schemes []Scheme) error {
 // JSONBytes returns how much WriteJSON writes.
 func JSONBytes(rest any, schemes []Scheme) int {
 	var count counter
-	_ = WriteJSON(&count, rest, schemes) // it fails alike when it is called in earnest
+	_ = WriteJSON(&count, rest, schemes) // the real write reports the same error
 	return int(count)
 }
 

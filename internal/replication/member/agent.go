@@ -50,7 +50,7 @@ type Agent struct {
 	adoptMu   sync.Mutex
 	renewed   time.Duration // when control was last seen to raise its horizon
 	extended  time.Duration // when the view's own horizon last rose, by pledges or not; 0 until it has
-	pulses    int           // how often that was a while after the time before
+	pulses    int           // how many renewals came at least half a pulse after the one before
 	pulsed    bool          // its last rise came from control at work, and not from some node's disk
 	current   bool          // the horizon has been seen ahead of the present
 	reckoning reckoning

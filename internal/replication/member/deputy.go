@@ -43,7 +43,7 @@ func (s section) untilBeat(now int64) time.Duration {
 type deputies struct {
 	mu      sync.Mutex
 	section section
-	failed  string // a deputy that has not done its job since
+	failed  string // a deputy that has failed, and not worked since
 	peer    string // a peer that passes the view on in the deputy's place, while the node's reports reach no leader
 	bundle  []*rpc.Request
 }

@@ -99,7 +99,7 @@ func (a *Agent) confirm() error {
 	err := a.CallLeader(cluster.ControlGroup, freshTimeout, func(addr string, timeout time.Duration) (err error) {
 		have := a.View().Position()
 		if have.Cluster == "" {
-			return ErrNotFormed // which cluster is this node's is for followLoop to find
+			return ErrNotFormed // only followLoop may choose the node's cluster
 		}
 		leader = addr
 		confirmed, err = rpc.CallJSON[Delivery](a.Endpoint, addr, rpc.KindFreshView, timeout, have)

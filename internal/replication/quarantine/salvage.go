@@ -29,7 +29,7 @@ type Surplus struct {
 	State []byte
 	// InCheckpoint is set if the checkpoint itself holds some of the surplus.
 	InCheckpoint bool
-	Parting      durable.Floors // hold for all of it
+	Parting      durable.Floors // floors that hold for all of the surplus
 	Floor        int64          // the group's, below which its log takes no point
 	// LeaveOut is told of each damaged file that the salvage does without.
 	LeaveOut func(*disk.CorruptError)

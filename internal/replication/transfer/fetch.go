@@ -91,7 +91,7 @@ func (f Fetcher) fetchFrom(source Source, name string, terms Terms) error {
 	}
 	got, err := w.Seal()
 	if err == nil && got != name {
-		_ = f.FS.Remove(path.Join(f.Dir, got)) // no checkpoint names it, so the next opening does otherwise
+		_ = f.FS.Remove(path.Join(f.Dir, got)) // if this fails, the next opening removes it, since no checkpoint names it
 		return source.Reject(name)
 	}
 	return err

@@ -31,7 +31,7 @@ func (l *leader) token(req cluster.TokenRequest) (none, error) {
 		case token.Expires != 0 && token.Expires <= now:
 			return rpc.Errorf(rpc.Invalid, "the token would have expired already")
 		default:
-			token.Created = max(l.rt.Now(), now) // one that seemed older would escape a revocation by age
+			token.Created = max(l.rt.Now(), now) // a token that seemed older would escape a revocation by age
 			tokens = append(slices.Clip(tokens), token)
 		}
 		d.revise()

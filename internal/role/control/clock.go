@@ -124,7 +124,7 @@ func (l *leader) acceptClocks(none) (none, error) {
 // may never be retired.
 func electorate(view *cluster.View) (count int) {
 	routed := slices.ContainsFunc(view.Routers(), func(n *cluster.Node) bool { return !n.Down })
-	lead := 0 // of the stores that are up over those that are missed
+	lead := 0 // the stores that are up, less those that are down and hold a replica
 	for _, n := range view.Nodes {
 		if n.Has(cluster.Store) && !n.Down {
 			lead++

@@ -8,11 +8,11 @@ import (
 
 // This file decides whether the copies of a group that is rebuilt hold all that it ever acknowledged.
 
-// gap returns the loss that rebuilding the group may cause. Its Needed is 0 if there is none. Any
+// knownLoss returns the loss that rebuilding the group may cause. Its Needed is 0 if there is none. Any
 // half of the members overlaps every majority, so whole copies of half of them hold all that was
 // acknowledged. An operator who goes on from sound copies of fewer has given up on the others, so a
 // loss is then declared only on evidence.
-func (w wreck) gap() cluster.Gap {
+func (w wreck) knownLoss() cluster.Gap {
 	gap := cluster.Gap{From: w.heir.Final}
 	for _, m := range w.group.Members {
 		if m.Replica != w.heir.Replica || !w.heir.Whole {

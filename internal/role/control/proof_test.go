@@ -44,14 +44,14 @@ func TestAGapClosesByItselfOnlyIfTheCopiesHoldEverythingBetweenThem(t *testing.T
 			report.Name, reports[node], group.Members = node, report, append(group.Members, cluster.Member{Node: node, Replica: id})
 		}
 		w := assess(&cluster.View{}, group, reports)
-		group.Gaps = []cluster.Gap{w.gap()}
+		group.Gaps = []cluster.Gap{w.knownLoss()}
 		for _, r := range append(w.running, w.aside...) {
 			if len(group.Gaps) == 0 {
 				t.Errorf("%s: the gap closed before %d was salvaged", name, r.ID)
 			}
 			r.Closes = []uint64{0}
 			if r.ID != w.heir.ID || !r.Sound {
-				closeGaps(&group, r)
+				closeLosses(&group, r)
 			}
 		}
 		if closed := len(group.Gaps) == 0; closed != c.closes {
@@ -76,8 +76,8 @@ func TestNoOneWaitsForAMemberThatItsOwnDiskHasForgotten(t *testing.T) {
 	} {
 		whole := cluster.AsideReport{ID: 9, Group: 1, Replica: 1, Disk: 10, Sound: true, Whole: true, LastIndex: 5}
 		w := assess(&cluster.View{}, group, map[string]*cluster.Report{"s1": report(10, whole), "s3": c.third})
-		if declared := w.gap().Needed > 0; w.forgotten != c.forgotten || declared != (c.forgotten > 0) {
-			t.Errorf("%s: %d are forgotten, and the gap is %+v", name, w.forgotten, w.gap())
+		if declared := w.knownLoss().Needed > 0; w.forgotten != c.forgotten || declared != (c.forgotten > 0) {
+			t.Errorf("%s: %d are forgotten, and the gap is %+v", name, w.forgotten, w.knownLoss())
 		}
 	}
 }
@@ -96,7 +96,7 @@ func TestALeaverAndASuccessorThatHasVotedProveNothingBetweenThem(t *testing.T) {
 		for name, report := range reports {
 			report.Name = name
 		}
-		gap := assess(&cluster.View{}, group, reports).gap()
+		gap := assess(&cluster.View{}, group, reports).knownLoss()
 		if want := map[bool]int64{false: 1, true: 2}[voted]; gap.Needed != want || len(gap.Awaits) > 0 {
 			t.Errorf("the successor has voted: %v; the gap needs %d more copies, or those of %v", voted, gap.Needed, gap.Awaits)
 		}

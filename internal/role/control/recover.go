@@ -54,7 +54,7 @@ func (s *Service) serveRecover(_ string, req cluster.RecoverRequest) (plan clust
 		return plan, err
 	}
 	err = l.amend(func(d *draft) error {
-		plan.Lost, plan.SetAside = l.reviewGaps(d, req.AcceptLoss)
+		plan.Lost, plan.SetAside = l.reviewLosses(d, req.AcceptLoss)
 		return nil
 	})
 	return plan, err
@@ -193,7 +193,7 @@ type wreck struct {
 	reports        map[string]*cluster.Report
 	running, aside []relic
 	live           []cluster.ReplicaReport // of those that run
-	absent         []cluster.Member        // those that have nothing to show
+	absent         []cluster.Member        // the members with neither a replica nor a copy
 	forgotten      int                     // how many of those were on a disk that is back, and was set aside without them
 	heir           relic                   // its node is "" if there is no copy
 }
@@ -242,7 +242,7 @@ func (w wreck) lacksOnly(lost []string) bool {
 }
 
 // starting reports whether the group has just been founded or rebuilt, and most of its stores are
-// up but have not reported their replicas yet.
+// up, though some have not reported their replicas yet.
 func (w wreck) starting() bool {
 	g, ready := w.group, 0
 	for _, m := range g.Members {
@@ -290,7 +290,7 @@ func (w wreck) describe(view *cluster.View, recovered bool) cluster.Loss {
 	switch {
 	case w.heir.node == "":
 		loss.Effect = "No copy is left. The group starts again, empty, and reads of its past say that points are missing."
-	case w.gap().Needed > 0:
+	case w.knownLoss().Needed > 0:
 		loss.Effect = fmt.Sprintf("The copy on %s goes on. Points stamped from %s on may be missing, and reads of them say so; earlier ones are all there.", w.heir.node, from)
 	default:
 		loss.Effect = fmt.Sprintf("The copy on %s goes on. Points stamped from %s on that only the missing nodes had are lost; earlier ones are all there.", w.heir.node, from)
@@ -314,8 +314,8 @@ func (l *leader) rebuild(d *draft, w wreck) error {
 	g.Members[0].Disk = w.reports[home].Disk // its record may not show a new identity yet
 	g.Members[0].Inherits, g.Members[0].FencesFrom = w.heir.ID, horizon
 	// No scheme names a group before it is live, so until then it has nothing to lose.
-	if gap := w.gap(); gap.Needed > 0 && g.Live {
-		gap.ID, gap.Until = rebuildingGap(&g), bound
+	if gap := w.knownLoss(); gap.Needed > 0 && g.Live {
+		gap.ID, gap.Until = rebuildingLoss(&g), bound
 		switch {
 		case len(w.absent) == 0:
 			// The group took no point beyond the horizon that held when it lost its leader.
@@ -345,7 +345,7 @@ func (w wreck) successor(horizon int64) cluster.Group {
 	old, g := w.group, w.group
 	g.Members, g.Founders, g.Witnesses, g.RebuiltAt, g.RebuiltFrom = nil, nil, nil, max(horizon, old.RebuiltAt+1), w.heir.Final
 	if w.heir.node == "" && old.Live {
-		g.Origin = nil // its source may be long gone, and all of its past is declared
+		g.Origin = nil // its source may be long gone, and all of its past is declared lost
 	}
 	if old.AcceptedAt < old.ReckonedAt {
 		g.Closed = nil // the heir may lack what salvage had added, so those copies count again

@@ -52,7 +52,7 @@ func TestARebuiltGroupKeepsAllOfItsRecordButItsMembers(t *testing.T) {
 func TestColdHistoryThatComesBackBoundsNoLaterEcho(t *testing.T) {
 	gap := cluster.Gap{ID: 1, Until: 100, GivenUp: []uint64{3}}
 	g := cluster.Group{Gaps: []cluster.Gap{gap}}
-	if raiseGap(&g, cluster.Reclaimed{Loss: gap.ID, Below: 50}, &findings{}); g.Gaps[0].From != 50 || g.RebuiltFrom != 0 {
+	if narrowLoss(&g, cluster.Reclaimed{Loss: gap.ID, Below: 50}, &findings{}); g.Gaps[0].From != 50 || g.RebuiltFrom != 0 {
 		t.Errorf("the record is %+v", g)
 	}
 }

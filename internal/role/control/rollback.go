@@ -21,7 +21,7 @@ type assurance int
 
 const (
 	listening assurance = iota // for the nodes' first reports
-	timing                     // it has heard enough, and must renew the horizon before anything else
+	timing                     // the leader has heard enough, and must renew the horizon before anything else
 	assured
 )
 

@@ -70,7 +70,7 @@ func (l *leader) yieldLoop() {
 		}
 		l.log.Warn("another member is to lead control, since it hears nodes that this one does not", "member", heir.Name, "nodes", missed)
 		l.yieldedAt.Store(int64(l.rt.Elapsed()))
-		if waits { // for those very nodes, perhaps, and it can commit nothing until then
+		if waits { // it may be waiting for those very nodes, and can commit nothing until it hears them
 			l.replica.GiveWay(heir.Running.Replica)
 			continue
 		}

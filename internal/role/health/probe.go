@@ -50,7 +50,7 @@ type Probe struct {
 
 type probed struct {
 	id       timeline.GroupID
-	answered bool // ever
+	answered bool // the group has answered at least once
 	trouble
 }
 

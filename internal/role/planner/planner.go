@@ -48,7 +48,7 @@ type groupState struct {
 	short   spell         // how long most of its members have been down or without their disks
 	lost    spell         // how long the group has been unable to take writes
 	history history
-	leader  string               // the node that last reported so
+	leader  string               // the node that last reported that it leads
 	conf    []uint64             // its voters and learners
 	copies  map[string]copyState // by node
 

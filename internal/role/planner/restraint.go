@@ -55,7 +55,7 @@ func (w *weather) fade(now time.Duration) {
 // count takes the lines of a router between two of its reports.
 func (w *weather) count(now time.Duration, before, after cluster.Lines) {
 	if before == (cluster.Lines{}) || after.Stored < before.Stored || after.Refused < before.Refused {
-		return // it has only just started, or this planner has
+		return // the router or this planner has only just started
 	}
 	w.fade(now)
 	w.stored += float64(after.Stored - before.Stored)

@@ -90,7 +90,7 @@ type strain struct {
 
 	relieved   time.Duration // when it was last given relief, or took over another's leadership; 0 for never
 	yielded    int           // the leaderships that it has given up
-	yieldedFor lag           // the last time
+	yieldedFor lag           // why it last gave one up
 	returnWait time.Duration
 	shed       float64 // the part of an equal share that it is spared
 }

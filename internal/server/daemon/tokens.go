@@ -18,9 +18,9 @@ type standing int
 
 const (
 	undoubted standing = iota // this node's clock is before the expiry
-	unended                   // it is past that, and control's clocks are not known to be
-	ending                    // they are too, but may have only just jumped
-	ended                     // they have stayed so, or the token is unknown
+	unended                   // this node's clock is past the expiry, but control's clocks may not be
+	ending                    // control's clocks are past it too, but may have only just jumped
+	ended                     // the live time is past it, or the token is unknown
 )
 
 func grantOf(view *cluster.View, hash auth.Hash) (auth.Grant, standing) {

@@ -81,7 +81,7 @@ type Write struct {
 
 	arrived time.Duration
 	sent    int  // bytes, before decompression
-	weighed bool // the body is its text, and the cost no guess
+	weighed bool // the body has been decompressed, and its cost measured
 	cost    int64
 	turn    int64 // the lowest goes first
 }
@@ -104,7 +104,7 @@ type Queue struct {
 	typicalTurn int64
 	looking     bool // a timer will ask for room again
 	askers      []*asker
-	busyAt      time.Duration // when askers were last left waiting beside a lack of room or a queue
+	busyAt      time.Duration // when askers last had to wait while the router was busy
 }
 
 // The lines.

@@ -18,9 +18,9 @@ import (
 // until the nodes have acted.
 const closedKept = 32
 
-// promptEcho is a time too short for a group that was just rebuilt to lose
+// promptEvidence is a time too short for a group that was just rebuilt to lose
 // entries again.
-const promptEcho = 5 * time.Second
+const promptEvidence = 5 * time.Second
 
 // findings is what the nodes' reports say about the points of one group.
 type findings struct {
@@ -86,11 +86,11 @@ func (l *leader) recordCopies(d *draft) error {
 		g := old
 		g.Members, g.Gaps = slices.Clone(g.Members), slices.Clone(g.Gaps)
 		if g.ID != cluster.ControlGroup {
-			l.openGaps(&g, f, d.view)
+			l.declareLosses(&g, f, d.view)
 		}
 		for _, c := range f.copies {
 			unbind(&g, c, d.view)
-			closeGaps(&g, c)
+			closeLosses(&g, c)
 		}
 		if i := slices.IndexFunc(g.Gaps, func(gap cluster.Gap) bool { return gap.ID == leaders[g.ID].Disproves }); i >= 0 {
 			noteClosed(&g, g.Gaps[i].ID)
@@ -115,18 +115,18 @@ func bounded(shown cluster.Gap, g *cluster.Group, replica uint64, view *cluster.
 	if shown.Until != 0 {
 		return shown
 	}
-	prompt := replica == 0 && view.Clock.Horizon < g.RebuiltAt+int64(promptEcho)
+	prompt := replica == 0 && view.Clock.Horizon < g.RebuiltAt+int64(promptEvidence)
 	for _, gap := range g.Gaps {
-		if gap.ID == rebuildingGap(g) && gap.Until < g.RebuiltAt && (prompt || slices.Contains(gap.GivenUp, replica)) {
+		if gap.ID == rebuildingLoss(g) && gap.Until < g.RebuiltAt && (prompt || slices.Contains(gap.GivenUp, replica)) {
 			shown.Until = gap.Until
 		}
 	}
 	return shown
 }
 
-// rebuildingGap returns the id of the known loss from a group's last rebuilding, if there is
+// rebuildingLoss returns the id of the known loss from a group's last rebuilding, if there is
 // one.
-func rebuildingGap(g *cluster.Group) uint64 { return (uint64(g.RebuiltAt)+uint64(g.ID))<<1 | 1 }
+func rebuildingLoss(g *cluster.Group) uint64 { return (uint64(g.RebuiltAt)+uint64(g.ID))<<1 | 1 }
 
 // isVoid reports whether the group had no partition during a known loss. Such a loss covers no
 // points, and is never shown to an operator.
@@ -151,9 +151,9 @@ func (l *leader) pointsBelow(view *cluster.View) int64 {
 	return max(l.nextHorizon(), view.Clock.Horizon)
 }
 
-// openGaps declares the losses that are new, and gives an end time to those that
+// declareLosses declares the losses that are new, and gives an end time to those that
 // can no longer grow.
-func (l *leader) openGaps(g *cluster.Group, f *findings, view *cluster.View) {
+func (l *leader) declareLosses(g *cluster.Group, f *findings, view *cluster.View) {
 	horizon, routerIsSilent := l.pointsBelow(view), l.routerIsSilent(view)
 	for i := range g.Gaps {
 		if g.Gaps[i].Until == timeline.Open && !routerIsSilent {
@@ -172,18 +172,18 @@ func (l *leader) openGaps(g *cluster.Group, f *findings, view *cluster.View) {
 			// This known loss covers those entries from now on. Later entries of that history get a known loss
 			// of their own.
 			noteSettled(g, cluster.Settlement{Stamp: gap.Shown})
-		case gap.Until != 0: // it is known more closely
+		case gap.Until != 0: // the report has closer bounds
 			g.Gaps[i].From, g.Gaps[i].Until = gap.From, gap.Until
 		}
 	}
 	for _, notice := range f.reclaimed {
-		raiseGap(g, notice, f)
+		narrowLoss(g, notice, f)
 	}
 }
 
-// raiseGap moves the start of a known loss forward to where the group's leader says. A loss that a
+// narrowLoss moves the start of a known loss forward to where the group's leader says. A loss that a
 // copy has shown is left alone, since the copy's own reports bound it.
-func raiseGap(g *cluster.Group, raised cluster.Reclaimed, f *findings) {
+func narrowLoss(g *cluster.Group, raised cluster.Reclaimed, f *findings) {
 	i := slices.IndexFunc(g.Gaps, func(gap cluster.Gap) bool { return gap.ID == raised.Loss })
 	if i >= 0 && !slices.ContainsFunc(f.copies, func(c relic) bool { return c.ID == raised.Loss && c.Differs() }) {
 		g.Gaps[i].From = max(g.Gaps[i].From, min(raised.Below, g.Gaps[i].Until-1))
@@ -196,9 +196,9 @@ func (l *leader) declare(g *cluster.Group, gap cluster.Gap) {
 	g.ReckonedAt = max(l.nextHorizon(), g.ReckonedAt+1)
 }
 
-// closeGaps counts a fully salvaged copy toward each known loss that it names, and closes
+// closeLosses counts a fully salvaged copy toward each known loss that it names, and closes
 // those that need no more copies.
-func closeGaps(g *cluster.Group, c relic) {
+func closeLosses(g *cluster.Group, c relic) {
 	for _, id := range c.Closes {
 		i := slices.IndexFunc(g.Gaps, func(gap cluster.Gap) bool { return gap.ID == id })
 		if i < 0 || g.Gaps[i].Strayed {
@@ -233,10 +233,10 @@ func noteClosed(g *cluster.Group, id uint64) {
 	}
 }
 
-// reviewGaps lists what is known to be missing, and the copies that are set aside. If accept is
+// reviewLosses lists what is known to be missing, and the copies that are set aside. If accept is
 // set, it also drafts the closing of every known loss, and the release of the copies that were kept
 // for them.
-func (l *leader) reviewGaps(d *draft, accept bool) (lost []cluster.Missing, aside []cluster.SetAside) {
+func (l *leader) reviewLosses(d *draft, accept bool) (lost []cluster.Missing, aside []cluster.SetAside) {
 	reports := l.fresh(downAfter)
 	leaders := leadersOf(reports)
 	for _, g := range d.view.Groups {
@@ -284,9 +284,9 @@ func missingOf(view *cluster.View, g *cluster.Group, accepted bool) (lost []clus
 	return lost
 }
 
-// gapProblems returns the status problem for the known losses, if there are
+// lossProblems returns the status problem for the known losses, if there are
 // any.
-func gapProblems(view *cluster.View) []cluster.Problem {
+func lossProblems(view *cluster.View) []cluster.Problem {
 	lost := view.Lost(point.Selector{To: math.MaxInt64})
 	if len(lost) == 0 {
 		return nil
