@@ -137,8 +137,10 @@ func (r *Rows) parseRow() {
 			row.End = time.Unix(0, s.integer())
 		case "count":
 			row.Count = s.integer()
+		case "posted", "edit":
+			r.parseFeedKey(key)
 		default:
-			r.parseOther(key)
+			row.Fields = append(row.Fields, parseField(s, r.intern(key)))
 		}
 		if !s.take(',') {
 			break
@@ -147,15 +149,15 @@ func (r *Rows) parseRow() {
 	s.expect('}')
 }
 
-// parseOther reads a field, or one of the keys that only the change feed has. A field of that name has a suffix there.
-func (r *Rows) parseOther(key []byte) {
+// parseFeedKey reads one of the change feed's own keys, which in any other answer names a field.
+func (r *Rows) parseFeedKey(key []byte) {
 	switch {
-	case r.feed && string(key) == "posted":
+	case !r.feed:
+		r.row.Fields = append(r.row.Fields, parseField(&r.scan, r.intern(key)))
+	case string(key) == "posted":
 		r.row.Posted = time.Unix(0, r.scan.integer())
-	case r.feed && string(key) == "edit":
-		r.scan.number()
 	default:
-		r.row.Fields = append(r.row.Fields, parseField(&r.scan, r.intern(bytes.TrimSuffix(key, []byte(".value")))))
+		r.scan.number()
 	}
 }
 
@@ -189,6 +191,10 @@ func (r *Rows) intern(name []byte) string {
 		if known == string(name) {
 			return known
 		}
+	}
+	// The change feed adds this suffix to a field that has the name of one of its own keys.
+	if bare, suffixed := bytes.CutSuffix(name, []byte(".value")); suffixed {
+		return r.intern(bare)
 	}
 	r.names = append(r.names, string(name))
 	return r.names[len(r.names)-1]
