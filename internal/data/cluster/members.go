@@ -80,6 +80,8 @@ type Group struct {
 
 	// RebuiltAt is when the group was last made again, from one copy or from none, or 0.
 	RebuiltAt int64 `json:",omitempty"`
+	// EmptyAt is the RebuiltAt of the last rebuilding before the group was live, or 0. No replica from before that had a point.
+	EmptyAt int64 `json:",omitempty"`
 	// RebuiltFrom is a time below which no rebuilding has lost a point. Losses that were accepted
 	// before the last rebuilding do not count.
 	RebuiltFrom int64 `json:",omitempty"`

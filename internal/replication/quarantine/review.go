@@ -98,6 +98,9 @@ func Review(c Case) (Verdict, Salvaging) {
 
 // inLog reports whether the group needs no salvage to have all that it needs of the copy.
 func (c *Case) inLog(quiet bool) bool {
+	if c.Replica.RebuiltAt < c.Group.EmptyAt {
+		return true
+	}
 	// Every node has the view, so control can miss nothing of a copy but the archive of schemes. A
 	// checkpoint with only one file has no archive.
 	return c.Account.holds(c.last()) || c.Group.ID == cluster.ControlGroup && (quiet || len(c.Replica.Checkpoint.Files) <= 1)

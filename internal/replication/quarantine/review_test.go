@@ -46,6 +46,7 @@ func weak(c *Case)       { c.Account.Voters = 2 }
 func diskFull(c *Case)   { c.DiskFull = true }
 func stillNamed(c *Case) { c.Group.Members[2].Replica = replicaID }
 func rebuilt(c *Case)    { c.Group.RebuiltAt = 5 }
+func neverLive(c *Case)  { c.Group.RebuiltAt, c.Group.EmptyAt = 5, 5 }
 func accepted(c *Case)   { c.Group.Closed = []uint64{copyID} }
 func settled(c *Case)    { c.Group.Settled = []cluster.Settlement{{Stamp: lastOwn, After: 40}} }
 func running(c *Case)    { c.Salvaging.state = beingSalvaged }
@@ -91,6 +92,7 @@ func TestVerdictsOnACopy(t *testing.T) {
 		"and a rebuilding awaits it":      {aCase(committed, holed, declared, awaited), Verdict{State: Lacking, Loss: open, Closes: []uint64{otherLoss}}},
 		"the group was rebuilt since":     {aCase(committed, whole, declared, rebuilt), Verdict{State: Lacking, Loss: open, Salvage: true}},
 
+		"it had no points by then":      {aCase(committed, neverLive), Verdict{State: Held, MayGo: true}},
 		"the loss is accepted at once":  {aCase(committed, accepted), Verdict{State: Accepted, Salvage: true}},
 		"after salvage met damage":      {aCase(committed, accepted, failed), Verdict{State: Accepted, MayGo: true}},
 		"after salvage had to wait":     {aCase(committed, accepted, putOff), Verdict{State: Accepted, Salvage: true}},

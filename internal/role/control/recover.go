@@ -353,6 +353,9 @@ func (w wreck) successor(horizon int64) cluster.Group {
 	if old.RebuiltAt > old.AcceptedAt {
 		g.RebuiltFrom = min(g.RebuiltFrom, old.RebuiltFrom)
 	}
+	if !old.Live {
+		g.EmptyAt = g.RebuiltAt
+	}
 	return g
 }
 

@@ -32,7 +32,7 @@ func TestOnlyAGroupWhoseVotersCannotElectIsRebuilt(t *testing.T) {
 func TestARebuiltGroupKeepsAllOfItsRecordButItsMembers(t *testing.T) {
 	old := cluster.Group{
 		ID: 1, Revision: 2, Members: []cluster.Member{{Replica: 3}}, Founders: []uint64{3}, Leader: "s1", Live: true, Witnesses: []string{"s4"},
-		Origin: &cluster.Origin{URL: "backup"}, RebuiltAt: 4, RebuiltFrom: 5, Gaps: []cluster.Gap{{ID: 6}}, Closed: []uint64{7},
+		Origin: &cluster.Origin{URL: "backup"}, RebuiltAt: 4, EmptyAt: 4, RebuiltFrom: 5, Gaps: []cluster.Gap{{ID: 6}}, Closed: []uint64{7},
 		Settled: []cluster.Settlement{{After: 8}}, ReckonedAt: 10, AcceptedAt: 10, Lenders: []cluster.Lender{{}}, Loans: 1,
 	}
 	for field, value := range reflect.ValueOf(old).Fields() {
@@ -45,6 +45,9 @@ func TestARebuiltGroupKeepsAllOfItsRecordButItsMembers(t *testing.T) {
 	w := wreck{group: old, heir: relic{cluster.AsideReport{Floor: 18, Final: 15}, "s1"}}
 	if got := w.successor(20); !reflect.DeepEqual(got, want) {
 		t.Errorf("the record is %+v, want %+v", got, want)
+	}
+	if w.group.Live = false; w.successor(20).EmptyAt != 20 {
+		t.Error("a group that was not live is not marked as empty")
 	}
 }
 
