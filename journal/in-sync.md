@@ -48,7 +48,7 @@ None of these lost a point. Each was a wait that nothing justified.
 | With all syncs at 0.6 s, the three members took turns at being late: 40 records in 25 s, and writes of 3.4 s | A member may also lag by twice what a majority takes. No records, and 2.7 s |
 | A store that was paused for 250 of every 280 ms kept coming back in. Doubling its probation failed on the one seed tried, and a penalty for each late tick on 7 of 16 | A penalty for each time that it falls late, of up to 30 s. 0 of 24 fail |
 | A node answered no question while it set its replicas aside, which takes most of a minute on a slow disk | It says at once that they are lost |
-| A group was founded on one store that was dead and one that was restarting | Control rebuilds a group that stalls before it is live |
+| A group was founded on one store that was dead and one that was restarting | Control rebuilds a group that stalls before it is live. That twice declared a false loss, for the rebuilding and for a former member's copy, until both knew that such a group has no points |
 | A leader that reached only one follower could store no record, and so neither commit nor hand over. Writes were refused for 68 s, where it had been 8 to 12 s | After a failure it has its followers try too. That gives 4 to 8 s. Stepping down would have stopped reads whenever the witnesses are really dead |
 
 We took "slow syncs and a dead store refuse writes" for the anchor's price. Without the anchor, 121 of 350 writes were still refused. The cause was that a leader held calls until one of three entries had its answer. It now holds them for
