@@ -4,6 +4,38 @@ One entry for each key decision: the problem, the options with their numbers, th
 day, and a command that comes with a commit belongs to that commit. [The manual](../docs/architecture.md) describes the present.
 [The first release's figures](first-release/README.md) are kept here too. [bugs/](bugs) has an entry for each bug of the second release: who found it, its cause, its fix and its test.
 
+## Losses, by their cause
+
+| Entry | Question |
+|---|---|
+| [in-sync](in-sync.md) | How is one old disk made harmless, and when must a group wait? |
+| [pledges-on-proof](pledges-on-proof.md) | How do pledges, and control's start, do without timers? |
+| [wrong-clocks](wrong-clocks.md) | How is data kept from ageing by a wrong clock, however long that lasts? |
+| [commands-refuse](commands-refuse.md) | What do `restore`, `recover` and `init` do where they used to guess? |
+| [repair-reads-what-survives](repair-reads-what-survives.md) | How does repair do without one fragile record? |
+| [retired-names](retired-names.md), [folded-request-ids](folded-request-ids.md) | How are a retirement, and a request's answer, kept for good? |
+| [ordinary-files](ordinary-files.md) | Which ordinary files were misread, and what rule reads each kind? |
+| [no-fix](no-fix.md) | Which known issues really have no fix? |
+| [check-format-3](check-format-3.md) | What did clients see of all this, by a checker that wrote none of it? |
+
+## Late points
+
+| Entry | Question |
+|---|---|
+| [late-points](late-points.md) | Where does a point go that is days late, and what does it cost? |
+| [annexes-in-the-bucket](annexes-in-the-bucket.md) | How do late points reach the bucket and backups, and come back? |
+| [change-feed](change-feed.md) | How does a consumer get every reading once? |
+| [brokers](brokers.md) | How is a message from MQTT or Kafka confirmed only once it is stored? |
+
+## Structure
+
+| Entry | Question |
+|---|---|
+| [format-3](format-3.md) | A rolling upgrade, or one stop of all nodes? |
+| [splitting-consensus](splitting-consensus.md), [splitting-the-cold-tier](splitting-the-cold-tier.md) | How were the largest types split, and how do we know that nothing changed? |
+| [entries-and-recovery](entries-and-recovery.md) | How can no reader of the log skip a kind of entry? |
+| [peer-health](peer-health.md) | What does a node know of its peers, in one place? |
+
 ## Changing the partitions
 
 | Entry | Question |
