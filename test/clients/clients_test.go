@@ -40,14 +40,20 @@ type reading struct {
 	Load    int64
 }
 
-// feed makes a round of readings in each period until ctx ends. The ids need escaping, and lie on both sides
-// of the split.
+// roundAt returns a reading of each meter, whose values follow from how many came before. The ids need escaping, and lie on both
+// sides of the split.
+func roundAt(name string, at time.Time, before int) []reading {
+	round := make([]reading, meters)
+	for i := range round {
+		round[i] = reading{fmt.Sprintf("%s/%03d é,=", name, i), at.UnixMilli(), 230 + float64(before+i)/7, int64(i - 5)}
+	}
+	return round
+}
+
+// feed makes a round of readings in each period until ctx ends.
 func feed(ctx context.Context, name string, rounds chan<- []reading) (all []reading) {
 	for ctx.Err() == nil {
-		round, now := make([]reading, meters), time.Now().UnixMilli()
-		for i := range round {
-			round[i] = reading{fmt.Sprintf("%s/%03d é,=", name, i), now, 230 + float64(len(all)+i)/7, int64(i - 5)}
-		}
+		round := roundAt(name, time.Now(), len(all))
 		all = append(all, round...)
 		rounds <- round
 		time.Sleep(period)

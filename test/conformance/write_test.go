@@ -67,7 +67,7 @@ func TestEachBadLineIsRefusedByItself(t *testing.T) {
 		n.write("# comment\n\n%s\r\nr,meter=good load=1 %d\n", strings.ReplaceAll(line, "T", fmt.Sprint(now)), now).
 			is(422, `{"accepted":1,"refused":[{"reason":"invalid","retryable":false,"lines":[3]}]}`)
 	}
-	for reason, stamps := range map[string][]int64{"too_old": {now - 1000*second, now / second, 0, -1}, "future": {now + 40*second, 9e18}} {
+	for reason, stamps := range map[string][]int64{"too_old": {now - (7*24*3600+100)*second, now / second, 0, -1}, "future": {now + 40*second, 9e18}} {
 		for _, stamp := range stamps {
 			n.write("r,meter=a load=1 %d", stamp).is(422, `{"accepted":0,"refused":[{"reason":%q,"retryable":false}]}`, reason)
 		}

@@ -35,7 +35,7 @@ func TestANanosecondEitherSideOfEachKindOfChange(t *testing.T) {
 	r.audit()
 }
 
-func TestPointsUpToTenMinutesLateAcrossSeveralCutovers(t *testing.T) {
+func TestPointsUpToSixDaysLateAcrossSeveralCutovers(t *testing.T) {
 	r := start(t, local.Config{Stores: 4, Routers: 2}, "--lead=1s")
 	stop := r.load(r.api)
 	for _, change := range slices.Repeat(r.reshape(), 2) {
@@ -46,12 +46,14 @@ func TestPointsUpToTenMinutesLateAcrossSeveralCutovers(t *testing.T) {
 	for age := time.Millisecond; age < 10*time.Minute; age += age/20 + 50*time.Millisecond {
 		late = append(late, spread(now.Add(-age))...)
 	}
-	late = append(late, spread(now.Add(-10*time.Minute))...)
+	for age := 10 * time.Minute; age < 6*24*time.Hour; age += age / 2 {
+		late = append(late, spread(now.Add(-age))...)
+	}
 	r.write(late)
 	r.write(late)
 	stop()
 
-	changed := fmt.Sprintf("reading,meter=a voltage=-1 %d\nreading,meter=a voltage=1 %d", now.Add(-10*time.Minute).UnixNano(), now.Add(-16*time.Minute).UnixNano())
+	changed := fmt.Sprintf("reading,meter=a voltage=-1 %d\nreading,meter=a voltage=1 %d", now.Add(-10*time.Minute).UnixNano(), now.Add(-7*24*time.Hour-time.Minute).UnixNano())
 	result, err := r.api.WriteLines(t.Context(), []byte(changed), client.Nanoseconds)
 	r.must(err)
 	reasons := map[client.Reason]int{}
@@ -59,7 +61,7 @@ func TestPointsUpToTenMinutesLateAcrossSeveralCutovers(t *testing.T) {
 		reasons[refusal.Reason] = refusal.Lines[0]
 	}
 	if !maps.Equal(reasons, map[client.Reason]int{client.Conflict: 1, client.TooOld: 2}) {
-		t.Errorf("a changed value and a point past the late window got %v", result.Refused)
+		t.Errorf("a changed value and a point past the hot retention got %v", result.Refused)
 	}
 	r.audit()
 }

@@ -79,7 +79,7 @@ func TestAnOperatorCanAcceptTheClocksAfterALongStop(t *testing.T) {
 	r.awaitStatus("ahead of it")
 	r.command("accept-clocks")
 	r.awaitStatus("problems:[]")
-	if fate := r.fate("r1", -time.Hour); fate != "too_old" {
-		t.Errorf("points of an hour ago got %q", fate)
+	if fate := r.fate("r1", -7*24*time.Hour-time.Hour); fate != "too_old" {
+		t.Errorf("points of an hour before the hot retention got %q", fate)
 	}
 }

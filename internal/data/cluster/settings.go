@@ -53,15 +53,8 @@ func (s *Settings) FutureLimit() time.Duration {
 	return cmp.Or(s.MaxFuture, max(min(fastClock, s.Lead+longestWait), s.Lead/2))
 }
 
-// lateByDefault gives MaxAge the default of the hot retention, in place of the late window. It is off until every part of the
-// cluster knows late points: journal/late-points.md.
-const lateByDefault = false
-
 // AgeLimit is how far behind cluster time a point may be stamped. It is from the late window up to the hot retention.
 func (s *Settings) AgeLimit() time.Duration {
-	if s.MaxAge == 0 && !lateByDefault {
-		return s.LateWindow
-	}
 	return min(cmp.Or(s.MaxAge, s.HotRetention), s.HotRetention)
 }
 

@@ -44,7 +44,7 @@ var (
 
 	// groupFailures explains each outcome that a group can give a point.
 	groupFailures = [point.Outcomes]*failure{
-		point.Invalid:      {point.Invalid, "the meter is new, and its store has as many meters as its memory allows; stop the sender that invents ids, or add memory or stores"},
+		point.Invalid:      {point.Invalid, "the replicas cannot take such a point"},
 		point.Conflict:     {point.Conflict, "the meter already has another value at that timestamp, and the first value stands"},
 		point.TooOld:       {point.TooOld, "the replicas have closed that time; an earlier attempt may have been stored"},
 		point.Future:       {point.Future, "the replicas take the timestamp to be in the future"},

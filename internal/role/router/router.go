@@ -73,7 +73,8 @@ type Router struct {
 	strangers atomic.Uint64 // the senders that Write has made up
 	askedAt   atomic.Int64  // when the last request came
 	silentAt  atomic.Int64  // the cluster time at which control last failed to confirm a view
-	doubted   doubtedMeters
+	// doubtedUntil is when status stops saying that points have been refused for a doubt of the clocks.
+	doubtedUntil atomic.Int64
 
 	parcelBytes, unsureBytes atomic.Int64
 	accepted, shed, calls    atomic.Int64

@@ -50,8 +50,7 @@ func (q *request) resolveUnsure() {
 		return
 	}
 	fresh := q.renewView()
-	doubts := q.noteCrowd(fresh)
-	for view := q.retry(fresh, doubts); held.Len() > 0 && slices.Min(held.Times) < q.reach(view); view = q.retry(fresh, doubts) {
+	for view := q.retry(fresh); held.Len() > 0 && slices.Min(held.Times) < q.reach(view); view = q.retry(fresh) {
 		r.agent.Await(q.viewTime(), func(newer *cluster.View) bool { return newer != view })
 	}
 	q.refuse(whyUnsure(r.agent.View()), held.lines)
@@ -107,7 +106,7 @@ func (q *request) renewView() *cluster.View {
 
 // retry makes another pass over the held points, and returns the view that it used. Only fresh, if there is
 // one, can show that a point is from the future.
-func (q *request) retry(fresh *cluster.View, doubts bool) *cluster.View {
+func (q *request) retry(fresh *cluster.View) *cluster.View {
 	held, p := q.unsure, q.newPass()
 	view := p.view
 	// Without control's word, a point may be as far ahead as the horizon or this node's own count of the time allows.
@@ -116,10 +115,8 @@ func (q *request) retry(fresh *cluster.View, doubts bool) *cluster.View {
 	q.unsure, p.doubt = heldPoints{}, 0
 	for i, time := range held.Times {
 		switch {
-		case doubts && time > fresh.Newest() && q.router.doubted.has(held.Meter(i)):
-			q.refuse(crowdAhead, held.lines[i:i+1])
 		case fresh != nil && time > fresh.Newest():
-			q.refuseTime(point.Future, held.lines[i], time, fresh)
+			q.refuseAhead(held.lines[i], time, fresh)
 		case fresh == nil && time > allowed+int64(max(0, q.viewTime())):
 			q.refuse(whyUnsure(view), held.lines[i:i+1])
 		case fresh == nil && time > allowed:

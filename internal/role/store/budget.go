@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -17,7 +16,7 @@ import (
 
 // Every meter of the open window takes memory, so a sender that invents ids could end a store. A leader therefore keeps new
 // meters out of the log once the meters of any of its group's stores take their share of that store's memory. No replica ever has
-// to refuse one.
+// to refuse one. Such a point is always to be retried: once it is late, it needs no place among those meters.
 const (
 	meterShare = 0.45
 	// Meters that move here are new to the group, but not to the cluster. They may bring the share up to movedShare.
@@ -28,9 +27,6 @@ const (
 	// The meters that are installed meanwhile must not wait for that sender to stop. So new ones still trickle in, at a
 	// pace that would take trickleShare in two late windows, and up to movedShare. trickleBurst of it may be used at once.
 	trickleShare, trickleBurst = 0.05, 30 * time.Second
-	// A point that finds no room is to be retried for retryShare of the late window, and is then refused for good. Telegraf
-	// repeats a batch until that has an end, so any longer would make its known meters' points too old as well.
-	retryShare = 0.25
 	// refusingFor outlasts the pause that a collector makes between two tries.
 	refusingFor = time.Minute
 	// meterBytes is what a meter takes beside its id.
@@ -116,7 +112,6 @@ func (s *Store) offer(w *write, view *cluster.View) {
 		w.replica.ShareRounds()
 	}
 	var refused []int
-	retryFrom := int64(math.MinInt64)
 	if crowding := w.crowding(); crowding >= crowded {
 		refused = slices.DeleteFunc(w.machine.engine.Strangers(w.points), w.isLate) // those need no room
 		switch crowding {
@@ -130,14 +125,13 @@ func (s *Store) offer(w *write, view *cluster.View) {
 			s.budget.refused.Add(int64(len(refused)))
 			s.budget.refusingUntil.Store(int64(s.rt.Elapsed() + refusingFor))
 		}
-		retryFrom = view.Clock.Now() - int64(retryShare*float64(view.Settings.LateWindow))
 	}
 	if m := w.machine; m.unread.any.Load() {
 		if unread := m.unread.among(w.points, m.engine.Floor(), s.rt.Elapsed()); len(unread) > 0 {
-			refused, retryFrom = slices.Compact(slices.Sorted(slices.Values(append(refused, unread...)))), math.MinInt64
+			refused = append(refused, unread...)
 		}
 	}
-	w.machine.gatherer.offer(w.without(w.machine.thenLate(c), refused, retryFrom))
+	w.machine.gatherer.offer(w.without(w.machine.thenLate(c), refused))
 }
 
 // letTrickle returns those of the new meters' places that the trickle has no room for. A segment holds points of one
@@ -162,9 +156,9 @@ func (b *budget) letTrickle(w *write, strangers []int, now, lateWindow time.Dura
 	return refused
 }
 
-// without returns a call that lacks the points at some rising places, and answers them as Unavailable, or as Invalid if
-// they are older than a time. It also lacks the late ones, and answers them as TooOld.
-func (w *write) without(c call, refused []int, retryFrom int64) call {
+// without returns a call that lacks the points at some places, and answers them as Unavailable. It also lacks the late
+// ones, and answers them as TooOld.
+func (w *write) without(c call, refused []int) call {
 	if len(refused) == 0 && !w.someLate {
 		return c
 	}
@@ -172,9 +166,6 @@ func (w *write) without(c call, refused []int, retryFrom int64) call {
 	points, all := w.points, make([]byte, w.points.Len())
 	for _, i := range refused {
 		all[i] = byte(point.Unavailable)
-		if points.Times[i] < retryFrom {
-			all[i] = byte(point.Invalid)
-		}
 	}
 	for i, outcome := range all {
 		if w.isLate(i) {

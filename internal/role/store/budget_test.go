@@ -41,15 +41,14 @@ func TestAFewNewMetersGetInBesideAFloodOfThem(t *testing.T) {
 	}
 }
 
-func TestAPointThatFindsNoRoomIsRetryableUntilItWouldHoldUpOthers(t *testing.T) {
-	var points batch.Points
-	points.Reset(1)
+func TestAPointThatFindsNoRoomIsRetryableUntilItIsLateAndNeedsNone(t *testing.T) {
+	w := &write{points: &batch.Points{Fields: 1}, someLate: true, lateBelow: 100}
 	for _, at := range []int64{99, 100} {
-		points.Add(1, []byte("new"), at, []point.Value{point.FromFloat(1)})
+		w.points.Add(1, []byte("new"), at, []point.Value{point.FromFloat(1)})
 	}
 	var got batch.Answer
-	c := (&write{points: &points}).without(call{reply: func(encoded []byte, _ error) { got, _ = batch.ReadAnswer(encoded) }}, []int{0, 1}, 100)
-	if c.reply(batch.Answer{}.Append(nil), nil); !slices.Equal(got.Outcomes, []byte{byte(point.Invalid), byte(point.Unavailable)}) {
+	c := w.without(call{reply: func(encoded []byte, _ error) { got, _ = batch.ReadAnswer(encoded) }}, []int{0, 1})
+	if c.reply(batch.Answer{}.Append(nil), nil); !slices.Equal(got.Outcomes, []byte{byte(point.TooOld), byte(point.Unavailable)}) {
 		t.Errorf("the outcomes are %v", got.Outcomes)
 	}
 }

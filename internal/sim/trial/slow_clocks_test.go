@@ -134,17 +134,6 @@ func TestClocksThatAllComeBackSlowByLessThanTheStopRefuseNoLivePointForGood(test
 	}
 }
 
-// backlog returns a point of each meter for each of the last few seconds.
-func (t *trial) backlog(seconds int) (lines []line) {
-	for i := range seconds {
-		for _, meter := range t.meters {
-			lines = append(lines, line{entry: t.newPoint(meter, t.Now()-int64(i+1)*int64(time.Second))})
-		}
-	}
-	t.Sleep(time.Millisecond)
-	return lines
-}
-
 func TestStoresThatStartInTurnDoNotHideAStopOfAllNodes(test *testing.T) {
 	for _, stores := range []int{6, 9, 12} {
 		play(test, controlApart(stores), startStoresInTurn)
@@ -176,52 +165,52 @@ func startStoresInTurn(t *trial) {
 	}
 }
 
-func TestAfterAStopOfAllNodesFastMetersAreRefusedForGoodIfFewOrIfTheClocksAreAccepted(test *testing.T) {
+// refusedAhead sends one point that is ahead by some time beside live ones, and reports whether it was refused for good.
+func (t *trial) refusedAhead(router *host, ahead time.Duration) bool {
+	before := t.counts["points future"]
+	if t.send(router, append(t.liveLines(), line{entry: t.newPoint(t.meters[0], t.Now()+int64(ahead))})) == nil {
+		t.Fail(fmt.Errorf("a point that is %v ahead is stored", ahead))
+	}
+	return t.counts["points future"] > before
+}
+
+func TestAfterAStopOfAllNodesAFastMeterIsRefusedForGoodOnlyIfFarAheadOrIfTheClocksAreAccepted(test *testing.T) {
 	play(test, controlOnStores(3, 1), func(t *trial) {
-		router := t.with(cluster.Router)[0]
+		router, far := t.with(cluster.Router)[0], t.settings.AgeLimit()/4+time.Minute
 		t.restart(t.hosts, 30*time.Second)
 		t.Sleep(20 * time.Second)
-		ahead := time.Minute
-		requireFuture := func(right []line, fast []string, want int) {
-			for _, meter := range fast {
-				right = append(right, line{entry: t.newPoint(meter, t.Now()+int64(ahead))})
-			}
-			before := t.counts["points future"]
-			_ = t.ask(router, func() error { return t.write(router, right) })
-			if got := t.counts["points future"] - before; got != want {
-				t.Fail(fmt.Errorf("of %d lines %d were refused for good, not %d", len(right), got, want))
-			}
+		if !t.refusedAhead(router, far) || cluster.HealthOf(router.router.Problems()) != cluster.OK {
+			t.Fail(errors.New("a point for which no collector can wait puts the clocks in doubt"))
 		}
-		crowd := t.meters[1:11]
-		requireFuture(nil, crowd[1:], 9)
-		requireFuture(t.backlog(10), crowd, 10)
-		requireFuture(t.backlog(2), crowd, 0)
-		requireFuture(t.liveLines(), t.meters[:2], 1) // only the one that was not among them
-		// Each repeat would find further meters within the minute.
-		requireFuture([]line{{entry: t.newPoint(t.meters[0], t.Now()+int64(90*time.Second))}}, crowd, 11)
-		ahead = time.Hour // for which no collector can wait
-		requireFuture(t.liveLines(), crowd, 10)
-		ahead = time.Minute
-		if cluster.HealthOf(router.router.Problems()) == cluster.OK {
-			t.Fail(errors.New("the router names no problem"))
+		if t.refusedAhead(router, time.Minute) || t.refusedAhead(router, time.Hour) || cluster.HealthOf(router.router.Problems()) == cluster.OK {
+			t.Fail(errors.New("a point that may be live is refused for good, or the router names no problem"))
 		}
-		t.Sleep(time.Minute)
-		requireFuture(t.liveLines(), t.meters[:2], 2)
 		t.check(router.Name, t.ask(router, router.node.Agent.AcceptClocks))
-		requireFuture(nil, crowd, 10)
+		if !t.refusedAhead(router, time.Minute) || cluster.HealthOf(router.router.Problems()) != cluster.OK {
+			t.Fail(errors.New("the doubt outlasts accept-clocks"))
+		}
 	})
 }
 
-func TestWhileControlAloneIsAheadSchemesChangeAndAFastMeterIsRefusedForGood(test *testing.T) {
+// The trial fails any write whose live point is refused for good.
+func TestClocksThatAllComeBackSlowRefuseNoSmallRequestForGood(test *testing.T) {
+	play(test, controlOnStores(3, 1), func(t *trial) {
+		setClocks(t.hosts, -15*time.Second)
+		t.restart(t.hosts, 25*time.Second)
+		t.Sleep(20 * time.Second)
+		lines := t.liveLines()[:3]
+		t.await("storing three points", 20*time.Second, func() error { return t.send(t.with(cluster.Router)[0], lines) })
+	})
+}
+
+func TestWhileControlAloneIsAheadSchemesChangeAndAFastMeterWaits(test *testing.T) {
 	play(test, controlApart(3), func(t *trial) {
 		router := t.with(cluster.Router)[0]
 		setClocks(t.with(cluster.Control), 24*time.Hour)
 		t.Sleep(20 * time.Second)
 		t.check(router.Name, t.move(router, t.meters[0]))
-		_ = t.ask(router, func() error {
-			return t.write(router, []line{{entry: t.newPoint(t.meters[0], t.Now()+int64(time.Minute))}})
-		})
-		if wait := time.Duration(t.routersView().Timeline.LastThreshold() - t.Now()); wait > t.settings.Lead || t.counts["points future"] != 1 {
+		wait := time.Duration(t.routersView().Timeline.LastThreshold() - t.Now())
+		if wait > t.settings.Lead || t.refusedAhead(router, time.Minute) || !t.refusedAhead(router, t.settings.AgeLimit()/4+time.Minute) {
 			t.Fail(fmt.Errorf("the scheme waits %v, and the outcomes are %v", wait, t.counts))
 		}
 	})
