@@ -71,6 +71,8 @@ type Status struct {
 	// Time is cluster time.
 	Time     time.Time `json:"time"`
 	Problems []Problem `json:"problems"`
+	// MaxAge is how far behind Time a point may be stamped.
+	MaxAge time.Duration `json:"max_age"`
 }
 
 // Problem is something that an operator should know of.

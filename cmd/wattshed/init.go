@@ -28,6 +28,7 @@ const (
 	partitionsPerStore = 4
 
 	leadHelp      = "how far ahead the timeline is final, and so how long a scheme change waits"
+	maxAgeHelp    = "older points are refused; from the late window up to the hot retention, for which 0s stands"
 	maxFutureHelp = "points further ahead are refused; 0s stands for 3s, or half of a longer lead; a scheme change waits at least this long"
 )
 
@@ -46,7 +47,8 @@ func addClusterFlags(cmd *cobra.Command) *clusterFlags {
 	set.IntVar(&f.partitions, "partitions", 0, "partitions in scheme 1, cut at the quantiles of --sample-meters")
 	set.StringVar(&f.sampleFile, "sample-meters", "", "`file` of meter ids, one a line; without it the cluster learns its cuts from traffic")
 	set.Var((*duration)(&s.Lead), "lead", leadHelp)
-	set.Var((*duration)(&s.LateWindow), "late-window", "older points may be refused")
+	set.Var((*duration)(&s.LateWindow), "late-window", "older points count as late: they cost more, and the change feed runs this far behind")
+	set.Var((*duration)(&s.MaxAge), "max-age", maxAgeHelp)
 	set.Var((*duration)(&s.MaxFuture), "max-future", maxFutureHelp)
 	set.Var((*duration)(&s.HotRetention), "hot-retention", "full resolution is kept at least this long")
 	set.Var((*duration)(&s.ColdBucket), "cold-bucket", "resolution of the cold tier")

@@ -211,7 +211,7 @@ func (f *restoreFlags) request(plan *backup.Plan, out io.Writer) (request cluste
 		if edge := now.Add(-f.hot).UnixNano(); s.ColdURL != "" && !s.KeepRaw && plan.OldestHot < edge {
 			fmt.Fprintf(out, "Under that hot retention, the points from %s to %s lose their full resolution now.\n", instant(plan.OldestHot), instant(edge))
 		}
-		s.HotRetention = f.hot
+		s.SetHotRetention(f.hot)
 	}
 	switch age := now.Sub(time.Unix(0, plan.Oldest)); {
 	case f.cold != 0:

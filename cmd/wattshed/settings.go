@@ -27,9 +27,10 @@ func newSettingsCommand() *cobra.Command {
 		Example: "  wattshed settings\n  wattshed settings --hot-retention 14d --autopilot=false",
 	}
 	flags := cmd.Flags()
-	var lead, future, hot, cold time.Duration
+	var lead, future, age, hot, cold time.Duration
 	flags.Var((*duration)(&lead), "lead", leadHelp)
 	flags.Var((*duration)(&future), "max-future", maxFutureHelp)
+	flags.Var((*duration)(&age), "max-age", maxAgeHelp)
 	flags.Var((*duration)(&hot), "hot-retention", "keep full resolution at least this long")
 	flags.Var((*duration)(&cold), "cold-retention", "keep history at least this long")
 	coldURL := flags.String("cold-url", "", "add a cold store, or give the `URL` that its bucket has moved to")
@@ -38,12 +39,13 @@ func newSettingsCommand() *cobra.Command {
 	addSeriesFlags(flags, &series)
 	yes := flags.Bool("yes", false, "shorten a retention without asking")
 	// A settings file or a variable that was written for `init` must not change a running cluster.
-	commandLineOnly(flags, "lead", "max-future", "hot-retention", "cold-retention", "cold-url", "autopilot", "ignore-tags", "field-tags", "measurements", "yes")
+	commandLineOnly(flags, "lead", "max-future", "max-age", "hot-retention", "cold-retention", "cold-url", "autopilot", "ignore-tags", "field-tags", "measurements", "yes")
 	show := addJSONFlag(cmd)
 	return withClient(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
 		change := api.SettingsChange{
 			Lead:          ifGiven(cmd, "lead", &lead),
 			MaxFuture:     ifGiven(cmd, "max-future", &future),
+			MaxAge:        ifGiven(cmd, "max-age", &age),
 			HotRetention:  ifGiven(cmd, "hot-retention", &hot),
 			ColdRetention: ifGiven(cmd, "cold-retention", &cold),
 			ColdURL:       ifGiven(cmd, "cold-url", coldURL),
@@ -107,6 +109,7 @@ func approve(cmd *cobra.Command, change api.SettingsChange, old cluster.Settings
 func describeSettings(out io.Writer, s cluster.Settings) {
 	span := func(d time.Duration) string { return (*duration)(&d).String() }
 	fmt.Fprintf(out, "replicas\t%d\nlead\t%s\nlate-window\t%s\nmax-future\t%s\n", s.Replicas, span(s.Lead), span(s.LateWindow), span(s.FutureLimit()))
+	fmt.Fprintf(out, "max-age\t%s\n", span(s.AgeLimit()))
 	fmt.Fprintf(out, "hot-retention\t%s\ncold-bucket\t%s\ncold-retention\t%s\n", span(s.HotRetention), span(s.ColdBucket), span(s.ColdRetention))
 	fmt.Fprintf(out, "keep-raw\t%t\ncold-url\t%s\n", s.KeepRaw, cmp.Or(s.ColdURL, "none; data stays hot and is never dropped"))
 	fmt.Fprintf(out, "fields\t%s\nmeter-tag\t%s\nautopilot\t%t\n", strings.Join(s.Fields, ","), s.MeterTag, s.Autopilot)

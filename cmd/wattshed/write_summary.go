@@ -24,7 +24,7 @@ const (
 )
 
 var refusalAdvice = map[client.Reason]string{
-	client.TooOld:       "older than the cluster's --max-age; --shift-to replays an old CSV recording now",
+	client.TooOld:       "older than the cluster's max-age; --shift-to replays an old CSV recording now",
 	client.Future:       "stamped ahead of the cluster's clock; check the zone or the precision",
 	client.Conflict:     "the point is stored with another value, which stands",
 	client.Invalid:      "not understood",

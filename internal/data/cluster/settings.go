@@ -58,6 +58,9 @@ func (s *Settings) AgeLimit() time.Duration {
 	return min(cmp.Or(s.MaxAge, s.HotRetention), s.HotRetention)
 }
 
+// SetHotRetention changes the hot retention, and lowers MaxAge with it.
+func (s *Settings) SetHotRetention(d time.Duration) { s.HotRetention, s.MaxAge = d, min(s.MaxAge, d) }
+
 // TakesLate reports whether the cluster takes points from before the late window.
 func (s *Settings) TakesLate() bool { return s.AgeLimit() > s.LateWindow }
 

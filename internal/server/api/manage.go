@@ -51,7 +51,7 @@ func (m manager) form(r *http.Request) (any, error) {
 			return nil, err
 		}
 	}
-	return request.Settings, admin.Init(request)
+	return shown(request.Settings), admin.Init(request)
 }
 
 func (m manager) retire(r *http.Request) (any, error) {
@@ -92,7 +92,13 @@ func (m manager) settings(*http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return view.Settings, nil
+	return shown(view.Settings), nil
+}
+
+// shown returns the settings with the max-age that is in force, in place of the 0 that stands for its default.
+func shown(s cluster.Settings) cluster.Settings {
+	s.MaxAge = s.AgeLimit()
+	return s
 }
 
 // FieldNames are the settings that a writer needs in order to spell a point.
@@ -113,6 +119,7 @@ func (m manager) fields(*http.Request) (any, error) {
 type SettingsChange struct {
 	Lead          *time.Duration `json:"lead,omitempty"`
 	MaxFuture     *time.Duration `json:"max_future,omitempty"`
+	MaxAge        *time.Duration `json:"max_age,omitempty"`
 	HotRetention  *time.Duration `json:"hot_retention,omitempty"`
 	ColdRetention *time.Duration `json:"cold_retention,omitempty"`
 	ColdURL       *string        `json:"cold_url,omitempty"`
@@ -128,7 +135,8 @@ type SettingsChange struct {
 func (c SettingsChange) Apply(s cluster.Settings) cluster.Settings {
 	s.Lead = *cmp.Or(c.Lead, &s.Lead)
 	s.MaxFuture = *cmp.Or(c.MaxFuture, &s.MaxFuture)
-	s.HotRetention = *cmp.Or(c.HotRetention, &s.HotRetention)
+	s.SetHotRetention(*cmp.Or(c.HotRetention, &s.HotRetention))
+	s.MaxAge = *cmp.Or(c.MaxAge, &s.MaxAge)
 	s.ColdRetention = *cmp.Or(c.ColdRetention, &s.ColdRetention)
 	s.ColdURL = *cmp.Or(c.ColdURL, &s.ColdURL)
 	s.Autopilot = *cmp.Or(c.Autopilot, &s.Autopilot)
@@ -171,7 +179,7 @@ func (m manager) configure(r *http.Request) (any, error) {
 		return nil, rpc.Errorf(rpc.Conflict, `%s To go ahead, add "allow_loss":true.`, strings.Join(losses, " "))
 	}
 	if next.ColdURL != view.Settings.ColdURL {
-		return next, adminOf(m.control, r).ConfigureBucket(view.Settings, next)
+		return shown(next), adminOf(m.control, r).ConfigureBucket(view.Settings, next)
 	}
-	return next, adminOf(m.control, r).Configure(view.Settings, next)
+	return shown(next), adminOf(m.control, r).Configure(view.Settings, next)
 }

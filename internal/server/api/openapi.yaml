@@ -646,6 +646,7 @@ components:
         lead: &duration {$ref: "#/components/schemas/Duration"}
         late_window: *duration
         max_future: *duration
+        max_age: *duration
         hot_retention: *duration
         cold_bucket: *duration
         cold_retention: *duration
@@ -666,7 +667,7 @@ components:
     SettingsChange:
       type: object
       additionalProperties: false
-      properties: {lead: *duration, max_future: *duration, hot_retention: *duration, cold_retention: *duration, cold_url: *text, autopilot: *flag, ignore_tags: *texts, field_tags: *texts, measurements: *texts, allow_loss: *flag}
+      properties: {lead: *duration, max_future: *duration, max_age: *duration, hot_retention: *duration, cold_retention: *duration, cold_url: *text, autopilot: *flag, ignore_tags: *texts, field_tags: *texts, measurements: *texts, allow_loss: *flag}
     Status:
       type: object
       additionalProperties: false
@@ -674,6 +675,7 @@ components:
       properties:
         health: {type: string, enum: [ok, degraded, failing]}
         settled: *flag
+        max_age: *duration
         dropping: *dropping
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         time: {type: string, format: date-time, description: Cluster time}

@@ -18,7 +18,7 @@ func StatusRoutes(current func() (*cluster.Status, error), latest func() *cluste
 		view := latest()
 		answer := map[string]any{
 			"health": cluster.HealthOf(status.Problems).String(), "problems": status.Problems,
-			"settled": status.Settled, "nodes": status.Nodes, "time": time.Unix(0, view.Clock.Time).UTC(),
+			"settled": status.Settled, "nodes": status.Nodes, "time": time.Unix(0, view.Clock.Time).UTC(), "max_age": view.Settings.AgeLimit(),
 		}
 		if len(view.Settings.Dropping) > 0 {
 			answer["dropping"] = view.Settings.Dropping
