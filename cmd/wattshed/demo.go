@@ -26,13 +26,15 @@ const (
 
 // demoSettings shrink days to seconds, so that data goes cold while one watches. With
 // so few partitions the heatwave falls on two of them, and the autopilot has to act.
-var demoSettings = []string{"--partitions=6", "--late-window=20s", "--hot-retention=30s", "--cold-bucket=10s"}
+var demoSettings = []string{"--partitions=6", "--late-window=20s", "--hot-retention=60s", "--cold-bucket=10s"}
 
 // demoRun is light enough for two cores.
 func demoRun() bench.Config {
 	f := fleet.Defaults()
 	f.Meters, f.Interval, f.BatchPoints = 120_000, 3*time.Second, 2000
 	f.Duration, f.HeatAt, f.HeatFor = 110*time.Second, 15*time.Second, 30*time.Second
+	// The outage is twice the late window, and spans the heatwave's splits.
+	f.Backlog, f.BacklogAt = 40*time.Second, 60*time.Second
 	return bench.Config{Fleet: f, Shard: fleet.Whole, Connections: 32, QueryRate: 10, AuditShare: 1}
 }
 
@@ -41,8 +43,8 @@ func newDemoCommand() *cobra.Command {
 		Use:   "demo",
 		Short: "Watch a cluster take a heatwave, and audit every point",
 		Long: "Demo starts a cluster of separate processes and feeds it a simulated fleet for about two minutes.\n" +
-			"One region has a heatwave, partitions change under load, and old data goes cold. Then it reads\n" +
-			"every point back, and exits 1 if any is lost, doubled, misplaced or altered.",
+			"One region has a heatwave, partitions change under load, an outage's backlog arrives, and old data\n" +
+			"goes cold. Then it reads every point back, and exits 1 if any is lost, doubled, misplaced or altered.",
 		GroupID: groupRun,
 		Args:    noArguments,
 		Example: "  wattshed demo\n  wattshed demo --stay --http 127.0.0.1:8086",
@@ -79,7 +81,8 @@ func runDemo(ctx context.Context, out io.Writer, bed *testbed.Testbed, run bench
 	f := run.Fleet
 	fmt.Fprintf(out, "Watch the console at %s\n", bed.RouterURLs()[0])
 	fmt.Fprintf(out, "%d meters report every %s for %s. Some points come late, and some twice.\n", f.Meters, f.Interval, f.Duration)
-	fmt.Fprintf(out, "From %s to %s one region, a quarter of the fleet, reports three times as often.\n\n", f.HeatAt, f.HeatAt+f.HeatFor)
+	fmt.Fprintf(out, "From %s to %s one region, a quarter of the fleet, reports three times as often.\n", f.HeatAt, f.HeatAt+f.HeatFor)
+	fmt.Fprintf(out, "From %s to %s some collectors are cut off, for twice the late window. Then they deliver it all.\n\n", f.BacklogAt-f.Backlog, f.BacklogAt)
 
 	run.Progress = out
 	run.Beside = []func(context.Context){

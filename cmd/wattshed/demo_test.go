@@ -28,7 +28,7 @@ func TestAShortDemoNarratesASplitAndAuditsEveryPoint(t *testing.T) {
 	run := demoRun()
 	f := &run.Fleet
 	f.Meters, f.BatchPoints, f.Duration, f.HeatAt, f.HeatFor = 3000, 100, 9*time.Second, 3*time.Second, 3*time.Second
-	run.ReshapeEvery = 3 * time.Second
+	f.BacklogAt, run.ReshapeEvery = 6*time.Second, 3*time.Second
 	config := local.Config{Binary: localtest.Binary(t), Dir: t.TempDir(), Stores: demoStores, Routers: 2, Settings: demoSettings}
 	bed, err := testbed.Start(t.Context(), config, f)
 	localtest.Must(t, err)
@@ -38,5 +38,5 @@ func TestAShortDemoNarratesASplitAndAuditsEveryPoint(t *testing.T) {
 	if err := runDemo(t.Context(), &out, bed, run); err != nil {
 		t.Fatalf("%v\n%s", err, &out.text)
 	}
-	localtest.Must(t, localtest.Contains(out.text.String(), "Watch the console at http://", "scheme 2 splits"))
+	localtest.Must(t, localtest.Contains(out.text.String(), "Watch the console at http://", "scheme 2 splits", "points of backlog arrived"))
 }
