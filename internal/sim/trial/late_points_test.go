@@ -27,7 +27,7 @@ func (t *trial) requireOutcomes(via *host, lines []line, outcome point.Outcome, 
 	before := t.counts["points "+outcome.String()]
 	refusal := t.send(via, lines)
 	if got := t.counts["points "+outcome.String()] - before; got != want {
-		t.Fail(fmt.Errorf("%d of %d lines are %v, not %d: %v", got, len(lines), outcome, want, refusal))
+		t.Fail(fmt.Errorf("%d of %d lines are %v, not %d: %w", got, len(lines), outcome, want, refusal))
 	}
 }
 
