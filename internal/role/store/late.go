@@ -24,8 +24,11 @@ import (
 const (
 	// A batch takes no more calls once it has postingPoints, or postingBytes of them.
 	postingPoints, postingBytes = 64 << 10, 1 << 20
-	// Each posting is a file until it is merged, so small ones come smallPostingEvery on average, in bursts of smallPostingBurst.
-	smallPosting, smallPostingEvery, smallPostingBurst = 2048, 100 * time.Millisecond, time.Second
+	// Each posting is a file until it is merged, so lone points are posted at most loneEvery on average, in bursts of loneBurst. A posting of
+	// fewPoints takes half as long a turn, and so on, since a sender that waits for each answer may have only so many for each group.
+	loneEvery, loneBurst, fewPoints = 100 * time.Millisecond, time.Second, 32
+	// A batch of under promptPoints is compared as promptly as a query is served.
+	promptPoints = 2048
 	// maxLateBytes bounds the calls that wait in one group.
 	maxLateBytes = 16 << 20
 	// postingTimeout outlasts any router's wait. A call that has queued for lateQueueTime is refused, since its answer would come too late.
@@ -122,20 +125,20 @@ func (m *machine) postQueued() {
 	}
 }
 
-// awaitTurn waits until the calls make a large posting or a small one is due. It returns false, and ends the task, if there are none.
+// awaitTurn waits until a posting of the calls is due. It returns false, and ends the task, if there are none.
 func (p *poster) awaitTurn(rt sched.Runtime) bool {
 	for {
 		p.mu.Lock()
 		points, some := pointsIn(p.calls), len(p.calls) > 0
 		p.running = some
 		p.mu.Unlock()
-		if !some || points >= smallPosting {
-			return some
+		if !some {
+			return false
 		}
-		if _, booked := p.pacer.Book(rt.Elapsed(), smallPostingEvery, smallPostingBurst); booked {
+		if _, booked := p.pacer.Book(rt.Elapsed(), loneEvery*fewPoints/time.Duration(fewPoints+points), loneBurst); booked {
 			return true
 		}
-		sched.Sleep(rt, smallPostingEvery/4)
+		sched.Sleep(rt, loneEvery/10)
 	}
 }
 
@@ -230,7 +233,7 @@ func (m *machine) compareLate(calls []*lateCall, late *lateBatch) (*entry.Postin
 	defer snap.Release()
 	// A sender that is up to date may be waiting for a few late points, so those go as a query does.
 	class := sched.CatchUp
-	if pointsIn(calls) < smallPosting {
+	if pointsIn(calls) < promptPoints {
 		class = sched.Query
 	}
 	job := m.store.host.Scheduler.Begin(class, lateQueueTime)
