@@ -206,7 +206,11 @@ func (r *rig) raw(rows *client.Rows, err error) map[key]bool {
 func (r *rig) checkReadings() {
 	r.Helper()
 	now := time.Now()
-	if found := r.raw(r.api.Readings(r.Context(), client.Query{From: now.Add(-time.Hour), To: now.Add(time.Hour)})); !maps.Equal(found, r.acked) {
+	from := now.Add(-time.Hour).UnixNano()
+	for k := range r.acked {
+		from = min(from, k.time)
+	}
+	if found := r.raw(r.api.Readings(r.Context(), client.Query{From: time.Unix(0, from), To: now.Add(time.Hour)})); !maps.Equal(found, r.acked) {
 		r.Fatalf("%d points were acknowledged, and %d others or the same read back", len(r.acked), len(found))
 	}
 }
