@@ -150,6 +150,10 @@ func (l *leader) form(d *draft, req cluster.InitRequest) error {
 	}
 	if view.Formed() {
 		req.Settings.Series = req.Settings.Repeated(view.Settings.Series)
+		// Settings are shown with the limit that the default of max-age stands for, and may come back so.
+		if req.Settings.HotRetention == view.Settings.HotRetention && req.Settings.AgeLimit() == view.Settings.AgeLimit() {
+			req.Settings.MaxAge = view.Settings.MaxAge
+		}
 	}
 	changed := !reflect.DeepEqual(view.Settings, req.Settings)
 	if changed || !view.Formed() && req.BucketNonce != 0 && !view.HasMarked(req.Settings.ColdURL) {
