@@ -69,12 +69,15 @@ type saver struct {
 	keepsCutOffs bool
 }
 
-func inSaver(t *testing.T, hot time.Duration, script func(*saver)) {
+func inSaver(t *testing.T, hot time.Duration, script func(*saver), changes ...func(*cluster.Settings)) {
 	inSavedSite(t, func(s *site) error {
 		s.buckets[backupURL] = s.NewBucket()
 		settings := cluster.DefaultSettings()
 		settings.LateWindow, settings.HotRetention, settings.ColdBucket = 6*time.Second, hot, time.Second
 		settings.ColdURL, settings.KeepRaw, settings.Autopilot = "http://cold/wattshed", true, false
+		for _, change := range changes {
+			change(&settings)
+		}
 		s.addSavedHosts()
 		s.form(settings, []string{"n"}, time.Minute)
 		s.await("settling", time.Minute, s.whole)
