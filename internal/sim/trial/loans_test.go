@@ -95,7 +95,7 @@ func TestARestoreFromTheColdStoreCallsItsShortEndLostAndStillGoesCold(t *testing
 		heir.acceptLoss()
 		_, lost := heir.read("a", 0)
 		s.require(len(lost) == 0, "%v are still lost", lost)
-	}, func(s *cluster.Settings) { s.MaxAge = s.LateWindow }) // Otherwise the bucket may lack late points of any hot time.
+	}, takingNoLatePoints)
 }
 
 func TestALoanStandsUntilEveryReplicaCanDoWithoutIt(t *testing.T) {

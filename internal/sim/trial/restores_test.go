@@ -103,7 +103,7 @@ func TestAMissingBlockCostsOnlyItsOwnPointsAndReadsSaySo(t *testing.T) {
 			want := slices.DeleteFunc(slices.Clone(s.acked), func(at int64) bool { return lost[0].From <= at && at < lost[0].Until })
 			s.require(len(want) > 10 && slices.Equal(stamps, want), "%d points are outside the lost span, and %d were restored", len(want), len(stamps))
 			s.require(plan.FromBackup || plan.Until <= lost[0].From, "the stated time is after the missing points")
-		})
+		}, takingNoLatePoints)
 	}
 }
 
