@@ -33,8 +33,8 @@ func demoRun() bench.Config {
 	f := fleet.Defaults()
 	f.Meters, f.Interval, f.BatchPoints = 120_000, 3*time.Second, 2000
 	f.Duration, f.HeatAt, f.HeatFor = 110*time.Second, 15*time.Second, 30*time.Second
-	// The outage is twice the late window, and spans the heatwave's splits.
-	f.Backlog, f.BacklogAt = 40*time.Second, 60*time.Second
+	// The outage is twice the late window. It ends before the heatwave, so that the autopilot sees that alone.
+	f.Backlog, f.BacklogAt = 40*time.Second, 5*time.Second
 	return bench.Config{Fleet: f, Shard: fleet.Whole, Connections: 32, QueryRate: 10, AuditShare: 1}
 }
 
@@ -81,8 +81,8 @@ func runDemo(ctx context.Context, out io.Writer, bed *testbed.Testbed, run bench
 	f := run.Fleet
 	fmt.Fprintf(out, "Watch the console at %s\n", bed.RouterURLs()[0])
 	fmt.Fprintf(out, "%d meters report every %s for %s. Some points come late, and some twice.\n", f.Meters, f.Interval, f.Duration)
-	fmt.Fprintf(out, "From %s to %s one region, a quarter of the fleet, reports three times as often.\n", f.HeatAt, f.HeatAt+f.HeatFor)
-	fmt.Fprintf(out, "From %s to %s some collectors are cut off, for twice the late window. Then they deliver it all.\n\n", f.BacklogAt-f.Backlog, f.BacklogAt)
+	fmt.Fprintf(out, "At %s some collectors return from an outage of %s, twice the late window, and deliver their backlog.\n", f.BacklogAt, f.Backlog)
+	fmt.Fprintf(out, "From %s to %s one region, a quarter of the fleet, reports three times as often.\n\n", f.HeatAt, f.HeatAt+f.HeatFor)
 
 	run.Progress = out
 	run.Beside = []func(context.Context){

@@ -28,7 +28,7 @@ func TestAShortDemoNarratesASplitAndAuditsEveryPoint(t *testing.T) {
 	run := demoRun()
 	f := &run.Fleet
 	f.Meters, f.BatchPoints, f.Duration, f.HeatAt, f.HeatFor = 3000, 100, 9*time.Second, 3*time.Second, 3*time.Second
-	f.BacklogAt, run.ReshapeEvery = 6*time.Second, 3*time.Second
+	run.ReshapeEvery = 3 * time.Second
 	config := local.Config{Binary: localtest.Binary(t), Dir: t.TempDir(), Stores: demoStores, Routers: 2, Settings: demoSettings}
 	bed, err := testbed.Start(t.Context(), config, f)
 	localtest.Must(t, err)
