@@ -4,8 +4,10 @@ package feed
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -23,8 +25,8 @@ import (
 const (
 	meters     = 400
 	lateWindow = 3 * time.Second
-	// A late reading is up to oldest old. The consumer that stays away returns when many of those have gone cold.
-	hotRetention, oldest = 4 * time.Minute, 230 * time.Second
+	// A late reading is up to oldest old. The consumer that stays away returns when some of those have gone cold.
+	hotRetention, oldest = 3 * time.Minute, 175 * time.Second
 	troubleFor           = 30 * time.Second
 )
 
@@ -151,10 +153,24 @@ func TestConsumersThatAreKilledOrAwayEndWithEveryReadingOnce(t *testing.T) {
 		shared = append(shared, one.readingsUpTo(end)...)
 	}
 	compare(t, "the consumers that were killed", shared, accepted)
+	awaitCold(t, api, begin.Add(-oldest+troubleFor/3))
 	compare(t, "the consumer that was away", away.readingsUpTo(end), accepted)
 	if t.Logf("%d readings, %d changes of scheme", len(accepted), changes); len(accepted) == 0 || changes == 0 {
 		t.Error("the run tried nothing")
 	}
+}
+
+// awaitCold waits until the feed refuses to begin at a time.
+func awaitCold(t *testing.T, api *client.Client, from time.Time) {
+	localtest.Eventually(t, func() error {
+		rows, err := api.Changes(t.Context(), client.ChangeQuery{Cursor: client.Cursor{From: from}, To: from})
+		if refusal, _ := errors.AsType[*client.Error](err); refusal != nil && refusal.Status == http.StatusGone {
+			return nil
+		} else if err == nil {
+			rows.Close()
+		}
+		return fmt.Errorf("%v has not gone cold: %w", from, err)
+	})
 }
 
 func compare(t *testing.T, who string, readings []string, accepted map[string]bool) {
