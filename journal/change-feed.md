@@ -58,3 +58,5 @@ Each appends rows to a file, so a repeat would show. All ended with each of abou
 
 The old backlog was the live batches, held back and sent by the clock. For six hours that would be 100-point requests, which no collector sends while catching up, at a rate that had to be guessed beforehand.
 Now each collector sends 5,000 points when its last request is answered, so the duration is a result. The ledger had a word for every collector at every tick, 14 GB for 40 M meters and six hours. It now has words before the start only for those with a backlog, 0.5 GB.
+
+The demo's outage first lay across the heatwave. The silent collectors skewed the load, and the autopilot redrew partitions where it should have merged them. So the outage now ends before the heatwave begins.
