@@ -26,7 +26,8 @@ func TestEveryPromiseHoldsUnderFaults(t *testing.T) {
 	if report.Print(t.Output()); len(report.Broken) > 0 {
 		t.FailNow()
 	}
-	for _, evidence := range []string{"lines conflict", "lines too_old", "lines future", "rows cold", "rows aggregated", "replicas audited", "changes answered", "health ok", "rows of the feed",
+	for _, evidence := range []string{"lines conflict", "lines too_old", "lines future", "rows cold", "rows aggregated", "replicas audited", "changes answered", "health ok", "rows of the feed that came late",
+		"lines acknowledged after the late window",
 		"lines acknowledged through the Go Writer", "lines acknowledged through the command line"} {
 		if report.Seen[evidence] == 0 {
 			t.Errorf("the run had no %s", evidence)
@@ -163,6 +164,12 @@ var plants = []struct {
 	{"an invented point", check.OnlySent, editRow(false, raw, func(row *record.Row) { row.Time-- })},
 	{"a refused point that is stored", check.OnlySent, refuseLast("too_old")},
 	{"a refusal without cause", check.JustRefusals, refuseLast("future")},
+	{"a late point that is refused within the hot retention", check.JustRefusals, func(r *record.Record) {
+		refuseLast("too_old")(r)
+		w := lastWrite(r)
+		w.Lines = w.Lines[:1]
+		w.Lines[0].Time -= int64(r.Settings.LateWindow + time.Second)
+	}},
 	{"a misplaced point", check.Placed, editRow(true, raw, func(row *record.Row) { row.Time = -1 })},
 	{"early expiry", check.Retention, func(r *record.Record) {
 		read, _ := lastRow(r, false, raw)

@@ -7,6 +7,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -17,7 +18,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/tools/faultrun/check"
 	"github.com/veltra-grid/wattshed/tools/faultrun/faults"
 	"github.com/veltra-grid/wattshed/tools/faultrun/load"
@@ -54,7 +54,7 @@ func parse(args []string) (o options) {
 	flags.DurationVar(&s.LateWindow, "late-window", shortSettings.LateWindow, "the cluster's setting")
 	flags.DurationVar(&s.MaxFuture, "max-future", shortSettings.MaxFuture, "the cluster's setting")
 	flags.DurationVar(&s.HotRetention, "hot-retention", shortSettings.HotRetention, "the cluster's setting")
-	flags.DurationVar(&s.MaxAge, "max-age", 0, "load: the cluster's setting, if that is not the default")
+	flags.DurationVar(&s.MaxAge, "max-age", 0, "load: the cluster's setting, if that is not the hot retention")
 	flags.DurationVar(&s.ColdBucket, "cold-bucket", shortSettings.ColdBucket, "the cluster's setting")
 	flags.DurationVar(&s.ColdRetention, "cold-retention", shortSettings.ColdRetention, "the cluster's setting")
 	flags.StringVar(&o.Cluster.Binary, "wattshed", "./wattshed", "run: the program to test")
@@ -76,7 +76,7 @@ func parse(args []string) (o options) {
 	})
 	flags.Func("paused", "check: `URL,FROM,TO` of a router that you paused, in Unix milliseconds; may be repeated", o.addPause)
 	_ = flags.Parse(args) // It exits on an error.
-	s.MaxAge = (&cluster.Settings{LateWindow: s.LateWindow, HotRetention: s.HotRetention, MaxAge: s.MaxAge}).AgeLimit()
+	s.MaxAge = cmp.Or(s.MaxAge, s.HotRetention)
 	return o
 }
 

@@ -43,7 +43,7 @@ var insyncBugs = []bug{
 	{"a candidate stores no term", directed(trialFolder, "TestACandidateAsksForNoVoteUntilItsTermIsStored"), []edit{
 		{"replication/consensus/election.go", "len(r.memberships().Witnesses()) > 0 {", "false {"},
 	}},
-	{"take part with no proof", oldDisk, []edit{
+	{"take part with no proof", forgetful, []edit{
 		{"replication/consensus/roster.go", "\t\th.Runtime.Go(r.prover.run)\n", "r.locked(func() { r.prover.proven = true })\n"},
 	}},
 	{"keep the old disk's term", directed("replication/consensus", "TestWhatAProofBars"), []edit{

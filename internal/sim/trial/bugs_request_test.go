@@ -13,6 +13,9 @@ var requestBugs = []bug{
 		{"role/store/apply.go", "m.outcomes = slices.Grow(",
 			"m.points.Partitions[0] = m.points.Partitions[m.points.Len()-1]\nm.outcomes = slices.Grow("},
 	}},
+	{"the feed looks only at the timestamps in its range", ordinary, []edit{
+		{"role/query/changes.go", "return point.Span{To: x.To}", "return point.Span{From: x.From, To: x.To}"},
+	}},
 	{"a relayed chain loses its later parcels", relayed, []edit{forgetLaterParcels}},
 	{"what is not refused counts as accepted", relayed, []edit{
 		forgetLaterParcels, {"role/router/result.go", "if counted != points {", "if false {"},

@@ -263,7 +263,8 @@ func (t *trial) planRestore(source *sim.Bucket, site uint64) *backup.Plan {
 	// drill at other addresses that could be the cluster after a move: it took points, the cluster has moved too, or wrong
 	// clocks have dated its manifests after the cluster's last.
 	drilled := t.disaster.drilled > 0
-	lately := drilled && t.Elapsed()-t.lagOf(source.Objects)-t.disaster.drilled < t.quietTime()
+	ended := t.disaster.drilled + t.jumpedAhead // as its manifests may date it
+	lately := drilled && t.Elapsed()-t.lagOf(source.Objects)-ended < t.quietTime()
 	unclear := t.moving && (lately || t.disaster.rivalled || drilled && t.counts["fault: move"]+t.counts["fault: long jump of many clocks"] > 0)
 	if drilled && t.moving && !unclear {
 		t.counts["restores that must pass over an idle drill"]++

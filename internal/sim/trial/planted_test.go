@@ -47,12 +47,13 @@ type judge struct {
 }
 
 var (
-	ordinary = judge{folder: trialFolder, firstSeed: 1}
-	restful  = judge{folder: trialFolder, firstSeed: firstRestfulSeed}
-	crowded  = judge{folder: trialFolder, firstSeed: firstCrowdedSeed}
-	ruinous  = judge{folder: trialFolder, firstSeed: firstRuinousSeed}
-	late     = judge{folder: trialFolder, firstSeed: firstLateSeed}
-	relayed  = judge{folder: trialFolder, firstSeed: firstCrowdedSeed, small: true}
+	ordinary  = judge{folder: trialFolder, firstSeed: 1}
+	restful   = judge{folder: trialFolder, firstSeed: firstRestfulSeed}
+	forgetful = judge{folder: trialFolder, firstSeed: firstForgetfulSeed}
+	crowded   = judge{folder: trialFolder, firstSeed: firstCrowdedSeed}
+	ruinous   = judge{folder: trialFolder, firstSeed: firstRuinousSeed}
+	late      = judge{folder: trialFolder, firstSeed: firstLateSeed}
+	relayed   = judge{folder: trialFolder, firstSeed: firstCrowdedSeed, small: true}
 )
 
 // directed names a test that sets up a moment which trials seldom meet.
