@@ -51,6 +51,9 @@ None of these lost a point. Each was a wait that nothing justified.
 | A group was founded on one store that was dead and one that was restarting | Control rebuilds a group that stalls before it is live. That twice declared a false loss, for the rebuilding and for a former member's copy, until both knew that such a group has no points |
 | A leader that reached only one follower could store no record, and so neither commit nor hand over. Writes were refused for 68 s, where it had been 8 to 12 s | After a failure it has its followers try too. That gives 4 to 8 s. Stepping down would have stopped reads whenever the witnesses are really dead |
 
+One trial in 200 declared a loss. An old disk had caught up unnoticed, and a control member exposed it only at its next start, in the very power cut in which another disk went back. A node had stopped asking
+control's silent members for its mark once it ran. It now asks until they answer. A mark that returns late still costs a replica that has long been whole, so "one at a time" lasts until all who saw the old disk are back.
+
 We took "slow syncs and a dead store refuse writes" for the anchor's price. Without the anchor, 121 of 350 writes were still refused. The cause was that a leader held calls until one of three entries had its answer. It now holds them for
 100 ms at most, and refuses 0 of 480.
 

@@ -227,7 +227,9 @@ func (h *Host) askMark(addr string, id uint64) cluster.Mark {
 		}
 		if h.Disk() != 0 {
 			pause = lateAskPause
-			if !slices.Contains(h.observers(h.view.Load(), nil), addr) {
+			view := h.view.Load()
+			controls := slices.ContainsFunc(view.Nodes, func(n cluster.Node) bool { return n.Addr == addr && n.Has(cluster.Control) })
+			if !controls && !slices.Contains(h.observers(view, nil), addr) {
 				return cluster.Mark{}
 			}
 		}

@@ -3,6 +3,9 @@ package trial
 import (
 	"testing"
 	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
 func TestTheStoreThatSharedALastWriteExposesTheOthersOldDisk(test *testing.T) {
@@ -23,6 +26,25 @@ func TestTheStoreThatSharedALastWriteExposesTheOthersOldDisk(test *testing.T) {
 			r.requireServed(0)
 		}
 		if old.node.Host.Disk() == disk {
+			test.Error("the old disk has kept its identity")
+		}
+	})
+}
+
+// It would otherwise be found out at its next start, long after it had caught up, and perhaps just as another disk went back.
+func TestAnOldDiskThatOnlyControlHasSeenIsExposedWhenControlReturns(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		stores := t.with(cluster.Store)
+		old, disk, image := stores[0], stores[0].node.Host.Disk(), stores[0].machine.Disk.Copy()
+		mend := t.sever(stores[:1], stores[1:])
+		old.process.Kill()
+		t.Sleep(2 * witnessTime)
+		mendControl := t.isolate(t.with(cluster.Control))
+		t.alter(old, func(d *sim.Disk) { d.Restore(image) })
+		mend()
+		t.Sleep(2 * witnessTime)
+		mendControl()
+		if t.Sleep(2 * witnessTime); old.node.Host.Disk() == disk {
 			test.Error("the old disk has kept its identity")
 		}
 	})
