@@ -38,7 +38,8 @@ func newTelegraf(t *testing.T, oldNew ...string) *telegraf {
 	need(t, "telegraf")
 	supplied, err := os.ReadFile("../../deploy/telegraf.conf")
 	localtest.Must(t, err)
-	dir, err := os.MkdirTemp("", "telegraf") // a test's own folder is too long for a socket's name
+	// The folder is in memory, since Telegraf syncs each reading and would run at the pace of a disk that other tests share.
+	dir, err := os.MkdirTemp("/dev/shm", "telegraf")
 	localtest.Must(t, err)
 	t.Cleanup(func() { os.RemoveAll(dir) })
 	config := strings.NewReplacer(append(oldNew, "tcp://", "unix://")...).Replace(string(supplied))
