@@ -31,7 +31,7 @@ func (w wreck) knownLoss() cluster.Gap {
 		}
 	}
 	gap.Needed = max(gap.Needed, others)
-	if w.holesAreFilled() || w.oneInDoubt() {
+	if w.noneInDoubt() || w.holesAreFilled() || w.oneInDoubt() {
 		for _, r := range slices.Concat(w.running, w.aside) {
 			if r.ID != w.heir.ID || !r.Sound {
 				gap.Awaits = append(gap.Awaits, r.ID)
@@ -80,6 +80,12 @@ func (r relic) filledBy(other relic) bool {
 	before := r.HoleEnd <= other.LastIndex
 	after := other.HoleEnd != 0 && other.HoleEnd <= r.LastIndex && r.HoleEnd <= other.End
 	return r.HoleEnd != 0 && r.Reign != 0 && r.Reign == other.Reign && (before || after)
+}
+
+// noneInDoubt reports whether every member shows all that it ever had. Their copies then hold everything between them, though only one
+// may have voted, as when a group fails again just after it was rebuilt.
+func (w wreck) noneInDoubt() bool {
+	return len(w.absent) == 0 && !slices.ContainsFunc(w.aside, func(r relic) bool { return !r.Sound })
 }
 
 // oneInDoubt reports whether all replicas are sound but one, which never was the only voter. Every majority then had a

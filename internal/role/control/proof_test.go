@@ -16,6 +16,7 @@ func TestAGapClosesByItselfOnlyIfTheCopiesHoldEverythingBetweenThem(t *testing.T
 	voter := cluster.ReplicaReport{Replica: 1, LastIndex: 50, Votes: true, Voters: []uint64{1, 3}, Learners: []uint64{2}}
 	learner, stale := cluster.ReplicaReport{Replica: 2, LastIndex: 49}, voter
 	stale.Learners = []uint64{9}
+	learner1 := cluster.ReplicaReport{Replica: 1, LastIndex: 48}
 	for name, c := range map[string]struct {
 		running []cluster.ReplicaReport
 		aside   copies
@@ -28,6 +29,8 @@ func TestAGapClosesByItselfOnlyIfTheCopiesHoldEverythingBetweenThem(t *testing.T
 		"holes in two histories":                {nil, copies{holed(10, 12), forked, {Reign: 7, LastIndex: 5}}, false},
 		"a learner, and one old disk":           {[]cluster.ReplicaReport{voter, learner}, copies{cut}, true},
 		"the same, and a former learner":        {[]cluster.ReplicaReport{stale, learner}, copies{cut}, false},
+		"two learners, and their only voter":    {[]cluster.ReplicaReport{learner1, learner}, copies{{Sound: true, Whole: true}}, true},
+		"the same, if that has forgotten":       {[]cluster.ReplicaReport{learner1, learner}, copies{{}}, false},
 		"a voter, and two old disks":            {[]cluster.ReplicaReport{voter}, copies{cut, cut}, false},
 		"a learner and two that may have voted": {[]cluster.ReplicaReport{{Replica: 1, LastIndex: 50}}, copies{cut, cut}, false},
 	} {
@@ -55,7 +58,7 @@ func TestAGapClosesByItselfOnlyIfTheCopiesHoldEverythingBetweenThem(t *testing.T
 			}
 		}
 		if closed := len(group.Gaps) == 0; closed != c.closes {
-			t.Errorf("%s: closed is %v", name, closed)
+			t.Errorf("%s: closed is %v, with %+v", name, closed, group.Gaps)
 		}
 	}
 }

@@ -206,7 +206,11 @@ func assess(view *cluster.View, g cluster.Group, reports map[string]*cluster.Rep
 		copies = slices.DeleteFunc(copies, func(c relic) bool { return c.Replica != m.Replica })
 		switch {
 		case len(copies) > 0:
-			w.aside = append(w.aside, best(copies))
+			found := best(copies)
+			if found.node == "" { // The group cannot go on from a copy that shows no log, but salvage can still use it.
+				found = copies[0]
+			}
+			w.aside = append(w.aside, found)
 		case r.LastIndex > 0:
 			w.live = append(w.live, r)
 			w.running = append(w.running, relic{cluster.AsideReport{

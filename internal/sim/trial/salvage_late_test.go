@@ -82,7 +82,7 @@ func TestADamagedAnnexOnEveryStoreCostsNoSoundPage(test *testing.T) {
 			d.FlipBit(file, d.Files()[file]-12)
 		})
 		r.Sleep(4 * witnessTime)
-		r.awaitSurvey("serving everything", func(missing, _ int) bool { return missing == 0 })
+		r.awaitSurvey("serving everything", nothingLost)
 	})
 }
 
