@@ -61,3 +61,4 @@ It, `TestARecoveredControlBelievesNoJump` and `TestAClusterThatIsRestoredOnFastN
 - A new leader gave the present in the 100 ms before its first reading, when it did not yet know that all nodes had stopped. It now gives no bound until then.
 - After a stop, a silent member's slow clock could be heard between two readings, and lower the present. While a stop is unsettled, clocks behind cluster time now give no bound at once.
 - Cluster time can lag with no stop: nodes that were paused or stalled heard old clocks, and their count fell by 22 s. With all clocks three years slow, live points were `future`. Our first cure took any new leader that finds the clocks gone back for a stop, which also made `future` retryable when only control's clocks were wrong. Now the present is unknown whenever most nodes' clocks are behind cluster time.
+- Why those counts fell: one late clock started the 5 s after which a node takes control's earlier time, and the next clock came only after an election, 11 to 21 s later. A node now gives way only to an earlier time that has run steadily for those 5 s. That alone mends the two seeds that showed it.

@@ -19,22 +19,26 @@ const (
 // Elapsed times.
 type reckoning struct {
 	origin int64 // cluster time at moment 0; 0 until a clock has come
-	// keptUntil is when origin gives way to control's earlier time, or 0 while control's is no earlier.
+	// keptUntil is when origin gives way to control's earlier one, which is disputed. It is 0 while control's is no earlier.
 	keptUntil time.Duration
+	disputed  int64
 
 	wallOrigin  int64         // the wall clock at moment 0, by the last look
 	steadySince time.Duration // since when the wall clock has not jumped
 }
 
-// hear takes a new clock from control.
+// hear takes a new clock from control. An earlier time counts only once it has run steadily for keepReckoning. A clock that
+// was proposed before control lost its leader comes long after, and must not make the node forget how long that was.
 func (r *reckoning) hear(c cluster.Clock, now time.Duration) {
-	switch origin := c.Time - int64(now); {
-	case origin >= r.origin || r.keptUntil != 0 && now >= r.keptUntil:
+	origin := c.Time - int64(now)
+	steady := r.keptUntil != 0 && time.Duration(origin-r.disputed).Abs() < keepReckoning/2
+	switch {
+	case origin >= r.origin || steady && now >= r.keptUntil:
 		r.origin, r.keptUntil = origin, 0
 	case time.Duration(r.origin-origin) < wallNoise:
 		r.origin, r.keptUntil = max(origin, r.origin-int64(time.Millisecond)), 0 // a late message, or drift
-	case r.keptUntil == 0:
-		r.keptUntil = now + keepReckoning
+	case !steady:
+		r.keptUntil, r.disputed = now+keepReckoning, origin
 	}
 }
 
