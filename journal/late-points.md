@@ -44,3 +44,48 @@ With `--max-age` at the late window that collector loses points, as it did befor
 
 A point ahead of the cluster is retryable while the clocks may be slow. That replaces a count of the meters that were ahead in each request, which could not tell three live points from three fast meters.
 One bound stays: a point that is ahead by over a quarter of the age limit is `future`. Otherwise one timestamp in the wrong unit would hold up its collector for an hour after each upgrade.
+
+## What it costs
+
+All figures are single runs on three cores of a machine that others were using. Nothing was run at the full size.
+
+`BenchmarkLate` in `internal/storage/hot` gives one thread's time on the leader, for 100,000 meters and 120 rounds. Written bytes are those of the log and the files of one replica.
+
+| Load | Comparing and posting | Merging | Written a point | Most annexes | One meter's day |
+|---|---|---|---|---|---|
+| None | | | | 0 | 7 µs |
+| Meter by meter | 0.19 µs | 0.11 µs | 3.6 B | 25 | 45 µs |
+| In order of time, all collectors at one time, no vacancies | 1.1 µs | 0.45 µs | 19 B | 25 | 59 µs |
+| The same again, as repeats | 0.71 µs | | | | |
+| In order of time, each collector at its own, no vacancies | 3.8 µs | 0.37 µs | 19 B | 25 | 83 µs |
+| The same with vacancies | 0.94 µs | 0.39 µs | 19 B | 25 | 83 µs |
+| 1.6 million lone points of six days, 270 to a posting | 23 µs | 4.1 µs | 67 B | 45 | 59 µs |
+
+The first version of that benchmark had all collectors at one time, so no earlier annex overlapped a batch, and **vacancies** looked needless. They are what the leader remembers of the time in which a meter has no points.
+It looks ahead only for a meter that sends new points twice in a row, so a trickle or a resend does not pay for it.
+
+`wattshed bench --meters 150000 --backlog 6h` sent 18.5 million late points to three stores and a router, with the generator on the same three cores. Each audit was clean.
+
+| Backlog | Points a second | For each CPU-second of all servers | Live p99 meanwhile | 5.8 billion would take |
+|---|---|---|---|---|
+| In order of time | 796,000 | 582,000 | 56 ms | 2.8 core-hours |
+| The same again | 315,000 | 283,000 | 56 ms | 5.7 core-hours |
+| Scattered ids | 776,000 | 455,000 | 73 ms | 3.5 core-hours |
+| Meter by meter | 818,000 | 638,000 | 57 ms | 2.5 core-hours |
+| The same again | 1,144,000 | 932,000 | 64 ms | 1.7 core-hours |
+
+Half an hour on 16 cores is 8 core-hours. The last column flatters the full size, where a row is merged once or twice more and the files do not fit in memory. The bench's backlog also lies before the cluster's first block.
+
+## Pacing and order
+
+Postings of under 2,048 points first came every 100 ms. A lone collector whose 5,000 points touched three groups then got 50,000 points a second from idle servers. The pause now shrinks with the posting's size.
+
+Under a flood of invented ids with old timestamps, an honest request with one late point waited 380 ms behind the queue, and 1.7 s on average in a flood four times as long. Every second batch now has only the calls of
+a few points, which brought the first figure to 100 ms. That flood needs no memory for each id: 7.3 million ids of 112 bytes left stores of 384 MiB at 333 MiB. It ran at only 30,000 points a second, probably because each id is looked for in every annex.
+
+## Still open
+
+- One row that adds a field makes sums scan its whole annex, on one task, in place of taking the totals. The totals could leave out prior fields when they are written.
+- A lone point costs a page of each annex. A filter of ids for each annex would spare most of those.
+- A resend in order of time decodes a chunk for each point.
+- A sum over a short time scans all of an annex that has no totals, as a trickle's has not.

@@ -66,6 +66,7 @@ type poster struct {
 	calls   []*lateCall
 	bytes   int // in those
 	running bool
+	tookFew bool // the last batch had only calls of a few points
 	credit  credit
 	pacer   sched.Pacer
 
@@ -142,18 +143,26 @@ func (p *poster) awaitTurn(rt sched.Runtime) bool {
 	}
 }
 
-// take returns the next batch, and the calls before it that have waited too long.
+// take returns the next batch, and the calls that have waited too long. Every second batch is of the calls of a few points alone, if
+// there are any, so a sender that is nearly up to date waits for one batch of a backlog and not for all of the queue.
 func (p *poster) take(now time.Duration) (calls, stale []*lateCall) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for points, size := 0, 0; len(p.calls) > 0 && points < postingPoints && size < postingBytes; p.calls = slices.Delete(p.calls, 0, 1) {
-		c := p.calls[0]
-		if p.bytes -= len(c.entry); now-c.queuedAt > lateQueueTime && !c.salvaged {
+	few := func(c *lateCall) bool { return c.points <= fewPoints }
+	p.tookFew = !p.tookFew && slices.ContainsFunc(p.calls, few)
+	points, size := 0, 0
+	p.calls = slices.DeleteFunc(p.calls, func(c *lateCall) bool {
+		switch {
+		case now-c.queuedAt > lateQueueTime && !c.salvaged:
 			stale = append(stale, c)
-		} else {
+		case points >= postingPoints || size >= postingBytes || p.tookFew && !few(c):
+			return false
+		default:
 			calls, points, size = append(calls, c), points+c.points, size+len(c.entry)
 		}
-	}
+		p.bytes -= len(c.entry)
+		return true
+	})
 	return calls, stale
 }
 
