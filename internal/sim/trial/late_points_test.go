@@ -136,3 +136,19 @@ func TestACollectorThatSharesItsBatchesWithInventedIdsLosesNoPoint(test *testing
 		}
 	}, func(s *cluster.Settings) { s.LateWindow, s.Autopilot = 40*time.Second, false })
 }
+
+// The floor lags behind the late window by up to a step, so one call has points on both sides of it, and it rises while some are on their way.
+func TestPointsOnBothSidesOfTheFloorAreStoredAtTheFirstTry(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		via := t.with(cluster.Router)[0]
+		for range 20 {
+			var lines []line
+			for age := 5 * time.Second; age < 8*time.Second; age += 50 * time.Millisecond {
+				lines = append(lines, line{entry: t.newPoint(pick(t.World, t.meters...), t.Now()-int64(age))})
+			}
+			t.requireStored(via, lines)
+			t.Sleep(t.Between(0, time.Second))
+		}
+		t.requireAllServed()
+	}, func(s *cluster.Settings) { s.LateWindow = 6 * time.Second })
+}

@@ -176,24 +176,29 @@ func (g *lateTrio) requireRight(m *member, sel point.Selector) {
 	}
 }
 
-// requireSums adds up a selector as a query does. It compares counts and extremes, which unlike sums of any floats are exact.
-func requireSums(snapshot *Snapshot, sel point.Selector, rows []row) error {
-	step := func(t int64) (start, end int64) { return point.AlignDown(t, 7e9), point.AlignDown(t, 7e9) + 7e9 }
-	newSums := func() *block.Sums { return block.NewSums(testFields, 0, step, func(int) error { return nil }) }
-	got, want := newSums(), newSums()
+// addUp sums a selector as a query does.
+func addUp(snapshot *Snapshot, sel point.Selector, step func(int64) (start, end int64), into *block.Sums) {
 	files, sealed := snapshot.Blocks(sel)
 	for _, file := range files {
 		plan, err := block.PlanSum(file, sealed, step)
 		check(err)
 		stretches, _, err := plan.Stretches(1<<20, math.MaxInt)
-		check(errors.Join(err, plan.AddTotals(got)))
+		check(errors.Join(err, plan.AddTotals(into)))
 		for _, keys := range stretches {
-			check(plan.AddStretch(keys, got))
+			check(plan.AddStretch(keys, into))
 		}
 	}
 	for share := 0; share < 2 && sel.To > snapshot.OpenFrom(); share++ {
-		check(snapshot.SumOpen(sel, share, 2, got))
+		check(snapshot.SumOpen(sel, share, 2, into))
 	}
+}
+
+// requireSums compares counts and extremes, which unlike sums of any floats are exact.
+func requireSums(snapshot *Snapshot, sel point.Selector, rows []row) error {
+	step := func(t int64) (start, end int64) { return point.AlignDown(t, 7e9), point.AlignDown(t, 7e9) + 7e9 }
+	newSums := func() *block.Sums { return block.NewSums(testFields, 0, step, func(int) error { return nil }) }
+	got, want := newSums(), newSums()
+	addUp(snapshot, sel, step, got)
 	for _, r := range rows {
 		check(want.AddSeries(&point.Series{Times: []int64{r.time}, Values: [][]point.Value{r.values[:1], r.values[1:2], r.values[2:]}}))
 	}
