@@ -79,16 +79,22 @@ func (b *breaker) cutOneLink() string {
 	return b.cutBetween(pair[:1], pair[1:], true)
 }
 
-// slowSyncs has strace delay each sync of the stores.
 func (b *breaker) slowSyncs() string {
 	stores := b.any(cluster.Store, b.Cluster.Stores)
-	b.strike(stores)
-	for _, p := range stores[1:] {
+	b.slowDown(stores[1:])
+	time.Sleep(copyAge)
+	return b.kill(stores[0])
+}
+
+// slowDown has strace delay each sync of the processes, until they or the round end.
+func (b *breaker) slowDown(processes []*local.Process) {
+	b.strike(processes)
+	for _, p := range processes {
 		tracer := exec.Command("strace", "-f", "-qq", "-o", os.DevNull, "-p", strconv.Itoa(p.PID()),
 			"-e", "trace=fsync,fdatasync", "-e", fmt.Sprint("inject=fsync,fdatasync:delay_exit=", slowSync.Microseconds()))
 		if err := tracer.Start(); err != nil {
 			b.must(err)
-			return missed
+			return
 		}
 		b.undo = append(b.undo, func() {
 			_ = tracer.Process.Signal(syscall.SIGTERM) // it may have ended, which Wait tells
@@ -97,8 +103,6 @@ func (b *breaker) slowSyncs() string {
 			}
 		})
 	}
-	time.Sleep(copyAge)
-	return b.kill(stores[0])
 }
 
 // killAtPromotion starts a store once on an empty folder, and then on its own again. It kills it as it gets a new vote.

@@ -3,6 +3,7 @@ package faults
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"slices"
 	"time"
@@ -31,14 +32,14 @@ func (b *breaker) forget() string {
 	if len(peers) < 2 {
 		return missed
 	}
-	behind, informed := peers[0], peers[1:]
+	behind, informed := peers[0], slices.Clone(peers[1:])
 	for _, p := range b.nodes() {
 		if p != victim && !slices.Contains(peers, p) && b.random.IntN(3) == 0 {
 			informed = append(informed, p)
 		}
 	}
 	b.snapshot(victim)
-	before := b.sideline(behind)
+	before := b.sideline(behind) + b.complicate(append(peers[1:], victim))
 	time.Sleep(copyAge + b.upTo(copyAge))
 
 	struck := []*local.Process{victim}
@@ -51,7 +52,10 @@ func (b *breaker) forget() string {
 	if len(b.paused) > 0 {
 		b.paused, b.fault.Frozen = nil, append(b.fault.Frozen, behind.URL())
 	}
-	after := b.sideline(slices.DeleteFunc(slices.Clone(informed), func(p *local.Process) bool { return !p.Running() })...)
+	after := "by the crash"
+	if running := slices.DeleteFunc(slices.Clone(informed), func(p *local.Process) bool { return !p.Running() }); len(running) > 0 {
+		after = b.sideline(running...)
+	}
 	for _, p := range b.nodes() {
 		switch {
 		case slices.Contains(informed, p):
@@ -62,6 +66,26 @@ func (b *breaker) forget() string {
 		}
 	}
 	return fmt.Sprintf("%s in a crash of %s, after leaving one behind %s, and with %s away %s", victim.Name, names(struck), before, names(informed), after)
+}
+
+// complicate may slow the disks of the members that go on, or change their group by retiring one until the round ends.
+func (b *breaker) complicate(members []*local.Process) string {
+	switch draw := b.random.IntN(3); {
+	case draw == 0 && b.Lasting:
+		b.slowDown(members)
+		return " with slow syncs"
+	case draw == 1:
+		name := load.Pick(b.random, members).Name
+		b.undo = append(b.undo, func() {
+			b.startStopped()
+			b.must(b.await(time.Minute, func() error { return b.manage(http.MethodPost, "/v1/nodes/"+name+"/reinstate", nil, nil) }))
+		})
+		// It is refused if too few nodes would remain.
+		if b.manage(http.MethodPost, "/v1/nodes/"+name+"/retire", nil, nil) == nil {
+			return " and retiring " + name
+		}
+	}
+	return ""
 }
 
 // peersOf returns the other members of one of a node's groups, shuffled. For a node that is in none, it returns any group's.

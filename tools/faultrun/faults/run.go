@@ -191,12 +191,16 @@ func (b *breaker) heal() {
 	for _, undo := range b.undo {
 		undo()
 	}
+	b.startStopped()
+	b.paused, b.undo = nil, nil
+}
+
+func (b *breaker) startStopped() {
 	for _, p := range b.cluster.Processes() {
 		if !p.Running() {
 			b.start(p)
 		}
 	}
-	b.paused, b.undo = nil, nil
 }
 
 func (b *breaker) noteExits() {
