@@ -41,7 +41,11 @@ func (c *checker) checkHealth() {
 			}
 		}
 	}
-	for _, o := range c.outages() {
+	failed, doubted := c.failedCalls()
+	for _, o := range c.outages(doubted) {
+		c.checkDoubt(o)
+	}
+	for _, o := range c.outages(failed) {
 		c.checkOutage(o)
 		c.checkPaged(o)
 		c.checkBorne(o)
@@ -102,10 +106,34 @@ func (c *checker) checkOutage(o outage) {
 	}
 }
 
-func (c *checker) outages() (long []outage) {
-	var failed []record.Call
-	for _, w := range c.Writes {
-		if w.Status == http.StatusServiceUnavailable && !w.CutOff && w.Via == "" {
+// checkDoubt requires a router that keeps putting off the lines of fast clocks to say that something is wrong.
+func (c *checker) checkDoubt(o outage) {
+	for _, h := range c.Healths {
+		if h.URL == o.first.URL && h.Start > o.from+healthLag && h.End < o.to && h.Health == "ok" {
+			c.fail(Honest, "%s is ok, though requests fail from %.12s to %.12s: %s", describe(h.Call), clock(o.from), clock(o.to), o.first.Error)
+		}
+	}
+}
+
+// onlyDoubts reports whether every line that a write has to send again is from a fast clock, and was put off as scheme_unsure.
+// The cluster does that while its own clocks are in doubt, and stores the live lines.
+func (c *checker) onlyDoubts(w *record.Write) bool {
+	for i, outcome := range w.Outcomes() {
+		if !record.Final(outcome) && (outcome != "scheme_unsure" || w.Lines[i].Time <= w.End) {
+			return false
+		}
+	}
+	return true
+}
+
+// failedCalls returns the calls that got a 503 or a loss. It keeps apart the writes that only doubt some lines.
+func (c *checker) failedCalls() (failed, doubted []record.Call) {
+	for i := range c.Writes {
+		switch w := &c.Writes[i]; {
+		case w.Status != http.StatusServiceUnavailable || w.CutOff || w.Via != "":
+		case c.onlyDoubts(w) && slices.ContainsFunc(c.Faults, func(f record.Fault) bool { return f.Control && f.Start < w.End }):
+			doubted = append(doubted, w.Call)
+		default:
 			failed = append(failed, w.Call)
 		}
 	}
@@ -114,6 +142,10 @@ func (c *checker) outages() (long []outage) {
 			failed = append(failed, r.Call)
 		}
 	}
+	return failed, doubted
+}
+
+func (c *checker) outages(failed []record.Call) (long []outage) {
 	slices.SortFunc(failed, func(a, b record.Call) int { return cmp.Or(cmp.Compare(a.URL, b.URL), cmp.Compare(a.End, b.End)) })
 	for i := 0; i < len(failed); {
 		o := outage{first: failed[i], from: failed[i].End}
