@@ -233,9 +233,10 @@ func (t *trial) loseEverything() {
 		}
 		t.disaster.claimed = func(e *entry) bool { return claims(e, e.stored) }
 	}
+	unforeseen := max(t.Now()+int64(t.settings.Reach()), plan.Portrait.Horizon)
 	heir := t.restoreFrom(plan, source)
 	if t.disaster.kind == keptBucket {
-		t.acceptCutOffs(heir)
+		t.acceptCutOffs(heir, unforeseen)
 	}
 	for _, summed := range []bool{false, true} {
 		t.await("reading the restored cluster", recoveryLimit, func() error {

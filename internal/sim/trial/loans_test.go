@@ -54,12 +54,16 @@ func (s *site) acceptLoss() {
 }
 
 // acceptCutOffs requires a cluster that was restored from the cold store to call lost each acknowledged point that the restore
-// does not claim, and nothing before those. Its operator then accepts that.
-func (t *trial) acceptCutOffs(heir *site) {
+// does not claim, and nothing before those. Its operator then accepts that. From the time unforeseen on, neither right clocks nor the
+// bucket give the restore a reason to expect points.
+func (t *trial) acceptCutOffs(heir *site, unforeseen int64) {
 	view := heir.hosts[0].node.Agent.View()
 	retained := t.ago(t.settings.ColdRetention)
 	for _, e := range t.ledger.all {
 		owed := e.stored != never && e.time > retained && !t.disaster.claimed(e)
+		if t.jumpedAhead > 0 && e.time >= unforeseen {
+			continue // Wrong clocks let it in, and nothing in the bucket shows that they did.
+		}
 		if owed && len(view.Lost(point.Selector{Meters: []string{e.meter}, From: e.time, To: e.time + 1})) == 0 {
 			t.Fail(fmt.Errorf("lost: the restore does not claim %v, and reads call its time complete", e.identity))
 		}
