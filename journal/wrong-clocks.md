@@ -62,3 +62,5 @@ It, `TestARecoveredControlBelievesNoJump` and `TestAClusterThatIsRestoredOnFastN
 - After a stop, a silent member's slow clock could be heard between two readings, and lower the present. While a stop is unsettled, clocks behind cluster time now give no bound at once.
 - Cluster time can lag with no stop: nodes that were paused or stalled heard old clocks, and their count fell by 22 s. With all clocks three years slow, live points were `future`. Our first cure took any new leader that finds the clocks gone back for a stop, which also made `future` retryable when only control's clocks were wrong. Now the present is unknown whenever most nodes' clocks are behind cluster time.
 - Why those counts fell: one late clock started the 5 s after which a node takes control's earlier time, and the next clock came only after an election, 11 to 21 s later. A node now gives way only to an earlier time that has run steadily for those 5 s. That alone mends the two seeds that showed it.
+- With only control's clocks slow and the count 3.5 s short, the present was the lagging live time. The other nodes' clocks now stand in for control's whenever those are behind cluster time, as they did when those were ahead.
+- One leader followed a stop as a jump, and the next got the same time again from a node's count, so the horizon ran 10 s too far ahead. The part that a leader inherits is now checked against the clocks.

@@ -47,8 +47,9 @@ type Keeper struct {
 
 	started            bool          // there has been a reading
 	readAt, countUntil time.Duration // the moment of the last one, and the end of countingFor
-	// outvoted is set while most nodes deny a lasting jump ahead of control's clocks. Theirs showed nodesOrigin at moment 0.
-	outvoted    bool
+	// outvoted is set while most nodes deny a lasting jump ahead of control's clocks.
+	outvoted bool
+	// nodesOrigin is a time that most nodes' clocks had not passed at moment 0. They stand in for control's when those are wrong.
 	nodesOrigin int64
 }
 
@@ -84,10 +85,10 @@ func (k *Keeper) Present(r Readings, now time.Duration) int64 {
 	switch {
 	case k.state.Adrift:
 		return never
-	case !k.started && (slow || !r.Carried), k.state.Resumed && slow:
+	case !k.started && !r.Carried, slow && (!k.started || k.state.Resumed || k.state.Jump >= -noise):
 		// Advance has yet to judge how much time the count may lack.
 		return never
-	case k.outvoted:
+	case k.outvoted, slow:
 		shown = k.nodesOrigin + int64(now)
 	default:
 		// The live time may not have followed the last reading yet, and the clocks may have gone back since Advance last judged them.
@@ -136,9 +137,13 @@ func (k *Keeper) count(r Readings, now time.Duration) {
 		k.started, k.countUntil = true, now+countingFor
 	}
 	if missed := time.Duration(r.Counted - k.time(now)); missed > 0 && k.Counting(now) {
-		// This leader may have taken that time for a jump, and it must not count twice.
+		// That time may have been taken for a jump, and must not count twice. Whether an earlier leader did so, only the clocks show.
 		k.origin += int64(missed)
-		s.Followed = max(s.Followed-missed, min(s.Followed, k.inherited))
+		kept := min(s.Followed, k.inherited)
+		if jump := k.jump(r, now); jump >= -noise {
+			kept = min(kept, max(jump, 0))
+		}
+		s.Followed = max(s.Followed-missed, kept)
 	}
 	if stopped {
 		// The wait gives machines that booted with wrong clocks time to set them, so it runs from their start.
@@ -180,10 +185,8 @@ func (k *Keeper) watch(settings *cluster.Settings, r Readings, now time.Duration
 
 	k.outvoted = s.State() == cluster.ClocksJumped && s.JumpFor >= cluster.HorizonPatience && !s.Resumed &&
 		r.Nodes.mostPrefer(k.Live(now), k.time(now)+int64(jump))
-	if k.outvoted {
-		_, shown := r.Nodes.middle()
-		k.nodesOrigin = shown - int64(now)
-	}
+	_, shown := r.Nodes.middle()
+	k.nodesOrigin = shown - int64(now)
 }
 
 // follow moves the live time toward the clocks.

@@ -103,6 +103,9 @@ func lag(length time.Duration) step {
 	}
 }
 
+// recount has a node turn up that has counted all the time that has passed.
+func recount(r *rig) { r.counted = r.now() - int64(r.elapsed) }
+
 func accept(r *rig) {
 	r.keeper.Accept(r.readings(), r.elapsed)
 	run(time.Second, r.errs)(r)
@@ -145,6 +148,8 @@ func TestTheTimesThatFollowFromTheClocks(t *testing.T) {
 		"a slow member is heard after a stop":    {steps: []step{stop(minute), run(second, errs{-hour, day, silent, silent, silent, silent, silent}), show(control(-hour))}, aged: -hour, live: -minute, present: unknown},
 		"nothing bears out a new leader's count": {steps: []step{lag(minute), run(minute, all(-day))}, aged: -day, live: -minute, present: unknown, state: cluster.ClocksAdrift},
 		"control alone stays behind":             {steps: []step{run(minute, control(-day))}, aged: -day, state: cluster.ClocksBehind},
+		"control is slow as time lags":           {steps: []step{lag(minute), run(minute, control(-day))}, aged: -day, live: -minute, state: cluster.ClocksBehind},
+		"a stop is followed, and then counted":   {steps: []step{stop(9 * second), run(second, right), failover(second), recount, run(second, right)}},
 		"control is away":                        {steps: []step{failover(day), run(second, right)}},
 		"a jump is not timed without it":         {steps: []step{run(5*second, all(day)), failover(minute), run(second, all(day))}, present: day, state: cluster.ClocksJumped},
 		"a short stop has just ended":            {steps: []step{stop(7 * minute), run(59*minute, right)}, aged: -7 * minute, state: cluster.ClocksAhead},
