@@ -22,3 +22,12 @@ the gates that replay old edits stay. The test kills every process seven times, 
 - A simulator test that allows a planned stop 100 ms failed with 107. Our first guess was the caller's doubling pause between attempts, and a
   pause of a quarter of the time so far changed nothing (53 to 105 ms over 40 pairs of seeds, against 38 to 107). `d5497f8` itself gives 64 to
   113 ms, and is over the limit for 12 of the 40 pairs: the test had passed by its seeds. A write whose third voter had just gone waited for the next 100 ms tick.
+
+## What all of format 3 cost
+
+`d5497f8` against `00e8309`, which has the in-sync rule, late points and a renewed profile. They ran in turn, three times each on a quiet machine, with the commands of docs/benchmarks.md. The ranges overlap.
+
+| Thousands of points a CPU-second | `d5497f8` | `00e8309` |
+|---|--:|--:|
+| Collectors | 357, 396, 440 | 388, 416, 423 |
+| Large requests | 932, 834, 1,002 | 918, 956, 952 |
