@@ -24,7 +24,7 @@ const (
 
 var (
 	unsureView = &failure{point.SchemeUnsure, "this router is not yet sure of the scheme at that timestamp"}
-	adrift     = &failure{point.SchemeUnsure, unsureView.text + ": all nodes have stopped, and control's clocks have come back slow"}
+	adrift     = &failure{point.SchemeUnsure, unsureView.text + ": the cluster's clocks seem to be slow"}
 	tooUnsure  = &failure{point.Overloaded, "this router holds as many points as it may while it waits to learn their scheme"}
 )
 
