@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
@@ -41,17 +42,26 @@ func (g *trio) struggle() {
 	}
 }
 
+// struggleUntilStranded lets them work until only so many blocks are left in the bucket, and then as long as struggle does.
+// A lane rests by the real clock after a failure, so no count of turns is sure to be enough.
+func (g *trio) struggleUntilStranded(left int) {
+	for end := time.Now().Add(time.Minute); len(g.leader.Catalog().Stranded) > left && time.Now().Before(end); {
+		g.struggle()
+	}
+	g.struggle()
+}
+
 func TestNoMergeSpansABlockThatIsStillInTheBucket(t *testing.T) {
 	g, blocks := rebuiltTrio(t)
 	late := blocks[3]
 	content := g.bucket[late.Name]
 	delete(g.bucket, late.Name)
-	g.struggle()
+	g.struggleUntilStranded(1)
 	if c := g.leader.Catalog(); len(c.Stranded) != 1 || c.Entangles(c.Stranded[0]) {
 		t.Fatalf("the catalog is %+v", c)
 	}
 	g.bucket[late.Name] = content
-	g.struggle()
+	g.struggleUntilStranded(0)
 	g.requireWhole()
 }
 
