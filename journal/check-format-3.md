@@ -75,3 +75,7 @@ These are from after the in-sync rule. Real processes shared five cores with two
 - A store that `recover --without` gave up, and that came back with its disk, made reads say `lost` for 5 s, until its copy was salvaged.
 - In a CSV file whose rows leave out empty last cells, a row that has lost a middle cell is stored with its values shifted, and nothing says so.
 - A gzip file with zeros after its end is refused as damaged, though `gzip` reads it.
+
+## The last check
+
+On `8c5566b`, three fault runs, the script on three bare nodes, the six days of late points against a map, and the upgrade from `d5497f8` were all clean.
