@@ -97,7 +97,7 @@ func describeCopies(out io.Writer, copies []cluster.SetAside) {
 	}
 }
 
-func describeLosses(out io.Writer, losses []cluster.Loss) {
+func describeLosses(out io.Writer, losses []cluster.GroupRecovery) {
 	if len(losses) == 0 {
 		fmt.Fprintln(out, "Every group has its majority.")
 	}

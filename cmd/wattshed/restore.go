@@ -252,9 +252,9 @@ func describeRestored(out io.Writer, plan *backup.Plan) {
 	}
 	lost := map[timeline.GroupID][]point.Span{}
 	maps.Copy(lost, plan.Unreadable)
-	for group, gaps := range plan.Portrait.Gaps {
-		for _, gap := range gaps {
-			lost[group] = append(lost[group], point.Span{From: gap.From, To: gap.Until})
+	for group, losses := range plan.Portrait.Losses {
+		for _, loss := range losses {
+			lost[group] = append(lost[group], point.Span{From: loss.From, To: loss.Until})
 		}
 	}
 	fmt.Fprintf(out, "The cluster is restored. It holds all points %s before %s%s", which, instant(plan.Until), butFor(lost))

@@ -3,7 +3,7 @@
 
 Promise: "A query over any range returns every acknowledged point in that range exactly once".
 Default settings. The group's two other stores reach each other, control and the routers.
-Cause: only writes tell a leader that it is missed (consensus/echo.go, Admit), and control tries only the standby, which has no
+Cause: only writes tell a leader that it is missed (consensus/lastack.go, Admit), and control tries only the standby, which has no
 leader and so is not caught up (planner/leaders.go, ledUnheard).
 TRIGGER=0 cuts that last link too.
 """

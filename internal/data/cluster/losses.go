@@ -13,26 +13,26 @@ import (
 // Stamp names one entry of a group's log. The index alone is not enough: after a majority has lost
 // entries, two histories can hold different entries at one index.
 type Stamp struct {
-	Reign uint64 // the random id of the leadership that made the entry
-	Index uint64
+	Leadership uint64 `json:"Reign"` // the random id of the leadership that made the entry
+	Index      uint64
 }
 
-// Echo is the last acknowledgment that a router had from a group. The router repeats it to
+// LastAck is the last acknowledgment that a router had from a group. The router repeats it to
 // the group's leader, which can then tell whether its log has lost that entry.
-type Echo struct {
+type LastAck struct {
 	Stamp
-	ReckonedAt int64 // as in the router's view of the group
+	LossChangedAt int64 `json:"ReckonedAt"` // as in the router's view of the group
 }
 
 // The lengths of the encodings.
 const (
-	StampBytes = 16
-	EchoBytes  = StampBytes + 8
+	StampBytes   = 16
+	LastAckBytes = StampBytes + 8
 )
 
 // Append adds the encoding of s to dst.
 func (s Stamp) Append(dst []byte) []byte {
-	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, s.Reign), s.Index)
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, s.Leadership), s.Index)
 }
 
 // ReadStamp decodes the first StampBytes of data.
@@ -41,21 +41,21 @@ func ReadStamp(data []byte) Stamp {
 }
 
 // Append adds the encoding of e to dst.
-func (e Echo) Append(dst []byte) []byte {
-	return binary.LittleEndian.AppendUint64(e.Stamp.Append(dst), uint64(e.ReckonedAt))
+func (e LastAck) Append(dst []byte) []byte {
+	return binary.LittleEndian.AppendUint64(e.Stamp.Append(dst), uint64(e.LossChangedAt))
 }
 
-// ReadEcho decodes the first EchoBytes of data.
-func ReadEcho(data []byte) Echo {
-	return Echo{ReadStamp(data), int64(binary.LittleEndian.Uint64(data[StampBytes:]))}
+// ReadLastAck decodes the first LastAckBytes of data.
+func ReadLastAck(data []byte) LastAck {
+	return LastAck{ReadStamp(data), int64(binary.LittleEndian.Uint64(data[StampBytes:]))}
 }
 
-// ReckonedAt returns when a loss was last declared or accepted in a group, or 0.
-func (v *View) ReckonedAt(group timeline.GroupID) int64 {
+// LossChangedAt returns when a loss was last declared or accepted in a group, or 0.
+func (v *View) LossChangedAt(group timeline.GroupID) int64 {
 	if int(group) >= len(v.Groups) {
 		return 0
 	}
-	return v.Groups[group].ReckonedAt
+	return v.Groups[group].LossChangedAt
 }
 
 // AcceptedAt returns when an operator last accepted a loss in a group, or 0.
@@ -83,29 +83,29 @@ type Reclaimed struct {
 // Strays returns the known loss of a group that has taken points beyond the ends of its partitions,
 // from a threshold on. The id depends on acceptedAt, so that a loss which recurs after it was
 // accepted counts as new.
-func Strays(threshold, until, acceptedAt int64) Gap {
-	return Gap{ID: uint64(threshold+acceptedAt) << 1, From: threshold, Until: until, Strayed: true}
+func Strays(threshold, until, acceptedAt int64) KnownLoss {
+	return KnownLoss{ID: uint64(threshold+acceptedAt) << 1, From: threshold, Until: until, Strayed: true}
 }
 
 // Knows reports whether the known loss with this id is open, or has lately been
 // closed.
-func (g *Group) Knows(gap uint64) bool {
-	return slices.Contains(g.Closed, gap) || slices.ContainsFunc(g.Gaps, func(other Gap) bool { return other.ID == gap })
+func (g *Group) Knows(loss uint64) bool {
+	return slices.Contains(g.Closed, loss) || slices.ContainsFunc(g.Losses, func(other KnownLoss) bool { return other.ID == loss })
 }
 
 // HasSettled reports whether an entry that the group's log lacks has been salvaged, or has had a
 // loss declared for it.
 func (g *Group) HasSettled(s Stamp) bool {
 	return slices.ContainsFunc(g.Settled, func(done Settlement) bool {
-		return done.Reign == s.Reign && done.After < s.Index && s.Index <= done.Index
+		return done.Leadership == s.Leadership && done.After < s.Index && s.Index <= done.Index
 	})
 }
 
 // Excuses reports whether a router's last acknowledgment needs no new known loss, even if the log
 // lacks its entry. Either the entry has been settled, or an operator has accepted a loss, and the
 // router will forget the acknowledgment when it hears of that.
-func (g *Group) Excuses(e Echo) bool {
-	return g.HasSettled(e.Stamp) || e.ReckonedAt < min(g.AcceptedAt, g.ReckonedAt)
+func (g *Group) Excuses(e LastAck) bool {
+	return g.HasSettled(e.Stamp) || e.LossChangedAt < min(g.AcceptedAt, g.LossChangedAt)
 }
 
 // AsideFolder returns where, within its folder, a node keeps a copy that it has set aside.
@@ -113,11 +113,11 @@ func AsideFolder(group timeline.GroupID, id uint64) string {
 	return fmt.Sprintf("aside/%d-%016x", group, id)
 }
 
-// Gap is a known loss: a stretch of time in which a group may lack points that were acknowledged.
+// KnownLoss is a known loss: a stretch of time in which a group may lack points that were acknowledged.
 // It stays open until salvage has brought them back, or an operator accepts the loss. Any entry can
 // add points to any time that is still hot, so a loss of entries whose content is unknown begins
 // where cold time ended before them.
-type Gap struct {
+type KnownLoss struct {
 	ID          uint64
 	From, Until int64
 	// Salvage closes the loss with any copy that holds the entry Shown, or with whole copies of Needed
@@ -138,7 +138,7 @@ type Gap struct {
 }
 
 // Awaited returns where in g.Awaits a copy stands, or -1.
-func (g *Gap) Awaited(c *AsideReport) int {
+func (g *KnownLoss) Awaited(c *AsideReport) int {
 	return slices.IndexFunc(g.Awaits, func(id uint64) bool { return id == c.ID || id == c.Replica && c.Sound })
 }
 
@@ -152,7 +152,7 @@ type LostSpan struct {
 // meter and time. An answer is complete only if there are none.
 func (v *View) Lost(sel point.Selector) (spans []LostSpan) {
 	for i := range v.Groups {
-		if g := &v.Groups[i]; len(g.Gaps) > 0 {
+		if g := &v.Groups[i]; len(g.Losses) > 0 {
 			spans = append(spans, v.LostBy(g, sel)...)
 		}
 	}
@@ -161,22 +161,22 @@ func (v *View) Lost(sel point.Selector) (spans []LostSpan) {
 
 // LostBy is Lost for the known losses of one group.
 func (v *View) LostBy(g *Group, sel point.Selector) (spans []LostSpan) {
-	for _, gap := range g.Gaps {
+	for _, loss := range g.Losses {
 		within := sel
-		within.From, within.To = max(sel.From, gap.From), min(sel.To, gap.Until)
+		within.From, within.To = max(sel.From, loss.From), min(sel.To, loss.Until)
 		if within.From >= within.To {
 			continue
 		}
 		// Members that were given up, and still took writes, never heard of the schemes since the rebuilding.
 		reach := within
 		reach.From = min(within.From, cmp.Or(g.RebuiltAt, within.From))
-		if gap.Strayed {
-			reach.From = min(reach.From, gap.From-1)
+		if loss.Strayed {
+			reach.From = min(reach.From, loss.From-1)
 		}
 		reach.To = max(within.To, reach.From+1)
 		for _, p := range v.Timeline.Touching(reach) {
 			span := LostSpan{p.Keys, max(p.From, within.From), min(p.Until, within.To)}
-			if p.From <= g.RebuiltAt && g.RebuiltAt < p.Until && gap.From <= g.RebuiltAt || gap.Strayed && p.Until >= gap.From {
+			if p.From <= g.RebuiltAt && g.RebuiltAt < p.Until && loss.From <= g.RebuiltAt || loss.Strayed && p.Until >= loss.From {
 				span.Until = within.To
 			}
 			if p.Group == g.ID && span.From < span.Until {

@@ -2,23 +2,23 @@ package cluster
 
 import "encoding/json"
 
-// Views and manifests have always stored a Gap that is Strayed as one whose Needed is storedStrayed.
+// Views and manifests have always stored a KnownLoss that is Strayed as one whose Needed is storedStrayed.
 const storedStrayed = -1
 
-// storedGap is a Gap without its methods.
-type storedGap Gap
+// storedLoss is a KnownLoss without its methods.
+type storedLoss KnownLoss
 
 // MarshalJSON implements json.Marshaler.
-func (g Gap) MarshalJSON() ([]byte, error) {
+func (g KnownLoss) MarshalJSON() ([]byte, error) {
 	if g.Strayed {
 		g.Needed = storedStrayed
 	}
-	return json.Marshal(storedGap(g))
+	return json.Marshal(storedLoss(g))
 }
 
 // UnmarshalJSON implements json.Unmarshaler.
-func (g *Gap) UnmarshalJSON(data []byte) error {
-	err := json.Unmarshal(data, (*storedGap)(g))
+func (g *KnownLoss) UnmarshalJSON(data []byte) error {
+	err := json.Unmarshal(data, (*storedLoss)(g))
 	if g.Needed == storedStrayed {
 		g.Needed, g.Strayed = 0, true
 	}
@@ -27,11 +27,11 @@ func (g *Gap) UnmarshalJSON(data []byte) error {
 
 // The methods below lay out the parts of a report that concern known losses.
 
-func (g *Gap) code(c *coder) {
+func (g *KnownLoss) code(c *coder) {
 	numbers(c, &g.ID)
 	if g.ID != 0 {
 		numbers(c, &g.From, &g.Until, &g.Needed)
-		numbers(c, &g.Shown.Reign, &g.Shown.Index)
+		numbers(c, &g.Shown.Leadership, &g.Shown.Index)
 		list(c, &g.GivenUp, func(id *uint64) { numbers(c, id) })
 		list(c, &g.Awaits, func(id *uint64) { numbers(c, id) })
 		c.flag(&g.Strayed)
@@ -39,7 +39,7 @@ func (g *Gap) code(c *coder) {
 	}
 }
 
-func (s *Settlement) code(c *coder) { numbers(c, &s.Reign, &s.Index, &s.After) }
+func (s *Settlement) code(c *coder) { numbers(c, &s.Leadership, &s.Index, &s.After) }
 
 func (r *ReplicaReport) codeLosses(c *coder) {
 	r.Lacks.code(c)

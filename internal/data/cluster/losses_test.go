@@ -17,7 +17,7 @@ func TestOnlyReadsThatTouchAGapAreToldOfIt(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	gaps := []Gap{{From: 50e6, Until: 70e6}, {From: 60e6, Until: 150e6}}
+	losses := []KnownLoss{{From: 50e6, Until: 70e6}, {From: 60e6, Until: 150e6}}
 	for name, c := range map[string]struct {
 		rebuiltAt int64
 		sel       point.Selector
@@ -30,7 +30,7 @@ func TestOnlyReadsThatTouchAGapAreToldOfIt(t *testing.T) {
 		"after the range moved":            {0, point.Selector{From: 100e6, To: 1000e6}, nil},
 		"a move that the lost side missed": {90e6, point.Selector{From: 120e6, To: 1000e6}, []LostSpan{{low, 120e6, 150e6}}},
 	} {
-		view := &View{Timeline: line, Groups: []Group{{}, {ID: 1, Gaps: gaps, RebuiltAt: c.rebuiltAt}, {ID: 2}}}
+		view := &View{Timeline: line, Groups: []Group{{}, {ID: 1, Losses: losses, RebuiltAt: c.rebuiltAt}, {ID: 2}}}
 		if got := view.Lost(c.sel); !slices.Equal(got, c.want) {
 			t.Errorf("%s: %v, not %v", name, got, c.want)
 		}

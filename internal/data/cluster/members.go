@@ -84,16 +84,16 @@ type Group struct {
 	EmptyAt int64 `json:",omitempty"`
 	// RebuiltFrom is a time below which no rebuilding has lost a point. Losses that were accepted
 	// before the last rebuilding do not count.
-	RebuiltFrom int64 `json:",omitempty"`
-	Gaps        []Gap `json:",omitempty"`
+	RebuiltFrom int64       `json:",omitempty"`
+	Losses      []KnownLoss `json:"Gaps,omitempty"`
 	// Closed holds the ids of the last known losses that were salvaged or accepted. Settled holds the
 	// entries of other histories that need no new known loss.
 	Closed  []uint64     `json:",omitempty"`
 	Settled []Settlement `json:",omitempty"`
-	// AcceptedAt is when an operator last accepted a loss, and ReckonedAt is when a loss was last
+	// AcceptedAt is when an operator last accepted a loss, and LossChangedAt is when a loss was last
 	// declared or accepted.
-	ReckonedAt int64 `json:",omitempty"`
-	AcceptedAt int64 `json:",omitempty"`
+	LossChangedAt int64 `json:"ReckonedAt,omitempty"`
+	AcceptedAt    int64 `json:",omitempty"`
 }
 
 // Member is one replica of a group.

@@ -17,13 +17,13 @@ type RecoverRequest struct {
 
 // Recovery is the answer to a RecoverRequest.
 type Recovery struct {
-	Losses   []Loss     `json:"losses"`
-	Lost     []Missing  `json:"lost"`
-	SetAside []SetAside `json:"set_aside"`
+	Losses   []GroupRecovery `json:"losses"`
+	Lost     []Missing       `json:"lost"`
+	SetAside []SetAside      `json:"set_aside"`
 }
 
-// Loss describes a group that cannot go on, and what recovering it gives up.
-type Loss struct {
+// GroupRecovery describes a group that cannot go on, and what recovering it gives up.
+type GroupRecovery struct {
 	Group timeline.GroupID `json:"group"`
 	// AwaitingProof is set if most members run, but cannot prove without the missing ones that they
 	// hold all that was acknowledged.

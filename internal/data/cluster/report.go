@@ -42,7 +42,7 @@ type AsideReport struct {
 	// Sound is set unless the copy is known to have lost or forgotten entries, and Whole if it also voted.
 	Sound, Whole                bool
 	LastTerm, LastIndex, Commit uint64
-	Reign                       uint64 // the id of the leadership that made the entry at LastIndex
+	Leadership                  uint64 `json:"Reign"` // the id of the leadership that made the entry at LastIndex
 	// HoleEnd is set if the copy would be whole but for a hole: entries of that leadership above
 	// LastIndex and up to HoleEnd. It has the entries after the hole, up to End.
 	HoleEnd, End uint64
@@ -50,7 +50,7 @@ type AsideReport struct {
 	Floor, Final int64
 	// Surplus is the known loss that the copy shows in its group, with the copy's ID. Its ID is 0 if
 	// none is known.
-	Surplus Gap
+	Surplus KnownLoss
 	// Settled is set in place of Surplus if salvage has left nothing missing of the copy's last entries, which the group has replaced.
 	Settled Settlement `json:",omitzero"`
 	// Closes holds the ids of the known losses that salvage has filled from the
@@ -88,7 +88,7 @@ type ReplicaReport struct {
 	Votes               bool
 	Voters, Learners    []uint64 // as far as it knows, unless it is CaughtUp
 	Outgoing            []uint64 // likewise the former voters, while an exchange needs most of them too
-	Reign               uint64   // the id of the leadership that made its last entry, unless it is CaughtUp
+	Leadership          uint64   `json:"Reign"` // the id of the leadership that made its last entry, unless it is CaughtUp
 	Floor               int64    // its open window takes no point below this
 	Final               int64    // it holds every point that its group ever stores below this
 	Meters              int64
@@ -109,7 +109,7 @@ type ReplicaReport struct {
 	Bucket       BucketState
 	// Lacks is a loss that control has yet to declare, such as one that a router's last acknowledgment shows. Its ID is 0 if
 	// there is none.
-	Lacks     Gap
+	Lacks     KnownLoss
 	Reclaimed []Reclaimed
 	// Disproves is the id of a known loss whose entries the leader holds after all, since the group was
 	// rebuilt from their history; or 0.

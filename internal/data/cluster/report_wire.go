@@ -88,7 +88,7 @@ func (r *Report) code(c *coder) {
 
 func (a *AsideReport) code(c *coder) {
 	numbers(c, &a.Group)
-	numbers(c, &a.ID, &a.Replica, &a.Disk, &a.LastTerm, &a.LastIndex, &a.Commit, &a.Reign, &a.HoleEnd, &a.End)
+	numbers(c, &a.ID, &a.Replica, &a.Disk, &a.LastTerm, &a.LastIndex, &a.Commit, &a.Leadership, &a.HoleEnd, &a.End)
 	numbers(c, &a.Floor, &a.Final)
 	texts(c, &a.Reason)
 	c.flag(&a.Sound)
@@ -123,7 +123,7 @@ func (r *ReplicaReport) code(c *coder) {
 	c.flag(&r.Votes)
 	r.codeVoters(c)
 	list(c, &r.Learners, func(id *uint64) { numbers(c, id) })
-	numbers(c, &r.Reign)
+	numbers(c, &r.Leadership)
 	c.flag(&r.CaughtUp)
 	c.flag(&r.Leads)
 	c.flag(&r.Witnessed)

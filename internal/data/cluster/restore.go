@@ -15,8 +15,8 @@ type Portrait struct {
 	Past     *timeline.Past    `json:"past,omitempty"`
 	Schemes  []timeline.Scheme `json:"schemes"`
 	// Groups counts the groups, control's among them.
-	Groups int                        `json:"groups"`
-	Gaps   map[timeline.GroupID][]Gap `json:"gaps,omitempty"`
+	Groups int                              `json:"groups"`
+	Losses map[timeline.GroupID][]KnownLoss `json:"gaps,omitempty"`
 	// A portrait of cluster format 1 lacks the rest. Time is the view's Clock.Now. No scheme of a restored cluster may take
 	// effect below Horizon.
 	Time    int64       `json:"time,omitempty"`
@@ -34,7 +34,7 @@ func (v *View) Portrait() *Portrait {
 		p.Past = past
 	}
 	for _, g := range v.Groups {
-		p.AddGaps(g.ID, g.Gaps...)
+		p.AddLosses(g.ID, g.Losses...)
 		if g.RebuiltAt != 0 {
 			p.addReach(v, g)
 		}
@@ -46,32 +46,32 @@ func (v *View) Portrait() *Portrait {
 // meters, for the time that reads report as lost. A restored group could not work that out, since
 // it does not know when its source was rebuilt.
 func (p *Portrait) addReach(v *View, g Group) {
-	for _, gap := range g.Gaps {
-		g.Gaps = []Gap{gap}
+	for _, loss := range g.Losses {
+		g.Losses = []KnownLoss{loss}
 		for _, span := range v.LostBy(&g, point.Selector{To: timeline.Open}) {
 			for _, other := range v.Timeline.Touching(point.Selector{Keys: span.Keys, From: max(span.From, g.RebuiltAt), To: span.Until}) {
 				if other.Group != g.ID {
-					p.AddGaps(other.Group, Gap{ID: gap.ID, From: max(other.From, span.From), Until: span.Until, Needed: 1})
+					p.AddLosses(other.Group, KnownLoss{ID: loss.ID, From: max(other.From, span.From), Until: span.Until, Needed: 1})
 				}
 			}
 		}
 	}
 }
 
-// AddGaps adds the known losses that the portrait lacks, and widens those that
+// AddLosses adds the known losses that the portrait lacks, and widens those that
 // it has.
-func (p *Portrait) AddGaps(group timeline.GroupID, gaps ...Gap) {
-	for _, gap := range gaps {
-		if p.Gaps == nil {
-			p.Gaps = map[timeline.GroupID][]Gap{}
+func (p *Portrait) AddLosses(group timeline.GroupID, losses ...KnownLoss) {
+	for _, loss := range losses {
+		if p.Losses == nil {
+			p.Losses = map[timeline.GroupID][]KnownLoss{}
 		}
-		known := slices.Clone(p.Gaps[group])
-		if i := slices.IndexFunc(known, func(other Gap) bool { return other.ID == gap.ID }); i >= 0 {
-			known[i].From, known[i].Until = min(known[i].From, gap.From), max(known[i].Until, gap.Until)
+		known := slices.Clone(p.Losses[group])
+		if i := slices.IndexFunc(known, func(other KnownLoss) bool { return other.ID == loss.ID }); i >= 0 {
+			known[i].From, known[i].Until = min(known[i].From, loss.From), max(known[i].Until, loss.Until)
 		} else {
-			known = append(known, gap)
+			known = append(known, loss)
 		}
-		p.Gaps[group] = known
+		p.Losses[group] = known
 	}
 }
 

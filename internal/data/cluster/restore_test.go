@@ -19,9 +19,9 @@ func TestARestoredClusterCallsLostAllThatItsSourceDid(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	source := &View{Timeline: line, Groups: []Group{{}, {ID: 1, RebuiltAt: 10 * second, Gaps: []Gap{{ID: 7, From: second, Until: 30 * second}}}, {ID: 2}}}
-	gaps := source.Portrait().Gaps
-	heir := &View{Timeline: line, Groups: []Group{{}, {ID: 1, Gaps: gaps[1]}, {ID: 2, Gaps: gaps[2]}}}
+	source := &View{Timeline: line, Groups: []Group{{}, {ID: 1, RebuiltAt: 10 * second, Losses: []KnownLoss{{ID: 7, From: second, Until: 30 * second}}}, {ID: 2}}}
+	losses := source.Portrait().Losses
+	heir := &View{Timeline: line, Groups: []Group{{}, {ID: 1, Losses: losses[1]}, {ID: 2, Losses: losses[2]}}}
 	all := point.Selector{To: timeline.Open}
 	if want, got := source.Lost(all), heir.Lost(all); want[0].Until != 30*second || !slices.Equal(got, want) {
 		t.Errorf("the source calls %v lost, and the restored cluster %v", want, got)

@@ -170,7 +170,7 @@ func (a *applier) apply(entry slot) (err error) {
 	if entry.kind == durable.EntryLeadership {
 		begun := durable.Leadership{Floors: floorsOf(r.machine)}
 		r.locked(func() {
-			begun.ID = r.lineage.Stamp(r.applied + 1).Reign
+			begun.ID = r.lineage.Stamp(r.applied + 1).Leadership
 			r.lineage = r.lineage.WithFloors(begun)
 		})
 		if awaiting, ok := r.machine.(interface{ AwaitTails(from int64) }); ok && begun.Floor > 0 && !begun.Seamless() {
@@ -181,7 +181,7 @@ func (a *applier) apply(entry slot) (err error) {
 	r.applied, a.appliedTerm, r.tally = r.applied+1, entry.term, r.tally+uint64(count)
 	a.credit(r.tally)
 	if count > 0 {
-		r.echoes.stored.Store(new(r.lineage.Stamp(r.applied)))
+		r.lastAcks.stored.Store(new(r.lineage.Stamp(r.applied)))
 	}
 	r.checkpointer.unsavedBytes += int64(entry.size) + slotBytes
 	r.acks.Answer(r.applied, entry.term, result)

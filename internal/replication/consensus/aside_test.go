@@ -197,11 +197,11 @@ func TestALogThatTakesNoWriteIsReportedUntilItDoes(t *testing.T) {
 
 func TestACopyWithAHoleClosesNoGapButThatOfTheRebuilding(t *testing.T) {
 	runTrio(t, 1, func(g *trio) {
-		h, last := g.hosts[1], cluster.Stamp{Reign: 77, Index: 50}
+		h, last := g.hosts[1], cluster.Stamp{Leadership: 77, Index: 50}
 		h.Quarantine.Salvage = func(s quarantine.Surplus) (quarantine.Leftover, error) {
 			return quarantine.Leftover{}, s.Replay(func([]byte, bool, bool) error { return nil })
 		}
-		holed := quarantine.Record{Replica: durable.Replica{Group: 1, ID: 9}, Lineage: durable.Lineage{{ID: last.Reign, Term: 2, First: 2}}, Reach: 10, HoleEnd: 12, End: last.Index}
+		holed := quarantine.Record{Replica: durable.Replica{Group: 1, ID: 9}, Lineage: durable.Lineage{{ID: last.Leadership, Term: 2, First: 2}}, Reach: 10, HoleEnd: 12, End: last.Index}
 		holed.Hard.Commit, holed.Replica.Checkpoint.Index = last.Index, holed.Reach
 		if err := h.Quarantine.Keep(holed); err != nil {
 			t.Fatal(err)
@@ -209,7 +209,7 @@ func TestACopyWithAHoleClosesNoGapButThatOfTheRebuilding(t *testing.T) {
 		const rebuilding, other = 101, 103
 		own := h.Aside()[0].ID
 		g.follow(1, func(group *cluster.Group) {
-			group.Gaps = []cluster.Gap{{ID: rebuilding, Needed: 2, Awaits: []uint64{own, other}}, {ID: own, Shown: last}, {ID: other, Shown: last}}
+			group.Losses = []cluster.KnownLoss{{ID: rebuilding, Needed: 2, Awaits: []uint64{own, other}}, {ID: own, Shown: last}, {ID: other, Shown: last}}
 		})
 		if report := h.Aside()[0]; !slices.Equal(report.Closes, []uint64{rebuilding}) || report.Surplus.ID != own {
 			t.Errorf("it closes %v, and shows %+v", report.Closes, report.Surplus)

@@ -83,7 +83,7 @@ type Replica struct {
 	changes    memberChanges
 	rester     rester
 	capacity   capacity
-	echoes     echoes
+	lastAcks   lastAcks
 
 	// These parts do the replica's work on the disk and with its peers.
 	storage      storage

@@ -38,7 +38,7 @@ type remark struct {
 	saved    uint64   // the index of the sender's checkpoint
 	tally    uint64   // the sender's, which a resting replica takes as its own
 	round    uint64   // from a leader, its gate's; from a follower, the last that it has heard from that leader
-	// following is the id of the last reign that the sender led or vetted. A leader adds its lineage where needed.
+	// following is the id of the last leadership that the sender led or vetted. A leader adds its lineage where needed.
 	following uint64
 	lineage   durable.Lineage
 }

@@ -80,14 +80,14 @@ func (r *Replica) Report() cluster.ReplicaReport {
 	defer r.mu.Unlock()
 	group := r.host.group(r.Group)
 	report := cluster.ReplicaReport{Group: r.Group, Replica: r.ID, Votes: r.isVoter(r.ID), CaughtUp: r.caughtUp(), Leads: r.established() && !r.peers.paralysed(r.conf())}
-	report.LastIndex, report.Commit, report.Lacks = r.log.last(), r.hard.Commit, r.echoes.undeclared(group)
+	report.LastIndex, report.Commit, report.Lacks = r.log.last(), r.hard.Commit, r.lastAcks.undeclared(group)
 	report.LastTerm, _ = r.log.term(report.LastIndex)
 	if report.Awaits = r.prover.awaits(); report.Awaits == nil {
 		report.Awaits = r.recorder.awaits()
 	}
 	if !report.CaughtUp {
 		report.Voters, report.Outgoing, report.Learners = r.conf().Voters, r.conf().Outgoing, r.conf().Learners
-		report.Reign = r.lineage.Stamp(report.LastIndex).Reign
+		report.Leadership = r.lineage.Stamp(report.LastIndex).Leadership
 	}
 	if report.Leads {
 		report.Term, report.Conf, report.ConfRevision = r.hard.Term, r.conf().All(), r.settledRevision()

@@ -15,7 +15,7 @@ import (
 
 // A replica learns that an entry is committed only after its write has been acknowledged. So the tail of its log, which a new
 // leader is about to replace, may be the last copy of such a write, if a member has gone back to an old disk unseen. Unless that
-// leader's reign is seamless, this cannot be told from a tail that never had a majority. A tail is therefore kept as a copy, and
+// leader's leadership is seamless, this cannot be told from a tail that never had a majority. A tail is therefore kept as a copy, and
 // salvaged. Its writes were answered as stored or as unknown, so either may be stored.
 
 // tailPause is the wait after a failure to keep a tail.

@@ -18,17 +18,17 @@ func TestAnAncestryDatesTheEntriesOfOtherHistories(t *testing.T) {
 		entry cluster.Stamp
 		want  int64
 	}{
-		"an entry of the log":              {log, cluster.Stamp{Reign: seamless, Index: 49}, math.MaxInt64},
-		"one that the log has replaced":    {log, cluster.Stamp{Reign: seamless, Index: 50}, 200},
-		"one from after the manifest":      {log, cluster.Stamp{Reign: newest, Index: 999}, math.MaxInt64},
-		"one of an unknown leadership":     {log, cluster.Stamp{Reign: unknown, Index: 999}, 200},
-		"the same, if nothing can be lost": {log[:2], cluster.Stamp{Reign: unknown, Index: 999}, math.MaxInt64},
+		"an entry of the log":              {log, cluster.Stamp{Leadership: seamless, Index: 49}, math.MaxInt64},
+		"one that the log has replaced":    {log, cluster.Stamp{Leadership: seamless, Index: 50}, 200},
+		"one from after the manifest":      {log, cluster.Stamp{Leadership: newest, Index: 999}, math.MaxInt64},
+		"one of an unknown leadership":     {log, cluster.Stamp{Leadership: unknown, Index: 999}, 200},
+		"the same, if nothing can be lost": {log[:2], cluster.Stamp{Leadership: unknown, Index: 999}, math.MaxInt64},
 	} {
 		if got := c.log.Ancestry().WholeBelow(c.entry); got != c.want {
 			t.Errorf("%s: the history is whole below %d, want %d", name, got, c.want)
 		}
 	}
-	if got := (*cluster.Ancestry)(nil).WholeBelow(cluster.Stamp{Reign: newest, Index: 1}); got != 0 {
+	if got := (*cluster.Ancestry)(nil).WholeBelow(cluster.Stamp{Leadership: newest, Index: 1}); got != 0 {
 		t.Errorf("a manifest with no ancestry proves the time below %d", got)
 	}
 }

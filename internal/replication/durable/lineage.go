@@ -110,18 +110,18 @@ func (l Lineage) Newest() Leadership {
 
 // Stamp names the log's entry at an index.
 func (l Lineage) Stamp(index uint64) cluster.Stamp {
-	return cluster.Stamp{Reign: l.UpTo(index).Newest().ID, Index: index}
+	return cluster.Stamp{Leadership: l.UpTo(index).Newest().ID, Index: index}
 }
 
 // Allows reports whether a log of this lineage is known to hold the entry, provided that it is long enough. Every log
 // starts with the same index 1.
 func (l Lineage) Allows(s cluster.Stamp) bool {
-	return s.Index <= 1 || s.Reign != forgotten && l.Stamp(s.Index) == s
+	return s.Index <= 1 || s.Leadership != forgotten && l.Stamp(s.Index) == s
 }
 
 // Denies reports whether a log of this lineage is known to lack the entry.
 func (l Lineage) Denies(s cluster.Stamp) bool {
-	return !l.Allows(s) && l.Stamp(s.Index).Reign != forgotten
+	return !l.Allows(s) && l.Stamp(s.Index).Leadership != forgotten
 }
 
 // Put returns the lineage of the log once it has an entry, and nothing after it.

@@ -57,10 +57,10 @@ func TestALeadershipThatIsForgottenProvesNothing(t *testing.T) {
 		cluster.Stamp
 		allowed, denied bool
 	}{
-		{cluster.Stamp{Reign: 3, Index: 3}, false, false},
-		{cluster.Stamp{Reign: forgotten, Index: 3}, false, false},
-		{cluster.Stamp{Reign: 2 * MaxLineage, Index: 2 * MaxLineage}, true, false},
-		{cluster.Stamp{Reign: 5, Index: 2 * MaxLineage}, false, true},
+		{cluster.Stamp{Leadership: 3, Index: 3}, false, false},
+		{cluster.Stamp{Leadership: forgotten, Index: 3}, false, false},
+		{cluster.Stamp{Leadership: 2 * MaxLineage, Index: 2 * MaxLineage}, true, false},
+		{cluster.Stamp{Leadership: 5, Index: 2 * MaxLineage}, false, true},
 	} {
 		if len(long) != MaxLineage || long.Allows(c.Stamp) != c.allowed || long.Denies(c.Stamp) != c.denied {
 			t.Errorf("a lineage of %d leaderships should judge so: %+v", len(long), c)

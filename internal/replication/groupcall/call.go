@@ -28,7 +28,7 @@ const (
 	minRetry, maxRetry = 2 * time.Millisecond, 50 * time.Millisecond
 
 	groupCallVersion = 2
-	groupCallHead    = 5 + cluster.EchoBytes
+	groupCallHead    = 5 + cluster.LastAckBytes
 )
 
 var errNoLeader = errors.New("it has no leader")
@@ -126,11 +126,11 @@ func Doubted(reply []byte, err error) ([]byte, error) {
 }
 
 // Open returns the parts of a request that CallGroup sent.
-func Open(request []byte) (group timeline.GroupID, echo cluster.Echo, body []byte, err error) {
+func Open(request []byte) (group timeline.GroupID, lastAck cluster.LastAck, body []byte, err error) {
 	if len(request) < groupCallHead || request[0] != groupCallVersion {
-		return 0, echo, nil, rpc.Errorf(rpc.Unavailable, "the store runs another version than the caller")
+		return 0, lastAck, nil, rpc.Errorf(rpc.Unavailable, "the store runs another version than the caller")
 	}
-	return timeline.GroupID(binary.LittleEndian.Uint32(request[1:])), cluster.ReadEcho(request[5:]), request[groupCallHead:], nil
+	return timeline.GroupID(binary.LittleEndian.Uint32(request[1:])), cluster.ReadLastAck(request[5:]), request[groupCallHead:], nil
 }
 
 // CallLeader tries the group's members, and follows their redirects, until the timeout, or until an

@@ -65,18 +65,18 @@ func (g *groups) noteSlow(id timeline.GroupID, addr string) {
 
 // lastAcknowledgment returns the stamp to repeat to a group's leader. It leaves
 // out one from before an operator accepted a loss.
-func (g *groups) lastAcknowledgment(id timeline.GroupID, view *cluster.View) cluster.Echo {
-	echo := cluster.Echo{ReckonedAt: view.ReckonedAt(id)}
+func (g *groups) lastAcknowledgment(id timeline.GroupID, view *cluster.View) cluster.LastAck {
+	lastAck := cluster.LastAck{LossChangedAt: view.LossChangedAt(id)}
 	if last := g.get(id); last.acceptedAt == view.AcceptedAt(id) {
-		echo.Stamp = last.stamp
+		lastAck.Stamp = last.stamp
 	}
-	return echo
+	return lastAck
 }
 
 // remember keeps a stamp, unless it is empty or a later one of the same leadership has overtaken it.
 func (g *groups) remember(id timeline.GroupID, stamp cluster.Stamp, view *cluster.View) {
 	g.change(id, func(known group) group {
-		if stamp.Index != 0 && (stamp.Reign != known.stamp.Reign || stamp.Index >= known.stamp.Index) {
+		if stamp.Index != 0 && (stamp.Leadership != known.stamp.Leadership || stamp.Index >= known.stamp.Index) {
 			known.stamp, known.acceptedAt = stamp, view.AcceptedAt(id)
 		}
 		return known

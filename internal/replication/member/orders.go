@@ -109,7 +109,7 @@ func (a Admin) Recover(req cluster.RecoverRequest) (cluster.Recovery, error) {
 }
 
 // recoverAfterControl repeats a request for the data groups, once the control that it has just rebuilt is at work.
-func (a Admin) recoverAfterControl(req cluster.RecoverRequest, control cluster.Loss) (plan cluster.Recovery, err error) {
+func (a Admin) recoverAfterControl(req cluster.RecoverRequest, control cluster.GroupRecovery) (plan cluster.Recovery, err error) {
 	deadline := sched.After(a.agent.Runtime, recoverTimeout)
 	for _, err = a.agent.Fresh(freshTimeout); err != nil && deadline.Left() > 0; _, err = a.agent.Fresh(freshTimeout) {
 		sched.Sleep(a.agent.Runtime, failurePause)
@@ -121,7 +121,7 @@ func (a Admin) recoverAfterControl(req cluster.RecoverRequest, control cluster.L
 	if err != nil {
 		return plan, rpc.Errorf(rpc.CodeOf(err), "control is recovered, but no group is; repeat the command: %v", err)
 	}
-	plan.Losses = append([]cluster.Loss{control}, plan.Losses...)
+	plan.Losses = append([]cluster.GroupRecovery{control}, plan.Losses...)
 	return plan, nil
 }
 

@@ -68,11 +68,11 @@ func (r *Record) partingFloors(a Account) durable.Floors {
 // quiet reports whether nothing shows that the group has lost an entry of the copy. The group then holds all that the copy
 // knows to be committed, and may have replaced the rest in the ordinary way.
 func (r *Record) quiet(group *cluster.Group, a Account) bool {
-	concerns := func(loss cluster.Gap) bool {
+	concerns := func(loss cluster.KnownLoss) bool {
 		return loss.ID == r.ID || loss.Shown.Index != 0 && r.Lineage.Allows(loss.Shown) && !a.holds(loss.Shown)
 	}
 	committed := r.Lineage.Stamp(min(r.Hard.Commit, r.Reach))
-	return group.RebuiltAt == r.Replica.RebuiltAt && !slices.ContainsFunc(group.Gaps, concerns) && a.holds(committed)
+	return group.RebuiltAt == r.Replica.RebuiltAt && !slices.ContainsFunc(group.Losses, concerns) && a.holds(committed)
 }
 
 // suspect reports whether the group has replaced entries of the copy that may have been committed, and control has yet to

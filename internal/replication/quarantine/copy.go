@@ -129,7 +129,7 @@ func (c *Copy) report() *cluster.AsideReport {
 	if c.Tail == nil && !c.Unusable && !c.superseded() {
 		report.LastTerm, report.LastIndex, report.Commit, report.Floor = c.ReachTerm, c.Reach, min(c.Hard.Commit, c.Reach), c.Replica.Checkpoint.Floor
 		report.Final = c.Replica.Checkpoint.Final
-		report.Reign, report.HoleEnd, report.End = c.Lineage.Stamp(c.Reach).Reign, c.HoleEnd, c.End
+		report.Leadership, report.HoleEnd, report.End = c.Lineage.Stamp(c.Reach).Leadership, c.HoleEnd, c.End
 	}
 	return report
 }

@@ -22,7 +22,7 @@ const (
 // Superfluous reports whether a stopped replica that its group no longer names can go with no copy kept.
 func (k *Keeper) Superfluous(record Record, view *cluster.View) bool {
 	group := k.group(record.Replica.Group)
-	if group == nil || len(group.Gaps) > 0 || group.RebuiltAt != record.Replica.RebuiltAt {
+	if group == nil || len(group.Losses) > 0 || group.RebuiltAt != record.Replica.RebuiltAt {
 		return false
 	}
 	a, err := k.askAccount(view, group)

@@ -50,7 +50,7 @@ type Case struct {
 // Verdict is what to report of a copy, and to do with it.
 type Verdict struct {
 	State   State
-	Loss    cluster.Gap        // for control to declare, if the copy is Lacking
+	Loss    cluster.KnownLoss  // for control to declare, if the copy is Lacking
 	Settled cluster.Settlement // for control to record, if it is Unsettled
 	Closes  []uint64           // the known losses that it ends, or brings nearer to that
 	Salvage bool               // a salvage must be started now
@@ -119,7 +119,7 @@ func (c *Case) state(quiet bool) State {
 		return Lacking
 	}
 	// Even a loss that is salvaged at once has to be declared, or a router that cites one of its entries would show a new one.
-	declared := c.accepted() || slices.ContainsFunc(c.Group.Gaps, func(loss cluster.Gap) bool { return loss.ID == c.ID })
+	declared := c.accepted() || slices.ContainsFunc(c.Group.Losses, func(loss cluster.KnownLoss) bool { return loss.ID == c.ID })
 	whole := s.leftover.Until == 0 && s.reach >= c.End
 	switch {
 	case whole && declared:
@@ -143,13 +143,13 @@ func (c *Case) salvageDue() bool {
 	}
 	// A failed salvage is retried until the loss is accepted. It is retried even then while the group
 	// has another known loss, which may need this copy, or if its points merely had to wait.
-	final := c.accepted() && len(c.Group.Gaps) == 0 && !c.Salvaging.putOff
+	final := c.accepted() && len(c.Group.Losses) == 0 && !c.Salvaging.putOff
 	return c.Salvaging.state == notSalvaged || c.Salvaging.state == salvageFailed && !final
 }
 
 // loss returns the time in which the group may lack points of the copy. It has no end until salvage has shown one.
-func (c *Case) loss() cluster.Gap {
-	s, loss := &c.Salvaging, cluster.Gap{ID: c.ID, From: c.partingFloors(c.Account).Final, Shown: c.last()}
+func (c *Case) loss() cluster.KnownLoss {
+	s, loss := &c.Salvaging, cluster.KnownLoss{ID: c.ID, From: c.partingFloors(c.Account).Final, Shown: c.last()}
 	switch {
 	case s.state != salvaged || s.leftover.Until == 0:
 	case s.reach >= c.End:
@@ -161,8 +161,8 @@ func (c *Case) loss() cluster.Gap {
 }
 
 // declares reports whether the group's record has the copy's loss, with its bounds if it has an end.
-func (c *Case) declares(own cluster.Gap) bool {
-	return slices.ContainsFunc(c.Group.Gaps, func(loss cluster.Gap) bool {
+func (c *Case) declares(own cluster.KnownLoss) bool {
+	return slices.ContainsFunc(c.Group.Losses, func(loss cluster.KnownLoss) bool {
 		return loss.ID == own.ID && (own.Until == 0 || loss.From == own.From && loss.Until == own.Until)
 	})
 }
@@ -172,7 +172,7 @@ func (c *Case) declares(own cluster.Gap) bool {
 // other's losses.
 func (c *Case) closes(held bool) (ids []uint64) {
 	self := &cluster.AsideReport{ID: c.ID, Replica: c.Replica.ID, Sound: c.Sound}
-	for _, loss := range c.Group.Gaps {
+	for _, loss := range c.Group.Losses {
 		shown := loss.Shown.Index != 0 && loss.Shown.Index <= c.End && c.Lineage.Allows(loss.Shown)
 		named := c.Whole && slices.Contains(loss.GivenUp, c.Replica.ID) || loss.Awaited(self) >= 0
 		if named || held && (loss.ID == c.ID || shown) {
@@ -189,5 +189,5 @@ func (c *Case) needless() bool {
 	group, voters := c.Group, c.Account.Voters
 	named := slices.ContainsFunc(group.Staying(), func(m cluster.Member) bool { return m.Replica == c.Replica.ID })
 	strong := voters >= len(group.Members) && (group.ID == cluster.ControlGroup || voters >= c.Replicas)
-	return len(group.Gaps) == 0 && !named && (strong || c.DiskFull && voters > 1)
+	return len(group.Losses) == 0 && !named && (strong || c.DiskFull && voters > 1)
 }

@@ -16,7 +16,7 @@ const copyID, replicaID, otherLoss = 77, 9, 101
 var (
 	own      = durable.Lineage{{ID: 10, Term: 2, First: 2}}
 	replaced = durable.Lineage{own[0], {ID: 18, Term: 3, First: 41, Floors: durable.Floors{Floor: 1500, Final: 1000}}}
-	lastOwn  = cluster.Stamp{Reign: 10, Index: 50}
+	lastOwn  = cluster.Stamp{Leadership: 10, Index: 50}
 )
 
 // aCase returns a copy that knows of no commit above 40, in a group at full strength, with some changes.
@@ -56,17 +56,19 @@ func whole(c *Case)      { c.Salvaging.state, c.Salvaging.reach = salvaged, 50 }
 func holed(c *Case)      { c.Salvaging.state, c.Salvaging.reach = salvaged, 45 }
 func leftover(c *Case)   { whole(c); c.Salvaging.leftover.Cover(2000, 3000) }
 func quietly(c *Case)    { c.Salvaging.quiet = true }
-func declared(c *Case)   { c.Group.Gaps = append(c.Group.Gaps, cluster.Gap{ID: copyID, Shown: lastOwn}) }
+func declared(c *Case) {
+	c.Group.Losses = append(c.Group.Losses, cluster.KnownLoss{ID: copyID, Shown: lastOwn})
+}
 func shownByPeer(c *Case) {
-	c.Group.Gaps = append(c.Group.Gaps, cluster.Gap{ID: otherLoss, Shown: lastOwn})
+	c.Group.Losses = append(c.Group.Losses, cluster.KnownLoss{ID: otherLoss, Shown: lastOwn})
 }
 func awaited(c *Case) {
-	c.Group.Gaps = append(c.Group.Gaps, cluster.Gap{ID: otherLoss, Awaits: []uint64{copyID}})
+	c.Group.Losses = append(c.Group.Losses, cluster.KnownLoss{ID: otherLoss, Awaits: []uint64{copyID}})
 }
 
 func TestVerdictsOnACopy(t *testing.T) {
-	open := cluster.Gap{ID: copyID, From: 1000, Shown: lastOwn}
-	bounded := cluster.Gap{ID: copyID, From: 2000, Until: 3000, Shown: lastOwn}
+	open := cluster.KnownLoss{ID: copyID, From: 1000, Shown: lastOwn}
+	bounded := cluster.KnownLoss{ID: copyID, From: 2000, Until: 3000, Shown: lastOwn}
 	for name, c := range map[string]struct {
 		Case
 		want Verdict
@@ -127,12 +129,12 @@ func TestTheInvariantsHoldInEveryCase(t *testing.T) {
 	everyCase(func(c Case) {
 		v, after := Review(c)
 		seen[v.State] = true
-		byEntry := slices.ContainsFunc(c.Group.Gaps, func(loss cluster.Gap) bool { return loss.Shown.Index != 0 && slices.Contains(v.Closes, loss.ID) })
+		byEntry := slices.ContainsFunc(c.Group.Losses, func(loss cluster.KnownLoss) bool { return loss.Shown.Index != 0 && slices.Contains(v.Closes, loss.ID) })
 		for rule, broken := range map[string]bool{
 			"it goes though it is neither held nor accepted": v.MayGo && v.State != Held && !c.accepted(),
 			"it goes while it is being salvaged":             v.MayGo && after.state == beingSalvaged,
 			"it goes with no attempt at salvage":             v.MayGo && v.State != Held && c.Group.ID != cluster.ControlGroup && after.state == notSalvaged,
-			"it goes while its group has a known loss":       v.MayGo && len(c.Group.Gaps) > 0 && (c.Tail == nil || len(v.Closes) > 0),
+			"it goes while its group has a known loss":       v.MayGo && len(c.Group.Losses) > 0 && (c.Tail == nil || len(v.Closes) > 0),
 			"its loss does not match its state":              (v.Loss.ID != 0) != (v.State == Lacking),
 			"it closes a loss though it is not held":         byEntry && v.State != Held,
 			"it is salvaged twice at once":                   v.Salvage && c.Salvaging.state == beingSalvaged,

@@ -25,7 +25,7 @@ const promptEvidence = 5 * time.Second
 // findings is what the nodes' reports say about the points of one group.
 type findings struct {
 	copies    []relic
-	losses    []cluster.Gap
+	losses    []cluster.KnownLoss
 	settled   []cluster.Settlement
 	reclaimed []cluster.Reclaimed
 }
@@ -80,11 +80,11 @@ func (l *leader) recordCopies(d *draft) error {
 	found, leaders := findingsIn(reports, d.view), leadersOf(reports)
 	for _, old := range d.view.Groups {
 		f := &found[old.ID]
-		if len(old.Gaps) == 0 && f.empty() {
+		if len(old.Losses) == 0 && f.empty() {
 			continue
 		}
 		g := old
-		g.Members, g.Gaps = slices.Clone(g.Members), slices.Clone(g.Gaps)
+		g.Members, g.Losses = slices.Clone(g.Members), slices.Clone(g.Losses)
 		if g.ID != cluster.ControlGroup {
 			l.declareLosses(&g, f, d.view)
 		}
@@ -92,11 +92,11 @@ func (l *leader) recordCopies(d *draft) error {
 			unbind(&g, c, d.view)
 			closeLosses(&g, c)
 		}
-		if i := slices.IndexFunc(g.Gaps, func(gap cluster.Gap) bool { return gap.ID == leaders[g.ID].Disproves }); i >= 0 {
-			noteClosed(&g, g.Gaps[i].ID)
-			g.Gaps = slices.Delete(g.Gaps, i, i+1)
+		if i := slices.IndexFunc(g.Losses, func(loss cluster.KnownLoss) bool { return loss.ID == leaders[g.ID].Disproves }); i >= 0 {
+			noteClosed(&g, g.Losses[i].ID)
+			g.Losses = slices.Delete(g.Losses, i, i+1)
 		}
-		g.Gaps = slices.DeleteFunc(g.Gaps, func(gap cluster.Gap) bool { return len(gap.GivenUp) > 0 && isVoid(gap, g, d.view) })
+		g.Losses = slices.DeleteFunc(g.Losses, func(loss cluster.KnownLoss) bool { return len(loss.GivenUp) > 0 && isVoid(loss, g, d.view) })
 		if !reflect.DeepEqual(g, old) {
 			d.setGroup(g)
 		}
@@ -111,14 +111,14 @@ func (l *leader) recordCopies(d *draft) error {
 // part of the loss from the group's last rebuilding. That is so if the group is known to have
 // stopped before it was rebuilt, and the evidence either is from a member that was given up, or
 // came right after the rebuilding.
-func bounded(shown cluster.Gap, g *cluster.Group, replica uint64, view *cluster.View) cluster.Gap {
+func bounded(shown cluster.KnownLoss, g *cluster.Group, replica uint64, view *cluster.View) cluster.KnownLoss {
 	if shown.Until != 0 {
 		return shown
 	}
 	prompt := replica == 0 && view.Clock.Horizon < g.RebuiltAt+int64(promptEvidence)
-	for _, gap := range g.Gaps {
-		if gap.ID == rebuildingLoss(g) && gap.Until < g.RebuiltAt && (prompt || slices.Contains(gap.GivenUp, replica)) {
-			shown.Until = gap.Until
+	for _, loss := range g.Losses {
+		if loss.ID == rebuildingLoss(g) && loss.Until < g.RebuiltAt && (prompt || slices.Contains(loss.GivenUp, replica)) {
+			shown.Until = loss.Until
 		}
 	}
 	return shown
@@ -130,9 +130,9 @@ func rebuildingLoss(g *cluster.Group) uint64 { return (uint64(g.RebuiltAt)+uint6
 
 // isVoid reports whether the group had no partition during a known loss. Such a loss covers no
 // points, and is never shown to an operator.
-func isVoid(gap cluster.Gap, g cluster.Group, view *cluster.View) bool {
-	g.Gaps = []cluster.Gap{gap}
-	return gap.Until <= view.Clock.Horizon && len(view.LostBy(&g, point.Selector{To: math.MaxInt64})) == 0
+func isVoid(loss cluster.KnownLoss, g cluster.Group, view *cluster.View) bool {
+	g.Losses = []cluster.KnownLoss{loss}
+	return loss.Until <= view.Clock.Horizon && len(view.LostBy(&g, point.Selector{To: math.MaxInt64})) == 0
 }
 
 // unbind marks a member that set its own replica aside as having lost its disk, so that the planner
@@ -155,25 +155,25 @@ func (l *leader) pointsBelow(view *cluster.View) int64 {
 // can no longer grow.
 func (l *leader) declareLosses(g *cluster.Group, f *findings, view *cluster.View) {
 	horizon, routerIsSilent := l.pointsBelow(view), l.routerIsSilent(view)
-	for i := range g.Gaps {
-		if g.Gaps[i].Until == timeline.Open && !routerIsSilent {
-			g.Gaps[i].Until = horizon
+	for i := range g.Losses {
+		if g.Losses[i].Until == timeline.Open && !routerIsSilent {
+			g.Losses[i].Until = horizon
 		}
 	}
 	for _, tail := range f.settled {
 		noteSettled(g, tail)
 	}
-	for _, gap := range f.losses {
-		switch i := slices.IndexFunc(g.Gaps, func(other cluster.Gap) bool { return other.ID == gap.ID }); {
-		case slices.Contains(g.Closed, gap.ID):
+	for _, loss := range f.losses {
+		switch i := slices.IndexFunc(g.Losses, func(other cluster.KnownLoss) bool { return other.ID == loss.ID }); {
+		case slices.Contains(g.Closed, loss.ID):
 		case i < 0:
-			gap.Until = cmp.Or(gap.Until, horizon)
-			l.declare(g, gap)
+			loss.Until = cmp.Or(loss.Until, horizon)
+			l.declare(g, loss)
 			// This known loss covers those entries from now on. Later entries of that history get a known loss
 			// of their own.
-			noteSettled(g, cluster.Settlement{Stamp: gap.Shown})
-		case gap.Until != 0: // the report has closer bounds
-			g.Gaps[i].From, g.Gaps[i].Until = gap.From, gap.Until
+			noteSettled(g, cluster.Settlement{Stamp: loss.Shown})
+		case loss.Until != 0: // the report has closer bounds
+			g.Losses[i].From, g.Losses[i].Until = loss.From, loss.Until
 		}
 	}
 	for _, notice := range f.reclaimed {
@@ -184,38 +184,38 @@ func (l *leader) declareLosses(g *cluster.Group, f *findings, view *cluster.View
 // narrowLoss moves the start of a known loss forward to where the group's leader says. A loss that a
 // copy has shown is left alone, since the copy's own reports bound it.
 func narrowLoss(g *cluster.Group, raised cluster.Reclaimed, f *findings) {
-	i := slices.IndexFunc(g.Gaps, func(gap cluster.Gap) bool { return gap.ID == raised.Loss })
+	i := slices.IndexFunc(g.Losses, func(loss cluster.KnownLoss) bool { return loss.ID == raised.Loss })
 	if i >= 0 && !slices.ContainsFunc(f.copies, func(c relic) bool { return c.ID == raised.Loss && c.Differs() }) {
-		g.Gaps[i].From = max(g.Gaps[i].From, min(raised.Below, g.Gaps[i].Until-1))
+		g.Losses[i].From = max(g.Losses[i].From, min(raised.Below, g.Losses[i].Until-1))
 	}
 }
 
-func (l *leader) declare(g *cluster.Group, gap cluster.Gap) {
-	l.log.Warn("a group is known to lack points", "group", g.ID, "from", time.Unix(0, gap.From).UTC())
-	g.Gaps = slices.Concat(g.Gaps, []cluster.Gap{gap})
-	g.ReckonedAt = max(l.nextHorizon(), g.ReckonedAt+1)
+func (l *leader) declare(g *cluster.Group, loss cluster.KnownLoss) {
+	l.log.Warn("a group is known to lack points", "group", g.ID, "from", time.Unix(0, loss.From).UTC())
+	g.Losses = slices.Concat(g.Losses, []cluster.KnownLoss{loss})
+	g.LossChangedAt = max(l.nextHorizon(), g.LossChangedAt+1)
 }
 
 // closeLosses counts a fully salvaged copy toward each known loss that it names, and closes
 // those that need no more copies.
 func closeLosses(g *cluster.Group, c relic) {
 	for _, id := range c.Closes {
-		i := slices.IndexFunc(g.Gaps, func(gap cluster.Gap) bool { return gap.ID == id })
-		if i < 0 || g.Gaps[i].Strayed {
+		i := slices.IndexFunc(g.Losses, func(loss cluster.KnownLoss) bool { return loss.ID == id })
+		if i < 0 || g.Losses[i].Strayed {
 			continue
 		}
-		gap := &g.Gaps[i]
-		if at := slices.Index(gap.GivenUp, c.Replica); at >= 0 && c.Whole {
-			gap.GivenUp, gap.Needed = slices.Concat(gap.GivenUp[:at], gap.GivenUp[at+1:]), gap.Needed-1
+		loss := &g.Losses[i]
+		if at := slices.Index(loss.GivenUp, c.Replica); at >= 0 && c.Whole {
+			loss.GivenUp, loss.Needed = slices.Concat(loss.GivenUp[:at], loss.GivenUp[at+1:]), loss.Needed-1
 		}
-		if at := gap.Awaited(&c.AsideReport); at >= 0 {
-			gap.Awaits = slices.Concat(gap.Awaits[:at], gap.Awaits[at+1:])
-			if len(gap.Awaits) == 0 {
-				gap.Needed = 0
+		if at := loss.Awaited(&c.AsideReport); at >= 0 {
+			loss.Awaits = slices.Concat(loss.Awaits[:at], loss.Awaits[at+1:])
+			if len(loss.Awaits) == 0 {
+				loss.Needed = 0
 			}
 		}
-		if gap.Needed == 0 {
-			g.Gaps = slices.Delete(g.Gaps, i, i+1)
+		if loss.Needed == 0 {
+			g.Losses = slices.Delete(g.Losses, i, i+1)
 			noteClosed(g, id)
 		}
 	}
@@ -241,7 +241,7 @@ func (l *leader) reviewLosses(d *draft, accept bool) (lost []cluster.Missing, as
 	leaders := leadersOf(reports)
 	for _, g := range d.view.Groups {
 		lost = append(lost, missingOf(d.view, &g, accept)...)
-		gaps, closed := g.Gaps, g.Closed
+		gaps, closed := g.Losses, g.Closed
 		for _, n := range d.view.Nodes {
 			for _, c := range copiesOf(reports[n.Name], g.ID) {
 				// A group with no leader may yet be rebuilt from the copy.
@@ -256,11 +256,11 @@ func (l *leader) reviewLosses(d *draft, accept bool) (lost []cluster.Missing, as
 		}
 		if accept && (len(gaps) > 0 || !slices.Equal(closed, g.Closed)) {
 			l.log.Warn("an operator has accepted the loss of points", "group", g.ID)
-			for _, gap := range gaps {
-				noteClosed(&g, gap.ID)
+			for _, loss := range gaps {
+				noteClosed(&g, loss.ID)
 			}
-			g.Gaps, g.AcceptedAt = nil, max(l.nextHorizon(), g.AcceptedAt+1, g.ReckonedAt+1)
-			g.ReckonedAt = g.AcceptedAt
+			g.Losses, g.AcceptedAt = nil, max(l.nextHorizon(), g.AcceptedAt+1, g.LossChangedAt+1)
+			g.LossChangedAt = g.AcceptedAt
 			d.setGroup(g)
 		}
 	}

@@ -12,15 +12,15 @@ import (
 // half of the members overlaps every majority, so whole copies of half of them hold all that was
 // acknowledged. An operator who goes on from sound copies of fewer has given up on the others, so a
 // loss is then declared only on evidence.
-func (w wreck) knownLoss() cluster.Gap {
-	gap := cluster.Gap{From: w.heir.Final}
+func (w wreck) knownLoss() cluster.KnownLoss {
+	loss := cluster.KnownLoss{From: w.heir.Final}
 	for _, m := range w.group.Members {
 		if m.Replica != w.heir.Replica || !w.heir.Whole {
-			gap.GivenUp = append(gap.GivenUp, m.Replica)
+			loss.GivenUp = append(loss.GivenUp, m.Replica)
 		}
 	}
 	if !w.heir.Whole || w.forgotten > 0 || slices.ContainsFunc(w.aside, func(r relic) bool { return !r.Whole }) {
-		gap.Needed = int64(w.half()) - int64(len(w.group.Members)-len(gap.GivenUp))
+		loss.Needed = int64(w.half()) - int64(len(w.group.Members)-len(loss.GivenUp))
 	}
 	// Histories may have parted, so each other whole copy has to be compared with the
 	// heir.
@@ -30,15 +30,15 @@ func (w wreck) knownLoss() cluster.Gap {
 			others++
 		}
 	}
-	gap.Needed = max(gap.Needed, others)
+	loss.Needed = max(loss.Needed, others)
 	if w.noneInDoubt() || w.holesAreFilled() || w.oneInDoubt() {
 		for _, r := range slices.Concat(w.running, w.aside) {
 			if r.ID != w.heir.ID || !r.Sound {
-				gap.Awaits = append(gap.Awaits, r.ID)
+				loss.Awaits = append(loss.Awaits, r.ID)
 			}
 		}
 	}
-	return gap
+	return loss
 }
 
 // half returns how many whole copies it takes to hold all that was acknowledged. Once a successor
@@ -79,7 +79,7 @@ func (w wreck) holesAreFilled() bool {
 func (r relic) filledBy(other relic) bool {
 	before := r.HoleEnd <= other.LastIndex
 	after := other.HoleEnd != 0 && other.HoleEnd <= r.LastIndex && r.HoleEnd <= other.End
-	return r.HoleEnd != 0 && r.Reign != 0 && r.Reign == other.Reign && (before || after)
+	return r.HoleEnd != 0 && r.Leadership != 0 && r.Leadership == other.Leadership && (before || after)
 }
 
 // noneInDoubt reports whether every member shows all that it ever had. Their copies then hold everything between them, though only one

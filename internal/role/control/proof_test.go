@@ -9,10 +9,10 @@ import (
 func TestAGapClosesByItselfOnlyIfTheCopiesHoldEverythingBetweenThem(t *testing.T) {
 	type copies = []cluster.AsideReport
 	holed := func(reach, holeEnd uint64) cluster.AsideReport {
-		return cluster.AsideReport{Reign: 7, LastIndex: reach, HoleEnd: holeEnd, End: 50}
+		return cluster.AsideReport{Leadership: 7, LastIndex: reach, HoleEnd: holeEnd, End: 50}
 	}
-	cut, forked := cluster.AsideReport{Reign: 7, LastIndex: 30}, holed(30, 31)
-	forked.Reign = 8
+	cut, forked := cluster.AsideReport{Leadership: 7, LastIndex: 30}, holed(30, 31)
+	forked.Leadership = 8
 	voter := cluster.ReplicaReport{Replica: 1, LastIndex: 50, Votes: true, Voters: []uint64{1, 3}, Learners: []uint64{2}}
 	learner, stale := cluster.ReplicaReport{Replica: 2, LastIndex: 49}, voter
 	stale.Learners = []uint64{9}
@@ -26,7 +26,7 @@ func TestAGapClosesByItselfOnlyIfTheCopiesHoldEverythingBetweenThem(t *testing.T
 		"holes that touch":                      {nil, copies{holed(10, 12), holed(12, 21), cut}, true},
 		"one entry in every hole":               {nil, copies{holed(10, 21), holed(20, 21), holed(20, 31)}, false},
 		"one log whose end is known":            {nil, copies{holed(10, 12), cut, cut}, false},
-		"holes in two histories":                {nil, copies{holed(10, 12), forked, {Reign: 7, LastIndex: 5}}, false},
+		"holes in two histories":                {nil, copies{holed(10, 12), forked, {Leadership: 7, LastIndex: 5}}, false},
 		"a learner, and one old disk":           {[]cluster.ReplicaReport{voter, learner}, copies{cut}, true},
 		"the same, and a former learner":        {[]cluster.ReplicaReport{stale, learner}, copies{cut}, false},
 		"two learners, and their only voter":    {[]cluster.ReplicaReport{learner1, learner}, copies{{Sound: true, Whole: true}}, true},
@@ -47,9 +47,9 @@ func TestAGapClosesByItselfOnlyIfTheCopiesHoldEverythingBetweenThem(t *testing.T
 			report.Name, reports[node], group.Members = node, report, append(group.Members, cluster.Member{Node: node, Replica: id})
 		}
 		w := assess(&cluster.View{}, group, reports)
-		group.Gaps = []cluster.Gap{w.knownLoss()}
+		group.Losses = []cluster.KnownLoss{w.knownLoss()}
 		for _, r := range append(w.running, w.aside...) {
-			if len(group.Gaps) == 0 {
+			if len(group.Losses) == 0 {
 				t.Errorf("%s: the gap closed before %d was salvaged", name, r.ID)
 			}
 			r.Closes = []uint64{0}
@@ -57,8 +57,8 @@ func TestAGapClosesByItselfOnlyIfTheCopiesHoldEverythingBetweenThem(t *testing.T
 				closeLosses(&group, r)
 			}
 		}
-		if closed := len(group.Gaps) == 0; closed != c.closes {
-			t.Errorf("%s: closed is %v, with %+v", name, closed, group.Gaps)
+		if closed := len(group.Losses) == 0; closed != c.closes {
+			t.Errorf("%s: closed is %v, with %+v", name, closed, group.Losses)
 		}
 	}
 }
@@ -99,9 +99,9 @@ func TestALeaverAndASuccessorThatHasVotedProveNothingBetweenThem(t *testing.T) {
 		for name, report := range reports {
 			report.Name = name
 		}
-		gap := assess(&cluster.View{}, group, reports).knownLoss()
-		if want := map[bool]int64{false: 1, true: 2}[voted]; gap.Needed != want || len(gap.Awaits) > 0 {
-			t.Errorf("the successor has voted: %v; the gap needs %d more copies, or those of %v", voted, gap.Needed, gap.Awaits)
+		loss := assess(&cluster.View{}, group, reports).knownLoss()
+		if want := map[bool]int64{false: 1, true: 2}[voted]; loss.Needed != want || len(loss.Awaits) > 0 {
+			t.Errorf("the successor has voted: %v; the gap needs %d more copies, or those of %v", voted, loss.Needed, loss.Awaits)
 		}
 	}
 }

@@ -34,7 +34,7 @@ func (s *Service) serveRecover(_ string, req cluster.RecoverRequest) (plan clust
 		if err == nil && slices.ContainsFunc(req.Groups, func(id timeline.GroupID) bool { return id != cluster.ControlGroup }) {
 			err = errControlFirst(loss.Recovered)
 		}
-		return cluster.Recovery{Losses: []cluster.Loss{loss}}, err
+		return cluster.Recovery{Losses: []cluster.GroupRecovery{loss}}, err
 	}
 	l, err := s.leading()
 	if err != nil {
@@ -78,7 +78,7 @@ func (l *leader) awaitReports() {
 
 // recoverGroups describes every data group that has lost its majority or is stalled. It drafts the
 // recovery of the chosen groups, and of those whose silent members are all on the lost nodes.
-func (l *leader) recoverGroups(d *draft, chosen []timeline.GroupID, lost []string) (losses []cluster.Loss, err error) {
+func (l *leader) recoverGroups(d *draft, chosen []timeline.GroupID, lost []string) (losses []cluster.GroupRecovery, err error) {
 	reports := l.fresh(downAfter)
 	leaders := leadersOf(reports)
 	for _, g := range d.view.Groups[1:] {
@@ -93,11 +93,11 @@ func (l *leader) recoverGroups(d *draft, chosen []timeline.GroupID, lost []strin
 				err = cmp.Or(err, l.rebuild(d, w))
 			}
 		case wanted && g.RebuiltAt != 0:
-			losses = append(losses, cluster.Loss{Group: g.ID, Effect: "It has been rebuilt already.", Recovered: true})
+			losses = append(losses, cluster.GroupRecovery{Group: g.ID, Effect: "It has been rebuilt already.", Recovered: true})
 		}
 	}
 	for _, id := range chosen {
-		if !slices.ContainsFunc(losses, func(loss cluster.Loss) bool { return loss.Group == id }) {
+		if !slices.ContainsFunc(losses, func(loss cluster.GroupRecovery) bool { return loss.Group == id }) {
 			return nil, rpc.Errorf(rpc.Conflict, "group %d has not lost its majority, so nothing was recovered", id)
 		}
 	}
@@ -183,7 +183,7 @@ func (r relic) outranks(other relic) bool {
 // partsFrom reports whether other has committed up to r's end or beyond, and r's log cannot belong
 // to that history.
 func (r relic) partsFrom(other relic) bool {
-	rival := r.LastTerm == other.LastTerm && r.Reign != other.Reign && r.Reign != 0 && other.Reign != 0
+	rival := r.LastTerm == other.LastTerm && r.Leadership != other.Leadership && r.Leadership != 0 && other.Leadership != 0
 	return r.LastIndex <= other.Commit && (r.LastTerm > other.LastTerm || rival)
 }
 
@@ -215,7 +215,7 @@ func assess(view *cluster.View, g cluster.Group, reports map[string]*cluster.Rep
 			w.live = append(w.live, r)
 			w.running = append(w.running, relic{cluster.AsideReport{
 				ID: m.Replica, Replica: m.Replica, Sound: true, Whole: r.Votes,
-				LastTerm: r.LastTerm, LastIndex: r.LastIndex, Commit: r.Commit, Reign: r.Reign, Floor: r.Floor, Final: r.Final,
+				LastTerm: r.LastTerm, LastIndex: r.LastIndex, Commit: r.Commit, Leadership: r.Leadership, Floor: r.Floor, Final: r.Final,
 			}, m.Node})
 		case r.Replica == 0: // a newcomer that runs is not absent, though it has nothing yet
 			w.absent = append(w.absent, m)
@@ -280,8 +280,8 @@ func best(relics []relic) (found relic) {
 	return found
 }
 
-func (w wreck) describe(view *cluster.View, recovered bool) cluster.Loss {
-	loss := cluster.Loss{Group: w.group.ID, Survivor: w.heir.node, Recovered: recovered}
+func (w wreck) describe(view *cluster.View, recovered bool) cluster.GroupRecovery {
+	loss := cluster.GroupRecovery{Group: w.group.ID, Survivor: w.heir.node, Recovered: recovered}
 	for _, m := range w.absent {
 		loss.Missing = append(loss.Missing, m.Node)
 	}
@@ -351,7 +351,7 @@ func (w wreck) successor(horizon int64) cluster.Group {
 	if w.heir.node == "" && old.Live {
 		g.Origin = nil // its source may be long gone, and all of its past is declared lost
 	}
-	if old.AcceptedAt < old.ReckonedAt {
+	if old.AcceptedAt < old.LossChangedAt {
 		g.Closed = nil // the heir may lack what salvage had added, so those copies count again
 	}
 	if old.RebuiltAt > old.AcceptedAt {

@@ -20,7 +20,7 @@ const (
 
 // recoverControl describes a recovery of control, and makes it if asked to. It refuses while the other nodes show that
 // this member is merely cut off from the rest.
-func (s *Service) recoverControl(req cluster.RecoverRequest) (cluster.Loss, error) {
+func (s *Service) recoverControl(req cluster.RecoverRequest) (cluster.GroupRecovery, error) {
 	return s.restartControl(func(missing []string) (bool, error) {
 		before := s.agent.View()
 		answered := func(n cluster.Node) bool {
@@ -97,7 +97,7 @@ func (s *Service) mostMembersSilent(view *cluster.View) bool {
 // restartControl starts a new control group, of the members that answer, from the newest view that
 // any node has. It first calls decide with the nodes that did not answer, and changes nothing
 // unless that returns true.
-func (s *Service) restartControl(decide func(missing []string) (bool, error)) (loss cluster.Loss, err error) {
+func (s *Service) restartControl(decide func(missing []string) (bool, error)) (loss cluster.GroupRecovery, err error) {
 	s.founding.Acquire(1, sched.Forever)
 	defer s.founding.Release(1)
 	founders, _ := s.founders()
@@ -105,7 +105,7 @@ func (s *Service) restartControl(decide func(missing []string) (bool, error)) (l
 		return loss, &rpc.Error{Code: rpc.NotLeader}
 	}
 	s.gatherViews() // the first round may bring word of more nodes
-	loss = cluster.Loss{Missing: s.gatherViews(), Survivor: s.host.Name}
+	loss = cluster.GroupRecovery{Missing: s.gatherViews(), Survivor: s.host.Name}
 	awaited, _ := s.serveAwaited("", none{})
 	loss.AwaitingProof = len(awaited) > 0 && 2*len(founders) > len(s.agent.ControlAddrs())
 	if !s.agent.View().Formed() {

@@ -32,8 +32,8 @@ func TestOnlyAGroupWhoseVotersCannotElectIsRebuilt(t *testing.T) {
 func TestARebuiltGroupKeepsAllOfItsRecordButItsMembers(t *testing.T) {
 	old := cluster.Group{
 		ID: 1, Revision: 2, Members: []cluster.Member{{Replica: 3}}, Founders: []uint64{3}, Leader: "s1", Live: true, Witnesses: []string{"s4"},
-		Origin: &cluster.Origin{URL: "backup"}, RebuiltAt: 4, EmptyAt: 4, RebuiltFrom: 5, Gaps: []cluster.Gap{{ID: 6}}, Closed: []uint64{7},
-		Settled: []cluster.Settlement{{After: 8}}, ReckonedAt: 10, AcceptedAt: 10, Lenders: []cluster.Lender{{}}, Loans: 1,
+		Origin: &cluster.Origin{URL: "backup"}, RebuiltAt: 4, EmptyAt: 4, RebuiltFrom: 5, Losses: []cluster.KnownLoss{{ID: 6}}, Closed: []uint64{7},
+		Settled: []cluster.Settlement{{After: 8}}, LossChangedAt: 10, AcceptedAt: 10, Lenders: []cluster.Lender{{}}, Loans: 1,
 	}
 	for field, value := range reflect.ValueOf(old).Fields() {
 		if value.IsZero() {
@@ -53,9 +53,9 @@ func TestARebuiltGroupKeepsAllOfItsRecordButItsMembers(t *testing.T) {
 
 // The lineage went with the disks, so an echo that comes later may be of any earlier loss.
 func TestColdHistoryThatComesBackBoundsNoLaterEcho(t *testing.T) {
-	gap := cluster.Gap{ID: 1, Until: 100, GivenUp: []uint64{3}}
-	g := cluster.Group{Gaps: []cluster.Gap{gap}}
-	if narrowLoss(&g, cluster.Reclaimed{Loss: gap.ID, Below: 50}, &findings{}); g.Gaps[0].From != 50 || g.RebuiltFrom != 0 {
+	loss := cluster.KnownLoss{ID: 1, Until: 100, GivenUp: []uint64{3}}
+	g := cluster.Group{Losses: []cluster.KnownLoss{loss}}
+	if narrowLoss(&g, cluster.Reclaimed{Loss: loss.ID, Below: 50}, &findings{}); g.Losses[0].From != 50 || g.RebuiltFrom != 0 {
 		t.Errorf("the record is %+v", g)
 	}
 }
@@ -69,15 +69,15 @@ func TestTheStoreOfASilentMemberIsMarkedAsGivenUp(t *testing.T) {
 }
 
 func TestOfTwoHistoriesTheLaterGoesOn(t *testing.T) {
-	long := relic{AsideReport: cluster.AsideReport{LastTerm: 3, Reign: 7, LastIndex: 900, Commit: 899, Floor: 100}}
+	long := relic{AsideReport: cluster.AsideReport{LastTerm: 3, Leadership: 7, LastIndex: 900, Commit: 899, Floor: 100}}
 	for name, c := range map[string]struct {
 		short cluster.AsideReport
 		wins  bool
 	}{
-		"a follower with a later checkpoint": {cluster.AsideReport{LastTerm: 3, Reign: 7, LastIndex: 800, Floor: 110}, false},
-		"a later history":                    {cluster.AsideReport{LastTerm: 4, Reign: 8, LastIndex: 300, Floor: 500}, true},
-		"the same, in a term that recurs":    {cluster.AsideReport{LastTerm: 3, Reign: 8, LastIndex: 300, Floor: 500}, true},
-		"an earlier history":                 {cluster.AsideReport{LastTerm: 4, Reign: 8, LastIndex: 300, Floor: 50}, false},
+		"a follower with a later checkpoint": {cluster.AsideReport{LastTerm: 3, Leadership: 7, LastIndex: 800, Floor: 110}, false},
+		"a later history":                    {cluster.AsideReport{LastTerm: 4, Leadership: 8, LastIndex: 300, Floor: 500}, true},
+		"the same, in a term that recurs":    {cluster.AsideReport{LastTerm: 3, Leadership: 8, LastIndex: 300, Floor: 500}, true},
+		"an earlier history":                 {cluster.AsideReport{LastTerm: 4, Leadership: 8, LastIndex: 300, Floor: 50}, false},
 	} {
 		if short := (relic{AsideReport: c.short}); short.outranks(long) != c.wins || long.outranks(short) == c.wins {
 			t.Errorf("%s: it should go on: %v", name, c.wins)

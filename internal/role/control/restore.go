@@ -95,13 +95,13 @@ func (l *leader) takeTimeline(d *draft, restore *cluster.Restore) error {
 	d.Folded = line.Past().Version
 	d.Clock.Version, d.Clock.Hash, d.Clock.Horizon = line.Version(), line.Hash(), max(d.Clock.Horizon, source.Horizon)
 	for _, g := range d.view.Groups[1:] {
-		g.Gaps = source.Gaps[g.ID]
+		g.Losses = source.Losses[g.ID]
 		// The source may have run on for any time after its last manifest, but not beyond the start of this cluster.
 		if from, ok := restore.CutOffs[g.ID]; ok {
 			until := max(d.Clock.Horizon, max(l.rt.Now(), restore.Time)+int64(d.view.Settings.Reach()), from+1)
-			g.Gaps = append(slices.Clip(g.Gaps), cluster.Gap{ID: l.rt.Rand() | 1, From: from, Until: until, Needed: 1, CutOff: true})
+			g.Losses = append(slices.Clip(g.Losses), cluster.KnownLoss{ID: l.rt.Rand() | 1, From: from, Until: until, Needed: 1, CutOff: true})
 		}
-		if len(g.Gaps) > 0 {
+		if len(g.Losses) > 0 {
 			d.setGroup(g)
 		}
 	}

@@ -123,7 +123,7 @@ func mayKeepCopy(view *cluster.View, n cluster.Node, report *cluster.Report) boo
 	case report != nil:
 		return len(report.Replicas)+len(report.Aside) > 0
 	}
-	return n.Has(cluster.Store) && !n.Retired && slices.ContainsFunc(view.Groups, func(g cluster.Group) bool { return len(g.Gaps) > 0 })
+	return n.Has(cluster.Store) && !n.Retired && slices.ContainsFunc(view.Groups, func(g cluster.Group) bool { return len(g.Losses) > 0 })
 }
 
 func stateOf(view *cluster.View, n cluster.Node, report *cluster.Report, holding, behind bool) cluster.State {

@@ -91,7 +91,7 @@ func (a *Answer) losses() error {
 		return nil
 	}
 	view := a.reader.View()
-	if slices.ContainsFunc(a.partitions, func(p *timeline.Partition) bool { return view.ReckonedAt(p.Group) != a.began.ReckonedAt(p.Group) }) {
+	if slices.ContainsFunc(a.partitions, func(p *timeline.Partition) bool { return view.LossChangedAt(p.Group) != a.began.LossChangedAt(p.Group) }) {
 		return rpc.Errorf(rpc.Unavailable, "a group was found to lack points while it was being read; ask again")
 	}
 	if lost := a.began.Lost(a.sel); len(lost) > 0 {

@@ -126,7 +126,7 @@ func TestTheFeedRefusesWhatItCannotAnswerForGood(t *testing.T) {
 		t.Errorf("a from beyond the final time gave %+v, %v", extent, err)
 	}
 
-	c.Current.Groups = []cluster.Group{{}, {ID: 1, Gaps: []cluster.Gap{{From: begin, Until: begin + second}}}, {ID: 2}}
+	c.Current.Groups = []cluster.Group{{}, {ID: 1, Losses: []cluster.KnownLoss{{From: begin, Until: begin + second}}}, {ID: 2}}
 	if _, _, err := changes(t, reader, from, from+second, query.Feed{}); !errors.As(err, new(*query.LostError)) {
 		t.Errorf("a known loss at timestamps before the range gave %v", err)
 	}

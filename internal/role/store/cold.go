@@ -77,7 +77,7 @@ func (m *machine) Catalog() *catalog.Catalog { return m.engine.Catalog() }
 func (m *machine) Receipt() catalog.Receipt {
 	return catalog.Receipt{
 		Site: m.store.agent.Site(), Clock: m.store.rt.Now(), Ancestry: m.replica.Lineage().Ancestry(),
-		Echo: cluster.Echo{Stamp: m.replica.Stamp(), ReckonedAt: m.group().ReckonedAt},
+		LastAck: cluster.LastAck{Stamp: m.replica.Stamp(), LossChangedAt: m.group().LossChangedAt},
 	}
 }
 

@@ -73,9 +73,9 @@ func (x extents) reach(points *batch.Points) {
 	}
 }
 
-// strays returns the gap for points that lie beyond the end of their partition, or one with no ID. The group's stores had then
+// strays returns the known loss for points that lie beyond the end of their partition, or one with no ID. The group's stores had then
 // forgotten a fence. It leaves out those from before an operator accepted a loss.
-func (x extents) strays(line *timeline.Timeline, acceptedAt int64) (gap cluster.Gap) {
+func (x extents) strays(line *timeline.Timeline, acceptedAt int64) (loss cluster.KnownLoss) {
 	from, until := int64(timeline.Open), int64(0)
 	for _, e := range x {
 		if e == nil || e.Latest < acceptedAt {
@@ -86,20 +86,20 @@ func (x extents) strays(line *timeline.Timeline, acceptedAt int64) (gap cluster.
 		}
 	}
 	if until != 0 {
-		gap = cluster.Strays(from, until, acceptedAt)
+		loss = cluster.Strays(from, until, acceptedAt)
 	}
-	return gap
+	return loss
 }
 
-// describeStrays adds that gap to a leader's report, until control has declared it.
+// describeStrays adds that known loss to a leader's report, until control has declared it.
 func (m *machine) describeStrays(report *cluster.ReplicaReport) {
 	m.mu.Lock()
-	gap := m.extents.strays(m.store.agent.View().Timeline, m.group().AcceptedAt)
+	loss := m.extents.strays(m.store.agent.View().Timeline, m.group().AcceptedAt)
 	m.mu.Unlock()
-	covers := func(other cluster.Gap) bool { return other.ID == gap.ID && other.Until >= gap.Until }
-	if gap.ID != 0 && report.Lacks.ID == 0 && !slices.ContainsFunc(m.group().Gaps, covers) {
-		gap.Until = max(gap.Until, m.store.agent.NextHorizon()) // some may still be on their way
-		report.Lacks = gap
+	covers := func(other cluster.KnownLoss) bool { return other.ID == loss.ID && other.Until >= loss.Until }
+	if loss.ID != 0 && report.Lacks.ID == 0 && !slices.ContainsFunc(m.group().Losses, covers) {
+		loss.Until = max(loss.Until, m.store.agent.NextHorizon()) // some may still be on their way
+		report.Lacks = loss
 	}
 }
 

@@ -81,7 +81,7 @@ func (s *Store) leaderFor(req *rpc.Request) (*consensus.Replica, []byte, error) 
 
 // admit is leaderFor for a call that may be no read.
 func (s *Store) admit(req *rpc.Request, read bool) (*consensus.Replica, []byte, error) {
-	group, echo, body, err := groupcall.Open(req.Body)
+	group, lastAck, body, err := groupcall.Open(req.Body)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -89,7 +89,7 @@ func (s *Store) admit(req *rpc.Request, read bool) (*consensus.Replica, []byte, 
 	if r == nil || group == cluster.ControlGroup {
 		return nil, nil, &rpc.Error{Code: rpc.NotLeader}
 	}
-	return r, body, r.Admit(echo, read)
+	return r, body, r.Admit(lastAck, read)
 }
 
 func (s *Store) machine(group timeline.GroupID) *machine {

@@ -72,7 +72,7 @@ func (m manager) recover(r *http.Request) (any, error) {
 	plan, err := adminOf(m.control, r).Recover(request)
 	// An empty list is not null.
 	return cluster.Recovery{
-		Losses: append([]cluster.Loss{}, plan.Losses...), Lost: append([]cluster.Missing{}, plan.Lost...),
+		Losses: append([]cluster.GroupRecovery{}, plan.Losses...), Lost: append([]cluster.Missing{}, plan.Lost...),
 		SetAside: append([]cluster.SetAside{}, plan.SetAside...),
 	}, err
 }

@@ -267,7 +267,7 @@ func TestAListingInCSVIsNotCutUnasked(t *testing.T) {
 func TestAnAnswerThatTouchesAKnownLossHasItsRowsAndSaysSo(t *testing.T) {
 	rig := newReadRig(t, fewReports())
 	group := rig.Current.Timeline.Place([]byte("c"), 640e9).Group
-	rig.Current.Groups = []cluster.Group{{ID: group, Gaps: []cluster.Gap{{From: 640e9, Until: 645e9}}}}
+	rig.Current.Groups = []cluster.Group{{ID: group, Losses: []cluster.KnownLoss{{From: 640e9, Until: 645e9}}}}
 	for target, want := range map[string]string{
 		"/v1/readings?meter=c&from=600&to=640":            `"voltage":240,.*"complete":true`,
 		"/v1/readings?meter=c&from=600&to=700":            `"voltage":242.*"error":"lost".*"from":640,"until":645}],"complete":false`,

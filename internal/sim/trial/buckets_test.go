@@ -192,11 +192,11 @@ func (t *trial) drill(*host) {
 func (t *trial) standIdle(site uint64) {
 	announced := map[uint64]bool{}
 	for _, m := range contentsOf(t.cold.Objects).manifests() {
-		announced[m.Receipt.Echo.Reign] = true
+		announced[m.Receipt.LastAck.Leadership] = true
 	}
 	t.Sleep(t.Between(4*time.Second, 20*time.Second))
 	for _, m := range contentsOf(t.cold.Objects).manifests() {
-		if r := m.Receipt; r.Site != site && r.Echo.Index != 0 && !announced[r.Echo.Reign] {
+		if r := m.Receipt; r.Site != site && r.LastAck.Index != 0 && !announced[r.LastAck.Leadership] {
 			t.disaster.rivalled = true
 		}
 	}
@@ -211,7 +211,7 @@ func (t *trial) acceptAsRollback(unseen map[string]*catalog.Manifest) {
 		if !slices.ContainsFunc(slices.Collect(maps.Keys(last)), func(later string) bool {
 			return path.Dir(later) == path.Dir(name) && unseen[later] == nil && last[later].Continues(m.Stamp())
 		}) {
-			shown = append(shown, m.Receipt.Echo.Stamp)
+			shown = append(shown, m.Receipt.LastAck.Stamp)
 		}
 	}
 	if len(shown) == 0 {
@@ -223,11 +223,11 @@ func (t *trial) acceptAsRollback(unseen map[string]*catalog.Manifest) {
 			if !h.up() {
 				continue
 			}
-			var gaps []cluster.Gap
+			var losses []cluster.KnownLoss
 			for _, g := range h.node.Agent.View().Groups {
-				gaps = append(gaps, g.Gaps...)
+				losses = append(losses, g.Losses...)
 			}
-			if len(gaps) > 0 && !slices.ContainsFunc(gaps, func(g cluster.Gap) bool { return g.Shown.Index == 0 || !slices.Contains(shown, g.Shown) }) {
+			if len(losses) > 0 && !slices.ContainsFunc(losses, func(g cluster.KnownLoss) bool { return g.Shown.Index == 0 || !slices.Contains(shown, g.Shown) }) {
 				t.counts["drills taken for rollbacks"]++
 				_ = t.ask(h, func() error { // It is tried again.
 					_, err := h.node.Agent.Recover(cluster.RecoverRequest{AcceptLoss: true})

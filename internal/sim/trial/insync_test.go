@@ -70,7 +70,7 @@ func (t *trial) requireAllServed() {
 	t.Sleep(3 * witnessTime)
 	t.check(router.Name, t.readAll())
 	for _, g := range t.routersView().Groups {
-		if g.ReckonedAt != 0 {
+		if g.LossChangedAt != 0 {
 			t.Fail(fmt.Errorf("%s has declared a loss", g.Name()))
 		}
 	}
@@ -223,7 +223,7 @@ func TestAGroupWhoseFoundersFailAtOnceNeedsNoOperator(test *testing.T) {
 			}
 			return nil
 		})
-		if view := t.routersView(); len(view.Groups[groups].Gaps) > 0 || slices.ContainsFunc(view.Nodes, func(n cluster.Node) bool { return n.GivenUp != 0 }) {
+		if view := t.routersView(); len(view.Groups[groups].Losses) > 0 || slices.ContainsFunc(view.Nodes, func(n cluster.Node) bool { return n.GivenUp != 0 }) {
 			t.Fail(errors.New("a group that never had a point is taken to have lost some"))
 		}
 	})

@@ -124,7 +124,7 @@ func TestTheOnlyCopyOfALastWriteIsNotOverwritten(test *testing.T) {
 			stage(test, shortWindow+2*witnessTime, false, func(r *ruin) {
 				whole := r.forgetLastWrite(r.writeOnce)
 				if !c.echoes {
-					r.forgetEchoes()
+					r.forgetLastAcks()
 				}
 				r.Sleep(witnessTime + c.away)
 				r.awaitSurvey("going on without the write", func(missing, _ int) bool { return missing > 0 })
@@ -265,9 +265,9 @@ func TestAnOrdinaryTailDeclaresNothingBesideAnEarlierLoss(test *testing.T) {
 		r.Sleep(3 * witnessTime)
 		view := r.console.node.Agent.View
 		group := view().Timeline.Place([]byte(r.meters[0]), r.Now()).Group
-		before := view().Groups[group].ReckonedAt
+		before := view().Groups[group].LossChangedAt
 		leader := r.leaveTail(group, r.writer)
-		if g := view().Groups[group]; g.ReckonedAt != before || len(g.Settled) < 2 {
+		if g := view().Groups[group]; g.LossChangedAt != before || len(g.Settled) < 2 {
 			test.Errorf("a gap was declared, or the tail was not settled: %+v", g)
 		}
 		for name := range leader.machine.Disk.Files() {

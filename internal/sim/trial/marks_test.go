@@ -17,7 +17,7 @@ func TestTheStoreThatSharedALastWriteExposesTheOthersOldDisk(test *testing.T) {
 		whole := r.forgetLastWrite(r.writeOnce)
 		old.keptDown++
 		whole.keptDown--
-		r.forgetEchoes()
+		r.forgetLastAcks()
 		r.Sleep(2 * time.Second)
 		old.keptDown--
 		away.keptDown--

@@ -228,9 +228,9 @@ func (t *trial) replaceMeanwhile(h *host) (await func()) {
 func (s *site) noLossDeclared() error {
 	for _, h := range s.where((*host).up) {
 		for _, g := range h.node.Agent.View().Groups {
-			for _, gap := range g.Gaps {
-				if !gap.CutOff {
-					return fmt.Errorf("lost: group %d declares %s to %s, after ordinary faults", g.ID, clock(gap.From), clock(gap.Until))
+			for _, loss := range g.Losses {
+				if !loss.CutOff {
+					return fmt.Errorf("lost: group %d declares %s to %s, after ordinary faults", g.ID, clock(loss.From), clock(loss.Until))
 				}
 			}
 		}

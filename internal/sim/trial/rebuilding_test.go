@@ -82,7 +82,7 @@ func TestAStoreThatReturnsCostsNoPointThatItsGroupsHaveTakenSince(test *testing.
 		r.takeDown(whole, true)
 		r.takeDown(r.stores[2], true)
 		old.keptDown--
-		r.forgetEchoes()
+		r.forgetLastAcks()
 		r.rebuild()
 		since := len(r.ledger.all)
 		r.writeFor(5*shortWindow, 5*time.Second)
@@ -109,7 +109,7 @@ func TestRepeatingARecoveryAtOnceChangesNothing(test *testing.T) {
 		rebuiltAt := r.console.node.Agent.View().Groups[request.Groups[0]].RebuiltAt
 		plan, again := r.recover(request)
 		r.check("control", errors.Join(err, again))
-		if g := r.console.node.Agent.View().Groups[request.Groups[0]]; g.RebuiltAt != rebuiltAt || len(g.Gaps) > 0 {
+		if g := r.console.node.Agent.View().Groups[request.Groups[0]]; g.RebuiltAt != rebuiltAt || len(g.Losses) > 0 {
 			test.Errorf("the group was rebuilt again: %+v", plan.Losses)
 		}
 	})
@@ -302,7 +302,7 @@ func TestAStoreThatWasGivenUpIsNotRetiredUntilItsCopiesAreGone(test *testing.T) 
 		stage(test, salvageWindow, false, func(r *ruin) {
 			r.loseFrom(func() {
 				r.writeOnce()
-				r.forgetEchoes()
+				r.forgetLastAcks()
 			})
 			h := r.stores[0]
 			image := h.machine.Disk.Copy()
@@ -338,7 +338,7 @@ func TestAStoreThatWasGivenUpIsNotRetiredBeforeAnyLossShows(test *testing.T) {
 	stage(test, salvageWindow, false, func(r *ruin) {
 		r.loseFrom(func() {
 			r.writeOnce()
-			r.forgetEchoes()
+			r.forgetLastAcks()
 		})
 		r.check("control", r.ask(r.console, func() error { return r.console.node.Agent.Retire(r.stores[0].Name) }))
 		r.requireState(r.stores[0], cluster.Retiring)
@@ -415,8 +415,8 @@ func TestALateEchoAfterAPlainRebuildingLeavesColdHistoryWhole(test *testing.T) {
 		survivor.keptDown = 0
 		r.rebuild()
 		r.awaitSurvey("declaring the loss", func(missing, _ int) bool { return missing > 0 })
-		if gaps := r.routersView().Groups[r.firstGroup()].Gaps; len(gaps) == 0 || gaps[0].From <= r.ledger.all[0].time {
-			test.Errorf("the gaps are %+v", gaps)
+		if losses := r.routersView().Groups[r.firstGroup()].Losses; len(losses) == 0 || losses[0].From <= r.ledger.all[0].time {
+			test.Errorf("the gaps are %+v", losses)
 		}
 	})
 }

@@ -213,8 +213,8 @@ func (r *ruin) survey() (missing []*entry, lost []cluster.LostSpan, err error) {
 	return missing, lost, nil
 }
 
-// forgetEchoes restarts the writer, so that the disks alone have to show the loss.
-func (r *ruin) forgetEchoes() {
+// forgetLastAcks restarts the writer, so that the disks alone have to show the loss.
+func (r *ruin) forgetLastAcks() {
 	r.blind = true
 	r.writer.process.Kill()
 }
@@ -263,7 +263,7 @@ func (r *ruin) loseLogs() {
 	r.Sleep(checkpointLimit)
 	r.keptBefore = r.Elapsed() - checkpointLimit
 	if r.Chance(0.5) {
-		r.forgetEchoes()
+		r.forgetLastAcks()
 	}
 	r.whileOff(func(_ int, d *sim.Disk) {
 		sizes := logFiles(d)
@@ -283,7 +283,7 @@ func (r *ruin) rollBackAll() {
 	}
 	r.Sleep(r.Between(2*time.Second, 10*time.Second))
 	if !r.stores[0].Has(cluster.Control) && r.Chance(0.5) {
-		r.forgetEchoes()
+		r.forgetLastAcks()
 	}
 	r.whileOff(func(i int, d *sim.Disk) { d.Restore(images[i]) })
 }
@@ -298,7 +298,7 @@ func (r *ruin) forkFor(stayAway func(mend func())) {
 	images := []sim.Image{old[0].machine.Disk.Copy(), old[1].machine.Disk.Copy()}
 	r.Sleep(r.Between(2*time.Second, 6*time.Second))
 	if r.Chance(0.5) {
-		r.forgetEchoes()
+		r.forgetLastAcks()
 	}
 	// Control would tell the old copies what they are.
 	mend := r.isolate(r.where(func(h *host) bool { return h.Has(cluster.Control) && !h.Has(cluster.Store) }))

@@ -149,8 +149,8 @@ func TestColdHistoryThatComesBackHidesNoEarlierLoss(test *testing.T) {
 			r.writeOnce()
 			r.cold.Failure = 0
 			r.await("taking the history back", recoveryLimit, func() error {
-				if gaps := r.routersView().Groups[r.firstGroup()].Gaps; len(gaps) < 2 || gaps[0].From < at {
-					return fmt.Errorf("the known losses are %+v", gaps)
+				if losses := r.routersView().Groups[r.firstGroup()].Losses; len(losses) < 2 || losses[0].From < at {
+					return fmt.Errorf("the known losses are %+v", losses)
 				}
 				return nil
 			})

@@ -57,7 +57,7 @@ func TestALastWriteThatCannotBeServedIsDeclaredAndKept(test *testing.T) {
 			r.check("the writer", r.ask(r.writer, func() error { return r.write(r.writer, lines) }))
 		})
 		r.cold.Failure = 0
-		r.forgetEchoes()
+		r.forgetLastAcks()
 		for _, l := range lines {
 			l.stored, l.winner = never, unknown
 		}
@@ -92,7 +92,7 @@ func TestAnAcknowledgedWriteThatClashesAfterARollbackIsDeclaredAndKept(test *tes
 			r.check("the writer", write())
 			r.writeOnce() // which tells the stores that the lines are committed
 		})
-		r.forgetEchoes()
+		r.forgetLastAcks()
 		for i := range lines {
 			lines[i].stored, lines[i].winner, lines[i].voltage = never, unknown, 1
 		}
@@ -131,7 +131,7 @@ func TestAnUnansweredWriteThatClashesIsNoLossAfterAPowerCut(test *testing.T) {
 		r.awaitSurvey("serving everything", nothingLost)
 		r.await("letting the copies go", recoveryLimit, r.nothingAside)
 		// An echo of that write would show that it was acknowledged, so it must not be excused.
-		if g := r.routersView().Groups[group]; g.ReckonedAt != 0 || len(g.Settled) > 0 {
+		if g := r.routersView().Groups[group]; g.LossChangedAt != 0 || len(g.Settled) > 0 {
 			test.Errorf("a gap was declared, or the tail was settled: %+v", g)
 		}
 	})
@@ -151,8 +151,8 @@ func TestAnUnansweredWriteThatGoesColdIsNoLossAfterAPowerCut(test *testing.T) {
 		r.writeFor(24*shortWindow, time.Second)
 		leader.keptDown--
 		r.Sleep(4 * witnessTime)
-		if g := r.routersView().Groups[group]; g.ReckonedAt != 0 {
-			test.Errorf("a loss was declared: %+v", g.Gaps)
+		if g := r.routersView().Groups[group]; g.LossChangedAt != 0 {
+			test.Errorf("a loss was declared: %+v", g.Losses)
 		}
 		r.awaitSurvey("serving everything", nothingLost)
 		r.await("letting the copies go", recoveryLimit, r.nothingAside)
@@ -173,7 +173,7 @@ func TestATailThatAnOldDiskBringsBackAfterItsSalvageIsNoLoss(test *testing.T) {
 		r.writeFor(12*shortWindow, time.Second)
 		r.alter(leader, func(d *sim.Disk) { d.Restore(image) })
 		r.Sleep(4 * witnessTime)
-		if g := r.routersView().Groups[group]; g.ReckonedAt != 0 || len(g.Settled) == 0 {
+		if g := r.routersView().Groups[group]; g.LossChangedAt != 0 || len(g.Settled) == 0 {
 			test.Errorf("a gap was declared, or the tail was not settled: %+v", g)
 		}
 	})
@@ -203,7 +203,7 @@ func TestTheTailOfALeaderThatCrashedAloneIsNoLossHoweverLateItReturns(test *test
 		leader.keptDown--
 		r.Sleep(4 * witnessTime)
 		r.await("letting the copies go", recoveryLimit, r.nothingAside)
-		if g := r.routersView().Groups[group]; g.ReckonedAt != 0 {
+		if g := r.routersView().Groups[group]; g.LossChangedAt != 0 {
 			test.Errorf("a gap was declared: %+v", g)
 		}
 	})
@@ -262,7 +262,7 @@ func TestATailIsSalvagedAfterAnOutageThatOutlastsTheHotRetention(test *testing.T
 		r.Sleep(2 * witnessTime)
 		leader.keptDown--
 		r.Sleep(4 * witnessTime)
-		if g := r.routersView().Groups[group]; g.ReckonedAt != 0 || len(g.Settled) == 0 {
+		if g := r.routersView().Groups[group]; g.LossChangedAt != 0 || len(g.Settled) == 0 {
 			test.Errorf("a gap was declared, or the tail was not settled: %+v", g)
 		}
 	})
@@ -306,7 +306,7 @@ func TestAFormerLeaderWhoseLogIsOnAnotherFileSystemKeepsItsTail(test *testing.T)
 		r.writeOnce()
 		group := r.firstGroup()
 		r.leaveTail(group, r.writer)
-		if g := r.routersView().Groups[group]; g.ReckonedAt != 0 || len(g.Settled) == 0 {
+		if g := r.routersView().Groups[group]; g.LossChangedAt != 0 || len(g.Settled) == 0 {
 			test.Errorf("a gap was declared, or the tail was not settled: %+v", g)
 		}
 	})

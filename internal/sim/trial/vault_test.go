@@ -172,7 +172,7 @@ func (s *saver) restored(source *sim.Bucket, prepare ...func(*saver)) (*saver, *
 	heir.buckets[url] = source
 	heir.formBy(plan, source)
 	heir.await("settling", time.Minute, heir.whole)
-	if !plan.FromBackup && len(plan.Portrait.Gaps) == 0 && !heir.keepsCutOffs {
+	if !plan.FromBackup && len(plan.Portrait.Losses) == 0 && !heir.keepsCutOffs {
 		heir.acceptLoss()
 	}
 	return heir, plan

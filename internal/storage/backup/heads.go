@@ -68,7 +68,7 @@ func (l *descent) outranks(h, other *tip) bool {
 		return false
 	}
 	if own.Site == theirs.Site {
-		return l.asOf != math.MaxInt64 || theirs.Echo.Index == 0 || own.Echo.Stamp == theirs.Echo.Stamp || own.Ancestry.Lists(theirs.Echo.Stamp)
+		return l.asOf != math.MaxInt64 || theirs.LastAck.Index == 0 || own.LastAck.Stamp == theirs.LastAck.Stamp || own.Ancestry.Lists(theirs.LastAck.Stamp)
 	}
 	// A copy at another site that has stored points may be the cluster, after it moved.
 	return own.Moves < theirs.Moves && !slices.ContainsFunc(l.storedAt[theirs.Site], func(site uint64) bool { return site != own.Site })
@@ -143,7 +143,7 @@ func (t *Archive) descentOf(h *holdings, asOf int64) (*descent, error) {
 		}
 		for i := range heads {
 			heads[i].Manifest = outlineOf(heads[i].Manifest)
-			if r := heads[i].Receipt; r.Echo.Index != 0 {
+			if r := heads[i].Receipt; r.LastAck.Index != 0 {
 				line.storedAt[r.Site] = append(line.storedAt[r.Site], r.StoredAt)
 			}
 		}

@@ -102,7 +102,7 @@ func TestARestoreDeclaresAGroupOfWhichADrillLeftNoManifest(t *testing.T) {
 	}
 	r.MustRun(k, 15*time.Second, time.Second)
 	archive := NewArchive(r, r.Objects)
-	if plan, err := archive.PlanRestore("", "", math.MaxInt64); err != nil || len(plan.Portrait.Gaps[2]) == 0 {
+	if plan, err := archive.PlanRestore("", "", math.MaxInt64); err != nil || len(plan.Portrait.Losses[2]) == 0 {
 		t.Errorf("a restore gives %+v and %v", plan, err)
 	}
 	if reports, err := archive.Check(false); err != nil || len(reports) != 2 || len(reports[1].Problems) == 0 {
@@ -113,14 +113,14 @@ func TestARestoreDeclaresAGroupOfWhichADrillLeftNoManifest(t *testing.T) {
 func TestARestoreDoesNotTakeTheOldHostsOfAClusterThatHasMoved(t *testing.T) {
 	t.Parallel()
 	r := coldtest.NewMerging(t)
-	r.View.Groups, r.Stored = 3, cluster.Stamp{Reign: 1, Index: 100}
+	r.View.Groups, r.Stored = 3, cluster.Stamp{Leadership: 1, Index: 100}
 	idle := r.Clone() // a group that stores nothing at either site
 	idle.Group = 2
 	k := newKeeper(r)
 	kIdle := newKeeper(idle)
 	coldtest.RunBoth(r, k, idle, kIdle, 40)
 	moved, movedIdle := r.Clone(), idle.Clone()
-	moved.Site, movedIdle.Site, moved.Stored = 1, 1, cluster.Stamp{Reign: 2, Index: 200}
+	moved.Site, movedIdle.Site, moved.Stored = 1, 1, cluster.Stamp{Leadership: 2, Index: 200}
 	km := newKeeper(moved)
 	kmIdle := newKeeper(movedIdle)
 	coldtest.RunBoth(moved, km, movedIdle, kmIdle, 5)
@@ -144,7 +144,7 @@ func TestARestoreDoesNotTakeTheOldHostsOfAClusterThatHasMoved(t *testing.T) {
 	requireHistory(moved)
 
 	// However much the old hosts store, the other has points that they lack.
-	r.Stored, archive.Site = cluster.Stamp{Reign: 3, Index: 300}, nil
+	r.Stored, archive.Site = cluster.Stamp{Leadership: 3, Index: 300}, nil
 	coldtest.RunBoth(r, k, idle, kIdle, 3)
 	if _, err := archive.PlanRestore("", "", math.MaxInt64); err == nil || !strings.Contains(err.Error(), "--site") {
 		t.Fatalf("once the old hosts have taken writes, a restore says %v", err)
@@ -160,13 +160,13 @@ func TestARestorePassesOverAPastDrillOnlyIfThatStoredNothing(t *testing.T) {
 		refused bool
 	}{
 		"it applied no entry with points":         {stored: []cluster.Stamp{{}}},
-		"it applied its original's last again":    {stored: []cluster.Stamp{{Reign: 1, Index: 105}}},
-		"it took one batch":                       {[]cluster.Stamp{{Reign: 2, Index: 110}}, true},
-		"it was copied from a drill that had one": {[]cluster.Stamp{{Reign: 2, Index: 110}, {Reign: 2, Index: 110}}, true},
+		"it applied its original's last again":    {stored: []cluster.Stamp{{Leadership: 1, Index: 105}}},
+		"it took one batch":                       {[]cluster.Stamp{{Leadership: 2, Index: 110}}, true},
+		"it was copied from a drill that had one": {[]cluster.Stamp{{Leadership: 2, Index: 110}, {Leadership: 2, Index: 110}}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := coldtest.NewMerging(t)
-			r.Stored = cluster.Stamp{Reign: 1, Index: 100}
+			r.Stored = cluster.Stamp{Leadership: 1, Index: 100}
 			k := newKeeper(r)
 			r.MustRun(k, 30*time.Second, time.Second)
 			drill := r
@@ -176,7 +176,7 @@ func TestARestorePassesOverAPastDrillOnlyIfThatStoredNothing(t *testing.T) {
 				kd := newKeeper(drill)
 				coldtest.RunBoth(r, k, drill, kd, 3)
 			}
-			r.Stored = cluster.Stamp{Reign: 3, Index: 900}
+			r.Stored = cluster.Stamp{Leadership: 3, Index: 900}
 			r.MustRun(k, 15*time.Second, time.Second)
 			if _, err := NewArchive(r, r.Objects).PlanRestore("", "", math.MaxInt64); (err != nil) != c.refused {
 				t.Errorf("a restore says %v", err)
@@ -201,7 +201,7 @@ func TestARestoreOfAChosenSiteDeclaresAGroupThatNeverRanThere(t *testing.T) {
 	coldtest.RunBoth(r, k, moved, km, 5)
 	archive := NewArchive(r, r.Objects)
 	archive.Site = &moved.Site
-	if plan, err := archive.PlanRestore("", "", math.MaxInt64); err != nil || plan.Origins[2] == nil && len(plan.Portrait.Gaps[2]) == 0 {
+	if plan, err := archive.PlanRestore("", "", math.MaxInt64); err != nil || plan.Origins[2] == nil && len(plan.Portrait.Losses[2]) == 0 {
 		t.Errorf("a restore neither has group 2 nor declares it: %v", err)
 	}
 	for _, name := range r.Names() {
@@ -209,7 +209,7 @@ func TestARestoreOfAChosenSiteDeclaresAGroupThatNeverRanThere(t *testing.T) {
 			_ = r.Objects.Delete(name) // It cannot fail.
 		}
 	}
-	if plan, err := archive.PlanRestore("", "", math.MaxInt64); err != nil || len(plan.Portrait.Gaps[2]) == 0 {
+	if plan, err := archive.PlanRestore("", "", math.MaxInt64); err != nil || len(plan.Portrait.Losses[2]) == 0 {
 		t.Errorf("a restore does not declare a group that has lost all its segments too: %v", err)
 	}
 	if reports, err := archive.Check(false); err != nil || len(reports) != 2 || len(reports[1].Problems) == 0 {
@@ -246,7 +246,7 @@ func TestAPastDrillDoesNotMakeAGroupWhosePointsHaveExpiredLookLost(t *testing.T)
 	coldtest.RunBoth(r, k, idle, kIdle, 20)
 	for range r.Config.ColdRetention / time.Second {
 		coldtest.RunBoth(r, k, idle, kIdle, 1)
-		if plan, err := NewArchive(r, r.Objects).PlanRestore("", "", math.MaxInt64); err != nil || len(plan.Portrait.Gaps) > 0 {
+		if plan, err := NewArchive(r, r.Objects).PlanRestore("", "", math.MaxInt64); err != nil || len(plan.Portrait.Losses) > 0 {
 			t.Fatalf("at %v a restore gives %v, or declares a loss", r.Elapsed(), err)
 		}
 	}
@@ -273,7 +273,7 @@ func TestADrillsOwnPointsDoNotMakeAGroupLookLost(t *testing.T) {
 	}
 	archive := NewArchive(r, r.Objects)
 	archive.Site = &r.Site
-	if plan, err := archive.PlanRestore("", "", math.MaxInt64); err != nil || len(plan.Portrait.Gaps) > 0 {
+	if plan, err := archive.PlanRestore("", "", math.MaxInt64); err != nil || len(plan.Portrait.Losses) > 0 {
 		t.Errorf("a restore gives %v, or declares a loss", err)
 	}
 }
@@ -282,14 +282,14 @@ func TestTheOperatorChoosesBetweenTwoHistoriesWithPointsAtTheSameAddresses(t *te
 	t.Parallel()
 	for _, stores := range []bool{false, true} {
 		r := coldtest.NewMerging(t)
-		r.View.Groups, r.Stored = 3, cluster.Stamp{Reign: 1, Index: 100}
+		r.View.Groups, r.Stored = 3, cluster.Stamp{Leadership: 1, Index: 100}
 		idle := r.Clone()
 		idle.Group, idle.QuietFrom = 2, math.MaxInt64
 		coldtest.RunBoth(r, newKeeper(r), idle, newKeeper(idle), 40)
 		// The drill starts once the original is lost, from an older copy of group 1 and the last state of group 2.
 		drill := r.Clone()
 		if stores {
-			r.Stored = cluster.Stamp{Reign: 2, Index: 200}
+			r.Stored = cluster.Stamp{Leadership: 2, Index: 200}
 		}
 		coldtest.RunBoth(r, newKeeper(r), idle, newKeeper(idle), 5)
 		idleDrill := idle.Clone()

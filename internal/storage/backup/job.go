@@ -91,7 +91,7 @@ func (b *Job) copyPart() error {
 	if err != nil {
 		return err
 	}
-	// A gap that closes after this may have had its points back only after the snapshot.
+	// A known loss that closes after this may have had its points back only after the snapshot.
 	earlier, err := b.Portrait()
 	if err != nil {
 		return err
@@ -282,7 +282,7 @@ func (b *Job) finish(hot objstore.Snapshot, earlier *cluster.Portrait) error {
 	if err != nil {
 		return err
 	}
-	portrait.AddGaps(b.GroupID, earlier.Gaps[b.GroupID]...)
+	portrait.AddLosses(b.GroupID, earlier.Losses[b.GroupID]...)
 	m.Cluster, m.Backup = portrait, &catalog.Backup{
 		ID: b.Request.ID, Number: b.Part.Number, Draft: b.Part.Draft,
 		First: b.first, Began: b.Request.Began, Groups: b.Request.Groups,
@@ -305,11 +305,11 @@ func (b *Job) put(name string, data []byte) error {
 	return nil
 }
 
-// lacksOf returns the times of a group's gaps and lost segments.
+// lacksOf returns the times of a group's known losses and lost segments.
 func lacksOf(m *catalog.Manifest, group timeline.GroupID) (lacks []cluster.Lack) {
 	if m.Cluster != nil {
-		for _, gap := range m.Cluster.Gaps[group] {
-			lacks = append(lacks, cluster.Lack{ID: gap.ID, From: gap.From, Until: gap.Until})
+		for _, loss := range m.Cluster.Losses[group] {
+			lacks = append(lacks, cluster.Lack{ID: loss.ID, From: loss.From, Until: loss.Until})
 		}
 	}
 	for _, s := range m.Segments {

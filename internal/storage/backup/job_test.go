@@ -117,11 +117,11 @@ func TestAFullBucketIsFreedOfBackupsFromBeforeAnUpgrade(t *testing.T) {
 		var whole []int64
 		for i := range 4 {
 			if i == 3 && c.lossAtTheLast {
-				g.gaps = []cluster.Gap{{ID: 1, From: 5, Until: 9}}
+				g.losses = []cluster.KnownLoss{{ID: 1, From: 5, Until: 9}}
 			}
 			whole = append(whole, g.backUpInFormat1(1, 2))
 		}
-		g.gaps, g.keep = nil, c.keep
+		g.losses, g.keep = nil, c.keep
 		// These are not whole, so they replace none.
 		g.backUpInFormat1(1)
 		g.backUpInFormat1(1)

@@ -47,7 +47,7 @@ func (b *Job) pruneEarly() error {
 	if err != nil {
 		return err
 	}
-	if len(portrait.Gaps) > 0 {
+	if len(portrait.Losses) > 0 {
 		return errors.New("the last whole backup may not know of the cluster's loss")
 	}
 	unrecorded, err := b.ofFormat1()

@@ -20,13 +20,13 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
-// gapped is a leader whose group has some gaps.
+// gapped is a leader whose group has some known losses.
 type gapped struct {
 	*coldtest.Leader
 	keeper *cold.Keeper
 	own    *objstore.Store
 	editor *catalog.Editor
-	gaps   []cluster.Gap
+	losses []cluster.KnownLoss
 
 	mayFailToPrune bool
 	keep           time.Duration // a second, if it is 0
@@ -48,7 +48,7 @@ func (g *gapped) nextBackup() *Job {
 	b.Request = cluster.BackupRequest{ID: fmt.Sprint(g.Rand()), Began: g.Clock + max(0, g.Ahead), Groups: []timeline.GroupID{1}, Keep: cmp.Or(g.keep, time.Second)}
 	b.Portrait = func() (*cluster.Portrait, error) {
 		p := &cluster.Portrait{Settings: g.Config}
-		p.AddGaps(1, g.gaps...)
+		p.AddLosses(1, g.losses...)
 		return p, nil
 	}
 	return b
@@ -233,14 +233,14 @@ func TestTheBackupsBeforeALossStayWhileTheLossChanges(t *testing.T) {
 		plan, err := NewArchive(g, target).PlanRestore("", "", before)
 		return err == nil && len(plan.Lacks) == 0
 	}
-	for _, gap := range []cluster.Gap{{ID: 1, From: 5, Until: timeline.Open}, {ID: 1, From: 5, Until: 9}, {ID: 1, From: 2, Until: 7}, {ID: 2, From: 3, Until: 8}} {
-		g.gaps = []cluster.Gap{gap}
+	for _, loss := range []cluster.KnownLoss{{ID: 1, From: 5, Until: timeline.Open}, {ID: 1, From: 5, Until: 9}, {ID: 1, From: 2, Until: 7}, {ID: 2, From: 3, Until: 8}} {
+		g.losses = []cluster.KnownLoss{loss}
 		g.backUp()
 		if g.backUp(); !restorable() {
-			t.Fatalf("the backup is gone once the gap is %+v", gap)
+			t.Fatalf("the backup is gone once the gap is %+v", loss)
 		}
 	}
-	g.gaps = nil
+	g.losses = nil
 	if g.backUp(); restorable() {
 		t.Error("the backup outlasts the loss")
 	}
@@ -255,7 +255,7 @@ func TestABackupWithNoRecordStaysThroughALaterLoss(t *testing.T) {
 	if err != nil || target.Delete(records[0].name) != nil {
 		t.Fatal(err)
 	}
-	g.gaps = []cluster.Gap{{ID: 1, From: 5, Until: 9}}
+	g.losses = []cluster.KnownLoss{{ID: 1, From: 5, Until: 9}}
 	for range 3 {
 		g.backUp()
 	}
@@ -285,7 +285,7 @@ func TestGarbledReadsPruneNothingThatIsOwed(t *testing.T) {
 			g := backingUpTo(coldtest.New(t, time.Second), target)
 			owed := g.backUp()
 			if lost {
-				g.gaps = []cluster.Gap{{ID: 1, From: 5, Until: 9}}
+				g.losses = []cluster.KnownLoss{{ID: 1, From: 5, Until: 9}}
 				g.backUp()
 			}
 			g.mayFailToPrune, target.hits = true, func(name string) bool {

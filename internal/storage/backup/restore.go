@@ -23,7 +23,7 @@ import (
 type Plan struct {
 	cluster.Restore
 	// Until is the time before which it holds every point: by when each was acknowledged if FromBackup, and
-	// otherwise by its stamp. That leaves out what is Unreadable, and the gaps in its Portrait.
+	// otherwise by its stamp. That leaves out what is Unreadable, and the known losses in its Portrait.
 	Until      int64
 	FromBackup bool
 	// OnTimeUntil is the same for the points that were acknowledged within catalog.Grace of their stamps. It is never earlier.
@@ -55,7 +55,7 @@ type Plan struct {
 	record      string                      // the backup's, if it has one
 	wallClock   int64                       // the latest of the stores that wrote the manifests
 	recent      int64                       // an older view may be of another history, whatever its revision
-	gathered    cluster.Portrait            // the gaps, the revocations and the times of all the manifests
+	gathered    cluster.Portrait            // the known losses, the revocations and the times of all the manifests
 	holders     []timeline.GroupID          // those with data in the bucket
 	lent        map[cluster.Lender][]string // the objects that the restore reads
 	unreachable map[string]error            // those of Borrows that do not answer
@@ -162,12 +162,12 @@ func (t *Archive) planBucket(p *Plan, asOf int64) error {
 	return nil
 }
 
-// lack declares a gap for the points of some object.
+// lack declares a known loss for the points of some object.
 func (p *Plan) lack(group timeline.GroupID, name string, from, until int64, reason error) {
 	p.Lacks = append(p.Lacks, reason.Error())
 	p.gathered.Groups = max(p.gathered.Groups, int(group)+1)
 	// The id follows from the name, so that a repeated command asks for the same.
-	p.gathered.AddGaps(group, cluster.Gap{ID: xxhash.Sum64String(name) | 1, From: from, Until: until, Needed: 1})
+	p.gathered.AddLosses(group, cluster.KnownLoss{ID: xxhash.Sum64String(name) | 1, From: from, Until: until, Needed: 1})
 }
 
 func (p *Plan) add(group timeline.GroupID, name string, m *catalog.Manifest) {
@@ -180,7 +180,7 @@ func (p *Plan) add(group timeline.GroupID, name string, m *catalog.Manifest) {
 		}
 		all.Horizon, all.Revoked = max(all.Horizon, m.Cluster.Horizon), all.Revoked.With(m.Cluster.Revoked)
 		// Another group's manifest may be from after the points came back.
-		all.AddGaps(group, m.Cluster.Gaps[group]...)
+		all.AddLosses(group, m.Cluster.Losses[group]...)
 	}
 	origin := &cluster.Origin{URL: p.url, Manifest: name, Sealed: max(m.Mirrored, m.Below), Early: m.MirroredOnTime()}
 	p.lend(origin, p.url, name)
@@ -205,7 +205,7 @@ func (p *Plan) add(group timeline.GroupID, name string, m *catalog.Manifest) {
 	p.Origins[group] = origin
 }
 
-// addSegments declares no gap for one that is missing. Its reads fail, until an operator puts it back.
+// addSegments declares no known loss for one that is missing. Its reads fail, until an operator puts it back.
 func (p *Plan) addSegments(group timeline.GroupID, origin *cluster.Origin, m *catalog.Manifest) {
 	sources := lenders{}
 	for _, s := range m.Segments {
@@ -301,8 +301,8 @@ func (p *Plan) finish() error {
 	all, source := &p.gathered, p.Portrait
 	p.LacksRevocations = source.Horizon == 0
 	source.Groups, source.Time, source.Horizon, source.Revoked = max(source.Groups, all.Groups), all.Time, all.Horizon, all.Revoked
-	for group, gaps := range all.Gaps {
-		source.AddGaps(group, gaps...)
+	for group, losses := range all.Losses {
+		source.AddLosses(group, losses...)
 	}
 	p.Oldest, p.Lacks = min(p.Oldest, p.OldestHot), slices.Compact(p.Lacks)
 	var err error

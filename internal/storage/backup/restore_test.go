@@ -28,11 +28,11 @@ func copyOf(r *coldtest.Rig, name string, from, to int64) catalog.Copy {
 	return c
 }
 
-func putManifest(r *coldtest.Rig, group timeline.GroupID, m *catalog.Manifest, gaps ...cluster.Gap) {
+func putManifest(r *coldtest.Rig, group timeline.GroupID, m *catalog.Manifest, losses ...cluster.KnownLoss) {
 	r.Commits++
 	m.Revision, m.Unsigned = uint64(r.Commits), uint64(r.Commits)
 	m.Cluster = &cluster.Portrait{Revision: m.Revision, Settings: r.Config}
-	m.Cluster.AddGaps(group, gaps...)
+	m.Cluster.AddLosses(group, losses...)
 	r.PutObject(objstore.ManifestName(objstore.Folder(coldtest.ClusterID, group), m.Stamp(), 0), m.Encode())
 }
 
@@ -50,7 +50,7 @@ func TestARestoreFromTheColdStoreTakesOrDeclaresEachPointOfSealedTime(t *testing
 	for name, c := range map[string]struct {
 		fill   func(*coldtest.Rig, *catalog.Catalog)
 		blocks string
-		gaps   []point.Span
+		losses []point.Span
 		until  int64
 	}{
 		"stranded copies": {func(r *coldtest.Rig, c *catalog.Catalog) {
@@ -85,12 +85,12 @@ func TestARestoreFromTheColdStoreTakesOrDeclaresEachPointOfSealedTime(t *testing
 		putManifest(r, 1, m)
 		plan := planOf(r)
 		first, err := m.Restored(plan.Origins[1])
-		var gaps []point.Span
-		for _, gap := range plan.Portrait.Gaps[1] {
-			gaps = append(gaps, point.Span{From: gap.From, To: gap.Until})
+		var losses []point.Span
+		for _, loss := range plan.Portrait.Losses[1] {
+			losses = append(losses, point.Span{From: loss.From, To: loss.Until})
 		}
-		if blocks := strings.Join(catalog.Names(first.Blocks), " "); err != nil || blocks != c.blocks || !slices.Equal(gaps, c.gaps) || plan.Until != c.until {
-			t.Errorf("with %s, a restore has the blocks %q and the gaps %v, and claims all before %d: %v", name, blocks, gaps, plan.Until, err)
+		if blocks := strings.Join(catalog.Names(first.Blocks), " "); err != nil || blocks != c.blocks || !slices.Equal(losses, c.losses) || plan.Until != c.until {
+			t.Errorf("with %s, a restore has the blocks %q and the gaps %v, and claims all before %d: %v", name, blocks, losses, plan.Until, err)
 		}
 	}
 }
@@ -100,10 +100,10 @@ func TestABackupKeepsTheGapsOfEachGroupsOwnPart(t *testing.T) {
 	part := func() *catalog.Manifest {
 		return &catalog.Manifest{Backup: &catalog.Backup{Began: 5, Groups: []timeline.GroupID{1, 2}}}
 	}
-	putManifest(r, 2, part(), cluster.Gap{ID: 9, From: 1, Until: 3})
+	putManifest(r, 2, part(), cluster.KnownLoss{ID: 9, From: 1, Until: 3})
 	putManifest(r, 1, part())
-	if gaps := planOf(r).Portrait.Gaps; len(gaps[2]) != 1 {
-		t.Errorf("the restored cluster has the gaps %v", gaps)
+	if losses := planOf(r).Portrait.Losses; len(losses[2]) != 1 {
+		t.Errorf("the restored cluster has the gaps %v", losses)
 	}
 }
 
@@ -114,7 +114,7 @@ func TestADamagedManifestCostsOnlyWhatNoOtherNames(t *testing.T) {
 	r.PutObject(objstore.ManifestName(coldtest.ClusterID+"/1", catalog.Stamp{Revision: 8}, 0), []byte("garbled"))
 	r.PutObject(objstore.ManifestName(coldtest.ClusterID+"/2", catalog.Stamp{Revision: 8}, 0), []byte("garbled"))
 	plan := planOf(r)
-	if plan.Until != 40 || len(plan.Origins) != 1 || len(plan.Portrait.Gaps[2]) != 1 || plan.Portrait.Groups != 3 || len(plan.Lacks) == 0 {
+	if plan.Until != 40 || len(plan.Origins) != 1 || len(plan.Portrait.Losses[2]) != 1 || plan.Portrait.Groups != 3 || len(plan.Lacks) == 0 {
 		t.Errorf("the plan is %+v, with %+v", plan, plan.Portrait)
 	}
 }
@@ -151,8 +151,8 @@ func TestAnOldBackupOfAGroupThatMayHaveBeenReclaimingIsCalledShort(t *testing.T)
 		m.RebuiltAt, m.Survived, m.Below, m.Sealed = 5, c.survived, c.below, c.below
 		putManifest(r, 1, m)
 		var lost []point.Span
-		for _, gap := range planOf(r).Portrait.Gaps[1] {
-			lost = append(lost, point.Span{From: gap.From, To: gap.Until})
+		for _, loss := range planOf(r).Portrait.Losses[1] {
+			lost = append(lost, point.Span{From: loss.From, To: loss.Until})
 		}
 		if reports, err := NewArchive(r, r.Objects).Check(false); !slices.Equal(lost, c.lost) || err != nil || len(reports[0].Problems) != len(c.lost) {
 			t.Errorf("of a backup made %s, a restore declares %v, and the check gives %+v and %v", name, lost, reports, err)

@@ -85,9 +85,9 @@ type Attempt struct {
 type Receipt struct {
 	Site     uint64            `json:"site,omitempty,string"`
 	Clock    int64             `json:"clock,omitempty"` // the writer's wall clock
-	Echo     cluster.Echo      `json:"echo"`
+	LastAck  cluster.LastAck   `json:"echo"`
 	Ancestry *cluster.Ancestry `json:"ancestry,omitempty"` // of the log
-	// StoredAt is the site at which the Echo's leadership was first announced. No later site of the history has stored points.
+	// StoredAt is the site at which the LastAck's leadership was first announced. No later site of the history has stored points.
 	StoredAt uint64 `json:"stored_at,omitempty,string"`
 	// Moves counts the history's changes of site. A copy has made one more than its original.
 	Moves     uint64 `json:"moves,omitempty"`

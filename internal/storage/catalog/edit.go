@@ -191,9 +191,9 @@ func (c *Catalog) announce(e *Edit) {
 	announced := c.Written != 0
 	c.Written = e.To
 	if !c.underFormat1() {
-		stored, storedAt, moves := cmp.Or(e.Receipt.Echo.Stamp, c.Receipt.Echo.Stamp), c.Receipt.StoredAt, c.Receipt.Moves
+		stored, storedAt, moves := cmp.Or(e.Receipt.LastAck.Stamp, c.Receipt.LastAck.Stamp), c.Receipt.StoredAt, c.Receipt.Moves
 		// A copy applies its original's last entries again, but no leadership goes on at another site.
-		if stored.Reign != c.Receipt.Echo.Reign {
+		if stored.Leadership != c.Receipt.LastAck.Leadership {
 			storedAt = e.Receipt.Site
 		}
 		if e.Receipt.Site != c.Receipt.Site {
@@ -203,7 +203,7 @@ func (c *Catalog) announce(e *Edit) {
 			}
 		}
 		c.Receipt = e.Receipt
-		c.Receipt.Echo.Stamp, c.Receipt.StoredAt, c.Receipt.Moves, c.Receipt.Announced = stored, storedAt, moves, Stamp{c.Revision, e.Writer}
+		c.Receipt.LastAck.Stamp, c.Receipt.StoredAt, c.Receipt.Moves, c.Receipt.Announced = stored, storedAt, moves, Stamp{c.Revision, e.Writer}
 	}
 }
 

@@ -19,10 +19,10 @@ import (
 
 const absorbBatchPoints = 1 << 15
 
-// absorbed is a copy that has been read to its end, with the gap that it leaves. That has no id if there is none.
+// absorbed is a copy that has been read to its end, with the known loss that it leaves. That has no id if there is none.
 type absorbed struct {
 	object string
-	gap    cluster.Gap
+	loss   cluster.KnownLoss
 }
 
 // absorb works on one copy.
@@ -33,41 +33,41 @@ func (k *Keeper) absorb() (bool, error) {
 		if i < 0 {
 			return false, nil
 		}
-		gap, err := k.absorbCopy(c.Stranded[i])
+		loss, err := k.absorbCopy(c.Stranded[i])
 		if err != nil {
 			return false, err
 		}
-		k.absorbed = absorbed{c.Stranded[i].Object, gap}
+		k.absorbed = absorbed{c.Stranded[i].Object, loss}
 	}
-	if k.absorbed.gap.ID != 0 && !k.group.Declare(k.absorbed.gap) {
+	if k.absorbed.loss.ID != 0 && !k.group.Declare(k.absorbed.loss) {
 		return false, nil
 	}
 	return true, k.edit(catalog.Edit{Kind: catalog.Absorb, Inputs: []string{k.absorbed.object}})
 }
 
-// absorbCopy returns the gap of the points that clash with stored ones, or that cannot be read.
-func (k *Keeper) absorbCopy(copied catalog.Copy) (gap cluster.Gap, err error) {
+// absorbCopy returns the known loss of the points that clash with stored ones, or that cannot be read.
+func (k *Keeper) absorbCopy(copied catalog.Copy) (loss cluster.KnownLoss, err error) {
 	leave := func(from, until int64) {
-		if gap.ID == 0 {
-			gap = cluster.Gap{ID: xxhash.Sum64String(copied.Object) | 1, From: from}
+		if loss.ID == 0 {
+			loss = cluster.KnownLoss{ID: xxhash.Sum64String(copied.Object) | 1, From: from}
 		}
-		gap.From, gap.Until = min(gap.From, from), max(gap.Until, until)
+		loss.From, loss.Until = min(loss.From, from), max(loss.Until, until)
 	}
 	// A garbled read is no damage, and another bucket's lack of the object is none either.
 	for range 2 {
 		err = k.labour(k.ages.sweep, func(l *objstore.Labour) error { return k.offerCopy(l, copied, leave) })
 		if !errors.Is(err, objstore.ErrDamaged) {
-			return gap, err
+			return loss, err
 		}
 		if copied.Source != "" {
 			continue
 		}
 		if err := k.claim(); err != nil {
-			return gap, err
+			return loss, err
 		}
 	}
 	leave(max(copied.From, k.catalog.Below), copied.To)
-	return gap, nil
+	return loss, nil
 }
 
 func (k *Keeper) offerCopy(l *objstore.Labour, copied catalog.Copy, leave func(from, until int64)) error {

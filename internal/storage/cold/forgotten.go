@@ -9,7 +9,7 @@ import (
 )
 
 // When every disk is put back to an older copy, only the bucket remembers what came after. A manifest names the last entry
-// that stored points, as a router's echo does, and has the same effect. It counts as the group's own forgotten history, and
+// that stored points, as a router's acknowledgment does, and has the same effect. It counts as the group's own forgotten history, and
 // not as a rival's, if it is from this site, was there before the process started, and goes on from the group's last manifest.
 
 // forgotten has the last manifest of each such history, until the group has reckoned with it. Disks may have been put back
@@ -59,13 +59,13 @@ func (k *Keeper) Vouched(c *catalog.Catalog) bool { return k.whileRunning(c.Rece
 // from the next leader.
 func (k *Keeper) reckon() error {
 	f := &k.rivals.forgotten
-	f.histories = slices.DeleteFunc(f.histories, func(h history) bool { return k.group.Accounts(h.last.Receipt.Echo) })
+	f.histories = slices.DeleteFunc(f.histories, func(h history) bool { return k.group.Accounts(h.last.Receipt.LastAck) })
 	k.health.update(func(h *Health) { h.searched, h.Doubts = true, len(f.histories) > 0 })
 	if len(f.histories) == 0 {
 		return nil
 	}
 	if i := slices.IndexFunc(f.histories, func(h history) bool { return k.tier.Runtime.Elapsed() >= h.due }); i >= 0 {
-		k.group.Heed(f.histories[i].last.Receipt.Echo)
+		k.group.Heed(f.histories[i].last.Receipt.LastAck)
 	}
 	return catalog.ErrOvertaken
 }

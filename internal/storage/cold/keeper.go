@@ -35,13 +35,13 @@ type Group interface {
 	SealedSnapshot() (objstore.Snapshot, error)
 	// StoreLate stores those points of closed time that the group lacks, whatever their age. One that it cannot take yet is Unavailable.
 	StoreLate(*batch.Points) ([]point.Outcome, error)
-	// Declare asks control to record a gap, and reports whether it has.
-	Declare(cluster.Gap) bool
+	// Declare asks control to record a known loss, and reports whether it has.
+	Declare(cluster.KnownLoss) bool
 	// Receipt is for the next manifest. Accounts reports whether the log holds the entry of another manifest's, or its loss has been
 	// declared. Heed asks for that.
 	Receipt() catalog.Receipt
-	Accounts(cluster.Echo) bool
-	Heed(cluster.Echo)
+	Accounts(cluster.LastAck) bool
+	Heed(cluster.LastAck)
 }
 
 // Keeper does the chores of one group's cold tier. Any number may run for a group at once, however stale,

@@ -30,8 +30,8 @@ func (k *Keeper) resume() error {
 	if !decided {
 		return nil
 	}
-	if heir != nil && !k.group.Accounts(heir.Receipt.Echo) {
-		k.group.Heed(heir.Receipt.Echo)
+	if heir != nil && !k.group.Accounts(heir.Receipt.LastAck) {
+		k.group.Heed(heir.Receipt.LastAck)
 		return catalog.ErrOvertaken
 	}
 	return k.edit(catalog.Edit{Kind: catalog.Resume, Lost: heir})

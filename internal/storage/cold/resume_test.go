@@ -144,7 +144,7 @@ func TestAManifestOfAForgottenHistoryHasItsLossDeclared(t *testing.T) {
 	t.Parallel()
 	for _, lasted := range []time.Duration{3 * time.Second, 30 * time.Second} {
 		r := steadyRig(t)
-		old, later := r.Applied, cluster.Stamp{Reign: 1, Index: 9}
+		old, later := r.Applied, cluster.Stamp{Leadership: 1, Index: 9}
 		_, k := newLeader(r)
 		r.Stored = later
 		r.MustRun(k, lasted, time.Second)
@@ -168,7 +168,7 @@ func TestADrillsPointsAreNoLossOfTheOriginals(t *testing.T) {
 	for site, headStart := range []time.Duration{3 * time.Second, 30 * time.Second} {
 		r := steadyRig(t)
 		drill := r.Clone()
-		drill.Site, drill.Stored = uint64(site), cluster.Stamp{Reign: 1, Index: 9}
+		drill.Site, drill.Stored = uint64(site), cluster.Stamp{Leadership: 1, Index: 9}
 		_, kd := newLeader(drill)
 		drill.MustRun(kd, headStart, time.Second)
 		r.Clock = drill.Clock
@@ -213,7 +213,7 @@ func TestAGroupWithNoPointsRemembersThatItRanBesideADrill(t *testing.T) {
 	t.Parallel()
 	r := coldtest.NewMerging(t)
 	drill := r.Clone()
-	r.QuietFrom, drill.QuietFrom, drill.Stored = coldtest.Origin, math.MaxInt64, cluster.Stamp{Reign: 1, Index: 9}
+	r.QuietFrom, drill.QuietFrom, drill.Stored = coldtest.Origin, math.MaxInt64, cluster.Stamp{Leadership: 1, Index: 9}
 	_, k := newLeader(r)
 	_, kd := newLeader(drill)
 	coldtest.RunBoth(r, k, drill, kd, 20)
@@ -226,7 +226,7 @@ func TestAGroupWithNoPointsRemembersThatItRanBesideADrill(t *testing.T) {
 func TestADrillElsewhereHidesNoRollbackAndTheDoubtIsAProblem(t *testing.T) {
 	t.Parallel()
 	r := steadyRig(t)
-	old, later, drill := r.Applied, cluster.Stamp{Reign: 1, Index: 9}, r.Clone()
+	old, later, drill := r.Applied, cluster.Stamp{Leadership: 1, Index: 9}, r.Clone()
 	drill.Site, r.Stored = 1, later
 	_, k := newLeader(r)
 	_, kd := newLeader(drill)
@@ -245,7 +245,7 @@ func TestADrillElsewhereHidesNoRollbackAndTheDoubtIsAProblem(t *testing.T) {
 func TestASecondRollbackHidesNoLossBehindAnIdleHistory(t *testing.T) {
 	t.Parallel()
 	r := steadyRig(t)
-	old, later := r.Applied, cluster.Stamp{Reign: 1, Index: 9}
+	old, later := r.Applied, cluster.Stamp{Leadership: 1, Index: 9}
 	_, k := newLeader(r)
 	r.Stored = later
 	r.MustRun(k, 3*time.Second, time.Second)
@@ -263,7 +263,7 @@ func TestAGroupWithNoPointsDoesNotTakeADrillThatItNeverSawForItsFuture(t *testin
 	t.Parallel()
 	r := coldtest.NewMerging(t)
 	drill := r.Clone()
-	r.QuietFrom, drill.QuietFrom, drill.Stored = coldtest.Origin, math.MaxInt64, cluster.Stamp{Reign: 1, Index: 9}
+	r.QuietFrom, drill.QuietFrom, drill.Stored = coldtest.Origin, math.MaxInt64, cluster.Stamp{Leadership: 1, Index: 9}
 	_, k := newLeader(r)
 	r.MustRun(k, time.Second, time.Second)
 	_, kd := newLeader(drill)

@@ -361,7 +361,7 @@ func TestADrillWhoseDataExpiresAtOnceStillShowsThatItRuns(t *testing.T) {
 	t.Parallel()
 	r := steadyRig(t)
 	drill := r.Clone()
-	drill.Stored, drill.QuietFrom = cluster.Stamp{Reign: 1, Index: 9}, r.Clock-int64(2*r.Config.LateWindow)
+	drill.Stored, drill.QuietFrom = cluster.Stamp{Leadership: 1, Index: 9}, r.Clock-int64(2*r.Config.LateWindow)
 	drill.Config.HotRetention, drill.Config.ColdRetention = r.Config.LateWindow, r.Config.LateWindow
 	_, kd := newLeader(drill)
 	drill.MustRun(kd, 2*time.Second, time.Second)

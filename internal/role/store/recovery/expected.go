@@ -34,10 +34,10 @@ func (m *Replica) expect(from int64, patience time.Duration) {
 // AwaitedFrom implements cold.Group.
 func (m *Replica) AwaitedFrom() int64 {
 	from, below := int64(math.MaxInt64), m.engine.Catalog().Below
-	for _, gap := range m.group().Gaps {
+	for _, loss := range m.group().Losses {
 		// What a copy has of cold time cannot be added, however long the rest waits.
-		if !gap.CutOff && (gap.Until > below || gap.Shown.Index == 0) {
-			from = min(from, gap.From)
+		if !loss.CutOff && (loss.Until > below || loss.Shown.Index == 0) {
+			from = min(from, loss.From)
 		}
 	}
 	m.expected.mu.Lock()

@@ -26,7 +26,7 @@ type Replica struct {
 	storeLate func(*batch.Points) ([]point.Outcome, error)
 
 	expected   expected
-	undeclared atomic.Pointer[cluster.Gap] // what a stranded copy has left
+	undeclared atomic.Pointer[cluster.KnownLoss] // what a stranded copy has left
 }
 
 // NewReplica returns the Replica for a state machine that has opened an engine. storeLate has the group store points below its floor,
@@ -51,8 +51,8 @@ func (m *Replica) HoldsLate(snap *hot.Snapshot) bool {
 func (m *Replica) Whole(snap *hot.Snapshot, sel point.Selector) error {
 	g, c := m.group(), snap.Catalog()
 	awaited := m.Searching(c) && sel.From < g.RebuiltAt || c.StrandedIn(sel.From, sel.To) || snap.Lacks(sel.From, sel.To)
-	// A gap in the log has the time of all that the lost history stored. One that a single copy left does not.
-	declared := g.ReckonedAt >= g.RebuiltAt && slices.ContainsFunc(g.Gaps, func(gap cluster.Gap) bool { return gap.Shown.Index != 0 || len(gap.GivenUp) > 0 })
+	// A known loss in the log has the time of all that the lost history stored. One that a single copy left does not.
+	declared := g.LossChangedAt >= g.RebuiltAt && slices.ContainsFunc(g.Losses, func(loss cluster.KnownLoss) bool { return loss.Shown.Index != 0 || len(loss.GivenUp) > 0 })
 	if awaited && !declared {
 		return errReclaiming
 	}
@@ -60,43 +60,43 @@ func (m *Replica) Whole(snap *hot.Snapshot, sel point.Selector) error {
 }
 
 // Accounts implements cold.Group.
-func (m *Replica) Accounts(echo cluster.Echo) bool { return m.replica.Accounts(echo) }
+func (m *Replica) Accounts(lastAck cluster.LastAck) bool { return m.replica.Accounts(lastAck) }
 
 // Heed implements cold.Group. The replica's refusal has the loss declared.
-func (m *Replica) Heed(echo cluster.Echo) { _ = m.replica.Admit(echo, false) }
+func (m *Replica) Heed(lastAck cluster.LastAck) { _ = m.replica.Admit(lastAck, false) }
 
-// Declare implements cold.Group. The node's reports take the gap to control.
-func (m *Replica) Declare(gap cluster.Gap) bool {
-	m.undeclared.Store(&gap)
-	return m.group().Knows(gap.ID)
+// Declare implements cold.Group. The node's reports take the known loss to control.
+func (m *Replica) Declare(loss cluster.KnownLoss) bool {
+	m.undeclared.Store(&loss)
+	return m.group().Knows(loss.ID)
 }
 
-// Describe adds to a leader's report the gap that waits to be declared, if the log has none of its own to show.
+// Describe adds to a leader's report the known loss that waits to be declared, if the log has none of its own to show.
 func (m *Replica) Describe(replica *cluster.ReplicaReport) {
-	switch gap := m.undeclared.Load(); {
-	case gap == nil:
-	case m.group().Knows(gap.ID):
-		m.undeclared.CompareAndSwap(gap, nil)
+	switch loss := m.undeclared.Load(); {
+	case loss == nil:
+	case m.group().Knows(loss.ID):
+		m.undeclared.CompareAndSwap(loss, nil)
 	case replica.Lacks.ID == 0:
-		replica.Lacks = *gap
+		replica.Lacks = *loss
 	}
-	replica.Reclaimed = reclaimed(m.group().Gaps, m.engine.Catalog())
+	replica.Reclaimed = reclaimed(m.group().Losses, m.engine.Catalog())
 }
 
 // reclaimed returns the known losses that can begin later. Nothing goes cold past the start of a rebuilding's loss, so a cold tier
 // that reaches further is the lost history's, which had it whole. That history may itself have lost the entry that another loss stands for,
 // which its ancestry shows. With an earlier loss beside the rebuilding's, nothing is proved.
-func reclaimed(gaps []cluster.Gap, c *catalog.Catalog) (notices []cluster.Reclaimed) {
-	if len(gaps) == 0 || len(gaps[0].GivenUp) == 0 {
+func reclaimed(losses []cluster.KnownLoss, c *catalog.Catalog) (notices []cluster.Reclaimed) {
+	if len(losses) == 0 || len(losses[0].GivenUp) == 0 {
 		return nil
 	}
-	for i, gap := range gaps {
+	for i, loss := range losses {
 		below := c.Below
 		if i > 0 {
-			below = min(below, c.LostAncestry.WholeBelow(gap.Shown))
+			below = min(below, c.LostAncestry.WholeBelow(loss.Shown))
 		}
-		if (i == 0 || gap.Shown.Index != 0) && gap.From < min(below, gap.Until-1) {
-			notices = append(notices, cluster.Reclaimed{Loss: gap.ID, Below: below})
+		if (i == 0 || loss.Shown.Index != 0) && loss.From < min(below, loss.Until-1) {
+			notices = append(notices, cluster.Reclaimed{Loss: loss.ID, Below: below})
 		}
 	}
 	return notices

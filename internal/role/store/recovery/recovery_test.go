@@ -13,25 +13,25 @@ import (
 )
 
 func TestWhichLossesColdHistoryShortens(t *testing.T) {
-	ancestry := &cluster.Ancestry{Tenures: []cluster.Tenure{{ID: 7, Last: 10, Final: 20}, {ID: 8}}}
-	rebuilding := cluster.Gap{ID: 1, Until: 100, GivenUp: []uint64{3}}
-	shown := func(index uint64) cluster.Gap {
-		return cluster.Gap{ID: 2, Until: 100, Shown: cluster.Stamp{Reign: 7, Index: index}}
+	ancestry := &cluster.Ancestry{Leaderships: []cluster.Ancestor{{ID: 7, Last: 10, Final: 20}, {ID: 8}}}
+	rebuilding := cluster.KnownLoss{ID: 1, Until: 100, GivenUp: []uint64{3}}
+	shown := func(index uint64) cluster.KnownLoss {
+		return cluster.KnownLoss{ID: 2, Until: 100, Shown: cluster.Stamp{Leadership: 7, Index: index}}
 	}
 	first := cluster.Reclaimed{Loss: 1, Below: 50}
 	for name, c := range map[string]struct {
-		gaps     []cluster.Gap
+		losses   []cluster.KnownLoss
 		ancestry *cluster.Ancestry
 		want     []cluster.Reclaimed
 	}{
-		"an entry that the history held":     {[]cluster.Gap{rebuilding, shown(10)}, ancestry, []cluster.Reclaimed{first, {Loss: 2, Below: 50}}},
-		"an entry that the history had lost": {[]cluster.Gap{rebuilding, shown(11)}, ancestry, []cluster.Reclaimed{first, {Loss: 2, Below: 20}}},
-		"a manifest of an earlier release":   {[]cluster.Gap{rebuilding, shown(10)}, nil, []cluster.Reclaimed{first}},
-		"a loss that no entry shows":         {[]cluster.Gap{rebuilding, {ID: 2, Until: 100}}, ancestry, []cluster.Reclaimed{first}},
-		"a loss from before the rebuilding":  {[]cluster.Gap{shown(10), rebuilding}, ancestry, nil},
-		"a loss that is short already":       {[]cluster.Gap{{ID: 1, From: 50, Until: 100, GivenUp: []uint64{3}}}, ancestry, nil},
+		"an entry that the history held":     {[]cluster.KnownLoss{rebuilding, shown(10)}, ancestry, []cluster.Reclaimed{first, {Loss: 2, Below: 50}}},
+		"an entry that the history had lost": {[]cluster.KnownLoss{rebuilding, shown(11)}, ancestry, []cluster.Reclaimed{first, {Loss: 2, Below: 20}}},
+		"a manifest of an earlier release":   {[]cluster.KnownLoss{rebuilding, shown(10)}, nil, []cluster.Reclaimed{first}},
+		"a loss that no entry shows":         {[]cluster.KnownLoss{rebuilding, {ID: 2, Until: 100}}, ancestry, []cluster.Reclaimed{first}},
+		"a loss from before the rebuilding":  {[]cluster.KnownLoss{shown(10), rebuilding}, ancestry, nil},
+		"a loss that is short already":       {[]cluster.KnownLoss{{ID: 1, From: 50, Until: 100, GivenUp: []uint64{3}}}, ancestry, nil},
 	} {
-		if got := reclaimed(c.gaps, &catalog.Catalog{Below: 50, LostAncestry: c.ancestry}); !slices.Equal(got, c.want) {
+		if got := reclaimed(c.losses, &catalog.Catalog{Below: 50, LostAncestry: c.ancestry}); !slices.Equal(got, c.want) {
 			t.Errorf("%s: got %v, want %v", name, got, c.want)
 		}
 	}

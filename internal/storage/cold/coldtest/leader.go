@@ -22,8 +22,8 @@ type Leader struct {
 
 	Ahead int64 // how far its clocks have jumped, which cluster time has not followed; it may be negative
 
-	Added, ClashAt int64       // see StoreLate
-	Asked          cluster.Gap // the last that was to be declared
+	Added, ClashAt int64             // see StoreLate
+	Asked          cluster.KnownLoss // the last that was to be declared
 	Declares       bool
 }
 
@@ -56,14 +56,14 @@ func (l *Leader) Catalog() *catalog.Catalog {
 }
 
 func (l *Leader) Receipt() catalog.Receipt {
-	return catalog.Receipt{Site: l.Site, Clock: l.Clock + l.Ahead, Echo: cluster.Echo{Stamp: l.Stored}}
+	return catalog.Receipt{Site: l.Site, Clock: l.Clock + l.Ahead, LastAck: cluster.LastAck{Stamp: l.Stored}}
 }
 
-func (l *Leader) Accounts(echo cluster.Echo) bool {
-	return echo.Index <= max(l.Stored.Index, l.Lacked.Index)
+func (l *Leader) Accounts(lastAck cluster.LastAck) bool {
+	return lastAck.Index <= max(l.Stored.Index, l.Lacked.Index)
 }
 
-func (l *Leader) Heed(echo cluster.Echo) { l.Lacked = echo.Stamp }
+func (l *Leader) Heed(lastAck cluster.LastAck) { l.Lacked = lastAck.Stamp }
 
 func (l *Leader) Portrait() *cluster.Portrait {
 	p := l.View
@@ -151,8 +151,8 @@ func (l *Leader) StoreLate(points *batch.Points) (outcomes []point.Outcome, _ er
 	return outcomes, nil
 }
 
-func (l *Leader) Declare(gap cluster.Gap) bool {
-	l.Asked = gap
+func (l *Leader) Declare(loss cluster.KnownLoss) bool {
+	l.Asked = loss
 	return l.Declares
 }
 
