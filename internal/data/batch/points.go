@@ -1,5 +1,5 @@
-// Package batch is the encoding of points between a router and a replica group. A router encodes a point
-// once, and the same bytes pass through the group's log to every replica.
+// Package batch has the two encodings of a list of points. Records go from a router to a group's leader, and are quick to
+// make, sort and join. Segments hold columns, which take a quarter of the space, and are what is stored.
 package batch
 
 import (

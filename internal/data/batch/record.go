@@ -1,0 +1,165 @@
+package batch
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"github.com/veltra-grid/wattshed/internal/data/bulk"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+// The layout of a record, which docs/formats/batch.md draws. Its first word has the partition, the record's size, the id's
+// length, the width of a value and the length of the mask of fields.
+const (
+	sizeAt, meterLenAt, formAt, timeAt, maskAt = 4, 6, 7, 8, 16
+
+	// A code of up to maxCodeWidth bytes cannot hold a mantissa that is out of range.
+	maxCodeWidth = 6
+	// valueWidth is the width in a record that has whole Values and not codes.
+	valueWidth = 8
+	// minRecordLen is the size of a record with one byte each of mask, value and id.
+	minRecordLen = maskAt + 3
+)
+
+// MaxRecordLen is the size of the largest record.
+const MaxRecordLen = maskAt + 8 + 64*valueWidth + point.MaxMeterLen
+
+// A Record is one point on its way from a router to a group's leader. It depends on no other bytes and on no setting, and
+// holds only the fields that the point has.
+type Record []byte
+
+// Partition returns the partition in which the router has placed the point.
+func (r Record) Partition() uint32 { return binary.LittleEndian.Uint32(r) }
+
+// SetPartition places the point.
+func (r Record) SetPartition(id uint32) { binary.LittleEndian.PutUint32(r, id) }
+
+// Time returns the point's timestamp.
+func (r Record) Time() int64 { return int64(binary.LittleEndian.Uint64(r[timeAt:maskAt])) }
+
+// Meter returns the point's id, which ends the record.
+func (r Record) Meter() []byte { return r[len(r)-int(r[meterLenAt]):] }
+
+// Fields returns the point's fields. Bit n stands for field n.
+func (r Record) Fields() uint64 {
+	length := r.maskLen()
+	return r.wordBefore(maskAt+length) >> (-8 * length & 63)
+}
+
+// Coded reports whether Code may be called. That is so for nearly every point whose values are all decimals.
+func (r Record) Coded() bool { return r.width() != valueWidth }
+
+// Code returns the code of the point's kth value, in the order of its own fields. Its mantissa may end in zeros.
+func (r Record) Code(k int) int64 {
+	width := r.width()
+	return int64(r.wordBefore(maskAt+r.maskLen()+(k+1)*width)) >> (-8 * width & 63)
+}
+
+// Value returns the point's kth value, in the order of its own fields.
+func (r Record) Value(k int) point.Value {
+	code := r.Code(k)
+	if !r.Coded() {
+		return point.Value(code)
+	}
+	return point.FromDecimal(Mantissa(code), Scale(code))
+}
+
+// Spread sets values[n] to the value of field n, or to Missing. There must be room for each of the point's fields.
+func (r Record) Spread(values []point.Value) {
+	fields, k := r.Fields(), 0
+	for n := range values {
+		values[n] = point.Missing
+		if fields>>n&1 != 0 {
+			values[n], k = r.Value(k), k+1
+		}
+	}
+}
+
+func (r Record) width() int { return int(r[formAt] & 15) }
+
+func (r Record) maskLen() int { return int(r[formAt] >> 4) }
+
+func (r Record) wordBefore(end int) uint64 { return binary.LittleEndian.Uint64(r[end-8 : end]) }
+
+// NewCode returns the code of mantissa/10^scale.
+func NewCode(mantissa int64, scale int) int64 { return mantissa<<bulk.ScaleBits | int64(scale) }
+
+// Mantissa returns a code's mantissa, whose magnitude is below point.MantissaLimit.
+func Mantissa(code int64) int64 { return code >> bulk.ScaleBits }
+
+// Scale returns a code's scale, which is at most point.MaxScale.
+func Scale(code int64) int { return int(code & (1<<bulk.ScaleBits - 1)) }
+
+// A Form is what the records with the same fields and the same width of values have in common.
+type Form struct {
+	head, fields    uint64
+	valuesAt, width int
+}
+
+// CodedForm returns the form for the given fields whose codes are no further from zero than greatest.
+func CodedForm(fields uint64, greatest int64) Form {
+	return newForm(fields, bits.Len64(uint64(greatest))/8+1)
+}
+
+func newForm(fields uint64, width int) Form {
+	maskLen := (bits.Len64(fields) + 7) / 8
+	meterAt := maskAt + maskLen + width*bits.OnesCount64(fields)
+	return Form{uint64(meterAt)<<(8*sizeAt) | uint64(maskLen<<4|width)<<(8*formAt), fields, maskAt + maskLen, width}
+}
+
+// ValueAt returns where a record has its kth value.
+func (f *Form) ValueAt(k int) int { return f.valuesAt + k*f.width }
+
+// MeterAt returns where a record's id starts.
+func (f *Form) MeterAt() int { return int(uint16(f.head >> (8 * sizeAt))) }
+
+// A Head has room for what precedes the values of any record.
+type Head [maskAt + 8]byte
+
+// Begin writes the start of a record with partition 0. The caller then writes the values in their order, and the id last.
+// Each value may be written as a whole little-endian word.
+func (f *Form) Begin(head *Head, meterLen int, time int64) {
+	binary.LittleEndian.PutUint64(head[:], f.head+uint64(meterLen)*(1<<(8*sizeAt)|1<<(8*meterLenAt)))
+	binary.LittleEndian.PutUint64(head[timeAt:], uint64(time))
+	binary.LittleEndian.PutUint64(head[maskAt:], f.fields)
+}
+
+// AppendRecord appends the record of a valid point, which has values[n] for field n unless that is Missing.
+func AppendRecord(dst []byte, partition uint32, meter []byte, time int64, values []point.Value) []byte {
+	var fields uint64
+	for n, v := range values {
+		fields |= uint64(bit(v != point.Missing)) << n
+	}
+	start := len(dst)
+	dst = appendRecord(dst, meter, time, fields, values)
+	Record(dst[start:]).SetPartition(partition)
+	return dst
+}
+
+func appendRecord(dst, meter []byte, time int64, fields uint64, values []point.Value) []byte {
+	form, start := narrowestForm(fields, values), len(dst)
+	size := form.MeterAt() + len(meter)
+	dst = extend(dst, size+8)
+	record := dst[start:]
+	form.Begin((*Head)(record), len(meter), time)
+	for at := form.valuesAt; fields != 0; at, fields = at+form.width, fields&(fields-1) {
+		v := values[bits.TrailingZeros64(fields)]
+		if mantissa, scale := v.Parts(); form.width != valueWidth {
+			v = point.Value(NewCode(mantissa, int(scale)))
+		}
+		binary.LittleEndian.PutUint64(record[at:], uint64(v))
+	}
+	copy(record[form.MeterAt():], meter)
+	return dst[:start+size]
+}
+
+func narrowestForm(fields uint64, values []point.Value) Form {
+	var greatest int64
+	for rest := fields; rest != 0; rest &= rest - 1 {
+		mantissa, scale, ok := values[bits.TrailingZeros64(rest)].Decimal()
+		if greatest |= NewCode(max(mantissa, -mantissa), scale); !ok || greatest>>(8*maxCodeWidth-1) != 0 {
+			return newForm(fields, valueWidth)
+		}
+	}
+	return CodedForm(fields, greatest)
+}

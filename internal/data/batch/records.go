@@ -1,0 +1,146 @@
+package batch
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"math/bits"
+	"unicode/utf8"
+	"unsafe"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+var errRecord = errors.New("batch: a record is malformed or cut short")
+
+// Records is the checked records of a call. It refers to the call's bytes, and its own memory is reused from one call to the next.
+type Records struct {
+	// Fields has the fields that any of the points has.
+	Fields uint64
+	// Oldest and Newest are the extremes of the timestamps, if there are any.
+	Oldest, Newest int64
+
+	data   []byte
+	starts []uint32 // of each record, and then the end of the last
+}
+
+// Read replaces the contents of r with data, which is any number of records end to end. It accepts only valid points.
+// After an error r is empty.
+func (r *Records) Read(data []byte) error {
+	starts, fields, oldest, newest := append(r.starts[:0], 0), uint64(0), int64(math.MaxInt64), int64(math.MinInt64)
+	*r = Records{starts: starts}
+	var known checkedForm
+	for at := 0; at < len(data); {
+		if len(data)-at < minRecordLen {
+			return errRecord
+		}
+		record := unsafe.Pointer(&data[at])
+		head := wordAt(record, 0)
+		size, meterLen := int(uint16(head>>(8*sizeAt))), int(uint8(head>>(8*meterLenAt)))
+		if size > len(data)-at {
+			return errRecord
+		}
+		if uint(meterLen-1) >= point.MaxMeterLen {
+			return errLength
+		}
+		if !known.describes(record, head, size-meterLen) {
+			if !known.learn(data[at:at+size], size-meterLen) {
+				return errRecord
+			}
+			fields |= known.fields
+		}
+		if known.unusual(record, meterLen) {
+			if err := Record(data[at : at+size]).validate(); err != nil {
+				return err
+			}
+		}
+		time := int64(wordAt(record, timeAt))
+		at += size
+		starts, oldest, newest = append(starts, uint32(at)), min(oldest, time), max(newest, time)
+	}
+	*r = Records{fields, oldest, newest, data, starts}
+	return nil
+}
+
+// A checkedForm is the form of the last record that was read. The next one nearly always has it too.
+type checkedForm struct {
+	Form
+	meterAt int
+}
+
+// describes reports whether a record, whose id starts at meterAt, has the form.
+func (f *checkedForm) describes(record unsafe.Pointer, head uint64, meterAt int) bool {
+	return (head^f.head)>>(8*formAt) == 0 && meterAt == f.meterAt && f.fields != 0 &&
+		wordAt(record, f.valuesAt-8)>>(-8*f.valuesAt&63) == f.fields
+}
+
+// learn takes the form of a record, and reports whether that is a possible one.
+func (f *checkedForm) learn(r Record, meterAt int) bool {
+	if meterAt <= maskAt || meterAt <= maskAt+r.maskLen() || r.width() == 0 || r.Coded() && r.width() > maxCodeWidth {
+		return false
+	}
+	*f = checkedForm{newForm(r.Fields(), r.width()), meterAt}
+	return f.fields != 0 && f.valuesAt == maskAt+r.maskLen() && f.MeterAt() == meterAt
+}
+
+// unusual reports false only for a valid record, given that it has the form. Most have codes and an id in ASCII.
+func (f *checkedForm) unusual(record unsafe.Pointer, meterLen int) bool {
+	var scales byte
+	for at := f.valuesAt; at < f.meterAt; at += f.width {
+		scales |= *(*byte)(unsafe.Add(record, at))&15 + (15 - point.MaxScale)
+	}
+	var letters uint64
+	for ; meterLen > 8; meterLen -= 8 {
+		letters |= wordAt(record, f.meterAt+meterLen-8)
+	}
+	letters |= wordAt(record, f.meterAt+meterLen-8) >> (-8 * meterLen & 63)
+	return f.width == valueWidth || scales > 15 || letters&0x8080808080808080 != 0
+}
+
+// validate checks the id and the values of a record whose form is possible.
+func (r Record) validate() error {
+	if !utf8.Valid(r.Meter()) {
+		return errMeter
+	}
+	for k := range bits.OnesCount64(r.Fields()) {
+		if code := r.Code(k); r.Coded() && Scale(code) > point.MaxScale || !r.Coded() && !canonical(point.Value(code)) {
+			return errValues
+		}
+	}
+	return nil
+}
+
+// Len returns the number of records.
+func (r *Records) Len() int { return max(len(r.starts)-1, 0) }
+
+// At returns record i. Its capacity reaches to the end of the call's.
+func (r *Records) At(i int) Record { return r.Bytes(i, i+1) }
+
+// Meter returns the id of point i.
+func (r *Records) Meter(i int) []byte { return r.At(i).Meter() }
+
+// Bytes returns the records from one place up to another, end to end.
+func (r *Records) Bytes(from, to int) []byte { return r.data[r.starts[from]:r.starts[to]] }
+
+// First returns the first of some records that are known to be valid.
+func First(records []byte) Record { return records[:binary.LittleEndian.Uint16(records[sizeAt:])] }
+
+// AddRecords appends the points of some records, whose fields must all be below p.Fields.
+func (p *Points) AddRecords(records *Records) {
+	first := p.Len()
+	p.Extend(records.Len(), 0)
+	for i := first; i < p.Len(); i++ {
+		r := records.At(i - first)
+		r.Spread(p.ValuesOf(i))
+		p.IDs = appendShort(p.IDs, r.Meter())
+		p.Partitions[i], p.Times[i], p.IDEnds[i] = r.Partition(), r.Time(), uint32(len(p.IDs))
+	}
+}
+
+// AppendRecords appends a record for each of the points to dst.
+func (p *Points) AppendRecords(dst []byte) []byte {
+	for i, time := range p.Times {
+		dst = AppendRecord(dst, p.Partitions[i], p.Meter(i), time, p.ValuesOf(i))
+	}
+	return dst
+}
