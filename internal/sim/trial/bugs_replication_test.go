@@ -51,8 +51,8 @@ var replicationBugs = []bug{
 	{"a log with holes passes for the whole", directed("sim/trial", "TestAHoleThatNoCopyCouldFillIsSalvagedWhenOneReturns"), []edit{
 		{"replication/quarantine/entries.go", "if lost == 0 {", "if false {"},
 	}},
-	{"ignore what routers echo", ruinous, []edit{
-		{"replication/consensus/echo.go", "return echo.Index == 0 ||", "return true ||"},
+	{"ignore the routers' last acknowledgments", ruinous, []edit{
+		{"replication/consensus/lastack.go", "return lastAck.Index == 0 ||", "return true ||"},
 	}},
 	{"rebuild from a doubtful copy and declare nothing", ruinous, []edit{
 		{"role/control/recover.go", "gap := w.knownLoss(); gap.Needed > 0", "gap := w.knownLoss(); false"},

@@ -64,10 +64,10 @@ var storageBugs = []bug{
 		{"role/store/recovery.go", "Final: m.Catalog().Below", "Final: m.engine.Floor()"},
 	}},
 	{"cold history that comes back excuses an earlier loss", directed("sim/trial", "TestColdHistoryThatComesBackHidesNoEarlierLoss"), []edit{
-		{"role/store/recovery/reclaim.go", "min(below, c.LostAncestry.WholeBelow(gap.Shown))", "min(below)"},
+		{"role/store/recovery/reclaim.go", "min(below, c.LostAncestry.WholeBelow(loss.Shown))", "min(below)"},
 	}},
 	{"a loss leaves out late points", directed("sim/trial", "TestALatePointThatIsRolledBackIsDeclared"), []edit{
-		{"replication/consensus/echo.go", "len(r.lineage)-1)].Final", "len(r.lineage)-1)].Floor"},
+		{"replication/consensus/lastack.go", "len(r.lineage)-1)].Final", "len(r.lineage)-1)].Floor"},
 	}},
 	{"salvage passes over a copy's annexes", directed("sim/trial", "TestLatePointsThatOnlyACopyHoldsAreSalvaged/from_its_checkpoint"), []edit{
 		{"role/store/recovery/salvage.go", "err == nil && c.Below < from", "false"},
