@@ -12,14 +12,20 @@ import (
 type Class int
 
 const (
-	Query   Class = iota // a page that a caller waits for
+	Query   Class = iota // a page of a small query
 	Flush                // writing out the open window
 	CatchUp              // replaying the log, and copying files from a peer
+	Scan                 // the reading and writing out of large answers
 	Upkeep               // sealing, merging, going cold and scrubbing
 	Classes              // how many there are
 )
 
-func (c Class) String() string { return [Classes]string{"query", "flush", "catch_up", "upkeep"}[c] }
+func (c Class) String() string {
+	return [Classes]string{"query", "flush", "catch_up", "scan", "upkeep"}[c]
+}
+
+// reads reports whether the class is the work of queries, of which hundreds may wait at once.
+func (c Class) reads() bool { return c == Query || c == Scan }
 
 const (
 	// slice is how long a Job runs before it asks again.
@@ -41,6 +47,8 @@ const (
 	megabyteCost = 8 * time.Millisecond
 	// queryAging is how far back in its queue a query falls for each moment that it has run, so short ones pass long ones.
 	queryAging = 20
+	// A scan falls back by maxHandicap at most, so however many new ones come, it gets a slice that often.
+	maxHandicap = time.Second
 )
 
 // classRules ranks the classes. A class may borrow the room of up to ahead in the future, so it
@@ -50,7 +58,7 @@ const (
 var classRules = [Classes]struct {
 	ahead time.Duration
 	share float64
-}{Query: {40 * slice, 0.2}, Flush: {20 * slice, 0.1}, CatchUp: {10 * slice, 0.05}, Upkeep: {0, 0.05}}
+}{Query: {40 * slice, 0.2}, Flush: {20 * slice, 0.1}, CatchUp: {10 * slice, 0.05}, Scan: {5 * slice, 0.1}, Upkeep: {0, 0.05}}
 
 // Scheduler shares the processor time that live writes leave among the other work of a store. Live writes never ask it.
 // It runs no more Jobs at once than there are cores, and keeps a part of the machine idle for the next write.
@@ -91,21 +99,34 @@ type Job struct {
 	class     Class
 	due       time.Duration
 	place     time.Duration // in its class's queue, where the lowest is first
+	ran       time.Duration // in all, if it reads
 	since     time.Duration // when its present slice or wait began
 	signal    Signal
 }
 
 // Begin waits for a Job's first slice, and End must follow. The Job is overdue once within has passed, which may be negative
-// for work that is late already. A class other than Query runs the Job that is due first, and so finishes one before the next.
+// for work that is late already. A class other than Query and Scan runs the Job that is due first, and so finishes one before the next.
 func (s *Scheduler) Begin(class Class, within time.Duration) *Job {
 	if s == nil {
 		return nil
 	}
 	now := s.rt.Elapsed()
-	j := &Job{scheduler: s, class: class, due: now + within, place: now + within}
+	return s.begin(&Job{scheduler: s, class: class, due: now + within, place: now + within}, now)
+}
+
+// BeginScan is Begin for a part of a large query that has run for so long already. Scans take slices in turn, and those that have run
+// least get more of them. A scan is never overdue.
+func (s *Scheduler) BeginScan(ran time.Duration) *Job {
+	if s == nil {
+		return nil
+	}
+	return s.begin(&Job{scheduler: s, class: Scan, due: Forever, ran: ran}, s.rt.Elapsed())
+}
+
+func (s *Scheduler) begin(j *Job, now time.Duration) *Job {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	c := &s.classes[class]
+	c := &s.classes[j.class]
 	c.jobs = insertBy(c.jobs, j, func(j *Job) time.Duration { return j.due })
 	s.await(j, now)
 	return j
@@ -155,7 +176,7 @@ func (j *Job) End() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now, c := s.rt.Elapsed(), &s.classes[j.class]
-	if j.class == Query {
+	if j.class.reads() {
 		j.since -= pageCost
 	}
 	s.charge(j, now)
@@ -199,8 +220,8 @@ func (s *Scheduler) charge(j *Job, now time.Duration) {
 	s.running = without(s.running, j)
 	c, ran, all := &s.classes[j.class], min(now-j.since, lease), float64(s.room.machine.Cores)
 	share := classRules[j.class].share * math.Sqrt(all)
-	if j.class == Query {
-		j.place += queryAging * ran
+	if j.class.reads() {
+		j.place, j.ran = j.place+queryAging*ran, j.ran+ran
 	} else if late := now - c.jobs[0].due; late > 0 {
 		share += (lateShare*all - share) * min(1, float64(late)/float64(lateAfter))
 	}
@@ -214,10 +235,13 @@ func (s *Scheduler) charge(j *Job, now time.Duration) {
 // await queues a Job until it may run. It unlocks mu while it waits.
 func (s *Scheduler) await(j *Job, now time.Duration) {
 	c := &s.classes[j.class]
+	if j.class == Scan {
+		j.place = now + queryAging*min(j.ran, maxHandicap/queryAging)
+	}
 	j.since, c.waiting = now, insertBy(c.waiting, j, func(j *Job) time.Duration { return j.place })
 	s.room.measure(now)
 	waited, limit := false, After(s.rt, longestWait)
-	if j.class == Query {
+	if j.class.reads() {
 		limit = After(s.rt, Forever)
 	}
 	for s.next(now) != j && limit.Left() > 0 {
@@ -297,8 +321,8 @@ func (s *Scheduler) Stats() (stats [Classes]ClassStats) {
 	for class := range Classes {
 		c := &s.classes[class]
 		stats[class] = ClassStats{Used: c.used}
-		if len(c.jobs) > 0 {
-			stats[class].Arrears = max(0, s.rt.Elapsed()-c.jobs[0].due)
+		if now := s.rt.Elapsed(); len(c.jobs) > 0 && c.jobs[0].due < now {
+			stats[class].Arrears = now - c.jobs[0].due
 		}
 	}
 	return stats

@@ -30,7 +30,7 @@ func onCore(t *testing.T, live float64, script func(*core)) {
 			for used := time.Duration(0); ; {
 				w.Sleep(20 * time.Millisecond)
 				before := used
-				used = c.used(sched.Query, sched.Flush, sched.CatchUp, sched.Upkeep)
+				used = c.used(sched.Query, sched.Flush, sched.CatchUp, sched.Scan, sched.Upkeep)
 				c.idle += max(0, time.Duration((1-c.live)*float64(20*time.Millisecond))-(used-before))
 				if c.live > 0 {
 					writes++
@@ -54,7 +54,12 @@ func (c *core) used(classes ...sched.Class) (sum time.Duration) {
 // work runs a Job that computes for the given length, and returns how long it took.
 func (c *core) work(class sched.Class, within, length time.Duration) time.Duration {
 	start := c.w.Elapsed()
-	j := c.Begin(class, within)
+	var j *sched.Job
+	if class == sched.Scan {
+		j = c.BeginScan(0)
+	} else {
+		j = c.Begin(class, within)
+	}
 	defer j.End()
 	for ; length > 0; length -= step {
 		c.busy++
@@ -95,15 +100,15 @@ func TestAFloodOfQueriesStarvesNoClass(t *testing.T) {
 		for range 20 {
 			c.flood(sched.Query, time.Second)
 		}
-		for _, class := range []sched.Class{sched.Flush, sched.CatchUp, sched.Upkeep} {
+		for _, class := range []sched.Class{sched.Flush, sched.CatchUp, sched.Scan, sched.Upkeep} {
 			c.flood(class, time.Hour)
 		}
-		for class, least := range [sched.Classes]float64{0.25, 0.09, 0.04, 0.04} {
+		for class, least := range [sched.Classes]float64{0.25, 0.09, 0.04, 0.09, 0.04} {
 			if got := c.share(sched.Class(class)); got < least {
 				t.Errorf("%v got %.3f of the core; want at least %v", sched.Class(class), got, least)
 			}
 		}
-		if got := c.share(sched.Query, sched.Flush, sched.CatchUp, sched.Upkeep); got > 0.62 {
+		if got := c.share(sched.Query, sched.Flush, sched.CatchUp, sched.Scan, sched.Upkeep); got > 0.62 {
 			t.Errorf("the jobs took %.2f of a core of which writes need 0.3", got)
 		}
 	})
@@ -183,6 +188,39 @@ func TestAShortQueryPassesLongWork(t *testing.T) {
 		}
 		if c.most != 1 {
 			t.Errorf("%d jobs ran at once on one core", c.most)
+		}
+	})
+}
+
+func TestScansShareACoreEquallyWhateverTheirAge(t *testing.T) {
+	onCore(t, 0, func(c *core) {
+		for range 49 {
+			c.flood(sched.Scan, 0)
+		}
+		c.w.Sleep(time.Minute)
+		if took := c.work(sched.Scan, 0, 20*time.Millisecond); took > 30*time.Millisecond {
+			t.Errorf("a short scan took %v", took)
+		}
+		if took := c.work(sched.Scan, 0, time.Second); took < 45*time.Second || took > 51*time.Second {
+			t.Errorf("a second's work took %v as one of 50 scans", took)
+		}
+		if got := c.Stats()[sched.Scan].Arrears; got != 0 {
+			t.Errorf("long scans count as %v overdue", got)
+		}
+	})
+}
+
+func TestScansLeaveNoDebtForSmallQueries(t *testing.T) {
+	onCore(t, 0.7, func(c *core) {
+		for range 64 {
+			c.flood(sched.Scan, 0)
+		}
+		c.w.Sleep(2 * time.Second)
+		for range 50 {
+			c.w.Sleep(100 * time.Millisecond)
+			if took := c.work(sched.Query, time.Second, 4*time.Millisecond); took > 8*time.Millisecond {
+				t.Fatalf("a query of 4 ms took %v", took)
+			}
 		}
 	})
 }
