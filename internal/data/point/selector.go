@@ -45,6 +45,10 @@ type Selector struct {
 	// Stopped, if set, fails once the rows are no longer wanted. A cursor that can work for long between two pieces
 	// calls it now and then, from any task, and ends with its error.
 	Stopped func() error
+	// ReadAhead is how many bytes a scan of the cold tier may hold, if that is more than the least it needs. Zero stands for the default.
+	ReadAhead int
+	// Wait, if set, is given each of the scan's waits for the cold store to run, on the task that reads the cursor.
+	Wait func(wait func())
 	// Milestones lets a cursor that has read much without a row say how far it has come. It then yields a piece whose only time is
 	// Milestone and whose columns are empty. No row of an earlier meter follows that.
 	Milestones bool

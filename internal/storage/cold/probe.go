@@ -22,17 +22,18 @@ var ErrHangs = fmt.Errorf("the cold store has given no answer for %v", hangsAfte
 // probe is the state of a Tier's last look at its bucket. A Keeper's own calls cannot tell that, since one that hangs
 // holds the Keeper up for much longer.
 type probe struct {
-	mu      sync.Mutex
-	open    bool
-	askedAt time.Duration
-	failure error
+	mu       sync.Mutex
+	open     bool
+	askedAt  time.Duration // or when the bucket was last seen to have answered a query since
+	answered int64         // the Tier's count at askedAt
+	failure  error
 }
 
 // Probe asks the bucket for one byte, so that Unreachable is current without any traffic. It is for one task.
 func (t *Tier) Probe(clusterID string) {
 	p := &t.probe
 	p.mu.Lock()
-	p.open, p.askedAt = true, t.Runtime.Elapsed()
+	p.open, p.askedAt, p.answered = true, t.Runtime.Elapsed(), t.Answered()
 	p.mu.Unlock()
 	_, err := objstore.IsMarked(t.Bucket.Bucket, clusterID)
 	p.mu.Lock()
@@ -45,11 +46,18 @@ func (t *Tier) Unreachable() error {
 	p := &t.probe
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if answered := t.Answered(); answered != p.answered {
+		// The probe may be waiting behind queries, for a bucket that is only busy.
+		p.askedAt, p.answered = t.Runtime.Elapsed(), answered
+	}
 	if p.open && t.Runtime.Elapsed()-p.askedAt > hangsAfter {
 		return ErrHangs
 	}
 	return p.failure
 }
+
+// Answered returns a count that grows while the bucket answers the reads of queries.
+func (t *Tier) Answered() int64 { return t.answered.Load() }
 
 // Hangs reports whether a read would only wait for its timeout.
 func (t *Tier) Hangs() bool { return errors.Is(t.Unreachable(), ErrHangs) }

@@ -1,6 +1,8 @@
 package cold
 
 import (
+	"cmp"
+
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
@@ -14,7 +16,6 @@ type scan[T block.Piece] struct {
 	windows [][]segment
 	ahead   block.ReadAhead
 	merged  point.Cursor[T] // nil until the first call of Next
-	wide    bool            // it holds one of the Tier's wideScans
 	err     error
 }
 
@@ -33,6 +34,11 @@ func Touched(c *catalog.Catalog, sel point.Selector) (touched []catalog.Segment)
 	return touched
 }
 
+// ScanBytes returns the least read-ahead with which a selection can be scanned.
+func ScanBytes(c *catalog.Catalog, sel point.Selector) int {
+	return len(windowsOf(Touched(c, sel))) * objstore.MinReadAhead
+}
+
 // Next implements point.Cursor.
 func (s *scan[T]) Next() (*T, error) {
 	if s.merged == nil {
@@ -48,10 +54,7 @@ func (s *scan[T]) Next() (*T, error) {
 // begin merges the windows so that years cost one segment's wait.
 func (s *scan[T]) begin() {
 	cursors := make([]point.Cursor[T], len(s.windows))
-	s.ahead = s.tier.ReadAhead(0)
-	if s.wide = len(cursors) > 0 && s.tier.wide.Acquire(1, 0); s.wide {
-		s.ahead = s.tier.ReadAhead(objstore.ScanBytes / len(cursors))
-	}
+	s.ahead = s.tier.ReadAhead(cmp.Or(s.sel.ReadAhead, objstore.ScanBytes) / max(1, len(cursors)))
 	for i, window := range s.windows {
 		cursors[i] = &windowCursor[T]{scan: s, later: window}
 	}
@@ -62,10 +65,6 @@ func (s *scan[T]) begin() {
 func (s *scan[T]) Close() {
 	if s.merged != nil {
 		s.merged.Close()
-	}
-	if s.wide {
-		s.wide = false
-		s.tier.wide.Release(1)
 	}
 }
 

@@ -5,6 +5,7 @@ package cold
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -16,8 +17,6 @@ import (
 )
 
 const (
-	// wideScans is how many scans get the whole read-ahead at once. Others get the least for each segment.
-	wideScans = 12
 	// uploadsAtOnce bounds the handovers and merges of one process, and so their memory and CPU.
 	uploadsAtOnce = 2
 )
@@ -30,12 +29,12 @@ type Tier struct {
 	pages   *block.Cache
 	readers *block.LRU[string, any] // a *block.Reader for each file name
 	uploads *sched.Semaphore
-	wide    *sched.Semaphore
 
 	// Former, if set, returns the URL that the bucket has moved from, or "".
 	Former func() string
 
 	probe     probe
+	answered  atomic.Int64 // the reads of queries that have succeeded
 	started   time.Duration
 	mu        sync.Mutex
 	writers   map[uint64]bool // those of its Keepers that have proposed an op
@@ -47,7 +46,7 @@ type Tier struct {
 // NewTier returns a Tier whose caches of indexes hold about cacheBytes at most.
 func NewTier(rt sched.Runtime, b bucket.Bucket, cacheBytes int64) *Tier {
 	return &Tier{
-		Store: objstore.New(rt, b), uploads: sched.NewSemaphore(rt, uploadsAtOnce), wide: sched.NewSemaphore(rt, wideScans),
+		Store: objstore.New(rt, b), uploads: sched.NewSemaphore(rt, uploadsAtOnce),
 		pages: block.NewCache(cacheBytes / 2), readers: block.NewLRU[string, any](cacheBytes / 2), minMergeRows: minMergeRows,
 		started: rt.Elapsed(), writers: map[uint64]bool{},
 		suspected: map[string]bool{},
@@ -63,6 +62,9 @@ type servingBucket struct {
 
 func (b servingBucket) ReadAt(name string, p []byte, offset int64) error {
 	err := b.Bucket.ReadAt(name, p, offset)
+	if err == nil {
+		b.tier.answered.Add(1)
+	}
 	if errors.Is(err, bucket.ErrNotFound) && b.tier.Former != nil {
 		if former := b.tier.Former(); former != "" && b.tier.HomeOf(segment{Source: former}).ReadAt(name, p, offset) == nil {
 			return nil

@@ -16,8 +16,8 @@ const (
 	// ScanBytes is the read-ahead that one scan shares among its segments. It starts with a quarter of that,
 	// which is about what one page of an answer takes.
 	ScanBytes = 16 << 20
-	// minReadAhead holds one meter's month.
-	minReadAhead = 128 << 10
+	// MinReadAhead holds one meter's month.
+	MinReadAhead = 128 << 10
 	// joinGap is about what a bucket delivers in a tenth of the time that a request takes.
 	joinGap = 64 << 10
 	// SegmentsAtOnce and ReadsAtOnce bound a scan's requests: across segments, and within each. A few segments share the former.
@@ -82,8 +82,8 @@ func (t *Store) Traffic() (reads, writtenBytes int64) {
 func (t *Store) ReadAhead(bytes int) block.ReadAhead {
 	width := max(ReadsAtOnce, SegmentsAtOnce*bytes/ScanBytes)
 	return block.ReadAhead{
-		First: int64(max(bytes/4, minReadAhead)),
-		Most:  int64(max(bytes, minReadAhead)),
+		First: int64(max(bytes/4, MinReadAhead)),
+		Most:  int64(max(bytes, MinReadAhead)),
 		Gap:   joinGap,
 		Run:   func(reads int, read func(int) error) error { return sched.Parallel(t.Runtime, reads, width, read) },
 	}
