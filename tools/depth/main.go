@@ -4,6 +4,13 @@
 //	go run ./tools/depth build --dir /var/tmp/depth
 //	go run ./tools/depth check --dir /var/tmp/depth
 //	go run ./tools/depth measure --dir /var/tmp/depth
+//
+// Build sends every point through a real cluster, which limits it to a few thousand meters. For more, forge writes the files
+// directly. Ask then times and checks the fleet's questions, and serve runs the cluster for other clients.
+//
+//	go run ./tools/depth forge --dir /var/tmp/forged --meters 20000 --groups 15 --cold-days 40
+//	go run ./tools/depth ask --dir /var/tmp/forged
+//	go run ./tools/depth serve --dir /var/tmp/forged
 package main
 
 import (
@@ -11,6 +18,9 @@ import (
 	"flag"
 	"log"
 	"os"
+	"os/signal"
+	"runtime"
+	"syscall"
 	"time"
 
 	"github.com/veltra-grid/wattshed/client"
@@ -25,31 +35,53 @@ type options struct {
 	samples     int
 	shape       shape
 	settings    string
+
+	forgery           forgery
+	only, through     string
+	listed            int
+	firstCPU, lastCPU int
+	quietCores        float64
 }
 
 func main() {
-	commands := map[string]func(context.Context, options) error{"build": build, "check": check, "measure": measure}
+	commands := map[string]func(context.Context, options) error{"build": build, "check": check, "measure": measure, "forge": forge, "ask": ask, "serve": serveForged}
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
-		log.Fatal("usage: depth build|check|measure --dir DIR [flags]")
+		log.Fatal("usage: depth build|check|measure|forge|ask|serve --dir DIR [flags]")
 	}
 	var o options
 	flags := flag.NewFlagSet(os.Args[1], flag.ExitOnError)
 	flags.StringVar(&o.binary, "wattshed", "./wattshed", "the program to run")
 	flags.StringVar(&o.dir, "dir", "", "the cluster's folder (required)")
-	flags.DurationVar(&o.coldDelay, "cold-delay", 20*time.Millisecond, "measure: time added to each request to the cold store")
+	flags.DurationVar(&o.coldDelay, "cold-delay", 20*time.Millisecond, "measure, ask, serve: time added to each request to the cold store")
 	flags.IntVar(&o.samples, "samples", 100, "check, measure: queries of each kind")
-	flags.IntVar(&o.shape.Meters, "meters", 2000, "build: meters")
+	flags.IntVar(&o.shape.Meters, "meters", 2000, "build, forge: meters")
 	flags.IntVar(&o.shape.Days, "days", 1096, "build: days of history")
 	flags.IntVar(&o.shape.Changes, "changes", 5000, "build: scheme changes, spread evenly over the history")
 	flags.DurationVar(&o.shape.OldInterval, "old-interval", 5*time.Minute, "build: time between reports before the hot week")
 	flags.DurationVar(&o.shape.HotInterval, "hot-interval", 15*time.Second, "build: time between reports in the hot week")
 	flags.IntVar(&o.shape.Homes, "homes", 0, "build: keep the meters together, and let them live in so many groups in turn (default: change the layout at random)")
 	flags.StringVar(&o.settings, "settings", "", "build: more flags for `wattshed init`, such as --keep-raw or --cold-url")
+	flags.IntVar(&o.forgery.Stores, "stores", 3, "forge: stores")
+	flags.IntVar(&o.forgery.Groups, "groups", 15, "forge: replica groups")
+	flags.IntVar(&o.forgery.Partitions, "partitions", 60, "forge: open partitions, and at least one for each group")
+	flags.Int64Var(&o.forgery.ColdDays, "cold-days", 365, "forge: days of summaries")
+	flags.Int64Var(&o.forgery.HotDays, "hot-days", 2, "forge: days of points, up to the hot retention")
+	flags.Float64Var(&o.forgery.Moved, "moved", 0.02, "forge: share of the partitions that move each day")
+	flags.IntVar(&o.forgery.Segments, "segments", 1, "forge: segments in each merged window; a full-size group has 32")
+	flags.StringVar(&o.only, "only", "", "ask: a regular expression that chooses the questions")
+	flags.StringVar(&o.through, "through", "http,promql,command,go", "ask: the interfaces")
+	flags.IntVar(&o.listed, "listed", 2000, "ask: meters in a scattered list")
+	flags.IntVar(&o.firstCPU, "first-cpu", -1, "ask, serve: give each process one CPU, in turn from this one to --last-cpu")
+	flags.IntVar(&o.lastCPU, "last-cpu", runtime.NumCPU()-1, "ask, serve: see --first-cpu")
+	flags.Float64Var(&o.quietCores, "quiet", 0.15, "measure, ask, serve: first wait until the stores together use less than so many cores")
 	_ = flags.Parse(os.Args[2:]) // It exits on an error.
 	if o.dir == "" {
 		log.Fatal("--dir is required")
 	}
-	if err := commands[os.Args[1]](context.Background(), o); err != nil {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := commands[os.Args[1]](ctx, o)
+	stop()
+	if err != nil {
 		log.Fatal(err)
 	}
 }
@@ -66,7 +98,16 @@ func serve(ctx context.Context, o options, coldDelay time.Duration) (*served, er
 	if err != nil {
 		return nil, err
 	}
-	cluster, err := local.Start(ctx, local.Config{Binary: o.binary, Dir: o.dir, ColdDelay: coldDelay})
+	s, err := start(ctx, local.Config{Binary: o.binary, Dir: o.dir, ColdDelay: coldDelay})
+	if err == nil {
+		s.record = r
+	}
+	return s, err
+}
+
+// start runs a cluster with no record.
+func start(ctx context.Context, config local.Config) (*served, error) {
+	cluster, err := local.Start(ctx, config)
 	if err != nil {
 		return nil, err
 	}
@@ -75,5 +116,5 @@ func serve(ctx context.Context, o options, coldDelay time.Duration) (*served, er
 		cluster.Close()
 		return nil, err
 	}
-	return &served{r, cluster, api}, nil
+	return &served{cluster: cluster, api: api}, nil
 }

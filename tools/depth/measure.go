@@ -87,7 +87,7 @@ func measure(ctx context.Context, o options) error {
 			return err
 		}
 	}
-	if err := await("the stores to fall quiet", func() (bool, error) { return s.quiet(ctx) }); err != nil {
+	if err := await("the stores to fall quiet", func() (bool, error) { return s.quiet(ctx, o.quietCores) }); err != nil {
 		return err
 	}
 	fmt.Println("| Query | Answer | Cold reads: cold caches; steady | Stores' processor time | Cold caches: p50, p99, worst | Warm: p50, p99, worst |")
@@ -114,8 +114,7 @@ func (s *served) during(ctx context.Context, counter string, sum *float64, work 
 }
 
 // quiet reports whether the work that follows a restart has ended.
-func (s *served) quiet(ctx context.Context) (bool, error) {
-	const quietCores = 0.15
+func (s *served) quiet(ctx context.Context, quietCores float64) (bool, error) {
 	var seconds float64
 	err := s.during(ctx, "process_cpu_seconds_total", &seconds, func() error {
 		bench.Sleep(ctx, time.Second)

@@ -1,0 +1,141 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/veltra-grid/wattshed/internal/command/local"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+)
+
+var errWrong = errors.New("the answer is wrong")
+
+// startForged runs a forged cluster, and waits for the work that follows a start to end.
+func startForged(ctx context.Context, o options) (*served, error) {
+	config := local.Config{Binary: o.binary, Dir: o.dir, ColdDelay: o.coldDelay, CPUEach: o.firstCPU >= 0}
+	for cpu := o.firstCPU; config.CPUEach && cpu <= o.lastCPU; cpu++ {
+		config.CPUs = append(config.CPUs, cpu)
+	}
+	s, err := start(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	if err := await("the stores to fall quiet", func() (bool, error) { return s.quiet(ctx, o.quietCores) }); err != nil {
+		s.cluster.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// serveForged runs a forged cluster until the context ends.
+func serveForged(ctx context.Context, o options) error {
+	f, err := loadForgery(o.dir)
+	if err != nil {
+		return err
+	}
+	s, err := startForged(ctx, o)
+	if err != nil {
+		return err
+	}
+	defer s.cluster.Close()
+	for _, p := range s.cluster.Processes() {
+		fmt.Println(p.Name, p.URL(), "process", p.PID())
+	}
+	fmt.Printf("meters %s to %s; cold from %s to %s; hot from %s to %s\n", f.id(0), f.id(f.Meters-1), rfc3339(f.Start), rfc3339(f.Below), rfc3339(f.HotFrom), rfc3339(f.Sealed))
+	<-ctx.Done()
+	return nil
+}
+
+// ask puts the fleet's questions to a forged cluster through each interface, times them, and checks every row.
+func ask(ctx context.Context, o options) (wrong error) {
+	f, err := loadForgery(o.dir)
+	only, patternErr := regexp.Compile(o.only)
+	if err := errors.Join(err, patternErr); err != nil {
+		return err
+	}
+	s, err := startForged(ctx, o)
+	if err != nil {
+		return err
+	}
+	defer s.cluster.Close()
+	fmt.Println("| Question | Through | Rows | Seconds | Bucket's requests | Bucket's MB | Stores' CPU seconds | Routers' CPU seconds |")
+	fmt.Println("|---|---|--:|--:|--:|--:|--:|--:|")
+	for name := range strings.SplitSeq(o.through, ",") {
+		if interfaces[name] == nil {
+			return fmt.Errorf("--through knows no interface %q", name)
+		}
+		for _, q := range f.questions(o.listed) {
+			if !only.MatchString(q.name) || name == "promql" && q.promQL == "" {
+				continue
+			}
+			result, err := s.askOne(ctx, o, name, q)
+			if err != nil {
+				result = fmt.Sprintf("%.300s", strings.ReplaceAll(err.Error(), "\n", " "))
+			}
+			if errors.Is(err, errWrong) {
+				wrong = errWrong
+			}
+			fmt.Printf("| %s | %s | %s |\n", q.name, name, result)
+		}
+	}
+	return wrong
+}
+
+func (s *served) askOne(ctx context.Context, o options, through string, q fleetQuestion) (string, error) {
+	spool, err := os.CreateTemp(o.dir, "answer")
+	if err != nil {
+		return "", err
+	}
+	defer os.Remove(spool.Name())
+	defer spool.Close()
+	got, want := digest{ranked: q.path == "top"}, digest{ranked: q.path == "top"}
+	before, beforeErr := s.effort(ctx)
+	began := time.Now()
+	parse, err := interfaces[through](ctx, asking{s, o.binary, q, spool, &got})
+	took := time.Since(began)
+	after, afterErr := s.effort(ctx)
+	if err := errors.Join(err, beforeErr, afterErr); err != nil {
+		return "", fmt.Errorf("failed after %.1f s: %w", took.Seconds(), err)
+	}
+	if err := parse(); err != nil {
+		return "", err
+	}
+	if through == "promql" {
+		q.rows(func(r row) { want.addSample(r.meter, r.time+q.step, r.sum[load]) })
+	} else {
+		q.rows(want.add)
+	}
+	if got != want {
+		return "", fmt.Errorf("%w: its %d rows are not the %d that were stored", errWrong, got.rows, want.rows)
+	}
+	return fmt.Sprintf("%d | %.3f | %.0f | %.1f | %.2f | %.2f", got.rows, took.Seconds(), after.requests-before.requests,
+		(after.bucketBytes-before.bucketBytes)/1e6, after.storeSeconds-before.storeSeconds, after.routerSeconds-before.routerSeconds), nil
+}
+
+// effort is what a cluster has done since it started.
+type effort struct{ requests, bucketBytes, storeSeconds, routerSeconds float64 }
+
+func (s *served) effort(ctx context.Context) (e effort, err error) {
+	e.requests, err = s.metric(ctx, "cold_reads_total")
+	for _, p := range s.cluster.Processes() {
+		process, procErr := procfs.NewProc(p.PID())
+		stat, statErr := process.Stat()
+		traffic, ioErr := process.IO()
+		switch err = errors.Join(err, procErr, statErr, ioErr); {
+		case p.Name == local.ColdStore:
+			e.bucketBytes = float64(traffic.WChar)
+		case p.Has(cluster.Store):
+			e.storeSeconds += stat.CPUTime()
+		case p.Has(cluster.Router):
+			e.routerSeconds += stat.CPUTime()
+		}
+	}
+	return e, err
+}

@@ -1,0 +1,205 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	_ "time/tzdata" // A host may have no zone database of its own.
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+// The fields' places, and how many meters top returns.
+const voltage, load, topMeters = 0, 1, 10
+
+// row is what is compared of an answer's row.
+type row struct {
+	meter string
+	time  int64
+	figures
+}
+
+// fleetQuestion is a question about a forged cluster, with its right answer.
+type fleetQuestion struct {
+	name, path string
+	parameters url.Values
+	rows       func(yield func(row))
+	// promQL, if set, asks for the sums of the load in those rows. Its windows are as wide as its steps.
+	promQL         string
+	from, to, step int64
+}
+
+func rfc3339(t int64) string { return time.Unix(0, t).UTC().Format(time.RFC3339Nano) }
+
+// choice is some meters, as each interface names them.
+type choice struct {
+	meters     []int
+	parameters url.Values
+	matcher    string
+}
+
+func (f *forgery) prefix(prefix string) choice {
+	return choice{f.under(prefix), url.Values{"prefix": {prefix}}, fmt.Sprintf("{meter=~%q}", prefix+".*")}
+}
+
+// scattered draws up to n meters. Each run draws others, so that no cache has seen them.
+func (f *forgery) scattered(n int) choice {
+	c := choice{meters: slices.Sorted(slices.Values(rand.Perm(f.Meters)[:min(n, f.Meters)])), parameters: url.Values{}}
+	for _, meter := range c.meters {
+		c.parameters.Add("meter", f.id(meter))
+	}
+	c.matcher = fmt.Sprintf("{meter=~%q}", strings.Join(c.parameters["meter"], "|"))
+	return c
+}
+
+func (c choice) ask(name, path string, from, to int64, more ...string) fleetQuestion {
+	q := fleetQuestion{name: name, path: path, parameters: url.Values{"from": {rfc3339(from)}, "to": {rfc3339(to)}}, from: from, to: to}
+	for key, values := range c.parameters {
+		q.parameters[key] = values
+	}
+	for pair := range slices.Chunk(more, 2) {
+		q.parameters.Set(pair[0], pair[1])
+	}
+	return q
+}
+
+// stepping is a way to cut time into rows.
+type stepping struct {
+	parameters []string
+	span       func(t int64) (start, end int64)
+	width      int64 // 0 for a calendar
+}
+
+func every(width int64) stepping {
+	return stepping{[]string{"step", time.Duration(width).String()}, func(t int64) (int64, int64) {
+		return point.AlignDown(t, width), point.AlignDown(t, width) + width
+	}, width}
+}
+
+func daysOf(zoneName string) stepping {
+	zone, _ := time.LoadLocation(zoneName) // The program carries the zones that it names.
+	return stepping{parameters: []string{"step", "day", "tz", zoneName}, span: func(t int64) (int64, int64) {
+		year, month, date := time.Unix(0, t).In(zone).Date()
+		return time.Date(year, month, date, 0, 0, 0, 0, zone).UnixNano(), time.Date(year, month, date+1, 0, 0, 0, 0, zone).UnixNano()
+	}}
+}
+
+// totals yields a row for each step in which the meters have a point.
+func (f *forgery) totals(id string, meters []int, from, to int64, steps stepping, yield func(row)) {
+	for t := from; t < to; {
+		start, end := steps.span(t)
+		r := row{meter: id, time: start}
+		for _, meter := range meters {
+			r.join(new(f.total(meter, t, min(end, to))))
+		}
+		if t = end; r.count > 0 {
+			yield(r)
+		}
+	}
+}
+
+func (f *forgery) sum(name string, c choice, from, to int64, steps stepping) fleetQuestion {
+	q := c.ask(name, "aggregate", from, to, steps.parameters...)
+	q.rows = func(yield func(row)) { f.totals("", c.meters, from, to, steps, yield) }
+	if q.step = steps.width; q.step > 0 {
+		q.promQL = fmt.Sprintf("sum(sum_over_time(load%s[%ds]))", c.matcher, q.step/1e9)
+	}
+	return q
+}
+
+func (f *forgery) byMeter(name string, c choice, from, to int64, steps stepping) fleetQuestion {
+	q := c.ask(name, "aggregate", from, to, append([]string{"by", "meter"}, steps.parameters...)...)
+	q.rows = func(yield func(row)) {
+		for _, meter := range c.meters {
+			f.totals(f.id(meter), []int{meter}, from, to, steps, yield)
+		}
+	}
+	if q.step = steps.width; q.step > 0 {
+		q.promQL = fmt.Sprintf("sum_over_time(load%s[%ds])", c.matcher, q.step/1e9)
+	}
+	return q
+}
+
+// asStored asks for the readings of cold time.
+func (f *forgery) asStored(name string, c choice, from, to int64) fleetQuestion {
+	q := c.ask(name, "readings", from, to)
+	q.rows = f.byMeter(name, c, from, to, every(bucketWidth)).rows
+	return q
+}
+
+// ofDay returns the questions that read one day of every meter.
+func (f *forgery) ofDay(tier string, from int64) []fleetQuestion {
+	all, to := f.prefix(""), from+dayWidth
+	var days []row
+	for _, meter := range all.meters {
+		f.totals(f.id(meter), []int{meter}, from, to, stepping{span: func(int64) (int64, int64) { return from, to }}, func(r row) { days = append(days, r) })
+	}
+	ranked := slices.SortedStableFunc(slices.Values(days), func(a, b row) int { return cmp.Compare(b.sum[load], a.sum[load]) })
+	top := all.ask("top, a "+tier+" day", "top", from, to, "field", "load", "rank", "sum", "n", strconv.Itoa(topMeters))
+	top.rows, top.step = listed(ranked[:min(topMeters, len(ranked))]), dayWidth
+	top.promQL = fmt.Sprintf("topk(%d, sum_over_time(load[1d]))", topMeters)
+	// The band leaves out about one meter in a hundred.
+	slices.SortFunc(ranked[min(topMeters, len(ranked)):], func(a, b row) int { return cmp.Compare(a.max[voltage], b.max[voltage]) })
+	limit := ranked[len(ranked)*99/100].max[voltage] - 1
+	band := all.ask("band, a "+tier+" day", "band", from, to, "field", "voltage", "max", fmt.Sprint(float64(limit)/unitOf(voltage)))
+	band.rows = listed(slices.DeleteFunc(days, func(r row) bool { return r.max[voltage] <= limit }))
+	return []fleetQuestion{f.byMeter("quarter-hours of every meter, a "+tier+" day", all, from, to, every(3*bucketWidth)), top, band}
+}
+
+func listed(rows []row) func(func(row)) {
+	return func(yield func(row)) {
+		for _, r := range rows {
+			yield(r)
+		}
+	}
+}
+
+// ofNewest returns the questions about each meter's last point.
+func (f *forgery) ofNewest() []fleetQuestion {
+	all, since := f.prefix(""), f.Sealed-hourWidth
+	var newest, ids []row
+	for _, meter := range all.meters {
+		if end := f.endOf(meter); end > f.HotFrom {
+			r := row{meter: f.id(meter), time: end - reportGap + phaseOf(meter)}
+			r.add(f.reports[meter%patterns][(placeOf(meter, end-bucketWidth)+1)*bucketReports-1])
+			newest, ids = append(newest, r), append(ids, row{meter: r.meter})
+		}
+	}
+	latest, meters := all.ask("latest", "latest", f.Below, f.Sealed), all.ask("meters", "meters", f.Below, f.Sealed, "limit", "all")
+	silent := all.ask("silent", "silent", f.Below, f.Sealed, "since", rfc3339(since))
+	latest.rows, meters.rows = listed(newest), listed(ids)
+	silent.rows = listed(slices.DeleteFunc(slices.Clone(newest), func(r row) bool { return r.time >= since }))
+	return []fleetQuestion{latest, silent, meters}
+}
+
+// questions returns all that the forgery has the data for. A list has so many meters.
+func (f *forgery) questions(listedMeters int) (all []fleetQuestion) {
+	if f.ColdDays > 0 {
+		from, to, middle := max(f.Start, f.Below-365*dayWidth), f.Below, f.id(f.Meters/2)
+		all = []fleetQuestion{
+			f.sum("the fleet's sum by hour, a year", f.prefix(""), from, to, every(hourWidth)),
+			f.sum("a region's sum by day in Kathmandu, a year", f.prefix(middle[:3]), from, to, daysOf("Asia/Kathmandu")),
+			f.sum("the sum of 100 neighbours by day, a year", f.prefix(middle[:len(middle)-2]), from, to, every(dayWidth)),
+			f.byMeter("scattered meters by day, a year", f.scattered(listedMeters), from, to, every(dayWidth)),
+			f.byMeter("scattered meters by day in Berlin, a year", f.scattered(listedMeters), from, to, daysOf("Europe/Berlin")),
+			f.byMeter("scattered meters by day in Kolkata, a year", f.scattered(listedMeters), from, to, daysOf("Asia/Kolkata")),
+			f.sum("a quarter as many scattered meters by hour, a cold day", f.scattered(max(1, listedMeters/4)), from, from+dayWidth, every(hourWidth)),
+			f.asStored("one meter, a cold day", f.scattered(1), from, from+dayWidth),
+			f.asStored("one meter, a year", f.scattered(1), from, to),
+			f.byMeter("one meter by day, all cold time", f.scattered(1), f.Start, to, every(dayWidth)),
+		}
+		// The newest merged window is the one most likely to be a whole month.
+		all = append(all, f.ofDay("cold", max(f.Start, point.AlignDown(f.Below, monthWidth)-dayWidth))...)
+	}
+	if f.HotDays > 0 {
+		from := point.AlignDown(f.Sealed, hourWidth) - dayWidth
+		all = slices.Concat(all, f.ofDay("hot", from), f.ofNewest())
+		all = append(all, f.sum("the fleet's sum by hour, a hot day", f.prefix(""), from, from+dayWidth, every(hourWidth)))
+	}
+	return all
+}
