@@ -61,14 +61,15 @@ type run struct {
 
 // write lays the files out as a cluster with the default settings would have merged them.
 func (w *groupWriter) write() (err error) {
-	for from, to := w.Start, w.Start; from < w.Below && err == nil; from = to {
+	var to int64
+	for from := w.Start; from < w.Below && err == nil; from = to {
 		segments := w.Segments
 		if to = point.AlignDown(from, monthWidth) + monthWidth; to > w.Below {
 			to, segments = from+dayWidth, 1
 		}
 		err = w.writeWindow(from, to, segments)
 	}
-	for from, to := w.HotFrom, w.HotFrom; from < w.Sealed && err == nil; from = to {
+	for from := w.HotFrom; from < w.Sealed && err == nil; from = to {
 		for _, span := range []int64{8 * hourWidth, hourWidth, bucketWidth} {
 			if to = point.AlignDown(from, span) + span; to <= w.Sealed {
 				break
