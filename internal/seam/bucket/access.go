@@ -1,7 +1,6 @@
 package bucket
 
 import (
-	"context"
 	"crypto/rand"
 	"crypto/x509"
 	"errors"
@@ -23,8 +22,7 @@ const (
 	// TrialPrefix begins the names of the objects that Prove writes.
 	TrialPrefix = "wattshed-trial/"
 
-	throttlePause = time.Second
-	keyRest       = 250 * time.Millisecond
+	keyRest = 250 * time.Millisecond
 )
 
 // restedChain caches a key for keyRest. A key from a file has no expiry, and neither has the lack
@@ -68,23 +66,6 @@ func withBundle(roots *x509.CertPool) (*x509.CertPool, error) {
 		return nil, fmt.Errorf("AWS_CA_BUNDLE: %s holds no PEM certificate", file)
 	}
 	return roots, nil
-}
-
-// patiently repeats a call for as long as the service throttles it, and the context lasts. The
-// library's own retries give up within a second, which suits only a service that is down.
-func patiently(ctx context.Context, call func() error) error {
-	for {
-		err := call()
-		answer, _ := errors.AsType[minio.ErrorResponse](err)
-		if !strings.HasPrefix(answer.Code, "SlowDown") && answer.StatusCode != http.StatusTooManyRequests {
-			return err
-		}
-		select {
-		case <-ctx.Done():
-			return err
-		case <-time.After(throttlePause):
-		}
-	}
 }
 
 // Refused reports whether the service has answered that the key does not allow a call.

@@ -32,15 +32,15 @@ type Bucket interface {
 	List(prefix string, visit func(name string, size int64) error) error
 }
 
-// Witnessing is a Bucket whose service may be able to tie a deletion to another object.
-type Witnessing interface {
+// Conditional is a Bucket whose service may be able to tie a deletion to another object.
+type Conditional interface {
 	// DeleteBeside is Delete, but such a service refuses it unless the object required exists when the request arrives.
 	DeleteBeside(name, required string) error
 }
 
 // DeleteBeside uses that method of a bucket that has it, and otherwise Delete.
 func DeleteBeside(b Bucket, name, required string) error {
-	if conditional, ok := b.(Witnessing); ok {
+	if conditional, ok := b.(Conditional); ok {
 		return conditional.DeleteBeside(name, required)
 	}
 	return b.Delete(name)

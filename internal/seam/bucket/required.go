@@ -6,26 +6,26 @@ import (
 	"net/url"
 )
 
-// WitnessHeader names, escaped as in a query, the key of an object without which a cold-store refuses a DELETE. S3 has no
+// RequiredHeader names, escaped as in a query, the key of an object without which a cold-store refuses a DELETE. S3 has no
 // condition on another object, and other services ignore it.
-const WitnessHeader = "X-Wattshed-Witness"
+const RequiredHeader = "X-Wattshed-Witness"
 
 type requiredKey struct{}
 
-// DeleteBeside implements Witnessing.
+// DeleteBeside implements Conditional.
 func (s *S3) DeleteBeside(name, required string) error {
 	ctx, cancel := callContext()
 	defer cancel()
 	return s.describe("delete", name, s.removeWithin(context.WithValue(ctx, requiredKey{}, s.folder+required), name, ""))
 }
 
-// withRequired adds WitnessHeader, since the library has no option for it.
+// withRequired adds RequiredHeader, since the library has no option for it.
 type withRequired struct{ http.RoundTripper }
 
 func (w withRequired) RoundTrip(r *http.Request) (*http.Response, error) {
 	if key, ok := r.Context().Value(requiredKey{}).(string); ok {
 		r = r.Clone(r.Context())
-		r.Header.Set(WitnessHeader, url.QueryEscape(key))
+		r.Header.Set(RequiredHeader, url.QueryEscape(key))
 	}
 	return w.RoundTripper.RoundTrip(r)
 }

@@ -91,7 +91,7 @@ func OpenVetted(address string, roots *x509.CertPool, vet Vet) (*S3, error) {
 		Secure:     u.Scheme == "https",
 		Region:     cmp.Or(s3utils.GetRegionFromURL(*u), os.Getenv("AWS_REGION"), "us-east-1"),
 		MaxRetries: maxAttempts,
-		Transport:  checkedListings{withRequired{vetted{newTransport(roots), vet}}},
+		Transport:  &yielding{RoundTripper: checkedListings{withRequired{vetted{newTransport(roots), vet}}}},
 	})
 	if err != nil {
 		return nil, fmt.Errorf("cold URL %s: %w", address, err)
@@ -103,14 +103,15 @@ func OpenVetted(address string, roots *x509.CertPool, vet Vet) (*S3, error) {
 
 func newTransport(roots *x509.CertPool) *http.Transport {
 	return &http.Transport{
-		Proxy:               http.ProxyFromEnvironment,
-		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
-		TLSClientConfig:     &tls.Config{RootCAs: roots},
-		TLSHandshakeTimeout: callTimeout, // a busy service leaves connections in its queue
-		IdleConnTimeout:     idleTimeout,
-		MaxConnsPerHost:     maxConnections,
-		MaxIdleConnsPerHost: idleConnections,
-		DisableCompression:  true,
+		Proxy:                 http.ProxyFromEnvironment,
+		DialContext:           (&net.Dialer{Timeout: connectTimeout}).DialContext,
+		TLSClientConfig:       &tls.Config{RootCAs: roots},
+		TLSHandshakeTimeout:   callTimeout, // a busy service leaves connections in its queue
+		IdleConnTimeout:       idleTimeout,
+		MaxConnsPerHost:       maxConnections,
+		MaxIdleConnsPerHost:   idleConnections,
+		DisableCompression:    true,
+		ExpectContinueTimeout: continueTimeout,
 	}
 }
 
@@ -161,7 +162,11 @@ func (s *S3) put(name string, data io.Reader, size int64, options minio.PutObjec
 	}
 	options.SendContentMd5, options.DisableContentSha256, options.DisableMultipart = true, true, true
 	options.Progress = uploaded{ctx, &s.pacer}
+	began := time.Now()
 	return s.describe("put", name, patiently(ctx, func() error {
+		if size >= LargeUpload && time.Since(began) < uploadPatience {
+			ctx.stalled.Reset(s.patience + (maxAttempts+1)*longestPause) // Its pauses are no stall.
+		}
 		info, err := s.core.Client.PutObject(ctx, s.bucket, s.folder+name, io.NewSectionReader(source, start, size), size, options)
 		if info.VersionID != "" {
 			s.versioning.Store(true)

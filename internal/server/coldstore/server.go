@@ -50,6 +50,7 @@ type Config struct {
 type Server struct {
 	config       Config
 	dir          *directory
+	uploads      uploadPlaces
 	stallTimeout time.Duration // the constant, which tests lower
 }
 
@@ -59,7 +60,7 @@ func Open(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Server{config: config, dir: dir, stallTimeout: stallTimeout}, nil
+	return &Server{config: config, dir: dir, uploads: make(uploadPlaces, uploadsAtOnce), stallTimeout: stallTimeout}, nil
 }
 
 // Close releases the directory.
@@ -146,7 +147,7 @@ func (s *Server) serveObject(w http.ResponseWriter, r *http.Request, bucket, key
 // checkRequired refuses a deletion if the bucket lacks the object that the request requires. So a deletion that was
 // delayed cannot hit an older copy of the bucket that has been put back meanwhile.
 func (s *Server) checkRequired(r *http.Request, bucketName string) error {
-	key, err := url.QueryUnescape(r.Header.Get(bucket.WitnessHeader))
+	key, err := url.QueryUnescape(r.Header.Get(bucket.RequiredHeader))
 	switch {
 	case err == nil && key == "":
 		return nil
@@ -190,7 +191,12 @@ func (s *Server) put(w http.ResponseWriter, r *http.Request, name string) error 
 	case r.ContentLength > maxObjectBytes:
 		return errTooLarge
 	}
-	body := &checkedBody{body: s.whileMoving(w, r.Body, r.ContentLength), sum: md5.New(), want: digest}
+	placed, leave, err := s.uploads.take(r)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	body := &checkedBody{body: s.whileMoving(w, placed, r.ContentLength), sum: md5.New(), want: digest}
 	if err := s.dir.put(name, body, condition == "*"); err != nil {
 		return err
 	}
