@@ -23,9 +23,6 @@ func (e *Encoder) Reset() {
 	e.open.Reset(0)
 }
 
-// Size returns the length of the finished segments, and of the ids in the open one.
-func (e *Encoder) Size() int { return len(e.data) + len(e.open.IDs) }
-
 // Bytes ends the open segment, and returns the points added so far. The slice is valid until e next changes.
 func (e *Encoder) Bytes() []byte {
 	if e.open.Len() > 0 {
@@ -35,17 +32,6 @@ func (e *Encoder) Bytes() []byte {
 	return e.data
 }
 
-// Join appends the points of other. Those of its open segment go into e's, so a few points need no segment of their own.
-func (e *Encoder) Join(other *Encoder) {
-	if len(other.data) > 0 {
-		e.data = append(e.Bytes(), other.data...)
-	}
-	rows := &other.open
-	for i, time := range rows.Times {
-		e.Add(rows.Partitions[i], rows.Meter(i), time, rows.ValuesOf(i))
-	}
-}
-
 // Add appends one point, which must be valid: Decode refuses the whole batch otherwise. All points must
 // have the same number of values.
 func (e *Encoder) Add(partition uint32, meter []byte, time int64, values []point.Value) {
@@ -53,18 +39,6 @@ func (e *Encoder) Add(partition uint32, meter []byte, time int64, values []point
 	e.open.Add(partition, meter, time, values)
 	if e.open.Len() == maxSegmentPoints {
 		e.Bytes()
-	}
-}
-
-// Pick is Add for the points of rows at some places.
-func (e *Encoder) Pick(rows *Points, places []uint16) {
-	for len(places) > 0 {
-		count := min(len(places), maxSegmentPoints-e.open.Len())
-		e.open.Pick(rows, places[:count])
-		if e.open.Len() == maxSegmentPoints {
-			e.Bytes()
-		}
-		places = places[count:]
 	}
 }
 

@@ -3,11 +3,6 @@
 package batch
 
 import (
-	"math"
-	"math/bits"
-	"slices"
-	"unsafe"
-
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
@@ -66,72 +61,6 @@ func (p *Points) idBytes(n int) int {
 	}
 	return int(p.IDEnds[n-1])
 }
-
-// Pick appends the points of other at some places, a column at a time.
-func (p *Points) Pick(other *Points, places []uint16) {
-	first, fields := p.Len(), other.Fields
-	p.Fields = fields
-	p.Extend(len(places), 0)
-	partitions, times := p.Partitions[first:][:len(places)], p.Times[first:][:len(places)]
-	for i, place := range places {
-		partitions[i], times[i] = other.Partitions[place], other.Times[place]
-	}
-	pickValues(p.Values[first*fields:], other.Values, fields, places)
-	p.pickMeters(other, places, p.IDEnds[first:])
-}
-
-func pickValues(to, from []point.Value, fields int, places []uint16) {
-	const shortFields = shortLen / 8
-	at := 0
-	for _, place := range places {
-		if start := int(place) * fields; fields <= shortFields && at+shortFields <= len(to) && start+shortFields <= len(from) {
-			moveShort(unsafe.Pointer(unsafe.SliceData(to)), 8*at, unsafe.Pointer(unsafe.SliceData(from)), 8*start)
-		} else {
-			copy(to[at:], from[start:start+fields])
-		}
-		at += fields
-	}
-}
-
-func (p *Points) pickMeters(other *Points, places []uint16, ends []uint32) {
-	p.IDs = slices.Grow(p.IDs, len(places)*shortLen)
-	from, fromEnds, ids := withSlack(&other.IDs), other.IDEnds, p.IDs
-	ends = ends[:len(places)]
-	for i, place := range places {
-		start, end, at := 0, int(fromEnds[place]), len(ids)
-		if place > 0 {
-			start = int(fromEnds[place-1])
-		}
-		if end-start <= shortLen && at+shortLen <= cap(ids) {
-			moveShort(unsafe.Pointer(unsafe.SliceData(ids)), at, from, start)
-			ids = ids[:at+end-start]
-		} else {
-			ids = append(ids, other.IDs[start:end]...)
-		}
-		ends[i] = uint32(len(ids))
-	}
-	p.IDs = ids
-}
-
-// LeadKeys sets keys to the point.LeadKey of what the ids from the first on have after depth bytes, which they must reach.
-// It returns the bits in which any two differ.
-func (p *Points) LeadKeys(keys []uint64, first, depth int) (differing uint64) {
-	ids, start, all := withSlack(&p.IDs), p.idBytes(first)+depth, ^uint64(0)
-	for i, end := range p.IDEnds[first:][:len(keys)] {
-		length := min(uint(int(end)-start), point.LeadBytes+1)
-		key := bits.ReverseBytes64(wordAt(ids, start))&leadMasks[length] | uint64(length)
-		keys[i], differing, all, start = key, differing|key, all&key, int(end)+depth
-	}
-	return differing &^ all
-}
-
-// leadMasks has, for each length, the bytes of a word that a point.LeadKey keeps.
-var leadMasks = func() (masks [point.LeadBytes + 2]uint64) {
-	for length := range masks {
-		masks[length] = ^(math.MaxUint64 >> (8 * min(length, point.LeadBytes)))
-	}
-	return masks
-}()
 
 // Truncate keeps only the first n points.
 func (p *Points) Truncate(n int) {

@@ -13,19 +13,23 @@ import (
 const (
 	sizeAt, meterLenAt, formAt, timeAt, maskAt = 4, 6, 7, 8, 16
 
+	// opensParcel is the top bit of the size.
+	opensParcel = 1 << 15
+
+	// A code takes at least shortWidth bytes, which hold any number of up to 8 digits.
+	shortWidth = 4
 	// A code of up to maxCodeWidth bytes cannot hold a mantissa that is out of range.
 	maxCodeWidth = 6
 	// valueWidth is the width in a record that has whole Values and not codes.
-	valueWidth = 8
-	// minRecordLen is the size of a record with one byte each of mask, value and id.
-	minRecordLen = maskAt + 3
+	valueWidth   = 8
+	minRecordLen = maskAt + 1 + shortWidth + 1
 )
 
 // MaxRecordLen is the size of the largest record.
 const MaxRecordLen = maskAt + 8 + 64*valueWidth + point.MaxMeterLen
 
-// A Record is one point on its way from a router to a group's leader. It depends on no other bytes and on no setting, and
-// holds only the fields that the point has.
+// A Record is one point on its way from a router to a group's leader. It holds only the fields that the point has.
+// Equal points have equal records, however their lines were spelled, so a request that is sent again can be told by its bytes.
 type Record []byte
 
 // Partition returns the partition in which the router has placed the point.
@@ -33,6 +37,9 @@ func (r Record) Partition() uint32 { return binary.LittleEndian.Uint32(r) }
 
 // SetPartition places the point.
 func (r Record) SetPartition(id uint32) { binary.LittleEndian.PutUint32(r, id) }
+
+// OpenParcel marks the record as the first of a parcel, which is some of one request's points.
+func (r Record) OpenParcel() { r[sizeAt+1] |= opensParcel >> 8 }
 
 // Time returns the point's timestamp.
 func (r Record) Time() int64 { return int64(binary.LittleEndian.Uint64(r[timeAt:maskAt])) }
@@ -49,7 +56,7 @@ func (r Record) Fields() uint64 {
 // Coded reports whether Code may be called. That is so for nearly every point whose values are all decimals.
 func (r Record) Coded() bool { return r.width() != valueWidth }
 
-// Code returns the code of the point's kth value, in the order of its own fields. Its mantissa may end in zeros.
+// Code returns the code of the point's kth value, in the order of its own fields.
 func (r Record) Code(k int) int64 {
 	width := r.width()
 	return int64(r.wordBefore(maskAt+r.maskLen()+(k+1)*width)) >> (-8 * width & 63)
@@ -96,10 +103,8 @@ type Form struct {
 	valuesAt, width int
 }
 
-// CodedForm returns the form for the given fields whose codes are no further from zero than greatest.
-func CodedForm(fields uint64, greatest int64) Form {
-	return newForm(fields, bits.Len64(uint64(greatest))/8+1)
-}
+// ShortForm returns the form for the given fields, if their values are decimals of up to 8 digits.
+func ShortForm(fields uint64) Form { return newForm(fields, shortWidth) }
 
 func newForm(fields uint64, width int) Form {
 	maskLen := (bits.Len64(fields) + 7) / 8
@@ -117,7 +122,7 @@ func (f *Form) MeterAt() int { return int(uint16(f.head >> (8 * sizeAt))) }
 type Head [maskAt + 8]byte
 
 // Begin writes the start of a record with partition 0. The caller then writes the values in their order, and the id last.
-// Each value may be written as a whole little-endian word.
+// Each code must have the smallest scale, and may be written as a whole little-endian word.
 func (f *Form) Begin(head *Head, meterLen int, time int64) {
 	binary.LittleEndian.PutUint64(head[:], f.head+uint64(meterLen)*(1<<(8*sizeAt)|1<<(8*meterLenAt)))
 	binary.LittleEndian.PutUint64(head[timeAt:], uint64(time))
@@ -161,5 +166,5 @@ func narrowestForm(fields uint64, values []point.Value) Form {
 			return newForm(fields, valueWidth)
 		}
 	}
-	return CodedForm(fields, greatest)
+	return newForm(fields, max(shortWidth, bits.Len64(uint64(greatest))/8+1))
 }

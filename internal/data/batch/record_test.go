@@ -47,7 +47,7 @@ func TestARecordIsAsWideAsItsOwnFields(t *testing.T) {
 	values := slices.Repeat([]point.Value{point.Missing}, 64)
 	values[0], values[1], values[2] = point.FromFloat(230.1), point.FromFloat(1.234), point.FromFloat(-21.5)
 	narrow, wide := AppendRecord(nil, 1, []byte("a"), 1, values[:3]), AppendRecord(nil, 1, []byte("a"), 1, values)
-	if !bytes.Equal(narrow, wide) || len(wide) != 27 {
+	if !bytes.Equal(narrow, wide) || len(wide) != 30 {
 		t.Errorf("among 3 fields it is %x, and among 64 it is %x", narrow, wide)
 	}
 }

@@ -3,6 +3,7 @@ package batch
 import (
 	"encoding/binary"
 	"errors"
+	"iter"
 	"math"
 	"math/bits"
 	"unicode/utf8"
@@ -22,13 +23,14 @@ type Records struct {
 
 	data   []byte
 	starts []uint32 // of each record, and then the end of the last
+	opens  []int    // the places after the first at which a parcel begins
 }
 
 // Read replaces the contents of r with data, which is any number of records end to end. It accepts only valid points.
 // After an error r is empty.
 func (r *Records) Read(data []byte) error {
-	starts, fields, oldest, newest := append(r.starts[:0], 0), uint64(0), int64(math.MaxInt64), int64(math.MinInt64)
-	*r = Records{starts: starts}
+	*r = Records{starts: append(r.starts[:0], 0), opens: r.opens[:0]}
+	starts, fields, oldest, newest := r.starts, uint64(0), int64(math.MaxInt64), int64(math.MinInt64)
 	var known checkedForm
 	for at := 0; at < len(data); {
 		if len(data)-at < minRecordLen {
@@ -37,6 +39,11 @@ func (r *Records) Read(data []byte) error {
 		record := unsafe.Pointer(&data[at])
 		head := wordAt(record, 0)
 		size, meterLen := int(uint16(head>>(8*sizeAt))), int(uint8(head>>(8*meterLenAt)))
+		if size >= opensParcel {
+			if size -= opensParcel; at > 0 {
+				r.opens = append(r.opens, len(starts)-1)
+			}
+		}
 		if size > len(data)-at {
 			return errRecord
 		}
@@ -58,7 +65,7 @@ func (r *Records) Read(data []byte) error {
 		at += size
 		starts, oldest, newest = append(starts, uint32(at)), min(oldest, time), max(newest, time)
 	}
-	*r = Records{fields, oldest, newest, data, starts}
+	*r = Records{fields, oldest, newest, data, starts, r.opens}
 	return nil
 }
 
@@ -76,7 +83,7 @@ func (f *checkedForm) describes(record unsafe.Pointer, head uint64, meterAt int)
 
 // learn takes the form of a record, and reports whether that is a possible one.
 func (f *checkedForm) learn(r Record, meterAt int) bool {
-	if meterAt <= maskAt || meterAt <= maskAt+r.maskLen() || r.width() == 0 || r.Coded() && r.width() > maxCodeWidth {
+	if meterAt <= maskAt || meterAt <= maskAt+r.maskLen() || r.width() < shortWidth || r.Coded() && r.width() > maxCodeWidth {
 		return false
 	}
 	*f = checkedForm{newForm(r.Fields(), r.width()), meterAt}
@@ -122,8 +129,26 @@ func (r *Records) Meter(i int) []byte { return r.At(i).Meter() }
 // Bytes returns the records from one place up to another, end to end.
 func (r *Records) Bytes(from, to int) []byte { return r.data[r.starts[from]:r.starts[to]] }
 
+// Parcels yields where each parcel begins and ends.
+func (r *Records) Parcels() iter.Seq2[int, int] {
+	return func(yield func(from, to int) bool) {
+		for n, from := 0, 0; from < r.Len(); n++ {
+			to := r.Len()
+			if n < len(r.opens) {
+				to = r.opens[n]
+			}
+			if !yield(from, to) {
+				return
+			}
+			from = to
+		}
+	}
+}
+
 // First returns the first of some records that are known to be valid.
-func First(records []byte) Record { return records[:binary.LittleEndian.Uint16(records[sizeAt:])] }
+func First(records []byte) Record {
+	return records[:binary.LittleEndian.Uint16(records[sizeAt:])&^opensParcel]
+}
 
 // AddRecords appends the points of some records, whose fields must all be below p.Fields.
 func (p *Points) AddRecords(records *Records) {

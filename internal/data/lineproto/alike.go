@@ -7,30 +7,55 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
-// Alike adds the points of the next lines to rows, as long as each is spelled like a valid line before it and rows has fewer
-// than limit. Their partitions are arbitrary. It moves Line on, and returns by how many. It leaves any other line to Next.
-func (p *Parser) Alike(rows *batch.Points, limit int) (lines int) {
+// Alike adds the points of the next lines to a stage, as long as each is spelled like a valid line before it and the stage
+// is not full. It moves Line on, and returns by how many. It leaves any other line to Next.
+func (p *Parser) Alike(stage *batch.Stage) (lines int) {
 	if p.dialect == nil || p.verdict != 0 {
 		return 0
 	}
-	first, idBytes := rows.Len(), len(rows.IDs)
-	rows.Extend(limit-first, (limit-first)*point.MaxMeterLen)
-	s, at, row := p.rest, 0, first
-	for ; row < limit; row++ {
-		end := at + bytes.IndexByte(s[at:], '\n')
-		if end <= at || len(s)-end <= padding || end-at > MaxLineLen {
+	s, at, first := p.rest, 0, stage.Len()
+	for !stage.Full() && at < len(s)-p.unpadded {
+		from, to, i := p.knownSeries(s, at)
+		if to == from {
 			break
 		}
-		from, to, tail := p.knownSeries(s, at)
-		if to == from || !p.readKnownTail(s, tail, end, rows.ValuesOf(row)) {
+		known := p.dialect.last
+		t, ok := tailAt(s, i, known.length)
+		if !ok || !known.matches(t) {
+			if known, t = p.dialect.find(s, i, bytes.IndexByte(s[i:], '\n')+1); known == nil {
+				break
+			}
+		}
+		count, ok := known.readCount(t)
+		if !ok || count > uint64(p.maxCount) || i+known.length-at > MaxLineLen {
 			break
 		}
-		idBytes += copy(rows.IDs[idBytes:], s[from:to])
-		rows.IDEnds[row], rows.Times[row], at = uint32(idBytes), p.Time, end+1
+		time, room := p.nanoseconds(int64(count)), stage.Room()
+		known.form.Begin((*batch.Head)(room[:]), to-from, time)
+		if known.short && known.writeCodes(t, room) {
+			copyMeter(room[known.form.MeterAt():], s[from:], to-from)
+			stage.Commit(known.form.MeterAt() + to - from)
+		} else {
+			if !known.readValues(t, p.spare[:]) {
+				break
+			}
+			stage.Add(s[from:to], time, known.fields, p.spare[:])
+		}
+		at = i + known.length
 	}
-	rows.Truncate(row)
-	p.rest, p.Line = s[at:], p.Line+row-first
-	return row - first
+	p.rest, p.Line = s[at:], p.Line+stage.Len()-first
+	return stage.Len() - first
+}
+
+// copyMeter copies an id that has padding after it, and some of that. Short moves need no call.
+func copyMeter(dst, src []byte, length int) {
+	if length > padding {
+		copy(dst, src[:length])
+		return
+	}
+	to, from := (*[padding]byte)(dst), (*[padding]byte)(src)
+	*(*[padding / 2]byte)(to[:]) = [padding / 2]byte(from[:])
+	*(*[padding / 2]byte)(to[padding/2:]) = [padding / 2]byte(from[padding/2:])
 }
 
 // knownSeries returns where the id lies and where the tail starts, if the line at s[i:] has the last one's head and foot,

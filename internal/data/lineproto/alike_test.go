@@ -10,24 +10,30 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
 // compareAlike holds each point that Alike gives against Next alone, and returns how many there were.
 func compareAlike(t *testing.T, body string, unit time.Duration) (alike int) {
-	plain, quick, rows := newParser(body, unit), newParser(body, unit), new(batch.Points)
+	plain, quick, stage := newParser(body, unit), newParser(body, unit), new(batch.Stage)
+	records, values := new(batch.Records), make([]point.Value, len(testFields))
 	for quick.Next() {
 		if !plain.Next() || plain.Line != quick.Line || plain.Fault != quick.Fault {
 			t.Fatalf("line %d has fault %q, and after Alike line %d has %q", plain.Line, plain.Fault, quick.Line, quick.Fault)
 		}
-		if rows.Len() > 20 || rows.Fields == 0 {
-			rows.Reset(len(testFields))
+		if stage.Len() > 20 {
+			stage.Reset()
 		}
-		first := rows.Len()
-		alike += quick.Alike(rows, 50)
-		for i := first; i < rows.Len(); i++ {
-			if !plain.Next() || plain.Fault != 0 || !bytes.Equal(rows.Meter(i), plain.Meter) || rows.Times[i] != plain.Time ||
-				!slices.Equal(rows.ValuesOf(i), plain.Values) {
-				t.Fatalf("%q: Alike gives %q %d %x", strings.Split(body, "\n")[plain.Line-1], rows.Meter(i), rows.Times[i], rows.ValuesOf(i))
+		first := stage.Len()
+		alike += quick.Alike(stage)
+		if err := records.Read(stage.Bytes(first, stage.Len())); err != nil {
+			t.Fatal(err)
+		}
+		for i := range records.Len() {
+			r := records.At(i)
+			if r.Spread(values); !plain.Next() || plain.Fault != 0 || !bytes.Equal(r.Meter(), plain.Meter) || r.Time() != plain.Time ||
+				!slices.Equal(values, plain.Values) || r.Fields() != plain.Fields || !bytes.Equal(r, batch.AppendRecord(nil, 0, plain.Meter, plain.Time, plain.Values)) {
+				t.Fatalf("%q: Alike gives %q %d %x", strings.Split(body, "\n")[plain.Line-1], r.Meter(), r.Time(), values)
 			}
 		}
 	}

@@ -28,7 +28,7 @@ func (p *Parser) parseFields(s []byte, i int) (int, Fault) {
 		if fault != 0 {
 			return 0, p.blame(fault, s[key:end])
 		}
-		values[field] = value
+		values[field], p.Fields = value, p.Fields|1<<field
 		if s[end] != ',' {
 			return end, 0
 		}

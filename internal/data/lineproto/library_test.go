@@ -15,6 +15,7 @@ import (
 
 	"github.com/influxdata/line-protocol/v2/lineprotocol"
 
+	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
@@ -203,12 +204,15 @@ func BenchmarkParse(b *testing.B) {
 			})
 		}
 		var p Parser
+		var stage batch.Stage
 		settings := lenient("meter", testFields[:3]...)
 		run("specialised", func() {
 			for p.Reset(body, time.Nanosecond, settings); p.Next(); {
 				if p.Fault != 0 {
 					b.Fatal(p.Fault)
 				}
+				stage.Reset()
+				p.Alike(&stage)
 			}
 		})
 		var r reference

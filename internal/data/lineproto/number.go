@@ -9,16 +9,24 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
-// safeDigits is how many digits always fit in a uint64.
-const safeDigits = 19
+// safeDigits is how many digits always fit in a uint64, and exactDigits how many of an integer fit in a float64.
+const safeDigits, exactDigits = 19, 15
+
+var pow10 = func() (powers [safeDigits + 1]uint64) {
+	powers[0] = 1
+	for i := range safeDigits {
+		powers[i+1] = 10 * powers[i]
+	}
+	return powers
+}()
 
 // parseNumber reads any spelling of a number.
 func parseNumber(text []byte) (point.Value, Fault) {
 	if len(text) == 0 {
 		return 0, NotANumber
 	}
-	if f, ok := plainDecimal(text); ok {
-		return point.FromFloat(f), 0
+	if value, ok := plainDecimal(text); ok {
+		return value, 0
 	}
 	if suffix := text[len(text)-1]; suffix == 'i' || suffix == 'u' {
 		return parseInteger(text[:len(text)-1], suffix == 'i')
@@ -40,17 +48,17 @@ func parseNumber(text []byte) (point.Value, Fault) {
 }
 
 // plainDecimal reads up to 19 digits with an optional sign and point, faster than strconv does.
-func plainDecimal(text []byte) (f float64, ok bool) {
-	sign := 1.0
-	if text[0] == '-' {
-		sign, text = -1, text[1:]
+func plainDecimal(text []byte) (_ point.Value, ok bool) {
+	negative := text[0] == '-'
+	if negative {
+		text = text[1:]
 	}
 	var mantissa uint64
 	digits := 0
 	for ; digits < len(text) && isDigit(text[digits]); digits++ {
 		mantissa = 10*mantissa + uint64(text[digits]-'0')
 	}
-	divisor := uint64(1)
+	scale := 0
 	if digits < len(text) {
 		if text[digits] != '.' {
 			return 0, false
@@ -59,14 +67,26 @@ func plainDecimal(text []byte) (f float64, ok bool) {
 			if !isDigit(c) {
 				return 0, false
 			}
-			mantissa, divisor = 10*mantissa+uint64(c-'0'), 10*divisor
+			mantissa, scale = 10*mantissa+uint64(c-'0'), scale+1
 		}
 		digits = len(text) - 1
 	}
 	if digits == 0 || digits > safeDigits {
 		return 0, false
 	}
-	return sign * quotient(mantissa, divisor), true
+	return plainValue(mantissa, scale, negative), true
+}
+
+// plainValue returns the Value of the float that is nearest to mantissa/10^scale, or to its negative.
+func plainValue(mantissa uint64, scale int, negative bool) point.Value {
+	sign := int64(1)
+	if negative {
+		sign = -1
+	}
+	if mantissa < point.MantissaLimit && scale <= point.MaxScale && (mantissa != 0 || !negative) {
+		return point.FromDecimal(sign*int64(mantissa), scale)
+	}
+	return point.FromFloat(float64(sign) * quotient(mantissa, pow10[scale]))
 }
 
 // quotient returns a/b, correctly rounded. It divides to at least 62 bits and sets the lowest if anything

@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -18,7 +19,7 @@ import (
 const MaxLineLen = 64 << 10
 
 // padding is how far past a line's newline the parser may read, so that it can load whole words.
-const padding = len(window{})
+const padding = blockLen
 
 // AnyUnit stands for the unit that puts a timestamp nearest to the present, whichever line it is on.
 const AnyUnit time.Duration = -1
@@ -39,6 +40,7 @@ type Parser struct {
 	Meter  []byte
 	Time   int64
 	Values []point.Value
+	Fields uint64 // bit n is set unless Values[n] is Missing
 
 	// Measurement is the line's, and Suffix is what its field tags add to its fields' names.
 	Measurement, Suffix []byte
@@ -46,6 +48,7 @@ type Parser struct {
 	Dropped map[string]cluster.Names
 
 	rest     []byte
+	unpadded int // the length of the body's last lines, which have no padding after them
 	settings *cluster.Settings
 	unit     int64
 	maxCount int64 // the largest timestamp that fits in nanoseconds
@@ -58,13 +61,15 @@ type Parser struct {
 	fields     []string // that the dialects spell
 
 	values [point.MaxFields]point.Value
-	copies []byte // of the lines that have no padding after them in the body, and of names without their escapes
+	spare  [point.MaxFields]point.Value // for the lines that Alike reads
+	copies []byte                       // of the lines that have no padding after them in the body, and of names without their escapes
 }
 
 // Reset starts on a new body, whose timestamps count the given unit. Values follow the order of the settings' fields.
 // The settings must not change until the next Reset.
 func (p *Parser) Reset(body []byte, unit time.Duration, settings *cluster.Settings) {
 	p.rest, p.Line, p.Meter, p.Culprit, p.Measurement, p.blamed = bytes.TrimPrefix(body, []byte(byteOrderMark)), 0, nil, nil, nil, nil
+	p.unpadded = len(p.rest) - 1 - bytes.LastIndexByte(p.rest[:max(0, len(p.rest)-padding)], '\n')
 	p.copies = p.copies[:0]
 	p.unit, p.maxCount = int64(unit), math.MaxInt64/max(int64(unit), 1)
 	p.adopt(settings)
@@ -108,42 +113,39 @@ func (p *Parser) parse(s []byte, i, end int) Fault {
 		return fault
 	}
 	i = skipSpaces(s, i)
-	if p.readKnownTail(s, i, end, p.Values) {
+	if p.readKnownTail(s, i, end+1-i) {
 		return 0
 	}
 	fault = p.parseTail(s, i)
-	if fault != 0 || end-i >= maxTail || i < lookBack {
-		return fault
+	if fault == 0 {
+		p.dialect.learn(s, i, end+1-i)
 	}
-	known := &p.dialect.shapes[(*window)(s[i-lookBack:]).slot(end-i)]
-	if *known == nil {
-		*known = new(shape)
-	}
-	(*known).learn(s[i:end+1], p.dialect.order[:], len(p.Values))
-	return 0
+	return fault
 }
 
-// readKnownTail sets values and Time from the tail s[i:end], if that has a known shape and is valid.
-func (p *Parser) readKnownTail(s []byte, i, end int, values []point.Value) bool {
-	if end-i >= maxTail || i < lookBack {
+// readKnownTail sets the point's values and time from the tail at s[i:], if that has a known shape and is valid.
+func (p *Parser) readKnownTail(s []byte, i, length int) bool {
+	known, t := p.dialect.find(s, i, length)
+	if known == nil {
 		return false
 	}
-	t := (*window)(s[i-lookBack:])
-	shape := p.dialect.shapes[t.slot(end-i)]
-	if shape == nil || !shape.matches(t) {
-		return false
-	}
-	if shape.sparse {
-		copy(values, noValues[:])
-	}
-	count, ok := shape.read(t, values)
+	p.setFields(known.fields)
+	count, ok := known.readCount(t)
 	p.Time = p.nanoseconds(int64(count))
-	return ok && count <= uint64(p.maxCount)
+	return ok && count <= uint64(p.maxCount) && known.readValues(t, p.Values)
+}
+
+// setFields makes the values of all other fields Missing.
+func (p *Parser) setFields(fields uint64) {
+	for stale := p.Fields &^ fields; stale != 0; stale &= stale - 1 {
+		p.values[bits.TrailingZeros64(stale)] = point.Missing
+	}
+	p.Fields = fields
 }
 
 // parseTail reads the fields and the timestamp, whatever their shape.
 func (p *Parser) parseTail(s []byte, i int) Fault {
-	p.values = noValues
+	p.setFields(0)
 	i, fault := p.parseFields(s, i)
 	if fault != 0 {
 		return fault

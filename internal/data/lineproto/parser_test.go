@@ -110,8 +110,8 @@ func TestLongDecimalsRoundAsStrconvDoes(t *testing.T) {
 		midway := new(big.Rat).SetFrac64(1<<53+rng.Int64N(1<<53)|1, 1<<rng.IntN(4)).FloatString(3)
 		for _, text := range []string{digits[:dot] + "." + digits[dot:], midway, midway[:len(midway)-1] + "1"} {
 			want, _ := strconv.ParseFloat(text, 64)
-			if got, ok := plainDecimal([]byte(text)); !ok && len(text) <= safeDigits+1 || ok && got != want {
-				t.Fatalf("%s: got %v, want %v", text, got, want)
+			if got, ok := plainDecimal([]byte(text)); !ok && len(text) <= safeDigits+1 || ok && got != point.FromFloat(want) {
+				t.Fatalf("%s: got %v, want %v", text, got.Float(), want)
 			}
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
-	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
 // A line's head is its text up to the meter id, and its foot is the tags after the id. The settings are applied only
@@ -58,18 +57,11 @@ func (t *part) refuse(fault Fault, culprit []byte) {
 	}
 }
 
-// A dialect is how fields are spelled on the lines whose field tags give one suffix.
-type dialect struct {
-	suffix string
-	keys   []literal              // each field's name less the suffix, with its equals sign
-	order  [point.MaxFields]uint8 // which field the last line had at each position
-	shapes [1 << shapeBits]*shape
-}
-
 // adopt makes the parser follow the settings. It keeps what it has learned if they have not changed.
 func (p *Parser) adopt(settings *cluster.Settings) {
 	if !slices.Equal(p.fields, settings.Fields) {
 		p.fields, p.Values, p.dialects = settings.Fields, p.values[:len(settings.Fields)], nil
+		p.values, p.Fields = noValues, 0
 	}
 	p.settings, p.Dropped = settings, nil
 	p.head.forget(0)
@@ -179,7 +171,7 @@ func (p *Parser) dialectOf(suffix []byte) *dialect {
 	if string(suffix) != mute && !slices.ContainsFunc(p.settings.Fields, func(field string) bool { return stem(field) > 0 }) {
 		return p.dialectOf([]byte(mute))
 	}
-	d := &dialect{suffix: string(suffix), keys: make([]literal, len(p.settings.Fields))}
+	d := &dialect{suffix: string(suffix), last: &noShape, keys: make([]literal, len(p.settings.Fields))}
 	for i, field := range p.settings.Fields {
 		d.keys[i] = nothing
 		if stem(field) > 0 {

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -17,22 +16,16 @@ import (
 )
 
 // sink is a cluster that accepts everything at no cost but that of counting it.
-type sink struct {
-	*routertest.Cluster
-	points *batch.Points
-	mu     *sync.Mutex
-}
+type sink struct{ *routertest.Cluster }
 
-func (s sink) CallGroup(_ timeline.GroupID, _ rpc.Kind, _ time.Duration, body ...[]byte) (_ []byte, err error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.points.Reset(3)
+func (sink) CallGroup(_ timeline.GroupID, _ rpc.Kind, _ time.Duration, body ...[]byte) ([]byte, error) {
+	answer := batch.Answer{Credit: batch.LeastCredit}
 	for _, rest := range body {
-		for len(rest) > 0 && err == nil {
-			rest, err = s.points.AddSegment(rest)
+		for ; len(rest) > 0; answer.Points++ {
+			rest = rest[len(batch.First(rest)):]
 		}
 	}
-	return batch.Answer{Points: s.points.Len(), Credit: batch.LeastCredit}.Append(nil), err
+	return answer.Append(nil), nil
 }
 
 // BenchmarkWrite times all that a router does between HTTP and the network, with 2,000 partitions.
@@ -51,7 +44,7 @@ func BenchmarkWrite(b *testing.B) {
 			cuts[i] = shape.id(rng.IntN(800))
 		}
 		slices.Sort(cuts)
-		r := New(sched.Real{}, sink{routertest.New(sched.Real{}, 3, slices.Compact(cuts)...), new(batch.Points), new(sync.Mutex)}, runtime.GOMAXPROCS(0))
+		r := New(sched.Real{}, sink{routertest.New(sched.Real{}, 3, slices.Compact(cuts)...)}, runtime.GOMAXPROCS(0))
 		var texts [bodies][]byte
 		for i := range points * bodies {
 			texts[i%bodies] = fmt.Appendf(texts[i%bodies], "reading,meter=%s voltage=%.1f,load=%.3f,temperature=%.1f %d\n", shape.id(i%bodies*97),

@@ -14,7 +14,7 @@ import (
 
 const (
 	// callBytes is the size at which a call takes no more parcels.
-	callBytes = 512 << 10
+	callBytes = 1 << 20
 	// callMargin ends a call before its last request gives up, so that the request can tell why it failed.
 	callMargin = 3 * rpc.BeatLength
 	// A group is taken for dead once a call has had no answer for deadAfter, which outlasts an election.
@@ -34,8 +34,7 @@ type call struct {
 	live, backfill  int // points
 	start, deadline time.Duration
 
-	segments [][]byte
-	joined   batch.Encoder // the points of the parcels that are too small for segments of their own
+	pieces   [][]byte
 	answered []outcome
 }
 
@@ -55,7 +54,7 @@ func (l *lane) dispatch() {
 		return
 	}
 	l.router.calls.Add(1)
-	reply, err := l.send(c.deadline-c.start, c.encode())
+	reply, err := l.send(c.deadline-c.start, c.records())
 	if errors.Is(err, errBypassed) || errors.Is(err, errRelayFailed) {
 		l.bypass(c, errors.Is(err, errRelayFailed))
 	} else {
@@ -95,7 +94,7 @@ func (l *lane) take(c *call) bool {
 			l.outflow.add(len(p.lines), c.start)
 		}
 		c.add(p)
-		c.deadline, bytes = max(c.deadline, p.request.deadline-callMargin), bytes+p.weight
+		c.deadline, bytes = max(c.deadline, p.request.deadline-callMargin), bytes+len(p.records)
 	}
 	if len(c.parcels) > 0 {
 		l.calls = append(l.calls, c)
@@ -114,29 +113,19 @@ func (c *call) add(p *parcel) {
 	}
 }
 
-// encode returns the call's points. Those of the small parcels come last, and share segments.
-// No two parcels of one request in a call have the same point, so their order is of no account.
-func (c *call) encode() [][]byte {
+// records returns the call's points.
+func (c *call) records() [][]byte {
 	for _, p := range c.parcels {
-		if !p.small() {
-			c.segments = append(c.segments, p.points.Bytes())
-		}
+		c.pieces = append(c.pieces, p.records)
 	}
-	for _, p := range c.parcels {
-		if p.small() {
-			c.joined.Join(&p.points)
-		}
-	}
-	c.segments = append(c.segments, c.joined.Bytes())
-	return c.segments
+	return c.pieces
 }
 
 func (c *call) recycle() {
 	clear(c.parcels)
-	clear(c.segments)
+	clear(c.pieces)
 	clear(c.answered)
-	c.joined.Reset()
-	c.parcels, c.segments, c.answered, c.live, c.backfill = c.parcels[:0], c.segments[:0], c.answered[:0], 0, 0
+	c.parcels, c.pieces, c.answered, c.live, c.backfill = c.parcels[:0], c.pieces[:0], c.answered[:0], 0, 0
 	calls.Put(c)
 }
 
@@ -187,26 +176,19 @@ func (l *lane) end(c *call, answer batch.Answer, failed *failure, code rpc.Code)
 	return dead
 }
 
-// settle gives each parcel its outcomes, in the order in which encode laid them out.
+// settle gives each parcel its outcomes.
 func (c *call) settle(outcomes []byte, failed *failure) {
-	for _, small := range []bool{false, true} {
-		for _, p := range c.parcels {
-			if p.small() != small {
-				continue
-			}
-			n := min(len(p.lines), len(outcomes))
-			switch {
-			case p.request == nil:
-			case failed != nil:
-				c.answered = append(c.answered, outcome{request: p.disown(failed)})
-			default:
-				p.request.count(p.lines, outcomes[:n])
-				c.answered = append(c.answered, outcome{p.request, p.next})
-			}
-			outcomes = outcomes[n:]
-		}
-	}
 	for _, p := range c.parcels {
+		n := min(len(p.lines), len(outcomes))
+		switch {
+		case p.request == nil:
+		case failed != nil:
+			c.answered = append(c.answered, outcome{request: p.disown(failed)})
+		default:
+			p.request.count(p.lines, outcomes[:n])
+			c.answered = append(c.answered, outcome{p.request, p.next})
+		}
+		outcomes = outcomes[n:]
 		p.recycle()
 	}
 }

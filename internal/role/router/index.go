@@ -60,14 +60,14 @@ func newLevel[T any](starts []string, values []T, below T, depth int) *index[T] 
 
 // search is the memory for looking up a stage of ids.
 type search[T any] struct {
-	found [stageSize]T
+	found [batch.StageLen]T
 	// The room after a stage lets descend work on whole fours.
-	keys, places [stageSize + 3]uint64
+	keys, places [batch.StageLen + 3]uint64
 }
 
 // findAll sets s.found to the values for the ids in [from, to), which share their first depth bytes. A collector's
 // ids usually share a prefix, so neighbours go on to a deeper level together.
-func (x *index[T]) findAll(s *search[T], ids *batch.Points, from, to, depth int) {
+func (x *index[T]) findAll(s *search[T], ids *batch.Stage, from, to, depth int) {
 	searched := to
 	if ids.LeadKeys(s.keys[from:to], from, depth) == 0 {
 		searched = from + 1

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
 func plainSearch(starts []string, id []byte) int {
@@ -38,7 +39,7 @@ func TestIndexAgreesWithPlainSearch(t *testing.T) {
 			slices.Sort(ids) // so neighbours share their way
 		}
 		x, s := numbered(starts), new(search[int])
-		for stage := range slices.Chunk(ids, 1+rng.IntN(stageSize)) {
+		for stage := range slices.Chunk(ids, 1+rng.IntN(batch.StageLen)) {
 			x.findAll(s, staged(stage), 0, len(stage), 0)
 			for i, id := range stage {
 				if got, want := s.found[i], plainSearch(starts, []byte(id)); got != want {
@@ -49,12 +50,12 @@ func TestIndexAgreesWithPlainSearch(t *testing.T) {
 	}
 }
 
-func staged(ids []string) *batch.Points {
-	points := new(batch.Points)
+func staged(ids []string) *batch.Stage {
+	stage := new(batch.Stage)
 	for _, id := range ids {
-		points.Add(0, []byte(id), 0, nil)
+		stage.Add([]byte(id), 0, 1, []point.Value{point.Zero})
 	}
-	return points
+	return stage
 }
 
 func BenchmarkFind(b *testing.B) {
@@ -68,15 +69,15 @@ func BenchmarkFind(b *testing.B) {
 			ids[i], starts[1+i%(len(starts)-1)] = draw(), draw()
 		}
 		slices.Sort(starts)
-		x, s, stages := numbered(starts), new(search[int]), []*batch.Points{}
-		for stage := range slices.Chunk(ids, stageSize) {
+		x, s, stages := numbered(starts), new(search[int]), []*batch.Stage{}
+		for stage := range slices.Chunk(ids, batch.StageLen) {
 			stages = append(stages, staged(stage))
 		}
 		b.Run(name, func(b *testing.B) {
 			for i := 0; b.Loop(); i++ {
-				x.findAll(s, stages[i%len(stages)], 0, stageSize, 0)
+				x.findAll(s, stages[i%len(stages)], 0, batch.StageLen, 0)
 			}
-			b.ReportMetric(float64(b.Elapsed())/float64(b.N*stageSize), "ns/id")
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*batch.StageLen), "ns/id")
 		})
 	}
 }

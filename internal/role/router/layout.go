@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -34,9 +35,12 @@ type target struct {
 	from      int64
 	partition timeline.PartitionID
 	route     route
+	ids       *batch.IDRange // nil unless the partition is current
 }
 
-func targetOf(p *timeline.Partition) target { return target{p.From, p.ID, liveRoute(p.Group)} }
+func targetOf(p *timeline.Partition) target {
+	return target{from: p.From, partition: p.ID, route: liveRoute(p.Group)}
+}
 
 // current returns the newest view and its layout.
 func (r *Router) current() (*cluster.View, *layout) {
@@ -64,7 +68,9 @@ func (r *Router) newLayout(line *timeline.Timeline, lanes []*lane) *layout {
 	var targets []target
 	seen := make([]bool, len(lanes))
 	for _, p := range line.Current() {
-		starts, targets = append(starts, p.Keys.Start), append(targets, targetOf(p))
+		to := targetOf(p)
+		to.ids = new(batch.NewIDRange(p.Keys))
+		starts, targets = append(starts, p.Keys.Start), append(targets, to)
 		if !seen[p.Group] {
 			seen[p.Group], l.serving = true, append(l.serving, lanes[liveRoute(p.Group)])
 		}
@@ -76,8 +82,8 @@ func (r *Router) newLayout(line *timeline.Timeline, lanes []*lane) *layout {
 }
 
 func (r *Router) newRoute(to route) *lane {
-	return r.newLane(func(timeout time.Duration, segments [][]byte) ([]byte, error) {
-		return r.agent.CallGroup(to.group(), rpc.KindWrite, timeout, segments...)
+	return r.newLane(func(timeout time.Duration, records [][]byte) ([]byte, error) {
+		return r.agent.CallGroup(to.group(), rpc.KindWrite, timeout, records...)
 	}, to.kind())
 }
 

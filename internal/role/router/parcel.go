@@ -2,54 +2,74 @@ package router
 
 import (
 	"math"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/buffer"
 )
 
 const (
 	// parcelLimit is the size at which a request starts another parcel for the same group.
-	parcelLimit = 512 << 10
-	// A parcel of fewer than smallParcel points shares a segment with others.
+	parcelLimit = 1 << 20
+	// A parcel is small with fewer than smallParcel points.
 	smallParcel = 48
-	// pointWeight is what a point counts for beside its bytes. A group's work follows points too, and points that
-	// are much alike take hardly any bytes.
-	pointWeight = 4
-	// parcelOverhead is the memory of a parcel itself, and of its encoder's columns.
-	parcelOverhead = 768
+	leastBuffer = 1 << 10
+	// lineBytes is the memory of a line's number.
+	lineBytes = 4
+	// parcelOverhead is the memory of a parcel itself.
+	parcelOverhead = 256
 )
 
 // A parcel is some of one request's points for one group. If there are more, they follow in next, which is
 // sent only once this parcel has its answer: two lines for one point must be applied in their order.
 type parcel struct {
-	points batch.Encoder
-	lines  []uint32
-	next   *parcel
+	records []byte
+	buffer  *[]byte // that holds them
+	lines   []uint32
+	next    *parcel
 
 	router   *Router
 	request  *request // nil once the request has given up on it
 	backfill bool
 	modest   bool          // its request's backfill is much smaller than that which waited when it came
-	weight   int           // the bytes that it counts for in a call
-	size     int           // and in memory
+	size     int           // its bytes in memory
 	queued   time.Duration // when it entered its lane
 	rank     int           // its place in a lane that is short of credit
 }
 
-var parcels = sync.Pool{New: func() any { return new(parcel) }}
+var (
+	parcels = sync.Pool{New: func() any { return new(parcel) }}
+	buffers buffer.Pool
+)
 
-func (p *parcel) small() bool { return len(p.lines) < smallParcel }
+// add appends some records, and the numbers of their lines.
+func (p *parcel) add(records []byte, lines ...uint32) {
+	p.reserve(len(records))
+	p.records, p.lines = append(p.records, records...), append(p.lines, lines...)
+}
+
+// reserve makes room for so many more bytes of records.
+func (p *parcel) reserve(bytes int) {
+	if cap(p.records)-len(p.records) < bytes {
+		p.grow(bytes)
+	}
+}
+
+func (p *parcel) grow(bytes int) {
+	larger := buffers.Get(max(len(p.records)+bytes, leastBuffer))
+	p.records = (*larger)[:copy(*larger, p.records)]
+	if p.buffer != nil {
+		buffers.Put(p.buffer)
+	}
+	p.buffer = larger
+}
 
 // seal ends the adding of points.
 func (p *parcel) seal(q *request, backfill bool) {
-	if !p.small() {
-		p.points.Bytes()
-	}
+	batch.Record(p.records).OpenParcel()
 	p.router, p.request, p.backfill, p.modest = q.router, q, backfill, false
-	p.weight = p.points.Size() + pointWeight*len(p.lines)
-	p.size = p.weight + parcelOverhead
+	p.size = cap(p.records) + lineBytes*len(p.lines) + parcelOverhead
 	p.router.parcelBytes.Add(int64(p.size))
 }
 
@@ -74,8 +94,8 @@ func (p *parcel) fail(failed *failure) *request {
 
 // absorb moves the points of other, which is not sealed, to the end of p.
 func (p *parcel) absorb(other *parcel) {
-	p.points.Join(&other.points)
-	p.lines = append(p.lines, other.lines...)
+	batch.Record(other.records).OpenParcel()
+	p.add(other.records, other.lines...)
 	other.recycle()
 }
 
@@ -85,10 +105,10 @@ func (p *parcel) recycle() *parcel {
 	if p.router != nil {
 		p.router.parcelBytes.Add(-int64(p.size))
 	}
+	buffers.Put(p.buffer)
 	// Without this test, every parcel in the pool would in time keep the memory of the largest request.
 	if cap(p.lines) <= 8*(len(p.lines)+smallParcel) {
-		p.points.Reset()
-		p.lines, p.next, p.router, p.request = p.lines[:0], nil, nil, nil
+		*p = parcel{lines: p.lines[:0]}
 		parcels.Put(p)
 	}
 	return next
@@ -98,47 +118,26 @@ func (p *parcel) recycle() *parcel {
 type sorter struct {
 	chains []chain
 	places []int32 // by route: how many chains there are up to and including its own, or 0
-	// before links each chosen point of a stage to the one before it in its chain.
-	before [stageSize]uint16
 }
 
 type chain struct {
 	route       route
 	first, last *parcel
 	newest      int64 // the highest timestamp in it
-	// The last of its chosen points, and how many there are.
-	chosen, count uint16
 }
 
-// choose gives a point of a stage to a route. The points must be chosen in their order.
-func (s *sorter) choose(to route, place int, time int64) {
+// parcelFor returns the parcel that takes the next points for a route, whose highest timestamp is given.
+func (s *sorter) parcelFor(to route, newest int64) *parcel {
 	if int(to) >= len(s.places) || s.places[to] == 0 {
 		s.begin(to)
 	}
 	c := &s.chains[s.places[to]-1]
-	s.before[place], c.chosen, c.count, c.newest = c.chosen, uint16(place), c.count+1, max(c.newest, time)
-}
-
-// take moves the chosen points of a stage, and their line numbers, to the parcels.
-func (s *sorter) take(stage *batch.Points, lines []uint32) {
-	var buffer [stageSize]uint16
-	for i := range s.chains {
-		c := &s.chains[i]
-		if c.count == 0 {
-			continue
-		}
-		if c.last.points.Size()+pointWeight*len(c.last.lines) >= parcelLimit {
-			c.last.next = parcels.Get().(*parcel)
-			c.last = c.last.next
-		}
-		places, first := buffer[:c.count], len(c.last.lines)
-		c.last.lines = slices.Grow(c.last.lines, len(places))[:first+len(places)]
-		for at, place, taken := len(places)-1, c.chosen, c.last.lines[first:]; at >= 0; at, place = at-1, s.before[place] {
-			places[at], taken[at] = place, lines[place]
-		}
-		c.last.points.Pick(stage, places)
-		c.count = 0
+	if len(c.last.records) >= parcelLimit {
+		c.last.next = parcels.Get().(*parcel)
+		c.last = c.last.next
 	}
+	c.newest = max(c.newest, newest)
+	return c.last
 }
 
 func (s *sorter) begin(to route) {

@@ -10,8 +10,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
-// stageSize is how many points are placed together, a column at a time. They stay in the processor's first cache.
-const stageSize = 256
+// A collector's ids often lie in one partition. So a stage is placed in runs, with one search for each, as long as those have
+// leastRun points on average.
+const leastRun = 8
 
 // A pass places points under one view. Two lines for one point are therefore always sent in the same pass.
 type pass struct {
@@ -26,8 +27,8 @@ type pass struct {
 
 	parser   lineproto.Parser
 	sorter   sorter
-	stage    batch.Points
-	lines    [stageSize]uint32 // of the staged points
+	stage    batch.Stage
+	lines    [batch.StageLen]uint32 // of the staged points
 	search   search[target]
 	postings []posting
 }
@@ -40,86 +41,94 @@ func (q *request) newPass() *pass {
 	p.view, p.layout = q.router.current()
 	p.doubt = max(0, p.view.Clock.Horizon-p.view.Newest())
 	p.outdated = q.readBy != nil && !q.router.settingsOf(p.view).SameRules(q.readBy)
-	p.stage.Reset(len(p.view.Settings.Fields))
 	return p
 }
 
-// add takes the parser's point, and those of the lines after it that are alike.
-func (p *pass) add(line uint32, meter []byte, time int64, values []point.Value) {
-	p.put(line, meter, time, values)
-	p.addAlike()
-}
-
-// put takes one point.
-func (p *pass) put(line uint32, meter []byte, time int64, values []point.Value) {
-	if p.outdated {
-		p.request.refuse(outdatedRules, []uint32{line})
-		return
-	}
-	p.lines[p.stage.Len()] = line
-	p.stage.Add(0, meter, time, values)
-	if p.stage.Len() == stageSize {
-		p.flush()
-	}
-}
-
-// addAlike takes the parser's next lines as long as they are spelled like those before, and counts them as the request's.
-func (p *pass) addAlike() {
+// addLines takes the parser's point, and those of the lines after it that are alike. It counts the latter as the request's.
+func (p *pass) addLines() {
+	line, stage := &p.parser, &p.stage
+	p.lines[stage.Len()] = uint32(line.Line)
+	stage.Add(line.Meter, line.Time, line.Fields, line.Values)
 	for {
-		first, line := p.stage.Len(), uint32(p.parser.Line)
-		count := p.parser.Alike(&p.stage, stageSize)
+		first, before := stage.Len(), uint32(line.Line)
+		count := line.Alike(stage)
 		for i := range p.lines[first:][:count] {
-			p.lines[first+i] = line + 1 + uint32(i)
+			p.lines[first+i] = before + 1 + uint32(i)
 		}
 		p.request.points += count
-		if p.stage.Len() < stageSize {
+		if !stage.Full() {
 			return
 		}
 		p.flush()
 	}
 }
 
-// flush puts each staged point in a parcel, holds it for a newer view, or refuses it.
-func (p *pass) flush() {
-	stage := &p.stage
-	if stage.Len() == 0 {
+// addHeld takes a point that an earlier pass could not place.
+func (p *pass) addHeld(line uint32, record batch.Record) {
+	if p.outdated {
+		p.request.refuse(outdatedRules, []uint32{line})
 		return
 	}
-	p.layout.index.findAll(&p.search, stage, 0, stage.Len(), 0)
-	oldest, horizon := max(p.oldest(), p.view.Oldest()), p.view.Horizon()-p.doubt
-	for i, time := range stage.Times {
-		to, placed := p.search.found[i], true
-		if time < max(oldest, to.from) || time >= horizon {
-			to, placed = p.placeOther(i, to)
-		}
-		if placed {
-			stage.Partitions[i] = uint32(to.partition)
-			p.sorter.choose(to.route, i, time)
-		}
+	p.lines[p.stage.Len()] = line
+	if p.stage.AddRecord(record); p.stage.Full() {
+		p.flush()
 	}
-	p.sorter.take(stage, p.lines[:])
-	stage.Truncate(0)
 }
 
-// placeOther returns the target of a staged point of any time, given that of its meter's newest points. If there is none,
-// it has refused the point or held it.
-func (p *pass) placeOther(i int, to target) (_ target, placed bool) {
-	view, meter, time := p.view, p.stage.Meter(i), p.stage.Times[i]
+// flush puts each staged point in a parcel, holds it for a newer view, or refuses it.
+func (p *pass) flush() {
+	stage, index, found := &p.stage, p.layout.index, &p.search.found
+	oldest, horizon := max(p.oldest(), p.view.Oldest()), p.view.Horizon()-p.doubt
+	i := 0
+	for runs := 0; i < stage.Len() && (runs-2)*leastRun <= i; runs++ {
+		index.findAll(&p.search, stage, i, i+1, 0)
+		to := &found[i]
+		if end, newest := stage.PlaceRun(i, uint32(to.partition), to.ids, max(oldest, to.from), horizon); end > i {
+			p.sorter.parcelFor(to.route, newest).add(stage.Bytes(i, end), p.lines[i:end]...)
+			i = end
+		} else {
+			p.placeOther(i, *to)
+			i++
+		}
+	}
+	if i < stage.Len() {
+		index.findAll(&p.search, stage, i, stage.Len(), 0)
+	}
+	for ; i < stage.Len(); i++ {
+		record, to := stage.At(i), &found[i]
+		time := record.Time()
+		if time < max(oldest, to.from) || time >= horizon {
+			p.placeOther(i, *to)
+			continue
+		}
+		record.SetPartition(uint32(to.partition))
+		into := p.sorter.parcelFor(to.route, time)
+		into.reserve(len(record))
+		into.records, into.lines = stage.AppendRecord(into.records, i), append(into.lines, p.lines[i])
+	}
+	stage.Reset()
+}
+
+// placeOther puts a staged point of any time in a parcel, holds it or refuses it, given the target of its meter's newest points.
+func (p *pass) placeOther(i int, to target) {
+	view, record := p.view, p.stage.At(i)
+	time := record.Time()
 	if time < p.oldest() {
 		p.request.refuseTime(point.TooOld, p.lines[i], time, view)
-		return to, false
+		return
 	}
 	if time < to.from {
-		to = p.rewind(to, meter, time)
+		to = p.rewind(to, record.Meter(), time)
 	}
 	if time < view.Oldest() {
 		to.route = lateRoute(to.route.group())
 	}
-	if time < view.Horizon()-p.doubt || time < view.Sure(view.Timeline.Partition(to.partition))-p.doubt {
-		return to, true
+	if time >= view.Horizon()-p.doubt && time >= view.Sure(view.Timeline.Partition(to.partition))-p.doubt {
+		p.request.unsure.add(p.lines[i], record)
+		return
 	}
-	p.request.unsure.add(p.lines[i], meter, time, p.stage.ValuesOf(i))
-	return to, false
+	record.SetPartition(uint32(to.partition))
+	p.sorter.parcelFor(to.route, time).add(record, p.lines[i])
 }
 
 // oldest returns the bound below which a point is too old. No partition starts before the epoch. Folded time has

@@ -32,7 +32,7 @@ const (
 	// relayPhase is when in the beat a router sends to its relays, in time for their own calls.
 	relayPhase = rpc.BeatLength - 10*time.Millisecond
 	// smallCall is the size below which a call costs more as a message than for its points.
-	smallCall = 16 << 10
+	smallCall = 40 << 10
 	// relayCredit is what a relay grants. Its own lanes hold the points to their leaders' credit.
 	relayCredit = 1 << 20
 	// A relay that has not answered within relayPatience is left out for shunFor. It waits for its slowest group, so
@@ -40,7 +40,7 @@ const (
 	relayPatience = 800 * time.Millisecond
 	shunFor       = 10 * time.Second
 
-	relayVersion = 2
+	relayVersion = 3
 )
 
 // A relay is another router, as a destination for points.
@@ -67,9 +67,9 @@ func (r *Router) JoinRelays(endpoint *rpc.Endpoint) {
 	r.relays.endpoint, r.relays.byAddr = endpoint, map[string]*relay{}
 	endpoint.Handle(rpc.KindRelay, func(req *rpc.Request) {
 		r.rt.Go(func() {
-			segments, ok := bytes.CutPrefix(req.Body, relayHeader(r.agent.View()))
+			records, ok := bytes.CutPrefix(req.Body, relayHeader(r.agent.View()))
 			if ok {
-				req.Reply(r.forward(segments, AnswerWithin, senderOf(req.From)))
+				req.Reply(r.forward(records, AnswerWithin, senderOf(req.From)))
 			} else {
 				req.Reply(nil, rpc.Errorf(rpc.Unavailable, "the relay is in another cluster, or runs another version"))
 			}
@@ -142,12 +142,12 @@ func (r *Router) relayOnLocked(node *cluster.Node) *relay {
 	}
 	if s.byAddr[addr] == nil {
 		via := &relay{}
-		via.lane = r.newLane(func(timeout time.Duration, segments [][]byte) ([]byte, error) {
+		via.lane = r.newLane(func(timeout time.Duration, records [][]byte) ([]byte, error) {
 			start := r.rt.Elapsed()
 			if !via.usable(start) {
 				return nil, errBypassed
 			}
-			body := append([][]byte{relayHeader(r.agent.View())}, segments...)
+			body := append([][]byte{relayHeader(r.agent.View())}, records...)
 			reply, err := s.endpoint.Call(addr, rpc.KindRelay, min(timeout, relayPatience), body...)
 			if err == nil && reached(reply) {
 				return reply, nil
@@ -179,7 +179,7 @@ func (l *lane) bypass(joint *call, doubted bool) {
 	r := l.router
 	for _, c := range singles {
 		r.rt.Go(func() {
-			reply, err := r.forward(bytes.Join(c.encode(), nil), c.deadline-r.rt.Elapsed(), 0)
+			reply, err := r.forward(bytes.Join(c.records(), nil), c.deadline-r.rt.Elapsed(), 0)
 			if doubted {
 				reply, err = groupcall.Doubted(reply, err)
 			}
@@ -205,11 +205,11 @@ func (p *pass) bundle(chains []chain, relays []*relay, now time.Duration) []chai
 	for _, c := range chains {
 		i := int(c.route.group()) % len(relays)
 		switch into := &bundles[i]; {
-		case c.route.kind() == lateLane || !relays[i].usable(now) || c.first.next != nil || c.first.points.Size() >= smallCall:
+		case c.route.kind() == lateLane || !relays[i].usable(now) || c.first.next != nil || len(c.first.records) >= smallCall:
 			direct = append(direct, c)
 		case into.first == nil:
 			*into = c
-		case into.first.points.Size() >= parcelLimit:
+		case len(into.first.records) >= parcelLimit:
 			direct = append(direct, c)
 		default:
 			into.first.absorb(c.first)
@@ -224,15 +224,15 @@ func (p *pass) bundle(chains []chain, relays []*relay, now time.Duration) []chai
 	return direct
 }
 
-var decoded = sync.Pool{New: func() any { return new(batch.Points) }}
+var decoded = sync.Pool{New: func() any { return new(batch.Records) }}
 
 // forward sends points that are already placed to their groups, and answers as a group does.
-func (r *Router) forward(segments []byte, timeout time.Duration, sender uint64) (_ []byte, err error) {
+func (r *Router) forward(records []byte, timeout time.Duration, sender uint64) (_ []byte, err error) {
 	var points int
 	result := r.await(func(done func(Result)) {
 		q := r.newRequest(timeout, sender, done)
 		q.relayed = true
-		err = q.sendPlaced(segments)
+		err = q.sendPlaced(records)
 		points = q.points
 		q.release()
 	})
@@ -252,31 +252,27 @@ func (r *Router) forward(segments []byte, timeout time.Duration, sender uint64) 
 	return answer.Append(nil), nil
 }
 
-// sendPlaced sends the points of segments, with their indexes for line numbers.
-func (q *request) sendPlaced(segments []byte) error {
+// sendPlaced sends the points of records, with their indexes for line numbers.
+func (q *request) sendPlaced(records []byte) error {
 	if q.router.parcelBytes.Load() > maxParcelBytes {
 		return rpc.Errorf(rpc.Overloaded, "the relay holds as many points as it may")
 	}
-	points, p := decoded.Get().(*batch.Points), q.newPass()
+	points, p := decoded.Get().(*batch.Records), q.newPass()
 	defer decoded.Put(points)
 	defer p.finish()
-	if err := points.Decode(segments, len(p.view.Settings.Fields)); err != nil {
+	if err := points.Read(records); err != nil {
 		return rpc.Errorf(rpc.Invalid, "the batch is malformed: %v", err)
 	}
-	for _, id := range points.Partitions {
-		if p.view.Timeline.Partition(timeline.PartitionID(id)) == nil {
+	schemes := p.view.Timeline
+	for i := range points.Len() {
+		if id := timeline.PartitionID(points.At(i).Partition()); schemes.Partition(id) == nil {
 			return rpc.Errorf(rpc.Unsure, "the relay does not know partition %d yet", id)
 		}
 	}
-	for i, id := range points.Partitions {
-		place := p.stage.Len()
-		p.lines[place] = uint32(i)
-		p.stage.Add(id, points.Meter(i), points.Times[i], points.ValuesOf(i))
-		p.sorter.choose(liveRoute(p.view.Timeline.Partition(timeline.PartitionID(id)).Group), place, points.Times[i])
-		if place+1 == stageSize || i+1 == points.Len() {
-			p.sorter.take(&p.stage, p.lines[:])
-			p.stage.Truncate(0)
-		}
+	for i := range points.Len() {
+		record := points.At(i)
+		group := schemes.Partition(timeline.PartitionID(record.Partition())).Group
+		p.sorter.parcelFor(liveRoute(group), record.Time()).add(record, uint32(i))
 	}
 	q.points = points.Len()
 	return nil

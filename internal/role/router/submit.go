@@ -34,12 +34,12 @@ func (r *Router) Submit(s Submission) {
 		if lines.Fault != 0 {
 			q.refuseInvalid(lines, settings)
 		} else {
-			p.add(uint32(lines.Line), lines.Meter, lines.Time, lines.Values)
+			p.addLines()
 		}
 	}
 	r.reportDropped(lines.Dropped)
 	p.finish()
-	if q.unsure.Len() == 0 {
+	if len(q.unsure.lines) == 0 {
 		q.release()
 		return
 	}

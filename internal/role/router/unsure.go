@@ -30,27 +30,27 @@ var (
 
 // heldPoints is points with their line numbers.
 type heldPoints struct {
-	batch.Points
-	lines []uint32
+	records []byte
+	lines   []uint32
+	times   []int64
 }
 
-func (h *heldPoints) add(line uint32, meter []byte, time int64, values []point.Value) {
-	h.Fields, h.lines = len(values), append(h.lines, line)
-	h.Add(0, meter, time, values)
+func (h *heldPoints) add(line uint32, record batch.Record) {
+	h.records, h.lines, h.times = append(h.records, record...), append(h.lines, line), append(h.times, record.Time())
 }
 
 // resolveUnsure sends or refuses the points that Submit could not place. It waits for newer views while they
 // can be expected to cover one of the points in time.
 func (q *request) resolveUnsure() {
 	r, held := q.router, &q.unsure
-	size := int64(len(held.IDs) + held.Len()*(20+8*held.Fields))
+	size := int64(len(held.records) + 4*len(held.lines) + 8*len(held.times))
 	defer r.unsureBytes.Add(-size)
 	if others := r.unsureBytes.Add(size) - size; others > maxUnsureBytes {
 		q.refuse(tooUnsure, held.lines)
 		return
 	}
 	fresh := q.renewView()
-	for view := q.retry(fresh); held.Len() > 0 && slices.Min(held.Times) < q.reach(view); view = q.retry(fresh) {
+	for view := q.retry(fresh); len(held.times) > 0 && slices.Min(held.times) < q.reach(view); view = q.retry(fresh) {
 		r.agent.Await(q.viewTime(), func(newer *cluster.View) bool { return newer != view })
 	}
 	q.refuse(whyUnsure(r.agent.View()), held.lines)
@@ -90,7 +90,7 @@ func (q *request) reach(view *cluster.View) int64 {
 func (q *request) renewView() *cluster.View {
 	r := q.router
 	view, patience := r.agent.View(), freshPatience
-	if latest := slices.Max(q.unsure.Times); latest <= view.Newest() && latest < q.reach(view) {
+	if latest := slices.Max(q.unsure.times); latest <= view.Newest() && latest < q.reach(view) {
 		return nil
 	}
 	if r.silentAt.Load() == view.Clock.Horizon {
@@ -113,16 +113,18 @@ func (q *request) retry(fresh *cluster.View) *cluster.View {
 	settings := &view.Settings
 	allowed := max(view.Horizon()-p.doubt, q.router.agent.NextHorizon()+int64(settings.Pulse()+settings.FutureLimit()-settings.Reach()))
 	q.unsure, p.doubt = heldPoints{}, 0
-	for i, time := range held.Times {
+	for i, time := range held.times {
+		record := batch.First(held.records)
+		held.records = held.records[len(record):]
 		switch {
 		case fresh != nil && time > fresh.Newest():
 			q.refuseAhead(held.lines[i], time, fresh)
 		case fresh == nil && time > allowed+int64(max(0, q.viewTime())):
 			q.refuse(whyUnsure(view), held.lines[i:i+1])
 		case fresh == nil && time > allowed:
-			q.unsure.add(held.lines[i], held.Meter(i), time, held.ValuesOf(i))
+			q.unsure.add(held.lines[i], record)
 		default:
-			p.put(held.lines[i], held.Meter(i), time, held.ValuesOf(i))
+			p.addHeld(held.lines[i], record)
 		}
 	}
 	p.finish()

@@ -70,12 +70,12 @@ func (s *Store) askFormerGroups(w *write, questions map[timeline.GroupID][]int) 
 	deadline := sched.After(s.rt, askWait)
 	w.denials, w.known = map[int]int{}, map[int]bool{}
 	for _, group := range slices.Sorted(maps.Keys(questions)) {
-		var asked batch.Encoder
+		var asked []byte
 		places := questions[group]
 		for _, i := range places {
-			asked.Add(w.points.Partitions[i], w.points.Meter(i), w.points.Times[i], w.points.ValuesOf(i))
+			asked = batch.AppendRecord(asked, w.points.Partitions[i], w.points.Meter(i), w.points.Times[i], w.points.ValuesOf(i))
 		}
-		for n, stranger := range s.askGroup(group, asked.Bytes(), len(places), deadline) {
+		for n, stranger := range s.askGroup(group, asked, len(places), deadline) {
 			w.denials[places[n]] += int(stranger)
 			w.known[places[n]] = w.known[places[n]] || stranger == 0
 		}
@@ -161,5 +161,5 @@ func (s *Store) decodeAsMember(w *write) error {
 	if w.machine == nil || !w.machine.engine.KnowsMeters() {
 		return rpc.Errorf(rpc.Unavailable, "this store has no table of that group's meters")
 	}
-	return w.points.Decode(w.request.Body[anyMemberHead:], w.machine.fields)
+	return w.read(w.request.Body[anyMemberHead:])
 }

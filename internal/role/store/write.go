@@ -80,7 +80,7 @@ func (s *Store) await(w *write) error {
 }
 
 func (s *Store) decode(w *write) error {
-	r, segments, err := s.admit(w.request, false)
+	r, body, err := s.admit(w.request, false)
 	if err != nil {
 		return err
 	}
@@ -88,12 +88,44 @@ func (s *Store) decode(w *write) error {
 	if m == nil {
 		return &rpc.Error{Code: rpc.NotLeader}
 	}
-	if err := w.points.Decode(segments, m.fields); err != nil {
+	w.replica, w.machine = r, m
+	return w.read(body)
+}
+
+// read takes the write's points from the records of its call.
+func (w *write) read(body []byte) error {
+	records := received.Get().(*batch.Records)
+	defer received.Put(records)
+	if err := records.Read(body); err != nil {
 		return rpc.Errorf(rpc.Invalid, "the batch is malformed: %v", err)
 	}
-	// The entry's head takes the place of the end of the call's header.
-	w.replica, w.machine, w.entry = r, m, entry.PointsInPlace(w.request.Body[len(w.request.Body)-len(segments)-entry.HeadBytes:])
+	if records.Fields>>w.machine.fields != 0 {
+		return rpc.Errorf(rpc.Invalid, "a point has a field that the cluster lacks")
+	}
+	w.points.Reset(w.machine.fields)
+	w.points.AddRecords(records)
+	w.entry = entryOf(records, w.points)
 	return nil
+}
+
+var received = sync.Pool{New: func() any { return new(batch.Records) }}
+
+// entryOf returns the entry for some records, given their points. Only small parcels share a segment.
+func entryOf(records *batch.Records, points *batch.Points) []byte {
+	const smallParcel = 48
+	var segments batch.Encoder
+	for from, to := range records.Parcels() {
+		if to-from >= smallParcel {
+			segments.Bytes()
+		}
+		for i := from; i < to; i++ {
+			segments.Add(points.Partitions[i], points.Meter(i), points.Times[i], points.ValuesOf(i))
+		}
+		if to-from >= smallParcel {
+			segments.Bytes()
+		}
+	}
+	return entry.Points{Segments: segments.Bytes()}.Encode()
 }
 
 // conclude proposes a write, or answers it with an error.

@@ -20,7 +20,7 @@ var smallThresholds = []edit{
 	{"role/store/replays.go", "minReplayPoints = 16", "minReplayPoints = 1"},
 	{"role/store/gather.go", "maxGatheredBytes = 512 << 10", "maxGatheredBytes = 1 << 9"},
 	{"role/router/relay.go", "crowdedGroups = 64", "crowdedGroups = 2"},
-	{"role/router/parcel.go", "parcelLimit = 512 << 10", "parcelLimit = 1 << 10"},
+	{"role/router/parcel.go", "parcelLimit = 1 << 20", "parcelLimit = 1 << 10"},
 	{"role/router/rhythm.go", "busyCalls = 6", "busyCalls = 0"},
 	{"role/store/pace.go", "affordableCalls = 400", "affordableCalls = 2"},
 	{"data/batch/answer.go", "LeastCredit = 48 << 10", "LeastCredit = 16"},

@@ -167,10 +167,12 @@ func (c *Cluster) Learn(seen cluster.Sighting, _ time.Duration) error {
 
 // CallGroup implements router.Agent.
 func (c *Cluster) CallGroup(group timeline.GroupID, _ rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
-	var points batch.Points
-	if err := points.Decode(slices.Concat(body...), len(c.View().Settings.Fields)); err != nil {
+	var records batch.Records
+	if err := records.Read(slices.Concat(body...)); err != nil {
 		panic(err)
 	}
+	points := batch.Points{Fields: len(c.View().Settings.Fields)}
+	points.AddRecords(&records)
 	if c.Before != nil {
 		if err := c.Before(group, points.Len(), timeout); err != nil {
 			return nil, err

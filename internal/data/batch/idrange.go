@@ -1,0 +1,58 @@
+package batch
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+// An IDRange is a range of ids, in a form that an id can be held against in a few instructions. It leaves out the ids that
+// share their lead with one of its bounds.
+type IDRange struct{ start, end lead }
+
+// NewIDRange returns the IDRange of some keys.
+func NewIDRange(keys point.KeyRange) IDRange {
+	if keys.End == "" {
+		return IDRange{leadOfBound(keys.Start), lengthMasks[leadLen]}
+	}
+	return IDRange{leadOfBound(keys.Start), leadOfBound(keys.End)}
+}
+
+// A lead is an id's first leadLen bytes, filled up with zeros. If one is below another, so is its id.
+type lead struct{ a, b, c, d uint64 }
+
+const leadLen = 32
+
+func leadOfText(text *[leadLen]byte) lead {
+	return lead{binary.BigEndian.Uint64(text[:]), binary.BigEndian.Uint64(text[8:]), binary.BigEndian.Uint64(text[16:]), binary.BigEndian.Uint64(text[24:])}
+}
+
+func leadOfBound(id string) lead {
+	var text [leadLen]byte
+	copy(text[:], id)
+	return leadOfText(&text)
+}
+
+func (l lead) and(mask *lead) lead {
+	return lead{l.a & mask.a, l.b & mask.b, l.c & mask.c, l.d & mask.d}
+}
+
+// below returns 1 if l is below other, and otherwise 0.
+func (l lead) below(other lead) uint64 {
+	_, borrow := bits.Sub64(l.d, other.d, 0)
+	_, borrow = bits.Sub64(l.c, other.c, borrow)
+	_, borrow = bits.Sub64(l.b, other.b, borrow)
+	_, borrow = bits.Sub64(l.a, other.a, borrow)
+	return borrow
+}
+
+// lengthMasks has the bits that an id of each length has in its lead.
+var lengthMasks = func() (masks [leadLen + 1]lead) {
+	var text [leadLen]byte
+	for length := range text {
+		text[length] = 0xff
+		masks[length+1] = leadOfText(&text)
+	}
+	return masks
+}()

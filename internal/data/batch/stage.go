@@ -1,0 +1,117 @@
+package batch
+
+import (
+	"math"
+	"math/bits"
+	"unsafe"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+const (
+	// StageLen is the most records in a Stage.
+	StageLen = 256
+	// A Stage is also full with stageBytes, so that it stays in the processor's first cache.
+	stageBytes = 16 << 10
+	// blockLen is how many bytes are moved at once where a record or an id is no longer.
+	blockLen = 64
+)
+
+// A Room is where a record is written. Bytes after the record's end may be overwritten.
+type Room [MaxRecordLen + blockLen]byte
+
+// A Stage is the few records that a router places and sorts together.
+type Stage struct {
+	count  int
+	starts [StageLen + 1]uint16 // of each record, and then the end of the last
+	data   [stageBytes + len(Room{})]byte
+}
+
+// Len returns the number of records.
+func (s *Stage) Len() int { return s.count }
+
+// Full reports whether s must be Reset before it takes another record.
+func (s *Stage) Full() bool { return s.count >= StageLen || s.starts[s.count] >= stageBytes }
+
+// Reset empties s.
+func (s *Stage) Reset() { s.count = 0 }
+
+// At returns record i.
+func (s *Stage) At(i int) Record { return s.Bytes(i, i+1) }
+
+// Bytes returns the records from one place up to another, end to end.
+func (s *Stage) Bytes(from, to int) []byte { return s.data[s.starts[from]:s.starts[to]] }
+
+// Room returns where the next record goes. It becomes part of s with Commit.
+func (s *Stage) Room() *Room { return (*Room)(s.data[s.starts[s.count]:]) }
+
+// Commit adds the record of the given size that has been written in the Room.
+func (s *Stage) Commit(size int) {
+	s.starts[s.count+1] = s.starts[s.count] + uint16(size)
+	s.count++
+}
+
+// Add adds a valid point, which has values[n] for each n in fields.
+func (s *Stage) Add(meter []byte, time int64, fields uint64, values []point.Value) {
+	s.Commit(len(appendRecord(s.Room()[:0], meter, time, fields, values)))
+}
+
+// AddRecord adds a copy of a record.
+func (s *Stage) AddRecord(r Record) { s.Commit(copy(s.Room()[:], r)) }
+
+// AppendRecord appends record i to dst. It may overwrite the spare capacity of dst.
+func (s *Stage) AppendRecord(dst []byte, i int) []byte {
+	start, end := int(s.starts[i]), int(s.starts[i+1])
+	if end-start > blockLen || cap(dst)-len(dst) < blockLen {
+		return append(dst, s.data[start:end]...)
+	}
+	to, from := unsafe.Pointer(unsafe.SliceData(dst)), unsafe.Pointer(&s.data)
+	moveShort(to, len(dst), from, start)
+	moveShort(to, len(dst)+shortLen, from, start+shortLen)
+	return dst[:len(dst)+end-start]
+}
+
+// meterOf returns where record i has its id, and the id's length. At least blockLen bytes follow.
+func (s *Stage) meterOf(i int) (unsafe.Pointer, int) {
+	length := int(s.data[int(s.starts[i])+meterLenAt])
+	return unsafe.Add(unsafe.Pointer(&s.data), int(s.starts[i+1])-length), length
+}
+
+// LeadKeys sets keys to the point.LeadKey of what the ids from the first on have after depth bytes, which they must reach.
+// It returns the bits in which any two differ.
+func (s *Stage) LeadKeys(keys []uint64, first, depth int) (differing uint64) {
+	all := ^uint64(0)
+	for i := range keys {
+		id, length := s.meterOf(first + i)
+		rest := min(uint(length-depth), point.LeadBytes+1)
+		key := bits.ReverseBytes64(wordAt(id, depth))&leadMasks[rest] | uint64(rest)
+		keys[i], differing, all = key, differing|key, all&key
+	}
+	return differing &^ all
+}
+
+// leadMasks has, for each length, the bytes of a word that a point.LeadKey keeps.
+var leadMasks = func() (masks [point.LeadBytes + 2]uint64) {
+	for length := range masks {
+		masks[length] = ^(math.MaxUint64 >> (8 * min(length, point.LeadBytes)))
+	}
+	return masks
+}()
+
+// PlaceRun gives a partition to the records from the first on, for as long as they have its ids and are stamped from one time
+// up to another. It returns the place after the last of those, and their highest timestamp.
+func (s *Stage) PlaceRun(first int, partition uint32, ids *IDRange, from, until int64) (end int, newest int64) {
+	newest = math.MinInt64
+	for end = first; end < s.count; end++ {
+		head := Record((*[maskAt]byte)(unsafe.Add(unsafe.Pointer(&s.data), s.starts[end]))[:])
+		length, time := int(head[meterLenAt]), head.Time()
+		text := (*[leadLen]byte)(unsafe.Add(unsafe.Pointer(&s.data), int(s.starts[end+1])-length))
+		id := leadOfText(text).and(&lengthMasks[min(length, leadLen)])
+		if ids.start.below(id)&id.below(ids.end) == 0 || time < from || time >= until {
+			break
+		}
+		head.SetPartition(partition)
+		newest = max(newest, time)
+	}
+	return end, newest
+}
