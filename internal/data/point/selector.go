@@ -1,7 +1,9 @@
 package point
 
 import (
+	"iter"
 	"math"
+	"math/bits"
 	"slices"
 )
 
@@ -36,6 +38,9 @@ type Selector struct {
 	Meters   []string // sorted and distinct
 	Keys     KeyRange
 	From, To int64
+	// Fields is how many columns each piece must have. A field that was added after a row was stored is missing from that row.
+	// With 0, a piece has as many as its source.
+	Fields int
 	// Newest is a hint: a cursor may leave out any row but each meter's newest in the range.
 	Newest bool
 	// Skip is a hint: these fields will not be read. Their columns keep their length, but may hold anything.
@@ -69,7 +74,25 @@ func (s Selector) Overlaps(from, to int64) bool {
 }
 
 // FieldSet is some of the fields, by their index.
-type FieldSet uint16
+type FieldSet uint64
+
+// FieldSetSize is how many fields a FieldSet can hold.
+const FieldSetSize = 64
+
+// FirstFields returns the set of the fields below n.
+func FirstFields(n int) FieldSet { return 1<<uint(n) - 1 }
+
+// Len returns how many fields s has.
+func (s FieldSet) Len() int { return bits.OnesCount64(uint64(s)) }
+
+// All yields the fields of s in order.
+func (s FieldSet) All() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for rest := uint64(s); rest != 0 && yield(bits.TrailingZeros64(rest)); {
+			rest &= rest - 1
+		}
+	}
+}
 
 // AllFields holds every field that a point can have.
 const AllFields FieldSet = 1<<MaxFields - 1

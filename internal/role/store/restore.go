@@ -100,7 +100,7 @@ func (s *Store) withTail(image *backup.Image, files disk.FS, dir string) (saved 
 	engine.RaiseFloor(image.First.Sealed)
 	loader := tailLoader{engine: engine, values: make([]point.Value, len(settings.Fields))}
 	loader.points.Reset(len(settings.Fields))
-	if err = image.ScanTail(loader.add); err == nil {
+	if err = image.ScanTail(len(loader.values), loader.add); err == nil {
 		err = loader.apply()
 	}
 	if err != nil {

@@ -54,10 +54,10 @@ func (i *Image) Floor() int64 {
 	return floor
 }
 
-// ScanTail visits the points that a backup took from the open window, in order of meter.
-func (i *Image) ScanTail(visit func(*point.Series) error) error {
+// ScanTail visits the points that a backup took from the open window, in order of meter and with so many fields.
+func (i *Image) ScanTail(fields int, visit func(*point.Series) error) error {
 	if i.Backup == nil || i.Backup.Tail == nil {
 		return nil
 	}
-	return (&objstore.Labour{Store: i.source.Store}).ScanCopy(*i.Backup.Tail, visit)
+	return (&objstore.Labour{Store: i.source.Store}).ScanCopy(*i.Backup.Tail, fields, visit)
 }

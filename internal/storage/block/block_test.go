@@ -314,7 +314,8 @@ func FuzzRead(f *testing.F) {
 	rng := rand.New(rand.NewPCG(6, 6))
 	sound := encodeRows(f, randomRows(rng, 100, 40), rng)
 	r, _ := mustOpen(f, sound)
-	_, root, _ := parseTail(sound, int64(len(sound)))
+	end, _ := parseTail(sound, int64(len(sound)))
+	root := end.root
 	pages := []span{root, {root.end(), int64(len(sound)-trailerBytes) - root.end()}}
 	for parser := (pageParser{rest: r.root.payload}); len(parser.rest) > 0 && parser.advance(); {
 		pages = append(pages, r.root.child(parser.body))

@@ -20,6 +20,7 @@ type Compaction[T Piece] struct {
 	meter  []byte             // the last one that was moved; nil before the first Step
 	queue  []*compactInput[T] // those with rows of that meter left
 	part   T
+	summed Columns
 }
 
 type compactInput[T Piece] struct {
@@ -45,10 +46,10 @@ func newCompaction[T Piece](w *Writer[T], files []*Reader[T], keys point.KeyRang
 		if r.info.Rows == 0 {
 			continue
 		}
-		if r.info.Fields != w.info.Fields {
-			w.err = errors.New("the blocks to join differ in their fields")
+		if r.info.Fields > w.info.Fields {
+			w.err = errors.New("a block to join has more fields than the result")
 		}
-		all := point.Selector{Keys: keys, From: math.MinInt64, To: math.MaxInt64}
+		all := point.Selector{Keys: keys, From: math.MinInt64, To: math.MaxInt64, Fields: w.info.Fields}
 		c.inputs = append(c.inputs, compactInput[T]{scan: newScan(r, all)})
 	}
 	return c
@@ -83,7 +84,7 @@ func (c *Compaction[T]) Close() {
 // Compact writes one file of the meters in keys from one or more files. After the given number of rows it stops
 // at a new meter, and returns its id as rest.
 func Compact[T Piece](out io.Writer, files []*Reader[T], keys point.KeyRange, rows int64) (info Info, rest string, err error) {
-	w := NewWriter[T](out, files[0].info.Fields)
+	w := NewWriter[T](out, MostFields(files))
 	c := newCompaction(w, files, keys)
 	defer c.Close()
 	if _, err := c.Step(rows); err != nil {
@@ -95,6 +96,14 @@ func Compact[T Piece](out io.Writer, files []*Reader[T], keys point.KeyRange, ro
 	}
 	info, err = w.Close()
 	return info, rest, err
+}
+
+// MostFields returns how many fields the widest of the files has.
+func MostFields[T Piece](files []*Reader[T]) (fields int) {
+	for _, r := range files {
+		fields = max(fields, r.info.Fields)
+	}
+	return fields
 }
 
 func (in *compactInput[T]) advance() (err error) {
@@ -160,13 +169,13 @@ func (c *Compaction[T]) moveBefore(in *compactInput[T], rival int64) (err error)
 	w, f := c.writer, in.chunks.file
 	if len(in.times) == 0 {
 		if !f.hasTotals() && w.keepsTotals() {
-			if err := in.addUp(w.totals.of(in.chunk.partition, c.meter, c.meter)); err != nil {
+			if err := c.addUp(in); err != nil {
 				return err
 			}
 		}
 		// A long chunk would grow into a row of the same grain.
 		if rows := column.Rows(in.chunk.body); rows >= longChunk && f.info.To <= point.AlignDown(rival, w.shape.grain()) && w.wouldCut(in.chunk) {
-			w.copyChunk(in.chunk, rows, f.info.To)
+			w.copyChunk(in.chunk, rows, f.info)
 			return in.advance()
 		}
 		in.piece, err = in.decode(in.chunk)
@@ -191,10 +200,12 @@ func (c *Compaction[T]) moveBefore(in *compactInput[T], rival int64) (err error)
 	return in.advance()
 }
 
-func (in *compactInput[T]) addUp(cells *Sums) error {
-	if _, err := cells.addChunk(&in.codec, in.chunk, math.MinInt64, math.MaxInt64); err != nil {
+// addUp adds the chunk of an input that has no totals to those of the result.
+func (c *Compaction[T]) addUp(in *compactInput[T]) error {
+	if err := (columnsShape{}).read(&in.codec, &c.summed, in.chunk, &in.chunks.sel); err != nil {
 		return in.chunks.damaged(err)
 	}
+	c.writer.totals.addPoints(in.chunk.partition, c.meter, &c.summed.Points)
 	return nil
 }
 
@@ -205,10 +216,12 @@ func (w *Writer[T]) wouldCut(chunk *record) bool {
 		w.room(held.times, []int64{chunk.key.time}) == 0
 }
 
-// copyChunk adds an encoded chunk of a file whose rows all lie below end.
-func (w *Writer[T]) copyChunk(chunk *record, rows int, end int64) {
+// copyChunk adds an encoded chunk of another file.
+func (w *Writer[T]) copyChunk(chunk *record, rows int, from Info) {
 	w.cutChunk(header{meter: chunk.key.meter, partition: chunk.partition})
-	w.addRecord(0, *chunk)
-	w.count(rows, chunk.key.time, end-1)
+	copied := *chunk
+	copied.setFields(chunk.fieldsOf(from.Fields), w.info.Fields)
+	w.addRecord(0, copied)
+	w.count(rows, chunk.key.time, from.To-1)
 	w.last = chunk.key.time
 }

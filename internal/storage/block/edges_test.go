@@ -37,7 +37,7 @@ func TestThePartsOfBucketsAddUpInEveryReadAndBesideWholeOnes(t *testing.T) {
 		}
 	}
 	between := func(from, to int64) point.Cursor[point.Series] {
-		return stored(t, &sliceCursor[point.Series]{[]point.Series{series}}, plainVersion).Scan(point.Selector{From: from * bucket, To: to * bucket})
+		return stored(t, &sliceCursor[point.Series]{[]point.Series{series}}, wideVersion).Scan(point.Selector{From: from * bucket, To: to * bucket})
 	}
 	files := []*Reader[point.Summaries]{
 		stored(t, Summarize(between(0, 100), bucket), plainVersion), stored(t, SummarizeParts(between(100, buckets), bucket), partedVersion),

@@ -20,6 +20,8 @@ const (
 	// Version 1 has no totals and no packed chunks, and is read as it is. Only a file with parts of buckets needs version 4.
 	// Version 3 differs from that only in that no Rest is cut into pieces.
 	plainVersion, partedVersion = 2, 4
+	// From version 5 on, a chunk or a cell of totals may lack some of the file's fields.
+	wideVersion = 5
 
 	checksumBytes = 4
 	// trailerBytes is the footer's length, the version and the magic.
@@ -93,28 +95,37 @@ func appendTrailer(dst []byte, footerBytes int, version uint16) []byte {
 	return append(binary.LittleEndian.AppendUint16(dst, version), magic...)
 }
 
-// parseTail reads the footer from the last bytes of a file, and returns where the root index page lies.
-func parseTail(tail []byte, fileSize int64) (f footer, root span, err error) {
-	end := len(tail) - trailerBytes
-	if end < 0 || !bytes.HasSuffix(tail, []byte(magic)) {
-		return f, root, errors.New("it does not end as a block does")
+// tail is what the last bytes of a file say.
+type tail struct {
+	footer
+	version uint16
+	root    span
+}
+
+// parseTail reads the last bytes of a file.
+func parseTail(last []byte, fileSize int64) (t tail, err error) {
+	end := len(last) - trailerBytes
+	if end < 0 || !bytes.HasSuffix(last, []byte(magic)) {
+		return t, errors.New("it does not end as a block does")
 	}
-	if found := binary.LittleEndian.Uint16(tail[end+2:]); found < 1 || found > partedVersion {
-		return f, root, fmt.Errorf("it has format version %d, and this program reads versions 1 to %d", found, partedVersion)
+	t.version = binary.LittleEndian.Uint16(last[end+2:])
+	if t.version < 1 || t.version > wideVersion {
+		return t, fmt.Errorf("it has format version %d, and this program reads versions 1 to %d", t.version, wideVersion)
 	}
-	start := end - int(binary.LittleEndian.Uint16(tail[end:]))
+	start := end - int(binary.LittleEndian.Uint16(last[end:]))
 	if start < 0 {
-		return f, root, errMalformed
+		return t, errMalformed
 	}
-	offset := fileSize - int64(len(tail)-start)
-	payload, err := checkedPayload(tail[start:end], offset)
+	offset := fileSize - int64(len(last)-start)
+	payload, err := checkedPayload(last[start:end], offset)
 	if err != nil {
-		return f, root, err
+		return t, err
 	}
-	// The footer of version 1 ends before the totals.
-	_, err = binary.Decode(slices.Concat(payload, make([]byte, 16)), binary.LittleEndian, &f)
-	if err != nil || int64(f.RootSize) > int64(start) || f.Fields > column.MaxColumns || f.Levels > maxLevels {
-		return f, root, errMalformed
+	// The footers of earlier versions end sooner.
+	_, err = binary.Decode(slices.Concat(payload, make([]byte, binary.Size(t.footer))), binary.LittleEndian, &t.footer)
+	if err != nil || int64(t.RootSize) > int64(start) || t.Fields > column.MaxColumns || t.Levels > maxLevels {
+		return t, errMalformed
 	}
-	return f, span{offset - int64(f.RootSize), int64(f.RootSize)}, nil
+	t.root = span{offset - int64(t.RootSize), int64(t.RootSize)}
+	return t, nil
 }

@@ -63,7 +63,10 @@ func newHeap(into *Sums, from, to int64) *heap {
 }
 
 // add takes a chunk's points in [from, to), now or by the next flush, and returns how many rows it decoded.
-func (h *heap) add(c *column.Codec, chunk *record) (int, error) {
+func (h *heap) add(c *column.Codec, chunk *record, own point.FieldSet) (int, error) {
+	if point.FirstFields(len(h.columns))&^own != 0 {
+		return h.into.addChunk(c, chunk, own, h.from, h.to)
+	}
 	if len(h.times) >= heapRows {
 		h.flush()
 	}
@@ -75,7 +78,7 @@ func (h *heap) add(c *column.Codec, chunk *record) (int, error) {
 	if rows := column.Rows(chunk.body); rows <= shortRows && h.take(c, chunk) {
 		return rows, nil
 	}
-	return h.into.addChunk(c, chunk, h.from, h.to)
+	return h.into.addChunk(c, chunk, own, h.from, h.to)
 }
 
 // take reports false, and keeps nothing of the chunk, if a field does not fit.

@@ -11,43 +11,43 @@ import (
 // Newest stands in for Merge where only each meter's newest row is wanted, and yields just that. The cursors may overlap in
 // time. A file's chunks are not decoded if it ends before a row that has been found. If the cursors hold only the listed
 // meters, such a file is not even read. Closing the result closes the cursors.
-func Newest[T Piece](listed []string, cursors ...point.Cursor[T]) point.Cursor[T] {
-	n := &newest[T]{shape: shapeOf[T](), heads: make([]lazyHead[T], len(cursors)), listed: listed, byList: len(listed) > 0}
+func Newest(listed []string, cursors ...point.Cursor[point.Series]) point.Cursor[point.Series] {
+	n := &newest{heads: make([]lazyHead, len(cursors)), listed: listed, byList: len(listed) > 0}
 	for i, cursor := range cursors {
-		n.heads[i] = lazyHead[T]{cursor: cursor, last: math.MaxInt64}
-		if file, ok := cursor.(*scan[T]); ok {
+		n.heads[i] = lazyHead{cursor: cursor, last: math.MaxInt64}
+		if file, ok := cursor.(*scan[point.Series]); ok {
 			n.heads[i].file, n.heads[i].last = file, min(file.chunks.file.info.To, file.chunks.sel.To)-1
 		}
 	}
-	slices.SortStableFunc(n.heads, func(a, b lazyHead[T]) int { return cmp.Compare(b.last, a.last) })
+	slices.SortStableFunc(n.heads, func(a, b lazyHead) int { return cmp.Compare(b.last, a.last) })
 	return n
 }
 
-type newest[T Piece] struct {
-	shape  shape[T]
-	heads  []lazyHead[T] // those that may have the latest rows first
+type newest struct {
+	shape  seriesShape
+	heads  []lazyHead // those that may have the latest rows first
 	byList bool
 	listed []string // those that are left
 	meter  []byte
 	// row is the meter's newest so far, if found is set, and time is its time.
-	row   T
+	row   point.Series
 	found bool
 	time  int64
 	err   error
 }
 
 // lazyHead is a cursor's next piece or, if it scans a file, the chunk that holds it.
-type lazyHead[T Piece] struct {
-	cursor point.Cursor[T]
-	file   *scan[T]
+type lazyHead struct {
+	cursor point.Cursor[point.Series]
+	file   *scan[point.Series]
 	last   int64 // no row is later
 	begun  bool
 	meter  []byte // nil at the end
-	piece  *T
+	piece  *point.Series
 	chunk  *record
 }
 
-func (h *lazyHead[T]) advance(shape shape[T]) (err error) {
+func (h *lazyHead) advance(shape seriesShape) (err error) {
 	h.meter, h.begun = nil, true
 	if h.file != nil {
 		h.chunk, err = h.file.chunks.next()
@@ -64,7 +64,7 @@ func (h *lazyHead[T]) advance(shape shape[T]) (err error) {
 }
 
 // Next implements point.Cursor.
-func (n *newest[T]) Next() (*T, error) {
+func (n *newest) Next() (*point.Series, error) {
 	for n.err == nil && n.nextMeter() {
 		n.found = false
 		for i := 0; i < len(n.heads) && n.err == nil; i++ {
@@ -81,10 +81,10 @@ func (n *newest[T]) Next() (*T, error) {
 	return nil, n.err
 }
 
-func (n *newest[T]) mayImprove(h *lazyHead[T]) bool { return !n.found || h.last > n.time }
+func (n *newest) mayImprove(h *lazyHead) bool { return !n.found || h.last > n.time }
 
 // passMeter moves the head beyond the meter, and takes its last row if that is newer.
-func (n *newest[T]) passMeter(h *lazyHead[T]) (err error) {
+func (n *newest) passMeter(h *lazyHead) (err error) {
 	for err == nil && (!h.begun || h.meter != nil && string(h.meter) < string(n.meter)) {
 		err = h.advance(n.shape)
 	}
@@ -99,7 +99,7 @@ func (n *newest[T]) passMeter(h *lazyHead[T]) (err error) {
 	return err
 }
 
-func (n *newest[T]) take(h *lazyHead[T]) (err error) {
+func (n *newest) take(h *lazyHead) (err error) {
 	if h.file != nil {
 		h.piece, err = h.file.decode(h.chunk)
 	}
@@ -108,7 +108,7 @@ func (n *newest[T]) take(h *lazyHead[T]) (err error) {
 	}
 	header := n.shape.header(h.piece)
 	if last := len(header.times) - 1; !n.found || header.times[last] > n.time {
-		n.shape.reset(&n.row, n.meter, header.partition, header.fields)
+		n.shape.reset(&n.row, n.meter, header.partition, len(h.piece.Values))
 		n.shape.extend(&n.row, h.piece, last, last+1)
 		n.found, n.time = true, header.times[last]
 	}
@@ -116,7 +116,7 @@ func (n *newest[T]) take(h *lazyHead[T]) (err error) {
 }
 
 // nextMeter moves on to the next listed meter, or to the least that any head has, and reports whether there is one.
-func (n *newest[T]) nextMeter() bool {
+func (n *newest) nextMeter() bool {
 	if n.byList {
 		if len(n.listed) == 0 {
 			return false
@@ -139,7 +139,7 @@ func (n *newest[T]) nextMeter() bool {
 }
 
 // Close implements point.Cursor.
-func (n *newest[T]) Close() {
+func (n *newest) Close() {
 	for i := range n.heads {
 		n.heads[i].cursor.Close()
 	}

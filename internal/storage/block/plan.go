@@ -146,7 +146,7 @@ func (p *SumPlan) AddStretch(keys point.KeyRange, into *Sums) error {
 			return into.Spent(rows)
 		}
 		if !p.covers(chunk.partition) {
-			n, err := heap.add(&s.codec, chunk)
+			n, err := heap.add(&s.codec.Codec, chunk, chunk.fieldsOf(p.file.info.Fields))
 			if err != nil {
 				return s.chunks.damaged(err)
 			}

@@ -13,17 +13,20 @@ import (
 // use. Damage is reported as a *disk.CorruptError, and a failed read as the source's own error.
 type Reader[T Piece] struct{ file }
 
-// file is the part of a Reader that is the same for both kinds of piece.
+// file is the part of a Reader that is the same for all kinds of piece.
 type file struct {
 	source io.ReaderAt
 	name   string
 	info   Info
-	root   *indexPage
-	levels int
-	totals span // of their list; empty if the file keeps none
-	cache  *Cache
-	id     uint64
-	ahead  ReadAhead
+	// columns is how many the file has, which is more than info.Fields in a Reader from Narrowed.
+	columns int
+	version uint16
+	root    *indexPage
+	levels  int
+	totals  span // of their list; empty if the file keeps none
+	cache   *Cache
+	id      uint64
+	ahead   ReadAhead
 }
 
 // Open reads the end of a file of the given size, in one read. The name is for errors.
@@ -34,19 +37,20 @@ func Open[T Piece](source io.ReaderAt, size int64, name string, cache *Cache) (*
 	if err := r.read(tail, start); err != nil {
 		return nil, err
 	}
-	f, root, err := parseTail(tail, size)
+	f, err := parseTail(tail, size)
 	if err != nil {
 		return nil, r.damaged(size, err)
 	}
 	if f.Kind != shapeOf[T]().kind() {
 		return nil, r.damaged(size, errors.New("it holds another kind of row"))
 	}
+	root := f.root
 	r.root, err = parseIndexPage(slices.Clone(tail[root.offset-start:][:root.size]), root.offset)
 	if err != nil {
 		return nil, r.damaged(root.offset, err)
 	}
 	r.info, r.levels = Info{size, int(f.Fields), f.Rows, f.From, f.To}, int(f.Levels)
-	r.totals = span{f.TotalsAt, f.TotalsSize}
+	r.totals, r.columns, r.version = span{f.TotalsAt, f.TotalsSize}, int(f.Fields), f.version
 	return r, nil
 }
 
@@ -61,6 +65,13 @@ func (r *Reader[T]) WithReadAhead(ahead ReadAhead) *Reader[T] {
 	tuned := *r
 	tuned.ahead = ahead
 	return &tuned
+}
+
+// Narrowed returns a Reader to which the file has only so many of its fields.
+func (r *Reader[T]) Narrowed(fields int) *Reader[T] {
+	narrowed := *r
+	narrowed.info.Fields = min(fields, r.info.Fields)
+	return &narrowed
 }
 
 // Scan returns the selected rows. It reads nothing until the first call of Next.

@@ -14,13 +14,28 @@ import (
 type record struct {
 	key       key // of the first row
 	partition uint32
-	body      []byte
+	// absent is the fields for which a chunk has no column. It is empty if the chunk has all the file's, and otherwise includes
+	// those beyond them.
+	absent point.FieldSet
+	body   []byte
+}
+
+// fieldsOf returns the fields that a chunk has, in a file of so many.
+func (r *record) fieldsOf(fields int) point.FieldSet { return point.FirstFields(fields) &^ r.absent }
+
+// setFields undoes fieldsOf.
+func (r *record) setFields(own point.FieldSet, fields int) {
+	r.absent = ^own
+	if own == point.FirstFields(fields) {
+		r.absent = 0
+	}
 }
 
 // The first byte of a record.
 const (
-	suffixMask   = 0x0f // how many bytes of the id differ from the last id, if idRespelt is clear
-	idRespelt    = 0x10 // the id's length changes or its suffix is long, so both lengths follow
+	suffixMask   = 0x0f          // how many bytes of the id differ from the last id, if idRespelt is clear
+	idRespelt    = 0x10          // the id's length changes or its suffix is long, so both lengths follow
+	newFields    = idRespelt | 1 // the chunk's fields follow the id
 	newPartition = 0x20
 	timeShift    = 6 // the top two bits pick the unit of the step in time, or 0 for no step
 )
@@ -32,22 +47,27 @@ type pageBuilder struct {
 	bytes       []byte
 	first, last key
 	partition   uint32
+	absent      point.FieldSet
 }
 
 func (p *pageBuilder) add(r record) {
 	if len(p.bytes) == 0 {
 		p.first.set(r.key)
 		p.last.set(key{})
-		p.partition = 0
+		p.partition, p.absent = 0, 0
 	}
 	meter, shared := r.key.meter, point.SharedPrefix(r.key.meter, p.last.meter)
 	out, at, suffix := p.bytes, len(p.bytes), len(meter)-shared
-	if len(meter) == len(p.last.meter) && suffix <= suffixMask {
+	if len(meter) == len(p.last.meter) && suffix <= suffixMask && r.absent == p.absent {
 		out = append(out, byte(suffix))
 	} else {
 		out = append(out, idRespelt, byte(shared), byte(suffix))
 	}
 	out = append(out, meter[shared:]...)
+	if r.absent != p.absent {
+		out[at] |= newFields
+		out = binary.AppendUvarint(out, uint64(-r.absent))
+	}
 	if r.partition != p.partition {
 		out[at] |= newPartition
 		out = binary.AppendVarint(out, int64(int32(r.partition-p.partition)))
@@ -64,7 +84,7 @@ func (p *pageBuilder) add(r record) {
 	}
 	p.bytes = append(binary.AppendUvarint(out, uint64(len(r.body))), r.body...)
 	p.last.set(r.key)
-	p.partition = r.partition
+	p.partition, p.absent = r.partition, r.absent
 }
 
 // pageParser walks the records of one page. The id of the current record is overwritten by the next.
@@ -117,6 +137,13 @@ func (p *pageParser) advanceByBytes() bool {
 		return false
 	}
 	p.key.meter, p.shared, in = append(p.id[:shared], in[:suffix]...), shared, in[suffix:]
+	if flags&newFields == newFields {
+		negated, size := binary.Uvarint(in)
+		if size <= 0 {
+			return false
+		}
+		p.absent, in = -point.FieldSet(negated), in[size:]
+	}
 	if flags&newPartition != 0 {
 		step, size := binary.Varint(in)
 		if size <= 0 {

@@ -4,26 +4,32 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"io"
+	"math/bits"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/storage/column"
 	"github.com/veltra-grid/wattshed/internal/storage/sift"
 )
 
-// Remains passes on, in order, the chunks of every sound data page of a file, until visit fails. It needs neither the index nor the
-// footer, so the caller says how many fields the file has.
-func Remains[T Piece](source io.ReaderAt, size int64, fields int, visit func(piece *T) error) error {
-	var codec column.Codec
-	var piece T
-	shape, all := shapeOf[T](), &point.Selector{}
+// Remains passes on, in order, the chunks of every sound data page of a file of points, until visit fails. It needs neither the index
+// nor the footer. A piece has columns as far as its chunk's last field, and at least the given number.
+func Remains(source io.ReaderAt, size int64, fields int, visit func(piece *point.Series) error) error {
+	var codec decoder
+	var piece point.Series
 	return sift.Pages(source, size, maxPageBytes, matchPage, func(page []byte, offset int64) error {
 		payload := page[:len(page)-checksumBytes]
 		if isIndex(payload, offset) {
 			return nil
 		}
 		for parser := (&pageParser{rest: payload}); len(parser.rest) > 0 && parser.advance(); {
-			shape.reset(&piece, parser.key.meter, parser.partition, fields)
-			if shape.decode(&codec, &piece, parser.body, parser.key.time, all) != nil {
+			columns, err := codec.CountColumns(parser.body)
+			codec.fields = columns
+			if own := ^parser.absent; parser.absent != 0 {
+				codec.fields = bits.Len64(uint64(own))
+				if columns > own.Len() {
+					codec.fields = point.FieldSetSize + columns - own.Len()
+				}
+			}
+			if err != nil || (seriesShape{}).read(&codec, &piece, &parser.record, &point.Selector{Fields: max(fields, codec.fields)}) != nil {
 				continue
 			}
 			if err := visit(&piece); err != nil {
@@ -49,7 +55,7 @@ func matchPage(data []byte, offset int64) int {
 // pageEnds returns the sizes at which data is whole records followed by their checksum.
 func pageEnds(data []byte, offset int64) (ends []int) {
 	// A page's first record spells out its id, and shares no byte with an earlier one.
-	if len(data) < 2 || data[0]&(idRespelt|suffixMask) != idRespelt || data[1] != 0 {
+	if len(data) < 2 || data[0]&(idRespelt|suffixMask)|1 != newFields || data[1] != 0 {
 		return nil
 	}
 	parser, sum := &pageParser{rest: data}, checksum(nil, offset)

@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/storage/column"
 )
 
 // scan is a Reader's cursor. Its buffers go back to a pool when it is closed.
@@ -17,19 +16,29 @@ type scan[T Piece] struct {
 
 type scanState[T Piece] struct {
 	chunks           chunkScan
-	codec            column.Codec
+	codec            decoder
 	decoded, trimmed T
 }
 
-// scanPools is indexed by kind.
-var scanPools [3]sync.Pool
+var seriesScans, columnsScans, summariesScans sync.Pool
+
+func scanPool[T Piece]() *sync.Pool {
+	switch any((*T)(nil)).(type) {
+	case *point.Series:
+		return &seriesScans
+	case *Columns:
+		return &columnsScans
+	}
+	return &summariesScans
+}
 
 func newScan[T Piece](r *Reader[T], sel point.Selector) *scan[T] {
 	s := &scan[T]{shape: shapeOf[T]()}
-	s.scanState, _ = scanPools[s.shape.kind()].Get().(*scanState[T])
+	s.scanState, _ = scanPool[T]().Get().(*scanState[T])
 	if s.scanState == nil {
 		s.scanState = &scanState[T]{}
 	}
+	s.codec.fields, s.codec.hidden = r.info.Fields, r.columns > r.info.Fields
 	s.chunks.start(&r.file, sel, r.ahead)
 	return s
 }
@@ -59,9 +68,11 @@ func (s *scan[T]) Next() (*T, error) {
 }
 
 func (s *scan[T]) milestone(chunk *record) *T {
-	s.shape.reset(&s.decoded, chunk.key.meter, chunk.partition, s.chunks.file.info.Fields)
+	s.shape.reset(&s.decoded, chunk.key.meter, chunk.partition, s.codec.width(&s.chunks.sel))
 	switch piece := any(&s.decoded).(type) {
 	case *point.Series:
+		piece.Times = append(piece.Times, point.Milestone)
+	case *Columns:
 		piece.Times = append(piece.Times, point.Milestone)
 	case *point.Summaries:
 		piece.Times = append(piece.Times, point.Milestone)
@@ -71,9 +82,8 @@ func (s *scan[T]) milestone(chunk *record) *T {
 
 // decode returns the chunk's rows that lie in the selected time, or nil if it has none.
 func (s *scan[T]) decode(chunk *record) (*T, error) {
-	f, sel := s.chunks.file, &s.chunks.sel
-	s.shape.reset(&s.decoded, chunk.key.meter, chunk.partition, f.info.Fields)
-	if err := s.shape.decode(&s.codec, &s.decoded, chunk.body, chunk.key.time, sel); err != nil {
+	sel := &s.chunks.sel
+	if err := s.shape.read(&s.codec, &s.decoded, chunk, sel); err != nil {
 		return nil, s.chunks.damaged(err)
 	}
 	times := s.shape.header(&s.decoded).times
@@ -96,7 +106,7 @@ func (s *scan[T]) Close() {
 		s.chunks.parser.reset(nil)
 		s.chunks.file, s.chunks.pages.walk.search.held, s.chunks.pages.walk.search.leaf = nil, nil, nil
 		s.chunks.pages.walk.search.parser.reset(nil)
-		scanPools[s.shape.kind()].Put(s.scanState)
+		scanPool[T]().Put(s.scanState)
 		s.scanState = nil
 	}
 }

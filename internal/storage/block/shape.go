@@ -1,15 +1,16 @@
 package block
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
 )
 
-// Piece is what a file holds and a cursor yields: raw points or summaries.
+// Piece is what a file holds and a cursor yields: raw points in either form, or summaries.
 type Piece interface {
-	point.Series | point.Summaries
+	point.Series | Columns | point.Summaries
 }
 
 // header is the part of a piece that places it.
@@ -17,12 +18,11 @@ type header struct {
 	meter     []byte
 	partition uint32
 	times     []int64
-	fields    int
 }
 
 func (h header) first() key { return key{h.meter, h.times[0]} }
 
-// shape is all that differs between the two kinds of piece.
+// shape is all that differs between the kinds of piece.
 type shape[T Piece] interface {
 	kind() uint8
 	pageBytes() int
@@ -33,91 +33,53 @@ type shape[T Piece] interface {
 	// versionOf returns the oldest version of the format that has such a chunk.
 	versionOf(chunk record) uint16
 	header(piece *T) header
+	// fits reports whether the piece can go into a file of so many fields.
+	fits(piece *T, fields int) bool
 	// reset empties the piece and names it, keeping its memory.
 	reset(piece *T, meter []byte, partition uint32, fields int)
 	// view makes dst share the rows of src from index from up to to.
 	view(dst, src *T, from, to int)
 	extend(dst, src *T, from, to int)
-	encode(c *column.Codec, dst []byte, piece *T) []byte
-	// decode may leave out what the selector's hints allow.
-	decode(c *column.Codec, piece *T, chunk []byte, firstTime int64, sel *point.Selector) error
+	// write appends the chunk of a piece, which it may change. For points it also returns the columns that the chunk has.
+	write(e *encoder, dst []byte, piece *T) ([]byte, *column.Points)
+	// read makes the piece hold a chunk's rows. It may leave out what the selector's hints allow.
+	read(d *decoder, piece *T, chunk *record, sel *point.Selector) error
 }
 
 func shapeOf[T Piece]() shape[T] {
 	if s, ok := any(seriesShape{}).(shape[T]); ok {
 		return s
 	}
+	if s, ok := any(columnsShape{}).(shape[T]); ok {
+		return s
+	}
 	return any(summariesShape{}).(shape[T])
 }
 
-type seriesShape struct{}
-
-func (seriesShape) kind() uint8 { return 1 }
-
-// Raw points are read from local disks, where a small page makes one meter's read cheap.
-func (seriesShape) pageBytes() int { return 4 << 10 }
-
-func (seriesShape) grain() int64 { return int64(time.Hour) }
-
-func (seriesShape) leads(int64) bool { return false }
-
-func (seriesShape) versionOf(record) uint16 { return plainVersion }
-
-func (seriesShape) header(s *point.Series) header {
-	return header{s.Meter, s.Partition, s.Times, len(s.Values)}
+// encoder is the memory for writing chunks.
+type encoder struct {
+	column.Codec
+	points column.Points
 }
 
-func (seriesShape) reset(s *point.Series, meter []byte, partition uint32, fields int) {
-	s.Meter, s.Partition, s.Times = append(s.Meter[:0], meter...), partition, s.Times[:0]
-	s.Values = column.Resized(s.Values, fields)
-	for f := range s.Values {
-		s.Values[f] = s.Values[f][:0]
-	}
+// decoder is the memory for reading the chunks of one file.
+type decoder struct {
+	column.Codec
+	// fields is how many of the file's columns may be read, and hidden is set if more follow them.
+	fields int
+	hidden bool
+	values []point.Value
 }
 
-func (seriesShape) view(dst, src *point.Series, from, to int) {
-	dst.Meter, dst.Partition, dst.Times = src.Meter, src.Partition, src.Times[from:to]
-	dst.Values = column.Resized(dst.Values, len(src.Values))
-	for f, values := range src.Values {
-		dst.Values[f] = values[from:to]
-	}
-}
+// width returns how many columns the selector's pieces have.
+func (d *decoder) width(sel *point.Selector) int { return cmp.Or(sel.Fields, d.fields) }
 
-func (seriesShape) extend(dst, src *point.Series, from, to int) {
-	dst.Times = append(dst.Times, src.Times[from:to]...)
-	for f, values := range src.Values {
-		dst.Values[f] = append(dst.Values[f], values[from:to]...)
+// end fails unless what was read of a chunk made sense. If that was all its fields, nothing may be left over.
+func (d *decoder) end(readAll bool) error {
+	if readAll && !d.hidden {
+		return d.Verdict()
 	}
-}
-
-func (seriesShape) encode(c *column.Codec, dst []byte, s *point.Series) []byte {
-	return c.AppendSeries(dst, s)
-}
-
-func (seriesShape) decode(c *column.Codec, s *point.Series, chunk []byte, firstTime int64, sel *point.Selector) error {
-	if !sel.Newest {
-		return c.DecodeSeries(s, chunk, firstTime, sel.Skip)
-	}
-	rows, gap := c.BeginEven(chunk)
-	row, newest := rows-1, firstTime+gap*int64(rows-1)
-	if gap == 0 || newest < firstTime || newest >= sel.To {
-		s.Times = c.Begin(s.Times, chunk, firstTime)
-		for row > 0 && s.Times[row] >= sel.To {
-			row--
-		}
-		newest = s.Times[row]
-	}
-	s.Times = append(s.Times[:0], newest)
-	wanted := column.WantedFields(len(s.Values), sel.Skip)
-	for f := range s.Values {
-		s.Values[f] = column.Resized(s.Values[f], 1)
-		if !sel.Skip.Has(f) {
-			s.Values[f][0] = c.ReadOne(row)
-		} else if f < wanted {
-			c.SkipField()
-		}
-	}
-	return c.Err()
+	return d.Err()
 }
 
 type summariesShape struct{}
@@ -131,7 +93,30 @@ func (summariesShape) pageBytes() int { return 32 << 10 }
 func (summariesShape) grain() int64 { return int64(24 * time.Hour) }
 
 func (summariesShape) header(s *point.Summaries) header {
-	return header{s.Meter, 0, s.Times, len(s.Fields)}
+	return header{s.Meter, 0, s.Times}
+}
+
+func (summariesShape) fits(s *point.Summaries, fields int) bool { return len(s.Fields) == fields }
+
+//nolint:unparam // It implements shape.
+func (shape summariesShape) write(e *encoder, dst []byte, s *point.Summaries) ([]byte, *column.Points) {
+	return shape.encode(&e.Codec, dst, s), nil
+}
+
+// read relies on a chunk of summaries lacking only the last fields, which were added after it was written.
+func (shape summariesShape) read(d *decoder, s *point.Summaries, chunk *record, sel *point.Selector) error {
+	own := chunk.fieldsOf(d.fields).Len()
+	shape.reset(s, chunk.key.meter, 0, own)
+	if err := shape.decode(&d.Codec, s, chunk.body, chunk.key.time, sel); err != nil {
+		return err
+	}
+	s.Fields = column.Resized(s.Fields, d.width(sel))
+	for i, none := own, noValues[:len(s.Times)]; i < len(s.Fields); i++ {
+		f := &s.Fields[i]
+		f.Counts, f.Min, f.Max, f.Sum = column.Resized(f.Counts, len(none)), append(f.Min[:0], none...), append(f.Max[:0], none...), append(f.Sum[:0], none...)
+		clear(f.Counts)
+	}
+	return nil
 }
 
 func (summariesShape) reset(s *point.Summaries, meter []byte, _ uint32, fields int) {

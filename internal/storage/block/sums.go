@@ -93,6 +93,10 @@ func (s *Sums) addValues(field int, values []point.Value) {
 }
 
 func (s *Sums) addScaled(field int, scaled column.Scaled) {
+	if scaled.Scale == column.AsValues {
+		s.addValues(field, scaled.Values())
+		return
+	}
 	for i := 0; i < len(s.runs) && len(scaled.Integers) > 0; i++ {
 		r := &s.runs[i]
 		r.step.Fields[field].addIntegers(scaled.Integers[r.from:r.to], scaled.Scale)
@@ -101,23 +105,14 @@ func (s *Sums) addScaled(field int, scaled column.Scaled) {
 
 // AddSeries adds the points of a piece, and calls Spent.
 func (s *Sums) AddSeries(piece *point.Series) error {
-	s.addEncoded(piece, nil)
+	s.count(piece.Times, 0, len(piece.Times))
+	for f := range (s.wanted() & point.FirstFields(len(piece.Values))).All() {
+		s.addValues(f, piece.Values[f])
+	}
 	return s.Spent(len(piece.Times))
 }
 
-// addEncoded adds a piece, by its packed columns if it has them.
-func (s *Sums) addEncoded(piece *point.Series, packed []column.Scaled) {
-	s.count(piece.Times, 0, len(piece.Times))
-	for f := range s.fields {
-		switch {
-		case s.skip.Has(f):
-		case len(packed) > 0:
-			s.addScaled(f, packed[f])
-		default:
-			s.addValues(f, piece.Values[f])
-		}
-	}
-}
+func (s *Sums) wanted() point.FieldSet { return point.FirstFields(s.fields) &^ s.skip }
 
 // countEven is count for so many rows that lie one gap apart from a first time on, of which it takes those in [from, to).
 func (s *Sums) countEven(first, gap int64, rows int, from, to int64) {
@@ -169,12 +164,12 @@ func (s *Sums) countChunk(c *column.Codec, chunk *record, from, to int64) int {
 }
 
 // addChunk adds a chunk's points in [from, to), and returns how many rows it decoded.
-func (s *Sums) addChunk(c *column.Codec, chunk *record, from, to int64) (int, error) {
+func (s *Sums) addChunk(c *column.Codec, chunk *record, own point.FieldSet, from, to int64) (int, error) {
 	rows := s.countChunk(c, chunk, from, to)
 	if len(s.runs) == 0 {
 		return rows, c.Err()
 	}
-	for f := range column.WantedFields(s.fields, s.skip) {
+	for f := range (own & point.FirstFields(column.WantedFields(s.fields, s.skip|^own))).All() {
 		if s.skip.Has(f) {
 			c.SkipField()
 		} else if scaled, values := c.ReadScaled(); values != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
+	"github.com/veltra-grid/wattshed/internal/storage/column"
 )
 
 // A file of points keeps the totals of each partition's cells of time, so that a sum over many meters need not read them.
@@ -44,7 +45,9 @@ type partition struct {
 
 // totalsBuilder gathers the totals of a file that is being written.
 type totalsBuilder struct {
-	fields     int
+	// A cell has room only for the fields that the file's points have. slots gives each of those its place in a cell.
+	fields     point.FieldSet
+	slots      [point.FieldSetSize]uint8
 	partitions map[uint32]*partitionCells
 	current    *partitionCells
 	settled    int // the cells of all but the current partition
@@ -56,8 +59,8 @@ type partitionCells struct {
 	cells       *Sums
 }
 
-func newTotalsBuilder(fields int) *totalsBuilder {
-	return &totalsBuilder{fields: fields, partitions: map[uint32]*partitionCells{}}
+func newTotalsBuilder() *totalsBuilder {
+	return &totalsBuilder{partitions: map[uint32]*partitionCells{}}
 }
 
 // of returns the cells of a partition, and notes that it has meters from first to last.
@@ -65,7 +68,7 @@ func (b *totalsBuilder) of(id uint32, first, last []byte) *Sums {
 	if b.current == nil || b.current.id != id {
 		b.settled = b.cells()
 		if b.partitions[id] == nil {
-			b.partitions[id] = &partitionCells{id: id, first: slices.Clone(first), cells: NewSums(b.fields, 0, cellAt, nil)}
+			b.partitions[id] = &partitionCells{id: id, first: slices.Clone(first), cells: NewSums(b.fields.Len(), 0, cellAt, nil)}
 		}
 		b.current = b.partitions[id]
 		b.settled -= b.current.cells.Len()
@@ -80,6 +83,35 @@ func (b *totalsBuilder) of(id uint32, first, last []byte) *Sums {
 	return p.cells
 }
 
+// slot returns the place of a field in every cell, and makes room for it if it is new.
+func (b *totalsBuilder) slot(field int) int {
+	if !b.fields.Has(field) {
+		b.addSlot(field)
+	}
+	return int(b.slots[field])
+}
+
+func (b *totalsBuilder) addSlot(field int) {
+	b.slots[field], b.fields = uint8(b.fields.Len()), b.fields.With(field)
+	for _, id := range slices.Sorted(maps.Keys(b.partitions)) {
+		cells := b.partitions[id].cells
+		cells.fields++
+		for _, cell := range cells.steps {
+			cell.Fields = append(cell.Fields, Total{})
+		}
+	}
+}
+
+// addPoints adds some of a meter's points.
+func (b *totalsBuilder) addPoints(partition uint32, meter []byte, points *column.Points) {
+	cells, columns := b.of(partition, meter, meter), points.Columns
+	cells.count(points.Times, 0, len(points.Times))
+	for field := range points.Fields.All() {
+		cells.addScaled(b.slot(field), columns[0])
+		columns = columns[1:]
+	}
+}
+
 func (b *totalsBuilder) cells() int {
 	if b.current == nil {
 		return 0
@@ -87,14 +119,22 @@ func (b *totalsBuilder) cells() int {
 	return b.settled + b.current.cells.Len()
 }
 
-func (b *totalsBuilder) tooLarge() bool { return b.cells()*b.fields > maxTotals }
+func (b *totalsBuilder) tooLarge() bool { return b.cells()*max(1, b.fields.Len()) > maxTotals }
 
 // addFile adds the totals that a file keeps.
 func (b *totalsBuilder) addFile(f *file) error {
 	partitions, err := f.partitions()
 	for i := 0; i < len(partitions) && err == nil && !b.tooLarge(); i++ {
 		p := &partitions[i]
-		err = f.addCells(p, math.MinInt64, math.MaxInt64, b.of(p.id, []byte(p.first), []byte(p.last)))
+		cells := b.of(p.id, []byte(p.first), []byte(p.last))
+		err = f.eachCell(p, func(cell *Step, fields point.FieldSet) {
+			into := cells.At(cell.Start)
+			into.Count += cell.Count
+			for field := range fields.All() {
+				slot := b.slot(field)
+				into.Fields[slot].Join(&cell.Fields[field])
+			}
+		})
 	}
 	return err
 }
@@ -107,9 +147,7 @@ func (b *totalsBuilder) write(writePage func(payload []byte) span) span {
 		page = page[:0]
 		for _, cell := range p.cells.Steps() {
 			page = binary.AppendVarint(binary.AppendVarint(page, cell.Start), cell.Count)
-			for f := range cell.Fields {
-				page = cell.Fields[f].appendExact(page)
-			}
+			page = b.appendFields(page, cell)
 		}
 		list = binary.AppendUvarint(list, uint64(id))
 		for _, meter := range [][]byte{p.first, p.last} {
@@ -118,6 +156,21 @@ func (b *totalsBuilder) write(writePage func(payload []byte) span) span {
 		list = appendSpan(list, writePage(page))
 	}
 	return writePage(list)
+}
+
+// appendFields appends the set of the fields that the cell's points have, and their totals.
+func (b *totalsBuilder) appendFields(page []byte, cell *Step) []byte {
+	var own point.FieldSet
+	for field := range b.fields.All() {
+		if cell.Fields[b.slots[field]].count > 0 {
+			own = own.With(field)
+		}
+	}
+	page = binary.AppendUvarint(page, uint64(own))
+	for field := range own.All() {
+		page = cell.Fields[b.slots[field]].appendExact(page)
+	}
+	return page
 }
 
 // appendExact appends the Total with nothing rounded.
@@ -171,7 +224,7 @@ func (f *file) CheckTotals() error {
 	}
 	partitions, err := f.partitions()
 	for i := 0; i < len(partitions) && err == nil; i++ {
-		err = f.addCells(&partitions[i], 0, 0, nil)
+		err = f.eachCell(&partitions[i], func(*Step, point.FieldSet) {})
 	}
 	return err
 }
@@ -191,15 +244,32 @@ func (f *file) partitions() (list []partition, _ error) {
 
 // addCells adds the partition's cells between from and to. Neither these nor a step may cut the file's part of a cell.
 func (f *file) addCells(p *partition, from, to int64, into *Sums) error {
+	return f.eachCell(p, func(cell *Step, fields point.FieldSet) {
+		if from <= cell.Start && cell.Start < to {
+			step := into.At(cell.Start)
+			step.Count += cell.Count
+			for field := range (fields & into.wanted()).All() {
+				step.Fields[field].Join(&cell.Fields[field])
+			}
+		}
+	})
+}
+
+// eachCell visits the partition's cells. Only the given fields of a cell are set.
+func (f *file) eachCell(p *partition, visit func(cell *Step, fields point.FieldSet)) error {
 	payload, err := f.payload(p.page)
-	r, cell := varint.Reader{Rest: payload}, Step{Fields: make([]Total, f.info.Fields)}
+	r, cell := varint.Reader{Rest: payload}, Step{Fields: make([]Total, f.columns)}
 	for len(r.Rest) > 0 {
 		cell.Start, cell.Count = max(r.Int(), f.info.From), r.Int()
-		for i := range cell.Fields {
-			cell.Fields[i] = readExact(&r)
+		fields := point.FirstFields(f.columns)
+		if f.version >= wideVersion {
+			fields &= point.FieldSet(r.Uint())
 		}
-		if !r.Bad && from <= cell.Start && cell.Start < to {
-			into.At(cell.Start).join(&cell)
+		for field := range fields.All() {
+			cell.Fields[field] = readExact(&r)
+		}
+		if !r.Bad {
+			visit(&cell, fields&point.FirstFields(f.info.Fields))
 		}
 	}
 	if r.Bad {

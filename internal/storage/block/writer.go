@@ -17,7 +17,7 @@ import (
 type Writer[T Piece] struct {
 	out   io.Writer
 	shape shape[T]
-	codec column.Codec
+	codec encoder
 	info  Info
 	err   error
 	// version is the oldest that has all the chunks so far.
@@ -36,8 +36,8 @@ type Writer[T Piece] struct {
 // NewWriter starts a file whose pieces have the given number of fields. It writes a page at a time.
 func NewWriter[T Piece](out io.Writer, fields int) *Writer[T] {
 	w := &Writer[T]{out: out, shape: shapeOf[T](), info: Info{Fields: fields}, version: plainVersion, levels: []*pageBuilder{{}, {}}}
-	if _, ofPoints := any(w).(*Writer[point.Series]); ofPoints {
-		w.totals = newTotalsBuilder(fields)
+	if w.shape.kind() == pointsKind {
+		w.totals = newTotalsBuilder()
 	}
 	return w
 }
@@ -49,7 +49,7 @@ func (w *Writer[T]) Add(piece *T) error {
 		return w.err
 	}
 	order := bytes.Compare(h.meter, held.meter)
-	w.err = w.check(h, order)
+	w.err = w.check(piece, h, order)
 	if w.err != nil {
 		return w.err
 	}
@@ -100,10 +100,24 @@ func (w *Writer[T]) AddAll(cursor point.Cursor[T]) error {
 	return Each(cursor, w.Add)
 }
 
+// AddSome adds about so many more rows from the cursor, and reports whether that has ended.
+func (w *Writer[T]) AddSome(cursor point.Cursor[T], rows int64) (done bool, _ error) {
+	for before := w.info.Rows; w.info.Rows-before < rows; {
+		piece, err := cursor.Next()
+		if piece == nil {
+			return err == nil, err
+		}
+		if err := w.Add(piece); err != nil {
+			return false, err
+		}
+	}
+	return false, nil
+}
+
 // check refuses a piece that would spoil the file. order compares its meter with the last one.
-func (w *Writer[T]) check(h header, order int) error {
-	if len(h.meter) == 0 || len(h.meter) > point.MaxMeterLen || h.fields != w.info.Fields {
-		return fmt.Errorf("meter %q with %d fields does not fit a block of %d fields", h.meter, h.fields, w.info.Fields)
+func (w *Writer[T]) check(piece *T, h header, order int) error {
+	if len(h.meter) == 0 || len(h.meter) > point.MaxMeterLen || !w.shape.fits(piece, w.info.Fields) {
+		return fmt.Errorf("meter %q or its fields do not fit a block of %d fields", h.meter, w.info.Fields)
 	}
 	rising := order > 0 || order == 0 && h.times[0] > w.last
 	for i := 1; i < len(h.times); i++ {
@@ -127,10 +141,15 @@ func (w *Writer[T]) count(rows int, first, last int64) {
 // cutChunk encodes the pending rows, and makes room for those of next.
 func (w *Writer[T]) cutChunk(next header) {
 	if h := w.shape.header(&w.pending); len(h.times) > 0 {
-		w.chunk = w.shape.encode(&w.codec, w.chunk[:0], &w.pending)
-		w.addRecord(0, record{h.first(), h.partition, w.chunk})
+		body, points := w.shape.write(&w.codec, w.chunk[:0], &w.pending)
+		chunk := record{key: h.first(), partition: h.partition, body: body}
+		if points != nil {
+			chunk.setFields(points.Fields, w.info.Fields)
+		}
+		w.chunk = body
+		w.addRecord(0, chunk)
 		if w.keepsTotals() && !w.compacting {
-			w.totals.of(h.partition, h.meter, h.meter).addEncoded(any(&w.pending).(*point.Series), w.codec.Packed())
+			w.totals.addPoints(h.partition, h.meter, points)
 		}
 	}
 	w.shape.reset(&w.pending, next.meter, next.partition, w.info.Fields)
@@ -147,6 +166,9 @@ func (w *Writer[T]) keepsTotals() bool {
 func (w *Writer[T]) addRecord(level int, r record) {
 	if level == 0 {
 		w.version = max(w.version, w.shape.versionOf(r))
+	}
+	if r.absent != 0 {
+		w.version = wideVersion
 	}
 	if level == len(w.levels) {
 		w.levels = append(w.levels, &pageBuilder{})

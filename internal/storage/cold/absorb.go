@@ -74,7 +74,7 @@ func (k *Keeper) offerCopy(l *objstore.Labour, copied catalog.Copy, leave func(f
 	fields := len(k.settings.Fields)
 	points, values := &batch.Points{Fields: fields}, make([]point.Value, fields)
 	offer := func() error { return l.Aside(func() error { return k.offer(points, leave) }) }
-	err := l.ScanCopy(copied, func(series *point.Series) error {
+	err := l.ScanCopy(copied, fields, func(series *point.Series) error {
 		for i, stamp := range series.Times {
 			for field := range values {
 				values[field] = series.Values[field][i]

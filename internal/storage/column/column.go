@@ -19,7 +19,7 @@ const rowBits = 10
 const MaxRows = 1 << rowBits
 
 // MaxColumns is the most that a chunk of points holds: the fields, and room for what a file keeps beside them.
-const MaxColumns = point.MaxFields + 2
+const MaxColumns = point.FieldSetSize + 3
 
 // ErrMalformed reports bytes that no Codec wrote.
 var ErrMalformed = errors.New("a chunk is malformed")
@@ -29,6 +29,7 @@ type Codec struct {
 	writer               bitWriter
 	reader               bitReader
 	lists                [3][MaxRows]int64
+	steps                [MaxRows]int64
 	codes, runs, escapes [MaxRows]uint64
 	quotients            [2*MaxRows + 8]byte // the room beyond MaxRows spares a check of bounds
 	mixed                [MaxRows]point.Value
@@ -37,9 +38,7 @@ type Codec struct {
 	rows      int
 	unpacking bool
 
-	packed       [MaxColumns]Scaled
-	packedFields int
-	packedRoom   [MaxColumns][packedRows]int64
+	series Points // the last that AppendSeries was given
 }
 
 // Rows returns how many rows a chunk holds, without decoding it.
@@ -52,14 +51,8 @@ func Rows(chunk []byte) int {
 
 // AppendSeries appends the chunk of s, which has 1 to MaxRows points. It may scribble on dst's spare capacity.
 func (c *Codec) AppendSeries(dst []byte, s *point.Series) []byte {
-	if chunk, ok := c.appendPacked(dst, s); ok {
-		return chunk
-	}
-	c.writeTimes(dst, s.Times)
-	for _, values := range s.Values {
-		c.writeValues(values)
-	}
-	return c.writer.end()
+	c.series.SetSeries(s)
+	return c.AppendPoints(dst, &c.series)
 }
 
 // DecodeSeries fills the times and values of s, reusing their memory. s.Values must have one entry a field. The skipped
@@ -78,12 +71,12 @@ func (c *Codec) DecodeSeries(s *point.Series, chunk []byte, firstTime int64, ski
 	if wanted < len(s.Values) {
 		return c.Err()
 	}
-	return c.verdict()
+	return c.Verdict()
 }
 
 // WantedFields returns how many fields there are up to the last that is not skipped.
 func WantedFields(fields int, skip point.FieldSet) int {
-	return bits.Len(^uint(skip) & (1<<fields - 1))
+	return bits.Len64(uint64(point.FirstFields(fields) &^ skip))
 }
 
 // writeTimes begins a chunk.
@@ -122,8 +115,8 @@ func (c *Codec) readTimes(times []int64, chunk []byte, first int64) []int64 {
 	return times
 }
 
-// verdict fails unless the chunk made sense, and was used up.
-func (c *Codec) verdict() error {
+// Verdict fails unless the chunk made sense, and was used up.
+func (c *Codec) Verdict() error {
 	if r := &c.reader; r.failed() || (r.at+7)/8 != r.size/8 {
 		return ErrMalformed
 	}

@@ -103,7 +103,7 @@ func TestAFieldReadsTheSameHoweverTheOthersArePassed(t *testing.T) {
 			t.Fatalf("%x came back as %x, %v", s, got, err)
 		}
 		row := rng.IntN(len(c.Begin(nil, chunk, 0)))
-		if c.ReadOne(row) != s.Values[0][row] || c.ReadOne(row) != s.Values[1][row] || c.verdict() != nil {
+		if c.ReadOne(row) != s.Values[0][row] || c.ReadOne(row) != s.Values[1][row] || c.Verdict() != nil {
 			t.Fatalf("row %d of %x is misread", row, s)
 		}
 	}

@@ -147,17 +147,17 @@ func exactDivisor(divisor uint64) (shift int, inverse uint64) {
 	return shift, inverse
 }
 
-// writeWalk writes integers that each lie near the one before. It overwrites the list.
+// writeWalk writes integers that each lie near the one before.
 func (c *Codec) writeWalk(list []int64) {
 	if len(list) == 0 {
 		return
 	}
-	previous := list[0]
+	previous, steps := list[0], c.steps[:len(list)-1]
 	c.writer.number(previous)
-	for i, n := range list {
-		list[i], previous = n-previous, n
+	for i, n := range list[1:] {
+		steps[i], previous = n-previous, n
 	}
-	c.writeResiduals(list[1:])
+	c.writeResiduals(steps)
 }
 
 func (c *Codec) readWalk(list []int64) {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/bulk"
-	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 )
 
@@ -27,36 +26,27 @@ const (
 	packedColumnBytes = 1 + binary.MaxVarintLen64 + packedRows*wordBits/8 + 8
 )
 
-// Scaled is a column of decimals, as integers in units of 10^-Scale.
-type Scaled struct {
-	Integers []int64
-	Scale    int
-}
-
 func isPacked(chunk []byte) bool {
 	return len(chunk) >= 2 && chunk[1]>>(rowBits-8) == packedMark && Rows(chunk) > 1
 }
 
-// Packed returns the columns of the last series that was appended, if it was packed. A field that no row has is empty.
-func (c *Codec) Packed() []Scaled { return c.packed[:c.packedFields] }
-
-// appendPacked reports false if the series is too long to pack, or has a column of other than short decimals.
-func (c *Codec) appendPacked(dst []byte, s *point.Series) ([]byte, bool) {
-	rows := len(s.Times)
-	c.packedFields = 0
-	if rows < 2 || rows > packedRows || uint64(s.Times[rows-1]-s.Times[0]) >= uint64(packedSpan) {
+// appendPacked reports false if the rows are too many to pack, or have a column of other than short decimals.
+func (c *Codec) appendPacked(dst []byte, p *Points) ([]byte, bool) {
+	rows := len(p.Times)
+	if rows < 2 || rows > packedRows || uint64(p.Times[rows-1]-p.Times[0]) >= uint64(packedSpan) {
 		return dst, false
 	}
-	out := slices.Grow(dst, 2+(1+len(s.Values))*packedColumnBytes)
-	out, ok := c.packTimes(binary.LittleEndian.AppendUint16(out, packedMark<<rowBits|uint16(rows-1)), s.Times)
-	for f := 0; ok && f < len(s.Values); f++ {
-		out, ok = c.packValues(out, s.Values[f], f)
+	out := slices.Grow(dst, 2+(1+len(p.Columns))*packedColumnBytes)
+	out, ok := c.packTimes(binary.LittleEndian.AppendUint16(out, packedMark<<rowBits|uint16(rows-1)), p.Times)
+	for i := 0; ok && i < len(p.Columns); i++ {
+		if column := &p.Columns[i]; column.Scale == AsValues {
+			out, ok = append(out, noWidth), column.empty()
+		} else {
+			least, greatest := bulk.Extremes(column.Integers)
+			out, ok = pack(out, column.Integers, least, greatest, column.Scale)
+		}
 	}
-	if !ok {
-		return dst, false
-	}
-	c.packedFields = len(s.Values)
-	return out, true
+	return out, ok
 }
 
 func (c *Codec) packTimes(out []byte, times []int64) ([]byte, bool) {
@@ -79,22 +69,6 @@ func (c *Codec) packTimes(out []byte, times []int64) ([]byte, bool) {
 		least, greatest = least/1000, greatest/1000
 	}
 	return pack(out, steps, least, greatest, unit)
-}
-
-func (c *Codec) packValues(out []byte, values []point.Value, field int) ([]byte, bool) {
-	column := &c.packed[field]
-	column.Integers = c.packedRoom[field][:len(values)]
-	// A field mostly has the scale that it had in the last chunk.
-	figures := bulk.Integers(column.Integers, values, column.Scale)
-	if figures.Scale > plainScale {
-		column.Integers = nil
-		return append(out, noWidth), !slices.ContainsFunc(values, func(v point.Value) bool { return v != point.Missing })
-	}
-	if int(figures.Scale) != column.Scale {
-		column.Scale = int(figures.Scale)
-		figures = bulk.Integers(column.Integers, values, column.Scale)
-	}
-	return pack(out, column.Integers, figures.Least, figures.Greatest, column.Scale)
 }
 
 // pack appends a column, for which out has room.

@@ -49,7 +49,7 @@ func (c *Codec) DecodeSummaries(s *point.Summaries, chunk []byte, firstTime int6
 		}
 		c.readFigures(f)
 	}
-	return c.verdict()
+	return c.Verdict()
 }
 
 // writeFigures writes short decimals as the minimum, the spread above it, and how far the sum is from what the

@@ -1,6 +1,7 @@
 package hot
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -20,7 +21,7 @@ func (e *Engine) Post(p entry.Posting) (taken bool, err error) {
 		return false, ErrClosed
 	}
 	defer e.leave()
-	file, err := annex.Of(p, e.cfg.Fields, e.cfg.Shared.cache)
+	file, err := annex.Of(p, e.cfg.Shared.cache)
 	if err != nil {
 		return false, err
 	}
@@ -40,7 +41,7 @@ func (e *Engine) Post(p entry.Posting) (taken bool, err error) {
 
 // AnnexOf returns what a catalog lists for a posting that takes effect.
 func (e *Engine) AnnexOf(p entry.Posting) (catalog.Annex, error) {
-	file, err := annex.Of(p, e.cfg.Fields, e.cfg.Shared.cache)
+	file, err := annex.Of(p, e.cfg.Shared.cache)
 	if err != nil {
 		return catalog.Annex{}, err
 	}
@@ -49,11 +50,11 @@ func (e *Engine) AnnexOf(p entry.Posting) (catalog.Annex, error) {
 
 // PostedBy returns the whole points of a posting, whether or not it takes effect.
 func (e *Engine) PostedBy(p entry.Posting) (*batch.Points, error) {
-	file, err := annex.Of(p, e.cfg.Fields, e.cfg.Shared.cache)
+	file, err := annex.Of(p, e.cfg.Shared.cache)
 	if err != nil {
 		return nil, err
 	}
-	return file.Rows()
+	return file.Rows(e.cfg.Fields)
 }
 
 // MergeFreshAnnexes and MergeOlderAnnexes are background work like Maintain, on the two lanes of merges.
@@ -87,7 +88,7 @@ func (s *Snapshot) closed() annex.Closed {
 	for _, b := range v.Closed {
 		onTime = append(onTime, annex.Source{From: b.Info().From, To: b.Info().To, Scan: b.Scan})
 	}
-	return annex.Closed{Catalog: v.Catalog, Floor: s.floor, OnTime: onTime, Annexes: s.annexes}
+	return annex.Closed{Catalog: v.Catalog, Floor: s.floor, Fields: s.engine.cfg.Fields, OnTime: onTime, Annexes: s.annexes}
 }
 
 // Recognize looks for the points whose outcome is TooOld, in all of hot time. One becomes a Repeat if the snapshot has all its values,
@@ -118,17 +119,12 @@ func (s *Snapshot) Changes(sel point.Selector, posted point.Span, lateOnly bool)
 	if s.version == nil {
 		return &heldCursor{}
 	}
-	sel.Newest, sel.During, sel.Skip = false, nil, s.fieldsIn(sel.Skip)
+	sel.Newest, sel.During, sel.Fields = false, nil, cmp.Or(sel.Fields, s.engine.cfg.Fields)
 	onTime := sel
 	if onTime.From, onTime.To = max(sel.From, posted.From), min(sel.To, posted.To); lateOnly {
 		onTime.To = onTime.From
 	}
 	return s.hold(s.annexes.Changes(sel, posted, s.ScanOnTime(onTime)))
-}
-
-// fieldsIn leaves out of a set the numbers beyond the last field, which would name an annex's hidden columns.
-func (s *Snapshot) fieldsIn(set point.FieldSet) point.FieldSet {
-	return set & (point.AllFields >> (point.MaxFields - s.engine.cfg.Fields))
 }
 
 // CountLate returns how many of the points stamped in [from, to) are in annexes alone.

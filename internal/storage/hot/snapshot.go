@@ -1,6 +1,7 @@
 package hot
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -97,6 +98,7 @@ func (s *Snapshot) scan(sel point.Selector, annexes *annex.Version) point.Cursor
 	}
 	v := s.version
 	sel.From, sel.Milestones = max(sel.From, v.Catalog.Below), sel.Milestones && !sel.Newest
+	sel.Fields = cmp.Or(sel.Fields, s.engine.cfg.Fields)
 	var cursors []point.Cursor[point.Series]
 	old := 0
 	for _, b := range v.Closed {

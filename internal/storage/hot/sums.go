@@ -36,7 +36,7 @@ func (s *Snapshot) SumOpen(sel point.Selector, share, shares int, into *block.Su
 	if s.version == nil {
 		return ErrClosed
 	}
-	sel.From, sel.Skip = max(sel.From, s.version.Catalog.Below), s.fieldsIn(sel.Skip)
+	sel.From = max(sel.From, s.version.Catalog.Below)
 	if err := s.annexes.SumAmending(sel, share, shares, into); err != nil {
 		return err
 	}

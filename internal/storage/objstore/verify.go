@@ -11,6 +11,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/annex"
 )
 
 // readBackCacheBytes holds one path through the index.
@@ -86,7 +87,7 @@ func (l *Labour) Verify(s catalog.Segment) error {
 
 // VerifyCopy decodes every point of a block in the bucket, and holds its bytes against the hash in its name, as a download does.
 func (l *Labour) VerifyCopy(copied catalog.Copy) error {
-	err := l.ScanCopy(copied, func(*point.Series) error { return nil })
+	err := l.ScanCopy(copied, 0, func(*point.Series) error { return nil })
 	if err != nil || copied.Name == "" { // The tail of a backup has no name.
 		return err
 	}
@@ -100,8 +101,8 @@ func (l *Labour) VerifyCopy(copied catalog.Copy) error {
 	return nil
 }
 
-// ScanCopy visits the points of a copy, in order of meter. Those of an annex have more columns than there are fields.
-func (l *Labour) ScanCopy(copied catalog.Copy, visit func(*point.Series) error) error {
+// ScanCopy visits the points of a copy, in order of meter. Each piece has so many fields or, given 0, all the columns of the file.
+func (l *Labour) ScanCopy(copied catalog.Copy, fields int, visit func(*point.Series) error) error {
 	f := FileOfCopy(copied)
 	r, err := block.Open[point.Series](stripeReader{l.ReaderOf(catalog.Segment{Source: copied.Source}), f}, f.Size, f.Name, block.NewCache(readBackCacheBytes))
 	if err == nil {
@@ -110,7 +111,10 @@ func (l *Labour) ScanCopy(copied catalog.Copy, visit func(*point.Series) error) 
 	if err != nil {
 		return BlameBucket(err)
 	}
-	cursor := r.WithReadAhead(l.ReadAhead(ScanBytes / 2)).Scan(point.Selector{From: math.MinInt64, To: math.MaxInt64})
+	if fields > 0 && catalog.IsAnnex(copied.Name) {
+		r = r.Narrowed(annex.FieldsAmong(r.Info().Fields))
+	}
+	cursor := r.WithReadAhead(l.ReadAhead(ScanBytes / 2)).Scan(point.Selector{From: math.MinInt64, To: math.MaxInt64, Fields: fields})
 	defer cursor.Close()
 	for {
 		series, err := cursor.Next()

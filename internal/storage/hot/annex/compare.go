@@ -27,6 +27,8 @@ type Source struct {
 type Closed struct {
 	Catalog *catalog.Catalog
 	Floor   int64
+	// Fields is at least as many as any of its points has.
+	Fields  int
 	OnTime  []Source
 	Annexes *Version
 }
@@ -56,9 +58,9 @@ func (g Closed) Compare(b Batch) (*entry.Posting, error) {
 		}
 	}
 	// A later row of a point stands for the earlier ones, so the sources are in order of posting.
-	c, sources, known := newComparison(b.Points, places, b.Job), slices.Clip(g.OnTime), cmp.Or(b.Known, NewVacancies(0))
+	c, sources, known := newComparison(b.Points, places, max(g.Fields, b.Points.Fields), b.Job), slices.Clip(g.OnTime), cmp.Or(b.Known, NewVacancies(0))
 	for _, f := range g.Annexes.Files {
-		sources = append(sources, Source{f.From, f.To, f.reader.Scan})
+		sources = append(sources, Source{f.From, f.To, f.Scan})
 	}
 	known.follow(g.Catalog.Postings)
 	if err := c.lookUp(sources, known, g.Floor); err != nil {
@@ -76,6 +78,7 @@ func (g Closed) Compare(b Batch) (*entry.Posting, error) {
 // comparison is the state of Compare.
 type comparison struct {
 	points *batch.Points
+	fields int
 	job    *sched.Job
 	places []int32 // of the points to judge, in order of meter, time and place
 
@@ -87,7 +90,7 @@ type comparison struct {
 	under  []uint32      // the partition of each
 }
 
-func newComparison(points *batch.Points, places []int32, job *sched.Job) *comparison {
+func newComparison(points *batch.Points, places []int32, fields int, job *sched.Job) *comparison {
 	slices.SortFunc(places, func(i, j int32) int {
 		if order := bytes.Compare(points.Meter(int(i)), points.Meter(int(j))); order != 0 {
 			return order
@@ -95,7 +98,7 @@ func newComparison(points *batch.Points, places []int32, job *sched.Job) *compar
 		return cmp.Or(cmp.Compare(points.Times[i], points.Times[j]), cmp.Compare(i, j))
 	})
 	job.Yield()
-	c := &comparison{points: points, job: job, places: places}
+	c := &comparison{points: points, fields: fields, job: job, places: places}
 	ids := string(points.IDs)
 	for _, i := range places {
 		end, time := int(points.IDEnds[i]), points.Times[i]
@@ -107,11 +110,11 @@ func newComparison(points *batch.Points, places []int32, job *sched.Job) *compar
 		}
 		c.times, c.under = append(c.times, time), append(c.under, points.Partitions[i])
 	}
-	c.starts, c.stored = append(c.starts, len(c.times)), slices.Repeat([]point.Value{point.Missing}, len(c.times)*points.Fields)
+	c.starts, c.stored = append(c.starts, len(c.times)), slices.Repeat([]point.Value{point.Missing}, len(c.times)*fields)
 	return c
 }
 
-func (c *comparison) row(n int) []point.Value { return c.stored[n*c.points.Fields:][:c.points.Fields] }
+func (c *comparison) row(n int) []point.Value { return c.stored[n*c.fields:][:c.fields] }
 
 func (c *comparison) timesOf(m int) []int64 { return c.times[c.starts[m]:c.starts[m+1]] }
 
@@ -174,7 +177,7 @@ func (c *comparison) search(sources []Source, meters []int, skip point.FieldSet,
 		if s.From >= all.To || s.To <= all.From {
 			continue
 		}
-		sel := point.Selector{From: math.MaxInt64, Skip: skip}
+		sel := point.Selector{From: math.MaxInt64, Fields: c.fields, Skip: skip}
 		ids, numbers = ids[:0], numbers[:0]
 		for _, m := range meters {
 			if from, to := wanted(m, s); from < to {
@@ -213,7 +216,7 @@ func (c *comparison) take(m int, series *point.Series) {
 		case time > c.times[n]:
 			n++
 		default:
-			for field := range c.points.Fields {
+			for field := range c.fields {
 				c.row(n)[field] = series.Values[field][row]
 			}
 			c.under[n], n, row = series.Partition, n+1, row+1
@@ -224,8 +227,7 @@ func (c *comparison) take(m int, series *point.Series) {
 // decide sets the outcomes, and returns a posting of the rows that they change, or nil.
 func (c *comparison) decide(outcomes []point.Outcome) (*entry.Posting, error) {
 	var body bytes.Buffer
-	fields, places := c.points.Fields, c.places
-	w := newRowWriter(&body, fields)
+	w, places := newRowWriter(&body, c.fields), c.places
 	for m, meter := range c.meters {
 		for n := c.starts[m]; n < c.starts[m+1]; n++ {
 			row, id := c.row(n), c.points.Meter(int(places[0]))
@@ -233,8 +235,8 @@ func (c *comparison) decide(outcomes []point.Outcome) (*entry.Posting, error) {
 			for ; len(places) > 0 && c.points.Times[places[0]] == c.times[n] && string(c.points.Meter(int(places[0]))) == meter; places = places[1:] {
 				outcomes[places[0]] = fill(row, c.points.ValuesOf(int(places[0])))
 			}
-			if fieldsOf(row) != prior {
-				w.add(id, c.under[n], c.times[n], row, 0, prior)
+			if own := fieldsOf(row); own != prior {
+				w.addPoint(id, c.under[n], c.times[n], row, own, prior)
 			}
 			if n%pauseRows == 0 {
 				c.job.Yield()

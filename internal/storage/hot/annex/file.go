@@ -24,11 +24,35 @@ import (
 const (
 	// postedColumn is when the row was posted, in units of catalog.PostedUnit after the annex's PostedFrom.
 	postedColumn = iota
-	// priorColumn is the point.FieldSet that the point had before the annex's first posting. It is empty for a new point.
+	// priorColumn is the first priorBits of the point.FieldSet that the point had before the annex's first posting. That set is
+	// empty for a new point.
 	priorColumn
-	// HiddenColumns is how many such columns there are.
-	HiddenColumns
+	// laterPriorColumn is the rest of that set. Only an annex of more than priorBits fields has it.
+	laterPriorColumn
+	mostHidden
 )
+
+const priorBits = 32
+
+// hiddenBeside returns how many hidden columns an annex of so many fields has.
+func hiddenBeside(fields int) int {
+	if fields > priorBits {
+		return mostHidden
+	}
+	return laterPriorColumn
+}
+
+// FieldsAmong returns how many fields an annex of so many columns has.
+func FieldsAmong(columns int) int { return columns - hiddenBeside(columns-mostHidden) }
+
+// priorOf returns the prior fields of a row, given the hidden columns.
+func priorOf(hidden [][]point.Value, row int) point.FieldSet {
+	prior := point.FieldSet(numberIn(hidden[priorColumn][row]))
+	if len(hidden) > laterPriorColumn {
+		prior |= point.FieldSet(numberIn(hidden[laterPriorColumn][row])) << priorBits
+	}
+	return prior
+}
 
 func number(n int64) point.Value { return point.FromReduced(n, 0) }
 
@@ -44,12 +68,20 @@ var everything = point.Selector{To: math.MaxInt64}
 type File struct {
 	held.Count
 	catalog.Annex
-	reader *block.Reader[point.Series]
-	source io.ReaderAt
-	body   []byte // nil unless the file is only in memory
+	// whole has the hidden columns, and points has only the fields.
+	whole, points *block.Reader[point.Series]
+	source        io.ReaderAt
+	body          []byte // nil unless the file is only in memory
 }
 
-func (f *File) fields() int { return f.reader.Info().Fields - HiddenColumns }
+// Fields returns how many fields the annex has. The cluster may have more.
+func (f *File) Fields() int { return f.points.Info().Fields }
+
+// scanWhole returns the selected rows with the annex's own fields, and the hidden columns after those.
+func (f *File) scanWhole(sel point.Selector) cursor {
+	sel.Fields, sel.Skip = 0, sel.Skip&point.FirstFields(f.Fields())
+	return f.whole.Scan(sel)
+}
 
 // Open returns the annex that a source has, with one holder. The source stays the caller's.
 func Open(a catalog.Annex, source io.ReaderAt, where string, cache *block.Cache) (*File, error) {
@@ -57,14 +89,14 @@ func Open(a catalog.Annex, source io.ReaderAt, where string, cache *block.Cache)
 	if err != nil {
 		return nil, err
 	}
-	f := &File{Annex: a, reader: reader, source: source}
+	f := &File{Annex: a, whole: reader, points: reader.Narrowed(FieldsAmong(reader.Info().Fields)), source: source}
 	f.Free = func() {}
 	f.Retain()
 	return f, nil
 }
 
 // Of returns the annex of a posting, in memory of its own and with one holder. It fails if the posting is malformed.
-func Of(p entry.Posting, fields int, cache *block.Cache) (*File, error) {
+func Of(p entry.Posting, cache *block.Cache) (*File, error) {
 	body := bytes.Clone(p.Body)
 	a := catalog.Annex{PostedFrom: p.Posted, PostedTo: p.Posted + catalog.PostedUnit, Amends: p.Amends}
 	a.Points, a.Bytes = p.Points, int64(len(body))
@@ -73,9 +105,9 @@ func Of(p entry.Posting, fields int, cache *block.Cache) (*File, error) {
 		// The log has its own checksums, so this is no damage that a peer's file could mend.
 		return nil, fmt.Errorf("a posting is malformed: %s", err.Error())
 	}
-	info := f.reader.Info()
-	if f.fields() != fields || info.Rows != p.Points+p.Amends {
-		return nil, fmt.Errorf("a posting has %d rows of %d fields, and should have %d of %d", info.Rows, f.fields(), p.Points+p.Amends, fields)
+	info := f.points.Info()
+	if info.Fields < 1 || info.Rows != p.Points+p.Amends {
+		return nil, fmt.Errorf("a posting has %d rows of %d fields, and should have %d rows", info.Rows, info.Fields, p.Points+p.Amends)
 	}
 	f.From, f.To, f.body = info.From, info.To, body
 	f.Name = disk.NameOf(f.Label(), body)
@@ -84,13 +116,14 @@ func Of(p entry.Posting, fields int, cache *block.Cache) (*File, error) {
 
 // Scan returns the selected rows as whole points, whatever a later annex has for them.
 func (f *File) Scan(sel point.Selector) point.Cursor[point.Series] {
-	return Narrow(f.reader.Scan(sel), f.fields())
+	return f.points.Scan(sel)
 }
 
-// Rows returns all the file's rows as whole points.
-func (f *File) Rows() (*batch.Points, error) {
-	points, values := &batch.Points{Fields: f.fields()}, make([]point.Value, f.fields())
-	return points, block.Each(f.Scan(everything), func(series *point.Series) error {
+// Rows returns all the file's rows as whole points of at least so many fields.
+func (f *File) Rows(fields int) (*batch.Points, error) {
+	fields = max(fields, f.Fields())
+	points, values := &batch.Points{Fields: fields}, make([]point.Value, fields)
+	return points, block.Each(f.Scan(point.Selector{To: math.MaxInt64, Fields: fields}), func(series *point.Series) error {
 		for row, time := range series.Times {
 			for field := range values {
 				values[field] = series.Values[field][row]
@@ -101,11 +134,13 @@ func (f *File) Rows() (*batch.Points, error) {
 	})
 }
 
-// Remains passes on the points of every sound page of a damaged annex, and returns how many rows those were.
+// Remains passes on the points of every sound page of a damaged annex, with at least so many fields, and returns how many rows
+// those were.
 func Remains(source io.ReaderAt, size int64, fields int, visit func(*point.Series) error) (rows int64, err error) {
-	err = block.Remains(source, size, fields+HiddenColumns, func(series *point.Series) error {
-		narrowed := *series
-		rows, narrowed.Values = rows+int64(len(series.Times)), series.Values[:fields]
+	err = block.Remains(source, size, 0, func(series *point.Series) error {
+		narrowed, own := *series, FieldsAmong(len(series.Values))
+		rows, narrowed.Values = rows+int64(len(series.Times)), make([][]point.Value, max(fields, own))
+		block.Pad(&narrowed, copy(narrowed.Values, series.Values[:own]))
 		return visit(&narrowed)
 	})
 	return rows, err

@@ -89,6 +89,9 @@ func (s *Set) Merge(lane Lane, editor *catalog.Editor) (worked bool, err error) 
 	for _, a := range slices.Backward(c.Annexes) {
 		if laneOf(a) == lane && !worked && err == nil && !s.reads(a.Name) {
 			worked, err = s.get(a)
+			if errors.Is(err, catalog.ErrOvertaken) && editor.Leading() {
+				worked, err = s.rename(a, editor)
+			}
 		}
 	}
 	if !worked && err == nil && editor.Leading() {
@@ -117,6 +120,19 @@ func (s *Set) get(a catalog.Annex) (got bool, err error) {
 	if err == nil {
 		withdraw()
 	}
+	return true, err
+}
+
+// rename has the catalog name the leader's own file of the same postings as a, which no peer gives. Their bytes differ if an
+// earlier release made a.
+func (s *Set) rename(a catalog.Annex, editor *catalog.Editor) (worked bool, err error) {
+	v := s.Hold()
+	own := annexesOf(held.Keep(v.Files, func(f *File) bool { return f.Label() == a.Label() }))
+	v.Release()
+	if len(own) == 0 {
+		return false, catalog.ErrOvertaken
+	}
+	_, err = editor.Propose(catalog.Edit{Kind: catalog.MergeAnnexes, Inputs: []string{a.Name}, Annex: &own[0]})
 	return true, err
 }
 

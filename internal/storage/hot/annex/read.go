@@ -38,7 +38,7 @@ func (v *Version) In(sel point.Selector) (files []*File) {
 func amends(f *File) bool { return f.Amends > 0 }
 
 // Join returns each selected point once and whole, given the cursors of the on-time points and the function that would merge those.
-// It closes the cursors when it is closed.
+// The selector must say how many fields those have. It closes the cursors when it is closed.
 func (v *Version) Join(sel point.Selector, onTime []cursor, merge func(...cursor) cursor) cursor {
 	files := v.In(sel)
 	if len(files) == 0 {
@@ -46,14 +46,13 @@ func (v *Version) Join(sel point.Selector, onTime []cursor, merge func(...cursor
 	}
 	var late []cursor
 	for _, f := range files {
-		late = append(late, f.reader.Scan(sel))
+		late = append(late, f.Scan(sel))
 	}
-	fields := files[0].fields()
 	if !slices.ContainsFunc(files, amends) {
-		return Narrow(merge(append(late, onTime...)...), fields)
+		return merge(append(late, onTime...)...)
 	}
 	// Of rows with one timestamp, both kinds of merge give first that of a leading cursor which is no plain scan of a file.
-	return firstOfEach(merge(append([]cursor{Narrow(firstOfEach(block.Merge(late...)), fields)}, onTime...)...))
+	return firstOfEach(merge(append([]cursor{firstOfEach(block.Merge(late...))}, onTime...)...))
 }
 
 // Changes returns the selected points that were posted in a span, with one more column: the posted time, in units of
@@ -79,16 +78,21 @@ func (v *Version) Changes(sel point.Selector, posted point.Span, onTime cursor) 
 // postedIn is Changes for one file. In place of a long stretch of rows of other postings it gives a milestone, if the selector allows.
 func (f *File) postedIn(sel point.Selector, posted point.Span) cursor {
 	const rowsPerMilestone = 1 << 12
-	fields, passed := f.fields(), 0
-	out := point.Series{Values: make([][]point.Value, fields+1)}
-	return &mapped{f.reader.Scan(sel), func(in *point.Series) *point.Series {
-		reset(&out, in)
+	fields, own, passed := sel.Fields, f.Fields(), 0
+	// rows has the columns of out that the annex has too.
+	rows, out := point.Series{Values: make([][]point.Value, min(fields, own))}, point.Series{Values: make([][]point.Value, fields+1)}
+	return &mapped{f.scanWhole(sel), func(in *point.Series) *point.Series {
+		reset(&rows, in)
+		out.Values[fields] = out.Values[fields][:0]
 		for row := 0; row < len(in.Times) && in.Times[0] != point.Milestone; row++ {
-			if at := f.PostedFrom + numberIn(in.Values[fields+postedColumn][row])*catalog.PostedUnit; posted.From <= at && at < posted.To {
-				appendRow(&out, in, row)
-				out.Values[fields][len(out.Times)-1] = number(at / catalog.PostedUnit)
+			if at := f.PostedFrom + numberIn(in.Values[own+postedColumn][row])*catalog.PostedUnit; posted.From <= at && at < posted.To {
+				appendRow(&rows, in, row)
+				out.Values[fields] = append(out.Values[fields], number(at/catalog.PostedUnit))
 			}
 		}
+		out.Meter, out.Partition, out.Times, out.Values = rows.Meter, rows.Partition, rows.Times, out.Values[:fields]
+		block.Pad(&out, copy(out.Values, rows.Values))
+		out.Values = out.Values[:fields+1]
 		if passed += len(in.Times); len(out.Times) == 0 {
 			if in.Times[0] != point.Milestone && (!sel.Milestones || passed < rowsPerMilestone) {
 				return nil
@@ -134,16 +138,6 @@ func (m *mapped) Next() (*point.Series, error) {
 	}
 }
 
-// Narrow leaves out the columns after so many fields.
-func Narrow(c cursor, fields int) cursor {
-	var out point.Series
-	return &mapped{c, func(in *point.Series) *point.Series {
-		out = *in
-		out.Values = in.Values[:fields]
-		return &out
-	}}
-}
-
 // firstOfEach keeps the first of the rows that have one meter and timestamp. A merge gives those in separate pieces.
 func firstOfEach(c cursor) cursor {
 	var meter []byte
@@ -173,7 +167,7 @@ func firstOfEach(c cursor) cursor {
 func (v *Version) Plain(sel point.Selector) (readers []*block.Reader[point.Series]) {
 	for _, f := range v.In(sel) {
 		if !amends(f) {
-			readers = append(readers, f.reader)
+			readers = append(readers, f.points)
 		}
 	}
 	return readers
@@ -197,20 +191,19 @@ func (v *Version) SumAmending(sel point.Selector, share, shares int, into *block
 		if i%shares != share || err != nil {
 			continue
 		}
-		fields := f.fields()
+		fields := f.Fields()
 		fresh := point.Series{Values: make([][]point.Value, fields)}
-		err = block.Each(f.reader.Scan(sel), func(in *point.Series) error {
+		err = block.Each(f.scanWhole(sel), func(in *point.Series) error {
 			reset(&fresh, in)
 			for row, time := range in.Times {
-				prior := point.FieldSet(numberIn(in.Values[fields+priorColumn][row]))
+				prior := priorOf(in.Values[fields:], row)
 				if prior == 0 {
 					appendRow(&fresh, in, row)
 					continue
 				}
-				for field := range fields {
-					if !prior.Has(field) && !sel.Skip.Has(field) {
-						into.At(time).Fields[field].Add(in.Values[field][row : row+1])
-					}
+				totals := into.At(time).Fields
+				for field := range (point.FirstFields(min(fields, len(totals))) &^ prior &^ sel.Skip).All() {
+					totals[field].Add(in.Values[field][row : row+1])
 				}
 			}
 			return into.AddSeries(&fresh)
@@ -221,17 +214,16 @@ func (v *Version) SumAmending(sel point.Selector, share, shares int, into *block
 
 // CountNew returns how many of the points stamped in [from, to) are in no block. It calls pause between pieces.
 func (v *Version) CountNew(from, to int64, pause func()) (points int64, err error) {
-	sel := point.Selector{From: from, To: to}
+	sel := point.Selector{From: from, To: to, Skip: point.AllFields}
 	for _, f := range v.In(sel) {
 		if from <= f.From && f.To <= to {
 			points += f.Points
 			continue
 		}
-		sel.Skip = point.AllFields >> (point.MaxFields - f.fields())
-		err := block.Each(f.reader.Scan(sel), func(in *point.Series) error {
+		err := block.Each(f.scanWhole(sel), func(in *point.Series) error {
 			pause()
-			for _, prior := range in.Values[f.fields()+priorColumn] {
-				if prior == point.Zero {
+			for row := range in.Times {
+				if priorOf(in.Values[f.Fields():], row) == 0 {
 					points++
 				}
 			}

@@ -333,7 +333,7 @@ func (s *Set) Stats() Stats {
 	stats := Stats{BytesWritten: s.written}
 	for _, f := range s.current.Files {
 		inMemory := int64(len(f.body))
-		stats.Points, stats.DiskBytes, stats.MemoryBytes = stats.Points+f.Points, stats.DiskBytes+f.Bytes-inMemory, stats.MemoryBytes+f.reader.Memory()+inMemory
+		stats.Points, stats.DiskBytes, stats.MemoryBytes = stats.Points+f.Points, stats.DiskBytes+f.Bytes-inMemory, stats.MemoryBytes+f.whole.Memory()+inMemory
 	}
 	return stats
 }

@@ -10,70 +10,105 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/column"
 )
 
-// rowWriter writes an annex a row at a time, in order of meter, time and posting.
+// rowWriter writes an annex. It takes rows in order of meter, time and posting. Their Fields name only the points' own columns,
+// and all of mostHidden follow those.
 type rowWriter struct {
-	file           *block.Writer[point.Series]
+	file           *block.Writer[block.Columns]
 	fields         int
-	rows           point.Series // those of the last meter that the file has yet to get
+	rows           block.Columns // those of the last meter that the file has yet to get
+	one            block.Columns
+	numbers        [point.FieldSetSize + mostHidden]int64 // of one
 	points, amends int64
 }
 
 func newRowWriter(out io.Writer, fields int) *rowWriter {
-	columns := fields + HiddenColumns
-	return &rowWriter{file: block.NewWriter[point.Series](out, columns), fields: fields, rows: point.Series{Values: make([][]point.Value, columns)}}
+	return &rowWriter{file: block.NewWriter[block.Columns](out, fields+hiddenBeside(fields)), fields: fields}
 }
 
-// add takes a whole point. A later version of the last point replaces it, but keeps its prior fields, since those are the
+// addPoint takes one whole point of a new posting, which has the fields in own.
+func (w *rowWriter) addPoint(meter []byte, partition uint32, time int64, values []point.Value, own, prior point.FieldSet) {
+	one := &w.one
+	one.Meter, one.Partition, one.Times, one.Fields, one.Columns = meter, partition, append(one.Times[:0], time), own, one.Columns[:0]
+	put := func(n int64, scale int) {
+		at := len(one.Columns)
+		w.numbers[at], one.Columns = n, append(one.Columns, column.Scaled{Integers: w.numbers[at : at+1], Scale: scale})
+	}
+	for field := range own.All() {
+		put(int64(values[field]), column.AsValues)
+	}
+	for _, n := range [mostHidden]point.FieldSet{priorColumn: prior & point.FirstFields(priorBits), laterPriorColumn: prior >> priorBits} {
+		put(int64(n), 0)
+	}
+	w.add(one)
+}
+
+// add takes whole points. A later version of the last point replaces it, but keeps its prior fields, since those are the
 // ones that lie outside the annex.
-func (w *rowWriter) add(meter []byte, partition uint32, time int64, values []point.Value, posted int64, prior point.FieldSet) {
+func (w *rowWriter) add(in *block.Columns) {
 	rows, last := &w.rows, len(w.rows.Times)-1
-	sameMeter := bytes.Equal(meter, rows.Meter)
-	if sameMeter && rows.Times[last] == time {
-		for field, value := range values {
-			rows.Values[field][last] = value
+	sameMeter, from := bytes.Equal(in.Meter, rows.Meter), 0
+	if sameMeter && rows.Times[last] == in.Times[0] {
+		var prior [mostHidden]int64
+		for i, c := range hiddenOf(rows) {
+			prior[i] = c.Integers[last]
 		}
-		rows.Values[w.fields+postedColumn][last] = number(posted)
+		rows.View(&rows.Points, 0, last)
+		rows.Extend(&in.Points, 0, 1)
+		for i := priorColumn; i < mostHidden; i++ {
+			hiddenOf(rows)[i].Integers[last] = prior[i]
+		}
+		from = 1
+	}
+	if from == len(in.Times) {
 		return
 	}
-	if !sameMeter || partition != rows.Partition || last+1 >= column.MaxRows {
-		_ = w.file.Add(rows) // The file keeps its first error for close.
-		reset(rows, &point.Series{Meter: meter, Partition: partition})
+	if !sameMeter || in.Partition != rows.Partition || last+1 >= column.MaxRows {
+		w.flush()
+		rows.Meter, rows.Partition = append(rows.Meter[:0], in.Meter...), in.Partition
 	}
-	rows.Times = append(rows.Times, time)
-	for field, value := range values {
-		rows.Values[field] = append(rows.Values[field], value)
+	rows.Extend(&in.Points, from, len(in.Times))
+}
+
+func hiddenOf(rows *block.Columns) []column.Scaled {
+	return rows.Columns[len(rows.Columns)-mostHidden:]
+}
+
+// flush counts the held rows, and gives them to the file.
+func (w *rowWriter) flush() {
+	rows, kept := &w.rows, hiddenBeside(w.fields)
+	if len(rows.Times) == 0 {
+		return
 	}
-	hidden := rows.Values[w.fields:]
-	hidden[postedColumn], hidden[priorColumn] = append(hidden[postedColumn], number(posted)), append(hidden[priorColumn], number(int64(prior)))
-	if prior == 0 {
-		w.points++
-	} else {
-		w.amends++
+	hidden := hiddenOf(rows)
+	for row, prior := range hidden[priorColumn].Integers {
+		if prior|hidden[laterPriorColumn].Integers[row] == 0 {
+			w.points++
+		} else {
+			w.amends++
+		}
 	}
+	rows.Fields, rows.Columns = rows.Fields|point.FirstFields(kept)<<w.fields, rows.Columns[:len(rows.Columns)-mostHidden+kept]
+	_ = w.file.Add(rows) // The file keeps its first error for close.
+	rows.Times = rows.Times[:0]
 }
 
 func (w *rowWriter) close() (block.Info, error) {
-	_ = w.file.Add(&w.rows) // Close returns the error.
+	w.flush()
 	return w.file.Close()
 }
 
 // writeMerged writes the annex that replaces some neighbouring ones, and returns all of its description but the name. Its bytes
 // depend only on the postings, and not on how the inputs had grouped them. It calls pause now and then, and ends with its error.
 func writeMerged(out io.Writer, inputs []*File, pause func() error) (catalog.Annex, error) {
-	merged, fields := catalog.Merged(annexesOf(inputs)), inputs[0].fields()
-	var cursors []cursor
+	merged, fields := catalog.Merged(annexesOf(inputs)), 0
+	var cursors []point.Cursor[block.Columns]
 	for _, f := range inputs {
-		cursors = append(cursors, f.postedAfter(merged.PostedFrom))
+		fields = max(fields, f.Fields())
+		cursors = append(cursors, &reposted{Cursor: block.AsColumns(f.whole).Scan(everything), file: f, origin: merged.PostedFrom})
 	}
-	w, values, rows := newRowWriter(out, fields), make([]point.Value, fields), 0
-	err := block.Each(block.Merge(cursors...), func(in *point.Series) error {
-		hidden := in.Values[fields:]
-		for row, time := range in.Times {
-			for field := range values {
-				values[field] = in.Values[field][row]
-			}
-			w.add(in.Meter, in.Partition, time, values, numberIn(hidden[postedColumn][row]), point.FieldSet(numberIn(hidden[priorColumn][row])))
-		}
+	w, rows := newRowWriter(out, fields), 0
+	err := block.Each(block.Merge(cursors...), func(in *block.Columns) error {
+		w.add(in)
 		if rows += len(in.Times); rows < pauseRows {
 			return nil
 		}
@@ -88,16 +123,33 @@ func writeMerged(out io.Writer, inputs []*File, pause func() error) (catalog.Ann
 	return merged, err
 }
 
-// postedAfter returns all the file's rows, with their posted times counted from an earlier one.
-func (f *File) postedAfter(origin int64) cursor {
-	shift := (f.PostedFrom - origin) / catalog.PostedUnit
-	return &mapped{f.reader.Scan(everything), func(in *point.Series) *point.Series {
-		posted := in.Values[f.fields()+postedColumn]
-		for row, v := range posted {
-			posted[row] = number(numberIn(v) + shift)
-		}
-		return in
-	}}
+// reposted yields a file's rows in the form that a rowWriter takes, with their posted times counted from an earlier origin.
+type reposted struct {
+	point.Cursor[block.Columns]
+	file   *File
+	origin int64
+	out    block.Columns
+}
+
+var zeros [column.MaxRows]int64
+
+func (r *reposted) Next() (*block.Columns, error) {
+	in, err := r.Cursor.Next()
+	if in == nil {
+		return nil, err
+	}
+	fields, columns := r.file.Fields(), r.out.Columns[:0]
+	columns = append(columns, in.Columns...)
+	if hiddenBeside(fields) < mostHidden {
+		columns = append(columns, column.Scaled{Integers: zeros[:len(in.Times)]})
+	}
+	r.out = *in
+	r.out.Fields, r.out.Columns = in.Fields&point.FirstFields(fields), columns
+	posted, shift := hiddenOf(&r.out)[postedColumn].Integers, (r.file.PostedFrom-r.origin)/catalog.PostedUnit
+	for row := range posted {
+		posted[row] += shift
+	}
+	return &r.out, nil
 }
 
 func annexesOf(files []*File) (annexes []catalog.Annex) {

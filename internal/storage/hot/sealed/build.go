@@ -2,6 +2,7 @@ package sealed
 
 import (
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -21,14 +22,15 @@ type build struct {
 	mixed    bool          // see catalog.Block
 	within   time.Duration // when it is overdue
 
-	feed    func(*block.Writer[point.Series]) feed // nil if there is no block to make
-	release func()                                 // lets go of the sources
+	feed    func(io.Writer) feed // nil if there is no block to make
+	release func()               // lets go of the sources
 }
 
-// feed moves points into a block's writer.
-type feed interface {
-	Step(rows int64) (done bool, err error)
-	Close()
+// feed writes a block a step at a time.
+type feed struct {
+	step   func(rows int64) (done bool, err error)
+	finish func() (block.Info, error)
+	close  func()
 }
 
 func (b *build) label() string {
@@ -38,43 +40,30 @@ func (b *build) label() string {
 	return fmt.Sprintf("block-%d-%d%s", b.from, b.to, b.suffix)
 }
 
-// scan has the block made of the points of its time.
-func (b *build) scan(source func(point.Selector) point.Cursor[point.Series]) {
-	cursor := source(point.Selector{From: b.from, To: b.to})
-	b.feed = func(w *block.Writer[point.Series]) feed { return cursorFeed{cursor, w} }
+// scan has the block made of the points of its time, which have at most so many fields.
+func scan[T point.Series | block.Columns](b *build, fields int, source func(point.Selector) point.Cursor[T]) {
+	cursor := source(point.Selector{From: b.from, To: b.to, Fields: fields})
+	b.feed = func(out io.Writer) feed {
+		w := block.NewWriter[T](out, fields)
+		return feed{func(rows int64) (bool, error) { return w.AddSome(cursor, rows) }, w.Close, func() {}}
+	}
 	b.release = cursor.Close
 }
 
 // compact has the block made of other blocks.
 func (b *build) compact(sources []*Block) {
-	var readers []*block.Reader[point.Series]
+	var readers []*block.Reader[block.Columns]
 	for _, source := range sources {
 		source.Retain()
-		readers = append(readers, source.Reader)
+		readers = append(readers, block.AsColumns(source.Reader))
 	}
-	b.feed = func(w *block.Writer[point.Series]) feed { return block.NewCompaction(w, readers) }
+	b.feed = func(out io.Writer) feed {
+		w := block.NewWriter[block.Columns](out, block.MostFields(readers))
+		c := block.NewCompaction(w, readers)
+		return feed{c.Step, w.Close, c.Close}
+	}
 	b.release = func() { release(sources) }
 }
-
-type cursorFeed struct {
-	cursor point.Cursor[point.Series]
-	writer *block.Writer[point.Series]
-}
-
-func (f cursorFeed) Step(rows int64) (done bool, err error) {
-	for rows > 0 && err == nil {
-		var series *point.Series
-		series, err = f.cursor.Next()
-		if series == nil {
-			return err == nil, err
-		}
-		rows, err = rows-int64(len(series.Times)), f.writer.Add(series)
-	}
-	return false, err
-}
-
-// Close leaves the cursor to the build.
-func (cursorFeed) Close() {}
 
 // write makes and stages a build's block, unless it has no points.
 func (s *Shelf) write(b *build) (made []catalog.Block, err error) {
@@ -83,7 +72,7 @@ func (s *Shelf) write(b *build) (made []catalog.Block, err error) {
 	if err != nil {
 		return nil, err
 	}
-	info, err := s.fill(block.NewWriter[point.Series](file, s.cfg.Fields), b)
+	info, err := s.fill(file, b)
 	if err != nil || info.Rows == 0 {
 		file.Abandon()
 		return nil, err
@@ -97,11 +86,11 @@ func (s *Shelf) write(b *build) (made []catalog.Block, err error) {
 	return []catalog.Block{entry}, err
 }
 
-func (s *Shelf) fill(w *block.Writer[point.Series], b *build) (block.Info, error) {
+func (s *Shelf) fill(out io.Writer, b *build) (block.Info, error) {
 	job := s.cfg.Scheduler.Begin(sched.Upkeep, b.within)
 	defer job.End()
-	feed := b.feed(w)
-	defer feed.Close()
+	feed := b.feed(out)
+	defer feed.close()
 	for {
 		if err := s.cfg.Stopped(); err != nil {
 			return block.Info{}, err
@@ -109,11 +98,11 @@ func (s *Shelf) fill(w *block.Writer[point.Series], b *build) (block.Info, error
 		if !s.cfg.Group.Leading() {
 			return block.Info{}, catalog.ErrOvertaken
 		}
-		switch done, err := feed.Step(s.cfg.Limits.StepRows); {
+		switch done, err := feed.step(s.cfg.Limits.StepRows); {
 		case err != nil:
 			return block.Info{}, err
 		case done:
-			return w.Close()
+			return feed.finish()
 		}
 		job.Yield()
 	}
