@@ -39,7 +39,8 @@ func TestWhatWasSalvagedWithoutTheColdStoreIsServedOnceBesideItsHistory(test *te
 		r.whileOff(func(i int, d *sim.Disk) { d.FlipBit(largestFile(r.stores[i], blocks), 20) })
 		r.Sleep(time.Minute)
 		if !slices.ContainsFunc(slices.Collect(maps.Keys(r.leaderOf(r.firstGroup()).machine.Disk.Files())), func(name string) bool {
-			return strings.HasPrefix(name, blocks)
+			// Salvaged points go into blocks if they come before the floor has risen, and otherwise into an annex.
+			return strings.HasPrefix(name, blocks) || strings.HasPrefix(name, fmt.Sprintf("groups/%d/annex-", r.firstGroup()))
 		}) {
 			test.Error("the group has taken no closed time")
 		}
