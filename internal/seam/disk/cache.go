@@ -25,10 +25,7 @@ func SetDirect(file File, direct bool) {
 // StopReadAhead makes the kernel read only what is asked of a real file, for a reader that fetches ahead by itself.
 // The kernel takes look-ups near cached pages for a scan, and what it then reads pushes wanted pages out of memory.
 func StopReadAhead(file File) {
-	if sealed, ok := file.(sealedFile); ok {
-		file = sealed.File
-	}
-	if f, ok := file.(osFile); ok {
+	if f, ok := realFile(file); ok {
 		_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM)
 	}
 }

@@ -1,0 +1,44 @@
+package disk
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestReadsTogetherGiveWhatEachWouldAlone(t *testing.T) {
+	fsys, body, rng := OS(t.TempDir()), make([]byte, 1<<20), rand.NewChaCha8([32]byte{1})
+	_, _ = rng.Read(body)
+	if err := WriteFile(fsys, "file", body); err != nil {
+		t.Fatal(err)
+	}
+	file, err := OpenSealed(fsys, "file")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	StopReadAhead(file)
+	f, _ := realFile(file)
+	_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED)
+	// The later rounds find more and more of their pages cached, and some reads only a part of theirs.
+	for range 8 {
+		reads := []Read{{File: file, Offset: int64(len(body)) - 10, Into: make([]byte, 11)}}
+		for i := range 40 {
+			source := []io.ReaderAt{file, file, bytes.NewReader(body)}[i%3]
+			reads = append(reads, Read{source, int64(rng.Uint64() % 1e6), make([]byte, rng.Uint64()%20_000), io.ErrClosedPipe})
+		}
+		ReadAll(reads)
+		if !errors.Is(reads[0].Err, io.EOF) {
+			t.Fatalf("a read beyond the end gave %v", reads[0].Err)
+		}
+		for _, r := range reads[1:] {
+			if r.Err != nil || !bytes.Equal(r.Into, body[r.Offset:][:len(r.Into)]) {
+				t.Fatalf("%d bytes at %d are misread: %v", len(r.Into), r.Offset, r.Err)
+			}
+		}
+	}
+}

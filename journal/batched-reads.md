@@ -1,0 +1,29 @@
+# How should a query read pages that are not cached?
+
+## The problem
+
+A small query reads one page from each of a dozen files. At 4 GiB a core most of those pages are not in the page cache, and each then costs its thread
+about 29 µs, against 2 when cached. Nearly all of that is notifying the device, sleeping and waking.
+
+## The options
+
+A C program read 4 KiB at random offsets that were not aligned, as a block's pages are, from a file of 540 MB whose cache had just been dropped.
+Thread time in µs a read, from one run on a virtual machine with a load of 30 for its 32 cores. Time in interrupts is not counted.
+
+| | 8 at once | 64 at once | 8, cached | Wait for each of 8 |
+|---|--:|--:|--:|--:|
+| `pread`, one after the other | 30.3 | 30.0 | 2.3 | 80 |
+| `fadvise(WILLNEED)` for all, then `pread` | 9.6 | 8.2 | 3.3 | 19 |
+| **`preadv2(RWF_NOWAIT)` for all, then `pread` for those that missed** | 11.9 | 8.8 | 3.0 | 19 |
+| One `io_submit` with `RWF_NOWAIT`, then `pread` for those that missed | 11.2 | 7.6 | 3.3 | 25 |
+| One `io_submit` with `O_DIRECT` | 7.1 | 3.8 | 6.6 | 19 |
+
+## The choice
+
+A read that must not wait still starts the kernel's fetch, so trying all the reads first is enough to have the device work on them together. A cached
+page costs one system call, as before. `disk.TryReadAt` is that one call, and `disk.ReadAll` the two loops.
+
+Direct reads are cheaper still when nothing is cached. But they make a cached page three times dearer, keep nothing for the next query of a busy meter, and need
+a second descriptor, aligned buffers and a pool of kernel contexts.
+
+I had expected `io_submit` to be needed, since only it holds back the notice to the device until all the reads are queued. It made no difference.
