@@ -211,3 +211,6 @@ func (w *agingWorld) askAtRandom(t *testing.T, points []querytest.Point) {
 		check(t, query.Query{Selector: sel}, points)
 	}
 }
+
+func (b bothTiers) ColdReadAhead(sel point.Selector) int { return cold.ScanBytes(b.Catalog(), sel) }
+func (b bothTiers) ColdFiles(sel point.Selector) string  { return cold.Names(b.Catalog(), sel) }

@@ -43,8 +43,12 @@ type Answer struct {
 	deadline sched.Deadline
 	codec    *rowCodec
 	calls    calls
-	// depth is how many pages each stream fetches ahead: none if the caller wants only the first few rows.
-	depth int
+	fetcher  fetcher
+	// spare holds the memory of decoded runs that no stream is using. It has been made for so many.
+	spare   []*Rows
+	decoded int
+	// few is set if the caller wants only the first few rows. The answer then stays small, and reads nothing ahead.
+	few, large bool
 	// Time is divided among streams at multiples of grain, and each may have forksOfEach beside it.
 	grain       int64
 	forksOfEach int
@@ -59,6 +63,7 @@ type Answer struct {
 	partitions []*timeline.Partition
 	cost       cost
 	began      *cluster.View
+	mayBeCold  bool  // by what the router knew before the first pages
 	coldBelow  int64 // some group may hold only summaries below this
 }
 
@@ -115,6 +120,7 @@ func (a *Answer) Close() {
 // begin ties the answer's calls to its context, and makes Close give up all that it holds.
 func (a *Answer) begin() {
 	a.calls.Reader, a.codec = a.reader, rowCodecs.Get().(*rowCodec)
+	a.fetcher.answer, a.fetcher.signal = a, a.reader.rt.NewSignal()
 	untie := context.AfterFunc(a.ctx, a.calls.abandon)
 	a.release = func() {
 		untie()

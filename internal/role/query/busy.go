@@ -14,10 +14,10 @@ const (
 	maxSpaced = 256
 )
 
-// lane is the small or the large pages of one group, which a store admits apart.
+// lane is the calls of one class to one group.
 type lane struct {
 	group timeline.GroupID
-	large bool
+	class class
 }
 
 // gaps spaces all of a router's calls to a store that refuses some, since on a full machine a refusal costs as much as a small page.

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,7 +13,7 @@ import (
 )
 
 const (
-	// pageTimeout leaves room for an election and a slow cold store. The time that pages spend on the link does not count.
+	// pageTimeout is how long a group may be silent, which leaves room for an election. The time that pages spend on the link does not count.
 	pageTimeout = 8 * time.Second
 	// leastProgress is more than a busy router adds to a wait.
 	leastProgress = time.Second
@@ -23,11 +24,8 @@ const (
 // calls makes one answer's calls for pages, and withdraws those that are open when the answer ends.
 type calls struct {
 	*Reader
-	// large is set once the answer is large.
-	large atomic.Bool
-	// cold is set if the answer may need the cold tier.
-	cold   bool
-	window window
+	// arrivals counts the pages that have come.
+	arrivals atomic.Int64
 
 	mu    sync.Mutex
 	open  []openCall
@@ -39,35 +37,55 @@ type openCall struct {
 	id    uint64
 }
 
-// page asks again while the store has no place for another read. The wait is here since a store cannot bound
-// how many would wait there. A large answer waits its turn for as long as the query may take.
-func (c *calls) page(group timeline.GroupID, request []byte, query sched.Deadline) ([]byte, error) {
-	call, l, patience := openCall{group, c.rt.Rand()}, lane{group, c.large.Load()}, query
-	if !l.large {
-		patience = sched.After(c.rt, min(pageTimeout, query.Left()))
+// page returns a page, and how long ago its store took the call. It asks again while the page is pending, and while the store has no
+// place for it. A large answer that has begun waits for as long as the query may take.
+func (c *calls) page(group timeline.GroupID, s standing, request []byte, query sched.Deadline) (reply []byte, took time.Duration, err error) {
+	call, l, taken := openCall{group, c.rt.Rand()}, lane{group, s.class}, c.rt.Elapsed()
+	c.silences.called(askee{group, s.cold}, taken)
+	defer func() {
+		code := rpc.CodeOf(err)
+		c.silences.returned(askee{group, s.cold}, code != rpc.Unavailable && code != rpc.Overloaded)
+	}()
+	forPlace, forPage := query, query
+	if !s.large {
+		forPlace = sched.After(c.rt, min(pageTimeout, query.Left()))
+		forPage = forPlace
+	} else if s.spent == 0 {
+		forPlace = sched.After(c.rt, min(admissionTimeout, query.Left()))
 	}
 	for {
-		if err := c.awaitGap(l, patience); err != nil {
-			return nil, err
+		if err := c.awaitGap(l, forPlace); err != nil {
+			return nil, 0, err
 		}
-		if !c.begin(call) {
-			return nil, errAbandoned
-		}
-		sent, timeout := c.rt.Elapsed(), min(pageTimeout, patience.Left())
-		c.silences.called(askee{group, c.cold}, sent)
-		reply, err := c.agent.CallGroup(group, rpc.KindQuery, timeout, appendEnvelope(nil, call.id, timeout), request)
-		c.silences.returned(askee{group, c.cold}, rpc.CodeOf(err) != rpc.Unavailable)
-		c.end(call)
-		// Only arriving pages let a call outlast its time, so the group has not been silent for all of it.
-		if rpc.CodeOf(err) == rpc.Unavailable && c.rt.Elapsed()-sent > timeout+leastProgress && query.Left() > 0 {
-			patience = sched.After(c.rt, max(patience.Left(), min(pageTimeout, query.Left())))
-			continue
-		}
+		taken = c.rt.Elapsed()
+		reply, err = c.attempt(call, [][]byte{appendEnvelope(nil, call.id, s), request}, min(pageTimeout, forPage.Left()), query)
 		if rpc.CodeOf(err) != rpc.Overloaded {
 			c.gaps.served(l)
+			return reply, c.rt.Elapsed() - taken, err
+		}
+		c.gaps.refused(l, taken, c.rt.Elapsed())
+	}
+}
+
+// attempt repeats a call for as long as its store says that the page is pending, or a slow link explains the store's silence.
+func (c *calls) attempt(call openCall, message [][]byte, timeout time.Duration, query sched.Deadline) ([]byte, error) {
+	if !c.begin(call) {
+		return nil, errAbandoned
+	}
+	for ; ; timeout = min(pageTimeout, query.Left()) {
+		sent, congested, arrivals := c.rt.Elapsed(), c.agent.Congested(), c.arrivals.Load()
+		reply, err := c.agent.CallGroup(call.group, rpc.KindQuery, timeout, message...)
+		// Only the store's own pages let a call outlast its time. Those of other stores may have left it no share of the link.
+		crowdedOut := rpc.CodeOf(err) == rpc.Unavailable &&
+			(c.rt.Elapsed()-sent > timeout+leastProgress || c.agent.Congested() > congested && c.arrivals.Load() > arrivals)
+		if !crowdedOut && !bytes.Equal(reply, pendingPage) {
+			c.end(call)
+			c.arrivals.Add(flag(err == nil, 1))
 			return reply, err
 		}
-		c.gaps.refused(l, sent, c.rt.Elapsed())
+		if query.Left() <= 0 || c.hasEnded() {
+			return nil, errAbandoned
+		}
 	}
 }
 
@@ -78,7 +96,7 @@ func (c *calls) awaitGap(l lane, patience sched.Deadline) error {
 		return nil
 	}
 	// A large answer is not given up half-way. Its memory bounds how many there are.
-	room := c.gaps.queue(l, 1) || l.large
+	room := c.gaps.queue(l, 1) || l.class.large
 	defer c.gaps.queue(l, -1)
 	for ; wait > 0; wait = c.gaps.try(l, c.rt.Elapsed()) {
 		if !room || patience.Left() < wait+longestGap || c.hasEnded() {
@@ -120,8 +138,8 @@ func (c *calls) abandon() {
 	c.mu.Unlock()
 	for _, call := range open {
 		c.rt.Go(func() {
-			// A store that does not hear of it stops at the end of the page.
-			_, _ = c.agent.CallGroup(call.group, rpc.KindQuery, abandonTimeout, appendEnvelope(nil, call.id, 0))
+			// A store that does not hear of it stops when the call is not repeated.
+			_, _ = c.agent.CallGroup(call.group, rpc.KindQuery, abandonTimeout, appendEnvelope(nil, call.id, standing{}))
 		})
 	}
 }

@@ -81,27 +81,18 @@ func exportThrough(t *testing.T, agent func(sched.Runtime) query.Agent) {
 	}
 }
 
-// slowBucket takes 0.9 s for each page, whatever its size.
-type slowBucket struct {
-	*querytest.Cluster
-	rt    sched.Runtime
-	pages int
-}
-
-func (b *slowBucket) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
-	b.pages++
-	sched.Sleep(b.rt, 900*time.Millisecond)
-	return b.Cluster.CallGroup(group, kind, timeout, body...)
-}
-
 func TestASlowColdStoreShrinksNoPages(t *testing.T) {
-	stores, bucket := manyColdPoints(), new(slowBucket)
+	stores, pages := manyColdPoints(), 0
 	exportThrough(t, func(rt sched.Runtime) query.Agent {
-		bucket.Cluster, bucket.rt = stores, rt
-		return bucket
+		stores.Stores = query.NewServer(rt, nil)
+		stores.DuringPage = func(timeline.GroupID) {
+			pages++
+			sched.Sleep(rt, 900*time.Millisecond)
+		}
+		return stores
 	})
-	if bucket.pages > 15 {
-		t.Errorf("5 MB took %d pages", bucket.pages)
+	if pages > 15 {
+		t.Errorf("5 MB took %d pages", pages)
 	}
 }
 

@@ -2,7 +2,6 @@ package query
 
 import (
 	"bytes"
-	"cmp"
 	"container/heap"
 	"math"
 )
@@ -32,42 +31,49 @@ func (h *streamHeap) Pop() any {
 }
 
 func (h streamHeap) Less(i, j int) bool {
-	a, b := h[i], h[j]
-	return cmp.Or(bytes.Compare(a.rows.Meter, b.rows.Meter), cmp.Compare(a.time(), b.time()),
-		len(a.rows.Values)-len(b.rows.Values)) < 0
+	a, b := &h[i].head, &h[j].head
+	if order := bytes.Compare(a.meter, b.meter); order != 0 {
+		return order < 0
+	}
+	return a.time < b.time || a.time == b.time && b.raw() && !a.raw()
 }
 
 func merge(streams []*stream, s *steps, fields int, zeros *firstZeros) cursor {
-	m := &merger{streams: make(streamHeap, 0, len(streams)), steps: s, sum: newTally(fields), zeros: zeros}
-	return func() (*Rows, error) {
-		for ; len(streams) > 0; streams = streams[1:] {
-			if s := streams[0]; s.more() {
-				heap.Push(&m.streams, s)
-			} else if s.err != nil {
-				return nil, s.err
-			}
-		}
-		return m.next()
-	}
+	m := &merger{streams: streams, steps: s, sum: newTally(fields), zeros: zeros}
+	heap.Init(&m.streams)
+	return m.next
 }
 
-// first returns the stream with the earliest unused row, or nil at the end.
+// first returns the stream with the earliest unused row, which it has decoded, or nil at the end.
 func (m *merger) first() (*stream, error) {
-	if len(m.streams) == 0 {
-		return nil, nil
-	}
-	switch top := m.streams[0]; {
-	case top.more():
+	if len(m.streams) > 0 && m.streams[0].in.rows != nil {
+		if top := m.streams[0]; top.in.at < len(top.in.rows.Times) {
+			top.head.time = top.in.time()
+		} else if err := top.nextRun(); err != nil {
+			return nil, err
+		}
 		heap.Fix(&m.streams, 0)
-	case top.err != nil:
-		return nil, top.err
-	default:
-		heap.Pop(&m.streams)
+	}
+	for len(m.streams) > 0 && m.streams[0].between {
+		switch some, err := m.streams[0].turnPage(); {
+		case err != nil:
+			return nil, err
+		case some:
+			heap.Fix(&m.streams, 0)
+		default:
+			heap.Pop(&m.streams)
+		}
 	}
 	if len(m.streams) == 0 {
 		return nil, nil
 	}
-	return m.streams[0], nil
+	top := m.streams[0]
+	if top.in.rows == nil {
+		if err := top.decode(); err != nil {
+			return nil, err
+		}
+	}
+	return top, nil
 }
 
 func (m *merger) next() (*Rows, error) {
@@ -77,29 +83,29 @@ func (m *merger) next() (*Rows, error) {
 	}
 	rival := int64(math.MaxInt64)
 	for _, s := range m.streams[1:min(3, len(m.streams))] {
-		if bytes.Equal(s.rows.Meter, top.rows.Meter) {
-			rival = min(rival, s.time())
+		if bytes.Equal(s.head.meter, top.head.meter) {
+			rival = min(rival, s.head.time)
 		}
 	}
-	from, to := top.at, max(top.at+1, top.rows.reach(top.at, rival))
-	if !top.rows.Raw() {
+	from, to := top.in.at, max(top.in.at+1, top.in.rows.reach(top.in.at, rival))
+	if !top.in.rows.Raw() {
 		// The last of these may reach over the rival's row, or be continued on the group's next page.
 		to--
 		if to == from {
 			return m.fold(top)
 		}
 	}
-	top.at = to
-	return m.part.view(top.rows, from, to), nil
+	top.in.at = to
+	return m.part.view(top.in.rows, from, to), nil
 }
 
 // fold adds up the summary that comes first and all that starts before its end.
 func (m *merger) fold(top *stream) (_ *Rows, err error) {
-	start, end := m.steps.span(top.time())
-	m.out.copyRow(top.rows, top.at)
-	top.at++
+	start, end := m.steps.span(top.in.time())
+	m.out.copyRow(top.in.rows, top.in.at)
+	top.in.at++
 	firstGroup := top.group
-	overlaps := func() bool { return top != nil && top.time() < end && bytes.Equal(top.rows.Meter, m.out.Meter) }
+	overlaps := func() bool { return top != nil && top.in.time() < end && bytes.Equal(top.in.rows.Meter, m.out.Meter) }
 	top, err = m.first()
 	if !overlaps() {
 		return &m.out, err
@@ -109,9 +115,9 @@ func (m *merger) fold(top *stream) (_ *Rows, err error) {
 	m.zeros.add(firstGroup, &m.out, 0, 1)
 	m.out.reset(m.out.Meter, len(m.sum.Fields))
 	for overlaps() {
-		m.out.mixed = m.out.mixed || top.rows.Raw()
-		m.zeros.add(top.group, top.rows, top.at, top.rows.reach(top.at, end))
-		top.addBefore(end, m.sum)
+		m.out.mixed = m.out.mixed || top.in.rows.Raw()
+		m.zeros.add(top.group, top.in.rows, top.in.at, top.in.rows.reach(top.in.at, end))
+		top.in.addBefore(end, m.sum)
 		top, err = m.first()
 	}
 	m.sum.moveTo(&m.out, start)

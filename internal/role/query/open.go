@@ -3,8 +3,6 @@ package query
 import (
 	"cmp"
 	"context"
-	"errors"
-	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -12,7 +10,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
-	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
 const (
@@ -27,9 +24,7 @@ const (
 	forkRows         = 480
 	// wantedRowBytes is a guess at what a page takes for a meter's only row.
 	wantedRowBytes = 64
-	// maxSpans bounds the spans of time that a request names.
-	maxSpans = 256
-	day      = int64(24 * time.Hour)
+	day            = int64(24 * time.Hour)
 )
 
 var errMoving = rpc.Errorf(rpc.Unavailable, "the range keeps moving between tiers; ask again")
@@ -95,7 +90,6 @@ func (r *Reader) open(ctx context.Context, q Query, p plan) (*Answer, error) {
 	}
 	known, deadline := p.edges(view), sched.After(r.rt, cmp.Or(q.Timeout, DefaultTimeout))
 	grain := coldGrain(p.op, &view.Settings)
-	large := false
 	for range maxAttempts {
 		extent, err := p.extent(q, known, grain)
 		if err != nil {
@@ -107,9 +101,9 @@ func (r *Reader) open(ctx context.Context, q Query, p plan) (*Answer, error) {
 		}
 		a.Widened = a.From < q.From || a.To > q.To
 		a.begin()
-		a.calls.cold = a.From < known.cold
+		a.mayBeCold = a.From < known.cold
 		a.steps.width, a.steps.edged = int64(view.Settings.ColdBucket), q.Parts
-		streams, err := a.start(request{op: p.op, sel: q.Selector, large: large, watchZeros: p.grouping.WatchZeros}, q.Wanted)
+		streams, err := a.start(request{op: p.op, sel: q.Selector, watchZeros: p.grouping.WatchZeros}, q.Wanted)
 		if err == nil && a.cost.flags&flagShifted == 0 {
 			a.coldBelow = known.cold
 			for _, s := range streams {
@@ -120,10 +114,7 @@ func (r *Reader) open(ctx context.Context, q Query, p plan) (*Answer, error) {
 			}
 		}
 		a.Close()
-		if errors.Is(err, errMustWait) {
-			// It waits with nothing in hand, and starts again.
-			large = true
-		} else if err != nil {
+		if err != nil {
 			return nil, err
 		}
 		for _, s := range streams {
@@ -177,18 +168,7 @@ func (a *Answer) start(req request, wanted int) ([]*stream, error) {
 	if err := a.awaitGroups(groups); err != nil {
 		return nil, err
 	}
-	req.pageBytes = min(a.pageBytes(len(groups)), smallPageBytes)
-	if wanted > 0 && wanted*wantedRowBytes <= smallPageBytes {
-		req.pageBytes = min(req.pageBytes, wanted*wantedRowBytes)
-	} else {
-		a.depth, req.large = 1, req.large || spansPartitions(req.sel, a.partitions)
-	}
-	if !req.large {
-		err = a.beginSmall(len(groups), req.pageBytes)
-	} else if !a.becomeLarge(len(groups), a.pageBytes(len(groups)), a.patience()) {
-		err = errRouterFull
-	}
-	if err != nil {
+	if err := a.admit(&req, len(groups), wanted); err != nil {
 		return nil, err
 	}
 	a.reader.silences.hold(a.held.small)
@@ -196,36 +176,47 @@ func (a *Answer) start(req request, wanted int) ([]*stream, error) {
 	return a.firstPages(req, groups)
 }
 
-// spansPartitions reports whether the selector has all the meters of several partitions, and so is sure to be large.
-func spansPartitions(sel point.Selector, partitions []*timeline.Partition) bool {
-	const several = 3
-	starts := map[string]bool{}
-	for i := 0; i < len(partitions) && len(starts) < several && len(sel.Meters) == 0; i++ {
-		if keys := partitions[i].Keys; keys.Start >= sel.Keys.Start && block.LowerEnd(keys.End, sel.Keys.End) == keys.End {
-			starts[keys.Start] = true
-		}
+// admit takes the memory with which the answer begins, and sets the limits of its first pages.
+func (a *Answer) admit(req *request, groups, wanted int) error {
+	size, scanned := small, req.sel
+	if a.IsFeed() {
+		scanned.From = req.posted.From
 	}
-	return len(starts) == several
-}
-
-// pageBytes is the size of a large answer's pages.
-func (a *Answer) pageBytes(groups int) int {
-	return min(a.reader.pageBytes, max(minPageBytes, sharedPageBytes/groups))
+	if a.few = wanted > 0 && wanted*wantedRowBytes <= smallPageBytes; !a.few {
+		size = guessSize(req.op, scanned, a.partitions, a.began)
+	}
+	req.work = smallWork
+	if size != small {
+		req.pageBytes = min(a.reader.pageBytes, max(leastPageBytes, firstWindow/groups))
+		if size == bulk {
+			return a.becomeLarge(groups, size, min(bulkTimeout, a.patience()))
+		}
+		return a.becomeLarge(groups, size, a.patience())
+	}
+	req.pageBytes = min(a.reader.pageBytes, smallPageBytes, max(minPageBytes, maxPageBytes/groups))
+	if a.few {
+		req.pageBytes = min(req.pageBytes, wanted*wantedRowBytes)
+	}
+	if len(req.sel.Meters) > 0 {
+		req.work = listWork
+	}
+	return a.beginSmall(groups, req.pageBytes)
 }
 
 func (a *Answer) firstPages(req request, groups []timeline.GroupID) ([]*stream, error) {
-	streams := make([]*stream, len(groups))
-	if req.op == opReadings || req.op == opChanges {
-		a.calls.window.share(len(groups))
-	}
+	streams, first := make([]*stream, len(groups)), make([]*pages, len(groups))
 	for i, group := range groups {
-		s := newStream(a, group, req)
-		streams[i] = s
-		if len(groups) > 1 {
-			s.req.sel = shareOf(group, a.partitions, req.sel, a.grain)
-		}
-		s.fetchAhead(1)
+		streams[i] = &stream{pages: pages{answer: a, group: group, req: req, cold: a.mayBeCold, allowance: req.pageBytes}}
+		first[i] = &streams[i].pages
 	}
+	if len(groups) > 1 {
+		partitions := byGroup(a.partitions)
+		for _, s := range streams {
+			s.req.sel, s.owned = shareOf(partitions[s.group], req.sel, a.grain), keysOf(partitions[s.group])
+		}
+	}
+	a.fetcher.resize(len(groups), 0)
+	a.fetcher.begin(first...)
 	for _, s := range streams {
 		if _, err := s.receive(); err != nil {
 			return nil, err
@@ -242,8 +233,8 @@ func (a *Answer) combine(op operation, streams []*stream) error {
 			unfinished++
 		}
 	}
-	if unfinished > 0 && a.depth > 0 {
-		if err := a.widen(op, streams, unfinished); err != nil {
+	if unfinished > 0 && !a.few {
+		if err := a.widen(len(streams), unfinished); err != nil {
 			return err
 		}
 	}
@@ -266,70 +257,20 @@ func (a *Answer) combine(op operation, streams []*stream) error {
 	return nil
 }
 
-// widen makes the answer large, now that so many of its streams are unfinished after their first pages.
-func (a *Answer) widen(op operation, streams []*stream, unfinished int) error {
-	pageBytes := a.pageBytes(len(streams))
-	if !a.calls.large.Load() && !a.becomeLarge(len(streams), pageBytes, 0) {
-		return errMustWait
-	}
-	for _, s := range streams {
-		s.req.pageBytes = pageBytes
+// widen makes the answer large, now that so many of its streams are unfinished after their first pages. It keeps those pages while it
+// waits for memory, unless waiting queries hold too much of what small ones need.
+func (a *Answer) widen(streams, unfinished int) error {
+	if !a.large {
+		wait := a.patience()
+		if !a.reader.silences.hold(a.held.small) {
+			wait = 0
+		}
+		defer a.reader.silences.hold(-a.held.small)
+		if err := a.becomeLarge(streams, middling, wait); err != nil {
+			return err
+		}
 	}
 	a.forksOfEach = min(maxForks, maxForkedStreams/unfinished-1)
-	if unfinished > 1 && op != opSumOverall {
-		a.deepen(unfinished * pageBytes)
-	}
-	a.job = a.reader.scheduler.Begin(sched.Query, DefaultTimeout)
+	a.job = a.reader.scheduler.BeginScan(0)
 	return nil
-}
-
-func groupsOf(partitions []*timeline.Partition) []timeline.GroupID {
-	groups := make([]timeline.GroupID, len(partitions))
-	for i, p := range partitions {
-		groups[i] = p.Group
-	}
-	slices.Sort(groups)
-	return slices.Compact(groups)
-}
-
-// shareOf narrows the selector to the meters and the spans of time that the group's partitions have, so that a
-// meter which has moved costs each group only the segments of its own years.
-func shareOf(group timeline.GroupID, partitions []*timeline.Partition, sel point.Selector, grain int64) point.Selector {
-	share, owned := sel, make([]bool, len(sel.Meters))
-	share.Meters = nil
-	for _, p := range partitions {
-		if p.Group == group {
-			share.During = append(share.During, point.Span{From: p.From, To: p.Until})
-			i, _ := slices.BinarySearch(sel.Meters, p.Keys.Start)
-			for ; i < len(owned) && (p.Keys.End == "" || sel.Meters[i] < p.Keys.End); i++ {
-				owned[i] = true
-			}
-		}
-	}
-	for i, meter := range sel.Meters {
-		if owned[i] {
-			share.Meters = append(share.Meters, meter)
-		}
-	}
-	share.During = joined(share.During, grain)
-	share.From, share.To = max(sel.From, share.During[0].From), min(sel.To, share.During[len(share.During)-1].To)
-	if len(share.During) == 1 || len(share.During) > maxSpans {
-		share.During = nil
-	}
-	return share
-}
-
-// joined widens the spans to multiples of grain, and makes one of those that meet.
-func joined(spans []point.Span, grain int64) []point.Span {
-	slices.SortFunc(spans, func(a, b point.Span) int { return cmp.Compare(a.From, b.From) })
-	all := spans[:0]
-	for _, s := range spans {
-		s = point.Span{From: roundDown(s.From, grain), To: roundUp(s.To, grain)}
-		if last := len(all) - 1; last >= 0 && s.From <= all[last].To {
-			all[last].To = max(all[last].To, s.To)
-		} else {
-			all = append(all, s)
-		}
-	}
-	return all
 }

@@ -3,12 +3,11 @@ package query
 import (
 	"cmp"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 const (
@@ -16,109 +15,77 @@ const (
 	maxListed = 4096
 	// pollInterval is how soon a waiting query notices that its client has left.
 	pollInterval = 50 * time.Millisecond
+	// After a full page, a large answer's stream asks for pageGrowth times as much, and for at least that many times minPageBytes.
+	pageGrowth = 4
 )
 
-// pages fetches the pages of one request in order, ahead of their reader.
+// pages is the pages of one request to one group, which are fetched one after another.
 type pages struct {
 	answer *Answer
 	group  timeline.GroupID
-	// req asks for the next page. It belongs to the task that is fetching, if there is one.
-	req    request
-	signal sched.Signal
+	// owned is the ranges of ids that the group had at some time of the request, in order.
+	owned []point.KeyRange
 
-	mu       sync.Mutex
-	arrived  []page
-	depth    int // how many pages may wait in arrived
-	fetching bool
-	ended    bool  // no page is left to fetch
-	failure  error // which follows the pages that have arrived
+	// The fetcher's mutex guards the rest, while a page is being fetched and once readsAhead is set.
+	req        request // for the next page
+	cold       bool    // it may read the cold tier
+	allowance  int     // the bytes that the next page should have
+	held       int     // the room of its pages
+	arrived    []fetched
+	readsAhead bool
+	fetching   bool
+	awaited    bool
+	ended      bool  // no page is left to fetch
+	failure    error // which follows the pages that have arrived
 }
 
-// claim reports whether the caller is to fetch, until that many pages wait.
-func (p *pages) claim(depth int) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.depth = depth
-	if p.fetching || p.ended || len(p.arrived) >= depth {
-		return false
-	}
-	p.fetching = true
-	return true
+// fetched is a page with the memory that it holds.
+type fetched struct {
+	page
+	room room
 }
 
-// fetchAhead has that many pages fetched, and does not wait. No caller fetches on its own task, since a call over a slow
-// link can outlast the query.
-func (p *pages) fetchAhead(depth int) {
-	if p.claim(depth) {
-		p.answer.reader.rt.Go(p.fetch)
-	}
-}
-
-func (p *pages) fetch() {
-	for more := true; more; p.signal.Notify() {
-		next, err := p.call()
-		p.mu.Lock()
-		if err == nil {
-			p.arrived = append(p.arrived, next)
-		}
-		p.failure, p.ended = err, err != nil || p.req.resume.meter == "" && next.flags&flagLarge == 0
-		more = !p.ended && len(p.arrived) < p.depth
-		p.fetching = more
-		p.mu.Unlock()
-	}
-}
-
-// call returns the page that req asks for, and moves req past it.
-func (p *pages) call() (page, error) {
-	a, req := p.answer, p.req
+// call returns the page that req asks for, and how long it took outside its store.
+func (p *pages) call(req request, standing standing) (next page, onLink time.Duration, err error) {
 	var unasked position
 	first, _ := slices.BinarySearch(req.sel.Meters, req.resume.meter)
-	req.sel.Meters = req.sel.Meters[first:]
-	if len(req.sel.Meters) > maxListed {
-		req.sel.Meters, unasked = req.sel.Meters[:maxListed], position{meter: req.sel.Meters[maxListed]}
+	// The parts of a long list end at fixed places, so that a store can go on with its scan.
+	if end := first - first%maxListed + maxListed; end < len(req.sel.Meters) {
+		req.sel.Meters, unasked = req.sel.Meters[:end], position{meter: req.sel.Meters[end]}
 	}
-	req.large = a.calls.large.Load()
-	req.pageBytes = min(req.pageBytes, a.calls.window.limit())
-	asked, congested := a.reader.rt.Elapsed(), a.reader.agent.Congested()
-	reply, err := a.calls.page(p.group, req.encode(), a.deadline)
-	var next page
+	req.sel.Meters = req.sel.Meters[first:]
+	if ahead := rangesFrom(p.owned, req.resume.meter); len(ahead) > 1 && req.farBytes > 0 {
+		req.farFrom = ahead[0].End
+	}
+	reply, took, err := p.answer.calls.page(p.group, standing, req.encode(), p.answer.deadline)
 	if err == nil {
 		next, err = decodePage(reply)
 	}
-	now := a.reader.rt.Elapsed()
-	if next.flags&flagCold != 0 && a.reader.agent.Congested() == congested {
-		asked = min(now, max(asked+bucketAllowance, now-2*briskPage)) // such a page shrinks none, unless the link was slow
-	}
-	a.calls.window.observe(req.pageBytes, len(reply), asked, now)
-	if err == nil && req.large && next.flags&flagLarge != 0 {
+	if err == nil && standing.large && next.flags&flagLarge != 0 {
 		err = errMalformed
 	}
 	if err != nil && rpc.CodeOf(err) != rpc.Invalid {
-		return next, rpc.Errorf(rpc.Unavailable, "replica group %d cannot be read: %v", p.group, err)
+		err = rpc.Errorf(rpc.Unavailable, "replica group %d cannot be read: %v", p.group, err)
 	}
-	p.req.resume, p.req.inOrder = cmp.Or(next.next, unasked), req.inOrder || next.flags&flagInOrder != 0
-	return next, err
+	next.next = cmp.Or(next.next, unasked)
+	return next, took - next.took, err
 }
 
-// take waits for the next page that is being fetched, and reports whether there was one.
-func (p *pages) take() (next page, some bool, err error) {
-	for {
-		p.mu.Lock()
-		some = len(p.arrived) > 0
-		if some {
-			next = p.arrived[0]
-			p.arrived = slices.Delete(p.arrived, 0, 1)
-		} else {
-			err = p.failure
-		}
-		settled := some || !p.fetching
-		p.mu.Unlock()
-		if settled && !some && err == nil {
-			return next, false, nil
-		}
-		if err := cmp.Or(p.answer.interrupted(), err); err != nil || settled {
-			return next, some, err
-		}
-		p.answer.job.Aside(func() { p.signal.Wait(pollInterval) })
+// follow moves the request past a page for which so many bytes were allowed.
+func (p *pages) follow(next fetched, allowed int, err error) {
+	p.fetching, p.failure, p.ended = false, err, err != nil || next.last()
+	if err != nil {
+		return
+	}
+	p.arrived = append(p.arrived, next)
+	p.req.resume, p.req.inOrder = cmp.Or(next.next, p.req.resume), p.req.inOrder || next.flags&flagInOrder != 0
+	p.cold = p.req.op != opChanges && p.req.sel.From < next.coldBelow
+	switch {
+	case p.answer.few:
+	case next.flags&flagFull != 0:
+		p.allowance = min(pageGrowth*max(allowed, minPageBytes), p.answer.reader.pageBytes)
+	case len(next.body) < allowed/(2*pageGrowth) && p.req.op != opSumOverall:
+		// A stream whose pages are nearly empty leaves its room to others.
+		p.allowance = min(p.allowance, max(p.allowance/2, leastPageBytes))
 	}
 }

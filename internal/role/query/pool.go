@@ -43,7 +43,7 @@ func (r *Reader) NewTurns(n int) Turns { return Turns{newPool(r.rt, n)} }
 // Take waits for a turn until the context ends. Give must follow, unless it fails.
 func (t Turns) Take(ctx context.Context) error {
 	for ctx.Err() == nil {
-		if t.pool.take(ctx, 1, time.Second) {
+		if t.pool.take(ctx, 1, 0, time.Second) {
 			return nil
 		}
 	}
@@ -53,17 +53,17 @@ func (t Turns) Take(ctx context.Context) error {
 // Give ends a turn that was taken with the context.
 func (t Turns) Give(ctx context.Context) { t.pool.give(ctx, 1) }
 
-// take reports whether the memory came within the time.
-func (p *pool) take(ctx context.Context, bytes int, wait time.Duration) bool {
+// take reports whether the memory came within the time, with headroom more left free.
+func (p *pool) take(ctx context.Context, bytes, headroom int, wait time.Duration) bool {
 	owner, owned := ctx.Value(ownerKey{}).(string)
 	if !owned {
-		return p.room.Acquire(int64(bytes), wait)
+		return p.room.AcquireLeaving(int64(bytes), int64(headroom), wait)
 	}
 	deadline := sched.After(p.rt, wait)
-	if !p.freed.Await(p.rt, wait, func() bool { return p.claim(owner, bytes) }) {
+	if !p.freed.Await(p.rt, wait, func() bool { return p.claim(owner, bytes, headroom) }) {
 		return false
 	}
-	taken := p.room.Acquire(int64(bytes), max(0, deadline.Left()))
+	taken := p.room.AcquireLeaving(int64(bytes), int64(headroom), max(0, deadline.Left()))
 	if !taken {
 		p.unclaim(owner, bytes)
 	}
@@ -80,19 +80,10 @@ func (p *pool) give(ctx context.Context, bytes int) {
 	}
 }
 
-// has reports whether so much is free now.
-func (p *pool) has(bytes int) bool {
-	free := p.room.Acquire(int64(bytes), 0)
-	if free {
-		p.room.Release(int64(bytes))
-	}
-	return free
-}
-
-func (p *pool) claim(owner string, bytes int) bool {
+func (p *pool) claim(owner string, bytes, headroom int) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if held := p.claims[owner]; held > 0 && held+bytes > greed*(p.unclaimed-bytes) {
+	if held := p.claims[owner]; held > 0 && held+bytes > greed*(p.unclaimed-headroom-bytes) {
 		return false
 	}
 	p.claims[owner] += bytes

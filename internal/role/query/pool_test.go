@@ -9,7 +9,7 @@ import (
 func TestOwnersComeToEqualSharesAndLeaveRoomForANewcomer(t *testing.T) {
 	p, held := newPool(sched.Real{}, 1000), map[string]int{}
 	fill := func(owner string) {
-		for p.take(WithOwner(t.Context(), owner), 10, 0) {
+		for p.take(WithOwner(t.Context(), owner), 10, 0, 0) {
 			held[owner] += 10
 		}
 	}
@@ -27,7 +27,7 @@ func TestOwnersComeToEqualSharesAndLeaveRoomForANewcomer(t *testing.T) {
 	if difference := held["early"] - held["late"]; max(difference, -difference) > 20 {
 		t.Errorf("two greedy owners hold %v", held)
 	}
-	if !p.take(WithOwner(t.Context(), "new"), 100, 0) {
+	if !p.take(WithOwner(t.Context(), "new"), 100, 0, 0) {
 		t.Error("a newcomer found no room")
 	}
 }

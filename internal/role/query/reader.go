@@ -34,6 +34,7 @@ type Reader struct {
 	rt           sched.Runtime
 	agent        Agent
 	small, large *pool
+	loans        loans
 	scheduler    *sched.Scheduler
 	gaps         gaps
 	silences     *silences

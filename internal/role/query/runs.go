@@ -47,24 +47,40 @@ func (c *rowCodec) appendRows(dst []byte, r *Rows) []byte {
 	return appendText(appendText(appendInts(dst, kind, r.Times[0]), r.Meter), c.chunk)
 }
 
-// decodeRows fills r with the first run of the body, and returns the rest.
-func (c *rowCodec) decodeRows(r *Rows, body []byte, fields int) ([]byte, error) {
+// run is a run of rows that has not been decoded.
+type run struct {
+	kind, time   int64
+	meter, chunk []byte
+}
+
+func (r *run) raw() bool { return r.kind == runOfPoints || r.kind == onePoint }
+
+// cutRun returns the first run of a page's body, and the rest.
+func cutRun(body []byte) (first run, rest []byte, _ error) {
 	p := parser{varint.Reader{Rest: body}}
-	kind, first := p.Int(), p.Int()
-	r.reset(p.text(), fields)
-	err, chunk := errMalformed, p.text()
-	switch {
-	case p.Bad:
-	case kind == runOfPoints:
-		series := point.Series{Times: r.Times, Values: column.Resized(r.Values, fields)}
-		err = c.DecodeSeries(&series, chunk, first, 0)
-		r.Times, r.Values = series.Times, series.Values
-	case kind == runOfSummaries:
-		err = c.DecodeSummaries(&r.Summaries, chunk, first)
-	case kind == onePoint || kind == oneSummary:
-		r.Times, err = append(r.Times, first), decodeRow(r, chunk, kind == onePoint)
+	first = run{p.Int(), p.Int(), p.text(), p.text()}
+	if p.Bad {
+		return run{}, nil, errMalformed
 	}
-	return p.Rest, err
+	return first, p.Rest, nil
+}
+
+// decodeRows fills r with a run.
+func (c *rowCodec) decodeRows(r *Rows, from *run, fields int) error {
+	r.reset(from.meter, fields)
+	switch from.kind {
+	case runOfPoints:
+		series := point.Series{Times: r.Times, Values: column.Resized(r.Values, fields)}
+		err := c.DecodeSeries(&series, from.chunk, from.time, 0)
+		r.Times, r.Values = series.Times, series.Values
+		return err
+	case runOfSummaries:
+		return c.DecodeSummaries(&r.Summaries, from.chunk, from.time)
+	case onePoint, oneSummary:
+		r.Times = append(r.Times, from.time)
+		return decodeRow(r, from.chunk, from.kind == onePoint)
+	}
+	return errMalformed
 }
 
 // decodeRow gives an empty r all but the time of its one row.

@@ -1,6 +1,8 @@
 package query
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -15,11 +17,12 @@ import (
 // Bounds on one page. It ends at the first clean break after reaching any of them.
 const (
 	maxPageBytes = 1 << 20
-	maxPageWork  = 1 << 19 // rows scanned
-	// smallWork ends a page of hot rows early if its answer is small, or if it is the first, so that the router can soon fork.
-	smallWork = 1 << 16
-	// maxPageTime counts from the first row or milestone. A few cold rows of each meter can cost any amount of reading, and
-	// a page that outlasts its call would be asked for again and again.
+	// Work is counted in rows of points. A first page ends at smallWork, or at listWork if it may well finish a small answer for
+	// listed meters. Later ones end at largeWork, or at a quarter of that while others wait for a turn.
+	smallWork, listWork, largeWork = 1 << 16, 1 << 18, 1 << 21
+	// summaryWork is what a row of summaries costs.
+	summaryWork = 4
+	// maxPageTime counts from the first row or milestone. A few cold rows of each meter can cost any amount of reading.
 	maxPageTime = 500 * time.Millisecond
 	// After each pauseWork a page looks at the clock, lets other work run, and stops if it is no longer wanted.
 	pauseWork = 1 << 10
@@ -49,12 +52,12 @@ type pager struct {
 	*pageScratch
 	page
 
-	tiers     tiers
-	pending   []point.Selector // what is left to open
+	cold      *coldScan
+	tiers     tiers            // of which it reads the hot one
+	pending   []point.Selector // what is left to open in that
 	meter     []byte           // of the last row
 	lastTime  int64
-	work      int
-	pauseAt   int // in work
+	pauseAt   int64 // in work
 	due       sched.Deadline
 	late      bool
 	overdrawn int
@@ -62,7 +65,7 @@ type pager struct {
 	starved   bool // of memory for more of them
 }
 
-// Serve returns the call's page.
+// Serve returns the call's page. AwaitTurn must have succeeded.
 func (c *Call) Serve(src Source) ([]byte, error) {
 	req, err := decodeRequest(c.envelope.body)
 	if err != nil {
@@ -79,36 +82,37 @@ func (c *Call) Serve(src Source) ([]byte, error) {
 	if err := src.Whole(req.sel); err != nil {
 		return nil, err
 	}
-	req.sel.Stopped = c.stopped
-	if req.large && !c.takeTurn() {
-		return nil, errFull
+	req.sel.Stopped, req.large = c.stopped, c.envelope.large
+	if req.large && c.crowded() {
+		req.work = min(req.work, largeWork/4)
 	}
-	defer c.endTurn()
 	job := c.beginJob(req)
 	defer job.End()
 	if err := c.stopped(); err != nil {
 		return nil, err
 	}
-	p := &pager{Call: c, job: job, src: src, req: req, pageScratch: pageScratches.Get().(*pageScratch), pending: req.remainder()}
-	p.finalBelow = finalBelow
+	p := &pager{Call: c, job: job, req: req, pageScratch: pageScratches.Get().(*pageScratch), pending: req.remainder()}
+	p.src, p.finalBelow, p.tiers.hot.source = budgeted{src, p}, finalBelow, noRows
 	defer pageScratches.Put(p.pageScratch)
 	defer p.tiers.close()
-	if err := p.fill(fields); errors.Is(err, errShifted) {
+	p.beginCold()
+	err = p.fill(fields)
+	p.flags |= flag(p.cold.whole, flagWhole) | flag(p.hasItsBytes(), flagFull)
+	p.endCold(err == nil)
+	if errors.Is(err, errShifted) {
 		p.page = page{flags: flagShifted, finalBelow: finalBelow}
 	} else if err != nil {
 		return nil, err
 	}
-	if p.tiers.whole {
-		p.flags |= flagWhole
-	}
+	p.page.cores, p.took = int64(c.scheduler.Cores()), c.rt.Elapsed()-c.admitted
 	p.coldBelow, p.retainedFrom = src.ColdBelow(), src.RetainedFrom()
 	return p.encode(), nil
 }
 
-// beginJob waits for a slice. The pages of large answers are due later, so small ones go first.
+// beginJob waits for a slice.
 func (c *Call) beginJob(req *request) *sched.Job {
 	if req.large {
-		return c.scheduler.Begin(sched.Query, pageTimeout)
+		return c.scheduler.BeginScan(time.Duration(min(c.envelope.spent, oldWork)) * workTime / overtakers)
 	}
 	return c.scheduler.Begin(sched.Query, maxPageTime)
 }
@@ -201,10 +205,14 @@ func (p *pager) nextRows() (*Rows, error) {
 		return nil, err
 	}
 	from, to := tier.at, min(len(tier.rows.Times), tier.at+column.MaxRows)
-	if p.full() {
+	if p.full(tier.rows.Meter) {
 		stop := p.cleanBreak(tier.rows.Meter)
 		to = min(to, tier.rows.reach(from, stop))
 		if to == from {
+			if stop > p.req.sel.From {
+				// The last row may have stood for more than one bucket.
+				stop = max(stop, roundDown(tier.time(), coldGrain(p.req.op, p.src.Settings())))
+			}
 			p.next = position{string(tier.rows.Meter), stop}
 			return nil, nil
 		}
@@ -221,7 +229,7 @@ func (p *pager) nextRows() (*Rows, error) {
 		p.flags |= flagNegativeZero
 	}
 	// Any run of cold rows may have waited for the bucket.
-	if p.work >= p.pauseAt || tier == &p.tiers.cold {
+	if p.work >= p.pauseAt || tier == &p.cold.cold {
 		if err := p.pause(); err != nil {
 			return nil, err
 		}
@@ -229,10 +237,16 @@ func (p *pager) nextRows() (*Rows, error) {
 	return &p.run, nil
 }
 
-// awaitCold gives up the page's turn, since it now has a place among those that wait for the bucket, which may hang.
+// awaitCold runs a wait for the cold store outside the page's slices.
 func (p *pager) awaitCold(read func()) {
-	p.endTurn()
-	p.job.Aside(read)
+	if p.inBucket.Swap(true) {
+		read()
+		return
+	}
+	p.job.Aside(func() {
+		defer p.inBucket.Store(false)
+		read()
+	})
 }
 
 func (p *pager) pause() error {
@@ -244,11 +258,13 @@ func (p *pager) pause() error {
 	return p.stopped()
 }
 
-func (p *pager) full() bool {
-	first := p.req.resume.meter == ""
-	probed := p.work >= smallWork && p.flags&flagCold == 0 && (first || !p.req.large)
-	return probed || p.late || p.starved || p.work >= maxPageWork || len(p.body)+p.unwritten >= p.req.pageBytes
+// full reports whether the page should end before a row of the meter.
+func (p *pager) full(meter []byte) bool {
+	far := p.req.farFrom != "" && len(p.body) >= p.req.farBytes && string(meter) >= p.req.farFrom
+	return far || p.late || p.starved || p.work >= int64(p.req.work) || p.hasItsBytes()
 }
+
+func (p *pager) hasItsBytes() bool { return len(p.body)+p.unwritten >= p.req.pageBytes }
 
 // count notes that the page has taken the rows.
 func (p *pager) count(r *Rows) {
@@ -260,50 +276,81 @@ func (p *pager) count(r *Rows) {
 	}
 	p.lastTime = r.Times[len(r.Times)-1]
 	p.latest = max(p.latest, p.lastTime)
-	p.scanned, p.work = p.scanned+int64(len(r.Times)), p.work+len(r.Times)+runWork
+	p.scanned, p.work = p.scanned+int64(len(r.Times)), p.work+int64(len(r.Times))+runWork
+	if !r.Raw() {
+		p.work += (summaryWork - 1) * int64(len(r.Times))
+	}
 }
 
+// nextTier returns the tier that holds the page's next row, or nil at the end.
 func (p *pager) nextTier() (*lookahead, error) {
 	for p.next.meter == "" {
-		if len(p.tiers.closers) > 0 {
-			tier, err := p.tiers.first()
-			if err == nil && tier != nil && tier.time() == point.Milestone {
-				if err := p.pass(tier); err != nil {
-					return nil, err
-				}
-				continue
-			}
-			if tier != nil || err != nil {
-				return tier, err
-			}
-			p.tiers.close()
+		tier, err := p.firstTier()
+		if tier == nil || tier.time() != point.Milestone {
+			return tier, err
 		}
-		if len(p.pending) == 0 {
-			break
-		}
-		sel := p.pending[0]
-		sel.Milestones = true
-		if err := p.openTiers(sel); err != nil {
+		if err := p.pass(tier); err != nil {
 			return nil, err
 		}
-		p.pending = p.pending[1:]
 	}
 	return nil, nil
 }
 
-func (p *pager) openTiers(sel point.Selector) error {
+// firstTier returns the tier with the next row or milestone. A meter's cold rows come before its hot ones.
+func (p *pager) firstTier() (*lookahead, error) {
+	cold, hot := &p.cold.cold, &p.tiers.hot
+	hasCold := cold.more() || p.cold.openNext(cold, &p.cold.pending, p.openCold)
+	hasHot := cold.err == nil && (hot.more() || p.tiers.openNext(hot, &p.pending, p.openHot))
+	switch err := cmp.Or(cold.err, hot.err); {
+	case err != nil:
+		return nil, err
+	case hasCold && (!hasHot || bytes.Compare(cold.rows.Meter, hot.rows.Meter) <= 0):
+		return cold, nil
+	case hasHot:
+		return hot, nil
+	}
+	return nil, nil
+}
+
+// openNext opens the pending selectors in a tier that has ended, until one has a row, and reports whether one has.
+func (t *tiers) openNext(tier *lookahead, pending *[]point.Selector, open func(point.Selector) error) bool {
+	for tier.err == nil && len(*pending) > 0 {
+		t.close()
+		sel := (*pending)[0]
+		sel.Milestones, *pending = true, (*pending)[1:]
+		if err := open(sel); err != nil {
+			tier.err = err
+		} else if tier.more() {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *pager) openCold(sel point.Selector) error {
+	if p.req.op == opChanges {
+		return nil
+	}
+	return p.cold.openCold(p.src, p.req, sel, p.awaitCold)
+}
+
+func (p *pager) openHot(sel point.Selector) error {
 	if p.req.op == opChanges {
 		return p.tiers.openChanges(p.src, p.req, sel, p.finalBelow)
 	}
-	return p.tiers.open(p.src, p.req, sel, p.awaitCold)
+	p.tiers.hot, p.tiers.skip = lookahead{source: noRows}, sel.Skip
+	if sel.From = max(sel.From, p.src.ColdBelow()); sel.From < sel.To {
+		p.tiers.hot.source = p.tiers.points(p.src.Hot(sel))
+	}
+	return nil
 }
 
 // pass takes a tier's milestone, and ends the page there if that is full. Otherwise a long stretch of meters with no row would
-// outlast every call.
+// keep its turn for any time.
 func (p *pager) pass(tier *lookahead) error {
 	tier.at++
 	err := p.pause()
-	if meter := string(tier.rows.Meter); p.full() && meter > max(p.req.resume.meter, p.req.sel.Keys.Start, string(p.meter)) {
+	if meter := string(tier.rows.Meter); p.full(tier.rows.Meter) && meter > max(p.req.resume.meter, p.req.sel.Keys.Start, string(p.meter)) {
 		p.next = position{meter, p.req.sel.From}
 	}
 	return err

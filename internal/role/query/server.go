@@ -1,6 +1,7 @@
 package query
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,44 +11,53 @@ import (
 )
 
 const (
-	// MaxPages is how many pages a store serves at once. Each takes a few MiB at most, whatever the data.
-	MaxPages = 256
-	// A store scans hot data for at most largePages of large answers at once on each core. More would only all be late.
+	// A store holds maxCalls calls of each class. A large answer that has begun is refused only at maxBegunCalls, so overload
+	// turns away new queries and spares those that have been worked on.
+	maxCalls, maxBegunCalls = 256, 2048
+	// A store makes at most largePages hot pages of large answers at once on each core, and as many cold ones.
 	largePages = 4
-	turnWait   = 500 * time.Millisecond
+	// A page of an answer that has cost oldWork or more may be passed by overtakers later pages for each one in the queue.
+	// Younger answers are passed by fewer, in proportion.
+	oldWork, overtakers = 1 << 24, 8
+	// workTime is about what a unit of work takes.
+	workTime = 25 * time.Nanosecond
 	// A page may hold ownStepMemory of sums. All pages share stepMemory for what they need beyond that.
 	ownStepMemory, stepMemory = 512 << 10, 256 << 20
-	// A router gives up an attempt after a second or more, and pauses before it repeats the call. So a page that has taken
-	// slowPage is kept for keepFor.
-	slowPage, keepFor = 900 * time.Millisecond, 600 * time.Millisecond
 )
 
 var (
-	errFull      = rpc.Errorf(rpc.Overloaded, "the store has too many reads in progress")
+	errFull      = rpc.Errorf(rpc.Overloaded, "the store has too many reads in progress; ask again")
 	errAbandoned = rpc.Errorf(rpc.Failed, "the query has ended")
 )
 
-// Server admits the calls for pages on a store, and stops those that their routers no longer want. It keeps nothing
-// between pages, so any replica can serve the next.
+// Server admits and queues the calls for pages on a store. A request says all that its page needs, so any replica can serve it.
 type Server struct {
-	rt        sched.Runtime
-	scheduler *sched.Scheduler
-	memory    *sched.Semaphore
-	turns     *sched.Semaphore // of large answers
-	waiting   atomic.Int64     // for one of those
+	// BucketProgress returns a count that grows while the cold store answers reads. It may be set before the first call.
+	BucketProgress func() int64
+
+	rt                  sched.Runtime
+	scheduler           *sched.Scheduler
+	memory              *sched.Semaphore
+	hotTurns, coldTurns *turns // apart, since the cold store may hang
+	coldScans           coldScans
 	// These start as the constants, and tests lower them.
 	stretchBytes int64
 	maxStretches int
 
-	mu    sync.Mutex
-	calls map[uint64]*Call
+	mu       sync.Mutex
+	calls    []*Call       // those that a router may still ask about
+	running  map[class]int // the calls that have not been finished
+	arrivals int64         // of large answers' calls
+	watching bool
 }
 
 // NewServer returns a Server whose pages run in the scheduler's slices.
 func NewServer(rt sched.Runtime, scheduler *sched.Scheduler) *Server {
+	pages := largePages * max(2, scheduler.Cores())
 	return &Server{
-		rt: rt, scheduler: scheduler, memory: sched.NewSemaphore(rt, stepMemory), turns: sched.NewSemaphore(rt, int64(largePages*max(2, scheduler.Cores()))),
-		stretchBytes: stretchBytes, maxStretches: maxStretches, calls: map[uint64]*Call{},
+		BucketProgress: func() int64 { return 0 },
+		rt:             rt, scheduler: scheduler, memory: sched.NewSemaphore(rt, stepMemory), hotTurns: newTurns(pages), coldTurns: newTurns(pages),
+		stretchBytes: stretchBytes, maxStretches: maxStretches, running: map[class]int{},
 	}
 }
 
@@ -55,16 +65,22 @@ func NewServer(rt sched.Runtime, scheduler *sched.Scheduler) *Server {
 type Call struct {
 	*Server
 	envelope     envelope
-	deadline     sched.Deadline
+	admitted     time.Duration
+	place        int64 // in any queue
 	hasTurn      bool
 	abandoned    atomic.Bool
-	held, shared atomic.Int64          // bytes of sums, and how many of them came from the Server's memory
-	replies      []func([]byte, error) // guarded by the Server's mutex
-	page         []byte                // likewise; set while a finished one is kept
+	held, shared atomic.Int64 // bytes of sums, and how many of them came from the Server's memory
+	liveness
+
+	// The Server's mutex guards these.
+	replies []func([]byte, error) // of the attempts that wait
+	done    bool
+	page    []byte
+	err     error
 }
 
 // Admit takes a message without blocking. If it returns a Call, that must be served and finished. Otherwise the message
-// has been answered, or repeats a call that is still running and will share its page.
+// has been answered, or repeats a call that is still running. Any task may call reply.
 func (s *Server) Admit(message []byte, reply func([]byte, error)) *Call {
 	e, err := decodeEnvelope(message)
 	if err != nil {
@@ -72,72 +88,101 @@ func (s *Server) Admit(message []byte, reply func([]byte, error)) *Call {
 		return nil
 	}
 	s.mu.Lock()
-	call, full := s.calls[e.id], len(s.calls) >= MaxPages
+	var known *Call
+	if i := slices.IndexFunc(s.calls, func(c *Call) bool { return c.envelope.id == e.id }); i >= 0 {
+		known = s.calls[i]
+	}
 	switch {
 	case e.abandons():
+		s.forget(known)
 		s.mu.Unlock()
-		if call != nil {
-			call.abandoned.Store(true)
-		}
 		reply(nil, nil)
-	case call != nil && call.page != nil:
+	case known != nil && known.done:
+		s.forget(known)
 		s.mu.Unlock()
-		reply(call.page, nil)
-	case call != nil:
-		call.replies = append(call.replies, reply)
+		reply(known.page, known.err)
+	case known != nil:
+		known.replies, known.quietTicks = append(known.replies, reply), 0
 		s.mu.Unlock()
-	case full:
+	case s.running[e.class] >= e.mostCalls():
 		s.mu.Unlock()
 		reply(nil, errFull)
 	default:
-		call = &Call{Server: s, envelope: e, deadline: sched.After(s.rt, e.within), replies: []func([]byte, error){reply}}
-		s.calls[e.id] = call
-		s.mu.Unlock()
-		return call
+		defer s.mu.Unlock()
+		return s.newCall(e, reply)
 	}
 	return nil
 }
 
-// Finish answers the call, and frees its place.
+func (s standing) mostCalls() int {
+	if s.large && s.spent > 0 {
+		return maxBegunCalls
+	}
+	return maxCalls
+}
+
+// newCall needs the mutex.
+func (s *Server) newCall(e envelope, reply func([]byte, error)) *Call {
+	call := &Call{Server: s, envelope: e, admitted: s.rt.Elapsed(), replies: []func([]byte, error){reply}}
+	if e.large {
+		s.arrivals++
+		call.place = s.arrivals + overtakers*int64(s.running[e.class])*min(e.spent, oldWork)/oldWork
+	}
+	s.calls = append(s.calls, call)
+	s.running[e.class]++
+	if !s.watching {
+		s.watching = true
+		s.rt.Go(s.watch)
+	}
+	return call
+}
+
+// forget stops a call, which may be nil. A message with its id would begin another. It needs the mutex.
+func (s *Server) forget(c *Call) {
+	if i := slices.Index(s.calls, c); i >= 0 {
+		s.calls = slices.Delete(s.calls, i, i+1)
+		c.abandoned.Store(true)
+	}
+}
+
+// AwaitTurn returns once the call may be served. Its snapshot should be taken only then.
+func (c *Call) AwaitTurn() error {
+	if !c.envelope.large || c.hasTurn {
+		return nil
+	}
+	c.queued.Store(true)
+	err := c.turns().await(c.rt, c.place, c.turns().take, c.unwanted)
+	c.queued.Store(false)
+	c.hasTurn = err == nil
+	return err
+}
+
+func (c *Call) turns() *turns {
+	if c.envelope.cold {
+		return c.coldTurns
+	}
+	return c.hotTurns
+}
+
+// crowded reports whether other pages wait for a turn like this call's.
+func (c *Call) crowded() bool { return c.turns().length() > 0 }
+
+// Finish answers the call, and frees its place. If no attempt is waiting, the answer is kept for the next.
 func (c *Call) Finish(page []byte, err error) {
 	c.dropHeld()
-	if err == nil && c.envelope.within-c.deadline.Left() >= slowPage {
-		c.mu.Lock()
-		c.page = page
-		c.mu.Unlock()
-		c.rt.Go(func() {
-			sched.Sleep(c.rt, keepFor)
-			c.forget()
-		})
-	} else {
-		c.forget()
-	}
-	for _, reply := range c.replies {
-		reply(page, err)
-	}
-}
-
-func (c *Call) forget() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	delete(c.calls, c.envelope.id)
-}
-
-// takeTurn waits a moment for a large answer's turn, and reports whether it came. Few wait at once, so places stay free.
-func (c *Call) takeTurn() bool {
-	wait := turnWait
-	if c.waiting.Add(1) > MaxPages/2 {
-		wait = 0
-	}
-	defer c.waiting.Add(-1)
-	c.hasTurn = c.turns.Acquire(1, wait)
-	return c.hasTurn
-}
-
-func (c *Call) endTurn() {
 	if c.hasTurn {
-		c.hasTurn = false
-		c.turns.Release(1)
+		c.turns().give()
+	}
+	c.mu.Lock()
+	replies := c.replies
+	c.replies, c.done, c.page, c.err = nil, true, page, err
+	c.running[c.envelope.class]--
+	if len(replies) > 0 {
+		c.forget(c)
+	}
+	c.mu.Unlock()
+	for _, reply := range replies {
+		reply(page, err)
 	}
 }
 
@@ -160,9 +205,17 @@ func (c *Call) dropHeld() {
 	}
 }
 
-// stopped fails once no one waits for the page. Any task may call it.
+// stopped notes that the page has made progress, and fails if no one waits for it any more. Any task may call it.
 func (c *Call) stopped() error {
-	if c.abandoned.Load() || c.deadline.Left() <= 0 {
+	c.progress.Add(1)
+	if c.envelope.large {
+		c.turns().progress.Add(1)
+	}
+	return c.unwanted()
+}
+
+func (c *Call) unwanted() error {
+	if c.abandoned.Load() {
 		return errAbandoned
 	}
 	return nil

@@ -56,10 +56,12 @@ func (s *silences) returned(group askee, answered bool) {
 	}
 }
 
-func (s *silences) hold(bytes int) {
+// hold adds to the memory of waiting queries, and reports whether that is still under stalledMemory.
+func (s *silences) hold(bytes int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.held += bytes
+	return s.held < stalledMemory
 }
 
 // blocking returns the index of a group for which no further query may wait with memory in hand, or -1.
@@ -80,12 +82,12 @@ func (s *silences) blocking(groups []timeline.GroupID, cold bool, now time.Durat
 func (a *Answer) awaitGroups(groups []timeline.GroupID) error {
 	rt := a.reader.rt
 	for patience := sched.After(rt, admissionTimeout); ; sched.Sleep(rt, pollInterval) {
-		i := a.reader.silences.blocking(groups, a.calls.cold, rt.Elapsed())
+		i := a.reader.silences.blocking(groups, a.mayBeCold, rt.Elapsed())
 		if i < 0 {
 			return nil
 		}
 		if patience.Left() <= 0 {
-			return rpc.Errorf(rpc.Unavailable, "replica group %d cannot be read: it has stopped answering", groups[i])
+			return rpc.Errorf(rpc.Unavailable, "replica group %d cannot be read: it has stopped answering, or is full; ask again", groups[i])
 		}
 		if err := a.interrupted(); err != nil {
 			return err

@@ -30,6 +30,11 @@ type Source interface {
 	Changes(sel point.Selector, posted point.Span, lateOnly bool) point.Cursor[point.Series]
 	// HasCold reports whether the cold tier may have rows of the selection. If not, it is left alone.
 	HasCold(point.Selector) bool
+	// ColdReadAhead returns the least read-ahead that a scan of the selection needs.
+	ColdReadAhead(point.Selector) int
+	// ColdFiles returns a text that changes with the files which hold the selection. While it stays the same, a cursor of the
+	// cold tier stays valid, even after its Source has been released.
+	ColdFiles(point.Selector) string
 	// ColdSummaries is given only bounds that are multiples of the bucket.
 	ColdSummaries(point.Selector) point.Cursor[point.Summaries]
 	// ColdRaw is called only if the cluster keeps raw points.

@@ -1,45 +1,95 @@
 package query
 
 import (
+	"math"
 	"slices"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
 // farSpans is how many times the span of a first page's rows a bound may lie from them, and still guide a fork.
 const farSpans = 4
 
-// stream is one group's part of an answer.
+// stream is one group's part of an answer. It decodes a run only when that is the next to be used, so hundreds of streams
+// need the memory of a few runs.
 type stream struct {
-	lookahead
 	pages
-	page    page
-	decoded Rows
-	// divided is set once the stream has had its chance to hand parts of its time to others.
+	page fetched
+	// head is the run that holds the first unused row, with that row's time. While the stream is between pages, it has no chunk, and
+	// lies before every row that is to come.
+	head    run
+	between bool
+	// in holds the head's rows once they have been decoded.
+	in lookahead
+	// divided is set once the stream has had its chance to hand parts of its work to others.
 	divided bool
 	// parts are those streams, until a reader takes them over.
 	parts []*stream
 }
 
-func newStream(a *Answer, group timeline.GroupID, req request) *stream {
-	s := &stream{pages: pages{answer: a, group: group, req: req, signal: a.reader.rt.NewSignal()}}
-	s.source = s.nextRows
-	return s
+// part returns a stream with the same request, of which no page has been fetched.
+func (s *stream) part() *stream {
+	return &stream{pages: pages{answer: s.answer, group: s.group, owned: s.owned, req: s.req, cold: s.cold, allowance: s.allowance}, between: true}
 }
 
 // receive waits for the next page, and reports whether there was one.
 func (s *stream) receive() (some bool, err error) {
-	s.page, some, err = s.take()
-	if some {
-		s.answer.cost.add(&s.page)
+	s.page, some, err = s.answer.fetcher.take(&s.pages)
+	if !some || err != nil {
+		return false, err
 	}
-	return some, err
+	s.answer.cost.add(&s.page.page)
+	return true, s.nextRun()
 }
 
-// unfinished reports whether a page follows the last that was asked for, which must have been received.
-func (s *stream) unfinished() bool { return !s.ended }
+// nextRun moves the head to the page's next run, or between pages.
+func (s *stream) nextRun() (err error) {
+	if s.in.rows != nil {
+		s.answer.spare, s.in.rows = append(s.answer.spare, s.in.rows), nil
+	}
+	if s.between = len(s.page.body) == 0; !s.between {
+		s.head, s.page.body, err = cutRun(s.page.body)
+		return err
+	}
+	s.answer.fetcher.used(&s.pages, s.page.room)
+	s.head, s.page.body = run{time: math.MinInt64, meter: []byte(s.page.next.meter)}, nil
+	return nil
+}
+
+// turnPage is receive for a stream that is between pages, once the answer has begun.
+func (s *stream) turnPage() (bool, error) {
+	if some, err := s.receive(); !some || err != nil {
+		return false, err
+	}
+	if s.page.flags&flagShifted != 0 {
+		return false, rpc.Errorf(rpc.Unavailable, "the start of the range went cold or expired while it was being read; ask again")
+	}
+	return true, s.proceed()
+}
+
+// decode gives the stream the rows of its head.
+func (s *stream) decode() error {
+	a := s.answer
+	if len(a.spare) == 0 {
+		// The answer was admitted with memory for one.
+		if err := a.Reserve(min(a.decoded, 1) * a.runBytes()); err != nil {
+			return err
+		}
+		a.spare, a.decoded = append(a.spare, new(Rows)), a.decoded+1
+	}
+	rows := a.spare[len(a.spare)-1]
+	a.spare, s.in = a.spare[:len(a.spare)-1], lookahead{rows: rows}
+	err := a.codec.decodeRows(rows, &s.head, a.columns())
+	if err != nil || !slices.IsSorted(rows.Times) || !a.steps.covers(rows.Times[0], rows.Times[len(rows.Times)-1]) {
+		return errMalformed
+	}
+	a.spend(len(rows.Times))
+	return nil
+}
+
+// unfinished reports whether a page follows the last that was received.
+func (s *stream) unfinished() bool { return !s.page.last() }
 
 // proceed follows a page that was received. After the first it may divide the stream's time, by the page's cuts or into
 // forks. Then it reads ahead.
@@ -48,7 +98,7 @@ func (s *stream) proceed() error {
 	switch {
 	case s.page.flags&flagLarge != 0:
 		// The next page is the first that says anything.
-		s.fetchAhead(1)
+		s.answer.fetcher.begin(&s.pages)
 		return nil
 	case len(s.page.cuts) > 0 && (s.divided || s.unfinished() || s.req.op != opSumOverall):
 		return errMalformed
@@ -58,24 +108,26 @@ func (s *stream) proceed() error {
 			if bounds[i] >= to {
 				return errMalformed
 			}
-			part := newStream(s.answer, s.group, s.req)
+			part := s.part()
 			part.req.sel.From, part.req.sel.To = bounds[i], to
-			part.req.pageBytes = max(min(s.req.pageBytes, minPageBytes), s.req.pageBytes/len(bounds))
+			part.cold = bounds[i] < s.page.coldBelow
 			parts = append(parts, part)
 		}
 	case !s.divided && s.unfinished() && s.req.op.stepped():
 		// Only steps leave the stores with more work than the router.
-		parts = s.fork(s.answer.forksOfEach, s.answer.grain)
+		parts = s.fork(min(s.answer.forksOfEach, int(s.page.cores)-1), s.answer.grain)
 	}
 	s.divided = true
 	for _, part := range parts {
-		if err := s.answer.addStream(part.req.pageBytes); err != nil {
+		if err := s.answer.addStream(part.allowance); err != nil {
 			return err
 		}
-		part.fetchAhead(1)
+		s.answer.fetcher.begin(&part.pages)
 	}
 	s.parts = append(s.parts, parts...)
-	s.fetchAhead(s.answer.depth)
+	if s.unfinished() && !s.answer.few {
+		s.answer.fetcher.readAhead(&s.pages)
+	}
 	return nil
 }
 
@@ -98,15 +150,18 @@ func (s *stream) fork(n int, grain int64) (forks []*stream) {
 	if parts < 2 {
 		return nil
 	}
-	// Chunks end at whole hours, and one that a cut divides is decoded twice.
+	// Hot chunks end at whole hours and cold ones at whole days, and one that a cut divides is decoded twice.
 	width := (to - from) / parts
 	if width >= int64(time.Hour) && int64(time.Hour)%grain == 0 {
 		grain = int64(time.Hour)
 	}
-	s.req.pageBytes = max(min(s.req.pageBytes, minPageBytes), s.req.pageBytes/int(parts))
+	if width >= int64(time.Hour) && p.flags&flagCold != 0 && day%grain == 0 {
+		grain = day
+	}
+	s.allowance = max(min(s.allowance, minPageBytes), s.allowance/int(parts))
 	for part := parts - 1; part > 0; part-- {
 		if cut := roundDown(from+width*part+grain/2, grain); s.req.sel.From < cut && cut < s.req.sel.To {
-			later := newStream(s.answer, s.group, s.req)
+			later := s.part()
 			later.req.sel.From, later.divided = cut, true
 			s.req.sel.To, forks = cut, append(forks, later)
 		}
@@ -114,47 +169,30 @@ func (s *stream) fork(n int, grain int64) (forks []*stream) {
 	return forks
 }
 
-// nextRows is the stream's cursor.
-func (s *stream) nextRows() (*Rows, error) {
-	for len(s.page.body) == 0 {
-		if s.answer.depth == 0 {
-			s.fetchAhead(1)
-		}
-		if some, err := s.receive(); !some || err != nil {
-			return nil, err
-		}
-		if s.page.flags&flagShifted != 0 {
-			return nil, rpc.Errorf(rpc.Unavailable, "the start of the range went cold or expired while it was being read; ask again")
-		}
-		if err := s.proceed(); err != nil {
-			return nil, err
-		}
-	}
-	a, rows := s.answer, &s.decoded
-	rest, err := a.codec.decodeRows(rows, s.page.body, a.columns())
-	if err != nil || !slices.IsSorted(rows.Times) || !a.steps.covers(rows.Times[0], rows.Times[len(rows.Times)-1]) {
-		return nil, errMalformed
-	}
-	s.page.body = rest
-	a.spend(len(rows.Times))
-	return rows, nil
-}
-
 // inTurn yields the streams' rows a page from each at a time, so that all the groups keep working.
 func inTurn(streams []*stream) cursor {
 	return func() (*Rows, error) {
 		for len(streams) > 0 {
-			s := streams[0]
-			rows, err := s.nextRows()
-			streams, s.parts = append(streams, s.parts...), nil
-			if rows == nil && err == nil {
-				streams = streams[1:]
-				continue
+			var some bool
+			var err error
+			switch s := streams[0]; {
+			case s.in.rows != nil:
+				if err = s.nextRun(); s.between {
+					streams = append(streams[1:], s)
+				}
+			case s.between:
+				if some, err = s.turnPage(); !some {
+					streams = streams[1:]
+				}
+				streams, s.parts = append(streams, s.parts...), nil
+			default:
+				if err = s.decode(); err == nil {
+					return s.in.rows, nil
+				}
 			}
-			if len(s.page.body) == 0 {
-				streams = append(streams[1:], s)
+			if err != nil {
+				return nil, err
 			}
-			return rows, err
 		}
 		return nil, nil
 	}

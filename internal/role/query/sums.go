@@ -138,7 +138,7 @@ func (p *pager) cores() int {
 
 // crowding is how many times smaller a page should be for the others that run beside it.
 func (p *pager) crowding() int {
-	if p.waiting.Load() > 0 {
+	if p.crowded() {
 		return largePages
 	}
 	return 1

@@ -1,8 +1,6 @@
 package query
 
 import (
-	"bytes"
-	"cmp"
 	"errors"
 	"time"
 
@@ -29,17 +27,6 @@ func coldGrain(op operation, s *cluster.Settings) int64 {
 		return 1
 	}
 	return int64(s.ColdBucket)
-}
-
-func (t *tiers) open(src Source, req *request, sel point.Selector, await func(cold func())) error {
-	if err := t.openCold(src, req, sel, await); err != nil {
-		return err
-	}
-	sel.From = max(sel.From, src.ColdBelow())
-	if sel.From < sel.To {
-		t.hot.source = t.points(src.Hot(sel))
-	}
-	return nil
 }
 
 // openCold fails with errShifted if the group has dropped part of the range, or has summarized a bucket that a
@@ -126,20 +113,6 @@ func adapt[T any](source point.Cursor[T], skip point.FieldSet, set func(*Rows, *
 		set(rows, piece, skip)
 		return rows, nil
 	}
-}
-
-// first returns the tier that holds the next row, or nil at the end.
-func (t *tiers) first() (*lookahead, error) {
-	cold, hot := t.cold.more(), t.hot.more()
-	switch err := cmp.Or(t.cold.err, t.hot.err); {
-	case err != nil:
-		return nil, err
-	case cold && (!hot || bytes.Compare(t.cold.rows.Meter, t.hot.rows.Meter) <= 0):
-		return &t.cold, nil
-	case hot:
-		return &t.hot, nil
-	}
-	return nil, nil
 }
 
 func (t *tiers) close() {

@@ -11,7 +11,7 @@ import (
 )
 
 // wireVersion begins every request and page. docs/formats/query.md draws both.
-const wireVersion = 6
+const wireVersion = 7
 
 // operation says what a store makes of the points that it scans.
 type operation uint8
@@ -36,16 +36,33 @@ type position struct {
 
 // envelope is what a store reads of a message before it admits it.
 type envelope struct {
-	id     uint64        // the same in each attempt of one call
-	within time.Duration // how long the router will wait
-	body   []byte        // a request
+	id uint64 // the same in each attempt of one call
+	standing
+	body []byte // a request
+}
+
+// class is a kind of call. A store admits each apart, so that neither large answers nor a hanging cold store shut out the others.
+type class struct{ large, cold bool }
+
+// standing is what a store queues a call by.
+type standing struct {
+	class
+	spent int64 // the work that all stores have done for the answer so far
+}
+
+// flag returns the bit if set is true.
+func flag(set bool, bit int64) int64 {
+	if set {
+		return bit
+	}
+	return 0
 }
 
 // abandons reports whether the message withdraws the call with its id.
 func (e envelope) abandons() bool { return len(e.body) == 0 }
 
-func appendEnvelope(dst []byte, id uint64, within time.Duration) []byte {
-	return appendInts(append(dst, wireVersion), int64(id), int64(within))
+func appendEnvelope(dst []byte, id uint64, s standing) []byte {
+	return appendInts(append(dst, wireVersion), int64(id), flag(s.large, flagLarge)|flag(s.cold, flagCold), s.spent)
 }
 
 func decodeEnvelope(message []byte) (envelope, error) {
@@ -53,7 +70,8 @@ func decodeEnvelope(message []byte) (envelope, error) {
 	if err != nil {
 		return envelope{}, err
 	}
-	e := envelope{id: uint64(p.Int()), within: min(time.Duration(p.Int()), pageTimeout)}
+	id, flags := uint64(p.Int()), p.Int()
+	e := envelope{id: id, standing: standing{class{flags&flagLarge != 0, flags&flagCold != 0}, max(0, p.Int())}}
 	if p.Bad {
 		return envelope{}, errMalformed
 	}
@@ -63,14 +81,16 @@ func decodeEnvelope(message []byte) (envelope, error) {
 
 // request asks for the page that starts at resume.
 type request struct {
-	op        operation
-	sel       point.Selector
-	steps     steps
-	resume    position
-	pageBytes int
+	op     operation
+	sel    point.Selector
+	steps  steps
+	resume position
+	// The page ends once it has pageBytes or has cost work. Its rows from the meter farFrom on are not needed soon, so there it ends at farBytes.
+	pageBytes, work, farBytes int
+	farFrom                   string
 	// inOrder is set once a page has had flagInOrder.
 	inOrder bool
-	// large is set if the answer is large. Otherwise a page ends early.
+	// large is the envelope's.
 	large bool
 	// watchZeros asks for flagNegativeZero.
 	watchZeros bool
@@ -90,19 +110,26 @@ const (
 	flagWhole        // it was, and the page has a bucket that was not stored in parts
 	flagNegativeZero // the request asks whether a value is -0, or the page may have added one up
 	flagLateOnly     // the request is for the changes that came late
+	flagFull         // the page ended because it had its bytes
+	flagPending      // the page is not ready, and the call is to be repeated
 )
 
 // page is a store's answer to a request.
 type page struct {
 	flags                   int64
 	coldBelow, retainedFrom int64
-	finalBelow              int64    // the group's floor, in a page of changes
-	scanned, meters         int64    // rows read from the tiers, and of how many meters
-	earliest, latest        int64    // among the times of those rows
-	next                    position // zero after the last page
-	cuts                    []int64  // if any, the page has no rows, and the times between them are to be asked for apart
-	body                    []byte   // runs of rows, as appendRows writes them
+	finalBelow              int64         // the group's floor, in a page of changes
+	scanned, meters         int64         // rows read from the tiers, and of how many meters
+	work, cores             int64         // what the page cost, and how many pages its store can work on at once
+	took                    time.Duration // on the store
+	earliest, latest        int64         // among the times of those rows
+	next                    position      // zero after the last page
+	cuts                    []int64       // if any, the page has no rows, and the times between them are to be asked for apart
+	body                    []byte        // runs of rows, as appendRows writes them
 }
+
+// last reports whether no page follows.
+func (g *page) last() bool { return g.next.meter == "" && g.flags&flagLarge == 0 }
 
 var errMalformed = rpc.Errorf(rpc.Failed, "a query message between nodes is malformed")
 
@@ -143,24 +170,10 @@ func (p *parser) count() int {
 func (p *parser) text() []byte { return p.Take(p.count()) }
 
 func (r *request) encode() []byte {
-	var flags int64
-	if r.inOrder {
-		flags = flagInOrder
-	}
-	if r.large {
-		flags |= flagLarge
-	}
-	if r.sel.Parts {
-		flags |= flagParts
-	}
-	if r.watchZeros {
-		flags |= flagNegativeZero
-	}
-	if r.lateOnly {
-		flags |= flagLateOnly
-	}
+	flags := flag(r.inOrder, flagInOrder) | flag(r.sel.Parts, flagParts) | flag(r.watchZeros, flagNegativeZero) | flag(r.lateOnly, flagLateOnly)
 	out := appendInts(make([]byte, 0, 256), int64(r.op), int64(r.pageBytes), flags, int64(r.sel.Skip), r.sel.From, r.sel.To, r.resume.time)
-	out = appendInts(out, r.posted.From, r.posted.To)
+	out = appendInts(out, r.posted.From, r.posted.To, int64(r.work), int64(r.farBytes))
+	out = appendText(out, r.farFrom)
 	out = appendText(appendText(appendText(out, r.resume.meter), r.sel.Keys.Start), r.sel.Keys.End)
 	out = appendInts(out, int64(len(r.sel.Meters)))
 	for _, meter := range r.sel.Meters {
@@ -177,9 +190,10 @@ func decodeRequest(body []byte) (*request, error) {
 	p := parser{varint.Reader{Rest: body}}
 	r := &request{op: operation(p.Int()), pageBytes: int(min(p.Int(), maxPageBytes))}
 	flags := p.Int()
-	r.inOrder, r.large, r.sel.Skip = flags&flagInOrder != 0, flags&flagLarge != 0, point.FieldSet(p.Int())
+	r.inOrder, r.sel.Skip = flags&flagInOrder != 0, point.FieldSet(p.Int())
 	r.sel.From, r.sel.To, r.resume.time = p.Int(), p.Int(), p.Int()
 	r.posted.From, r.posted.To, r.lateOnly = p.Int(), p.Int(), flags&flagLateOnly != 0
+	r.work, r.farBytes, r.farFrom = int(min(p.Int(), largeWork)), int(p.Int()), string(p.text())
 	r.resume.meter, r.sel.Keys.Start, r.sel.Keys.End = string(p.text()), string(p.text()), string(p.text())
 	for range p.count() {
 		r.sel.Meters = append(r.sel.Meters, string(p.text()))
@@ -200,15 +214,16 @@ func decodeRequest(body []byte) (*request, error) {
 }
 
 func (r *request) valid() bool {
-	return r.op < operations && r.pageBytes > 0 && 0 <= r.sel.From && r.sel.From < r.sel.To && (r.op != opChanges || r.sel.Skip == 0) &&
+	return r.op < operations && r.pageBytes > 0 && r.work > 0 && 0 <= r.sel.From && r.sel.From < r.sel.To && (r.op != opChanges || r.sel.Skip == 0) &&
 		slices.IsSorted(r.sel.Meters) && slices.IsSorted(r.steps.bounds) &&
 		len(slices.Compact(r.steps.bounds)) == len(r.steps.bounds) && (r.steps.lag == 0 || r.steps.lag > 0 && r.steps.width > 0) &&
 		(!r.op.stepped() || r.steps.covers(r.sel.From, r.sel.To-1))
 }
 
 func (g *page) encode() []byte {
-	out := append(make([]byte, 0, len(g.next.meter)+len(g.body)+96), wireVersion)
+	out := append(make([]byte, 0, len(g.next.meter)+len(g.body)+128), wireVersion)
 	out = appendInts(out, g.flags, g.coldBelow, g.retainedFrom, g.finalBelow, g.scanned, g.meters, g.earliest, g.latest, g.next.time)
+	out = appendInts(out, g.work, g.cores, int64(g.took))
 	out = appendInts(appendInts(appendText(out, g.next.meter), int64(len(g.cuts))), g.cuts...)
 	return append(out, g.body...)
 }
@@ -220,6 +235,7 @@ func decodePage(message []byte) (page, error) {
 	}
 	g := page{flags: p.Int(), coldBelow: p.Int(), retainedFrom: p.Int(), finalBelow: p.Int(), scanned: p.Int(), meters: p.Int()}
 	g.earliest, g.latest, g.next.time = p.Int(), p.Int(), p.Int()
+	g.work, g.cores, g.took = p.Int(), p.Int(), time.Duration(p.Int())
 	g.next.meter = string(p.text())
 	for range p.count() {
 		g.cuts = append(g.cuts, p.Int())

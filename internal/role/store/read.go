@@ -104,6 +104,9 @@ func (s *Store) serveQuery(req *rpc.Request) {
 
 // readPage fails as Unavailable only where another replica could do better.
 func (s *Store) readPage(r *consensus.Replica, call *query.Call) ([]byte, error) {
+	if err := call.AwaitTurn(); err != nil {
+		return nil, err
+	}
 	applied, confirm, err := r.ReadAhead(readTimeout)
 	if err != nil {
 		return nil, err
@@ -113,9 +116,9 @@ func (s *Store) readPage(r *consensus.Replica, call *query.Call) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	source := &pageSource{machine: m, snapshot: snap, coldPages: s.coldPages}
+	source := &pageSource{machine: m, snapshot: snap}
 	page, err := call.Serve(source)
-	source.release()
+	source.Release()
 	err = m.borrower.blame(err)
 	damaged := r.Files.Damage(err)
 	if deposed := confirm(); deposed != nil {

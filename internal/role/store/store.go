@@ -35,12 +35,11 @@ type Store struct {
 	shared  *hot.Shared
 	coldSide
 
-	budget    budget
-	pacer     pacer
-	checking  *sched.Semaphore // bytes of writes that wait for a newer view, or for other groups
-	silent    sync.Map         // by askee that does not answer, an *atomic.Bool that is set while it is being asked
-	pages     *query.Server
-	coldPages *coldPlaces // for the pages that read the cold tier
+	budget   budget
+	pacer    pacer
+	checking *sched.Semaphore // bytes of writes that wait for a newer view, or for other groups
+	silent   sync.Map         // by askee that does not answer, an *atomic.Bool that is set while it is being asked
+	pages    *query.Server
 }
 
 // New returns a Store, which serves requests as soon as the host runs its replicas.
@@ -54,10 +53,10 @@ func New(agent *member.Agent, host *consensus.Host, openBucket func(url string) 
 	s := &Store{
 		rt: rt, log: agent.Log, agent: agent, host: host, pledges: pledges, shared: hot.NewShared(),
 		checking: sched.NewSemaphore(rt, maxCheckingBytes), pages: query.NewServer(rt, host.Scheduler),
-		coldPages: &coldPlaces{rt: rt, free: sched.NewSemaphore(rt, maxColdPages)},
 	}
 	s.pacer.cores = host.Scheduler.Cores()
 	s.startColdSide(openBucket)
+	s.pages.BucketProgress = s.tier.Answered
 	s.Recovery = recovery.Start(recoveryStore{s}, agent, host, s.tier)
 	agent.Endpoint.Handle(rpc.KindWrite, s.serveWrite)
 	agent.Endpoint.Handle(rpc.KindStrangers, s.serveStrangers)

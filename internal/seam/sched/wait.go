@@ -88,8 +88,13 @@ func NewSemaphore(rt Runtime, capacity int64) *Semaphore {
 
 // Acquire takes n, and reports false if that much was not free within the timeout.
 func (s *Semaphore) Acquire(n int64, timeout time.Duration) bool {
+	return s.AcquireLeaving(n, 0, timeout)
+}
+
+// AcquireLeaving is Acquire, but waits until spare more than n is free.
+func (s *Semaphore) AcquireLeaving(n, spare int64, timeout time.Duration) bool {
 	return s.freed.Await(s.rt, timeout, func() bool {
-		for free := s.free.Load(); free >= n; free = s.free.Load() {
+		for free := s.free.Load(); free >= n+spare; free = s.free.Load() {
 			if s.free.CompareAndSwap(free, free-n) {
 				return true
 			}

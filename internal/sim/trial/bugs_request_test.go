@@ -7,7 +7,7 @@ var requestBugs = []bug{
 			"answer(nil, g.propose(joined, func([]byte, error) {}))"},
 	}},
 	{"ask a group once for each partition", ordinary, []edit{
-		{"role/query/open.go", "return slices.Compact(groups)", "return groups"},
+		{"role/query/ranges.go", "return slices.Compact(groups)", "return groups"},
 	}},
 	{"file a point under its neighbour's partition", ordinary, []edit{
 		{"role/store/apply.go", "m.outcomes = slices.Grow(",

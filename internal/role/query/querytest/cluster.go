@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -42,6 +43,9 @@ type Cluster struct {
 	// BeforePage, if set, runs before each page, for one page at a time. It may move the group's tiers, or fail
 	// the call.
 	BeforePage func(timeline.GroupID, *Tiers) error
+	// DuringPage, if set, runs on the store once a page has its turn, and OnColdScan whenever a scan of the cold tier is opened.
+	DuringPage func(timeline.GroupID)
+	OnColdScan func(point.Selector)
 	// Folded is what control would know of the schemes that the view's timeline has folded.
 	Folded timeline.Volume
 	// PostedAt returns when a point was posted, or 0 if it came on time.
@@ -55,6 +59,7 @@ type Cluster struct {
 
 type group struct {
 	Tiers
+	id       timeline.GroupID
 	settings *cluster.Settings
 	points   *block.Reader[point.Series]
 	owned    []Point
@@ -72,7 +77,7 @@ func New(settings cluster.Settings, line *timeline.Timeline, points []Point) *Cl
 	}
 	for _, p := range line.Partitions() {
 		if c.groups[p.Group] == nil {
-			c.groups[p.Group] = &group{cluster: c, owned: owned[p.Group], settings: &c.Current.Settings, points: Block(owned[p.Group], len(settings.Fields))}
+			c.groups[p.Group] = &group{id: p.Group, cluster: c, owned: owned[p.Group], settings: &c.Current.Settings, points: Block(owned[p.Group], len(settings.Fields))}
 		}
 	}
 	return c
@@ -145,10 +150,38 @@ func (c *Cluster) CallGroup(id timeline.GroupID, _ rpc.Kind, _ time.Duration, bo
 	return Serve(c.Stores, &snapshot, slices.Concat(body...))
 }
 
-// Serve answers one message as a store would, on the caller's task. It must not repeat a call that is running.
+// Deliver hands a message to a group's store, and serves it on the caller's task. Any task may call reply, and earlier.
+func (c *Cluster) Deliver(id timeline.GroupID, body [][]byte, reply func([]byte, error)) {
+	if call := c.Stores.Admit(slices.Concat(body...), reply); call != nil {
+		call.Finish(serveInTurn(call, c.groups[id]))
+	}
+}
+
+func serveInTurn(call *query.Call, src query.Source) ([]byte, error) {
+	if err := call.AwaitTurn(); err != nil {
+		return nil, err
+	}
+	return call.Serve(src)
+}
+
+// Serve answers one message as a store would, on the caller's task, and repeats it while its page is pending. It must not
+// repeat a call that is running.
 func Serve(server *query.Server, src query.Source, message []byte) (page []byte, err error) {
-	if call := server.Admit(message, func(p []byte, e error) { page, err = p, e }); call != nil {
-		call.Finish(call.Serve(src))
+	var admitted, served atomic.Bool
+	var reply func([]byte, error)
+	reply = func(p []byte, e error) {
+		if !admitted.Load() {
+			page, err = p, e
+		} else if e == nil && !served.Load() {
+			server.Admit(message, reply)
+		}
+	}
+	call := server.Admit(message, reply)
+	if call != nil {
+		admitted.Store(true)
+		page, err = serveInTurn(call, src)
+		served.Store(true)
+		call.Finish(page, err)
 	}
 	return page, err
 }
@@ -162,6 +195,9 @@ func (g *group) scan(sel point.Selector, allowed bool) point.Cursor[point.Series
 	if !allowed || sel.From < g.RetainedFrom() {
 		panic(fmt.Sprintf("a group with tiers %+v cannot read %+v", g.Tiers, sel))
 	}
+	if g.cluster.OnColdScan != nil && sel.From < g.ColdBelow() {
+		g.cluster.OnColdScan(sel)
+	}
 	return g.points.Scan(sel)
 }
 
@@ -169,7 +205,12 @@ func (g *group) Hot(sel point.Selector) point.Cursor[point.Series] {
 	return g.scan(sel, sel.From >= g.ColdBelow())
 }
 
-func (g *group) Whole(point.Selector) error { return nil }
+func (g *group) Whole(point.Selector) error {
+	if g.cluster.DuringPage != nil {
+		g.cluster.DuringPage(g.id)
+	}
+	return nil
+}
 
 // The points after the middle of a group's time count as its open window.
 func (g *group) OpenFrom() int64 { return g.points.Info().From/2 + g.points.Info().To/2 }
@@ -195,6 +236,10 @@ func (g *group) ColdRaw(sel point.Selector) point.Cursor[point.Series] {
 }
 
 func (g *group) HasCold(point.Selector) bool { return true }
+
+func (g *group) ColdReadAhead(point.Selector) int { return 128 << 10 }
+
+func (g *group) ColdFiles(point.Selector) string { return fmt.Sprintf("%p %v", g.points, g.Unparted) }
 
 func (g *group) ColdSummaries(sel point.Selector) point.Cursor[point.Summaries] {
 	bucket := int64(g.settings.ColdBucket)

@@ -1,0 +1,211 @@
+package query_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/sim"
+)
+
+// fleetRows is how many points a fleet has.
+const fleetRows = 1200 * 400
+
+// allTime is a bulk query, once the cluster's clock has been set.
+var allTime = query.Query{Selector: point.Selector{To: begin + 1000*second}, Timeout: 24 * time.Hour}
+
+// fleet returns a cluster of 1,200 meters, in which each group has one stretch of ids. Its points take 11 MB of pages.
+func fleet(groups int) *querytest.Cluster {
+	scheme, rng := timeline.Scheme{Version: 1}, rand.New(rand.NewPCG(1, 1))
+	for g := range groups {
+		p := timeline.Partition{ID: timeline.PartitionID(g + 1), Group: timeline.GroupID(g + 1)}
+		if g > 0 {
+			p.Keys.Start = fmt.Sprintf("m%04d", g*1200/groups)
+			scheme.Begins[g-1].Keys.End = p.Keys.Start
+		}
+		scheme.Begins = append(scheme.Begins, p)
+	}
+	points := make([]querytest.Point, fleetRows)
+	for i := range points {
+		points[i] = querytest.Point{Meter: fmt.Sprintf("m%04d", i/400), Time: begin + int64(i%400)*second, Values: querytest.Values(rng.Float64(), rng.Float64(), rng.Float64())}
+	}
+	c := querytest.New(querytest.Settings(10*time.Second), must(new(timeline.Timeline).Append(scheme)), points)
+	c.Current.Clock.Time, c.Current.Clock.Aged = end, end
+	return c
+}
+
+// simulated runs a script with a router and stores on the simulator's clock.
+func simulated(t *testing.T, c *querytest.Cluster, script func(*sim.World, *query.Reader)) {
+	t.Helper()
+	err := sim.Run(1, func(w *sim.World) {
+		c.Stores = query.NewServer(w, nil)
+		script(w, query.NewReader(w, c))
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func countRows(answer *query.Answer, err error) (n int, _ error) {
+	if err != nil {
+		return 0, err
+	}
+	defer answer.Close()
+	for {
+		rows, err := answer.Next()
+		if rows == nil {
+			return n, err
+		}
+		n += len(rows.Times)
+	}
+}
+
+func TestMoreGroupsMakeAnOrderedReadFaster(t *testing.T) {
+	took := map[int]time.Duration{}
+	for _, groups := range []int{1, 6, 300} {
+		c := fleet(groups)
+		simulated(t, c, func(w *sim.World, reader *query.Reader) {
+			reader.LimitPages(16 << 10)
+			c.DuringPage = func(timeline.GroupID) { w.Sleep(100 * time.Millisecond) }
+			began := w.Elapsed()
+			if n, err := countRows(reader.Readings(t.Context(), allTime)); n != fleetRows || err != nil {
+				t.Errorf("%d groups gave %d rows: %v", groups, n, err)
+			}
+			took[groups] = w.Elapsed() - began
+		})
+	}
+	// The groups share one store, which has eight turns.
+	if took[6] > took[1]/5 || took[300] > took[1]/5 {
+		t.Errorf("by the number of groups, the read took %v", took)
+	}
+}
+
+func TestAColdScanLastsFromPageToPage(t *testing.T) {
+	c, scans := fleet(1), 0
+	c.SetTiers(querytest.Tiers{ColdBelow: allTime.To})
+	c.OnColdScan = func(point.Selector) { scans++ }
+	simulated(t, c, func(_ *sim.World, reader *query.Reader) {
+		reader.LimitPages(16 << 10)
+		answer, err := reader.Readings(t.Context(), allTime)
+		// The first page has a short scan of its own.
+		if n, err := countRows(answer, err); n != fleetRows/10 || err != nil || answer.Explain().Pages < 100 || scans > 2 {
+			t.Errorf("%d rows in %d pages took %d scans: %v", n, answer.Explain().Pages, scans, err)
+		}
+	})
+}
+
+func TestOverloadRefusesBulkQueriesBeforeAnyPageAndAdmitsOthers(t *testing.T) {
+	c, pages := fleet(1), 0
+	simulated(t, c, func(w *sim.World, reader *query.Reader) {
+		c.DuringPage = func(timeline.GroupID) { pages++ }
+		open, err := 0, error(nil)
+		for ; err == nil; open++ {
+			_, err = reader.Aggregate(t.Context(), allTime, query.Grouping{ByMeter: true})
+		}
+		w.Sleep(time.Minute)
+		before, began := pages, w.Elapsed()
+		_, err = reader.Readings(t.Context(), allTime)
+		if took := w.Elapsed() - began; open <= 64 || rpc.CodeOf(err) != rpc.Overloaded || pages != before || took > time.Second {
+			t.Errorf("beside %d bulk queries, another took %d pages and %v: %v", open, pages-before, took, err)
+		}
+		history := allTime
+		history.Meters = []string{"m0007"}
+		reader.LimitPages(1 << 10)
+		if n, err := countRows(reader.Readings(t.Context(), history)); n != 400 || err != nil {
+			t.Errorf("one meter's history gave %d rows: %v", n, err)
+		}
+	})
+}
+
+func TestOldQueriesTakeEqualTurnsAndANewOnePassesThem(t *testing.T) {
+	c := fleet(1)
+	simulated(t, c, func(w *sim.World, _ *query.Reader) {
+		c.DuringPage = func(timeline.GroupID) { w.Sleep(w.Between(time.Second, 3*time.Second)) }
+		var served [200]int
+		for i := range served {
+			w.Go(func() {
+				for ; ; served[i]++ {
+					if _, err := c.CallGroup(1, rpc.KindQuery, 0, query.LargeCall(w.Rand(), 1<<40)); err != nil {
+						t.Error(err)
+						return
+					}
+				}
+			})
+		}
+		for range 100 {
+			w.Sleep(time.Minute)
+			began := w.Elapsed()
+			if _, err := c.CallGroup(1, rpc.KindQuery, 0, query.LargeCall(w.Rand(), 0)); err != nil || w.Elapsed()-began > 6*time.Second {
+				t.Errorf("a first page took %v, where each takes up to 3 s: %v", w.Elapsed()-began, err)
+			}
+		}
+		for i, n := range served {
+			if n < served[0]*9/10 || n > served[0]*11/10 {
+				t.Errorf("query %d got %d pages, and the first got %d", i, n, served[0])
+			}
+		}
+	})
+}
+
+// networked carries calls as nodes do: the store serves on a task of its own, and an attempt ends at its timeout.
+type networked struct {
+	*querytest.Cluster
+	rt sched.Runtime
+}
+
+func (n networked) CallGroup(group timeline.GroupID, _ rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	var page []byte
+	err, answered := rpc.Errorf(rpc.Unavailable, "no answer"), n.rt.NewSignal()
+	n.rt.Go(func() {
+		n.Deliver(group, body, func(p []byte, e error) {
+			page, err = p, e
+			answered.Notify()
+		})
+	})
+	answered.Wait(timeout)
+	return page, err
+}
+
+func TestABusyBucketIsWaitedForAndOneThatHangsIsNot(t *testing.T) {
+	c := fleet(1)
+	c.SetTiers(querytest.Tiers{ColdBelow: allTime.To})
+	for _, busy := range []bool{true, false} {
+		simulated(t, c, func(w *sim.World, _ *query.Reader) {
+			held, most := 0, 0
+			c.OnColdScan = func(sel point.Selector) {
+				held += sel.ReadAhead
+				most = max(most, held)
+				sel.Wait(func() { w.Sleep(time.Minute) })
+				held -= sel.ReadAhead
+			}
+			if busy {
+				c.Stores.BucketProgress = func() int64 { return int64(w.Elapsed() / (5 * time.Second)) }
+			}
+			some := allTime
+			for i := range 100 {
+				some.Meters = append(some.Meters, fmt.Sprintf("m%04d", i))
+			}
+			began := w.Elapsed()
+			_ = sched.Parallel(w, 100, 100, func(i int) error {
+				q := some
+				q.From = int64(i%2) * begin // every second one is small
+				n, err := countRows(query.NewReader(w, networked{c, w}).Readings(t.Context(), q))
+				if busy && (err != nil || n != 4000) || !busy && (!strings.Contains(fmt.Sprint(err), "cold store") || w.Elapsed()-began > 10*time.Second) {
+					t.Errorf("busy %v: %d rows after %v: %v", busy, n, w.Elapsed()-began, err)
+				}
+				return nil
+			})
+			if most > 192<<20 {
+				t.Errorf("the scans held %d MiB", most>>20)
+			}
+		})
+	}
+}

@@ -1,0 +1,214 @@
+package query
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// Rows are merged in order of meter, and a partition's rows can fill many pages. So that the groups work at once, an answer
+// fetches pages long before it needs them. The position at which a stream's next page starts says when that page will be needed,
+// and memory goes to the nearest first.
+
+const (
+	// pageOverhead is about what a page takes besides its rows.
+	pageOverhead = 256
+	// callWork is what a page costs besides its scan, counted in rows.
+	callWork = 1 << 13
+)
+
+// fetcher fetches the pages of one answer's streams.
+type fetcher struct {
+	answer *Answer
+	signal sched.Signal // wakes the answer's reader
+
+	mu sync.Mutex
+	// ahead holds the streams that may be fetched before they are needed, by the position of their next page.
+	ahead []*pages
+	// The answer was admitted with own bytes for pages, and may borrow more.
+	own, ownUsed, borrowed int
+	streams                int // that have pages left to fetch
+	inFlight               int // the bytes that the open calls may bring
+	window                 window
+	standing               standing
+	closed                 bool
+}
+
+// room is the memory that one page has been given.
+type room struct {
+	bytes    int
+	borrowed bool
+}
+
+// begin asks for the next page of each stream, with memory that is already accounted for.
+func (f *fetcher) begin(streams ...*pages) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, p := range streams {
+		f.start(p, f.charge(room{bytes: p.allowance}))
+	}
+}
+
+// resize notes that the answer has more streams, and more memory for pages.
+func (f *fetcher) resize(streams, bytes int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.streams, f.own = f.streams+streams, f.own+bytes
+}
+
+// enlarge makes the answer a large one, with so much memory for pages.
+func (f *fetcher) enlarge(bytes int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.standing.large, f.own = true, bytes
+}
+
+// readAhead lets a stream's pages be fetched before they are needed. Its request is the fetcher's from then on.
+func (f *fetcher) readAhead(p *pages) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !p.readsAhead {
+		p.readsAhead = true
+		f.place(p)
+		f.fill()
+	}
+}
+
+// place puts a stream where its next page belongs.
+func (f *fetcher) place(p *pages) {
+	if i := slices.Index(f.ahead, p); i >= 0 {
+		f.ahead = slices.Delete(f.ahead, i, i+1)
+	}
+	if p.readsAhead && !p.ended {
+		i, _ := slices.BinarySearchFunc(f.ahead, p, func(a, b *pages) int {
+			return cmp.Or(strings.Compare(a.req.resume.meter, b.req.resume.meter), cmp.Compare(a.req.resume.time, b.req.resume.time), -1)
+		})
+		f.ahead = slices.Insert(f.ahead, i, p)
+	}
+}
+
+// share is how much of the answer's own memory each stream may hold until its rows are needed.
+func (f *fetcher) share() int { return f.own / 2 / max(1, f.streams) }
+
+// fill starts the calls that there is room for. Each stream sets aside one more page before those behind it may borrow.
+func (f *fetcher) fill() {
+	credit := f.answer.reader.loans.limit() - f.borrowed
+	for i, p := range f.ahead {
+		bytes := min(p.allowance, f.window.limit())
+		switch {
+		case f.closed || f.inFlight+bytes > f.window.limit() && !p.fetching:
+			return
+		case p.fetching:
+		case f.ownUsed+bytes <= f.own && (i == 0 || p.held+bytes <= f.share()):
+			f.start(p, f.charge(room{bytes: bytes}))
+		case bytes <= credit && f.answer.reader.loans.take(bytes):
+			credit -= bytes
+			f.start(p, f.charge(room{bytes, true}))
+		}
+		credit -= bytes
+	}
+}
+
+// demand starts the call for a page that the reader waits for, in whatever room there is.
+func (f *fetcher) demand(p *pages) {
+	f.start(p, f.charge(room{bytes: min(p.allowance, f.window.limit(), max(f.own-f.ownUsed, f.share(), minPageBytes))}))
+}
+
+func (f *fetcher) charge(r room) room {
+	if r.borrowed {
+		f.borrowed += r.bytes
+	} else {
+		f.ownUsed += r.bytes
+	}
+	return r
+}
+
+// refund gives back a part of a stream's room.
+func (f *fetcher) refund(p *pages, r room) {
+	p.held -= r.bytes
+	f.charge(room{-r.bytes, r.borrowed})
+	if r.borrowed && !f.closed {
+		f.answer.reader.loans.give(r.bytes)
+	}
+}
+
+// start fetches a stream's next page on a task of its own, since a call over a slow link can outlast the query.
+func (f *fetcher) start(p *pages, r room) {
+	req, standing := p.req, f.standing
+	req.pageBytes, standing.cold = r.bytes, p.cold
+	if standing.spent > 0 && standing.large {
+		req.work = largeWork
+		req.farBytes = max(leastPageBytes, f.share()+f.answer.reader.loans.limit()/4/max(1, f.streams))
+	}
+	p.fetching, p.held, f.inFlight = true, p.held+r.bytes, f.inFlight+r.bytes
+	flying := f.inFlight
+	f.answer.reader.rt.Go(func() {
+		next, onLink, err := p.call(req, standing)
+		now := f.answer.reader.rt.Elapsed()
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if err == nil {
+			f.window.observe(flying, len(next.body), onLink, now)
+		}
+		f.arrive(p, fetched{next, r}, err)
+	})
+}
+
+// arrive takes the outcome of a call.
+func (f *fetcher) arrive(p *pages, next fetched, err error) {
+	allowed := next.room.bytes
+	next.room.bytes = min(allowed, len(next.body)+pageOverhead)
+	f.refund(p, room{allowed - next.room.bytes, next.room.borrowed})
+	f.inFlight, f.standing.spent = f.inFlight-allowed, f.standing.spent+max(0, next.work)+callWork
+	p.follow(next, allowed, err)
+	if p.ended {
+		f.streams--
+	}
+	f.place(p)
+	f.fill()
+	if p.awaited {
+		f.signal.Notify()
+	}
+}
+
+// take waits for a stream's next page, and reports whether there was one.
+func (f *fetcher) take(p *pages) (next fetched, some bool, err error) {
+	for {
+		f.mu.Lock()
+		some = len(p.arrived) > 0
+		if some {
+			next, p.arrived[0], p.arrived = p.arrived[0], fetched{}, p.arrived[1:]
+		} else if err = p.failure; !p.ended && !p.fetching {
+			f.demand(p)
+		}
+		settled := some || p.ended
+		p.awaited = !settled
+		f.mu.Unlock()
+		if settled && !some && err == nil {
+			return next, false, nil
+		}
+		if err := cmp.Or(f.answer.interrupted(), err); err != nil || settled {
+			return next, some, err
+		}
+		f.answer.job.Aside(func() { f.signal.Wait(pollInterval) })
+	}
+}
+
+// used gives back the room of a page that has been read.
+func (f *fetcher) used(p *pages, r room) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.refund(p, r)
+	f.fill()
+}
+
+// close repays all that is borrowed, and starts no more calls.
+func (f *fetcher) close() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.closed = true
+	f.answer.reader.loans.give(f.borrowed)
+}

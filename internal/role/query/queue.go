@@ -1,0 +1,92 @@
+package query
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// queuePoll is how soon a task in a queue notices that its page is no longer wanted.
+const queuePoll = 500 * time.Millisecond
+
+// A queue makes tasks take something in order of their places. The zero queue is ready for use.
+type queue struct {
+	mu      sync.Mutex
+	waiters []waiter
+}
+
+type waiter struct {
+	place  int64
+	signal sched.Signal
+}
+
+// await returns once take has succeeded, or stopped has failed. Only the waiter with the lowest place calls take, under
+// the queue's mutex.
+func (q *queue) await(rt sched.Runtime, place int64, take func() bool, stopped func() error) (err error) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.waiters) == 0 && take() {
+		return nil
+	}
+	w := waiter{place, rt.NewSignal()}
+	i, _ := slices.BinarySearchFunc(q.waiters, place, func(other waiter, place int64) int { return cmp.Or(cmp.Compare(other.place, place), -1) })
+	q.waiters = slices.Insert(q.waiters, i, w)
+	for err == nil && (q.waiters[0] != w || !take()) {
+		q.sleep(w)
+		err = stopped()
+	}
+	q.waiters = slices.DeleteFunc(q.waiters, func(other waiter) bool { return other == w })
+	q.wakeFirst()
+	return err
+}
+
+func (q *queue) sleep(w waiter) {
+	q.mu.Unlock()
+	defer q.mu.Lock() // the simulator ends a task by unwinding it
+	w.signal.Wait(queuePoll)
+}
+
+func (q *queue) wakeFirst() {
+	if len(q.waiters) > 0 {
+		q.waiters[0].signal.Notify()
+	}
+}
+
+// changed makes the first waiter try again.
+func (q *queue) changed() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.wakeFirst()
+}
+
+func (q *queue) length() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.waiters)
+}
+
+// turns bounds how many pages of large answers a store makes at once, and so their memory.
+type turns struct {
+	queue
+	free atomic.Int64
+	// progress grows while the pages that hold the turns make any.
+	progress atomic.Int64
+}
+
+func newTurns(n int) *turns {
+	t := new(turns)
+	t.free.Store(int64(n))
+	return t
+}
+
+// take is for the queue's await.
+func (t *turns) take() bool { return t.free.Load() > 0 && t.free.Add(-1) >= 0 }
+
+func (t *turns) give() {
+	t.free.Add(1)
+	t.changed()
+}

@@ -1,0 +1,19 @@
+package cold
+
+import (
+	"strings"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+)
+
+// Names returns a text that names the segments which a scan of the selection reads, and where they lie. Segments never change, so
+// two catalogs with the same text give the same rows.
+func Names(c *catalog.Catalog, sel point.Selector) string {
+	var names strings.Builder
+	for _, s := range Touched(c, sel) {
+		names.WriteString(s.Source)
+		names.WriteString(s.Name)
+	}
+	return names.String()
+}
