@@ -55,8 +55,8 @@ func (c *currentBucket) Delete(name string) error {
 	return c.call(func(b bucket.Bucket) error { return b.Delete(name) })
 }
 
-func (c *currentBucket) DeleteBeside(name, witness string) error {
-	return c.call(func(b bucket.Bucket) error { return bucket.DeleteBeside(b, name, witness) })
+func (c *currentBucket) DeleteBeside(name, required string) error {
+	return c.call(func(b bucket.Bucket) error { return bucket.DeleteBeside(b, name, required) })
 }
 
 func (c *currentBucket) List(prefix string, visit func(name string, size int64) error) error {
@@ -76,4 +76,8 @@ func (c *currentBucket) Purge(prefix string, chosen func(name string) bool) erro
 		}
 		return nil
 	})
+}
+
+func (c *currentBucket) ListAfter(prefix, after string, visit func(name string, size int64) error) error {
+	return c.call(func(b bucket.Bucket) error { return bucket.ListAfter(b, prefix, after, visit) })
 }

@@ -46,6 +46,25 @@ func DeleteBeside(b Bucket, name, required string) error {
 	return b.Delete(name)
 }
 
+// Seeking is a Bucket that can begin a listing at any name.
+type Seeking interface {
+	// ListAfter is List for the names that sort after another.
+	ListAfter(prefix, after string, visit func(name string, size int64) error) error
+}
+
+// ListAfter uses that method of a bucket that has it, and otherwise passes over the first names of a List.
+func ListAfter(b Bucket, prefix, after string, visit func(name string, size int64) error) error {
+	if seeking, ok := b.(Seeking); ok {
+		return seeking.ListAfter(prefix, after, visit)
+	}
+	return b.List(prefix, func(name string, size int64) error {
+		if name <= after {
+			return nil
+		}
+		return visit(name, size)
+	})
+}
+
 // Versioned is a Bucket that may keep what is deleted from it.
 type Versioned interface {
 	// KeepsVersions reports whether it has given a version to an object that this process put.

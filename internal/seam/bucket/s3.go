@@ -262,11 +262,19 @@ func (s *S3) removeWithin(ctx context.Context, name, version string) error {
 // List reads the listing a page at a time. If the service throttles it, it goes on from the last
 // name.
 func (s *S3) List(prefix string, visit func(name string, size int64) error) error {
+	return s.ListAfter(prefix, "", visit)
+}
+
+// ListAfter implements Seeking.
+func (s *S3) ListAfter(prefix, after string, visit func(name string, size int64) error) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	stalled := time.AfterFunc(callTimeout, cancel)
 	defer stalled.Stop()
 	options := minio.ListObjectsOptions{Prefix: prefix}
+	if after != "" {
+		options.StartAfter = s.folder + after
+	}
 	var refusal error // the visitor's, which may look like the service's
 	err := patiently(ctx, func() error {
 		err := s.list(options, func(object minio.ObjectInfo) error {

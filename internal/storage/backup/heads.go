@@ -208,7 +208,7 @@ func (t *Archive) tipsOf(manifests []objstore.Object, disowned func(*catalog.Man
 		if o.Writer != 0 && slices.Contains(strangers, o.Writer) || slices.ContainsFunc(heads, func(h tip) bool { return h.Committed(o.Stamp) }) {
 			continue
 		}
-		switch m, err := t.ReadManifest(o); {
+		switch m, err := t.ReadWithTimeline(o); {
 		case errors.Is(err, objstore.ErrDamaged):
 			damaged = append(damaged, err.Error())
 		case err != nil:

@@ -101,5 +101,5 @@ func (t *Archive) namedManifest(held *objstore.Inventory, name string) (*catalog
 	if i < 0 {
 		return nil, fmt.Errorf("%w: %s is gone", objstore.ErrDamaged, name)
 	}
-	return t.ReadManifest(held.Manifests[i])
+	return t.ReadWithTimeline(held.Manifests[i])
 }

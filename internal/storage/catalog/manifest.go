@@ -16,6 +16,24 @@ type Manifest struct {
 	// Cluster is nil in a manifest of the first release.
 	Cluster *cluster.Portrait `json:"cluster,omitempty"`
 	Backup  *Backup           `json:"backup,omitempty"`
+	// Timeline, if set, has the past and the first schemes of the timeline, and Cluster has only the later schemes.
+	Timeline *StoredTimeline `json:"timeline,omitempty"`
+}
+
+// StoredTimeline names the copies of an encoded timeline in a bucket.
+type StoredTimeline struct {
+	Name  string `json:"name"`
+	Bytes int64  `json:"bytes"`
+}
+
+// EncodeTimeline returns a portrait's past and schemes, as DecodeTimeline reads them.
+func EncodeTimeline(p *cluster.Portrait) []byte {
+	return wrap(cluster.Piece{Past: p.Past, Schemes: p.Schemes})
+}
+
+// DecodeTimeline returns the timeline that was encoded.
+func DecodeTimeline(encoded []byte) (*cluster.Piece, error) {
+	return decodeBody[cluster.Piece](encoded)
 }
 
 // Backup is what the manifest of a backup has beyond that of a cluster's own bucket.

@@ -48,17 +48,17 @@ func TestADeletionInFlightTakesNothingFromABucketThatIsPutBack(t *testing.T) {
 	}
 }
 
-// witnessing is a cold-store that calls arriving before it carries out a deletion.
-type witnessing struct {
+// conditional is a cold-store that calls arriving before it carries out a deletion.
+type conditional struct {
 	*coldtest.Leader
 	arriving func(name string)
 }
 
-func (w witnessing) Delete(name string) error { return w.DeleteBeside(name, name) }
+func (w conditional) Delete(name string) error { return w.DeleteBeside(name, name) }
 
-func (w witnessing) DeleteBeside(name, witness string) error {
+func (w conditional) DeleteBeside(name, required string) error {
 	w.arriving(name)
-	if err := w.Objects.ReadAt(witness, make([]byte, 1), 0); err != nil {
+	if err := w.Objects.ReadAt(required, make([]byte, 1), 0); err != nil {
 		return err
 	}
 	return w.Objects.Delete(name)
@@ -72,7 +72,7 @@ func TestADeletionThatOutlivesItsStoreTakesNothingFromABucketThatWasCopiedDuring
 	l, k := newLeader(r)
 	var lost string
 	k.tier.minMergeRows = minMergeRows
-	k.tier.Bucket.Bucket = witnessing{l, func(name string) {
+	k.tier.Bucket.Bucket = conditional{l, func(name string) {
 		if merged := r.Applied.Segments; lost == "" && len(merged) == 1 && merged[0].RawBytes > objstore.StripeBytes && strings.Contains(name, ".sum.") {
 			lost, l.Before = name, func(string) error { return errors.New("the store is dead") }
 			_ = r.Objects.Delete(merged[0].Name + ".raw.000001") // It cannot fail.

@@ -67,6 +67,7 @@ type Keeper struct {
 	// A leader that may not last then needs no second look.
 	firstLook  *[]objstore.Object
 	published  publication
+	timeline   keptTimeline
 	publishDue time.Duration // after a failure of publishMeanwhile
 	rivals     rivals
 	fork       fork

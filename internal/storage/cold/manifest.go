@@ -47,8 +47,12 @@ func (k *Keeper) publish() (bool, error) {
 		return false, err
 	}
 	state = k.catalog
-	data, name := (&catalog.Manifest{Catalog: *state, Cluster: k.group.Portrait()}).Encode(), objstore.ManifestName(k.folder, state.Stamp(), state.Below)
-	err = k.tier.Bucket.Put(name, bytes.NewReader(data), int64(len(data)))
+	name := objstore.ManifestName(k.folder, state.Stamp(), state.Below)
+	m, err := k.manifestOf(state)
+	if err == nil {
+		data := m.Encode()
+		err = k.tier.Bucket.Put(name, bytes.NewReader(data), int64(len(data)))
+	}
 	if err == nil {
 		k.published = publication{name, state.Revision, now + k.ages.beat, k.settings.TakesLate()}
 	}

@@ -16,9 +16,10 @@ import (
 // sweeper deletes what a catalog no longer names, once that catalog is a grace period old. An object that is
 // dead in one catalog is dead in all later ones, so a stale sweeper is safe.
 type sweeper struct {
-	swept   uint64 // the revision of the last catalog whose dead objects are all gone
-	sweptAt time.Duration
-	doubt   bool // the bucket should be held against the catalog at once
+	swept   uint64        // the revision of the last catalog whose dead objects are all gone
+	last    *listing      // of the last sweep, or nil if the next has to list the whole folder
+	wholeAt time.Duration // when a sweep last did
+	doubt   bool          // the bucket should be held against the catalog at once
 
 	next   *catalog.Catalog // the catalog of the next sweep, or nil
 	nextAt time.Duration
@@ -34,6 +35,9 @@ var errPaused = errors.New("the sweep has more to delete")
 func (k *Keeper) sweep() (more bool, err error) {
 	undoing := k.confirmDeletion()
 	s, state, now := &k.sweeper, k.catalog, k.tier.Runtime.Elapsed()
+	if s.doubt || now-s.wholeAt >= k.ages.sweep {
+		s.last = nil
+	}
 	switch {
 	case s.next != nil && now-s.nextAt >= k.ages.grace:
 		var finished bool
@@ -42,13 +46,13 @@ func (k *Keeper) sweep() (more bool, err error) {
 			s.swept = s.next.Revision
 		}
 		if finished || err == nil {
-			s.sweptAt, s.next, s.doubt = now, nil, false
+			s.next, s.doubt = nil, false
 		}
 	case s.doubt:
 		_, err = k.sweepBy(&catalog.Catalog{})
 		s.doubt = err != nil
 	}
-	if s.next == nil && (state.Edition > s.swept || state.Edition > 0 && now-s.sweptAt >= k.ages.sweep) {
+	if s.next == nil && (state.Edition > s.swept || state.Edition > 0 && now-s.wholeAt >= k.ages.sweep) {
 		s.next, s.nextAt = k.catalog, now
 	}
 	if more = errors.Is(err, errPaused); more {
@@ -60,7 +64,8 @@ func (k *Keeper) sweep() (more bool, err error) {
 // verdict says which objects one sweep deletes.
 type verdict struct {
 	*Keeper
-	by *catalog.Catalog
+	by   *catalog.Catalog
+	held *listing
 	// unsoundFrom is the newest revision whose segment the bucket does not hold whole. Anything older may be
 	// what that segment was made from, and now the last copy.
 	unsoundFrom uint64
@@ -110,51 +115,42 @@ func (k *Keeper) sweepBy(earlier *catalog.Catalog) (finished bool, err error) {
 	if _, err := k.recognize(); err != nil {
 		return false, err
 	}
-	held := objstore.NewInventory()
-	var dead []objstore.Object
-	var newest objstore.Object // the last that was uploaded of a live segment: a bucket that lacks some of a replacement lacks this too
-	remaining := 0             // objects of segments and copies
-	err = k.tier.List(k.folder+"/", func(o objstore.Object) error {
-		held.Add(o)
-		if isDead(o, earlier) {
-			dead = append(dead, o)
-		}
-		if !o.Manifest {
-			remaining++
-		}
-		if o.Revision > newest.Revision && slices.ContainsFunc(k.catalog.Segments, func(s segment) bool { return s.Name == o.Owner && !s.Damaged && objstore.LastObjectOf(s) == o.Name }) {
-			newest = o
-		}
-		return nil
-	})
+	began := k.tier.Runtime.Elapsed()
+	held, err := k.list(earlier, k.sweeper.last)
 	if err != nil {
 		return false, err
 	}
-	v, err := k.judge(earlier, &held)
+	k.sweeper.last = &listing{owners: held.owners, open: held.open, newest: held.newest}
+	if held.from == 0 && earlier.Revision > 0 {
+		k.sweeper.wholeAt = began
+	}
+	v, err := k.judge(earlier, held)
 	if err != nil {
 		return false, err
 	}
 	k.health.update(func(h *Health) {
-		if h.borrowers = ""; slices.ContainsFunc(dead, v.lent.Keeps) {
+		if h.borrowers = ""; slices.ContainsFunc(held.dead, v.lent.Keeps) {
 			h.borrowers = strings.Join(v.lent.Borrowers, " and ")
 		}
 	})
 	// The catalog may forget who made an object only once that is gone.
-	finished = !slices.ContainsFunc(dead, func(o objstore.Object) bool { return v.waits(o) || earlier.Committed(o.Stamp) && v.spares(o) })
-	pauseAt := k.tier.Runtime.Elapsed() + k.ages.watch
+	finished = !slices.ContainsFunc(held.dead, func(o objstore.Object) bool { return v.waits(o) || earlier.Committed(o.Stamp) && v.spares(o) })
+	// Each pause costs another listing, so deleting gets at least as long as that took.
+	now := k.tier.Runtime.Elapsed()
+	pauseAt, remaining := now+max(k.ages.watch, now-began), held.data
 	// Segments are listed before manifests.
-	for _, o := range dead {
-		if remaining == 0 && !objstore.HoldsData(earlier) {
+	for _, o := range held.dead {
+		if remaining == 0 && held.from == 0 && !objstore.HoldsData(earlier) {
 			v.lastManifest = 0
 		}
 		if !v.deletes(o) {
 			continue
 		}
 		if k.tier.Runtime.Elapsed() > pauseAt {
-			return false, cmp.Or(k.noteMissing(&held), errPaused)
+			return false, cmp.Or(k.noteMissing(held), errPaused)
 		}
-		if newest.Name != "" && o.Until > earlier.RetainedFrom {
-			err = k.deleteDead(o, newest)
+		if held.newest.Name != "" && o.Until > earlier.RetainedFrom {
+			err = k.deleteDead(o, held.newest)
 		} else {
 			err = k.tier.Bucket.Delete(o.Name)
 		}
@@ -165,11 +161,18 @@ func (k *Keeper) sweepBy(earlier *catalog.Catalog) (finished bool, err error) {
 			remaining--
 		}
 	}
+	for _, o := range held.timelines {
+		if v.deletesTimeline(o) {
+			if err := k.tier.Bucket.Delete(o.Name); err != nil {
+				return false, err
+			}
+		}
+	}
 	purged := k.purge(v)
-	return finished && purged, k.noteMissing(&held)
+	return finished && purged, k.noteMissing(held)
 }
 
-func (k *Keeper) judge(earlier *catalog.Catalog, held *objstore.Inventory) (*verdict, error) {
+func (k *Keeper) judge(earlier *catalog.Catalog, held *listing) (*verdict, error) {
 	if err := k.noteRivals(held.Manifests); err != nil {
 		return nil, err
 	}
@@ -177,9 +180,9 @@ func (k *Keeper) judge(earlier *catalog.Catalog, held *objstore.Inventory) (*ver
 	if err != nil {
 		return nil, err
 	}
-	v := &verdict{Keeper: k, by: earlier, contested: k.contested(), settled: k.settled(), lent: lent}
+	v := &verdict{Keeper: k, by: earlier, held: held, contested: k.contested(), settled: k.settled(), lent: lent}
 	for _, s := range k.catalog.Segments {
-		if s.Source == "" && (s.Damaged || held.Lacks(s) != nil) {
+		if s.Source == "" && (s.Damaged || held.lacks(s)) {
 			v.unsoundFrom = max(v.unsoundFrom, s.Revision())
 		}
 	}
@@ -208,13 +211,13 @@ func (k *Keeper) judge(earlier *catalog.Catalog, held *objstore.Inventory) (*ver
 }
 
 // noteMissing marks the segments and copies that a listing lacks. If k.catalog is stale, those that were swept are no longer live.
-func (k *Keeper) noteMissing(held *objstore.Inventory) error {
+func (k *Keeper) noteMissing(held *listing) error {
 	missing := slices.DeleteFunc(slices.Concat(k.catalog.Segments, k.catalog.Merging), func(s segment) bool {
-		return s.Damaged || held.Lacks(s) == nil
+		return s.Damaged || !held.lacks(s)
 	})
 	names := catalog.Names(missing)
 	for _, copied := range k.catalog.OwnCopies() {
-		if held.LacksCopy(copied) != nil {
+		if held.lacksCopy(copied) {
 			names = append(names, copied.Object)
 		}
 	}
@@ -227,10 +230,13 @@ func (k *Keeper) noteMissing(held *objstore.Inventory) error {
 // purge removes what a bucket with versions has kept of deleted objects. If it cannot, Health says why.
 func (k *Keeper) purge(v *verdict) (done bool) {
 	versioned, ok := k.tier.Bucket.Bucket.(bucket.Versioned)
-	if !ok || v.by.Revision == 0 {
+	if !ok || v.by.Revision == 0 || v.held.from > 0 && !versioned.KeepsVersions() {
 		return true
 	}
 	err := versioned.Purge(k.folder+"/", func(name string) bool {
+		if o, ok := objstore.ParseTimeline(name); ok {
+			return v.deletesTimeline(o)
+		}
 		o, ok := objstore.ParseName(name)
 		return ok && v.deletes(o)
 	})

@@ -14,7 +14,7 @@ const MaxManifestBytes = 2 << 30
 // HoldsData reports whether the bucket has, or is about to get, some of the group's points.
 func HoldsData(c *catalog.Catalog) bool { return len(c.Segments)+len(c.Blocks)+len(c.Annexes) > 0 }
 
-// ReadManifest returns ErrDamaged if the manifest is gone or corrupt.
+// ReadManifest returns ErrDamaged if the manifest is gone or corrupt. It leaves out a timeline that is stored apart.
 func (t *Store) ReadManifest(o Object) (*catalog.Manifest, error) {
 	return ReadWhole(t, o.Name, o.Size, catalog.DecodeManifest)
 }

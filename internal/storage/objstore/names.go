@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
@@ -71,6 +72,19 @@ func (t *Store) List(prefix string, visit func(Object) error) error {
 		}
 		o.Size = size
 		return visit(o)
+	})
+}
+
+// ListFrom visits a folder's segments and copies from a revision on, then all its manifests, and then all its timelines.
+func (t *Store) ListFrom(folder string, revision uint64, visit, visitTimeline func(Object)) error {
+	return bucket.ListAfter(t.Bucket.Bucket, folder+"/", fmt.Sprintf("%s/%012d", folder, revision), func(name string, size int64) error {
+		if o, ok := ParseName(name); ok {
+			o.Size = size
+			visit(o)
+		} else if o, ok := ParseTimeline(name); ok {
+			visitTimeline(o)
+		}
+		return nil
 	})
 }
 

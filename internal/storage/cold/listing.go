@@ -1,0 +1,89 @@
+package cold
+
+import (
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
+)
+
+// A full group's folder has about a million objects, in order of revision, and nearly all that die are among the newest. So a sweep
+// lists the folder only from the oldest revision that it may delete. That shows all that it needs, since only a newer object can
+// keep a dead one alive.
+
+// A listing is what a sweep has seen of the folder.
+type listing struct {
+	// The Inventory has every manifest, and the other objects from this revision on. It is 0 for the whole folder.
+	objstore.Inventory
+	from      uint64
+	timelines []objstore.Object
+	// dead are the objects that the sweep's catalog will never need, in the order of their names.
+	dead []objstore.Object
+	// newest is the last object that was uploaded of a live segment. A bucket that lacks some of a replacement lacks this too.
+	newest objstore.Object
+	// data counts the objects of segments and copies.
+	data int
+
+	// owners has one object of each segment and copy in the folder, with those that earlier listings saw below from.
+	owners []objstore.Object
+	// No upload below the revision open was under way or still to come.
+	open uint64
+}
+
+// nextFrom returns the revision from which the next sweep has to list, if it goes by a catalog.
+func (l *listing) nextFrom(by *catalog.Catalog) uint64 {
+	from := min(l.open, l.newest.Revision)
+	for _, o := range l.owners {
+		if o.Revision < from && isDead(o, by) {
+			from = o.Revision
+		}
+	}
+	return from
+}
+
+// list reads the folder for a sweep by a catalog. It reads all of it if there is no last listing, or the newest segment is not where it should be.
+func (k *Keeper) list(by *catalog.Catalog, last *listing) (*listing, error) {
+	l := &listing{Inventory: objstore.NewInventory(), open: k.catalog.Revision + 1}
+	for _, intent := range k.catalog.Intents {
+		l.open = min(l.open, intent.Revision)
+	}
+	if last != nil {
+		l.from = last.nextFrom(by)
+		l.owners = slices.DeleteFunc(slices.Clone(last.owners), func(o objstore.Object) bool { return o.Revision >= l.from })
+	}
+	lastObjects := map[string]bool{}
+	for _, s := range k.catalog.Segments {
+		lastObjects[objstore.LastObjectOf(s)] = !s.Damaged
+	}
+	var owner string
+	var dead bool
+	err := k.tier.ListFrom(k.folder, l.from, func(o objstore.Object) {
+		if l.Add(o); o.Owner != owner {
+			if owner, dead = o.Owner, isDead(o, by); !o.Manifest {
+				l.owners = append(l.owners, o)
+			}
+		}
+		if dead {
+			l.dead = append(l.dead, o)
+		}
+		if !o.Manifest {
+			l.data++
+		}
+		if o.Revision > l.newest.Revision && lastObjects[o.Name] {
+			l.newest = o
+		}
+	}, func(o objstore.Object) { l.timelines = append(l.timelines, o) })
+	if err == nil && l.from > 0 && l.newest.Name == "" {
+		return k.list(by, nil)
+	}
+	return l, err
+}
+
+// lacks reports whether the listing shows that the bucket lacks some of a segment.
+func (l *listing) lacks(s segment) bool { return s.Revision() >= l.from && l.Lacks(s) != nil }
+
+// lacksCopy is like lacks, for the copy of a hot file.
+func (l *listing) lacksCopy(c catalog.Copy) bool {
+	o, _ := objstore.ParseName(c.Object)
+	return o.Revision >= l.from && l.LacksCopy(c) != nil
+}

@@ -1,0 +1,53 @@
+package cold
+
+import (
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
+)
+
+// maxCarriedTimeline is the most bytes of the timeline that a manifest carries itself.
+const maxCarriedTimeline = 256 << 10
+
+// keptTimeline is the last timeline that a Keeper has stored. It has so many schemes after its past.
+type keptTimeline struct {
+	*catalog.StoredTimeline // nil if there is none
+	first                   timeline.Version
+	schemes                 int
+}
+
+// manifestOf returns the manifest of a catalog, and first stores the timeline if the manifest would otherwise carry too much of it.
+func (k *Keeper) manifestOf(state *catalog.Catalog) (*catalog.Manifest, error) {
+	whole := k.group.Portrait()
+	m := &catalog.Manifest{Catalog: *state, Cluster: whole}
+	if whole == nil || len(whole.Schemes) == 0 {
+		return m, nil
+	}
+	leaveOutKept := func() {
+		m.Cluster, m.Timeline = new(*whole), k.timeline.StoredTimeline
+		m.Cluster.Past, m.Cluster.Schemes = nil, whole.Schemes[k.timeline.schemes:]
+	}
+	// A node's timeline only grows, until a fold changes its past and its first scheme.
+	first := whole.Schemes[0].Version
+	if kept := k.timeline; kept.StoredTimeline != nil && kept.first == first && kept.schemes <= len(whole.Schemes) && k.tier.HasTimeline(kept.StoredTimeline) {
+		leaveOutKept()
+	}
+	if len(catalog.EncodeTimeline(m.Cluster)) <= maxCarriedTimeline {
+		return m, nil
+	}
+	stored, err := k.tier.PutTimeline(k.folder, state.Stamp(), state.Below, catalog.EncodeTimeline(whole))
+	k.timeline = keptTimeline{stored, first, len(whole.Schemes)}
+	leaveOutKept()
+	return m, err
+}
+
+// deletesTimeline reports whether a copy of a timeline may go, once the verdict's manifests have gone. It stays for as long
+// as any manifest that may use it, and so has the protection of each.
+func (v *verdict) deletesTimeline(o objstore.Object) bool {
+	current := v.timeline.StoredTimeline != nil && v.timeline.Name == o.Owner
+	return !current && isDead(o, v.by) && !v.waits(o) && !slices.ContainsFunc(v.held.Manifests, func(m objstore.Object) bool {
+		return !v.deletes(m) && objstore.MayUse(m, o, v.held.timelines)
+	})
+}

@@ -1,0 +1,70 @@
+package objstore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+)
+
+// An old cluster's timeline has tens of megabytes, and hardly changes from one manifest to the next. So a group keeps a long one in
+// objects of its own, and its manifests have only the later schemes. All those manifests depend on it, so it is stored twice.
+
+const timelinePrefix = "timeline-"
+
+var timelineCopies = []string{".a", ".b"}
+
+// PutTimeline stores an encoded timeline for the manifest of a revision, and for later ones of the same writer.
+func (t *Store) PutTimeline(folder string, s catalog.Stamp, until int64, data []byte) (*catalog.StoredTimeline, error) {
+	stored := &catalog.StoredTimeline{Name: path.Join(folder, timelinePrefix+stem(s, until)), Bytes: int64(len(data))}
+	for _, suffix := range timelineCopies {
+		if err := t.Bucket.Put(stored.Name+suffix, bytes.NewReader(data), stored.Bytes); err != nil {
+			return nil, err
+		}
+	}
+	return stored, nil
+}
+
+// HasTimeline reports whether the bucket can show the last byte of each copy.
+func (t *Store) HasTimeline(stored *catalog.StoredTimeline) bool {
+	return !slices.ContainsFunc(timelineCopies, func(suffix string) bool {
+		return t.Bucket.ReadAt(stored.Name+suffix, make([]byte, 1), stored.Bytes-1) != nil
+	})
+}
+
+// ReadWithTimeline is like ReadManifest, but the manifest's portrait has the whole timeline.
+func (t *Store) ReadWithTimeline(o Object) (*catalog.Manifest, error) {
+	m, err := t.ReadManifest(o)
+	if err != nil || m.Timeline == nil || m.Cluster == nil {
+		return m, err
+	}
+	for _, suffix := range timelineCopies {
+		start, failure := ReadWhole(t, m.Timeline.Name+suffix, m.Timeline.Bytes, catalog.DecodeTimeline)
+		if err = failure; err == nil {
+			m.Cluster.Past, m.Cluster.Schemes, m.Timeline = start.Past, append(start.Schemes, m.Cluster.Schemes...), nil
+			return m, nil
+		}
+		if !errors.Is(err, ErrDamaged) {
+			break
+		}
+	}
+	return nil, fmt.Errorf("the timeline of %s: %w", o.Name, err)
+}
+
+// ParseTimeline is ParseName for the copies of a timeline, which that function refuses.
+func ParseTimeline(name string) (o Object, ok bool) {
+	base, isTimeline := strings.CutPrefix(path.Base(name), timelinePrefix)
+	o, ok = ParseName(base)
+	o.Name, o.Owner = name, strings.TrimSuffix(name, path.Ext(name))
+	return o, ok && isTimeline
+}
+
+// MayUse reports whether a manifest may depend on one of its folder's timelines. A writer uses only the last that it has begun to store.
+func MayUse(manifest, timeline Object, all []Object) bool {
+	before := func(o Object) bool { return o.Writer == manifest.Writer && o.Revision <= manifest.Revision }
+	return before(timeline) && !slices.ContainsFunc(all, func(o Object) bool { return before(o) && o.Revision > timeline.Revision })
+}
