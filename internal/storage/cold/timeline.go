@@ -46,7 +46,7 @@ func (k *Keeper) manifestOf(state *catalog.Catalog) (*catalog.Manifest, error) {
 // deletesTimeline reports whether a copy of a timeline may go, once the verdict's manifests have gone. It stays for as long
 // as any manifest that may use it, and so has the protection of each.
 func (v *verdict) deletesTimeline(o objstore.Object) bool {
-	current := v.timeline.StoredTimeline != nil && v.timeline.Name == o.Owner
+	current := v.timeline.StoredTimeline != nil && v.timeline.Name == o.Owner && objstore.HoldsData(v.catalog)
 	return !current && isDead(o, v.by) && !v.waits(o) && !slices.ContainsFunc(v.held.Manifests, func(m objstore.Object) bool {
 		return !v.deletes(m) && objstore.MayUse(m, o, v.held.timelines)
 	})

@@ -26,7 +26,7 @@ func (s *storied) extend(schemes int) {
 		version := s.line.Version() + 1
 		next := timeline.Scheme{Version: version, Reason: strings.Repeat("why ", 1000), Begins: []timeline.Partition{{ID: s.line.NextID(), Group: 1}}}
 		if version > 1 {
-			next.Effective, next.Ends = int64(version), []timeline.PartitionID{s.line.NextID() - 1}
+			next.Effective, next.Ends = int64(version)*int64(time.Second), []timeline.PartitionID{s.line.NextID() - 1}
 		}
 		var err error
 		if s.line, err = s.line.Append(next); err == nil && len(s.line.Schemes()) > 2*timeline.FoldStep {
