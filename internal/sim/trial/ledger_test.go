@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/bits"
@@ -42,6 +43,7 @@ type entry struct {
 	identity
 	load     float64
 	voltages [2]float64
+	extras   uint64 // the fields from firstExtraField on that all its lines have
 	// open counts, for each voltage, the attempts that may have stored it.
 	open [2]int
 	// stored is when a client first learned that the point is stored, and winner is then its voltage, if known.
@@ -132,7 +134,7 @@ func (t *tally) rawRow(id identity, values [][]point.Value, i int) (*entry, erro
 	case warm:
 		e.warmed = min(e.warmed, t.now())
 	}
-	return e, t.find(e, voltage)
+	return e, cmp.Or(e.checkExtras(values, i), t.find(e, voltage))
 }
 
 // summaryRow checks a row that sums up some of one meter's points in one bucket.
@@ -163,7 +165,7 @@ func (t *tally) summaryRow(rows *query.Rows, i int) error {
 	if rows.Fields[temperatureField].Counts[i] < warm {
 		return fmt.Errorf("lost: the summary of %v has fewer than %d temperatures", id, warm)
 	}
-	return nil
+	return checkSummedExtras(rows, i, members, mask)
 }
 
 // finish checks that the answer holds only points that were asked for, and each of those that is required and

@@ -21,6 +21,10 @@ func (t *trial) keepReading() {
 	for ; !t.quiet; t.Sleep(t.Between(0, 500*time.Millisecond)) {
 		h, sel, summed := pick(t.World, t.with(cluster.Router)...), t.nextSelector(), t.Chance(0.3)
 		h.spawn(func() { _ = t.read(h, sel, summed) })
+		if t.varied && t.Chance(0.5) {
+			step := pick[time.Duration](t.World, 1, 2, 12, 3600) * t.settings.ColdBucket
+			h.spawn(pick(t.World, func() { t.readTotals(h, sel, step) }, func() { t.readLatest(h, sel) }))
+		}
 		if partitions := t.history.partitions; len(partitions) > 0 && !t.restful {
 			store, p := pick(t.World, t.with(cluster.Store)...), pick(t.World, partitions[max(0, len(partitions)-20):]...)
 			store.spawn(func() { _ = t.auditReplica(store, p.ID) })
@@ -75,10 +79,7 @@ func (t *trial) read(h *host, sel point.Selector, summed bool) (err error) {
 	}
 	t.counts["queries answered"]++
 	t.check(h.Name, t.judgeExtent(sel, answer.Extent))
-	t.check(h.Name, tally.finish(func(e *entry) bool {
-		chosen := slices.Contains(sel.Meters, e.meter) || len(sel.Meters) == 0 && within(sel.Keys, e.meter)
-		return chosen && e.time >= max(answer.From, answer.RetainedFrom) && e.time < answer.To
-	}, t.disaster.owes))
+	t.check(h.Name, tally.finish(covers(sel, answer.Extent), t.disaster.owes))
 	return nil
 }
 

@@ -40,6 +40,9 @@ type trial struct {
 	sluggish    bool
 	moving      bool
 	forgetful   bool
+	// varied trials send points of many shapes, with any of the first fields fields, and ask more kinds of question.
+	varied bool
+	fields int
 	// merging trials mostly have hot retentions under which blocks merge.
 	merging bool
 
@@ -79,6 +82,7 @@ func runTrial(seed uint64, log io.Writer) outcome {
 		t.sluggish = seed >= firstSluggishSeed && seed < firstForgetfulSeed
 		t.forgetful = seed >= firstForgetfulSeed && seed < firstRestfulSeed
 		t.moving = seed >= firstMovingSeed && seed < firstSluggishSeed
+		t.varied = seed%2 == 0
 		defer func() { result.Fingerprint = w.Fingerprint() }()
 		if seed >= firstRuinousSeed {
 			t.runRuin(seed)
@@ -162,6 +166,10 @@ func (t *trial) configure() {
 	s.HotRetention, s.ColdBucket = s.LateWindow+pick(w, 0, s.LateWindow), pick(w, time.Second, 2500*time.Millisecond, 4*time.Second)
 	s.ColdURL, s.ColdRetention = "simulated", pick(w, 30*time.Second, 100*time.Second, 5*time.Minute)
 	s.KeepRaw, s.Autopilot = t.Chance(0.25), t.Chance(0.75)
+	if t.varied {
+		s.Fields = withExtras(s.Fields, pick(w, 3, 5, 16))
+	}
+	t.fields = len(s.Fields)
 	t.settings, t.ledger, t.changeEvery = s, newLedger(s.ColdBucket), pick(w, time.Second, time.Second, 5*time.Second)
 	t.maxBatch, t.merging = pick(w, 4, 20, 20), mustMerge || s.LateWindow <= 6*time.Second && t.Chance(0.4)
 	if s.Autopilot && t.Chance(0.3) {

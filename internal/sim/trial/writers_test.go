@@ -52,6 +52,9 @@ func (t *trial) sendBatch() {
 // nextPoint draws a live, late, early or resent point, or one that lies right at a threshold.
 func (t *trial) nextPoint() *entry {
 	at, late := t.Now(), t.settings.LateWindow
+	if t.varied {
+		at -= at % int64(pick(t.World, 1, time.Millisecond, time.Second))
+	}
 	switch draw := t.Random.IntN(100); {
 	case draw < 25 && len(t.ledger.all) > 0:
 		return pick(t.World, t.ledger.all[max(0, len(t.ledger.all)-pick(t.World, 30, 400)):]...)
@@ -67,6 +70,9 @@ func (t *trial) nextPoint() *entry {
 	meter := t.Random.IntN(len(t.meters))
 	if heatwave := 10 * int(t.Elapsed()/heatwaveLength); t.Chance(0.6) {
 		meter = (heatwave + meter/5) % len(t.meters)
+	}
+	if t.varied {
+		return t.variedPoint(meter, at)
 	}
 	return t.newPoint(t.meters[meter], at)
 }
@@ -92,6 +98,7 @@ func (t *trial) write(h *host, lines []line) (refused error) {
 	var body []byte
 	for _, l := range lines {
 		body = fmt.Appendf(body, "reading,meter=%s voltage=%v,load=%v", l.meter, l.voltages[l.voltage], l.load)
+		body = l.appendExtras(body)
 		l.open[l.voltage]++
 		if l.warm {
 			body, l.warmSent = fmt.Appendf(body, ",temperature=%v", temperature), true

@@ -1,0 +1,99 @@
+package trial
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+)
+
+const (
+	// firstExtraField follows the three fields that the ledger gives a meaning.
+	firstExtraField = temperatureField + 1
+	// phaseLength is how long a passing meter reports, and how long the voltages keep their number of digits.
+	phaseLength = 4 * time.Second
+	longestID   = 128
+)
+
+func extraName(field int) string { return fmt.Sprint("extra", field) }
+
+// withExtras returns a list of fields, extended to a length.
+func withExtras(fields []string, length int) []string {
+	for fields = fields[:len(fields):len(fields)]; len(fields) < length; {
+		fields = append(fields, extraName(len(fields)))
+	}
+	return fields
+}
+
+// variedPoint is newPoint for a fleet whose meters come and go, and whose ids, values and fields have many shapes.
+func (t *trial) variedPoint(meter int, at int64) *entry {
+	id, phase := t.meters[meter], int(at/int64(phaseLength)%1000)
+	if t.Chance(0.3) {
+		id = fmt.Sprintf("%s/%d", id, phase%9) // It returns after nine phases, by when the stores have forgotten it.
+		id += strings.Repeat("x", pick(t.World, 0, 0, 9, longestID-len(id)))
+	}
+	if known := t.ledger.byID[identity{id, at}]; known != nil {
+		return known
+	}
+	e := t.newPoint(id, at)
+	if e == nil {
+		return nil
+	}
+	if meter%4 == 1 {
+		voltage := float64(1+t.Random.Int64N(2<<(phase*7%48))) / math.Pow10(phase%11)
+		e.voltages = [2]float64{voltage, voltage + 1}
+	}
+	if meter%3 == 0 {
+		e.extras = pick(t.World, t.Random.Uint64(), math.MaxUint64, 1<<(t.fields-1)) & (1<<t.fields - 1) &^ (1<<firstExtraField - 1)
+	}
+	return e
+}
+
+// extra returns the point's value of a field from firstExtraField on.
+func (e *entry) extra(field int) point.Value {
+	if e.extras>>field&1 == 0 {
+		return point.Missing
+	}
+	return point.FromFloat(float64(e.time%100_000-int64(1000*field)) / 100)
+}
+
+func (e *entry) appendExtras(body []byte) []byte {
+	for field := firstExtraField; e.extras>>field != 0; field++ {
+		if value := e.extra(field); value != point.Missing {
+			body = fmt.Appendf(body, ",%s=%v", extraName(field), value.Float())
+		}
+	}
+	return body
+}
+
+// checkExtras requires row i of some columns to have just the point's extra fields.
+func (e *entry) checkExtras(values [][]point.Value, i int) error {
+	if e.extras>>len(values) != 0 {
+		return fmt.Errorf("lost: %v has fields beyond the %d of its row", e.identity, len(values))
+	}
+	for field := firstExtraField; field < len(values); field++ {
+		if values[field][i] != e.extra(field) {
+			return fmt.Errorf("changed: %v has another %s than was sent", e.identity, extraName(field))
+		}
+	}
+	return nil
+}
+
+// checkSummedExtras requires summary i to have the extra fields of those members that a mask names.
+func checkSummedExtras(rows *query.Rows, i int, members []*entry, mask uint64) error {
+	for field := firstExtraField; field < len(rows.Fields); field++ {
+		count, sum, size := int64(0), 0.0, 0.0
+		for n, e := range members {
+			if value := e.extra(field); mask>>n&1 != 0 && value != point.Missing {
+				count, sum, size = count+1, sum+value.Float(), size+math.Abs(value.Float())
+			}
+		}
+		if got := &rows.Fields[field]; got.Counts[i] != count || count > 0 && math.Abs(got.Sum[i].Float()-sum) > size*1e-12 {
+			return fmt.Errorf("changed: the summary of %s at %s has the wrong %s", rows.Meter, clock(rows.Times[i]), extraName(field))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,88 @@
+package trial
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+)
+
+// amount is a number of points and the sum of their loads.
+type amount struct {
+	points int64
+	load   float64
+}
+
+func (a amount) plus(e *entry) amount { return amount{a.points + 1, a.load + e.load} }
+
+func (a amount) below(b amount) bool { return a.points < b.points || a.load < b.load*(1-1e-12) }
+
+// covers returns whether a point is among those that an answer to a selector is about.
+func covers(sel point.Selector, extent query.Extent) func(*entry) bool {
+	return func(e *entry) bool {
+		chosen := slices.Contains(sel.Meters, e.meter) || len(sel.Meters) == 0 && within(sel.Keys, e.meter)
+		return chosen && e.time >= max(extent.From, extent.RetainedFrom) && e.time < extent.To
+	}
+}
+
+// readTotals asks for sums over all the chosen meters, which stores may take from stored totals. Each step must have
+// the points that were known to be stored, and at most those that may be.
+func (t *trial) readTotals(h *host, sel point.Selector, step time.Duration) {
+	began := min(t.Elapsed(), t.disaster.owedBefore())
+	answer, err := h.reader.Aggregate(context.Background(), query.Query{Selector: sel, Timeout: readTimeout}, query.Grouping{Step: step})
+	if err != nil {
+		return
+	}
+	defer answer.Close()
+	got, least, most := map[int64]amount{}, map[int64]amount{}, map[int64]amount{}
+	rows, err := answer.Next()
+	for ; rows != nil; rows, err = answer.Next() {
+		for i, at := range rows.Times {
+			got[at] = amount{got[at].points + rows.Counts[i], got[at].load + rows.Fields[loadField].Sum[i].Float()}
+			most[at] = amount{}
+		}
+	}
+	if err != nil {
+		return
+	}
+	t.counts["totals answered"]++
+	asked := covers(sel, answer.Extent)
+	for _, e := range t.ledger.all {
+		if at := e.time - e.time%int64(step); asked(e) && e.open[0]+e.open[1] > 0 {
+			if most[at] = most[at].plus(e); e.stored < began && t.disaster.owes(e) {
+				least[at] = least[at].plus(e)
+			}
+		}
+	}
+	for _, at := range slices.Sorted(maps.Keys(most)) {
+		if got[at].below(least[at]) {
+			t.check(h.Name, fmt.Errorf("lost: the total of %v from %s is %v, and should be at least %v", step, clock(at), got[at], least[at]))
+		} else if most[at].below(got[at]) {
+			t.check(h.Name, fmt.Errorf("doubled: the total of %v from %s is %v, and should be at most %v", step, clock(at), got[at], most[at]))
+		}
+	}
+}
+
+// readLatest asks for each meter's last row, after which no point may be known to be stored.
+func (t *trial) readLatest(h *host, sel point.Selector) {
+	tally := t.ledger.newTally(t)
+	tally.began = min(tally.began, t.disaster.owedBefore())
+	answer, err := h.reader.Latest(context.Background(), query.Query{Selector: sel, Timeout: readTimeout})
+	if err != nil {
+		return
+	}
+	defer answer.Close()
+	if t.readRows(h, answer, tally, false) != nil {
+		return
+	}
+	t.counts["latest answered"]++
+	last := map[string]int64{}
+	for e := range tally.found {
+		last[e.meter] = max(last[e.meter], e.time)
+	}
+	t.check(h.Name, tally.finish(covers(sel, answer.Extent), func(e *entry) bool { return e.time > last[e.meter] && t.disaster.owes(e) }))
+}
