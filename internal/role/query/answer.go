@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -49,10 +50,10 @@ type Answer struct {
 	decoded int
 	// few is set if the caller wants only the first few rows. The answer then stays small, and reads nothing ahead.
 	few, large bool
-	// Time is divided among streams at multiples of grain, and each may have forksOfEach beside it.
-	grain       int64
-	forksOfEach int
-	held        memory
+	// Time is divided among streams at multiples of grain.
+	grain      int64
+	unfinished int // streams, after their first pages
+	held       memory
 	// job is set while a large answer is read, and work counts the rows since it last yielded.
 	job  *sched.Job
 	work int
@@ -147,6 +148,19 @@ func (a *Answer) spend(rows int) {
 		a.job.Yield()
 	}
 }
+
+// Aside runs a wait of the answer's reader, such as for its client, and lets other work run meanwhile.
+func (a *Answer) Aside(wait func()) { a.job.Aside(wait) }
+
+// Assist runs work for a large answer when the scheduler has room for it. Any task may call it, for a millisecond's work or so.
+func (a *Answer) Assist(work func()) {
+	job := a.reader.scheduler.BeginScan(time.Hour)
+	defer job.End()
+	work()
+}
+
+// Large reports whether the answer is read in the background of small ones.
+func (a *Answer) Large() bool { return a.large }
 
 // ReadCold reports whether any page so far had a row from the cold tier.
 func (a *Answer) ReadCold() bool { return a.cost.flags&flagCold != 0 }

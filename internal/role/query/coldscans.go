@@ -209,7 +209,7 @@ func (p *pager) coldFrom(at position) (point.Selector, string) {
 
 // beginCold gives the page the scan that the one before it left, or a new one.
 func (p *pager) beginCold() {
-	if p.req.resume.meter != "" && p.req.op != opChanges && p.req.sel.From < p.src.ColdBelow() {
+	if p.req.resume.meter != "" && !p.unlimited && p.req.op != opChanges && p.req.sel.From < p.src.ColdBelow() {
 		sel, key := p.coldFrom(p.req.resume)
 		p.cold = p.coldScans.resume(key, p.appetite(sel))
 	}

@@ -5,12 +5,15 @@ import "github.com/veltra-grid/wattshed/internal/data/point"
 // LimitPages makes the reader ask for pages of about this size, so that a small test has many, and fork whenever it can.
 func (r *Reader) LimitPages(bytes int) { r.pageBytes, r.forkRows = bytes, 1 }
 
+// LimitWork makes the later pages of large answers end after so much work.
+func (r *Reader) LimitWork(rows int) { r.pageWork = rows }
+
 // LimitStretches makes a page of a sum scan so many stretches of about this size.
 func (s *Server) LimitStretches(bytes int64, most int) { s.stretchBytes, s.maxStretches = bytes, most }
 
 // LargeCall returns a call for an empty page of a large answer that has cost so much.
 func LargeCall(id uint64, spent int64) []byte {
-	req := request{sel: point.Selector{To: 1}, pageBytes: 1, work: 1}
+	req := request{sel: point.Selector{To: 1, Fields: 3}, pageBytes: 1, work: 1}
 	return append(appendEnvelope(nil, id, standing{class{large: true}, spent}), req.encode()...)
 }
 

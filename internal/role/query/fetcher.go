@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
@@ -34,6 +35,8 @@ type fetcher struct {
 	inFlight               int // the bytes that the open calls may bring
 	window                 window
 	standing               standing
+	sieve                  sieve
+	shared                 []point.KeyRange // the ids that several groups had, once there is a sieve
 	closed                 bool
 }
 
@@ -64,6 +67,19 @@ func (f *fetcher) enlarge(bytes int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.standing.large, f.own = true, bytes
+}
+
+// sift lets the stores leave rows out of the pages that are asked for from now on.
+func (f *fetcher) sift(s sieve) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.streams == 0 || !s.suits(f.answer.plan.op, len(f.answer.Fields)) {
+		return
+	}
+	if f.sieve.test == keepAll {
+		f.shared = sharedKeys(f.answer.partitions)
+	}
+	f.sieve = s
 }
 
 // readAhead lets a stream's pages be fetched before they are needed. Its request is the fetcher's from then on.
@@ -140,8 +156,11 @@ func (f *fetcher) start(p *pages, r room) {
 	req, standing := p.req, f.standing
 	req.pageBytes, standing.cold = r.bytes, p.cold
 	if standing.spent > 0 && standing.large {
-		req.work = largeWork
+		req.work = f.answer.reader.pageWork
 		req.farBytes = max(leastPageBytes, f.share()+f.answer.reader.loans.limit()/4/max(1, f.streams))
+	}
+	if !p.partial {
+		req.sieve, req.shared = f.sieve, firstRanges(rangesFrom(f.shared, req.resume.meter), maxShared)
 	}
 	p.fetching, p.held, f.inFlight = true, p.held+r.bytes, f.inFlight+r.bytes
 	flying := f.inFlight

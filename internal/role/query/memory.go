@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
-	"github.com/veltra-grid/wattshed/internal/storage/column"
 )
 
 // Small and large queries take their memory from separate pools, so no number of large ones shuts out a small one. A large query
@@ -60,7 +59,7 @@ func (l *loans) give(bytes int) { l.lent.Add(-int64(bytes)) }
 func (a *Answer) patience() time.Duration { return min(admissionTimeout, a.deadline.Left()) }
 
 // runBytes is the most that a decoded run takes.
-func (a *Answer) runBytes() int { return column.MaxRows * 8 * (2 + 4*len(a.Fields)) }
+func (a *Answer) runBytes() int { return runRows(len(a.Fields)) * 8 * (2 + 4*len(a.Fields)) }
 
 // streamBytes is the memory for so many bytes of pages, and the requests of n streams. Hundreds of
 // requests are never all in flight.

@@ -17,17 +17,15 @@ const (
 	maxAttempts = 4
 	// coveringTimeout is how long a query waits for a timeline that covers its range.
 	coveringTimeout = 3 * time.Second
-	// An aggregate forks each unfinished stream at most maxForks times, and into maxForkedStreams in all. Each
-	// fork must have about forkRows of each meter, since it finds every meter anew.
-	maxForks         = 7
-	maxForkedStreams = 32
-	forkRows         = 480
 	// wantedRowBytes is a guess at what a page takes for a meter's only row.
 	wantedRowBytes = 64
 	day            = int64(24 * time.Hour)
 )
 
-var errMoving = rpc.Errorf(rpc.Unavailable, "the range keeps moving between tiers; ask again")
+var (
+	errMoving    = rpc.Errorf(rpc.Unavailable, "the range keeps moving between tiers; ask again")
+	errNewFields = rpc.Errorf(rpc.Unavailable, "this router has not heard of the cluster's new fields yet; ask again")
+)
 
 // A plan says what the stores are to make of a query's points.
 type plan struct {
@@ -103,6 +101,7 @@ func (r *Reader) open(ctx context.Context, q Query, p plan) (*Answer, error) {
 		a.begin()
 		a.mayBeCold = a.From < known.cold
 		a.steps.width, a.steps.edged = int64(view.Settings.ColdBucket), q.Parts
+		q.Fields = len(view.Settings.Fields)
 		streams, err := a.start(request{op: p.op, sel: q.Selector, watchZeros: p.grouping.WatchZeros}, q.Wanted)
 		if err == nil && a.cost.flags&flagShifted == 0 {
 			a.coldBelow = known.cold
@@ -119,9 +118,23 @@ func (r *Reader) open(ctx context.Context, q Query, p plan) (*Answer, error) {
 		}
 		for _, s := range streams {
 			known = edges{max(known.cold, s.page.coldBelow), max(known.retained, s.page.retainedFrom), min(known.final, s.page.finalBelow)}
+			if view = r.viewWithFields(int(s.page.fields), deadline); view == nil {
+				return nil, errNewFields
+			}
 		}
 	}
 	return nil, errMoving
+}
+
+// viewWithFields waits for a view that has so many fields, and returns nil if none comes.
+func (r *Reader) viewWithFields(n int, query sched.Deadline) *cluster.View {
+	for patience := sched.After(r.rt, min(coveringTimeout, query.Left())); ; sched.Sleep(r.rt, pollInterval) {
+		if view := r.agent.View(); len(view.Settings.Fields) >= n {
+			return view
+		} else if patience.Left() <= 0 {
+			return nil
+		}
+	}
 }
 
 func (g Grouping) steps(x Extent, firstPoint int64) steps {
@@ -206,13 +219,14 @@ func (a *Answer) admit(req *request, groups, wanted int) error {
 func (a *Answer) firstPages(req request, groups []timeline.GroupID) ([]*stream, error) {
 	streams, first := make([]*stream, len(groups)), make([]*pages, len(groups))
 	for i, group := range groups {
-		streams[i] = &stream{pages: pages{answer: a, group: group, req: req, cold: a.mayBeCold, allowance: req.pageBytes}}
+		streams[i] = &stream{pages: pages{answer: a, group: group, partitions: a.partitions, req: req, cold: a.mayBeCold, allowance: req.pageBytes}}
 		first[i] = &streams[i].pages
 	}
 	if len(groups) > 1 {
 		partitions := byGroup(a.partitions)
 		for _, s := range streams {
-			s.req.sel, s.owned = shareOf(partitions[s.group], req.sel, a.grain), keysOf(partitions[s.group])
+			s.partitions = partitions[s.group]
+			s.req.sel, s.owned = shareOf(s.partitions, req.sel, a.grain), keysOf(s.partitions)
 		}
 	}
 	a.fetcher.resize(len(groups), 0)
@@ -270,7 +284,7 @@ func (a *Answer) widen(streams, unfinished int) error {
 			return err
 		}
 	}
-	a.forksOfEach = min(maxForks, maxForkedStreams/unfinished-1)
+	a.unfinished = unfinished
 	a.job = a.reader.scheduler.BeginScan(0)
 	return nil
 }

@@ -23,12 +23,14 @@ const (
 type pages struct {
 	answer *Answer
 	group  timeline.GroupID
-	// owned is the ranges of ids that the group had at some time of the request, in order.
-	owned []point.KeyRange
+	// partitions are the group's that the request touches, and owned their ranges of ids, if the answer has other groups too.
+	partitions []*timeline.Partition
+	owned      []point.KeyRange
 
 	// The fetcher's mutex guards the rest, while a page is being fetched and once readsAhead is set.
 	req        request // for the next page
 	cold       bool    // it may read the cold tier
+	partial    bool    // other streams have other times of the same meters
 	allowance  int     // the bytes that the next page should have
 	held       int     // the room of its pages
 	arrived    []fetched
@@ -79,6 +81,7 @@ func (p *pages) follow(next fetched, allowed int, err error) {
 	}
 	p.arrived = append(p.arrived, next)
 	p.req.resume, p.req.inOrder = cmp.Or(next.next, p.req.resume), p.req.inOrder || next.flags&flagInOrder != 0
+	p.req.screen = next.flags&flagScreen != 0
 	p.cold = p.req.op != opChanges && p.req.sel.From < next.coldBelow
 	switch {
 	case p.answer.few:

@@ -8,7 +8,7 @@ import (
 )
 
 // The methods in this file narrow an answer whose rows the stores have already reduced to one for each meter
-// or step. They cannot run on a store, because another group may hold more of the same row.
+// or step. Each also gives the stores a sieve.
 
 // KeepSilent narrows an answer of Latest to the meters whose last row ends before since. A cold bucket does not tell when in it
 // a meter was heard, so a since that may be cold moves back to the start of its bucket, and SilentSince says so.
@@ -16,6 +16,7 @@ func (a *Answer) KeepSilent(since int64) {
 	if start := roundDown(since, a.grain); start < since && since < a.coldBelow {
 		since, a.SilentSince = start, start
 	}
+	a.fetcher.sift(sieve{test: keepEarlier, since: since})
 	a.rows = filter(a.rows, func(r *Rows, i int) bool {
 		if r.Raw() {
 			return r.Times[i] < since
@@ -26,10 +27,9 @@ func (a *Answer) KeepSilent(since int64) {
 
 // KeepOutside narrows an aggregate to the rows in which the field fell below low or rose above high.
 func (a *Answer) KeepOutside(field int, low, high float64) {
-	a.rows = filter(a.rows, func(r *Rows, i int) bool {
-		f := &r.Fields[field]
-		return f.Counts[i] > 0 && (f.Min[i].Float() < low || f.Max[i].Float() > high)
-	})
+	outside := sieve{test: keepOutside, Ranking: Ranking{Field: field}, low: low, high: high}
+	a.fetcher.sift(outside)
+	a.rows = filter(a.rows, outside.keeps)
 }
 
 // Limit ends an answer that has one row a meter after n meters, and sets More if there were others.
@@ -125,6 +125,8 @@ func (a *Answer) KeepTop(n int, ranking Ranking) error {
 		if len(best) == 2*n {
 			cut()
 			sorted = true
+			// Rows that have yet to be fetched come later, so they lose a tie.
+			a.fetcher.sift(sieve{test: keepBetter, Ranking: ranking, high: ranking.score(best[n-1], 0)})
 		}
 	}
 	cut()

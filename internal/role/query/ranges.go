@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
 // maxSpans bounds the spans of time that a request names.
@@ -58,6 +59,31 @@ func keysOf(partitions []*timeline.Partition) (ranges []point.KeyRange) {
 // rangesFrom leaves out the ranges that end at or before the meter. They must be disjoint and in order.
 func rangesFrom(ranges []point.KeyRange, meter string) []point.KeyRange {
 	return ranges[sort.Search(len(ranges), func(i int) bool { return ranges[i].End == "" || ranges[i].End > meter }):]
+}
+
+// firstRanges returns at most n ranges that cover the given ones.
+func firstRanges(ranges []point.KeyRange, n int) []point.KeyRange {
+	if len(ranges) <= n {
+		return ranges
+	}
+	return append(ranges[:n-1:n-1], point.KeyRange{Start: ranges[n-1].Start})
+}
+
+// sharedKeys returns the ids that lie in the partitions of more than one group, as disjoint ranges in order.
+func sharedKeys(partitions []*timeline.Partition) (shared []point.KeyRange) {
+	var owned, seen []point.KeyRange
+	groups := byGroup(partitions)
+	for _, group := range groupsOf(partitions) {
+		owned = append(owned, keysOf(groups[group])...)
+	}
+	slices.SortFunc(owned, func(a, b point.KeyRange) int { return strings.Compare(a.Start, b.Start) })
+	for _, keys := range owned {
+		if last := len(seen) - 1; last >= 0 && seen[last].Overlaps(keys) {
+			shared = extended(shared, point.KeyRange{Start: keys.Start, End: block.LowerEnd(seen[last].End, keys.End)})
+		}
+		seen = extended(seen, keys)
+	}
+	return shared
 }
 
 // shareOf narrows the selector to the meters and the spans of time that one group's partitions have, so that a

@@ -39,20 +39,23 @@ type Reader struct {
 	gaps         gaps
 	silences     *silences
 	// These start as the constants, and tests lower them.
-	pageBytes, forkRows int
+	pageBytes, pageWork, forkRows int
 }
 
 // NewReader returns a Reader that reaches the stores through the agent.
 func NewReader(rt sched.Runtime, agent Agent) *Reader {
 	return &Reader{
 		rt: rt, agent: agent, small: newPool(rt, smallMemory), large: newPool(rt, largeMemory), silences: newSilences(),
-		gaps: gaps{lanes: map[lane]*gap{}}, pageBytes: maxPageBytes, forkRows: forkRows,
+		gaps: gaps{lanes: map[lane]*gap{}}, pageBytes: maxPageBytes, pageWork: largeWork, forkRows: forkRows,
 	}
 }
 
 // Schedule makes large answers give way to live writes: their rows are read and used in the scheduler's slices. It must be
 // called before the first query.
 func (r *Reader) Schedule(s *sched.Scheduler) { r.scheduler = s }
+
+// Cores returns how many cores can work on answers.
+func (r *Reader) Cores() int { return r.scheduler.Cores() }
 
 // View returns the router's newest view.
 func (r *Reader) View() *cluster.View { return r.agent.View() }

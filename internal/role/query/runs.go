@@ -22,10 +22,25 @@ const (
 type rowCodec struct {
 	column.Codec
 	chunk []byte
+	part  Rows
 }
 
-// appendRows appends a run of at most column.MaxRows rows.
-func (c *rowCodec) appendRows(dst []byte, r *Rows) []byte {
+// runRows is the most rows that a run of so many fields has in a page, so that a decoded run stays small however wide it is.
+func runRows(fields int) int { return min(column.MaxRows, 8*column.MaxRows/fields) }
+
+// appendRows appends rows of so many fields, as one run or more.
+func (c *rowCodec) appendRows(dst []byte, r *Rows, fields int) []byte {
+	most := runRows(fields)
+	if len(r.Times) <= most {
+		return c.appendRun(dst, r)
+	}
+	for from := 0; from < len(r.Times); from += most {
+		dst = c.appendRun(dst, c.part.view(r, from, min(from+most, len(r.Times))))
+	}
+	return dst
+}
+
+func (c *rowCodec) appendRun(dst []byte, r *Rows) []byte {
 	kind := int64(runOfSummaries)
 	switch {
 	case len(r.Times) == 1 && r.Raw():

@@ -3,13 +3,9 @@ package query
 import (
 	"math"
 	"slices"
-	"time"
 
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
-
-// farSpans is how many times the span of a first page's rows a bound may lie from them, and still guide a fork.
-const farSpans = 4
 
 // stream is one group's part of an answer. It decodes a run only when that is the next to be used, so hundreds of streams
 // need the memory of a few runs.
@@ -30,7 +26,10 @@ type stream struct {
 
 // part returns a stream with the same request, of which no page has been fetched.
 func (s *stream) part() *stream {
-	return &stream{pages: pages{answer: s.answer, group: s.group, owned: s.owned, req: s.req, cold: s.cold, allowance: s.allowance}, between: true}
+	return &stream{
+		pages: pages{answer: s.answer, group: s.group, partitions: s.partitions, owned: s.owned, req: s.req, cold: s.cold, allowance: s.allowance},
+		head:  run{time: math.MinInt64}, between: true,
+	}
 }
 
 // receive waits for the next page, and reports whether there was one.
@@ -113,9 +112,8 @@ func (s *stream) proceed() error {
 			part.cold = bounds[i] < s.page.coldBelow
 			parts = append(parts, part)
 		}
-	case !s.divided && s.unfinished() && s.req.op.stepped():
-		// Only steps leave the stores with more work than the router.
-		parts = s.fork(min(s.answer.forksOfEach, int(s.page.cores)-1), s.answer.grain)
+	case !s.divided && s.unfinished() && s.answer.large:
+		parts = s.fork()
 	}
 	s.divided = true
 	for _, part := range parts {
@@ -129,44 +127,6 @@ func (s *stream) proceed() error {
 		s.answer.fetcher.readAhead(&s.pages)
 	}
 	return nil
-}
-
-// fork hands parts of the stream's remaining time to at most n new streams, so that its store scans them side
-// by side. The first page shows where the points lie, and whether each meter has enough to share out.
-func (s *stream) fork(n int, grain int64) (forks []*stream) {
-	p := &s.page
-	if p.meters < 2 {
-		return nil
-	}
-	// The first meters may have been here for only a part of the range. A bound that is far off is no guide.
-	from, to, seen := p.earliest, p.latest, max(1, p.latest-p.earliest)
-	if (from-s.req.sel.From)/seen < farSpans {
-		from = s.req.sel.From
-	}
-	if (s.req.sel.To-to)/seen < farSpans {
-		to = s.req.sel.To
-	}
-	parts := min(int64(n)+1, p.scanned/p.meters*max(1, (to-from)/seen)/int64(s.answer.reader.forkRows))
-	if parts < 2 {
-		return nil
-	}
-	// Hot chunks end at whole hours and cold ones at whole days, and one that a cut divides is decoded twice.
-	width := (to - from) / parts
-	if width >= int64(time.Hour) && int64(time.Hour)%grain == 0 {
-		grain = int64(time.Hour)
-	}
-	if width >= int64(time.Hour) && p.flags&flagCold != 0 && day%grain == 0 {
-		grain = day
-	}
-	s.allowance = max(min(s.allowance, minPageBytes), s.allowance/int(parts))
-	for part := parts - 1; part > 0; part-- {
-		if cut := roundDown(from+width*part+grain/2, grain); s.req.sel.From < cut && cut < s.req.sel.To {
-			later := s.part()
-			later.req.sel.From, later.divided = cut, true
-			s.req.sel.To, forks = cut, append(forks, later)
-		}
-	}
-	return forks
 }
 
 // inTurn yields the streams' rows a page from each at a time, so that all the groups keep working.

@@ -184,7 +184,7 @@ func (p *pager) runSum(tasks []sumTask) (*block.Sums, error) {
 // newWorker returns Sums whose work pauses for others, and ends if it is not wanted, late or too large.
 func (p *pager) newWorker(job *sched.Job, due sched.Deadline) *block.Sums {
 	var sums *block.Sums
-	fields, work, done, steps := len(p.src.Settings().Fields), 0, 0, 0
+	fields, work, done, steps := p.req.sel.Fields, 0, 0, 0
 	sums = block.NewSums(fields, p.req.sel.Skip, p.req.steps.span, func(rows int) error {
 		work += rows + runWork
 		if work < pauseWork {

@@ -88,6 +88,10 @@ type request struct {
 	// The page ends once it has pageBytes or has cost work. Its rows from the meter farFrom on are not needed soon, so there it ends at farBytes.
 	pageBytes, work, farBytes int
 	farFrom                   string
+	// The page may leave out the rows that fail the sieve, except in the shared ids. If screen is set, few are expected to pass.
+	sieve  sieve
+	shared []point.KeyRange
+	screen bool
 	// inOrder is set once a page has had flagInOrder.
 	inOrder bool
 	// large is the envelope's.
@@ -103,7 +107,7 @@ type request struct {
 const (
 	flagHot = 1 << iota // it read the hot tier
 	flagCold
-	flagShifted      // the group's tiers no longer allow an exact answer for the range, and the page has no rows
+	flagShifted      // the group's tiers or fields no longer allow an exact answer, and the page has no rows
 	flagInOrder      // it is a sum over meters that could not be made in any order
 	flagLarge        // it is a sum that a small page cannot make, and has no rows
 	flagParts        // the request is for the parts of cold buckets
@@ -112,12 +116,14 @@ const (
 	flagLateOnly     // the request is for the changes that came late
 	flagFull         // the page ended because it had its bytes
 	flagPending      // the page is not ready, and the call is to be repeated
+	flagScreen       // the request's screen, or what the page suggests for it
 )
 
 // page is a store's answer to a request.
 type page struct {
 	flags                   int64
 	coldBelow, retainedFrom int64
+	fields                  int64         // that the store knows of
 	finalBelow              int64         // the group's floor, in a page of changes
 	scanned, meters         int64         // rows read from the tiers, and of how many meters
 	work, cores             int64         // what the page cost, and how many pages its store can work on at once
@@ -126,6 +132,7 @@ type page struct {
 	next                    position      // zero after the last page
 	cuts                    []int64       // if any, the page has no rows, and the times between them are to be asked for apart
 	body                    []byte        // runs of rows, as appendRows writes them
+	kept                    int64         // about how many, which is not sent
 }
 
 // last reports whether no page follows.
@@ -170,10 +177,14 @@ func (p *parser) count() int {
 func (p *parser) text() []byte { return p.Take(p.count()) }
 
 func (r *request) encode() []byte {
-	flags := flag(r.inOrder, flagInOrder) | flag(r.sel.Parts, flagParts) | flag(r.watchZeros, flagNegativeZero) | flag(r.lateOnly, flagLateOnly)
+	flags := flag(r.inOrder, flagInOrder) | flag(r.sel.Parts, flagParts) | flag(r.watchZeros, flagNegativeZero) | flag(r.lateOnly, flagLateOnly) |
+		flag(r.screen, flagScreen)
 	out := appendInts(make([]byte, 0, 256), int64(r.op), int64(r.pageBytes), flags, int64(r.sel.Skip), r.sel.From, r.sel.To, r.resume.time)
 	out = appendInts(out, r.posted.From, r.posted.To, int64(r.work), int64(r.farBytes))
-	out = appendText(out, r.farFrom)
+	out = appendInts(r.sieve.append(appendText(out, r.farFrom)), int64(r.sel.Fields), int64(len(r.shared)))
+	for _, keys := range r.shared {
+		out = appendText(appendText(out, keys.Start), keys.End)
+	}
 	out = appendText(appendText(appendText(out, r.resume.meter), r.sel.Keys.Start), r.sel.Keys.End)
 	out = appendInts(out, int64(len(r.sel.Meters)))
 	for _, meter := range r.sel.Meters {
@@ -194,6 +205,10 @@ func decodeRequest(body []byte) (*request, error) {
 	r.sel.From, r.sel.To, r.resume.time = p.Int(), p.Int(), p.Int()
 	r.posted.From, r.posted.To, r.lateOnly = p.Int(), p.Int(), flags&flagLateOnly != 0
 	r.work, r.farBytes, r.farFrom = int(min(p.Int(), largeWork)), int(p.Int()), string(p.text())
+	r.sieve, r.screen, r.sel.Fields = p.sieve(), flags&flagScreen != 0, int(p.Int())
+	for range p.count() {
+		r.shared = append(r.shared, point.KeyRange{Start: string(p.text()), End: string(p.text())})
+	}
 	r.resume.meter, r.sel.Keys.Start, r.sel.Keys.End = string(p.text()), string(p.text()), string(p.text())
 	for range p.count() {
 		r.sel.Meters = append(r.sel.Meters, string(p.text()))
@@ -213,8 +228,12 @@ func decodeRequest(body []byte) (*request, error) {
 	return r, nil
 }
 
+// fields returns how many the rows have.
+func (r *request) fields() int { return (point.FirstFields(r.sel.Fields) &^ r.sel.Skip).Len() }
+
 func (r *request) valid() bool {
-	return r.op < operations && r.pageBytes > 0 && r.work > 0 && 0 <= r.sel.From && r.sel.From < r.sel.To && (r.op != opChanges || r.sel.Skip == 0) &&
+	return 0 < r.sel.Fields && r.sel.Fields <= point.MaxFields && r.fields() > 0 && r.sieve.suits(r.op, r.fields()) &&
+		r.op < operations && r.pageBytes > 0 && r.work > 0 && 0 <= r.sel.From && r.sel.From < r.sel.To && (r.op != opChanges || r.sel.Skip == 0) &&
 		slices.IsSorted(r.sel.Meters) && slices.IsSorted(r.steps.bounds) &&
 		len(slices.Compact(r.steps.bounds)) == len(r.steps.bounds) && (r.steps.lag == 0 || r.steps.lag > 0 && r.steps.width > 0) &&
 		(!r.op.stepped() || r.steps.covers(r.sel.From, r.sel.To-1))
@@ -223,7 +242,7 @@ func (r *request) valid() bool {
 func (g *page) encode() []byte {
 	out := append(make([]byte, 0, len(g.next.meter)+len(g.body)+128), wireVersion)
 	out = appendInts(out, g.flags, g.coldBelow, g.retainedFrom, g.finalBelow, g.scanned, g.meters, g.earliest, g.latest, g.next.time)
-	out = appendInts(out, g.work, g.cores, int64(g.took))
+	out = appendInts(out, g.work, g.cores, int64(g.took), g.fields)
 	out = appendInts(appendInts(appendText(out, g.next.meter), int64(len(g.cuts))), g.cuts...)
 	return append(out, g.body...)
 }
@@ -235,7 +254,7 @@ func decodePage(message []byte) (page, error) {
 	}
 	g := page{flags: p.Int(), coldBelow: p.Int(), retainedFrom: p.Int(), finalBelow: p.Int(), scanned: p.Int(), meters: p.Int()}
 	g.earliest, g.latest, g.next.time = p.Int(), p.Int(), p.Int()
-	g.work, g.cores, g.took = p.Int(), p.Int(), time.Duration(p.Int())
+	g.work, g.cores, g.took, g.fields = p.Int(), p.Int(), time.Duration(p.Int()), p.Int()
 	g.next.meter = string(p.text())
 	for range p.count() {
 		g.cuts = append(g.cuts, p.Int())

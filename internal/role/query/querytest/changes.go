@@ -25,5 +25,6 @@ func (g *group) Changes(sel point.Selector, posted point.Span, lateOnly bool) po
 			chosen = append(chosen, Point{p.Meter, p.Time, append(slices.Clip(p.Values), column)})
 		}
 	}
-	return Block(chosen, len(g.settings.Fields)+1).Scan(sel)
+	sel.Fields++
+	return Block(chosen, sel.Fields).Scan(sel)
 }

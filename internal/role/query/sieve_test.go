@@ -1,0 +1,158 @@
+package query_test
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/sim"
+)
+
+// Some meters move between groups and most do not, and pages end anywhere.
+func TestWhatStoresSiftOutChangesNoAnswer(t *testing.T) {
+	var meters []string
+	for i := range 200 {
+		meters = append(meters, fmt.Sprintf("m%03d", i))
+	}
+	points := querytest.Points(rand.New(rand.NewPCG(1, 1)), meters, begin, end, 5*time.Second)
+	for seed := range uint64(150) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			rng := rand.New(rand.NewPCG(seed, 2))
+			// The early thresholds only make partitions.
+			var thresholds []int64
+			for i := range rng.Int64N(15) {
+				thresholds = append(thresholds, i*second)
+			}
+			for range rng.IntN(4) {
+				thresholds = append(thresholds, begin+rng.Int64N(end-begin)/second*second)
+			}
+			w := &world{Cluster: querytest.New(querytest.Settings(time.Duration(bucket)), querytest.Timeline(rng, 1+rng.IntN(4), meters, thresholds...), points), rng: rng}
+			w.Stores = query.NewServer(sched.Real{}, sched.NewScheduler(sched.Real{}, sched.Machine{Cores: 1 + rng.IntN(3)}))
+			w.reader = query.NewReader(sched.Real{}, w)
+			w.reader.LimitPages(1 << rng.IntN(10))
+			w.reader.LimitWork(1 << (4 + rng.IntN(10)))
+			q := everything
+			if rng.IntN(3) == 0 {
+				q.Meters = meters
+			}
+			for range 3 {
+				w.driftTiers(rng.Uint64(), begin+rng.Int64N(buckets)*bucket)
+				w.checkBandAndTop(t, q, points)
+			}
+			w.BeforePage = nil
+			w.SetTiers(querytest.Tiers{})
+			w.checkSilent(t, q, points)
+		})
+	}
+}
+
+func (w *world) checkBandAndTop(t *testing.T, q query.Query, points []querytest.Point) {
+	step := []int64{0, bucket, 4 * bucket}[w.rng.IntN(3)]
+	all := slices.DeleteFunc(aggregateOf(points, true, func(t int64) (int64, int64) {
+		if step == 0 {
+			return begin, end
+		}
+		return t - t%step, t - t%step + step
+	}), func(r row) bool { return r.fields[1].count == 0 })
+	narrowed := func(narrow func(*query.Answer) error) []row {
+		answer, err := w.reader.Aggregate(t.Context(), q, query.Grouping{Step: time.Duration(step), ByMeter: true})
+		rows, _ := whole(t)(answer, errors.Join(err, narrow(answer)))
+		return rows
+	}
+	high := 7 - 0.002*float64(int(1)<<w.rng.IntN(8))
+	sameRows(t, "band", narrowed(func(a *query.Answer) error { a.KeepOutside(1, -1.999, high); return nil }),
+		slices.DeleteFunc(slices.Clone(all), func(r row) bool { return r.fields[1].min >= -1.999 && r.fields[1].max <= high }))
+	// The part of a row has a lower count than the whole, and most rows tie.
+	n, sign := 1+w.rng.IntN(4), 1-2*w.rng.IntN(2)
+	slices.SortStableFunc(all, func(a, b row) int { return sign * cmp.Compare(a.fields[1].count, b.fields[1].count) })
+	sameRows(t, "top", narrowed(func(a *query.Answer) error {
+		return a.KeepTop(n, query.Ranking{Field: 1, By: query.Count, Ascending: sign > 0})
+	}), all[:n])
+}
+
+func (w *world) checkSilent(t *testing.T, q query.Query, points []querytest.Point) {
+	since := begin + w.rng.Int64N(end-begin)
+	var want []querytest.Point
+	for i, p := range points {
+		if p.Time < since && (i+1 == len(points) || points[i+1].Meter != p.Meter) {
+			want = append(want, p)
+		}
+	}
+	answer := must(w.reader.Latest(t.Context(), q))
+	answer.KeepSilent(since)
+	if rows, _ := whole(t)(answer, nil); accountFor(rows, want) != nil {
+		t.Errorf("silent: %v", accountFor(rows, want))
+	}
+}
+
+func TestStoresSendFewRowsForTopAndDecodeOneField(t *testing.T) {
+	c := fleet(2)
+	c.SetTiers(querytest.Tiers{ColdBelow: allTime.To})
+	var skipped point.FieldSet
+	c.OnColdScan = func(sel point.Selector) { skipped |= sel.Skip }
+	simulated(t, c, func(_ *sim.World, reader *query.Reader) {
+		reader.LimitPages(4 << 10)
+		reader.LimitWork(10_000)
+		answer := must(reader.Aggregate(t.Context(), allTime, query.Grouping{ByMeter: true, Step: 10 * time.Second}))
+		must(0, answer.KeepTop(1, query.Ranking{Field: 1, By: query.Max}))
+		// All the rows would take 3 MB.
+		if sent := answer.Explain().PageBytes; sent > 200_000 || skipped&7 != 5 {
+			t.Errorf("the stores sent %d bytes, and skipped the fields %b", sent, skipped&7)
+		}
+	})
+}
+
+// staleRouter has a view of its own.
+type staleRouter struct {
+	*querytest.Cluster
+	view *cluster.View
+}
+
+func (r *staleRouter) View() *cluster.View { return r.view }
+
+func TestAnAnswerBeginsWithEveryFieldAndKeepsItsColumns(t *testing.T) {
+	c, _ := moved(t, somePoints)
+	c.SetTiers(querytest.Tiers{ColdBelow: begin + 5*bucket})
+	addFields := func(n int) {
+		for fields := &c.Current.Settings.Fields; len(*fields) < n; {
+			*fields = append(slices.Clip(*fields), fmt.Sprint("f", len(*fields)))
+		}
+	}
+	simulated(t, c, func(w *sim.World, _ *query.Reader) {
+		router := &staleRouter{c, new(*c.Current)}
+		reader := query.NewReader(w, router)
+		reader.LimitPages(100)
+		addFields(12)
+		w.Go(func() {
+			w.Sleep(time.Second)
+			router.view = new(*c.Current)
+		})
+		answer := must(reader.Readings(t.Context(), everything))
+		c.BeforePage = func(timeline.GroupID, *querytest.Tiers) error { addFields(point.MaxFields); return nil }
+		count := 0
+		for rows := must(answer.Next()); rows != nil; rows = must(answer.Next()) {
+			if rows.Raw() && (len(rows.Values) != 12 || rows.Values[11][0] != point.Missing) || !rows.Raw() && (len(rows.Fields) != 12 || rows.Fields[11].Counts[0] != 0) {
+				t.Fatalf("an answer with the fields %v has the rows %+v", answer.Fields, rows)
+			}
+			for i := range rows.Times {
+				if count++; !rows.Raw() {
+					count += int(rows.Counts[i]) - 1
+				}
+			}
+		}
+		if count != len(somePoints) {
+			t.Errorf("the answer has %d of %d points", count, len(somePoints))
+		}
+	})
+}
