@@ -31,7 +31,7 @@ type question func(*query.Reader, *readForm) (*query.Answer, error)
 
 // ReadRoutes returns a router's endpoints for reading.
 func ReadRoutes(reader *query.Reader) []Route {
-	forms := newFormGate(reader.View)
+	forms, printers := newFormGate(reader.View), newPrintJobs(reader.Cores())
 	routes := prometheusRoutes(reader, forms)
 	for path, ask := range map[string]question{
 		"/v1/readings": askReadings, "/v1/aggregate": askAggregate, "/v1/latest": askLatest,
@@ -39,6 +39,7 @@ func ReadRoutes(reader *query.Reader) []Route {
 	} {
 		routes = append(routes, forms.routes(path, writeReadError, func(w http.ResponseWriter, r *http.Request) {
 			form := newReadForm(r, reader.View().Settings.Fields)
+			form.printers = printers
 			answer, err := ask(reader, form)
 			if err != nil {
 				writeReadError(w, err)

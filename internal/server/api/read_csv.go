@@ -40,6 +40,10 @@ func (c *csvFormat) begin(dst []byte, header http.Header) []byte {
 	return append(dst, '\n')
 }
 
+func (c *csvFormat) fork() rowFormat {
+	return &csvFormat{form: c.form, answer: c.answer, times: timePrinter{precision: c.form.precision}}
+}
+
 var signedNumber = regexp.MustCompile(`^[-+](\d+\.?\d*|\.\d+)([eE][-+]?\d+)?$`)
 
 // isFormula reports whether a spreadsheet would run the cell.

@@ -32,11 +32,6 @@ type markedFormat struct {
 	ending jsonFormat
 }
 
-func (m *markedFormat) appendRows(dst []byte, rows *query.Rows) []byte {
-	m.ending.meter = append(m.ending.meter[:0], rows.Meter...)
-	return m.rowFormat.appendRows(dst, rows)
-}
-
 func (m *markedFormat) end(dst []byte, err error) []byte {
 	dst = append(m.rowFormat.end(dst, err), m.ending.form.endMark...)
 	return m.ending.end(append(dst, `{"rows":[`...), err)

@@ -41,6 +41,9 @@ type readForm struct {
 	defaultFrom bool
 	// step is the width of an aggregate's steps, unless they follow the calendar.
 	step time.Duration
+
+	printers  chan *printJob // nil on a store
+	lastMeter []byte         // of the rows so far
 }
 
 // formOf returns the parameters of a request that a formGate has admitted.

@@ -18,7 +18,6 @@ type jsonFormat struct {
 	posted timePrinter
 	quote  string   // around a time
 	keys   []string // what comes before each field's value
-	meter  []byte   // of the last row
 	head   []byte   // what comes before a row's time
 	rows   bool     // whether a row has been written
 }
@@ -39,6 +38,12 @@ func (j *jsonFormat) begin(dst []byte, header http.Header) []byte {
 	return append(dst, `{"rows":[`...)
 }
 
+func (j *jsonFormat) fork() rowFormat {
+	other := newJSONFormat(j.form, j.answer).(*jsonFormat)
+	other.rows = true
+	return other
+}
+
 func appendJSON(dst []byte, value any) []byte {
 	// The values given here are strings and plain structs, which always encode.
 	text, _ := json.Marshal(value)
@@ -53,7 +58,7 @@ func appendJSONText(dst, text []byte) []byte {
 }
 
 func (j *jsonFormat) appendRows(dst []byte, r *query.Rows) []byte {
-	j.meter, j.head = append(j.meter[:0], r.Meter...), append(j.head[:0], ",\n{"...)
+	j.head = append(j.head[:0], ",\n{"...)
 	if len(r.Meter) > 0 {
 		j.head = append(appendJSONText(append(j.head, `"meter":`...), r.Meter), ',')
 	}
@@ -146,7 +151,7 @@ func (j *jsonFormat) end(dst []byte, err error) []byte {
 		dst = p.appendTime(append(dst, `,"first_step":`...), start)
 	}
 	if a.More {
-		dst = appendJSONText(append(dst, `,"next":`...), j.meter)
+		dst = appendJSONText(append(dst, `,"next":`...), j.form.lastMeter)
 	}
 	if j.form.explain {
 		dst = appendJSON(append(dst, `,"explain":`...), a.Explain())

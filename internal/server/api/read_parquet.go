@@ -127,6 +127,8 @@ func (p *parquetFormat) begin(dst []byte, header http.Header) []byte {
 	return dst
 }
 
+func (*parquetFormat) fork() rowFormat { return nil }
+
 func (p *parquetFormat) appendRows(dst []byte, r *query.Rows) []byte {
 	p.out = dst
 	meter := parquet.ByteArrayValue(bytes.Clone(r.Meter))

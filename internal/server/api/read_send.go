@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -16,6 +17,8 @@ const (
 	// sendBytes is how much of an answer is gathered before it is sent. A failure before then still gets its
 	// own status.
 	sendBytes = 256 << 10
+	// Rows that come slowly are sent once they have been gathered for sendAfter, so that the client and any proxy see progress.
+	sendAfter = 2 * time.Second
 	// stallTimeout is how long a client may leave stallBytes of an answer unread while its query holds memory.
 	stallTimeout, stallBytes = time.Minute, 64 << 10
 )
@@ -25,6 +28,8 @@ type rowFormat interface {
 	// begin sets the headers and appends what comes before the rows.
 	begin(dst []byte, header http.Header) []byte
 	appendRows(dst []byte, rows *query.Rows) []byte
+	// fork returns a format that another task can use for rows which are not the first, or nil if there can be none.
+	fork() rowFormat
 	// end appends what follows the rows, of a whole answer if err is nil.
 	end(dst []byte, err error) []byte
 }
@@ -50,15 +55,23 @@ func (f *readForm) send(w http.ResponseWriter, answer *query.Answer) {
 		out.spool, out.spooling = newSpool(f.ctx), true
 	}
 	out.bytes = format.begin(out.bytes, w.Header())
+	printer := printer{format: format, answer: answer, out: out, idle: f.printers}
+	defer printer.close()
+	var unsent error
 	rows, err := next()
 	for ; rows != nil; rows, err = next() {
-		out.bytes = format.appendRows(out.bytes, rows)
-		if err = out.sendIfFull(); err != nil && out.begun {
-			return
-		} else if err != nil {
+		f.lastMeter = append(f.lastMeter[:0], rows.Meter...)
+		if unsent = printer.print(rows); unsent != nil {
 			break
 		}
 	}
+	if unsent == nil {
+		unsent = printer.flush()
+	}
+	if unsent != nil && out.begun {
+		return
+	}
+	err = cmp.Or(unsent, err)
 	// An answer that touches a known loss still has all its rows.
 	if _, lost := errors.AsType[*query.LostError](err); err != nil && !lost && !out.begun {
 		writeReadError(w, err)
@@ -76,6 +89,9 @@ type sender struct {
 	*outlet
 	bytes []byte
 	begun bool
+	// parts counts those that were sent because they were full, and sentAt is when the last of any kind was.
+	parts  int
+	sentAt time.Time
 	// spool takes the parts in the client's place until the answer is whole, if spooling is set.
 	spool    spool
 	spooling bool
@@ -85,7 +101,7 @@ var senders = sync.Pool{New: func() any { return new(sender) }}
 
 func newSender(request context.Context, w http.ResponseWriter) *sender {
 	s := senders.Get().(*sender)
-	*s = sender{outlet: newOutlet(request, w), bytes: s.bytes[:0]}
+	*s = sender{outlet: newOutlet(request, w), bytes: s.bytes[:0], sentAt: time.Now()}
 	return s
 }
 
@@ -96,11 +112,17 @@ func (s *sender) release() {
 	senders.Put(s)
 }
 
-// sendIfFull fails if the client has left, or the spool has no room.
+// due reports whether the bytes should be sent now.
+func (s *sender) due() bool {
+	return len(s.bytes) >= sendBytes || len(s.bytes) > heldBytes && time.Since(s.sentAt) >= sendAfter
+}
+
+// sendIfFull sends the bytes if they are due. It fails if the client has left, or the spool has no room.
 func (s *sender) sendIfFull() error {
-	if len(s.bytes) < sendBytes {
+	if !s.due() {
 		return nil
 	}
+	s.parts, s.sentAt = s.parts+len(s.bytes)/sendBytes, time.Now()
 	if s.spooling {
 		defer func() { s.bytes = s.bytes[:0] }()
 		return s.spool.write(s.bytes)

@@ -1,0 +1,139 @@
+package api
+
+import (
+	"github.com/veltra-grid/wattshed/internal/role/query"
+)
+
+// Spelling a row costs several times as much as reading it. So a long answer hands batches of rows to the router's other cores, as far
+// as those are not busy with other answers.
+
+const (
+	// batchCells makes a batch's text about sendBytes long.
+	batchCells = 32 << 10
+	// One task cannot feed more than maxPrintJobs.
+	maxPrintJobs = 16
+)
+
+// printJob is the memory for spelling one batch.
+type printJob struct {
+	rows query.Batch
+	text []byte
+	done chan struct{}
+}
+
+// newPrintJobs returns the jobs that all the answers of a router share, which bounds their memory at about 2 MiB a core.
+func newPrintJobs(cores int) chan *printJob {
+	jobs := make(chan *printJob, 3*(cores-1))
+	for range cap(jobs) {
+		jobs <- &printJob{done: make(chan struct{}, 1)}
+	}
+	return jobs
+}
+
+// printer spells an answer's rows and sends them, in order. Its methods fail as the sender does.
+type printer struct {
+	format rowFormat
+	answer *query.Answer
+	out    *sender
+	idle   chan *printJob
+
+	filling *printJob
+	forked  rowFormat // for that
+	running []*printJob
+}
+
+func (p *printer) print(rows *query.Rows) error {
+	for p.filling == nil && !p.takeJob() && len(p.running) > 0 {
+		if err := p.sendOldest(); err != nil {
+			return err
+		}
+	}
+	if p.filling == nil {
+		p.out.bytes = p.format.appendRows(p.out.bytes, rows)
+		return p.sendIfDue()
+	}
+	if p.filling.rows.Add(rows); p.filling.rows.Cells() >= batchCells {
+		p.start()
+	}
+	if len(p.running) > 0 && len(p.running[0].done) > 0 {
+		return p.sendOldest()
+	}
+	return nil
+}
+
+// takeJob reports whether there is a job to fill.
+func (p *printer) takeJob() bool {
+	if p.out.parts < 2 || len(p.idle) == 0 || len(p.running) == maxPrintJobs || !p.answer.Large() {
+		return false
+	}
+	if p.forked = p.format.fork(); p.forked != nil {
+		select {
+		case p.filling = <-p.idle:
+		default:
+		}
+	}
+	return p.filling != nil
+}
+
+func (p *printer) start() {
+	job, format := p.filling, p.forked
+	p.filling, p.running = nil, append(p.running, job)
+	go p.answer.Assist(func() {
+		job.text = job.text[:0]
+		for rows := range job.rows.Drain() {
+			job.text = format.appendRows(job.text, rows)
+		}
+		job.done <- struct{}{}
+	})
+}
+
+// collect waits for the oldest job, gives its text to the sender, and frees it.
+func (p *printer) collect() {
+	job := p.running[0]
+	if len(job.done) > 0 {
+		<-job.done
+	} else {
+		p.answer.Aside(func() { <-job.done })
+	}
+	if len(p.out.bytes) == 0 {
+		p.out.bytes, job.text = job.text, p.out.bytes
+	} else {
+		p.out.bytes = append(p.out.bytes, job.text...)
+	}
+	p.running = p.running[1:]
+	p.idle <- job
+}
+
+func (p *printer) sendOldest() error {
+	p.collect()
+	return p.sendIfDue()
+}
+
+func (p *printer) sendIfDue() (err error) {
+	if p.out.due() {
+		p.answer.Aside(func() { err = p.out.sendIfFull() })
+	}
+	return err
+}
+
+// flush gives the sender the text of all the rows so far.
+func (p *printer) flush() (err error) {
+	if p.filling != nil {
+		p.start()
+	}
+	for len(p.running) > 0 && err == nil {
+		err = p.sendOldest()
+	}
+	return err
+}
+
+// close frees the jobs of an answer that has failed.
+func (p *printer) close() {
+	if p.filling != nil {
+		p.start()
+	}
+	for len(p.running) > 0 {
+		p.out.bytes = p.out.bytes[:0]
+		p.collect()
+	}
+}
