@@ -114,6 +114,12 @@ func (c *coldCheck) againstCluster(ctx context.Context) ([]backup.GroupReport, e
 	if err != nil {
 		return nil, err
 	}
+	if c.url == "" || c.url == known.URL {
+		archive.AskLeader = func(folder string, q backup.ReadBackQuestion) (answer backup.ReadBackAnswer, _ error) {
+			err := router.Call(ctx, http.MethodPost, "/v1/cold/"+path.Base(folder)+"/read-back", q, &answer)
+			return answer, err
+		}
+	}
 	var folders []string
 	for _, group := range known.Groups {
 		folders = append(folders, objstore.Folder(known.Cluster, group))

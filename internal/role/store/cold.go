@@ -11,6 +11,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/backup"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
@@ -36,6 +37,7 @@ func (s *Store) startColdSide(openBucket func(url string) (bucket.Bucket, error)
 		s.rt.Go(s.schemeNote.run)
 	}
 	s.agent.Endpoint.Handle(rpc.KindCatalog, s.serveCatalog)
+	s.agent.Endpoint.HandleBlocking(rpc.KindReadBack, s.serveReadBacks(&backup.ReadBacks{Store: s.tier.Store, Scheduler: s.host.Scheduler}))
 	s.agent.Endpoint.HandleBlocking(rpc.KindColdHistory, s.serveHistories)
 	s.agent.Endpoint.HandleBlocking(rpc.KindBackup, s.serveBackup)
 	s.rt.Go(func() {
@@ -190,6 +192,29 @@ func (s *Store) serveCatalog(req *rpc.Request) {
 		}
 		req.Reply(applied.(*machine).Catalog().Encode(), nil)
 	})
+}
+
+// serveReadBacks returns the handler for the questions of a deep check.
+func (s *Store) serveReadBacks(work *backup.ReadBacks) func(*rpc.Request) ([]byte, error) {
+	return func(req *rpc.Request) ([]byte, error) {
+		r, body, err := s.leaderFor(req)
+		if err != nil {
+			return nil, err
+		}
+		var question backup.ReadBackQuestion
+		if err := json.Unmarshal(body, &question); err != nil {
+			return nil, rpc.Errorf(rpc.Invalid, "the question is malformed: %v", err)
+		}
+		applied, err := r.Read(readTimeout)
+		if err != nil {
+			return nil, err
+		}
+		answer, err := work.Ask(applied.(*machine).Catalog(), question)
+		if err != nil {
+			return nil, rpc.Errorf(rpc.Failed, "store %s cannot read the bucket: %v", s.host.Name, err)
+		}
+		return json.Marshal(answer)
+	}
 }
 
 // serveHistories takes an operator's choice, which may be empty, and answers with the histories between which the group still waits for one.

@@ -69,6 +69,7 @@ const (
 	KindProof       // how far are this replica's term and log?
 	KindColdHistory // take up this history of the cold store; between which do you have to choose?
 	KindErrand      // store this record at the group's witnesses for me
+	KindReadBack    // read this file of your group's back from the bucket
 	kindsEnd
 )
 

@@ -90,12 +90,13 @@ var rules = [1 << 8]rule{
 	KindPledges:      {callers: Router, answerers: Router},
 	KindRouterReady:  {callers: Router, answerers: Router},
 
-	KindStatus:  {callers: anyNode, answerers: Control},
-	KindAwaited: {callers: anyNode, answerers: Control},
-	KindLoad:    {callers: anyNode, answerers: Control},
-	KindPlan:    {callers: anyNode, answerers: Control},
-	KindHistory: {callers: anyNode, answerers: Control},
-	KindCatalog: {callers: anyNode, answerers: Store},
+	KindStatus:   {callers: anyNode, answerers: Control},
+	KindAwaited:  {callers: anyNode, answerers: Control},
+	KindLoad:     {callers: anyNode, answerers: Control},
+	KindPlan:     {callers: anyNode, answerers: Control},
+	KindHistory:  {callers: anyNode, answerers: Control},
+	KindCatalog:  {callers: anyNode, answerers: Store},
+	KindReadBack: {callers: anyNode, answerers: Store},
 	// This is not an order, since an order would show the admin's token to every
 	// router.
 	KindQueries: {callers: anyNode, answerers: Router},

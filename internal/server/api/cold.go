@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
+	"github.com/veltra-grid/wattshed/internal/storage/backup"
 )
 
 const catalogTimeout = 5 * time.Second
@@ -35,6 +36,7 @@ func ColdRoutes(groups Groups) []Route {
 	return []Route{
 		{"GET /v1/cold", auth.Read, answerJSON(http.StatusOK, c.tier)},
 		{"GET /v1/cold/{group}", auth.Read, answerJSON(http.StatusOK, c.catalog)},
+		{"POST /v1/cold/{group}/read-back", auth.Read, answerJSON(http.StatusOK, c.readBack)},
 	}
 }
 
@@ -57,7 +59,19 @@ func liveGroups(view *cluster.View) []timeline.GroupID {
 	return groups
 }
 
-func (c catalogs) catalog(r *http.Request) (any, error) {
+func (c catalogs) catalog(r *http.Request) (any, error) { return c.askGroup(r, rpc.KindCatalog) }
+
+func (c catalogs) readBack(r *http.Request) (any, error) {
+	var question backup.ReadBackQuestion
+	if err := readJSON(r, &question); err != nil {
+		return nil, err
+	}
+	encoded, _ := json.Marshal(question) // It cannot fail.
+	return c.askGroup(r, rpc.KindReadBack, encoded)
+}
+
+// askGroup calls the leader of the group that a request's path names, and returns its JSON.
+func (c catalogs) askGroup(r *http.Request, kind rpc.Kind, body ...[]byte) (any, error) {
 	view, err := c.groups.Fresh(catalogTimeout)
 	if err != nil {
 		return nil, err
@@ -66,6 +80,6 @@ func (c catalogs) catalog(r *http.Request) (any, error) {
 	if err != nil || group < 1 || group >= len(view.Groups) {
 		return nil, rpc.Errorf(rpc.NotFound, "the cluster has no such group of stores")
 	}
-	encoded, err := c.groups.CallGroup(timeline.GroupID(group), rpc.KindCatalog, catalogTimeout)
+	encoded, err := c.groups.CallGroup(timeline.GroupID(group), kind, catalogTimeout, body...)
 	return json.RawMessage(encoded), err
 }

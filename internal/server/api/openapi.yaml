@@ -293,6 +293,22 @@ paths:
       responses:
         "200": {description: The catalog, content: {application/json: {schema: {type: object}}}}
         default: *error
+  /v1/cold/{group}/read-back:
+    post:
+      summary: Have a group's leader decode one file of its catalog from the bucket. Repeat the same body while the answer is pending
+      x-scope: read
+      parameters: [{name: group, in: path, required: true, schema: {type: integer}, example: 1}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, properties: {check: {type: string, description: A random number}, object: {type: string}}}
+            example: {check: "7", object: 5f0c9b1e/1/000000000012}
+      responses:
+        "200":
+          description: The outcome. It is empty if the file is sound, or no longer in the catalog
+          content: {application/json: {schema: {type: object, properties: {pending: {type: boolean}, damage: {type: string}}}}}
+        default: *error
   /v1/load:
     get:
       summary: The stored load that the control leader has seen since it was elected, for up to a day

@@ -17,11 +17,18 @@ type Archive struct {
 	*objstore.Store
 	// Site, if set, chooses among the copies of a cluster that have written to the bucket.
 	Site *uint64
+	// AskLeader, if set, puts a question to the leader of a folder's group. A deep check then decodes nothing itself.
+	AskLeader func(folder string, q ReadBackQuestion) (ReadBackAnswer, error)
+
+	decoders *sched.Semaphore
 }
+
+// An Archive works on foldersAtOnce, and itself decodes up to decodersAtOnce files, each with its read-ahead in memory.
+const foldersAtOnce, decodersAtOnce = 256, 32
 
 // NewArchive returns an Archive that reaches no other bucket until Open is set.
 func NewArchive(rt sched.Runtime, b bucket.Bucket) *Archive {
-	return &Archive{Store: objstore.New(rt, b)}
+	return &Archive{Store: objstore.New(rt, b), decoders: sched.NewSemaphore(rt, decodersAtOnce)}
 }
 
 // Group is what a backup needs of one replica of a group. Anything that it returns may be stale.

@@ -7,8 +7,10 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
@@ -158,17 +160,15 @@ func (t *Archive) CheckAgainst(clusterID string, folders []string, catalogOf fun
 }
 
 func (t *Archive) checkFolders(folders []string, look func(folder string) (survey, error), deep bool) ([]GroupReport, error) {
-	reports := []GroupReport{}
-	for _, folder := range folders {
-		report, err := t.checkSettled(folder, look, deep)
-		if err != nil {
-			return nil, err
-		}
-		if report.Manifest != "" || report.Unlisted > 0 || len(report.Problems) > 0 {
-			reports = append(reports, report)
-		}
+	reports, failures := make([]GroupReport, len(folders)), make([]error, len(folders))
+	_ = sched.Parallel(t.Runtime, len(folders), foldersAtOnce, func(i int) error {
+		reports[i], failures[i] = t.checkSettled(folders[i], look, deep)
+		return nil
+	})
+	if err := cmp.Or(failures...); err != nil {
+		return nil, err
 	}
-	return reports, nil
+	return slices.DeleteFunc(reports, func(r GroupReport) bool { return r.Manifest == "" && r.Unlisted == 0 && len(r.Problems) == 0 }), nil
 }
 
 // survey is a folder's listing, and the catalogs to hold it against.
@@ -250,29 +250,53 @@ func (t *Archive) checkFolder(folder string, s *survey, deep bool) (GroupReport,
 	if s.ambiguity != nil {
 		report.Problems = append(report.Problems, "A restore would refuse, since "+s.ambiguity.Error())
 	}
-	l := &objstore.Labour{Store: t.Store}
-	var failure error
-	note := func(lack error, verify func() error) {
-		if lack == nil && deep && failure == nil {
-			lack = verify()
-		}
-		if errors.Is(lack, objstore.ErrDamaged) {
-			report.Problems = append(report.Problems, lack.Error())
-		} else {
-			failure = cmp.Or(failure, lack)
-		}
-	}
-	sources := lenders{}
-	for _, segment := range s.before.Segments {
-		if failure == nil {
-			note(sources.lacks(t, &s.Inventory, segment), func() error { return inSource(segment, l.Verify(segment)) })
-		}
-	}
 	for _, copied := range s.copies {
 		if copied.Source == "" {
 			report.HotBytes += copied.Bytes
-			note(s.LacksCopy(copied), func() error { return l.VerifyCopy(copied) })
 		}
 	}
-	return report, failure
+	problems, err := t.checkFiles(folder, s, deep)
+	report.Problems = append(report.Problems, problems...)
+	return report, err
+}
+
+// checkFiles returns the damage to a folder's segments and copies. It stops at the first failure to read a bucket.
+func (t *Archive) checkFiles(folder string, s *survey, deep bool) (problems []string, _ error) {
+	type file struct {
+		object  string
+		outcome error
+		verify  func(*objstore.Labour) error
+	}
+	isFailure := func(err error) bool { return err != nil && !errors.Is(err, objstore.ErrDamaged) }
+	var files []file
+	sources := lenders{}
+	for _, segment := range s.before.Segments {
+		lack := sources.lacks(t, &s.Inventory, segment)
+		if isFailure(lack) {
+			return nil, lack
+		}
+		files = append(files, file{segment.Name, lack, func(l *objstore.Labour) error { return inSource(segment, l.Verify(segment)) }})
+	}
+	for _, copied := range s.copies {
+		if copied.Source == "" {
+			files = append(files, file{copied.Object, s.LacksCopy(copied), func(l *objstore.Labour) error { return l.VerifyCopy(copied) }})
+		}
+	}
+	var failed atomic.Bool
+	_ = sched.Parallel(t.Runtime, len(files), readBacksAtOnce, func(i int) error {
+		if f := &files[i]; deep && f.outcome == nil && !failed.Load() {
+			if f.outcome = t.readBack(folder, f.object, f.verify); isFailure(f.outcome) {
+				failed.Store(true)
+			}
+		}
+		return nil
+	})
+	for _, f := range files {
+		if isFailure(f.outcome) {
+			return nil, f.outcome
+		} else if f.outcome != nil {
+			problems = append(problems, f.outcome.Error())
+		}
+	}
+	return problems, nil
 }

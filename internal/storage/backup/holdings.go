@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
@@ -20,23 +21,47 @@ type holdings struct {
 	folders   map[timeline.GroupID]*objstore.Inventory
 }
 
-// listHoldings returns those of each cluster whose id begins with prefix, in order.
+// longFolder is the number of objects from which a folder gets a listing of its own.
+const longFolder = 2000
+
+var errLongFolder = errors.New("the folder is to be listed apart")
+
+// listHoldings returns those of each cluster whose id begins with prefix, in order. The pages of a listing come one after the
+// other, so it passes over each long folder, and then lists all those at once.
 func (t *Archive) listHoldings(prefix string) (all []*holdings, err error) {
-	err = t.List(prefix, func(o objstore.Object) error {
+	var longNames []string
+	var long []*objstore.Inventory
+	after, counts := "", map[*objstore.Inventory]int{}
+	add := func(o objstore.Object) error {
 		// Deeper folders are under the prefix of another cluster.
-		path := strings.Split(o.Name, "/")
-		if len(path) != 3 {
+		parts := strings.Split(o.Name, "/")
+		if len(parts) != 3 {
 			return nil
 		}
-		if id, err := strconv.ParseUint(path[1], 10, 32); err == nil {
-			if len(all) == 0 || all[len(all)-1].clusterID != path[0] {
-				all = append(all, &holdings{path[0], map[timeline.GroupID]*objstore.Inventory{}})
+		if id, err := strconv.ParseUint(parts[1], 10, 32); err == nil {
+			if len(all) == 0 || all[len(all)-1].clusterID != parts[0] {
+				all = append(all, &holdings{parts[0], map[timeline.GroupID]*objstore.Inventory{}})
 			}
-			all[len(all)-1].folder(timeline.GroupID(id)).Add(o)
+			held := all[len(all)-1].folder(timeline.GroupID(id))
+			held.Add(o)
+			if counts[held]++; counts[held] == longFolder {
+				long, longNames = append(long, held), append(longNames, path.Dir(o.Name))
+				after = path.Dir(o.Name) + "0" // That is the byte after the slash.
+				return errLongFolder
+			}
 		}
 		return nil
+	}
+	for err = errLongFolder; errors.Is(err, errLongFolder); {
+		err = t.ListAfter(prefix, after, add)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return all, sched.Parallel(t.Runtime, len(long), foldersAtOnce, func(i int) (err error) {
+		*long[i], err = t.InventoryOf(longNames[i])
+		return err
 	})
-	return all, err
 }
 
 // folder returns an empty listing for a group that has nothing there.

@@ -145,10 +145,7 @@ func (w *stripeWriter) flush() error {
 		if err := w.proceed(); err != nil {
 			return err
 		}
-		if err := w.labour.Bucket.Put(w.file.Stripe(w.stripes), bytes.NewReader(w.pending), int64(len(w.pending))); err != nil {
-			return fmt.Errorf("%w: %w", ErrNotPut, err)
-		}
-		return nil
+		return w.labour.putObject(w.file.Stripe(w.stripes), w.pending)
 	})
 	w.stripes, w.pending = w.stripes+1, w.pending[:0]
 	return err

@@ -65,7 +65,12 @@ func ParseName(name string) (o Object, ok bool) {
 // List visits the cold tier's objects whose names start with prefix. Those of one kind in one folder come in
 // order of revision.
 func (t *Store) List(prefix string, visit func(Object) error) error {
-	return t.Bucket.List(prefix, func(name string, size int64) error {
+	return t.ListAfter(prefix, "", visit)
+}
+
+// ListAfter is List for the names that sort after another.
+func (t *Store) ListAfter(prefix, after string, visit func(Object) error) error {
+	return bucket.ListAfter(t.Bucket.Bucket, prefix, after, func(name string, size int64) error {
 		o, ok := ParseName(name)
 		if !ok {
 			return nil
