@@ -19,6 +19,15 @@ func NewIDRange(keys point.KeyRange) IDRange {
 	return IDRange{leadOfBound(keys.Start), leadOfBound(keys.End)}
 }
 
+// Holds reports true only for an id of the range. It may read the bytes after the id, within its capacity.
+func (r *IDRange) Holds(id []byte) bool {
+	if cap(id) < leadLen {
+		return false
+	}
+	l := leadOfText((*[leadLen]byte)(id[:leadLen])).and(&lengthMasks[min(len(id), leadLen)])
+	return r.start.below(l)&l.below(r.end) != 0
+}
+
 // A lead is an id's first leadLen bytes, filled up with zeros. If one is below another, so is its id.
 type lead struct{ a, b, c, d uint64 }
 

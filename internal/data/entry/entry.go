@@ -8,16 +8,20 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+
+	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/sheet"
 )
 
 // The first byte of an entry is its kind. These numbers are stored, so a new layout takes a new one.
 const (
-	kindPoints byte = iota + 1
+	kindSegments byte = iota + 1 // the points of an earlier release
 	kindFloor
 	kindEdit
 	kindFlush
 	kindRefusals
 	kindPosting
+	kindPoints
 )
 
 // HeadBytes is the length of what precedes the body of an entry.
@@ -42,7 +46,7 @@ type Handler interface {
 }
 
 // Decode returns the entry that data holds, which may share data's memory. It fails for an unknown kind or a malformed body.
-// It does not look inside a batch or an edit, which have decoders of their own.
+// It does not look inside sheets or an edit, which have decoders of their own.
 func Decode(data []byte) (Entry, error) {
 	if len(data) < HeadBytes {
 		return nil, errors.New("an entry is empty")
@@ -50,6 +54,8 @@ func Decode(data []byte) (Entry, error) {
 	switch kind, body := data[0], data[HeadBytes:]; kind {
 	case kindPoints:
 		return Points{body}, nil
+	case kindSegments:
+		return decodeSegments(body)
 	case kindFloor:
 		return decodeFloor(body)
 	case kindEdit:
@@ -67,19 +73,28 @@ func Decode(data []byte) (Entry, error) {
 
 // Points offers points to the open window. Each one's outcome follows from the entries before it.
 type Points struct {
-	Segments []byte // of a batch
+	Sheets []byte
 }
 
-// Encode implements Entry. More segments may be appended to its result.
-func (p Points) Encode() []byte { return append([]byte{kindPoints}, p.Segments...) }
+// Encode implements Entry. More sheets may be appended to its result.
+func (p Points) Encode() []byte { return append([]byte{kindPoints}, p.Sheets...) }
 
 // Visit implements Entry.
 func (p Points) Visit(h Handler) error { return h.Points(p) }
 
-// PointsInPlace encodes a Points entry with no copy. The segments begin at HeadBytes in data, and what precedes them is overwritten.
-func PointsInPlace(data []byte) []byte {
-	data[0] = kindPoints
-	return data
+// EncodePoints returns the entry that offers some points. It fails unless they are all valid.
+func EncodePoints(points *batch.Points) ([]byte, error) {
+	return sheet.AppendPoints(Points{}.Encode(), points)
+}
+
+// Spread replaces the contents of dst with the entry's points, which get at least so many fields.
+func (p Points) Spread(dst *batch.Points, fields int) error {
+	var sheets sheet.Points
+	err := sheets.Decode(p.Sheets)
+	if err == nil {
+		sheets.Spread(dst, fields)
+	}
+	return err
 }
 
 // Floor closes the time below a timestamp to Points entries, unless it is closed already.

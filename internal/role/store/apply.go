@@ -38,11 +38,11 @@ type applier struct {
 
 func (a *applier) Points(e entry.Points) error {
 	m := a.m
-	if err := m.replays.decode(&m.points, e.Segments, m.fields, m.engine.Floor()); err != nil {
+	if err := m.points.Decode(e.Sheets); err != nil {
 		return a.refuse(err)
 	}
 	m.outcomes = slices.Grow(m.outcomes[:0], m.points.Len())[:m.points.Len()]
-	err := m.engine.Apply(&m.points, m.outcomes)
+	err := m.engine.ApplySheets(&m.points, m.outcomes)
 	if err != nil && !m.bears(err) {
 		return err
 	}
@@ -50,16 +50,15 @@ func (a *applier) Points(e entry.Points) error {
 		m.unread.note(&m.points, m.outcomes, m.store.rt.Elapsed())
 	}
 	m.mu.Lock()
-	m.extents.cover(&m.points, m.engine.Novel())
+	m.extents.cover(m.points.Partitions, m.points.Times, m.engine.Novel())
 	m.extents.reach(&m.points)
 	m.mu.Unlock()
 	outcomes := unsafe.Slice((*byte)(unsafe.SliceData(m.outcomes)), len(m.outcomes))
 	a.stored = bytes.Count(outcomes, []byte{byte(point.Stored)})
-	if a.stored == len(outcomes) || slices.Max(m.outcomes).Accepted() {
-		m.replays.remember()
+	if a.stored == len(outcomes) || allAccepted(outcomes) {
 		return nil
 	}
-	m.refusedAt, a.result = m.replica.Applying(), m.replays.spread(m.outcomes)
+	m.refusedAt, a.result = m.replica.Applying(), bytes.Clone(outcomes)
 	return nil
 }
 
@@ -128,8 +127,8 @@ func (m *machine) coverAdded(edit []byte) error {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for i := range int32(points.Len()) {
-		m.extents.cover(points, []int32{i})
+	for i := range points.Len() {
+		m.extents.cover(points.Partitions[i:], points.Times[i:], slices.All([][]byte{points.Meter(i)}))
 	}
 	return nil
 }

@@ -1,15 +1,11 @@
 package store
 
 import (
-	"bytes"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
-	"github.com/veltra-grid/wattshed/internal/data/entry"
-	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -131,20 +127,16 @@ func (s *Store) offer(w *write, view *cluster.View) {
 			refused = append(refused, unread...)
 		}
 	}
-	w.machine.gatherer.offer(w.without(w.machine.thenLate(c), refused))
+	w.machine.gatherer.offer(w.withEntry(w.machine.thenLate(c), refused))
 }
 
-// letTrickle returns those of the new meters' places that the trickle has no room for. A segment holds points of one
-// request, or of several small ones, and the fewer of its meters are new, the more of the burst it may use. So a
+// letTrickle returns those of the new meters' places that the trickle has no room for. A parcel holds points of one
+// request, and the fewer of its meters are new, the more of the burst it may use. So a
 // sender that invents ids gets only what the others leave.
 func (b *budget) letTrickle(w *write, strangers []int, now, lateWindow time.Duration) (refused []int) {
 	perByte := 2 * float64(lateWindow) / (trickleShare * float64(b.memory.Load()))
-	seen := decoded.Get().(*batch.Points)
-	defer decoded.Put(seen)
-	seen.Reset(w.points.Fields)
-	for rest := w.entry[entry.HeadBytes:]; len(strangers) > 0; {
-		rest, _ = seen.AddSegment(rest) // it has been decoded once already
-		n, _ := slices.BinarySearch(strangers, seen.Len())
+	for _, end := range w.points.Parcels() {
+		n, _ := slices.BinarySearch(strangers, end)
 		for _, i := range strangers[:n] {
 			length := time.Duration(perByte * float64(meterBytes+len(w.points.Meter(i))))
 			if _, booked := b.trickle.Book(now, length, trickleBurst/time.Duration(n)); !booked {
@@ -154,33 +146,4 @@ func (b *budget) letTrickle(w *write, strangers []int, now, lateWindow time.Dura
 		strangers = strangers[n:]
 	}
 	return refused
-}
-
-// without returns a call that lacks the points at some places, and answers them as Unavailable. It also lacks the late
-// ones, and answers them as TooOld.
-func (w *write) without(c call, refused []int) call {
-	if len(refused) == 0 && !w.someLate {
-		return c
-	}
-	var kept batch.Encoder
-	points, all := w.points, make([]byte, w.points.Len())
-	for _, i := range refused {
-		all[i] = byte(point.Unavailable)
-	}
-	for i, outcome := range all {
-		if w.isLate(i) {
-			all[i] = byte(point.TooOld)
-		} else if outcome == 0 {
-			kept.Add(points.Partitions[i], points.Meter(i), points.Times[i], points.ValuesOf(i))
-		}
-	}
-	return call{entry.Points{Segments: kept.Bytes()}.Encode(), bytes.Count(all, []byte{0}), c.from, c.hold, c.pace, func(encoded []byte, err error) {
-		answer, _ := batch.ReadAnswer(encoded)
-		for i := 0; i < len(all) && len(answer.Outcomes) > 0; i++ {
-			if all[i] == 0 {
-				all[i], answer.Outcomes = answer.Outcomes[0], answer.Outcomes[1:]
-			}
-		}
-		c.reply(batch.Answer{Points: len(all), Credit: answer.Credit, Pace: answer.Pace, Outcomes: all}.Append(nil), err)
-	}}
 }

@@ -1,30 +1,19 @@
 package store
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/data/batch"
-	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
 func TestAFewNewMetersGetInBesideAFloodOfThem(t *testing.T) {
 	const flood, memory, lateWindow = 5000, 1 << 30, 15 * time.Minute
-	w := &write{entry: entry.Points{}.Encode(), points: new(batch.Points)}
+	w := &write{points: recordsOf(parcelOf(flood, "a", 1, 1), parcelOf(3, "b", 1, 1))}
 	var strangers []int
-	for _, meters := range []int{flood, 3} {
-		var request batch.Encoder
-		for range meters {
-			request.Add(1, fmt.Appendf(nil, "%020d", len(strangers)), 1, []point.Value{point.FromFloat(1)})
-			strangers = append(strangers, len(strangers))
-		}
-		w.entry = append(w.entry, request.Bytes()...)
-	}
-	if err := w.points.Decode(w.entry[1:], 1); err != nil {
-		t.Fatal(err)
+	for i := range w.points.Len() {
+		strangers = append(strangers, i)
 	}
 	var b budget
 	b.memory.Store(memory)
@@ -42,13 +31,8 @@ func TestAFewNewMetersGetInBesideAFloodOfThem(t *testing.T) {
 }
 
 func TestAPointThatFindsNoRoomIsRetryableUntilItIsLateAndNeedsNone(t *testing.T) {
-	w := &write{points: &batch.Points{Fields: 1}, someLate: true, lateBelow: 100}
-	for _, at := range []int64{99, 100} {
-		w.points.Add(1, []byte("new"), at, []point.Value{point.FromFloat(1)})
-	}
-	var got batch.Answer
-	c := w.without(call{reply: func(encoded []byte, _ error) { got, _ = batch.ReadAnswer(encoded) }}, []int{0, 1})
-	if c.reply(batch.Answer{}.Append(nil), nil); !slices.Equal(got.Outcomes, []byte{byte(point.TooOld), byte(point.Unavailable)}) {
-		t.Errorf("the outcomes are %v", got.Outcomes)
+	w := &write{machine: emptyMachine(t), points: recordsOf(parcelOf(2, "new", 99, 1)), someLate: true, lateBelow: 100}
+	if _, got := throughLog(w, []int{0, 1}, point.Stored); !slices.Equal(got, []byte{byte(point.TooOld), byte(point.Unavailable)}) {
+		t.Errorf("the outcomes are %v", got)
 	}
 }

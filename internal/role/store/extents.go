@@ -1,11 +1,13 @@
 package store
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/sheet"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
 )
@@ -19,11 +21,15 @@ type extent struct {
 	// Latest is the very timestamp that Newest rounds up.
 	Latest int64 `json:",omitempty"`
 
-	lowest, highest lead // of those ids
+	between batch.IDRange // those ids
 }
 
 func (e extent) selector() point.Selector {
 	return point.Selector{Keys: point.KeyRange{Start: e.Lowest, End: e.Highest + "\x00"}, From: e.Oldest, To: e.Newest + 1}
+}
+
+func (e *extent) bound(lowest, highest string) {
+	e.Lowest, e.Highest, e.between = lowest, highest, batch.NewIDRange(point.KeyRange{Start: lowest, End: highest})
 }
 
 // extents is indexed by partition id.
@@ -33,7 +39,7 @@ func (x *extents) put(e extent) {
 	if missing := int(e.Partition) + 1 - len(*x); missing > 0 {
 		*x = append(*x, make(extents, missing)...)
 	}
-	e.lowest, e.highest = leadOfBound(e.Lowest), leadOfBound(e.Highest)
+	e.bound(e.Lowest, e.Highest)
 	(*x)[e.Partition] = &e
 }
 
@@ -45,27 +51,27 @@ func (x extents) get(partition uint32) *extent {
 }
 
 // cover widens the extents to hold the points at some places, each with the whole of its hot.Era.
-func (x *extents) cover(points *batch.Points, places []int32) {
-	for _, i := range places {
-		meter, e := points.Meter(int(i)), x.get(points.Partitions[i])
-		oldest := point.AlignDown(points.Times[i], hot.Era)
+func (x *extents) cover(partitions []uint32, times []int64, meters iter.Seq2[int, []byte]) {
+	for i, meter := range meters {
+		e := x.get(partitions[i])
+		oldest := point.AlignDown(times[i], hot.Era)
 		newest := oldest + hot.Era - 1
 		switch {
 		case e == nil:
-			x.put(extent{Partition: points.Partitions[i], Lowest: string(meter), Highest: string(meter), Oldest: oldest, Newest: newest})
+			x.put(extent{Partition: partitions[i], Lowest: string(meter), Highest: string(meter), Oldest: oldest, Newest: newest})
 			continue
-		case cap(meter) >= leadBytes && leadOfPadded(meter).between(e.lowest, e.highest):
+		case e.between.Holds(meter):
 		case string(meter) < e.Lowest:
-			e.Lowest, e.lowest = string(meter), leadOfBound(string(meter))
+			e.bound(string(meter), e.Highest)
 		case string(meter) > e.Highest:
-			e.Highest, e.highest = string(meter), leadOfBound(string(meter))
+			e.bound(e.Lowest, string(meter))
 		}
 		e.Oldest, e.Newest = min(e.Oldest, oldest), max(e.Newest, newest)
 	}
 }
 
 // reach raises Latest by all the points.
-func (x extents) reach(points *batch.Points) {
+func (x extents) reach(points *sheet.Points) {
 	for i, time := range points.Times[:points.Len()] {
 		if e := x.get(points.Partitions[i]); e != nil && time > e.Latest {
 			e.Latest = time

@@ -28,12 +28,13 @@ const (
 
 // A call is a router's points, checked and ready for the log.
 type call struct {
-	entry  []byte
-	points int
-	from   string
-	hold   time.Duration // how long it should wait for others, if it was sent on the beat
-	pace   int           // for its answer
-	reply  func(answer []byte, err error)
+	records []byte // all of them, as they came
+	entry   []byte
+	points  int
+	from    string
+	hold    time.Duration // how long it should wait for others, if it was sent on the beat
+	pace    int           // for its answer
+	reply   func(answer []byte, err error)
 }
 
 // gatherer proposes a leader's calls, and answers them.
@@ -202,9 +203,9 @@ func joinEntries(calls []call) []byte {
 	for _, c := range calls {
 		size += len(c.entry)
 	}
-	joined := make([]byte, entry.HeadBytes, size)
+	joined := slices.Grow(entry.Points{}.Encode(), size)
 	for _, c := range calls {
 		joined = append(joined, c.entry[entry.HeadBytes:]...)
 	}
-	return entry.PointsInPlace(joined)
+	return joined
 }

@@ -53,6 +53,9 @@ type lateCall struct {
 	queuedAt   time.Duration
 }
 
+// size returns about how many bytes the call's ids and values have.
+func (c *lateCall) size() int { return len(c.records) - 16*c.points }
+
 func pointsIn(calls []*lateCall) (points int) {
 	for _, c := range calls {
 		points += c.points
@@ -83,7 +86,7 @@ func (m *machine) queueLate(c *lateCall) {
 	full := p.bytes >= maxLateBytes
 	start := !full && !p.running
 	if !full {
-		p.calls, p.bytes, p.running = append(p.calls, c), p.bytes+len(c.entry), true
+		p.calls, p.bytes, p.running = append(p.calls, c), p.bytes+c.size(), true
 	}
 	if start {
 		p.credit.resume(c.queuedAt)
@@ -101,7 +104,7 @@ func (m *machine) queueLate(c *lateCall) {
 func (m *machine) storeLate(points *batch.Points) (outcomes []point.Outcome, err error) {
 	answered := m.store.rt.NewSignal()
 	c := &lateCall{outcomes: bytes.Repeat([]byte{byte(point.TooOld)}, points.Len()), salvaged: true}
-	c.call = call{entry: entry.PointsInPlace(points.Encode(make([]byte, entry.HeadBytes))), points: points.Len(), reply: func(_ []byte, failure error) {
+	c.call = call{records: points.AppendRecords(nil), points: points.Len(), reply: func(_ []byte, failure error) {
 		err = failure
 		answered.Notify()
 	}}
@@ -158,9 +161,9 @@ func (p *poster) take(now time.Duration) (calls, stale []*lateCall) {
 		case points >= postingPoints || size >= postingBytes || p.tookFew && !few(c):
 			return false
 		default:
-			calls, points, size = append(calls, c), points+c.points, size+len(c.entry)
+			calls, points, size = append(calls, c), points+c.points, size+c.size()
 		}
-		p.bytes -= len(c.entry)
+		p.bytes -= c.size()
 		return true
 	})
 	return calls, stale
@@ -187,7 +190,7 @@ func (m *machine) answerLate(calls []*lateCall, err error) {
 	}
 	for i, c := range calls {
 		switch late := []byte{byte(point.TooOld)}; {
-		case err == nil && !slices.ContainsFunc(c.outcomes, func(o byte) bool { return !point.Outcome(o).Accepted() }):
+		case err == nil && allAccepted(c.outcomes):
 			c.answer(grants[i], nil, nil)
 		case err == nil:
 			c.answer(grants[i], c.outcomes, nil)
@@ -287,8 +290,9 @@ func (p *poster) dropVacancies(now time.Duration) {
 
 // A lateBatch is the points of some calls that are compared together.
 type lateBatch struct {
-	points, scratch batch.Points
-	outcomes        []point.Outcome
+	points   batch.Points
+	scratch  batch.Records
+	outcomes []point.Outcome
 	// Each of the points has its place in its call's outcomes. So do those that have to wait, and are not compared.
 	places, waiting []*byte
 }
@@ -303,16 +307,18 @@ func (b *lateBatch) reset(fields int) {
 // add takes a call's late points from some time on. The earlier ones stay TooOld.
 func (b *lateBatch) add(c *lateCall, from int64, waits bool) error {
 	all := &b.scratch
-	if err := all.Decode(c.entry[entry.HeadBytes:], b.points.Fields); err != nil {
+	if err := all.Read(c.records); err != nil {
 		return rpc.Errorf(rpc.Invalid, "the batch is malformed: %v", err)
 	}
-	for i, time := range all.Times {
-		switch {
-		case c.outcomes[i] != byte(point.TooOld) || time < from:
+	values := make([]point.Value, b.points.Fields)
+	for i := range all.Len() {
+		switch r := all.At(i); {
+		case c.outcomes[i] != byte(point.TooOld) || r.Time() < from:
 		case waits:
 			b.waiting = append(b.waiting, &c.outcomes[i])
 		default:
-			b.points.Add(all.Partitions[i], all.Meter(i), time, all.ValuesOf(i))
+			r.Spread(values)
+			b.points.Add(r.Partition(), r.Meter(), r.Time(), values)
 			b.places = append(b.places, &c.outcomes[i])
 		}
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/sheet"
 	"github.com/veltra-grid/wattshed/internal/replication/transfer"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -159,7 +160,7 @@ type identity struct {
 }
 
 // note takes the outcomes of an entry.
-func (u *unread) note(points *batch.Points, outcomes []point.Outcome, now time.Duration) {
+func (u *unread) note(points *sheet.Points, outcomes []point.Outcome, now time.Duration) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if len(u.points) == 0 {
@@ -179,7 +180,7 @@ func (u *unread) note(points *batch.Points, outcomes []point.Outcome, now time.D
 }
 
 // among returns the places of those to refuse. Once the floor has passed one, the log refuses it for good.
-func (u *unread) among(points *batch.Points, floor int64, now time.Duration) (places []int) {
+func (u *unread) among(points *batch.Records, floor int64, now time.Duration) (places []int) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if floor != u.floor {
@@ -187,8 +188,8 @@ func (u *unread) among(points *batch.Points, floor int64, now time.Duration) (pl
 		u.floor = floor
 		u.any.Store(len(u.points) > 0)
 	}
-	for i, at := range points.Times[:points.Len()] {
-		if u.points[identity{string(points.Meter(i)), at}] {
+	for i := range points.Len() {
+		if u.points[identity{string(points.Meter(i)), points.At(i).Time()}] {
 			places = append(places, i)
 		}
 	}

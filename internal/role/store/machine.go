@@ -7,10 +7,10 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/sheet"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/role/store/recovery"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -43,6 +43,7 @@ type machine struct {
 	lateMirror     *cold.Keeper
 	load           loadMeter
 	gatherer       gatherer
+	replays        replays
 	poster         poster
 	backups        backups
 	recovery       *recovery.Replica
@@ -58,9 +59,8 @@ type machine struct {
 	awaited atomic.Pointer[comparison]
 	changed sched.Watch // of those two and the catalog
 
-	points    batch.Points
+	points    sheet.Points
 	outcomes  []point.Outcome
-	replays   replays
 	unread    unread
 	refusedAt uint64 // the index of the last entry that had a line refused
 

@@ -36,8 +36,8 @@ func (w *write) crowding() consensus.Crowding {
 
 // formerGroups returns the other groups that had a point's meter in the late window before it.
 func (w *write) formerGroups(view *cluster.View, i int) (groups []timeline.GroupID) {
-	since := w.points.Times[i] - int64(view.Settings.LateWindow)
-	for p := view.Timeline.Partition(timeline.PartitionID(w.points.Partitions[i])); p != nil && p.From > since; {
+	since := w.points.At(i).Time() - int64(view.Settings.LateWindow)
+	for p := view.Timeline.Partition(timeline.PartitionID(w.points.At(i).Partition())); p != nil && p.From > since; {
 		p = view.Timeline.Rewind(p, w.points.Meter(i), p.From-1)
 		if p != nil && p.Group != w.replica.Group && !slices.Contains(groups, p.Group) {
 			groups = append(groups, p.Group)
@@ -73,7 +73,7 @@ func (s *Store) askFormerGroups(w *write, questions map[timeline.GroupID][]int) 
 		var asked []byte
 		places := questions[group]
 		for _, i := range places {
-			asked = batch.AppendRecord(asked, w.points.Partitions[i], w.points.Meter(i), w.points.Times[i], w.points.ValuesOf(i))
+			asked = append(asked, w.points.At(i)...)
 		}
 		for n, stranger := range s.askGroup(group, asked, len(places), deadline) {
 			w.denials[places[n]] += int(stranger)
@@ -139,7 +139,7 @@ func (s *Store) askUnlessSilent(who askee, question []byte, wait time.Duration) 
 
 // serveStrangers answers with a byte for each point of a batch, which is 1 if the group does not know its meter.
 func (s *Store) serveStrangers(req *rpc.Request) {
-	w := &write{request: req, points: decoded.Get().(*batch.Points)}
+	w := &write{request: req, points: decoded.Get().(*batch.Records)}
 	defer decoded.Put(w.points)
 	decode := s.decode
 	if len(req.Body) >= anyMemberHead && req.Body[0] == toAnyMember {

@@ -5,51 +5,95 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/hot"
 )
 
-func segmentOf(prefix string, time, value int64) []byte {
-	points := batch.Points{Fields: 1}
-	for i := range minReplayPoints {
-		points.Add(1, fmt.Appendf(nil, "%s%d", prefix, i), time+int64(i), []point.Value{point.FromReduced(value, 0)})
+// parcelOf returns the records of so many meters, a nanosecond apart.
+func parcelOf(meters int, prefix string, time, value int64) (records []byte) {
+	for i := range meters {
+		records = batch.AppendRecord(records, 1, fmt.Appendf(nil, "%s%019d", prefix, i), time+int64(i), []point.Value{point.FromReduced(value, 0)})
 	}
-	return points.Encode(nil)
+	batch.Record(records).OpenParcel()
+	return records
 }
 
-func TestOnlyASegmentThatWasAcceptedIsSkipped(t *testing.T) {
-	var r replays
-	var points batch.Points
-	expect := func(name string, floor int64, entry, kept []byte) {
-		t.Helper()
-		if err := r.decode(&points, entry, 1, floor); err != nil || !bytes.Equal(points.Encode(nil), kept) {
-			t.Fatalf("%s: %d points were kept: %v", name, points.Len(), err)
+func recordsOf(parcels ...[]byte) *batch.Records {
+	records := new(batch.Records)
+	if err := records.Read(slices.Concat(parcels...)); err != nil {
+		panic(err)
+	}
+	return records
+}
+
+func emptyMachine(t *testing.T) *machine {
+	engine, err := hot.Open(hot.Config{
+		Runtime: sched.Real{}, FS: disk.OS(t.TempDir()), Dir: ".", Fields: 1, LateWindow: time.Minute, HotRetention: time.Hour, Shared: hot.NewShared(),
+	}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(engine.Close)
+	return &machine{engine: engine}
+}
+
+// throughLog returns how many of a write's points are logged, and its outcomes if the log gives them all the same one.
+func throughLog(w *write, refused []int, outcome point.Outcome) (logged int, outcomes []byte) {
+	c := w.withEntry(call{reply: func(encoded []byte, _ error) {
+		answer, _ := batch.ReadAnswer(encoded)
+		outcomes = answer.Outcomes
+	}}, refused)
+	switch outcome {
+	case point.Stored:
+		c.answer(0, nil, nil)
+	case point.Unavailable:
+		c.answer(0, nil, errClosed)
+	default:
+		c.answer(0, bytes.Repeat([]byte{byte(outcome)}, c.points), nil)
+	}
+	return c.points, outcomes
+}
+
+func TestOnlyAParcelThatWasAcceptedStaysOutOfTheLog(t *testing.T) {
+	const size = minReplayPoints
+	m, first, changed := emptyMachine(t), parcelOf(size, "a", 100, 1), parcelOf(size, "a", 100, 2)
+	all := func(outcome point.Outcome) []byte { return bytes.Repeat([]byte{byte(outcome)}, size) }
+	for _, step := range []struct {
+		name    string
+		floor   int64
+		parcels [][]byte
+		given   point.Outcome
+		logged  int
+		want    []byte
+	}{
+		{"new", 0, [][]byte{first}, point.Unavailable, size, nil},
+		{"after an error", 0, [][]byte{first}, point.Conflict, size, all(point.Conflict)},
+		{"after a refusal", 0, [][]byte{first}, point.Stored, size, nil},
+		{"again", 100, [][]byte{first}, point.Stored, 0, nil},
+		{"another value among repeats", 100, [][]byte{first, changed, first}, point.Conflict, size, slices.Concat(all(point.Repeat), all(point.Conflict), all(point.Repeat))},
+		{"with a point below the floor", 101, [][]byte{first}, point.TooOld, size, all(point.TooOld)},
+	} {
+		m.engine.RaiseFloor(step.floor)
+		logged, got := throughLog(&write{machine: m, points: recordsOf(step.parcels...)}, nil, step.given)
+		if logged != step.logged || !bytes.Equal(got, step.want) {
+			t.Errorf("%s: %d points were logged, and the outcomes are %v", step.name, logged, got)
 		}
 	}
-	first, changed := segmentOf("a", 100, 1), segmentOf("a", 100, 2)
-	expect("new", 0, first, first)
-	expect("not accepted", 0, first, first)
-	r.remember()
-	expect("again", 100, first, nil)
-	expect("a point below the floor", 101, first, first)
-	expect("another value among replays", 0, slices.Concat(first, changed, first), changed)
-
-	repeats := bytes.Repeat([]byte{byte(point.Repeat)}, minReplayPoints)
-	want := slices.Concat(repeats, bytes.Repeat([]byte{byte(point.Conflict)}, minReplayPoints), repeats)
-	if got := r.spread(slices.Repeat([]point.Outcome{point.Conflict}, minReplayPoints)); !bytes.Equal(got, want) {
-		t.Errorf("the outcomes are %v", got)
-	}
 }
 
-func TestOldSegmentsAreForgotten(t *testing.T) {
+func TestOldParcelsAreForgotten(t *testing.T) {
 	var r replays
-	const segments = (bucketDigests + 1) * maxBuckets
-	for i := range uint64(segments) {
-		r.fresh = append(r.fresh, digest{i, 1})
+	const parcels = (bucketDigests + 1) * maxBuckets
+	for i := range uint64(parcels) {
+		r.remember([]parcel{{digest: digest{i, 1}}}, nil)
 	}
-	r.remember()
-	if kept := uint64(segments - bucketDigests*maxBuckets); r.knows(digest{kept - 1, 1}) || !r.knows(digest{kept, 1}) {
-		t.Errorf("%d buckets do not hold just the last segments", len(r.buckets))
+	knows := func(d digest) bool { return slices.Contains(r.bucket(d), d) }
+	if kept := uint64(parcels - bucketDigests*maxBuckets); knows(digest{kept - 1, 1}) || !knows(digest{kept, 1}) {
+		t.Errorf("%d buckets do not hold just the last parcels", len(r.buckets))
 	}
 }

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
-	"github.com/veltra-grid/wattshed/internal/data/bulk"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/sheet"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/role/store/recovery"
@@ -25,15 +25,14 @@ const (
 	viewWait = 700 * time.Millisecond
 )
 
-var decoded = sync.Pool{New: func() any { return new(batch.Points) }}
+var decoded = sync.Pool{New: func() any { return new(batch.Records) }}
 
 // A write is a router's call on its way to the log.
 type write struct {
 	request *rpc.Request
 	replica *consensus.Replica
 	machine *machine
-	entry   []byte
-	points  *batch.Points
+	points  *batch.Records
 	// If someLate is set, the points below lateBelow are late. allLate is set if there are no others.
 	lateBelow         int64
 	someLate, allLate bool
@@ -46,7 +45,7 @@ type write struct {
 // serveWrite proposes the points if all of them belong to the group, and leaves the answer to the log. It works
 // on the task that brought the call, which has its bytes in the processor's cache, unless it has to wait.
 func (s *Store) serveWrite(req *rpc.Request) {
-	w := &write{request: req, points: decoded.Get().(*batch.Points)}
+	w := &write{request: req, points: decoded.Get().(*batch.Records)}
 	err := s.decode(w)
 	if err == nil {
 		// No scheme can move late points, so the autopilot is not told of them.
@@ -94,38 +93,13 @@ func (s *Store) decode(w *write) error {
 
 // read takes the write's points from the records of its call.
 func (w *write) read(body []byte) error {
-	records := received.Get().(*batch.Records)
-	defer received.Put(records)
-	if err := records.Read(body); err != nil {
+	if err := w.points.Read(body); err != nil {
 		return rpc.Errorf(rpc.Invalid, "the batch is malformed: %v", err)
 	}
-	if records.Fields>>w.machine.fields != 0 {
+	if w.points.Fields>>w.machine.fields != 0 {
 		return rpc.Errorf(rpc.Invalid, "a point has a field that the cluster lacks")
 	}
-	w.points.Reset(w.machine.fields)
-	w.points.AddRecords(records)
-	w.entry = entryOf(records, w.points)
 	return nil
-}
-
-var received = sync.Pool{New: func() any { return new(batch.Records) }}
-
-// entryOf returns the entry for some records, given their points. Only small parcels share a segment.
-func entryOf(records *batch.Records, points *batch.Points) []byte {
-	const smallParcel = 48
-	var segments batch.Encoder
-	for from, to := range records.Parcels() {
-		if to-from >= smallParcel {
-			segments.Bytes()
-		}
-		for i := from; i < to; i++ {
-			segments.Add(points.Partitions[i], points.Meter(i), points.Times[i], points.ValuesOf(i))
-		}
-		if to-from >= smallParcel {
-			segments.Bytes()
-		}
-	}
-	return entry.Points{Segments: segments.Bytes()}.Encode()
 }
 
 // conclude proposes a write, or answers it with an error.
@@ -147,17 +121,74 @@ func (s *Store) conclude(w *write, err error) {
 // findLate takes a point for late if the floor has passed it or is due to, so a group whose floor lags closes that time first.
 func (w *write) findLate(view *cluster.View) {
 	if w.points.Len() > 0 && view.Settings.TakesLate() {
-		oldest, newest := bulk.Extremes(w.points.Times)
 		w.lateBelow = max(w.machine.engine.Floor(), view.DueFloor())
-		w.someLate, w.allLate = oldest < w.lateBelow, newest < w.lateBelow
+		w.someLate, w.allLate = w.points.Oldest < w.lateBelow, w.points.Newest < w.lateBelow
 	}
 }
 
-func (w *write) isLate(i int) bool { return w.someLate && w.points.Times[i] < w.lateBelow }
+func (w *write) isLate(i int) bool { return w.someLate && w.points.At(i).Time() < w.lateBelow }
 
-// whole returns the call of all the write's points, whose answer goes straight to the router.
+// whole returns the call of all the write's points, whose answer goes straight to the router. It has no entry yet.
 func (w *write) whole() call {
-	return call{entry: w.entry, points: w.points.Len(), from: w.request.From, reply: w.reply}
+	return call{records: w.points.Bytes(0, w.points.Len()), points: w.points.Len(), from: w.request.From, reply: w.reply}
+}
+
+// withEntry returns a call like c, with its entry. That lacks the points at some places, which are answered as Unavailable. It also
+// lacks the late ones, which are TooOld, and the parcels that are known to be repeats.
+func (w *write) withEntry(c call, refused []int) call {
+	m, kept, next := w.machine, w.points, c
+	repeats, fresh := m.replays.sort(w.points, max(m.engine.Floor(), w.lateBelow))
+	var settled []byte // nil, or an outcome for each point, which is Stored for those of the entry
+	if len(refused) > 0 || len(repeats) > 0 || w.someLate {
+		settled, kept = w.settle(refused, repeats), decoded.Get().(*batch.Records)
+		defer decoded.Put(kept)
+		kept.Keep(w.points, func(i int) bool { return settled[i] == byte(point.Stored) })
+	}
+	room := slices.Grow(entry.Points{}.Encode(), len(kept.Bytes(0, kept.Len()))/2)
+	next.entry, next.points = sheet.Append(room, kept, m.engine), kept.Len()
+	next.reply = func(encoded []byte, err error) {
+		answer, _ := batch.ReadAnswer(encoded)
+		if settled != nil {
+			answer.Points, answer.Outcomes = len(settled), fillIn(settled, answer.Outcomes)
+			encoded = answer.Append(nil)
+		}
+		if err == nil {
+			m.replays.remember(fresh, answer.Outcomes)
+		}
+		c.reply(encoded, err)
+	}
+	return next
+}
+
+func (w *write) settle(refused []int, repeats []parcel) []byte {
+	outcomes := make([]byte, w.points.Len())
+	for _, i := range refused {
+		outcomes[i] = byte(point.Unavailable)
+	}
+	for _, p := range repeats {
+		for i := p.from; i < p.to; i++ {
+			outcomes[i] = byte(point.Repeat)
+		}
+	}
+	for i := range outcomes {
+		if w.isLate(i) {
+			outcomes[i] = byte(point.TooOld)
+		}
+	}
+	return outcomes
+}
+
+// fillIn puts an entry's outcomes, if it has any, in place of those that are Stored. It returns none if all are accepted.
+func fillIn(all, logged []byte) []byte {
+	for i := 0; i < len(all) && len(logged) > 0; i++ {
+		if all[i] == byte(point.Stored) {
+			all[i], logged = logged[0], logged[1:]
+		}
+	}
+	if allAccepted(all) {
+		return nil
+	}
+	return all
 }
 
 // thenLate returns a call like c, whose points are taken as late ones if they come out TooOld. The floor may pass one on its way to the log.
@@ -181,7 +212,7 @@ func (w *write) reply(answer []byte, err error) {
 // awaitView places a write's points once this node's view has caught up. The router's word counts for nothing,
 // though its copy of the timeline is as good as anyone's.
 func (s *Store) awaitView(w *write) (err error) {
-	if s.agent.View().Timeline.Partition(timeline.PartitionID(w.points.Partitions[w.placed])) == nil {
+	if s.agent.View().Timeline.Partition(timeline.PartitionID(w.points.At(w.placed).Partition())) == nil {
 		s.rt.Go(func() { _ = s.agent.Pull(w.request.From, viewWait) })
 	}
 	s.agent.Await(viewWait, func(view *cluster.View) bool {
@@ -199,7 +230,7 @@ func (w *write) place(view *cluster.View) error {
 	known := plots.Get().(*plotCache)
 	defer plots.Put(known)
 	for i := known.admit(view, points, w.placed, group); i < points.Len(); i = known.admit(view, points, i+1, group) {
-		p, time := view.Timeline.Partition(timeline.PartitionID(points.Partitions[i])), points.Times[i]
+		p, time := view.Timeline.Partition(timeline.PartitionID(points.At(i).Partition())), points.At(i).Time()
 		switch {
 		case p == nil || time >= view.Sure(p):
 			w.placed = i

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
@@ -34,17 +35,17 @@ func TestALeaderTrustsNoRouter(t *testing.T) {
 		"before it, in the child":   {2, "a", threshold - 1, rpc.Invalid},
 		"outside the keys":          {2, "m", threshold, rpc.Invalid},
 		"far outside the keys":      {2, "z", threshold, rpc.Invalid},
-		"just inside them":          {2, "l\xff", threshold, 0},
+		"just inside them":          {2, "l\U0010ffff", threshold, 0},
 		"another group's":           {3, "m", threshold, rpc.Invalid},
 		"at the horizon":            {2, "a", horizon, rpc.Unsure},
 		"an unknown partition":      {4, "a", threshold, rpc.Unsure},
 	} {
-		var points batch.Points
-		points.Add(1, []byte("a"), 0, nil)
-		points.Add(2, []byte("a"), threshold, nil) // so the leader has seen both its partitions
-		points.Add(c.partition, []byte(c.meter), c.time, nil)
-		points.IDs = append(points.IDs, make([]byte, leadBytes)...)[:len(points.IDs)]
-		w := write{replica: &consensus.Replica{Group: 1}, points: &points}
+		record := func(partition uint32, meter string, time int64) []byte {
+			return batch.AppendRecord(nil, partition, []byte(meter), time, []point.Value{point.Zero})
+		}
+		// The leader has seen both its partitions by then, and can read beyond the id.
+		others := append(record(1, "a", 0), record(2, "a", threshold)...)
+		w := write{replica: &consensus.Replica{Group: 1}, points: recordsOf(others, record(c.partition, c.meter, c.time), others)}
 		if err := w.place(view); rpc.CodeOf(err) != c.want {
 			t.Errorf("%s: %v", name, err)
 		}
@@ -53,16 +54,13 @@ func TestALeaderTrustsNoRouter(t *testing.T) {
 
 func TestSamplesFollowTheTrafficWhateverTheBatchSizes(t *testing.T) {
 	var load loadMeter
-	var small, large batch.Points
-	small.Add(1, []byte("small"), 0, nil)
-	for range 3000 {
-		large.Add(2, []byte("large"), 0, nil)
-	}
+	small := recordsOf(batch.AppendRecord(nil, 1, []byte("small"), 0, []point.Value{point.Zero}))
+	large := recordsOf(bytes.Repeat(batch.AppendRecord(nil, 2, []byte("large"), 0, []point.Value{point.Zero}), 3000))
 	for i := range uint64(10_010) {
 		if i%1001 == 500 {
-			load.count(&large, i)
+			load.count(large, i)
 		} else {
-			load.count(&small, i)
+			load.count(small, i)
 		}
 	}
 	got, ofSmall := load.take(1), 0

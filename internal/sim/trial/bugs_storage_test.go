@@ -31,7 +31,7 @@ var storageBugs = []bug{
 		{"storage/hot/window/search.go", "if len(sel.Meters) > 0 {", "if false {"},
 	}},
 	{"a layer takes a point that gained a field", ordinary, []edit{
-		{"storage/hot/window/apply.go", "if time < a.lateBelow {", "if false {"},
+		{"storage/hot/window/suspects.go", "if time < a.lateBelow {", "if false {"},
 	}},
 	{"an early block takes late points and does not say so", ordinary, []edit{
 		{"storage/hot/window/early.go", "return r.lateBelow <= from", "return true"},
@@ -83,6 +83,15 @@ var storageBugs = []bug{
 	}},
 	{"store a resent point again", ordinary, []edit{
 		{"storage/hot/window/load.go", "w.blindBelow = v.filesBelow", "if v != nil {\nreturn\n}"},
+	}},
+	{"a replica takes the leader's numbers for its own", ordinary, []edit{
+		{"storage/hot/window/numbers.go", "	case t.identity:", "	case max(identity, 1):"},
+	}},
+	{"a replica keeps what the numbers of a former leader stood for", ordinary, []edit{
+		{"storage/hot/window/numbers.go", "			f.reset(identity, 0)", "			f.identity = identity"},
+	}},
+	{"a request that was refused is taken for a repeat", directed("role/store", "TestOnlyAParcelThatWasAcceptedStaysOutOfTheLog"), []edit{
+		{"role/store/replays.go", "len(outcomes) > 0 && !allAccepted", "false && !allAccepted"},
 	}},
 	{"a thinned table forgets its meters' times", ordinary, []edit{
 		{"storage/hot/window/meters/thin.go", "*t.next.states.At(heir) = *s", "if s != nil {\n*t.next.states.At(heir) = state{until: 1}\ncontinue\n}"},

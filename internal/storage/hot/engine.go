@@ -10,8 +10,10 @@
 package hot
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"strings"
 	"sync/atomic"
@@ -19,6 +21,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/sheet"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
@@ -122,7 +125,7 @@ func open(cfg Config, limits limits, state []byte) (*Engine, error) {
 	}
 	e := &Engine{cfg: cfg, leftOut: out}
 	e.window, err = window.Open(window.Config{
-		Runtime: cfg.Runtime, Scheduler: cfg.Scheduler, FS: cfg.FS, Dir: cfg.Dir, Fields: cfg.Fields, LateWindow: cfg.LateWindow,
+		Runtime: cfg.Runtime, Scheduler: cfg.Scheduler, FS: cfg.FS, Dir: cfg.Dir, LateWindow: cfg.LateWindow,
 		Limits: limits.window, Shared: &cfg.Shared.windows, Group: cfg.Group, Turn: cfg.Turn, Stopped: e.stopped,
 	}, saved.openState, saved.Sealed)
 	if err != nil {
@@ -171,9 +174,19 @@ func (e *Engine) leave() {
 	}
 }
 
-// Apply takes the points in order, and sets each one's outcome as window.Window.Apply does. After an error the engine must be
-// closed, and opened from a checkpoint.
+// Apply is ApplySheets for points that come from no log.
 func (e *Engine) Apply(pts *batch.Points, outcomes []point.Outcome) error {
+	var sheets sheet.Points
+	encoded, err := sheet.AppendPoints(nil, pts)
+	if err = cmp.Or(err, sheets.Decode(encoded)); err != nil {
+		return err
+	}
+	return e.ApplySheets(&sheets, outcomes)
+}
+
+// ApplySheets takes the points in order, and sets each one's outcome as window.Window.Apply does. After an error the engine must be
+// closed, and opened from a checkpoint.
+func (e *Engine) ApplySheets(pts *sheet.Points, outcomes []point.Outcome) error {
 	if !e.enter() {
 		return ErrClosed
 	}
@@ -186,8 +199,17 @@ func (e *Engine) Apply(pts *batch.Points, outcomes []point.Outcome) error {
 // ErrUnread is the one error of Apply that a replica with no peers may go on after.
 var ErrUnread = window.ErrUnread
 
+// Number implements sheet.Table.
+func (e *Engine) Number(pts *batch.Points, numbers []uint32) (identity uint64) {
+	if !e.enter() {
+		return 0
+	}
+	defer e.leave()
+	return e.window.Number(pts, numbers)
+}
+
 // Strangers returns the places of the points whose meters have had none within about the late window.
-func (e *Engine) Strangers(pts *batch.Points) []int {
+func (e *Engine) Strangers(pts *batch.Records) []int {
 	if !e.enter() {
 		return nil
 	}
@@ -201,9 +223,8 @@ func (e *Engine) KnowsMeters() bool { return e.window.Loaded() }
 // Era is a span of time of about 18 minutes.
 const Era = window.Era
 
-// Novel returns the places of some points of the last Apply. Each other point that was not too old has the meter,
-// the partition and the aligned Era of a point that Novel has named since Open.
-func (e *Engine) Novel() []int32 { return e.window.Novel() }
+// Novel is window.Window.Novel. Only the task that follows the log may call it, and not after Close.
+func (e *Engine) Novel() iter.Seq2[int, []byte] { return e.window.Novel() }
 
 // Floor returns the time below which points are refused. It starts at 0.
 func (e *Engine) Floor() int64 { return e.window.Floor() }

@@ -188,6 +188,9 @@ func (t *traffic) row(now int64) row {
 			}
 		}
 	}
+	if slices.Min(r.values[:]) == point.Missing {
+		r.values[0] = point.Zero // no log holds a point without a value
+	}
 	r.time -= r.time % t.grain
 	r.partition = uint32(r.time/int64(t.window/5))%7*1000 + uint32(r.meter[0])
 	t.sent = append(t.sent, r)

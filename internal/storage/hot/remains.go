@@ -63,11 +63,11 @@ func (e *Engine) Remains(visit func(*point.Series) error) (whole []string, _ err
 		_, roster, err := held.Open(&files, pair[1], run.OpenDamagedRoster)
 		if err == nil {
 			_, reader, err = held.Open(&files, pair[0], func(source io.ReaderAt, size int64, where string) (*run.Run, error) {
-				return run.OpenDamaged(source, size, where, roster, e.cfg.Fields)
+				return run.OpenDamaged(source, size, where, roster)
 			})
 		}
 		if err == nil {
-			err = reader.Remains(visit)
+			err = reader.Remains(e.cfg.Fields, visit)
 		}
 		if disk.UnlessCorrupt(err) != nil {
 			return nil, err

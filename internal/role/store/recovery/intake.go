@@ -31,11 +31,11 @@ func (s *Service) serveSalvage(req *rpc.Request) ([]byte, error) {
 		return r.Commit(body[1:], commitTimeout)
 	}
 	in := &intake{Service: s, replica: r}
-	if offered, ok := e.(entry.Points); !ok || in.points.Decode(offered.Segments, len(s.agent.View().Settings.Fields)) != nil {
+	if offered, ok := e.(entry.Points); !ok || offered.Spread(&in.points, len(s.agent.View().Settings.Fields)) != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "the salvaged batch is malformed")
 	}
 	in.committed, in.outcomes = body[0] == fromCheckpoint, slices.Repeat([]point.Outcome{point.TooOld}, in.points.Len())
-	if err := in.take(body[1:]); err != nil {
+	if err := in.take(); err != nil {
 		return nil, err
 	}
 	answer := make([]byte, len(in.outcomes))
@@ -55,8 +55,12 @@ type intake struct {
 	outcomes []point.Outcome
 }
 
-// take gives each point its outcome. The encoded entry has them all.
-func (in *intake) take(encoded []byte) error {
+// take gives each point its outcome.
+func (in *intake) take() error {
+	encoded, err := entry.EncodePoints(&in.points)
+	if err != nil {
+		return rpc.Errorf(rpc.Invalid, "the salvaged batch is malformed: %v", err)
+	}
 	m, view := in.store.Of(in.replica), in.agent.View()
 	if m == nil {
 		return &rpc.Error{Code: rpc.NotLeader}
@@ -72,7 +76,7 @@ func (in *intake) take(encoded []byte) error {
 	if !slices.Contains(in.outcomes, point.TooOld) {
 		return nil
 	}
-	err := in.takeClosed()
+	err = in.takeClosed()
 	if slices.Contains(in.outcomes, point.Unavailable) {
 		m.expect(slices.Min(in.points.Times), offerPatience+view.Settings.LateWindow/salvageRetries)
 	}

@@ -43,7 +43,8 @@ func TestOnlyTheRefusedPointsOfTheVeryEntryAreStruck(t *testing.T) {
 		for _, at := range times {
 			points.Add(1, []byte("m"), at, []point.Value{point.FromFloat(1)})
 		}
-		return points.Encode(entry.Points{}.Encode())
+		encoded, _ := entry.EncodePoints(&points)
+		return encoded
 	}
 	offered, other := encode(1, 2, 3, 4), encode(5, 6, 7, 8)
 	r := refusals{1, map[uint64]entry.Refusals{}}

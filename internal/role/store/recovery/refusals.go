@@ -69,10 +69,10 @@ func (r refusals) Strike(index uint64, data []byte) []byte {
 	}
 	var points batch.Points
 	e, _ := entry.Decode(data)
-	if offered, ok := e.(entry.Points); !ok || points.Decode(offered.Segments, r.fields) != nil {
+	if offered, ok := e.(entry.Points); !ok || offered.Spread(&points, r.fields) != nil {
 		return data
 	}
-	kept := batch.Points{Fields: r.fields}
+	kept := batch.Points{Fields: points.Fields}
 	for i := range points.Len() {
 		if _, refused := slices.BinarySearch(list.Places, uint64(i)); !refused {
 			kept.Add(points.Partitions[i], points.Meter(i), points.Times[i], points.ValuesOf(i))
@@ -81,5 +81,8 @@ func (r refusals) Strike(index uint64, data []byte) []byte {
 	if kept.Len() == 0 {
 		return nil
 	}
-	return kept.Encode(entry.Points{}.Encode())
+	if struck, err := entry.EncodePoints(&kept); err == nil {
+		return struck
+	}
+	return data
 }

@@ -298,9 +298,12 @@ func (v *salvager) send(group timeline.GroupID) (err error) {
 	if v.committed {
 		source = fromCheckpoint
 	}
-	head := append([]byte{source}, entry.Points{}.Encode()...)
+	encoded, err := entry.EncodePoints(points)
+	if err != nil {
+		return err
+	}
 	var outcomes []byte
-	v.job.Aside(func() { outcomes, err = v.callSalvage(group, salvageTimeout, points.Encode(head)) })
+	v.job.Aside(func() { outcomes, err = v.callSalvage(group, salvageTimeout, append([]byte{source}, encoded...)) })
 	for i, outcome := range outcomes {
 		switch point.Outcome(outcome) {
 		case point.Repeat, point.Stored:

@@ -15,6 +15,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/command/bench/fleet"
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/sheet"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
@@ -87,13 +88,16 @@ type life struct {
 	window *Window
 	state  State
 
-	entry    batch.Points
-	outcomes []point.Outcome
-	delayed  map[time.Duration]*batch.Points // by the second in which they come
-	busyAt   time.Duration
+	entry        batch.Points
+	call, logged []byte
+	records      batch.Records
+	sheets       sheet.Points
+	outcomes     []point.Outcome
+	delayed      map[time.Duration]*batch.Points // by the second in which they come
+	busyAt       time.Duration
 
-	points, peakMemory, peakDisk int64
-	apply, flush, slowest        time.Duration
+	points, logBytes, peakMemory, peakDisk int64
+	encode, apply, flush, slowest          time.Duration
 }
 
 func newLife(b *testing.B, s shape) *life {
@@ -106,8 +110,8 @@ func newLife(b *testing.B, s shape) *life {
 	f, err := fleet.New(config)
 	check(err)
 	l := &life{B: b, shape: s, fleet: f, random: rand.New(rand.NewPCG(1, 2)), delayed: map[time.Duration]*batch.Points{}}
-	l.cfg = testConfig(&l.clock, disk.OS(b.TempDir()), max(s.fields, len(fleet.Fields)), benchWindow)
-	l.entry.Reset(l.cfg.Fields)
+	l.cfg, l.fields = testConfig(&l.clock, disk.OS(b.TempDir()), benchWindow), max(s.fields, len(fleet.Fields))
+	l.entry.Reset(l.fields)
 	l.open()
 	return l
 }
@@ -128,8 +132,8 @@ func threadTime(work func()) time.Duration {
 
 // add puts a point into the next entry, or keeps it for later. A partition has 20,000 meters.
 func (l *life) add(id []byte, stamp int64, scaled [3]uint64, floats [3]float64) {
-	var values [point.MaxFields]point.Value
-	for field := range l.cfg.Fields {
+	var values [16]point.Value
+	for field := range l.fields {
 		values[field] = point.FromDecimal(int64(scaled[field%3]), fleet.Decimals[field%3])
 		if floats[0] != 0 {
 			values[field] = point.FromFloat(floats[field%3])
@@ -140,25 +144,30 @@ func (l *life) add(id []byte, stamp int64, scaled [3]uint64, floats [3]float64) 
 		if delay := l.delay(l.random, &stamp); delay > time.Second {
 			second := (l.clock.elapsed + delay).Truncate(time.Second)
 			if l.delayed[second] == nil {
-				l.delayed[second] = &batch.Points{Fields: l.cfg.Fields}
+				l.delayed[second] = &batch.Points{Fields: l.fields}
 			}
 			to = l.delayed[second]
 		}
 	}
-	to.Add(uint32(id[1])<<8|uint32(id[2]), id, stamp, values[:l.cfg.Fields])
+	to.Add(uint32(id[1])<<8|uint32(id[2]), id, stamp, values[:l.fields])
 }
 
 func (l *life) send(pts *batch.Points) {
 	l.outcomes = slices.Grow(l.outcomes[:0], pts.Len())[:pts.Len()]
+	l.call = pts.AppendRecords(l.call[:0])
+	check(l.records.Read(l.call))
+	l.encode += threadTime(func() { l.logged = sheet.Append(l.logged[:0], &l.records, l.window) })
+	l.logBytes += int64(len(l.logged))
 	took := threadTime(func() {
-		_, err := l.window.Apply(pts, l.outcomes)
+		check(l.sheets.Decode(l.logged))
+		_, err := l.window.Apply(&l.sheets, l.outcomes)
 		check(err)
 	})
 	if pts.Len() > 0 && slices.Max(l.outcomes) > point.Repeat {
 		l.Fatal("a point was refused")
 	}
 	l.points, l.apply, l.slowest = l.points+int64(pts.Len()), l.apply+took, max(l.slowest, took)
-	pts.Reset(l.cfg.Fields)
+	pts.Reset(l.fields)
 }
 
 func (l *life) checkpoint() {
@@ -227,7 +236,11 @@ func (l *life) scan(sel point.Selector, visit func(*point.Series) error) (took t
 func (l *life) seal(span point.Selector) time.Duration {
 	var times [5]time.Duration
 	for i := range times {
-		times[i], _ = l.scan(span, block.NewWriter[point.Series](io.Discard, l.cfg.Fields).Add)
+		times[i] = threadTime(func() {
+			snapshot := l.window.Snapshot()
+			defer snapshot.Release()
+			check(block.Each(snapshot.ScanColumns(span), block.NewWriter[block.Columns](io.Discard, l.fields).Add))
+		})
 	}
 	slices.Sort(times[:])
 	return times[len(times)/2]
@@ -264,7 +277,7 @@ func (l *life) reportReads() {
 func (l *life) reportSum() {
 	const step = int64(5 * time.Minute)
 	sel := point.Selector{To: math.MaxInt64, Skip: point.AllFields &^ point.FieldSet(0).With(1)}
-	sums := block.NewSums(l.cfg.Fields, sel.Skip, func(t int64) (start, end int64) { return t - t%step, t - t%step + step }, func(int) error { return nil })
+	sums := block.NewSums(l.fields, sel.Skip, func(t int64) (start, end int64) { return t - t%step, t - t%step + step }, func(int) error { return nil })
 	snapshot := l.window.Snapshot()
 	defer snapshot.Release()
 	took := threadTime(func() { check(snapshot.Sum(sel, 0, 1, sums)) })
@@ -284,6 +297,8 @@ func BenchmarkWindow(b *testing.B) {
 			l := newLife(b, s)
 			l.live(benchLength)
 			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(float64(l.encode)/float64(l.points), "encode-ns/point")
+			b.ReportMetric(float64(l.logBytes)/float64(l.points), "log-B/point")
 			b.ReportMetric(float64(l.apply)/float64(l.points), "apply-ns/point")
 			b.ReportMetric(float64(l.flush)/float64(l.points), "flush-ns/point")
 			b.ReportMetric(l.slowest.Seconds()*1e3, "slowest-apply-ms")

@@ -1,122 +1,246 @@
 package window
 
 import (
-	"github.com/veltra-grid/wattshed/internal/data/point"
+	"iter"
+	"runtime"
+	"unsafe"
+
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/region"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/word"
 )
 
 const (
-	// readGroup is how many meters are read at a time, and cachedCells how many cells of each are loaded ahead.
-	readGroup   = 128
-	cachedCells = 4
+	pageMeters = 64
+	// A first cell has room for at least minRoom words, or for so many rows if nothing is known of its meter.
+	minRoom, maxRoom = 3, 1<<usedBits - 1
+	// Each further cell of a meter weighs as much as its rows, and at least minWeight. Above maxWeight, the meter is busy.
+	minWeight = 8
+	maxWeight = run.MaxUnbroken - maxRoom
+	// cachedCells is how many further cells of each meter a reader loads ahead.
+	cachedCells = 3
+	lineWords   = 8
 )
 
-// cellReader reads the entries of a few meters at a time. It copies them first, which holds up Apply only briefly.
-type cellReader struct {
-	run.Batch
-	memtable  *memtable
-	busy      []int // the meters of the Batch that are busy, and have no rows in it
-	entries   []uint64
-	stretches []stretch
-	touched   uint64 // takes the results of loads that are made only to fill the cache
+// A cell is a head, and then some rows of one meter, partition and frame, in order of time. From its lowest bit up, the head has the
+// words that are used, the place of the frame, the weight of the meter's further cells and the partition.
+type cell struct{ head *uint64 }
+
+const (
+	usedBits, frameBits, weightBits = 8, 12, 12
+	weightShift                     = usedBits + frameBits
+	weightMask                      = (1<<weightBits - 1) << weightShift
+	keyMask                         = 1<<64 - 1 - weightMask - maxRoom
+)
+
+// keyOf returns the bits of a head that the rows of its cell have in common.
+func keyOf(partition uint32, frame int) uint64 {
+	return uint64(partition)<<32 | uint64(frame)<<usedBits
 }
 
-// stretch is some consecutive entries of one layout.
-type stretch struct {
-	layout *layout
-	end    int // the row after its last
+func (c cell) used() int         { return int(*c.head & maxRoom) }
+func (c cell) setUsed(words int) { *c.head = *c.head&^maxRoom | uint64(words) }
+func (c cell) frame() int        { return int(*c.head >> usedBits & (1<<frameBits - 1)) }
+func (c cell) partition() uint32 { return uint32(*c.head >> 32) }
+func (c cell) busy() bool        { return *c.head&weightMask > maxWeight<<weightShift }
+func (c cell) rows() []uint64    { return unsafe.Slice(c.word(1), c.used()) }
+
+// word returns the nth word after the head.
+func (c cell) word(n int) *uint64 { return (*uint64)(unsafe.Add(unsafe.Pointer(c.head), 8*n)) }
+
+// page is the first cells of pageMeters meters, end to end.
+type page struct {
+	cells cell // that of its first meter; it has no head until the page is open
+	// links is nil, or has the address of each meter's latest further cell. That begins with the address of the one before.
+	links *[pageMeters]uint32
+	room  uint32 // of each cell, in words. Until the page is open, that which it is to have, or 0.
+	words uint32 // of all the rows that its meters have put in cells
 }
 
-func newCellReader(m *memtable) *cellReader {
-	return &cellReader{Batch: run.Batch{Rows: run.NewRows(len(m.layouts[plain].fields))}, memtable: m}
+func (p *page) cellOf(meter uint32) cell {
+	return cell{p.cells.word(int(meter % pageMeters * (1 + p.room)))}
 }
 
-// copy takes the entries of at most a readGroup of meters. The memtable must not change meanwhile.
-func (r *cellReader) copy(numbers []uint32) {
-	r.Reset()
-	r.busy, r.entries, r.stretches = r.busy[:0], r.entries[:0], r.stretches[:0]
-	var firsts [readGroup]link
-	m := r.memtable
-	for i, meter := range numbers {
-		firsts[i] = m.first(meter)
+// cells holds rows by meter number. Meters are numbered in the order in which they report, so Apply walks through their first cells in
+// sequence. A flush leaves in order of id, and misses the cache once for a meter. Rows that have no room are moved to further cells.
+type cells struct {
+	words region.Arena
+	pages []page
+}
+
+// nextPages returns pages that are not open, with room for what the average meter of each has needed.
+func (s *cells) nextPages() []page {
+	next := make([]page, len(s.pages))
+	for i, p := range s.pages {
+		if p.words > 0 {
+			next[i].room = min(max((p.words+pageMeters*3/4)/pageMeters, minRoom), maxRoom)
+		}
 	}
-	r.cache(firsts, len(numbers))
-	var chain [maxCells + maxLayouts + 1]link
-	for i, at := range firsts[:len(numbers)] {
-		cells := 0
-		for ; at.address() != 0; cells++ {
-			chain[cells], at = at, link(*m.words.At(at.address()))
+	return next
+}
+
+// first returns a meter's first cell, if its page is open.
+func (s *cells) first(meter uint32) (c cell, open bool) {
+	if int(meter/pageMeters) >= len(s.pages) || s.pages[meter/pageMeters].cells.head == nil {
+		return cell{}, false
+	}
+	return s.pages[meter/pageMeters].cellOf(meter), true
+}
+
+func (s *cells) isBusy(meter uint32) bool {
+	c, open := s.first(meter)
+	return open && c.busy()
+}
+
+// open returns the first cell of a meter whose rows have so many words.
+func (s *cells) open(meter uint32, rowWords int) (cell, error) {
+	if c, open := s.first(meter); open {
+		return c, nil
+	}
+	s.pages = append(s.pages, make([]page, max(int(meter/pageMeters)+1-len(s.pages), 0))...)
+	p := &s.pages[meter/pageMeters]
+	if p.room == 0 {
+		p.room = uint32(minRoom * rowWords)
+	}
+	words, _, err := s.words.Take(pageMeters * int(1+p.room))
+	if err != nil {
+		return cell{}, err
+	}
+	p.cells = cell{&words[0]}
+	return p.cellOf(meter), nil
+}
+
+// append stores the points from a place on for as long as each can follow the rows of its meter's first cell, and returns the place
+// of the first that cannot.
+func (s *cells) append(p *packed, i int) int {
+	numbers, pages, words := p.numbers, s.pages, p.Words
+	partitions, misfit := p.partitions[:len(numbers)], p.Misfit[:len(numbers)]
+	for ; uint(i) < uint(len(numbers)); i++ {
+		meter := numbers[i]
+		if int(meter/pageMeters) >= len(pages) || misfit[i] {
+			break
 		}
-		if at == busyLink {
-			r.busy = append(r.busy, i)
+		page := &pages[meter/pageMeters]
+		if page.cells.head == nil {
+			break
 		}
-		for cells--; cells >= 0; cells-- {
-			r.copyCell(m.layouts[chain[cells].layout()], m.words.From(chain[cells].address()))
+		c, key, first := page.cellOf(meter), keyOf(partitions[i], p.frame), p.Rows[i*words]
+		head := *c.head
+		used := int(head & maxRoom)
+		if head == 0 {
+			head = key
+		} else if head&keyMask != key || used == 0 || first&p.TimeMask < *c.word(1 + used - words)&p.TimeMask {
+			break
 		}
-		r.Ends = append(r.Ends, int32(len(r.Partitions)))
+		if used+words > int(page.room) {
+			break
+		}
+		*c.head, *c.word(1 + used), page.words = head+uint64(words), first, page.words+uint32(words)
+		for w := 1; w < words; w++ {
+			*c.word(1 + used + w) = p.Rows[i*words+w]
+		}
+	}
+	return i
+}
+
+// insert stores any row of a meter whose page is open, and that is not busy. It may then be.
+func (s *cells) insert(meter uint32, key uint64, f word.Frame, row []uint64) error {
+	p := &s.pages[meter/pageMeters]
+	first := p.cellOf(meter)
+	p.words += uint32(len(row))
+	if len(row) > int(p.room) {
+		return s.addFurther(meter, key, row, 1)
+	}
+	if first.used() > 0 && (*first.head&keyMask != key || first.used()+len(row) > int(p.room)) {
+		rows := first.used() // at most, if they have another frame
+		if *first.head&keyMask == key {
+			rows /= len(row)
+		}
+		if err := s.addFurther(meter, *first.head&keyMask, first.rows(), rows); err != nil {
+			return err
+		}
+		first.setUsed(0)
+	}
+	at := f.Search(first.rows(), f.Time(row[0]))
+	*first.head = *first.head&^keyMask | key + uint64(len(row))
+	rows := first.rows()
+	copy(rows[at+len(row):], rows[at:])
+	copy(rows[at:], row)
+	return nil
+}
+
+// addFurther gives a meter a further cell with so many rows.
+func (s *cells) addFurther(meter uint32, key uint64, rows []uint64, count int) error {
+	p := &s.pages[meter/pageMeters]
+	if p.links == nil {
+		words, _, err := s.words.Take(pageMeters / 2)
+		if err != nil {
+			return err
+		}
+		p.links = (*[pageMeters]uint32)(unsafe.Pointer(&words[0]))
+	}
+	words, address, err := s.words.Take(2 + len(rows))
+	if err != nil {
+		return err
+	}
+	words[0], words[1], p.links[meter%pageMeters] = uint64(p.links[meter%pageMeters]), key|uint64(len(rows)), address
+	copy(words[2:], rows)
+	*p.cellOf(meter).head += uint64(max(count, minWeight)) << weightShift
+	return nil
+}
+
+// cellsOf yields a meter's cells that have rows, the oldest first. They no longer count once the meter is busy.
+func (s *cells) cellsOf(meter uint32) iter.Seq[cell] {
+	return func(yield func(cell) bool) {
+		first, open := s.first(meter)
+		if !open || *first.head&weightMask != 0 && !s.eachFurther(s.pages[meter/pageMeters].links[meter%pageMeters], yield) {
+			return
+		}
+		if first.used() > 0 {
+			yield(first)
+		}
 	}
 }
 
-// cache brings the first cells of some chains into the processor's cache. It does so in stages, so that the misses of
+func (s *cells) eachFurther(address uint32, yield func(cell) bool) bool {
+	words := s.words.From(address)
+	c := cell{&words[1]}
+	return (words[0] == 0 || s.eachFurther(uint32(words[0]), yield)) && (c.used() == 0 || yield(c))
+}
+
+// cache brings the cells of at most a readGroup of meters into the processor's cache. It does so in stages, so that the misses of
 // each overlap.
-func (r *cellReader) cache(links [readGroup]link, count int) {
-	words := &r.memtable.words
+func (s *cells) cache(numbers []uint32) {
+	var heads, ends [readGroup]*uint64
+	var links [readGroup]*uint32
+	opened, linked := 0, 0
+	for _, meter := range numbers {
+		if c, open := s.first(meter); open {
+			p := &s.pages[meter/pageMeters]
+			heads[opened], ends[opened], opened = c.head, c.word(int(min(p.room, 2*lineWords-1))), opened+1
+			if p.links != nil {
+				links[linked], linked = &p.links[meter%pageMeters], linked+1
+			}
+		}
+	}
+	var touched uint64
+	for i, head := range heads[:opened] {
+		touched += *head + *ends[i]
+	}
+	var further [readGroup]uint32
+	for i, link := range links[:linked] {
+		further[i] = *link
+	}
 	for range cachedCells {
-		r.cacheRests(links[:count])
-		for i, at := range links[:count] {
-			links[i] = link(*words.At(at.address()))
+		count := 0
+		for _, address := range further[:linked] {
+			further[count] = address
+			count += int(min(address, 1))
 		}
-		further := 0
-		for _, at := range links[:count] {
-			links[further] = at
-			further += min(int(at.address()), 1)
-		}
-		count = further
-	}
-}
-
-// cacheRests does so for what cells have after their first line, if entries take several words.
-func (r *cellReader) cacheRests(links []link) {
-	m, touched := r.memtable, r.touched
-	if m.layouts[m.current].words == 1 {
-		return
-	}
-	for _, at := range links {
-		if at.address() == 0 {
-			continue
-		}
-		cell := m.cell(at)
-		for word := len(cell) - 1; word > 0; word -= lineWords {
-			touched += cell[word]
+		linked = count
+		for i, address := range further[:linked] {
+			further[i] = uint32(s.words.From(address)[0])
 		}
 	}
-	r.touched = touched
-}
-
-func (r *cellReader) copyCell(l *layout, cell []uint64) {
-	words, partition, rows := l.words, uint32(cell[0]>>32), len(r.Partitions)
-	used, start := int(cell[1]&1+cell[1+words]&1+cell[1+2*words]&1), len(r.entries)
-	// All the entries are appended, and the unused ones cut off again, which takes no branch on their number.
-	if words == 1 {
-		r.entries = append(r.entries, cell[1], cell[2], cell[3])[:start+used]
-	} else {
-		r.entries = append(r.entries, cell[1:1+used*words]...)
-	}
-	r.Partitions = append(r.Partitions, partition, partition, partition)[:rows+used]
-	if last := len(r.stretches) - 1; last >= 0 && r.stretches[last].layout == l {
-		r.stretches[last].end = rows + used
-	} else {
-		r.stretches = append(r.stretches, stretch{l, rows + used})
-	}
-}
-
-// decode fills the Batch from what was copied.
-func (r *cellReader) decode(skip point.FieldSet) {
-	r.Resize(len(r.Partitions))
-	entries, from := r.entries, 0
-	for _, s := range r.stretches {
-		s.layout.unpack(&r.Rows, from, s.end, entries, skip)
-		entries, from = entries[(s.end-from)*s.layout.words:], s.end
-	}
-	r.InOrder()
+	runtime.KeepAlive(touched)
 }

@@ -13,7 +13,7 @@ import (
 // one more than its meters' allowance.
 const (
 	sharedMemtableBytes = 128 << 20
-	cellsPerMeter       = 4
+	rowsPerMeter        = 16
 	minMemtableBytes    = 4 << 20
 	// At crowding times those sizes, checkpoints are not keeping up with the points.
 	crowding = 4
@@ -82,8 +82,8 @@ func (w *Window) Crowded() bool {
 
 // outgrown reports whether m has passed a multiple of the size at which it is flushed early, or half its limit.
 func (m *memtable) outgrown(times int) bool {
-	overAllowance := m.size > times*(minMemtableBytes+cellsPerMeter*8*m.cellWords(m.current)*m.table.Len())
-	return m.size > maxMemtableBytes/2 || overAllowance && m.shared.unflushed.Load() > int64(times)*sharedMemtableBytes
+	overAllowance := m.size > times*(minMemtableBytes+rowsPerMeter*8*max(m.rowWords/max(m.points, 1), 1)*m.table.Len())
+	return m.size > maxMemtableBytes/2 || overAllowance && m.cfg.Shared.unflushed.Load() > int64(times)*sharedMemtableBytes
 }
 
 // Flush is a window's state at one place in the log, on its way to the disk.
@@ -102,6 +102,7 @@ type Flush struct {
 // Freeze starts a checkpoint of everything applied so far. The previous one must have been committed.
 func (w *Window) Freeze() *Flush {
 	c := &Flush{window: w, blindBelow: w.blindBelow, cutBelow: w.lateBelow, began: w.cfg.Runtime.Elapsed()}
+	w.applier.learners.endPeriod()
 	w.lock.Lock()
 	defer w.lock.Unlock()
 	w.update(func(next *contents) {
@@ -109,7 +110,7 @@ func (w *Window) Freeze() *Flush {
 		t := c.frozen.live().table
 		t.ListAll()
 		c.meters = t.View()
-		next.memtables = []*memtable{c.frozen.live(), newMemtable(&w.cfg, w.nextTable(t))}
+		next.memtables = []*memtable{c.frozen.live(), c.frozen.live().successor(w.nextTable(t))}
 		w.flushes++
 		c.state = State{
 			Floor: w.Floor(), Flushes: w.flushes, Cut: w.cut.Load(), AmendedBelow: w.amendedBelow.Load(), OverlapBelow: w.overlapBelow.Load(),

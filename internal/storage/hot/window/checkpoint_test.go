@@ -13,15 +13,15 @@ import (
 
 func TestAnEngineIsCrowdedOnlyIfItAndItsProcessHoldTooMuch(t *testing.T) {
 	shared := new(Shared)
-	e, err := Open(Config{Runtime: sched.Real{}, FS: disk.OS(t.TempDir()), Dir: ".", Fields: 1, LateWindow: time.Minute, Limits: DefaultLimits(time.Minute), Shared: shared}, State{}, 0)
+	e, err := Open(Config{Runtime: sched.Real{}, FS: disk.OS(t.TempDir()), Dir: ".", LateWindow: time.Minute, Limits: DefaultLimits(time.Minute), Shared: shared}, State{}, 0)
 	check(err)
 	defer e.Close()
 	var pts batch.Points
 	pts.Reset(1)
-	for i := range crowding * minMemtableBytes / 16 {
+	for i := range crowding * minMemtableBytes / 15 {
 		pts.Add(1, []byte("m"), int64(i), []point.Value{point.FromFloat(math.Pi)})
 	}
-	_, err = e.Apply(&pts, make([]point.Outcome, pts.Len()))
+	_, err = e.Apply(sheetsOf(&pts, nil), make([]point.Outcome, pts.Len()))
 	check(err)
 	if e.Crowded() {
 		t.Error("it is crowded while the process has room")

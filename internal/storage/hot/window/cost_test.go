@@ -148,7 +148,7 @@ func TestReadingABusyMeterTakesLittleMemory(t *testing.T) {
 		}))
 		runtime.ReadMemStats(&after)
 		rows, taken := (next-testStart)/1e6, int64(after.TotalAlloc-before.TotalAlloc)
-		if rows != busySeconds*1000 || taken > rows*int64(rowBytes(testFields))/5 {
+		if rows != busySeconds*1000 || taken > rows*7 {
 			t.Errorf("%+v read %d rows with %d bytes", sel, rows, taken)
 		}
 	}
@@ -156,7 +156,7 @@ func TestReadingABusyMeterTakesLittleMemory(t *testing.T) {
 
 func TestAUsualPointTakesOneWord(t *testing.T) {
 	r := newRig(t, 15*time.Minute)
-	for interval := range cellEntries {
+	for interval := range minRoom {
 		r.require(point.Stored, reports(interval, 0, 20_000))
 	}
 	if size := r.cfg.Shared.Unflushed(); size > 20_000*35 {

@@ -30,6 +30,8 @@ type State struct {
 type Meters struct {
 	Cohorts []Cohort `json:"cohorts,omitempty"`
 	History string   `json:"history,omitempty"`
+	// Identity is that of the table that was saved, under which the log's sheets may carry its numbers.
+	Identity uint64 `json:"identity,omitempty"`
 	// BlindBelow is the time below which the table may not know of a point.
 	BlindBelow int64 `json:"blind_below,omitempty"`
 }
@@ -88,13 +90,12 @@ type savedTable struct {
 // opener opens files, and holds them until it is released. It opens none that it or its known contents have.
 type opener struct {
 	held.Opener
-	fields  int
 	rosters map[string]*rosterFile
 	pages   map[string]*pagesFile
 }
 
 func newOpener(cfg *Config, known contents) *opener {
-	o := &opener{held.Opener{FS: cfg.FS, Dir: cfg.Dir}, cfg.Fields, map[string]*rosterFile{}, map[string]*pagesFile{}}
+	o := &opener{held.Opener{FS: cfg.FS, Dir: cfg.Dir}, map[string]*rosterFile{}, map[string]*pagesFile{}}
 	for _, r := range known.runs {
 		o.rosters[r.roster.Name] = r.roster
 	}
@@ -119,7 +120,7 @@ func (o *opener) runs(names [][2]string, cuts []int64) (runs []*runFile, _ error
 			o.rosters[f.Name] = roster
 		}
 		f, reader, err := held.Open(&o.Opener, pair[0], func(source io.ReaderAt, size int64, where string) (*run.Run, error) {
-			return run.Open(source, size, where, roster.Roster, o.fields)
+			return run.Open(source, size, where, roster.Roster)
 		})
 		if err != nil {
 			return nil, err

@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/meters"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/word"
 )
 
 // flush is one attempt to write a frozen memtable as runs, and to save its table.
@@ -49,7 +49,7 @@ func (f *flush) write() (runs [][2]string, saved Meters, err error) {
 		}
 		first += len(list)
 	}
-	saved = Meters{Cohorts: f.cohorts, BlindBelow: f.blindBelow}
+	saved = Meters{Cohorts: f.cohorts, Identity: f.frozen.live().table.identity, BlindBelow: f.blindBelow}
 	saved.History, err = f.create("history", func(out io.Writer) error { return f.writeHistory(out, first) })
 	return runs, saved, err
 }
@@ -222,58 +222,55 @@ func (f *flush) writeRuns(cohort int, lateBelow int64) (names []string, err erro
 // fill writes the rows of the listed meters.
 func (f *flush) fill(pair *runPair, list []uint32) error {
 	m := f.frozen.live()
-	cells, leaf := newCellReader(m), run.Batch{}
-	for rank := 0; rank < len(list) && pair.err == nil; rank += readGroup {
-		numbers := list[rank:min(rank+readGroup, len(list))]
-		cells.copy(numbers)
-		cells.decode(0)
-		cells.Settle(0, math.MaxInt64)
-		for i, busy := 0, cells.busy; i < len(numbers); i++ {
-			if len(busy) == 0 || busy[0] != i {
-				pair.add(uint32(rank+i), &cells.Rows, cells.Of(i))
+	for first := 0; first < len(list) && pair.err == nil; first += readGroup {
+		numbers := list[first:min(first+readGroup, len(list))]
+		m.cache(numbers)
+		for i, meter := range numbers {
+			if m.isBusy(meter) {
+				f.fillBusy(pair, uint32(first+i), m.busy[meter])
 				continue
 			}
-			pair.release(&cells.Rows)
-			for _, rows := range m.busy[numbers[i]].leaves {
-				leaf.Rows = *rows
-				leaf.InOrder()
-				pair.add(uint32(rank+i), rows, leaf.Order)
-				pair.release(rows)
-				f.job.Yield()
+			for c := range m.cellsOf(meter) {
+				pair.add(uint32(first+i), c.partition(), m.frames[c.frame()], c.rows())
 			}
-			busy = busy[1:]
 		}
-		pair.release(&cells.Rows)
 		pair.err = cmp.Or(pair.err, f.pause())
 	}
 	return pair.err
 }
 
-func (p *runPair) add(rank uint32, rows *run.Rows, places []int32) {
-	late := 0
-	for late < len(places) && rows.Times[places[late]] < p.lateBelow {
-		late++
+func (f *flush) fillBusy(pair *runPair, rank uint32, s *series) {
+	for _, l := range s.leaves {
+		frame := f.frozen.live().frames[l.frame]
+		for rows := range slices.Chunk(l.rows, (leafWords/frame.Words+1)*frame.Words) { // a change of frame may have made it longer
+			pair.add(rank, l.partition, frame, rows)
+			for _, out := range pair.outputs {
+				if out.file != nil {
+					out.writer.Break()
+				}
+			}
+		}
+		f.job.Yield()
 	}
-	if late > 0 && p.open(&p.outputs[0]) {
-		p.outputs[0].writer.Add(rank, rows, places[:late])
+}
+
+func (p *runPair) add(rank, partition uint32, f word.Frame, rows []uint64) {
+	if f.Time(rows[0]) < p.lateBelow {
+		late := f.Search(rows, p.lateBelow)
+		if p.open(&p.outputs[0]) {
+			p.outputs[0].writer.Add(rank, partition, f, rows[:late])
+		}
+		rows = rows[late:]
 	}
-	if late < len(places) && p.open(&p.outputs[1]) {
-		p.outputs[1].writer.Add(rank, rows, places[late:])
+	if len(rows) > 0 && (p.outputs[1].file != nil || p.open(&p.outputs[1])) {
+		p.outputs[1].writer.Add(rank, partition, f, rows)
 	}
 }
 
 func (p *runPair) open(out *runOutput) bool {
 	if out.file == nil && p.err == nil {
 		out.file, p.err = disk.CreateSealed(p.cfg.FS, p.cfg.Dir, out.label)
-		out.writer = run.NewWriter(out.file, p.cfg.Fields, p.meters)
+		out.writer = run.NewWriter(out.file, p.meters)
 	}
 	return p.err == nil
-}
-
-func (p *runPair) release(rows *run.Rows) {
-	for _, out := range p.outputs {
-		if out.file != nil {
-			out.writer.Release(rows)
-		}
-	}
 }

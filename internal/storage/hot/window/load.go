@@ -23,7 +23,8 @@ func (w *Window) load() {
 		loader.Free()
 		return
 	}
-	t := newTable(loader.Table)
+	t := newTable(&w.cfg, loader.Table)
+	t.foreign.reset(v.saved.Identity, t.Len())
 	t.cohorts, w.blindBelow = v.saved.Cohorts, v.saved.BlindBelow
 	w.update(func(next *contents) {
 		next.memtables = append(slices.Clone(next.memtables[:len(next.memtables)-1]), newMemtable(&w.cfg, t))

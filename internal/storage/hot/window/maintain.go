@@ -111,7 +111,7 @@ func (w *Window) nextTable(t *table) *table {
 		w.upkeep.thinning.Free()
 		return t
 	}
-	next := newTable(thinned)
+	next := newTable(&w.cfg, thinned)
 	t.count(w.cfg.Shared, 0)
 	w.count(next)
 	return next

@@ -14,7 +14,7 @@ func TestATableIsThinnedOnlyOnceACopyOfItFits(t *testing.T) {
 	var rows []reading
 	for i := range int64(meters) {
 		rows = append(rows, reading{key: key{fmt.Sprintf("%0100d", i), (i + 1) * int64(time.Second)}, partition: 1})
-		rows[i].values[0] = point.FromFloat(1)
+		rows[i].values = [...]point.Value{point.Zero, point.Missing, point.Missing}
 	}
 	r.require(point.Stored, rows)
 	whole := r.window.TableBytes()

@@ -87,6 +87,9 @@ func (p *population) reading(meter string, stamp int64) reading {
 	for field := range r.values {
 		r.values[field] = p.value(field)
 	}
+	if r.values[2] == point.Missing && (r.values[0] == point.Missing || r.values[1] == point.Missing) {
+		r.values[2] = point.Zero // a point needs a value
+	}
 	if p.amends && p.IntN(20) == 0 {
 		rest := r
 		r.values[1], rest.values[0] = point.Missing, point.Missing
@@ -260,7 +263,7 @@ func TestADamagedRunCostsOnlyThePointsThatItMightHold(t *testing.T) {
 	content[1] ^= 1
 	check(os.WriteFile(file, content, 0o600))
 	outcomes := make([]point.Outcome, 2)
-	added, err := r.window.Apply(batchOf(slices.Concat(reports(0, 0, 1), reports(1, 0, 1))), outcomes)
+	added, err := r.window.Apply(sheetsOf(batchOf(slices.Concat(reports(0, 0, 1), reports(1, 0, 1))), nil), outcomes)
 	if !errors.Is(err, ErrUnread) || added != 1 || !slices.Equal(outcomes, []point.Outcome{point.Unavailable, point.Stored}) {
 		t.Errorf("%d points were added, with the outcomes %v (%v)", added, outcomes, err)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/sheet"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
@@ -22,9 +23,9 @@ func check(err error) {
 	}
 }
 
-func testConfig(rt sched.Runtime, fsys disk.FS, fields int, lateWindow time.Duration) Config {
+func testConfig(rt sched.Runtime, fsys disk.FS, lateWindow time.Duration) Config {
 	return Config{
-		Runtime: rt, FS: fsys, Dir: ".", Fields: fields, LateWindow: lateWindow, Limits: DefaultLimits(lateWindow),
+		Runtime: rt, FS: fsys, Dir: ".", LateWindow: lateWindow, Limits: DefaultLimits(lateWindow),
 		Shared: new(Shared), Stopped: func() error { return nil },
 	}
 }
@@ -91,7 +92,7 @@ type rig struct {
 
 func newRig(t *testing.T, lateWindow time.Duration) *rig {
 	r := &rig{T: t, fs: &countingFS{OS: disk.OS(t.TempDir())}}
-	r.cfg = testConfig(sched.Real{}, r.fs, testFields, lateWindow)
+	r.cfg = testConfig(sched.Real{}, r.fs, lateWindow)
 	r.reopen()
 	t.Cleanup(func() {
 		if r.window.Close(); r.cfg.Shared.Unflushed() != 0 {
@@ -112,6 +113,15 @@ func (r *rig) reopen() {
 	check(err)
 }
 
+// sheetsOf returns some points as a replica gets them from a leader with the given table.
+func sheetsOf(pts *batch.Points, table sheet.Table) *sheet.Points {
+	var records batch.Records
+	var sheets sheet.Points
+	check(records.Read(pts.AppendRecords(nil)))
+	check(sheets.Decode(sheet.Append(nil, &records, table)))
+	return &sheets
+}
+
 func batchOf(rows []reading) *batch.Points {
 	pts := &batch.Points{Fields: testFields}
 	for _, row := range rows {
@@ -122,7 +132,7 @@ func batchOf(rows []reading) *batch.Points {
 
 func (r *rig) apply(rows []reading) []point.Outcome {
 	outcomes := make([]point.Outcome, len(rows))
-	_, err := r.window.Apply(batchOf(rows), outcomes)
+	_, err := r.window.Apply(sheetsOf(batchOf(rows), r.window), outcomes)
 	check(err)
 	return outcomes
 }
@@ -146,6 +156,7 @@ func (r *rig) maintain() {
 }
 
 func (r *rig) read(sel point.Selector) (rows []reading) {
+	sel.Fields = testFields
 	snapshot := r.window.Snapshot()
 	defer snapshot.Release()
 	check(block.Each(snapshot.Scan(sel), func(s *point.Series) error {

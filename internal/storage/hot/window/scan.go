@@ -6,49 +6,46 @@ import (
 	"sync"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/meters"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/word"
 )
 
 // cursor reads a window's points. The meters of a range come in batches from sources. A listed meter is looked up, and
 // so is a busy one, a stretch of time after another. So it never holds more than a few thousand rows.
 type cursor struct {
-	window *Window
-	sel    point.Selector
-	parts  []part
-	cells  []*cellReader
-	heads  []*head // of a range, by their meters; nil until the sources are opened
-	next   int64   // the time from which the meter in hand is yet to be looked up, or sel.To
-	rows   run.Rows
-	given  int // how many of the rows Next has returned
-	series point.Series
-	err    error
+	window    *Window
+	sel       point.Selector
+	parts     []part
+	memtables []*memtable
+	heads     []*head // of a range, by their meters; nil until the sources are opened
+	taken     int     // how many of those have the meter in hand
+	meter     []byte
+	next      int64 // the time from which the meter in hand is yet to be looked up, or sel.To
+	// The rows that are yet to be yielded are in a batch, and of the meter at a place in it.
+	rows  []word.Row
+	batch *word.Batch
+	place int
+	err   error
 	*lookUp
 }
 
 // lookUp is the memory for looking up meters, which outlives a cursor.
 type lookUp struct {
-	finder run.Finder
-	found  run.Batch
-	narrow point.Selector
+	finder   run.Finder
+	found    word.Batch
+	narrow   point.Selector
+	unpacker word.Unpacker
 }
 
 var lookUps = sync.Pool{New: func() any { return new(lookUp) }}
 
 // newCursor returns a cursor that the snapshot must outlive.
 func newCursor(s Snapshot, sel point.Selector) *cursor {
-	fields := s.window.cfg.Fields
-	c := &cursor{window: s.window, sel: sel, parts: s.version.partsOf(sel.From, sel.To), next: sel.To, rows: run.NewRows(fields)}
-	c.series.Values, c.lookUp = make([][]point.Value, fields), lookUps.Get().(*lookUp)
-	if len(c.found.Values) != fields {
-		c.found.Rows = run.NewRows(fields)
-	}
+	c := &cursor{window: s.window, sel: sel, parts: s.version.partsOf(sel.From, sel.To), next: sel.To, lookUp: lookUps.Get().(*lookUp)}
 	c.finder.Reset(len(sel.Meters) != 1)
-	for _, m := range s.version.memtables {
-		if m.overlaps(sel.From, sel.To) {
-			c.cells = append(c.cells, newCellReader(m))
-		}
-	}
+	c.memtables = held.Keep(s.version.memtables, func(m *memtable) bool { return m.overlaps(sel.From, sel.To) })
 	if len(sel.Meters) > 0 || sel.From >= sel.To {
 		c.heads = []*head{}
 	}
@@ -61,37 +58,38 @@ func (c *cursor) Close() {
 }
 
 func (c *cursor) Next() (*point.Series, error) {
-	for c.given == c.rows.Len() && c.err == nil {
-		c.rows.Resize(0)
-		c.given = 0
+	s, more := c.nextStretch()
+	if !more {
+		return nil, c.err
+	}
+	return c.unpacker.Series(c.meter, &s, c.sel.Fields, c.sel.Skip), nil
+}
+
+// nextStretch returns the next rows of the meter in hand, or of the next meter. There are no more at the end, or after an error.
+func (c *cursor) nextStretch() (s word.Stretch, more bool) {
+	for len(c.rows) == 0 && c.err == nil {
 		switch {
 		case c.next < c.sel.To:
 			c.err = c.lookUpMore()
 		case len(c.sel.Meters) > 0:
-			c.series.Meter, c.sel.Meters, c.next = append(c.series.Meter[:0], c.sel.Meters[0]...), c.sel.Meters[1:], c.sel.From
+			c.meter, c.sel.Meters, c.next = append(c.meter[:0], c.sel.Meters[0]...), c.sel.Meters[1:], c.sel.From
 		case c.heads == nil:
 			c.err = c.openSources()
+		case c.taken > 0:
+			c.err, c.taken = c.advance(c.taken), 0
 		case len(c.heads) > 0:
-			c.err = c.gather()
+			c.gather()
 		default:
-			return nil, nil
+			return s, false
 		}
 		if c.sel.Newest {
-			c.given = max(c.rows.Len()-1, 0) // the older rows may lack fields that were not read
+			c.rows = c.rows[max(len(c.rows)-1, 0):] // the older rows may lack fields that were not read
 		}
 	}
-	if c.err != nil {
-		return nil, c.err
+	if c.err == nil {
+		s, c.rows = c.batch.Cut(c.place, c.rows)
 	}
-	from, partitions := c.given, c.rows.Partitions
-	for c.given < len(partitions) && partitions[c.given] == partitions[from] {
-		c.given++
-	}
-	c.series.Partition, c.series.Times = partitions[from], c.rows.Times[from:c.given]
-	for field, values := range c.rows.Values {
-		c.series.Values[field] = values[from:c.given]
-	}
-	return &c.series, nil
+	return s, c.err == nil
 }
 
 func stopped(sel *point.Selector) error {
@@ -107,7 +105,7 @@ func (c *cursor) lookUpMore() (err error) {
 	sel := c.sel
 	sel.From = c.next
 	c.found.Reset()
-	c.finder.Choose(c.series.Meter)
+	c.finder.Choose(c.meter)
 	if sel.Newest {
 		c.lookUpInMemory(&sel)
 	}
@@ -115,10 +113,8 @@ func (c *cursor) lookUpMore() (err error) {
 		p := c.parts[i]
 		if sel.Newest {
 			p = c.parts[len(c.parts)-1-i]
-			for _, time := range c.found.Times {
-				if time < sel.To {
-					sel.From = max(sel.From, time+1)
-				}
+			for _, newest := range c.found.Pieces {
+				sel.From = max(sel.From, newest.Time(c.found.Words[newest.At])+1)
 			}
 		}
 		err = c.collect(p, &sel)
@@ -129,9 +125,9 @@ func (c *cursor) lookUpMore() (err error) {
 	if !sel.Newest {
 		c.lookUpInMemory(&sel)
 	}
-	c.settleFound(c.next, sel.To)
+	c.arrangeFound(c.next, sel.To)
 	c.next = sel.To
-	if c.rows.Len() == 0 {
+	if len(c.rows) == 0 {
 		return stopped(&sel)
 	}
 	return nil
@@ -143,7 +139,7 @@ func (c *cursor) collect(p part, sel *point.Selector) error {
 	if c.narrow.From >= c.narrow.To {
 		return nil
 	}
-	until, err := c.finder.Collect(&c.found.Rows, p.Run, &c.narrow)
+	until, err := c.finder.Collect(&c.found, p.Run, &c.narrow)
 	if until < c.narrow.To {
 		sel.To = until
 	}
@@ -151,33 +147,21 @@ func (c *cursor) collect(p part, sel *point.Selector) error {
 }
 
 func (c *cursor) lookUpInMemory(sel *point.Selector) {
-	for _, cells := range c.cells {
-		c.window.readLocked(func() {
-			number := cells.memtable.table.Find(c.series.Meter)
-			cells.copy([]uint32{number})
-			if len(cells.busy) > 0 {
-				sel.To = cells.memtable.busy[number].collect(&c.found.Rows, sel)
-			}
-		})
-		cells.decode(sel.Skip)
-		c.found.Append(&cells.Rows, 0, cells.Len())
+	for _, m := range c.memtables {
+		c.window.readLocked(func() { sel.To = m.collect(&c.found, m.table.Find(c.meter), sel) })
 	}
 }
 
-// settleFound sets the rows to those of found that are stamped in [from, to).
-func (c *cursor) settleFound(from, to int64) {
-	c.found.InOrder()
-	c.found.Ends = append(c.found.Ends[:0], int32(c.found.Len()))
-	c.found.Settle(from, to)
-	c.rows.Resize(0)
-	c.found.Reduce(c.sel.Skip)
-	c.rows.Pick(&c.found.Rows, c.found.Order, c.sel.Skip)
+// arrangeFound sets the rows to those of found that are stamped in [from, to).
+func (c *cursor) arrangeFound(from, to int64) {
+	c.found.Arrange(1, from, to)
+	c.rows, c.batch, c.place = c.found.Of(0), &c.found, 0
 }
 
 // source yields the meters of a range in order, from some of the runs or from a memtable.
 type source interface {
 	// next reads a batch, which is nil at the end. It also lists the meters in it that are busy, and have no rows there.
-	next() (batch *run.Batch, busy []int, err error)
+	next() (batch *word.Batch, busy []int, err error)
 	// id returns that of one of the batch's meters. It is valid until the next call.
 	id(meter int) ([]byte, error)
 }
@@ -187,7 +171,7 @@ type head struct {
 	source
 	age   int
 	meter []byte // nil at the end
-	batch *run.Batch
+	batch *word.Batch
 	busy  []int // from at on
 	at    int
 }
@@ -199,7 +183,7 @@ func (h *head) advance(sel *point.Selector) (err error) {
 		h.busy = h.busy[1:]
 	}
 	for h.at++; ; h.at = 0 {
-		for ; h.at < len(h.batch.Ends); h.at++ {
+		for ; h.at < h.batch.Meters(); h.at++ {
 			if len(h.batch.Of(h.at)) > 0 || h.isBusy() {
 				h.meter, err = h.id(h.at)
 				return err
@@ -212,7 +196,6 @@ func (h *head) advance(sel *point.Selector) (err error) {
 		if h.batch, h.busy, err = h.next(); h.batch == nil {
 			return err
 		}
-		h.batch.Reduce(sel.Skip)
 	}
 }
 
@@ -225,15 +208,15 @@ func (c *cursor) openSources() error {
 		}
 		sources = append(sources, runSource{scan})
 	}
-	for _, cells := range c.cells {
-		s := &memtableSource{cursor: c, cells: newCellReader(cells.memtable)}
-		c.window.readLocked(func() { s.view = cells.memtable.table.View() })
+	for _, m := range c.memtables {
+		s := &memtableSource{cursor: c, memtable: m}
+		c.window.readLocked(func() { s.view = m.table.View() })
 		s.walk = s.view.Merge(s.view.Range(c.sel.Keys)...)
 		sources = append(sources, s)
 	}
 	c.heads = []*head{}
 	for age, s := range sources {
-		c.heads = append(c.heads, &head{source: s, age: age, batch: new(run.Batch)})
+		c.heads = append(c.heads, &head{source: s, age: age, batch: new(word.Batch)})
 	}
 	return c.advance(len(c.heads))
 }
@@ -277,38 +260,35 @@ func (c *cursor) advance(count int) error {
 }
 
 // gather sets the rows to those of the range's next meter, or leaves a busy one to be looked up.
-func (c *cursor) gather() error {
-	c.series.Meter = append(c.series.Meter[:0], c.heads[0].meter...)
-	count, sorted := 0, true
-	for ; count < len(c.heads) && (count == 0 || bytes.Equal(c.heads[count].meter, c.series.Meter)); count++ {
-		h := c.heads[count]
-		if h.isBusy() {
-			c.next = c.sel.From
-			continue
-		}
-		places := h.batch.Of(h.at)
-		if c.sel.Newest {
-			places = places[len(places)-1:]
-		}
-		sorted = sorted && (c.rows.Len() == 0 || c.rows.Times[c.rows.Len()-1] < h.batch.Times[places[0]])
-		c.rows.Pick(&h.batch.Rows, places, c.sel.Skip)
+func (c *cursor) gather() {
+	first := c.heads[0]
+	c.meter, c.taken = first.meter, 1
+	for c.taken < len(c.heads) && bytes.Equal(c.heads[c.taken].meter, c.meter) {
+		c.taken++
 	}
-	switch {
-	case c.next < c.sel.To:
-		c.rows.Resize(0)
-	case !sorted:
+	switch heads := c.heads[:c.taken]; {
+	case slices.ContainsFunc(heads, (*head).isBusy):
+		c.next = c.sel.From
+	case len(heads) == 1:
+		c.rows, c.batch, c.place = first.batch.Of(first.at), first.batch, first.at
+	default:
 		c.found.Reset()
-		c.found.Append(&c.rows, 0, c.rows.Len())
-		c.settleFound(c.sel.From, c.sel.To)
+		for _, h := range heads {
+			rows := h.batch.Of(h.at)
+			if c.sel.Newest {
+				rows = rows[len(rows)-1:]
+			}
+			c.found.AddRows(h.batch, rows)
+		}
+		c.arrangeFound(c.sel.From, c.sel.To)
 	}
-	return c.advance(count)
 }
 
 type runSource struct{ *run.Scan }
 
 func (s runSource) id(meter int) ([]byte, error) { return s.ID(meter) }
 
-func (s runSource) next() (*run.Batch, []int, error) {
+func (s runSource) next() (*word.Batch, []int, error) {
 	switch more, err := s.Next(); {
 	case !more:
 		return nil, nil, err
@@ -319,25 +299,27 @@ func (s runSource) next() (*run.Batch, []int, error) {
 }
 
 type memtableSource struct {
-	cursor  *cursor
-	cells   *cellReader
-	view    *meters.View
-	walk    *meters.Walk
-	numbers []uint32
-	ids     [][]byte
+	cursor   *cursor
+	memtable *memtable
+	batch    word.Batch
+	busy     []int
+	view     *meters.View
+	walk     *meters.Walk
+	numbers  []uint32
+	ids      [][]byte
 }
 
 func (s *memtableSource) id(meter int) ([]byte, error) { return s.ids[meter], nil }
 
-func (s *memtableSource) next() (*run.Batch, []int, error) {
+func (s *memtableSource) next() (*word.Batch, []int, error) {
 	s.numbers = s.walk.Next(s.numbers[:0], readGroup)
 	if len(s.numbers) == 0 {
 		return nil, nil, nil
 	}
 	sel := &s.cursor.sel
-	s.cursor.window.readLocked(func() { s.cells.copy(s.numbers) })
-	s.cells.decode(sel.Skip)
-	s.cells.Settle(sel.From, sel.To)
+	s.batch.Reset()
+	s.cursor.window.readLocked(func() { s.busy = s.memtable.read(&s.batch, s.numbers, s.busy[:0]) })
+	s.batch.Arrange(len(s.numbers), sel.From, sel.To)
 	s.ids = s.view.IDs(s.ids, s.numbers)
-	return &s.cells.Batch, s.cells.busy, nil
+	return &s.batch, s.busy, nil
 }

@@ -1,11 +1,12 @@
 package window
 
 import (
+	"iter"
 	"slices"
 
-	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/word"
 )
 
 // searcher finds single points in runs and early blocks. It keeps a page of each run for as long as the runs stay the same.
@@ -13,7 +14,7 @@ type searcher struct {
 	runs   []*runFile
 	early  int64
 	finder run.Finder
-	rows   run.Rows
+	rows   word.Batch
 	blocks []blockSearch
 }
 
@@ -25,7 +26,7 @@ type blockSearch struct {
 }
 
 // begin prepares to find some points, which are in order of meter and time. End must follow.
-func (s *searcher) begin(c *contents, pts *batch.Points, wanted []suspect) {
+func (s *searcher) begin(c *contents, wanted iter.Seq2[[]byte, int64]) {
 	if !slices.Equal(s.runs, c.runs) {
 		s.runs = c.runs
 		s.finder.Reset(true)
@@ -33,9 +34,8 @@ func (s *searcher) begin(c *contents, pts *batch.Points, wanted []suspect) {
 	s.early = c.early
 	for _, b := range c.blocks {
 		sel := point.Selector{From: b.Info().From, To: b.Info().To}
-		for _, w := range wanted {
-			id, time, n := pts.Meter(w.at), pts.Times[w.at], len(sel.Meters)
-			if b.overlaps(time, time+1) && (n == 0 || sel.Meters[n-1] != string(id)) {
+		for id, time := range wanted {
+			if n := len(sel.Meters); b.overlaps(time, time+1) && (n == 0 || sel.Meters[n-1] != string(id)) {
 				sel.Meters = append(sel.Meters, string(id))
 			}
 		}
@@ -70,12 +70,12 @@ func (s *searcher) find(stored *row, id []byte, time, overlapBelow int64) error 
 		if !r.Overlaps(sel.From, sel.To) || r.lateBelow <= time && time < s.early {
 			continue
 		}
-		s.rows.Resize(0)
+		s.rows.Reset()
 		if _, err := s.finder.Collect(&s.rows, r.Run, &sel); err != nil {
 			return err
 		}
-		if s.rows.Len() > 0 {
-			stored.join(&s.rows, 0)
+		if len(s.rows.Pieces) > 0 {
+			stored.found, stored.partition = true, s.rows.Join(&stored.Sparse, word.Row{})
 			return nil
 		}
 	}
@@ -99,7 +99,7 @@ func (b *blockSearch) find(stored *row, id []byte, time int64) error {
 		if found {
 			stored.found, stored.partition = true, b.piece.Partition
 			for field, values := range b.piece.Values {
-				stored.fill(field, values[at])
+				stored.Set(field, values[at])
 			}
 		}
 		break

@@ -6,88 +6,124 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/word"
 )
 
-// leafRows is the most rows in a leaf of a series.
-const leafRows = 512
+const (
+	// A leaf of several rows is split before it would pass leafWords.
+	leafWords = run.MaxUnbroken
+	leafBytes = 48
+)
 
 // series holds a busy meter's points in order of time, so that a few of them are found without reading the rest.
 type series struct {
-	leaves []*run.Rows // at least one; none is empty
+	leaves []leaf // none is empty
 }
 
-func newSeries(fields int) *series { return &series{[]*run.Rows{newLeaf(fields)}} }
-
-func newLeaf(fields int) *run.Rows {
-	rows := run.NewRows(fields)
-	return &rows
+// leaf is some rows with one frame and partition.
+type leaf struct {
+	frame     int
+	partition uint32
+	rows      []uint64
 }
 
-func rowBytes(fields int) int { return 12 + 8*fields }
+func (l *leaf) begins(m *memtable) int64 { return m.frames[l.frame].Time(l.rows[0]) }
 
-// search returns the last leaf that begins at or before a time, or else the first, and the time's place in it.
-func (s *series) search(time int64) (leaf, at int, found bool) {
-	leaf = len(s.leaves) - 1
-	if times := s.leaves[leaf].Times; time > times[len(times)-1] {
-		return leaf, len(times), false
+// inFrame returns the leaf with its rows in a frame that suits them.
+func (l leaf) inFrame(m *memtable, frame int) leaf {
+	if l.frame == frame {
+		return l
 	}
-	leaf = sort.Search(leaf, func(i int) bool { return s.leaves[i+1].Times[0] > time })
-	at, found = slices.BinarySearch(s.leaves[leaf].Times, time)
-	return leaf, at, found
+	var packer word.Packer
+	var values point.Sparse
+	from, changed := m.frames[l.frame], leaf{frame: frame, partition: l.partition}
+	for row := range slices.Chunk(l.rows, from.Words) {
+		values.Fields = 0
+		from.Join(&values, row)
+		packer.One(m.frames[frame], from.Time(row[0]), &values)
+		changed.rows = append(changed.rows, packer.Rows...)
+	}
+	return changed
 }
 
-// put adds or replaces a point, and returns how many bytes that took.
-func (s *series) put(time int64, partition uint32, values []point.Value) int {
-	leaf, at, found := s.search(time)
-	rows := s.leaves[leaf]
-	if found {
-		for field, value := range values {
-			rows.Values[field][at] = value
-		}
-		return 0
+// search returns the last leaf that begins at or before a time, or else the first.
+func (s *series) search(m *memtable, time int64) int {
+	last := len(s.leaves) - 1
+	if s.leaves[last].begins(m) <= time {
+		return last
 	}
-	if rows.Len() == leafRows {
-		// A meter that keeps its order leaves full leaves behind.
-		kept, next := leafRows/2, newLeaf(len(values))
-		if at == leafRows && leaf == len(s.leaves)-1 {
-			kept = leafRows
-		}
-		next.Resize(leafRows)
-		next.Resize(0)
-		next.Append(rows, kept, leafRows)
-		rows.Resize(kept)
-		s.leaves = slices.Insert(s.leaves, leaf+1, next)
-		if at >= kept {
-			rows, at = next, at-kept
-		}
-	}
-	rows.Insert(at, time, partition, values)
-	return rowBytes(len(values))
+	return sort.Search(last, func(i int) bool { return s.leaves[i+1].begins(m) > time })
 }
 
-func (s *series) find(stored *row, time int64) {
-	if leaf, at, found := s.search(time); found {
-		stored.join(s.leaves[leaf], at)
+// put adds the one row of a leaf, which it does not keep. It returns how many bytes that took.
+func (s *series) put(m *memtable, added leaf) (bytes int) {
+	if len(s.leaves) == 0 {
+		return s.insert(0, added)
+	}
+	time := added.begins(m)
+	i := s.search(m, time)
+	l := &s.leaves[i]
+	f := m.frames[l.frame]
+	at := len(l.rows)
+	if time < f.Time(l.rows[at-f.Words]) {
+		at = f.Search(l.rows, time)
+	}
+	full := len(l.rows)+f.Words > leafWords
+	switch {
+	// A meter that keeps its order leaves full leaves behind.
+	case at == len(l.rows) && (l.partition != added.partition || full && i == len(s.leaves)-1):
+		return s.insert(i+1, added)
+	case at == 0 && l.partition != added.partition:
+		return s.insert(i, added)
+	case l.partition != added.partition:
+		return s.split(i, at) + s.insert(i+1, added)
+	case full && len(l.rows) > f.Words:
+		return s.split(i, len(l.rows)/f.Words/2*f.Words) + s.put(m, added)
+	case l.frame != added.frame:
+		plain, before := m.plainFrame(f.Fields|m.frames[added.frame].Fields), len(l.rows)
+		*l = l.inFrame(m, plain)
+		bytes = 8 * (len(l.rows) - before)
+		return bytes + s.put(m, added.inFrame(m, plain))
+	}
+	l.rows = slices.Insert(l.rows, at, added.rows...)
+	return 8 * len(added.rows)
+}
+
+func (s *series) insert(i int, added leaf) (bytes int) {
+	added.rows = slices.Clone(added.rows)
+	s.leaves = slices.Insert(s.leaves, i, added)
+	return leafBytes + 8*len(added.rows)
+}
+
+// split moves a leaf's rows from a place on to a new one.
+func (s *series) split(i, at int) (bytes int) {
+	rest := s.leaves[i]
+	s.leaves[i].rows, rest.rows = rest.rows[:at], rest.rows[at:]
+	return s.insert(i+1, rest) - 8*len(rest.rows)
+}
+
+// edit replaces the rows of the leaf that may have a time by what change returns for them.
+func (s *series) edit(m *memtable, time int64, change func(frame int, partition uint32, rows []uint64) []uint64) {
+	i := s.search(m, time)
+	l := &s.leaves[i]
+	switch rows := change(l.frame, l.partition, l.rows); {
+	case len(rows) == 0:
+		s.leaves = slices.Delete(s.leaves, i, i+1)
+	case len(rows) < len(l.rows):
+		l.rows = rows
 	}
 }
 
 // collect does what run.Finder.Collect does.
-func (s *series) collect(dst *run.Rows, sel *point.Selector) (until int64) {
+func (s *series) collect(m *memtable, dst *word.Batch, sel *point.Selector) (until int64) {
+	time := sel.From
 	if sel.Newest {
-		leaf, at, _ := s.search(sel.To - 1)
-		rows := s.leaves[leaf]
-		if at < rows.Len() && rows.Times[at] < sel.To {
-			at++
-		}
-		dst.Append(rows, max(at-1, 0), at)
+		time = sel.To - 1
+	}
+	i := s.search(m, time)
+	l := &s.leaves[i]
+	if dst.AddSelected(l.partition, m.frames[l.frame], l.rows, sel); sel.Newest || i+1 == len(s.leaves) {
 		return sel.To
 	}
-	leaf, from, _ := s.search(sel.From)
-	rows := s.leaves[leaf]
-	to, _ := slices.BinarySearch(rows.Times, sel.To)
-	dst.Append(rows, from, max(from, to))
-	if leaf+1 == len(s.leaves) {
-		return sel.To
-	}
-	return min(s.leaves[leaf+1].Times[0], sel.To)
+	return min(s.leaves[i+1].begins(m), sel.To)
 }

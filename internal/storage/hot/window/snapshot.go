@@ -1,6 +1,7 @@
 package window
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -39,20 +40,36 @@ func (s Snapshot) Release() { s.version.Release() }
 // Oldest returns a lower bound of the times held, or math.MaxInt64 if there are certainly none.
 func (s Snapshot) Oldest() int64 { return s.version.oldest() }
 
+// Fields returns a number of fields that is enough for all its points.
+func (s Snapshot) Fields() (fields int) {
+	for _, r := range s.version.runs {
+		fields = max(fields, r.Fields)
+	}
+	for _, b := range s.version.blocks {
+		fields = max(fields, b.Info().Fields)
+	}
+	for _, m := range s.version.memtables {
+		fields = max(fields, bits.Len64(m.fields.Load()))
+	}
+	return fields
+}
+
 // Scan returns the selected points. A meter's series is cut wherever its partition changes.
 func (s Snapshot) Scan(sel point.Selector) point.Cursor[point.Series] {
-	sel.From = max(sel.From, s.version.sealed)
+	if sel.From = max(sel.From, s.version.sealed); sel.Fields == 0 {
+		sel.Fields = s.Fields()
+	}
 	s.version.Retain()
-	return &heldCursor{s.withBlocks(newCursor(s, sel), sel), s.version}
+	return &heldCursor[point.Series]{s.withBlocks(newCursor(s, sel), sel), s.version}
 }
 
 // heldCursor holds the version that its cursor reads.
-type heldCursor struct {
-	point.Cursor[point.Series]
+type heldCursor[T any] struct {
+	point.Cursor[T]
 	version *version
 }
 
-func (c *heldCursor) Close() {
+func (c *heldCursor[T]) Close() {
 	if c.version != nil {
 		c.Cursor.Close()
 		c.version.Release()

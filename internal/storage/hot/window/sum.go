@@ -1,15 +1,15 @@
 package window
 
 import (
-	"math"
 	"math/bits"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/bulk"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/column"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/meters"
-	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/word"
 )
 
 // Sum adds one of so many shares of the selected points, which must be of a range of meters, less those of Blocks. It takes
@@ -29,11 +29,8 @@ func (s Snapshot) Sum(sel point.Selector, share, shares int, into *block.Sums) e
 	}
 	for _, p := range s.version.partsOf(sel.From, sel.To) {
 		a := &adder{sel: p.within(sel), into: into}
-		visit, timed := a.add, true
-		if step := a.stepOfAll(p.First, p.Last); step != nil {
-			visit, timed = func(rows *run.Rows) error { return a.addTo(step, rows) }, false
-		}
-		if err := p.Rows(&a.sel, share, shares, timed, visit); err != nil {
+		a.stepOfAll(p.First, p.Last)
+		if err := p.Rows(sel.Keys, share, shares, a.add); err != nil {
 			return err
 		}
 	}
@@ -58,7 +55,7 @@ func (s Snapshot) sumMemtable(a *adder, m *memtable, share, shares int) error {
 			chosen[number/64] |= 1 << (number % 64)
 		}
 	}
-	cells, numbers := newCellReader(m), make([]uint32, 0, readGroup)
+	rows, numbers := new(word.Batch), make([]uint32, 0, readGroup)
 	for first := share * readGroup; first < view.Len(); first += shares * readGroup {
 		numbers = numbers[:0]
 		for word := first / 64; word < min((first+readGroup)/64, len(chosen)); word++ {
@@ -69,92 +66,98 @@ func (s Snapshot) sumMemtable(a *adder, m *memtable, share, shares int) error {
 		if len(numbers) == 0 {
 			continue
 		}
-		if err := s.sumCells(a, cells, view, numbers); err != nil {
+		if err := s.sumCells(a, m, rows, view, numbers); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s Snapshot) sumCells(a *adder, cells *cellReader, view *meters.View, numbers []uint32) error {
-	m := cells.memtable
-	var amended bool
-	s.window.readLocked(func() {
-		cells.copy(numbers)
-		amended = m.amended
-	})
-	cells.decode(a.sel.Skip)
-	if amended || s.window.amendedBelow.Load() > s.amendedBelow {
-		cells.Settle(a.sel.From, a.sel.To)
-		times := slices.Clone(cells.Times)
-		for row := range cells.Times {
-			cells.Times[row] = leftOut
+func (s Snapshot) sumCells(a *adder, m *memtable, rows *word.Batch, view *meters.View, numbers []uint32) error {
+	var busy []int
+	rows.Reset()
+	s.window.readLocked(func() { busy = m.read(rows, numbers, nil) })
+	err := s.sumPieces(a, m, rows, view, numbers)
+	for _, place := range busy {
+		for sel := a.sel; sel.From < a.sel.To && err == nil; {
+			rows.Reset()
+			s.window.readLocked(func() { sel.From = m.collect(rows, numbers[place], &sel) })
+			err = s.sumPieces(a, m, rows, view, numbers[place:])
 		}
-		for meter, number := range numbers {
-			for _, row := range cells.Of(meter) {
-				cells.Times[row] = times[row]
-				if err := s.leaveOutIfOlder(m, view.ID(number), &cells.Times[row]); err != nil {
-					return err
-				}
-			}
-		}
-	}
-	if err := a.add(&cells.Rows); err != nil {
-		return err
-	}
-	for _, meter := range slices.Clone(cells.busy) {
-		for sel := a.sel; sel.From < a.sel.To; {
-			cells.Reset()
-			s.window.readLocked(func() { sel.From = m.busy[numbers[meter]].collect(&cells.Rows, &sel) })
-			for row := range cells.Times {
-				if err := s.leaveOutIfOlder(m, view.ID(numbers[meter]), &cells.Times[row]); err != nil {
-					return err
-				}
-			}
-			if err := a.add(&cells.Rows); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// leftOut is a time that no sum selects.
-const leftOut = math.MinInt64
-
-// leaveOutIfOlder leaves out a memtable's row if it has been written again since the snapshot was taken, for a point that a
-// file or the frozen memtable has.
-func (s Snapshot) leaveOutIfOlder(m *memtable, id []byte, time *int64) error {
-	if m != s.version.live() || *time >= s.window.amendedBelow.Load() {
-		return nil
-	}
-	older := Snapshot{window: s.window, version: &version{contents: s.version.contents}}
-	older.version.memtables = s.version.memtables[:len(s.version.memtables)-1]
-	sel := point.Selector{Meters: []string{string(id)}, From: *time, To: *time + 1}
-	c := older.withBlocks(newCursor(older, sel), sel)
-	defer c.Close()
-	found, err := c.Next()
-	if found != nil {
-		*time = leftOut
 	}
 	return err
 }
 
-// adder adds rows to Sums.
-type adder struct {
-	sel  point.Selector
-	into *block.Sums
+// sumPieces adds the pieces of some meters of a memtable. It leaves out a row that has been written again since the snapshot was taken,
+// for a point that a file or the frozen memtable has.
+func (s Snapshot) sumPieces(a *adder, m *memtable, rows *word.Batch, view *meters.View, numbers []uint32) (err error) {
+	amendedBelow := s.window.amendedBelow.Load()
+	for pieces := rows.Pieces; len(pieces) > 0 && err == nil; {
+		p, alike := &pieces[0], 1
+		if m != s.version.live() || amendedBelow == s.amendedBelow {
+			for alike < len(pieces) && pieces[alike].Frame == p.Frame {
+				alike++
+			}
+			last := &pieces[alike-1]
+			err, pieces = a.add(p.Frame, rows.Words[p.At:int(last.At)+len(rows.WordsOf(last))]), pieces[alike:]
+			continue
+		}
+		for row := range slices.Chunk(rows.WordsOf(p), p.Words) {
+			var older bool
+			if time := p.Time(row[0]); time < amendedBelow && time >= a.sel.From && err == nil {
+				older, err = s.hasOlder(view.ID(numbers[p.Meter]), time)
+			}
+			if !older && err == nil {
+				err = a.add(p.Frame, row)
+			}
+		}
+		pieces = pieces[1:]
+	}
+	return err
 }
 
-// stepOfAll returns the step that holds all the times from first to last, if there is one and they are all selected.
-func (a *adder) stepOfAll(first, last int64) *block.Step {
-	if first < a.sel.From || last >= a.sel.To {
-		return nil
+// hasOlder reports whether the snapshot has a point elsewhere than in its live memtable.
+func (s Snapshot) hasOlder(id []byte, time int64) (bool, error) {
+	older := Snapshot{window: s.window, version: &version{contents: s.version.contents}}
+	older.version.memtables = s.version.memtables[:len(s.version.memtables)-1]
+	sel := point.Selector{Meters: []string{string(id)}, From: time, To: time + 1}
+	c := older.withBlocks(newCursor(older, sel), sel)
+	defer c.Close()
+	found, err := c.Next()
+	return found != nil, err
+}
+
+// adder adds rows to Sums.
+type adder struct {
+	sel    point.Selector
+	into   *block.Sums
+	step   *block.Step // that of all the rows, if that is known
+	times  []int64
+	values []point.Value
+}
+
+// stepOfAll is told that all the rows are stamped from first to last. If those times are selected and in one step, none has to be read.
+func (a *adder) stepOfAll(first, last int64) {
+	if first >= a.sel.From && last < a.sel.To {
+		if step := a.into.At(first); last < step.End {
+			a.step = step
+		}
 	}
-	if step := a.into.At(first); last < step.End {
-		return step
+}
+
+// add adds the selected ones of some rows, at least one.
+func (a *adder) add(f word.Frame, rows []uint64) error {
+	a.times = column.Resized(a.times, len(rows)/f.Words)
+	addPart := func(step *block.Step, from, to int, sieve bulk.Sieve) {
+		a.addPart(step, f.Layout, rows[from*f.Words:to*f.Words], a.times[from:to], sieve)
 	}
-	return nil
+	if a.step != nil {
+		addPart(a.step, 0, len(a.times), bulk.Sieve{Length: 1}) // the times stay 0
+	} else {
+		f.Times(a.times, rows)
+		a.into.Divide(a.times, a.sel.From, a.sel.To, addPart)
+	}
+	return a.into.Spent(len(a.times))
 }
 
 // mantissaBits lie below the scale of a decimal point.Value.
@@ -170,39 +173,33 @@ func leading(values []point.Value) (point.Value, int) {
 	return point.FromReduced(0, 0), 0
 }
 
-// addTo adds all the rows, whose times need not be set, to one step.
-func (a *adder) addTo(step *block.Step, rows *run.Rows) error {
-	clear(rows.Times)
-	a.addPart(step, rows, 0, rows.Len(), bulk.Sieve{Length: 1})
-	return a.into.Spent(rows.Len())
-}
-
-// add adds the selected rows.
-func (a *adder) add(rows *run.Rows) error {
-	a.into.Divide(rows.Times, a.sel.From, a.sel.To, func(step *block.Step, from, to int, sieve bulk.Sieve) {
-		a.addPart(step, rows, from, to, sieve)
-	})
-	return a.into.Spent(rows.Len())
-}
-
-// addPart adds to one step those of the rows [from, to) whose times the sieve passes.
-func (a *adder) addPart(step *block.Step, rows *run.Rows, from, to int, sieve bulk.Sieve) {
-	times, passed := rows.Times[from:to], 0
-	for field, values := range rows.Values {
-		if a.sel.Skip.Has(field) {
+// addPart adds to one step those of some rows whose times the sieve passes.
+func (a *adder) addPart(step *block.Step, l *word.Layout, rows []uint64, times []int64, sieve bulk.Sieve) {
+	a.values = column.Resized(a.values, len(times))
+	values, passed := a.values, -1
+	for i := 0; i < len(l.Lanes) && len(times) > 0; i++ {
+		field := int(l.Lanes[i].Field)
+		if a.sel.Skip.Has(field) || field >= len(step.Fields) {
 			continue
 		}
-		values = values[from:to]
+		l.LooseValues(values, rows, &l.Lanes[i])
 		lead, scale := leading(values)
 		sieve.Bits, sieve.Like = mantissaBits, uint64(lead)
 		var sum bulk.Sum
 		passed, sum = bulk.SumWhere(times, values, &sieve)
 		step.Fields[field].AddScaled(sum.Count, sum.Least, sum.Greatest, sum.Total, scale)
+		others := values[:0] // they are missing, or from a lane of whole values, and so not loose
 		for row := 0; sum.Count < int64(passed) && row < len(values); row++ {
 			if (values[row]^lead)>>mantissaBits != 0 && uint64(times[row]-sieve.Low) < sieve.Length {
-				step.Fields[field].Add([]point.Value{run.Reduce(values[row])})
+				others = append(others, values[row])
 			}
 		}
+		if len(others) > 0 {
+			step.Fields[field].Add(others)
+		}
+	}
+	if passed < 0 {
+		passed, _ = bulk.SumWhere(times, times, &sieve)
 	}
 	step.Count += int64(passed)
 }

@@ -11,6 +11,8 @@ import (
 type table struct {
 	held.Count
 	*meters.Table
+	identity uint64 // of its numbers, for sheets; never 0
+	foreign  translation
 	// cohorts names the files of each of the table's first lists. Only a flush uses it.
 	cohorts []Cohort
 	// rewritten is how many ids have gone into the files of newcomers since those of the main cohort were written.
@@ -18,7 +20,16 @@ type table struct {
 	counted   int64 // its bytes, as Shared counts them
 }
 
-func newTable(t *meters.Table) *table { return &table{Table: t, Count: held.Count{Free: t.Free}} }
+func newTable(cfg *Config, of *meters.Table) *table {
+	t := &table{Table: of, identity: max(cfg.Runtime.Rand(), 1)}
+	t.Count.Free = func() {
+		of.Free()
+		t.foreign.own.Free()
+	}
+	return t
+}
+
+func (t *table) bytes() int64 { return t.Bytes() + t.foreign.own.Bytes() }
 
 // count brings Shared up to date with the table's size. A table that has been replaced counts for nothing.
 func (t *table) count(shared *Shared, bytes int64) {

@@ -11,13 +11,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/meters"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/region"
-	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
 )
 
 // Shared is what all the windows of a process share. The zero Shared is ready for use.
@@ -78,7 +78,6 @@ type Config struct {
 	Scheduler  *sched.Scheduler
 	FS         disk.FS
 	Dir        string // must exist
-	Fields     int
 	LateWindow time.Duration
 	Limits     Limits
 	Shared     *Shared
@@ -133,7 +132,7 @@ func Open(cfg Config, state State, sealed int64) (*Window, error) {
 		return nil, err
 	}
 	w := &Window{cfg: cfg, flushes: state.Flushes}
-	live := newMemtable(&cfg, newTable(meters.New(cfg.LateWindow)))
+	live := newMemtable(&w.cfg, newTable(&w.cfg, meters.New(cfg.LateWindow)))
 	w.current = contents{runs: runs, memtables: []*memtable{live}, saved: saved, sealed: sealed, flushedCut: state.Cut}.hold()
 	w.floor.Store(state.Floor)
 	w.cut.Store(state.Cut)
@@ -143,7 +142,7 @@ func Open(cfg Config, state State, sealed int64) (*Window, error) {
 		w.amendedBelow.Store(max(state.AmendedBelow, below(runs))) // such a state does not say
 	}
 	w.owned.Add(state.Files()...)
-	w.applier.Window, w.applier.searcher.rows, w.applier.sample.Rows = w, run.NewRows(cfg.Fields), run.NewRows(cfg.Fields)
+	w.applier.Window = w
 	return w, nil
 }
 
@@ -185,7 +184,7 @@ func (w *Window) TableBytes() int64 { return w.tableBytes.Load() }
 
 // count takes note of the size of the live table.
 func (w *Window) count(t *table) {
-	t.count(w.cfg.Shared, t.Bytes())
+	t.count(w.cfg.Shared, t.bytes())
 	w.tableBytes.Store(t.counted)
 }
 
@@ -201,9 +200,9 @@ func (w *Window) Stats() Stats {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	t := w.current.live().table
-	s := Stats{Meters: int64(t.Len()), MemoryBytes: t.Bytes(), BytesWritten: w.written.Load()}
+	s := Stats{Meters: int64(t.Len()), MemoryBytes: t.bytes(), BytesWritten: w.written.Load()}
 	for _, m := range w.current.memtables {
-		s.MemoryBytes += int64(4*len(m.pages) + m.size)
+		s.MemoryBytes += int64(int(unsafe.Sizeof(page{}))*len(m.pages) + m.size)
 	}
 	for _, f := range w.current.files() {
 		s.DiskBytes += f.Size

@@ -11,48 +11,42 @@ import (
 // A collector tends to keep its order, and meters are numbered in that order. So most points are resolved by
 // following a trail of rising numbers, which reads memory in sequence. The index finds where trails begin.
 const (
-	// anchorEvery is how many points there are for each that is looked up in the hope of a trail.
-	anchorEvery = 8
+	// One point in firstAnchorEvery is looked up in the hope of a trail, and then one in anchorEvery of those that are left.
+	firstAnchorEvery, anchorEvery = 64, 8
 	// maxSkipped is how many meters that did not report a trail may pass over.
 	maxSkipped = 16
 	// maxStrays is how many points in a row, such as late ones, may lie off a trail.
 	maxStrays = 3
-
-	unresolved = None - 1
 )
+
+// Unresolved stands for the number of a meter that is yet to be looked up.
+const Unresolved = None - 1
 
 // resolver finds the numbers of at most a Group of points.
 type resolver struct {
 	*Table
 	pts     *batch.Points
-	first   int
 	numbers []uint32
 	hashes  [Group]uint32 // of the places that were looked up last
 	touched uint64        // takes the results of loads that are made only to fill the cache
 }
 
-// Resolve sets numbers, at most a Group, to the meters of the points from first on, and adds the meters that
-// are new. A point stamped below floor gets None.
-func (t *Table) Resolve(pts *batch.Points, first int, floor int64, numbers []uint32) error {
-	for i, stamp := range pts.Times[first:][:len(numbers)] {
-		numbers[i] = unresolved
-		if stamp < floor {
-			numbers[i] = None
-		}
-	}
-	r := resolver{Table: t, pts: pts, first: first, numbers: numbers}
+// Resolve sets those of at most a Group of numbers that are Unresolved to the meters of the points at their places, and adds the
+// meters that are new.
+func (t *Table) Resolve(pts *batch.Points, numbers []uint32) error {
+	r := resolver{Table: t, pts: pts, numbers: numbers}
 	var buffer [Group]uint8
 	var places []uint8
 	if t.growing {
-		places = r.open(buffer[:0], 0, 1)
+		places = r.open(buffer[:0], 1)
 		r.hashAll(places)
 	} else {
-		places = r.find(buffer[:0], t.expected)
+		places = r.find(buffer[:0])
 	}
 	before := t.Len()
 	for i, place := range places {
-		if numbers[place] == unresolved {
-			number, err := t.intern(pts.Meter(first+int(place)), r.hashes[i])
+		if numbers[place] == Unresolved {
+			number, err := t.intern(pts.Meter(int(place)), r.hashes[i])
 			if err != nil {
 				return err
 			}
@@ -60,68 +54,69 @@ func (t *Table) Resolve(pts *batch.Points, first int, floor int64, numbers []uin
 		}
 	}
 	t.growing = 4*(t.Len()-before) > 3*len(numbers)
-	if len(numbers) > 0 {
-		t.expected = numbers[len(numbers)-1] + 1
-	}
 	t.listIfDue()
 	return nil
 }
 
-// Strangers appends the places of the points in [from, to), at most a Group, whose meters the table lacks. It changes nothing.
-func (t *Table) Strangers(places []int, pts *batch.Points, from, to int) []int {
-	var numbers [Group]uint32
+// Growing reports whether most meters of the last Resolve were new.
+func (t *Table) Growing() bool { return t.growing }
+
+// Number sets at most a Group of numbers to the meters of the points, or to None for those that the table lacks. It changes nothing.
+func (t *Table) Number(pts *batch.Points, numbers []uint32) {
 	for i := range numbers {
-		numbers[i] = unresolved
+		numbers[i] = Unresolved
 	}
-	r := resolver{Table: t, pts: pts, first: from, numbers: numbers[:to-from]}
-	for _, place := range r.find(make([]uint8, 0, Group), None) {
-		if numbers[place] == unresolved && t.Find(pts.Meter(from+int(place))) == None {
-			places = append(places, from+int(place))
+	r := resolver{Table: t, pts: pts, numbers: numbers}
+	var buffer [Group]uint8
+	for i, place := range r.find(buffer[:0]) {
+		if numbers[place] == Unresolved {
+			numbers[place], _ = t.search(pts.Meter(int(place)), r.hashes[i], t.index.home(r.hashes[i]))
 		}
 	}
-	return places
 }
 
 // find resolves all the points but those whose meters are new or share their hash. Those are among the places that it returns.
-func (r *resolver) find(places []uint8, expected uint32) []uint8 {
-	places = r.open(places, r.follow(0, expected), anchorEvery)
-	r.lookUp(places)
-	for _, place := range places {
-		if number := r.numbers[place]; number != unresolved {
-			r.followBack(int(place)-1, number-1)
-			r.follow(int(place)+1, number+1)
+func (r *resolver) find(places []uint8) []uint8 {
+	for _, stride := range [...]int{firstAnchorEvery, anchorEvery} {
+		places = r.open(places[:0], stride)
+		r.lookUp(places)
+		for _, place := range places {
+			if number := r.numbers[place]; number != Unresolved {
+				r.followBack(int(place)-1, number-1)
+				r.follow(int(place)+1, number+1)
+			}
 		}
 	}
-	places = r.open(places[:0], 0, 1)
+	places = r.open(places[:0], 1)
 	r.lookUp(places)
 	return places
 }
 
 // open appends the places of the unresolved points among those at a stride.
-func (r *resolver) open(places []uint8, from, stride int) []uint8 {
-	for i := from; i < len(r.numbers); i += stride {
-		if r.numbers[i] == unresolved {
+func (r *resolver) open(places []uint8, stride int) []uint8 {
+	for i := 0; i < len(r.numbers); i += stride {
+		if r.numbers[i] == Unresolved {
 			places = append(places, uint8(i))
 		}
 	}
 	return places
 }
 
-// follow resolves the points from a place on for as long as they keep to a trail, and returns where it stopped.
-func (r *resolver) follow(place int, expected uint32) int {
+// follow resolves the points from a place on for as long as they keep to a trail.
+func (r *resolver) follow(place int, expected uint32) {
 	for strays := maxStrays; ; place++ {
 		if count := r.inSequence(place, expected); count > 0 {
 			place, expected, strays = place+count, expected+uint32(count), 0
 		}
-		if place >= len(r.numbers) || r.numbers[place] != unresolved {
-			return place
+		if place >= len(r.numbers) || r.numbers[place] != Unresolved {
+			return
 		}
-		number := r.near(expected, r.pts.Meter(r.first+place))
+		number := r.near(expected, r.pts.Meter(place))
 		switch {
 		case number != None:
 			r.numbers[place], expected, strays = number, number+1, 0
 		case strays == maxStrays:
-			return place
+			return
 		default:
 			strays++
 		}
@@ -134,8 +129,7 @@ func (r *resolver) inSequence(place int, number uint32) int {
 		return 0
 	}
 	// The ids lie end to end, and after the last of a chunk or of the table comes a length of 0.
-	first := r.first + place
-	return matchIDs(r.numbers[place:], number, r.text.From(*r.offsets.At(number)), r.pts.IDs, r.pts.IDEnds[first:], len(r.pts.Meter(first)))
+	return matchIDs(r.numbers[place:], number, r.text.From(*r.offsets.At(number)), r.pts.IDs, r.pts.IDEnds[place:], len(r.pts.Meter(place)))
 }
 
 // matchIDs numbers the unresolved points as long as their ids are the next of a table's text, and returns how many it has.
@@ -145,7 +139,7 @@ func matchIDs(numbers []uint32, number uint32, text, ids []byte, ends []uint32, 
 	at, start := 0, int(ends[0])-length
 	for i, end := range ends {
 		length := int(end) - start
-		if numbers[i] != unresolved || at+length >= len(text) || int(text[at]) != length || int(end) > len(ids) {
+		if numbers[i] != Unresolved || at+length >= len(text) || int(text[at]) != length || int(end) > len(ids) {
 			return i
 		}
 		// Three words cover most ids, and need no call.
@@ -170,7 +164,7 @@ func differing(a, b unsafe.Pointer, offset int) uint64 {
 func matchOther(numbers []uint32, number uint32, text, ids []byte, ends []uint32, start int) int {
 	for i, end := range ends {
 		length := int(end) - start
-		if numbers[i] != unresolved || len(text) <= length || int(text[0]) != length || string(text[1:1+length]) != string(ids[start:end]) {
+		if numbers[i] != Unresolved || len(text) <= length || int(text[0]) != length || string(text[1:1+length]) != string(ids[start:end]) {
 			return i
 		}
 		numbers[i], text, start = number+uint32(i), text[1+length:], int(end)
@@ -179,7 +173,7 @@ func matchOther(numbers []uint32, number uint32, text, ids []byte, ends []uint32
 }
 
 func (r *resolver) followBack(place int, expected uint32) {
-	for ; place >= 0 && r.numbers[place] == unresolved && r.is(expected, r.pts.Meter(r.first+place)); place, expected = place-1, expected-1 {
+	for ; place >= 0 && r.numbers[place] == Unresolved && r.is(expected, r.pts.Meter(place)); place, expected = place-1, expected-1 {
 		r.numbers[place] = expected
 	}
 }
@@ -208,7 +202,7 @@ func (t *Table) near(expected uint32, id []byte) uint32 {
 // hashAll sets the hashes of the points at some places, and brings their slots into the processor's cache.
 func (r *resolver) hashAll(places []uint8) {
 	for i, place := range places {
-		r.hashes[i] = r.hash(r.pts.Meter(r.first + int(place)))
+		r.hashes[i] = r.hash(r.pts.Meter(int(place)))
 	}
 	r.index.cache(r.hashes[:len(places)])
 }
@@ -228,7 +222,7 @@ func (r *resolver) lookUp(places []uint8) {
 			offsets[i] = *r.offsets.At(number)
 		}
 	}
-	touched, reach := byte(0), len(r.pts.IDs)/max(r.pts.Len(), 1)
+	touched, reach := byte(0), len(r.pts.IDs)/len(r.numbers)
 	for i, number := range found[:len(places)] {
 		if number != None {
 			text := r.text.From(offsets[i])
@@ -237,7 +231,7 @@ func (r *resolver) lookUp(places []uint8) {
 	}
 	r.touched += uint64(touched)
 	for i, place := range places {
-		if found[i] != None && string(r.idAt(offsets[i])) == string(r.pts.Meter(r.first+int(place))) {
+		if found[i] != None && string(r.idAt(offsets[i])) == string(r.pts.Meter(int(place))) {
 			r.numbers[place] = found[i]
 		}
 	}

@@ -45,14 +45,13 @@ func (n *names) is(number uint32, id []byte) bool {
 type Table struct {
 	names
 	history
-	seed     maphash.Seed
-	index    index
-	tags     region.Array[byte] // a byte of each meter's hash, by number
-	lists    []*List            // see View.Lists
-	listed   int                // the meters numbered below this are in lists
-	growing  bool               // most meters of the last Group were new, so the next is not searched twice
-	expected uint32             // the number after the one that was resolved last
-	touched  uint64             // takes the results of loads that are made only to fill the cache
+	seed    maphash.Seed
+	index   index
+	tags    region.Array[byte] // a byte of each meter's hash, by number
+	lists   []*List            // see View.Lists
+	listed  int                // the meters numbered below this are in lists
+	growing bool               // most meters of the last Group were new, so the next is not searched twice
+	touched uint64             // takes the results of loads that are made only to fill the cache
 }
 
 // New returns an empty table.

@@ -13,13 +13,13 @@ import (
 )
 
 func resolve(t testing.TB, table *Table, ids []string) []uint32 {
-	var pts batch.Points
-	for _, id := range ids {
-		pts.Add(0, []byte(id), 0, nil)
-	}
-	numbers := make([]uint32, len(ids))
+	numbers := slices.Repeat([]uint32{Unresolved}, len(ids))
 	for first := 0; first < len(ids); first += Group {
-		if err := table.Resolve(&pts, first, 0, numbers[first:min(first+Group, len(ids))]); err != nil {
+		var pts batch.Points
+		for _, id := range ids[first:min(first+Group, len(ids))] {
+			pts.Add(0, []byte(id), 0, nil)
+		}
+		if err := table.Resolve(&pts, numbers[first:][:pts.Len()]); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -210,21 +210,21 @@ func FuzzSavedPagesNeverPanic(f *testing.F) {
 }
 
 func BenchmarkNewMeters(b *testing.B) {
-	var pts batch.Points
-	for i := range uint64(1 << 22) {
-		pts.Add(0, fmt.Appendf(nil, "%019x", i*0x9e3779b97f4a7c15), 0, nil)
+	const count = 1 << 22
+	groups := make([]batch.Points, count/Group)
+	for i := range uint64(count) {
+		groups[i/Group].Add(0, fmt.Appendf(nil, "%019x", i*0x9e3779b97f4a7c15), 0, nil)
 	}
-	numbers := make([]uint32, Group)
 	for b.Loop() {
 		table := New(time.Minute)
-		for first := 0; first < pts.Len(); first += Group {
-			if err := table.Resolve(&pts, first, 0, numbers); err != nil {
+		for i := range groups {
+			if err := table.Resolve(&groups[i], slices.Repeat([]uint32{Unresolved}, Group)); err != nil {
 				b.Fatal(err)
 			}
 		}
 		table.Free()
 	}
-	b.ReportMetric(float64(b.Elapsed())/float64(b.N*pts.Len()), "ns/meter")
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*count), "ns/meter")
 }
 
 func TestEachPartitionAndEraOfAMeterIsNovelButFewPoints(t *testing.T) {

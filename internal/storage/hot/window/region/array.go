@@ -18,8 +18,6 @@ var ErrFull = errors.New("a table in memory has reached its limit")
 // Array is a list of items without pointers that only grows. A copy stays readable until Free, but may miss later
 // writes. The zero Array is empty.
 type Array[T any] struct {
-	// Pool lends the chunks, if it is set. They are otherwise fresh from the kernel.
-	Pool   *Pool
 	chunks [][]T
 	mapped bool // until then there is one chunk, which grows on the heap
 	len    int
@@ -52,9 +50,6 @@ func (a *Array[T]) Take(n int) (uint32, error) {
 		}
 	}
 	a.len = start + n
-	if a.Pool != nil {
-		clear(a.From(uint32(start))[:n])
-	}
 	return uint32(start), nil
 }
 
@@ -69,7 +64,7 @@ func (a *Array[T]) grow(items int) error {
 	if onHeap {
 		chunk = make([]T, min(2*items, per/(ChunkBytes/heapBytes)))
 	} else {
-		bytes, err := a.Pool.get()
+		bytes, err := mapChunk()
 		if err != nil {
 			return err
 		}
@@ -98,6 +93,6 @@ func (a *Array[T]) Free() {
 	for i := 0; a.mapped && i < len(a.chunks); i++ {
 		chunks = append(chunks, unsafe.Slice((*byte)(unsafe.Pointer(&a.chunks[i][0])), ChunkBytes))
 	}
-	a.Pool.put(chunks)
+	unmap(chunks)
 	*a = Array[T]{}
 }

@@ -24,11 +24,8 @@ type Pool struct {
 	unused int // the fewest spare chunks since the last trim
 }
 
-// get returns a chunk with arbitrary contents. A nil Pool returns a fresh one, which holds zeros.
+// get returns a chunk with arbitrary contents.
 func (p *Pool) get() ([]byte, error) {
-	if p == nil {
-		return mapChunk()
-	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(p.spare) == 0 {
@@ -44,12 +41,8 @@ func (p *Pool) get() ([]byte, error) {
 	return chunk, nil
 }
 
-// put takes chunks back. A nil Pool frees them.
+// put takes chunks back.
 func (p *Pool) put(chunks [][]byte) {
-	if p == nil {
-		unmap(chunks)
-		return
-	}
 	p.mu.Lock()
 	p.spare = append(p.spare, chunks...)
 	p.lent, p.puts = p.lent-len(chunks), p.puts+min(len(chunks), 1)

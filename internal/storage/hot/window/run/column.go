@@ -2,183 +2,158 @@ package run
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
-	"slices"
-	"sort"
 
 	"github.com/veltra-grid/wattshed/internal/data/bulk"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/word"
 )
 
-const (
-	// Numbers that are wider than maxWidth take 64 bits.
-	maxWidth = bulk.MaxWidth
-	// placeBits holds a place in a column.
-	placeBits = 9
-	// widthSamples is about how many numbers of a column decide its width.
-	widthSamples = 128
-)
+// A column of words is squeezed: each lane keeps only the bits that its range within the column needs, and the lanes move together.
+// The lowest lane is also divided by its grain, which suits times. That is exact for any words, whatever they stand for.
 
-func loadable(width int) int {
-	if width > maxWidth {
-		return 64
-	}
-	return width
+// quadLanes is how many lanes one pass moves, which is all that a usual word has.
+const quadLanes = 4
+
+// squeezing is how the words of one column are squeezed.
+type squeezing struct {
+	base  uint64 // the least of every lane
+	grain uint64
+	lanes int
+	// Each lane has its mask in a squeezed word, and moves down so many bits to get there.
+	masks [64]uint64
+	moves [64]uint8
+	width int
 }
 
-// columnEncoder writes one column of page after page.
-type columnEncoder struct {
-	width int // that suited a recent page
-	pages int
+// addLane adds the lane that begins at a bit, and keeps so many. Only the lowest is listed if it keeps none.
+func (s *squeezing) addLane(start uint8, width int) {
+	if start == 0 {
+		s.lanes, s.width = 0, 0
+		clear(s.masks[:quadLanes])
+	} else if width == 0 {
+		return
+	}
+	s.masks[s.lanes], s.moves[s.lanes] = (1<<width-1)<<s.width, start-uint8(s.width)
+	s.lanes, s.width = s.lanes+1, s.width+width
 }
 
-// A column's width is chosen again after widthPages.
-const widthPages = 8
-
-// patches is the scratch space for writing columns.
-type patches struct{ places, highs [pageRows]uint64 }
-
-// append writes the least of the numbers, and then the low bits of each one's excess over it. The few excesses
-// that need more bits are patched from a list.
-func (e *columnEncoder) append(page []byte, numbers []uint64, list *patches) []byte {
-	var least, most int64
-	if len(numbers) > 0 {
-		least, most = bulk.Extremes(numbers)
+// appendSqueezed appends some words, at least one, whose lanes begin at the cuts. It uses as much scratch space as there are words.
+func (s *squeezing) appendSqueezed(page []byte, words, scratch []uint64, cuts []uint8) []byte {
+	s.base = 0
+	for i, start := range cuts[:len(cuts)-1] {
+		least, greatest := maskedExtremes(words, (1<<(cuts[i+1]-start)-1)<<start)
+		span := (greatest - least) >> start
+		if start == 0 {
+			s.grain = grainOf(words, 1<<cuts[1]-1, least, span)
+			span /= s.grain
+		}
+		s.base += least
+		s.addLane(start, bits.Len64(span))
+		page = append(page, byte(bits.Len64(span)))
 	}
-	return e.appendAbove(page, numbers, least, loadable(bits.Len64(uint64(most-least))), list)
-}
-
-// appendAbove is append for numbers whose excesses over least are known to have at most full bits.
-func (e *columnEncoder) appendAbove(page []byte, numbers []uint64, least int64, full int, list *patches) []byte {
-	if full == 0 {
-		return append(binary.AppendVarint(page, least), 0, 0)
-	}
-	count, width := 0, min(e.width, full)
-	if e.pages%widthPages != 0 && width < full {
-		count = list.find(numbers, uint64(least), width)
-	}
-	if e.pages%widthPages == 0 || count > len(numbers)/4 {
-		e.width = chooseWidth(numbers, uint64(least), full)
-		if count, width = 0, e.width; width < full {
-			count = list.find(numbers, uint64(least), width)
+	page = binary.AppendUvarint(binary.LittleEndian.AppendUint64(page, s.base), s.grain)
+	s.squeeze(scratch, words, 1<<cuts[1]-1)
+	for lane := quadLanes; lane < s.lanes; lane++ {
+		base, move, mask := s.base, s.moves[lane]%64, s.masks[lane]
+		for i, w := range words {
+			scratch[i] |= (w - base) >> move & mask
 		}
 	}
-	e.pages++
-	page = appendPacked(append(binary.AppendVarint(page, least), byte(width)), numbers, uint64(least), width)
-	if page = binary.AppendUvarint(page, uint64(count)); count > 0 {
-		page = appendPacked(append(page, byte(loadable(full-width))), list.highs[:count], 0, loadable(full-width))
-		page = appendPacked(page, list.places[:count], 0, placeBits)
-	}
-	return page
+	return bulk.AppendAbove(page, scratch[:len(words)], 0, s.width)
 }
 
-// find lists the numbers whose excess needs more than a width, and returns how many there are.
-func (p *patches) find(numbers []uint64, least uint64, width int) int {
-	count := bulk.Above(p.places[:], numbers, least, 1<<width-1)
-	for i, place := range p.places[:count] {
-		p.highs[i] = (numbers[place] - least) >> (width & 63)
+//go:noinline
+func maskedExtremes(words []uint64, mask uint64) (least, greatest uint64) {
+	least = math.MaxUint64
+	for ; len(words) >= 2; words = words[2:] {
+		a, b := words[0]&mask, words[1]&mask
+		least, greatest = min(least, min(a, b)), max(greatest, max(a, b))
 	}
-	return count
+	for _, w := range words {
+		least, greatest = min(least, w&mask), max(greatest, w&mask)
+	}
+	return least, greatest
 }
 
-// chooseWidth returns the width at which a sample of the excesses, with their patches, is shortest.
-func chooseWidth(numbers []uint64, least uint64, full int) int {
-	var needing [65]uint16
-	sampled := 0
-	for i, stride := 0, len(numbers)/widthSamples|1; i < len(numbers); i += stride {
-		needing[bits.Len64(numbers[i]-least)]++
-		sampled++
-	}
-	best, shortest, patched := full, sampled*full, 0
-	for width := full - 1; width >= 0; width-- {
-		patched += int(needing[width+1])
-		if length := sampled*width + patched*(placeBits+full-width); length < shortest && width <= maxWidth {
-			best, shortest = width, length
+// grainOf returns the greatest number that divides each masked word's excess over the least, the greatest of which is span.
+func grainOf(words []uint64, mask, least, span uint64) uint64 {
+	grain := max(span, 1)
+	for grain > 1 {
+		divisor, limit := word.DivisorOf(grain), span/grain
+		for len(words) > 0 && divisor.Divide(words[0]&mask-least) <= limit {
+			words = words[1:]
 		}
-	}
-	return best
-}
-
-// appendPacked appends the low bits of each number's excess over least.
-func appendPacked(page []byte, numbers []uint64, least uint64, width int) []byte {
-	if width == 0 {
-		return page
-	}
-	start, length := len(page), (len(numbers)*width+7)/8
-	page = slices.Grow(page, length+slack)
-	bulk.Pack(page[start:start+length+slack], numbers, uint(width), least)
-	return page[:start+length]
-}
-
-// packed reads what appendPacked wrote.
-type packed struct {
-	bytes []byte // with slack
-	width uint
-}
-
-func (p *packed) parse(d *varint.Reader, count, width int) {
-	if p.bytes, p.width = d.Take((count*width+7)/8), uint(width); !d.Bad {
-		p.bytes = p.bytes[:len(p.bytes)+slack]
-	}
-}
-
-func (p *packed) at(place int) uint64 {
-	bit := uint(place) * p.width
-	return binary.LittleEndian.Uint64(p.bytes[bit/8:]) >> (bit & 7) & (1<<p.width - 1)
-}
-
-// column reads what a columnEncoder wrote.
-type column struct {
-	least               uint64
-	lows, highs, places packed
-	patches             int
-}
-
-func (c *column) parse(d *varint.Reader, count int) {
-	c.least = uint64(d.Int())
-	c.lows.parse(d, count, d.Below(65))
-	if c.patches = d.Below(count + 1); c.patches > 0 {
-		c.highs.parse(d, c.patches, d.Below(65))
-		c.places.parse(d, c.patches, placeBits)
-	}
-}
-
-// A column is summed in place if it has at most this width, and about this many patches.
-const maxSummedWidth, maxSummedPatches = 4, 16
-
-// lowestBits has, for each such width, the lowest bit of every number that fits in one load.
-var lowestBits = [maxSummedWidth + 1]uint64{1: 1<<56 - 1, 2: (1<<56 - 1) / 3, 3: (1<<54 - 1) / 7, 4: (1<<56 - 1) / 15}
-
-// sum returns the total of the first numbers.
-func (c *column) sum(count int) uint64 {
-	total, width := c.least*uint64(count), c.lows.width
-	lowest, stride := lowestBits[width], uint(bits.Len64(lowestBits[width]))+width-1
-	for bit, end := uint(0), uint(count)*width; bit < end; bit += stride {
-		word := binary.LittleEndian.Uint64(c.lows.bytes[bit/8:]) >> (bit & 7) & (1<<(min(end-bit, stride)&63) - 1)
-		for plane := range width {
-			total += uint64(bits.OnesCount64(word>>(plane&63)&lowest)) << (plane & 63)
-		}
-	}
-	for patch := 0; patch < c.patches && int(c.places.at(patch)) < count; patch++ {
-		total += c.highs.at(patch) << width
-	}
-	return total
-}
-
-// unpack sets numbers to those of the column from a place on.
-func (c *column) unpack(numbers []uint64, first int) []uint64 {
-	width := c.lows.width
-	bulk.Unpack(numbers, c.lows.bytes, uint(first)*width, width, c.least)
-	patch := 0
-	if first > 0 {
-		patch = sort.Search(c.patches, func(patch int) bool { return int(c.places.at(patch)) >= first })
-	}
-	for ; patch < c.patches; patch++ {
-		place := uint(int(c.places.at(patch)) - first)
-		if place >= uint(len(numbers)) {
+		if len(words) == 0 {
 			break
 		}
-		numbers[place] += c.highs.at(patch) << width
+		for rest := words[0]&mask - least; rest != 0; {
+			grain, rest = rest, grain%rest
+		}
 	}
-	return numbers
+	return grain
+}
+
+// squeeze moves the first quadLanes.
+//
+//go:noinline
+func (s *squeezing) squeeze(squeezed, words []uint64, lowest uint64) {
+	divisor := word.DivisorOf(s.grain)
+	squeezed = squeezed[:len(words)]
+	for i, w := range words {
+		w -= s.base
+		squeezed[i] = divisor.Divide(w&lowest) | w>>(s.moves[1]%64)&s.masks[1] | w>>(s.moves[2]%64)&s.masks[2] | w>>(s.moves[3]%64)&s.masks[3]
+	}
+}
+
+// expand undoes squeeze.
+//
+//go:noinline
+func (s *squeezing) expand(words, squeezed []uint64) {
+	grain, second, third, fourth := s.grain, uint64(1)<<s.moves[1], uint64(1)<<s.moves[2], uint64(1)<<s.moves[3]
+	words = words[:len(squeezed)]
+	for i, x := range squeezed {
+		words[i] = s.base + x&s.masks[0]*grain + x&s.masks[1]*second + x&s.masks[2]*third + x&s.masks[3]*fourth
+	}
+}
+
+// squeezed reads what appendSqueezed wrote.
+type squeezed struct {
+	cuts, widths []byte
+	base, grain  uint64
+	packed       bulk.Column
+}
+
+func (c *squeezed) parse(d *varint.Reader, count int, cuts []uint8) {
+	c.cuts, c.widths = cuts, d.Take(len(cuts)-1)
+	for i, width := range c.widths {
+		if width > cuts[i+1]-cuts[i] {
+			d.Fail()
+		}
+	}
+	if base := d.Take(8); base != nil {
+		c.base, c.grain = binary.LittleEndian.Uint64(base), d.Uint()
+	}
+	c.packed.Read(d, count)
+}
+
+// unpack sets words to those of the column from a place on.
+func (c *squeezed) unpack(words []uint64, first int, room *scratch) {
+	if len(words) == 0 {
+		return
+	}
+	s, numbers := &room.squeezing, room.numbers[:len(words)]
+	s.base, s.grain = c.base, c.grain
+	for i, width := range c.widths {
+		s.addLane(c.cuts[i], int(width))
+	}
+	bulk.UnpackColumn(numbers, &c.packed, first)
+	s.expand(words, numbers)
+	for lane := quadLanes; lane < s.lanes; lane++ {
+		move, mask := s.moves[lane]%64, s.masks[lane]
+		for i, x := range numbers {
+			words[i] += x & mask << move
+		}
+	}
 }

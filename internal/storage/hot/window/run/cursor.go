@@ -1,17 +1,11 @@
 package run
 
 import (
-	"slices"
 	"sort"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/word"
 )
-
-// pieceKey names the rows of one meter in a page.
-type pieceKey struct {
-	rank uint32
-	skip point.FieldSet
-}
 
 // cursor holds one page of a run.
 type cursor struct {
@@ -22,9 +16,9 @@ type cursor struct {
 	page    page
 
 	// A very busy meter is read again and again, so its rows and the first times of its pages are kept.
-	decoded    Rows
-	decodedKey pieceKey // its rank is End if there are none
-	firstTimes map[int]int64
+	decoded     word.Batch
+	decodedRank uint32 // End if there are none
+	firstTimes  map[int]int64
 }
 
 func (c *cursor) forget() {
@@ -39,12 +33,15 @@ func (c *cursor) load(r *Run, index int) error {
 	if c.run != r {
 		clear(c.firstTimes)
 	}
-	c.run, c.decodedKey.rank = nil, End
+	c.run, c.decodedRank = nil, End
 	data, err := c.pages.read(&r.file, index)
 	if err != nil {
 		return err
 	}
-	if !c.page.parse(data, r.fields, r.firstRanks[index]) {
+	if r.version < firstWordsVersion {
+		data = fromLegacy(data, point.FirstFields(r.Fields), r.firstRanks[index])
+	}
+	if !c.page.parse(data, r.firstRanks[index], c.scratch) {
 		return r.senseless(index)
 	}
 	c.run, c.index = r, index
@@ -53,19 +50,7 @@ func (c *cursor) load(r *Run, index int) error {
 
 func (r *Run) senseless(page int) error { return r.corrupt(r.starts[page], "a page makes no sense") }
 
-// within loads a page, and returns its pieces whose ranks are in [low, high).
-func (c *cursor) within(r *Run, index int, low, high uint32) (from, to int, err error) {
-	if err := c.load(r, index); err != nil {
-		return 0, 0, err
-	}
-	if !c.page.list(c.scratch) {
-		return 0, 0, r.senseless(index)
-	}
-	from, to = c.page.within(low, high)
-	return from, to, nil
-}
-
-// firstTime returns the time of a page's first row.
+// firstTime returns the oldest time of a page's first meter.
 func (c *cursor) firstTime(r *Run, index int) (int64, error) {
 	if time, ok := c.firstTimes[index]; ok && c.run == r {
 		return time, nil
@@ -76,8 +61,8 @@ func (c *cursor) firstTime(r *Run, index int) (int64, error) {
 	if c.firstTimes == nil {
 		c.firstTimes = map[int]int64{}
 	}
-	c.firstTimes[index] = int64(c.page.timeBase)
-	return int64(c.page.timeBase), nil
+	c.firstTimes[index] = c.page.firstTime
+	return c.page.firstTime, nil
 }
 
 // pageAt returns the last of the pages [first, end) that begins at or before a time. All but the first begin with the
@@ -98,25 +83,24 @@ func (c *cursor) pageAt(r *Run, first, end int, time int64) (index int, err erro
 }
 
 // rowsOf returns a meter's rows in a page. They are valid until the next call.
-func (c *cursor) rowsOf(r *Run, index int, key pieceKey) (*Rows, error) {
+func (c *cursor) rowsOf(r *Run, index int, rank uint32) (*word.Batch, error) {
 	if err := c.load(r, index); err != nil {
 		return nil, err
 	}
-	if c.decodedKey != key {
-		c.decoded.Values = resized(c.decoded.Values, r.fields)
-		c.decoded.Resize(0)
-		from, to, sound := c.page.locate(key.rank, c.scratch)
-		if !sound {
-			return nil, r.senseless(index)
+	if c.decodedRank != rank {
+		c.decoded.Reset()
+		for i := range c.page.sections {
+			s := &c.page.sections[i]
+			from, to := s.within(rank, rank+1)
+			s.decode(&c.decoded, from, to, rank, c.scratch)
 		}
-		c.page.decode(&c.decoded, from, to, key.skip, c.scratch)
-		c.decodedKey = key
+		c.decodedRank = rank
 	}
 	return &c.decoded, nil
 }
 
 // collect is Finder.Collect for a meter whose rank is known.
-func (c *cursor) collect(dst *Rows, r *Run, rank uint32, sel *point.Selector) (until int64, err error) {
+func (c *cursor) collect(dst *word.Batch, r *Run, rank uint32, sel *point.Selector) (until int64, err error) {
 	first := r.pageOf(rank)
 	end := first + 1
 	if end < r.pages() && r.firstRanks[end] == rank {
@@ -129,22 +113,21 @@ func (c *cursor) collect(dst *Rows, r *Run, rank uint32, sel *point.Selector) (u
 			return 0, err
 		}
 	}
-	for index, before := first, dst.Len(); ; index++ {
-		rows, err := c.rowsOf(r, index, pieceKey{rank, sel.Skip})
+	for index, before := first, len(dst.Words); ; index++ {
+		rows, err := c.rowsOf(r, index, rank)
 		if err != nil {
 			return 0, err
 		}
-		from, _ := slices.BinarySearch(rows.Times, sel.From)
-		count, _ := slices.BinarySearch(rows.Times[from:], sel.To)
-		if sel.Newest && count > 0 {
-			from, count = from+count-1, 1
+		more := index+1 < end
+		for i := range rows.Pieces {
+			p := &rows.Pieces[i]
+			more = !dst.AddSelected(p.Partition, p.Frame, rows.WordsOf(p), sel) && more
 		}
-		dst.Append(rows, from, from+count)
-		if index+1 == end || from+count < rows.Len() {
+		if !more {
 			return sel.To, nil
 		}
 		next, err := c.firstTime(r, index+1)
-		if err != nil || next >= sel.To || dst.Len()-before >= pageRows {
+		if err != nil || next >= sel.To || len(dst.Words)-before >= pageRows {
 			return min(next, sel.To), err
 		}
 	}

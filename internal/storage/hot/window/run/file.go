@@ -10,21 +10,20 @@ import (
 	"io"
 	"slices"
 
+	"github.com/veltra-grid/wattshed/internal/data/bulk"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 )
 
 const (
-	// formatVersion is what is written. Version 1, whose pages have no head, is also read.
-	formatVersion = 2
+	// formatVersion is what is written. The earlier ones are also read. The pages of version 1 have no head.
+	formatVersion = 3
 	// A page begins with its size and the rank of its first meter, so that it can be found and used without the index.
 	headBytes     = 4 + 4
 	checksumBytes = 4
 	trailerBytes  = 4 + 4 + 1 // the length of the index, the magic and the version
-	maxPageBytes  = 1 << 18
+	maxPageBytes  = 1 << 20
 	maxReadAhead  = 128 << 10
-	// slack is the room after a page in memory, which lets its last value be read by a load of 8 bytes.
-	slack = 8
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -33,6 +32,9 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 func checksum(offset int64, page []byte) uint32 {
 	return crc32.Update(uint32(offset), castagnoli, page)
 }
+
+// indexSalt makes an index's checksum depend on the version, so that damage to that cannot change how the pages are read.
+func indexSalt(version byte) int64 { return 8 * int64(version-1) }
 
 func sound(offset int64, page []byte) bool {
 	body := len(page) - checksumBytes
@@ -76,7 +78,7 @@ func (w *fileWriter) close(magic string, keys filter, figures ...uint64) error {
 	for _, figure := range figures {
 		index = binary.AppendUvarint(index, figure)
 	}
-	index = binary.LittleEndian.AppendUint32(index, checksum(w.size+headBytes, index))
+	index = binary.LittleEndian.AppendUint32(index, checksum(w.size+indexSalt(formatVersion), index))
 	index = binary.LittleEndian.AppendUint32(index, uint32(len(index)))
 	w.write(append(append(index, magic...), formatVersion))
 	return w.err
@@ -84,11 +86,12 @@ func (w *fileWriter) close(magic string, keys filter, figures ...uint64) error {
 
 // file is the part of a reader that rosters and runs share.
 type file struct {
-	source io.ReaderAt
-	name   string
-	starts []int64 // of each page, and of the index
-	keys   filter
-	head   int // the bytes that each page has before its content
+	source  io.ReaderAt
+	name    string
+	starts  []int64 // of each page, and of the index
+	keys    filter
+	version byte
+	head    int // the bytes that each page has before its content
 }
 
 func (f *file) pages() int { return len(f.starts) - 1 }
@@ -132,11 +135,10 @@ func (f *file) readIndex(size int64, magic string) (index []byte, start int64, e
 	if err := f.readAt(index, start); err != nil {
 		return nil, 0, err
 	}
-	if trailer[8] > 1 {
+	if f.version = trailer[8]; f.version > 1 {
 		f.head = headBytes
 	}
-	// The index's checksum depends on the size of a head, so damage to the version cannot make pages seem to have none.
-	if !sound(start+int64(f.head), index) {
+	if !sound(start+indexSalt(f.version), index) {
 		return nil, 0, f.corrupt(start, "a checksum does not match")
 	}
 	return index[:length-checksumBytes], start, nil
@@ -183,7 +185,7 @@ func (r *pageReader) read(f *file, page int) ([]byte, error) {
 			length = max(length, min(2*int64(len(r.buffer)), maxReadAhead, f.starts[f.pages()]-from))
 		}
 		r.file, r.start, r.verified = nil, from, -1
-		r.buffer = slices.Grow(r.buffer[:0], int(length)+slack)[:length]
+		r.buffer = slices.Grow(r.buffer[:0], int(length)+bulk.Slack)[:length]
 		if err := f.readAt(r.buffer, from); err != nil {
 			return nil, err
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/word"
 )
 
 // Finder reads single meters from runs. The zero Finder is ready for use, by one task at a time.
@@ -77,9 +78,9 @@ func (f *Finder) rankIn(roster *Roster) (uint32, error) {
 	return rank, nil
 }
 
-// Collect appends the chosen meter's rows in the selector's time to dst, or with Newest only the last. It stops after
+// Collect adds the chosen meter's rows in the selector's time to dst, as its meter 0. With Newest it may leave out all but the last. It stops after
 // about a thousand, and returns the time below which it has left out none.
-func (f *Finder) Collect(dst *Rows, r *Run, sel *point.Selector) (until int64, err error) {
+func (f *Finder) Collect(dst *word.Batch, r *Run, sel *point.Selector) (until int64, err error) {
 	if !r.Overlaps(sel.From, sel.To) {
 		return sel.To, nil
 	}

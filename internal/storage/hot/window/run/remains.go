@@ -3,9 +3,11 @@ package run
 import (
 	"encoding/binary"
 	"io"
+	"math"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/word"
 	"github.com/veltra-grid/wattshed/internal/storage/sift"
 )
 
@@ -22,17 +24,21 @@ func OpenDamagedRoster(source io.ReaderAt, size int64, name string) (*Roster, er
 }
 
 // OpenDamaged is the same for a run.
-func OpenDamaged(source io.ReaderAt, size int64, name string, roster *Roster, fields int) (*Run, error) {
+func OpenDamaged(source io.ReaderAt, size int64, name string, roster *Roster) (*Run, error) {
 	// The index is checked against no roster, since a damaged one may seem shorter than it was.
-	r, err := Open(source, size, name, &Roster{count: End}, fields)
+	r, err := Open(source, size, name, &Roster{count: End})
 	if r.Roster = roster; err == nil || disk.UnlessCorrupt(err) != nil {
 		return r, err
 	}
-	r = &Run{file: file{source: source, name: name}, Roster: roster, fields: fields}
-	return r, r.reindex(size, func(rank uint32) int {
+	r = &Run{file: file{source: source, name: name}, Roster: roster}
+	err = r.reindex(size, func(rank uint32) int {
 		r.firstRanks = append(r.firstRanks, rank, rank)
 		return len(r.firstRanks) - 1 // the number before it is for any damage that precedes the page
 	})
+	if err == nil {
+		err = r.findVersion()
+	}
+	return r, err
 }
 
 // reindex finds the sound pages by their heads, and gives each the rising number that place returns for its first rank. The numbers
@@ -60,27 +66,34 @@ func matchPage(data []byte, offset int64) int {
 	return size
 }
 
-// Remains passes on the points of every sound page whose meters the roster can still name, until visit fails.
-func (r *Run) Remains(visit func(*point.Series) error) error {
+// Remains passes on the points of every sound page whose meters the roster can still name, with so many fields, until visit fails.
+func (r *Run) Remains(fields int, visit func(*point.Series) error) error {
 	var ids rosterCursor
-	rows, room := NewRows(r.fields), new(scratch)
+	var rows word.Batch
+	var unpacker word.Unpacker
+	room := new(scratch)
 	for index := range r.pages() {
 		c := &cursor{scratch: room} // a new one does not read ahead, into a bad sector
-		from, to, err := c.within(r, index, 0, r.Roster.count)
-		for piece := from; disk.UnlessCorrupt(err) == nil && piece < to; piece++ {
-			var id []byte
-			if id, err = ids.at(r.Roster, c.page.ranks[piece]); err != nil {
-				continue
-			}
-			rows.Resize(0)
-			c.page.decode(&rows, piece, piece+1, 0, room)
-			rows.Reduce(0)
-			if err := visit(&point.Series{Meter: id, Partition: rows.Partitions[0], Times: rows.Times, Values: rows.Values}); err != nil {
-				return err
-			}
-		}
-		if err := disk.UnlessCorrupt(err); err != nil {
+		if err := c.load(r, index); disk.UnlessCorrupt(err) != nil {
 			return err
+		} else if err != nil {
+			continue
+		}
+		for _, s := range c.page.sections {
+			_, named := s.within(0, r.Roster.count)
+			for piece, rank := range s.ranks[:named] {
+				rows.Reset()
+				s.decode(&rows, piece, piece+1, rank, room)
+				rows.Arrange(1, 0, math.MaxInt64)
+				id, err := ids.at(r.Roster, rank)
+				if err = disk.UnlessCorrupt(err); id != nil && len(rows.Of(0)) > 0 {
+					stretch, _ := rows.Cut(0, rows.Of(0))
+					err = visit(unpacker.Series(id, &stretch, fields, 0))
+				}
+				if err != nil {
+					return err
+				}
+			}
 		}
 	}
 	return nil

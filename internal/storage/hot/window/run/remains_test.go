@@ -15,14 +15,13 @@ func (s sample) remains(t *testing.T) (rows int) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r, err := OpenDamaged(bytes.NewReader(s.run), int64(len(s.run)), "run", roster, s.fields)
+	r, err := OpenDamaged(bytes.NewReader(s.run), int64(len(s.run)), "run", roster)
 	if err != nil {
 		t.Fatal(err)
 	}
-	err = r.Remains(func(series *point.Series) error {
-		got := &Rows{Times: series.Times, Partitions: slices.Repeat([]uint32{series.Partition}, len(series.Times)), Values: series.Values}
+	err = r.Remains(testFields, func(series *point.Series) error {
 		from, to := series.Times[0], series.Times[len(series.Times)-1]+1
-		if !slices.Equal(cellsOf(got, from, to), cellsOf(s.rows[string(series.Meter)], from, to)) {
+		if !slices.Equal(readingsOf(series), during(s.rows[string(series.Meter)], from, to)) {
 			t.Fatalf("meter %s is given rows that are not its own", series.Meter)
 		}
 		rows += len(series.Times)
@@ -39,7 +38,7 @@ func TestADamagedIndexCostsNoSoundPage(t *testing.T) {
 		s := drawSample(t, seed, 3000)
 		all := 0
 		for _, rows := range s.rows {
-			all += rows.Len()
+			all += len(rows)
 		}
 		// Damage to pages costs the same with the indexes as without them.
 		for _, pagesToo := range []bool{false, true} {
@@ -55,7 +54,7 @@ func TestADamagedIndexCostsNoSoundPage(t *testing.T) {
 			}
 			noEnd := func(file []byte) []byte { return slices.Concat(file[:len(file)-20], make([]byte, 20)) }
 			for _, spoilt := range [][2][]byte{{noEnd(s.roster), s.run}, {s.roster, noEnd(s.run)}, {noEnd(s.roster), noEnd(s.run)}} {
-				if got := (sample{s.fields, s.ids, s.rows, spoilt[0], spoilt[1]}).remains(t); got != want {
+				if got := (sample{s.ids, s.rows, spoilt[0], spoilt[1]}).remains(t); got != want {
 					t.Errorf("seed %d: %d rows remain without an index, and %d with it", seed, got, want)
 				}
 			}

@@ -4,10 +4,12 @@ import (
 	"encoding/binary"
 	"io"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/word"
 )
 
 const (
@@ -21,65 +23,46 @@ type Writer struct {
 	file        fileWriter
 	encoder     pageEncoder
 	buffer      []byte
-	picked      []int32  // the places of the page's last rows, which are yet to be copied
 	ranks       []uint32 // for the filter, and one more once there are too many
 	maxFiltered int
-	pageRank    uint32 // of the first row of the last page begun
-	pageGap     uint32 // from the page before that
-	rank        uint32 // of the last row
+	pageRank    uint32 // at which the last page written begins
+	rank        uint32 // of the last piece
+	fields      point.FieldSet
 	first, last int64
 }
 
 // NewWriter starts a run for a roster of the given length.
-func NewWriter(out io.Writer, fields, rosterLen int) *Writer {
-	w := &Writer{file: fileWriter{out: out}, maxFiltered: rosterLen / sparseShare, first: math.MaxInt64}
-	w.encoder.values = make([][pageRows]point.Value, fields)
-	return w
+func NewWriter(out io.Writer, rosterLen int) *Writer {
+	return &Writer{file: fileWriter{out: out}, maxFiltered: rosterLen / sparseShare, rank: End, first: math.MaxInt64}
 }
 
-// Add appends some rows, at least one, of a meter. Ranks must not fall, and a meter's times must rise. The rows must stay
-// as they are until Release.
-func (w *Writer) Add(rank uint32, rows *Rows, places []int32) {
-	if len(w.ranks) <= w.maxFiltered && (len(w.ranks) == 0 || rank != w.rank) {
-		w.ranks = append(w.ranks, rank)
+// Add appends some rows, at least one, whose times rise. Ranks must not fall, and no point may come twice.
+func (w *Writer) Add(rank, partition uint32, f word.Frame, rows []uint64) {
+	if rank != w.rank {
+		if w.rank = rank; len(w.ranks) <= w.maxFiltered {
+			w.ranks = append(w.ranks, rank)
+		}
+		w.Break()
 	}
-	w.first, w.last = min(w.first, rows.Times[places[0]]), max(w.last, rows.Times[places[len(places)-1]])
-	e := &w.encoder
-	for _, place := range places {
-		partition := uint64(rows.Partitions[place])
-		if e.rows == 0 {
-			w.pageGap, w.pageRank, w.rank = rank-w.pageRank, rank, rank
-		}
-		if e.rows == 0 || rank != w.rank || partition != e.partitions[(e.pieces-1)&(pageRows-1)] {
-			piece := e.pieces & (pageRows - 1)
-			e.gaps[piece], e.partitions[piece], e.starts[piece] = uint64(rank-w.rank), partition, uint16(e.rows)
-			e.pieces, w.rank = e.pieces+1, rank
-		} else {
-			e.stepped[(e.rows-e.pieces)&(pageRows-1)] = uint16(e.rows)
-		}
-		w.picked = append(w.picked, place)
-		if e.rows++; e.rows == pageRows {
-			w.Release(rows)
-			w.endPage()
-		}
-	}
+	w.first, w.last = min(w.first, f.Time(rows[0])), max(w.last, f.Time(rows[len(rows)-f.Words]))
+	w.encoder.add(rank, partition, f, rows)
 }
 
-// Release copies what the Writer still needs of the rows that Add was given.
-func (w *Writer) Release(rows *Rows) {
-	e := &w.encoder
-	start := e.rows - len(w.picked)
-	gather(e.times[start:], rows.Times, w.picked)
-	for field := range e.values {
-		gather(e.values[field][start:], rows.Values[field], w.picked)
+// Break lets a page end here, as it may between two meters. The further rows of the last meter must be later than all its rows so far.
+func (w *Writer) Break() {
+	if w.encoder.rows >= pageRows || w.encoder.words >= pageWords {
+		w.endPage()
 	}
-	w.picked = w.picked[:0]
 }
 
 func (w *Writer) endPage() {
+	for _, s := range w.encoder.sections {
+		w.fields |= s.Fields
+	}
+	rank := w.encoder.firstRank
 	w.buffer = w.encoder.encode(w.buffer[:0])
-	w.file.addPage(w.buffer, w.pageRank)
-	w.file.index = binary.AppendUvarint(w.file.index, uint64(w.pageGap))
+	w.file.addPage(w.buffer, rank)
+	w.file.index, w.pageRank = binary.AppendUvarint(w.file.index, uint64(rank-w.pageRank)), rank
 }
 
 // Close writes the rest of the run. It does not close the io.Writer.
@@ -90,29 +73,29 @@ func (w *Writer) Close() error {
 	if len(w.ranks) > w.maxFiltered {
 		w.ranks = nil
 	}
-	return w.file.close(runMagic, newFilter(w.ranks), uint64(len(w.encoder.values)), uint64(w.first), uint64(w.last))
+	return w.file.close(runMagic, newFilter(w.ranks), uint64(bits.Len64(uint64(w.fields))), uint64(w.first), uint64(w.last))
 }
 
 // Run reads a run. It is safe for concurrent use.
 type Run struct {
 	file
 	Roster      *Roster
-	First, Last int64 // the oldest and the newest time
-	fields      int
+	First, Last int64    // the oldest and the newest time
+	Fields      int      // no row has a field from this number on
 	firstRanks  []uint32 // of each page
 }
 
-// Open reads the index of a run that must have the given number of fields. The name is for errors.
-func Open(source io.ReaderAt, size int64, name string, roster *Roster, fields int) (*Run, error) {
-	r := &Run{file: file{source: source, name: name}, Roster: roster, fields: fields}
+// Open reads the index of a run. The name is for errors.
+func Open(source io.ReaderAt, size int64, name string, roster *Roster) (*Run, error) {
+	r := &Run{file: file{source: source, name: name}, Roster: roster}
 	rank := 0
 	return r, r.open(size, runMagic, maxPageBytes, func(d *varint.Reader) {
 		rank += d.Below(int(roster.count) - rank)
 		r.firstRanks = append(slices.Grow(r.firstRanks, r.pages()-len(r.firstRanks)), uint32(rank))
 	}, func(d *varint.Reader) bool {
-		written := d.Uint()
+		r.Fields = d.Below(point.MaxFields + 1)
 		r.First, r.Last = int64(d.Uint()), int64(d.Uint())
-		return written == uint64(fields) && r.pages() > 0
+		return r.pages() > 0
 	})
 }
 

@@ -6,18 +6,28 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
 	"slices"
+	"sort"
 	"testing"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/word"
 )
+
+const testFields = 16
+
+type reading struct {
+	time      int64
+	partition uint32
+	values    [testFields]point.Value
+}
 
 // sample is a roster and a run, with what they hold.
 type sample struct {
-	fields      int
 	ids         []string
-	rows        map[string]*Rows
+	rows        map[string][]reading
 	roster, run []byte
 }
 
@@ -33,36 +43,66 @@ func drawValue(random *rand.Rand, kinds int) point.Value {
 	return point.FromDecimal(random.Int64N(2<<random.IntN(20))-8, random.IntN(3))
 }
 
-func drawRows(random *rand.Rand, fields, kinds int, longestStep int64) *Rows {
-	rows, time := NewRows(fields), int64(0)
-	for range 1 + random.IntN(1+random.IntN(4)+random.IntN(100)/99*3000) {
-		time += 1 + random.Int64N(min(longestStep, (math.MaxInt64-time)/2+1))
-		values := make([]point.Value, fields)
-		for field := range values {
-			values[field] = drawValue(random, kinds)
-		}
-		rows.Insert(rows.Len(), time, uint32(random.IntN(8)/7)*math.MaxUint32, values)
-		if time > math.MaxInt64-10 {
-			break
+// source draws points, and writes each in a learnt frame if it suits that, and otherwise in a plain one.
+type source struct {
+	*rand.Rand
+	fields, kinds      int
+	grain, longestStep int64
+	frames             [2]word.Frame
+}
+
+func (s *source) draw() (p point.Sparse) {
+	for field := range testFields {
+		if p.Values[field] = point.Missing; field < s.fields {
+			p.Set(field, drawValue(s.Rand, s.kinds))
 		}
 	}
-	return &rows
+	return p
+}
+
+func newSource(seed uint64) *source {
+	s := &source{Rand: rand.New(rand.NewPCG(seed, 0))}
+	s.fields, s.kinds, s.longestStep, s.grain = 1+s.IntN(1+s.IntN(testFields)), 1+s.IntN(2), int64(1)<<s.IntN(50), 1+14*s.Int64N(2)
+	fields := point.FirstFields(s.fields)
+	learnt := word.NewSample(fields)
+	for range 50 {
+		learnt.Add(1, new(s.draw()))
+	}
+	s.frames, s.kinds = [2]word.Frame{{Layout: learnt.Learn(s.longestStep << s.IntN(12))}, {Layout: word.Plain(fields)}}, 1+s.IntN(5)
+	return s
+}
+
+func (s *source) write(w *Writer, rank uint32) (rows []reading) {
+	var packer word.Packer
+	var piece word.Piece
+	var words []uint64
+	time := int64(0)
+	for range 1 + s.IntN(1+s.IntN(6)+s.IntN(100)/99*3000) {
+		time += s.grain * (1 + s.Int64N(s.longestStep/s.grain+1))
+		values, partition := s.draw(), uint32(s.IntN(8)/7)*math.MaxUint32
+		if !packer.One(s.frames[0], time, &values) {
+			packer.One(s.frames[1], time, &values)
+		}
+		if len(words) > 0 && (packer.Frame != piece.Frame || partition != piece.Partition || len(words) >= MaxUnbroken) {
+			w.Add(rank, piece.Partition, piece.Frame, words)
+			w.Break()
+			words = nil
+		}
+		piece.Frame, piece.Partition, words = packer.Frame, partition, append(words, packer.Rows...)
+		rows = append(rows, reading{time, partition, values.Values})
+	}
+	w.Add(rank, piece.Partition, piece.Frame, words)
+	return rows
 }
 
 func drawSample(t testing.TB, seed uint64, meters int) sample {
-	random := rand.New(rand.NewPCG(seed, 0))
-	s := sample{fields: 1 + random.IntN(point.MaxFields), rows: map[string]*Rows{}}
-	kinds, share, longestStep := 1+random.IntN(5), 1+random.IntN(8), int64(1)<<random.IntN(63)
+	from, s := newSource(seed), sample{rows: map[string][]reading{}}
 	var roster, run bytes.Buffer
-	w := NewWriter(&run, s.fields, meters)
+	w, share := NewWriter(&run, meters), 1+from.IntN(8)
 	for rank := range meters {
-		id := fmt.Sprintf("%06d%0*d", 2*rank, random.IntN(point.MaxMeterLen-5), 0)
-		if s.ids = append(s.ids, id); rank == 0 || random.IntN(share) == 0 {
-			s.rows[id] = drawRows(random, s.fields, kinds, longestStep)
-			all := Batch{Rows: *s.rows[id]}
-			all.InOrder()
-			w.Add(uint32(rank), &all.Rows, all.Order)
-			w.Release(&all.Rows)
+		id := fmt.Sprintf("%06d%0*d", 2*rank, from.IntN(point.MaxMeterLen-5), 0)
+		if s.ids = append(s.ids, id); rank == 0 || from.IntN(share) == 0 {
+			s.rows[id] = from.write(w, uint32(rank))
 		}
 	}
 	left := s.ids
@@ -84,45 +124,58 @@ func (s sample) open() (*Run, error) {
 	if err != nil {
 		return nil, err
 	}
-	return Open(bytes.NewReader(s.run), int64(len(s.run)), "run", roster, s.fields)
+	return Open(bytes.NewReader(s.run), int64(len(s.run)), "run", roster)
 }
 
-func cellsOf(rows *Rows, from, to int64) (cells []uint64) {
-	for i := 0; rows != nil && i < rows.Len(); i++ {
-		if time := rows.Times[i]; time >= from && time < to {
-			cells = append(cells, uint64(time), uint64(rows.Partitions[i]))
-			for _, values := range rows.Values {
-				cells = append(cells, uint64(Reduce(values[i])))
-			}
+func readingsOf(series *point.Series) []reading {
+	rows := make([]reading, len(series.Times))
+	for i := range rows {
+		rows[i].time, rows[i].partition = series.Times[i], series.Partition
+		for field, values := range series.Values {
+			rows[i].values[field] = values[i]
 		}
 	}
-	return cells
+	return rows
+}
+
+func unpack(b *word.Batch, meter int) (all []reading) {
+	var s word.Stretch
+	for rows := b.Of(meter); len(rows) > 0; {
+		s, rows = b.Cut(meter, rows)
+		all = append(all, readingsOf(new(word.Unpacker).Series(nil, &s, testFields, 0))...)
+	}
+	return all
+}
+
+func during(rows []reading, from, to int64) []reading {
+	first := sort.Search(len(rows), func(i int) bool { return rows[i].time >= from })
+	return rows[first:sort.Search(len(rows), func(i int) bool { return rows[i].time >= to })]
 }
 
 // find reads a meter's rows in [from, to), a stretch after another.
-func find(finder *Finder, r *Run, id []byte, from, to int64) (rows Rows, err error) {
+func find(finder *Finder, r *Run, id []byte, from, to int64) (_ []reading, err error) {
+	var found word.Batch
 	finder.Choose(id)
-	rows = NewRows(r.fields)
 	for sel := (point.Selector{From: from, To: to}); sel.From < to && err == nil; {
-		sel.From, err = finder.Collect(&rows, r, &sel)
+		sel.From, err = finder.Collect(&found, r, &sel)
 	}
-	return rows, err
+	found.Arrange(1, 0, math.MaxInt64)
+	return unpack(&found, 0), err
 }
 
 // scan passes each meter that has rows to visit.
-func scan(r *Run, visit func(id []byte, rows *Rows) error) error {
+func scan(r *Run, visit func(id []byte, rows []reading) error) error {
 	s, err := NewScan([]*Run{r}, point.Selector{To: math.MaxInt64})
 	for more := true; more && err == nil; {
 		more, err = s.Next()
-		for meter := 0; more && meter < len(s.Ends) && err == nil; meter++ {
+		for meter := 0; more && meter < s.Meters() && err == nil; meter++ {
 			var id []byte
-			rows := NewRows(r.fields)
-			rows.Pick(&s.Rows, s.Of(meter), 0)
+			rows := unpack(&s.Batch, meter)
 			if id, err = s.ID(meter); err == nil && s.Busy {
 				rows, err = find(new(Finder), r, id, 0, math.MaxInt64)
 			}
-			if err == nil && rows.Len() > 0 {
-				err = visit(id, &rows)
+			if err == nil && len(rows) > 0 {
+				err = visit(id, rows)
 			}
 		}
 	}
@@ -136,8 +189,8 @@ func (s sample) scanAll() error {
 		return err
 	}
 	meters := 0
-	err = scan(r, func(id []byte, rows *Rows) error {
-		if meters++; !slices.Equal(cellsOf(rows, 0, math.MaxInt64), cellsOf(s.rows[string(id)], 0, math.MaxInt64)) {
+	err = scan(r, func(id []byte, rows []reading) error {
+		if meters++; !slices.Equal(rows, s.rows[string(id)]) {
 			return fmt.Errorf("the rows of %s differ", id)
 		}
 		return nil
@@ -163,10 +216,10 @@ func TestRunsGiveBackWhatWasWritten(t *testing.T) {
 		for _, id := range ids {
 			from, to := int64(0), int64(math.MaxInt64)
 			if all := s.rows[id]; all != nil && seed%2 == 0 {
-				from, to = all.Times[all.Len()/2], all.Times[all.Len()*3/4]+1
+				from, to = all[len(all)/2].time, all[len(all)*3/4].time+1
 			}
 			rows, err := find(&finder, r, []byte(id), from, to)
-			if err != nil || !slices.Equal(cellsOf(&rows, 0, math.MaxInt64), cellsOf(s.rows[id], from, to)) {
+			if err != nil || !slices.Equal(rows, during(s.rows[id], from, to)) {
 				t.Fatalf("seed %d: the rows of %s differ (%v)", seed, id, err)
 			}
 		}
@@ -204,38 +257,64 @@ func FuzzPagesNeverPanic(f *testing.F) {
 	for seed := range uint64(8) {
 		s := drawSample(f, seed, 5)
 		r, _ := s.open()
-		f.Add(s.roster[headBytes:r.Roster.starts[1]-checksumBytes], []byte{1, '0'}, s.run[headBytes:r.starts[1]-checksumBytes], []byte{0}, uint8(s.fields-1))
+		f.Add(s.roster[headBytes:r.Roster.starts[1]-checksumBytes], []byte{1, '0'}, s.run[headBytes:r.starts[1]-checksumBytes], []byte{0}, false)
 	}
-	f.Fuzz(func(_ *testing.T, rosterPage, rosterKey, runPage, runKey []byte, fields uint8) {
-		s := sample{fields: 1 + int(fields)%point.MaxFields, roster: wrap(rosterMagic, rosterPage, rosterKey, 5)}
-		s.run = wrap(runMagic, runPage, runKey, uint64(s.fields), 0, math.MaxInt64)
+	released := releasedSample(f)
+	r, _ := released.open()
+	f.Add(released.roster[headBytes:r.Roster.starts[1]-checksumBytes], []byte{1, '0'}, released.run[headBytes:r.starts[1]-checksumBytes], []byte{0}, true)
+	f.Fuzz(func(_ *testing.T, rosterPage, rosterKey, runPage, runKey []byte, legacy bool) {
+		s := sample{roster: wrap(rosterMagic, rosterPage, rosterKey, 5)}
+		s.run = wrap(runMagic, runPage, runKey, 3, 0, math.MaxInt64)
 		r, err := s.open()
 		if err != nil {
 			return
 		}
-		_ = scan(r, func(id []byte, _ *Rows) error {
+		if legacy {
+			r.version = firstWordsVersion - 1
+		}
+		_ = scan(r, func(id []byte, _ []reading) error {
 			_, err := find(new(Finder), r, id, 0, math.MaxInt64)
 			return err
 		})
-		_ = r.Rows(&point.Selector{}, 0, 1, true, func(*Rows) error { return nil })
+		_ = r.Rows(point.KeyRange{}, 0, 1, func(word.Frame, []uint64) error { return nil })
 	})
 }
 
-func TestSettleSortsAndJoins(t *testing.T) {
-	for _, count := range []int{2, 40, 5 * maxInsertedRows} {
-		all, got, want := Batch{Rows: NewRows(2), Ends: []int32{int32(2 * count)}}, NewRows(2), NewRows(2)
-		for _, i := range rand.New(rand.NewPCG(1, 1)).Perm(2 * count) {
-			values := []point.Value{point.Missing, point.Missing}
-			values[i%2] = point.Value(i)
-			all.Insert(all.Len(), int64(i/2), 7, values)
+// releasedSample returns files that the last release of version 2 wrote, with a busy meter, patches and exceptions.
+func releasedSample(t testing.TB) sample {
+	s := sample{rows: map[string][]reading{}}
+	var errs [2]error
+	s.roster, errs[0] = os.ReadFile("testdata/roster-2")
+	s.run, errs[1] = os.ReadFile("testdata/run-2")
+	if err := errors.Join(errs[:]...); err != nil {
+		t.Fatal(err)
+	}
+	for rank := range 200 {
+		id, count := fmt.Sprintf("m%03d", rank), 1+rank%4
+		if rank == 50 {
+			count = 1300
 		}
-		for i := range count {
-			want.Insert(i, int64(i), 7, []point.Value{point.Value(2 * i), point.Value(2*i + 1)})
+		for i := 0; i < count && rank%7 != 3; i++ {
+			row := reading{time: 1e18 + int64(rank)*1e6 + int64(i)*15e9, partition: uint32(rank/100 + i/2%2*(rank%2))}
+			copy(row.values[:], slices.Repeat([]point.Value{point.Missing}, testFields))
+			row.values[0], row.values[1] = point.FromDecimal(int64(2300+rank*i%37), 1), point.FromDecimal(int64(i%5-2)<<(i%97/96*30), 3)
+			if rank%10 == 0 && i < 3 {
+				row.values[2] = point.FromFloat(float64(rank+i) / 3)
+			}
+			s.rows[id] = append(s.rows[id], row)
 		}
-		all.InOrder()
-		all.Settle(0, math.MaxInt64)
-		if got.Pick(&all.Rows, all.Of(0), 0); !slices.Equal(cellsOf(&got, 0, math.MaxInt64), cellsOf(&want, 0, math.MaxInt64)) {
-			t.Errorf("%d rows were not settled", count)
-		}
+	}
+	return s
+}
+
+func TestAReleasedRunIsReadWithOrWithoutItsIndex(t *testing.T) {
+	s := releasedSample(t)
+	if err := s.scanAll(); err != nil {
+		t.Fatal(err)
+	}
+	want := s.remains(t)
+	s.run = s.run[:len(s.run)-20]
+	if got := s.remains(t); got != want || want < 1300 {
+		t.Errorf("%d rows remain without an index, and %d with it", got, want)
 	}
 }

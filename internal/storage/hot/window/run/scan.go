@@ -4,19 +4,21 @@ import (
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/column"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/word"
 )
 
 const (
-	// A Scan aims at batches of batchRows, which stay in the processor's cache, and of at most batchMeters.
-	batchRows, batchMeters = 4096, 512
+	// A Scan aims at batches of batchWords, which stay in the processor's cache, and of at most batchMeters.
+	batchWords, batchMeters = 4096, 512
 	// A batch ends before the batchPages-th page of any run.
 	batchPages = 4
 )
 
 // Scan reads a range of meters from runs that share a roster, a batch at a time.
 type Scan struct {
-	// Batch holds the selected rows of the meters from one rank on, settled. Some of the meters have none.
-	Batch
+	// Batch holds the selected rows of the meters from one rank on, arranged. Some of the meters have none.
+	word.Batch
 	// Busy is set if the Batch has one meter, and none of its rows: they are too many, and a Finder must read them.
 	Busy bool
 
@@ -26,16 +28,14 @@ type Scan struct {
 	cursors   []cursor
 	low, high uint32 // the ranks of the Batch
 	end       uint32
-	width     int      // how many meters the next batch is to have
-	owners    []uint16 // by row: its meter
-	newest    []int64  // by meter: the time that a row must exceed to be its newest
+	width     int     // how many meters the next batch is to have
+	newest    []int64 // by meter: the time that a row must exceed to be its newest
 	scratch   scratch
 }
 
 // NewScan returns a Scan of the selector's Keys and times. There must be at least one run, and the oldest come first.
 func NewScan(runs []*Run, sel point.Selector) (*Scan, error) {
 	s := &Scan{runs: runs, sel: sel, cursors: make([]cursor, len(runs)), width: batchMeters / 8}
-	s.Rows = NewRows(runs[0].fields)
 	for i := range s.cursors {
 		s.cursors[i].scratch = &s.scratch
 	}
@@ -63,13 +63,14 @@ func (s *Scan) Next() (bool, error) {
 	}
 	s.Busy = s.high <= s.low
 	if s.Busy {
-		s.high, s.Ends = s.low+1, append(s.Ends, 0)
+		s.high = s.low + 1
+		s.Arrange(1, 0, 0)
 		return true, nil
 	}
 	meters := int(s.high - s.low)
-	s.owners, s.Ends, s.newest = s.owners[:0], resized(s.Ends, meters), resized(s.newest, meters)
-	for meter := range meters {
-		s.Ends[meter], s.newest[meter] = 0, s.sel.From-1
+	s.newest = column.Resized(s.newest, meters)
+	for meter := 0; s.sel.Newest && meter < meters; meter++ {
+		s.newest[meter] = s.sel.From - 1
 	}
 	for i := range s.runs {
 		if s.sel.Newest {
@@ -79,9 +80,8 @@ func (s *Scan) Next() (bool, error) {
 			return false, err
 		}
 	}
-	s.width = min(batchRows*meters/max(s.Len(), 1)+1, batchMeters)
-	s.list()
-	s.Settle(s.sel.From, s.sel.To)
+	s.width = min(batchWords*meters/max(len(s.Words), 1)+1, batchMeters)
+	s.Arrange(meters, s.sel.From, s.sel.To)
 	return true, nil
 }
 
@@ -91,93 +91,65 @@ func (s *Scan) read(r *Run, c *cursor) error {
 		return nil
 	}
 	for index := r.pageOf(s.low); index < r.pages() && r.firstRanks[index] < s.high; index++ {
-		from, to, err := c.within(r, index, s.low, s.high)
-		if err != nil {
+		if err := c.load(r, index); err != nil {
 			return err
 		}
-		if s.sel.Newest {
-			s.takeNewer(&c.page, from, to, r.Last)
-		} else {
-			s.take(&c.page, from, to)
+		for i := range c.page.sections {
+			section := &c.page.sections[i]
+			if from, to := section.within(s.low, s.high); s.sel.Newest {
+				s.takeNewer(section, from, to, r.Last)
+			} else {
+				section.decode(&s.Batch, from, to, s.low, &s.scratch)
+			}
 		}
 	}
 	return nil
 }
 
-// take appends the rows of some pieces, and counts them in Ends.
-func (s *Scan) take(p *page, from, to int) {
-	p.decode(&s.Rows, from, to, s.sel.Skip, &s.scratch)
-	row := len(s.owners)
-	s.owners = resized(s.owners, s.Len()+4)
-	for piece := from; piece < to; piece++ {
-		meter, rows := uint16(p.ranks[piece]-s.low), int(p.starts[piece+1]-p.starts[piece])
-		s.Ends[meter] += int32(rows)
-		for i := 0; i < rows; i += 4 {
-			*(*[4]uint16)(s.owners[row+i:]) = [4]uint16{meter, meter, meter, meter}
-		}
-		row += rows
-	}
-	s.owners = s.owners[:row]
-}
-
-// takeNewer takes those of some pieces that may hold their meter's newest row. Newer runs have been read, and a point
-// that gained fields is whole in the newest that has it.
-func (s *Scan) takeNewer(p *page, from, to int, last int64) {
-	first := s.Len()
+// takeNewer takes those of some pieces that may hold their meter's newest row, and keeps the last selected row of each. Newer runs
+// have been read, and a point that gained fields is whole in the newest that has it.
+func (s *Scan) takeNewer(section *section, from, to int, last int64) {
+	first := len(s.Pieces)
 	for ; from < to; from++ {
 		start := from
-		for from < to && s.newest[p.ranks[from]-s.low] < last {
+		for from < to && s.newest[section.ranks[from]-s.low] < last {
 			from++
 		}
-		s.take(p, start, from)
+		if start < from {
+			section.decode(&s.Batch, start, from, s.low, &s.scratch)
+		}
 	}
-	for row, time := range s.Times[first:] {
-		if meter := s.owners[first+row]; time < s.sel.To {
-			s.newest[meter] = max(s.newest[meter], time)
+	for i := first; i < len(s.Pieces); i++ {
+		p := &s.Pieces[i]
+		at := p.At + (p.Rows-1)*uint32(p.Words)
+		for at > p.At && p.Time(s.Words[at]) >= s.sel.To {
+			at -= uint32(p.Words)
+		}
+		p.At, p.Rows = at, 1
+		if time := p.Time(s.Words[at]); time < s.sel.To {
+			s.newest[p.Meter] = max(s.newest[p.Meter], time)
 		}
 	}
 }
 
-// list sets Order from the owners, and turns the counts in Ends into ends.
-func (s *Scan) list() {
-	start := int32(0)
-	for meter, count := range s.Ends {
-		s.Ends[meter], start = start, start+count
-	}
-	s.Order = resized(s.Order, len(s.owners))
-	order, ends := s.Order, s.Ends
-	for row, meter := range s.owners {
-		order[ends[meter]] = int32(row)
-		ends[meter]++
-	}
-}
-
-// Rows passes to visit one of so many shares of the run's rows of a range of meters, a page at a time. The rows have no
-// partitions, and unless timed no times.
-func (r *Run) Rows(sel *point.Selector, share, shares int, timed bool, visit func(*Rows) error) error {
-	low, high, err := new(rosterCursor).ranks(r.Roster, sel.Keys)
+// Rows passes to visit one of so many shares of the run's rows of a range of meters, some at a time and in no order.
+func (r *Run) Rows(keys point.KeyRange, share, shares int, visit func(word.Frame, []uint64) error) error {
+	low, high, err := new(rosterCursor).ranks(r.Roster, keys)
 	if err != nil || low >= high {
 		return err
 	}
-	first, rows := r.pageOf(low), NewRows(r.fields)
+	var rows []uint64
+	first := r.pageOf(low)
 	pages, c := r.pageOf(high)+1-first, &cursor{scratch: new(scratch)}
-	for index := first + pages*share/shares; index < first+pages*(share+1)/shares; index++ {
-		from, to, err := c.within(r, index, low, high)
-		if err != nil {
-			return err
-		}
-		if from == to {
-			continue
-		}
-		c.scratch.layout.set(c.page.starts[from : to+1])
-		rows.Resize(len(c.scratch.layout.places))
-		if timed {
-			c.page.decodeTimes(rows.Times, from, c.scratch)
-		}
-		c.page.decodeValues(&rows, 0, from, sel.Skip, c.scratch)
-		if err := visit(&rows); err != nil {
-			return err
+	for index := first + pages*share/shares; err == nil && index < first+pages*(share+1)/shares; index++ {
+		err = c.load(r, index)
+		for i := 0; err == nil && i < len(c.page.sections); i++ {
+			section := &c.page.sections[i]
+			if from, to := section.within(low, high); from < to {
+				rows = section.appendRows(rows[:0], from, to, c.scratch)
+				err = visit(section.Frame, rows)
+			}
 		}
 	}
-	return nil
+	return err
 }

@@ -1,0 +1,68 @@
+package bulk
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/varint"
+)
+
+// Slack is how many bytes of capacity must follow a Column that is read.
+const Slack = 8
+
+// Loadable returns the least width that holds so many bits, and that Unpack takes.
+func Loadable(width int) uint {
+	if width > MaxWidth {
+		return 64
+	}
+	return uint(width)
+}
+
+// AppendColumn appends some numbers, at least one, as the least of them and each one's excess over that, in as few bits as the greatest needs.
+func AppendColumn[T ~int64 | ~uint64](dst []byte, numbers []T) []byte {
+	least, greatest := Extremes(numbers)
+	return AppendAbove(dst, numbers, T(least), bits.Len64(uint64(greatest-least)))
+}
+
+// AppendAbove is AppendColumn for numbers whose excesses over a base are known to have at most so many bits.
+func AppendAbove[T ~int64 | ~uint64](dst []byte, numbers []T, base T, needed int) []byte {
+	width := Loadable(needed)
+	dst = append(binary.AppendVarint(dst, int64(base)), byte(width))
+	if width == 0 {
+		return dst
+	}
+	start, length := len(dst), (len(numbers)*int(width)+7)/8
+	dst = slices.Grow(dst, length+Slack)
+	Pack(dst[start:start+length+Slack], numbers, width, base)
+	return dst[:start+length]
+}
+
+// Column reads what AppendColumn wrote, in place.
+type Column struct {
+	Least  int64
+	Width  uint
+	packed []byte // with its slack
+}
+
+// Read takes a column of so many numbers from a reader.
+func (c *Column) Read(d *varint.Reader, count int) {
+	c.Least, c.Width = d.Int(), uint(d.Below(65))
+	c.packed = d.Take((count*int(c.Width) + 7) / 8)
+	if cap(c.packed)-len(c.packed) < Slack || Loadable(int(c.Width)) != c.Width {
+		d.Fail()
+		return
+	}
+	c.packed = c.packed[:len(c.packed)+Slack]
+}
+
+// At returns one of the numbers.
+func (c *Column) At(place int) int64 {
+	bit := uint(place) * c.Width
+	return c.Least + int64(binary.LittleEndian.Uint64(c.packed[bit/8:])>>(bit%8)&(1<<c.Width-1))
+}
+
+// UnpackColumn sets numbers to those of a column from a place on.
+func UnpackColumn[T ~int64 | ~uint64](numbers []T, c *Column, first int) {
+	Unpack(numbers, c.packed, uint(first)*c.Width, c.Width, T(c.Least))
+}

@@ -1,0 +1,212 @@
+// Package sheet is the form in which a group's log holds points, which docs/formats/log.md draws.
+//
+// A sheet has up to 256 points as columns of integers. It names each point's meter twice: by its id, and by the number that the
+// leader's table has for it. The numbers only spare a replica the look-ups. So a sheet can be read with no other entry and no
+// table, and whatever is lost, a point is never filed under another meter.
+package sheet
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"sync"
+
+	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/bulk"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/varint"
+)
+
+const (
+	// MaxPoints is the most points in a sheet.
+	MaxPoints = batch.MaxTransposed
+	// Unnumbered is the number of a meter that the table lacks.
+	Unnumbered = math.MaxUint32
+	// Whole is the scale of a column that has the bits of each point.Value.
+	Whole = 15
+
+	millisecond = 1_000_000
+)
+
+// A Table numbers meters.
+type Table interface {
+	// Number sets a number, or Unnumbered, for the meter of each point. It returns the identity of the numbering, under which
+	// a number always stands for the same meter, or 0 if it has set none.
+	Number(points *batch.Points, numbers []uint32) (identity uint64)
+}
+
+// encoder is the space in which sheets are worked out.
+type encoder struct {
+	batch.Transposed
+	numbers  [MaxPoints]uint32
+	integers [MaxPoints]int64
+	codes    [MaxPoints]int64
+	values   [MaxPoints]point.Value
+	places   [MaxPoints]uint8
+}
+
+var encoders = sync.Pool{New: func() any { return new(encoder) }}
+
+// Append appends the sheets of some records. The table may be nil.
+func Append(dst []byte, records *batch.Records, table Table) []byte {
+	e := encoders.Get().(*encoder)
+	defer encoders.Put(e)
+	sheets := (records.Len() + MaxPoints - 1) / MaxPoints
+	for i := range sheets {
+		e.Set(records, records.Len()*i/sheets, records.Len()*(i+1)/sheets)
+		dst = e.append(dst, table)
+	}
+	return dst
+}
+
+// AppendPoints appends the sheets of some points, with no numbers. It fails unless they are all valid.
+func AppendPoints(dst []byte, points *batch.Points) ([]byte, error) {
+	var records batch.Records
+	err := records.Read(points.AppendRecords(nil))
+	return Append(dst, &records, nil), err
+}
+
+func (e *encoder) append(dst []byte, table Table) []byte {
+	count, identity := e.Len(), uint64(0)
+	if table != nil {
+		identity = table.Number(&e.Points, e.numbers[:count])
+	}
+	for i := 0; identity == 0 && i < count; i++ {
+		e.numbers[i] = Unnumbered
+	}
+	integers := e.integers[:count]
+	dst = appendNumbers(append(dst, byte(count-1), byte(len(e.Shapes)-1)), e.numbers[:count])
+	for i, partition := range e.Partitions[:count] {
+		integers[i] = int64(partition)
+	}
+	dst = appendTimes(bulk.AppendColumn(dst, integers), e.Times, integers)
+	if len(e.Shapes) > 1 {
+		for i, shape := range e.ShapeOf[:count] {
+			integers[i] = int64(shape)
+		}
+		dst = bulk.AppendColumn(dst, integers)
+	}
+	for i, shape := range e.Shapes {
+		places := inOrder[:count]
+		if len(e.Shapes) > 1 {
+			places = placesOf(e.places[:0], e.ShapeOf[:count], uint8(i))
+		}
+		dst = binary.AppendUvarint(dst, shape.Fields)
+		for k := range bits.OnesCount64(shape.Fields) {
+			e.Codes(e.codes[:], places, k)
+			dst = e.appendValues(dst, e.codes[:len(places)], shape.Coded)
+		}
+	}
+	return binary.LittleEndian.AppendUint64(e.AppendMeters(dst), identity)
+}
+
+// inOrder has the places of a sheet's points.
+var inOrder = func() (places [MaxPoints]uint8) {
+	for i := range places {
+		places[i] = uint8(i)
+	}
+	return places
+}()
+
+// placesOf appends the places of the points that have one shape.
+func placesOf(places, shapeOf []uint8, shape uint8) []uint8 {
+	for i, own := range shapeOf {
+		if own == shape {
+			places = append(places, uint8(i))
+		}
+	}
+	return places
+}
+
+// appendNumbers appends the runs of numbers that rise by one, or that are all Unnumbered. A run is the step to its first number from
+// the end of the last that had any, above a bit that says whether its length follows. The step 0 stands for Unnumbered.
+func appendNumbers(dst []byte, numbers []uint32) []byte {
+	for expected := uint32(0); len(numbers) > 0; {
+		first, length, rise, step := numbers[0], 1, uint32(0), uint64(0)
+		if first != Unnumbered {
+			rise, step = 1, 1+varint.Zigzag(int64(first)-int64(expected))
+		}
+		for next := first + rise; length < len(numbers) && numbers[length] == next; next += rise {
+			length++
+		}
+		if length == 1 {
+			dst = binary.AppendUvarint(dst, step<<1)
+		} else {
+			dst = binary.AppendUvarint(binary.AppendUvarint(dst, step<<1|1), uint64(length-1))
+		}
+		if numbers = numbers[length:]; first != Unnumbered {
+			expected = first + uint32(length)
+		}
+	}
+	return dst
+}
+
+func appendTimes(dst []byte, times, integers []int64) []byte {
+	for i, time := range times[:len(integers)] {
+		n := time / millisecond
+		if n*millisecond != time {
+			return bulk.AppendColumn(append(dst, 0), times)
+		}
+		integers[i] = n
+	}
+	return bulk.AppendColumn(append(dst, 1), integers)
+}
+
+// appendValues appends a scale, and a column of integers in its units. The numbers are codes, or else whole values.
+func (e *encoder) appendValues(dst []byte, numbers []int64, coded bool) []byte {
+	integers, values := e.integers[:len(numbers)], e.values[:len(numbers)]
+	if !coded {
+		for i, n := range numbers {
+			values[i] = point.Value(n)
+		}
+		if !bulk.Codes(numbers, values, 1) {
+			return bulk.AppendColumn(append(dst, Whole), values)
+		}
+	}
+	scale, magnitudes := measure(numbers)
+	if magnitudes >= point.MantissaLimit/point.Pow10[scale]-1 && !fit(numbers, scale) {
+		for i, code := range numbers {
+			values[i] = point.FromDecimal(batch.Mantissa(code), batch.Scale(code))
+		}
+		return bulk.AppendColumn(append(dst, Whole), values)
+	}
+	least, greatest := rescale(integers, numbers, &factors[scale])
+	return bulk.AppendAbove(append(dst, byte(scale)), integers, least, bits.Len64(uint64(greatest-least)))
+}
+
+// factors has, for each scale, what turns a mantissa of each smaller one into its units.
+var factors = func() (all [point.MaxScale + 1][16]int64) {
+	for scale := range all {
+		for own := range scale + 1 {
+			all[scale][own] = point.Pow10[scale-own]
+		}
+	}
+	return all
+}()
+
+// measure returns the greatest scale of some codes, and a bound of their mantissas' magnitudes less one.
+func measure(codes []int64) (scale int, magnitudes int64) {
+	for _, code := range codes {
+		scale, magnitudes = max(scale, batch.Scale(code)), magnitudes|(code^code>>63)
+	}
+	return scale, batch.Mantissa(magnitudes)
+}
+
+// fit reports whether every code is still a mantissa in the units of a scale.
+func fit(codes []int64, scale int) bool {
+	for _, code := range codes {
+		if mantissa := batch.Mantissa(code); max(mantissa, -mantissa) > (point.MantissaLimit-1)/factors[scale][batch.Scale(code)] {
+			return false
+		}
+	}
+	return true
+}
+
+func rescale(integers, codes []int64, factors *[16]int64) (least, greatest int64) {
+	integers, least, greatest = integers[:len(codes)], math.MaxInt64, math.MinInt64
+	for i, code := range codes {
+		n := batch.Mantissa(code) * factors[batch.Scale(code)]
+		integers[i], least, greatest = n, min(least, n), max(greatest, n)
+	}
+	return least, greatest
+}

@@ -1,0 +1,93 @@
+package window
+
+import (
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/sheet"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/word"
+)
+
+const (
+	// maxLearners is how many sets of fields get layouts of their own. The points of any others share one that has all their fields.
+	maxLearners = 16
+	// A layout is learnt again at once if more than one in misfitShare of its points, and minMisfits, have not suited it. That
+	// minimum grows each time, so that a memtable's frames are not used up on points that nothing suits.
+	misfitShare = 16
+	minMisfits  = 32
+	// layoutPeriods is for how many flush periods beyond the late window a layout has room for times.
+	layoutPeriods = 4
+)
+
+// learner keeps a layout that suits the points with one set of fields. It changes that seldom, since rows of one layout are read together faster.
+type learner struct {
+	fields, whole   point.FieldSet // as in sheet.Shape
+	sample          *word.Sample
+	layout          *word.Layout
+	points, misfits int  // since the layout was learnt or reviewed
+	relearnt        int  // how often, in this flush period
+	unsampled       int  // how many points are to pass before the next is sampled
+	idle            bool // it has had no point in this flush period
+}
+
+// learners holds those of a window. They belong to the task that follows the log.
+type learners struct {
+	own    []*learner
+	others *learner
+	row    point.Sparse
+}
+
+// of returns the learner for a shape.
+func (ls *learners) of(s *sheet.Shape) *learner {
+	for _, l := range ls.own {
+		if l.fields == s.Fields && l.whole == s.Whole {
+			return l
+		}
+	}
+	if len(ls.own) < maxLearners {
+		ls.own = append(ls.own, &learner{fields: s.Fields, whole: s.Whole, sample: word.NewSample(s.Fields)})
+		return ls.own[len(ls.own)-1]
+	}
+	if ls.others == nil {
+		ls.others = new(learner)
+	}
+	if fields := ls.others.fields | s.Fields; fields != ls.others.fields {
+		ls.others = &learner{fields: fields, sample: word.NewSample(fields)}
+	}
+	return ls.others
+}
+
+// endPeriod forgets the learners that have had no point since the last call.
+func (ls *learners) endPeriod() {
+	ls.own, ls.others = slices.DeleteFunc(ls.own, func(l *learner) bool { return l.idle }), nil
+	for _, l := range ls.own {
+		l.idle = true
+	}
+}
+
+// see shows a learner some points of a shape, and has it learn a layout if it needs one. The window has so many meters.
+func (ls *learners) see(l *learner, s *sheet.Shape, times []int64, meters int, cfg *Config) {
+	misfitting := l.misfits > max(l.points/misfitShare, minMisfits<<(2*l.relearnt))
+	// The sample spans about one report of every meter, unless the latest points are what matters.
+	stride := max(meters/word.SampleRows, sheet.MaxPoints) | 1
+	if misfitting || l.sample.Len() < word.SampleRows {
+		stride, l.unsampled = 1, 0
+	}
+	at := l.unsampled
+	for ; at < len(times); at += stride {
+		s.Row(&ls.row, at)
+		l.sample.Add(times[at], &ls.row)
+	}
+	l.unsampled = at - len(times)
+	if l.layout == nil || misfitting || l.idle {
+		learnt := l.sample.Learn(int64(cfg.LateWindow + layoutPeriods*cfg.Limits.FlushPeriod))
+		if l.layout == nil || misfitting || learnt.Words < l.layout.Words || 2*l.sample.Misfits(learnt)+1 < l.sample.Misfits(l.layout) {
+			l.layout = learnt
+		}
+		if l.relearnt++; l.idle {
+			l.relearnt = 0
+		}
+		l.points, l.misfits, l.idle = 0, 0, false
+	}
+	l.points += len(times)
+}

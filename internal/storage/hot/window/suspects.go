@@ -1,0 +1,129 @@
+package window
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/sheet"
+)
+
+// suspect is a point that may have come before.
+type suspect struct {
+	placed
+	frame int // that its shape has
+}
+
+// row is what is stored of one point.
+type row struct {
+	found     bool
+	partition uint32
+	point.Sparse
+}
+
+// applySuspects settles those of a sheet, or defers them if the files have to be read.
+func (a *applier) applySuspects(in *sheet.Sheet) error {
+	for _, s := range a.suspects {
+		s.frame = int(a.frames[s.at-in.From])
+		holder := a.findInMemory(s)
+		if holder == nil && a.pts.Times[s.at] < a.version.filesBelow {
+			a.deferred = append(a.deferred, s)
+		} else if err := a.settle(s, holder); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findInMemory sets stored to what the memtables have of a point, and returns the one that has it, or nil. A point that
+// gains fields is written again whole, so the latest has all of it.
+func (a *applier) findInMemory(s suspect) *memtable {
+	stored := &a.stored
+	stored.found, stored.Fields = false, 0
+	time, live := a.pts.Times[s.at], a.version.live()
+	for _, m := range slices.Backward(a.version.memtables) {
+		if !m.overlaps(time, time+1) {
+			continue
+		}
+		meter := s.meter
+		if m.table != live.table {
+			meter = m.table.Find(a.idOf(s.placed))
+		}
+		if m.find(stored, meter, time, false); stored.found {
+			return m
+		}
+	}
+	return nil
+}
+
+// applyDeferred reads the files with no lock held, and in their own order, so that neighbours share a page.
+func (a *applier) applyDeferred() (unread error) {
+	times := a.pts.Times
+	slices.SortFunc(a.deferred, func(x, y suspect) int {
+		if x.meter != y.meter {
+			return bytes.Compare(a.idOf(x.placed), a.idOf(y.placed))
+		}
+		return cmp.Or(cmp.Compare(times[x.at], times[y.at]), x.at-y.at)
+	})
+	a.searcher.begin(&a.version.contents, func(yield func([]byte, int64) bool) {
+		for i := 0; i < len(a.deferred) && yield(a.idOf(a.deferred[i].placed), times[a.deferred[i].at]); i++ {
+		}
+	})
+	defer a.searcher.end()
+	for _, s := range a.deferred {
+		holder := a.findInMemory(s)
+		if holder == nil {
+			if err := a.searcher.find(&a.stored, a.idOf(s.placed), times[s.at], a.overlapBelow.Load()); err != nil {
+				a.outcomes[s.at], unread = point.Unavailable, fmt.Errorf("%w: %w", ErrUnread, err)
+				continue
+			}
+		}
+		a.lock.Lock()
+		err := a.settle(s, holder)
+		a.lock.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+	return unread
+}
+
+// settle sets a suspect's outcome, given which memtable has what is stored of it, and stores what is new.
+func (a *applier) settle(s suspect, holder *memtable) error {
+	stored, time, m := &a.stored, a.pts.Times[s.at], a.version.live()
+	a.pts.Row(&a.offered, s.at)
+	a.outcomes[s.at] = join(&stored.Sparse, &a.offered)
+	switch {
+	case a.outcomes[s.at] != point.Stored:
+		return nil
+	case !stored.found:
+		stored.partition = a.pts.Partitions[s.at]
+		a.added++
+	case holder == m:
+		m.find(stored, s.meter, time, true)
+	default:
+		a.amendedBelow.Store(max(a.amendedBelow.Load(), time+1))
+		if time < a.lateBelow {
+			a.overlapBelow.Store(max(a.overlapBelow.Load(), time+1))
+		}
+	}
+	err := a.put(s.meter, stored.partition, s.frame, time, &stored.Sparse)
+	m.count(1, time, time, time)
+	return err
+}
+
+// join gives a point the offered fields that it lacks, and returns the outcome of that offer. After a Conflict the point is arbitrary.
+func join(stored, offered *point.Sparse) point.Outcome {
+	outcome := point.Repeat
+	for field := range offered.Fields.All() {
+		if !stored.Fields.Has(field) {
+			stored.Set(field, offered.Values[field])
+			outcome = point.Stored
+		} else if stored.Values[field] != offered.Values[field] {
+			return point.Conflict
+		}
+	}
+	return outcome
+}

@@ -1,0 +1,146 @@
+// Package word holds points as rows of machine words. A usual meter's point, with its time and all its values, is one word.
+// The open window packs a point once, and then only copies it until it is read or sealed.
+package word
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/veltra-grid/wattshed/internal/data/bulk"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/varint"
+)
+
+const (
+	// MaxRowWords is the length of the longest row.
+	MaxRowWords = 1 + point.MaxFields
+	// Whole is the scale of a lane that takes a word, and holds a point.Value as it is.
+	Whole = 15
+)
+
+// Lane is the bits of a row that hold one field. They are the excess of the value's integer over Base, or 0 if it is missing.
+type Lane struct {
+	Field, Word, Shift, Width, Scale uint8
+	Base                             int64
+}
+
+func (l *Lane) mask() uint64 { return 1<<l.Width - 1 }
+
+func (l *Lane) inRowsOf(words int) bulk.Field {
+	return bulk.Field{Scale: int(l.Scale), Base: l.Base, Mask: l.mask(), Shift: uint(l.Shift), WordStride: words}
+}
+
+// Value returns the lane's value in a row.
+func (l *Lane) Value(row []uint64) point.Value {
+	if l.Scale == Whole {
+		return point.Value(row[l.Word])
+	}
+	if code := row[l.Word] >> (l.Shift % 64) & l.mask(); code != 0 {
+		return point.FromDecimal(int64(code)+l.Base, int(l.Scale))
+	}
+	return point.Missing
+}
+
+// Layout says how the points with some set of fields are packed into rows. The lowest bits of a row's first word are its time,
+// counted from the base of a Frame. A Layout never changes.
+type Layout struct {
+	Fields   point.FieldSet
+	Words    int   // in a row
+	Unit     int64 // of time, in nanoseconds
+	TimeMask uint64
+	Lanes    []Lane // by rising field
+	// Cuts has, for each word, the bits at which its lanes begin, from 0 up, and then 64.
+	Cuts    [][]uint8
+	encoded string
+}
+
+// newLayout returns the Layout with the given parts, which must make sense.
+func newLayout(words int, unit int64, timeWidth int, lanes []Lane) *Layout {
+	encoded := binary.AppendUvarint([]byte{byte(words), byte(timeWidth)}, uint64(unit))
+	for _, l := range lanes {
+		encoded = binary.AppendVarint(append(encoded, l.Field, l.Word, l.Shift, l.Width, l.Scale), l.Base)
+	}
+	return Parse(encoded)
+}
+
+// Plain returns the layout that suits every point with no other fields than the given ones. Its frames have the base 0.
+func Plain(fields point.FieldSet) *Layout {
+	var lanes []Lane
+	for field := range fields.All() {
+		lanes = append(lanes, Lane{Field: uint8(field), Word: uint8(1 + len(lanes)), Width: 64, Scale: Whole})
+	}
+	return newLayout(1+len(lanes), 1, 63, lanes)
+}
+
+// Encoded returns what Parse takes.
+func (l *Layout) Encoded() string { return l.encoded }
+
+// parsed holds layouts by a hash of their bytes. Every page of a run repeats its layouts, so this spares most of the parsing, and
+// makes equal layouts nearly always the same pointer.
+var parsed [1 << 10]atomic.Pointer[Layout]
+
+// Parse returns the Layout that some bytes encode, or nil if they make no sense.
+func Parse(encoded []byte) *Layout {
+	slot := &parsed[xxhash.Sum64(encoded)%uint64(len(parsed))]
+	if l := slot.Load(); l != nil && l.encoded == string(encoded) {
+		return l
+	}
+	l := parse(encoded)
+	if l != nil {
+		slot.Store(l)
+	}
+	return l
+}
+
+func parse(encoded []byte) *Layout {
+	d := varint.Reader{Rest: encoded}
+	l := &Layout{Words: d.Below(MaxRowWords + 1), TimeMask: 1<<d.Below(64) - 1, Unit: int64(d.Below(1e9 + 1)), encoded: string(encoded)}
+	l.Cuts = make([][]uint8, l.Words)
+	for len(d.Rest) > 0 {
+		lane := Lane{
+			Field: uint8(d.Below(point.MaxFields)), Word: uint8(d.Below(l.Words)), Shift: uint8(d.Below(64)), Width: uint8(d.Below(65)),
+			Scale: uint8(d.Below(Whole + 1)), Base: d.Int(),
+		}
+		if d.Bad || l.Fields>>lane.Field != 0 || lane.Shift+lane.Width > 64 || lane.Scale > point.MaxScale && lane.Scale != Whole {
+			return nil
+		}
+		l.Fields, l.Lanes, l.Cuts[lane.Word] = l.Fields.With(int(lane.Field)), append(l.Lanes, lane), append(l.Cuts[lane.Word], lane.Shift)
+	}
+	if d.Bad || l.Words == 0 || l.Unit == 0 {
+		return nil
+	}
+	for word, cuts := range l.Cuts {
+		l.Cuts[word] = slices.Compact(slices.Sorted(slices.Values(append(cuts, 0, 64))))
+	}
+	return l
+}
+
+// Frame is a Layout with the time from which its rows count theirs.
+type Frame struct {
+	*Layout
+	Base int64
+}
+
+// Time returns the time of a row, given its first word.
+func (f Frame) Time(first uint64) int64 { return f.Base + int64(first&f.TimeMask)*f.Unit }
+
+// Covers reports whether the times from oldest to newest lie within the frame's range.
+func (f Frame) Covers(oldest, newest int64) bool {
+	return oldest >= f.Base && uint64(newest-f.Base) <= f.TimeMask*uint64(f.Unit)
+}
+
+// Search returns the place of the first of some rows, which are in order, that is stamped at a time or later.
+func (f Frame) Search(rows []uint64, time int64) int {
+	low, high := 0, len(rows)/f.Words
+	for low < high {
+		if middle := (low + high) / 2; f.Time(rows[middle*f.Words]) < time {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low * f.Words
+}

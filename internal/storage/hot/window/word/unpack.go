@@ -1,0 +1,157 @@
+package word
+
+import (
+	"github.com/veltra-grid/wattshed/internal/data/bulk"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/column"
+)
+
+// Stretch is some rows, at least one, of one meter and partition. Their times rise.
+type Stretch struct {
+	batch     *Batch
+	rows      []Row
+	layout    *Layout // of all the rows, or nil if they have several
+	Partition uint32
+	Fields    point.FieldSet // that any of their layouts has
+}
+
+// Cut returns the first Stretch of some of a meter's rows, and the rest of them.
+func (b *Batch) Cut(meter int, rows []Row) (Stretch, []Row) {
+	first := &b.Pieces[rows[0].Piece]
+	s := Stretch{b, rows, first.Layout, first.Partition, first.Fields}
+	for i := 1; b.lists[meter].mixed && i < len(rows); i++ {
+		p := &b.Pieces[rows[i].Piece]
+		if p.Partition != s.Partition {
+			s.rows = rows[:i]
+			break
+		}
+		if p.Layout != first.Layout {
+			s.layout, s.Fields = nil, s.Fields|p.Fields
+		}
+	}
+	return s, rows[len(s.rows):]
+}
+
+// Times returns the rows' times, in the memory of a buffer.
+func (s *Stretch) Times(buffer []int64) []int64 {
+	rows := s.rows
+	times := column.Resized(buffer, len(rows))[:len(rows)]
+	for i := range rows {
+		times[i] = rows[i].Time
+	}
+	return times
+}
+
+// lane returns that of a field, or nil.
+func (l *Layout) lane(field int) *Lane {
+	if !l.Fields.Has(field) {
+		return nil
+	}
+	return &l.Lanes[(l.Fields & point.FirstFields(field)).Len()]
+}
+
+// Values sets a value for each row to that of a field.
+func (s *Stretch) Values(values []point.Value, field int) {
+	for rows := s.rows; len(rows) > 0; {
+		l, count := s.layout, len(rows)
+		if l == nil {
+			pieces := s.batch.Pieces
+			for l, count = pieces[rows[0].Piece].Layout, 1; count < len(rows) && pieces[rows[count].Piece].Layout == l; {
+				count++
+			}
+		}
+		pickValues(values[:count], rows, s.batch.Words, l.lane(field))
+		values, rows = values[count:], rows[count:]
+	}
+}
+
+func pickValues(values []point.Value, rows []Row, words []uint64, lane *Lane) {
+	if lane == nil {
+		for i := range values {
+			values[i] = point.Missing
+		}
+		return
+	}
+	rows, words = rows[:len(values)], words[lane.Word:]
+	if lane.Scale == Whole {
+		for i := range rows {
+			values[i] = point.Value(words[rows[i].At])
+		}
+		return
+	}
+	const mantissaMask = 2*point.MantissaLimit - 1
+	zero, shift, mask, base := point.FromReduced(0, int(lane.Scale)), lane.Shift%64, lane.mask(), uint64(lane.Base)
+	for i := range rows {
+		code := words[rows[i].At] >> shift & mask
+		missing := point.Value(int64(code-1) >> 63) // all ones, as point.Missing is, if the code is 0
+		values[i] = zero | point.Value(code+base)&mantissaMask | missing
+	}
+	bulk.Reduce(values)
+}
+
+// Integers sets an integer for each row to a field's value in units of 10^-scale. It fails unless the rows hold them so.
+func (s *Stretch) Integers(integers []int64, field int) (scale int, ok bool) {
+	if s.layout == nil {
+		return 0, false
+	}
+	lane := s.layout.lane(field)
+	return int(lane.Scale), lane.Scale != Whole && pickIntegers(integers, s.rows, s.batch.Words[lane.Word:], lane)
+}
+
+// pickIntegers reports whether no row lacks the field.
+func pickIntegers(integers []int64, rows []Row, words []uint64, lane *Lane) bool {
+	shift, mask, base, missing := lane.Shift%64, lane.mask(), lane.Base, int64(0)
+	integers = integers[:len(rows)]
+	for i := range rows {
+		code := int64(words[rows[i].At] >> shift & mask)
+		integers[i], missing = code+base, missing|(code-1)
+	}
+	return missing >= 0
+}
+
+// Unpacker makes a point.Series of one Stretch after another.
+type Unpacker struct {
+	series  point.Series
+	values  []point.Value // the columns, end to end
+	missing []point.Value
+}
+
+// Series returns the points with so many fields, until the next call. The columns of the skipped fields, and of those that no
+// row has, are one and must not be changed.
+func (u *Unpacker) Series(meter []byte, s *Stretch, fields int, skip point.FieldSet) *point.Series {
+	series, rows, wanted := &u.series, len(s.rows), s.Fields&^skip
+	series.Meter, series.Partition, series.Times, series.Values = meter, s.Partition, s.Times(series.Times), column.Resized(series.Values, fields)
+	u.values = column.Resized(u.values, rows*wanted.Len())
+	for len(u.missing) < rows {
+		u.missing = append(u.missing, point.Missing)
+	}
+	for field, rest := 0, u.values; field < fields; field++ {
+		if !wanted.Has(field) {
+			series.Values[field] = u.missing[:rows:rows]
+			continue
+		}
+		series.Values[field], rest = rest[:rows:rows], rest[rows:]
+		s.Values(series.Values[field], field)
+	}
+	return series
+}
+
+// Times sets a time for each of some rows that lie together.
+func (f Frame) Times(times []int64, rows []uint64) {
+	base, mask, unit, words := f.Base, f.TimeMask, f.Unit, f.Words
+	for i := range times {
+		times[i] = base + int64(rows[i*words]&mask)*unit
+	}
+}
+
+// LooseValues sets a value for each of some rows that lie together, at least one. A decimal gets its lane's scale, though it may end in zeros.
+func (l *Layout) LooseValues(values []point.Value, rows []uint64, lane *Lane) {
+	if lane.Scale != Whole {
+		field := lane.inRowsOf(l.Words)
+		field.Extract(values, rows[lane.Word:])
+		return
+	}
+	for i := range values {
+		values[i] = point.Value(rows[i*l.Words+int(lane.Word)])
+	}
+}
