@@ -76,7 +76,7 @@ func (h *Handler) PlainWrites(guard *auth.Guard) func(*http.Request) *front.Plai
 		if fault != nil {
 			return nil
 		}
-		return &front.Plain{Format: format, Count: count, Allowed: func() bool { return guard.Check(r, auth.Write) == nil }}
+		return &front.Plain{Format: format, Count: count, Allowed: guard.Recheck(r, auth.Write)}
 	}
 }
 

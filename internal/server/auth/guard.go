@@ -49,6 +49,23 @@ func (g *Guard) Check(r *http.Request, needed Scope) *Refusal {
 	return refusal
 }
 
+// Recheck returns a function that reports whether Check passes, for a request that comes again and again. Once it has, only
+// the token can change the answer. The function is for one goroutine at a time.
+func (g *Guard) Recheck(r *http.Request, needed Scope) func() bool {
+	var caller Caller
+	passed := false
+	return func() bool {
+		var refusal *Refusal
+		if !passed {
+			caller, refusal = g.Admit(r, needed)
+		} else if g.Credentials != nil {
+			_, refusal = g.CheckToken(caller.Token, needed)
+		}
+		passed = refusal == nil
+		return passed
+	}
+}
+
 // Admit is Check that also says who is asking.
 func (g *Guard) Admit(r *http.Request, needed Scope) (Caller, *Refusal) {
 	host := (&url.URL{Host: r.Host}).Hostname()

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/server/intake"
@@ -76,7 +77,7 @@ func (c *conn) answeredLocked(status int, next []byte, ended bool, now time.Dura
 func (s *Server) appendHead(dst []byte, status int, ending bool) []byte {
 	dst = strconv.AppendInt(append(dst, "HTTP/1.1 "...), int64(status), 10)
 	dst = append(append(dst, ' '), http.StatusText(status)...)
-	dst = time.Now().UTC().AppendFormat(append(dst, "\r\nX-Content-Type-Options: nosniff\r\nDate: "...), http.TimeFormat)
+	dst = append(append(dst, "\r\nX-Content-Type-Options: nosniff\r\nDate: "...), currentDate()...)
 	if ending {
 		dst = append(dst, "\r\nConnection: close"...)
 	}
@@ -84,6 +85,23 @@ func (s *Server) appendHead(dst []byte, status int, ending bool) []byte {
 		dst = append(dst, "\r\n"+StoppingHeader+": true"...)
 	}
 	return append(dst, lineEnd...)
+}
+
+// A date is one second, as the Date header spells it.
+type date struct {
+	second int64
+	text   string
+}
+
+var lastDate atomic.Pointer[date]
+
+func currentDate() string {
+	now, last := time.Now(), lastDate.Load()
+	if last == nil || last.second != now.Unix() {
+		last = &date{now.Unix(), now.UTC().Format(http.TimeFormat)}
+		lastDate.Store(last)
+	}
+	return last.text
 }
 
 // explain concludes an outcome that is not Stored, and returns its answer. A list of millions of lines is memory that

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +16,12 @@ const (
 	// readerShare is the part of a round that is worth waking another processor for.
 	readerShare = 2 * time.Millisecond
 	maxEvents   = 1024
+	// Reading a request and parsing it takes at most workFactor times as long as reading it.
+	workFactor = 4
+	// A pause may end timerSlack late.
+	timerSlack = time.Millisecond
+	// loadMemory is about how long the loop remembers the time that it has spent reading.
+	loadMemory = 250 * time.Millisecond
 	// firstRead bounds the read that finds a request's head. The rest of a body goes straight to its own buffer.
 	firstRead = 32 << 10
 	// roundBytes bounds what a reader takes of large bodies in a round, so that small ones never wait long for the next.
@@ -23,13 +30,16 @@ const (
 )
 
 // roundLeads is how long before the router sends the rounds begin. Writes wait for that anyway, and the rounds get
-// shorter so that the last ends in time. While the router sends at once, each arrival starts a round.
-var roundLeads = []time.Duration{20 * time.Millisecond, 9 * time.Millisecond, 4 * time.Millisecond, 1500 * time.Microsecond}
+// shorter so that the last ends in time. The early ones are left out if a later one has time for a whole step's work.
+// While the router sends at once, each arrival starts a round.
+var roundLeads = []time.Duration{40 * time.Millisecond, 20 * time.Millisecond, 9 * time.Millisecond, 4 * time.Millisecond, 1500 * time.Microsecond}
 
 // The loop reads the connections that send plain writes, all that are ready in each round.
 type loop struct {
 	server *Server
 	poller *poller
+	// reading is the time spent reading in about the last loadMemory, as of readingAt.
+	reading, readingAt time.Duration
 
 	mu    sync.Mutex
 	conns map[int32]*conn // by file descriptor
@@ -94,6 +104,7 @@ func (l *loop) run() {
 		for _, r := range sharing {
 			visits, hurried, work = append(visits, r.again...), hurried || r.streaming, work+r.took
 		}
+		l.countWork(work, hurried)
 		crew = min(l.server.Cores, 1+int(work/readerShare))
 		if !hurried {
 			l.pause(len(visits) > 0)
@@ -124,13 +135,25 @@ func (l *loop) share(visits []visit, readers []*reader) {
 	others.Wait()
 }
 
+// countWork records a round. One that left something to read counts as if the loop had been busy throughout.
+func (l *loop) countWork(work time.Duration, unfinished bool) {
+	now := elapsed()
+	l.reading += work - l.reading*min(now-l.readingAt, loadMemory)/loadMemory
+	if l.readingAt = now; unfinished || l.reading > loadMemory {
+		l.reading = loadMemory
+	}
+}
+
 // pause waits until the next round is due.
 func (l *loop) pause(waiting bool) {
 	until, step := l.server.Queue.NextSending()
-	pause := step
-	for _, lead := range roundLeads {
+	pause, work := step, workFactor*l.reading*step/loadMemory
+	for _, lead := range slices.Backward(roundLeads) {
 		if lead < step && lead != until {
 			pause = min(pause, (until-lead+step)%step)
+		}
+		if lead-timerSlack > work {
+			break
 		}
 	}
 	if waiting && (step == 0 || pause > retryRound) {
