@@ -25,14 +25,20 @@ func (r *Router) keepTime() {
 		made := r.calls.Load() - calls
 		calls += made
 		step, running := r.rhythm.next(int(made))
+		if !r.fewLanes() || r.relays.inUse(r.rt.Elapsed()) {
+			step = min(step, rpc.BeatLength) // Points already wait for their lane's turn, or for a relay.
+		}
 		r.step.Store(int64(step))
 		if !running {
 			return
 		}
-		if step == rpc.BeatLength {
+		sending := step < longStep || beat.Number()%int64(longStep/rpc.BeatLength) == 0
+		if sending && step >= rpc.BeatLength {
 			beat.Strike()
 		}
-		turn = r.tick(turn)
+		if waiting := r.sweep(); sending {
+			turn = r.sendInTurn(turn, waiting)
+		}
 	}
 }
 
@@ -63,13 +69,14 @@ func (r *Router) atOnce() bool { return r.step.Load() == 0 }
 
 // takeCall reports whether a small call may start before the next beat. With few lanes, eagerCalls is bound enough.
 func (r *Router) takeCall() bool {
-	return r.liveLanes.Load() <= callsPerBeat || r.spareCalls.Add(-1) >= 0
+	return r.fewLanes() || r.spareCalls.Add(-1) >= 0
 }
 
-// tick lets every lane refuse, and as many send as the router's cores allow. It begins with the lane whose turn it
-// is, and returns the next such.
-func (r *Router) tick(turn int) (next int) {
-	now, lanes, used, waiting, late := r.rt.Elapsed(), *r.lanes.Load(), 0, 0, 0
+func (r *Router) fewLanes() bool { return r.liveLanes.Load() <= callsPerBeat }
+
+// sweep lets every lane refuse, and returns how many wait to send.
+func (r *Router) sweep() (waiting int) {
+	now, lanes, used, late := r.rt.Elapsed(), *r.lanes.Load(), 0, 0
 	beat := r.agent.Beat().Number()
 	for _, l := range lanes {
 		if l.sweep(now) {
@@ -84,6 +91,13 @@ func (r *Router) tick(turn int) (next int) {
 	}
 	r.used.Store(int64(used))
 	r.relays.noteBeat(waiting-late, int(r.liveLanes.Load()), now)
+	return waiting
+}
+
+// sendInTurn lets as many of the waiting lanes send as the router's cores allow. It begins with the lane whose turn it
+// is, and returns the next such.
+func (r *Router) sendInTurn(turn, waiting int) (next int) {
+	lanes, beat := *r.lanes.Load(), r.agent.Beat().Number()
 	spare := max(callsPerBeat*r.cores, (waiting+longestRound-1)/longestRound)
 	for i := 0; i < len(lanes) && spare > 0; i++ {
 		if l := lanes[(turn+i)%len(lanes)]; l.waiting(beat) {

@@ -49,12 +49,12 @@ func (r *Router) newRequest(timeout time.Duration, sender uint64, done func(Resu
 }
 
 // meetSender takes up what is known of the request's sender.
-func (q *request) meetSender() {
+func (q *request) meetSender(bytes int) {
 	r, rest := q.router, sched.Forever
 	if last, known := r.senders.find(q.sender); known {
 		rest, q.spare = r.rt.Elapsed()-last.answeredAt, last.spare
 	}
-	r.rhythm.meet(rest)
+	r.rhythm.meet(bytes, rest)
 }
 
 // classify lets an old parcel go as a live one, if the sender has enough spare points.

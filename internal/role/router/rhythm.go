@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 const (
@@ -27,6 +28,13 @@ const (
 	// A trial's verdict stands for leastVerdict beats, and four times as long each time that it is repeated. So one
 	// that a stall has falsified costs little.
 	leastVerdict, mostVerdict = 12, 750
+
+	// A sender is leisurely if it sends at most leisurelyBytes after a rest of leisurelyRest. While all but one in leisurelyShare
+	// of the requests of the last leisureBeats came from such senders, the router sends only once in a longStep. Their calls cost
+	// far more than their points, and they do not notice the wait. See journal/collectors.md.
+	longStep                      = 2 * rpc.BeatLength
+	leisurelyRest, leisurelyBytes = 4 * longStep, 64 << 10
+	leisurelyShare, leisureBeats  = 32, 12
 
 	// Hurried senders get a part of the beat, of at least shortestStep, in which stepRequests must come.
 	shortestStep, stepRequests = rpc.BeatLength / 8, 8
@@ -54,6 +62,8 @@ type rhythm struct {
 	usual   float64 // arrivals in a beat before the trial
 
 	beat, span traffic // in the present beat, and in the whole ones at this tempo
+	recent     traffic // since atLeisure was last decided
+	atLeisure  bool
 }
 
 // traffic is what came and went in some beats.
@@ -61,10 +71,11 @@ type traffic struct {
 	beats, calls, arrivals int
 	hurries                int           // arrivals of hurried senders
 	rested                 time.Duration // by those together
+	leisurely              int           // arrivals of leisurely senders
 }
 
 func (t traffic) plus(u traffic) traffic {
-	return traffic{t.beats + u.beats, t.calls + u.calls, t.arrivals + u.arrivals, t.hurries + u.hurries, t.rested + u.rested}
+	return traffic{t.beats + u.beats, t.calls + u.calls, t.arrivals + u.arrivals, t.hurries + u.hurries, t.rested + u.rested, t.leisurely + u.leisurely}
 }
 
 func (t traffic) hurried() bool { return 5*t.hurries > t.arrivals }
@@ -102,15 +113,18 @@ func (h *rhythm) arrive() (start bool) {
 	return start
 }
 
-// meet counts a request, and how long its sender has rested. One that another router passes on does not count, since it
+// meet counts a request of some size, and how long its sender has rested. One that another router passes on does not count, since it
 // follows that router's tempo.
-func (h *rhythm) meet(rest time.Duration) {
+func (h *rhythm) meet(bytes int, rest time.Duration) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.beat.arrivals++
 	if rest < hurriedRest {
 		h.beat.hurries++
 		h.beat.rested += rest
+	}
+	if rest >= leisurelyRest && rest != sched.Forever && bytes <= leisurelyBytes {
+		h.beat.leisurely++
 	}
 }
 
@@ -131,9 +145,16 @@ func (h *rhythm) next(calls int) (step time.Duration, running bool) {
 		h.idle++
 	}
 	h.review(last)
+	if h.recent = h.recent.plus(last); h.recent.beats == leisureBeats {
+		h.atLeisure = leisurelyShare*(h.recent.arrivals-h.recent.leisurely) < h.recent.arrivals
+		h.recent = traffic{}
+	}
 	h.running = h.idle < idleBeats
-	if h.tempo == offBeat {
+	switch {
+	case h.tempo == offBeat:
 		return last.step(), h.running
+	case h.tempo == onBeat && h.atLeisure:
+		return longStep, h.running
 	}
 	return rpc.BeatLength, h.running
 }

@@ -26,7 +26,7 @@ func (r *Router) Submit(s Submission) {
 	}
 	q := r.newRequest(s.Timeout, s.Sender, s.Done)
 	q.unit = s.Unit
-	q.meetSender()
+	q.meetSender(len(s.Body))
 	p := q.newPass()
 	lines, settings := &p.parser, r.settingsOf(p.view)
 	q.readBy = &settings.Series
@@ -92,5 +92,5 @@ func (r *Router) NextSending() (until, step time.Duration) {
 	if step == 0 {
 		return 0, 0
 	}
-	return (r.agent.Beat().Until(0)-1)%step + 1, step
+	return r.agent.Beat().UntilStep(step), step
 }

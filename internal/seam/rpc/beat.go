@@ -56,6 +56,9 @@ func (b *Beat) Until(phase time.Duration) time.Duration {
 	return BeatLength - (b.now()+BeatLength-phase)%BeatLength
 }
 
+// UntilStep returns the time until the next step begins, given a length that divides the beat's or is a multiple of it.
+func (b *Beat) UntilStep(length time.Duration) time.Duration { return length - b.now()%length }
+
 // Number counts the beats, alike on all nodes.
 func (b *Beat) Number() int64 { return int64(b.now() / BeatLength) }
 
