@@ -23,7 +23,7 @@ const (
 	silence = 500 * time.Millisecond
 	// lastChance is the least time before a request's deadline at which its points are still sent.
 	lastChance   = 200 * time.Millisecond
-	maxLaneBytes = 64 << 20
+	maxLaneBytes = 80 << 20
 	// usedFor is how long after its last live point a lane counts towards the router's room.
 	usedFor = time.Second
 )

@@ -23,7 +23,7 @@ const (
 	// AnswerWithin bounds the time from Submit to a Result. It leaves a margin to the 4 s that clients are promised.
 	AnswerWithin = 3500 * time.Millisecond
 	// maxParcelBytes bounds the encoded points that all requests together have on their way to the groups.
-	maxParcelBytes = 512 << 20
+	maxParcelBytes = 256 << 20
 )
 
 // Agent is a node's link to the cluster.
