@@ -154,3 +154,45 @@ func TestTooFewConnectionsForTheBeatGetAPartOfIt(t *testing.T) {
 		})
 	}
 }
+
+// flush runs senders that each send every second, and returns the calls and the longest wait after the first three seconds.
+func (r *rig) flush(senders, seconds int, beside func()) (calls int64, slowest time.Duration) {
+	begin, before := r.Elapsed(), int64(0)
+	r.Go(beside)
+	r.Go(func() {
+		r.Sleep(3 * time.Second)
+		before, slowest = r.Stats().Calls, 0
+	})
+	_ = sched.Parallel(r.World, senders, senders, func(i int) error {
+		for second := range 3 + seconds {
+			due := begin + time.Duration(second*senders+i)*time.Second/time.Duration(senders)
+			r.Sleep(due - r.Elapsed())
+			r.await(func(done func(Result)) {
+				r.Submit(Submission{[]byte(r.lines(1, "a", 0)), time.Nanosecond, AnswerWithin, uint64(100 + i), done})
+			})
+			slowest = max(slowest, r.Elapsed()-due)
+		}
+		return nil
+	})
+	return r.Stats().Calls - before, slowest
+}
+
+func TestLeisurelySendersGetEverySecondBeat(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		r.answerIn(10 * time.Millisecond)
+		if calls, slowest := r.flush(400, 4, func() {}); calls > 51 || slowest > 90*time.Millisecond {
+			t.Errorf("%d calls, and a wait of %v", calls, slowest)
+		}
+	})
+}
+
+func TestOneSenderThatWaitsForEachAnswerKeepsEveryBeat(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		r.answerIn(10 * time.Millisecond)
+		answers := 0
+		r.flush(2000, 4, func() { answers, _ = r.waitingSenders(1, 6*time.Second) })
+		if answers < 25 {
+			t.Errorf("it got %d answers a second", answers)
+		}
+	})
+}

@@ -72,10 +72,11 @@ type traffic struct {
 	hurries                int           // arrivals of hurried senders
 	rested                 time.Duration // by those together
 	leisurely              int           // arrivals of leisurely senders
+	prompt                 int           // and of those that rested for under a longStep
 }
 
 func (t traffic) plus(u traffic) traffic {
-	return traffic{t.beats + u.beats, t.calls + u.calls, t.arrivals + u.arrivals, t.hurries + u.hurries, t.rested + u.rested, t.leisurely + u.leisurely}
+	return traffic{t.beats + u.beats, t.calls + u.calls, t.arrivals + u.arrivals, t.hurries + u.hurries, t.rested + u.rested, t.leisurely + u.leisurely, t.prompt + u.prompt}
 }
 
 func (t traffic) hurried() bool { return 5*t.hurries > t.arrivals }
@@ -83,6 +84,11 @@ func (t traffic) hurried() bool { return 5*t.hurries > t.arrivals }
 func (t traffic) meanRest() time.Duration { return t.rested / time.Duration(max(t.hurries, 1)) }
 
 func (t traffic) restless() bool { return 2*t.hurries > t.arrivals && t.meanRest() < leastRest }
+
+// atLeisure reports whether the senders can bear a longStep. A single one that waits for each answer cannot.
+func (t traffic) atLeisure() bool {
+	return leisurelyShare*(t.arrivals-t.leisurely) < t.arrivals && t.prompt < t.beats/3
+}
 
 // step returns the longest part of a beat that the senders can bear, or 0 if that would gather too little. They wait for
 // half a step on average, which must be well within their rest.
@@ -123,6 +129,9 @@ func (h *rhythm) meet(bytes int, rest time.Duration) {
 		h.beat.hurries++
 		h.beat.rested += rest
 	}
+	if rest < longStep {
+		h.beat.prompt++
+	}
 	if rest >= leisurelyRest && rest != sched.Forever && bytes <= leisurelyBytes {
 		h.beat.leisurely++
 	}
@@ -146,7 +155,7 @@ func (h *rhythm) next(calls int) (step time.Duration, running bool) {
 	}
 	h.review(last)
 	if h.recent = h.recent.plus(last); h.recent.beats == leisureBeats {
-		h.atLeisure = leisurelyShare*(h.recent.arrivals-h.recent.leisurely) < h.recent.arrivals
+		h.atLeisure = h.recent.atLeisure()
 		h.recent = traffic{}
 	}
 	h.running = h.idle < idleBeats
