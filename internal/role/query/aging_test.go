@@ -213,4 +213,5 @@ func (w *agingWorld) askAtRandom(t *testing.T, points []querytest.Point) {
 }
 
 func (b bothTiers) ColdReadAhead(sel point.Selector) int { return cold.ScanBytes(b.Catalog(), sel) }
+func (b bothTiers) ColdFrom(sel point.Selector) int64    { return cold.From(b.Catalog(), sel) }
 func (b bothTiers) ColdFiles(sel point.Selector) string  { return cold.Names(b.Catalog(), sel) }

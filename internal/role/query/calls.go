@@ -53,10 +53,7 @@ func (c *calls) page(group timeline.GroupID, s standing, request []byte, query s
 	} else if s.spent == 0 {
 		forPlace = sched.After(c.rt, min(admissionTimeout, query.Left()))
 	}
-	for {
-		if err := c.awaitGap(l, forPlace); err != nil {
-			return nil, 0, err
-		}
+	for err = errFull; c.awaitGap(l, forPlace); {
 		taken = c.rt.Elapsed()
 		reply, err = c.attempt(call, [][]byte{appendEnvelope(nil, call.id, s), request}, min(pageTimeout, forPage.Left()), query)
 		if rpc.CodeOf(err) != rpc.Overloaded {
@@ -65,6 +62,7 @@ func (c *calls) page(group timeline.GroupID, s standing, request []byte, query s
 		}
 		c.gaps.refused(l, taken, c.rt.Elapsed())
 	}
+	return nil, 0, err
 }
 
 // attempt repeats a call for as long as its store says that the page is pending, or a slow link explains the store's silence.
@@ -89,22 +87,22 @@ func (c *calls) attempt(call openCall, message [][]byte, timeout time.Duration, 
 	}
 }
 
-// awaitGap waits, sending nothing, until the call may go.
-func (c *calls) awaitGap(l lane, patience sched.Deadline) error {
+// awaitGap waits, sending nothing, until the call may go, and reports whether that came in time.
+func (c *calls) awaitGap(l lane, patience sched.Deadline) bool {
 	wait := c.gaps.try(l, c.rt.Elapsed())
 	if wait == 0 {
-		return nil
+		return true
 	}
 	// A large answer is not given up half-way. Its memory bounds how many there are.
 	room := c.gaps.queue(l, 1) || l.class.large
 	defer c.gaps.queue(l, -1)
 	for ; wait > 0; wait = c.gaps.try(l, c.rt.Elapsed()) {
 		if !room || patience.Left() < wait+longestGap || c.hasEnded() {
-			return errFull
+			return false
 		}
 		sched.Sleep(c.rt, wait+time.Duration(c.rt.Rand()%uint64(pollInterval)))
 	}
-	return nil
+	return true
 }
 
 func (c *calls) hasEnded() bool {

@@ -199,8 +199,8 @@ func (p *pager) appetite(sel point.Selector) appetite {
 	return a
 }
 
-// coldFrom returns the cold part of the request's ids from a position on, and a key that names those rows and their files.
-func (p *pager) coldFrom(at position) (point.Selector, string) {
+// coldRest returns the cold part of the request's ids from a position on, and a key that names those rows and their files.
+func (p *pager) coldRest(at position) (point.Selector, string) {
 	sel, _ := StartingAt(p.req.sel, at.meter)
 	sel.To = min(sel.To, p.src.ColdBelow())
 	rows := request{op: p.req.op, sel: sel, steps: p.req.steps, resume: at, watchZeros: p.req.watchZeros}
@@ -210,7 +210,7 @@ func (p *pager) coldFrom(at position) (point.Selector, string) {
 // beginCold gives the page the scan that the one before it left, or a new one.
 func (p *pager) beginCold() {
 	if p.req.resume.meter != "" && !p.unlimited && p.req.op != opChanges && p.req.sel.From < p.src.ColdBelow() {
-		sel, key := p.coldFrom(p.req.resume)
+		sel, key := p.coldRest(p.req.resume)
 		p.cold = p.coldScans.resume(key, p.appetite(sel))
 	}
 	if p.cold == nil {
@@ -222,7 +222,7 @@ func (p *pager) beginCold() {
 // endCold keeps the page's scan if the page is sound, and the next will go on with it.
 func (p *pager) endCold(sound bool) {
 	if sound && p.next.meter != "" && p.cold.cold.rows != nil {
-		_, key := p.coldFrom(p.next)
+		_, key := p.coldRest(p.next)
 		p.coldScans.keep(p.cold, key)
 		return
 	}

@@ -161,3 +161,39 @@ func TestColdPagesShrinkOnALinkThatIsFull(t *testing.T) {
 		t.Errorf("a late page has %d bytes, and fills the link for over a second", late)
 	}
 }
+
+// sharedLink carries the pages of all groups at 64 kB a second, in order. A store whose page has to wait for 3 s loses its connection.
+type sharedLink struct {
+	*querytest.Cluster
+	rt                   sched.Runtime
+	busyUntil, congested time.Duration
+}
+
+func (l *sharedLink) Congested() time.Duration { return l.congested }
+
+func (l *sharedLink) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	page, err := l.Cluster.CallGroup(group, kind, timeout, body...)
+	if l.busyUntil-l.rt.Elapsed() > 3*time.Second {
+		sched.Sleep(l.rt, timeout)
+		return nil, rpc.Errorf(rpc.Unavailable, "no connection")
+	}
+	took := time.Duration(len(page)) * time.Second / 64_000
+	l.busyUntil = max(l.busyUntil, l.rt.Elapsed()) + took
+	sched.Sleep(l.rt, l.busyUntil-l.rt.Elapsed())
+	l.congested += took
+	return page, err
+}
+
+func TestStoresThatShareASlowLinkAllGetTheirPagesThrough(t *testing.T) {
+	c := fleet(6)
+	// The second begins as a small query, and so with larger pages.
+	for _, from := range []int64{0, begin} {
+		simulated(t, c, func(w *sim.World, _ *query.Reader) {
+			q := allTime
+			q.From = from
+			if n, err := countRows(query.NewReader(w, &sharedLink{Cluster: c, rt: w}).Readings(t.Context(), q)); n != fleetRows || err != nil {
+				t.Errorf("from %d: %d rows: %v", from, n, err)
+			}
+		})
+	}
+}

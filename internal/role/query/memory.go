@@ -12,7 +12,7 @@ import (
 
 const (
 	// These are shared by all the queries of a router. The first two bound how many run at once.
-	smallMemory, largeMemory, aheadMemory = 96 << 20, 320 << 20, 96 << 20
+	smallMemory, largeMemory, aheadMemory = 128 << 20, 320 << 20, 96 << 20
 	// queryMemory is the most that one query may take, and streamMemory the most of that for its streams.
 	queryMemory, streamMemory = 240 << 20, 64 << 20
 	// admissionTimeout is how long a query waits for memory before it is refused. A bulk one waits only bulkTimeout, since those that

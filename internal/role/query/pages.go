@@ -81,6 +81,9 @@ func (p *pages) follow(next fetched, allowed int, err error) {
 	}
 	p.arrived = append(p.arrived, next)
 	p.req.resume, p.req.inOrder = cmp.Or(next.next, p.req.resume), p.req.inOrder || next.flags&flagInOrder != 0
+	if p.req.sel.From < next.from && next.from < p.req.sel.To {
+		p.req.sel.From = next.from
+	}
 	p.req.screen = next.flags&flagScreen != 0
 	p.cold = p.req.op != opChanges && p.req.sel.From < next.coldBelow
 	switch {

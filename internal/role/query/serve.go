@@ -87,6 +87,9 @@ func (c *Call) Serve(src Source) ([]byte, error) {
 
 // answer makes the page of a request. An answer keeps the fields with which it began, but must begin with all that there are.
 func (m pageMaker) answer(req *request) (g page, err error) {
+	if m.envelope.spent == 0 {
+		req.skipEmptyStart(m.src)
+	}
 	switch {
 	case req.sel.Fields < len(m.src.Settings().Fields) && m.envelope.spent == 0:
 		return page{}, errShifted
@@ -95,8 +98,18 @@ func (m pageMaker) answer(req *request) (g page, err error) {
 	default:
 		g, err = m.make(req, position{})
 	}
+	g.from = req.sel.From
 	g.flags |= flag(req.worthScreening(g.kept, g.meters), flagScreen)
 	return g, err
+}
+
+// skipEmptyStart moves the start of a range that the group can answer up to its oldest rows. A long read then does not fail when the
+// retention passes over time that had none.
+func (r *request) skipEmptyStart(src Source) {
+	grain := coldGrain(r.op, src.Settings())
+	if r.op != opChanges && src.RetainedFrom() <= r.sel.From && r.sel.From < src.ColdBelow() && r.sel.From%grain == 0 {
+		r.sel.From = max(r.sel.From, roundDown(min(src.ColdFrom(r.sel), r.sel.To-1), grain))
+	}
 }
 
 // make scans from the request's position until the page is full, and not past until if that is set. The page's body is valid until
@@ -147,6 +160,11 @@ func (r *request) remainder(until position) (selectors []point.Selector) {
 		selectors = append(selectors, rest)
 	}
 	return selectors
+}
+
+// Remainder returns selectors for all that one chooses from a meter and a time on, in order.
+func Remainder(sel point.Selector, meter string, time int64) []point.Selector {
+	return (&request{sel: sel, resume: position{meter, time}}).remainder(position{})
 }
 
 // StartingAt narrows the selector to the meters from first on, and reports whether any can be left.

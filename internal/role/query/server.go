@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// A store holds maxCalls calls of each class. A large answer that has begun is refused only at maxBegunCalls, so overload
-	// turns away new queries and spares those that have been worked on.
+	// A store holds maxCalls calls of each class, and half as many small cold ones.
+	// A large answer that has begun is refused only at maxBegunCalls, so overload turns away new queries first.
 	maxCalls, maxBegunCalls = 256, 2048
 	// A store makes at most largePages hot pages of large answers at once on each core, and as many cold ones.
 	largePages = 4
@@ -27,6 +27,8 @@ const (
 
 var (
 	errFull      = rpc.Errorf(rpc.Overloaded, "the store has too many reads in progress; ask again")
+	errColdFull  = rpc.Errorf(rpc.Overloaded, "the store has too many reads of cold data in progress; ask again")
+	errColdHangs = rpc.Errorf(rpc.Failed, "the store has too many reads of cold data in progress, and the cold store is answering none")
 	errAbandoned = rpc.Errorf(rpc.Failed, "the query has ended")
 )
 
@@ -105,8 +107,9 @@ func (s *Server) Admit(message []byte, reply func([]byte, error)) *Call {
 		known.replies, known.quietTicks = append(known.replies, reply), 0
 		s.mu.Unlock()
 	case s.running[e.class] >= e.mostCalls():
+		err = s.refusal(e.class)
 		s.mu.Unlock()
-		reply(nil, errFull)
+		reply(nil, err)
 	default:
 		defer s.mu.Unlock()
 		return s.newCall(e, reply)
@@ -115,10 +118,25 @@ func (s *Server) Admit(message []byte, reply func([]byte, error)) *Call {
 }
 
 func (s standing) mostCalls() int {
-	if s.large && s.spent > 0 {
+	switch {
+	case s.large && s.spent > 0:
 		return maxBegunCalls
+	case s.cold && !s.large:
+		return maxCalls / 2
 	}
 	return maxCalls
+}
+
+// refusal returns the answer to a call for which there is no place. A router keeps a query waiting after rpc.Overloaded, which is in vain
+// while nothing moves. It needs the mutex.
+func (s *Server) refusal(c class) error {
+	switch oldest := slices.IndexFunc(s.calls, func(call *Call) bool { return call.envelope.class == c && !call.done }); {
+	case !c.cold:
+		return errFull
+	case oldest >= 0 && s.calls[oldest].stillTicks >= stuckTicks/2:
+		return errColdHangs
+	}
+	return errColdFull
 }
 
 // newCall needs the mutex.

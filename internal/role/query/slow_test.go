@@ -129,3 +129,14 @@ func TestThreeYearsByFiveMinutesFitAQuerysMemory(t *testing.T) {
 		t.Errorf("got %d rows", len(rows))
 	}
 }
+
+func TestALongReadOutlastsTheExpiryOfTimeThatHadNoRows(t *testing.T) {
+	cluster, reader := moved(t, somePoints)
+	cluster.SetTiers(querytest.Tiers{ColdBelow: begin + 5*bucket})
+	reader.LimitPages(1)
+	answer, err := reader.Readings(t.Context(), query.Query{Selector: point.Selector{To: end}, Wanted: 1})
+	cluster.SetTiers(querytest.Tiers{ColdBelow: begin + 5*bucket, RetainedFrom: begin})
+	if rows, _ := whole(t)(answer, err); accountFor(rows, somePoints) != nil {
+		t.Error(accountFor(rows, somePoints))
+	}
+}

@@ -30,6 +30,8 @@ type Source interface {
 	Changes(sel point.Selector, posted point.Span, lateOnly bool) point.Cursor[point.Series]
 	// HasCold reports whether the cold tier may have rows of the selection. If not, it is left alone.
 	HasCold(point.Selector) bool
+	// ColdFrom returns a time before which the cold tier has no row of the selection. It is ColdBelow at the latest.
+	ColdFrom(point.Selector) int64
 	// ColdReadAhead returns the least read-ahead that a scan of the selection needs.
 	ColdReadAhead(point.Selector) int
 	// ColdFiles returns a text that changes with the files which hold the selection. While it stays the same, a cursor of the

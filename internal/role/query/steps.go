@@ -90,6 +90,15 @@ const (
 	Year
 )
 
+// Periods maps the public name of each Period to it.
+var Periods = map[string]Period{"day": Day, "week": Week, "month": Month, "year": Year}
+
+// StepAt returns the step that holds a time. The Grouping must have a Step or a Period.
+func (g Grouping) StepAt(t int64) (start, end int64) {
+	s := g.steps(Extent{To: t + 1}, t)
+	return s.span(t)
+}
+
 // calendarSteps returns the local periods that cover [from, to).
 func calendarSteps(period Period, zone *time.Location, from, to int64) steps {
 	local := time.Unix(0, from).In(zone)

@@ -124,6 +124,7 @@ type page struct {
 	flags                   int64
 	coldBelow, retainedFrom int64
 	fields                  int64         // that the store knows of
+	from                    int64         // where later requests may begin their range
 	finalBelow              int64         // the group's floor, in a page of changes
 	scanned, meters         int64         // rows read from the tiers, and of how many meters
 	work, cores             int64         // what the page cost, and how many pages its store can work on at once
@@ -242,7 +243,7 @@ func (r *request) valid() bool {
 func (g *page) encode() []byte {
 	out := append(make([]byte, 0, len(g.next.meter)+len(g.body)+128), wireVersion)
 	out = appendInts(out, g.flags, g.coldBelow, g.retainedFrom, g.finalBelow, g.scanned, g.meters, g.earliest, g.latest, g.next.time)
-	out = appendInts(out, g.work, g.cores, int64(g.took), g.fields)
+	out = appendInts(out, g.work, g.cores, int64(g.took), g.fields, g.from)
 	out = appendInts(appendInts(appendText(out, g.next.meter), int64(len(g.cuts))), g.cuts...)
 	return append(out, g.body...)
 }
@@ -254,7 +255,7 @@ func decodePage(message []byte) (page, error) {
 	}
 	g := page{flags: p.Int(), coldBelow: p.Int(), retainedFrom: p.Int(), finalBelow: p.Int(), scanned: p.Int(), meters: p.Int()}
 	g.earliest, g.latest, g.next.time = p.Int(), p.Int(), p.Int()
-	g.work, g.cores, g.took, g.fields = p.Int(), p.Int(), time.Duration(p.Int()), p.Int()
+	g.work, g.cores, g.took, g.fields, g.from = p.Int(), p.Int(), time.Duration(p.Int()), p.Int(), p.Int()
 	g.next.meter = string(p.text())
 	for range p.count() {
 		g.cuts = append(g.cuts, p.Int())

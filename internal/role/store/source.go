@@ -49,6 +49,8 @@ func (p *pageSource) HasCold(sel point.Selector) bool { return len(cold.Touched(
 
 func (p *pageSource) ColdReadAhead(sel point.Selector) int { return cold.ScanBytes(p.catalog, sel) }
 
+func (p *pageSource) ColdFrom(sel point.Selector) int64 { return cold.From(p.catalog, sel) }
+
 func (p *pageSource) ColdFiles(sel point.Selector) string { return cold.Names(p.catalog, sel) }
 
 func (p *pageSource) ColdSummaries(sel point.Selector) point.Cursor[point.Summaries] {

@@ -151,7 +151,8 @@ func latest(reader *query.Reader, f *readForm, limit int, narrow func(*query.Ans
 		if rest, some := query.StartingAt(q.Selector, after+"\x00"); some {
 			q.Selector = rest
 		} else {
-			q.To = q.From
+			// No id is empty, and the answer keeps its range.
+			q.Meters = []string{""}
 		}
 	}
 	if narrow == nil && limit <= maxMeterPage {

@@ -17,3 +17,12 @@ func Names(c *catalog.Catalog, sel point.Selector) string {
 	}
 	return names.String()
 }
+
+// From returns the start of the oldest segment that a scan of the selection reads, or the end of cold time if there is none.
+func From(c *catalog.Catalog, sel point.Selector) int64 {
+	from := c.Below
+	for _, s := range Touched(c, sel) {
+		from = min(from, s.From)
+	}
+	return from
+}

@@ -237,6 +237,8 @@ func (g *group) ColdRaw(sel point.Selector) point.Cursor[point.Series] {
 
 func (g *group) HasCold(point.Selector) bool { return true }
 
+func (g *group) ColdFrom(point.Selector) int64 { return min(g.points.Info().From, g.ColdBelow()) }
+
 func (g *group) ColdReadAhead(point.Selector) int { return 128 << 10 }
 
 func (g *group) ColdFiles(point.Selector) string { return fmt.Sprintf("%p %v", g.points, g.Unparted) }
