@@ -66,6 +66,7 @@ func newRootCommand() *cobra.Command {
 
 		newWriteCommand(),
 		newQueryCommand(),
+		newExportCommand(),
 
 		newStatusCommand(),
 		newBackupCommand(),

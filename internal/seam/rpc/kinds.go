@@ -70,6 +70,7 @@ const (
 	KindColdHistory // take up this history of the cold store; between which do you have to choose?
 	KindErrand      // store this record at the group's witnesses for me
 	KindReadBack    // read this file of your group's back from the bucket
+	KindExport      // see this export through, or write this part of one; how far are you?
 	kindsEnd
 )
 

@@ -80,7 +80,7 @@ var rules = [1 << 8]rule{
 
 	KindWrite:        {callers: Router, answerers: Store},
 	KindProbe:        {callers: Router, answerers: Store},
-	KindQuery:        {callers: Router, answerers: Store},
+	KindQuery:        {callers: Router | Store, answerers: Store}, // a store reads what it exports
 	KindLearn:        {callers: Router, answerers: Control},
 	KindClaim:        {callers: Router | Control, answerers: Store},
 	KindRelay:        {callers: Router, answerers: Router},
@@ -114,6 +114,7 @@ var rules = [1 << 8]rule{
 	KindAcceptClocks: {callers: anyNode, answerers: Control, order: true},
 	KindBucket:       {callers: anyNode, answerers: Store, order: true},
 	KindColdHistory:  {callers: anyNode, answerers: Store, order: true},
+	KindExport:       {callers: anyNode, answerers: Store, order: true},
 	KindBackup:       {callers: anyNode, answerers: Store, order: true},
 }
 

@@ -257,6 +257,42 @@ paths:
       responses:
         "200": {description: How far the backup is, content: {application/json: {schema: {$ref: "#/components/schemas/Backup"}}}}
         default: *error
+  /v1/export:
+    post:
+      summary: Have the stores write a range to a bucket as Parquet. Repeat the request until the answer is whole; the export stops 15 s after the last
+      x-scope: admin
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [url, from, to]
+              properties:
+                url: {type: string, description: "The bucket, with a prefix if it is shared"}
+                from: {type: string, format: date-time}
+                to: {type: string, format: date-time}
+                prefix: {type: string}
+                step: {type: string, description: "As in an aggregate. Without it, the rows are readings"}
+                tz: {type: string}
+                fields: {type: array, items: {type: string}}
+      responses:
+        "200":
+          description: How far the export is
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [whole, parts, parts_done, files, rows, bytes]
+                properties:
+                  whole: {type: boolean}
+                  parts: {type: integer}
+                  parts_done: {type: integer}
+                  files: {type: integer}
+                  rows: {type: integer}
+                  bytes: {type: integer}
+                  trouble: {type: string, description: "The last failure, if nothing has been written since"}
+                  warnings: {type: array, items: {type: string}}
+        default: *error
   /v1/histories:
     post:
       summary: List the histories in the cold store between which rebuilt groups cannot choose, and pass on some choices. Ask again until those groups are gone from the list

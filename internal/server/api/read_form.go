@@ -196,10 +196,8 @@ func (f *readForm) query(from, to int64) query.Query {
 	return q
 }
 
-var periods = map[string]query.Period{"day": query.Day, "week": query.Week, "month": query.Month, "year": query.Year}
-
 func (f *readForm) grouping() query.Grouping {
-	g, zone := query.Grouping{Period: periods[f.text("step")]}, f.text("tz")
+	g, zone := query.Grouping{Period: query.Periods[f.text("step")]}, f.text("tz")
 	if g.Period == 0 {
 		g.Step = f.duration("step", "15m, or day, week, month or year")
 		f.step = g.Step

@@ -82,7 +82,7 @@ func (p *process) checkOrder(req *rpc.Request, token string) error {
 	caller, refusal := p.guard.CheckToken(token, auth.Admin)
 	switch {
 	case refusal == nil:
-		if sender := req.Sender(); sender != nil && req.Kind() != rpc.KindBackup {
+		if sender := req.Sender(); sender != nil && req.Kind() != rpc.KindBackup && req.Kind() != rpc.KindExport {
 			p.Log.Info("took an admin's order", "token", caller.Name, "through", sender.Host)
 		}
 		return nil

@@ -156,6 +156,8 @@ func TestEveryAnswerMatchesTheDescription(t *testing.T) {
 			body = good
 		case o.Path == "/v1/backup":
 			body = `{"to":"` + c.Process(local.ColdStore).URL() + `/backups"}`
+		case o.Path == "/v1/export":
+			body = `{"url":"` + c.Process(local.ColdStore).URL() + `/lake","from":"2027-01-01T00:00:00Z","to":"2027-01-02T00:00:00Z"}`
 		case o.Path == "/v1/queries/{id}":
 			status = http.StatusNotFound
 		case o.Path == "/v1/init":

@@ -1,0 +1,163 @@
+package bulkexport
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/server/parquetfile"
+)
+
+const (
+	// A file is held in memory until it is put, and ends soon after fileBytes.
+	fileBytes = 32 << 20
+	// nextKey names the position of the part's next file, in a file's metadata.
+	nextKey = "Wattshed-Next"
+)
+
+// position is a place in the order of a part's rows. The zero position is both its beginning and its end.
+type position struct {
+	Meter string `json:"meter,omitempty"`
+	Time  int64  `json:"time,omitempty"`
+}
+
+// partState says how far a part is.
+type partState struct {
+	Files []File
+	Rows  int64 // in those, and in the one that is being written
+	// Expired is set if some of the part's time was past the retention.
+	Expired, Whole bool
+}
+
+// chain writes the files of one part.
+type chain struct {
+	part
+	folder    folder
+	reader    *query.Reader
+	job       *job[partState]
+	fileBytes int64
+}
+
+// write follows the files that there are, and adds the rest.
+func (c *chain) write(ctx context.Context) error {
+	var at position
+	for n, rows := 0, int64(0); n == 0 || at != (position{}); n++ {
+		name := fmt.Sprintf("%s-%04d.parquet", c.Name, n)
+		file, next, err := c.adopt(name)
+		if errors.Is(err, bucket.ErrNotFound) {
+			file, next, err = c.create(ctx, name, at)
+		}
+		if errors.Is(err, bucket.ErrExists) {
+			// Another store was quicker, and its file may end elsewhere.
+			file, next, err = c.adopt(name)
+		}
+		if lost, ok := errors.AsType[*query.LostError](err); ok {
+			return rpc.Errorf(rpc.Conflict, "%v", lost)
+		} else if err != nil {
+			return err
+		}
+		if at, rows = next, rows+file.Rows; file.Path != "" {
+			c.job.update(func(s *partState) { s.Files, s.Rows = append(s.Files, file), rows })
+		}
+	}
+	c.job.update(func(s *partState) { s.Whole = true })
+	return nil
+}
+
+// adopt describes a file that is in the bucket.
+func (c *chain) adopt(name string) (file File, next position, err error) {
+	file.Path = name
+	if file.Bytes, err = c.folder.size(name); err != nil {
+		return file, next, err
+	}
+	var text string
+	if file.Rows, text, err = parquetfile.ReadFooter(object{c.folder, name}, file.Bytes, nextKey); err != nil {
+		return file, next, fmt.Errorf("%s: %w", name, err)
+	}
+	if json.Unmarshal([]byte(text), &next) != nil {
+		err = occupied(name)
+	}
+	return file, next, err
+}
+
+// create writes the file that begins at a position. A part with no rows has none.
+func (c *chain) create(ctx context.Context, name string, at position) (File, position, error) {
+	steps, _, err := c.Request.grouping(c.reader.View().Settings.ColdBucket)
+	d := draft{chain: c, steps: steps}
+	for _, sel := range query.Remainder(c.selector(), at.Meter, at.Time) {
+		if err == nil && d.next == (position{}) {
+			err = d.fill(ctx, sel)
+		}
+	}
+	if err != nil || d.rows == 0 && at == (position{}) {
+		return File{}, position{}, err
+	}
+	d.writer.SetMetadata(nextKey, string(encode(d.next)))
+	if err := errors.Join(d.writer.Close(), ctx.Err()); err != nil {
+		return File{}, position{}, err
+	}
+	return File{name, d.rows, int64(d.text.Len())}, d.next, c.folder.PutNew(name, d.text.Bytes())
+}
+
+// draft is a file that is being written.
+type draft struct {
+	*chain
+	steps  query.Grouping
+	writer *parquetfile.Writer
+	text   bytes.Buffer
+	rows   int64
+	// meter and last are those of the last row, and next is set once the file is full.
+	meter []byte
+	last  int64
+	next  position
+}
+
+// fill adds the selected rows, until the file is full.
+func (d *draft) fill(ctx context.Context, sel point.Selector) error {
+	answer, err := d.Request.open(ctx, d.reader, sel, d.Fields)
+	if err != nil {
+		return err
+	}
+	defer answer.Close()
+	if d.writer == nil {
+		d.writer = parquetfile.NewWriter(&d.text, parquetfile.Columns{Fields: answer.Fields})
+	}
+	for d.next == (position{}) {
+		rows, err := answer.Next()
+		if rows == nil {
+			d.job.update(func(s *partState) { s.Expired = s.Expired || answer.RetainedFrom != 0 })
+			return err
+		}
+		n := d.room(rows)
+		if err := d.writer.Add(rows, n, answer.End); err != nil {
+			return err
+		}
+		d.meter, d.last, d.rows = append(d.meter[:0], rows.Meter...), rows.Times[max(0, n-1)], d.rows+int64(n)
+		d.job.update(func(s *partState) { s.Rows += int64(n) })
+	}
+	return nil
+}
+
+// room returns how many of the rows go into the file. If that is not all, it sets where the next file begins, which is between two steps.
+func (d *draft) room(rows *query.Rows) int {
+	if d.rows == 0 || d.writer.Size() < d.fileBytes {
+		return len(rows.Times)
+	}
+	if !bytes.Equal(rows.Meter, d.meter) {
+		d.next = position{Meter: string(rows.Meter)}
+		return 0
+	}
+	_, stop := d.steps.StepAt(d.last)
+	n, _ := slices.BinarySearch(rows.Times, stop)
+	if n < len(rows.Times) {
+		d.next = position{string(rows.Meter), stop}
+	}
+	return n
+}

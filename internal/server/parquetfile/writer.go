@@ -1,0 +1,215 @@
+// Package parquetfile writes the rows of answers as Parquet. The columns are the same for points and summaries.
+package parquetfile
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"io"
+	"math"
+	"reflect"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/compress/zstd"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+)
+
+const (
+	// batchRows are gathered before the columns are encoded.
+	batchRows = 256
+	// GroupBytes is the encoded size at which a row group is written, and groupRows its most rows.
+	GroupBytes, groupRows = 4 << 20, 1 << 20
+	// The columns' pages share allPageBytes, and each has mostPageBytes at most.
+	allPageBytes, mostPageBytes = 4 << 20, 128 << 10
+	// A column holds footerBytes for each row group until the end.
+	footerBytes = 2 << 10
+)
+
+// The schema begins with these columns. Each field's mean follows, and then figuresPerField for each field.
+const (
+	meterColumn = iota
+	timeColumn
+	endColumn
+	countColumn
+	firstMeanColumn
+
+	figuresPerField = 4
+)
+
+var (
+	codec = &zstd.Codec{Level: zstd.SpeedFastest}
+	nulls [batchRows]parquet.Value
+)
+
+// Columns says which a file has.
+type Columns struct {
+	Fields []string
+	// IDsOnly leaves only the meter, and Posted adds that time.
+	IDsOnly, Posted bool
+}
+
+// schema is derived from a struct type, because a parquet.Group would sort the columns by name.
+func (c Columns) schema() *parquet.Schema {
+	var columns []reflect.StructField
+	add := func(name, options string, kind any) {
+		columns = append(columns, reflect.StructField{
+			Name: fmt.Sprint("C", len(columns)), Type: reflect.TypeOf(kind), Tag: reflect.StructTag(`parquet:"` + name + ",optional" + options + `"`),
+		})
+	}
+	add("meter", ",dict", "")
+	if !c.IDsOnly {
+		add("time", ",timestamp(nanosecond)", int64(0))
+		add("end", ",timestamp(nanosecond)", int64(0))
+		add("count", "", int64(0))
+		for _, name := range c.Fields {
+			add(name, "", 0.0)
+		}
+		for _, name := range c.Fields {
+			add(name+".count", "", int64(0))
+			for _, part := range []string{".min", ".max", ".sum"} {
+				add(name+part, "", 0.0)
+			}
+		}
+	}
+	if c.Posted {
+		add("posted", ",timestamp(nanosecond)", int64(0))
+	}
+	return parquet.NewSchema("readings", parquet.SchemaOf(reflect.New(reflect.StructOf(columns)).Interface()))
+}
+
+// Writer writes one file. Until Close that has no footer, so no reader takes it.
+type Writer struct {
+	file    *parquet.GenericWriter[any]
+	idsOnly bool
+	// batch holds the rows that are not yet encoded, by column. A column's missing end stands for nulls.
+	batch   [][]parquet.Value
+	batched int
+	// The open row group has so many rows, and began at this size of the file.
+	grouped          int
+	groupStart, size int64
+	groups           int
+}
+
+// NewWriter returns a Writer that writes each row group to out as it ends.
+func NewWriter(out io.Writer, columns Columns) *Writer {
+	schema := columns.schema()
+	width := len(schema.Columns())
+	// fastparquet cannot read all pages of version 2, nor timestamps coded as differences.
+	file := parquet.NewGenericWriter[any](out, schema, parquet.Compression(codec), parquet.PageBufferSize(min(mostPageBytes, allPageBytes/width)), parquet.DataPageVersion(1))
+	return &Writer{file: file, idsOnly: columns.IDsOnly, batch: make([][]parquet.Value, width)}
+}
+
+// SetMetadata puts a text into the footer.
+func (w *Writer) SetMetadata(key, value string) { w.file.SetKeyValueMetadata(key, value) }
+
+// Size returns about how long the file is so far.
+func (w *Writer) Size() int64 { return w.size }
+
+// Memory returns about the most that the Writer holds until its next row group begins.
+func (w *Writer) Memory() int {
+	return 2*min(allPageBytes, len(w.batch)*mostPageBytes) + 2*GroupBytes + w.groups*len(w.batch)*footerBytes
+}
+
+// Add writes the first n rows of a run. End returns where the summary that starts at a time ends.
+func (w *Writer) Add(r *query.Rows, n int, end func(start int64) int64) error {
+	meter := parquet.ByteArrayValue(bytes.Clone(r.Meter))
+	for i := range n {
+		if len(r.Meter) > 0 {
+			*w.cell(meterColumn) = meter
+		}
+		if !w.idsOnly {
+			w.setRow(r, i, end)
+		}
+		if w.batched++; w.batched == batchRows {
+			if err := w.encodeBatch(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (w *Writer) setRow(r *query.Rows, i int, end func(start int64) int64) {
+	*w.cell(timeColumn) = parquet.Int64Value(r.Times[i])
+	if r.Posted != nil {
+		*w.cell(len(w.batch) - 1) = parquet.Int64Value(r.Posted[i])
+	}
+	if r.Raw() {
+		*w.cell(countColumn) = parquet.Int64Value(1)
+		for f, values := range r.Values {
+			if values[i] != point.Missing {
+				*w.cell(firstMeanColumn + f) = parquet.DoubleValue(values[i].Float())
+			}
+		}
+		return
+	}
+	*w.cell(endColumn) = parquet.Int64Value(end(r.Times[i]))
+	*w.cell(countColumn) = parquet.Int64Value(r.Counts[i])
+	for f := range r.Fields {
+		field, figures := &r.Fields[f], firstMeanColumn+len(r.Fields)+figuresPerField*f
+		*w.cell(figures) = parquet.Int64Value(field.Counts[i])
+		if field.Counts[i] == 0 {
+			continue
+		}
+		w.setFigure(firstMeanColumn+f, query.Mean.Of(field, i))
+		for n, v := range [...]point.Value{field.Min[i], field.Max[i], field.Sum[i]} {
+			w.setFigure(figures+1+n, v.Float())
+		}
+	}
+}
+
+// setFigure leaves one that has overflowed null.
+func (w *Writer) setFigure(column int, figure float64) {
+	if math.Abs(figure) <= math.MaxFloat64 {
+		*w.cell(column) = parquet.DoubleValue(figure)
+	}
+}
+
+// cell makes room for the current row's value in a column.
+func (w *Writer) cell(column int) *parquet.Value {
+	values := &w.batch[column]
+	for len(*values) <= w.batched {
+		*values = append(*values, parquet.Value{})
+	}
+	return &(*values)[w.batched]
+}
+
+func (w *Writer) encodeBatch() error {
+	rows := w.batched
+	w.batched, w.grouped = 0, w.grouped+rows
+	for i, column := range w.file.ColumnWriters() {
+		values := w.batch[i]
+		w.batch[i] = values[:0]
+		for n := range values {
+			if !values[n].IsNull() {
+				values[n] = values[n].Level(0, 1, i)
+			}
+		}
+		for _, part := range [...][]parquet.Value{values, nulls[len(values):rows]} {
+			if _, err := column.WriteRowValues(part); err != nil {
+				return err
+			}
+		}
+	}
+	if w.size = w.file.Size(); w.grouped < groupRows && w.size-w.groupStart < GroupBytes {
+		return nil
+	}
+	err := w.file.Flush()
+	w.grouped, w.groupStart, w.groups = 0, w.file.Size(), w.groups+1
+	return err
+}
+
+// Close writes the rest of the file.
+func (w *Writer) Close() error { return cmp.Or(w.encodeBatch(), w.file.Close()) }
+
+// ReadFooter returns how many rows a file has, and the text under a key of its metadata.
+func ReadFooter(source io.ReaderAt, size int64, key string) (rows int64, value string, _ error) {
+	file, err := parquet.OpenFile(source, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), parquet.SkipMagicBytes(true))
+	if err != nil {
+		return 0, "", err
+	}
+	value, _ = file.Lookup(key)
+	return file.NumRows(), value, nil
+}
