@@ -13,6 +13,7 @@ var smallThresholds = []edit{
 	{"data/cluster/section.go", "sectionSize = 16", "sectionSize = 3"},
 	{"storage/cold/merge.go", "minMergeRows = 1 << 26", "minMergeRows = 4"},
 	{"storage/hot/sealed/limits.go", "StepRows: 1 << 12", "StepRows: 16"},
+	{"storage/block/guides.go", "= 64 << 10\n\trosterShare, lastsShare = 4, 16", "= 0\n\trosterShare, lastsShare = 0, 0"},
 	{"storage/hot/window/window.go", "SmallTable: 1 << 16, SmallFlush: 1 << 16, StepRows: 1 << 12", "SmallTable: 2, SmallFlush: 2, StepRows: 16"},
 	{"storage/hot/window/cells.go", "maxWeight = run.MaxUnbroken - maxRoom", "maxWeight = run.MaxUnbroken / 64"},
 	{"storage/hot/window/series.go", "leafWords = run.MaxUnbroken", "leafWords = run.MaxUnbroken / 128"},

@@ -31,6 +31,14 @@ func (s *chunkScan) start(f *file, sel point.Selector, ahead ReadAhead) {
 	}
 }
 
+// skipTo makes a scan of a range of ids pass all the meters below one in that range.
+func (s *chunkScan) skipTo(meter []byte) {
+	s.limit.id, s.limit.matched, s.inside = append(s.limit.id[:0], meter...), point.MaxMeterLen, false
+	if s.pages.skipTo(meter) {
+		s.parser.reset(nil)
+	}
+}
+
 // next returns the next chunk, which is valid until the next call, or nil at the end. One that comes while it is idle may
 // not be selected.
 func (s *chunkScan) next() (*record, error) {
@@ -109,7 +117,7 @@ func (s *chunkScan) turnPage() (err error) {
 	if s.done {
 		return err
 	}
-	payload, err := checkedPayload(page, s.page.offset)
+	payload, err := checkedPayload(page, s.page.offset+s.file.salt)
 	if err != nil {
 		return s.damaged(err)
 	}

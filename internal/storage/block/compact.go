@@ -221,7 +221,7 @@ func (w *Writer[T]) copyChunk(chunk *record, rows int, from Info) {
 	w.cutChunk(header{meter: chunk.key.meter, partition: chunk.partition})
 	copied := *chunk
 	copied.setFields(chunk.fieldsOf(from.Fields), w.info.Fields)
-	w.addRecord(0, copied)
+	w.addChunk(&copied, nil)
 	w.count(rows, chunk.key.time, from.To-1)
 	w.last = chunk.key.time
 }

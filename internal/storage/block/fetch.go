@@ -1,10 +1,13 @@
 package block
 
 import (
+	"errors"
 	"math"
+	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/buffer"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
 )
 
 // ReadAhead says how a scan fetches the pages that it is about to need.
@@ -12,14 +15,14 @@ type ReadAhead struct {
 	// A round of reads ends once it has First bytes. Each later round may have twice as many, up to Most.
 	First, Most int64
 	Gap         int64 // up to this many unwanted bytes are read to join two reads
-	// Run makes the reads of one round, in any order or all at once.
+	// Run makes the reads of one round, in any order or all at once. It is nil for a file on a local disk.
 	Run func(reads int, read func(i int) error) error
 }
 
 // maxRead cuts a long run of pages into reads that can go side by side.
 const maxRead = 1 << 20
 
-var diskReadAhead = ReadAhead{First: 32 << 10, Most: 128 << 10, Gap: 4 << 10, Run: inTurn}
+var diskReadAhead = ReadAhead{First: 32 << 10, Most: 128 << 10, Gap: 4 << 10}
 
 func inTurn(reads int, read func(i int) error) error {
 	for i := range reads {
@@ -37,8 +40,10 @@ type pageFetcher struct {
 	pages   []placed // of the current round
 	reads   []placed
 	visited int
-	end     int64   // of the last page planned
-	buffer  *[]byte // nil until the first round
+	// begun is set if the round has been planned, and has reads left.
+	begun  bool
+	end    int64   // of the last page planned
+	buffer *[]byte // nil until the first round
 }
 
 var buffers buffer.Pool
@@ -68,7 +73,7 @@ type placed struct {
 
 func (p *pageFetcher) start(sel point.Selector, ahead ReadAhead) {
 	p.walk.sel, p.walk.done, p.ahead = sel, false, ahead
-	p.pages, p.visited, p.end = p.pages[:0], 0, 0
+	p.pages, p.visited, p.end, p.begun = p.pages[:0], 0, 0, false
 	p.walk.aim(key{time: math.MinInt64})
 }
 
@@ -78,22 +83,59 @@ func (p *pageFetcher) next(f *file) (page []byte, at placed, err error) {
 		if p.walk.done {
 			return nil, at, nil
 		}
-		if err := p.fetch(f); err != nil {
+		if err := p.plan(f); err != nil {
+			return nil, at, err
+		}
+		if len(p.reads) > 1 {
+			p.tryReads(f)
+		}
+	}
+	if p.begun {
+		if err := p.finishReads(f); err != nil {
 			return nil, at, err
 		}
 	}
 	next := p.pages[p.visited]
 	p.visited++
-	return (*p.buffer)[next.at:][:next.size], next, nil
+	return p.bytesOf(next), next, nil
 }
 
-func (p *pageFetcher) fetch(f *file) error {
+// skipTo drops the pages in hand and reports true, if a meter lies beyond them. The next round is then one page.
+func (p *pageFetcher) skipTo(meter []byte) bool {
+	if p.walk.done || string(meter) <= string(p.walk.target.meter) {
+		return false
+	}
+	p.visited, p.ahead.First = len(p.pages), disk.BlockBytes/2
+	p.walk.aim(key{meter, math.MinInt64})
+	return true
+}
+
+// prefetch begins the first round of a file on a local disk. It reports true if it has begun to read an index page instead, which the
+// next call waits for.
+func (p *pageFetcher) prefetch(f *file, first bool) (again bool, err error) {
+	if p.ahead.Run != nil || p.walk.done || p.end > 0 {
+		return false, nil
+	}
+	p.walk.search.hasty = first
+	err = p.plan(f)
+	p.walk.search.hasty = false
+	if errors.Is(err, errNotYet) {
+		return true, nil
+	}
+	if err == nil {
+		p.tryReads(f)
+	}
+	return false, err
+}
+
+// plan chooses the pages and the reads of the next round.
+func (p *pageFetcher) plan(f *file) error {
 	if stopped := p.walk.sel.Stopped; stopped != nil && p.end > 0 {
 		if err := stopped(); err != nil {
 			return err
 		}
 	}
-	if p.ahead.First > indexPageBytes && len(p.walk.sel.Meters) > 1 && f.levels > 1 {
+	if p.ahead.Run != nil && p.ahead.First > indexPageBytes && len(p.walk.sel.Meters) > 1 && f.levels > 1 {
 		if err := p.walk.readIndexAhead(f, int(p.ahead.First/indexPageBytes), p.ahead.Run); err != nil {
 			return err
 		}
@@ -105,6 +147,7 @@ func (p *pageFetcher) fetch(f *file) error {
 		if err != nil {
 			return err
 		}
+		p.walk.search.hasty = false
 		if page.offset < p.end || page.size < checksumBytes {
 			return f.damaged(page.offset, errMalformed)
 		}
@@ -117,9 +160,27 @@ func (p *pageFetcher) fetch(f *file) error {
 		p.pages = append(p.pages, placed{page, size - page.size, p.walk.listedAfter()})
 	}
 	p.reserve(size)
-	p.ahead.First = min(2*p.ahead.First, p.ahead.Most)
-	return p.ahead.Run(len(p.reads), func(i int) error {
-		read := p.reads[i]
-		return f.read((*p.buffer)[read.at:][:read.size], read.offset)
-	})
+	p.ahead.First, p.begun = min(2*p.ahead.First, p.ahead.Most), true
+	return nil
 }
+
+// tryReads makes those of the round's reads that the page cache can answer, and has the disk begin the others.
+func (p *pageFetcher) tryReads(f *file) {
+	p.reads = slices.DeleteFunc(p.reads, func(read placed) bool { return disk.TryReadAt(f.source, p.bytesOf(read), read.offset) })
+}
+
+func (p *pageFetcher) finishReads(f *file) error {
+	p.begun = false
+	if p.ahead.Run != nil {
+		return p.ahead.Run(len(p.reads), func(i int) error { return f.read(p.bytesOf(p.reads[i]), p.reads[i].offset) })
+	}
+	// The last that was begun ends last, so the others then need no wait.
+	for _, read := range slices.Backward(p.reads) {
+		if err := f.read(p.bytesOf(read), read.offset); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *pageFetcher) bytesOf(part placed) []byte { return (*p.buffer)[part.at:][:part.size] }

@@ -20,7 +20,7 @@ const (
 	// Version 1 has no totals and no packed chunks, and is read as it is. Only a file with parts of buckets needs version 4.
 	// Version 3 differs from that only in that no Rest is cut into pieces.
 	plainVersion, partedVersion = 2, 4
-	// From version 5 on, a chunk or a cell of totals may lack some of the file's fields.
+	// From version 5 on, a chunk or a cell of totals may lack some of the file's fields, and a file may have guides.
 	wideVersion = 5
 
 	checksumBytes = 4
@@ -48,6 +48,8 @@ type footer struct {
 	Rows, From, To       int64
 	RootSize             uint32
 	TotalsAt, TotalsSize int64
+	Meters               int64
+	Roster, Lasts        guidePlace
 }
 
 // key is a place in the order of a file.
@@ -125,6 +127,11 @@ func parseTail(last []byte, fileSize int64) (t tail, err error) {
 	_, err = binary.Decode(slices.Concat(payload, make([]byte, binary.Size(t.footer))), binary.LittleEndian, &t.footer)
 	if err != nil || int64(t.RootSize) > int64(start) || t.Fields > column.MaxColumns || t.Levels > maxLevels {
 		return t, errMalformed
+	}
+	for _, guide := range []guidePlace{t.Roster, t.Lasts} {
+		if guide.At < 0 || guide.At > offset || guide.Size > maxPageBytes || guide.Levels > maxLevels {
+			return t, errMalformed
+		}
 	}
 	t.root = span{offset - int64(t.RootSize), int64(t.RootSize)}
 	return t, nil

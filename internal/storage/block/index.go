@@ -76,6 +76,8 @@ type indexSearch struct {
 	// leaf is the last index page of the lowest level that was searched, and afterLeaf the first key beyond it.
 	leaf      *indexPage
 	afterLeaf key
+	// hasty makes a search fail with errNotYet where it would wait for the disk.
+	hasty bool
 }
 
 // pick returns the child of the page's last entry that does not lie beyond, or of its first if all do. If an entry follows
@@ -110,6 +112,10 @@ func (s *indexSearch) locate(f *file, k key, level int) (child span, err error) 
 	if level == 0 && s.inLeaf(k) {
 		page, below = s.leaf, 0
 		s.following.set(s.afterLeaf)
+	} else if page == nil {
+		if page, err = f.indexPage(f.rootAt, !s.hasty); err != nil {
+			return child, err
+		}
 	}
 	for ; ; below-- {
 		if below == 0 && page != s.leaf {
@@ -125,7 +131,7 @@ func (s *indexSearch) locate(f *file, k key, level int) (child span, err error) 
 		}
 		page = s.held[child.offset]
 		if page == nil {
-			page, err = f.indexPage(child)
+			page, err = f.indexPage(child, !s.hasty)
 			if err != nil {
 				return child, err
 			}
@@ -155,7 +161,7 @@ func (s *indexSearch) passOffset(f *file, offset int64) (err error) {
 			// It lies between this page and the last that this page points to.
 			offset, page, level = max(offset, page.offset)+1, f.root, f.levels
 		default:
-			page, err = f.indexPage(child)
+			page, err = f.indexPage(child, true)
 			if err != nil {
 				return err
 			}
@@ -243,7 +249,7 @@ func (w *pageWalk) readIndexAhead(f *file, meters int, run func(int, func(int) e
 	err := run(len(wanted), func(i int) (err error) {
 		pages[i] = w.search.held[wanted[i].offset]
 		if pages[i] == nil {
-			pages[i], err = f.indexPage(wanted[i])
+			pages[i], err = f.indexPage(wanted[i], true)
 		}
 		return err
 	})

@@ -65,7 +65,7 @@ func (m *merge[T]) Next() (*T, error) {
 				m.heap[0], m.heap = m.heap[last], m.heap[:last]
 			}
 		}
-		m.sink(0)
+		sink(m.heap, 0)
 	}
 	if m.err != nil || len(m.heap) == 0 {
 		return nil, m.err
@@ -80,7 +80,27 @@ func (m *merge[T]) Next() (*T, error) {
 	return &m.part, nil
 }
 
+// A Prefetcher is a cursor that can begin its first reads without waiting for them. A merge has all its cursors do so, and they
+// then share one wait for the disk.
+type Prefetcher interface {
+	// Prefetch may be called any number of times before the first Next. It reports whether another call would begin further reads.
+	Prefetch() (again bool)
+}
+
+// Prefetch implements Prefetcher.
+func (m *merge[T]) Prefetch() (again bool) {
+	for _, cursor := range m.cursors {
+		if early, ok := cursor.(Prefetcher); ok && early.Prefetch() {
+			again = true
+		}
+	}
+	return again
+}
+
 func (m *merge[T]) begin() {
+	for again := true; again; {
+		again = m.Prefetch()
+	}
 	heads, errs := make([]mergeHead[T], len(m.cursors)), make([]error, len(m.cursors))
 	// One error is enough, since they mostly have one cause.
 	if m.run(len(heads), func(i int) error {
@@ -97,7 +117,7 @@ func (m *merge[T]) begin() {
 		}
 	}
 	for i := len(m.heap)/2 - 1; i >= 0; i-- {
-		m.sink(i)
+		sink(m.heap, i)
 	}
 }
 
@@ -128,8 +148,9 @@ func (m *merge[T]) clearRun(top *mergeHead[T]) int {
 	return end
 }
 
-func (m *merge[T]) sink(i int) {
-	for heap := m.heap; 2*i+1 < len(heap); {
+// sink moves a member of a heap down to its place.
+func sink[Head interface{ before(Head) bool }](heap []Head, i int) {
+	for 2*i+1 < len(heap) {
 		child := 2*i + 1
 		if child+1 < len(heap) && heap[child+1].before(heap[child]) {
 			child++

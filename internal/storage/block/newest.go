@@ -1,6 +1,7 @@
 package block
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"slices"
@@ -8,9 +9,12 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
-// Newest stands in for Merge where only each meter's newest row is wanted, and yields just that. The cursors may overlap in
-// time. A file's chunks are not decoded if it ends before a row that has been found. If the cursors hold only the listed
-// meters, such a file is not even read. Closing the result closes the cursors.
+// Newest stands in for Merge where only each meter's newest row is wanted, and yields just that. The cursors have one selector, and
+// may overlap in time. Of rows with one time it takes that of the first cursor which is no file's. Closing the result closes the
+// cursors.
+//
+// A file's chunks are not decoded if it ends before a row that has been found. If the cursors hold only the listed meters, such a
+// file is not even read. Otherwise only its roster is, beside that of a later file.
 func Newest(listed []string, cursors ...point.Cursor[point.Series]) point.Cursor[point.Series] {
 	n := &newest{heads: make([]lazyHead, len(cursors)), listed: listed, byList: len(listed) > 0}
 	for i, cursor := range cursors {
@@ -20,128 +24,220 @@ func Newest(listed []string, cursors ...point.Cursor[point.Series]) point.Cursor
 		}
 	}
 	slices.SortStableFunc(n.heads, func(a, b lazyHead) int { return cmp.Compare(b.last, a.last) })
+	n.row.Times = make([]int64, 1)
 	return n
 }
 
 type newest struct {
-	shape  seriesShape
 	heads  []lazyHead // those that may have the latest rows first
 	byList bool
 	listed []string // those that are left
-	meter  []byte
-	// row is the meter's newest so far, if found is set, and time is its time.
-	row   point.Series
-	found bool
-	time  int64
-	err   error
+	// queue is a heap of the heads that have a meter left, if there is no list. It is nil until the first call of Next.
+	queue []*lazyHead
+	// row names the meter in hand. It is that meter's newest so far if found is set.
+	row    point.Series
+	values []point.Value // of the row
+	found  bool
+	err    error
 }
 
-// lazyHead is a cursor's next piece or, if it scans a file, the chunk that holds it.
+// lazyHead is the next meter of a cursor. It has that meter's piece or, if it scans a file, only the chunk that holds it or only the id.
 type lazyHead struct {
 	cursor point.Cursor[point.Series]
 	file   *scan[point.Series]
 	last   int64 // no row is later
+	rank   int   // among the heads
 	begun  bool
 	meter  []byte // nil at the end
 	piece  *point.Series
 	chunk  *record
+	// departed, if set, gives the only meters whose newest row the file may have.
+	departed *departures
 }
 
-func (h *lazyHead) advance(shape seriesShape) (err error) {
+func (h *lazyHead) advance() (err error) {
 	h.meter, h.begun = nil, true
-	if h.file != nil {
-		h.chunk, err = h.file.chunks.next()
-		if h.chunk != nil {
+	switch {
+	case h.departed != nil:
+		keys := h.file.chunks.sel.Keys
+		for first := true; first || err == nil && h.meter != nil && string(h.meter) < keys.Start; first = false {
+			h.meter, err = h.departed.next()
+		}
+		if !keys.Contains(h.meter) {
+			h.meter = nil
+		}
+	case h.file != nil:
+		if h.chunk, err = h.file.chunks.next(); h.chunk != nil {
 			h.meter = h.chunk.key.meter
 		}
-		return err
-	}
-	h.piece, err = h.cursor.Next()
-	if h.piece != nil {
-		h.meter = shape.header(h.piece).meter
+	default:
+		if h.piece, err = h.cursor.Next(); h.piece != nil {
+			h.meter = h.piece.Meter
+		}
 	}
 	return err
+}
+
+func (h *lazyHead) before(other *lazyHead) bool {
+	order := bytes.Compare(h.meter, other.meter)
+	return order < 0 || order == 0 && h.rank < other.rank
 }
 
 // Next implements point.Cursor.
 func (n *newest) Next() (*point.Series, error) {
-	for n.err == nil && n.nextMeter() {
-		n.found = false
-		for i := 0; i < len(n.heads) && n.err == nil; i++ {
-			h := &n.heads[i]
-			if n.byList && !n.mayImprove(h) {
-				break
-			}
-			n.err = n.passMeter(h)
-		}
-		if n.found && n.err == nil {
-			return &n.row, nil
+	if !n.byList && n.queue == nil && n.err == nil {
+		n.err = n.begin()
+	}
+	for n.found = false; n.err == nil && !n.found; {
+		switch {
+		case len(n.listed) > 0:
+			n.err = n.searchListed()
+		case len(n.queue) > 0:
+			n.err = n.searchLeast()
+		default:
+			return nil, nil
 		}
 	}
-	return nil, n.err
+	if n.err != nil {
+		return nil, n.err
+	}
+	return &n.row, nil
 }
 
-func (n *newest) mayImprove(h *lazyHead) bool { return !n.found || h.last > n.time }
+func (n *newest) mayImprove(h *lazyHead) bool { return !n.found || h.last > n.row.Times[0] }
 
-// passMeter moves the head beyond the meter, and takes its last row if that is newer.
-func (n *newest) passMeter(h *lazyHead) (err error) {
-	for err == nil && (!h.begun || h.meter != nil && string(h.meter) < string(n.meter)) {
-		err = h.advance(n.shape)
-	}
-	for err == nil && string(h.meter) == string(n.meter) {
-		if n.mayImprove(h) {
-			err = n.take(h)
+// searchListed looks for the newest row of the next listed meter.
+func (n *newest) searchListed() (err error) {
+	meter := n.listed[0]
+	n.row.Meter, n.listed = append(n.row.Meter[:0], meter...), n.listed[1:]
+	for i := 0; err == nil && i < len(n.heads) && n.mayImprove(&n.heads[i]); i++ {
+		h := &n.heads[i]
+		for err == nil && (!h.begun || h.meter != nil && string(h.meter) < meter) {
+			err = h.advance()
 		}
-		if err == nil {
-			err = h.advance(n.shape)
+		for err == nil && string(h.meter) == meter {
+			err = n.pass(h)
 		}
 	}
 	return err
 }
 
-func (n *newest) take(h *lazyHead) (err error) {
-	if h.file != nil {
-		h.piece, err = h.file.decode(h.chunk)
+func (n *newest) begin() error {
+	n.queue = make([]*lazyHead, 0, len(n.heads))
+	for i := range n.heads {
+		h := &n.heads[i]
+		if later := n.successor(i); later != nil {
+			h.departed = &departures{}
+			h.departed.older.start(h.file.chunks.file, &h.file.chunks.sel)
+			h.departed.newer.start(later, &h.file.chunks.sel)
+		}
+		if err := h.advance(); err != nil {
+			return err
+		}
+		if h.rank = i; h.meter != nil {
+			n.queue = append(n.queue, h)
+		}
 	}
-	if h.piece == nil {
-		return err
-	}
-	header := n.shape.header(h.piece)
-	if last := len(header.times) - 1; !n.found || header.times[last] > n.time {
-		n.shape.reset(&n.row, n.meter, header.partition, len(h.piece.Values))
-		n.shape.extend(&n.row, h.piece, last, last+1)
-		n.found, n.time = true, header.times[last]
+	for i := len(n.queue)/2 - 1; i >= 0; i-- {
+		sink(n.queue, i)
 	}
 	return nil
 }
 
-// nextMeter moves on to the next listed meter, or to the least that any head has, and reports whether there is one.
-func (n *newest) nextMeter() bool {
-	if n.byList {
-		if len(n.listed) == 0 {
-			return false
-		}
-		n.meter, n.listed = append(n.meter[:0], n.listed[0]...), n.listed[1:]
-		return true
+// successor returns a file whose every meter has a selected row that is later than all of a head's, or nil. Both have rosters. It
+// is the nearest in time that has about as many meters, since that is likely to have the same ones.
+func (n *newest) successor(head int) (best *file) {
+	if n.heads[head].file == nil || n.heads[head].file.chunks.done {
+		return nil
 	}
-	var least []byte
-	for i := 0; i < len(n.heads) && n.err == nil; i++ {
-		h := &n.heads[i]
-		if !h.begun {
-			n.err = h.advance(n.shape)
-		}
-		if h.meter != nil && (least == nil || string(h.meter) < string(least)) {
-			least = h.meter
+	own := n.heads[head].file.chunks.file
+	for i := head - 1; i >= 0 && own.roster.Size > 0 && (best == nil || best.meters < own.meters*3/4); i-- {
+		if other := n.heads[i].file; other != nil && !other.chunks.done {
+			f := other.chunks.file
+			if f.roster.Size > 0 && f.info.From >= own.info.To && f.info.To <= other.chunks.sel.To && (best == nil || f.meters > best.meters) {
+				best = f
+			}
 		}
 	}
-	n.meter = append(n.meter[:0], least...)
-	return least != nil
+	return best
+}
+
+// searchLeast looks for the newest row of the least meter that any head has.
+func (n *newest) searchLeast() error {
+	n.row.Meter = append(n.row.Meter[:0], n.queue[0].meter...)
+	for same := true; same; same = len(n.queue) > 0 && bytes.Equal(n.queue[0].meter, n.row.Meter) {
+		if err := n.pass(n.queue[0]); err != nil {
+			return err
+		}
+		if last := len(n.queue) - 1; n.queue[0].meter == nil {
+			n.queue[0], n.queue = n.queue[last], n.queue[:last]
+		}
+		sink(n.queue, 0)
+	}
+	return nil
+}
+
+// pass takes the head's row if that is newer, and advances the head.
+func (n *newest) pass(h *lazyHead) (err error) {
+	switch {
+	case !n.mayImprove(h):
+	case h.departed != nil:
+		err = n.lookUp(h)
+	case h.file != nil:
+		err = n.takeChunk(h)
+	default:
+		n.take(h.piece)
+	}
+	if err != nil {
+		return err
+	}
+	return h.advance()
+}
+
+// lookUp finds the chunks of a meter that a head knows only from its roster. The head keeps the chunk after those.
+func (n *newest) lookUp(h *lazyHead) (err error) {
+	if h.chunk == nil || string(h.chunk.key.meter) < string(h.meter) {
+		h.file.chunks.skipTo(h.meter)
+		h.chunk, err = h.file.chunks.next()
+	}
+	for h.chunk != nil && bytes.Equal(h.chunk.key.meter, h.meter) {
+		if err := n.takeChunk(h); err != nil {
+			return err
+		}
+		h.chunk, err = h.file.chunks.next()
+	}
+	return err
+}
+
+func (n *newest) takeChunk(h *lazyHead) error {
+	piece, err := h.file.decode(h.chunk)
+	if piece != nil {
+		n.take(piece)
+	}
+	return err
+}
+
+func (n *newest) take(piece *point.Series) {
+	last := len(piece.Times) - 1
+	if n.found && piece.Times[last] <= n.row.Times[0] {
+		return
+	}
+	if len(n.values) != len(piece.Values) {
+		n.values = make([]point.Value, len(piece.Values))
+		n.row.Values = slices.Collect(slices.Chunk(n.values, 1))
+	}
+	for f, values := range piece.Values {
+		n.values[f] = values[last]
+	}
+	n.found, n.row.Partition, n.row.Times[0] = true, piece.Partition, piece.Times[last]
 }
 
 // Close implements point.Cursor.
 func (n *newest) Close() {
 	for i := range n.heads {
-		n.heads[i].cursor.Close()
+		if n.heads[i].cursor.Close(); n.heads[i].departed != nil {
+			n.heads[i].departed.close()
+		}
 	}
-	n.heads, n.listed = nil, nil
+	n.heads, n.listed, n.queue = nil, nil, nil
 }

@@ -21,12 +21,17 @@ type file struct {
 	// columns is how many the file has, which is more than info.Fields in a Reader from Narrowed.
 	columns int
 	version uint16
-	root    *indexPage
-	levels  int
-	totals  span // of their list; empty if the file keeps none
-	cache   *Cache
-	id      uint64
-	ahead   ReadAhead
+	// The root of a guide is nil, and is read like any other index page.
+	root          *indexPage
+	rootAt        span
+	salt          int64 // of the checksums of the pages of chunks
+	meters        int64 // 0 if not known
+	roster, lasts guidePlace
+	levels        int
+	totals        span // of their list; empty if the file keeps none
+	cache         *Cache
+	id            uint64
+	ahead         ReadAhead
 }
 
 // Open reads the end of a file of the given size, in one read. The name is for errors.
@@ -51,6 +56,7 @@ func Open[T Piece](source io.ReaderAt, size int64, name string, cache *Cache) (*
 	}
 	r.info, r.levels = Info{size, int(f.Fields), f.Rows, f.From, f.To}, int(f.Levels)
 	r.totals, r.columns, r.version = span{f.TotalsAt, f.TotalsSize}, int(f.Fields), f.version
+	r.meters, r.roster, r.lasts = f.Meters, f.Roster, f.Lasts
 	return r, nil
 }
 
@@ -92,11 +98,19 @@ func (f *file) damaged(offset int64, reason error) error {
 	return &disk.CorruptError{Path: f.name, Offset: offset, Reason: reason.Error()}
 }
 
-func (f *file) indexPage(at span) (*indexPage, error) {
+// errNotYet says that a read has been begun, in place of waiting for it.
+var errNotYet = errors.New("the page is on its way")
+
+// indexPage returns an index page. If it is told not to wait, it may fail with errNotYet.
+func (f *file) indexPage(at span, wait bool) (*indexPage, error) {
 	return f.cache.pages.Get(pageID{f.id, at.offset}, func() (*indexPage, int64, error) {
 		page := make([]byte, at.size)
-		if err := f.read(page, at.offset); err != nil {
-			return nil, 0, err
+		if wait {
+			if err := f.read(page, at.offset); err != nil {
+				return nil, 0, err
+			}
+		} else if !disk.TryReadAt(f.source, page, at.offset) {
+			return nil, 0, errNotYet
 		}
 		index, err := parseIndexPage(page, at.offset)
 		if err != nil {

@@ -50,7 +50,7 @@ type pageBuilder struct {
 	absent      point.FieldSet
 }
 
-func (p *pageBuilder) add(r record) {
+func (p *pageBuilder) add(r *record) {
 	if len(p.bytes) == 0 {
 		p.first.set(r.key)
 		p.last.set(key{})

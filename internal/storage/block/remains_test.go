@@ -58,7 +58,7 @@ func TestAChecksumThatMatchesByChanceCutsNoPageShort(t *testing.T) {
 	// checksum of the first record.
 	for offset := range int64(1 << 20) {
 		var page, next pageBuilder
-		page.add(record{key: key{meter: []byte("m00")}, body: []byte{1}})
+		page.add(&record{key: key{meter: []byte("m00")}, body: []byte{1}})
 		short := len(page.bytes)
 		sum := binary.LittleEndian.AppendUint32(nil, checksum(page.bytes, offset))
 		if sum[0] != 2 || sum[3] >= 0x80 {
@@ -67,7 +67,7 @@ func TestAChecksumThatMatchesByChanceCutsNoPageShort(t *testing.T) {
 		data := slices.Concat(page.bytes, sum, make([]byte, sum[3]))
 		data = binary.LittleEndian.AppendUint32(data, checksum(data, offset))
 		whole := len(data)
-		next.add(record{key: key{meter: []byte("n")}, body: []byte{1}})
+		next.add(&record{key: key{meter: []byte("n")}, body: []byte{1}})
 		data = binary.LittleEndian.AppendUint32(append(data, next.bytes...), checksum(next.bytes, offset+int64(whole)))
 		if ends, got := pageEnds(data, offset), matchPage(data, offset); ends[0] != short+checksumBytes || got != whole {
 			t.Errorf("of the ends %v, %d is taken, and the page has %d bytes", ends, got, whole)

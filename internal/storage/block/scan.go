@@ -11,7 +11,8 @@ import (
 type scan[T Piece] struct {
 	shape shape[T]
 	*scanState[T]
-	err error
+	prefetched bool
+	err        error
 }
 
 type scanState[T Piece] struct {
@@ -39,8 +40,21 @@ func newScan[T Piece](r *Reader[T], sel point.Selector) *scan[T] {
 		s.scanState = &scanState[T]{}
 	}
 	s.codec.fields, s.codec.hidden = r.info.Fields, r.columns > r.info.Fields
-	s.chunks.start(&r.file, sel, r.ahead)
+	f := &r.file
+	if sel.Newest && f.lasts.Size > 0 && f.info.To <= sel.To {
+		f = f.guide(f.lasts)
+	}
+	s.chunks.start(f, sel, r.ahead)
 	return s
+}
+
+// Prefetch implements Prefetcher.
+func (s *scan[T]) Prefetch() (again bool) {
+	if s.err == nil && !s.chunks.done {
+		again, s.err = s.chunks.pages.prefetch(s.chunks.file, !s.prefetched)
+	}
+	s.prefetched = true
+	return again
 }
 
 // Next implements point.Cursor.

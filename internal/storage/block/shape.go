@@ -58,7 +58,7 @@ func shapeOf[T Piece]() shape[T] {
 
 // encoder is the memory for writing chunks.
 type encoder struct {
-	column.Codec
+	decoder
 	points column.Points
 }
 

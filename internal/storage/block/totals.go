@@ -219,8 +219,8 @@ func (f *file) hasTotals() bool { return f.totals.size > 0 }
 
 // CheckTotals reads the pages that no scan does.
 func (f *file) CheckTotals() error {
-	if !f.hasTotals() {
-		return nil
+	if err := f.checkGuides(); err != nil || !f.hasTotals() {
+		return err
 	}
 	partitions, err := f.partitions()
 	for i := 0; i < len(partitions) && err == nil; i++ {

@@ -15,19 +15,19 @@ import (
 // Writer writes one file in bounded memory. Its bytes depend only on the rows, not on how they were cut
 // into pieces. After an error, every call returns that error.
 type Writer[T Piece] struct {
-	out   io.Writer
+	pageSink
 	shape shape[T]
 	codec encoder
 	info  Info
-	err   error
 	// version is the oldest that has all the chunks so far.
 	version uint16
 
 	pending T     // rows that are not yet a chunk; with no rows, it still names the last meter
 	last    int64 // the time of the last row
 	chunk   []byte
-	levels  []*pageBuilder // the open data page, then the open index page of each level
+	chunks  *treeBuilder
 
+	guides *guidesBuilder // nil in a file of summaries
 	totals *totalsBuilder // nil if the file will keep none
 	// compacting is set if a Compaction gathers the totals.
 	compacting bool
@@ -35,9 +35,10 @@ type Writer[T Piece] struct {
 
 // NewWriter starts a file whose pieces have the given number of fields. It writes a page at a time.
 func NewWriter[T Piece](out io.Writer, fields int) *Writer[T] {
-	w := &Writer[T]{out: out, shape: shapeOf[T](), info: Info{Fields: fields}, version: plainVersion, levels: []*pageBuilder{{}, {}}}
+	w := &Writer[T]{pageSink: pageSink{out: out}, shape: shapeOf[T](), info: Info{Fields: fields}, version: plainVersion}
+	w.chunks, w.codec.fields = newTreeBuilder(&w.pageSink, w.shape.pageBytes(), 0), fields
 	if w.shape.kind() == pointsKind {
-		w.totals = newTotalsBuilder()
+		w.totals, w.guides = newTotalsBuilder(), newGuidesBuilder(&w.pageSink, &w.codec.decoder)
 	}
 	return w
 }
@@ -147,7 +148,7 @@ func (w *Writer[T]) cutChunk(next header) {
 			chunk.setFields(points.Fields, w.info.Fields)
 		}
 		w.chunk = body
-		w.addRecord(0, chunk)
+		w.addChunk(&chunk, points)
 		if w.keepsTotals() && !w.compacting {
 			w.totals.addPoints(h.partition, h.meter, points)
 		}
@@ -163,68 +164,34 @@ func (w *Writer[T]) keepsTotals() bool {
 	return w.totals != nil
 }
 
-func (w *Writer[T]) addRecord(level int, r record) {
-	if level == 0 {
-		w.version = max(w.version, w.shape.versionOf(r))
-	}
-	if r.absent != 0 {
+// addChunk takes an encoded chunk, and its points if they are at hand.
+func (w *Writer[T]) addChunk(chunk *record, points *column.Points) {
+	if chunk.absent != 0 {
 		w.version = wideVersion
+	} else if w.version < wideVersion {
+		w.version = max(w.version, w.shape.versionOf(*chunk))
 	}
-	if level == len(w.levels) {
-		w.levels = append(w.levels, &pageBuilder{})
+	w.chunks.add(0, chunk)
+	if w.guides != nil {
+		w.guides.add(chunk, points)
 	}
-	page, limit := w.levels[level], indexPageBytes
-	if level <= 1 {
-		// The lowest index pages are too many to stay cached, so a read pays for one as it does for its data.
-		limit = w.shape.pageBytes()
-	}
-	if len(page.bytes) >= limit {
-		w.cutPage(level)
-	}
-	page.add(r)
-}
-
-// cutPage writes the open page of a level, and enters it in the level above.
-func (w *Writer[T]) cutPage(level int) {
-	page := w.levels[level]
-	if len(page.bytes) > 0 {
-		var pointer [2 * binary.MaxVarintLen64]byte
-		w.addRecord(level+1, record{key: page.first, body: appendSpan(pointer[:0], w.writePage(page))})
-	}
-}
-
-func (w *Writer[T]) writePage(page *pageBuilder) span {
-	at := w.info.Size
-	page.bytes = binary.LittleEndian.AppendUint32(page.bytes, checksum(page.bytes, at))
-	w.write(page.bytes)
-	page.bytes = page.bytes[:0]
-	return span{at, w.info.Size - at}
-}
-
-func (w *Writer[T]) write(p []byte) {
-	if w.err == nil {
-		_, w.err = w.out.Write(p)
-	}
-	w.info.Size += int64(len(p))
 }
 
 // Close writes the rest of the file, which may have no rows. It does not close the io.Writer.
 func (w *Writer[T]) Close() (Info, error) {
 	w.cutChunk(header{})
-	for level := 0; level < len(w.levels)-1; level++ {
-		w.cutPage(level)
+	page, levels := w.chunks.closeBelowRoot()
+	f := footer{Kind: w.shape.kind(), Fields: uint8(w.info.Fields), Levels: levels, Rows: w.info.Rows, From: w.info.From, To: w.info.To}
+	if w.guides != nil {
+		w.guides.close(&f)
 	}
-	var totals span
 	if w.keepsTotals() && w.info.Rows > int64(w.totals.cells())*rowsPerCell {
-		totals = w.totals.write(func(payload []byte) span { return w.writePage(&pageBuilder{bytes: payload}) })
+		totals := w.totals.write(func(payload []byte) span { return w.writePage(&pageBuilder{bytes: payload}, 0) })
+		f.TotalsAt, f.TotalsSize = totals.offset, totals.size
 	}
-	page := w.levels[len(w.levels)-1]
-	f := footer{
-		Kind: w.shape.kind(), Fields: uint8(w.info.Fields), Levels: uint8(len(w.levels) - 1),
-		Rows: w.info.Rows, From: w.info.From, To: w.info.To, RootSize: uint32(w.writePage(page).size),
-		TotalsAt: totals.offset, TotalsSize: totals.size,
-	}
+	f.RootSize = uint32(w.writePage(page, 0).size)
 	page.bytes, _ = binary.Append(page.bytes, binary.LittleEndian, f) // It fails only for types of no fixed size.
-	w.write(appendTrailer(nil, int(w.writePage(page).size), w.version))
+	w.write(appendTrailer(nil, int(w.writePage(page, 0).size), w.version))
+	w.info.Size = w.size
 	return w.info, w.err
 }
