@@ -65,7 +65,7 @@ func (m *merge[T]) Next() (*T, error) {
 				m.heap[0], m.heap = m.heap[last], m.heap[:last]
 			}
 		}
-		sink(m.heap, 0)
+		sink(m.heap, 0, (*mergeHead[T]).before)
 	}
 	if m.err != nil || len(m.heap) == 0 {
 		return nil, m.err
@@ -117,7 +117,7 @@ func (m *merge[T]) begin() {
 		}
 	}
 	for i := len(m.heap)/2 - 1; i >= 0; i-- {
-		sink(m.heap, i)
+		sink(m.heap, i, (*mergeHead[T]).before)
 	}
 }
 
@@ -149,13 +149,13 @@ func (m *merge[T]) clearRun(top *mergeHead[T]) int {
 }
 
 // sink moves a member of a heap down to its place.
-func sink[Head interface{ before(Head) bool }](heap []Head, i int) {
+func sink[Head any](heap []*Head, i int, before func(a, b *Head) bool) {
 	for 2*i+1 < len(heap) {
 		child := 2*i + 1
-		if child+1 < len(heap) && heap[child+1].before(heap[child]) {
+		if child+1 < len(heap) && before(heap[child+1], heap[child]) {
 			child++
 		}
-		if !heap[child].before(heap[i]) {
+		if !before(heap[child], heap[i]) {
 			return
 		}
 		heap[i], heap[child], i = heap[child], heap[i], child

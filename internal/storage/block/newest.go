@@ -139,7 +139,7 @@ func (n *newest) begin() error {
 		}
 	}
 	for i := len(n.queue)/2 - 1; i >= 0; i-- {
-		sink(n.queue, i)
+		sink(n.queue, i, (*lazyHead).before)
 	}
 	return nil
 }
@@ -172,7 +172,7 @@ func (n *newest) searchLeast() error {
 		if last := len(n.queue) - 1; n.queue[0].meter == nil {
 			n.queue[0], n.queue = n.queue[last], n.queue[:last]
 		}
-		sink(n.queue, 0)
+		sink(n.queue, 0, (*lazyHead).before)
 	}
 	return nil
 }

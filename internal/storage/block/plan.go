@@ -134,7 +134,11 @@ func (p *SumPlan) AddStretch(keys point.KeyRange, into *Sums) error {
 	const pauseRows, chunkWork = 1 << 12, 8
 	sel := p.sel
 	sel.Keys = keys
-	s, heap := newScan(p.file, sel), newHeap(into, sel.From, sel.To)
+	from, to := max(sel.From, p.file.info.From), min(sel.To, p.file.info.To)
+	if from >= to {
+		return nil
+	}
+	s, grid := newScan(p.file, sel), newGrid(into, from, to)
 	defer s.Close()
 	for rows := 0; ; rows += chunkWork {
 		chunk, err := s.chunks.next()
@@ -142,11 +146,11 @@ func (p *SumPlan) AddStretch(keys point.KeyRange, into *Sums) error {
 			if err != nil {
 				return err
 			}
-			heap.flush()
+			grid.flush()
 			return into.Spent(rows)
 		}
 		if !p.covers(chunk.partition) {
-			n, err := heap.add(&s.codec.Codec, chunk, chunk.fieldsOf(p.file.info.Fields))
+			n, err := grid.add(&s.codec.Codec, chunk, chunk.fieldsOf(p.file.info.Fields))
 			if err != nil {
 				return s.chunks.damaged(err)
 			}

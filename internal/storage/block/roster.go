@@ -63,6 +63,7 @@ type departures struct {
 	older, newer rosterScan
 	// passed counts the runs since the last id was returned.
 	passed int
+	id     [math.MaxUint8 + 8]byte
 }
 
 // runsPerStop bounds how far departures look ahead of what their caller has asked for.
@@ -74,7 +75,7 @@ func (d *departures) next() ([]byte, error) {
 	for older.run != nil && newer.err == nil {
 		last := older.run.key.meter
 		if newer.run == nil || !bytes.Equal(older.run.body, newer.run.body) {
-			for older.nextID() {
+			for d.passAlike(); older.nextID(); d.passAlike() {
 				if !newer.has(older.id) {
 					d.passed = 0
 					return older.id, newer.err
@@ -94,6 +95,29 @@ func (d *departures) next() ([]byte, error) {
 		older.nextRun()
 	}
 	return nil, cmp.Or(older.err, newer.err)
+}
+
+// passAlike passes the ids that come next in both runs, if those are at the same id. The same bytes then stand for the same ids.
+func (d *departures) passAlike() {
+	older, newer := &d.older, &d.newer
+	if !bytes.Equal(older.id, newer.id) {
+		return
+	}
+	rest := older.rest
+	alike := point.SharedPrefix(rest, newer.rest)
+	if alike == len(rest) && alike == len(newer.rest) {
+		older.rest, newer.rest = nil, nil
+		return
+	}
+	// A suffix is mostly copied as one word. Whatever that cannot do is left to nextID.
+	id, size, at := &d.id, copy(d.id[:], older.id), 0
+	for at+2+8 <= len(rest) && rest[at+1] <= 8 && at+2+int(rest[at+1]) <= alike && int(rest[at]) <= size {
+		shared, suffix := int(rest[at]), int(rest[at+1])
+		*(*[8]byte)(id[shared:]) = [8]byte(rest[at+2:])
+		size, at = shared+suffix, at+2+suffix
+	}
+	older.id, newer.id = append(older.id[:0], id[:size]...), append(newer.id[:0], id[:size]...)
+	older.rest, newer.rest = rest[at:], newer.rest[at:]
 }
 
 func (d *departures) close() {

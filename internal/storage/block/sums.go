@@ -172,13 +172,20 @@ func (s *Sums) addChunk(c *column.Codec, chunk *record, own point.FieldSet, from
 	for f := range (own & point.FirstFields(column.WantedFields(s.fields, s.skip|^own))).All() {
 		if s.skip.Has(f) {
 			c.SkipField()
-		} else if scaled, values := c.ReadScaled(); values != nil {
-			s.addValues(f, values)
 		} else {
-			s.addScaled(f, scaled)
+			s.addField(c, f)
 		}
 	}
 	return rows, c.Err()
+}
+
+// addField reads a chunk's next field, and adds it by s.runs.
+func (s *Sums) addField(c *column.Codec, field int) {
+	if scaled, values := c.ReadScaled(); values != nil {
+		s.addValues(field, values)
+	} else {
+		s.addScaled(field, scaled)
+	}
 }
 
 // Join adds all that other Sums of the same steps hold.

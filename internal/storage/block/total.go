@@ -4,7 +4,6 @@ import (
 	"math"
 	"math/bits"
 
-	"github.com/veltra-grid/wattshed/internal/data/bulk"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
@@ -127,21 +126,6 @@ func (t *Total) addIntegers(list []int64, scale int) {
 	for _, n := range list {
 		t.AddScaled(1, n, n, n, scale)
 	}
-}
-
-// addSieved adds those of such decimals whose keys the sieve passes, and returns how many they are.
-func (t *Total) addSieved(keys, list []int64, scale int, sieve *bulk.Sieve) int {
-	rows, sum := bulk.SumWhere(keys, list, sieve)
-	if sumFits(rows, sum.Least, sum.Greatest) {
-		t.AddScaled(sum.Count, sum.Least, sum.Greatest, sum.Total, scale)
-		return rows
-	}
-	for i, n := range list {
-		if uint64(keys[i]-sieve.Low) < sieve.Length {
-			t.AddScaled(1, n, n, n, scale)
-		}
-	}
-	return rows
 }
 
 func sumFits(count int, least, greatest int64) bool {

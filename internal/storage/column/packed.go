@@ -91,20 +91,29 @@ type packedColumn struct {
 
 // packedColumn passes a column of n members. After a failure it returns one of zeros.
 func (r *bitReader) packedColumn(n int) packedColumn {
+	word := binary.LittleEndian.Uint64(r.in[r.at/8:])
+	least, size := varint.Short(uint32(word >> 8))
+	width, at := uint(word&noWidth), r.at+8+8*uint(size)
+	end := (at + uint(n)*width + 7) &^ 7
+	if size > 4 || width > wordBits || end > r.size {
+		return r.unusualColumn(n)
+	}
+	r.at = end
+	return packedColumn{varint.Unzigzag(uint64(least)), at, width, int(byte(word) >> widthBits)}
+}
+
+// unusualColumn is packedColumn for one that has no members or a long least one, or is malformed.
+func (r *bitReader) unusualColumn(n int) packedColumn {
 	if !r.has(8) {
 		return packedColumn{}
 	}
-	head, rest := r.in[r.at/8], r.in[r.at/8+1:]
+	head := r.in[r.at/8]
 	r.at += 8
 	p := packedColumn{width: uint(head & noWidth), scale: int(head >> widthBits)}
 	if p.width == noWidth {
 		return p
 	}
-	short, size := varint.Short(binary.LittleEndian.Uint32(rest))
-	least := uint64(short)
-	if size > 4 {
-		least, size = binary.Uvarint(rest)
-	}
+	least, size := binary.Uvarint(r.in[r.at/8:])
 	p.least, p.at = varint.Unzigzag(least), r.at+8*uint(size)
 	r.at = (p.at + uint(n)*p.width + 7) &^ 7
 	if size <= 0 || p.width > wordBits || r.at > r.size {

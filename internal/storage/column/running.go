@@ -1,0 +1,54 @@
+package column
+
+import (
+	"github.com/veltra-grid/wattshed/internal/data/bulk"
+	"github.com/veltra-grid/wattshed/internal/data/varint"
+)
+
+// RunningLimit is above the magnitude of any integer that a Running holds.
+const RunningLimit = 1 << 40
+
+// Running is a column of short decimals in the form that suits sums: that of any stretch of rows is one difference.
+type Running struct {
+	// Sums[i] is the sum of the rows before row i, in units of 10^-Scale.
+	Sums  [MaxRows + 1 + bulk.Spill]int64
+	Scale int
+	// No row lies below Least or above Greatest. They need not be rows' values.
+	Least, Greatest int64
+}
+
+// ReadRunning reads the next field. If that has no such form, it reports false and leaves it to be read in another way.
+func (c *Codec) ReadRunning(into *Running) bool {
+	r, start := &c.reader, c.reader.at
+	switch {
+	case c.unpacking:
+		if p := r.packedColumn(c.rows); p.width != noWidth {
+			bulk.RunningSums(into.Sums[1:c.rows+1], r.in, p.at, p.width, p.least)
+			into.Scale, into.Least, into.Greatest = p.scale, p.least, p.least+int64(mask(p.width))
+			if into.Least > -RunningLimit && into.Least < RunningLimit && into.Greatest < RunningLimit {
+				return true
+			}
+		}
+	case r.flag():
+		into.Scale = int(r.bits(plainScaleBits))
+		first := r.number()
+		codes, factor := c.readCodes(c.rows - 1)
+		if into.Least, into.Greatest = addWalk(into.Sums[1:], first, codes, factor); into.Least > -RunningLimit && into.Greatest < RunningLimit {
+			return true
+		}
+	}
+	r.at = start
+	return false
+}
+
+// addWalk sets the running sums of a walk, and returns its extremes.
+func addWalk(sums []int64, n int64, codes []uint64, factor int64) (least, greatest int64) {
+	sum := n
+	least, greatest, sums[0], sums = n, n, n, sums[1:][:len(codes)]
+	for i, code := range codes {
+		n += varint.Unzigzag(code) * factor
+		sum += n
+		sums[i], least, greatest = sum, min(least, n), max(greatest, n)
+	}
+	return least, greatest
+}
