@@ -5,6 +5,19 @@ import "math"
 // Sum describes some signed numbers. Their Total wraps around.
 type Sum struct{ Count, Least, Greatest, Total int64 }
 
+// SumOf returns the Sum of some numbers.
+func SumOf(numbers []int64) Sum {
+	least, greatest, total, rest := int64(math.MaxInt64), int64(math.MinInt64), int64(0), numbers
+	for ; len(rest) >= 4; rest = rest[4:] {
+		a, b, c, d := rest[0], rest[1], rest[2], rest[3]
+		least, greatest, total = min(least, min(a, b), min(c, d)), max(greatest, max(a, b), max(c, d)), total+(a+b)+(c+d)
+	}
+	for _, n := range rest {
+		least, greatest, total = min(least, n), max(greatest, n), total+n
+	}
+	return Sum{int64(len(numbers)), least, greatest, total}
+}
+
 // Sieve chooses among numbers that each have a key.
 type Sieve struct {
 	// A row is taken if its key exceeds Low by less than Length.

@@ -28,6 +28,7 @@ type compactInput[T Piece] struct {
 	chunk *record // nil at the end
 	// Once the chunk is decoded into piece, times are those of its rows that are left.
 	piece *T
+	rows  int
 	times []int64
 }
 
@@ -114,8 +115,8 @@ func (in *compactInput[T]) advance() (err error) {
 // leastMeter copies the lowest id that any input has next into dst, which is empty if they have all ended.
 func leastMeter[T Piece](dst []byte, inputs []compactInput[T]) []byte {
 	var least []byte
-	for _, in := range inputs {
-		if in.chunk != nil && (least == nil || bytes.Compare(in.chunk.key.meter, least) < 0) {
+	for i := range inputs {
+		if in := &inputs[i]; in.chunk != nil && (least == nil || bytes.Compare(in.chunk.key.meter, least) < 0) {
 			least = in.chunk.key.meter
 		}
 	}
@@ -149,7 +150,9 @@ func (c *Compaction[T]) moveMeter() {
 			rival = c.queue[last-1].time()
 		}
 		c.queue = c.queue[:last]
-		w.err = cmp.Or(c.moveBefore(in, rival), w.err)
+		if err := c.moveBefore(in, rival); err != nil {
+			w.err = err
+		}
 		if in.has(c.meter) {
 			c.enqueue(in)
 		}
@@ -182,9 +185,10 @@ func (c *Compaction[T]) moveBefore(in *compactInput[T], rival int64) (err error)
 		if in.piece == nil {
 			return cmp.Or(err, in.chunks.damaged(errMalformed))
 		}
-		in.times = w.shape.header(in.piece).times
+		_, _, in.times = w.shape.header(in.piece)
+		in.rows = len(in.times)
 	}
-	all, rows, part := len(w.shape.header(in.piece).times), len(in.times), in.piece
+	all, rows, part := in.rows, len(in.times), in.piece
 	if in.times[rows-1] >= rival {
 		rows, _ = slices.BinarySearch(in.times[1:], rival)
 		rows++
@@ -205,20 +209,19 @@ func (c *Compaction[T]) addUp(in *compactInput[T]) error {
 	if err := (columnsShape{}).read(&in.codec, &c.summed, in.chunk, &in.chunks.sel); err != nil {
 		return in.chunks.damaged(err)
 	}
-	c.writer.totals.addPoints(in.chunk.partition, c.meter, &c.summed.Points)
+	c.writer.totals.addPoints(in.chunk.partition, c.meter, &c.summed.Points, nil)
 	return nil
 }
 
 // wouldCut reports whether the chunk's first row would begin a chunk in w too.
 func (w *Writer[T]) wouldCut(chunk *record) bool {
-	held := w.shape.header(&w.pending)
-	return len(held.times) == 0 || !bytes.Equal(held.meter, chunk.key.meter) || held.partition != chunk.partition ||
-		w.room(held.times, []int64{chunk.key.time}) == 0
+	meter, partition, held := w.shape.header(&w.pending)
+	return len(held) == 0 || !bytes.Equal(meter, chunk.key.meter) || partition != chunk.partition || w.room(held, []int64{chunk.key.time}) == 0
 }
 
 // copyChunk adds an encoded chunk of another file.
 func (w *Writer[T]) copyChunk(chunk *record, rows int, from Info) {
-	w.cutChunk(header{meter: chunk.key.meter, partition: chunk.partition})
+	w.cutChunk(chunk.key.meter, chunk.partition)
 	copied := *chunk
 	copied.setFields(chunk.fieldsOf(from.Fields), w.info.Fields)
 	w.addChunk(&copied, nil)

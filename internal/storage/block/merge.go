@@ -126,8 +126,8 @@ func (m *merge[T]) refill(head *mergeHead[T]) error {
 	piece, err := m.cursors[head.cursor].Next()
 	head.piece = nil
 	if piece != nil && err == nil {
-		h := m.shape.header(piece)
-		head.piece, head.meter, head.times, head.taken = piece, h.meter, h.times, 0
+		head.piece, head.taken = piece, 0
+		head.meter, _, head.times = m.shape.header(piece)
 	}
 	return err
 }

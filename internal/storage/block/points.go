@@ -38,7 +38,9 @@ func (pointsShape) versionOf(record) uint16 { return wideVersion }
 
 type columnsShape struct{ pointsShape }
 
-func (columnsShape) header(c *Columns) header { return header{c.Meter, c.Partition, c.Times} }
+func (columnsShape) header(c *Columns) (meter []byte, partition uint32, times []int64) {
+	return c.Meter, c.Partition, c.Times
+}
 
 func (columnsShape) fits(c *Columns, fields int) bool {
 	return c.Fields&^point.FirstFields(fields) == 0 && len(c.Columns) == c.Fields.Len()+max(0, fields-point.FieldSetSize)
@@ -79,7 +81,9 @@ func (columnsShape) read(d *decoder, c *Columns, chunk *record, sel *point.Selec
 
 type seriesShape struct{ pointsShape }
 
-func (seriesShape) header(s *point.Series) header { return header{s.Meter, s.Partition, s.Times} }
+func (seriesShape) header(s *point.Series) (meter []byte, partition uint32, times []int64) {
+	return s.Meter, s.Partition, s.Times
+}
 
 func (seriesShape) fits(s *point.Series, fields int) bool { return len(s.Values) == fields }
 

@@ -100,7 +100,7 @@ func (s *scan[T]) decode(chunk *record) (*T, error) {
 	if err := s.shape.read(&s.codec, &s.decoded, chunk, sel); err != nil {
 		return nil, s.chunks.damaged(err)
 	}
-	times := s.shape.header(&s.decoded).times
+	_, _, times := s.shape.header(&s.decoded)
 	if times[0] >= sel.From && times[len(times)-1] < sel.To {
 		return &s.decoded, nil
 	}

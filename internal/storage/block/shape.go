@@ -13,15 +13,6 @@ type Piece interface {
 	point.Series | Columns | point.Summaries
 }
 
-// header is the part of a piece that places it.
-type header struct {
-	meter     []byte
-	partition uint32
-	times     []int64
-}
-
-func (h header) first() key { return key{h.meter, h.times[0]} }
-
 // shape is all that differs between the kinds of piece.
 type shape[T Piece] interface {
 	kind() uint8
@@ -32,7 +23,8 @@ type shape[T Piece] interface {
 	leads(t int64) bool
 	// versionOf returns the oldest version of the format that has such a chunk.
 	versionOf(chunk record) uint16
-	header(piece *T) header
+	// header returns what places the piece. A struct would be copied through memory, which costs as much as packing a short column.
+	header(piece *T) (meter []byte, partition uint32, times []int64)
 	// fits reports whether the piece can go into a file of so many fields.
 	fits(piece *T, fields int) bool
 	// reset empties the piece and names it, keeping its memory.
@@ -92,8 +84,8 @@ func (summariesShape) pageBytes() int { return 32 << 10 }
 
 func (summariesShape) grain() int64 { return int64(24 * time.Hour) }
 
-func (summariesShape) header(s *point.Summaries) header {
-	return header{s.Meter, 0, s.Times}
+func (summariesShape) header(s *point.Summaries) (meter []byte, partition uint32, times []int64) {
+	return s.Meter, 0, s.Times
 }
 
 func (summariesShape) fits(s *point.Summaries, fields int) bool { return len(s.Fields) == fields }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/bits"
 
+	"github.com/veltra-grid/wattshed/internal/data/bulk"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
@@ -114,13 +115,12 @@ func (t *Total) AddScaled(count, least, greatest, sum int64, scale int) {
 }
 
 // addIntegers adds decimals that are given in units of 10^-scale.
-func (t *Total) addIntegers(list []int64, scale int) {
-	least, greatest, sum := int64(math.MaxInt64), int64(math.MinInt64), int64(0)
-	for _, n := range list {
-		least, greatest, sum = min(least, n), max(greatest, n), sum+n
-	}
-	if sumFits(len(list), least, greatest) {
-		t.AddScaled(int64(len(list)), least, greatest, sum, scale)
+func (t *Total) addIntegers(list []int64, scale int) { t.addSummed(list, scale, bulk.SumOf(list)) }
+
+// addSummed is addIntegers for a caller that has their Sum.
+func (t *Total) addSummed(list []int64, scale int, sum bulk.Sum) {
+	if sumFits(len(list), sum.Least, sum.Greatest) {
+		t.AddScaled(sum.Count, sum.Least, sum.Greatest, sum.Total, scale)
 		return
 	}
 	for _, n := range list {

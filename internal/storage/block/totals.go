@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/bulk"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
@@ -102,13 +103,17 @@ func (b *totalsBuilder) addSlot(field int) {
 	}
 }
 
-// addPoints adds some of a meter's points.
-func (b *totalsBuilder) addPoints(partition uint32, meter []byte, points *column.Points) {
-	cells, columns := b.of(partition, meter, meter), points.Columns
+// addPoints adds some of a meter's points. The sums are those of their columns, or nil.
+func (b *totalsBuilder) addPoints(partition uint32, meter []byte, points *column.Points, sums []bulk.Sum) {
+	cells, i := b.of(partition, meter, meter), 0
 	cells.count(points.Times, 0, len(points.Times))
 	for field := range points.Fields.All() {
-		cells.addScaled(b.slot(field), columns[0])
-		columns = columns[1:]
+		if slot, own := b.slot(field), &points.Columns[i]; len(cells.runs) == 1 && sums != nil {
+			cells.runs[0].step.Fields[slot].addSummed(own.Integers, own.Scale, sums[i])
+		} else {
+			cells.addScaled(slot, *own)
+		}
+		i++
 	}
 }
 

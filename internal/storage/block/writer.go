@@ -24,7 +24,7 @@ type Writer[T Piece] struct {
 
 	pending T     // rows that are not yet a chunk; with no rows, it still names the last meter
 	last    int64 // the time of the last row
-	chunk   []byte
+	chunk   record
 	chunks  *treeBuilder
 
 	guides *guidesBuilder // nil in a file of summaries
@@ -45,27 +45,28 @@ func NewWriter[T Piece](out io.Writer, fields int) *Writer[T] {
 
 // Add appends a piece, which it does not keep. Rows must rise strictly by meter, then time.
 func (w *Writer[T]) Add(piece *T) error {
-	h, held := w.shape.header(piece), w.shape.header(&w.pending)
-	if w.err != nil || len(h.times) == 0 {
+	meter, partition, times := w.shape.header(piece)
+	if w.err != nil || len(times) == 0 {
 		return w.err
 	}
-	order := bytes.Compare(h.meter, held.meter)
-	w.err = w.check(piece, h, order)
-	if w.err != nil {
-		return w.err
+	lastMeter, lastPartition, held := w.shape.header(&w.pending)
+	order := bytes.Compare(meter, lastMeter)
+	if err := w.check(piece, meter, times, order); err != nil {
+		w.err = err
+		return err
 	}
-	if order != 0 || h.partition != held.partition {
-		w.cutChunk(h)
-		held.times = nil
+	if order != 0 || partition != lastPartition {
+		w.cutChunk(meter, partition)
+		held = nil
 	}
-	w.count(len(h.times), h.times[0], h.times[len(h.times)-1])
-	for from := 0; ; held.times = nil {
-		to := from + w.room(held.times, h.times[from:])
+	w.count(len(times), times[0], times[len(times)-1])
+	for from := 0; ; held = nil {
+		to := from + w.room(held, times[from:])
 		w.shape.extend(&w.pending, piece, from, to)
-		if to == len(h.times) {
+		if to == len(times) {
 			return w.err
 		}
-		w.cutChunk(h)
+		w.cutChunk(meter, partition)
 		from = to
 	}
 }
@@ -83,7 +84,7 @@ func (w *Writer[T]) room(held, coming []int64) int {
 		coming = coming[:sort.Search(len(coming), func(i int) bool { return coming[i] >= start })]
 	}
 	short := longChunk - len(held)
-	if short >= len(coming) {
+	if max(short, 0) >= len(coming) {
 		return len(coming)
 	}
 	var reached int64 // the time of a row at which the chunk is long
@@ -93,6 +94,9 @@ func (w *Writer[T]) room(held, coming []int64) int {
 		reached = held[len(held)-1]
 	}
 	grain := w.shape.grain()
+	if point.AlignDown(coming[len(coming)-1], grain) <= reached {
+		return len(coming)
+	}
 	return sort.Search(len(coming), func(i int) bool { return point.AlignDown(coming[i], grain) > reached })
 }
 
@@ -116,16 +120,16 @@ func (w *Writer[T]) AddSome(cursor point.Cursor[T], rows int64) (done bool, _ er
 }
 
 // check refuses a piece that would spoil the file. order compares its meter with the last one.
-func (w *Writer[T]) check(piece *T, h header, order int) error {
-	if len(h.meter) == 0 || len(h.meter) > point.MaxMeterLen || !w.shape.fits(piece, w.info.Fields) {
-		return fmt.Errorf("meter %q or its fields do not fit a block of %d fields", h.meter, w.info.Fields)
+func (w *Writer[T]) check(piece *T, meter []byte, times []int64, order int) error {
+	if len(meter) == 0 || len(meter) > point.MaxMeterLen || !w.shape.fits(piece, w.info.Fields) {
+		return fmt.Errorf("meter %q or its fields do not fit a block of %d fields", meter, w.info.Fields)
 	}
-	rising := order > 0 || order == 0 && h.times[0] > w.last
-	for i := 1; i < len(h.times); i++ {
-		rising = rising && h.times[i] > h.times[i-1]
+	risen := 1
+	for risen < len(times) && times[risen] > times[risen-1] {
+		risen++
 	}
-	if !rising || h.times[len(h.times)-1] == math.MaxInt64 {
-		return fmt.Errorf("the rows of meter %q from time %d are out of order", h.meter, h.times[0])
+	if order < 0 || order == 0 && times[0] <= w.last || risen < len(times) || times[len(times)-1] == math.MaxInt64 {
+		return fmt.Errorf("the rows of meter %q from time %d are out of order", meter, times[0])
 	}
 	return nil
 }
@@ -139,21 +143,21 @@ func (w *Writer[T]) count(rows int, first, last int64) {
 	w.last = last
 }
 
-// cutChunk encodes the pending rows, and makes room for those of next.
-func (w *Writer[T]) cutChunk(next header) {
-	if h := w.shape.header(&w.pending); len(h.times) > 0 {
-		body, points := w.shape.write(&w.codec, w.chunk[:0], &w.pending)
-		chunk := record{key: h.first(), partition: h.partition, body: body}
+// cutChunk encodes the pending rows, and makes room for those of a meter and partition.
+func (w *Writer[T]) cutChunk(nextMeter []byte, nextPartition uint32) {
+	if meter, partition, times := w.shape.header(&w.pending); len(times) > 0 {
+		chunk := &w.chunk
+		body, points := w.shape.write(&w.codec, chunk.body[:0], &w.pending)
+		chunk.key.meter, chunk.key.time, chunk.partition, chunk.body = meter, times[0], partition, body
 		if points != nil {
 			chunk.setFields(points.Fields, w.info.Fields)
 		}
-		w.chunk = body
-		w.addChunk(&chunk, points)
-		if w.keepsTotals() && !w.compacting {
-			w.totals.addPoints(h.partition, h.meter, points)
+		w.addChunk(chunk, points)
+		if !w.compacting && w.keepsTotals() {
+			w.totals.addPoints(partition, meter, points, w.codec.Sums(points))
 		}
 	}
-	w.shape.reset(&w.pending, next.meter, next.partition, w.info.Fields)
+	w.shape.reset(&w.pending, nextMeter, nextPartition, w.info.Fields)
 }
 
 // keepsTotals gives the totals up if they have grown too large.
@@ -179,7 +183,7 @@ func (w *Writer[T]) addChunk(chunk *record, points *column.Points) {
 
 // Close writes the rest of the file, which may have no rows. It does not close the io.Writer.
 func (w *Writer[T]) Close() (Info, error) {
-	w.cutChunk(header{})
+	w.cutChunk(nil, 0)
 	page, levels := w.chunks.closeBelowRoot()
 	f := footer{Kind: w.shape.kind(), Fields: uint8(w.info.Fields), Levels: levels, Rows: w.info.Rows, From: w.info.From, To: w.info.To}
 	if w.guides != nil {

@@ -9,6 +9,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/veltra-grid/wattshed/internal/data/bulk"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 )
@@ -29,7 +30,6 @@ type Codec struct {
 	writer               bitWriter
 	reader               bitReader
 	lists                [3][MaxRows]int64
-	steps                [MaxRows]int64
 	codes, runs, escapes [MaxRows]uint64
 	quotients            [2*MaxRows + 8]byte // the room beyond MaxRows spares a check of bounds
 	mixed                [MaxRows]point.Value
@@ -38,7 +38,8 @@ type Codec struct {
 	rows      int
 	unpacking bool
 
-	series Points // the last that AppendSeries was given
+	sums   []bulk.Sum // of the columns that were last packed
+	series Points     // the last that AppendSeries was given
 }
 
 // Rows returns how many rows a chunk holds, without decoding it.
@@ -84,6 +85,9 @@ func (c *Codec) writeTimes(dst []byte, times []int64) {
 	c.writer.begin(dst)
 	steps := c.lists[0][:len(times)-1]
 	c.writer.bits(uint64(len(steps)), rowBits)
+	if len(steps) > 1 && isEven(times) {
+		steps = steps[:1] // Its residuals are one bit, however many they are.
+	}
 	for i := range steps {
 		steps[i] = times[i+1] - times[i]
 	}

@@ -25,3 +25,15 @@ func (c *Codec) BeginEven(chunk []byte) (rows int, step int64) {
 	}
 	return c.rows, step
 }
+
+// isEven reports whether two or more times lie one step apart.
+func isEven(times []int64) bool {
+	next, step := times[0], times[1]-times[0]
+	for _, t := range times {
+		if t != next {
+			return false
+		}
+		next += step
+	}
+	return true
+}

@@ -16,47 +16,75 @@ const (
 )
 
 // writeResiduals writes integers that lie around zero. Their arithmetic wraps, so any integers will do.
-func (c *Codec) writeResiduals(list []int64) {
-	w, codes := &c.writer, c.codes[:len(list)]
-	nonzero, least := uint64(0), uint64(math.MaxUint64)
+func (c *Codec) writeResiduals(list []int64) { c.writeAround(list, 0) }
+
+// writeAround writes the residuals of integers from a level.
+func (c *Codec) writeAround(list []int64, level int64) {
+	codes, union := c.codes[:len(list)], uint64(0)
 	for i, n := range list {
-		code := varint.Zigzag(n)
-		codes[i], nonzero, least = code, nonzero+(code|-code)>>63, min(least, code-1)
+		code := varint.Zigzag(n - level)
+		codes[i], union = code, union|code
 	}
-	if !w.flag(nonzero > 0) {
+	c.writeCodes(codes, union)
+}
+
+// writeCodes writes the residuals whose zigzags lie at the start of c.codes, given the union of those bits. It overwrites them.
+func (c *Codec) writeCodes(codes []uint64, union uint64) {
+	w := &c.writer
+	if !w.flag(union != 0) {
 		return
 	}
 	// Most lists have a member of 1 or -1, which spares the search for a factor.
 	factor := uint64(1)
-	if least >= varint.Zigzag(1) {
-		factor = commonFactor(list)
+	if !slices.ContainsFunc(codes[:min(len(codes), sampleSize)], func(code uint64) bool { return code-1 < varint.Zigzag(1) }) {
+		factor = commonFactor(codes)
 	}
 	if w.flag(factor != 1) {
 		w.round(int64(factor))
-		// Dividing exactly is shifting, then multiplying by the inverse of the odd part.
-		shift, inverse := exactDivisor(factor)
-		for i, n := range list {
-			codes[i] = varint.Zigzag(n >> (shift & 63) * int64(inverse))
-		}
+		union = divide(codes, factor)
 	}
-	if len(list) < sparseFrom || !w.flag(int(nonzero)*sparseShare <= len(list)) {
-		c.writeRice(codes)
-		return
+	if len(codes) >= sparseFrom && w.flag(mostlyZeros(codes)) {
+		c.writeSparse(codes)
+	} else {
+		c.writeRice(codes, union)
 	}
-	c.writeSparse(codes)
 }
 
-// writeSparse writes the runs of zeros, and then the members that end them. It overwrites c.codes.
+// divide divides the residuals by a factor of them all, and returns the union of the new codes' bits.
+func divide(codes []uint64, factor uint64) (union uint64) {
+	// Dividing exactly is shifting, then multiplying by the inverse of the odd part.
+	shift, inverse := exactDivisor(factor)
+	for i, code := range codes {
+		code = varint.Zigzag(varint.Unzigzag(code) >> (shift & 63) * int64(inverse))
+		codes[i], union = code, union|code
+	}
+	return union
+}
+
+// mostlyZeros judges by a sample.
+func mostlyZeros(codes []uint64) bool {
+	var sampled, nonzero uint64
+	for i, stride := 0, len(codes)/sparseFrom|1; i < len(codes); i += stride {
+		sampled, nonzero = sampled+1, nonzero+(codes[i]|-codes[i])>>63
+	}
+	return nonzero*sparseShare <= sampled
+}
+
+// writeSparse writes the runs of zeros, and then the members that end them. It overwrites the codes.
 func (c *Codec) writeSparse(codes []uint64) {
-	found, run := 0, uint64(0)
-	for _, code := range codes {
-		c.runs[found%MaxRows], c.codes[found%MaxRows] = run, code-1
-		set := (code | -code) >> 63
-		found, run = found+int(set), (run+1)&(set-1)
+	found := uint64(0)
+	for i, code := range codes {
+		c.runs[found%MaxRows] = uint64(i)
+		found += (code | -code) >> 63
+	}
+	var next, runsUnion, codesUnion uint64
+	for i, at := range c.runs[:found] {
+		c.runs[i], codes[i], next = at-next, codes[at]-1, at+1
+		runsUnion, codesUnion = runsUnion|c.runs[i], codesUnion|codes[i]
 	}
 	c.writer.number(int64(found))
-	c.writeRice(c.runs[:found])
-	c.writeRice(codes[:found])
+	c.writeRice(c.runs[:found], runsUnion)
+	c.writeRice(codes[:found], codesUnion)
 }
 
 // readCodes reads n residuals, each of which is its code, unzigzagged, times the factor. If that is 0, the codes
@@ -116,12 +144,12 @@ func fill[E any](list []E, value E) {
 	}
 }
 
-// commonFactor returns the greatest common divisor of a list that is not all zeros.
-func commonFactor(list []int64) uint64 {
+// commonFactor returns the greatest common divisor of some residuals that are not all zeros.
+func commonFactor(codes []uint64) uint64 {
 	// Only 0 is a multiple of 0. Any other test costs one multiplication, and no division.
 	factor, shift, inverse, limit := uint64(0), 0, uint64(1), uint64(0)
-	for _, n := range list {
-		size := uint64(max(n, -n))
+	for _, code := range codes {
+		size := code>>1 + code&1
 		if bits.RotateLeft64(size*inverse, -shift) <= limit {
 			continue
 		}
@@ -152,12 +180,22 @@ func (c *Codec) writeWalk(list []int64) {
 	if len(list) == 0 {
 		return
 	}
-	previous, steps := list[0], c.steps[:len(list)-1]
-	c.writer.number(previous)
-	for i, n := range list[1:] {
-		steps[i], previous = n-previous, n
+	c.writer.number(list[0])
+	codes := c.codes[:len(list)-1]
+	c.writeCodes(codes, zigzagSteps(codes, list))
+}
+
+// zigzagSteps sets the codes of the steps between some integers, and returns the union of their bits.
+func zigzagSteps(codes []uint64, list []int64) (union uint64) {
+	for ; len(codes) >= 4 && len(list) > 4; codes, list = codes[4:], list[4:] {
+		a, b, c, d := varint.Zigzag(list[1]-list[0]), varint.Zigzag(list[2]-list[1]), varint.Zigzag(list[3]-list[2]), varint.Zigzag(list[4]-list[3])
+		codes[0], codes[1], codes[2], codes[3], union = a, b, c, d, union|a|b|c|d
 	}
-	c.writeResiduals(steps)
+	for i := range codes {
+		codes[i] = varint.Zigzag(list[i+1] - list[i])
+		union |= codes[i]
+	}
+	return union
 }
 
 func (c *Codec) readWalk(list []int64) {
@@ -172,17 +210,14 @@ func (c *Codec) readWalk(list []int64) {
 	}
 }
 
-// writeLevel writes integers that lie around some level. It overwrites the list.
+// writeLevel writes integers that lie around some level.
 func (c *Codec) writeLevel(list []int64) {
 	if len(list) == 0 {
 		return
 	}
 	level := roughMedian(list)
 	c.writer.round(level)
-	for i := range list {
-		list[i] -= level
-	}
-	c.writeResiduals(list)
+	c.writeAround(list, level)
 }
 
 func (c *Codec) readLevel(list []int64) {

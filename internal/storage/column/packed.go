@@ -30,9 +30,18 @@ func isPacked(chunk []byte) bool {
 	return len(chunk) >= 2 && chunk[1]>>(rowBits-8) == packedMark && Rows(chunk) > 1
 }
 
+// Sums returns the figures of the columns that AppendPoints has just taken, or nil if it has not worked them all out.
+func (c *Codec) Sums(p *Points) []bulk.Sum {
+	if len(c.sums) < len(p.Columns) {
+		return nil
+	}
+	return c.sums
+}
+
 // appendPacked reports false if the rows are too many to pack, or have a column of other than short decimals.
 func (c *Codec) appendPacked(dst []byte, p *Points) ([]byte, bool) {
 	rows := len(p.Times)
+	c.sums = c.sums[:0]
 	if rows < 2 || rows > packedRows || uint64(p.Times[rows-1]-p.Times[0]) >= uint64(packedSpan) {
 		return dst, false
 	}
@@ -42,34 +51,48 @@ func (c *Codec) appendPacked(dst []byte, p *Points) ([]byte, bool) {
 		if column := &p.Columns[i]; column.Scale == AsValues {
 			out, ok = append(out, noWidth), column.empty()
 		} else {
-			least, greatest := bulk.Extremes(column.Integers)
-			out, ok = pack(out, column.Integers, least, greatest, column.Scale)
+			sum := bulk.SumOf(column.Integers)
+			out, ok = pack(out, column.Integers, sum.Least, sum.Greatest, column.Scale)
+			c.sums = append(c.sums, sum)
 		}
 	}
 	return out, ok
 }
 
 func (c *Codec) packTimes(out []byte, times []int64) ([]byte, bool) {
-	steps, least, greatest, previous := c.lists[0][:len(times)-1], int64(math.MaxInt64), int64(math.MinInt64), times[0]
-	for i, t := range times[1:] {
-		step := t - previous
-		steps[i], previous, least, greatest = step, t, min(least, step), max(greatest, step)
+	if isEven(times) {
+		times = times[:2]
 	}
-	if least < 0 || greatest >= packedSpan {
-		return out, false
+	// The first step mostly has the unit of them all.
+	steps, unit := c.lists[0][:len(times)-1], 0
+	for step := times[1] - times[0]; unit < len(thousands)-1 && step%1000 == 0; step /= 1000 {
+		unit++
 	}
-	if least == greatest {
-		steps = steps[:1]
-	}
-	unit := 0
-	for ; unit < len(thousands)-1 && !slices.ContainsFunc(steps, func(step int64) bool { return step%1000 != 0 }); unit++ {
+	for ; unit >= 0; unit-- {
+		// This gives the quotient of a multiple of the unit, and more than its limit for any other step.
+		by, least, greatest := &thousandths[unit], uint64(math.MaxUint64), uint64(0)
 		for i := range steps {
-			steps[i] /= 1000
+			step := bits.RotateLeft64(uint64(times[i+1]-times[i])*by.inverse, -by.shift)
+			steps[i], least, greatest = int64(step), min(least, step), max(greatest, step)
 		}
-		least, greatest = least/1000, greatest/1000
+		if greatest < by.limit {
+			return pack(out, steps, int64(least), int64(greatest), unit)
+		}
 	}
-	return pack(out, steps, least, greatest, unit)
+	return out, false
 }
+
+// thousandths divide exactly by each of the thousands. The limit is packedSpan in that unit.
+var thousandths = func() (all [len(thousands)]struct {
+	shift          int
+	inverse, limit uint64
+}) {
+	for i, unit := range thousands {
+		all[i].shift, all[i].inverse = exactDivisor(uint64(unit))
+		all[i].limit = uint64(packedSpan / unit)
+	}
+	return all
+}()
 
 // pack appends a column, for which out has room.
 func pack(out []byte, list []int64, least, greatest int64, scale int) ([]byte, bool) {

@@ -13,52 +13,74 @@ const (
 	// A quotient of capQuotient or more is written as capQuotient, and in full among the escapes.
 	capLog      = 2
 	capQuotient = 1 << capLog
-	// quotientsAtOnce is how many unary codes fit in one store.
-	quotientsAtOnce = wordBits / (capQuotient + 1)
+	// quotientsAtOnce unary codes fit in one store.
+	quotientsAtOnce = 8
+	// The split of a list is chosen by about sampleSize of its members.
+	sampleSize = 64
 )
 
-// chooseSplit returns the number of low bits that makes the list shortest, and the length of its largest member.
-func chooseSplit(list []uint64) (low, longest uint) {
+// chooseSplit returns the number of low bits that makes the list shortest, given the length of its largest member.
+func chooseSplit(list []uint64, longest uint) uint {
 	var byLength [64 + 1 + capLog]uint16
-	var all uint64
-	for _, u := range list {
-		byLength[bits.Len64(u)]++
-		all |= u
+	sampled := uint(0)
+	for i, stride := 0, len(list)/sampleSize|1; i < len(list); i, sampled = i+stride, sampled+1 {
+		byLength[bits.Len64(list[i])]++
 	}
-	longest = uint(bits.Len64(all))
 	best, escapes := ^uint(0), uint(0)
 	for k := longest; k <= longest; k-- {
 		// The cost is in half bits. A quotient of one bit is 1, and one of two bits averages 2.5.
 		oneBit, twoBits := uint(byLength[k+1]), uint(byLength[k+capLog])
-		cost := 2*uint(len(list))*k + 2*oneBit + 5*twoBits + 2*escapes*(capQuotient+longest-k)
+		cost := 2*sampled*k + 2*oneBit + 5*twoBits + 2*escapes*(capQuotient+longest-k)
 		best, escapes = min(best, cost<<escapeBits|k), escapes+twoBits
 	}
-	return min(best&(1<<escapeBits-1), wordBits), longest
+	return min(best&(1<<escapeBits-1), wordBits)
 }
 
-func (c *Codec) writeRice(list []uint64) {
-	w := &c.writer
-	low, longest := chooseSplit(list)
+// writeRice writes a list, given the union of its members' bits.
+func (c *Codec) writeRice(list []uint64, union uint64) {
+	w, longest := &c.writer, uint(bits.Len64(union))
+	low := chooseSplit(list, longest)
 	w.count(low, 3)
 	w.count(longest-low, 4)
-	w.reserve(uint(len(list)) * (capQuotient + 1))
-	out, at, pending, escapes := w.out, w.at, w.pending, 0
-	for rest := list; len(rest) > 0; rest = rest[min(len(rest), quotientsAtOnce):] {
-		var codes, width uint64
-		for _, u := range rest[:min(len(rest), quotientsAtOnce)] {
-			full := u >> (low & 63)
-			quotient := min(full, capQuotient)
-			c.escapes[escapes%MaxRows] = full
-			escapes += int(quotient >> capLog)
-			width += quotient
-			codes |= 1 << (width & 63)
-			width++
+	w.reserve(uint(len(list)+quotientsAtOnce) * (capQuotient + 1))
+	capQuotients(c.quotients[:len(list)], list, low)
+	escapes := c.findEscapes(len(list))
+	w.unary(c.quotients[:], len(list))
+	for i, at := range escapes {
+		escapes[i] = list[at] >> (low & 63)
+	}
+	w.fixed(escapes, longest-low)
+	w.fixed(list, low)
+}
+
+func capQuotients(quotients []byte, list []uint64, low uint) {
+	low &= 63
+	for ; len(list) >= 4 && len(quotients) >= 4; list, quotients = list[4:], quotients[4:] {
+		quotients[0], quotients[1] = byte(min(list[0]>>low, capQuotient)), byte(min(list[1]>>low, capQuotient))
+		quotients[2], quotients[3] = byte(min(list[2]>>low, capQuotient)), byte(min(list[3]>>low, capQuotient))
+	}
+	for i, u := range list {
+		quotients[i] = byte(min(u>>low, capQuotient))
+	}
+}
+
+// unary writes the first n quotients, each as so many zeros and a one. A word of zeros must follow them.
+func (w *bitWriter) unary(quotients []byte, n int) {
+	const each = 0x0101010101010101
+	out, at, pending := w.out, w.at, w.pending
+	for i := 0; i < n; i += quotientsAtOnce {
+		// One multiplication gives the running sums of eight lengths, and so the place of each one.
+		places := (binary.LittleEndian.Uint64(quotients[i:])+each)*each - each
+		codes := uint64(1)<<(places&63) | 1<<(places>>8&63) | 1<<(places>>16&63) | 1<<(places>>24&63) |
+			1<<(places>>32&63) | 1<<(places>>40&63) | 1<<(places>>48&63) | 1<<(places>>56&63)
+		width := uint(places>>56) + 1
+		if beyond := i + quotientsAtOnce - n; beyond > 0 {
+			width -= uint(beyond)
+			codes &= mask(width)
 		}
-		at, pending = store(out, at, pending, codes, uint(width))
+		at, pending = store(out, at, pending, codes, width)
 	}
 	w.at, w.pending = at, pending
-	w.fixed(c.escapes[:escapes], longest-low)
-	w.fixed(list, low)
 }
 
 // fixed writes the low width bits of each integer.
@@ -69,8 +91,7 @@ func (w *bitWriter) fixed(list []uint64, width uint) {
 	w.reserve(uint(len(list)) * width)
 	out, at, pending, low := w.out, w.at, w.pending, mask(width)
 	for ; len(list) >= 4 && width <= wordBits/4; list = list[4:] {
-		pair := 2 * width & 63
-		four := list[0]&low | list[1]&low<<(width&63) | (list[2]&low|list[3]&low<<(width&63))<<pair
+		four := ((list[3]&low*(low+1)+list[2]&low)*(low+1)+list[1]&low)*(low+1) + list[0]&low
 		at, pending = store(out, at, pending, four, 4*width)
 	}
 	for ; len(list) > 0 && width <= wordBits; list = list[1:] {
