@@ -19,24 +19,23 @@ import (
 	"github.com/veltra-grid/wattshed/internal/command/bench/testbed"
 )
 
-// These count intervals. At 15 s they are 10, 3 and 15 minutes.
+// These count intervals. At 15 s they are 3 and 15 minutes.
 const (
-	reports         = 40
 	delayIntervals  = 12
 	windowIntervals = 60
 )
 
 // setup is what every trial shares.
 type setup struct {
-	fleet       fleet.Config
-	binary      string
-	cpuList     string
-	cpus        []int
-	dir         string
-	connections int
-	chdb        string
-	sealed      bool
-	linger      time.Duration
+	fleet        fleet.Config
+	binary       string
+	cpuList      string
+	cpus         []int
+	dir          string
+	connections  int
+	chdb         string
+	live, sealed bool
+	linger       time.Duration
 }
 
 var systems = map[string]func() system{
@@ -58,10 +57,12 @@ func main() {
 	flag.StringVar(&s.chdb, "chdb", "node_modules/@chdb/lib-linux-x64-gnu/libchdb.so", "ClickHouse's library, from: npm install --ignore-scripts chdb@3.4.0")
 	flag.BoolVar(&s.sealed, "sealed", true, "wait for the late window to pass; if false, Wattshed is read with its window open, and its settled figures leave out sealing")
 	flag.DurationVar(&s.linger, "linger", 0, "how long to leave each system running after its trial, for profiles or other queries")
+	flag.BoolVar(&s.live, "live", false, "send each write when it is due, as a fleet does; if false, the fleet's history is sent as fast as it is taken")
+	reports := flag.Int("reports", 40, "how often each meter reports")
 	names := flag.String("systems", "wattshed,clickhouse", "the systems to run, in order")
 	rounds := flag.Int("rounds", 1, "how often to run each")
 	flag.Parse()
-	s.fleet.Duration, s.fleet.MaxDelay = reports*s.fleet.Interval, delayIntervals*s.fleet.Interval
+	s.fleet.Duration, s.fleet.MaxDelay = time.Duration(*reports)*s.fleet.Interval, delayIntervals*s.fleet.Interval
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := compare(ctx, s, strings.Split(*names, ","), *rounds)

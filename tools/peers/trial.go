@@ -98,15 +98,19 @@ func runTrial(ctx context.Context, s setup, name string) error {
 		return err
 	}
 	began, before := time.Now(), cpuSeconds(pids)
-	f.StartAt(began.Add(-s.fleet.Duration))
-	if err := r.load(ctx, f, under, s.connections); err != nil {
+	lastStamp := began
+	if s.live {
+		lastStamp = began.Add(s.fleet.Duration)
+	}
+	f.StartAt(lastStamp.Add(-s.fleet.Duration))
+	if err := r.load(ctx, f, under, s); err != nil {
 		return err
 	}
 	r.writing, r.writeCPU = time.Since(began), cpuSeconds(pids)-before
 	want := sync.OnceValue(func() truth { return truthOf(f) })
 	go want()
 	if s.sealed {
-		bench.Sleep(ctx, time.Until(began.Add(under.deferral())))
+		bench.Sleep(ctx, time.Until(lastStamp.Add(under.deferral())))
 	}
 	settle(ctx, pids)
 	r.settledCPU, r.resident = cpuSeconds(pids)-before, peakResident(pids)
@@ -129,10 +133,10 @@ func runTrial(ctx context.Context, s setup, name string) error {
 	return nil
 }
 
-// load sends every batch, each as soon as a connection is free.
-func (r *result) load(ctx context.Context, f *fleet.Fleet, under system, connections int) error {
+// load sends every batch, each as soon as a connection is free and, in a live trial, the batch is due.
+func (r *result) load(ctx context.Context, f *fleet.Fleet, under system, s setup) error {
 	senders, ctx := errgroup.WithContext(ctx)
-	senders.SetLimit(connections)
+	senders.SetLimit(s.connections)
 	var mu sync.Mutex
 	var waits []time.Duration
 	for rest := f.Schedule(fleet.Whole); len(rest) > 0 && ctx.Err() == nil; {
@@ -144,6 +148,9 @@ func (r *result) load(ctx context.Context, f *fleet.Fleet, under system, connect
 		}
 		batches := rest[:joined]
 		rest, r.points = rest[joined:], r.points+float64(points)
+		if s.live {
+			bench.Sleep(ctx, time.Until(f.Config().Start.Add(batches[joined-1].Due)))
+		}
 		senders.Go(func() error {
 			body := make([]byte, 0, 100*points)
 			for _, batch := range batches {

@@ -58,8 +58,9 @@ func (w *wattshed) write(ctx context.Context, body []byte) error {
 	return err
 }
 
-// deferral lets the last points be sealed: the window must pass the end of their block, which spans a third of it.
-func (w *wattshed) deferral() time.Duration { return w.lateWindow*4/3 + w.lateWindow/20 }
+// deferral lets the last points be sealed: the window must pass the end of their block, which spans a third of it, and
+// a group may begin two thirds of a span later.
+func (w *wattshed) deferral() time.Duration { return w.lateWindow*14/9 + w.lateWindow/20 }
 
 func (w *wattshed) read(ctx context.Context, meter string, from, to time.Time) (all []reading, err error) {
 	rows, err := w.client.Readings(ctx, client.Query{Meters: []string{meter}, From: from, To: to})
