@@ -38,6 +38,16 @@ func (w *World) Cut(from, to string) (mend func()) {
 	return func() { w.cuts[[2]string{from, to}]-- }
 }
 
+// Delay holds up the frames that go from one address to another on one lane, or with 0 no longer does.
+func (w *World) Delay(from, to string, bulk bool, by time.Duration) {
+	w.delays[lane{from, route{to, bulk}}] = by
+}
+
+type lane struct {
+	from string
+	route
+}
+
 type route struct {
 	peer string
 	bulk bool
@@ -128,7 +138,7 @@ func (n network) Send(to string, header rpc.Header, parts [][]byte) error {
 	n.stats.BytesSent += int64(frameBytes + len(body))
 	w.record(xxhash.Sum64(body))
 
-	l, delay := n.link(r), w.Between(w.Weather.MinDelay, w.Weather.MaxDelay)
+	l, delay := n.link(r), w.Between(w.Weather.MinDelay, w.Weather.MaxDelay)+w.delays[lane{n.machine.Addr, r}]
 	if w.Chance(w.Weather.Lag) {
 		delay += w.Between(0, w.Weather.MaxLag)
 	}

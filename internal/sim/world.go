@@ -39,6 +39,7 @@ type World struct {
 	machines map[string]*Machine
 	booted   []*Process
 	cuts     map[[2]string]int
+	delays   map[lane]time.Duration
 	trace    uint64
 	failure  error
 }
@@ -50,7 +51,7 @@ var oneAtATime sync.Mutex
 // panic, a deadlock or a call of Fail. Runs in one program take turns.
 func Run(seed uint64, script func(w *World)) error {
 	w := &World{Random: rand.New(rand.NewPCG(seed, 0)), Weather: Fair}
-	w.machines, w.cuts = map[string]*Machine{}, map[[2]string]int{}
+	w.machines, w.cuts, w.delays = map[string]*Machine{}, map[[2]string]int{}, map[lane]time.Duration{}
 	w.Process = w.NewMachine("script").Boot()
 
 	oneAtATime.Lock()

@@ -31,6 +31,7 @@ type Proposal struct {
 
 type pending struct {
 	Proposal
+	age    int // ticks since it was proposed
 	waited int // ticks since it was committed
 }
 
@@ -57,10 +58,19 @@ func (q *Queue) Empty() bool { return len(q.pending) == 0 }
 // IsNext reports whether the oldest unanswered proposal has an index.
 func (q *Queue) IsNext(index uint64) bool { return len(q.pending) > 0 && q.pending[0].Index == index }
 
+// Oldest returns how many ticks the oldest unanswered proposal has seen, or 0.
+func (q *Queue) Oldest() int {
+	if q.Empty() {
+		return 0
+	}
+	return q.pending[0].age
+}
+
 // Tick ages the proposals, of which those up to an index are committed.
 func (q *Queue) Tick(committed uint64) {
 	for i := range q.pending {
-		if p := &q.pending[i]; p.Index <= committed {
+		p := &q.pending[i]
+		if p.age++; p.Index <= committed {
 			p.waited++
 		}
 	}

@@ -1,52 +1,119 @@
 package consensus
 
-import (
-	"time"
-
-	"github.com/veltra-grid/wattshed/internal/replication/acks"
-)
+import "time"
 
 const (
-	// A disk is slow for slowTicks after a write has waited slowAfter, and until a sync is quicker. That is well below stallAfter, so that
-	// a leader does not step aside for a member whose disk is much like its own.
+	// A disk is slow for slowTicks after a write has waited slowAfter, and until a sync is quicker.
 	slowAfter = 500 * time.Millisecond
 	slowTicks = 20
-	// stallAfter is how long a write may wait before the node's leaders step aside for members that do better.
+	// It has stalled while a write has waited stallAfter.
 	stallAfter = time.Second
 	// stuckAfter is how long one sync may take before the node drops the messages that would queue behind it.
 	stuckAfter = 5 * time.Second
+
+	// A node whose live work takes more than busyShare of its cores has none to spare for another's groups. That is looked up
+	// once in busyTicks, while it takes writes.
+	busyShare, busyTicks = 0.75, 5
+	// doubtfulDelay is the least delay that a node claims if it is that busy, has lately had to give way, or has led no write for
+	// ledTicks and so knows nothing of its links. It then gets a lead only from a member that has all but stopped.
+	ledTicks      = 20
+	doubtfulDelay = 300 * time.Millisecond
+	// A write may wait for a sync that is under way, and then for its own, and syncs vary.
+	syncsPerWrite = 3
+	// delayMemory is about how many ticks the node's delay is averaged over.
+	delayMemory = 5
 )
 
-// condition says how well a node can do a leader's work.
+// condition says how well a node's log takes writes.
 type condition int
 
 const (
 	able condition = iota
 	slow
 	stalled
-	unable // it is draining, or its log is stuck
+	unable // the node is draining, or its log is stuck
 )
 
-// examiner judges a host's condition, once a tick.
-type examiner struct {
-	slowFor int // ticks
+// nodeHealth is what a node tells its replicas of itself at each tick.
+type nodeHealth struct {
+	condition condition
+	// delay is how long the node holds up any write now, by its log or because its process was not run.
+	delay time.Duration
+	// measured is how long writes have lately waited at the node, and expected how long they would if it led one more group.
+	measured, expected time.Duration
+	uncalled           int // the ticks since a call for a leader last came from another node
 }
 
-func (e *examiner) examine(h *Host) condition {
-	_, waiting := h.wal.Backlog()
-	h.stuck.Store(h.wal.Stalled() > stuckAfter)
-	if e.slowFor = max(0, e.slowFor-1); waiting > slowAfter {
+// symptoms are what a node measures of itself at a tick.
+type symptoms struct {
+	unable            bool
+	backlog, lastSync time.Duration // of its log
+	overslept         time.Duration // how late the tick came
+	calls             uint64        // so far
+	busy              float64
+	leads             leadHealth // as of the last tick
+}
+
+// leadHealth sums up how a node's replicas do as leaders.
+type leadHealth struct {
+	delay   time.Duration // the longest of any group that it leads
+	gaveWay bool          // one has given way, and may not yet ask for the lead again
+}
+
+func (a leadHealth) with(b leadHealth) leadHealth {
+	return leadHealth{max(a.delay, b.delay), a.gaveWay || b.gaveWay}
+}
+
+// examiner judges a node's health, once a tick. It reads no clock and takes no lock.
+type examiner struct {
+	slowFor  int // ticks
+	calls    uint64
+	uncalled int
+	led      time.Duration // the last delay that it measured as a leader, which counts for ledFor more ticks
+	ledFor   int
+	usual    time.Duration // a moving average of the delay
+}
+
+func (e *examiner) examine(in symptoms) nodeHealth {
+	if e.uncalled++; in.calls != e.calls {
+		e.calls, e.uncalled = in.calls, 0
+	}
+	stopped := in.overslept + min(in.overslept, tickInterval)/2 // a stop begins some time before the tick that it delays
+	health := nodeHealth{condition: e.condition(in), delay: max(in.backlog, stopped), uncalled: e.uncalled}
+	if e.ledFor = max(0, e.ledFor-1); in.leads.delay > 0 {
+		e.led, e.ledFor = in.leads.delay, ledTicks
+	} else if e.ledFor == 0 {
+		e.led = 0
+	}
+	present := max(health.delay, syncsPerWrite*in.lastSync, e.led)
+	e.usual += (min(present, stallAfter) - e.usual) / delayMemory
+	health.measured = max(present, e.usual)
+	if health.expected = health.measured; in.busy > busyShare || in.leads.gaveWay || e.ledFor == 0 {
+		health.expected = max(health.expected, doubtfulDelay)
+	}
+	return health
+}
+
+func (e *examiner) condition(in symptoms) condition {
+	if e.slowFor = max(0, e.slowFor-1); in.backlog > slowAfter {
 		e.slowFor = slowTicks
 	}
 	switch {
-	case h.draining.Load() || h.stuck.Load():
+	case in.unable:
 		return unable
-	case waiting > stallAfter:
+	case in.backlog > stallAfter:
 		return stalled
-	case e.slowFor > 0 || h.wal.LastSync() > slowAfter:
+	case e.slowFor > 0 || in.lastSync > slowAfter:
 		return slow
 	}
 	return able
+}
+
+// measure brings up to date the symptoms that the log and the endpoint show.
+func (h *Host) measure(in *symptoms) {
+	h.stuck.Store(h.wal.Stalled() > stuckAfter)
+	_, in.backlog = h.wal.Backlog()
+	in.unable, in.lastSync, in.calls = h.draining.Load() || h.stuck.Load(), h.wal.LastSync(), h.Endpoint.Called()
 }
 
 func (h *Host) logStuck() bool { return h.stuck.Load() }
@@ -57,7 +124,3 @@ func (r *Replica) CanCommit() bool {
 	defer r.mu.Unlock()
 	return r.machine != nil && !r.peers.paralysed(r.conf())
 }
-
-// A machine may hang in an entry while the log goes on, as when the disk answers no reads. Its leader steps aside after hangTicks,
-// before it would refuse proposals. A member is no heir after dwellTicks, which is sooner, since the entry itself may be slow.
-const dwellTicks, hangTicks = 2, acks.BehindTicks - 3

@@ -1,38 +1,58 @@
 package consensus
 
-import "testing"
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+const ms = time.Millisecond
 
 func TestWhenTheLeadMoves(t *testing.T) {
-	heirIs := func(s standing) func() heir { return func() heir { return heir{2, s} } }
-	none := func() heir { return heir{} }
+	only := func(a remark) func() []heir { return func() []heir { return []heir{{id: 2, remark: a}} } }
+	var (
+		none      = func() []heir { return nil }
+		quick     = only(remark{standing: current, willing: true, sought: true, delay: 30 * ms})
+		doubtful  = only(remark{standing: current, willing: true, delay: doubtfulDelay})
+		lagging   = only(remark{standing: behind, willing: true})
+		spare     = only(remark{standing: unfit, willing: true, sought: true})
+		unwilling = only(remark{standing: current, sought: true})
+	)
 	const never = 0
 	for name, c := range map[string]struct {
-		state  contender
-		in     leadSituation
-		writes bool // come to the node in every tick
-		move   leadMove
-		at     uint64 // the first tick with a move
+		state contender
+		in    leadSituation
+		move  leadMove
+		at    uint64 // the first tick with a move
 	}{
-		"a preferred follower":          {in: leadSituation{preferred: true, ready: true}, move: ask, at: claimTicks},
-		"one that was ready before":     {state: contender{readyTicks: claimTicks}, in: leadSituation{preferred: true, ready: true}, move: ask, at: 1},
-		"one that has given way":        {state: contender{claimAt: givenTicks}, in: leadSituation{preferred: true, ready: true}, move: ask, at: givenTicks},
-		"one that is not ready":         {in: leadSituation{preferred: true}, at: never},
-		"one that is not preferred":     {in: leadSituation{ready: true}, at: never},
-		"an idle leader":                {in: leadSituation{leading: true}, at: never},
-		"a leader that is leaving":      {in: leadSituation{leading: true, leaving: true, heir: heirIs(behind)}, move: handOver, at: 1},
-		"one that leaves with no heir":  {in: leadSituation{leading: true, leaving: true, heir: none}, at: never},
-		"a leader that hinders":         {in: leadSituation{leading: true, hinders: true, heir: heirIs(current)}, move: handOver, at: 1},
-		"one whose heir is no better":   {in: leadSituation{leading: true, hinders: true, heir: heirIs(behind)}, at: never},
-		"a leader that is missed":       {in: leadSituation{leading: true, followerSought: true, heir: heirIs(current)}, move: giveWay, at: uncalledTicks},
-		"one that others still reach":   {in: leadSituation{leading: true, followerSought: true, heir: heirIs(current)}, writes: true, at: never},
-		"one whose heir has far to go":  {in: leadSituation{leading: true, followerSought: true, heir: heirIs(behind)}, at: never},
-		"one that has given way lately": {state: contender{claimAt: givenTicks}, in: leadSituation{leading: true, followerSought: true, heir: heirIs(current)}, move: giveWay, at: givenTicks},
+		"a preferred follower":      {in: leadSituation{preferred: true, ready: true}, move: ask, at: claimTicks},
+		"one that was ready before": {state: contender{readyTicks: claimTicks}, in: leadSituation{preferred: true, ready: true}, move: ask, at: 1},
+		"one that has given way":    {state: contender{claimAt: firstProbation}, in: leadSituation{preferred: true, ready: true}, move: ask, at: firstProbation},
+		"one that is not ready":     {in: leadSituation{preferred: true}, at: never},
+		"one that is not preferred": {in: leadSituation{ready: true}, at: never},
+
+		"an idle leader":               {in: leadSituation{leading: true}, at: never},
+		"a leader that is leaving":     {in: leadSituation{leading: true, leaving: true, heirs: lagging}, move: handOver, at: 1},
+		"one that leaves with no heir": {in: leadSituation{leading: true, leaving: true, heirs: none}, at: never},
+		"one that leaves only a spare": {in: leadSituation{leading: true, leaving: true, heirs: spare}, at: never},
+		"a leader that replays":        {in: leadSituation{leading: true, replaying: true, heirs: doubtful}, move: handOver, at: 1},
+		"one whose heir is no better":  {in: leadSituation{leading: true, replaying: true, heirs: lagging}, at: never},
+		"one whose heir is shunned":    {in: leadSituation{leading: true, replaying: true, leaving: true, heirs: unwilling}, at: never},
+
+		"a leader that is a little slow":  {in: leadSituation{leading: true, delay: lateDelay, heirs: quick}, at: never},
+		"a leader that is late":           {in: leadSituation{leading: true, delay: 200 * ms, heirs: quick}, move: giveWay, at: lateTicks},
+		"control's leader that is late":   {in: leadSituation{leading: true, delay: 200 * ms, patient: true, heirs: quick}, at: never},
+		"one that has stalled":            {in: leadSituation{leading: true, delay: 500 * ms, patient: true, heirs: quick}, move: giveWay, at: urgentTicks},
+		"a late one whose heir is busy":   {in: leadSituation{leading: true, delay: 500 * ms, heirs: doubtful}, at: never},
+		"a stalled one with that heir":    {in: leadSituation{leading: true, delay: 700 * ms, heirs: doubtful}, move: giveWay, at: urgentTicks},
+		"one whose heir has far to go":    {in: leadSituation{leading: true, delay: time.Minute, heirs: lagging}, at: never},
+		"a leader that is missed":         {in: leadSituation{leading: true, missed: true, heirs: quick}, move: giveWay, at: urgentTicks},
+		"one that reaches only its spare": {in: leadSituation{leading: true, missed: true, heirs: spare}, move: giveWay, at: urgentTicks},
+		"one whose heir no caller asks":   {in: leadSituation{leading: true, missed: true, heirs: doubtful}, at: never},
+		"one whose heir was missed too":   {in: leadSituation{leading: true, missed: true, heirs: unwilling}, at: never},
 	} {
 		move, to, at := stay, uint64(0), uint64(never)
-		for c.in.now = 1; c.in.now <= 2*givenTicks && move == stay; c.in.now++ {
-			if c.writes {
-				c.in.calls++
-			}
+		for c.in.now = 1; c.in.now <= 2*firstProbation && move == stay; c.in.now++ {
 			if move, to = c.state.decide(c.in); move != stay {
 				at = c.in.now
 			}
@@ -43,23 +63,61 @@ func TestWhenTheLeadMoves(t *testing.T) {
 	}
 }
 
-func TestAMissedLeaderGivesWayOnlyOnceInAWhileAndCallsForAnHeir(t *testing.T) {
+func TestAProbationGrowsWhileTheTroubleKeepsComingBack(t *testing.T) {
 	var c contender
-	next := heir{}
-	in := leadSituation{leading: true, followerSought: true, heir: func() heir { return next }}
-	for in.now = 1; in.now <= uncalledTicks; in.now++ {
-		c.decide(in)
+	var lengths []uint64
+	for _, gap := range []uint64{0, 20, 20, 20, 20, 20, lastProbation} {
+		now := c.claimAt + gap
+		c.gaveWay(now, failing)
+		c.gaveWay(now+1, failing) // the transfer has taken more than a tick
+		lengths = append(lengths, c.claimAt-now-1)
 	}
-	if c.heirlessUntil <= in.now {
-		t.Error("it does not tell its followers that it has no heir")
+	if want := []uint64{300, 600, 1200, 2400, 4800, 4800, 300}; !slices.Equal(lengths, want) {
+		t.Errorf("the probations last %v ticks, want %v", lengths, want)
 	}
-	next, moves := heir{2, current}, 0
-	for end := in.now + 2*givenTicks; in.now < end; in.now++ {
-		if move, _ := c.decide(in); move != stay {
-			moves++
+}
+
+func TestWhichDelaysMakeALeaderFail(t *testing.T) {
+	for name, c := range map[string]struct {
+		delays []time.Duration // in ms, by tick
+		failAt int             // from 1, or 0 for never
+	}{
+		"one stall, and then its backlog":   {delays: []time.Duration{480, 400, 320, 240, 160, 80, 30}},
+		"a long pause that is over":         {delays: []time.Duration{5000, 4000, 30, 30}},
+		"a sync of 0.4 s in each second":    {delays: slices.Repeat([]time.Duration{100, 200, 300, 400, 250, 30, 30, 30, 30, 30}, 9)},
+		"a disk that hangs":                 {delays: []time.Duration{100, 200, 300, 400, 500, 600}, failAt: 5},
+		"a queue that stays":                {delays: slices.Repeat([]time.Duration{220}, 9), failAt: 7},
+		"one that now and then looks short": {delays: slices.Repeat([]time.Duration{220, 220, 220, 100}, 9), failAt: 11},
+	} {
+		var s service
+		if at := 1 + slices.IndexFunc(c.delays, func(d time.Duration) bool { return s.next(d*1e6, false, false) == failing }); at != c.failAt {
+			t.Errorf("with %s it fails in tick %d, want %d", name, at, c.failAt)
 		}
 	}
-	if moves != 2 {
-		t.Errorf("it gave way %d times", moves)
+}
+
+func TestWhatDelayANodeExpects(t *testing.T) {
+	serving := leadHealth{delay: 30 * ms}
+	for name, c := range map[string]struct {
+		ticks    []symptoms
+		expected time.Duration
+	}{
+		"a node that serves promptly":        {[]symptoms{{leads: serving}}, 30 * ms},
+		"one whose writes come now and then": {[]symptoms{{leads: serving}, {}, {}}, 30 * ms},
+		"one that has long led no write":     {append([]symptoms{{leads: serving}}, make([]symptoms, ledTicks)...), doubtfulDelay},
+		"a slow disk that rests":             {[]symptoms{{lastSync: 300 * ms}}, 900 * ms},
+		"a sync that is under way":           {[]symptoms{{backlog: 250 * ms, lastSync: ms, leads: serving}}, 250 * ms},
+		"a node that has just been stopped":  {[]symptoms{{overslept: 450 * ms}, {leads: serving}}, 86 * ms},
+		"one with little time to spare":      {[]symptoms{{busy: 0.9, leads: serving}}, doubtfulDelay},
+		"one that has given way":             {[]symptoms{{leads: serving.with(leadHealth{gaveWay: true})}}, doubtfulDelay},
+	} {
+		var e examiner
+		var health nodeHealth
+		for _, in := range c.ticks {
+			health = e.examine(in)
+		}
+		if health.expected != c.expected {
+			t.Errorf("%s expects %v, want %v", name, health.expected, c.expected)
+		}
 	}
 }

@@ -29,7 +29,7 @@ import (
 
 const (
 	tickInterval = 100 * time.Millisecond
-	// electionTicks puts an election 0.6 to 1.2 s after a leader falls silent.
+	// electionTicks gives the library's elections a timeout of 0.6 to 1.2 s. Most come sooner: see succession.go.
 	electionTicks = 6
 	ticksPerChore = 10
 )
@@ -70,7 +70,6 @@ type Host struct {
 	Hidden   atomic.Bool
 	stuck    atomic.Bool
 	carrying atomic.Bool
-	calls    atomic.Uint64 // the writes that have come for its groups
 	free     atomic.Int64  // bytes of the disk
 	left     atomic.Uint64 // the disk's room
 	replays  atomic.Int64  // replicas that apply a backlog
@@ -107,6 +106,7 @@ func Open(cfg Config) (*Host, error) {
 		return nil, fmt.Errorf("opening the write-ahead log: %w", err)
 	}
 	h.Endpoint.Handle(rpc.KindRaft, h.receive)
+	h.Endpoint.Handle(rpc.KindLeader, h.serveLeader)
 	h.Endpoint.OnBroken(h.lostTouch)
 	h.fileServer = &transfer.Server{
 		Name: h.Name, Runtime: h.Runtime, FS: h.FS, Holder: h.holderFor, MaySend: func(bytes int) bool { return h.Scheduler.MaySend(bytes) },
@@ -216,11 +216,22 @@ func (h *Host) Drain(timeout time.Duration) {
 func (h *Host) tickLoop() {
 	sleep := h.Runtime.NewSignal()
 	var e examiner
+	var in symptoms
+	var tally int64
 	for n := 1; ; n++ {
+		due := sched.After(h.Runtime, tickInterval)
 		sleep.Wait(tickInterval)
-		now := e.examine(h)
+		in.overslept = -due.Left()
+		if n%busyTicks == 0 {
+			if in.busy = 0; h.Tally() != tally {
+				in.busy, tally = h.Scheduler.Busy(), h.Tally()
+			}
+		}
+		h.measure(&in)
+		health := e.examine(in)
+		in.leads = leadHealth{}
 		for _, r := range h.Replicas() {
-			r.tick(now)
+			in.leads = in.leads.with(r.tick(health))
 		}
 		h.flush()
 		if n%ticksPerChore == 0 {

@@ -100,6 +100,12 @@ func (c *recorder) step(m *pb.Message, round uint64) {
 // absent reports whether a member is known to take no entries.
 func (c *recorder) absent(id uint64) bool {
 	p := &c.r.peers
+	if c.r.hard.Commit < c.r.termStart && id != c.r.ID {
+		// A new leader does not wait to find out again what made its predecessor go.
+		if a := p.said(id); p.quietFor(id) >= lostTicks || a.isolated || a.delay > doubtfulDelay && farSlower(a.delay, c.r.health.measured) {
+			return true
+		}
+	}
 	return !p.logs(id) || p.disconnected(id) || c.r.capacity.sparing && p.brims(id)
 }
 
@@ -223,6 +229,14 @@ func (c *recorder) announce(term uint64, then func()) {
 			sched.Sleep(r.host.Runtime, tickInterval)
 		}
 	})
+}
+
+// hurry tells an heir to stand, if it has the whole log and only the gate hides that from the library. The leader may be unable
+// to store the record that would open the gate.
+func (c *recorder) hurry(heir uint64) {
+	if r := c.r; c.gate != nil && c.gate.Hides(heir, r.log.last()) {
+		r.send(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(r.ID), To: &heir, Term: new(r.hard.Term)})
+	}
 }
 
 // stranded reports whether a leader has failed to store its record, through its followers too. A successor could then hardly store its term.

@@ -40,12 +40,6 @@ func (r *Replica) Admit(lastAck cluster.LastAck, read bool) error {
 	group := r.host.group(r.Group)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !read {
-		r.host.calls.Add(1)
-		if !r.leading {
-			r.contender.noteSought(r.ticks)
-		}
-	}
 	if !r.leading || group == nil {
 		return r.notLeader()
 	}

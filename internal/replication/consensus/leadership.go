@@ -1,14 +1,18 @@
 package consensus
 
 import (
+	"encoding/binary"
 	"iter"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
 // This file describes the replica to its contender, and carries out the moves that come back.
@@ -18,10 +22,15 @@ const offerTicks = 5
 
 // reviewLead does, at each tick, what a leader or a follower has to do about the lead and the membership.
 func (r *Replica) reviewLead(group *cluster.Group) {
-	move, to := r.contender.decide(r.leadSituation(group))
+	in, repeated := r.leadSituation(group), r.contender.gaveWayAt()+1 == r.ticks
+	move, to := r.contender.decide(in)
+	if move == giveWay && !repeated {
+		r.logger.Warn("gives way, since callers wait for this node", "reached", !in.missed,
+			"delay", in.delay.Round(time.Millisecond), "successors_delay", r.peers.said(to).delay)
+	}
 	if !r.leading {
 		r.changes.stopLeading()
-		r.standAtOnce(group != nil && group.Leader == r.host.Name && r.contender.mayClaim(r.ticks))
+		r.standAtOnce(group != nil && group.Leader == r.host.Name && !r.contender.onProbation(r.ticks))
 		r.carryOut(move, to)
 		if r.prover.proven && r.succession.due(group, r.ID, r.hard.Term, r.ticks) {
 			_ = r.node.Campaign()
@@ -41,16 +50,15 @@ func (r *Replica) reviewLead(group *cluster.Group) {
 }
 
 func (r *Replica) leadSituation(group *cluster.Group) leadSituation {
-	in, members := leadSituation{now: r.ticks, leading: r.leading, calls: r.host.calls.Load()}, r.conf()
+	in, members := leadSituation{now: r.ticks, leading: r.leading}, r.conf()
 	if !r.leading {
 		in.preferred, in.ready = group != nil && group.Leader == r.host.Name && staying(group, r.ID), r.readyToLead()
 		return in
 	}
-	hangs := r.condition == stalled || r.applier.dwelt >= hangTicks
 	in.leaving = r.standing() == unfit || members.VotesOut(r.ID) || describes(group, members) && !staying(group, r.ID)
-	in.hinders = r.replaying() || hangs && members.Majority(func(id uint64) bool { return id != r.ID && r.peers.logs(id) })
-	in.followerSought = slices.ContainsFunc(members.Voting(), r.peers.sought)
-	in.heir = func() heir { return r.heir(group) }
+	in.replaying, in.delay, in.patient = r.replaying(), max(r.delay, r.health.delay), r.Group == cluster.ControlGroup
+	in.missed = r.health.uncalled >= uncalledTicks && slices.ContainsFunc(members.Voting(), r.peers.sought)
+	in.heirs = func() []heir { return r.heirs(group) }
 	return in
 }
 
@@ -59,39 +67,58 @@ func (r *Replica) carryOut(move leadMove, to uint64) {
 	case stay:
 	case ask:
 		r.node.TransferLeader(r.ID)
-	case giveWay:
-		r.logger.Warn("callers do not reach this store")
-		r.node.TransferLeader(to)
-	case handOver:
-		r.node.TransferLeader(to)
+	case handOver, giveWay:
+		// A leader that only leaves first lets its proposals be committed.
+		if r.node.TransferLeader(to); move == giveWay || r.replaying() {
+			r.recorder.hurry(to)
+		}
 	}
 }
 
 // GiveWay hands the lead to another replica for a while, whichever the group's record prefers.
 func (r *Replica) GiveWay(heir uint64) {
 	r.drive(func() {
-		r.contender.gaveWay(r.ticks)
+		r.contender.gaveWay(r.ticks, unreachable)
 		r.node.TransferLeader(heir)
 	})
 }
 
-// heir returns the staying voter of the best standing that is furthest along, if any is fit and keeps up. A leader that
-// an exchange votes out takes a leaving one too, since no other change can follow until another leads.
-func (r *Replica) heir(group *cluster.Group) heir {
-	best, match, members := heir{standing: behind}, uint64(0), r.conf()
-	if r.recorder.stranded() {
-		return best
+// serveLeader answers a caller whose call waits, and who asks who leads a group. A leader vouches for itself only while it hears a
+// majority. A follower names its leader, and tells it that it is sought.
+func (h *Host) serveLeader(req *rpc.Request) {
+	var r *Replica
+	if len(req.Body) == 4 {
+		r = h.Replica(timeline.GroupID(binary.LittleEndian.Uint32(req.Body)))
 	}
+	err := error(&rpc.Error{Code: rpc.NotLeader})
+	if r != nil {
+		r.locked(func() {
+			if !r.leading {
+				r.contender.noteSought(r.ticks)
+				err = r.notLeader()
+			} else if !r.peers.isolated(r.conf()) {
+				err = nil
+			}
+		})
+	}
+	req.Reply(nil, err)
+}
+
+// heirs returns the staying voters that keep up. A leader that an exchange votes out takes leaving ones too, since no other change
+// can follow until another leads.
+func (r *Replica) heirs(group *cluster.Group) (heirs []heir) {
+	if r.recorder.stranded() {
+		return nil
+	}
+	members := r.conf()
 	for id, p := range r.followers() {
-		s := r.peers.standing(id)
 		votes := !p.IsLearner && !members.VotesOut(id)
 		stays := group == nil || staying(group, id) || members.VotesOut(r.ID)
-		better := s > best.standing || s == best.standing && p.Match > match
-		if votes && stays && better && keepsUp(p, r.hard.Commit) {
-			best, match = heir{id, s}, p.Match
+		if votes && stays && keepsUp(p, r.hard.Commit) && !r.peers.silent(id) {
+			heirs = append(heirs, heir{id, p.Match, r.peers.said(id)})
 		}
 	}
-	return best
+	return heirs
 }
 
 // keepsUp reports whether a follower answers, and has nearly all entries up to the commit index.
@@ -105,9 +132,12 @@ func describes(group *cluster.Group, members durable.Membership) bool {
 }
 
 // readyToLead reports whether taking the lead would keep no write waiting: the machine has applied all that was
-// committed a tick ago, and no other replica of the node is catching up.
+// committed a tick ago, no other replica of the node is catching up, and the node is not far slower than the leader's.
 func (r *Replica) readyToLead() bool {
-	return r.standing() == current && r.caughtUp() && r.applied >= r.commits.ago(r.ticks, 1) && r.host.replays.Load() == 0 && !r.host.Hidden.Load()
+	if r.host.replays.Load() > 0 || r.host.Hidden.Load() || farSlower(r.health.measured, r.peers.said(r.leader).delay) {
+		return false
+	}
+	return r.standing() == current && r.caughtUp() && r.applied >= r.commits.ago(r.ticks, 1)
 }
 
 // replaying reports whether a leader has much of its log to apply before it can answer anyone, as one has that won

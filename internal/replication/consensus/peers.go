@@ -60,6 +60,11 @@ func (p *peers) silent(id uint64) bool {
 	return id != p.self && (!ever || p.quietFor(id) > electionTicks)
 }
 
+// isolated reports whether a leader has heard no majority for doubtTicks.
+func (p *peers) isolated(members durable.Membership) bool {
+	return !members.Majority(func(id uint64) bool { return id == p.self || p.quietFor(id) < doubtTicks })
+}
+
 // standing returns another member's standing. One that has fallen silent is unfit.
 func (p *peers) standing(id uint64) standing {
 	if p.silent(id) {
@@ -130,7 +135,7 @@ func (p *peers) cover(voters []uint64, without uint64, own standing) (cover stan
 	return cover, count[current]+silent >= majority
 }
 
-// sought reports whether a router has just asked a peer for the group's leader.
+// sought reports whether a caller has just asked a peer who leads.
 func (p *peers) sought(id uint64) bool { return p.heard[id].sought && !p.silent(id) }
 
 // worstCrowding returns how short of memory the worst off of the peers that answer is.

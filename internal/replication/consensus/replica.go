@@ -46,11 +46,13 @@ type Replica struct {
 	wake    sched.Signal // wakes the applier
 	changed sched.Watch  // the machine applied entries, opened or closed, or a read or checkpoint finished
 	leaving atomic.Bool  // it is being set aside
+	waits   waits
 
-	mu        sync.Mutex
-	stopped   bool
-	ticks     uint64
-	condition condition // the node's
+	mu      sync.Mutex
+	stopped bool
+	ticks   uint64
+	health  nodeHealth
+	delay   time.Duration // see measureDelay
 
 	node        *raft.RawNode
 	log         *raftLog
@@ -147,12 +149,12 @@ func (r *Replica) drive(act func()) {
 }
 
 // tick advances the replica's clock, and makes the decisions that depend on time.
-func (r *Replica) tick(host condition) {
+func (r *Replica) tick(health nodeHealth) (lead leadHealth) {
 	r.drive(func() {
-		r.ticks, r.condition = r.ticks+1, host
+		r.ticks, r.health = r.ticks+1, health
 		r.peers.now = r.ticks
 		r.commits.record(r.ticks, r.groupCommit())
-		if r.prover.proven && r.election.clockRuns(r.ticks, r.leader == 0, host) {
+		if r.prover.proven && r.election.clockRuns(r.ticks, r.leader == 0, health.condition) {
 			r.node.Tick()
 		}
 		r.processReady(false)
@@ -165,6 +167,9 @@ func (r *Replica) tick(host condition) {
 		}
 		group := r.host.group(r.Group)
 		r.applier.countDwelling()
+		if r.delay = r.measureDelay(); r.leading {
+			lead.delay = r.delay
+		}
 		r.reviewDuty(group)
 		if r.leading {
 			r.capacity.lead(r.host.view.Load(), group, r.conf(), &r.peers)
@@ -172,7 +177,9 @@ func (r *Replica) tick(host condition) {
 			r.capacity.follow(r.leader, &r.peers)
 		}
 		r.reviewLead(group)
+		lead.gaveWay = r.contender.onProbation(r.ticks)
 	})
+	return lead
 }
 
 // step takes a message from a peer.
@@ -195,9 +202,7 @@ func (r *Replica) step(m *pb.Message, a remark, from string) {
 		if m.GetFrom() == r.leader && r.resting() && !r.lags(r.committed) {
 			r.applier.credit(a.tally)
 		}
-		if r.succession.hear(m, r.hard.Term) {
-			_ = r.node.ForgetLeader()
-		}
+		stand := r.weigh(m, a)
 		r.election.hear(m, r.hard.Term)
 		if m.GetType() == pb.MsgApp {
 			r.leaderCommit = max(r.leaderCommit, m.GetCommit())
@@ -207,6 +212,9 @@ func (r *Replica) step(m *pb.Message, a remark, from string) {
 		}
 		r.recorder.hear(m, a.round)
 		r.recorder.step(m, a.round)
+		if stand {
+			_ = r.node.Campaign()
+		}
 		acked := m.GetType() == pb.MsgAppResp && !m.GetReject()
 		if acked {
 			r.peers.noteAck(m.GetFrom())

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -13,6 +14,9 @@ const (
 	caughtUpEntries = 256
 	lagTicks        = 20
 )
+
+// A machine that has spent dwellTicks in one entry may hang, as when its disk answers no reads.
+const dwellTicks = 2
 
 // standing says how soon a replica could serve if it came to lead.
 type standing uint64
@@ -26,6 +30,7 @@ const (
 // remark is what a replica says of itself with each Raft message.
 type remark struct {
 	standing standing
+	delay    time.Duration // how long callers would wait if the sender led
 	// cover, from a leader, is the standing that a majority has without the receiver.
 	cover standing
 	// bereaved, from a leader, says that a majority is current without the receiver only if its silent members count.
@@ -33,7 +38,9 @@ type remark struct {
 	room     room     // from a follower, its disk's
 	stuck    bool     // from a follower, its log is
 	crowding Crowding // from a follower
-	sought   bool     // from a follower, a router has just asked it for the leader; from a leader, it is missed and has no heir
+	sought   bool     // from a follower, a caller has just asked it who leads
+	willing  bool     // from a follower, it would take the lead, if only to pass it on
+	isolated bool     // from a leader, it has not heard a majority lately
 	bulk     uint64   // from a leader, the size of its machine
 	saved    uint64   // the index of the sender's checkpoint
 	tally    uint64   // the sender's, which a resting replica takes as its own
@@ -43,11 +50,16 @@ type remark struct {
 	lineage   durable.Lineage
 }
 
+// disabled reports whether the replica could not serve even after a replay.
+func (r *Replica) disabled() bool {
+	return r.health.condition == unable || r.peers.brims(r.ID) || r.machine == nil || r.Files.folder.HasDamage()
+}
+
 func (r *Replica) standing() standing {
 	switch {
-	case r.condition == unable || r.peers.brims(r.ID) || r.resting() || r.machine == nil || r.Files.folder.HasDamage():
+	case r.disabled() || r.resting():
 		return unfit
-	case r.lags(r.applied) || r.condition != able || r.applier.dwelt >= dwellTicks:
+	case r.lags(r.applied) || r.health.condition != able || r.applier.dwelt >= dwellTicks:
 		return behind
 	}
 	return current
@@ -61,6 +73,14 @@ func (h *commitHistory) record(now, commit uint64) { h[now%uint64(len(h))] = com
 // ago returns the index that was recorded some ticks, at most lagTicks, before now.
 func (h *commitHistory) ago(now, ticks uint64) uint64 {
 	return h[(now+uint64(len(h))-ticks)%uint64(len(h))]
+}
+
+// age returns at how many of the last ticks, up to lagTicks, more than an index was committed.
+func (h *commitHistory) age(now, index uint64) (ticks int) {
+	for ticks < lagTicks && h.ago(now, uint64(ticks)) > index {
+		ticks++
+	}
+	return ticks
 }
 
 // lags reports whether an index is far below what the group has committed.
@@ -89,7 +109,7 @@ func (r *Replica) isVoter(id uint64) bool { return slices.Contains(r.conf().Voti
 // remarkFor returns what to send with a message to a peer.
 func (r *Replica) remarkFor(m *pb.Message) remark {
 	a := remark{standing: r.standing(), saved: r.note.Checkpoint.Index, tally: r.tally, following: r.following, lineage: r.lineageFor(m)}
-	a.round = r.recorder.roundFor(m)
+	a.round, a.delay = r.recorder.roundFor(m), r.expectedDelay()
 	if machine, ok := r.machine.(bulky); ok && r.leading {
 		a.bulk = uint64(machine.Bulk() / bulkUnit)
 	} else if ok {
@@ -97,9 +117,10 @@ func (r *Replica) remarkFor(m *pb.Message) remark {
 	}
 	if !r.leading {
 		a.room, a.stuck, a.sought = r.host.room(), r.host.stuck.Load(), r.ticks < r.contender.soughtUntil
+		a.willing = !r.disabled() && !r.contender.shunned(r.ticks)
 		return a
 	}
-	a.sought = r.ticks < r.contender.heirlessUntil
+	a.isolated = r.peers.isolated(r.conf())
 	a.cover, a.bereaved = r.peers.cover(r.conf().Voters, m.GetTo(), a.standing)
 	return a
 }

@@ -4,25 +4,90 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/replication/insync"
 )
 
-// When a leader's process dies, its machine closes its connections, and the followers need not wait for a timeout.
-// They stand for election a tick apart, and do not hold each other to the old leader. A connection can also break
-// under a leader that lives. That deposes it only if a majority lose it before its next message, and no read
-// relies on a lease.
+// Raft's random timeouts keep candidates apart at the price of a long wait. Followers that have lost their leader instead stand for
+// election in turns, a tick apart, and those timeouts remain for whatever that does not settle. A follower loses its leader at once if
+// their connection breaks, and otherwise by silence. It stands with a pre-vote, so a leader that lives is deposed only if a majority
+// doubt it at the same time. No read relies on a lease.
 
+const (
+	// A follower that has not heard from its leader for doubtTicks backs another's candidacy. After lostTicks the turns begin, which
+	// puts an election 0.4 to 0.5 s after the leader's last message.
+	doubtTicks, lostTicks = 3, 4
+	// turnRounds is how many turns each follower gets.
+	turnRounds = 3
+)
+
+// faith is what a follower makes of its leader.
+type faith int
+
+const (
+	leaderless faith = iota // it has followed no leader in its term
+	trusting
+	doubting // it holds no candidate to the leader
+	bereft   // it also stands for election itself
+)
+
+// succession is the state machine of a follower's faith. It reads no clock and takes no lock. Times are in ticks.
 type succession struct {
-	// lost is the leader whose connection has broken and that has not been heard since, or 0.
-	lost             uint64
-	lostTerm, lostAt uint64 // lostAt is in ticks
+	leader, term uint64 // the last that it heard from, and in which term
+	lostAt       uint64 // when that leader is or was lost, unless it is heard again
+}
+
+// hear notes a message from the leader of a term. One that says that it hears no majority has a tick to take that back.
+func (s *succession) hear(leader, term, now uint64, isolated bool) {
+	if isolated && term == s.term {
+		s.lostAt = min(s.lostAt, now+1)
+	} else {
+		*s = succession{leader, term, now + lostTicks}
+	}
+}
+
+// disconnect notes that the connection to the leader has broken.
+func (s *succession) disconnect(now uint64) { s.lostAt = min(s.lostAt, now) }
+
+// faith returns the state of a follower in some term.
+func (s *succession) faith(term, now uint64) faith {
+	switch {
+	case s.term != term || term == 0:
+		return leaderless
+	case now >= s.lostAt:
+		return bereft
+	case now+lostTicks >= s.lostAt+doubtTicks:
+		return doubting
+	}
+	return trusting
+}
+
+// due reports whether this is a tick in which the replica self stands for election.
+func (s *succession) due(group *cluster.Group, self, term, now uint64) bool {
+	if s.faith(term, now) != bereft || group == nil || now == s.lostAt {
+		return false
+	}
+	order, turn := s.order(group), now-s.lostAt-1
+	return turn < uint64(turnRounds*len(order)) && order[turn%uint64(len(order))] == self
+}
+
+// order returns the members that remain, in the order of their turns. Spares come last, since they would only hand over.
+func (s *succession) order(group *cluster.Group) (ids []uint64) {
+	for _, spares := range []bool{false, true} {
+		for _, m := range group.Members {
+			if m.Replica != s.leader && group.Spare(m.Node) == spares {
+				ids = append(ids, m.Replica)
+			}
+		}
+	}
+	return ids
 }
 
 // lostTouch tells the replicas that the connection to a node has broken.
 func (h *Host) lostTouch(addr string) {
 	for _, r := range h.Replicas() {
 		r.locked(func() {
-			if r.leader != 0 && !r.leading && !r.succession.bereft(r.hard.Term) && h.addressOf(r.Group, r.leader) == addr {
-				r.succession = succession{r.leader, r.hard.Term, r.ticks}
+			if r.leader != 0 && !r.leading && h.addressOf(r.Group, r.leader) == addr {
+				r.succession.disconnect(r.ticks)
 			}
 			for _, id := range r.conf().Voting() {
 				if id != r.ID && h.addressOf(r.Group, id) == addr {
@@ -34,34 +99,16 @@ func (h *Host) lostTouch(addr string) {
 	}
 }
 
-// bereft reports whether a replica in some term has lost its leader, and knows of no election since.
-func (s *succession) bereft(term uint64) bool { return s.lost != 0 && s.lostTerm == term }
-
-// hear comes before each message, and reports whether the library must forget its leader. It would otherwise ignore a
-// candidate until its own timeout.
-func (s *succession) hear(m *pb.Message, term uint64) (forget bool) {
-	if m.GetFrom() == s.lost {
-		s.lost = 0
+// weigh tells the succession of a message before the library gets it. It reports whether the replica should then stand without waiting
+// for its turn, because the message is from a candidate whose log is shorter.
+func (r *Replica) weigh(m *pb.Message, a remark) (stand bool) {
+	if fromLeader(m) && m.GetTerm() >= r.hard.Term {
+		r.succession.hear(m.GetFrom(), m.GetTerm(), r.ticks, a.isolated)
 	}
-	return m.GetType() == pb.MsgPreVote && s.bereft(term)
-}
-
-// due reports whether this is the tick in which the replica self stands for election.
-func (s *succession) due(group *cluster.Group, self, term, now uint64) bool {
-	return s.bereft(term) && group != nil && now == s.lostAt+s.turn(group, self)
-}
-
-// turn returns a replica's place, from 1, among the members that remain. Spares come last, since they would only hand over.
-func (s *succession) turn(group *cluster.Group, self uint64) (turn uint64) {
-	for _, spares := range []bool{false, true} {
-		for _, m := range group.Members {
-			if m.Replica == s.lost || group.Spare(m.Node) != spares {
-				continue
-			}
-			if turn++; m.Replica == self {
-				return turn
-			}
-		}
+	if m.GetType() != pb.MsgPreVote || r.succession.faith(r.hard.Term, r.ticks) < doubting {
+		return false
 	}
-	return 0
+	_ = r.node.ForgetLeader() // the library would otherwise ignore the candidate until its own timeout
+	// In a larger group the candidate may win with other votes.
+	return len(r.conf().Voting()) <= 3 && insync.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}.Before(r.prover.end())
 }

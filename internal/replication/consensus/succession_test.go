@@ -1,9 +1,47 @@
 package consensus
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
+
+func TestWhenAFollowerDoubtsItsLeaderAndStands(t *testing.T) {
+	const term, heardAt = 3, 10
+	group := &cluster.Group{Leader: "a", Members: []cluster.Member{{Replica: 1, Node: "a"}, {Replica: 2, Node: "b"}, {Replica: 3, Node: "c"}}}
+	for name, c := range map[string]struct {
+		self, term uint64
+		broken     bool
+		doubtsAt   uint64
+		standsAt   []uint64
+	}{
+		"the standby of a silent leader": {self: 2, term: term, doubtsAt: 13, standsAt: []uint64{15, 17, 19}},
+		"its spare":                      {self: 3, term: term, doubtsAt: 13, standsAt: []uint64{16, 18, 20}},
+		"the standby of a dead leader":   {self: 2, term: term, broken: true, doubtsAt: 10, standsAt: []uint64{11, 13, 15}},
+		"the spare of that":              {self: 3, term: term, broken: true, doubtsAt: 10, standsAt: []uint64{12, 14, 16}},
+		"one that knows of an election":  {self: 2, term: term + 1, broken: true},
+	} {
+		var s succession
+		if s.hear(1, term, heardAt, false); c.broken {
+			s.disconnect(heardAt)
+		}
+		var doubtsAt uint64
+		var standsAt []uint64
+		for now := uint64(heardAt); now < 100; now++ {
+			if doubtsAt == 0 && s.faith(c.term, now) >= doubting {
+				doubtsAt = now
+			}
+			if s.due(group, c.self, c.term, now) {
+				standsAt = append(standsAt, now)
+			}
+		}
+		if doubtsAt != c.doubtsAt || !slices.Equal(standsAt, c.standsAt) {
+			t.Errorf("%s doubts from tick %d, and stands in %v", name, doubtsAt, standsAt)
+		}
+	}
+}
 
 func TestALeaderWhoseProcessDiesIsReplacedBeforeAnyTimeout(t *testing.T) {
 	for seed := range uint64(8) {

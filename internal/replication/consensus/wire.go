@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -19,7 +20,7 @@ import (
 // entries are sent from, and kept in, the buffers that they came in. docs/formats/consensus.md draws it.
 
 const (
-	frameVersion = 4
+	frameVersion = 5
 	// inlineBytes is the size up to which copying an entry costs less than a part of its own.
 	inlineBytes = 1024
 	// frameBytes is the size at which a frame is sent without waiting for the flush.
@@ -77,7 +78,7 @@ func (f *frame) add(group timeline.GroupID, m *pb.Message, a remark) {
 		f.bytes(e.Data)
 	}
 	f.bytes(m.Context)
-	f.numbers(uint64(a.standing), uint64(a.cover), a.word(), a.saved, a.tally, a.round, a.following, uint64(len(a.lineage)))
+	f.numbers(uint64(a.standing), uint64(a.cover), a.word(), uint64(a.delay.Milliseconds()), a.saved, a.tally, a.round, a.following, uint64(len(a.lineage)))
 	for _, r := range a.lineage {
 		f.numbers(r.ID, r.Term, r.First)
 	}
@@ -85,7 +86,8 @@ func (f *frame) add(group timeline.GroupID, m *pb.Message, a remark) {
 
 // word packs what only a leader says with what only a follower does.
 func (a remark) word() uint64 {
-	return flag(a.bereaved) | flag(a.stuck)<<1 | uint64(a.room)<<2 | uint64(a.crowding)<<4 | flag(a.sought)<<6 | a.bulk<<8
+	return flag(a.bereaved) | flag(a.stuck)<<1 | uint64(a.room)<<2 | uint64(a.crowding)<<4 | flag(a.sought)<<6 |
+		flag(a.willing)<<7 | flag(a.isolated)<<8 | a.bulk<<9
 }
 
 func (f *frame) finish(mark cluster.Mark) [][]byte {
@@ -112,7 +114,8 @@ func readMessage(r *varint.Reader) (timeline.GroupID, *pb.Message, remark) {
 	a := remark{standing: standing(r.Uint()), cover: standing(r.Uint())}
 	word := r.Uint()
 	a.bereaved, a.stuck, a.room = word&1 != 0, word&2 != 0, room(word>>2&3)
-	a.crowding, a.sought, a.bulk = Crowding(word>>4&3), word>>6&1 != 0, word>>8
+	a.crowding, a.sought, a.bulk = Crowding(word>>4&3), word>>6&1 != 0, word>>9
+	a.willing, a.isolated, a.delay = word>>7&1 != 0, word>>8&1 != 0, time.Duration(uint32(r.Uint()))*time.Millisecond
 	a.saved, a.tally, a.round, a.following = r.Uint(), r.Uint(), r.Uint(), r.Uint()
 	for range r.Below(durable.MaxLineage + 1) {
 		a.lineage = append(a.lineage, durable.Leadership{ID: r.Uint(), Term: r.Uint(), First: r.Uint()})

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"reflect"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -27,7 +28,10 @@ func appendMessage(sizes ...int) *pb.Message {
 }
 
 func remarkOf(i int) remark {
-	return remark{current, behind, i == 0, room(i % 3), i == 1, Crowding(i % 4), i%3 == 0, uint64(i) << 20, uint64(i), 1 << 40, 77, 7, durable.Lineage{{ID: 7, Term: 3, First: 2}}}
+	return remark{
+		current, time.Duration(i) * time.Second, behind, i == 0, room(i % 3), i == 1, Crowding(i % 4), i%3 == 0, i%2 == 0, i%2 == 1,
+		uint64(i) << 20, uint64(i), 1 << 40, 77, 7, durable.Lineage{{ID: 7, Term: 3, First: 2}},
+	}
 }
 
 func encodeFrame(mark cluster.Mark, messages ...*pb.Message) []byte {

@@ -19,12 +19,9 @@ import (
 )
 
 const (
-	// An attempt gets a third of a call's time, but no less than minAttempt, so that a leader which has
-	// fallen silent does not use it all.
-	minAttempt = time.Second
-	// shunFor is how long a redirect to a node is ignored after an attempt at that node
-	// got no answer.
-	shunFor            = 400 * time.Millisecond
+	// An attempt that is not watched gets a third of its call's time, but no less than minAttempt, so that a silent member does not
+	// use it all.
+	minAttempt         = time.Second
 	minRetry, maxRetry = 2 * time.Millisecond, 50 * time.Millisecond
 
 	groupCallVersion = 2
@@ -82,19 +79,16 @@ func (c *Caller) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.D
 	request := append([][]byte{make([]byte, groupCallHead)}, body...)
 	var reply []byte
 	doubt := false
-	try := func(addr string, timeout time.Duration, more func() time.Duration) (err error) {
+	attemptTime := timeout
+	if kind == rpc.KindProbe {
+		attemptTime = unwatched(timeout)
+	}
+	err := c.search(group, timeout, attemptTime, func(addr string, timeout time.Duration) (err error) {
 		request[0] = c.appendHead(request[0][:0], group)
-		reply, err = c.callStore(addr, kind, timeout, more, request)
+		reply, err = c.callStore(group, addr, kind, timeout, request)
 		doubt = doubt || rpc.CodeOf(err) == rpc.Unavailable
 		return err
-	}
-	attempt := func(addr string, timeout time.Duration) error { return try(addr, timeout, nil) }
-	if kind == rpc.KindWrite {
-		attempt = c.patiently(group, timeout, try)
-	} else if kind == rpc.KindQuery && c.view.View().Settings.Replicas >= 5 {
-		attempt = c.warily(attempt)
-	}
-	err := c.CallLeader(group, timeout, attempt)
+	})
 	if end := len(reply) - cluster.StampBytes; err == nil && kind == rpc.KindWrite && end >= 0 {
 		c.groups.remember(group, cluster.ReadStamp(reply[end:]), c.view.View())
 		reply = reply[:end]
@@ -133,44 +127,64 @@ func Open(request []byte) (group timeline.GroupID, lastAck cluster.LastAck, body
 	return timeline.GroupID(binary.LittleEndian.Uint32(request[1:])), cluster.ReadLastAck(request[5:]), request[groupCallHead:], nil
 }
 
-// CallLeader tries the group's members, and follows their redirects, until the timeout, or until an
-// attempt ends in something other than rpc.Unavailable or rpc.NotLeader.
+// Attempt tries a call at one member.
+type Attempt func(addr string, timeout time.Duration) error
+
+// CallLeader makes attempts at the group's members until one of them leads. An attempt ends only by its own timeout.
 func (c *Caller) CallLeader(group timeline.GroupID, timeout time.Duration, attempt Attempt) error {
-	deadline, attemptTime := sched.After(c.rt, timeout), max(minAttempt, timeout/3)
-	addr, silent, shunned := c.LeaderAddr(group), "", deadline
-	failure := errNoLeader
+	return c.search(group, timeout, unwatched(timeout), attempt)
+}
+
+// AskControl is CallGroup for a request that control's leader may get more than once. It also returns that leader's address.
+func (c *Caller) AskControl(kind rpc.Kind, timeout time.Duration, body []byte) (reply []byte, leader string, err error) {
+	err = c.search(cluster.ControlGroup, timeout, timeout, func(addr string, timeout time.Duration) (err error) {
+		w := c.watch(cluster.ControlGroup, addr, kind)
+		reply, err = c.endpoint.CallWhile(addr, kind, timeout, w.review, body)
+		leader = addr
+		w.end(err)
+		return err
+	})
+	return reply, leader, err
+}
+
+func unwatched(timeout time.Duration) time.Duration { return max(minAttempt, timeout/3) }
+
+// search tries the group's members, and follows their redirects, until the timeout, or until an
+// attempt ends in something other than rpc.Unavailable or rpc.NotLeader.
+func (c *Caller) search(group timeline.GroupID, timeout, attemptTime time.Duration, attempt Attempt) error {
+	deadline, failure := sched.After(c.rt, timeout), errNoLeader
+	addr := c.LeaderAddr(group)
 	if addr == "" {
-		addr = c.candidateAfter(group, "")
+		addr = c.candidateAfter(group, "", "")
 	}
 	if up := c.unlessDown(group, addr); up != addr {
 		addr = up
-		c.groups.setLeader(group, up)
+		c.groups.tryFirst(group, up)
 	}
+	guessed := addr // the last member that was tried without a redirect
 	for tries, pause := 0, minRetry; deadline.Left() > 0; tries++ {
-		allowed := sched.After(c.rt, min(attemptTime, deadline.Left()))
-		err := attempt(addr, allowed.Left())
+		began := c.rt.Elapsed()
+		err := attempt(addr, min(attemptTime, deadline.Left()))
 		switch code := rpc.CodeOf(err); {
-		case code != rpc.Unavailable && code != rpc.NotLeader:
-			// An error may be this node's own, as when a call that hung is withdrawn, and says nothing of who leads.
-			if err == nil {
-				c.groups.setLeader(group, addr)
-			}
-			return err
+		case err == nil:
+			c.groups.confirm(group, addr, c.rt.Elapsed())
+			return nil
 		case code == rpc.Unavailable:
 			failure = err
-			if allowed.Left() <= 0 {
-				silent, shunned = addr, sched.After(c.rt, shunFor)
-			}
+		case code != rpc.NotLeader:
+			return err // it may be this node's own, and so says nothing of who leads
 		}
 		redirect := rpc.LeaderOf(err)
-		next := cmp.Or(redirect, c.candidateAfter(group, addr))
-		if next == silent && shunned.Left() > 0 {
-			next = c.insteadOf(group, silent, addr)
+		if redirect == "" {
+			guessed = c.candidateAfter(group, guessed, addr)
 		}
-		// Calls share the search, so the next call goes on from where this one ran out of time on silent
-		// members.
-		if first := c.LeaderAddr(group); first == addr || first == "" {
-			c.groups.setLeader(group, next)
+		next := cmp.Or(redirect, guessed)
+		// Calls share the search. This one follows what another has found meanwhile, or else the next goes on from where this one is.
+		switch known := c.groups.get(group); {
+		case redirect == "" && known.ledByAnother(addr, began):
+			next, redirect = known.confirmed, known.confirmed
+		case known.leader == addr || known.leader == "":
+			c.groups.tryFirst(group, next)
 		}
 		if redirect == "" || tries > 2 {
 			sched.Sleep(c.rt, min(pause, deadline.Left()))
@@ -179,17 +193,6 @@ func (c *Caller) CallLeader(group timeline.GroupID, timeout time.Duration, attem
 		addr = next
 	}
 	return rpc.Errorf(rpc.Unavailable, "%s cannot serve: %v", groupName(group), failure)
-}
-
-// insteadOf returns the member to ask while a silent one is shunned. The member that is asked tells
-// the leader that a caller cannot reach it. This node's own replica would use the same broken link,
-// so it is not asked twice in a row.
-func (c *Caller) insteadOf(group timeline.GroupID, silent, asked string) string {
-	next := c.candidateAfter(group, silent)
-	if other := c.candidateAfter(group, next); next == asked && next == c.endpoint.Addr() && other != silent {
-		return other
-	}
-	return next
 }
 
 // unlessDown returns addr or, if control has lost touch with that member of the group, a member
@@ -215,10 +218,17 @@ func (c *Caller) unlessDown(group timeline.GroupID, addr string) string {
 	return addr
 }
 
-// candidateAfter returns the address of the member to try after addr, or of the first if addr is none of them.
-func (c *Caller) candidateAfter(group timeline.GroupID, addr string) string {
+// candidateAfter returns the address of the member to try after addr, or of the first if addr is none of them. It passes over
+// the one that has just failed and those that are unheard, unless that leaves none.
+func (c *Caller) candidateAfter(group timeline.GroupID, addr, failed string) string {
 	addrs := c.candidates(group)
-	return addrs[(slices.Index(addrs, addr)+1)%len(addrs)]
+	after := slices.Index(addrs, addr) + 1
+	for i := range addrs {
+		if next := addrs[(after+i)%len(addrs)]; next != failed && !c.health.unheard(next) {
+			return next
+		}
+	}
+	return addrs[after%len(addrs)]
 }
 
 // candidates returns the addresses of a group's members, starting with the preferred leader. It leaves out those that are down

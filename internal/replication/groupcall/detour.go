@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -18,8 +19,10 @@ import (
 // calls than before.
 
 const (
-	// ScoutTime is how long a store gets to answer by each way. It ends just before a call comes back to a silent store.
-	ScoutTime = shunFor - 20*time.Millisecond
+	// ScoutTime is how long a store gets to answer by each way.
+	ScoutTime = 380 * time.Millisecond
+	// Control is told of a store that has been silent for reportedRounds. A shorter silence may be only a pause.
+	reportedRounds = 3
 	// scouts is how many other routers are asked at a time.
 	scouts = 3
 	// maxPassingBytes bounds the writes that a router holds for others, and maxPassingPages the pages, of a megabyte at most.
@@ -45,35 +48,41 @@ func (c *Caller) serveDetours() {
 // detourOf returns the kind of message by which another router passes on a call,
 // and whether the call may take a detour.
 func detourOf(kind rpc.Kind) (_ rpc.Kind, ok bool) {
-	if kind == rpc.KindQuery {
+	if kind == rpc.KindQuery || kind == rpc.KindNarrowQuery {
 		return rpc.KindReadDetour, true
 	}
 	return rpc.KindDetour, kind == rpc.KindWrite
 }
 
 // callStore makes one attempt at a call to a group, and notes how the store's own link served it.
-func (c *Caller) callStore(addr string, kind rpc.Kind, timeout time.Duration, more func() time.Duration, request [][]byte) ([]byte, error) {
-	sent := c.rt.Elapsed()
-	passed, passable := detourOf(kind)
-	if passable {
-		if via := c.health.detour(addr, sent); via != "" {
+func (c *Caller) callStore(group timeline.GroupID, addr string, kind rpc.Kind, timeout time.Duration, request [][]byte) ([]byte, error) {
+	w := c.watch(group, addr, kind)
+	if passed, passable := detourOf(kind); passable {
+		var way route
+		if way, w.via = c.health.take(addr, w.began); way == detoured {
 			c.health.note(addr, kind, 0, errBypassed)
-			return c.callVia(via, addr, passed, timeout, request...)
+			return c.callVia(w.via, addr, passed, timeout, w.review, request...)
+		} else if way == narrow && kind == rpc.KindQuery {
+			w.kind = rpc.KindNarrowQuery
 		}
 	}
-	reply, err := c.endpoint.CallLonger(addr, kind, timeout, more, request...)
-	c.health.note(addr, kind, c.rt.Elapsed()-sent, err)
-	if passable && rpc.CodeOf(err) == rpc.Unavailable {
-		c.seekDetour(addr)
+	var reply []byte
+	var err error
+	if kind == rpc.KindProbe { // no client waits for it, so it must move no lead
+		reply, err = c.endpoint.Call(addr, kind, timeout, request...)
+	} else {
+		reply, err = c.endpoint.CallWhile(addr, w.kind, timeout, w.review, request...)
+		w.end(err)
 	}
+	c.health.note(addr, kind, c.rt.Elapsed()-w.began, err)
 	return reply, err
 }
 
 // PledgeAnyWay returns a store's standing pledge, which has no Disk if the store is silent. It calls ask unless the store is
 // reached through another router.
 func (c *Caller) PledgeAnyWay(addr string, timeout time.Duration, ask func() cluster.Pledge) (pledge cluster.Pledge) {
-	if via := c.health.detour(addr, c.rt.Elapsed()); via != "" {
-		if answer, err := c.callVia(via, addr, rpc.KindPledgeDetour, timeout, []byte("0")); err != nil || json.Unmarshal(answer, &pledge) != nil {
+	if _, via := c.health.take(addr, c.rt.Elapsed()); via != "" {
+		if answer, err := c.callVia(via, addr, rpc.KindPledgeDetour, timeout, nil, []byte("0")); err != nil || json.Unmarshal(answer, &pledge) != nil {
 			return cluster.Pledge{}
 		}
 	} else if pledge = ask(); pledge.Disk == 0 {
@@ -84,15 +93,21 @@ func (c *Caller) PledgeAnyWay(addr string, timeout time.Duration, ask func() clu
 
 var errBypassed = rpc.Errorf(rpc.Unavailable, "the store does not answer this router")
 
-// seekDetour keeps trying the routes to a store in the background, for as long as calls need a
-// detour.
+// seekDetour keeps trying the routes to a store in the background, until it answers this node or no call wants it.
 func (c *Caller) seekDetour(addr string) {
 	if !c.health.beginScouting(addr, c.rt.Elapsed()) {
 		return
 	}
 	c.rt.Go(func() {
-		for via := c.scout(addr, ""); via != ""; {
-			via = c.scout(addr, via)
+		for round, via, state := 1, "", scouting; state != direct; round++ {
+			end := sched.After(c.rt, ScoutTime)
+			by := c.scout(addr, via, end)
+			if round >= reportedRounds && end.Left() <= 0 && !by.main {
+				c.health.note(addr, rpc.KindProbe, 0, errBypassed)
+			}
+			state, via = c.health.scouted(addr, by, c.rt.Elapsed())
+			// The round takes its whole time, so that calls which fail at once start no more scouts than those that wait.
+			sched.Sleep(c.rt, end.Left())
 		}
 		c.health.endScouting(addr)
 	})
@@ -105,31 +120,30 @@ func ping() []byte {
 	return call
 }
 
-// scout tries each route to a store once. via is the router that calls go through now, or "". It
-// returns the one that they go through next.
-func (c *Caller) scout(addr, via string) string {
-	round := sched.After(c.rt, ScoutTime)
-	routers := append([]string{""}, c.nextScouts(via)...)
-	reached := make([]bool, len(routers))
-	_ = sched.Parallel(c.rt, len(routers), len(routers), func(i int) (err error) {
-		if i == 0 {
-			_, err = c.endpoint.Call(addr, rpc.KindProbe, round.Left(), ping())
-		} else {
-			_, err = c.callVia(routers[i], addr, rpc.KindDetour, round.Left(), ping())
+// scout tries each way to a store once. via is the router that calls go through now, or "".
+func (c *Caller) scout(addr, via string, round sched.Deadline) (by ways) {
+	routers := c.nextScouts(via)
+	_ = sched.Parallel(c.rt, len(routers)+1, len(routers)+1, func(i int) error {
+		if i == len(routers) {
+			by.main, by.noBulk = c.tryLanes(addr, round)
+		} else if _, err := c.callVia(routers[i], addr, rpc.KindDetour, round.Left(), nil, ping()); rpc.CodeOf(err) != rpc.NotLeader {
+			routers[i] = ""
 		}
-		reached[i] = rpc.CodeOf(err) == rpc.NotLeader
 		return nil
 	})
-	var ways []string
-	for i, router := range routers {
-		if reached[i] {
-			ways = append(ways, router)
-		}
+	by.routers = slices.DeleteFunc(routers, func(router string) bool { return router == "" })
+	return by
+}
+
+// tryLanes pings a store on this node's main lane, and then on its bulk lane. It takes the bulk lane for cut only if the main
+// one was prompt, since on a slow link either may be late.
+func (c *Caller) tryLanes(addr string, round sched.Deadline) (main, noBulk bool) {
+	answers := func(kind rpc.Kind) bool {
+		_, err := c.endpoint.Call(addr, kind, round.Left(), ping())
+		return rpc.CodeOf(err) == rpc.NotLeader
 	}
-	via = c.health.scouted(addr, ways, c.rt.Elapsed())
-	// The round takes its whole time, so that calls which fail at once start no more scouts than those that wait.
-	sched.Sleep(c.rt, round.Left())
-	return via
+	main = answers(rpc.KindProbe)
+	return main, main && round.Left() > ScoutTime*3/4 && !answers(rpc.KindQuery)
 }
 
 // nextScouts returns the router that a detour goes through, if any, and then others in their turn.
@@ -148,10 +162,10 @@ func (c *Caller) nextScouts(via string) (addrs []string) {
 }
 
 // callVia has another router make one attempt at a call.
-func (c *Caller) callVia(router, store string, kind rpc.Kind, timeout time.Duration, request ...[]byte) ([]byte, error) {
+func (c *Caller) callVia(router, store string, kind rpc.Kind, timeout time.Duration, review rpc.Review, request ...[]byte) ([]byte, error) {
 	head := binary.LittleEndian.AppendUint64([]byte{detourVersion}, uint64(max(timeout, 0)))
 	head = append(binary.LittleEndian.AppendUint16(head, uint16(len(store))), store...)
-	return c.endpoint.Call(router, kind, timeout, append([][]byte{head}, request...)...)
+	return c.endpoint.CallWhile(router, kind, timeout, review, append([][]byte{head}, request...)...)
 }
 
 // serveDetour makes one attempt for another router, and holds a share of room meanwhile. It takes

@@ -11,11 +11,18 @@ import (
 // group is what this node remembers of its calls to one group.
 type group struct {
 	leader string // the address to try first
+	// confirmed is the member that was last shown to lead, at confirmedAt.
+	confirmed   string
+	confirmedAt time.Duration
+	askAt       map[string]time.Duration // when each member may next be asked who leads
 	// stamp is of the last acknowledged write, and acceptedAt is when a loss had last been accepted in the group by then.
 	stamp      cluster.Stamp
 	acceptedAt int64
-	slow       string        // the member whose attempts at a write get all the time, if any
-	took       time.Duration // by the last attempt at a write that succeeded
+}
+
+// ledByAnother reports whether another member than the one at addr has been shown to lead since some time.
+func (g group) ledByAnother(addr string, since time.Duration) bool {
+	return g.confirmedAt > since && g.confirmed != addr
 }
 
 type groups struct {
@@ -38,29 +45,33 @@ func (g *groups) change(id timeline.GroupID, edit func(group) group) {
 	g.byID[id] = edit(g.byID[id])
 }
 
-func (g *groups) setLeader(id timeline.GroupID, addr string) {
+func (g *groups) tryFirst(id timeline.GroupID, addr string) {
 	g.change(id, func(known group) group {
 		known.leader = addr
 		return known
 	})
 }
 
-// noteWrite records how long a successful attempt took. After a quick one, no member counts as slow
-// any more.
-func (g *groups) noteWrite(id timeline.GroupID, took time.Duration) {
+// confirm notes that a member has just been shown to lead.
+func (g *groups) confirm(id timeline.GroupID, addr string, now time.Duration) {
 	g.change(id, func(known group) group {
-		if known.took = took; took < minAttempt/2 {
-			known.slow = ""
-		}
+		known.leader, known.confirmed, known.confirmedAt = addr, addr, now
 		return known
 	})
 }
 
-func (g *groups) noteSlow(id timeline.GroupID, addr string) {
+// mayAsk reports whether a member may be asked who leads, and then counts it as asked.
+func (g *groups) mayAsk(id timeline.GroupID, addr string, now time.Duration) (may bool) {
 	g.change(id, func(known group) group {
-		known.slow = addr
+		if known.askAt == nil {
+			known.askAt = map[string]time.Duration{}
+		}
+		if may = now >= known.askAt[addr]; may {
+			known.askAt[addr] = now + askPause
+		}
 		return known
 	})
+	return may
 }
 
 // lastAcknowledgment returns the stamp to repeat to a group's leader. It leaves

@@ -11,15 +11,14 @@ import (
 )
 
 const (
-	// An answer is late if it takes over longWait, and waitRatio times as long as most leaders' do. A leader is slow if its
-	// answers are late on average, or a quarter of them are, as when it is stopped for a part of each second.
+	// A leader is slow if its answers take over longWait on average, and waitRatio times as long as most leaders' do.
 	longWait, waitRatio = 100 * time.Millisecond, 3
 	// A leader is reported as slow only after leastLong long waits. Among many stores each gets few
 	// calls, and one lost packet would decide its average.
 	leastLong = 3
 	// unanswered is the least that a write with no answer counts for.
 	unanswered = time.Second
-	// A detour is forgotten once no call has taken it for detourFor.
+	// The ways to a store are no longer tried once no call has wanted it for detourFor.
 	detourFor = 10 * time.Second
 )
 
@@ -29,12 +28,15 @@ type route uint8
 const (
 	direct   route = iota
 	scouting       // a call went unanswered, and the ways to the store are being tried
+	lost           // the store answered by no way in the last round
+	narrow         // it answers on the main lane only, as when a firewall admits no new connection, so reads take that lane too
 	detoured       // the store answers another router and not this one, so that router makes the calls
 )
 
 // peer is all that this node knows of one store.
 type peer struct {
 	route  route
+	tended bool          // a task tries the ways to it
 	via    string        // the other router's address, which is set exactly while the route is detoured
 	usedAt time.Duration // when a call last wanted a route other than direct
 	timing
@@ -50,20 +52,18 @@ type timing struct {
 }
 
 type waitSum struct {
-	total                 time.Duration
-	calls, answered, late int
+	total           time.Duration
+	calls, answered int
 }
 
 // PeerHealth follows how each store answers this node, and by which route. It reads no clock and
 // makes no call.
 //
-// A store cannot see how long a write waited before it was read, so the routers tell control which
-// leaders are slow. A route stops being direct only through beginScouting. Its caller reports each
-// round with scouted, and no one else makes the route direct again.
+// Routers tell control which leaders are slow or silent, so that it can mend what lasts. A route stops being direct only through
+// beginScouting. Its caller reports each round with scouted, and no one else makes the route direct again.
 type PeerHealth struct {
 	mu    sync.Mutex
 	peers map[string]*peer // by address
-	usual time.Duration    // the median of the means, at the last report
 }
 
 func (h *PeerHealth) peer(addr string) *peer {
@@ -77,13 +77,13 @@ func (h *PeerHealth) peer(addr string) *peer {
 	return p
 }
 
-// detour returns the router that is to make a call to the store, or "" if this node is.
-func (h *PeerHealth) detour(addr string, now time.Duration) (via string) {
+// take returns the route of a call to the store, and the router that is to make the call, or "" if this node is.
+func (h *PeerHealth) take(addr string, now time.Duration) (_ route, via string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	p := h.peer(addr)
 	p.usedAt = now
-	return p.via
+	return p.route, p.via
 }
 
 // beginScouting notes an unanswered call, and reports whether its caller is the one to try the ways to the store.
@@ -91,37 +91,52 @@ func (h *PeerHealth) beginScouting(addr string, now time.Duration) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	p := h.peer(addr)
-	if p.route != direct {
+	if p.tended {
 		return false
 	}
-	p.route, p.usedAt = scouting, now
+	p.route, p.tended, p.usedAt = scouting, true, now
 	return true
 }
 
-// scouted takes the ways by which the store answered in one round, best first, with "" for this node's own link. If there
-// are none, the route stays as it is. It returns the router that calls now go through, or "".
-func (h *PeerHealth) scouted(addr string, ways []string, now time.Duration) (via string) {
+// ways are those by which a store has answered in one round.
+type ways struct {
+	main    bool     // this node's own main lane
+	noBulk  bool     // its bulk lane is cut, as far as can be told
+	routers []string // best first
+}
+
+// scouted takes the outcome of a round. If the store answered by no way, a detour stays. It returns the route, and the router
+// that calls now go through or "".
+func (h *PeerHealth) scouted(addr string, by ways, now time.Duration) (_ route, via string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	p := h.peer(addr)
-	if len(ways) > 0 {
-		p.via = ways[0]
+	switch {
+	case now-p.usedAt > detourFor || by.main && !by.noBulk:
+		p.route, p.via = direct, ""
+	case by.main:
+		p.route, p.via = narrow, ""
+	case len(by.routers) > 0:
+		p.route, p.via = detoured, by.routers[0]
+	case p.route != detoured:
+		p.route = lost
 	}
-	if now-p.usedAt > detourFor {
-		p.via = ""
-	}
-	if p.route = detoured; p.via == "" {
-		p.route = scouting
-	}
-	return p.via
+	return p.route, p.via
 }
 
-// endScouting lets the next unanswered call begin again.
+// endScouting lets the next unanswered call begin again. The route must be direct.
 func (h *PeerHealth) endScouting(addr string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	p := h.peer(addr)
-	p.route, p.via = direct, ""
+	h.peer(addr).tended = false
+}
+
+// unheard reports whether the store has left a call unanswered, and has not been reached since by any way.
+func (h *PeerHealth) unheard(addr string) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	p := h.peers[addr]
+	return p != nil && (p.route == scouting || p.route == lost)
 }
 
 // note records one attempt at a call. A probe counts only if it gets no answer, since it does none
@@ -151,13 +166,8 @@ func (h *PeerHealth) note(addr string, kind rpc.Kind, waited time.Duration, err 
 	if waited > longWait {
 		p.long++
 	}
-	if waited > h.lateFrom() {
-		p.period.late++
-	}
 	p.period.total, p.period.calls = p.period.total+waited, p.period.calls+1
 }
-
-func (h *PeerHealth) lateFrom() time.Duration { return max(longWait, waitRatio*h.usual) }
 
 // keepOnly forgets the waits at addresses where no node is up, which would otherwise pass for what is usual.
 func (h *PeerHealth) keepOnly(view *cluster.View) {
@@ -174,7 +184,7 @@ func (h *PeerHealth) keepOnly(view *cluster.View) {
 		if !up[addr] {
 			p.timing = timing{period: p.period}
 		}
-		return !up[addr] && p.route == direct && p.period.calls == 0
+		return !up[addr] && !p.tended && p.period.calls == 0
 	})
 }
 
@@ -197,17 +207,14 @@ func (h *PeerHealth) takeSlow() (slow, silent []string) {
 	}
 	slices.Sort(called)
 	slices.Sort(means)
-	before := h.lateFrom()
-	h.usual = means[(len(means)-1)/2]
+	slowFrom := max(longWait, waitRatio*means[(len(means)-1)/2])
 	for _, addr := range called {
 		p := h.peers[addr]
 		// Most stores may be beyond a network cut. A silent one is still reported, as long as this
 		// node reaches some store.
 		cut := p.mute && means[0] < unanswered
-		// If all have slowed down, the late answers were counted against too low a bound.
-		often := 4*p.period.late >= p.period.calls && h.lateFrom() < 2*before
 		switch {
-		case !cut && !often && p.mean <= h.lateFrom():
+		case !cut && p.mean <= slowFrom:
 			p.long = 0
 		case p.period.answered == 0:
 			slow, silent = append(slow, addr), append(silent, addr)

@@ -27,28 +27,14 @@ func TestAStoreThatGetsFewCallsIsNamedOnlyForSeveralLongWaitsInARow(t *testing.T
 	}
 }
 
-func TestAStoreThatIsStoppedForAPartOfEachSecondIsNamed(t *testing.T) {
-	const quick, stopped = 45 * time.Millisecond, 250 * time.Millisecond
-	var w PeerHealth
-	var slow []string
-	for range leastLong {
-		for _, wait := range []time.Duration{quick, quick, quick, stopped} {
-			w.note("a", rpc.KindWrite, quick, nil)
-			w.note("b", rpc.KindWrite, quick, nil)
-			w.note("c", rpc.KindWrite, wait, nil)
-		}
-		slow, _ = w.takeSlow()
-	}
-	if !slices.Equal(slow, []string{"c"}) {
-		t.Errorf("%v are slow", slow)
-	}
-}
-
 func TestTheRouteToAStore(t *testing.T) {
 	type step func(h *PeerHealth)
 	silence := func(h *PeerHealth) { h.beginScouting("s", 0) }
-	round := func(at time.Duration, ways ...string) step { return func(h *PeerHealth) { h.scouted("s", ways, at) } }
-	call := func(at time.Duration) step { return func(h *PeerHealth) { h.detour("s", at) } }
+	round := func(at time.Duration, routers ...string) step {
+		return func(h *PeerHealth) { h.scouted("s", ways{main: slices.Contains(routers, ""), routers: routers}, at) }
+	}
+	noBulk := func(h *PeerHealth) { h.scouted("s", ways{main: true, noBulk: true}, 0) }
+	call := func(at time.Duration) step { return func(h *PeerHealth) { h.take("s", at) } }
 	end := func(h *PeerHealth) { h.endScouting("s") }
 	down := func(h *PeerHealth) { h.keepOnly(cluster.EmptyView()) }
 	for name, c := range map[string]struct {
@@ -58,13 +44,16 @@ func TestTheRouteToAStore(t *testing.T) {
 	}{
 		"it answers":                  {[]step{call(0)}, direct, ""},
 		"it is silent once":           {[]step{silence}, scouting, ""},
-		"it is dead":                  {[]step{silence, round(0)}, scouting, ""},
+		"it is dead":                  {[]step{silence, round(0)}, lost, ""},
+		"no call wants a dead one":    {[]step{silence, round(0), round(detourFor + 1), end}, direct, ""},
+		"its bulk lane is cut":        {[]step{silence, noBulk}, narrow, ""},
+		"that lane is mended":         {[]step{silence, noBulk, round(1, ""), end}, direct, ""},
 		"it was only slow":            {[]step{silence, round(0, "", "r1"), end}, direct, ""},
 		"it answers only others":      {[]step{silence, round(0, "r1", "r2")}, detoured, "r1"},
 		"a round of that is lost":     {[]step{silence, round(0, "r1"), round(1)}, detoured, "r1"},
 		"the other router fails":      {[]step{silence, round(0, "r1"), round(1, "r2")}, detoured, "r2"},
-		"the link is mended":          {[]step{silence, round(0, "r1"), round(1, "", "r1")}, scouting, ""},
-		"no call takes the detour":    {[]step{silence, round(0, "r1"), round(detourFor+1, "r1")}, scouting, ""},
+		"the link is mended":          {[]step{silence, round(0, "r1"), round(1, "", "r1"), end}, direct, ""},
+		"no call takes the detour":    {[]step{silence, round(0, "r1"), round(detourFor+1, "r1"), end}, direct, ""},
 		"calls keep taking it":        {[]step{silence, round(0, "r1"), call(detourFor), round(detourFor+1, "r1")}, detoured, "r1"},
 		"control does not hear of it": {[]step{silence, round(0, "r1"), down}, detoured, "r1"},
 	} {
@@ -72,7 +61,8 @@ func TestTheRouteToAStore(t *testing.T) {
 		for _, step := range c.steps {
 			step(&h)
 		}
-		if got, via := h.peer("s").route, h.detour("s", 0); got != c.route || via != c.via || h.beginScouting("s", 0) != (got == direct) {
+		if got, via := h.take("s", 0); got != c.route || via != c.via || h.unheard("s") != (got == scouting || got == lost) ||
+			h.beginScouting("s", 0) != (got == direct) {
 			t.Errorf("%s: the route is %d, through %q", name, got, via)
 		}
 	}

@@ -1,10 +1,12 @@
 package member
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -21,6 +23,8 @@ const (
 	// controlPatience is how long a read waits for control before it turns to pledges.
 	controlPatience = 200 * time.Millisecond
 	pledgePatience  = time.Second
+	// controlRounds is how often a read asks control before it fails.
+	controlRounds = 2
 	// One meter with a fast clock makes each of its requests ask control. A node's rounds start at least
 	// roundGapPerNode apart for each node of the cluster, up to maxRoundGap, so that they cannot swamp the leader.
 	roundGapPerNode, maxRoundGap = 250 * time.Microsecond, 100 * time.Millisecond
@@ -37,8 +41,10 @@ type rounds struct {
 	nextStart             time.Duration // used only by the task that runs the rounds
 }
 
-// enter asks for a round, and returns what waits for it.
-func (r *rounds) enter(rt sched.Runtime, gap time.Duration, call func() error) func(timeout time.Duration) error {
+func never() bool { return false }
+
+// enter asks for a round, and returns what waits for it. That wait also ends if needless holds when finished changes.
+func (r *rounds) enter(rt sched.Runtime, gap time.Duration, call func() error) func(timeout time.Duration, needless func() bool) error {
 	r.mu.Lock()
 	round, idle := r.started+1, r.wanted == r.done
 	r.wanted = round
@@ -46,7 +52,7 @@ func (r *rounds) enter(rt sched.Runtime, gap time.Duration, call func() error) f
 	if idle {
 		rt.Go(func() { r.run(rt, gap, call) })
 	}
-	return func(timeout time.Duration) error {
+	return func(timeout time.Duration, needless func() bool) error {
 		err := errUnconfirmed
 		r.finished.Await(rt, timeout, func() bool {
 			r.mu.Lock()
@@ -54,7 +60,7 @@ func (r *rounds) enter(rt sched.Runtime, gap time.Duration, call func() error) f
 			if r.done >= round {
 				err = r.err
 			}
-			return r.done >= round
+			return r.done >= round || needless()
 		})
 		return err
 	}
@@ -78,7 +84,7 @@ func (r *rounds) run(rt sched.Runtime, gap time.Duration, call func() error) {
 
 // Fresh returns a view that has all that control had committed when the call began.
 func (a *Agent) Fresh(timeout time.Duration) (*cluster.View, error) {
-	return a.viewAfter(a.fresh.enter(a.Runtime, a.roundGap(), a.confirm)(timeout))
+	return a.viewAfter(a.fresh.enter(a.Runtime, a.roundGap(), a.confirm)(timeout, never))
 }
 
 func (a *Agent) roundGap() time.Duration {
@@ -94,19 +100,18 @@ func (a *Agent) viewAfter(err error) (*cluster.View, error) {
 
 // confirm brings the view up to the control leader's.
 func (a *Agent) confirm() error {
-	var confirmed Delivery
-	var leader string
-	err := a.CallLeader(cluster.ControlGroup, freshTimeout, func(addr string, timeout time.Duration) (err error) {
-		have := a.View().Position()
-		if have.Cluster == "" {
-			return ErrNotFormed // only followLoop may choose the node's cluster
-		}
-		leader = addr
-		confirmed, err = rpc.CallJSON[Delivery](a.Endpoint, addr, rpc.KindFreshView, timeout, have)
-		return err
-	})
+	have := a.View().Position()
+	if have.Cluster == "" {
+		return ErrNotFormed // only followLoop may choose the node's cluster
+	}
+	request, _ := json.Marshal(have) // it has only strings and numbers
+	reply, leader, err := a.AskControl(rpc.KindFreshView, freshTimeout, request)
 	if err != nil {
 		return err
+	}
+	var confirmed Delivery
+	if err := json.Unmarshal(reply, &confirmed); err != nil {
+		return fmt.Errorf("cannot decode the view of %s: %w", leader, err)
 	}
 	a.present.Store(confirmed.Present)
 	err = a.receive(leader, confirmed, freshTimeout, true)
@@ -124,29 +129,37 @@ func (a *Agent) Covering(sel point.Selector, timeout time.Duration) (*cluster.Vi
 	if view.Formed() && sel.To <= view.Horizon() {
 		return view, nil
 	}
+	confirmed := a.fresh.enter(a.Runtime, a.roundGap(), a.confirm)
 	if !a.Overdue() {
-		if view, err := a.Fresh(min(controlPatience, timeout)); err == nil && view.Formed() {
+		if view, err := a.viewAfter(confirmed(min(controlPatience, timeout), never)); err == nil && view.Formed() {
 			return view, nil
 		}
 	}
-	// While control is being asked, a silent store may start, or a detour to it may be found. So
-	// pledges are tried again.
-	var confirmed func(time.Duration) error
-	for patience := pledgePatience; ; patience = pledgePatience / 2 {
-		if view := a.coveringByPledges(sel, min(patience, deadline.Left())); view != nil {
-			return view, nil
+	// A failed node may hold up control and the pledges alike, so the read takes whichever comes first.
+	var pledged atomic.Pointer[cluster.View]
+	var over atomic.Bool
+	defer over.Store(true)
+	a.Runtime.Go(func() {
+		// A silent store may start, or a detour to it may be found.
+		for ; !over.Load(); sched.Sleep(a.Runtime, groupcall.ScoutTime) {
+			if view := a.coveringByPledges(sel, pledgePatience); view != nil {
+				pledged.Store(view)
+				a.fresh.finished.Changed()
+				return
+			}
 		}
-		if confirmed == nil {
-			confirmed = a.fresh.enter(a.Runtime, a.roundGap(), a.confirm)
-		}
-		view, err := a.viewAfter(confirmed(min(2*groupcall.ScoutTime, deadline.Left())))
+	})
+	for round := 1; ; round++ {
+		view, err := a.viewAfter(confirmed(deadline.Left(), func() bool { return pledged.Load() != nil }))
 		switch {
-		case errors.Is(err, errUnconfirmed) && deadline.Left() > 0:
+		case pledged.Load() != nil:
+			return pledged.Load(), nil
 		case !view.Formed():
 			return view, ErrNotFormed
-		default:
+		case err == nil || round == controlRounds || deadline.Left() <= 0:
 			return view, err
 		}
+		confirmed = a.fresh.enter(a.Runtime, a.roundGap(), a.confirm)
 	}
 }
 

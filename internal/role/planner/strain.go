@@ -210,7 +210,7 @@ func (p *Planner) watchLag(view *cluster.View) {
 		}
 		switch {
 		case p.now-s.pressed.last > heardWithin: // it may have stopped, and then its groups choose for themselves
-			s.lag = notLagging
+			s.lag, blamed.strikes, blamed.silences = notLagging, 0, 0
 		case shaken && (blamed.silences < shakenStrikes || s.choked.on):
 			s.lag = notLagging
 		case blamed.silences >= silentStrikes && !s.choked.on || blamed.silences >= lagStrikes:

@@ -62,6 +62,7 @@ func New(agent *member.Agent, host *consensus.Host, openBucket func(url string) 
 	agent.Endpoint.Handle(rpc.KindStrangers, s.serveStrangers)
 	agent.Endpoint.Handle(rpc.KindProbe, s.serveProbe)
 	agent.Endpoint.Handle(rpc.KindQuery, s.serveQuery)
+	agent.Endpoint.Handle(rpc.KindNarrowQuery, s.serveQuery)
 	return s, nil
 }
 

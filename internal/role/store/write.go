@@ -36,7 +36,8 @@ type write struct {
 	// If someLate is set, the points below lateBelow are late. allLate is set if there are no others.
 	lateBelow         int64
 	someLate, allLate bool
-	placed            int // how many of the points are known to belong to the group
+	awaited           bool // it has waited for other nodes, which says nothing of this one
+	placed            int  // how many of the points are known to belong to the group
 	// denials counts, by a point's place, the former groups of its meter that do not know it.
 	denials map[int]int
 	known   map[int]bool // some former group does know it
@@ -71,6 +72,7 @@ func (s *Store) serveWrite(req *rpc.Request) {
 
 // await gets what a write needs from other nodes.
 func (s *Store) await(w *write) error {
+	w.awaited = true
 	err := s.awaitView(w)
 	if err == nil {
 		s.askFormerGroups(w, w.questions(s.agent.View()))
@@ -206,6 +208,9 @@ func (m *machine) thenLate(c call) call {
 }
 
 func (w *write) reply(answer []byte, err error) {
+	if err == nil && !w.someLate && !w.awaited {
+		w.replica.NoteWait(w.request.Age())
+	}
 	w.request.Reply(w.replica.Stamp().Append(answer), err)
 }
 

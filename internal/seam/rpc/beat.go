@@ -114,5 +114,9 @@ func (b *Beat) follow(header Header) {
 	}
 }
 
+// Age returns how long ago the request was sent, less the time that the quickest frame takes. That includes its time in queues
+// on the way, which this node's own clock could not show.
+func (r *Request) Age() time.Duration { return r.endpoint.beat.now() - r.header.Beat }
+
 // OnBeat reports whether the request's sender was sending on the beat.
 func (r *Request) OnBeat() bool { return r.header.Strike == Struck }

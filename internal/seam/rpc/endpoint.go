@@ -21,6 +21,7 @@ type Endpoint struct {
 	handlers   [1 << 8]atomic.Pointer[func(*Request)]
 	onBroken   atomic.Pointer[func(peer string)]
 	cluster    atomic.Uint64
+	called     atomic.Uint64
 	checkOrder func(*Request, string) error
 
 	mu       sync.Mutex
@@ -91,6 +92,9 @@ func (e *Endpoint) Stats() Stats { return e.net.Stats() }
 // any peer.
 func (e *Endpoint) Congested() time.Duration { return e.net.Congested() }
 
+// Called returns how many calls for a leader have come from other nodes. It grows while callers can reach this node.
+func (e *Endpoint) Called() uint64 { return e.called.Load() }
+
 // Handle sets the handler for a kind. The handler runs on the connection's reader, or on the caller's task if
 // the node calls itself, and must not block. Calls of a kind that has no handler fail as Unavailable.
 func (e *Endpoint) Handle(kind Kind, handler func(*Request)) {
@@ -113,12 +117,15 @@ func (e *Endpoint) Send(addr string, kind Kind, body ...[]byte) {
 // Call sends a request and waits for the reply. Every error is an *Error. The body is the caller's again once
 // Call has returned.
 func (e *Endpoint) Call(addr string, kind Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
-	return e.CallLonger(addr, kind, timeout, nil, body...)
+	return e.CallWhile(addr, kind, timeout, nil, body...)
 }
 
-// CallLonger is like Call, but whenever its time is up it calls more, if that is set, to learn how
-// much longer to wait.
-func (e *Endpoint) CallLonger(addr string, kind Kind, timeout time.Duration, more func() time.Duration, body ...[]byte) ([]byte, error) {
+// A Review decides whether a call that has waited for some time, at first for 0, is still worth waiting for. It returns how long
+// to wait before the next review, or 0 to withdraw the call. It must not block.
+type Review func(waited time.Duration) time.Duration
+
+// CallWhile is Call with a review, which may be nil. A call that is withdrawn fails as Unavailable, like one that times out.
+func (e *Endpoint) CallWhile(addr string, kind Kind, timeout time.Duration, review Review, body ...[]byte) ([]byte, error) {
 	c := &call{peer: addr, kind: kind, answered: e.rt.NewSignal()}
 	e.mu.Lock()
 	e.lastCall++
@@ -129,32 +136,31 @@ func (e *Endpoint) CallLonger(addr string, kind Kind, timeout time.Duration, mor
 	if err := e.send(addr, Header{Kind: kind, Role: Question, Call: id}, body); err != nil {
 		e.finish(id, nil, nil, &Error{CodeOf(err), err.Error()})
 	}
-	for wait := timeout; !e.await(c, wait); timeout += wait {
-		if wait = 0; more != nil {
-			wait = more()
-		}
-		if wait <= 0 {
-			e.finish(id, nil, nil, Errorf(Unavailable, "%s did not answer within %v", addr, timeout.Round(time.Millisecond)))
-			break
-		}
+	if waited, ended := e.await(c, timeout, review); !ended {
+		e.finish(id, nil, nil, Errorf(Unavailable, "%s did not answer within %v", addr, min(waited, timeout).Round(time.Millisecond)))
 	}
 	return c.body, c.err
 }
 
-// await reports whether a call ends in time. A page that is asked for again would only queue behind
-// itself, so a query's timeout is paused while frames from its peer are arriving.
-func (e *Endpoint) await(c *call, timeout time.Duration) bool {
-	if !c.kind.isPage() {
-		return c.answered.Wait(timeout)
+// await reports whether a call ends before it times out or is withdrawn, and otherwise how long it has waited. A page that is asked
+// for again would only queue behind itself, so the time in which frames from its peer are arriving does not count.
+func (e *Endpoint) await(c *call, timeout time.Duration, review Review) (waited time.Duration, ended bool) {
+	clock, leastWait := e.rt.Elapsed, time.Duration(0)
+	if c.kind.isPage() {
+		clock, leastWait = func() time.Duration { return e.rt.Elapsed() - e.net.Transit(c.peer) }, min(timeout, 10*time.Millisecond)
 	}
-	const leastWait = 10 * time.Millisecond
-	idle := func() time.Duration { return e.rt.Elapsed() - e.net.Transit(c.peer) }
-	for end := idle() + timeout; !c.answered.Wait(timeout); timeout = max(timeout, leastWait) {
-		if timeout = end - idle(); timeout <= 0 {
-			return false
+	for began := clock(); ; {
+		wait := max(timeout-waited, leastWait)
+		if review != nil {
+			wait = min(wait, review(waited))
+		}
+		if c.answered.Wait(wait) {
+			return 0, true
+		}
+		if waited = clock() - began; wait <= 0 || waited >= timeout {
+			return waited, false
 		}
 	}
-	return true
 }
 
 func (e *Endpoint) send(addr string, header Header, body [][]byte) error {
@@ -196,6 +202,9 @@ func (r *receiver) Receive(from string, header Header, body []byte) {
 		if err := e.refusal(header); err != nil {
 			request.Reply(nil, err)
 		} else if handler := e.handlers[header.Kind].Load(); handler != nil {
+			if header.Kind.seeksLeader() && from != e.Addr() {
+				e.called.Add(1)
+			}
 			(*handler)(request)
 		} else {
 			request.Reply(nil, Errorf(Unavailable, "%s is not ready for this request", e.Addr()))

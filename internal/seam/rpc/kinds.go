@@ -71,6 +71,8 @@ const (
 	KindErrand      // store this record at the group's witnesses for me
 	KindReadBack    // read this file of your group's back from the bucket
 	KindExport      // see this export through, or write this part of one; how far are you?
+	KindLeader      // who leads this group?
+	KindNarrowQuery // KindQuery on the main lane, while the bulk lane is cut
 	kindsEnd
 )
 
@@ -81,6 +83,10 @@ func (k Kind) Bulk() bool {
 }
 
 func (k Kind) isPage() bool { return k == KindQuery || k == KindReadDetour }
+
+func (k Kind) seeksLeader() bool {
+	return k == KindWrite || k == KindQuery || k == KindNarrowQuery || k == KindFreshView || k == KindLeader
+}
 
 // Code sorts the ways in which a call fails.
 type Code uint8

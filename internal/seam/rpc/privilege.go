@@ -81,6 +81,7 @@ var rules = [1 << 8]rule{
 	KindWrite:        {callers: Router, answerers: Store},
 	KindProbe:        {callers: Router, answerers: Store},
 	KindQuery:        {callers: Router | Store, answerers: Store}, // a store reads what it exports
+	KindNarrowQuery:  {callers: Router, answerers: Store},
 	KindLearn:        {callers: Router, answerers: Control},
 	KindClaim:        {callers: Router | Control, answerers: Store},
 	KindRelay:        {callers: Router, answerers: Router},
@@ -97,6 +98,7 @@ var rules = [1 << 8]rule{
 	KindHistory:  {callers: anyNode, answerers: Control},
 	KindCatalog:  {callers: anyNode, answerers: Store},
 	KindReadBack: {callers: anyNode, answerers: Store},
+	KindLeader:   {callers: anyNode, answerers: replicas},
 	// This is not an order, since an order would show the admin's token to every
 	// router.
 	KindQueries: {callers: anyNode, answerers: Router},

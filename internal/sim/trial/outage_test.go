@@ -23,19 +23,19 @@ var outages = []struct {
 	limit  time.Duration
 	strike func(t *trial, store, controlLeader *host)
 }{
-	{"a store is killed", 2 * time.Second, func(t *trial, h, _ *host) { t.takeDown(h, false) }},
-	{"a store loses power", 2 * time.Second, func(t *trial, h, _ *host) { t.takeDown(h, true) }},
+	{"a store is killed", time.Second, func(t *trial, h, _ *host) { t.takeDown(h, false) }},
+	{"a store loses power", time.Second, func(t *trial, h, _ *host) { t.takeDown(h, true) }},
 	{"a store is stopped", 100 * time.Millisecond, func(t *trial, h, _ *host) {
 		_ = t.ask(h, func() error { h.node.Drain(2 * time.Second); return nil })
 		t.takeDown(h, false)
 	}},
-	{"a store's disk stalls", 2 * time.Second, func(_ *trial, h, _ *host) { h.machine.Disk.Stall(time.Hour) }},
-	{"a store's disk is full", 2 * time.Second, func(_ *trial, h, _ *host) { h.machine.Disk.Full = true }},
-	{"a store hears nothing", 3 * time.Second, func(t *trial, h, _ *host) { t.cutWhere(func(_, to *host) bool { return to == h }) }},
-	{"a store is not heard", 2 * time.Second, func(t *trial, h, _ *host) { t.cutWhere(func(from, _ *host) bool { return from == h }) }},
-	{"a store loses its link to control", 2 * time.Second, func(t *trial, h, _ *host) { t.sever([]*host{h}, t.with(cluster.Control)) }},
-	{"a store loses its link to the routers", 3 * time.Second, func(t *trial, h, _ *host) { t.sever([]*host{h}, t.with(cluster.Router)) }},
-	{"a store's disk is wiped", 2 * time.Second, func(t *trial, h, _ *host) { t.alter(h, (*sim.Disk).Wipe) }},
+	{"a store's disk stalls", time.Second, func(_ *trial, h, _ *host) { h.machine.Disk.Stall(time.Hour) }},
+	{"a store's disk is full", time.Second, func(_ *trial, h, _ *host) { h.machine.Disk.Full = true }},
+	{"a store hears nothing", time.Second, func(t *trial, h, _ *host) { t.cutWhere(func(_, to *host) bool { return to == h }) }},
+	{"a store is not heard", time.Second, func(t *trial, h, _ *host) { t.cutWhere(func(from, _ *host) bool { return from == h }) }},
+	{"a store loses its link to control", time.Second, func(t *trial, h, _ *host) { t.sever([]*host{h}, t.with(cluster.Control)) }},
+	{"a store loses its link to the routers", time.Second, func(t *trial, h, _ *host) { t.sever([]*host{h}, t.with(cluster.Router)) }},
+	{"a store's disk is wiped", time.Second, func(t *trial, h, _ *host) { t.alter(h, (*sim.Disk).Wipe) }},
 	{"the control leader is killed", 100 * time.Millisecond, func(t *trial, _, h *host) { t.takeDown(h, false) }},
 	{"the control leader loses power", 100 * time.Millisecond, func(t *trial, _, h *host) { t.takeDown(h, true) }},
 	{"the control leader's clock jumps", 100 * time.Millisecond, func(_ *trial, _, h *host) { h.machine.ClockError = -time.Hour }},

@@ -9,6 +9,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/sim"
+	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
 // slowdowns leave a store's machine looking idle.
@@ -28,8 +29,8 @@ var slowdowns = map[string]func(*trial, *host){
 
 func TestAStoreThatAnswersSlowlyGivesUpWhatItLeads(test *testing.T) {
 	for name, strike := range slowdowns {
-		err := sim.Run(*firstSeed, func(w *sim.World) {
-			t := plainTrial(w, nil)
+		eachSeed(test, breadth.Of[uint64](1, 4), controlApart(4), func(t *trial) {
+			w := t.World
 			var longest time.Duration
 			var refusals int
 			w.Go(func() { t.probe(&longest, &refusals) })
@@ -41,12 +42,9 @@ func TestAStoreThatAnswersSlowlyGivesUpWhatItLeads(test *testing.T) {
 			w.Sleep(time.Minute)
 			leads := slices.ContainsFunc(slow.node.Host.Replicas(), func(r *consensus.Replica) bool { return r.Leads() != 0 })
 			if leads || longest > 100*time.Millisecond || refusals > 0 || t.routersView().Timeline.Version() != version {
-				w.Fail(fmt.Errorf("it leads: %v; %d refusals, a wait of %v, and scheme %d", leads, refusals, longest, t.routersView().Timeline.Version()))
+				w.Fail(fmt.Errorf("%s: it leads: %v; %d refusals, a wait of %v, and scheme %d", name, leads, refusals, longest, t.routersView().Timeline.Version()))
 			}
 		})
-		if err != nil {
-			test.Errorf("%s: %v", name, err)
-		}
 	}
 }
 

@@ -1,0 +1,110 @@
+package groupcall
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+// No timeout can tell a slow leader from a lost one, and a call that is sent again to a slow one only adds to its work. So an attempt
+// waits for as long as its call may, while the caller asks the group who leads it. The attempt is withdrawn as soon as there is a
+// better place to send it: another leader, or another route. The questions also tell the followers that their leader is missed.
+
+const (
+	// Once a group has answered nothing for askLeaderAfter while an attempt waits, that attempt's member is asked whether it leads.
+	// Unless it says so by askOthersAfter, all members are asked.
+	askLeaderAfter, askOthersAfter = 150 * time.Millisecond, 250 * time.Millisecond
+	// A member is asked about a group once in askPause, whether it has answered or not. So a leader that is merely far away gets
+	// questions as steadily as its followers do, and does not take itself for unreachable.
+	askPause   = 50 * time.Millisecond
+	askTimeout = time.Second
+	// reviewPause is how soon an attempt at a quiet group acts on an answer.
+	reviewPause = 20 * time.Millisecond
+)
+
+// watch follows one attempt.
+type watch struct {
+	c       *Caller
+	group   timeline.GroupID
+	addr    string // of the member that has the attempt
+	began   time.Duration
+	kind    rpc.Kind
+	via     string // the router that it goes through, or ""
+	doubted bool   // the lane of a read has been checked
+}
+
+func (c *Caller) watch(group timeline.GroupID, addr string, kind rpc.Kind) watch {
+	return watch{c: c, group: group, addr: addr, kind: kind, began: c.rt.Elapsed()}
+}
+
+// review is the attempt's rpc.Review.
+func (w *watch) review(waited time.Duration) time.Duration {
+	c := w.c
+	unheard := c.health.unheard(w.addr)
+	if waited == 0 && !unheard {
+		return askLeaderAfter
+	}
+	known, now := c.groups.get(w.group), c.rt.Elapsed()
+	if known.ledByAnother(w.addr, w.began) || w.rerouted(now) {
+		return 0
+	}
+	if w.kind == rpc.KindQuery && waited >= askOthersAfter && !w.doubted {
+		w.doubted = true
+		c.seekDetour(w.addr) // the questions travel on the main lane, and so say nothing of a read's
+	}
+	quiet := now - max(w.began, known.confirmedAt)
+	if quiet < askLeaderAfter && !unheard {
+		return min(askLeaderAfter-quiet, 3*reviewPause)
+	}
+	c.ask(w.group, w.addr, w.addr)
+	if quiet >= askOthersAfter || unheard {
+		w.askOthers()
+	}
+	return reviewPause
+}
+
+// rerouted reports whether the attempt would now take another route.
+func (w *watch) rerouted(now time.Duration) bool {
+	if _, passable := detourOf(w.kind); !passable {
+		return false
+	}
+	way, via := w.c.health.take(w.addr, now)
+	return via != w.via || way == narrow && w.kind == rpc.KindQuery
+}
+
+// end takes the attempt's outcome. A link that refuses calls at once leaves no time for reviews.
+func (w *watch) end(err error) {
+	if rpc.CodeOf(err) == rpc.Unavailable {
+		w.askOthers()
+	}
+}
+
+// askOthers looks for another leader than the attempt's member, and for another route to that member.
+func (w *watch) askOthers() {
+	for _, member := range w.c.candidates(w.group) {
+		if member != w.addr {
+			w.c.ask(w.group, member, w.addr)
+		}
+	}
+	if _, passable := detourOf(w.kind); passable {
+		w.c.seekDetour(w.addr)
+	}
+}
+
+// ask has a member say who leads, in the background, unless it has just been asked. Only the doubted member can vouch for itself,
+// and likewise one that is unheard, since followers go on naming a leader for some time after it has failed.
+func (c *Caller) ask(group timeline.GroupID, member, doubted string) {
+	if !c.groups.mayAsk(group, member, c.rt.Elapsed()) {
+		return
+	}
+	c.rt.Go(func() {
+		_, err := c.endpoint.Call(member, rpc.KindLeader, askTimeout, binary.LittleEndian.AppendUint32(nil, uint32(group)))
+		if named := rpc.LeaderOf(err); err == nil {
+			c.groups.confirm(group, member, c.rt.Elapsed())
+		} else if named != "" && named != doubted && !c.health.unheard(named) {
+			c.groups.confirm(group, named, c.rt.Elapsed())
+		}
+	})
+}
