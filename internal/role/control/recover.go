@@ -84,7 +84,7 @@ func (l *leader) recoverGroups(d *draft, chosen []timeline.GroupID, lost []strin
 	for _, g := range d.view.Groups[1:] {
 		w, wanted := assess(d.view, g, reports), slices.Contains(chosen, g.ID)
 		switch minority := cannotElect(w.live) && !leaders[g.ID].Leads && !w.starting(); {
-		case minority || len(stalledOn(&g, reports)) > 0:
+		case minority || len(stalledOn(&g, reports)) > 0 || outdated(&g, reports):
 			wanted = wanted || w.lacksOnly(lost)
 			loss := w.describe(d.view, wanted)
 			loss.AwaitingProof = !minority

@@ -24,19 +24,35 @@ func stalledOn(g *cluster.Group, reports map[string]*cluster.Report) (silent []s
 	return slices.Compact(silent)
 }
 
+// outdated reports whether every replica of a group that has a log waits for a member which the group has since removed. That takes
+// several old disks, and no silent node's return can end it.
+func outdated(g *cluster.Group, reports map[string]*cluster.Report) (waits bool) {
+	for _, m := range g.Members {
+		r := replicaOf(reports[m.Node], m)
+		if r.LastIndex > 0 && len(g.NodesOf(r.Awaits)) == len(r.Awaits) || reports[m.Node] == nil {
+			return false
+		}
+		waits = waits || r.LastIndex > 0
+	}
+	return waits
+}
+
 // stallProblems names the stalled data groups, and the command that goes on without the nodes that they wait for.
-func stallProblems(view *cluster.View, reports map[string]*cluster.Report) []cluster.Problem {
+func stallProblems(view *cluster.View, reports map[string]*cluster.Report) (problems []cluster.Problem) {
 	var stalled []timeline.GroupID
 	var silent []string
 	for i := 1; i < len(view.Groups); i++ {
 		if nodes := stalledOn(&view.Groups[i], reports); len(nodes) > 0 {
 			stalled, silent = append(stalled, view.Groups[i].ID), append(silent, nodes...)
+		} else if outdated(&view.Groups[i], reports) {
+			problems = append(problems, cluster.Problemf("awaiting_proof", "The points of group %d can be neither written nor read, since all its copies "+
+				"are from before a change of its members. Bring back a newer disk, or run `wattshed recover --group %[1]d`, which gives up whatever came later.", i))
 		}
 	}
-	if len(stalled) == 0 {
-		return nil
+	if len(stalled) > 0 {
+		problems = append(problems, cluster.AwaitingProof("The points of "+cluster.Named("group", stalled)+" can be neither written nor read", silent))
 	}
-	return []cluster.Problem{cluster.AwaitingProof("The points of "+cluster.Named("group", stalled)+" can be neither written nor read", silent)}
+	return problems
 }
 
 // serveAwaited returns the nodes whose silence keeps this member of control from going on.

@@ -2,10 +2,13 @@ package trial
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
 	"github.com/veltra-grid/wattshed/internal/sim"
@@ -85,6 +88,7 @@ func TestPointsThatWereAddedAndThenRolledBackAreDeclared(test *testing.T) {
 				d.Wipe()
 			}
 		})
+		r.Go(r.recoverOutdatedGroups)
 		r.awaitWhole()
 		r.Sleep(2 * witnessTime)
 		r.blind = false
@@ -92,6 +96,22 @@ func TestPointsThatWereAddedAndThenRolledBackAreDeclared(test *testing.T) {
 	})
 	if err != nil {
 		test.Fatal(err)
+	}
+}
+
+// recoverOutdatedGroups is an operator who recovers groups only if status says that all their copies are out of date.
+func (r *ruin) recoverOutdatedGroups() {
+	r.Sleep(operatorPatience)
+	told := false
+	_ = r.ask(r.writer, func() error { // a router that cannot tell names none
+		status, err := r.writer.node.Status()
+		told = err == nil && slices.ContainsFunc(status.Problems, func(p cluster.Problem) bool {
+			return p.Kind == "awaiting_proof" && strings.Contains(p.Message, "recover --group")
+		})
+		return err
+	})
+	if told {
+		r.await("recovering", recoveryLimit, r.recoverAll)
 	}
 }
 
