@@ -15,6 +15,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
+	"github.com/veltra-grid/wattshed/internal/storage/summary"
 )
 
 // patternColumns is a pattern as the writers take it, twice over, so that a month from any place is one slice.
@@ -120,9 +121,26 @@ func (w *groupWriter) writeWindow(from, to int64, segments int) error {
 	return nil
 }
 
-func (w *groupWriter) writeSegment(s catalog.Segment, runs []run) error {
+func (w *groupWriter) writeSegment(s catalog.Segment, runs []run) (err error) {
 	var file bytes.Buffer
-	writer := block.NewWriter[point.Summaries](&file, len(fieldNames))
+	if s.Tiled = !w.Untiled; s.Tiled {
+		writer := summary.NewWriter(&file, summary.Window{From: s.From, To: s.To, Bucket: bucketWidth})
+		err = w.eachPiece(runs, writer.Add)
+		info, closeErr := writer.Close()
+		s.Rows, s.SummaryBytes, err = info.Rows, info.Size, errors.Join(err, closeErr)
+	} else {
+		writer := block.NewWriter[point.Summaries](&file, len(fieldNames))
+		err = w.eachPiece(runs, writer.Add)
+		info, closeErr := writer.Close()
+		s.Rows, s.SummaryBytes, err = info.Rows, info.Size, errors.Join(err, closeErr)
+	}
+	s.Name, s.Points = w.nameOf(&file, s.To), int64(bucketReports)*s.Rows
+	w.manifest.Segments = append(w.manifest.Segments, s)
+	return errors.Join(err, w.put(objstore.FileOf[point.Summaries](s), &file))
+}
+
+// eachPiece visits the summaries of each run.
+func (w *groupWriter) eachPiece(runs []run, visit func(*point.Summaries) error) error {
 	for _, r := range runs {
 		piece := point.Summaries{Meter: []byte(w.id(r.meter)), Times: w.stamps(r, bucketWidth, int64(block.Rest))}
 		a := placeOf(r.meter, r.from)
@@ -131,14 +149,11 @@ func (w *groupWriter) writeSegment(s catalog.Segment, runs []run) error {
 			piece.Counts = f.Counts[a:b]
 			piece.Fields = append(piece.Fields, point.FieldSummaries{Counts: f.Counts[a:b], Min: f.Min[a:b], Max: f.Max[a:b], Sum: f.Sum[a:b]})
 		}
-		if err := writer.Add(&piece); err != nil {
+		if err := visit(&piece); err != nil {
 			return err
 		}
 	}
-	info, err := writer.Close()
-	s.Name, s.Points, s.Rows, s.SummaryBytes = w.nameOf(&file, s.To), int64(bucketReports)*info.Rows, info.Rows, info.Size
-	w.manifest.Segments = append(w.manifest.Segments, s)
-	return errors.Join(err, w.put(objstore.FileOf[point.Summaries](s), &file))
+	return nil
 }
 
 func (w *groupWriter) writeBlock(from, to int64) error {

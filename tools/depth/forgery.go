@@ -37,6 +37,8 @@ type forgery struct {
 	Moved float64
 	// Segments is how many segments each merged window has. A full-size group has 32.
 	Segments int
+	// Untiled writes the summaries as releases before cluster format 3 did. The cluster then rewrites them.
+	Untiled bool
 	// Summaries lie in [Start, Below), and points in [HotFrom, Sealed).
 	Start, Below, HotFrom, Sealed int64
 

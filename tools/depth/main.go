@@ -68,6 +68,7 @@ func main() {
 	flags.Int64Var(&o.forgery.HotDays, "hot-days", 2, "forge: days of points, up to the hot retention")
 	flags.Float64Var(&o.forgery.Moved, "moved", 0.02, "forge: share of the partitions that move each day")
 	flags.IntVar(&o.forgery.Segments, "segments", 1, "forge: segments in each merged window; a full-size group has 32")
+	flags.BoolVar(&o.forgery.Untiled, "untiled", false, "forge: write summaries as releases before cluster format 3 did")
 	flags.StringVar(&o.only, "only", "", "ask: a regular expression that chooses the questions")
 	flags.StringVar(&o.through, "through", "http,promql,command,go", "ask: the interfaces")
 	flags.IntVar(&o.listed, "listed", 2000, "ask: meters in a scattered list")

@@ -59,6 +59,11 @@ type Selector struct {
 	Milestones bool
 	// Parts asks for cold buckets as they are stored, with a point that is stamped at the start of one in a row of its own.
 	Parts bool
+	// Flows asks for the Flow of each of those parts too.
+	Flows bool
+	// Steps is a hint beside Parts: it gives the step that holds a time. A cursor may add up a meter's parts within a step, under the
+	// time of the first. A part counts at the first time that its points can have.
+	Steps func(t int64) (start, end int64)
 }
 
 // Milestone is the time of a piece that has no row.

@@ -20,6 +20,8 @@ type Summaries struct {
 type FieldSummaries struct {
 	Counts        []int64
 	Min, Max, Sum []Value
+	// Flows is empty unless the selector asks for them, and some of the buckets have one.
+	Flows []Flow
 }
 
 // Cursor yields pieces in order of meter, then time. One meter may come as several pieces, none empty.

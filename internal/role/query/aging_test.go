@@ -18,10 +18,12 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
+	"github.com/veltra-grid/wattshed/internal/storage/summary"
 	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
@@ -168,6 +170,14 @@ func (b bothTiers) RetainedFrom() int64         { return b.Catalog().RetainedFro
 func (b bothTiers) FinalBelow(int64) (int64, error) { return b.Floor(), nil }
 
 func (b bothTiers) Hot(sel point.Selector) point.Cursor[point.Series] { return b.Scan(sel) }
+
+func (b bothTiers) PlanColdSum(sel point.Selector) []summary.Effort {
+	return cold.PlanSum(b.Catalog(), sel, int64(b.Settings().ColdBucket))
+}
+
+func (b bothTiers) SumCold(sel point.Selector, into *block.Sums) (bool, error) {
+	return b.tier.Sum(b.Catalog(), sel, into)
+}
 
 func (b bothTiers) ColdRaw(sel point.Selector) point.Cursor[point.Series] {
 	return b.tier.Raw(b.Catalog(), sel)

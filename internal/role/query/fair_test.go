@@ -89,14 +89,14 @@ func TestMoreGroupsMakeAnOrderedReadFaster(t *testing.T) {
 }
 
 func TestAColdScanLastsFromPageToPage(t *testing.T) {
-	c, scans := fleet(1), 0
+	c, scans := fleet(1), [2]int{} // of the range, and of one meter
 	c.SetTiers(querytest.Tiers{ColdBelow: allTime.To})
-	c.OnColdScan = func(point.Selector) { scans++ }
+	c.OnColdScan = func(sel point.Selector) { scans[len(sel.Meters)]++ }
 	simulated(t, c, func(_ *sim.World, reader *query.Reader) {
 		reader.LimitPages(16 << 10)
 		answer, err := reader.Readings(t.Context(), allTime)
-		// The first page has a short scan of its own.
-		if n, err := countRows(answer, err); n != fleetRows/10 || err != nil || answer.Explain().Pages < 100 || scans > 2 {
+		// The first page has a short scan of its own. The next may first have to finish that page's last meter.
+		if n, err := countRows(answer, err); n != fleetRows/10 || err != nil || answer.Explain().Pages < 100 || scans[0] > 2 || scans[1] > 1 {
 			t.Errorf("%d rows in %d pages took %d scans: %v", n, answer.Explain().Pages, scans, err)
 		}
 	})

@@ -83,9 +83,9 @@ func (p *pager) countSums(sums *block.Sums) []*block.Step {
 		// The totals that files keep do not show a -0 between their extremes.
 		p.flags |= flagNegativeZero
 	}
-	steps := sums.Steps()
+	steps, cold := sums.Steps(), p.req.sel.To <= p.src.ColdBelow()
 	for _, step := range steps {
-		p.flags, p.scanned = p.flags|flagHot, p.scanned+step.Count
+		p.flags, p.scanned = p.flags|flag(cold, flagCold)|flag(!cold, flagHot), p.scanned+step.Count
 	}
 	return steps
 }

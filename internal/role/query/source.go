@@ -4,6 +4,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/summary"
 )
 
 // Source is one snapshot of one group's data. A scan closes every cursor that it opens, may have two open at
@@ -39,6 +40,10 @@ type Source interface {
 	ColdFiles(point.Selector) string
 	// ColdSummaries is given only bounds that are multiples of the bucket.
 	ColdSummaries(point.Selector) point.Cursor[point.Summaries]
+	// PlanColdSum says what SumCold would take in each window of time. SumCold adds up a range of ids by the selector's Steps, where
+	// that plan has totals throughout. It reports whether some buckets may be stored whole.
+	PlanColdSum(point.Selector) []summary.Effort
+	SumCold(sel point.Selector, into *block.Sums) (unparted bool, _ error)
 	// ColdRaw is called only if the cluster keeps raw points.
 	ColdRaw(point.Selector) point.Cursor[point.Series]
 }

@@ -32,19 +32,16 @@ type sumTask func(*block.Sums) error
 
 // sumInAnyOrder returns the page's sums, or sets its cuts. It fails with errInOrder or errLarge if it can do neither.
 func (p *pager) sumInAnyOrder() (*block.Sums, error) {
-	if len(p.pending) != 1 || len(p.pending[0].Meters) > 0 || p.req.inOrder || p.req.sel.To <= p.src.ColdBelow() {
+	if len(p.pending) != 1 || len(p.pending[0].Meters) > 0 || p.req.inOrder {
 		return nil, errInOrder
 	}
-	sel := p.pending[0]
-	if err := p.tiers.openCold(p.src, p.req, sel, p.awaitCold); err != nil {
+	sel, steps := p.pending[0], &p.req.steps
+	switch cold, some, err := coldPart(p.src, p.req, sel); {
+	case err != nil:
 		return nil, err
-	}
-	cold := p.tiers.cold.more() || p.tiers.cold.err != nil
-	p.tiers.close()
-	if cold {
-		if p.cutAt(p.src.ColdBelow()) {
-			return nil, nil
-		}
+	case some && steps.takeParts() && steps.fits(int64(p.src.Settings().ColdBucket), cold.From, cold.To):
+		return p.sumCold(sel, cold)
+	case sel.To <= cold.To || some && p.hasColdRows(sel):
 		return nil, errInOrder
 	}
 	sel.From = max(sel.From, p.src.ColdBelow())
@@ -63,6 +60,12 @@ func (p *pager) sumInAnyOrder() (*block.Sums, error) {
 		// Ending there may leave a partition's totals of no use, so the plan is made again.
 		sel.Keys.End, p.next = end, position{meter: end}
 	}
+}
+
+// hasColdRows reports false only if the cold tier is known to have no row of the selector. Its steps need then not fit the buckets.
+func (p *pager) hasColdRows(sel point.Selector) bool {
+	defer p.tiers.close()
+	return p.tiers.openCold(p.src, p.req, sel, p.awaitCold) != nil || p.tiers.cold.more() || p.tiers.cold.err != nil
 }
 
 // cutAt asks the router to divide the request's time, and reports whether it can. A cut must suit the cold tier too.

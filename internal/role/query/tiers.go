@@ -29,25 +29,35 @@ func coldGrain(op operation, s *cluster.Settings) int64 {
 	return int64(s.ColdBucket)
 }
 
-// openCold fails with errShifted if the group has dropped part of the range, or has summarized a bucket that a
-// bound cuts. It gives await the first read of the cold tier to run.
-func (t *tiers) openCold(src Source, req *request, sel point.Selector, await func(cold func())) error {
+// coldPart returns what the cold tier has of a selector's time, and whether that may have rows. It fails with errShifted if the
+// group has dropped part of the range, or has summarized a bucket that a bound cuts.
+func coldPart(src Source, req *request, sel point.Selector) (cold point.Selector, some bool, _ error) {
 	cold, grain := sel, coldGrain(req.op, src.Settings())
 	cold.To = min(sel.To, src.ColdBelow())
+	if sel.From < src.RetainedFrom() || cold.From < cold.To && (cold.From%grain != 0 || cold.To%grain != 0) {
+		return cold, false, errShifted
+	}
+	return cold, cold.From < cold.To && src.HasCold(cold), nil
+}
+
+// takeParts reports whether each part of a cold bucket counts in the step of the first time that its points can have.
+func (s *steps) takeParts() bool { return s.parts || s.lag == 0 }
+
+// openCold fails as coldPart does. It gives await the first read of the cold tier to run.
+func (t *tiers) openCold(src Source, req *request, sel point.Selector, await func(cold func())) error {
 	t.hot, t.cold, t.skip = lookahead{source: noRows}, lookahead{source: noRows}, sel.Skip
-	switch {
-	case sel.From < src.RetainedFrom():
-		return errShifted
-	case cold.From >= cold.To:
-	case cold.From%grain != 0 || cold.To%grain != 0:
-		return errShifted
-	case !src.HasCold(cold):
+	cold, some, err := coldPart(src, req, sel)
+	switch grain := coldGrain(req.op, src.Settings()); {
+	case !some:
+		return err
 	case grain == 1:
 		t.cold.source = t.points(src.ColdRaw(cold))
 		await(func() { t.cold.more() })
 	default:
 		// Steps of whole buckets add up the parts anyway.
-		cold.Parts = sel.Parts || req.op.stepped() && req.steps.lag == 0
+		if req.op.stepped() && req.steps.takeParts() {
+			cold.Parts, cold.Steps = true, req.steps.span
+		}
 		if stored := src.ColdSummaries(cold); sel.Parts {
 			t.cold.source = t.stampParts(t.summaries(block.WholeRests(stored)))
 		} else {

@@ -6,7 +6,10 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
+	"github.com/veltra-grid/wattshed/internal/storage/summary"
 )
 
 var errColdHangs = rpc.Errorf(rpc.Failed, "%v", cold.ErrHangs)
@@ -15,6 +18,8 @@ var errColdHangs = rpc.Errorf(rpc.Failed, "%v", cold.ErrHangs)
 type pageSource struct {
 	*snapshot
 	machine *machine
+	// planned is the catalog by which a cold sum was planned. Its stand-ins may have changed since.
+	planned *catalog.Catalog
 }
 
 func (p *pageSource) Whole(sel point.Selector) error {
@@ -58,6 +63,18 @@ func (p *pageSource) ColdSummaries(sel point.Selector) point.Cursor[point.Summar
 		return query.Failing[point.Summaries](errColdHangs)
 	}
 	return p.tier.Summaries(p.machine.keeper.Readable(p.catalog, sel), sel)
+}
+
+func (p *pageSource) PlanColdSum(sel point.Selector) []summary.Effort {
+	p.planned = p.machine.keeper.Readable(p.catalog, sel)
+	return cold.PlanSum(p.planned, sel, int64(p.Settings().ColdBucket))
+}
+
+func (p *pageSource) SumCold(sel point.Selector, into *block.Sums) (unparted bool, _ error) {
+	if p.tier.Hangs() {
+		return false, errColdHangs
+	}
+	return p.tier.Sum(p.planned, sel, into)
 }
 
 func (p *pageSource) ColdRaw(sel point.Selector) point.Cursor[point.Series] {

@@ -27,7 +27,7 @@ const (
 	// Further requests wait for a connection.
 	maxConnections = 256
 	// A scan opens about idleConnections at once. They are kept only briefly, since every store has as many.
-	idleConnections, idleTimeout = 64, 5 * time.Second
+	idleConnections, idleTimeout = 192, 5 * time.Second
 	connectTimeout               = 3 * time.Second
 	// A call, with its retries, gets callTimeout. A transfer gets that again whenever it has moved.
 	callTimeout = 20 * time.Second

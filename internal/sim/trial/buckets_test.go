@@ -15,9 +15,11 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket/membucket"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
+	"github.com/veltra-grid/wattshed/internal/storage/summary"
 )
 
 // bucketFaults are lasting faults that put another bucket behind the cluster, or another cluster in front of the bucket.
@@ -120,11 +122,12 @@ func (c contents) listed() func(object string) bool {
 // summaries returns the rows of the chosen objects, each with its folder in front of its meter.
 func (c contents) summaries(chosen func(object string) bool) (rows []identity) {
 	for _, name := range slices.Sorted(maps.Keys(c)) {
-		r, err := block.Open[point.Summaries](bytes.NewReader(c[name]), int64(len(c[name])), name, block.NewCache(1<<20))
+		r, err := summary.Open(bytes.NewReader(c[name]), int64(len(c[name])), name, summary.NewCache(1<<20))
 		if err != nil || !strings.Contains(name, ".sum.") || !chosen(name) {
 			continue
 		}
-		_ = block.Each(r.Scan(point.Selector{To: math.MaxInt64}), func(s *point.Summaries) error {
+		file, inTurn := func() (*summary.File, error) { return r, nil }, func(n int, read func(int) error) error { return sched.Parallel(sched.Real{}, n, 1, read) }
+		_ = block.Each(summary.Scan([][]summary.Source{{file}}, point.Selector{To: math.MaxInt64}, block.ReadAhead{Run: inTurn}), func(s *point.Summaries) error {
 			for _, at := range s.Times {
 				rows = append(rows, identity{path.Dir(name) + "/" + string(s.Meter), at})
 			}

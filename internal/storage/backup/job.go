@@ -328,7 +328,7 @@ func (b *Job) copyWindow(hot objstore.Snapshot, fields int) (tail *catalog.Copy,
 	proceed, _ := b.counting(math.MaxInt64)
 	err = b.labour(func(l *objstore.Labour) error {
 		var info block.Info
-		points := &objstore.CountedPoints{Cursor: hot.ScanOnTime(point.Selector{From: sealed, To: math.MaxInt64}), Job: l.Job}
+		points := objstore.Yielding(hot.ScanOnTime(point.Selector{From: sealed, To: math.MaxInt64}), l.Job)
 		err := l.PutFile(objstore.FileOfCopy(catalog.Copy{Object: name}), proceed, func(w io.Writer) (err error) {
 			info, err = objstore.WriteAll(points, fields)(io.MultiWriter(w, tailSize{b}))
 			if err == nil && info.Rows == 0 {
@@ -339,7 +339,7 @@ func (b *Job) copyWindow(hot objstore.Snapshot, fields int) (tail *catalog.Copy,
 		if err != nil {
 			return err
 		}
-		tail = &catalog.Copy{Block: catalog.Block{From: info.From, To: info.To, Points: points.Count, Bytes: info.Size}, Object: name}
+		tail = &catalog.Copy{Block: catalog.Block{From: info.From, To: info.To, Points: info.Rows, Bytes: info.Size}, Object: name}
 		return l.VerifyCopy(*tail)
 	})
 	if errors.Is(err, objstore.ErrNoRows) {

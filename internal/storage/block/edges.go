@@ -24,11 +24,11 @@ const (
 )
 
 // A summary's extremes put -0 below 0, so that they do not depend on order, but PromQL wants the zero that came first. Where
-// the two differ, a Rest is stored as pieces in order of time, cut so that each field's first zero shows in one. All
-// pieces but the last are numbered from firstPiece on. Each field causes one cut at most.
+// the two differ, a Rest is stored as pieces in order of time, cut so that each field's first zero shows in one. It is also
+// cut where the meter's partition changes. All pieces but the last are numbered from FirstPiece on.
 const (
-	firstPiece Part = Rest + 1
-	lastPiece  Part = 1000
+	FirstPiece Part = Rest + 1
+	LastPiece  Part = 1000
 )
 
 // PartAt returns the start of the bucket whose summary is stored at a time, and the part that it holds.
@@ -60,7 +60,7 @@ type joinedParts struct {
 
 // joinsNext reports whether row i and the next are added up into one.
 func (j *joinedParts) joinsNext(times []int64, i int) bool {
-	return i+1 < len(times) && times[i+1]-times[i] < int64(lastPiece) && (j.into == Whole || partOf(times[i]) != Edge)
+	return i+1 < len(times) && times[i+1]-times[i] < int64(LastPiece) && (j.into == Whole || partOf(times[i]) != Edge)
 }
 
 // Next implements point.Cursor.
@@ -180,7 +180,7 @@ func (shape summariesShape) decode(c *column.Codec, s *point.Summaries, chunk []
 
 func (summariesShape) leads(t int64) bool {
 	part := partOf(t)
-	return part == Edge || firstPiece <= part && part < lastPiece
+	return part == Edge || FirstPiece <= part && part < LastPiece
 }
 
 func (summariesShape) versionOf(chunk record) uint16 {

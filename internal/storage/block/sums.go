@@ -99,7 +99,7 @@ func (s *Sums) addScaled(field int, scaled column.Scaled) {
 	}
 	for i := 0; i < len(s.runs) && len(scaled.Integers) > 0; i++ {
 		r := &s.runs[i]
-		r.step.Fields[field].addIntegers(scaled.Integers[r.from:r.to], scaled.Scale)
+		r.step.Fields[field].AddIntegers(scaled.Integers[r.from:r.to], scaled.Scale)
 	}
 }
 

@@ -114,10 +114,10 @@ func (t *Total) AddScaled(count, least, greatest, sum int64, scale int) {
 	t.widen(low, rank(low), high, rank(high))
 }
 
-// addIntegers adds decimals that are given in units of 10^-scale.
-func (t *Total) addIntegers(list []int64, scale int) { t.addSummed(list, scale, bulk.SumOf(list)) }
+// AddIntegers adds decimals that are given in units of 10^-scale.
+func (t *Total) AddIntegers(list []int64, scale int) { t.addSummed(list, scale, bulk.SumOf(list)) }
 
-// addSummed is addIntegers for a caller that has their Sum.
+// addSummed is AddIntegers for a caller that has their Sum.
 func (t *Total) addSummed(list []int64, scale int, sum bulk.Sum) {
 	if sumFits(len(list), sum.Least, sum.Greatest) {
 		t.AddScaled(sum.Count, sum.Least, sum.Greatest, sum.Total, scale)

@@ -173,13 +173,13 @@ func (b *totalsBuilder) appendFields(page []byte, cell *Step) []byte {
 	}
 	page = binary.AppendUvarint(page, uint64(own))
 	for field := range own.All() {
-		page = cell.Fields[b.slots[field]].appendExact(page)
+		page = cell.Fields[b.slots[field]].AppendExact(page)
 	}
 	return page
 }
 
-// appendExact appends the Total with nothing rounded.
-func (t *Total) appendExact(dst []byte) []byte {
+// AppendExact appends the Total with nothing rounded.
+func (t *Total) AppendExact(dst []byte) []byte {
 	count, least, greatest, _ := t.Result()
 	dst = binary.AppendVarint(dst, count)
 	for _, word := range [...]uint64{
@@ -191,7 +191,8 @@ func (t *Total) appendExact(dst []byte) []byte {
 	return dst
 }
 
-func readExact(r *varint.Reader) Total {
+// ReadExact reads what AppendExact wrote.
+func ReadExact(r *varint.Reader) Total {
 	t := Total{count: r.Int(), scale: point.MaxScale}
 	least, greatest := point.Value(r.Uint()), point.Value(r.Uint())
 	t.high, t.low = r.Int(), r.Uint()
@@ -271,7 +272,7 @@ func (f *file) eachCell(p *partition, visit func(cell *Step, fields point.FieldS
 			fields &= point.FieldSet(r.Uint())
 		}
 		for field := range fields.All() {
-			cell.Fields[field] = readExact(&r)
+			cell.Fields[field] = ReadExact(&r)
 		}
 		if !r.Bad {
 			visit(&cell, fields&point.FirstFields(f.info.Fields))

@@ -126,6 +126,8 @@ type Segment struct {
 	Rows         int64  `json:"rows"` // summaries
 	SummaryBytes int64  `json:"summary_bytes"`
 	RawBytes     int64  `json:"raw_bytes,omitempty"`
+	// Tiled is set if its summaries are a file of package summary. Releases before cluster format 3 wrote a block file.
+	Tiled bool `json:"tiled,omitempty"`
 	// Source is the URL of the bucket that a restored group borrows it from, until it has a copy in its own.
 	Source string `json:"source,omitempty"`
 	// Damaged keeps the segment out of joins, so that it does not hold up the sound ones.

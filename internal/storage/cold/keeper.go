@@ -63,6 +63,9 @@ type Keeper struct {
 
 	chores    []chore
 	uploading uint64 // the intent of the upload under way
+	copied    bool   // its summaries were all copied from other files
+	// rewriteDue is when the next segment of an earlier release may be rewritten.
+	rewriteDue time.Duration
 	// firstLook has the manifests of a new leader's first look at the bucket, until its first manifest or the end of that Step.
 	// A leader that may not last then needs no second look.
 	firstLook  *[]objstore.Object

@@ -4,9 +4,16 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
+	"github.com/veltra-grid/wattshed/internal/storage/summary"
 )
 
 // The first release left no mark, and the next two let the stores write it soon after init. Control has recorded none for a
@@ -45,4 +52,72 @@ func (k *Keeper) markUpgraded() error {
 	}
 	_, err := objstore.Mark(k.tier.Bucket, k.clusterID, k.editor.Writer)
 	return err
+}
+
+// Releases before cluster format 3 kept summaries in block files, with no totals and no tiles. Those are read as they are, until the
+// leader has rewritten them. A rewrite is a merge of one window, so it is as safe as any other, and outlasts a change of leader.
+
+// rewriteRest is how many times as long as a segment's rewrite took the next one waits. A sweep spares the old files for a day after
+// a start, and this keeps that day's rewrites to a small part of a full group's data.
+const rewriteRest = 3
+
+func untiled(s segment) bool { return !s.Tiled }
+
+// withUntiled merges the rows of those of the segments that are not tiled into the others'.
+func (t *Tier) withUntiled(tiled point.Cursor[point.Summaries], segments []segment, sel point.Selector) point.Cursor[point.Summaries] {
+	if segments = slices.DeleteFunc(segments, func(s segment) bool { return s.Tiled }); len(segments) == 0 {
+		return tiled
+	}
+	return block.Merge(scanBlocks[point.Summaries](t, segments, sel), tiled)
+}
+
+// rewritable returns the newest window that is not all tiled, among those that are sound and in the group's own bucket, or nil.
+func rewritable(c *catalog.Catalog) []segment {
+	for _, window := range slices.Backward(windowsOf(c.Segments)) {
+		if has := catalog.UsageOf(window); has.Damaged == 0 && has.BorrowedBytes == 0 && slices.ContainsFunc(window, untiled) {
+			return window
+		}
+	}
+	return nil
+}
+
+func (k *Keeper) restAfterRewrite(began time.Duration) {
+	now := k.tier.Runtime.Elapsed()
+	k.rewriteDue = now + rewriteRest*(now-began)
+}
+
+// joinAny is joinTiled for inputs of either format. It decodes every row and codes it again.
+func (k *Keeper) joinAny(l *objstore.Labour, w *summary.Writer, inputs []segment, keys point.KeyRange, rows int64) (rest string, _ error) {
+	sel := point.Selector{Keys: keys, From: math.MinInt64, To: math.MaxInt64, Flows: true}
+	ahead, cursors := l.ReadAhead(objstore.ScanBytes/len(inputs)), make([]point.Cursor[point.Summaries], len(inputs))
+	for i := range inputs {
+		cursors[i] = &windowCursor[point.Summaries]{later: inputs[i : i+1], open: func(s segment) (point.Cursor[point.Summaries], error) {
+			if s.Tiled {
+				return summary.Scan([][]summary.Source{{k.sourceOf(l, s)}}, sel, ahead), nil
+			}
+			r, err := objstore.OpenFile[point.Summaries](l.ReaderOf(s), s, k.tier.pages)
+			if err != nil {
+				return nil, err
+			}
+			return r.WithReadAhead(ahead).Scan(sel), nil
+		}}
+	}
+	// The inputs share no time, so their pieces come whole, and with their flows.
+	merged := block.Merge(cursors...)
+	defer merged.Close()
+	for last := ""; ; {
+		piece, err := merged.Next()
+		if piece == nil {
+			return "", err
+		}
+		if string(piece.Meter) != last {
+			if last = string(piece.Meter); w.Rows() >= rows {
+				return last, nil
+			}
+		}
+		if err := w.Add(piece); err != nil {
+			return "", err
+		}
+		l.Job.Yield()
+	}
 }

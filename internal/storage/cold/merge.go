@@ -1,6 +1,7 @@
 package cold
 
 import (
+	"cmp"
 	"io"
 	"math"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
+	"github.com/veltra-grid/wattshed/internal/storage/summary"
 )
 
 // minMergeRows is how many summaries a segment of a merge holds at least, unless it is the last: about 600 MB.
@@ -31,11 +33,15 @@ func (k *Keeper) merge() (bool, error) {
 			}
 		}
 	}
-	if inputs == nil {
+	rewrite := len(inputs) == 1 && !k.remake.stands(k.catalog)
+	if inputs == nil || rewrite && k.tier.Runtime.Elapsed() < k.rewriteDue {
 		return false, nil
 	}
 	rows := max(k.tier.minMergeRows, catalog.UsageOf(sources).Rows/int64(len(inputs)))
 	return k.withUploadTurn(func() (bool, error) {
+		if rewrite {
+			defer k.restAfterRewrite(k.tier.Runtime.Elapsed())
+		}
 		edit := catalog.Edit{Kind: catalog.Join, Inputs: catalog.Names(replaced), Segment: &merged}
 		err := k.addSegment(&edit, func(l *objstore.Labour, s *segment) error { return k.uploadMerged(l, s, inputs, rows) })
 		return true, k.blame(k.dropBadRemake(err), inputs...)
@@ -53,6 +59,9 @@ func (k *Keeper) nextMerge() (next segment, sources []segment) {
 		}
 	}
 	if sources = k.mergeable(); sources == nil {
+		sources = rewritable(state)
+	}
+	if sources == nil {
 		return segment{}, nil
 	}
 	return segment{From: sources[0].From, To: sources[len(sources)-1].To}, sources
@@ -94,30 +103,45 @@ func windowsOf(segments []segment) (windows [][]segment) {
 
 // uploadMerged fills s from the inputs, and ends it early at the first meter after so many summaries.
 func (k *Keeper) uploadMerged(l *objstore.Labour, s *segment, inputs []segment, rows int64) error {
-	info, rest, err := uploadJoined[point.Summaries](k, l, *s, inputs, rows)
-	s.Rows, s.SummaryBytes = info.Rows, info.Size
-	if rest != "" {
-		s.End = rest
+	join := k.joinTiled
+	if slices.ContainsFunc(inputs, untiled) {
+		join = k.joinAny
 	}
+	err := k.uploadSummaries(l, s, func(w *summary.Writer) error {
+		rest, err := join(l, w, inputs, s.Keys(), rows)
+		s.End = cmp.Or(rest, s.End)
+		return err
+	})
 	if err == nil && inputs[0].RawBytes > 0 {
-		info, _, err = uploadJoined[point.Series](k, l, *s, inputs, math.MaxInt64)
-		s.Points, s.RawBytes = info.Rows, info.Size
+		err = k.joinRaw(l, s, inputs)
 	}
-	return err
+	return objstore.BlameBucket(err)
 }
 
-func uploadJoined[T block.Piece](k *Keeper, l *objstore.Labour, merged segment, inputs []segment, rows int64) (info block.Info, rest string, err error) {
-	readers := make([]*block.Reader[T], len(inputs))
+// joinTiled adds a range of the inputs' meters to w. After so many rows it stops at a new meter, and returns its id.
+func (k *Keeper) joinTiled(l *objstore.Labour, w *summary.Writer, inputs []segment, keys point.KeyRange, rows int64) (rest string, _ error) {
+	sources := make([]summary.Source, len(inputs))
 	for i, s := range inputs {
-		r, err := objstore.OpenFile[T](l.ReaderOf(s), s, k.tier.pages)
+		sources[i] = k.sourceOf(l, s)
+	}
+	return w.Join(sources, keys, rows, l.ReadAhead(objstore.ScanBytes), l.Job.Yield)
+}
+
+func (k *Keeper) sourceOf(l *objstore.Labour, s segment) summary.Source {
+	return func() (*summary.File, error) { return objstore.OpenTiled(l.ReaderOf(s), s, summary.NewCache(0)) }
+}
+
+func (k *Keeper) joinRaw(l *objstore.Labour, merged *segment, inputs []segment) error {
+	readers := make([]*block.Reader[point.Series], len(inputs))
+	for i, s := range inputs {
+		r, err := objstore.OpenFile[point.Series](l.ReaderOf(s), s, k.tier.pages)
 		if err != nil {
-			return info, "", err
+			return err
 		}
 		readers[i] = r.WithReadAhead(l.ReadAhead(objstore.ScanBytes / len(inputs)))
 	}
-	info, err = upload[T](k, l, merged, func(out io.Writer) (info block.Info, err error) {
-		info, rest, err = block.Compact(out, readers, merged.Keys(), rows)
+	return k.uploadRaw(l, merged, func(out io.Writer) (block.Info, error) {
+		info, _, err := block.Compact(out, readers, merged.Keys(), math.MaxInt64)
 		return info, err
 	})
-	return info, rest, objstore.BlameBucket(err)
 }

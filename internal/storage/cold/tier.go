@@ -14,6 +14,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
+	"github.com/veltra-grid/wattshed/internal/storage/summary"
 )
 
 const (
@@ -27,7 +28,8 @@ type segment = catalog.Segment
 type Tier struct {
 	*objstore.Store
 	pages   *block.Cache
-	readers *block.LRU[string, any] // a *block.Reader for each file name
+	lists   *summary.Cache
+	readers *block.LRU[string, any] // a *block.Reader or a *summary.File for each file name
 	uploads *sched.Semaphore
 
 	// Former, if set, returns the URL that the bucket has moved from, or "".
@@ -47,7 +49,8 @@ type Tier struct {
 func NewTier(rt sched.Runtime, b bucket.Bucket, cacheBytes int64) *Tier {
 	return &Tier{
 		Store: objstore.New(rt, b), uploads: sched.NewSemaphore(rt, uploadsAtOnce),
-		pages: block.NewCache(cacheBytes / 2), readers: block.NewLRU[string, any](cacheBytes / 2), minMergeRows: minMergeRows,
+		pages: block.NewCache(cacheBytes / 4), lists: summary.NewCache(cacheBytes / 4),
+		readers: block.NewLRU[string, any](cacheBytes / 2), minMergeRows: minMergeRows,
 		started: rt.Elapsed(), writers: map[uint64]bool{},
 		suspected: map[string]bool{},
 	}
@@ -87,31 +90,30 @@ func (t *Tier) signed(writer uint64) bool {
 	return t.writers[writer]
 }
 
-// Summaries returns the selected meters' retained buckets that start in the selected time. Nothing is read
-// until the first call of Next. A missing or corrupt object gives ErrDamaged.
-func (t *Tier) Summaries(c *catalog.Catalog, sel point.Selector) point.Cursor[point.Summaries] {
-	rows := newScan[point.Summaries](t, c, sel)
-	if sel.Parts {
-		return rows
-	}
-	return block.WholeBuckets(rows)
-}
-
-// Raw is like Summaries, for the points that a cluster with keep-raw holds at full resolution.
-func (t *Tier) Raw(c *catalog.Catalog, sel point.Selector) point.Cursor[point.Series] {
-	return newScan[point.Series](t, c, sel)
-}
-
-func cachedReader[T block.Piece](t *Tier, s segment) (*block.Reader[T], error) {
-	r, err := t.readers.Get(objstore.FileOf[T](s).Name, func() (any, int64, error) {
-		r, err := objstore.OpenFile[T](servingBucket{t.HomeOf(s), t}, s, t.pages)
+// cached returns the open file of Ts of a segment, as queries read it.
+func cached[T block.Piece, File interface{ Memory() int64 }](t *Tier, s segment, open func(bucket.Bucket) (File, error)) (File, error) {
+	found, err := t.readers.Get(objstore.FileOf[T](s).Name, func() (any, int64, error) {
+		f, err := open(servingBucket{t.HomeOf(s), t})
 		if err != nil {
 			return nil, 0, err
 		}
-		return r, r.Memory(), nil
+		return f, f.Memory(), nil
 	})
-	if err != nil {
-		return nil, err
+	f, _ := found.(File)
+	return f, err
+}
+
+func cachedReader[T block.Piece](t *Tier, s segment) (*block.Reader[T], error) {
+	return cached[T](t, s, func(b bucket.Bucket) (*block.Reader[T], error) { return objstore.OpenFile[T](b, s, t.pages) })
+}
+
+// sources returns the summaries of tiled segments.
+func (t *Tier) sources(segments []segment) []summary.Source {
+	sources := make([]summary.Source, len(segments))
+	for i, s := range segments {
+		sources[i] = func() (*summary.File, error) {
+			return cached[point.Summaries](t, s, func(b bucket.Bucket) (*summary.File, error) { return objstore.OpenTiled(b, s, t.lists) })
+		}
 	}
-	return r.(*block.Reader[T]), nil
+	return sources
 }

@@ -1,15 +1,16 @@
 package cold
 
 import (
+	"cmp"
 	"errors"
 	"io"
-	"math"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
+	"github.com/veltra-grid/wattshed/internal/storage/summary"
 )
 
 // handOver makes the oldest sealed and aged width of hot time cold.
@@ -77,15 +78,34 @@ func (k *Keeper) tidy() (bool, error) { return false, k.editor.Tidy(k.task) }
 
 func (k *Keeper) uploadHot(l *objstore.Labour, s *segment, hot objstore.Snapshot) error {
 	sel, fields := point.Selector{From: s.From, To: s.To}, len(k.settings.Fields)
-	points := &objstore.CountedPoints{Cursor: hot.Scan(sel), Job: l.Job}
-	summaries := block.SummarizeParts(points, int64(k.settings.ColdBucket))
-	info, err := upload[point.Summaries](k, l, *s, objstore.WriteAll(summaries, fields))
-	s.Points, s.Rows, s.SummaryBytes = points.Count, info.Rows, info.Size
+	err := k.uploadSummaries(l, s, func(w *summary.Writer) error {
+		return w.AddPoints(objstore.Yielding(hot.ScanColumns(sel), l.Job), nil)
+	})
 	if err == nil && k.settings.KeepRaw {
-		info, err = upload[point.Series](k, l, *s, objstore.WriteAll(hot.Scan(sel), fields))
-		s.RawBytes = info.Size
+		err = k.uploadRaw(l, s, objstore.WriteAll(hot.Scan(sel), fields))
 	}
 	return err
+}
+
+// uploadSummaries stores the rows that fill adds as the segment's summaries, and notes what they are.
+func (k *Keeper) uploadSummaries(l *objstore.Labour, s *segment, fill func(*summary.Writer) error) error {
+	return k.upload(l, objstore.FileOf[point.Summaries](*s), func(out io.Writer) (int64, error) {
+		w := summary.NewWriter(out, summary.Window{From: s.From, To: s.To, Bucket: int64(k.settings.ColdBucket)})
+		if err := fill(w); err != nil {
+			return 0, err
+		}
+		info, err := w.Close()
+		s.Tiled, s.Points, s.Rows, s.SummaryBytes, k.copied = true, info.Points, info.Rows, info.Size, info.Copied
+		return info.Rows, err
+	})
+}
+
+func (k *Keeper) uploadRaw(l *objstore.Labour, s *segment, write func(io.Writer) (block.Info, error)) error {
+	return k.upload(l, objstore.FileOf[point.Series](*s), func(out io.Writer) (int64, error) {
+		info, err := write(out)
+		s.RawBytes = info.Size
+		return info.Rows, err
+	})
 }
 
 // addSegment lets fill upload the edit's segment, reads that back, and then proposes the edit.
@@ -131,7 +151,7 @@ func (k *Keeper) withIntent(edit *catalog.Edit, until int64, upload func(l *objs
 	}
 	// It may also have gone again with some of the objects, so they are read back only now.
 	if edit.Segment != nil {
-		err = k.labour(time.Duration(k.ages.widths[0]), func(l *objstore.Labour) error { return readBack(l, edit) })
+		err = k.labour(time.Duration(k.ages.widths[0]), func(l *objstore.Labour) error { return k.readBack(l, *edit.Segment) })
 		if err := errors.Join(err, k.intentStands()); err != nil {
 			return err
 		}
@@ -139,13 +159,14 @@ func (k *Keeper) withIntent(edit *catalog.Edit, until int64, upload func(l *objs
 	return k.edit(*edit)
 }
 
-// readBack decodes the segment of an edit. That of a join gets its count of points so, which the catalog holds against the sources'.
-func readBack(l *objstore.Labour, edit *catalog.Edit) (err error) {
-	if edit.Kind != catalog.Join {
-		return l.Verify(*edit.Segment)
+// readBack requires the segment that has just been uploaded to give as many points as went into it. The catalog holds that count
+// against the sources'.
+func (k *Keeper) readBack(l *objstore.Labour, s segment) error {
+	if !k.copied {
+		return l.Verify(s)
 	}
-	edit.Segment.Points, _, err = l.Count(*edit.Segment, "", math.MaxInt64)
-	return err
+	points, err := l.CountCopied(s)
+	return cmp.Or(err, objstore.SamePoints(s, points, s.Points))
 }
 
 // uploadPatience returns how long an upload may yield to other work.
@@ -171,17 +192,17 @@ func (k *Keeper) beforePut() error {
 	return err
 }
 
-// upload stores the file that write produces as the segment's file of Ts, unless it has no rows.
-func upload[T block.Piece](k *Keeper, l *objstore.Labour, s segment, write func(io.Writer) (block.Info, error)) (block.Info, error) {
-	var info block.Info
-	err := l.PutFile(objstore.FileOf[T](s), k.beforePut, func(w io.Writer) (err error) {
-		if info, err = write(w); err == nil && info.Rows == 0 {
-			err = objstore.ErrNoRows
+// upload stores the file that write produces, unless it has no rows.
+func (k *Keeper) upload(l *objstore.Labour, f objstore.File, write func(io.Writer) (rows int64, _ error)) error {
+	err := l.PutFile(f, k.beforePut, func(w io.Writer) error {
+		rows, err := write(w)
+		if err == nil && rows == 0 {
+			return objstore.ErrNoRows
 		}
 		return err
 	})
 	if errors.Is(err, objstore.ErrNoRows) {
-		err = nil
+		return nil
 	}
-	return info, err
+	return err
 }

@@ -169,7 +169,7 @@ func (g *lateTrio) requireRight(m *member, sel point.Selector) {
 	if sel.Newest {
 		got, want = newest(got), newest(want)
 	} else if len(sel.Meters) == 0 && err == nil {
-		err = requireSums(snapshot, sel, want)
+		err = errors.Join(requireSums(snapshot, sel, want), requireColumns(snapshot, sel, want))
 	}
 	if err := errors.Join(err, difference(got, want)); err != nil {
 		g.Fatalf("%+v: %v", sel, err)

@@ -11,6 +11,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/summary"
 )
 
 // StripeBytes is the size of every object of a file but the last. Cutting a file into objects bounds the
@@ -88,10 +89,27 @@ func OpenFile[T block.Piece](b bucket.Bucket, s catalog.Segment, cache *block.Ca
 		return nil, fmt.Errorf("cold segment %s was written without keep-raw", s.Name)
 	}
 	r, err := block.Open[T](stripeReader{b, f}, f.Size, f.Name, cache)
-	if err == nil && r.Info().Rows != f.rows {
-		err = fmt.Errorf("%w: %s has %d rows, and should have %d", ErrDamaged, f.Name, r.Info().Rows, f.rows)
+	if err == nil {
+		err = f.hasRows(r.Info().Rows)
 	}
 	return r, BlameBucket(err)
+}
+
+// OpenTiled is OpenFile for the summaries of a tiled segment.
+func OpenTiled(b bucket.Bucket, s catalog.Segment, cache *summary.Cache) (*summary.File, error) {
+	f := FileOf[point.Summaries](s)
+	r, err := summary.Open(stripeReader{b, f}, f.Size, f.Name, cache)
+	if err == nil {
+		err = f.hasRows(r.Info().Rows)
+	}
+	return r, BlameBucket(err)
+}
+
+func (f File) hasRows(found int64) error {
+	if found != f.rows {
+		return fmt.Errorf("%w: %s has %d rows, and should have %d", ErrDamaged, f.Name, found, f.rows)
+	}
+	return nil
 }
 
 // ReaderIn reads the file where it lies in a bucket.

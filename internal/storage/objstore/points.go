@@ -15,6 +15,8 @@ type Snapshot interface {
 	Catalog() *catalog.Catalog
 	// Scan returns the hot points, each once.
 	Scan(point.Selector) point.Cursor[point.Series]
+	// ScanColumns is Scan for sealed time, with the points in the form that costs least.
+	ScanColumns(point.Selector) point.Cursor[block.Columns]
 	// ScanOnTime is Scan without what the annexes add, and CountLate counts the points of some time that are in annexes alone.
 	ScanOnTime(point.Selector) point.Cursor[point.Series]
 	CountLate(from, to int64, job *sched.Job) (int64, error)
@@ -23,20 +25,19 @@ type Snapshot interface {
 	Release()
 }
 
-// CountedPoints counts the points of a cursor, and lets other work run between its pieces.
-type CountedPoints struct {
-	point.Cursor[point.Series]
-	Job   *sched.Job
-	Count int64
+// Yielding lets other work run between the pieces of a cursor.
+func Yielding[T any](cursor point.Cursor[T], job *sched.Job) point.Cursor[T] {
+	return yielding[T]{cursor, job}
 }
 
-func (c *CountedPoints) Next() (*point.Series, error) {
-	c.Job.Yield()
-	piece, err := c.Cursor.Next()
-	if piece != nil {
-		c.Count += int64(len(piece.Times))
-	}
-	return piece, err
+type yielding[T any] struct {
+	point.Cursor[T]
+	job *sched.Job
+}
+
+func (y yielding[T]) Next() (*T, error) {
+	y.job.Yield()
+	return y.Cursor.Next()
 }
 
 // WriteAll returns a function that writes a cursor's pieces as one block file.

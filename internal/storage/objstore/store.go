@@ -23,6 +23,8 @@ const (
 	// SegmentsAtOnce and ReadsAtOnce bound a scan's requests: across segments, and within each. A few segments share the former.
 	SegmentsAtOnce = 64
 	ReadsAtOnce    = 16
+	// pagesAtOnce is about how many requests one core can make while the first waits for 20 ms.
+	pagesAtOnce = 192
 	// otherBuckets is how many clients of other buckets are kept.
 	otherBuckets = 16
 )
@@ -80,7 +82,13 @@ func (t *Store) Traffic() (reads, writtenBytes int64) {
 
 // ReadAhead is for a file that may have about so many bytes read ahead.
 func (t *Store) ReadAhead(bytes int) block.ReadAhead {
-	width := max(ReadsAtOnce, SegmentsAtOnce*bytes/ScanBytes)
+	return t.readAhead(bytes, max(ReadsAtOnce, SegmentsAtOnce*bytes/ScanBytes))
+}
+
+// SharedReadAhead is for all the tiled files of one scan together. Their reads may be as small as one page.
+func (t *Store) SharedReadAhead(bytes int) block.ReadAhead { return t.readAhead(bytes, pagesAtOnce) }
+
+func (t *Store) readAhead(bytes, width int) block.ReadAhead {
 	return block.ReadAhead{
 		First: int64(max(bytes/4, MinReadAhead)),
 		Most:  int64(max(bytes, MinReadAhead)),

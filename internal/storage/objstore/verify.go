@@ -8,10 +8,12 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/annex"
+	"github.com/veltra-grid/wattshed/internal/storage/summary"
 )
 
 // readBackCacheBytes holds one path through the index.
@@ -20,11 +22,9 @@ const readBackCacheBytes = 1 << 20
 // readBack decodes a segment's file of Ts straight from the bucket, for the meters in keys. After limit
 // points it stops at a new meter, and returns its id.
 func readBack[T block.Piece](l *Labour, s catalog.Segment, keys point.KeyRange, limit int64) (points int64, stop string, err error) {
-	home := l.ReaderOf(s)
-	if keys.Start == "" && limit == math.MaxInt64 {
-		if home, err = prefetch(home, FileOf[T](s)); err != nil {
-			return 0, "", err
-		}
+	home, err := l.homeOf(s, FileOf[T](s), keys.Start == "" && limit == math.MaxInt64)
+	if err != nil {
+		return 0, "", err
 	}
 	r, err := OpenFile[T](home, s, block.NewCache(readBackCacheBytes))
 	if err == nil && keys.Start == "" {
@@ -49,6 +49,31 @@ func readBack[T block.Piece](l *Labour, s catalog.Segment, keys point.KeyRange, 
 	}
 }
 
+// homeOf returns the bucket from which to read back a file of a segment, or all of it.
+func (l *Labour) homeOf(s catalog.Segment, f File, whole bool) (bucket.Bucket, error) {
+	if whole {
+		return prefetch(l.ReaderOf(s), f)
+	}
+	return l.ReaderOf(s), nil
+}
+
+// readBackSummaries is readBack for a segment's summaries in either format.
+func (l *Labour) readBackSummaries(s catalog.Segment, check summary.Check) (points int64, stop string, _ error) {
+	if !s.Tiled {
+		return readBack[point.Summaries](l, s, point.KeyRange{Start: check.Start}, check.Points)
+	}
+	home, err := l.homeOf(s, FileOf[point.Summaries](s), check.Start == "" && check.Points == math.MaxInt64)
+	if err != nil {
+		return 0, "", err
+	}
+	f, err := OpenTiled(home, s, summary.NewCache(readBackCacheBytes))
+	if err == nil {
+		check.Pause = l.Job.Yield
+		points, stop, err = f.Check(check, l.ReadAhead(ScanBytes/2))
+	}
+	return points, stop, BlameBucket(err)
+}
+
 // weigh returns a piece's meter, and how many points it stands for.
 func weigh(piece any) (meter []byte, points int64) {
 	if raw, ok := piece.(*point.Series); ok {
@@ -63,11 +88,22 @@ func weigh(piece any) (meter []byte, points int64) {
 
 // Count reads back some meters of all the segment's files, as readBack does, and checks that they agree.
 func (l *Labour) Count(s catalog.Segment, start string, limit int64) (points int64, stop string, err error) {
-	points, stop, err = readBack[point.Summaries](l, s, point.KeyRange{Start: start}, limit)
+	return l.count(s, summary.Check{Start: start, Points: limit})
+}
+
+// CountCopied is Count for a whole segment whose chunks of summaries were decoded when they were copied into it. It holds them against
+// their checksums, and decodes only their counts.
+func (l *Labour) CountCopied(s catalog.Segment) (points int64, err error) {
+	points, _, err = l.count(s, summary.Check{Points: math.MaxInt64, Copied: true})
+	return points, err
+}
+
+func (l *Labour) count(s catalog.Segment, check summary.Check) (points int64, stop string, err error) {
+	points, stop, err = l.readBackSummaries(s, check)
 	if err != nil || s.RawBytes == 0 {
 		return points, stop, err
 	}
-	raw, _, err := readBack[point.Series](l, s, point.KeyRange{Start: start, End: stop}, math.MaxInt64)
+	raw, _, err := readBack[point.Series](l, s, point.KeyRange{Start: check.Start, End: stop}, math.MaxInt64)
 	return points, stop, cmp.Or(err, SamePoints(s, raw, points))
 }
 

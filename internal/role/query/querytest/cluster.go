@@ -18,6 +18,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/summary"
 )
 
 // Point is one report of one meter.
@@ -62,6 +63,7 @@ type group struct {
 	id       timeline.GroupID
 	settings *cluster.Settings
 	points   *block.Reader[point.Series]
+	cold     *coldFiles
 	owned    []Point
 	cluster  *Cluster
 }
@@ -78,6 +80,7 @@ func New(settings cluster.Settings, line *timeline.Timeline, points []Point) *Cl
 	for _, p := range line.Partitions() {
 		if c.groups[p.Group] == nil {
 			c.groups[p.Group] = &group{id: p.Group, cluster: c, owned: owned[p.Group], settings: &c.Current.Settings, points: Block(owned[p.Group], len(settings.Fields))}
+			c.groups[p.Group].cold = &coldFiles{byForm: map[coldForm][]*summary.File{}}
 		}
 	}
 	return c
@@ -229,29 +232,4 @@ func (g *group) SumOpen(sel point.Selector, share, shares int, into *block.Sums)
 		}
 		return into.AddSeries(s)
 	})
-}
-
-func (g *group) ColdRaw(sel point.Selector) point.Cursor[point.Series] {
-	return g.scan(sel, sel.To <= g.ColdBelow() && g.settings.KeepRaw)
-}
-
-func (g *group) HasCold(point.Selector) bool { return true }
-
-func (g *group) ColdFrom(point.Selector) int64 { return min(g.points.Info().From, g.ColdBelow()) }
-
-func (g *group) ColdReadAhead(point.Selector) int { return 128 << 10 }
-
-func (g *group) ColdFiles(point.Selector) string { return fmt.Sprintf("%p %v", g.points, g.Unparted) }
-
-func (g *group) ColdSummaries(sel point.Selector) point.Cursor[point.Summaries] {
-	bucket := int64(g.settings.ColdBucket)
-	sel.Newest, sel.Milestones = false, false
-	points := g.scan(sel, sel.To <= g.ColdBelow() && sel.From%bucket == 0 && sel.To%bucket == 0)
-	switch {
-	case g.Unparted:
-		return block.Summarize(points, bucket)
-	case sel.Parts:
-		return block.SummarizeParts(points, bucket)
-	}
-	return block.WholeBuckets(block.SummarizeParts(points, bucket))
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
@@ -89,6 +90,10 @@ func (snapshot) Release() {}
 
 func (s snapshot) Scan(sel point.Selector) point.Cursor[point.Series] {
 	return s.Written(max(sel.From, s.of.Below), sel.To)
+}
+
+func (s snapshot) ScanColumns(sel point.Selector) point.Cursor[block.Columns] {
+	return block.ColumnsOf(s.Scan(sel))
 }
 
 func (s snapshot) ScanOnTime(sel point.Selector) point.Cursor[point.Series] { return s.Scan(sel) }

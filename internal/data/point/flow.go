@@ -1,0 +1,102 @@
+package point
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// Quantity is what a field measures, as far as energy goes.
+type Quantity uint8
+
+// The quantities. The zero Quantity is that of a field that has not been declared.
+const (
+	// Power holds from a reading until the next one, and PowerEnd back to the one before.
+	Power Quantity = iota + 1
+	PowerEnd
+	// Register counts energy since some time in the past.
+	Register
+)
+
+var quantityNames = []string{Power: "power", PowerEnd: "power_end", Register: "register"}
+
+// FieldKind says how energy follows from a field's readings.
+type FieldKind struct {
+	Quantity Quantity
+	// A Register's rise is plausible from -Slack up to Slack plus Rate for each hour. It wraps around at Modulus, unless that is 0.
+	Rate, Slack, Modulus float64
+}
+
+// String spells the kind as ParseFieldKind takes it.
+func (k FieldKind) String() string {
+	number := func(n float64) string { return strconv.FormatFloat(n, 'f', -1, 64) }
+	text := quantityNames[k.Quantity]
+	if k.Quantity == Register {
+		text += ":rate=" + number(k.Rate) + ",slack=" + number(k.Slack)
+	}
+	if k.Modulus != 0 {
+		text += ",modulus=" + number(k.Modulus)
+	}
+	return text
+}
+
+// ParseFieldKind reads power, power_end, or register with any of its options, as in register:rate=100,slack=1,modulus=100000.
+func ParseFieldKind(text string) (FieldKind, error) {
+	const defaultRate, defaultSlack, limit = 100, 1, 1e20
+	name, options, hasOptions := strings.Cut(text, ":")
+	k := FieldKind{Quantity: Quantity(max(0, slices.Index(quantityNames, name)))}
+	switch {
+	case k.Quantity == 0 || k.Quantity != Register && hasOptions:
+		return FieldKind{}, fmt.Errorf("the kind %q must be power, power_end or register[:rate=R,slack=S,modulus=M]", text)
+	case k.Quantity == Register:
+		k.Rate, k.Slack = defaultRate, defaultSlack
+	}
+	if !hasOptions {
+		return k, nil
+	}
+	unset := map[string]*float64{"rate": &k.Rate, "slack": &k.Slack, "modulus": &k.Modulus}
+	for option := range strings.SplitSeq(options, ",") {
+		key, value, _ := strings.Cut(option, "=")
+		n, err := strconv.ParseFloat(value, 64)
+		if unset[key] == nil || err != nil || math.Signbit(n) || math.IsNaN(n) || n > limit {
+			return FieldKind{}, fmt.Errorf("in the kind %q, %q must set one of rate, slack and modulus, once, to a number from 0 to %g", text, option, limit)
+		}
+		*unset[key] = n
+		delete(unset, key)
+	}
+	if unset["modulus"] == nil && k.Modulus <= 2*k.Slack {
+		return FieldKind{}, fmt.Errorf("in the kind %q, the modulus must be over twice the slack", text)
+	}
+	return k, nil
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (k FieldKind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (k *FieldKind) UnmarshalText(text []byte) (err error) {
+	*k, err = ParseFieldKind(string(text))
+	return err
+}
+
+// Reading is one field's value at a time.
+type Reading struct {
+	Time  int64
+	Value Value
+}
+
+// Flow is what a summary keeps of a field that has a kind. With the Flows of its neighbours it gives the same energy as the readings
+// would, for any hold of whole buckets. The zero Flow is that of a summary that was made before the kind was declared.
+type Flow struct {
+	// Ends has the first and the last reading of a power, and the first two and the last two of a register. They are in order of
+	// time, and none is there twice, so only the first Known count.
+	Ends  [4]Reading
+	Known int
+	// For a power, Gain and Loss are the areas above and below zero between the first and the last reading, as value times seconds.
+	// Loss is not positive. For a register, Gain adds up the rises of the third and all later readings, and Loss is zero.
+	Gain, Loss Value
+	// Covered adds up the nanoseconds over which those rises are spread. Breaks counts those readings that have no plausible rise.
+	Covered, Breaks int64
+}

@@ -1,0 +1,68 @@
+package query
+
+import (
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/summary"
+)
+
+// A sum over cold time takes the totals that segments keep. Its page covers all its ids, and its size is known from the catalog. So
+// a request that is too much for one page is cut by time before anything is read, and a page that has begun always finishes.
+
+// A page of a small answer decodes about smallColdRows, and any page about maxColdRows, unless one window has more.
+const smallColdRows, maxColdRows = 1 << 20, 1 << 22
+
+// sumCold is sumInAnyOrder for a selector of which the cold tier has the part cold.
+func (p *pager) sumCold(sel, cold point.Selector) (*block.Sums, error) {
+	cold.Steps = p.req.steps.span
+	mostSteps := int64(maxPageBytes / stepRowBytes / cold.Fields)
+	parts := joinEfforts(p.src.PlanColdSum(cold), mostSteps)
+	cuts := []int64{cold.To}
+	for i := 1; i < len(parts); i++ {
+		cuts = append(cuts, parts[i].From)
+	}
+	switch {
+	case p.cutAt(cuts...):
+		return nil, nil
+	case sel.To > cold.To || len(parts) != 1 || !parts[0].Totals:
+		return nil, errInOrder
+	case !p.req.large && parts[0].Rows > smallColdRows:
+		return nil, errLarge
+	}
+	return p.addUpCold(cold)
+}
+
+func (p *pager) addUpCold(cold point.Selector) (sums *block.Sums, err error) {
+	p.awaitCold(func() { err = p.coldScans.grant(p.cold, appetite{firstReadAhead, mostReadAhead, p.req.large}, p.Call) })
+	if err != nil {
+		return nil, err
+	}
+	cold.ReadAhead, cold.Wait = p.cold.bytes, p.awaitCold
+	steps := 0
+	sums = block.NewSums(cold.Fields, cold.Skip, cold.Steps, func(int) error {
+		p.job.Yield()
+		if grown := sums.Len() - steps; grown > 0 && !p.hold(grown*stepBytes(cold.Fields)) {
+			return errFull // Starting again in order would read every meter.
+		}
+		steps = sums.Len()
+		return p.stopped()
+	})
+	unparted, err := p.src.SumCold(cold, sums)
+	if err != nil {
+		return nil, err
+	}
+	p.cold.whole = unparted && p.req.sel.Parts && sums.Len() > 0
+	return sums, nil
+}
+
+// joinEfforts makes one of the neighbouring windows that one page can add up, and one of those that must be read in order.
+func joinEfforts(windows []summary.Effort, mostSteps int64) (parts []summary.Effort) {
+	for _, w := range windows {
+		if n := len(parts) - 1; n >= 0 && parts[n].Totals == w.Totals && (!w.Totals || parts[n].Rows+w.Rows <= maxColdRows && parts[n].Steps+w.Steps <= mostSteps) {
+			parts[n].To, parts[n].Rows, parts[n].Steps = w.To, parts[n].Rows+w.Rows, parts[n].Steps+w.Steps
+		} else {
+			parts = append(parts, w)
+		}
+	}
+	return parts
+}

@@ -1,0 +1,203 @@
+package summary
+
+import (
+	"bytes"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+)
+
+// How far each window plans ahead. A range of ids needs every tile of a leaf, and a list perhaps one.
+const (
+	rangeFiles, listedFiles   = 1, 32
+	rangeLeaves, listedLeaves = 16, 256
+	plannedLoads              = 1024
+)
+
+// chunkScan yields the selected chunks of some windows, in order of meter and then of time. Whenever one window runs out, all of them
+// go on together, so that they share each wait.
+type chunkScan struct {
+	fetcher
+	sel point.Selector
+	// These two are for a Check.
+	checking, copied bool
+	lanes            []*lane
+
+	meter []byte
+	at    int // the lanes before this one have no more chunks of the meter
+	// rounds counts the times that it has fetched.
+	rounds int
+}
+
+// lane is one window's progress. Each part of it passes through these queues in turn.
+type lane struct {
+	unopened       []Source
+	leaves         []*list
+	planned, ready []*load
+}
+
+// newChunkScan takes windows in order of time, each with its files in order of id.
+func newChunkScan(windows [][]Source, sel point.Selector, ahead block.ReadAhead) *chunkScan {
+	s := &chunkScan{fetcher: fetcher{ahead, sel.Stopped, min(maxLoad, ahead.Most/int64(2*max(1, len(windows))))}, sel: sel, at: len(windows)}
+	if len(sel.Meters) > 0 {
+		s.First = s.Most
+	}
+	for _, sources := range windows {
+		s.lanes = append(s.lanes, &lane{unopened: sources})
+	}
+	return s
+}
+
+// next returns a chunk with its load, or nil at the end. They are valid until the next call.
+func (s *chunkScan) next() (*record, *load, error) {
+	for {
+		for ; s.at < len(s.lanes); s.at++ {
+			l, err := s.head(s.lanes[s.at])
+			if err != nil {
+				return nil, nil, err
+			}
+			if l != nil && bytes.Equal(l.records[0].meter, s.meter) {
+				r := &l.records[0]
+				l.records = l.records[1:]
+				return r, l, nil
+			}
+		}
+		var lowest []byte
+		for i, lane := range s.lanes {
+			l, err := s.head(lane)
+			if err != nil {
+				return nil, nil, err
+			}
+			if l != nil && (s.at == len(s.lanes) || bytes.Compare(l.records[0].meter, lowest) < 0) {
+				lowest, s.at = l.records[0].meter, i
+			}
+		}
+		if s.at == len(s.lanes) {
+			return nil, nil, nil
+		}
+		s.meter = append(s.meter[:0], lowest...)
+	}
+}
+
+// head returns the load with the lane's next chunk, or nil at its end.
+func (s *chunkScan) head(l *lane) (*load, error) {
+	for {
+		switch {
+		case len(l.ready) > 0 && len(l.ready[0].records) > 0:
+			return l.ready[0], nil
+		case len(l.ready) > 0:
+			l.ready[0].release()
+			l.ready = l.ready[1:]
+		case len(l.planned) == 0 && !l.unplanned():
+			return nil, nil
+		default:
+			if err := s.advance(); err != nil {
+				return nil, err
+			}
+		}
+	}
+}
+
+func (l *lane) unplanned() bool { return len(l.leaves)+len(l.unopened) > 0 }
+
+// advance does the earliest stage that some lane is waiting for.
+func (s *chunkScan) advance() error {
+	stage := s.fetchMore
+	for _, l := range s.lanes {
+		switch {
+		case len(l.planned) > 0:
+		case len(l.leaves) > 0:
+			stage = s.planMore
+		case len(l.unopened) > 0:
+			return s.openMore()
+		}
+	}
+	return stage()
+}
+
+func (s *chunkScan) reach() (files, leaves int) {
+	if len(s.sel.Meters) > 0 {
+		return listedFiles, listedLeaves
+	}
+	return rangeFiles, max(1, rangeLeaves/len(s.lanes))
+}
+
+func (s *chunkScan) openMore() error {
+	var sources []Source
+	var owners []*lane
+	files, leaves := s.reach()
+	for _, l := range s.lanes {
+		for n := 0; n < files && len(l.unopened) > 0 && len(l.leaves) < leaves; n++ {
+			sources, owners, l.unopened = append(sources, l.unopened[0]), append(owners, l), l.unopened[1:]
+		}
+	}
+	opened, err := s.open(sources)
+	for i := 0; i < len(opened) && err == nil; i++ {
+		v := newView(opened[i], &s.sel)
+		v.checking = s.checking
+		owners[i].leaves, err = v.leaves(owners[i].leaves)
+	}
+	return err
+}
+
+func (s *chunkScan) planMore() error {
+	var lists []*list
+	var owners []*lane
+	_, leaves := s.reach()
+	for _, l := range s.lanes {
+		for n := 0; n < leaves && len(l.leaves) > 0 && len(l.planned) <= plannedLoads/len(s.lanes); n++ {
+			lists, owners, l.leaves = append(lists, l.leaves[0]), append(owners, l), l.leaves[1:]
+		}
+	}
+	err := s.fetchLists(lists)
+	for i := 0; i < len(lists) && err == nil; i++ {
+		owners[i].planned, err = s.planTiles(owners[i].planned, lists[i])
+		lists[i].entries = nil
+	}
+	return err
+}
+
+// fetchMore gives every lane that needs one its next load, and fills the read-ahead with the loads that come next by meter.
+func (s *chunkScan) fetchMore() error {
+	var loads []*load
+	var held int64
+	take := func(l *lane) {
+		loads, held = append(loads, l.planned[0]), held+l.planned[0].size
+		l.ready, l.planned = append(l.ready, l.planned[0]), l.planned[1:]
+	}
+	for _, l := range s.lanes {
+		for _, ready := range l.ready {
+			held += ready.held()
+		}
+		if len(l.ready) == 0 && len(l.planned) > 0 {
+			take(l)
+		}
+	}
+	for l := s.nextByMeter(); l != nil && held+l.planned[0].size <= s.First; l = s.nextByMeter() {
+		take(l)
+	}
+	s.First, s.rounds = min(2*s.First, s.Most), s.rounds+1
+	return s.fetchChunks(loads)
+}
+
+// nextByMeter returns the lane whose planned load is needed first, or nil if that cannot be told without planning more.
+func (s *chunkScan) nextByMeter() (first *lane) {
+	for _, l := range s.lanes {
+		switch {
+		case len(l.planned) == 0 && l.unplanned():
+			return nil
+		case len(l.planned) > 0 && (first == nil || l.planned[0].first < first.planned[0].first):
+			first = l
+		}
+	}
+	return first
+}
+
+func (s *chunkScan) close() {
+	for _, l := range s.lanes {
+		for _, ready := range l.ready {
+			ready.release()
+		}
+	}
+	s.lanes, s.at = nil, 0
+}

@@ -1,0 +1,199 @@
+package summary
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+)
+
+var testKinds = []point.FieldKind{
+	{Quantity: point.Power}, {Quantity: point.PowerEnd}, {},
+	{Quantity: point.Register, Rate: 100, Slack: 1}, {Quantity: point.Register, Rate: 100, Slack: 1, Modulus: 1000},
+}
+
+// energy is what the manual's rules make of readings. It shares no code with flowBuilder.
+type energy struct {
+	kind            point.FieldKind
+	seen            []point.Reading
+	gain, loss      float64
+	covered, breaks int64
+}
+
+func (e *energy) rise(a, b point.Reading) (float64, bool) {
+	d := math.Round((b.Value.Float()-a.Value.Float())*1e9) / 1e9
+	for e.kind.Modulus > 0 && d < -e.kind.Slack {
+		d += e.kind.Modulus
+	}
+	for e.kind.Modulus > 0 && d >= e.kind.Modulus-e.kind.Slack {
+		d -= e.kind.Modulus
+	}
+	return d, d >= -e.kind.Slack && d <= e.kind.Slack+e.kind.Rate*float64(b.Time-a.Time)/float64(hour)
+}
+
+func (e *energy) read(next point.Reading) {
+	n := len(e.seen)
+	if e.seen = append(e.seen, next); n == 0 {
+		return
+	}
+	if last := e.seen[n-1]; e.kind.Quantity != point.Register {
+		held := map[point.Quantity]point.Value{point.Power: last.Value, point.PowerEnd: next.Value}[e.kind.Quantity].Float() * float64(next.Time-last.Time) / 1e9
+		e.gain, e.loss = e.gain+max(0, held), e.loss+min(0, held)
+		return
+	}
+	starts := []point.Reading{e.seen[n-1]}
+	if n > 1 {
+		if _, plausible := e.rise(e.seen[n-2], e.seen[n-1]); !plausible {
+			starts = append(starts, e.seen[n-2])
+		}
+	}
+	least, since := math.Inf(1), int64(0)
+	for _, start := range starts {
+		if d, plausible := e.rise(start, next); plausible && d < least {
+			least, since = d, start.Time
+		}
+	}
+	if since == 0 {
+		e.breaks++
+	} else {
+		e.gain, e.covered = e.gain+least, e.covered+next.Time-since
+	}
+}
+
+// join takes a Flow in the place of its readings.
+func (e *energy) join(flow point.Flow) {
+	heads := 1
+	if e.kind.Quantity == point.Register {
+		heads = min(2, flow.Known)
+	}
+	for _, reading := range flow.Ends[:heads] {
+		e.read(reading)
+	}
+	e.seen = append(e.seen, flow.Ends[heads:flow.Known]...)
+	e.gain, e.loss, e.covered, e.breaks = e.gain+flow.Gain.Float(), e.loss+flow.Loss.Float(), e.covered+flow.Covered, e.breaks+flow.Breaks
+}
+
+// wanderingMeter returns the stays of a meter that moves between two groups, mostly within a bucket. Its registers wrap, jump and
+// give false zeros.
+func wanderingMeter(rng *rand.Rand, window Window, gap, unit int64, long bool) (groups [2][]point.Series) {
+	register := int64(999_000)
+	for t, partition := window.From, uint32(0); t < window.To; partition++ {
+		s := point.Series{Meter: []byte("m"), Partition: partition, Values: make([][]point.Value, fields)}
+		for n := 1 + rng.IntN(1<<rng.IntN(7)); n > 0 && t < window.To; n, t = n-1, t+gap+rng.Int64N(2)*rng.Int64N(40)*unit {
+			register += rng.Int64N(300) - 20 + rng.Int64N(60)/59*rng.Int64N(900_000)
+			s.Times = append(s.Times, t)
+			for f, v := range []point.Value{
+				valueKinds[2](rng), valueKinds[map[bool]int{false: 3, true: exactKinds}[long]](rng), valueKinds[zerosKind](rng),
+				point.FromDecimal(register*min(1, rng.Int64N(9)), 3), point.FromDecimal(register%1e6*min(1, rng.Int64N(9)), 3),
+			} {
+				s.Values[f] = append(s.Values[f], []point.Value{v, point.Missing}[rng.IntN(10)/9])
+			}
+		}
+		groups[partition%2] = append(groups[partition%2], s)
+	}
+	return groups
+}
+
+func flowsOf(windows [][][]byte) (flows [fields][]point.Flow) {
+	s := newShelf()
+	must(0, block.Each(Scan(s.windows(windows), everything(point.KeyRange{}), s.ahead(1<<20)), func(s *point.Summaries) error {
+		for field, f := range s.Fields {
+			for row, flow := range f.Flows {
+				if f.Counts[row] > 0 {
+					flows[field] = append(flows[field], flow)
+				}
+			}
+		}
+		return nil
+	}))
+	return flows
+}
+
+func TestFlowsGiveTheEnergyOfTheirReadingsThoughAMeterLeavesAndReturnsWithinABucket(t *testing.T) {
+	for seed := range uint64(6) {
+		rng, window := rand.New(rand.NewPCG(seed, 9)), Window{origin, origin + 3*day, 5 * minute}
+		groups := wanderingMeter(rng, window, 20*second, []int64{0, millisecond, 1}[seed%3], seed >= 3)
+		stays := slices.SortedFunc(slices.Values(slices.Concat(groups[:]...)), func(a, b point.Series) int { return int(a.Partition) - int(b.Partition) })
+		var stored [2][fields][]point.Flow
+		for g, series := range groups {
+			all := layouts(series, rng, window, 3<<(seed%2), testKinds...)
+			if stored[g] = flowsOf(all[2]); fmt.Sprint(stored[g]) != fmt.Sprint(flowsOf(all[0])) {
+				t.Fatalf("seed %d: merging changed the flows", seed)
+			}
+		}
+		for field, kind := range testKinds {
+			flows := slices.SortedFunc(slices.Values(slices.Concat(stored[0][field], stored[1][field])), func(a, b point.Flow) int { return int(a.Ends[0].Time - b.Ends[0].Time) })
+			if kind.Quantity == 0 {
+				if len(flows) > 0 {
+					t.Errorf("a field with no kind has flows")
+				}
+				continue
+			}
+			got, want := energy{kind: kind}, energy{kind: kind}
+			for _, s := range stays {
+				for i, v := range s.Values[field] {
+					if v != point.Missing {
+						want.read(point.Reading{Time: s.Times[i], Value: v})
+					}
+				}
+			}
+			for _, flow := range flows {
+				got.join(flow)
+			}
+			if got.seen, want.seen = nil, nil; !(math.Abs(got.gain-want.gain)+math.Abs(got.loss-want.loss) < 1e-11*want.gain) || got.covered != want.covered || got.breaks != want.breaks {
+				t.Errorf("seed %d: the flows give %+v, and the readings %+v", seed, got, want)
+			}
+		}
+	}
+}
+
+func TestARegistersFalseReadingsAddNothing(t *testing.T) {
+	for _, c := range []struct {
+		kind     string
+		readings []float64
+		gain     float64
+		breaks   int64
+	}{
+		{"register", []float64{500, 500.2, 0, 500.5}, 0.5, 1},
+		{"register", []float64{500, 500.2, 0, 0.3}, 0.5, 1},
+		{"register", []float64{215.6, 215.7, 215.6, 215.8}, 0.2, 0},
+		{"register:modulus=100000", []float64{99998, 99999, 2}, 4, 0},
+		{"register:modulus=100000", []float64{1, 1e300, -1.7e308, 1.7e308, 3, 5}, 2, 4},
+		{"register", []float64{8000, 8004, 120, 123}, 7, 1},
+		{"register", []float64{8000, 8004, 9000, 9003}, 7, 1},
+		{"register", []float64{100, 102, 0, 3}, 5, 1},
+	} {
+		// A Flow's gain begins with its third reading, so the first is given twice.
+		b := flowBuilder{kind: must(point.ParseFieldKind(c.kind))}
+		for i, v := range append(c.readings[:1:1], c.readings...) {
+			b.add(point.Reading{Time: int64(i) * 5 * minute, Value: point.FromFloat(v)})
+		}
+		if flow := b.take(); flow.Gain != point.FromFloat(c.gain) || flow.Breaks != c.breaks {
+			t.Errorf("%v gives %v with %d breaks", c.readings, flow.Gain.Float(), flow.Breaks)
+		}
+	}
+}
+
+func TestABucketWithMorePartitionsThanPiecesKeepsEveryPointAndNoWrongFlow(t *testing.T) {
+	rng, window := rand.New(rand.NewPCG(1, 9)), Window{origin, origin + 2*day, day}
+	series := wanderingMeter(rng, window, second, 0, false)[0]
+	file, s, sel := summarized(series, rng, window, tiny, testKinds...), newShelf(), point.Selector{To: math.MaxInt64, Fields: fields}
+	steps := point.Selector{Steps: every(day, 0)}
+	sameRows(t, "the buckets", answer(t, block.WholeBuckets(Scan(s.windows([][][]byte{{file}}), sel, s.ahead(1<<20))), steps, false),
+		answer(t, block.Summarize(&pieces{series: series, sel: sel}, day), steps, false))
+	flows := flowsOf([][][]byte{{file}})[0]
+	for _, flow := range flows {
+		if within := func(s point.Series) bool {
+			return s.Times[0] <= flow.Ends[0].Time && lastOf(&flow).Time <= s.Times[len(s.Times)-1]
+		}; flow.Known > 0 && !slices.ContainsFunc(series, within) {
+			t.Fatalf("%+v spans partitions", flow)
+		}
+	}
+	if !slices.Contains(flows, point.Flow{}) {
+		t.Error("no bucket ran out of pieces")
+	}
+}

@@ -1,0 +1,290 @@
+package summary
+
+import (
+	"bytes"
+	"slices"
+	"sync/atomic"
+
+	"github.com/veltra-grid/wattshed/internal/data/buffer"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/varint"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+)
+
+// A request costs a store as much as reading a few hundred kB, and waits for tens of milliseconds. So a reader first plans which
+// pages it needs from all its files, joins those that lie close, and then fetches them side by side.
+
+// maxLoad ends the joining of pages, so that a long run of them is still fetched side by side.
+const maxLoad = 1 << 20
+
+// use says why a page is read.
+type use uint8
+
+const (
+	// plainly is for a page whose rows are wanted.
+	plainly use = iota
+	// A check reads both levels of a tile that has two.
+	besideHours
+	besideBuckets
+)
+
+type wantedPage struct {
+	span
+	use use
+}
+
+// load is one request: some pages of a file, with any bytes between them.
+type load struct {
+	*view
+	span
+	pages []wantedPage
+	first string // no meter of its pages lies below this
+
+	// Once it has been fetched, records has its selected chunks in order of meter and then of time. They lie in the buffer.
+	records []record
+	buffer  *[]byte
+}
+
+type record struct {
+	meter, chunk []byte
+	use          use
+}
+
+// fetcher makes the requests of one scan or sum.
+type fetcher struct {
+	block.ReadAhead
+	stopped func() error // may be nil
+	joinTo  int64        // the size beyond which no load grows by joining
+}
+
+// join appends a load to a queue, or adds its pages to the last one.
+func (f *fetcher) join(queue []*load, next load) []*load {
+	if len(next.pages) == 0 {
+		return queue
+	}
+	start, end := next.pages[0].offset, next.pages[len(next.pages)-1].end()
+	if len(queue) > 0 {
+		if last := queue[len(queue)-1]; last.view == next.view && start >= last.end() && start-last.end() <= f.Gap && end-last.offset <= f.joinTo {
+			last.pages, last.size = append(last.pages, next.pages...), end-last.offset
+			return queue
+		}
+	}
+	next.span = span{start, end - start}
+	return append(queue, new(next))
+}
+
+// run does some jobs side by side. One failure is enough, since they mostly have one cause, so no job starts after it.
+func (f *fetcher) run(jobs int, job func(i int) error) error {
+	if jobs == 0 {
+		return nil
+	}
+	if f.stopped != nil {
+		if err := f.stopped(); err != nil {
+			return err
+		}
+	}
+	var failed atomic.Bool
+	return f.Run(jobs, func(i int) error {
+		if failed.Load() {
+			return nil
+		}
+		if err := job(i); err != nil && !failed.Swap(true) {
+			return err
+		}
+		return nil
+	})
+}
+
+func (f *fetcher) open(sources []Source) ([]*File, error) {
+	files := make([]*File, len(sources))
+	return files, f.run(len(sources), func(i int) (err error) {
+		files[i], err = sources[i]()
+		return err
+	})
+}
+
+var buffers buffer.Pool
+
+// slackBytes after a chunk spare its decoder a copy.
+const slackBytes = 16
+
+// read fetches the load into its buffer, and shows each page's payload to visit.
+func (l *load) read(visit func(page wantedPage, payload []byte) bool) error {
+	l.buffer = buffers.Get(int(l.size) + slackBytes)
+	if err := l.file.read((*l.buffer)[:l.size], l.offset); err != nil {
+		return err
+	}
+	for _, page := range l.pages {
+		payload, err := checkedPayload((*l.buffer)[page.offset-l.offset:][:page.size], page.offset)
+		if err == nil && !visit(page, payload) {
+			err = errMalformed
+		}
+		if err != nil {
+			return l.file.damaged(page.offset, err)
+		}
+	}
+	return nil
+}
+
+func (l *load) release() {
+	if l.buffer != nil {
+		buffers.Put(l.buffer)
+	}
+	l.buffer, l.records = nil, nil
+}
+
+// fetchChunks fills the load's records.
+func (l *load) fetchChunks() error {
+	var ids, meter []byte
+	wanted := 0
+	err := l.read(func(page wantedPage, payload []byte) bool {
+		r, listed := varint.Reader{Rest: payload}, l.sel.Meters
+		for meter = meter[:0]; len(r.Rest) > 0; {
+			meter = readID(&r, meter, meter)
+			chunk := r.Take(r.Below(len(r.Rest)))
+			listed = listedFrom(listed, meter)
+			if len(listed) > 0 && listed[0] == string(meter) || len(l.sel.Meters) == 0 && l.sel.Keys.Contains(meter) {
+				ids = append(ids, meter...)
+				l.records, wanted = append(l.records, record{ids[len(ids)-len(meter):], chunk, page.use}), wanted+len(chunk)
+			}
+		}
+		return !r.Bad
+	})
+	if err != nil || wanted == 0 {
+		l.release()
+		return err
+	}
+	slices.SortStableFunc(l.records, func(a, b record) int { return bytes.Compare(a.meter, b.meter) })
+	if buffer.Size(wanted+slackBytes) < len(*l.buffer) {
+		l.shrink(wanted + slackBytes)
+	}
+	return nil
+}
+
+// shrink lets go of the bytes of the meters that are not selected.
+func (l *load) shrink(size int) {
+	smaller := buffers.Get(size)
+	room := *smaller
+	for i := range l.records {
+		n := copy(room, l.records[i].chunk)
+		l.records[i].chunk, room = room[:n], room[n:]
+	}
+	buffers.Put(l.buffer)
+	l.buffer = smaller
+}
+
+// held returns the memory of a load that has been fetched.
+func (l *load) held() int64 {
+	const recordBytes = 64
+	if l.buffer == nil {
+		return 0
+	}
+	return int64(len(*l.buffer) + recordBytes*len(l.records))
+}
+
+// batches yields the loads in groups that each fit the read-ahead, or are one load.
+func (f *fetcher) batches(loads []*load) func(yield func([]*load) bool) {
+	return func(yield func([]*load) bool) {
+		for n := 0; len(loads) > 0; loads = loads[n:] {
+			size := loads[0].size
+			for n = 1; n < len(loads) && size+loads[n].size <= f.Most; n++ {
+				size += loads[n].size
+			}
+			if !yield(loads[:n]) {
+				return
+			}
+		}
+	}
+}
+
+func (f *fetcher) fetchChunks(loads []*load) error {
+	for batch := range f.batches(loads) {
+		if err := f.run(len(batch), func(i int) error { return batch[i].fetchChunks() }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// list is a page of entries that a view needs.
+type list struct {
+	*view
+	span
+	entries []byte // nil until it has been fetched
+}
+
+// fetchLists fills in the entries of the lists, from the cache where it has them.
+func (f *fetcher) fetchLists(lists []*list) error {
+	var loads []*load
+	owners := map[*load][]*list{}
+	for _, l := range lists {
+		if l.entries = l.file.keptList(l.span); l.entries == nil {
+			loads = f.join(loads, load{view: l.view, pages: []wantedPage{{span: l.span}}})
+			owners[loads[len(loads)-1]] = append(owners[loads[len(loads)-1]], l)
+		}
+	}
+	for batch := range f.batches(loads) {
+		err := f.run(len(batch), func(i int) error {
+			waiting := owners[batch[i]]
+			defer batch[i].release()
+			return batch[i].read(func(page wantedPage, payload []byte) bool {
+				waiting[0].entries, waiting = batch[i].file.keepList(page.span, payload), waiting[1:]
+				return true
+			})
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// view is a file as one selector sees it.
+type view struct {
+	file *File
+	sel  *point.Selector
+	// hourly is set if the tiles' hours give the same answer as their buckets, and checking if both are wanted.
+	hourly, checking bool
+}
+
+func newView(f *File, sel *point.Selector) *view {
+	return &view{file: f, sel: sel, hourly: !sel.Flows && f.serves(f.Hourly, sel)}
+}
+
+// leaves appends those that may have a selected meter.
+func (v *view) leaves(lists []*list) ([]*list, error) {
+	err := v.file.eachEntry(v.file.leaves, v.sel, func(_ *entry, leaf *pages) { lists = append(lists, &list{view: v, span: leaf.tail}) })
+	return lists, err
+}
+
+// slabs returns those of an entry's slabs that have some of the selected time, and their bytes.
+func (v *view) slabs(p *pages) (wanted []wantedPage, size int64) {
+	f := v.file
+	startOf := func(page slabPage) int64 { return (f.From/f.Slab + page.slab) * f.Slab }
+	for _, page := range p.slabs {
+		superseded := v.sel.Newest && page.slab < p.settled && min(startOf(p.slabs[len(p.slabs)-1])+f.Slab, f.To) <= v.sel.To
+		if !superseded && v.sel.Overlaps(startOf(page), startOf(page)+f.Slab) {
+			wanted, size = append(wanted, wantedPage{span: page.span}), size+page.size
+		}
+	}
+	return wanted, size
+}
+
+// planTiles appends the loads of the tiles in a leaf that has been fetched.
+func (f *fetcher) planTiles(queue []*load, leaf *list) ([]*load, error) {
+	err := leaf.file.eachEntry(leaf.entries, leaf.sel, func(tile *entry, p *pages) {
+		wanted, size := leaf.slabs(p)
+		switch {
+		case p.tail.size == 0:
+		case leaf.checking:
+			for i := range wanted {
+				wanted[i].use = besideHours
+			}
+			wanted = append(wanted, wantedPage{p.tail, besideBuckets})
+		case leaf.hourly && p.tail.size < size:
+			wanted = []wantedPage{{span: p.tail}}
+		}
+		queue = f.join(queue, load{view: leaf.view, pages: wanted, first: string(tile.first)})
+	})
+	return queue, err
+}

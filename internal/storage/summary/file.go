@@ -1,0 +1,148 @@
+package summary
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync/atomic"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/varint"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+)
+
+// tailBytes covers the head of a full-size group's file with short ids, so that one read opens it.
+const tailBytes = 32 << 10
+
+// File is an open file. It needs no closing, and is safe for concurrent use. Damage is reported as a *disk.CorruptError, and a failed
+// read as the source's own error.
+type File struct {
+	source io.ReaderAt
+	name   string
+	size   int64
+	footer
+	// These are lists of entries: that of the totals' root, and those of the leaves.
+	root, leaves []byte
+	// nearby has the leaves that came with the head, from the offset nearbyAt on. In a small file that is all of them.
+	nearby   []byte
+	nearbyAt int64
+
+	cache *Cache
+	id    uint64
+}
+
+// Source opens a file. It may be called from any task.
+type Source func() (*File, error)
+
+// Cache holds lists of entries of any number of files in bounded memory.
+type Cache struct {
+	lists *block.LRU[pageID, []byte]
+	files atomic.Uint64
+}
+
+type pageID struct {
+	file   uint64
+	offset int64
+}
+
+// NewCache returns a Cache that uses about the given number of bytes at most.
+func NewCache(bytes int64) *Cache { return &Cache{lists: block.NewLRU[pageID, []byte](bytes)} }
+
+// Open reads the end of a file of the given size. The name is for errors.
+func Open(source io.ReaderAt, size int64, name string, cache *Cache) (*File, error) {
+	f := &File{source: source, name: name, size: size, cache: cache, id: cache.files.Add(1)}
+	tail, err := f.readTail(min(size, tailBytes))
+	if err != nil {
+		return nil, err
+	}
+	if len(tail) < trailerBytes || !bytes.HasSuffix(tail, []byte(magic)) {
+		return nil, f.damaged(size, errors.New("it does not end as a file of summaries does"))
+	}
+	trailer := tail[len(tail)-trailerBytes:]
+	if found := binary.LittleEndian.Uint16(trailer[4:]); found != version {
+		return nil, f.damaged(size, fmt.Errorf("it has format version %d, and this program reads version %d", found, version))
+	}
+	head := span{size: int64(binary.LittleEndian.Uint32(trailer))}
+	if head.offset = size - int64(trailerBytes) - head.size; head.offset < 0 {
+		return nil, f.damaged(size, errMalformed)
+	}
+	if size-head.offset > int64(len(tail)) {
+		if tail, err = f.readTail(size - head.offset); err != nil {
+			return nil, err
+		}
+	}
+	return f, f.parseHead(tail, head)
+}
+
+func (f *File) readTail(size int64) ([]byte, error) {
+	tail := make([]byte, size)
+	return tail, f.read(tail, f.size-size)
+}
+
+func (f *File) parseHead(tail []byte, head span) error {
+	tailAt := f.size - int64(len(tail))
+	payload, err := checkedPayload(tail[head.offset-tailAt:][:head.size], head.offset)
+	if err != nil {
+		return f.damaged(head.offset, err)
+	}
+	n, err := binary.Decode(payload, binary.LittleEndian, &f.footer)
+	r := varint.Reader{Rest: slices.Clone(payload[n:])}
+	f.root = r.Bytes()
+	if err != nil || r.Bad || min(f.Bucket, f.Slab, f.Cell) <= 0 || min(f.From, f.Hourly, f.Fields) < 0 || f.Fields > point.MaxFields {
+		return f.damaged(head.offset, errMalformed)
+	}
+	f.leaves, f.nearbyAt = r.Rest, head.offset
+	err = f.eachEntry(f.leaves, &point.Selector{}, func(_ *entry, leaf *pages) {
+		if leaf.tail.offset >= tailAt {
+			f.nearbyAt = min(f.nearbyAt, leaf.tail.offset)
+		}
+	})
+	f.nearby = slices.Clone(tail[f.nearbyAt-tailAt : head.offset-tailAt])
+	return err
+}
+
+// Info describes the file.
+func (f *File) Info() Info { return Info{Size: f.size, Rows: f.Rows, Points: f.Points} }
+
+// Memory returns about how many bytes the File holds.
+func (f *File) Memory() int64 { return int64(len(f.root) + len(f.leaves) + len(f.nearby) + 512) }
+
+func (f *File) read(p []byte, offset int64) error {
+	n, err := f.source.ReadAt(p, offset)
+	if n == len(p) {
+		return nil
+	}
+	if errors.Is(err, io.EOF) {
+		return f.damaged(offset+int64(n), errors.New("it is cut short"))
+	}
+	return err
+}
+
+func (f *File) damaged(offset int64, reason error) error {
+	return &disk.CorruptError{Path: f.name, Offset: offset, Reason: reason.Error()}
+}
+
+var errNotKept = errors.New("the list is not in the cache")
+
+// keptList returns a list of entries that needs no read, or nil.
+func (f *File) keptList(at span) []byte {
+	if at.offset >= f.nearbyAt && at.end() <= f.nearbyAt+int64(len(f.nearby)) {
+		// One that was garbled on its way is read again.
+		if list, err := checkedPayload(f.nearby[at.offset-f.nearbyAt:][:at.size], at.offset); err == nil {
+			return list
+		}
+	}
+	list, _ := f.cache.lists.Get(pageID{f.id, at.offset}, func() ([]byte, int64, error) { return nil, 0, errNotKept })
+	return list
+}
+
+// keepList returns a copy of a list that has been read, and caches it.
+func (f *File) keepList(at span, list []byte) []byte {
+	const overhead = 128
+	list, _ = f.cache.lists.Get(pageID{f.id, at.offset}, func() ([]byte, int64, error) { return slices.Clone(list), at.size + overhead, nil })
+	return list
+}

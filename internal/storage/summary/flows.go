@@ -1,0 +1,208 @@
+package summary
+
+import (
+	"math/bits"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/varint"
+)
+
+// A Flow's values are mostly near something that the chunk has already. So each list of them is coded as its differences from the
+// best of a few guesses, whatever the field's kind.
+
+// A guess gives an integer for a row, from its figures and from what has been coded of the flows.
+type guess func(f *figures, row int) int64
+
+var (
+	readingGuesses = []guess{
+		func(f *figures, row int) int64 { return f.columns[least][row] },
+		func(f *figures, row int) int64 { return f.columns[greatest][row] },
+		// The last readings are coded first, so this guess is not for them.
+		func(f *figures, row int) int64 { return f.integer(lastOf(&f.flows[max(0, row-1)]).Value) },
+	}
+	// An amount has amountPlaces more decimal places than the figures, since times are mostly whole milliseconds.
+	amountGuesses = []guess{
+		func(*figures, int) int64 { return 0 },
+		func(f *figures, row int) int64 { return f.evenArea(row, lastOf(&f.flows[row]).Value) },
+		func(f *figures, row int) int64 { return f.evenArea(row, f.flows[row].Ends[0].Value) },
+		func(f *figures, row int) int64 {
+			flow := &f.flows[row]
+			return (f.integer(lastOf(flow).Value) - f.integer(flow.Ends[min(1, flow.Known-1)].Value)) * point.Pow10[amountPlaces]
+		},
+	}
+)
+
+const amountPlaces = 3
+
+func lastOf(flow *point.Flow) *point.Reading { return &flow.Ends[max(0, flow.Known-1)] }
+
+// integerOf returns a value in units of 10^-scale, if it is a whole number of them and not too large.
+func integerOf(v point.Value, scale int) (int64, bool) {
+	mantissa, places, ok := v.Decimal()
+	if !ok || places > scale || bits.Len64(uint64(max(mantissa, -mantissa)))+bits.Len64(uint64(point.Pow10[scale-places])) > 62 {
+		return 0, false
+	}
+	return mantissa * point.Pow10[scale-places], true
+}
+
+func (f *figures) integer(v point.Value) int64 {
+	n, _ := integerOf(v, f.scale)
+	return n
+}
+
+// evenArea returns the area of a row's readings but one, were they evenly spaced.
+func (f *figures) evenArea(row int, but point.Value) int64 {
+	flow := &f.flows[row]
+	return (f.columns[sum][row] - f.integer(but)) * ((lastOf(flow).Time - flow.Ends[0].Time) / millisecond) / max(1, f.counts[row]-1)
+}
+
+// flowCoder writes or reads one list of the flows. Both directions share walkFlows, so they cannot differ in their order.
+type flowCoder interface {
+	// numbers codes an integer of each row, as its difference from a base.
+	numbers(rows []int, place func(row int) (n *int64, base int64))
+	// values codes a value of each row. The guesses are at the given scale.
+	values(rows []int, place func(row int) *point.Value, guesses []guess, scale int)
+}
+
+// walkFlows codes all of the flows but how many ends each has.
+func (c *codec) walkFlows(t *table, f *figures, coder flowCoder) {
+	bucketOf := func(row int) int64 { return point.AlignDown(t.times[row], millisecond) }
+	for half := range c.eachHalf {
+		rows := c.subset(1, half, func(row int) bool { return f.flows[row].Known > 0 })
+		coder.numbers(rows, func(row int) (*int64, int64) { return &lastOf(&f.flows[row]).Time, bucketOf(row) })
+		coder.values(rows, func(row int) *point.Value { return &lastOf(&f.flows[row]).Value }, readingGuesses[:2], f.scale)
+	}
+	for half := range c.eachHalf {
+		for end := range len(point.Flow{}.Ends) - 1 {
+			rows := c.subset(1, half, func(row int) bool { return f.flows[row].Known > end+1 })
+			coder.numbers(rows, func(row int) (*int64, int64) { return &f.flows[row].Ends[end].Time, bucketOf(row) })
+			coder.values(rows, func(row int) *point.Value { return &f.flows[row].Ends[end].Value }, readingGuesses, f.scale)
+		}
+		rows := c.subset(1, half, func(row int) bool { return f.flows[row].Known > 0 })
+		coder.values(rows, func(row int) *point.Value { return &f.flows[row].Gain }, amountGuesses, f.scale+amountPlaces)
+		coder.values(rows, func(row int) *point.Value { return &f.flows[row].Loss }, amountGuesses, f.scale+amountPlaces)
+		// Only a register has more than two ends, and only its third reading can have a rise or a break.
+		rows = c.subset(2, rows, func(row int) bool { return f.flows[row].Known > 2 })
+		coder.numbers(rows, func(row int) (*int64, int64) { return &f.flows[row].Breaks, 0 })
+		coder.numbers(rows, func(row int) (*int64, int64) {
+			return &f.flows[row].Covered, lastOf(&f.flows[row]).Time - f.flows[row].Ends[1].Time
+		})
+	}
+}
+
+func (c *codec) writeFlows(t *table, f *figures) {
+	f.flows = padded(f.flows, len(t.times))
+	for rows := range c.eachHalf {
+		flowWriter{c, f}.numbers(rows, func(row int) (*int64, int64) { return &zero, -int64(f.flows[row].Known) })
+	}
+	c.walkFlows(t, f, flowWriter{c, f})
+}
+
+// zero is only read.
+var zero int64
+
+func (c *codec) readFlows(t *table, f *figures, section []byte) bool {
+	f.flows = padded(f.flows[:0], len(t.times))
+	c.lists.Open(section)
+	for rows := range c.eachHalf {
+		known := c.scratch[0][:len(rows)]
+		c.lists.ReadLevel(known)
+		for i, row := range rows {
+			if f.flows[row].Known = int(known[i]); uint64(known[i]) > uint64(len(point.Flow{}.Ends)) {
+				return false
+			}
+		}
+	}
+	reader := flowReader{codec: c, figures: f}
+	c.walkFlows(t, f, &reader)
+	return c.lists.Close() == nil && !reader.bad
+}
+
+type flowWriter struct {
+	*codec
+	*figures
+}
+
+func (w flowWriter) numbers(rows []int, place func(row int) (*int64, int64)) {
+	list := w.scratch[0][:len(rows)]
+	for i, row := range rows {
+		n, base := place(row)
+		list[i] = *n - base
+	}
+	w.lists.WriteLevel(list)
+}
+
+// values writes the number of a guess, counted from 1, and the differences from it. After a 0 come the values themselves.
+func (w flowWriter) values(rows []int, place func(row int) *point.Value, guesses []guess, scale int) {
+	if len(rows) == 0 {
+		return
+	}
+	list, whole := w.scratch[0][:len(rows)], w.scale >= 0
+	for i := 0; i < len(rows) && whole; i++ {
+		list[i], whole = integerOf(*place(rows[i]), scale)
+	}
+	if !whole {
+		for i, row := range rows {
+			list[i] = int64(*place(row))
+		}
+		w.lists.WriteNumber(0)
+		w.lists.WriteValues(valuesOf(list))
+		return
+	}
+	best := w.bestGuess(rows, list, guesses)
+	for i, row := range rows {
+		list[i] -= guesses[best](w.figures, row)
+	}
+	w.lists.WriteNumber(int64(best + 1))
+	w.lists.WriteLevel(list)
+}
+
+// bestGuess judges by a sample of the rows.
+func (w flowWriter) bestGuess(rows []int, list []int64, guesses []guess) (best int) {
+	const sample = 32
+	var costs [4]int
+	for g, guess := range guesses {
+		for i := len(rows) - 1; i >= 0; i -= len(rows)/sample + 1 {
+			costs[g] += bits.Len64(varint.Zigzag(list[i] - guess(w.figures, rows[i])))
+		}
+		if costs[g] < costs[best] {
+			best = g
+		}
+	}
+	return best
+}
+
+type flowReader struct {
+	*codec
+	*figures
+	bad bool
+}
+
+func (r *flowReader) numbers(rows []int, place func(row int) (*int64, int64)) {
+	list := r.scratch[0][:len(rows)]
+	r.lists.ReadLevel(list)
+	for i, row := range rows {
+		n, base := place(row)
+		*n = base + list[i]
+	}
+}
+
+func (r *flowReader) values(rows []int, place func(row int) *point.Value, guesses []guess, scale int) {
+	if len(rows) == 0 {
+		return
+	}
+	switch list, chosen := r.scratch[0][:len(rows)], r.lists.ReadNumber(); {
+	case chosen == 0:
+		r.lists.ReadValues(valuesOf(list))
+		for i, row := range rows {
+			*place(row) = point.Value(list[i])
+		}
+	case uint64(chosen) > uint64(len(guesses)) || r.scale < 0:
+		r.bad = true
+	default:
+		r.lists.ReadLevel(list)
+		for i, row := range rows {
+			*place(row) = point.FromDecimal(list[i]+guesses[chosen-1](r.figures, row), scale)
+		}
+	}
+}

@@ -1,0 +1,242 @@
+package summary
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/column"
+)
+
+// summarizer turns points into the parts of each meter's buckets, and adds those to a Writer. A part also ends where the partition
+// changes, since another group may have the meter's points in between.
+type summarizer struct {
+	writer    *Writer
+	meter     []byte
+	partition uint32
+	rows      table
+	one       figures
+
+	// The open bucket begins at start, and has so many pieces of its rest among the rows.
+	start  int64
+	pieces block.Part
+	// cutFor has the fields for whose zeros the bucket has been cut.
+	cutFor point.FieldSet
+
+	// The open row has count points. The figures of the fields in totalled are in totals, and those of others in the rows already.
+	count    int64
+	totalled point.FieldSet
+	totals   [point.MaxFields]block.Total
+	signed   point.FieldSet // the fields that have had a -0
+	// mixed is set if the bucket has run out of pieces, so that the row has points of several partitions. It then keeps no flows.
+	mixed bool
+
+	declared point.FieldSet
+	flows    [point.MaxFields]flowBuilder
+}
+
+// AddPoints summarizes all that a cursor yields, and closes it. It keeps the Flow of each field that has a kind. The kinds are by
+// field, and may be too few.
+func (w *Writer) AddPoints(points point.Cursor[block.Columns], kinds []point.FieldKind) error {
+	s := &summarizer{writer: w}
+	for field, kind := range kinds {
+		if s.flows[field].kind = kind; kind.Quantity != 0 {
+			s.declared = s.declared.With(field)
+		}
+	}
+	if err := block.Each(points, s.add); err != nil {
+		return err
+	}
+	s.flush()
+	return w.err
+}
+
+func (s *summarizer) add(piece *block.Columns) error {
+	meter, partition, p := piece.Meter, piece.Partition, &piece.Points
+	switch {
+	case !bytes.Equal(meter, s.meter):
+		s.flush()
+		s.meter = append(s.meter[:0], meter...)
+	case partition == s.partition:
+	case block.FirstPiece+s.pieces+point.MaxFields+1 < block.LastPiece: // Each field may yet need a piece for its zeros.
+		s.endPiece()
+	default:
+		s.mixed = true
+	}
+	s.partition = partition
+	for from, width := 0, s.writer.window.Bucket; from < len(p.Times); {
+		if uint64(p.Times[from]-s.start) >= uint64(width) {
+			if s.endBucket(); len(s.rows.times) >= column.MaxRows {
+				s.flush()
+			}
+			s.start = point.AlignDown(p.Times[from], width)
+		}
+		if p.Times[from] == s.start {
+			s.addPoints(p, from, from+1, true)
+			s.endRow(block.Edge)
+			from++
+			continue
+		}
+		to := from + 1
+		for end := s.start + width; to < len(p.Times) && p.Times[to] < end; {
+			to++
+		}
+		to = s.stopAtZero(p, from, to)
+		if s.addPoints(p, from, to, to < len(p.Times)); to < len(p.Times) {
+			s.endPiece()
+		}
+		from = to
+	}
+	return s.writer.err
+}
+
+func (s *summarizer) flush() {
+	s.endBucket()
+	s.rows.pad()
+	s.writer.addTable(s.meter, &s.rows)
+	s.rows.reset()
+}
+
+// addPoints adds to the open row. Last says that it will get no more.
+func (s *summarizer) addPoints(p *column.Points, from, to int, last bool) {
+	if from == to {
+		return
+	}
+	columns := p.Columns
+	for field := range p.Fields.All() {
+		c := column.Scaled{Integers: columns[0].Integers[from:to], Scale: columns[0].Scale}
+		columns = columns[1:]
+		switch {
+		case c.Scale == column.AsValues:
+			s.totalled = s.totalled.With(field)
+			s.totals[field].Add(c.Values())
+		case !last || s.count > 0 || !s.appendWhole(field, c):
+			s.totalled = s.totalled.With(field)
+			s.totals[field].AddIntegers(c.Integers, c.Scale)
+		}
+		for i := 0; s.declared.Has(field) && i < to-from; i++ {
+			if v := c.At(i); v != point.Missing {
+				s.flows[field].add(point.Reading{Time: p.Times[from+i], Value: v})
+			}
+		}
+	}
+	s.count += int64(to - from)
+}
+
+// appendWhole is the short way for a column that has all of a row's points, at the scale of the rows so far. It reports whether it
+// has appended their figures.
+func (s *summarizer) appendWhole(field int, c column.Scaled) bool {
+	low, high, total := figuresOf(c.Integers)
+	f := s.rows.field(field)
+	if f.scale < c.Scale {
+		return false
+	}
+	unit := point.Pow10[f.scale-c.Scale]
+	if float64(max(high, -low))*float64(len(c.Integers))*float64(unit) >= point.MantissaLimit {
+		return false
+	}
+	f.pad(len(s.rows.times))
+	f.appendRow(int64(len(c.Integers)), low*unit, high*unit, total*unit)
+	return true
+}
+
+// figuresOf must stay a function of its own. Inlined, its comparisons become branches, which readings mispredict.
+//
+//go:noinline
+func figuresOf(list []int64) (low, high, total int64) {
+	low, high = list[0], list[0]
+	for _, n := range list {
+		low, high, total = min(low, n), max(high, n), total+n
+	}
+	return low, high, total
+}
+
+func (f *figures) appendRow(count, low, high, total int64) {
+	f.counts, f.columns[sum] = append(f.counts, count), append(f.columns[sum], total)
+	f.columns[least], f.columns[greatest] = append(f.columns[least], low), append(f.columns[greatest], high)
+}
+
+// stopAtZero returns up to which index, at most to, points can be added with no zero taking the other zero's place as an extreme.
+// Each field cuts a bucket once at most, since its first zero shows by then.
+func (s *summarizer) stopAtZero(p *column.Points, from, to int) int {
+	var cause point.FieldSet
+	columns := p.Columns
+	for field := range p.Fields.All() {
+		c := &columns[0]
+		if columns = columns[1:]; c.Scale == column.AsValues && slices.Contains(c.Values()[from:to], point.NegativeZero) {
+			s.signed = s.signed.With(field)
+		}
+		if (s.signed &^ s.cutFor).Has(field) {
+			if stop := firstClash(s.totals[field], c, from, to); stop < to {
+				to, cause = stop, point.FieldSet(0).With(field)
+			}
+		}
+	}
+	s.cutFor |= cause
+	return to
+}
+
+// firstClash returns the index of the first zero that would replace the other zero as an extreme of the total, or to.
+func firstClash(total block.Total, c *column.Scaled, from, to int) int {
+	for ; from < to; from++ {
+		v := c.At(from)
+		if v.IsZero() {
+			if _, low, high, _ := total.Result(); v == point.NegativeZero && low == point.Zero || v == point.Zero && high == point.NegativeZero {
+				break
+			}
+		}
+		total.Add([]point.Value{v})
+	}
+	return from
+}
+
+func (s *summarizer) endPiece() {
+	if s.count > 0 {
+		s.endRow(block.FirstPiece + s.pieces)
+		s.pieces++
+	}
+}
+
+func (s *summarizer) endRow(part block.Part) {
+	row := len(s.rows.times)
+	for field := range s.totalled.All() {
+		if count, low, high, total := s.totals[field].Result(); count > 0 {
+			f := s.rows.field(field)
+			f.pad(row)
+			s.appendValues(f, count, low, high, total)
+		}
+		s.totals[field] = block.Total{}
+	}
+	for field := range s.declared.All() {
+		if flow := s.flows[field].take(); flow.Known > 0 && !s.mixed {
+			f := s.rows.field(field)
+			f.flows = append(padded(f.flows, row), flow)
+		}
+	}
+	s.rows.times, s.rows.counts = append(s.rows.times, s.start+int64(part)), append(s.rows.counts, s.count)
+	s.count, s.totalled, s.signed, s.mixed = 0, 0, 0, false
+}
+
+func (s *summarizer) appendValues(f *figures, count int64, low, high, total point.Value) {
+	row, fits := [3]int64{int64(low), int64(high), int64(total)}, true
+	for i := 0; i < len(row) && fits && f.scale != asValues; i++ {
+		row[i], fits = integerOf(point.Value(row[i]), f.scale)
+		fits = fits && max(row[i], -row[i]) < point.MantissaLimit
+	}
+	if fits {
+		f.appendRow(count, row[least], row[greatest], row[sum])
+		return
+	}
+	s.one.load([]int64{count}, [3][]point.Value{{low}, {high}, {total}})
+	f.extend(&s.one, 0, 1)
+}
+
+func (s *summarizer) endBucket() {
+	if s.endPiece(); s.pieces == 1 {
+		s.rows.times[len(s.rows.times)-1] = s.start + int64(block.Rest)
+	} else if s.pieces > 1 {
+		s.rows.times[len(s.rows.times)-1] = s.start + int64(block.LastPiece)
+	}
+	s.pieces, s.cutFor = 0, 0
+}
