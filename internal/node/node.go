@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/replication/member"
+	"github.com/veltra-grid/wattshed/internal/replication/transfer"
 	"github.com/veltra-grid/wattshed/internal/replication/witness"
 	"github.com/veltra-grid/wattshed/internal/role/control"
 	"github.com/veltra-grid/wattshed/internal/role/health"
@@ -91,7 +92,7 @@ func (n *Node) startReplicas() (err error) {
 	machine := sched.Machine{Cores: max(cfg.Cores, 1), Idle: cfg.Idle, Writes: func() int64 { return n.Host.Tally() }}
 	n.Host, err = consensus.Open(consensus.Config{
 		Name: cfg.Identity.Name, Runtime: cfg.Runtime, FS: cfg.FS, Endpoint: cfg.Endpoint, Log: cfg.Log, Fatal: cfg.Fatal,
-		Scheduler: sched.NewScheduler(cfg.Runtime, machine), OpenMachine: n.openMachine,
+		Scheduler: sched.NewScheduler(cfg.Runtime, machine), OpenMachine: n.openMachine, Mirror: n.mirror,
 	})
 	if err != nil {
 		return err
@@ -125,7 +126,16 @@ func (n *Node) openMachine(r *consensus.Replica, dir string, state []byte) (cons
 	case r.Group != cluster.ControlGroup && n.Store != nil:
 		return n.Store.OpenMachine(r, dir, state)
 	}
-	return nil, errors.New("the node was started without the role that this replica needs")
+	return nil, errNoRole
+}
+
+var errNoRole = errors.New("the node was started without the role that this replica needs")
+
+func (n *Node) mirror(dir string, state []byte) (transfer.Source, error) {
+	if n.Store == nil {
+		return nil, errNoRole
+	}
+	return n.Store.Mirror(dir, state)
 }
 
 // followLoop keeps the node's replicas as the view wants them.

@@ -85,12 +85,12 @@ func (c *copier) copyOffered(o *offer) (durable.Checkpoint, error) {
 	r := c.r
 	cp, err := c.image(o.addr, imageRequest{r.Files.caller(), o.message.GetIndex(), true})
 	if err == nil {
-		err = r.Files.complete(cp.Files, o.addr, wholeReserve, c.stopped)
+		err = r.Files.repair(cp, o.addr, wholeReserve)
 	}
 	if !errors.Is(err, transfer.ErrNoRoom) {
 		return cp, err
 	}
-	return cp, cmp.Or(c.dropOutdated(cp), r.Files.complete(cp.Files, o.addr, leastReserve, c.stopped))
+	return cp, cmp.Or(c.dropOutdated(cp), r.Files.repair(cp, o.addr, leastReserve))
 }
 
 // dropOutdated removes the files that cp does not name, unless that would add next to nothing to the disk's room.
@@ -134,11 +134,9 @@ func (c *copier) mend(cp durable.Checkpoint, attempt int) error {
 	}
 	r.host.mending.Add(1)
 	defer r.host.mending.Add(-1)
-	for _, addr := range peers {
-		if r.Files.complete(cp.Files, addr, leastReserve, c.stopped) == nil {
-			r.logger.Info("mended files from a peer", "files", len(lacking))
-			return nil
-		}
+	if r.Files.repair(cp, "", leastReserve) == nil {
+		r.logger.Info("mended files from a peer", "files", len(lacking))
+		return nil
 	}
 	return c.takePeers(peers[attempt%len(peers)], cp.Index)
 }
@@ -149,7 +147,10 @@ var ErrBorrowed = errors.New("the checkpoint needs more than its files")
 // takePeers replaces the checkpoint with a peer's at or above an index.
 func (c *copier) takePeers(addr string, index uint64) error {
 	r := c.r
-	theirs, err := c.copyCheckpoint(addr, imageRequest{Caller: r.Files.caller(), MinIndex: index}, c.stopped)
+	theirs, err := c.image(addr, imageRequest{Caller: r.Files.caller(), MinIndex: index})
+	if err == nil {
+		err = r.Files.repair(theirs, addr, leastReserve)
+	}
 	if err != nil {
 		return err
 	}
@@ -173,14 +174,14 @@ func (c *copier) awaitLogged(cp durable.Checkpoint) (logged bool) {
 	return logged
 }
 
-// copyCheckpoint copies the files of a peer's checkpoint at or above an index.
+// copyCheckpoint copies the files of the leader's checkpoint at or above an index.
 func (c *copier) copyCheckpoint(addr string, image imageRequest, needless func() bool) (durable.Checkpoint, error) {
 	r := c.r
 	cp, err := c.image(addr, image)
 	if err != nil {
 		return cp, err
 	}
-	return cp, r.Files.complete(cp.Files, addr, leastReserve, needless)
+	return cp, r.Files.follow(cp.Files, addr, needless)
 }
 
 func (c *copier) image(addr string, request imageRequest) (durable.Checkpoint, error) {
@@ -215,7 +216,7 @@ func (c *copier) rest() (newer *durable.Checkpoint, copied bool) {
 		if wanted != nil {
 			// Taking a checkpoint that does not name these files discards them. That loses nothing, since such a checkpoint still has the
 			// files that they were made from.
-			_ = r.Files.complete(wanted, addr, leastReserve, over) // the leader asks again
+			_ = r.Files.follow(wanted, addr, over) // the leader asks again
 			r.host.noteObtained()
 			// So that they are not discarded before the leader has seen them here, no checkpoint is copied for a moment.
 			r.await(2*holdingWait, over)

@@ -7,6 +7,8 @@ import (
 	"path"
 	"slices"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/replication/transfer"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -26,6 +28,7 @@ type Files struct {
 	// The replica's lock guards these.
 	wanted   []string // files that the leader has asked a resting replica to hold
 	roomWait roomWait
+	logged   uint64 // the log's last index when the host was last asked whether it is strained
 }
 
 func newFiles(r *Replica) *Files {
@@ -38,7 +41,7 @@ func newFiles(r *Replica) *Files {
 
 // Fetcher returns a fetcher for a folder on the node's disk.
 func (h *Host) Fetcher(dir string) transfer.Fetcher {
-	return transfer.Fetcher{FS: h.FS, Dir: dir, Fits: h.fits}
+	return transfer.Fetcher{FS: h.FS, Dir: dir, Pace: h.fileServer.Pace, Fits: h.fits}
 }
 
 // Dir returns the replica's folder.
@@ -47,11 +50,10 @@ func (f *Files) Dir() string { return f.r.dir }
 // Fits reports whether the disk has room beyond its reserve for some bytes of a copy, which has a whole size.
 func (f *Files) Fits(bytes, whole int64) bool { return f.r.host.fits(int(bytes), wholeReserve, whole) }
 
-// Fetch copies one of the leader's files, within the caller's own job, and reports whether it could.
+// Fetch copies one of the leader's files for a flush, and reports whether it could.
 func (f *Files) Fetch(name string) bool {
-	leader := f.peer(rpc.LeaderOf(f.r.Redirect()))
-	leader.Scheduler = nil
-	return leader.Addr != "" && f.folder.Fetch(name, f.until(f.closed, 0), leader) == nil
+	leader := f.peer(rpc.LeaderOf(f.r.Redirect()), transfer.Flushing)
+	return leader.Addr != "" && f.folder.Fetch(name, transfer.Terms{Haste: transfer.Flushing, Stopped: f.until(f.closed)}, leader) == nil
 }
 
 // Obtain copies a file for the machine from the first source that has it whole: the leader, another peer, or one of some
@@ -60,14 +62,8 @@ func (f *Files) Obtain(name string, stopped func() error, others ...transfer.Sou
 	var sources []transfer.Source
 	terms := transfer.Terms{Stopped: stopped}
 	if f.r.Machine() != nil { // otherwise it is still being opened, or stopped will soon say so
-		addrs := f.peerAddresses()
-		if i := slices.Index(addrs, rpc.LeaderOf(f.r.Redirect())); i > 0 {
-			addrs[0], addrs[i] = addrs[i], addrs[0]
-		}
-		for _, addr := range addrs {
-			sources = append(sources, f.peer(addr))
-		}
-		closing := f.until(f.closed, 0).Stopped
+		sources = f.peers(rpc.LeaderOf(f.r.Redirect()), transfer.Routine)
+		closing := f.until(f.closed)
 		terms.Stopped = func() error { return cmp.Or(stopped(), closing()) }
 	}
 	err := f.folder.Fetch(name, terms, append(sources, others...)...)
@@ -77,36 +73,67 @@ func (f *Files) Obtain(name string, stopped func() error, others ...transfer.Sou
 	return err
 }
 
-// complete copies those of some files that are lacking from a peer, on the terms that until describes.
-func (f *Files) complete(names []string, addr string, keepFree float64, needless func() bool) error {
-	return f.folder.Complete(names, f.until(needless, keepFree), f.peer(addr))
+// follow copies those of some files that are lacking from the leader, for a replica that rests.
+func (f *Files) follow(names []string, leader string, needless func() bool) error {
+	return f.folder.Complete(names, transfer.Terms{KeepFree: leastReserve, Stopped: f.until(needless)}, f.peer(leader, transfer.Routine))
+}
+
+// repair copies the files that a checkpoint lacks, for a replica that cannot serve without them. It takes them from the peer
+// that has the checkpoint, if there is one, and from all the other members and the cold store at the same time.
+func (f *Files) repair(cp durable.Checkpoint, owner string, keepFree float64) error {
+	r, h := f.r, f.r.host
+	terms := transfer.Terms{Haste: transfer.Urgent, KeepFree: keepFree, Stopped: f.until(func() bool { return r.stopped })}
+	sources := f.peers(owner, transfer.Urgent, cp.Conf.Voting()...)
+	if cp.State != "" && h.Mirror != nil && r.Group != cluster.ControlGroup {
+		// The state says what the cold store has. Without it the peers have to do, and the second call reports the failure.
+		_ = f.folder.Complete([]string{cp.State}, terms, sources...)
+		if state, err := cp.ReadState(h.FS, r.dir); err == nil {
+			if mirror, err := h.Mirror(r.dir, state); err == nil {
+				sources = append(sources, mirror)
+			}
+		}
+	}
+	return f.folder.Complete(cp.Files, terms, sources...)
 }
 
 func (f *Files) closed() bool { return f.r.machine == nil }
 
-// until returns the terms of a copy that ends once needless holds, which is called with the replica's lock held.
-func (f *Files) until(needless func() bool, keepFree float64) transfer.Terms {
-	return transfer.Terms{KeepFree: keepFree, Stopped: func() error {
+// until returns a transfer.Terms.Stopped that ends a copy once needless holds, which is called with the replica's lock held.
+func (f *Files) until(needless func() bool) func() error {
+	return func() error {
 		if f.r.await(0, needless) {
 			return errNeedless
 		}
 		return nil
-	}}
+	}
 }
 
 func (f *Files) caller() transfer.Caller { return transfer.Caller{Group: f.r.Group, From: f.r.ID} }
 
-func (f *Files) peer(addr string) transfer.Peer {
-	h := f.r.host
-	return transfer.Peer{Runtime: h.Runtime, Endpoint: h.Endpoint, Scheduler: h.Scheduler, Caller: f.caller(), Addr: addr}
+func (f *Files) peer(addr string, haste transfer.Haste) transfer.Peer {
+	return transfer.Peer{Endpoint: f.r.host.Endpoint, Caller: f.caller(), Addr: addr, Haste: haste}
 }
 
-func (f *Files) peerAddresses() (addrs []string) {
+// peers returns the peer at an address, unless that is empty, and then those of peerAddresses.
+func (f *Files) peers(first string, haste transfer.Haste, more ...uint64) (sources []transfer.Source) {
+	if first != "" {
+		sources = append(sources, f.peer(first, haste))
+	}
+	for _, addr := range f.peerAddresses(more...) {
+		if addr != first {
+			sources = append(sources, f.peer(addr, haste))
+		}
+	}
+	return sources
+}
+
+// peerAddresses returns where the other members live, and some more that the replica may not know as members yet.
+func (f *Files) peerAddresses(more ...uint64) (addrs []string) {
 	r := f.r
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, id := range r.conf().All() {
-		if addr := r.host.addressOf(r.Group, id); addr != "" && addr != r.host.Endpoint.Addr() {
+	for _, id := range slices.Concat(r.conf().All(), more) {
+		if addr := r.host.addressOf(r.Group, id); addr != "" && addr != r.host.Endpoint.Addr() && !slices.Contains(addrs, addr) {
 			addrs = append(addrs, addr)
 		}
 	}

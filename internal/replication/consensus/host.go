@@ -46,6 +46,8 @@ type Config struct {
 	Scheduler *sched.Scheduler
 	// OpenMachine opens a replica's state machine. Its files are in dir; state is nil for an empty one.
 	OpenMachine func(r *Replica, dir string, state []byte) (Machine, error)
+	// Mirror, if set, returns a source outside the group for the files of a data replica's checkpoint with some state.
+	Mirror func(dir string, state []byte) (transfer.Source, error)
 }
 
 // Host is all the Raft replicas of one node.
@@ -102,15 +104,14 @@ func Open(cfg Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
+	pace := &transfer.Pace{Runtime: h.Runtime, Scheduler: h.Scheduler, Strained: h.strained}
+	h.fileServer = &transfer.Server{Name: h.Name, Runtime: h.Runtime, FS: h.FS, Holder: h.holderFor, Pace: pace}
 	if err := h.openLog(); err != nil {
 		return nil, fmt.Errorf("opening the write-ahead log: %w", err)
 	}
 	h.Endpoint.Handle(rpc.KindRaft, h.receive)
 	h.Endpoint.Handle(rpc.KindLeader, h.serveLeader)
 	h.Endpoint.OnBroken(h.lostTouch)
-	h.fileServer = &transfer.Server{
-		Name: h.Name, Runtime: h.Runtime, FS: h.FS, Holder: h.holderFor, MaySend: func(bytes int) bool { return h.Scheduler.MaySend(bytes) },
-	}
 	h.Endpoint.Handle(rpc.KindFile, h.fileServer.Serve)
 	rpc.HandleJSON(h.Endpoint, rpc.KindImage, h.serveImage)
 	rpc.HandleJSON(h.Endpoint, rpc.KindHolding, h.serveHolding)

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -26,11 +25,10 @@ func TestACheckpointStaysReadableForTheMemberThatCopiesItAndNoLonger(t *testing.
 		pinned := checkpointFor(copier, true)
 		read := func(when string, peer transfer.Caller, want rpc.Code) {
 			g.processes[1].Go(func() {
-				var state bytes.Buffer
-				source := g.replica(1).Files.peer("a")
+				source := g.replica(1).Files.peer("a", transfer.Urgent)
 				source.Caller = peer
-				if err := source.Send(&state, pinned.State, func(int) error { return nil }); rpc.CodeOf(err) != want || err == nil && state.Len() == 0 {
-					g.w.Fail(fmt.Errorf("%s, member %d read %d bytes: %w", when, peer.From, state.Len(), err))
+				if state, _, err := source.Read(pinned.State, 0, transfer.ChunkBytes); rpc.CodeOf(err) != want || err == nil && len(state) == 0 {
+					g.w.Fail(fmt.Errorf("%s, member %d read %d bytes: %w", when, peer.From, len(state), err))
 				}
 			})
 			g.w.Sleep(time.Second)

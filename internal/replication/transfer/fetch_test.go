@@ -5,50 +5,67 @@ import (
 	"io"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
 var errRejected, errBroken, errStopped = errors.New("rejected"), errors.New("broken"), errors.New("stopped")
 
-// shelf is a Source that sends its files a byte at a time.
+// shelf is a Source behind a link of its own.
 type shelf struct {
-	files  map[string]string
-	broken bool // it fails after the first byte
-	asked  []string
+	files    map[string]string
+	rt       sched.Runtime
+	link     *sched.Pacer
+	perChunk time.Duration // on the link
+	held     time.Duration // before each answer
+	fails    func(offset int64) bool
+
+	asked, rejected []string
+	sent            int
+	longestQueue    time.Duration
 }
 
-func (s *shelf) Send(w io.Writer, name string, proceed func(int) error) error {
+func (s *shelf) Read(name string, offset int64, size int) ([]byte, time.Duration, error) {
 	s.asked = append(s.asked, name)
 	content, ok := s.files[name]
 	if !ok {
-		return rpc.Errorf(rpc.NotFound, "no such file")
+		return nil, 0, rpc.Errorf(rpc.NotFound, "no such file")
 	}
-	for i := range len(content) {
-		if err := proceed(1); err != nil {
-			return err
-		}
-		if _, err := w.Write([]byte{content[i]}); err != nil || s.broken {
-			return errors.Join(err, errBroken)
-		}
+	chunk := content[min(len(content), int(offset)):min(len(content), int(offset)+size)]
+	if s.rt != nil {
+		length := s.perChunk * time.Duration(len(chunk)) / ChunkBytes
+		queue, _ := s.link.Book(s.rt.Elapsed(), length, sched.Forever)
+		s.longestQueue = max(s.longestQueue, queue)
+		sched.Sleep(s.rt, s.held+queue+length+time.Millisecond)
 	}
-	return nil
+	if s.fails != nil && s.fails(offset) {
+		return nil, 0, errBroken
+	}
+	s.sent += len(chunk)
+	return []byte(chunk), s.held, nil
 }
 
-func (s *shelf) Reject(string) error { return errRejected }
+func (s *shelf) Reject(name string) error {
+	s.rejected = append(s.rejected, name)
+	return errRejected
+}
 
-// inFolder runs a test on an empty folder, with the sealed names of some contents.
+func always(int64) bool { return true }
+
+// inFolder runs a test on an empty folder, with the sealed names of some contents. They all have the same label.
 func inFolder(t *testing.T, contents []string, test func(f *Folder, names []string)) {
 	err := sim.Run(1, func(w *sim.World) {
 		f := &Folder{Live: func() []string { return nil }, Full: func() bool { return false }}
-		f.Fetcher = Fetcher{FS: w.FS(), Dir: "own", Fits: func(int, float64, int64) bool { return true }}
+		f.Fetcher = Fetcher{FS: w.FS(), Dir: "own", Pace: &Pace{Runtime: w, Strained: func() bool { return false }}, Fits: func(int, float64, int64) bool { return true }}
 		err := errors.Join(f.FS.MakeDir("own"), f.FS.MakeDir("other"))
 		var names []string
 		for _, content := range contents {
-			name, failure := durable.WriteSealed(f.FS, "other", content, []byte(content))
+			name, failure := durable.WriteSealed(f.FS, "other", "block", []byte(content))
 			names, err = append(names, name), errors.Join(err, failure)
 		}
 		if err != nil {
@@ -75,14 +92,14 @@ func TestAFetchLeavesTheWholeFileOrNothing(t *testing.T) {
 		"the only copy is damaged":       {sources: []string{absent, damaged}, want: errRejected, asked: 2},
 		"the source breaks off":          {sources: []string{broken}, want: errBroken, asked: 1},
 		"it is stopped in mid-file":      {sources: []string{sound, sound}, stopAt: 2, want: errStopped, asked: 1},
-		"it is stopped between sources":  {sources: []string{absent, sound}, stopAt: 1, want: errStopped, asked: 1},
+		"it is stopped between sources":  {sources: []string{absent, sound}, stopAt: 3, want: errStopped, asked: 1},
 		"the disk is a byte short":       {sources: []string{sound}, room: 4, want: ErrNoRoom, asked: 1},
 		"a failed attempt takes no room": {sources: []string{damaged, sound}, room: 5, asked: 2},
 	} {
 		inFolder(t, []string{"block"}, func(f *Folder, names []string) {
 			shelves := map[string]*shelf{
 				sound: {files: map[string]string{names[0]: "block"}}, damaged: {files: map[string]string{names[0]: "black"}},
-				broken: {files: map[string]string{names[0]: "block"}, broken: true}, absent: {},
+				broken: {files: map[string]string{names[0]: "block"}, fails: always}, absent: {},
 			}
 			var sources []Source
 			for _, kind := range c.sources {
@@ -109,9 +126,11 @@ func TestAFetchLeavesTheWholeFileOrNothing(t *testing.T) {
 }
 
 func TestAFetchWithNoSourceFails(t *testing.T) {
-	if err := (Fetcher{}).Fetch("block", Terms{}); rpc.CodeOf(err) != rpc.NotFound {
-		t.Errorf("it returns %v", err)
-	}
+	inFolder(t, nil, func(f *Folder, _ []string) {
+		if err := f.Fetch("block", Terms{}); rpc.CodeOf(err) != rpc.NotFound {
+			t.Errorf("it returns %v", err)
+		}
+	})
 }
 
 func TestACopyOfManyFilesResumesFromAnotherSource(t *testing.T) {

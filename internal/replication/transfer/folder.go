@@ -9,7 +9,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
-	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // Folder is the sealed files of one replica, and what is known of their health.
@@ -83,25 +83,30 @@ func (f *Folder) Lacking(names []string) (lacking []string, err error) {
 	return lacking, err
 }
 
-// Complete fetches those of some files that are lacking. It goes on past a file that the source does not have, since the
-// next attempt can use the others, and returns the first error.
-func (f *Folder) Complete(names []string, terms Terms, source Source) error {
+// filesAtOnce lets one file arrive while another is being synced.
+const filesAtOnce = 2
+
+// Complete fetches those of some files that are lacking, from all the sources at once. It goes on past a file that none of them
+// gives, since the next attempt can use the others. It returns the error that stopped the copy, or else the first file's.
+func (f *Folder) Complete(names []string, terms Terms, sources ...Source) error {
 	lacking, failure := f.Lacking(names)
+	c := f.begin(terms, sources)
 	if len(lacking) > 0 && f.Full() {
-		terms.taken = durable.SizeOf(f.FS, f.Dir, f.verified) // in earlier attempts
+		c.taken.Store(durable.SizeOf(f.FS, f.Dir, f.verified)) // in earlier attempts
 	}
-	for _, name := range lacking {
-		err := f.Fetch(name, terms, source)
-		if err == nil {
+	errs := make([]error, len(lacking))
+	_ = sched.Parallel(f.Pace.Runtime, len(lacking), filesAtOnce, func(i int) error {
+		if errs[i] = c.stopped(); errs[i] == nil {
+			errs[i] = c.fromAll(lacking[i])
+		}
+		return nil
+	})
+	for i, name := range lacking {
+		if errs[i] == nil {
 			f.verified = append(f.verified, name)
-			terms.taken += durable.SizeOf(f.FS, f.Dir, []string{name})
-		}
-		failure = cmp.Or(failure, err)
-		if err != nil && rpc.CodeOf(err) != rpc.NotFound {
-			break
 		}
 	}
-	if failure == nil {
+	if failure = cmp.Or(failure, c.end(nil), cmp.Or(errs...)); failure == nil {
 		_, failure = f.Lacking(names)
 	}
 	return failure

@@ -1,14 +1,14 @@
 package transfer
 
 import (
+	"cmp"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
-	"io"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 const (
@@ -16,10 +16,8 @@ const (
 	ChunkBytes = 1 << 20
 	// Timeout is how long a peer may take over one call.
 	Timeout = 5 * time.Second
-	// For catchUpTime a copy uses only the time that live writes leave. After that it does so only
-	// while it keeps up leastRate bytes a second.
-	catchUpTime = 30 * time.Second
-	leastRate   = 16 << 20
+	// An answer is its chunk, and then holdBytes that say for how many milliseconds the sender held it back.
+	holdBytes = 2
 )
 
 // Caller names a group and the member that asks, which keeps the groups of two clusters apart.
@@ -32,54 +30,30 @@ type chunkRequest struct {
 	Caller
 	Name   string
 	Offset int64
+	Urgent bool `json:",omitempty"`
 	Check  bool `json:",omitempty"` // the caller has had a damaged copy of the file, and wants no chunk
 }
 
 // Peer is another member of a replica's group, as a Source.
 type Peer struct {
-	Runtime  sched.Runtime
 	Endpoint *rpc.Endpoint
-	// Scheduler grants the time for writing. It is nil if the caller's own job covers the work.
-	Scheduler *sched.Scheduler
-	Caller    Caller
-	Addr      string
+	Caller   Caller
+	Addr     string
+	Haste    Haste
 }
 
-// Send implements Source.
-func (p Peer) Send(w io.Writer, name string, proceed func(bytes int) error) error {
-	due := sched.After(p.Runtime, catchUpTime)
-	for offset := int64(0); ; offset += ChunkBytes {
-		started := p.Runtime.Elapsed()
-		chunk, err := p.chunk(name, offset)
-		if err == nil {
-			err = proceed(len(chunk))
-		}
-		if err != nil {
-			return err
-		}
-		took := p.Runtime.Elapsed() - started
-		var job *sched.Job
-		if len(chunk) == ChunkBytes { // a checkpoint's many small files cost less than waiting for each would
-			job = p.Scheduler.Begin(sched.CatchUp, due.Left()+time.Duration(offset/leastRate)*time.Second)
-		}
-		started = p.Runtime.Elapsed()
-		_, err = w.Write(chunk)
-		job.End()
-		if err != nil || len(chunk) < ChunkBytes {
-			return err
-		}
-		// Resting as long as the chunk took leaves live writes at least half of a busy disk and link, which the
-		// scheduler does not see.
-		sched.Sleep(p.Runtime, took+p.Runtime.Elapsed()-started)
-	}
-}
-
-func (p Peer) chunk(name string, offset int64) ([]byte, error) {
-	request, err := json.Marshal(chunkRequest{Caller: p.Caller, Name: name, Offset: offset})
+// Read implements Source, for a size of ChunkBytes.
+func (p Peer) Read(name string, offset int64, _ int) (chunk []byte, idle time.Duration, err error) {
+	request, err := json.Marshal(chunkRequest{Caller: p.Caller, Name: name, Offset: offset, Urgent: p.Haste == Urgent})
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	return p.Endpoint.Call(p.Addr, rpc.KindFile, Timeout, request)
+	reply, err := p.Endpoint.Call(p.Addr, rpc.KindFile, Timeout, request)
+	end := len(reply) - holdBytes
+	if err != nil || end < 0 || end > ChunkBytes {
+		return nil, 0, cmp.Or(err, rpc.Errorf(rpc.Failed, "%s sent a chunk of %d bytes", p.Addr, end))
+	}
+	return reply[:end], time.Duration(binary.LittleEndian.Uint16(reply[end:])) * time.Millisecond, nil
 }
 
 // Reject implements Source. It has the peer check its file, since it would otherwise go on offering a damaged one.

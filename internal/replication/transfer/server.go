@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"io"
@@ -27,8 +28,7 @@ type Server struct {
 	Name    string // of the node
 	Runtime sched.Runtime
 	FS      disk.FS
-	// MaySend reports whether the link has room for so many bytes beside live writes.
-	MaySend func(bytes int) bool
+	Pace    *Pace
 	// Holder returns the replica that shares a group with a caller, or the error to answer with.
 	Holder func(Caller) (Holder, error)
 
@@ -37,23 +37,22 @@ type Server struct {
 
 // Serve handles rpc.KindFile.
 func (s *Server) Serve(req *rpc.Request) {
-	// A chunk waits for room on the link, but not for so long that the peer would do better to make the
-	// file itself.
-	const patience, look = 100 * time.Millisecond, 10 * time.Millisecond
 	s.Runtime.Go(func() {
-		chunk, err := s.answer(req.Body)
-		for waited := time.Duration(0); len(chunk) == ChunkBytes && waited < patience && !s.MaySend(ChunkBytes); waited += look {
-			sched.Sleep(s.Runtime, look)
+		var request chunkRequest
+		if err := json.Unmarshal(req.Body, &request); err != nil || request.Name != path.Base(request.Name) {
+			req.Reply(nil, rpc.Errorf(rpc.Invalid, "a request for a file is malformed"))
+			return
 		}
-		req.Reply(chunk, err)
+		var held time.Duration
+		chunk, err := s.answer(request)
+		if len(chunk) == ChunkBytes {
+			held = min(s.Pace.hold(request.Urgent), Timeout)
+		}
+		req.Reply(binary.LittleEndian.AppendUint16(chunk, uint16(held.Milliseconds())), err)
 	})
 }
 
-func (s *Server) answer(request []byte) ([]byte, error) {
-	var req chunkRequest
-	if err := json.Unmarshal(request, &req); err != nil || req.Name != path.Base(req.Name) {
-		return nil, rpc.Errorf(rpc.Invalid, "a request for a file is malformed")
-	}
+func (s *Server) answer(req chunkRequest) ([]byte, error) {
 	holder, err := s.Holder(req.Caller)
 	if err != nil {
 		return nil, err
@@ -85,11 +84,13 @@ func (s *Server) read(holder Holder, req chunkRequest) ([]byte, error) {
 }
 
 func chunkOf(file disk.File, offset int64) ([]byte, error) {
+	disk.StopReadAhead(file) // the next chunk may be asked of another source
 	size, err := file.Size()
 	if err != nil {
 		return nil, err
 	}
-	chunk := make([]byte, max(0, min(ChunkBytes, size-offset)))
+	length := max(0, min(ChunkBytes, size-offset))
+	chunk := make([]byte, length, length+holdBytes)
 	if _, err := file.ReadAt(chunk, offset); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}

@@ -192,7 +192,7 @@ func (d *downloader) step() (more bool, err error) {
 	}
 	if err = d.roomFor(block.Bytes); err == nil {
 		stopped := func() error { return cmp.Or(d.stopped(), d.roomFor(0)) } // other groups fill the disk meanwhile
-		err = d.replica.Files.Obtain(block.Name, stopped, d.borrower.source.Download(block.Copy, d.store.host.Scheduler))
+		err = d.replica.Files.Obtain(block.Name, stopped, d.borrower.source.Download(block.Copy))
 	}
 	d.store.noteSource(d.replica.Group, err)
 	if err == nil {

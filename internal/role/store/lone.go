@@ -112,8 +112,8 @@ func (m *machine) replace(copied catalog.Copy) error {
 	defer m.downloading.Release(1)
 	err := m.stopped()
 	if err == nil {
-		bucket := m.store.tier.Source("").Download(copied, m.store.host.Scheduler)
-		err = m.store.host.Fetcher(m.dir).Fetch(copied.Name, transfer.Terms{Stopped: m.stopped}, bucket)
+		bucket := m.store.tier.Source("").Download(copied)
+		err = m.store.host.Fetcher(m.dir).Fetch(copied.Name, transfer.Terms{Haste: transfer.Urgent, Stopped: m.stopped}, bucket)
 	}
 	if err == nil {
 		m.store.log.Info("mended a file from the cold store", "group", m.replica.Group, "file", copied.Name)

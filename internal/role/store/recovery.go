@@ -55,11 +55,24 @@ func (s recoveryStore) OpenCopy(surplus quarantine.Surplus, without []string) (*
 }
 
 func (recoveryStore) CatalogOfCopy(surplus quarantine.Surplus) (*catalog.Catalog, error) {
+	return catalogOf(surplus.State, surplus.Dir)
+}
+
+func catalogOf(encoded []byte, dir string) (*catalog.Catalog, error) {
 	var saved state
-	if err := json.Unmarshal(surplus.State, &saved); err != nil {
+	if err := json.Unmarshal(encoded, &saved); err != nil {
 		return nil, err
 	}
-	return hot.CatalogOf(saved.Hot, surplus.Dir)
+	return hot.CatalogOf(saved.Hot, dir)
+}
+
+// Mirror returns the cold store's copies of the files of a checkpoint with some state.
+func (s *Store) Mirror(dir string, state []byte) (transfer.Source, error) {
+	c, err := catalogOf(state, dir)
+	if err != nil {
+		return nil, err
+	}
+	return s.tier.Source("").Download(c.OwnCopies()...), nil
 }
 
 // Floors tells consensus from when on a history that parts here can differ. Cold time takes no points.
@@ -76,7 +89,7 @@ func (m *machine) Obtain(name string) bool {
 	copies := slices.Concat(c.Stranded, slices.DeleteFunc(slices.Clone(c.Copies), func(c catalog.Copy) bool { return !c.Reclaimed }))
 	var bucket []transfer.Source
 	if i := slices.IndexFunc(copies, func(c catalog.Copy) bool { return c.Name == name }); i >= 0 {
-		bucket = append(bucket, m.store.tier.Source("").Download(copies[i], m.store.host.Scheduler))
+		bucket = append(bucket, m.store.tier.Source("").Download(copies[i]))
 	}
 	return m.replica.Files.Obtain(name, m.stopped, bucket...) == nil
 }

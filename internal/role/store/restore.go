@@ -47,7 +47,7 @@ func (s *Store) restoredState(r *consensus.Replica, dir string, origin *cluster.
 		}
 		// Apply reads it, and must not wait for a bucket.
 		err = s.download(r, func() error {
-			return s.host.Fetcher(dir).Fetch(copied.Name, transfer.Terms{}, s.tier.Source(origin.URL).Download(copied, nil))
+			return s.host.Fetcher(dir).Fetch(copied.Name, transfer.Terms{Haste: transfer.Urgent}, s.tier.Source(origin.URL).Download(copied))
 		})
 		if err != nil {
 			return saved, err

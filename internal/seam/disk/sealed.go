@@ -32,44 +32,65 @@ const (
 // SealedWriter writes a sealed file.
 type SealedWriter struct {
 	*bufio.Writer
-	fs   FS
-	stem string
-	sink *hashingSink
+	fs          FS
+	stem, draft string
+	sink        *hashingSink
 }
 
 type hashingSink struct {
 	file         File
 	hash         *xxhash.Digest
 	size, synced int64
+	patient      bool // Write leaves the syncs to SyncIfDue
 }
 
 func (s *hashingSink) Write(p []byte) (int, error) {
 	n, err := s.file.WriteAt(p, s.size)
 	_, _ = s.hash.Write(p[:n])
 	s.size += int64(n)
-	if err == nil && s.size-s.synced >= sealedSyncBytes {
-		s.synced, err = s.size, s.file.Sync()
+	if err == nil && !s.patient {
+		err = s.syncIfDue()
 	}
 	return n, err
+}
+
+func (s *hashingSink) syncIfDue() error {
+	if s.size-s.synced < sealedSyncBytes {
+		return nil
+	}
+	s.synced = s.size
+	return s.file.Sync()
 }
 
 // CreateSealed starts a file in dir whose name will begin with label. Until Seal it has a temporary name
 // made from the label, so writers that run at the same time need distinct labels.
 func CreateSealed(fsys FS, dir, label string) (*SealedWriter, error) {
-	stem := path.Join(dir, label)
-	file, err := fsys.Create(stem + partialSuffix)
+	return createSealed(fsys, path.Join(dir, label), path.Join(dir, label+partialSuffix), false)
+}
+
+// CreateCopy starts a copy of the sealed file with a name, from which its temporary name is made. Its writer must call
+// SyncIfDue after each write, and so can tell the disk's time from the processor's.
+func CreateCopy(fsys FS, dir, name string) (*SealedWriter, error) {
+	return createSealed(fsys, path.Join(dir, LabelOf(name)), path.Join(dir, name+partialSuffix), true)
+}
+
+func createSealed(fsys FS, stem, draft string, patient bool) (*SealedWriter, error) {
+	file, err := fsys.Create(draft)
 	if err != nil {
 		return nil, err
 	}
-	sink := &hashingSink{file: file, hash: xxhash.New()}
-	return &SealedWriter{bufio.NewWriterSize(sink, sealedWriteBytes), fsys, stem, sink}, nil
+	sink := &hashingSink{file: file, hash: xxhash.New(), patient: patient}
+	return &SealedWriter{bufio.NewWriterSize(sink, sealedWriteBytes), fsys, stem, draft, sink}, nil
 }
+
+// SyncIfDue syncs the file if it has so many unsynced bytes that more would delay the log's syncs.
+func (w *SealedWriter) SyncIfDue() error { return w.sink.syncIfDue() }
 
 // Seal makes the file durable and returns its name within its folder. On failure it removes the file.
 func (w *SealedWriter) Seal() (name string, err error) {
 	if err = errors.Join(w.Flush(), w.sink.file.Sync()); err == nil {
 		name = sealedName(w.stem, w.sink.hash)
-		err = w.fs.Rename(w.stem+partialSuffix, name)
+		err = w.fs.Rename(w.draft, name)
 	}
 	if err != nil {
 		w.Abandon()
@@ -81,7 +102,7 @@ func (w *SealedWriter) Seal() (name string, err error) {
 // Abandon removes the unfinished file.
 func (w *SealedWriter) Abandon() {
 	_ = w.sink.file.Close()
-	_ = w.fs.Remove(w.stem + partialSuffix)
+	_ = w.fs.Remove(w.draft)
 }
 
 // LabelOf returns a sealed file's name without its hash, and "" for a file that is not sealed yet.

@@ -6,13 +6,13 @@ import (
 	"io"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
-// leastDownloadRate is the bytes a second below which a long download is overdue.
-const leastDownloadRate = 4 << 20
+// usualRead is how long a bucket that has no queue may take over a read.
+const usualRead = 100 * time.Millisecond
 
 // A Source is a bucket with copies of blocks.
 type Source struct {
@@ -35,50 +35,37 @@ func (r copyReader) ReadAt(p []byte, offset int64) (int, error) {
 	return n, objstore.BlameBucket(err)
 }
 
-// Download is one block's copy in a bucket. It implements transfer.Source, for that block's name alone.
+// Download is the copies of some blocks in a bucket. It implements transfer.Source.
 type Download struct {
-	source    Source
-	copied    catalog.Copy
-	scheduler *sched.Scheduler
+	source Source
+	copies map[string]catalog.Copy // by the block's name
 }
 
-// Download returns a copy as a source to fetch its block from. The scheduler is nil if the work is not to wait for spare time.
-func (s Source) Download(copied catalog.Copy, scheduler *sched.Scheduler) Download {
-	return Download{s, copied, scheduler}
-}
-
-// Send writes the block to w, one object at a time, and asks proceed before each.
-func (d Download) Send(w io.Writer, _ string, proceed func(bytes int) error) error {
-	tier := d.source.tier
-	err := tier.Labour(d.scheduler, time.Minute+time.Duration(d.copied.Bytes/leastDownloadRate)*time.Second, func(l *objstore.Labour) error {
-		return objstore.FileOfCopy(d.copied).CopyTo(pacedWriter{w, l, proceed}, l.ReaderOf(segment{Source: d.source.url}))
-	})
-	if errors.Is(err, objstore.ErrDamaged) {
-		tier.suspect(d.copied.Object)
+// Download returns copies as a source to fetch their blocks from.
+func (s Source) Download(copies ...catalog.Copy) Download {
+	d := Download{s, map[string]catalog.Copy{}}
+	for _, copied := range copies {
+		d.copies[copied.Name] = copied
 	}
-	return err
+	return d
+}
+
+// Read returns a part of a block, and has its object checked if that is missing or short.
+func (d Download) Read(name string, offset int64, size int) (chunk []byte, idle time.Duration, err error) {
+	copied, ok := d.copies[name]
+	if !ok {
+		return nil, 0, rpc.Errorf(rpc.NotFound, "the bucket has no copy of %s", name)
+	}
+	chunk = make([]byte, max(0, min(int64(size), copied.Bytes-offset)))
+	if _, err = d.source.Reader(copied).ReadAt(chunk, offset); errors.Is(err, objstore.ErrDamaged) {
+		d.source.tier.suspect(copied.Object)
+	}
+	return chunk, usualRead, err
 }
 
 // Reject has the object checked, and returns objstore.ErrDamaged.
-func (d Download) Reject(string) error {
-	d.source.tier.suspect(d.copied.Object)
-	return fmt.Errorf("%w: %s does not match the hash in its name", objstore.ErrDamaged, d.copied.Object)
-}
-
-// pacedWriter writes outside its labour's slices, since the disk may keep it waiting, and takes a turn for each write.
-type pacedWriter struct {
-	to      io.Writer
-	labour  *objstore.Labour
-	proceed func(bytes int) error
-}
-
-func (w pacedWriter) Write(p []byte) (n int, err error) {
-	if err := w.proceed(len(p)); err != nil {
-		return 0, err
-	}
-	err = w.labour.Aside(func() error {
-		n, err = w.to.Write(p)
-		return err
-	})
-	return n, err
+func (d Download) Reject(name string) error {
+	object := d.copies[name].Object
+	d.source.tier.suspect(object)
+	return fmt.Errorf("%w: %s does not match the hash in its name", objstore.ErrDamaged, object)
 }

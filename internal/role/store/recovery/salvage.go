@@ -109,7 +109,7 @@ func (s *Service) mendCopy(surplus quarantine.Surplus, name string) error {
 			return objstore.ErrDamaged
 		}
 	}
-	return s.host.Fetcher(surplus.Dir).Fetch(name, transfer.Terms{}, s.tier.Source("").Download(copied, s.host.Scheduler))
+	return s.host.Fetcher(surplus.Dir).Fetch(name, transfer.Terms{}, s.tier.Source("").Download(copied))
 }
 
 func (s *Service) groupsCatalog(group timeline.GroupID) (*catalog.Catalog, error) {

@@ -1,0 +1,131 @@
+package transfer
+
+import (
+	"sync"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// Haste says what waits for a copy.
+type Haste uint8
+
+const (
+	Routine  Haste = iota // nothing does
+	Flushing              // a flush does, which would otherwise make the file itself
+	Urgent                // a replica cannot serve without it, so its group may be short of a member
+)
+
+// hasteRules has each copy's speeds, in bytes a second. A copy takes the time that live writes leave, up to its ceiling. Once
+// it is more than grace behind its floor, it takes from them too.
+var hasteRules = [...]struct {
+	class          sched.Class
+	floor, ceiling float64
+	grace          time.Duration
+}{
+	Routine:  {sched.CatchUp, 16e6, 128e6, 30 * time.Second},
+	Flushing: {sched.Flush, 16e6, 128e6, 30 * time.Second},
+	Urgent:   {sched.CatchUp, 120e6, 500e6, 0},
+}
+
+const (
+	// A node with no processor time to spare still sends leastSending bytes a second for all urgent copies together, and as many for
+	// all the others. Unless its live writes are waiting, urgent ones get urgentSending, so that two survivors make up their floor.
+	leastSending, urgentSending = 20e6, 60e6
+	// longestHold bounds the wait of a chunk that is to be sent, so that its caller does not take the node for dead.
+	longestHold = time.Second
+	// mostOverdue bounds how late a copy counts as, since a slow source is no reason to take ever more of the processor.
+	mostOverdue = 20 * time.Second
+
+	// StrainPeriod is the least time between two calls of Pace.Strained.
+	StrainPeriod = 100 * time.Millisecond
+	// Urgent copies lose their floor for leastRelief after live writes have waited. That doubles, up to mostRelief, whenever
+	// they wait again soon after the floor is back.
+	leastRelief, mostRelief = time.Second, 2 * time.Minute
+)
+
+func timeFor(bytes int64, perSecond float64) time.Duration {
+	return time.Duration(float64(bytes) / perSecond * float64(time.Second))
+}
+
+// Pace shares one node's processor and disk between its live writes and all the copies that it makes or serves.
+type Pace struct {
+	Runtime   sched.Runtime
+	Scheduler *sched.Scheduler
+	// Strained reports whether a live write has been waiting at the node ever since the last call.
+	Strained func() bool
+
+	writing, sending, sendingUrgent sched.Pacer
+
+	mu                  sync.Mutex
+	sampleAt            time.Duration
+	relief, reliefUntil time.Duration
+}
+
+// calm reports whether urgent copies may take from live writes. What a byte costs differs tenfold between machines, so no
+// one floor is both useful and safe on all of them.
+func (p *Pace) calm() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := p.Runtime.Elapsed()
+	if now >= max(p.sampleAt, p.reliefUntil) {
+		p.sampleAt = now + StrainPeriod
+		if p.Strained() {
+			if now > p.reliefUntil+2*leastRelief {
+				p.relief = 0
+			}
+			p.relief = min(max(2*p.relief, leastRelief), mostRelief)
+			p.reliefUntil = now + p.relief
+		}
+	}
+	return now >= p.reliefUntil
+}
+
+// write adds a chunk to a file. The chunk is overdue after within.
+func (p *Pace) write(w *disk.SealedWriter, chunk []byte, haste Haste, within time.Duration) error {
+	if wait, _ := p.writing.Book(p.Runtime.Elapsed(), 0, sched.Forever); wait > 0 {
+		sched.Sleep(p.Runtime, wait)
+	}
+	if haste == Urgent && within < 0 && !p.calm() {
+		within = 0
+	}
+	job := p.Scheduler.Begin(hasteRules[haste].class, max(within, -mostOverdue))
+	_, err := w.Write(chunk)
+	job.End()
+	if err != nil {
+		return err
+	}
+	began := p.Runtime.Elapsed()
+	err = w.SyncIfDue()
+	// After a slow sync all the node's copies rest for as long, which leaves the log half of the disk.
+	if now := p.Runtime.Elapsed(); now-began > queueLimit {
+		p.writing.Book(now, min(now-began, longestHold), longestHold)
+	}
+	return err
+}
+
+// hold waits until a chunk may be sent, and returns how long that took.
+func (p *Pace) hold(urgent bool) time.Duration {
+	if p.Scheduler.MaySend(ChunkBytes) {
+		return 0
+	}
+	turns, length := &p.sending, timeFor(ChunkBytes, leastSending)
+	if urgent {
+		if turns = &p.sendingUrgent; p.calm() {
+			length = timeFor(ChunkBytes, urgentSending)
+		}
+	}
+	began := p.Runtime.Elapsed()
+	wait, booked := turns.Book(began, length, longestHold)
+	for turn := sched.After(p.Runtime, min(wait, longestHold)); turn.Left() > 0; {
+		sched.Sleep(p.Runtime, min(turn.Left(), queueLimit/2))
+		if turn.Left() > 0 && p.Scheduler.MaySend(ChunkBytes) {
+			if booked {
+				turns.Book(p.Runtime.Elapsed(), -length, sched.Forever)
+			}
+			break
+		}
+	}
+	return p.Runtime.Elapsed() - began
+}
