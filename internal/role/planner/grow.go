@@ -30,10 +30,12 @@ func (r *roster) grow() {
 	if len(r.teams) < minGroups && len(r.ready) > 0 {
 		want *= (minGroups + len(r.ready) - 1) / len(r.ready)
 	}
-	lacking := func(h *host) bool { return len(h.teams) < want && !h.Full }
+	short := func(h *host) bool { return len(h.teams) < want && !h.Full }
+	// A store that is dropping a replica waits for that room, in which it may take over a slight group.
+	lacking := func(h *host) bool { return short(h) && h.outgoing <= smallBytes }
 	r.planner.newcomer.note(r.planner.now, len(r.ready) >= replicas && slices.ContainsFunc(r.ready, lacking))
 	for _, h := range r.ready {
-		h.state.displaced = h.state.displaced && lacking(h)
+		h.state.displaced = h.state.displaced && short(h)
 	}
 	if !r.planner.newcomer.on || len(r.teams) > 0 && !r.planner.newcomer.lasted(gatherFor) || r.reuse(lacking, want) {
 		return
@@ -69,7 +71,9 @@ func (r *roster) reuse(lacking func(*host) bool, want int) (pending bool) {
 		if !lacking(h) || h.maintained {
 			continue
 		}
-		offered := func(t *team) bool { return full || h.state.displaced || plenty && t.bytes <= smallBytes }
+		offered := func(t *team) bool {
+			return full || h.state.displaced || plenty && t.bytes <= smallBytes || t.bytes*slightPart < h.held && h.held > smallBytes
+		}
 		t, leaver := r.bestSeat(h, want, offered)
 		if t == nil {
 			continue

@@ -20,6 +20,7 @@ type Planner struct {
 	traffic  spell // how long points have been arriving
 	newcomer spell // how long some store has been waiting for groups
 	surveyed time.Duration
+	levelled time.Duration
 	unrest   unrest
 	// outageUntil is when repair stops allowing for the last outage.
 	outageUntil time.Duration
@@ -35,6 +36,7 @@ type nodeState struct {
 	away       spell         // how long it has been down or stuck
 	returned   time.Duration // when that last ended, or 0
 	firstHeard time.Duration
+	dropped    drop
 	keepsUp    bool // all its replicas were caught up at its last report
 	displaced  bool // its replicas were rebuilt elsewhere, and it has yet to get as many back
 	usage      cluster.Usage

@@ -213,6 +213,7 @@ func (t *team) replace(leaver, joiner *host, reason string) bool {
 	if joiner != leaver {
 		t.unseat(leaver)
 		t.seat(joiner)
+		leaver.outgoing += t.bytes
 	}
 	joiner.incoming += t.bytes
 	t.change.Add, t.change.Reason = []string{joiner.Name}, reason

@@ -38,6 +38,7 @@ func (p *Planner) Groups(view *cluster.View, now time.Duration) []GroupChange {
 	r := p.newRoster(view)
 	r.repair()
 	r.grow()
+	r.level()
 	r.relieve()
 	r.spreadLeaders()
 	r.spreadStandbys()
@@ -68,6 +69,7 @@ type host struct {
 	maintained     bool
 	teams          []*team
 	held, incoming int64 // the bytes of its replicas, and those that it has yet to copy
+	outgoing       int64 // the bytes of the replicas that are leaving it, or have only just left
 	leads          int
 	copies         int // the replicas under construction in its groups
 }
@@ -106,6 +108,9 @@ func (p *Planner) newRoster(view *cluster.View) *roster {
 		r.weigh(t)
 		r.teams = append(r.teams, t)
 	}
+	for _, h := range r.ready {
+		h.outgoing = h.state.dropped.lingering(h.outgoing, p.now)
+	}
 	return r
 }
 
@@ -116,7 +121,9 @@ func (r *roster) weigh(t *team) {
 		return !slices.ContainsFunc(t.record.Members, func(m cluster.Member) bool { return m.Node == node })
 	})
 	for _, m := range t.record.Members {
-		t.bytes = max(t.bytes, copies[m.Node].bytes)
+		if t.bytes = max(t.bytes, copies[m.Node].bytes); m.Leaving {
+			r.hosts[m.Node].outgoing += copies[m.Node].bytes
+		}
 	}
 	for _, h := range t.members {
 		own := copies[h.Name]
