@@ -92,7 +92,7 @@ func (n *Node) startReplicas() (err error) {
 	machine := sched.Machine{Cores: max(cfg.Cores, 1), Idle: cfg.Idle, Writes: func() int64 { return n.Host.Tally() }}
 	n.Host, err = consensus.Open(consensus.Config{
 		Name: cfg.Identity.Name, Runtime: cfg.Runtime, FS: cfg.FS, Endpoint: cfg.Endpoint, Log: cfg.Log, Fatal: cfg.Fatal,
-		Scheduler: sched.NewScheduler(cfg.Runtime, machine), OpenMachine: n.openMachine, Mirror: n.mirror,
+		Scheduler: sched.NewScheduler(cfg.Runtime, machine), OpenMachine: n.openMachine, Mirror: n.mirror, NewestView: n.Agent.View,
 	})
 	if err != nil {
 		return err

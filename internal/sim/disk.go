@@ -46,6 +46,8 @@ type inode struct {
 	synced int
 	// bad has the offsets of the sectors that cannot be read.
 	bad []int
+	// spoilt says that nothing of it can be read.
+	spoilt bool
 }
 
 type write struct {
@@ -185,6 +187,9 @@ func (d *Disk) SpoilSector(file string, offset int) {
 	n := d.find(file)
 	n.bad = append(n.bad, offset)
 }
+
+// Spoil makes all of a file, or the list of a folder's names, unreadable or readable again.
+func (d *Disk) Spoil(name string, spoilt bool) { d.find(name).spoilt = spoilt }
 
 // MendSectors lets a file be read again, under all of its names.
 func (d *Disk) MendSectors(file string) { d.find(file).bad = nil }

@@ -41,6 +41,8 @@ func (f fileSystem) entry(op, name string, mustExist bool) (dirEntry, error) {
 	switch {
 	case f.process.dead:
 		return e, errDead
+	case e.dir != nil && e.dir.spoilt || op == "list" && e.node != nil && e.node.spoilt && e.node.children != nil:
+		return e, &fs.PathError{Op: op, Path: name, Err: syscall.EIO}
 	case e.dir == nil || e.dir.children == nil || mustExist && e.node == nil:
 		return e, &fs.PathError{Op: op, Path: name, Err: syscall.ENOENT}
 	}
@@ -194,7 +196,7 @@ func (f *file) ReadAt(p []byte, offset int64) (int, error) {
 	if err := f.usable(); err != nil {
 		return 0, err
 	}
-	if f.FailReads || slices.ContainsFunc(f.node.bad, func(at int) bool { return at >= int(offset) && at < int(offset)+len(p) }) {
+	if f.FailReads || f.node.spoilt || slices.ContainsFunc(f.node.bad, func(at int) bool { return at >= int(offset) && at < int(offset)+len(p) }) {
 		return 0, syscall.EIO
 	}
 	n := copy(p, f.node.data[min(int(offset), len(f.node.data)):])

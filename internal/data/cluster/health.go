@@ -22,6 +22,9 @@ func (h Health) String() string { return [...]string{"ok", "degraded", "failing"
 // WitnessFailing is the kind of problem by which a node tells control that it cannot be a witness.
 const WitnessFailing = "witness_failing"
 
+// DiskFailing is the kind of problem by which a node tells control that it cannot read a replica.
+const DiskFailing = "disk_failing"
+
 // Kinds says what each kind of Problem does to the cluster's health. docs/troubleshooting.md has their cures.
 var Kinds = map[string]Health{
 	"group_down":          Failing,
@@ -40,6 +43,7 @@ var Kinds = map[string]Health{
 	"control_waits":       Degraded,
 	"forked":              Degraded,
 	"log_stuck":           Degraded,
+	DiskFailing:           Degraded,
 	WitnessFailing:        Degraded,
 	"store_cut_off":       Degraded,
 	"repair_blocked":      Degraded,

@@ -41,7 +41,7 @@ type Node struct {
 	Revision uint64 // when this record last changed
 	Down     bool   // control has not heard from it for a few seconds
 	Full     bool   // its disk has only its reserve left
-	Stuck    bool   `json:",omitempty"` // it cannot write its log, or reaches no other store
+	Stuck    bool   `json:",omitempty"` // it cannot write its log or read a replica, or reaches no other store
 	// DownSince is the cluster time at which it came to be Down, so that a new leader need not start that wait again; or 0.
 	DownSince int64 `json:",omitempty"`
 	// MaintenanceUntil is when its maintenance ends. Until then it may be away
@@ -162,9 +162,22 @@ func (v *View) Peers(g *Group, disk uint64) []Member {
 	return slices.DeleteFunc(slices.Clone(g.Members), func(m Member) bool { return m.Disk == disk || !v.Intact(m) })
 }
 
+// Has reports whether a node is a member, leaving or not.
+func (g *Group) Has(node string) bool {
+	return slices.ContainsFunc(g.Members, func(m Member) bool { return m.Node == node })
+}
+
 // HoldsReplica reports whether a node is a member of any group, leaving or not.
 func (v *View) HoldsReplica(name string) bool {
-	return slices.ContainsFunc(v.Groups, func(g Group) bool {
-		return slices.ContainsFunc(g.Members, func(m Member) bool { return m.Node == name })
-	})
+	return slices.ContainsFunc(v.Groups, func(g Group) bool { return g.Has(name) })
+}
+
+// GroupsOf returns the groups of which a node is a member, leaving or not.
+func (v *View) GroupsOf(node string) []Group {
+	return slices.DeleteFunc(slices.Clone(v.Groups), func(g Group) bool { return !g.Has(node) })
+}
+
+// Leaves reports whether a member's node is to give up its replica of a group.
+func (v *View) Leaves(g *Group, node string) bool {
+	return v.Node(node).Retiring || !slices.ContainsFunc(g.Members, func(m Member) bool { return m.Node == node && !m.Leaving })
 }

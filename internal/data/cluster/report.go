@@ -93,6 +93,7 @@ type ReplicaReport struct {
 	Final               int64    // it holds every point that its group ever stores below this
 	Meters              int64
 	HotBytes            int64
+	NoRoom              bool // its disk has no room for what it needs to catch up, or to be mended
 	Loans               Loans
 	// Awaits are the voters whose silence stops this replica, since nothing else can prove that it holds all that is committed.
 	Awaits []uint64

@@ -125,6 +125,7 @@ func (r *ReplicaReport) code(c *coder) {
 	list(c, &r.Learners, func(id *uint64) { numbers(c, id) })
 	numbers(c, &r.Leadership)
 	c.flag(&r.CaughtUp)
+	c.flag(&r.NoRoom)
 	c.flag(&r.Leads)
 	c.flag(&r.Witnessed)
 	list(c, &r.Awaits, func(id *uint64) { numbers(c, id) })

@@ -149,6 +149,9 @@ type Restore struct {
 	// CutOffs has, for a restore from a cluster's own bucket, the time from which each group may lack points that had not
 	// reached the bucket. All from then until the new cluster forms is declared as a known loss.
 	CutOffs map[timeline.GroupID]int64 `json:"cut_offs,omitempty"`
+	// Room has the bytes of disk that each replica of a group needs to load and seal its newest points. Its other blocks can stay in
+	// the source while there is no room for them.
+	Room map[timeline.GroupID]int64 `json:"room,omitempty"`
 	// A timeline may be far larger than a request, so it is left out of the Portrait. Each request but
 	// the last carries a Piece of it, and every request names the whole timeline by Version and Hash.
 	Piece   *Piece           `json:"piece,omitempty"`
@@ -180,7 +183,7 @@ func (r *Restore) Steps(folded []timeline.Scheme) ([]*Restore, error) {
 	bare.Past, bare.Schemes = nil, nil
 	var steps []*Restore
 	add := func(piece *Piece) {
-		steps = append(steps, &Restore{Portrait: &bare, Origins: r.Origins, CutOffs: r.CutOffs, Piece: piece, Version: line.Version(), Hash: line.Hash()})
+		steps = append(steps, &Restore{Portrait: &bare, Origins: r.Origins, CutOffs: r.CutOffs, Room: r.Room, Piece: piece, Version: line.Version(), Hash: line.Hash()})
 	}
 	if len(folded) == 0 && r.Portrait.Past != nil {
 		add(&Piece{Past: r.Portrait.Past})

@@ -26,9 +26,10 @@ type Files struct {
 	folder *transfer.Folder
 
 	// The replica's lock guards these.
-	wanted   []string // files that the leader has asked a resting replica to hold
-	roomWait roomWait
-	logged   uint64 // the log's last index when the host was last asked whether it is strained
+	wanted      []string // files that the leader has asked a resting replica to hold
+	roomWait    roomWait
+	copyRefused bool   // the last repair found no room
+	logged      uint64 // the log's last index when the host was last asked whether it is strained
 }
 
 func newFiles(r *Replica) *Files {
@@ -93,7 +94,11 @@ func (f *Files) repair(cp durable.Checkpoint, owner string, keepFree float64) er
 			}
 		}
 	}
-	return f.folder.Complete(cp.Files, terms, sources...)
+	err := f.folder.Complete(cp.Files, terms, sources...)
+	r.locked(func() {
+		f.copyRefused = errors.Is(err, transfer.ErrNoRoom) && (f.copyRefused || keepFree == leastReserve)
+	})
+	return err
 }
 
 func (f *Files) closed() bool { return f.r.machine == nil }

@@ -46,6 +46,8 @@ type Config struct {
 	Scheduler *sched.Scheduler
 	// OpenMachine opens a replica's state machine. Its files are in dir; state is nil for an empty one.
 	OpenMachine func(r *Replica, dir string, state []byte) (Machine, error)
+	// NewestView returns the node's view. It is called only before Start, if the log cannot be read.
+	NewestView func() *cluster.View
 	// Mirror, if set, returns a source outside the group for the files of a data replica's checkpoint with some state.
 	Mirror func(dir string, state []byte) (transfer.Source, error)
 }
@@ -61,6 +63,7 @@ type Host struct {
 	outbox     outbox
 	marks      marks
 	fileServer *transfer.Server
+	folders    folderWatch
 
 	view      atomic.Pointer[cluster.View]
 	replicas  atomic.Pointer[[]*Replica] // in order of group; empty until the disk is cleared
@@ -73,6 +76,7 @@ type Host struct {
 	stuck    atomic.Bool
 	carrying atomic.Bool
 	free     atomic.Int64  // bytes of the disk
+	reserve  atomic.Int64
 	left     atomic.Uint64 // the disk's room
 	replays  atomic.Int64  // replicas that apply a backlog
 	mending  atomic.Int64
@@ -124,8 +128,8 @@ func Open(cfg Config) (*Host, error) {
 	return h, nil
 }
 
-// openLog reads the log or, if two readings both find it damaged, sets its replicas aside and starts a new one.
-func (h *Host) openLog() error {
+// readOrKeepLog reads the log or, if two readings both find it damaged, sets its replicas aside and starts a new one.
+func (h *Host) readOrKeepLog() error {
 	err := h.recoverLog()
 	if durable.IsDamage(err) {
 		err = h.recoverLog()
@@ -136,6 +140,15 @@ func (h *Host) openLog() error {
 		if err = h.Quarantine.KeepDamagedLog(err); err == nil {
 			err = h.recoverLog()
 		}
+	}
+	return err
+}
+
+// openLog opens the log or a new one, and sets aside the folders that it has no record of.
+func (h *Host) openLog() error {
+	err := h.readOrKeepLog()
+	if disk.Unreadable(err) {
+		err = h.leaveUnreadableLog(err)
 	}
 	if err != nil {
 		return err
@@ -167,6 +180,8 @@ func (h *Host) Start(view *cluster.View, control []string) {
 	h.Runtime.Go(h.scrubLoop)
 	h.Runtime.Go(h.Quarantine.Run)
 	h.Runtime.Go(h.impasseLoop)
+	h.folders.host = h
+	h.Runtime.Go(h.folders.run)
 }
 
 // Started reports whether the replicas that were on the disk are running, or have been set aside.
@@ -189,6 +204,7 @@ func (h *Host) LogBytes() int64 { return h.wal.Bytes() }
 
 // Problems says what keeps the node from doing its part in its groups.
 func (h *Host) Problems() (problems []cluster.Problem) {
+	problems = h.folders.problems()
 	for _, r := range h.Replicas() {
 		problems = append(problems, r.Files.roomProblems()...)
 	}

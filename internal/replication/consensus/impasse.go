@@ -110,7 +110,7 @@ func (f *Files) NoCopy(name string, inTheWay bool) {
 // canStartAgain reports whether the store on which control would start the group has room for all that salvage will give it.
 func (f *Files) canStartAgain(view *cluster.View, group *cluster.Group, without string) bool {
 	r := f.r
-	if view.Node(r.host.Name).Retiring {
+	if view.Leaves(group, r.host.Name) {
 		return len(group.Members) > 1 // its successor was given the room
 	}
 	// Other damaged replicas may start again too, and those that have done so are copies. Replicas are counted before copies, so
@@ -145,7 +145,7 @@ func (f *Files) roomProblems() []cluster.Problem {
 	}
 	return []cluster.Problem{cluster.Problemf("damage_waits",
 		"Group %d has a damaged file with no copy, and reads of its time fail. To start again without it, store %s needs room for %d MiB beyond its reserve. "+
-			"Enlarge its disk, or retire it.", r.Group, r.host.Name, f.roomWait.bytes>>20+1)}
+			"Enlarge its disk, or add a store.", r.Group, r.host.Name, f.roomWait.bytes>>20+1)}
 }
 
 // atImpasse reports whether a majority of the voters, and all that are up, need a file that no member can give.

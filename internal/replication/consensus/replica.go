@@ -207,7 +207,7 @@ func (r *Replica) step(m *pb.Message, a remark, from string) {
 		if m.GetType() == pb.MsgApp {
 			r.leaderCommit = max(r.leaderCommit, m.GetCommit())
 		}
-		if m.GetType() == pb.MsgSnap && r.copier.takeOffer(m, from) {
+		if m.GetType() == pb.MsgSnap && r.copier.takeOffer(m, from) || r.peers.brims(r.ID) && !r.host.takes(m) {
 			return
 		}
 		r.recorder.hear(m, a.round)

@@ -1,6 +1,10 @@
 package consensus
 
 import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -37,6 +41,7 @@ func (h *Host) spaceLoop() {
 			left = full
 		}
 		h.free.Store(usage.DiskFree)
+		h.reserve.Store(usage.Reserve())
 		h.left.Store(uint64(left))
 	}
 }
@@ -46,6 +51,29 @@ func (h *Host) spaceLoop() {
 func (h *Host) fits(bytes int, keepFree float64, whole int64) bool {
 	usage := h.space()
 	return usage.DiskTotal == 0 || usage.DiskFree-int64(bytes) >= min(int64(keepFree*float64(usage.Reserve())), whole)
+}
+
+// takes reports whether a disk that brims has room for the entries of a message, and for the backlog that they begin. A group that
+// comes to need such a member sends it all that it was spared. Taking a part of that would help no one.
+func (h *Host) takes(m *pb.Message) bool {
+	const keptPart = 64 // of the reserve, unless the backlog is smaller
+	if m.GetType() != pb.MsgApp || len(m.Entries) == 0 {
+		return true
+	}
+	var bytes int64
+	for _, e := range m.Entries {
+		bytes += int64(len(e.Data))
+	}
+	count := int64(len(m.Entries))
+	backlog := bytes * max(count, int64(m.GetCommit())-int64(m.GetIndex())) / count
+	queued, _ := h.wal.Backlog()
+	return h.free.Load()-queued-backlog >= min(h.reserve.Load()/keptPart, backlog)
+}
+
+// lacksRoom reports whether the replica cannot catch up, or be rid of a damaged file, on this disk. It needs the replica's lock.
+func (f *Files) lacksRoom() bool {
+	r := f.r
+	return r.peers.brims(r.ID) || f.copyRefused && r.machine == nil || slices.Contains(f.folder.Damaged(), f.roomWait.file)
 }
 
 func (h *Host) room() room { return room(h.left.Load()) }

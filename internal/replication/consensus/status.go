@@ -82,6 +82,7 @@ func (r *Replica) Report() cluster.ReplicaReport {
 	report := cluster.ReplicaReport{Group: r.Group, Replica: r.ID, Votes: r.isVoter(r.ID), CaughtUp: r.caughtUp(), Leads: r.established() && !r.peers.paralysed(r.conf())}
 	report.LastIndex, report.Commit, report.Lacks = r.log.last(), r.hard.Commit, r.lastAcks.undeclared(group)
 	report.LastTerm, _ = r.log.term(report.LastIndex)
+	report.NoRoom = r.Files.lacksRoom()
 	if report.Awaits = r.prover.awaits(); report.Awaits == nil {
 		report.Awaits = r.recorder.awaits()
 	}

@@ -184,8 +184,7 @@ func (l *leader) form(d *draft, req cluster.InitRequest) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if req.Restore != nil && len(view.Groups) == 1 {
-		l.foundGroups(d, req.Restore)
-		return nil
+		return l.foundGroups(d, req.Restore)
 	}
 	l.forming = true
 	if !timed || len(view.Groups) == 1 || slices.ContainsFunc(view.Groups, func(g cluster.Group) bool { return !g.Live }) {

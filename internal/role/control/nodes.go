@@ -68,7 +68,9 @@ func (l *leader) recordRetired(d *draft) error {
 // recordOf returns the record that follows from a node's report and its old record, which may be nil.
 func recordOf(report *cluster.Report, old *cluster.Node) cluster.Node {
 	n := cluster.Node{Identity: report.Identity, Full: report.Usage.Full(old != nil && old.Full)}
-	n.Stuck = slices.ContainsFunc(report.Problems, func(p cluster.Problem) bool { return p.Kind == "log_stuck" || p.Kind == "store_cut_off" })
+	n.Stuck = slices.ContainsFunc(report.Problems, func(p cluster.Problem) bool {
+		return p.Kind == "log_stuck" || p.Kind == "store_cut_off" || p.Kind == cluster.DiskFailing
+	})
 	if old != nil {
 		n.MaintenanceUntil, n.GivenUp = old.MaintenanceUntil, old.GivenUp
 		n.Retiring, n.Retired = old.Retiring, old.Retired // on any disk, until an operator reinstates it

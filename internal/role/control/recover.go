@@ -381,20 +381,22 @@ func (l *leader) routerIsSilent(view *cluster.View) bool {
 }
 
 // newHome returns a store that can take a group with no copy, or "". It prefers the group's former
-// stores, where the lost replicas have left room, and spreads the groups over the candidates.
+// stores, where the lost replicas have left room, and of those the ones that were to stay. It spreads the groups over the candidates.
 func (w wreck) newHome(view *cluster.View) string {
 	g := w.group
-	var former, others []string
+	var staying, former, others []string
 	for _, n := range view.Nodes {
 		switch {
 		case !n.Has(cluster.Store) || w.reports[n.Name] == nil || n.Retiring:
-		case slices.ContainsFunc(g.Members, func(m cluster.Member) bool { return m.Node == n.Name }):
+		case !view.Leaves(&g, n.Name):
+			staying = append(staying, n.Name)
+		case g.Has(n.Name):
 			former = append(former, n.Name)
 		default:
 			others = append(others, n.Name)
 		}
 	}
-	for _, names := range [][]string{former, others} {
+	for _, names := range [][]string{staying, former, others} {
 		if len(names) > 0 {
 			return names[int(g.ID)%len(names)]
 		}

@@ -55,10 +55,14 @@ func onlyKeepsLonger(view *cluster.View, req cluster.InitRequest) bool {
 }
 
 // foundGroups drafts the source's groups, under their own numbers, and its revocations. It is called with l.mu held.
-func (l *leader) foundGroups(d *draft, restore *cluster.Restore) {
+func (l *leader) foundGroups(d *draft, restore *cluster.Restore) error {
+	changes, err := l.planner.Found(d.view, restore.Portrait.Groups-1, restore.Room, l.rt.Elapsed())
+	if err != nil {
+		return rpc.Errorf(rpc.Conflict, "%v", err)
+	}
 	d.revise()
 	d.Revoked = d.Revoked.With(restore.Portrait.Revoked)
-	for i, change := range l.planner.Found(d.view, restore.Portrait.Groups-1, l.rt.Elapsed()) {
+	for i, change := range changes {
 		id := timeline.GroupID(i + 1)
 		change.Leader = change.Add[0]
 		g := cluster.Group{ID: id, Origin: restore.Origins[id]}
@@ -67,6 +71,7 @@ func (l *leader) foundGroups(d *draft, restore *cluster.Restore) {
 		}
 		d.setGroup(withBoots(l.changed(d.view, g, change), change, l.markOf))
 	}
+	return nil
 }
 
 // waitingForSource returns why a restored cluster has not formed. It is called with l.mu held.

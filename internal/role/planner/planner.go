@@ -62,6 +62,7 @@ type copyState struct {
 	caughtUp bool
 	stalled  bool // it waits for a silent member
 	bytes    int64
+	noRoom   spell
 }
 
 // A spell is a stretch of time during which a condition was true.
@@ -102,7 +103,9 @@ func (p *Planner) Observe(now time.Duration, r *cluster.Report) {
 		if g.copies == nil {
 			g.copies = map[string]copyState{}
 		}
-		g.copies[r.Name] = copyState{replica.CaughtUp, len(replica.Awaits) > 0, replica.HotBytes}
+		noRoom := g.copies[r.Name].noRoom
+		noRoom.note(now, replica.NoRoom)
+		g.copies[r.Name] = copyState{replica.CaughtUp, len(replica.Awaits) > 0, replica.HotBytes, noRoom}
 		// After a stop of all nodes the planner is new too, and has seen none of them leave.
 		if !replica.CaughtUp && replica.Commit > youngLog && now-node.firstHeard < effectTime {
 			node.returned = now

@@ -106,11 +106,15 @@ func (r *roster) replaceMissing(t *team) {
 	p := r.planner
 	for _, m := range t.record.Members {
 		h := r.hosts[m.Node]
-		if m.Leaving || alive(r.view, m) {
+		noRoom := p.groups[t.record.ID].copies[m.Node].noRoom
+		if m.Leaving || alive(r.view, m) && !noRoom.lasted(p.patience) {
 			continue
 		}
 		var done bool
 		switch {
+		case alive(r.view, m) && (h.maintained || h.outgoing > h.state.usage.Reserve()): // a replica that is leaving may free enough
+		case alive(r.view, m):
+			done = r.replaceElsewhere(t, h, fmt.Sprintf("store %s has had no room for its replicas for %v", h.Name, p.patience))
 		case !h.wanted():
 			done = r.replaceElsewhere(t, h, fmt.Sprintf("store %s is retiring", h.Name))
 		case h.Serves() && h.fitsAgain(t):

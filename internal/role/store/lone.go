@@ -65,12 +65,12 @@ func (m *machine) mayStartAgain(damaged bool) bool {
 // inTheWay reports whether a damaged file keeps other points from being sealed, going cold or moving. One whose points can all still be
 // read does not: it will be sealed or merged, while salvage would have to do without its index in memory.
 func (m *machine) inTheWay(name string) bool {
-	retiring, label := m.store.agent.View().Node(m.store.host.Name).Retiring, disk.LabelOf(name)
-	if catalog.IsBlock(name) && !retiring && m.Settings().ColdURL == "" {
+	leaving, label := m.store.agent.View().Leaves(m.group(), m.store.host.Name), disk.LabelOf(name)
+	if catalog.IsBlock(name) && !leaving && m.Settings().ColdURL == "" {
 		return false
 	}
 	if !catalog.IsBlock(name) && !catalog.IsAnnex(name) && !strings.HasPrefix(label, "run") && label != "roster" {
-		return retiring // it has no points
+		return leaving // it has no points
 	}
 	snap, err := m.snapshot()
 	if err != nil {

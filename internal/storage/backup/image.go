@@ -41,6 +41,20 @@ func OpenImage(t *objstore.Store, origin *cluster.Origin) (*Image, error) {
 	return image, err
 }
 
+// roomToOpen returns the disk space that a replica needs for the points whose time is not sealed. It holds them first in the open
+// window's files, which are larger than a block, and then for a while in their block too.
+func roomToOpen(m *catalog.Manifest, origin *cluster.Origin) (bytes int64) {
+	for _, copied := range m.Taken(origin) {
+		if copied.To > origin.Sealed && !catalog.IsAnnex(copied.Name) {
+			bytes += 2 * copied.Bytes
+		}
+	}
+	if m.Backup != nil && m.Backup.Tail != nil {
+		bytes += m.Backup.Tail.Bytes*5/2 + 2*m.Backup.Tail.Points
+	}
+	return bytes
+}
+
 // Floor returns the least floor that the group may have once it holds the tail. The open window would take again a point that
 // is in an annex, so the time of all those is closed.
 func (i *Image) Floor() int64 {

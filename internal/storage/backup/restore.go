@@ -96,7 +96,7 @@ func (t *Archive) PlanRestore(url, clusterID string, asOf int64) (*Plan, error) 
 
 func (t *Archive) newPlan(url string, held *holdings) *Plan {
 	p := &Plan{Until: math.MaxInt64, OnTimeUntil: math.MaxInt64, Oldest: math.MaxInt64, OldestHot: math.MaxInt64, archive: t, url: url, held: held}
-	p.lent, p.CutOffs = map[cluster.Lender][]string{}, map[timeline.GroupID]int64{}
+	p.lent, p.CutOffs, p.Room = map[cluster.Lender][]string{}, map[timeline.GroupID]int64{}, map[timeline.GroupID]int64{}
 	p.Origins, p.Unreadable, p.unreachable = map[timeline.GroupID]*cluster.Origin{}, map[timeline.GroupID][]point.Span{}, map[string]error{}
 	return p
 }
@@ -202,7 +202,7 @@ func (p *Plan) add(group timeline.GroupID, name string, m *catalog.Manifest) {
 	if objstore.HoldsData(&m.Catalog) || len(m.Stranded) > 0 {
 		p.Until, p.OnTimeUntil, p.holders = min(p.Until, until, short), min(p.OnTimeUntil, onTimeUntil, short), append(p.holders, group)
 	}
-	p.Origins[group] = origin
+	p.Origins[group], p.Room[group] = origin, roomToOpen(m, origin)
 }
 
 // addSegments declares no known loss for one that is missing. Its reads fail, until an operator puts it back.
