@@ -347,6 +347,9 @@ func TestALoneReplicaStartsAgainOnlyWithRoomToSpare(test *testing.T) {
 	err := sim.Run(*firstSeed, func(w *sim.World) {
 		t, store, file := flushedTrial(w, func(s *cluster.Settings) { s.Replicas = 1 })
 		loneRuin(t)
+		for _, other := range t.where(func(h *host) bool { return h.Has(cluster.Store) && h != store }) {
+			t.takeDown(other, false) // or the group would start again there
+		}
 		d, needed := store.machine.Disk, 0
 		for name, size := range d.Files() {
 			if strings.HasPrefix(name, "groups/1/") {

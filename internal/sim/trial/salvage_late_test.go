@@ -75,6 +75,18 @@ func TestLatePointsThatOnlyACopyHoldsAreSalvaged(test *testing.T) {
 
 func TestADamagedAnnexOnEveryStoreCostsNoSoundPage(test *testing.T) {
 	stageLate(test, func(r *ruin, writeLate func()) {
+		for _, h := range r.stores { // A replica that rests would get no annex before the next checkpoint.
+			r.await("rousing "+h.Name, recoveryLimit, func() error {
+				return r.ask(h, func() error {
+					replica := h.node.Host.Replica(r.firstGroup())
+					if replica == nil {
+						return fmt.Errorf("%s is starting", h.Name)
+					}
+					_, err := replica.Read(time.Second)
+					return err
+				})
+			})
+		}
 		writeLate()
 		r.writeFor(time.Second, 50*time.Millisecond)
 		r.whileOff(func(i int, d *sim.Disk) {
