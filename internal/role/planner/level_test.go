@@ -36,7 +36,8 @@ func filledFarm(t *testing.T, stores int, share float64, zones ...string) *farm 
 	return f
 }
 
-func (f *farm) addWithDisk(name, zone string, disk int64) {
+func (f *farm) addWithDisk(zone string, disk int64) {
+	const name = "new"
 	f.add(name)
 	f.view.Node(name).Zone, f.machines[name].disk = zone, disk
 }
@@ -50,7 +51,7 @@ func TestANewStoreRelievesTheFullestDisks(t *testing.T) {
 			f := filledFarm(t, c.stores, 0.8, c.zones...)
 			fullest, changes, groups := storeName(c.stores-3), len(f.changes), len(f.view.Groups)
 			f.machines[fullest].taken = 17 * gigabyte
-			f.addWithDisk("new", c.zones[0], 100*gigabyte)
+			f.addWithDisk(c.zones[0], 100*gigabyte)
 			f.run(25 * time.Minute)
 			fills := f.fills()
 			if fills[fullest] > 0.7 || fills["new"] < 0.35 || fills["new"] > 0.6 || slices.Max(slices.Collect(maps.Values(fills))) > 0.81 {
@@ -83,12 +84,12 @@ func TestStoredBytesStayWhereAMoveGainsLittle(t *testing.T) {
 		"one disk is ten times larger": func(f *farm) { f.machines[storeName(4)].disk *= 10 },
 		"a store joins disks that are nearly empty": func(f *farm) {
 			f.fill(100*gigabyte, 0.08)
-			f.addWithDisk("new", "", 100*gigabyte)
+			f.addWithDisk("", 100*gigabyte)
 		},
-		"a store with a small disk joins": func(f *farm) { f.addWithDisk("new", "", 30*gigabyte) },
+		"a store with a small disk joins": func(f *farm) { f.addWithDisk("", 30*gigabyte) },
 		"a store joins with the autopilot off": func(f *farm) {
 			f.view.Settings.Autopilot = false
-			f.addWithDisk("new", "", 100*gigabyte)
+			f.addWithDisk("", 100*gigabyte)
 		},
 	} {
 		f := filledFarm(t, 9, 0.6)
