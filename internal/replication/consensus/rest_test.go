@@ -220,21 +220,37 @@ func TestASlowFollowerSkipsAheadAndTheSpareStandsIn(t *testing.T) {
 	})
 }
 
-// The machine would otherwise build files under the same temporary names as the copy uses.
-func TestASpareRousedInMidCopyLeavesItsFilesAloneUntilTheCopyEnds(t *testing.T) {
+// A copy that went on would put files under a machine that has begun to make and remove its own.
+func TestASpareRousedInMidCopyEndsTheCopyFirst(t *testing.T) {
 	runTrio(t, 1, func(g *trio) {
 		var held *rpc.Request
 		g.hosts[0].Endpoint.Handle(rpc.KindFile, func(req *rpc.Request) { held = req })
 		for held == nil {
 			g.write(100 * time.Millisecond)
 		}
-		g.processes[2].Go(func() { _, _ = g.replica(2).Read(time.Minute) })
-		if g.w.Sleep(100 * time.Millisecond); !g.replica(2).Resting() {
-			t.Error("the machine may write files while a copy is under way")
+		spare := g.replica(2)
+		files := func() []string {
+			names, _ := spare.host.FS.List(spare.dir)
+			return names
 		}
-		held.Reply(nil, rpc.Errorf(rpc.Failed, "unreadable"))
-		if g.read(2) != g.acked || g.replica(2).Resting() {
-			t.Error("the spare did not wake once the copy had ended")
+		drafts := slices.DeleteFunc(files(), func(name string) bool { return disk.LabelOf(name) != "" })
+		if len(drafts) != 1 {
+			g.w.Fail(errors.New("the copy has no unfinished file to go by"))
+		}
+		copying := func() bool { return slices.Contains(files(), drafts[0]) }
+		g.processes[2].Go(func() { _, _ = spare.Read(time.Minute) })
+		for range 1000 {
+			if g.w.Sleep(100 * time.Microsecond); copying() && !spare.Resting() {
+				t.Error("the machine may write files while a copy is under way")
+			}
+		}
+		if g.read(2) != g.acked || spare.Resting() {
+			t.Error("the spare did not wake")
+		}
+		before := files()
+		g.processes[0].Go(func() { g.hosts[0].fileServer.Serve(held) })
+		if g.w.Sleep(100 * time.Millisecond); !slices.Equal(files(), before) {
+			t.Errorf("a late chunk has changed the files from %v to %v", before, files())
 		}
 	})
 }
