@@ -29,6 +29,8 @@ settings=()   # flags of `wattshed init`
 fleet=()      # flags that `wattshed bench` and `wattshed bench ids` share
 load=()       # the other flags of `wattshed bench`; with none, the cluster stays idle
 faults=()     # each is "SECONDS_INTO_THE_LOAD ACTION WHOM": a fault_ function, and a pattern of names or such as zone-c
+# shellcheck disable=SC2034
+cut=()        # the seconds between which zone c is to be cut off. That is left to the network, or to rehearse.sh
 reserve=0     # --reserve-memory of each store
 pause=5       # seconds from that threshold to the start of the load
 patience=300  # seconds that the cluster has to form
@@ -133,7 +135,7 @@ generate() {
   ((shard > 0)) || form
   ((${#load[@]} > 0)) || return 0
   start=$(load_start $((first_router + shard % routers)))
-  echo "The load starts at $(date -u -d "@$start" +%T)."
+  echo "The load starts at $(date -u -d "@$start" +%FT%TZ)."
   wattshed bench "${fleet[@]}" "${load[@]}" --url "$(router_urls)" --cores $first_generator --shard "$shard/$generators" \
     --start "$(date -u -d "@$start" +%FT%TZ)" --report "$logs/shard-$shard.json"
 }
