@@ -2,6 +2,7 @@ package planner
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -9,11 +10,15 @@ import (
 )
 
 // Found lays out the given number of groups in a cluster that has none, as a restore needs. It
-// returns nil while too few stores can take one. It fails if a store lacks the room that its groups need.
+// returns nil while too few stores can take one, or some have yet to report their disks.
+// It fails if a store lacks the room that its groups need.
 func (p *Planner) Found(view *cluster.View, groups int, room map[timeline.GroupID]int64, now time.Duration) (changes []GroupChange, err error) {
 	p.watch(view, now)
 	p.survey(view)
 	r := p.newRoster(view)
+	if slices.ContainsFunc(r.ready, func(h *host) bool { return h.state.firstHeard == 0 }) {
+		return nil, nil
+	}
 	for i := range groups {
 		t := &team{change: GroupChange{New: true}}
 		for len(t.members) < view.Settings.Replicas {
