@@ -3,6 +3,7 @@ package batch
 import (
 	"encoding/binary"
 	"math/bits"
+	"unsafe"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
@@ -65,3 +66,37 @@ var lengthMasks = func() (masks [leadLen + 1]lead) {
 	}
 	return masks
 }()
+
+// A Plot is some ids and times of a partition.
+type Plot struct {
+	Owner       uint64 // its meaning is the caller's
+	Partition   uint32
+	From, Until int64
+	IDs         IDRange
+}
+
+// Plots holds each plot at the place of its partition's lowest bits.
+type Plots [1 << 11]Plot
+
+// Outside returns the first record from one on that may lie in none of an owner's plots, or the number of records.
+func (r *Records) Outside(plots *Plots, owner uint64, i int) int {
+	data, starts, last := unsafe.Pointer(unsafe.SliceData(r.data)), r.starts, cap(r.data)-leadLen
+	for ; uint(i+1) < uint(len(starts)); i++ {
+		head, time := wordAt(data, int(starts[i])), int64(wordAt(data, int(starts[i])+timeAt))
+		p, length := &plots[head%uint64(len(plots))], int(uint8(head>>(8*meterLenAt)))
+		id := int(starts[i+1]) - length
+		if p.Owner != owner || p.Partition != uint32(head) || time < p.From || time >= p.Until || id > last {
+			break
+		}
+		// The first two words of most ids decide. What follows a shorter one is not its own, and does not count.
+		a, b := bits.ReverseBytes64(wordAt(data, id)), bits.ReverseBytes64(wordAt(data, id+8))
+		_, above := bits.Sub64(p.IDs.start.b, b, 0)
+		_, above = bits.Sub64(p.IDs.start.a, a, above)
+		_, below := bits.Sub64(b, p.IDs.end.b, 0)
+		_, below = bits.Sub64(a, p.IDs.end.a, below)
+		if (above&below == 0 || length < 16) && !p.IDs.Holds(r.data[id:id+length]) {
+			break
+		}
+	}
+	return i
+}

@@ -2,30 +2,68 @@ package batch
 
 import (
 	"encoding/binary"
+	"math/bits"
+	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/bulk"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 )
 
-// AppendMeters appends the ids of 1 to MaxTransposed points: their lengths, the prefix that they share, and the rest of each.
+// Ids are cut only if the first sharingPoints have at least two bytes each in common with the one before.
+const sharingPoints = 4
+
+// AppendMeters appends the ids of 1 to MaxTransposed points: their lengths, how much each shares with the one before, and the rest of each.
 func (p *Points) AppendMeters(dst []byte) []byte {
 	s := p.room()
-	lengths, start := s.numbers[:len(p.IDEnds)], uint32(0)
+	numbers, start := s.numbers[:len(p.IDEnds)], uint32(0)
+	var used int64
 	for i, end := range p.IDEnds {
-		lengths[i], start = int64(end-start), end
+		numbers[i], start = int64(end-start), end
+		used |= numbers[i] ^ numbers[0]
 	}
-	shortest, longest := bulk.Extremes(lengths)
-	prefixLen, text := p.sharedPrefix(int(shortest)), p.IDs
-	if prefixLen > 0 {
-		s.text = p.appendRests(s.text[:0], prefixLen, int(longest))
+	if used == 0 {
+		dst = bulk.AppendAbove(dst, numbers, numbers[0], 0)
+	} else {
+		dst = bulk.AppendColumn(dst, numbers)
+	}
+	text, shared := p.IDs, 0
+	for i := 1; i < min(len(numbers), 1+sharingPoints); i++ {
+		shared += point.SharedPrefix(p.Meter(i-1), p.Meter(i)) - 2
+	}
+	if used = 0; shared > 0 {
+		s.text, used = p.cutShared(s.text, numbers)
 		text = s.text
 	}
-	dst = append(binary.AppendUvarint(bulk.AppendColumn(dst, lengths), uint64(prefixLen)), p.IDs[:prefixLen]...)
-	flagAt := len(dst)
-	dst, packed := appendText(append(dst, 0), text)
-	dst[flagAt] = byte(bit(packed))
-	return dst
+	return appendText(bulk.AppendAbove(dst, numbers, 0, bits.Len64(uint64(used))), text)
+}
+
+// cutShared sets how many bytes each id shares with the one before. It returns the rests of the ids, in the memory of a buffer,
+// and the bits that any of those numbers has.
+func (p *Points) cutShared(buffer []byte, shared []int64) (rests []byte, used int64) {
+	rests = extend(buffer[:0], len(p.IDs))
+	to, ids, ends := withSlack(&rests), withSlack(&p.IDs), p.IDEnds[:len(shared)]
+	at, previous, start := 0, 0, 0
+	for i, end := range ends {
+		same, limit := 0, min(start-previous, int(end)-start)
+		differing := wordAt(ids, previous) ^ wordAt(ids, start)
+		for ; differing == 0 && same < limit; differing = wordAt(ids, previous+same) ^ wordAt(ids, start+same) {
+			same += 8
+		}
+		same = min(same+bits.TrailingZeros64(differing)/8, limit)
+		moveShort(to, at, ids, start+same)
+		for moved := same + shortLen; start+moved < int(end); moved += shortLen {
+			moveShort(to, at+moved-same, ids, start+moved)
+		}
+		shared[i], used, at, previous, start = int64(same), used|int64(same), at+int(end)-start-same, start, int(end)
+	}
+	return rests[:at], used
+}
+
+// scratch is the space in which ids and segments are worked out.
+type scratch struct {
+	numbers, shared [MaxTransposed]int64
+	text            []byte // the rests of the ids
 }
 
 func (p *Points) room() *scratch {
@@ -35,53 +73,49 @@ func (p *Points) room() *scratch {
 	return p.scratch
 }
 
-// CodedMeters is what AppendMeters wrote, once its layout has been checked.
+// CodedMeters is what AppendMeters wrote.
 type CodedMeters struct {
-	count, textLen int
-	lengths        bulk.Column
-	prefix, text   []byte
-	packed         bool
+	count           int
+	lengths, shared bulk.Column
+	text            codedText
 }
 
-// Read takes the ids of so many points from a reader. That takes no time for each if they are equally long.
+// Read takes the ids of so many points from a reader, and looks at none of them.
 func (c *CodedMeters) Read(d *varint.Reader, count int) {
+	c.count = count
 	c.lengths.Read(d, count)
-	c.count, c.prefix, c.packed = count, d.Take(d.Below(point.MaxMeterLen+1)), d.Below(2) == 1
-	shortest, longest, total := c.lengths.Least, c.lengths.Least, int64(count)*c.lengths.Least
-	for i := 0; c.lengths.Width > 0 && !d.Bad && i < count; i++ {
-		length := c.lengths.At(i)
-		shortest, longest, total = min(shortest, length), max(longest, length), total+length-c.lengths.Least
-	}
-	if shortest < int64(max(1, len(c.prefix))) || longest > point.MaxMeterLen {
-		d.Fail()
-	}
-	c.textLen = int(total) - count*len(c.prefix)
-	if c.packed {
-		c.text = d.Take(packedLen(c.textLen))
-	} else {
-		c.text = d.Take(c.textLen)
-	}
+	c.shared.Read(d, count)
+	c.text.read(d)
 }
 
-// SetMeters replaces the ids of p, and leaves the rest of it as it is.
+// SetMeters replaces the ids of p, and leaves the rest of it as it is. If the bytes are malformed, the ids are arbitrary.
 func (p *Points) SetMeters(c *CodedMeters) {
-	s, end := p.room(), uint32(0)
-	lengths := s.numbers[:c.count]
+	s := p.room()
+	lengths, shared := s.numbers[:c.count], s.shared[:c.count]
 	bulk.UnpackColumn(lengths, &c.lengths, 0)
+	bulk.UnpackColumn(shared, &c.shared, 0)
 	p.IDEnds = extend(p.IDEnds[:0], c.count)
+	total := uint32(0)
 	for i, length := range lengths {
-		end += uint32(length)
-		p.IDEnds[i] = end
+		total += uint32(min(max(length, 1), point.MaxMeterLen))
+		p.IDEnds[i] = total
 	}
-	if c.packed {
-		s.text = appendUnpacked(s.text[:0], c.text, c.textLen)
-	} else {
-		s.text = append(s.text[:0], c.text...)
-	}
-	if len(c.prefix) == 0 {
+	s.text = slices.Grow(c.text.appendTo(s.text[:0]), int(total))[:total]
+	if c.shared.Width == 0 {
 		p.IDs, s.text = s.text, p.IDs
 		return
 	}
-	_, longest := bulk.Extremes(lengths)
-	p.IDs = s.appendPrefixed(p.IDs[:0], c.prefix, p.IDEnds, int(longest))
+	p.IDs = extend(p.IDs[:0], int(total))
+	ids, text := withSlack(&p.IDs), withSlack(&s.text)
+	at, previous, start := 0, 0, 0
+	for i, end := range p.IDEnds {
+		same := int(min(uint(shared[i]), uint(start-previous), uint(int(end)-start)))
+		for moved := 0; moved < same; moved += 8 {
+			binary.LittleEndian.PutUint64(p.IDs[start+moved:start+moved+8], wordAt(ids, previous+moved))
+		}
+		for moved := same; start+moved < int(end); moved += shortLen {
+			moveShort(ids, start+moved, text, at+moved-same)
+		}
+		at, previous, start = at+int(end)-start-same, start, int(end)
+	}
 }

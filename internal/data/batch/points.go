@@ -1,5 +1,4 @@
-// Package batch has the two encodings of a list of points. Records go from a router to a group's leader, and are quick to
-// make, sort and join. Segments hold columns, which take a quarter of the space, and are what is stored.
+// Package batch holds points in transit: as records between a router and a group's leader, and as columns in memory.
 package batch
 
 import (

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"unicode/utf8"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
@@ -92,8 +93,11 @@ func FuzzReadRecords(f *testing.F) {
 		}
 		points := Points{Fields: 64}
 		points.AddRecords(&records)
-		if err := points.validate(); err != nil {
-			t.Error(err)
+		for i := range points.Len() {
+			present := slices.DeleteFunc(points.ValuesOf(i), func(v point.Value) bool { return v == point.Missing })
+			if !utf8.Valid(points.Meter(i)) || len(present) == 0 || slices.ContainsFunc(present, func(v point.Value) bool { return !canonical(v) }) {
+				t.Errorf("%q passes with the values %x", points.Meter(i), present)
+			}
 		}
 	})
 }

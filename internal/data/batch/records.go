@@ -12,7 +12,12 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
-var errRecord = errors.New("batch: a record is malformed or cut short")
+var (
+	errLength = errors.New("batch: a meter id has an impossible length")
+	errMeter  = errors.New("batch: a meter id is not UTF-8")
+	errValues = errors.New("batch: a point has no value, or one that is not finite or not in its canonical form")
+	errRecord = errors.New("batch: a record is malformed or cut short")
+)
 
 // Records is the checked records of a call. It refers to the call's bytes, and its own memory is reused from one call to the next.
 type Records struct {
@@ -168,4 +173,13 @@ func (p *Points) AppendRecords(dst []byte) []byte {
 		dst = AppendRecord(dst, p.Partitions[i], p.Meter(i), time, p.ValuesOf(i))
 	}
 	return dst
+}
+
+// canonical reports whether v is finite, and the one Value that stands for its float.
+func canonical(v point.Value) bool {
+	if mantissa, scale, ok := v.Decimal(); ok {
+		return scale <= point.MaxScale && mantissa > -point.MantissaLimit && point.FromDecimal(mantissa, scale) == v
+	}
+	f := math.Float64frombits(uint64(v))
+	return math.Abs(f) <= math.MaxFloat64 && point.FromFloat(f) == v
 }

@@ -1,6 +1,9 @@
 package batch
 
 import (
+	"bytes"
+	"encoding/binary"
+	"math"
 	"slices"
 	"unsafe"
 
@@ -8,7 +11,7 @@ import (
 )
 
 // MaxTransposed is the most records that are turned into columns at a time. So many stay in the processor's first cache.
-const MaxTransposed = maxSegmentPoints
+const MaxTransposed = 256
 
 // Shape is what records have in common whose values can share columns.
 type Shape struct {
@@ -26,6 +29,7 @@ type Transposed struct {
 	data     []byte
 	valuesAt [MaxTransposed]uint32 // in data
 	widths   [MaxTransposed]uint8
+	short    bool
 }
 
 // Set replaces the contents of t with the records from one place up to another, at most MaxTransposed.
@@ -44,6 +48,7 @@ func (t *Transposed) Set(records *Records, from, to int) {
 		i = t.setAlike(starts[:to-from], i, r, uint8(place))
 	}
 	t.setMeters(starts)
+	t.short = bytes.Count(t.widths[:to-from], []byte{shortWidth}) == to-from
 }
 
 // setAlike takes the records from a place on for as long as they have the shape of the first, and returns where it stopped.
@@ -88,6 +93,24 @@ func (t *Transposed) Codes(codes []int64, places []uint8, k int) {
 		width := int(t.widths[place])
 		codes[i] = int64(wordAt(data, int(t.valuesAt[place])+(k+1)*width-8)) >> (-8 * width & 63)
 	}
+}
+
+// Short reports whether all the values are codes of shortWidth, as they nearly always are.
+func (t *Transposed) Short() bool { return t.short }
+
+// ShortIntegers sets, for the points at some places, their kth mantissas times the factors of their scales, and returns the extremes.
+// The values must be Short.
+//
+//go:noinline
+func (t *Transposed) ShortIntegers(integers []int64, places []uint8, k int, factors *[16]int64) (least, greatest int64) {
+	data := unsafe.Add(unsafe.Pointer(unsafe.SliceData(t.data)), k*shortWidth)
+	integers, least, greatest = integers[:len(places)], math.MaxInt64, math.MinInt64
+	for i, place := range places {
+		code := int64(int32(binary.LittleEndian.Uint32((*[shortWidth]byte)(unsafe.Add(data, t.valuesAt[place]))[:])))
+		n := Mantissa(code) * factors[Scale(code)]
+		integers[i], least, greatest = n, min(least, n), max(greatest, n)
+	}
+	return least, greatest
 }
 
 // Keep replaces the contents of r with copies of those of some other records that pass.

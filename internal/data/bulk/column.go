@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+	"unsafe"
 
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 )
@@ -65,4 +66,22 @@ func (c *Column) At(place int) int64 {
 // UnpackColumn sets numbers to those of a column from a place on.
 func UnpackColumn[T ~int64 | ~uint64](numbers []T, c *Column, first int) {
 	Unpack(numbers, c.packed, uint(first)*c.Width, c.Width, T(c.Least))
+}
+
+// AddExcesses adds to every stride-th of some words, so many in all, a base and a multiple of a number's excess over the least.
+func (c *Column) AddExcesses(words []uint64, stride, count int, factor, base uint64) {
+	packed, width, mask, bit, i := c.packed, c.Width, uint64(1)<<c.Width-1, uint(0), 0
+	_ = packed[uint(count-1)*width/8+7]
+	if stride == 1 && width <= MaxWidth/4 {
+		for words = words[:count]; i < count-3; i, bit = i+4, bit+4*width {
+			four, word := (*[4]uint64)(unsafe.Pointer(&words[i])), binary.LittleEndian.Uint64(wordAt(packed, bit/8))>>(bit%8)
+			four[0], word = four[0]+base+word&mask*factor, word>>(width%64)
+			four[1], word = four[1]+base+word&mask*factor, word>>(width%64)
+			four[2], word = four[2]+base+word&mask*factor, word>>(width%64)
+			four[3] += base + word&mask*factor
+		}
+	}
+	for ; i < count; i, bit = i+1, bit+width {
+		words[i*stride] += base + binary.LittleEndian.Uint64(wordAt(packed, bit/8))>>(bit%8)&mask*factor
+	}
 }

@@ -34,7 +34,8 @@ type Points struct {
 
 // Sheet is the points from one place up to another.
 type Sheet struct {
-	From, To int
+	From, To             int
+	Oldest, Newest, Unit int64 // of its times, each of which is a multiple of the unit
 	// Identity is that of the Table that gave the numbers, or 0.
 	Identity uint64
 	Shapes   []Shape
@@ -97,12 +98,9 @@ func (p *Points) addSheet(d *varint.Reader, count, shapes int) {
 	for i, n := range integers {
 		partitions[i] = uint32(n)
 	}
-	inMilliseconds := d.Below(2) == 1
-	if readColumn(d, times); inMilliseconds {
-		for i := range times {
-			times[i] *= millisecond
-		}
-	}
+	s.Unit = units[d.Below(len(units))]
+	s.Oldest = readColumn(d, times) * s.Unit
+	s.Newest = multiply(times, s.Unit)
 	var shapeOf [MaxPoints]uint8
 	if shapes > 1 {
 		readColumn(d, integers)
@@ -126,11 +124,22 @@ func (p *Points) addSheet(d *varint.Reader, count, shapes int) {
 	p.Sheets = append(p.Sheets, s)
 }
 
-func readColumn(d *varint.Reader, integers []int64) {
+// multiply returns the greatest product.
+//
+//go:noinline
+func multiply(times []int64, unit int64) (newest int64) {
+	for i, n := range times {
+		times[i], newest = n*unit, max(newest, n*unit)
+	}
+	return newest
+}
+
+func readColumn(d *varint.Reader, integers []int64) (least int64) {
 	var c bulk.Column
 	if c.Read(d, len(integers)); !d.Bad {
 		bulk.UnpackColumn(integers, &c, 0)
 	}
+	return c.Least
 }
 
 func readNumbers(d *varint.Reader, numbers []uint32) {

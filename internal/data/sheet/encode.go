@@ -25,8 +25,12 @@ const (
 	// Whole is the scale of a column that has the bits of each point.Value.
 	Whole = 15
 
-	millisecond = 1_000_000
+	// guessPoints is how many points a column's scale is guessed from.
+	guessPoints = 8
 )
+
+// units has those of time that a sheet may have.
+var units = [...]int64{1, 1e3, 1e6, 1e9}
 
 // A Table numbers meters.
 type Table interface {
@@ -93,8 +97,7 @@ func (e *encoder) append(dst []byte, table Table) []byte {
 		}
 		dst = binary.AppendUvarint(dst, shape.Fields)
 		for k := range bits.OnesCount64(shape.Fields) {
-			e.Codes(e.codes[:], places, k)
-			dst = e.appendValues(dst, e.codes[:len(places)], shape.Coded)
+			dst = e.appendField(dst, places, k, shape.Coded)
 		}
 	}
 	return binary.LittleEndian.AppendUint64(e.AppendMeters(dst), identity)
@@ -142,14 +145,44 @@ func appendNumbers(dst []byte, numbers []uint32) []byte {
 }
 
 func appendTimes(dst []byte, times, integers []int64) []byte {
-	for i, time := range times[:len(integers)] {
-		n := time / millisecond
-		if n*millisecond != time {
-			return bulk.AppendColumn(append(dst, 0), times)
-		}
-		integers[i] = n
+	unit := 0
+	switch {
+	case divide(integers, times, 1e9):
+		unit = 3
+	case divide(integers, times, 1e6):
+		unit = 2
+	case divide(integers, times, 1e3):
+		unit = 1
+	default:
+		integers = times
 	}
-	return bulk.AppendColumn(append(dst, 1), integers)
+	return bulk.AppendColumn(append(dst, byte(unit)), integers)
+}
+
+// divide reports whether all the times are multiples of the unit. It is inlined, and so divides by a constant.
+func divide(quotients, times []int64, unit uint64) bool {
+	quotients = quotients[:len(times)]
+	for i, time := range times {
+		n := uint64(time) / unit
+		if quotients[i] = int64(n); n*unit != uint64(time) || time < 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// appendField appends the kth values of the points at some places.
+func (e *encoder) appendField(dst []byte, places []uint8, k int, coded bool) []byte {
+	if integers := e.integers[:len(places)]; e.Short() {
+		few := e.codes[:min(len(places), guessPoints)]
+		e.Codes(few, places[:len(few)], k)
+		scale, _ := measure(few)
+		if least, greatest := e.ShortIntegers(integers, places, k, &factors[scale]); least > -tooFine && greatest < tooFine {
+			return bulk.AppendAbove(append(dst, byte(scale)), integers, least, bits.Len64(uint64(greatest-least)))
+		}
+	}
+	e.Codes(e.codes[:], places, k)
+	return e.appendValues(dst, e.codes[:len(places)], coded)
 }
 
 // appendValues appends a scale, and a column of integers in its units. The numbers are codes, or else whole values.
@@ -174,11 +207,16 @@ func (e *encoder) appendValues(dst []byte, numbers []int64, coded bool) []byte {
 	return bulk.AppendAbove(append(dst, byte(scale)), integers, least, bits.Len64(uint64(greatest-least)))
 }
 
-// factors has, for each scale, what turns a mantissa of each smaller one into its units.
+// tooFine is a factor that takes every short mantissa but 0 out of the usual range, and makes none overflow.
+const tooFine = 1 << 35
+
+// factors has, for each scale, what turns a mantissa of each smaller one into its units. For a larger one it has tooFine.
 var factors = func() (all [point.MaxScale + 1][16]int64) {
 	for scale := range all {
-		for own := range scale + 1 {
-			all[scale][own] = point.Pow10[scale-own]
+		for own := range all[scale] {
+			if all[scale][own] = tooFine; own <= scale {
+				all[scale][own] = point.Pow10[scale-own]
+			}
 		}
 	}
 	return all

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"sync"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
@@ -10,45 +11,31 @@ import (
 
 // A leader holds every point against its partition. Most lie well inside one that it has just seen, which a few integers show.
 
-const cachedPlots = 1 << 11
-
-// plot is the part of a partition that is sure.
-type plot struct {
-	generation  uint64 // of the cache, when it was learned
-	partition   uint32
-	group       timeline.GroupID
-	from, until int64
-	ids         batch.IDRange
-}
-
-// plotCache holds some plots of one view.
+// plotCache holds the sure parts of some partitions of one view. A plot's owner is its group, and the cache's generation when it was learned.
 type plotCache struct {
 	view       *cluster.View
 	generation uint64
-	plots      [cachedPlots]plot
+	plots      batch.Plots
 }
 
 var plots = sync.Pool{New: func() any { return new(plotCache) }}
 
+func (c *plotCache) owner(group timeline.GroupID) uint64 { return c.generation<<32 | uint64(group) }
+
 func (c *plotCache) learn(p *timeline.Partition) {
-	known := &c.plots[p.ID%cachedPlots]
-	if known.generation != c.generation || known.partition != uint32(p.ID) {
-		*known = plot{c.generation, uint32(p.ID), p.Group, p.From, min(p.Until, c.view.Sure(p)), batch.NewIDRange(p.Keys)}
+	known, owner := &c.plots[int(p.ID)%len(c.plots)], c.owner(p.Group)
+	if known.Owner != owner || known.Partition != uint32(p.ID) {
+		*known = batch.Plot{Owner: owner, Partition: uint32(p.ID), From: p.From, Until: min(p.Until, c.view.Sure(p)), IDs: batch.NewIDRange(p.Keys)}
 	}
 }
 
 // admit returns the first point from one on that lies in none of a group's known plots, or the number of points.
 func (c *plotCache) admit(view *cluster.View, points *batch.Records, i int, group timeline.GroupID) int {
+	if c.generation == math.MaxUint32 {
+		*c = plotCache{}
+	}
 	if c.view != view {
 		c.view, c.generation = view, c.generation+1
 	}
-	for ; i < points.Len(); i++ {
-		r := points.At(i)
-		partition, time := r.Partition(), r.Time()
-		p := &c.plots[partition%cachedPlots]
-		if p.generation != c.generation || p.partition != partition || p.group != group || time < p.from || time >= p.until || !p.ids.Holds(r.Meter()) {
-			break
-		}
-	}
-	return i
+	return points.Outside(&c.plots, c.owner(group), i)
 }

@@ -31,7 +31,7 @@ func recordsOf(parcels ...[]byte) *batch.Records {
 	return records
 }
 
-func emptyMachine(t *testing.T) *machine {
+func emptyMachine(t testing.TB) *machine {
 	engine, err := hot.Open(hot.Config{
 		Runtime: sched.Real{}, FS: disk.OS(t.TempDir()), Dir: ".", Fields: 1, LateWindow: time.Minute, HotRetention: time.Hour, Shared: hot.NewShared(),
 	}, nil)

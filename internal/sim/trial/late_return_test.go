@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	logentry "github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
 	"github.com/veltra-grid/wattshed/internal/sim"
@@ -40,10 +41,11 @@ func TestSalvageAddsClosedPointsToAnotherGroup(test *testing.T) {
 		e, h, owner := r.newPoint(r.meters[0], r.Now()-1), r.stores[0], r.firstGroup()
 		e.open[0]++
 		r.writeFor(4*shortWindow, 200*time.Millisecond)
-		entry := batch.Points{Fields: len(r.settings.Fields)}
-		entry.Add(0, []byte(e.meter), e.time, []point.Value{point.FromFloat(e.voltages[0]), point.FromFloat(e.load), point.Missing})
+		points := batch.Points{Fields: len(r.settings.Fields)}
+		points.Add(0, []byte(e.meter), e.time, []point.Value{point.FromFloat(e.voltages[0]), point.FromFloat(e.load), point.Missing})
 		surplus := quarantine.Surplus{Group: owner + 1, Dir: "aside", Replay: func(apply func([]byte, bool, bool) error) error {
-			return apply(entry.Encode([]byte{1}), true, false)
+			encoded, _ := logentry.EncodePoints(&points)
+			return apply(encoded, true, false)
 		}}
 		var leftover quarantine.Leftover
 		r.await("salvaging", recoveryLimit, func() error {

@@ -5,7 +5,6 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/veltra-grid/wattshed/internal/data/bulk"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/sheet"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/meters"
@@ -42,8 +41,6 @@ type applier struct {
 		numbers, partitions [sheet.MaxPoints]uint32
 		times               [sheet.MaxPoints]int64
 	}
-	integers [sheet.MaxPoints]int64
-	values   [sheet.MaxPoints]point.Value
 
 	suspects []suspect
 	deferred []suspect // those that the files may hold
@@ -138,7 +135,7 @@ func (a *applier) number(s *sheet.Sheet, t *table) (taken int, err error) {
 	theirs, times, floor := a.pts.Numbers[s.From:s.To], a.pts.Times[s.From:s.To], a.Floor()
 	numbers, taken := a.numbers[:len(times)], len(times)
 	known := t.translate(numbers, theirs, s.Identity)
-	a.oldest, a.newest = bulk.Extremes(times)
+	a.oldest, a.newest = s.Oldest, s.Newest
 	for i := 0; a.oldest < floor && i < len(times); i++ {
 		if times[i] < floor {
 			numbers[i], a.outcomes[s.From+i], taken = meters.None, point.TooOld, taken-1
@@ -178,7 +175,7 @@ func (a *applier) applyShape(s *sheet.Sheet, shape *sheet.Shape, m *memtable) er
 	for i := 0; len(a.suspects) > 0 && i < len(shape.Places); i++ {
 		a.frames[shape.Places[i]] = uint16(p.frame)
 	}
-	a.pack(m.frames[p.frame], times, shape.Columns)
+	p.Shape(m.frames[p.frame], s, shape, times)
 	return m.add(p, func(i int) error {
 		l.misfits++
 		shape.Row(&a.offered, i)
@@ -191,27 +188,6 @@ func pick[T any](picked, all []T, places []uint8) []T {
 		picked[i] = all[place]
 	}
 	return picked[:len(places)]
-}
-
-// pack sets the rows of a shape's points in a frame that has all their fields.
-func (a *applier) pack(f word.Frame, times []int64, columns []sheet.Column) {
-	p, integers, values := &a.packed, a.integers[:len(times)], a.values[:len(times)]
-	p.Begin(f, times)
-	for i := range f.Lanes {
-		lane := &f.Lanes[i]
-		switch {
-		case len(columns) == 0 || columns[0].Field != int(lane.Field):
-			p.Lack(lane)
-			continue
-		case columns[0].Scale == sheet.Whole:
-			bulk.UnpackColumn(values, &columns[0].Column, 0)
-			p.Values(lane, values)
-		default:
-			bulk.UnpackColumn(integers, &columns[0].Column, 0)
-			p.Integers(lane, integers, columns[0].Scale)
-		}
-		columns = columns[1:]
-	}
 }
 
 // put stores one point in a frame of the live memtable, or in a plain one if that does not suit it.

@@ -21,12 +21,14 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
-var benchMeters = flag.Int("meters", 500_000, "how many meters BenchmarkWindow has")
+var (
+	benchMeters = flag.Int("meters", 500_000, "how many meters BenchmarkWindow has")
+	benchLength = flag.Duration("length", 18*time.Minute, "how long they report, the last four ninths of it in a heatwave")
+)
 
 const (
 	benchStart  = 1_900_000_800e9 // a multiple of 8 hours
 	benchWindow = 15 * time.Minute
-	benchLength = 18 * time.Minute
 	// entryPoints is about how many points an entry of the log has.
 	entryPoints = 4000
 )
@@ -81,12 +83,13 @@ func (f *fastForward) Now() int64 { return benchStart + int64(f.elapsed) }
 type life struct {
 	*testing.B
 	shape
-	clock  fastForward
-	fleet  *fleet.Fleet
-	random *rand.Rand
-	cfg    Config
-	window *Window
-	state  State
+	clock    fastForward
+	fleet    *fleet.Fleet
+	random   *rand.Rand
+	cfg      Config
+	window   *Window
+	follower *Window // applies the same entries
+	state    State
 
 	entry        batch.Points
 	call, logged []byte
@@ -97,13 +100,13 @@ type life struct {
 	busyAt       time.Duration
 
 	points, logBytes, peakMemory, peakDisk int64
-	encode, apply, flush, slowest          time.Duration
+	encode, apply, follow, flush, slowest  time.Duration
 }
 
 func newLife(b *testing.B, s shape) *life {
 	config := fleet.Defaults()
-	config.Meters, config.Start, config.Duration = *benchMeters, time.Unix(0, benchStart), benchLength+time.Minute
-	config.HeatAt, config.HeatFor = 10*time.Minute, 9*time.Minute
+	config.Meters, config.Start, config.Duration = *benchMeters, time.Unix(0, benchStart), *benchLength+time.Minute
+	config.HeatAt, config.HeatFor = (*benchLength * 5 / 9).Truncate(time.Minute), (*benchLength*4/9).Truncate(time.Minute)+time.Minute
 	if s.fleet != nil {
 		s.fleet(&config)
 	}
@@ -113,6 +116,11 @@ func newLife(b *testing.B, s shape) *life {
 	l.cfg, l.fields = testConfig(&l.clock, disk.OS(b.TempDir()), benchWindow), max(s.fields, len(fleet.Fields))
 	l.entry.Reset(l.fields)
 	l.open()
+	other := l.cfg
+	other.FS = disk.OS(b.TempDir())
+	l.follower, err = Open(other, State{}, 0)
+	check(err)
+	b.Cleanup(l.follower.Close)
 	return l
 }
 
@@ -155,12 +163,19 @@ func (l *life) add(id []byte, stamp int64, scaled [3]uint64, floats [3]float64) 
 func (l *life) send(pts *batch.Points) {
 	l.outcomes = slices.Grow(l.outcomes[:0], pts.Len())[:pts.Len()]
 	l.call = pts.AppendRecords(l.call[:0])
-	check(l.records.Read(l.call))
-	l.encode += threadTime(func() { l.logged = sheet.Append(l.logged[:0], &l.records, l.window) })
+	l.encode += threadTime(func() {
+		check(l.records.Read(l.call))
+		l.logged = sheet.Append(l.logged[:0], &l.records, l.window)
+	})
 	l.logBytes += int64(len(l.logged))
 	took := threadTime(func() {
 		check(l.sheets.Decode(l.logged))
 		_, err := l.window.Apply(&l.sheets, l.outcomes)
+		check(err)
+	})
+	l.follow += threadTime(func() {
+		check(l.sheets.Decode(l.logged))
+		_, err := l.follower.Apply(&l.sheets, l.outcomes)
 		check(err)
 	})
 	if pts.Len() > 0 && slices.Max(l.outcomes) > point.Repeat {
@@ -171,6 +186,8 @@ func (l *life) send(pts *batch.Points) {
 }
 
 func (l *life) checkpoint() {
+	flushAlone(l.follower)
+	l.follower.RaiseFloor(l.window.Floor())
 	stats := l.window.Stats()
 	l.peakMemory, l.peakDisk = max(l.peakMemory, stats.MemoryBytes), max(l.peakDisk, stats.DiskBytes)
 	l.flush += threadTime(func() {
@@ -295,11 +312,12 @@ func BenchmarkWindow(b *testing.B) {
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()
 			l := newLife(b, s)
-			l.live(benchLength)
+			l.live(*benchLength)
 			b.ReportMetric(0, "ns/op")
 			b.ReportMetric(float64(l.encode)/float64(l.points), "encode-ns/point")
 			b.ReportMetric(float64(l.logBytes)/float64(l.points), "log-B/point")
 			b.ReportMetric(float64(l.apply)/float64(l.points), "apply-ns/point")
+			b.ReportMetric(float64(l.follow)/float64(l.points), "follow-ns/point")
 			b.ReportMetric(float64(l.flush)/float64(l.points), "flush-ns/point")
 			b.ReportMetric(l.slowest.Seconds()*1e3, "slowest-apply-ms")
 			b.ReportMetric(float64(l.peakMemory)/float64(*benchMeters), "memory-B/meter")
@@ -314,7 +332,7 @@ func BenchmarkWindow(b *testing.B) {
 				l.send(&l.entry)
 			}))/float64(*benchMeters), "open-ns/meter")
 			l.points, l.apply = 0, 0
-			l.live(benchLength + 30*time.Second)
+			l.live(*benchLength + 30*time.Second)
 			b.ReportMetric(float64(l.apply)/float64(l.points), "reopened-apply-ns/point")
 			l.window.Close()
 		})

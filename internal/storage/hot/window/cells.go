@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"unsafe"
 
+	"github.com/veltra-grid/wattshed/internal/data/sheet"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/meters"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/region"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/word"
@@ -54,7 +56,7 @@ type page struct {
 	// links is nil, or has the address of each meter's latest further cell. That begins with the address of the one before.
 	links *[pageMeters]uint32
 	room  uint32 // of each cell, in words. Until the page is open, that which it is to have, or 0.
-	words uint32 // of all the rows that its meters have put in cells
+	words uint32 // of all the rows that have come for its meters
 }
 
 func (p *page) cellOf(meter uint32) cell {
@@ -110,35 +112,71 @@ func (s *cells) open(meter uint32, rowWords int) (cell, error) {
 	return p.cellOf(meter), nil
 }
 
+// targets is the first cells of at most a sheet of points. One that is not to be appended to has no room.
+type targets struct {
+	cells [sheet.MaxPoints]cell
+	rooms [sheet.MaxPoints]uint8
+}
+
+// aim finds the first cells of some points whose rows have so many words. It brings them into the processor's cache, with
+// loads that do not wait for each other.
+func (s *cells) aim(t *targets, numbers []uint32, rowWords int) error {
+	var touched uint64
+	for i := 0; i < len(numbers); {
+		meter, start := numbers[i], i
+		if meter == meters.None {
+			t.rooms[uint8(i)], i = 0, i+1
+			continue
+		}
+		if _, open := s.first(meter); !open {
+			if _, err := s.open(meter, rowWords); err != nil {
+				return err
+			}
+		}
+		p := s.pages[meter/pageMeters]
+		for ; uint(i) < uint(len(numbers)) && numbers[i]^meter < pageMeters; i++ {
+			c := p.cellOf(numbers[i])
+			t.cells[uint8(i)], t.rooms[uint8(i)], touched = c, uint8(p.room), touched+*c.head
+		}
+		s.pages[meter/pageMeters].words += uint32((i - start) * rowWords)
+	}
+	runtime.KeepAlive(touched)
+	return nil
+}
+
 // append stores the points from a place on for as long as each can follow the rows of its meter's first cell, and returns the place
 // of the first that cannot.
-func (s *cells) append(p *packed, i int) int {
-	numbers, pages, words := p.numbers, s.pages, p.Words
-	partitions, misfit := p.partitions[:len(numbers)], p.Misfit[:len(numbers)]
-	for ; uint(i) < uint(len(numbers)); i++ {
-		meter := numbers[i]
-		if int(meter/pageMeters) >= len(pages) || misfit[i] {
+func (t *targets) append(p *packed, i int) int {
+	if p.Words == 1 {
+		return t.appendWords(p.Rows, p.partitions, i, p.frame, p.TimeMask)
+	}
+	for words := p.Words; i < len(p.partitions) && t.rooms[i] > 0; i++ {
+		c, key, row := t.cells[i], keyOf(p.partitions[i], p.frame), p.Rows[i*words:][:words]
+		used := c.used()
+		if used+words > int(t.rooms[i]) || *c.head != 0 && (*c.head&keyMask != key || used == 0 || row[0]&p.TimeMask < *c.word(1 + used - words)&p.TimeMask) {
 			break
 		}
-		page := &pages[meter/pageMeters]
-		if page.cells.head == nil {
-			break
+		*c.head = *c.head | key + uint64(words)
+		for w, bits := range row {
+			*c.word(1 + used + w) = bits
 		}
-		c, key, first := page.cellOf(meter), keyOf(partitions[i], p.frame), p.Rows[i*words]
+	}
+	return i
+}
+
+// appendWords is append for rows of one word.
+//
+//go:noinline
+func (t *targets) appendWords(rows []uint64, partitions []uint32, i, frame int, timeMask uint64) int {
+	partitions = partitions[:len(rows)]
+	for ; uint(i) < uint(len(rows)) && t.rooms[uint8(i)] > 0; i++ {
+		c, key := t.cells[uint8(i)], keyOf(partitions[i], frame)
 		head := *c.head
-		used := int(head & maxRoom)
-		if head == 0 {
-			head = key
-		} else if head&keyMask != key || used == 0 || first&p.TimeMask < *c.word(1 + used - words)&p.TimeMask {
+		used := uint8(head)
+		if used >= t.rooms[uint8(i)] || head != 0 && (head&keyMask != key || used == 0 || rows[i]&timeMask < *c.word(int(used))&timeMask) {
 			break
 		}
-		if used+words > int(page.room) {
-			break
-		}
-		*c.head, *c.word(1 + used), page.words = head+uint64(words), first, page.words+uint32(words)
-		for w := 1; w < words; w++ {
-			*c.word(1 + used + w) = p.Rows[i*words+w]
-		}
+		*c.head, *c.word(1 + int(used)) = head|key+1, rows[i]
 	}
 	return i
 }
@@ -147,7 +185,6 @@ func (s *cells) append(p *packed, i int) int {
 func (s *cells) insert(meter uint32, key uint64, f word.Frame, row []uint64) error {
 	p := &s.pages[meter/pageMeters]
 	first := p.cellOf(meter)
-	p.words += uint32(len(row))
 	if len(row) > int(p.room) {
 		return s.addFurther(meter, key, row, 1)
 	}

@@ -113,10 +113,19 @@ type packed struct {
 // add stores the points that suit their frame, and passes the places of the others to misfit. The memtable must have none of them.
 func (m *memtable) add(p *packed, misfit func(i int) error) (err error) {
 	m.rowWords += len(p.Rows)
-	for i := m.append(p, 0); i < len(p.numbers) && err == nil; i = m.append(p, i+1) {
+	var t targets
+	if err := m.aim(&t, p.numbers, p.Words); err != nil {
+		return err
+	}
+	for i, misfits := range p.Misfit {
+		if misfits {
+			t.rooms[i] = 0
+		}
+	}
+	for i := t.append(p, 0); i < len(p.numbers) && err == nil; i = t.append(p, i+1) {
 		switch {
 		case p.numbers[i] == meters.None:
-		case p.Misfit[i]:
+		case i < len(p.Misfit) && p.Misfit[i]:
 			err = misfit(i)
 		default:
 			err = m.put(p.numbers[i], p.partitions[i], p.frame, p.Rows[i*p.Words:][:p.Words])

@@ -18,7 +18,7 @@ const maxAhead = 1 << 20
 type translation struct {
 	identity uint64
 	same     uint32               // the numbers below this are the same in both
-	own      region.Array[uint32] // for each number from there on, one more than the table's own, or 0
+	own      region.Array[uint32] // for each number from there on, the table's own less meters.Unresolved, and so 0 at first
 }
 
 func (t *translation) reset(identity uint64, same int) {
@@ -39,19 +39,25 @@ func (t *table) translate(own, theirs []uint32, identity uint64) (all bool) {
 		}
 		same, known = f.same, uint32(f.own.Len())
 	}
-	all, own = true, own[:len(theirs)]
-	for i, number := range theirs {
+	own = own[:len(theirs)]
+	var highest uint32
+	var bound []uint32 // from the number that is expected next
+	for i, expected := 0, uint32(0); i < len(theirs); i++ {
+		number := theirs[i]
 		if number >= same {
-			if number -= same; number >= known || *t.foreign.own.At(number) == 0 {
-				own[i], all = meters.Unresolved, false
-				continue
+			if number != expected || len(bound) == 0 {
+				if bound = unbound[:]; number-same < known {
+					bound = t.foreign.own.From(number - same)
+				}
 			}
-			number = *t.foreign.own.At(number) - 1
+			number, bound, expected = bound[0]+meters.Unresolved, bound[1:], number+1
 		}
-		own[i] = number
+		own[i], highest = number, max(highest, number)
 	}
-	return all
+	return highest < meters.Unresolved
 }
+
+var unbound [1]uint32
 
 // bind learns from the sheet that was translated last, now that its ids have been resolved. Without the memory for that, it learns less.
 func (t *table) bind(own, theirs []uint32, identity uint64) {
@@ -66,7 +72,7 @@ func (t *table) bind(own, theirs []uint32, identity uint64) {
 				return
 			}
 		}
-		*f.own.At(place) = own[i] + 1
+		*f.own.At(place) = own[i] - meters.Unresolved
 	}
 }
 

@@ -54,6 +54,7 @@ type Layout struct {
 	Lanes    []Lane // by rising field
 	// Cuts has, for each word, the bits at which its lanes begin, from 0 up, and then 64.
 	Cuts    [][]uint8
+	perUnit Divisor
 	encoded string
 }
 
@@ -112,6 +113,7 @@ func parse(encoded []byte) *Layout {
 	if d.Bad || l.Words == 0 || l.Unit == 0 {
 		return nil
 	}
+	l.perUnit = DivisorOf(uint64(l.Unit))
 	for word, cuts := range l.Cuts {
 		l.Cuts[word] = slices.Compact(slices.Sorted(slices.Values(append(cuts, 0, 64))))
 	}

@@ -52,9 +52,9 @@ func (s *Sample) Add(time int64, p *point.Sparse) {
 // Misfits returns how many of the points do not suit a layout of their fields, whatever its frame.
 func (s *Sample) Misfits(l *Layout) (count int) {
 	var p Packer
-	p.Begin(Frame{Layout: l}, make([]int64, s.Len()))
+	p.begin(Frame{Layout: l}, make([]int64, s.Len()))
 	for i, values := range s.values {
-		p.Values(&l.Lanes[i], values)
+		p.set(&l.Lanes[i], values)
 	}
 	for i, misfit := range p.Misfit {
 		if misfit || s.times[i]%l.Unit != 0 {

@@ -1,9 +1,12 @@
 package word
 
 import (
+	"math"
 	"math/bits"
 
+	"github.com/veltra-grid/wattshed/internal/data/bulk"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/sheet"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
 )
 
@@ -14,17 +17,18 @@ func (l *Layout) Join(p *point.Sparse, row []uint64) {
 	}
 }
 
-// Packer packs some points into the rows of one frame, a column at a time. Every lane must be set.
+// Packer packs some points into the rows of one frame, a column at a time.
 type Packer struct {
 	Frame
 	Rows []uint64
-	// Misfit is set for the points that the frame cannot hold. Their rows are arbitrary.
-	Misfit []bool
-	values []point.Value
+	// Misfit is set for the points that the frame cannot hold. Their rows are arbitrary. It may be empty if there are none.
+	Misfit   []bool
+	integers []int64
+	values   []point.Value
 }
 
-// Begin starts the rows of points with the given times.
-func (p *Packer) Begin(f Frame, times []int64) {
+// begin starts the rows of points with the given times.
+func (p *Packer) begin(f Frame, times []int64) {
 	p.Frame, p.Rows, p.Misfit = f, column.Resized(p.Rows, len(times)*f.Words), column.Resized(p.Misfit, len(times))
 	if f.Words > 1 {
 		clear(p.Rows)
@@ -36,7 +40,7 @@ func (p *Packer) Begin(f Frame, times []int64) {
 
 //go:noinline
 func (p *Packer) packTimes(times []int64) {
-	unit := DivisorOf(uint64(p.Unit))
+	unit := p.perUnit
 	rows, misfit, base, mask, words := p.Rows, p.Misfit[:len(times)], p.Base, p.TimeMask, p.Words
 	for i, time := range times {
 		code := unit.Divide(uint64(time - base))
@@ -44,39 +48,85 @@ func (p *Packer) packTimes(times []int64) {
 	}
 }
 
-// Integers sets a lane from integers in units of 10^-scale, which must be mantissas.
-func (p *Packer) Integers(lane *Lane, integers []int64, scale int) {
-	if int(lane.Scale) != scale {
-		p.values = column.Resized(p.values, len(integers))
-		for i, n := range integers {
-			p.values[i] = point.FromDecimal(n, scale)
+// Shape packs the points of one shape of a sheet, which have the given times, into a frame that has all their fields.
+func (p *Packer) Shape(f Frame, s *sheet.Sheet, shape *sheet.Shape, times []int64) {
+	if f.holdsAll(s, shape) {
+		p.copyShape(f, shape, times)
+		return
+	}
+	p.begin(f, times)
+	p.integers, p.values = column.Resized(p.integers, len(times)), column.Resized(p.values, len(times))
+	columns := shape.Columns
+	for i := range f.Lanes {
+		lane := &f.Lanes[i]
+		if len(columns) == 0 || columns[0].Field != int(lane.Field) {
+			p.lack(lane)
+			continue
 		}
-		p.Values(lane, p.values)
-		return
-	}
-	if insert(p.Rows[lane.Word:], p.Words, integers, lane.Base, lane.Shift) <= lane.mask() {
-		return
-	}
-	for i, n := range integers {
-		p.Misfit[i] = p.Misfit[i] || uint64(n-lane.Base-1) >= lane.mask()
+		c := &columns[0]
+		if columns = columns[1:]; c.Scale == sheet.Whole {
+			bulk.UnpackColumn(p.values, &c.Column, 0)
+		} else {
+			bulk.UnpackColumn(p.integers, &c.Column, 0)
+			for row, n := range p.integers {
+				p.values[row] = point.FromReduced(n, c.Scale)
+			}
+			if int(lane.Scale) < c.Scale || lane.Scale == Whole {
+				bulk.Reduce(p.values)
+			}
+		}
+		p.set(lane, p.values)
 	}
 }
 
-// insert returns the bits that any code, or the number before it, has.
-//
+// holdsAll reports whether the ranges of a shape's columns show that the frame holds all its points.
+func (f Frame) holdsAll(s *sheet.Sheet, shape *sheet.Shape) bool {
+	if f.Fields != shape.Fields || s.Unit%f.Unit != 0 || !f.Covers(s.Oldest, s.Newest) {
+		return false
+	}
+	for i := range f.Lanes {
+		lane, c := &f.Lanes[i], &shape.Columns[i]
+		switch {
+		case lane.Scale == Whole && c.Scale == sheet.Whole:
+		case lane.Scale == Whole || int(lane.Scale) < c.Scale || c.Width > maxLaneWidth:
+			return false
+		default:
+			least, greatest, factor := c.Least, c.Least+1<<c.Width-1, point.Pow10[int(lane.Scale)-c.Scale]
+			if factor > 1 && (least < math.MinInt32 || least > math.MaxInt32 || c.Width > 31) ||
+				uint64(least*factor-lane.Base-1) >= lane.mask() || uint64(greatest*factor-lane.Base-1) >= lane.mask() {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// copyShape is Shape if the frame holds all the points. Each number then only has to move to its lane.
+func (p *Packer) copyShape(f Frame, shape *sheet.Shape, times []int64) {
+	p.Frame, p.Rows, p.Misfit = f, column.Resized(p.Rows, len(times)*f.Words), p.Misfit[:0]
+	if f.Words > 1 {
+		clear(p.Rows)
+	}
+	copyTimes(p.Rows, f.Words, times, f.Base, f.perUnit)
+	for i := range f.Lanes {
+		lane, c, factor := &f.Lanes[i], &shape.Columns[i], int64(1)
+		if lane.Scale != Whole {
+			factor = point.Pow10[int(lane.Scale)-c.Scale]
+		}
+		c.AddExcesses(p.Rows[lane.Word:], f.Words, len(times), uint64(factor)<<lane.Shift, uint64(c.Least*factor-lane.Base)<<lane.Shift)
+	}
+}
+
 //go:noinline
-func insert(rows []uint64, words int, integers []int64, base int64, shift uint8) (used uint64) {
+func copyTimes(rows []uint64, words int, times []int64, base int64, unit Divisor) {
 	at := 0
-	for _, n := range integers {
-		code := uint64(n - base)
-		rows[at] |= code << (shift % 64)
-		used, at = used|code|(code-1), at+words
+	for _, time := range times {
+		rows[at], at = unit.Divide(uint64(time-base)), at+words
 	}
-	return used
 }
 
-// Values sets a lane from values.
-func (p *Packer) Values(lane *Lane, values []point.Value) {
+// set sets a lane from values.
+func (p *Packer) set(lane *Lane, values []point.Value) {
 	if lane.Scale != Whole {
 		field := lane.inRowsOf(p.Words)
 		field.Insert(p.Rows[lane.Word:], p.Misfit, values, 1)
@@ -88,8 +138,8 @@ func (p *Packer) Values(lane *Lane, values []point.Value) {
 	}
 }
 
-// Lack leaves a lane's field missing.
-func (p *Packer) Lack(lane *Lane) {
+// lack leaves a lane's field missing.
+func (p *Packer) lack(lane *Lane) {
 	for at := int(lane.Word); lane.Scale == Whole && at < len(p.Rows); at += p.Words {
 		p.Rows[at] = uint64(point.Missing)
 	}
@@ -97,12 +147,12 @@ func (p *Packer) Lack(lane *Lane) {
 
 // One packs a single point, and reports whether the frame can hold it.
 func (p *Packer) One(f Frame, time int64, values *point.Sparse) bool {
-	p.Begin(f, []int64{time})
+	p.begin(f, []int64{time})
 	for i := range f.Lanes {
 		if lane := &f.Lanes[i]; values.Fields.Has(int(lane.Field)) {
-			p.Values(lane, values.Values[lane.Field:][:1])
+			p.set(lane, values.Values[lane.Field:][:1])
 		} else {
-			p.Lack(lane)
+			p.lack(lane)
 		}
 	}
 	return !p.Misfit[0] && values.Fields&^f.Fields == 0

@@ -1,0 +1,51 @@
+package store
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/sheet"
+)
+
+// BenchmarkStages times each step of a call on a leader, with everything in the processor's cache.
+func BenchmarkStages(b *testing.B) {
+	const points = 1000
+	for _, ids := range []struct{ name, prefix, rest string }{{"regional", "r03/s012/", "%010[1]d"}, {"scattered", "", "%016[2]x%03[1]d"}} {
+		var call []byte
+		random := rand.New(rand.NewPCG(1, 2))
+		for i := range points {
+			values := []point.Value{point.FromDecimal(2250+random.Int64N(150), 1), point.FromDecimal(random.Int64N(5000), 3), point.FromDecimal(random.Int64N(400), 1)}
+			call = batch.AppendRecord(call, 1, fmt.Appendf(nil, ids.prefix+ids.rest, 15*i, random.Uint64()), 1e18+int64(i)*1e6, values)
+		}
+		records, m, view, known := recordsOf(call), emptyMachine(b), new(cluster.View), new(plotCache)
+		known.admit(view, records, 0, 0)
+		known.plots[1] = batch.Plot{Owner: known.owner(0), Partition: 1, Until: 2e18, IDs: batch.NewIDRange(point.PrefixRange(ids.prefix))}
+		var sheets sheet.Points
+		logged, outcomes := sheet.Append(nil, records, nil), make([]point.Outcome, points)
+		for range 2 {
+			_, _ = sheets.Decode(logged), m.engine.ApplySheets(&sheets, outcomes)
+		}
+		stage := func(step string, work func()) {
+			b.Run(ids.name+"/"+step, func(b *testing.B) {
+				for b.Loop() {
+					work()
+				}
+				b.ReportMetric(float64(b.Elapsed())/float64(b.N*points), "ns/op")
+			})
+		}
+		stage("read", func() { _ = records.Read(call) })
+		stage("place", func() {
+			if known.admit(view, records, 0, 0) < points-1 {
+				b.Fatal("a point is outside its plot")
+			}
+		})
+		stage("digest", func() { m.replays.sort(records, 0) })
+		stage("encode", func() { logged = sheet.Append(logged[:0], records, nil) })
+		stage("encode-and-number", func() { logged = sheet.Append(logged[:0], records, m.engine) })
+		stage("decode", func() { _ = sheets.Decode(logged) })
+	}
+}
