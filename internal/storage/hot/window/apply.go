@@ -8,6 +8,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/sheet"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/meters"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/word"
 )
 
@@ -48,6 +49,7 @@ type applier struct {
 	offered  point.Sparse
 	single   word.Packer
 	searcher searcher
+	wanted   []run.Want // for each deferred suspect
 }
 
 // placed is a point of the batch, with the number of its meter.

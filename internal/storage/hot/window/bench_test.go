@@ -1,10 +1,13 @@
 package window
 
 import (
+	"errors"
 	"flag"
 	"io"
 	"math"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"testing"
@@ -264,6 +267,7 @@ func (l *life) seal(span point.Selector) time.Duration {
 }
 
 func (l *life) reportReads() {
+	l.setCached(true)
 	ignore := func(*point.Series) error { return nil }
 	span := point.Selector{From: benchStart, To: benchStart + int64(5*time.Minute)}
 	took, rows := l.scan(span, ignore)
@@ -272,22 +276,47 @@ func (l *life) reportReads() {
 	took, rows = l.scan(point.Selector{To: math.MaxInt64, Newest: true}, ignore)
 	l.ReportMetric(float64(took)/rows, "latest-ns/meter")
 	l.reportSum()
-	ids, times := l.fleet.Roster(fleet.Whole, 1).IDs(), make([]time.Duration, 1001)
-	for i := range times {
-		times[i], _ = l.scan(point.Selector{Meters: []string{ids[l.random.IntN(len(ids))]}, To: math.MaxInt64}, ignore)
-	}
-	slices.Sort(times)
-	l.ReportMetric(times[len(times)/2].Seconds()*1e6, "one-meter-µs")
-	took = 0
-	for range 200 {
-		sel, first := everything, l.random.IntN(len(ids)/100)
-		for i := range 100 {
-			sel.Meters = append(sel.Meters, ids[first+i*(len(ids)/100)])
+	l.reportSmall()
+}
+
+// reportSmall times small queries, with the window's files in the page cache and without.
+func (l *life) reportSmall() {
+	ids := l.fleet.Roster(fleet.Whole, 1).IDs()
+	for name, choose := range map[string]func(sel *point.Selector, first int){
+		"one":        func(sel *point.Selector, first int) { sel.Meters = ids[first:][:1] },
+		"neighbours": func(sel *point.Selector, first int) { sel.Meters = ids[first:][:20] },
+		"prefix":     func(sel *point.Selector, first int) { sel.Keys = point.KeyRange{Start: ids[first], End: ids[first+10]} },
+		"listed": func(sel *point.Selector, first int) {
+			for i := range 20 {
+				sel.Meters = append(sel.Meters, ids[first/20+i*(len(ids)/20)])
+			}
+		},
+	} {
+		for _, cache := range []string{"cached", "uncached"} {
+			times := make([]time.Duration, 101)
+			l.setCached(cache == "cached")
+			for i := range times {
+				sel := point.Selector{From: l.clock.Now() - int64(6*time.Minute), To: math.MaxInt64}
+				choose(&sel, l.random.IntN(len(ids)-20))
+				times[i], _ = l.scan(sel, func(*point.Series) error { return nil })
+			}
+			slices.Sort(times)
+			l.ReportMetric(times[len(times)/2].Seconds()*1e6, name+"-"+cache+"-µs")
 		}
-		once, _ := l.scan(sel, ignore)
-		took += once
 	}
-	l.ReportMetric(took.Seconds()*1e6/200/100, "listed-µs/meter")
+}
+
+func (l *life) setCached(cached bool) {
+	for _, name := range l.state.Files() {
+		file, err := os.Open(filepath.Join(string(l.cfg.FS.(disk.OS)), name))
+		check(err)
+		if cached {
+			_, err = io.Copy(io.Discard, file)
+		} else {
+			err = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+		}
+		check(errors.Join(err, file.Close()))
+	}
 }
 
 // reportSum adds up the load by 5 minutes.
@@ -327,6 +356,7 @@ func BenchmarkWindow(b *testing.B) {
 			l.send(&l.entry)
 			l.checkpoint()
 			l.window.Close()
+			l.setCached(true)
 			b.ReportMetric(float64(threadTime(func() {
 				l.open()
 				l.send(&l.entry)

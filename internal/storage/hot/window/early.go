@@ -148,14 +148,18 @@ func (c contents) counts(r *runFile) bool {
 	return r.Last >= max(c.sealed, c.early) || c.sealed < r.lateBelow && r.Overlaps(c.sealed, r.lateBelow)
 }
 
-// withBlocks joins the cursor of a snapshot's runs and memtables with its early blocks.
-func (s Snapshot) withBlocks(rest point.Cursor[point.Series], sel point.Selector) point.Cursor[point.Series] {
-	var cursors []point.Cursor[point.Series]
+func (s Snapshot) scanBlocks(sel point.Selector) (cursors []point.Cursor[point.Series]) {
 	for _, b := range s.version.blocks {
 		if b.overlaps(sel.From, sel.To) {
 			cursors = append(cursors, b.Scan(sel))
 		}
 	}
+	return cursors
+}
+
+// withBlocks joins the cursor of a snapshot's runs and memtables with its early blocks.
+func (s Snapshot) withBlocks(rest point.Cursor[point.Series], sel point.Selector) point.Cursor[point.Series] {
+	cursors := s.scanBlocks(sel)
 	switch {
 	case len(cursors) == 0:
 		return rest
@@ -235,6 +239,12 @@ func (o *overlay) take(s *side, below int64) *point.Series {
 		p.Values = append(p.Values, values[from:s.taken])
 	}
 	return p
+}
+
+// Prefetch implements block.Prefetcher.
+func (o *overlay) Prefetch() (again bool) {
+	again = prefetch(o.under.cursor)
+	return prefetch(o.over.cursor) || again
 }
 
 func (o *overlay) Close() {

@@ -1,7 +1,6 @@
 package window
 
 import (
-	"iter"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -26,16 +25,16 @@ type blockSearch struct {
 }
 
 // begin prepares to find some points, which are in order of meter and time. End must follow.
-func (s *searcher) begin(c *contents, wanted iter.Seq2[[]byte, int64]) {
+func (s *searcher) begin(c *contents, wanted []run.Want) {
 	if !slices.Equal(s.runs, c.runs) {
 		s.runs = c.runs
-		s.finder.Reset(true)
+		s.finder.Reset()
 	}
 	s.early = c.early
 	for _, b := range c.blocks {
 		sel := point.Selector{From: b.Info().From, To: b.Info().To}
-		for id, time := range wanted {
-			if n := len(sel.Meters); b.overlaps(time, time+1) && (n == 0 || sel.Meters[n-1] != string(id)) {
+		for _, w := range wanted {
+			if id, n := w.ID, len(sel.Meters); b.overlaps(w.From, w.To) && (n == 0 || sel.Meters[n-1] != string(id)) {
 				sel.Meters = append(sel.Meters, string(id))
 			}
 		}
@@ -43,6 +42,23 @@ func (s *searcher) begin(c *contents, wanted iter.Seq2[[]byte, int64]) {
 			s.blocks = append(s.blocks, blockSearch{Block: b, side: side{cursor: b.Scan(sel)}})
 		}
 	}
+}
+
+// readAhead begins the reads of runs for the points that are next.
+func (s *searcher) readAhead(wanted []run.Want) {
+	var runs []*run.Run
+	for _, r := range s.runs {
+		if slices.ContainsFunc(wanted, func(w run.Want) bool { return s.mayHold(r, w.From) }) {
+			runs = append(runs, r.Run)
+		}
+	}
+	s.finder.BeginRanks(runs, wanted)
+	s.finder.BeginRows(runs, wanted)
+}
+
+// mayHold reports whether a run may have a point with a time that no early block has.
+func (s *searcher) mayHold(r *runFile, time int64) bool {
+	return r.Overlaps(time, time+1) && (time < r.lateBelow || time >= s.early)
 }
 
 func (s *searcher) end() {
@@ -67,7 +83,7 @@ func (s *searcher) find(stored *row, id []byte, time, overlapBelow int64) error 
 	s.finder.Choose(id)
 	sel := point.Selector{From: time, To: time + 1}
 	for _, r := range slices.Backward(s.runs) {
-		if !r.Overlaps(sel.From, sel.To) || r.lateBelow <= time && time < s.early {
+		if !s.mayHold(r, time) {
 			continue
 		}
 		s.rows.Reset()

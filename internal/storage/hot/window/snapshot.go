@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
 )
 
@@ -56,11 +57,25 @@ func (s Snapshot) Fields() (fields int) {
 
 // Scan returns the selected points. A meter's series is cut wherever its partition changes.
 func (s Snapshot) Scan(sel point.Selector) point.Cursor[point.Series] {
+	sel = s.complete(sel)
+	s.version.Retain()
+	return &heldCursor[point.Series]{s.withBlocks(newCursor(s, sel), sel), s.version}
+}
+
+// ScanApart returns the cursors that Scan would join for a selector with Newest, so that block.Newest can weigh the early blocks against
+// the others. They must be closed together.
+func (s Snapshot) ScanApart(sel point.Selector) []point.Cursor[point.Series] {
+	sel = s.complete(sel)
+	s.version.Retain()
+	return append(s.scanBlocks(sel), &heldCursor[point.Series]{newCursor(s, sel), s.version})
+}
+
+// complete narrows a selector to the time that counts, and gives it a number of fields if it has none.
+func (s Snapshot) complete(sel point.Selector) point.Selector {
 	if sel.From = max(sel.From, s.version.sealed); sel.Fields == 0 {
 		sel.Fields = s.Fields()
 	}
-	s.version.Retain()
-	return &heldCursor[point.Series]{s.withBlocks(newCursor(s, sel), sel), s.version}
+	return sel
 }
 
 // heldCursor holds the version that its cursor reads.
@@ -75,4 +90,12 @@ func (c *heldCursor[T]) Close() {
 		c.version.Release()
 		c.version = nil
 	}
+}
+
+// Prefetch implements block.Prefetcher.
+func (c *heldCursor[T]) Prefetch() (again bool) { return prefetch(c.Cursor) }
+
+func prefetch(cursor any) (again bool) {
+	early, ok := cursor.(block.Prefetcher)
+	return ok && early.Prefetch()
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/sheet"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
 )
 
 // suspect is a point that may have come before.
@@ -67,12 +68,16 @@ func (a *applier) applyDeferred() (unread error) {
 		}
 		return cmp.Or(cmp.Compare(times[x.at], times[y.at]), x.at-y.at)
 	})
-	a.searcher.begin(&a.version.contents, func(yield func([]byte, int64) bool) {
-		for i := 0; i < len(a.deferred) && yield(a.idOf(a.deferred[i].placed), times[a.deferred[i].at]); i++ {
-		}
-	})
-	defer a.searcher.end()
+	a.wanted = a.wanted[:0]
 	for _, s := range a.deferred {
+		a.wanted = append(a.wanted, run.Want{ID: a.idOf(s.placed), From: times[s.at], To: times[s.at] + 1})
+	}
+	a.searcher.begin(&a.version.contents, a.wanted)
+	defer a.searcher.end()
+	for i, s := range a.deferred {
+		if i%run.MaxAhead == 0 {
+			a.searcher.readAhead(a.wanted[i:min(i+run.MaxAhead, len(a.wanted))])
+		}
 		holder := a.findInMemory(s)
 		if holder == nil {
 			if err := a.searcher.find(&a.stored, a.idOf(s.placed), times[s.at], a.overlapBelow.Load()); err != nil {

@@ -26,6 +26,16 @@ func (c *cursor) forget() {
 	clear(c.firstTimes)
 }
 
+// try is pageReader.try for the first page that may have a rank.
+func (c *cursor) try(r *Run, rank uint32) bool {
+	index := r.pageOf(rank)
+	if c.run == r && (c.index == index || r.firstRanks[c.index] == rank) {
+		return true
+	}
+	c.run = nil
+	return c.pages.try(&r.file, index)
+}
+
 func (c *cursor) load(r *Run, index int) error {
 	if c.run == r && c.index == index {
 		return nil

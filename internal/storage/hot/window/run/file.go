@@ -176,6 +176,23 @@ type pageReader struct {
 	verified int   // the page of buffer that was verified last, or -1
 }
 
+// try reports whether a read of a page would not wait. Otherwise it has the kernel begin to fetch it, unless it has just done so.
+func (r *pageReader) try(f *file, page int) bool {
+	from, to := f.starts[page], f.starts[page+1]
+	switch {
+	case f == r.file && from >= r.start && to <= r.start+int64(len(r.buffer)):
+		return true
+	case f == r.file && from == r.start && len(r.buffer) == 0:
+		return false
+	}
+	r.file, r.start, r.verified = f, from, -1
+	r.buffer = slices.Grow(r.buffer[:0], int(to-from)+bulk.Slack)[:to-from]
+	if !disk.TryReadAt(f.source, r.buffer, from) {
+		r.buffer = r.buffer[:0]
+	}
+	return len(r.buffer) > 0
+}
+
 // read returns a page, verified, that has slack after it and is valid until the next call.
 func (r *pageReader) read(f *file, page int) ([]byte, error) {
 	from, to, end := f.starts[page], f.starts[page+1], r.start+int64(len(r.buffer))

@@ -15,7 +15,8 @@ type Finder struct {
 	hash    uint64
 	ranks   []ranked
 	roster  rosterCursor
-	several bool
+	rosters []*Roster // those that BeginRanks has dealt with
+	missed  bool      // a read that was begun has missed the page cache
 	runs    []*Run    // those that the first cursors are kept for
 	cursors []*cursor // each is large, and outlives a Reset
 	scratch scratch
@@ -26,21 +27,17 @@ type ranked struct {
 	rank   uint32 // End if the meter is not there
 }
 
-// Reset forgets the files that were read. If several meters are to come, the Finder then keeps a page of each run,
-// since a list of meters tends to have neighbours in it.
-func (f *Finder) Reset(several bool) {
+// Reset forgets the files that were read. Until then the Finder keeps a page of each run, since a list of meters tends to have neighbours in it.
+func (f *Finder) Reset() {
 	for _, c := range f.cursors[:len(f.runs)] {
 		c.forget()
 	}
 	clear(f.runs)
 	clear(f.ranks[:cap(f.ranks)])
-	f.several, f.runs, f.ranks, f.roster.roster, f.roster.pages.file = several, f.runs[:0], f.ranks[:0], nil, nil
+	f.runs, f.ranks, f.roster.roster, f.roster.pages.file = f.runs[:0], f.ranks[:0], nil, nil
 }
 
 func (f *Finder) cursorFor(r *Run) *cursor {
-	if !f.several {
-		f.runs = append(f.runs[:0], r)
-	}
 	i := slices.Index(f.runs, r)
 	if i < 0 {
 		i, f.runs = len(f.runs), append(f.runs, r)
@@ -78,14 +75,23 @@ func (f *Finder) rankIn(roster *Roster) (uint32, error) {
 	return rank, nil
 }
 
+// rankFor returns the chosen meter's rank in a run that may have rows of it in [from, to), and otherwise End.
+func (f *Finder) rankFor(r *Run, from, to int64) (uint32, error) {
+	if !r.Overlaps(from, to) {
+		return End, nil
+	}
+	rank, err := f.rankIn(r.Roster)
+	if rank == End || !r.keys.admits(uint64(rank)) {
+		return End, err
+	}
+	return rank, nil
+}
+
 // Collect adds the chosen meter's rows in the selector's time to dst, as its meter 0. With Newest it may leave out all but the last. It stops after
 // about a thousand, and returns the time below which it has left out none.
 func (f *Finder) Collect(dst *word.Batch, r *Run, sel *point.Selector) (until int64, err error) {
-	if !r.Overlaps(sel.From, sel.To) {
-		return sel.To, nil
-	}
-	rank, err := f.rankIn(r.Roster)
-	if err != nil || rank == End || !r.keys.admits(uint64(rank)) {
+	rank, err := f.rankFor(r, sel.From, sel.To)
+	if rank == End {
 		return sel.To, err
 	}
 	return f.cursorFor(r).collect(dst, r, rank, sel)

@@ -72,6 +72,13 @@ func (r *Roster) Len() int { return int(r.count) }
 // Memory returns about how many bytes the Roster holds.
 func (r *Roster) Memory() int64 { return r.memory() + int64(len(r.firstIDs)+4*len(r.firstEnds)) }
 
+// pageOf returns the last page that begins at or before an id, or -1.
+func (r *Roster) pageOf(id []byte) int {
+	return sort.Search(r.pages(), func(page int) bool {
+		return string(r.firstIDs[r.firstEnds[page]:r.firstEnds[page+1]]) > string(id)
+	}) - 1
+}
+
 // rosterCursor reads the ids of rosters.
 type rosterCursor struct {
 	pages  pageReader
@@ -80,6 +87,12 @@ type rosterCursor struct {
 	rest   []byte // of the page
 	length int
 	id     [point.MaxMeterLen]byte
+}
+
+// try is pageReader.try.
+func (c *rosterCursor) try(r *Roster, page int) bool {
+	c.roster = nil
+	return page < 0 || c.pages.try(&r.file, page)
 }
 
 // at returns the id of a rank below the roster's count, which is valid until the next call.
@@ -105,9 +118,7 @@ func (c *rosterCursor) at(r *Roster, rank uint32) ([]byte, error) {
 
 // seek returns the rank of the first id that is not below the given one, and whether it is that one.
 func (c *rosterCursor) seek(r *Roster, id []byte) (rank uint32, found bool, err error) {
-	after := sort.Search(r.pages(), func(page int) bool {
-		return string(r.firstIDs[r.firstEnds[page]:r.firstEnds[page+1]]) > string(id)
-	})
+	after := r.pageOf(id) + 1
 	if after == 0 {
 		return 0, false, nil
 	}

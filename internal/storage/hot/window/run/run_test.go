@@ -165,7 +165,8 @@ func find(finder *Finder, r *Run, id []byte, from, to int64) (_ []reading, err e
 
 // scan passes each meter that has rows to visit.
 func scan(r *Run, visit func(id []byte, rows []reading) error) error {
-	s, err := NewScan([]*Run{r}, point.Selector{To: math.MaxInt64})
+	s := new(Scan)
+	err := s.Start([]*Run{r}, point.Selector{To: math.MaxInt64})
 	for more := true; more && err == nil; {
 		more, err = s.Next()
 		for meter := 0; more && meter < s.Meters() && err == nil; meter++ {
@@ -209,7 +210,7 @@ func TestRunsGiveBackWhatWasWritten(t *testing.T) {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
 		r, _ := s.open()
-		finder.Reset(seed%3 > 0)
+		finder.Reset()
 		ids := slices.Concat(s.ids, []string{"0", "000001", "z"})
 		ids = append(ids, ids...)
 		slices.Reverse(ids[len(ids)/2:])

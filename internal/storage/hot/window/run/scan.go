@@ -33,15 +33,25 @@ type Scan struct {
 	scratch   scratch
 }
 
-// NewScan returns a Scan of the selector's Keys and times. There must be at least one run, and the oldest come first.
-func NewScan(runs []*Run, sel point.Selector) (*Scan, error) {
-	s := &Scan{runs: runs, sel: sel, cursors: make([]cursor, len(runs)), width: batchMeters / 8}
-	for i := range s.cursors {
-		s.cursors[i].scratch = &s.scratch
-	}
-	var err error
+// Start begins a Scan of the selector's Keys and times, and its first reads. There must be at least one run, and the oldest come first.
+func (s *Scan) Start(runs []*Run, sel point.Selector) (err error) {
+	s.Stop()
+	s.runs, s.sel, s.cursors, s.width = runs, sel, column.Resized(s.cursors, len(runs)), batchMeters/8
 	s.high, s.end, err = s.roster.ranks(runs[0].Roster, sel.Keys)
-	return s, err
+	for i, r := range runs {
+		if s.cursors[i].scratch = &s.scratch; err == nil && s.high < s.end && !sel.Newest {
+			s.cursors[i].try(r, s.high)
+		}
+	}
+	return err
+}
+
+// Stop forgets the files that were read, and keeps the memory for the next Start.
+func (s *Scan) Stop() {
+	for i := range s.cursors {
+		s.cursors[i].forget()
+	}
+	s.runs, s.sel, s.cursors, s.roster.roster, s.roster.pages.file = nil, point.Selector{}, s.cursors[:0], nil, nil
 }
 
 // ID returns the id of one of the Batch's meters, which is valid until the next call. It is quickest in rising order.
