@@ -44,8 +44,7 @@ func TestSalvageAddsClosedPointsToAnotherGroup(test *testing.T) {
 		points := batch.Points{Fields: len(r.settings.Fields)}
 		points.Add(0, []byte(e.meter), e.time, []point.Value{point.FromFloat(e.voltages[0]), point.FromFloat(e.load), point.Missing})
 		surplus := quarantine.Surplus{Group: owner + 1, Dir: "aside", Replay: func(apply func([]byte, bool, bool) error) error {
-			encoded, _ := logentry.EncodePoints(&points)
-			return apply(encoded, true, false)
+			return apply(entryOf(&points), true, false)
 		}}
 		var leftover quarantine.Leftover
 		r.await("salvaging", recoveryLimit, func() error {
@@ -127,4 +126,13 @@ func (r *ruin) awaitSurvey(what string, good func(missing, lost int) bool) {
 			return err
 		})
 	})
+}
+
+// entryOf returns the entry of the log that offers some valid points.
+func entryOf(points *batch.Points) []byte {
+	encoded, err := logentry.EncodePoints(points)
+	if err != nil {
+		panic(err)
+	}
+	return encoded
 }

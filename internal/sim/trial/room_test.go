@@ -163,7 +163,7 @@ func TestAFullDiskTakesNoSalvagedPointThoughControlHasNotHeardOfIt(test *testing
 		entry := batch.Points{Fields: len(t.settings.Fields)}
 		entry.Add(0, []byte("a"), t.Now()-int64(time.Minute), []point.Value{point.FromFloat(1), point.Missing, point.Missing})
 		surplus := quarantine.Surplus{Group: 1, Dir: "aside", Replay: func(apply func([]byte, bool, bool) error) error {
-			return apply(entry.Encode([]byte{1}), true, false)
+			return apply(entryOf(&entry), true, false)
 		}}
 		salvage := func() error {
 			return t.ask(store, func() error {

@@ -161,7 +161,7 @@ func TestAPointThatIsSalvagedAndSentLateAtOnceCountsOnce(test *testing.T) {
 				r.Sleep(time.Duration(delay) * 100 * time.Microsecond)
 				_ = r.write(r.writer, []line{{entry: e}})
 			})
-			r.salvage(quarantine.Surplus{Group: r.firstGroup()}, false, points.Encode([]byte{1}))
+			r.salvage(quarantine.Surplus{Group: r.firstGroup()}, false, entryOf(&points))
 			r.Sleep(time.Second)
 		}
 		r.requireFiledOnce()

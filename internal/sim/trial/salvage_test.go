@@ -38,7 +38,7 @@ func (r *ruin) copyWithPoint(at int64) (quarantine.Surplus, []byte) {
 	meter, points := []byte(r.meters[0]), batch.Points{Fields: len(r.settings.Fields)}
 	p := r.routersView().Timeline.Place(meter, at)
 	points.Add(uint32(p.ID), meter, at, slices.Repeat([]point.Value{point.FromFloat(1)}, points.Fields))
-	return quarantine.Surplus{Group: p.Group}, points.Encode([]byte{1})
+	return quarantine.Surplus{Group: p.Group}, entryOf(&points)
 }
 
 func TestSalvageLeavesOverTheTimeOfAnEntryThatItCannotRead(test *testing.T) {

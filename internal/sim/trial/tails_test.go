@@ -283,9 +283,9 @@ func TestALaterValueOfATailDoesNotOvertakeOneThatIsPutOff(test *testing.T) {
 		}
 		h, pause := r.stores[0], 2*shortWindow
 		surplus := quarantine.Surplus{Group: r.firstGroup(), Dir: "aside", Replay: func(apply func([]byte, bool, bool) error) error {
-			err := apply(entries[0].Encode([]byte{1}), true, false)
+			err := apply(entryOf(&entries[0]), true, false)
 			sched.Sleep(h.node.Agent.Runtime, pause)
-			return cmp.Or(err, apply(entries[1].Encode([]byte{1}), true, false))
+			return cmp.Or(err, apply(entryOf(&entries[1]), true, false))
 		}}
 		r.await("salvaging", recoveryLimit, func() error {
 			return r.ask(h, func() error {

@@ -110,8 +110,11 @@ func (s *Snapshot) scan(sel point.Selector, annexes *annex.Version) point.Cursor
 		}
 	}
 	if open := sel; sel.To > max(v.Sealed, sel.From) {
-		open.Milestones = false
-		cursors = append(cursors, s.open.Scan(open))
+		if open.Milestones = false; sel.Newest {
+			cursors = append(cursors, s.open.ScanApart(open)...)
+		} else {
+			cursors = append(cursors, s.open.Scan(open))
+		}
 	}
 	return s.hold(annexes.Join(sel, cursors, func(cursors ...point.Cursor[point.Series]) point.Cursor[point.Series] {
 		if sel.Newest && len(cursors) > 1 {
