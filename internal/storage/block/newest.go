@@ -115,7 +115,7 @@ func (n *newest) searchListed() (err error) {
 		for err == nil && (!h.begun || h.meter != nil && string(h.meter) < meter) {
 			err = h.advance()
 		}
-		for err == nil && string(h.meter) == meter {
+		for err == nil && h.meter != nil && string(h.meter) == meter {
 			err = n.pass(h)
 		}
 	}

@@ -49,3 +49,12 @@ func TestNewestFindsEachMetersLastRowAcrossFilesThatOverlap(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEmptyIDMatchesNoCursorThatHasEnded(t *testing.T) {
+	rows := []row{{meter: "a", time: 1}}
+	file, _ := mustOpen(t, encodeRows(t, rows, rand.New(rand.NewPCG(1, 1))))
+	sel := point.Selector{Meters: []string{""}, To: 2}
+	if got, err := collect(Newest(sel.Meters, file.Scan(sel), &pieces{})); len(got) > 0 || err != nil {
+		t.Fatalf("got %v, %v", got, err)
+	}
+}
