@@ -102,7 +102,7 @@ func (r *Reader) open(ctx context.Context, q Query, p plan) (*Answer, error) {
 		a.mayBeCold = a.From < known.cold
 		a.steps.width, a.steps.edged = int64(view.Settings.ColdBucket), q.Parts
 		q.Fields = len(view.Settings.Fields)
-		streams, err := a.start(request{op: p.op, sel: q.Selector, watchZeros: p.grouping.WatchZeros}, q.Wanted)
+		streams, err := a.start(request{op: p.op, sel: q.Selector, watchZeros: p.grouping.WatchZeros}, q)
 		if err == nil && a.cost.flags&flagShifted == 0 {
 			a.coldBelow = known.cold
 			for _, s := range streams {
@@ -148,7 +148,7 @@ func (g Grouping) steps(x Extent, firstPoint int64) steps {
 }
 
 // start asks each group that the request touches for its first page, and waits for them all.
-func (a *Answer) start(req request, wanted int) ([]*stream, error) {
+func (a *Answer) start(req request, q Query) ([]*stream, error) {
 	g, feed := a.plan.grouping, a.plan.feed
 	req.sel.From, req.sel.To = max(a.From, a.RetainedFrom), a.To
 	if a.IsFeed() {
@@ -168,6 +168,9 @@ func (a *Answer) start(req request, wanted int) ([]*stream, error) {
 		a.steps = req.steps
 		a.steps.lag = 0
 	}
+	if q.NoMeters {
+		return nil, nil
+	}
 	view, err := a.reader.agent.Covering(req.sel, min(coveringTimeout, a.deadline.Left()))
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Unavailable, "this router cannot confirm the layout for the end of the range: %v", err)
@@ -181,7 +184,7 @@ func (a *Answer) start(req request, wanted int) ([]*stream, error) {
 	if err := a.awaitGroups(groups); err != nil {
 		return nil, err
 	}
-	if err := a.admit(&req, len(groups), wanted); err != nil {
+	if err := a.admit(&req, len(groups), q.Wanted); err != nil {
 		return nil, err
 	}
 	a.reader.silences.hold(a.held.small)

@@ -146,6 +146,8 @@ func (p *pager) pause() error {
 		p.due = sched.After(p.rt, maxPageTime)
 	}
 	p.job.Yield()
+	// A row may stand for many that a tier has added up. The time counts only in part, since a busy machine stretches it.
+	p.work = max(p.work, int64(p.job.Ran()/workTime/4))
 	p.pauseAt, p.late = p.work+pauseWork, p.due.Left() <= 0
 	return p.stopped()
 }

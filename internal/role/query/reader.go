@@ -71,6 +71,8 @@ type Query struct {
 	// The answer has no columns for the fields in Skip, which must leave at least one. With Parts, a cold bucket's
 	// row may begin a nanosecond late, and a point at its start then has a row of its own.
 	point.Selector
+	// NoMeters gives an empty answer for the range. An empty list of meters would choose by Keys.
+	NoMeters bool
 	// Timeout bounds the whole answer. Zero stands for DefaultTimeout.
 	Timeout time.Duration
 	// Wanted, if set, is about how many rows the caller will read, so that stores send little more.

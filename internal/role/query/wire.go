@@ -235,7 +235,7 @@ func (r *request) fields() int { return (point.FirstFields(r.sel.Fields) &^ r.se
 func (r *request) valid() bool {
 	return 0 < r.sel.Fields && r.sel.Fields <= point.MaxFields && r.fields() > 0 && r.sieve.suits(r.op, r.fields()) &&
 		r.op < operations && r.pageBytes > 0 && r.work > 0 && 0 <= r.sel.From && r.sel.From < r.sel.To && (r.op != opChanges || r.sel.Skip == 0) &&
-		slices.IsSorted(r.sel.Meters) && slices.IsSorted(r.steps.bounds) &&
+		slices.IsSorted(r.sel.Meters) && !slices.Contains(r.sel.Meters, "") && slices.IsSorted(r.steps.bounds) &&
 		len(slices.Compact(r.steps.bounds)) == len(r.steps.bounds) && (r.steps.lag == 0 || r.steps.lag > 0 && r.steps.width > 0) &&
 		(!r.op.stepped() || r.steps.covers(r.sel.From, r.sel.To-1))
 }

@@ -167,6 +167,14 @@ func (j *Job) Aside(wait func()) {
 	s.await(j, s.rt.Elapsed())
 }
 
+// Ran returns the length of a query's or a scan's slices before the present one. It is for the Job's own task.
+func (j *Job) Ran() time.Duration {
+	if j == nil {
+		return 0
+	}
+	return j.ran
+}
+
 // End finishes the Job.
 func (j *Job) End() {
 	if j == nil {

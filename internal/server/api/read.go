@@ -148,12 +148,8 @@ func latest(reader *query.Reader, f *readForm, limit int, narrow func(*query.Ans
 		return nil, f.err
 	}
 	if after := f.text("after"); after != "" {
-		if rest, some := query.StartingAt(q.Selector, after+"\x00"); some {
-			q.Selector = rest
-		} else {
-			// No id is empty, and the answer keeps its range.
-			q.Meters = []string{""}
-		}
+		rest, some := query.StartingAt(q.Selector, after+"\x00")
+		q.Selector, q.NoMeters = rest, !some
 	}
 	if narrow == nil && limit <= maxMeterPage {
 		q.Wanted = limit + 1

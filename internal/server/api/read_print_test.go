@@ -1,13 +1,16 @@
 package api
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -34,5 +37,13 @@ func TestAnAnswerIsTheSameOnAnyNumberOfCores(t *testing.T) {
 		if _, got, err := four.ask(target); got != want || len(got) < 20*sendBytes {
 			t.Errorf("%s gave %d bytes on one core, and %d on four: %v %.200s", question, len(want), len(got), err, got)
 		}
+	}
+}
+
+func TestAListWithNoMeterLeftGivesAnEmptyAnswerForItsRange(t *testing.T) {
+	r := newReadRig(t, fewReports())
+	r.BeforePage = func(timeline.GroupID, *querytest.Tiers) error { return errors.New("no store is needed") }
+	if _, got, _ := r.ask("/v1/latest?meter=a&after=b&precision=s&from=600&to=700&explain=true"); !strings.HasPrefix(got, `{"rows":[`+"\n"+`],"from":600,"to":700,`) {
+		t.Error(got)
 	}
 }
