@@ -20,6 +20,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
 )
 
@@ -132,9 +133,18 @@ type Stats struct {
 	Budget                                                                   BudgetStats
 	// TieringLag is how far the oldest hot point has outlived the hot retention.
 	TieringLag time.Duration
+	// Annexes counts the files of late points. LatePoints and UnmirroredLatePoints count the groups that the node leads.
+	Annexes, LatePoints, UnmirroredLatePoints int64
 	// ColdBytes and ColdDamaged count the groups that the node leads, so that they add up over a cluster.
 	ColdBytes, ColdDamaged, ColdReads, ColdBytesWritten int64
 	Cold                                                ColdStats
+}
+
+func pointsOfAnnexes(annexes []catalog.Annex) (points int64) {
+	for _, a := range annexes {
+		points += a.Points
+	}
+	return points
 }
 
 // Stats returns the current figures.
@@ -161,7 +171,10 @@ func (s *Store) Stats() Stats {
 			total.MemoryBytes += stats.MemoryBytes
 			total.Meters += stats.Meters
 			total.TieringLag = max(total.TieringLag, m.tieringLag(view))
+			total.Annexes += int64(len(m.Catalog().Annexes))
 			if m.Leading() {
+				total.LatePoints += pointsOfAnnexes(m.Catalog().Annexes)
+				total.UnmirroredLatePoints += pointsOfAnnexes(m.Catalog().UnmirroredAnnexes())
 				usage := m.Catalog().Usage()
 				total.ColdBytes += usage.SummaryBytes + usage.RawBytes
 				total.ColdDamaged += usage.Damaged

@@ -134,6 +134,9 @@ func (p *SumPlan) AddStretch(keys point.KeyRange, into *Sums) error {
 	const pauseRows, chunkWork = 1 << 12, 8
 	sel := p.sel
 	sel.Keys = keys
+	if p.file.overlap != nil {
+		return p.addOverlapping(sel, into)
+	}
 	from, to := max(sel.From, p.file.info.From), min(sel.To, p.file.info.To)
 	if from >= to {
 		return nil

@@ -20,6 +20,7 @@ type file struct {
 	info   Info
 	// columns is how many the file has, which is more than info.Fields in a Reader from Narrowed.
 	columns int
+	overlap Overlap // nil unless sums must leave something out
 	version uint16
 	// The root of a guide is nil, and is read like any other index page.
 	root          *indexPage

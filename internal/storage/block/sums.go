@@ -207,7 +207,9 @@ func (s *Sums) Len() int { return len(s.steps) }
 
 // Steps returns the steps that have a point, in order of time.
 func (s *Sums) Steps() []*Step {
-	steps := slices.DeleteFunc(slices.Clone(s.steps), func(step *Step) bool { return step.Count == 0 })
-	slices.SortFunc(steps, func(a, b *Step) int { return cmp.Compare(a.Start, b.Start) })
-	return steps
+	return slices.DeleteFunc(inOrder(s.steps), func(step *Step) bool { return step.Count == 0 })
+}
+
+func inOrder(steps []*Step) []*Step {
+	return slices.SortedFunc(slices.Values(steps), func(a, b *Step) int { return cmp.Compare(a.Start, b.Start) })
 }

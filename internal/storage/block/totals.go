@@ -51,7 +51,8 @@ type totalsBuilder struct {
 	slots      [point.FieldSetSize]uint8
 	partitions map[uint32]*partitionCells
 	current    *partitionCells
-	settled    int // the cells of all but the current partition
+	overlap    Overlap // may be nil
+	settled    int     // the cells of all but the current partition
 }
 
 type partitionCells struct {
@@ -106,6 +107,10 @@ func (b *totalsBuilder) addSlot(field int) {
 // addPoints adds some of a meter's points. The sums are those of their columns, or nil.
 func (b *totalsBuilder) addPoints(partition uint32, meter []byte, points *column.Points, sums []bulk.Sum) {
 	cells, i := b.of(partition, meter, meter), 0
+	if b.overlap != nil {
+		cells.addOwn(points, b.overlap, points.Fields, b.slot)
+		return
+	}
 	cells.count(points.Times, 0, len(points.Times))
 	for field := range points.Fields.All() {
 		if slot, own := b.slot(field), &points.Columns[i]; len(cells.runs) == 1 && sums != nil {
@@ -150,7 +155,7 @@ func (b *totalsBuilder) write(writePage func(payload []byte) span) span {
 	for _, id := range slices.Sorted(maps.Keys(b.partitions)) {
 		p := b.partitions[id]
 		page = page[:0]
-		for _, cell := range p.cells.Steps() {
+		for _, cell := range inOrder(p.cells.steps) {
 			page = binary.AppendVarint(binary.AppendVarint(page, cell.Start), cell.Count)
 			page = b.appendFields(page, cell)
 		}

@@ -47,6 +47,12 @@ func TestAnnexesOfAnyWidthAreSummedScannedAndFed(t *testing.T) {
 			whole := func(int64) (start, end int64) { return 0, math.MaxInt64 }
 			newSums := func() *block.Sums { return block.NewSums(fields, 0, whole, func(int) error { return nil }) }
 			summed, scanned, fed := newSums(), newSums(), newSums()
+			files, sel := snapshot.Blocks(everything)
+			for _, file := range files {
+				if plan, err := block.PlanSum(file, sel, whole); err != nil || plan.Scans() || len(files) != len(e.Catalog().Annexes) {
+					t.Fatalf("with %d fields, %s: a sum does not take each annex from its totals: %v", fields, when, err)
+				}
+			}
 			addUp(snapshot, everything, whole, summed)
 			check(block.Each(snapshot.Scan(everything), scanned.AddSeries))
 			check(block.Each(snapshot.Changes(everything, point.Span{From: 100e9, To: 200e9}, true), fed.AddSeries))

@@ -20,7 +20,7 @@ func (s *Snapshot) Blocks(sel point.Selector) (files []*block.Reader[point.Serie
 			files = append(files, b.Reader)
 		}
 	}
-	return append(files, s.annexes.Plain(sel)...), sel
+	return append(files, s.annexes.Readers(sel)...), sel
 }
 
 // OpenFrom returns a lower bound of the times that SumOpen may add.
@@ -28,7 +28,7 @@ func (s *Snapshot) OpenFrom() int64 {
 	if s.version == nil {
 		return math.MinInt64
 	}
-	return min(s.open.Oldest(), max(s.annexes.AmendingFrom(), s.version.Catalog.Below))
+	return s.open.Oldest()
 }
 
 // SumOpen adds one of so many shares of the selected points that are in none of Blocks.
@@ -37,9 +37,6 @@ func (s *Snapshot) SumOpen(sel point.Selector, share, shares int, into *block.Su
 		return ErrClosed
 	}
 	sel.From = max(sel.From, s.version.Catalog.Below)
-	if err := s.annexes.SumAmending(sel, share, shares, into); err != nil {
-		return err
-	}
 	if sel.From = max(sel.From, s.version.Sealed); sel.From >= sel.To {
 		return nil
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/column"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
 )
 
@@ -52,6 +53,17 @@ func priorOf(hidden [][]point.Value, row int) point.FieldSet {
 		prior |= point.FieldSet(numberIn(hidden[laterPriorColumn][row])) << priorBits
 	}
 	return prior
+}
+
+// overlapOf is priorOf for the pieces of an annex of so many fields.
+func overlapOf(fields int) block.Overlap {
+	count := hiddenBeside(fields)
+	return func(rows *column.Points, row int) (prior point.FieldSet) {
+		for i, part := range rows.Columns[len(rows.Columns)-count+priorColumn:] {
+			prior |= point.FieldSet(part.Integers[row]) << (i * priorBits)
+		}
+		return prior
+	}
 }
 
 func number(n int64) point.Value { return point.FromReduced(n, 0) }
@@ -90,6 +102,9 @@ func Open(a catalog.Annex, source io.ReaderAt, where string, cache *block.Cache)
 		return nil, err
 	}
 	f := &File{Annex: a, whole: reader, points: reader.Narrowed(FieldsAmong(reader.Info().Fields)), source: source}
+	if amends(f) {
+		f.points = f.points.WithOverlap(overlapOf(f.Fields()))
+	}
 	f.Free = func() {}
 	f.Retain()
 	return f, nil

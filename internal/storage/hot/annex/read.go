@@ -3,7 +3,6 @@ package annex
 import (
 	"bytes"
 	"io"
-	"math"
 	"path"
 	"slices"
 
@@ -163,53 +162,13 @@ func firstOfEach(c cursor) cursor {
 	}}
 }
 
-// Plain returns the files of the selector's time that a sum can take as it takes blocks, since all their rows are new points.
-func (v *Version) Plain(sel point.Selector) (readers []*block.Reader[point.Series]) {
+// Readers returns the files of the selector's time, which a sum can take as it takes blocks. Of a point that was there before, each
+// gives only the new fields.
+func (v *Version) Readers(sel point.Selector) (readers []*block.Reader[point.Series]) {
 	for _, f := range v.In(sel) {
-		if !amends(f) {
-			readers = append(readers, f.points)
-		}
+		readers = append(readers, f.points)
 	}
 	return readers
-}
-
-// AmendingFrom returns a lower bound of the timestamps in the other files, or math.MaxInt64 if there are none.
-func (v *Version) AmendingFrom() int64 {
-	from := int64(math.MaxInt64)
-	for _, f := range v.Files {
-		if amends(f) {
-			from = min(from, f.From)
-		}
-	}
-	return from
-}
-
-// SumAmending adds one of so many shares of those other files. Of a point that was there before, it adds only the new fields.
-func (v *Version) SumAmending(sel point.Selector, share, shares int, into *block.Sums) error {
-	var err error
-	for i, f := range held.Keep(v.In(sel), amends) {
-		if i%shares != share || err != nil {
-			continue
-		}
-		fields := f.Fields()
-		fresh := point.Series{Values: make([][]point.Value, fields)}
-		err = block.Each(f.scanWhole(sel), func(in *point.Series) error {
-			reset(&fresh, in)
-			for row, time := range in.Times {
-				prior := priorOf(in.Values[fields:], row)
-				if prior == 0 {
-					appendRow(&fresh, in, row)
-					continue
-				}
-				totals := into.At(time).Fields
-				for field := range (point.FirstFields(min(fields, len(totals))) &^ prior &^ sel.Skip).All() {
-					totals[field].Add(in.Values[field][row : row+1])
-				}
-			}
-			return into.AddSeries(&fresh)
-		})
-	}
-	return err
 }
 
 // CountNew returns how many of the points stamped in [from, to) are in no block. It calls pause between pieces.

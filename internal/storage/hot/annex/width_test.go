@@ -74,8 +74,7 @@ func requireHolds(t *testing.T, v *Version, want points) {
 	}
 	always := func(int64) (start, end int64) { return 0, math.MaxInt64 }
 	sums := block.NewSums(widest, 0, always, func(int) error { return nil })
-	must(0, v.SumAmending(sel, 0, 1, sums))
-	for _, r := range v.Plain(sel) {
+	for _, r := range v.Readers(sel) {
 		must(0, must(block.PlanSum(r, sel, always)).AddStretch(sel.Keys, sums))
 	}
 	for field, total := range sums.At(0).Fields {

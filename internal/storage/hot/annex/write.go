@@ -22,7 +22,9 @@ type rowWriter struct {
 }
 
 func newRowWriter(out io.Writer, fields int) *rowWriter {
-	return &rowWriter{file: block.NewWriter[block.Columns](out, fields+hiddenBeside(fields)), fields: fields}
+	file := block.NewWriter[block.Columns](out, fields+hiddenBeside(fields))
+	file.SetOverlap(overlapOf(fields))
+	return &rowWriter{file: file, fields: fields}
 }
 
 // addPoint takes one whole point of a new posting, which has the fields in own.
