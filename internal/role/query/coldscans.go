@@ -184,7 +184,7 @@ func openGranted[T any](p *pager, sel point.Selector, open func(point.Selector) 
 	if err != nil {
 		return Failing[T](err)
 	}
-	sel.ReadAhead, sel.Stopped, sel.Wait = p.cold.bytes, p.cold.stopped, p.cold.wait
+	sel.ReadAhead, sel.Bulk, sel.Stopped, sel.Wait = p.cold.bytes, p.req.large, p.cold.stopped, p.cold.wait
 	return open(sel)
 }
 

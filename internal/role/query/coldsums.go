@@ -37,7 +37,7 @@ func (p *pager) addUpCold(cold point.Selector) (sums *block.Sums, err error) {
 	if err != nil {
 		return nil, err
 	}
-	cold.ReadAhead, cold.Wait = p.cold.bytes, p.awaitCold
+	cold.ReadAhead, cold.Bulk, cold.Wait = p.cold.bytes, p.req.large, p.awaitCold
 	steps := 0
 	sums = block.NewSums(cold.Fields, cold.Skip, cold.Steps, func(int) error {
 		p.job.Yield()

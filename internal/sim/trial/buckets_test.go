@@ -127,7 +127,7 @@ func (c contents) summaries(chosen func(object string) bool) (rows []identity) {
 			continue
 		}
 		file, inTurn := func() (*summary.File, error) { return r, nil }, func(n int, read func(int) error) error { return sched.Parallel(sched.Real{}, n, 1, read) }
-		_ = block.Each(summary.Scan([][]summary.Source{{file}}, point.Selector{To: math.MaxInt64}, block.ReadAhead{Run: inTurn}), func(s *point.Summaries) error {
+		_ = block.Each(summary.Scan([][]summary.Source{{file}}, point.Selector{To: math.MaxInt64}, summary.OnDemand(block.ReadAhead{Run: inTurn})), func(s *point.Summaries) error {
 			for _, at := range s.Times {
 				rows = append(rows, identity{path.Dir(name) + "/" + string(s.Meter), at})
 			}

@@ -93,7 +93,7 @@ func (k *Keeper) joinAny(l *objstore.Labour, w *summary.Writer, inputs []segment
 	for i := range inputs {
 		cursors[i] = &windowCursor[point.Summaries]{later: inputs[i : i+1], open: func(s segment) (point.Cursor[point.Summaries], error) {
 			if s.Tiled {
-				return summary.Scan([][]summary.Source{{k.sourceOf(l, s)}}, sel, ahead), nil
+				return summary.Scan([][]summary.Source{{k.sourceOf(l, s)}}, sel, summary.OnDemand(ahead)), nil
 			}
 			r, err := objstore.OpenFile[point.Summaries](l.ReaderOf(s), s, k.tier.pages)
 			if err != nil {

@@ -124,7 +124,7 @@ func (k *Keeper) joinTiled(l *objstore.Labour, w *summary.Writer, inputs []segme
 	for i, s := range inputs {
 		sources[i] = k.sourceOf(l, s)
 	}
-	return w.Join(sources, keys, rows, l.ReadAhead(objstore.ScanBytes), l.Job.Yield)
+	return w.Join(sources, keys, rows, summary.OnDemand(l.ReadAhead(2*objstore.ScanBytes)), l.Job.Yield)
 }
 
 func (k *Keeper) sourceOf(l *objstore.Labour, s segment) summary.Source {

@@ -57,8 +57,19 @@ func (t *Tier) Raw(c *catalog.Catalog, sel point.Selector) point.Cursor[point.Se
 }
 
 // readAheadOf returns how a query reads all of its tiled files.
-func (t *Tier) readAheadOf(sel point.Selector) block.ReadAhead {
-	return (&waiter{wait: sel.Wait}).around(t.SharedReadAhead(cmp.Or(sel.ReadAhead, objstore.ScanBytes)))
+func (t *Tier) readAheadOf(sel point.Selector) summary.ReadAhead {
+	queue, w := t.bulk, waiter{wait: sel.Wait}
+	if !sel.Bulk {
+		queue = &requestQueue{rt: t.Runtime}
+	}
+	start := func(reads int, read func(int) error) func() error {
+		wait := queue.start(reads, read)
+		return func() (err error) {
+			w.run(func() { err = wait() })
+			return err
+		}
+	}
+	return summary.ReadAhead{Bytes: int64(cmp.Or(sel.ReadAhead, objstore.ScanBytes)), Gap: objstore.JoinGap, Start: start}
 }
 
 // waiter gives a scan's waits to its selector's Wait, but not those within another, which may be on other tasks.

@@ -31,6 +31,7 @@ type Tier struct {
 	lists   *summary.Cache
 	readers *block.LRU[string, any] // a *block.Reader or a *summary.File for each file name
 	uploads *sched.Semaphore
+	bulk    *requestQueue
 
 	// Former, if set, returns the URL that the bucket has moved from, or "".
 	Former func() string
@@ -51,7 +52,7 @@ func NewTier(rt sched.Runtime, b bucket.Bucket, cacheBytes int64) *Tier {
 		Store: objstore.New(rt, b), uploads: sched.NewSemaphore(rt, uploadsAtOnce),
 		pages: block.NewCache(cacheBytes / 4), lists: summary.NewCache(cacheBytes / 4),
 		readers: block.NewLRU[string, any](cacheBytes / 2), minMergeRows: minMergeRows,
-		started: rt.Elapsed(), writers: map[uint64]bool{},
+		bulk: &requestQueue{rt: rt}, started: rt.Elapsed(), writers: map[uint64]bool{},
 		suspected: map[string]bool{},
 	}
 }

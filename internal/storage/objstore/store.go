@@ -18,13 +18,11 @@ const (
 	ScanBytes = 16 << 20
 	// MinReadAhead holds one meter's month.
 	MinReadAhead = 128 << 10
-	// joinGap is about what a bucket delivers in a tenth of the time that a request takes.
-	joinGap = 64 << 10
+	// JoinGap is about what a bucket delivers in a tenth of the time that a request takes.
+	JoinGap = 64 << 10
 	// SegmentsAtOnce and ReadsAtOnce bound a scan's requests: across segments, and within each. A few segments share the former.
 	SegmentsAtOnce = 64
 	ReadsAtOnce    = 16
-	// pagesAtOnce is about how many requests one core can make while the first waits for 20 ms.
-	pagesAtOnce = 192
 	// otherBuckets is how many clients of other buckets are kept.
 	otherBuckets = 16
 )
@@ -82,17 +80,11 @@ func (t *Store) Traffic() (reads, writtenBytes int64) {
 
 // ReadAhead is for a file that may have about so many bytes read ahead.
 func (t *Store) ReadAhead(bytes int) block.ReadAhead {
-	return t.readAhead(bytes, max(ReadsAtOnce, SegmentsAtOnce*bytes/ScanBytes))
-}
-
-// SharedReadAhead is for all the tiled files of one scan together. Their reads may be as small as one page.
-func (t *Store) SharedReadAhead(bytes int) block.ReadAhead { return t.readAhead(bytes, pagesAtOnce) }
-
-func (t *Store) readAhead(bytes, width int) block.ReadAhead {
+	width := max(ReadsAtOnce, SegmentsAtOnce*bytes/ScanBytes)
 	return block.ReadAhead{
 		First: int64(max(bytes/4, MinReadAhead)),
 		Most:  int64(max(bytes, MinReadAhead)),
-		Gap:   joinGap,
+		Gap:   JoinGap,
 		Run:   func(reads int, read func(int) error) error { return sched.Parallel(t.Runtime, reads, width, read) },
 	}
 }

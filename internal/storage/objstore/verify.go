@@ -69,7 +69,7 @@ func (l *Labour) readBackSummaries(s catalog.Segment, check summary.Check) (poin
 	f, err := OpenTiled(home, s, summary.NewCache(readBackCacheBytes))
 	if err == nil {
 		check.Pause = l.Job.Yield
-		points, stop, err = f.Check(check, l.ReadAhead(ScanBytes/2))
+		points, stop, err = f.Check(check, summary.OnDemand(l.ReadAhead(ScanBytes)))
 	}
 	return points, stop, BlameBucket(err)
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
 // How far each window plans ahead. A range of ids needs every tile of a leaf, and a list perhaps one.
@@ -25,8 +24,10 @@ type chunkScan struct {
 
 	meter []byte
 	at    int // the lanes before this one have no more chunks of the meter
-	// rounds counts the times that it has fetched.
+	// rounds counts the flights that it has waited for.
 	rounds int
+	// The ready loads have held bytes. They may have allowed, which grows to the whole read-ahead, since many scans end early.
+	held, allowed int64
 }
 
 // lane is one window's progress. Each part of it passes through these queues in turn.
@@ -37,10 +38,10 @@ type lane struct {
 }
 
 // newChunkScan takes windows in order of time, each with its files in order of id.
-func newChunkScan(windows [][]Source, sel point.Selector, ahead block.ReadAhead) *chunkScan {
-	s := &chunkScan{fetcher: fetcher{ahead, sel.Stopped, min(maxLoad, ahead.Most/int64(2*max(1, len(windows))))}, sel: sel, at: len(windows)}
-	if len(sel.Meters) > 0 {
-		s.First = s.Most
+func newChunkScan(windows [][]Source, sel point.Selector, ahead ReadAhead) *chunkScan {
+	s := &chunkScan{fetcher: fetcher{ahead, sel.Stopped, min(maxLoad, ahead.Bytes/int64(2*max(1, len(windows))))}, sel: sel, at: len(windows)}
+	if s.allowed = s.Bytes / 4; len(sel.Meters) > 0 {
+		s.allowed = s.Bytes
 	}
 	for _, sources := range windows {
 		s.lanes = append(s.lanes, &lane{unopened: sources})
@@ -80,22 +81,35 @@ func (s *chunkScan) next() (*record, *load, error) {
 }
 
 // head returns the load with the lane's next chunk, or nil at its end.
-func (s *chunkScan) head(l *lane) (*load, error) {
-	for {
+func (s *chunkScan) head(l *lane) (_ *load, err error) {
+	for err == nil {
 		switch {
-		case len(l.ready) > 0 && len(l.ready[0].records) > 0:
-			return l.ready[0], nil
-		case len(l.ready) > 0:
-			l.ready[0].release()
-			l.ready = l.ready[1:]
-		case len(l.planned) == 0 && !l.unplanned():
+		case len(l.ready) == 0 && len(l.planned) == 0 && !l.unplanned():
 			return nil, nil
+		case len(l.ready) == 0:
+			err = s.advance()
+		case l.ready[0].flight != nil:
+			err = s.land(l.ready[0].flight)
+		case len(l.ready[0].records) > 0:
+			return l.ready[0], nil
 		default:
-			if err := s.advance(); err != nil {
-				return nil, err
+			s.held -= l.ready[0].held()
+			l.ready[0].release()
+			if l.ready = l.ready[1:]; s.held <= s.allowed-s.allowed/flights {
+				err = s.advance()
 			}
 		}
 	}
+	return nil, err
+}
+
+func (s *chunkScan) land(fl *flight) error {
+	err := s.await(fl)
+	for i := 0; i < len(fl.loads) && err == nil; i++ {
+		s.held += fl.loads[i].held() - fl.loads[i].size
+	}
+	s.allowed, s.rounds = min(2*s.allowed, s.Bytes), s.rounds+1
+	return err
 }
 
 func (l *lane) unplanned() bool { return len(l.leaves)+len(l.unopened) > 0 }
@@ -160,24 +174,32 @@ func (s *chunkScan) planMore() error {
 // fetchMore gives every lane that needs one its next load, and fills the read-ahead with the loads that come next by meter.
 func (s *chunkScan) fetchMore() error {
 	var loads []*load
-	var held int64
+	before := s.held
 	take := func(l *lane) {
-		loads, held = append(loads, l.planned[0]), held+l.planned[0].size
+		loads, s.held = append(loads, l.planned[0]), s.held+l.planned[0].size
 		l.ready, l.planned = append(l.ready, l.planned[0]), l.planned[1:]
 	}
 	for _, l := range s.lanes {
-		for _, ready := range l.ready {
-			held += ready.held()
-		}
 		if len(l.ready) == 0 && len(l.planned) > 0 {
 			take(l)
 		}
 	}
-	for l := s.nextByMeter(); l != nil && held+l.planned[0].size <= s.First; l = s.nextByMeter() {
+	if s.held-before > s.Bytes {
+		// Each batch must first shrink to its selected meters.
+		for batch := range batches(loads, s.Bytes) {
+			if err := s.land(s.launch(batch)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	for l := s.nextByMeter(); l != nil && s.held+l.planned[0].size <= s.allowed; l = s.nextByMeter() {
 		take(l)
 	}
-	s.First, s.rounds = min(2*s.First, s.Most), s.rounds+1
-	return s.fetchChunks(loads)
+	for batch := range batches(loads, s.allowed/flights) {
+		s.launch(batch)
+	}
+	return nil
 }
 
 // nextByMeter returns the lane whose planned load is needed first, or nil if that cannot be told without planning more.
@@ -195,9 +217,7 @@ func (s *chunkScan) nextByMeter() (first *lane) {
 
 func (s *chunkScan) close() {
 	for _, l := range s.lanes {
-		for _, ready := range l.ready {
-			ready.release()
-		}
+		abandon(l.ready)
 	}
 	s.lanes, s.at = nil, 0
 }

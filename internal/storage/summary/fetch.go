@@ -17,6 +17,22 @@ import (
 // maxLoad ends the joining of pages, so that a long run of them is still fetched side by side.
 const maxLoad = 1 << 20
 
+// ReadAhead says how a reader fetches pages.
+type ReadAhead struct {
+	// Bytes is how much it may hold. Up to Gap unwanted bytes are read to join two requests.
+	Bytes, Gap int64
+	// Start begins some reads, which may run in any order and on any tasks. They must have ended when wait returns, which is called
+	// once at most, on the reader's task.
+	Start func(reads int, read func(i int) error) (wait func() error)
+}
+
+// OnDemand returns a ReadAhead that makes each batch of reads only when it is needed, as a block's scan does.
+func OnDemand(ahead block.ReadAhead) ReadAhead {
+	return ReadAhead{ahead.Most, ahead.Gap, func(reads int, read func(int) error) func() error {
+		return func() error { return ahead.Run(reads, read) }
+	}}
+}
+
 // use says why a page is read.
 type use uint8
 
@@ -40,6 +56,8 @@ type load struct {
 	pages []wantedPage
 	first string // no meter of its pages lies below this
 
+	// flight is set while other tasks may be filling in the rest.
+	flight *flight
 	// Once it has been fetched, records has its selected chunks in order of meter and then of time. They lie in the buffer.
 	records []record
 	buffer  *[]byte
@@ -52,7 +70,7 @@ type record struct {
 
 // fetcher makes the requests of one scan or sum.
 type fetcher struct {
-	block.ReadAhead
+	ReadAhead
 	stopped func() error // may be nil
 	joinTo  int64        // the size beyond which no load grows by joining
 }
@@ -73,26 +91,68 @@ func (f *fetcher) join(queue []*load, next load) []*load {
 	return append(queue, new(next))
 }
 
-// run does some jobs side by side. One failure is enough, since they mostly have one cause, so no job starts after it.
-func (f *fetcher) run(jobs int, job func(i int) error) error {
-	if jobs == 0 {
-		return nil
-	}
-	if f.stopped != nil {
-		if err := f.stopped(); err != nil {
-			return err
-		}
-	}
-	var failed atomic.Bool
-	return f.Run(jobs, func(i int) error {
-		if failed.Load() {
+// flight is some jobs that run side by side. One failure is enough, since they mostly have one cause, so no job starts after it.
+type flight struct {
+	ended atomic.Bool
+	wait  func() error
+	loads []*load // that they fetch, if any
+}
+
+func (f *fetcher) begin(jobs int, job func(i int) error) *flight {
+	fl := &flight{wait: func() error { return nil }}
+	if jobs > 0 {
+		fl.wait = f.Start(jobs, func(i int) error {
+			if fl.ended.Load() {
+				return nil
+			}
+			if err := job(i); err != nil && !fl.ended.Swap(true) {
+				return err
+			}
 			return nil
+		})
+	}
+	return fl
+}
+
+// await waits for a flight, unless its rows are no longer wanted. After a failure its loads must be left alone.
+func (f *fetcher) await(fl *flight) (err error) {
+	if f.stopped != nil {
+		err = f.stopped()
+	}
+	if err == nil {
+		err = fl.wait()
+	}
+	for i := 0; i < len(fl.loads) && err == nil; i++ {
+		fl.loads[i].flight = nil
+	}
+	fl.ended.Store(true)
+	return err
+}
+
+func (f *fetcher) run(jobs int, job func(i int) error) error { return f.await(f.begin(jobs, job)) }
+
+// A reader keeps its read-ahead in so many flights, so that the later ones arrive while it decodes the first.
+const flights = 3
+
+// launch begins to fetch the chunks of some loads.
+func (f *fetcher) launch(loads []*load) *flight {
+	fl := f.begin(len(loads), func(i int) error { return loads[i].fetchChunks() })
+	fl.loads = loads
+	for _, l := range loads {
+		l.flight = fl
+	}
+	return fl
+}
+
+// abandon lets go of some loads. It does not wait for those that are on their way.
+func abandon(loads []*load) {
+	for _, l := range loads {
+		if l.flight != nil {
+			l.flight.ended.Store(true)
+		} else {
+			l.release()
 		}
-		if err := job(i); err != nil && !failed.Swap(true) {
-			return err
-		}
-		return nil
-	})
+	}
 }
 
 func (f *fetcher) open(sources []Source) ([]*File, error) {
@@ -173,21 +233,20 @@ func (l *load) shrink(size int) {
 	l.buffer = smaller
 }
 
-// held returns the memory of a load that has been fetched.
+// held returns about the memory of a load that has been fetched.
 func (l *load) held() int64 {
-	const recordBytes = 64
 	if l.buffer == nil {
 		return 0
 	}
-	return int64(len(*l.buffer) + recordBytes*len(l.records))
+	return int64(len(*l.buffer))
 }
 
-// batches yields the loads in groups that each fit the read-ahead, or are one load.
-func (f *fetcher) batches(loads []*load) func(yield func([]*load) bool) {
+// batches yields the loads in groups that each have at most so many bytes, or are one load.
+func batches(loads []*load, bytes int64) func(yield func([]*load) bool) {
 	return func(yield func([]*load) bool) {
 		for n := 0; len(loads) > 0; loads = loads[n:] {
 			size := loads[0].size
-			for n = 1; n < len(loads) && size+loads[n].size <= f.Most; n++ {
+			for n = 1; n < len(loads) && size+loads[n].size <= bytes; n++ {
 				size += loads[n].size
 			}
 			if !yield(loads[:n]) {
@@ -195,15 +254,6 @@ func (f *fetcher) batches(loads []*load) func(yield func([]*load) bool) {
 			}
 		}
 	}
-}
-
-func (f *fetcher) fetchChunks(loads []*load) error {
-	for batch := range f.batches(loads) {
-		if err := f.run(len(batch), func(i int) error { return batch[i].fetchChunks() }); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // list is a page of entries that a view needs.
@@ -223,7 +273,7 @@ func (f *fetcher) fetchLists(lists []*list) error {
 			owners[loads[len(loads)-1]] = append(owners[loads[len(loads)-1]], l)
 		}
 	}
-	for batch := range f.batches(loads) {
+	for batch := range batches(loads, f.Bytes) {
 		err := f.run(len(batch), func(i int) error {
 			waiting := owners[batch[i]]
 			defer batch[i].release()

@@ -64,10 +64,12 @@ func (s *shelf) windows(windows [][][]byte) (sources [][]Source) {
 	return sources
 }
 
-func (s *shelf) ahead(bytes int64) block.ReadAhead {
-	return block.ReadAhead{First: bytes / 4, Most: bytes, Gap: min(bytes/64, 64<<10), Run: func(reads int, read func(int) error) error {
+func (s *shelf) ahead(bytes int64) ReadAhead {
+	return ReadAhead{Bytes: bytes, Gap: min(bytes/64, 64<<10), Start: func(reads int, read func(int) error) func() error {
 		s.rounds.Add(1)
-		return sched.Parallel(sched.Real{}, reads, 2, read)
+		done := make(chan error, 1)
+		go func() { done <- sched.Parallel(sched.Real{}, reads, 2, read) }()
+		return func() error { return <-done }
 	}}
 }
 

@@ -11,7 +11,7 @@ import (
 // Scan returns the selected rows of some windows as they are stored, or added up as the selector's Steps allow. The windows are in
 // order of time, and the files of each in order of id. Nothing is read until the first call of Next. The scan holds ahead.Most bytes,
 // or a tile of each window if that is more.
-func Scan(windows [][]Source, sel point.Selector, ahead block.ReadAhead) point.Cursor[point.Summaries] {
+func Scan(windows [][]Source, sel point.Selector, ahead ReadAhead) point.Cursor[point.Summaries] {
 	return &scan{chunks: newChunkScan(windows, sel, ahead), codec: codecs.Get().(*codec)}
 }
 

@@ -3,6 +3,7 @@ package summary
 import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"slices"
 )
 
 // Effort is what a sum takes in one window.
@@ -30,7 +31,7 @@ func (w Window) EffortOf(sel point.Selector, files int, rows int64) Effort {
 // Sum adds up the selected range of ids in some files, by the steps that the selector and the Sums share. It takes the totals of the
 // nodes that lie within the range, if they serve, and reads the other meters. It reports whether the selected time may have
 // buckets that are stored whole.
-func Sum(sources []Source, sel point.Selector, ahead block.ReadAhead, into *block.Sums) (unparted bool, _ error) {
+func Sum(sources []Source, sel point.Selector, ahead ReadAhead, into *block.Sums) (unparted bool, _ error) {
 	p := sumPlan{fetcher: fetcher{ahead, sel.Stopped, maxLoad}, sel: &sel, everyMeter: sel}
 	// The totals have no meter. A cell may begin before a span in which its meters have points.
 	p.everyMeter.Keys, p.everyMeter.During = point.KeyRange{}, nil
@@ -131,23 +132,36 @@ func (p *sumPlan) planMeters() (err error) {
 }
 
 // eachTable fetches the loads, and shows their selected rows to visit.
-func (f *fetcher) eachTable(loads []*load, c *codec, visit func(*table) error) (err error) {
-	for batch := range f.batches(loads) {
-		err = f.fetchChunks(batch)
-		for _, l := range batch {
-			for i := 0; i < len(l.records) && err == nil; i++ {
-				var t *table
-				if t, err = l.decode(c, &l.records[i]); err == nil {
-					err = visit(t)
-				}
-			}
-			l.release()
+func (f *fetcher) eachTable(loads []*load, c *codec, visit func(*table) error) error {
+	defer abandon(loads)
+	all, launched := slices.Collect(batches(loads, f.Bytes/flights)), 0
+	for i, batch := range all {
+		for ; launched < min(i+flights, len(all)); launched++ {
+			f.launch(all[launched])
+		}
+		err := f.await(batch[0].flight)
+		for j := 0; j < len(batch) && err == nil; j++ {
+			err = batch[j].eachTable(c, visit)
 		}
 		if err != nil {
-			break
+			return err
 		}
 	}
-	return err
+	return nil
+}
+
+func (l *load) eachTable(c *codec, visit func(*table) error) error {
+	defer l.release()
+	for i := range l.records {
+		t, err := l.decode(c, &l.records[i])
+		if err == nil {
+			err = visit(t)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // addTo adds each run of rows to its step.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/veltra-grid/wattshed/internal/data/bulk"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
@@ -127,7 +128,8 @@ func (s *summarizer) addPoints(p *column.Points, from, to int, last bool) {
 // appendWhole is the short way for a column that has all of a row's points, at the scale of the rows so far. It reports whether it
 // has appended their figures.
 func (s *summarizer) appendWhole(field int, c column.Scaled) bool {
-	low, high, total := figuresOf(c.Integers)
+	all := bulk.SumOf(c.Integers)
+	low, high, total := all.Least, all.Greatest, all.Total
 	f := s.rows.field(field)
 	if f.scale < c.Scale {
 		return false
@@ -139,17 +141,6 @@ func (s *summarizer) appendWhole(field int, c column.Scaled) bool {
 	f.pad(len(s.rows.times))
 	f.appendRow(int64(len(c.Integers)), low*unit, high*unit, total*unit)
 	return true
-}
-
-// figuresOf must stay a function of its own. Inlined, its comparisons become branches, which readings mispredict.
-//
-//go:noinline
-func figuresOf(list []int64) (low, high, total int64) {
-	low, high = list[0], list[0]
-	for _, n := range list {
-		low, high, total = min(low, n), max(high, n), total+n
-	}
-	return low, high, total
 }
 
 func (f *figures) appendRow(count, low, high, total int64) {

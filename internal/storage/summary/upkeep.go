@@ -5,7 +5,6 @@ import (
 	"math"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
 // everything selects all that a file has of some meters.
@@ -42,7 +41,7 @@ func (s *chunkScan) eachChunk(enough func() bool, visit func(*record, *File, *ta
 
 // Join adds a range of the meters of some files, which are in order of time. Once the Writer has the given number of rows, it stops at
 // a new meter and returns its id. A chunk that has a whole slab is copied as it is. Pause is called after each chunk.
-func (w *Writer) Join(sources []Source, keys point.KeyRange, rows int64, ahead block.ReadAhead, pause func()) (rest string, _ error) {
+func (w *Writer) Join(sources []Source, keys point.KeyRange, rows int64, ahead ReadAhead, pause func()) (rest string, _ error) {
 	windows := make([][]Source, len(sources))
 	for i := range sources {
 		windows[i] = sources[i : i+1]
@@ -71,7 +70,7 @@ type Check struct {
 
 // Check reads back all that the file has for some meters, and requires its levels to agree on their points. It returns how many
 // those are, and the meter at which it stopped, or "".
-func (f *File) Check(check Check, ahead block.ReadAhead) (points int64, rest string, err error) {
+func (f *File) Check(check Check, ahead ReadAhead) (points int64, rest string, err error) {
 	sel := everything(point.KeyRange{Start: check.Start})
 	s := newChunkScan([][]Source{{func() (*File, error) { return f, nil }}}, sel, ahead)
 	if s.checking, s.copied = true, check.Copied; check.Start == "" {

@@ -15,9 +15,9 @@ import (
 // coldWindows is into how many files a group's time is cut.
 const coldWindows = 3
 
-var readAhead = block.ReadAhead{First: 4 << 10, Most: 64 << 10, Gap: 64, Run: func(reads int, read func(int) error) error {
+var readAhead = summary.OnDemand(block.ReadAhead{Most: 64 << 10, Gap: 64, Run: func(reads int, read func(int) error) error {
 	return sched.Parallel(sched.Real{}, reads, 1, read)
-}}
+}})
 
 // coldFiles has the summaries of all of a group's time, in each form that a test has asked for.
 type coldFiles struct {
