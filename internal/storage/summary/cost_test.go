@@ -92,6 +92,17 @@ func TestAllWindowsShareEachWait(t *testing.T) {
 	}
 }
 
+func TestListedMetersThatOtherGroupsHaveCostNoRequest(t *testing.T) {
+	series, s, sel := benchFleet(usual, 200), newShelf(), point.Selector{To: math.MaxInt64}
+	for m := range series {
+		series[m].Meter = fmt.Appendf(nil, "%09d", m/50*300_000+m)
+	}
+	sel.Meters = []string{"000150000", "000450000", "000750000"}
+	if err := drain(Scan([][]Source{s.sources(summarized(series, nil, firstDay, Sizes{}))}, sel, s.ahead(16<<20))); err != nil || s.requests.Load() != 1 {
+		t.Errorf("the scan made %d requests: %v", s.requests.Load(), err)
+	}
+}
+
 func TestAMeterPaysOnlyForItsOwnFields(t *testing.T) {
 	narrow := benchFleet(usual, 20)
 	wide := slices.Clone(narrow)

@@ -3,6 +3,7 @@ package summary
 import (
 	"math"
 
+	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
 )
 
@@ -12,11 +13,16 @@ import (
 // A tile keeps its hours only if its buckets take hourlyShare times as much room.
 const hourlyShare = 6
 
+// A tile also ends where the ids leap: the next differs leapBytes earlier than the last few did. Other groups have the meters in
+// between, and a list that names some of those then needs no request to learn that they are not here.
+const leapBytes = 3
+
 // tileWriter lays out a file's tiles and their index.
 type tileWriter struct {
 	file *Writer
 
 	first, last []byte
+	before      []byte // the first meter of the tile before
 	slabs       []chunkPage
 	// settled is as in pages, for the meters that have ended. The last chunk lies in the slab reached.
 	settled, reached    int64
@@ -40,8 +46,11 @@ func (w *tileWriter) add(meter, chunk []byte, t *table) {
 	if w.bytes >= w.file.Sizes.MaxTileBytes {
 		w.endMeter()
 		w.cut()
+	} else if point.SharedPrefix(w.last, meter)+leapBytes <= point.SharedPrefix(w.before, w.last) {
+		w.cut()
 	}
 	if w.bytes == 0 {
+		w.before = append(w.before[:0], w.first...)
 		w.first, w.settled, w.hourless = append(w.first[:0], meter...), math.MaxInt64, w.file.footer.Hourly == 0
 	}
 	w.last, w.reached = append(w.last[:0], meter...), w.file.footer.slabOf(t.times[0])
