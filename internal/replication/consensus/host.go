@@ -75,7 +75,7 @@ type Host struct {
 	Hidden   atomic.Bool
 	stuck    atomic.Bool
 	carrying atomic.Bool
-	free     atomic.Int64  // bytes of the disk
+	free     atomic.Int64 // bytes of the disk
 	reserve  atomic.Int64
 	left     atomic.Uint64 // the disk's room
 	replays  atomic.Int64  // replicas that apply a backlog

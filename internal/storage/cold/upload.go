@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"math"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -165,7 +166,7 @@ func (k *Keeper) readBack(l *objstore.Labour, s segment) error {
 	if !k.copied {
 		return l.Verify(s)
 	}
-	points, err := l.CountCopied(s)
+	points, _, err := l.Count(s, "", math.MaxInt64) // A join decodes what it copies.
 	return cmp.Or(err, objstore.SamePoints(s, points, s.Points))
 }
 

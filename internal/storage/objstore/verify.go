@@ -86,16 +86,10 @@ func weigh(piece any) (meter []byte, points int64) {
 	return summaries.Meter, points
 }
 
-// Count reads back some meters of all the segment's files, as readBack does, and checks that they agree.
+// Count reads back some meters of all the segment's files, as readBack does, and checks that they agree. It is for summaries that
+// have been decoded since they were coded, and so makes a shallow check of tiled ones, which costs a fifth as much.
 func (l *Labour) Count(s catalog.Segment, start string, limit int64) (points int64, stop string, err error) {
-	return l.count(s, summary.Check{Start: start, Points: limit})
-}
-
-// CountCopied is Count for a whole segment whose chunks of summaries were decoded when they were copied into it. It holds them against
-// their checksums, and decodes only their counts.
-func (l *Labour) CountCopied(s catalog.Segment) (points int64, err error) {
-	points, _, err = l.count(s, summary.Check{Points: math.MaxInt64, Copied: true})
-	return points, err
+	return l.count(s, summary.Check{Start: start, Points: limit, Shallow: true})
 }
 
 func (l *Labour) count(s catalog.Segment, check summary.Check) (points int64, stop string, err error) {
@@ -115,9 +109,9 @@ func SamePoints(s catalog.Segment, found, want int64) error {
 	return nil
 }
 
-// Verify reads back a whole segment.
+// Verify reads back and decodes a whole segment.
 func (l *Labour) Verify(s catalog.Segment) error {
-	points, _, err := l.Count(s, "", math.MaxInt64)
+	points, _, err := l.count(s, summary.Check{Points: math.MaxInt64})
 	return cmp.Or(err, SamePoints(s, points, s.Points))
 }
 

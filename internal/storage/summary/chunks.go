@@ -19,8 +19,8 @@ type chunkScan struct {
 	fetcher
 	sel point.Selector
 	// These two are for a Check.
-	checking, copied bool
-	lanes            []*lane
+	checking, shallow bool
+	lanes             []*lane
 
 	meter []byte
 	at    int // the lanes before this one have no more chunks of the meter

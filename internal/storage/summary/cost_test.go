@@ -176,7 +176,7 @@ func BenchmarkMonth(b *testing.B) {
 			return err
 		})
 		timePer(b, kind.name+"/check", "summary", rows, file, func() error {
-			_, _, err := check(file, Check{Points: math.MaxInt64, Copied: true})
+			_, _, err := check(file, Check{Points: math.MaxInt64, Shallow: true})
 			return err
 		})
 		for i, steps := range []steps{nil, every(15*minute, 0), every(day, 30*minute), every(day, 0)} {

@@ -65,23 +65,36 @@ func (f *figures) addAt(slots []int, src *figures) {
 	f.rescale(scale)
 	src.rescale(scale)
 	var largest int64
-	counts := f.counts
-	lows, highs, sums := f.columns[least][:len(counts)], f.columns[greatest][:len(counts)], f.columns[sum][:len(counts)]
-	srcCounts, srcLows, srcHighs, srcSums := src.counts[:len(slots)], src.columns[least][:len(slots)], src.columns[greatest][:len(slots)], src.columns[sum][:len(slots)]
-	for row, slot := range slots {
-		count, low, high := srcCounts[row], srcLows[row], srcHighs[row]
-		if count == 0 {
-			continue
+	for from, to := 0, 1; from < len(slots); from, to = to, to+1 {
+		for to < len(slots) && slots[to] == slots[to-1]+1 {
+			to++
 		}
-		if counts[slot] != 0 {
-			low, high = min(low, lows[slot]), max(high, highs[slot])
-		}
-		total := sums[slot] + srcSums[row]
-		counts[slot], lows[slot], highs[slot], sums[slot], largest = counts[slot]+count, low, high, total, largest|max(total, -total)
+		largest |= f.addRun(slots[from], src, from, to)
 	}
 	if largest >= point.MantissaLimit {
 		f.becomeTotals()
 	}
+}
+
+// addRun adds the rows of src from index from up to to, at the same scale, to as many rows of f from a slot on. It returns all the
+// bits of the magnitudes of their sums.
+func (f *figures) addRun(slot int, src *figures, from, to int) (largest int64) {
+	added := src.counts[from:to]
+	counts, sums, addedSums := f.counts[slot:][:len(added)], f.columns[sum][slot:][:len(added)], src.columns[sum][from:][:len(added)]
+	lows, addedLows := f.columns[least][slot:][:len(added)], src.columns[least][from:][:len(added)]
+	highs, addedHighs := f.columns[greatest][slot:][:len(added)], src.columns[greatest][from:][:len(added)]
+	for i, count := range added {
+		if counts[i] == 0 {
+			lows[i], highs[i] = addedLows[i], addedHighs[i]
+		} else if count != 0 {
+			lows[i], highs[i] = min(lows[i], addedLows[i]), max(highs[i], addedHighs[i])
+		}
+	}
+	for i, count := range added {
+		total := sums[i] + addedSums[i]
+		counts[i], sums[i], largest = counts[i]+count, total, largest|max(total, -total)
+	}
+	return largest
 }
 
 func (f *figures) becomeTotals() {

@@ -186,7 +186,7 @@ func TestACheckCountsEveryPointAndFindsDamageAnywhere(t *testing.T) {
 	}
 	for at := len(file) - 1; at >= 0; at -= 1 + rng.IntN(min(len(file)-at, breadth.Of(2000, 50)))/2 {
 		file[at] ^= 4
-		_, _, err := check(file, Check{Points: math.MaxInt64, Copied: true})
+		_, _, err := check(file, Check{Points: math.MaxInt64, Shallow: true})
 		if _, corrupt := errors.AsType[*disk.CorruptError](err); !corrupt {
 			t.Fatalf("damage at %d of %d gave %v", at, len(file), err)
 		}

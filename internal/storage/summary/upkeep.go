@@ -26,7 +26,7 @@ func (s *chunkScan) eachChunk(enough func() bool, visit func(*record, *File, *ta
 			return string(r.meter), nil
 		}
 		last = append(last[:0], r.meter...)
-		if s.sel.Skip = 0; s.copied && r.use != besideBuckets {
+		if s.sel.Skip = 0; s.shallow && r.use != besideBuckets {
 			s.sel.Skip = ^s.sel.Skip
 		}
 		t, err := l.decode(c, r)
@@ -62,8 +62,8 @@ type Check struct {
 	// It begins at the meter Start. After Points it stops at a new meter. The totals are read with the first meter.
 	Start  string
 	Points int64
-	// Copied says that the buckets' figures are known to decode. They are then only held against their pages' checksums.
-	Copied bool
+	// Shallow is for buckets whose figures have been decoded before. They are only held against their pages' checksums.
+	Shallow bool
 	// Pause is called after each chunk.
 	Pause func()
 }
@@ -73,7 +73,7 @@ type Check struct {
 func (f *File) Check(check Check, ahead ReadAhead) (points int64, rest string, err error) {
 	sel := everything(point.KeyRange{Start: check.Start})
 	s := newChunkScan([][]Source{{func() (*File, error) { return f, nil }}}, sel, ahead)
-	if s.checking, s.copied = true, check.Copied; check.Start == "" {
+	if s.checking, s.shallow = true, check.Shallow; check.Start == "" {
 		if err := f.checkTotals(&s.fetcher, check.Pause); err != nil {
 			return 0, "", err
 		}
