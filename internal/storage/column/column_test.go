@@ -58,7 +58,7 @@ func awkwardSeries(rng *rand.Rand) *point.Series {
 		}
 		for i, mantissa := range awkwardIntegers(rng, n) {
 			s.Values[0][i] = point.FromDecimal(mantissa%point.MantissaLimit, rng.IntN(1+n%4))
-			s.Values[1][i] = []point.Value{point.Missing, point.FromDecimal(rng.Int64N(1<<n), 1), s.Values[1][i]}[n%3]
+			s.Values[1][i] = []point.Value{point.Missing, point.FromDecimal(rng.Int64N(1<<(n%40)), 1), s.Values[1][i]}[n%3]
 		}
 	}
 	return s

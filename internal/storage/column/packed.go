@@ -15,7 +15,7 @@ import (
 // every member's excess in a fixed width. That takes half as many bytes again as Rice codes, and a fraction of the time.
 
 const (
-	packedRows = 32
+	packedRows = 128
 	packedSpan = int64(10 * time.Minute)
 	// packedMark follows the count of rows. In any other chunk those bits would be a 0 with trailing zeros.
 	packedMark = 3
