@@ -104,7 +104,8 @@ func (s *Store) offer(w *write, view *cluster.View) {
 		c.pace = s.pacer.count(s.rt.Elapsed(), s.host.Scheduler.Busy)
 		c.hold = s.agent.Beat().PassOnDelay(c.pace > 1)
 	}
-	if c.pace > 1 {
+	// A read's own round costs a sixth of the read, which is worth a short wait once live work crowds the cores.
+	if c.pace > 1 || s.host.Scheduler.Busy() > crowdedBusy {
 		w.replica.ShareRounds()
 	}
 	var refused []int
