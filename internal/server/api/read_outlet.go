@@ -16,8 +16,9 @@ const heldBytes = 4 << 10
 // outlet writes the parts of an answer. It holds back the end of each, since only sending a byte shows whether a client that has
 // ended its stream has left or is still listening, and the next part may be far off.
 type outlet struct {
-	w     http.ResponseWriter
-	holds bool
+	w       http.ResponseWriter
+	request context.Context
+	holds   bool
 
 	mu     sync.Mutex
 	held   []byte
@@ -25,7 +26,7 @@ type outlet struct {
 }
 
 func newOutlet(request context.Context, w http.ResponseWriter) *outlet {
-	o := &outlet{w: w}
+	o := &outlet{w: w, request: request}
 	o.holds = front.SetFiller(request, o.probe)
 	return o
 }
@@ -43,6 +44,12 @@ func (o *outlet) sendPart(part []byte) error {
 	err := o.write(o.held, part[:end])
 	o.held = append(o.held[:0], part[end:]...)
 	return err
+}
+
+// sendWhole sends all of a short answer, and reports whether it was that.
+func (o *outlet) sendWhole(answer []byte) bool {
+	o.setDeadline(time.Now().Add(stallTimeout))
+	return front.SendWhole(o.request, o.w, answer)
 }
 
 // probe sends one byte, unless a part is being sent. A failure ends the request's context.

@@ -142,6 +142,9 @@ func (s *sender) finish(whole bool) {
 	if !s.begun && (whole || s.spooling) {
 		s.w.Header().Set("Content-Length", strconv.FormatInt(length, 10))
 	}
+	if whole && !s.begun && s.spool.size == 0 && s.sendWhole(s.bytes) {
+		return
+	}
 	for at := int64(0); at < s.spool.size; at += stallBytes {
 		s.setDeadline(time.Now().Add(stallTimeout))
 		if _, err := io.Copy(s.w, io.NewSectionReader(s.spool.file, at, stallBytes)); err != nil {

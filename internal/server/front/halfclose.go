@@ -33,6 +33,8 @@ type earlyAnswer struct {
 	interim bool
 	// filler, if set, sends more of an answer that has begun.
 	filler func()
+	// gathered, if set, takes what is written in the connection's place.
+	gathered *gathered
 }
 
 type earlyKey struct{}
@@ -94,7 +96,12 @@ func (l *loan) Write(p []byte) (int, error) {
 	l.early.mu.Lock()
 	skip := min(l.early.sent, len(p))
 	l.early.sent, l.early.begun = l.early.sent-skip, !bytes.HasPrefix(p, []byte(interimStart))
+	g := l.early.gathered
 	l.early.mu.Unlock()
+	if g != nil {
+		g.stream, g.bytes = l.Conn, append(g.bytes, p[skip:]...)
+		return len(p), nil
+	}
 	n, err := l.Conn.Write(p[skip:])
 	return skip + n, err
 }

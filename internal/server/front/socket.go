@@ -59,8 +59,8 @@ func (s *socket) enterPoller() error {
 }
 
 // transfer makes a call that cannot block. Telling the runtime of it would wake its monitor thread.
-func (s *socket) transfer(call uintptr, p []byte, flags int) (int, syscall.Errno) {
-	n, _, errno := unix.RawSyscall6(call, uintptr(s.fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), uintptr(flags|unix.MSG_DONTWAIT), 0, 0)
+func transfer(call, fd uintptr, p []byte, flags int) (int, syscall.Errno) {
+	n, _, errno := unix.RawSyscall6(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), uintptr(flags|unix.MSG_DONTWAIT), 0, 0)
 	if errno != 0 {
 		return 0, errno
 	}
@@ -72,12 +72,12 @@ func (s *socket) Read(p []byte) (int, error) {
 		if err := s.flush(); err != nil {
 			return 0, err
 		}
-		return s.polled.Read(p)
+		return s.readPolled(p)
 	}
 	if !s.readable {
 		return 0, errDrained
 	}
-	n, errno := s.transfer(unix.SYS_RECVFROM, p, 0)
+	n, errno := transfer(unix.SYS_RECVFROM, uintptr(s.fd), p, 0)
 	s.readable = n == len(p) || s.hungUp
 	switch {
 	case errno != 0:
@@ -95,18 +95,55 @@ func (s *socket) Write(p []byte) (int, error) {
 		}
 		s.owner.beginWriting()
 		defer s.owner.wrote()
-		return s.polled.Write(p)
+		return s.writePolled(p)
 	}
 	sent := 0
 	if len(s.unsent) == 0 {
 		var errno syscall.Errno
-		sent, errno = s.transfer(unix.SYS_SENDTO, p, unix.MSG_NOSIGNAL)
+		sent, errno = transfer(unix.SYS_SENDTO, uintptr(s.fd), p, unix.MSG_NOSIGNAL)
 		if errno != 0 && errno != unix.EAGAIN {
 			return 0, errno
 		}
 	}
 	s.unsent = append(s.unsent, p[sent:]...)
 	return len(p), nil
+}
+
+// readPolled is s.polled.Read, by way of transfer.
+func (s *socket) readPolled(p []byte) (n int, _ error) {
+	var errno syscall.Errno
+	raw, err := s.polled.SyscallConn()
+	if err == nil && len(p) > 0 {
+		err = raw.Read(func(fd uintptr) bool {
+			n, errno = transfer(unix.SYS_RECVFROM, fd, p, 0)
+			return errno != unix.EAGAIN
+		})
+	}
+	if err == nil && errno != 0 {
+		err = errno
+	}
+	switch {
+	case err != nil:
+		return 0, &net.OpError{Op: "read", Net: "tcp", Source: s.local, Addr: s.remote, Err: err}
+	case n == 0 && len(p) > 0:
+		return 0, io.EOF
+	}
+	return n, nil
+}
+
+// writePolled is s.polled.Write, which gets only what the socket does not take at once. That also meets any error again.
+func (s *socket) writePolled(p []byte) (sent int, _ error) {
+	if raw, err := s.polled.SyscallConn(); err == nil {
+		_ = raw.Write(func(fd uintptr) bool {
+			sent, _ = transfer(unix.SYS_SENDTO, fd, p, unix.MSG_NOSIGNAL)
+			return true
+		})
+	}
+	if sent == len(p) {
+		return sent, nil
+	}
+	n, err := s.polled.Write(p[sent:])
+	return sent + n, err
 }
 
 // flush sends what is unsent. It happens in the first call after enterPoller, which no other call overlaps.

@@ -86,9 +86,7 @@ func (p *pageFetcher) next(f *file) (page []byte, at placed, err error) {
 		if err := p.plan(f); err != nil {
 			return nil, at, err
 		}
-		if len(p.reads) > 1 {
-			p.tryReads(f)
-		}
+		p.tryReads(f)
 	}
 	if p.begun {
 		if err := p.finishReads(f); err != nil {
