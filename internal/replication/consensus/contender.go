@@ -20,6 +20,9 @@ const (
 	// Only leading shows whether a link or a processor has recovered. So a probation of firstProbation ticks doubles, up to
 	// lastProbation, whenever the replica has to give way again within lastProbation of its end.
 	firstProbation, lastProbation = 300, 4800
+	// After a stop of all nodes every member has to replay, and the first to start would win most elections. So for settleTicks such a
+	// leader passes the lead to the preferred one, which spreads the replays over the stores.
+	settleTicks = 10
 	// A follower counts as sought for soughtTicks after a caller has asked it who leads.
 	soughtTicks = 2
 )
@@ -37,6 +40,7 @@ const (
 // heir is a voter that keeps up with its leader's log, with its last remark.
 type heir struct {
 	id, match uint64
+	preferred bool // by control
 	remark
 }
 
@@ -52,6 +56,7 @@ type leadSituation struct {
 	// These are a leader's.
 	leaving   bool // it is unfit, or is losing its vote
 	replaying bool
+	ledFor    uint64 // ticks
 	delay     time.Duration
 	missed    bool          // callers ask its followers for it, and none reaches its node
 	patient   bool          // the group is control's, where a new leader costs more than a short delay does
@@ -136,7 +141,9 @@ func (in leadSituation) handOver() (move leadMove, to uint64) {
 	case in.leaving:
 		to = in.best(func(h heir) bool { return h.standing != unfit && (h.willing || !in.replaying) })
 	case in.replaying:
-		to = in.best(func(h heir) bool { return h.willing && h.standing == current })
+		to = in.best(func(h heir) bool {
+			return h.willing && (h.standing == current || h.standing == behind && h.preferred && in.ledFor < settleTicks)
+		})
 	}
 	if to == 0 {
 		return stay, 0

@@ -128,7 +128,7 @@ func (s rester) skipTarget(in situation) uint64 {
 			return s.skipTo
 		}
 	case !s.maySkip || in.now >= startTicks || !in.voter:
-	case in.leader.cover > unfit && max(reached, in.leader.saved)+caughtUpEntries < in.groupCommit:
+	case in.leader.standing == current && in.leader.cover > unfit && max(reached, in.leader.saved)+caughtUpEntries < in.groupCommit:
 		return in.groupCommit
 	case reached < in.leader.saved:
 		return in.leader.saved

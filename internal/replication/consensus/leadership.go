@@ -52,11 +52,12 @@ func (r *Replica) reviewLead(group *cluster.Group) {
 func (r *Replica) leadSituation(group *cluster.Group) leadSituation {
 	in, members := leadSituation{now: r.ticks, leading: r.leading}, r.conf()
 	if !r.leading {
-		in.preferred, in.ready = group != nil && group.Leader == r.host.Name && staying(group, r.ID), r.readyToLead()
+		in.preferred, in.ready = prefers(group, r.ID), r.readyToLead()
 		return in
 	}
 	in.leaving = r.standing() == unfit || members.VotesOut(r.ID) || describes(group, members) && !staying(group, r.ID)
 	in.replaying, in.delay, in.patient = r.replaying(), max(r.delay, r.health.delay), r.Group == cluster.ControlGroup
+	in.ledFor = r.ticks - r.changes.ledAt
 	in.missed = r.health.uncalled >= uncalledTicks && slices.ContainsFunc(members.Voting(), r.peers.sought)
 	in.heirs = func() []heir { return r.heirs(group) }
 	return in
@@ -115,7 +116,7 @@ func (r *Replica) heirs(group *cluster.Group) (heirs []heir) {
 		votes := !p.IsLearner && !members.VotesOut(id)
 		stays := group == nil || staying(group, id) || members.VotesOut(r.ID)
 		if votes && stays && keepsUp(p, r.hard.Commit) && !r.peers.silent(id) {
-			heirs = append(heirs, heir{id, p.Match, r.peers.said(id)})
+			heirs = append(heirs, heir{id, p.Match, prefers(group, id), r.peers.said(id)})
 		}
 	}
 	return heirs
@@ -164,6 +165,13 @@ func (r *Replica) hasHeir() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.leading && len(r.conf().Voters) > 1 || !r.acks.Empty()
+}
+
+// prefers reports whether control wants a replica to lead a group, which may be nil, and to stay in it.
+func prefers(group *cluster.Group, replica uint64) bool {
+	return group != nil && slices.ContainsFunc(group.Members, func(m cluster.Member) bool {
+		return m.Replica == replica && m.Node == group.Leader && !m.Leaving
+	})
 }
 
 func staying(group *cluster.Group, replica uint64) bool {

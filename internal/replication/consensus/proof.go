@@ -81,6 +81,9 @@ const attemptsPerTimeout = 4
 func (p *prover) accept(proof insync.Proof) {
 	if !p.proven {
 		p.proven, p.proof = true, proof
+		if term := max(proof.Term, p.r.hard.Term); term > 1 { // a new group waits longer for its first leader
+			p.r.succession.start(term, p.r.ticks)
+		}
 		p.r.takeTerm(proof.Term)
 	} else if proof.Log.Before(p.proof.Log) {
 		p.proof.Log = proof.Log

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -45,6 +47,9 @@ func (s *succession) hear(leader, term, now uint64, isolated bool) {
 	}
 }
 
+// start has a replica that has just been proven, and so knows of no leader, take its turns at once.
+func (s *succession) start(term, now uint64) { *s = succession{term: term, lostAt: now} }
+
 // disconnect notes that the connection to the leader has broken.
 func (s *succession) disconnect(now uint64) { s.lostAt = min(s.lostAt, now) }
 
@@ -70,13 +75,12 @@ func (s *succession) due(group *cluster.Group, self, term, now uint64) bool {
 	return turn < uint64(turnRounds*len(order)) && order[turn%uint64(len(order))] == self
 }
 
-// order returns the members that remain, in the order of their turns. Spares come last, since they would only hand over.
+// order returns the members that remain, in the order of their turns. It begins with the preferred leader, so spares come last.
 func (s *succession) order(group *cluster.Group) (ids []uint64) {
-	for _, spares := range []bool{false, true} {
-		for _, m := range group.Members {
-			if m.Replica != s.leader && group.Spare(m.Node) == spares {
-				ids = append(ids, m.Replica)
-			}
+	first := max(0, slices.IndexFunc(group.Members, func(m cluster.Member) bool { return m.Node == group.Leader }))
+	for _, m := range slices.Concat(group.Members[first:], group.Members[:first]) {
+		if m.Replica != s.leader {
+			ids = append(ids, m.Replica)
 		}
 	}
 	return ids
