@@ -62,7 +62,11 @@ func (p *prover) run() {
 		if led {
 			continue
 		}
-		proof, silent, found := r.caller().Prove(own, insync.Timeout(failures/attemptsPerTimeout), proven)
+		timeout := insync.Timeout(failures / attemptsPerTimeout)
+		if failures < hastyAttempts && len(own.Members.Witnesses()) > 0 {
+			timeout = tickInterval
+		}
+		proof, silent, found := r.caller().Prove(own, timeout, proven)
 		if failures++; found {
 			failures = 0
 		}
@@ -77,6 +81,9 @@ func (p *prover) run() {
 
 // attemptsPerTimeout is how many attempts fail before they are given more time. Most fail only because a peer is still starting.
 const attemptsPerTimeout = 4
+
+// An attempt turns to the witnesses only once a silent peer has timed out, so the first hastyAttempts wait for just a tick.
+const hastyAttempts = 2
 
 func (p *prover) accept(proof insync.Proof) {
 	if !p.proven {
