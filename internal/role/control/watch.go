@@ -7,12 +7,12 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-// watchControl looks for the other members at all their addresses, whenever control stays without a leader.
+// watchControl looks for the other members at all their addresses, whenever control stays without a leader that can commit.
 // They may have moved, or most of them may have set their replicas aside.
 func (s *Service) watchControl() {
 	for patience := sched.After(s.rt, electionPatience); ; sched.Sleep(s.rt, chorePause) {
 		view := s.agent.View()
-		if r := s.host.Replica(cluster.ControlGroup); !view.Formed() || r != nil && r.Report().CaughtUp {
+		if r := s.host.Replica(cluster.ControlGroup); !view.Formed() || r != nil && goesOn(r.Report()) {
 			patience = sched.After(s.rt, electionPatience)
 		}
 		if patience.Left() > 0 {
@@ -26,6 +26,8 @@ func (s *Service) watchControl() {
 		}
 	}
 }
+
+func goesOn(r cluster.ReplicaReport) bool { return r.CaughtUp && len(r.Awaits) == 0 }
 
 // movedNodes returns the records of the founders that have their disks at other addresses, with those addresses.
 func movedNodes(view *cluster.View, founders []founder) (moved []cluster.Node) {
