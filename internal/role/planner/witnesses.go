@@ -24,16 +24,21 @@ type WitnessChange struct {
 // Witnesses returns the lists that should change. A node for which failing returns true cannot write its witness files.
 //
 // A group with three members or more gets up to three witnesses among the nodes outside it, in distinct zones where it can.
+// A group stops if a member fails together with most of its witnesses. So no two of them are in a member's zone, nor, where there is
+// a choice, in another group of a member's. Two witnesses are enough, since either may fail.
 // A node that is away is left out even if none can take its place, since a group does better with fewer witnesses than with dead ones.
 func Witnesses(view *cluster.View, failing func(node string) bool) (changes []WitnessChange) {
-	pool := witnessPool{duties: map[string]int{}, byName: map[string]*cluster.Node{}, zones: map[string]bool{}}
+	pool := witnessPool{duties: map[string]int{}, byName: map[string]*cluster.Node{}, zones: map[string]bool{}, seats: map[string][]*cluster.Group{}}
 	for i := range view.Nodes {
 		if n := &view.Nodes[i]; n.Serves() && !n.Retiring && !view.InMaintenance(n) && !failing(n.Name) {
 			pool.nodes, pool.byName[n.Name], pool.zones[n.Zone] = append(pool.nodes, n), n, true
 		}
 	}
-	for _, g := range view.Groups {
+	for i, g := range view.Groups {
 		pool.book(g.Witnesses, 1)
+		for _, m := range g.Members {
+			pool.seats[m.Node] = append(pool.seats[m.Node], &view.Groups[i])
+		}
 	}
 	for i := 0; i < len(view.Groups) && len(changes) < maxWitnessChanges; i++ {
 		g := &view.Groups[i]
@@ -55,7 +60,33 @@ type witnessPool struct {
 	nodes  []*cluster.Node
 	byName map[string]*cluster.Node
 	zones  map[string]bool
-	duties map[string]int // for how many groups each node is a witness
+	duties map[string]int              // for how many groups each node is a witness
+	seats  map[string][]*cluster.Group // the groups of which each node is a member
+}
+
+// outlives reports whether the loss of some nodes would cost a group a member, and leave it a majority.
+func (p *witnessPool) outlives(g *cluster.Group, lost func(*cluster.Node) bool) bool {
+	members, hit, left := g.Staying(), 0, 0
+	for _, m := range members {
+		if n := p.byName[m.Node]; n != nil && lost(n) {
+			hit++
+		} else if n != nil {
+			left++
+		}
+	}
+	return hit > 0 && 2*left > len(members)
+}
+
+func (p *witnessPool) outlivesZone(g *cluster.Group, zone string) bool {
+	return p.outlives(g, func(n *cluster.Node) bool { return n.Zone == zone })
+}
+
+// shareGroup reports whether a node and another of some witnesses are members of a group that g should outlive.
+func (p *witnessPool) shareGroup(g *cluster.Group, node string, witnesses []string) bool {
+	return slices.ContainsFunc(p.seats[node], func(other *cluster.Group) bool {
+		return slices.ContainsFunc(witnesses, func(w string) bool { return w != node && isMember(other, w) }) &&
+			p.outlives(g, func(n *cluster.Node) bool { return isMember(other, n.Name) })
+	})
 }
 
 func (p *witnessPool) book(names []string, change int) {
@@ -69,7 +100,7 @@ func (p *witnessPool) isIdeal(g *cluster.Group) bool {
 	zones := map[string]bool{}
 	for _, name := range g.Witnesses {
 		n := p.byName[name]
-		if n == nil || !n.Has(cluster.Store) || isMember(g, name) {
+		if n == nil || !n.Has(cluster.Store) || isMember(g, name) || p.shareGroup(g, name, g.Witnesses) || zones[n.Zone] && p.outlivesZone(g, n.Zone) {
 			return false
 		}
 		zones[n.Zone] = true
@@ -86,11 +117,14 @@ func (p *witnessPool) choose(g *cluster.Group) (chosen []string) {
 	chosen = p.spread(g, outside)
 	// With too few nodes outside the group, members serve as witnesses too, though none counts its own
 	// node. In a group of five or more they all do. A witness that is joining the group stays one for
-	// the other members while it copies its replica.
-	short := len(chosen) < witnessesPerGroup
+	// the other members while it copies its replica. And if the only witness is in a member's zone, the
+	// members in the other zones do.
+	short, lone := len(chosen) < witnessesPerGroup, p.byName[cmp.Or(chosen...)]
+	exposed := len(chosen) == 1 && p.outlivesZone(g, lone.Zone)
 	for _, m := range g.Members {
-		name := m.Node
-		if joining := size < len(g.Members) && slices.Contains(g.Witnesses, name); short && p.byName[name] != nil && (size >= 5 || joining) {
+		name, n := m.Node, p.byName[m.Node]
+		joining := size < len(g.Members) && slices.Contains(g.Witnesses, name)
+		if short && n != nil && (size >= 5 || joining || exposed && n.Zone != lone.Zone) {
 			chosen = append(chosen, name)
 		}
 	}
@@ -106,6 +140,7 @@ func (p *witnessPool) spread(g *cluster.Group, candidates []*cluster.Node) (chos
 		best := slices.MinFunc(candidates, func(a, b *cluster.Node) int {
 			return cmp.Or(
 				inZone[a.Zone]-inZone[b.Zone],
+				oneIf(p.shareGroup(g, a.Name, chosen))-oneIf(p.shareGroup(g, b.Name, chosen)),
 				witnessRank(a)-witnessRank(b),
 				oneIf(slices.Contains(g.Witnesses, b.Name))-oneIf(slices.Contains(g.Witnesses, a.Name)),
 				p.duties[a.Name]-p.duties[b.Name],
@@ -115,7 +150,11 @@ func (p *witnessPool) spread(g *cluster.Group, candidates []*cluster.Node) (chos
 		// Control's nodes may fail together, so only one of them is chosen if there are
 		// other nodes.
 		mixed := slices.ContainsFunc(chosen, func(name string) bool { return witnessRank(p.byName[name]) == controlOnly }) && hasOthers
-		candidates = slices.DeleteFunc(candidates, func(n *cluster.Node) bool { return n == best || mixed && witnessRank(n) == controlOnly })
+		zoneTaken := p.outlivesZone(g, best.Zone)
+		sound := len(chosen) > 1 && !p.shareGroup(g, best.Name, chosen) // a further witness must not spoil that
+		candidates = slices.DeleteFunc(candidates, func(n *cluster.Node) bool {
+			return n == best || mixed && witnessRank(n) == controlOnly || zoneTaken && n.Zone == best.Zone || sound && p.shareGroup(g, n.Name, chosen)
+		})
 	}
 	return chosen
 }

@@ -44,20 +44,23 @@ func settleWitnesses(view *cluster.View, failing string) (rounds int) {
 
 func TestWhichNodesAreAGroupsWitnesses(t *testing.T) {
 	for name, c := range map[string]struct{ members, others, before, failing, want string }{
-		"three bare nodes":       {members: "s1 s2 s3"},
-		"two replicas":           {members: "s1 s2", others: "s3 s4 s5", before: "s3 s4 s5"},
-		"a router counts":        {members: "s1 s2 s3", others: "r1", want: "r1"},
-		"control comes last":     {members: "s1 s2 s3", others: "c1 c2 r1 r2 s4", want: "r1 r2 s4"},
-		"control fills up":       {members: "s1 s2 s3", others: "c1 c2 c3 r1", before: "c2 c3 r1", want: "c2 r1"},
-		"control alone":          {members: "s1 s2 s3", others: "c1 c2 c3", want: "c1 c2 c3"},
-		"one in each zone":       {members: "s1a s2b s3c", others: "r1c s4a s5a s6b s7b", before: "s4a s5a s6b", want: "r1c s4a s6b"},
-		"a good list stays":      {members: "s1 s2 s3", others: "s4 s5 s6 s7", before: "s5 s6 s7", want: "s5 s6 s7"},
-		"one is down":            {members: "s1 s2 s3", others: "s4 s5! s6 s7", before: "s5 s6 s7", want: "s4 s6 s7"},
-		"one's disk fails":       {members: "s1 s2 s3", others: "s4 s5 s6 s7", before: "s5 s6 s7", failing: "s6", want: "s4 s5 s7"},
-		"the only one is down":   {members: "s1 s2 s3", others: "r1!", before: "r1"},
-		"one has become member":  {members: "s1 s2 s4", others: "s3 s5 s6", before: "s4 s5 s6", want: "s3 s5 s6"},
-		"it replaces a member":   {members: "s1! s2 s3 s4", before: "s4", want: "s4"},
-		"five witness their own": {members: "s1 s2 s3 s4 s5", others: "r1", want: "r1 s1 s2 s3 s4 s5"},
+		"three bare nodes":         {members: "s1 s2 s3"},
+		"two replicas":             {members: "s1 s2", others: "s3 s4 s5", before: "s3 s4 s5"},
+		"a router counts":          {members: "s1 s2 s3", others: "r1", want: "r1"},
+		"control comes last":       {members: "s1 s2 s3", others: "c1 c2 r1 r2 s4", want: "r1 r2 s4"},
+		"control fills up":         {members: "s1 s2 s3", others: "c1 c2 c3 r1", before: "c2 c3 r1", want: "c2 r1"},
+		"control alone":            {members: "s1 s2 s3", others: "c1 c2 c3", want: "c1 c2 c3"},
+		"one in each zone":         {members: "s1a s2b s3c", others: "r1c s4a s5a s6b s7b", before: "s4a s5a s6b", want: "r1c s4a s6b"},
+		"none twice in a zone":     {members: "s1a s2b s3c", others: "r1a r2a r3b", before: "r1a r2a r3b", want: "r1a r3b"},
+		"all in a member's zone":   {members: "s1a s2b s3c", others: "r1a r2a", before: "r1a r2a", want: "r1a s2b s3c"},
+		"one in a zone of its own": {members: "s1a s2b s3c", others: "r1d", want: "r1d"},
+		"a good list stays":        {members: "s1 s2 s3", others: "s4 s5 s6 s7", before: "s5 s6 s7", want: "s5 s6 s7"},
+		"one is down":              {members: "s1 s2 s3", others: "s4 s5! s6 s7", before: "s5 s6 s7", want: "s4 s6 s7"},
+		"one's disk fails":         {members: "s1 s2 s3", others: "s4 s5 s6 s7", before: "s5 s6 s7", failing: "s6", want: "s4 s5 s7"},
+		"the only one is down":     {members: "s1 s2 s3", others: "r1!", before: "r1"},
+		"one has become member":    {members: "s1 s2 s4", others: "s3 s5 s6", before: "s4 s5 s6", want: "s3 s5 s6"},
+		"it replaces a member":     {members: "s1! s2 s3 s4", before: "s4", want: "s4"},
+		"five witness their own":   {members: "s1 s2 s3 s4 s5", others: "r1", want: "r1 s1 s2 s3 s4 s5"},
 	} {
 		g := groupOf(strings.Fields(c.members)...)
 		g.Witnesses = strings.Fields(c.before)

@@ -88,22 +88,27 @@ func (t *trial) witnessesVouch(via *host, g *cluster.Group) bool {
 }
 
 // killInPowerCut cuts the power of a healthy cluster, and one store never starts again. If any node lies outside a group, the
-// group must go on by itself. Otherwise it must wait, and one command must end that. Nothing may be lost either way.
+// group must go on by itself. Otherwise it must wait, and one command must end that. Nothing may be lost either way. If all
+// the outside nodes are in a member's zone, the other members are witnesses too, and the group may wait for one of those.
 func (t *trial) killInPowerCut() {
 	t.shelterAll()
 	t.awaitRecords()
 	// Nodes find the cluster by the control members that they were given, so one of those must stay.
 	dead := pick(t.World, t.where(func(h *host) bool { return h.Has(cluster.Store) && h.Name != t.control[len(t.control)-1] })...)
 	bare := len(t.where(func(*host) bool { return true })) == 3
+	ownWitness := slices.ContainsFunc(t.routersView().Groups, func(g cluster.Group) bool {
+		return len(g.Members) == 3 && t.shared(&g, []*host{dead}) == 1 && slices.Contains(g.Witnesses, dead.Name)
+	})
 	t.counts["fault: power cut that kills a store"]++
 	t.log.Warn("FAULT power cut that kills a store", "host", dead.Name)
 	t.lose(dead)
 	t.restart(t.where(func(*host) bool { return true }), t.Between(0, 2*time.Second))
-	if bare && !t.endWaitForProof() {
+	gaveUp := (bare || ownWitness) && t.endWaitForProof()
+	if bare && !gaveUp {
 		t.Fail(fmt.Errorf("lost: nothing can prove that two of three nodes are whole, and status does not say to go on without %s", dead.Name))
 	}
 	t.await("going on without "+dead.Name, recoveryLimit, t.writeEverywhere)
-	if bare { // A store that was given up is not retired until the operator lets go of its disk.
+	if gaveUp { // A store that was given up is not retired until the operator lets go of its disk.
 		via := t.with(cluster.Router)[0]
 		t.check("every node", t.noLossDeclared())
 		t.check(via.Name, t.ask(via, func() error {
