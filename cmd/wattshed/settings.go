@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -35,11 +36,12 @@ func newSettingsCommand() *cobra.Command {
 	flags.Var((*duration)(&cold), "cold-retention", "keep history at least this long")
 	coldURL := flags.String("cold-url", "", "add a cold store, or give the `URL` that its bucket has moved to")
 	autopilot := flags.Bool("autopilot", false, "split, merge and move partitions as load shifts")
+	addFields := flags.StringSlice("add-fields", nil, "names of more values that a meter may report; a field can never be removed")
 	var series cluster.Series
 	addSeriesFlags(flags, &series)
 	yes := flags.Bool("yes", false, "shorten a retention without asking")
 	// A settings file or a variable that was written for `init` must not change a running cluster.
-	commandLineOnly(flags, "lead", "max-future", "max-age", "hot-retention", "cold-retention", "cold-url", "autopilot", "ignore-tags", "field-tags", "measurements", "yes")
+	commandLineOnly(flags, "lead", "max-future", "max-age", "hot-retention", "cold-retention", "cold-url", "autopilot", "add-fields", "ignore-tags", "field-tags", "measurements", "yes")
 	show := addJSONFlag(cmd)
 	return withClient(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
 		change := api.SettingsChange{
@@ -56,6 +58,7 @@ func newSettingsCommand() *cobra.Command {
 		}
 		var settings cluster.Settings
 		err := c.Call(cmd.Context(), http.MethodGet, "/v1/settings", nil, &settings)
+		change.Fields = ifGiven(cmd, "add-fields", new(withAdded(settings.Fields, *addFields)))
 		if err == nil && change != (api.SettingsChange{}) {
 			change.AllowLoss, err = approve(cmd, change, settings, *yes)
 			if err == nil {
@@ -74,6 +77,11 @@ func ifGiven[T any](cmd *cobra.Command, flag string, value *T) *T {
 		return value
 	}
 	return nil
+}
+
+// withAdded returns the fields, and after them those of the names that they lack.
+func withAdded(fields, names []string) []string {
+	return slices.Concat(fields, slices.DeleteFunc(names, func(name string) bool { return slices.Contains(fields, name) }))
 }
 
 // approve reports whether the change loses data with the operator's consent.

@@ -36,12 +36,30 @@ func (p *Points) Reset(fields int) {
 	p.Truncate(0)
 }
 
-// Add appends one point.
+// Widen gives the points at least so many fields.
+func (p *Points) Widen(fields int) {
+	if fields <= p.Fields {
+		return
+	}
+	values := extend(p.Values, p.Len()*(fields-p.Fields))
+	for i := p.Len() - 1; i >= 0; i-- {
+		row := values[i*fields:][:fields]
+		for field := copy(row, values[i*p.Fields:][:p.Fields]); field < fields; field++ {
+			row[field] = point.Missing
+		}
+	}
+	p.Fields, p.Values = fields, values
+}
+
+// Add appends one point, which lacks the fields beyond its values.
 func (p *Points) Add(partition uint32, meter []byte, time int64, values []point.Value) {
 	p.Partitions = append(p.Partitions, partition)
 	p.Times = append(p.Times, time)
 	for _, v := range values { //nolint:staticcheck // A few values are moved faster without a call.
 		p.Values = append(p.Values, v)
+	}
+	for range p.Fields - len(values) {
+		p.Values = append(p.Values, point.Missing)
 	}
 	p.IDs = appendShort(p.IDs, meter)
 	p.IDEnds = append(p.IDEnds, uint32(len(p.IDs)))

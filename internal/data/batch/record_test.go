@@ -116,3 +116,15 @@ func BenchmarkReadRecords(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*count), "ns/point")
 }
+
+func TestPointsOfAnyWidthCanShareAList(t *testing.T) {
+	const none = point.Missing
+	var p Points
+	for _, values := range [][]point.Value{{1}, {2}, {3, 4, 5}, {6, 7}} {
+		p.Widen(len(values))
+		p.Add(0, []byte("m"), 0, values)
+	}
+	if want := []point.Value{1, none, none, 2, none, none, 3, 4, 5, 6, 7, none}; !slices.Equal(p.Values, want) {
+		t.Errorf("got %x", p.Values)
+	}
+}

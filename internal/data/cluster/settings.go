@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -61,6 +62,11 @@ func (s *Settings) AgeLimit() time.Duration {
 // SetHotRetention changes the hot retention, and lowers MaxAge with it.
 func (s *Settings) SetHotRetention(d time.Duration) { s.HotRetention, s.MaxAge = d, min(s.MaxAge, d) }
 
+// HasFields reports whether the fields begin with the given ones. Stored points name a field by its place, so the list can only grow.
+func (s *Settings) HasFields(first []string) bool {
+	return len(first) <= len(s.Fields) && slices.Equal(first, s.Fields[:len(first)])
+}
+
 // TakesLate reports whether the cluster takes points from before the late window.
 func (s *Settings) TakesLate() bool { return s.AgeLimit() > s.LateWindow }
 
@@ -76,6 +82,14 @@ var (
 	// rowKeys are the keys that an answer's rows use beside the fields.
 	rowKeys = []string{"meter", "time", "end", "count"}
 )
+
+// ValidateChange is Validate for settings that are to replace those of a running cluster.
+func (s *Settings) ValidateChange(old *Settings) error {
+	if !s.HasFields(old.Fields) {
+		return fmt.Errorf("fields can only be added, so the list must begin with %s", strings.Join(old.Fields, ", "))
+	}
+	return s.Validate()
+}
 
 // Validate names the first setting that a cluster cannot run with.
 func (s *Settings) Validate() error {

@@ -87,12 +87,12 @@ func EncodePoints(points *batch.Points) ([]byte, error) {
 	return sheet.AppendPoints(Points{}.Encode(), points)
 }
 
-// Spread replaces the contents of dst with the entry's points, which get at least so many fields.
-func (p Points) Spread(dst *batch.Points, fields int) error {
+// Spread replaces the contents of dst with the entry's points.
+func (p Points) Spread(dst *batch.Points) error {
 	var sheets sheet.Points
 	err := sheets.Decode(p.Sheets)
 	if err == nil {
-		sheets.Spread(dst, fields)
+		sheets.Spread(dst, 0)
 	}
 	return err
 }

@@ -185,10 +185,8 @@ func (p *Parser) dialectOf(suffix []byte) *dialect {
 // BySettings reports whether the line's Fault could go away if an operator changed a setting.
 func (p *Parser) BySettings() bool {
 	switch p.Fault {
-	case UnknownTag, OtherMeasurement, BadMeasurement, RepeatedTag:
+	case UnknownTag, OtherMeasurement, BadMeasurement, RepeatedTag, UnknownField:
 		return true
-	case UnknownField:
-		return p.head.tagged || p.foot.tagged
 	}
 	return false
 }

@@ -8,7 +8,7 @@ import "math"
 // Limits on a point.
 const (
 	MaxMeterLen = 128
-	MaxFields   = 16
+	MaxFields   = 64
 )
 
 // Value is one field's value, or Missing. Meters report short decimals, so those are kept as a mantissa and

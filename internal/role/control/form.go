@@ -150,6 +150,9 @@ func (l *leader) form(d *draft, req cluster.InitRequest) error {
 	}
 	if view.Formed() {
 		req.Settings.Series = req.Settings.Repeated(view.Settings.Series)
+		if view.Settings.HasFields(req.Settings.Fields) {
+			req.Settings.Fields = view.Settings.Fields
+		}
 		// Settings are shown with the limit that the default of max-age stands for, and may come back so.
 		if req.Settings.HotRetention == view.Settings.HotRetention && req.Settings.AgeLimit() == view.Settings.AgeLimit() {
 			req.Settings.MaxAge = view.Settings.MaxAge

@@ -10,7 +10,7 @@ import (
 
 func (l *leader) configure(req cluster.ConfigureRequest) (none, error) {
 	settings := req.To
-	if err := settings.Validate(); err != nil {
+	if err := settings.ValidateChange(&req.From); err != nil {
 		return none{}, rpc.Errorf(rpc.Invalid, "%v", err)
 	}
 	return none{}, l.amend(func(d *draft) error {
@@ -29,9 +29,9 @@ func (l *leader) configure(req cluster.ConfigureRequest) (none, error) {
 		}
 		allowed.HotRetention, allowed.ColdRetention, allowed.Autopilot = settings.HotRetention, settings.ColdRetention, settings.Autopilot
 		allowed.Series, allowed.ColdURL = settings.Series, cmp.Or(settings.ColdURL, allowed.ColdURL)
-		allowed.Lead, allowed.MaxFuture, allowed.MaxAge = settings.Lead, settings.MaxFuture, settings.MaxAge
+		allowed.Lead, allowed.MaxFuture, allowed.MaxAge, allowed.Fields = settings.Lead, settings.MaxFuture, settings.MaxAge, settings.Fields
 		if !reflect.DeepEqual(allowed, settings) {
-			return rpc.Errorf(rpc.Invalid, "only lead, max-future, max-age, hot-retention, cold-retention, cold-url, autopilot, ignore-tags, field-tags and measurements can change on a running cluster")
+			return rpc.Errorf(rpc.Invalid, "only lead, max-future, max-age, hot-retention, cold-retention, cold-url, autopilot, fields, ignore-tags, field-tags and measurements can change on a running cluster")
 		}
 		d.revise()
 		d.Settings = &settings

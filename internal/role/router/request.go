@@ -21,11 +21,11 @@ type request struct {
 
 	// These belong to whoever places the points.
 	unit    time.Duration
-	relayed bool            // its points were placed before, and go straight to their groups
-	points  int             // lines that are neither blank nor comments
-	unsure  heldPoints      // points that wait for a newer view
-	readBy  *cluster.Series // the settings by which the lines were parsed
-	ruledBy *cluster.Series // the settings, if they have refused a line
+	relayed bool              // its points were placed before, and go straight to their groups
+	points  int               // lines that are neither blank nor comments
+	unsure  heldPoints        // points that wait for a newer view
+	readBy  *cluster.Series   // the settings by which the lines were parsed
+	ruledBy *cluster.Settings // the settings, if they have refused a line
 
 	mu          sync.Mutex
 	accepted    int // lines that a leader's answer has counted

@@ -16,7 +16,7 @@ type Result struct {
 	Accepted int       // repeats included
 	Refused  []Refusal // one for each reason
 	// Unconfirmed is set if lines are invalid by settings that may be outdated. The Result must then go through Confirm.
-	Unconfirmed *cluster.Series
+	Unconfirmed *cluster.Settings
 }
 
 // Refusal is the lines that were refused for one reason.
@@ -139,7 +139,7 @@ func (q *request) refuseInvalid(line *lineproto.Parser, settings *cluster.Settin
 	defer q.mu.Unlock()
 	q.router.series.invalid[line.Fault].Add(1)
 	if line.BySettings() {
-		q.ruledBy = &settings.Series
+		q.ruledBy = settings
 	}
 	n := q.refusals.record(point.Invalid, line.Fault.String(), uint32(line.Line))
 	if n == nil {

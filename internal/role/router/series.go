@@ -14,7 +14,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-// The settings for tags and measurements can change, so a router needs control for four things: to catch up after a pause,
+// The settings for fields, tags and measurements can change, so a router needs control for four things: to catch up after a pause,
 // to claim the first measurement, to confirm a refusal that a newer view might not make, and to list what an upgraded
 // cluster drops.
 
@@ -30,7 +30,7 @@ const (
 	restBeforeAsking = time.Second
 
 	unclaimed   = "the cluster has stored no measurement yet, and too few stores answer to name the first"
-	unconfirmed = "this router is not sure that it has the current settings for tags and measurements"
+	unconfirmed = "this router is not sure that it has the current settings for fields, tags and measurements"
 )
 
 var outdatedRules = &failure{point.SchemeUnsure, unconfirmed}
@@ -202,7 +202,7 @@ func (r *Router) Confirm(result Result) Result {
 			r.series.confirmedUntil.Store(int64(now + confirmedFor))
 		}
 	}
-	if err == nil && view.Settings.SameRules(used) {
+	if err == nil && view.Settings.SameRules(&used.Series) && used.HasFields(view.Settings.Fields) {
 		return result
 	}
 	unsure, others := Refusal{Reason: point.SchemeUnsure, Detail: unconfirmed}, []Refusal(nil)
@@ -243,10 +243,11 @@ func advice(line *lineproto.Parser, settings *cluster.Settings) string {
 	case lineproto.OtherMeasurement:
 		return "; it takes " + strings.Join(settings.Measurements, ", ") + ", which `wattshed settings --measurements` changes"
 	case lineproto.UnknownField:
+		known := "; it has " + strings.Join(settings.Fields, ", ") + ", and `wattshed settings --add-fields` adds more"
 		if len(line.Suffix) > 0 {
-			return " once the values of --field-tags are added to its name; it has " + strings.Join(settings.Fields, ", ")
+			return " once the values of --field-tags are added to its name" + known
 		}
-		return "; it has " + strings.Join(settings.Fields, ", ")
+		return known
 	}
 	return ""
 }

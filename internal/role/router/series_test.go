@@ -2,6 +2,7 @@ package router
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -49,5 +50,19 @@ func TestPledgesFromBeforeAPauseDoNotShowThatControlIsStillAway(t *testing.T) {
 		r.Sleep(2 * time.Second)
 		r.cluster.ControlDown, r.cluster.ControlDelay = false, confirmPatience/2
 		r.expect(r.phased(), "0 invalid[1]", time.Second)
+	})
+}
+
+func TestARouterThatHasMissedANewFieldDoesNotRefuseItForGood(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		body := fmt.Sprintf("r,meter=a load=1 %d\nr,meter=b current=1 %[1]d\n", r.Now())
+		r.expect(body, "1 invalid[2]", time.Second)
+		r.Sleep(confirmedFor)
+		r.cluster.CutOff = true
+		r.cluster.Pulse()
+		r.cluster.Settings().Fields = append(r.cluster.Settings().Fields, "current")
+		body = strings.ReplaceAll(body, "meter=", "meter=new")
+		r.expect(body, "1 scheme_unsure[2]", time.Second)
+		r.expect(body, "2", time.Second)
 	})
 }

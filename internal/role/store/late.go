@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -252,7 +253,7 @@ func (m *machine) compareLate(calls []*lateCall, late *lateBatch) (*entry.Postin
 	defer job.End()
 	lacks := snap.Lacks(math.MinInt64, math.MaxInt64)
 	held := lacks || m.recovery.HoldsLate(snap)
-	late.reset(m.fields)
+	late.reset()
 	for _, c := range calls {
 		from, waits := view.TooOldBelow(), held
 		if c.salvaged {
@@ -299,8 +300,8 @@ type lateBatch struct {
 
 var lateBatches = sync.Pool{New: func() any { return new(lateBatch) }}
 
-func (b *lateBatch) reset(fields int) {
-	b.points.Reset(fields)
+func (b *lateBatch) reset() {
+	b.points.Reset(0)
 	b.outcomes, b.places, b.waiting = b.outcomes[:0], b.places[:0], b.waiting[:0]
 }
 
@@ -310,6 +311,7 @@ func (b *lateBatch) add(c *lateCall, from int64, waits bool) error {
 	if err := all.Read(c.records); err != nil {
 		return rpc.Errorf(rpc.Invalid, "the batch is malformed: %v", err)
 	}
+	b.points.Widen(bits.Len64(all.Fields))
 	values := make([]point.Value, b.points.Fields)
 	for i := range all.Len() {
 		switch r := all.At(i); {

@@ -35,7 +35,6 @@ type state struct {
 type machine struct {
 	store          *Store
 	replica        *consensus.Replica
-	fields         int
 	dir            string
 	borrower       *borrower
 	engine         *hot.Engine
@@ -94,14 +93,14 @@ func (s *Store) OpenMachine(r *consensus.Replica, dir string, encoded []byte) (c
 		}
 	}
 	settings := &view.Settings
-	m := &machine{store: s, replica: r, dir: dir, fields: len(settings.Fields), unsaved: restoring}
+	m := &machine{store: s, replica: r, dir: dir, unsaved: restoring}
 	m.borrower, m.downloading = s.newBorrower(saved.Borrowed), sched.NewSemaphore(s.rt, 1)
 	m.gatherer.rt, m.gatherer.onPhase, m.gatherer.record = s.rt, s.passOn, m.recordRefusals
 	m.gatherer.propose = func(data []byte, done func([]byte, error)) error { return r.Propose(data, failingUnfit(done)) }
 	m.load.since = s.rt.Elapsed()
 	m.extents.restore(saved.Extents)
 	m.engine, err = m.openEngine(hot.Config{
-		Runtime: s.rt, FS: m.borrower, Dir: dir, Fields: m.fields, Shared: s.shared, Group: m, Turn: uint64(r.Group),
+		Runtime: s.rt, FS: m.borrower, Dir: dir, Fields: len(settings.Fields), Shared: s.shared, Group: m, Turn: uint64(r.Group),
 		LateWindow: settings.LateWindow, HotRetention: settings.HotRetention, Scheduler: s.host.Scheduler, Log: m, ColdCatalog: saved.Cold,
 	}, saved.Hot)
 	if err != nil && m.borrower.owes() {

@@ -121,6 +121,10 @@ func (l *tailLoader) add(series *point.Series) error {
 		for field := range l.values {
 			l.values[field] = series.Values[field][i]
 		}
+		// A point that came while the tail was being copied may have only fields that are newer than the backup.
+		if !slices.ContainsFunc(l.values, func(v point.Value) bool { return v != point.Missing }) {
+			continue
+		}
 		l.points.Add(series.Partition, series.Meter, stamp, l.values)
 		if l.points.Len() < tailBatchPoints {
 			continue

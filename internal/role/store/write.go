@@ -98,9 +98,6 @@ func (w *write) read(body []byte) error {
 	if err := w.points.Read(body); err != nil {
 		return rpc.Errorf(rpc.Invalid, "the batch is malformed: %v", err)
 	}
-	if w.points.Fields>>w.machine.fields != 0 {
-		return rpc.Errorf(rpc.Invalid, "a point has a field that the cluster lacks")
-	}
 	return nil
 }
 
@@ -217,7 +214,8 @@ func (w *write) reply(answer []byte, err error) {
 // awaitView places a write's points once this node's view has caught up. The router's word counts for nothing,
 // though its copy of the timeline is as good as anyone's.
 func (s *Store) awaitView(w *write) (err error) {
-	if s.agent.View().Timeline.Partition(timeline.PartitionID(w.points.At(w.placed).Partition())) == nil {
+	view := s.agent.View()
+	if view.Timeline.Partition(timeline.PartitionID(w.points.At(w.placed).Partition())) == nil || w.hasNewField(view) {
 		s.rt.Go(func() { _ = s.agent.Pull(w.request.From, viewWait) })
 	}
 	s.agent.Await(viewWait, func(view *cluster.View) bool {
@@ -227,11 +225,21 @@ func (s *Store) awaitView(w *write) (err error) {
 	return err
 }
 
-var errUnsure = rpc.Errorf(rpc.Unsure, "the group's leader is not yet sure of the scheme at a point's timestamp")
+var (
+	errUnsure   = rpc.Errorf(rpc.Unsure, "the group's leader is not yet sure of the scheme at a point's timestamp")
+	errNewField = rpc.Errorf(rpc.Unsure, "the group's leader has not yet heard of a point's field")
+)
+
+func (w *write) hasNewField(view *cluster.View) bool {
+	return w.points.Fields>>len(view.Settings.Fields) != 0
+}
 
 // place holds the remaining points against a view, up to the first that fails.
 func (w *write) place(view *cluster.View) error {
 	points, group := w.points, w.replica.Group
+	if w.hasNewField(view) {
+		return errNewField
+	}
 	known := plots.Get().(*plotCache)
 	defer plots.Put(known)
 	for i := known.admit(view, points, w.placed, group); i < points.Len(); i = known.admit(view, points, i+1, group) {

@@ -22,7 +22,7 @@ func TestALeaderTrustsNoRouter(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	view := &cluster.View{Timeline: line, Clock: cluster.Clock{Horizon: horizon}}
+	view := &cluster.View{Settings: cluster.DefaultSettings(), Timeline: line, Clock: cluster.Clock{Horizon: horizon}}
 	for name, c := range map[string]struct {
 		partition uint32
 		meter     string

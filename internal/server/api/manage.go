@@ -124,6 +124,7 @@ type SettingsChange struct {
 	ColdRetention *time.Duration `json:"cold_retention,omitempty"`
 	ColdURL       *string        `json:"cold_url,omitempty"`
 	Autopilot     *bool          `json:"autopilot,omitempty"`
+	Fields        *[]string      `json:"fields,omitempty"` // the whole list, extended
 	IgnoreTags    *cluster.Names `json:"ignore_tags,omitempty"`
 	FieldTags     *cluster.Names `json:"field_tags,omitempty"`
 	Measurements  *cluster.Names `json:"measurements,omitempty"`
@@ -140,6 +141,7 @@ func (c SettingsChange) Apply(s cluster.Settings) cluster.Settings {
 	s.ColdRetention = *cmp.Or(c.ColdRetention, &s.ColdRetention)
 	s.ColdURL = *cmp.Or(c.ColdURL, &s.ColdURL)
 	s.Autopilot = *cmp.Or(c.Autopilot, &s.Autopilot)
+	s.Fields = *cmp.Or(c.Fields, &s.Fields)
 	s.Series = s.Choose(c.IgnoreTags, c.FieldTags, c.Measurements)
 	return s
 }
@@ -172,7 +174,7 @@ func (m manager) configure(r *http.Request) (any, error) {
 		return nil, err
 	}
 	next := change.Apply(view.Settings)
-	if err := next.Validate(); err != nil {
+	if err := next.ValidateChange(&view.Settings); err != nil {
 		return nil, invalid(err)
 	}
 	if losses := change.Losses(view.Settings, time.Unix(0, view.Clock.Time)); len(losses) > 0 && !change.AllowLoss {

@@ -719,7 +719,7 @@ components:
     SettingsChange:
       type: object
       additionalProperties: false
-      properties: {lead: *duration, max_future: *duration, max_age: *duration, hot_retention: *duration, cold_retention: *duration, cold_url: *text, autopilot: *flag, ignore_tags: *texts, field_tags: *texts, measurements: *texts, allow_loss: *flag}
+      properties: {lead: *duration, max_future: *duration, max_age: *duration, hot_retention: *duration, cold_retention: *duration, cold_url: *text, autopilot: *flag, fields: *texts, ignore_tags: *texts, field_tags: *texts, measurements: *texts, allow_loss: *flag}
     Status:
       type: object
       additionalProperties: false

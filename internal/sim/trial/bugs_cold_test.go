@@ -34,6 +34,6 @@ var coldBugs = []bug{
 		{"storage/backup/drafts.go", "return []string{part.Draft}", "return nil"},
 	}},
 	{"a backup lacks the open window", ordinary, []edit{
-		{"storage/backup/job.go", "point.Selector{From: sealed, To: math.MaxInt64}", "point.Selector{From: sealed, To: min(sealed, math.MaxInt64)}"},
+		{"storage/backup/job.go", "point.Selector{From: sealed, To: math.MaxInt64, Fields: fields}", "point.Selector{From: sealed, To: min(sealed, math.MaxInt64)}"},
 	}},
 }

@@ -287,7 +287,7 @@ func (b *Job) finish(hot objstore.Snapshot, earlier *cluster.Portrait) error {
 		ID: b.Request.ID, Number: b.Part.Number, Draft: b.Part.Draft,
 		First: b.first, Began: b.Request.Began, Groups: b.Request.Groups,
 	}
-	m.Backup.Tail, err = b.copyWindow(hot, len(portrait.Settings.Fields))
+	m.Backup.Tail, err = b.copyWindow(hot)
 	if err != nil {
 		return err
 	}
@@ -321,14 +321,14 @@ func lacksOf(m *catalog.Manifest, group timeline.GroupID) (lacks []cluster.Lack)
 }
 
 // copyWindow writes the open window as one block, and reads that back. It returns nil if the window is empty.
-func (b *Job) copyWindow(hot objstore.Snapshot, fields int) (tail *catalog.Copy, err error) {
-	sealed := hot.Catalog().Sealed
+func (b *Job) copyWindow(hot objstore.Snapshot) (tail *catalog.Copy, err error) {
+	sealed, fields := hot.Catalog().Sealed, hot.Fields()
 	name := objstore.SegmentName(b.folder, catalog.Stamp{Writer: b.Own.Runtime.Rand()}, sealed)
 	// Each attempt makes a new block, which may be larger. So its last object is progress only once the part is whole.
 	proceed, _ := b.counting(math.MaxInt64)
 	err = b.labour(func(l *objstore.Labour) error {
 		var info block.Info
-		points := objstore.Yielding(hot.ScanOnTime(point.Selector{From: sealed, To: math.MaxInt64}), l.Job)
+		points := objstore.Yielding(hot.ScanOnTime(point.Selector{From: sealed, To: math.MaxInt64, Fields: fields}), l.Job)
 		err := l.PutFile(objstore.FileOfCopy(catalog.Copy{Object: name}), proceed, func(w io.Writer) (err error) {
 			info, err = objstore.WriteAll(points, fields)(io.MultiWriter(w, tailSize{b}))
 			if err == nil && info.Rows == 0 {

@@ -71,7 +71,7 @@ func (k *Keeper) absorbCopy(copied catalog.Copy) (loss cluster.KnownLoss, err er
 }
 
 func (k *Keeper) offerCopy(l *objstore.Labour, copied catalog.Copy, leave func(from, until int64)) error {
-	fields := len(k.settings.Fields)
+	const fields = point.MaxFields // this node may not have heard of all that the copy has
 	points, values := &batch.Points{Fields: fields}, make([]point.Value, fields)
 	offer := func() error { return l.Aside(func() error { return k.offer(points, leave) }) }
 	err := l.ScanCopy(copied, fields, func(series *point.Series) error {

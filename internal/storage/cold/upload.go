@@ -78,12 +78,12 @@ func (k *Keeper) endOfPiece(start, first int64) int64 {
 func (k *Keeper) tidy() (bool, error) { return false, k.editor.Tidy(k.task) }
 
 func (k *Keeper) uploadHot(l *objstore.Labour, s *segment, hot objstore.Snapshot) error {
-	sel, fields := point.Selector{From: s.From, To: s.To}, len(k.settings.Fields)
+	sel := point.Selector{From: s.From, To: s.To, Fields: hot.Fields()}
 	err := k.uploadSummaries(l, s, func(w *summary.Writer) error {
 		return w.AddPoints(objstore.Yielding(hot.ScanColumns(sel), l.Job), nil)
 	})
 	if err == nil && k.settings.KeepRaw {
-		err = k.uploadRaw(l, s, objstore.WriteAll(hot.Scan(sel), fields))
+		err = k.uploadRaw(l, s, objstore.WriteAll(hot.Scan(sel), sel.Fields))
 	}
 	return err
 }

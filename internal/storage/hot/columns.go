@@ -2,7 +2,6 @@ package hot
 
 import (
 	"bytes"
-	"cmp"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
@@ -15,7 +14,8 @@ func (s *Snapshot) ScanColumns(sel point.Selector) point.Cursor[block.Columns] {
 	if v == nil || sel.To > v.Sealed {
 		return block.ColumnsOf(s.Scan(sel))
 	}
-	sel.From, sel.Fields = max(sel.From, v.Catalog.Below), cmp.Or(sel.Fields, s.engine.cfg.Fields)
+	sel = s.withFields(sel)
+	sel.From = max(sel.From, v.Catalog.Below)
 	// An annex's row is the whole point. Of rows with one timestamp, a merge gives that of its first cursor first.
 	cursors := []point.Cursor[block.Columns]{block.ColumnsOf(s.annexes.Join(sel, nil, block.Merge[point.Series]))}
 	for _, b := range v.Closed {

@@ -57,7 +57,7 @@ type Config struct {
 	Scheduler    *sched.Scheduler // nil lets all work run at once
 	FS           disk.FS
 	Dir          string // must exist
-	Fields       int
+	Fields       int    // the fewest that a piece has by default; points may have more
 	LateWindow   time.Duration
 	HotRetention time.Duration
 	Shared       *Shared
@@ -140,7 +140,7 @@ func open(cfg Config, limits limits, state []byte) (*Engine, error) {
 		return nil, err
 	}
 	e.shelf, err = sealed.Open(sealed.Config{
-		Runtime: cfg.Runtime, Scheduler: cfg.Scheduler, FS: cfg.FS, Dir: cfg.Dir, Fields: cfg.Fields, Cache: cfg.Shared.cache,
+		Runtime: cfg.Runtime, Scheduler: cfg.Scheduler, FS: cfg.FS, Dir: cfg.Dir, Fields: e.fields, Cache: cfg.Shared.cache,
 		Limits: limits.sealed, Group: cfg.Log, Turn: cfg.Turn, Window: e.window, Scan: e.scanOnTime, Follow: e.annexes.Follow, Stopped: e.stopped,
 	}, saved.sealedState, files)
 	if err != nil {

@@ -1,7 +1,6 @@
 package hot
 
 import (
-	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -88,7 +87,7 @@ func (s *Snapshot) closed() annex.Closed {
 	for _, b := range v.Closed {
 		onTime = append(onTime, annex.Source{From: b.Info().From, To: b.Info().To, Scan: b.Scan})
 	}
-	return annex.Closed{Catalog: v.Catalog, Floor: s.floor, Fields: s.engine.cfg.Fields, OnTime: onTime, Annexes: s.annexes}
+	return annex.Closed{Catalog: v.Catalog, Floor: s.floor, Fields: s.Fields(), OnTime: onTime, Annexes: s.annexes}
 }
 
 // Recognize looks for the points whose outcome is TooOld, in all of hot time. One becomes a Repeat if the snapshot has all its values,
@@ -119,7 +118,8 @@ func (s *Snapshot) Changes(sel point.Selector, posted point.Span, lateOnly bool)
 	if s.version == nil {
 		return &heldCursor{}
 	}
-	sel.Newest, sel.During, sel.Fields = false, nil, cmp.Or(sel.Fields, s.engine.cfg.Fields)
+	sel = s.withFields(sel)
+	sel.Newest, sel.During = false, nil
 	onTime := sel
 	if onTime.From, onTime.To = max(sel.From, posted.From), min(sel.To, posted.To); lateOnly {
 		onTime.To = onTime.From

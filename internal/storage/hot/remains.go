@@ -67,7 +67,7 @@ func (e *Engine) Remains(visit func(*point.Series) error) (whole []string, _ err
 			})
 		}
 		if err == nil {
-			err = reader.Remains(e.cfg.Fields, visit)
+			err = reader.Remains(point.MaxFields, visit)
 		}
 		if disk.UnlessCorrupt(err) != nil {
 			return nil, err

@@ -1,7 +1,6 @@
 package hot
 
 import (
-	"cmp"
 	"math"
 	"time"
 
@@ -58,6 +57,35 @@ func (s *Snapshot) Catalog() *catalog.Catalog {
 	return s.version.Catalog
 }
 
+// Fields returns at least as many fields as any of the snapshot's points has. The node's settings may be too old to have them all.
+func (s *Snapshot) Fields() int {
+	if s.version == nil {
+		return point.MaxFields
+	}
+	fields := max(s.engine.cfg.Fields, s.open.Fields())
+	for _, b := range s.version.Closed {
+		fields = max(fields, b.Info().Fields)
+	}
+	for _, f := range s.annexes.Files {
+		fields = max(fields, f.Fields())
+	}
+	return fields
+}
+
+func (e *Engine) fields() int {
+	s := e.Snapshot()
+	defer s.Release()
+	return s.Fields()
+}
+
+// withFields returns a selector that has all the fields, unless it has chosen how many.
+func (s *Snapshot) withFields(sel point.Selector) point.Selector {
+	if sel.Fields == 0 {
+		sel.Fields = s.Fields()
+	}
+	return sel
+}
+
 // Release gives up the snapshot. Its cursors stay valid until they are closed.
 func (s *Snapshot) Release() {
 	if s.version != nil {
@@ -98,7 +126,7 @@ func (s *Snapshot) scan(sel point.Selector, annexes *annex.Version) point.Cursor
 	}
 	v := s.version
 	sel.From, sel.Milestones = max(sel.From, v.Catalog.Below), sel.Milestones && !sel.Newest
-	sel.Fields = cmp.Or(sel.Fields, s.engine.cfg.Fields)
+	sel = s.withFields(sel)
 	var cursors []point.Cursor[point.Series]
 	old := 0
 	for _, b := range v.Closed {

@@ -13,6 +13,8 @@ import (
 // Snapshot is a group's state at one position in its log.
 type Snapshot interface {
 	Catalog() *catalog.Catalog
+	// Fields returns at least as many fields as any of the points has.
+	Fields() int
 	// Scan returns the hot points, each once.
 	Scan(point.Selector) point.Cursor[point.Series]
 	// ScanColumns is Scan for sealed time, with the points in the form that costs least.

@@ -171,7 +171,7 @@ func (c *Cluster) CallGroup(group timeline.GroupID, _ rpc.Kind, timeout time.Dur
 	if err := records.Read(slices.Concat(body...)); err != nil {
 		panic(err)
 	}
-	points := batch.Points{Fields: len(c.View().Settings.Fields)}
+	points := batch.Points{Fields: point.MaxFields}
 	points.AddRecords(&records)
 	if c.Before != nil {
 		if err := c.Before(group, points.Len(), timeout); err != nil {

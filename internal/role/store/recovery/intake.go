@@ -31,7 +31,7 @@ func (s *Service) serveSalvage(req *rpc.Request) ([]byte, error) {
 		return r.Commit(body[1:], commitTimeout)
 	}
 	in := &intake{Service: s, replica: r}
-	if offered, ok := e.(entry.Points); !ok || offered.Spread(&in.points, len(s.agent.View().Settings.Fields)) != nil {
+	if offered, ok := e.(entry.Points); !ok || offered.Spread(&in.points) != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "the salvaged batch is malformed")
 	}
 	in.committed, in.outcomes = body[0] == fromCheckpoint, slices.Repeat([]point.Outcome{point.TooOld}, in.points.Len())

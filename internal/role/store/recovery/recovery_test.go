@@ -47,7 +47,7 @@ func TestOnlyTheRefusedPointsOfTheVeryEntryAreStruck(t *testing.T) {
 		return encoded
 	}
 	offered, other := encode(1, 2, 3, 4), encode(5, 6, 7, 8)
-	r := refusals{1, map[uint64]entry.Refusals{}}
+	r := refusals{map[uint64]entry.Refusals{}}
 	r.Note(offered)
 	r.Note(refusalsOf(9, offered, []byte{byte(point.Conflict), byte(point.Stored), byte(point.TooOld), byte(point.Unavailable)}).Encode())
 	r.Note(refusalsOf(10, other, bytes.Repeat([]byte{byte(point.Conflict)}, 4)).Encode())

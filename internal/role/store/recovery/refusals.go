@@ -50,8 +50,7 @@ func (m *Replica) RecordRefusals(index uint64, data, outcomes []byte, then func(
 
 // refusals implements quarantine.Refusals. It has the lists by the index of the entry that they are about.
 type refusals struct {
-	fields int
-	lists  map[uint64]entry.Refusals
+	lists map[uint64]entry.Refusals
 }
 
 func (r refusals) Note(data []byte) {
@@ -69,7 +68,7 @@ func (r refusals) Strike(index uint64, data []byte) []byte {
 	}
 	var points batch.Points
 	e, _ := entry.Decode(data)
-	if offered, ok := e.(entry.Points); !ok || offered.Spread(&points, r.fields) != nil {
+	if offered, ok := e.(entry.Points); !ok || offered.Spread(&points) != nil {
 		return data
 	}
 	kept := batch.Points{Fields: points.Fields}

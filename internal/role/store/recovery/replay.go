@@ -50,7 +50,7 @@ func (r *replayer) unreadable(cause error) error {
 // The group then has to judge the conflicts, but only once it has taken all that came before them.
 func (r *replayer) Points(e entry.Points) error {
 	points := &r.points
-	if err := e.Spread(points, r.fields); err != nil {
+	if err := e.Spread(points); err != nil {
 		return r.unreadable(err)
 	}
 	r.outcomes = slices.Grow(r.outcomes[:0], points.Len())[:points.Len()]

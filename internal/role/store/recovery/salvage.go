@@ -52,7 +52,6 @@ type salvager struct {
 	job       *sched.Job
 	engine    *hot.Engine
 	catalog   *catalog.Catalog // the copy's, as far as its log has been replayed
-	fields    int
 	waiting   map[timeline.GroupID]*batch.Points
 	leftover  quarantine.Leftover
 	group     timeline.GroupID // the copy's
@@ -123,7 +122,7 @@ func (s *Service) groupsCatalog(group timeline.GroupID) (*catalog.Catalog, error
 func (s *Service) salvageWithout(damaged []string, surplus quarantine.Surplus) (quarantine.Leftover, error) {
 	settings := &s.agent.View().Settings
 	v := &salvager{
-		Service: s, group: surplus.Group, rebuiltAt: surplus.RebuiltAt, floor: surplus.Floor, fields: len(settings.Fields), waiting: map[timeline.GroupID]*batch.Points{},
+		Service: s, group: surplus.Group, rebuiltAt: surplus.RebuiltAt, floor: surplus.Floor, waiting: map[timeline.GroupID]*batch.Points{},
 	}
 	var err error
 	v.engine, err = s.store.OpenCopy(surplus, damaged)
@@ -154,7 +153,7 @@ func (s *Service) salvageWithout(damaged []string, surplus quarantine.Surplus) (
 
 // offerRemains offers the hot points that the damaged files still hold, and leaves over the time of each that may have held more.
 func (v *salvager) offerRemains(hotFrom int64) error {
-	whole, err := v.engine.Remains(func(series *point.Series) error { return v.offerSeries(series, hotFrom) })
+	whole, err := v.engine.Remains(func(series *point.Series) error { return v.offerSeries(series, len(series.Values), hotFrom) })
 	for _, name := range v.damaged {
 		if !slices.Contains(whole, name) {
 			from, until := v.engine.SpanOf(name)
@@ -182,15 +181,15 @@ func (v *salvager) offerCheckpoint(parting durable.Floors) error {
 		}
 	}
 	// Open time goes first, before it closes.
-	open := max(from, v.floor)
-	err := v.scan(snap.Scan(point.Selector{From: open, To: math.MaxInt64}))
+	open, fields := max(from, v.floor), snap.Fields()
+	err := v.scan(snap.Scan(point.Selector{From: open, To: math.MaxInt64}), fields)
 	if err == nil {
-		err = v.scan(snap.Scan(point.Selector{From: from, To: open}))
+		err = v.scan(snap.Scan(point.Selector{From: from, To: open}), fields)
 	}
 	if err == nil && c.Below < from {
 		// Older points may have come late. Every posting since the parting is dated at or after the floor of that moment.
 		posted := point.Span{From: max(parting.Floor, c.Below), To: math.MaxInt64}
-		err = v.scan(snap.Changes(point.Selector{From: c.Below, To: from}, posted, true))
+		err = v.scan(snap.Changes(point.Selector{From: c.Below, To: from}, posted, true), fields)
 	}
 	if err == nil {
 		err = v.offerRemains(c.Below)
@@ -219,18 +218,18 @@ func (v *salvager) compareCold() error {
 	return nil
 }
 
-// scan offers a cursor's points, and sends them.
-func (v *salvager) scan(cursor point.Cursor[point.Series]) error {
-	if err := block.Each(cursor, func(series *point.Series) error { return v.offerSeries(series, math.MinInt64) }); err != nil {
+// scan offers a cursor's points, which have so many fields, and sends them.
+func (v *salvager) scan(cursor point.Cursor[point.Series], fields int) error {
+	if err := block.Each(cursor, func(series *point.Series) error { return v.offerSeries(series, fields, math.MinInt64) }); err != nil {
 		return err
 	}
 	return v.sendAll()
 }
 
 // offerSeries offers a meter's points from a time on.
-func (v *salvager) offerSeries(series *point.Series, from int64) error {
+func (v *salvager) offerSeries(series *point.Series, fields int, from int64) error {
 	defer v.job.Yield()
-	values := make([]point.Value, v.fields)
+	values := make([]point.Value, fields)
 	for i, stamp := range series.Times {
 		if stamp < from {
 			continue
@@ -261,9 +260,10 @@ func (v *salvager) offer(partition uint32, meter []byte, stamp int64, values []p
 		return nil
 	}
 	if v.waiting[p.Group] == nil {
-		v.waiting[p.Group] = &batch.Points{Fields: v.fields}
+		v.waiting[p.Group] = new(batch.Points)
 	}
 	points := v.waiting[p.Group]
+	points.Widen(len(values))
 	points.Add(uint32(p.ID), meter, stamp, values)
 	if points.Len() < openBatchPoints || stamp < v.floor && points.Len() < closedBatchPoints {
 		return nil

@@ -51,7 +51,7 @@ func Start(store Store, agent *member.Agent, host *consensus.Host, tier *cold.Ti
 	s := &Service{store: store, rt: agent.Runtime, log: agent.Log, agent: agent, host: host, tier: tier}
 	host.Quarantine.Salvage = s.Salvage
 	host.Quarantine.NewRefusals = func() quarantine.Refusals {
-		return refusals{len(agent.View().Settings.Fields), map[uint64]entry.Refusals{}}
+		return refusals{map[uint64]entry.Refusals{}}
 	}
 	agent.Endpoint.HandleBlocking(rpc.KindSalvage, s.serveSalvage)
 	return s

@@ -86,6 +86,8 @@ func (s snapshot) Catalog() *catalog.Catalog { return s.of }
 
 func (snapshot) CopyBlock(io.Writer, string) error { return errors.ErrUnsupported }
 
+func (s snapshot) Fields() int { return len(s.Config.Fields) }
+
 func (snapshot) Release() {}
 
 func (s snapshot) Scan(sel point.Selector) point.Cursor[point.Series] {

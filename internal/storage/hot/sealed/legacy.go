@@ -26,7 +26,7 @@ func (s *Shelf) planImport(v *Version) *build {
 		case entry.To <= c.Sealed:
 		case max(entry.From, c.Below) < c.Sealed:
 			b.from, b.to, b.edit.To = c.Sealed, entry.To, entry.To
-			scan(b, s.cfg.Fields, s.cfg.Scan)
+			scan(b, s.cfg.Fields(), s.cfg.Scan)
 			return b
 		default:
 			b.edit.Blocks = append(b.edit.Blocks, entry)

@@ -52,7 +52,7 @@ func (s *Shelf) planClose(v *Version) *build {
 		}
 	}
 	if points.Oldest() < b.to {
-		scan(b, max(s.cfg.Fields, points.Fields()), points.ScanColumns)
+		scan(b, max(1, points.Fields()), points.ScanColumns)
 	}
 	return b
 }
@@ -96,7 +96,7 @@ func (s *Shelf) scanOnTime(b *build) {
 	points, exact := s.cfg.Window.OnTime(b.from, b.to)
 	defer points.Release()
 	b.mixed = !exact
-	scan(b, max(s.cfg.Fields, points.Fields()), points.ScanColumns)
+	scan(b, max(1, points.Fields()), points.ScanColumns)
 }
 
 // planMerge returns the build of the oldest aligned span that has several blocks, at the lowest level, or nil.
@@ -184,7 +184,7 @@ func (s *Shelf) planAgain(v *Version, lost catalog.Block) *build {
 	case v.Lacks(b.from, b.to) && slices.ContainsFunc(stack, catalog.Block.FromBucket) && (len(sources) == 0 || uncounted):
 		return nil // It would miss points, or no count would show whether it did.
 	default:
-		scan(b, s.cfg.Fields, s.cfg.Scan)
+		scan(b, s.cfg.Fields(), s.cfg.Scan)
 	}
 	return b
 }

@@ -28,7 +28,7 @@ type Config struct {
 	Scheduler *sched.Scheduler
 	FS        disk.FS
 	Dir       string
-	Fields    int
+	Fields    func() int // at least as many as any point has
 	Cache     *block.Cache
 	Limits    Limits
 	Group     Group // nil for a replica that has no peers, and no log

@@ -89,7 +89,7 @@ func (s *source) write(w *Writer, rank uint32) (rows []reading) {
 			words = nil
 		}
 		piece.Frame, piece.Partition, words = packer.Frame, partition, append(words, packer.Rows...)
-		rows = append(rows, reading{time, partition, values.Values})
+		rows = append(rows, reading{time, partition, [testFields]point.Value(values.Values[:])})
 	}
 	w.Add(rank, piece.Partition, piece.Frame, words)
 	return rows
