@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sort"
 	"strconv"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
@@ -20,6 +21,7 @@ import (
 // Control is a node's line to the control group. Its errors carry rpc codes.
 type Control interface {
 	View() *cluster.View
+	Fresh(timeout time.Duration) (*cluster.View, error)
 	Status() (*cluster.Status, error)
 	Plan() (*timeline.Scheme, error)
 	History(line *timeline.Timeline, from, to int64) (timeline.Volume, error)

@@ -168,6 +168,10 @@ func (c SettingsChange) Losses(old cluster.Settings, now time.Time) []string {
 }
 
 func (m manager) configure(r *http.Request) (any, error) {
+	// A change that follows another must see it, or it would be refused as a clash. If control is away, the order says so.
+	catchUp := func() { _, _ = m.control.Fresh(time.Second) }
+	catchUp()
+	defer catchUp()
 	var change SettingsChange
 	view, err := m.formedView()
 	if err = cmp.Or(readJSON(r, &change), err); err != nil {
