@@ -55,6 +55,23 @@ func TestLatePointsReadNoFileAfterARestart(t *testing.T) {
 	r.require(point.Repeat, slices.Concat(missing, reports(4, 0, 2000)))
 }
 
+func TestAMeterThatWasLateBeforeARestartMayBeSoAgainAtNoCost(t *testing.T) {
+	r := newRig(t, 15*time.Minute)
+	at := func(seconds ...int64) (rows []reading) {
+		for _, second := range seconds {
+			rows = append(rows, reading{key{"flaky", testStart + second*1e9}, 1, [...]point.Value{point.Zero, point.Zero, point.Zero}})
+		}
+		return rows
+	}
+	r.require(point.Stored, slices.Concat(at(0, 60, 30), reports(10, 0, 1)))
+	r.state = flushAlone(r.window)
+	r.reopen()
+	r.require(point.Stored, at(80))
+	if reads := r.require(point.Stored, at(70)); reads > 0 {
+		t.Errorf("a late point took %d reads", reads)
+	}
+}
+
 func TestLatePointsReadNoFileAfterHalfTheMetersHaveLeft(t *testing.T) {
 	r := newRig(t, 15*time.Minute)
 	r.require(point.Stored, reports(-10, 2000, 4000))

@@ -1,6 +1,9 @@
 package window
 
 import (
+	"math"
+	"slices"
+
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/sheet"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/meters"
@@ -14,65 +17,69 @@ import (
 // maxAhead bounds the numbers that are translated, to twice the size of the replica's own table and so many more.
 const maxAhead = 1 << 20
 
-// translation turns the numbers of another table into a table's own.
+// translation turns the numbers of another table into a table's own. Replicas that have followed one log mostly have the same.
 type translation struct {
 	identity uint64
-	same     uint32               // the numbers below this are the same in both
-	own      region.Array[uint32] // for each number from there on, the table's own less meters.Unresolved, and so 0 at first
+	same     []uint64             // a bit for each number that is known to be the same in both
+	own      region.Array[uint32] // for the others, one more than the table's own, or 0
 }
 
+// reset begins the translation of a table whose first so many numbers are the same.
 func (t *translation) reset(identity uint64, same int) {
 	t.own.Free()
-	t.identity, t.same = identity, uint32(same)
+	t.identity, t.same = identity, append(slices.Repeat([]uint64{math.MaxUint64}, same/64), 1<<(same%64)-1)
 }
 
 // translate sets the table's own number for each of a sheet's, or meters.Unresolved. It reports whether it knew them all.
 func (t *table) translate(own, theirs []uint32, identity uint64) (all bool) {
-	same, known := uint32(t.Len()), uint32(0)
+	copy(own, theirs)
+	all = true
 	switch f := &t.foreign; identity {
-	case t.identity:
 	case 0:
-		same = 0
+		for i := range own {
+			own[i] = meters.Unresolved
+		}
+		return false
+	case t.identity:
+		for i, count := 0, uint32(t.Len()); i < len(own); i++ {
+			if own[i] >= count {
+				own[i], all = meters.Unresolved, false
+			}
+		}
 	default:
 		if identity != f.identity {
 			f.reset(identity, 0)
 		}
-		same, known = f.same, uint32(f.own.Len())
-	}
-	own = own[:len(theirs)]
-	var highest uint32
-	var bound []uint32 // from the number that is expected next
-	for i, expected := 0, uint32(0); i < len(theirs); i++ {
-		number := theirs[i]
-		if number >= same {
-			if number != expected || len(bound) == 0 {
-				if bound = unbound[:]; number-same < known {
-					bound = t.foreign.own.From(number - same)
-				}
+		for i, same := 0, f.same; i < len(own); i++ {
+			switch number := own[i]; {
+			case int(number/64) < len(same) && same[number/64]>>(number%64)&1 != 0:
+			case int(number) < f.own.Len() && *f.own.At(number) != 0:
+				own[i] = *f.own.At(number) - 1
+			default:
+				own[i], all = meters.Unresolved, false
 			}
-			number, bound, expected = bound[0]+meters.Unresolved, bound[1:], number+1
 		}
-		own[i], highest = number, max(highest, number)
 	}
-	return highest < meters.Unresolved
+	return all
 }
-
-var unbound [1]uint32
 
 // bind learns from the sheet that was translated last, now that its ids have been resolved. Without the memory for that, it learns less.
 func (t *table) bind(own, theirs []uint32, identity uint64) {
 	f := &t.foreign
 	for i := 0; identity == f.identity && identity != 0 && i < len(theirs); i++ {
-		if theirs[i] < f.same || int(theirs[i]) > 2*t.Len()+maxAhead || own[i] == meters.None {
-			continue
-		}
-		place := theirs[i] - f.same
-		for int(place) >= f.own.Len() {
-			if _, err := f.own.Take(meters.Group); err != nil {
-				return
+		switch number := theirs[i]; {
+		case int(number) > 2*t.Len()+maxAhead || own[i] == meters.None:
+		case own[i] == number:
+			f.same = append(f.same, make([]uint64, max(int(number/64)+1-len(f.same), 0))...)
+			f.same[number/64] |= 1 << (number % 64)
+		default:
+			for int(number) >= f.own.Len() {
+				if _, err := f.own.Take(meters.Group); err != nil {
+					return
+				}
 			}
+			*f.own.At(number) = own[i] + 1
 		}
-		*f.own.At(place) = own[i] - meters.Unresolved
 	}
 }
 

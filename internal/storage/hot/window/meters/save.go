@@ -216,6 +216,7 @@ func (l *Loader) restoreGaps(d *varint.Reader, lastSlot int64) {
 	if g == nil {
 		return
 	}
+	l.states.At(number).pace &^= maxStep // Its step was not saved, and it may well leave further gaps.
 	if anchor <= newest && anchor >= 0 {
 		g.anchor, g.empty = anchor, empty
 		return
