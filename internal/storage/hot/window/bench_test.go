@@ -3,6 +3,7 @@ package window
 import (
 	"errors"
 	"flag"
+	"hash/crc32"
 	"io"
 	"math"
 	"math/rand/v2"
@@ -41,6 +42,8 @@ type shape struct {
 	name   string
 	fleet  func(*fleet.Config)
 	fields int
+	// If wideEvery is set, only one meter in so many has more than the first three fields.
+	wideEvery uint32
 	// delay returns how late a point comes, and may change its time.
 	delay func(random *rand.Rand, time *int64) time.Duration
 	// busy adds a meter that reports a thousand times a second.
@@ -56,7 +59,14 @@ var shapes = []shape{
 	{name: "long-decimals", fleet: func(c *fleet.Config) { c.LongDecimals = true }},
 	{name: "long-ids", fleet: func(c *fleet.Config) { c.IDBytes = 96 }},
 	{name: "16-fields", fields: 16},
+	{name: "a-few-wide", fields: point.MaxFields, wideEvery: 100},
 	{name: "1-kHz", busy: true},
+	{name: "10-Hz", fleet: func(c *fleet.Config) {
+		c.Meters, c.Interval, c.MaxDelay = c.Meters/200, 150*time.Millisecond, 6*time.Second
+	}},
+	{name: "1-Hz", fleet: func(c *fleet.Config) {
+		c.Meters, c.Interval, c.MaxDelay = c.Meters/20, 1500*time.Millisecond, time.Minute
+	}},
 	{name: "irregular", delay: func(random *rand.Rand, stamp *int64) time.Duration {
 		*stamp -= random.Int64N(5e9) // to the nanosecond
 		return 0
@@ -143,11 +153,16 @@ func threadTime(work func()) time.Duration {
 
 // add puts a point into the next entry, or keeps it for later. A partition has 20,000 meters.
 func (l *life) add(id []byte, stamp int64, scaled [3]uint64, floats [3]float64) {
-	var values [16]point.Value
+	var values [point.MaxFields]point.Value
 	for field := range l.fields {
 		values[field] = point.FromDecimal(int64(scaled[field%3]), fleet.Decimals[field%3])
 		if floats[0] != 0 {
 			values[field] = point.FromFloat(floats[field%3])
+		}
+	}
+	if l.wideEvery > 0 && crc32.ChecksumIEEE(id)%l.wideEvery > 0 {
+		for field := len(scaled); field < l.fields; field++ {
+			values[field] = point.Missing
 		}
 	}
 	to := &l.entry
