@@ -9,7 +9,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
-// The logs of earlier releases hold points as segments, which docs/formats/log.md draws.
+// The logs of earlier releases hold points as segments, which docs/formats/batch.md draws.
 const (
 	// Version 2 differs only in that it never packs its ids.
 	version, oldestVersion = 3, 2

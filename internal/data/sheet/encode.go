@@ -1,4 +1,4 @@
-// Package sheet is the form in which a group's log holds points, which docs/formats/log.md draws.
+// Package sheet is the form in which a group's log holds points, which docs/formats/sheets.md draws.
 //
 // A sheet has up to 256 points as columns of integers. It names each point's meter twice: by its id, and by the number that the
 // leader's table has for it. The numbers only spare a replica the look-ups. So a sheet can be read with no other entry and no

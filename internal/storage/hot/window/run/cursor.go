@@ -48,7 +48,7 @@ func (c *cursor) load(r *Run, index int) error {
 	if err != nil {
 		return err
 	}
-	if r.version < firstWordsVersion {
+	if r.version == legacyVersion {
 		data = fromLegacy(data, point.FirstFields(r.Fields), r.firstRanks[index])
 	}
 	if !c.page.parse(data, r.firstRanks[index], c.scratch) {

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// formatVersion is what is written. The earlier ones are also read. The pages of version 1 have no head.
+	// formatVersion is what is written. Version 1, whose pages have no head, is also read.
 	formatVersion = 3
 	// A page begins with its size and the rank of its first meter, so that it can be found and used without the index.
 	headBytes     = 4 + 4
@@ -128,14 +128,14 @@ func (f *file) readIndex(size int64, magic string) (index []byte, start int64, e
 	}
 	length := int64(binary.LittleEndian.Uint32(trailer[:]))
 	start = size - trailerBytes - length
-	if string(trailer[4:8]) != magic || trailer[8] < 1 || trailer[8] > formatVersion || start < 0 {
+	if string(trailer[4:8]) != magic || trailer[8] != legacyVersion && trailer[8] != formatVersion || start < 0 {
 		return nil, 0, f.corrupt(size-trailerBytes, "the trailer is damaged, or of an unknown version")
 	}
 	index = make([]byte, length)
 	if err := f.readAt(index, start); err != nil {
 		return nil, 0, err
 	}
-	if f.version = trailer[8]; f.version > 1 {
+	if f.version = trailer[8]; f.version != legacyVersion {
 		f.head = headBytes
 	}
 	if !sound(start+indexSalt(f.version), index) {

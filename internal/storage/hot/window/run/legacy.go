@@ -7,18 +7,16 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/bulk"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
-	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/word"
 )
 
-// Runs before version 3 have a column for each field. Such a page is turned into one of words whenever it is read, so an upgrade changes
+// Runs of version 1 have a column for each field. Such a page is turned into one of words whenever it is read, so an upgrade changes
 // no file. They are all sealed about a late window later.
 
 const (
-	firstWordsVersion = 3
-	maxLegacyFields   = 16
-	legacyPlaceBits   = 9
-	legacyPageRows    = 1 << legacyPlaceBits
+	legacyVersion   = 1
+	legacyPlaceBits = 9
+	legacyPageRows  = 1 << legacyPlaceBits
 )
 
 // legacyPage reads one such page.
@@ -126,18 +124,4 @@ func (p *legacyPage) readValues(w int) {
 			p.rows[w] = uint64(point.FromDecimal(int64(p.rows[w]), scale))
 		}
 	}
-}
-
-// findVersion sets the version and the fields of a run whose index has been made again, to those with which its first sound page
-// makes sense. A page must be used up to its last byte, which leaves no choice.
-func (r *Run) findVersion() (err error) {
-	r.version, r.Fields = formatVersion, point.MaxFields
-	for fields := 1; r.pages() > 0; fields++ {
-		err = (&cursor{scratch: new(scratch)}).load(r, 1)
-		if err == nil || disk.UnlessCorrupt(err) != nil || fields > maxLegacyFields {
-			break
-		}
-		r.version, r.Fields = firstWordsVersion-1, fields
-	}
-	return err
 }

@@ -35,16 +35,13 @@ func OpenDamaged(source io.ReaderAt, size int64, name string, roster *Roster) (*
 		r.firstRanks = append(r.firstRanks, rank, rank)
 		return len(r.firstRanks) - 1 // the number before it is for any damage that precedes the page
 	})
-	if err == nil {
-		err = r.findVersion()
-	}
 	return r, err
 }
 
 // reindex finds the sound pages by their heads, and gives each the rising number that place returns for its first rank. The numbers
 // that are skipped stand for the bytes between those pages, and fail their checksums when they are read.
 func (f *file) reindex(size int64, place func(rank uint32) int) error {
-	f.head, f.starts = headBytes, []int64{0}
+	f.version, f.head, f.starts = formatVersion, headBytes, []int64{0}
 	return sift.Pages(f.source, size, maxPageBytes, matchPage, func(page []byte, offset int64) error {
 		for number := place(binary.LittleEndian.Uint32(page[4:])); f.pages() < number; {
 			f.starts = append(f.starts, offset)

@@ -262,7 +262,7 @@ func FuzzPagesNeverPanic(f *testing.F) {
 	}
 	released := releasedSample(f)
 	r, _ := released.open()
-	f.Add(released.roster[headBytes:r.Roster.starts[1]-checksumBytes], []byte{1, '0'}, released.run[headBytes:r.starts[1]-checksumBytes], []byte{0}, true)
+	f.Add(released.roster[:r.Roster.starts[1]-checksumBytes], []byte{1, '0'}, released.run[:r.starts[1]-checksumBytes], []byte{0}, true)
 	f.Fuzz(func(_ *testing.T, rosterPage, rosterKey, runPage, runKey []byte, legacy bool) {
 		s := sample{roster: wrap(rosterMagic, rosterPage, rosterKey, 5)}
 		s.run = wrap(runMagic, runPage, runKey, 3, 0, math.MaxInt64)
@@ -271,7 +271,7 @@ func FuzzPagesNeverPanic(f *testing.F) {
 			return
 		}
 		if legacy {
-			r.version = firstWordsVersion - 1
+			r.version = legacyVersion
 		}
 		_ = scan(r, func(id []byte, _ []reading) error {
 			_, err := find(new(Finder), r, id, 0, math.MaxInt64)
@@ -281,12 +281,12 @@ func FuzzPagesNeverPanic(f *testing.F) {
 	})
 }
 
-// releasedSample returns files that the last release of version 2 wrote, with a busy meter, patches and exceptions.
+// releasedSample returns files that the last release of version 1 wrote, with a busy meter, patches and exceptions.
 func releasedSample(t testing.TB) sample {
 	s := sample{rows: map[string][]reading{}}
 	var errs [2]error
-	s.roster, errs[0] = os.ReadFile("testdata/roster-2")
-	s.run, errs[1] = os.ReadFile("testdata/run-2")
+	s.roster, errs[0] = os.ReadFile("testdata/roster-1")
+	s.run, errs[1] = os.ReadFile("testdata/run-1")
 	if err := errors.Join(errs[:]...); err != nil {
 		t.Fatal(err)
 	}
@@ -308,14 +308,16 @@ func releasedSample(t testing.TB) sample {
 	return s
 }
 
-func TestAReleasedRunIsReadWithOrWithoutItsIndex(t *testing.T) {
+func TestAReleasedRunIsRead(t *testing.T) {
 	s := releasedSample(t)
 	if err := s.scanAll(); err != nil {
 		t.Fatal(err)
 	}
-	want := s.remains(t)
-	s.run = s.run[:len(s.run)-20]
-	if got := s.remains(t); got != want || want < 1300 {
-		t.Errorf("%d rows remain without an index, and %d with it", got, want)
+	r, _ := s.open()
+	for id, all := range s.rows {
+		from := all[len(all)/2].time
+		if got, err := find(new(Finder), r, []byte(id), from, math.MaxInt64); err != nil || !slices.Equal(got, all[len(all)/2:]) {
+			t.Fatalf("the later rows of %s differ (%v)", id, err)
+		}
 	}
 }
