@@ -61,7 +61,7 @@ func (r *Records) Read(data []byte) error {
 			}
 			fields |= known.fields
 		}
-		if known.unusual(record, meterLen) {
+		if (uint(meterLen-8) > 16 || known.doubts(record, meterLen)) && known.unusual(record, meterLen) {
 			if err := Record(data[at : at+size]).validate(); err != nil {
 				return err
 			}
@@ -78,6 +78,8 @@ func (r *Records) Read(data []byte) error {
 type checkedForm struct {
 	Form
 	meterAt int
+	// scales has the bits of the scales in the 16 bytes before the id. It is zero unless all the values are codes, and lie there.
+	scales [2]uint64
 }
 
 // describes reports whether a record, whose id starts at meterAt, has the form.
@@ -91,8 +93,19 @@ func (f *checkedForm) learn(r Record, meterAt int) bool {
 	if meterAt <= maskAt || meterAt <= maskAt+r.maskLen() || r.width() < shortWidth || r.Coded() && r.width() > maxCodeWidth {
 		return false
 	}
-	*f = checkedForm{newForm(r.Fields(), r.width()), meterAt}
+	*f = checkedForm{newForm(r.Fields(), r.width()), meterAt, [2]uint64{}}
+	for at := f.valuesAt - meterAt + 16; r.Coded() && uint(at) < 16; at += f.width {
+		f.scales[at/8] |= 15 << (at % 8 * 8)
+	}
 	return f.fields != 0 && f.valuesAt == maskAt+r.maskLen() && f.MeterAt() == meterAt
+}
+
+// doubts is unusual without a loop, for a few values and an id of 8 to 24 bytes.
+func (f *checkedForm) doubts(record unsafe.Pointer, meterLen int) bool {
+	const each = 0x0101010101010101
+	id := unsafe.Add(record, f.meterAt)
+	large := (wordAt(id, -16)&f.scales[0] + (0x7f-point.MaxScale)*each) | (wordAt(id, -8)&f.scales[1] + (0x7f-point.MaxScale)*each)
+	return (large|wordAt(id, 0)|wordAt(id, (meterLen-8)>>1)|wordAt(id, meterLen-8))&(0x80*each) != 0 || f.scales[1] == 0
 }
 
 // unusual reports false only for a valid record, given that it has the form. Most have codes and an id in ASCII.

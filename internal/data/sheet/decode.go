@@ -93,11 +93,8 @@ func (p *Points) addSheet(d *varint.Reader, count, shapes int) {
 	s := Sheet{From: p.Len(), To: p.Len() + count}
 	p.Partitions, p.Times, p.Numbers = extend(p.Partitions, count), extend(p.Times, count), extend(p.Numbers, count)
 	readNumbers(d, p.Numbers[s.From:])
-	integers, partitions, times := p.integers[:count], p.Partitions[s.From:][:count], p.Times[s.From:]
-	readColumn(d, integers)
-	for i, n := range integers {
-		partitions[i] = uint32(n)
-	}
+	integers, times := p.integers[:count], p.Times[s.From:]
+	readPartitions(d, p.Partitions[s.From:], integers)
 	s.Unit = units[d.Below(len(units))]
 	s.Oldest = readColumn(d, times) * s.Unit
 	s.Newest = multiply(times, s.Unit)
@@ -142,6 +139,35 @@ func readColumn(d *varint.Reader, integers []int64) (least int64) {
 	return c.Least
 }
 
+func readPartitions(d *varint.Reader, partitions []uint32, integers []int64) {
+	runs := d.Below(len(partitions) + 1)
+	if runs == 0 {
+		readColumn(d, integers)
+		for i, n := range integers[:len(partitions)] {
+			partitions[i] = uint32(n)
+		}
+		return
+	}
+	for ; runs > 0 && len(partitions) > 0; runs-- {
+		partition, length := uint32(d.Uint()), 1+d.Below(len(partitions))
+		fill(partitions[:length], partition, 0)
+		partitions = partitions[length:]
+	}
+	if runs > 0 || len(partitions) > 0 {
+		d.Fail()
+	}
+}
+
+// fill sets numbers that rise from the first.
+func fill(numbers []uint32, next, rise uint32) {
+	for ; len(numbers) >= 4; numbers, next = numbers[4:], next+4*rise {
+		numbers[0], numbers[1], numbers[2], numbers[3] = next, next+rise, next+2*rise, next+3*rise
+	}
+	for i := range numbers {
+		numbers[i], next = next, next+rise
+	}
+}
+
 func readNumbers(d *varint.Reader, numbers []uint32) {
 	for expected := uint32(0); len(numbers) > 0; {
 		step, length := d.Uint(), 1
@@ -153,9 +179,7 @@ func readNumbers(d *varint.Reader, numbers []uint32) {
 			next, rise = expected+uint32(varint.Unzigzag(step-1)), 1
 			expected = next + uint32(length)
 		}
-		for i := range numbers[:length] {
-			numbers[i], next = next, next+rise
-		}
+		fill(numbers[:length], next, rise)
 		numbers = numbers[length:]
 	}
 }

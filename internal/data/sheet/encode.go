@@ -27,6 +27,8 @@ const (
 
 	// guessPoints is how many points a column's scale is guessed from.
 	guessPoints = 8
+	// Partitions are written as runs if those have about runPoints on average.
+	runPoints = 12
 )
 
 // units has those of time that a sheet may have.
@@ -42,6 +44,7 @@ type Table interface {
 // encoder is the space in which sheets are worked out.
 type encoder struct {
 	batch.Transposed
+	sheets   []byte // those so far, so that their own memory is taken once
 	numbers  [MaxPoints]uint32
 	integers [MaxPoints]int64
 	codes    [MaxPoints]int64
@@ -58,8 +61,9 @@ func Append(dst []byte, records *batch.Records, table Table) []byte {
 	sheets := (records.Len() + MaxPoints - 1) / MaxPoints
 	for i := range sheets {
 		e.Set(records, records.Len()*i/sheets, records.Len()*(i+1)/sheets)
-		dst = e.append(dst, table)
+		e.sheets = e.append(e.sheets, table)
 	}
+	dst, e.sheets = append(dst, e.sheets...), e.sheets[:0]
 	return dst
 }
 
@@ -80,10 +84,7 @@ func (e *encoder) append(dst []byte, table Table) []byte {
 	}
 	integers := e.integers[:count]
 	dst = appendNumbers(append(dst, byte(count-1), byte(len(e.Shapes)-1)), e.numbers[:count])
-	for i, partition := range e.Partitions[:count] {
-		integers[i] = int64(partition)
-	}
-	dst = appendTimes(bulk.AppendColumn(dst, integers), e.Times, integers)
+	dst = appendTimes(e.appendPartitions(dst), e.Times, integers)
 	if len(e.Shapes) > 1 {
 		for i, shape := range e.ShapeOf[:count] {
 			integers[i] = int64(shape)
@@ -142,6 +143,28 @@ func appendNumbers(dst []byte, numbers []uint32) []byte {
 		}
 	}
 	return dst
+}
+
+// appendPartitions appends how many runs of one partition there are, and the partition and length of each. If they are many, it appends 0
+// and a column.
+func (e *encoder) appendPartitions(dst []byte) []byte {
+	start, partitions := len(dst), e.Partitions
+	dst = append(dst, 0)
+	for rest := partitions; int(dst[start]) <= len(partitions)/runPoints; {
+		length := 1
+		for length < len(rest) && rest[length] == rest[0] {
+			length++
+		}
+		dst[start]++
+		dst, rest = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(rest[0])), uint64(length-1)), rest[length:]
+		if len(rest) == 0 {
+			return dst
+		}
+	}
+	for i, partition := range partitions {
+		e.integers[uint8(i)] = int64(partition)
+	}
+	return bulk.AppendColumn(append(dst[:start], 0), e.integers[:len(partitions)])
 }
 
 func appendTimes(dst []byte, times, integers []int64) []byte {

@@ -72,9 +72,14 @@ func (x *extents) cover(partitions []uint32, times []int64, meters iter.Seq2[int
 
 // reach raises Latest by all the points.
 func (x extents) reach(points *sheet.Points) {
-	for i, time := range points.Times[:points.Len()] {
-		if e := x.get(points.Partitions[i]); e != nil && time > e.Latest {
-			e.Latest = time
+	partitions := points.Partitions[:points.Len()]
+	for i := 0; i < len(partitions); {
+		partition, latest := partitions[i], points.Times[i]
+		for i++; i < len(partitions) && partitions[i] == partition; i++ {
+			latest = max(latest, points.Times[i])
+		}
+		if e := x.get(partition); e != nil {
+			e.Latest = max(e.Latest, latest)
 		}
 	}
 }

@@ -143,8 +143,7 @@ func (w *write) withEntry(c call, refused []int) call {
 		defer decoded.Put(kept)
 		kept.Keep(w.points, func(i int) bool { return settled[i] == byte(point.Stored) })
 	}
-	room := slices.Grow(entry.Points{}.Encode(), len(kept.Bytes(0, kept.Len()))/2)
-	next.entry, next.points = sheet.Append(room, kept, m.engine), kept.Len()
+	next.entry, next.points = sheet.Append(entry.Points{}.Encode(), kept, m.engine), kept.Len()
 	next.reply = func(encoded []byte, err error) {
 		answer, _ := batch.ReadAnswer(encoded)
 		if settled != nil {

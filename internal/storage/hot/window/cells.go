@@ -47,6 +47,9 @@ func (c cell) partition() uint32 { return uint32(*c.head >> 32) }
 func (c cell) busy() bool        { return *c.head&weightMask > maxWeight<<weightShift }
 func (c cell) rows() []uint64    { return unsafe.Slice(c.word(1), c.used()) }
 
+// only reports whether a first cell has all its meter's rows, and at least one.
+func (c cell) only() bool { return c.head != nil && *c.head&(weightMask|maxRoom)-1 < maxRoom }
+
 // word returns the nth word after the head.
 func (c cell) word(n int) *uint64 { return (*uint64)(unsafe.Add(unsafe.Pointer(c.head), 8*n)) }
 
@@ -245,14 +248,15 @@ func (s *cells) eachFurther(address uint32, yield func(cell) bool) bool {
 	return (words[0] == 0 || s.eachFurther(uint32(words[0]), yield)) && (c.used() == 0 || yield(c))
 }
 
-// cache brings the cells of at most a readGroup of meters into the processor's cache. It does so in stages, so that the misses of
-// each overlap.
-func (s *cells) cache(numbers []uint32) {
+// cache brings the cells of at most a readGroup of meters into the processor's cache, and sets their first cells as first gives them.
+// It works in stages, so that the misses of each overlap.
+func (s *cells) cache(firsts *[readGroup]cell, numbers []uint32) {
 	var heads, ends [readGroup]*uint64
 	var links [readGroup]*uint32
 	opened, linked := 0, 0
-	for _, meter := range numbers {
-		if c, open := s.first(meter); open {
+	for i, meter := range numbers {
+		c, open := s.first(meter)
+		if firsts[i] = c; open {
 			p := &s.pages[meter/pageMeters]
 			heads[opened], ends[opened], opened = c.head, c.word(int(min(p.room, 2*lineWords-1))), opened+1
 			if p.links != nil {

@@ -222,10 +222,15 @@ func (f *flush) writeRuns(cohort int, lateBelow int64) (names []string, err erro
 // fill writes the rows of the listed meters.
 func (f *flush) fill(pair *runPair, list []uint32) error {
 	m := f.frozen.live()
+	var firsts [readGroup]cell
 	for first := 0; first < len(list) && pair.err == nil; first += readGroup {
 		numbers := list[first:min(first+readGroup, len(list))]
-		m.cache(numbers)
+		m.cache(&firsts, numbers)
 		for i, meter := range numbers {
+			if c := firsts[i]; c.only() {
+				pair.add(uint32(first+i), c.partition(), m.frames[c.frame()], c.rows())
+				continue
+			}
 			if m.isBusy(meter) {
 				f.fillBusy(pair, uint32(first+i), m.busy[meter])
 				continue

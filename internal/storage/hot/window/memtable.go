@@ -203,8 +203,13 @@ func (m *memtable) find(stored *row, meter uint32, time int64, remove bool) {
 
 // read adds the points of at most a readGroup of meters to a batch, and appends the places of those that are busy, whose points it leaves out.
 func (m *memtable) read(dst *word.Batch, numbers []uint32, busy []int) []int {
-	m.cache(numbers)
+	var firsts [readGroup]cell
+	m.cache(&firsts, numbers)
 	for i, meter := range numbers {
+		if c := firsts[i]; c.only() {
+			dst.Add(i, c.partition(), m.frames[c.frame()], c.rows())
+			continue
+		}
 		if m.isBusy(meter) {
 			busy = append(busy, i)
 			continue

@@ -2,7 +2,6 @@ package run
 
 import (
 	"encoding/binary"
-	"math"
 	"math/bits"
 
 	"github.com/veltra-grid/wattshed/internal/data/bulk"
@@ -41,18 +40,18 @@ func (s *squeezing) addLane(start uint8, width int) {
 
 // appendSqueezed appends some words, at least one, whose lanes begin at the cuts. It uses as much scratch space as there are words.
 func (s *squeezing) appendSqueezed(page []byte, words, scratch []uint64, cuts []uint8) []byte {
-	s.base = 0
+	leasts, greatests := laneExtremes(words, cuts)
 	for i, start := range cuts[:len(cuts)-1] {
-		least, greatest := maskedExtremes(words, (1<<(cuts[i+1]-start)-1)<<start)
+		least, greatest := leasts&laneMask(cuts, i), greatests&laneMask(cuts, i)
 		span := (greatest - least) >> start
 		if start == 0 {
 			s.grain = grainOf(words, 1<<cuts[1]-1, least, span)
 			span /= s.grain
 		}
-		s.base += least
 		s.addLane(start, bits.Len64(span))
 		page = append(page, byte(bits.Len64(span)))
 	}
+	s.base = leasts
 	page = binary.AppendUvarint(binary.LittleEndian.AppendUint64(page, s.base), s.grain)
 	s.squeeze(scratch, words, 1<<cuts[1]-1)
 	for lane := quadLanes; lane < s.lanes; lane++ {
@@ -64,17 +63,24 @@ func (s *squeezing) appendSqueezed(page []byte, words, scratch []uint64, cuts []
 	return bulk.AppendAbove(page, scratch[:len(words)], 0, s.width)
 }
 
+func laneMask(cuts []uint8, lane int) uint64 { return 1<<cuts[lane+1] - 1<<cuts[lane] }
+
+// laneExtremes returns the words that have the least and the greatest of every lane.
+func laneExtremes(words []uint64, cuts []uint8) (leasts, greatests uint64) {
+	for lane, last := 0, len(cuts)-2; lane <= last; lane += 2 {
+		least, greatest := pairExtremes(words, laneMask(cuts, lane), laneMask(cuts, min(lane+1, last)))
+		leasts, greatests = leasts|least, greatests|greatest
+	}
+	return leasts, greatests
+}
+
 //go:noinline
-func maskedExtremes(words []uint64, mask uint64) (least, greatest uint64) {
-	least = math.MaxUint64
-	for ; len(words) >= 2; words = words[2:] {
-		a, b := words[0]&mask, words[1]&mask
-		least, greatest = min(least, min(a, b)), max(greatest, max(a, b))
-	}
+func pairExtremes(words []uint64, a, b uint64) (leasts, greatests uint64) {
+	leastA, leastB, greatestA, greatestB := a, b, uint64(0), uint64(0)
 	for _, w := range words {
-		least, greatest = min(least, w&mask), max(greatest, w&mask)
+		leastA, leastB, greatestA, greatestB = min(leastA, w&a), min(leastB, w&b), max(greatestA, w&a), max(greatestB, w&b)
 	}
-	return least, greatest
+	return leastA | leastB, greatestA | greatestB
 }
 
 // grainOf returns the greatest number that divides each masked word's excess over the least, the greatest of which is span.
