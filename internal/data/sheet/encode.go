@@ -9,7 +9,6 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
-	"slices"
 	"sync"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
@@ -101,9 +100,6 @@ func (e *encoder) append(dst []byte, table Table) []byte {
 		for k := range bits.OnesCount64(shape.Fields) {
 			dst = e.appendField(dst, places, k, shape.Coded)
 		}
-	}
-	if !slices.Contains(e.numbers[:count], Unnumbered) {
-		return binary.LittleEndian.AppendUint64(append(dst, 0, 0, 0, 0, 0, 0), identity) // no ids
 	}
 	return binary.LittleEndian.AppendUint64(e.AppendMeters(dst), identity)
 }

@@ -40,7 +40,7 @@ func (t *table) translate(own, theirs []uint32, identity uint64) (all bool) {
 			own[i] = meters.Unresolved
 		}
 		return false
-	case max(identity, 1):
+	case t.identity:
 		for i, count := 0, uint32(t.Len()); i < len(own); i++ {
 			if own[i] >= count {
 				own[i], all = meters.Unresolved, false
