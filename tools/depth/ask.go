@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/veltra-grid/wattshed/internal/command/local"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -27,11 +28,27 @@ func startForged(ctx context.Context, o options) (*served, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := await("the stores to fall quiet", func() (bool, error) { return s.quiet(ctx, o.quietCores) }); err != nil {
+	if taken := len(s.cluster.Processes()); len(config.CPUs) > taken {
+		err = moveTo(s.cluster.Process(local.ColdStore), config.CPUs[taken:])
+	}
+	if err := errors.Join(err, await("the stores to fall quiet", func() (bool, error) { return s.quiet(ctx, o.quietCores) })); err != nil {
 		s.cluster.Close()
 		return nil, err
 	}
 	return s, nil
+}
+
+// moveTo gives a running process other CPUs.
+func moveTo(p *local.Process, cpus []int) error {
+	var set unix.CPUSet
+	for _, cpu := range cpus {
+		set.Set(cpu)
+	}
+	threads, err := procfs.AllThreads(p.PID())
+	for _, thread := range threads {
+		err = errors.Join(err, unix.SchedSetaffinity(thread.PID, &set))
+	}
+	return err
 }
 
 // serveForged runs a forged cluster until the context ends.

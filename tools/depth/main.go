@@ -72,7 +72,7 @@ func main() {
 	flags.StringVar(&o.only, "only", "", "ask: a regular expression that chooses the questions")
 	flags.StringVar(&o.through, "through", "http,promql,command,go", "ask: the interfaces")
 	flags.IntVar(&o.listed, "listed", 2000, "ask: meters in a scattered list")
-	flags.IntVar(&o.firstCPU, "first-cpu", -1, "ask, serve: give each process one CPU, in turn from this one to --last-cpu")
+	flags.IntVar(&o.firstCPU, "first-cpu", -1, "ask, serve: give each process one CPU, in turn from this one to --last-cpu, and the cold store any that are left")
 	flags.IntVar(&o.lastCPU, "last-cpu", runtime.NumCPU()-1, "ask, serve: see --first-cpu")
 	flags.Float64Var(&o.quietCores, "quiet", 0.15, "measure, ask, serve: first wait until the stores together use less than so many cores")
 	_ = flags.Parse(os.Args[2:]) // It exits on an error.
