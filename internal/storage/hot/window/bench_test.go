@@ -48,6 +48,8 @@ type shape struct {
 	delay func(random *rand.Rand, time *int64) time.Duration
 	// busy adds a meter that reports a thousand times a second.
 	busy bool
+	// resent has a sixteenth of the meters send their first 8 minutes again, 4 minutes later.
+	resent bool
 }
 
 var shapes = []shape{
@@ -77,9 +79,7 @@ var shapes = []shape{
 		}
 		return 0
 	}},
-	{name: "resent", fleet: func(c *fleet.Config) {
-		c.Backlog, c.BacklogAt, c.BacklogDrain, c.BacklogResent = 10*time.Minute, 12*time.Minute, time.Minute, true
-	}},
+	{name: "resent", resent: true},
 }
 
 // fastForward is a Runtime whose clocks the benchmark sets.
@@ -165,17 +165,27 @@ func (l *life) add(id []byte, stamp int64, scaled [3]uint64, floats [3]float64) 
 			values[field] = point.Missing
 		}
 	}
-	to := &l.entry
+	var delay time.Duration
 	if l.delay != nil {
-		if delay := l.delay(l.random, &stamp); delay > time.Second {
-			second := (l.clock.elapsed + delay).Truncate(time.Second)
-			if l.delayed[second] == nil {
-				l.delayed[second] = &batch.Points{Fields: l.fields}
-			}
-			to = l.delayed[second]
-		}
+		delay = l.delay(l.random, &stamp)
 	}
-	to.Add(uint32(id[1])<<8|uint32(id[2]), id, stamp, values[:l.fields])
+	partition := uint32(id[1])<<8 | uint32(id[2])
+	l.after(delay).Add(partition, id, stamp, values[:l.fields])
+	if l.resent && l.clock.elapsed < 8*time.Minute && crc32.ChecksumIEEE(id)%16 == 0 {
+		l.after(4*time.Minute).Add(partition, id, stamp, values[:l.fields])
+	}
+}
+
+// after returns the points that come so much later.
+func (l *life) after(delay time.Duration) *batch.Points {
+	if delay <= time.Second {
+		return &l.entry
+	}
+	second := (l.clock.elapsed + delay).Truncate(time.Second)
+	if l.delayed[second] == nil {
+		l.delayed[second] = &batch.Points{Fields: l.fields}
+	}
+	return l.delayed[second]
 }
 
 func (l *life) send(pts *batch.Points) {
@@ -364,8 +374,8 @@ func BenchmarkWindow(b *testing.B) {
 			b.ReportMetric(float64(l.follow)/float64(l.points), "follow-ns/point")
 			b.ReportMetric(float64(l.flush)/float64(l.points), "flush-ns/point")
 			b.ReportMetric(l.slowest.Seconds()*1e3, "slowest-apply-ms")
-			b.ReportMetric(float64(l.peakMemory)/float64(*benchMeters), "memory-B/meter")
-			b.ReportMetric(float64(l.peakDisk)/float64(*benchMeters), "disk-B/meter")
+			b.ReportMetric(float64(l.peakMemory)/float64(l.fleet.Config().Meters), "memory-B/meter")
+			b.ReportMetric(float64(l.peakDisk)/float64(l.fleet.Config().Meters), "disk-B/meter")
 			b.ReportMetric(float64(l.window.Stats().BytesWritten)/float64(l.points), "written-B/point")
 			l.reportReads()
 			l.send(&l.entry)
@@ -375,7 +385,7 @@ func BenchmarkWindow(b *testing.B) {
 			b.ReportMetric(float64(threadTime(func() {
 				l.open()
 				l.send(&l.entry)
-			}))/float64(*benchMeters), "open-ns/meter")
+			}))/float64(l.fleet.Config().Meters), "open-ns/meter")
 			l.points, l.apply = 0, 0
 			l.live(*benchLength + 30*time.Second)
 			b.ReportMetric(float64(l.apply)/float64(l.points), "reopened-apply-ns/point")

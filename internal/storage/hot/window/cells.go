@@ -191,15 +191,21 @@ func (s *cells) insert(meter uint32, key uint64, f word.Frame, row []uint64) err
 	if len(row) > int(p.room) {
 		return s.addFurther(meter, key, row, 1)
 	}
-	if first.used() > 0 && (*first.head&keyMask != key || first.used()+len(row) > int(p.room)) {
-		rows := first.used() // at most, if they have another frame
-		if *first.head&keyMask == key {
-			rows /= len(row)
+	moved, count := first.used(), first.used() // they have at most so many rows, if those are of another frame
+	if *first.head&keyMask == key {
+		// A cell that has too little room mostly lacks only a little, so only its oldest rows move.
+		moved, count = 0, 0
+		if first.used()+len(row) > int(p.room) {
+			all := first.used() / len(row)
+			count = min(all, max(minRoom, all/4))
+			moved = count * len(row)
 		}
-		if err := s.addFurther(meter, *first.head&keyMask, first.rows(), rows); err != nil {
+	}
+	if rows := first.rows(); moved > 0 {
+		if err := s.addFurther(meter, *first.head&keyMask, rows[:moved], count); err != nil {
 			return err
 		}
-		first.setUsed(0)
+		first.setUsed(copy(rows, rows[moved:]))
 	}
 	at := f.Search(first.rows(), f.Time(row[0]))
 	*first.head = *first.head&^keyMask | key + uint64(len(row))

@@ -30,7 +30,7 @@ func (s Snapshot) Sum(sel point.Selector, share, shares int, into *block.Sums) e
 	for _, p := range s.version.partsOf(sel.From, sel.To) {
 		a := &adder{sel: p.within(sel), into: into}
 		a.stepOfAll(p.First, p.Last)
-		if err := p.Rows(sel.Keys, share, shares, a.add); err != nil {
+		if err := p.Rows(&sel, share, shares, a.add); err != nil {
 			return err
 		}
 	}
@@ -181,6 +181,13 @@ func (a *adder) addPart(step *block.Step, l *word.Layout, rows []uint64, times [
 		field := int(l.Lanes[i].Field)
 		if a.sel.Skip.Has(field) || field >= len(step.Fields) {
 			continue
+		}
+		if a.step != nil {
+			if sum, ok := l.Sum(rows, &l.Lanes[i]); ok {
+				step.Fields[field].AddScaled(sum.Count, sum.Least, sum.Greatest, sum.Total, int(l.Lanes[i].Scale))
+				passed = len(times)
+				continue
+			}
 		}
 		l.LooseValues(values, rows, &l.Lanes[i])
 		lead, scale := leading(values)

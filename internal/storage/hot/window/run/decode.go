@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/bulk"
+	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/word"
@@ -97,13 +98,16 @@ func (s *section) within(low, high uint32) (from, to int) {
 	return from, from + to
 }
 
-// appendRows appends the rows of the pieces [from, to).
-func (s *section) appendRows(dst []uint64, from, to int, room *scratch) []uint64 {
+// appendRows appends the rows of the pieces [from, to). A word that has only skipped fields is arbitrary.
+func (s *section) appendRows(dst []uint64, from, to int, skip point.FieldSet, room *scratch) []uint64 {
 	starts, at := s.starts[from:to+1], len(dst)
 	rows := int(starts[to-from] - starts[0])
 	dst = column.Resized(dst, at+rows*s.Words)
 	firsts, steps := room.firsts[:to-from], room.steps[:rows-(to-from)]
 	for w := 0; w < s.Words && from < to; w++ {
+		if w > 0 && s.FieldsIn[w]&^skip == 0 {
+			continue
+		}
 		s.columns[w].firsts.unpack(firsts, from, room)
 		s.columns[w].steps.unpack(steps, int(starts[0])-from, room)
 		join(dst[at+w:], s.Words, firsts, &room.steps, starts, stepBias(s.Cuts[w]))
@@ -129,7 +133,7 @@ func join(words []uint64, stride int, firsts []uint64, steps *[maxPageRows]uint6
 // decode adds the pieces [from, to) to a batch whose first meter has the rank low.
 func (s *section) decode(dst *word.Batch, from, to int, low uint32, room *scratch) {
 	at, start := uint32(len(dst.Words)), len(dst.Pieces)
-	dst.Words, dst.Pieces = s.appendRows(dst.Words, from, to, room), column.Resized(dst.Pieces, start+to-from)
+	dst.Words, dst.Pieces = s.appendRows(dst.Words, from, to, 0, room), column.Resized(dst.Pieces, start+to-from)
 	pieces := dst.Pieces[start:]
 	partitions, ranks, starts := room.numbers[:len(pieces)], s.ranks[from:][:len(pieces)], s.starts[from:][:len(pieces)+1]
 	bulk.UnpackColumn(partitions, &s.partitions, from)

@@ -143,8 +143,8 @@ func (s *Scan) takeNewer(section *section, from, to int, last int64) {
 }
 
 // Rows passes to visit one of so many shares of the run's rows of a range of meters, some at a time and in no order.
-func (r *Run) Rows(keys point.KeyRange, share, shares int, visit func(word.Frame, []uint64) error) error {
-	low, high, err := new(rosterCursor).ranks(r.Roster, keys)
+func (r *Run) Rows(sel *point.Selector, share, shares int, visit func(word.Frame, []uint64) error) error {
+	low, high, err := new(rosterCursor).ranks(r.Roster, sel.Keys)
 	if err != nil || low >= high {
 		return err
 	}
@@ -156,7 +156,7 @@ func (r *Run) Rows(keys point.KeyRange, share, shares int, visit func(word.Frame
 		for i := 0; err == nil && i < len(c.page.sections); i++ {
 			section := &c.page.sections[i]
 			if from, to := section.within(low, high); from < to {
-				rows = section.appendRows(rows[:0], from, to, c.scratch)
+				rows = section.appendRows(rows[:0], from, to, sel.Skip, c.scratch)
 				err = visit(section.Frame, rows)
 			}
 		}

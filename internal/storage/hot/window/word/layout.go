@@ -51,7 +51,8 @@ type Layout struct {
 	Words    int   // in a row
 	Unit     int64 // of time, in nanoseconds
 	TimeMask uint64
-	Lanes    []Lane // by rising field
+	Lanes    []Lane           // by rising field
+	FieldsIn []point.FieldSet // by word
 	// Cuts has, for each word, the bits at which its lanes begin, from 0 up, and then 64.
 	Cuts    [][]uint8
 	perUnit Divisor
@@ -99,7 +100,7 @@ func Parse(encoded []byte) *Layout {
 func parse(encoded []byte) *Layout {
 	d := varint.Reader{Rest: encoded}
 	l := &Layout{Words: d.Below(MaxRowWords + 1), TimeMask: 1<<d.Below(64) - 1, Unit: int64(d.Below(1e9 + 1)), encoded: string(encoded)}
-	l.Cuts = make([][]uint8, l.Words)
+	l.Cuts, l.FieldsIn = make([][]uint8, l.Words), make([]point.FieldSet, l.Words)
 	for len(d.Rest) > 0 {
 		lane := Lane{
 			Field: uint8(d.Below(point.MaxFields)), Word: uint8(d.Below(l.Words)), Shift: uint8(d.Below(64)), Width: uint8(d.Below(65)),
@@ -108,6 +109,7 @@ func parse(encoded []byte) *Layout {
 		if d.Bad || l.Fields>>lane.Field != 0 || lane.Shift+lane.Width > 64 || lane.Scale > point.MaxScale && lane.Scale != Whole {
 			return nil
 		}
+		l.FieldsIn[lane.Word] = l.FieldsIn[lane.Word].With(int(lane.Field))
 		l.Fields, l.Lanes, l.Cuts[lane.Word] = l.Fields.With(int(lane.Field)), append(l.Lanes, lane), append(l.Cuts[lane.Word], lane.Shift)
 	}
 	if d.Bad || l.Words == 0 || l.Unit == 0 {

@@ -155,3 +155,17 @@ func (l *Layout) LooseValues(values []point.Value, rows []uint64, lane *Lane) {
 		values[i] = point.Value(rows[i*l.Words+int(lane.Word)])
 	}
 }
+
+// Sum describes a lane's integers in some rows that lie together, at least one. It fails if any row lacks the field, or has it whole.
+func (l *Layout) Sum(rows []uint64, lane *Lane) (_ bulk.Sum, ok bool) {
+	if lane.Scale == Whole {
+		return bulk.Sum{}, false
+	}
+	shift, mask, least, greatest, total := lane.Shift%64, lane.mask(), lane.mask(), uint64(0), uint64(0)
+	for at, words := uint(lane.Word), uint(l.Words); at < uint(len(rows)); at += words {
+		code := rows[at] >> shift & mask
+		least, greatest, total = min(least, code), max(greatest, code), total+code
+	}
+	count := int64(len(rows) / l.Words)
+	return bulk.Sum{Count: count, Least: int64(least) + lane.Base, Greatest: int64(greatest) + lane.Base, Total: int64(total) + count*lane.Base}, least > 0
+}
