@@ -52,7 +52,7 @@ func (l *Labour) ReaderOf(s catalog.Segment) bucket.Bucket { return labourReader
 
 // PutFile uploads what write produces, and asks proceed before each object. The last goes only if write succeeds.
 func (l *Labour) PutFile(f File, proceed func() error, write func(io.Writer) error) error {
-	out := &stripeWriter{labour: l, file: f, proceed: proceed}
+	out := &stripeWriter{labour: l, file: f, proceed: proceed, pending: make([]byte, 0, min(f.Size, StripeBytes))}
 	if err := write(out); err != nil {
 		return err
 	}
