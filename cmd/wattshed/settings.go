@@ -15,6 +15,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/server/api"
 )
 
@@ -37,11 +38,13 @@ func newSettingsCommand() *cobra.Command {
 	coldURL := flags.String("cold-url", "", "add a cold store, or give the `URL` that its bucket has moved to")
 	autopilot := flags.Bool("autopilot", false, "split, merge and move partitions as load shifts")
 	addFields := flags.StringSlice("add-fields", nil, "names of more values that a meter may report; a field can never be removed")
+	kinds := cluster.FieldKinds{}
+	flags.Var(kindsFlag{kinds}, "field-kind", "declare for good what a field measures: `FIELD=KIND`, with power, power_end or register[:rate=100,slack=1,modulus=M]; may be repeated")
 	var series cluster.Series
 	addSeriesFlags(flags, &series)
 	yes := flags.Bool("yes", false, "shorten a retention without asking")
 	// A settings file or a variable that was written for `init` must not change a running cluster.
-	commandLineOnly(flags, "lead", "max-future", "max-age", "hot-retention", "cold-retention", "cold-url", "autopilot", "add-fields", "ignore-tags", "field-tags", "measurements", "yes")
+	commandLineOnly(flags, "lead", "max-future", "max-age", "hot-retention", "cold-retention", "cold-url", "autopilot", "add-fields", "field-kind", "ignore-tags", "field-tags", "measurements", "yes")
 	show := addJSONFlag(cmd)
 	return withClient(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
 		change := api.SettingsChange{
@@ -52,6 +55,7 @@ func newSettingsCommand() *cobra.Command {
 			ColdRetention: ifGiven(cmd, "cold-retention", &cold),
 			ColdURL:       ifGiven(cmd, "cold-url", coldURL),
 			Autopilot:     ifGiven(cmd, "autopilot", autopilot),
+			FieldKinds:    ifGiven(cmd, "field-kind", &kinds),
 			IgnoreTags:    ifGiven(cmd, "ignore-tags", &series.IgnoreTags),
 			FieldTags:     ifGiven(cmd, "field-tags", &series.FieldTags),
 			Measurements:  ifGiven(cmd, "measurements", &series.Measurements),
@@ -77,6 +81,20 @@ func ifGiven[T any](cmd *cobra.Command, flag string, value *T) *T {
 		return value
 	}
 	return nil
+}
+
+// kindsFlag collects the values of --field-kind.
+type kindsFlag struct{ cluster.FieldKinds }
+
+func (kindsFlag) Type() string { return "string" }
+
+func (f kindsFlag) Set(text string) (err error) {
+	name, kind, found := strings.Cut(text, "=")
+	if _, repeated := f.FieldKinds[name]; !found || repeated {
+		return errors.New("give each field once, as in load=power")
+	}
+	f.FieldKinds[name], err = point.ParseFieldKind(kind)
+	return err
 }
 
 // withAdded returns the fields, and after them those of the names that they lack.
@@ -121,5 +139,6 @@ func describeSettings(out io.Writer, s cluster.Settings) {
 	fmt.Fprintf(out, "hot-retention\t%s\ncold-bucket\t%s\ncold-retention\t%s\n", span(s.HotRetention), span(s.ColdBucket), span(s.ColdRetention))
 	fmt.Fprintf(out, "keep-raw\t%t\ncold-url\t%s\n", s.KeepRaw, cmp.Or(s.ColdURL, "none; data stays hot and is never dropped"))
 	fmt.Fprintf(out, "fields\t%s\nmeter-tag\t%s\nautopilot\t%t\n", strings.Join(s.Fields, ","), s.MeterTag, s.Autopilot)
+	fmt.Fprintf(out, "field-kind\t%s\n", cmp.Or(s.FieldKinds.String(), "none"))
 	describeSeries(out, s.Series)
 }

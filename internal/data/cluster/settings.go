@@ -25,6 +25,7 @@ type Settings struct {
 	KeepRaw       bool          `json:"keep_raw"`
 	ColdURL       string        `json:"cold_url"`
 	Fields        []string      `json:"fields"`
+	FieldKinds    FieldKinds    `json:"field_kinds,omitempty"`
 	MeterTag      string        `json:"meter_tag"`
 	Autopilot     bool          `json:"autopilot"`
 	Series
@@ -88,7 +89,7 @@ func (s *Settings) ValidateChange(old *Settings) error {
 	if !s.HasFields(old.Fields) {
 		return fmt.Errorf("fields can only be added, so the list must begin with %s", strings.Join(old.Fields, ", "))
 	}
-	return s.Validate()
+	return cmp.Or(s.Validate(), s.FieldKinds.Keeps(old.FieldKinds))
 }
 
 // Validate names the first setting that a cluster cannot run with.
@@ -117,7 +118,7 @@ func (s *Settings) Validate() error {
 	case s.MeterTag == "":
 		return errors.New("meter-tag must not be empty")
 	}
-	return cmp.Or(validateFields(s.Fields), s.validate(s.MeterTag))
+	return cmp.Or(validateFields(s.Fields), s.FieldKinds.validate(s.Fields), s.validate(s.MeterTag))
 }
 
 func validateFields(fields []string) error {

@@ -153,6 +153,9 @@ func (l *leader) form(d *draft, req cluster.InitRequest) error {
 		if view.Settings.HasFields(req.Settings.Fields) {
 			req.Settings.Fields = view.Settings.Fields
 		}
+		if view.Settings.FieldKinds.Keeps(req.Settings.FieldKinds) == nil {
+			req.Settings.FieldKinds = view.Settings.FieldKinds
+		}
 		// Settings are shown with the limit that the default of max-age stands for, and may come back so.
 		if req.Settings.HotRetention == view.Settings.HotRetention && req.Settings.AgeLimit() == view.Settings.AgeLimit() {
 			req.Settings.MaxAge = view.Settings.MaxAge

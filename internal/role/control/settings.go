@@ -30,8 +30,9 @@ func (l *leader) configure(req cluster.ConfigureRequest) (none, error) {
 		allowed.HotRetention, allowed.ColdRetention, allowed.Autopilot = settings.HotRetention, settings.ColdRetention, settings.Autopilot
 		allowed.Series, allowed.ColdURL = settings.Series, cmp.Or(settings.ColdURL, allowed.ColdURL)
 		allowed.Lead, allowed.MaxFuture, allowed.MaxAge, allowed.Fields = settings.Lead, settings.MaxFuture, settings.MaxAge, settings.Fields
+		allowed.FieldKinds = settings.FieldKinds
 		if !reflect.DeepEqual(allowed, settings) {
-			return rpc.Errorf(rpc.Invalid, "only lead, max-future, max-age, hot-retention, cold-retention, cold-url, autopilot, fields, ignore-tags, field-tags and measurements can change on a running cluster")
+			return rpc.Errorf(rpc.Invalid, "only lead, max-future, max-age, hot-retention, cold-retention, cold-url, autopilot, fields, field kinds, ignore-tags, field-tags and measurements can change on a running cluster")
 		}
 		d.revise()
 		d.Settings = &settings

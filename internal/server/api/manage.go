@@ -117,17 +117,18 @@ func (m manager) fields(*http.Request) (any, error) {
 
 // SettingsChange holds the settings that can change on a running cluster. Nil leaves one as it is.
 type SettingsChange struct {
-	Lead          *time.Duration `json:"lead,omitempty"`
-	MaxFuture     *time.Duration `json:"max_future,omitempty"`
-	MaxAge        *time.Duration `json:"max_age,omitempty"`
-	HotRetention  *time.Duration `json:"hot_retention,omitempty"`
-	ColdRetention *time.Duration `json:"cold_retention,omitempty"`
-	ColdURL       *string        `json:"cold_url,omitempty"`
-	Autopilot     *bool          `json:"autopilot,omitempty"`
-	Fields        *[]string      `json:"fields,omitempty"` // the whole list, extended
-	IgnoreTags    *cluster.Names `json:"ignore_tags,omitempty"`
-	FieldTags     *cluster.Names `json:"field_tags,omitempty"`
-	Measurements  *cluster.Names `json:"measurements,omitempty"`
+	Lead          *time.Duration      `json:"lead,omitempty"`
+	MaxFuture     *time.Duration      `json:"max_future,omitempty"`
+	MaxAge        *time.Duration      `json:"max_age,omitempty"`
+	HotRetention  *time.Duration      `json:"hot_retention,omitempty"`
+	ColdRetention *time.Duration      `json:"cold_retention,omitempty"`
+	ColdURL       *string             `json:"cold_url,omitempty"`
+	Autopilot     *bool               `json:"autopilot,omitempty"`
+	Fields        *[]string           `json:"fields,omitempty"`      // the whole list, extended
+	FieldKinds    *cluster.FieldKinds `json:"field_kinds,omitempty"` // other fields keep theirs
+	IgnoreTags    *cluster.Names      `json:"ignore_tags,omitempty"`
+	FieldTags     *cluster.Names      `json:"field_tags,omitempty"`
+	Measurements  *cluster.Names      `json:"measurements,omitempty"`
 	// AllowLoss must be set for a change that has Losses.
 	AllowLoss bool `json:"allow_loss,omitempty"`
 }
@@ -142,6 +143,7 @@ func (c SettingsChange) Apply(s cluster.Settings) cluster.Settings {
 	s.ColdURL = *cmp.Or(c.ColdURL, &s.ColdURL)
 	s.Autopilot = *cmp.Or(c.Autopilot, &s.Autopilot)
 	s.Fields = *cmp.Or(c.Fields, &s.Fields)
+	s.FieldKinds = s.FieldKinds.With(*cmp.Or(c.FieldKinds, new(cluster.FieldKinds)))
 	s.Series = s.Choose(c.IgnoreTags, c.FieldTags, c.Measurements)
 	return s
 }

@@ -709,6 +709,7 @@ components:
         autopilot: *flag
         ignore_tags: *texts
         field_tags: *texts
+        field_kinds: &kinds {type: object, additionalProperties: *text}
         measurements: *texts
         dropping: &dropping {$ref: "#/components/schemas/Dropping"}
     Dropping:
@@ -719,7 +720,7 @@ components:
     SettingsChange:
       type: object
       additionalProperties: false
-      properties: {lead: *duration, max_future: *duration, max_age: *duration, hot_retention: *duration, cold_retention: *duration, cold_url: *text, autopilot: *flag, fields: *texts, ignore_tags: *texts, field_tags: *texts, measurements: *texts, allow_loss: *flag}
+      properties: {lead: *duration, max_future: *duration, max_age: *duration, hot_retention: *duration, cold_retention: *duration, cold_url: *text, autopilot: *flag, fields: *texts, field_kinds: *kinds, ignore_tags: *texts, field_tags: *texts, measurements: *texts, allow_loss: *flag}
     Status:
       type: object
       additionalProperties: false

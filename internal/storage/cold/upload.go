@@ -80,7 +80,7 @@ func (k *Keeper) tidy() (bool, error) { return false, k.editor.Tidy(k.task) }
 func (k *Keeper) uploadHot(l *objstore.Labour, s *segment, hot objstore.Snapshot) error {
 	sel := point.Selector{From: s.From, To: s.To, Fields: hot.Fields()}
 	err := k.uploadSummaries(l, s, func(w *summary.Writer) error {
-		return w.AddPoints(objstore.Yielding(hot.ScanColumns(sel), l.Job), nil)
+		return w.AddPoints(objstore.Yielding(hot.ScanColumns(sel), l.Job), k.settings.FieldKinds.Of(k.settings.Fields))
 	})
 	if err == nil && k.settings.KeepRaw {
 		err = k.uploadRaw(l, s, objstore.WriteAll(hot.Scan(sel), sel.Fields))
