@@ -112,6 +112,7 @@ func TestAReleasesBucketIsReadAndWrittenAfterTheUpgrade(t *testing.T) {
 		own.awaitMore(4)
 		stop()
 		r.checkReadings()
+		r.checkRewrite()
 		r.checkCold("", "--url", r.RouterURLs()[0])
 	})
 }
@@ -130,6 +131,7 @@ func TestAReleasesBackupRestoresWhole(t *testing.T) {
 		heir, _ := r.restored(backups.url + "/grid")
 		heir.acked = maps.Clone(r.acked)
 		heir.checkReadings()
+		heir.checkRewrite()
 	})
 }
 

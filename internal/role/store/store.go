@@ -21,6 +21,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/cold"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
 )
 
@@ -135,9 +136,9 @@ type Stats struct {
 	TieringLag time.Duration
 	// Annexes counts the files of late points. LatePoints and UnmirroredLatePoints count the groups that the node leads.
 	Annexes, LatePoints, UnmirroredLatePoints int64
-	// ColdBytes and ColdDamaged count the groups that the node leads, so that they add up over a cluster.
-	ColdBytes, ColdDamaged, ColdReads, ColdBytesWritten int64
-	Cold                                                ColdStats
+	// ColdBytes, ColdUntiledBytes and ColdDamaged count the groups that the node leads, so that they add up over a cluster.
+	ColdBytes, ColdUntiledBytes, ColdDamaged, ColdReads, ColdBytesWritten int64
+	Cold                                                                  ColdStats
 }
 
 func pointsOfAnnexes(annexes []catalog.Annex) (points int64) {
@@ -177,6 +178,7 @@ func (s *Store) Stats() Stats {
 				total.UnmirroredLatePoints += pointsOfAnnexes(m.Catalog().UnmirroredAnnexes())
 				usage := m.Catalog().Usage()
 				total.ColdBytes += usage.SummaryBytes + usage.RawBytes
+				total.ColdUntiledBytes += cold.UntiledBytes(m.Catalog())
 				total.ColdDamaged += usage.Damaged
 				total.Cold.add(m.coldHealth())
 			}

@@ -111,6 +111,7 @@ func storeMetrics(m metrics, s store.Stats) {
 	m.gauge("replicas_mending", "Replicas on this node that are copying or repairing their data.", s.Mending)
 	m.seconds("tiering_lag", "How far the oldest hot point has outlived the hot retention.", s.TieringLag)
 	m.gauge("cold_bytes", "Size of the cold tier of the groups that this node leads.", s.ColdBytes)
+	m.gauge("cold_untiled_bytes", "Of that, summaries of earlier releases that are yet to be rewritten with totals.", s.ColdUntiledBytes)
 	m.gauge("cold_damaged_segments", "Cold segments of those groups that are missing or corrupt.", s.ColdDamaged)
 	m.gauge("cold_rivalled_groups", "Those groups whose folder a copy of the cluster also writes to.", s.Cold.Rivalled)
 	m.gauge("cold_wrong_bucket_groups", "Those groups that find another bucket at the cold URL.", s.Cold.WrongBucket)

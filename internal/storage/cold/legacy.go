@@ -61,14 +61,20 @@ func (k *Keeper) markUpgraded() error {
 // a start, and this keeps that day's rewrites to a small part of a full group's data.
 const rewriteRest = 3
 
+func tiled(s segment) bool   { return s.Tiled }
 func untiled(s segment) bool { return !s.Tiled }
 
+// UntiledBytes returns the size of the summaries that are yet to be rewritten.
+func UntiledBytes(c *catalog.Catalog) int64 {
+	return catalog.UsageOf(slices.DeleteFunc(slices.Clone(c.Segments), tiled)).SummaryBytes
+}
+
 // withUntiled merges the rows of those of the segments that are not tiled into the others'.
-func (t *Tier) withUntiled(tiled point.Cursor[point.Summaries], segments []segment, sel point.Selector) point.Cursor[point.Summaries] {
-	if segments = slices.DeleteFunc(segments, func(s segment) bool { return s.Tiled }); len(segments) == 0 {
-		return tiled
+func (t *Tier) withUntiled(others point.Cursor[point.Summaries], segments []segment, sel point.Selector) point.Cursor[point.Summaries] {
+	if segments = slices.DeleteFunc(segments, tiled); len(segments) == 0 {
+		return others
 	}
-	return block.Merge(scanBlocks[point.Summaries](t, segments, sel), tiled)
+	return block.Merge(scanBlocks[point.Summaries](t, segments, sel), others)
 }
 
 // rewritable returns the newest window that is not all tiled, among those that are sound and in the group's own bucket, or nil.
