@@ -16,7 +16,7 @@ const smallColdRows, maxColdRows = 1 << 20, 1 << 22
 func (p *pager) sumCold(sel, cold point.Selector) (*block.Sums, error) {
 	cold.Steps = p.req.steps.span
 	mostSteps := int64(maxPageBytes / stepRowBytes / cold.Fields)
-	parts := joinEfforts(p.src.PlanColdSum(cold), mostSteps)
+	parts := pagesOf(p.src.PlanColdSum(cold), mostSteps)
 	cuts := []int64{cold.To}
 	for i := 1; i < len(parts); i++ {
 		cuts = append(cuts, parts[i].From)
@@ -55,13 +55,16 @@ func (p *pager) addUpCold(cold point.Selector) (sums *block.Sums, err error) {
 	return sums, nil
 }
 
-// joinEfforts makes one of the neighbouring windows that one page can add up, and one of those that must be read in order.
-func joinEfforts(windows []summary.Effort, mostSteps int64) (parts []summary.Effort) {
-	for _, w := range windows {
-		if n := len(parts) - 1; n >= 0 && parts[n].Totals == w.Totals && (!w.Totals || parts[n].Rows+w.Rows <= maxColdRows && parts[n].Steps+w.Steps <= mostSteps) {
+// pagesOf cuts and joins windows into the parts that one page each can add up. Neighbours that must be read in order become one part.
+func pagesOf(windows []summary.Effort, mostSteps int64) (parts []summary.Effort) {
+	for _, window := range windows {
+		for _, w := range window.Parts(mostSteps) {
+			n := len(parts) - 1
+			if n < 0 || parts[n].Totals != w.Totals || w.Totals && (parts[n].Rows+w.Rows > maxColdRows || parts[n].Steps+w.Steps > mostSteps) {
+				parts = append(parts, w)
+				continue
+			}
 			parts[n].To, parts[n].Rows, parts[n].Steps = w.To, parts[n].Rows+w.Rows, parts[n].Steps+w.Steps
-		} else {
-			parts = append(parts, w)
 		}
 	}
 	return parts

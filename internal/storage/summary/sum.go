@@ -12,12 +12,27 @@ type Effort struct {
 	// Totals is set if its totals can give the steps. The sum then decodes about so many Rows, and has at most so many Steps.
 	Totals      bool
 	Rows, Steps int64
+	cell        int64
+}
+
+// Parts divides an Effort that has totals into parts of about so many steps at most, which have totals too.
+func (e Effort) Parts(steps int64) (parts []Effort) {
+	if !e.Totals || e.Steps <= steps {
+		return []Effort{e}
+	}
+	n := (e.Steps + steps - 1) / steps
+	part, width := Effort{Totals: true, Rows: e.Rows / n, Steps: e.Steps / n}, ((e.To-e.From)/e.cell/n+1)*e.cell
+	for part.From = e.From; part.From < e.To; part.From = part.To {
+		part.To = min(e.To, point.AlignDown(part.From, e.cell)+width)
+		parts = append(parts, part)
+	}
+	return parts
 }
 
 // EffortOf estimates a sum over so many of the window's files, which have so many rows.
 func (w Window) EffortOf(sel point.Selector, files int, rows int64) Effort {
-	e := Effort{Span: point.Span{From: max(w.From, sel.From), To: min(w.To, sel.To)}, Totals: w.serves(w.cell(), &sel)}
-	cells, series := (e.To-e.From)/w.cell()+1, int64(files)
+	e := Effort{Span: point.Span{From: max(w.From, sel.From), To: min(w.To, sel.To)}, Totals: w.serves(w.cell(), &sel), cell: w.cell()}
+	cells, series := (e.To-e.From)/e.cell+1, int64(files)
 	for _, end := range []string{sel.Keys.Start, sel.Keys.End} {
 		if end != "" {
 			series += bandRows/2 + 2*fanOut
