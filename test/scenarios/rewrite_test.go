@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
 
 // checkRewrite requires the summaries that a release made to count every point, both before and after the leaders have rewritten them.
@@ -13,8 +14,8 @@ func (r *rig) checkRewrite() {
 	r.Helper()
 	r.checkCounts()
 	localtest.Eventually(r.T, func() (err error) {
-		for _, store := range []string{"s1", "s2", "s3"} {
-			err = errors.Join(err, localtest.Contains(r.metrics(store), "\nwattshed_cold_untiled_bytes 0\n"))
+		for _, store := range r.WithRole(cluster.Store) {
+			err = errors.Join(err, localtest.Contains(r.metrics(store.Name), "\nwattshed_cold_untiled_bytes 0\n"))
 		}
 		return err
 	})
