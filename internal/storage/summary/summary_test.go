@@ -148,6 +148,21 @@ func TestASumSaysWhereBucketsAreStoredWhole(t *testing.T) {
 	}
 }
 
+func TestTotalsThatOutgrowAnIntegerStayExact(t *testing.T) {
+	const meters = 300_000
+	file := written(Window{origin, origin + second, second}, Sizes{}, func(w *Writer) (err error) {
+		for m := 0; m < meters && err == nil; m++ {
+			v := []point.Value{point.FromDecimal(point.MantissaLimit/2-1, 0)}
+			err = w.Add(&point.Summaries{Meter: fmt.Appendf(nil, "%06d", m), Times: []int64{origin + int64(block.Rest)}, Counts: []int64{1}, Fields: []point.FieldSummaries{{Counts: []int64{1}, Min: v, Max: v, Sum: v}}})
+		}
+		return err
+	})
+	s, sel := newShelf(), point.Selector{From: origin, To: origin + second, Steps: every(second, 0)}
+	sums := newSums(sel)
+	must(Sum(s.sources(file), sel, s.ahead(1<<20), sums))
+	sameRows(t, "the sum", rowsOf("", sums, 0), answer(t, Scan([][]Source{s.sources(file)}, sel, s.ahead(1<<20)), sel, true))
+}
+
 func TestAWriterRefusesRowsOutOfOrderOrOutOfItsTime(t *testing.T) {
 	for _, c := range []struct {
 		meter string
