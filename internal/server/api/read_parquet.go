@@ -2,7 +2,9 @@ package api
 
 import (
 	"cmp"
+	"maps"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/veltra-grid/wattshed/internal/role/query"
@@ -32,7 +34,7 @@ func newParquetFormat(form *readForm, answer *query.Answer) *parquetFormat {
 	p.writer = parquetfile.NewWriter(&p.out, parquetfile.Columns{Fields: answer.Fields, IDsOnly: form.idsOnly, Posted: answer.IsFeed()})
 	extent := http.Header{}
 	setExtentHeaders(extent, form, answer)
-	for name := range extent {
+	for _, name := range slices.Sorted(maps.Keys(extent)) {
 		p.writer.SetMetadata(name, strings.Join(extent[name], " "))
 	}
 	p.reserve()
