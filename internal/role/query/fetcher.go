@@ -156,11 +156,14 @@ func (f *fetcher) start(p *pages, r room) {
 	req, standing := p.req, f.standing
 	req.pageBytes, standing.cold = r.bytes, p.cold
 	if standing.spent > 0 && standing.large {
-		req.work = f.answer.reader.pageWork
+		p.req.work = min(pageGrowth*p.req.work, f.answer.reader.pageWork)
+		req.work = p.req.work
 		req.farBytes = max(leastPageBytes, f.share()+f.answer.reader.loans.limit()/4/max(1, f.streams))
 	}
 	if !p.partial {
 		req.sieve, req.shared = f.sieve, firstRanges(rangesFrom(f.shared, req.resume.meter), maxShared)
+		// Until a page has shown how many rows pass, few are expected to.
+		req.screen, p.sifted = req.screen || !p.sifted && !p.cold, f.sieve.test != keepAll
 	}
 	p.fetching, p.held, f.inFlight = true, p.held+r.bytes, f.inFlight+r.bytes
 	flying := f.inFlight

@@ -16,6 +16,7 @@ const (
 	// pollInterval is how soon a waiting query notices that its client has left.
 	pollInterval = 50 * time.Millisecond
 	// After a full page, a large answer's stream asks for pageGrowth times as much, and for at least that many times minPageBytes.
+	// The work that it allows grows so with every page.
 	pageGrowth = 4
 )
 
@@ -31,6 +32,7 @@ type pages struct {
 	req        request // for the next page
 	cold       bool    // it may read the cold tier
 	partial    bool    // other streams have other times of the same meters
+	sifted     bool    // the last request had a sieve
 	allowance  int     // the bytes that the next page should have
 	held       int     // the room of its pages
 	arrived    []fetched

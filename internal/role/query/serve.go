@@ -93,13 +93,13 @@ func (m pageMaker) answer(req *request) (g page, err error) {
 	switch {
 	case req.sel.Fields < len(m.src.Settings().Fields) && m.envelope.spent == 0:
 		return page{}, errShifted
-	case req.screen && req.worthScreening(0, 0):
+	case req.screen && req.canScreen():
 		g, err = m.screened(req)
 	default:
 		g, err = m.make(req, position{})
 	}
 	g.from = req.sel.From
-	g.flags |= flag(req.worthScreening(g.kept, g.meters), flagScreen)
+	g.flags |= flag(req.worthScreening(&g), flagScreen)
 	return g, err
 }
 

@@ -128,14 +128,20 @@ func (m pageMaker) screened(req *request) (page, error) {
 	return first, err
 }
 
-// worthScreening reports whether the page after one that kept so many of its meters should be screened. The two limits lie apart,
+func (r *request) canScreen() bool {
+	return (r.sieve.test == keepOutside || r.sieve.test == keepBetter) && r.fields() > 1
+}
+
+// worthScreening reports whether the page after one should be screened. The two limits on the share that was kept lie apart,
 // since each change costs a new cold scan.
-func (r *request) worthScreening(kept, meters int64) bool {
-	if r.sieve.test == keepAll || r.sieve.test == keepEarlier || r.fields() == 1 {
+func (r *request) worthScreening(g *page) bool {
+	// With fewer fields, a second wait for the bucket costs more than decoding them all.
+	const manyFields = 8
+	switch {
+	case !r.canScreen() || g.flags&flagHot == 0 && r.fields() < manyFields:
 		return false
+	case r.screen:
+		return 2*g.kept <= g.meters
 	}
-	if r.screen {
-		return 2*kept <= meters
-	}
-	return 8*kept < meters
+	return 8*g.kept < g.meters
 }

@@ -98,7 +98,7 @@ func (w *world) checkSilent(t *testing.T, q query.Query, points []querytest.Poin
 
 func TestStoresSendFewRowsForTopAndDecodeOneField(t *testing.T) {
 	c := fleet(2)
-	c.SetTiers(querytest.Tiers{ColdBelow: allTime.To})
+	c.SetTiers(querytest.Tiers{ColdBelow: begin + 10*bucket})
 	var skipped point.FieldSet
 	c.OnColdScan = func(sel point.Selector) { skipped |= sel.Skip }
 	simulated(t, c, func(_ *sim.World, reader *query.Reader) {
@@ -133,7 +133,7 @@ func TestAnAnswerBeginsWithEveryFieldAndKeepsItsColumns(t *testing.T) {
 		router := &staleRouter{c, new(*c.Current)}
 		reader := query.NewReader(w, router)
 		reader.LimitPages(100)
-		addFields(12)
+		addFields(40)
 		w.Go(func() {
 			w.Sleep(time.Second)
 			router.view = new(*c.Current)
@@ -142,7 +142,7 @@ func TestAnAnswerBeginsWithEveryFieldAndKeepsItsColumns(t *testing.T) {
 		c.BeforePage = func(timeline.GroupID, *querytest.Tiers) error { addFields(point.MaxFields); return nil }
 		count := 0
 		for rows := must(answer.Next()); rows != nil; rows = must(answer.Next()) {
-			if rows.Raw() && (len(rows.Values) != 12 || rows.Values[11][0] != point.Missing) || !rows.Raw() && (len(rows.Fields) != 12 || rows.Fields[11].Counts[0] != 0) {
+			if rows.Raw() && (len(rows.Values) != 40 || rows.Values[39][0] != point.Missing) || !rows.Raw() && (len(rows.Fields) != 40 || rows.Fields[39].Counts[0] != 0) {
 				t.Fatalf("an answer with the fields %v has the rows %+v", answer.Fields, rows)
 			}
 			for i := range rows.Times {
