@@ -45,7 +45,7 @@ func runOn(t *testing.T, r Request, answer func(*use, *storage.SelectHints) []pr
 		t.Fatal(err)
 	}
 	t.Cleanup(q.Close)
-	planned = newPlan(q.Statement().(*parser.EvalStmt))
+	planned = newPlan(q.Statement().(*parser.EvalStmt), nil)
 	result := q.Exec(t.Context())
 	if result.Err != nil || len(planned.uses) > 0 {
 		t.Fatalf("%s: %d selectors were not selected: %v", r.Expr, len(planned.uses), result.Err)

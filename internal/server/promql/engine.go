@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"strings"
 	"time"
 
 	prom "github.com/prometheus/prometheus/promql"
@@ -35,8 +36,11 @@ const (
 type Engine struct {
 	reader *query.Reader
 	engine *prom.Engine
-	parser parser.Parser
-	turns  query.Turns
+	// The parser rewrites what it reads, and the plain one does not.
+	parser, plain parser.Parser
+	// batchSamples starts as the constant, and tests lower it.
+	batchSamples int64
+	turns        query.Turns
 	// ofPoints takes each mean from the points themselves, for values whose sum could overflow.
 	ofPoints *Engine
 }
@@ -51,7 +55,7 @@ func NewEngine(reader *query.Reader) *Engine {
 
 func newEngine(reader *query.Reader, turns query.Turns, rewrites map[string]string) *Engine {
 	syntax := summaryParser{parser.NewParser(parser.Options{}), rewrites}
-	return &Engine{reader: reader, parser: syntax, turns: turns, engine: prom.NewEngine(prom.EngineOpts{
+	return &Engine{reader: reader, parser: syntax, plain: syntax.Parser, batchSamples: batchSamples, turns: turns, engine: prom.NewEngine(prom.EngineOpts{
 		Logger: slog.Default(), MaxSamples: maxSamples, Timeout: Timeout, Parser: syntax,
 		EnableAtModifier: true, EnableNegativeOffset: true,
 		NoStepSubqueryIntervalFn: func(int64) int64 { return subqueryStep.Milliseconds() },
@@ -77,19 +81,43 @@ func (e *Engine) Evaluate(ctx context.Context, r Request, use func(parser.Value,
 		return err
 	}
 	defer e.turns.Give(ctx)
-	err := e.evaluate(ctx, r, use)
+	err := e.evaluateAnySize(ctx, r, use)
 	if errors.Is(err, errHuge) {
-		return e.ofPoints.evaluate(ctx, r, use)
+		return e.ofPoints.evaluateAnySize(ctx, r, use)
 	}
 	return err
 }
 
-func (e *Engine) evaluate(ctx context.Context, r Request, use func(parser.Value, Notes)) error {
+func (e *Engine) evaluateAnySize(ctx context.Context, r Request, use func(parser.Value, Notes)) error {
+	var source *querier
+	err := e.evaluate(ctx, r, func(q *querier) { source = q }, use)
+	if source.budget.samples > 0 && (errors.Is(err, errTooManySamples) || errors.Is(err, errTooMuchRoom)) {
+		return e.evaluateInParts(ctx, r, err, use)
+	}
+	return err
+}
+
+// evaluateInParts is for a query that is too large, and returns that refusal if it has no parts.
+func (e *Engine) evaluateInParts(ctx context.Context, r Request, refusal error, use func(parser.Value, Notes)) error {
+	expr, err := e.plain.ParseExpr(r.Expr)
+	if err != nil || strings.Contains(expr.String(), partLabel) {
+		return refusal
+	}
+	var parts []part
+	if r.Expr = cutParts(expr, &parts).String(); len(parts) == 0 {
+		return refusal
+	}
+	return e.evaluate(ctx, r, func(q *querier) { q.parts = parts }, use)
+}
+
+// evaluate runs Prometheus's engine once, on a querier that prepare may change.
+func (e *Engine) evaluate(ctx context.Context, r Request, prepare func(*querier), use func(parser.Value, Notes)) error {
 	source := &querier{
-		sumsMeans: e.ofPoints != nil,
-		Querier:   storage.NoopQuerier(), reader: e.reader, counts: map[string][]prom.Series{},
+		engine: e, request: r, sumsMeans: e.ofPoints != nil,
+		Querier: storage.NoopQuerier(), reader: e.reader, counts: map[string][]prom.Series{},
 		lookback: cmp.Or(r.Lookback, max(lookback, e.reader.View().Settings.ColdBucket)),
 	}
+	prepare(source)
 	q, err := e.prepare(ctx, r, source, source.lookback)
 	if err != nil {
 		return rpc.Errorf(rpc.Invalid, "%v", err)
@@ -99,7 +127,7 @@ func (e *Engine) evaluate(ctx context.Context, r Request, use func(parser.Value,
 	if hasTinyStep(statement.Expr) {
 		return rpc.Errorf(rpc.Invalid, "a subquery's step must be at least a millisecond")
 	}
-	p := newPlan(statement)
+	p := newPlan(statement, source.outerSpoiler)
 	if err := p.cost.check(); err != nil {
 		return err
 	}

@@ -62,7 +62,7 @@ func (s *foldedStep) add(op parser.ItemType, v float64) {
 	case op != parser.MIN && op != parser.MAX:
 		s.value, s.lost = kahansum.Inc(v, s.value, s.lost)
 		s.scaled += v * meanScale
-	case s.count == 0, op == parser.MIN && v < s.value, op == parser.MAX && v > s.value:
+	case s.count == 0, math.IsNaN(s.value), op == parser.MIN && v < s.value, op == parser.MAX && v > s.value:
 		s.value = v
 	}
 	s.count++

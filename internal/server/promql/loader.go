@@ -43,6 +43,10 @@ type loader struct {
 	// whole is set if each meter's series are folded into it, and then dropped.
 	whole *fold
 
+	// betweenMeters, if set, is called before the rows of each meter, when the series so far are whole.
+	betweenMeters func(next []byte) error
+
+	place  point.Selector
 	answer *query.Answer
 	// reduced is set if the answer's rows are cells, and not points and cold buckets.
 	reduced bool
@@ -103,13 +107,15 @@ func (l *loader) load(ctx context.Context) error {
 		l.budget.addSeries(l.use)
 		l.budget.samples += int64(len(l.whole.steps))
 	}
-	empty := func(s prom.Series) bool { return len(s.Floats) == 0 }
-	l.series, l.counts = slices.DeleteFunc(l.series, empty), slices.DeleteFunc(l.counts, empty)
+	l.series, l.counts = slices.DeleteFunc(l.series, isEmpty), slices.DeleteFunc(l.counts, isEmpty)
 	return nil
 }
 
+func isEmpty(s prom.Series) bool { return len(s.Floats) == 0 }
+
 func (l *loader) loadPlace(ctx context.Context, place point.Selector) error {
 	place.Parts = true
+	l.place = place
 	if err := l.open(ctx, query.Query{Selector: place}); err != nil {
 		return err
 	}
@@ -175,6 +181,11 @@ func (l *loader) addAnswer(place point.Selector) error {
 		if !begun || string(rows.Meter) != meter {
 			if err := l.endMeter(); err != nil {
 				return err
+			}
+			if l.betweenMeters != nil {
+				if err := l.betweenMeters(rows.Meter); err != nil {
+					return err
+				}
 			}
 			meter, begun = string(rows.Meter), true
 			wanted = l.choice.exact || matchesAll(l.choice.filters, meter)

@@ -79,9 +79,9 @@ func (s scope) spoiltBy(node parser.Node) scope {
 }
 
 // newPlan may change the statement to suit the series that the engine will get.
-func newPlan(statement *parser.EvalStmt) *plan {
+func newPlan(statement *parser.EvalStmt, spoiler parser.Node) *plan {
 	p := &plan{uses: map[*labels.Matcher]*use{}, cost: staticCost{labelBytes: longestLabel(statement.Expr)}}
-	p.visit(statement.Expr, scope{span: statement.End.UnixMilli() - statement.Start.UnixMilli(), step: statement.Interval.Milliseconds()})
+	p.visit(statement.Expr, scope{span: statement.End.UnixMilli() - statement.Start.UnixMilli(), step: statement.Interval.Milliseconds(), spoiler: spoiler})
 	for _, node := range p.folded {
 		if node.Op == parser.COUNT {
 			node.Op = parser.SUM

@@ -1,14 +1,17 @@
 package promql
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	prom "github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/annotations"
 
@@ -32,6 +35,15 @@ func (n *Notes) add(answer *query.Answer) {
 	}
 }
 
+func (n *Notes) join(other Notes) {
+	for _, warning := range other.Warnings {
+		addOnce(&n.Warnings, warning)
+	}
+	for _, info := range other.Infos {
+		addOnce(&n.Infos, info)
+	}
+}
+
 // LostWarning names the first spans that are known to lack points.
 func LostWarning(lost *query.LostError) string {
 	const named = 3
@@ -49,9 +61,15 @@ func LostWarning(lost *query.LostError) string {
 // querier loads the series of one query.
 type querier struct {
 	storage.Querier
-	reader   *query.Reader
-	lookback time.Duration
-	uses     map[*labels.Matcher]*use
+	engine  *Engine
+	request Request
+	// parts are those that were cut out of the query, and batches is set if the query is one of them.
+	parts        []part
+	batches      *batches
+	outerSpoiler parser.Node // of a part's place in its query
+	reader       *query.Reader
+	lookback     time.Duration
+	uses         map[*labels.Matcher]*use
 	// counts holds the counts that were loaded together with sums. A mean must take both from one read,
 	// since points may arrive between two.
 	counts map[string][]prom.Series
@@ -66,23 +84,31 @@ type querier struct {
 
 // Select implements storage.Querier.
 func (q *querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-	var series []prom.Series
+	var set storage.SeriesSet
 	if q.err == nil {
-		series, q.err = q.load(ctx, hints, matchers)
+		set, q.err = q.load(ctx, hints, matchers)
 	}
 	if q.err != nil {
 		return storage.ErrSeriesSet(q.err)
 	}
-	return &seriesSet{rest: series}
+	return set
 }
 
-func (q *querier) load(ctx context.Context, hints *storage.SelectHints, matchers []*labels.Matcher) ([]prom.Series, error) {
+func (q *querier) load(ctx context.Context, hints *storage.SelectHints, matchers []*labels.Matcher) (storage.SeriesSet, error) {
 	u := q.uses[matchers[0]]
 	if u == nil {
 		return nil, ExecutionError{errors.New("the query reads a selector that it does not spell out")}
 	}
+	if len(q.parts) > 0 && matchers[0].Name == partLabel {
+		number, _ := strconv.Atoi(matchers[0].Value)
+		series, err := q.loadPart(ctx, q.parts[number], u, q.gridOf(u, hints))
+		return &seriesSet{rest: series}, cmp.Or(err, q.charge(u, series))
+	}
 	matchers = unmarked(matchers)
 	l := newLoader(q, u, q.gridOf(u, hints), choose(q.reader.View().Settings.Fields, matchers))
+	if q.batches != nil {
+		return q.batches.next(l, matchers)
+	}
 	key := fmt.Sprint(l.grid, u.pooled, matchers)
 	series, loaded := q.counts[key]
 	if !loaded || u.statistic != query.Count {
@@ -94,10 +120,15 @@ func (q *querier) load(ctx context.Context, hints *storage.SelectHints, matchers
 	if u.statistic == query.Sum {
 		q.counts[key] = l.counts
 	}
+	return &seriesSet{rest: series}, q.charge(u, series)
+}
+
+// charge counts what the engine will spend on a selector's series.
+func (q *querier) charge(u *use, series []prom.Series) error {
 	for _, s := range series {
 		q.budget.spend(u.workOfSeries + u.workOfSample*int64(len(s.Floats)))
 	}
-	return series, q.budget.check()
+	return q.budget.check()
 }
 
 func (q *querier) gridOf(u *use, hints *storage.SelectHints) grid {

@@ -80,6 +80,14 @@ func (l *loader) settleZeros(ctx context.Context, place point.Selector) error {
 	return l.budget.checkMemory()
 }
 
+// settleZerosSoFar is settleZeros for the meters of an answer that has more to come. Its cells must not be pooled.
+func (l *loader) settleZerosSoFar(ctx context.Context) error {
+	answer := l.answer
+	err := l.settleZeros(ctx, l.place)
+	l.answer, l.zeros = answer, zeroCells{}
+	return err
+}
+
 func byTime(a, b prom.FPoint) int { return cmp.Compare(a.T, b.T) }
 
 // findZeros reads the rows of the noted cells in order of meter, then time. It passes each cell's first zero to found, and

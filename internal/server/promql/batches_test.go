@@ -1,0 +1,82 @@
+package promql
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+func TestBatchesOfMetersGiveWhatAllAtOnceDo(t *testing.T) {
+	points := slices.DeleteFunc(reports(time.Millisecond), func(p querytest.Point) bool { return (p.Time/int64(7*time.Minute)+int64(len(p.Meter)))%3 == 1 })
+	for i, p := range points {
+		if len(p.Meter) == 3 {
+			p.Values[2] = []point.Value{point.NegativeZero, point.FromFloat(0)}[i%3%2]
+		}
+	}
+	cluster := querytest.New(querytest.Settings(time.Minute), querytest.Timeline(rand.New(rand.NewPCG(1, 1)), 3, meters, 754e9, 1999e9), points)
+	cluster.SetTiers(querytest.Tiers{ColdBelow: hour / 4})
+	engine := NewEngine(query.NewReader(sched.Real{}, cluster))
+	for expr, wanted := range map[string]int{
+		`sum(avg_over_time(load[5m]))`: 1, `avg(load * voltage) / 1000`: 1, `count(voltage < 230) / count(voltage)`: 1, `-(load > 2) ^ 2`: 1,
+		`max(sqrt(load - 3)) - min(ln(load - 3))`: 2, `topk(3, max_over_time(load[3m]))`: 1, `bottomk(1, sqrt(load))`: 1, `sort_desc(topk(20, load))`: 1,
+		`min_over_time(voltage[2m]) < 221`: 1, `min_over_time(temperature[2m]) < 1`: 1, `load{meter=~"north/.*|é.*"} unless voltage{meter!="north/2"} > 230`: 1,
+		`present_over_time(load[20m]) unless present_over_time(load[2m])`: 1, `sum by (__name__) ({meter=~".+"} > 5)`: 1, `sum(load @ end() - load offset 2m)`: 1,
+		`max(sum by (meter) ({meter=~".+"}))`: 1, `sum(max_over_time((load > time() / 1000)[10m:2m]))`: 1, `load > scalar(avg(abs(load)))`: 1,
+		`count(load{meter="none"} > 0) or vector(0)`: 1, `load{meter="007"} > ignoring (meter) load{meter="é"}`: 0, `load > on () group_left avg(load)`: 0,
+		`max_over_time(sum(abs(load))[5m:1m])`: 0, `absent(load > 100)`: 0, `sum(label_replace(load{meter="é"}, "meter", "", "meter", ".*"))`: 0,
+	} {
+		var parts []part
+		parsed, _ := engine.plain.ParseExpr(expr)
+		if cutParts(parsed, &parts); len(parts) != wanted {
+			t.Errorf("%s has the parts %v", expr, parts)
+		}
+		for _, r := range []Request{every(0, 0, 2400), every(time.Minute, 1800, 4200), every(7*time.Minute, 60, 3500), every(17*time.Second, 2203, 3500)}[:4*min(1, wanted)] {
+			var got, want map[string]float64
+			var gotNotes, wantNotes Notes
+			r.Expr = expr
+			wantErr := engine.Evaluate(t.Context(), r, func(result parser.Value, notes Notes) { want, wantNotes = samplesOf(result), notes })
+			for _, engine.batchSamples = range []int64{1, 150, 1 << 20} {
+				err := engine.evaluateInParts(t.Context(), r, errTooManySamples, func(result parser.Value, notes Notes) { got, gotNotes = samplesOf(result), notes })
+				alike := func(a, b float64) bool {
+					return math.IsNaN(a) && math.IsNaN(b) || math.Signbit(a) == math.Signbit(b) && (a == b || math.Abs(a-b) <= 1e-9*math.Abs(b))
+				}
+				if (err == nil) != (wantErr == nil) || !maps.EqualFunc(got, want, alike) || !slices.Equal(gotNotes.Warnings, wantNotes.Warnings) {
+					t.Errorf("%s at steps of %v, in batches of %d:\n got %.300v %v %v\nwant %.300v %v %v", expr, r.Step, engine.batchSamples,
+						fmt.Sprint(got), gotNotes, err, fmt.Sprint(want), wantNotes, wantErr)
+				}
+			}
+		}
+	}
+}
+
+func TestAFleetThatDoesNotFitTheEngineIsRankedSummedAndFiltered(t *testing.T) {
+	fleet := make([]querytest.Point, maxSamples/seriesSamples+1)
+	for i := range fleet {
+		fleet[i] = querytest.Point{Meter: fmt.Sprintf("m%06d", i), Time: hour, Values: querytest.Values(230, float64(i), 20)}
+	}
+	engine := NewEngine(query.NewReader(sched.Real{}, querytest.New(querytest.Settings(time.Minute), querytest.Timeline(rand.New(rand.NewPCG(1, 1)), 3, meters), fleet)))
+	for expr, want := range map[string]string{
+		`topk(1, max_over_time(load[5m]))`: `{meter="m200000"} => 200000 @[3600000]`, `sum(avg_over_time(load[5m]))`: `{} => 20000100000 @[3600000]`,
+		`load < 1`: `{__name__="load", meter="m000000"} => 0 @[3600000]`, `load >= 0`: errTooManySamples.Error(),
+	} {
+		r, got := every(0, 0, 3600), ""
+		r.Expr = expr
+		if err := engine.Evaluate(t.Context(), r, func(result parser.Value, _ Notes) { got = result.String() }); err != nil {
+			got = err.Error()
+		}
+		if got != want {
+			t.Errorf("%s gave %.200s", expr, got)
+		}
+	}
+}
