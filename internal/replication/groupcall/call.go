@@ -23,6 +23,8 @@ const (
 	// use it all.
 	minAttempt         = time.Second
 	minRetry, maxRetry = 2 * time.Millisecond, 50 * time.Millisecond
+	// A write is large, so once members that know no leader have refused it blindResends times, questions go in its place.
+	blindResends = 3
 
 	groupCallVersion = 2
 	groupCallHead    = 5 + cluster.LastAckBytes
@@ -78,7 +80,7 @@ func (c *Caller) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.D
 	}
 	request := append([][]byte{make([]byte, groupCallHead)}, body...)
 	var reply []byte
-	doubt := false
+	doubt, refusals := false, 0
 	attemptTime := timeout
 	if kind == rpc.KindProbe {
 		attemptTime = unwatched(timeout)
@@ -87,6 +89,11 @@ func (c *Caller) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.D
 		request[0] = c.appendHead(request[0][:0], group)
 		reply, err = c.callStore(group, addr, kind, timeout, request)
 		doubt = doubt || rpc.CodeOf(err) == rpc.Unavailable
+		if kind == rpc.KindWrite && rpc.CodeOf(err) == rpc.NotLeader && rpc.LeaderOf(err) == "" {
+			if refusals++; refusals > blindResends {
+				c.awaitLeader(group, addr, min(timeout, askOthersAfter))
+			}
+		}
 		return err
 	})
 	if end := len(reply) - cluster.StampBytes; err == nil && kind == rpc.KindWrite && end >= 0 {

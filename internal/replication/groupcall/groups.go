@@ -14,7 +14,7 @@ type group struct {
 	// confirmed is the member that was last shown to lead, at confirmedAt.
 	confirmed   string
 	confirmedAt time.Duration
-	askAt       map[string]time.Duration // when each member may next be asked who leads
+	questions   map[string]questions // by member
 	// stamp is of the last acknowledged write, and acceptedAt is when a loss had last been accepted in the group by then.
 	stamp      cluster.Stamp
 	acceptedAt int64
@@ -60,18 +60,17 @@ func (g *groups) confirm(id timeline.GroupID, addr string, now time.Duration) {
 	})
 }
 
-// mayAsk reports whether a member may be asked who leads, and then counts it as asked.
-func (g *groups) mayAsk(id timeline.GroupID, addr string, now time.Duration) (may bool) {
+// question edits the record of the questions to one member.
+func (g *groups) question(id timeline.GroupID, addr string, edit func(*questions)) {
 	g.change(id, func(known group) group {
-		if known.askAt == nil {
-			known.askAt = map[string]time.Duration{}
+		if known.questions == nil {
+			known.questions = map[string]questions{}
 		}
-		if may = now >= known.askAt[addr]; may {
-			known.askAt[addr] = now + askPause
-		}
+		q := known.questions[addr]
+		edit(&q)
+		known.questions[addr] = q
 		return known
 	})
-	return may
 }
 
 // lastAcknowledgment returns the stamp to repeat to a group's leader. It leaves

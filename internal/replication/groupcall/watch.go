@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // No timeout can tell a slow leader from a lost one, and a call that is sent again to a slow one only adds to its work. So an attempt
@@ -18,8 +19,10 @@ const (
 	askLeaderAfter, askOthersAfter = 150 * time.Millisecond, 250 * time.Millisecond
 	// A member is asked about a group once in askPause, whether it has answered or not. So a leader that is merely far away gets
 	// questions as steadily as its followers do, and does not take itself for unreachable.
-	askPause   = 50 * time.Millisecond
-	askTimeout = time.Second
+	askPause = 50 * time.Millisecond
+	// While its answers name no leader, the pause grows to that time divided by askBackoff, up to longestAskPause.
+	askBackoff, longestAskPause = 8, time.Second
+	askTimeout                  = time.Second
 	// reviewPause is how soon an attempt at a quiet group acts on an answer.
 	reviewPause = 20 * time.Millisecond
 )
@@ -93,15 +96,49 @@ func (w *watch) askOthers() {
 	}
 }
 
+// awaitLeader returns once some member is shown to lead a group, or after a timeout. refuser has just refused a call.
+func (c *Caller) awaitLeader(group timeline.GroupID, refuser string, timeout time.Duration) {
+	began := c.rt.Elapsed()
+	for c.groups.get(group).confirmedAt <= began && c.rt.Elapsed()+reviewPause < began+timeout {
+		for _, member := range c.candidates(group) {
+			c.ask(group, member, refuser)
+		}
+		sched.Sleep(c.rt, reviewPause)
+	}
+}
+
+// questions paces the questions about one group to one member.
+type questions struct {
+	nextAt   time.Duration
+	usefulAt time.Duration // when an answer last named a leader, or else when the present run of questions began
+}
+
+// take reports whether a question is due, and then counts it as asked.
+func (q *questions) take(now time.Duration) bool {
+	if now < q.nextAt {
+		return false
+	}
+	if now > q.nextAt+longestAskPause {
+		q.usefulAt = now
+	}
+	q.nextAt = now + min(max(askPause, (now-q.usefulAt)/askBackoff), longestAskPause)
+	return true
+}
+
 // ask has a member say who leads, in the background, unless it has just been asked. Only the doubted member can vouch for itself,
 // and likewise one that is unheard, since followers go on naming a leader for some time after it has failed.
 func (c *Caller) ask(group timeline.GroupID, member, doubted string) {
-	if !c.groups.mayAsk(group, member, c.rt.Elapsed()) {
+	var due bool
+	if c.groups.question(group, member, func(q *questions) { due = q.take(c.rt.Elapsed()) }); !due {
 		return
 	}
 	c.rt.Go(func() {
 		_, err := c.endpoint.Call(member, rpc.KindLeader, askTimeout, binary.LittleEndian.AppendUint32(nil, uint32(group)))
-		if named := rpc.LeaderOf(err); err == nil {
+		named := rpc.LeaderOf(err)
+		if err == nil || named != "" {
+			c.groups.question(group, member, func(q *questions) { q.usefulAt = c.rt.Elapsed() })
+		}
+		if err == nil {
 			c.groups.confirm(group, member, c.rt.Elapsed())
 		} else if named != "" && named != doubted && !c.health.unheard(named) {
 			c.groups.confirm(group, named, c.rt.Elapsed())
