@@ -90,6 +90,8 @@ func (a *applier) applyUntilTrouble() error {
 		batch = batch[:0]
 		// While entries wait here, a leader's proposals reach their bound and it refuses more.
 		paused := crowded && r.checkpointer.saving || a.settling()
+		// The first entry loads the table of meters, which no scheduler can interrupt. Which replays come first is known from the second tick.
+		paused = paused || backlog && (r.health.recovering || r.ticks < 2) && !r.leading && r.readers == 0 && !prefers(r.host.group(r.Group), r.ID)
 		for index := r.applied + 1; !paused && index <= r.committed && len(batch) < applyBatch; index++ {
 			batch = append(batch, *r.log.at(index))
 		}

@@ -11,9 +11,9 @@ const (
 	// stuckAfter is how long one sync may take before the node drops the messages that would queue behind it.
 	stuckAfter = 5 * time.Second
 
-	// A node whose live work takes more than busyShare of its cores has none to spare for another's groups. That is looked up
-	// once in busyTicks, while it takes writes.
-	busyShare, busyTicks = 0.75, 5
+	// A node whose live work takes more than busyShare of its cores expects one more group to multiply its delay by busyFactor.
+	// So overload is not passed around. The share is looked up once in busyTicks, while the node takes writes.
+	busyShare, busyFactor, busyTicks = 0.75, 3, 5
 	// doubtfulDelay is the least delay that a node claims if it is that busy, has lately had to give way, or has led no write for
 	// ledTicks and so knows nothing of its links. It then gets a lead only from a member that has all but stopped.
 	ledTicks      = 20
@@ -41,7 +41,8 @@ type nodeHealth struct {
 	delay time.Duration
 	// measured is how long writes have lately waited at the node, and expected how long they would if it led one more group.
 	measured, expected time.Duration
-	uncalled           int // the ticks since a call for a leader last came from another node
+	recovering         bool // a replica that is to serve callers replays its log, so other replays wait
+	uncalled           int  // the ticks since a call for a leader last came from another node
 }
 
 // symptoms are what a node measures of itself at a tick.
@@ -58,10 +59,11 @@ type symptoms struct {
 type leadHealth struct {
 	delay   time.Duration // the longest of any group that it leads
 	gaveWay bool          // one has given way, and may not yet ask for the lead again
+	replays bool          // one leads, or is about to, and is replaying its log
 }
 
 func (a leadHealth) with(b leadHealth) leadHealth {
-	return leadHealth{max(a.delay, b.delay), a.gaveWay || b.gaveWay}
+	return leadHealth{max(a.delay, b.delay), a.gaveWay || b.gaveWay, a.replays || b.replays}
 }
 
 // examiner judges a node's health, once a tick. It reads no clock and takes no lock.
@@ -79,7 +81,7 @@ func (e *examiner) examine(in symptoms) nodeHealth {
 		e.calls, e.uncalled = in.calls, 0
 	}
 	stopped := in.overslept + min(in.overslept, tickInterval)/2 // a stop begins some time before the tick that it delays
-	health := nodeHealth{condition: e.condition(in), delay: max(in.backlog, stopped), uncalled: e.uncalled}
+	health := nodeHealth{condition: e.condition(in), delay: max(in.backlog, stopped), uncalled: e.uncalled, recovering: in.leads.replays}
 	if e.ledFor = max(0, e.ledFor-1); in.leads.delay > 0 {
 		e.led, e.ledFor = in.leads.delay, ledTicks
 	} else if e.ledFor == 0 {
@@ -88,8 +90,11 @@ func (e *examiner) examine(in symptoms) nodeHealth {
 	present := max(health.delay, syncsPerWrite*in.lastSync, e.led)
 	e.usual += (min(present, stallAfter) - e.usual) / delayMemory
 	health.measured = max(present, e.usual)
-	if health.expected = health.measured; in.busy > busyShare || in.leads.gaveWay || e.ledFor == 0 {
-		health.expected = max(health.expected, doubtfulDelay)
+	switch health.expected = health.measured; {
+	case in.busy > busyShare:
+		health.expected = max(busyFactor*health.measured, doubtfulDelay)
+	case in.leads.gaveWay || e.ledFor == 0:
+		health.expected = max(health.measured, doubtfulDelay)
 	}
 	return health
 }

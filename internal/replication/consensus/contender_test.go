@@ -109,6 +109,7 @@ func TestWhatDelayANodeExpects(t *testing.T) {
 		"a sync that is under way":           {[]symptoms{{backlog: 250 * ms, lastSync: ms, leads: serving}}, 250 * ms},
 		"a node that has just been stopped":  {[]symptoms{{overslept: 450 * ms}, {leads: serving}}, 86 * ms},
 		"one with little time to spare":      {[]symptoms{{busy: 0.9, leads: serving}}, doubtfulDelay},
+		"one that is overloaded":             {[]symptoms{{busy: 1, leads: leadHealth{delay: 200 * ms}}}, 600 * ms},
 		"one that has given way":             {[]symptoms{{leads: serving.with(leadHealth{gaveWay: true})}}, doubtfulDelay},
 	} {
 		var e examiner

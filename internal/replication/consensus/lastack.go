@@ -40,7 +40,7 @@ func (r *Replica) Admit(lastAck cluster.LastAck, read bool) error {
 	group := r.host.group(r.Group)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.leading || group == nil {
+	if !r.leading || group == nil || !read && r.replaying() { // Propose would refuse the write, after all the work for it
 		return r.notLeader()
 	}
 	if r.lastAcks.doubted.Index != 0 && !group.Excuses(r.lastAcks.doubted) || read && len(group.Losses) > 0 && lastAck.LossChangedAt < group.LossChangedAt {

@@ -85,7 +85,7 @@ func (r *Replica) GiveWay(heir uint64) {
 }
 
 // serveLeader answers a caller whose call waits, and who asks who leads a group. A leader vouches for itself only while it hears a
-// majority. A follower names its leader, and tells it that it is sought.
+// majority and has no log to replay. A follower names its leader, and tells it that it is sought.
 func (h *Host) serveLeader(req *rpc.Request) {
 	var r *Replica
 	if len(req.Body) == 4 {
@@ -97,7 +97,7 @@ func (h *Host) serveLeader(req *rpc.Request) {
 			if !r.leading {
 				r.contender.noteSought(r.ticks)
 				err = r.notLeader()
-			} else if !r.peers.isolated(r.conf()) {
+			} else if !r.peers.isolated(r.conf()) && !r.replaying() {
 				err = nil
 			}
 		})
