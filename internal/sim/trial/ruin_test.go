@@ -157,6 +157,7 @@ func (r *ruin) form(wide bool, lateWindow time.Duration) {
 	if r.maxAge != 0 {
 		r.settings.HotRetention, r.settings.MaxAge = r.maxAge, r.maxAge
 	}
+	r.chooseFields(&r.settings)
 	r.meters, r.ledger = []string{"a", "b", "k", "m", "x", "z"}, newLedger(time.Second)
 	r.site.form(r.settings, []string{"b", "m"}, formLimit)
 	r.await("becoming whole", formLimit, r.whole)
@@ -173,7 +174,7 @@ func (r *ruin) keepWriting() {
 			if r.maxAge != 0 && r.Chance(0.3) {
 				late = r.Between(0, r.maxAge)
 			}
-			if e := r.newPoint(pick(r.World, r.meters...), r.Now()-int64(late)); e != nil {
+			if e := r.pointOf(r.Random.IntN(len(r.meters)), r.Now()-int64(late)); e != nil {
 				lines = append(lines, line{entry: e})
 			}
 		}

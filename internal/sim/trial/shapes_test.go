@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 )
@@ -16,6 +17,8 @@ const (
 	// phaseLength is how long a passing meter reports, and how long the voltages keep their number of digits.
 	phaseLength = 4 * time.Second
 	longestID   = 128
+	// settingsLag is how soon a change of the settings must hold on every router.
+	settingsLag = 2 * time.Second
 )
 
 func extraName(field int) string { return fmt.Sprint("extra", field) }
@@ -28,8 +31,39 @@ func withExtras(fields []string, length int) []string {
 	return fields
 }
 
-// variedPoint is newPoint for a fleet whose meters come and go, and whose ids, values and fields have many shapes.
-func (t *trial) variedPoint(meter int, at int64) *entry {
+// chooseFields sets the fields with which the cluster is formed.
+func (t *trial) chooseFields(s *cluster.Settings) {
+	if t.varied {
+		s.Fields = withExtras(s.Fields, pick(t.World, 3, 5, 16))
+	}
+	t.fields = len(s.Fields)
+}
+
+// keepAddingFields extends the cluster's fields while the faults last. Clients use new ones as soon as every router must take them.
+func (t *trial) keepAddingFields() {
+	for t.Sleep(t.Between(0, stormLength)); !t.calm && t.fields < point.MaxFields; t.Sleep(t.Between(0, 10*time.Second)) {
+		h := pick(t.World, t.with(cluster.Router)...)
+		t.settings.Fields = withExtras(t.settings.Fields, min(t.fields+pick(t.World, 1, 3, 30), point.MaxFields))
+		fields := t.settings.Fields
+		err := t.ask(h, func() error {
+			old := h.node.Agent.View().Settings
+			wider := old
+			wider.Fields = fields
+			return h.node.Agent.Configure(old, wider)
+		})
+		if err == nil {
+			t.counts["additions of fields"]++
+			t.Sleep(settingsLag)
+			t.fields = len(fields)
+		}
+	}
+}
+
+// pointOf is newPoint for one of t.meters. In a varied trial meters come and go, and ids, values and fields have many shapes.
+func (t *trial) pointOf(meter int, at int64) *entry {
+	if !t.varied {
+		return t.newPoint(t.meters[meter], at)
+	}
 	id, phase := t.meters[meter], int(at/int64(phaseLength)%1000)
 	if t.Chance(0.3) {
 		id = fmt.Sprintf("%s/%d", id, phase%9) // It returns after nine phases, by when the stores have forgotten it.

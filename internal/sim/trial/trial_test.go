@@ -166,10 +166,7 @@ func (t *trial) configure() {
 	s.HotRetention, s.ColdBucket = s.LateWindow+pick(w, 0, s.LateWindow), pick(w, time.Second, 2500*time.Millisecond, 4*time.Second)
 	s.ColdURL, s.ColdRetention = "simulated", pick(w, 30*time.Second, 100*time.Second, 5*time.Minute)
 	s.KeepRaw, s.Autopilot = t.Chance(0.25), t.Chance(0.75)
-	if t.varied {
-		s.Fields = withExtras(s.Fields, pick(w, 3, 5, 16))
-	}
-	t.fields = len(s.Fields)
+	t.chooseFields(&s)
 	t.settings, t.ledger, t.changeEvery = s, newLedger(s.ColdBucket), pick(w, time.Second, time.Second, 5*time.Second)
 	t.maxBatch, t.merging = pick(w, 4, 20, 20), mustMerge || s.LateWindow <= 6*time.Second && t.Chance(0.4)
 	if s.Autopilot && t.Chance(0.3) {
@@ -212,6 +209,9 @@ func (t *trial) storm() {
 	}
 	if t.sluggish {
 		t.Go(t.keepSlowing)
+	}
+	if t.varied {
+		t.Go(t.keepAddingFields)
 	}
 	t.losing = true
 	lasting := t.keepLosing

@@ -71,10 +71,7 @@ func (t *trial) nextPoint() *entry {
 	if heatwave := 10 * int(t.Elapsed()/heatwaveLength); t.Chance(0.6) {
 		meter = (heatwave + meter/5) % len(t.meters)
 	}
-	if t.varied {
-		return t.variedPoint(meter, at)
-	}
-	return t.newPoint(t.meters[meter], at)
+	return t.pointOf(meter, at)
 }
 
 // ageLimit returns how old a point the cluster takes now. That is at least the limit of t.settings, since faults only lengthen the retention.
