@@ -2,7 +2,7 @@
 # Prints the processor time that a local cluster's servers use in a second, beside a given rate of the benchmark's small queries.
 # A query's cost is the difference from a run with a rate of 0. Time runs 30 times as fast as it does in a real cluster.
 #
-# Usage: tools/querycost.sh PROGRAM SERVER_CPUS METERS QUERIES_A_SECOND cached|uncached
+# Usage: tools/querycost.sh PROGRAM SERVER_CPUS METERS QUERIES_A_SECOND cached|uncached [FLAG OF BENCH]...
 set -euo pipefail
 program=$1 cpus=$2 meters=$3 rate=$4 cache=$5
 warmup=36 seconds=12
@@ -10,7 +10,7 @@ warmup=36 seconds=12
 dir=$(mktemp -d)
 trap 'rm -rf "$dir"' EXIT
 "$program" bench --meters "$meters" --interval 500ms --late-window 30s --max-delay 20s --batch 5000 --heat-for 0s --partitions 200 \
-  --queries "$rate" --duration "$((warmup + seconds + 1))s" --audit-share 0.05 --server-cpus "$cpus" --dir "$dir" >"$dir/log" 2>&1 &
+  --queries "$rate" --duration "$((warmup + seconds + 1))s" --audit-share 0.05 --server-cpus "$cpus" --dir "$dir" "${@:6}" >"$dir/log" 2>&1 &
 bench=$!
 
 # used prints the nanoseconds that the servers have run.

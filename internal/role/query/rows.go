@@ -18,6 +18,8 @@ type Rows struct {
 
 	// mixed marks a summary into which the router folded raw points.
 	mixed bool
+	// room holds the Values of rows that were decoded from a page.
+	room []point.Value
 }
 
 // cursor yields rows in order of meter, then time, and nil from the end on. They are valid until the next call.
@@ -50,13 +52,29 @@ func kept[Column any](dst, columns []Column, skip point.FieldSet) []Column {
 	if skip == 0 {
 		return columns
 	}
+	return among(dst, columns, point.FirstFields(len(columns))&^skip)
+}
+
+// among returns the columns of some fields, in the memory of dst. Any that follow the last possible field are included.
+func among[Column any](dst, columns []Column, fields point.FieldSet) []Column {
 	dst = dst[:0]
-	for f := range columns {
-		if !skip.Has(f) {
-			dst = append(dst, columns[f])
+	for f := range fields.All() {
+		dst = append(dst, columns[f])
+	}
+	return append(dst, columns[min(len(columns), point.FieldSetSize):]...)
+}
+
+// OwnFields returns the fields that some of the rows have.
+func (r *Rows) OwnFields() (own point.FieldSet) {
+	if r.Raw() {
+		return column.OwnFields(r.Values)
+	}
+	for f := range r.Fields {
+		if slices.ContainsFunc(r.Fields[f].Counts, func(count int64) bool { return count != 0 }) {
+			own = own.With(f)
 		}
 	}
-	return dst
+	return own
 }
 
 // view makes r share the rows of src from index from up to to, and returns it.

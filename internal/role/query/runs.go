@@ -23,6 +23,8 @@ type rowCodec struct {
 	column.Codec
 	chunk []byte
 	part  Rows
+	// own shares the columns of the fields that a run has.
+	own Rows
 }
 
 // runRows is the most rows that a run of so many fields has in a page, so that a decoded run stays small however wide it is.
@@ -40,24 +42,29 @@ func (c *rowCodec) appendRows(dst []byte, r *Rows, fields int) []byte {
 	return dst
 }
 
+// appendRun writes the set of the fields that the rows have, and only those. The posted times of changes may follow the last
+// possible field, and are then in no set.
 func (c *rowCodec) appendRun(dst []byte, r *Rows) []byte {
-	kind := int64(runOfSummaries)
+	kind, fields := int64(runOfSummaries), r.OwnFields()
+	c.chunk = binary.AppendUvarint(c.chunk[:0], uint64(fields))
 	switch {
 	case len(r.Times) == 1 && r.Raw():
-		kind, c.chunk = onePoint, c.chunk[:0]
-		for _, values := range r.Values {
+		kind, c.own.Values = onePoint, among(c.own.Values, r.Values, fields)
+		for _, values := range c.own.Values {
 			c.chunk = appendValue(c.chunk, values[0])
 		}
 	case len(r.Times) == 1:
-		kind, c.chunk = oneSummary, appendInts(c.chunk[:0], r.Counts[0])
-		for i := range r.Fields {
+		kind, c.chunk = oneSummary, appendInts(c.chunk, r.Counts[0])
+		for i := range fields.All() {
 			f := &r.Fields[i]
 			c.chunk = appendValue(appendValue(appendValue(appendInts(c.chunk, f.Counts[0]), f.Min[0]), f.Max[0]), f.Sum[0])
 		}
 	case r.Raw():
-		kind, c.chunk = runOfPoints, c.AppendSeries(c.chunk[:0], &point.Series{Times: r.Times, Values: r.Values})
+		c.own.Values = among(c.own.Values, r.Values, fields)
+		kind, c.chunk = runOfPoints, c.AppendSeries(c.chunk, &point.Series{Times: r.Times, Values: c.own.Values})
 	default:
-		c.chunk = c.AppendSummaries(c.chunk[:0], &r.Summaries)
+		c.own.Fields = among(c.own.Fields, r.Fields, fields)
+		c.chunk = c.AppendSummaries(c.chunk, &point.Summaries{Times: r.Times, Counts: r.Counts, Fields: c.own.Fields})
 	}
 	return appendText(appendText(appendInts(dst, kind, r.Times[0]), r.Meter), c.chunk)
 }
@@ -80,44 +87,78 @@ func cutRun(body []byte) (first run, rest []byte, _ error) {
 	return first, p.Rest, nil
 }
 
-// decodeRows fills r with a run.
+// decodeRows fills r with a run. Its columns of values may be read, but not written to.
 func (c *rowCodec) decodeRows(r *Rows, from *run, fields int) error {
-	r.reset(from.meter, fields)
+	p := parser{varint.Reader{Rest: from.chunk}}
+	own := point.FieldSet(p.Uint())
+	if p.Bad || own&^point.FirstFields(fields) != 0 {
+		return errMalformed
+	}
+	if from.raw() {
+		r.reset(from.meter, 0)
+	} else {
+		r.reset(from.meter, fields)
+	}
 	switch from.kind {
 	case runOfPoints:
-		series := point.Series{Times: r.Times, Values: column.Resized(r.Values, fields)}
-		err := c.DecodeSeries(&series, from.chunk, from.time, 0)
-		r.Times, r.Values = series.Times, series.Values
+		r.layOut(fields, own, column.Rows(p.Rest))
+		c.own.Values = among(c.own.Values, r.Values, own)
+		series := point.Series{Times: r.Times, Values: c.own.Values}
+		err := c.DecodeSeries(&series, p.Rest, from.time, 0)
+		r.Times = series.Times
 		return err
 	case runOfSummaries:
-		return c.DecodeSummaries(&r.Summaries, from.chunk, from.time)
-	case onePoint, oneSummary:
-		r.Times = append(r.Times, from.time)
-		return decodeRow(r, from.chunk, from.kind == onePoint)
-	}
-	return errMalformed
-}
-
-// decodeRow gives an empty r all but the time of its one row.
-func decodeRow(r *Rows, row []byte, raw bool) error {
-	p := parser{varint.Reader{Rest: row}}
-	if raw {
-		r.Values = column.Resized(r.Values, len(r.Fields))
-		for f := range r.Values {
-			r.Values[f] = append(r.Values[f][:0], p.value())
+		return c.decodeSummaries(r, p.Rest, from.time, own)
+	case onePoint:
+		r.layOut(fields, own, 1)
+		for i := range r.room {
+			r.room[i] = p.value()
 		}
-	} else {
+	case oneSummary:
 		r.Counts = append(r.Counts, p.Int())
 		for i := range r.Fields {
-			f := &r.Fields[i]
-			f.Counts, f.Min = append(f.Counts, p.Int()), append(f.Min, p.value())
-			f.Max, f.Sum = append(f.Max, p.value()), append(f.Sum, p.value())
+			if f := &r.Fields[i]; own.Has(i) {
+				f.Counts, f.Min = append(f.Counts, p.Int()), append(f.Min, p.value())
+				f.Max, f.Sum = append(f.Max, p.value()), append(f.Sum, p.value())
+			} else {
+				column.SetEmpty(f, 1)
+			}
 		}
+	default:
+		return errMalformed
 	}
-	if p.Bad || len(p.Rest) > 0 {
+	if r.Times = append(r.Times, from.time); p.Bad || len(p.Rest) > 0 {
 		return errMalformed
 	}
 	return nil
+}
+
+// layOut gives r the columns of so many points. Those of its own fields lie end to end in its room.
+func (r *Rows) layOut(fields int, own point.FieldSet, rows int) {
+	r.Values, r.room = column.Resized(r.Values, fields), column.Resized(r.room, (own.Len()+max(0, fields-point.FieldSetSize))*rows)
+	room, none := r.room, column.NoValues(rows)
+	for f := range r.Values {
+		if own.Has(f) || f >= point.FieldSetSize {
+			r.Values[f], room = room[:rows:rows], room[rows:]
+		} else {
+			r.Values[f] = none
+		}
+	}
+}
+
+func (c *rowCodec) decodeSummaries(r *Rows, chunk []byte, first int64, own point.FieldSet) error {
+	c.own.Fields = among(c.own.Fields, r.Fields, own)
+	decoded := point.Summaries{Times: r.Times, Counts: r.Counts, Fields: c.own.Fields}
+	err := c.DecodeSummaries(&decoded, chunk, first)
+	r.Times, r.Counts = decoded.Times, decoded.Counts
+	for i := range r.Fields {
+		if own.Has(i) {
+			r.Fields[i], decoded.Fields = decoded.Fields[0], decoded.Fields[1:]
+		} else {
+			column.SetEmpty(&r.Fields[i], len(r.Times))
+		}
+	}
+	return err
 }
 
 // A value is an int whose low bits are a decimal's scale or one of these, and whose other bits are its mantissa.

@@ -81,6 +81,7 @@ func (j *jsonFormat) appendRows(dst []byte, r *query.Rows) []byte {
 }
 
 func (j *jsonFormat) appendPoints(dst []byte, r *query.Rows) []byte {
+	own := r.OwnFields()
 	for i, t := range r.Times {
 		dst = append(dst, j.head...)
 		stamp := len(dst)
@@ -93,9 +94,9 @@ func (j *jsonFormat) appendPoints(dst []byte, r *query.Rows) []byte {
 				dst = append(j.posted.append(dst, r.Posted[i]), j.quote...)
 			}
 		}
-		for f, values := range r.Values {
-			if values[i] != point.Missing {
-				dst = appendValue(append(dst, j.keys[f]...), values[i], "")
+		for f := range own.All() {
+			if value := r.Values[f][i]; value != point.Missing {
+				dst = appendValue(append(dst, j.keys[f]...), value, "")
 			}
 		}
 		dst = append(dst, '}')

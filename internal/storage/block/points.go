@@ -2,7 +2,6 @@ package block
 
 import (
 	"math/bits"
-	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -135,9 +134,9 @@ func (seriesShape) read(d *decoder, s *point.Series, chunk *record, sel *point.S
 	for f, room := 0, d.values; f < wanted; f++ {
 		switch {
 		case (^own).Has(f):
-			setMissing(&s.Values[f], rows)
+			s.Values[f] = column.NoValues(rows)
 		case sel.Skip.Has(f):
-			setMissing(&s.Values[f], rows)
+			s.Values[f] = column.NoValues(rows)
 			d.SkipField()
 		case sel.Newest:
 			room[0] = d.ReadOne(newest)
@@ -165,19 +164,10 @@ func (d *decoder) beginNewest(times []int64, chunk *record, before int64) ([]int
 	return append(times[:0], newest), row
 }
 
-// noValues is the column of every field that a chunk lacks. Nothing may write to it.
-var noValues = slices.Repeat([]point.Value{point.Missing}, column.MaxRows)
-
 // Pad makes the fields of s missing, from the given one on. The series has at most column.MaxRows, and those columns are read-only.
 func Pad(s *point.Series, from int) {
-	for f := from; f < len(s.Values); f++ {
-		setMissing(&s.Values[f], len(s.Times))
-	}
-}
-
-// setMissing mostly finds the column as the last chunk left it.
-func setMissing(values *[]point.Value, rows int) {
-	if len(*values) != rows || rows > 0 && &(*values)[0] != &noValues[0] {
-		*values = noValues[:rows:rows]
+	none := column.NoValues(len(s.Times))
+	for rest := s.Values[from:]; len(rest) > 0; rest = rest[1:] {
+		rest[0] = none
 	}
 }

@@ -103,10 +103,8 @@ func (shape summariesShape) read(d *decoder, s *point.Summaries, chunk *record, 
 		return err
 	}
 	s.Fields = column.Resized(s.Fields, d.width(sel))
-	for i, none := own, noValues[:len(s.Times)]; i < len(s.Fields); i++ {
-		f := &s.Fields[i]
-		f.Counts, f.Min, f.Max, f.Sum = column.Resized(f.Counts, len(none)), append(f.Min[:0], none...), append(f.Max[:0], none...), append(f.Sum[:0], none...)
-		clear(f.Counts)
+	for i := own; i < len(s.Fields); i++ {
+		column.SetEmpty(&s.Fields[i], len(s.Times))
 	}
 	return nil
 }

@@ -77,7 +77,7 @@ func asSeries(pieces []Columns, fields int) *sliceCursor[point.Series] {
 	for _, c := range pieces {
 		s, columns := point.Series{Meter: c.Meter, Partition: c.Partition, Times: c.Times}, c.Columns
 		for field := range fields {
-			values := slices.Clone(noValues[:len(c.Times)])
+			values := slices.Clone(column.NoValues(len(c.Times)))
 			if c.Fields.Has(field) {
 				for row := range values {
 					values[row] = columns[0].At(row)

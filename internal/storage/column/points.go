@@ -165,7 +165,7 @@ func (p *Points) Reduce() {
 }
 
 func (s *Scaled) empty() bool {
-	return s.Scale == AsValues && !slices.ContainsFunc(s.Values(), func(v point.Value) bool { return v != point.Missing })
+	return s.Scale == AsValues && !hasValue(s.Values())
 }
 
 func (s *Scaled) reduce() {
