@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/column"
 )
 
 const second = int64(time.Second)
@@ -47,6 +48,43 @@ type flowBuilder struct {
 	kind       point.FieldKind
 	flow       point.Flow
 	gain, loss amount
+}
+
+func (b *flowBuilder) addAll(times []int64, c column.Scaled) {
+	for i, t := range times {
+		if v := c.At(i); v != point.Missing {
+			b.add(point.Reading{Time: t, Value: v})
+		}
+		if i == 0 && b.addLaterPowers(times, c) {
+			return
+		}
+	}
+}
+
+// addLaterPowers is the short way to add all but the first of some readings of a power. It reports false, and adds none, unless
+// their areas are exact integers.
+func (b *flowBuilder) addLaterPowers(times []int64, c column.Scaled) bool {
+	const places = point.MaxScale - amountPlaces
+	last, held := len(times)-1, c.Integers
+	if b.kind.Quantity == point.Register || last == 0 || c.Scale < 0 || c.Scale > places {
+		return false
+	}
+	if b.kind.Quantity == point.PowerEnd {
+		held = held[1:]
+	}
+	var gain, loss, leftover int64
+	for i, n := range held[:last] {
+		gap := times[i+1] - times[i]
+		gain, loss, leftover = gain+max(n, 0)*(gap/millisecond), loss+min(n, 0)*(gap/millisecond), leftover|gap%millisecond
+	}
+	unit := point.Pow10[places-c.Scale]
+	if leftover != 0 || magnitude(held)*float64(unit)*float64((times[last]-times[0])/millisecond) >= 1<<60 {
+		return false
+	}
+	b.gain.join(amount{units: gain * unit})
+	b.loss.join(amount{units: loss * unit})
+	b.flow.Known, b.flow.Ends[1] = 2, point.Reading{Time: times[last], Value: c.At(last)}
+	return true
 }
 
 func (b *flowBuilder) add(next point.Reading) {

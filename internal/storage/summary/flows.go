@@ -93,13 +93,14 @@ func (c *codec) walkFlows(t *table, f *figures, coder flowCoder) {
 func (c *codec) writeFlows(t *table, f *figures) {
 	f.flows = padded(f.flows, len(t.times))
 	for rows := range c.eachHalf {
-		flowWriter{c, f}.numbers(rows, func(row int) (*int64, int64) { return &zero, -int64(f.flows[row].Known) })
+		known := c.scratch[0][:len(rows)]
+		for i, row := range rows {
+			known[i] = int64(f.flows[row].Known)
+		}
+		c.lists.WriteLevel(known)
 	}
 	c.walkFlows(t, f, flowWriter{c, f})
 }
-
-// zero is only read.
-var zero int64
 
 func (c *codec) readFlows(t *table, f *figures, section []byte) bool {
 	f.flows = padded(f.flows[:0], len(t.times))

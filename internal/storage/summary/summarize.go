@@ -116,10 +116,8 @@ func (s *summarizer) addPoints(p *column.Points, from, to int, last bool) {
 			s.totalled = s.totalled.With(field)
 			s.totals[field].AddIntegers(c.Integers, c.Scale)
 		}
-		for i := 0; s.declared.Has(field) && i < to-from; i++ {
-			if v := c.At(i); v != point.Missing {
-				s.flows[field].add(point.Reading{Time: p.Times[from+i], Value: v})
-			}
+		if s.declared.Has(field) {
+			s.flows[field].addAll(p.Times[from:to], c)
 		}
 	}
 	s.count += int64(to - from)
