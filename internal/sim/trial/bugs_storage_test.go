@@ -100,7 +100,7 @@ var storageBugs = []bug{
 		{"storage/hot/window/meters/history.go", "\t*word &^= bit\n", ""},
 	}},
 	{"serve a block that fails its checksum", ordinary.under("damaged file", "cold store trouble"), []edit{
-		{"storage/block/format.go", " || binary.LittleEndian.Uint32(page[size:]) != checksum(page[:size], offset)", ""},
+		{"storage/block/format.go", " || binary.LittleEndian.Uint32(page[size:]) != Checksum(page[:size], offset)", ""},
 	}},
 	{"commit a block that only the leader has", directed("storage/hot", "TestABlockThatOnlyTheLeaderHasIsNotCommitted"), []edit{
 		{"storage/hot/sealed/lane.go", "err == nil && !l.cfg.Group.HeldByMajority(names)", "false"},

@@ -327,7 +327,7 @@ func FuzzRead(f *testing.F) {
 		file, page := slices.Clone(sound), pages[int(which)%len(pages)]
 		payload := file[page.offset : page.end()-checksumBytes]
 		copy(payload[int(at)%len(payload):], patch)
-		binary.LittleEndian.PutUint32(file[page.end()-checksumBytes:], checksum(payload, page.offset))
+		binary.LittleEndian.PutUint32(file[page.end()-checksumBytes:], Checksum(payload, page.offset))
 		if err := readAll(file); err != nil && !errors.As(err, new(*disk.CorruptError)) {
 			t.Fatalf("damage was reported as %v", err)
 		}

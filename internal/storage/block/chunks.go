@@ -117,7 +117,7 @@ func (s *chunkScan) turnPage() (err error) {
 	if s.done {
 		return err
 	}
-	payload, err := checkedPayload(page, s.page.offset+s.file.salt)
+	payload, err := CheckedPayload(page, s.page.offset+s.file.salt)
 	if err != nil {
 		return s.damaged(err)
 	}

@@ -74,8 +74,8 @@ func (s span) end() int64 { return s.offset + s.size }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// checksum starts from the page's offset, so that a sound page in the wrong place fails too.
-func checksum(payload []byte, offset int64) uint32 {
+// Checksum is that of a page. It starts from the page's offset, so that a sound page in the wrong place fails too.
+func Checksum(payload []byte, offset int64) uint32 {
 	return crc32.Update(uint32(offset)+1, castagnoli, payload)
 }
 
@@ -84,9 +84,10 @@ var (
 	errMalformed = errors.New("a page is malformed")
 )
 
-func checkedPayload(page []byte, offset int64) ([]byte, error) {
+// CheckedPayload returns a page without its checksum, if that is right.
+func CheckedPayload(page []byte, offset int64) ([]byte, error) {
 	size := len(page) - checksumBytes
-	if size < 0 || binary.LittleEndian.Uint32(page[size:]) != checksum(page[:size], offset) {
+	if size < 0 || binary.LittleEndian.Uint32(page[size:]) != Checksum(page[:size], offset) {
 		return nil, errChecksum
 	}
 	return page[:size], nil
@@ -119,7 +120,7 @@ func parseTail(last []byte, fileSize int64) (t tail, err error) {
 		return t, errMalformed
 	}
 	offset := fileSize - int64(len(last)-start)
-	payload, err := checkedPayload(last[start:end], offset)
+	payload, err := CheckedPayload(last[start:end], offset)
 	if err != nil {
 		return t, err
 	}

@@ -34,7 +34,7 @@ func appendSpan(dst []byte, s span) []byte {
 
 // parseIndexPage checks the page at offset, and keeps it.
 func parseIndexPage(page []byte, offset int64) (*indexPage, error) {
-	payload, err := checkedPayload(page, offset)
+	payload, err := CheckedPayload(page, offset)
 	if err != nil {
 		return nil, err
 	}

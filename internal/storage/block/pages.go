@@ -15,7 +15,7 @@ type pageSink struct {
 // writePage writes a page with its checksum, and empties it.
 func (s *pageSink) writePage(page *pageBuilder, salt int64) span {
 	at := s.size
-	page.bytes = binary.LittleEndian.AppendUint32(page.bytes, checksum(page.bytes, at+salt))
+	page.bytes = binary.LittleEndian.AppendUint32(page.bytes, Checksum(page.bytes, at+salt))
 	s.write(page.bytes)
 	page.bytes = page.bytes[:0]
 	return span{at, s.size - at}

@@ -84,13 +84,16 @@ func (r *Reader[T]) Narrowed(fields int) *Reader[T] {
 // Scan returns the selected rows. It reads nothing until the first call of Next.
 func (r *Reader[T]) Scan(sel point.Selector) point.Cursor[T] { return newScan(r, sel) }
 
-func (f *file) read(p []byte, offset int64) error {
-	n, err := f.source.ReadAt(p, offset)
+func (f *file) read(p []byte, offset int64) error { return ReadFull(f.source, f.name, p, offset) }
+
+// ReadFull fills p from a named file. One that ends too soon is damaged.
+func ReadFull(source io.ReaderAt, name string, p []byte, offset int64) error {
+	n, err := source.ReadAt(p, offset)
 	if n == len(p) {
 		return nil
 	}
 	if errors.Is(err, io.EOF) {
-		return f.damaged(offset+int64(n), errors.New("it is cut short"))
+		return &disk.CorruptError{Path: name, Offset: offset + int64(n), Reason: "it is cut short"}
 	}
 	return err
 }

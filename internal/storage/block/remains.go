@@ -58,7 +58,7 @@ func pageEnds(data []byte, offset int64) (ends []int) {
 	if len(data) < 2 || data[0]&(idRespelt|suffixMask)|1 != newFields || data[1] != 0 {
 		return nil
 	}
-	parser, sum := &pageParser{rest: data}, checksum(nil, offset)
+	parser, sum := &pageParser{rest: data}, Checksum(nil, offset)
 	// No kind of page takes another record once it has indexPageBytes.
 	for start := 0; start < indexPageBytes && len(parser.rest) > 0 && parser.advance() && len(parser.rest) >= checksumBytes; {
 		end := len(data) - len(parser.rest)

@@ -60,15 +60,15 @@ func TestAChecksumThatMatchesByChanceCutsNoPageShort(t *testing.T) {
 		var page, next pageBuilder
 		page.add(&record{key: key{meter: []byte("m00")}, body: []byte{1}})
 		short := len(page.bytes)
-		sum := binary.LittleEndian.AppendUint32(nil, checksum(page.bytes, offset))
+		sum := binary.LittleEndian.AppendUint32(nil, Checksum(page.bytes, offset))
 		if sum[0] != 2 || sum[3] >= 0x80 {
 			continue
 		}
 		data := slices.Concat(page.bytes, sum, make([]byte, sum[3]))
-		data = binary.LittleEndian.AppendUint32(data, checksum(data, offset))
+		data = binary.LittleEndian.AppendUint32(data, Checksum(data, offset))
 		whole := len(data)
 		next.add(&record{key: key{meter: []byte("n")}, body: []byte{1}})
-		data = binary.LittleEndian.AppendUint32(append(data, next.bytes...), checksum(next.bytes, offset+int64(whole)))
+		data = binary.LittleEndian.AppendUint32(append(data, next.bytes...), Checksum(next.bytes, offset+int64(whole)))
 		if ends, got := pageEnds(data, offset), matchPage(data, offset); ends[0] != short+checksumBytes || got != whole {
 			t.Errorf("of the ends %v, %d is taken, and the page has %d bytes", ends, got, whole)
 		}

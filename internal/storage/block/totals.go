@@ -219,7 +219,7 @@ func (f *file) payload(at span) ([]byte, error) {
 	if err := f.read(page, at.offset); err != nil {
 		return nil, err
 	}
-	payload, err := checkedPayload(page, at.offset)
+	payload, err := CheckedPayload(page, at.offset)
 	if err != nil {
 		return nil, f.damaged(at.offset, err)
 	}

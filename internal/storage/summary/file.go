@@ -85,7 +85,7 @@ func (f *File) readTail(size int64) ([]byte, error) {
 
 func (f *File) parseHead(tail []byte, head span) error {
 	tailAt := f.size - int64(len(tail))
-	payload, err := checkedPayload(tail[head.offset-tailAt:][:head.size], head.offset)
+	payload, err := block.CheckedPayload(tail[head.offset-tailAt:][:head.size], head.offset)
 	if err != nil {
 		return f.damaged(head.offset, err)
 	}
@@ -111,16 +111,7 @@ func (f *File) Info() Info { return Info{Size: f.size, Rows: f.Rows, Points: f.P
 // Memory returns about how many bytes the File holds.
 func (f *File) Memory() int64 { return int64(len(f.root) + len(f.leaves) + len(f.nearby) + 512) }
 
-func (f *File) read(p []byte, offset int64) error {
-	n, err := f.source.ReadAt(p, offset)
-	if n == len(p) {
-		return nil
-	}
-	if errors.Is(err, io.EOF) {
-		return f.damaged(offset+int64(n), errors.New("it is cut short"))
-	}
-	return err
-}
+func (f *File) read(p []byte, offset int64) error { return block.ReadFull(f.source, f.name, p, offset) }
 
 func (f *File) damaged(offset int64, reason error) error {
 	return &disk.CorruptError{Path: f.name, Offset: offset, Reason: reason.Error()}
@@ -132,7 +123,7 @@ var errNotKept = errors.New("the list is not in the cache")
 func (f *File) keptList(at span) []byte {
 	if at.offset >= f.nearbyAt && at.end() <= f.nearbyAt+int64(len(f.nearby)) {
 		// One that was garbled on its way is read again.
-		if list, err := checkedPayload(f.nearby[at.offset-f.nearbyAt:][:at.size], at.offset); err == nil {
+		if list, err := block.CheckedPayload(f.nearby[at.offset-f.nearbyAt:][:at.size], at.offset); err == nil {
 			return list
 		}
 	}

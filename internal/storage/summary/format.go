@@ -6,7 +6,6 @@ package summary
 import (
 	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"slices"
 	"time"
 
@@ -18,7 +17,6 @@ const (
 	magic   = "WSSM"
 	version = 1
 
-	checksumBytes = 4
 	// trailerBytes is the size of the head, the version and the magic.
 	trailerBytes = 4 + 2 + len(magic)
 
@@ -79,25 +77,7 @@ type span struct{ offset, size int64 }
 
 func (s span) end() int64 { return s.offset + s.size }
 
-var (
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-	errChecksum  = errors.New("a page fails its checksum")
-	errMalformed = errors.New("a page is malformed")
-)
-
-// checksum starts from the page's offset, so that a sound page in the wrong place fails too.
-func checksum(payload []byte, offset int64) uint32 {
-	return crc32.Update(uint32(offset)+1, castagnoli, payload)
-}
-
-func checkedPayload(page []byte, offset int64) ([]byte, error) {
-	size := len(page) - checksumBytes
-	if size < 0 || binary.LittleEndian.Uint32(page[size:]) != checksum(page[:size], offset) {
-		return nil, errChecksum
-	}
-	return page[:size], nil
-}
+var errMalformed = errors.New("a page is malformed")
 
 // appendID writes an id as its difference from the one before.
 func appendID(dst, id, before []byte) []byte {

@@ -65,7 +65,7 @@ type pageWriter struct {
 func (w *pageWriter) writePage(payload []byte) span {
 	at := w.size
 	if len(payload) > 0 {
-		w.write(binary.LittleEndian.AppendUint32(payload, checksum(payload, at)))
+		w.write(binary.LittleEndian.AppendUint32(payload, block.Checksum(payload, at)))
 	}
 	return span{at, w.size - at}
 }
