@@ -100,6 +100,7 @@ type Job struct {
 	due       time.Duration
 	place     time.Duration // in its class's queue, where the lowest is first
 	ran       time.Duration // in all, if it reads
+	earlier   time.Duration // how long a scan's query had run before it
 	since     time.Duration // when its present slice or wait began
 	signal    Signal
 }
@@ -120,7 +121,7 @@ func (s *Scheduler) BeginScan(ran time.Duration) *Job {
 	if s == nil {
 		return nil
 	}
-	return s.begin(&Job{scheduler: s, class: Scan, due: Forever, ran: ran}, s.rt.Elapsed())
+	return s.begin(&Job{scheduler: s, class: Scan, due: Forever, earlier: ran}, s.rt.Elapsed())
 }
 
 func (s *Scheduler) begin(j *Job, now time.Duration) *Job {
@@ -244,7 +245,7 @@ func (s *Scheduler) charge(j *Job, now time.Duration) {
 func (s *Scheduler) await(j *Job, now time.Duration) {
 	c := &s.classes[j.class]
 	if j.class == Scan {
-		j.place = now + queryAging*min(j.ran, maxHandicap/queryAging)
+		j.place = now + queryAging*min(j.earlier+j.ran, maxHandicap/queryAging)
 	}
 	j.since, c.waiting = now, insertBy(c.waiting, j, func(j *Job) time.Duration { return j.place })
 	s.room.measure(now)

@@ -252,3 +252,13 @@ func TestAJobThatBlocksHoldsNoOtherUp(t *testing.T) {
 		}
 	})
 }
+
+func TestAScanHasRunOnlyForItsOwnSlices(t *testing.T) {
+	onCore(t, 0, func(c *core) {
+		j := c.BeginScan(time.Minute)
+		c.w.Sleep(2 * time.Millisecond)
+		if j.Yield(); j.Ran() != 2*time.Millisecond {
+			t.Errorf("it has run for %v", j.Ran())
+		}
+	})
+}
