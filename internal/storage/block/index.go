@@ -204,7 +204,7 @@ func (w *pageWalk) aim(k key) {
 	w.target.time = max(w.target.time, w.sel.From)
 }
 
-// next returns the page that would hold the target, and aims past it. The walk must not be done.
+// next returns the page that would hold the target, and aims past it. After an error the target stays. The walk must not be done.
 func (w *pageWalk) next(f *file) (span, error) {
 	page, err := w.search.locate(f, w.target, 0)
 	following := &w.search.following
@@ -213,11 +213,14 @@ func (w *pageWalk) next(f *file) (span, error) {
 		w.target.time = w.sel.To - 1
 		page, err = w.search.locate(f, w.target, 0)
 	}
+	if err != nil {
+		return page, err
+	}
 	w.done = len(following.meter) == 0
 	if !w.done {
 		w.aim(*following)
 	}
-	return page, err
+	return page, nil
 }
 
 // listedAfter returns how many of the listed meters lie wholly beyond the page that next returned.
