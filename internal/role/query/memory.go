@@ -39,6 +39,7 @@ type memory struct {
 	small, large int // taken from those pools
 	// used is how much of that it needs, and streams how much of that is for its streams.
 	used, streams int
+	expected      int // the query's Memory
 }
 
 // loans lends aheadMemory to large answers, in equal shares.
@@ -82,11 +83,12 @@ func (a *Answer) beginSmall(n, pageBytes int) error {
 func (a *Answer) becomeLarge(n int, size size, wait time.Duration) error {
 	pages := 2*maxPageBytes + 4*n*leastPageBytes
 	h, bytes := &a.held, a.streamBytes(n, pages)+a.runBytes()
-	if !a.reader.large.take(a.ctx, bytes+spareBytes, headroom[size], wait) {
+	taken := bytes + spareBytes + h.expected
+	if !a.reader.large.take(a.ctx, taken, headroom[size], wait) {
 		return errRouterFull
 	}
 	a.reader.small.give(a.ctx, h.small)
-	h.small, h.large, h.used, h.streams = 0, h.large+bytes+spareBytes, h.used-h.streams+bytes, bytes
+	h.small, h.large, h.used, h.streams = 0, h.large+taken, h.used-h.streams+bytes, bytes
 	a.large = true
 	a.reader.loans.borrowers.Add(1)
 	a.fetcher.enlarge(pages)

@@ -184,7 +184,7 @@ func (a *Answer) start(req request, q Query) ([]*stream, error) {
 	if err := a.awaitGroups(groups); err != nil {
 		return nil, err
 	}
-	if err := a.admit(&req, len(groups), q.Wanted); err != nil {
+	if err := a.admit(&req, len(groups), q); err != nil {
 		return nil, err
 	}
 	a.reader.silences.hold(a.held.small)
@@ -193,15 +193,18 @@ func (a *Answer) start(req request, q Query) ([]*stream, error) {
 }
 
 // admit takes the memory with which the answer begins, and sets the limits of its first pages.
-func (a *Answer) admit(req *request, groups, wanted int) error {
+func (a *Answer) admit(req *request, groups int, q Query) error {
 	size, scanned := small, req.sel
 	if a.IsFeed() {
 		scanned.From = req.posted.From
 	}
-	if a.few = wanted > 0 && wanted*wantedRowBytes <= smallPageBytes; !a.few {
+	if a.few = q.Wanted > 0 && q.Wanted*wantedRowBytes <= smallPageBytes; !a.few {
 		size = guessSize(req.op, scanned, a.partitions, a.began)
 	}
-	req.work = smallWork
+	if size == bulk && q.RefuseBulk {
+		return ErrBulk
+	}
+	req.work, a.held.expected = smallWork, q.Memory
 	if size != small {
 		req.pageBytes = min(a.reader.pageBytes, max(leastPageBytes, firstWindow/groups))
 		if size == bulk {
@@ -211,7 +214,7 @@ func (a *Answer) admit(req *request, groups, wanted int) error {
 	}
 	req.pageBytes = min(a.reader.pageBytes, smallPageBytes, max(minPageBytes, maxPageBytes/groups))
 	if a.few {
-		req.pageBytes = min(req.pageBytes, wanted*wantedRowBytes)
+		req.pageBytes = min(req.pageBytes, q.Wanted*wantedRowBytes)
 	}
 	if len(req.sel.Meters) > 0 {
 		req.work = listWork

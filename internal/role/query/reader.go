@@ -75,6 +75,10 @@ type Query struct {
 	NoMeters bool
 	// Timeout bounds the whole answer. Zero stands for DefaultTimeout.
 	Timeout time.Duration
+	// RefuseBulk makes a query that is likely to run for long fail with ErrBulk, before it reads anything.
+	RefuseBulk bool
+	// Memory is about how much the caller will Reserve, so that a large query is admitted only if that is free too.
+	Memory int
 	// Wanted, if set, is about how many rows the caller will read, so that stores send little more.
 	Wanted int
 }

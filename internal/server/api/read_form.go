@@ -17,6 +17,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/server/parquetfile"
 )
 
 const maxReadTimeout = 24 * time.Hour
@@ -176,6 +177,9 @@ func (f *readForm) skippedFields() point.FieldSet {
 // query returns the chosen meters over the range.
 func (f *readForm) query(from, to int64) query.Query {
 	q := query.Query{Timeout: f.duration("timeout", "30s")}
+	if f.format == "parquet" {
+		q.Memory = parquetfile.UsualMemory
+	}
 	if q.Timeout > maxReadTimeout {
 		f.fail(fmt.Sprintf("timeout is over the limit of %v", model.Duration(maxReadTimeout)))
 	}

@@ -23,6 +23,8 @@ const (
 	GroupBytes, groupRows = 4 << 20, 1 << 20
 	// The columns' pages share allPageBytes, and each has mostPageBytes at most.
 	allPageBytes, mostPageBytes = 4 << 20, 128 << 10
+	// UsualMemory is about that of a new Writer with three fields.
+	UsualMemory = 13 << 20
 	// A column holds footerBytes for each row group until the end.
 	footerBytes = 2 << 10
 )

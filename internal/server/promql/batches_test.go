@@ -1,19 +1,23 @@
 package promql
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
@@ -79,4 +83,46 @@ func TestAFleetThatDoesNotFitTheEngineIsRankedSummedAndFiltered(t *testing.T) {
 			t.Errorf("%s gave %.200s", expr, got)
 		}
 	}
+}
+
+func TestQueriesOfTheFleetLeaveTurnsForSmallOnes(t *testing.T) {
+	line, _ := new(timeline.Timeline).Append(timeline.Scheme{Version: 1, Begins: []timeline.Partition{
+		{ID: 1, Group: 1, Keys: point.KeyRange{End: "m"}}, {ID: 2, Group: 2, Keys: point.KeyRange{Start: "m"}},
+	}})
+	stores := heldGroup{querytest.New(querytest.Settings(time.Minute), line, reports(0)), make(chan struct{}, 100), make(chan struct{})}
+	stores.Current.Clock.Time = 24 * hour
+	engine := NewEngine(query.NewReader(sched.Real{}, stores))
+	var fleets sync.WaitGroup
+	defer fleets.Wait()
+	defer close(stores.released)
+	for range 3 * maxRunning {
+		fleets.Go(func() {
+			if err := engine.Evaluate(t.Context(), Request{Expr: `max_over_time(load[1d])`, End: time.Unix(0, 24*hour)}, func(parser.Value, Notes) {}); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	for range maxBulk {
+		<-stores.called
+	}
+	time.Sleep(100 * time.Millisecond) // for any others to take their turns
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	if err := engine.Evaluate(ctx, Request{Expr: `load{meter="007"}`, End: time.Unix(600, 0)}, func(parser.Value, Notes) {}); err != nil {
+		t.Error(err)
+	}
+}
+
+// heldGroup is a cluster whose second group answers only once it is released.
+type heldGroup struct {
+	*querytest.Cluster
+	called, released chan struct{}
+}
+
+func (h heldGroup) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	if group == 2 {
+		h.called <- struct{}{}
+		<-h.released
+	}
+	return h.Cluster.CallGroup(group, kind, timeout, body...)
 }

@@ -24,8 +24,8 @@ const (
 	// Timeout bounds every query.
 	Timeout = 2 * time.Minute
 
-	// maxRunning is how many queries are evaluated at once. Others wait their turn.
-	maxRunning = 8
+	// maxRunning is how many queries are evaluated at once, and maxBulk how many of them may read in bulk. Others wait their turn.
+	maxRunning, maxBulk = 8, 5
 	// lookback is how long a sample stays current, unless cold buckets lie further apart.
 	lookback = 5 * time.Minute
 	// subqueryStep is the step of a subquery that names none.
@@ -39,8 +39,8 @@ type Engine struct {
 	// The parser rewrites what it reads, and the plain one does not.
 	parser, plain parser.Parser
 	// batchSamples starts as the constant, and tests lower it.
-	batchSamples int64
-	turns        query.Turns
+	batchSamples     int64
+	turns, bulkTurns query.Turns
 	// ofPoints takes each mean from the points themselves, for values whose sum could overflow.
 	ofPoints *Engine
 }
@@ -50,6 +50,7 @@ func NewEngine(reader *query.Reader) *Engine {
 	turns := reader.NewTurns(maxRunning)
 	e := newEngine(reader, turns, rewrites)
 	e.ofPoints = newEngine(reader, turns, rewritesButMean())
+	e.bulkTurns = reader.NewTurns(maxBulk)
 	return e
 }
 
@@ -68,6 +69,8 @@ type Request struct {
 	Start, End time.Time
 	Step       time.Duration
 	Lookback   time.Duration // 0 for the default
+
+	bulk bool // it has a turn for reading in bulk
 }
 
 // ExecutionError is a fault of the query that showed only when it ran.
@@ -77,6 +80,18 @@ type ExecutionError struct{ error }
 func (e *Engine) Evaluate(ctx context.Context, r Request, use func(parser.Value, Notes)) error {
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
+	if err := e.evaluateInTurn(ctx, r, use); !errors.Is(err, query.ErrBulk) {
+		return err
+	}
+	if err := e.bulkTurns.Take(ctx); err != nil {
+		return err
+	}
+	defer e.bulkTurns.Give(ctx)
+	r.bulk = true
+	return e.evaluateInTurn(ctx, r, use)
+}
+
+func (e *Engine) evaluateInTurn(ctx context.Context, r Request, use func(parser.Value, Notes)) error {
 	if err := e.turns.Take(ctx); err != nil {
 		return err
 	}

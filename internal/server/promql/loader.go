@@ -141,6 +141,8 @@ func (l *loader) loadPlace(ctx context.Context, place point.Selector) error {
 func (l *loader) open(ctx context.Context, q query.Query) (err error) {
 	pooled := l.pooled && l.choice.exact && len(l.choice.fields) == 1 &&
 		(l.grid.last-l.grid.first+l.grid.reach)/l.cellWidth <= maxPooledCells
+	// The stores' totals make most pooled reads short, however many meters they cover.
+	q.RefuseBulk = !pooled && !l.request.bulk
 	cells := query.Grouping{Step: time.Duration(l.cellWidth * millisecond), Origin: after(l.cellEnd(0)), ByMeter: !pooled}
 	cells.WatchZeros, l.zeros = l.statistic == query.Max, zeroCells{pooled: pooled}
 	if l.need == needFigures && !l.settings.KeepRaw && l.cellsAreWholeBuckets() {
