@@ -58,12 +58,14 @@ func (q *Queue) Empty() bool { return len(q.pending) == 0 }
 // IsNext reports whether the oldest unanswered proposal has an index.
 func (q *Queue) IsNext(index uint64) bool { return len(q.pending) > 0 && q.pending[0].Index == index }
 
-// Oldest returns how many ticks the oldest unanswered proposal has seen, or 0.
-func (q *Queue) Oldest() int {
-	if q.Empty() {
-		return 0
+// Oldest returns how many ticks the oldest unanswered proposal has seen, or 0. It passes over those whose indexes are excused.
+func (q *Queue) Oldest(excused func(index uint64) bool) int {
+	for _, p := range q.pending {
+		if !excused(p.Index) {
+			return p.age
+		}
 	}
-	return q.pending[0].age
+	return 0
 }
 
 // Tick ages the proposals, of which those up to an index are committed.

@@ -70,7 +70,7 @@ func (r *Replica) carryOut(move leadMove, to uint64) {
 		r.node.TransferLeader(r.ID)
 	case handOver, giveWay:
 		// A leader that only leaves first lets its proposals be committed.
-		if r.node.TransferLeader(to); move == giveWay || r.replaying() {
+		if r.node.TransferLeader(to); move == giveWay || r.replaying() || r.health.delay > lateDelay {
 			r.recorder.hurry(to)
 		}
 	}

@@ -86,8 +86,11 @@ func (r *Replica) measureDelay() time.Duration {
 	case !r.leading && !r.resting():
 		// A follower learns of a commit up to a tick late, and applies it with the next.
 		ticks = max(ticks, r.commits.age(r.ticks, r.applied)) - 2
-	case gate != nil && !gate.HoldsBack(r.conf()): // a successor would have to wait for the same record
-		ticks = max(ticks, r.acks.Oldest()) - 1 // the first tick may have come at once
+	case gate != nil:
+		// An entry that a majority has may be waiting for the witnesses, as it would under any leader.
+		logged := gate.LoggedByMajority(r.conf())
+		oldest := r.acks.Oldest(func(index uint64) bool { return index > r.hard.Commit && index <= logged })
+		ticks = max(ticks, oldest) - 1 // the first tick may have come at once
 	}
 	return max(time.Duration(ticks)*tickInterval, r.waits.takeMean(!r.acks.Empty()))
 }

@@ -124,7 +124,7 @@ type Situation struct {
 func (g *Gate) WaitsFor(holds func(id uint64) bool) bool { return slices.ContainsFunc(g.waits, holds) }
 
 // HoldsBack reports whether a majority has logged entries that the gate does not let Raft commit.
-func (g *Gate) HoldsBack(conf durable.Membership) bool { return g.loggedByMajority(conf) > g.open }
+func (g *Gate) HoldsBack(conf durable.Membership) bool { return g.LoggedByMajority(conf) > g.open }
 
 // Hides reports whether a member has logged up to an index, and Raft has not been told so.
 func (g *Gate) Hides(id, index uint64) bool {

@@ -52,8 +52,8 @@ func (g *Gate) logged(id uint64) uint64 {
 	return 0
 }
 
-// loggedByMajority returns the highest index that a majority has logged.
-func (g *Gate) loggedByMajority(conf durable.Membership) (index uint64) {
+// LoggedByMajority returns the highest index that a majority has logged.
+func (g *Gate) LoggedByMajority(conf durable.Membership) (index uint64) {
 	for _, m := range g.members {
 		if m.logged > index && conf.Majority(func(id uint64) bool { return g.logged(id) >= m.logged }) {
 			index = m.logged
@@ -64,7 +64,7 @@ func (g *Gate) loggedByMajority(conf durable.Membership) (index uint64) {
 
 // Tick advances the gate's clock.
 func (g *Gate) Tick(in Situation) {
-	g.tick(g.loggedByMajority(in.Members[0]), in.Last)
+	g.tick(g.LoggedByMajority(in.Members[0]), in.Last)
 	for _, id := range in.Members[0].All() {
 		m := g.member(id)
 		if in.Absent(id) {
@@ -81,12 +81,15 @@ func (g *Gate) Tick(in Situation) {
 	}
 }
 
-// wanted returns the voters that should be in sync: those that keep pace, and as many of the rest as a majority needs.
+// wanted returns the voters that should be in sync: the leader, those that keep pace, and as many of the rest as a majority needs.
 func (g *Gate) wanted(in Situation) []uint64 {
 	conf := in.Members[0]
-	latest := g.loggedByMajority(conf)
+	latest := g.LoggedByMajority(conf)
 	wanted := those(conf.Voting(), func(id uint64) bool {
 		switch m := g.member(id); {
+		case id == g.self:
+			// A leader answers no write before its own sync anyway, and a record without it proves less.
+			return true
 		case !slices.Contains(g.waits, id):
 			return m.penalty == 0 && m.logged >= max(g.due(), g.first) && !in.Absent(id)
 		case in.Absent(id):

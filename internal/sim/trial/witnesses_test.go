@@ -76,3 +76,16 @@ func TestControlsLeaderFindsAMemberThatItHasLostWhileTheClusterMoves(test *testi
 		t.await("becoming whole", recoveryLimit, t.whole)
 	})
 }
+
+func TestAPowerCutThatKillsALeaderWhoseDiskHangsNeedsNoOperator(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		t.awaitRecords()
+		leader, router := t.leaderOf(t.meters[0]), t.with(cluster.Router)[0]
+		leader.machine.Disk.Stall(time.Hour)
+		router.spawn(func() { _ = t.writeThrough(router) })
+		t.Sleep(400 * time.Millisecond)
+		t.lose(leader)
+		t.restart(t.with(cluster.Store), time.Second)
+		t.await("reading", 15*time.Second, t.readAll)
+	})
+}
