@@ -140,16 +140,3 @@ func packNarrow[T ~int64 | ~uint64](packed []byte, numbers []T, width uint, base
 	}
 	binary.LittleEndian.PutUint64(wordAt(packed, bit/8), pending)
 }
-
-// Above sets places to those of the numbers whose excess over base is above limit, and returns how many there are. It needs
-// room for as many places as there are numbers.
-func Above(places, numbers []uint64, base, limit uint64) (count int) {
-	places = places[:len(numbers)]
-	for place, n := range numbers {
-		places[count] = uint64(place)
-		if n-base > limit {
-			count++
-		}
-	}
-	return count
-}

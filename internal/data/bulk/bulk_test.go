@@ -52,23 +52,15 @@ func TestPackedNumbersLieEndToEndAndComeBack(t *testing.T) {
 	})
 }
 
-func TestExtremesAndAbove(t *testing.T) {
+func TestExtremes(t *testing.T) {
 	eachLength(t, func(t *testing.T, rng *rand.Rand, length int) {
-		numbers, base, limit := draw(rng, length+1), rng.Uint64()>>rng.IntN(64), rng.Uint64()>>rng.IntN(64)
+		numbers := draw(rng, length+1)
 		var signed []int64
-		var want []uint64
-		for place, n := range numbers {
+		for _, n := range numbers {
 			signed = append(signed, int64(n))
-			if n-base > limit {
-				want = append(want, uint64(place))
-			}
 		}
 		if least, greatest := Extremes(numbers); least != slices.Min(signed) || greatest != slices.Max(signed) {
 			t.Fatalf("the extremes of %d are not %d and %d", signed, least, greatest)
-		}
-		places := append(make([]uint64, len(numbers)), 7)
-		if count := Above(places, numbers, base, limit); !slices.Equal(places[:count], want) || places[len(numbers)] != 7 {
-			t.Fatalf("the places are %d, not %d", places[:count], want)
 		}
 	})
 }

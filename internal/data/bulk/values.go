@@ -42,57 +42,15 @@ func FromCodes(values []point.Value, stride int, codes []int64) {
 	}
 }
 
-// A scaler turns decimals into integers in units of one scale.
-type scaler struct {
-	// These are by a decimal's own scale. A mantissa fits if its magnitude is below the limit.
-	factors, limits [16]int64
-}
-
-// scalers has the scaler of each scale. An integer that one gives is a mantissa too.
-var scalers = func() (all [point.MaxScale + 1]scaler) {
+// factors has, for each scale, what turns a mantissa of each smaller one into its units.
+var factors = func() (all [point.MaxScale + 1][16]int64) {
 	for scale := range all {
 		for own := range scale + 1 {
-			factor := point.Pow10[scale-own]
-			all[scale].factors[own], all[scale].limits[own] = factor, (point.MantissaLimit-1)/factor+1
+			all[scale][own] = point.Pow10[scale-own]
 		}
 	}
 	return all
 }()
-
-// Field is where a value lies in a word: as the excess of its integer over Base, which is 0 if it is missing.
-type Field struct {
-	Scale      int
-	Base       int64
-	Mask       uint64
-	Shift      uint
-	WordStride int
-}
-
-// Insert adds values to words, and sets misfit for those that the field cannot hold.
-func (f *Field) Insert(words []uint64, misfit []bool, values []point.Value, stride int) {
-	s := &scalers[f.Scale]
-	for i := range misfit {
-		mantissa, own := values[i*stride].Parts()
-		excess := uint64(mantissa*s.factors[own%16] - f.Base)
-		if own < 16 && max(mantissa, -mantissa) < s.limits[own%16] && excess-1 < f.Mask {
-			words[i*f.WordStride] |= excess << (f.Shift % 64)
-		} else if values[i*stride] != point.Missing {
-			misfit[i] = true
-		}
-	}
-}
-
-// Extract sets values, at least one, from words. Each decimal gets the field's scale, though it may end in zeros.
-func (f *Field) Extract(values []point.Value, words []uint64) {
-	zero := point.FromReduced(0, f.Scale)
-	const mantissaMask = 2*point.MantissaLimit - 1
-	shift, mask, base, stride := f.Shift%64, f.Mask, uint64(f.Base), f.WordStride
-	for i := range values {
-		excess := words[i*stride] >> shift & mask
-		missing := point.Value(int64(excess-1) >> 63) // all ones, as point.Missing is, if the excess is 0
-		values[i] = zero | point.Value(excess+base)&mantissaMask | missing
-	}
-}
 
 // Figures describes a list of integers.
 type Figures struct {
@@ -104,12 +62,12 @@ type Figures struct {
 // Integers sets the list, of at least one, to the values in units of 10^-scale. All but the Scale of the Figures is right only
 // if that is at most the given one, and nothing overflows.
 func Integers(list []int64, values []point.Value, scale int) (f Figures) {
-	s := &scalers[scale]
+	factors := &factors[scale]
 	list = list[:len(values)]
 	least, greatest, largest := int64(math.MaxInt64), int64(math.MinInt64), uint64(0)
 	for i, value := range values {
 		mantissa, own := value.Parts()
-		n := mantissa * s.factors[own%16]
+		n := mantissa * factors[own%16]
 		list[i], least, greatest, largest = n, min(least, n), max(greatest, n), max(largest, own)
 	}
 	return Figures{least, greatest, largest}

@@ -43,21 +43,6 @@ func TestCodesComeBack(t *testing.T) {
 	})
 }
 
-func TestFieldsComeBack(t *testing.T) {
-	eachSeed(func(rng *rand.Rand, length int) {
-		width, stride := 1+rng.IntN(62), 1+rng.IntN(point.MaxFields)
-		f := Field{Scale: rng.IntN(point.MaxScale + 1), Base: -rng.Int64N(1 << width), Mask: 1<<width - 1, Shift: uint(rng.IntN(65 - width)), WordStride: 1}
-		values, words, misfit, back := drawValues(rng, length*stride), make([]uint64, length+1), make([]bool, length+1), make([]point.Value, length+1)
-		f.Insert(words, misfit[:length], values, stride)
-		f.Extract(back[:length], words)
-		for i, value := range back[:length] {
-			if !misfit[i] && value != values[i*stride] && value.Float() != values[i*stride].Float() {
-				t.Fatalf("%+v: %x comes back as %x", f, values[i*stride], value)
-			}
-		}
-	})
-}
-
 func TestReducedValuesAreCanonical(t *testing.T) {
 	eachSeed(func(rng *rand.Rand, length int) {
 		loose := drawValues(rng, length)

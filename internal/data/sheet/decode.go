@@ -1,7 +1,6 @@
 package sheet
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"math/bits"
@@ -27,10 +26,15 @@ type Points struct {
 	shapes   []Shape
 	columns  []Column
 	places   []uint8
+	seats    []seat // by point, in the sheets that have several shapes
 	integers [MaxPoints]int64
 	meters   batch.Points // has the ids of the sheet that is named
 	named    *Sheet
+	asked    *Sheet // that of the point which was asked for last
 }
+
+// seat says that a point is the nth of a shape.
+type seat struct{ shape, n uint8 }
 
 // Sheet is the points from one place up to another.
 type Sheet struct {
@@ -75,7 +79,7 @@ func (p *Points) Len() int { return len(p.Times) }
 // layout, but not that the ids and values are valid. After an error p must not be read.
 func (p *Points) Decode(data []byte) error {
 	p.Sheets, p.Partitions, p.Times, p.Numbers = p.Sheets[:0], p.Partitions[:0], p.Times[:0], p.Numbers[:0]
-	p.shapes, p.columns, p.places, p.named = p.shapes[:0], p.columns[:0], p.places[:0], nil
+	p.shapes, p.columns, p.places, p.seats, p.named, p.asked = p.shapes[:0], p.columns[:0], p.places[:0], p.seats[:0], nil, nil
 	d := varint.Reader{Rest: data}
 	for len(d.Rest) > 2 {
 		head := d.Take(2)
@@ -98,20 +102,10 @@ func (p *Points) addSheet(d *varint.Reader, count, shapes int) {
 	s.Unit = units[d.Below(len(units))]
 	s.Oldest = readColumn(d, times) * s.Unit
 	s.Newest = multiply(times, s.Unit)
-	var shapeOf [MaxPoints]uint8
-	if shapes > 1 {
-		readColumn(d, integers)
-		for i, n := range integers {
-			shapeOf[i] = uint8(min(uint64(n), uint64(shapes-1)))
-		}
-	}
-	for shape := range shapes {
-		places := inOrder[:count]
-		if start := len(p.places); shapes > 1 {
-			p.places = placesOf(p.places, shapeOf[:count], uint8(shape))
-			places = p.places[start:]
-		}
-		p.addShape(d, places)
+	if shapes == 1 {
+		p.addShape(d, inOrder[:count])
+	} else {
+		p.addShapes(d, count, shapes)
 	}
 	s.Shapes = p.shapes[len(p.shapes)-shapes:]
 	s.meters.Read(d, count)
@@ -184,6 +178,26 @@ func readNumbers(d *varint.Reader, numbers []uint32) {
 	}
 }
 
+// addShapes reads those of a sheet that has several.
+func (p *Points) addShapes(d *varint.Reader, count, shapes int) {
+	p.seats, p.places = extend(p.seats, p.Len()-len(p.seats)), extend(p.places, count)
+	shapeOf, seats, places := p.integers[:count], p.seats[p.Len()-count:], p.places[len(p.places)-count:]
+	readColumn(d, shapeOf)
+	var starts [MaxPoints + 1]uint16 // of each shape's places
+	for i, n := range shapeOf {
+		shape := min(uint64(n), uint64(shapes-1))
+		seats[i] = seat{uint8(shape), uint8(starts[shape+1])}
+		starts[shape+1]++
+	}
+	for shape := range shapes {
+		starts[shape+1] += starts[shape]
+		p.addShape(d, places[starts[shape]:starts[shape+1]])
+	}
+	for i, s := range seats {
+		places[starts[s.shape]+uint16(s.n)] = uint8(i)
+	}
+}
+
 func (p *Points) addShape(d *varint.Reader, places []uint8) {
 	fields, start := d.Uint(), len(p.columns)
 	s := Shape{Fields: point.FieldSet(fields), Places: places}
@@ -214,7 +228,10 @@ func (p *Points) Meters(s *Sheet) *batch.Points {
 }
 
 func (p *Points) sheetOf(i int) *Sheet {
-	return &p.Sheets[sort.Search(len(p.Sheets), func(n int) bool { return p.Sheets[n].To > i })]
+	if s := p.asked; s == nil || i < s.From || i >= s.To {
+		p.asked = &p.Sheets[sort.Search(len(p.Sheets), func(n int) bool { return p.Sheets[n].To > i })]
+	}
+	return p.asked
 }
 
 // Meter returns the id of point i, which is valid as those of Meters are.
@@ -226,11 +243,10 @@ func (p *Points) Meter(i int) []byte {
 // Row sets values to those of point i.
 func (p *Points) Row(values *point.Sparse, i int) {
 	s := p.sheetOf(i)
-	for shape := range s.Shapes {
-		if n := bytes.IndexByte(s.Shapes[shape].Places, uint8(i-s.From)); n >= 0 {
-			s.Shapes[shape].Row(values, n)
-			return
-		}
+	if len(s.Shapes) == 1 {
+		s.Shapes[0].Row(values, i-s.From)
+	} else {
+		s.Shapes[p.seats[i].shape].Row(values, int(p.seats[i].n))
 	}
 }
 

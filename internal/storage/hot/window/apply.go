@@ -34,7 +34,6 @@ type applier struct {
 	numbers        [sheet.MaxPoints]uint32
 	oldest, newest int64 // of its times from the floor on
 	marks          meters.Marks
-	frames         [sheet.MaxPoints]uint16 // of each point's shape, if there are suspects
 
 	// These are about the shape in hand.
 	packed packed
@@ -43,9 +42,9 @@ type applier struct {
 		times               [sheet.MaxPoints]int64
 	}
 
-	suspects []suspect
-	deferred []suspect // those that the files may hold
-	stored   row       // of the suspect in hand
+	suspects []placed // the points that may have come before
+	deferred []placed // those that the files may hold
+	stored   row      // of the suspect in hand
 	offered  point.Sparse
 	single   word.Packer
 	searcher searcher
@@ -117,7 +116,7 @@ func (a *applier) applySheet(s *sheet.Sheet) error {
 	}
 	a.suspects = a.suspects[:0]
 	for _, i := range a.marks.Suspects {
-		a.suspects, numbers[i] = append(a.suspects, suspect{placed: placed{s.From + int(i), numbers[i]}}), meters.None
+		a.suspects, numbers[i] = append(a.suspects, placed{s.From + int(i), numbers[i]}), meters.None
 	}
 	for i := range s.Shapes {
 		if err := a.applyShape(s, &s.Shapes[i], m); err != nil {
@@ -128,7 +127,7 @@ func (a *applier) applySheet(s *sheet.Sheet) error {
 		a.added += int64(fresh)
 		m.count(fresh, a.oldest, a.newest, times[len(m.times)%len(times)])
 	}
-	return a.applySuspects(s)
+	return a.applySuspects()
 }
 
 // number sets the numbers of a sheet's meters, and adds those that are new. It refuses the points that are below the floor, and
@@ -171,17 +170,17 @@ func (a *applier) applyShape(s *sheet.Sheet, shape *sheet.Shape, m *memtable) er
 		p.numbers, p.partitions = pick(a.picked.numbers[:], p.numbers, shape.Places), pick(a.picked.partitions[:], p.partitions, shape.Places)
 		times = pick(a.picked.times[:], times, shape.Places)
 	}
-	l := a.learners.of(shape)
-	a.learners.see(l, shape, times, m.table.Len(), &a.cfg)
-	p.frame = m.frameFor(l.layout, a.oldest, a.newest, a.Floor())
-	for i := 0; len(a.suspects) > 0 && i < len(shape.Places); i++ {
-		a.frames[shape.Places[i]] = uint16(p.frame)
+	l := a.learners.of(shape.Fields, shape.Whole)
+	values := func(i int) *point.Sparse {
+		shape.Row(&a.offered, i)
+		return &a.offered
 	}
+	l.see(times, values, m.table.Len(), &a.cfg)
+	p.frame = m.frameFor(l.layout, a.oldest, a.newest, a.Floor())
 	p.Shape(m.frames[p.frame], s, shape, times)
 	return m.add(p, func(i int) error {
 		l.misfits++
-		shape.Row(&a.offered, i)
-		return a.put(p.numbers[i], p.partitions[i], m.plainFrame(shape.Fields), times[i], &a.offered)
+		return m.putPlain(p.numbers[i], p.partitions[i], times[i], values(i))
 	})
 }
 
@@ -192,12 +191,20 @@ func pick[T any](picked, all []T, places []uint8) []T {
 	return picked[:len(places)]
 }
 
-// put stores one point in a frame of the live memtable, or in a plain one if that does not suit it.
-func (a *applier) put(meter, partition uint32, frame int, time int64, values *point.Sparse) error {
-	m := a.version.live()
+// put stores one point by itself.
+func (a *applier) put(meter, partition uint32, time int64, values *point.Sparse) error {
+	var whole point.FieldSet
+	for field := range values.Fields.All() {
+		if _, _, decimal := values.Values[field].Decimal(); !decimal {
+			whole = whole.With(field)
+		}
+	}
+	m, l := a.version.live(), a.learners.of(values.Fields, whole)
+	l.see([]int64{time}, func(int) *point.Sparse { return values }, m.table.Len(), &a.cfg)
+	frame := m.frameFor(l.layout, time, time, a.Floor())
 	if !a.single.One(m.frames[frame], time, values) {
-		frame = m.plainFrame(values.Fields)
-		a.single.One(m.frames[frame], time, values)
+		l.misfits++
+		return m.putPlain(meter, partition, time, values)
 	}
 	return m.put(meter, partition, frame, a.single.Rows)
 }

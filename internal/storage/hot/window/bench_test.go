@@ -50,6 +50,8 @@ type shape struct {
 	busy bool
 	// resent has a sixteenth of the meters send their first 8 minutes again, 4 minutes later.
 	resent bool
+	// byField sends each of a point's three fields by itself. The figures are then for a field.
+	byField bool
 }
 
 var shapes = []shape{
@@ -79,6 +81,7 @@ var shapes = []shape{
 		}
 		return 0
 	}},
+	{name: "by-field", byField: true},
 	{name: "resent", resent: true},
 }
 
@@ -170,6 +173,11 @@ func (l *life) add(id []byte, stamp int64, scaled [3]uint64, floats [3]float64) 
 		delay = l.delay(l.random, &stamp)
 	}
 	partition := uint32(id[1])<<8 | uint32(id[2])
+	for field := 0; l.byField && field < 2; field++ {
+		one := [3]point.Value{point.Missing, point.Missing, point.Missing}
+		one[field], values[field] = values[field], point.Missing
+		l.entry.Add(partition, id, stamp, one[:])
+	}
 	l.after(delay).Add(partition, id, stamp, values[:l.fields])
 	if l.resent && l.clock.elapsed < 8*time.Minute && crc32.ChecksumIEEE(id)%16 == 0 {
 		l.after(4*time.Minute).Add(partition, id, stamp, values[:l.fields])
@@ -331,9 +339,12 @@ func (l *life) reportSmall() {
 	}
 }
 
-func (l *life) setCached(cached bool) {
-	for _, name := range l.state.Files() {
-		file, err := os.Open(filepath.Join(string(l.cfg.FS.(disk.OS)), name))
+func (l *life) setCached(cached bool) { setCached(l.cfg.FS.(disk.OS), l.state, cached) }
+
+// setCached brings the files of a state into the page cache, or drops them from it.
+func setCached(dir disk.OS, state State, cached bool) {
+	for _, name := range state.Files() {
+		file, err := os.Open(filepath.Join(string(dir), name))
 		check(err)
 		if cached {
 			_, err = io.Copy(io.Discard, file)

@@ -81,3 +81,27 @@ func TestAFewWideMetersDoNotWidenTheOthers(t *testing.T) {
 		t.Errorf("three points of each meter take %d bytes", size/meters)
 	}
 }
+
+func TestPointsThatComeAFieldAtATimeTakeNoMoreDisk(t *testing.T) {
+	size := func(meters, intervals int64, parts ...point.FieldSet) int64 {
+		r := newRig(t, time.Hour)
+		for interval := range intervals {
+			pts := &batch.Points{Fields: point.MaxFields}
+			for meter := range meters {
+				for _, fields := range parts {
+					stamp := testStart + interval*1e8 + meter*1e6
+					pts.Add(1, fmt.Append(nil, meter), stamp, valuesOf(fields, stamp))
+				}
+			}
+			_, err := r.window.Apply(sheetsOf(pts, r.window), make([]point.Outcome, pts.Len()))
+			check(err)
+		}
+		flushAlone(r.window)
+		return r.window.Stats().DiskBytes
+	}
+	for meters, intervals := range map[int64]int64{3000: 3, 100: 400} {
+		if whole, apart := size(meters, intervals, 7), size(meters, intervals, 1, 2, 4); apart > whole*11/10 {
+			t.Errorf("%d meters take %d bytes, and %d with whole points", meters, apart, whole)
+		}
+	}
+}

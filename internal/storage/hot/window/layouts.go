@@ -34,24 +34,23 @@ type learner struct {
 type learners struct {
 	own    []*learner
 	others *learner
-	row    point.Sparse
 }
 
-// of returns the learner for a shape.
-func (ls *learners) of(s *sheet.Shape) *learner {
+// of returns the learner for the points that have some fields, and some of those whole.
+func (ls *learners) of(fields, whole point.FieldSet) *learner {
 	for _, l := range ls.own {
-		if l.fields == s.Fields && l.whole == s.Whole {
+		if l.fields == fields && l.whole == whole {
 			return l
 		}
 	}
 	if len(ls.own) < maxLearners {
-		ls.own = append(ls.own, &learner{fields: s.Fields, whole: s.Whole, sample: word.NewSample(s.Fields)})
+		ls.own = append(ls.own, &learner{fields: fields, whole: whole, sample: word.NewSample(fields)})
 		return ls.own[len(ls.own)-1]
 	}
 	if ls.others == nil {
 		ls.others = new(learner)
 	}
-	if fields := ls.others.fields | s.Fields; fields != ls.others.fields {
+	if fields |= ls.others.fields; fields != ls.others.fields {
 		ls.others = &learner{fields: fields, sample: word.NewSample(fields)}
 	}
 	return ls.others
@@ -65,8 +64,8 @@ func (ls *learners) endPeriod() {
 	}
 }
 
-// see shows a learner some points of a shape, and has it learn a layout if it needs one. The window has so many meters.
-func (ls *learners) see(l *learner, s *sheet.Shape, times []int64, meters int, cfg *Config) {
+// see shows a learner some points, by their times and a function that gives their values, and has it learn a layout if it needs one. The window has so many meters.
+func (l *learner) see(times []int64, values func(i int) *point.Sparse, meters int, cfg *Config) {
 	misfitting := l.misfits > max(l.points/misfitShare, minMisfits<<(2*l.relearnt))
 	// The sample spans about one report of every meter, unless the latest points are what matters.
 	stride := max(meters/word.SampleRows, sheet.MaxPoints) | 1
@@ -75,8 +74,7 @@ func (ls *learners) see(l *learner, s *sheet.Shape, times []int64, meters int, c
 	}
 	at := l.unsampled
 	for ; at < len(times); at += stride {
-		s.Row(&ls.row, at)
-		l.sample.Add(times[at], &ls.row)
+		l.sample.Add(times[at], values(at))
 	}
 	l.unsampled = at - len(times)
 	if l.layout == nil || misfitting || l.idle {

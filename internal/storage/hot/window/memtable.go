@@ -39,6 +39,10 @@ type memtable struct {
 	heap     int     // the bytes of the busy meters' rows
 	size     int     // in bytes, as Shared counts it
 
+	// These are scratch space for Apply.
+	single, converted word.Packer
+	values            point.Sparse
+
 	oldest, last atomic.Int64  // of the times; may be read without the lock
 	fields       atomic.Uint64 // those of all the frames; likewise
 }
@@ -144,6 +148,10 @@ func (m *memtable) put(meter, partition uint32, frame int, row []uint64) error {
 		m.heap += m.busy[meter].put(m, leaf{frame, partition, row})
 		return nil
 	}
+	// A point that comes in parts joins the whole ones before it.
+	if first.used() > 0 && first.frame() != frame && !m.frames[first.frame()].IsPlain() && m.convert(row, frame, first.frame()) {
+		frame, row = first.frame(), m.converted.Rows
+	}
 	if err := m.insert(meter, keyOf(partition, frame), m.frames[frame], row); err != nil || !first.busy() {
 		return err
 	}
@@ -156,6 +164,23 @@ func (m *memtable) put(meter, partition uint32, frame int, row []uint64) error {
 	m.busy[meter] = s
 	first.setUsed(0) // so nothing is appended to it
 	return nil
+}
+
+// putPlain is put for a point that suits no layout.
+func (m *memtable) putPlain(meter, partition uint32, time int64, values *point.Sparse) error {
+	frame := m.plainFrame(values.Fields)
+	m.single.One(m.frames[frame], time, values)
+	return m.put(meter, partition, frame, m.single.Rows)
+}
+
+// convert sets converted to a row in another frame, and reports whether that can hold it.
+func (m *memtable) convert(row []uint64, from, to int) bool {
+	if m.frames[from].Fields&^m.frames[to].Fields != 0 {
+		return false
+	}
+	m.values.Fields = 0
+	m.frames[from].Join(&m.values, row)
+	return m.converted.One(m.frames[to], m.frames[from].Time(row[0]), &m.values)
 }
 
 // count takes note of some points that have been stored, whose times lie from oldest to last. One of them is typical.

@@ -205,6 +205,9 @@ func runModel(t *testing.T, seed uint64) {
 	p.size, p.busyPoints, p.oddShare = 1+p.IntN(500), []int{0, 60, 900}[p.IntN(3)], 1<<(2+p.IntN(12))
 	r, m := newRig(t, lateWindow), model{}
 	r.cfg.Limits.SmallTable, r.cfg.Limits.SmallFlush, r.cfg.Limits.StepRows = p.IntN(200), p.IntN(2000), 1+p.IntN(50)
+	if seed%2 == 1 {
+		r.cfg.FS = r.fs.OS // only reads of such files are begun ahead
+	}
 	r.reopen()
 	var frozen *Flush
 	for second := range int64(70) {
@@ -218,6 +221,7 @@ func runModel(t *testing.T, seed uint64) {
 		r.window.RaiseFloor(now - int64(lateWindow))
 		r.window.Shed(now-int64(lateWindow+5*time.Second), 0, nil)
 		maps.DeleteFunc(m, func(k key, _ reading) bool { return k.time < now-int64(lateWindow+5*time.Second) })
+		setCached(r.fs.OS, r.state, second%3 > 0)
 		r.verify(m, p.selector(now), 1e8<<p.IntN(10))
 		r.maintain()
 		switch {

@@ -13,11 +13,14 @@ const (
 	// A leaf of several rows is split before it would pass leafWords.
 	leafWords = run.MaxUnbroken
 	leafBytes = 48
+	// A row of another frame gets a leaf of its own while the leaves have about minLeafRows on average. Otherwise its leaf becomes plain.
+	minLeafRows = 16
 )
 
 // series holds a busy meter's points in order of time, so that a few of them are found without reading the rest.
 type series struct {
 	leaves []leaf // none is empty
+	puts   int
 }
 
 // leaf is some rows with one frame and partition.
@@ -34,14 +37,10 @@ func (l leaf) inFrame(m *memtable, frame int) leaf {
 	if l.frame == frame {
 		return l
 	}
-	var packer word.Packer
-	var values point.Sparse
-	from, changed := m.frames[l.frame], leaf{frame: frame, partition: l.partition}
-	for row := range slices.Chunk(l.rows, from.Words) {
-		values.Fields = 0
-		from.Join(&values, row)
-		packer.One(m.frames[frame], from.Time(row[0]), &values)
-		changed.rows = append(changed.rows, packer.Rows...)
+	changed := leaf{frame: frame, partition: l.partition}
+	for row := range slices.Chunk(l.rows, m.frames[l.frame].Words) {
+		m.convert(row, l.frame, frame)
+		changed.rows = append(changed.rows, m.converted.Rows...)
 	}
 	return changed
 }
@@ -57,25 +56,29 @@ func (s *series) search(m *memtable, time int64) int {
 
 // put adds the one row of a leaf, which it does not keep. It returns how many bytes that took.
 func (s *series) put(m *memtable, added leaf) (bytes int) {
-	if len(s.leaves) == 0 {
+	if s.puts++; len(s.leaves) == 0 {
 		return s.insert(0, added)
 	}
 	time := added.begins(m)
 	i := s.search(m, time)
 	l := &s.leaves[i]
 	f := m.frames[l.frame]
+	if l.frame != added.frame && !f.IsPlain() && m.convert(added.rows, added.frame, l.frame) {
+		added.frame, added.rows = l.frame, m.converted.Rows
+	}
 	at := len(l.rows)
 	if time < f.Time(l.rows[at-f.Words]) {
 		at = f.Search(l.rows, time)
 	}
 	full := len(l.rows)+f.Words > leafWords
+	apart := l.partition != added.partition || l.frame != added.frame && len(s.leaves) < minLeafRows+s.puts/minLeafRows
 	switch {
 	// A meter that keeps its order leaves full leaves behind.
-	case at == len(l.rows) && (l.partition != added.partition || full && i == len(s.leaves)-1):
+	case at == len(l.rows) && (apart || full && i == len(s.leaves)-1):
 		return s.insert(i+1, added)
-	case at == 0 && l.partition != added.partition:
+	case at == 0 && apart:
 		return s.insert(i, added)
-	case l.partition != added.partition:
+	case apart:
 		return s.split(i, at) + s.insert(i+1, added)
 	case full && len(l.rows) > f.Words:
 		return s.split(i, len(l.rows)/f.Words/2*f.Words) + s.put(m, added)

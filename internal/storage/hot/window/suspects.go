@@ -7,15 +7,8 @@ import (
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/data/sheet"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
 )
-
-// suspect is a point that may have come before.
-type suspect struct {
-	placed
-	frame int // that its shape has
-}
 
 // row is what is stored of one point.
 type row struct {
@@ -24,10 +17,9 @@ type row struct {
 	point.Sparse
 }
 
-// applySuspects settles those of a sheet, or defers them if the files have to be read.
-func (a *applier) applySuspects(in *sheet.Sheet) error {
+// applySuspects settles those of the sheet in hand, or defers them if the files have to be read.
+func (a *applier) applySuspects() error {
 	for _, s := range a.suspects {
-		s.frame = int(a.frames[s.at-in.From])
 		holder := a.findInMemory(s)
 		if holder == nil && a.pts.Times[s.at] < a.version.filesBelow {
 			a.deferred = append(a.deferred, s)
@@ -40,7 +32,7 @@ func (a *applier) applySuspects(in *sheet.Sheet) error {
 
 // findInMemory sets stored to what the memtables have of a point, and returns the one that has it, or nil. A point that
 // gains fields is written again whole, so the latest has all of it.
-func (a *applier) findInMemory(s suspect) *memtable {
+func (a *applier) findInMemory(s placed) *memtable {
 	stored := &a.stored
 	stored.found, stored.Fields = false, 0
 	time, live := a.pts.Times[s.at], a.version.live()
@@ -50,7 +42,7 @@ func (a *applier) findInMemory(s suspect) *memtable {
 		}
 		meter := s.meter
 		if m.table != live.table {
-			meter = m.table.Find(a.idOf(s.placed))
+			meter = m.table.Find(a.idOf(s))
 		}
 		if m.find(stored, meter, time, false); stored.found {
 			return m
@@ -62,15 +54,15 @@ func (a *applier) findInMemory(s suspect) *memtable {
 // applyDeferred reads the files with no lock held, and in their own order, so that neighbours share a page.
 func (a *applier) applyDeferred() (unread error) {
 	times := a.pts.Times
-	slices.SortFunc(a.deferred, func(x, y suspect) int {
+	slices.SortFunc(a.deferred, func(x, y placed) int {
 		if x.meter != y.meter {
-			return bytes.Compare(a.idOf(x.placed), a.idOf(y.placed))
+			return bytes.Compare(a.idOf(x), a.idOf(y))
 		}
 		return cmp.Or(cmp.Compare(times[x.at], times[y.at]), x.at-y.at)
 	})
 	a.wanted = a.wanted[:0]
 	for _, s := range a.deferred {
-		a.wanted = append(a.wanted, run.Want{ID: a.idOf(s.placed), From: times[s.at], To: times[s.at] + 1})
+		a.wanted = append(a.wanted, run.Want{ID: a.idOf(s), From: times[s.at], To: times[s.at] + 1})
 	}
 	a.searcher.begin(&a.version.contents, a.wanted)
 	defer a.searcher.end()
@@ -80,7 +72,7 @@ func (a *applier) applyDeferred() (unread error) {
 		}
 		holder := a.findInMemory(s)
 		if holder == nil {
-			if err := a.searcher.find(&a.stored, a.idOf(s.placed), times[s.at], a.overlapBelow.Load()); err != nil {
+			if err := a.searcher.find(&a.stored, a.idOf(s), times[s.at], a.overlapBelow.Load()); err != nil {
 				a.outcomes[s.at], unread = point.Unavailable, fmt.Errorf("%w: %w", ErrUnread, err)
 				continue
 			}
@@ -96,7 +88,7 @@ func (a *applier) applyDeferred() (unread error) {
 }
 
 // settle sets a suspect's outcome, given which memtable has what is stored of it, and stores what is new.
-func (a *applier) settle(s suspect, holder *memtable) error {
+func (a *applier) settle(s placed, holder *memtable) error {
 	stored, time, m := &a.stored, a.pts.Times[s.at], a.version.live()
 	a.pts.Row(&a.offered, s.at)
 	a.outcomes[s.at] = join(&stored.Sparse, &a.offered)
@@ -114,7 +106,7 @@ func (a *applier) settle(s suspect, holder *memtable) error {
 			a.overlapBelow.Store(max(a.overlapBelow.Load(), time+1))
 		}
 	}
-	err := a.put(s.meter, stored.partition, s.frame, time, &stored.Sparse)
+	err := a.put(s.meter, stored.partition, time, &stored.Sparse)
 	m.count(1, time, time, time)
 	return err
 }

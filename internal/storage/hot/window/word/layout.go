@@ -4,12 +4,13 @@ package word
 
 import (
 	"encoding/binary"
+	"math"
+	"math/bits"
 	"slices"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/veltra-grid/wattshed/internal/data/bulk"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 )
@@ -29,8 +30,19 @@ type Lane struct {
 
 func (l *Lane) mask() uint64 { return 1<<l.Width - 1 }
 
-func (l *Lane) inRowsOf(words int) bulk.Field {
-	return bulk.Field{Scale: int(l.Scale), Base: l.Base, Mask: l.mask(), Shift: uint(l.Shift), WordStride: words}
+// bitsOf returns the lane's part of a word for a value, and whether it can hold that.
+func (l *Lane) bitsOf(value point.Value) (_ uint64, fits bool) {
+	mantissa, scale := value.Parts()
+	switch {
+	case l.Scale == Whole:
+		return uint64(value), true
+	case scale > uint64(l.Scale):
+		return 0, value == point.Missing
+	}
+	factor := point.Pow10[uint64(l.Scale)-scale]
+	overflow, _ := bits.Mul64(uint64(max(mantissa, -mantissa))<<2, uint64(factor))
+	code := uint64(mantissa*factor - l.Base)
+	return code << (l.Shift % 64), code-1 < l.mask() && overflow == 0
 }
 
 // Value returns the lane's value in a row.
@@ -76,6 +88,9 @@ func Plain(fields point.FieldSet) *Layout {
 	}
 	return newLayout(1+len(lanes), 1, 63, lanes)
 }
+
+// IsPlain reports whether Plain has made the layout.
+func (l *Layout) IsPlain() bool { return l.TimeMask == math.MaxInt64 }
 
 // Encoded returns what Parse takes.
 func (l *Layout) Encoded() string { return l.encoded }
@@ -138,7 +153,14 @@ func (f Frame) Covers(oldest, newest int64) bool {
 
 // Search returns the place of the first of some rows, which are in order, that is stamped at a time or later.
 func (f Frame) Search(rows []uint64, time int64) int {
-	low, high := 0, len(rows)/f.Words
+	// Most searches are for the latest time.
+	switch last := len(rows) - f.Words; {
+	case last < 0 || f.Time(rows[last]) < time:
+		return len(rows)
+	case f.Time(rows[last]) == time:
+		return last
+	}
+	low, high := 0, len(rows)/f.Words-1
 	for low < high {
 		if middle := (low + high) / 2; f.Time(rows[middle*f.Words]) < time {
 			low = middle + 1

@@ -127,14 +127,10 @@ func copyTimes(rows []uint64, words int, times []int64, base int64, unit Divisor
 
 // set sets a lane from values.
 func (p *Packer) set(lane *Lane, values []point.Value) {
-	if lane.Scale != Whole {
-		field := lane.inRowsOf(p.Words)
-		field.Insert(p.Rows[lane.Word:], p.Misfit, values, 1)
-		return
-	}
-	rows, words := p.Rows[lane.Word:], p.Words
 	for i, value := range values {
-		rows[i*words] = uint64(value)
+		bits, fits := lane.bitsOf(value)
+		p.Rows[i*p.Words+int(lane.Word)] |= bits
+		p.Misfit[i] = p.Misfit[i] || !fits
 	}
 }
 
@@ -147,15 +143,23 @@ func (p *Packer) lack(lane *Lane) {
 
 // One packs a single point, and reports whether the frame can hold it.
 func (p *Packer) One(f Frame, time int64, values *point.Sparse) bool {
-	p.begin(f, []int64{time})
-	for i := range f.Lanes {
-		if lane := &f.Lanes[i]; values.Fields.Has(int(lane.Field)) {
-			p.set(lane, values.Values[lane.Field:][:1])
-		} else {
-			p.lack(lane)
-		}
+	p.Frame, p.Rows = f, column.Resized(p.Rows, f.Words)
+	row := p.Rows
+	for w := 1; w < len(row); w++ {
+		row[w] = 0
 	}
-	return !p.Misfit[0] && values.Fields&^f.Fields == 0
+	row[0] = f.perUnit.Divide(uint64(time - f.Base))
+	fits := row[0] <= f.TimeMask && values.Fields&^f.Fields == 0
+	for i := 0; fits && i < len(f.Lanes); i++ {
+		var bits uint64
+		lane, value := &f.Lanes[i], point.Missing
+		if values.Fields.Has(int(lane.Field)) {
+			value = values.Values[lane.Field]
+		}
+		bits, fits = lane.bitsOf(value)
+		row[lane.Word] |= bits
+	}
+	return fits
 }
 
 // Divisor divides by a number with one multiplication.

@@ -79,14 +79,29 @@ func pickValues(values []point.Value, rows []Row, words []uint64, lane *Lane) {
 		}
 		return
 	}
-	const mantissaMask = 2*point.MantissaLimit - 1
-	zero, shift, mask, base := point.FromReduced(0, int(lane.Scale)), lane.Shift%64, lane.mask(), uint64(lane.Base)
+	loose := lane.loosener()
 	for i := range rows {
-		code := words[rows[i].At] >> shift & mask
-		missing := point.Value(int64(code-1) >> 63) // all ones, as point.Missing is, if the code is 0
-		values[i] = zero | point.Value(code+base)&mantissaMask | missing
+		values[i] = loose.value(words[rows[i].At])
 	}
 	bulk.Reduce(values)
+}
+
+// loosener reads a lane of integers. Each decimal gets the lane's scale, though it may end in zeros.
+type loosener struct {
+	zero       point.Value
+	shift      uint8
+	mask, base uint64
+}
+
+func (l *Lane) loosener() loosener {
+	return loosener{point.FromReduced(0, int(l.Scale)), l.Shift, l.mask(), uint64(l.Base)}
+}
+
+func (l loosener) value(word uint64) point.Value {
+	const mantissaMask = 2*point.MantissaLimit - 1
+	code := word >> (l.shift % 64) & l.mask
+	missing := point.Value(int64(code-1) >> 63) // all ones, as point.Missing is, if the code is 0
+	return l.zero | point.Value(code+l.base)&mantissaMask | missing
 }
 
 // Integers sets an integer for each row to a field's value in units of 10^-scale. It fails unless the rows hold them so.
@@ -147,8 +162,10 @@ func (f Frame) Times(times []int64, rows []uint64) {
 // LooseValues sets a value for each of some rows that lie together, at least one. A decimal gets its lane's scale, though it may end in zeros.
 func (l *Layout) LooseValues(values []point.Value, rows []uint64, lane *Lane) {
 	if lane.Scale != Whole {
-		field := lane.inRowsOf(l.Words)
-		field.Extract(values, rows[lane.Word:])
+		loose, rows, words := lane.loosener(), rows[lane.Word:], l.Words
+		for i := range values {
+			values[i] = loose.value(rows[i*words])
+		}
 		return
 	}
 	for i := range values {
