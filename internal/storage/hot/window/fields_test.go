@@ -85,7 +85,12 @@ func TestAFewWideMetersDoNotWidenTheOthers(t *testing.T) {
 func TestPointsThatComeAFieldAtATimeTakeNoMoreDisk(t *testing.T) {
 	size := func(meters, intervals int64, parts ...point.FieldSet) int64 {
 		r := newRig(t, time.Hour)
-		for interval := range intervals {
+		var learning int64 // the bytes of the first flush
+		for interval := range 2 * intervals {
+			if interval == intervals {
+				flushAlone(r.window)
+				learning = r.window.Stats().DiskBytes
+			}
 			pts := &batch.Points{Fields: point.MaxFields}
 			for meter := range meters {
 				for _, fields := range parts {
@@ -97,7 +102,7 @@ func TestPointsThatComeAFieldAtATimeTakeNoMoreDisk(t *testing.T) {
 			check(err)
 		}
 		flushAlone(r.window)
-		return r.window.Stats().DiskBytes
+		return r.window.Stats().DiskBytes - learning
 	}
 	for meters, intervals := range map[int64]int64{3000: 3, 100: 400} {
 		if whole, apart := size(meters, intervals, 7), size(meters, intervals, 1, 2, 4); apart > whole*11/10 {
