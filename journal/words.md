@@ -48,7 +48,7 @@ as it always used to. The simulator catches both planted bugs in the first seed:
 go test ./internal/storage/hot/window -run xx -bench Window -benchtime 1x -meters 500000
 ```
 
-TABLE
+The figures follow.
 
 ## What binds
 
