@@ -59,16 +59,32 @@ func (s *Stage) Add(meter []byte, time int64, fields uint64, values []point.Valu
 // AddRecord adds a copy of a record.
 func (s *Stage) AddRecord(r Record) { s.Commit(copy(s.Room()[:], r)) }
 
-// AppendRecord appends record i to dst. It may overwrite the spare capacity of dst.
-func (s *Stage) AppendRecord(dst []byte, i int) []byte {
-	start, end := int(s.starts[i]), int(s.starts[i+1])
-	if end-start > blockLen || cap(dst)-len(dst) < blockLen {
-		return append(dst, s.data[start:end]...)
+// Time returns the timestamp of record i.
+func (s *Stage) Time(i int) int64 {
+	return int64(wordAt(unsafe.Pointer(&s.data), int(s.starts[i])+timeAt))
+}
+
+// Place gives record i its partition, and returns its size.
+func (s *Stage) Place(i int, partition uint32) int {
+	Record((*[sizeAt]byte)(unsafe.Add(unsafe.Pointer(&s.data), s.starts[i]))[:]).SetPartition(partition)
+	return int(s.starts[i+1] - s.starts[i])
+}
+
+// AppendRecords appends the records at some places to dst. It may overwrite the spare capacity of dst.
+func (s *Stage) AppendRecords(dst []byte, places []uint8) []byte {
+	from := unsafe.Pointer(&s.data)
+	for _, place := range places {
+		start, end := int(s.starts[place]), int(s.starts[int(place)+1])
+		if end-start > blockLen || cap(dst)-len(dst) < blockLen {
+			dst = append(dst, s.data[start:end]...)
+			continue
+		}
+		to := unsafe.Pointer(unsafe.SliceData(dst))
+		moveShort(to, len(dst), from, start)
+		moveShort(to, len(dst)+shortLen, from, start+shortLen)
+		dst = dst[:len(dst)+end-start]
 	}
-	to, from := unsafe.Pointer(unsafe.SliceData(dst)), unsafe.Pointer(&s.data)
-	moveShort(to, len(dst), from, start)
-	moveShort(to, len(dst)+shortLen, from, start+shortLen)
-	return dst[:len(dst)+end-start]
+	return dst
 }
 
 // meterOf returns where record i has its id, and the id's length. At least blockLen bytes follow.
@@ -98,20 +114,34 @@ var leadMasks = func() (masks [point.LeadBytes + 2]uint64) {
 	return masks
 }()
 
-// PlaceRun gives a partition to the records from the first on, for as long as they have its ids and are stamped from one time
-// up to another. It returns the place after the last of those, and their highest timestamp.
-func (s *Stage) PlaceRun(first int, partition uint32, ids *IDRange, from, until int64) (end int, newest int64) {
-	newest = math.MinInt64
-	for end = first; end < s.count; end++ {
-		head := Record((*[maskAt]byte)(unsafe.Add(unsafe.Pointer(&s.data), s.starts[end]))[:])
-		length, time := int(head[meterLenAt]), head.Time()
-		text := (*[leadLen]byte)(unsafe.Add(unsafe.Pointer(&s.data), int(s.starts[end+1])-length))
-		id := leadOfText(text).and(&lengthMasks[min(length, leadLen)])
-		if ids.start.below(id)&id.below(ids.end) == 0 || time < from || time >= until {
+// SharedPrefix returns what all the ids begin with. There must be at least one.
+func (s *Stage) SharedPrefix() []byte {
+	prefix := s.At(0).Meter()
+	prefix = prefix[:point.SharedPrefix(prefix, s.At(s.count-1).Meter())]
+	for i := 1; len(prefix) > 0; prefix = prefix[:point.SharedPrefix(prefix, s.At(i).Meter())] {
+		if i = s.firstWithout(prefix, i); i == s.count {
 			break
 		}
-		head.SetPartition(partition)
-		newest = max(newest, time)
 	}
-	return end, newest
+	return prefix
+}
+
+// firstWithout returns the first record from i on whose id lacks a prefix of the first id, or else their number.
+func (s *Stage) firstWithout(prefix []byte, i int) int {
+	// Words are compared from the prefix's end. The one that reaches back beyond its start is shifted.
+	want, rest := unsafe.Pointer(&prefix[0]), (len(prefix)-1)%8+1
+	for ; i < s.count; i++ {
+		id, length := s.meterOf(i)
+		if length < len(prefix) {
+			break
+		}
+		differing := (wordAt(id, rest-8) ^ wordAt(want, rest-8)) >> (-8 * rest & 63)
+		for at := rest; at < len(prefix); at += 8 {
+			differing |= wordAt(id, at) ^ wordAt(want, at)
+		}
+		if differing != 0 {
+			break
+		}
+	}
+	return i
 }

@@ -48,6 +48,7 @@ type Parser struct {
 	Dropped map[string]cluster.Names
 
 	rest     []byte
+	size     int // of the body
 	unpadded int // the length of the body's last lines, which have no padding after them
 	settings *cluster.Settings
 	unit     int64
@@ -70,10 +71,13 @@ type Parser struct {
 func (p *Parser) Reset(body []byte, unit time.Duration, settings *cluster.Settings) {
 	p.rest, p.Line, p.Meter, p.Culprit, p.Measurement, p.blamed = bytes.TrimPrefix(body, []byte(byteOrderMark)), 0, nil, nil, nil, nil
 	p.unpadded = len(p.rest) - 1 - bytes.LastIndexByte(p.rest[:max(0, len(p.rest)-padding)], '\n')
-	p.copies = p.copies[:0]
+	p.size, p.copies = len(body), p.copies[:0]
 	p.unit, p.maxCount = int64(unit), math.MaxInt64/max(int64(unit), 1)
 	p.adopt(settings)
 }
+
+// Progress returns the share of the body that has been read, which is above 0.
+func (p *Parser) Progress() float64 { return float64(1+p.size-len(p.rest)) / float64(1+p.size) }
 
 // Next moves to the next line that is neither blank nor a comment, and reports whether there is one.
 func (p *Parser) Next() bool {

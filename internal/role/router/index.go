@@ -11,40 +11,44 @@ import (
 // stride is how many bytes of an id one level of an index looks at.
 const stride = point.LeadBytes
 
-// index finds the value for the range that holds an id. Each level compares a few bytes of the id as one
+// index finds the number of the range that holds an id. Each level compares a few bytes of the id as one
 // integer, with no branch on the outcome. Starts that agree in those bytes are told apart by a deeper level,
 // so a long shared prefix is read once and not at every comparison.
-type index[T any] struct {
+type index struct {
+	depth int // where in an id its bytes are
 	// tree is a complete binary tree of the keys after the first, with the children of node n at 2n and 2n+1.
 	// Spare nodes hold a key above all others.
 	tree   []uint64
-	leaves []leaf[T] // by key; the first is 0
+	leaves []leaf // by key; the first is 0
 }
 
-type leaf[T any] struct {
+type leaf struct {
 	key    uint64
-	value  T         // of the last range whose start has the key or a lower one
-	deeper *index[T] // the next level, if the starts with the key go on
+	number int    // of the last range whose start has the key or a lower one
+	deeper *index // the next level, if the starts with the key go on
 }
 
-// newIndex returns the index of the ranges with the given starts, which rise from the empty string.
-func newIndex[T any](starts []string, values []T) *index[T] {
-	return newLevel(starts, values, values[0], 0)
+// ranges is the ranges of ids with some starts, which rise from the empty string.
+type ranges struct {
+	starts []string
+	index  *index
 }
 
-// newLevel indexes starts that share their first depth bytes. An id that sorts before them all gets below.
-func newLevel[T any](starts []string, values []T, below T, depth int) *index[T] {
-	x := &index[T]{leaves: []leaf[T]{{value: below}}}
-	for from, to := 0, 0; from < len(starts); from = to {
+func newRanges(starts []string) ranges { return ranges{starts, newIndex(starts, 1, len(starts), 0)} }
+
+// newIndex indexes starts[first:end], which share their first depth bytes.
+func newIndex(starts []string, first, end, depth int) *index {
+	x := &index{depth: depth, leaves: append(make([]leaf, 0, 8), leaf{number: first - 1})}
+	for from, to := first, first; from < end; from = to {
 		key := point.LeadKey([]byte(starts[from][depth:]))
-		for to < len(starts) && point.LeadKey([]byte(starts[to][depth:])) == key {
+		for to < end && point.LeadKey([]byte(starts[to][depth:])) == key {
 			to++
 		}
-		var deeper *index[T]
+		var deeper *index
 		if len(starts[from]) > depth+stride {
-			deeper = newLevel(starts[from:to], values[from:to], x.leaves[len(x.leaves)-1].value, depth+stride)
+			deeper = newIndex(starts, from, to, depth+stride)
 		}
-		x.leaves = append(x.leaves, leaf[T]{key, values[to-1], deeper})
+		x.leaves = append(x.leaves, leaf{key, to - 1, deeper})
 	}
 	height := bits.Len(uint(len(x.leaves) - 1))
 	x.tree = make([]uint64, 1<<height)
@@ -59,31 +63,82 @@ func newLevel[T any](starts []string, values []T, below T, depth int) *index[T] 
 }
 
 // search is the memory for looking up a stage of ids.
-type search[T any] struct {
-	found [batch.StageLen]T
+type search struct {
+	found [batch.StageLen]int
 	// The room after a stage lets descend work on whole fours.
 	keys, places [batch.StageLen + 3]uint64
 }
 
-// findAll sets s.found to the values for the ids in [from, to), which share their first depth bytes. A collector's
-// ids usually share a prefix, so neighbours go on to a deeper level together.
-func (x *index[T]) findAll(s *search[T], ids *batch.Stage, from, to, depth int) {
+// fewStarts is the most starts for which a stage gets an index of its own.
+const fewStarts = 16
+
+// findAll sets s.found to the range of each of a stage's ids. A collector's ids usually share a prefix that few of the starts
+// have. An index of only those then tells the ids apart in one level.
+func (r *ranges) findAll(s *search, ids *batch.Stage) {
+	x := r.index
+	if prefix := ids.SharedPrefix(); len(prefix) > 0 && ids.Len() > fewStarts {
+		first, end := r.startsWith(prefix, x.find(prefix)+1)
+		if first == end {
+			for i := range ids.Len() {
+				s.found[i] = first - 1
+			}
+			return
+		}
+		if end-first <= fewStarts {
+			x = newIndex(r.starts, first, end, len(prefix))
+		}
+	}
+	x.findAll(s, ids, 0, ids.Len())
+}
+
+// startsWith returns the starts that have a prefix, given the first start above that. It stops once they are over fewStarts.
+func (r *ranges) startsWith(prefix []byte, above int) (first, end int) {
+	has := func(start string) bool { return len(start) >= len(prefix) && start[:len(prefix)] == string(prefix) }
+	first, end = above, above
+	for end-first <= fewStarts && has(r.starts[first-1]) {
+		first--
+	}
+	for end-first <= fewStarts && end < len(r.starts) && has(r.starts[end]) {
+		end++
+	}
+	return first, end
+}
+
+// find returns the range of one id, which begins as the index's starts do.
+func (x *index) find(id []byte) int {
+	key, node, leaves := point.LeadKey(id[x.depth:]), uint64(1), uint64(len(x.tree))
+	for node < leaves {
+		node = child(node, x.tree[node], key)
+	}
+	l := &x.leaves[node-leaves]
+	if l.key != key || l.deeper == nil {
+		return l.number
+	}
+	return l.deeper.find(id)
+}
+
+// findAll sets s.found for the ids in [from, to), which begin as the index's starts do. Neighbours go on to a deeper level together.
+func (x *index) findAll(s *search, ids *batch.Stage, from, to int) {
 	searched := to
-	if ids.LeadKeys(s.keys[from:to], from, depth) == 0 {
+	if ids.LeadKeys(s.keys[from:to], from, x.depth) == 0 {
 		searched = from + 1
 	}
 	descend(x.tree, s.keys[from:], s.places[from:], searched-from)
 	for i := from; i < to; i++ {
 		key, l := s.keys[i], &x.leaves[s.places[min(i, searched-1)]]
 		if l.key != key || l.deeper == nil {
-			s.found[i] = l.value
+			s.found[i] = l.number
 			continue
 		}
 		end := i + 1
 		for end < to && s.keys[end] == key {
 			end++
 		}
-		l.deeper.findAll(s, ids, i, end, depth+stride)
+		if end == i+1 {
+			s.found[i] = l.deeper.find(ids.At(i).Meter())
+		} else {
+			l.deeper.findAll(s, ids, i, end)
+		}
 		i = end - 1
 	}
 }

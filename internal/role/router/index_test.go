@@ -15,14 +15,6 @@ func plainSearch(starts []string, id []byte) int {
 	return sort.Search(len(starts), func(i int) bool { return starts[i] > string(id) }) - 1
 }
 
-func numbered(starts []string) *index[int] {
-	numbers := make([]int, len(starts))
-	for i := range numbers {
-		numbers[i] = i
-	}
-	return newIndex(starts, numbers)
-}
-
 func TestIndexAgreesWithPlainSearch(t *testing.T) {
 	for seed := range uint64(200) {
 		rng, ids := rand.New(rand.NewPCG(seed, 0)), []string{""}
@@ -38,9 +30,9 @@ func TestIndexAgreesWithPlainSearch(t *testing.T) {
 		if seed%2 == 0 {
 			slices.Sort(ids) // so neighbours share their way
 		}
-		x, s := numbered(starts), new(search[int])
-		for stage := range slices.Chunk(ids, 1+rng.IntN(batch.StageLen)) {
-			x.findAll(s, staged(stage), 0, len(stage), 0)
+		x, s := newRanges(starts), new(search)
+		for stage := range slices.Chunk(ids, 1+rng.IntN(1+rng.IntN(batch.StageLen))) {
+			x.findAll(s, staged(stage))
 			for i, id := range stage {
 				if got, want := s.found[i], plainSearch(starts, []byte(id)); got != want {
 					t.Fatalf("seed %d: %q is in range %d, not %d", seed, id, want, got)
@@ -69,13 +61,13 @@ func BenchmarkFind(b *testing.B) {
 			ids[i], starts[1+i%(len(starts)-1)] = draw(), draw()
 		}
 		slices.Sort(starts)
-		x, s, stages := numbered(starts), new(search[int]), []*batch.Stage{}
+		x, s, stages := newRanges(starts), new(search), []*batch.Stage{}
 		for stage := range slices.Chunk(ids, batch.StageLen) {
 			stages = append(stages, staged(stage))
 		}
 		b.Run(name, func(b *testing.B) {
 			for i := 0; b.Loop(); i++ {
-				x.findAll(s, stages[i%len(stages)], 0, batch.StageLen, 0)
+				x.findAll(s, stages[i%len(stages)])
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*batch.StageLen), "ns/id")
 		})

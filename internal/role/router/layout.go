@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -13,9 +12,10 @@ import (
 // layout is what the router derives from one timeline. It never changes.
 type layout struct {
 	timeline *timeline.Timeline
-	index    *index[target] // of the current partitions
-	lanes    []*lane        // by route; each passes from one layout to the next
-	serving  []*lane        // the live lanes of the groups that have a current partition
+	ranges   ranges   // of the current partitions
+	targets  []target // by range
+	lanes    []*lane  // by route; each passes from one layout to the next
+	serving  []*lane  // the live lanes of the groups that have a current partition
 }
 
 // A route names one of a group's two lanes. Late points have their own, with its own calls and credit, since their leader compares
@@ -35,11 +35,10 @@ type target struct {
 	from      int64
 	partition timeline.PartitionID
 	route     route
-	ids       *batch.IDRange // nil unless the partition is current
 }
 
 func targetOf(p *timeline.Partition) target {
-	return target{from: p.From, partition: p.ID, route: liveRoute(p.Group)}
+	return target{p.From, p.ID, liveRoute(p.Group)}
 }
 
 // current returns the newest view and its layout.
@@ -65,19 +64,14 @@ func (r *Router) newLayout(line *timeline.Timeline, lanes []*lane) *layout {
 	}
 	l := &layout{timeline: line, lanes: lanes}
 	var starts []string
-	var targets []target
 	seen := make([]bool, len(lanes))
 	for _, p := range line.Current() {
-		to := targetOf(p)
-		to.ids = new(batch.NewIDRange(p.Keys))
-		starts, targets = append(starts, p.Keys.Start), append(targets, to)
+		starts, l.targets = append(starts, p.Keys.Start), append(l.targets, targetOf(p))
 		if !seen[p.Group] {
 			seen[p.Group], l.serving = true, append(l.serving, lanes[liveRoute(p.Group)])
 		}
 	}
-	if len(starts) > 0 {
-		l.index = newIndex(starts, targets)
-	}
+	l.ranges = newRanges(starts)
 	return l
 }
 

@@ -2,6 +2,7 @@ package router
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,7 +15,8 @@ const (
 	parcelLimit = 1 << 20
 	// A parcel is small with fewer than smallParcel points.
 	smallParcel = 48
-	leastBuffer = 1 << 10
+	// A buffer allows for the rest of a request as if at least leastProgress of that had been read.
+	leastProgress = 1.0 / 32
 	// lineBytes is the memory of a line's number.
 	lineBytes = 4
 	// parcelOverhead is the memory of a parcel itself.
@@ -45,19 +47,19 @@ var (
 
 // add appends some records, and the numbers of their lines.
 func (p *parcel) add(records []byte, lines ...uint32) {
-	p.reserve(len(records))
+	p.reserve(len(records), 1)
 	p.records, p.lines = append(p.records, records...), append(p.lines, lines...)
 }
 
-// reserve makes room for so many more bytes of records.
-func (p *parcel) reserve(bytes int) {
-	if cap(p.records)-len(p.records) < bytes {
-		p.grow(bytes)
+// reserve makes room for so many more bytes of records. If that takes a new buffer, it allows for the rest of the request, given
+// the share of that which has been read.
+func (p *parcel) reserve(bytes int, progress float64) {
+	needed := len(p.records) + bytes
+	if needed <= cap(p.records) {
+		return
 	}
-}
-
-func (p *parcel) grow(bytes int) {
-	larger := buffers.Get(max(len(p.records)+bytes, leastBuffer))
+	expected := int(float64(needed) / max(progress, leastProgress))
+	larger := buffers.Get(max(needed, min(expected, parcelLimit)))
 	p.records = (*larger)[:copy(*larger, p.records)]
 	if p.buffer != nil {
 		buffers.Put(p.buffer)
@@ -118,26 +120,59 @@ func (p *parcel) recycle() *parcel {
 type sorter struct {
 	chains []chain
 	places []int32 // by route: how many chains there are up to and including its own, or 0
+	// before links each chosen point of a stage to the one before it in its chain.
+	before [batch.StageLen]uint8
 }
 
 type chain struct {
 	route       route
 	first, last *parcel
 	newest      int64 // the highest timestamp in it
+	// The last of its chosen points, how many there are, and their size.
+	chosen       uint8
+	count, bytes int
 }
 
-// parcelFor returns the parcel that takes the next points for a route, whose highest timestamp is given.
-func (s *sorter) parcelFor(to route, newest int64) *parcel {
-	if int(to) >= len(s.places) || s.places[to] == 0 {
-		s.begin(to)
-	}
-	c := &s.chains[s.places[to]-1]
+// open returns the parcel that takes the chain's next points.
+func (c *chain) open() *parcel {
 	if len(c.last.records) >= parcelLimit {
 		c.last.next = parcels.Get().(*parcel)
 		c.last = c.last.next
 	}
-	c.newest = max(c.newest, newest)
 	return c.last
+}
+
+// chainFor returns a route's chain, which is valid until the next call.
+func (s *sorter) chainFor(to route) *chain {
+	if int(to) >= len(s.places) || s.places[to] == 0 {
+		s.begin(to)
+	}
+	return &s.chains[s.places[to]-1]
+}
+
+// choose gives a point of a stage to a chain. The points must be chosen in their order.
+func (s *sorter) choose(c *chain, place, size int, time int64) {
+	s.before[uint8(place)], c.chosen = c.chosen, uint8(place)
+	c.count, c.bytes, c.newest = c.count+1, c.bytes+size, max(c.newest, time)
+}
+
+// take moves the chosen points of a stage, and their line numbers, to the parcels. progress is the share of the request that has been read.
+func (s *sorter) take(stage *batch.Stage, lines *[batch.StageLen]uint32, progress float64) {
+	var buffer [batch.StageLen]uint8
+	for i := range s.chains {
+		c := &s.chains[i]
+		if c.count == 0 {
+			continue
+		}
+		into, places := c.open(), buffer[:c.count]
+		first := len(into.lines)
+		into.lines = slices.Grow(into.lines, len(places))[:first+len(places)]
+		for at, place, taken := len(places)-1, c.chosen, into.lines[first:]; at >= 0; at, place = at-1, s.before[place] {
+			places[at], taken[at] = place, lines[place]
+		}
+		into.reserve(c.bytes, progress)
+		into.records, c.count, c.bytes = stage.AppendRecords(into.records, places), 0, 0
+	}
 }
 
 func (s *sorter) begin(to route) {

@@ -10,10 +10,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
-// A collector's ids often lie in one partition. So a stage is placed in runs, with one search for each, as long as those have
-// leastRun points on average.
-const leastRun = 8
-
 // A pass places points under one view. Two lines for one point are therefore always sent in the same pass.
 type pass struct {
 	request *request
@@ -29,7 +25,7 @@ type pass struct {
 	sorter   sorter
 	stage    batch.Stage
 	lines    [batch.StageLen]uint32 // of the staged points
-	search   search[target]
+	search   search
 	postings []posting
 }
 
@@ -77,45 +73,33 @@ func (p *pass) addHeld(line uint32, record batch.Record) {
 
 // flush puts each staged point in a parcel, holds it for a newer view, or refuses it.
 func (p *pass) flush() {
-	stage, index, found := &p.stage, p.layout.index, &p.search.found
+	stage, targets := &p.stage, p.layout.targets
+	if stage.Len() == 0 {
+		return
+	}
+	p.layout.ranges.findAll(&p.search, stage)
 	oldest, horizon := max(p.oldest(), p.view.Oldest()), p.view.Horizon()-p.doubt
-	i := 0
-	for runs := 0; i < stage.Len() && (runs-2)*leastRun <= i; runs++ {
-		index.findAll(&p.search, stage, i, i+1, 0)
-		to := &found[i]
-		if end, newest := stage.PlaceRun(i, uint32(to.partition), to.ids, max(oldest, to.from), horizon); end > i {
-			p.sorter.parcelFor(to.route, newest).add(stage.Bytes(i, end), p.lines[i:end]...)
-			i = end
-		} else {
-			p.placeOther(i, *to)
-			i++
-		}
-	}
-	if i < stage.Len() {
-		index.findAll(&p.search, stage, i, stage.Len(), 0)
-	}
-	for ; i < stage.Len(); i++ {
-		record, to := stage.At(i), &found[i]
-		time := record.Time()
+	for i, found := range p.search.found[:stage.Len()] {
+		to, time, placed := targets[found], stage.Time(i), true
 		if time < max(oldest, to.from) || time >= horizon {
-			p.placeOther(i, *to)
-			continue
+			to, placed = p.placeOther(i, to)
 		}
-		record.SetPartition(uint32(to.partition))
-		into := p.sorter.parcelFor(to.route, time)
-		into.reserve(len(record))
-		into.records, into.lines = stage.AppendRecord(into.records, i), append(into.lines, p.lines[i])
+		if placed {
+			p.sorter.choose(p.sorter.chainFor(to.route), i, stage.Place(i, uint32(to.partition)), time)
+		}
 	}
+	p.sorter.take(stage, &p.lines, p.parser.Progress())
 	stage.Reset()
 }
 
-// placeOther puts a staged point of any time in a parcel, holds it or refuses it, given the target of its meter's newest points.
-func (p *pass) placeOther(i int, to target) {
+// placeOther returns the target of a staged point of any time, given that of its meter's newest points. If there is none,
+// it has refused the point or held it.
+func (p *pass) placeOther(i int, to target) (_ target, placed bool) {
 	view, record := p.view, p.stage.At(i)
 	time := record.Time()
 	if time < p.oldest() {
 		p.request.refuseTime(point.TooOld, p.lines[i], time, view)
-		return
+		return to, false
 	}
 	if time < to.from {
 		to = p.rewind(to, record.Meter(), time)
@@ -123,12 +107,11 @@ func (p *pass) placeOther(i int, to target) {
 	if time < view.Oldest() {
 		to.route = lateRoute(to.route.group())
 	}
-	if time >= view.Horizon()-p.doubt && time >= view.Sure(view.Timeline.Partition(to.partition))-p.doubt {
-		p.request.unsure.add(p.lines[i], record)
-		return
+	if time < view.Horizon()-p.doubt || time < view.Sure(view.Timeline.Partition(to.partition))-p.doubt {
+		return to, true
 	}
-	record.SetPartition(uint32(to.partition))
-	p.sorter.parcelFor(to.route, time).add(record, p.lines[i])
+	p.request.unsure.add(p.lines[i], record)
+	return to, false
 }
 
 // oldest returns the bound below which a point is too old. No partition starts before the epoch. Folded time has

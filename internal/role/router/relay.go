@@ -272,7 +272,9 @@ func (q *request) sendPlaced(records []byte) error {
 	for i := range points.Len() {
 		record := points.At(i)
 		group := schemes.Partition(timeline.PartitionID(record.Partition())).Group
-		p.sorter.parcelFor(liveRoute(group), record.Time()).add(record, uint32(i))
+		c := p.sorter.chainFor(liveRoute(group))
+		c.open().add(record, uint32(i))
+		c.newest = max(c.newest, record.Time())
 	}
 	q.points = points.Len()
 	return nil
