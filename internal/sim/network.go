@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"errors"
 	"syscall"
 	"time"
@@ -133,7 +132,7 @@ func (n network) Send(to string, header rpc.Header, parts [][]byte) error {
 	if n.dead {
 		return errConnection
 	}
-	w, r, body := n.world, route{to, header.Kind.Bulk()}, bytes.Join(parts, nil)
+	w, r, body := n.world, route{to, header.Kind.Bulk()}, rpc.JoinBody(header, parts)
 	n.stats.MessagesSent++
 	n.stats.BytesSent += int64(frameBytes + len(body))
 	w.record(xxhash.Sum64(body))

@@ -207,6 +207,7 @@ func (w *write) reply(answer []byte, err error) {
 	if err == nil && !w.someLate && !w.awaited {
 		w.replica.NoteWait(w.request.Age())
 	}
+	w.request.Release()
 	w.request.Reply(w.replica.Stamp().Append(answer), err)
 }
 

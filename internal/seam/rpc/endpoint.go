@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"strings"
@@ -172,7 +171,7 @@ func (e *Endpoint) send(addr string, header Header, body [][]byte) error {
 	if addr != e.net.Addr() {
 		return e.net.Send(addr, header, body)
 	}
-	(*receiver)(e).Receive(addr, header, bytes.Join(body, nil))
+	(*receiver)(e).Receive(addr, header, JoinBody(header, body))
 	return nil
 }
 

@@ -18,8 +18,9 @@ type cork struct {
 	net.Conn
 	raw syscall.RawConn
 	// mu is needed because TLS also writes of its own accord, from the reader.
-	mu   sync.Mutex
-	held *[]byte
+	mu      sync.Mutex
+	held    *[]byte
+	vectors []syscall.Iovec
 }
 
 func newCork(conn net.Conn) *cork {
@@ -30,7 +31,7 @@ func newCork(conn net.Conn) *cork {
 // transfer reads or writes a non-blocking socket with a raw system call. An ordinary one would wake
 // the runtime's monitor thread each time in an idle process, which costs more than a small message
 // does.
-func transfer(call, fd uintptr, p []byte) (int, syscall.Errno) {
+func transfer[T byte | syscall.Iovec](call, fd uintptr, p []T) (int, syscall.Errno) {
 	for {
 		n, _, errno := syscall.RawSyscall(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))
 		if errno == 0 {
@@ -80,6 +81,29 @@ func (c *cork) hold() {
 	c.held = corkBuffers.Get().(*[]byte)
 }
 
+// offer writes as much of the vectors as the socket takes without waiting, and holds a copy of the rest. It must directly
+// follow hold. An error shows when the rest is released.
+func (c *cork) offer(vectors net.Buffers) (total int64, _ error) {
+	const maxVectors = 1024 // in one system call
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, v := range vectors[:min(len(vectors), maxVectors)] {
+		c.vectors = append(c.vectors, syscall.Iovec{Base: unsafe.SliceData(v), Len: uint64(len(v))})
+	}
+	var written int
+	_ = c.raw.Write(func(fd uintptr) bool {
+		written, _ = transfer(syscall.SYS_WRITEV, fd, c.vectors)
+		return true
+	})
+	clear(c.vectors)
+	c.vectors = c.vectors[:0]
+	for _, v := range vectors {
+		n := min(written, len(v))
+		*c.held, written, total = append(*c.held, v[n:]...), written-n, total+int64(len(v))
+	}
+	return total, nil
+}
+
 // release writes what is held.
 func (c *cork) release() error {
 	c.mu.Lock()
@@ -94,11 +118,13 @@ func (c *cork) releaseAtOnce() (all bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var n int
-	// An error shows again when the rest is released.
-	_ = c.raw.Write(func(fd uintptr) bool {
-		n, _ = transfer(syscall.SYS_WRITE, fd, *c.held)
-		return true
-	})
+	if len(*c.held) > 0 {
+		// An error shows again when the rest is released.
+		_ = c.raw.Write(func(fd uintptr) bool {
+			n, _ = transfer(syscall.SYS_WRITE, fd, *c.held)
+			return true
+		})
+	}
 	if n < len(*c.held) {
 		*c.held = (*c.held)[n:]
 		return false

@@ -55,9 +55,14 @@ type connection struct {
 	since   time.Time
 }
 
+func (c *connection) secure() bool {
+	_, secure := c.Conn.(*tls.Conn)
+	return secure
+}
+
 func (l *link) send(header rpc.Header, body [][]byte) error {
 	size := rpc.BodySize(body)
-	if conn := l.takeDirect(size); conn != nil {
+	if conn := l.takeDirect(header.Role, size); conn != nil {
 		l.writeDirect(conn, frame{header, body})
 		return nil
 	}
@@ -80,10 +85,18 @@ func (l *link) send(header rpc.Header, body [][]byte) error {
 }
 
 // takeDirect makes the caller the link's writer for one frame, or returns nil if that should be queued.
-func (l *link) takeDirect(size int) *connection {
+func (l *link) takeDirect(role rpc.Role, size int) *connection {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if size > directBytes || l.writing || len(l.conns) == 0 || time.Since(l.wroteAt) < directGap {
+	if l.writing || len(l.conns) == 0 {
+		return nil
+	}
+	worthIt := time.Since(l.wroteAt) >= directGap
+	if size > directBytes {
+		// The caller has nothing else to do, and a queued question would have to be copied.
+		worthIt = role == rpc.Question && !l.route.bulk && !l.conns[0].secure()
+	}
+	if !worthIt {
 		return nil
 	}
 	l.writing = true
@@ -93,7 +106,11 @@ func (l *link) takeDirect(size int) *connection {
 // writeDirect never blocks. It leaves to another task whatever the socket does not take at once.
 func (l *link) writeDirect(conn *connection, f frame) {
 	conn.socket.hold()
-	err := l.put(conn.Conn, []frame{f})
+	write := conn.socket.offer
+	if conn.secure() {
+		write = writerTo(conn.Conn)
+	}
+	err := l.put(write, []frame{f})
 	if err != nil || !conn.socket.releaseAtOnce() {
 		go func() {
 			if err := errors.Join(err, conn.socket.release()); err != nil {
@@ -136,11 +153,11 @@ func (l *link) drain() {
 
 func (l *link) write(conn *connection, frames []frame) {
 	var err error
-	if _, secure := conn.Conn.(*tls.Conn); secure {
+	if conn.secure() {
 		conn.socket.hold()
-		err = errors.Join(l.put(conn.Conn, frames), conn.socket.release())
+		err = errors.Join(l.put(writerTo(conn.Conn), frames), conn.socket.release())
 	} else {
-		err = l.put(conn.socket.Conn, frames)
+		err = l.put(writerTo(conn.socket.Conn), frames)
 	}
 	for _, f := range frames {
 		f.recycle()
@@ -150,13 +167,16 @@ func (l *link) write(conn *connection, frames []frame) {
 	}
 }
 
-// put writes frames, with one system call if w is a bare socket.
-func (l *link) put(w io.Writer, frames []frame) error {
+// writerTo returns what writes vectors, with one system call if w is a bare socket.
+func writerTo(w io.Writer) func(net.Buffers) (int64, error) {
+	return func(vectors net.Buffers) (int64, error) { return vectors.WriteTo(w) }
+}
+
+func (l *link) put(write func(net.Buffers) (int64, error), frames []frame) error {
 	e := encoders.Get().(*encoder)
 	defer encoders.Put(e)
 	l.network.messagesSent.Add(int64(len(frames)))
-	vectors := e.encode(frames)
-	n, err := vectors.WriteTo(w)
+	n, err := write(e.encode(frames))
 	l.network.bytesSent.Add(n)
 	return err
 }

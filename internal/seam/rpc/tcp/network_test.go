@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -72,6 +73,18 @@ func TestConcurrentCallsInBothDirectionsGetTheirOwnReplies(t *testing.T) {
 				t.Fatal(err)
 			}
 		})
+	}
+}
+
+func TestACallThatOneSystemCallCannotTakeArrivesWhole(t *testing.T) {
+	a, b := pair(t, nil)
+	body := make([]byte, 8<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(body)
+	for _, partBytes := range []int{len(body), len(body), 4 << 10} {
+		got, err := a.Call(b.Addr(), rpc.KindWrite, patience, slices.Collect(slices.Chunk(body, partBytes))...)
+		if err != nil || !bytes.Equal(got, body) {
+			t.Fatalf("in parts of %d bytes: got %d bytes and error %v", partBytes, len(got), err)
+		}
 	}
 }
 

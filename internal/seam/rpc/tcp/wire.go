@@ -161,7 +161,7 @@ func (d *decoder) next() (rpc.Header, []byte, error) {
 	if size > rpc.MaxBodyBytes || header.Role < rpc.Message || header.Role > rpc.Answer {
 		return rpc.Header{}, nil, fmt.Errorf("a frame has role %d and %d bytes", header.Role, size)
 	}
-	body := make([]byte, size)
+	body := rpc.NewBody(header, int(size))
 	n := copy(body, d.unread[headerBytes:])
 	d.unread = d.unread[headerBytes+n:]
 	if _, err := io.ReadFull(cmp.Or(d.bodies, d.source), body[n:]); err != nil {
