@@ -15,6 +15,9 @@ import (
 // eagerCalls may be in flight before a router that sends at once lets parcels wait for an answer.
 const eagerCalls = 8
 
+// A lane with fullLane points waits for no beat. Calls off the beat cost all the group's stores further messages and syncs.
+const fullLane = 96 << 10
+
 // When a lane refuses.
 const (
 	// refuseAfter is how long live points wait for credit from a group that answers.
@@ -106,7 +109,7 @@ func (l *lane) offer(p *parcel, now time.Duration) {
 	}
 	p.queued, q.parcels, q.points = now, append(q.parcels, p), q.points+len(p.lines)
 	eager := l.router.atOnce() && !p.request.relayed && !l.starting && len(l.calls) < eagerCalls
-	if q.points >= rpc.FullCall || eager && l.router.takeCall() {
+	if q.points >= fullLane || eager && l.router.takeCall() {
 		l.start()
 	}
 	l.countBehind()

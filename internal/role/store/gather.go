@@ -10,7 +10,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/store/recovery"
-	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
@@ -65,8 +64,6 @@ func (g *gatherer) offer(c call) {
 	g.calls, g.bytes = append(g.calls, c), g.bytes+len(c.entry)
 	var own []call
 	switch {
-	case c.points >= rpc.FullCall && g.entries < eagerEntries:
-		own = g.take()
 	case c.hold > 0 && !g.tended:
 		g.tend(c.hold)
 	case c.hold == 0 && g.entries < eagerEntries:

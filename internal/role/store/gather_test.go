@@ -86,11 +86,12 @@ func TestCallsShareAnEntryAndKeepTheirOutcomes(t *testing.T) {
 	}
 }
 
-func TestAFullCallWaitsForNoPhase(t *testing.T) {
+func TestAFullEntryWaitsForNoPhase(t *testing.T) {
 	simulateGathering(t, func(r *gatherRig) {
 		r.onBeat = true
-		start := r.Elapsed()
-		r.write(strings.Repeat("a", rpc.FullCall))
+		start, half := r.Elapsed(), strings.Repeat("a", maxGatheredBytes/2)
+		r.Go(func() { r.write(half) })
+		r.write(half)
 		if took := r.Elapsed() - start; took > commitTime {
 			t.Errorf("it took %v", took)
 		}

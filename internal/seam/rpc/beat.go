@@ -15,9 +15,6 @@ const (
 	// Routers send at phase 0. Leaders pass on what they have at passOn, and what came too late for that one step
 	// afterwards. Stores sync at the end of each of those two steps.
 	passOn, step = 5 * time.Millisecond, 10 * time.Millisecond
-	// FullCall is the number of points from which a call waits for no phase, since they cost far more
-	// than its messages do.
-	FullCall = 12 << 10
 )
 
 // Strike says whether the sender of a frame, or some other node, is sending
