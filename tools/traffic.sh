@@ -4,6 +4,7 @@
 #   go build -o wattshed ./cmd/wattshed
 #   SERVERS=0-3 GENERATOR=4-7 tools/traffic.sh scattered gzip
 #
+# The generator needs a CPU for each 500,000 points a second of collectors' traffic, or 2,000,000 of large requests.
 # Flags after -- go to every row, and override its own.
 set -u
 
@@ -21,6 +22,8 @@ collapse="--batch 5000 --meters 6000000 --interval 3s --late-window 3m --max-del
 
 declare -A rows=(
   [collectors]="$collectors"
+  [collectors-mixed]="$collectors --scattered --shuffle --jitter 400ms"
+  [collectors-60]="$collectors --meters 40000000 --routers 60 --connections 6000 --queries 500"
   [collectors-secure]="$collectors --secure --clock-spread 50ms"
   [collapse]="$collapse"
   [collapse-moving]="$collapse --reshape-every 10s"
@@ -37,6 +40,7 @@ declare -A rows=(
   [connections]="$shape --scattered --batch 1000 --connections 6000"
   [jitter]="$shape --scattered --jitter 40ms"
   [decimals]="$shape --scattered --long-decimals"
+  [fields-64]="$shape --scattered --fields voltage,load,temperature,$(seq -s , -f f%g 3 63)"
   [backlog]="$shape --scattered --heat-for 0s --backlog 10m --backlog-at 15s --backlog-drain 1m"
   [replays]="$shape --scattered --replay-share 0.2"
   [all-new]="--meters 15000000 --duration 15s --heat-for 0s --scattered"
@@ -59,7 +63,7 @@ summary='def r: . * 10 | round / 10;
   "p50 \(.writes.waits.p50_ms | r) p99 \(.writes.waits.p99_ms | r) window \(.worst_window_p99_ms | r) " +
   "cutover \(.worst_cutover_p99_ms | r) longest \(.writes.waits.max_ms | round) ms, " +
   "arrears \(.servers.peak_arrears_seconds | r) s, \(.servers.peak_resident_bytes / 1073741824 | r) GiB, retried \(([.writes.retried[]] | add // 0) / .writes.points * 100 | r)%, " +
-  "\(if .broken == [] then "clean" else .broken end) \(.missed | map(.[:50]) | join("; "))"'
+  "generator \(.writes.generator_busy * 100 | round)% busy, \(if .broken == [] then "clean" else .broken end) \(.missed | map(.[:50]) | join("; "))"'
 
 chosen=()
 while (($#)) && [[ $1 != -- ]]; do

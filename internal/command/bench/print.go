@@ -48,10 +48,16 @@ func (r *Report) Print(out io.Writer) {
 	r.printAudit(s)
 }
 
+// A generator that is busier than maxGeneratorBusy on average falls behind in a heatwave.
+const maxGeneratorBusy = 0.6
+
 func (r *Report) printWrites(s sheet) {
 	w := r.Writes
 	s.line("Writes", "%s points of %s meters in %.1f s, %s a second; the generator used %.1f cores",
 		count(w.Points), count(r.Config.Fleet.Meters), w.Seconds, count(ratio(float64(w.Points), w.Seconds)), w.GeneratorCores)
+	if w.GeneratorBusy > maxGeneratorBusy {
+		s.line("", "that is %.0f%% of its CPUs, so it may have caused the waits itself; give it more", 100*w.GeneratorBusy)
+	}
 	if w.HeatRate > 0 {
 		s.line("", "%s a second in the heatwave", count(w.HeatRate))
 	}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"runtime"
 	"sync"
 	"time"
 
@@ -242,6 +243,7 @@ func (r *run) drive(ctx context.Context, report *Report) {
 	r.load.send(ctx)
 	report.Writes = r.load.summarize()
 	report.Writes.GeneratorCores = (cpuTime() - ownCPU).Seconds() / report.Writes.Seconds
+	report.Writes.GeneratorBusy = report.Writes.GeneratorCores / float64(runtime.GOMAXPROCS(0))
 	backlog, arrears := r.servers.standing(ctx)
 	stopWriting()
 	beside.Wait()

@@ -111,6 +111,8 @@ type Writes struct {
 	Resent  Delivery `json:"resent,omitzero"`
 
 	GeneratorCores float64 `json:"generator_cores"`
+	// GeneratorBusy is the share of its CPUs that the busiest generator used.
+	GeneratorBusy float64 `json:"generator_busy"`
 }
 
 // Cutover describes the waits of the batches that held meters of a scheme's
