@@ -2,6 +2,7 @@ package lineproto
 
 import (
 	"bytes"
+	"unicode/utf8"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -59,7 +60,7 @@ func copyMeter(dst, src []byte, length int) {
 }
 
 // knownSeries returns where the id lies and where the tail starts, if the line at s[i:] has the last one's head and foot,
-// and a plain id. Otherwise the id is empty.
+// and a valid id with no backslash. Otherwise the id is empty.
 func (p *Parser) knownSeries(s []byte, i int) (from, to, tail int) {
 	if head := p.head.pieces; len(head) == 1 && head[0].starts(s, i) {
 		from = i + len(head[0].text)
@@ -69,7 +70,11 @@ func (p *Parser) knownSeries(s []byte, i int) (from, to, tail int) {
 	if from == 0 {
 		return 0, 0, 0
 	}
-	to = plainEnd(s, from)
+	if to = plainEnd(s, from); s[to] != ' ' && s[to] != ',' {
+		if to = nameEnd(s, to); bytes.IndexByte(s[from:to], '\\') >= 0 || !utf8.Valid(s[from:to]) {
+			return 0, 0, 0
+		}
+	}
 	switch {
 	case to-from > point.MaxMeterLen:
 	case p.foot.tagged:

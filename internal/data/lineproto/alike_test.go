@@ -62,7 +62,7 @@ func TestAlikeAgreesWithNext(t *testing.T) {
 		var body []byte
 		for range 100 {
 			start := len(body)
-			body = fmt.Append(body, head, strings.Repeat("m#/", 23)[:1+rng.IntN(1+rng.IntN(69))], foot, pick(tails...))
+			body = fmt.Append(body, head, strings.Repeat(pick("m#/", "m#/", "é#", "(#)"), 23)[:1+rng.IntN(1+rng.IntN(69))], foot, pick(tails...))
 			for i := start; i < len(body); i++ {
 				if body[i] == '#' {
 					body[i] = "0000123456789"[rng.IntN(13)]

@@ -144,10 +144,11 @@ func nameEnd(s []byte, i int) int {
 
 // tokenEnd returns the first comma or blank in s[i:], or the line's end.
 func tokenEnd(s []byte, i int) int {
-	for s[i] != ',' && s[i] != '\n' && !isBlank(s[i]) {
-		i++
+	for ; ; i++ {
+		if i = plainEnd(s, i); s[i] == ',' || s[i] == '\n' || isBlank(s[i]) {
+			return i
+		}
 	}
-	return i
 }
 
 func isSeparator(c byte) bool { return c == ',' || c == ' ' || c == '=' }

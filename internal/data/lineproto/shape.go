@@ -136,7 +136,7 @@ func (s *shape) addNumber(text []byte, start, end, field int) {
 	s.numbers, s.fields, s.short = append(s.numbers, n), s.fields|1<<field, s.short && n.short
 }
 
-// learn makes s the shape of a valid tail whose fields come in the given order. It reports false, and leaves s unusable,
+// learn makes s the shape of a valid tail, which has padding after it, and whose fields come in the given order. It reports false, and leaves s unusable,
 // if the timestamp is negative or overlong.
 func (s *shape) learn(text []byte, order []uint8) bool {
 	*s = shape{length: len(text), blocks: s.blocks[:0], numbers: s.numbers[:0], runs: s.runs[:0], short: true}
@@ -144,7 +144,7 @@ func (s *shape) learn(text []byte, order []uint8) bool {
 	at := 0
 	for more := true; more; more = text[at] == ',' {
 		start := at + bytes.IndexByte(text[at:], '=') + 1
-		at = tokenEnd(text, start)
+		at = tokenEnd(text[:len(text)+padding], start)
 		s.addNumber(text, start, at, int(order[len(s.numbers)]))
 		s.freeDigits(text, start, at)
 	}
