@@ -27,3 +27,11 @@ Direct reads are cheaper still when nothing is cached. But they make a cached pa
 a second descriptor, aligned buffers and a pool of kernel contexts.
 
 I had expected `io_submit` to be needed, since only it holds back the notice to the device until all the reads are queued. It made no difference.
+
+## In a query
+
+A merge asks each of its cursors to `Prefetch` before it waits for any. A block's scan then tries its index page, and in a second round its data pages.
+
+That had a bug for 26 minutes. When the index page was not cached, the search failed with "not yet", and the walk aimed past its target all the same. The scan then left out rows with no error.
+The simulator's files have one level of index, which is always in memory, so no seed met it. It was found only because a planted threshold gives tiny files guides, whose roots are read like any other
+index page. `TestAScanThatWasPrefetchedLosesNoRow` now reads a large file that way.
