@@ -44,7 +44,7 @@ func waitingFor(format string, args ...any) error {
 }
 
 func (s *Service) serveFounder(string, none) (founder, error) {
-	f := founder{Identity: s.identity(), Cluster: s.agent.View().Cluster, Mark: s.host.Mark(), Callers: s.callers.recent(s.rt.Elapsed(), callersFor)}
+	f := founder{Identity: s.identity(), Cluster: s.agent.View().Cluster, Mark: s.host.Mark(), Callers: s.redirected.recent(s.rt.Elapsed(), callersFor)}
 	if r := s.host.Replica(cluster.ControlGroup); r != nil {
 		f.Running = r.Report()
 	}

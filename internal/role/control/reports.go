@@ -26,6 +26,10 @@ func (s *Service) serveReport(req *rpc.Request) ([]byte, error) {
 	l, err := s.leading()
 	if err != nil {
 		s.callers.note(req.From, s.rt.Elapsed())
+		// A member that knows no leader may be cut off together with its callers, and is no better placed than they are once that heals.
+		if rpc.LeaderOf(err) != "" {
+			s.redirected.note(req.From, s.rt.Elapsed())
+		}
 		return nil, err
 	}
 	if err := member.CheckReport(req, l.view()); err != nil {

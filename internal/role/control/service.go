@@ -22,14 +22,15 @@ const (
 
 // Service is a node's part in the control group.
 type Service struct {
-	rt       sched.Runtime
-	log      *slog.Logger
-	agent    *member.Agent
-	host     *consensus.Host
-	identity func() cluster.Identity
-	founding *sched.Semaphore
-	leader   atomic.Pointer[leader] // nil unless this member leads
-	callers  callers
+	rt         sched.Runtime
+	log        *slog.Logger
+	agent      *member.Agent
+	host       *consensus.Host
+	identity   func() cluster.Identity
+	founding   *sched.Semaphore
+	leader     atomic.Pointer[leader] // nil unless this member leads
+	callers    callers
+	redirected callers // those that this member could send to a leader
 	// yieldedAt is when this member last gave up the lead for want of a link, in elapsed time, or 0.
 	yieldedAt atomic.Int64
 }
