@@ -254,3 +254,25 @@ func TestWritesFindTheHealthyRoutersAmongManyThatAreCutOff(t *testing.T) {
 		writers.Wait()
 	}, hosts...)
 }
+
+func TestARequestLeavesARouterThatIsCutOffOnlyForOneThatIsReady(t *testing.T) {
+	for otherSays, want := range map[int]time.Duration{204: 2 * time.Second, 503: 8 * time.Second} {
+		var began time.Time
+		over(t, func(r *http.Request) (*http.Response, error) {
+			switch check := r.URL.Path == "/ready"; {
+			case check && r.URL.Host == "other":
+				return answerAfter(r, 0, otherSays, "")
+			case check && time.Since(began) > 1800*time.Millisecond:
+				return answerAfter(r, 0, 503, "")
+			case check || r.URL.Host == "other":
+				return answerAfter(r, 0, 204, "")
+			}
+			return answerAfter(r, 8*time.Second, 204, "")
+		}, func(t *testing.T, c *Client) {
+			began, c.routers.inOrder = time.Now(), true
+			if writeLine(t, c); time.Since(began).Round(100*time.Millisecond) != want {
+				t.Errorf("beside a router that says %d, a write took %v", otherSays, time.Since(began))
+			}
+		}, "cut", "other")
+	}
+}

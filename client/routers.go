@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// A request that has waited for suspectAfter has its router checked, and again after pauses that double.
-	// That is longer than an overloaded router takes to refuse, so checks add little to its load.
-	suspectAfter = 500 * time.Millisecond
+	// A request that has waited for suspectAfter has its router checked, and as often again until closeWatch. The pauses then double.
+	// One check serves all the requests that wait, so checks add little to the load.
+	suspectAfter, closeWatch = 500 * time.Millisecond, 4 * time.Second
 	// checkTimeout is how long a running router may take to say anything at all.
 	checkTimeout = time.Second
 	// A router's silence stands out only if another answers within promptly. Once a request has waited for farAfter, a
@@ -162,9 +162,9 @@ func (r *routers) ask(to *router, timeout time.Duration) (_ health, timedOut boo
 	return unready, false
 }
 
-// anotherAnswers checks some other routers, and reports whether one answers in time. If none does, the suspect's silence
+// anotherIs checks some other routers, and reports whether one shows at least some health in time. If none answers, the suspect's silence
 // more likely comes from an overload or the client's own network, and sending the request again would make either worse.
-func (r *routers) anotherAnswers(suspect *router, within time.Duration) bool {
+func (r *routers) anotherIs(least health, suspect *router, within time.Duration) bool {
 	var sound, failed []*router
 	for _, i := range rand.Perm(len(r.list)) {
 		if other := r.list[i]; other != suspect && other.failed.Load() {
@@ -181,7 +181,7 @@ func (r *routers) anotherAnswers(suspect *router, within time.Duration) bool {
 			if found != silent {
 				other.failed.Store(found == unready)
 			}
-			answers <- found != silent
+			answers <- found >= least
 		}()
 	}
 	late := time.After(within)

@@ -11,10 +11,11 @@ import (
 
 var (
 	errSilent  = errors.New("the router has stopped answering")
+	errUnready = errors.New("the router is not ready, and another is")
 	errOverdue = errors.New("the router has sent nothing for longer than the read's timeout")
 )
 
-// A watch ends a request whose router has fallen silent. It runs only while the client waits for that router.
+// A watch ends a request whose router has fallen silent, or is cut off from its cluster. It runs only while the client waits for that router.
 type watch struct {
 	routers *routers
 	to      *router
@@ -49,6 +50,8 @@ func (w *watch) look() {
 	case w.since.Load() != since:
 	case cause != nil:
 		w.cancel(cause)
+	case waited < closeWatch:
+		w.timer.Reset(suspectAfter)
 	default:
 		w.timer.Reset(min(2*waited, attemptTimeout))
 	}
@@ -67,12 +70,13 @@ func (w *watch) verdict(waited time.Duration) error {
 		case ready:
 			return nil
 		case unready:
-			// The request will likely be refused, and its next attempt should find a router that is ready.
-			w.unready.Store(true)
-			w.routers.anotherAnswers(w.to, 0)
+			// The request would likely be refused, but only after the router has tried for some seconds.
+			if w.unready.Store(true); w.routers.anotherIs(ready, w.to, witnessWithin) {
+				return errUnready
+			}
 			return nil
 		case silent:
-			if w.routers.anotherAnswers(w.to, witnessWithin) {
+			if w.routers.anotherIs(unready, w.to, witnessWithin) {
 				return errSilent
 			}
 		}
