@@ -243,3 +243,32 @@ func serveAllButBlocks(h *host) {
 		}
 	})
 }
+
+func TestANewStoreTakesOverStoredBytes(test *testing.T) {
+	inWorld(test, func(w *sim.World) {
+		const capacity = 16 << 20
+		t, stores := smallDisks(w, time.Hour, sixPartitions, capacity, capacity, capacity)
+		t.check("a router", t.makeNoise(80*time.Second))
+		w.Sleep(2 * time.Minute)
+		held := func(h *host) (bytes int64) { return h.node.Store.Stats().HotBytes }
+		before, router := held(stores[0]), t.hosts[0]
+		t.check(router.Name, t.ask(router, func() error {
+			from := router.node.Agent.View().Settings
+			to := from
+			to.Autopilot = true
+			return router.node.Agent.Configure(from, to)
+		}))
+		t.addHost("", cluster.Store).machine.Disk.Capacity = capacity
+		w.Sleep(2 * time.Minute)
+		t.await("becoming whole", recoveryLimit, t.whole)
+		revision := t.routersView().Revision
+		for _, h := range t.with(cluster.Store) {
+			if share := float64(held(h)) / float64(before); share < 0.4 || share > 0.9 {
+				test.Errorf("%s holds %.2f of what each store did", h.Name, share)
+			}
+		}
+		if w.Sleep(3 * time.Minute); t.routersView().Revision != revision {
+			test.Error("control goes on changing things")
+		}
+	})
+}
