@@ -60,9 +60,11 @@ done
 start=$(date -d "$start" +%s) phase=before
 while kill -0 $loading 2>/dev/null; do
   if [ $phase = before ] && ((${#cut[@]} && EPOCHSECONDS >= start + cut[0])); then
-    cut_off && phase="cut"
+    cut_off
+    phase="cut"
   elif [ $phase = cut ] && ((EPOCHSECONDS >= start + cut[1])); then
-    nft delete table ip cut && phase=after
+    nft delete table ip cut
+    phase=after
   fi
   ((EPOCHSECONDS < start)) || sample $phase >>"$dir/ticks"
   sleep 1

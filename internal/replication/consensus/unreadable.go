@@ -79,7 +79,7 @@ func (w *folderWatch) check(group timeline.GroupID) *cluster.Problem {
 	r := h.Replica(group)
 	_, err := h.FS.List(dir)
 	listed := !disk.Unreadable(err)
-	if listed && (r != nil && !r.Files.readsNothing() || r == nil && w.readsBack()) {
+	if _, failed := w.since[group]; listed && (r == nil || !r.Files.readsNothing()) && (!failed || w.readsBack()) {
 		delete(w.since, group)
 		return nil
 	}
