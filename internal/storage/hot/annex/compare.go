@@ -121,9 +121,9 @@ func (c *comparison) timesOf(m int) []int64 { return c.times[c.starts[m]:c.start
 // lookUp finds what the group has of the points, and brings the vacancies up to date as if all were stored.
 func (c *comparison) lookUp(sources []Source, known *Vacancies, floor int64) error {
 	var unknown, inOrder []int
-	vacancies := make([]*vacancy, len(c.meters))
-	for m, meter := range c.meters {
-		v, times := known.of(meter), c.timesOf(m)
+	vacancies := known.of(c.meters)
+	for m, v := range vacancies {
+		times := c.timesOf(m)
 		first, last := times[0], times[len(times)-1]
 		if first <= v.last || last >= v.until {
 			if unknown, v.until = append(unknown, m), 0; v.last < first && first < v.last+inOrderGap {

@@ -1,8 +1,10 @@
 package annex
 
 import (
-	"strings"
+	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // A backlog that comes in order of time has one point of each meter in a batch, and looking that up costs a page of every file of
@@ -12,7 +14,7 @@ const (
 	// A meter counts as sending in order if it goes on within inOrderGap of its last point. The leader then looks lookAhead further.
 	inOrderGap, lookAhead = int64(time.Hour), int64(8 * time.Hour)
 	// vacancyBytes is about what a meter takes beside its id.
-	vacancyBytes = 72
+	vacancyBytes = 56
 )
 
 // Vacancies remembers, for the meters that have lately sent late points, some time in which the group has none of theirs. It changes
@@ -20,35 +22,62 @@ const (
 type Vacancies struct {
 	room     int64  // in bytes
 	postings uint64 // the catalog's count, under which the rest is true
-	byMeter  map[string]*vacancy
+	// There may be millions, so they hold no pointer for the garbage collector to follow.
+	all    []vacancy // in order of arrival
+	ids    []byte
+	byHash map[uint64]int
 }
 
 // A vacancy says that a meter has no point after last and before until.
-type vacancy struct{ last, until int64 }
+type vacancy struct {
+	last, until int64
+	idEnd       int // The meter's id lies in ids, after that of the vacancy before.
+}
 
 // NewVacancies returns Vacancies that take up to so many bytes.
 func NewVacancies(bytes int64) *Vacancies {
-	return &Vacancies{room: bytes, byMeter: map[string]*vacancy{}}
+	return &Vacancies{room: bytes, all: []vacancy{{}}, byHash: map[uint64]int{}} // The first has no meter.
 }
 
 // follow forgets everything if closed time has changed in a way that the Vacancies have not seen.
 func (v *Vacancies) follow(postings uint64) {
-	if postings != v.postings {
-		for _, known := range v.byMeter {
-			known.until = 0
-		}
+	for i := 0; postings != v.postings && i < len(v.all); i++ {
+		v.all[i].until = 0
 	}
 	v.postings = postings
 }
 
-// of returns a meter's vacancy. That of a new one holds no time, and is not kept if there is no room.
-func (v *Vacancies) of(meter string) *vacancy {
-	known := v.byMeter[meter]
-	if known == nil {
-		known = &vacancy{last: -inOrderGap}
-		if size := int64(vacancyBytes + len(meter)); size <= v.room {
-			v.room, v.byMeter[strings.Clone(meter)] = v.room-size, known
+// of returns the vacancy of each of some distinct meters, which is valid until the next call. That of a new meter holds no time. It is
+// not kept if there is no room, or if another meter has the same hash.
+func (v *Vacancies) of(meters []string) []*vacancy {
+	v.all = slices.Grow(v.all, len(meters))
+	found, at := make([]*vacancy, len(meters)), 0
+	for m, meter := range meters {
+		// A collector sends its meters in the same order each time.
+		if at++; !v.isAt(at, meter) {
+			at = v.find(meter)
+		}
+		if found[m] = &v.all[at]; at == 0 {
+			found[m] = &vacancy{last: -inOrderGap}
 		}
 	}
-	return known
+	return found
+}
+
+func (v *Vacancies) isAt(at int, meter string) bool {
+	return at < len(v.all) && string(v.ids[v.all[at-1].idEnd:v.all[at].idEnd]) == meter
+}
+
+// find returns the place of a meter, which it adds if it can, and otherwise 0.
+func (v *Vacancies) find(meter string) int {
+	hash, size := xxhash.Sum64String(meter), int64(vacancyBytes+len(meter))
+	switch at, taken := v.byHash[hash]; {
+	case taken && v.isAt(at, meter):
+		return at
+	case taken || size > v.room:
+		return 0
+	}
+	v.room, v.ids, v.byHash[hash] = v.room-size, append(v.ids, meter...), len(v.all)
+	v.all = append(v.all, vacancy{last: -inOrderGap, idEnd: len(v.ids)})
+	return len(v.all) - 1
 }
