@@ -37,7 +37,7 @@ var units = [...]int64{1, 1e3, 1e6, 1e9}
 // A Table numbers meters.
 type Table interface {
 	// Number sets a number, or Unnumbered, for the meter of each point. It returns the identity of the numbering, under which
-	// a number always stands for the same meter, or 0 if it has set none.
+	// a number always stands for the same meter, or 0 if it has set none. The first number is a guess when it is called.
 	Number(points *batch.Points, numbers []uint32) (identity uint64)
 }
 
@@ -59,9 +59,11 @@ func Append(dst []byte, records *batch.Records, table Table) []byte {
 	e := encoders.Get().(*encoder)
 	defer encoders.Put(e)
 	sheets := (records.Len() + MaxPoints - 1) / MaxPoints
+	e.numbers[0] = Unnumbered
 	for i := range sheets {
 		e.Set(records, records.Len()*i/sheets, records.Len()*(i+1)/sheets)
 		e.sheets = e.append(e.sheets, table)
+		e.numbers[0] = e.numbers[e.Len()-1] + 1
 	}
 	dst, e.sheets = append(dst, e.sheets...), e.sheets[:0]
 	return dst

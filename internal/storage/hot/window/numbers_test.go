@@ -94,3 +94,34 @@ func TestAReplicaTrustsANumberOnceItHasSeenItsID(t *testing.T) {
 		t.Error("a replica trusts a number of a table that it has not met")
 	}
 }
+
+func TestPointsAreNumberedWhileOthersAreAppliedAndTheTableIsThinned(t *testing.T) {
+	const lateWindow = 10 * time.Second
+	type call struct {
+		rows   []reading
+		sheets *sheet.Points
+	}
+	r, m, calls := newRig(t, lateWindow), model{}, make(chan call, 4)
+	go func() {
+		defer close(calls)
+		p := &population{Rand: rand.New(rand.NewPCG(2, 0)), grain: 1e6, size: 600, oddShare: 1000}
+		for second := range int64(100) {
+			rows := p.round(1e18 + second*1e9)
+			calls <- call{rows, sheetsOf(batchOf(rows), r.window)}
+		}
+	}()
+	now := int64(1e18)
+	for c := range calls {
+		_, err := r.window.Apply(c.sheets, make([]point.Outcome, len(c.rows)))
+		check(err)
+		for _, row := range c.rows {
+			m.apply(row, r.window.Floor())
+		}
+		now += 1e9
+		r.window.RaiseFloor(now - int64(lateWindow))
+		if r.maintain(); now%3e9 == 0 {
+			flushAlone(r.window)
+		}
+	}
+	r.verify(m, everything, 1e10)
+}

@@ -62,11 +62,16 @@ func (t *Table) Resolve(pts *batch.Points, numbers []uint32) error {
 func (t *Table) Growing() bool { return t.growing }
 
 // Number sets at most a Group of numbers to the meters of the points, or to None for those that the table lacks. It changes nothing.
+// The first number is a guess when it is called.
 func (t *Table) Number(pts *batch.Points, numbers []uint32) {
+	guess := numbers[0]
 	for i := range numbers {
 		numbers[i] = Unresolved
 	}
 	r := resolver{Table: t, pts: pts, numbers: numbers}
+	if t.is(guess, pts.Meter(0)) {
+		r.follow(0, guess)
+	}
 	var buffer [Group]uint8
 	for i, place := range r.find(buffer[:0]) {
 		if numbers[place] == Unresolved {
