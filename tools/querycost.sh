@@ -1,6 +1,6 @@
 #!/bin/bash
 # Prints the processor time that a local cluster's servers use in a second, beside a given rate of the benchmark's small queries.
-# A query's cost is the difference from a run with a rate of 0. Time runs 30 times as fast as it does in a real cluster.
+# A query's cost is the difference from a run with a rate of 0. Time runs about 30 times as fast as it does in a real cluster.
 #
 # Usage: tools/querycost.sh PROGRAM SERVER_CPUS METERS QUERIES_A_SECOND cached|uncached [FLAG OF BENCH]...
 set -euo pipefail
@@ -9,7 +9,7 @@ warmup=36 seconds=12
 
 dir=$(mktemp -d)
 trap 'rm -rf "$dir"' EXIT
-"$program" bench --meters "$meters" --interval 500ms --late-window 30s --max-delay 20s --batch 5000 --heat-for 0s --partitions 200 \
+"$program" bench --meters "$meters" --interval 510ms --late-window 30s --max-delay 20s --batch 5000 --heat-for 0s --partitions 200 \
   --queries "$rate" --duration "$((warmup + seconds + 1))s" --audit-share 0.05 --server-cpus "$cpus" --dir "$dir" "${@:6}" >"$dir/log" 2>&1 &
 bench=$!
 
