@@ -6,8 +6,9 @@ import (
 	"slices"
 )
 
-// maxLeaderChains bounds the chains of handovers that one call starts.
-const maxLeaderChains = 64
+// One call starts at most maxLeaderChains chains of handovers among running groups. A chain has at most maxChainLength of them,
+// since each wakes a resting replica, and the whole chain relieves only one store.
+const maxLeaderChains, maxChainLength = 64, 12
 
 // leadershipCost is what one more leadership adds to a store's CPU, as a part of what it uses for each group that it leads.
 // Routers' packets and queries follow the leader. It was measured on one-core machines, and is less on large ones.
@@ -145,8 +146,8 @@ func (r *roster) spreadLeaders() {
 		most, least = max(most, r.burden(h)), min(least, r.burden(h))
 	}
 	for chains := 0; most >= least+2 && chains < maxLeaderChains; {
-		if r.passOn(most) {
-			chains++
+		if handovers, found := r.passOn(most); found {
+			chains += oneIf(handovers > 0)
 		} else {
 			most--
 		}
@@ -183,20 +184,21 @@ func (r *roster) mayLeadMore(h *host, t *team) bool {
 
 // passOn finds the shortest chain of handovers from a store with the given burden to one whose
 // burden is at least two lower, and drafts it. The stores in between end up leading as many groups
-// as before.
-func (r *roster) passOn(burden int) bool {
+// as before. It returns how many of its groups are running already.
+func (r *roster) passOn(burden int) (handovers int, found bool) {
 	queue := slices.DeleteFunc(slices.Clone(r.ready), func(h *host) bool { return r.burden(h) != burden })
-	via := map[*host]*team{}
+	via, length := map[*host]*team{}, map[*host]int{}
 	for _, h := range queue {
 		via[h] = nil
 	}
 	for ; len(queue) > 0; queue = queue[1:] {
 		for _, t := range queue[0].teams {
 			for _, next := range t.members {
-				if _, seen := via[next]; seen || t.leader != queue[0] || !r.mayLeadMore(next, t) {
+				handovers = length[queue[0]] + oneIf(t.record != nil)
+				if _, seen := via[next]; seen || handovers > maxChainLength || t.leader != queue[0] || !r.mayLeadMore(next, t) {
 					continue
 				}
-				if via[next] = t; r.burden(next) > burden-2 {
+				if via[next], length[next] = t, handovers; r.burden(next) > burden-2 {
 					queue = append(queue, next)
 					continue
 				}
@@ -205,11 +207,11 @@ func (r *roster) passOn(burden int) bool {
 					via[next].lead(next, "leadership was uneven")
 					next = previous
 				}
-				return true
+				return handovers, true
 			}
 		}
 	}
-	return false
+	return 0, false
 }
 
 func (t *team) lead(h *host, reason string) {
