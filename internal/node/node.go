@@ -40,6 +40,8 @@ type Config struct {
 	// one.
 	Cores int
 	Idle  func() time.Duration
+	// Used returns the processor time that the process has had so far. It may be nil.
+	Used func() time.Duration
 	// AwaitCallers, if set, returns once other nodes can call this one. Until then its replicas do not
 	// ask to lead, and it is not ready.
 	AwaitCallers func()
@@ -92,7 +94,7 @@ func (n *Node) startReplicas() (err error) {
 	machine := sched.Machine{Cores: max(cfg.Cores, 1), Idle: cfg.Idle, Writes: func() int64 { return n.Host.Tally() }}
 	n.Host, err = consensus.Open(consensus.Config{
 		Name: cfg.Identity.Name, Runtime: cfg.Runtime, FS: cfg.FS, Endpoint: cfg.Endpoint, Log: cfg.Log, Fatal: cfg.Fatal,
-		Scheduler: sched.NewScheduler(cfg.Runtime, machine), OpenMachine: n.openMachine, Mirror: n.mirror, NewestView: n.Agent.View,
+		Scheduler: sched.NewScheduler(cfg.Runtime, machine), OpenMachine: n.openMachine, Used: cfg.Used, Mirror: n.mirror, NewestView: n.Agent.View,
 	})
 	if err != nil {
 		return err

@@ -14,6 +14,9 @@ const (
 	// A node whose live work takes more than busyShare of its cores expects one more group to multiply its delay by busyFactor.
 	// So overload is not passed around. The share is looked up once in busyTicks, while the node takes writes.
 	busyShare, busyFactor, busyTicks = 0.75, 3, 5
+	// A node whose own process has had over flatOutShare of its cores counts as overloaded for flatOutTicks. That is no failure,
+	// and control decides what to do about it, since it knows what every store has to spare.
+	flatOutShare, flatOutTicks = 0.9, 20
 	// doubtfulDelay is the least delay that a node claims if it is that busy, has lately had to give way, or has led no write for
 	// ledTicks and so knows nothing of its links. It then gets a lead only from a member that has all but stopped.
 	ledTicks      = 20
@@ -41,6 +44,7 @@ type nodeHealth struct {
 	delay time.Duration
 	// measured is how long writes have lately waited at the node, and expected how long they would if it led one more group.
 	measured, expected time.Duration
+	overloaded         bool
 	recovering         bool // a replica that is to serve callers replays its log, so other replays wait
 	uncalled           int  // the ticks since a call for a leader last came from another node
 }
@@ -51,8 +55,8 @@ type symptoms struct {
 	backlog, lastSync time.Duration // of its log
 	overslept         time.Duration // how late the tick came
 	calls             uint64        // so far
-	busy              float64
-	leads             leadHealth // as of the last tick
+	busy, ownShare    float64       // see cpuMeter.read
+	leads             leadHealth    // as of the last tick
 }
 
 // leadHealth sums up how a node's replicas do as leaders.
@@ -68,12 +72,12 @@ func (a leadHealth) with(b leadHealth) leadHealth {
 
 // examiner judges a node's health, once a tick. It reads no clock and takes no lock.
 type examiner struct {
-	slowFor  int // ticks
-	calls    uint64
-	uncalled int
-	led      time.Duration // the last delay that it measured as a leader, which counts for ledFor more ticks
-	ledFor   int
-	usual    time.Duration // a moving average of the delay
+	slowFor, flatOutFor int // ticks
+	calls               uint64
+	uncalled            int
+	led                 time.Duration // the last delay that it measured as a leader, which counts for ledFor more ticks
+	ledFor              int
+	usual               time.Duration // a moving average of the delay
 }
 
 func (e *examiner) examine(in symptoms) nodeHealth {
@@ -82,6 +86,10 @@ func (e *examiner) examine(in symptoms) nodeHealth {
 	}
 	stopped := in.overslept + min(in.overslept, tickInterval)/2 // a stop begins some time before the tick that it delays
 	health := nodeHealth{condition: e.condition(in), delay: max(in.backlog, stopped), uncalled: e.uncalled, recovering: in.leads.replays}
+	if e.flatOutFor = max(0, e.flatOutFor-1); in.ownShare > flatOutShare {
+		e.flatOutFor = flatOutTicks
+	}
+	health.overloaded = e.flatOutFor > 0
 	if e.ledFor = max(0, e.ledFor-1); in.leads.delay > 0 {
 		e.led, e.ledFor = in.leads.delay, ledTicks
 	} else if e.ledFor == 0 {
@@ -91,7 +99,7 @@ func (e *examiner) examine(in symptoms) nodeHealth {
 	e.usual += (min(present, stallAfter) - e.usual) / delayMemory
 	health.measured = max(present, e.usual)
 	switch health.expected = health.measured; {
-	case in.busy > busyShare:
+	case in.busy > busyShare || health.overloaded:
 		health.expected = max(busyFactor*health.measured, doubtfulDelay)
 	case in.leads.gaveWay || e.ledFor == 0:
 		health.expected = max(health.measured, doubtfulDelay)
@@ -119,6 +127,23 @@ func (h *Host) measure(in *symptoms) {
 	h.stuck.Store(h.wal.Stalled() > stuckAfter)
 	_, in.backlog = h.wal.Backlog()
 	in.unable, in.lastSync, in.calls = h.draining.Load() || h.stuck.Load(), h.wal.LastSync(), h.Endpoint.Called()
+}
+
+// cpuMeter holds a node's counts as of its last reading.
+type cpuMeter struct {
+	at, used time.Duration
+	tally    int64
+}
+
+// read returns the share of the cores that live work and other programs have lately taken, and the share that this process has
+// had since the last reading. Both are 0 for a node that has taken no write since then.
+func (m *cpuMeter) read(h *Host) (busy, own float64) {
+	if h.Used == nil || h.Tally() == m.tally {
+		return 0, 0
+	}
+	last := *m
+	*m = cpuMeter{h.Runtime.Elapsed(), h.Used(), h.Tally()}
+	return h.Scheduler.Busy(), float64(m.used-last.used) / float64(m.at-last.at) / float64(h.Scheduler.Cores())
 }
 
 func (h *Host) logStuck() bool { return h.stuck.Load() }

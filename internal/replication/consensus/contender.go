@@ -20,6 +20,8 @@ const (
 	// Only leading shows whether a link or a processor has recovered. So a probation of firstProbation ticks doubles, up to
 	// lastProbation, whenever the replica has to give way again within lastProbation of its end.
 	firstProbation, lastProbation = 300, 4800
+	// A leader that loses the lead after deposedTicks late ticks is on probation too.
+	deposedTicks = 2
 	// After a stop of all nodes every member has to replay, and the first to start would win most elections. So for settleTicks such a
 	// leader passes the lead to the preferred one, which spreads the replays over the stores.
 	settleTicks = 10
@@ -54,13 +56,14 @@ type leadSituation struct {
 	ready     bool // taking the lead would keep no write waiting
 
 	// These are a leader's.
-	leaving   bool // it is unfit, or is losing its vote
-	replaying bool
-	ledFor    uint64 // ticks
-	delay     time.Duration
-	missed    bool          // callers ask its followers for it, and none reaches its node
-	patient   bool          // the group is control's, where a new leader costs more than a short delay does
-	heirs     func() []heir // is called only if it matters, since it takes work
+	leaving    bool // it is unfit, or is losing its vote
+	replaying  bool
+	ledFor     uint64 // ticks
+	delay      time.Duration
+	missed     bool          // callers ask its followers for it, and none reaches its node
+	overloaded bool          // its node works flat out, so only a stall counts against it
+	patient    bool          // the group is control's, where a new leader costs more than a short delay does
+	heirs      func() []heir // is called only if it matters, since it takes work
 }
 
 // contender is the state machine of a replica's part in placing the lead. Times are in ticks.
@@ -99,10 +102,16 @@ func (c *contender) gaveWay(now uint64, cause serviceState) {
 // decide advances the state by a tick. It returns the move, and for a leader the member that is to take over.
 func (c *contender) decide(in leadSituation) (move leadMove, to uint64) {
 	if !in.leading {
+		if c.service.score >= deposedTicks && !c.onProbation(in.now) {
+			c.gaveWay(in.now, failing)
+		}
 		c.service = service{}
 		return c.claim(in), 0
 	}
 	c.readyTicks, c.aboutToAsk = 0, false
+	if in.overloaded && in.delay < stallAfter {
+		in.delay = 0
+	}
 	state := c.service.next(in.delay, in.missed, in.patient)
 	if move, to = in.handOver(); move != stay {
 		return move, to

@@ -25,11 +25,12 @@ func TestWhenTheLeadMoves(t *testing.T) {
 		move  leadMove
 		at    uint64 // the first tick with a move
 	}{
-		"a preferred follower":      {in: leadSituation{preferred: true, ready: true}, move: ask, at: claimTicks},
-		"one that was ready before": {state: contender{readyTicks: claimTicks}, in: leadSituation{preferred: true, ready: true}, move: ask, at: 1},
-		"one that has given way":    {state: contender{claimAt: firstProbation}, in: leadSituation{preferred: true, ready: true}, move: ask, at: firstProbation},
-		"one that is not ready":     {in: leadSituation{preferred: true}, at: never},
-		"one that is not preferred": {in: leadSituation{ready: true}, at: never},
+		"a preferred follower":            {in: leadSituation{preferred: true, ready: true}, move: ask, at: claimTicks},
+		"one that was ready before":       {state: contender{readyTicks: claimTicks}, in: leadSituation{preferred: true, ready: true}, move: ask, at: 1},
+		"one that has given way":          {state: contender{claimAt: firstProbation}, in: leadSituation{preferred: true, ready: true}, move: ask, at: firstProbation},
+		"one that was deposed while late": {state: contender{service: service{deposedTicks}}, in: leadSituation{preferred: true, ready: true}, move: ask, at: 1 + firstProbation},
+		"one that is not ready":           {in: leadSituation{preferred: true}, at: never},
+		"one that is not preferred":       {in: leadSituation{ready: true}, at: never},
 
 		"an idle leader":               {in: leadSituation{leading: true}, at: never},
 		"a leader that is leaving":     {in: leadSituation{leading: true, leaving: true, heirs: lagging}, move: handOver, at: 1},
@@ -42,6 +43,8 @@ func TestWhenTheLeadMoves(t *testing.T) {
 		"a leader that is a little slow":  {in: leadSituation{leading: true, delay: lateDelay, heirs: quick}, at: never},
 		"a leader that is late":           {in: leadSituation{leading: true, delay: 200 * ms, heirs: quick}, move: giveWay, at: lateTicks},
 		"control's leader that is late":   {in: leadSituation{leading: true, delay: 200 * ms, patient: true, heirs: quick}, at: never},
+		"one that is merely overloaded":   {in: leadSituation{leading: true, delay: 900 * ms, overloaded: true, heirs: quick}, at: never},
+		"one that stalls on top of that":  {in: leadSituation{leading: true, delay: stallAfter, overloaded: true, heirs: quick}, move: giveWay, at: urgentTicks},
 		"one that has stalled":            {in: leadSituation{leading: true, delay: 500 * ms, patient: true, heirs: quick}, move: giveWay, at: urgentTicks},
 		"a late one whose heir is busy":   {in: leadSituation{leading: true, delay: 500 * ms, heirs: doubtful}, at: never},
 		"a stalled one with that heir":    {in: leadSituation{leading: true, delay: 700 * ms, heirs: doubtful}, move: giveWay, at: urgentTicks},

@@ -44,6 +44,8 @@ type Config struct {
 	Fatal    func(error)
 	// Scheduler grants processor time to all that is not a live write.
 	Scheduler *sched.Scheduler
+	// Used returns the processor time that the process has had so far. It is nil where computing takes no time.
+	Used func() time.Duration
 	// OpenMachine opens a replica's state machine. Its files are in dir; state is nil for an empty one.
 	OpenMachine func(r *Replica, dir string, state []byte) (Machine, error)
 	// NewestView returns the node's view. It is called only before Start, if the log cannot be read.
@@ -234,15 +236,13 @@ func (h *Host) tickLoop() {
 	sleep := h.Runtime.NewSignal()
 	var e examiner
 	var in symptoms
-	var tally int64
+	var cpu cpuMeter
 	for n := 1; ; n++ {
 		due := sched.After(h.Runtime, tickInterval)
 		sleep.Wait(tickInterval)
 		in.overslept = -due.Left()
 		if n%busyTicks == 0 {
-			if in.busy = 0; h.Tally() != tally {
-				in.busy, tally = h.Scheduler.Busy(), h.Tally()
-			}
+			in.busy, in.ownShare = cpu.read(h)
 		}
 		h.measure(&in)
 		health := e.examine(in)

@@ -231,14 +231,6 @@ func (c *recorder) announce(term uint64, then func()) {
 	})
 }
 
-// hurry tells an heir to stand, if it has the whole log and only the gate hides that from the library. The leader may be unable
-// to store the record that would open the gate.
-func (c *recorder) hurry(heir uint64) {
-	if r := c.r; c.gate != nil && c.gate.Hides(heir, r.log.last()) {
-		r.send(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(r.ID), To: &heir, Term: new(r.hard.Term)})
-	}
-}
-
 // stranded reports whether a leader has failed to store its record, through its followers too. A successor could then hardly store its term.
 func (c *recorder) stranded() bool { return c.gate != nil && c.gate.Failures() > 1 }
 

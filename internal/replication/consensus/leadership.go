@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -71,7 +72,17 @@ func (r *Replica) carryOut(move leadMove, to uint64) {
 	case handOver, giveWay:
 		// A leader that only leaves first lets its proposals be committed.
 		if r.node.TransferLeader(to); move == giveWay || r.replaying() || r.health.delay > lateDelay {
-			r.recorder.hurry(to)
+			r.hurry(to)
+		}
+	}
+}
+
+// hurry tells an heir to stand, if the whole log has been sent to it. The library would wait for the heir's acknowledgment, which
+// may be stuck on a slow link, or behind a gate that this leader cannot open.
+func (r *Replica) hurry(heir uint64) {
+	for id, p := range r.followers() {
+		if last := r.log.last(); id == heir && p.Match < last && p.Next > last {
+			r.send(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(r.ID), To: &heir, Term: new(r.hard.Term)})
 		}
 	}
 }

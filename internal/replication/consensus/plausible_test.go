@@ -50,7 +50,7 @@ func TestAFalseMessageEndsNoNode(t *testing.T) {
 					if m.Term == nil {
 						m.Term = new(r.hard.Term)
 					}
-					g.processes[to].Go(func() { r.step(m, remark{following: r.following}, "a") })
+					g.processes[to].Go(func() { r.step(m, remark{following: r.following}, "a", 0) })
 				}
 				if longest := g.write(3 * time.Second); longest > 2*time.Second || g.read(0) != g.acked || g.read(1) != g.acked {
 					t.Errorf("writes stopped for %v, and of %d entries the replicas show %d and %d", longest, g.acked, g.read(0), g.read(1))

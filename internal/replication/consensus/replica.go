@@ -183,8 +183,8 @@ func (r *Replica) tick(health nodeHealth) (lead leadHealth) {
 	return lead
 }
 
-// step takes a message from a peer.
-func (r *Replica) step(m *pb.Message, a remark, from string) {
+// step takes a message that a peer sent some time ago.
+func (r *Replica) step(m *pb.Message, a remark, from string, age time.Duration) {
 	r.drive(func() {
 		if r.prover.bars(m) || r.election.deaf(m.GetType(), r.host.logStuck()) || m.GetType() == pb.MsgTransferLeader && r.recorder.stranded() {
 			return
@@ -203,7 +203,7 @@ func (r *Replica) step(m *pb.Message, a remark, from string) {
 		if m.GetFrom() == r.leader && r.resting() && !r.lags(r.committed) {
 			r.applier.credit(a.tally)
 		}
-		stand := r.weigh(m, a)
+		stand := r.weigh(m, a, age)
 		r.election.hear(m, r.hard.Term)
 		if m.GetType() == pb.MsgApp {
 			r.leaderCommit = max(r.leaderCommit, m.GetCommit())

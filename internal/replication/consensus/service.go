@@ -16,8 +16,8 @@ const (
 	// short for an election. While the delay is over urgentDelay, urgentTicks are enough.
 	lateTicks, urgentTicks = 7, 3
 	urgentDelay            = 450 * time.Millisecond
-	// One member does far better than another if the other's delay is delayRatio times its own.
-	delayRatio = 2
+	// One member does far better than another if the other's delay is lateRatio times its own, or is urgent and urgentRatio times.
+	lateRatio, urgentRatio = 3, 2
 	// A leader is missed if callers ask its followers for it, and no call has reached its node for uncalledTicks.
 	uncalledTicks = 3
 )
@@ -56,7 +56,7 @@ func (s *service) next(delay time.Duration, missed, patient bool) serviceState {
 
 // farSlower reports whether a delay is late, and much longer than another.
 func farSlower(delay, other time.Duration) bool {
-	return delay > lateDelay && delay > delayRatio*other
+	return delay > lateDelay && delay > lateRatio*other || delay > urgentDelay && delay > urgentRatio*other
 }
 
 // waits adds up how long the live writes that were answered since the last tick had waited.

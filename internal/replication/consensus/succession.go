@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -11,13 +12,16 @@ import (
 
 // Raft's random timeouts keep candidates apart at the price of a long wait. Followers that have lost their leader instead stand for
 // election in turns, a tick apart, and those timeouts remain for whatever that does not settle. A follower loses its leader at once if
-// their connection breaks, and otherwise by silence. It stands with a pre-vote, so a leader that lives is deposed only if a majority
+// their connection breaks, and otherwise once it has no recent message.
+// It stands with a pre-vote, so a leader that lives is deposed only if a majority
 // doubt it at the same time. No read relies on a lease.
 
 const (
 	// A follower that has not heard from its leader for doubtTicks backs another's candidacy. After lostTicks the turns begin, which
 	// puts an election 0.4 to 0.5 s after the leader's last message.
 	doubtTicks, lostTicks = 3, 4
+	// A message that took over chokedAge to arrive is not recent, unless the follower itself is about as slow.
+	chokedAge = 200 * time.Millisecond
 	// turnRounds is how many turns each follower gets.
 	turnRounds = 3
 )
@@ -38,9 +42,9 @@ type succession struct {
 	lostAt       uint64 // when that leader is or was lost, unless it is heard again
 }
 
-// hear notes a message from the leader of a term. One that says that it hears no majority has a tick to take that back.
-func (s *succession) hear(leader, term, now uint64, isolated bool) {
-	if isolated && term == s.term {
+// hear notes a message from the leader of a term. If the message shows that leader to be out of touch, a better one must come within a tick.
+func (s *succession) hear(leader, term, now uint64, outOfTouch bool) {
+	if outOfTouch && term == s.term {
 		s.lostAt = min(s.lostAt, now+1)
 	} else {
 		*s = succession{leader, term, now + lostTicks}
@@ -105,9 +109,11 @@ func (h *Host) lostTouch(addr string) {
 
 // weigh tells the succession of a message before the library gets it. It reports whether the replica should then stand without waiting
 // for its turn, because the message is from a candidate whose log is shorter.
-func (r *Replica) weigh(m *pb.Message, a remark) (stand bool) {
+func (r *Replica) weigh(m *pb.Message, a remark, age time.Duration) (stand bool) {
 	if fromLeader(m) && m.GetTerm() >= r.hard.Term {
-		r.succession.hear(m.GetFrom(), m.GetTerm(), r.ticks, a.isolated)
+		// A leader whose link is choked cannot hand over, since that message would queue behind all the others.
+		choked := age > chokedAge && farSlower(age, r.health.expected)
+		r.succession.hear(m.GetFrom(), m.GetTerm(), r.ticks, a.isolated || choked)
 	}
 	if m.GetType() != pb.MsgPreVote || r.succession.faith(r.hard.Term, r.ticks) < doubting {
 		return false

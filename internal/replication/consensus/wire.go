@@ -202,10 +202,11 @@ func (h *Host) flush() {
 }
 
 func (h *Host) receive(req *rpc.Request) {
+	age := req.Age()
 	err := readFrame(req.Body, h.NoteMark, func(group timeline.GroupID, m *pb.Message, a remark) {
 		if r := h.Replica(group); r != nil && r.ID == m.GetTo() && req.Sender().Has(roleIn(group)) {
 			h.learnAddress(group, m.GetFrom(), req.From)
-			r.step(m, a, req.From)
+			r.step(m, a, req.From, age)
 		}
 	})
 	if err != nil {

@@ -126,11 +126,6 @@ func (g *Gate) WaitsFor(holds func(id uint64) bool) bool { return slices.Contain
 // HoldsBack reports whether a majority has logged entries that the gate does not let Raft commit.
 func (g *Gate) HoldsBack(conf durable.Membership) bool { return g.LoggedByMajority(conf) > g.open }
 
-// Hides reports whether a member has logged up to an index, and Raft has not been told so.
-func (g *Gate) Hides(id, index uint64) bool {
-	return g.logged(id) >= index && g.member(id).passed < index
-}
-
 // Review returns a record that the caller must try to store, and then report on with Sent. It may also begin a new round.
 func (g *Gate) Review(in Situation) (record witness.Record, due bool) {
 	if len(in.Members.Witnesses()) == 0 {

@@ -126,7 +126,7 @@ func (p *process) startNode(ctx context.Context, config NodeConfig) (*node.Node,
 	return node.Start(node.Config{
 		Identity: identity, Control: config.Control, Runtime: rt, FS: files,
 		Endpoint: endpoint, Problems: p.problems, Log: p.Log, Usage: newUsageMeter(files).read,
-		Cores: cores, Idle: newIdleMeter(), AwaitCallers: func() { network.AwaitName(nameCached, nameLimit) },
+		Cores: cores, Idle: newIdleMeter(), Used: ownCPU, AwaitCallers: func() { network.AwaitName(nameCached, nameLimit) },
 		OpenBucket: func(url string) (bucket.Bucket, error) { return p.openBucket(url) },
 		Fatal: func(err error) {
 			p.Log.Error("the node cannot go on", "error", err)

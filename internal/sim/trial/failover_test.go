@@ -73,16 +73,22 @@ func leaveOnlyItsSpare(t *trial, h *host) {
 
 // halfFailures leave a store's connections open.
 var halfFailures = map[string]func(t *trial, h *host){
-	"it is paused":                 func(_ *trial, h *host) { h.process.Pause() },
-	"its syncs take 0.3 s":         func(_ *trial, h *host) { slowSyncs(300*time.Millisecond, h) },
-	"its disk hangs":               func(_ *trial, h *host) { h.machine.Disk.Stall(time.Hour) },
-	"it hears nothing":             func(t *trial, h *host) { t.cutWhere(func(_, to *host) bool { return to == h }) },
-	"it is not heard":              func(t *trial, h *host) { t.cutWhere(func(from, _ *host) bool { return from == h }) },
-	"it reaches no other store":    func(t *trial, h *host) { t.sever([]*host{h}, t.with(cluster.Store)) },
-	"it reaches no router":         func(t *trial, h *host) { t.sever([]*host{h}, t.with(cluster.Router)) },
-	"it reaches only one router":   func(t *trial, h *host) { t.sever([]*host{h}, t.with(cluster.Router)[1:]) },
-	"it reaches only its spare":    leaveOnlyItsSpare,
-	"its links queue for 0.15 s":   func(t *trial, h *host) { t.delayLinks(h, 75*time.Millisecond, false, true) },
+	"it is paused":               func(_ *trial, h *host) { h.process.Pause() },
+	"its syncs take 0.3 s":       func(_ *trial, h *host) { slowSyncs(300*time.Millisecond, h) },
+	"its disk hangs":             func(_ *trial, h *host) { h.machine.Disk.Stall(time.Hour) },
+	"it hears nothing":           func(t *trial, h *host) { t.cutWhere(func(_, to *host) bool { return to == h }) },
+	"it is not heard":            func(t *trial, h *host) { t.cutWhere(func(from, _ *host) bool { return from == h }) },
+	"it reaches no other store":  func(t *trial, h *host) { t.sever([]*host{h}, t.with(cluster.Store)) },
+	"it reaches no router":       func(t *trial, h *host) { t.sever([]*host{h}, t.with(cluster.Router)) },
+	"it reaches only one router": func(t *trial, h *host) { t.sever([]*host{h}, t.with(cluster.Router)[1:]) },
+	"it reaches only its spare":  leaveOnlyItsSpare,
+	"its links queue for 0.15 s": func(t *trial, h *host) { t.delayLinks(h, 75*time.Millisecond, false, true) },
+	"its links fill up": func(t *trial, h *host) {
+		for queue := time.Duration(0); queue < 3*time.Second; queue += 20 * time.Millisecond {
+			t.delayLinks(h, queue, false, true)
+			t.Sleep(20 * time.Millisecond)
+		}
+	},
 	"its bulk lanes carry nothing": func(t *trial, h *host) { t.delayLinks(h, time.Hour, true) },
 	"its processor is stolen":      slowdowns["it is stopped most of the time"],
 }
