@@ -7,6 +7,9 @@ import "time"
 const (
 	firstWindow = 128 << 10
 	briskPage   = 400 * time.Millisecond
+	// A page that is far quicker than that adds swiftGrowth times its bytes. Otherwise most of an answer of a few
+	// megabytes would come from one group at a time.
+	swiftGrowth = 8
 	// After a page that was not brisk, the window stays as it is for calmAfter, since the streams may share one link.
 	calmAfter = 3 * time.Second
 )
@@ -29,7 +32,11 @@ func (w *window) limit() int {
 func (w *window) observe(inFlight, size int, onLink, now time.Duration) {
 	switch {
 	case onLink < briskPage && (!w.disturbed || now >= w.calmAt):
-		w.bytes = min(w.limit()+max(size, leastPageBytes), aheadMemory)
+		growth := max(size, leastPageBytes)
+		if onLink < briskPage/(4*swiftGrowth) {
+			growth *= swiftGrowth
+		}
+		w.bytes = min(w.limit()+growth, aheadMemory)
 	case onLink < briskPage || size < minPageBytes/2:
 		// A small page that is late has waited for something else, such as an election.
 	default:
