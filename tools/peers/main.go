@@ -53,7 +53,7 @@ func main() {
 	flag.StringVar(&s.binary, "wattshed", "./wattshed", "the program to measure")
 	flag.StringVar(&s.cpuList, "server-cpus", "0-3", "the CPUs of all the server processes")
 	flag.StringVar(&s.dir, "dir", "", "folder under which the servers keep their data (default the temporary folder)")
-	flag.IntVar(&s.connections, "connections", 16, "batches in flight")
+	flag.IntVar(&s.connections, "connections", 64, "batches in flight")
 	flag.StringVar(&s.chdb, "chdb", "node_modules/@chdb/lib-linux-x64-gnu/libchdb.so", "ClickHouse's library, from: npm install --ignore-scripts chdb@3.4.0")
 	flag.BoolVar(&s.sealed, "sealed", true, "wait for the late window to pass; if false, Wattshed is read with its window open, and its settled figures leave out sealing")
 	flag.DurationVar(&s.linger, "linger", 0, "how long to leave each system running after its trial, for profiles or other queries")
