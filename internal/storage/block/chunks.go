@@ -16,13 +16,15 @@ type chunkScan struct {
 	// limit is the next listed meter, or the start of the range. Once the scan is inside the range, it is its end.
 	limit  limit
 	inside bool
+	// whole is set if the scan wants every meter of the page, and would pass no chunk for a later one.
+	whole bool
 	// barren counts the rounds of reads since the last row.
 	barren int
 }
 
 func (s *chunkScan) start(f *file, sel point.Selector, ahead ReadAhead) {
 	s.file, s.sel, s.done, s.inside = f, sel, !sel.Overlaps(f.info.From, f.info.To), false
-	s.barren = 0
+	s.barren, s.whole = 0, false
 	s.parser.reset(nil)
 	s.pages.start(sel, ahead)
 	s.limit.set(sel.Keys.Start)
@@ -33,7 +35,7 @@ func (s *chunkScan) start(f *file, sel point.Selector, ahead ReadAhead) {
 
 // skipTo makes a scan of a range of ids pass all the meters below one in that range.
 func (s *chunkScan) skipTo(meter []byte) {
-	s.limit.id, s.limit.matched, s.inside = append(s.limit.id[:0], meter...), point.MaxMeterLen, false
+	s.limit.id, s.limit.matched, s.inside, s.whole = append(s.limit.id[:0], meter...), point.MaxMeterLen, false, false
 	if s.pages.skipTo(meter) {
 		s.parser.reset(nil)
 	}
@@ -50,6 +52,8 @@ func (s *chunkScan) next() (*record, error) {
 			}
 		case !s.parser.advance():
 			return nil, s.damaged(errMalformed)
+		case s.whole && s.parser.key.time < s.sel.To:
+			return &s.parser.record, nil
 		case !s.inside && s.limit.above(&s.parser):
 		case s.wants() && (s.parser.key.time < s.sel.To && !s.superseded() || s.idle()):
 			return &s.parser.record, nil
@@ -122,5 +126,7 @@ func (s *chunkScan) turnPage() (err error) {
 		return s.damaged(err)
 	}
 	s.parser.reset(payload)
+	// A page is not the last of a range of ids if another has been chosen after it.
+	s.whole = s.inside && (s.pages.visited < len(s.pages.pages) || !s.pages.walk.done) && !s.sel.Newest && s.sel.From <= s.file.info.From
 	return nil
 }

@@ -92,33 +92,48 @@ type pageParser struct {
 	record
 	rest   []byte
 	shared int // how many leading bytes the id was written to share with the one before
-	id     [point.MaxMeterLen + suffixMask + 1]byte
+	id     [point.MaxMeterLen + usualSuffix]byte
 }
+
+// usualSuffix is how many bytes of an id are copied at once.
+const usualSuffix = 32
 
 func (p *pageParser) reset(payload []byte) { p.record, p.rest = record{}, payload }
 
 // advance moves to the next record, of which there must be bytes left, and reports whether it is well formed.
 func (p *pageParser) advance() bool {
 	// Nearly every record has a short suffix, step and length, which are read as whole words.
-	const usualHead = 32
+	const usualHead = 64
 	if len(p.rest) < usualHead {
 		return p.advanceByBytes()
 	}
 	head := (*[usualHead]byte)(p.rest)
-	suffix, unit := int(head[0]&suffixMask), head[0]>>timeShift
-	at, shared, step := 1+suffix, len(p.key.meter)-suffix, uint32(0)
-	if unit != 0 {
-		var size int
-		step, size = varint.Short(binary.LittleEndian.Uint32(head[at:]))
-		at += size
+	flags, suffixAt, suffix := head[0], 1, int(head[0]&suffixMask)
+	shared := len(p.key.meter) - suffix
+	if flags&(idRespelt|newPartition) != 0 {
+		if flags&(newFields|newPartition) != idRespelt || head[2] >= usualSuffix || int(head[1])+int(head[2]) != len(p.key.meter) {
+			return p.advanceByBytes()
+		}
+		suffixAt, shared, suffix = 3, int(head[1]), int(head[2]%usualSuffix)
 	}
-	length, size := varint.Short(binary.LittleEndian.Uint32(head[at:]))
-	start, end := at+size, at+size+int(length)
-	if head[0]&(idRespelt|newPartition) != 0 || shared < 0 || at-suffix > 5 || size > 4 || end > len(p.rest) {
+	at, step, stepSize := suffixAt+suffix, uint32(0), 0
+	if flags>>timeShift != 0 {
+		step, stepSize = varint.Short(binary.LittleEndian.Uint32(head[at:]))
+		at += stepSize
+	}
+	// The next record waits for this length, so its usual size is left to the processor's prediction.
+	start, end := at+1, at+1+int(head[at])
+	if head[at] >= 0x80 {
+		start, end = at+2, at+2+int(head[at]&0x7f)+int(head[at+1])<<7
+	}
+	if shared < 0 || stepSize > 4 || head[start-1] >= 0x80 || end > len(p.rest) {
 		return p.advanceByBytes()
 	}
-	*(*[suffixMask + 1]byte)(p.id[shared:]) = [suffixMask + 1]byte(head[1:])
-	p.key.time += varint.Unzigzag(uint64(step)) * timeUnits[unit]
+	// Halves are copied in place, where a whole would take a call.
+	id, spelt := (*[usualSuffix]byte)(p.id[shared:]), (*[usualSuffix]byte)(head[suffixAt:])
+	*(*[usualSuffix / 2]byte)(id[:]) = [usualSuffix / 2]byte(spelt[:])
+	*(*[usualSuffix / 2]byte)(id[usualSuffix/2:]) = [usualSuffix / 2]byte(spelt[usualSuffix/2:])
+	p.key.time += varint.Unzigzag(uint64(step)) * timeUnits[flags>>timeShift]
 	p.shared, p.body, p.rest = shared, p.rest[start:end], p.rest[end:]
 	return true
 }

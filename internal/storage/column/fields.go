@@ -38,7 +38,7 @@ func (c *Codec) Err() error {
 func (c *Codec) SkipField() {
 	switch r := &c.reader; {
 	case c.unpacking:
-		r.packedColumn(c.rows)
+		r.skipColumn(c.rows)
 	case !r.flag():
 		c.readMixed(c.mixed[:c.rows])
 	default:

@@ -125,6 +125,17 @@ func (r *bitReader) packedColumn(n int) packedColumn {
 	return packedColumn{varint.Unzigzag(uint64(least)), at, width, int(byte(word) >> widthBits)}
 }
 
+// skipColumn is packedColumn for a reader that wants none of the members.
+func (r *bitReader) skipColumn(n int) {
+	word := binary.LittleEndian.Uint64(r.in[r.at/8:])
+	width, head := uint(word&noWidth), uint(bits.TrailingZeros64(^word&0x8080808080808000))+1
+	if end := (r.at + head + uint(n)*width + 7) &^ 7; head <= 64 && width <= wordBits && end <= r.size {
+		r.at = end
+	} else {
+		r.unusualColumn(n)
+	}
+}
+
 // unusualColumn is packedColumn for one that has no members or a long least one, or is malformed.
 func (r *bitReader) unusualColumn(n int) packedColumn {
 	if !r.has(8) {
