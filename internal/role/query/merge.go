@@ -10,11 +10,11 @@ import (
 // a threshold may cut it, and its two sides may be in different tiers. The merger folds a summary and
 // everything that overlaps it into one row.
 type merger struct {
-	streams   streamHeap
-	steps     *steps
-	sum       *tally
-	zeros     *firstZeros // nil unless the query is for Parts
-	part, out Rows
+	streams         streamHeap
+	steps           *steps
+	sum             *tally
+	zeros           *firstZeros // nil unless the query is for Parts
+	part, out, last Rows
 }
 
 // streamHeap orders streams by their first unused row. A summary comes before a point at its start.
@@ -38,10 +38,10 @@ func (h streamHeap) Less(i, j int) bool {
 	return a.time < b.time || a.time == b.time && b.raw() && !a.raw()
 }
 
-func merge(streams []*stream, s *steps, fields int, zeros *firstZeros) cursor {
+func newMerger(streams []*stream, s *steps, fields int, zeros *firstZeros) *merger {
 	m := &merger{streams: streams, steps: s, sum: newTally(fields), zeros: zeros}
 	heap.Init(&m.streams)
-	return m.next
+	return m
 }
 
 // first returns the stream with the earliest unused row, which it has decoded, or nil at the end.
@@ -81,13 +81,7 @@ func (m *merger) next() (*Rows, error) {
 	if top == nil {
 		return nil, err
 	}
-	rival := int64(math.MaxInt64)
-	for _, s := range m.streams[1:min(3, len(m.streams))] {
-		if bytes.Equal(s.head.meter, top.head.meter) {
-			rival = min(rival, s.head.time)
-		}
-	}
-	from, to := top.in.at, max(top.in.at+1, top.in.rows.reach(top.in.at, rival))
+	from, to := top.in.at, max(top.in.at+1, top.in.rows.reach(top.in.at, m.rivalTime()))
 	if !top.in.rows.Raw() {
 		// The last of these may reach over the rival's row, or be continued on the group's next page.
 		to--
@@ -97,6 +91,40 @@ func (m *merger) next() (*Rows, error) {
 	}
 	top.in.at = to
 	return m.part.view(top.in.rows, from, to), nil
+}
+
+// rivalTime returns the earliest time at which another stream has the first one's meter, or math.MaxInt64.
+func (m *merger) rivalTime() int64 {
+	rival := int64(math.MaxInt64)
+	for _, s := range m.streams[1:min(3, len(m.streams))] {
+		if bytes.Equal(s.head.meter, m.streams[0].head.meter) {
+			rival = min(rival, s.head.time)
+		}
+	}
+	return rival
+}
+
+// newest is the stage of that name over next. It does not copy a meter's only point.
+func (m *merger) newest() (*Rows, error) {
+	top, err := m.first()
+	if top == nil {
+		return nil, err
+	}
+	var following run
+	if _, err := following.cut(top.page.body); err == nil && top.head.kind == onePoint &&
+		!bytes.Equal(following.meter, top.head.meter) && m.rivalTime() == math.MaxInt64 {
+		top.in.at++
+		return top.in.rows, nil
+	}
+	for same := true; same; same = top != nil && bytes.Equal(top.head.meter, m.last.Meter) {
+		var rows *Rows
+		if rows, err = m.next(); err != nil {
+			return nil, err
+		}
+		m.last.copyRow(rows, len(rows.Times)-1)
+		top, err = m.first()
+	}
+	return &m.last, err
 }
 
 // fold adds up the summary that comes first and all that starts before its end.

@@ -272,7 +272,10 @@ func (a *Answer) combine(op operation, streams []*stream) error {
 		if op == opReadings && a.sel.Parts {
 			zeros = &firstZeros{partitions: a.partitions, fields: make([][]groupZero, fields)}
 		}
-		a.rows = merge(streams, &a.steps, fields, zeros)
+		m := newMerger(streams, &a.steps, fields, zeros)
+		if a.rows = m.next; op == opNewest {
+			a.rows = m.newest
+		}
 	}
 	return nil
 }

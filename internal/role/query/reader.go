@@ -140,7 +140,7 @@ func (r *Reader) Latest(ctx context.Context, q Query) (*Answer, error) {
 	if err != nil {
 		return nil, err
 	}
-	last := newest(a.rows)
+	last := a.rows
 	a.rows = func() (*Rows, error) {
 		row, err := last()
 		if err == nil && row != nil && row.mixed {
@@ -155,11 +155,7 @@ func (r *Reader) Latest(ctx context.Context, q Query) (*Answer, error) {
 // Meters returns one row for each meter that has a chosen point. Only its Meter has a meaning.
 func (r *Reader) Meters(ctx context.Context, q Query) (*Answer, error) {
 	q.Skip = point.AllFields &^ 1
-	a, err := r.open(ctx, q, plan{op: opNewest})
-	if err == nil {
-		a.rows = newest(a.rows)
-	}
-	return a, err
+	return r.open(ctx, q, plan{op: opNewest})
 }
 
 // reread replaces the row with the last of its bucket's readings.

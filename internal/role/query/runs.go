@@ -45,7 +45,7 @@ func (c *rowCodec) appendRows(dst []byte, r *Rows, fields int) []byte {
 // appendRun writes the set of the fields that the rows have, and only those. The posted times of changes may follow the last
 // possible field, and are then in no set.
 func (c *rowCodec) appendRun(dst []byte, r *Rows) []byte {
-	kind, fields := int64(runOfSummaries), r.OwnFields()
+	kind, fields := byte(runOfSummaries), r.OwnFields()
 	c.chunk = binary.AppendUvarint(c.chunk[:0], uint64(fields))
 	switch {
 	case len(r.Times) == 1 && r.Raw():
@@ -66,25 +66,37 @@ func (c *rowCodec) appendRun(dst []byte, r *Rows) []byte {
 		c.own.Fields = among(c.own.Fields, r.Fields, fields)
 		c.chunk = c.AppendSummaries(c.chunk, &point.Summaries{Times: r.Times, Counts: r.Counts, Fields: c.own.Fields})
 	}
-	return appendText(appendText(appendInts(dst, kind, r.Times[0]), r.Meter), c.chunk)
+	dst = append(binary.LittleEndian.AppendUint64(dst, uint64(r.Times[0])), kind)
+	dst = binary.LittleEndian.AppendUint32(dst, uint32(len(c.chunk)<<8|len(r.Meter)))
+	return append(append(dst, r.Meter...), c.chunk...)
 }
 
 // run is a run of rows that has not been decoded.
 type run struct {
-	kind, time   int64
+	kind         byte
+	time         int64
 	meter, chunk []byte
 }
 
 func (r *run) raw() bool { return r.kind == runOfPoints || r.kind == onePoint }
 
-// cutRun returns the first run of a page's body, and the rest.
-func cutRun(body []byte) (first run, rest []byte, _ error) {
-	p := parser{varint.Reader{Rest: body}}
-	first = run{p.Int(), p.Int(), p.text(), p.text()}
-	if p.Bad {
-		return run{}, nil, errMalformed
+// runHeadBytes is a run's time, its kind, and the lengths of its meter and its chunk. One task of a router reads the heads of all of an
+// answer's runs, so they have a fixed width.
+const runHeadBytes = 8 + 1 + 1 + 3
+
+// cut makes r the first run of a page's body, and returns the rest.
+func (r *run) cut(body []byte) (rest []byte, _ error) {
+	if len(body) < runHeadBytes {
+		return nil, errMalformed
 	}
-	return first, p.Rest, nil
+	lengths := binary.LittleEndian.Uint32(body[9:])
+	meterEnd := runHeadBytes + int(byte(lengths))
+	end := meterEnd + int(lengths>>8)
+	if end > len(body) {
+		return nil, errMalformed
+	}
+	r.time, r.kind, r.meter, r.chunk = int64(binary.LittleEndian.Uint64(body)), body[8], body[runHeadBytes:meterEnd], body[meterEnd:end]
+	return body[end:], nil
 }
 
 // decodeRows fills r with a run. Its columns of values may be read, but not written to.

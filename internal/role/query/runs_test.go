@@ -41,7 +41,8 @@ func TestARunComesBackWithTheFieldsThatItLacks(t *testing.T) {
 		// Changes have one column more than there can be fields.
 		columns, rarity := []int{1, 3, 64, 65}[rng.IntN(4)], 1+rng.IntN(9)
 		want := sparseRows(rng, columns, []int{1, 2, 100}[rng.IntN(3)], func(int) bool { return rng.IntN(rarity) == 0 })
-		encoded, _, err := cutRun(codec.appendRun(nil, want))
+		var encoded run
+		_, err := encoded.cut(codec.appendRun(nil, want))
 		if err == nil {
 			err = codec.decodeRows(got, &encoded, columns)
 		}

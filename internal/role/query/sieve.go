@@ -115,7 +115,7 @@ func (m pageMaker) screened(req *request) (page, error) {
 	full.sel.Meters, full.sel.Keys = nil, point.KeyRange{}
 	for body := first.body; len(body) > 0; {
 		var r run
-		if r, body, err = cutRun(body); err != nil {
+		if body, err = r.cut(body); err != nil {
 			return page{}, err
 		}
 		if n := len(full.sel.Meters); n == 0 || full.sel.Meters[n-1] != string(r.meter) {

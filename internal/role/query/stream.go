@@ -48,7 +48,7 @@ func (s *stream) nextRun() (err error) {
 		s.answer.spare, s.in.rows = append(s.answer.spare, s.in.rows), nil
 	}
 	if s.between = len(s.page.body) == 0; !s.between {
-		s.head, s.page.body, err = cutRun(s.page.body)
+		s.page.body, err = s.head.cut(s.page.body)
 		return err
 	}
 	s.answer.fetcher.used(&s.pages, s.page.room)
