@@ -48,4 +48,14 @@ Not done: the coarse map still never expires, a store with that timeline holds a
 ## Checks, backups and restores
 
 A deep check decoded one file at a time in one process. Against a running cluster, each group's leader now decodes its own files, and the command only asks. Without one it decodes 32 files at a time.
-A restore lists long folders side by side, and a backup or a restore copies six objects of a segment at a time. None of the three has been timed at depth yet.
+A restore lists long folders side by side, and a backup or a restore copies six objects of a segment at a time. 
+One run, with 1.07 GB of summaries in three groups, three stores on six busy CPUs, and 20 ms for each request:
+
+| Job | Now | Before, on another day |
+|---|--:|--:|
+| Deep check by the stores | 315 MB/s, with 0.14 CPU-seconds in the command | |
+| Deep check in the command | 146 MB/s | 24 MB/s |
+| First backup, which reads each copy back | 31 MB/s a group | 19 to 45 |
+
+So the backup shows no gain at this size, where a segment has two objects and reading it back takes the processor. The parallel listing has not been timed.
+The backup's cold store took 3.1 CPU-seconds for each gigabyte that was put, and 1.2 for each that was read.
