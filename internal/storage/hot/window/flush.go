@@ -32,7 +32,11 @@ type flush struct {
 func (f *flush) write() (runs [][2]string, saved Meters, err error) {
 	f.job = f.cfg.Scheduler.Begin(sched.Flush, f.cfg.Limits.FlushPeriod/2-(f.cfg.Runtime.Elapsed()-f.began))
 	defer f.job.End()
-	if err := f.formCohorts(); err != nil {
+	saved = Meters{Identity: f.frozen.live().table.identity, BlindBelow: f.blindBelow}
+	if saved.History, err = f.create("history", f.writeHistory); err == nil {
+		err = f.formCohorts()
+	}
+	if err != nil {
 		return nil, Meters{}, err
 	}
 	lateBelow, first := max(f.lateBelow(), f.cutBelow), 0
@@ -49,9 +53,8 @@ func (f *flush) write() (runs [][2]string, saved Meters, err error) {
 		}
 		first += len(list)
 	}
-	saved = Meters{Cohorts: f.cohorts, Identity: f.frozen.live().table.identity, BlindBelow: f.blindBelow}
-	saved.History, err = f.create("history", func(out io.Writer) error { return f.writeHistory(out, first) })
-	return runs, saved, err
+	saved.Cohorts = f.cohorts
+	return runs, saved, nil
 }
 
 // pause lets other work run, and fails once the flush is no longer wanted.
@@ -169,10 +172,10 @@ func (f *flush) writeRoster(out io.Writer, list []uint32) error {
 	return cmp.Or(stopped, err)
 }
 
-// writeHistory saves the times of the first meters. Apply goes on meanwhile, so it may tell of some later points too,
-// which only makes them suspects.
-func (f *flush) writeHistory(out io.Writer, count int) error {
-	m, w := f.frozen.live(), run.NewPageWriter(out)
+// writeHistory saves the times of the frozen meters. Apply goes on meanwhile, so it may tell of some later points too,
+// which a replay then has to look up. So it comes first in a flush.
+func (f *flush) writeHistory(out io.Writer) error {
+	m, count, w := f.frozen.live(), f.meters.Len(), run.NewPageWriter(out)
 	until := max(f.frozen.filesBelow, m.last.Load()+1)
 	var page []byte
 	for from := 0; from < count; from += meters.PageMeters {

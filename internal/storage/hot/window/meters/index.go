@@ -108,12 +108,14 @@ func (x *index) expect(hashes int) error {
 	return nil
 }
 
+// free returns the first free slot for a hash. A line fills from its start, so counting its entries takes no branch.
 func (x *index) free(hash uint32) uint32 {
-	slot := x.home(hash)
-	for *x.slots.At(slot) != 0 {
-		slot = following(slot)
+	for slot := x.home(hash); ; slot = following(slot + lineSlots - 1) {
+		line := (*[lineSlots]uint64)(x.slots.From(slot))
+		if line[lineSlots-1] == 0 {
+			return slot + uint32(min(line[0], 1)+min(line[1], 1)+min(line[2], 1)+min(line[3], 1)+min(line[4], 1)+min(line[5], 1)+min(line[6], 1))
+		}
 	}
-	return slot
 }
 
 func (x *index) set(slot, hash, number uint32) {

@@ -163,12 +163,8 @@ func (l *Loader) addIDs(page []byte) error {
 			previous = append(append(l.text[len(l.ids)][:0], previous[:shared]...), page[2:2+rest]...)
 			l.ids, page = append(l.ids, previous), page[2+rest:]
 		}
-		want := l.Len() + len(l.ids)
-		if err := l.internAll(l.ids); err != nil {
+		if err := l.addAll(l.ids); err != nil {
 			return err
-		}
-		if l.Len() != want {
-			return ErrMalformed
 		}
 	}
 	return nil

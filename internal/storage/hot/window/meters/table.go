@@ -17,6 +17,8 @@ const (
 	Group = 256
 	// None is the number of no meter.
 	None = math.MaxUint32
+	// spareStates divides the items of a chunk, so that states keep consecutive indexes.
+	spareStates = 16
 )
 
 // names holds the ids by number.
@@ -102,15 +104,26 @@ func (t *Table) intern(id []byte, hash uint32) (uint32, error) {
 		return number, nil
 	}
 	slot, err := t.index.makeRoom(hash, slot)
+	if err == nil {
+		number, err = t.add(id, hash)
+	}
+	if err != nil {
+		return None, err
+	}
+	t.index.set(slot, hash, number)
+	return number, nil
+}
+
+// add gives a meter the next number, and leaves the index to the caller.
+func (t *Table) add(id []byte, hash uint32) (number uint32, err error) {
+	if t.Len() == t.states.Len() { // These two grow ahead of the meters.
+		if _, err = t.states.Take(spareStates); err == nil {
+			_, err = t.tags.Take(spareStates)
+		}
+	}
 	var offset uint32
 	if err == nil {
 		offset, err = t.text.Take(1 + len(id))
-	}
-	if err == nil {
-		_, err = t.states.Take(1)
-	}
-	if err == nil {
-		_, err = t.tags.Take(1)
 	}
 	if err == nil {
 		number, err = t.offsets.Take(1)
@@ -121,21 +134,26 @@ func (t *Table) intern(id []byte, hash uint32) (uint32, error) {
 	text := t.text.From(offset)
 	text[0] = byte(copy(text[1:], id))
 	*t.offsets.At(number), *t.tags.At(number) = offset, byte(hash)
-	t.index.set(slot, hash, number)
 	return number, nil
 }
 
-// internAll adds at most a Group of meters.
-func (t *Table) internAll(ids [][]byte) error {
+// addAll adds at most a Group of different meters, which the table must not have.
+func (t *Table) addAll(ids [][]byte) error {
 	var hashes [Group]uint32
+	first := uint32(t.Len())
 	for i, id := range ids {
 		hashes[i] = t.hash(id)
-	}
-	t.index.cache(hashes[:len(ids)])
-	for i, id := range ids {
-		if _, err := t.intern(id, hashes[i]); err != nil {
+		if _, err := t.add(id, hashes[i]); err != nil {
 			return err
 		}
+	}
+	t.index.cache(hashes[:len(ids)])
+	for i, hash := range hashes[:len(ids)] {
+		slot, err := t.index.makeRoom(hash, t.index.free(hash))
+		if err != nil {
+			return err
+		}
+		t.index.set(slot, hash, first+uint32(i))
 	}
 	return nil
 }

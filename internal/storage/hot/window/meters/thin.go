@@ -52,7 +52,7 @@ func (t *Thinning) Visit(floor int64) bool {
 // Take adds the meters that Visit chose to the successor. The table may change meanwhile.
 func (t *Thinning) Take() error {
 	first := t.next.Len()
-	if err := t.next.internAll(t.ids); err != nil {
+	if err := t.next.addAll(t.ids); err != nil {
 		return err
 	}
 	for number := first; number < t.next.Len(); number++ {
