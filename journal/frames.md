@@ -1,5 +1,7 @@
 # How does the open window hold its points, and how does a replica open warm?
 
+[A later entry](words.md) replaces most of this design.
+
 ## The problem
 
 At `af08deb`, applying, flushing and sealing took about 550 ns a point over the replicas. A replica that opened knew no meter, so each late point searched the runs, and five mechanisms

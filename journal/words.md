@@ -48,7 +48,64 @@ as it always used to. The simulator catches both planted bugs in the first seed:
 go test ./internal/storage/hot/window -run xx -bench Window -benchtime 1x -meters 500000
 ```
 
-The figures follow.
+Each cell is `d5497f8`, with the same benchmark put on it, and then the new window. They are thread times from one run each, side by side, with no profile for the compiler, on a busy machine. Alike runs differ by up to a third.
+"Leader" is decoding a batch before, and now reading records, numbering them and making sheets. "In all" has Apply twice. The old side leaves out the router's encoding, which the leader has taken over, and its digests of resent
+segments. The seal includes the block's writer, which also became faster.
+
+| Traffic | Leader | Apply | Flush | Seal | In all | Memory, B a meter | Runs, B a point | Log, B a point |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| regional | 22, 45 | 62, 32 | 54, 30 | 85, 49 | 285, 188 | 114, 117 | 3.2, 3.8 | 12, 9 |
+| scattered | 24, 46 | 66, 35 | 58, 36 | 72, 48 | 287, 201 | 113, 117 | 3.7, 4.3 | 21, 17 |
+| collectors | 25, 56 | 73, 40 | 53, 32 | 82, 53 | 306, 221 | 114, 118 | 3.3, 3.8 | 19, 9 |
+| shuffled | 24, 141 | 188, 81 | 62, 35 | 62, 47 | 524, 385 | 113, 117 | 4.2, 4.7 | 21, 19 |
+| jitter of 400 ms | 22, 47 | 68, 36 | 59, 34 | 81, 46 | 298, 198 | 113, 117 | 4.6, 5.1 | 13, 9 |
+| long decimals | 39, 93 | 84, 57 | 108, 77 | 178, 188 | 493, 471 | 222, 232 | 25.1, 19.4 | 27, 25 |
+| ids of 96 B | 52, 87 | 106, 43 | 59, 31 | 80, 46 | 403, 248 | 191, 195 | 5.0, 5.5 | 51, 48 |
+| 16 fields | 74, 100 | 159, 91 | 150, 87 | 220, 146 | 763, 516 | 222, 232 | 13.0, 15.9 | 42, 25 |
+| 1% with 64 fields | 61 | 60 | 37 | 51 | 269 | 124 | 5.1 | 11 |
+| with a 1 kHz meter | 21, 50 | 69, 40 | 53, 30 | 80, 64 | 292, 223 | 117, 118 | 3.2, 3.7 | 13, 9 |
+| every 150 ms | 24, 45 | 214, 56 | 51, 14 | 60, 29 | 562, 201 | 17,546, 5,130 | 1.9, 2.6 | 17, 7 |
+| every 1.5 s | 23, 50 | 110, 83 | 68, 20 | 79, 39 | 389, 275 | 565, 490 | 2.1, 2.8 | 12, 8 |
+| irregular, to the ns | 21, 43 | 99, 71 | 86, 61 | 74, 51 | 379, 296 | 189, 189 | 9.4, 10.1 | 15, 12 |
+| any meter may be late | 22, 49 | 95, 63 | 67, 44 | 69, 38 | 349, 256 | 142, 142 | 5.2, 5.9 | 11, 8 |
+| 2% resent after 4 min | 20, 44 | 115, 89 | 48, 27 | 66, 49 | 363, 298 | 113, 117 | 3.2, 3.7 | 13, 9 |
+
+Small queries read the last 6 minutes. "Uncached" drops the files from the page cache before each 101 queries.
+
+| Traffic | Scan, ns a point | Sum | Latest, ns a meter | One meter, µs | Uncached | 20 neighbours, uncached | A prefix, uncached | 20 scattered, uncached |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| regional | 37, 31 | 13, 10 | 618, 514 | 46, 42 | 393, 163 | 651, 397 | 664, 232 | 4,296, 2,320 |
+| scattered | 44, 28 | 13, 10 | 595, 564 | 46, 40 | 473, 152 | 714, 445 | 597, 291 | 5,593, 2,386 |
+| long decimals | 57, 46 | 23, 22 | 674, 610 | 57, 55 | 359, 199 | 690, 492 | 552, 275 | 6,743, 2,902 |
+| 16 fields | 104, 117 | 17, 12 | 1,119, 1,084 | 68, 55 | 444, 221 | 947, 693 | 857, 344 | 5,967, 2,908 |
+| every 150 ms | 29, 18 | 10, 6 | 14,246, 3,741 | 95, 67 | 549, 377 | 2,837, 2,262 | 3,599, 1,484 | 3,130, 2,605 |
+| irregular, to the ns | 34, 32 | 14, 11 | 607, 556 | 54, 36 | 374, 158 | 714, 274 | 571, 204 | 6,035, 1,765 |
+
+Single steps, in the order in which they were made:
+
+| Change | Effect |
+|---|---|
+| The first version | In a cluster with scattered ids, checking, applying, flushing and sealing took 268 ns, from 331 |
+| Packing by the ranges of a sheet's columns, and ids in blocks of 16 | The sheet of a scattered call takes 19 ns, from 35 |
+| Beginning a query's reads together | Most of the uncached columns above |
+| Following the trail of numbers from sheet to sheet | Numbering takes 13 ns in a cluster, from 16. The second run also had a new profile |
+| A layout for the whole of a point that comes a field at a time | 3.8 B in runs, where plain words took over three times as much. Each field still costs about a quarter more time than at `d5497f8` |
+
+With 20 M new meters in 15 s on 3 CPUs, the servers took 0.86, 0.92 and 1.04 M points a CPU-second at `d5497f8`, and 1.00, 0.98 and 1.00 M now. The worst p99 was 102 to 123 ms, and is 102 to 113.
+
+## After a stop of all nodes
+
+We killed every node of `wattshed bench --meters 15000000 --batch 5000 --scattered` in its heatwave, on 3 CPUs, which is the load of the whole fleet on 8. In the last of four runs:
+
+| Seconds | What happened |
+|--:|---|
+| 2.6 | The three stores read their logs from one disk |
+| 0.3 | Elections |
+| 0.7 | The leaders loaded their tables, at about 110 ns a meter |
+| 2.6 | They replayed up to 45 s of log, at about 45 ns a point with its reading. Other stores' followers, and the router's refusals, took over half of the CPUs |
+
+So every group took live points 3.6 s after the stores had begun to serve, and 6.2 s after their processes had started. The goal was 3 s. Before the meters' times were saved at the start of a flush it was 4.8 and 5.4 s.
+Flushing more often would shorten both the log and the replay, at the price of more runs for each query. That was not tried.
 
 ## What binds
 
@@ -65,5 +122,5 @@ No stage is near its floor, which we put at 15 ns for the leader, 10 for each Ap
 - **Packing hexadecimal digits eight at a time** was no faster than a table, at 0.8 ns a byte. Sixteen at a time, checked after they have been packed, takes about 0.15.
 - **Moving out a whole cell** when it overflows. A cell's room follows the last period, so it mostly lacks one row, and moving all of them doubled it. Long decimals took 263 B a meter, and take 231 with only three rows moved.
 - **A table of 4 B for each of the leader's numbers.** Replicas nearly always number alike, so a bit now says that.
-- **Loading the table without comparing ids.** It took 91 to 194 ns a meter against 112 to 198, on a busy machine. Fresh pages and misses are most of it. Not kept.
+- **Loading the table without comparing ids** was lost in the noise of a benchmark: 91 to 194 ns a meter against 112 to 198. Fresh pages and misses are most of it. It stayed, since a real restart's profile had a fifth of the loading in that search.
 - After a restart, a third of the time went into look-ups, as it probably had before. A loaded meter was taken to report every 19 s, so a flaky one's next gaps went unnoticed.
