@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -17,6 +18,9 @@ import (
 const (
 	// maxWait is how long a write waits for its turn before it is refused.
 	maxWait = time.Second
+	// A router that takes claimStall to make sure of its settings has waited for control. That is no overload, so the
+	// writes' waits then count afresh, up to longestWait in all.
+	claimStall, longestWait = maxWait / 4, 3 * time.Second
 	// maxQueued bounds the memory of the writes that wait.
 	maxQueued = 256 << 20
 	// requestCost is what a request costs beside its text, in bytes of text that take as long.
@@ -93,13 +97,15 @@ type Write struct {
 // time out and are refused. Bodies of over usualBody wait in a separate line, since one of them can
 // take a processor for longer than a collector should wait.
 type Queue struct {
-	router Router
-	pace   pace
+	router   Router
+	pace     pace
+	claiming atomic.Int32 // workers that are in the router's Claim
 
-	mu     sync.Mutex
-	lines  [2]line
-	bytes  int // that the waiting writes hold
-	shedAt time.Duration
+	mu        sync.Mutex
+	lines     [2]line
+	bytes     int // that the waiting writes hold
+	shedAt    time.Duration
+	resumedAt time.Duration // the end of the last claimStall
 	// typicalTurn is a moving mean of the turns, by cost.
 	typicalTurn int64
 	looking     bool // a timer will ask for room again
@@ -121,7 +127,7 @@ type line struct {
 
 // NewQueue returns a queue that parses on up to the given number of processors.
 func NewQueue(r Router, cores int) *Queue {
-	q := &Queue{router: r, pace: pace{cores: cores}, shedAt: elapsed(), busyAt: elapsed() - maxAskWait}
+	q := &Queue{router: r, pace: pace{cores: cores}, shedAt: elapsed(), resumedAt: elapsed(), busyAt: elapsed() - maxAskWait}
 	q.lines[usual].maxWorkers, q.lines[large].maxWorkers = cores, max(1, cores/2)
 	return q
 }
@@ -138,7 +144,10 @@ func (q *Queue) Offer(writes ...*Write) {
 		}
 		q.pushLocked(w)
 	}
-	shed := q.shedLocked(now)
+	var shed []*Write
+	if q.claiming.Load() == 0 || q.bytes > maxQueued {
+		shed = q.shedLocked(now)
+	}
 	q.staffLocked()
 	q.mu.Unlock()
 	q.refuse(shed)
@@ -175,16 +184,17 @@ func (q *Queue) shedLocked(now time.Duration) (shed []*Write) {
 		return nil
 	}
 	q.shedAt = now + shedEvery
+	expired := func(w *Write) bool { return now-max(w.arrived, q.resumedAt) > maxWait || now-w.arrived > longestWait }
 	for _, which := range [...]int{large, usual} {
 		l := &q.lines[which]
 		short := q.bytes > maxQueued
-		if !short && !slices.ContainsFunc(l.waiting, func(w *Write) bool { return now-w.arrived > maxWait }) {
+		if !short && !slices.ContainsFunc(l.waiting, expired) {
 			continue
 		}
 		l.waiting.sort()
 		for i, w := range slices.Backward(l.waiting) {
 			// Freeing a little more than is needed saves a sort for each arrival.
-			if now-w.arrived > maxWait || short && q.bytes > maxQueued-maxQueued/16 {
+			if expired(w) || short && q.bytes > maxQueued-maxQueued/16 {
 				shed, l.waiting[i] = append(shed, w), nil
 				l.load -= w.cost + requestCost
 				q.bytes -= cap(w.Bytes)
@@ -268,7 +278,7 @@ func (q *Queue) serve(which int, w *Write) {
 	if !w.weighed && !q.weigh(which, w) {
 		return
 	}
-	if refusal, claimed := q.router.Claim(w.Bytes, w.Unit); !claimed {
+	if refusal, claimed := q.claim(w); !claimed {
 		w.finish(Outcome{Result: refusal})
 		return
 	}
@@ -280,6 +290,19 @@ func (q *Queue) serve(which int, w *Write) {
 		Done: func(result router.Result) { done(Outcome{Result: result, arrived: arrived, bytes: sent}) },
 	})
 	body.Release()
+}
+
+func (q *Queue) claim(w *Write) (refusal router.Result, claimed bool) {
+	began := elapsed()
+	q.claiming.Add(1)
+	defer q.claiming.Add(-1)
+	refusal, claimed = q.router.Claim(w.Bytes, w.Unit)
+	if now := elapsed(); claimed && now-began > claimStall {
+		q.mu.Lock()
+		q.resumedAt = now
+		q.mu.Unlock()
+	}
+	return refusal, claimed
 }
 
 // weigh decompresses a write, charges its sender the real cost, and reports whether to submit it
