@@ -15,7 +15,7 @@ const (
 	// part in doubtShare of the age limit, or the collector's later points might become too old.
 	doubtShare = 4
 	// Status names the doubt for doubtShownFor after the last such point, which outlasts a collector's pause between two tries.
-	doubtShownFor = time.Minute
+	doubtShownFor = 30 * time.Second
 )
 
 var aheadInDoubt = &failure{point.SchemeUnsure, "a timestamp is ahead of cluster time, which is in doubt since a stop of all nodes or a jump of control's clocks; " +
