@@ -130,9 +130,9 @@ func TestSendersThatWaitKeepTheirThroughput(t *testing.T) {
 
 // On the beat, 256 connections can carry 6,400 requests a second.
 func TestTooFewConnectionsForTheBeatGetAPartOfIt(t *testing.T) {
-	for _, perSecond := range []int{6600, 10_000} {
+	for perSecond, senders := range map[int]int{6600: 256, 10_000: 256, 250: 8} {
 		simulate(t, 1, func(r *rig) {
-			const senders, seconds = 256, 4
+			const seconds = 4
 			r.answerIn(3 * time.Millisecond)
 			begin, requests, late := r.Elapsed(), perSecond*seconds, 0
 			_ = sched.Parallel(r.World, senders, senders, func(sender int) error {

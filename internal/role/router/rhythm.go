@@ -36,8 +36,9 @@ const (
 	leisurelyRest, leisurelyBytes = 4 * longStep, 64 << 10
 	leisurelyShare, leisureBeats  = 32, 12
 
-	// Hurried senders get a part of the beat, of at least shortestStep, in which stepRequests must come.
-	shortestStep, stepRequests = rpc.BeatLength / 8, 8
+	// Hurried senders get a part of the beat, of at least shortestStep, in which at least fewRequests must come. A step
+	// that gathers manyRequests saves so much more that it may be longer.
+	shortestStep, fewRequests, manyRequests = rpc.BeatLength / 8, 2, 8
 )
 
 // A tempo is when a router sends.
@@ -93,11 +94,19 @@ func (t traffic) atLeisure() bool {
 // step returns the longest part of a beat that the senders can bear, or 0 if that would gather too little. They wait for
 // half a step on average, which must be well within their rest.
 func (t traffic) step() time.Duration {
+	if !t.hurried() {
+		return 0
+	}
+	return max(t.stepWithin(t.meanRest()*3/2, manyRequests), t.stepWithin(t.meanRest()*3/4, fewRequests))
+}
+
+// stepWithin returns the longest step up to a limit, if that would gather so many requests, and otherwise 0.
+func (t traffic) stepWithin(limit time.Duration, requests int) time.Duration {
 	step := rpc.BeatLength / 2
-	for step >= shortestStep && 2*step > 3*t.meanRest() {
+	for step >= shortestStep && step > limit {
 		step /= 2
 	}
-	if !t.hurried() || step < shortestStep || t.arrivals < t.beats*stepRequests*int(rpc.BeatLength/step) {
+	if step < shortestStep || t.arrivals < t.beats*requests*int(rpc.BeatLength/step) {
 		return 0
 	}
 	return step
