@@ -169,6 +169,8 @@ type segment struct {
 	// file is nil until the log's task has made it.
 	file  disk.File
 	bytes int64
+	// full is set if the segment ended because of its size.
+	full bool
 }
 
 func (s *segment) name() string { return fmt.Sprintf(segmentName, s.number, s.salt) }

@@ -10,11 +10,10 @@ import (
 )
 
 const (
-	// A released segment waits spareLife to be used again, if it reached one part in spareShare of the full size. A busy log
-	// releases many at a time and uses them all up, and a quiet one soon gives the space back.
-	spareShare = 8
-	spareLife  = 30 * time.Second
-	maxSpares  = 32
+	// A released segment waits spareLife to be used again, if it was full. A busy log releases many at a time and
+	// uses them all up, and a quiet one soon gives the space back.
+	spareLife = 30 * time.Second
+	maxSpares = 32
 )
 
 // spare is the file of a released segment.
@@ -76,7 +75,7 @@ func (l *Log) discard(first, keep uint64) bool {
 func (l *Log) offerSpare(s *segment) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if s.bytes < int64(l.cfg.SegmentBytes/spareShare) || len(l.spares) >= maxSpares || l.cfg.Linked != nil && l.cfg.Linked() {
+	if !s.full || len(l.spares) >= maxSpares || l.cfg.Linked != nil && l.cfg.Linked() {
 		return false
 	}
 	l.spares = append(l.spares, spare{s.name(), s.bytes, l.cfg.Runtime.Elapsed() + spareLife})

@@ -132,6 +132,7 @@ func (l *Log) Write(entries []Entry, notes []Note, done func()) []Position {
 		l.await(b, done)
 	}
 	if b.offset+b.size >= l.cfg.SegmentBytes {
+		b.segment.full = true
 		l.roll()
 	} else if b.size >= maxBatchBytes {
 		l.seal(b)

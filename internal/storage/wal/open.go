@@ -150,6 +150,7 @@ func (r *recovery) load(s *segment) (err error) {
 	if err != nil {
 		return err
 	}
+	s.full = s.bytes >= int64(r.cfg.SegmentBytes)
 	span := disk.WholeBlocks(int(s.bytes))
 	if cap(r.content) < span {
 		r.content = disk.AlignedBuffer(span + span/8)
