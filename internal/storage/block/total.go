@@ -224,7 +224,8 @@ func (t *Total) Result() (count int64, least, greatest, sum point.Value) {
 	}
 	sum = t.decimalSum()
 	if t.small != (compensated{}) || t.huge != (compensated{}) {
-		f := sum.Float() + t.small.lost + t.small.sum + (t.huge.sum+t.huge.lost)/hugeScale
+		// How a sum is split from its error depends on the grouping, so each pair is joined before anything else is added.
+		f := sum.Float() + (t.small.sum + t.small.lost) + (t.huge.sum+t.huge.lost)/hugeScale
 		if math.IsInf(t.huge.sum, 0) {
 			f = t.huge.sum
 		} else if math.IsNaN(f) {

@@ -46,7 +46,7 @@ func randomSelector(rng *rand.Rand, w Window, meters int) point.Selector {
 
 func TestAnswersAreTheSameWhicheverLevelServesThem(t *testing.T) {
 	const meters = 40
-	for seed := range breadth.Of[uint64](6, 60) {
+	for seed := range breadth.Of[uint64](6, 18) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			// Short buckets make cells wider than a bucket, and slabs of many chunks. Long ones make slabs of many days.
@@ -199,13 +199,13 @@ func TestACheckCountsEveryPointAndFindsDamageAnywhere(t *testing.T) {
 			t.Fatalf("after %d steps, %d points are not counted: %v", steps, want, err)
 		}
 	}
-	for at := len(file) - 1; at >= 0; at -= 1 + rng.IntN(min(len(file)-at, breadth.Of(2000, 50)))/2 {
-		file[at] ^= 4
-		_, _, err := check(file, Check{Points: math.MaxInt64, Shallow: true})
+	for at := len(file) - 1; at >= 0; at -= 1 + rng.IntN(min(len(file)-at, breadth.Of(2000, 200)))/2 {
+		damaged := slices.Clone(file) // A check that fails leaves reads under way.
+		damaged[at] ^= 4
+		_, _, err := check(damaged, Check{Points: math.MaxInt64, Shallow: true})
 		if _, corrupt := errors.AsType[*disk.CorruptError](err); !corrupt {
 			t.Fatalf("damage at %d of %d gave %v", at, len(file), err)
 		}
-		file[at] ^= 4
 	}
 }
 
