@@ -1,0 +1,89 @@
+# One queue for reads, and all stores at once
+
+## The problem
+
+Beside bulk readers, small queries had a p99 of seconds, and some cold aggregates got no answer. A fleet's export kept one or two stores busy however many there were, and 512 groups made a cold
+one read its bytes 70 times over. The causes were in the design.
+
+| Cause | Effect |
+|---|---|
+| A store refused a large page after half a second | The call lost its place, so the lucky got all the turns |
+| A page had the deadline of its call | A slow one was thrown away, and a busy store looked like a silent one |
+| Small and large pages were one class of the scheduler | Small ones paid the debt that large ones had run up |
+| A job's place in that class grew only with its own work | With over twenty scans on a router, the old ones went first for good |
+| Each cold page opened a scan, read 4 MiB and dropped the rest | The smaller the page, the more was wasted |
+| A page was 8 MiB divided by the groups | More groups meant smaller pages, and no read-ahead that could span a partition |
+
+## On the store
+
+| Option for waiting | Why not, or why |
+|---|---|
+| Refuse, and let the router ask again with its age | Each refusal costs as much as a small page, and routers cannot see each other |
+| Progress frames in the transport | They would have to pass through detours too, and know nothing of what a page waits for |
+| **Answer "pending" within 0.75 s, and keep the call** | One timer for the whole store. A small page never meets it |
+
+Only the last was built. Fresh queries should pass old ones without starving them. I first thought of self-clocked fair queueing, but on paper 64 old queries that arrive together get the
+same tag, and a newcomer then waits for all of them. So a place is a count of arrivals, plus up to eight times the queue's length for a query that has had much.
+
+A cold scan is kept under a key made of the request for the next page and the names of its files. So no id is trusted, and a catalog that has changed just misses. When room is needed the
+scan that was kept last goes first, because queries take turns, and evicting the oldest would evict each just before its use.
+
+## On the router
+
+The position of a stream's next page says when it will be needed, as in the forecasting of an external sort. Memory goes to the nearest first. A stream decodes a run only when that is
+next, so 500 streams need the buffers of one. A window bounds the bytes in flight, by each page's time less that which its store reports.
+
+A store drops the rows of `top`, `band` and `silent` that cannot count, unless another group had the meter too. That saves little by itself, since the cost is decoding. So a hot page
+first scans only the deciding field, and then rereads the few meters that passed. For three cold fields I expect the second wait for the bucket to cost more than it saves, so those are scanned once.
+
+## Figures
+
+Three one-core stores on a busy machine, 20 ms for each request to the bucket, single runs. Only the queue, the kept scans and the read-ahead differ between the columns.
+
+| A day of every meter | Before | After |
+|---|--:|--:|
+| 36,000 meters, 3 groups: hot quarter-hours; `top`, s | 4.9; 3.0 | 3.5; 1.7 |
+| Cold quarter-hours: s; MB read of the 88 needed | 2.5; 149 | 2.1; 88 |
+| 12,000 meters, 512 groups: cold quarter-hours, s; MB of the 29 needed | 9.5; 2,094 | 1.6; 30 |
+
+Twelve one-core stores and four routers on 32 quiet cores, three runs each in turn. There were 24,000 meters with 12 cold days and a hot one that was going cold, 1.6 million points a second of
+uneven writes, and 64 clients that read all of a region or of the fleet. The later column has others' changes too, among them a new open window.
+
+| p99, ms | `d5497f8` | `5c2cc55` |
+|---|--:|--:|
+| One meter's hot hour | 218, 66, 86 | 33, 30, 40 |
+| One meter's recent points, checked | 644, 152, 357 | 33, 30, 40 |
+| One meter's cold day | 596, 216, 393 | 65, 54, 67 |
+| 500 meters' cold day | 2,753, 2,828, 6,562 | 182, 151, 184 |
+| Writes, in the worst 10 s | 722, 130, 172 | 70, 49, 77 |
+| *Bulk readings; bulk sums, MB/s sent* | *343, 366, 341; 16, 22, 17* | *393, 336, 304; 7, 6, 6* |
+| *The most that a store held, MiB* | *770, 789, 742* | *939, 1,039, 917* |
+
+**Bulk sums sent a third as much** in those 18 s, and none ended, where 18 to 33 had. I believe that is because a store shares its time equally among streams. A fleet's query now has one on
+every store and fills its read-ahead, while a region's has one in all. Scans also have a lower floor than queries had. I did not separate the two.
+
+The same runs first asked for the fleet's hot day on the idle cluster. `top` took 2.1 to 2.5 s before and 0.40 to 0.54 after, and the quarter-hours as CSV 2.9 to 3.1 and 1.2 to 1.5. A cold
+`top` got slower, from 0.16 to 0.19 s to 0.26 to 0.31, probably because a range's first page now reads little ahead and the second opens its scan again.
+
+At `4c9a20d` or soon after, on three one-core stores of a very busy machine, with `tools/depth` checking every value. These are single runs, as seconds and the stores' processor seconds.
+
+| A day of every meter | 3,600 meters, 15 groups | 36,000 | 2,000 in 500 groups | 20,000 in 500, four shared cores, at `90ea4a9` |
+|---|--:|--:|--:|--:|
+| Quarter-hours as one answer, hot | 0.5; 0.6 | 4.7; 5.3 | 1.1; 2.2 | 2.1; 5.3 |
+| Cold | 0.5; 0.3 | 2.8; 2.0 | 1.2; 1.4 | 1.4; 2.2 |
+| `top`, hot | 0.14; 0.3 | 1.0; 2.3 | 0.7; 1.3 | 1.1; 3.8 |
+| Cold | 0.08; 0.1 | 0.36; 0.7 | 0.5; 0.7 | 0.5; 1.0 |
+| Quarter-hours by `wattshed export`, not checked here: hot | | 3.1; 8.2 | | |
+| Cold | | 2.6; 5.6 | | |
+
+By extrapolation from the second column, 40 million meters on 15 idle stores take about 4 minutes for a hot `top`, 80 s for a cold one, and 9.6 minutes for a cold export. **A hot export would take
+11.6, and miss the goal of 10.** Summing and Parquet each take about half of it.
+
+In one process, a small query took 28 to 38 µs before and 28 to 37 after.
+
+## What went wrong
+
+- The slow-link export then failed after 114 s for another reason. It read from 1970, so it failed whenever the retention's edge moved, with no row near. A store now moves the start up to its oldest rows.
+- To make a page's work follow its time, I read a job's running time, which included what its query had run before. Under a crowd each page then ended after 340 rows, and 500 groups took 84
+  processor seconds in place of 5. No test saw it, since the simulator's work takes no time.
+- For a list with no meter left, I asked for the empty id. That ended the stores that were asked. They now refuse it.
