@@ -19,7 +19,7 @@ A usual value is an integer all the way.
 | What names a meter in the log? | Its id; its number; both | Both. See below |
 | What holds the values in the log? | Words in a layout that the leader keeps; columns with their own ranges | Columns. By our count they cost about 70 more instructions a point and 3 B less, which is a tie, and they need no state at the leader. Not built both ways |
 | In what order is a flush? | Of arrival, as it lies; of id | Of id. By arrival, 100 neighbouring ids are 800 reads and not 8, and every export is a transposition. The reordering itself is 4 to 8 ns. Not built |
-| How are its pages coded? | Not at all; by field, with patches; as differences of whole words | Differences, 3.7 B a point against 8.4 and 3.2. A byte costs 3.5 to 6 ns in writing, two copies and reading, so plain words would have cost more than the squeezing saves |
+| How are its pages coded? | Not at all; by field, with patches; as differences of whole words | Differences, 3.7 B a point against 8.4 and 3.2. By our estimate a byte costs 3.5 to 6 ns in writing, two copies and reading, so plain words would have cost more than the squeezing saves |
 | When is a layout learnt? | For each flush; when it stops suiting | The second, for each set of fields. Rows of one layout go to the seal as integers, and mixed ones as values |
 | Who recognises a resent request? | Each replica, by a segment's digest; the leader, before the log | The leader, by the digest of a request's records. A new leader knows none, but the retries that follow a failover are still in memory |
 | How do old files open? | Rewritten at the start; converted as they are read | As they are read. No file changes, so a crash cannot come in the middle, and replicas cannot part. They are gone after a late window |
@@ -81,6 +81,8 @@ Small queries read the last 6 minutes. "Uncached" drops the files from the page 
 | every 150 ms | 29, 18 | 10, 6 | 14,246, 3,741 | 95, 67 | 549, 377 | 2,837, 2,262 | 3,599, 1,484 | 3,130, 2,605 |
 | irregular, to the ns | 34, 32 | 14, 11 | 607, 556 | 54, 36 | 374, 158 | 714, 274 | 571, 204 | 6,035, 1,765 |
 
+Of the 81 ns that the few wide meters add, about 13 fall on the others, for sorting a sheet by shape. Most of the rest is their own 64 columns of two or three points each.
+
 Single steps, in the order in which they were made:
 
 | Change | Effect |
@@ -119,7 +121,7 @@ No stage is near its floor, which we put at 15 ns for the leader, 10 for each Ap
 ## What did not work, and wrong guesses
 
 - That the first version would be near the floor. By counting instructions we expected 12 ns for Apply and 18 for the sheet, and got 40 and 47. Each plain pass over a column costs about 1 ns here.
-- **Packing hexadecimal digits eight at a time** was no faster than a table, at 0.8 ns a byte. Sixteen at a time, checked after they have been packed, takes about 0.15.
+- **Packing hexadecimal digits eight at a time** was no faster than a table, at 0.8 ns a byte. Sixteen at a time, checked after they have been packed, takes about 0.2.
 - **Moving out a whole cell** when it overflows. A cell's room follows the last period, so it mostly lacks one row, and moving all of them doubled it. Long decimals took 263 B a meter, and take 231 with only three rows moved.
 - **A table of 4 B for each of the leader's numbers.** Replicas nearly always number alike, so a bit now says that.
 - **Loading the table without comparing ids** was lost in the noise of a benchmark: 91 to 194 ns a meter against 112 to 198. Fresh pages and misses are most of it. It stayed, since a real restart's profile had a fifth of the loading in that search.

@@ -1,7 +1,7 @@
 // Package window holds a replica's open window: the points that are not sealed yet.
 //
-// A table numbers the meters, and tells that nearly every new point is new. Points go into a memtable, by number. A flush
-// writes it to disk as runs, in order of id, and saves the table beside them.
+// A table numbers the meters, and tells that nearly every new point is new. Points go into a memtable, by number, as rows of words.
+// A flush writes those to disk as runs, in order of id, and saves the table beside them.
 //
 // Apply, RaiseFloor, Cut and Freeze follow the group's log, and must be called from one task. The other methods may be called
 // from any, but none during or after Close.

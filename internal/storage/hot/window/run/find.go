@@ -27,7 +27,8 @@ type ranked struct {
 	rank   uint32 // End if the meter is not there
 }
 
-// Reset forgets the files that were read. Until then the Finder keeps a page of each run, since a list of meters tends to have neighbours in it.
+// Reset forgets the files that were read. Until then the Finder keeps a page of each run, since
+// a list of meters tends to have neighbours in it.
 func (f *Finder) Reset() {
 	for _, c := range f.cursors[:len(f.runs)] {
 		c.forget()

@@ -12,6 +12,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/sheet"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 )
 
@@ -19,7 +20,7 @@ const (
 	// MaxRowWords is the length of the longest row.
 	MaxRowWords = 1 + point.MaxFields
 	// Whole is the scale of a lane that takes a word, and holds a point.Value as it is.
-	Whole = 15
+	Whole = sheet.Whole
 )
 
 // Lane is the bits of a row that hold one field. They are the excess of the value's integer over Base, or 0 if it is missing.
