@@ -11,6 +11,7 @@ import (
 type cursor struct {
 	run     *Run // nil if it holds none
 	index   int
+	only    uint32 // the rank that the page has been cut down to, or End
 	scratch *scratch
 	pages   pageReader
 	page    page
@@ -36,8 +37,9 @@ func (c *cursor) try(r *Run, rank uint32) bool {
 	return c.pages.try(&r.file, index)
 }
 
-func (c *cursor) load(r *Run, index int) error {
-	if c.run == r && c.index == index {
+// load makes a page the cursor's. Unless only is End, the page may lack the rows of other ranks.
+func (c *cursor) load(r *Run, index int, only uint32) error {
+	if c.run == r && c.index == index && (c.only == End || c.only == only) {
 		return nil
 	}
 	if c.run != r {
@@ -48,8 +50,8 @@ func (c *cursor) load(r *Run, index int) error {
 	if err != nil {
 		return err
 	}
-	if r.version == legacyVersion {
-		data = fromLegacy(data, point.FirstFields(r.Fields), r.firstRanks[index])
+	if c.only = End; r.version == legacyVersion {
+		data, c.only = fromLegacy(data, r.plain, r.firstRanks[index], only), only
 	}
 	if !c.page.parse(data, r.firstRanks[index], c.scratch) {
 		return r.senseless(index)
@@ -65,7 +67,7 @@ func (c *cursor) firstTime(r *Run, index int) (int64, error) {
 	if time, ok := c.firstTimes[index]; ok && c.run == r {
 		return time, nil
 	}
-	if err := c.load(r, index); err != nil {
+	if err := c.load(r, index, r.firstRanks[index]); err != nil {
 		return 0, err
 	}
 	if c.firstTimes == nil {
@@ -94,7 +96,7 @@ func (c *cursor) pageAt(r *Run, first, end int, time int64) (index int, err erro
 
 // rowsOf returns a meter's rows in a page. They are valid until the next call.
 func (c *cursor) rowsOf(r *Run, index int, rank uint32) (*word.Batch, error) {
-	if err := c.load(r, index); err != nil {
+	if err := c.load(r, index, rank); err != nil {
 		return nil, err
 	}
 	if c.decodedRank != rank {

@@ -40,11 +40,12 @@ type sectionEncoder struct {
 
 type pieceHead struct{ gap, rows, partition uint32 }
 
+// begin starts a page with a meter, whose oldest time is at most the given one.
+func (e *pageEncoder) begin(rank uint32, time int64) { e.firstRank, e.firstTime = rank, time }
+
 // add adds a piece. Ranks must not fall.
 func (e *pageEncoder) add(rank, partition uint32, f word.Frame, rows []uint64) {
-	if e.rows == 0 {
-		e.firstRank, e.firstTime = rank, f.Time(rows[0])
-	} else if rank == e.firstRank {
+	if rank == e.firstRank {
 		e.firstTime = min(e.firstTime, f.Time(rows[0]))
 	}
 	if e.current == nil || e.current.Frame != f {

@@ -71,7 +71,7 @@ func (r *Run) Remains(fields int, visit func(*point.Series) error) error {
 	room := new(scratch)
 	for index := range r.pages() {
 		c := &cursor{scratch: room} // a new one does not read ahead, into a bad sector
-		if err := c.load(r, index); disk.UnlessCorrupt(err) != nil {
+		if err := c.load(r, index, End); disk.UnlessCorrupt(err) != nil {
 			return err
 		} else if err != nil {
 			continue

@@ -45,6 +45,9 @@ func (w *Writer) Add(rank, partition uint32, f word.Frame, rows []uint64) {
 		w.Break()
 	}
 	w.first, w.last = min(w.first, f.Time(rows[0])), max(w.last, f.Time(rows[len(rows)-f.Words]))
+	if w.encoder.rows == 0 {
+		w.encoder.begin(rank, f.Time(rows[0]))
+	}
 	w.encoder.add(rank, partition, f, rows)
 }
 
@@ -80,9 +83,10 @@ func (w *Writer) Close() error {
 type Run struct {
 	file
 	Roster      *Roster
-	First, Last int64    // the oldest and the newest time
-	Fields      int      // no row has a field from this number on
-	firstRanks  []uint32 // of each page
+	First, Last int64        // the oldest and the newest time
+	Fields      int          // no row has a field from this number on
+	firstRanks  []uint32     // of each page
+	plain       *word.Layout // for the pages of an earlier release
 }
 
 // Open reads the index of a run. The name is for errors.
@@ -94,6 +98,7 @@ func Open(source io.ReaderAt, size int64, name string, roster *Roster) (*Run, er
 		r.firstRanks = append(slices.Grow(r.firstRanks, r.pages()-len(r.firstRanks)), uint32(rank))
 	}, func(d *varint.Reader) bool {
 		r.Fields = d.Below(point.MaxFields + 1)
+		r.plain = word.Plain(point.FirstFields(r.Fields))
 		r.First, r.Last = int64(d.Uint()), int64(d.Uint())
 		return r.pages() > 0
 	})

@@ -321,3 +321,15 @@ func TestAReleasedRunIsRead(t *testing.T) {
 		}
 	}
 }
+
+func BenchmarkALookUpInAReleasedRun(b *testing.B) {
+	r, _ := releasedSample(b).open()
+	var finder Finder
+	var found word.Batch
+	for b.Loop() {
+		finder.Reset()
+		found.Reset()
+		finder.Choose([]byte("m010"))
+		_, _ = finder.Collect(&found, r, &point.Selector{To: math.MaxInt64})
+	}
+}

@@ -101,7 +101,7 @@ func (s *Scan) read(r *Run, c *cursor) error {
 		return nil
 	}
 	for index := r.pageOf(s.low); index < r.pages() && r.firstRanks[index] < s.high; index++ {
-		if err := c.load(r, index); err != nil {
+		if err := c.load(r, index, End); err != nil {
 			return err
 		}
 		for i := range c.page.sections {
@@ -152,7 +152,7 @@ func (r *Run) Rows(sel *point.Selector, share, shares int, visit func(word.Frame
 	first := r.pageOf(low)
 	pages, c := r.pageOf(high)+1-first, &cursor{scratch: new(scratch)}
 	for index := first + pages*share/shares; err == nil && index < first+pages*(share+1)/shares; index++ {
-		err = c.load(r, index)
+		err = c.load(r, index, End)
 		for i := 0; err == nil && i < len(c.page.sections); i++ {
 			section := &c.page.sections[i]
 			if from, to := section.within(low, high); from < to {
