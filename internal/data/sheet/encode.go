@@ -44,6 +44,8 @@ type Table interface {
 // encoder is the space in which sheets are worked out.
 type encoder struct {
 	batch.Transposed
+	call     []byte // the records of AppendPoints
+	records  batch.Records
 	sheets   []byte // those so far, so that their own memory is taken once
 	numbers  [MaxPoints]uint32
 	integers [MaxPoints]int64
@@ -71,9 +73,11 @@ func Append(dst []byte, records *batch.Records, table Table) []byte {
 
 // AppendPoints appends the sheets of some points, with no numbers. It fails unless they are all valid.
 func AppendPoints(dst []byte, points *batch.Points) ([]byte, error) {
-	var records batch.Records
-	err := records.Read(points.AppendRecords(nil))
-	return Append(dst, &records, nil), err
+	e := encoders.Get().(*encoder)
+	defer encoders.Put(e)
+	e.call = points.AppendRecords(e.call[:0])
+	err := e.records.Read(e.call)
+	return Append(dst, &e.records, nil), err
 }
 
 func (e *encoder) append(dst []byte, table Table) []byte {
