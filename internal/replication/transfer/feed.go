@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -29,6 +30,7 @@ type feed struct {
 	quickest, last time.Duration
 	askedAt        time.Duration
 	restsUntil     time.Duration
+	slow           bool     // its last chunk met a queue, though it was asked for no other
 	down           error    // of the last read, if that failed. The source is still tried, but never waited for.
 	rejected       []string // the files that it gave damaged. After one, it is asked only for those that no other source gives.
 }
@@ -83,5 +85,14 @@ func (f *feed) note(a answer, now time.Duration) {
 	default:
 		f.width, f.restsUntil = 1, now+busy
 	}
-	f.last = a.took
+	f.last, f.slow = a.took, a.depth == 1 && busy >= f.quickest+queueLimit
+}
+
+// shareLink has a source that has just given a chunk rest for the others' chunks too, if none of them is quick. The narrow place is
+// then likely to be this node's own link, which they would fill between them.
+func (f *feed) shareLink(all []*feed, now time.Duration) {
+	up := slices.DeleteFunc(slices.Clone(all), func(other *feed) bool { return !isUp(other) })
+	if slices.ContainsFunc(up, func(other *feed) bool { return other.slow }) && !slices.ContainsFunc(up, func(other *feed) bool { return other.last < farthest }) {
+		f.width, f.restsUntil = 1, max(f.restsUntil, now+min(time.Duration(2*len(up)-1)*f.last, benchTime))
+	}
 }

@@ -8,6 +8,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
+// A file of which worthRetrying chunks have come is not given up until each source has had chunkTries at the next.
+const worthRetrying, chunkTries = 64, 3
+
 // reader gives the chunks of one file in order, and reads ahead from several sources. Each chunk is asked of the source
 // that is likely to give it first. A chunk that is overdue is asked of a second source too.
 // The copy's lock guards its fields.
@@ -23,12 +26,14 @@ type reader struct {
 }
 
 type chunk struct {
-	index   int64
-	asked   []*feed // the sources that are reading it
-	first   *feed   // the one that was asked first
-	askedAt time.Duration
-	data    []byte
-	from    *feed // nil until it has come
+	index    int64
+	asked    []*feed // the sources that are reading it
+	first    *feed   // the one that was asked first
+	askedAt  time.Duration
+	failures int
+	err      error // of the last failure
+	data     []byte
+	from     *feed // nil until it has come
 }
 
 func isUp(f *feed) bool { return f.down == nil }
@@ -54,8 +59,10 @@ func (r *reader) take() (first *chunk, err error) {
 		r.ahead, r.closed = slices.Delete(r.ahead, 0, 1), len(first.data) < ChunkBytes
 	case len(r.feeds) == 0:
 		return nil, cmp.Or(r.lack, rpc.Errorf(rpc.NotFound, "there is no source for %s", r.name))
-	case !slices.ContainsFunc(r.feeds, isUp):
+	case !slices.ContainsFunc(r.feeds, isUp) && r.given < worthRetrying:
 		return nil, r.feeds[0].down
+	case len(r.ahead) > 0 && r.ahead[0].failures >= chunkTries*len(r.feeds):
+		return nil, r.ahead[0].err
 	}
 	r.dispatch()
 	return first, nil
@@ -114,6 +121,11 @@ func (r *reader) read(f *feed, c *chunk, depth int, began time.Duration) {
 		r.feeds, r.lack = slices.DeleteFunc(r.feeds, same), err
 	case err == nil && c.from == nil:
 		c.data, c.from = data, f
+	case err != nil:
+		c.failures, c.err = c.failures+1, err
+	}
+	if len(data) == ChunkBytes {
+		f.shareLink(r.feeds, now)
 	}
 	r.dispatch()
 }

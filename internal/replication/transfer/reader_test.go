@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -144,4 +145,34 @@ func TestFilesThatArriveTogetherShareOneAllowanceOfRoom(t *testing.T) {
 			t.Error("two files were copied into the room for one and a half")
 		}
 	})
+}
+
+func TestAllSourcesTogetherLeaveHalfOfASlowLink(t *testing.T) {
+	inFolder(t, large(), func(f *Folder, names []string) {
+		const perChunk = 84 * time.Millisecond // 100 Mbit/s
+		shelves, sources := shelvesOf(f, names, 3)
+		for _, s := range shelves {
+			s.link, s.perChunk = shelves[0].link, perChunk
+		}
+		if used := complete(t, f, names, Urgent, sources) * 1e6 / ChunkBytes * perChunk.Seconds(); used < 0.3 || used > 0.6 {
+			t.Errorf("it uses %.2f of the link", used)
+		}
+	})
+}
+
+func TestALargeFileOutlastsAFailedReadOfItsOnlySource(t *testing.T) {
+	content := strings.Repeat(large()[0], 4)
+	for failures, survives := range map[int]bool{2: true, 100: false} {
+		inFolder(t, []string{content}, func(f *Folder, names []string) {
+			source := &shelf{files: map[string]string{names[0]: content}, fails: func(at int64) bool {
+				if at == 70*ChunkBytes {
+					failures--
+				}
+				return at == 70*ChunkBytes && failures >= 0
+			}}
+			if err := f.Fetch(names[0], Terms{}, source); (err == nil) != survives || source.sent > len(content)+maxAhead*ChunkBytes {
+				t.Errorf("it returns %v, after %d bytes", err, source.sent)
+			}
+		})
+	}
 }

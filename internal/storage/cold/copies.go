@@ -12,7 +12,7 @@ import (
 )
 
 // usualRead is how long a bucket that has no queue may take over a read.
-const usualRead = 100 * time.Millisecond
+const usualRead = 60 * time.Millisecond
 
 // A Source is a bucket with copies of blocks.
 type Source struct {
