@@ -53,7 +53,8 @@ func (s *Store) describeSource(report *cluster.Report, group timeline.GroupID) {
 		}
 	}
 	m := s.machine(group)
-	if m != nil && m.Borrows() {
+	// The catalog of a replica that rests may be a minute old.
+	if m != nil && m.Borrows() && (m.borrower.owes() || !m.replica.Resting()) {
 		add(cluster.Problemf("restoring", "The cluster still reads from the bucket that it was restored from. Keep that until this ends."))
 	}
 	s.sourceTroubles.mu.Lock()
