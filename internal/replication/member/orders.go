@@ -12,6 +12,8 @@ import (
 const (
 	adminTimeout   = 6 * time.Second
 	recoverTimeout = 30 * time.Second
+	// signOfLife is how long a running member may take over a question that needs no work.
+	signOfLife = 2 * time.Second
 	// bucketTimeout outlasts a call to a bucket that does not answer.
 	bucketTimeout = 30 * time.Second
 )
@@ -31,6 +33,12 @@ func send[Reply any](a Admin, kind rpc.Kind, timeout time.Duration, request any)
 	err = a.agent.CallLeader(cluster.ControlGroup, timeout, func(addr string, timeout time.Duration) (err error) {
 		if a.avoids(addr) {
 			return &rpc.Error{Code: rpc.NotLeader}
+		}
+		// A recovery takes so long that its own timeout would be slow to pass over a silent member, of which there are some just then.
+		if kind == rpc.KindRecover {
+			if _, err := rpc.CallJSON[siteAnswer](a.agent.Endpoint, addr, rpc.KindSite, signOfLife, struct{}{}); rpc.CodeOf(err) == rpc.Unavailable {
+				return err
+			}
 		}
 		reply, err = rpc.OrderJSON[Reply](a.agent.Endpoint, addr, kind, timeout, request, a.token)
 		return err

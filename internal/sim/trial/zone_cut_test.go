@@ -82,3 +82,19 @@ func TestOnlyTheRoutersOfAZoneThatIsCutOffSoonFailTheirChecks(test *testing.T) {
 		})
 	}
 }
+
+func TestARecoveryDoesNotWaitOutTheMembersThatAreSilent(test *testing.T) {
+	for survivor := range 3 {
+		play(test, controlApart(3), func(t *trial) {
+			router := t.with(cluster.Router)[0]
+			for _, h := range slices.Delete(t.with(cluster.Control), survivor, survivor+1) {
+				h.process.Pause()
+			}
+			t.Sleep(5 * time.Second)
+			began := t.Elapsed()
+			if t.check(router.Name, t.askRecovery(router)); t.Elapsed()-began > 15*time.Second {
+				test.Errorf("a dry run took %v", t.Elapsed()-began)
+			}
+		})
+	}
+}
