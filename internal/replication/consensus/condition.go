@@ -11,16 +11,16 @@ const (
 	// stuckAfter is how long one sync may take before the node drops the messages that would queue behind it.
 	stuckAfter = 5 * time.Second
 
-	// A node whose live work takes more than busyShare of its cores expects one more group to multiply its delay by busyFactor.
-	// So overload is not passed around. The share is looked up once in busyTicks, while the node takes writes.
+	// A node that is late itself, or whose live work takes more than busyShare of its cores, expects one more group to multiply its
+	// delay by busyFactor. So overload is not passed around. The share is looked up once in busyTicks, while the node takes writes.
 	busyShare, busyFactor, busyTicks = 0.75, 3, 5
 	// A node whose own process has had over flatOutShare of its cores counts as overloaded for flatOutTicks. That is no failure,
 	// and control decides what to do about it, since it knows what every store has to spare.
 	flatOutShare, flatOutTicks = 0.9, 20
-	// doubtfulDelay is the least delay that a node claims if it is that busy, has lately had to give way, or has led no write for
-	// ledTicks and so knows nothing of its links. It then gets a lead only from a member that has all but stopped.
+	// doubtfulDelay is the least delay that a node claims if it is that busy, or has led no write for ledTicks and so knows nothing
+	// of its links. It then gets a lead only from a member that has all but stopped.
 	ledTicks      = 20
-	doubtfulDelay = 300 * time.Millisecond
+	doubtfulDelay = 200 * time.Millisecond
 	// A write may wait for a sync that is under way, and then for its own, and syncs vary.
 	syncsPerWrite = 3
 	// delayMemory is about how many ticks the node's delay is averaged over.
@@ -99,9 +99,11 @@ func (e *examiner) examine(in symptoms) nodeHealth {
 	e.usual += (min(present, stallAfter) - e.usual) / delayMemory
 	health.measured = max(present, e.usual)
 	switch health.expected = health.measured; {
-	case in.busy > busyShare || health.overloaded:
+	case in.leads.gaveWay:
+		health.expected = max(busyFactor*health.measured, stallAfter)
+	case min(in.busy, in.ownShare) > busyShare || health.overloaded || health.measured > lateDelay:
 		health.expected = max(busyFactor*health.measured, doubtfulDelay)
-	case in.leads.gaveWay || e.ledFor == 0:
+	case e.ledFor == 0:
 		health.expected = max(health.measured, doubtfulDelay)
 	}
 	return health

@@ -61,6 +61,7 @@ type leadSituation struct {
 	ledFor     uint64 // ticks
 	delay      time.Duration
 	missed     bool          // callers ask its followers for it, and none reaches its node
+	stalled    bool          // its log has, so that even a slow member would do better
 	overloaded bool          // its node works flat out, so only a stall counts against it
 	patient    bool          // the group is control's, where a new leader costs more than a short delay does
 	heirs      func() []heir // is called only if it matters, since it takes work
@@ -119,7 +120,9 @@ func (c *contender) decide(in leadSituation) (move leadMove, to uint64) {
 	switch state {
 	case prompt, late:
 	case failing:
-		to = in.best(func(h heir) bool { return h.willing && h.standing == current && farSlower(in.delay, h.delay) })
+		to = in.best(func(h heir) bool {
+			return h.willing && h.standing == current && (in.stalled || farSlower(in.delay, h.delay))
+		})
 	case unreachable:
 		// Even a spare will do. It passes the lead on to a member that this leader may be unable to reach.
 		to = in.best(func(h heir) bool { return h.willing && h.sought })

@@ -48,6 +48,7 @@ func TestWhenTheLeadMoves(t *testing.T) {
 		"one that has stalled":            {in: leadSituation{leading: true, delay: 500 * ms, patient: true, heirs: quick}, move: giveWay, at: urgentTicks},
 		"a late one whose heir is busy":   {in: leadSituation{leading: true, delay: 500 * ms, heirs: doubtful}, at: never},
 		"a stalled one with that heir":    {in: leadSituation{leading: true, delay: 700 * ms, heirs: doubtful}, move: giveWay, at: urgentTicks},
+		"one whose log has stalled":       {in: leadSituation{leading: true, delay: stallAfter, stalled: true, heirs: only(remark{standing: current, willing: true, delay: stallAfter})}, move: giveWay, at: urgentTicks},
 		"one whose heir has far to go":    {in: leadSituation{leading: true, delay: time.Minute, heirs: lagging}, at: never},
 		"a leader that is missed":         {in: leadSituation{leading: true, missed: true, heirs: quick}, move: giveWay, at: urgentTicks},
 		"one that reaches only its spare": {in: leadSituation{leading: true, missed: true, heirs: spare}, move: giveWay, at: urgentTicks},
@@ -108,12 +109,13 @@ func TestWhatDelayANodeExpects(t *testing.T) {
 		"a node that serves promptly":        {[]symptoms{{leads: serving}}, 30 * ms},
 		"one whose writes come now and then": {[]symptoms{{leads: serving}, {}, {}}, 30 * ms},
 		"one that has long led no write":     {append([]symptoms{{leads: serving}}, make([]symptoms, ledTicks)...), doubtfulDelay},
-		"a slow disk that rests":             {[]symptoms{{lastSync: 300 * ms}}, 900 * ms},
-		"a sync that is under way":           {[]symptoms{{backlog: 250 * ms, lastSync: ms, leads: serving}}, 250 * ms},
+		"a slow disk that rests":             {[]symptoms{{lastSync: 300 * ms}}, 2700 * ms},
+		"a sync that is under way":           {[]symptoms{{backlog: 250 * ms, lastSync: ms, leads: serving}}, 750 * ms},
 		"a node that has just been stopped":  {[]symptoms{{overslept: 450 * ms}, {leads: serving}}, 86 * ms},
-		"one with little time to spare":      {[]symptoms{{busy: 0.9, leads: serving}}, doubtfulDelay},
+		"one with little time to spare":      {[]symptoms{{busy: 0.9, ownShare: 0.8, leads: serving}}, doubtfulDelay},
+		"one beside busy neighbours":         {[]symptoms{{busy: 1, ownShare: 0.5, leads: serving}}, 30 * ms},
 		"one that is overloaded":             {[]symptoms{{busy: 1, leads: leadHealth{delay: 200 * ms}}}, 600 * ms},
-		"one that has given way":             {[]symptoms{{leads: serving.with(leadHealth{gaveWay: true})}}, doubtfulDelay},
+		"one that has given way":             {[]symptoms{{leads: serving.with(leadHealth{gaveWay: true})}}, stallAfter},
 	} {
 		var e examiner
 		var health nodeHealth

@@ -58,7 +58,7 @@ func (r *Replica) leadSituation(group *cluster.Group) leadSituation {
 	}
 	in.leaving = r.standing() == unfit || members.VotesOut(r.ID) || describes(group, members) && !staying(group, r.ID)
 	in.replaying, in.delay, in.patient = r.replaying(), max(r.delay, r.health.delay), r.Group == cluster.ControlGroup
-	in.ledFor = r.ticks - r.changes.ledAt
+	in.ledFor, in.stalled, in.overloaded = r.ticks-r.changes.ledAt, r.health.condition == stalled, r.health.overloaded
 	in.missed = r.health.uncalled >= uncalledTicks && slices.ContainsFunc(members.Voting(), r.peers.sought)
 	in.heirs = func() []heir { return r.heirs(group) }
 	return in

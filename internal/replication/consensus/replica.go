@@ -167,7 +167,7 @@ func (r *Replica) tick(health nodeHealth) (lead leadHealth) {
 		}
 		group := r.host.group(r.Group)
 		r.applier.countDwelling()
-		if r.delay = r.measureDelay(); r.leading {
+		if r.delay = r.measureDelay(); r.leading && r.ticks >= r.waits.heldUntil {
 			lead.delay = r.delay
 		}
 		r.reviewDuty(group)

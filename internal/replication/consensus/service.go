@@ -16,8 +16,10 @@ const (
 	// short for an election. While the delay is over urgentDelay, urgentTicks are enough.
 	lateTicks, urgentTicks = 7, 3
 	urgentDelay            = 450 * time.Millisecond
-	// One member does far better than another if the other's delay is lateRatio times its own, or is urgent and urgentRatio times.
-	lateRatio, urgentRatio = 3, 2
+	// One member does far better than another if the other's delay is delayRatio times its own.
+	delayRatio = 3
+	// Entries that the gate has held back for a follower are answered within heldTicks.
+	heldTicks = 3
 	// A leader is missed if callers ask its followers for it, and no call has reached its node for uncalledTicks.
 	uncalledTicks = 3
 )
@@ -56,13 +58,14 @@ func (s *service) next(delay time.Duration, missed, patient bool) serviceState {
 
 // farSlower reports whether a delay is late, and much longer than another.
 func farSlower(delay, other time.Duration) bool {
-	return delay > lateDelay && delay > lateRatio*other || delay > urgentDelay && delay > urgentRatio*other
+	return delay > lateDelay && delay > delayRatio*other
 }
 
 // waits adds up how long the live writes that were answered since the last tick had waited.
 type waits struct {
 	total, count atomic.Int64
 	mean         time.Duration // as of the last tick
+	heldUntil    uint64        // until this tick the waits may be for a slow follower, and so say nothing of this node
 }
 
 // NoteWait tells a leader how long after it was sent a live write was answered. It takes no lock, so a proposal's done may call it.
@@ -90,6 +93,9 @@ func (r *Replica) measureDelay() time.Duration {
 		// An entry that a majority has may be waiting for the witnesses, as it would under any leader.
 		logged := gate.LoggedByMajority(r.conf())
 		oldest := r.acks.Oldest(func(index uint64) bool { return index > r.hard.Commit && index <= logged })
+		if r.acks.Oldest(func(uint64) bool { return false }) > oldest {
+			r.waits.heldUntil = r.ticks + heldTicks
+		}
 		ticks = max(ticks, oldest) - 1 // the first tick may have come at once
 	}
 	return max(time.Duration(ticks)*tickInterval, r.waits.takeMean(!r.acks.Empty()))

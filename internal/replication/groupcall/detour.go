@@ -185,5 +185,31 @@ func (c *Caller) serveDetour(body []byte, kind rpc.Kind, room *sched.Semaphore, 
 		return nil, rpc.Errorf(rpc.Overloaded, "the other router holds as many calls as it may")
 	}
 	defer room.Release(share)
+	if kind == rpc.KindQuery {
+		return c.passPage(store, sched.After(c.rt, timeout), body[end:])
+	}
 	return c.endpoint.Call(store, kind, timeout, body[end:])
+}
+
+// passPage asks a store for a page on whichever lane reaches it.
+func (c *Caller) passPage(store string, deadline sched.Deadline, request []byte) ([]byte, error) {
+	isNarrow := func() bool {
+		way, _ := c.health.take(store, c.rt.Elapsed())
+		return way == narrow
+	}
+	if !isNarrow() {
+		page, err := c.endpoint.CallWhile(store, rpc.KindQuery, deadline.Left(), func(waited time.Duration) time.Duration {
+			if waited > 0 {
+				c.seekDetour(store)
+			}
+			if isNarrow() {
+				return 0
+			}
+			return askPause
+		}, request)
+		if rpc.CodeOf(err) != rpc.Unavailable || !isNarrow() {
+			return page, err
+		}
+	}
+	return c.endpoint.Call(store, rpc.KindNarrowQuery, deadline.Left(), request)
 }

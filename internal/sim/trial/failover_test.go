@@ -90,7 +90,11 @@ var halfFailures = map[string]func(t *trial, h *host){
 		}
 	},
 	"its bulk lanes carry nothing": func(t *trial, h *host) { t.delayLinks(h, time.Hour, true) },
-	"its processor is stolen":      slowdowns["it is stopped most of the time"],
+	"it gets only one router's main lane": func(t *trial, h *host) {
+		t.delayLinks(h, time.Hour, true)
+		t.sever([]*host{h}, t.with(cluster.Router)[1:])
+	},
+	"its processor is stolen": slowdowns["it is stopped most of the time"],
 }
 
 func TestNoRequestWaitsASecondWhenAStoreHalfFails(test *testing.T) {
