@@ -217,6 +217,7 @@ func (t *trial) acceptAsRollback(unseen map[string]*catalog.Manifest) {
 			shown = append(shown, m.Receipt.LastAck.Stamp)
 		}
 	}
+	t.drillStamps = append(t.drillStamps, shown...)
 	if len(shown) == 0 {
 		return
 	}

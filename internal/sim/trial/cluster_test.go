@@ -38,6 +38,8 @@ type site struct {
 	// wereResting has the replicas that rested a moment ago, by host and group. wonAtRest counts their elections.
 	wereResting [][2]string
 	wonAtRest   int
+	// drillStamps are the entries of drills that the cluster cannot tell from a history which it has forgotten.
+	drillStamps []cluster.Stamp
 }
 
 // host is a machine whose supervisor keeps a node running on it.

@@ -224,12 +224,13 @@ func (t *trial) replaceMeanwhile(h *host) (await func()) {
 	}
 }
 
-// noLossDeclared returns an error if any node's view has a known loss, other than the time that a restore could not reach.
+// noLossDeclared returns an error if any node's view has a known loss, other than the time that a restore could not reach
+// and one that acceptAsRollback is about to accept.
 func (s *site) noLossDeclared() error {
 	for _, h := range s.where((*host).up) {
 		for _, g := range h.node.Agent.View().Groups {
 			for _, loss := range g.Losses {
-				if !loss.CutOff {
+				if !loss.CutOff && (loss.Shown.Index == 0 || !slices.Contains(s.drillStamps, loss.Shown)) {
 					return fmt.Errorf("lost: group %d declares %s to %s, after ordinary faults", g.ID, clock(loss.From), clock(loss.Until))
 				}
 			}
