@@ -55,7 +55,12 @@ func (c *NodeConfig) identity() cluster.Identity {
 // until the process exits, which the caller must see to.
 func RunNode(ctx context.Context, config NodeConfig) error {
 	config.Log = config.Log.With("node", config.Name)
-	setThreads(slices.Contains(config.Roles, cluster.Store))
+	// The scheduler's jobs may fill every core. Go polls the network only every 10 ms while all its
+	// threads are busy, and a write would pay that at each of its steps. With one thread more, the
+	// kernel runs the reader at once.
+	if cores == 1 || slices.Contains(config.Roles, cluster.Store) {
+		runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), cores+1))
+	}
 	if err := takeReserve(&config); err != nil {
 		return err
 	}
