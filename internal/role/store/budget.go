@@ -103,6 +103,9 @@ func (s *Store) offer(w *write, view *cluster.View) {
 	if w.request.OnBeat() {
 		c.pace = s.pacer.count(s.rt.Elapsed(), s.host.Scheduler.Busy)
 		c.hold = s.agent.Beat().PassOnDelay(c.pace > 1)
+	} else if s.pacer.isCrowded(s.rt.Elapsed()) {
+		// Of many routers some are always off the beat, and each of their calls would be an entry.
+		c.hold = s.agent.Beat().PassOnDelay(true)
 	}
 	// A read's own round costs a sixth of the read, which is worth a short wait once live work crowds the cores.
 	if c.pace > 1 || s.host.Scheduler.Busy() > crowdedBusy {

@@ -25,6 +25,13 @@ type pacer struct {
 	calls   int64
 }
 
+// isCrowded reports whether the store is. It is not once calls no longer come on the beat.
+func (p *pacer) isCrowded(now time.Duration) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.crowded && now-p.since < 2*pacePeriod
+}
+
 // count takes a call that was sent on the beat, and returns the pace to answer it with.
 func (p *pacer) count(now time.Duration, busy func() float64) int {
 	p.mu.Lock()
