@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
-	"github.com/veltra-grid/wattshed/internal/data/buffer"
+	"github.com/veltra-grid/wattshed/internal/seam/buffer"
 )
 
 const (

@@ -1,6 +1,6 @@
 package rpc
 
-import "github.com/veltra-grid/wattshed/internal/data/buffer"
+import "github.com/veltra-grid/wattshed/internal/seam/buffer"
 
 // The bodies of writes are most of what a store would allocate, so their memory is used again.
 var bodies buffer.Pool

@@ -14,7 +14,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/veltra-grid/wattshed/internal/data/buffer"
+	"github.com/veltra-grid/wattshed/internal/seam/buffer"
 )
 
 const (

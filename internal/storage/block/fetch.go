@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/veltra-grid/wattshed/internal/data/buffer"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/buffer"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 )
 

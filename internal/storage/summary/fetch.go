@@ -5,9 +5,9 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/veltra-grid/wattshed/internal/data/buffer"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
+	"github.com/veltra-grid/wattshed/internal/seam/buffer"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
