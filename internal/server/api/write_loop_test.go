@@ -188,6 +188,7 @@ func TestAStoppingPortAnswersTheWritesThatItHas(t *testing.T) {
 			<-answer
 			return nil
 		}
+		r.cluster.Pulse() // The router sees Before with the new view.
 		closing := r.server.Closing()
 		r.stop()
 		r.await("the notice", func() bool {

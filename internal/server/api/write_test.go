@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -54,16 +55,19 @@ func TestWriteTakesEveryEncodingAndPrecision(t *testing.T) {
 
 func TestWriteListsRefusedLines(t *testing.T) {
 	eachPort(t, func(r *writeRig) {
-		w, body := r.connect(), "x\n"+r.line("a")+"\n"+r.line("z")+"r,meter=a unable\\ to\\ parse=1 1\n"
-		w.post("", "", body, http.StatusUnprocessableEntity, `"accepted":2,"refused":[{"reason":"invalid","retryable":false,`)
-		w.post("", "", strings.Repeat("x\n", 1_000_000), http.StatusUnprocessableEntity, `,999999,1000000]}]}`)
-		w.post("", "", body, http.StatusUnprocessableEntity, `"lines":[1,5]}]}`)
+		var full atomic.Bool // The race detector cannot see that an answer orders what came before it.
 		r.cluster.Before = func(group timeline.GroupID, _ int, _ time.Duration) error {
-			if group == 2 {
+			if group == 2 && full.Load() {
 				return rpc.Errorf(rpc.Failed, "the disk is full")
 			}
 			return nil
 		}
+		r.cluster.Pulse() // The router sees Before with the new view.
+		w, body := r.connect(), "x\n"+r.line("a")+"\n"+r.line("z")+"r,meter=a unable\\ to\\ parse=1 1\n"
+		w.post("", "", body, http.StatusUnprocessableEntity, `"accepted":2,"refused":[{"reason":"invalid","retryable":false,`)
+		w.post("", "", strings.Repeat("x\n", 1_000_000), http.StatusUnprocessableEntity, `,999999,1000000]}]}`)
+		w.post("", "", body, http.StatusUnprocessableEntity, `"lines":[1,5]}]}`)
+		full.Store(true)
 		header, text := r.connect().post("", "", body, http.StatusServiceUnavailable, `the disk is full","lines":[4]}]}`)
 		if strings.Contains(text, "unable") || header.Get("Retry-After") != "" {
 			r.t.Errorf("got %v %s", header, text)
