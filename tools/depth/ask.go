@@ -82,7 +82,7 @@ func ask(ctx context.Context, o options) (wrong error) {
 		return err
 	}
 	defer s.cluster.Close()
-	fmt.Println("| Question | Through | Rows | Seconds | Bucket's requests | Bucket's MB | Stores' CPU seconds | Routers' CPU seconds |")
+	fmt.Println("| Question | Through | Rows | Seconds | Bucket's requests | MB that the stores read | Stores' CPU seconds | Routers' CPU seconds |")
 	fmt.Println("|---|---|--:|--:|--:|--:|--:|--:|")
 	for name := range strings.SplitSeq(o.through, ",") {
 		if interfaces[name] == nil {
@@ -93,6 +93,9 @@ func ask(ctx context.Context, o options) (wrong error) {
 				continue
 			}
 			result, err := s.askOne(ctx, o, name, q)
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
 			if err != nil {
 				result = fmt.Sprintf("%.300s", strings.ReplaceAll(err.Error(), "\n", " "))
 			}
@@ -133,11 +136,11 @@ func (s *served) askOne(ctx context.Context, o options, through string, q fleetQ
 		return "", fmt.Errorf("%w: its %d rows are not the %d that were stored", errWrong, got.rows, want.rows)
 	}
 	return fmt.Sprintf("%d | %.3f | %.0f | %.1f | %.2f | %.2f", got.rows, took.Seconds(), after.requests-before.requests,
-		(after.bucketBytes-before.bucketBytes)/1e6, after.storeSeconds-before.storeSeconds, after.routerSeconds-before.routerSeconds), nil
+		(after.readBytes-before.readBytes)/1e6, after.storeSeconds-before.storeSeconds, after.routerSeconds-before.routerSeconds), nil
 }
 
 // effort is what a cluster has done since it started.
-type effort struct{ requests, bucketBytes, storeSeconds, routerSeconds float64 }
+type effort struct{ requests, readBytes, storeSeconds, routerSeconds float64 }
 
 func (s *served) effort(ctx context.Context) (e effort, err error) {
 	e.requests, err = s.metric(ctx, "cold_reads_total")
@@ -146,10 +149,8 @@ func (s *served) effort(ctx context.Context) (e effort, err error) {
 		stat, statErr := process.Stat()
 		traffic, ioErr := process.IO()
 		switch err = errors.Join(err, procErr, statErr, ioErr); {
-		case p.Name == local.ColdStore:
-			e.bucketBytes = float64(traffic.WChar)
 		case p.Has(cluster.Store):
-			e.storeSeconds += stat.CPUTime()
+			e.readBytes, e.storeSeconds = e.readBytes+float64(traffic.RChar), e.storeSeconds+stat.CPUTime()
 		case p.Has(cluster.Router):
 			e.routerSeconds += stat.CPUTime()
 		}
