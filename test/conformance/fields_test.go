@@ -80,6 +80,11 @@ func (n *node) checkSumsOfAddedFields(at int64) {
 
 func (n *node) checkColdAddedFields(at int64) {
 	n.Helper()
+	defer func() {
+		if n.Failed() {
+			n.Logf("the status at %s is %s", n.name, n.get("/v1/status").text)
+		}
+	}()
 	n.await(fmt.Sprintf("/v1/readings?prefix=m&precision=ns&from=%d&to=%d", at, at+second),
 		`{"rows":[{"end":%d,"f40":{"sum":40.5}},{"count":1,"load":{"max":2},"f63":{"max":-1}},{"count":1,"load":"-"},{"load":{"sum":1},"f63":"-"}]}`, at+second)
 	n.checkSumsOfAddedFields(at)
