@@ -126,4 +126,5 @@ No stage is near its floor, which we put at 15 ns for the leader, 10 for each Ap
 - **A table of 4 B for each of the leader's numbers.** Replicas nearly always number alike, so a bit now says that.
 - **Loading the table without comparing ids** was lost in the noise of a benchmark: 91 to 194 ns a meter against 112 to 198. Fresh pages and misses are most of it. It stayed, since a real restart's profile had a fifth of the loading in that search.
 - **Converting all of an earlier release's page** for one look-up took 60 µs, which would have added many seconds to the replay after an upgrade. Converting only the wanted meter takes 2.
+- **Packing only hexadecimal digits.** Segments had packed any 16 letters, so ids with a long fixed ending doubled the log. An ending that all ids of a sheet have is now written once.
 - After a restart, a third of the time went into look-ups, as it probably had before. A loaded meter was taken to report every 19 s, so a flaky one's next gaps went unnoticed.

@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -13,9 +14,16 @@ import (
 // Ids are cut only if the first sharingPoints have at least two bytes each in common with the one before.
 const sharingPoints = 4
 
-// AppendMeters appends the ids of 1 to MaxTransposed points: their lengths, how much each shares with the one before, and the rest of each.
+// minEnding is the shortest ending that is worth cutting off.
+const minEnding = 8
+
+// AppendMeters appends the ids of 1 to MaxTransposed points: any ending that they all have, their lengths without it, how much each
+// shares with the one before, and the rest of each. It may cut that ending off the ids of p.
 func (p *Points) AppendMeters(dst []byte) []byte {
-	s := p.room()
+	s, ending := p.room(), p.sharedEnding()
+	if dst = append(append(dst, byte(len(ending))), ending...); len(ending) > 0 {
+		p.changeEndings(len(ending), nil)
+	}
 	numbers, start := s.numbers[:len(p.IDEnds)], uint32(0)
 	var used int64
 	for i, end := range p.IDEnds {
@@ -36,6 +44,35 @@ func (p *Points) AppendMeters(dst []byte) []byte {
 		text = s.text
 	}
 	return appendText(bulk.AppendAbove(dst, numbers, 0, bits.Len64(uint64(used))), text)
+}
+
+// sharedEnding returns what all of several ids end with, after at least one byte, unless that is shorter than minEnding.
+func (p *Points) sharedEnding() []byte {
+	ending := p.Meter(0)[1:]
+	for i := 1; i < len(p.IDEnds) && len(ending) >= minEnding; i++ {
+		id := p.Meter(i)[1:]
+		if !bytes.HasSuffix(id, ending) {
+			same := 0
+			for same < len(id) && id[len(id)-1-same] == ending[len(ending)-1-same] {
+				same++
+			}
+			ending = ending[len(ending)-same:]
+		}
+	}
+	if len(ending) < minEnding || len(p.IDEnds) == 1 {
+		return nil
+	}
+	return ending
+}
+
+// changeEndings replaces the last so many bytes of each id.
+func (p *Points) changeEndings(cut int, ending []byte) {
+	changed, start := p.room().text[:0], 0
+	for i, end := range p.IDEnds {
+		changed = append(append(changed, p.IDs[start:int(end)-cut]...), ending...)
+		p.IDEnds[i], start = uint32(len(changed)), int(end)
+	}
+	p.IDs, p.scratch.text = changed, p.IDs
 }
 
 // cutShared sets how many bytes each id shares with the one before. It returns the rests of the ids, in the memory of a buffer,
@@ -76,13 +113,14 @@ func (p *Points) room() *scratch {
 // CodedMeters is what AppendMeters wrote.
 type CodedMeters struct {
 	count           int
+	ending          []byte
 	lengths, shared bulk.Column
 	text            codedText
 }
 
 // Read takes the ids of so many points from a reader, and looks at none of them.
 func (c *CodedMeters) Read(d *varint.Reader, count int) {
-	c.count = count
+	c.count, c.ending = count, d.Take(d.Below(point.MaxMeterLen))
 	c.lengths.Read(d, count)
 	c.shared.Read(d, count)
 	c.text.read(d)
@@ -90,6 +128,13 @@ func (c *CodedMeters) Read(d *varint.Reader, count int) {
 
 // SetMeters replaces the ids of p, and leaves the rest of it as it is. If the bytes are malformed, the ids are arbitrary.
 func (p *Points) SetMeters(c *CodedMeters) {
+	if p.setStems(c); len(c.ending) > 0 {
+		p.changeEndings(0, c.ending)
+	}
+}
+
+// setStems sets the ids without their ending.
+func (p *Points) setStems(c *CodedMeters) {
 	s := p.room()
 	lengths, shared := s.numbers[:c.count], s.shared[:c.count]
 	bulk.UnpackColumn(lengths, &c.lengths, 0)
@@ -97,7 +142,7 @@ func (p *Points) SetMeters(c *CodedMeters) {
 	p.IDEnds = extend(p.IDEnds[:0], c.count)
 	total := uint32(0)
 	for i, length := range lengths {
-		total += uint32(min(max(length, 1), point.MaxMeterLen))
+		total += uint32(min(max(length, 1), int64(point.MaxMeterLen-len(c.ending))))
 		p.IDEnds[i] = total
 	}
 	s.text = slices.Grow(c.text.appendTo(s.text[:0]), int(total))[:total]

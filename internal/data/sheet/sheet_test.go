@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
@@ -93,4 +94,16 @@ func FuzzDecodeNeverPanics(f *testing.F) {
 			sheets.Spread(new(batch.Points), 1)
 		}
 	})
+}
+
+func TestWhatIDsShareAtEitherEndIsWrittenOnce(t *testing.T) {
+	for _, format := range []string{"%04d" + strings.Repeat("x", 116), "plant/north/%04d/electricity/active-energy"} {
+		pts := batch.Points{Fields: 1}
+		for i := range MaxPoints {
+			pts.Add(1, fmt.Appendf(nil, format, 37*i), 0, []point.Value{point.Zero})
+		}
+		if encoded, err := AppendPoints(nil, &pts); err != nil || len(encoded) > 4*MaxPoints {
+			t.Errorf("ids like %s take %d bytes each (%v)", pts.Meter(1), len(encoded)/MaxPoints, err)
+		}
+	}
 }
