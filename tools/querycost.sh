@@ -37,5 +37,5 @@ before=$(used)
 if [ "$cache" = uncached ]; then evict; else sleep "$seconds"; fi
 after=$(used)
 verdict=passed
-wait "$bench" || verdict=FAILED
+wait "$bench" || verdict="FAILED ($(tail -n 2 "$dir/log" | tr -s " \n" " "))"
 echo "$meters meters, $rate queries/s, $cache: $(((after - before) / seconds / 1000000)) ms/s; $verdict; $(grep -m1 -o 'one meter  .*' "$dir/log" | tr -s ' ')"
