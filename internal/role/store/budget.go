@@ -107,8 +107,7 @@ func (s *Store) offer(w *write, view *cluster.View) {
 		// Of many routers some are always off the beat, and each of their calls would be an entry.
 		c.hold = s.agent.Beat().PassOnDelay(true)
 	}
-	// A read's own round costs a sixth of the read, which is worth a short wait once live work crowds the cores.
-	if c.pace > 1 || s.host.Scheduler.Busy() > crowdedBusy {
+	if c.pace > 1 {
 		w.replica.ShareRounds()
 	}
 	var refused []int
