@@ -54,7 +54,7 @@ type Selector struct {
 	ReadAhead int
 	// Bulk makes its requests to the cold store queue with those of other bulk scans, so that they do not hold up small ones.
 	Bulk bool
-	// Wait, if set, is given each of the scan's waits for the cold store to run, on the task that reads the cursor.
+	// Wait, if set, is given each of the scan's waits for the cold store or a disk to run, on the task that reads the cursor.
 	Wait func(wait func())
 	// Milestones lets a cursor that has read much without a row say how far it has come. It then yields a piece whose only time is
 	// Milestone and whose columns are empty. No row of an earlier meter follows that.

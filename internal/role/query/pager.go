@@ -234,6 +234,8 @@ func (p *pager) openHot(sel point.Selector) error {
 	}
 	p.tiers.hot, p.tiers.skip = lookahead{source: noRows}, sel.Skip
 	if sel.From = max(sel.From, p.src.ColdBelow()); sel.From < sel.To {
+		// A wait for the disk would otherwise hold a core, and count against the queries' share of the time.
+		sel.Wait = p.job.Aside
 		p.tiers.hot.source = p.tiers.points(p.src.Hot(sel))
 	}
 	return nil

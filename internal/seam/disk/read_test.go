@@ -42,3 +42,28 @@ func TestReadsTogetherGiveWhatEachWouldAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAReadThatThePageCacheCannotFillWaitsAside(t *testing.T) {
+	file, err := OS(t.TempDir()).Create("file")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	if _, err := file.WriteAt([]byte("cached"), 0); err != nil {
+		t.Fatal(err)
+	}
+	got, waits := make([]byte, 6), 0
+	wait := func(read func()) {
+		waits++
+		read()
+	}
+	if !TryReadAt(file, make([]byte, 1), 0) {
+		t.Skip("this file system has no reads that do not wait")
+	}
+	if !ReadAside(file, got, 0, wait) || string(got) != "cached" || waits != 0 {
+		t.Errorf("a cached read gave %q after %d waits", got, waits)
+	}
+	if ReadAside(file, got, 1, wait) || waits != 1 {
+		t.Errorf("a read beyond the end was filled, or took %d waits", waits)
+	}
+}

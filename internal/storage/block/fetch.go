@@ -174,6 +174,9 @@ func (p *pageFetcher) finishReads(f *file) error {
 	}
 	// The last that was begun ends last, so the others then need no wait.
 	for _, read := range slices.Backward(p.reads) {
+		if disk.ReadAside(f.source, p.bytesOf(read), read.offset, p.walk.sel.Wait) {
+			continue
+		}
 		if err := f.read(p.bytesOf(read), read.offset); err != nil {
 			return err
 		}

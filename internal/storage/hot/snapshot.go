@@ -2,7 +2,6 @@ package hot
 
 import (
 	"math"
-	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
@@ -10,13 +9,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot/annex"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/sealed"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window"
-)
-
-const (
-	// blocksPerTask is how many blocks share a task when a scan begins, so that a week waits for the disk only a few times.
-	blocksPerTask = 4
-	// Blocks of the last cachedTime are likely to be in memory, where a task would cost more than their read.
-	cachedTime = int64(time.Hour)
 )
 
 // Snapshot holds all the points that an engine had at one moment, whatever is sealed or dropped afterwards.
@@ -128,13 +120,9 @@ func (s *Snapshot) scan(sel point.Selector, annexes *annex.Version) point.Cursor
 	sel.From, sel.Milestones = max(sel.From, v.Catalog.Below), sel.Milestones && !sel.Newest
 	sel = s.withFields(sel)
 	var cursors []point.Cursor[point.Series]
-	old := 0
 	for _, b := range v.Closed {
 		if info := b.Info(); info.From < sel.To && info.To > sel.From {
 			cursors = append(cursors, b.Scan(sel))
-			if info.From < v.Sealed-cachedTime {
-				old++
-			}
 		}
 	}
 	if open := sel; sel.To > max(v.Sealed, sel.From) {
@@ -148,7 +136,7 @@ func (s *Snapshot) scan(sel point.Selector, annexes *annex.Version) point.Cursor
 		if sel.Newest && len(cursors) > 1 {
 			return block.Newest(sel.Meters, cursors...)
 		}
-		return block.MergeAtOnce(s.engine.cfg.Runtime, old/blocksPerTask, cursors...)
+		return block.Merge(cursors...)
 	}))
 }
 

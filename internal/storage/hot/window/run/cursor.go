@@ -23,6 +23,7 @@ type cursor struct {
 }
 
 func (c *cursor) forget() {
+	c.pages.wait = nil
 	c.run, c.pages.file = nil, nil
 	clear(c.firstTimes)
 }

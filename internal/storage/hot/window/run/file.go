@@ -170,6 +170,7 @@ func (f *file) memory() int64 { return 8 * int64(len(f.starts)+len(f.keys)) }
 
 // pageReader reads the pages of files, further and further ahead while they are asked for in sequence.
 type pageReader struct {
+	wait     func(func()) // the selector's, or nil
 	file     *file
 	buffer   []byte
 	start    int64 // where buffer lies in file
@@ -203,8 +204,10 @@ func (r *pageReader) read(f *file, page int) ([]byte, error) {
 		}
 		r.file, r.start, r.verified = nil, from, -1
 		r.buffer = slices.Grow(r.buffer[:0], int(length)+bulk.Slack)[:length]
-		if err := f.readAt(r.buffer, from); err != nil {
-			return nil, err
+		if !disk.ReadAside(f.source, r.buffer, from, r.wait) {
+			if err := f.readAt(r.buffer, from); err != nil {
+				return nil, err
+			}
 		}
 		r.file = f
 	}

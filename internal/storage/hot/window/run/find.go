@@ -33,6 +33,7 @@ func (f *Finder) Reset() {
 	for _, c := range f.cursors[:len(f.runs)] {
 		c.forget()
 	}
+	f.roster.pages.wait = nil
 	clear(f.runs)
 	clear(f.ranks[:cap(f.ranks)])
 	f.runs, f.ranks, f.roster.roster, f.roster.pages.file = f.runs[:0], f.ranks[:0], nil, nil
@@ -91,9 +92,12 @@ func (f *Finder) rankFor(r *Run, from, to int64) (uint32, error) {
 // Collect adds the chosen meter's rows in the selector's time to dst, as its meter 0. With Newest it may leave out all but the last. It stops after
 // about a thousand, and returns the time below which it has left out none.
 func (f *Finder) Collect(dst *word.Batch, r *Run, sel *point.Selector) (until int64, err error) {
+	f.roster.pages.wait = sel.Wait
 	rank, err := f.rankFor(r, sel.From, sel.To)
 	if rank == End {
 		return sel.To, err
 	}
-	return f.cursorFor(r).collect(dst, r, rank, sel)
+	c := f.cursorFor(r)
+	c.pages.wait = sel.Wait
+	return c.collect(dst, r, rank, sel)
 }

@@ -39,7 +39,7 @@ func (s *Scan) Start(runs []*Run, sel point.Selector) (err error) {
 	s.runs, s.sel, s.cursors, s.width = runs, sel, column.Resized(s.cursors, len(runs)), batchMeters/8
 	s.high, s.end, err = s.roster.ranks(runs[0].Roster, sel.Keys)
 	for i, r := range runs {
-		if s.cursors[i].scratch = &s.scratch; err == nil && s.high < s.end && !sel.Newest {
+		if s.cursors[i].scratch, s.cursors[i].pages.wait = &s.scratch, sel.Wait; err == nil && s.high < s.end && !sel.Newest {
 			s.cursors[i].try(r, s.high)
 		}
 	}
