@@ -59,3 +59,12 @@ One group of 450 MB, stores on one CPU each of a busy machine, cached files, and
 | All three | 11 | 88 | 216 |
 
 The first row is the window, the second the other survivor, and the third the floor and then the bucket. The ceiling is 500.
+
+On a quiet machine, in turn with `d5497f8`, three runs each. Another rig ran beside them on other CPUs and the same disk.
+
+| Busy loop on | `d5497f8` | `357d6d7` | Longest write, now |
+|---|---|---|--:|
+| No store | 138, 142, 124 | 471, 487, 457 | 20 ms |
+| The leader | 11, 11, 11 | 272, 472, 428 | 19 ms |
+
+These copies last a second or two, from cached files. No copy of a full-size group has been run.
