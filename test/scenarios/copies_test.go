@@ -117,6 +117,14 @@ func (r *rig) snapshot(names ...string) (restore func()) {
 	}
 }
 
+// fillLogs writes for a second, and on a busy machine for as many more as it takes to give zeroInLog enough batches.
+func (r *rig) fillLogs() {
+	r.Helper()
+	for points := 0; points < 25*len(spread(time.Now())); {
+		points += r.writeFor(r.api, time.Second)
+	}
+}
+
 // zeroInLog zeroes the first block of a batch near the end of a log, of those that hold points. It leaves the last skip.
 func (r *rig) zeroInLog(name string, skip int) {
 	const block, text = 4096, "z/1" // the last meter of a spread
@@ -182,10 +190,7 @@ func (r *rig) acceptLoss(missing int) {
 
 func TestDamageNearTheEndOfEveryLogCostsNoPointThatAnotherHolds(t *testing.T) {
 	r := start(t, local.Config{}, "--lead=1s")
-	// A busy machine needs more than a second for the batches that are damaged below.
-	for points := 0; points < 25*len(spread(time.Now())); {
-		points += r.writeFor(r.api, time.Second)
-	}
+	r.fillLogs()
 	r.kill("s1", "s2", "s3")
 	for i, name := range []string{"s1", "s2", "s3"} {
 		r.zeroInLog(name, 3+5*i)
@@ -200,7 +205,7 @@ func TestDamageNearTheEndOfEveryLogCostsNoPointThatAnotherHolds(t *testing.T) {
 func TestDamageToTheOnlyLogCostsThePointsInItAndEveryReaderIsTold(t *testing.T) {
 	r := start(t, local.Config{Stores: 1}, "--lead=1s", "--replicas=1")
 	began := time.Now()
-	r.writeFor(r.api, time.Second)
+	r.fillLogs()
 	r.kill("s1")
 	r.zeroInLog("s1", 5)
 	r.restart("s1")
