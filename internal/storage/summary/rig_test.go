@@ -222,7 +222,8 @@ func newSums(sel point.Selector) *block.Sums {
 	return block.NewSums(fields, sel.Skip, sel.Steps, func(int) error { return nil })
 }
 
-// answer adds up a cursor's rows one by one, by the selector's steps: for each meter, or pooled.
+// answer adds up a cursor's rows one by one, by the selector's steps: for each meter, or pooled. If the selector asks for the
+// newest, only the last step of each piece counts.
 func answer(t *testing.T, cursor point.Cursor[point.Summaries], sel point.Selector, pooled bool) (rows []row) {
 	t.Helper()
 	meter, sums := "", newSums(sel)
@@ -230,7 +231,14 @@ func answer(t *testing.T, cursor point.Cursor[point.Summaries], sel point.Select
 		if !pooled && string(s.Meter) != meter {
 			rows, meter, sums = append(rows, rowsOf(meter, sums, sel.Skip)...), string(s.Meter), newSums(sel)
 		}
+		from := int64(math.MinInt64)
+		if sel.Newest && len(s.Counts) > 0 {
+			from = sums.At(stampOf(slices.Max(s.Times))).Start
+		}
 		for i := range s.Counts {
+			if stampOf(s.Times[i]) < from {
+				continue
+			}
 			step := sums.At(stampOf(s.Times[i]))
 			step.Count += s.Counts[i]
 			for field, f := range s.Fields {

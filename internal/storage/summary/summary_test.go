@@ -81,7 +81,7 @@ func TestAnswersAreTheSameWhicheverLevelServesThem(t *testing.T) {
 func checkNewest(t *testing.T, windows [][]Source, sel point.Selector, reference point.Cursor[point.Summaries], ahead ReadAhead, bucket int64) {
 	t.Helper()
 	newest := func(cursor point.Cursor[point.Summaries]) []row {
-		rows := answer(t, cursor, point.Selector{Skip: sel.Skip, Steps: every(bucket, 0)}, false)
+		rows := answer(t, cursor, point.Selector{Skip: sel.Skip, Steps: every(bucket, 0), Newest: true}, false)
 		slices.Reverse(rows)
 		return slices.CompactFunc(rows, func(a, b row) bool { return a.meter == b.meter })
 	}
