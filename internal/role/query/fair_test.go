@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -22,9 +23,18 @@ const fleetRows = 1200 * 400
 // allTime is a bulk query, once the cluster's clock has been set.
 var allTime = query.Query{Selector: point.Selector{To: begin + 1000*second}, Timeout: 24 * time.Hour}
 
+var fleetPoints = sync.OnceValue(func() []querytest.Point {
+	rng := rand.New(rand.NewPCG(1, 1))
+	points := make([]querytest.Point, fleetRows)
+	for i := range points {
+		points[i] = querytest.Point{Meter: fmt.Sprintf("m%04d", i/400), Time: begin + int64(i%400)*second, Values: querytest.Values(rng.Float64(), rng.Float64(), rng.Float64())}
+	}
+	return points
+})
+
 // fleet returns a cluster of 1,200 meters, in which each group has one stretch of ids. Its points take 11 MB of pages.
 func fleet(groups int) *querytest.Cluster {
-	scheme, rng := timeline.Scheme{Version: 1}, rand.New(rand.NewPCG(1, 1))
+	scheme := timeline.Scheme{Version: 1}
 	for g := range groups {
 		p := timeline.Partition{ID: timeline.PartitionID(g + 1), Group: timeline.GroupID(g + 1)}
 		if g > 0 {
@@ -33,11 +43,7 @@ func fleet(groups int) *querytest.Cluster {
 		}
 		scheme.Begins = append(scheme.Begins, p)
 	}
-	points := make([]querytest.Point, fleetRows)
-	for i := range points {
-		points[i] = querytest.Point{Meter: fmt.Sprintf("m%04d", i/400), Time: begin + int64(i%400)*second, Values: querytest.Values(rng.Float64(), rng.Float64(), rng.Float64())}
-	}
-	c := querytest.New(querytest.Settings(10*time.Second), must(new(timeline.Timeline).Append(scheme)), points)
+	c := querytest.New(querytest.Settings(10*time.Second), must(new(timeline.Timeline).Append(scheme)), fleetPoints())
 	c.Current.Clock.Time, c.Current.Clock.Aged = end, end
 	return c
 }

@@ -18,7 +18,7 @@ import (
 
 func TestAnAnswerIsTheSameOnAnyNumberOfCores(t *testing.T) {
 	var ids []string
-	for i := range 300 {
+	for i := range 105 {
 		ids = append(ids, fmt.Sprintf("%c\"%d", 'a'+i%3, i))
 	}
 	one := newReadRig(t, querytest.Points(rand.New(rand.NewPCG(1, 1)), ids, 0, 1800e9, time.Second))

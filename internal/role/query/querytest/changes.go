@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
@@ -15,16 +17,29 @@ func (g *group) Changes(sel point.Selector, posted point.Span, lateOnly bool) po
 	if max(posted.From, 0) < g.ColdBelow() || posted.To > cmp.Or(g.Floor, math.MaxInt64) {
 		panic("a group cannot give changes that are cold, or not final")
 	}
+	sel.Fields++
+	form := changesForm{posted, lateOnly, sel.Fields}
+	made, _ := g.changes.LoadOrStore(form, sync.OnceValue(func() *block.Reader[point.Series] { return g.makeChanges(form) }))
+	return made.(func() *block.Reader[point.Series])().Scan(sel)
+}
+
+// changesForm is what a block of changes depends on, besides the cluster's PostedAt.
+type changesForm struct {
+	posted   point.Span
+	lateOnly bool
+	fields   int
+}
+
+func (g *group) makeChanges(form changesForm) *block.Reader[point.Series] {
 	var chosen []Point
 	for _, p := range g.owned {
 		at, column := p.Time, point.Missing
 		if late := g.cluster.PostedAt(p); late != 0 {
 			at, column = late, point.FromFloat(float64(late/catalog.PostedUnit))
 		}
-		if posted.From <= at && at < posted.To && (!lateOnly || column != point.Missing) {
+		if form.posted.From <= at && at < form.posted.To && (!form.lateOnly || column != point.Missing) {
 			chosen = append(chosen, Point{p.Meter, p.Time, append(slices.Clip(p.Values), column)})
 		}
 	}
-	sel.Fields++
-	return Block(chosen, sel.Fields).Scan(sel)
+	return Block(chosen, form.fields)
 }

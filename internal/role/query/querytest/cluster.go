@@ -49,7 +49,7 @@ type Cluster struct {
 	OnColdScan func(point.Selector)
 	// Folded is what control would know of the schemes that the view's timeline has folded.
 	Folded timeline.Volume
-	// PostedAt returns when a point was posted, or 0 if it came on time.
+	// PostedAt returns when a point was posted, or 0 if it came on time. It may be set before the first query.
 	PostedAt func(Point) int64
 	// Stores serves the pages of all the groups.
 	Stores *query.Server
@@ -64,6 +64,7 @@ type group struct {
 	settings *cluster.Settings
 	points   *block.Reader[point.Series]
 	cold     *coldFiles
+	changes  *sync.Map // of each changesForm, a function that returns its block
 	owned    []Point
 	cluster  *Cluster
 }
@@ -80,6 +81,7 @@ func New(settings cluster.Settings, line *timeline.Timeline, points []Point) *Cl
 	for _, p := range line.Partitions() {
 		if c.groups[p.Group] == nil {
 			c.groups[p.Group] = &group{id: p.Group, cluster: c, owned: owned[p.Group], settings: &c.Current.Settings, points: Block(owned[p.Group], len(settings.Fields))}
+			c.groups[p.Group].changes = new(sync.Map)
 			c.groups[p.Group].cold = &coldFiles{byForm: map[coldForm][]*summary.File{}}
 		}
 	}
@@ -96,10 +98,11 @@ func Block(points []Point, fields int) *block.Reader[point.Series] {
 	Sort(points)
 	var file bytes.Buffer
 	writer := block.NewWriter[point.Series](&file, fields)
+	series := point.Series{Times: make([]int64, 1), Values: make([][]point.Value, fields)}
 	for _, p := range points {
-		series := point.Series{Meter: []byte(p.Meter), Times: []int64{p.Time}}
+		series.Meter, series.Times[0] = append(series.Meter[:0], p.Meter...), p.Time
 		for f := range fields {
-			series.Values = append(series.Values, p.Values[f:f+1])
+			series.Values[f] = p.Values[f : f+1]
 		}
 		must(0, writer.Add(&series))
 	}
