@@ -173,18 +173,8 @@ func TestALoneReplicaWithNoRoomToStartAgainDoesSoOnAnotherStore(test *testing.T)
 
 func TestARestoreRefusesDisksThatCannotSealItsNewestPoints(test *testing.T) {
 	inSaver(test, 100*time.Second, func(s *saver) {
-		const batch = 100_000
 		s.writeFor(1)
-		var lines []byte
-		for i := range batch {
-			lines = fmt.Appendf(lines, "r,meter=m%d load=%v %d\n", i%10, s.Random.Float64(), s.Now()+int64(i))
-		}
-		s.run("writing", func(h *host) error {
-			if result := h.router.Write(lines, time.Nanosecond); result.Accepted != batch {
-				return fmt.Errorf("%+v", result)
-			}
-			return nil
-		})
+		s.writeRandom(100_000)
 		s.backUp(0)
 		source := s.buckets[backupURL]
 		heir, _ := s.restored(source, func(heir *saver) {

@@ -135,21 +135,26 @@ func TestARottenBlockInTheSourceDeposesNoLeader(t *testing.T) {
 	})
 }
 
+// writeRandom writes so many points in one request, with values that do not compress.
+func (s *saver) writeRandom(points int) {
+	var lines []byte
+	for i := range points {
+		lines = fmt.Appendf(lines, "r,meter=m%d load=%v %d\n", i%10, s.Random.Float64(), s.Now()+int64(i))
+	}
+	s.run("writing", func(h *host) error {
+		if result := h.router.Write(lines, time.Nanosecond); result.Accepted != points {
+			return fmt.Errorf("%+v", result)
+		}
+		return nil
+	})
+}
+
 func TestARestoreLeavesSmallDisksTheirReserveAndEndsOnceItsBlocksAreCold(t *testing.T) {
 	inSaver(t, 100*time.Second, func(s *saver) { // too short for blocks to merge
 		const capacity, batch = 6 << 20, 30_000
 		s.writeFor(1)
 		for range 40 {
-			var lines []byte
-			for i := range batch {
-				lines = fmt.Appendf(lines, "r,meter=m%d load=%v %d\n", i%10, s.Random.Float64(), s.Now()+int64(i))
-			}
-			s.run("writing", func(h *host) error {
-				if result := h.router.Write(lines, time.Nanosecond); result.Accepted != batch {
-					return fmt.Errorf("%+v", result)
-				}
-				return nil
-			})
+			s.writeRandom(batch)
 			s.Sleep(time.Second)
 		}
 		s.Sleep(15 * time.Second)

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -42,6 +43,7 @@ const (
 
 func TestMain(m *testing.M) {
 	flag.Parse()
+	debug.SetGCPercent(300) // A simulation makes much garbage and keeps little.
 	switch {
 	case *replaySeed != 0:
 		if result := runTrial(*replaySeed, os.Stdout); result.Failure != "" {
@@ -76,7 +78,7 @@ func (p program) runShard(ctx context.Context, first uint64, count int) (results
 	defer func() { <-cores }()
 	command := exec.CommandContext(ctx, p.path, "-shard", fmt.Sprint("-first=", first), fmt.Sprint("-seeds=", count),
 		"-faults="+strings.Join(p.faults, ";"))
-	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=300", "GOTRACEBACK=all", plant.Switch(p.bug))
+	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOTRACEBACK=all", plant.Switch(p.bug))
 	var complaints bytes.Buffer
 	command.Stderr = &complaints
 	output, err := command.Output()
