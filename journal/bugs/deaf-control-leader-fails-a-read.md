@@ -6,4 +6,4 @@
 
 **Cause,** read in the code and not proved. A read gives the timeline 3 s. Pledges need the deaf store, and finding control's new leader takes about that long.
 
-**Open.** `test/known/deaf-control-leader-fails-open-ended-reads.py` shows it. No fix was tried.
+**Fix.** Such a leader now [gives way](../giving-way.md) within a second, and a read asks control and the pledges side by side. `TestReadsOfThePresentGoOnWhenTheStoreThatLeadsControlHalfFails` checks it.

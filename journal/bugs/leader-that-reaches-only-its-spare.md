@@ -14,7 +14,9 @@
 
 **Test.** `TestALeaderThatReachesOnlyItsSpareGivesWay`, which fails without the fix. The tester's script now has no write refused.
 
-## Still open
+## Left open at first
+
+Both cases below were closed later, by [another design](../giving-way.md), and their scripts became Go tests.
 
 Reads alone start no handover, so the same tester found an idle group unreadable for as long as the cut lasted: `test/known/quiet-leader-that-reaches-only-its-spare-fails-reads.py`.
 Control sees that the leader is unheard, but tries only the standby, which is cut off from it too.

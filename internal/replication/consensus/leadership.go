@@ -70,19 +70,15 @@ func (r *Replica) carryOut(move leadMove, to uint64) {
 	case ask:
 		r.node.TransferLeader(r.ID)
 	case handOver, giveWay:
-		// A leader that only leaves first lets its proposals be committed.
-		if r.node.TransferLeader(to); move == giveWay || r.replaying() || r.health.delay > lateDelay {
-			r.hurry(to)
+		if r.node.TransferLeader(to); move == handOver && !r.replaying() && r.health.delay <= lateDelay {
+			return // a leader that only leaves first lets its proposals be committed
 		}
-	}
-}
-
-// hurry tells an heir to stand, if the whole log has been sent to it. The library would wait for the heir's acknowledgment, which
-// may be stuck on a slow link, or behind a gate that this leader cannot open.
-func (r *Replica) hurry(heir uint64) {
-	for id, p := range r.followers() {
-		if last := r.log.last(); id == heir && p.Match < last && p.Next > last {
-			r.send(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(r.ID), To: &heir, Term: new(r.hard.Term)})
+		// The library would wait for the heir's acknowledgment, which may be stuck on a slow link, or behind a gate that this
+		// leader cannot open. It is enough that the whole log has been sent.
+		for id, p := range r.followers() {
+			if last := r.log.last(); id == to && p.Match < last && p.Next > last {
+				r.send(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(r.ID), To: &to, Term: new(r.hard.Term)})
+			}
 		}
 	}
 }

@@ -52,7 +52,7 @@ type Replica struct {
 	stopped bool
 	ticks   uint64
 	health  nodeHealth
-	delay   time.Duration // see measureDelay
+	delay   time.Duration // see waits.measure
 
 	node        *raft.RawNode
 	log         *raftLog
@@ -167,7 +167,7 @@ func (r *Replica) tick(health nodeHealth) (lead leadHealth) {
 		}
 		group := r.host.group(r.Group)
 		r.applier.countDwelling()
-		if r.delay = r.measureDelay(); r.leading && r.ticks >= r.waits.heldUntil {
+		if r.delay = r.waits.measure(r); r.leading && r.ticks >= r.waits.heldUntil {
 			lead.delay = r.delay
 		}
 		r.reviewDuty(group)

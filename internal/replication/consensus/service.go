@@ -82,8 +82,8 @@ func (w *waits) takeMean(pending bool) time.Duration {
 	return w.mean
 }
 
-// measureDelay returns how long the replica keeps callers waiting, apart from its node's delay. It is called at each tick.
-func (r *Replica) measureDelay() time.Duration {
+// measure returns how long a replica keeps callers waiting, apart from its node's delay. It is called at each tick.
+func (w *waits) measure(r *Replica) time.Duration {
 	ticks := r.applier.dwelt
 	switch gate := r.recorder.gate; {
 	case !r.leading && !r.resting():
@@ -94,12 +94,9 @@ func (r *Replica) measureDelay() time.Duration {
 		logged := gate.LoggedByMajority(r.conf())
 		oldest := r.acks.Oldest(func(index uint64) bool { return index > r.hard.Commit && index <= logged })
 		if r.acks.Oldest(func(uint64) bool { return false }) > oldest {
-			r.waits.heldUntil = r.ticks + heldTicks
+			w.heldUntil = r.ticks + heldTicks
 		}
 		ticks = max(ticks, oldest) - 1 // the first tick may have come at once
 	}
-	return max(time.Duration(ticks)*tickInterval, r.waits.takeMean(!r.acks.Empty()))
+	return max(time.Duration(ticks)*tickInterval, w.takeMean(!r.acks.Empty()))
 }
-
-// expectedDelay returns how long callers would wait if the replica led.
-func (r *Replica) expectedDelay() time.Duration { return max(r.health.expected, r.delay) }

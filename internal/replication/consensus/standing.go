@@ -109,7 +109,7 @@ func (r *Replica) isVoter(id uint64) bool { return slices.Contains(r.conf().Voti
 // remarkFor returns what to send with a message to a peer.
 func (r *Replica) remarkFor(m *pb.Message) remark {
 	a := remark{standing: r.standing(), saved: r.note.Checkpoint.Index, tally: r.tally, following: r.following, lineage: r.lineageFor(m)}
-	a.round, a.delay = r.recorder.roundFor(m), r.expectedDelay()
+	a.round, a.delay = r.recorder.roundFor(m), max(r.health.expected, r.delay)
 	if machine, ok := r.machine.(bulky); ok && r.leading {
 		a.bulk = uint64(machine.Bulk() / bulkUnit)
 	} else if ok {

@@ -12,9 +12,8 @@ import (
 
 // Raft's random timeouts keep candidates apart at the price of a long wait. Followers that have lost their leader instead stand for
 // election in turns, a tick apart, and those timeouts remain for whatever that does not settle. A follower loses its leader at once if
-// their connection breaks, and otherwise once it has no recent message.
-// It stands with a pre-vote, so a leader that lives is deposed only if a majority
-// doubt it at the same time. No read relies on a lease.
+// their connection breaks, and otherwise once it has no recent message. It stands with a pre-vote, so a leader that lives is
+// deposed only if a majority doubt it at the same time. No read relies on a lease.
 
 const (
 	// A follower that has not heard from its leader for doubtTicks backs another's candidacy. After lostTicks the turns begin, which
