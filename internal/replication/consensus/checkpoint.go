@@ -127,7 +127,10 @@ func (c *checkpointer) adopt(cp durable.Checkpoint) (previous durable.Checkpoint
 	c.saveList(note)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.note, r.applied, r.lineage = note, max(r.applied, cp.Index), r.lineage.WithFloors(cp.Lineage...)
+	r.note, r.lineage = note, r.lineage.WithFloors(cp.Lineage...)
+	if r.applied < cp.Index { // the machine is closed then; while it is open, the applier reads this without the lock
+		r.applied = cp.Index
+	}
 	r.confs = r.confs.from(cp.Index)
 	c.earlier = append(c.earlier[max(0, len(c.earlier)+1-checkpointsHeld):], previous.Index)
 	if r.alone() { // A replica with peers clears such reports when it reopens.
