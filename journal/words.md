@@ -95,6 +95,21 @@ Single steps, in the order in which they were made:
 
 With 20 M new meters in 15 s on 3 CPUs, the servers took 0.86, 0.92 and 1.04 M points a CPU-second at `d5497f8`, and 1.00, 0.98 and 1.00 M now. The worst p99 was 102 to 123 ms, and is 102 to 113.
 
+## In a cluster
+
+These are whole clusters of three stores and a router, at `d5497f8` and `8be11ab7`, so they include the other changes to the router, the log and queries. The two ran alternately, three times each, with the
+four shapes side by side on 32 idle cores and one disk. All used `wattshed bench` for 48 s, the first three with `--interval 750ms --late-window 45s --max-delay 30s`, which seals but does not go cold. Every audit was clean.
+
+| Traffic | Points a CPU-second before, M | After | Worst p99 before, ms | After |
+|---|--:|--:|--:|--:|
+| Large requests: 2.9 M points/s and 300 queries/s on 5 CPUs | 0.97, 1.04, 1.10 | 1.37, 1.29, 1.30 | 74, 67, 59 | 96, 74, 106 |
+| Long decimals with scattered ids of 96 B: 0.77 M on 3 | 0.37, 0.42, 0.44 | 0.48, 0.45, 0.45 | 117, 124, 100 | 113, 103, 126 |
+| Scattered, shuffled and jittered collectors: 0.77 M on 4 | 0.45, 0.48, 0.49 | 0.57, 0.54, 0.54 | 38, 39, 39 | 111, 48, 164 |
+| 12 M scattered meters on 5, with a store killed for 5 s | 0.73, 0.85, 0.86 | 1.00, 0.92, 0.94 | 206, 205, 255 | 110, 139, 149 |
+
+So the whole gains a quarter on large requests and about a tenth on the rest, far from the twice that was wanted. The killed store was ready after 2.3 to 3.2 s, from 2.8 to 3.7.
+The worst waits rose in two rows, and we did not find out why.
+
 ## After a stop of all nodes
 
 We killed every node of `wattshed bench --meters 15000000 --batch 5000 --scattered` in its heatwave, on 3 CPUs, which is the load of the whole fleet on 8. In the last of four runs:
