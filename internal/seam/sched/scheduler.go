@@ -58,7 +58,7 @@ const (
 var classRules = [Classes]struct {
 	ahead time.Duration
 	share float64
-}{Query: {40 * slice, 0.2}, Flush: {20 * slice, 0.1}, CatchUp: {10 * slice, 0.05}, Scan: {5 * slice, 0.2}, Upkeep: {0, 0.05}}
+}{Query: {40 * slice, 0.2}, Flush: {20 * slice, 0.1}, CatchUp: {10 * slice, 0.05}, Scan: {5 * slice, 0.1}, Upkeep: {0, 0.05}}
 
 // Scheduler shares the processor time that live writes leave among the other work of a store. Live writes never ask it.
 // It runs no more Jobs at once than there are cores, and keeps a part of the machine idle for the next write.
