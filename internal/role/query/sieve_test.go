@@ -16,6 +16,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
+	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
 // Some meters move between groups and most do not, and pages end anywhere.
@@ -25,7 +26,7 @@ func TestWhatStoresSiftOutChangesNoAnswer(t *testing.T) {
 		meters = append(meters, fmt.Sprintf("m%03d", i))
 	}
 	points := querytest.Points(rand.New(rand.NewPCG(1, 1)), meters, begin, end, 5*time.Second)
-	for seed := range uint64(150) {
+	for seed := range breadth.Of[uint64](30, 150) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			rng := rand.New(rand.NewPCG(seed, 2))
