@@ -59,8 +59,7 @@ uneven writes, and 64 clients that read all of a region or of the fleet. The lat
 | *Bulk readings; bulk sums, MB/s sent* | *343, 366, 341; 16, 22, 17* | *393, 336, 304; 7, 6, 6* |
 | *The most that a store held, MiB* | *770, 789, 742* | *939, 1,039, 917* |
 
-**Bulk sums sent a third as much** in those 18 s, and none ended, where 18 to 33 had. I believe that is because a store shares its time equally among streams. A fleet's query now has one on
-every store and fills its read-ahead, while a region's has one in all. Scans also have a lower floor than queries had. I did not separate the two.
+**Bulk sums sent a third as much** in those 18 s, and none ended, where 18 to 33 had. The next section says why.
 
 The same runs first asked for the fleet's hot day on the idle cluster. `top` took 2.1 to 2.5 s before and 0.40 to 0.54 after, and the quarter-hours as CSV 2.9 to 3.1 and 1.2 to 1.5. A cold
 `top` got slower, from 0.16 to 0.19 s to 0.26 to 0.31, probably because a range's first page now reads little ahead and the second opens its scan again.
@@ -80,6 +79,28 @@ By extrapolation from the second column, 40 million meters on 15 idle stores tak
 11.6, and miss the goal of 10.** Summing and Parquet each take about half of it.
 
 In one process, a small query took 28 to 38 µs before and 28 to 37 after.
+
+## Why bulk sums slowed
+
+Three one-core stores held a hot day of 2,400 meters. A trickle of writes and a busy loop on each store's core left no idle time, so reads had only their class's own share. Twelve sums by
+meter of a region each and eleven of the fleet began at once, and were read to their ends. These are three runs of each program in turn, on a busy machine.
+
+| Seconds | `d5497f8` | `39fd960` | That, with a fifth of a core for scans |
+|---|--:|--:|--:|
+| The stores' work for all 23 | 5.6, 5.3, 4.1 | 5.0, 4.2, 3.8 | 4.3, 3.5, 3.8 |
+| The last of the 23 ended | 9.7, 11.0, 7.0 | 17.6, 14.9, 14.1 | 7.9, 6.7, 6.8 |
+| The last region ended | 9.6, 9.0, 6.6 | 4.5, 4.2, 3.5 | 2.2, 1.8, 1.8 |
+| The same, with no sum of the fleet beside it | 0.8, 1.0, 0.7 | 1.3, 1.2, 1.1 | 0.7, 0.6, 0.6 |
+
+**No query starved, and no work was done twice.** All ended whole, and those of the fleet within 0.7 s of each other. The regions alone read the data once, for 0.31 to 0.38 s of work, and the 23 read it twelve times.
+
+**On a full core, scans get half of what they had.** They shared a fifth with small queries, and their own class has a tenth. That accounts for a factor of two. The rest of the flood's
+factor of three is probably the order of the work: a fleet's sum reads ahead on every store, and cannot send those rows until the first store has ended. Here the first three quarters of the time sent under a third of the bytes. The flood's clients left
+after 18 s, so what had been read ahead for them was never counted. The flood itself was not run again.
+
+The last column is the commit "sched: give large queries a fifth of a full core again", which was taken back. In the scheduler's tests, beside writes that take 70% of a core, a small query of 4 ms then took 12, where
+8 is allowed. Reads could also take two fifths of a full core from the writes. A store with idle time gives that to scans anyway. What was not tried is to lend scans only the part of the small queries' share
+that those leave unused. That must be timed against the writes' p99 at peak load.
 
 ## What went wrong
 
