@@ -281,6 +281,7 @@ func TestARouterTellsStoresThatWereRolledBackWithEveryWitness(t *testing.T) {
 
 // forgetWhatS2Has stops s2, and has the other two stores go on from old copies of their disks.
 func (r *rig) forgetWhatS2Has() {
+	r.awaitStates("up", "s1", "s2", "s3") // so that the copies know their witnesses
 	restore := r.snapshot("s1", "s3")
 	r.writeFor(r.api, time.Second)
 	r.kill("s2")
