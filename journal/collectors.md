@@ -18,7 +18,7 @@ of 3 minutes, and the servers' time counted from second 10 to 19. That overstate
 | … and every second beat for leisurely senders | 2,025; 2,130; 1,963 | 58 | 149; 110; 157 |
 | **… with two threads again, as kept** | **2,160; 1,987** | 58 | 142; 161 |
 
-The middle rows ran one thread. Scattered, shuffled and jittered lines took 2,814 ns. Sixty routers at 2.7 M points/s took 2,400, before the change for them below. Both goals were 2,000.
+The middle rows ran one thread. Scattered, shuffled and jittered lines took 2,814 ns. Sixty routers at 2.7 M points/s took 2,400, before the change for them below. Both goals were 2,000, on longer runs.
 
 What binds is flat. A router takes about 730 ns, of which the one `send` of each answer is 150 and reading the request 110. A processor that has slept comes back with cold caches, so parsing and placing take twice as long as in a benchmark.
 
@@ -40,7 +40,7 @@ So a faster store had made the second cluster dearer than the release. Two calls
 
 ## Fewer, larger groups
 
-One run of each, before the new window.
+One run of each, before the new window. The second had `want` at 1 in the planner's `grow`.
 
 | Groups on 16 stores | ns a point | Switches a second, stores | CPU-seconds of a store: leaders | The least busy |
 |---|--:|--:|--:|--:|
@@ -67,7 +67,11 @@ Rows of `tools/traffic.sh`, one run each, with the servers on three busy CPUs. T
 | 1,130 to 1,520 | `regional` 1,518, `ids-10` 1,414, `batch-20000` 1,318, `fields-64` 1,295, `jitter` 1,272, `scattered` 1,262, `secure` 1,233, `connections` 1,160, `replays` 1,133 |
 | 840 to 1,030 | `shuffled` 1,021, `gzip` 967, `ids-96` 892, `decimals` 847 |
 | With other work | `backlog` 1,055, `sealing` 765, `resend` 739, `cold` 683, `all-new` 677, `reads` 385 at 4,000 queries a second |
+| With a store killed, or the fleet tripled | `kill` 1,171, `reshape` 1,141, `twice` 1,237 |
+| Collectors, on 6 stores and 2 routers | `collectors-secure` 514, `collectors-mixed` 465 |
 | Small requests at a low rate | `batch-100` 441, `batch-1` 12 |
+
+On two CPUs that were offered 3.5 M points/s, `overload` stored 2.57 M and `storm` 2.43 M.
 
 Long ids and decimals pay for their bytes at every stage. Inflating gzip takes 276 ns a point, which is three times as long as parsing and placing it.
 
