@@ -14,3 +14,10 @@ on both others, no impasse was ever seen, and `recover` did not bring the group 
 **Tests.** `TestADamagedReplicaBesideAnEmptiedOneWaitsForItsSoundPeer` and `TestTwoDamagedReplicasBesideAnEmptiedOneCanBeRecovered` in `internal/sim/trial`. Both fail without the fix.
 
 **Cost.** One more field in an answer that only cluster format 2 has.
+
+## Again, beside an old disk
+
+Seed 6169 at `0d6e3ec` declared a loss after ordinary faults. A full store had removed its outdated files to make room for a copy, which then broke off. Its leader came back on an old disk and set its replica aside, while the sound third member was silent for 9 s.
+The first two made a majority that lacked a file, so the full store gave up, and the group had to be rebuilt.
+
+The rule above covered only an emptied member. Now a member that is gone counts only if it gave up at an impasse itself. Until the absent voter is back, the group waits, as it would have anyway.

@@ -31,7 +31,7 @@ const (
 type inventory struct {
 	Sound, Damaged []string
 	Gone           bool // it has been set aside, or its disk is lost
-	Emptied        bool // nothing at all is left of it
+	GaveUp         bool // it is Gone because it was at an impasse
 }
 
 func (h *Host) serveInventory(_ string, req quarantine.AccountRequest) (inventory, error) {
@@ -40,7 +40,7 @@ func (h *Host) serveInventory(_ string, req quarantine.AccountRequest) (inventor
 		group, m := h.group(req.Group), h.member(req.Group)
 		setAside := h.Quarantine.HasReplica(req.Replica)
 		emptied := !setAside && group != nil && h.Disk() != 0 && (m == nil || m.Replica != req.Replica)
-		return inventory{Gone: setAside || emptied, Emptied: emptied}, nil
+		return inventory{Gone: setAside || emptied, GaveUp: h.Quarantine.HasUnusable(req.Replica)}, nil
 	}
 	if r.Files.readsNothing() {
 		return inventory{}, rpc.Errorf(rpc.Unavailable, "the disk of %s fails as a whole, and its files may be sound", h.Name)
@@ -177,10 +177,10 @@ func (f *Files) atImpasse() bool {
 			return false
 		}
 	}
-	// Control does not by itself rebuild a group that has an emptied member. So an emptied member does not count toward the
-	// majority: if the others gave up, the return of an absent voter could no longer save the group.
+	// A member that is gone for another reason does not count toward the majority. An absent voter may be sound, and could then go on
+	// with this replica's vote and give it new files. If this one gave up, the group would have to be rebuilt.
 	return len(voters) == len(members.Voting()) || members.Majority(func(id uint64) bool {
 		held, answered := voters[id]
-		return answered && !held.Emptied
+		return answered && (!held.Gone || held.GaveUp)
 	})
 }

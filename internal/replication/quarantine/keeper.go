@@ -75,6 +75,11 @@ func (k *Keeper) HasReplica(id uint64) bool {
 	return slices.ContainsFunc(k.copies(), func(c *Copy) bool { return c.Replica.ID == id })
 }
 
+// HasUnusable reports whether the replica with an id has been set aside here because its state cannot be opened.
+func (k *Keeper) HasUnusable(id uint64) bool {
+	return slices.ContainsFunc(k.copies(), func(c *Copy) bool { return c.Replica.ID == id && c.Unusable })
+}
+
 // HasTail reports whether a tail that ends in an entry is kept here.
 func (k *Keeper) HasTail(last cluster.Stamp) bool {
 	return slices.ContainsFunc(k.copies(), func(c *Copy) bool { return c.Tail != nil && c.last() == last })

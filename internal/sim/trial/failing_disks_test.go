@@ -262,3 +262,22 @@ func TestANewStoreTakesOverStoredBytes(test *testing.T) {
 		}
 	})
 }
+
+// A full store may have removed its outdated files for a copy that then broke off, so missing files are an ordinary state.
+func TestAReplicaThatLacksFilesWaitsForAnAbsentPeerBesideAnOldDisk(test *testing.T) {
+	inWorld(test, func(w *sim.World) {
+		t, old, _ := flushedTrial(w, func(*cluster.Settings) {})
+		others := t.where(func(h *host) bool { return h.Has(cluster.Store) && h != old })
+		lacking, absent, image := others[0], others[1], old.machine.Disk.Copy()
+		t.requireNoRefusal(3 * time.Second)
+		t.takeDown(absent, false)
+		t.alter(old, func(d *sim.Disk) { d.Restore(image) })
+		t.check(lacking.Name, t.ask(lacking, func() error { return lacking.process.FS().Remove(largestFile(lacking, "groups/1/run")) }))
+		w.Sleep(30 * time.Second)
+		absent.keptDown--
+		t.await("becoming whole", recoveryLimit, t.whole)
+		if t.check("a router", t.readAll()); t.routersView().Groups[1].RebuiltAt != 0 {
+			test.Error("the group was rebuilt")
+		}
+	})
+}
