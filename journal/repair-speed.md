@@ -68,3 +68,15 @@ On a quiet machine, in turn with `d5497f8`, three runs each. Another rig ran bes
 | The leader | 11, 11, 11 | 272, 472, 428 | 19 ms |
 
 These copies last a second or two, from cached files. No copy of a full-size group has been run.
+
+## Under load
+
+Three stores, a router and the generator shared three CPUs of a machine whose load was about 100. The cluster took 1 M points/s from 3 M meters. One store was emptied, and then refilled six groups, of which one had 670 MB.
+These runs were not audited. An earlier one at 300,000 points/s was, and was clean; it copied its 90 MB at 77 MB/s.
+
+| | Stores' processes before the fault, % of a core | MB/s | Longest wait in the refill's 10 s |
+|---|---|--:|--:|
+| `d5497f8` | 33 to 42 | 19 | 161 ms |
+| Now, three runs | 21 to 36 | 288, 372, 162 | 145, 238, 363 ms |
+
+I have only the longest waits, so the third run may have missed the gate. The same test on the quiet machine ran into my own time limit in all six runs, and gave nothing. So the goal at a true peak is likely, and not shown.
