@@ -37,7 +37,11 @@ Three one-core stores with their data in memory, two routers and open-loop load,
 
 \* Some requests were refused. † The noise had made writes late before the fault. ‡ The store had already given way.
 
-So the goal of 1 s is met in about half of these runs. A new leader is usually in place 0.5 to 0.7 s after the fault. What follows is bound by the processor: with three stores, both of a store's groups have the same standby,
+A final pass of the last design at 2.8 M/s (C) and 3.2 M/s (S), while the load average rose to 141, was worse. S gave 0.98 s for a pause, 3.5* for a zone, 1.6 for slow syncs and 5.8* for a stolen processor.
+C gave 2.6†* for slow syncs, 0.98† for a link, and 10.7†* and 10.6†* for a one-way cut and a stolen processor, where writes waited 10 s before the fault too. We did not find out why the S runs refused. The likely cause is a standby with no time left.
+`tools/failover/run.py` at 2.3 M/s (S), with stores 33 to 41% busy, refused nothing: 0.63 s for a pause, 0.79 for syncs, 0.76 for a zone, 0.33 for a one-way cut, 1.28 for a link and 0.44 for a stolen processor.
+
+So the goal of 1 s is mostly met with room to spare, and in under half of the runs at the peak. A new leader is usually in place 0.5 to 0.7 s after the fault. What follows is bound by the processor: with three stores, both of a store's groups have the same standby,
 which is then full for two or three seconds. The slowest case is a leader that reaches only its spare, since the lead moves twice. That refused 27 requests in the run above, whose slowest answer took 1.5 s.
 In the simulator, where computing takes no time, all 14 kinds of fault stay under 1 s.
 
@@ -56,7 +60,7 @@ The first design passed every simulated noise, and flapped on real processes. Wh
 | **A third, without its waits for followers; one that is late, busy itself or on probation claims more** | In 15 runs, one store gave way before the fault in two. Both had writes waiting for seconds from noise |
 
 A leader that has over 90% of its cores is overloaded, and not failing, so it leaves the matter to control. That rule was written with the second design but not connected, which only a later reading showed: its table test passed.
-Even so, 15 s of overload on all stores moved no lead, and neither did 4.5 minutes at a quarter of the load on the noisy machine. Neither run was repeated with the last design.
+Even so, 15 s of overload on all stores moved no lead, and neither did 4.5 minutes at a quarter of the load on the noisy machine. With the last design, 12 s of overload and 4 minutes at 30% moved none either. The final pass had more handovers than its faults needed in two of its eight runs, which we did not examine.
 
 The simulator found three more. A node that led nothing knew nothing of a slow network, and attracted every lead. A far leader took itself for unreachable, because each question waited for the last one's answer.
 And control's rule that a quarter of late answers make a store slow moved leads on noise alone, so it went. The test that it was made for failed on many seeds before, and on none of 40 now.
