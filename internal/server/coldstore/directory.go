@@ -10,10 +10,15 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // uploadsDir holds objects until they are whole. No bucket can have this name.
 const uploadsDir = ".uploads"
+
+// syncsAtOnce bounds the folders that one request syncs at a time.
+const syncsAtOnce = 4
 
 // directory keeps each object as the file BUCKET/KEY. It reaches files only through an os.Root, so
 // no name or symbolic link leads outside it.
@@ -113,22 +118,23 @@ func (d *directory) publish(upload, name string, onlyNew bool) error {
 }
 
 // syncParents syncs every folder above the name. One that existed already needs it too, because a
-// concurrent request may have made it and not yet synced it.
+// concurrent request may have made it and not yet synced it. They are synced side by side, so a slow disk is waited for once.
 func (d *directory) syncParents(name string) error {
+	var folders []string
 	for name != "." {
 		name = path.Dir(name)
-		folder, err := d.root.Open(name)
+		folders = append(folders, name)
+	}
+	return sched.Parallel(sched.Real{}, len(folders), syncsAtOnce, func(i int) error {
+		folder, err := d.root.Open(folders[i])
 		if isMissing(err) {
-			continue
+			return nil
 		}
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(folder.Sync(), folder.Close()); err != nil {
-			return err
-		}
-	}
-	return nil
+		return errors.Join(folder.Sync(), folder.Close())
+	})
 }
 
 func (d *directory) open(name string) (*os.File, fs.FileInfo, error) {
