@@ -27,6 +27,32 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [change-feed](change-feed.md) | How does a consumer get every reading once? |
 | [brokers](brokers.md) | How is a message from MQTT or Kafka confirmed only once it is stored? |
 
+## Speed, failures and a full cluster
+
+| Entry | Question |
+|---|---|
+| [added-fields](added-fields.md) | Adding fields to a running cluster |
+| [batched-reads](batched-reads.md) | How should a query read pages that are not cached? |
+| [block-costs](block-costs.md) | What a point costs in blocks, and what reading it costs |
+| [bucket-upkeep](bucket-upkeep.md) | A shared bucket, and upkeep that follows what changed |
+| [bulk-export](bulk-export.md) | Each row in exactly one file |
+| [check-new-window](check-new-window.md) | Checking the new window, summaries, reads, failover and repair |
+| [choosing-witnesses](choosing-witnesses.md) | Which waits of the in-sync rule were needless? |
+| [collectors](collectors.md) | What small requests still cost |
+| [failing-disks](failing-disks.md) | Repair that does not need the failing disk |
+| [fair-reads](fair-reads.md) | One queue for reads, and all stores at once |
+| [giving-way](giving-way.md) | A store that half fails |
+| [going-cold-on-a-slow-disk](going-cold-on-a-slow-disk.md) | Going cold on a slow disk |
+| [levelling-disks](levelling-disks.md) | A new store takes over stored bytes |
+| [promql-over-a-fleet](promql-over-a-fleet.md) | PromQL over more meters than its engine holds |
+| [records](records.md) | What a router sends a leader |
+| [repair-speed](repair-speed.md) | How fast a replica is copied |
+| [rosters](rosters.md) | Finding the fleet's latest readings without reading the week |
+| [summaries](summaries.md) | A format of their own for summaries |
+| [thousand-processes](thousand-processes.md) | A thousand nodes on one machine, through a cut zone |
+| [wide-blocks](wide-blocks.md) | How do blocks hold 64 fields, when most meters have three? |
+| [words](words.md) | How does a point get from a leader to its first block? |
+
 ## Structure
 
 | Entry | Question |

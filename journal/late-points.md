@@ -83,9 +83,19 @@ Postings of under 2,048 points first came every 100 ms. A lone collector whose 5
 Under a flood of invented ids with old timestamps, an honest request with one late point waited 380 ms behind the queue, and 1.7 s on average in a flood four times as long. Every second batch now has only the calls of
 a few points, which brought the first figure to 100 ms. That flood needs no memory for each id: 7.3 million ids of 112 bytes left stores of 384 MiB at 333 MiB. It ran at only 30,000 points a second, probably because each id is looked for in every annex.
 
+## At the fleet's size
+
+[The benchmarks](../docs/benchmarks.md#a-backlog) have 40 million meters with a backlog of 20 minutes. Before the new open window it ran at 4.0, 4.6 and 4.8 million points a second, so that and the two changes below made no clear difference.
+My first six runs had a second cluster on the same disk. They gave 2.9 to 3.5 million, with live p99s of 376 to 1,066 ms, so a backlog yields the processor and probably not the disk.
+In 2 of the 12 runs the audit failed, since a replica was still catching up.
+
+- Vacancies were a map of strings that took 6% of the servers' time. They now hold no pointers, and most are found by their order. That was not timed by itself at one size.
+- One row that added a field made sums scan its whole annex. A second file for such rows would have changed the catalog, the mirror and salvage. Instead the totals leave out prior fields.
+
 ## Still open
 
-- One row that adds a field makes sums scan its whole annex, on one task, in place of taking the totals. The totals could leave out prior fields when they are written.
+- Going cold crosses the empty time under a sparse annex one width at a time.
+
 - A lone point costs a page of each annex. A filter of ids for each annex would spare most of those.
 - A resend in order of time decodes a chunk for each point.
 - A sum over a short time scans all of an annex that has no totals, as a trickle's has not.

@@ -82,7 +82,7 @@ func (n *node) checkColdAddedFields(at int64) {
 	n.Helper()
 	defer func() {
 		if n.Failed() {
-			n.Logf("the status at %s is %s", n.name, n.get("/v1/status").text)
+			n.Logf("at %s, the status is %s and the catalog is %s", n.name, n.get("/v1/status").text, n.get("/v1/cold/1").text)
 		}
 	}()
 	n.await(fmt.Sprintf("/v1/readings?prefix=m&precision=ns&from=%d&to=%d", at, at+second),
