@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"sort"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -27,14 +28,17 @@ func (k *Keeper) handOver() (bool, error) {
 		defer hot.Release()
 		k.catalog = hot.Catalog()
 		edit, due := k.nextHandover()
+		if due && edit.Segment != nil && len(edit.Inputs) == 0 {
+			edit, err = k.skipEmpty(edit, hot)
+		}
 		switch {
-		case !due:
-			return false, nil
-		case edit.Segment == nil:
-			return true, k.edit(edit)
+		case !due || err != nil:
+			return false, err
 		case k.catalog.MayLackLate(&edit):
 			// The next snapshot will have all the late points that this time can ever get.
 			return true, k.edit(catalog.Edit{Kind: catalog.Shut, To: edit.To})
+		case edit.Segment == nil:
+			return true, k.edit(edit)
 		}
 		return true, k.addSegment(&edit, func(l *objstore.Labour, s *segment) (err error) {
 			if edit.Late, err = hot.CountLate(s.From, s.To, l.Job); err != nil {
@@ -48,8 +52,7 @@ func (k *Keeper) handOver() (bool, error) {
 // nextHandover plans the edit for the oldest width that has points, or for all the time that is due if none has.
 func (k *Keeper) nextHandover() (edit catalog.Edit, due bool) {
 	c, width := k.catalog, k.ages.widths[0]
-	edit = catalog.Edit{Kind: catalog.HandOver, From: c.Below, Shut: c.Shut, To: k.ripe(k.settings.HotRetention, min(c.Sealed, k.group.AwaitedFrom()))}
-	edit.To = min(edit.To, point.AlignDown(c.StrandedFrom(), width))
+	edit = catalog.Edit{Kind: catalog.HandOver, From: c.Below, Shut: c.Shut, To: k.dueBelow()}
 	if edit.To <= c.Below {
 		return edit, false
 	}
@@ -60,6 +63,31 @@ func (k *Keeper) nextHandover() (edit catalog.Edit, due bool) {
 		edit.Inputs = catalog.Names(c.BlocksBelow(edit.To))
 	}
 	return edit, true
+}
+
+// dueBelow returns the end of the whole widths that may go cold now.
+func (k *Keeper) dueBelow() int64 {
+	c := k.catalog
+	return min(k.ripe(k.settings.HotRetention, min(c.Sealed, k.group.AwaitedFrom())), point.AlignDown(c.StrandedFrom(), k.ages.widths[0]))
+}
+
+// skipEmpty returns the planned handover, unless the snapshot has no point in its width. It then returns a handover of nothing, for
+// all the widths before the next point. The catalog cannot show those, since an annex has only the bounds of its points.
+func (k *Keeper) skipEmpty(planned catalog.Edit, hot objstore.Snapshot) (catalog.Edit, error) {
+	width := k.ages.widths[0]
+	start := point.AlignDown(planned.Segment.From, width)
+	var failure error
+	hasPoints := func(lastWidth int) bool {
+		cursor := hot.Scan(point.Selector{From: planned.From, To: start + int64(lastWidth+1)*width, Fields: hot.Fields()})
+		defer cursor.Close()
+		series, err := cursor.Next()
+		failure = cmp.Or(failure, err)
+		return series != nil || failure != nil
+	}
+	if !hasPoints(0) {
+		planned.To, planned.Segment = start+width*int64(sort.Search(int((k.dueBelow()-start)/width), hasPoints)), nil
+	}
+	return planned, failure
 }
 
 // endOfPiece returns how much of the width from start to hand over, whose first hot point is at first. Each piece that is committed
