@@ -16,11 +16,15 @@ const (
 	gatherWidth   = 256
 	// revisionLeap puts a rebuilt view ahead of any that the old control group made and no one saw.
 	revisionLeap = 1 << 20
+	// Every running node calls a member of control within offerWait of its start.
+	offerWait = 3 * time.Second
 )
 
 // recoverControl describes a recovery of control, and makes it if asked to. It refuses while the other nodes show that
 // this member is merely cut off from the rest.
 func (s *Service) recoverControl(req cluster.RecoverRequest) (cluster.GroupRecovery, error) {
+	// A member on an empty disk knows no other node until one has called it.
+	s.agent.Await(offerWait, (*cluster.View).Formed)
 	return s.restartControl(func(missing []string) (bool, error) {
 		before := s.agent.View()
 		answered := func(n cluster.Node) bool {
