@@ -3,7 +3,10 @@
 // ranges are half-open.
 package point
 
-import "math"
+import (
+	"math"
+	"math/bits"
+)
 
 // Limits on a point.
 const (
@@ -76,6 +79,15 @@ func (v Value) Decimal() (mantissa int64, scale int, ok bool) {
 // Parts is Decimal for a loop that tests the scale anyway. It is far above MaxScale if v lacks the decimal form.
 func (v Value) Parts() (mantissa int64, scale uint64) {
 	return int64(v<<(64-mantissaBits)) >> (64 - mantissaBits), uint64(v>>mantissaBits) - decimalTag>>mantissaBits
+}
+
+// Integer returns v in units of 10^-scale, if it is a whole number of them and has at most 62 bits.
+func (v Value) Integer(scale int) (int64, bool) {
+	mantissa, places, ok := v.Decimal()
+	if !ok || places > scale || bits.Len64(uint64(max(mantissa, -mantissa)))+bits.Len64(uint64(Pow10[scale-places])) > 62 {
+		return 0, false
+	}
+	return mantissa * Pow10[scale-places], true
 }
 
 // Float returns v as a float64; Missing gives NaN.

@@ -11,20 +11,22 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
+const second = 1000 * millisecond
+
 var testKinds = []point.FieldKind{
 	{Quantity: point.Power}, {Quantity: point.PowerEnd}, {},
 	{Quantity: point.Register, Rate: 100, Slack: 1}, {Quantity: point.Register, Rate: 100, Slack: 1, Modulus: 1000},
 }
 
-// energy is what the manual's rules make of readings. It shares no code with flowBuilder.
-type energy struct {
+// byTheRules is what the manual's rules make of readings. It shares no code with package energy.
+type byTheRules struct {
 	kind            point.FieldKind
 	seen            []point.Reading
 	gain, loss      float64
 	covered, breaks int64
 }
 
-func (e *energy) rise(a, b point.Reading) (float64, bool) {
+func (e *byTheRules) rise(a, b point.Reading) (float64, bool) {
 	d := math.Round((b.Value.Float()-a.Value.Float())*1e9) / 1e9
 	for e.kind.Modulus > 0 && d < -e.kind.Slack {
 		d += e.kind.Modulus
@@ -35,7 +37,7 @@ func (e *energy) rise(a, b point.Reading) (float64, bool) {
 	return d, d >= -e.kind.Slack && d <= e.kind.Slack+e.kind.Rate*float64(b.Time-a.Time)/float64(hour)
 }
 
-func (e *energy) read(next point.Reading) {
+func (e *byTheRules) read(next point.Reading) {
 	n := len(e.seen)
 	if e.seen = append(e.seen, next); n == 0 {
 		return
@@ -65,7 +67,7 @@ func (e *energy) read(next point.Reading) {
 }
 
 // join takes a Flow in the place of its readings.
-func (e *energy) join(flow point.Flow) {
+func (e *byTheRules) join(flow point.Flow) {
 	heads := 1
 	if e.kind.Quantity == point.Register {
 		heads = min(2, flow.Known)
@@ -133,7 +135,7 @@ func TestFlowsGiveTheEnergyOfTheirReadingsThoughAMeterLeavesAndReturnsWithinABuc
 				}
 				continue
 			}
-			got, want := energy{kind: kind}, energy{kind: kind}
+			got, want := byTheRules{kind: kind}, byTheRules{kind: kind}
 			for _, s := range stays {
 				for i, v := range s.Values[field] {
 					if v != point.Missing {
@@ -147,33 +149,6 @@ func TestFlowsGiveTheEnergyOfTheirReadingsThoughAMeterLeavesAndReturnsWithinABuc
 			if got.seen, want.seen = nil, nil; !(math.Abs(got.gain-want.gain)+math.Abs(got.loss-want.loss) < 1e-11*want.gain) || got.covered != want.covered || got.breaks != want.breaks {
 				t.Errorf("seed %d: the flows give %+v, and the readings %+v", seed, got, want)
 			}
-		}
-	}
-}
-
-func TestARegistersFalseReadingsAddNothing(t *testing.T) {
-	for _, c := range []struct {
-		kind     string
-		readings []float64
-		gain     float64
-		breaks   int64
-	}{
-		{"register", []float64{500, 500.2, 0, 500.5}, 0.5, 1},
-		{"register", []float64{500, 500.2, 0, 0.3}, 0.5, 1},
-		{"register", []float64{215.6, 215.7, 215.6, 215.8}, 0.2, 0},
-		{"register:modulus=100000", []float64{99998, 99999, 2}, 4, 0},
-		{"register:modulus=100000", []float64{1, 1e300, -1.7e308, 1.7e308, 3, 5}, 2, 4},
-		{"register", []float64{8000, 8004, 120, 123}, 7, 1},
-		{"register", []float64{8000, 8004, 9000, 9003}, 7, 1},
-		{"register", []float64{100, 102, 0, 3}, 5, 1},
-	} {
-		// A Flow's gain begins with its third reading, so the first is given twice.
-		b := flowBuilder{kind: must(point.ParseFieldKind(c.kind))}
-		for i, v := range append(c.readings[:1:1], c.readings...) {
-			b.add(point.Reading{Time: int64(i) * 5 * minute, Value: point.FromFloat(v)})
-		}
-		if flow := b.take(); flow.Gain != point.FromFloat(c.gain) || flow.Breaks != c.breaks {
-			t.Errorf("%v gives %v with %d breaks", c.readings, flow.Gain.Float(), flow.Breaks)
 		}
 	}
 }

@@ -36,17 +36,8 @@ const amountPlaces = 3
 
 func lastOf(flow *point.Flow) *point.Reading { return &flow.Ends[max(0, flow.Known-1)] }
 
-// integerOf returns a value in units of 10^-scale, if it is a whole number of them and not too large.
-func integerOf(v point.Value, scale int) (int64, bool) {
-	mantissa, places, ok := v.Decimal()
-	if !ok || places > scale || bits.Len64(uint64(max(mantissa, -mantissa)))+bits.Len64(uint64(point.Pow10[scale-places])) > 62 {
-		return 0, false
-	}
-	return mantissa * point.Pow10[scale-places], true
-}
-
 func (f *figures) integer(v point.Value) int64 {
-	n, _ := integerOf(v, f.scale)
+	n, _ := v.Integer(f.scale)
 	return n
 }
 
@@ -140,7 +131,7 @@ func (w flowWriter) values(rows []int, place func(row int) *point.Value, guesses
 	}
 	list, whole := w.scratch[0][:len(rows)], w.scale >= 0
 	for i := 0; i < len(rows) && whole; i++ {
-		list[i], whole = integerOf(*place(rows[i]), scale)
+		list[i], whole = place(rows[i]).Integer(scale)
 	}
 	if !whole {
 		for i, row := range rows {

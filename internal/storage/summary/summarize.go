@@ -8,6 +8,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
+	"github.com/veltra-grid/wattshed/internal/storage/energy"
 )
 
 // summarizer turns points into the parts of each meter's buckets, and adds those to a Writer. A part also ends where the partition
@@ -34,7 +35,7 @@ type summarizer struct {
 	mixed bool
 
 	declared point.FieldSet
-	flows    [point.MaxFields]flowBuilder
+	flows    [point.MaxFields]energy.FlowBuilder
 }
 
 // AddPoints summarizes all that a cursor yields, and closes it. It keeps the Flow of each field that has a kind. The kinds are by
@@ -42,7 +43,7 @@ type summarizer struct {
 func (w *Writer) AddPoints(points point.Cursor[block.Columns], kinds []point.FieldKind) error {
 	s := &summarizer{writer: w}
 	for field, kind := range kinds {
-		if s.flows[field].kind = kind; kind.Quantity != 0 {
+		if s.flows[field] = energy.NewFlowBuilder(kind); kind.Quantity != 0 {
 			s.declared = s.declared.With(field)
 		}
 	}
@@ -117,7 +118,7 @@ func (s *summarizer) addPoints(p *column.Points, from, to int, last bool) {
 			s.totals[field].AddIntegers(c.Integers, c.Scale)
 		}
 		if s.declared.Has(field) {
-			s.flows[field].addAll(p.Times[from:to], c)
+			s.flows[field].Add(p.Times[from:to], c)
 		}
 	}
 	s.count += int64(to - from)
@@ -198,7 +199,7 @@ func (s *summarizer) endRow(part block.Part) {
 		s.totals[field] = block.Total{}
 	}
 	for field := range s.declared.All() {
-		if flow := s.flows[field].take(); flow.Known > 0 && !s.mixed {
+		if flow := s.flows[field].Take(); flow.Known > 0 && !s.mixed {
 			f := s.rows.field(field)
 			f.flows = append(padded(f.flows, row), flow)
 		}
@@ -210,7 +211,7 @@ func (s *summarizer) endRow(part block.Part) {
 func (s *summarizer) appendValues(f *figures, count int64, low, high, total point.Value) {
 	row, fits := [3]int64{int64(low), int64(high), int64(total)}, true
 	for i := 0; i < len(row) && fits && f.scale != asValues; i++ {
-		row[i], fits = integerOf(point.Value(row[i]), f.scale)
+		row[i], fits = point.Value(row[i]).Integer(f.scale)
 		fits = fits && max(row[i], -row[i]) < point.MantissaLimit
 	}
 	if fits {

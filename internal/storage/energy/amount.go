@@ -1,0 +1,66 @@
+// Package energy holds the rules by which readings of a power or a register give energy. A FlowBuilder applies them when readings go
+// cold, and an Integrator when they are queried. docs/feeders.md states the rules.
+package energy
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+const (
+	millisecond, second = int64(time.Millisecond), int64(time.Second)
+	// exactPlaces is how many decimal places a value may have if its product with whole milliseconds is to be exact.
+	exactPlaces = point.MaxScale - 3
+)
+
+// Amount adds up values times seconds. It is exact for short decimals and whole milliseconds, up to about 4 billion.
+type Amount struct {
+	units int64 // of 10^-point.MaxScale
+	rest  float64
+}
+
+func bitsOf(n int64) int { return bits.Len64(uint64(max(n, -n))) }
+
+func (a *Amount) add(v point.Value, nanoseconds int64) {
+	n, whole := v.Integer(exactPlaces)
+	if times := nanoseconds / millisecond; whole && nanoseconds%millisecond == 0 && max(bitsOf(n)+bitsOf(times), bitsOf(a.units)) <= 62 {
+		a.units += n * times
+	} else {
+		// The conversion rounds the product, so that every processor gives the same sum.
+		a.rest += float64(v.Float() * (float64(nanoseconds) / float64(second)))
+	}
+}
+
+func (a *Amount) join(other Amount) {
+	if a.rest += other.rest; max(a.units, -a.units, other.units, -other.units) < 1<<62 {
+		a.units += other.units
+	} else {
+		a.rest, a.units = a.rest+Amount{units: a.units}.Float(), other.units
+	}
+}
+
+// Float returns the amount, rounded.
+func (a Amount) Float() float64 { return a.Per(time.Second) }
+
+// Per divides the amount by the seconds of a duration.
+func (a Amount) Per(d time.Duration) float64 { return float64(a.units)/float64(d) + a.rest/d.Seconds() }
+
+// share returns the fraction part/whole of the amount, rounded toward zero. The fraction must lie from 0 to 1.
+func (a Amount) share(part, whole int64) Amount {
+	high, low := bits.Mul64(uint64(max(a.units, -a.units)), uint64(part))
+	size, _ := bits.Div64(high, low, uint64(whole))
+	return Amount{int64(size) * (a.units>>63 | 1), float64(a.rest * (float64(part) / float64(whole)))}
+}
+
+func (a Amount) value() point.Value {
+	mantissa, scale := a.units, point.MaxScale
+	for ; scale > 0 && mantissa%10 == 0; scale-- {
+		mantissa /= 10
+	}
+	if a.rest != 0 || max(mantissa, -mantissa) >= point.MantissaLimit {
+		return point.FromFloat(a.Float())
+	}
+	return point.FromReduced(mantissa, scale)
+}

@@ -1,0 +1,79 @@
+package energy
+
+import (
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/column"
+)
+
+// FlowBuilder makes the Flow of one field's readings, which come in order of time.
+type FlowBuilder struct {
+	rule rule
+	flow point.Flow
+	sum  Sum
+}
+
+// NewFlowBuilder returns an empty FlowBuilder.
+func NewFlowBuilder(kind point.FieldKind) FlowBuilder { return FlowBuilder{rule: rule(kind)} }
+
+// Add adds the readings of a column, of which some may be missing. Its first is not, unless its Scale is column.AsValues.
+func (b *FlowBuilder) Add(times []int64, c column.Scaled) {
+	for i, t := range times {
+		if v := c.At(i); v != point.Missing {
+			b.add(point.Reading{Time: t, Value: v})
+		}
+		if i == 0 && b.addLaterPowers(times, c) {
+			return
+		}
+	}
+}
+
+// addLaterPowers is the short way to add all but the first of some readings of a power. It reports whether it could.
+func (b *FlowBuilder) addLaterPowers(times []int64, c column.Scaled) bool {
+	last := len(times) - 1
+	if b.rule.Quantity == point.Register || last == 0 || c.Scale < 0 || c.Scale > exactPlaces {
+		return false
+	}
+	held := c.Integers
+	if b.rule.Quantity == point.PowerEnd {
+		held = held[1:]
+	}
+	var gain, loss, leftover, sizes int64
+	for i, n := range held[:last] {
+		gap := times[i+1] - times[i]
+		gain, loss = gain+max(n, 0)*(gap/millisecond), loss+min(n, 0)*(gap/millisecond)
+		leftover, sizes = leftover|gap%millisecond, sizes|(n^n>>63)
+	}
+	unit := point.Pow10[exactPlaces-c.Scale]
+	if leftover != 0 || bitsOf(sizes)+bitsOf(unit)+bitsOf((times[last]-times[0])/millisecond) > 61 {
+		return false
+	}
+	b.sum.Gain.join(Amount{units: gain * unit})
+	b.sum.Loss.join(Amount{units: loss * unit})
+	b.rule.push(&b.flow, point.Reading{Time: times[last], Value: c.At(last)})
+	return true
+}
+
+func (b *FlowBuilder) add(next point.Reading) {
+	switch flow := &b.flow; {
+	case flow.Known < b.rule.lookBack():
+	case b.rule.Quantity != point.Register:
+		last := flow.Ends[flow.Known-1]
+		b.sum.hold(b.rule.held(last, next), next.Time-last.Time)
+	default:
+		if rise, since, plausible := b.rule.rise(flow, next); plausible {
+			b.sum.Gain.join(rise)
+			flow.Covered += next.Time - since
+		} else {
+			flow.Breaks++
+		}
+	}
+	b.rule.push(&b.flow, next)
+}
+
+// Take returns the Flow, and starts the next.
+func (b *FlowBuilder) Take() point.Flow {
+	flow := b.flow
+	flow.Gain, flow.Loss = b.sum.Gain.value(), b.sum.Loss.value()
+	*b = FlowBuilder{rule: b.rule}
+	return flow
+}

@@ -1,0 +1,38 @@
+package energy
+
+import (
+	"testing"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+func TestARegistersFalseReadingsAddNothing(t *testing.T) {
+	for _, c := range []struct {
+		kind     string
+		readings []float64
+		gain     float64
+		breaks   int64
+	}{
+		{"register", []float64{500, 500.2, 0, 500.5}, 0.5, 1},
+		{"register", []float64{500, 500.2, 0, 0.3}, 0.5, 1},
+		{"register", []float64{215.6, 215.7, 215.6, 215.8}, 0.2, 0},
+		{"register:modulus=100000", []float64{99998, 99999, 2}, 4, 0},
+		{"register:modulus=100000", []float64{1, 1e300, -1.7e308, 1.7e308, 3, 5}, 2, 4},
+		{"register", []float64{8000, 8004, 120, 123}, 7, 1},
+		{"register", []float64{8000, 8004, 9000, 9003}, 7, 1},
+		{"register", []float64{100, 102, 0, 3}, 5, 1},
+	} {
+		// A Flow's gain begins with its third reading, so the first is given twice.
+		kind, err := point.ParseFieldKind(c.kind)
+		if err != nil {
+			t.Fatal(err)
+		}
+		b := NewFlowBuilder(kind)
+		for i, v := range append(c.readings[:1:1], c.readings...) {
+			b.add(point.Reading{Time: int64(i) * 300 * second, Value: point.FromFloat(v)})
+		}
+		if flow := b.Take(); flow.Gain != point.FromFloat(c.gain) || flow.Breaks != c.breaks {
+			t.Errorf("%v gives %v with %d breaks", c.readings, flow.Gain.Float(), flow.Breaks)
+		}
+	}
+}

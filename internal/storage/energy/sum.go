@@ -1,0 +1,78 @@
+package energy
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/varint"
+)
+
+// Sum is the energy of some meters over some time. The zero Sum is empty.
+type Sum struct {
+	// Gain and Loss are as in a point.Flow.
+	Gain, Loss Amount
+	// Covered adds up the seconds over which they are spread.
+	Covered Amount
+	// Breaks counts the readings of a register that had no plausible rise.
+	Breaks int64
+	// Estimated is set if some of it comes from summaries that have no Flow.
+	Estimated bool
+}
+
+// hold adds a power that lasts so many nanoseconds.
+func (s *Sum) hold(power point.Value, nanoseconds int64) {
+	area := &s.Gain
+	if mantissa, _, decimal := power.Decimal(); decimal && mantissa < 0 || !decimal && power.Float() < 0 {
+		area = &s.Loss
+	}
+	area.add(power, nanoseconds)
+	s.cover(nanoseconds)
+}
+
+func (s *Sum) cover(nanoseconds int64) { s.Covered.join(Amount{units: nanoseconds}) }
+
+// Join adds another Sum.
+func (s *Sum) Join(other *Sum) {
+	s.Gain.join(other.Gain)
+	s.Loss.join(other.Loss)
+	s.Covered.join(other.Covered)
+	s.Breaks, s.Estimated = s.Breaks+other.Breaks, s.Estimated || other.Estimated
+}
+
+// An encoded Sum begins with its breaks, shifted past these flags.
+const (
+	flagEstimated = 1 << iota
+	flagInexact
+	flagBits = iota
+)
+
+// Append appends the bytes that ReadSum takes.
+func (s *Sum) Append(dst []byte) []byte {
+	head := uint64(s.Breaks) << flagBits
+	if s.Estimated {
+		head |= flagEstimated
+	}
+	if s.Gain.rest != 0 || s.Loss.rest != 0 || s.Covered.rest != 0 {
+		head |= flagInexact
+	}
+	dst = binary.AppendUvarint(dst, head)
+	for _, a := range [...]*Amount{&s.Gain, &s.Loss, &s.Covered} {
+		if dst = binary.AppendVarint(dst, a.units); head&flagInexact != 0 {
+			dst = binary.AppendUvarint(dst, math.Float64bits(a.rest))
+		}
+	}
+	return dst
+}
+
+// ReadSum returns a Sum that Append wrote.
+func ReadSum(r *varint.Reader) Sum {
+	head := r.Uint()
+	s := Sum{Breaks: int64(head >> flagBits), Estimated: head&flagEstimated != 0}
+	for _, a := range [...]*Amount{&s.Gain, &s.Loss, &s.Covered} {
+		if a.units = r.Int(); head&flagInexact != 0 {
+			a.rest = math.Float64frombits(r.Uint())
+		}
+	}
+	return s
+}
