@@ -2,11 +2,12 @@
 """Measures how long writes and reads wait when a machine fails or half fails under load.
 
     go build -o wattshed ./cmd/wattshed
-    sudo WATTSHED=$PWD/wattshed tools/failover/run.py pause -- --scattered --batch 5000
+    sudo WATTSHED=$PWD/wattshed tools/failover/run.py --fault pause -- --scattered --batch 5000
 
 It starts three stores with a CPU each, three members of control and two routers, in three zones, on a network of their own and with
 their data in memory. `wattshed bench` loads and audits them, and gets any flags after --. Choose --meters so that the stores are 50 to
-60% busy before the fault. It needs root, iproute2, nftables and strace, and exits 1 if the audit fails.
+60% busy before the fault. Time runs twenty times as fast as by default, so the open window is full, and sealing is under way,
+within a minute. It needs root, iproute2, nftables and strace, and exits 1 if the audit fails.
 """
 import argparse
 import json
@@ -17,14 +18,16 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
+from itertools import pairwise
 from pathlib import Path
+from statistics import mean
 
 sys.dont_write_bytecode = True
 sys.path.append(str(Path(__file__).resolve().parents[2] / "test/known"))
 import rig
 
 WINDOW = 10  # seconds, as in the bench's report
-WARMUP, FAULT_AT = 10, 31
+WARMUP = 10
 
 
 def shell(command: str) -> None:
@@ -32,15 +35,15 @@ def shell(command: str) -> None:
 
 
 class Site(rig.Cluster):
-    """The last store is the victim. No router is in its zone, since the clients of one that is cut off would measure only themselves."""
+    """A cluster in three zones, and the store that the present fault strikes."""
 
     def __init__(self, ids: list[str], store_cpus: list[int]) -> None:
-        super().__init__(stores=len(store_cpus), routers=2, apart=True, meters=ids, start=False)
+        super().__init__(stores=len(store_cpus), routers=ARGS.routers, apart=True, meters=ids, start=False)
         self.cpus, self.victim = dict(zip(self.stores, store_cpus)), self.stores[-1]
         self.zones = {n: f"z{i % 3}" for nodes in (self.control, self.stores, self.routers) for i, n in enumerate(nodes)}
         self.cold.start()
         self.launch(self.nodes)
-        self.form("--partitions 2000")
+        self.form("--partitions 2000 --late-window 45s")
 
     def launch(self, nodes: list[rig.Node]) -> None:
         shared = os.sched_getaffinity(0)
@@ -49,10 +52,10 @@ class Site(rig.Cluster):
             n.start("--zone", self.zones[n])
         os.sched_setaffinity(0, shared)
 
-    def cpu_seconds(self) -> float:
-        """What the mean store has used so far."""
-        stats = [Path(f"/proc/{n.proc.pid}/stat").read_text().split() for n in self.stores]
-        return sum(int(s[13]) + int(s[14]) for s in stats) / os.sysconf("SC_CLK_TCK") / len(stats)
+    def cpu_seconds(self) -> list[float]:
+        """What each store has used since it started."""
+        stats = [Path(f"/proc/{n.proc.pid}/stat").read_text().split() if n.proc.poll() is None else [] for n in self.stores]
+        return [sum(map(int, s[13:15])) / os.sysconf("SC_CLK_TCK") for s in stats]
 
     def elections(self) -> int:
         return sum(len(n.log("msg=leading")) for n in self.nodes)
@@ -122,13 +125,15 @@ FAULTS: dict[str, Fault] = {
 
 def arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--meters", type=int, default=8_000_000, help="each reports every 3 s")
-    parser.add_argument("--lasts", type=int, default=30, help="seconds of the fault")
-    parser.add_argument("--after", type=int, default=19, help="seconds of load once it has ended")
+    parser.add_argument("--meters", type=int, default=2_000_000, help="each reports every 0.75 s")
+    parser.add_argument("--routers", type=int, default=2, help="with 3, the first victim's zone has one")
+    parser.add_argument("--before", type=int, default=60, help="seconds of load before the first fault; all these times are multiples of 10")
+    parser.add_argument("--lasts", type=int, default=20, help="seconds of the fault")
+    parser.add_argument("--after", type=int, default=20, help="seconds of load once it has ended")
     parser.add_argument("--sync", default="300ms", help="for slow-syncs")
     parser.add_argument("--link", default="150mbit", help="for slow-link")
     parser.add_argument("--logs", help="an existing folder, which gets the logs and the report")
-    parser.add_argument("fault", choices=FAULTS)
+    parser.add_argument("--fault", dest="faults", choices=FAULTS, action="append", required=True, help="repeat it to strike one store after another")
     parser.add_argument("bench", nargs="*", help="flags of the bench")
     return parser.parse_args()
 
@@ -140,34 +145,47 @@ def measure() -> tuple[bool, str]:
     fleet = ["--meters", str(ARGS.meters), *["--scattered"] * ("--scattered" in ARGS.bench)]
     site = Site(subprocess.check_output([rig.BIN, "bench", "ids", *fleet], text=True).split(), cpus[:3])
 
-    start, report = int(time.time()) + 5, Path(rig.DIR, "report.json")
+    start, report = int(time.time()) + 3, Path(rig.DIR, "report.json")
+    turn = ARGS.lasts + ARGS.after
     flags = f"""--url {",".join(r.url for r in site.routers)} --start {time.strftime("%FT%TZ", time.gmtime(start))} --report {report}
-        --duration {FAULT_AT + ARGS.lasts + ARGS.after}s --warmup {WARMUP}s --interval 3s --heat-for 0s --audit-share 0.01"""
+        --duration {ARGS.before + len(ARGS.faults) * turn}s --warmup {WARMUP}s --interval 750ms --max-delay 30s --heat-for 0s --audit-share 0.005"""
     bench = rig.spawn([rig.BIN, "bench", *fleet, *flags.split(), *ARGS.bench], rig.DIR + "/bench.log")
-    time.sleep(start + WARMUP - time.time())
+    watch(site, start + ARGS.before - 2 * WINDOW)
     assert bench.poll() is None, Path(rig.DIR, "bench.log").read_text()
-    used, elections = site.cpu_seconds(), site.elections()
-    time.sleep(FAULT_AT - WARMUP)
-    busy = (site.cpu_seconds() - used) / (FAULT_AT - WARMUP)
-    with FAULTS[ARGS.fault](site, ARGS):
-        time.sleep(ARGS.lasts)
-    time.sleep(ARGS.after)
-    elections = site.elections() - elections
+    phases = [("before", ARGS.before - 2 * WINDOW, ARGS.before, watch(site, start + ARGS.before + 1))]
+    for i, fault in enumerate(ARGS.faults):
+        at, site.victim = ARGS.before + i * turn, site.stores[(2 - i) % len(site.stores)]
+        with FAULTS[fault](site, ARGS):
+            phases.append((fault, at, at + ARGS.lasts, watch(site, start + at + ARGS.lasts + 1)))
+        phases.append(("after", at + ARGS.lasts, at + turn, watch(site, start + at + turn + 1)))
     bench.wait()
     assert report.exists(), Path(rig.DIR, "bench.log").read_text()
     if ARGS.logs:
         shell(f"cp {site.dir}/*.log {rig.DIR}/*.log {report} {shlex.quote(ARGS.logs)}")
-    return summarize(json.loads(report.read_text()), f"{ARGS.fault} with stores {busy:.0%} busy: {elections} elections")
+    return summarize(json.loads(report.read_text()), phases)
 
 
-def summarize(report: dict, head: str) -> tuple[bool, str]:
+def watch(site: Site, until: float) -> str:
+    """Waits, and returns how many elections there were meanwhile, and how busy each store was on average and in its worst second."""
+    elections, used = site.elections(), [site.cpu_seconds()]
+    while (left := until - time.time()) > 0:
+        time.sleep(min(1, left))
+        used.append(site.cpu_seconds())
+    seconds = [[max(0, b - a) * 100 for a, b in pairwise(store)] or [0] for store in zip(*used)]
+    return f"{site.elections() - elections} elections, busy " + " ".join(f"{mean(s):.0f}/{max(s):.0f}" for s in seconds)
+
+
+def summarize(report: dict, phases: list[tuple[str, int, int, str]]) -> tuple[bool, str]:
+    """Gives, for each phase, the p99 and the longest wait of the writes in each of its windows, in milliseconds."""
     writes, queries = report["writes"], report["queries"]
     if report["broken"]:
         print(Path(rig.DIR, "bench.log").read_text())
-    reads = ", ".join(f"{kind} {waits['max_ms']:.0f}" for kind, waits in queries["waits"].items())
-    windows = " ".join(f"{w['p99_ms']:.0f}" for w in writes["windows"])
-    return not report["broken"], f"""{head}; longest write {writes["waits"]["max_ms"]:.0f} ms; points refused and resent {writes["retried"] or 0};
-        p99 of each {WINDOW} s, with the fault in the third: {windows}; longest reads: {reads}; {queries["failed"]} failed; audit {report["broken"] or "clean"}"""
+    for name, begin, end, seen in phases:
+        windows = writes["windows"][(begin - WARMUP) // WINDOW : (end - WARMUP) // WINDOW]
+        print(f"{name}:", *[f"{w['p99_ms']:.0f}/{w['max_ms']:.0f}" for w in windows], f"ms, {seen}")
+    longest = max((waits["max_ms"] for waits in queries["waits"].values()), default=0)
+    return not report["broken"], f"""points resent {writes["retried"] or 0}, longest read {longest:.0f} ms, {queries["failed"]} failed,
+        audit {report["broken"] or "clean"}"""
 
 
 ARGS = arguments()
