@@ -15,6 +15,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/replication/transfer"
 	"github.com/veltra-grid/wattshed/internal/replication/witness"
 	"github.com/veltra-grid/wattshed/internal/role/control"
+	"github.com/veltra-grid/wattshed/internal/role/edits"
 	"github.com/veltra-grid/wattshed/internal/role/health"
 	"github.com/veltra-grid/wattshed/internal/role/store"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
@@ -54,7 +55,8 @@ type Node struct {
 	Agent *member.Agent
 	Store *store.Store    // nil without the role
 	Host  *consensus.Host // nil on a node that is only a router
-	Probe *health.Probe   // nil on a node that is no router
+	Edits *edits.Service
+	Probe *health.Probe // nil on a node that is no router
 
 	cfg     Config
 	control *control.Service
@@ -76,7 +78,7 @@ func Start(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{Agent: agent, cfg: cfg, witness: witness.Serve(cfg.Runtime, cfg.FS, cfg.Endpoint, cfg.Identity.Name)}
+	n := &Node{Agent: agent, Edits: edits.New(agent), cfg: cfg, witness: witness.Serve(cfg.Runtime, cfg.FS, cfg.Endpoint, cfg.Identity.Name)}
 	if cfg.Identity.Has(cluster.Control) || cfg.Identity.Has(cluster.Store) {
 		if err := n.startReplicas(); err != nil {
 			return nil, err

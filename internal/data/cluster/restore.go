@@ -22,13 +22,14 @@ type Portrait struct {
 	Time    int64       `json:"time,omitempty"`
 	Horizon int64       `json:"horizon,omitempty"`
 	Revoked Revocations `json:"revoked,omitempty"`
+	Edits   Edits       `json:"edits,omitzero"`
 }
 
 // Portrait returns the portrait of a formed cluster.
 func (v *View) Portrait() *Portrait {
 	p := &Portrait{
 		Revision: v.Revision, Settings: v.Settings, Schemes: v.Timeline.Schemes(), Groups: len(v.Groups),
-		Time: v.Clock.Now(), Horizon: v.Clock.Horizon, Revoked: v.Revoked,
+		Time: v.Clock.Now(), Horizon: v.Clock.Horizon, Revoked: v.Revoked, Edits: v.Edits,
 	}
 	if past := v.Timeline.Past(); past.Version > 0 {
 		p.Past = past

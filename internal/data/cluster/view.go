@@ -25,6 +25,7 @@ type View struct {
 	Nodes       []Node  // in order of name
 	Groups      []Group // group n is at index n
 	Timeline    *timeline.Timeline
+	Edits       Edits
 	Clock       Clock
 	// Present is set in a view that control has just confirmed. It is a time that live
 	// points had not passed then. The Clock cannot give that bound, since it stands still
@@ -113,6 +114,7 @@ type Update struct {
 	Nodes       []Node            `json:",omitempty"`
 	Groups      []Group           `json:",omitempty"`
 	Schemes     []timeline.Scheme `json:",omitempty"`
+	Edits       Edits             `json:",omitzero"`
 	// Folded is the last folded scheme. Past is set for a holder that lacks some of those.
 	Folded timeline.Version `json:",omitempty"`
 	Past   *timeline.Past   `json:",omitempty"`
@@ -131,7 +133,7 @@ func (v *View) Since(have Position) *Update {
 		return u
 	}
 	u.Settings, u.Tokens, u.Revoked, u.Bucket, u.FormerColdURL = &v.Settings, v.Tokens, v.Revoked, v.Bucket, v.FormerColdURL
-	u.BucketNonce = v.BucketNonce
+	u.BucketNonce, u.Edits = v.BucketNonce, v.Edits.since(have.Revision)
 	u.Schemes = v.Timeline.After(have.Version)
 	if have.Version < u.Folded {
 		u.Past = v.Timeline.Past()
@@ -184,7 +186,7 @@ func (v *View) withIncarnation(u *Update) (*View, error) {
 	}
 	base := *v
 	if whole {
-		base.Nodes, base.Groups = nil, nil
+		base.Nodes, base.Groups, base.Edits = nil, nil, Edits{}
 	}
 	next, err := base.withRevision(u)
 	if errors.Is(err, ErrForked) {
@@ -209,6 +211,7 @@ func (v *View) withRevision(u *Update) (*View, error) {
 		Cluster: u.Cluster, Revision: u.Revision, Settings: *u.Settings, Tokens: u.Tokens, Revoked: u.Revoked, Timeline: line, Clock: u.Clock,
 		Nodes: slices.Clone(v.Nodes), Groups: slices.Clone(v.Groups), Bucket: max(v.Bucket, u.Bucket),
 		FormerColdURL: cmp.Or(u.FormerColdURL, v.FormerColdURL), BucketNonce: cmp.Or(u.BucketNonce, v.BucketNonce),
+		Edits: v.Edits.With(u.Edits),
 	}
 	next.Settings.Series = next.Settings.upgraded()
 	for _, n := range u.Nodes {

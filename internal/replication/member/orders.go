@@ -76,10 +76,13 @@ func (a Admin) Init(req cluster.InitRequest) error { return order(a, rpc.KindIni
 // Change makes one scheme of an operator's changes.
 func (a Admin) Change(req cluster.ChangeRequest) (cluster.ChangeResult, error) {
 	if req.RequestID == "" {
-		req.RequestID = fmt.Sprintf("%016x", a.agent.Runtime.Rand()) // so that a retry makes no second scheme
+		req.RequestID = a.newRequestID()
 	}
 	return command[cluster.ChangeResult](a, rpc.KindChange, req)
 }
+
+// newRequestID returns an id for a request that has none, so that a retry does not take effect twice.
+func (a Admin) newRequestID() string { return fmt.Sprintf("%016x", a.agent.Runtime.Rand()) }
 
 // Retire starts to move every replica off a node.
 func (a Admin) Retire(name string) error { return order(a, rpc.KindRetire, name) }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/role/control/editlog"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
@@ -98,6 +99,7 @@ func (l *leader) takeTimeline(d *draft, restore *cluster.Restore) error {
 	}
 	d.revise()
 	d.Folded = line.Past().Version
+	d.changeEdits(editlog.Restored(source.Edits))
 	d.Clock.Version, d.Clock.Hash, d.Clock.Horizon = line.Version(), line.Hash(), max(d.Clock.Horizon, source.Horizon)
 	for _, g := range d.view.Groups[1:] {
 		g.Losses = source.Losses[g.ID]

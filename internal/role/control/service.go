@@ -67,6 +67,7 @@ func (s *Service) Start() {
 	handle(s, rpc.KindHistory, (*leader).history)
 	handle(s, rpc.KindLearn, (*leader).learn)
 	handle(s, rpc.KindToken, (*leader).token)
+	s.serveEdits()
 	s.rt.Go(s.standby)
 	s.rt.Go(s.watchControl)
 }

@@ -73,6 +73,9 @@ const (
 	KindExport      // see this export through, or write this part of one; how far are you?
 	KindLeader      // who leads this group?
 	KindNarrowQuery // KindQuery on the main lane, while the bulk lane is cut
+	KindBeginEdit
+	KindFinishEdit
+	KindErase // hide what this delete erases
 	kindsEnd
 )
 

@@ -97,6 +97,7 @@ var rules = [1 << 8]rule{
 	KindPlan:     {callers: anyNode, answerers: Control},
 	KindHistory:  {callers: anyNode, answerers: Control},
 	KindCatalog:  {callers: anyNode, answerers: Store},
+	KindErase:    {callers: anyNode, answerers: Store}, // It only hastens what control has recorded.
 	KindReadBack: {callers: anyNode, answerers: Store},
 	KindLeader:   {callers: anyNode, answerers: replicas},
 	// This is not an order, since an order would show the admin's token to every
@@ -114,6 +115,8 @@ var rules = [1 << 8]rule{
 	KindRevoke:       {callers: anyNode, answerers: Control, order: true},
 	KindMaintain:     {callers: anyNode, answerers: Control, order: true},
 	KindAcceptClocks: {callers: anyNode, answerers: Control, order: true},
+	KindBeginEdit:    {callers: anyNode, answerers: Control, order: true},
+	KindFinishEdit:   {callers: anyNode, answerers: Control, order: true},
 	KindBucket:       {callers: anyNode, answerers: Store, order: true},
 	KindColdHistory:  {callers: anyNode, answerers: Store, order: true},
 	KindExport:       {callers: anyNode, answerers: Store, order: true},

@@ -179,6 +179,8 @@ func (p *Plan) add(group timeline.GroupID, name string, m *catalog.Manifest) {
 			p.Portrait = m.Cluster
 		}
 		all.Horizon, all.Revoked = max(all.Horizon, m.Cluster.Horizon), all.Revoked.With(m.Cluster.Revoked)
+		// A group's log may have taken an edit that its leader's view lacked, and that number must not be given out again.
+		all.Edits.Last = max(all.Edits.Last, m.Cluster.Edits.Last, m.LastEdit)
 		// Another group's manifest may be from after the points came back.
 		all.AddLosses(group, m.Cluster.Losses[group]...)
 	}
@@ -301,6 +303,7 @@ func (p *Plan) finish() error {
 	all, source := &p.gathered, p.Portrait
 	p.LacksRevocations = source.Horizon == 0
 	source.Groups, source.Time, source.Horizon, source.Revoked = max(source.Groups, all.Groups), all.Time, all.Horizon, all.Revoked
+	source.Edits.Last = all.Edits.Last
 	for group, losses := range all.Losses {
 		source.AddLosses(group, losses...)
 	}

@@ -65,7 +65,7 @@ func (c *Catalog) PostableFrom() int64 { return max(c.Below, c.Shut) }
 // is void, with ErrOvertaken, if closed time has changed since. It is also void if it is posted below the floor, so the postings
 // of that time are final. A posting is no revision, since it changes nothing that an edit or the bucket depends on.
 func (c *Catalog) Post(a Annex, after uint64, floor int64) (*Catalog, error) {
-	if after != c.Postings || a.PostedFrom <= c.Posted || a.PostedFrom < floor || a.From < c.PostableFrom() || a.To > floor {
+	if after != c.Postings || a.PostedFrom <= c.Posted || a.PostedFrom < floor || a.From < c.PostableFrom() || a.To > max(floor, c.EditedUntil) {
 		return nil, ErrOvertaken
 	}
 	next := *c

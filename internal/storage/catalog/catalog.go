@@ -42,6 +42,8 @@ type Catalog struct {
 	// No point has been added to sealed time below AddedFrom, nor since the floor passed AddedUnder.
 	AddedFrom  int64 `json:"added_from,omitempty"`
 	AddedUnder int64 `json:"added_under,omitempty"`
+	Edited
+
 	// Merging holds the segments that an unfinished join has made. Nothing reads them until the last is added.
 	Merging []Segment `json:"merging,omitempty"`
 	Intents []Intent  `json:"intents,omitempty"` // at most one for each Task
@@ -128,6 +130,8 @@ type Segment struct {
 	RawBytes     int64  `json:"raw_bytes,omitempty"`
 	// Tiled is set if its summaries are a file of package summary. Releases before cluster format 3 wrote a block file.
 	Tiled bool `json:"tiled,omitempty"`
+	// Erased is a number such that no delete up to it hides any of the segment's rows.
+	Erased uint64 `json:"erased,omitempty"`
 	// Source is the URL of the bucket that a restored group borrows it from, until it has a copy in its own.
 	Source string `json:"source,omitempty"`
 	// Damaged keeps the segment out of joins, so that it does not hold up the sound ones.

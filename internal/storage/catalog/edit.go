@@ -58,6 +58,10 @@ const (
 	Reclaim Kind = "reclaim"
 	// Absorb lets go of the stranded copy Inputs. Each of its points is stored, or declared as lost.
 	Absorb Kind = "absorb"
+	// Erase says that Deletions are the group's part of the deletes up to Number, less some that the catalog has already.
+	Erase Kind = "erase"
+	// AddClaims adds Claims for the import or the replace Number.
+	AddClaims Kind = "claim"
 )
 
 // Edit is one change to a Catalog. It names what it was made from, and takes effect only while all of that is live.
@@ -81,6 +85,14 @@ type Edit struct {
 	Receipt Receipt  `json:"receipt,omitzero"`
 	// AnnexCopies are in order of posting.
 	AnnexCopies []AnnexCopy `json:"annex_copies,omitempty"`
+	// Hidden counts the points that a handover has left out, since they are erased.
+	Hidden int64 `json:"hidden,omitempty"`
+	// Number is that of an import, a replace or a delete, Now is the leader's cluster time, and Bucket is the cold bucket.
+	Number    uint64     `json:"number,omitempty"`
+	Now       int64      `json:"now,omitempty"`
+	Bucket    int64      `json:"bucket,omitempty"`
+	Deletions []Deletion `json:"deletions,omitempty"`
+	Claims    Claims     `json:"claims,omitempty"`
 	// Swept says that the bucket holds nothing that is dead at this revision.
 	Swept uint64 `json:"swept,omitempty"`
 
@@ -111,6 +123,9 @@ func (c *Catalog) after(e *Edit, floor int64) (*Catalog, error) {
 	}
 	next.settleAnnexes(e)
 	next.settleStranded()
+	if next.Below > c.Below || next.RetainedFrom > c.RetainedFrom {
+		settleEdited(&next)
+	}
 	next.settleMirror()
 	next.settleAnnexCopies()
 	uploadEnded := slices.ContainsFunc(c.Intents, func(in Intent) bool { return c.Uploads(in.Revision) && !next.Uploads(in.Revision) })
@@ -127,7 +142,7 @@ func (e *Edit) touchesBucket() bool {
 	if e.Kind == Intend {
 		return e.Task == Uploading || e.Task == Mirroring || e.Task == MirroringLate
 	}
-	return !slices.Contains([]Kind{Abandon, Seal, Layer, SealEarly, Add, Merge, MergeAnnexes, Announce, Resume}, e.Kind)
+	return !slices.Contains([]Kind{Abandon, Seal, Layer, SealEarly, Add, Merge, MergeAnnexes, Announce, Resume, Erase, AddClaims}, e.Kind)
 }
 
 // change works on a copy of a catalog, which shares its slices with the original.
@@ -174,6 +189,10 @@ func (c *Catalog) change(e *Edit, floor int64) error {
 		}
 	case Absorb:
 		c.unstrand(e.Inputs)
+	case Erase:
+		erase(c, e, floor)
+	case AddClaims:
+		c.claim(e)
 	case Reclaim:
 		return c.reclaim(e)
 	case Announce:
@@ -273,17 +292,17 @@ func unaccounted(name string, has, want int64) error {
 
 func (c *Catalog) handOver(e *Edit) error {
 	inputs := c.BlocksBelow(e.To)
-	if !c.fulfil(Uploading, e) || e.From != c.Below || e.To <= e.From || !slices.Equal(Names(inputs), e.Inputs) || c.MayLackLate(e) {
+	if !c.fulfil(Uploading, e) || e.From != c.Below || e.To <= e.From || !slices.Equal(Names(inputs), e.Inputs) || c.MayLackLate(e) || c.cutBy(e) {
 		return ErrOvertaken
 	}
 	segment := cmp.Or(e.Segment, &Segment{Name: "a handover of nothing"})
-	ofBlocks := segment.Points - e.Late
+	ofBlocks := segment.Points + e.Hidden - e.Late
 	// Some inputs may go on beyond the handover. They give the points that the others do not account for.
 	whole := slices.DeleteFunc(slices.Clone(inputs), func(b Block) bool { return b.To > e.To })
 	cut := slices.DeleteFunc(slices.Clone(inputs), func(b Block) bool { return b.To <= e.To })
 	least, most := pointsOf(whole)
 	if _, room := pointsOf(cut); ofBlocks < least || ofBlocks > most+room {
-		return unaccounted(segment.Name, segment.Points, least+e.Late)
+		return unaccounted(segment.Name, segment.Points, least+e.Late-e.Hidden)
 	}
 	for i := range cut {
 		cut[i].Uncounted = cut[i].Uncounted || least != most || len(cut) > 1
@@ -379,6 +398,7 @@ func (c *Catalog) resume(lost *Catalog, floor int64) error {
 	c.Receipt.StoredAt, c.InheritedUntil, c.LostAncestry = lost.Receipt.StoredAt, lost.InheritedUntil, lost.Receipt.Ancestry
 	// The lost history may have deleted the survivor's copies.
 	c.Copies, c.Mirrored, c.AnnexCopies = nil, 0, nil
+	c.Notices = lost.Notices
 	c.strand(lost)
 	c.raiseBelow(lost.Below)
 	if !c.underFormat1() {

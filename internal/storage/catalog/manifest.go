@@ -134,7 +134,7 @@ func (m *Manifest) Restored(origin *cluster.Origin) (*Catalog, error) {
 	for _, a := range adopted {
 		c.Annexes = append(c.Annexes, a.Annex)
 	}
-	c.Posted = m.Posted
+	c.Posted, c.Edited = m.Posted, m.Edited
 	return c, c.check()
 }
 

@@ -1,0 +1,148 @@
+package cluster
+
+import (
+	"iter"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+// EditKind says what an Edit does.
+type EditKind string
+
+// The kinds of edit.
+const (
+	EditImport  EditKind = "import"  // adds points of any age
+	EditReplace EditKind = "replace" // also changes values
+	EditDelete  EditKind = "delete"  // erases some time of some meters
+)
+
+// EditState says how far an Edit has come.
+type EditState string
+
+// An import or a replace begins as EditRunning, and a delete as EditPurging.
+const (
+	EditRunning EditState = "running"
+	EditPurging EditState = "purging"
+	EditDone    EditState = "done"
+	EditFailed  EditState = "failed"
+)
+
+// EditRequest asks for an Edit.
+type EditRequest struct {
+	RequestID string   `json:"request_id"`
+	Kind      EditKind `json:"kind"`
+	// Token is the name of the token that asked, and is empty in a cluster that has none.
+	Token string `json:"token,omitempty"`
+	// A delete erases the points of Meters that are stamped in [From, To). To is lowered to the horizon.
+	Meters []string `json:"meters,omitempty"`
+	From   int64    `json:"from,omitempty"`
+	To     int64    `json:"to,omitempty"`
+}
+
+// Edit is the record of an import, a replace or a delete. Its Meters are sorted and distinct.
+type Edit struct {
+	EditRequest
+	Number uint64 `json:"edit"`
+	// Time is the live time at which it began, and Horizon the horizon then.
+	Time    int64     `json:"time"`
+	Horizon int64     `json:"horizon"`
+	State   EditState `json:"state"`
+	// Reason says why it has failed or, in a listing, why it is still purging.
+	Reason   string `json:"reason,omitempty"`
+	Revision uint64 `json:"revision"` // of the view in which the record last changed
+}
+
+// Version returns that of the points which an import or a replace sends.
+func (e *Edit) Version() point.Version {
+	if e.Kind == EditReplace {
+		return point.ReplacedBy(e.Number)
+	}
+	return point.ImportedBy(e.Number)
+}
+
+// Selector returns the points that a delete erases.
+func (e *Edit) Selector() point.Selector {
+	return point.Selector{Meters: e.Meters, From: e.From, To: e.To}
+}
+
+// CutsBucket reports whether a bound of a delete lies inside a cold bucket, given the time below which those are.
+func (r *EditRequest) CutsBucket(coldBelow int64, bucket time.Duration) bool {
+	cuts := func(bound int64) bool { return bound < coldBelow && bound%int64(bucket) != 0 }
+	return cuts(r.From) || cuts(r.To)
+}
+
+// Edits is the cluster's record of edits. In an Update it has only the records that have changed. Its numbers only rise.
+type Edits struct {
+	Records []Edit `json:"records,omitempty"` // in order of number
+	// Last is the highest number that has been given out, and LastDelete that of the last delete.
+	Last       uint64 `json:"last,omitempty"`
+	LastDelete uint64 `json:"last_delete,omitempty"`
+	// The records of the deletes up to DeletesDropped are gone, and those of the other edits up to OthersDropped.
+	DeletesDropped uint64 `json:"deletes_dropped,omitempty"`
+	OthersDropped  uint64 `json:"others_dropped,omitempty"`
+}
+
+func (e *Edits) search(number uint64) (int, bool) {
+	i := sort.Search(len(e.Records), func(i int) bool { return e.Records[i].Number >= number })
+	return i, i < len(e.Records) && e.Records[i].Number == number
+}
+
+// Find returns the record of an edit, or nil.
+func (e *Edits) Find(number uint64) *Edit {
+	if i, found := e.search(number); found {
+		return &e.Records[i]
+	}
+	return nil
+}
+
+// Deletes yields the records of the deletes that are numbered above after, in order.
+func (e *Edits) Deletes(after uint64) iter.Seq[*Edit] {
+	return func(yield func(*Edit) bool) {
+		for i, _ := e.search(after + 1); i < len(e.Records); i++ {
+			if e.Records[i].Kind == EditDelete && !yield(&e.Records[i]) {
+				return
+			}
+		}
+	}
+}
+
+// With returns the record after some changes.
+func (e Edits) With(changes Edits) Edits {
+	next := Edits{
+		Records: e.Records, Last: max(e.Last, changes.Last), LastDelete: max(e.LastDelete, changes.LastDelete),
+		DeletesDropped: max(e.DeletesDropped, changes.DeletesDropped), OthersDropped: max(e.OthersDropped, changes.OthersDropped),
+	}
+	if len(changes.Records) == 0 && next.DeletesDropped == e.DeletesDropped && next.OthersDropped == e.OthersDropped {
+		return next
+	}
+	next.Records = slices.Clone(e.Records)
+	for _, record := range changes.Records {
+		if i, found := next.search(record.Number); found {
+			next.Records[i] = record
+		} else {
+			next.Records = slices.Insert(next.Records, i, record)
+		}
+	}
+	next.Records = slices.DeleteFunc(next.Records, func(r Edit) bool {
+		if r.Kind == EditDelete {
+			return r.Number <= next.DeletesDropped
+		}
+		return r.Number <= next.OthersDropped
+	})
+	return next
+}
+
+// since returns the changes after a revision of the view.
+func (e Edits) since(revision uint64) Edits {
+	all := e.Records
+	e.Records = nil
+	for i := range all {
+		if all[i].Revision > revision {
+			e.Records = append(e.Records, all[i])
+		}
+	}
+	return e
+}

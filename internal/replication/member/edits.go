@@ -1,0 +1,27 @@
+package member
+
+import (
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+// BeginEdit has control record an edit, and returns its number.
+func (a Admin) BeginEdit(req cluster.EditRequest) (uint64, error) {
+	if req.RequestID == "" {
+		req.RequestID = a.newRequestID()
+	}
+	return command[uint64](a, rpc.KindBeginEdit, req)
+}
+
+// FinishEdit has control record that an import or a replace is done.
+func (a Admin) FinishEdit(number uint64) error { return order(a, rpc.KindFinishEdit, number) }
+
+// WithEdit returns a view that is new enough to know of an edit, if that has begun. After an error it returns the node's own.
+func (a *Agent) WithEdit(number uint64, timeout time.Duration) (*cluster.View, error) {
+	if view := a.View(); view.Edits.Last >= number {
+		return view, nil
+	}
+	return a.Fresh(timeout)
+}

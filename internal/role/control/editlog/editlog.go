@@ -1,0 +1,190 @@
+// Package editlog has control's rules for the record of edits. It has no clock and does no I/O: each function takes a view, and
+// returns the changes to commit.
+package editlog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+const (
+	// MaxDeleteBytes bounds the records of deletes, which every node and every manifest holds until their time has expired. A record
+	// counts for recordBytes beside its texts, and a meter for meterBytes beside its id.
+	MaxDeleteBytes          = 2 << 20
+	recordBytes, meterBytes = 160, 3
+	// KeptOthers is how many of the newest imports and replaces stay on record.
+	KeptOthers = 2048
+
+	maxRequestID = 128
+	// incarnationStep keeps a rebuilt control from giving out a number that only its lost history had used.
+	incarnationStep = 100_000
+)
+
+// Begin returns the number of the edit that a request asks for, and the changes that record it. There are none if the request has
+// been made before. Some group may have only summaries of the time below coldBelow.
+func Begin(view *cluster.View, req cluster.EditRequest, coldBelow int64) (number uint64, changes cluster.Edits, _ error) {
+	req.Meters = slices.Compact(slices.Sorted(slices.Values(req.Meters)))
+	if err := validate(&req); err != nil {
+		return 0, changes, err
+	}
+	records := view.Edits.Records
+	if i := slices.IndexFunc(records, func(e cluster.Edit) bool { return e.RequestID == req.RequestID }); i >= 0 {
+		return records[i].Number, changes, checkRepeat(&records[i], &req)
+	}
+	req.To = min(req.To, view.Clock.Horizon)
+	edit := cluster.Edit{
+		EditRequest: req, Number: max(view.Edits.Last, uint64(view.Incarnation>>32)*incarnationStep) + 1,
+		Time: view.Clock.Now(), Horizon: view.Clock.Horizon, State: cluster.EditRunning,
+	}
+	if edit.Number > point.MaxEdit {
+		return 0, changes, rpc.Errorf(rpc.Conflict, "the cluster has used up its numbers for edits")
+	}
+	if req.Kind == cluster.EditDelete {
+		if err := checkDelete(view, &edit, coldBelow); err != nil {
+			return 0, changes, err
+		}
+		edit.State, changes.LastDelete = cluster.EditPurging, edit.Number
+	} else {
+		changes = makeWay(records, &edit)
+	}
+	changes.Records, changes.Last = append(changes.Records, edit), edit.Number
+	return edit.Number, changes, nil
+}
+
+func validate(req *cluster.EditRequest) error {
+	deletes := req.Kind == cluster.EditDelete
+	switch {
+	case req.RequestID == "" || len(req.RequestID) > maxRequestID:
+		return rpc.Errorf(rpc.Invalid, "request_id must have from 1 to %d bytes", maxRequestID)
+	case !deletes && req.Kind != cluster.EditImport && req.Kind != cluster.EditReplace:
+		return rpc.Errorf(rpc.Invalid, "kind must be import, replace or delete")
+	case !deletes && (len(req.Meters) > 0 || req.From != 0 || req.To != 0):
+		return rpc.Errorf(rpc.Invalid, "only a delete takes meters, from and to")
+	case deletes && len(req.Meters) == 0:
+		return rpc.Errorf(rpc.Invalid, "a delete needs at least one meter")
+	case deletes && (req.From < 0 || req.From >= req.To):
+		return rpc.Errorf(rpc.Invalid, "from must be before to, and not before 1970")
+	}
+	for _, meter := range req.Meters {
+		if meter == "" || len(meter) > point.MaxMeterLen || !utf8.ValidString(meter) {
+			return rpc.Errorf(rpc.Invalid, "meter %.40q is not 1 to %d bytes of UTF-8", meter, point.MaxMeterLen)
+		}
+	}
+	return nil
+}
+
+func checkRepeat(earlier *cluster.Edit, req *cluster.EditRequest) error {
+	if earlier.Kind != req.Kind || !slices.Equal(earlier.Meters, req.Meters) || earlier.From != req.From || earlier.To != min(req.To, earlier.Horizon) {
+		return rpc.Errorf(rpc.Conflict, "that request id was used for another request, which made edit %d; choose a new one", earlier.Number)
+	}
+	return nil
+}
+
+func checkDelete(view *cluster.View, edit *cluster.Edit, coldBelow int64) error {
+	settings := &view.Settings
+	if settings.ColdURL != "" {
+		coldBelow = max(coldBelow, view.Clock.Aged-int64(settings.HotRetention))
+	}
+	size := bytesOf(edit)
+	for earlier := range view.Edits.Deletes(0) {
+		size += bytesOf(earlier)
+	}
+	switch {
+	case edit.From >= edit.To:
+		return rpc.Errorf(rpc.Invalid, "from lies in the future, and a delete ends at the present")
+	case edit.CutsBucket(coldBelow, settings.ColdBucket):
+		return rpc.Errorf(rpc.Invalid, "time before %s may be cold, so from and to must be multiples of the cold bucket there, which is %v",
+			time.Unix(0, coldBelow).UTC().Format(time.RFC3339), settings.ColdBucket)
+	case size > MaxDeleteBytes:
+		return rpc.Errorf(rpc.Conflict, "the record of deletes would pass its limit of %d MiB; a record stays until its time has expired, "+
+			"and takes about 200 bytes beside its meters' ids, so delete many meters at once", MaxDeleteBytes>>20)
+	}
+	return nil
+}
+
+func bytesOf(edit *cluster.Edit) int {
+	size := recordBytes + len(edit.RequestID) + len(edit.Token)
+	for _, meter := range edit.Meters {
+		size += meterBytes + len(meter)
+	}
+	return size
+}
+
+// makeWay returns the changes that precede an import or a replace. Summaries keep no versions, so only one replace runs at a time.
+func makeWay(records []cluster.Edit, next *cluster.Edit) (changes cluster.Edits) {
+	others := 1
+	for _, e := range slices.Backward(records) {
+		if e.Kind == cluster.EditDelete {
+			continue
+		}
+		if others++; others > KeptOthers {
+			changes.OthersDropped = e.Number
+			break
+		}
+		if e.Kind == cluster.EditReplace && next.Kind == cluster.EditReplace && e.State == cluster.EditRunning {
+			e.State, e.Reason = cluster.EditFailed, fmt.Sprintf("replace %d began before it had finished", next.Number)
+			changes.Records = append(changes.Records, e)
+		}
+	}
+	return changes
+}
+
+// Running returns the record of an import or a replace, and fails unless that can take more points.
+func Running(view *cluster.View, number uint64) (*cluster.Edit, error) {
+	switch edit := view.Edits.Find(number); {
+	case edit == nil:
+		return nil, rpc.Errorf(rpc.NotFound, "edit %d is not on record", number)
+	case edit.Kind == cluster.EditDelete:
+		return nil, rpc.Errorf(rpc.Invalid, "edit %d is a delete, which takes no points", number)
+	case edit.State != cluster.EditRunning:
+		return edit, rpc.Errorf(rpc.Conflict, "edit %d has ended: %s", number, cmp.Or(edit.Reason, "its last piece is committed"))
+	default:
+		return edit, nil
+	}
+}
+
+// Finish returns the changes that mark an import or a replace as done. There are none if it is done already.
+func Finish(view *cluster.View, number uint64) (changes cluster.Edits, _ error) {
+	switch edit, err := Running(view, number); {
+	case edit != nil && edit.State == cluster.EditDone:
+	case err != nil:
+		return changes, err
+	default:
+		changes.Records = []cluster.Edit{*edit}
+		changes.Records[0].State = cluster.EditDone
+	}
+	return changes, nil
+}
+
+// Expire returns the changes that drop the records of the oldest deletes, once they have ended and their time has expired.
+func Expire(view *cluster.View) (changes cluster.Edits) {
+	for edit := range view.Edits.Deletes(0) {
+		if edit.State == cluster.EditPurging || edit.Horizon > view.Clock.Aged-int64(view.Settings.ColdRetention) {
+			break
+		}
+		changes.DeletesDropped = edit.Number
+	}
+	return changes
+}
+
+// Restored returns the record with which a restored cluster begins. Its files may be older than the record, so each delete has
+// to be proved purged again.
+func Restored(source cluster.Edits) cluster.Edits {
+	source.Records = slices.Clone(source.Records)
+	for i := range source.Records {
+		switch edit := &source.Records[i]; {
+		case edit.Kind == cluster.EditDelete && edit.State == cluster.EditDone:
+			edit.State = cluster.EditPurging
+		case edit.State == cluster.EditRunning:
+			edit.State, edit.Reason = cluster.EditFailed, "the cluster was restored from before it had finished"
+		}
+	}
+	return source
+}

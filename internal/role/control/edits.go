@@ -1,0 +1,72 @@
+package control
+
+import (
+	"reflect"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/role/control/editlog"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+// editor keeps the record of edits for a leader.
+type editor struct{ *leader }
+
+// serveEdits answers the requests about edits.
+func (s *Service) serveEdits() {
+	handle(s, rpc.KindBeginEdit, func(l *leader, req cluster.EditRequest) (uint64, error) { return editor{l}.begin(req) })
+	handle(s, rpc.KindFinishEdit, func(l *leader, number uint64) (none, error) { return none{}, editor{l}.finish(number) })
+}
+
+var errStaleHorizon = rpc.Errorf(rpc.Unavailable, "control has not renewed the horizon yet")
+
+func (e editor) begin(req cluster.EditRequest) (number uint64, _ error) {
+	err := e.amend(func(d *draft) (err error) {
+		if !d.view.Formed() {
+			return errNotFormed
+		}
+		// Pledges may have let points pass a horizon that is behind the present, and a delete would miss those.
+		if req.Kind == cluster.EditDelete && d.view.Clock.Horizon < min(req.To, e.present(d.view)) {
+			return errStaleHorizon
+		}
+		var changes cluster.Edits
+		number, changes, err = editlog.Begin(d.view, req, e.coldBelow())
+		d.changeEdits(changes)
+		return err
+	})
+	return number, err
+}
+
+func (e editor) finish(number uint64) error {
+	return e.amend(func(d *draft) error {
+		changes, err := editlog.Finish(d.view, number)
+		d.changeEdits(changes)
+		return err
+	})
+}
+
+// coldBelow returns the latest time that any group has reported as cold. It is past the hot retention unless that was lengthened.
+func (e editor) coldBelow() (below int64) {
+	for _, report := range e.fresh(downAfter) {
+		for i := range report.Replicas {
+			below = max(below, report.Replicas[i].Final)
+		}
+	}
+	return below
+}
+
+func expireEdits(d *draft) error {
+	d.changeEdits(editlog.Expire(d.view))
+	return nil
+}
+
+// changeEdits drafts changes to the record of edits, if there are any.
+func (d *draft) changeEdits(changes cluster.Edits) {
+	if reflect.ValueOf(changes).IsZero() {
+		return
+	}
+	d.revise()
+	for i := range changes.Records {
+		changes.Records[i].Revision = d.Revision
+	}
+	d.Edits = changes
+}

@@ -1,0 +1,89 @@
+// Package edits is a router's part in imports, replaces and deletes. Control numbers and records them, and each group's leader
+// carries them out. docs/formats/edits.md has the rules.
+package edits
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/replication/member"
+	"github.com/veltra-grid/wattshed/internal/role/control/editlog"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+const (
+	viewTimeout = 3 * time.Second
+	// eraseTimeout outlasts an election in a group. A delete calls up to groupsAtOnce of them at a time.
+	eraseTimeout = 10 * time.Second
+	groupsAtOnce = 256
+)
+
+// Service has no state, so any router can go on with an edit that another has begun.
+type Service struct {
+	agent *member.Agent
+	token string
+}
+
+// New returns the Service of a node, for a cluster with no tokens.
+func New(agent *member.Agent) *Service { return &Service{agent: agent} }
+
+// As returns a Service whose calls bear an admin's token.
+func (s *Service) As(token string) *Service { return &Service{s.agent, token} }
+
+// Begin records an edit, and returns its number. A delete returns once every group hides its points. If one fails after it was
+// recorded, its number comes with the error, and the groups that were not reached hide the points as soon as they serve again.
+func (s *Service) Begin(req cluster.EditRequest) (number uint64, err error) {
+	number, err = s.agent.As(s.token).BeginEdit(req)
+	if err != nil || req.Kind != cluster.EditDelete {
+		return number, err
+	}
+	if err = s.erase(number); err != nil && rpc.CodeOf(err) != rpc.Conflict {
+		err = rpc.Errorf(rpc.Unavailable, "delete %d is on record, but some of its points may not be hidden yet; repeat it: %v", number, err)
+	}
+	return number, err
+}
+
+// erase waits until each group that may hold points of a delete hides them.
+func (s *Service) erase(number uint64) error {
+	view, err := s.agent.WithEdit(number, viewTimeout)
+	edit := view.Edits.Find(number)
+	if edit == nil {
+		return err // Without an error, its time has expired.
+	}
+	var groups []timeline.GroupID
+	for _, p := range view.Timeline.Touching(edit.Selector()) {
+		groups = append(groups, p.Group)
+	}
+	slices.Sort(groups)
+	groups = slices.Compact(groups)
+	return sched.Parallel(s.agent.Runtime, len(groups), groupsAtOnce, func(i int) error {
+		_, err := s.agent.CallGroup(groups[i], rpc.KindErase, eraseTimeout, binary.AppendUvarint(nil, number))
+		return err
+	})
+}
+
+// Running returns the record of an import or a replace. It fails with rpc.NotFound if there is none, with rpc.Invalid for a delete,
+// and with rpc.Conflict, beside the record, if the edit has ended. It may not know yet of an end in the last moments.
+func (s *Service) Running(number uint64) (*cluster.Edit, error) {
+	view, err := s.agent.WithEdit(number, viewTimeout)
+	if err != nil {
+		return nil, err
+	}
+	return editlog.Running(view, number)
+}
+
+// Finish records that an import or a replace is done. Repeating it does no harm.
+func (s *Service) Finish(number uint64) error { return s.agent.As(s.token).FinishEdit(number) }
+
+// List returns the record of edits, oldest first.
+func (s *Service) List() ([]cluster.Edit, error) {
+	view, err := s.agent.Fresh(viewTimeout)
+	if err != nil {
+		return nil, err
+	}
+	return view.Edits.Records, nil
+}

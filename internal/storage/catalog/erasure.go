@@ -1,0 +1,179 @@
+package catalog
+
+import (
+	"iter"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+// Edited is what a catalog keeps of the cluster's imports, replaces and deletes. docs/formats/edits.md has the rules.
+type Edited struct {
+	// Erasures are the group's part of all the deletes up to the number Erased. Each stays until its time has expired.
+	Erasures Erasures `json:"erasures,omitempty"`
+	Erased   uint64   `json:"erased,omitempty"`
+	Claims   Claims   `json:"claims,omitempty"`
+	// EditedUntil is a time at or below which every erasure and claim ends. LastEdit is the highest number that any has had.
+	EditedUntil int64  `json:"edited_until,omitempty"`
+	LastEdit    uint64 `json:"last_edit,omitempty"`
+	// Notices are those of changes to cold time. Each stays until its posted time is cold.
+	Notices []Notice `json:"notices,omitempty"`
+}
+
+// Erasure hides the rows of a meter that are stamped in [From, To), unless their rank is at least Edit. The rank of a cold row is
+// its segment's Erased.
+type Erasure struct {
+	Meter string `json:"meter"`
+	Edit  uint64 `json:"edit"`
+	From  int64  `json:"from,omitempty"`
+	To    int64  `json:"to"`
+	// Posted is when the group took it. Cut is set if a bound then lay inside a cold bucket, which stays as it is.
+	Posted int64 `json:"posted"`
+	Cut    bool  `json:"cut,omitempty"`
+}
+
+// Span returns the time that the erasure hides.
+func (e Erasure) Span() point.Span { return point.Span{From: e.From, To: e.To} }
+
+func (e Erasure) overlaps(from, to int64) bool { return !e.Span().Within(from, to).Empty() }
+
+func (e Erasure) cutsBucket(c *Catalog, bucket int64) bool {
+	return slices.ContainsFunc([]int64{e.From, e.To}, func(bound int64) bool {
+		return c.RetainedFrom < bound && bound < c.Below && bound%max(1, bucket) != 0 &&
+			slices.ContainsFunc(c.Segments, func(s Segment) bool { return s.From < bound && bound < s.To && s.MayHold(e) })
+	})
+}
+
+// Erasures are in order of meter, and then of edit.
+type Erasures []Erasure
+
+// Of returns those of one meter.
+func (all Erasures) Of(meter []byte) Erasures {
+	first := sort.Search(len(all), func(i int) bool { return all[i].Meter >= string(meter) })
+	end := first
+	for end < len(all) && all[end].Meter == string(meter) {
+		end++
+	}
+	return all[first:end]
+}
+
+// In returns those of a range of ids.
+func (all Erasures) In(keys point.KeyRange) Erasures {
+	all = all[sort.Search(len(all), func(i int) bool { return all[i].Meter >= keys.Start }):]
+	return all[:sort.Search(len(all), func(i int) bool { return keys.End != "" && all[i].Meter >= keys.End })]
+}
+
+// Touching yields, in order, those that have some of a selector's meters and time.
+func (all Erasures) Touching(sel point.Selector) iter.Seq[*Erasure] {
+	return func(yield func(*Erasure) bool) {
+		each := func(some Erasures) bool {
+			for i := range some {
+				if some[i].overlaps(sel.From, sel.To) && !yield(&some[i]) {
+					return false
+				}
+			}
+			return true
+		}
+		if len(sel.Meters) == 0 || len(all) == 0 {
+			each(all.In(sel.Keys))
+			return
+		}
+		for _, meter := range sel.Meters {
+			if !each(all.Of([]byte(meter))) {
+				return
+			}
+		}
+	}
+}
+
+// Touch reports whether any has some of a selector's meters and time.
+func (all Erasures) Touch(sel point.Selector) bool {
+	for range all.Touching(sel) {
+		return true
+	}
+	return false
+}
+
+// Hide reports whether any of them, whatever its meter, hides a row of some time and rank.
+func (all Erasures) Hide(time int64, rank uint64) bool {
+	return slices.ContainsFunc(all, func(e Erasure) bool { return e.Edit > rank && e.Span().Contains(time) })
+}
+
+// Hidden returns the joined spans in which a meter's rows of some rank are hidden.
+func (c *Edited) Hidden(meter []byte, rank uint64) (spans []point.Span) {
+	for _, e := range c.Erasures.Of(meter) {
+		if e.Edit > rank {
+			spans = append(spans, e.Span())
+		}
+	}
+	return point.JoinSpans(spans)
+}
+
+// Unpurged reports whether a segment may have rows that are hidden.
+func (c *Edited) Unpurged(s Segment) bool {
+	return s.Erased < c.Erased && slices.ContainsFunc(c.Erasures.In(s.Keys()), s.MayHold)
+}
+
+// MayHold reports whether the segment may have rows that an erasure hides.
+func (s Segment) MayHold(e Erasure) bool {
+	return e.Edit > s.Erased && e.overlaps(s.From, s.To) && s.Keys().Contains([]byte(e.Meter))
+}
+
+// Closes reports whether an erasure or a claim has closed a point's time to the open window.
+func (c *Edited) Closes(meter []byte, time int64) bool {
+	return time < c.EditedUntil && (c.Erasures.Of(meter).Hide(time, 0) || c.Claims.Of(meter).Span().Contains(time))
+}
+
+// Deletion is a group's part of one delete.
+type Deletion struct {
+	Edit   uint64   `json:"edit"`
+	Meters []string `json:"meters"`
+	From   int64    `json:"from"`
+	To     int64    `json:"to"`
+}
+
+// erase adds the erasures that the catalog lacks. It voids the postings that were compared without them.
+func erase(c *Catalog, e *Edit, floor int64) {
+	had := len(c.Erasures)
+	c.Erasures = slices.Clip(c.Erasures)
+	for _, d := range e.Deletions {
+		for i := 0; d.Edit > c.Erased && i < len(d.Meters); i++ {
+			taken := Erasure{Meter: d.Meters[i], Edit: d.Edit, From: d.From, To: d.To, Posted: max(e.Now, floor, c.Posted)}
+			taken.Cut = taken.cutsBucket(c, e.Bucket)
+			c.Erasures, c.EditedUntil = append(c.Erasures, taken), max(c.EditedUntil, d.To)
+		}
+	}
+	c.Erased, c.LastEdit = max(c.Erased, e.Number), max(c.LastEdit, e.Number)
+	if len(c.Erasures) == had {
+		return
+	}
+	slices.SortStableFunc(c.Erasures, func(a, b Erasure) int { return strings.Compare(a.Meter, b.Meter) })
+	c.Postings++
+	if c.Written != 0 {
+		c.Edition = c.Revision // so that a manifest follows at once
+	}
+}
+
+// cutBy reports whether an erasure that a handover's snapshot lacked begins or ends within its time. A summary cannot be hidden in part.
+func (c *Edited) cutBy(handover *Edit) bool {
+	inside := point.Span{From: handover.From + 1, To: handover.To}
+	return slices.ContainsFunc(c.Erasures, func(e Erasure) bool {
+		return handover.Segment != nil && e.Edit > handover.Segment.Erased && (inside.Contains(e.From) || inside.Contains(e.To))
+	})
+}
+
+// settleEdited lets go of what no read or write needs any more, now that time has gone cold or has expired.
+func settleEdited(c *Catalog) {
+	gone := c.RetainedFrom
+	if len(c.Segments) > 0 {
+		gone = min(gone, c.Segments[0].From)
+	}
+	if len(c.Annexes) > 0 {
+		gone = min(gone, c.Annexes[0].PostedFrom)
+	}
+	c.Erasures = slices.DeleteFunc(slices.Clone(c.Erasures), func(e Erasure) bool { return e.To <= gone && e.Posted < gone })
+	c.Claims = slices.DeleteFunc(slices.Clone(c.Claims), func(claim Claim) bool { return claim.To <= c.Below })
+	c.Notices = slices.DeleteFunc(slices.Clone(c.Notices), func(n Notice) bool { return n.Posted < c.Below })
+}
