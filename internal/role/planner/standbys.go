@@ -46,11 +46,12 @@ func dealStandbys(teams []*team) {
 	}
 }
 
-// workBeside returns the work that h would have in its other groups if t's leader failed, together with its zone.
+// workBeside returns the work that h would have in its other new groups if t's leader failed, together with its zone.
+// Running groups do not count, since the autopilot may move all their load to the new ones.
 func (h *host) workBeside(t *team) (work int) {
 	for _, other := range h.teams {
 		switch {
-		case other == t:
+		case other == t || other.record != nil:
 		case other.leader != h && other.standby() != h:
 			work += spareWork
 		case other.leader == h || other.leader == t.leader || other.leader.Zone == t.leader.Zone && t.leader.Zone != h.Zone:
