@@ -150,19 +150,24 @@ func TestAGroupThatCannotBeFencedHoldsUpNoOtherEvacuation(test *testing.T) {
 }
 
 func TestWithoutControlAStoreThatWasDownIsAskedForItsPledgeByEveryRouter(test *testing.T) {
-	play(test, slices.Concat(controlApart(64), nodes(1, cluster.Router)), func(t *trial) {
-		away := t.membersOf(t.groupOf(t.meters[0]))[:2] // one for each router's share
-		// They are paused, since a store that starts after control has gone has no deposit to prove it.
-		away[0].process.Pause()
-		away[1].process.Pause()
-		t.Sleep(4500 * time.Millisecond)
-		t.lose(t.with(cluster.Control)...)
-		away[0].process.Resume()
-		away[1].process.Resume()
-		t.await("writing without control", recoveryLimit, t.writeEverywhere)
-		t.lose(t.with(cluster.Router)[1])
-		t.requireNoRefusal(10 * time.Second)
-	})
+	for name, stop := range map[string]func(*trial, *host) (resume func()){
+		"paused": func(_ *trial, h *host) func() { h.process.Pause(); return h.process.Resume },
+		"killed": func(t *trial, h *host) func() { t.takeDown(h, false); return func() { h.keptDown = 0 } },
+	} {
+		test.Run(name, func(test *testing.T) {
+			play(test, slices.Concat(controlApart(64), nodes(1, cluster.Router)), func(t *trial) {
+				away := t.membersOf(t.groupOf(t.meters[0]))[:2] // one for each router's share
+				resumeFirst, resumeSecond := stop(t, away[0]), stop(t, away[1])
+				t.Sleep(4500 * time.Millisecond)
+				t.lose(t.with(cluster.Control)...)
+				resumeFirst()
+				resumeSecond()
+				t.await("writing without control", recoveryLimit, t.writeEverywhere)
+				t.lose(t.with(cluster.Router)[1])
+				t.requireNoRefusal(10 * time.Second)
+			})
+		})
+	}
 }
 
 func TestACallWastesNoAttemptOnAMemberThatIsKnownToBeDown(test *testing.T) {
