@@ -20,6 +20,7 @@ const (
 	Once         Promise = "no point is returned twice, out of order or out of range"
 	OnlySent     Promise = "only lines that were sent and not refused are stored"
 	FirstStands  Promise = "the first value stands"
+	Edited       Promise = "every answer shows the imports, corrections and erasures that were made before it"
 	Summaries    Promise = "summaries and aggregates add up"
 	Retention    Promise = "data keeps its resolution, and is kept, as long as the settings say"
 	Placed       Promise = "a replica holds only points of its partition"
@@ -34,8 +35,7 @@ const (
 )
 
 const (
-	// clockSlack allows for cluster time, which is agreed about once a second, to differ from the clients' clock.
-	clockSlack  = int64(1500 * time.Millisecond)
+	clockSlack  = int64(record.ClockSlack)
 	maxExamples = 5
 )
 
@@ -69,6 +69,7 @@ func Check(r *record.Record) Report {
 	c.checkWrites()
 	c.checkReads()
 	c.checkFeed()
+	c.checkEdits()
 	c.checkHealth()
 	if c.Seen["lines acknowledged"] == 0 || c.Seen["answers complete"] == 0 {
 		c.fail(Heals, "the record has no acknowledged point, or no complete answer")

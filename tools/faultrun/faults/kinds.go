@@ -67,7 +67,7 @@ func (b *breaker) kinds() []kind {
 	if b.Longest >= outageLength {
 		kinds = append(kinds, b.outages()...)
 	}
-	if b.Ruinous {
+	if b.Load.Ruinous {
 		kinds = append(kinds, b.disasters()...)
 	}
 	if b.Lasting {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/command/local"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/test/editors"
 	"github.com/veltra-grid/wattshed/tools/faultrun/carry"
 	"github.com/veltra-grid/wattshed/tools/faultrun/load"
 	"github.com/veltra-grid/wattshed/tools/faultrun/record"
@@ -40,8 +41,8 @@ type Config struct {
 	// SmallDisks gives each process a file system of its own, which can be filled, or lose power.
 	SmallDisks bool
 	DiskMiB    int64
-	// Ruinous adds disasters: majorities that are rolled back or damaged, restored control, clones and older buckets.
-	Ruinous bool
+	// ColdCaches keeps the stores' files out of the page cache.
+	ColdCaches bool
 	// Lasting adds faults that last a minute or more, and that must not stop service.
 	Lasting bool
 	// Only limits the faults to those whose names it matches.
@@ -100,7 +101,7 @@ func Run(ctx context.Context, config Config) (*record.Record, error) {
 		return nil, err
 	}
 	defer carriers.Close()
-	b.clients.Carriers = carriers.All
+	b.clients.Carriers, b.clients.Lake = carriers.All, b.cluster.Process(local.ColdStore).URL()+"/lake"
 
 	loading, stopLoad := context.WithCancel(context.Background())
 	go func() {
@@ -109,6 +110,9 @@ func Run(ctx context.Context, config Config) (*record.Record, error) {
 		defer cancel()
 		b.breakUntilDone(ctx, kinds)
 	}()
+	if config.ColdCaches {
+		go b.keepDroppingCaches(loading)
+	}
 	var fleet sync.WaitGroup
 	if config.Load.Fleet > 0 {
 		fleet.Go(func() { b.must(b.runFleet(ctx)) })
@@ -124,6 +128,9 @@ func (b *breaker) clusterConfig() (local.Config, error) {
 	config.Advertise, config.ColdDelay = b.network.advertise, coldDelay
 	config.Settings = strings.Fields(fmt.Sprintf("--lead %v --late-window %v --max-future %v --hot-retention %v --cold-bucket %v --cold-retention %v",
 		s.Lead, s.LateWindow, s.MaxFuture, s.HotRetention, s.ColdBucket, s.ColdRetention))
+	if b.Load.Edits {
+		config.Settings = append(config.Settings, "--fields", strings.Join(append(record.Fields[:], editors.Fields[:]...), ","))
+	}
 	if b.Load.Spread == 0 {
 		return config, nil
 	}

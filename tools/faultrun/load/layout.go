@@ -113,6 +113,9 @@ func (c *Clients) drawChange(random *rand.Rand, open []record.Partition) (change
 		return fmt.Sprintf(`{"merge":[%d,%d]}`, open[i-1].ID, open[i].ID), []int{open[i-1].ID, open[i].ID}
 	}
 	at := c.meterID(random.IntN(c.Feeders), random.IntN(metersPerFeeder))
+	if c.Edits && random.IntN(4) == 0 {
+		at = c.editedMeter(random.IntN(editedMeters))
+	}
 	holder := open[max(0, slices.IndexFunc(open, func(p record.Partition) bool { return p.End == "" || at < p.End }))]
 	return fmt.Sprintf(`{"split":%d,"at":[%q]}`, holder.ID, at), []int{holder.ID}
 }

@@ -36,6 +36,11 @@ type Config struct {
 	Restful bool
 	// Fleet is how many meters the benchmark drives beside this load. The audits of replicas are then left to it.
 	Fleet int
+	// Ruinous says that there will be disasters: majorities that are rolled back or damaged, restored control, clones and older buckets.
+	Ruinous bool
+	// Edits adds meters whose points are imported, corrected and erased. Lake, if set, is the URL of a bucket to export them to.
+	Edits bool
+	Lake  string
 	// Carriers take some of the batches to the routers.
 	Carriers []Carrier
 }
@@ -99,14 +104,19 @@ func (c *Clients) Run(ctx context.Context) *record.Record {
 	start(oddInterval, c.readOdd)
 	start(500*time.Millisecond, (&follower{c, c.began.UnixNano()}).next)
 	start(time.Second, (&monitor{Clients: c}).scrape)
+	finishEditing := func(time.Time) {}
+	if c.Edits {
+		finishEditing = c.startEditing(start)
+	}
 	clients.Wait()
-	c.finish()
+	deadline := time.Now().Add(patience)
+	c.finish(deadline)
+	finishEditing(deadline)
 	return &c.record
 }
 
 // finish requires the cluster to settle, take a point from every meter, and answer for everything.
-func (c *Clients) finish() {
-	deadline := time.Now().Add(patience)
+func (c *Clients) finish(deadline time.Time) {
 	c.require(deadline, "the cluster settles", c.Settled)
 	for _, router := range c.Routers {
 		c.require(deadline, "the health is ok at "+router, func() error { return c.healthy(router) })

@@ -26,16 +26,17 @@ func (c *Clients) askSomething(random *rand.Rand) {
 		// A window of one whole bucket holds the same points in either tier, and seldom two with one mark.
 		q.From -= q.From % int64(bucket)
 		q.To = q.From + int64(bucket)
-		c.askPrometheus(c.anyRouter(random), q)
+		read := c.sumOverTime(c.anyRouter(random), fmt.Sprintf(`%s{meter=~"%s.*"}`, record.Fields[record.MarkField], q.Prefix), q)
+		c.Note(func(r *record.Record) { r.Reads = append(r.Reads, read) })
 		return
 	}
 	_ = c.read(c.anyRouter(random), q)
 }
 
-// askPrometheus records each meter's sum of marks as a row that has nothing else.
-func (c *Clients) askPrometheus(router string, q record.Question) {
+// sumOverTime asks in PromQL for the sum of each series over a question's range. Each is the Load of a row that has nothing else.
+func (c *Clients) sumOverTime(router, selector string, q record.Question) record.Read {
 	form := url.Values{
-		"query": {fmt.Sprintf(`sum_over_time(%s{meter=~"%s.*"}[%dms])`, record.Fields[record.MarkField], q.Prefix, (q.To-q.From)/1e6)},
+		"query": {fmt.Sprintf(`sum_over_time(%s[%dms])`, selector, (q.To-q.From)/1e6)},
 		"time":  {time.Unix(0, q.To).UTC().Format(time.RFC3339Nano)},
 	}
 	var answer struct {
@@ -56,7 +57,7 @@ func (c *Clients) askPrometheus(router string, q record.Question) {
 		sum, _ := strconv.ParseFloat(fmt.Sprint(series.Value[1]), 64)
 		read.Rows = append(read.Rows, record.Row{Meter: series.Metric.Meter, Time: q.From, End: q.To, Load: record.Cell{Sum: sum}})
 	}
-	c.Note(func(r *record.Record) { r.Reads = append(r.Reads, read) })
+	return read
 }
 
 func warnsOfLoss(warning string) bool { return strings.Contains(warning, "wattshed recover") }

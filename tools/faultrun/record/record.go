@@ -5,6 +5,8 @@ package record
 import (
 	"slices"
 	"time"
+
+	"github.com/veltra-grid/wattshed/test/editors"
 )
 
 // Fields are the cluster's fields, in the order of Values.
@@ -48,11 +50,16 @@ type Record struct {
 	Scrapes  []Scrape
 	Faults   []Fault
 	Losses   []Loss
+	// Edits has all that concerns the edited meters, whose ids do not begin with Prefix.
+	Edits editors.History
 	// Stalls are the times in which the program that made the load did not run, and so could read no answer.
 	Stalls []Stall
 	// Troubles are failures seen during the run: a process that ended by itself, or a cluster that did not heal.
 	Troubles []string
 }
+
+// ClockSlack allows for cluster time, which is agreed about once a second, to differ from the clients' clock.
+const ClockSlack = 1500 * time.Millisecond
 
 // CallTimeout is how long the load waits for an answer.
 const CallTimeout = 12 * time.Second
