@@ -14,6 +14,11 @@ func wordAt(base unsafe.Pointer, offset int) uint64 {
 	return binary.LittleEndian.Uint64((*[8]byte)(unsafe.Add(base, offset))[:])
 }
 
+// putWord sets eight bytes that the caller knows to be in bounds.
+func putWord(base unsafe.Pointer, offset int, word uint64) {
+	binary.LittleEndian.PutUint64((*[8]byte)(unsafe.Add(base, offset))[:], word)
+}
+
 func extend[T any](s []T, n int) []T { return slices.Grow(s, n)[:len(s)+n] }
 
 // appendShort is append for bytes that are usually few, and spares those a call. It may read and write past

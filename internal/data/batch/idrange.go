@@ -3,7 +3,6 @@ package batch
 import (
 	"encoding/binary"
 	"math/bits"
-	"unsafe"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
@@ -78,23 +77,21 @@ type Plot struct {
 // Plots holds each plot at the place of its partition's lowest bits.
 type Plots [1 << 11]Plot
 
-// Outside returns the first record from one on that may lie in none of an owner's plots, or the number of records.
-func (r *Records) Outside(plots *Plots, owner uint64, i int) int {
-	data, starts, last := unsafe.Pointer(unsafe.SliceData(r.data)), r.starts, cap(r.data)-leadLen
-	for ; uint(i+1) < uint(len(starts)); i++ {
-		head, time := wordAt(data, int(starts[i])), int64(wordAt(data, int(starts[i])+timeAt))
-		p, length := &plots[head%uint64(len(plots))], int(uint8(head>>(8*meterLenAt)))
-		id := int(starts[i+1]) - length
-		if p.Owner != owner || p.Partition != uint32(head) || time < p.From || time >= p.Until || id > last {
+// Outside returns the first point from one on that may lie in none of an owner's plots, or the number of points.
+func (plots *Plots) Outside(points *Points, owner uint64, i int) int {
+	ids, ends, id := withSlack(&points.IDs), points.IDEnds, points.idBytes(i)
+	for partitions, times := points.Partitions[:len(ends)], points.Times[:len(ends)]; uint(i) < uint(len(ends)); i, id = i+1, int(ends[i]) {
+		p := &plots[partitions[i]%uint32(len(plots))]
+		if p.Owner != owner || p.Partition != partitions[i] || times[i] < p.From || times[i] >= p.Until {
 			break
 		}
 		// The first two words of most ids decide. What follows a shorter one is not its own, and does not count.
-		a, b := bits.ReverseBytes64(wordAt(data, id)), bits.ReverseBytes64(wordAt(data, id+8))
+		a, b := bits.ReverseBytes64(wordAt(ids, id)), bits.ReverseBytes64(wordAt(ids, id+8))
 		_, above := bits.Sub64(p.IDs.start.b, b, 0)
 		_, above = bits.Sub64(p.IDs.start.a, a, above)
 		_, below := bits.Sub64(b, p.IDs.end.b, 0)
 		_, below = bits.Sub64(a, p.IDs.end.a, below)
-		if (above&below == 0 || length < 16) && !p.IDs.Holds(r.data[id:id+length]) {
+		if (above&below == 0 || int(ends[i])-id < 16) && !p.IDs.Holds(points.IDs[id:ends[i]]) {
 			break
 		}
 	}

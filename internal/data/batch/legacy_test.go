@@ -38,8 +38,8 @@ func FuzzSegmentsNeverPanic(f *testing.F) {
 	f.Add(readSample(f, "segments"))
 	f.Fuzz(func(_ *testing.T, data []byte) {
 		var p Points
-		if p.Decode(data, 3) == nil {
-			_ = new(Records).Read(p.AppendRecords(nil))
+		if p.Decode(data, 3) == nil && p.Validate() == nil {
+			new(Records).Set(p.AppendRecords(nil))
 		}
 	})
 }

@@ -2,9 +2,10 @@ package batch
 
 import (
 	"bytes"
-	"encoding/binary"
 	"math/bits"
 	"slices"
+	"unicode/utf8"
+	"unsafe"
 
 	"github.com/veltra-grid/wattshed/internal/data/bulk"
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -22,7 +23,7 @@ const minEnding = 8
 func (p *Points) AppendMeters(dst []byte) []byte {
 	s, ending := p.room(), p.sharedEnding()
 	if dst = append(append(dst, byte(len(ending))), ending...); len(ending) > 0 {
-		p.changeEndings(len(ending), nil)
+		p.cutEndings(len(ending))
 	}
 	numbers, start := s.numbers[:len(p.IDEnds)], uint32(0)
 	var used int64
@@ -65,14 +66,14 @@ func (p *Points) sharedEnding() []byte {
 	return ending
 }
 
-// changeEndings replaces the last so many bytes of each id.
-func (p *Points) changeEndings(cut int, ending []byte) {
-	changed, start := p.room().text[:0], 0
+// cutEndings takes the last so many bytes off each id.
+func (p *Points) cutEndings(cut int) {
+	stems, start := p.room().text[:0], 0
 	for i, end := range p.IDEnds {
-		changed = append(append(changed, p.IDs[start:int(end)-cut]...), ending...)
-		p.IDEnds[i], start = uint32(len(changed)), int(end)
+		stems = append(stems, p.IDs[start:int(end)-cut]...)
+		p.IDEnds[i], start = uint32(len(stems)), int(end)
 	}
-	p.IDs, p.scratch.text = changed, p.IDs
+	p.IDs, p.scratch.text = stems, p.IDs
 }
 
 // cutShared sets how many bytes each id shares with the one before. It returns the rests of the ids, in the memory of a buffer,
@@ -126,41 +127,97 @@ func (c *CodedMeters) Read(d *varint.Reader, count int) {
 	c.text.read(d)
 }
 
-// SetMeters replaces the ids of p, and leaves the rest of it as it is. If the bytes are malformed, the ids are arbitrary.
-func (p *Points) SetMeters(c *CodedMeters) {
-	if p.setStems(c); len(c.ending) > 0 {
-		p.changeEndings(0, c.ending)
-	}
-}
-
-// setStems sets the ids without their ending.
-func (p *Points) setStems(c *CodedMeters) {
-	s := p.room()
+// AddMeters appends ids to those of p, and leaves the rest of it as it is. It reports false if their text is cut short, in which case they are arbitrary.
+func (p *Points) AddMeters(c *CodedMeters) (whole bool) {
+	s, first := p.room(), len(p.IDs)
 	lengths, shared := s.numbers[:c.count], s.shared[:c.count]
 	bulk.UnpackColumn(lengths, &c.lengths, 0)
-	bulk.UnpackColumn(shared, &c.shared, 0)
-	p.IDEnds = extend(p.IDEnds[:0], c.count)
-	total := uint32(0)
+	p.IDEnds = extend(p.IDEnds, c.count)
+	ends, end := p.IDEnds[len(p.IDEnds)-c.count:][:len(lengths)], uint32(first)
 	for i, length := range lengths {
-		total += uint32(min(max(length, 1), int64(point.MaxMeterLen-len(c.ending))))
-		p.IDEnds[i] = total
+		end += uint32(min(max(length, 1), int64(point.MaxMeterLen-len(c.ending)))) + uint32(len(c.ending))
+		ends[i] = end
 	}
-	s.text = slices.Grow(c.text.appendTo(s.text[:0]), int(total))[:total]
-	if c.shared.Width == 0 {
-		p.IDs, s.text = s.text, p.IDs
-		return
+	if c.shared.Width == 0 && len(c.ending) == 0 {
+		text := c.text.appendTo(p.IDs)
+		p.IDs = slices.Grow(text, int(end)-first+shortLen)[:end]
+		return len(text) >= int(end)
 	}
-	p.IDs = extend(p.IDs[:0], int(total))
-	ids, text := withSlack(&p.IDs), withSlack(&s.text)
-	at, previous, start := 0, 0, 0
-	for i, end := range p.IDEnds {
-		same := int(min(uint(shared[i]), uint(start-previous), uint(int(end)-start)))
-		for moved := 0; moved < same; moved += 8 {
-			binary.LittleEndian.PutUint64(p.IDs[start+moved:start+moved+8], wordAt(ids, previous+moved))
+	bulk.UnpackColumn(shared, &c.shared, 0)
+	s.text = slices.Grow(c.text.appendTo(s.text[:0]), int(end)-first+shortLen)
+	p.IDs = extend(p.IDs, int(end)-first)
+	used := joinStems(withSlack(&p.IDs), unsafe.Pointer(unsafe.SliceData(s.text)), first, ends, shared, len(c.ending))
+	for i := 0; len(c.ending) > 0 && i < len(ends); i++ {
+		copy(p.IDs[int(ends[i])-len(c.ending):], c.ending)
+	}
+	return used <= len(s.text)
+}
+
+// joinStems writes ids from a place on, each from what it shares with the one before and the next bytes of a text. It leaves a gap
+// at the end of each, and returns how much of the text it has used.
+//
+//go:noinline
+func joinStems(ids, text unsafe.Pointer, start int, ends []uint32, shared []int64, gap int) (used int) {
+	// The first two words of the last id stay in registers. Loading them would wait for the stores that have just made them.
+	var first, second uint64
+	previous, limit := start, 0
+	for i, end := range ends[:len(shared)] {
+		length := int(end) - start - gap
+		same := int(min(uint(shared[i]), uint(limit), uint(length)))
+		if same > 16 {
+			for moved := 16; moved < same; moved += 8 {
+				putWord(ids, start+moved, wordAt(ids, previous+moved))
+			}
+		} else {
+			// The text has had at least as many bytes as an id can share.
+			kept := &keptBytes[same]
+			first = first&kept[0] | wordAt(text, used-same)&^kept[0]
+			second = second&kept[1] | wordAt(text, used-same+8)&^kept[1]
 		}
-		for moved := same; start+moved < int(end); moved += shortLen {
-			moveShort(ids, start+moved, text, at+moved-same)
+		putWord(ids, start, first)
+		putWord(ids, start+8, second)
+		moveShort(ids, start+same, text, used)
+		for moved := same + shortLen; moved < length; moved += shortLen {
+			moveShort(ids, start+moved, text, used+moved-same)
 		}
-		at, previous, start = at+int(end)-start-same, start, int(end)
+		used, previous, start, limit = used+length-same, start, int(end), length
+	}
+	return used
+}
+
+// keptBytes has, for each number of bytes, the bits that so many take in two little-endian words.
+var keptBytes = func() (masks [17][2]uint64) {
+	for n := range masks {
+		masks[n] = [2]uint64{1<<(8*n) - 1, 1<<(8*max(n-8, 0)) - 1}
+	}
+	return masks
+}()
+
+// MetersAreText reports whether each id is UTF-8.
+func (p *Points) MetersAreText() bool {
+	var high uint64
+	rest := p.IDs
+	for ; len(rest) >= 32; rest = rest[32:] {
+		words := unsafe.Pointer(unsafe.SliceData(rest))
+		high |= wordAt(words, 0) | wordAt(words, 8) | wordAt(words, 16) | wordAt(words, 24)
+	}
+	for _, letter := range rest {
+		high |= uint64(letter)
+	}
+	for i := 0; high&0x8080808080808080 != 0 && i < len(p.IDEnds); i++ {
+		if !utf8.Valid(p.Meter(i)) {
+			return false
+		}
+	}
+	return true
+}
+
+// ShareMeters sets the ids of p to those of other points from one place up to another, whose bytes it refers to.
+func (p *Points) ShareMeters(other *Points, from, to int) {
+	start := other.idBytes(from)
+	p.IDs, p.IDEnds = other.IDs[start:other.idBytes(to)], extend(p.IDEnds[:0], to-from)
+	ends := p.IDEnds
+	for i, end := range other.IDEnds[from:to][:len(ends)] {
+		ends[i] = end - uint32(start)
 	}
 }

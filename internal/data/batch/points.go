@@ -1,4 +1,4 @@
-// Package batch holds points in transit: as records between a router and a group's leader, and as columns in memory.
+// Package batch holds points in transit: as records, which a router sorts by group, and as columns.
 package batch
 
 import (

@@ -8,8 +8,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
-// The layout of a record, which docs/formats/batch.md draws. Its first word has the partition, the record's size, the id's
-// length, the width of a value and the length of the mask of fields.
+// The layout of a record. Its first word has the partition, the record's size, the id's
+// length, the width of a value and the length of the mask of fields. The time, that mask, the values and the id follow.
 const (
 	sizeAt, meterLenAt, formAt, timeAt, maskAt = 4, 6, 7, 8, 16
 
@@ -28,7 +28,7 @@ const (
 // MaxRecordLen is the size of the largest record.
 const MaxRecordLen = maskAt + 8 + 64*valueWidth + point.MaxMeterLen
 
-// A Record is one point on its way from a router to a group's leader. It holds only the fields that the point has.
+// A Record is one point in a router's memory, between its line and its sheet. It holds only the fields that the point has.
 // Equal points have equal records, however their lines were spelled, so a request that is sent again can be told by its bytes.
 type Record []byte
 
@@ -135,18 +135,21 @@ func AppendRecord(dst []byte, partition uint32, meter []byte, time int64, values
 	for n, v := range values {
 		fields |= uint64(bit(v != point.Missing)) << n
 	}
-	start := len(dst)
-	dst = appendRecord(dst, meter, time, fields, values)
-	Record(dst[start:]).SetPartition(partition)
-	return dst
+	return appendRecord(dst, partition, meter, time, fields, values)
 }
 
-func appendRecord(dst, meter []byte, time int64, fields uint64, values []point.Value) []byte {
+// AppendSparse appends the record of a valid point.
+func AppendSparse(dst []byte, partition uint32, meter []byte, time int64, values *point.Sparse) []byte {
+	return appendRecord(dst, partition, meter, time, uint64(values.Fields), values.Values[:])
+}
+
+func appendRecord(dst []byte, partition uint32, meter []byte, time int64, fields uint64, values []point.Value) []byte {
 	form, start := narrowestForm(fields, values), len(dst)
 	size := form.MeterAt() + len(meter)
 	dst = extend(dst, size+8)
 	record := dst[start:]
 	form.Begin((*Head)(record), len(meter), time)
+	Record(record).SetPartition(partition)
 	for at := form.valuesAt; fields != 0; at, fields = at+form.width, fields&(fields-1) {
 		v := values[bits.TrailingZeros64(fields)]
 		if mantissa, scale := v.Parts(); form.width != valueWidth {

@@ -53,7 +53,7 @@ func (s *Stage) Commit(size int) {
 
 // Add adds a valid point, which has values[n] for each n in fields.
 func (s *Stage) Add(meter []byte, time int64, fields uint64, values []point.Value) {
-	s.Commit(len(appendRecord(s.Room()[:0], meter, time, fields, values)))
+	s.Commit(len(appendRecord(s.Room()[:0], 0, meter, time, fields, values)))
 }
 
 // AddRecord adds a copy of a record.

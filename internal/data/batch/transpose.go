@@ -112,14 +112,3 @@ func (t *Transposed) ShortIntegers(integers []int64, places []uint8, k int, fact
 	}
 	return least, greatest
 }
-
-// Keep replaces the contents of r with copies of those of some other records that pass.
-func (r *Records) Keep(other *Records, pass func(i int) bool) {
-	kept := make([]byte, 0, len(other.data))
-	for i := range other.Len() {
-		if pass(i) {
-			kept = append(kept, other.At(i)...)
-		}
-	}
-	_ = r.Read(kept) // they have been read once already
-}

@@ -57,6 +57,11 @@ func (c *Column) Read(d *varint.Reader, count int) {
 	c.packed = c.packed[:len(c.packed)+Slack]
 }
 
+// Within reports whether every number that the column has room for lies between two bounds, which are included.
+func (c *Column) Within(least, greatest int64) bool {
+	return least <= c.Least && c.Least <= greatest && uint64(greatest-c.Least) >= 1<<c.Width-1
+}
+
 // At returns one of the numbers.
 func (c *Column) At(place int) int64 {
 	bit := uint(place) * c.Width

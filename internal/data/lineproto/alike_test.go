@@ -26,9 +26,7 @@ func compareAlike(t *testing.T, body string, unit time.Duration) (alike int) {
 		}
 		first := stage.Len()
 		alike += quick.Alike(stage)
-		if err := records.Read(stage.Bytes(first, stage.Len())); err != nil {
-			t.Fatal(err)
-		}
+		records.Set(stage.Bytes(first, stage.Len()))
 		for i := range records.Len() {
 			r := records.At(i)
 			if r.Spread(values); !plain.Next() || plain.Fault != 0 || !bytes.Equal(r.Meter(), plain.Meter) || r.Time() != plain.Time ||

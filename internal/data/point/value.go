@@ -100,3 +100,12 @@ func (v Value) Float() float64 {
 
 // IsZero reports whether v is 0 or -0.
 func (v Value) IsZero() bool { return v == Zero || v == NegativeZero }
+
+// Canonical reports whether v is finite, and the one Value that stands for its float.
+func (v Value) Canonical() bool {
+	if mantissa, scale, ok := v.Decimal(); ok {
+		return scale <= MaxScale && mantissa > -MantissaLimit && FromDecimal(mantissa, scale) == v
+	}
+	f := math.Float64frombits(uint64(v))
+	return math.Abs(f) <= math.MaxFloat64 && FromFloat(f) == v
+}

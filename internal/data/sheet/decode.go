@@ -3,6 +3,7 @@ package sheet
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 	"math/bits"
 	"slices"
 	"sort"
@@ -43,7 +44,10 @@ type Sheet struct {
 	// Identity is that of the Table that gave the numbers, or 0.
 	Identity uint64
 	Shapes   []Shape
-	meters   batch.CodedMeters
+
+	meters      batch.CodedMeters
+	body        []byte // all between the numbers and the identity
+	mayOverflow bool   // its column of times has room for one that is negative or too large
 }
 
 // Shape is some points of a sheet that have the same fields.
@@ -64,12 +68,15 @@ type Column struct {
 func (s *Shape) Row(p *point.Sparse, n int) {
 	p.Fields = 0
 	for i := range s.Columns {
-		if c := &s.Columns[i]; c.Scale == Whole {
-			p.Set(c.Field, point.Value(c.At(n)))
-		} else {
-			p.Set(c.Field, point.FromDecimal(c.At(n), c.Scale))
-		}
+		p.Set(s.Columns[i].Field, s.Columns[i].value(n))
 	}
+}
+
+func (c *Column) value(n int) point.Value {
+	if c.Scale == Whole {
+		return point.Value(c.At(n))
+	}
+	return point.FromDecimal(c.At(n), c.Scale)
 }
 
 // Len returns the number of points.
@@ -78,29 +85,44 @@ func (p *Points) Len() int { return len(p.Times) }
 // Decode replaces the contents of p with data, which is any number of sheets end to end, and must stay as it is. It checks the
 // layout, but not that the ids and values are valid. After an error p must not be read.
 func (p *Points) Decode(data []byte) error {
-	p.Sheets, p.Partitions, p.Times, p.Numbers = p.Sheets[:0], p.Partitions[:0], p.Times[:0], p.Numbers[:0]
-	p.shapes, p.columns, p.places, p.seats, p.named, p.asked = p.shapes[:0], p.columns[:0], p.places[:0], p.seats[:0], nil, nil
+	p.reset()
 	d := varint.Reader{Rest: data}
-	for len(d.Rest) > 2 {
-		head := d.Take(2)
-		p.addSheet(&d, int(head[0])+1, int(head[1])+1)
+	for len(d.Rest) > 0 {
+		p.addSheet(&d)
 	}
-	if d.Bad || len(d.Rest) > 0 {
+	if d.Bad {
 		return errMalformed
 	}
 	return nil
 }
 
+func (p *Points) reset() {
+	p.Sheets, p.Partitions, p.Times, p.Numbers = p.Sheets[:0], p.Partitions[:0], p.Times[:0], p.Numbers[:0]
+	p.shapes, p.columns, p.places, p.seats, p.named, p.asked = p.shapes[:0], p.columns[:0], p.places[:0], p.seats[:0], nil, nil
+}
+
 func extend[T any](s []T, n int) []T { return slices.Grow(s, n)[:len(s)+n] }
 
-func (p *Points) addSheet(d *varint.Reader, count, shapes int) {
+// readCount reads a number from 1 to 256.
+func readCount(d *varint.Reader) int {
+	if less := d.Take(1); less != nil {
+		return int(less[0]) + 1
+	}
+	return 1
+}
+
+func (p *Points) addSheet(d *varint.Reader) {
+	count := readCount(d)
 	s := Sheet{From: p.Len(), To: p.Len() + count}
 	p.Partitions, p.Times, p.Numbers = extend(p.Partitions, count), extend(p.Times, count), extend(p.Numbers, count)
 	readNumbers(d, p.Numbers[s.From:])
+	body := d.Rest
+	shapes := readCount(d)
 	integers, times := p.integers[:count], p.Times[s.From:]
 	readPartitions(d, p.Partitions[s.From:], integers)
 	s.Unit = units[d.Below(len(units))]
-	s.Oldest = readColumn(d, times) * s.Unit
+	column := readColumn(d, times)
+	s.Oldest, s.mayOverflow = column.Least*s.Unit, !column.Within(0, math.MaxInt64/s.Unit)
 	s.Newest = multiply(times, s.Unit)
 	if shapes == 1 {
 		p.addShape(d, inOrder[:count])
@@ -109,6 +131,7 @@ func (p *Points) addSheet(d *varint.Reader, count, shapes int) {
 	}
 	s.Shapes = p.shapes[len(p.shapes)-shapes:]
 	s.meters.Read(d, count)
+	s.body = body[:len(body)-len(d.Rest)]
 	if identity := d.Take(8); identity != nil {
 		s.Identity = binary.LittleEndian.Uint64(identity)
 	}
@@ -125,12 +148,11 @@ func multiply(times []int64, unit int64) (newest int64) {
 	return newest
 }
 
-func readColumn(d *varint.Reader, integers []int64) (least int64) {
-	var c bulk.Column
+func readColumn(d *varint.Reader, integers []int64) (c bulk.Column) {
 	if c.Read(d, len(integers)); !d.Bad {
 		bulk.UnpackColumn(integers, &c, 0)
 	}
-	return c.Least
+	return c
 }
 
 func readPartitions(d *varint.Reader, partitions []uint32, integers []int64) {
@@ -221,7 +243,8 @@ func (p *Points) addShape(d *varint.Reader, places []uint8) {
 // Meters returns the ids of one of the Sheets, as points that have nothing else. They are valid until those of another are asked for.
 func (p *Points) Meters(s *Sheet) *batch.Points {
 	if p.named != s {
-		p.meters.SetMeters(&s.meters)
+		p.meters.Reset(0)
+		p.meters.AddMeters(&s.meters)
 		p.named = s
 	}
 	return &p.meters
@@ -242,11 +265,27 @@ func (p *Points) Meter(i int) []byte {
 
 // Row sets values to those of point i.
 func (p *Points) Row(values *point.Sparse, i int) {
+	shape, n := p.seatOf(i)
+	shape.Row(values, n)
+}
+
+// seatOf returns the shape of which point i is the nth.
+func (p *Points) seatOf(i int) (shape *Shape, n int) {
 	s := p.sheetOf(i)
 	if len(s.Shapes) == 1 {
-		s.Shapes[0].Row(values, i-s.From)
-	} else {
-		s.Shapes[p.seats[i].shape].Row(values, int(p.seats[i].n))
+		return &s.Shapes[0], i - s.From
+	}
+	return &s.Shapes[p.seats[i].shape], int(p.seats[i].n)
+}
+
+// Values sets values[n] to the value of point i for field n, or to Missing. There must be room for each of the point's fields.
+func (p *Points) Values(values []point.Value, i int) {
+	for n := range values {
+		values[n] = point.Missing
+	}
+	shape, n := p.seatOf(i)
+	for k := range shape.Columns {
+		values[shape.Columns[k].Field] = shape.Columns[k].value(n)
 	}
 }
 
@@ -256,12 +295,9 @@ func (p *Points) Spread(dst *batch.Points, fields int) {
 		fields = max(fields, bits.Len64(uint64(p.shapes[i].Fields)))
 	}
 	dst.Reset(fields)
-	var row point.Sparse
+	values := make([]point.Value, fields)
 	for i, time := range p.Times {
-		for field := range fields {
-			row.Values[field] = point.Missing
-		}
-		p.Row(&row, i)
-		dst.Add(p.Partitions[i], p.Meter(i), time, row.Values[:fields])
+		p.Values(values, i)
+		dst.Add(p.Partitions[i], p.Meter(i), time, values)
 	}
 }

@@ -1,4 +1,4 @@
-// Package sheet is the form in which a group's log holds points, which docs/formats/sheets.md draws.
+// Package sheet is the form in which points go from a router to a leader and into its group's log, which docs/formats/sheets.md draws.
 //
 // A sheet has up to 256 points as columns of integers. It names each point's meter twice: by its id, and by the number that the
 // leader's table has for it. The numbers only spare a replica the look-ups. So a sheet can be read with no other entry and no
@@ -44,7 +44,8 @@ type Table interface {
 // encoder is the space in which sheets are worked out.
 type encoder struct {
 	batch.Transposed
-	call     []byte // the records of AppendPoints
+	kept     []byte // records that the encoder has made itself
+	lengths  []int  // of the parcels of the bundle in hand
 	records  batch.Records
 	sheets   []byte // those so far, so that their own memory is taken once
 	numbers  [MaxPoints]uint32
@@ -56,40 +57,34 @@ type encoder struct {
 
 var encoders = sync.Pool{New: func() any { return new(encoder) }}
 
-// Append appends the sheets of some records. The table may be nil.
-func Append(dst []byte, records *batch.Records, table Table) []byte {
+// AppendPoints appends the sheets of some points, with no numbers. It fails unless they are all valid.
+func AppendPoints(dst []byte, points *batch.Points) ([]byte, error) {
+	if err := points.Validate(); err != nil {
+		return dst, err
+	}
 	e := encoders.Get().(*encoder)
 	defer encoders.Put(e)
-	sheets := (records.Len() + MaxPoints - 1) / MaxPoints
-	e.numbers[0] = Unnumbered
+	e.kept = points.AppendRecords(e.kept[:0])
+	e.records.Set(e.kept)
+	return e.appendSheets(dst, 0, points.Len()), nil
+}
+
+// appendSheets appends the encoder's records from one place up to another, in sheets of even sizes with no numbers.
+func (e *encoder) appendSheets(dst []byte, from, to int) []byte {
+	sheets := (to - from + MaxPoints - 1) / MaxPoints
 	for i := range sheets {
-		e.Set(records, records.Len()*i/sheets, records.Len()*(i+1)/sheets)
-		e.sheets = e.append(e.sheets, table)
-		e.numbers[0] = e.numbers[e.Len()-1] + 1
+		e.Set(&e.records, from+(to-from)*i/sheets, from+(to-from)*(i+1)/sheets)
+		dst = appendRun(append(dst, byte(e.Len()-1)), 0, e.Len())
+		dst = binary.LittleEndian.AppendUint64(e.appendBody(dst), 0)
 	}
-	dst, e.sheets = append(dst, e.sheets...), e.sheets[:0]
 	return dst
 }
 
-// AppendPoints appends the sheets of some points, with no numbers. It fails unless they are all valid.
-func AppendPoints(dst []byte, points *batch.Points) ([]byte, error) {
-	e := encoders.Get().(*encoder)
-	defer encoders.Put(e)
-	e.call = points.AppendRecords(e.call[:0])
-	err := e.records.Read(e.call)
-	return Append(dst, &e.records, nil), err
-}
-
-func (e *encoder) append(dst []byte, table Table) []byte {
-	count, identity := e.Len(), uint64(0)
-	if table != nil {
-		identity = table.Number(&e.Points, e.numbers[:count])
-	}
-	for i := 0; identity == 0 && i < count; i++ {
-		e.numbers[i] = Unnumbered
-	}
+// appendBody appends what the sheet of the encoder's points has between its numbers and its identity.
+func (e *encoder) appendBody(dst []byte) []byte {
+	count := e.Len()
 	integers := e.integers[:count]
-	dst = appendNumbers(append(dst, byte(count-1), byte(len(e.Shapes)-1)), e.numbers[:count])
+	dst = append(dst, byte(len(e.Shapes)-1))
 	dst = appendTimes(e.appendPartitions(dst), e.Times, integers)
 	if len(e.Shapes) > 1 {
 		for i, shape := range e.ShapeOf[:count] {
@@ -107,7 +102,7 @@ func (e *encoder) append(dst []byte, table Table) []byte {
 			dst = e.appendField(dst, places, k, shape.Coded)
 		}
 	}
-	return binary.LittleEndian.AppendUint64(e.AppendMeters(dst), identity)
+	return e.AppendMeters(dst)
 }
 
 // inOrder has the places of a sheet's points.
@@ -139,16 +134,19 @@ func appendNumbers(dst []byte, numbers []uint32) []byte {
 		for next := first + rise; length < len(numbers) && numbers[length] == next; next += rise {
 			length++
 		}
-		if length == 1 {
-			dst = binary.AppendUvarint(dst, step<<1)
-		} else {
-			dst = binary.AppendUvarint(binary.AppendUvarint(dst, step<<1|1), uint64(length-1))
-		}
+		dst = appendRun(dst, step, length)
 		if numbers = numbers[length:]; first != Unnumbered {
 			expected = first + uint32(length)
 		}
 	}
 	return dst
+}
+
+func appendRun(dst []byte, step uint64, length int) []byte {
+	if length == 1 {
+		return binary.AppendUvarint(dst, step<<1)
+	}
+	return binary.AppendUvarint(binary.AppendUvarint(dst, step<<1|1), uint64(length-1))
 }
 
 // appendPartitions appends how many runs of one partition there are, and the partition and length of each. If they are many, it appends 0

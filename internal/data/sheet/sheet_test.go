@@ -63,13 +63,13 @@ func (t *randomTable) Number(_ *batch.Points, numbers []uint32) uint64 {
 func TestSheetsGiveBackTheirPointsAndNumbers(t *testing.T) {
 	var sheets Points
 	for seed := range uint64(400) {
-		var records batch.Records
+		var call Call
 		var got batch.Points
 		want, table := drawPoints(seed), &randomTable{Rand: rand.New(rand.NewPCG(seed, 1))}
-		if err := records.Read(want.AppendRecords(nil)); err != nil {
+		if err := call.Read(slices.Clip(AppendCall(nil, want.AppendRecords(nil)))); err != nil {
 			t.Fatal(err)
 		}
-		encoded := slices.Clip(Append(nil, &records, table))
+		encoded := slices.Clip(call.AppendNumbered(nil, table, nil))
 		if sheets.Decode(encoded[:len(encoded)-1]) == nil {
 			t.Fatalf("seed %d: sheets that are cut short pass", seed)
 		}

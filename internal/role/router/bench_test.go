@@ -12,6 +12,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/data/varint"
 	"github.com/veltra-grid/wattshed/internal/role/router/routertest"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -22,9 +23,10 @@ type sink struct{ *routertest.Cluster }
 
 func (sink) CallGroup(_ timeline.GroupID, _ rpc.Kind, _ time.Duration, body ...[]byte) ([]byte, error) {
 	answer := batch.Answer{Credit: batch.LeastCredit}
-	for _, rest := range body {
-		for ; len(rest) > 0; answer.Points++ {
-			rest = rest[len(batch.First(rest)):]
+	for _, bundle := range body {
+		d := varint.Reader{Rest: bundle}
+		for range 1 + d.Uint() {
+			answer.Points += 1 + int(d.Uint())
 		}
 	}
 	return answer.Append(nil), nil

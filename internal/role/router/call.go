@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/sheet"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -34,8 +35,9 @@ type call struct {
 	live, backfill  int // points
 	start, deadline time.Duration
 
-	pieces   [][]byte
-	answered []outcome
+	pieces           [][]byte
+	records, bundles []byte // of the small parcels
+	answered         []outcome
 }
 
 // An outcome is what is left to do for an answered parcel once no lock is held.
@@ -54,7 +56,7 @@ func (l *lane) dispatch() {
 		return
 	}
 	l.router.calls.Add(1)
-	reply, err := l.send(c.deadline-c.start, c.records())
+	reply, err := l.send(c.deadline-c.start, c.body())
 	if errors.Is(err, errBypassed) || errors.Is(err, errRelayFailed) {
 		l.bypass(c, errors.Is(err, errRelayFailed))
 	} else {
@@ -94,9 +96,10 @@ func (l *lane) take(c *call) bool {
 			l.outflow.add(len(p.lines), c.start)
 		}
 		c.add(p)
-		c.deadline, bytes = max(c.deadline, p.request.deadline-callMargin), bytes+len(p.records)
+		c.deadline, bytes = max(c.deadline, p.request.deadline-callMargin), bytes+p.weight
 	}
 	if len(c.parcels) > 0 {
+		slices.SortStableFunc(c.parcels, func(a, b *parcel) int { return min(len(a.records), 1) - min(len(b.records), 1) })
 		l.calls = append(l.calls, c)
 	}
 	l.start()
@@ -113,10 +116,17 @@ func (c *call) add(p *parcel) {
 	}
 }
 
-// records returns the call's points.
-func (c *call) records() [][]byte {
+// body returns the call's points. Its small parcels must come last.
+func (c *call) body() [][]byte {
+	c.records = c.records[:0]
 	for _, p := range c.parcels {
-		c.pieces = append(c.pieces, p.records)
+		if c.records = append(c.records, p.records...); p.bundles != nil {
+			c.pieces = append(c.pieces, p.bundles)
+		}
+	}
+	if len(c.records) > 0 {
+		c.bundles = sheet.AppendCall(c.bundles[:0], c.records)
+		c.pieces = append(c.pieces, c.bundles)
 	}
 	return c.pieces
 }

@@ -41,7 +41,7 @@ var (
 type lane struct {
 	router *Router
 	// send makes one call, and returns an encoded batch.Answer.
-	send func(timeout time.Duration, segments [][]byte) ([]byte, error)
+	send func(timeout time.Duration, bundles [][]byte) ([]byte, error)
 	kind laneKind
 	// down is why the group is taken for dead, or nil. Parcels are then refused at once.
 	down atomic.Pointer[failure]

@@ -76,8 +76,8 @@ func (r *Router) newLayout(line *timeline.Timeline, lanes []*lane) *layout {
 }
 
 func (r *Router) newRoute(to route) *lane {
-	return r.newLane(func(timeout time.Duration, records [][]byte) ([]byte, error) {
-		return r.agent.CallGroup(to.group(), rpc.KindWrite, timeout, records...)
+	return r.newLane(func(timeout time.Duration, bundles [][]byte) ([]byte, error) {
+		return r.agent.CallGroup(to.group(), rpc.KindWrite, timeout, bundles...)
 	}, to.kind())
 }
 

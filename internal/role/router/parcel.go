@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/sheet"
 	"github.com/veltra-grid/wattshed/internal/seam/buffer"
 )
 
@@ -26,16 +27,18 @@ const (
 // A parcel is some of one request's points for one group. If there are more, they follow in next, which is
 // sent only once this parcel has its answer: two lines for one point must be applied in their order.
 type parcel struct {
-	records []byte
-	buffer  *[]byte // that holds them
-	lines   []uint32
-	next    *parcel
+	// A large parcel has its points as bundles of sheets once it is sealed. A small one keeps its records, and shares sheets with others.
+	records, bundles []byte
+	buffer           *[]byte // that holds either
+	lines            []uint32
+	next             *parcel
 
 	router   *Router
 	request  *request // nil once the request has given up on it
 	backfill bool
 	modest   bool          // its request's backfill is much smaller than that which waited when it came
 	size     int           // its bytes in memory
+	weight   int           // the bytes of its records
 	queued   time.Duration // when it entered its lane
 	rank     int           // its place in a lane that is short of credit
 }
@@ -71,8 +74,21 @@ func (p *parcel) reserve(bytes int, progress float64) {
 func (p *parcel) seal(q *request, backfill bool) {
 	batch.Record(p.records).OpenParcel()
 	p.router, p.request, p.backfill, p.modest = q.router, q, backfill, false
-	p.size = cap(p.records) + lineBytes*len(p.lines) + parcelOverhead
+	if p.weight = len(p.records); len(p.lines) >= sheet.LargeParcel {
+		p.pack()
+	}
+	p.size = len(*p.buffer) + lineBytes*len(p.lines) + parcelOverhead
 	p.router.parcelBytes.Add(int64(p.size))
+}
+
+// pack replaces the records by bundles, while they are still in the processor's cache.
+func (p *parcel) pack() {
+	room := buffers.Get(len(p.records))
+	defer buffers.Put(room)
+	bundles := sheet.AppendCall((*room)[:0], p.records)
+	buffers.Put(p.buffer)
+	p.buffer = buffers.Get(len(bundles))
+	p.records, p.bundles = nil, (*p.buffer)[:copy(*p.buffer, bundles)]
 }
 
 // disown refuses the parcel and the rest of its chain, and returns the request, which the caller must release.

@@ -13,6 +13,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/sheet"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/groupcall"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -67,9 +68,9 @@ func (r *Router) JoinRelays(endpoint *rpc.Endpoint) {
 	r.relays.endpoint, r.relays.byAddr = endpoint, map[string]*relay{}
 	endpoint.Handle(rpc.KindRelay, func(req *rpc.Request) {
 		r.rt.Go(func() {
-			records, ok := bytes.CutPrefix(req.Body, relayHeader(r.agent.View()))
+			bundles, ok := bytes.CutPrefix(req.Body, relayHeader(r.agent.View()))
 			if ok {
-				req.Reply(r.forward(records, AnswerWithin, senderOf(req.From)))
+				req.Reply(r.forward(bundles, AnswerWithin, senderOf(req.From)))
 			} else {
 				req.Reply(nil, rpc.Errorf(rpc.Unavailable, "the relay is in another cluster, or runs another version"))
 			}
@@ -142,12 +143,12 @@ func (r *Router) relayOnLocked(node *cluster.Node) *relay {
 	}
 	if s.byAddr[addr] == nil {
 		via := &relay{}
-		via.lane = r.newLane(func(timeout time.Duration, records [][]byte) ([]byte, error) {
+		via.lane = r.newLane(func(timeout time.Duration, bundles [][]byte) ([]byte, error) {
 			start := r.rt.Elapsed()
 			if !via.usable(start) {
 				return nil, errBypassed
 			}
-			body := append([][]byte{relayHeader(r.agent.View())}, records...)
+			body := append([][]byte{relayHeader(r.agent.View())}, bundles...)
 			reply, err := s.endpoint.Call(addr, rpc.KindRelay, min(timeout, relayPatience), body...)
 			if err == nil && reached(reply) {
 				return reply, nil
@@ -179,7 +180,7 @@ func (l *lane) bypass(joint *call, doubted bool) {
 	r := l.router
 	for _, c := range singles {
 		r.rt.Go(func() {
-			reply, err := r.forward(bytes.Join(c.records(), nil), c.deadline-r.rt.Elapsed(), 0)
+			reply, err := r.forward(bytes.Join(c.body(), nil), c.deadline-r.rt.Elapsed(), 0)
 			if doubted {
 				reply, err = groupcall.Doubted(reply, err)
 			}
@@ -224,15 +225,15 @@ func (p *pass) bundle(chains []chain, relays []*relay, now time.Duration) []chai
 	return direct
 }
 
-var decoded = sync.Pool{New: func() any { return new(batch.Records) }}
+var decoded = sync.Pool{New: func() any { return new(sheet.Call) }}
 
 // forward sends points that are already placed to their groups, and answers as a group does.
-func (r *Router) forward(records []byte, timeout time.Duration, sender uint64) (_ []byte, err error) {
+func (r *Router) forward(bundles []byte, timeout time.Duration, sender uint64) (_ []byte, err error) {
 	var points int
 	result := r.await(func(done func(Result)) {
 		q := r.newRequest(timeout, sender, done)
 		q.relayed = true
-		err = q.sendPlaced(records)
+		err = q.sendPlaced(bundles)
 		points = q.points
 		q.release()
 	})
@@ -252,29 +253,33 @@ func (r *Router) forward(records []byte, timeout time.Duration, sender uint64) (
 	return answer.Append(nil), nil
 }
 
-// sendPlaced sends the points of records, with their indexes for line numbers.
-func (q *request) sendPlaced(records []byte) error {
+// sendPlaced sends the points of a call, with their indexes for line numbers.
+func (q *request) sendPlaced(bundles []byte) error {
 	if q.router.parcelBytes.Load() > maxParcelBytes {
 		return rpc.Errorf(rpc.Overloaded, "the relay holds as many points as it may")
 	}
-	points, p := decoded.Get().(*batch.Records), q.newPass()
+	points, p := decoded.Get().(*sheet.Call), q.newPass()
 	defer decoded.Put(points)
 	defer p.finish()
-	if err := points.Read(records); err != nil {
+	if err := points.Read(bundles); err != nil {
 		return rpc.Errorf(rpc.Invalid, "the batch is malformed: %v", err)
 	}
 	schemes := p.view.Timeline
 	for i := range points.Len() {
-		if id := timeline.PartitionID(points.At(i).Partition()); schemes.Partition(id) == nil {
+		if id := timeline.PartitionID(points.Partitions[i]); schemes.Partition(id) == nil {
 			return rpc.Errorf(rpc.Unsure, "the relay does not know partition %d yet", id)
 		}
 	}
-	for i := range points.Len() {
-		record := points.At(i)
-		group := schemes.Partition(timeline.PartitionID(record.Partition())).Group
-		c := p.sorter.chainFor(liveRoute(group))
-		c.open().add(record, uint32(i))
-		c.newest = max(c.newest, record.Time())
+	var record batch.Record
+	for _, parcel := range points.Parcels {
+		for i := parcel.From; i < parcel.To; i++ {
+			if record = points.AppendRecord(record[:0], i); i == parcel.From {
+				record.OpenParcel()
+			}
+			c := p.sorter.chainFor(liveRoute(schemes.Partition(timeline.PartitionID(points.Partitions[i])).Group))
+			c.open().add(record, uint32(i))
+			c.newest = max(c.newest, points.Times[i])
+		}
 	}
 	q.points = points.Len()
 	return nil

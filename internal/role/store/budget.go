@@ -138,8 +138,8 @@ func (s *Store) offer(w *write, view *cluster.View) {
 // sender that invents ids gets only what the others leave.
 func (b *budget) letTrickle(w *write, strangers []int, now, lateWindow time.Duration) (refused []int) {
 	perByte := 2 * float64(lateWindow) / (trickleShare * float64(b.memory.Load()))
-	for _, end := range w.points.Parcels() {
-		n, _ := slices.BinarySearch(strangers, end)
+	for _, parcel := range w.points.Parcels {
+		n, _ := slices.BinarySearch(strangers, parcel.To)
 		for _, i := range strangers[:n] {
 			length := time.Duration(perByte * float64(meterBytes+len(w.points.Meter(i))))
 			if _, booked := b.trickle.Book(now, length, trickleBurst/time.Duration(n)); !booked {

@@ -10,7 +10,7 @@ import (
 
 func TestAFewNewMetersGetInBesideAFloodOfThem(t *testing.T) {
 	const flood, memory, lateWindow = 5000, 1 << 30, 15 * time.Minute
-	w := &write{points: recordsOf(parcelOf(flood, "a", 1, 1), parcelOf(3, "b", 1, 1))}
+	w := &write{points: callOf(parcelOf(flood, "a", 1, 1), parcelOf(3, "b", 1, 1))}
 	var strangers []int
 	for i := range w.points.Len() {
 		strangers = append(strangers, i)
@@ -31,7 +31,7 @@ func TestAFewNewMetersGetInBesideAFloodOfThem(t *testing.T) {
 }
 
 func TestAPointThatFindsNoRoomIsRetryableUntilItIsLateAndNeedsNone(t *testing.T) {
-	w := &write{machine: emptyMachine(t), points: recordsOf(parcelOf(2, "new", 99, 1)), someLate: true, lateBelow: 100}
+	w := &write{machine: emptyMachine(t), points: callOf(parcelOf(2, "new", 99, 1)), someLate: true, lateBelow: 100}
 	if _, got := throughLog(w, []int{0, 1}, point.Stored); !slices.Equal(got, []byte{byte(point.TooOld), byte(point.Unavailable)}) {
 		t.Errorf("the outcomes are %v", got)
 	}

@@ -27,13 +27,14 @@ const (
 
 // A call is a router's points, checked and ready for the log.
 type call struct {
-	records []byte // all of them, as they came
-	entry   []byte
-	points  int
-	from    string
-	hold    time.Duration // how long it should wait for others, if it was sent on the beat
-	pace    int           // for its answer
-	reply   func(answer []byte, err error)
+	bundles  []byte // all of them, as they came
+	unpacked int    // about how many bytes their ids and values have
+	entry    []byte
+	points   int
+	from     string
+	hold     time.Duration // how long it should wait for others, if it was sent on the beat
+	pace     int           // for its answer
+	reply    func(answer []byte, err error)
 }
 
 // gatherer proposes a leader's calls, and answers them.

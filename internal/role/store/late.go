@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"math"
-	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/sheet"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
@@ -55,7 +55,7 @@ type lateCall struct {
 }
 
 // size returns about how many bytes the call's ids and values have.
-func (c *lateCall) size() int { return len(c.records) - 16*c.points }
+func (c *lateCall) size() int { return c.unpacked }
 
 func pointsIn(calls []*lateCall) (points int) {
 	for _, c := range calls {
@@ -103,9 +103,12 @@ func (m *machine) queueLate(c *lateCall) {
 // storeLate stores salvaged points that lie below the floor, and returns their outcomes. One at or above it is Unavailable.
 // Only a leader can.
 func (m *machine) storeLate(points *batch.Points) (outcomes []point.Outcome, err error) {
-	answered := m.store.rt.NewSignal()
+	if err := points.Validate(); err != nil {
+		return nil, err
+	}
+	answered, records := m.store.rt.NewSignal(), points.AppendRecords(nil)
 	c := &lateCall{outcomes: bytes.Repeat([]byte{byte(point.TooOld)}, points.Len()), salvaged: true}
-	c.call = call{records: points.AppendRecords(nil), points: points.Len(), reply: func(_ []byte, failure error) {
+	c.call = call{bundles: sheet.AppendCall(nil, records), unpacked: len(records), points: points.Len(), reply: func(_ []byte, failure error) {
 		err = failure
 		answered.Notify()
 	}}
@@ -292,7 +295,7 @@ func (p *poster) dropVacancies(now time.Duration) {
 // A lateBatch is the points of some calls that are compared together.
 type lateBatch struct {
 	points   batch.Points
-	scratch  batch.Records
+	scratch  sheet.Call
 	outcomes []point.Outcome
 	// Each of the points has its place in its call's outcomes. So do those that have to wait, and are not compared.
 	places, waiting []*byte
@@ -308,19 +311,19 @@ func (b *lateBatch) reset() {
 // add takes a call's late points from some time on. The earlier ones stay TooOld.
 func (b *lateBatch) add(c *lateCall, from int64, waits bool) error {
 	all := &b.scratch
-	if err := all.Read(c.records); err != nil {
+	if err := all.Read(c.bundles); err != nil {
 		return rpc.Errorf(rpc.Invalid, "the batch is malformed: %v", err)
 	}
-	b.points.Widen(bits.Len64(all.Fields))
+	b.points.Widen(all.Width())
 	values := make([]point.Value, b.points.Fields)
 	for i := range all.Len() {
-		switch r := all.At(i); {
-		case c.outcomes[i] != byte(point.TooOld) || r.Time() < from:
+		switch {
+		case c.outcomes[i] != byte(point.TooOld) || all.Times[i] < from:
 		case waits:
 			b.waiting = append(b.waiting, &c.outcomes[i])
 		default:
-			r.Spread(values)
-			b.points.Add(r.Partition(), r.Meter(), r.Time(), values)
+			all.Values(values, i)
+			b.points.Add(all.Partitions[i], all.Meter(i), all.Times[i], values)
 			b.places = append(b.places, &c.outcomes[i])
 		}
 	}

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/sheet"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
@@ -22,7 +22,7 @@ type loadMeter struct {
 	samples []string // a reservoir over all the points offered
 }
 
-func (l *loadMeter) count(points *batch.Records, seed uint64) {
+func (l *loadMeter) count(points *sheet.Call, seed uint64) {
 	rng, n := rand.New(rand.NewPCG(seed, 0)), points.Len()
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -32,7 +32,7 @@ func (l *loadMeter) count(points *batch.Records, seed uint64) {
 	stride := 1 + n/countedPerBatch
 	for start := 0; start < n; start += stride {
 		weight := min(stride, n-start)
-		l.points[timeline.PartitionID(points.At(start+rng.IntN(weight)).Partition())] += int64(weight)
+		l.points[timeline.PartitionID(points.Partitions[start+rng.IntN(weight)])] += int64(weight)
 	}
 	if l.offered+n <= cluster.MaxSamples {
 		for i := range n {
@@ -45,7 +45,7 @@ func (l *loadMeter) count(points *batch.Records, seed uint64) {
 }
 
 // resample gives a batch its share of a full reservoir.
-func (l *loadMeter) resample(points *batch.Records, rng *rand.Rand) {
+func (l *loadMeter) resample(points *sheet.Call, rng *rand.Rand) {
 	n := points.Len()
 	share := min(cluster.MaxSamples, int(float64(cluster.MaxSamples*n)/float64(l.offered+n)+rng.Float64()))
 	for len(l.samples) > cluster.MaxSamples-share {

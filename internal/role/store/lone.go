@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/sheet"
 	"github.com/veltra-grid/wattshed/internal/replication/transfer"
@@ -180,7 +179,7 @@ func (u *unread) note(points *sheet.Points, outcomes []point.Outcome, now time.D
 }
 
 // among returns the places of those to refuse. Once the floor has passed one, the log refuses it for good.
-func (u *unread) among(points *batch.Records, floor int64, now time.Duration) (places []int) {
+func (u *unread) among(points *sheet.Call, floor int64, now time.Duration) (places []int) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if floor != u.floor {
@@ -189,7 +188,7 @@ func (u *unread) among(points *batch.Records, floor int64, now time.Duration) (p
 		u.any.Store(len(u.points) > 0)
 	}
 	for i := range points.Len() {
-		if u.points[identity{string(points.Meter(i)), points.At(i).Time()}] {
+		if u.points[identity{string(points.Meter(i)), points.Times[i]}] {
 			places = append(places, i)
 		}
 	}

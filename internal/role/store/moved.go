@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/sheet"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -36,8 +36,8 @@ func (w *write) crowding() consensus.Crowding {
 
 // formerGroups returns the other groups that had a point's meter in the late window before it.
 func (w *write) formerGroups(view *cluster.View, i int) (groups []timeline.GroupID) {
-	since := w.points.At(i).Time() - int64(view.Settings.LateWindow)
-	for p := view.Timeline.Partition(timeline.PartitionID(w.points.At(i).Partition())); p != nil && p.From > since; {
+	since := w.points.Times[i] - int64(view.Settings.LateWindow)
+	for p := view.Timeline.Partition(timeline.PartitionID(w.points.Partitions[i])); p != nil && p.From > since; {
 		p = view.Timeline.Rewind(p, w.points.Meter(i), p.From-1)
 		if p != nil && p.Group != w.replica.Group && !slices.Contains(groups, p.Group) {
 			groups = append(groups, p.Group)
@@ -70,12 +70,12 @@ func (s *Store) askFormerGroups(w *write, questions map[timeline.GroupID][]int) 
 	deadline := sched.After(s.rt, askWait)
 	w.denials, w.known = map[int]int{}, map[int]bool{}
 	for _, group := range slices.Sorted(maps.Keys(questions)) {
-		var asked []byte
+		var records []byte
 		places := questions[group]
 		for _, i := range places {
-			asked = append(asked, w.points.At(i)...)
+			records = w.points.AppendRecord(records, i)
 		}
-		for n, stranger := range s.askGroup(group, asked, len(places), deadline) {
+		for n, stranger := range s.askGroup(group, sheet.AppendCall(nil, records), len(places), deadline) {
 			w.denials[places[n]] += int(stranger)
 			w.known[places[n]] = w.known[places[n]] || stranger == 0
 		}
@@ -139,7 +139,7 @@ func (s *Store) askUnlessSilent(who askee, question []byte, wait time.Duration) 
 
 // serveStrangers answers with a byte for each point of a batch, which is 1 if the group does not know its meter.
 func (s *Store) serveStrangers(req *rpc.Request) {
-	w := &write{request: req, points: decoded.Get().(*batch.Records)}
+	w := &write{request: req, points: decoded.Get().(*sheet.Call)}
 	defer decoded.Put(w.points)
 	decode := s.decode
 	if len(req.Body) >= anyMemberHead && req.Body[0] == toAnyMember {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/sheet"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
@@ -30,7 +31,7 @@ func (c *plotCache) learn(p *timeline.Partition) {
 }
 
 // admit returns the first point from one on that lies in none of a group's known plots, or the number of points.
-func (c *plotCache) admit(view *cluster.View, points *batch.Records, i int, group timeline.GroupID) int {
+func (c *plotCache) admit(view *cluster.View, points *sheet.Call, i int, group timeline.GroupID) int {
 	if c.generation == math.MaxUint32 {
 		*c = plotCache{}
 	}

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"unsafe"
 
-	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/sheet"
 )
 
 const (
@@ -25,9 +25,9 @@ var digestSeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
 // A digest is 128 bits that stand for a parcel's bytes.
 type digest [2]uint64
 
-// digestOf hashes the records as a string, which maphash takes in one piece and three times as fast as bytes.
-func digestOf(records []byte) digest {
-	text := unsafe.String(unsafe.SliceData(records), len(records))
+// digestOf hashes the bytes as a string, which maphash takes in one piece and three times as fast as bytes.
+func digestOf(content []byte) digest {
+	text := unsafe.String(unsafe.SliceData(content), len(content))
 	return digest{maphash.Comparable(digestSeeds[0], text), maphash.Comparable(digestSeeds[1], text)}
 }
 
@@ -47,18 +47,18 @@ type replays struct {
 }
 
 // sort returns the parcels of a call that are known to be all repeats, and the others that are worth remembering.
-func (r *replays) sort(records *batch.Records, floor int64) (repeats, fresh []parcel) {
-	for from, to := range records.Parcels() {
-		if to-from >= minReplayPoints {
-			fresh = append(fresh, parcel{from, to, digestOf(records.Bytes(from, to))})
+func (r *replays) sort(points *sheet.Call, floor int64) (repeats, fresh []parcel) {
+	for _, p := range points.Parcels {
+		if p.To-p.From >= minReplayPoints {
+			fresh = append(fresh, parcel{p.From, p.To, digestOf(points.Content(p))})
 		}
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	fresh = slices.DeleteFunc(fresh, func(p parcel) bool {
 		known := r.added > 0 && slices.Contains(r.bucket(p.digest), p.digest)
-		for i := p.from; known && records.Oldest < floor && i < p.to; i++ {
-			known = records.At(i).Time() >= floor
+		for i := p.from; known && points.Oldest < floor && i < p.to; i++ {
+			known = points.Times[i] >= floor
 		}
 		if known {
 			repeats = append(repeats, p)

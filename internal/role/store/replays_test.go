@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/sheet"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
@@ -23,9 +24,9 @@ func parcelOf(meters int, prefix string, time, value int64) (records []byte) {
 	return records
 }
 
-func recordsOf(parcels ...[]byte) *batch.Records {
-	records := new(batch.Records)
-	if err := records.Read(slices.Concat(parcels...)); err != nil {
+func callOf(parcels ...[]byte) *sheet.Call {
+	records := new(sheet.Call)
+	if err := records.Read(sheet.AppendCall(nil, slices.Concat(parcels...))); err != nil {
 		panic(err)
 	}
 	return records
@@ -79,7 +80,7 @@ func TestOnlyAParcelThatWasAcceptedStaysOutOfTheLog(t *testing.T) {
 		{"with a point below the floor", 101, [][]byte{first}, point.TooOld, size, all(point.TooOld)},
 	} {
 		m.engine.RaiseFloor(step.floor)
-		logged, got := throughLog(&write{machine: m, points: recordsOf(step.parcels...)}, nil, step.given)
+		logged, got := throughLog(&write{machine: m, points: callOf(step.parcels...)}, nil, step.given)
 		if logged != step.logged || !bytes.Equal(got, step.want) {
 			t.Errorf("%s: %d points were logged, and the outcomes are %v", step.name, logged, got)
 		}

@@ -19,20 +19,21 @@ import (
 
 const (
 	maxCheckingBytes = 64 << 20
-	// callBytes is what a write counts for beside its body.
+	// callBytes is what a write counts for beside its points.
 	callBytes = 4 << 10
 	// viewWait is how long a write may wait for this node's view to catch up with the router's.
 	viewWait = 700 * time.Millisecond
 )
 
-var decoded = sync.Pool{New: func() any { return new(batch.Records) }}
+var decoded = sync.Pool{New: func() any { return new(sheet.Call) }}
 
 // A write is a router's call on its way to the log.
 type write struct {
 	request *rpc.Request
 	replica *consensus.Replica
 	machine *machine
-	points  *batch.Records
+	body    []byte // the bundles of sheets
+	points  *sheet.Call
 	// If someLate is set, the points below lateBelow are late. allLate is set if there are no others.
 	lateBelow         int64
 	someLate, allLate bool
@@ -46,7 +47,7 @@ type write struct {
 // serveWrite proposes the points if all of them belong to the group, and leaves the answer to the log. It works
 // on the task that brought the call, which has its bytes in the processor's cache, unless it has to wait.
 func (s *Store) serveWrite(req *rpc.Request) {
-	w := &write{request: req, points: decoded.Get().(*batch.Records)}
+	w := &write{request: req, points: decoded.Get().(*sheet.Call)}
 	err := s.decode(w)
 	if err == nil {
 		// No scheme can move late points, so the autopilot is not told of them.
@@ -55,7 +56,7 @@ func (s *Store) serveWrite(req *rpc.Request) {
 		}
 		err = w.place(s.agent.View())
 	}
-	size, unsure := int64(len(req.Body)+callBytes), rpc.CodeOf(err) == rpc.Unsure
+	size, unsure := int64(len(req.Body)+w.points.Size()+callBytes), rpc.CodeOf(err) == rpc.Unsure
 	waits := unsure || err == nil && !w.allLate && len(w.questions(s.agent.View())) > 0
 	switch {
 	case waits && s.checking.Acquire(size, 0):
@@ -93,8 +94,9 @@ func (s *Store) decode(w *write) error {
 	return w.read(body)
 }
 
-// read takes the write's points from the records of its call.
+// read takes the write's points from the body of its call.
 func (w *write) read(body []byte) error {
+	w.body = body
 	if err := w.points.Read(body); err != nil {
 		return rpc.Errorf(rpc.Invalid, "the batch is malformed: %v", err)
 	}
@@ -125,25 +127,24 @@ func (w *write) findLate(view *cluster.View) {
 	}
 }
 
-func (w *write) isLate(i int) bool { return w.someLate && w.points.At(i).Time() < w.lateBelow }
+func (w *write) isLate(i int) bool { return w.someLate && w.points.Times[i] < w.lateBelow }
 
 // whole returns the call of all the write's points, whose answer goes straight to the router. It has no entry yet.
 func (w *write) whole() call {
-	return call{records: w.points.Bytes(0, w.points.Len()), points: w.points.Len(), from: w.request.From, reply: w.reply}
+	return call{bundles: w.body, unpacked: w.points.Size(), points: w.points.Len(), from: w.request.From, reply: w.reply}
 }
 
 // withEntry returns a call like c, with its entry. That lacks the points at some places, which are answered as Unavailable. It also
 // lacks the late ones, which are TooOld, and the parcels that are known to be repeats.
 func (w *write) withEntry(c call, refused []int) call {
-	m, kept, next := w.machine, w.points, c
+	m, next := w.machine, c
 	repeats, fresh := m.replays.sort(w.points, max(m.engine.Floor(), w.lateBelow))
 	var settled []byte // nil, or an outcome for each point, which is Stored for those of the entry
-	if len(refused) > 0 || len(repeats) > 0 || w.someLate {
-		settled, kept = w.settle(refused, repeats), decoded.Get().(*batch.Records)
-		defer decoded.Put(kept)
-		kept.Keep(w.points, func(i int) bool { return settled[i] == byte(point.Stored) })
+	if next.points = w.points.Len(); len(refused) > 0 || len(repeats) > 0 || w.someLate {
+		settled = w.settle(refused, repeats)
+		next.points = bytes.Count(settled, []byte{byte(point.Stored)})
 	}
-	next.entry, next.points = sheet.Append(entry.Points{}.Encode(), kept, m.engine), kept.Len()
+	next.entry = w.points.AppendNumbered(entry.Points{}.Encode(), m.engine, settled)
 	next.reply = func(encoded []byte, err error) {
 		answer, _ := batch.ReadAnswer(encoded)
 		if settled != nil {
@@ -215,7 +216,7 @@ func (w *write) reply(answer []byte, err error) {
 // though its copy of the timeline is as good as anyone's.
 func (s *Store) awaitView(w *write) (err error) {
 	view := s.agent.View()
-	if view.Timeline.Partition(timeline.PartitionID(w.points.At(w.placed).Partition())) == nil || w.hasNewField(view) {
+	if view.Timeline.Partition(timeline.PartitionID(w.points.Partitions[w.placed])) == nil || w.hasNewField(view) {
 		s.rt.Go(func() { _ = s.agent.Pull(w.request.From, viewWait) })
 	}
 	s.agent.Await(viewWait, func(view *cluster.View) bool {
@@ -231,7 +232,7 @@ var (
 )
 
 func (w *write) hasNewField(view *cluster.View) bool {
-	return w.points.Fields>>len(view.Settings.Fields) != 0
+	return w.points.Width() > len(view.Settings.Fields)
 }
 
 // place holds the remaining points against a view, up to the first that fails.
@@ -243,7 +244,7 @@ func (w *write) place(view *cluster.View) error {
 	known := plots.Get().(*plotCache)
 	defer plots.Put(known)
 	for i := known.admit(view, points, w.placed, group); i < points.Len(); i = known.admit(view, points, i+1, group) {
-		p, time := view.Timeline.Partition(timeline.PartitionID(points.At(i).Partition())), points.At(i).Time()
+		p, time := view.Timeline.Partition(timeline.PartitionID(points.Partitions[i])), points.Times[i]
 		switch {
 		case p == nil || time >= view.Sure(p):
 			w.placed = i

@@ -11,7 +11,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/sheet"
 )
 
-// BenchmarkStages times each step of a call on a leader, with everything in the processor's cache.
+// BenchmarkStages times each step of a call from a router's records to a replica, with everything in the processor's cache.
 func BenchmarkStages(b *testing.B) {
 	const points = 1000
 	for _, ids := range []struct{ name, prefix, rest string }{{"regional", "r03/s012/", "%010[1]d"}, {"scattered", "", "%016[2]x%03[1]d"}} {
@@ -21,11 +21,11 @@ func BenchmarkStages(b *testing.B) {
 			values := []point.Value{point.FromDecimal(2250+random.Int64N(150), 1), point.FromDecimal(random.Int64N(5000), 3), point.FromDecimal(random.Int64N(400), 1)}
 			call = batch.AppendRecord(call, 1, fmt.Appendf(nil, ids.prefix+ids.rest, 15*i, random.Uint64()), 1e18+int64(i)*1e6, values)
 		}
-		records, m, view, known := recordsOf(call), emptyMachine(b), new(cluster.View), new(plotCache)
+		records, m, view, known := callOf(call), emptyMachine(b), new(cluster.View), new(plotCache)
 		known.admit(view, records, 0, 0)
 		known.plots[1] = batch.Plot{Owner: known.owner(0), Partition: 1, Until: 2e18, IDs: batch.NewIDRange(point.PrefixRange(ids.prefix))}
 		var sheets sheet.Points
-		logged, outcomes := sheet.Append(nil, records, nil), make([]point.Outcome, points)
+		bundles, logged, outcomes := sheet.AppendCall(nil, call), records.AppendNumbered(nil, m.engine, nil), make([]point.Outcome, points)
 		for range 2 {
 			_, _ = sheets.Decode(logged), m.engine.ApplySheets(&sheets, outcomes)
 		}
@@ -37,15 +37,15 @@ func BenchmarkStages(b *testing.B) {
 				b.ReportMetric(float64(b.Elapsed())/float64(b.N*points), "ns/op")
 			})
 		}
-		stage("read", func() { _ = records.Read(call) })
+		stage("encode", func() { bundles = sheet.AppendCall(bundles[:0], call) })
+		stage("read", func() { _ = records.Read(bundles) })
 		stage("place", func() {
 			if known.admit(view, records, 0, 0) < points-1 {
 				b.Fatal("a point is outside its plot")
 			}
 		})
 		stage("digest", func() { m.replays.sort(records, 0) })
-		stage("encode", func() { logged = sheet.Append(logged[:0], records, nil) })
-		stage("encode-and-number", func() { logged = sheet.Append(logged[:0], records, m.engine) })
+		stage("number", func() { logged = records.AppendNumbered(logged[:0], m.engine, nil) })
 		stage("decode", func() { _ = sheets.Decode(logged) })
 	}
 }

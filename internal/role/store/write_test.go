@@ -45,7 +45,7 @@ func TestALeaderTrustsNoRouter(t *testing.T) {
 		}
 		// The leader has seen both its partitions by then, and can read beyond the id.
 		others := append(record(1, "a", 0), record(2, "a", threshold)...)
-		w := write{replica: &consensus.Replica{Group: 1}, points: recordsOf(others, record(c.partition, c.meter, c.time), others)}
+		w := write{replica: &consensus.Replica{Group: 1}, points: callOf(others, record(c.partition, c.meter, c.time), others)}
 		if err := w.place(view); rpc.CodeOf(err) != c.want {
 			t.Errorf("%s: %v", name, err)
 		}
@@ -54,8 +54,8 @@ func TestALeaderTrustsNoRouter(t *testing.T) {
 
 func TestSamplesFollowTheTrafficWhateverTheBatchSizes(t *testing.T) {
 	var load loadMeter
-	small := recordsOf(batch.AppendRecord(nil, 1, []byte("small"), 0, []point.Value{point.Zero}))
-	large := recordsOf(bytes.Repeat(batch.AppendRecord(nil, 2, []byte("large"), 0, []point.Value{point.Zero}), 3000))
+	small := callOf(batch.AppendRecord(nil, 1, []byte("small"), 0, []point.Value{point.Zero}))
+	large := callOf(bytes.Repeat(batch.AppendRecord(nil, 2, []byte("large"), 0, []point.Value{point.Zero}), 3000))
 	for i := range uint64(10_010) {
 		if i%1001 == 500 {
 			load.count(large, i)

@@ -209,7 +209,7 @@ func (e *Engine) Number(pts *batch.Points, numbers []uint32) (identity uint64) {
 }
 
 // Strangers returns the places of the points whose meters have had none within about the late window.
-func (e *Engine) Strangers(pts *batch.Records) []int {
+func (e *Engine) Strangers(pts *sheet.Call) []int {
 	if !e.enter() {
 		return nil
 	}

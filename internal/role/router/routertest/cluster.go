@@ -11,6 +11,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/sheet"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -167,12 +168,12 @@ func (c *Cluster) Learn(seen cluster.Sighting, _ time.Duration) error {
 
 // CallGroup implements router.Agent.
 func (c *Cluster) CallGroup(group timeline.GroupID, _ rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
-	var records batch.Records
-	if err := records.Read(slices.Concat(body...)); err != nil {
+	var call sheet.Call
+	if err := call.Read(slices.Concat(body...)); err != nil {
 		panic(err)
 	}
-	points := batch.Points{Fields: point.MaxFields}
-	points.AddRecords(&records)
+	var points batch.Points
+	call.Spread(&points, point.MaxFields)
 	if c.Before != nil {
 		if err := c.Before(group, points.Len(), timeout); err != nil {
 			return nil, err

@@ -109,7 +109,8 @@ type life struct {
 
 	entry        batch.Points
 	call, logged []byte
-	records      batch.Records
+	bundles      []byte
+	received     sheet.Call
 	sheets       sheet.Points
 	outcomes     []point.Outcome
 	delayed      map[time.Duration]*batch.Points // by the second in which they come
@@ -200,8 +201,9 @@ func (l *life) send(pts *batch.Points) {
 	l.outcomes = slices.Grow(l.outcomes[:0], pts.Len())[:pts.Len()]
 	l.call = pts.AppendRecords(l.call[:0])
 	l.encode += threadTime(func() {
-		check(l.records.Read(l.call))
-		l.logged = sheet.Append(l.logged[:0], &l.records, l.window)
+		l.bundles = sheet.AppendCall(l.bundles[:0], l.call)
+		check(l.received.Read(l.bundles))
+		l.logged = l.received.AppendNumbered(l.logged[:0], l.window, nil)
 	})
 	l.logBytes += int64(len(l.logged))
 	took := threadTime(func() {

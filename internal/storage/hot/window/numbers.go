@@ -104,17 +104,16 @@ func (w *Window) withTable(read func(*table)) {
 }
 
 // Strangers returns the places of the points whose meters the window certainly does not know.
-func (w *Window) Strangers(records *batch.Records) (places []int) {
-	var some batch.Transposed
+func (w *Window) Strangers(call *sheet.Call) (places []int) {
 	var buffer [sheet.MaxPoints]uint32
-	for from := 0; from < records.Len(); from += sheet.MaxPoints {
-		some.Set(records, from, min(from+sheet.MaxPoints, records.Len()))
+	for n := range call.Sheets {
+		s := &call.Sheets[n]
 		w.withTable(func(t *table) {
-			numbers := buffer[:some.Len()]
-			t.Number(&some.Points, numbers)
+			numbers := buffer[:s.To-s.From]
+			t.Number(call.MetersOf(s), numbers)
 			for i, number := range numbers {
 				if number == meters.None {
-					places = append(places, from+i)
+					places = append(places, s.From+i)
 				}
 			}
 		})

@@ -115,10 +115,10 @@ func (r *rig) reopen() {
 
 // sheetsOf returns some points as a replica gets them from a leader with the given table.
 func sheetsOf(pts *batch.Points, table sheet.Table) *sheet.Points {
-	var records batch.Records
+	var call sheet.Call
 	var sheets sheet.Points
-	check(records.Read(pts.AppendRecords(nil)))
-	check(sheets.Decode(sheet.Append(nil, &records, table)))
+	check(call.Read(sheet.AppendCall(nil, pts.AppendRecords(nil))))
+	check(sheets.Decode(call.AppendNumbered(nil, table, nil)))
 	return &sheets
 }
 
