@@ -7,7 +7,7 @@ import (
 
 // Posting adds late points to closed time, as an annex. Its leader has already compared them with what the group held.
 type Posting struct {
-	// After is the catalog's count of postings in the snapshot of that comparison. The entry is void under any other.
+	// After is the catalog's digest of the postings that the comparison knew of. The entry is void under any other.
 	After uint64
 	// Posted is the time under which the change feed gives the rows.
 	Posted int64

@@ -130,7 +130,7 @@ func (s *Store) offer(w *write, view *cluster.View) {
 			refused = append(refused, unread...)
 		}
 	}
-	w.machine.gatherer.offer(w.withEntry(w.machine.thenLate(c), refused))
+	w.machine.gatherer.offer(w.withEntry(w.machine.thenLate(c, w.lateBelow), refused))
 }
 
 // letTrickle returns those of the new meters' places that the trickle has no room for. A parcel holds points of one

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -20,27 +19,24 @@ import (
 )
 
 // The open window takes no point below the floor. The leader queues those, compares a batch of them at a time with a snapshot,
-// and commits the new ones as one posting. That work is outside Apply and gives way to live writes.
+// and commits the new ones as one posting. That work is outside Apply and gives way to live writes. A batch is also compared with the
+// postings that are still on their way through the log, so a late point waits for one commit, as a live one does.
 
 const (
-	// A batch takes no more calls once it has postingPoints, or postingBytes of them.
-	postingPoints, postingBytes = 64 << 10, 1 << 20
-	// Each posting is a file until it is merged, so lone points are posted at most loneEvery on average, in bursts of loneBurst. A posting of
-	// fewPoints takes half as long a turn, and so on, since a sender that waits for each answer may have only so many for each group.
-	loneEvery, loneBurst, fewPoints = 100 * time.Millisecond, time.Second, 32
 	// A batch of under promptPoints is compared as promptly as a query is served.
 	promptPoints = 2048
-	// maxLateBytes bounds the calls that wait in one group.
-	maxLateBytes = 16 << 20
-	// postingTimeout outlasts any router's wait. A call that has queued for lateQueueTime is refused, since its answer would come too late.
-	postingTimeout, lateQueueTime = 4 * time.Second, 2500 * time.Millisecond
-	// A posting is void only if a new leader, or a block that comes back from the bucket, overtakes it.
+	// postingTimeout outlasts any router's wait.
+	postingTimeout = 4 * time.Second
+	// A posting is void only if something else changes closed time first, such as another leader or a block from the bucket.
 	postingAttempts = 3
 	// The vacancies of all a store's groups may take vacancyShare of its memory. They are dropped after vacanciesLast, to make room for other meters.
 	vacancyShare, vacanciesLast = 0.05, 5 * time.Minute
 )
 
-var errLateBusy = rpc.Errorf(rpc.Overloaded, "the group has more late points than it can take now")
+var (
+	errLateBusy = rpc.Errorf(rpc.Overloaded, "the group has more late points than it can take now")
+	errVoid     = rpc.Errorf(rpc.Unavailable, "the group's closed time keeps changing")
+)
 
 // A lateCall is a call with some points below the floor.
 type lateCall struct {
@@ -52,6 +48,7 @@ type lateCall struct {
 	// liveCredit is for its answer, unless it is 0. The router sends late points apart, and those calls get the poster's credit.
 	liveCredit int
 	queuedAt   time.Duration
+	attempts   int // the flights that it has been in
 }
 
 // size returns about how many bytes the call's ids and values have.
@@ -64,38 +61,27 @@ func pointsIn(calls []*lateCall) (points int) {
 	return points
 }
 
-// poster is a leader's queue of lateCalls. It has a task only while it has calls.
-type poster struct {
-	mu      sync.Mutex
-	calls   []*lateCall
-	bytes   int // in those
-	running bool
-	tookFew bool // the last batch had only calls of a few points
-	credit  credit
-	pacer   sched.Pacer
-
-	vacancies      *annex.Vacancies // nil while there are none
-	vacanciesUntil time.Duration
+// offerLate sees that a call is answered. Its late points are stamped no later than newest. If the floor has yet to pass that, the
+// call waits for it outside the queue, where it holds up no other. offerLate neither blocks nor calls the replica.
+func (m *machine) offerLate(c *lateCall, newest int64) {
+	switch {
+	case !m.poster.admit(c, m.store.rt):
+		m.answerLate([]*lateCall{c}, errLateBusy)
+	case newest < m.engine.Floor():
+		m.queueLate(c)
+	default:
+		m.store.rt.Go(func() {
+			if err := m.closeDue(); err != nil {
+				m.answerLate([]*lateCall{c}, err)
+			} else {
+				m.queueLate(c)
+			}
+		})
+	}
 }
 
-// queueLate sees that a call is answered. It neither blocks nor calls the replica.
 func (m *machine) queueLate(c *lateCall) {
-	p := &m.poster
-	p.mu.Lock()
-	c.queuedAt = m.store.rt.Elapsed()
-	p.credit.open(c.from, c.points)
-	full := p.bytes >= maxLateBytes
-	start := !full && !p.running
-	if !full {
-		p.calls, p.bytes, p.running = append(p.calls, c), p.bytes+c.size(), true
-	}
-	if start {
-		p.credit.resume(c.queuedAt)
-	}
-	p.mu.Unlock()
-	if full {
-		m.answerLate([]*lateCall{c}, errLateBusy)
-	} else if start {
+	if m.poster.queue(c) {
 		m.store.rt.Go(m.postQueued)
 	}
 }
@@ -112,7 +98,7 @@ func (m *machine) storeLate(points *batch.Points) (outcomes []point.Outcome, err
 		err = failure
 		answered.Notify()
 	}}
-	m.queueLate(c)
+	m.offerLate(c, math.MaxInt64)
 	answered.Wait(sched.Forever)
 	for _, outcome := range c.outcomes {
 		outcomes = append(outcomes, point.Outcome(outcome))
@@ -120,74 +106,80 @@ func (m *machine) storeLate(points *batch.Points) (outcomes []point.Outcome, err
 	return outcomes, err
 }
 
+// postQueued compares and proposes one batch after another, until no call is queued.
 func (m *machine) postQueued() {
 	p, rt := &m.poster, m.store.rt
 	for p.awaitTurn(rt) {
 		calls, stale := p.take(rt.Elapsed())
-		m.answerLate(stale, errLateBusy)
-		if len(calls) > 0 {
-			err := m.post(calls)
+		if m.answerLate(stale, errLateBusy); len(calls) == 0 {
+			continue
+		}
+		f := &flight{calls: calls, late: lateBatches.Get().(*lateBatch)}
+		if err := m.post(f); err != nil {
+			lateBatches.Put(f.late)
 			m.damage(err)
 			m.answerLate(calls, err)
+		} else if p.launch(f) {
+			rt.Go(m.answerFlights)
 		}
 	}
 }
 
-// awaitTurn waits until a posting of the calls is due. It returns false, and ends the task, if there are none.
-func (p *poster) awaitTurn(rt sched.Runtime) bool {
-	for {
-		p.mu.Lock()
-		points, some := pointsIn(p.calls), len(p.calls) > 0
-		p.running = some
-		p.mu.Unlock()
-		if !some {
-			return false
-		}
-		if _, booked := p.pacer.Book(rt.Elapsed(), loneEvery*fewPoints/time.Duration(fewPoints+points), loneBurst); booked {
-			return true
-		}
-		sched.Sleep(rt, loneEvery/10)
+// post compares a flight's points, and proposes its posting if it needs one.
+func (m *machine) post(f *flight) error {
+	if m.engine.Backlogged() {
+		return errLateBusy
 	}
-}
-
-// take returns the next batch, and the calls that have waited too long. Every second batch is of the calls of a few points alone, if
-// there are any, so a sender that is nearly up to date waits for one batch of a backlog and not for all of the queue.
-func (p *poster) take(now time.Duration) (calls, stale []*lateCall) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	few := func(c *lateCall) bool { return c.points <= fewPoints }
-	p.tookFew = !p.tookFew && slices.ContainsFunc(p.calls, few)
-	points, size := 0, 0
-	p.calls = slices.DeleteFunc(p.calls, func(c *lateCall) bool {
-		switch {
-		case now-c.queuedAt > lateQueueTime && !c.salvaged:
-			stale = append(stale, c)
-		case points >= postingPoints || size >= postingBytes || p.tookFew && !few(c):
-			return false
-		default:
-			calls, points, size = append(calls, c), points+c.points, size+c.size()
+	// The postings ahead are listed before the snapshot is taken, so one that is applied in between is not missed.
+	posting, err := m.compareLate(f.calls, f.late, m.poster.aheadOf(f))
+	if err != nil {
+		m.poster.dropVacancies(math.MaxInt64)
+	}
+	if errors.Is(err, hot.ErrClosed) {
+		return errClosed
+	}
+	if posting == nil {
+		return err
+	}
+	if f.annex, err = m.engine.AnnexOf(*posting); err != nil {
+		return err
+	}
+	f.applied, f.deadline = m.store.rt.NewSignal(), sched.After(m.store.rt, postingTimeout)
+	return m.replica.Propose(posting.Encode(), func(result []byte, err error) {
+		switch f.err = err; string(result) {
+		case unfitResult:
+			f.err = errUnfit
+		case voidPosting:
+			f.err = errVoid
 		}
-		p.bytes -= c.size()
-		return true
+		f.applied.Notify()
 	})
-	return calls, stale
+}
+
+// answerFlights answers one flight after another, until there is none. The calls of a void one are queued again.
+func (m *machine) answerFlights() {
+	for more := true; more; {
+		var f *flight
+		var err error
+		if f, more, err = m.poster.land(); err == nil {
+			f.late.settle()
+		}
+		lateBatches.Put(f.late)
+		m.answerLate(slices.DeleteFunc(f.calls, func(c *lateCall) bool {
+			c.attempts++
+			again := errors.Is(err, errVoid) && c.attempts < postingAttempts
+			if again {
+				m.queueLate(c)
+			}
+			return again
+		}), err)
+	}
 }
 
 // answerLate gives each call its outcomes and its credit. After an error, one whose points were all late gets that error, so that its
 // router can turn to a new leader. Any other gets an outcome for a retry in place of each TooOld.
 func (m *machine) answerLate(calls []*lateCall, err error) {
-	p, grants := &m.poster, make([]int, len(calls))
-	p.mu.Lock()
-	for i, c := range calls {
-		if err == nil {
-			p.credit.observe([]call{c.call}, m.store.rt.Elapsed())
-		}
-		grants[i] = cmp.Or(c.liveCredit, p.credit.grant(c.from))
-	}
-	for _, c := range calls {
-		p.credit.open(c.from, -c.points)
-	}
-	p.mu.Unlock()
+	grants := m.poster.end(calls, err == nil, m.store.rt.Elapsed())
 	retry := point.Unavailable
 	if rpc.CodeOf(err) == rpc.Overloaded {
 		retry = point.Overloaded
@@ -206,42 +198,8 @@ func (m *machine) answerLate(calls []*lateCall, err error) {
 	}
 }
 
-// post gives the calls' late points their outcomes, unless it fails. They may then be stored or not.
-func (m *machine) post(calls []*lateCall) error {
-	if m.engine.Backlogged() {
-		return errLateBusy
-	}
-	if err := m.closeDue(); err != nil {
-		return err
-	}
-	late := lateBatches.Get().(*lateBatch)
-	defer lateBatches.Put(late)
-	for range postingAttempts {
-		posting, err := m.compareLate(calls, late)
-		var result []byte
-		if posting != nil {
-			result, err = m.replica.Commit(posting.Encode(), postingTimeout)
-		}
-		if err != nil || len(result) > 0 {
-			m.poster.dropVacancies(math.MaxInt64)
-		}
-		switch {
-		case errors.Is(err, hot.ErrClosed):
-			return errClosed
-		case err != nil:
-			return err
-		case string(result) == unfitResult:
-			return errUnfit
-		case string(result) != voidPosting:
-			late.settle()
-			return nil
-		}
-	}
-	return rpc.Errorf(rpc.Unavailable, "the group's closed time keeps changing")
-}
-
-// compareLate fills a batch from the calls, and judges it by a new snapshot.
-func (m *machine) compareLate(calls []*lateCall, late *lateBatch) (*entry.Posting, error) {
+// compareLate fills a batch from the calls, and judges it by a new snapshot and the postings ahead of it.
+func (m *machine) compareLate(calls []*lateCall, late *lateBatch, ahead []*annex.File) (*entry.Posting, error) {
 	snap, view := m.engine.Snapshot(), m.store.agent.View()
 	if snap.Catalog() == nil {
 		return nil, errClosed
@@ -267,7 +225,7 @@ func (m *machine) compareLate(calls []*lateCall, late *lateBatch) (*entry.Postin
 		}
 	}
 	late.outcomes = slices.Grow(late.outcomes, late.points.Len())[:late.points.Len()]
-	posting, err := snap.CompareLate(annex.Batch{Points: &late.points, Outcomes: late.outcomes, Now: view.Clock.Time, Known: m.vacancies(), Job: job})
+	posting, err := snap.CompareLate(annex.Batch{Points: &late.points, Outcomes: late.outcomes, Now: view.Clock.Time, Known: m.vacancies(), Job: job, Ahead: ahead})
 	return posting, m.borrower.blame(err)
 }
 
@@ -281,15 +239,6 @@ func (m *machine) vacancies() *annex.Vacancies {
 		p.vacancies, p.vacanciesUntil = annex.NewVacancies(int64(room)), m.store.rt.Elapsed()+vacanciesLast
 	}
 	return p.vacancies
-}
-
-// dropVacancies does so if they are due to go by an elapsed time.
-func (p *poster) dropVacancies(now time.Duration) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if now >= p.vacanciesUntil {
-		p.vacancies = nil
-	}
 }
 
 // A lateBatch is the points of some calls that are compared together.

@@ -113,7 +113,7 @@ func (s *Store) conclude(w *write, err error) {
 	case !w.replica.HasRoom():
 		w.request.Reply(nil, recovery.ErrNoRoom)
 	case w.allLate:
-		w.machine.queueLate(&lateCall{call: w.whole(), outcomes: bytes.Repeat([]byte{byte(point.TooOld)}, w.points.Len())})
+		w.machine.offerLate(&lateCall{call: w.whole(), outcomes: bytes.Repeat([]byte{byte(point.TooOld)}, w.points.Len())}, w.points.Newest)
 	default:
 		s.offer(w, view)
 	}
@@ -191,14 +191,15 @@ func fillIn(all, logged []byte) []byte {
 }
 
 // thenLate returns a call like c, whose points are taken as late ones if they come out TooOld. The floor may pass one on its way to the log.
-func (m *machine) thenLate(c call) call {
+// Those below lateBelow come out so whatever the floor.
+func (m *machine) thenLate(c call, lateBelow int64) call {
 	first := c
 	first.reply = func(encoded []byte, err error) {
 		answer, _ := batch.ReadAnswer(encoded)
 		if err != nil || !slices.Contains(answer.Outcomes, byte(point.TooOld)) || !m.Settings().TakesLate() {
 			c.reply(encoded, err)
 		} else {
-			m.queueLate(&lateCall{call: c, outcomes: answer.Outcomes, liveCredit: answer.Credit})
+			m.offerLate(&lateCall{call: c, outcomes: answer.Outcomes, liveCredit: answer.Credit}, lateBelow-1)
 		}
 	}
 	return first

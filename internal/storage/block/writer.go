@@ -43,6 +43,9 @@ func NewWriter[T Piece](out io.Writer, fields int) *Writer[T] {
 	return w
 }
 
+// WithoutGuides makes the file keep no guides. It must be called before Add.
+func (w *Writer[T]) WithoutGuides() { w.guides = nil }
+
 // Add appends a piece, which it does not keep. Rows must rise strictly by meter, then time.
 func (w *Writer[T]) Add(piece *T) error {
 	meter, partition, times := w.shape.header(piece)

@@ -1,12 +1,15 @@
 package catalog
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // A point that comes after the floor has passed its timestamp goes into an annex. Blocks are cut by the times of their points,
@@ -61,7 +64,7 @@ func (c *Catalog) HotFrom() int64 {
 // PostableFrom returns the earliest timestamp that a posting may have.
 func (c *Catalog) PostableFrom() int64 { return max(c.Below, c.Shut) }
 
-// Post returns the catalog with one more annex. Its rows were compared with a snapshot whose catalog had so many Postings, and it
+// Post returns the catalog with one more annex. Its rows were compared with a catalog whose Postings were after, and it
 // is void, with ErrOvertaken, if closed time has changed since. It is also void if it is posted below the floor, so the postings
 // of that time are final. A posting is no revision, since it changes nothing that an edit or the bucket depends on.
 func (c *Catalog) Post(a Annex, after uint64, floor int64) (*Catalog, error) {
@@ -69,8 +72,14 @@ func (c *Catalog) Post(a Annex, after uint64, floor int64) (*Catalog, error) {
 		return nil, ErrOvertaken
 	}
 	next := *c
-	next.Annexes, next.Posted, next.Postings = append(slices.Clip(c.Annexes), a), a.PostedFrom, c.Postings+1
+	next.Annexes, next.Posted, next.Postings = append(slices.Clip(c.Annexes), a), a.PostedFrom, a.Chain(c.Postings)
 	return &next, next.checkAnnexes()
+}
+
+// Chain returns a catalog's Postings once the annex has been posted, given those before. A count would not do: a leader compares with
+// postings that are still on their way, and another leader's might take effect in their place.
+func (a Annex) Chain(before uint64) uint64 {
+	return xxhash.Sum64(binary.LittleEndian.AppendUint64([]byte(a.Name), before))
 }
 
 // Merged describes the annex that replaces some neighbouring ones. Its Name, Bytes and Amends follow from its file.

@@ -34,7 +34,7 @@ type Catalog struct {
 	Segments []Segment `json:"segments"`          // disjoint, in order of time and then of id
 	Blocks   []Block   `json:"blocks,omitempty"`  // in order of From
 	Annexes  []Annex   `json:"annexes,omitempty"` // in order of posting
-	// Posted is the time of the last posting. Postings counts them, and the edits that gave blocks points which the group lacked.
+	// Posted is the time of the last posting. Postings is a digest of all of them, which also changes with each edit that changes closed time.
 	Posted   int64  `json:"posted,omitempty"`
 	Postings uint64 `json:"postings,omitempty"`
 	// Shut only rises. No later posting has a point below it, so that a handover can have all the points of its time.

@@ -20,7 +20,7 @@ func (e *Engine) Post(p entry.Posting) (taken bool, err error) {
 		return false, ErrClosed
 	}
 	defer e.leave()
-	file, err := annex.Of(p, e.cfg.Shared.cache)
+	file, err := e.AnnexOf(p)
 	if err != nil {
 		return false, err
 	}
@@ -38,18 +38,14 @@ func (e *Engine) Post(p entry.Posting) (taken bool, err error) {
 	return err == nil, err
 }
 
-// AnnexOf returns what a catalog lists for a posting that takes effect.
-func (e *Engine) AnnexOf(p entry.Posting) (catalog.Annex, error) {
-	file, err := annex.Of(p, e.cfg.Shared.cache)
-	if err != nil {
-		return catalog.Annex{}, err
-	}
-	return file.Annex, nil
+// AnnexOf returns the annex that a posting adds if it takes effect. That lies in memory, and needs no release.
+func (e *Engine) AnnexOf(p entry.Posting) (*annex.File, error) {
+	return annex.Of(p, e.cfg.Shared.cache)
 }
 
 // PostedBy returns the whole points of a posting, whether or not it takes effect.
 func (e *Engine) PostedBy(p entry.Posting) (*batch.Points, error) {
-	file, err := annex.Of(p, e.cfg.Shared.cache)
+	file, err := e.AnnexOf(p)
 	if err != nil {
 		return nil, err
 	}

@@ -47,10 +47,10 @@ func (g *lateTrio) raiseFloor(floor int64) {
 }
 
 // compare returns the leader's outcomes of some rows, and their posting.
-func (g *lateTrio) compare(rows []row) ([]point.Outcome, *entry.Posting) {
+func (g *lateTrio) compare(rows []row, ahead ...*annex.File) ([]point.Outcome, *entry.Posting) {
 	snapshot, outcomes := g.leader.Snapshot(), make([]point.Outcome, len(rows))
 	defer snapshot.Release()
-	posting, err := snapshot.CompareLate(annex.Batch{Points: batchOf(rows), Outcomes: outcomes, Now: g.now, Known: g.known[g.leader]})
+	posting, err := snapshot.CompareLate(annex.Batch{Points: batchOf(rows), Outcomes: outcomes, Now: g.now, Known: g.known[g.leader], Ahead: ahead})
 	check(err)
 	return outcomes, posting
 }

@@ -91,7 +91,7 @@ func (r *replayer) Posting(e entry.Posting) error {
 	if err != nil {
 		return r.unreadable(err)
 	}
-	next, void := r.catalog.Post(posted, e.After, r.engine.Floor())
+	next, void := r.catalog.Post(posted.Annex, e.After, r.engine.Floor())
 	if void == nil {
 		r.catalog = next
 	}

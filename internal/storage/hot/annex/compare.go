@@ -40,11 +40,13 @@ type Batch struct {
 	Now      int64      // cluster time
 	Known    *Vacancies // may be nil
 	Job      *sched.Job
+	// Ahead holds the annexes, made by Of, of the postings that have been proposed and may not have been applied yet, in order.
+	Ahead []*File
 }
 
 // Compare sets the outcome of each point, as if they came one after the other: Stored, Repeat or Conflict. One whose time is cold or
 // shut is TooOld, and one whose time is still open is Unavailable. It returns the posting that makes the Stored ones true, or nil if
-// there are none. That is void unless the group applies it before any other.
+// there are none. The outcomes hold once that has taken effect or, if there is none, once all the postings ahead have.
 func (g Closed) Compare(b Batch) (*entry.Posting, error) {
 	places := make([]int32, 0, b.Points.Len())
 	for i, time := range b.Points.Times {
@@ -59,20 +61,33 @@ func (g Closed) Compare(b Batch) (*entry.Posting, error) {
 	}
 	// A later row of a point stands for the earlier ones, so the sources are in order of posting.
 	c, sources, known := newComparison(b.Points, places, max(g.Fields, b.Points.Fields), b.Job), slices.Clip(g.OnTime), cmp.Or(b.Known, NewVacancies(0))
-	for _, f := range g.Annexes.Files {
+	expected, files := g.after(b.Ahead)
+	for _, f := range files {
 		sources = append(sources, Source{f.From, f.To, f.Scan})
 	}
-	known.follow(g.Catalog.Postings)
+	known.follow(expected.Postings)
 	if err := c.lookUp(sources, known, g.Floor); err != nil {
 		return nil, err
 	}
-	posting, err := c.decide(b.Outcomes)
+	posting, body, err := c.decide(b.Outcomes)
 	if posting != nil {
-		known.postings++
-		posting.After = g.Catalog.Postings
-		posting.Posted = point.AlignDown(max(b.Now-1, g.Floor-1, g.Catalog.Posted), catalog.PostedUnit) + catalog.PostedUnit
+		posting.After = expected.Postings
+		posting.Posted = point.AlignDown(max(b.Now-1, g.Floor-1, expected.Posted), catalog.PostedUnit) + catalog.PostedUnit
+		known.postings = describe(*posting, body).Chain(posting.After)
 	}
 	return posting, err
+}
+
+// after returns the catalog and the annexes that the group will have once it has applied some postings. Those that it has applied
+// already, and those that will be void, change nothing.
+func (g Closed) after(postings []*File) (*catalog.Catalog, []*File) {
+	expected, files := g.Catalog, slices.Clip(g.Annexes.Files)
+	for _, f := range postings {
+		if next, void := expected.Post(f.Annex, f.after, g.Floor); void == nil {
+			expected, files = next, append(files, f)
+		}
+	}
+	return expected, files
 }
 
 // comparison is the state of Compare.
@@ -224,10 +239,11 @@ func (c *comparison) take(m int, series *point.Series) {
 	}
 }
 
-// decide sets the outcomes, and returns a posting of the rows that they change, or nil.
-func (c *comparison) decide(outcomes []point.Outcome) (*entry.Posting, error) {
+// decide sets the outcomes, and returns a posting of the rows that they change, or nil. It also describes the posting's body.
+func (c *comparison) decide(outcomes []point.Outcome) (*entry.Posting, block.Info, error) {
 	var body bytes.Buffer
 	w, places := newRowWriter(&body, c.fields), c.places
+	w.file.WithoutGuides() // A posting is small, and is soon merged.
 	for m, meter := range c.meters {
 		for n := c.starts[m]; n < c.starts[m+1]; n++ {
 			row, id := c.row(n), c.points.Meter(int(places[0]))
@@ -243,10 +259,11 @@ func (c *comparison) decide(outcomes []point.Outcome) (*entry.Posting, error) {
 			}
 		}
 	}
-	if _, err := w.close(); err != nil || w.points+w.amends == 0 {
-		return nil, err
+	info, err := w.close()
+	if err != nil || w.points+w.amends == 0 {
+		return nil, info, err
 	}
-	return &entry.Posting{Points: w.points, Amends: w.amends, Body: body.Bytes()}, nil
+	return &entry.Posting{Points: w.points, Amends: w.amends, Body: body.Bytes()}, info, nil
 }
 
 func fieldsOf(row []point.Value) (set point.FieldSet) {

@@ -84,6 +84,7 @@ type File struct {
 	whole, points *block.Reader[point.Series]
 	source        io.ReaderAt
 	body          []byte // nil unless the file is only in memory
+	after         uint64 // the After of its posting, if it has a body
 }
 
 // Fields returns how many fields the annex has. The cluster may have more.
@@ -113,9 +114,7 @@ func Open(a catalog.Annex, source io.ReaderAt, where string, cache *block.Cache)
 // Of returns the annex of a posting, in memory of its own and with one holder. It fails if the posting is malformed.
 func Of(p entry.Posting, cache *block.Cache) (*File, error) {
 	body := bytes.Clone(p.Body)
-	a := catalog.Annex{PostedFrom: p.Posted, PostedTo: p.Posted + catalog.PostedUnit, Amends: p.Amends}
-	a.Points, a.Bytes = p.Points, int64(len(body))
-	f, err := Open(a, bytes.NewReader(body), "a posting", cache)
+	f, err := Open(catalog.Annex{Block: catalog.Block{Bytes: int64(len(body))}, Amends: p.Amends}, bytes.NewReader(body), "a posting", cache)
 	if err != nil {
 		// The log has its own checksums, so this is no damage that a peer's file could mend.
 		return nil, fmt.Errorf("a posting is malformed: %s", err.Error())
@@ -124,9 +123,16 @@ func Of(p entry.Posting, cache *block.Cache) (*File, error) {
 	if info.Fields < 1 || info.Rows != p.Points+p.Amends {
 		return nil, fmt.Errorf("a posting has %d rows of %d fields, and should have %d rows", info.Rows, info.Fields, p.Points+p.Amends)
 	}
-	f.From, f.To, f.body = info.From, info.To, body
-	f.Name = disk.NameOf(f.Label(), body)
+	f.Annex, f.body, f.after = describe(p, info), body, p.After
 	return f, nil
+}
+
+// describe returns what a catalog lists for a posting, given the description of its body.
+func describe(p entry.Posting, body block.Info) catalog.Annex {
+	a := catalog.Annex{PostedFrom: p.Posted, PostedTo: p.Posted + catalog.PostedUnit, Amends: p.Amends}
+	a.From, a.To, a.Points, a.Bytes = body.From, body.To, p.Points, body.Size
+	a.Name = disk.NameOf(a.Label(), p.Body)
+	return a
 }
 
 // Scan returns the selected rows as whole points, whatever a later annex has for them.

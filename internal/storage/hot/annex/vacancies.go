@@ -21,7 +21,7 @@ const (
 // no outcome. It is for one task, and holds only while each posting that was decided with it takes effect.
 type Vacancies struct {
 	room     int64  // in bytes
-	postings uint64 // the catalog's count, under which the rest is true
+	postings uint64 // the catalog's digest, under which the rest is true
 	// There may be millions, so they hold no pointer for the garbage collector to follow.
 	all    []vacancy // in order of arrival
 	ids    []byte
