@@ -9,8 +9,10 @@ import (
 // values, and count a row as a point only if it has none.
 type Overlap func(rows *column.Points, row int) point.FieldSet
 
-// SetOverlap makes the file's totals leave out an overlap. It must come before the first Add.
-func (w *Writer[T]) SetOverlap(overlap Overlap) { w.totals.overlap = overlap }
+// SetOverlap makes the file's totals leave out an overlap, and all columns but the first few fields. It must come before the first Add.
+func (w *Writer[T]) SetOverlap(overlap Overlap, fields int) {
+	w.totals.overlap, w.totals.summed = overlap, point.FirstFields(fields)
+}
 
 // WithOverlap returns a Reader of the same file whose sums leave out the overlap that it was written with.
 func (r *Reader[T]) WithOverlap(overlap Overlap) *Reader[T] {

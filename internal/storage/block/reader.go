@@ -64,6 +64,9 @@ func Open[T Piece](source io.ReaderAt, size int64, name string, cache *Cache) (*
 // Info describes the file.
 func (f *file) Info() Info { return f.info }
 
+// Meters returns how many meters the file has, or 0 if it does not say.
+func (f *file) Meters() int64 { return f.meters }
+
 // Memory returns about how many bytes the Reader holds.
 func (f *file) Memory() int64 { return f.root.bytes() + 256 }
 

@@ -51,8 +51,9 @@ type totalsBuilder struct {
 	slots      [point.FieldSetSize]uint8
 	partitions map[uint32]*partitionCells
 	current    *partitionCells
-	overlap    Overlap // may be nil
-	settled    int     // the cells of all but the current partition
+	overlap    Overlap        // may be nil
+	summed     point.FieldSet // beside an overlap, the columns that have totals
+	settled    int            // the cells of all but the current partition
 }
 
 type partitionCells struct {
@@ -108,7 +109,7 @@ func (b *totalsBuilder) addSlot(field int) {
 func (b *totalsBuilder) addPoints(partition uint32, meter []byte, points *column.Points, sums []bulk.Sum) {
 	cells, i := b.of(partition, meter, meter), 0
 	if b.overlap != nil {
-		cells.addOwn(points, b.overlap, points.Fields, b.slot)
+		cells.addOwn(points, b.overlap, b.summed, b.slot)
 		return
 	}
 	cells.count(points.Times, 0, len(points.Times))

@@ -81,7 +81,7 @@ func (s *Snapshot) closed() annex.Closed {
 	v := s.version
 	onTime := []annex.Source{{From: max(v.Sealed, s.open.Oldest()), To: math.MaxInt64, Scan: s.open.Scan}}
 	for _, b := range v.Closed {
-		onTime = append(onTime, annex.Source{From: b.Info().From, To: b.Info().To, Scan: b.Scan})
+		onTime = append(onTime, annex.SourceOf(b.Reader))
 	}
 	return annex.Closed{Catalog: v.Catalog, Floor: s.floor, Fields: s.Fields(), OnTime: onTime, Annexes: s.annexes}
 }

@@ -21,6 +21,7 @@ const (
 	lateRounds = 120
 	// A backlog comes in full postings. A trickle of 2,700 points a second comes in trickleBatch, and lasts for tricklePostings.
 	backlogBatch, trickleBatch, tricklePostings = 64 << 10, 270, 6000
+	inventedBatch, inventedPostings             = 8000, 500
 )
 
 var vacancyBytes = flag.Int64("vacancies", 50<<20, "how many bytes BenchmarkLate's leader has for its vacancies")
@@ -123,6 +124,17 @@ func (l *lateLife) trickle() {
 	}
 }
 
+// invent sends points of long ids that are each used once.
+func (l *lateLife) invent() {
+	pts, random := &batch.Points{Fields: testFields}, rand.New(rand.NewPCG(1, 2))
+	for range inventedPostings {
+		for range inventedBatch {
+			pts.Add(0, fmt.Appendf(nil, "%016x%096d", random.Uint64(), 0), benchStart-random.Int64N(3600)*1e9, []point.Value{point.Zero, point.Missing, point.Missing})
+		}
+		l.post(pts)
+	}
+}
+
 // readMeters times reads of one meter's last day.
 func (l *lateLife) readMeters() {
 	snapshot := l.Snapshot()
@@ -150,6 +162,7 @@ func BenchmarkLate(b *testing.B) {
 			l.deliver(false)
 		}},
 		{"trickle", (*lateLife).trickle},
+		{"invented ids", (*lateLife).invent},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			runtime.LockOSThread()

@@ -3,8 +3,9 @@ package annex
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/entry"
@@ -16,12 +17,6 @@ import (
 
 // A comparison or a merge gives way to other work after pauseRows. Finding and decoding a piece counts for pieceWork of those.
 const pauseRows, pieceWork = 1 << 10, 16
-
-// A Source has some of a group's points, all stamped in [From, To).
-type Source struct {
-	From, To int64
-	Scan     func(point.Selector) cursor
-}
 
 // A Closed is what one snapshot of a group holds of its closed time.
 type Closed struct {
@@ -63,8 +58,11 @@ func (g Closed) Compare(b Batch) (*entry.Posting, error) {
 	c, sources, known := newComparison(b.Points, places, max(g.Fields, b.Points.Fields), b.Job), slices.Clip(g.OnTime), cmp.Or(b.Known, NewVacancies(0))
 	expected, files := g.after(b.Ahead)
 	for _, f := range files {
-		sources = append(sources, Source{f.From, f.To, f.Scan})
+		s := SourceOf(f.points)
+		s.filter = known.filters.of(f)
+		sources = append(sources, s)
 	}
+	known.filters.dropUnused()
 	known.follow(expected.Postings)
 	if err := c.lookUp(sources, known, g.Floor); err != nil {
 		return nil, err
@@ -99,8 +97,10 @@ type comparison struct {
 
 	// The distinct points are numbered in that order. Those of meter m are from starts[m] up to starts[m+1].
 	meters []string
+	hashes []uint64 // of the meters
 	starts []int
 	times  []int64
+	firsts []int         // where the places of each meter begin, and where those of the last end
 	stored []point.Value // what the group has of each, a row after a row
 	under  []uint32      // the partition of each
 }
@@ -115,129 +115,25 @@ func newComparison(points *batch.Points, places []int32, fields int, job *sched.
 	job.Yield()
 	c := &comparison{points: points, fields: fields, job: job, places: places}
 	ids := string(points.IDs)
-	for _, i := range places {
+	for at, i := range places {
 		end, time := int(points.IDEnds[i]), points.Times[i]
 		meter := ids[end-len(points.Meter(int(i))) : end]
 		if n := len(c.meters); n == 0 || c.meters[n-1] != meter {
-			c.meters, c.starts = append(c.meters, meter), append(c.starts, len(c.times))
+			c.meters, c.starts, c.firsts = append(c.meters, meter), append(c.starts, len(c.times)), append(c.firsts, at)
+			c.hashes = append(c.hashes, xxhash.Sum64String(meter))
 		} else if c.times[len(c.times)-1] == time {
 			continue
 		}
 		c.times, c.under = append(c.times, time), append(c.under, points.Partitions[i])
 	}
 	c.starts, c.stored = append(c.starts, len(c.times)), slices.Repeat([]point.Value{point.Missing}, len(c.times)*fields)
+	c.firsts = append(c.firsts, len(places))
 	return c
 }
 
 func (c *comparison) row(n int) []point.Value { return c.stored[n*c.fields:][:c.fields] }
 
 func (c *comparison) timesOf(m int) []int64 { return c.times[c.starts[m]:c.starts[m+1]] }
-
-// lookUp finds what the group has of the points, and brings the vacancies up to date as if all were stored.
-func (c *comparison) lookUp(sources []Source, known *Vacancies, floor int64) error {
-	var unknown, inOrder []int
-	vacancies := known.of(c.meters)
-	for m, v := range vacancies {
-		times := c.timesOf(m)
-		first, last := times[0], times[len(times)-1]
-		if first <= v.last || last >= v.until {
-			if unknown, v.until = append(unknown, m), 0; v.last < first && first < v.last+inOrderGap {
-				inOrder = append(inOrder, m)
-			}
-		}
-		v.last, vacancies[m] = last, v
-	}
-	err := c.search(sources, unknown, 0, func(m int, s Source) (from, to int64) {
-		times := c.timesOf(m)
-		first, _ := slices.BinarySearch(times, s.From)
-		if end, _ := slices.BinarySearch(times, s.To); first < end {
-			return times[first], times[end-1] + 1
-		}
-		return 0, 0
-	}, c.take)
-	if err != nil {
-		return err
-	}
-	// A meter whose last point is stored is probably sending its backlog again, and has no vacancy.
-	inOrder = slices.DeleteFunc(inOrder, func(m int) bool { return fieldsOf(c.row(c.starts[m+1]-1)) != 0 })
-	until := make([]int64, len(c.meters))
-	for _, m := range inOrder {
-		until[m] = min(floor, vacancies[m].last+lookAhead)
-	}
-	err = c.search(sources, inOrder, point.AllFields, func(m int, s Source) (from, to int64) {
-		return max(vacancies[m].last+1, s.From), min(until[m], s.To)
-	}, func(m int, series *point.Series) {
-		if next, _ := slices.BinarySearch(series.Times, vacancies[m].last+1); next < len(series.Times) {
-			until[m] = min(until[m], series.Times[next])
-		}
-	})
-	for i := 0; i < len(inOrder) && err == nil; i++ {
-		vacancies[inOrder[i]].until = until[inOrder[i]]
-	}
-	return err
-}
-
-// search passes on the rows of some meters, given by their rising numbers, from one source after the other. wanted returns the time
-// for which a meter needs a source. A source is asked only for the meters that do, so one old point does not make the others read all
-// the time in between. The skipped fields of the rows may hold anything.
-func (c *comparison) search(sources []Source, meters []int, skip point.FieldSet, wanted func(m int, s Source) (from, to int64), take func(m int, rows *point.Series)) error {
-	all := point.Span{From: math.MaxInt64}
-	for _, m := range meters {
-		from, to := wanted(m, Source{To: math.MaxInt64})
-		all = point.Span{From: min(all.From, from), To: max(all.To, to)}
-	}
-	var ids []string
-	var numbers []int
-	for _, s := range sources {
-		if s.From >= all.To || s.To <= all.From {
-			continue
-		}
-		sel := point.Selector{From: math.MaxInt64, Fields: c.fields, Skip: skip}
-		ids, numbers = ids[:0], numbers[:0]
-		for _, m := range meters {
-			if from, to := wanted(m, s); from < to {
-				ids, numbers, sel.From, sel.To = append(ids, c.meters[m]), append(numbers, m), min(sel.From, from), max(sel.To, to)
-			}
-		}
-		if sel.Meters = ids; len(ids) == 0 {
-			continue
-		}
-		at, work := 0, pauseRows
-		err := block.Each(s.Scan(sel), func(series *point.Series) error {
-			for ids[at] != string(series.Meter) {
-				at++
-			}
-			take(numbers[at], series)
-			if work += len(series.Times) + pieceWork; work >= pauseRows {
-				work = 0
-				c.job.Yield()
-			}
-			return nil
-		})
-		if c.job.Yield(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// take notes the rows of a series that are among the points of meter m.
-func (c *comparison) take(m int, series *point.Series) {
-	skipped, _ := slices.BinarySearch(c.timesOf(m), series.Times[0])
-	for n, row := c.starts[m]+skipped, 0; n < c.starts[m+1] && row < len(series.Times); {
-		switch time := series.Times[row]; {
-		case time < c.times[n]:
-			row++
-		case time > c.times[n]:
-			n++
-		default:
-			for field := range c.fields {
-				c.row(n)[field] = series.Values[field][row]
-			}
-			c.under[n], n, row = series.Partition, n+1, row+1
-		}
-	}
-}
 
 // decide sets the outcomes, and returns a posting of the rows that they change, or nil. It also describes the posting's body.
 func (c *comparison) decide(outcomes []point.Outcome) (*entry.Posting, block.Info, error) {

@@ -14,11 +14,11 @@ const (
 	// A meter counts as sending in order if it goes on within inOrderGap of its last point. The leader then looks lookAhead further.
 	inOrderGap, lookAhead = int64(time.Hour), int64(8 * time.Hour)
 	// vacancyBytes is about what a meter takes beside its id.
-	vacancyBytes = 56
+	vacancyBytes = 64
 )
 
-// Vacancies remembers, for the meters that have lately sent late points, some time in which the group has none of theirs. It changes
-// no outcome. It is for one task, and holds only while each posting that was decided with it takes effect.
+// Vacancies remembers, for the meters that have lately sent late points, some time in which the group has none of theirs. It also
+// holds the other aids to comparing: expectations and filters. None of them changes an outcome. It is for one task.
 type Vacancies struct {
 	room     int64  // in bytes
 	postings uint64 // the catalog's digest, under which the rest is true
@@ -26,24 +26,34 @@ type Vacancies struct {
 	all    []vacancy // in order of arrival
 	ids    []byte
 	byHash map[uint64]int
+
+	expectations []expectation
+	filters      filters
 }
 
 // A vacancy says that a meter has no point after last and before until.
 type vacancy struct {
 	last, until int64
 	idEnd       int // The meter's id lies in ids, after that of the vacancy before.
+	// repeated says that the group already had the meter's last point.
+	repeated    bool
+	expectation int32 // one more than its place among the expectations, or 0
 }
 
 // NewVacancies returns Vacancies that take up to so many bytes.
 func NewVacancies(bytes int64) *Vacancies {
-	return &Vacancies{room: bytes, all: []vacancy{{}}, byHash: map[uint64]int{}} // The first has no meter.
+	return &Vacancies{room: bytes - bytes/filterShare, filters: filters{room: bytes / filterShare}, all: []vacancy{{}}, byHash: map[uint64]int{}} // The first has no meter.
 }
 
 // follow forgets everything if closed time has changed in a way that the Vacancies have not seen.
 func (v *Vacancies) follow(postings uint64) {
-	for i := 0; postings != v.postings && i < len(v.all); i++ {
+	if postings == v.postings {
+		return
+	}
+	for i := range v.all {
 		v.all[i].until = 0
 	}
+	clear(v.expectations)
 	v.postings = postings
 }
 

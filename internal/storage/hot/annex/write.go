@@ -23,7 +23,7 @@ type rowWriter struct {
 
 func newRowWriter(out io.Writer, fields int) *rowWriter {
 	file := block.NewWriter[block.Columns](out, fields+hiddenBeside(fields))
-	file.SetOverlap(overlapOf(fields))
+	file.SetOverlap(overlapOf(fields), fields)
 	return &rowWriter{file: file, fields: fields}
 }
 

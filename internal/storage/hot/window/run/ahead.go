@@ -26,7 +26,7 @@ func (f *Finder) BeginRanks(runs []*Run, wants []Want) (waits bool) {
 		for i, last := 0, -1; i < len(wants); i++ {
 			f.Choose(wants[i].ID)
 			page := r.Roster.pageOf(f.id)
-			if page == last || !r.Roster.keys.admits(f.hash) {
+			if page == last || !r.Roster.keys.Admits(f.hash) {
 				continue
 			}
 			if last = page; !f.roster.try(r.Roster, page) {

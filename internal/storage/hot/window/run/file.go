@@ -10,6 +10,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/veltra-grid/wattshed/internal/data/bloom"
 	"github.com/veltra-grid/wattshed/internal/data/bulk"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
@@ -69,7 +70,7 @@ func (w *fileWriter) addPage(content []byte, firstRank uint32) {
 	w.pages++
 }
 
-func (w *fileWriter) close(magic string, keys filter, figures ...uint64) error {
+func (w *fileWriter) close(magic string, keys bloom.Filter, figures ...uint64) error {
 	index := binary.AppendUvarint(nil, uint64(len(keys)))
 	for _, word := range keys {
 		index = binary.LittleEndian.AppendUint64(index, word)
@@ -89,7 +90,7 @@ type file struct {
 	source  io.ReaderAt
 	name    string
 	starts  []int64 // of each page, and of the index
-	keys    filter
+	keys    bloom.Filter
 	version byte
 	head    int // the bytes that each page has before its content
 }
@@ -151,7 +152,7 @@ func (f *file) open(size int64, magic string, maxPage int, key func(*varint.Read
 		return err
 	}
 	d := varint.Reader{Rest: index}
-	f.keys = make(filter, d.Below(len(d.Rest)/8+1))
+	f.keys = make(bloom.Filter, d.Below(len(d.Rest)/8+1))
 	for i, words := 0, d.Take(8*len(f.keys)); i < len(words); i += 8 {
 		f.keys[i/8] = binary.LittleEndian.Uint64(words[i:])
 	}

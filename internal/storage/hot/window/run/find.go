@@ -63,7 +63,7 @@ func (f *Finder) rankIn(roster *Roster) (uint32, error) {
 			return known.rank, nil
 		}
 	}
-	if !roster.keys.admits(f.hash) {
+	if !roster.keys.Admits(f.hash) {
 		return End, nil
 	}
 	rank, found, err := f.roster.seek(roster, f.id)
@@ -83,7 +83,7 @@ func (f *Finder) rankFor(r *Run, from, to int64) (uint32, error) {
 		return End, nil
 	}
 	rank, err := f.rankIn(r.Roster)
-	if rank == End || !r.keys.admits(uint64(rank)) {
+	if rank == End || !r.keys.Admits(uint64(rank)) {
 		return End, err
 	}
 	return rank, nil

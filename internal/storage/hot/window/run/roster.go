@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/veltra-grid/wattshed/internal/data/bloom"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 )
@@ -41,7 +42,7 @@ func WriteRoster(out io.Writer, next func() []byte) error {
 	if count > maxFilteredIDs {
 		hashes = nil
 	}
-	return w.close(rosterMagic, newFilter(hashes), uint64(count))
+	return w.close(rosterMagic, bloom.Of(hashes), uint64(count))
 }
 
 // Roster reads a roster. It is safe for concurrent use.

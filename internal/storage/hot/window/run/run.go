@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/veltra-grid/wattshed/internal/data/bloom"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/word"
@@ -76,7 +77,7 @@ func (w *Writer) Close() error {
 	if len(w.ranks) > w.maxFiltered {
 		w.ranks = nil
 	}
-	return w.file.close(runMagic, newFilter(w.ranks), uint64(bits.Len64(uint64(w.fields))), uint64(w.first), uint64(w.last))
+	return w.file.close(runMagic, bloom.Of(w.ranks), uint64(bits.Len64(uint64(w.fields))), uint64(w.first), uint64(w.last))
 }
 
 // Run reads a run. It is safe for concurrent use.
