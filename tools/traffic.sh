@@ -19,6 +19,8 @@ collectors="--meters 12000000 --duration 90s --heat-at 30s --heat-for 60s --stor
 # These rows are for servers on ten CPUs. They are 30 M meters at five times the speed, so that stores seal while one dies and returns.
 collapse="--batch 5000 --meters 6000000 --interval 3s --late-window 3m --max-delay 2m --partitions 570 --queries 400 --connections 528
   --stores 6 --routers 3 --cpu-each --duration 7m --warmup 10s --heat-at 3m30s --heat-for 3m30s --kill-at 4m15s --kill-for 14s"
+# These rows are for servers on 16 CPUs. A tenth of the fleet delivers six hours, and then sends them again.
+outage="--batch 5000 --meters 40000000 --duration 45m --warmup 18s --heat-for 0s --backlog 6h --backlog-at 27s --backlog-resent --audit-share 0.0003"
 
 declare -A rows=(
   [collectors]="$collectors"
@@ -28,6 +30,9 @@ declare -A rows=(
   [collapse]="$collapse"
   [collapse-moving]="$collapse --reshape-every 10s"
   [resend]="$shape --scattered --heat-for 0s --duration 4m --backlog 150s --backlog-at 160s --backlog-drain 20s --backlog-resent"
+  [outage]="$outage"
+  [outage-by-meter]="$outage --backlog-by-meter"
+  [outage-scattered]="$outage --scattered"
   [regional]="$shape"
   [scattered]="$shape --scattered"
   [shuffled]="$shape --scattered --shuffle"

@@ -2,8 +2,10 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -19,6 +21,8 @@ const (
 	parallelReads  = 8
 	// readAttempts lets an audit outlast an answer that honestly breaks off.
 	readAttempts = 3
+	// A resting replica replays up to three minutes of its log before it can be read, and its store waits only 30 s for that.
+	replayPatience = 5 * time.Minute
 )
 
 // Final reads everything back once the writes have ended.
@@ -91,11 +95,22 @@ func (a Final) readReplicas(ctx context.Context, whole Check, report *Report) er
 			report.ReplicasRead++
 			check.Source = fmt.Sprintf("partition %d on %s", partition.ID, name)
 			reads.start(check, func(ctx context.Context) (*client.Rows, error) {
-				return a.Client.Node(status.Nodes[n].HTTP).ReplicaReadings(ctx, partition.ID)
+				return readReplica(ctx, a.Client.Node(status.Nodes[n].HTTP), partition.ID)
 			})
 		}
 	}
 	return reads.group.Wait()
+}
+
+// readReplica asks a store again for as long as its replica may be replaying.
+func readReplica(ctx context.Context, store *client.Client, partition client.PartitionID) (*client.Rows, error) {
+	for began := time.Now(); ; {
+		rows, err := store.ReplicaReadings(ctx, partition)
+		refusal, answered := errors.AsType[*client.Error](err)
+		if !answered || refusal.Status != http.StatusServiceUnavailable || time.Since(began) > replayPatience || ctx.Err() != nil {
+			return rows, err
+		}
+	}
 }
 
 // within narrows a check to what one replica of a partition must hold.
