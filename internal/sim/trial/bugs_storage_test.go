@@ -55,7 +55,7 @@ var storageBugs = []bug{
 		{"storage/catalog/mirror.go", " && c.live(old.Name) < 0", ""},
 	}},
 	{"a late point is not compared with the blocks", directed("storage/hot", "TestLatePointsAgreeWithAPlainMapWhateverBefallsTheReplicas"), []edit{
-		{"storage/hot/annex/compare.go", "}, c.take)", "}, func(int, *point.Series) {})"},
+		{"storage/hot/annex/lookup.go", "return c.take(m, series) || steps[m] > 0", "return true"},
 	}},
 	{"a checkpoint does not write an added layer", directed("storage/hot", "TestLayersThatAnEarlierReleaseAddedAreReplayedOnceAndFolded"), []edit{
 		{"storage/hot/sealed/legacy.go", "s.unwritten[b.Name] = bodies[i]", ""},
