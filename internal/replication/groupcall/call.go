@@ -27,7 +27,8 @@ const (
 	blindResends = 3
 
 	groupCallVersion = 2
-	groupCallHead    = 5 + cluster.LastAckBytes
+	doubtAt          = 5 + cluster.LastAckBytes
+	groupCallHead    = doubtAt + 8
 )
 
 var errNoLeader = errors.New("it has no leader")
@@ -80,15 +81,18 @@ func (c *Caller) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.D
 	}
 	request := append([][]byte{make([]byte, groupCallHead)}, body...)
 	var reply []byte
-	doubt, refusals := false, 0
+	doubtFrom, refusals := uint64(0), 0
 	attemptTime := timeout
 	if kind == rpc.KindProbe {
 		attemptTime = unwatched(timeout)
 	}
 	err := c.search(group, timeout, attemptTime, func(addr string, timeout time.Duration) (err error) {
-		request[0] = c.appendHead(request[0][:0], group)
+		lastAck := c.groups.lastAcknowledgment(group, c.view.View())
+		request[0] = appendHead(request[0][:0], group, lastAck, doubtFrom)
 		reply, err = c.callStore(group, addr, kind, timeout, request)
-		doubt = doubt || rpc.CodeOf(err) == rpc.Unavailable
+		if doubtFrom == 0 && rpc.CodeOf(err) == rpc.Unavailable {
+			doubtFrom = lastAck.Index + 1
+		}
 		if kind == rpc.KindWrite && rpc.CodeOf(err) == rpc.NotLeader && rpc.LeaderOf(err) == "" {
 			if refusals++; refusals > blindResends {
 				c.awaitLeader(group, addr, min(timeout, askOthersAfter))
@@ -100,26 +104,32 @@ func (c *Caller) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.D
 		c.groups.remember(group, cluster.ReadStamp(reply[end:]), c.view.View())
 		reply = reply[:end]
 	}
-	if doubt && kind == rpc.KindWrite {
-		return Doubted(reply, err)
+	if doubtFrom != 0 && kind == rpc.KindWrite {
+		return Doubted(reply, err, point.Conflict) // The leader has heard of the doubt, and has vouched for those.
 	}
 	return reply, err
 }
 
-func (c *Caller) appendHead(to []byte, group timeline.GroupID) []byte {
-	return c.groups.lastAcknowledgment(group, c.view.View()).Append(binary.LittleEndian.AppendUint32(append(to, groupCallVersion), uint32(group)))
+func appendHead(to []byte, group timeline.GroupID, lastAck cluster.LastAck, doubtFrom uint64) []byte {
+	to = lastAck.Append(binary.LittleEndian.AppendUint32(append(to, groupCallVersion), uint32(group)))
+	return binary.LittleEndian.AppendUint64(to, doubtFrom)
 }
+
+// DoubtFrom takes a request that Open accepts, and returns 0 if all earlier attempts of its call were answered. Otherwise some log may
+// hold one of those attempts, and DoubtFrom returns an index before which that log is the same as the leader's.
+func DoubtFrom(request []byte) uint64 { return binary.LittleEndian.Uint64(request[doubtAt:]) }
 
 // Doubted corrects the answer to a write of which an earlier attempt went unanswered. That attempt may have
 // stored the points, so no refusal may say that it did not. Even one that conflicts here may be in a log that a rollback brings back.
-func Doubted(reply []byte, err error) ([]byte, error) {
+// The proven outcomes stay as they are.
+func Doubted(reply []byte, err error, proven ...point.Outcome) ([]byte, error) {
 	if code := rpc.CodeOf(err); code == rpc.Overloaded || code == rpc.Unsure {
 		return nil, rpc.Errorf(rpc.Failed, "one attempt went unanswered, and the next was refused: %v", err)
 	}
 	reply = slices.Clone(reply)
 	answer, _ := batch.ReadAnswer(reply)
 	for i, outcome := range answer.Outcomes {
-		if o := point.Outcome(outcome); !o.Accepted() {
+		if o := point.Outcome(outcome); !o.Accepted() && !slices.Contains(proven, o) {
 			answer.Outcomes[i] = byte(point.Unavailable)
 		}
 	}

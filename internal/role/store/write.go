@@ -13,6 +13,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/sheet"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+	"github.com/veltra-grid/wattshed/internal/replication/groupcall"
 	"github.com/veltra-grid/wattshed/internal/role/store/recovery"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
@@ -209,6 +210,17 @@ func (w *write) reply(answer []byte, err error) {
 	if err == nil && !w.someLate && !w.awaited {
 		w.replica.NoteWait(w.request.Age())
 	}
+	if doubtFrom := groupcall.DoubtFrom(w.request.Body); doubtFrom != 0 && err == nil {
+		w.machine.store.rt.Go(func() {
+			w.machine.vouchForConflicts(w.body, answer, doubtFrom)
+			w.send(answer, nil)
+		})
+		return
+	}
+	w.send(answer, err)
+}
+
+func (w *write) send(answer []byte, err error) {
 	w.request.Release()
 	w.request.Reply(w.replica.Stamp().Append(answer), err)
 }
