@@ -161,6 +161,8 @@ type request struct {
 	contentType  string
 	gzipped      bool
 	body         []byte
+	// file, if set, takes the place of body.
+	file *io.SectionReader
 	// patience bounds each wait for a part of the answer, unless it is 0.
 	patience time.Duration
 }
@@ -170,6 +172,11 @@ func (c *Client) send(ctx context.Context, router *router, r request) (*http.Res
 	req, err := http.NewRequestWithContext(ctx, r.method, router.base+r.path, bytes.NewReader(r.body))
 	if err != nil {
 		return nil, err
+	}
+	if r.file != nil {
+		req.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(io.NewSectionReader(r.file.Outer())), nil }
+		req.Body, _ = req.GetBody()
+		req.ContentLength = r.file.Size()
 	}
 	if r.contentType != "" {
 		req.Header.Set("Content-Type", r.contentType)
@@ -231,12 +238,17 @@ func (c *Client) Call(ctx context.Context, method, path string, in, out any) err
 		}
 		r.body, r.contentType = body, "application/json"
 	}
+	return c.exchange(ctx, r, out)
+}
+
+// exchange decodes the answer to a request into out, which may be nil.
+func (c *Client) exchange(ctx context.Context, r request, out any) error {
 	resp, err := c.open(ctx, r)
 	if err != nil {
 		return err
 	}
 	defer resp.Body.Close()
-	if out == nil && (resp.StatusCode == http.StatusNoContent || method == http.MethodGet && !isPage(resp)) {
+	if out == nil && (resp.StatusCode == http.StatusNoContent || r.method == http.MethodGet && !isPage(resp)) {
 		return nil
 	}
 	if out == nil {
@@ -246,7 +258,7 @@ func (c *Client) Call(ctx context.Context, method, path string, in, out any) err
 	if errors.As(err, new(*json.SyntaxError)) || errors.Is(err, io.EOF) {
 		return notARouter(resp.StatusCode)
 	} else if err != nil {
-		return fmt.Errorf("reading the answer of %s: %w", path, err)
+		return fmt.Errorf("reading the answer of %s: %w", r.path, err)
 	}
 	return nil
 }

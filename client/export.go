@@ -34,7 +34,7 @@ type ExportOptions struct {
 // It needs an admin's token. After a failure, the same call resumes the export.
 func (c *Client) ExportTo(ctx context.Context, url string, q Query, options ExportOptions) (progress ExportProgress, _ error) {
 	const pause = 100 * time.Millisecond
-	if len(q.Meters) > 0 || q.Step != 0 && q.Period != "" {
+	if len(q.Meters)+len(q.Labels)+len(q.By) > 0 || q.Step != 0 && q.Period != "" {
 		return progress, errors.New("an export chooses meters by Prefix alone, and has either a Step or a Period")
 	}
 	if options.Patience == 0 {

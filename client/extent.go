@@ -54,6 +54,11 @@ type Extent struct {
 	Next string
 	// Cluster is the cluster's id, in an answer of the change feed.
 	Cluster string
+	// In an answer of Energy or Total, Unplaced is a register's energy that no row has, since it rose over a long gap. Breaks adds up
+	// those of the rows, and Estimated is set if any row is.
+	Unplaced  float64
+	Breaks    int64
+	Estimated bool
 
 	// rereads is set if the change feed has listed ranges to be read afresh.
 	rereads bool
@@ -70,6 +75,9 @@ func readEnding(in io.Reader, unit Precision) (Extent, error) {
 			Start, End  string
 			From, Until json.RawMessage
 		}
+		Unplaced             float64
+		Breaks               int64
+		Estimated            bool
 		Complete             bool
 		Error, Next, Cluster string
 		Reread               []json.RawMessage
@@ -90,6 +98,7 @@ func readEnding(in io.Reader, unit Precision) (Extent, error) {
 	return Extent{
 		From: unit.instant(end.From), To: unit.instant(end.To), RetainedFrom: unit.instant(end.RetainedFrom),
 		Since: unit.instant(end.Since), LookedBackTo: unit.instant(end.LookedBackTo), FirstStep: unit.instant(end.FirstStep), Next: end.Next,
+		Unplaced: end.Unplaced, Breaks: end.Breaks, Estimated: end.Estimated,
 		Cluster: end.Cluster, rereads: len(end.Reread) > 0,
 	}, nil
 }

@@ -30,8 +30,14 @@ type Query struct {
 	Zone string
 	// ByMeter makes Aggregate keep the meters apart.
 	ByMeter bool
-	// Fields makes Aggregate compute only these.
+	// By, in its place, keeps apart each combination of these labels' values.
+	By []string
+	// Fields makes Aggregate compute only these. Energy, Total and Voltage take one.
 	Fields []string
+	// Labels narrows the meters to those that have, for each label, one of these values.
+	Labels map[string][]string
+	// Hold is the longest that Energy and Total let one reading last. The default is 15 minutes.
+	Hold time.Duration
 }
 
 // Period is a step of the local calendar.
@@ -75,6 +81,20 @@ func (q Query) Values() url.Values {
 	if q.ByMeter {
 		values.Set("by", "meter")
 	}
+	for _, name := range q.By {
+		values.Add("by", name)
+	}
+	for name, alternatives := range q.Labels {
+		if len(alternatives) == 0 {
+			values.Add("label", name) // A router refuses it, where leaving it out would choose every meter.
+		}
+		for _, value := range alternatives {
+			values.Add("label", name+":"+value)
+		}
+	}
+	if q.Hold != 0 {
+		values.Set("hold", q.Hold.String())
+	}
 	return values
 }
 
@@ -85,7 +105,9 @@ type Row struct {
 	Time, End time.Time
 	// Posted is set in the change feed. It is Time, unless the reading came late.
 	Posted time.Time
-	// Count is 1 in a raw row.
+	// Labels is set in an answer by labels. Rows may share it.
+	Labels map[string]string
+	// Count is 1 in a raw row. It is 0, and Time is zero, for a silent meter that has no reading at all.
 	Count  int64
 	Fields []Field
 }
@@ -105,9 +127,9 @@ type Field struct {
 func (f Field) Mean() float64 { return f.Sum / float64(f.Count) }
 
 // Readings returns the chosen points, ordered by meter and then by time. Cold
-// data comes as summaries. It uses only the query's meters and range.
+// data comes as summaries. It uses only the query's meters, labels and range.
 func (c *Client) Readings(ctx context.Context, q Query) (*Rows, error) {
-	return c.Ask(ctx, "readings", Query{Meters: q.Meters, Prefix: q.Prefix, From: q.From, To: q.To}.Values())
+	return c.Ask(ctx, "readings", Query{Meters: q.Meters, Prefix: q.Prefix, Labels: q.Labels, From: q.From, To: q.To}.Values())
 }
 
 // Aggregate returns summaries of the chosen points.
@@ -133,7 +155,8 @@ func (c *Client) Ask(ctx context.Context, question string, parameters url.Values
 		return nil, err
 	}
 	rows := newRows(body)
-	rows.feed = question == "changes"
+	rows.feed, rows.silent = question == "changes", question == "silent"
+	rows.labelled = slices.ContainsFunc(parameters["by"], func(by string) bool { return by != "" && by != "meter" })
 	return rows, nil
 }
 

@@ -30,6 +30,14 @@ type Rows struct {
 	row     Row
 	extent  Extent
 	err     error
+
+	// silent is set for that question, and labelled for any by labels. labels are the last row's, with their text.
+	silent, labelled bool
+	labels           map[string]string
+	spelledLabels    []byte
+	// These are the current row's, in a report.
+	estimated bool
+	verdict   string
 }
 
 func newRows(body io.ReadCloser) *Rows {
@@ -123,6 +131,7 @@ func (r *Rows) parseRow() {
 	s, row := &r.scan, &r.row
 	previousMeter := row.Meter
 	*row = Row{Count: 1, Fields: row.Fields[:0]}
+	r.estimated = false
 	for s.expect('{'); !s.broken; {
 		switch key := s.key(); string(key) {
 		case "meter":
@@ -139,6 +148,8 @@ func (r *Rows) parseRow() {
 			row.Count = s.integer()
 		case "posted", "edit":
 			r.parseFeedKey(key)
+		case "labels", "estimated", "verdict":
+			r.parseReportKey(key)
 		default:
 			row.Fields = append(row.Fields, parseField(s, r.intern(key)))
 		}
@@ -146,7 +157,9 @@ func (r *Rows) parseRow() {
 			break
 		}
 	}
-	s.expect('}')
+	if s.expect('}'); r.silent && row.Time.IsZero() {
+		row.Count = 0
+	}
 }
 
 // parseFeedKey reads one of the change feed's own keys, which in any other answer names a field.

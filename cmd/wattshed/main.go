@@ -67,6 +67,7 @@ func newRootCommand() *cobra.Command {
 		newWriteCommand(),
 		newQueryCommand(),
 		newExportCommand(),
+		newLabelsCommand(),
 
 		newStatusCommand(),
 		newBackupCommand(),

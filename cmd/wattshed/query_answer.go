@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"os"
@@ -83,6 +84,12 @@ func (r *queryRequest) answer(cmd *cobra.Command, router *client.Client, out io.
 	if extent.Cluster != "" {
 		cmd.PrintErrf("That is all that was posted before %[1]s; continue with --from %[1]s --cluster %[2]s\n", extent.To.In(r.zone).Format(time.RFC3339Nano), extent.Cluster)
 	}
+	if extent.Unplaced != 0 {
+		cmd.PrintErrf("No row has another %v of energy, by which registers rose over gaps longer than --hold. Longer steps may place it.\n", extent.Unplaced)
+	}
+	if extent.Estimated {
+		cmd.PrintErrln("Some of this is estimated, since it went cold before the field had a kind.")
+	}
 	if extent.Next != "" {
 		cmd.PrintErrf("There are more meters; continue with --after %q.\n", extent.Next)
 	}
@@ -103,6 +110,11 @@ func (r *queryRequest) spell(ctx context.Context, router *client.Client, out io.
 	for name, t := range r.times {
 		r.parameters.Set(name, strconv.FormatInt(t.UnixNano(), 10))
 	}
+	if report, is := r.report(ctx, router); is && r.format == "xlsx" {
+		return report.Workbook(out)
+	} else if is {
+		return report.Table(out)
+	}
 	columns, err := r.columns(ctx, router)
 	if err != nil {
 		return client.Extent{}, err
@@ -118,6 +130,19 @@ func (r *queryRequest) spell(ctx context.Context, router *client.Client, out io.
 	}
 	err = write(out, rows, columns, r.zone)
 	return rows.Extent(), err
+}
+
+// report returns the answer as a Report, and whether it is one.
+func (r *queryRequest) report(ctx context.Context, router *client.Client) (export.Report, bool) {
+	by := slices.DeleteFunc(slices.Compact(slices.Clone(r.parameters["by"])), func(name string) bool { return name == "" })
+	report := export.Report{Keys: len(by), Zone: r.zone, CSV: func(out io.Writer) (client.Extent, error) {
+		maps.Copy(r.parameters, url.Values{"format": {"csv"}, "ids": {"exact"}, "precision": {"ns"}})
+		return router.ExportWithExtent(ctx, out, r.question, r.parameters)
+	}}
+	if r.question == "voltage" {
+		report.Keys = 1
+	}
+	return report, slices.Contains([]string{"energy", "total", "voltage"}, r.question) || len(by) > 0 && by[0] != "meter"
 }
 
 // columns returns the fields that the answer has, which is none in a listing of ids.

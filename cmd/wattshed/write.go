@@ -132,6 +132,10 @@ func (u *upload) check() error {
 		// To the client, zero stands for the default.
 		u.access.RetryFor = cmp.Or(u.access.RetryFor, -1)
 	}
+	return cmp.Or(u.chooseDecoder(), u.csv.check())
+}
+
+func (u *upload) chooseDecoder() error {
 	encoding, err := htmlindex.Get(u.encoding)
 	if err != nil {
 		return fmt.Errorf("--encoding %q is not a name such as utf-8, windows-1252, iso-8859-15 or utf-16le", u.encoding)
@@ -141,7 +145,7 @@ func (u *upload) check() error {
 	if encoding != unicode.UTF8 {
 		u.decoder = encoding.NewDecoder()
 	}
-	return u.csv.check()
+	return nil
 }
 
 func (u *upload) sendAll(paths []string) error {

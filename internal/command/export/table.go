@@ -82,14 +82,17 @@ func (t *table) flush(out io.Writer) error {
 	return err
 }
 
-func (t *table) addRow(row *client.Row, fields []string) {
-	// An id may hold anything, even a terminal's control codes.
-	if id := cmp.Or(row.Meter, "(all)"); strings.ContainsFunc(id, func(r rune) bool { return !unicode.IsPrint(r) }) {
+// textCell adds an id, which may hold anything, even a terminal's control codes.
+func (t *table) textCell(id string) {
+	if strings.ContainsFunc(id, func(r rune) bool { return !unicode.IsPrint(r) }) {
 		t.cell(strconv.AppendQuote(t.text, id))
 	} else {
 		t.cell(append(t.text, id...))
 	}
-	if len(fields) == 0 {
+}
+
+func (t *table) addRow(row *client.Row, fields []string) {
+	if t.textCell(cmp.Or(row.Meter, "(all)")); len(fields) == 0 {
 		return
 	}
 	t.cell(appendInstant(t.text, row.Time.In(t.zone)))

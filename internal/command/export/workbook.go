@@ -60,13 +60,7 @@ var fixedParts = [][2]string{
 // Workbook writes an Excel workbook with the columns of a router's CSV. Ids are text, and times are those of the
 // zone's clocks. A second sheet names the zone and the range. Nothing is written unless the answer is whole and fits.
 func Workbook(out io.Writer, rows *client.Rows, fields []string, zone *time.Location) error {
-	var file bytes.Buffer
-	b := &book{archive: zip.NewWriter(&file), text: bufio.NewWriterSize(nil, 64<<10), zone: zone}
-	b.archive.RegisterCompressor(zip.Deflate, func(w io.Writer) (io.WriteCloser, error) { return flate.NewWriter(w, flate.BestSpeed) })
-	for _, part := range fixedParts {
-		b.beginPart(part[0], part[1])
-	}
-	b.beginSheet(1, `<sheetViews><sheetView workbookViewId="0"><pane ySplit="1" topLeftCell="A2" activePane="bottomLeft" state="frozen"/></sheetView></sheetViews>`)
+	b := newBook(zone)
 	names := columnNames(fields)
 	if rows.HasPosted() {
 		names = append(names, "posted")
@@ -74,16 +68,38 @@ func Workbook(out io.Writer, rows *client.Rows, fields []string, zone *time.Loca
 	b.textRow(names...)
 	for rows.Next() {
 		if b.row == sheetRows {
-			return fmt.Errorf("a worksheet holds only %d rows; ask for less, or for csv or parquet", sheetRows-1)
+			return errSheetFull
 		}
 		b.addRow(rows.Row(), fields)
 	}
-	b.endSheet()
-	b.describe(rows.Extent())
-	if err := cmp.Or(rows.Err(), b.err, b.text.Flush(), b.archive.Close()); err != nil {
+	if err := rows.Err(); err != nil {
 		return err
 	}
-	_, err := file.WriteTo(out)
+	return b.finish(out, rows.Extent())
+}
+
+var errSheetFull = fmt.Errorf("a worksheet holds only %d rows; ask for less, or for csv or parquet", sheetRows-1)
+
+// newBook returns a book whose sheet of rows has begun.
+func newBook(zone *time.Location) *book {
+	var file bytes.Buffer
+	b := &book{file: &file, archive: zip.NewWriter(&file), text: bufio.NewWriterSize(nil, 64<<10), zone: zone}
+	b.archive.RegisterCompressor(zip.Deflate, func(w io.Writer) (io.WriteCloser, error) { return flate.NewWriter(w, flate.BestSpeed) })
+	for _, part := range fixedParts {
+		b.beginPart(part[0], part[1])
+	}
+	b.beginSheet(1, `<sheetViews><sheetView workbookViewId="0"><pane ySplit="1" topLeftCell="A2" activePane="bottomLeft" state="frozen"/></sheetView></sheetViews>`)
+	return b
+}
+
+// finish ends the sheet of rows, and writes the whole book.
+func (b *book) finish(out io.Writer, extent client.Extent) error {
+	b.endSheet()
+	b.describe(extent)
+	if err := cmp.Or(b.err, b.text.Flush(), b.archive.Close()); err != nil {
+		return err
+	}
+	_, err := b.file.WriteTo(out)
 	return err
 }
 
@@ -100,6 +116,7 @@ func columnNames(fields []string) []string {
 
 // book writes the parts of a workbook in turn, and keeps the first error.
 type book struct {
+	file        *bytes.Buffer
 	archive     *zip.Writer
 	text        *bufio.Writer // of the present part
 	zone        *time.Location
@@ -191,14 +208,17 @@ func (b *book) textRow(cells ...string) {
 	b.write(`</row>`)
 }
 
-func (b *book) addRow(row *client.Row, fields []string) {
-	id := row.Meter
+func (b *book) idCell(id string) {
 	if strings.ContainsFunc(id, func(r rune) bool { return r < ' ' && r != '\t' && r != '\n' && r != '\r' || r == 0xfffe || r == 0xffff }) {
 		// XML cannot hold these, and replacing them would make two ids one.
 		id = strconv.Quote(id)
 	}
-	b.beginRow()
 	b.textCell(id)
+}
+
+func (b *book) addRow(row *client.Row, fields []string) {
+	b.beginRow()
+	b.idCell(row.Meter)
 	if len(fields) > 0 {
 		b.timeCell(row.Time)
 		b.timeCell(row.End)
@@ -241,6 +261,9 @@ func (b *book) describe(extent client.Extent) {
 		if fact[1] != "" {
 			b.textRow(fact...)
 		}
+	}
+	if extent.Unplaced != 0 {
+		b.textRow("energy that no row has", strconv.FormatFloat(extent.Unplaced, 'g', -1, 64))
 	}
 	b.endSheet()
 }

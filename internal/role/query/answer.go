@@ -34,6 +34,10 @@ type Answer struct {
 	Fields []string
 	// More is set once Limit has held rows back.
 	More bool
+	// By names the labels whose values each row has in the place of a meter. See LabelValues.
+	By []string
+	// Figures is set if the rows have those in the place of Fields.
+	Figures *Figures
 
 	plan     plan
 	rows     cursor
@@ -45,6 +49,8 @@ type Answer struct {
 	codec    *rowCodec
 	calls    calls
 	fetcher  fetcher
+	gatherer *gatherer // of a report
+	edges    edges     // as the router knew them before the first pages
 	// spare holds the memory of decoded runs that no stream is using. It has been made for so many.
 	spare   []*Rows
 	decoded int
@@ -128,6 +134,7 @@ func (a *Answer) begin() {
 		a.calls.abandon()
 		a.job.End()
 		a.freeMemory()
+		a.gatherer.close()
 		rowCodecs.Put(a.codec)
 	}
 }

@@ -18,3 +18,6 @@ func LargeCall(id uint64, spent int64) []byte {
 }
 
 const WireVersion = wireVersion
+
+// LimitChosen makes a page list at most so many of the meters that labels choose.
+func (s *Server) LimitChosen(most int) { s.maxChosen = most }

@@ -169,11 +169,14 @@ func (f *fetcher) start(p *pages, r room) {
 	flying := f.inFlight
 	f.answer.reader.rt.Go(func() {
 		next, onLink, err := p.call(req, standing)
-		now := f.answer.reader.rt.Elapsed()
+		now, size := f.answer.reader.rt.Elapsed(), len(next.body)
+		if err == nil {
+			err = f.answer.gatherer.takeCells(&next, standing.large)
+		}
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		if err == nil {
-			f.window.observe(flying, len(next.body), onLink, now)
+			f.window.observe(flying, size, onLink, now)
 		}
 		f.arrive(p, fetched{next, r}, err)
 	})

@@ -24,7 +24,7 @@ func (s *stream) fork() []*stream {
 	if s.page.meters == 0 || !s.req.op.stepped() && s.req.op != opNewest {
 		return nil
 	}
-	if cuts := s.keyCuts(); len(cuts) >= min(maxForks/2, most(maxTimeStreams)) || !s.req.op.stepped() {
+	if cuts := s.keyCuts(); len(cuts) >= min(maxForks/2, most(maxTimeStreams)) || !s.req.op.stepped() || s.req.survey.isReport() {
 		return s.forkByKeys(cuts, min(len(cuts), most(maxKeyStreams)))
 	}
 	forks := s.forkByTime(most(maxTimeStreams), s.answer.grain)

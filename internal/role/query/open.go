@@ -32,6 +32,7 @@ type plan struct {
 	op       operation
 	grouping Grouping // of an operation that has steps
 	feed     Feed     // of opChanges
+	survey   *survey
 }
 
 func (p plan) edges(view *cluster.View) edges {
@@ -88,6 +89,10 @@ func (r *Reader) open(ctx context.Context, q Query, p plan) (*Answer, error) {
 	}
 	known, deadline := p.edges(view), sched.After(r.rt, cmp.Or(q.Timeout, DefaultTimeout))
 	grain := coldGrain(p.op, &view.Settings)
+	var err error
+	if p.survey, err = r.newSurvey(q, p, deadline); err != nil {
+		return nil, err
+	}
 	for range maxAttempts {
 		extent, err := p.extent(q, known, grain)
 		if err != nil {
@@ -95,7 +100,7 @@ func (r *Reader) open(ctx context.Context, q Query, p plan) (*Answer, error) {
 		}
 		a := &Answer{
 			Extent: extent, plan: p, Fields: kept(nil, view.Settings.Fields, q.Skip),
-			reader: r, ctx: ctx, deadline: deadline, grain: grain,
+			reader: r, ctx: ctx, deadline: deadline, grain: grain, edges: known,
 		}
 		a.Widened = a.From < q.From || a.To > q.To
 		a.begin()
@@ -168,7 +173,7 @@ func (a *Answer) start(req request, q Query) ([]*stream, error) {
 		a.steps = req.steps
 		a.steps.lag = 0
 	}
-	if q.NoMeters {
+	if a.fitSurvey(&req); q.NoMeters {
 		return nil, nil
 	}
 	view, err := a.reader.agent.Covering(req.sel, min(coveringTimeout, a.deadline.Left()))
@@ -198,7 +203,7 @@ func (a *Answer) admit(req *request, groups int, q Query) error {
 	if a.IsFeed() {
 		scanned.From = req.posted.From
 	}
-	if a.few = q.Wanted > 0 && q.Wanted*wantedRowBytes <= smallPageBytes; !a.few {
+	if a.few = q.Wanted > 0 && q.Wanted*wantedRowBytes <= smallPageBytes; !a.few && !req.survey.narrows() {
 		size = guessSize(req.op, scanned, a.partitions, a.began)
 	}
 	if size == bulk && q.RefuseBulk {
@@ -216,7 +221,7 @@ func (a *Answer) admit(req *request, groups int, q Query) error {
 	if a.few {
 		req.pageBytes = min(req.pageBytes, q.Wanted*wantedRowBytes)
 	}
-	if len(req.sel.Meters) > 0 {
+	if len(req.sel.Meters) > 0 || req.survey.narrows() {
 		req.work = listWork
 	}
 	return a.beginSmall(groups, req.pageBytes)
@@ -234,6 +239,9 @@ func (a *Answer) firstPages(req request, groups []timeline.GroupID) ([]*stream, 
 			s.partitions = partitions[s.group]
 			s.req.sel, s.owned = shareOf(s.partitions, req.sel, a.grain), keysOf(s.partitions)
 		}
+	}
+	for _, s := range streams {
+		s.req.survey = req.survey.forGroup(s.partitions, a.partitions)
 	}
 	a.fetcher.resize(len(groups), 0)
 	a.fetcher.begin(first...)
@@ -263,6 +271,10 @@ func (a *Answer) combine(op operation, streams []*stream) error {
 			return err
 		}
 		streams, s.parts = append(streams, s.parts...), nil
+	}
+	if a.gatherer != nil {
+		a.rows = a.gatherer.gather(streams)
+		return nil
 	}
 	fields := len(a.Fields)
 	if op == opSumOverall {

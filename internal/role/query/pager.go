@@ -23,6 +23,7 @@ type pager struct {
 	tiers     tiers            // of which it reads the hot one
 	pending   []point.Selector // what is left to open in that
 	meter     []byte           // of the last row
+	key       []byte           // of the last run that a survey chose
 	lastTime  int64
 	pauseAt   int64 // in work
 	due       sched.Deadline
@@ -33,10 +34,13 @@ type pager struct {
 }
 
 func (p *pager) fill(fields int) error {
-	rows := cursor(p.nextRows)
+	if p.req.survey.isReport() {
+		return p.fillReport()
+	}
+	rows := p.chosen(p.nextRows)
 	switch p.req.op {
 	case opNewest:
-		rows = newest(rows)
+		rows = p.withUnheard(newest(rows))
 	case opLastOfSteps:
 		rows = lastOfSteps(rows, &p.req.steps)
 	case opSumByMeter:
@@ -259,6 +263,8 @@ func (p *pager) cleanBreak(meter []byte) int64 {
 	switch {
 	case string(meter) != string(p.meter):
 		return p.req.sel.From
+	case p.req.survey.keepsMetersWhole():
+		return math.MaxInt64
 	case p.req.sieve.test != keepAll && p.overdrawn < p.req.work/256:
 		// A meter that is cut cannot be sifted.
 		return math.MaxInt64

@@ -91,8 +91,8 @@ func (p *pages) follow(next fetched, allowed int, err error) {
 	switch {
 	case p.answer.few:
 	case next.flags&flagFull != 0:
-		p.allowance = min(pageGrowth*max(allowed, minPageBytes), p.answer.reader.pageBytes)
-	case len(next.body) < allowed/(2*pageGrowth) && p.req.op != opSumOverall:
+		p.allowance = min(pageGrowth*max(allowed, minPageBytes), p.answer.mostPageBytes())
+	case len(next.body) < allowed/(2*pageGrowth) && p.req.op != opSumOverall && !p.req.survey.isReport():
 		// A stream whose pages are nearly empty leaves its room to others.
 		p.allowance = min(p.allowance, max(p.allowance/2, leastPageBytes))
 	}

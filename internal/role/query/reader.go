@@ -71,6 +71,7 @@ type Query struct {
 	// The answer has no columns for the fields in Skip, which must leave at least one. With Parts, a cold bucket's
 	// row may begin a nanosecond late, and a point at its start then has a row of its own.
 	point.Selector
+	Choice
 	// NoMeters gives an empty answer for the range. An empty list of meters would choose by Keys.
 	NoMeters bool
 	// Timeout bounds the whole answer. Zero stands for DefaultTimeout.
@@ -90,6 +91,8 @@ type Grouping struct {
 	Period  Period
 	Zone    *time.Location // of the Period
 	ByMeter bool
+	// By, in the place of ByMeter, names labels. Each combination of their values has rows of its own.
+	By []string
 	// Lag, if set, lets a Step cut cold buckets. Each counts whole in the step that holds its start plus
 	// Lag, which must be less than a bucket.
 	Lag time.Duration
@@ -104,6 +107,9 @@ func (r *Reader) Readings(ctx context.Context, q Query) (*Answer, error) {
 
 // Aggregate returns a summary for each step that has a point.
 func (r *Reader) Aggregate(ctx context.Context, q Query, g Grouping) (*Answer, error) {
+	if !g.ByMeter && (len(g.By)+len(q.Labels) > 0 || q.Contains != "") {
+		return r.open(ctx, q, plan{op: opSumByMeter, grouping: g, survey: &survey{report: reportOfSums}})
+	}
 	if !g.ByMeter && len(q.Meters) != 1 {
 		return r.open(ctx, q, plan{op: opSumOverall, grouping: g})
 	}
@@ -136,7 +142,11 @@ func unnamed(source cursor) cursor {
 
 // Latest returns the last row that Readings would give for each meter.
 func (r *Reader) Latest(ctx context.Context, q Query) (*Answer, error) {
-	a, err := r.open(ctx, q, plan{op: opNewest})
+	return r.latest(ctx, q, plan{op: opNewest})
+}
+
+func (r *Reader) latest(ctx context.Context, q Query, p plan) (*Answer, error) {
+	a, err := r.open(ctx, q, p)
 	if err != nil {
 		return nil, err
 	}

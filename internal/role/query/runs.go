@@ -66,9 +66,14 @@ func (c *rowCodec) appendRun(dst []byte, r *Rows) []byte {
 		c.own.Fields = among(c.own.Fields, r.Fields, fields)
 		c.chunk = c.AppendSummaries(c.chunk, &point.Summaries{Times: r.Times, Counts: r.Counts, Fields: c.own.Fields})
 	}
-	dst = append(binary.LittleEndian.AppendUint64(dst, uint64(r.Times[0])), kind)
-	dst = binary.LittleEndian.AppendUint32(dst, uint32(len(c.chunk)<<8|len(r.Meter)))
-	return append(append(dst, r.Meter...), c.chunk...)
+	return appendFramed(dst, r.Times[0], kind, r.Meter, c.chunk)
+}
+
+// appendFramed appends a run whose chunk is already coded.
+func appendFramed(dst []byte, time int64, kind byte, meter, chunk []byte) []byte {
+	dst = append(binary.LittleEndian.AppendUint64(dst, uint64(time)), kind)
+	dst = binary.LittleEndian.AppendUint32(dst, uint32(len(chunk)<<8|len(meter)))
+	return append(append(dst, meter...), chunk...)
 }
 
 // run is a run of rows that has not been decoded.

@@ -93,6 +93,8 @@ func (m pageMaker) answer(req *request) (g page, err error) {
 	switch {
 	case req.sel.Fields < len(m.src.Settings().Fields) && m.envelope.spent == 0:
 		return page{}, errShifted
+	case req.survey != nil:
+		g, err = m.surveyed(req)
 	case req.screen && req.canScreen():
 		g, err = m.screened(req)
 	default:

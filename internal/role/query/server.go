@@ -36,6 +36,7 @@ var (
 type Server struct {
 	// BucketProgress returns a count that grows while the cold store answers reads. It may be set before the first call.
 	BucketProgress func() int64
+	labelStore
 
 	rt                  sched.Runtime
 	scheduler           *sched.Scheduler
@@ -45,6 +46,7 @@ type Server struct {
 	// These start as the constants, and tests lower them.
 	stretchBytes int64
 	maxStretches int
+	maxChosen    int
 
 	mu       sync.Mutex
 	calls    []*Call       // those that a router may still ask about
@@ -60,6 +62,7 @@ func NewServer(rt sched.Runtime, scheduler *sched.Scheduler) *Server {
 		BucketProgress: func() int64 { return 0 },
 		rt:             rt, scheduler: scheduler, memory: sched.NewSemaphore(rt, stepMemory), hotTurns: newTurns(pages), coldTurns: newTurns(pages),
 		stretchBytes: stretchBytes, maxStretches: maxStretches, running: map[class]int{},
+		labelStore: newLabelStore(rt, scheduler.Cores()), maxChosen: maxChosen,
 	}
 }
 

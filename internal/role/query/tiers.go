@@ -68,10 +68,14 @@ func (t *tiers) openCold(src Source, req *request, sel point.Selector, await fun
 			return rpc.Errorf(rpc.Invalid, "the range has gone cold; ask again")
 		}
 		if req.op.stepped() && !req.steps.fits(grain, cold.From, cold.To) && t.cold.more() {
-			return rpc.Errorf(rpc.Invalid, "the range holds cold data, so each step must begin and end at a multiple of the cold bucket, %v", time.Duration(grain))
+			return errCutBuckets(grain)
 		}
 	}
 	return nil
+}
+
+func errCutBuckets(grain int64) error {
+	return rpc.Errorf(rpc.Invalid, "the range holds cold data, so each step must begin and end at a multiple of the cold bucket, %v", time.Duration(grain))
 }
 
 func noRows() (*Rows, error) { return nil, nil }

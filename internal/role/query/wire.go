@@ -101,6 +101,7 @@ type request struct {
 	// A request for changes chooses points by when they were posted, too. With lateOnly it leaves out those that came on time.
 	posted   point.Span
 	lateOnly bool
+	survey   *survey
 }
 
 // The flags of a page.
@@ -195,7 +196,8 @@ func (r *request) encode() []byte {
 	for _, span := range r.sel.During {
 		out = appendInts(out, span.From, span.To)
 	}
-	return appendInts(appendInts(out, r.steps.width, r.steps.offset, r.steps.lag, int64(len(r.steps.bounds))), r.steps.bounds...)
+	out = appendInts(out, r.steps.width, r.steps.offset, r.steps.lag, int64(len(r.steps.bounds)))
+	return r.survey.append(appendInts(out, r.steps.bounds...))
 }
 
 func decodeRequest(body []byte) (*request, error) {
@@ -221,7 +223,7 @@ func decodeRequest(body []byte) (*request, error) {
 	for range p.count() {
 		r.steps.bounds = append(r.steps.bounds, p.Int())
 	}
-	if p.Bad || len(p.Rest) > 0 || !r.valid() {
+	if r.survey = p.survey(); p.Bad || len(p.Rest) > 0 || !r.valid() {
 		return nil, errMalformed
 	}
 	r.sel.Newest, r.sel.Parts = r.op == opNewest, flags&flagParts != 0
@@ -237,7 +239,7 @@ func (r *request) valid() bool {
 		r.op < operations && r.pageBytes > 0 && r.work > 0 && 0 <= r.sel.From && r.sel.From < r.sel.To && (r.op != opChanges || r.sel.Skip == 0) &&
 		slices.IsSorted(r.sel.Meters) && !slices.Contains(r.sel.Meters, "") && slices.IsSorted(r.steps.bounds) &&
 		len(slices.Compact(r.steps.bounds)) == len(r.steps.bounds) && (r.steps.lag == 0 || r.steps.lag > 0 && r.steps.width > 0) &&
-		(!r.op.stepped() || r.steps.covers(r.sel.From, r.sel.To-1))
+		r.stepsAndSurveyFit()
 }
 
 func (g *page) encode() []byte {

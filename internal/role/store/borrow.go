@@ -228,5 +228,5 @@ func (m *machine) stopped() error {
 // that the source could not give has a problem of its own.
 func (m *machine) Borrows() bool {
 	c := m.Catalog()
-	return m.borrower.owes() || c.BorrowsStranded() || slices.ContainsFunc(c.Segments, func(s catalog.Segment) bool { return s.Source != "" && !s.Damaged })
+	return m.borrower.owes() || c.BorrowsStranded() || slices.ContainsFunc(catalog.FilesOf(c), func(s catalog.Segment) bool { return s.Source != "" && !s.Damaged })
 }

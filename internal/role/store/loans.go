@@ -25,7 +25,7 @@ func (m *machine) loanStage() cluster.Loans {
 		return cluster.NoLoans
 	case m.loansReleased.Load():
 		return cluster.LoansReleased
-	case m.borrower.owes() || m.recovery.Searching(c) || c.BorrowsStranded() || slices.ContainsFunc(c.Segments, func(s catalog.Segment) bool { return s.Source != "" }):
+	case m.borrower.owes() || m.recovery.Searching(c) || c.BorrowsStranded() || slices.ContainsFunc(catalog.FilesOf(c), func(s catalog.Segment) bool { return s.Source != "" }):
 		return cluster.LoansNeeded
 	}
 	return cluster.LoansUnneeded

@@ -27,6 +27,11 @@ func (p *pageSource) Whole(sel point.Selector) error {
 	if err := m.recovery.Whole(p.Snapshot, sel); err != nil {
 		return err
 	}
+	return doubtOfReads(m)
+}
+
+// doubtOfReads is doubt, but waits only so long for a new leader's first look at the cold store.
+func doubtOfReads(m *machine) error {
 	if err := m.doubt(); err != nil && (!errors.Is(err, errUncompared) || m.awaitsComparison()) {
 		return err
 	}

@@ -59,6 +59,7 @@ func New(agent *member.Agent, host *consensus.Host, openBucket func(url string) 
 	s.pacer.cores = host.Scheduler.Cores()
 	s.startColdSide(openBucket)
 	s.pages.BucketProgress = s.tier.Answered
+	s.startLabels()
 	s.Recovery = recovery.Start(recoveryStore{s}, agent, host, s.tier)
 	agent.Endpoint.Handle(rpc.KindWrite, s.serveWrite)
 	agent.Endpoint.Handle(rpc.KindStrangers, s.serveStrangers)

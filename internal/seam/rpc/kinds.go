@@ -75,14 +75,16 @@ const (
 	KindNarrowQuery // KindQuery on the main lane, while the bulk lane is cut
 	KindBeginEdit
 	KindFinishEdit
-	KindErase // hide what this delete erases
+	KindErase   // hide what this delete erases
+	KindLabels  // which version of the labels is current? Show these meters' rows
+	KindRelabel // take this batch of an import of labels, or make the new version
 	kindsEnd
 )
 
 // Bulk reports whether the kind's messages can be large and are in no hurry. They travel on a connection of
 // their own, so that writes and heartbeats never queue behind them.
 func (k Kind) Bulk() bool {
-	return k == KindFile || k.isPage() || k == KindHistory || k == KindTimeline || k == KindLoad || k == KindHole
+	return k == KindFile || k.isPage() || k == KindHistory || k == KindTimeline || k == KindLoad || k == KindHole || k == KindRelabel
 }
 
 func (k Kind) isPage() bool { return k == KindQuery || k == KindReadDetour }

@@ -96,6 +96,7 @@ var rules = [1 << 8]rule{
 	KindLoad:     {callers: anyNode, answerers: Control},
 	KindPlan:     {callers: anyNode, answerers: Control},
 	KindHistory:  {callers: anyNode, answerers: Control},
+	KindLabels:   {callers: anyNode, answerers: Store},
 	KindCatalog:  {callers: anyNode, answerers: Store},
 	KindErase:    {callers: anyNode, answerers: Store}, // It only hastens what control has recorded.
 	KindReadBack: {callers: anyNode, answerers: Store},
@@ -119,6 +120,7 @@ var rules = [1 << 8]rule{
 	KindFinishEdit:   {callers: anyNode, answerers: Control, order: true},
 	KindBucket:       {callers: anyNode, answerers: Store, order: true},
 	KindColdHistory:  {callers: anyNode, answerers: Store, order: true},
+	KindRelabel:      {callers: anyNode, answerers: Store, order: true},
 	KindExport:       {callers: anyNode, answerers: Store, order: true},
 	KindBackup:       {callers: anyNode, answerers: Store, order: true},
 }

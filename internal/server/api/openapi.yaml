@@ -68,6 +68,7 @@ paths:
     parameters:
       - &meter {$ref: "#/components/parameters/meter"}
       - &prefix {$ref: "#/components/parameters/prefix"}
+      - &label {name: label, in: query, description: "NAME:VALUE. Values of one label are alternatives, and different labels must all match", explode: true, schema: {type: array, items: {type: string}}}
       - &from {$ref: "#/components/parameters/from"}
       - &to {$ref: "#/components/parameters/to"}
       - &precision {$ref: "#/components/parameters/precision"}
@@ -83,42 +84,100 @@ paths:
       responses: &rows {"200": {$ref: "#/components/responses/Rows"}, default: *error}
     post: *readings
   /v1/aggregate:
-    parameters: [*meter, *prefix, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain,
+    parameters: [*meter, *prefix, *label, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain,
       &step {name: step, in: query, description: "A duration, counted from the Unix epoch, or the local day, week (from Monday), month or year", schema: {type: string}, example: 5m},
       &tz {name: tz, in: query, description: "IANA zone of days, weeks, months and years", schema: {type: string, default: UTC}},
       {name: field, in: query, description: Compute only these fields, explode: true, schema: {type: array, items: {type: string}}},
-      {name: by, in: query, schema: {type: string, enum: [meter]}, example: meter}]
+      &by {name: by, in: query, description: "`meter`, or the labels whose values are kept apart", explode: true, schema: {type: array, items: {type: string}}, example: meter}]
     get: &aggregate {tags: [router], summary: "Count, minimum, maximum and sum for each step", x-scope: read, responses: *rows}
     post: *aggregate
+  /v1/energy:
+    parameters: &energy [*meter, *prefix, *label, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain, *step, *tz, *by,
+      {name: field, in: query, required: true, description: A field that has a kind, schema: {type: string}, example: load},
+      {name: hold, in: query, description: The longest time for which one reading counts, schema: {type: string, default: 15m}}]
+    get: &getEnergy
+      tags: [router]
+      summary: The energy of each step
+      x-scope: read
+      description: Rows have `meters`, `value`, `import` and `export`, and for a register `breaks`
+      responses: *rows
+    post: *getEnergy
+  /v1/total:
+    parameters: *energy
+    get: &total {tags: [router], summary: "The energy of each step divided by its hours, which is the mean load", x-scope: read, responses: *rows}
+    post: *total
+  /v1/voltage:
+    parameters: [*meter, *prefix, *label, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain,
+      {name: field, in: query, schema: {type: string, default: voltage}},
+      {name: nominal, in: query, schema: {type: number, default: 230}}]
+    get: &voltage
+      tags: [router]
+      summary: Each meter's voltage variations by EN 50160
+      x-scope: read
+      description: Rows have `windows`, `missing`, `interrupted`, `outside`, `beyond` and `verdict`
+      responses: *rows
+    post: *voltage
   /v1/band:
-    parameters: [*meter, *prefix, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain, *step, *tz,
+    parameters: [*meter, *prefix, *label, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain, *step, *tz,
       &field {name: field, in: query, required: true, schema: {type: string}, example: voltage},
       {name: min, in: query, schema: {type: number}, example: 207},
       {name: max, in: query, schema: {type: number}, example: 253}]
     get: &band {tags: [router], summary: The meters whose field left a band, x-scope: read, responses: *rows}
     post: *band
   /v1/top:
-    parameters: [*meter, *prefix, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain, *step, *tz, *field,
+    parameters: [*meter, *prefix, *label, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain, *step, *tz, *field,
       {name: "n", in: query, schema: {type: integer, default: 10}},
       {name: rank, in: query, schema: {type: string, default: mean, enum: [mean, min, max, sum, count]}},
       {name: order, in: query, schema: {type: string, default: desc, enum: [desc, asc]}}]
     get: &top {tags: [router], summary: The meters that rank highest or lowest by a field, x-scope: read, responses: *rows}
     post: *top
   /v1/latest:
-    parameters: &listing [*meter, *prefix, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain,
+    parameters: [*meter, *prefix, *label, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain,
       &limit {name: limit, in: query, description: "Most meters in the answer, or all", schema: {type: string, pattern: "^([0-9]+|all)$"}, example: "1"},
       &after {name: after, in: query, description: The `next` of the page before, schema: {type: string}}]
     get: &latest {tags: [router], summary: Each meter's last row, x-scope: read, responses: *rows}
     post: *latest
   /v1/silent:
-    parameters: [*meter, *prefix, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain, *limit, *after,
-      {name: since, in: query, required: true, schema: {type: string}, example: "2100-01-01T00:00:00Z"}]
+    parameters: [*meter, *prefix, *label, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain, *limit, *after,
+      {name: since, in: query, required: true, schema: {type: string}, example: "2100-01-01T00:00:00Z"},
+      {name: by, in: query, description: "Labels. Each row then has `meters`, `silent` and `share`", explode: true, schema: {type: array, items: {type: string}}}]
     get: &silent {tags: [router], summary: The last row of each meter that has none since a time, x-scope: read, responses: *rows}
     post: *silent
   /v1/meters:
-    parameters: *listing
+    parameters: [*meter, *prefix, *label, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain, *limit, *after,
+      {name: contains, in: query, description: A text that the ids must have, schema: {type: string}}]
     get: &meters {tags: [router], summary: The ids of the meters that have data, x-scope: read, responses: *rows}
     post: *meters
+  /v1/labels:
+    get:
+      summary: The labels of meters, with the times from which they hold
+      x-scope: read
+      parameters: [*meter, *prefix, *limit, *after, *precision]
+      responses:
+        "200":
+          description: Rows in order of meter and time. If there is `next`, pass it as `after`
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rows, names, version]
+                properties:
+                  rows: {type: array, items: {type: object, required: [meter, labels], properties: {meter: {type: string}, from: {$ref: "#/components/schemas/Time"}, labels: {type: object}}}}
+                  names: {type: array, items: {type: string}}
+                  version: {type: integer}
+                  next: {type: string}
+        default: *error
+    post:
+      summary: Import labels. Either all the rows take effect, or none does
+      x-scope: admin
+      parameters: [*precision, {name: replace, in: query, description: Drop all present labels, schema: {type: boolean, default: false}}]
+      requestBody:
+        content: {text/csv: {schema: {type: string}, example: "meter,from,feeder\na,,F1\n"}}
+      responses:
+        "200":
+          description: The new version, and how many meters the table had
+          content: {application/json: {schema: {type: object, required: [version, meters], properties: {version: {type: integer}, meters: {type: integer}}}}}
+        default: *error
   /v1/changes:
     parameters: [*meter, *prefix, *precision, *format, *ids, *end_mark, *timeout, *explain,
       {name: from, in: query, required: true, description: "The `to` of the last complete answer. One that has gone cold is a 410", schema: {type: string}, example: "2100-01-01T00:00:00Z"},
@@ -523,6 +582,9 @@ components:
         first_step: {description: "If `step` is a duration of a week or more, when the first step of the range begins", oneOf: *times}
         cluster: {type: string, description: "In changes, the id to give with the next call"}
         reread: {type: array, items: {type: object}, description: "In changes, the meters [start, end) and times [from, to) to read afresh"}
+        unplaced: {type: number, description: "In energy and total, what registers rose over long gaps that no row contains"}
+        breaks: {type: integer}
+        estimated: {type: boolean, description: Some rows come from summaries that are older than the field's kind}
         next: *text
         explain: {type: object}
         warnings: {type: array, items: *text}
@@ -536,7 +598,7 @@ components:
     Row:
       type: object
       description: One point, or with `end` a summary. Every other key is a field's name
-      properties: {meter: *text, time: *time, end: *time, posted: *time, count: *integer}
+      properties: {meter: *text, time: *time, end: *time, posted: *time, count: *integer, labels: {type: object}, estimated: {type: boolean}, verdict: {type: string, enum: [pass, fail, unknown]}}
       additionalProperties:
         oneOf: [&number {type: number}, {$ref: "#/components/schemas/Summary"}]
     Summary:

@@ -28,7 +28,8 @@ const (
 func takes(lists ...string) parameters { return strings.Fields(strings.Join(lists, " ")) }
 
 const (
-	ofEveryRead = "meter... prefix from to precision format ids end_mark timeout explain"
+	ofTheFeed   = "meter... prefix from to precision format ids end_mark timeout explain"
+	ofEveryRead = ofTheFeed + " label..."
 	ofSteps     = "step tz"
 	ofPages     = "limit after"
 )
@@ -36,13 +37,16 @@ const (
 // formParameters has, by path, the parameters of the reads. Each takes them in the URL or in a POST form.
 var formParameters = map[string]parameters{
 	"/v1/readings":  takes(ofEveryRead),
-	"/v1/aggregate": takes(ofEveryRead, ofSteps, "field... by"),
+	"/v1/aggregate": takes(ofEveryRead, ofSteps, "field... by..."),
+	"/v1/energy":    takes(ofEveryRead, ofSteps, "field by... hold"),
+	"/v1/total":     takes(ofEveryRead, ofSteps, "field by... hold"),
+	"/v1/voltage":   takes(ofEveryRead, "field nominal"),
 	"/v1/band":      takes(ofEveryRead, ofSteps, "field min max"),
 	"/v1/top":       takes(ofEveryRead, ofSteps, "field n rank order"),
 	"/v1/latest":    takes(ofEveryRead, ofPages),
-	"/v1/silent":    takes(ofEveryRead, ofPages, "since"),
-	"/v1/meters":    takes(ofEveryRead, ofPages),
-	"/v1/changes":   takes(ofEveryRead, "cluster late span"),
+	"/v1/silent":    takes(ofEveryRead, ofPages, "since by..."),
+	"/v1/meters":    takes(ofEveryRead, ofPages, "contains"),
+	"/v1/changes":   takes(ofTheFeed, "cluster late span"),
 
 	"/v1/replicas/{partition}/readings": takes("precision format ids end_mark"),
 }
@@ -51,6 +55,8 @@ var formParameters = map[string]parameters{
 var urlParameters = map[string]parameters{
 	"GET /v1/schemes":    takes("from to last"),
 	"GET /v1/partitions": takes("from to meter"),
+	"GET /v1/labels":     takes("meter... prefix", ofPages),
+	"POST /v1/labels":    takes("replace"),
 	"GET /v1/load":       takes("span"),
 	"POST /v1/admit":     takes("bytes waited_ms"),
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -36,6 +37,7 @@ func ReadRoutes(reader *query.Reader) []Route {
 	for path, ask := range map[string]question{
 		"/v1/readings": askReadings, "/v1/aggregate": askAggregate, "/v1/latest": askLatest,
 		"/v1/silent": askSilent, "/v1/meters": askMeters, "/v1/band": askBand, "/v1/top": askTop, "/v1/changes": askChanges,
+		"/v1/energy": askEnergy(false), "/v1/total": askEnergy(true), "/v1/voltage": askVoltage,
 	} {
 		routes = append(routes, forms.routes(path, writeReadError, func(w http.ResponseWriter, r *http.Request) {
 			form := newReadForm(r, reader.View().Settings.Fields)
@@ -70,12 +72,12 @@ func askReadings(reader *query.Reader, f *readForm) (*query.Answer, error) {
 }
 
 func askAggregate(reader *query.Reader, f *readForm) (*query.Answer, error) {
-	return aggregate(reader, f, f.choice("by", "", "meter") == "meter", f.skippedFields())
+	return aggregate(reader, f, false, f.skippedFields())
 }
 
 func aggregate(reader *query.Reader, f *readForm, byMeter bool, skip point.FieldSet) (*query.Answer, error) {
-	q, grouping := f.query(f.time("from"), f.time("to")), f.grouping()
-	q.Skip, grouping.ByMeter = skip, byMeter
+	q, grouping := f.query(f.time("from"), f.time("to")), f.groupedBy()
+	q.Skip, grouping.ByMeter = skip, grouping.ByMeter || byMeter
 	if f.err != nil {
 		return nil, f.err
 	}
@@ -111,7 +113,7 @@ func askTop(reader *query.Reader, f *readForm) (*query.Answer, error) {
 }
 
 func askLatest(reader *query.Reader, f *readForm) (*query.Answer, error) {
-	return latest(reader, f, math.MaxInt, nil)
+	return latest(reader, f, math.MaxInt, reader.Latest)
 }
 
 func askMeters(reader *query.Reader, f *readForm) (*query.Answer, error) {
@@ -121,7 +123,7 @@ func askMeters(reader *query.Reader, f *readForm) (*query.Answer, error) {
 		// A table has no way to say that there are more, so it is cut only where the caller asks.
 		limit = math.MaxInt
 	}
-	return latest(reader, f, limit, nil)
+	return latest(reader, f, limit, reader.Meters)
 }
 
 func askSilent(reader *query.Reader, f *readForm) (*query.Answer, error) {
@@ -129,11 +131,20 @@ func askSilent(reader *query.Reader, f *readForm) (*query.Answer, error) {
 	if f.text("from") == "" && since <= reader.HotFrom() {
 		f.fail("since is older than the hot retention, so give from too: how far back to look for meters")
 	}
-	return latest(reader, f, math.MaxInt, func(a *query.Answer) { a.KeepSilent(since) })
+	by := f.groupedBy().By
+	if len(by) > 0 && f.text("limit")+f.text("after") != "" {
+		f.fail("limit and after apply to meters, so they cannot go with by")
+	}
+	return latest(reader, f, math.MaxInt, func(ctx context.Context, q query.Query) (*query.Answer, error) {
+		if q.Wanted = 0; len(by) > 0 {
+			return reader.Census(ctx, q, since, by)
+		}
+		return reader.Silent(ctx, q, since)
+	})
 }
 
-// latest answers with the last row of each meter, narrowed if narrow is set, and then paged.
-func latest(reader *query.Reader, f *readForm, limit int, narrow func(*query.Answer)) (*query.Answer, error) {
+// latest answers with the rows that read gives of each meter's last one, a page at a time.
+func latest(reader *query.Reader, f *readForm, limit int, read func(context.Context, query.Query) (*query.Answer, error)) (*query.Answer, error) {
 	q := f.query(f.timeOr("from", reader.HotFrom()), f.timeOr("to", math.MaxInt64))
 	f.defaultFrom = f.text("from") == ""
 	if f.defaultFrom && q.To < q.From {
@@ -151,19 +162,12 @@ func latest(reader *query.Reader, f *readForm, limit int, narrow func(*query.Ans
 		rest, some := query.StartingAt(q.Selector, after+"\x00")
 		q.Selector, q.NoMeters = rest, !some
 	}
-	if narrow == nil && limit <= maxMeterPage {
+	if q.Contains == "" && len(q.Labels) == 0 && limit <= maxMeterPage {
 		q.Wanted = limit + 1
-	}
-	read := reader.Latest
-	if f.idsOnly {
-		read = reader.Meters
 	}
 	answer, err := read(f.ctx, q)
 	if err != nil {
 		return nil, err
-	}
-	if narrow != nil {
-		narrow(answer)
 	}
 	answer.Limit(limit)
 	return answer, nil

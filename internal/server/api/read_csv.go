@@ -27,7 +27,7 @@ func (c *csvFormat) begin(dst []byte, header http.Header) []byte {
 	if c.form.idsOnly {
 		return append(dst, "meter\n"...)
 	}
-	dst = append(dst, "meter,time,end,count"...)
+	dst = append(appendCSVNames(dst, c.form, c.answer), "time,end,count"...)
 	for _, name := range c.answer.Fields {
 		dst = append(dst, ","+name...)
 	}
@@ -56,8 +56,9 @@ var needsQuotes = [256]bool{'"': true, ',': true, ';': true, '\t': true, '\r': t
 
 func doubleQuotes(text []byte) []byte { return bytes.ReplaceAll(text, []byte(`"`), []byte(`""`)) }
 
-func (c *csvFormat) appendID(dst, id []byte) []byte {
-	if !c.form.exactIDs && isFormula(id) {
+// AppendCSVText appends an id or a label as a cell. Unless it must be exact, one that a spreadsheet would run is guarded.
+func AppendCSVText(dst, id []byte, exact bool) []byte {
+	if !exact && isFormula(id) {
 		id = append(append([]byte(`="`), doubleQuotes(id)...), '"')
 	}
 	if !slices.ContainsFunc(id, func(c byte) bool { return needsQuotes[c] }) {
@@ -67,12 +68,15 @@ func (c *csvFormat) appendID(dst, id []byte) []byte {
 }
 
 func (c *csvFormat) appendRows(dst []byte, r *query.Rows) []byte {
-	c.head = c.appendID(c.head[:0], r.Meter)
+	c.head = appendCSVKey(c.head[:0], c.form, c.answer, r.Meter)
 	if c.form.idsOnly {
-		return append(append(dst, c.head...), '\n')
+		return append(append(dst, c.head[:len(c.head)-1]...), '\n')
+	}
+	if r.Unheard() {
+		return append(append(dst, c.head...), ",,0"+strings.Repeat(",", 5*len(r.Values))+"\n"...)
 	}
 	for i, t := range r.Times {
-		dst = append(c.times.append(append(append(dst, c.head...), ','), t), ',')
+		dst = append(c.times.append(append(dst, c.head...), t), ',')
 		if r.Raw() {
 			dst = appendCSVPoint(dst, r, i)
 		} else {

@@ -42,6 +42,8 @@ type readForm struct {
 	defaultFrom bool
 	// step is the width of an aggregate's steps, unless they follow the calendar.
 	step time.Duration
+	// cutsSteps is set if the range has only a part of some step whose mean load is asked for.
+	cutsSteps bool
 
 	printers  chan *printJob // nil on a store
 	lastMeter []byte         // of the rows so far
@@ -184,7 +186,8 @@ func (f *readForm) query(from, to int64) query.Query {
 		f.fail(fmt.Sprintf("timeout is over the limit of %v", model.Duration(maxReadTimeout)))
 	}
 	q.Meters, q.Keys, q.From, q.To = f.values["meter"], point.PrefixRange(f.text("prefix")), from, to
-	if f.values.Has("prefix") == (len(q.Meters) > 0) {
+	q.Labels, q.Contains = f.chosenLabels(), f.text("contains")
+	if listed := len(q.Meters) > 0; f.values.Has("prefix") == listed && (listed || len(q.Labels) == 0 && q.Contains == "") {
 		f.fail("choose meters either by meter=ID, which may be repeated, or by prefix=P, which may be empty")
 	}
 	for _, meter := range q.Meters {
@@ -192,8 +195,8 @@ func (f *readForm) query(from, to int64) query.Query {
 			f.fail(fmt.Sprintf("meter=%.40q is not 1 to %d bytes of UTF-8", meter, point.MaxMeterLen))
 		}
 	}
-	if len(f.text("prefix")) > point.MaxMeterLen {
-		f.fail(fmt.Sprintf("prefix is longer than any id, which has at most %d bytes", point.MaxMeterLen))
+	if max(len(f.text("prefix")), len(q.Contains)) > point.MaxMeterLen {
+		f.fail(fmt.Sprintf("contains or prefix is longer than any id, which has at most %d bytes", point.MaxMeterLen))
 	}
 	slices.Sort(q.Meters)
 	q.Meters = slices.Compact(q.Meters)

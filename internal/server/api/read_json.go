@@ -58,16 +58,13 @@ func appendJSONText(dst, text []byte) []byte {
 }
 
 func (j *jsonFormat) appendRows(dst []byte, r *query.Rows) []byte {
-	j.head = append(j.head[:0], ",\n{"...)
-	if len(r.Meter) > 0 {
-		j.head = append(appendJSONText(append(j.head, `"meter":`...), r.Meter), ',')
-	}
-	first := len(dst)
-	if !j.form.idsOnly {
+	j.head = appendJSONKey(append(j.head[:0], ",\n{"...), j.answer, r.Meter)
+	first, idOnly := len(dst), j.form.idsOnly || r.Unheard()
+	if !idOnly {
 		j.head = append(append(j.head, `"time":`...), j.quote...)
 	}
 	switch {
-	case j.form.idsOnly:
+	case idOnly:
 		dst = append(append(dst, j.head[:len(j.head)-1]...), '}')
 	case r.Raw():
 		dst = j.appendPoints(dst, r)
@@ -139,6 +136,7 @@ func (j *jsonFormat) end(dst []byte, err error) []byte {
 	}
 	dst = p.appendTime(append(dst, `,"from":`...), a.From)
 	dst = p.appendTime(append(dst, `,"to":`...), a.To)
+	dst = appendTotals(dst, a.Figures)
 	if a.RetainedFrom != 0 {
 		dst = p.appendTime(append(dst, `,"retained_from":`...), a.RetainedFrom)
 	}

@@ -31,7 +31,10 @@ func (a *appender) Write(p []byte) (int, error) {
 
 func newParquetFormat(form *readForm, answer *query.Answer) *parquetFormat {
 	p := &parquetFormat{form: form, answer: answer}
-	p.writer = parquetfile.NewWriter(&p.out, parquetfile.Columns{Fields: answer.Fields, IDsOnly: form.idsOnly, Posted: answer.IsFeed()})
+	p.writer = parquetfile.NewWriter(&p.out, parquetfile.Columns{
+		Labelled: !answer.HasMeters(), Labels: answer.KeyNames(), Figures: answer.Figures,
+		Fields: answer.Fields, IDsOnly: form.idsOnly, Posted: answer.IsFeed(),
+	})
 	extent := http.Header{}
 	setExtentHeaders(extent, form, answer)
 	for _, name := range slices.Sorted(maps.Keys(extent)) {

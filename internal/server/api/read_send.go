@@ -44,6 +44,9 @@ func (f *readForm) send(w http.ResponseWriter, answer *query.Answer) {
 		table := newParquetFormat(f, answer)
 		format, next = table, table.next
 	}
+	if answer.Figures != nil && f.format != "parquet" {
+		format = newFigureFormat(f, answer, format)
+	}
 	if f.endMark != "" {
 		format = &markedFormat{rowFormat: format, ending: jsonFormat{form: f, answer: answer}}
 	}

@@ -132,13 +132,12 @@ func TestCSVHoldsIdsExactlyUnlessTheyAreFormulas(t *testing.T) {
 	if _, got, _ := rig.ask("/v1/readings?meter=007&from=0&to=700&precision=s&format=csv"); got != want {
 		t.Errorf("got\n%swant\n%s", got, want)
 	}
-	format := csvFormat{form: &readForm{}}
 	for id, want := range map[string]string{
 		"north/1": "north/1", "östra": "östra", "marina/7": "marina/7", "a,b": `"a,b"`, "a\"\n": "\"a\"\"\n\"",
 		"007": "007", "871687120000000001": "871687120000000001", "TRUE": "TRUE", "Mar-1": "Mar-1", "-5.1": "-5.1", "+4412": "+4412",
 		"=1+1": `"=""=1+1"""`, `@"`: `"=""@"""""""`, "-1+1": `"=""-1+1"""`, "+a": `"=""+a"""`, "\t1": "\"=\"\"\t1\"\"\"",
 	} {
-		if got := string(format.appendID(nil, []byte(id))); got != want {
+		if got := string(AppendCSVText(nil, []byte(id), false)); got != want {
 			t.Errorf("%q was written as %s, want %s", id, got, want)
 		}
 	}

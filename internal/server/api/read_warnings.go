@@ -32,6 +32,9 @@ func (f *readForm) warnings(a *query.Answer) (warnings []string) {
 	if a.RetainedFrom != 0 {
 		warnings = append(warnings, "the range reaches past the cold retention; points before retained_from have expired")
 	}
+	if f.cutsSteps {
+		warnings = append(warnings, "the range has only a part of its first or last step, whose load and meters are lower in proportion")
+	}
 	if f.defaultFrom {
 		warnings = append(warnings, lookedBackWarning(a.From, "from"))
 	}

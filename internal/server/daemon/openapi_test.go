@@ -138,6 +138,7 @@ func TestTheDescriptionHasEveryRouteAndNoOther(t *testing.T) {
 func TestEveryAnswerMatchesTheDescription(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, local.Config{Stores: 1, Routers: 2})
+	send(t, c, "PATCH", c.RouterURLs()[0]+"/v1/settings", `{"field_kinds":{"load":"power"}}`)
 	good := fmt.Sprintf("r,meter=a voltage=199.5,load=1 %[1]d\nr,meter=b voltage=230 %[1]d\n", time.Now().UnixNano())
 	if got := send(t, c, "POST", c.RouterURLs()[0]+"/write", good); got.status != http.StatusNoContent {
 		t.Fatalf("writing: %+v", got)
@@ -158,6 +159,8 @@ func TestEveryAnswerMatchesTheDescription(t *testing.T) {
 			body = `{"to":"` + c.Process(local.ColdStore).URL() + `/backups"}`
 		case o.Path == "/v1/export":
 			body = `{"url":"` + c.Process(local.ColdStore).URL() + `/lake","from":"2027-01-01T00:00:00Z","to":"2027-01-02T00:00:00Z"}`
+		case o.String() == "POST /v1/labels":
+			body = "meter,from,feeder\na,,F1\n"
 		case o.Path == "/v1/queries/{id}":
 			status = http.StatusNotFound
 		case o.Path == "/v1/init":

@@ -29,10 +29,9 @@ const (
 	footerBytes = 2 << 10
 )
 
-// The schema begins with these columns. Each field's mean follows, and then figuresPerField for each field.
+// These columns follow those of the meter or the labels. Each field's mean follows, and then figuresPerField for each field.
 const (
-	meterColumn = iota
-	timeColumn
+	timeColumn = iota
 	endColumn
 	countColumn
 	firstMeanColumn
@@ -50,6 +49,17 @@ type Columns struct {
 	Fields []string
 	// IDsOnly leaves only the meter, and Posted adds that time.
 	IDsOnly, Posted bool
+	// If Labelled is set, Labels take the place of the meter. Figures, if set, take that of the fields.
+	Labelled bool
+	Labels   []string
+	Figures  *query.Figures
+}
+
+func (c Columns) keys() []string {
+	if c.Labelled {
+		return c.Labels
+	}
+	return []string{"meter"}
 }
 
 // schema is derived from a struct type, because a parquet.Group would sort the columns by name.
@@ -60,10 +70,18 @@ func (c Columns) schema() *parquet.Schema {
 			Name: fmt.Sprint("C", len(columns)), Type: reflect.TypeOf(kind), Tag: reflect.StructTag(`parquet:"` + name + ",optional" + options + `"`),
 		})
 	}
-	add("meter", ",dict", "")
-	if !c.IDsOnly {
+	for _, name := range c.keys() {
+		add(name, ",dict", "")
+	}
+	if !c.IDsOnly && (c.Figures == nil || c.Figures.Timed) {
 		add("time", ",timestamp(nanosecond)", int64(0))
 		add("end", ",timestamp(nanosecond)", int64(0))
+	}
+	if c.Figures != nil {
+		for _, figure := range c.Figures.Columns {
+			add(figure.Name, "", figureTypes[figure.Kind])
+		}
+	} else if !c.IDsOnly {
 		add("count", "", int64(0))
 		for _, name := range c.Fields {
 			add(name, "", 0.0)
@@ -84,7 +102,8 @@ func (c Columns) schema() *parquet.Schema {
 // Writer writes one file. Until Close that has no footer, so no reader takes it.
 type Writer struct {
 	file    *parquet.GenericWriter[any]
-	idsOnly bool
+	columns Columns
+	keys    int // how many hold the meter or the labels
 	// batch holds the rows that are not yet encoded, by column. A column's missing end stands for nulls.
 	batch   [][]parquet.Value
 	batched int
@@ -100,7 +119,7 @@ func NewWriter(out io.Writer, columns Columns) *Writer {
 	width := len(schema.Columns())
 	// fastparquet cannot read all pages of version 2, nor timestamps coded as differences.
 	file := parquet.NewGenericWriter[any](out, schema, parquet.Compression(codec), parquet.PageBufferSize(min(mostPageBytes, allPageBytes/width)), parquet.DataPageVersion(1))
-	return &Writer{file: file, idsOnly: columns.IDsOnly, batch: make([][]parquet.Value, width)}
+	return &Writer{file: file, columns: columns, keys: len(columns.keys()), batch: make([][]parquet.Value, width)}
 }
 
 // SetMetadata puts a text into the footer.
@@ -116,12 +135,15 @@ func (w *Writer) Memory() int {
 
 // Add writes the first n rows of a run. End returns where the summary that starts at a time ends.
 func (w *Writer) Add(r *query.Rows, n int, end func(start int64) int64) error {
-	meter := parquet.ByteArrayValue(bytes.Clone(r.Meter))
+	key := bytes.Clone(r.Meter)
 	for i := range n {
-		if len(r.Meter) > 0 {
-			*w.cell(meterColumn) = meter
-		}
-		if !w.idsOnly {
+		switch w.setKey(key); {
+		case w.columns.IDsOnly:
+		case w.columns.Figures != nil:
+			w.setFigures(r, i, end)
+		case r.Unheard():
+			*w.cell(w.keys + countColumn) = parquet.Int64Value(0)
+		default:
 			w.setRow(r, i, end)
 		}
 		if w.batched++; w.batched == batchRows {
@@ -134,28 +156,28 @@ func (w *Writer) Add(r *query.Rows, n int, end func(start int64) int64) error {
 }
 
 func (w *Writer) setRow(r *query.Rows, i int, end func(start int64) int64) {
-	*w.cell(timeColumn) = parquet.Int64Value(r.Times[i])
+	*w.cell(w.keys + timeColumn) = parquet.Int64Value(r.Times[i])
 	if r.Posted != nil {
 		*w.cell(len(w.batch) - 1) = parquet.Int64Value(r.Posted[i])
 	}
 	if r.Raw() {
-		*w.cell(countColumn) = parquet.Int64Value(1)
+		*w.cell(w.keys + countColumn) = parquet.Int64Value(1)
 		for f, values := range r.Values {
 			if values[i] != point.Missing {
-				*w.cell(firstMeanColumn + f) = parquet.DoubleValue(values[i].Float())
+				*w.cell(w.keys + firstMeanColumn + f) = parquet.DoubleValue(values[i].Float())
 			}
 		}
 		return
 	}
-	*w.cell(endColumn) = parquet.Int64Value(end(r.Times[i]))
-	*w.cell(countColumn) = parquet.Int64Value(r.Counts[i])
+	*w.cell(w.keys + endColumn) = parquet.Int64Value(end(r.Times[i]))
+	*w.cell(w.keys + countColumn) = parquet.Int64Value(r.Counts[i])
 	for f := range r.Fields {
-		field, figures := &r.Fields[f], firstMeanColumn+len(r.Fields)+figuresPerField*f
+		field, figures := &r.Fields[f], w.keys+firstMeanColumn+len(r.Fields)+figuresPerField*f
 		*w.cell(figures) = parquet.Int64Value(field.Counts[i])
 		if field.Counts[i] == 0 {
 			continue
 		}
-		w.setFigure(firstMeanColumn+f, query.Mean.Of(field, i))
+		w.setFigure(w.keys+firstMeanColumn+f, query.Mean.Of(field, i))
 		for n, v := range [...]point.Value{field.Min[i], field.Max[i], field.Sum[i]} {
 			w.setFigure(figures+1+n, v.Float())
 		}

@@ -270,7 +270,7 @@ func (t *Archive) checkFiles(folder string, s *survey, deep bool) (problems []st
 	isFailure := func(err error) bool { return err != nil && !errors.Is(err, objstore.ErrDamaged) }
 	var files []file
 	sources := lenders{}
-	for _, segment := range s.before.Segments {
+	for _, segment := range catalog.FilesOf(s.before) {
 		lack := sources.lacks(t, &s.Inventory, segment)
 		if isFailure(lack) {
 			return nil, lack

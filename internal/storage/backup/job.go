@@ -164,7 +164,7 @@ func (b *Job) survey() error {
 	if last.Backup != nil { // It may have no record, and be from before the disks were put back.
 		b.Part.Number = max(b.Part.Number, min(last.Backup.Number, numberAt(b.Request.Began)))
 	}
-	for _, s := range last.Segments {
+	for _, s := range catalog.FilesOf(&last.Catalog) {
 		b.sound[s.Name] = !s.Damaged
 	}
 	return nil
@@ -192,6 +192,7 @@ func (b *Job) copyFiles(hot objstore.Snapshot) (*catalog.Manifest, error) {
 	c := hot.Catalog()
 	m := &catalog.Manifest{Catalog: *c}
 	m.Segments, m.Merging, m.Intents, m.Copies, m.AnnexCopies, m.Mirrored = nil, nil, nil, nil, nil, c.Sealed
+	m.Labels = nil
 	m.Blocks, m.Early = c.Closed(), 0 // the tail has the points of the early blocks
 	b.setCopied(0)
 	b.TotalBytes.Store(sizeOf(c))
@@ -209,14 +210,14 @@ func (b *Job) copyFiles(hot objstore.Snapshot) (*catalog.Manifest, error) {
 		}
 		m.AnnexCopies = append(m.AnnexCopies, copied)
 	}
-	for _, s := range c.Segments {
+	for _, s := range catalog.FilesOf(c) {
 		copied := s
 		copied.Name, copied.Source, copied.Damaged = b.nameOf(s.Name, s.To), "", false
 		if err := b.copySegment(s, copied); err != nil {
 			return nil, err
 		}
 		copied.Damaged = b.lost[copied.Name]
-		m.Segments = append(m.Segments, copied)
+		catalog.AddFile(&m.Catalog, copied)
 	}
 	return m, nil
 }
@@ -235,7 +236,7 @@ func (b *Job) namesOf(c *catalog.Catalog) map[string]bool {
 	for _, a := range c.Annexes {
 		names[b.nameOf(a.Name, a.PostedTo)] = true
 	}
-	for _, s := range c.Segments {
+	for _, s := range catalog.FilesOf(c) {
 		names[b.nameOf(s.Name, s.To)] = true
 	}
 	return names
@@ -312,7 +313,7 @@ func lacksOf(m *catalog.Manifest, group timeline.GroupID) (lacks []cluster.Lack)
 			lacks = append(lacks, cluster.Lack{ID: loss.ID, From: loss.From, Until: loss.Until})
 		}
 	}
-	for _, s := range m.Segments {
+	for _, s := range catalog.FilesOf(&m.Catalog) {
 		if s.Damaged {
 			lacks = append(lacks, cluster.Lack{ID: xxhash.Sum64String(s.Name), From: s.From, Until: s.To})
 		}

@@ -266,7 +266,7 @@ func (b *Job) delete(name string) error {
 }
 
 func noteNeeds(needed map[string]bool, m *catalog.Manifest) {
-	for _, name := range catalog.Names(m.Segments) {
+	for _, name := range catalog.Names(catalog.FilesOf(&m.Catalog)) {
 		needed[name] = true
 	}
 	for _, copied := range m.AllCopies() {

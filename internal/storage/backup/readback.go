@@ -91,8 +91,9 @@ func (r *ReadBacks) find(c *catalog.Catalog, q ReadBackQuestion) *readBack {
 
 func (r *ReadBacks) run(job *readBack, c *catalog.Catalog, object string) {
 	job.err = r.Store.Labour(r.Scheduler, overdueAfter, func(l *objstore.Labour) error {
-		if i := slices.IndexFunc(c.Segments, func(s catalog.Segment) bool { return s.Name == object }); i >= 0 {
-			return inSource(c.Segments[i], l.Verify(c.Segments[i]))
+		files := catalog.FilesOf(c)
+		if i := slices.IndexFunc(files, func(s catalog.Segment) bool { return s.Name == object }); i >= 0 {
+			return inSource(files[i], l.Verify(files[i]))
 		}
 		copies := slices.Concat(c.OwnCopies(), c.Stranded)
 		if i := slices.IndexFunc(copies, func(copied catalog.Copy) bool { return copied.Object == object }); i >= 0 {

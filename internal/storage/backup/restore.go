@@ -210,7 +210,7 @@ func (p *Plan) add(group timeline.GroupID, name string, m *catalog.Manifest) {
 // addSegments declares no known loss for one that is missing. Its reads fail, until an operator puts it back.
 func (p *Plan) addSegments(group timeline.GroupID, origin *cluster.Origin, m *catalog.Manifest) {
 	sources := lenders{}
-	for _, s := range m.Segments {
+	for _, s := range catalog.FilesOf(&m.Catalog) {
 		err := p.unreachable[s.Source]
 		if err == nil {
 			err = sources.lacks(p.archive, p.held.folders[group], s)
@@ -221,7 +221,9 @@ func (p *Plan) addSegments(group timeline.GroupID, origin *cluster.Origin, m *ca
 		if err != nil && s.Source != "" && !errors.Is(err, objstore.ErrDamaged) {
 			p.unreachable[s.Source] = err
 		}
-		if err != nil {
+		if err != nil && s.LabelVersion > 0 {
+			p.Lacks = append(p.Lacks, "the labels must be imported again, since "+err.Error())
+		} else if err != nil {
 			p.Lacks, p.Unreadable[group] = append(p.Lacks, err.Error()), append(p.Unreadable[group], point.Span{From: s.From, To: s.To})
 		}
 		if p.unreachable[s.Source] == nil {
@@ -230,7 +232,9 @@ func (p *Plan) addSegments(group timeline.GroupID, origin *cluster.Origin, m *ca
 		if s.Source != "" && !slices.Contains(p.Borrows, s.Source) {
 			p.Borrows = append(p.Borrows, s.Source)
 		}
-		p.Oldest = min(p.Oldest, max(s.From, m.RetainedFrom))
+		if s.LabelVersion == 0 {
+			p.Oldest = min(p.Oldest, max(s.From, m.RetainedFrom))
+		}
 	}
 }
 

@@ -34,6 +34,8 @@ type Catalog struct {
 	Segments []Segment `json:"segments"`          // disjoint, in order of time and then of id
 	Blocks   []Block   `json:"blocks,omitempty"`  // in order of From
 	Annexes  []Annex   `json:"annexes,omitempty"` // in order of posting
+	// Labels has the file of the cluster's labels, if this group keeps them and there are any.
+	Labels []Segment `json:"labels,omitempty"`
 	// Posted is the time of the last posting. Postings is a digest of all of them, which also changes with each edit that changes closed time.
 	Posted   int64  `json:"posted,omitempty"`
 	Postings uint64 `json:"postings,omitempty"`
@@ -132,6 +134,8 @@ type Segment struct {
 	Tiled bool `json:"tiled,omitempty"`
 	// Erased is a number such that no delete up to it hides any of the segment's rows.
 	Erased uint64 `json:"erased,omitempty"`
+	// LabelVersion is set if it holds that version of the labels in the place of summaries.
+	LabelVersion uint64 `json:"label_version,omitempty"`
 	// Source is the URL of the bucket that a restored group borrows it from, until it has a copy in its own.
 	Source string `json:"source,omitempty"`
 	// Damaged keeps the segment out of joins, so that it does not hold up the sound ones.
@@ -203,7 +207,7 @@ func (c *Catalog) InBucket(name string) bool { return slices.Contains(c.objects(
 
 // objects returns the names of those.
 func (c *Catalog) objects() []string {
-	names := slices.Concat(Names(c.Segments), Names(c.Merging))
+	names := slices.Concat(Names(FilesOf(c)), Names(c.Merging))
 	for _, copied := range slices.Concat(c.OwnCopies(), c.Stranded) {
 		names = append(names, copied.Object)
 	}
@@ -212,7 +216,7 @@ func (c *Catalog) objects() []string {
 
 // Uploads reports whether the intent that was made at a revision still stands, and is for an object.
 func (c *Catalog) Uploads(revision uint64) bool {
-	return c.Stands(Uploading, revision) || c.Stands(Mirroring, revision) || c.Stands(MirroringLate, revision)
+	return c.Stands(Uploading, revision) || c.Stands(Mirroring, revision) || c.Stands(MirroringLate, revision) || c.Stands(Labelling, revision)
 }
 
 func (b Block) name() string   { return b.Name }
@@ -261,11 +265,11 @@ type Usage struct {
 
 // OwnsSegments reports whether the group's own bucket should have any.
 func (c *Catalog) OwnsSegments() bool {
-	return slices.ContainsFunc(c.Segments, func(s Segment) bool { return s.Source == "" })
+	return slices.ContainsFunc(FilesOf(c), func(s Segment) bool { return s.Source == "" })
 }
 
-// Usage adds up the catalog's live segments.
-func (c *Catalog) Usage() Usage { return UsageOf(c.Segments) }
+// Usage adds up the catalog's live segments and labels.
+func (c *Catalog) Usage() Usage { return UsageOf(FilesOf(c)) }
 
 // UsageOf adds up segments.
 func UsageOf(segments []Segment) Usage {

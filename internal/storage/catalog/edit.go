@@ -140,7 +140,7 @@ func (c *Catalog) after(e *Edit, floor int64) (*Catalog, error) {
 // touchesBucket reports whether an edit would make the cold tier part from a history that was lost.
 func (e *Edit) touchesBucket() bool {
 	if e.Kind == Intend {
-		return e.Task == Uploading || e.Task == Mirroring || e.Task == MirroringLate
+		return e.Task == Uploading || e.Task == Mirroring || e.Task == MirroringLate || e.Task == Labelling
 	}
 	return !slices.Contains([]Kind{Abandon, Seal, Layer, SealEarly, Add, Merge, MergeAnnexes, Announce, Resume, Erase, AddClaims}, e.Kind)
 }
@@ -178,6 +178,8 @@ func (c *Catalog) change(e *Edit, floor int64) error {
 		return c.mirrorAnnexes(e)
 	case BringHome:
 		return c.bringHome(e)
+	case Relabel:
+		return relabel(c, e)
 	case Expire:
 		c.expire(e.To)
 	case Damaged, Sound:
@@ -365,12 +367,7 @@ func (c *Catalog) expire(bound int64) {
 
 // mark also gives up an unfinished join that has a damaged segment.
 func (c *Catalog) mark(names []string, damaged bool) {
-	c.Segments = slices.Clone(c.Segments)
-	for i, s := range c.Segments {
-		if slices.Contains(names, s.Name) {
-			c.Segments[i].Damaged = damaged
-		}
-	}
+	changeFiles(c, names, func(s *Segment) { s.Damaged = damaged })
 	if damaged && slices.ContainsFunc(c.Merging, func(s Segment) bool { return slices.Contains(names, s.Name) }) {
 		c.Merging = nil
 	}
@@ -395,6 +392,7 @@ func (c *Catalog) resume(lost *Catalog, floor int64) error {
 	c.Edition, c.Intents, c.Lineage, c.Unsigned = c.Revision, nil, lost.Lineage, lost.Unsigned
 	c.Receipt.Site, c.Receipt.Moves, c.Receipt.Announced = lost.Receipt.Site, lost.Receipt.Moves, lost.Receipt.Announced
 	c.Segments, c.Merging, c.RetainedFrom, c.Inherited = lost.Segments, lost.Merging, lost.RetainedFrom, lost.Inherited
+	c.Labels = lost.Labels
 	c.Receipt.StoredAt, c.InheritedUntil, c.LostAncestry = lost.Receipt.StoredAt, lost.InheritedUntil, lost.Receipt.Ancestry
 	// The lost history may have deleted the survivor's copies.
 	c.Copies, c.Mirrored, c.AnnexCopies = nil, 0, nil

@@ -121,9 +121,9 @@ func (m *Manifest) Adopted(origin *cluster.Origin) []Copy {
 // it has no handover under way, and must be able to post what is stranded.
 func (m *Manifest) Restored(origin *cluster.Origin) (*Catalog, error) {
 	c := &Catalog{RetainedFrom: m.RetainedFrom, Below: m.Below, Sealed: origin.Sealed, Early: origin.Early, Mirrored: m.Below}
-	for _, s := range m.Segments {
+	for _, s := range FilesOf(&m.Catalog) {
 		s.Source = cmp.Or(s.Source, origin.URL)
-		c.Segments = append(c.Segments, s)
+		AddFile(c, s)
 	}
 	for _, copied := range m.Taken(origin) {
 		copied.Uncounted, copied.Mixed, copied.Amended = copied.From < c.Below, false, false

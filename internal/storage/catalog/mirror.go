@@ -139,12 +139,10 @@ func (c *Catalog) Unmirrored() (blocks []Block) {
 
 // bringHome puts a segment of the group's own in the place of the borrowed one that it was copied from.
 func (c *Catalog) bringHome(e *Edit) error {
-	i := slices.IndexFunc(c.Segments, func(s Segment) bool { return slices.Equal(e.Inputs, []string{s.Name}) })
-	if !c.fulfil(Uploading, e) || i < 0 || e.Segment == nil {
+	home := func(s *Segment) { s.Name, s.Source, s.Damaged = e.Segment.Name, "", false }
+	if !c.fulfil(Uploading, e) || e.Segment == nil || len(e.Inputs) != 1 || !changeFiles(c, e.Inputs, home) {
 		return ErrOvertaken
 	}
-	c.Segments = slices.Clone(c.Segments)
-	c.Segments[i].Name, c.Segments[i].Source, c.Segments[i].Damaged = e.Segment.Name, "", false
 	return nil
 }
 

@@ -52,7 +52,7 @@ func (k *Keeper) list(by *catalog.Catalog, last *listing) (*listing, error) {
 		l.owners = slices.DeleteFunc(slices.Clone(last.owners), func(o objstore.Object) bool { return o.Revision >= l.from })
 	}
 	lastObjects := map[string]bool{}
-	for _, s := range k.catalog.Segments {
+	for _, s := range catalog.FilesOf(k.catalog) {
 		lastObjects[objstore.LastObjectOf(s)] = !s.Damaged
 	}
 	var owner string

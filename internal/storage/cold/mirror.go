@@ -44,7 +44,7 @@ func (k *Keeper) mirror() (bool, error) {
 
 // bringHome copies one segment of a restored group into its own bucket, newest first.
 func (k *Keeper) bringHome() (bool, error) {
-	for _, borrowed := range slices.Backward(k.catalog.Segments) {
+	for _, borrowed := range slices.Backward(catalog.FilesOf(k.catalog)) {
 		if borrowed.Source == "" || borrowed.Damaged {
 			continue
 		}

@@ -46,7 +46,7 @@ func (k *Keeper) noteHealth(s segment, outcome error) error {
 // recheck reads the damaged segments back now and then, since an operator may have restored them.
 func (k *Keeper) recheck() (_ bool, err error) {
 	if now := k.tier.Runtime.Elapsed(); now >= k.recheckDue && k.catalog.Usage().Damaged > 0 {
-		for _, s := range k.catalog.Segments {
+		for _, s := range catalog.FilesOf(k.catalog) {
 			if s.Damaged {
 				outcome := k.verify(s)
 				err = errors.Join(err, outcome, k.noteHealth(s, outcome))
@@ -67,7 +67,7 @@ type scrubPosition struct {
 // scrubSome reads back a little of the tier, at the pace that covers all of it in ages.scrub. Each Keeper starts
 // at a random segment, so that changes of leader do not favour the oldest.
 func (k *Keeper) scrubSome() (bool, error) {
-	at, segments, now := &k.scrub, k.catalog.Segments, k.tier.Runtime.Elapsed()
+	at, segments, now := &k.scrub, catalog.FilesOf(k.catalog), k.tier.Runtime.Elapsed()
 	if len(segments) == 0 || at.due == 0 {
 		at.due = now + k.ages.sweep
 	}
@@ -97,5 +97,8 @@ func (k *Keeper) scrubSome() (bool, error) {
 		at.segment = segments[(i+1)%len(segments)].Name
 	}
 	at.due = now + time.Duration(float64(k.ages.scrub)*float64(points)/float64(max(1, k.catalog.Usage().Points)))
+	if segments[i].LabelVersion > 0 {
+		at.due = now + k.ages.sweep // Labels have no points to set the pace.
+	}
 	return false, err
 }

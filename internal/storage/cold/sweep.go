@@ -181,7 +181,7 @@ func (k *Keeper) judge(earlier *catalog.Catalog, held *listing) (*verdict, error
 		return nil, err
 	}
 	v := &verdict{Keeper: k, by: earlier, held: held, contested: k.contested(), settled: k.settled(), lent: lent}
-	for _, s := range k.catalog.Segments {
+	for _, s := range catalog.FilesOf(k.catalog) {
 		if s.Source == "" && (s.Damaged || held.lacks(s)) {
 			v.unsoundFrom = max(v.unsoundFrom, s.Revision())
 		}
@@ -212,7 +212,7 @@ func (k *Keeper) judge(earlier *catalog.Catalog, held *listing) (*verdict, error
 
 // noteMissing marks the segments and copies that a listing lacks. If k.catalog is stale, those that were swept are no longer live.
 func (k *Keeper) noteMissing(held *listing) error {
-	missing := slices.DeleteFunc(slices.Concat(k.catalog.Segments, k.catalog.Merging), func(s segment) bool {
+	missing := slices.DeleteFunc(slices.Concat(catalog.FilesOf(k.catalog), k.catalog.Merging), func(s segment) bool {
 		return s.Damaged || !held.lacks(s)
 	})
 	names := catalog.Names(missing)

@@ -3,6 +3,7 @@
 package energy
 
 import (
+	"math"
 	"math/bits"
 	"time"
 
@@ -42,16 +43,28 @@ func (a *Amount) join(other Amount) {
 }
 
 // Float returns the amount, rounded.
-func (a Amount) Float() float64 { return a.Per(time.Second) }
+func (a Amount) Float() float64 { return float64(a.units)/float64(second) + a.rest }
 
-// Per divides the amount by the seconds of a duration.
-func (a Amount) Per(d time.Duration) float64 { return float64(a.units)/float64(d) + a.rest/d.Seconds() }
+// Scaled multiplies the amount by a factor, and divides it by the seconds of so many nanoseconds.
+func (a Amount) Scaled(factor, nanoseconds float64) float64 {
+	if a.rest == 0 {
+		return float64(a.units) * factor / nanoseconds
+	}
+	// The last digits depend on the order in which inexact parts were added, so only 14 are kept.
+	scaled := a.Float() * factor / (nanoseconds / float64(second))
+	if places := 13 - math.Floor(math.Log10(math.Abs(scaled))); 0 <= places && places <= 22 {
+		unit := math.Pow10(int(places))
+		return math.Round(scaled*unit) / unit
+	}
+	return scaled
+}
 
-// share returns the fraction part/whole of the amount, rounded toward zero. The fraction must lie from 0 to 1.
+// share returns the fraction part/whole of the amount. The fraction must lie from 0 to 1.
 func (a Amount) share(part, whole int64) Amount {
 	high, low := bits.Mul64(uint64(max(a.units, -a.units)), uint64(part))
-	size, _ := bits.Div64(high, low, uint64(whole))
-	return Amount{int64(size) * (a.units>>63 | 1), float64(a.rest * (float64(part) / float64(whole)))}
+	size, left := bits.Div64(high, low, uint64(whole))
+	sign := a.units>>63 | 1
+	return Amount{sign * int64(size), (Amount{units: sign * int64(left)}.Float() + float64(a.rest*float64(part))) / float64(whole)}
 }
 
 func (a Amount) value() point.Value {

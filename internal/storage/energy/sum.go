@@ -32,6 +32,13 @@ func (s *Sum) hold(power point.Value, nanoseconds int64) {
 
 func (s *Sum) cover(nanoseconds int64) { s.Covered.join(Amount{units: nanoseconds}) }
 
+// Net returns the gain and the loss together.
+func (s *Sum) Net() Amount {
+	net := s.Gain
+	net.join(s.Loss)
+	return net
+}
+
 // Join adds another Sum.
 func (s *Sum) Join(other *Sum) {
 	s.Gain.join(other.Gain)

@@ -47,10 +47,13 @@ type File struct {
 // Stripe names one of the objects into which the file is cut.
 func (f File) Stripe(index int64) string { return fmt.Sprintf("%s.%06d", f.Name, index) }
 
-// FileOf returns the segment's file of summaries or of raw points.
+// FileOf returns the segment's file of summaries or of raw points. That of labels counts as one of summaries.
 func FileOf[T block.Piece](s catalog.Segment) File {
 	if _, raw := any((*T)(nil)).(*point.Series); raw {
 		return File{s.Name + ".raw", s.RawBytes, s.Points}
+	}
+	if s.LabelVersion > 0 {
+		return File{Name: s.Name + ".labels", Size: s.SummaryBytes}
 	}
 	return File{s.Name + ".sum", s.SummaryBytes, s.Rows}
 }

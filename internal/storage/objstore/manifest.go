@@ -11,8 +11,10 @@ import (
 // MaxManifestBytes leaves room for the longest timeline.
 const MaxManifestBytes = 2 << 30
 
-// HoldsData reports whether the bucket has, or is about to get, some of the group's points.
-func HoldsData(c *catalog.Catalog) bool { return len(c.Segments)+len(c.Blocks)+len(c.Annexes) > 0 }
+// HoldsData reports whether the bucket has, or is about to get, some of the group's points, or the labels.
+func HoldsData(c *catalog.Catalog) bool {
+	return len(c.Segments)+len(c.Blocks)+len(c.Annexes)+len(c.Labels) > 0
+}
 
 // ReadManifest returns ErrDamaged if the manifest is gone or corrupt. It leaves out a timeline that is stored apart.
 func (t *Store) ReadManifest(o Object) (*catalog.Manifest, error) {

@@ -59,6 +59,9 @@ func (l *Labour) homeOf(s catalog.Segment, f File, whole bool) (bucket.Bucket, e
 
 // readBackSummaries is readBack for a segment's summaries in either format.
 func (l *Labour) readBackSummaries(s catalog.Segment, check summary.Check) (points int64, stop string, _ error) {
+	if s.LabelVersion > 0 {
+		return 0, "", l.checkLabels(s)
+	}
 	if !s.Tiled {
 		return readBack[point.Summaries](l, s, point.KeyRange{Start: check.Start}, check.Points)
 	}

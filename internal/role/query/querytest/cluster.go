@@ -18,6 +18,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/labels"
 	"github.com/veltra-grid/wattshed/internal/storage/summary"
 )
 
@@ -54,8 +55,9 @@ type Cluster struct {
 	// Stores serves the pages of all the groups.
 	Stores *query.Server
 
-	mu     sync.Mutex
-	groups map[timeline.GroupID]*group
+	labelFiles []*labels.File // by version, from 1
+	mu         sync.Mutex
+	groups     map[timeline.GroupID]*group
 }
 
 type group struct {
@@ -80,7 +82,7 @@ func New(settings cluster.Settings, line *timeline.Timeline, points []Point) *Cl
 	}
 	for _, p := range line.Partitions() {
 		if c.groups[p.Group] == nil {
-			c.groups[p.Group] = &group{id: p.Group, cluster: c, owned: owned[p.Group], settings: &c.Current.Settings, points: Block(owned[p.Group], len(settings.Fields))}
+			c.groups[p.Group] = &group{id: p.Group, cluster: c, owned: owned[p.Group], settings: &c.Current.Settings, points: placedBlock(owned[p.Group], len(settings.Fields), line)}
 			c.groups[p.Group].changes = new(sync.Map)
 			c.groups[p.Group].cold = &coldFiles{byForm: map[coldForm][]*summary.File{}}
 		}
@@ -95,6 +97,11 @@ func Sort(points []Point) {
 
 // Block sorts the points and returns a block that holds them.
 func Block(points []Point, fields int) *block.Reader[point.Series] {
+	return placedBlock(points, fields, nil)
+}
+
+// placedBlock is Block, and stores each point under its partition unless the timeline is nil.
+func placedBlock(points []Point, fields int, line *timeline.Timeline) *block.Reader[point.Series] {
 	Sort(points)
 	var file bytes.Buffer
 	writer := block.NewWriter[point.Series](&file, fields)
@@ -103,6 +110,9 @@ func Block(points []Point, fields int) *block.Reader[point.Series] {
 		series.Meter, series.Times[0] = append(series.Meter[:0], p.Meter...), p.Time
 		for f := range fields {
 			series.Values[f] = p.Values[f : f+1]
+		}
+		if line != nil {
+			series.Partition = uint32(line.Place(series.Meter, p.Time).ID)
 		}
 		must(0, writer.Add(&series))
 	}
@@ -143,7 +153,10 @@ func (c *Cluster) History(*timeline.Timeline, int64, int64) (timeline.Volume, er
 func (c *Cluster) Congested() time.Duration { return 0 }
 
 // CallGroup implements query.Agent.
-func (c *Cluster) CallGroup(id timeline.GroupID, _ rpc.Kind, _ time.Duration, body ...[]byte) (_ []byte, err error) {
+func (c *Cluster) CallGroup(id timeline.GroupID, kind rpc.Kind, _ time.Duration, body ...[]byte) (_ []byte, err error) {
+	if kind == rpc.KindLabels {
+		return c.labelVersion()
+	}
 	c.mu.Lock()
 	if c.BeforePage != nil {
 		err = c.BeforePage(id, &c.groups[id].Tiers)

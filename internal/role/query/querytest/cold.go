@@ -53,7 +53,7 @@ func (g *group) summarize(window summary.Window) *summary.File {
 	if g.Unparted {
 		must(0, block.Each(block.Summarize(points, window.Bucket), w.Add))
 	} else {
-		must(0, w.AddPoints(block.ColumnsOf(points), nil))
+		must(0, w.AddPoints(block.ColumnsOf(points), g.settings.FieldKinds.Of(g.settings.Fields)))
 	}
 	size := must(w.Close()).Size
 	return must(summary.Open(bytes.NewReader(file.Bytes()), size, "test", summary.NewCache(1<<20)))

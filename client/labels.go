@@ -1,0 +1,73 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"iter"
+	"net/http"
+	"strconv"
+	"time"
+)
+
+// LabelOptions may be left zero.
+type LabelOptions struct {
+	// Replace drops all the labels that there are, so that only the table's remain.
+	Replace bool
+	// Gzipped says that the table is compressed.
+	Gzipped bool
+}
+
+// LabelVersion describes an import of labels.
+type LabelVersion struct {
+	Version uint64 `json:"version"`
+	// Meters is how many the table had.
+	Meters int64 `json:"meters"`
+}
+
+// ImportLabels sends a table of so many bytes, in CSV with a header such as meter,from,feeder. Either all its rows take effect or
+// none does, and a repeat is harmless. It needs an admin's token.
+func (c *Client) ImportLabels(ctx context.Context, table io.ReaderAt, size int64, options LabelOptions) (version LabelVersion, _ error) {
+	err := c.exchange(ctx, request{
+		method: http.MethodPost, path: "/v1/labels?replace=" + strconv.FormatBool(options.Replace), contentType: "text/csv",
+		gzipped: options.Gzipped, file: io.NewSectionReader(table, 0, size),
+	}, &version)
+	return version, err
+}
+
+// LabelRow is a meter's labels from a time on, until its next row. From is zero if they have always held.
+type LabelRow struct {
+	Meter  string            `json:"meter"`
+	From   time.Time         `json:"from,omitzero"`
+	Labels map[string]string `json:"labels"`
+}
+
+// LabelPage is the rows of some meters.
+type LabelPage struct {
+	Rows []LabelRow `json:"rows"`
+	// Names are those of all the labels.
+	Names   []string `json:"names"`
+	Version uint64   `json:"version"`
+}
+
+// Labels yields the rows of the query's Meters or Prefix, in one page or more. It fails if an import comes between two pages.
+func (c *Client) Labels(ctx context.Context, q Query) iter.Seq2[LabelPage, error] {
+	return func(yield func(LabelPage, error) bool) {
+		var version uint64
+		for values := (Query{Meters: q.Meters, Prefix: q.Prefix}).Values(); ; {
+			var page struct {
+				LabelPage
+				Next string `json:"next"`
+			}
+			err := c.Call(ctx, http.MethodGet, "/v1/labels?"+values.Encode(), nil, &page)
+			if err == nil && values.Has("after") && page.Version != version {
+				err = fmt.Errorf("%w: the labels changed while they were being read", ErrIncomplete)
+			}
+			if !yield(page.LabelPage, err) || err != nil || page.Next == "" {
+				return
+			}
+			version = page.Version
+			values.Set("after", page.Next)
+		}
+	}
+}

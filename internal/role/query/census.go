@@ -1,0 +1,91 @@
+package query
+
+import (
+	"context"
+	"math"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+// Silent returns the last row of each meter that has had no point from a time on. If the query chooses by labels, a meter that has
+// those and no point at all gets a row at the time Never.
+func (r *Reader) Silent(ctx context.Context, q Query, since int64) (*Answer, error) {
+	p := plan{op: opNewest}
+	if len(q.Labels) > 0 {
+		p.survey = &survey{unheard: true}
+	}
+	a, err := r.latest(ctx, q, p)
+	if err == nil {
+		a.KeepSilent(since)
+	}
+	return a, err
+}
+
+// Census counts, for each combination of some labels, the meters and those of them that are silent. A meter counts if it has a label
+// or a point.
+func (r *Reader) Census(ctx context.Context, q Query, since int64, by []string) (*Answer, error) {
+	q.Skip = point.AllFields &^ 1
+	return r.open(ctx, q, plan{op: opNewest, grouping: Grouping{By: by}, survey: &survey{report: reportOfSilence, unheard: true, since: since}})
+}
+
+// headcount is a cell of a census.
+type headcount struct{ meters, silent int64 }
+
+const headcountBytes = 16
+
+// allTime is the only step of a census.
+var allTime = steps{width: math.MaxInt64}
+
+func (h *headcount) empty() bool                { return h.meters == 0 }
+func (h *headcount) appendTo(dst []byte) []byte { return appendInts(dst, h.meters, h.silent) }
+func (h *headcount) addFrom(p *parser)          { h.meters, h.silent = h.meters+p.Int(), h.silent+p.Int() }
+func (h *headcount) count(silent bool)          { h.meters, h.silent = h.meters+1, h.silent+flag(silent, 1) }
+
+// fillCensus counts the meters that only this group has had. Of any other it sends a note.
+func (p *pager) fillCensus() error {
+	s, rows := p.req.survey, p.withUnheard(newest(p.nextRows))
+	cells, away := newPageGrid[headcount](p, &allTime, headcountBytes), absences{ahead: s.foreign}
+	var note []byte
+	for {
+		row, err := rows()
+		if row == nil || err != nil {
+			cells.finish(nil)
+			return err
+		}
+		if silent := row.Times[0] < max(0, s.since); len(away.of(row.Meter)) > 0 {
+			note = append(appendInts(note[:0], flag(silent, 1)), p.key...)
+			p.addNote(noteOfSilence, row.Meter, note)
+		} else {
+			count, _ := cells.at(p.key, 0)
+			count.count(silent)
+			cells.account()
+		}
+	}
+}
+
+// gatherCensus prepares the answer for a census. A meter is silent if every group that has had it says so.
+func (a *Answer) gatherCensus(s *survey) {
+	a.Figures = &Figures{Columns: []Figure{{Name: "meters", Kind: Integer}, {Name: "silent", Kind: Integer}, {Name: "share"}}}
+	cells := newGrid[headcount](s, &allTime, headcountBytes)
+	var key []byte
+	var heard bool
+	a.gatherer = &gatherer{
+		answer: a, addCells: cells.addTiles, memory: func() int { return cells.memory },
+		addNote: func(_ byte, note *parser) error {
+			heard = note.Int() == 0 || heard
+			key = note.Rest
+			return nil
+		},
+		endMeter: func([]byte) (cursor, error) {
+			count, _ := cells.at(key, 0)
+			count.count(!heard)
+			heard = false
+			return noRows, nil
+		},
+		rows: func() cursor {
+			return cells.rows((*Rows).beginFigures, func(r *Rows, h *headcount, _ point.Span) {
+				r.appendFigures(0, integer(h.meters), integer(h.silent), point.FromFloat(float64(h.silent)/float64(h.meters)))
+			})
+		},
+	}
+}

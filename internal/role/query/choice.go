@@ -1,0 +1,110 @@
+package query
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/energy"
+	"github.com/veltra-grid/wattshed/internal/storage/labels"
+)
+
+// Label is one value of a label. An empty Value stands for none.
+type Label struct{ Name, Value string }
+
+// Choice narrows the meters of a query.
+type Choice struct {
+	// Labels with one name are alternatives, and different names must all match.
+	Labels []Label
+	// Contains is a text that the ids must have.
+	Contains string
+}
+
+// Never is the time of the row that stands for a meter with no point. It has no values.
+const Never = -1
+
+// Unheard reports whether the rows are such a one.
+func (r *Rows) Unheard() bool { return r.Times[0] == Never && r.Raw() }
+
+// newSurvey completes the survey of a plan by the current labels. It returns nil if the query needs none.
+func (r *Reader) newSurvey(q Query, p plan, deadline sched.Deadline) (*survey, error) {
+	s, named := p.survey, len(q.Labels)+len(p.grouping.By) > 0
+	if s == nil && !named && q.Contains == "" {
+		return nil, nil
+	}
+	s = new(*cmp.Or(s, &survey{}))
+	s.contains, s.atEnd, s.at = q.Contains, s.atEnd || p.op == opNewest, min(q.To-1, r.agent.View().Clock.Now())
+	if !named {
+		return s, nil
+	}
+	reply, err := r.agent.CallGroup(labels.Group, rpc.KindLabels, min(pageTimeout, deadline.Left()))
+	if err == nil {
+		err = json.Unmarshal(reply, &s.labels)
+	}
+	if err != nil {
+		return nil, rpc.Errorf(rpc.Unavailable, "the labels cannot be read from replica group %d: %v", labels.Group, err)
+	}
+	place := func(name string) int {
+		i := labels.Index(s.labels.Names, name)
+		if i < 0 && err == nil {
+			err = rpc.Errorf(rpc.Invalid, "there is no label %.70q for label= or by=; `wattshed labels import` has added %s", name, cmp.Or(strings.Join(s.labels.Names, ", "), "none"))
+		}
+		return max(i, 0)
+	}
+	for _, label := range q.Labels {
+		values := &s.match[place(label.Name)]
+		*values = append(*values, label.Value)
+	}
+	for i, values := range s.match {
+		s.match[i] = slices.Compact(slices.Sorted(slices.Values(values)))
+	}
+	for _, name := range p.grouping.By {
+		if i := place(name); err == nil && slices.Contains(s.by, i) {
+			err = rpc.Errorf(rpc.Invalid, "by=%s is given more than once", name)
+		}
+		s.by = append(s.by, place(name))
+	}
+	return s, err
+}
+
+// fitSurvey gives a request the survey of this attempt at the answer, and the time that it must read for that.
+func (a *Answer) fitSurvey(req *request) {
+	if a.plan.survey == nil {
+		return
+	}
+	s := *a.plan.survey
+	req.survey, s.span, a.By = &s, point.Span{From: max(0, req.sel.From), To: req.sel.To}, a.plan.grouping.By
+	switch s.report {
+	case reportOfSums:
+		a.gatherSums(&s)
+	case reportOfSilence:
+		if start := roundDown(s.since, a.grain); start < s.since && s.since < a.edges.cold {
+			s.since, a.SilentSince = start, start
+		}
+		a.gatherCensus(&s)
+	case reportOfEnergy:
+		if reach := energy.Reach(s.kind, s.hold, s.span); s.span.From < s.span.To {
+			req.sel.From, req.sel.To = max(roundDown(reach.From, a.grain), a.edges.retained), roundUp(reach.To, a.grain)
+			a.mayBeCold = req.sel.From < a.edges.cold
+		}
+		a.gatherEnergy(&s)
+	}
+}
+
+// LabelValues yields the values of an answer's By labels, which its rows have in the place of a meter.
+func LabelValues(key []byte) iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		for i := 0; len(key) > 0; i++ {
+			value, rest, _ := bytes.Cut(key, []byte{valueEnd})
+			if key = rest; !yield(i, value) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,191 @@
+package query
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+// surveyed makes the page of a request that has a survey. If few meters are chosen, it lists them first and reads only those.
+func (m pageMaker) surveyed(req *request) (page, error) {
+	s, src := req.survey, surveySource{Source: m.src, survey: req.survey}
+	if err := s.fitsTiers(m.src, coldGrain(req.op, m.src.Settings())); err != nil {
+		return page{}, err
+	}
+	narrow, rest := *req, position{}
+	if s.narrows() {
+		list, err := (&pager{pageMaker: m, req: req}).listChosen()
+		if err != nil || len(list.meters) == 0 {
+			return page{}, err
+		}
+		if !list.dense {
+			narrow.sel.Meters, rest, src.cuts, src.listed = list.meters, position{meter: list.next}, list.cuts, true
+		}
+	}
+	m.src = src
+	g, err := m.make(&narrow, position{})
+	g.next = cmp.Or(g.next, rest)
+	return g, err
+}
+
+// fitsTiers fails with errShifted if the group has summarized a bucket that a time of the survey cuts.
+func (s *survey) fitsTiers(src Source, grain int64) error {
+	cuts := func(t int64) bool { return t < src.ColdBelow() && t%grain != 0 }
+	if s.report == reportOfEnergy && (cuts(s.span.From) || cuts(s.span.To)) || s.report == reportOfSilence && cuts(max(0, s.since)) {
+		return errShifted
+	}
+	return nil
+}
+
+// chosenList is the first meters that a request chooses.
+type chosenList struct {
+	meters []string
+	// next is the first that it leaves out, if any.
+	next string
+	// cuts are the times at which their stays begin and end, in order.
+	cuts []int64
+	// dense is set if so many are chosen that a scan of all costs less.
+	dense bool
+}
+
+func (p *pager) listChosen() (list chosenList, _ error) {
+	roll, err := p.openRoll()
+	if err != nil {
+		return list, err
+	}
+	for seen := 1; err == nil && list.next == "" && roll.Next(); seen++ {
+		switch {
+		case !roll.call(roll.Meter, roll.Rows):
+		case len(list.meters) == p.maxChosen:
+			list.next, list.dense = string(roll.Meter), roll.Passed() < denseShare*p.maxChosen
+		default:
+			list.meters = append(list.meters, string(roll.Meter))
+			for _, stay := range roll.stays {
+				if stay.Span != p.req.survey.span {
+					list.cuts = append(list.cuts, stay.From, stay.To)
+				}
+			}
+		}
+		if seen%pauseWork == 0 {
+			err = p.pause()
+		}
+	}
+	slices.Sort(list.cuts)
+	list.cuts = slices.Compact(list.cuts)
+	return list, cmp.Or(err, blameLabels(roll.Err))
+}
+
+// surveySource reads the cold tier in the detail that a survey needs.
+type surveySource struct {
+	Source
+	survey *survey
+	// If the page's meters are listed, cuts has the times at which their labels change.
+	listed bool
+	cuts   []int64
+}
+
+func (s surveySource) ColdSummaries(sel point.Selector) point.Cursor[point.Summaries] {
+	switch steps := sel.Steps; {
+	case s.survey.report == reportOfEnergy:
+		sel.Flows, sel.Steps = true, nil
+	case steps == nil || s.survey.atEnd || s.survey.labels.Object == "":
+	case !s.listed:
+		sel.Steps = nil
+	case len(s.cuts) > 0:
+		sel.Steps = func(t int64) (start, end int64) {
+			start, end = steps(t)
+			next, _ := slices.BinarySearch(s.cuts, t+1)
+			if next > 0 {
+				start = max(start, s.cuts[next-1])
+			}
+			if next < len(s.cuts) {
+				end = min(end, s.cuts[next])
+			}
+			return start, end
+		}
+	}
+	return s.Source.ColdSummaries(sel)
+}
+
+// ColdFiles keeps a page from going on with the scan of another survey.
+func (s surveySource) ColdFiles(sel point.Selector) string {
+	return string(s.survey.append([]byte(s.Source.ColdFiles(sel))))
+}
+
+// chosen leaves out the rows that the request's survey does not choose. It sets the pager's key to that of each run.
+func (p *pager) chosen(source cursor) cursor {
+	if p.req.survey == nil || p.req.survey.unheard {
+		return source
+	}
+	roll, err := p.openRoll()
+	in, out := lookahead{source: source, err: err}, new(Rows)
+	var meter []byte
+	return func() (*Rows, error) {
+		for in.more() {
+			if !bytes.Equal(in.rows.Meter, meter) {
+				meter = append(meter[:0], in.rows.Meter...)
+				if roll.call(meter, roll.Find(meter)); roll.Err != nil {
+					return nil, blameLabels(roll.Err)
+				}
+			}
+			switch stay, from := roll.stayAfter(in.time()), in.at; {
+			case stay == nil:
+				in.at = len(in.rows.Times)
+			case in.time() < stay.From:
+				in.at = in.rows.reach(from, stay.From)
+			case from == 0 && in.rows.Times[len(in.rows.Times)-1] < stay.To:
+				in.at, p.key = len(in.rows.Times), stay.key
+				return in.rows, nil
+			default:
+				in.at, p.key = in.rows.reach(from, stay.To), stay.key
+				return out.view(in.rows, from, in.at), nil
+			}
+		}
+		return nil, in.err
+	}
+}
+
+// withUnheard is chosen for a survey that asks for unheard meters, and adds their rows. The source has one row for each meter.
+func (p *pager) withUnheard(source cursor) cursor {
+	if p.req.survey == nil || !p.req.survey.unheard {
+		return source
+	}
+	roll, err := p.openRoll()
+	if err != nil {
+		return func() (*Rows, error) { return nil, err }
+	}
+	in, never := lookahead{source: source}, &Rows{Values: slices.Repeat([][]point.Value{{point.Missing}}, p.req.fields())}
+	never.Times = []int64{Never}
+	roll.Next()
+	return func() (*Rows, error) {
+		for heard := in.more(); in.err == nil && roll.Err == nil; heard = in.more() {
+			row, chosen, labelled := in.rows, false, roll.Meter != nil && (p.next.meter == "" || string(roll.Meter) < p.next.meter)
+			switch {
+			case !heard && !labelled:
+				return nil, nil
+			case heard && (!labelled || bytes.Compare(row.Meter, roll.Meter) < 0):
+				in.at, chosen = in.at+1, roll.call(row.Meter, nil)
+			case heard && bytes.Equal(row.Meter, roll.Meter):
+				in.at, chosen = in.at+1, roll.call(row.Meter, roll.Rows)
+				roll.Next()
+			case p.hasItsBytes() || p.starved:
+				// The scan has gone past this meter, so the next page cannot go on with it.
+				p.next, p.cold.cold.rows, in = position{string(roll.Meter), p.req.sel.From}, nil, lookahead{source: noRows}
+			default:
+				hasLabels := !rowAt(roll.Rows, roll.survey.at).Blank
+				row, never.Meter, chosen = never, roll.Meter, hasLabels && roll.call(roll.Meter, roll.Rows)
+				if p.work += runWork; p.work >= p.pauseAt {
+					in.err = p.pause()
+				}
+				roll.Next()
+			}
+			if chosen {
+				p.key = roll.stays[0].key
+				return row, nil
+			}
+		}
+		return nil, cmp.Or(in.err, blameLabels(roll.Err))
+	}
+}

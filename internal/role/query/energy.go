@@ -1,0 +1,206 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"time"
+	"unsafe"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/storage/energy"
+)
+
+// The default and the limit of an EnergyQuery's Hold.
+const DefaultHold, MaxHold = 15 * time.Minute, 366 * 24 * time.Hour
+
+// EnergyQuery asks for the energy of one field. Its Grouping has no Origin and no Lag.
+type EnergyQuery struct {
+	Query
+	Grouping
+	Field int
+	// Hold is the longest that a power lasts, and the longest rise that is spread over several rows. It is rounded up to cold buckets.
+	Hold time.Duration
+	// PerHour divides each row by its hours, which gives its mean load.
+	PerHour bool
+}
+
+// Energy returns a row of Figures for each step that has any energy. docs/feeders.md has the rules.
+func (r *Reader) Energy(ctx context.Context, q EnergyQuery) (*Answer, error) {
+	settings := &r.agent.View().Settings
+	var kind point.FieldKind
+	if kinds := settings.FieldKinds.Of(settings.Fields); q.Field < len(kinds) {
+		kind = kinds[q.Field]
+	}
+	switch {
+	case kind.Quantity == 0:
+		return nil, rpc.Errorf(rpc.Invalid, "the field %[1]s has no kind, so its energy is not defined; declare one with "+
+			"`wattshed settings --field-kind %[1]s=power`, or power_end or register", settings.Fields[q.Field])
+	case q.Hold > MaxHold:
+		return nil, rpc.Errorf(rpc.Invalid, "hold is over the limit of %d days", int64(MaxHold)/day)
+	}
+	q.Skip = point.AllFields &^ (1 << q.Field)
+	s := &survey{report: reportOfEnergy, byMeter: q.ByMeter, kind: kind, perHour: q.PerHour}
+	s.hold = time.Duration(roundUp(int64(cmp.Or(q.Hold, DefaultHold)), int64(settings.ColdBucket)))
+	return r.open(ctx, q.Query, plan{op: opSumByMeter, grouping: q.Grouping, survey: s})
+}
+
+// energyCell is a cell of a report of energy.
+type energyCell energy.Sum
+
+const energyCellBytes = int(unsafe.Sizeof(energyCell{}))
+
+func (c *energyCell) empty() bool                { return *c == energyCell{} }
+func (c *energyCell) appendTo(dst []byte) []byte { return (*energy.Sum)(c).Append(dst) }
+func (c *energyCell) addFrom(p *parser)          { (*energy.Sum)(c).Join(new(energy.ReadSum(&p.Reader))) }
+
+// ledger gives an Integrator the cells of the meter in hand.
+type ledger struct {
+	cells    *grid[energyCell, *energyCell]
+	roll     *roll
+	unplaced energy.Sum
+	// overfull is set once the cells have more than mostBytes. No more are made then.
+	mostBytes int
+	overfull  bool
+}
+
+// At implements energy.Rows.
+func (l *ledger) At(t int64) energy.Place {
+	stay := l.roll.stayAfter(t)
+	switch l.overfull = l.overfull || l.cells.memory > l.mostBytes; {
+	case stay == nil || l.overfull:
+		return energy.Place{Span: point.Span{From: t, To: math.MaxInt64}}
+	case t < stay.From:
+		return energy.Place{Span: point.Span{From: t, To: stay.From}}
+	}
+	sum, step := l.cells.at(stay.key, t)
+	return energy.Place{Span: point.Span{From: max(step.From, stay.From), To: min(step.To, stay.To)}, Sum: (*energy.Sum)(sum)}
+}
+
+// Unplaced implements energy.Rows. A rise counts if it lies within the range, and its meter is chosen for some of its time.
+func (l *ledger) Unplaced(rise point.Span) *energy.Sum {
+	if span, stay := l.roll.survey.span, l.roll.stayAfter(rise.From); span.From <= rise.From && rise.To <= span.To && stay != nil && stay.From < rise.To {
+		return &l.unplaced
+	}
+	return nil
+}
+
+// energyBooks is what a router has of a report of energy.
+type energyBooks struct {
+	ledger
+	survey     *survey
+	integrator *energy.Integrator
+	runs       []energy.Run // of the meter in hand
+	// all has the breaks of the rows so far, and whether any is estimated.
+	all energy.Sum
+}
+
+// gatherEnergy prepares the answer for a report of energy.
+func (a *Answer) gatherEnergy(s *survey) {
+	breaks, estimated := Figure{Name: "breaks", Kind: Integer}, Figure{Name: "estimated", Kind: Flag}
+	a.Figures = &Figures{ByMeter: s.byMeter, Timed: true, Totals: []Figure{estimated}}
+	a.Figures.Columns = []Figure{{Name: "meters"}, {Name: "value"}, {Name: "import"}, {Name: "export"}, estimated}
+	if s.kind.Quantity == point.Register {
+		a.Figures.Columns, a.Figures.Totals = append(a.Figures.Columns, breaks), append(a.Figures.Totals, breaks, Figure{Name: "unplaced"})
+	}
+	b := &energyBooks{survey: s, ledger: ledger{cells: newGrid[energyCell](s, &a.steps, energyCellBytes), roll: &roll{survey: s}, mostBytes: queryMemory}}
+	b.integrator = energy.NewIntegrator(s.kind, s.hold, &b.ledger)
+	a.gatherer = &gatherer{
+		answer: a, addNote: b.addNote, endMeter: b.endMeter,
+		memory: func() int { return b.cells.memory + cap(b.runs)*int(unsafe.Sizeof(energy.Run{})) },
+		addCells: func(p *parser) error {
+			if (*energyCell)(&b.unplaced).addFrom(p); s.byMeter && len(p.Rest) > 0 {
+				return errMalformed
+			}
+			return b.cells.addTiles(p)
+		},
+		rows: func() cursor {
+			rows := b.rows(nil)
+			a.Figures.TotalValues = []point.Value{
+				integer(flag(b.all.Estimated || b.unplaced.Estimated, 1)), integer(b.all.Breaks), figure(b.unplaced.Gain.Float()),
+			}
+			return rows
+		},
+	}
+}
+
+func (b *energyBooks) addNote(kind byte, note *parser) error {
+	if kind == noteOfCells {
+		return b.cells.addTiles(note)
+	}
+	b.roll.stays, b.runs = note.stays(b.roll.stays[:0]), note.runs(b.runs)
+	if note.Bad || slices.ContainsFunc(b.roll.stays, func(s stay) bool { return s.From < b.survey.span.From || s.To > b.survey.span.To }) {
+		return errMalformed
+	}
+	return nil
+}
+
+// endMeter joins the runs that the groups have sent of a meter.
+func (b *energyBooks) endMeter(meter []byte) (cursor, error) {
+	// Only guessed readings can tie.
+	slices.SortStableFunc(b.runs, func(x, y energy.Run) int {
+		return cmp.Or(cmp.Compare(x.Ends[0].Time, y.Ends[0].Time), cmp.Compare(x.Ends[0].Value.Float(), y.Ends[0].Value.Float()))
+	})
+	for i := range b.runs {
+		b.integrator.Join(&b.runs[i])
+	}
+	b.integrator.EndJoin()
+	switch b.runs = b.runs[:0]; {
+	case b.overfull:
+		return nil, errManyRows
+	case b.survey.byMeter:
+		return b.rows(meter), nil
+	}
+	return noRows, nil
+}
+
+// rows takes the cells out of the grid. Their key is the meter, unless that is nil.
+func (b *energyBooks) rows(meter []byte) cursor {
+	for _, tile := range b.cells.tiles {
+		for i := range tile {
+			b.all.Breaks, b.all.Estimated = b.all.Breaks+tile[i].Breaks, b.all.Estimated || tile[i].Estimated
+		}
+	}
+	return b.cells.rows(func(r *Rows, key []byte) {
+		if r.beginFigures(key); meter != nil {
+			r.beginFigures(meter)
+		}
+	}, b.appendRow)
+}
+
+func (b *energyBooks) appendRow(r *Rows, sum *energyCell, step point.Span) {
+	// An amount of a power is in value-seconds, and one of a register in the register's own unit.
+	length, register := float64(uint64(step.To-step.From)), b.survey.kind.Quantity == point.Register
+	times, per := 1.0, float64(time.Hour)
+	switch {
+	case register && b.survey.perHour:
+		times, per = time.Hour.Seconds(), length
+	case register:
+		per = float64(time.Second)
+	case b.survey.perHour:
+		per = length
+	}
+	net := (*energy.Sum)(sum).Net().Scaled(times, per)
+	figures := [...]point.Value{
+		figure(sum.Covered.Scaled(1, length)), figure(net), figure(max(net, 0)), figure(max(-net, 0)), integer(flag(sum.Estimated, 1)), integer(sum.Breaks),
+	}
+	if register {
+		r.appendFigures(step.From, figures[:]...)
+		return
+	}
+	figures[2], figures[3] = figure(sum.Gain.Scaled(times, per)), figure(-sum.Loss.Scaled(times, per))
+	r.appendFigures(step.From, figures[:5]...)
+}
+
+// figure returns the Value of a Number.
+func figure(f float64) point.Value {
+	switch {
+	case f == 0:
+		return point.Zero
+	case math.IsNaN(f):
+		f = math.Inf(1)
+	}
+	return point.FromFloat(f)
+}

@@ -1,0 +1,169 @@
+package query
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+// A cell is what a report has added up for one key and one step. The zero cell is empty.
+type cell[C any] interface {
+	*C
+	empty() bool
+	// addFrom adds a cell that appendTo wrote.
+	appendTo(dst []byte) []byte
+	addFrom(*parser)
+}
+
+// tileSteps is the most steps that a tile has.
+const tileSteps = 32
+
+// grid holds the cells of a report. Those of one key and some consecutive steps lie side by side in a tile, since a meter adds to
+// them in turn.
+type grid[C any, P cell[C]] struct {
+	steps *steps
+	// first is the number of the report's first step, and width how many steps a tile has.
+	first, width int64
+	// tiles are by name: a key, and then the tile's number in 8 bytes. The names sort as the rows do.
+	tiles     map[string][]C
+	names     []string
+	cellBytes int
+	// memory is about how many bytes they take.
+	memory int
+
+	// The tile that was last used has this name and number.
+	name   []byte
+	number int64
+	tile   []C
+
+	out Rows
+}
+
+// newGrid returns an empty grid for the steps of a survey's span. A cell takes about so many bytes.
+func newGrid[C any, P cell[C]](s *survey, steps *steps, cellBytes int) *grid[C, P] {
+	g := &grid[C, P]{steps: steps, width: 1, tiles: map[string][]C{}, cellBytes: cellBytes}
+	if s.span.From < s.span.To {
+		g.first = steps.number(s.span.From)
+		g.width = min(tileSteps-1, steps.number(s.span.To-1)-g.first) + 1
+	}
+	return g
+}
+
+// number returns the place among all steps of the one that holds a time, which must not be negative.
+func (s *steps) number(t int64) int64 {
+	if s.width > 0 {
+		return t / s.width
+	}
+	i, _ := slices.BinarySearch(s.bounds, t+1)
+	return int64(i - 1)
+}
+
+// numbered undoes number, for steps with no offset.
+func (s *steps) numbered(n int64) point.Span {
+	if start := n * s.width; s.width > 0 {
+		return point.Span{From: start, To: start + min(s.width, math.MaxInt64-start)}
+	}
+	return point.Span{From: s.bounds[n], To: s.bounds[n+1]}
+}
+
+// at returns the cell of a key and a time, with its step. It stays valid until the grid is cleared.
+func (g *grid[C, P]) at(key []byte, t int64) (*C, point.Span) {
+	step := g.steps.number(t)
+	place := step - g.first - g.number*g.width
+	if uint64(place) >= uint64(len(g.tile)) || !bytes.Equal(key, g.name[:len(g.name)-8]) {
+		g.number, place = (step-g.first)/g.width, (step-g.first)%g.width
+		g.name = binary.BigEndian.AppendUint64(append(g.name[:0], key...), uint64(g.number))
+		g.tile = g.named(g.name)
+	}
+	return &g.tile[place], g.steps.numbered(step)
+}
+
+func (g *grid[C, P]) named(name []byte) []C {
+	const tileOverhead = 96
+	tile := g.tiles[string(name)]
+	if tile == nil {
+		kept := string(name)
+		tile, g.memory = make([]C, g.width), g.memory+int(g.width)*g.cellBytes+len(name)+tileOverhead
+		g.tiles[kept], g.names = tile, append(g.names, kept)
+	}
+	return tile
+}
+
+func (g *grid[C, P]) cells() int { return len(g.names) * int(g.width) }
+
+func (g *grid[C, P]) clear() {
+	for _, name := range g.names {
+		delete(g.tiles, name)
+	}
+	g.names, g.tile, g.memory = g.names[:0], nil, 0
+}
+
+// appendTile appends a tile's name, the set of its cells that are not empty, and those.
+func (g *grid[C, P]) appendTile(dst []byte, name string) []byte {
+	tile, filled := g.tiles[name], uint64(0)
+	for i := range tile {
+		filled |= uint64(flag(!P(&tile[i]).empty(), 1)) << i
+	}
+	if filled == 0 {
+		return dst
+	}
+	for dst = binary.AppendUvarint(appendText(dst, name), filled); filled != 0; filled &= filled - 1 {
+		dst = P(&tile[bits.TrailingZeros64(filled)]).appendTo(dst)
+	}
+	return dst
+}
+
+// addTiles adds all the tiles that a parser has left.
+func (g *grid[C, P]) addTiles(p *parser) error {
+	for len(p.Rest) > 0 {
+		name, filled := p.text(), p.Uint()
+		if len(name) < 8 || filled>>g.width != 0 || !g.has(binary.BigEndian.Uint64(name[len(name)-8:]), bits.Len64(filled)) {
+			return errMalformed
+		}
+		for tile := g.named(name); filled != 0; filled &= filled - 1 {
+			P(&tile[bits.TrailingZeros64(filled)]).addFrom(p)
+		}
+	}
+	if p.Bad {
+		return errMalformed
+	}
+	return nil
+}
+
+// has reports whether there are steps for the first n cells of a tile.
+func (g *grid[C, P]) has(tile uint64, n int) bool {
+	return g.steps.width > 0 || tile < math.MaxInt32 && g.first+int64(tile)*g.width+int64(n) < int64(len(g.steps.bounds))
+}
+
+// rows takes the tiles out of the grid, and yields a run for each, in order.
+// It has add append each cell that is not empty to a run that begin has emptied.
+func (g *grid[C, P]) rows(begin func(*Rows, []byte), add func(*Rows, *C, point.Span)) cursor {
+	slices.Sort(g.names)
+	names, tiles, out := slices.Clone(g.names), make([][]C, len(g.names)), &g.out
+	for i, name := range names {
+		tiles[i] = g.tiles[name]
+	}
+	g.clear()
+	return func() (*Rows, error) {
+		for len(names) > 0 {
+			name := []byte(names[0])
+			key, first := name[:len(name)-8], g.first+int64(binary.BigEndian.Uint64(name[len(name)-8:]))*g.width
+			tile := tiles[0]
+			names, tiles = names[1:], tiles[1:]
+			begin(out, key)
+			for i := range tile {
+				if !P(&tile[i]).empty() {
+					add(out, &tile[i], g.steps.numbered(first+int64(i)))
+				}
+			}
+			if len(out.Times) > 0 {
+				return out, nil
+			}
+		}
+		return nil, nil
+	}
+}

@@ -1,0 +1,146 @@
+package querytest
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+)
+
+// This file works out energy from the words of the manual, in plain floats. It shares no code with package energy.
+
+// EnergyRow names a row of an answer.
+type EnergyRow struct {
+	Key  string
+	Time int64
+}
+
+// EnergySum is what such a row has. Seconds is the time that is covered.
+type EnergySum struct{ Value, Import, Seconds, Breaks float64 }
+
+// EnergyOracle is a question about energy, and then its answer.
+type EnergyOracle struct {
+	Kind           point.FieldKind
+	From, To, Hold int64
+	// RowOf returns the row in which a meter's time counts, and whether it counts. That may change only at multiples of Grain.
+	RowOf func(meter string, t int64) (EnergyRow, bool)
+	Grain int64
+
+	Rows     map[EnergyRow]EnergySum
+	Unplaced float64
+}
+
+// Add adds one field of some points, which are sorted.
+func (o *EnergyOracle) Add(points []Point, field int) {
+	o.Rows = map[EnergyRow]EnergySum{}
+	points = slices.DeleteFunc(slices.Clone(points), func(p Point) bool {
+		return p.Values[field] == point.Missing || p.Time < o.From-2*o.Hold || p.Time > o.To+2*o.Hold
+	})
+	for i, p := range points {
+		has := func(offset int) bool {
+			return i+offset >= 0 && i+offset < len(points) && points[i+offset].Meter == p.Meter
+		}
+		from, to := p.Time, p.Time
+		switch {
+		case o.Kind.Quantity == point.Power && has(1):
+			to = min(to+o.Hold, points[i+1].Time)
+		case o.Kind.Quantity == point.Power:
+			to += o.Hold
+		case o.Kind.Quantity == point.PowerEnd && has(-1):
+			from = max(from-o.Hold, points[i-1].Time)
+		case o.Kind.Quantity == point.PowerEnd:
+			from -= o.Hold
+		case has(-2) && math.IsInf(o.rise(points[i-2], points[i-1], field), 1) && o.rise(points[i-2], p, field) < o.rise(points[i-1], p, field):
+			o.addRise(points[i-2], p, field)
+		case has(-1):
+			o.addRise(points[i-1], p, field)
+		}
+		o.spread(p.Meter, from, to, p.Values[field].Float()*time.Duration(to-from).Hours())
+	}
+}
+
+// rise is infinite unless it is plausible.
+func (o *EnergyOracle) rise(a, b Point, field int) float64 {
+	k, d := o.Kind, b.Values[field].Float()-a.Values[field].Float()
+	if k.Modulus > 0 {
+		d -= k.Modulus * math.Floor((d+k.Slack+1e-9)/k.Modulus)
+	}
+	if d = math.Round(d*1e8) / 1e8; d < -k.Slack || d > k.Slack+k.Rate*float64(b.Time-a.Time)/float64(time.Hour) {
+		return math.Inf(1)
+	}
+	return d
+}
+
+func (o *EnergyOracle) addRise(a, b Point, field int) {
+	rise := o.rise(a, b, field)
+	switch row, counts := o.RowOf(b.Meter, b.Time); {
+	case math.IsInf(rise, 1):
+		if sum := o.Rows[row]; counts && o.From <= b.Time && b.Time < o.To {
+			sum.Breaks++
+			o.Rows[row] = sum
+		}
+	case b.Time-a.Time <= o.Hold:
+		o.spread(b.Meter, a.Time, b.Time, rise)
+	case o.From <= a.Time && b.Time <= o.To:
+		first, _ := o.RowOf(b.Meter, a.Time)
+		always, ever := true, false
+		for t := a.Time; t < b.Time; t += o.Grain - t%o.Grain {
+			row, counts := o.RowOf(b.Meter, t)
+			always, ever = always && counts && row == first, ever || counts
+		}
+		if always {
+			o.spread(b.Meter, a.Time, b.Time, rise)
+		} else if ever {
+			o.Unplaced += rise
+		}
+	}
+}
+
+func (o *EnergyOracle) spread(meter string, from, to int64, amount float64) {
+	for t, end := max(from, o.From), int64(0); t < min(to, o.To); t = end {
+		end = min(to, o.To, t+o.Grain-t%o.Grain)
+		if row, counts := o.RowOf(meter, t); counts {
+			sum, part := o.Rows[row], amount*float64(end-t)/float64(to-from)
+			sum.Value, sum.Import, sum.Seconds = sum.Value+part, sum.Import+max(0, part), sum.Seconds+time.Duration(end-t).Seconds()
+			o.Rows[row] = sum
+		}
+	}
+}
+
+// Check reads an answer of Energy to its end, and returns how it differs from the oracle's. It uses the oracle's Rows up.
+func (o *EnergyOracle) Check(a *query.Answer) error {
+	near := func(x, y float64) bool { return math.Abs(x-y) <= 1e-7+1e-10*math.Abs(y) }
+	register := o.Kind.Quantity == point.Register
+	rows, err := a.Next()
+	for last := (EnergyRow{Time: math.MinInt64}); rows != nil; rows, err = a.Next() {
+		for i, t := range rows.Times {
+			row, figure := EnergyRow{string(rows.Meter), t}, func(column int) float64 { return rows.Values[column][i].Float() }
+			got := EnergySum{Value: figure(1), Import: figure(2), Seconds: figure(0) * time.Duration(a.End(t)-t).Seconds()}
+			want, due := o.Rows[row]
+			if register {
+				got.Breaks, want.Import = figure(5), max(0, want.Value)
+			}
+			if !due || !near(got.Value, want.Value) || !near(got.Import, want.Import) || !near(figure(3), want.Import-want.Value) ||
+				!near(got.Seconds, want.Seconds) || got.Breaks != want.Breaks || figure(4) != 0 {
+				return fmt.Errorf("the row of %q at %d is %+v, with estimated %v, and should be %+v", row.Key, t, got, figure(4), want)
+			}
+			if row.Key < last.Key || row.Key == last.Key && t <= last.Time {
+				return fmt.Errorf("the row %+v follows %+v", row, last)
+			}
+			delete(o.Rows, row)
+			last = row
+		}
+	}
+	switch {
+	case err != nil:
+		return err
+	case len(o.Rows) > 0:
+		return fmt.Errorf("the answer lacks %.400s", fmt.Sprintf("%+v", o.Rows))
+	case !near(a.Figures.TotalValues[2].Float(), o.Unplaced):
+		return fmt.Errorf("%v is unplaced, and %v should be", a.Figures.TotalValues[2].Float(), o.Unplaced)
+	}
+	return nil
+}

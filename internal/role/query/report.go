@@ -1,0 +1,240 @@
+package query
+
+import (
+	"bytes"
+	"cmp"
+	"container/heap"
+	"encoding/binary"
+	"strings"
+	"sync"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/varint"
+	"github.com/veltra-grid/wattshed/internal/storage/column"
+	"github.com/veltra-grid/wattshed/internal/storage/labels"
+)
+
+// Figures describes an answer whose rows hold figures that were worked out, and not the points' own fields. Such rows have the form
+// of raw ones, with a column of Values for each figure.
+type Figures struct {
+	Columns []Figure
+	// ByMeter is set if each row has a meter, and Timed if it has a step.
+	ByMeter, Timed bool
+	// Totals describe the whole answer. They are known once it has ended.
+	Totals      []Figure
+	TotalValues []point.Value
+}
+
+// Figure describes a column of Figures.
+type Figure struct {
+	Name string
+	Kind FigureKind
+	// Words are what the numbers of a Word stand for.
+	Words []string
+}
+
+// FigureKind says how a figure is spelled.
+type FigureKind uint8
+
+// The kinds of figure.
+const (
+	Number FigureKind = iota // which is infinite if it has overflowed
+	Integer
+	Flag // 0 or 1
+	Word
+)
+
+func integer(n int64) point.Value { return point.FromReduced(n, 0) }
+
+// beginFigures makes r an empty run of figures.
+func (r *Rows) beginFigures(key []byte) { r.Meter, r.Times = append(r.Meter[:0], key...), r.Times[:0] }
+
+func (r *Rows) appendFigures(t int64, figures ...point.Value) {
+	r.Values = column.Resized(r.Values, len(figures))
+	for i, figure := range figures {
+		r.Values[i] = append(r.Values[i][:len(r.Times)], figure)
+	}
+	r.Times = append(r.Times, t)
+}
+
+// gatherer adds up the pages of a report on a router. It takes each page's cells as they arrive, so that no store waits for another.
+// Only the notes are merged in order of meter.
+type gatherer struct {
+	answer *Answer
+	// addCells and addNote take the parts of a page. endMeter follows a meter's last note, and may return that meter's rows.
+	addCells func(*parser) error
+	addNote  func(kind byte, note *parser) error
+	endMeter func(meter []byte) (cursor, error)
+	// rows returns the rows that follow the last note.
+	rows func() cursor
+	// memory returns how many bytes the cells take.
+	memory func() int
+
+	// The mutex guards the rest, and whatever those functions use.
+	mu     sync.Mutex
+	taken  int // of the router's memory
+	closed bool
+}
+
+// gatherSums prepares the answer for an aggregate.
+func (a *Answer) gatherSums(s *survey) {
+	fields := len(a.Fields)
+	cells := newGrid[tally](s, &a.steps, stepBytes(fields))
+	a.gatherer = &gatherer{
+		answer: a, addCells: cells.addTiles, memory: func() int { return cells.memory },
+		addNote: func(byte, *parser) error { return errMalformed },
+		rows: func() cursor {
+			return cells.rows(func(r *Rows, key []byte) { r.reset(key, fields) }, func(r *Rows, sum *tally, step point.Span) {
+				sum.pad(fields)
+				sum.Fields = sum.Fields[:fields]
+				sum.moveTo(r, step.From)
+			})
+		},
+	}
+}
+
+// mostPageBytes returns the most that a page of the answer is asked to have.
+func (a *Answer) mostPageBytes() int {
+	if a.gatherer != nil && !a.plan.survey.byMeter {
+		return a.reader.pageBytes * (maxReportBytes / maxPageBytes)
+	}
+	return a.reader.pageBytes
+}
+
+// takeCells adds up a page's cells, and leaves it only its notes. Any task may call it. A nil gatherer does nothing.
+func (g *gatherer) takeCells(from *page, large bool) (err error) {
+	if g == nil || len(from.body) == 0 {
+		return nil
+	}
+	p := parser{varint.Reader{Rest: from.body}}
+	if len(p.Rest) < 4 {
+		return errMalformed
+	}
+	cells := p.Take(int(binary.LittleEndian.Uint32(p.Take(4))))
+	if from.body = bytes.Clone(p.Rest); p.Bad {
+		return errMalformed
+	}
+	add := func() { err = g.change(func() error { return g.addCells(&parser{varint.Reader{Rest: cells}}) }) }
+	if large {
+		g.answer.Assist(add)
+	} else {
+		add()
+	}
+	return err
+}
+
+// change adds to the cells, and takes the memory by which they have grown. It does not wait.
+func (g *gatherer) change(add func() error) error {
+	const grant = 1 << 20
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.closed {
+		return errAbandoned
+	}
+	err := add()
+	switch lacking := g.memory() - g.taken - spareBytes; {
+	case err != nil || lacking <= 0:
+		return err
+	case g.memory() > queryMemory:
+		return errManyRows
+	case !g.answer.reader.large.take(g.answer.ctx, lacking+grant, 0, 0):
+		return errRouterFull
+	default:
+		g.taken += lacking + grant
+		return nil
+	}
+}
+
+func (g *gatherer) close() {
+	if g != nil {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.closed = true
+		g.answer.reader.large.give(g.answer.ctx, g.taken)
+	}
+}
+
+// gather returns the rows of streams that each hold a first page.
+func (g *gatherer) gather(streams streamHeap) cursor {
+	heap.Init(&streams)
+	pending, ended := cursor(noRows), false
+	return func() (*Rows, error) {
+		for {
+			rows, err := pending()
+			if rows != nil || err != nil || ended {
+				return rows, err
+			}
+			if pending, err = g.nextMeter(&streams); err != nil {
+				return nil, err
+			}
+			if ended = pending == nil; ended {
+				pending = g.rows()
+			}
+		}
+	}
+}
+
+// nextMeter takes all the notes of the next meter, and returns its rows. It returns nil at the end of the streams.
+func (g *gatherer) nextMeter(streams *streamHeap) (rows cursor, err error) {
+	var meter []byte
+	for len(*streams) > 0 && err == nil {
+		top, some := (*streams)[0], true
+		if meter != nil && bytes.Compare(top.head.meter, meter) > 0 {
+			break
+		}
+		if top.between {
+			some, err = top.turnPage()
+		} else {
+			meter = top.head.meter
+			err = g.change(func() error { return g.addNote(top.head.kind, &parser{varint.Reader{Rest: top.head.chunk}}) })
+			err = cmp.Or(err, top.nextRun())
+			g.answer.spend(runWork)
+		}
+		if some {
+			heap.Fix(streams, 0)
+		} else {
+			heap.Pop(streams)
+		}
+	}
+	if meter == nil || err != nil {
+		return nil, err
+	}
+	err = g.change(func() (err error) {
+		rows, err = g.endMeter(meter)
+		return err
+	})
+	return rows, err
+}
+
+// Names returns those of the columns that follow a row's meter or labels in a table.
+func (f *Figures) Names() (names []string) {
+	if f.Timed {
+		names = []string{"time", "end"}
+	}
+	for _, figure := range f.Columns {
+		names = append(names, figure.Name)
+	}
+	return names
+}
+
+// HasMeters reports whether a table of the answer has a column of meters.
+func (a *Answer) HasMeters() bool { return len(a.By) == 0 && (a.Figures == nil || a.Figures.ByMeter) }
+
+// KeyNames returns the names of a table's columns for a row's meter or labels. A label that would have the name of another column
+// follows "labels.".
+func (a *Answer) KeyNames() (names []string) {
+	if a.HasMeters() {
+		return []string{"meter"}
+	}
+	others := append([]string{"time", "end", "count"}, a.Fields...)
+	if a.Figures != nil {
+		others = a.Figures.Names()
+	}
+	for _, name := range a.By {
+		if stem, _, _ := strings.Cut(name, "."); labels.Index(others, stem) >= 0 || strings.EqualFold(stem, "labels") {
+			name = "labels." + name
+		}
+		names = append(names, name)
+	}
+	return names
+}

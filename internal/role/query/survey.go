@@ -1,0 +1,165 @@
+package query
+
+import (
+	"encoding/binary"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/storage/labels"
+)
+
+// A survey is the part of a request that chooses meters by their labels, or asks for a report. A report adds up many meters on the
+// stores, into one cell for each step and each combination of labels. docs/formats/query.md describes both.
+type survey struct {
+	// labels is the version that the whole answer uses.
+	labels labels.Version
+	match  labels.Match
+	// If atEnd is set, each meter has the labels of the time at throughout.
+	atEnd bool
+	at    int64
+	// contains is a text that the ids must have.
+	contains string
+	// unheard asks for a row at the time Never for each chosen meter that has labels, and no point.
+	unheard bool
+
+	report report
+	// Its rows are by these labels, or by meter.
+	by      []int
+	byMeter bool
+	// span is the time that it counts, which for energy is less than the time that is read.
+	span point.Span
+	// A report of energy has a kind and a hold, and a census a time since which a silent meter has had no point.
+	kind  point.FieldKind
+	hold  time.Duration
+	since int64
+	// perHour has the router divide the energy by each row's hours. It is not sent.
+	perHour bool
+
+	// owned are the ids of the group's partitions, and foreign those partitions of other groups that have some of them, by first id.
+	owned   []point.KeyRange
+	foreign []rectangle
+}
+
+// rectangle is some ids over some time.
+type rectangle struct {
+	point.KeyRange
+	point.Span
+}
+
+// report is what a survey adds up.
+type report uint8
+
+const (
+	noReport report = iota
+	reportOfSums
+	reportOfEnergy
+	reportOfSilence
+	reports
+)
+
+func (s *survey) isReport() bool { return s != nil && s.report != noReport }
+
+// keepsMetersWhole reports whether a page must not end within a meter.
+func (s *survey) keepsMetersWhole() bool {
+	return s != nil && (s.unheard || s.report == reportOfEnergy)
+}
+
+// narrows reports whether only meters that have labels are chosen.
+func (s *survey) narrows() bool { return s != nil && !s.match.Has(new(labels.Row)) }
+
+// forGroup returns the survey for one group of an answer that touches some partitions.
+func (s *survey) forGroup(own, all []*timeline.Partition) *survey {
+	if s == nil {
+		return nil
+	}
+	part := *s
+	part.owned = keysOf(inKeyOrder(own))
+	for _, p := range all {
+		if s.report != reportOfEnergy && s.report != reportOfSilence || p.Group == own[0].Group {
+			continue
+		}
+		if ahead := rangesFrom(part.owned, p.Keys.Start); len(ahead) > 0 && ahead[0].Overlaps(p.Keys) {
+			part.foreign = append(part.foreign, rectangle{p.Keys, point.Span{From: p.From, To: p.Until}})
+		}
+	}
+	slices.SortStableFunc(part.foreign, func(a, b rectangle) int { return strings.Compare(a.Start, b.Start) })
+	return &part
+}
+
+func (s *survey) append(dst []byte) []byte {
+	if s == nil {
+		return dst
+	}
+	dst = appendInts(dst, int64(s.report), flag(s.atEnd, 1), flag(s.unheard, 1), flag(s.byMeter, 1))
+	dst = appendInts(dst, s.at, s.span.From, s.span.To, int64(s.hold), s.since, s.labels.Bytes)
+	dst = appendText(appendText(appendText(appendText(dst, s.labels.Object), s.labels.Source), s.contains), s.kind.String())
+	for _, values := range s.match {
+		dst = appendInts(dst, int64(len(values)))
+		for _, value := range values {
+			dst = appendText(dst, value)
+		}
+	}
+	dst = appendInts(dst, int64(len(s.by)))
+	for _, label := range s.by {
+		dst = binary.AppendUvarint(dst, uint64(label))
+	}
+	dst = appendInts(dst, int64(len(s.owned)))
+	for _, keys := range s.owned {
+		dst = appendText(appendText(dst, keys.Start), keys.End)
+	}
+	dst = appendInts(dst, int64(len(s.foreign)))
+	for _, r := range s.foreign {
+		dst = appendInts(appendText(appendText(dst, r.Start), r.End), r.From, r.To)
+	}
+	return dst
+}
+
+// survey reads the end of a request, and returns nil if that has none.
+func (p *parser) survey() *survey {
+	if len(p.Rest) == 0 {
+		return nil
+	}
+	s := &survey{report: report(p.Int()), atEnd: p.Int() != 0, unheard: p.Int() != 0, byMeter: p.Int() != 0}
+	s.at, s.span.From, s.span.To, s.hold, s.since, s.labels.Bytes = p.Int(), p.Int(), p.Int(), time.Duration(p.Int()), p.Int(), p.Int()
+	s.labels.Object, s.labels.Source, s.contains = string(p.text()), string(p.text()), string(p.text())
+	s.kind, _ = point.ParseFieldKind(string(p.text())) // suits refuses a report of energy with none.
+	for label := range s.match {
+		for range p.count() {
+			s.match[label] = append(s.match[label], string(p.text()))
+		}
+	}
+	for range p.count() {
+		s.by = append(s.by, p.Below(labels.MaxLabels))
+	}
+	keys := func() point.KeyRange { return point.KeyRange{Start: string(p.text()), End: string(p.text())} }
+	for range p.count() {
+		s.owned = append(s.owned, keys())
+	}
+	for range p.count() {
+		s.foreign = append(s.foreign, rectangle{keys(), point.Span{From: p.Int(), To: p.Int()}})
+	}
+	return s
+}
+
+// stepsAndSurveyFit reports whether the request's steps cover the time that it counts, and its survey suits its operation.
+func (r *request) stepsAndSurveyFit() bool {
+	s, covered := r.survey, !r.op.stepped() || r.steps.covers(r.sel.From, r.sel.To-1)
+	switch {
+	case s == nil:
+		return covered
+	case s.report >= reports || r.op == opSumOverall || r.op == opChanges || s.unheard && r.op != opNewest || len(s.by) > labels.MaxLabels:
+		return false
+	case s.report == noReport:
+		return covered
+	case s.report == reportOfSilence:
+		return s.unheard
+	case r.op != opSumByMeter || !r.steps.covers(s.span.From, s.span.To-1) || s.span.From >= s.span.To:
+		return false
+	case s.report == reportOfSums:
+		return covered && s.span.From <= r.sel.From
+	}
+	return s.kind.Quantity != 0 && 0 < s.hold && s.hold <= 2*MaxHold
+}

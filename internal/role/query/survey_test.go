@@ -1,0 +1,239 @@
+package query_test
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
+)
+
+// network is a world whose meters have labels that change.
+type network struct {
+	*world
+	ids    []string
+	labels []querytest.LabelRow
+	points []querytest.Point
+	now    int64
+	// longValues is set if some powers are no short decimals. The oracle of sums takes only those.
+	longValues bool
+}
+
+var labelNames = []string{"feeder", "region"}
+
+// meterPoints returns readings of a power, a power that is stamped at its end, and a register that wraps, jumps and gives false zeros.
+// Some meters report seldom, and some have long gaps.
+func meterPoints(rng *rand.Rand, ids []string, longValues bool) (points []querytest.Point) {
+	for _, id := range ids {
+		register, pace := int64(990_000), []int64{700, 2000, 2000, 9000}[rng.IntN(4)]*1e6
+		jitter, stop := []int64{0, 1e6, 1}[rng.IntN(3)], begin+rng.Int64N(4*(end-begin))
+		for t := begin + rng.Int64N(5)*second; t < min(end, stop); t += pace + jitter*rng.Int64N(400) + rng.Int64N(25)/24*rng.Int64N(7)*bucket {
+			register += rng.Int64N(300) - 10 + rng.Int64N(60)/59*rng.Int64N(900_000)
+			values := []point.Value{
+				point.FromDecimal(rng.Int64N(9000)-2000, 3), point.FromDecimal(rng.Int64N(900)-200, 1), point.FromDecimal(register%1e6*min(1, rng.Int64N(15)), 3),
+			}
+			if longValues && rng.IntN(20) == 0 {
+				values[0] = point.FromFloat(rng.NormFloat64())
+			}
+			if rng.IntN(8) == 0 {
+				values[rng.IntN(3)] = point.Missing
+			}
+			points = append(points, querytest.Point{Meter: id, Time: t, Values: values})
+		}
+	}
+	querytest.Sort(points)
+	return points
+}
+
+func newNetwork(seed uint64) *network {
+	rng, n := rand.New(rand.NewPCG(seed, 2)), &network{ids: slices.Clone(ids), longValues: seed%4 == 0}
+	for i := range 20 {
+		n.ids = append(n.ids, fmt.Sprint("a/", i*7))
+	}
+	n.points = meterPoints(rng, n.ids, n.longValues)
+	n.ids = append(n.ids, "0", "a/never", "a/never/2", "c", "\U0010ffff\U0010ffff")
+	slices.Sort(n.ids)
+	n.world = newWorld(seed, n.points)
+	n.Stores.LimitChosen(1 << rng.IntN(6))
+	n.reader.LimitWork(1 << (4 + rng.IntN(14)))
+	s := &n.Current.Settings
+	s.FieldKinds = cluster.FieldKinds{
+		s.Fields[0]: {Quantity: point.Power}, s.Fields[1]: {Quantity: point.PowerEnd},
+		s.Fields[2]: {Quantity: point.Register, Rate: 500, Slack: 0.0505, Modulus: float64(1000 * rng.IntN(2))},
+	}
+	for _, id := range n.ids {
+		from := (begin + rng.Int64N(buckets)*bucket) * (rng.Int64N(4) / 3)
+		for range rng.IntN(5) {
+			n.labels = append(n.labels, querytest.LabelRow{Meter: id, From: from, Values: []string{someFeeder(rng), []string{"", "north", "south"}[rng.IntN(3)]}})
+			from = max(from, begin) + (1+rng.Int64N(buckets/2))*bucket
+		}
+	}
+	n.ImportLabels(labelNames, n.labels)
+	return n
+}
+
+func someFeeder(rng *rand.Rand) string {
+	return []string{"", "F1", "F1", "F1", "F10", "F2", "F3", "Süd"}[rng.IntN(8)]
+}
+
+// choose returns a random query, and the labels to group it by.
+func (n *network) choose() (q query.Query, by []string) {
+	q.Selector = randomSelector(n.rng)
+	for range n.rng.IntN(3) {
+		q.Labels = append(q.Labels, query.Label{Name: "feeder", Value: someFeeder(n.rng)})
+	}
+	if n.rng.IntN(4) == 0 {
+		q.Labels = append(q.Labels, query.Label{Name: "region", Value: "north"})
+	}
+	if n.rng.IntN(8) == 0 {
+		q.Contains = "/2"
+	}
+	return q, [][]string{nil, {"feeder"}, {"region"}, {"region", "feeder"}}[n.rng.IntN(4)]
+}
+
+// keyOf returns the key under which a meter counts at a time, and whether the query chooses it then.
+func (n *network) keyOf(q query.Query, by []string, meter string, t int64) (key string, chosen bool) {
+	values := append(slices.Clone(querytest.LabelsAt(n.labels, meter, t)), "", "")
+	chosen = strings.Contains(meter, q.Contains) && q.Touches(point.KeyRange{Start: meter, End: meter + "\x00"})
+	for _, label := range q.Labels {
+		chosen = chosen && slices.Contains(q.Labels, query.Label{Name: label.Name, Value: values[slices.Index(labelNames, label.Name)]})
+	}
+	for _, name := range by {
+		key += values[slices.Index(labelNames, name)] + "\x00"
+	}
+	return key, chosen
+}
+
+// The answers must equal those worked out from the points and the labels alone, whatever the splits, merges and moves, the size of
+// pages, and the moments at which each group goes cold.
+func TestReportsDependOnlyOnThePointsAndTheLabels(t *testing.T) {
+	for seed := range uint64(150) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork(seed)
+			hotFrom := begin + n.rng.Int64N(buckets+1)*bucket
+			n.Current.Settings.HotRetention = time.Duration(5 * bucket)
+			n.Current.Clock.Time = hotFrom + n.rng.Int64N(bucket) + 5*bucket
+			n.now = n.Current.Clock.Now()
+			for _, check := range []func(*testing.T, query.Query, []string){n.checkEnergy, n.checkEnergy, n.checkSums, n.checkSilence} {
+				for range 4 {
+					n.driftTiers(n.rng.Uint64(), hotFrom)
+					q, by := n.choose()
+					check(t, q, by)
+				}
+			}
+		})
+	}
+}
+
+func (n *network) checkEnergy(t *testing.T, q query.Query, by []string) {
+	step, holds := n.rng.Int64N(5)*bucket, 1+n.rng.Int64N(3)
+	if n.rng.IntN(3) == 0 && q.From >= n.Current.Clock.Time-5*bucket {
+		step = 3 * second
+	}
+	asked := query.EnergyQuery{Query: q, Field: n.rng.IntN(3), Hold: time.Duration(holds*bucket - n.rng.Int64N(bucket))}
+	asked.Grouping = query.Grouping{Step: time.Duration(step), By: by, ByMeter: by == nil && n.rng.IntN(2) == 0}
+	a, err := n.reader.Energy(t.Context(), asked)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer a.Close()
+	want := querytest.EnergyOracle{Kind: n.Current.Settings.FieldKinds[a.Fields[0]], From: a.From, To: a.To, Hold: holds * bucket, Grain: second}
+	want.RowOf = func(meter string, at int64) (querytest.EnergyRow, bool) {
+		key, chosen := n.keyOf(q, by, meter, at)
+		row := querytest.EnergyRow{Key: key, Time: a.From}
+		if asked.ByMeter {
+			row.Key = meter
+		}
+		if step > 0 {
+			row.Time = at - at%step
+		}
+		return row, chosen
+	}
+	want.Add(n.points, asked.Field)
+	if err := want.Check(a); err != nil {
+		t.Fatalf("%+v: %v", asked, err)
+	}
+}
+
+func (n *network) checkSums(t *testing.T, q query.Query, by []string) {
+	g := query.Grouping{Step: time.Duration((1 + n.rng.Int64N(9)) * bucket), By: by, ByMeter: by == nil && n.rng.IntN(2) == 0}
+	labelled := func(x query.Extent, byMeter bool) (points []querytest.Point) {
+		for _, p := range chosen(n.points, q.Selector, x) {
+			if key, ok := n.keyOf(q, by, p.Meter, p.Time); ok && byMeter {
+				points = append(points, p)
+			} else if ok {
+				points = append(points, querytest.Point{Meter: key, Time: p.Time, Values: p.Values})
+			}
+		}
+		querytest.Sort(points)
+		return points
+	}
+	rows, x := whole(t)(n.reader.Aggregate(t.Context(), q, g))
+	if n.longValues {
+		return
+	}
+	sameRows(t, fmt.Sprint(q, g), rows, aggregateOf(labelled(x, g.ByMeter), true, g.StepAt))
+	rows, x = whole(t)(n.reader.Readings(t.Context(), q))
+	if err := accountFor(rows, labelled(x, true)); err != nil {
+		t.Fatalf("%+v: %v", q, err)
+	}
+}
+
+// silentMeters returns whether each meter that counts is silent, and its last time if it has one.
+func (n *network) silentMeters(q query.Query, a *query.Answer, since int64) (silent map[string]bool, last map[string]int64) {
+	at, silent, last := min(q.To-1, n.now), map[string]bool{}, map[string]int64{}
+	for _, p := range chosen(n.points, q.Selector, a.Extent) {
+		last[p.Meter] = p.Time
+	}
+	for _, id := range n.ids {
+		if _, ok := n.keyOf(q, nil, id, at); ok && q.From < q.To && (last[id] > 0 || strings.Join(querytest.LabelsAt(n.labels, id, at), "") != "") {
+			silent[id] = last[id] < cmp.Or(a.SilentSince, since)
+		}
+	}
+	return silent, last
+}
+
+func (n *network) checkSilence(t *testing.T, q query.Query, by []string) {
+	since := begin + n.rng.Int64N(end-begin)
+	got, want := map[string][2]float64{}, map[string][2]float64{}
+	var a *query.Answer
+	var err error
+	if by == nil {
+		a, err = n.reader.Silent(t.Context(), q, since)
+	} else {
+		a, err = n.reader.Census(t.Context(), q, since, by)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer a.Close()
+	count := map[bool]float64{true: 1}
+	rows, err := a.Next()
+	for ; rows != nil; rows, err = a.Next() {
+		if key := string(rows.Meter); by == nil {
+			got[key] = [2]float64{got[key][0] + 1, count[rows.Unheard()]}
+		} else {
+			got[key] = [2]float64{rows.Values[0][0].Float(), rows.Values[1][0].Float()}
+		}
+	}
+	silent, last := n.silentMeters(q, a, since)
+	for id, is := range silent {
+		if key, _ := n.keyOf(q, by, id, min(q.To-1, n.now)); by != nil {
+			want[key] = [2]float64{want[key][0] + 1, want[key][1] + count[is]}
+		} else if is && (last[id] > 0 || len(q.Labels) > 0) {
+			want[id] = [2]float64{1, count[last[id] == 0]}
+		}
+	}
+	if err != nil || !maps.Equal(got, want) {
+		t.Fatalf("%+v by %v since %d: %v\n got %v\nwant %v", q, by, since, err, got, want)
+	}
+}

@@ -1,0 +1,100 @@
+package query
+
+import (
+	"context"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+// voltageWindow is the time over which EN 50160 takes a mean.
+const voltageWindow = 10 * time.Minute
+
+// The verdicts of a report of voltage.
+const (
+	verdictPass = iota
+	verdictFail
+	verdictUnknown
+)
+
+var voltageFigures = []Figure{
+	{Name: "windows", Kind: Integer}, {Name: "missing", Kind: Integer}, {Name: "interrupted", Kind: Integer},
+	{Name: "outside", Kind: Integer}, {Name: "beyond", Kind: Integer},
+	{Name: "verdict", Kind: Word, Words: []string{verdictPass: "pass", verdictFail: "fail", verdictUnknown: "unknown"}},
+}
+
+// Voltage judges each meter that has a point by the voltage variations of EN 50160. docs/feeders.md has the rules.
+func (r *Reader) Voltage(ctx context.Context, q Query, field int, nominal float64) (*Answer, error) {
+	const window = int64(voltageWindow)
+	if q.From%window != 0 || q.To%window != 0 {
+		return nil, rpc.Errorf(rpc.Invalid, "from and to must be whole multiples of 10 minutes, since the voltage is judged in such windows")
+	}
+	q.Skip = point.AllFields &^ (1 << field)
+	p := plan{op: opSumByMeter, grouping: Grouping{Step: voltageWindow, ByMeter: true}}
+	if len(q.Labels) > 0 {
+		p.survey = &survey{atEnd: true}
+	}
+	a, err := r.open(ctx, q, p)
+	if err != nil {
+		return nil, err
+	}
+	if a.Widened {
+		a.Close()
+		return nil, errCutBuckets(a.grain)
+	}
+	a.Figures = &Figures{Columns: voltageFigures, ByMeter: true}
+	in, out, limits := lookahead{source: a.rows}, new(Rows), limitsAround(nominal)
+	a.rows = func() (*Rows, error) {
+		if !in.more() {
+			return nil, in.err
+		}
+		count := windowCount{all: q.To/window - q.From/window}
+		for out.beginFigures(in.rows.Meter); in.moreOf(out.Meter); in.at++ {
+			count.add(&in.rows.Fields[0], in.at, &limits)
+		}
+		out.appendFigures(0, integer(count.all), integer(count.all-count.measured-count.interrupted), integer(count.interrupted),
+			integer(count.outside), integer(count.beyond), integer(count.verdict()))
+		return out, in.err
+	}
+	return a, nil
+}
+
+// voltageLimits are 5%, 85%, 90% and 110% of the nominal voltage.
+type voltageLimits struct{ interruption, lowest, low, high float64 }
+
+// limitsAround rounds each limit once, as a mean is rounded, so that a mean which lies on a limit does not pass it.
+func limitsAround(nominal float64) voltageLimits {
+	unit := 100.0
+	if mantissa, scale, ok := point.FromFloat(nominal).Decimal(); ok {
+		nominal, unit = float64(mantissa), float64(100*point.Pow10[scale])
+	}
+	return voltageLimits{nominal * 5 / unit, nominal * 85 / unit, nominal * 90 / unit, nominal * 110 / unit}
+}
+
+// windowCount counts one meter's windows. Those that are outside or beyond are among the measured ones.
+type windowCount struct{ all, interrupted, measured, outside, beyond int64 }
+
+func (c *windowCount) add(f *point.FieldSummaries, i int, limits *voltageLimits) {
+	switch {
+	case f.Counts[i] == 0:
+	case f.Min[i].Float() < limits.interruption:
+		c.interrupted++
+	default:
+		volts := mean(f, i)
+		c.measured++
+		c.outside += flag(volts < limits.low || volts > limits.high, 1)
+		c.beyond += flag(volts < limits.lowest || volts > limits.high, 1)
+	}
+}
+
+func (c *windowCount) verdict() int64 {
+	overFivePercent := func(windows int64) bool { return 20*windows > c.all-c.interrupted }
+	switch missing := c.all - c.measured - c.interrupted; {
+	case c.beyond > 0 || overFivePercent(c.outside):
+		return verdictFail
+	case overFivePercent(c.outside+missing) || c.measured == 0:
+		return verdictUnknown
+	}
+	return verdictPass
+}

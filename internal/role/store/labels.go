@@ -1,0 +1,77 @@
+package store
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+	"github.com/veltra-grid/wattshed/internal/role/labelling"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/labels"
+)
+
+// startLabels makes the store read labels for its pages, and serve the calls for the group that keeps them.
+func (s *Store) startLabels() {
+	service := labelling.NewService(s.rt, s.host.FS, s.tier.Labels)
+	s.pages.OpenLabels = s.openLabels
+	handle := func(kind rpc.Kind, serve func(labelling.Leader, []byte) ([]byte, error)) {
+		s.agent.Endpoint.HandleBlocking(kind, func(req *rpc.Request) ([]byte, error) {
+			r, body, err := s.leaderFor(req)
+			if err != nil {
+				return nil, err
+			}
+			if r.Group != labels.Group {
+				return nil, rpc.Errorf(rpc.Invalid, "only group %d keeps labels", labels.Group)
+			}
+			return serve(labelLeader{s, r}, body)
+		})
+	}
+	handle(rpc.KindLabels, service.List)
+	handle(rpc.KindRelabel, service.Relabel)
+}
+
+// openLabels opens the version that a router names. A router may not send the store to a bucket that the cluster does not read from.
+func (s *Store) openLabels(v labels.Version) (*labels.File, error) {
+	origin := s.agent.View().Groups[labels.Group].Origin
+	if v.Source != "" && (origin == nil || !slices.ContainsFunc(origin.Lenders, func(l cluster.Lender) bool { return l.URL == v.Source })) {
+		return nil, errors.New("the cluster was not restored from the bucket that is said to have them")
+	}
+	return s.tier.Labels(v)
+}
+
+// labelLeader implements labelling.Leader.
+type labelLeader struct {
+	store   *Store
+	replica *consensus.Replica
+}
+
+// machine returns the replica's once it has applied all that is committed. It fails while the group may have forgotten an import.
+func (l labelLeader) machine() (*machine, error) {
+	applied, err := l.replica.Read(readTimeout)
+	if err != nil {
+		return nil, err
+	}
+	m := applied.(*machine)
+	if m.recovery.Searching(m.Catalog()) {
+		return nil, rpc.Errorf(rpc.Unavailable, "group %d is still searching the cold store", l.replica.Group)
+	}
+	return m, doubtOfReads(m)
+}
+
+func (l labelLeader) Labels() (catalog.Segment, error) {
+	m, err := l.machine()
+	if err != nil {
+		return catalog.Segment{}, err
+	}
+	return catalog.LabelsOf(m.Catalog()), nil
+}
+
+func (l labelLeader) Relabel(work labels.Import, replace bool) (version uint64, meters int64, _ error) {
+	m, err := l.machine()
+	if err != nil {
+		return 0, 0, err
+	}
+	return l.store.tier.Relabel(coldGroup{m, m.recovery}, m.engine.Editor(), l.store.host.Scheduler, work, replace)
+}

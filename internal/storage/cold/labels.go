@@ -1,0 +1,51 @@
+package cold
+
+import (
+	"io"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/labels"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
+)
+
+// Labels returns the open file of a version, as queries read it.
+func (t *Tier) Labels(v labels.Version) (*labels.File, error) {
+	s := segment{Name: v.Object, SummaryBytes: v.Bytes, Source: v.Source, LabelVersion: max(1, v.Number)}
+	return cached[point.Summaries](t, s, func(b bucket.Bucket) (*labels.File, error) { return objstore.OpenLabels(b, s) })
+}
+
+// Relabel uploads the next version of the labels, reads it back and commits it. That is the present version with the import's batches,
+// or only those if replace is set. A group must run only one at a time.
+func (t *Tier) Relabel(g Group, editor *catalog.Editor, scheduler *sched.Scheduler, work labels.Import, replace bool) (version uint64, meters int64, err error) {
+	k := t.newKeeper(g, editor, nil, catalog.Labelling)
+	k.settings, k.catalog, k.ages = g.Settings(), editor.Catalog(), agesOf(g.Settings())
+	old := catalog.LabelsOf(k.catalog)
+	next := &segment{To: catalog.LabelsUntil, LabelVersion: old.LabelVersion + 1}
+	err = k.withIntent(&catalog.Edit{Kind: catalog.Relabel, Segment: next}, next.To, func(l *objstore.Labour, name string) (err error) {
+		// Someone waits for it, so it takes turns with large queries, and does not queue behind hours of upkeep.
+		l.Job = scheduler.BeginScan(0)
+		defer l.Job.End()
+		next.Name, work.Bucket, work.Run = name, int64(k.settings.ColdBucket), l.ReadAhead(0).Run
+		work.Pause = func() error {
+			l.Job.Yield()
+			return k.intentStands()
+		}
+		if old.Name != "" && !replace {
+			if work.Old, err = objstore.OpenLabels(l.ReaderOf(old), old); err != nil {
+				return err
+			}
+		}
+		return l.PutFile(objstore.FileOf[point.Summaries](*next), k.beforePut, func(out io.Writer) error {
+			outcome, err := work.Write(out)
+			meters, next.SummaryBytes = outcome.Imported, outcome.Bytes
+			return objstore.BlameBucket(err)
+		})
+	})
+	if err != nil {
+		_ = editor.Tidy(k.task) // Failing that, the intent falls with the next import or leader.
+	}
+	return next.LabelVersion, meters, err
+}

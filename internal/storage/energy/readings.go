@@ -1,0 +1,114 @@
+package energy
+
+import "github.com/veltra-grid/wattshed/internal/data/point"
+
+// Nearly all readings are short decimals, lie whole milliseconds apart, and count in the same row as the one before. The loops in
+// this file take stretches of those in plain integers, and leave any other reading to Integrator.add.
+
+// exactUnits converts a mantissa, by its scale, to units of 10^-exactPlaces.
+var exactUnits = [exactPlaces + 1]int64{1e6, 1e5, 1e4, 1e3, 1e2, 1e1, 1}
+
+// A stretch lasts at most longestStretch, and its powers have at most powerBits, so that its area fits an int64.
+const longestStretch, powerBits = (1<<22 - 1) * millisecond, 40
+
+// AddPoints adds readings to the run. Missing values are skipped.
+func (n *Integrator) AddPoints(times []int64, values []point.Value) {
+	for i := 0; i < len(times); i++ {
+		if n.run.Known >= n.rule.lookBack() && n.doubt == 0 {
+			if i += n.addStretch(times[i:], values[i:]); i == len(times) {
+				return
+			}
+		}
+		if values[i] != point.Missing {
+			n.add(point.Reading{Time: times[i], Value: values[i]})
+		}
+	}
+}
+
+// addStretch returns how many of the first readings it has added.
+func (n *Integrator) addStretch(times []int64, values []point.Value) (taken int) {
+	last := n.last()
+	n.moveTo(last.Time)
+	var gain, loss int64
+	if end := min(n.place.To, later(last.Time, longestStretch)); n.rule.Quantity == point.Register {
+		taken, gain = n.addUpRises(times, values, end)
+	} else {
+		taken, gain, loss = n.addUpAreas(times, values, end)
+	}
+	if sum := n.place.Sum; sum != nil && taken > 0 {
+		sum.Gain.join(Amount{units: gain})
+		sum.Loss.join(Amount{units: loss})
+		sum.cover(times[taken-1] - last.Time)
+	}
+	for i := max(0, taken-2); i < taken; i++ {
+		n.push(point.Reading{Time: times[i], Value: values[i]})
+	}
+	return taken
+}
+
+// short returns a value in units of 10^-exactPlaces, if its mantissa has at most 40 bits.
+func short(v point.Value) (units int64, ok bool) {
+	mantissa, scale := v.Parts()
+	if scale > exactPlaces {
+		return 0, false
+	}
+	return mantissa * exactUnits[scale], uint64(mantissa+1<<40) < 1<<41
+}
+
+// addUpAreas takes readings of a power up to a time.
+func (n *Integrator) addUpAreas(times []int64, values []point.Value, end int64) (taken int, gain, loss int64) {
+	t, backwards := n.last().Time, n.rule.Quantity == point.PowerEnd
+	held, ok := short(n.last().Value)
+	if !ok {
+		return 0, 0, 0
+	}
+	var gap, milliseconds int64
+	for values = values[:len(times)]; taken < len(times) && times[taken] <= end; taken++ {
+		if times[taken]-t != gap {
+			gap = times[taken] - t
+			if milliseconds = gap / millisecond; gap > n.hold || gap != milliseconds*millisecond {
+				break
+			}
+		}
+		next, ok := short(values[taken])
+		if backwards {
+			held = next
+		}
+		if !ok || uint64(held+1<<powerBits) >= 2<<powerBits {
+			break
+		}
+		area := held * milliseconds
+		gain, loss, held, t = gain+area, loss+area&(area>>63), next, times[taken]
+	}
+	return taken, gain - loss, loss
+}
+
+// addUpRises takes readings of a register up to a time, while they rise by clearly less than is plausible.
+func (n *Integrator) addUpRises(times []int64, values []point.Value, end int64) (taken int, gain int64) {
+	t := n.last().Time
+	first, ok := short(n.last().Value)
+	if _, sound := n.rule.step(n.run.Ends[n.run.Known-2], n.last()); !ok || !sound {
+		return 0, 0
+	}
+	const mostGain = 1 << 50
+	var gap, steepest int64
+	reached := first
+	for values = values[:len(times)]; taken < len(times) && times[taken] <= end; taken++ {
+		if times[taken]-t != gap {
+			if gap = times[taken] - t; gap > n.hold {
+				break
+			}
+			limit := n.rule.steepest(gap)
+			if n.rule.Modulus > 0 {
+				limit = min(limit, n.rule.Modulus-n.rule.Slack)
+			}
+			steepest = int64(min(0.999*limit*float64(exactUnits[0]), mostGain))
+		}
+		next, ok := short(values[taken])
+		if !ok || uint64(next-reached) > uint64(steepest) || next-first > mostGain {
+			break
+		}
+		reached, t = next, times[taken]
+	}
+	return taken, (reached - first) * (second / millisecond)
+}

@@ -1,0 +1,77 @@
+package energy
+
+import (
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+)
+
+// AddFlow adds the readings of a part of a cold bucket to the run. No row may begin or end inside that bucket. Readings before the
+// time from are not used, and their bucket must lie in no row.
+func (n *Integrator) AddFlow(flow *point.Flow, from int64) {
+	if flow.Ends[0].Time < from {
+		for _, next := range flow.Ends[max(0, flow.Known-n.rule.lookBack()):flow.Known] {
+			if next.Time >= from {
+				n.add(next)
+			}
+		}
+		return
+	}
+	first := min(flow.Known, n.rule.lookBack())
+	for _, next := range flow.Ends[:first] {
+		n.add(next)
+	}
+	if first == flow.Known {
+		return
+	}
+	if sum := n.at(flow.Ends[0].Time); sum != nil {
+		sum.Gain.join(amountOf(flow.Gain))
+		sum.Loss.join(amountOf(flow.Loss))
+		if sum.Breaks += flow.Breaks; n.rule.Quantity == point.Register {
+			sum.cover(flow.Covered)
+		} else {
+			sum.cover(flow.Ends[1].Time - flow.Ends[0].Time)
+		}
+	}
+	for _, next := range flow.Ends[first:flow.Known] {
+		n.push(next)
+	}
+}
+
+// amountOf undoes Amount.value.
+func amountOf(v point.Value) Amount {
+	if units, whole := v.Integer(point.MaxScale); whole {
+		return Amount{units: units}
+	}
+	return Amount{rest: v.Float()}
+}
+
+// Guess adds readings in the place of those of a bucket that went cold before its field had a kind. Rows from up to to of f are
+// its parts. A power is taken to be its mean throughout, and a register to run from its minimum to its maximum.
+func (n *Integrator) Guess(f *point.FieldSummaries, from, to int, bucket point.Span) {
+	var total block.Total
+	total.AddSummaries(f, from, to)
+	count, least, greatest, sum := total.Result()
+	if count == 0 {
+		return
+	}
+	guess := func(t int64, v point.Value) {
+		if n.suspect(true); n.run.Known > 0 {
+			t = max(t, n.last().Time)
+		}
+		n.add(point.Reading{Time: t, Value: v})
+	}
+	mean := least
+	if least != greatest {
+		mean = point.FromFloat(min(max(sum.Float()/float64(count), least.Float()), greatest.Float()))
+	}
+	switch n.rule.Quantity {
+	case point.Power:
+		guess(bucket.From, mean)
+	case point.PowerEnd:
+		guess(bucket.To, mean)
+	default:
+		if guess(bucket.From, least); count > 1 {
+			guess(bucket.To-(bucket.To-bucket.From)/count, greatest)
+		}
+	}
+}

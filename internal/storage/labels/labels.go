@@ -1,0 +1,119 @@
+// Package labels stores what each meter belongs to, such as its feeder, and since when. One file holds one version of all the
+// labels, in order of meter. docs/formats/labels.md describes it.
+package labels
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+// Limits on labels.
+const (
+	MaxLabels     = 8
+	MaxNameBytes  = 64
+	MaxValueBytes = 128
+	// MaxRows bounds the history of one meter.
+	MaxRows = 10_000
+)
+
+// Row is a meter's labels from a time on, until its next Row.
+type Row struct {
+	// From is 0 for labels that have always held.
+	From int64
+	// Values are in the order of a file's Names. An empty one stands for none.
+	Values [MaxLabels][]byte
+	// Blank is set by a Scanner if all of them are empty, those that it does not read included.
+	Blank bool
+}
+
+func (r *Row) sameValues(other *Row) bool {
+	return slices.EqualFunc(r.Values[:], other.Values[:], bytes.Equal)
+}
+
+// ErrInvalid marks an error that blames the labels that were given.
+var ErrInvalid = errors.New("the labels were not imported")
+
+func invalidf(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrInvalid, fmt.Sprintf(format, args...))
+}
+
+// Index returns the place of a label among some names, whatever its case, or -1.
+func Index(names []string, name string) int {
+	return slices.IndexFunc(names, func(known string) bool { return strings.EqualFold(known, name) })
+}
+
+// Header says what the columns of a table of labels are.
+type Header struct {
+	// Meter and From are the places of those columns. From is -1 if there is none.
+	Meter, From int
+	// Names are those of the labels, and Columns their places.
+	Names   []string
+	Columns []int
+}
+
+// ParseHeader reads the first row of a table. Columns with no name are left out.
+func ParseHeader(cells []string) (Header, error) {
+	h := Header{Meter: Index(cells, "meter"), From: Index(cells, "from")}
+	if h.Meter < 0 {
+		return h, fmt.Errorf("the header has no column meter; it should be like meter,from,feeder,region, and is %.40q", cells[:min(len(cells), 12)])
+	}
+	for i, name := range cells {
+		switch {
+		case name == "":
+		case Index(cells, name) < i:
+			return h, fmt.Errorf("the header has the column %.70q twice", name)
+		case len(name) > MaxNameBytes || !isText(name) || strings.ContainsAny(name, `:,;"\`):
+			return h, fmt.Errorf(`the name %.70q must be at most %d bytes of UTF-8, with none of : , ; " \`, name, MaxNameBytes)
+		case i != h.Meter && i != h.From:
+			h.Names, h.Columns = append(h.Names, name), append(h.Columns, i)
+		}
+		if len(h.Names) > MaxLabels {
+			return h, fmt.Errorf("the header has more than the limit of %d labels", MaxLabels)
+		}
+	}
+	if len(h.Names) == 0 {
+		return h, errors.New("the header names no label; it should be like meter,from,feeder,region")
+	}
+	return h, nil
+}
+
+// Check returns what is wrong with a row's meter or values. The row must have as many cells as the header, or more.
+func (h *Header) Check(cells []string) error {
+	if meter := cells[h.Meter]; meter == "" || len(meter) > point.MaxMeterLen || !utf8.ValidString(meter) {
+		return fmt.Errorf("the meter id %.40q is not 1 to %d bytes of UTF-8", meter, point.MaxMeterLen)
+	}
+	for i, value := range cells {
+		switch {
+		case value == "" || i == h.Meter || i == h.From:
+		case !slices.Contains(h.Columns, i):
+			return fmt.Errorf("the value %.40q is in column %d, which has no name", value, i+1)
+		case len(value) > MaxValueBytes || !isText(value):
+			return fmt.Errorf("the value %.40q must be at most %d bytes of UTF-8, on one line and with no control codes", value, MaxValueBytes)
+		}
+	}
+	return nil
+}
+
+func isText(text string) bool {
+	return !strings.ContainsFunc(text, func(c rune) bool { return c == utf8.RuneError || unicode.IsControl(c) })
+}
+
+// Version says where one version of the labels lies. The zero Version is that of a cluster with none.
+type Version struct {
+	Number uint64   `json:"number"`
+	Names  []string `json:"names"`
+	// Object and Bytes are those of its file. Source is the URL of the bucket that has it, unless that is the cluster's own.
+	Object string `json:"object"`
+	Bytes  int64  `json:"bytes"`
+	Source string `json:"source"`
+}
+
+// Group is the replica group whose catalog names the file.
+const Group = 1

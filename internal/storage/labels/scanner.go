@@ -1,0 +1,249 @@
+package labels
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sort"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+// blocksAtOnce is how many blocks a scan of a bucket reads side by side.
+const blocksAtOnce = 32
+
+// Scan says what a Scanner reads.
+type Scan struct {
+	// Keys are disjoint, and in order.
+	Keys []point.KeyRange
+	// Labels are the places of those that are wanted. The others are empty in each Row.
+	Labels []int
+	// Hint lets Next leave out the meters that it never matches. Its labels must be among those that are wanted.
+	Hint Match
+	// Cache may be nil. Without a Runner, blocks are read one at a time.
+	Cache *Cache
+	Run   Runner
+}
+
+// Scanner yields meters in order, each with its whole history.
+type Scanner struct {
+	// Meter is nil before the first, at the end and after an error. Rows is overwritten when the Scanner moves, but no text is.
+	Meter []byte
+	Rows  []Row
+	Err   error
+
+	file *File
+	scan Scan
+	// unread are the blocks that follow those of the window, whose first is the one in hand.
+	unread []int
+	window []openBlock
+	passed int
+	row    int // the next in that block
+	// likely has its rows that may match the hint, if hinted is set. Both are known once it has been searched.
+	likely           []int
+	searched, hinted bool
+}
+
+type openBlock struct {
+	index, rows int
+	chunks      [maxChunks]chunkCursor
+}
+
+// Scan returns a Scanner that stands before its first meter.
+func (f *File) Scan(scan Scan) *Scanner {
+	s, next := &Scanner{file: f, scan: scan}, 0
+	for _, keys := range scan.Keys {
+		for next = max(next, f.blockOf(keys.Start)); next < len(f.blocks) && (keys.End == "" || f.blocks[next].first < keys.End); next++ {
+			s.unread = append(s.unread, next)
+		}
+	}
+	return s
+}
+
+// ScanAll is Scan for every meter and label.
+func (f *File) ScanAll() *Scanner {
+	return f.Scan(Scan{Keys: []point.KeyRange{{}}, Labels: f.AllLabels()})
+}
+
+// AllLabels returns the place of each of the file's labels.
+func (f *File) AllLabels() (all []int) {
+	for label := range f.Names {
+		all = append(all, label)
+	}
+	return all
+}
+
+// blockOf returns the only block that can have a meter.
+func (f *File) blockOf(meter string) int {
+	return max(0, sort.Search(len(f.blocks), func(i int) bool { return f.blocks[i].first > meter })-1)
+}
+
+// endsBefore reports whether all of a block's meters lie below an id.
+func (f *File) endsBefore(block int, meter []byte) bool {
+	return block+1 < len(f.blocks) && f.blocks[block+1].first <= string(meter)
+}
+
+// Next moves to the next meter, and reports whether there is one.
+func (s *Scanner) Next() bool {
+	for s.Meter = nil; s.open(); {
+		b := &s.window[0]
+		from := s.row
+		s.skipUnlikely(b)
+		if s.passed += s.row - from + 1; s.row == b.rows {
+			continue
+		}
+		meter, keys := b.chunks[meterChunk].at(s.row), &s.scan.Keys
+		for len(*keys) > 0 && (*keys)[0].End != "" && (*keys)[0].End <= string(meter) {
+			*keys = (*keys)[1:]
+		}
+		switch {
+		case len(*keys) == 0:
+			s.window, s.unread = nil, nil
+		case string(meter) < (*keys)[0].Start:
+			s.skipTo(b, []byte((*keys)[0].Start))
+		default:
+			s.take(b)
+			return true
+		}
+	}
+	return false
+}
+
+// Passed returns about how many meters Next has yielded, or left out for the hint.
+func (s *Scanner) Passed() int { return s.passed }
+
+// Find returns the history of a meter within the scan's keys, which is empty if it has none. Meters must be asked for in order, and
+// Next must not be used.
+func (s *Scanner) Find(meter []byte) []Row {
+	if bytes.Equal(s.Meter, meter) {
+		return s.Rows
+	}
+	for len(s.window) > 0 && s.file.endsBefore(s.window[0].index, meter) {
+		s.window, s.row = s.window[1:], 0
+	}
+	for len(s.window) == 0 && len(s.unread) > 0 && s.file.endsBefore(s.unread[0], meter) {
+		s.unread = s.unread[1:]
+	}
+	if !s.open() {
+		return nil
+	}
+	b := &s.window[0]
+	if s.skipTo(b, meter); s.row == b.rows || !bytes.Equal(b.chunks[meterChunk].at(s.row), meter) {
+		return nil
+	}
+	s.take(b)
+	return s.Rows
+}
+
+// skipTo passes the block's rows below a meter.
+func (s *Scanner) skipTo(b *openBlock, meter []byte) {
+	reached := func(row int) bool { return row >= b.rows || bytes.Compare(b.chunks[meterChunk].at(row), meter) >= 0 }
+	stride := 1
+	for ; !reached(s.row + stride - 1); stride *= 2 {
+		s.row += stride
+	}
+	s.row += sort.Search(stride-1, func(i int) bool { return reached(s.row + i) })
+}
+
+// skipUnlikely passes the block's meters up to the next that the hint may match.
+func (s *Scanner) skipUnlikely(b *openBlock) {
+	if !s.searched {
+		s.likely, s.hinted = s.scan.Hint.likelyRows(s.likely[:0], b)
+		s.searched = true
+	}
+	if !s.hinted {
+		return
+	}
+	i, _ := slices.BinarySearch(s.likely, s.row)
+	if i == len(s.likely) {
+		s.row = b.rows
+		return
+	}
+	s.skipTo(b, b.chunks[meterChunk].at(s.likely[i]))
+}
+
+// take reads the meter of the next row.
+func (s *Scanner) take(b *openBlock) {
+	s.Meter, s.Rows = b.chunks[meterChunk].at(s.row), s.Rows[:0]
+	for same := true; same; same = s.row < b.rows && bytes.Equal(b.chunks[meterChunk].at(s.row), s.Meter) {
+		var date [8]byte
+		copy(date[:], b.chunks[dateChunk].at(s.row))
+		s.Rows = slices.Grow(s.Rows, 1)[:len(s.Rows)+1]
+		row := &s.Rows[len(s.Rows)-1]
+		row.From, row.Blank = int64(binary.LittleEndian.Uint64(date[:])>>1), date[0]&1 != 0
+		for _, label := range s.scan.Labels {
+			row.Values[label] = b.chunks[firstLabelChunk+label].at(s.row)
+		}
+		s.row++
+	}
+}
+
+// open reports whether the block in hand has a row left, after moving on to the next if need be.
+func (s *Scanner) open() bool {
+	for s.Err == nil && (len(s.window) == 0 || s.row == s.window[0].rows) {
+		if s.row, s.searched = 0, false; len(s.window) > 1 {
+			s.window = s.window[1:]
+		} else if s.window = nil; len(s.unread) > 0 {
+			s.Err = s.fill()
+		} else {
+			return false
+		}
+	}
+	return s.Err == nil
+}
+
+var errNotCached = errors.New("the chunk is not in the cache")
+
+// fill makes the next blocks the window.
+func (s *Scanner) fill() error {
+	run, width := s.scan.Run, blocksAtOnce
+	if run == nil {
+		run, width = InTurn, 1
+	}
+	s.window = make([]openBlock, min(width, len(s.unread)))
+	var missing []*openBlock
+	for i := range s.window {
+		b := &s.window[i]
+		b.index, b.rows = s.unread[i], s.file.blocks[s.unread[i]].rows
+		if s.load(b, nil) != nil {
+			missing = append(missing, b)
+		}
+	}
+	if s.unread = s.unread[len(s.window):]; len(missing) == 0 {
+		return nil
+	}
+	return run(len(missing), func(i int) error {
+		stored, err := s.file.read(&s.file.blocks[missing[i].index])
+		if err != nil {
+			return err
+		}
+		return s.load(missing[i], stored)
+	})
+}
+
+// load gives a block the chunks that are wanted, from the cache or else from their stored bytes, which may be nil.
+func (s *Scanner) load(b *openBlock, stored [][]byte) (err error) {
+	ref := &s.file.blocks[b.index]
+	for i := 0; i < len(ref.chunks) && err == nil; i++ {
+		isLabel := i >= firstLabelChunk
+		decode := func() (*chunk, int64, error) {
+			if stored == nil {
+				return nil, 0, errNotCached
+			}
+			c := decodeChunk(stored[i], ref.rows, isLabel)
+			if c == nil {
+				return nil, 0, s.file.damaged(ref.offset, "a block is malformed")
+			}
+			return c, int64(256 + cap(c.texts) + 4*cap(c.marks) + cap(c.tags)), nil
+		}
+		switch {
+		case isLabel && !slices.Contains(s.scan.Labels, i-firstLabelChunk):
+		case s.scan.Cache == nil:
+			b.chunks[i].chunk, _, err = decode()
+		default:
+			b.chunks[i].chunk, err = s.scan.Cache.chunks.Get(cacheKey{ref.chunks[i], ref.rows, isLabel}, decode)
+		}
+	}
+	return err
+}
