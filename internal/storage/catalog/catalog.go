@@ -46,6 +46,10 @@ type Catalog struct {
 	AddedUnder int64 `json:"added_under,omitempty"`
 	Edited
 
+	Rewrites
+	// Ceded is where the time of the backdated scheme ends, in a group of the first scheme. A router that lacks that scheme would look
+	// for the earlier points here, so it is refused.
+	Ceded int64 `json:"ceded,omitempty"`
 	// Merging holds the segments that an unfinished join has made. Nothing reads them until the last is added.
 	Merging []Segment `json:"merging,omitempty"`
 	Intents []Intent  `json:"intents,omitempty"` // at most one for each Task

@@ -62,6 +62,14 @@ const (
 	Erase Kind = "erase"
 	// AddClaims adds Claims for the import or the replace Number.
 	AddClaims Kind = "claim"
+	// Rewrite puts Rewriting in the place of the segments Inputs, which are of one window. Number is that of its replace, or 0.
+	Rewrite Kind = "rewrite"
+	// Vouch says that no erasure up to Number hides a row of the segments Inputs.
+	Vouch Kind = "vouch"
+	// TakeReplace closes cold time to the replaces before Number.
+	TakeReplace Kind = "take_replace"
+	// Cede says that the backdated scheme has dealt out the time below To.
+	Cede Kind = "cede"
 )
 
 // Edit is one change to a Catalog. It names what it was made from, and takes effect only while all of that is live.
@@ -85,6 +93,7 @@ type Edit struct {
 	Receipt Receipt  `json:"receipt,omitzero"`
 	// AnnexCopies are in order of posting.
 	AnnexCopies []AnnexCopy `json:"annex_copies,omitempty"`
+	Rewriting   *Rewriting  `json:"rewriting,omitempty"`
 	// Hidden counts the points that a handover has left out, since they are erased.
 	Hidden int64 `json:"hidden,omitempty"`
 	// Number is that of an import, a replace or a delete, Now is the leader's cluster time, and Bucket is the cold bucket.
@@ -100,6 +109,17 @@ type Edit struct {
 	Writer    uint64         `json:"writer,string"`
 	Format    cluster.Format `json:"format,omitempty"`
 	RebuiltAt int64          `json:"rebuilt_at,omitempty"`
+}
+
+// NewSegments returns those that were uploaded for the edit.
+func (e *Edit) NewSegments() []Segment {
+	switch {
+	case e.Rewriting != nil:
+		return e.Rewriting.Outputs
+	case e.Segment != nil:
+		return []Segment{*e.Segment}
+	}
+	return nil
 }
 
 // ErrOvertaken voids an edit that was decided on an earlier catalog. It is no failure.
@@ -193,6 +213,14 @@ func (c *Catalog) change(e *Edit, floor int64) error {
 		c.unstrand(e.Inputs)
 	case Erase:
 		erase(c, e, floor)
+	case Rewrite:
+		return rewrite(c, e, floor)
+	case Vouch:
+		vouch(c, e)
+	case TakeReplace:
+		return takeReplace(c, e.Number)
+	case Cede:
+		c.Ceded = e.To
 	case AddClaims:
 		c.claim(e)
 	case Reclaim:
@@ -396,7 +424,7 @@ func (c *Catalog) resume(lost *Catalog, floor int64) error {
 	c.Receipt.StoredAt, c.InheritedUntil, c.LostAncestry = lost.Receipt.StoredAt, lost.InheritedUntil, lost.Receipt.Ancestry
 	// The lost history may have deleted the survivor's copies.
 	c.Copies, c.Mirrored, c.AnnexCopies = nil, 0, nil
-	c.Notices = lost.Notices
+	c.Notices, c.Rewrites = lost.Notices, lost.Rewrites
 	c.strand(lost)
 	c.raiseBelow(lost.Below)
 	if !c.underFormat1() {

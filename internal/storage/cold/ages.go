@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
@@ -52,6 +54,27 @@ func agesOf(s *cluster.Settings) ages {
 		a.widths, previous = append(a.widths, int64(width)), width
 	}
 	return a
+}
+
+// widest returns the width of the last level of merge.
+func (a ages) widest() int64 { return a.widths[len(a.widths)-1] }
+
+// WindowWidth returns the width of the widest windows. They are aligned to the epoch, so an import costs least if it sends the points
+// of one such width after another.
+func WindowWidth(s *cluster.Settings) int64 { return agesOf(s).widest() }
+
+// DueBelow returns the time below which all is due to be cold, when retention is judged by the time aged.
+func DueBelow(s *cluster.Settings, aged int64) int64 { return agesOf(s).ripe(aged, s.HotRetention) }
+
+// EmptyBelow returns the time below which a group has no hot point, and which it can therefore make cold at once.
+func EmptyBelow(s *cluster.Settings, c *catalog.Catalog, aged int64) int64 {
+	return min(DueBelow(s, aged), point.AlignDown(c.HotFrom(), agesOf(s).widths[0]))
+}
+
+// ripe returns the end of the last whole handover width that is past a retention. It lags a little, so that a query planned on a
+// slightly older time finds its data in the tier that it expects.
+func (a ages) ripe(aged int64, retention time.Duration) int64 {
+	return point.AlignDown(aged-int64(retention+min(a.grace, retention/8)), a.widths[0])
 }
 
 // Overstay returns how far past the cold retention a running cluster's oldest data may be.

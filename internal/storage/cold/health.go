@@ -11,6 +11,8 @@ import (
 
 // Health is what a Keeper last found of the bucket. It holds only while its replica leads.
 type Health struct {
+	// Importing is why the last step of an import failed, or nil.
+	Importing error
 	// Marked says that the bucket answered, and had the cluster's mark.
 	Marked bool
 	// Rival names a recent manifest of a copy of the cluster.

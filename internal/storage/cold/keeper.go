@@ -83,6 +83,9 @@ type Keeper struct {
 	search     search
 	standIns   atomic.Pointer[[]standIn]
 
+	pieces   pieces
+	purgeDue time.Duration
+
 	lateDue        time.Duration // of the next copy of new postings
 	copiesScrubbed uint64
 	copyScrubDue   time.Duration
@@ -104,10 +107,13 @@ func (t *Tier) NewKeeper(g Group, editor *catalog.Editor, scheduler *sched.Sched
 		chore{name: "recovery", run: func() (bool, error) { return false, k.resume() }},
 		chore{name: "handover", run: k.handOver},
 		chore{name: "expiry", run: k.expire},
+		chore{name: "import", run: k.importPieces, pressing: k.Importing},
 		chore{name: "manifest", run: k.publish},
 		chore{name: "restore", run: k.bringHome},
 		chore{name: "search for sources", run: k.findRemake},
 		chore{name: "merge", run: k.merge},
+		chore{name: "gathering", run: k.gather},
+		chore{name: "purge", run: k.purgeSome},
 		chore{name: "sweep", run: k.sweep},
 		chore{name: "scrub", run: k.scrubSome},
 		chore{name: "scrub of the mirror", run: k.scrubCopy},
@@ -168,11 +174,9 @@ func (k *Keeper) edit(e catalog.Edit) error {
 	return err
 }
 
-// ripe returns the last whole handover width that is past a retention and within limit. It lags a little, so
-// that a query planned on a slightly older time finds its data in the tier that it expects.
+// ripe returns the end of the last whole handover width that is past a retention and within limit.
 func (k *Keeper) ripe(retention time.Duration, limit int64) int64 {
-	lag := min(k.ages.grace, retention/8)
-	return point.AlignDown(min(k.group.Aged()-int64(retention+lag), limit), k.ages.widths[0])
+	return min(k.ages.ripe(k.group.Aged(), retention), point.AlignDown(limit, k.ages.widths[0]))
 }
 
 func (k *Keeper) expire() (bool, error) {

@@ -92,21 +92,27 @@ func (k *Keeper) restAfterRewrite(began time.Duration) {
 	k.rewriteDue = now + rewriteRest*(now-began)
 }
 
+// scanAny returns the selected summaries of some segments of one window as they are stored, whatever their format.
+func (k *Keeper) scanAny(l *objstore.Labour, window []segment, sel point.Selector, ahead block.ReadAhead) point.Cursor[point.Summaries] {
+	sel.Flows = true
+	return &windowCursor[point.Summaries]{later: window, open: func(s segment) (point.Cursor[point.Summaries], error) {
+		if s.Tiled {
+			return summary.Scan([][]summary.Source{k.sourcesOf(l, []segment{s})}, sel, summary.OnDemand(ahead)), nil
+		}
+		r, err := objstore.OpenFile[point.Summaries](l.ReaderOf(s), s, k.tier.pages)
+		if err != nil {
+			return nil, err
+		}
+		return r.WithReadAhead(ahead).Scan(sel), nil
+	}}
+}
+
 // joinAny is joinTiled for inputs of either format. It decodes every row and codes it again.
 func (k *Keeper) joinAny(l *objstore.Labour, w *summary.Writer, inputs []segment, keys point.KeyRange, rows int64) (rest string, _ error) {
-	sel := point.Selector{Keys: keys, From: math.MinInt64, To: math.MaxInt64, Flows: true}
+	sel := point.Selector{Keys: keys, From: math.MinInt64, To: math.MaxInt64}
 	ahead, cursors := l.ReadAhead(objstore.ScanBytes/len(inputs)), make([]point.Cursor[point.Summaries], len(inputs))
 	for i := range inputs {
-		cursors[i] = &windowCursor[point.Summaries]{later: inputs[i : i+1], open: func(s segment) (point.Cursor[point.Summaries], error) {
-			if s.Tiled {
-				return summary.Scan([][]summary.Source{{k.sourceOf(l, s)}}, sel, summary.OnDemand(ahead)), nil
-			}
-			r, err := objstore.OpenFile[point.Summaries](l.ReaderOf(s), s, k.tier.pages)
-			if err != nil {
-				return nil, err
-			}
-			return r.WithReadAhead(ahead).Scan(sel), nil
-		}}
+		cursors[i] = k.scanAny(l, inputs[i:i+1], sel, ahead)
 	}
 	// The inputs share no time, so their pieces come whole, and with their flows.
 	merged := block.Merge(cursors...)

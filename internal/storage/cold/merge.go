@@ -24,15 +24,12 @@ func (k *Keeper) merge() (bool, error) {
 	if k.remake.stands(k.catalog) {
 		merged, sources, replaced = k.remake.next(k.catalog), k.remake.sources, k.remake.window
 	}
-	var inputs []segment
-	for _, s := range sources {
-		if s.Keys().Contains([]byte(merged.Start)) {
-			inputs = append(inputs, s)
-			if s.End != "" && (merged.End == "" || s.End < merged.End) {
-				merged.End = s.End
-			}
-		}
+	mustPurge := func(s segment) bool { return catalog.MustPurge(k.catalog, s) }
+	if i := slices.IndexFunc(replaced, mustPurge); i >= 0 && !k.remake.stands(k.catalog) {
+		return k.withUploadTurn(func() (bool, error) { return true, k.purgeSegment(replaced[i]) })
 	}
+	merged.Erased = k.catalog.ErasedOfJoined(replaced)
+	inputs, _ := holding(sources, merged.Start)
 	rewrite := len(inputs) == 1 && !k.remake.stands(k.catalog)
 	if inputs == nil || rewrite && k.tier.Runtime.Elapsed() < k.rewriteDue {
 		return false, nil
@@ -43,9 +40,30 @@ func (k *Keeper) merge() (bool, error) {
 			defer k.restAfterRewrite(k.tier.Runtime.Elapsed())
 		}
 		edit := catalog.Edit{Kind: catalog.Join, Inputs: catalog.Names(replaced), Segment: &merged}
-		err := k.addSegment(&edit, func(l *objstore.Labour, s *segment) error { return k.uploadMerged(l, s, inputs, rows) })
+		err := k.addSegment(&edit, func(l *objstore.Labour, s *segment) error {
+			// Imports and purges leave ranges of ids in which no source has a row. The segment then goes on into the next.
+			for next := s.Start; ; next = s.End {
+				inputs, s.End = holding(sources, next)
+				if err := k.uploadMerged(l, s, inputs, rows); err != nil || s.Rows > 0 || s.End == "" {
+					return err
+				}
+			}
+		})
 		return true, k.blame(k.dropBadRemake(err), inputs...)
 	})
+}
+
+// holding returns the segments whose ids include one, and the first id at which any of them ends.
+func holding(segments []segment, id string) (found []segment, end string) {
+	for _, s := range segments {
+		if s.Keys().Contains([]byte(id)) {
+			found = append(found, s)
+			if s.End != "" && (end == "" || s.End < end) {
+				end = s.End
+			}
+		}
+	}
+	return found, end
 }
 
 // nextMerge returns where the next merged segment begins, and all the segments that its window will replace.
@@ -69,7 +87,7 @@ func (k *Keeper) nextMerge() (next segment, sources []segment) {
 
 // mergeable returns the segments of two or more neighbouring windows that lie within one width, the oldest at the
 // lowest level, or nil. A width that is still filling, or has begun to expire, is left alone, so each row is
-// rewritten once a level.
+// rewritten once a level. An import may still be filling one that it changed within the grace period.
 func (k *Keeper) mergeable() []segment {
 	windows := windowsOf(k.catalog.Segments)
 	for _, width := range k.ages.widths[1:] {
@@ -82,7 +100,7 @@ func (k *Keeper) mergeable() []segment {
 			for end < limit && windows[end][0].To <= start+width && catalog.UsageOf(windows[end]).Damaged == 0 {
 				end++
 			}
-			if end-first >= 2 {
+			if end-first >= 2 && k.catalog.LastRewrite(start, start+width).Imported+int64(k.ages.grace) <= k.group.Time() {
 				return slices.Concat(windows[first:end]...)
 			}
 		}
@@ -120,15 +138,15 @@ func (k *Keeper) uploadMerged(l *objstore.Labour, s *segment, inputs []segment, 
 
 // joinTiled adds a range of the inputs' meters to w. After so many rows it stops at a new meter, and returns its id.
 func (k *Keeper) joinTiled(l *objstore.Labour, w *summary.Writer, inputs []segment, keys point.KeyRange, rows int64) (rest string, _ error) {
-	sources := make([]summary.Source, len(inputs))
-	for i, s := range inputs {
-		sources[i] = k.sourceOf(l, s)
-	}
-	return w.Join(sources, keys, rows, summary.OnDemand(l.ReadAhead(2*objstore.ScanBytes)), l.Job.Yield)
+	return w.Join(k.sourcesOf(l, inputs), keys, rows, summary.OnDemand(l.ReadAhead(2*objstore.ScanBytes)), l.Job.Yield)
 }
 
-func (k *Keeper) sourceOf(l *objstore.Labour, s segment) summary.Source {
-	return func() (*summary.File, error) { return objstore.OpenTiled(l.ReaderOf(s), s, summary.NewCache(0)) }
+func (k *Keeper) sourcesOf(l *objstore.Labour, segments []segment) []summary.Source {
+	sources := make([]summary.Source, len(segments))
+	for i, s := range segments {
+		sources[i] = func() (*summary.File, error) { return objstore.OpenTiled(l.ReaderOf(s), s, summary.NewCache(0)) }
+	}
+	return sources
 }
 
 func (k *Keeper) joinRaw(l *objstore.Labour, merged *segment, inputs []segment) error {

@@ -82,7 +82,7 @@ func (k *Keeper) dropBadRemake(failure error) error {
 	return failure
 }
 
-// formerSources returns what the last manifest from before a window had in its time.
+// formerSources returns what the last manifest from before a window had in its time, unless the points of that time have changed since.
 func (k *Keeper) formerSources(window []segment, held *objstore.Inventory) standIn {
 	earlier := slices.DeleteFunc(slices.Clone(held.Manifests), func(o objstore.Object) bool {
 		return o.Revision >= window[0].Revision() || !k.catalog.Committed(o.Stamp) && !k.catalog.Forgot(o.Stamp)
@@ -91,6 +91,9 @@ func (k *Keeper) formerSources(window []segment, held *objstore.Inventory) stand
 		old, err := k.tier.ReadManifest(o)
 		if err != nil || !k.catalog.Committed(o.Stamp) && old.Receipt.Site != k.catalog.Receipt.Site {
 			continue
+		}
+		if old.Revision < k.catalog.LastRewrite(window[0].From, window[0].To).Revision {
+			break // It may have as many points, and yet not the same.
 		}
 		found := standIn{window: window, below: old.Below, sources: old.SegmentsWithin(window[0])}
 		for i, s := range found.sources {

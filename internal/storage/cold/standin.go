@@ -8,8 +8,8 @@ import (
 )
 
 // A bucket that is put back may have only some of what a window was merged from. The catalog goes on naming the window, which a newer
-// copy of the bucket may have whole. Queries meanwhile read the parts: time never changes once it is cold, and no sweep takes
-// what is older than a damaged segment.
+// copy of the bucket may have whole. Queries meanwhile read the parts, provided that no rewrite has changed their time since.
+// No sweep takes what is older than a damaged segment.
 
 // standIn is what an older manifest had in the time of a damaged window.
 type standIn struct {

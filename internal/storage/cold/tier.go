@@ -43,7 +43,7 @@ type Tier struct {
 	writers   map[uint64]bool // those of its Keepers that have proposed an op
 	suspected map[string]bool // the copies whose download has found damage
 
-	minMergeRows int64 // the constant, which tests lower
+	minMergeRows, minBesideRows int64 // the constants, which tests lower
 }
 
 // NewTier returns a Tier whose caches of indexes hold about cacheBytes at most.
@@ -51,7 +51,7 @@ func NewTier(rt sched.Runtime, b bucket.Bucket, cacheBytes int64) *Tier {
 	return &Tier{
 		Store: objstore.New(rt, b), uploads: sched.NewSemaphore(rt, uploadsAtOnce),
 		pages: block.NewCache(cacheBytes / 4), lists: summary.NewCache(cacheBytes / 4),
-		readers: block.NewLRU[string, any](cacheBytes / 2), minMergeRows: minMergeRows,
+		readers: block.NewLRU[string, any](cacheBytes / 2), minMergeRows: minMergeRows, minBesideRows: minBesideRows,
 		bulk: &requestQueue{rt: rt}, started: rt.Elapsed(), writers: map[uint64]bool{},
 		suspected: map[string]bool{},
 	}

@@ -108,7 +108,7 @@ func (k *Keeper) tidy() (bool, error) { return false, k.editor.Tidy(k.task) }
 func (k *Keeper) uploadHot(l *objstore.Labour, s *segment, hot objstore.Snapshot) error {
 	sel := point.Selector{From: s.From, To: s.To, Fields: hot.Fields()}
 	err := k.uploadSummaries(l, s, func(w *summary.Writer) error {
-		return w.AddPoints(objstore.Yielding(hot.ScanColumns(sel), l.Job), k.settings.FieldKinds.Of(k.settings.Fields))
+		return w.AddPoints(objstore.Yielding(hot.ScanColumns(sel), l.Job), k.fieldKinds())
 	})
 	if err == nil && k.settings.KeepRaw {
 		err = k.uploadRaw(l, s, objstore.WriteAll(hot.Scan(sel), sel.Fields))
@@ -168,8 +168,7 @@ func (k *Keeper) withIntent(edit *catalog.Edit, until int64, upload func(l *objs
 			return err
 		}
 	}
-	name := objstore.SegmentName(k.folder, catalog.Stamp{Revision: edit.Intent, Writer: k.editor.Writer}, until)
-	err = k.labour(k.uploadPatience(), func(l *objstore.Labour) error { return upload(l, name) })
+	err = k.labour(k.uploadPatience(), func(l *objstore.Labour) error { return upload(l, k.nameOf(edit.Intent, until)) })
 	// Once the intent has fallen, the new leader may have swept the upload away.
 	if err := errors.Join(err, k.intentStands()); err != nil {
 		return err
@@ -179,13 +178,18 @@ func (k *Keeper) withIntent(edit *catalog.Edit, until int64, upload func(l *objs
 		return err
 	}
 	// It may also have gone again with some of the objects, so they are read back only now.
-	if edit.Segment != nil {
-		err = k.labour(time.Duration(k.ages.widths[0]), func(l *objstore.Labour) error { return k.readBack(l, *edit.Segment) })
+	for _, s := range edit.NewSegments() {
+		err = k.labour(time.Duration(k.ages.widths[0]), func(l *objstore.Labour) error { return k.readBack(l, s) })
 		if err := errors.Join(err, k.intentStands()); err != nil {
 			return err
 		}
 	}
 	return k.edit(*edit)
+}
+
+// nameOf returns the name of an object of some time that is uploaded under an intent.
+func (k *Keeper) nameOf(intent uint64, until int64) string {
+	return objstore.SegmentName(k.folder, catalog.Stamp{Revision: intent, Writer: k.editor.Writer}, until)
 }
 
 // readBack requires the segment that has just been uploaded to give as many points as went into it. The catalog holds that count

@@ -11,10 +11,12 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/energy"
 )
 
-// summarizer turns points into the parts of each meter's buckets, and adds those to a Writer. A part also ends where the partition
+// summarizer turns points into the parts of each meter's buckets, and gives those to emit. A part also ends where the partition
 // changes, since another group may have the meter's points in between.
 type summarizer struct {
-	writer    *Writer
+	bucket    int64
+	emit      func(meter []byte, buckets *table) error
+	err       error // the first of emit
 	meter     []byte
 	partition uint32
 	rows      table
@@ -41,7 +43,14 @@ type summarizer struct {
 // AddPoints summarizes all that a cursor yields, and closes it. It keeps the Flow of each field that has a kind. The kinds are by
 // field, and may be too few.
 func (w *Writer) AddPoints(points point.Cursor[block.Columns], kinds []point.FieldKind) error {
-	s := &summarizer{writer: w}
+	return summarize(points, w.window.Bucket, kinds, func(meter []byte, buckets *table) error {
+		w.addTable(meter, buckets)
+		return w.err
+	})
+}
+
+func summarize(points point.Cursor[block.Columns], bucket int64, kinds []point.FieldKind, emit func([]byte, *table) error) error {
+	s := &summarizer{bucket: bucket, emit: emit}
 	for field, kind := range kinds {
 		if s.flows[field] = energy.NewFlowBuilder(kind); kind.Quantity != 0 {
 			s.declared = s.declared.With(field)
@@ -51,7 +60,7 @@ func (w *Writer) AddPoints(points point.Cursor[block.Columns], kinds []point.Fie
 		return err
 	}
 	s.flush()
-	return w.err
+	return s.err
 }
 
 func (s *summarizer) add(piece *block.Columns) error {
@@ -67,7 +76,7 @@ func (s *summarizer) add(piece *block.Columns) error {
 		s.mixed = true
 	}
 	s.partition = partition
-	for from, width := 0, s.writer.window.Bucket; from < len(p.Times); {
+	for from, width := 0, s.bucket; from < len(p.Times); {
 		if uint64(p.Times[from]-s.start) >= uint64(width) {
 			if s.endBucket(); len(s.rows.times) >= column.MaxRows {
 				s.flush()
@@ -90,13 +99,15 @@ func (s *summarizer) add(piece *block.Columns) error {
 		}
 		from = to
 	}
-	return s.writer.err
+	return s.err
 }
 
 func (s *summarizer) flush() {
 	s.endBucket()
 	s.rows.pad()
-	s.writer.addTable(s.meter, &s.rows)
+	if s.err == nil && len(s.rows.times) > 0 {
+		s.err = s.emit(s.meter, &s.rows)
+	}
 	s.rows.reset()
 }
 

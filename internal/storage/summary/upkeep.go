@@ -47,7 +47,7 @@ func (w *Writer) Join(sources []Source, keys point.KeyRange, rows int64, ahead R
 		windows[i] = sources[i : i+1]
 	}
 	return newChunkScan(windows, everything(keys), ahead).eachChunk(func() bool { return w.Rows() >= rows }, func(r *record, f *File, t *table) error {
-		if f.Slab == w.footer.Slab && f.To-f.From >= f.Slab && len(t.times) > 0 {
+		if w.canCopyFrom(f) && len(t.times) > 0 {
 			w.copyChunk(r.meter, r.chunk, t)
 		} else {
 			w.addTable(r.meter, t)
@@ -56,6 +56,9 @@ func (w *Writer) Join(sources []Source, keys point.KeyRange, rows int64, ahead R
 		return w.err
 	})
 }
+
+// canCopyFrom reports whether the chunks of a file are those that w would make.
+func (w *Writer) canCopyFrom(f *File) bool { return f.Slab == w.footer.Slab && f.To-f.From >= f.Slab }
 
 // Check says how much of a file to read back, and how closely.
 type Check struct {

@@ -1,0 +1,144 @@
+package cold
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
+	"github.com/veltra-grid/wattshed/internal/storage/strip"
+)
+
+// ExpiredCause is why an import's points are refused in time that the cold retention has passed.
+const ExpiredCause = "the timestamp is before retained_from, which `wattshed settings --cold-retention` can move only while nothing has expired"
+
+// A Piece is staged points of cold time that are committed together. A Keeper puts them into one segment after another, so a piece
+// that fails may be stored in part. Committing it again does no harm.
+type Piece struct {
+	Parts []strip.Part
+	// Replace is the number of the replace that sent the points, or 0 for an import.
+	Replace uint64
+	// Ended is called once, on the Keeper's task. Without an error, a manifest in the bucket names all the accepted points.
+	Ended func(strip.Tally, error)
+
+	// left has the ids and times that are still to be done. The last comes next.
+	left  []point.Selector
+	tally strip.Tally
+}
+
+// pieces is a Keeper's queue. Any task may use it.
+type pieces struct {
+	mu      sync.Mutex
+	waiting []*Piece
+}
+
+func (q *pieces) first() *Piece {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.waiting) == 0 {
+		return nil
+	}
+	return q.waiting[0]
+}
+
+// Import queues a piece, all of whose points are below the catalog's Below. The replica must have applied all that its group had
+// committed before the call. It may be called from any task.
+func (k *Keeper) Import(p *Piece) {
+	k.pieces.mu.Lock()
+	defer k.pieces.mu.Unlock()
+	p.left = []point.Selector{{From: math.MinInt64, To: math.MaxInt64}}
+	k.pieces.waiting = append(k.pieces.waiting, p)
+}
+
+// Withdraw takes a piece out of the queue. A segment that is under way may still be committed. It may be called from any task.
+func (k *Keeper) Withdraw(p *Piece) {
+	k.pieces.mu.Lock()
+	defer k.pieces.mu.Unlock()
+	k.pieces.waiting = slices.DeleteFunc(k.pieces.waiting, func(other *Piece) bool { return other == p })
+}
+
+// Importing reports whether a piece waits. It may be called from any task.
+func (k *Keeper) Importing() bool { return k.pieces.first() != nil }
+
+// importPieces works on the queue for a while. Someone waits for that, so it does not take turns with each segment of a long merge.
+func (k *Keeper) importPieces() (bool, error) {
+	if !k.Importing() {
+		return false, nil
+	}
+	return k.withUploadTurn(k.importInTurn)
+}
+
+func (k *Keeper) importInTurn() (worked bool, _ error) {
+	for turn := sched.After(k.tier.Runtime, k.ages.watch); !worked || turn.Left() > 0 && k.editor.Leading(); worked = true {
+		p := k.pieces.first()
+		// The catalog is read after the queue, so that it is as new as Import promises.
+		if k.settings, k.catalog = k.group.Settings(), k.editor.Catalog(); p == nil || k.catalog.SurvivedAt(k.editor.RebuiltAt()) != nil {
+			break
+		}
+		finished, err := k.importSome(p)
+		if _, lost := errors.AsType[*strip.UnreadableError](err); finished || lost || errors.Is(err, catalog.ErrSuperseded) {
+			k.Withdraw(p)
+			p.Ended(p.tally, err)
+		} else if err != nil {
+			k.health.update(func(h *Health) { h.Importing = err })
+			return worked, err
+		}
+		k.health.update(func(h *Health) { h.Importing = nil })
+	}
+	return worked, nil
+}
+
+// importSome deals with the piece's points in one segment. It reports whether there were none left, and all are durable.
+func (k *Keeper) importSome(p *Piece) (finished bool, err error) {
+	switch replaced := k.catalog.Replaced; {
+	case p.Replace != 0 && p.Replace < replaced:
+		return false, catalog.ErrSuperseded
+	case p.Replace > replaced:
+		// An older replace must not undo even the points that this one finds unchanged.
+		return false, k.edit(catalog.Edit{Kind: catalog.TakeReplace, Number: p.Replace})
+	case len(p.left) == 0:
+		// Repeats need a manifest too, since an earlier leader may have stored them and written none.
+		_, err = k.publish()
+		return err == nil, err
+	}
+	last := len(p.left) - 1
+	var next step
+	err = k.labour(k.uploadPatience(), func(l *objstore.Labour) (err error) {
+		next, err = k.nextStep(l, p, p.left[last])
+		return err
+	})
+	var found outcome
+	switch {
+	case err != nil:
+		return false, k.blame(objstore.BlameBucket(err), next.old...)
+	case next.divide != nil:
+		return false, k.divide(next.divide)
+	case next.expired:
+		found.refusals, err = expire(p, next.staged)
+	case next.staged.Points > 0:
+		if found, err = next.compare(k.wholeBuckets(next.staged)); err == nil && found.Changed {
+			found, err = next.commit()
+		}
+	}
+	if err == nil {
+		found.refusals.Accepted = found.Accepted
+		p.tally.Add(found.refusals)
+		p.left = append(p.left[:last], next.left...)
+	}
+	return false, err
+}
+
+// expire refuses a piece's points whose time has expired since they were staged.
+func expire(p *Piece, points strip.Bounds) (refused strip.Tally, _ error) {
+	refuse := func(meter []byte, times ...int64) { refused.RefuseAt(meter, times, point.TooOld, ExpiredCause) }
+	err := block.Each(strip.Merge(p.Parts, points.Selector(), func(meter []byte, time int64) { refuse(meter, time) }), func(c *block.Columns) error {
+		refuse(c.Meter, c.Times...)
+		return nil
+	})
+	return refused, err
+}

@@ -1,0 +1,171 @@
+package cold
+
+import (
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
+	"github.com/veltra-grid/wattshed/internal/storage/strip"
+	"github.com/veltra-grid/wattshed/internal/storage/summary"
+)
+
+// ErasedCause is why an import's points are refused in time that a delete has erased.
+const ErasedCause = "a delete has erased that time of the meter; only a later replace can restore it"
+
+// A revision makes one segment of another's rows, less the erased ones, plus some staged points. It serves imports, corrections and
+// purges.
+type revision struct {
+	keeper *Keeper
+	// catalog gives the erasures by which both old and new rows are filtered, and so the output's Erased.
+	catalog *catalog.Catalog
+	// old has the segment that is replaced, or none. window has the bounds of the output.
+	old    []segment
+	window segment
+	// The new points are those of the piece that lie within staged. The piece of a purge is empty.
+	piece  *Piece
+	staged strip.Bounds
+	// narrowed is the segment that gives up the output's ids, with the bounds that it keeps. It is nil if there is none.
+	narrowed *segment
+}
+
+// outcome is what one pass over a revision's rows has found.
+type outcome struct {
+	summary.Tally
+	refusals strip.Tally
+}
+
+func (k *Keeper) newRevision(old segment, p *Piece) *revision {
+	return &revision{keeper: k, catalog: k.catalog, old: []segment{old}, window: boundsOf(old), piece: p}
+}
+
+// boundsOf returns a segment with the ids and the time of another, and nothing else.
+func boundsOf(s segment) segment { return segment{From: s.From, To: s.To, Start: s.Start, End: s.End} }
+
+func selectorOf(s segment) point.Selector {
+	return point.Selector{Keys: s.Keys(), From: s.From, To: s.To}
+}
+
+// compare reads a selection of the old rows, up to the first that would change. If none would, the outcome is whole.
+func (r *revision) compare(sel point.Selector) (found outcome, err error) {
+	if len(r.old) == 0 && !r.catalog.Erasures.Touch(r.staged.Selector()) {
+		return outcome{Tally: summary.Tally{Changed: true}}, nil
+	}
+	k := r.keeper
+	err = k.labour(k.uploadPatience(), func(l *objstore.Labour) (err error) {
+		found, err = r.compareIn(l, sel)
+		return err
+	})
+	return found, k.blame(objstore.BlameBucket(err), r.old...)
+}
+
+func (r *revision) compareIn(l *objstore.Labour, sel point.Selector) (found outcome, err error) {
+	if !r.keeper.settings.KeepRaw {
+		err = r.reviseSummaries(l, nil, sel, &found)
+		return found, err
+	}
+	points := r.revisedPoints(l, sel, &found)
+	defer points.Close()
+	for piece := new(block.Columns); piece != nil && !found.Changed; {
+		piece, err = points.Next()
+	}
+	return found, err
+}
+
+// commit uploads the new segment, and puts it in the catalog.
+func (r *revision) commit() (found outcome, err error) {
+	k, out := r.keeper, r.window
+	out.Erased = r.catalog.Erased
+	edit := catalog.Edit{Inputs: catalog.Names(r.old), Number: r.piece.Replace, Rewriting: &catalog.Rewriting{Outputs: []segment{out}}}
+	if b := r.staged; b.Points > 0 {
+		buckets := k.wholeBuckets(b)
+		edit.Rewriting.Imported = &catalog.Notice{Start: b.Keys.Start, End: b.Keys.End, From: buckets.From, To: buckets.To}
+	}
+	if r.narrowed != nil {
+		edit.Inputs, edit.Rewriting.Narrowed = []string{r.narrowed.Name}, new(r.narrowed.Keys())
+	}
+	err = k.rewrite(edit, func(l *objstore.Labour, s *segment) error {
+		err := r.upload(l, s, &found)
+		edit.Rewriting.Gained = found.Gained
+		return err
+	})
+	return found, k.blame(err, r.old...)
+}
+
+// wholeBuckets selects the buckets that some points lie in.
+func (k *Keeper) wholeBuckets(b strip.Bounds) point.Selector {
+	bucket := int64(k.settings.ColdBucket)
+	return point.Selector{Keys: b.Keys, From: point.AlignDown(b.From, bucket), To: point.AlignDown(b.To-1, bucket) + bucket}
+}
+
+// rewrite lets fill upload each output of an edit, reads those back, and then proposes the edit. No two may end at the same time.
+func (k *Keeper) rewrite(edit catalog.Edit, fill func(*objstore.Labour, *segment) error) error {
+	r := edit.Rewriting
+	edit.Kind = catalog.Rewrite
+	return k.withIntent(&edit, 0, func(l *objstore.Labour, _ string) error {
+		copied := true
+		for i := range r.Outputs {
+			r.Outputs[i].Name = k.nameOf(edit.Intent, r.Outputs[i].To)
+			if err := fill(l, &r.Outputs[i]); err != nil {
+				return objstore.BlameBucket(err)
+			}
+			copied = copied && k.copied
+		}
+		r.Outputs = slices.DeleteFunc(r.Outputs, func(s segment) bool { return s.Rows == 0 })
+		k.copied, edit.Now = copied, k.group.Time()
+		return nil
+	})
+}
+
+func (r *revision) upload(l *objstore.Labour, s *segment, found *outcome) error {
+	k, sel := r.keeper, selectorOf(*s)
+	if !k.settings.KeepRaw {
+		return k.uploadSummaries(l, s, func(w *summary.Writer) error { return r.reviseSummaries(l, w, sel, found) })
+	}
+	err := k.uploadSummaries(l, s, func(w *summary.Writer) error { return w.AddPoints(r.revisedPoints(l, sel, found), k.fieldKinds()) })
+	if err != nil {
+		return err
+	}
+	return k.uploadRaw(l, s, objstore.WriteAll(r.revisedPoints(l, sel, new(outcome)), len(k.settings.Fields)))
+}
+
+func (k *Keeper) fieldKinds() []point.FieldKind { return k.settings.FieldKinds.Of(k.settings.Fields) }
+
+// reviseSummaries adds the result to w, which may be nil.
+func (r *revision) reviseSummaries(l *objstore.Labour, w *summary.Writer, sel point.Selector, found *outcome) error {
+	k := r.keeper
+	rules := summary.Revision{
+		Bucket: int64(k.settings.ColdBucket), Kinds: k.fieldKinds(), Replace: r.piece.Replace != 0, Erased: r.erased, Pause: l.Job.Yield,
+		Refuse: func(meter []byte, bucket point.Span, points int64, cause string) {
+			found.refusals.Refuse(strip.Refusal{Reason: point.Conflict, Cause: cause, Meter: string(meter), Span: bucket, Points: points})
+		},
+	}
+	return rules.Apply(w, k.storedIn(l, r.old, sel), r.newPoints(l, found), &found.Tally)
+}
+
+// storedIn returns the selected summaries of some segments of one window, erased ones included.
+func (k *Keeper) storedIn(l *objstore.Labour, window []segment, sel point.Selector) summary.Stored {
+	ahead := l.ReadAhead(objstore.ScanBytes)
+	if slices.ContainsFunc(window, untiled) {
+		return summary.StoredAs(k.scanAny(l, window, sel, ahead))
+	}
+	return summary.StoredIn(k.sourcesOf(l, window), sel, summary.OnDemand(ahead))
+}
+
+// erased returns the time in which a meter's old rows are hidden.
+func (r *revision) erased(meter []byte) []point.Span {
+	return point.WholeBuckets(r.catalog.Hidden(meter, r.old[0].Erased), int64(r.keeper.settings.ColdBucket))
+}
+
+// newPoints returns the staged points that no erasure hides.
+func (r *revision) newPoints(l *objstore.Labour, found *outcome) point.Cursor[block.Columns] {
+	points := strip.Merge(r.piece.Parts, r.staged.Selector(), func(meter []byte, time int64) {
+		found.refusals.RefuseAt(meter, []int64{time}, point.Conflict, strip.Clash)
+	})
+	return &sieve{
+		source: objstore.Yielding(points, l.Job),
+		holes:  func(meter []byte) []point.Span { return r.catalog.Hidden(meter, r.piece.Replace) },
+		drop:   func(meter []byte, times []int64) { found.refusals.RefuseAt(meter, times, point.Conflict, ErasedCause) },
+	}
+}

@@ -1,0 +1,242 @@
+package summary
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+)
+
+// A Revision adds points to stored summaries, and takes erased buckets out. One meter's bucket is its unit, since a summary does not
+// say which points it has.
+type Revision struct {
+	Bucket int64
+	Kinds  []point.FieldKind
+	// Replace lets the new points of a bucket take the place of its stored ones.
+	Replace bool
+	// Erased returns the spans, in order and of whole buckets, in which a meter's stored rows are dropped.
+	Erased func(meter []byte) []point.Span
+	// Refuse is told of each bucket whose new points are left out.
+	Refuse func(meter []byte, bucket point.Span, points int64, cause string)
+	// Pause is called after each stored chunk.
+	Pause func()
+}
+
+// Tally says what a revision has done so far.
+type Tally struct {
+	// Accepted counts the new points that the result holds, with those that were there already.
+	Accepted int64
+	// Gained is how many more points the result has than were stored. It may be negative.
+	Gained int64
+	// Changed is set if the result differs from what was stored.
+	Changed bool
+}
+
+// Stored is the summaries that a Revision starts from.
+type Stored struct {
+	// next returns a nil table at the end. It also gives the table's chunk, if the Writer can copy that.
+	next  func(*Writer) (meter, chunk []byte, _ *table, _ error)
+	close func()
+}
+
+// StoredIn is the selected rows of the files of one window. A Revision that writes needs all of the window's time.
+func StoredIn(files []Source, sel point.Selector, ahead ReadAhead) Stored {
+	sel.Flows = true
+	s, c := newChunkScan([][]Source{files}, sel, ahead), codecs.Get().(*codec)
+	next := func(w *Writer) (meter, chunk []byte, t *table, _ error) {
+		r, l, err := s.next()
+		if r == nil {
+			return nil, nil, nil, err
+		}
+		if w != nil && w.canCopyFrom(l.file) {
+			chunk = r.chunk
+		}
+		t, err = l.decode(c, r)
+		return r.meter, chunk, t, err
+	}
+	return Stored{next, func() {
+		s.close()
+		codecs.Put(c)
+	}}
+}
+
+// StoredAs is the rows of a cursor that yields the parts of each bucket together.
+func StoredAs(pieces point.Cursor[point.Summaries]) Stored {
+	t := new(table)
+	return Stored{close: pieces.Close, next: func(*Writer) (meter, chunk []byte, _ *table, _ error) {
+		piece, err := pieces.Next()
+		if piece == nil {
+			return nil, nil, nil, err
+		}
+		t.load(piece, 0, len(piece.Times))
+		return piece.Meter, nil, t, nil
+	}}
+}
+
+// errChanged ends a revision that writes nothing.
+var errChanged = errors.New("the revision changes something")
+
+// Apply adds the result to w, and closes both sources. Given no Writer it stops at the first change, and the Tally is then incomplete.
+func (r *Revision) Apply(w *Writer, stored Stored, points point.Cursor[block.Columns], tally *Tally) error {
+	defer stored.close()
+	v := &reviser{Revision: r, Tally: tally, writer: w, stored: stored}
+	err := summarize(points, r.Bucket, r.Kinds, v.add)
+	if err == nil {
+		err = v.keepBefore(nil, 0)
+	}
+	if errors.Is(err, errChanged) {
+		return nil
+	}
+	return err
+}
+
+// rows is those of a table from index from up to to.
+type rows struct {
+	*table
+	from, to int
+}
+
+// before returns the rows that are stored under an earlier time.
+func (r rows) before(time int64) rows {
+	n, _ := slices.BinarySearch(r.times[r.from:r.to], time)
+	return rows{r.table, r.from, r.from + n}
+}
+
+// start returns where the first row's bucket begins.
+func (r rows) start() int64 {
+	start, _ := block.PartAt(r.times[r.from])
+	return start
+}
+
+func (r rows) firstBucket() rows {
+	to := r.from + 1
+	for to < r.to && r.times[to]-r.times[r.from] <= int64(block.LastPiece) {
+		to++
+	}
+	return rows{r.table, r.from, to}
+}
+
+func (r rows) points() int64 { return addUp(r.counts[r.from:r.to]) }
+
+type reviser struct {
+	*Revision
+	*Tally
+	writer *Writer // may be nil
+	stored Stored
+
+	// old is what remains of the last stored table, which is of the meter. chunk is all of that table, or nil.
+	meter, chunk []byte
+	old          rows
+	erased       []point.Span
+	ended        bool
+
+	judge judge
+}
+
+// advance moves on to the next stored row that is not erased, unless it is at one.
+func (v *reviser) advance() (err error) {
+	for !v.ended {
+		switch {
+		case v.old.from == v.old.to:
+			var t *table
+			if v.meter, v.chunk, t, err = v.stored.next(v.writer); t == nil {
+				v.ended = true
+				return err
+			}
+			v.old, v.erased = rows{t, 0, len(t.times)}, v.Erased(v.meter)
+			v.Pause()
+		case len(v.erased) > 0 && v.erased[0].From <= v.old.times[v.old.from]:
+			gone := v.old.before(v.erased[0].To)
+			v.Gained, v.Changed = v.Gained-gone.points(), v.Changed || gone.to > gone.from
+			v.old.from, v.erased = gone.to, v.erased[1:]
+		default:
+			return nil
+		}
+	}
+	return nil
+}
+
+// failure returns why the revision cannot or need not go on.
+func (v *reviser) failure() error {
+	if v.writer != nil {
+		return v.writer.err
+	} else if v.Changed {
+		return errChanged
+	}
+	return nil
+}
+
+// keepBefore writes the stored rows that come before a meter's time. A nil meter follows all others.
+func (v *reviser) keepBefore(meter []byte, time int64) error {
+	for {
+		if err := cmp.Or(v.advance(), v.failure()); err != nil || v.ended {
+			return err
+		}
+		kept := v.old
+		if order := bytes.Compare(v.meter, meter); order > 0 && meter != nil || order == 0 && kept.times[kept.from] >= time {
+			return nil
+		} else if order == 0 {
+			kept = kept.before(time)
+		}
+		if len(v.erased) > 0 {
+			kept = kept.before(v.erased[0].From)
+		}
+		if v.chunk != nil && kept.to-kept.from == len(kept.times) {
+			v.writer.copyChunk(v.meter, v.chunk, kept.table)
+		} else {
+			v.write(v.meter, kept)
+		}
+		v.old.from = kept.to
+	}
+}
+
+func (v *reviser) write(meter []byte, r rows) {
+	switch w := v.writer; {
+	case w == nil:
+	case r.to-r.from == len(r.times):
+		w.addTable(meter, r.table)
+	default:
+		w.loaded.reset()
+		w.loaded.extend(r.table, r.from, r.to)
+		w.addTable(meter, &w.loaded)
+	}
+}
+
+// add takes some of a meter's new buckets.
+func (v *reviser) add(meter []byte, buckets *table) error {
+	for fresh := (rows{buckets, 0, len(buckets.times)}); fresh.from < fresh.to; {
+		if err := v.keepBefore(meter, fresh.start()); err != nil {
+			return err
+		}
+		taken := fresh
+		switch shared := !v.ended && bytes.Equal(v.meter, meter); {
+		case shared && v.old.start() == fresh.start():
+			old := v.old.firstBucket()
+			taken, v.old.from = fresh.firstBucket(), old.to
+			v.write(meter, v.resolve(meter, old, taken))
+		case shared:
+			taken = fresh.before(v.old.start())
+			fallthrough
+		default:
+			points := taken.points()
+			v.Accepted, v.Gained, v.Changed = v.Accepted+points, v.Gained+points, true
+			v.write(meter, taken)
+		}
+		fresh.from = taken.to
+	}
+	return v.failure()
+}
+
+// resolve returns what a bucket holds that has both stored and new rows.
+func (v *reviser) resolve(meter []byte, old, fresh rows) rows {
+	result, refusal := v.judge.decide(old, fresh, v.Replace)
+	if refusal != "" {
+		v.Refuse(meter, point.Span{From: old.start(), To: old.start() + v.Bucket}, fresh.points(), refusal)
+		return old
+	}
+	v.Accepted, v.Gained, v.Changed = v.Accepted+fresh.points(), v.Gained+result.points()-old.points(), v.Changed || result != old
+	return result
+}
