@@ -23,7 +23,7 @@ func (t *Timeline) Append(schemes ...Scheme) (*Timeline, error) {
 	if len(schemes) == 0 {
 		return t, nil
 	}
-	next := &Timeline{t.past, slices.Clip(t.schemes), maps.Clone(t.elders), slices.Clone(t.partitions), t.open, t.hash}
+	next := &Timeline{t.past, slices.Clip(t.schemes), maps.Clone(t.elders), slices.Clone(t.partitions), t.open, t.hash, t.backdating, t.backdated}
 	for _, s := range schemes {
 		if err := next.add(s); err != nil {
 			return nil, fmt.Errorf("scheme %d: %w", s.Version, err)
@@ -36,6 +36,19 @@ func (t *Timeline) add(s Scheme) error {
 	if err := t.checkOrder(s); err != nil {
 		return err
 	}
+	change := t.cutOver
+	if s.Backdated != nil {
+		change = t.backdate
+	}
+	if err := change(s); err != nil {
+		return err
+	}
+	t.schemes = append(t.schemes, s)
+	t.hash = chain(t.hash, s)
+	return nil
+}
+
+func (t *Timeline) cutOver(s Scheme) error {
 	ended, err := t.end(s)
 	if err != nil {
 		return err
@@ -47,12 +60,7 @@ func (t *Timeline) add(s Scheme) error {
 	kept := slices.DeleteFunc(slices.Clone(t.open), func(p *Partition) bool { return t.Partition(p.ID).Until != Open })
 	t.open = slices.Concat(kept, begun)
 	slices.SortFunc(t.open, byKey)
-	if err := checkTiling(t.open); err != nil {
-		return err
-	}
-	t.schemes = append(t.schemes, s)
-	t.hash = chain(t.hash, s)
-	return nil
+	return checkTiling(t.open)
 }
 
 func (t *Timeline) checkOrder(s Scheme) error {
@@ -65,7 +73,7 @@ func (t *Timeline) checkOrder(s Scheme) error {
 		return errors.New("the first scheme starts at the Unix epoch")
 	case s.Version > 1 && s.Effective <= t.LastThreshold():
 		return errors.New("its threshold is not above the last one")
-	case len(s.Begins) == 0:
+	case len(s.Begins) == 0 && s.Backdated == nil:
 		return errors.New("begins no partition")
 	}
 	return nil
@@ -91,15 +99,20 @@ func (t *Timeline) end(s Scheme) ([]*Partition, error) {
 		}
 		p := *t.Partition(id)
 		p.Until = s.Effective
-		if id <= t.past.Begun {
-			t.elders[id] = &p
-		} else {
-			t.partitions[id-t.past.Begun-1] = &p
-		}
+		t.replace(&p)
 		ended = append(ended, &p)
 	}
 	slices.SortFunc(ended, byKey)
 	return ended, nil
+}
+
+// replace puts p in the place of the partition with its id.
+func (t *Timeline) replace(p *Partition) {
+	if p.ID <= t.past.Begun {
+		t.elders[p.ID] = p
+	} else {
+		t.partitions[p.ID-t.past.Begun-1] = p
+	}
 }
 
 func (t *Timeline) begin(s Scheme, ended []*Partition) ([]*Partition, error) {
@@ -138,6 +151,9 @@ func chain(previous uint64, s Scheme) uint64 {
 	text := fmt.Append(nil, previous, s.Version, s.Effective, s.Ends)
 	for _, p := range s.Begins {
 		text = fmt.Appendf(text, " %d %d %x", p.ID, p.Group, p.Keys.Start)
+	}
+	for _, p := range s.Backdated {
+		text = fmt.Appendf(text, " %d %d %x %d", p.ID, p.Group, p.Keys.Start, p.Until)
 	}
 	return xxhash.Sum64(text)
 }

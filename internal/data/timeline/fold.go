@@ -8,7 +8,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
-// No point is placed by a scheme that is long past, and a read needs to know only which groups to ask. So old
+// Only an import places a point by a scheme that is long past, and a read needs to know only which groups to ask. So old
 // schemes are folded, FoldStep at a time, into a coarse map whose size does not follow their number.
 
 // FoldStep is how many schemes one fold takes.
@@ -48,6 +48,8 @@ type Past struct {
 	// between different folds differ only in these two fields.
 	Answers  Answers `json:",omitempty"`
 	Answered Version `json:",omitempty"`
+	// Backdating is set if one of them was backdated.
+	Backdating Backdating `json:",omitzero"`
 }
 
 // Volume is some schemes in full, with the partitions that they ended.
@@ -70,7 +72,7 @@ func (p *Past) Folds(schemes []Scheme) bool {
 
 // Restore returns the timeline that has nothing beyond its past.
 func Restore(past *Past) *Timeline {
-	t := &Timeline{past: *past, hash: past.Hash, elders: map[PartitionID]*Partition{}}
+	t := &Timeline{past: *past, hash: past.Hash, backdating: past.Backdating, elders: map[PartitionID]*Partition{}}
 	for _, s := range past.Open {
 		t.elders[s.ID] = s.partition()
 		t.open = append(t.open, t.elders[s.ID])
@@ -90,7 +92,7 @@ func (t *Timeline) Fold() (*Timeline, *Volume, error) {
 		return nil, nil, err
 	}
 	past := &Past{
-		Version: head.Version(), Effective: head.LastThreshold(), Hash: head.hash, Begun: head.NextID() - 1,
+		Version: head.Version(), Effective: head.LastThreshold(), Hash: head.hash, Begun: head.NextID() - 1, Backdating: head.backdating,
 		Founding: slices.Clone(t.Founding()), Answers: t.past.Answers.With(volume.Schemes), Answered: t.past.Answered + FoldStep,
 	}
 	for _, p := range head.Partitions() {
@@ -101,7 +103,7 @@ func (t *Timeline) Fold() (*Timeline, *Volume, error) {
 	for _, p := range head.open {
 		past.Open = append(past.Open, p.Span())
 	}
-	past.Coarse = coarsen(slices.Concat(t.past.Coarse, volume.Ended))
+	past.Coarse = coarsen(slices.Concat(head.coarse(), volume.Ended))
 	next, err := Restore(past).Append(t.schemes[FoldStep:]...)
 	return next, volume, err
 }

@@ -49,6 +49,8 @@ type Scheme struct {
 	Request uint64 `json:",omitempty"`
 	// Hold is how long the autopilot leaves the partitions of a request alone. The first release's schemes have none.
 	Hold *time.Duration `json:",omitempty"`
+	// Backdated is nil unless the scheme is backdated. It has partitions of the earliest time, in order of time and then of key.
+	Backdated []Span `json:",omitzero"`
 }
 
 // Bytes returns about how much memory a node needs for the scheme.
@@ -69,6 +71,8 @@ type Timeline struct {
 	partitions []*Partition               // those begun since, in order of id
 	open       []*Partition               // in key order
 	hash       uint64
+	backdating Backdating
+	backdated  []*Partition // those of that scheme, unless it is folded
 }
 
 // Version returns the version of the last scheme.
@@ -86,10 +90,13 @@ func (t *Timeline) After(version Version) []Scheme {
 	return t.schemes[min(max(version, t.past.Version), t.Version())-t.past.Version:]
 }
 
-// Founding returns the first two schemes, or as many as there are.
+// Founding returns the first two schemes that are not backdated, or as many as there are.
 func (t *Timeline) Founding() []Scheme {
 	if t.past.Version > 0 {
 		return t.past.Founding
+	}
+	if t.backdating.Version == 2 {
+		return slices.Concat(t.schemes[:1], t.schemes[2:min(3, len(t.schemes))])
 	}
 	return t.schemes[:min(2, len(t.schemes))]
 }
@@ -141,6 +148,9 @@ func (t *Timeline) Place(meter []byte, time int64) *Partition {
 
 // Rewind is Place for a caller that knows p, a partition that holds the meter at that time or later.
 func (t *Timeline) Rewind(p *Partition, meter []byte, time int64) *Partition {
+	if time < t.backdating.Until {
+		return t.placeBackdated(meter, time)
+	}
 	for time < p.From {
 		parents := p.parents
 		if len(parents) == 0 {
@@ -160,10 +170,15 @@ func (t *Timeline) Touching(sel point.Selector) []*Partition {
 	}
 	var found []*Partition
 	if sel.From < t.past.Effective {
-		for _, s := range t.past.Coarse {
+		for _, s := range t.coarse() {
 			if s.From < sel.To && s.Until > sel.From && sel.Touches(s.Keys) {
 				found = append(found, s.partition())
 			}
+		}
+	}
+	for i := 0; i < len(t.backdated) && sel.From < t.backdating.Until; i++ {
+		if p := t.backdated[i]; p.From < sel.To && p.Until > sel.From && sel.Touches(p.Keys) {
+			found = append(found, p)
 		}
 	}
 	seen := map[PartitionID]bool{}
