@@ -143,7 +143,7 @@ func (k *Keeper) addSegment(edit *catalog.Edit, fill func(*objstore.Labour, *seg
 	return k.withIntent(edit, s.To, func(l *objstore.Labour, name string) error {
 		s.Name = name
 		err := fill(l, s)
-		if s.Rows == 0 {
+		if s.Rows == 0 && s.LabelVersion == 0 {
 			edit.Segment = nil
 		}
 		return err

@@ -1,0 +1,208 @@
+package trial
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/role/labelling"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/labels"
+	"github.com/veltra-grid/wattshed/test/breadth"
+)
+
+// grid is a saver whose meters have labels. Its first host is the client's, and suffers no fault.
+type grid struct {
+	*saver
+	meters []string
+	points []querytest.Point
+	// rows has each meter's history in order of time.
+	rows []querytest.LabelRow
+}
+
+func withKinds(s *cluster.Settings) {
+	s.FieldKinds = cluster.FieldKinds{
+		"voltage": {Quantity: point.PowerEnd}, "load": {Quantity: point.Power}, "temperature": {Quantity: point.Register, Rate: 1e4, Slack: 1},
+	}
+	s.ColdRetention, s.KeepRaw = 10*time.Minute, false
+}
+
+func newGrid(s *saver) *grid {
+	g := &grid{saver: s}
+	for i := range 12 {
+		g.meters = append(g.meters, fmt.Sprintf("%c%d", 'a'+2*i, i))
+	}
+	return g
+}
+
+// report writes a reading of most meters, until all are acknowledged.
+func (g *grid) report() {
+	at := point.AlignDown(g.Now(), int64(time.Millisecond))
+	var body []byte
+	for _, meter := range g.meters {
+		if g.Chance(0.8) {
+			values := []float64{float64(g.Random.IntN(900)) / 10, float64(g.Random.IntN(900)-300) / 100, float64(g.Elapsed()/time.Millisecond) / 1000 * float64(min(1, g.Random.IntN(12)))}
+			g.points = append(g.points, querytest.Point{Meter: meter, Time: at, Values: querytest.Values(values...)})
+			body = fmt.Appendf(body, "r,meter=%s voltage=%v,load=%v,temperature=%v %d\n", meter, values[0], values[1], values[2], at)
+		}
+	}
+	g.run("writing", func(h *host) error {
+		if result := h.router.Write(slices.Clone(body), time.Nanosecond); result.Accepted != bytes.Count(body, []byte("\n")) {
+			return fmt.Errorf("%+v", result)
+		}
+		return nil
+	})
+}
+
+// relabel moves some meters to other feeders from recent times on, and sends the table until an import is acknowledged.
+func (g *grid) relabel() {
+	var table []querytest.LabelRow
+	for _, i := range g.Random.Perm(len(g.meters))[:5] {
+		row := querytest.LabelRow{Meter: g.meters[i], Values: []string{fmt.Sprint("F", g.Random.IntN(3))}}
+		row.From = point.AlignDown(g.Now(), int64(time.Second)) - g.Random.Int64N(50)*int64(time.Second)
+		table = append(table, row)
+		g.rows = append(slices.DeleteFunc(g.rows, func(old querytest.LabelRow) bool { return old.Meter == row.Meter && old.From >= row.From }), row)
+	}
+	header, err := labels.ParseHeader([]string{"meter", "feeder"})
+	g.must(err)
+	done, h := g.NewSignal(), g.hosts[0]
+	h.spawn(func() {
+		for err := errors.ErrUnsupported; err != nil; sched.Sleep(h.node.Agent.Runtime, time.Second/4) {
+			job := labelling.NewImport(h.node.Agent, h.node.Agent.Runtime.Rand(), "", &header)
+			job.BatchBytes, err = 40, nil
+			for i := 0; i < len(table) && err == nil; i++ {
+				err = job.Add([]string{table[i].Meter, table[i].Values[0]}, table[i].From)
+			}
+			if err == nil {
+				_, err = job.Commit(false)
+			}
+			job.Close()
+		}
+		done.Notify()
+	})
+	g.require(done.Wait(3*time.Minute), "no import was acknowledged")
+}
+
+// check holds an answer about energy against the points and the labels.
+func (g *grid) check() {
+	q := query.EnergyQuery{Field: g.Random.IntN(3), Hold: 2 * time.Second, Grouping: query.Grouping{Step: 5 * time.Second, By: []string{"feeder"}}}
+	q.From, q.To = point.AlignDown(g.Now()-g.Random.Int64N(int64(g.Elapsed())), int64(time.Second)), g.Now()
+	if g.Chance(0.5) {
+		q.Labels = []query.Label{{Name: "feeder", Value: "F1"}}
+	}
+	querytest.Sort(g.points)
+	g.run("asking for energy", func(h *host) error {
+		answer, err := h.reader.Energy(context.Background(), q)
+		if err != nil {
+			return err
+		}
+		defer answer.Close()
+		want := querytest.EnergyOracle{
+			Kind: h.reader.View().Settings.FieldKinds[answer.Fields[0]], From: answer.From, To: answer.To, Hold: int64(q.Hold), Grain: int64(time.Second),
+			RowOf: func(meter string, t int64) (querytest.EnergyRow, bool) {
+				feeder := strings.Join(querytest.LabelsAt(g.rows, meter, t), "")
+				return querytest.EnergyRow{Key: feeder + "\x00", Time: point.AlignDown(t, int64(q.Step))}, q.Labels == nil || feeder == "F1"
+			},
+		}
+		want.Add(g.points, q.Field)
+		err = want.Check(answer)
+		_, refused := errors.AsType[*rpc.Error](err)
+		g.require(err == nil || refused, "%+v: %v", q, err)
+		return err
+	})
+}
+
+// keepShaking changes the scheme, cuts the power of one host at a time and spoils the bucket, until calm is set.
+func (g *grid) keepShaking(calm *bool) {
+	for ; !*calm; g.Sleep(time.Duration(g.Random.Int64N(int64(2 * time.Second)))) {
+		switch h, meter := pick(g.World, g.hosts[1:]...), pick(g.World, g.meters...); g.Random.IntN(6) {
+		case 0:
+			h.keptDown++
+			h.machine.CutPower()
+			g.Sleep(2 * time.Second)
+			h.keptDown--
+		case 1:
+			g.cold.Failure, g.cold.Garble = 0.3, 0.2
+			g.Sleep(time.Second)
+			g.cold.Failure, g.cold.Garble = 0, 0
+		default:
+			agent, splits := g.hosts[0].node.Agent, g.Chance(0.3)
+			_ = g.ask(g.hosts[0], func() error { // A change that fails is just not made.
+				change := cluster.Change{Move: agent.View().Timeline.Place([]byte(meter), timeline.Open-1).ID}
+				if splits {
+					change = cluster.Change{Split: change.Move, At: []string{meter}}
+				}
+				_, err := agent.Change(cluster.ChangeRequest{Changes: []cluster.Change{change}})
+				return err
+			})
+		}
+	}
+}
+
+func TestEnergyByFeederIsRightThroughCutoversImportsAndFaults(t *testing.T) {
+	for seed := range uint64(breadth.Of(2, 24)) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			inSaver(t, 30*time.Second, func(s *saver) {
+				for range seed { // The saver's world always has the same seed.
+					s.Random.Uint64()
+				}
+				g, calm := newGrid(s), false
+				g.relabel()
+				s.Go(func() { g.keepShaking(&calm) })
+				for s.Elapsed() < 90*time.Second {
+					g.report()
+					s.Sleep(time.Millisecond + time.Duration(s.Random.Int64N(int64(time.Second))))
+					if s.Chance(0.1) {
+						g.relabel()
+					}
+					if s.Chance(0.3) {
+						g.check()
+					}
+				}
+				calm = true
+				s.require(len(named(s.cold.Objects, ".sum.")) > 0 && s.hosts[0].reader.View().Timeline.Version() > 5, "nothing went cold, or few ranges moved")
+			}, withKinds)
+		})
+	}
+}
+
+func TestLabelsOutliveSweepsExpiryAndRestores(t *testing.T) {
+	inSaver(t, 12*time.Second, func(s *saver) {
+		g := newGrid(s)
+		listed := func(of *saver) (listing labelling.Listing) {
+			of.run("listing the labels", func(h *host) (err error) {
+				listing, err = labelling.List(h.node.Agent, point.Selector{}, len(g.meters))
+				return err
+			})
+			return listing
+		}
+		g.relabel()
+		g.relabel()
+		want := listed(s).Rows
+		s.Sleep(5 * time.Minute)
+		s.require(len(named(s.cold.Objects, ".labels.")) == 1, "the bucket has the labels %v", named(s.cold.Objects, ".labels."))
+		s.backUp(0)
+		second, _ := s.restored(s.buckets[backupURL])
+		second.Sleep(time.Minute)
+		s.require(listed(second).Source == "", "the labels are still read from the backup")
+		third, _ := second.restored(second.cold, func(heir *saver) {
+			guard(heir.cold).refuses = func(name string) bool { return strings.Contains(name, ".labels.") }
+		})
+		s.require(len(want) >= 5 && reflect.DeepEqual(listed(third).Rows, want), "the labels were %v, and are %v", want, listed(third).Rows)
+		g.saver = third
+		g.report()
+		g.check()
+	}, withKinds, func(s *cluster.Settings) { s.ColdRetention = time.Minute })
+}
