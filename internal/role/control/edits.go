@@ -2,10 +2,12 @@ package control
 
 import (
 	"reflect"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/role/control/editlog"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // editor keeps the record of edits for a leader.
@@ -15,6 +17,7 @@ type editor struct{ *leader }
 func (s *Service) serveEdits() {
 	handle(s, rpc.KindBeginEdit, func(l *leader, req cluster.EditRequest) (uint64, error) { return editor{l}.begin(req) })
 	handle(s, rpc.KindFinishEdit, func(l *leader, number uint64) (none, error) { return none{}, editor{l}.finish(number) })
+	handle(s, rpc.KindPurging, func(l *leader, _ none) (*map[uint64]string, error) { return l.purging.Load(), nil })
 }
 
 var errStaleHorizon = rpc.Errorf(rpc.Unavailable, "control has not renewed the horizon yet")
@@ -52,6 +55,31 @@ func (e editor) coldBelow() (below int64) {
 		}
 	}
 	return below
+}
+
+// purgeLoop asks the stores about the deletes that are purging, and records those that are done.
+func (e editor) purgeLoop() {
+	const pause, pausePerStore, timeout = 2 * time.Second, 20 * time.Millisecond, 5 * time.Second
+	for ; e.leads(); sched.Sleep(e.rt, pause) {
+		if e.view().Edits.LastDelete == 0 {
+			continue
+		}
+		round := editlog.NewRound(e.view(), e.coldBelow())
+		answers := make([]*cluster.PurgeReport, len(round.Stores))
+		_ = sched.Parallel(e.rt, len(answers), gatherWidth, func(i int) error {
+			// A store that gives no answer holds all of them up.
+			answers[i], _ = rpc.CallJSON[*cluster.PurgeReport](e.agent.Endpoint, round.Stores[i].Addr, rpc.KindPurged, timeout, round.Asked)
+			return nil
+		})
+		changes, reasons := round.Conclude(answers)
+		// The next round repeats a change that fails.
+		_ = e.amend(func(d *draft) error {
+			d.changeEdits(changes)
+			return nil
+		})
+		e.purging.Store(&reasons)
+		sched.Sleep(e.rt, pausePerStore*time.Duration(len(answers)))
+	}
 }
 
 func expireEdits(d *draft) error {

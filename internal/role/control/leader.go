@@ -3,6 +3,7 @@ package control
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -37,6 +38,8 @@ type leader struct {
 
 	statusTurns, steerTurns sched.Pacer
 	loads                   loadLog
+	// purging says, by its number, why each delete was still purging in the last round.
+	purging atomic.Pointer[map[uint64]string]
 
 	mu      sync.Mutex
 	reports map[string]heard
@@ -83,6 +86,7 @@ func (l *leader) run() {
 	l.rt.Go(l.choreLoop)
 	l.rt.Go(l.seekLoop)
 	l.rt.Go(l.yieldLoop)
+	l.rt.Go(editor{l}.purgeLoop)
 	for l.leads() {
 		view := l.view()
 		next := sched.After(l.rt, view.Settings.Pulse())

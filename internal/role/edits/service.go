@@ -3,7 +3,9 @@
 package edits
 
 import (
+	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -79,11 +81,18 @@ func (s *Service) Running(number uint64) (*cluster.Edit, error) {
 // Finish records that an import or a replace is done. Repeating it does no harm.
 func (s *Service) Finish(number uint64) error { return s.agent.As(s.token).FinishEdit(number) }
 
-// List returns the record of edits, oldest first.
+// List returns the record of edits, oldest first. Each delete that is purging has a Reason.
 func (s *Service) List() ([]cluster.Edit, error) {
 	view, err := s.agent.Fresh(viewTimeout)
 	if err != nil {
 		return nil, err
 	}
-	return view.Edits.Records, nil
+	reasons, err := s.agent.Purging()
+	records := slices.Clone(view.Edits.Records)
+	for i := range records {
+		if edit := &records[i]; edit.State == cluster.EditPurging {
+			edit.Reason = cmp.Or(editlog.Unripe(view, edit, math.MaxInt64), reasons[edit.Number], "control has yet to ask the stores")
+		}
+	}
+	return records, err
 }

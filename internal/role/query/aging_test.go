@@ -169,6 +169,8 @@ func (b bothTiers) RetainedFrom() int64         { return b.Catalog().RetainedFro
 
 func (b bothTiers) FinalBelow(int64) (int64, error) { return b.Floor(), nil }
 
+func (b bothTiers) Notices(point.Selector, point.Span) []catalog.Notice { return nil }
+
 func (b bothTiers) Hot(sel point.Selector) point.Cursor[point.Series] { return b.Scan(sel) }
 
 func (b bothTiers) PlanColdSum(sel point.Selector) []summary.Effort {

@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
 // Extent is the range for which an answer is exact.
@@ -26,6 +27,8 @@ type Extent struct {
 // Answer is a stream of rows. It is whole only if Next ends without an error. It must be closed.
 type Answer struct {
 	Extent
+	// Reread are the ranges that a reader of the change feed must read afresh.
+	Reread []catalog.Notice
 	// Widened is set if the Extent is more than was asked for.
 	Widened bool
 	// SilentSince is the time by which KeepSilent judges, if that is not the one it was given.
@@ -142,7 +145,7 @@ func (a *Answer) begin() {
 // columns returns how many the stores' raw rows have.
 func (a *Answer) columns() int {
 	if a.IsFeed() {
-		return len(a.Fields) + 1
+		return len(a.Fields) + feedColumns
 	}
 	return len(a.Fields)
 }

@@ -31,7 +31,8 @@ func (b *Batch) Add(r *Rows) {
 		for f, values := range r.Values {
 			all.Values[f] = append(all.Values[f][:len(all.Times)], values...)
 		}
-		all.Posted, b.cells = append(all.Posted, r.Posted...), b.cells+len(r.Times)*len(r.Values)
+		all.Posted, all.Edits = append(all.Posted, r.Posted...), append(all.Edits, r.Edits...)
+		b.cells += len(r.Times) * len(r.Values)
 	} else {
 		if len(all.Times) == 0 {
 			all.reset(nil, len(r.Fields))
@@ -58,7 +59,7 @@ func (b *Batch) Drain() iter.Seq[*Rows] {
 			if run.raw {
 				out.view(&b.points, points, run.end)
 				if len(b.points.Posted) > 0 {
-					out.Posted = b.points.Posted[points:run.end]
+					out.Posted, out.Edits = b.points.Posted[points:run.end], b.points.Edits[points:run.end]
 				}
 				points = run.end
 			} else {
@@ -70,6 +71,6 @@ func (b *Batch) Drain() iter.Seq[*Rows] {
 			}
 		}
 		b.points.Times, b.points.Posted, b.summaries.Times = b.points.Times[:0], b.points.Posted[:0], b.summaries.Times[:0]
-		b.meters, b.runs, b.cells = b.meters[:0], b.runs[:0], 0
+		b.points.Edits, b.meters, b.runs, b.cells = b.points.Edits[:0], b.meters[:0], b.runs[:0], 0
 	}
 }

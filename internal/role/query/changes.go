@@ -1,13 +1,16 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
@@ -80,7 +83,10 @@ func (f Feed) stamps(x Extent) point.Span {
 	return point.Span{To: x.To}
 }
 
-// withPosted turns the last column of the stores' rows into Posted.
+// feedColumns follow the fields in the stores' rows: the posted time and the version.
+const feedColumns = 2
+
+// withPosted turns those into Posted and Edits.
 func withPosted(source cursor) cursor {
 	var out Rows
 	return func() (*Rows, error) {
@@ -88,18 +94,42 @@ func withPosted(source cursor) cursor {
 		if rows == nil {
 			return nil, err
 		}
-		last := len(rows.Values) - 1
+		last := len(rows.Values) - feedColumns
 		if last < 1 {
 			return nil, errMalformed
 		}
 		out.Meter, out.Times, out.Values, out.Posted = rows.Meter, rows.Times, rows.Values[:last], append(out.Posted[:0], rows.Times...)
+		out.Edits = append(out.Edits[:0], make([]int64, len(rows.Times))...)
 		for i, posted := range rows.Values[last] {
 			if posted != point.Missing {
 				out.Posted[i] = int64(posted.Float()) * catalog.PostedUnit
+				out.Edits[i] = int64(point.Version(rows.Values[last+1][i].Float()).Edit())
 			}
 		}
 		return &out, err
 	}
+}
+
+// notices returns those of a page. Only the first of a request has any.
+func (r *request) notices(src Source) []catalog.Notice {
+	if r.op != opChanges || r.resume != (position{}) {
+		return nil
+	}
+	return src.Notices(r.sel, r.posted)
+}
+
+// rereads returns what the notices of some first pages have of a range of ids, each once and in order.
+func rereads(streams []*stream, keys point.KeyRange) (all []catalog.Notice) {
+	for _, s := range streams {
+		for _, n := range s.page.notices {
+			n.Start, n.End = max(n.Start, keys.Start), block.LowerEnd(n.End, keys.End)
+			all = append(all, n)
+		}
+	}
+	slices.SortFunc(all, func(a, b catalog.Notice) int {
+		return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End), cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To))
+	})
+	return slices.Compact(all)
 }
 
 // Cluster returns the id of the cluster that gave the answer.

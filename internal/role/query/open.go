@@ -109,7 +109,7 @@ func (r *Reader) open(ctx context.Context, q Query, p plan) (*Answer, error) {
 		q.Fields = len(view.Settings.Fields)
 		streams, err := a.start(request{op: p.op, sel: q.Selector, watchZeros: p.grouping.WatchZeros}, q)
 		if err == nil && a.cost.flags&flagShifted == 0 {
-			a.coldBelow = known.cold
+			a.coldBelow, a.Reread = known.cold, rereads(streams, q.Keys)
 			for _, s := range streams {
 				a.coldBelow = max(a.coldBelow, s.page.coldBelow)
 			}

@@ -13,8 +13,8 @@ import (
 type Rows struct {
 	point.Summaries
 	Values [][]point.Value
-	// Posted has when each row was posted, in an answer of Changes.
-	Posted []int64
+	// In an answer of Changes, Posted has when each row was posted, and Edits the number of the edit that made it, or 0.
+	Posted, Edits []int64
 
 	// mixed marks a summary into which the router folded raw points.
 	mixed bool

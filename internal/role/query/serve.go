@@ -100,7 +100,7 @@ func (m pageMaker) answer(req *request) (g page, err error) {
 	default:
 		g, err = m.make(req, position{})
 	}
-	g.from = req.sel.From
+	g.from, g.notices = req.sel.From, req.notices(m.src)
 	g.flags |= flag(req.worthScreening(&g), flagScreen)
 	return g, err
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/summary"
 )
 
@@ -19,16 +20,20 @@ type Source interface {
 	Whole(point.Selector) error
 	Hot(point.Selector) point.Cursor[point.Series]
 	// Blocks and SumOpen give the same points as Hot, for a range of ids and in no order: the sealed files with what of the
-	// selector may be read in them, and one of so many shares of the rest, none of which lies before OpenFrom.
+	// selector may be read in them, and one of so many shares of the rest. The open window has none before OpenFrom.
 	Blocks(point.Selector) ([]*block.Reader[point.Series], point.Selector)
 	SumOpen(sel point.Selector, share, shares int, into *block.Sums) error
 	OpenFrom() int64
+	// SumsOpen reports whether SumOpen may add any point. It also adds the meters that have been edited, at any time.
+	SumsOpen(point.Selector) bool
 	// FinalBelow returns a time below which nothing more will be posted. It first tries to make that at least the given time,
 	// for which it may move on to a later snapshot.
 	FinalBelow(wanted int64) (int64, error)
-	// Changes gives the selected points that were posted in a span that is hot, whatever the tier of their timestamps. A column
-	// after the fields has that time in units of catalog.PostedUnit, or Missing for a point that came on time.
+	// Changes gives the selected points that were posted in a span that is hot, whatever the tier of their timestamps. Two columns
+	// after the fields have that time in units of catalog.PostedUnit and the point.Version, or Missing for a point that came on time.
 	Changes(sel point.Selector, posted point.Span, lateOnly bool) point.Cursor[point.Series]
+	// Notices gives the ranges of the selected meters that an edit has changed otherwise, by when that was posted.
+	Notices(sel point.Selector, posted point.Span) []catalog.Notice
 	// HasCold reports whether the cold tier may have rows of the selection. If not, it is left alone.
 	HasCold(point.Selector) bool
 	// ColdFrom returns a time before which the cold tier has no row of the selection. It is ColdBelow at the latest.

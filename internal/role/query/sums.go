@@ -110,7 +110,7 @@ func (p *pager) planSum(sel point.Selector) (tasks []sumTask, end string, _ erro
 			scanned++
 		}
 	}
-	if shares := p.cores(); sel.To > p.src.OpenFrom() {
+	if shares := p.cores(); p.src.SumsOpen(sel) {
 		for share := range shares {
 			tasks = append(tasks, func(into *block.Sums) error { return p.src.SumOpen(sel, share, shares, into) })
 		}

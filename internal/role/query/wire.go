@@ -8,6 +8,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
 // wireVersion begins every request and page. docs/formats/query.md draws both.
@@ -124,17 +125,18 @@ const (
 type page struct {
 	flags                   int64
 	coldBelow, retainedFrom int64
-	fields                  int64         // that the store knows of
-	from                    int64         // where later requests may begin their range
-	finalBelow              int64         // the group's floor, in a page of changes
-	scanned, meters         int64         // rows read from the tiers, and of how many meters
-	work, cores             int64         // what the page cost, and how many pages its store can work on at once
-	took                    time.Duration // on the store
-	earliest, latest        int64         // among the times of those rows
-	next                    position      // zero after the last page
-	cuts                    []int64       // if any, the page has no rows, and the times between them are to be asked for apart
-	body                    []byte        // runs of rows, as appendRows writes them
-	kept                    int64         // about how many, which is not sent
+	fields                  int64            // that the store knows of
+	from                    int64            // where later requests may begin their range
+	finalBelow              int64            // the group's floor, in a page of changes
+	scanned, meters         int64            // rows read from the tiers, and of how many meters
+	work, cores             int64            // what the page cost, and how many pages its store can work on at once
+	took                    time.Duration    // on the store
+	earliest, latest        int64            // among the times of those rows
+	next                    position         // zero after the last page
+	cuts                    []int64          // if any, the page has no rows, and the times between them are to be asked for apart
+	notices                 []catalog.Notice // without Posted
+	body                    []byte           // runs of rows, as appendRows writes them
+	kept                    int64            // about how many, which is not sent
 }
 
 // last reports whether no page follows.
@@ -247,6 +249,10 @@ func (g *page) encode() []byte {
 	out = appendInts(out, g.flags, g.coldBelow, g.retainedFrom, g.finalBelow, g.scanned, g.meters, g.earliest, g.latest, g.next.time)
 	out = appendInts(out, g.work, g.cores, int64(g.took), g.fields, g.from)
 	out = appendInts(appendInts(appendText(out, g.next.meter), int64(len(g.cuts))), g.cuts...)
+	out = appendInts(out, int64(len(g.notices)))
+	for _, n := range g.notices {
+		out = appendInts(appendText(appendText(out, n.Start), n.End), n.From, n.To)
+	}
 	return append(out, g.body...)
 }
 
@@ -261,6 +267,9 @@ func decodePage(message []byte) (page, error) {
 	g.next.meter = string(p.text())
 	for range p.count() {
 		g.cuts = append(g.cuts, p.Int())
+	}
+	for range p.count() {
+		g.notices = append(g.notices, catalog.Notice{Start: string(p.text()), End: string(p.text()), From: p.Int(), To: p.Int()})
 	}
 	g.body = p.Rest
 	if p.Bad {

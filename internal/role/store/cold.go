@@ -86,13 +86,17 @@ func (m *machine) Receipt() catalog.Receipt {
 func (m *machine) Portrait() *cluster.Portrait { return m.store.agent.View().Portrait() }
 
 func (m *machine) SealedSnapshot() (objstore.Snapshot, error) {
-	return ifComplete(m.engine.SealedSnapshot())
+	return m.forBucket(m.engine.SealedSnapshot)
 }
 
-func (m *machine) wholeSnapshot() (objstore.Snapshot, error) { return ifComplete(m.engine.Snapshot()) }
+func (m *machine) wholeSnapshot() (objstore.Snapshot, error) { return m.forBucket(m.engine.Snapshot) }
 
-// ifComplete refuses the snapshot of a replica that is closed, or lacks points of its group's.
-func ifComplete(s *hot.Snapshot) (objstore.Snapshot, error) {
+// forBucket takes a snapshot that has the view's deletes. It refuses that of a replica that is closed, or lacks points of its group's.
+func (m *machine) forBucket(take func() *hot.Snapshot) (objstore.Snapshot, error) {
+	if err := m.takeErasures(); err != nil {
+		return nil, err
+	}
+	s := take()
 	if s.Catalog() == nil {
 		return nil, errClosed
 	}

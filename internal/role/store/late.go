@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/sheet"
@@ -45,6 +47,8 @@ type lateCall struct {
 	outcomes []byte
 	// salvaged points are taken whatever their age, and while ordinary ones wait for them.
 	salvaged bool
+	// version is that of an import or a replace, whose points are also taken whatever their age.
+	version point.Version
 	// liveCredit is for its answer, unless it is 0. The router sends late points apart, and those calls get the poster's credit.
 	liveCredit int
 	queuedAt   time.Duration
@@ -86,14 +90,28 @@ func (m *machine) queueLate(c *lateCall) {
 	}
 }
 
-// storeLate stores salvaged points that lie below the floor, and returns their outcomes. One at or above it is Unavailable.
+// storeLate stores salvaged points, and returns their outcomes. One of an ordinary write that the open window would take is Unavailable.
 // Only a leader can.
-func (m *machine) storeLate(points *batch.Points) (outcomes []point.Outcome, err error) {
+func (m *machine) storeLate(points *batch.Points, version point.Version) ([]point.Outcome, error) {
+	return m.storeAnyAge(points, &lateCall{version: version, salvaged: true})
+}
+
+// storeEdited stores points of an import or a replace that belong to the group, and returns their outcomes. One whose time is cold, or
+// shut for that, is TooOld. Only a leader can.
+func (m *machine) storeEdited(points *batch.Points, edit *cluster.Edit) ([]point.Outcome, error) {
+	return m.storeAnyAge(points, &lateCall{version: edit.Version()})
+}
+
+// storeAnyAge completes a call with some points, and waits for its answer.
+func (m *machine) storeAnyAge(points *batch.Points, c *lateCall) (outcomes []point.Outcome, err error) {
 	if err := points.Validate(); err != nil {
 		return nil, err
 	}
+	if err := cmp.Or(m.takeErasures(), m.claim(points, c.version)); err != nil {
+		return nil, err
+	}
 	answered, records := m.store.rt.NewSignal(), points.AppendRecords(nil)
-	c := &lateCall{outcomes: bytes.Repeat([]byte{byte(point.TooOld)}, points.Len()), salvaged: true}
+	c.outcomes = bytes.Repeat([]byte{byte(point.TooOld)}, points.Len())
 	c.call = call{bundles: sheet.AppendCall(nil, records), unpacked: len(records), points: points.Len(), reply: func(_ []byte, failure error) {
 		err = failure
 		answered.Notify()
@@ -219,13 +237,15 @@ func (m *machine) compareLate(calls []*lateCall, late *lateBatch, ahead []*annex
 		from, waits := view.TooOldBelow(), held
 		if c.salvaged {
 			from, waits = math.MinInt64, lacks
+		} else if c.version != 0 {
+			from = math.MinInt64
 		}
 		if err := late.add(c, from, waits); err != nil {
 			return nil, err
 		}
 	}
 	late.outcomes = slices.Grow(late.outcomes, late.points.Len())[:late.points.Len()]
-	posting, err := snap.CompareLate(annex.Batch{Points: &late.points, Outcomes: late.outcomes, Now: view.Clock.Time, Known: m.vacancies(), Job: job, Ahead: ahead})
+	posting, err := snap.CompareLate(annex.Batch{Points: &late.points, Origins: late.origins, Outcomes: late.outcomes, Now: view.Clock.Time, Known: m.vacancies(), Job: job, Ahead: ahead})
 	return posting, m.borrower.blame(err)
 }
 
@@ -245,6 +265,7 @@ func (m *machine) vacancies() *annex.Vacancies {
 type lateBatch struct {
 	points   batch.Points
 	scratch  sheet.Call
+	origins  []annex.Origin
 	outcomes []point.Outcome
 	// Each of the points has its place in its call's outcomes. So do those that have to wait, and are not compared.
 	places, waiting []*byte
@@ -254,7 +275,7 @@ var lateBatches = sync.Pool{New: func() any { return new(lateBatch) }}
 
 func (b *lateBatch) reset() {
 	b.points.Reset(0)
-	b.outcomes, b.places, b.waiting = b.outcomes[:0], b.places[:0], b.waiting[:0]
+	b.origins, b.outcomes, b.places, b.waiting = b.origins[:0], b.outcomes[:0], b.places[:0], b.waiting[:0]
 }
 
 // add takes a call's late points from some time on. The earlier ones stay TooOld.
@@ -273,7 +294,7 @@ func (b *lateBatch) add(c *lateCall, from int64, waits bool) error {
 		default:
 			all.Values(values, i)
 			b.points.Add(all.Partitions[i], all.Meter(i), all.Times[i], values)
-			b.places = append(b.places, &c.outcomes[i])
+			b.places, b.origins = append(b.places, &c.outcomes[i]), append(b.origins, annex.Origin{Version: c.version, Salvaged: c.salvaged})
 		}
 	}
 	return nil

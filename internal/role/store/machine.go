@@ -50,6 +50,7 @@ type machine struct {
 	downloading   *sched.Semaphore
 	downloaded    atomic.Bool
 	loansReleased atomic.Bool
+	erasing       *sched.Semaphore // held while deletes are being committed
 
 	mu      sync.Mutex // guards extents
 	extents extents
@@ -93,7 +94,7 @@ func (s *Store) OpenMachine(r *consensus.Replica, dir string, encoded []byte) (c
 		}
 	}
 	settings := &view.Settings
-	m := &machine{store: s, replica: r, dir: dir, unsaved: restoring}
+	m := &machine{store: s, replica: r, dir: dir, unsaved: restoring, erasing: sched.NewSemaphore(s.rt, 1)}
 	m.borrower, m.downloading = s.newBorrower(saved.Borrowed), sched.NewSemaphore(s.rt, 1)
 	m.gatherer.rt, m.gatherer.onPhase, m.gatherer.record = s.rt, s.passOn, m.recordRefusals
 	m.gatherer.propose = func(data []byte, done func([]byte, error)) error { return r.Propose(data, failingUnfit(done)) }

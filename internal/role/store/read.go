@@ -112,6 +112,9 @@ func (s *Store) readPage(r *consensus.Replica, call *query.Call) ([]byte, error)
 		return nil, err
 	}
 	m := applied.(*machine)
+	if err := m.takeErasures(); err != nil {
+		return nil, err
+	}
 	snap, err := m.snapshot()
 	if err != nil {
 		return nil, err

@@ -101,10 +101,10 @@ type coldGroup struct {
 }
 
 // StoreLate has the points wait while the group is busy or has no room, since an error would make its caller read them all again.
-func (g coldGroup) StoreLate(points *batch.Points) (outcomes []point.Outcome, err error) {
+func (g coldGroup) StoreLate(points *batch.Points, version point.Version) (outcomes []point.Outcome, err error) {
 	err = errLateBusy
 	if g.store.agent.View().HasRoom(g.group()) {
-		outcomes, err = g.storeLate(points)
+		outcomes, err = g.storeLate(points, version)
 	}
 	if errors.Is(err, errLateBusy) {
 		return slices.Repeat([]point.Outcome{point.Unavailable}, points.Len()), nil

@@ -38,7 +38,7 @@ type parcel struct {
 }
 
 // replays recognises the parcels of a request that was sent again. They stay out of the log, which spares every replica a look-up
-// on disk for each point. A parcel whose points were all accepted is all repeats from then on, until the floor passes one of them.
+// on disk for each point. A parcel whose points were all accepted is all repeats from then on, until the floor or an edit passes one of them.
 // So outcomes are the same whatever a leader remembers.
 type replays struct {
 	mu      sync.Mutex

@@ -138,7 +138,7 @@ func (l *tailLoader) add(series *point.Series) error {
 
 func (l *tailLoader) apply() error {
 	outcomes := make([]point.Outcome, l.points.Len())
-	err := l.engine.Apply(&l.points, outcomes)
+	err := l.engine.Load(&l.points, outcomes)
 	if i := slices.IndexFunc(outcomes, func(o point.Outcome) bool { return o != point.Stored }); err == nil && i >= 0 {
 		err = fmt.Errorf("a point of the backup was not stored: %v", outcomes[i])
 	}

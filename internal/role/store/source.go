@@ -55,6 +55,10 @@ func (p *pageSource) FinalBelow(wanted int64) (int64, error) {
 	return p.Floor(), nil
 }
 
+func (p *pageSource) Notices(sel point.Selector, posted point.Span) []catalog.Notice {
+	return p.catalog.NoticesOf(sel, posted)
+}
+
 func (p *pageSource) HasCold(sel point.Selector) bool { return len(cold.Touched(p.catalog, sel)) > 0 }
 
 func (p *pageSource) ColdReadAhead(sel point.Selector) int { return cold.ScanBytes(p.catalog, sel) }

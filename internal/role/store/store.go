@@ -16,6 +16,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/replication/pledge"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/store/purge"
 	"github.com/veltra-grid/wattshed/internal/role/store/recovery"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -61,6 +62,8 @@ func New(agent *member.Agent, host *consensus.Host, openBucket func(url string) 
 	s.pages.BucketProgress = s.tier.Answered
 	s.startLabels()
 	s.Recovery = recovery.Start(recoveryStore{s}, agent, host, s.tier)
+	purge.Start(provenStore{s}, agent, host, s.tier)
+	agent.Endpoint.HandleBlocking(rpc.KindErase, s.serveErase)
 	agent.Endpoint.Handle(rpc.KindWrite, s.serveWrite)
 	agent.Endpoint.Handle(rpc.KindStrangers, s.serveStrangers)
 	agent.Endpoint.Handle(rpc.KindProbe, s.serveProbe)

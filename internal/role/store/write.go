@@ -139,7 +139,7 @@ func (w *write) whole() call {
 // lacks the late ones, which are TooOld, and the parcels that are known to be repeats.
 func (w *write) withEntry(c call, refused []int) call {
 	m, next := w.machine, c
-	repeats, fresh := m.replays.sort(w.points, max(m.engine.Floor(), w.lateBelow))
+	repeats, fresh := m.replays.sort(w.points, max(m.engine.Floor(), w.lateBelow, m.Catalog().EditedUntil))
 	var settled []byte // nil, or an outcome for each point, which is Stored for those of the entry
 	if next.points = w.points.Len(); len(refused) > 0 || len(repeats) > 0 || w.someLate {
 		settled = w.settle(refused, repeats)
@@ -191,13 +191,14 @@ func fillIn(all, logged []byte) []byte {
 	return all
 }
 
-// thenLate returns a call like c, whose points are taken as late ones if they come out TooOld. The floor may pass one on its way to the log.
+// thenLate returns a call like c, whose points are taken as late ones if they come out TooOld. The floor may pass one on its way to the log,
+// and an edit may have closed its time.
 // Those below lateBelow come out so whatever the floor.
 func (m *machine) thenLate(c call, lateBelow int64) call {
 	first := c
 	first.reply = func(encoded []byte, err error) {
 		answer, _ := batch.ReadAnswer(encoded)
-		if err != nil || !slices.Contains(answer.Outcomes, byte(point.TooOld)) || !m.Settings().TakesLate() {
+		if err != nil || !slices.Contains(answer.Outcomes, byte(point.TooOld)) || !m.Settings().TakesLate() && m.Catalog().EditedUntil == 0 {
 			c.reply(encoded, err)
 		} else {
 			m.offerLate(&lateCall{call: c, outcomes: answer.Outcomes, liveCredit: answer.Credit}, lateBelow-1)

@@ -78,6 +78,8 @@ const (
 	KindErase   // hide what this delete erases
 	KindLabels  // which version of the labels is current? Show these meters' rows
 	KindRelabel // take this batch of an import of labels, or make the new version
+	KindPurged  // are the values of these deletes gone from your disk, and from the bucket?
+	KindPurging // why is each delete still purging?
 	kindsEnd
 )
 

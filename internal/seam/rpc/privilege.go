@@ -66,6 +66,7 @@ var rules = [1 << 8]rule{
 	KindFound:     {callers: Control, answerers: Control},
 	KindDeposit:   {callers: Store, answerers: Store},
 	KindConfirm:   {callers: Store, answerers: Store},
+	KindPurged:    {callers: Control, answerers: Store},
 	KindFence:     {callers: Control, answerers: Store},
 
 	// A view holds the tokens, the settings and the voters, so none is taken from a router.
@@ -92,6 +93,7 @@ var rules = [1 << 8]rule{
 	KindRouterReady:  {callers: Router, answerers: Router},
 
 	KindStatus:   {callers: anyNode, answerers: Control},
+	KindPurging:  {callers: anyNode, answerers: Control},
 	KindAwaited:  {callers: anyNode, answerers: Control},
 	KindLoad:     {callers: anyNode, answerers: Control},
 	KindPlan:     {callers: anyNode, answerers: Control},

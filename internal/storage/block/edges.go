@@ -189,3 +189,13 @@ func (summariesShape) versionOf(chunk record) uint16 {
 	}
 	return plainVersion
 }
+
+// FirstTimeOf returns the time by which a stored row counts in a step: the first that its points can have. A whole bucket passes
+// for a rest.
+func FirstTimeOf(stored int64) int64 {
+	start, part := PartAt(stored)
+	if part == Edge {
+		return start
+	}
+	return start + 1
+}

@@ -44,14 +44,14 @@ func (s *Sums) addOwn(rows *column.Points, overlap Overlap, wanted point.FieldSe
 	}
 }
 
-// addOverlapping is AddStretch for a file with an overlap.
-func (p *SumPlan) addOverlapping(sel point.Selector, into *Sums) error {
+// addOverlapping is addScanned for a file with an overlap.
+func (p *SumPlan) addOverlapping(sel point.Selector, into *Sums, wanted func(partition uint32, meter []byte) bool) error {
 	fields := point.FirstFields(p.file.info.Fields)
 	sel.Fields, sel.Skip = 0, sel.Skip&fields
 	whole := AsColumns(p.file)
 	whole.info.Fields = whole.columns
 	return Each(whole.Scan(sel), func(piece *Columns) error {
-		if !p.covers(piece.Partition) {
+		if wanted(piece.Partition, piece.Meter) {
 			into.addOwn(&piece.Points, p.file.overlap, into.wanted()&fields, func(field int) int { return field })
 		}
 		return into.Spent(len(piece.Times))

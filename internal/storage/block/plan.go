@@ -3,7 +3,6 @@ package block
 import (
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
@@ -32,14 +31,14 @@ func PlanSum(r *Reader[point.Series], sel point.Selector, span func(t int64) (st
 	}
 	partitions, err := r.partitions()
 	for _, part := range partitions {
-		keys := point.KeyRange{Start: part.first, End: part.last + "\x00"}
-		if sel.Keys.Contains([]byte(part.first)) && sel.Keys.Contains([]byte(part.last)) {
+		keys := part.keys()
+		if sel.Keys.Contains([]byte(part.first)) && sel.Keys.Contains([]byte(part.last)) && r.subtractable(&part) {
 			p.covered = append(p.covered, part)
 		} else if sel.Keys.Overlaps(keys) {
 			p.scanned = append(p.scanned, point.KeyRange{Start: max(keys.Start, sel.Keys.Start), End: LowerEnd(keys.End, sel.Keys.End)})
 		}
 	}
-	p.scanned = union(p.scanned)
+	p.scanned = point.JoinRanges(p.scanned)
 	return p, err
 }
 
@@ -49,19 +48,6 @@ func LowerEnd(a, b string) string {
 		return a + b
 	}
 	return min(a, b)
-}
-
-// union joins ranges, all of which have an end, so that they are disjoint and in order.
-func union(ranges []point.KeyRange) (joined []point.KeyRange) {
-	slices.SortFunc(ranges, func(a, b point.KeyRange) int { return strings.Compare(a.Start, b.Start) })
-	for _, r := range ranges {
-		if last := len(joined) - 1; last >= 0 && r.Start <= joined[last].End {
-			joined[last].End = max(joined[last].End, r.End)
-		} else {
-			joined = append(joined, r)
-		}
-	}
-	return joined
 }
 
 // cellsFit reports whether no bound of the range or of a step cuts the file's part of a cell.
@@ -118,11 +104,21 @@ func (f *file) meterAfter(start string, bytes int64) (string, error) {
 
 // AddTotals adds what need not be scanned.
 func (p *SumPlan) AddTotals(into *Sums) error {
+	var mixed []*partition
 	for i := range p.covered {
-		if err := p.file.addCells(&p.covered[i], p.sel.From, p.sel.To, into); err != nil {
+		part := &p.covered[i]
+		if len(p.file.unsummed.Within(part.keys())) > 0 {
+			mixed = append(mixed, part)
+		} else if err := p.file.addCells(part, p.sel.From, p.sel.To, into); err != nil {
 			return err
 		}
-		if err := into.Spent(int(p.covered[i].page.size) / rowOfCells); err != nil {
+		if err := into.Spent(int(part.page.size) / rowOfCells); err != nil {
+			return err
+		}
+	}
+	// These come last, since the others' extremes may spare them a scan.
+	for _, part := range mixed {
+		if err := p.addWithout(part, p.file.unsummed.Within(part.keys()), into); err != nil {
 			return err
 		}
 	}
@@ -131,11 +127,18 @@ func (p *SumPlan) AddTotals(into *Sums) error {
 
 // AddStretch scans one of the stretches.
 func (p *SumPlan) AddStretch(keys point.KeyRange, into *Sums) error {
-	const pauseRows, chunkWork = 1 << 12, 8
 	sel := p.sel
 	sel.Keys = keys
+	return p.addScanned(sel, into, func(partition uint32, meter []byte) bool {
+		return !p.covers(partition) && (p.file.unsummed == nil || !p.file.unsummed.Contains(meter))
+	})
+}
+
+// addScanned adds the selected points of the partitions and meters that are wanted.
+func (p *SumPlan) addScanned(sel point.Selector, into *Sums, wanted func(partition uint32, meter []byte) bool) error {
+	const pauseRows, chunkWork = 1 << 12, 8
 	if p.file.overlap != nil {
-		return p.addOverlapping(sel, into)
+		return p.addOverlapping(sel, into, wanted)
 	}
 	from, to := max(sel.From, p.file.info.From), min(sel.To, p.file.info.To)
 	if from >= to {
@@ -152,7 +155,7 @@ func (p *SumPlan) AddStretch(keys point.KeyRange, into *Sums) error {
 			grid.flush()
 			return into.Spent(rows)
 		}
-		if !p.covers(chunk.partition) {
+		if wanted(chunk.partition, chunk.key.meter) {
 			n, err := grid.add(&s.codec.Codec, chunk, chunk.fieldsOf(p.file.info.Fields))
 			if err != nil {
 				return s.chunks.damaged(err)

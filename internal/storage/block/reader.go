@@ -21,7 +21,9 @@ type file struct {
 	// columns is how many the file has, which is more than info.Fields in a Reader from Narrowed.
 	columns int
 	overlap Overlap // nil unless sums must leave something out
-	version uint16
+	// unsummed are the meters that sums leave out.
+	unsummed point.KeyRanges
+	version  uint16
 	// The root of a guide is nil, and is read like any other index page.
 	root          *indexPage
 	rootAt        span

@@ -75,15 +75,16 @@ func (s *scan[T]) Next() (*T, error) {
 		}
 		if s.err == nil && s.chunks.idle() {
 			s.chunks.barren = 1
-			return s.milestone(chunk), nil
+			return asMilestone(&s.decoded, chunk.key.meter, chunk.partition, s.codec.width(&s.chunks.sel)), nil
 		}
 	}
 	return nil, s.err
 }
 
-func (s *scan[T]) milestone(chunk *record) *T {
-	s.shape.reset(&s.decoded, chunk.key.meter, chunk.partition, s.codec.width(&s.chunks.sel))
-	switch piece := any(&s.decoded).(type) {
+// asMilestone makes a piece say that a cursor has come to a meter, and returns it.
+func asMilestone[T Piece](piece *T, meter []byte, partition uint32, fields int) *T {
+	shapeOf[T]().reset(piece, meter, partition, fields)
+	switch piece := any(piece).(type) {
 	case *point.Series:
 		piece.Times = append(piece.Times, point.Milestone)
 	case *Columns:
@@ -91,7 +92,7 @@ func (s *scan[T]) milestone(chunk *record) *T {
 	case *point.Summaries:
 		piece.Times = append(piece.Times, point.Milestone)
 	}
-	return &s.decoded
+	return piece
 }
 
 // decode returns the chunk's rows that lie in the selected time, or nil if it has none.

@@ -112,6 +112,18 @@ func (s *Sums) AddSeries(piece *point.Series) error {
 	return s.Spent(len(piece.Times))
 }
 
+// AddParts adds the stored parts of cold buckets, each at the first time that its points can have, and calls Spent.
+func (s *Sums) AddParts(piece *point.Summaries) error {
+	for i, stored := range piece.Times {
+		step := s.At(FirstTimeOf(stored))
+		step.Count += piece.Counts[i]
+		for f := range (s.wanted() & point.FirstFields(len(piece.Fields))).All() {
+			step.Fields[f].AddSummaries(&piece.Fields[f], i, i+1)
+		}
+	}
+	return s.Spent(len(piece.Times))
+}
+
 func (s *Sums) wanted() point.FieldSet { return point.FirstFields(s.fields) &^ s.skip }
 
 // countEven is count for so many rows that lie one gap apart from a first time on, of which it takes those in [from, to).

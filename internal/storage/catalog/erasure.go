@@ -14,7 +14,9 @@ type Edited struct {
 	// Erasures are the group's part of all the deletes up to the number Erased. Each stays until its time has expired.
 	Erasures Erasures `json:"erasures,omitempty"`
 	Erased   uint64   `json:"erased,omitempty"`
-	Claims   Claims   `json:"claims,omitempty"`
+	// Bucket is the width of the cold buckets, of which an erasure hides only whole ones.
+	Bucket int64  `json:"bucket,omitempty"`
+	Claims Claims `json:"claims,omitempty"`
 	// EditedUntil is a time at or below which every erasure and claim ends. LastEdit is the highest number that any has had.
 	EditedUntil int64  `json:"edited_until,omitempty"`
 	LastEdit    uint64 `json:"last_edit,omitempty"`
@@ -48,6 +50,11 @@ func (e Erasure) cutsBucket(c *Catalog, bucket int64) bool {
 
 // Erasures are in order of meter, and then of edit.
 type Erasures []Erasure
+
+// Sort puts them in order, if those of each meter are in order of edit.
+func (all Erasures) Sort() {
+	slices.SortStableFunc(all, func(a, b Erasure) int { return strings.Compare(a.Meter, b.Meter) })
+}
 
 // Of returns those of one meter.
 func (all Erasures) Of(meter []byte) Erasures {
@@ -98,7 +105,17 @@ func (all Erasures) Touch(sel point.Selector) bool {
 
 // Hide reports whether any of them, whatever its meter, hides a row of some time and rank.
 func (all Erasures) Hide(time int64, rank uint64) bool {
-	return slices.ContainsFunc(all, func(e Erasure) bool { return e.Edit > rank && e.Span().Contains(time) })
+	return all.LastAt(time) > rank
+}
+
+// LastAt returns the highest number among those that have some time, whatever their meters, or 0.
+func (all Erasures) LastAt(time int64) (edit uint64) {
+	for i := range all {
+		if all[i].Span().Contains(time) {
+			edit = max(edit, all[i].Edit)
+		}
+	}
+	return edit
 }
 
 // Hidden returns the joined spans in which a meter's rows of some rank are hidden.
@@ -149,7 +166,8 @@ func erase(c *Catalog, e *Edit, floor int64) {
 	if len(c.Erasures) == had {
 		return
 	}
-	slices.SortStableFunc(c.Erasures, func(a, b Erasure) int { return strings.Compare(a.Meter, b.Meter) })
+	c.Erasures.Sort()
+	c.Bucket = e.Bucket
 	c.Postings++
 	if c.Written != 0 {
 		c.Edition = c.Revision // so that a manifest follows at once
@@ -176,4 +194,21 @@ func settleEdited(c *Catalog) {
 	c.Erasures = slices.DeleteFunc(slices.Clone(c.Erasures), func(e Erasure) bool { return e.To <= gone && e.Posted < gone })
 	c.Claims = slices.DeleteFunc(slices.Clone(c.Claims), func(claim Claim) bool { return claim.To <= c.Below })
 	c.Notices = slices.DeleteFunc(slices.Clone(c.Notices), func(n Notice) bool { return n.Posted < c.Below })
+}
+
+// Residue says which of a catalog's files may still have values that the erasure hides. It is empty if none may.
+func (e Erasure) Residue(c *Catalog) string {
+	inBlock := func(b Block) bool { return b.overlaps(e.From, e.To) }
+	inAnnex := func(a Annex) bool { return inBlock(a.Block) && a.PostedFrom <= e.Posted }
+	switch {
+	case e.To > c.Below:
+		return "hot time"
+	case slices.ContainsFunc(slices.Concat(c.Blocks, blocksOf(c.Copies), blocksOf(c.Stranded)), inBlock):
+		return "a block that is partly hot"
+	case slices.ContainsFunc(c.Annexes, inAnnex) || slices.ContainsFunc(c.AnnexCopies, func(a AnnexCopy) bool { return inAnnex(a.Annex) }):
+		return "late points that the change feed still reaches"
+	case slices.ContainsFunc(slices.Concat(c.Segments, c.Merging), func(s Segment) bool { return s.MayHold(e) }):
+		return "cold segments that have yet to be rewritten"
+	}
+	return ""
 }

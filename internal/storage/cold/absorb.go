@@ -2,6 +2,7 @@ package cold
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -11,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/annex"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
@@ -72,20 +74,37 @@ func (k *Keeper) absorbCopy(copied catalog.Copy) (loss cluster.KnownLoss, err er
 
 func (k *Keeper) offerCopy(l *objstore.Labour, copied catalog.Copy, leave func(from, until int64)) error {
 	const fields = point.MaxFields // this node may not have heard of all that the copy has
-	points, values := &batch.Points{Fields: fields}, make([]point.Value, fields)
-	offer := func() error { return l.Aside(func() error { return k.offer(points, leave) }) }
-	err := l.ScanCopy(copied, fields, func(series *point.Series) error {
+	waiting, count, values := map[point.Version]*batch.Points{}, 0, make([]point.Value, fields)
+	offer := func() (err error) {
+		for _, version := range slices.Sorted(maps.Keys(waiting)) {
+			if err == nil {
+				err = l.Aside(func() error { return k.offer(waiting[version], version, leave) })
+			}
+		}
+		count = 0
+		return err
+	}
+	add := func(series *point.Series, version point.Version) error {
+		if waiting[version] == nil {
+			waiting[version] = &batch.Points{Fields: fields}
+		}
 		for i, stamp := range series.Times {
 			for field := range values {
 				values[field] = series.Values[field][i]
 			}
-			points.Add(series.Partition, series.Meter, stamp, values)
+			waiting[version].Add(series.Partition, series.Meter, stamp, values)
 		}
-		if points.Len() < absorbBatchPoints {
+		if count += len(series.Times); count < absorbBatchPoints {
 			return nil
 		}
 		return offer()
-	})
+	}
+	var err error
+	if catalog.IsAnnex(copied.Name) {
+		err = l.ScanCopy(copied, 0, annex.Unpack(fields, add))
+	} else {
+		err = l.ScanCopy(copied, fields, func(series *point.Series) error { return add(series, 0) })
+	}
 	if err == nil || errors.Is(err, objstore.ErrDamaged) {
 		if failure := offer(); failure != nil {
 			return failure
@@ -95,12 +114,12 @@ func (k *Keeper) offerCopy(l *objstore.Labour, copied catalog.Copy, leave func(f
 }
 
 // offer waits until the group has taken or refused each of the points, and then empties them.
-func (k *Keeper) offer(points *batch.Points, leave func(from, until int64)) error {
+func (k *Keeper) offer(points *batch.Points, version point.Version, leave func(from, until int64)) error {
 	if points.Len() == 0 {
 		return nil
 	}
 	for ; k.editor.Leading(); sched.Sleep(k.tier.Runtime, k.Pause()) {
-		outcomes, err := k.group.StoreLate(points)
+		outcomes, err := k.group.StoreLate(points, version)
 		if err != nil {
 			return err
 		}

@@ -34,7 +34,7 @@ type Group interface {
 	// SealedSnapshot captures the applied state at one position in the log. It may lack the time that is not sealed.
 	SealedSnapshot() (objstore.Snapshot, error)
 	// StoreLate stores those points of closed time that the group lacks, whatever their age. One that it cannot take yet is Unavailable.
-	StoreLate(*batch.Points) ([]point.Outcome, error)
+	StoreLate(*batch.Points, point.Version) ([]point.Outcome, error)
 	// Declare asks control to record a known loss, and reports whether it has.
 	Declare(cluster.KnownLoss) bool
 	// Receipt is for the next manifest. Accounts reports whether the log holds the entry of another manifest's, or its loss has been

@@ -1,6 +1,7 @@
 package cold
 
 import (
+	"strconv"
 	"strings"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -15,7 +16,7 @@ func Names(c *catalog.Catalog, sel point.Selector) string {
 		names.WriteString(s.Source)
 		names.WriteString(s.Name)
 	}
-	return names.String()
+	return names.String() + strconv.FormatUint(c.Erased, 10)
 }
 
 // From returns the start of the oldest segment that a scan of the selection reads, or the end of cold time if there is none.

@@ -33,9 +33,13 @@ func ScanBytes(c *catalog.Catalog, sel point.Selector) (bytes int) {
 	return bytes
 }
 
-// Summaries returns the selected meters' retained buckets that start in the selected time. Nothing is read
+// Summaries returns the selected meters' buckets that start in the selected time, and are neither expired nor erased. Nothing is read
 // until the first call of Next. A missing or corrupt object gives ErrDamaged.
 func (t *Tier) Summaries(c *catalog.Catalog, sel point.Selector) point.Cursor[point.Summaries] {
+	return withoutErased(c, sel, t.storedSummaries)
+}
+
+func (t *Tier) storedSummaries(c *catalog.Catalog, sel point.Selector) point.Cursor[point.Summaries] {
 	sel.From = max(sel.From, c.RetainedFrom)
 	touched := Touched(c, sel)
 	var windows [][]summary.Source
@@ -52,6 +56,10 @@ func (t *Tier) Summaries(c *catalog.Catalog, sel point.Selector) point.Cursor[po
 
 // Raw is like Summaries, for the points that a cluster with keep-raw holds at full resolution.
 func (t *Tier) Raw(c *catalog.Catalog, sel point.Selector) point.Cursor[point.Series] {
+	return withoutErased(c, sel, t.storedRaw)
+}
+
+func (t *Tier) storedRaw(c *catalog.Catalog, sel point.Selector) point.Cursor[point.Series] {
 	sel.From = max(sel.From, c.RetainedFrom)
 	return blaming[point.Series]{scanBlocks[point.Series](t, Touched(c, sel), sel)}
 }

@@ -24,6 +24,10 @@ func PlanSum(c *catalog.Catalog, sel point.Selector, bucket int64) (plan []summa
 // Sum adds up a range of ids over retained time in which PlanSum finds totals throughout. It reports whether that time may have
 // buckets that are stored whole.
 func (t *Tier) Sum(c *catalog.Catalog, sel point.Selector, into *block.Sums) (unparted bool, err error) {
-	unparted, err = summary.Sum(t.sources(Touched(c, sel)), sel, t.readAheadOf(sel), into)
+	erased := hidingOf(c, sel)
+	unparted, err = summary.Sum(t.sources(Touched(c, sel)), sel, erased.meters(), t.readAheadOf(sel), into)
+	if err == nil {
+		err = erased.sumVisible(t, into)
+	}
 	return unparted, objstore.BlameBucket(err)
 }

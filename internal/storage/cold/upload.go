@@ -44,6 +44,9 @@ func (k *Keeper) handOver() (bool, error) {
 			if edit.Late, err = hot.CountLate(s.From, s.To, l.Job); err != nil {
 				return err
 			}
+			if edit.Hidden, err = hot.CountHidden(s.From, s.To, l.Job); err != nil {
+				return err
+			}
 			return k.uploadHot(l, s, hot)
 		})
 	})
@@ -59,7 +62,7 @@ func (k *Keeper) nextHandover() (edit catalog.Edit, due bool) {
 	if first := c.HotFrom(); first < edit.To {
 		start := point.AlignDown(first, width)
 		edit.To = k.endOfPiece(start, first)
-		edit.Segment = &segment{From: max(start, c.Below), To: edit.To}
+		edit.Segment = &segment{From: max(start, c.Below), To: edit.To, Erased: c.Erased}
 		edit.Inputs = catalog.Names(c.BlocksBelow(edit.To))
 	}
 	return edit, true

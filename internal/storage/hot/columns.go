@@ -23,7 +23,7 @@ func (s *Snapshot) ScanColumns(sel point.Selector) point.Cursor[block.Columns] {
 			cursors = append(cursors, block.AsColumns(b.Reader).Scan(sel))
 		}
 	}
-	return &withoutRepeats{Cursor: block.Merge(cursors...)}
+	return hideErased(s, &withoutRepeats{Cursor: block.Merge(cursors...)}, sel, s.annexes, block.ColumnsOf)
 }
 
 // withoutRepeats keeps the first of the rows that have one meter and timestamp. A merge gives those in separate pieces.

@@ -3,6 +3,7 @@ package hot
 import (
 	"io"
 	"path"
+	"strings"
 
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
@@ -52,4 +53,9 @@ func CatalogOf(state []byte, dir string) (*catalog.Catalog, error) {
 		return nil, err
 	}
 	return catalog.Decode(saved.Catalog)
+}
+
+// HasPoints reports whether a file of an engine's folder, finished or not, has the values of points, by its name.
+func HasPoints(name string) bool {
+	return catalog.IsBlock(name) || catalog.IsAnnex(name) || strings.HasPrefix(name, "run-")
 }

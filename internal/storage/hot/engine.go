@@ -176,21 +176,42 @@ func (e *Engine) leave() {
 
 // Apply is ApplySheets for points that come from no log.
 func (e *Engine) Apply(pts *batch.Points, outcomes []point.Outcome) error {
+	return e.applyPoints(pts, outcomes, e.closedByEdits())
+}
+
+// Load is Apply for points that the open window had taken before, whatever has been edited since.
+func (e *Engine) Load(pts *batch.Points, outcomes []point.Outcome) error {
+	return e.applyPoints(pts, outcomes, window.Closed{})
+}
+
+func (e *Engine) closedByEdits() window.Closed {
+	if c := e.Catalog(); c.EditedUntil > e.Floor() {
+		return window.Closed{Until: c.EditedUntil, Has: c.Closes}
+	}
+	return window.Closed{}
+}
+
+func (e *Engine) applyPoints(pts *batch.Points, outcomes []point.Outcome, closed window.Closed) error {
 	var sheets sheet.Points
 	encoded, err := sheet.AppendPoints(nil, pts)
 	if err = cmp.Or(err, sheets.Decode(encoded)); err != nil {
 		return err
 	}
-	return e.ApplySheets(&sheets, outcomes)
+	return e.applySheets(&sheets, outcomes, closed)
 }
 
 // ApplySheets takes the points in order, and sets each one's outcome as window.Window.Apply does. After an error the engine must be
 // closed, and opened from a checkpoint.
 func (e *Engine) ApplySheets(pts *sheet.Points, outcomes []point.Outcome) error {
+	return e.applySheets(pts, outcomes, e.closedByEdits())
+}
+
+func (e *Engine) applySheets(pts *sheet.Points, outcomes []point.Outcome, closed window.Closed) error {
 	if !e.enter() {
 		return ErrClosed
 	}
 	defer e.leave()
+	e.window.Refuse(closed)
 	added, err := e.window.Apply(pts, outcomes)
 	e.shelf.CountNew(added)
 	return err

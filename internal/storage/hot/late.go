@@ -49,7 +49,17 @@ func (e *Engine) PostedBy(p entry.Posting) (*batch.Points, error) {
 	if err != nil {
 		return nil, err
 	}
-	return file.Rows(e.cfg.Fields)
+	points := &batch.Points{Fields: max(e.cfg.Fields, file.Fields())}
+	values := make([]point.Value, points.Fields)
+	return points, file.Each(points.Fields, func(series *point.Series, _ point.Version) error {
+		for row, time := range series.Times {
+			for field := range values {
+				values[field] = series.Values[field][row]
+			}
+			points.Add(series.Partition, series.Meter, time, values)
+		}
+		return nil
+	})
 }
 
 // MergeFreshAnnexes and MergeOlderAnnexes are background work like Maintain, on the two lanes of merges.
@@ -86,9 +96,9 @@ func (s *Snapshot) closed() annex.Closed {
 	return annex.Closed{Catalog: v.Catalog, Floor: s.floor, Fields: s.Fields(), OnTime: onTime, Annexes: s.annexes}
 }
 
-// Recognize looks for the points whose outcome is TooOld, in all of hot time. One becomes a Repeat if the snapshot has all its values,
+// Recognize looks for the salvaged points whose outcome is TooOld, in all of hot time. One becomes a Repeat if the snapshot has all its values, or an edit has superseded them,
 // and a Conflict if it has another in some field. The others stay as they are. The snapshot must lack no block.
-func (s *Snapshot) Recognize(points *batch.Points, outcomes []point.Outcome, job *sched.Job) error {
+func (s *Snapshot) Recognize(points *batch.Points, version point.Version, outcomes []point.Outcome, job *sched.Job) error {
 	if s.version == nil {
 		return ErrClosed
 	}
@@ -97,18 +107,19 @@ func (s *Snapshot) Recognize(points *batch.Points, outcomes []point.Outcome, job
 	}
 	// Nothing is posted, so time that is shut or still open can be compared too.
 	all, found := s.closed(), make([]point.Outcome, len(outcomes))
-	all.Catalog, all.Floor = &catalog.Catalog{Below: all.Catalog.Below}, slices.Max(points.Times)+1
-	_, err := all.Compare(annex.Batch{Points: points, Outcomes: found, Job: job})
+	all.Catalog, all.Floor = &catalog.Catalog{Below: all.Catalog.Below, Edited: all.Catalog.Edited}, slices.Max(points.Times)+1
+	origins := slices.Repeat([]annex.Origin{{Version: version, Salvaged: true}}, len(outcomes))
+	_, err := all.Compare(annex.Batch{Points: points, Origins: origins, Outcomes: found, Job: job})
 	for i := 0; err == nil && i < len(found); i++ {
-		if outcomes[i] == point.TooOld && found[i] != point.Stored {
+		if outcomes[i] == point.TooOld && (found[i] == point.Repeat || found[i] == point.Conflict) {
 			outcomes[i] = found[i]
 		}
 	}
 	return err
 }
 
-// Changes returns the selected points that were posted in a span, in order of meter and timestamp. Each piece has one more column after
-// the fields: the posted time in units of catalog.PostedUnit, or Missing for a point that came on time. It leaves those out if lateOnly
+// Changes returns the selected points that were posted in a span, in order of meter and timestamp. Each piece has two more columns after
+// the fields: the posted time in units of catalog.PostedUnit and the version, or Missing for a point that came on time. It leaves those out if lateOnly
 // is set. Of a point that was posted several times, an earlier version may be left out. The span must not begin in cold time.
 func (s *Snapshot) Changes(sel point.Selector, posted point.Span, lateOnly bool) point.Cursor[point.Series] {
 	if s.version == nil {
@@ -120,7 +131,7 @@ func (s *Snapshot) Changes(sel point.Selector, posted point.Span, lateOnly bool)
 	if onTime.From, onTime.To = max(sel.From, posted.From), min(sel.To, posted.To); lateOnly {
 		onTime.To = onTime.From
 	}
-	return s.hold(s.annexes.Changes(sel, posted, s.ScanOnTime(onTime)))
+	return s.hold(s.annexes.Changes(sel, posted, s.Catalog().Erasures, s.withoutErased(onTime, new(annex.Version))))
 }
 
 // CountLate returns how many of the points stamped in [from, to) are in annexes alone.

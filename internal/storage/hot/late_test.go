@@ -127,10 +127,11 @@ func (g *lateTrio) goCold(to int64) {
 	c := snapshot.Catalog()
 	rows, err := readAll(snapshot.Scan(point.Selector{To: to}))
 	late, failure := snapshot.CountLate(c.Below, to, nil)
-	check(errors.Join(err, failure))
+	hidden, unread := snapshot.CountHidden(c.Below, to, nil)
+	check(errors.Join(err, failure, unread))
 	propose(catalog.Edit{
-		Kind: catalog.HandOver, From: c.Below, To: to, Inputs: catalog.Names(c.BlocksBelow(to)), Late: late, Shut: c.Shut,
-		Segment: &catalog.Segment{Name: fmt.Sprint(c.Revision), From: c.Below, To: to, Points: int64(len(rows)), SummaryBytes: 1},
+		Kind: catalog.HandOver, From: c.Below, To: to, Inputs: catalog.Names(c.BlocksBelow(to)), Late: late, Hidden: hidden, Shut: c.Shut,
+		Segment: &catalog.Segment{Name: fmt.Sprint(c.Revision), From: c.Below, To: to, Points: int64(len(rows)), SummaryBytes: 1, Erased: c.Erased},
 		Intent:  propose(catalog.Edit{Kind: catalog.Intend, Task: catalog.Uploading}),
 	})
 }
@@ -188,7 +189,7 @@ func addUp(snapshot *Snapshot, sel point.Selector, step func(int64) (start, end 
 			check(plan.AddStretch(keys, into))
 		}
 	}
-	for share := 0; share < 2 && sel.To > snapshot.OpenFrom(); share++ {
+	for share := 0; share < 2 && snapshot.SumsOpen(sel); share++ {
 		check(snapshot.SumOpen(sel, share, 2, into))
 	}
 }

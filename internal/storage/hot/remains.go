@@ -22,7 +22,7 @@ type leftOut struct {
 
 // Remains passes on what can still be read of the files that the engine was opened without, until visit fails. A point may come
 // more than once, and may have gone cold. It returns the blocks and annexes that gave as many points as the catalog says that they have.
-func (e *Engine) Remains(visit func(*point.Series) error) (whole []string, _ error) {
+func (e *Engine) Remains(visit annex.Visit) (whole []string, _ error) {
 	files := held.Opener{FS: e.cfg.FS, Dir: e.cfg.Dir}
 	defer files.Release()
 	for _, name := range e.leftOut.blocks {
@@ -31,7 +31,7 @@ func (e *Engine) Remains(visit func(*point.Series) error) (whole []string, _ err
 		if err == nil {
 			err = block.Remains(file.Source, file.Size, e.cfg.Fields, func(series *point.Series) error {
 				points += int64(len(series.Times))
-				return visit(series)
+				return visit(series, 0)
 			})
 		}
 		if disk.UnlessCorrupt(err) != nil {
@@ -67,7 +67,7 @@ func (e *Engine) Remains(visit func(*point.Series) error) (whole []string, _ err
 			})
 		}
 		if err == nil {
-			err = reader.Remains(point.MaxFields, visit)
+			err = reader.Remains(point.MaxFields, func(series *point.Series) error { return visit(series, 0) })
 		}
 		if disk.UnlessCorrupt(err) != nil {
 			return nil, err

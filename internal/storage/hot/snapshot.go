@@ -104,10 +104,12 @@ func (s *Snapshot) Oldest() (int64, bool) {
 	return max(oldest, v.Catalog.Below), oldest != math.MaxInt64
 }
 
-// Scan returns the selected points, each once and whole. A meter's series is cut wherever its partition changes.
-func (s *Snapshot) Scan(sel point.Selector) point.Cursor[point.Series] { return s.scan(sel, s.annexes) }
+// Scan returns the selected points that are not erased, each once and whole. A meter's series is cut wherever its partition changes.
+func (s *Snapshot) Scan(sel point.Selector) point.Cursor[point.Series] {
+	return s.withoutErased(sel, s.annexes)
+}
 
-// ScanOnTime is Scan without what the annexes add. It gives what belongs in blocks.
+// ScanOnTime gives what belongs in blocks: the points that came on time, as they came, even if they have been erased since.
 func (s *Snapshot) ScanOnTime(sel point.Selector) point.Cursor[point.Series] {
 	return s.scan(sel, new(annex.Version))
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // Blocks returns the blocks and annexes that touch the selector's time, and what of the selector may be read in them. They are
-// valid until Release.
+// valid until Release, and only for sums. Those leave out the meters that have been edited, which SumOpen adds.
 func (s *Snapshot) Blocks(sel point.Selector) (files []*block.Reader[point.Series], _ point.Selector) {
 	if s.version == nil {
 		return nil, sel
@@ -20,10 +20,15 @@ func (s *Snapshot) Blocks(sel point.Selector) (files []*block.Reader[point.Serie
 			files = append(files, b.Reader)
 		}
 	}
-	return append(files, s.annexes.Readers(sel)...), sel
+	files = append(files, s.annexes.Readers(sel)...)
+	edited := s.Catalog().EditedMeters(sel)
+	for i := range files {
+		files[i] = files[i].SummedWithout(edited)
+	}
+	return files, sel
 }
 
-// OpenFrom returns a lower bound of the times that SumOpen may add.
+// OpenFrom returns a lower bound of the open window's times.
 func (s *Snapshot) OpenFrom() int64 {
 	if s.version == nil {
 		return math.MinInt64
@@ -31,14 +36,35 @@ func (s *Snapshot) OpenFrom() int64 {
 	return s.open.Oldest()
 }
 
-// SumOpen adds one of so many shares of the selected points that are in none of Blocks.
+// SumsOpen reports whether SumOpen may add any point.
+func (s *Snapshot) SumsOpen(sel point.Selector) bool {
+	return sel.To > s.OpenFrom() || len(s.Catalog().EditedMeters(sel)) > 0
+}
+
+// SumOpen adds one of so many shares of the selected points that the sums of Blocks leave out.
 func (s *Snapshot) SumOpen(sel point.Selector, share, shares int, into *block.Sums) error {
 	if s.version == nil {
 		return ErrClosed
 	}
 	sel.From = max(sel.From, s.version.Catalog.Below)
+	edited := s.Catalog().EditedMeters(sel)
+	for _, part := range edited[len(edited)*share/shares : len(edited)*(share+1)/shares].Selectors(sel) {
+		part.Milestones = false
+		if err := block.Each(s.Scan(part), into.AddSeries); err != nil {
+			return err
+		}
+	}
 	if sel.From = max(sel.From, s.version.Sealed); sel.From >= sel.To {
 		return nil
 	}
-	return s.open.Sum(sel, share, shares, into)
+	others := sel.Keys.Without(edited)
+	if len(others) > 4*shares { // Each share takes some of the ranges whole.
+		others, share, shares = others[len(others)*share/shares:len(others)*(share+1)/shares], 0, 1
+	}
+	for _, sel.Keys = range others {
+		if err := s.open.Sum(sel, share, shares, into); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -22,6 +22,8 @@ type Snapshot interface {
 	// ScanOnTime is Scan without what the annexes add, and CountLate counts the points of some time that are in annexes alone.
 	ScanOnTime(point.Selector) point.Cursor[point.Series]
 	CountLate(from, to int64, job *sched.Job) (int64, error)
+	// CountHidden counts the points of some time that Scan leaves out, since they are erased.
+	CountHidden(from, to int64, job *sched.Job) (int64, error)
 	// CopyBlock writes the bytes of one of the catalog's blocks or annexes, and then checks them.
 	CopyBlock(w io.Writer, name string) error
 	Release()

@@ -12,7 +12,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
-	"github.com/veltra-grid/wattshed/internal/storage/hot/annex"
 	"github.com/veltra-grid/wattshed/internal/storage/summary"
 )
 
@@ -143,9 +142,6 @@ func (l *Labour) ScanCopy(copied catalog.Copy, fields int, visit func(*point.Ser
 	}
 	if err != nil {
 		return BlameBucket(err)
-	}
-	if fields > 0 && catalog.IsAnnex(copied.Name) {
-		r = r.Narrowed(annex.FieldsAmong(r.Info().Fields))
 	}
 	cursor := r.WithReadAhead(l.ReadAhead(ScanBytes / 2)).Scan(point.Selector{From: math.MinInt64, To: math.MaxInt64, Fields: fields})
 	defer cursor.Close()

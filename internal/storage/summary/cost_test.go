@@ -70,7 +70,7 @@ func TestEachQuestionReadsLittleOfAMonth(t *testing.T) {
 			c.sel.From, c.sel.To = month.From, month.To
 		}
 		if c.pooled {
-			must(Sum(s.sources(file), c.sel, s.ahead(16<<20), newSums(c.sel)))
+			must(Sum(s.sources(file), c.sel, nil, s.ahead(16<<20), newSums(c.sel)))
 		} else {
 			must(0, drain(Scan([][]Source{s.sources(file)}, c.sel, s.ahead(16<<20))))
 		}

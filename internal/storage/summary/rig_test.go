@@ -233,13 +233,13 @@ func answer(t *testing.T, cursor point.Cursor[point.Summaries], sel point.Select
 		}
 		from := int64(math.MinInt64)
 		if sel.Newest && len(s.Counts) > 0 {
-			from = sums.At(stampOf(slices.Max(s.Times))).Start
+			from = sums.At(block.FirstTimeOf(slices.Max(s.Times))).Start
 		}
 		for i := range s.Counts {
-			if stampOf(s.Times[i]) < from {
+			if block.FirstTimeOf(s.Times[i]) < from {
 				continue
 			}
-			step := sums.At(stampOf(s.Times[i]))
+			step := sums.At(block.FirstTimeOf(s.Times[i]))
 			step.Count += s.Counts[i]
 			for field, f := range s.Fields {
 				step.Fields[field].AddSummary(f.Counts[i], f.Min[i], f.Max[i], f.Sum[i])

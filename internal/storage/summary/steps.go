@@ -10,16 +10,6 @@ import (
 // steps gives the step that holds a time.
 type steps = func(t int64) (start, end int64)
 
-// stampOf returns the time by which a stored row counts in a step: the first that its points can have. A whole bucket passes
-// for a rest.
-func stampOf(stored int64) int64 {
-	start, part := block.PartAt(stored)
-	if part == block.Edge {
-		return start
-	}
-	return start + 1
-}
-
 // cellsOf returns the steps of a coarser level. The first nanosecond of each is a step of its own, so that windows which are open
 // on the left fit too.
 func cellsOf(width int64) steps {
@@ -51,8 +41,8 @@ func (w Window) serves(width int64, sel *point.Selector) bool {
 // runs appends the index after the last row of each step that has some of the times.
 func runs(ends []int, times []int64, steps steps) []int {
 	for row := 0; row < len(times); ends = append(ends, row) {
-		_, end := steps(stampOf(times[row]))
-		for row++; row < len(times) && (times[row] < end-1 || stampOf(times[row]) < end); {
+		_, end := steps(block.FirstTimeOf(times[row]))
+		for row++; row < len(times) && (times[row] < end-1 || block.FirstTimeOf(times[row]) < end); {
 			row++
 		}
 	}

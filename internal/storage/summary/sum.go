@@ -1,9 +1,10 @@
 package summary
 
 import (
+	"slices"
+
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
-	"slices"
 )
 
 // Effort is what a sum takes in one window.
@@ -43,11 +44,11 @@ func (w Window) EffortOf(sel point.Selector, files int, rows int64) Effort {
 	return e
 }
 
-// Sum adds up the selected range of ids in some files, by the steps that the selector and the Sums share. It takes the totals of the
+// Sum adds up the selected range of ids in some files, but for a set of them, by the steps that the selector and the Sums share. It takes the totals of the
 // nodes that lie within the range, if they serve, and reads the other meters. It reports whether the selected time may have
 // buckets that are stored whole.
-func Sum(sources []Source, sel point.Selector, ahead ReadAhead, into *block.Sums) (unparted bool, _ error) {
-	p := sumPlan{fetcher: fetcher{ahead, sel.Stopped, maxLoad}, sel: &sel, everyMeter: sel}
+func Sum(sources []Source, sel point.Selector, without point.KeyRanges, ahead ReadAhead, into *block.Sums) (unparted bool, _ error) {
+	p := sumPlan{fetcher: fetcher{ahead, sel.Stopped, maxLoad}, sel: &sel, everyMeter: sel, without: without}
 	// The totals have no meter. A cell may begin before a span in which its meters have points.
 	p.everyMeter.Keys, p.everyMeter.During = point.KeyRange{}, nil
 	files, err := p.open(sources)
@@ -70,7 +71,10 @@ func Sum(sources []Source, sel point.Selector, ahead ReadAhead, into *block.Sums
 	}
 	c := codecs.Get().(*codec)
 	defer codecs.Put(c)
-	return unparted, p.eachTable(p.loads, c, func(t *table) error {
+	return unparted, p.eachTable(p.loads, c, func(meter []byte, t *table) error {
+		if without.Contains(meter) {
+			return nil
+		}
 		c.ends = runs(c.ends[:0], t.times, sel.Steps)
 		t.addTo(into, c.ends)
 		return into.Spent(len(t.times))
@@ -82,6 +86,7 @@ type sumPlan struct {
 	fetcher
 	sel        *point.Selector
 	everyMeter point.Selector
+	without    point.KeyRanges
 	// ranges are the meters that no totals stand for.
 	ranges []*view
 	loads  []*load
@@ -112,7 +117,7 @@ func (p *sumPlan) planNode(l *list, node *entry, places *pages) (deeper bool) {
 	keys, adjoins := p.sel.Keys, p.adjoining == l
 	p.adjoining = nil
 	switch end := block.LowerEnd(keys.End, string(node.last)+"\x00"); {
-	case len(places.slabs) > 0 && keys.Contains(node.first) && keys.Contains(node.last):
+	case len(places.slabs) > 0 && keys.Contains(node.first) && keys.Contains(node.last) && !p.leavesOutSome(node):
 		wanted, _ := l.slabs(places)
 		p.loads = p.join(p.loads, load{view: l.view, pages: wanted})
 	case places.tail.size > 0:
@@ -124,6 +129,10 @@ func (p *sumPlan) planNode(l *list, node *entry, places *pages) (deeper bool) {
 		p.adjoining = l
 	}
 	return false
+}
+
+func (p *sumPlan) leavesOutSome(node *entry) bool {
+	return len(p.without) > 0 && len(p.without.Within(point.KeyRange{Start: string(node.first), End: string(node.last) + "\x00"})) > 0
 }
 
 func (p *sumPlan) readMeters(f *File, keys point.KeyRange) {
@@ -147,7 +156,7 @@ func (p *sumPlan) planMeters() (err error) {
 }
 
 // eachTable fetches the loads, and shows their selected rows to visit.
-func (f *fetcher) eachTable(loads []*load, c *codec, visit func(*table) error) error {
+func (f *fetcher) eachTable(loads []*load, c *codec, visit func(meter []byte, _ *table) error) error {
 	defer abandon(loads)
 	all, launched := slices.Collect(batches(loads, f.Bytes/flights)), 0
 	for i, batch := range all {
@@ -165,12 +174,12 @@ func (f *fetcher) eachTable(loads []*load, c *codec, visit func(*table) error) e
 	return nil
 }
 
-func (l *load) eachTable(c *codec, visit func(*table) error) error {
+func (l *load) eachTable(c *codec, visit func(meter []byte, _ *table) error) error {
 	defer l.release()
 	for i := range l.records {
 		t, err := l.decode(c, &l.records[i])
 		if err == nil {
-			err = visit(t)
+			err = visit(l.records[i].meter, t)
 		}
 		if err != nil {
 			return err
@@ -183,7 +192,7 @@ func (l *load) eachTable(c *codec, visit func(*table) error) error {
 func (t *table) addTo(sums *block.Sums, ends []int) {
 	from := 0
 	for _, to := range ends {
-		step := sums.At(stampOf(t.times[from]))
+		step := sums.At(block.FirstTimeOf(t.times[from]))
 		step.Count += addUp(t.counts[from:to])
 		for field := range (t.has & point.FirstFields(len(step.Fields))).All() {
 			t.fields[field].addTo(&step.Fields[field], from, to)

@@ -68,7 +68,7 @@ func TestAnswersAreTheSameWhicheverLevelServesThem(t *testing.T) {
 					what, ahead := fmt.Sprintf("question %d, layout %d", n, i), s.ahead(1<<rng.IntN(24))
 					sameRows(t, what, answer(t, Scan(s.windows(windows), sel, ahead), sel, false), byMeter)
 					if sums := newSums(sel); sel.Meters == nil {
-						must(Sum(s.sources(slices.Concat(windows...)...), sel, ahead, sums))
+						must(Sum(s.sources(slices.Concat(windows...)...), sel, nil, ahead, sums))
 						sameRows(t, what+", pooled", rowsOf("", sums, sel.Skip), pooled)
 					}
 				}
@@ -141,7 +141,7 @@ func TestASumSaysWhereBucketsAreStoredWhole(t *testing.T) {
 	for from, want := range map[int64]bool{origin + 49*second: true, origin + 50*second: false} {
 		s, sel := newShelf(), point.Selector{From: from, To: window.To, Steps: every(10*second, 0)}
 		sums := newSums(sel)
-		if got := must(Sum(s.sources(file), sel, s.ahead(1<<20), sums)); got != want {
+		if got := must(Sum(s.sources(file), sel, nil, s.ahead(1<<20), sums)); got != want {
 			t.Errorf("from %d on, it says %v", from-origin, got)
 		}
 		sameRows(t, "the sum", rowsOf("", sums, 0), answer(t, block.Summarize(&pieces{series: series, sel: sel}, second), sel, true))
@@ -159,7 +159,7 @@ func TestTotalsThatOutgrowAnIntegerStayExact(t *testing.T) {
 	})
 	s, sel := newShelf(), point.Selector{From: origin, To: origin + second, Steps: every(second, 0)}
 	sums := newSums(sel)
-	must(Sum(s.sources(file), sel, s.ahead(1<<20), sums))
+	must(Sum(s.sources(file), sel, nil, s.ahead(1<<20), sums))
 	sameRows(t, "the sum", rowsOf("", sums, 0), answer(t, Scan([][]Source{s.sources(file)}, sel, s.ahead(1<<20)), sel, true))
 }
 

@@ -111,7 +111,7 @@ func (f *File) checkTotals(fetcher *fetcher, pause func()) error {
 	defer codecs.Put(c)
 	for _, loads := range [][]*load{others, root} {
 		if points = 0; err == nil {
-			err = fetcher.eachTable(loads, c, func(t *table) error {
+			err = fetcher.eachTable(loads, c, func(_ []byte, t *table) error {
 				points += addUp(t.counts)
 				pause()
 				return nil

@@ -169,6 +169,8 @@ type segment struct {
 	// file is nil until the log's task has made it.
 	file  disk.File
 	bytes int64
+	// origin is the first segment whose bytes its file may have. It is 0 if that is not known.
+	origin uint64
 	// full is set if the segment ended because of its size.
 	full bool
 }

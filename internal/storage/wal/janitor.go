@@ -20,6 +20,7 @@ const (
 type spare struct {
 	name    string
 	bytes   int64
+	origin  uint64
 	expires time.Duration
 }
 
@@ -75,10 +76,10 @@ func (l *Log) discard(first, keep uint64) bool {
 func (l *Log) offerSpare(s *segment) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !s.full || len(l.spares) >= maxSpares || l.cfg.Linked != nil && l.cfg.Linked() {
+	if !s.full || s.origin < l.forgetBelow || len(l.spares) >= maxSpares || l.cfg.Linked != nil && l.cfg.Linked() {
 		return false
 	}
-	l.spares = append(l.spares, spare{s.name(), s.bytes, l.cfg.Runtime.Elapsed() + spareLife})
+	l.spares = append(l.spares, spare{s.name(), s.bytes, s.origin, l.cfg.Runtime.Elapsed() + spareLife})
 	return true
 }
 

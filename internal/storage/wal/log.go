@@ -81,7 +81,8 @@ type Log struct {
 	// segments are consecutive, and new writes go to the last.
 	segments []*segment
 	// spares are released segments whose files may be used again, oldest first.
-	spares []spare
+	spares      []spare
+	forgetBelow uint64 // no file with a lower origin becomes a spare
 	// queue holds the batches that are not yet synced, in order.
 	queue []*batch
 	// end is the offset in the last segment of the next batch that is not in the queue.

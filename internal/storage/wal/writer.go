@@ -131,7 +131,10 @@ func (w *writer) create(s *segment) bool {
 	}
 	disk.SetDirect(file, true)
 	w.mu.Lock()
-	s.file, s.bytes = file, old.bytes
+	s.file, s.bytes, s.origin = file, old.bytes, s.number
+	if reused {
+		s.origin = old.origin
+	}
 	w.mu.Unlock()
 	synced := w.syncDir()
 	w.mu.Lock()

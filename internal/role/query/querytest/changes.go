@@ -13,11 +13,13 @@ import (
 
 func (g *group) FinalBelow(int64) (int64, error) { return cmp.Or(g.Floor, math.MaxInt64), nil }
 
+func (g *group) Notices(point.Selector, point.Span) []catalog.Notice { return nil }
+
 func (g *group) Changes(sel point.Selector, posted point.Span, lateOnly bool) point.Cursor[point.Series] {
 	if max(posted.From, 0) < g.ColdBelow() || posted.To > cmp.Or(g.Floor, math.MaxInt64) {
 		panic("a group cannot give changes that are cold, or not final")
 	}
-	sel.Fields++
+	sel.Fields += 2
 	form := changesForm{posted, lateOnly, sel.Fields}
 	made, _ := g.changes.LoadOrStore(form, sync.OnceValue(func() *block.Reader[point.Series] { return g.makeChanges(form) }))
 	return made.(func() *block.Reader[point.Series])().Scan(sel)
@@ -33,12 +35,12 @@ type changesForm struct {
 func (g *group) makeChanges(form changesForm) *block.Reader[point.Series] {
 	var chosen []Point
 	for _, p := range g.owned {
-		at, column := p.Time, point.Missing
+		at, column, version := p.Time, point.Missing, point.Missing
 		if late := g.cluster.PostedAt(p); late != 0 {
-			at, column = late, point.FromFloat(float64(late/catalog.PostedUnit))
+			at, column, version = late, point.FromFloat(float64(late/catalog.PostedUnit)), point.FromFloat(0)
 		}
 		if form.posted.From <= at && at < form.posted.To && (!form.lateOnly || column != point.Missing) {
-			chosen = append(chosen, Point{p.Meter, p.Time, append(slices.Clip(p.Values), column)})
+			chosen = append(chosen, Point{p.Meter, p.Time, append(slices.Clip(p.Values), column, version)})
 		}
 	}
 	return Block(chosen, form.fields)

@@ -240,6 +240,8 @@ func (g *group) Blocks(sel point.Selector) ([]*block.Reader[point.Series], point
 	return []*block.Reader[point.Series]{g.points}, sel
 }
 
+func (g *group) SumsOpen(sel point.Selector) bool { return sel.To > g.OpenFrom() }
+
 func (g *group) SumOpen(sel point.Selector, share, shares int, into *block.Sums) error {
 	sel.From = max(sel.From, g.OpenFrom())
 	return block.Each(g.Hot(sel), func(s *point.Series) error {

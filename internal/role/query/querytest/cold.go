@@ -94,5 +94,5 @@ func (g *group) PlanColdSum(sel point.Selector) (plan []summary.Effort) {
 }
 
 func (g *group) SumCold(sel point.Selector, into *block.Sums) (unparted bool, _ error) {
-	return summary.Sum(g.sources(sel), sel, readAhead, into)
+	return summary.Sum(g.sources(sel), sel, nil, readAhead, into)
 }

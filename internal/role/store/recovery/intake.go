@@ -8,6 +8,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/varint"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -23,18 +24,17 @@ func (s *Service) serveSalvage(req *rpc.Request) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	var e entry.Entry
-	if len(body) > 0 {
-		e, _ = entry.Decode(body[1:])
-	}
+	request := varint.Reader{Rest: body}
+	source, version := request.Uint(), point.Version(request.Uint())
+	e, _ := entry.Decode(request.Rest)
 	if _, ok := e.(entry.Refusals); ok {
-		return r.Commit(body[1:], commitTimeout)
+		return r.Commit(request.Rest, commitTimeout)
 	}
-	in := &intake{Service: s, replica: r}
+	in := &intake{Service: s, replica: r, version: version}
 	if offered, ok := e.(entry.Points); !ok || offered.Spread(&in.points) != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "the salvaged batch is malformed")
 	}
-	in.committed, in.outcomes = body[0] == fromCheckpoint, slices.Repeat([]point.Outcome{point.TooOld}, in.points.Len())
+	in.committed, in.outcomes = source == fromCheckpoint, slices.Repeat([]point.Outcome{point.TooOld}, in.points.Len())
 	if err := in.take(); err != nil {
 		return nil, err
 	}
@@ -50,6 +50,7 @@ type intake struct {
 	*Service
 	replica   *consensus.Replica
 	points    batch.Points
+	version   point.Version
 	committed bool // the points are from a checkpoint
 	// outcomes has TooOld for each point that no step has settled yet.
 	outcomes []point.Outcome
@@ -68,7 +69,7 @@ func (in *intake) take() error {
 	if !in.replica.HasRoom() || !view.HasRoom(m.group()) {
 		return in.takeWithoutRoom()
 	}
-	if slices.ContainsFunc(in.points.Times, func(time int64) bool { return time >= m.engine.Floor() }) {
+	if in.version == 0 && slices.ContainsFunc(in.points.Times, func(time int64) bool { return time >= m.engine.Floor() }) {
 		if err := in.takeOpen(encoded); err != nil {
 			return err
 		}
@@ -100,7 +101,7 @@ func (in *intake) takeOpen(encoded []byte) error {
 	return nil
 }
 
-// takeClosed settles the points below the floor, as late writes are. Only those whose time is cold, or shut for that, stay TooOld.
+// takeClosed settles the other points, as late writes are. Only those whose time is cold, or shut for that, stay TooOld.
 func (in *intake) takeClosed() error {
 	m, snap, err := in.store.Current(in.replica, commitTimeout)
 	if err != nil {
@@ -143,7 +144,7 @@ func (in *intake) post(m *Replica, places []int) error {
 	for _, i := range places {
 		closed.Add(in.points.Partitions[i], in.points.Meter(i), in.points.Times[i], in.points.ValuesOf(i))
 	}
-	outcomes, err := m.storeLate(&closed)
+	outcomes, err := m.storeLate(&closed, in.version)
 	for n := 0; err == nil && n < len(places); n++ {
 		in.outcomes[places[n]] = outcomes[n]
 	}
@@ -157,7 +158,7 @@ func (in *intake) recognize(snap *hot.Snapshot) error {
 	}
 	job := in.host.Scheduler.Begin(sched.CatchUp, salvageTimeout/4)
 	defer job.End()
-	err := snap.Recognize(&in.points, in.outcomes, job)
+	err := snap.Recognize(&in.points, in.version, in.outcomes, job)
 	in.replica.Files.Damage(err)
 	return err
 }

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"math"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
@@ -57,7 +58,7 @@ func (r *replayer) Points(e entry.Points) error {
 	err := r.engine.Apply(points, r.outcomes)
 	for i := 0; r.surplus && err == nil && i < points.Len(); i++ {
 		if outcome := r.outcomes[i]; outcome == point.Stored || outcome == point.Conflict && (!r.exact || len(r.damaged) > 0) && !r.deferred {
-			err = r.offer(points.Partitions[i], points.Meter(i), points.Times[i], points.ValuesOf(i))
+			err = r.offer(points.Partitions[i], points.Meter(i), points.Times[i], points.ValuesOf(i), 0)
 		}
 	}
 	return err
@@ -98,16 +99,12 @@ func (r *replayer) Posting(e entry.Posting) error {
 	if !r.surplus || void != nil && r.exact && r.fromState {
 		return nil
 	}
-	points, err := r.engine.PostedBy(e)
-	if err != nil {
-		return r.unreadable(err)
-	}
-	return r.offerAll(points)
+	return posted.Each(0, r.offerFrom(math.MinInt64))
 }
 
 func (r *replayer) offerAll(points *batch.Points) (err error) {
 	for i := 0; err == nil && i < points.Len(); i++ {
-		err = r.offer(points.Partitions[i], points.Meter(i), points.Times[i], points.ValuesOf(i))
+		err = r.offer(points.Partitions[i], points.Meter(i), points.Times[i], points.ValuesOf(i), 0)
 	}
 	return err
 }

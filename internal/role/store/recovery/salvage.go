@@ -1,7 +1,10 @@
 package recovery
 
 import (
+	"cmp"
+	"encoding/binary"
 	"errors"
+	"maps"
 	"math"
 	"path"
 	"slices"
@@ -21,6 +24,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/annex"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
@@ -38,11 +42,22 @@ const (
 	salvageRetries = 10
 )
 
-// The first byte of a request of salvage says where the entry after it is from.
+// A request of salvage says where its entry is from.
 const (
-	fromLog byte = iota // its points may never have been committed
+	fromLog uint64 = iota // its points may never have been committed
 	fromCheckpoint
 )
+
+// salvageRequest returns the request that offers an entry, whose points have some version.
+func salvageRequest(source uint64, version point.Version, entry []byte) []byte {
+	return append(binary.AppendUvarint(binary.AppendUvarint(nil, source), uint64(version)), entry...)
+}
+
+// A destination is where the points of one batch go, and their version.
+type destination struct {
+	group   timeline.GroupID
+	version point.Version
+}
 
 var errUnsure = rpc.Errorf(rpc.Unsure, "the store is not yet sure of the scheme at a point's timestamp")
 
@@ -52,7 +67,8 @@ type salvager struct {
 	job       *sched.Job
 	engine    *hot.Engine
 	catalog   *catalog.Catalog // the copy's, as far as its log has been replayed
-	waiting   map[timeline.GroupID]*batch.Points
+	waiting   map[destination]*batch.Points
+	erasures  catalog.Erasures // the whole cluster's
 	leftover  quarantine.Leftover
 	group     timeline.GroupID // the copy's
 	rebuiltAt int64            // as the copy knew it
@@ -122,7 +138,8 @@ func (s *Service) groupsCatalog(group timeline.GroupID) (*catalog.Catalog, error
 func (s *Service) salvageWithout(damaged []string, surplus quarantine.Surplus) (quarantine.Leftover, error) {
 	settings := &s.agent.View().Settings
 	v := &salvager{
-		Service: s, group: surplus.Group, rebuiltAt: surplus.RebuiltAt, floor: surplus.Floor, waiting: map[timeline.GroupID]*batch.Points{},
+		Service: s, group: surplus.Group, rebuiltAt: surplus.RebuiltAt, floor: surplus.Floor, waiting: map[destination]*batch.Points{},
+		erasures: erasuresOf(&s.agent.View().Edits),
 	}
 	var err error
 	v.engine, err = s.store.OpenCopy(surplus, damaged)
@@ -153,7 +170,7 @@ func (s *Service) salvageWithout(damaged []string, surplus quarantine.Surplus) (
 
 // offerRemains offers the hot points that the damaged files still hold, and leaves over the time of each that may have held more.
 func (v *salvager) offerRemains(hotFrom int64) error {
-	whole, err := v.engine.Remains(func(series *point.Series) error { return v.offerSeries(series, len(series.Values), hotFrom) })
+	whole, err := v.engine.Remains(v.offerFrom(hotFrom))
 	for _, name := range v.damaged {
 		if !slices.Contains(whole, name) {
 			from, until := v.engine.SpanOf(name)
@@ -181,15 +198,17 @@ func (v *salvager) offerCheckpoint(parting durable.Floors) error {
 		}
 	}
 	// Open time goes first, before it closes.
-	open, fields := max(from, v.floor), snap.Fields()
-	err := v.scan(snap.Scan(point.Selector{From: open, To: math.MaxInt64}), fields)
+	open := max(from, v.floor)
+	err := v.scanOnTime(snap, open, math.MaxInt64)
 	if err == nil {
-		err = v.scan(snap.Scan(point.Selector{From: from, To: open}), fields)
+		err = v.scanOnTime(snap, from, open)
+	}
+	if err == nil {
+		err = v.scanPosted(snap, max(from, c.Below), math.MaxInt64, 0)
 	}
 	if err == nil && c.Below < from {
 		// Older points may have come late. Every posting since the parting is dated at or after the floor of that moment.
-		posted := point.Span{From: max(parting.Floor, c.Below), To: math.MaxInt64}
-		err = v.scan(snap.Changes(point.Selector{From: c.Below, To: from}, posted, true), fields)
+		err = v.scanPosted(snap, c.Below, from, max(parting.Floor, c.Below))
 	}
 	if err == nil {
 		err = v.offerRemains(c.Below)
@@ -218,34 +237,61 @@ func (v *salvager) compareCold() error {
 	return nil
 }
 
-// scan offers a cursor's points, which have so many fields, and sends them.
-func (v *salvager) scan(cursor point.Cursor[point.Series], fields int) error {
-	if err := block.Each(cursor, func(series *point.Series) error { return v.offerSeries(series, fields, math.MinInt64) }); err != nil {
+// scanOnTime offers and sends the points of some time that came on time.
+func (v *salvager) scanOnTime(snap *hot.Snapshot, from, to int64) error {
+	offer := v.offerFrom(from)
+	if err := block.Each(snap.ScanOnTime(point.Selector{From: from, To: to}), func(series *point.Series) error { return offer(series, 0) }); err != nil {
 		return err
 	}
 	return v.sendAll()
 }
 
-// offerSeries offers a meter's points from a time on.
-func (v *salvager) offerSeries(series *point.Series, fields int, from int64) error {
-	defer v.job.Yield()
-	values := make([]point.Value, fields)
-	for i, stamp := range series.Times {
-		if stamp < from {
-			continue
-		}
-		for field := range values {
-			values[field] = series.Values[field][i]
-		}
-		if err := v.offer(series.Partition, series.Meter, stamp, values); err != nil {
-			return err
-		}
+// scanPosted does the same for the other points of some time, if they were posted from postedFrom on.
+func (v *salvager) scanPosted(snap *hot.Snapshot, from, to, postedFrom int64) error {
+	offer, fields := v.offerFrom(from), snap.Fields()
+	rows := snap.Changes(point.Selector{From: from, To: to}, point.Span{From: postedFrom, To: math.MaxInt64}, true)
+	if err := block.Each(rows, func(series *point.Series) error { return annex.ByVersion(series, fields, fields, offer) }); err != nil {
+		return err
 	}
-	return nil
+	return v.sendAll()
 }
 
-// offer sends a point, which the copy had under some partition, to the group that owns it.
-func (v *salvager) offer(partition uint32, meter []byte, stamp int64, values []point.Value) error {
+// offerFrom returns a function that offers a meter's points from a time on.
+func (v *salvager) offerFrom(from int64) annex.Visit {
+	return func(series *point.Series, version point.Version) error {
+		defer v.job.Yield()
+		values := make([]point.Value, len(series.Values))
+		for i, stamp := range series.Times {
+			if stamp < from {
+				continue
+			}
+			for field := range values {
+				values[field] = series.Values[field][i]
+			}
+			if err := v.offer(series.Partition, series.Meter, stamp, values, version); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+func erasuresOf(edits *cluster.Edits) (all catalog.Erasures) {
+	for deleted := range edits.Deletes(0) {
+		for _, meter := range deleted.Meters {
+			all = append(all, catalog.Erasure{Meter: meter, Edit: deleted.Number, From: deleted.From, To: deleted.To})
+		}
+	}
+	all.Sort()
+	return all
+}
+
+// offer sends a point, which the copy had under some partition, to the group that owns it. One that has been erased is not lost,
+// whatever has become of its time.
+func (v *salvager) offer(partition uint32, meter []byte, stamp int64, values []point.Value, version point.Version) error {
+	if v.erasures.Of(meter).Hide(stamp, version.Rank()) {
+		return nil
+	}
 	view := v.agent.View()
 	// The point is placed afresh, since a copy that was cut off may have missed a scheme.
 	p := view.Timeline.Place(meter, stamp)
@@ -259,16 +305,17 @@ func (v *salvager) offer(partition uint32, meter []byte, stamp int64, values []p
 		v.leftover.Cover(stamp, stamp+1)
 		return nil
 	}
-	if v.waiting[p.Group] == nil {
-		v.waiting[p.Group] = new(batch.Points)
+	to := destination{p.Group, version}
+	if v.waiting[to] == nil {
+		v.waiting[to] = new(batch.Points)
 	}
-	points := v.waiting[p.Group]
+	points := v.waiting[to]
 	points.Widen(len(values))
 	points.Add(uint32(p.ID), meter, stamp, values)
 	if points.Len() < openBatchPoints || stamp < v.floor && points.Len() < closedBatchPoints {
 		return nil
 	}
-	return v.send(p.Group)
+	return v.send(to)
 }
 
 // ownsFolded reports whether a point of time whose schemes are folded can keep the partition that the copy gave it. Reads must look for
@@ -283,17 +330,19 @@ func (v *salvager) ownsFolded(view *cluster.View, meter []byte, stamp int64) boo
 }
 
 func (v *salvager) sendAll() (err error) {
-	for group := range timeline.GroupID(len(v.agent.View().Groups)) {
-		if err == nil && v.waiting[group] != nil {
-			err = v.send(group)
+	for _, to := range slices.SortedFunc(maps.Keys(v.waiting), func(a, b destination) int {
+		return cmp.Or(cmp.Compare(a.group, b.group), cmp.Compare(a.version, b.version))
+	}) {
+		if err == nil {
+			err = v.send(to)
 		}
 	}
 	return err
 }
 
-func (v *salvager) send(group timeline.GroupID) (err error) {
-	points := v.waiting[group]
-	delete(v.waiting, group)
+func (v *salvager) send(to destination) (err error) {
+	points := v.waiting[to]
+	delete(v.waiting, to)
 	source := fromLog
 	if v.committed {
 		source = fromCheckpoint
@@ -303,7 +352,9 @@ func (v *salvager) send(group timeline.GroupID) (err error) {
 		return err
 	}
 	var outcomes []byte
-	v.job.Aside(func() { outcomes, err = v.callSalvage(group, salvageTimeout, append([]byte{source}, encoded...)) })
+	v.job.Aside(func() {
+		outcomes, err = v.callSalvage(to.group, salvageTimeout, salvageRequest(source, to.version, encoded))
+	})
 	for i, outcome := range outcomes {
 		switch point.Outcome(outcome) {
 		case point.Repeat, point.Stored:

@@ -100,7 +100,8 @@ func (s snapshot) ScanColumns(sel point.Selector) point.Cursor[block.Columns] {
 
 func (s snapshot) ScanOnTime(sel point.Selector) point.Cursor[point.Series] { return s.Scan(sel) }
 
-func (snapshot) CountLate(int64, int64, *sched.Job) (int64, error) { return 0, nil }
+func (snapshot) CountHidden(int64, int64, *sched.Job) (int64, error) { return 0, nil }
+func (snapshot) CountLate(int64, int64, *sched.Job) (int64, error)   { return 0, nil }
 
 // Commit applies the edit even when it reports a failure, as a log may.
 func (l *Leader) Commit(edit []byte) ([]byte, error) {
@@ -147,7 +148,7 @@ func (l *Leader) List(prefix string, visit func(string, int64) error) error {
 }
 
 // StoreLate counts the points, and finds a clash at one time.
-func (l *Leader) StoreLate(points *batch.Points) (outcomes []point.Outcome, _ error) {
+func (l *Leader) StoreLate(points *batch.Points, _ point.Version) (outcomes []point.Outcome, _ error) {
 	for _, stamp := range points.Times {
 		if stamp == l.ClashAt {
 			outcomes = append(outcomes, point.Conflict)

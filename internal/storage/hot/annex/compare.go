@@ -31,6 +31,7 @@ type Closed struct {
 // A Batch is some late points, and what judging them needs.
 type Batch struct {
 	Points   *batch.Points
+	Origins  []Origin // of the points; nil if all are ordinary writes
 	Outcomes []point.Outcome
 	Now      int64      // cluster time
 	Known    *Vacancies // may be nil
@@ -40,7 +41,7 @@ type Batch struct {
 }
 
 // Compare sets the outcome of each point, as if they came one after the other: Stored, Repeat or Conflict. One whose time is cold or
-// shut is TooOld, and one whose time is still open is Unavailable. It returns the posting that makes the Stored ones true, or nil if
+// shut is TooOld, and one that lacks a claim which it needs is Unavailable. It returns the posting that makes the Stored ones true, or nil if
 // there are none. The outcomes hold once that has taken effect or, if there is none, once all the postings ahead have.
 func (g Closed) Compare(b Batch) (*entry.Posting, error) {
 	places := make([]int32, 0, b.Points.Len())
@@ -48,11 +49,14 @@ func (g Closed) Compare(b Batch) (*entry.Posting, error) {
 		switch {
 		case time < g.Catalog.PostableFrom():
 			b.Outcomes[i] = point.TooOld
-		case time >= g.Floor:
+		case !g.mayPost(b.Points, i, b.origin(i)):
 			b.Outcomes[i] = point.Unavailable
 		default:
 			places = append(places, int32(i))
 		}
+	}
+	if slices.ContainsFunc(b.Origins, func(o Origin) bool { return o.Version.Replaces() }) {
+		b.Known = nil // It takes stored values for final. It will forget them at the next batch, since it has missed this posting.
 	}
 	// A later row of a point stands for the earlier ones, so the sources are in order of posting.
 	c, sources, known := newComparison(b.Points, places, max(g.Fields, b.Points.Fields), b.Job), slices.Clip(g.OnTime), cmp.Or(b.Known, NewVacancies(0))
@@ -67,10 +71,14 @@ func (g Closed) Compare(b Batch) (*entry.Posting, error) {
 	if err := c.lookUp(sources, known, g.Floor); err != nil {
 		return nil, err
 	}
-	posting, body, err := c.decide(b.Outcomes)
+	edited, err := c.lookUpEdits(&g.Catalog.Edited, files)
+	if err != nil {
+		return nil, err
+	}
+	posting, body, err := c.decide(&b, edited)
 	if posting != nil {
 		posting.After = expected.Postings
-		posting.Posted = point.AlignDown(max(b.Now-1, g.Floor-1, expected.Posted), catalog.PostedUnit) + catalog.PostedUnit
+		posting.Posted = point.AlignDown(max(b.Now-1, g.Floor-1, body.To-1, expected.Posted), catalog.PostedUnit) + catalog.PostedUnit
 		known.postings = describe(*posting, body).Chain(posting.After)
 	}
 	return posting, err
@@ -136,19 +144,24 @@ func (c *comparison) row(n int) []point.Value { return c.stored[n*c.fields:][:c.
 func (c *comparison) timesOf(m int) []int64 { return c.times[c.starts[m]:c.starts[m+1]] }
 
 // decide sets the outcomes, and returns a posting of the rows that they change, or nil. It also describes the posting's body.
-func (c *comparison) decide(outcomes []point.Outcome) (*entry.Posting, block.Info, error) {
+func (c *comparison) decide(b *Batch, edited []standing) (*entry.Posting, block.Info, error) {
 	var body bytes.Buffer
 	w, places := newRowWriter(&body, c.fields), c.places
 	w.file.WithoutGuides() // A posting is small, and is soon merged.
 	for m, meter := range c.meters {
 		for n := c.starts[m]; n < c.starts[m+1]; n++ {
 			row, id := c.row(n), c.points.Meter(int(places[0]))
-			prior := fieldsOf(row)
-			for ; len(places) > 0 && c.points.Times[places[0]] == c.times[n] && string(c.points.Meter(int(places[0]))) == meter; places = places[1:] {
-				outcomes[places[0]] = fill(row, c.points.ValuesOf(int(places[0])))
+			prior, state := fieldsOf(row), standing{}
+			if edited != nil {
+				state = edited[n].begin(row)
 			}
-			if own := fieldsOf(row); own != prior {
-				w.addPoint(id, c.under[n], c.times[n], row, own, prior)
+			changed := false
+			for ; len(places) > 0 && c.points.Times[places[0]] == c.times[n] && string(c.points.Meter(int(places[0]))) == meter; places = places[1:] {
+				outcome := state.take(row, c.points.ValuesOf(int(places[0])), b.origin(int(places[0])))
+				b.Outcomes[places[0]], changed = outcome, changed || outcome == point.Stored
+			}
+			if changed {
+				w.addPoint(id, c.under[n], c.times[n], row, fieldsOf(row), prior, state.version)
 			}
 			if n%pauseRows == 0 {
 				c.job.Yield()
@@ -169,24 +182,4 @@ func fieldsOf(row []point.Value) (set point.FieldSet) {
 		}
 	}
 	return set
-}
-
-// fill gives a row the values that it lacks, unless it has another in some field, and returns the outcome.
-func fill(row, values []point.Value) point.Outcome {
-	outcome := point.Repeat
-	for field, value := range values {
-		switch had := row[field]; {
-		case value == point.Missing || value == had:
-		case had != point.Missing:
-			return point.Conflict
-		default:
-			outcome = point.Stored
-		}
-	}
-	for field, value := range values {
-		if value != point.Missing {
-			row[field] = value
-		}
-	}
-	return outcome
 }

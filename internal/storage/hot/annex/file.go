@@ -11,7 +11,6 @@ import (
 	"io"
 	"math"
 
-	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
@@ -21,10 +20,12 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
 )
 
-// An annex is a block file whose rows have these columns after the fields. Both hold whole numbers.
+// An annex is a block file whose rows have these columns after the fields. All hold whole numbers.
 const (
 	// postedColumn is when the row was posted, in units of catalog.PostedUnit after the annex's PostedFrom.
 	postedColumn = iota
+	// versionColumn is the point.Version of the row.
+	versionColumn
 	// priorColumn is the first priorBits of the point.FieldSet that the point had before the annex's first posting. That set is
 	// empty for a new point.
 	priorColumn
@@ -140,29 +141,52 @@ func (f *File) Scan(sel point.Selector) point.Cursor[point.Series] {
 	return f.points.Scan(sel)
 }
 
-// Rows returns all the file's rows as whole points of at least so many fields.
-func (f *File) Rows(fields int) (*batch.Points, error) {
-	fields = max(fields, f.Fields())
-	points, values := &batch.Points{Fields: fields}, make([]point.Value, fields)
-	return points, block.Each(f.Scan(point.Selector{To: math.MaxInt64, Fields: fields}), func(series *point.Series) error {
-		for row, time := range series.Times {
-			for field := range values {
-				values[field] = series.Values[field][row]
-			}
-			points.Add(series.Partition, series.Meter, time, values)
+// A Visit takes whole points of one version.
+type Visit = func(*point.Series, point.Version) error
+
+// Each passes on all the file's rows, with at least so many fields.
+func (f *File) Each(fields int, visit Visit) error {
+	return block.Each(f.scanWhole(everything), Unpack(fields, visit))
+}
+
+// Unpack returns a function that takes pieces with all the columns of an annex, and passes on their points with at least so many fields.
+func Unpack(fields int, visit Visit) func(*point.Series) error {
+	return func(rows *point.Series) error {
+		own := FieldsAmong(len(rows.Values))
+		return ByVersion(rows, own, max(fields, own), visit)
+	}
+}
+
+// ByVersion passes on each run of rows with one version, padded to some width. The rows have so many fields, and then the posted time and
+// the version.
+func ByVersion(rows *point.Series, fields, width int, visit Visit) (err error) {
+	versions := rows.Values[fields+versionColumn]
+	for from, to := 0, 1; from < len(rows.Times) && err == nil; to++ {
+		if to < len(rows.Times) && versions[to] == versions[from] {
+			continue
 		}
-		return nil
-	})
+		run := point.Series{Meter: rows.Meter, Partition: rows.Partition, Times: rows.Times[from:to], Values: make([][]point.Value, width)}
+		for field := range fields {
+			run.Values[field] = rows.Values[field][from:to]
+		}
+		block.Pad(&run, fields)
+		err, from = visit(&run, versionIn(rows, fields, from)), to
+	}
+	return err
+}
+
+// versionIn returns the version of a row, whose hidden columns follow so many fields.
+func versionIn(rows *point.Series, fields, row int) point.Version {
+	return point.Version(numberIn(rows.Values[fields+versionColumn][row]))
 }
 
 // Remains passes on the points of every sound page of a damaged annex, with at least so many fields, and returns how many rows
 // those were.
-func Remains(source io.ReaderAt, size int64, fields int, visit func(*point.Series) error) (rows int64, err error) {
+func Remains(source io.ReaderAt, size int64, fields int, visit Visit) (rows int64, err error) {
+	unpack := Unpack(fields, visit)
 	err = block.Remains(source, size, 0, func(series *point.Series) error {
-		narrowed, own := *series, FieldsAmong(len(series.Values))
-		rows, narrowed.Values = rows+int64(len(series.Times)), make([][]point.Value, max(fields, own))
-		block.Pad(&narrowed, copy(narrowed.Values, series.Values[:own]))
-		return visit(&narrowed)
+		rows += int64(len(series.Times))
+		return unpack(series)
 	})
 	return rows, err
 }

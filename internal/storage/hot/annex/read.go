@@ -3,6 +3,7 @@ package annex
 import (
 	"bytes"
 	"io"
+	"math"
 	"path"
 	"slices"
 
@@ -54,13 +55,24 @@ func (v *Version) Join(sel point.Selector, onTime []cursor, merge func(...cursor
 	return firstOfEach(merge(append([]cursor{firstOfEach(block.Merge(late...))}, onTime...)...))
 }
 
-// Changes returns the selected points that were posted in a span, with one more column: the posted time, in units of
-// catalog.PostedUnit. It takes in the cursor's points, for which that column is Missing. Of a point's versions it gives the last.
-func (v *Version) Changes(sel point.Selector, posted point.Span, onTime cursor) cursor {
+// JoinUnerased is Join for meters that have erasures. The cursor must have left out their hidden points already.
+func (v *Version) JoinUnerased(sel point.Selector, erasures catalog.Erasures, onTime cursor) cursor {
+	var out point.Series
+	sel.Newest, sel.Milestones = false, false
+	return &mapped{v.Changes(sel, point.Span{To: math.MaxInt64}, erasures, onTime), func(in *point.Series) *point.Series {
+		out = *in
+		out.Values = in.Values[:sel.Fields]
+		return &out
+	}}
+}
+
+// Changes returns the selected points that were posted in a span, and are not erased. They have two more columns: the posted time, in
+// units of catalog.PostedUnit, and the version. It takes in the cursor's points, for which those are Missing. Of a point's rows it gives the last.
+func (v *Version) Changes(sel point.Selector, posted point.Span, erasures catalog.Erasures, onTime cursor) cursor {
 	var cursors []cursor
 	for _, f := range v.In(sel) {
 		if f.PostedFrom < posted.To && f.PostedTo > posted.From {
-			cursors = append(cursors, f.postedIn(sel, posted))
+			cursors = append(cursors, f.postedIn(sel, posted, erasures))
 		}
 	}
 	var missing []point.Value
@@ -69,29 +81,32 @@ func (v *Version) Changes(sel point.Selector, posted point.Span, onTime cursor) 
 		for len(missing) < len(in.Times) {
 			missing = append(missing, point.Missing)
 		}
-		out = point.Series{Meter: in.Meter, Partition: in.Partition, Times: in.Times, Values: append(append(out.Values[:0], in.Values...), missing[:len(in.Times)])}
+		out = point.Series{Meter: in.Meter, Partition: in.Partition, Times: in.Times, Values: append(append(out.Values[:0], in.Values...), missing[:len(in.Times)], missing[:len(in.Times)])}
 		return &out
 	}})...))
 }
 
 // postedIn is Changes for one file. In place of a long stretch of rows of other postings it gives a milestone, if the selector allows.
-func (f *File) postedIn(sel point.Selector, posted point.Span) cursor {
+func (f *File) postedIn(sel point.Selector, posted point.Span, erasures catalog.Erasures) cursor {
 	const rowsPerMilestone = 1 << 12
 	fields, own, passed := sel.Fields, f.Fields(), 0
 	// rows has the columns of out that the annex has too.
-	rows, out := point.Series{Values: make([][]point.Value, min(fields, own))}, point.Series{Values: make([][]point.Value, fields+1)}
+	rows, out := point.Series{Values: make([][]point.Value, min(fields, own))}, point.Series{Values: make([][]point.Value, fields+priorColumn)}
 	return &mapped{f.scanWhole(sel), func(in *point.Series) *point.Series {
 		reset(&rows, in)
-		out.Values[fields] = out.Values[fields][:0]
+		hidden, erased := out.Values[fields:], erasures.Of(in.Meter)
+		hidden[postedColumn], hidden[versionColumn] = hidden[postedColumn][:0], hidden[versionColumn][:0]
 		for row := 0; row < len(in.Times) && in.Times[0] != point.Milestone; row++ {
-			if at := f.PostedFrom + numberIn(in.Values[own+postedColumn][row])*catalog.PostedUnit; posted.From <= at && at < posted.To {
+			at := f.PostedFrom + numberIn(in.Values[own+postedColumn][row])*catalog.PostedUnit
+			if posted.Contains(at) && (len(erased) == 0 || !erased.Hide(in.Times[row], versionIn(in, own, row).Rank())) {
 				appendRow(&rows, in, row)
-				out.Values[fields] = append(out.Values[fields], number(at/catalog.PostedUnit))
+				hidden[postedColumn] = append(hidden[postedColumn], number(at/catalog.PostedUnit))
+				hidden[versionColumn] = append(hidden[versionColumn], in.Values[own+versionColumn][row])
 			}
 		}
 		out.Meter, out.Partition, out.Times, out.Values = rows.Meter, rows.Partition, rows.Times, out.Values[:fields]
 		block.Pad(&out, copy(out.Values, rows.Values))
-		out.Values = out.Values[:fields+1]
+		out.Values = out.Values[:fields+priorColumn]
 		if passed += len(in.Times); len(out.Times) == 0 {
 			if in.Times[0] != point.Milestone && (!sel.Milestones || passed < rowsPerMilestone) {
 				return nil

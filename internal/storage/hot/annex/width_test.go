@@ -63,9 +63,9 @@ func requireHolds(t *testing.T, v *Version, want points) {
 	t.Helper()
 	sel, scanned, fed, sifted := point.Selector{To: math.MaxInt64, Fields: widest}, points{}, points{}, points{}
 	must(0, block.Each(v.Join(sel, nil, block.Merge), scanned.add))
-	must(0, block.Each(v.Changes(sel, point.Span{To: math.MaxInt64}, block.Merge[point.Series]()), fed.add))
+	must(0, block.Each(v.Changes(sel, point.Span{To: math.MaxInt64}, nil, block.Merge[point.Series]()), fed.add))
 	for _, f := range v.Files {
-		must(Remains(f.source, f.Bytes, widest, sifted.add))
+		must(Remains(f.source, f.Bytes, widest, func(s *point.Series, _ point.Version) error { return sifted.add(s) }))
 	}
 	for how, got := range map[string]points{"a scan": scanned, "the change feed": fed, "salvage": sifted} {
 		if !maps.Equal(got, want) {

@@ -28,7 +28,7 @@ func newRowWriter(out io.Writer, fields int) *rowWriter {
 }
 
 // addPoint takes one whole point of a new posting, which has the fields in own.
-func (w *rowWriter) addPoint(meter []byte, partition uint32, time int64, values []point.Value, own, prior point.FieldSet) {
+func (w *rowWriter) addPoint(meter []byte, partition uint32, time int64, values []point.Value, own, prior point.FieldSet, version point.Version) {
 	one := &w.one
 	one.Meter, one.Partition, one.Times, one.Fields, one.Columns = meter, partition, append(one.Times[:0], time), own, one.Columns[:0]
 	put := func(n int64, scale int) {
@@ -38,7 +38,7 @@ func (w *rowWriter) addPoint(meter []byte, partition uint32, time int64, values 
 	for field := range own.All() {
 		put(int64(values[field]), column.AsValues)
 	}
-	for _, n := range [mostHidden]point.FieldSet{priorColumn: prior & point.FirstFields(priorBits), laterPriorColumn: prior >> priorBits} {
+	for _, n := range [mostHidden]point.FieldSet{versionColumn: point.FieldSet(version), priorColumn: prior & point.FirstFields(priorBits), laterPriorColumn: prior >> priorBits} {
 		put(int64(n), 0)
 	}
 	w.add(one)

@@ -28,6 +28,7 @@ type applier struct {
 	outcomes []point.Outcome
 	added    int64 // the points that were not there before
 	learners learners
+	refused  Closed
 	novel    []placed
 
 	// These are about the sheet in hand.
@@ -56,6 +57,15 @@ type placed struct {
 	at    int
 	meter uint32
 }
+
+// Closed is some points at or above the floor, all stamped below Until, that are refused as if they lay below it.
+type Closed struct {
+	Until int64
+	Has   func(meter []byte, time int64) bool
+}
+
+// Refuse sets those for the calls of Apply that follow.
+func (w *Window) Refuse(closed Closed) { w.applier.refused = closed }
 
 // Apply takes the points in order, and sets each one's outcome: Stored, Repeat, Conflict or TooOld. A point may
 // add fields to an earlier one; if it would change a value, all of it is refused. The outcomes depend only on
@@ -137,8 +147,8 @@ func (a *applier) number(s *sheet.Sheet, t *table) (taken int, err error) {
 	numbers, taken := a.numbers[:len(times)], len(times)
 	known := t.translate(numbers, theirs, s.Identity)
 	a.oldest, a.newest = s.Oldest, s.Newest
-	for i := 0; a.oldest < floor && i < len(times); i++ {
-		if times[i] < floor {
+	for i := 0; a.oldest < max(floor, a.refused.Until) && i < len(times); i++ {
+		if times[i] < floor || times[i] < a.refused.Until && a.refused.Has(a.pts.Meters(s).Meter(i), times[i]) {
 			numbers[i], a.outcomes[s.From+i], taken = meters.None, point.TooOld, taken-1
 		}
 	}

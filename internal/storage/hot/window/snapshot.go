@@ -35,6 +35,9 @@ func (w *Window) Span(from, to int64) (_ Snapshot, flushed bool) {
 	return Snapshot{w, contents{runs: w.current.runsOf(from, to), early: w.current.early, blocks: blocks}.hold(), w.amendedBelow.Load()}, true
 }
 
+// Retain makes the snapshot need one more Release.
+func (s Snapshot) Retain() { s.version.Retain() }
+
 // Release gives up the snapshot. Its cursors stay valid until they are closed.
 func (s Snapshot) Release() { s.version.Release() }
 

@@ -1,0 +1,24 @@
+package consensus
+
+import "github.com/veltra-grid/wattshed/internal/replication/durable"
+
+// These methods let a store prove that its disk has no trace of some entries.
+
+// Saved returns the replica's checkpoint, and the index up to which its log has dropped the entries.
+func (r *Replica) Saved() (_ durable.Checkpoint, dropped uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.note.Checkpoint, r.log.base
+}
+
+// NextLogSegment returns a number above those of the segments that the node's log has written so far.
+func (h *Host) NextLogSegment() uint64 { return h.wal.Segment() + 1 }
+
+// ForgetLog is wal.Log.Forget.
+func (h *Host) ForgetLog(below uint64) (forgotten bool, err error) {
+	if forgotten, err = h.wal.Forget(below); !forgotten {
+		h.writeAndWait() // An idle log would never end its segment.
+		h.wal.EndSegment()
+	}
+	return forgotten, err
+}

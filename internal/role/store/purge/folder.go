@@ -1,0 +1,69 @@
+package purge
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
+)
+
+// listingRest is how many times as long as a listing of a group's folder took the next one waits. A full folder has a million objects.
+const listingRest = 20
+
+// folderProof is a leader's proof for its group's folder of the bucket. It lists the folder in the background.
+type folderProof struct {
+	mu     sync.Mutex
+	proved []uint64
+	// The catalog named no file with values of the deletes that are pending at this revision.
+	pending  []uint64
+	revision uint64
+	residue  string        // that the last listing has found
+	due      time.Duration // of the next listing; sched.Forever during one
+}
+
+// advance holds those of some deletes, which the catalog names no file of, that other objects may have values of.
+func (f *folderProof) advance(p *Prover, group timeline.GroupID, current func() *catalog.Catalog, deletes []uint64, report *cluster.PurgeReport) {
+	c := current()
+	var own []uint64
+	for _, e := range c.Erasures {
+		own = append(own, e.Edit)
+	}
+	slices.Sort(own)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.proved = intersection(f.proved, deletes)
+	rest := difference(intersection(deletes, own), f.proved)
+	if len(rest) == 0 {
+		return
+	}
+	if len(f.pending) == 0 {
+		f.pending, f.revision, f.residue = rest, c.Revision, fmt.Sprintf("the folder of group %d", group)
+	}
+	report.Hold("the cold store may have values in "+f.residue, rest...)
+	if rt := p.agent.Runtime; rt.Elapsed() >= f.due {
+		f.due = sched.Forever
+		folder, revision := objstore.Folder(p.agent.View().Cluster, group), f.revision
+		rt.Go(func() {
+			began := rt.Elapsed()
+			residue, err := p.tier.Leftover(folder, revision, current)
+			if err != nil {
+				residue = fmt.Sprintf("a folder that cannot be listed: %v", err)
+			}
+			f.conclude(residue, rt.Elapsed()+listingRest*(rt.Elapsed()-began))
+		})
+	}
+}
+
+func (f *folderProof) conclude(residue string, next time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.residue, f.due = residue, next; residue == "" {
+		f.proved, f.pending = slices.Sorted(slices.Values(slices.Concat(f.proved, f.pending))), nil
+	}
+}

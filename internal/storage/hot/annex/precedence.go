@@ -1,0 +1,160 @@
+package annex
+
+import (
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+)
+
+// Origin says where a point comes from. That of an ordinary write is zero.
+type Origin struct {
+	Version point.Version
+	// Salvaged is set if the cluster has stored the point before. It is then a Repeat if a later edit has taken its place.
+	Salvaged bool
+}
+
+func (b *Batch) origin(i int) Origin {
+	if b.Origins == nil {
+		return Origin{}
+	}
+	return b.Origins[i]
+}
+
+// mayPost reports whether the open window takes no more of a point, and whether sums would know that a replace has changed it.
+func (g Closed) mayPost(points *batch.Points, i int, origin Origin) bool {
+	time := points.Times[i]
+	if origin.Version.Replaces() {
+		claim := g.Catalog.Claims.Of(points.Meter(i))
+		return claim.Replaces && claim.Span().Contains(time) && origin.Version.Edit() <= g.Catalog.LastEdit
+	}
+	return time < g.Floor || g.Catalog.Closes(points.Meter(i), time)
+}
+
+// Claims returns those that the group must add before it can post some points of a version. They are wider than that needs, so
+// that the next points may need none.
+func (g Closed) Claims(points *batch.Points, version point.Version) catalog.Claims {
+	const step = int64(time.Hour)
+	var claims []catalog.Claim
+	for i, time := range points.Times {
+		if time >= g.Catalog.PostableFrom() && !g.mayPost(points, i, Origin{Version: version}) {
+			keys, from := point.MeterRange(string(points.Meter(i))), point.AlignDown(time, step)
+			claims = append(claims, catalog.Claim{Start: keys.Start, End: keys.End, From: from, To: max(time+1, min(from+step, g.Floor)), Replaces: version.Replaces()})
+		}
+	}
+	return catalog.JoinClaims(claims)
+}
+
+// standing is what edits have done to one point.
+type standing struct {
+	version point.Version // of its stored row
+	erased  uint64        // the number of its last erasure
+}
+
+// lookUpEdits returns the standing of each distinct point, or nil if no edit has touched any. The stored rows must have been looked up.
+func (c *comparison) lookUpEdits(edits *catalog.Edited, files []*File) (all []standing, err error) {
+	var stored []int // the meters with a point that a replace may have stored
+	for m := 0; m < len(c.meters) && edits.EditedUntil > 0; m++ {
+		id := c.points.Meter(int(c.places[c.firsts[m]]))
+		erasures, claim := edits.Erasures.Of(id), edits.Claims.Of(id)
+		if len(erasures) == 0 && !claim.Replaces {
+			continue
+		}
+		if all == nil {
+			all = make([]standing, len(c.times))
+		}
+		for n := c.starts[m]; n < c.starts[m+1]; n++ {
+			if all[n].erased = erasures.LastAt(c.times[n]); claim.Span().Contains(c.times[n]) && fieldsOf(c.row(n)) != 0 {
+				stored = append(stored, m)
+			}
+		}
+	}
+	stored = slices.Compact(stored)
+	for i := 0; i < len(files) && len(stored) > 0 && err == nil; i++ {
+		err = c.lookUpVersions(files[i], stored, all)
+	}
+	return all, err
+}
+
+func (c *comparison) lookUpVersions(f *File, meters []int, all []standing) error {
+	source := Source{From: f.From, To: f.To, Scan: f.scanWhole}
+	return c.search([]Source{source}, meters, point.AllFields, func(m int, s *Source) (from, to int64) {
+		return max(c.times[c.starts[m]], s.From), min(c.times[c.starts[m+1]-1]+1, s.To)
+	}, func(m int, rows *point.Series) bool {
+		for row, time := range rows.Times {
+			if n, found := slices.BinarySearch(c.timesOf(m), time); found {
+				all[c.starts[m]+n].version = versionIn(rows, f.Fields(), row)
+			}
+		}
+		return true
+	})
+}
+
+// begin empties the point's stored row if that is hidden, and returns the standing of what is left.
+func (s standing) begin(row []point.Value) standing {
+	if s.version.Rank() >= s.erased {
+		return s
+	}
+	for field := range row {
+		row[field] = point.Missing
+	}
+	return standing{erased: s.erased}
+}
+
+// take gives the point's row the offered values, as far as their origin allows, and returns their outcome.
+func (s *standing) take(row, values []point.Value, origin Origin) point.Outcome {
+	var lacked, differing, same point.FieldSet
+	for field, value := range values {
+		switch had := row[field]; {
+		case value == point.Missing:
+		case value == had:
+			same = same.With(field)
+		case had == point.Missing:
+			lacked = lacked.With(field)
+		default:
+			differing = differing.With(field)
+		}
+	}
+	offered := origin.Version
+	if offered.Replaces() && !origin.Salvaged {
+		offered = offered.Setting(lacked | differing | same)
+	}
+	won, settled := s.contest(offered, differing, origin.Salvaged)
+	switch hidden := offered.Rank() < s.erased; {
+	case hidden && origin.Salvaged:
+		return point.Repeat
+	case hidden && lacked|differing != 0, !settled:
+		return point.Conflict
+	}
+	for field := range (lacked | won).All() {
+		row[field] = values[field]
+	}
+	// A replace that changes no value still stores its version, so that an earlier one cannot be salvaged over it.
+	switch before := s.version; {
+	case offered.Rank() > before.Rank(), lacked != 0 && !before.Replaces():
+		s.version = offered
+	case offered.Rank() == before.Rank() && offered.Set()&^before.Set() != 0:
+		s.version = before.Setting(offered.Set())
+	case lacked|won == 0:
+		return point.Repeat
+	}
+	return point.Stored
+}
+
+// contest returns those of the differing fields in which an offered version wins, and whether it loses all others with good reason.
+func (s *standing) contest(offered point.Version, differing point.FieldSet, salvaged bool) (won point.FieldSet, settled bool) {
+	switch stored := s.version; {
+	case differing == 0:
+		return 0, true
+	case offered.Rank() < stored.Rank():
+		// A later replace may have kept a field only because the earlier one had been lost. That is a clash.
+		return 0, salvaged && (!offered.Replaces() || differing&^stored.Set() == 0)
+	case !offered.Replaces():
+		return 0, false
+	default:
+		// What the stored replace has set, and the offered one has only kept, stays. Within one replace the first value stands.
+		return differing &^ (stored.Set() &^ offered.Set()), offered.Rank() > stored.Rank() || differing&stored.Set()&offered.Set() == 0
+	}
+}
