@@ -62,9 +62,12 @@ type Feed struct {
 	Prefix   string
 	LateOnly bool
 
-	// Store takes a reading, which is valid only during the call. One that has gained fields comes again, whole, so it
+	// Store takes a reading, which is valid only during the call. One that has changed comes again, whole, so it
 	// should replace any that has its meter and time.
 	Store func(*Row) error
+	// Forget must drop all that the consumer holds of a range, which a delete or an import has changed. Store then gets what the range
+	// now has, without Posted, and for cold time as summaries. If Forget is nil, Follow returns an error at such a range.
+	Forget func(Range) error
 	// Commit must make the batch's readings durable together with the cursor, or else before it.
 	Commit func(Cursor) error
 	// Rollback, if set, hears why a batch was given up. Its readings will come again, so it must discard them unless
@@ -76,8 +79,6 @@ type Feed struct {
 	// Every is how long Follow waits once it has caught up. Each batch visits every meter, so frequent ones cost more for each reading.
 	Every time.Duration
 }
-
-var errRereads = errors.New("the change feed asks for a range to be read afresh, which this version of the client cannot do")
 
 // Follow gives the feed's consumer every reading that is posted from the cursor on. After a restart, call it with the cursor
 // that was last committed. It outlasts outages and known losses, and returns only with the context's error, with one of the
@@ -125,14 +126,10 @@ func (c *Client) consume(ctx context.Context, q ChangeQuery, feed Feed) (b feedB
 	rows, failure := c.Changes(ctx, q)
 	final := failure != nil && !retryable(failure)
 	if failure == nil {
-		defer rows.Close()
-		for ; failure == nil && rows.Next(); b.rows++ {
-			failure = feed.Store(rows.Row())
-		}
-		if failure == nil && rows.Extent().rereads {
-			failure = errRereads
-		}
-		final, failure = failure != nil, cmp.Or(failure, rows.Err())
+		final, failure = b.drain(rows, feed.Store)
+	}
+	for i := 0; failure == nil && i < len(rows.Extent().Reread()); i++ {
+		final, failure = c.reread(ctx, rows.Extent().Reread()[i], feed, &b)
 	}
 	if failure == nil {
 		if b.next = rows.Extent().Cursor(); b.next.From.After(q.From) {
@@ -147,4 +144,13 @@ func (c *Client) consume(ctx context.Context, q ChangeQuery, feed Feed) (b feedB
 		return b, errors.Join(failure, err)
 	}
 	return b, err
+}
+
+// drain passes on and counts the rows of an answer, and closes it. Only an error of store is final.
+func (b *feedBatch) drain(rows *Rows, store func(*Row) error) (final bool, err error) {
+	defer rows.Close()
+	for ; err == nil && rows.Next(); b.rows++ {
+		err = store(rows.Row())
+	}
+	return err != nil, cmp.Or(err, rows.Err())
 }

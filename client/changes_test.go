@@ -59,7 +59,7 @@ func TestFollowStopsWhereItWouldSkipSomething(t *testing.T) {
 	for want, c := range map[error]struct {
 		storeErr error
 		reread   string
-	}{full: {storeErr: full}, errRereads: {reread: `{"start":"b"}`}} {
+	}{full: {storeErr: full}, errNoForget: {reread: `{"start":"b"}`}} {
 		_, seen, err := followScript(t, c.storeErr, changedRow+`,"reread":[`+c.reread+`],"cluster":"c","from":1,"to":9,"complete":true}`)
 		if !errors.Is(err, want) || len(seen) != 2 || seen[1] != "rollback" {
 			t.Errorf("got %v after %q, want %v", err, seen, want)

@@ -60,8 +60,15 @@ type Extent struct {
 	Breaks    int64
 	Estimated bool
 
-	// rereads is set if the change feed has listed ranges to be read afresh.
-	rereads bool
+	reread *[]Range // a pointer keeps Extents comparable
+}
+
+// Reread returns the ranges that a reader of the change feed must read afresh, after it has stored the answer's rows.
+func (e Extent) Reread() []Range {
+	if e.reread == nil {
+		return nil
+	}
+	return *e.reread
 }
 
 // readEnding reads a JSON answer that has no rows. Its times are in the unit, or else in RFC 3339.
@@ -80,7 +87,10 @@ func readEnding(in io.Reader, unit Precision) (Extent, error) {
 		Estimated            bool
 		Complete             bool
 		Error, Next, Cluster string
-		Reread               []json.RawMessage
+		Reread               []struct {
+			Start, End string
+			From, To   json.RawMessage
+		}
 	}
 	if err := json.NewDecoder(io.LimitReader(in, maxErrorBytes)).Decode(&end); err != nil {
 		return Extent{}, fmt.Errorf("%w: it breaks off after its rows: %w", ErrIncomplete, err)
@@ -95,12 +105,15 @@ func readEnding(in io.Reader, unit Precision) (Extent, error) {
 	if !end.Complete {
 		return Extent{}, fmt.Errorf("%w: %s", ErrIncomplete, end.Error)
 	}
-	return Extent{
+	extent := Extent{
 		From: unit.instant(end.From), To: unit.instant(end.To), RetainedFrom: unit.instant(end.RetainedFrom),
 		Since: unit.instant(end.Since), LookedBackTo: unit.instant(end.LookedBackTo), FirstStep: unit.instant(end.FirstStep), Next: end.Next,
-		Unplaced: end.Unplaced, Breaks: end.Breaks, Estimated: end.Estimated,
-		Cluster: end.Cluster, rereads: len(end.Reread) > 0,
-	}, nil
+		Unplaced: end.Unplaced, Breaks: end.Breaks, Estimated: end.Estimated, Cluster: end.Cluster,
+	}
+	for _, r := range end.Reread {
+		extent.reread = new(append(extent.Reread(), Range{r.Start, r.End, unit.instant(r.From), unit.instant(r.To)}))
+	}
+	return extent, nil
 }
 
 // instant reads a time in an answer. It is zero if there is none.

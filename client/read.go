@@ -105,6 +105,8 @@ type Row struct {
 	Time, End time.Time
 	// Posted is set in the change feed. It is Time, unless the reading came late.
 	Posted time.Time
+	// Edit is set there to the number of the import or the replace that stored the reading, if one did.
+	Edit uint64
 	// Labels is set in an answer by labels. Rows may share it.
 	Labels map[string]string
 	// Count is 1 in a raw row. It is 0, and Time is zero, for a silent meter that has no reading at all.

@@ -170,7 +170,7 @@ func (r *Rows) parseFeedKey(key []byte) {
 	case string(key) == "posted":
 		r.row.Posted = time.Unix(0, r.scan.integer())
 	default:
-		r.scan.number()
+		r.row.Edit = uint64(r.scan.integer())
 	}
 }
 

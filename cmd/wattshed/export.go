@@ -65,22 +65,13 @@ func newExportCommand() *cobra.Command {
 }
 
 // exportQuery reads the flags. The router checks the step, so any text passes for a period here.
-func exportQuery(cmd *cobra.Command) (q client.Query, _ error) {
-	text, now := func(name string) string { return cmd.Flag(name).Value.String() }, time.Now().Truncate(time.Millisecond)
+func exportQuery(cmd *cobra.Command) (q client.Query, err error) {
+	text := func(name string) string { return cmd.Flag(name).Value.String() }
 	q.Prefix, q.Period = text("prefix"), client.Period(text("step"))
 	q.Fields, _ = cmd.Flags().GetStringSlice("field")
 	if query.Periods[text("step")] != 0 {
 		q.Zone = text("tz")
 	}
-	zone, err := time.LoadLocation(text("tz"))
-	if err != nil {
-		return q, fmt.Errorf("--tz: %w; want a name such as UTC or Europe/Paris", err)
-	}
-	if q.From, err = parseWhen(text("from"), now, zone); err != nil {
-		return q, fmt.Errorf("--from: %w", err)
-	}
-	if q.To, err = parseWhen(text("to"), now, zone); err != nil {
-		return q, fmt.Errorf("--to: %w", err)
-	}
-	return q, nil
+	q.From, q.To, err = rangeOf(cmd)
+	return q, err
 }

@@ -68,6 +68,8 @@ func newRootCommand() *cobra.Command {
 		newQueryCommand(),
 		newExportCommand(),
 		newLabelsCommand(),
+		newDeleteCommand(),
+		newEditsCommand(),
 
 		newStatusCommand(),
 		newBackupCommand(),

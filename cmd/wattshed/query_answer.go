@@ -81,6 +81,10 @@ func (r *queryRequest) answer(cmd *cobra.Command, router *client.Client, out io.
 		cmd.PrintErrf("Steps of %s are counted from 1970, so the first begins on %s %s. --step week begins on Monday, month on the 1st, and year on 1 January.\n",
 			r.parameters.Get("step"), first.In(r.zone).Weekday(), local(first))
 	}
+	for _, changed := range extent.Reread() {
+		cmd.PrintErrf("An edit has changed the meters %s, so read them afresh with --from %s --to %s\n",
+			formatKeys(changed.Start, changed.End), changed.From.In(r.zone).Format(time.RFC3339Nano), changed.To.In(r.zone).Format(time.RFC3339Nano))
+	}
 	if extent.Cluster != "" {
 		cmd.PrintErrf("That is all that was posted before %[1]s; continue with --from %[1]s --cluster %[2]s\n", extent.To.In(r.zone).Format(time.RFC3339Nano), extent.Cluster)
 	}

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
@@ -112,24 +111,8 @@ func approve(cmd *cobra.Command, change api.SettingsChange, old cluster.Settings
 	if len(losses) == 0 {
 		return false, nil
 	}
-	fmt.Fprintln(cmd.ErrOrStderr(), strings.Join(losses, "\n"))
-	if yes {
-		return true, nil
-	}
-	fmt.Fprint(cmd.ErrOrStderr(), "This cannot be undone. Type yes to go ahead: ")
-	answered := make(chan string, 1)
-	go func() {
-		line, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n')
-		answered <- strings.TrimSpace(line)
-	}()
-	select {
-	case answer := <-answered:
-		if answer == "yes" {
-			return true, nil
-		}
-	case <-cmd.Context().Done():
-	}
-	return false, errors.New("nothing was changed; in a script, add --yes")
+	err := confirm(cmd, strings.Join(losses, "\n"), yes)
+	return err == nil, err
 }
 
 func describeSettings(out io.Writer, s cluster.Settings) {

@@ -431,6 +431,33 @@ paths:
       x-scope: admin
       parameters: [{name: name, in: path, required: true, schema: {type: string}, example: r2}]
       responses: {"200": {$ref: "#/components/responses/Object"}, default: *error}
+  /v1/edits:
+    get:
+      summary: The record of imports, replaces and deletes, oldest first
+      x-scope: admin
+      responses:
+        "200": {description: The edits, content: {application/json: {schema: {$ref: "#/components/schemas/Edits"}}}}
+        default: *error
+    post:
+      summary: Begin an import or a replace, or make a delete, which returns once its points are hidden. The same request_id gets the same edit
+      x-scope: admin
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [kind]
+              properties:
+                request_id: {type: string, maxLength: 128}
+                kind: {type: string, enum: [import, replace, delete]}
+                meters: {type: array, items: {type: string}, description: Of a delete}
+                from: {type: string, description: "Of a delete, in RFC 3339; by default 1970"}
+                to: {type: string, description: "Of a delete, in RFC 3339; by default and at most the horizon"}
+            example: {request_id: ticket-1, kind: delete, meters: [north/gone]}
+      responses:
+        "200": {description: Its number, content: {application/json: {schema: {type: object, required: [edit], properties: {edit: {type: integer}}}}}}
+        default: *error
   /v1/maintenance:
     post:
       summary: Excuse nodes, or with none the node that is asked, for a time; 0 ends it. A 409 if a group would lose its majority
@@ -598,7 +625,7 @@ components:
     Row:
       type: object
       description: One point, or with `end` a summary. Every other key is a field's name
-      properties: {meter: *text, time: *time, end: *time, posted: *time, count: *integer, labels: {type: object}, estimated: {type: boolean}, verdict: {type: string, enum: [pass, fail, unknown]}}
+      properties: {meter: *text, time: *time, end: *time, posted: *time, edit: *integer, count: *integer, labels: {type: object}, estimated: {type: boolean}, verdict: {type: string, enum: [pass, fail, unknown]}}
       additionalProperties:
         oneOf: [&number {type: number}, {$ref: "#/components/schemas/Summary"}]
     Summary:
@@ -817,6 +844,26 @@ components:
         scope: &scope {type: string, enum: [write, read, monitor, admin]}
         sha256: {type: string, pattern: "^[0-9a-f]{64}$"}
         expires: {type: string, format: date-time}
+    Edits:
+      type: object
+      required: [edits]
+      properties:
+        edits:
+          type: array
+          items:
+            type: object
+            required: [edit, kind, time, token, state]
+            properties:
+              edit: {type: integer}
+              request_id: {type: string}
+              kind: {type: string, enum: [import, replace, delete]}
+              time: {type: string}
+              token: {type: string, description: The name of the token that asked}
+              meters: {type: array, items: {type: string}}
+              from: {type: string}
+              to: {type: string}
+              state: {type: string, enum: [running, purging, done, failed]}
+              reason: {type: string, description: "Why it is still purging, or has failed"}
     Tokens:
       type: object
       required: [tokens]

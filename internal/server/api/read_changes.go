@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
 func askChanges(reader *query.Reader, f *readForm) (*query.Answer, error) {
@@ -41,4 +42,19 @@ func apartFromFeedKeys(fields []string) (names []string) {
 		names = append(names, name)
 	}
 	return names
+}
+
+// appendReread appends the key reread. A coarse precision widens its ranges.
+func appendReread(dst []byte, ranges []catalog.Notice, p precision) []byte {
+	dst = append(dst, `,"reread":[`...)
+	for i, r := range ranges {
+		if i > 0 {
+			dst = append(dst, ',')
+		}
+		dst = appendJSON(append(dst, `{"start":`...), r.Start)
+		dst = appendJSON(append(dst, `,"end":`...), r.End)
+		dst = p.appendTime(append(dst, `,"from":`...), r.From)
+		dst = append(p.appendTime(append(dst, `,"to":`...), -point.AlignDown(-r.To, max(1, int64(p)))), '}')
+	}
+	return append(dst, ']')
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"strconv"
 
 	"github.com/veltra-grid/wattshed/internal/role/query"
 )
@@ -16,6 +17,7 @@ func setExtentHeaders(header http.Header, form *readForm, answer *query.Answer) 
 	set("Wattshed-To", answer.To)
 	if answer.IsFeed() {
 		header.Set("Wattshed-Cluster", answer.Cluster())
+		header.Set("Wattshed-Reread", strconv.Itoa(len(answer.Reread)))
 	}
 	if answer.RetainedFrom != 0 {
 		set("Wattshed-Retained-From", answer.RetainedFrom)

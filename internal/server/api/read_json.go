@@ -90,6 +90,9 @@ func (j *jsonFormat) appendPoints(dst []byte, r *query.Rows) []byte {
 			} else {
 				dst = append(j.posted.append(dst, r.Posted[i]), j.quote...)
 			}
+			if r.Edits[i] != 0 {
+				dst = appendCount(append(dst, `,"edit":`...), r.Edits[i])
+			}
 		}
 		for f := range own.All() {
 			if value := r.Values[f][i]; value != point.Missing {
@@ -132,7 +135,7 @@ func (j *jsonFormat) end(dst []byte, err error) []byte {
 	}
 	a, p := j.answer, j.form.precision
 	if a.IsFeed() {
-		dst = appendJSON(append(dst, `,"reread":[],"cluster":`...), a.Cluster())
+		dst = appendJSON(append(appendReread(dst, a.Reread, p), `,"cluster":`...), a.Cluster())
 	}
 	dst = p.appendTime(append(dst, `,"from":`...), a.From)
 	dst = p.appendTime(append(dst, `,"to":`...), a.To)

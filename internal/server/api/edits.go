@@ -1,0 +1,84 @@
+package api
+
+import (
+	"math"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/role/edits"
+	"github.com/veltra-grid/wattshed/internal/server/auth"
+)
+
+// editBody is the request of POST /v1/edits.
+type editBody struct {
+	RequestID string           `json:"request_id"`
+	Kind      cluster.EditKind `json:"kind"`
+	Meters    []string         `json:"meters"`
+	From      string           `json:"from"`
+	To        string           `json:"to"`
+}
+
+// listedEdit is one edit in the answer of GET /v1/edits.
+type listedEdit struct {
+	Edit      uint64            `json:"edit"`
+	RequestID string            `json:"request_id"`
+	Kind      cluster.EditKind  `json:"kind"`
+	Time      time.Time         `json:"time"`
+	Token     string            `json:"token"`
+	Meters    []string          `json:"meters,omitempty"`
+	From      time.Time         `json:"from,omitzero"`
+	To        time.Time         `json:"to,omitzero"`
+	State     cluster.EditState `json:"state"`
+	Reason    string            `json:"reason,omitempty"`
+}
+
+// EditRoutes begin and list imports, replaces and deletes.
+func EditRoutes(service *edits.Service) []Route {
+	begin := func(r *http.Request) (any, error) {
+		var body editBody
+		if err := readJSON(r, &body); err != nil {
+			return nil, err
+		}
+		request, err := body.request(callerOf(r).Name)
+		if err != nil {
+			return nil, err
+		}
+		number, err := service.As(callerOf(r).Token).Begin(request)
+		return map[string]uint64{"edit": number}, err
+	}
+	list := func(*http.Request) (any, error) {
+		records, err := service.List()
+		listed := make([]listedEdit, len(records))
+		for i := range records {
+			listed[i] = listEdit(&records[i])
+		}
+		return map[string][]listedEdit{"edits": listed}, err
+	}
+	return []Route{
+		{"POST /v1/edits", auth.Admin, answerJSON(http.StatusOK, begin)},
+		{"GET /v1/edits", auth.Admin, answerJSON(http.StatusOK, list)},
+	}
+}
+
+func (b *editBody) request(token string) (cluster.EditRequest, error) {
+	f := &readForm{precision: rfc3339, values: url.Values{"from": {b.From}, "to": {b.To}}}
+	request := cluster.EditRequest{RequestID: b.RequestID, Kind: b.Kind, Token: token, Meters: b.Meters}
+	if b.Kind == cluster.EditDelete {
+		request.To = math.MaxInt64
+	}
+	request.From, request.To = max(0, f.timeOr("from", 0)), f.timeOr("to", request.To)
+	return request, f.err
+}
+
+func listEdit(e *cluster.Edit) listedEdit {
+	instant := func(t int64) time.Time { return time.Unix(0, t).UTC() }
+	listed := listedEdit{
+		Edit: e.Number, RequestID: e.RequestID, Kind: e.Kind, Time: instant(e.Time), Token: e.Token, State: e.State, Reason: e.Reason,
+	}
+	if e.Kind == cluster.EditDelete {
+		listed.Meters, listed.From, listed.To = e.Meters, instant(e.From), instant(e.To)
+	}
+	return listed
+}
