@@ -14,16 +14,17 @@ import (
 
 // sizes lists the configurations in which each model must hold. Its weakened variants run in the first.
 var sizes = map[string][]string{
-	"horizon.pml":  {""},
-	"clocks.pml":   {""},
-	"rollback.pml": {""},
-	"floor.pml":    {""},
-	"handover.pml": {""},
-	"catalog.pml":  {""},
-	"layers.pml":   {""},
-	"annex.pml":    {""},
-	"deposits.pml": {""},
-	"pledges.pml":  {"-DFOUNDERS=2 -DSTORES=4", "-DFOUNDERS=3 -DSTORES=4", "-DFOUNDERS=1 -DSTORES=3"},
+	"horizon.pml":     {""},
+	"clocks.pml":      {""},
+	"rollback.pml":    {""},
+	"floor.pml":       {""},
+	"handover.pml":    {""},
+	"catalog.pml":     {""},
+	"layers.pml":      {""},
+	"annex.pml":       {""},
+	"annex_edits.pml": {""},
+	"deposits.pml":    {""},
+	"pledges.pml":     {"-DFOUNDERS=2 -DSTORES=4", "-DFOUNDERS=3 -DSTORES=4", "-DFOUNDERS=1 -DSTORES=3"},
 }
 
 var (

@@ -177,6 +177,9 @@ func (n *inode) bytes() int {
 	return total
 }
 
+// Content returns the bytes of a file, which the caller must not change.
+func (d *Disk) Content(file string) []byte { return d.find(file).data }
+
 // FlipBit damages one bit of the byte at an offset of a file.
 func (d *Disk) FlipBit(file string, offset int) {
 	d.find(file).data[offset] ^= 1 << d.world.Random.IntN(8)

@@ -107,6 +107,10 @@ func (m *machine) storeAnyAge(points *batch.Points, c *lateCall) (outcomes []poi
 	if err := points.Validate(); err != nil {
 		return nil, err
 	}
+	// Summaries keep no versions, so the group must have all earlier deletes before these points can go cold.
+	if _, err := m.store.agent.WithEdit(c.version.Edit(), commitTimeout); err != nil {
+		return nil, err
+	}
 	if err := cmp.Or(m.takeErasures(), m.claim(points, c.version)); err != nil {
 		return nil, err
 	}

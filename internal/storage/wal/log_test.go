@@ -18,6 +18,7 @@ import (
 
 // rig is a log of small segments on a simulated machine.
 type rig struct {
+	process *sim.Process
 	*sim.World
 	*sim.Machine
 	log      *wal.Log
@@ -41,7 +42,7 @@ func simulate(t *testing.T, script func(r *rig)) {
 func (r *rig) restart() (err error) {
 	r.CutPower()
 	p := r.Boot()
-	r.replayed = 0
+	r.replayed, r.process = 0, p
 	cfg := wal.Config{Runtime: p, FS: p.FS(), Dir: "wal", Fatal: r.Fail, SegmentBytes: 16 << 10}
 	p.Go(func() { r.log, err = wal.Open(cfg, func(wal.Entry, wal.Position) { r.replayed++ }) })
 	r.Sleep(time.Second)
