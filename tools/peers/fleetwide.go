@@ -36,6 +36,9 @@ type cost struct {
 }
 
 func (c cost) String() string {
+	if c.median == 0 {
+		return "-"
+	}
 	ms := func(d time.Duration) float64 { return d.Seconds() * 1e3 }
 	return fmt.Sprintf("%.1f (%.1f to %.1f); %.2f", ms(c.median), ms(c.least), ms(c.longest), c.cpu)
 }

@@ -56,28 +56,32 @@ type system interface {
 	total(ctx context.Context, from, to time.Time, step time.Duration) (totals, error)
 	// latest writes each meter's last reading as CSV.
 	latest(ctx context.Context, out io.Writer) (csvLayout, error)
+	// label takes each meter's feeder as CSV, and sumByFeeder writes the sum of the load for each feeder and step as CSV.
+	label(ctx context.Context, table []byte) error
+	sumByFeeder(ctx context.Context, from, to time.Time, step time.Duration, out io.Writer) error
 	// diskBytes is the size of one copy of the data, without a write-ahead log.
 	diskBytes(ctx context.Context) (float64, error)
 }
 
 type result struct {
-	points, meters       float64
-	writing              time.Duration
-	writeCPU, settledCPU float64
-	resident, disk       float64
-	acks, reads          bench.Percentiles
-	totals               [len(stepIntervals)]cost
-	latest               cost
+	points, meters          float64
+	writing                 time.Duration
+	writeCPU, settledCPU    float64
+	resident, disk          float64
+	acks, reads             bench.Percentiles
+	totals                  [len(stepIntervals)]cost
+	latest                  cost
+	feederSums, feederLoads cost
 }
 
 const tableHead = "| System | Points/s | Points per CPU-second, writing | The same, settled | Ack p50 / p99 ms | Peak memory, B a meter | Disk, B a point | Read p50 / p99 ms |" +
-	" Fleet's load by 20 reports, ms; CPU-seconds | By 7 reports | Latest of all |\n" +
-	"|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|"
+	" Fleet's load by 20 reports, ms; CPU-seconds | By 7 reports | Latest of all | Sums by feeder | Load by feeder |\n" +
+	"|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|"
 
 func (r result) row(name string) string {
-	return fmt.Sprintf("| %s | %.0f k | %.0f k | %.0f k | %.0f / %.0f | %.0f | %.1f | %.2f / %.2f | %v | %v | %v |", name,
+	return fmt.Sprintf("| %s | %.0f k | %.0f k | %.0f k | %.0f / %.0f | %.0f | %.1f | %.2f / %.2f | %v | %v | %v | %v | %v |", name,
 		r.points/r.writing.Seconds()/1e3, r.points/r.writeCPU/1e3, r.points/r.settledCPU/1e3,
-		r.acks.P50, r.acks.P99, r.resident/r.meters, r.disk/r.points, r.reads.P50, r.reads.P99, r.totals[0], r.totals[1], r.latest)
+		r.acks.P50, r.acks.P99, r.resident/r.meters, r.disk/r.points, r.reads.P50, r.reads.P99, r.totals[0], r.totals[1], r.latest, r.feederSums, r.feederLoads)
 }
 
 // runTrial prints the system's row.
@@ -119,6 +123,9 @@ func runTrial(ctx context.Context, s setup, name string) error {
 		return err
 	}
 	if err := r.askFleetwide(ctx, f, want(), under, pids); err != nil {
+		return err
+	}
+	if err := r.askByFeeder(ctx, f, under, pids); err != nil {
 		return err
 	}
 	r.reads, err = readBack(ctx, f, under)
