@@ -89,7 +89,7 @@ func ask(ctx context.Context, o options) (wrong error) {
 			return fmt.Errorf("--through knows no interface %q", name)
 		}
 		for _, q := range f.questions(o.listed) {
-			if !only.MatchString(q.name) || name == "promql" && q.promQL == "" {
+			if !only.MatchString(q.name) || !q.suits(name) {
 				continue
 			}
 			result, err := s.askOne(ctx, o, name, q)
@@ -115,7 +115,13 @@ func (s *served) askOne(ctx context.Context, o options, through string, q fleetQ
 	}
 	defer os.Remove(spool.Name())
 	defer spool.Close()
-	got, want := digest{ranked: q.path == "top"}, digest{ranked: q.path == "top"}
+	got := digest{ranked: q.path == "top", unordered: through == "export"}
+	want := got
+	for _, p := range s.cluster.WithRole(cluster.Store) {
+		if o.uncached {
+			_ = dropFromPageCache(p.Dir()) // A running store may remove a file meanwhile.
+		}
+	}
 	before, beforeErr := s.effort(ctx)
 	began := time.Now()
 	parse, err := interfaces[through](ctx, asking{s, o.binary, q, spool, &got})

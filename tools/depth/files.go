@@ -121,22 +121,15 @@ func (w *groupWriter) writeWindow(from, to int64, segments int) error {
 	return nil
 }
 
-func (w *groupWriter) writeSegment(s catalog.Segment, runs []run) (err error) {
+func (w *groupWriter) writeSegment(s catalog.Segment, runs []run) error {
 	var file bytes.Buffer
-	if s.Tiled = !w.Untiled; s.Tiled {
-		writer := summary.NewWriter(&file, summary.Window{From: s.From, To: s.To, Bucket: bucketWidth})
-		err = w.eachPiece(runs, writer.Add)
-		info, closeErr := writer.Close()
-		s.Rows, s.SummaryBytes, err = info.Rows, info.Size, errors.Join(err, closeErr)
-	} else {
-		writer := block.NewWriter[point.Summaries](&file, len(fieldNames))
-		err = w.eachPiece(runs, writer.Add)
-		info, closeErr := writer.Close()
-		s.Rows, s.SummaryBytes, err = info.Rows, info.Size, errors.Join(err, closeErr)
-	}
+	writer := summary.NewWriter(&file, summary.Window{From: s.From, To: s.To, Bucket: bucketWidth})
+	err := w.eachPiece(runs, writer.Add)
+	info, closeErr := writer.Close()
+	s.Tiled, s.Rows, s.SummaryBytes = true, info.Rows, info.Size
 	s.Name, s.Points = w.nameOf(&file, s.To), int64(bucketReports)*s.Rows
 	w.manifest.Segments = append(w.manifest.Segments, s)
-	return errors.Join(err, w.put(objstore.FileOf[point.Summaries](s), &file))
+	return errors.Join(err, closeErr, w.put(objstore.FileOf[point.Summaries](s), &file))
 }
 
 // eachPiece visits the summaries of each run.

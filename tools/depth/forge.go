@@ -54,7 +54,7 @@ func forge(ctx context.Context, o options) error {
 	if err := f.writeBackup(server.URL+"/forged", now); err != nil {
 		return err
 	}
-	s, err := start(ctx, local.Config{Binary: o.binary, Dir: o.dir, Stores: f.Stores, RestoreFrom: server.URL + "/forged"})
+	s, err := start(ctx, local.Config{Binary: o.binary, Dir: o.dir, Stores: f.Stores, Routers: f.Routers, RestoreFrom: server.URL + "/forged"})
 	if err != nil {
 		return err
 	}

@@ -24,21 +24,20 @@ const (
 	bucketReports, monthBuckets                 = int(bucketWidth / reportGap), int(monthWidth / bucketWidth)
 
 	patterns, regions = 16, 12
-	// One meter in silentShare stops reporting a day before the end.
+	// One meter in silentShare stops reporting a day before the end, or half-way through a shorter hot time.
 	silentShare = 100
 )
 
 // forgery describes a cluster that has not really lived through its history. Each meter repeats a month of one of a few
 // meters of the benchmark's fleet, from a place of its own. It is saved beside the cluster.
 type forgery struct {
-	Meters, Groups, Partitions, Stores int
-	ColdDays, HotDays                  int64
+	Meters, Groups, Partitions, Stores, Routers int
+	ColdDays                                    int64
+	HotDays                                     float64
 	// Moved is the share of the partitions that move to another group each day.
 	Moved float64
 	// Segments is how many segments each merged window has. A full-size group has 32.
 	Segments int
-	// Untiled writes the summaries as releases before cluster format 3 did. The cluster then rewrites them.
-	Untiled bool
 	// Summaries lie in [Start, Below), and points in [HotFrom, Sealed).
 	Start, Below, HotFrom, Sealed int64
 
@@ -52,7 +51,7 @@ func (f *forgery) endAt(now int64) {
 	f.Sealed = point.AlignDown(now-lateWindow-bucketWidth, bucketWidth)
 	f.Below = point.AlignDown(now-7*dayWidth-lateWindow, dayWidth)
 	f.Start = f.Below - f.ColdDays*dayWidth
-	f.HotFrom = max(f.Below, f.Sealed-f.HotDays*dayWidth)
+	f.HotFrom = max(f.Below, f.Sealed-int64(math.Round(f.HotDays*float64(dayWidth/bucketWidth)))*bucketWidth)
 }
 
 func (f *forgery) drawPatterns() error {
@@ -120,7 +119,7 @@ func phaseOf(meter int) int64 { return int64(1+meter*7919%14999) * int64(time.Mi
 // endOf returns when a meter stops reporting.
 func (f *forgery) endOf(meter int) int64 {
 	if meter%silentShare == silentShare-1 {
-		return f.Sealed - dayWidth
+		return f.Sealed - min(dayWidth, point.AlignDown((f.Sealed-f.HotFrom)/2, bucketWidth))
 	}
 	return f.Sealed
 }

@@ -32,12 +32,19 @@ type digest struct {
 	hash uint64
 	// ranked is set for a ranking, whose ties PromQL may break in any way.
 	ranked bool
+	// unordered is set for an export, in which each day has its own files.
+	unordered bool
 }
 
 var digestSeed = maphash.MakeSeed()
 
-// add takes the next row. Their order counts.
-func (d *digest) add(r row) { d.rows, d.hash = d.rows+1, 31*d.hash+maphash.Comparable(digestSeed, r) }
+// add takes the next row.
+func (d *digest) add(r row) {
+	if !d.unordered {
+		d.hash *= 31
+	}
+	d.rows, d.hash = d.rows+1, d.hash+maphash.Comparable(digestSeed, r)
+}
 
 // addSample takes a sample of PromQL's, in any order.
 func (d *digest) addSample(meter string, t, value int64) {
@@ -61,7 +68,7 @@ type asking struct {
 
 // interfaces each fetch an answer. What they return brings it into the digest, and is not timed.
 var interfaces = map[string]func(context.Context, asking) (parse func() error, _ error){
-	"http": throughHTTP, "promql": throughPromQL, "command": throughCommand, "go": throughClient,
+	"http": throughHTTP, "promql": throughPromQL, "command": throughCommand, "go": throughClient, "export": throughExport,
 }
 
 func throughHTTP(ctx context.Context, a asking) (func() error, error) {

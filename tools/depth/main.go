@@ -6,11 +6,13 @@
 //	go run ./tools/depth measure --dir /var/tmp/depth
 //
 // Build sends every point through a real cluster, which limits it to a few thousand meters. For more, forge writes the files
-// directly. Ask then times and checks the fleet's questions, and serve runs the cluster for other clients.
+// directly. Ask then times and checks the fleet's questions, and serve runs the cluster for other clients. Flood times small
+// questions beside bulk readers and the benchmark's writes, which stay in the cluster.
 //
 //	go run ./tools/depth forge --dir /var/tmp/forged --meters 20000 --groups 15 --cold-days 40
 //	go run ./tools/depth ask --dir /var/tmp/forged
 //	go run ./tools/depth serve --dir /var/tmp/forged
+//	go run ./tools/depth flood --dir /var/tmp/forged --writes '--meters 10000000 --batch 5000'
 package main
 
 import (
@@ -41,18 +43,25 @@ type options struct {
 	listed            int
 	firstCPU, lastCPU int
 	quietCores        float64
+	uncached          bool
+
+	readers       int
+	writes        string
+	warmup, lasts time.Duration
 }
 
 func main() {
-	commands := map[string]func(context.Context, options) error{"build": build, "check": check, "measure": measure, "forge": forge, "ask": ask, "serve": serveForged}
+	commands := map[string]func(context.Context, options) error{
+		"build": build, "check": check, "measure": measure, "forge": forge, "ask": ask, "flood": flood, "serve": serveForged,
+	}
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
-		log.Fatal("usage: depth build|check|measure|forge|ask|serve --dir DIR [flags]")
+		log.Fatal("usage: depth build|check|measure|forge|ask|flood|serve --dir DIR [flags]")
 	}
 	var o options
 	flags := flag.NewFlagSet(os.Args[1], flag.ExitOnError)
 	flags.StringVar(&o.binary, "wattshed", "./wattshed", "the program to run")
 	flags.StringVar(&o.dir, "dir", "", "the cluster's folder (required)")
-	flags.DurationVar(&o.coldDelay, "cold-delay", 20*time.Millisecond, "measure, ask, serve: time added to each request to the cold store")
+	flags.DurationVar(&o.coldDelay, "cold-delay", 20*time.Millisecond, "time added to each request to the cold store")
 	flags.IntVar(&o.samples, "samples", 100, "check, measure: queries of each kind")
 	flags.IntVar(&o.shape.Meters, "meters", 2000, "build, forge: meters")
 	flags.IntVar(&o.shape.Days, "days", 1096, "build: days of history")
@@ -62,19 +71,24 @@ func main() {
 	flags.IntVar(&o.shape.Homes, "homes", 0, "build: keep the meters together, and let them live in so many groups in turn (default: change the layout at random)")
 	flags.StringVar(&o.settings, "settings", "", "build: more flags for `wattshed init`, such as --keep-raw or --cold-url")
 	flags.IntVar(&o.forgery.Stores, "stores", 3, "forge: stores")
+	flags.IntVar(&o.forgery.Routers, "routers", 1, "forge: routers")
 	flags.IntVar(&o.forgery.Groups, "groups", 15, "forge: replica groups")
 	flags.IntVar(&o.forgery.Partitions, "partitions", 60, "forge: open partitions, and at least one for each group")
 	flags.Int64Var(&o.forgery.ColdDays, "cold-days", 365, "forge: days of summaries")
-	flags.Int64Var(&o.forgery.HotDays, "hot-days", 2, "forge: days of points, up to the hot retention")
+	flags.Float64Var(&o.forgery.HotDays, "hot-days", 2, "forge: days of points, up to the hot retention; a fraction leaves room for more meters")
 	flags.Float64Var(&o.forgery.Moved, "moved", 0.02, "forge: share of the partitions that move each day")
 	flags.IntVar(&o.forgery.Segments, "segments", 1, "forge: segments in each merged window; a full-size group has 32")
-	flags.BoolVar(&o.forgery.Untiled, "untiled", false, "forge: write summaries as releases before cluster format 3 did")
 	flags.StringVar(&o.only, "only", "", "ask: a regular expression that chooses the questions")
-	flags.StringVar(&o.through, "through", "http,promql,command,go", "ask: the interfaces")
+	flags.StringVar(&o.through, "through", "http,promql,command,go,export", "ask: the interfaces")
 	flags.IntVar(&o.listed, "listed", 2000, "ask: meters in a scattered list")
-	flags.IntVar(&o.firstCPU, "first-cpu", -1, "ask, serve: give each process one CPU, in turn from this one to --last-cpu, and the cold store any that are left")
-	flags.IntVar(&o.lastCPU, "last-cpu", runtime.NumCPU()-1, "ask, serve: see --first-cpu")
-	flags.Float64Var(&o.quietCores, "quiet", 0.15, "measure, ask, serve: first wait until the stores together use less than so many cores")
+	flags.IntVar(&o.firstCPU, "first-cpu", -1, "ask, flood, serve: give each process one CPU, in turn from this one to --last-cpu, and the cold store any that are left")
+	flags.IntVar(&o.lastCPU, "last-cpu", runtime.NumCPU()-1, "see --first-cpu")
+	flags.Float64Var(&o.quietCores, "quiet", 0.15, "first wait until the stores together use less than so many cores")
+	flags.BoolVar(&o.uncached, "uncached", false, "ask: drop the stores' files from the page cache before each question")
+	flags.IntVar(&o.readers, "readers", 64, "flood: bulk readers")
+	flags.StringVar(&o.writes, "writes", "--meters 1000000", "flood: flags for `wattshed bench`, which makes the writes")
+	flags.DurationVar(&o.warmup, "warmup", 20*time.Second, "flood: how long the writes run alone")
+	flags.DurationVar(&o.lasts, "for", 20*time.Second, "flood: how long the readers run")
 	_ = flags.Parse(os.Args[2:]) // It exits on an error.
 	if o.dir == "" {
 		log.Fatal("--dir is required")

@@ -17,6 +17,8 @@ import (
 // The fields' places, and how many meters top returns.
 const voltage, load, topMeters = 0, 1, 10
 
+const quarterHour = 3 * bucketWidth
+
 // row is what is compared of an answer's row.
 type row struct {
 	meter string
@@ -32,6 +34,17 @@ type fleetQuestion struct {
 	// promQL, if set, asks for the sums of the load in those rows. Its windows are as wide as its steps.
 	promQL         string
 	from, to, step int64
+}
+
+// suits reports whether an interface can ask the question.
+func (q fleetQuestion) suits(through string) bool {
+	switch through {
+	case "promql":
+		return q.promQL != ""
+	case "export":
+		return q.parameters.Has("prefix") && q.parameters.Has("by")
+	}
+	return true
 }
 
 func rfc3339(t int64) string { return time.Unix(0, t).UTC().Format(time.RFC3339Nano) }
@@ -132,23 +145,28 @@ func (f *forgery) asStored(name string, c choice, from, to int64) fleetQuestion 
 	return q
 }
 
-// ofDay returns the questions that read one day of every meter.
-func (f *forgery) ofDay(tier string, from int64) []fleetQuestion {
-	all, to := f.prefix(""), from+dayWidth
+// ofEveryMeter returns the questions that read all of a span of time, which has a name.
+func (f *forgery) ofEveryMeter(span string, from, to int64) []fleetQuestion {
+	all, window := f.prefix(""), fmt.Sprintf("[%ds]", (to-from)/1e9)
 	var days []row
 	for _, meter := range all.meters {
 		f.totals(f.id(meter), []int{meter}, from, to, stepping{span: func(int64) (int64, int64) { return from, to }}, func(r row) { days = append(days, r) })
 	}
 	ranked := slices.SortedStableFunc(slices.Values(days), func(a, b row) int { return cmp.Compare(b.sum[load], a.sum[load]) })
-	top := all.ask("top, a "+tier+" day", "top", from, to, "field", "load", "rank", "sum", "n", strconv.Itoa(topMeters))
-	top.rows, top.step = listed(ranked[:min(topMeters, len(ranked))]), dayWidth
-	top.promQL = fmt.Sprintf("topk(%d, sum_over_time(load[1d]))", topMeters)
+	top := all.ask("top, "+span, "top", from, to, "field", "load", "rank", "sum", "n", strconv.Itoa(topMeters))
+	top.rows, top.step = listed(ranked[:min(topMeters, len(ranked))]), to-from
+	top.promQL = fmt.Sprintf("topk(%d, sum_over_time(load%s))", topMeters, window)
 	// The band leaves out about one meter in a hundred.
 	slices.SortFunc(ranked[min(topMeters, len(ranked)):], func(a, b row) int { return cmp.Compare(a.max[voltage], b.max[voltage]) })
 	limit := ranked[len(ranked)*99/100].max[voltage] - 1
-	band := all.ask("band, a "+tier+" day", "band", from, to, "field", "voltage", "max", fmt.Sprint(float64(limit)/unitOf(voltage)))
+	band := all.ask("band, "+span, "band", from, to, "field", "voltage", "max", fmt.Sprint(float64(limit)/unitOf(voltage)))
 	band.rows = listed(slices.DeleteFunc(days, func(r row) bool { return r.max[voltage] <= limit }))
-	return []fleetQuestion{f.byMeter("quarter-hours of every meter, a "+tier+" day", all, from, to, every(3*bucketWidth)), top, band}
+	band.step, band.promQL = to-from, fmt.Sprintf("sum_over_time(load%s) and max_over_time(voltage%[1]s) > %s", window, band.parameters.Get("max"))
+
+	// The stores' totals cannot answer this spelling of the sum, so PromQL must evaluate each meter.
+	means := f.sum("the sum of the meters' means, the last 5 minutes of "+span, all, to-bucketWidth, to, every(bucketWidth))
+	means.promQL = fmt.Sprintf("sum(avg_over_time(load[5m])) * %d", bucketReports)
+	return []fleetQuestion{f.byMeter("quarter-hours of every meter, "+span, all, from, to, every(quarterHour)), top, band, means}
 }
 
 func listed(rows []row) func(func(row)) {
@@ -161,20 +179,33 @@ func listed(rows []row) func(func(row)) {
 
 // ofNewest returns the questions about each meter's last point.
 func (f *forgery) ofNewest() []fleetQuestion {
-	all, since := f.prefix(""), f.Sealed-hourWidth
-	var newest, ids []row
-	for _, meter := range all.meters {
-		if end := f.endOf(meter); end > f.HotFrom {
-			r := row{meter: f.id(meter), time: end - reportGap + phaseOf(meter)}
-			r.add(f.reports[meter%patterns][(placeOf(meter, end-bucketWidth)+1)*bucketReports-1])
-			newest, ids = append(newest, r), append(ids, row{meter: r.meter})
-		}
+	all, since := f.prefix(""), f.Sealed-bucketWidth
+	newest := f.newestBefore(f.Sealed)
+	var ids []row
+	for _, r := range newest {
+		ids = append(ids, row{meter: r.meter})
 	}
+	// This lies inside a merged block, if there are any.
+	midway := point.AlignDown((f.HotFrom+f.Sealed)/2, bucketWidth) + bucketWidth
+	earlier := all.ask("latest, as of half-way through the hot time", "latest", f.Below, midway)
+	earlier.rows = listed(f.newestBefore(midway))
 	latest, meters := all.ask("latest", "latest", f.Below, f.Sealed), all.ask("meters", "meters", f.Below, f.Sealed, "limit", "all")
 	silent := all.ask("silent", "silent", f.Below, f.Sealed, "since", rfc3339(since))
 	latest.rows, meters.rows = listed(newest), listed(ids)
 	silent.rows = listed(slices.DeleteFunc(slices.Clone(newest), func(r row) bool { return r.time >= since }))
-	return []fleetQuestion{latest, silent, meters}
+	return []fleetQuestion{latest, earlier, silent, meters}
+}
+
+// newestBefore returns each meter's last hot point before the end of a bucket.
+func (f *forgery) newestBefore(to int64) (rows []row) {
+	for meter := range f.Meters {
+		if end := min(to, f.endOf(meter)); end > f.HotFrom {
+			r := row{meter: f.id(meter), time: end - reportGap + phaseOf(meter)}
+			r.add(f.reports[meter%patterns][(placeOf(meter, end-bucketWidth)+1)*bucketReports-1])
+			rows = append(rows, r)
+		}
+	}
+	return rows
 }
 
 // questions returns all that the forgery has the data for. A list has so many meters.
@@ -194,12 +225,18 @@ func (f *forgery) questions(listedMeters int) (all []fleetQuestion) {
 			f.byMeter("one meter by day, all cold time", f.scattered(1), f.Start, to, every(dayWidth)),
 		}
 		// The newest merged window is the one most likely to be a whole month.
-		all = append(all, f.ofDay("cold", max(f.Start, point.AlignDown(f.Below, monthWidth)-dayWidth))...)
+		from = max(f.Start, point.AlignDown(f.Below, monthWidth)-dayWidth)
+		all = append(all, f.ofEveryMeter("a cold day", from, from+dayWidth)...)
 	}
 	if f.HotDays > 0 {
-		from := point.AlignDown(f.Sealed, hourWidth) - dayWidth
-		all = slices.Concat(all, f.ofDay("hot", from), f.ofNewest())
-		all = append(all, f.sum("the fleet's sum by hour, a hot day", f.prefix(""), from, from+dayWidth, every(hourWidth)))
+		to := point.AlignDown(f.Sealed, hourWidth)
+		span, from, step := "a hot day", to-dayWidth, hourWidth
+		if f.HotDays < 1 {
+			to = point.AlignDown(f.Sealed, quarterHour)
+			span, from, step = "a hot quarter-hour", to-quarterHour, bucketWidth
+		}
+		all = slices.Concat(all, f.ofEveryMeter(span, from, to), f.ofNewest())
+		all = append(all, f.sum("the fleet's sum by steps, "+span, f.prefix(""), from, to, every(step)))
 	}
 	return all
 }

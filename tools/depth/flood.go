@@ -1,0 +1,146 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/url"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/command/bench"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+// A probe is a small question that is asked at a steady rate, whether or not the last one has been answered.
+type probe struct {
+	gap  time.Duration
+	draw func() fleetQuestion
+
+	mu       sync.Mutex
+	waits    []time.Duration
+	failures []error
+}
+
+func (f *forgery) probes() []*probe {
+	coldDay := func() (from, to int64) {
+		from = f.Start + rand.Int64N(f.ColdDays)*dayWidth
+		return from, from + dayWidth
+	}
+	return []*probe{
+		{gap: 10 * time.Millisecond, draw: func() fleetQuestion {
+			return f.byMeter("one meter, a hot hour", f.scattered(1), f.Sealed-hourWidth, f.Sealed, every(bucketWidth))
+		}},
+		{gap: 20 * time.Millisecond, draw: func() fleetQuestion {
+			from, to := coldDay()
+			return f.asStored("one meter, a cold day", f.scattered(1), from, to)
+		}},
+		{gap: 100 * time.Millisecond, draw: func() fleetQuestion {
+			from, to := coldDay()
+			return f.sum("500 scattered meters by hour, a cold day", f.scattered(500), from, to, every(hourWidth))
+		}},
+	}
+}
+
+// flood times and checks small questions, while bulk readers and the benchmark's writes keep a forged cluster busy.
+func flood(ctx context.Context, o options) error {
+	f, err := loadForgery(o.dir)
+	if err != nil {
+		return err
+	}
+	if f.ColdDays == 0 || f.HotDays == 0 {
+		return errors.New("a flood needs both cold and hot days")
+	}
+	s, err := startForged(ctx, o)
+	if err != nil {
+		return err
+	}
+	defer s.cluster.Close()
+	writes := exec.CommandContext(ctx, o.binary, append([]string{
+		"bench", "--url", strings.Join(s.cluster.RouterURLs(), ","), "--heat-for", "0s",
+		"--warmup", o.warmup.String(), "--duration", (o.warmup + o.lasts).String(),
+	}, strings.Fields(o.writes)...)...)
+	writes.Stdout, writes.Stderr = os.Stdout, os.Stderr
+	if err := writes.Start(); err != nil {
+		return err
+	}
+	bench.Sleep(ctx, o.warmup)
+
+	flooding, stop := context.WithTimeout(ctx, o.lasts)
+	defer stop()
+	var all sync.WaitGroup
+	var bulk bulkReaders
+	for reader := range o.readers {
+		all.Go(func() { bulk.read(flooding, s, f, reader) })
+	}
+	probes := f.probes()
+	for _, p := range probes {
+		all.Go(func() { p.run(ctx, s, o.lasts) })
+	}
+	all.Wait()
+	err = writes.Wait()
+
+	fmt.Printf("%d bulk readers got %.0f MB/s; %d answers were whole, and %d failed\n",
+		o.readers, float64(bulk.bytes.Load())/1e6/o.lasts.Seconds(), bulk.whole.Load(), bulk.failed.Load())
+	fmt.Println("| Question | Right | Failed or wrong | p50, p99, worst |\n|---|--:|--:|--:|")
+	for _, p := range probes {
+		fmt.Printf("| %s | %d | %d | %s |\n", p.draw().name, len(p.waits)-len(p.failures), len(p.failures), quantiles(p.waits))
+		if len(p.failures) > 0 {
+			err = errors.Join(err, p.failures[0])
+		}
+	}
+	return err
+}
+
+func (p *probe) run(ctx context.Context, s *served, lasts time.Duration) {
+	var open sync.WaitGroup
+	defer open.Wait()
+	for began, due := time.Now(), time.Duration(0); due < lasts && ctx.Err() == nil; due += p.gap {
+		q := p.draw()
+		bench.Sleep(ctx, due-time.Since(began))
+		open.Go(func() {
+			var got, want digest
+			_, err := throughClient(ctx, asking{served: s, fleetQuestion: q, got: &got})
+			wait := time.Since(began) - due
+			if q.rows(want.add); err == nil && got != want {
+				err = fmt.Errorf("%w: %s", errWrong, q.parameters.Encode())
+			}
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			if p.waits = append(p.waits, wait); err != nil {
+				p.failures = append(p.failures, err)
+			}
+		})
+	}
+}
+
+// bulkReaders counts what they have got, and drops it.
+type bulkReaders struct{ bytes, whole, failed atomic.Int64 }
+
+func (b *bulkReaders) Write(p []byte) (int, error) {
+	b.bytes.Add(int64(len(p)))
+	return len(p), nil
+}
+
+// read asks for all the history again and again. By its number a reader takes a region or the fleet, as stored or by hour.
+func (b *bulkReaders) read(ctx context.Context, s *served, f *forgery, number int) {
+	path, form := "readings", url.Values{"from": {rfc3339(f.Start)}, "to": {rfc3339(point.AlignDown(f.Sealed, hourWidth))}, "prefix": {""}, "format": {"csv"}}
+	if number%2 == 0 {
+		form.Set("prefix", fmt.Sprintf("r%02d/", number/4%regions))
+	}
+	if number%4 >= 2 {
+		path, form["by"], form["step"] = "aggregate", []string{"meter"}, []string{"1h"}
+	}
+	for ctx.Err() == nil {
+		if err := s.api.Export(ctx, b, path, form); err == nil {
+			b.whole.Add(1)
+		} else if ctx.Err() == nil {
+			b.failed.Add(1)
+		}
+	}
+}
