@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -67,15 +66,20 @@ func (h history) tallies(now time.Duration) []tally {
 	for i := range h {
 		newest := int((h[len(h)-1].to - h[i].to) / time.Second)
 		oldest := int((h[len(h)-1].to - h[i].from) / time.Second)
+		var shares seconds
+		for second := newest; second <= min(oldest, keptSeconds-1); second++ {
+			shares[second] = h.overlap(&h[i], second, 1)
+		}
+		at := 0
 		for _, c := range h[i].counts {
-			at, found := slices.BinarySearchFunc(tallies, c.partition, func(t tally, id timeline.PartitionID) int {
-				return cmp.Compare(t.partition, id)
-			})
-			if !found {
+			for at < len(tallies) && tallies[at].partition < c.partition {
+				at++
+			}
+			if at == len(tallies) || tallies[at].partition != c.partition {
 				tallies = slices.Insert(tallies, at, tally{partition: c.partition})
 			}
 			for second := newest; second <= min(oldest, keptSeconds-1); second++ {
-				tallies[at].points[second] += c.points * h.overlap(&h[i], second, 1)
+				tallies[at].points[second] += c.points * shares[second]
 			}
 		}
 	}
