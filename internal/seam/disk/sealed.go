@@ -42,6 +42,7 @@ type hashingSink struct {
 	hash         *xxhash.Digest
 	size, synced int64
 	patient      bool // Write leaves the syncs to SyncIfDue
+	uncached     bool
 }
 
 func (s *hashingSink) Write(p []byte) (int, error) {
@@ -59,7 +60,11 @@ func (s *hashingSink) syncIfDue() error {
 		return nil
 	}
 	s.synced = s.size
-	return s.file.Sync()
+	err := s.file.Sync()
+	if s.uncached {
+		uncache(s.file)
+	}
+	return err
 }
 
 // CreateSealed starts a file in dir whose name will begin with label. Until Seal it has a temporary name
@@ -82,6 +87,10 @@ func createSealed(fsys FS, stem, draft string, patient bool) (*SealedWriter, err
 	sink := &hashingSink{file: file, hash: xxhash.New(), patient: patient}
 	return &SealedWriter{bufio.NewWriterSize(sink, sealedWriteBytes), fsys, stem, draft, sink}, nil
 }
+
+// SkipCache takes the bytes of a large file out of the page cache as they are synced, for a file that will not be read soon.
+// The next ones then get the same memory, and push no other file out.
+func (w *SealedWriter) SkipCache() { w.sink.uncached = true }
 
 // SyncIfDue syncs the file if it has so many unsynced bytes that more would delay the log's syncs.
 func (w *SealedWriter) SyncIfDue() error { return w.sink.syncIfDue() }
