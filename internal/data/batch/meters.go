@@ -127,16 +127,28 @@ func (c *CodedMeters) Read(d *varint.Reader, count int) {
 	c.text.read(d)
 }
 
+// whole returns a possible length of an id, given what its sheet says of that without the ending.
+func (c *CodedMeters) whole(stem int64) uint32 {
+	return uint32(min(max(stem, 1), int64(point.MaxMeterLen-len(c.ending)))) + uint32(len(c.ending))
+}
+
 // AddMeters appends ids to those of p, and leaves the rest of it as it is. It reports false if their text is cut short, in which case they are arbitrary.
-func (p *Points) AddMeters(c *CodedMeters) (whole bool) {
+func (p *Points) AddMeters(c *CodedMeters) bool {
 	s, first := p.room(), len(p.IDs)
 	lengths, shared := s.numbers[:c.count], s.shared[:c.count]
-	bulk.UnpackColumn(lengths, &c.lengths, 0)
 	p.IDEnds = extend(p.IDEnds, c.count)
 	ends, end := p.IDEnds[len(p.IDEnds)-c.count:][:len(lengths)], uint32(first)
-	for i, length := range lengths {
-		end += uint32(min(max(length, 1), int64(point.MaxMeterLen-len(c.ending)))) + uint32(len(c.ending))
-		ends[i] = end
+	if length := c.whole(c.lengths.Least); c.lengths.Width == 0 {
+		for i := range ends {
+			end += length
+			ends[i] = end
+		}
+	} else {
+		bulk.UnpackColumn(lengths, &c.lengths, 0)
+		for i, stem := range lengths {
+			end += c.whole(stem)
+			ends[i] = end
+		}
 	}
 	if c.shared.Width == 0 && len(c.ending) == 0 {
 		text := c.text.appendTo(p.IDs)

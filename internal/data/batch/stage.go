@@ -13,12 +13,12 @@ const (
 	StageLen = 256
 	// A Stage is also full with stageBytes, so that it stays in the processor's first cache.
 	stageBytes = 16 << 10
-	// blockLen is how many bytes are moved at once where a record or an id is no longer.
-	blockLen = 64
+	// ShortRecordLen is how many bytes are moved at once where a record is no longer.
+	ShortRecordLen = 2 * shortLen
 )
 
 // A Room is where a record is written. Bytes after the record's end may be overwritten.
-type Room [MaxRecordLen + blockLen]byte
+type Room [MaxRecordLen + ShortRecordLen]byte
 
 // A Stage is the few records that a router places and sorts together.
 type Stage struct {
@@ -60,34 +60,30 @@ func (s *Stage) Add(meter []byte, time int64, fields uint64, values []point.Valu
 func (s *Stage) AddRecord(r Record) { s.Commit(copy(s.Room()[:], r)) }
 
 // Time returns the timestamp of record i.
-func (s *Stage) Time(i int) int64 {
+func (s *Stage) Time(i uint8) int64 {
 	return int64(wordAt(unsafe.Pointer(&s.data), int(s.starts[i])+timeAt))
 }
 
-// Place gives record i its partition, and returns its size.
-func (s *Stage) Place(i int, partition uint32) int {
+// Place gives record i its partition.
+func (s *Stage) Place(i uint8, partition uint32) {
 	Record((*[sizeAt]byte)(unsafe.Add(unsafe.Pointer(&s.data), s.starts[i]))[:]).SetPartition(partition)
-	return int(s.starts[i+1] - s.starts[i])
 }
 
-// AppendRecords appends the records at some places to dst. It may overwrite the spare capacity of dst.
-func (s *Stage) AppendRecords(dst []byte, places []uint8) []byte {
-	from := unsafe.Pointer(&s.data)
-	for _, place := range places {
-		start, end := int(s.starts[place]), int(s.starts[int(place)+1])
-		if end-start > blockLen || cap(dst)-len(dst) < blockLen {
-			dst = append(dst, s.data[start:end]...)
-			continue
-		}
-		to := unsafe.Pointer(unsafe.SliceData(dst))
-		moveShort(to, len(dst), from, start)
-		moveShort(to, len(dst)+shortLen, from, start+shortLen)
-		dst = dst[:len(dst)+end-start]
+// AppendShort appends record i to dst if it has at most ShortRecordLen bytes, and dst has that much spare capacity, all of which it may
+// overwrite. It reports whether it did.
+func (s *Stage) AppendShort(dst *[]byte, i uint8) bool {
+	at, size := len(*dst), int(s.starts[int(i)+1]-s.starts[i])
+	if size > ShortRecordLen || cap(*dst)-at < ShortRecordLen {
+		return false
 	}
-	return dst
+	to, from := unsafe.Add(unsafe.Pointer(unsafe.SliceData(*dst)), at), unsafe.Add(unsafe.Pointer(&s.data), s.starts[i])
+	moveShort(to, 0, from, 0)
+	moveShort(to, shortLen, from, shortLen)
+	*dst = (*dst)[:at+size]
+	return true
 }
 
-// meterOf returns where record i has its id, and the id's length. At least blockLen bytes follow.
+// meterOf returns where record i has its id, and the id's length. At least ShortRecordLen bytes follow.
 func (s *Stage) meterOf(i int) (unsafe.Pointer, int) {
 	length := int(s.data[int(s.starts[i])+meterLenAt])
 	return unsafe.Add(unsafe.Pointer(&s.data), int(s.starts[i+1])-length), length

@@ -91,13 +91,23 @@ func (c *codedText) read(d *varint.Reader) {
 
 // appendTo appends the text, with the filling of its last block.
 func (c *codedText) appendTo(text []byte) []byte {
-	words := c.words
-	for block := range uint(c.blocks) {
-		first, second := fromDigits(binary.LittleEndian.Uint64(words), c.letterCase)
-		if c.flags[block/8]>>(block%8)&1 != 0 {
-			first, second, words = binary.LittleEndian.Uint64(words), binary.LittleEndian.Uint64(words[8:]), words[8:]
-		}
-		text, words = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(text, first), second), words[8:]
-	}
+	start := len(text)
+	text = extend(text, c.blocks*textBlock)
+	unpackBlocks(text[start:], c.flags, unsafe.Pointer(unsafe.SliceData(c.words)), c.letterCase)
 	return text
+}
+
+//go:noinline
+func unpackBlocks(text, flags []byte, words unsafe.Pointer, letterCase uint64) {
+	to, at := unsafe.Pointer(unsafe.SliceData(text)), 0
+	for block := range uint(len(text)) / textBlock {
+		first, second := wordAt(words, at), uint64(0)
+		if at += 8; flags[block/8]>>(block%8)&1 != 0 {
+			second, at = wordAt(words, at), at+8
+		} else {
+			first, second = fromDigits(first, letterCase)
+		}
+		putWord(to, int(block*textBlock), first)
+		putWord(to, int(block*textBlock+8), second)
+	}
 }

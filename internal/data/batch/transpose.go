@@ -1,7 +1,6 @@
 package batch
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -26,18 +25,18 @@ type Transposed struct {
 	Shapes  []Shape
 	ShapeOf [MaxTransposed]uint8
 
-	data     []byte
-	valuesAt [MaxTransposed]uint32 // in data
-	widths   [MaxTransposed]uint8
-	short    bool
+	data   []byte
+	starts []uint32 // of the records in data
+	// shortAt is where each record has its values, if those are all codes of shortWidth at one place. Otherwise it is 0.
+	shortAt int
 }
 
 // Set replaces the contents of t with the records from one place up to another, at most MaxTransposed.
 func (t *Transposed) Set(records *Records, from, to int) {
 	t.Reset(0)
 	t.Extend(to-from, 0)
-	t.data, t.Shapes = records.data, t.Shapes[:0]
-	starts := records.starts[from : to+1]
+	t.IDs = slices.Grow(t.IDs, MaxTransposed*point.MaxMeterLen+shortLen)
+	t.data, t.starts, t.Shapes, t.shortAt = records.data, records.starts[from:to+1], t.Shapes[:0], maskAt+records.At(from).maskLen()
 	for i := 0; i < to-from; {
 		r := records.At(from + i)
 		shape := Shape{r.Fields(), r.Coded()}
@@ -45,68 +44,71 @@ func (t *Transposed) Set(records *Records, from, to int) {
 		if place < 0 {
 			place, t.Shapes = len(t.Shapes), append(t.Shapes, shape)
 		}
-		i = t.setAlike(starts[:to-from], i, r, uint8(place))
+		if r.width() != shortWidth || maskAt+r.maskLen() != t.shortAt {
+			t.shortAt = 0
+		}
+		t.IDs = append(t.IDs, r.Meter()...)
+		t.Partitions[i], t.Times[i], t.IDEnds[i] = r.Partition(), r.Time(), uint32(len(t.IDs))
+		end := t.setAlike(i+1, r)
+		if place == 0 {
+			clear(t.ShapeOf[i:end])
+		}
+		for ; place > 0 && i < end; i++ {
+			t.ShapeOf[i] = uint8(place)
+		}
+		i, t.IDs = end, t.IDs[:t.IDEnds[end-1]]
 	}
-	t.setMeters(starts)
-	t.short = bytes.Count(t.widths[:to-from], []byte{shortWidth}) == to-from
 }
 
-// setAlike takes the records from a place on for as long as they have the shape of the first, and returns where it stopped.
-func (t *Transposed) setAlike(starts []uint32, i int, first Record, shape uint8) int {
-	data, partitions, times := unsafe.Pointer(unsafe.SliceData(t.data)), t.Partitions[:len(starts)], t.Times[:len(starts)]
-	// The length of the mask, and the bit that only valueWidth has.
-	const shapeBits = (0xf0 | valueWidth) << (8 * formAt)
-	valuesAt, fields, head := maskAt+first.maskLen(), first.Fields(), wordAt(data, int(starts[i]))
-	for ; i < len(starts); i++ {
-		at := int(starts[i])
-		own := wordAt(data, at)
-		if (own^head)&shapeBits != 0 || wordAt(data, at+valuesAt-8)>>(-8*valuesAt&63) != fields {
+// setAlike takes the records from a place on for as long as they have the form of the one before, and returns where it stopped.
+//
+//go:noinline
+func (t *Transposed) setAlike(i int, before Record) int {
+	data, ids := unsafe.Pointer(unsafe.SliceData(t.data)), unsafe.Pointer(unsafe.SliceData(t.IDs))
+	form, fields, mask, at := before[formAt], before.Fields(), uint64(math.MaxUint64)>>(-8*before.maskLen()&63), len(t.IDs)
+	// An id is moved in whole blocks, which must not reach beyond the last record.
+	count := t.Len()
+	for count > 0 && int(t.starts[count])+shortLen > cap(t.data) {
+		count--
+	}
+	for starts, partitions, times, ends := t.starts[:count], t.Partitions[:count], t.Times[:count], t.IDEnds[:count]; uint(i) < uint(count); i++ {
+		record := unsafe.Add(data, starts[i])
+		head := wordAt(record, 0)
+		if uint8(head>>(8*formAt)) != form || wordAt(record, maskAt)&mask != fields {
 			break
 		}
-		partitions[i], times[i] = uint32(own), int64(wordAt(data, at+timeAt))
-		t.valuesAt[uint8(i)], t.widths[uint8(i)], t.ShapeOf[uint8(i)] = uint32(at+valuesAt), uint8(own>>(8*formAt))&15, shape
+		length := int(uint8(head >> (8 * meterLenAt)))
+		id := int(uint16(head>>(8*sizeAt))&^opensParcel) - length
+		moveShort(ids, at, record, id)
+		for moved := shortLen; moved < length; moved += shortLen {
+			moveShort(ids, at+moved, record, id+moved)
+		}
+		at += length
+		partitions[i], times[i], ends[i] = uint32(head), int64(wordAt(record, timeAt)), uint32(at)
 	}
 	return i
 }
 
-func (t *Transposed) setMeters(starts []uint32) {
-	ids := slices.Grow(t.IDs, MaxTransposed*point.MaxMeterLen+shortLen)[:MaxTransposed*point.MaxMeterLen]
-	data, ends, at := t.data, t.IDEnds[:len(starts)-1], 0
-	for i := range ends {
-		length, end := int(data[starts[i]+meterLenAt]), int(starts[i+1])
-		if length <= shortLen && end+shortLen <= len(data) {
-			moveShort(unsafe.Pointer(unsafe.SliceData(ids)), at, unsafe.Pointer(unsafe.SliceData(data)), end-length)
-		} else {
-			copy(ids[at:], data[end-length:end])
-		}
-		at += length
-		ends[i] = uint32(at)
-	}
-	t.IDs = ids[:at]
-}
-
 // Codes sets, for the points at some places, what Record.Code returns for their kth values.
 func (t *Transposed) Codes(codes []int64, places []uint8, k int) {
-	data := unsafe.Pointer(unsafe.SliceData(t.data))
-	codes = codes[:len(places)]
 	for i, place := range places {
-		width := int(t.widths[place])
-		codes[i] = int64(wordAt(data, int(t.valuesAt[place])+(k+1)*width-8)) >> (-8 * width & 63)
+		codes[i] = Record(t.data[t.starts[place]:]).Code(k)
 	}
 }
 
-// Short reports whether all the values are codes of shortWidth, as they nearly always are.
-func (t *Transposed) Short() bool { return t.short }
+// Short reports whether all the values are codes of shortWidth that begin at one place in their records, as they nearly always are.
+func (t *Transposed) Short() bool { return t.shortAt > 0 }
 
 // ShortIntegers sets, for the points at some places, their kth mantissas times the factors of their scales, and returns the extremes.
 // The values must be Short.
 //
 //go:noinline
 func (t *Transposed) ShortIntegers(integers []int64, places []uint8, k int, factors *[16]int64) (least, greatest int64) {
-	data := unsafe.Add(unsafe.Pointer(unsafe.SliceData(t.data)), k*shortWidth)
+	data, starts := unsafe.Add(unsafe.Pointer(unsafe.SliceData(t.data)), t.shortAt+k*shortWidth), t.starts
 	integers, least, greatest = integers[:len(places)], math.MaxInt64, math.MinInt64
+	_ = factors[0]
 	for i, place := range places {
-		code := int64(int32(binary.LittleEndian.Uint32((*[shortWidth]byte)(unsafe.Add(data, t.valuesAt[place]))[:])))
+		code := int64(int32(binary.LittleEndian.Uint32((*[shortWidth]byte)(unsafe.Add(data, starts[place]))[:])))
 		n := Mantissa(code) * factors[Scale(code)]
 		integers[i], least, greatest = n, min(least, n), max(greatest, n)
 	}

@@ -25,7 +25,7 @@ func Extremes[T ~int64 | ~uint64](numbers []T) (least, greatest int64) {
 
 // Unpack sets each number to base plus the next width bits, lowest first, from a bit of packed on. The width is at most
 // MaxWidth, or 64 from the start of a byte. Eight bytes must follow the start of the last number.
-func Unpack[T ~int64 | ~uint64](numbers []T, packed []byte, bit, width uint, base T) {
+func Unpack[T ~int64 | ~uint64 | ~uint32](numbers []T, packed []byte, bit, width uint, base T) {
 	if len(numbers) == 0 {
 		return
 	}
@@ -53,7 +53,7 @@ func Unpack[T ~int64 | ~uint64](numbers []T, packed []byte, bit, width uint, bas
 // narrowWidth is the most bits of which four numbers share one load or store.
 const narrowWidth = MaxWidth / 4
 
-func unpackNarrow[T ~int64 | ~uint64](numbers []T, packed []byte, bit, width uint, base T) {
+func unpackNarrow[T ~int64 | ~uint64 | ~uint32](numbers []T, packed []byte, bit, width uint, base T) {
 	mask, i := uint64(1)<<(width%64)-1, 0
 	for ; i < len(numbers)-3; i, bit = i+4, bit+4*width {
 		four, word := (*[4]T)(unsafe.Pointer(&numbers[i])), binary.LittleEndian.Uint64(wordAt(packed, bit/8))>>(bit%8)
@@ -110,18 +110,12 @@ func Pack[T ~int64 | ~uint64](packed []byte, numbers []T, width uint, base T) {
 		}
 		return
 	}
-	mask, pending, filled := uint64(1)<<width-1, uint64(0), uint(0)
+	mask, pending, bit := uint64(1)<<(width%64)-1, uint64(0), uint(0)
 	for _, n := range numbers {
-		low := uint64(n-base) & mask
-		pending |= low << (filled % 64)
-		filled += width
-		if filled >= 64 {
-			binary.LittleEndian.PutUint64(packed, pending)
-			filled -= 64
-			packed, pending = packed[8:], low>>(width-filled)
-		}
+		pending |= uint64(n-base) & mask << (bit % 8)
+		binary.LittleEndian.PutUint64(wordAt(packed, bit/8), pending)
+		pending, bit = pending>>((bit%8+width)&MaxWidth), bit+width
 	}
-	binary.LittleEndian.PutUint64(packed, pending)
 }
 
 // packNarrow multiplies where it would shift by a variable, which takes fewer instructions.

@@ -69,8 +69,21 @@ func (c *Column) At(place int) int64 {
 }
 
 // UnpackColumn sets numbers to those of a column from a place on.
-func UnpackColumn[T ~int64 | ~uint64](numbers []T, c *Column, first int) {
+func UnpackColumn[T ~int64 | ~uint64 | ~uint32](numbers []T, c *Column, first int) {
 	Unpack(numbers, c.packed, uint(first)*c.Width, c.Width, T(c.Least))
+}
+
+// Multiples sets some products, at least one, to the column's first numbers times a factor. It returns the greatest, or 0 if that is less.
+//
+//go:noinline
+func (c *Column) Multiples(products []int64, factor int64) (greatest int64) {
+	packed, width, mask, least, bit := c.packed, c.Width, uint64(1)<<c.Width-1, c.Least, uint(0)
+	_ = packed[uint(len(products)-1)*width/8+7]
+	for i := range products {
+		product := (least + int64(binary.LittleEndian.Uint64(wordAt(packed, bit/8))>>(bit%8)&mask)) * factor
+		products[i], greatest, bit = product, max(greatest, product), bit+width
+	}
+	return greatest
 }
 
 // AddExcesses adds to every stride-th of some words, so many in all, a base and a multiple of a number's excess over the least.

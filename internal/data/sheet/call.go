@@ -177,17 +177,26 @@ func (c *Call) AppendRecord(dst []byte, i int) []byte {
 	return batch.AppendSparse(dst, c.Partitions[i], c.Meter(i), c.Times[i], &c.row)
 }
 
-// Content returns bytes that only a parcel with the same points has, and that do not depend on the other parcels of the call.
-// They are valid until those of another are asked for.
+// Content returns bytes that only a parcel with the same points has. A parcel that is sent again has the same ones, unless it
+// shares a sheet with finer values than before. They are valid until those of another are asked for.
 func (c *Call) Content(p Parcel) []byte {
 	if p.bundle != nil {
 		return p.bundle
 	}
-	c.content = append(c.content[:0], 1) // a bundle of one parcel begins with 0
+	order := binary.LittleEndian
+	content := append(c.content[:0], 1) //nolint:gocritic // A bundle of one parcel begins with 0.
 	for i := p.From; i < p.To; i++ {
-		c.content = c.AppendRecord(c.content, i)
+		shape, n := c.seatOf(i)
+		id := c.Meter(i)
+		content = append(append(content, byte(len(id))), id...)
+		content = order.AppendUint64(order.AppendUint64(content, uint64(c.Times[i])), uint64(shape.Fields))
+		for k := range shape.Columns {
+			column := &shape.Columns[k]
+			content = order.AppendUint64(append(content, byte(column.Scale)), uint64(column.At(n)))
+		}
 	}
-	return c.content
+	c.content = content
+	return content
 }
 
 // AppendNumbered appends the call's sheets with the numbers of a table, which may be nil. Unless omitted is nil, it has a byte for each

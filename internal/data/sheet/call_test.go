@@ -33,7 +33,7 @@ func read(t *testing.T, data []byte) *Call {
 	return call
 }
 
-func TestAParcelKeepsItsContentAmongAnyOthers(t *testing.T) {
+func TestAParcelKeepsItsPointsAmongAnyOthers(t *testing.T) {
 	for seed := range uint64(200) {
 		parcels := []*batch.Points{drawPoints(seed), drawPoints(seed + 1), drawPoints(seed + 2)}
 		call := read(t, callOf(parcels...))
@@ -51,9 +51,27 @@ func TestAParcelKeepsItsContentAmongAnyOthers(t *testing.T) {
 			alone := read(t, callOf(parcels[n]))
 			parcels[n].ValuesOf(parcels[n].Len() - 1)[0] = point.FromDecimal(-9, 0)
 			changed := read(t, callOf(parcels[n]))
-			if !bytes.Equal(call.Content(p), alone.Content(alone.Parcels[0])) || bytes.Equal(call.Content(p), changed.Content(changed.Parcels[0])) {
+			content := alone.Content(alone.Parcels[0])
+			if p.To-p.From >= LargeParcel && !bytes.Equal(call.Content(p), content) || bytes.Equal(content, changed.Content(changed.Parcels[0])) {
 				t.Fatalf("seed %d: the content of parcel %d does not follow its points", seed, n)
 			}
+		}
+	}
+}
+
+func TestASmallParcelKeepsItsContentAmongLikeValues(t *testing.T) {
+	var parcels []*batch.Points
+	for n := range int64(60) {
+		points := &batch.Points{Fields: 1}
+		for i := range int64(9) {
+			points.Add(1, fmt.Append(nil, "m", n*i), n, []point.Value{point.FromDecimal(2300+n+i, 1)})
+		}
+		parcels = append(parcels, points)
+	}
+	call := read(t, callOf(parcels...))
+	for n, p := range call.Parcels {
+		if alone := read(t, callOf(parcels[n])); !bytes.Equal(call.Content(p), alone.Content(alone.Parcels[0])) {
+			t.Fatalf("parcel %d has another content by itself", n)
 		}
 	}
 }

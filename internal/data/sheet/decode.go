@@ -118,12 +118,13 @@ func (p *Points) addSheet(d *varint.Reader) {
 	readNumbers(d, p.Numbers[s.From:])
 	body := d.Rest
 	shapes := readCount(d)
-	integers, times := p.integers[:count], p.Times[s.From:]
-	readPartitions(d, p.Partitions[s.From:], integers)
+	readPartitions(d, p.Partitions[s.From:])
 	s.Unit = units[d.Below(len(units))]
-	column := readColumn(d, times)
+	var column bulk.Column
+	if column.Read(d, count); !d.Bad {
+		s.Newest = column.Multiples(p.Times[s.From:], s.Unit)
+	}
 	s.Oldest, s.mayOverflow = column.Least*s.Unit, !column.Within(0, math.MaxInt64/s.Unit)
-	s.Newest = multiply(times, s.Unit)
 	if shapes == 1 {
 		p.addShape(d, inOrder[:count])
 	} else {
@@ -138,30 +139,17 @@ func (p *Points) addSheet(d *varint.Reader) {
 	p.Sheets = append(p.Sheets, s)
 }
 
-// multiply returns the greatest product.
-//
-//go:noinline
-func multiply(times []int64, unit int64) (newest int64) {
-	for i, n := range times {
-		times[i], newest = n*unit, max(newest, n*unit)
+func readColumn[T int64 | uint32](d *varint.Reader, numbers []T) {
+	var c bulk.Column
+	if c.Read(d, len(numbers)); !d.Bad {
+		bulk.UnpackColumn(numbers, &c, 0)
 	}
-	return newest
 }
 
-func readColumn(d *varint.Reader, integers []int64) (c bulk.Column) {
-	if c.Read(d, len(integers)); !d.Bad {
-		bulk.UnpackColumn(integers, &c, 0)
-	}
-	return c
-}
-
-func readPartitions(d *varint.Reader, partitions []uint32, integers []int64) {
+func readPartitions(d *varint.Reader, partitions []uint32) {
 	runs := d.Below(len(partitions) + 1)
 	if runs == 0 {
-		readColumn(d, integers)
-		for i, n := range integers[:len(partitions)] {
-			partitions[i] = uint32(n)
-		}
+		readColumn(d, partitions)
 		return
 	}
 	for ; runs > 0 && len(partitions) > 0; runs-- {

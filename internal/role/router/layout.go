@@ -1,6 +1,7 @@
 package router
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -21,6 +22,9 @@ type layout struct {
 // A route names one of a group's two lanes. Late points have their own, with its own calls and credit, since their leader compares
 // them with its files before it answers. So no live point waits behind them.
 type route uint32
+
+// nowhere is the route of a point that is not sent.
+const nowhere route = math.MaxUint32
 
 func liveRoute(group timeline.GroupID) route { return 2 * route(group) }
 

@@ -2,7 +2,6 @@ package router
 
 import (
 	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -136,17 +135,12 @@ func (p *parcel) recycle() *parcel {
 type sorter struct {
 	chains []chain
 	places []int32 // by route: how many chains there are up to and including its own, or 0
-	// before links each chosen point of a stage to the one before it in its chain.
-	before [batch.StageLen]uint8
 }
 
 type chain struct {
 	route       route
 	first, last *parcel
 	newest      int64 // the highest timestamp in it
-	// The last of its chosen points, how many there are, and their size.
-	chosen       uint8
-	count, bytes int
 }
 
 // open returns the parcel that takes the chain's next points.
@@ -166,29 +160,48 @@ func (s *sorter) chainFor(to route) *chain {
 	return &s.chains[s.places[to]-1]
 }
 
-// choose gives a point of a stage to a chain. The points must be chosen in their order.
-func (s *sorter) choose(c *chain, place, size int, time int64) {
-	s.before[uint8(place)], c.chosen = c.chosen, uint8(place)
-	c.count, c.bytes, c.newest = c.count+1, c.bytes+size, max(c.newest, time)
-}
-
-// take moves the chosen points of a stage, and their line numbers, to the parcels. progress is the share of the request that has been read.
-func (s *sorter) take(stage *batch.Stage, lines *[batch.StageLen]uint32, progress float64) {
-	var buffer [batch.StageLen]uint8
-	for i := range s.chains {
-		c := &s.chains[i]
-		if c.count == 0 {
+// take moves the points of a stage, and their line numbers, to the parcels of their routes. progress is the share of the request
+// that has been read.
+func (s *sorter) take(stage *batch.Stage, routes *[batch.StageLen]route, lines *[batch.StageLen]uint32, progress float64) {
+	for i := s.takeUsual(stage, routes, lines, 0); i < stage.Len(); i = s.takeUsual(stage, routes, lines, i+1) {
+		if routes[i] == nowhere {
 			continue
 		}
-		into, places := c.open(), buffer[:c.count]
-		first := len(into.lines)
-		into.lines = slices.Grow(into.lines, len(places))[:first+len(places)]
-		for at, place, taken := len(places)-1, c.chosen, into.lines[first:]; at >= 0; at, place = at-1, s.before[place] {
-			places[at], taken[at] = place, lines[place]
+		c, record := s.chainFor(routes[i]), stage.At(i)
+		into := c.open()
+		if len(into.records)+len(record)+batch.ShortRecordLen > cap(into.records) {
+			coming := 0
+			for _, to := range routes[i:stage.Len()] {
+				if to == c.route {
+					coming++
+				}
+			}
+			into.reserve(coming*len(record)+batch.ShortRecordLen, progress)
 		}
-		into.reserve(c.bytes, progress)
-		into.records, c.count, c.bytes = stage.AppendRecords(into.records, places), 0, 0
+		into.add(record, lines[i])
+		c.newest = max(c.newest, record.Time())
 	}
+}
+
+// takeUsual takes the points from a place on for as long as each is short and has a parcel with room. It returns where it stopped.
+//
+//go:noinline
+func (s *sorter) takeUsual(stage *batch.Stage, routes *[batch.StageLen]route, lines *[batch.StageLen]uint32, i int) int {
+	for ; i < stage.Len(); i++ {
+		to := routes[uint8(i)]
+		if uint(to) >= uint(len(s.places)) || s.places[to] == 0 {
+			break
+		}
+		c := &s.chains[s.places[to]-1]
+		into := c.last
+		count := len(into.lines)
+		if count >= cap(into.lines) || len(into.records) >= parcelLimit || !stage.AppendShort(&into.records, uint8(i)) {
+			break
+		}
+		into.lines = into.lines[:count+1]
+		into.lines[count], c.newest = lines[uint8(i)], max(c.newest, stage.Time(uint8(i)))
+	}
+	return i
 }
 
 func (s *sorter) begin(to route) {

@@ -25,6 +25,7 @@ type pass struct {
 	sorter   sorter
 	stage    batch.Stage
 	lines    [batch.StageLen]uint32 // of the staged points
+	routes   [batch.StageLen]route
 	search   search
 	postings []posting
 }
@@ -79,27 +80,37 @@ func (p *pass) flush() {
 	}
 	p.layout.ranges.findAll(&p.search, stage)
 	oldest, horizon := max(p.oldest(), p.view.Oldest()), p.view.Horizon()-p.doubt
-	for i, found := range p.search.found[:stage.Len()] {
-		to, time, placed := targets[found], stage.Time(i), true
-		if time < max(oldest, to.from) || time >= horizon {
-			to, placed = p.placeOther(i, to)
-		}
-		if placed {
-			p.sorter.choose(p.sorter.chainFor(to.route), i, stage.Place(i, uint32(to.partition)), time)
-		}
+	for i := p.placeUsual(0, oldest, horizon); i < stage.Len(); i = p.placeUsual(i+1, oldest, horizon) {
+		p.routes[i] = p.placeOther(i, targets[p.search.found[i]])
 	}
-	p.sorter.take(stage, &p.lines, p.parser.Progress())
+	p.sorter.take(stage, &p.routes, &p.lines, p.parser.Progress())
 	stage.Reset()
 }
 
-// placeOther returns the target of a staged point of any time, given that of its meter's newest points. If there is none,
+// placeUsual places the staged points from one on for as long as each lies in its meter's current partition, and in
+// [oldest, horizon). It returns where it stopped.
+//
+//go:noinline
+func (p *pass) placeUsual(i int, oldest, horizon int64) int {
+	for targets, count := p.layout.targets, p.stage.Len(); i < count; i++ {
+		to, time := &targets[p.search.found[uint8(i)]], p.stage.Time(uint8(i))
+		if time < oldest || time < to.from || time >= horizon {
+			break
+		}
+		p.stage.Place(uint8(i), uint32(to.partition))
+		p.routes[uint8(i)] = to.route
+	}
+	return i
+}
+
+// placeOther places a staged point of any time, given the target of its meter's newest points. If it returns nowhere,
 // it has refused the point or held it.
-func (p *pass) placeOther(i int, to target) (_ target, placed bool) {
+func (p *pass) placeOther(i int, to target) route {
 	view, record := p.view, p.stage.At(i)
 	time := record.Time()
 	if time < p.oldest() {
 		p.request.refuseTime(point.TooOld, p.lines[i], time, view)
-		return to, false
+		return nowhere
 	}
 	if time < to.from {
 		to = p.rewind(to, record.Meter(), time)
@@ -108,10 +119,11 @@ func (p *pass) placeOther(i int, to target) (_ target, placed bool) {
 		to.route = lateRoute(to.route.group())
 	}
 	if time < view.Horizon()-p.doubt || time < view.Sure(view.Timeline.Partition(to.partition))-p.doubt {
-		return to, true
+		record.SetPartition(uint32(to.partition))
+		return to.route
 	}
 	p.request.unsure.add(p.lines[i], record)
-	return to, false
+	return nowhere
 }
 
 // oldest returns the bound below which a point is too old. No partition starts before the epoch. Folded time has

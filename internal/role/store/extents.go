@@ -72,14 +72,10 @@ func (x *extents) cover(partitions []uint32, times []int64, meters iter.Seq2[int
 
 // reach raises Latest by all the points.
 func (x extents) reach(points *sheet.Points) {
-	partitions := points.Partitions[:points.Len()]
-	for i := 0; i < len(partitions); {
-		partition, latest := partitions[i], points.Times[i]
-		for i++; i < len(partitions) && partitions[i] == partition; i++ {
-			latest = max(latest, points.Times[i])
-		}
+	times := points.Times[:len(points.Partitions)]
+	for i, partition := range points.Partitions {
 		if e := x.get(partition); e != nil {
-			e.Latest = max(e.Latest, latest)
+			e.Latest = max(e.Latest, times[i])
 		}
 	}
 }

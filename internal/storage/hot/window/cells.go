@@ -258,25 +258,31 @@ func (s *cells) eachFurther(address uint32, yield func(cell) bool) bool {
 // It works in stages, so that the misses of each overlap.
 func (s *cells) cache(firsts *[readGroup]cell, numbers []uint32) {
 	var heads, ends [readGroup]*uint64
-	var links [readGroup]*uint32
+	var touched uint64
+	for _, meter := range numbers {
+		if int(meter/pageMeters) < len(s.pages) {
+			touched += uint64(s.pages[meter/pageMeters].room)
+		}
+	}
 	opened, linked := 0, 0
 	for i, meter := range numbers {
 		c, open := s.first(meter)
 		if firsts[i] = c; open {
 			p := &s.pages[meter/pageMeters]
 			heads[opened], ends[opened], opened = c.head, c.word(int(min(p.room, 2*lineWords-1))), opened+1
-			if p.links != nil {
-				links[linked], linked = &p.links[meter%pageMeters], linked+1
-			}
 		}
 	}
-	var touched uint64
 	for i, head := range heads[:opened] {
 		touched += *head + *ends[i]
 	}
 	var further [readGroup]uint32
-	for i, link := range links[:linked] {
-		further[i] = *link
+	for i, meter := range numbers {
+		if c := firsts[i]; c.head != nil && *c.head&weightMask != 0 {
+			further[linked], linked = meter, linked+1
+		}
+	}
+	for i, meter := range further[:linked] {
+		further[i] = s.pages[meter/pageMeters].links[meter%pageMeters]
 	}
 	for range cachedCells {
 		count := 0
