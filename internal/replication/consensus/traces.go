@@ -11,6 +11,19 @@ func (r *Replica) Saved() (_ durable.Checkpoint, dropped uint64) {
 	return r.note.Checkpoint, r.log.base
 }
 
+// SaveIfIdle has a checkpoint taken now if next to nothing has been logged since the last. A busier replica soon takes one anyway.
+func (r *Replica) SaveIfIdle() {
+	const idleBytes = 64 << 10
+	if _, unsaved := r.storage.logBytes(); unsaved == 0 || unsaved >= idleBytes {
+		return
+	}
+	r.locked(func() {
+		if r.ticks-r.checkpointer.savedAt >= tightTicks {
+			r.checkpointer.want(r.committed)
+		}
+	})
+}
+
 // NextLogSegment returns a number above those of the segments that the node's log has written so far.
 func (h *Host) NextLogSegment() uint64 { return h.wal.Segment() + 1 }
 

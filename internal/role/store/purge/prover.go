@@ -7,6 +7,7 @@ package purge
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -44,6 +45,8 @@ type Prover struct {
 	offDisk  []uint64                    // the deletes for which one has ended
 	replicas []*consensus.Replica        // for which those two hold
 	folders  map[*consensus.Replica]*folderProof
+	held     map[uint64]string // in each of the last so many rounds
+	rounds   int
 }
 
 // Start serves a store's proofs.
@@ -69,7 +72,22 @@ func (p *Prover) serve(_ string, deletes []uint64) (report cluster.PurgeReport, 
 			p.folders[r].advance(p, r.Group, current, clean, &report)
 		}
 	}
-	return report, p.checkDisk(replicas, clean, &report)
+	err := p.checkDisk(replicas, clean, &report)
+	p.hasten(report.Held)
+	return report, err
+}
+
+// hasten asks for checkpoints during a few rounds after each step of progress. Each step would otherwise wait minutes for an idle replica.
+func (p *Prover) hasten(held map[uint64]string) {
+	const hastyRounds = 8
+	if !maps.Equal(held, p.held) {
+		p.held, p.rounds = held, 0
+	}
+	if p.rounds++; len(held) > 0 && p.rounds <= hastyRounds {
+		for _, r := range p.host.Replicas() {
+			r.SaveIfIdle()
+		}
+	}
 }
 
 // follow starts all proofs again if the store's replicas have changed, since a new one may have copied old files.
