@@ -30,23 +30,44 @@ func (f *file) subtractable(part *partition) bool {
 	return !slices.ContainsFunc(f.unsummed.Within(part.keys()), func(r point.KeyRange) bool { return !r.IsMeter() })
 }
 
+// sampleBytes is how much of a partition is searched for another meter with the same extreme. Many meters share a load of 0.
+const sampleBytes = 64 << 10
+
 // addWithout adds a partition's totals, less some single meters.
 func (p *SumPlan) addWithout(part *partition, meters point.KeyRanges, into *Sums) error {
-	all, unwanted := into.empty(), into.empty()
-	err := p.file.addCells(part, p.sel.From, p.sel.To, all)
+	all, unwanted, sample, sel := into.empty(), into.empty(), into.empty(), p.sel
+	wanted := func(id uint32, meter []byte) bool { return id == part.id && !meters.Contains(meter) }
+	err := p.file.addCells(part, sel.From, sel.To, all)
 	if err == nil {
-		err = p.addScanned(meters.Selectors(p.sel)[0], unwanted, func(id uint32, _ []byte) bool { return id == part.id })
+		err = p.addScanned(meters.Selectors(sel)[0], unwanted, func(id uint32, _ []byte) bool { return id == part.id })
 	}
-	if err != nil {
+	if err != nil || into.addDifference(all, unwanted, sample) {
 		return err
 	}
-	if !slices.ContainsFunc(unwanted.steps, func(step *Step) bool { return !all.At(step.Start).subtract(step, into.At(step.Start)) }) {
-		into.Join(all)
-		return nil
+	sel.Keys.Start = part.first
+	if sel.Keys.End, err = p.file.meterAfter(part.first, sampleBytes); err == nil {
+		err = p.addScanned(sel, sample, wanted)
 	}
-	sel := p.sel
+	if err != nil || into.addDifference(all, unwanted, sample) {
+		return err
+	}
 	sel.Keys = part.keys()
-	return p.addScanned(sel, into, func(id uint32, meter []byte) bool { return id == part.id && !p.file.unsummed.Contains(meter) })
+	return p.addScanned(sel, into, wanted)
+}
+
+// addDifference adds what some Sums hold beyond a part of theirs, if it can tell the extremes of the result, and reports whether it has.
+// The sample holds some of that difference. Only its extremes count, and it may gain those of s.
+func (s *Sums) addDifference(all, part, sample *Sums) bool {
+	rest := s.empty()
+	rest.Join(all)
+	for _, step := range part.steps {
+		beside := sample.At(step.Start)
+		if beside.join(s.At(step.Start)); !rest.At(step.Start).subtract(step, beside) {
+			return false
+		}
+	}
+	s.Join(rest)
+	return true
 }
 
 func (s *Sums) empty() *Sums { return NewSums(s.fields, s.skip, s.span, s.spent) }
@@ -62,8 +83,8 @@ func (s *Step) subtract(part, beside *Step) bool {
 	return true
 }
 
-// subtract takes some of its values out of a Total that is going to be joined with another. It reports whether the figures of that
-// join will be right. If not, the Total is of no more use.
+// subtract takes some of its values out of a Total that is going to be joined with one that reaches the extremes of beside. It
+// reports whether the figures of that join will be right. If not, the Total is of no more use.
 func (t *Total) subtract(part, beside *Total) bool {
 	switch part.count {
 	case 0:
