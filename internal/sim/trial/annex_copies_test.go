@@ -239,13 +239,18 @@ func TestAnAnnexThatAmendsAnUnmirroredBlockIsRestoredAsWholePoints(t *testing.T)
 
 // rebuild loses the stores' disks, but for an older copy of the first if there is one, and has an operator recover the groups.
 func (p *poster) rebuild(survivor *sim.Image) {
-	p.onEvent = func(*host) { clear(p.elected) } // Terms recur once a majority has forgotten them.
 	for i, h := range p.with(cluster.Store) {
 		h.machine.CutPower()
 		if h.machine.Disk.Wipe(); i == 0 && survivor != nil {
 			h.machine.Disk.Restore(*survivor)
 		}
 	}
+	p.recoverGroups()
+}
+
+// recoverGroups rebuilds the groups that have lost their majority.
+func (p *poster) recoverGroups() {
+	p.onEvent = func(*host) { clear(p.elected) } // Terms recur once a majority has forgotten them.
 	p.Sleep(witnessTime)
 	p.run("recovering", func(h *host) error {
 		var request cluster.RecoverRequest
