@@ -17,6 +17,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/groupcall"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // With scattered ids and many groups, a request has only a few points for each group. The routers then form teams,
@@ -40,6 +41,8 @@ const (
 	// less patience would turn the relays off just when the stores are busy.
 	relayPatience = 800 * time.Millisecond
 	shunFor       = 10 * time.Second
+	// A relay is pinged once a call has waited for pingAfter. If that gets no answer within pingTimeout either, the call ends early.
+	pingAfter, pingTimeout = 200 * time.Millisecond, 250 * time.Millisecond
 
 	relayVersion = 3
 )
@@ -48,6 +51,8 @@ const (
 type relay struct {
 	*lane
 	shunnedUntil atomic.Int64
+	pinging      atomic.Bool
+	silentAt     atomic.Int64 // when a ping last failed
 }
 
 // relays is what a router knows of the others.
@@ -58,7 +63,7 @@ type relays struct {
 
 	mu       sync.Mutex
 	revision uint64
-	team     []*relay // the same on each of its members, with nil for this one and for those that are down
+	team     []*relay // the same on each of its members, with nil for this one
 	byAddr   map[string]*relay
 }
 
@@ -118,7 +123,9 @@ func (r *Router) usableRelays(view *cluster.View, groups int, now time.Duration)
 	if view.Revision > s.revision {
 		s.revision, s.team = view.Revision, nil
 		for _, node := range teamOf(s.endpoint.Addr(), view, groups) {
-			s.team = append(s.team, r.relayOnLocked(node))
+			if !node.Down { // the others share its groups, or every member would call them all
+				s.team = append(s.team, r.relayOnLocked(node))
+			}
 		}
 	}
 	return s.team
@@ -138,7 +145,7 @@ func teamOf(addr string, view *cluster.View, groups int) (team []*cluster.Node) 
 
 func (r *Router) relayOnLocked(node *cluster.Node) *relay {
 	s, addr := &r.relays, node.Addr
-	if node.Down || addr == s.endpoint.Addr() {
+	if addr == s.endpoint.Addr() {
 		return nil
 	}
 	if s.byAddr[addr] == nil {
@@ -149,7 +156,7 @@ func (r *Router) relayOnLocked(node *cluster.Node) *relay {
 				return nil, errBypassed
 			}
 			body := append([][]byte{relayHeader(r.agent.View())}, bundles...)
-			reply, err := s.endpoint.Call(addr, rpc.KindRelay, min(timeout, relayPatience), body...)
+			reply, err := s.endpoint.CallWhile(addr, rpc.KindRelay, min(timeout, relayPatience), r.whileHeard(via, addr), body...)
 			if err == nil && reached(reply) {
 				return reply, nil
 			}
@@ -159,6 +166,29 @@ func (r *Router) relayOnLocked(node *cluster.Node) *relay {
 		s.byAddr[addr] = via
 	}
 	return s.byAddr[addr]
+}
+
+// whileHeard returns a review that withdraws a call once its relay has failed to answer a ping, which is a call with no points.
+func (r *Router) whileHeard(via *relay, addr string) rpc.Review {
+	const reviewPause = 50 * time.Millisecond
+	return func(waited time.Duration) time.Duration {
+		if waited < pingAfter {
+			return pingAfter - waited
+		}
+		if via.silentAt.Load() > int64(r.rt.Elapsed()-waited) {
+			return 0
+		}
+		if via.pinging.CompareAndSwap(false, true) {
+			r.rt.Go(func() {
+				if _, err := r.relays.endpoint.Call(addr, rpc.KindRelay, pingTimeout, relayHeader(r.agent.View())); rpc.CodeOf(err) == rpc.Unavailable {
+					via.silentAt.Store(int64(r.rt.Elapsed()))
+				}
+				sched.Sleep(r.rt, pingAfter)
+				via.pinging.Store(false)
+			})
+		}
+		return reviewPause
+	}
 }
 
 // What a relay's lane gets in place of an answer: the relay was not called, or it may have stored some of the points.
