@@ -3,6 +3,7 @@
 package member
 
 import (
+	"encoding/json"
 	"errors"
 	"log/slog"
 	"slices"
@@ -60,6 +61,8 @@ type Agent struct {
 	transfer     transfer // guarded by transferTurn
 	pager        pager
 
+	pullTurn *sched.Semaphore
+	answers  answerCache
 	pulling  atomic.Bool
 	offers   offers
 	sites    sites
@@ -87,14 +90,14 @@ func Start(cfg Config) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
-	a.transferTurn = sched.NewSemaphore(cfg.Runtime, 1)
+	a.transferTurn, a.pullTurn = sched.NewSemaphore(cfg.Runtime, 1), sched.NewSemaphore(cfg.Runtime, 1)
 	a.findSite(view)
 	a.join(view)
 	a.view.Store(view)
 	a.Caller = groupcall.New(cfg.Runtime, cfg.Endpoint, a)
 	rpc.HandleJSON(cfg.Endpoint, rpc.KindSite, a.serveSite)
 	cfg.Endpoint.HandleBlocking(rpc.KindTimeline, a.servePage)
-	rpc.HandleJSON(cfg.Endpoint, rpc.KindView, a.serveView)
+	cfg.Endpoint.HandleBlocking(rpc.KindView, a.serveView)
 	rpc.HandleJSON(cfg.Endpoint, rpc.KindPledges, a.hearsay.serveShare)
 	cfg.Endpoint.Handle(rpc.KindPassReport, a.servePassReport)
 	cfg.Runtime.Go(a.followLoop)
@@ -213,20 +216,22 @@ func (a *Agent) poll(addr string, wait, timeout time.Duration) error {
 // serveView answers a poll. A node that has lost its disk also learns the view from those who poll
 // it, since the control members that it was given may have lost their disks too, or have been
 // replaced.
-func (a *Agent) serveView(from string, req viewRequest) (Delivery, error) {
+func (a *Agent) serveView(r *rpc.Request) ([]byte, error) {
+	var req viewRequest
+	if err := json.Unmarshal(r.Body, &req); err != nil {
+		return nil, rpc.Errorf(rpc.Invalid, "a request for the view is malformed: %v", err)
+	}
 	if req.Have.Cluster != "" && a.View().Cluster == "" && a.isExpectedBy(req.From) && a.pulling.CompareAndSwap(false, true) {
-		_ = a.Pull(from, pullTimeout) // the next poll tries again
+		_ = a.Pull(r.From, pullTimeout) // the next poll tries again
 		a.pulling.Store(false)
 	}
 	view := a.Await(req.Wait, func(v *cluster.View) bool {
 		return v.Revision > req.Have.Revision || v.Revision == req.Have.Revision && v.Clock.Horizon > req.Horizon
 	})
-	d := Deliver(view, req.Have)
-	d.Expected, d.Site = req.Have.Cluster == "" && a.expects(view, from, req.From), a.site()
 	a.adoptMu.Lock()
-	defer a.adoptMu.Unlock()
-	d.Stored = !a.pulsed
-	return d, nil
+	stored := !a.pulsed
+	a.adoptMu.Unlock()
+	return a.answers.encode(view, answerKey{req.Have, a.site(), req.Have.Cluster == "" && a.expects(view, r.From, req.From), stored})
 }
 
 // followLoop keeps the view fresh. It polls the node's deputy, or else one control member for as

@@ -101,7 +101,7 @@ func (a *Agent) askPledge(addr string, wanted int64, timeout time.Duration) clus
 	// Control is at work for that store, so this node takes its views from there. Pledges would not
 	// do: this store's own rises only when others ask for it, and they do not ask while they hear
 	// control.
-	if a.Identity.Has(cluster.Store) && answer.Horizon > a.View().Clock.Horizon && a.Overdue() && a.Pull(addr, deadline.Left()) == nil {
+	if a.Identity.Has(cluster.Store) && a.pullIf(addr, deadline, func(v *cluster.View) bool { return answer.Horizon > v.Clock.Horizon && a.Overdue() }) {
 		a.followPeer(addr)
 	}
 	a.catchUp(addr, answer.Revision, deadline)
@@ -117,9 +117,17 @@ func (a *Agent) HeldPledge(store string) cluster.Pledge {
 
 // catchUp pulls a peer's view if its pledges need a newer one. Until that has come, they count for nothing.
 func (a *Agent) catchUp(addr string, revision uint64, deadline sched.Deadline) {
-	if revision > a.View().Revision {
-		_ = a.Pull(addr, deadline.Left())
+	a.pullIf(addr, deadline, func(v *cluster.View) bool { return revision > v.Revision })
+}
+
+// pullIf pulls a peer's view if this node's is behind, and reports whether it did. Such pulls take turns. After a cut,
+// hundreds of peers show a newer view at once, and only one needs to send it.
+func (a *Agent) pullIf(addr string, deadline sched.Deadline, behind func(*cluster.View) bool) bool {
+	if !behind(a.View()) || !a.pullTurn.Acquire(1, deadline.Left()) {
+		return false
 	}
+	defer a.pullTurn.Release(1)
+	return behind(a.View()) && a.Pull(addr, deadline.Left()) == nil
 }
 
 // addPledges keeps the higher of two pledges from one disk, since one that was passed on may be the older.
