@@ -74,7 +74,10 @@ func (l *leader) planGroups(d *draft) error {
 
 // planWitnesses commits the planner's changes to the groups' witnesses.
 func (l *leader) planWitnesses(d *draft) error {
-	for _, change := range witnessChanges(d.view, l.fresh(downAfter)) {
+	failing := failingWitness(l.fresh(downAfter))
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, change := range l.planner.WitnessesDue(d.view, failing, l.rt.Elapsed()) {
 		g := d.view.Groups[change.Group]
 		g.Witnesses = change.Witnesses
 		d.setGroup(g)
@@ -82,10 +85,11 @@ func (l *leader) planWitnesses(d *draft) error {
 	return nil
 }
 
-func witnessChanges(view *cluster.View, reports map[string]*cluster.Report) []planner.WitnessChange {
-	return planner.Witnesses(view, func(node string) bool {
+// failingWitness returns a test of whether a node reports that it cannot write its witness files.
+func failingWitness(reports map[string]*cluster.Report) func(node string) bool {
+	return func(node string) bool {
 		return reports[node] != nil && slices.ContainsFunc(reports[node].Problems, func(p cluster.Problem) bool { return p.Kind == cluster.WitnessFailing })
-	})
+	}
 }
 
 // markOf returns the mark in a node's last report. It needs the leader's lock.

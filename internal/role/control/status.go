@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/role/planner"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -64,7 +65,7 @@ func (l *leader) status(none) (*cluster.Status, error) {
 		}
 		status.Settled = status.Settled && whole
 	}
-	status.Settled = status.Settled && len(witnessChanges(view, reports)) == 0
+	status.Settled = status.Settled && len(planner.Witnesses(view, failingWitness(reports))) == 0
 	awaited := l.awaited(view, reports)
 	for _, n := range view.Nodes {
 		node := cluster.NodeStatus{

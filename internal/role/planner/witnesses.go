@@ -3,6 +3,7 @@ package planner
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
@@ -13,6 +14,9 @@ const (
 	witnessesPerGroup = 3
 	// maxWitnessChanges bounds the groups in one update, which every node must fetch, when a whole zone fails or returns.
 	maxWitnessChanges = 64
+	// After a full update, lists whose witnesses all work are left as they are for improvementPause. A zone that returns has its
+	// replicas to catch up first.
+	improvementPause = 4 * time.Second
 )
 
 // WitnessChange gives a group another list of witnesses.
@@ -27,7 +31,20 @@ type WitnessChange struct {
 // A group stops if a member fails together with most of its witnesses. So no two of them are in a member's zone, nor, where there is
 // a choice, in another group of a member's. Two witnesses are enough, since either may fail.
 // A node that is away is left out even if none can take its place, since a group does better with fewer witnesses than with dead ones.
-func Witnesses(view *cluster.View, failing func(node string) bool) (changes []WitnessChange) {
+func Witnesses(view *cluster.View, failing func(node string) bool) []WitnessChange {
+	return witnessChanges(view, failing, true)
+}
+
+// WitnessesDue returns those of the changes from Witnesses that should be made now.
+func (p *Planner) WitnessesDue(view *cluster.View, failing func(node string) bool, now time.Duration) []WitnessChange {
+	changes := witnessChanges(view, failing, now >= p.improveAt)
+	if len(changes) == maxWitnessChanges {
+		p.improveAt = now + improvementPause
+	}
+	return changes
+}
+
+func witnessChanges(view *cluster.View, failing func(node string) bool, improve bool) (changes []WitnessChange) {
 	pool := witnessPool{duties: map[string]int{}, byName: map[string]*cluster.Node{}, zones: map[string]bool{}, seats: map[string][]*cluster.Group{}}
 	for i := range view.Nodes {
 		if n := &view.Nodes[i]; n.Serves() && !n.Retiring && !view.InMaintenance(n) && !failing(n.Name) {
@@ -42,7 +59,7 @@ func Witnesses(view *cluster.View, failing func(node string) bool) (changes []Wi
 	}
 	for i := 0; i < len(view.Groups) && len(changes) < maxWitnessChanges; i++ {
 		g := &view.Groups[i]
-		if pool.isIdeal(g) {
+		if !improve && pool.works(g) || pool.isIdeal(g) {
 			continue
 		}
 		pool.book(g.Witnesses, -1)
@@ -93,6 +110,11 @@ func (p *witnessPool) book(names []string, change int) {
 	for _, name := range names {
 		p.duties[name] += change
 	}
+}
+
+// works reports whether a group has two witnesses or more, and all of them can serve.
+func (p *witnessPool) works(g *cluster.Group) bool {
+	return len(g.Witnesses) > 1 && !slices.ContainsFunc(g.Witnesses, func(name string) bool { return p.byName[name] == nil || isMember(g, name) })
 }
 
 // isIdeal reports whether no list could be better than the group's. It spares a large cluster a search for each group.

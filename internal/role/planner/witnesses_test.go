@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
@@ -100,5 +101,26 @@ func TestWitnessesAreSpreadAndALostZoneIsReplaced(t *testing.T) {
 				t.Fatalf("group %d has the witnesses %v", g.ID, g.Witnesses)
 			}
 		}
+	}
+}
+
+func TestDeadWitnessesAreReplacedAtOnceAndWorkingOnesSlowly(t *testing.T) {
+	w, p := newWorld(t, 1, 300, "a", "b", "c").form(1), New()
+	settleWitnesses(w.view, "")
+	var now time.Duration
+	settle := func(down bool) time.Duration {
+		for i := range w.view.Nodes {
+			w.view.Nodes[i].Down = down && w.view.Nodes[i].Zone == "b"
+		}
+		began, none := now, func(string) bool { return false }
+		for ; len(Witnesses(w.view, none)) > 0 && now < began+time.Minute; now += 500 * time.Millisecond {
+			for _, c := range p.WitnessesDue(w.view, none, now) {
+				w.view.Groups[c.Group].Witnesses = c.Witnesses
+			}
+		}
+		return now - began
+	}
+	if lost, back := settle(true), settle(false); lost > 3*time.Second || back < 15*time.Second || back > 25*time.Second {
+		t.Errorf("the lists took %v to settle after a zone's loss, and %v after its return", lost, back)
 	}
 }
