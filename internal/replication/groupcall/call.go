@@ -49,6 +49,7 @@ type Caller struct {
 	view     Viewer
 	groups   groups
 	health   PeerHealth
+	silence  Silence
 
 	scoutTurn atomic.Int64     // the place among the other routers of the last that was asked to scout
 	spare     *sched.Semaphore // bytes of the writes that this node passes on for others
@@ -100,6 +101,9 @@ func (c *Caller) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.D
 		}
 		return err
 	})
+	if rpc.CodeOf(err) != rpc.Unavailable {
+		c.silence.answeredAt.Store(int64(c.rt.Elapsed()))
+	}
 	if end := len(reply) - cluster.StampBytes; err == nil && kind == rpc.KindWrite && end >= 0 {
 		c.groups.remember(group, cluster.ReadStamp(reply[end:]), c.view.View())
 		reply = reply[:end]

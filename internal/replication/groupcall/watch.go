@@ -61,6 +61,7 @@ func (w *watch) review(waited time.Duration) time.Duration {
 	if quiet < askLeaderAfter && !unheard {
 		return min(askLeaderAfter-quiet, 3*reviewPause)
 	}
+	c.silence.missedAt.Store(int64(now))
 	c.ask(w.group, w.addr, w.addr)
 	if quiet >= askOthersAfter || unheard {
 		w.askOthers()
@@ -80,6 +81,7 @@ func (w *watch) rerouted(now time.Duration) bool {
 // end takes the attempt's outcome. A link that refuses calls at once leaves no time for reviews.
 func (w *watch) end(err error) {
 	if rpc.CodeOf(err) == rpc.Unavailable {
+		w.c.silence.missedAt.Store(int64(w.c.rt.Elapsed()))
 		w.askOthers()
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -24,9 +23,6 @@ const (
 	eagerPause = 100 * time.Millisecond
 	// probeTimeout outlasts an election.
 	probeTimeout = 2500 * time.Millisecond
-	// A router that has lost touch with control takes itself to be cut off if no leader answers within lostAfter. By then any
-	// elections that began with the same fault are over.
-	lostAfter = 400 * time.Millisecond
 	// lasting is how long trouble must have lasted to count. It spans two rounds.
 	lasting = 4 * time.Second
 	// leastProbed is how many groups each router tries at least. Beyond that the routers share them out.
@@ -41,9 +37,9 @@ type Writes struct{ Accepted, Deferred int64 }
 // Probe is one router's picture of what it can serve. A node that is not a router has a nil Probe,
 // which is ready and has no problems.
 type Probe struct {
-	agent  *member.Agent
-	rt     sched.Runtime
-	cutOff atomic.Bool
+	agent *member.Agent
+	rt    sched.Runtime
+	cut   cutState
 
 	mu      sync.Mutex
 	groups  []probed // of the last round
@@ -91,26 +87,6 @@ func Start(agent *member.Agent) *Probe {
 	return p
 }
 
-// watchForCut finds out sooner than the rounds do that the router reaches nothing, so that its callers can go to another.
-func (p *Probe) watchForCut() {
-	for ; ; sched.Sleep(p.rt, eagerPause) {
-		if !p.agent.Overdue() {
-			p.cutOff.Store(false)
-			continue
-		}
-		var answered atomic.Bool
-		ids, next := p.share(p.agent.View()), sched.After(p.rt, lostAfter)
-		_ = sched.Parallel(p.rt, len(ids), probeWidth, func(i int) error {
-			if _, err := p.agent.CallGroup(ids[i], rpc.KindProbe, lostAfter); rpc.CodeOf(err) != rpc.Unavailable {
-				answered.Store(true)
-			}
-			return nil
-		})
-		p.cutOff.Store(!answered.Load())
-		sched.Sleep(p.rt, next.Left())
-	}
-}
-
 // Watch has the Probe follow the outcomes of the router's writes.
 func (p *Probe) Watch(writes func() Writes) {
 	if p == nil {
@@ -138,10 +114,12 @@ func (p *Probe) share(view *cluster.View) (ids []timeline.GroupID) {
 func (p *Probe) round() (answered bool) {
 	ids, began := p.share(p.agent.View()), p.rt.Elapsed()
 	errs := make([]error, len(ids))
+	var first sync.Once
 	_ = sched.Parallel(p.rt, len(ids), probeWidth, func(i int) error {
 		_, errs[i] = p.agent.CallGroup(ids[i], rpc.KindProbe, probeTimeout)
 		if errs[i] == nil {
 			p.firstAnswer(ids[i])
+			first.Do(func() { p.cut.roundTrip.Store(int64(p.rt.Elapsed() - began)) })
 		}
 		return nil
 	})
@@ -226,8 +204,8 @@ func (p *Probe) Ready() error {
 		return errors.New("the router has not reached a store yet")
 	case len(reached) == 0:
 		return fmt.Errorf("no group takes writes from this router: %w", cause)
-	case p.cutOff.Load():
-		return errors.New("the router reaches neither control nor any group's leader")
+	case p.cutOff():
+		return errors.New("the router reaches no leader that has a majority")
 	case len(p.unsureOf(reached)) == len(reached):
 		return errors.New("the router has no current horizon")
 	}

@@ -12,15 +12,23 @@ import (
 // stuckAfter is how far background work may be overdue before it counts against the cluster's health.
 const stuckAfter = 5 * time.Minute
 
-// serveProbe answers as a write to the group would be answered before it is proposed.
+// serveProbe answers as a write to the group would be answered before it is proposed. A probe with a body also waits
+// for a majority to confirm the leader.
 func (s *Store) serveProbe(req *rpc.Request) {
-	r, _, err := s.leaderFor(req)
+	r, body, err := s.leaderFor(req)
 	if err == nil && !r.HasRoom() {
 		err = recovery.ErrNoRoom
 	} else if err == nil && !r.CanCommit() {
 		err = rpc.Errorf(rpc.Unavailable, "its leader cannot store anything, for a damaged file or for disks that hang")
 	}
-	req.Reply(nil, err)
+	if err != nil || len(body) == 0 {
+		req.Reply(nil, err)
+		return
+	}
+	s.rt.Go(func() {
+		_, err := r.Read(time.Second)
+		req.Reply(nil, err)
+	})
 }
 
 func (s *Store) overdueWork() (problems []cluster.Problem) {

@@ -2,6 +2,7 @@ package trial
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"testing"
@@ -97,4 +98,40 @@ func TestARecoveryDoesNotWaitOutTheMembersThatAreSilent(test *testing.T) {
 			}
 		})
 	}
+}
+
+func TestABusyRouterKnowsWithinHalfASecondThatItIsCutOff(test *testing.T) {
+	inWorld(test, func(w *sim.World) {
+		t := &trial{site: newSite(w, nil)}
+		t.grow(50)
+		zone := t.with(cluster.Router)[0].Zone
+		t.sever(t.where(func(h *host) bool { return h.Zone == zone }), t.where(func(h *host) bool { return h.Zone != zone }))
+		t.keepTrickling()
+		for began := w.Elapsed(); w.Elapsed()-began < 4*time.Second; w.Sleep(20 * time.Millisecond) {
+			for _, h := range t.with(cluster.Router) {
+				if err, since := h.node.Ready(), w.Elapsed()-began; h.Zone != zone && err != nil || h.Zone == zone && err == nil && since > 450*time.Millisecond {
+					w.Fail(fmt.Errorf("%v after a cut of %s, router %s of %s says: %w", since, zone, h.Name, h.Zone, err))
+				}
+			}
+		}
+	})
+}
+
+func TestARouterFetchesWhatItMissedOnlyAFewTimesWhenItsZoneReturns(test *testing.T) {
+	inWorld(test, func(w *sim.World) {
+		t := &trial{site: newSite(w, nil)}
+		t.grow(100)
+		router := t.with(cluster.Router)[0]
+		mend := t.sever(t.where(func(h *host) bool { return h.Zone == router.Zone }), t.where(func(h *host) bool { return h.Zone != router.Zone }))
+		w.Sleep(8 * time.Second)
+		missed, _ := json.Marshal(t.site.controlLeader().node.Agent.View().Since(router.node.Agent.View().Position()))
+		before := router.process.Network().Stats().BytesReceived
+		// The stores are heard first, and each of them shows a newer view.
+		mend()
+		t.sever([]*host{router}, t.with(cluster.Control))
+		w.Sleep(3 * time.Second)
+		if got := router.process.Network().Stats().BytesReceived - before; got > 5*int64(len(missed)) {
+			test.Errorf("the router had missed %d bytes, and received %d", len(missed), got)
+		}
+	})
 }

@@ -1,0 +1,23 @@
+package groupcall
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// Silence tells whether any data group answers this node. Moments are Elapsed times.
+type Silence struct {
+	answeredAt atomic.Int64
+	missedAt   atomic.Int64 // when an attempt was last seen to have failed, or to have waited for askLeaderAfter
+}
+
+// Silence returns what the node's calls have shown so far.
+func (c *Caller) Silence() *Silence { return &c.silence }
+
+// Since reports whether no call has been answered since a moment.
+func (s *Silence) Since(moment time.Duration) bool { return s.answeredAt.Load() < int64(moment) }
+
+// HoldsUpCalls reports whether a call is waiting or has failed, and no other has been answered for a while.
+func (s *Silence) HoldsUpCalls() bool {
+	return s.Since(time.Duration(s.missedAt.Load()) - askLeaderAfter/2)
+}
