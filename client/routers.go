@@ -15,6 +15,9 @@ const (
 	// A request that has waited for suspectAfter has its router checked, and as often again until closeWatch. The pauses then double.
 	// One check serves all the requests that wait, so checks add little to the load.
 	suspectAfter, closeWatch = 500 * time.Millisecond, 4 * time.Second
+	// A router may learn that it is cut off only just after the first check, so the next three follow at intervals of lookAgain.
+	// That is also how long a check that finds it ready serves.
+	lookAgain = suspectAfter / 3
 	// checkTimeout is how long a running router may take to say anything at all.
 	checkTimeout = time.Second
 	// A router's silence stands out only if another answers within promptly. Once a request has waited for farAfter, a
@@ -134,7 +137,7 @@ func (r *routers) recheck(to *router) {
 func (r *routers) check(to *router) health {
 	to.checking <- struct{}{}
 	defer func() { <-to.checking }()
-	if time.Since(to.checked) < suspectAfter {
+	if age := time.Since(to.checked); age < lookAgain || age < suspectAfter && to.health != ready {
 		return to.health
 	}
 	to.health, _ = r.ask(to, checkTimeout)

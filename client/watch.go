@@ -50,6 +50,8 @@ func (w *watch) look() {
 	case w.since.Load() != since:
 	case cause != nil:
 		w.cancel(cause)
+	case waited < 2*suspectAfter-lookAgain/2:
+		w.timer.Reset(lookAgain)
 	case waited < closeWatch:
 		w.timer.Reset(suspectAfter)
 	default:
