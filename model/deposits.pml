@@ -4,7 +4,8 @@
  *
  * Stores 0 to 2 found the group, and store 3 may replace store 2. Any one of them is the old one: it may go back, again
  * and again, to before all that it has said. Only its deposits are modelled. The others forget nothing, so their fences may
- * always stand alone. Their restarts, which only lose deposits and pledges, are left out.
+ * always stand alone. Their restarts, which lose at most deposits and pledges, are left out. So are deposits that the old disk
+ * brings back, since they prove only stores that have forgotten nothing.
  *
  * A write needs the pledges that the group's leader has gathered itself, so the observer is a store. A read can miss
  * a point only with pledges from after the scheme, and those would allow a write too.
@@ -20,6 +21,8 @@ mtype = {
 	IGNORE_USED,         /* a store fences alone below a pledge of its own that it has forgotten */
 	IGNORE_LEAVER,       /* it fences alone while a member that is leaving holds its deposit */
 	STALE_PROOF,         /* a proof by deposits counts although the group has changed since the view in which it was made */
+	WITHDRAWAL_LASTS,    /* a store that control has marked down fences alone without withdrawing again */
+	DOWN_FOR_ANY_VIEW,   /* a peer's word that the store is down counts for a view older than the peer's */
 	ONE_VOUCHER          /* one older member's report lets a new member fence */
 };
 
@@ -94,6 +97,20 @@ inline visit(s) {
 	fi
 }
 
+/*
+ * Control marks the old store down. Any peer may then show a deposit in its name, until the store withdraws again. A withdrawal
+ * at a peer that has not seen the store come back changes nothing, and so is left out.
+ */
+inline markDown() {
+	for (i : 0 .. STORES - 1) {
+		withdrawn[i] = withdrawn[i] && weak(WITHDRAWAL_LASTS);
+		if
+		:: i != old && (revision <= view || weak(DOWN_FOR_ANY_VIEW)) -> boxed[i] = (revision >= addedAt || boxed[i] == 2 -> 2 : 1)
+		:: else
+		fi
+	}
+}
+
 inline store(s) {
 	if
 	:: asked(s) -> pledge(s)
@@ -137,6 +154,7 @@ active proctype world() {
 			:: else
 			fi
 		:: goBack()
+		:: fences == 0 -> markDown()
 		:: !confirmed && (fences == 0 || weak(CONFIRM_AT_ONCE)) -> confirmed = true; held[old] = revision
 		:: fences != 0 -> fences = 0; alone = false
 		:: undecided && revision == 0 && fences == 0 -> revision++; addedAt = revision

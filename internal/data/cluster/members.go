@@ -44,6 +44,8 @@ type Node struct {
 	Stuck    bool   `json:",omitempty"` // it cannot write its log or read a replica, or reaches no other store
 	// DownSince is the cluster time at which it came to be Down, so that a new leader need not start that wait again; or 0.
 	DownSince int64 `json:",omitempty"`
+	// UpAt is the revision at which it last ceased to be Down, or 0.
+	UpAt uint64 `json:",omitempty"`
 	// MaintenanceUntil is when its maintenance ends. Until then it may be away
 	// without being replaced.
 	MaintenanceUntil int64 `json:",omitempty"`

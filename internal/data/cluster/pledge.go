@@ -50,6 +50,8 @@ type FenceRequest struct {
 	Disk  uint64
 	Fence Fence
 	Peers []uint64 // the disks of the group's other members
+	// UpAt is that of the store's Node or, if that is down, a revision that no view has yet.
+	UpAt uint64 `json:",omitempty"`
 }
 
 // FenceAnswer is the store's pledge, which lists the fence if it was given.

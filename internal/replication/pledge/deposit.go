@@ -29,9 +29,19 @@ type peer struct {
 	version uint64 // of the peer's box, as last seen
 	// shown is the first deposit that it has shown this process, or nil. The store's own pledge includes it.
 	shown *cluster.Pledge
+	// restored is set if the peer had read that deposit from its disk, which may be an old copy.
+	restored bool
+	// withdrawnAt is the revision of the peer's view when the deposit was withdrawn.
+	withdrawnAt uint64
 	// pledgedBelow is an upper bound on the store's pledges that the peer had used when the deposit was
 	// withdrawn.
 	pledgedBelow int64
+}
+
+// is reports whether the deposit is in a state. A withdrawal counts only if the peer had seen the revision upAt, since
+// which control has taken the store to be up.
+func (p peer) is(state depositState, upAt uint64) bool {
+	return p.state == state && (state != withdrawn || p.withdrawnAt >= upAt)
 }
 
 type peers struct {
@@ -53,10 +63,10 @@ func (p *peers) set(disk uint64, account peer) {
 
 // allowAlone reports whether a fence needs no second store, in a group with peers on these disks. The store may have
 // forgotten a pledge too, so the threshold must lie above what those peers have used.
-func (p *peers) allowAlone(disks []uint64, threshold int64) bool {
+func (p *peers) allowAlone(disks []uint64, threshold int64, upAt uint64) bool {
 	return !slices.ContainsFunc(disks, func(disk uint64) bool {
 		account := p.get(disk)
-		return account.state != withdrawn || threshold < account.pledgedBelow
+		return !account.is(withdrawn, upAt) || threshold < account.pledgedBelow
 	})
 }
 
@@ -77,7 +87,7 @@ func (k *Keeper) depositLoop() {
 		view := k.agent.View()
 		peers := k.peerList(view)
 		if k.wanted(view) == withdrawn {
-			peers = slices.DeleteFunc(peers, func(m cluster.Member) bool { return k.peers.get(m.Disk).state == withdrawn })
+			peers = slices.DeleteFunc(peers, func(m cluster.Member) bool { return k.peers.get(m.Disk).is(withdrawn, k.upAt(view)) })
 		}
 		_ = sched.Parallel(rt, len(peers), len(peers), func(i int) error {
 			if k.visit(view, peers[i]) {
@@ -92,6 +102,9 @@ func (k *Keeper) depositLoop() {
 		}
 	}
 }
+
+// upAt returns the store's UpAt. It must be a member of some group in the view.
+func (k *Keeper) upAt(view *cluster.View) uint64 { return view.Node(k.agent.Identity.Name).UpAt }
 
 // wanted returns the state that the deposits should be in, or unread if they must be left as they are.
 func (k *Keeper) wanted(view *cluster.View) depositState {
@@ -109,7 +122,7 @@ func (k *Keeper) wanted(view *cluster.View) depositState {
 func (k *Keeper) visit(view *cluster.View, m cluster.Member) (again bool) {
 	account, wanted := k.peers.get(m.Disk), k.wanted(view)
 	request := depositRequest{From: k.host.Disk(), Name: k.agent.Identity.Name, To: m.Disk}
-	if wanted != unread && wanted != account.state && account.state != unread {
+	if wanted != unread && !account.is(wanted, k.upAt(view)) && account.state != unread {
 		request.Version, account.state = account.version, uncertain
 		k.peers.set(m.Disk, account)
 	}
@@ -123,11 +136,11 @@ func (k *Keeper) visit(view *cluster.View, m cluster.Member) (again bool) {
 		return false
 	}
 	if answer.Pledge != nil && account.shown == nil && k.include(answer.Pledge) == nil {
-		account.shown = answer.Pledge
+		account.shown, account.restored = answer.Pledge, answer.Restored
 	}
 	switch {
 	case answer.Changed && wanted == withdrawn:
-		account.state, account.pledgedBelow = withdrawn, answer.Used
+		account.state, account.pledgedBelow, account.withdrawnAt = withdrawn, answer.Used, answer.Revision
 	case answer.Changed:
 		account.state = deposited
 	case account.state == unread || answer.Version != account.version:

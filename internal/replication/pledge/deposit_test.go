@@ -7,7 +7,8 @@ import (
 )
 
 func TestALateRequestChangesNoBox(t *testing.T) {
-	v, pledge := vault{boxes: map[uint64]box{}}, &cluster.Pledge{Below: 7}
+	v, pledge := new(vault), &cluster.Pledge{Below: 7}
+	v.restore(nil, 1)
 	for i, step := range []struct {
 		what          string
 		version       uint64
@@ -40,8 +41,22 @@ func TestWhenAStoreMayFenceAlone(t *testing.T) {
 		"a peer is silent since the start": {peer{}, false},
 	} {
 		p := peers{byDisk: map[uint64]peer{1: {state: withdrawn}, 2: c.second, 3: {state: deposited}}}
-		if got := p.allowAlone([]uint64{1, 2}, 10); got != c.want {
+		if got := p.allowAlone([]uint64{1, 2}, 10, 0); got != c.want {
 			t.Errorf("%s: got %v", name, got)
 		}
+	}
+}
+
+func TestAWithdrawalCountsOnlyOnceTheDepositIsOffTheDisk(t *testing.T) {
+	v := new(vault)
+	v.restore(map[uint64]*cluster.Pledge{1: {Below: 7}}, 1)
+	withdraw := func(version uint64) bool {
+		_, changed := v.exchange(depositRequest{From: 1, Version: version}, version+1)
+		return changed
+	}
+	early := withdraw(1)
+	v.save(func(held map[uint64]*cluster.Pledge) { early = withdraw(2) || early || len(held) > 0 })
+	if late := withdraw(3); early || !late {
+		t.Errorf("it counts before the save: %v, and after it: %v", early, late)
 	}
 }

@@ -3,13 +3,16 @@
 //
 // A fence normally needs two stores of the group, so that one of them remembers it. A store may
 // fence alone only while no peer in the group holds a deposit: a copy of its pledge, which it
-// leaves with its peers when control falls silent and withdraws when control is back. So a store
-// that has just started has two ways to learn all the fences that it gave alone: control confirms
-// its view, or a peer in each of its groups shows it a deposit. Until then its pledge counts for
+// leaves with its peers when control falls silent and withdraws when control is back. A store that
+// control has marked down must withdraw again too, so a peer that sees it down can show a deposit in its name.
+//
+// So a store that has just started has two ways to learn all the fences that it gave alone: control
+// confirms its view, or its peers in each of its groups show it a deposit. Until then its pledge counts for
 // nothing.
 package pledge
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -22,8 +25,9 @@ import (
 )
 
 const (
-	pledgeNote = "pledge"
-	turnWait   = time.Second
+	pledgeNote   = "pledge"
+	depositsNote = "deposits"
+	turnWait     = time.Second
 )
 
 var errDiskNotReady = rpc.Errorf(rpc.Unavailable, "the store's disk is not ready")
@@ -39,19 +43,22 @@ type Keeper struct {
 	saved    atomic.Pointer[cluster.Pledge]
 
 	// confirmed is set once the view has every scheme that rests on a fence from before this process.
-	confirmed atomic.Bool
-	peers     peers
-	vault     vault
+	confirmed    atomic.Bool
+	peers        peers
+	vault        vault
+	vaultChanged sched.Signal
 }
 
 // Start loads the store's pledge, and answers requests for pledges and fences from then on.
 func Start(agent *member.Agent, host *consensus.Host, mayBeOld func() bool) (*Keeper, error) {
 	k := &Keeper{agent: agent, host: host, mayBeOld: mayBeOld, turn: sched.NewSemaphore(agent.Runtime, 1)}
-	k.peers.byDisk, k.vault.boxes = map[uint64]peer{}, map[uint64]box{}
+	k.peers.byDisk, k.vaultChanged = map[uint64]peer{}, agent.Runtime.NewSignal()
 	k.saved.Store(&cluster.Pledge{})
-	if err := host.LoadNote(pledgeNote, k.saved.Load()); err != nil {
+	var deposits map[uint64]*cluster.Pledge
+	if err := errors.Join(host.LoadNote(pledgeNote, k.saved.Load()), host.LoadNote(depositsNote, &deposits)); err != nil {
 		return nil, err
 	}
+	k.vault.restore(deposits, agent.Runtime.Rand()|1)
 	rpc.HandleJSON(agent.Endpoint, rpc.KindPledge, k.servePledge)
 	rpc.HandleJSON(agent.Endpoint, rpc.KindFence, k.serveFence)
 	rpc.HandleJSON(agent.Endpoint, rpc.KindDeposit, k.serveDeposit)
@@ -59,6 +66,7 @@ func Start(agent *member.Agent, host *consensus.Host, mayBeOld func() bool) (*Ke
 	agent.Runtime.Go(k.followLoop)
 	agent.Runtime.Go(k.confirm)
 	agent.Runtime.Go(k.depositLoop)
+	agent.Runtime.Go(k.saveVaultLoop)
 	return k, nil
 }
 
@@ -122,7 +130,7 @@ func (k *Keeper) serveFence(_ string, req cluster.FenceRequest) (answer cluster.
 	answer.Pledge, err = k.revise(func(p *cluster.Pledge) bool {
 		// A deposit that is made after this check includes the fence, since it waits for the
 		// turn.
-		answer.Alone = k.peers.allowAlone(req.Peers, req.Fence.Threshold)
+		answer.Alone = k.peers.allowAlone(req.Peers, req.Fence.Threshold, req.UpAt)
 		if req.Disk != k.host.Disk() || req.Fence.Threshold < p.Below || p.Lists(req.Fence) {
 			return false
 		}

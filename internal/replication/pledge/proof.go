@@ -22,11 +22,27 @@ func (k *Keeper) proven(view *cluster.View) (vouchedAt uint64, ok bool) {
 	}
 	groups := groupsOf(view, mark.Disk)
 	return view.Revision, len(groups) > 0 && !slices.ContainsFunc(groups, func(g *cluster.Group) bool {
-		return !slices.ContainsFunc(g.Staying(), func(m cluster.Member) bool {
-			shown := k.peers.get(m.Disk).shown
-			return shown != nil && shown.Covers(g)
-		})
+		// With one replica an old disk loses points anyway, and those that it takes past a forgotten fence are declared.
+		return view.Settings.Replicas > 1 && !k.peers.vouch(g, mark.Disk)
 	})
+}
+
+// vouch reports whether the deposits that have been shown prove the store on a disk for a group. One from a peer's memory
+// is enough. One from a peer's disk counts only if all the other peers have shown one too.
+func (p *peers) vouch(g *cluster.Group, disk uint64) bool {
+	others, showing := 0, 0
+	for _, m := range g.Staying() {
+		if m.Disk == disk {
+			continue
+		}
+		others++
+		if account := p.get(m.Disk); account.shown != nil && account.shown.Covers(g) {
+			if showing++; !account.restored {
+				return true
+			}
+		}
+	}
+	return showing > 0 && showing == others
 }
 
 // groupsOf returns the data groups in which the disk has a staying member.
@@ -58,7 +74,9 @@ func (k *Keeper) confirm() {
 		}
 		sched.Sleep(k.agent.Runtime, confirmPause)
 	}
+	k.vault.dropRestored()
 	k.confirmed.Store(true)
+	k.vaultChanged.Notify()
 }
 
 // serveConfirm returns a horizon that is no lower than control's was when the call began.

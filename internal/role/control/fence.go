@@ -128,14 +128,18 @@ func (l *leader) askFence(view *cluster.View, g *cluster.Group, m cluster.Member
 	if m.FencesFrom > fence.Threshold {
 		return consent{from: m.FencesFrom, alone: true}
 	}
-	if view.Node(m.Node).Down && !l.hears(m.Node) {
+	node := view.Node(m.Node)
+	if node.Down && !l.hears(m.Node) {
 		return consent{from: never} // every other change would wait out the call
 	}
-	request := cluster.FenceRequest{Disk: m.Disk, Fence: fence}
+	request := cluster.FenceRequest{Disk: m.Disk, Fence: fence, UpAt: node.UpAt}
+	if node.Down {
+		request.UpAt = math.MaxUint64
+	}
 	for _, peer := range view.Peers(g, m.Disk) {
 		request.Peers = append(request.Peers, peer.Disk)
 	}
-	answer, err := rpc.CallJSON[cluster.FenceAnswer](l.agent.Endpoint, view.Node(m.Node).Addr, rpc.KindFence, fenceTimeout, request)
+	answer, err := rpc.CallJSON[cluster.FenceAnswer](l.agent.Endpoint, node.Addr, rpc.KindFence, fenceTimeout, request)
 	if err != nil || answer.Disk != m.Disk {
 		return consent{from: never}
 	}

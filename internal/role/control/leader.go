@@ -127,6 +127,9 @@ func (d *draft) revise() {
 func (d *draft) setNode(n cluster.Node) {
 	d.revise()
 	n.Revision = d.Revision
+	if old := d.view.Node(n.Name); old != nil && old.Down && !n.Down {
+		n.UpAt = d.Revision
+	}
 	d.Nodes = append(d.Nodes, n)
 }
 

@@ -20,7 +20,7 @@ var timelineBugs = []bug{
 		{"replication/pledge/proof.go", "k.confirmed.Load() || mark.Boot == 1 {", "mark.Disk != 0 {"},
 	}},
 	{"fence alone beside a deposit", directed(trialFolder, "TestAStoreDoesNotFenceAloneWhileItsPeersHoldItsDeposit"), []edit{
-		{"replication/pledge/deposit.go", "account.state != withdrawn || ", ""},
+		{"replication/pledge/deposit.go", "!account.is(withdrawn, upAt) || ", ""},
 	}},
 	{"read from a stale timeline", ordinary, []edit{
 		{"replication/member/fresh.go", "view.Formed() && sel.To <= view.Horizon()", "view.Formed()"},

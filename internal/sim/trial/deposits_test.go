@@ -172,3 +172,49 @@ func TestAReadOfThePresentOutlastsAStoresRestartWithoutControl(test *testing.T) 
 		t.check("a router", t.readAll())
 	})
 }
+
+func TestAStoreThatStoppedBeforeControlTakesWritesWithoutIt(test *testing.T) {
+	play(test, controlApart(5), func(t *trial) {
+		store := t.with(cluster.Store)[0]
+		t.takeDown(store, true)
+		t.Sleep(5 * time.Second)
+		t.loseControlForLong()
+		store.keptDown--
+		t.await("writing", 10*time.Second, t.writeEverywhere)
+		t.requireNoRefusal(10 * time.Second)
+		t.check("a router", t.readAll())
+	})
+}
+
+func TestStoresThatRestartTogetherWithoutControlTakeWrites(test *testing.T) {
+	for _, replicas := range []int{1, 3} {
+		play(test, controlApart(3), func(t *trial) {
+			t.Sleep(3 * time.Second)
+			t.loseControlForLong()
+			for range 2 {
+				t.restart(t.with(cluster.Store), time.Second)
+				t.Sleep(8 * time.Second)
+				t.requireNoRefusal(5 * time.Second)
+				t.check("a router", t.readAll())
+			}
+		}, func(s *cluster.Settings) { s.Replicas = replicas })
+	}
+}
+
+func TestAStoreDoesNotFenceAloneWhileItsPeersTakeItForDown(test *testing.T) {
+	playApart(test, func(a *apart) {
+		a.group[0].process.Pause()
+		a.Sleep(5 * time.Second)
+		mend := a.cutOff(a.group[1:]...)
+		a.group[0].process.Resume()
+		for range 10 {
+			if a.Sleep(time.Second); a.move(a.back, a.meter) == nil {
+				a.Fail(errors.New("the partition has ended by one fence, which the peers would deny"))
+			}
+		}
+		mend()
+		a.Sleep(10 * time.Second)
+		a.cutOff(a.group[1:]...)
+		a.await("moving by one fence", 20*time.Second, func() error { return a.move(a.back, a.meter) })
+	})
+}
