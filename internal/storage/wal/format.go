@@ -173,6 +173,8 @@ type segment struct {
 	origin uint64
 	// full is set if the segment ended because of its size.
 	full bool
+	// abandoned is set if the log closed or failed while the file was being made in the background.
+	abandoned bool
 }
 
 func (s *segment) name() string { return fmt.Sprintf(segmentName, s.number, s.salt) }

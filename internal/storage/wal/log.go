@@ -80,6 +80,8 @@ type Log struct {
 	notes map[string][]byte
 	// segments are consecutive, and new writes go to the last.
 	segments []*segment
+	// ahead is the segment that will follow the last, once the writer has begun to make its file in the background.
+	ahead *segment
 	// spares are released segments whose files may be used again, oldest first.
 	spares      []spare
 	forgetBelow uint64 // no file with a lower origin becomes a spare
@@ -284,6 +286,9 @@ func (l *Log) Close() {
 func (l *Log) closeFiles() {
 	l.mu.Lock()
 	segments := slices.Clone(l.segments)
+	if l.ahead != nil {
+		segments = append(segments, l.ahead)
+	}
 	l.mu.Unlock()
 	for _, s := range segments {
 		if s.file != nil {

@@ -86,7 +86,13 @@ func (l *Log) seal(b *batch) {
 func (l *Log) roll() {
 	b := l.openBatch()
 	l.seal(b)
-	b.next = &segment{number: b.segment.number + 1, salt: salt(l.cfg.Runtime.Rand())}
+	if b.next, l.ahead = l.ahead, nil; b.next == nil {
+		b.next = l.nextSegment()
+	}
 	l.segments, l.end, l.dirty = append(l.segments, b.next), 0, false
 	l.openBatch()
+}
+
+func (l *Log) nextSegment() *segment {
+	return &segment{number: l.last().number + 1, salt: salt(l.cfg.Runtime.Rand())}
 }

@@ -25,6 +25,9 @@ type writer struct {
 	buffer []byte
 	// confirmAt is when the last batch is due its confirmation, or Forever if it needs none.
 	confirmAt time.Duration
+	// making is the segment whose file is being made in the background, or nil. The Log's lock guards it.
+	making *segment
+	made   sched.Watch
 }
 
 func (w *writer) run() {
@@ -49,7 +52,11 @@ func (w *writer) next() (b *batch, wait time.Duration, closed bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now, due := w.cfg.Runtime.Elapsed(), w.confirmAt
-	if w.dirty && now >= w.firstWrite+maxSegmentAge {
+	switch aged := w.dirty && now >= w.firstWrite+maxSegmentAge; {
+	case w.making != nil || w.closed:
+	case w.ahead == nil && (aged || w.end >= w.cfg.SegmentBytes/4*3):
+		w.makeAhead()
+	case aged:
 		w.roll()
 	}
 	if len(w.queue) > 0 {
@@ -62,7 +69,7 @@ func (w *writer) next() (b *batch, wait time.Duration, closed bool) {
 		w.seal(w.queue[0])
 		return w.queue[0], 0, false
 	}
-	if w.dirty {
+	if w.dirty && w.making == nil && !w.closed {
 		due = min(due, w.firstWrite+maxSegmentAge)
 	}
 	if due == sched.Forever {
@@ -72,9 +79,39 @@ func (w *writer) next() (b *batch, wait time.Duration, closed bool) {
 	return nil, due - now, w.closed
 }
 
+// makeAhead makes the next segment's file in the background, so that no batch waits for the folder's sync. It needs the lock.
+func (w *writer) makeAhead() {
+	s := w.nextSegment()
+	w.ahead, w.making = s, s
+	w.spawn(func() {
+		made := w.create(s)
+		w.mu.Lock()
+		w.making, s.abandoned = nil, !made
+		w.mu.Unlock()
+		w.made.Changed()
+		w.wakeWriter.Notify()
+	})
+}
+
+// provide returns once a segment has a durable file. It reports false if the log can go no further.
+func (w *writer) provide(s *segment) bool {
+	var made, abandoned bool
+	w.made.Await(w.cfg.Runtime, sched.Forever, func() bool {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		made, abandoned = s.file != nil, s.abandoned
+		return w.making != s
+	})
+	made = !abandoned && (made || w.create(s))
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.progressed = w.cfg.Runtime.Elapsed()
+	return made
+}
+
 // store makes a batch durable. It reports false if the log can go no further.
 func (w *writer) store(b *batch) bool {
-	if b.next != nil && !w.create(b.next) {
+	if b.next != nil && !w.provide(b.next) {
 		return false
 	}
 	blocks, file, began := w.encode(b), b.segment.file, w.cfg.Runtime.Elapsed()
@@ -136,11 +173,7 @@ func (w *writer) create(s *segment) bool {
 		s.origin = old.origin
 	}
 	w.mu.Unlock()
-	synced := w.syncDir()
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.progressed = w.cfg.Runtime.Elapsed()
-	return synced
+	return w.syncDir()
 }
 
 // retry repeats an operation until it succeeds, and reports false if the log is closed first. A direct write
