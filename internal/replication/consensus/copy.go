@@ -79,8 +79,8 @@ func (c *copier) followOffer(o *offer) error {
 	return err
 }
 
-// copyOffered copies the checkpoint of an offer. The replica's own files stay meanwhile, unless the disk needs their room.
-// The leader's history continues this replica's, so its files or the cold store have all that those hold.
+// copyOffered copies the checkpoint of an offer. The replica's own files stay meanwhile, unless the disk needs their room and
+// the other voters hold all that they do.
 func (c *copier) copyOffered(o *offer) (durable.Checkpoint, error) {
 	r := c.r
 	cp, err := c.image(o.addr, imageRequest{r.Files.caller(), o.message.GetIndex(), true})
@@ -89,6 +89,9 @@ func (c *copier) copyOffered(o *offer) (durable.Checkpoint, error) {
 	}
 	if !errors.Is(err, transfer.ErrNoRoom) {
 		return cp, err
+	}
+	if !r.Files.heldElsewhere(cp.Conf) {
+		return cp, r.Files.repair(cp, o.addr, leastReserve)
 	}
 	return cp, cmp.Or(c.dropOutdated(cp), r.Files.repair(cp, o.addr, leastReserve))
 }

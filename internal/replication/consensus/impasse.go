@@ -30,8 +30,9 @@ const (
 // inventory lists the files of a replica's checkpoint by their health, or says that the replica is gone.
 type inventory struct {
 	Sound, Damaged []string
-	Gone           bool // it has been set aside, or its disk is lost
-	GaveUp         bool // it is Gone because it was at an impasse
+	Committed      uint64 // the last entry that it knows to be committed, and has logged
+	Gone           bool   // it has been set aside, or its disk is lost
+	GaveUp         bool   // it is Gone because it was at an impasse
 }
 
 func (h *Host) serveInventory(_ string, req quarantine.AccountRequest) (inventory, error) {
@@ -49,7 +50,29 @@ func (h *Host) serveInventory(_ string, req quarantine.AccountRequest) (inventor
 	defer r.mu.Unlock()
 	damaged := r.Files.folder.Damaged()
 	sound := slices.DeleteFunc(slices.Clone(r.note.Checkpoint.Files), func(name string) bool { return slices.Contains(damaged, name) })
-	return inventory{Sound: sound, Damaged: damaged}, nil
+	return inventory{Sound: sound, Damaged: damaged, Committed: r.committed}, nil
+}
+
+func (f *Files) askInventory(addr string, replica uint64) (inventory, error) {
+	return rpc.CallJSON[inventory](f.r.host.Endpoint, addr, rpc.KindInventory, quarantine.AccountTimeout, quarantine.AccountRequest{Group: f.r.Group, Replica: replica})
+}
+
+// heldElsewhere reports whether a majority of the voters, or else all the others that are not gone, have undamaged files and
+// have committed more than this replica. One bad disk then cannot make its own files the last copy.
+func (f *Files) heldElsewhere(members durable.Membership) bool {
+	r := f.r
+	var committed uint64
+	r.locked(func() { committed = r.committed })
+	holders, all := map[uint64]bool{}, true
+	for _, id := range members.Voting() {
+		if id != r.ID {
+			held, err := f.askInventory(r.host.addressOf(r.Group, id), id)
+			holders[id] = err == nil && len(held.Damaged) == 0 && held.Committed > committed
+			all = all && (holders[id] || held.Gone)
+		}
+	}
+	holds := func(id uint64) bool { return holders[id] }
+	return members.Majority(holds) || all && slices.ContainsFunc(members.Voting(), holds)
 }
 
 // readsNothing reports whether the device refuses the first byte of each of the checkpoint's files.
@@ -163,7 +186,7 @@ func (f *Files) atImpasse() bool {
 	voters := map[uint64]inventory{} // those that answer
 	for _, m := range group.Members {
 		node := view.Node(m.Node)
-		held, err := rpc.CallJSON[inventory](h.Endpoint, node.Addr, rpc.KindInventory, quarantine.AccountTimeout, quarantine.AccountRequest{Group: r.Group, Replica: m.Replica})
+		held, err := f.askInventory(node.Addr, m.Replica)
 		if err != nil && !node.Down {
 			return false
 		}
