@@ -136,7 +136,7 @@ func (l *leader) rebuildStranded(d *draft, reports map[string]*cluster.Report) (
 			continue
 		}
 		w := assess(d.view, g, reports)
-		if len(w.absent) == w.forgotten && len(w.aside) > 0 && cannotElect(w.live) || !g.Live && len(stalledOn(&g, reports)) > 0 {
+		if len(w.absent) == w.forgotten && len(w.aside)+w.forgotten > 0 && cannotElect(w.live) || !g.Live && len(stalledOn(&g, reports)) > 0 {
 			err = cmp.Or(err, l.rebuild(d, w))
 		}
 	}

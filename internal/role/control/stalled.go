@@ -5,6 +5,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
 // A group is stalled if most of its members run, but only a silent member could prove that they
@@ -55,11 +56,17 @@ func stallProblems(view *cluster.View, reports map[string]*cluster.Report) (prob
 	return problems
 }
 
-// serveAwaited returns the nodes whose silence keeps this member of control from going on.
+// serveAwaited returns the nodes whose silence keeps this member of control from going on. It fails with rpc.Conflict
+// if the member waits for one that control has since removed.
 func (s *Service) serveAwaited(string, none) ([]string, error) {
 	r, view := s.host.Replica(cluster.ControlGroup), s.agent.View()
 	if r == nil || len(view.Groups) == 0 {
 		return nil, nil
 	}
-	return view.Groups[cluster.ControlGroup].NodesOf(r.Report().Awaits), nil
+	awaited := r.Report().Awaits
+	nodes := view.Groups[cluster.ControlGroup].NodesOf(awaited)
+	if len(nodes) < len(awaited) {
+		return nil, rpc.Errorf(rpc.Conflict, "the copy on %s is from before a change of control's members", s.host.Name)
+	}
+	return nodes, nil
 }

@@ -18,9 +18,7 @@ func Status(agent *member.Agent, own []cluster.Problem) (*cluster.Status, error)
 	status, err := agent.Status()
 	if view := agent.View(); rpc.CodeOf(err) == rpc.Unavailable && view.Formed() {
 		status, err = withoutControl(view, agent.Identity.Name, err), nil
-		if silent := awaitedByControl(agent); len(silent) > 0 {
-			status.Problems = append(status.Problems, cluster.AwaitingProof("Control cannot go on", silent))
-		}
+		status.Problems = append(status.Problems, controlsWaits(agent)...)
 	}
 	if err != nil {
 		return nil, err
@@ -29,18 +27,26 @@ func Status(agent *member.Agent, own []cluster.Problem) (*cluster.Status, error)
 	return status, nil
 }
 
-// awaitedByControl returns the silent nodes that the members of control say they cannot do without.
-func awaitedByControl(agent *member.Agent) []string {
+// controlsWaits describes what the members of control say they cannot do without.
+func controlsWaits(agent *member.Agent) []cluster.Problem {
 	addrs := agent.ControlAddrs()
 	awaited, errs := make([][]string, len(addrs)), make([]error, len(addrs))
 	_ = sched.Parallel(agent.Runtime, len(addrs), len(addrs), func(i int) error {
 		awaited[i], errs[i] = rpc.CallJSON[[]string](agent.Endpoint, addrs[i], rpc.KindAwaited, awaitedTimeout, struct{}{})
 		return nil
 	})
-	return slices.DeleteFunc(slices.Concat(awaited...), func(name string) bool {
+	silent := slices.DeleteFunc(slices.Concat(awaited...), func(name string) bool {
 		node := agent.View().Node(name)
 		return node == nil || slices.Contains(addrs, node.Addr) && errs[slices.Index(addrs, node.Addr)] == nil
 	})
+	if len(silent) > 0 {
+		return []cluster.Problem{cluster.AwaitingProof("Control cannot go on", silent)}
+	}
+	if i := slices.IndexFunc(errs, func(err error) bool { return rpc.CodeOf(err) == rpc.Conflict }); i >= 0 {
+		return []cluster.Problem{cluster.Problemf("awaiting_proof",
+			"Control cannot go on, since %v. Bring back a newer disk, or run `wattshed recover --control`.", errs[i])}
+	}
+	return nil
 }
 
 func withoutControl(view *cluster.View, self string, cause error) *cluster.Status {

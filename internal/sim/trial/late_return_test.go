@@ -102,12 +102,17 @@ func TestPointsThatWereAddedAndThenRolledBackAreDeclared(test *testing.T) {
 
 // recoverOutdatedGroups is an operator who recovers groups only if status says that all their copies are out of date.
 func (r *ruin) recoverOutdatedGroups() {
+	r.recoverIfTold("recover --control")
+	r.recoverIfTold("recover --group")
+}
+
+func (r *ruin) recoverIfTold(command string) {
 	r.Sleep(operatorPatience)
 	told := false
 	_ = r.ask(r.writer, func() error { // a router that cannot tell names none
 		status, err := r.writer.node.Status()
 		told = err == nil && slices.ContainsFunc(status.Problems, func(p cluster.Problem) bool {
-			return p.Kind == "awaiting_proof" && strings.Contains(p.Message, "recover --group")
+			return p.Kind == "awaiting_proof" && strings.Contains(p.Message, command)
 		})
 		return err
 	})
