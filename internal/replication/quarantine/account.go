@@ -52,6 +52,9 @@ func (k *Keeper) askAccount(view *cluster.View, group *cluster.Group) (a Account
 // last returns the copy's last entry.
 func (r *Record) last() cluster.Stamp { return r.Lineage.Stamp(r.End) }
 
+// committed returns the last entry that the copy knows to be committed.
+func (r *Record) committed() cluster.Stamp { return r.Lineage.Stamp(min(r.Hard.Commit, r.Reach)) }
+
 // parting returns the index up to which the copy and its group agree.
 func (r *Record) parting(a Account) uint64 { return r.Lineage.Common(a.Lineage, min(a.Commit, r.End)) }
 
@@ -71,8 +74,7 @@ func (r *Record) quiet(group *cluster.Group, a Account) bool {
 	concerns := func(loss cluster.KnownLoss) bool {
 		return loss.ID == r.ID || loss.Shown.Index != 0 && r.Lineage.Allows(loss.Shown) && !a.holds(loss.Shown)
 	}
-	committed := r.Lineage.Stamp(min(r.Hard.Commit, r.Reach))
-	return group.RebuiltAt == r.Replica.RebuiltAt && !slices.ContainsFunc(group.Losses, concerns) && a.holds(committed)
+	return group.RebuiltAt == r.Replica.RebuiltAt && !slices.ContainsFunc(group.Losses, concerns) && a.holds(r.committed())
 }
 
 // suspect reports whether the group has replaced entries of the copy that may have been committed, and control has yet to

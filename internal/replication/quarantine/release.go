@@ -65,6 +65,7 @@ func (c *Copy) review(view *cluster.View, group *cluster.Group) bool {
 	c.verdict, c.salvaging = Review(Case{
 		Record: &c.Record, Group: group, Account: a, Replicas: view.Settings.Replicas,
 		DiskFull: k.Full(), CanSalvage: k.Salvage != nil, Salvaging: c.salvaging,
+		GivenUp: slices.ContainsFunc(view.Nodes, func(n cluster.Node) bool { return n.GivenUp != 0 && n.GivenUp == c.Disk }),
 	})
 	if quiet := c.salvaging.quiet; c.verdict.Salvage {
 		k.Runtime.Go(func() { c.salvage(a, quiet) })

@@ -44,6 +44,7 @@ type Case struct {
 	Replicas   int     // that a data group should have
 	DiskFull   bool
 	CanSalvage bool // the node is a store
+	GivenUp    bool // an operator has had groups rebuilt without this node
 	Salvaging  Salvaging
 }
 
@@ -113,7 +114,7 @@ func (c *Case) state(quiet bool) State {
 		switch {
 		case c.accepted():
 			return Accepted
-		case quiet:
+		case quiet || c.unconfirmed() && !s.failed:
 			return Quiet
 		}
 		return Lacking
@@ -126,12 +127,21 @@ func (c *Case) state(quiet bool) State {
 		return Held
 	case whole && quiet && c.suspect(c.Group, c.Account):
 		return Unsettled
-	case quiet:
+	case whole && c.unconfirmed() && !c.Group.HasSettled(c.last()):
+		return Unsettled
+	case quiet || whole && c.unconfirmed():
 		return Held
 	case c.accepted():
 		return WrittenOff
 	}
 	return Lacking
+}
+
+// unconfirmed reports whether the copy's group was rebuilt without it and with no known loss, and nothing shows that its last
+// entries were committed. It is salvaged in full, and a loss is declared only if the first attempt leaves something over.
+func (c *Case) unconfirmed() bool {
+	rebuilt := c.GivenUp && c.Group.ID != cluster.ControlGroup && c.Group.RebuiltAt != c.Replica.RebuiltAt
+	return rebuilt && c.CanSalvage && c.Sound && len(c.Group.Losses) == 0 && c.Account.holds(c.committed())
 }
 
 func (c *Case) accepted() bool { return slices.Contains(c.Group.Closed, c.ID) }

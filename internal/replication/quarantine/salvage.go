@@ -62,6 +62,7 @@ type Salvaging struct {
 	state    salvageState
 	into     int64 // the RebuiltAt of the group that took the points
 	quiet    bool  // the copy was quiet, so only its last entries were offered
+	failed   bool  // some attempt has
 	putOff   bool  // it has failed through no fault of the copy, so more of it may be taken later
 	leftover Leftover
 	reach    uint64 // the group has been offered every entry of the copy's history up to here
@@ -97,6 +98,7 @@ func (c *Copy) salvage(a Account, quiet bool) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.salvaging.failed = c.salvaging.failed || err != nil
 	c.salvaging.putOff = c.salvaging.putOff || err != nil && !durable.IsDamage(err)
 	c.salvaging.state, c.salvaging.leftover, c.salvaging.reach = state, leftover, reach
 }
