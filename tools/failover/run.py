@@ -53,8 +53,9 @@ class Site(rig.Cluster):
         os.sched_setaffinity(0, shared)
 
     def cpu_seconds(self) -> list[float]:
-        """What each store has used since it started."""
-        stats = [Path(f"/proc/{n.proc.pid}/stat").read_text().split() if n.proc.poll() is None else [] for n in self.stores]
+        """What each store, the first router and the generator have used since they started."""
+        procs = [*(n.proc for n in self.stores), self.r.proc, self.bench]
+        stats = [Path(f"/proc/{p.pid}/stat").read_text().split() if p.poll() is None else [] for p in procs]
         return [sum(map(int, s[13:15])) / os.sysconf("SC_CLK_TCK") for s in stats]
 
     def elections(self) -> int:
@@ -149,7 +150,7 @@ def measure() -> tuple[bool, str]:
     turn = ARGS.lasts + ARGS.after
     flags = f"""--url {",".join(r.url for r in site.routers)} --start {time.strftime("%FT%TZ", time.gmtime(start))} --report {report}
         --duration {ARGS.before + len(ARGS.faults) * turn}s --warmup {WARMUP}s --interval 750ms --max-delay 30s --heat-for 0s --audit-share 0.005"""
-    bench = rig.spawn([rig.BIN, "bench", *fleet, *flags.split(), *ARGS.bench], rig.DIR + "/bench.log")
+    bench = site.bench = rig.spawn([rig.BIN, "bench", *fleet, *flags.split(), *ARGS.bench], rig.DIR + "/bench.log")
     watch(site, start + ARGS.before - 2 * WINDOW)
     assert bench.poll() is None, Path(rig.DIR, "bench.log").read_text()
     phases = [("before", ARGS.before - 2 * WINDOW, ARGS.before, watch(site, start + ARGS.before + 1))]
@@ -166,7 +167,7 @@ def measure() -> tuple[bool, str]:
 
 
 def watch(site: Site, until: float) -> str:
-    """Waits, and returns how many elections there were meanwhile, and how busy each store was on average and in its worst second."""
+    """Waits, and returns how many elections there were meanwhile, and how busy each of those processes was on average and in its worst second."""
     elections, used = site.elections(), [site.cpu_seconds()]
     while (left := until - time.time()) > 0:
         time.sleep(min(1, left))

@@ -2,6 +2,7 @@ package trial
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -46,6 +47,7 @@ func TestStatusNamesTheCommandWhenControlsCopiesAreFromBeforeAChangeOfMembers(te
 	play(test, controlApart(3), func(t *trial) {
 		t.awaitRecords()
 		control := t.with(cluster.Control)
+		slices.Reverse(control) // so the last is the leader, whom the witnesses' record names
 		images := []sim.Image{control[0].machine.Disk.Copy(), control[1].machine.Disk.Copy()}
 		t.alter(control[2], (*sim.Disk).Wipe)
 		t.Sleep(20 * time.Second)
