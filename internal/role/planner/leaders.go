@@ -202,6 +202,9 @@ func (r *roster) passOn(burden int) (handovers int, found bool) {
 					queue = append(queue, next)
 					continue
 				}
+				if handovers > 0 && !r.gainsFrom(next, firstGiver(next, via)) {
+					continue
+				}
 				for via[next] != nil {
 					previous := via[next].leader
 					via[next].lead(next, "leadership was uneven")
@@ -212,6 +215,21 @@ func (r *roster) passOn(burden int) (handovers int, found bool) {
 		}
 	}
 	return 0, false
+}
+
+func firstGiver(h *host, via map[*host]*team) *host {
+	for via[h] != nil {
+		h = via[h].leader
+	}
+	return h
+}
+
+// gainsFrom reports whether evenness is worth having one store lead a group more, and another a group fewer. A slow machine
+// seems at ease while it leads little, so the taker must not end up busier than the giver is. One that has already run short of
+// CPU twice takes none while it is at all busy, though it may still relieve a store that lags.
+func (r *roster) gainsFrom(taker, giver *host) bool {
+	relapsed := taker.state.yieldedFor == shortOfCPU && taker.state.returnWait > firstReturn
+	return r.cpuAsHeir(taker) < cpuLow/2 || r.cpuAsHeir(taker) <= giver.state.busy() && !relapsed
 }
 
 func (t *team) lead(h *host, reason string) {

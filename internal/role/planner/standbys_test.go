@@ -1,6 +1,9 @@
 package planner
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestTheGroupsOfALostStoreOrZoneGoToDifferentSurvivors(t *testing.T) {
 	for stores := 3; stores <= 33; stores++ {
@@ -21,5 +24,18 @@ func TestTheGroupsOfALostStoreOrZoneGoToDifferentSurvivors(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestAMachineThatStaysSlowIsGivenItsLeadershipBackOnlyOnce(t *testing.T) {
+	f := steadyFarm(t, 15, 0.3)
+	f.leading = 4
+	f.run(30 * time.Second)
+	slow := f.machines["s0004"]
+	slow.speed *= slow.work / 1.05
+	f.until(time.Minute, "it leads nothing", func() bool { return f.census().leads["s0004"] == 0 })
+	changes := len(f.changes)
+	if f.run(10 * time.Minute); len(f.changes) > changes+2 {
+		t.Errorf("there were more handovers: %+v", f.changes[changes:])
 	}
 }
