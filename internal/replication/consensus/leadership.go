@@ -149,9 +149,9 @@ func (r *Replica) readyToLead() bool {
 }
 
 // replaying reports whether a leader has much of its log to apply before it can answer anyone, as one has that won
-// its election at rest.
+// its election at rest. Its duty changes only at a tick, and two members that have just caught up must not pass the lead to and fro.
 func (r *Replica) replaying() bool {
-	return r.applied+caughtUpEntries < r.termStart || r.rester.duty != applying
+	return r.applied+caughtUpEntries < r.termStart || r.rester.duty != applying && r.standing() != current
 }
 
 // followers yields the progress of the other members, in order of id.
