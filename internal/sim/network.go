@@ -139,6 +139,10 @@ func (n network) Send(to string, header rpc.Header, parts [][]byte) error {
 	w.record(xxhash.Sum64(body))
 
 	l, delay := n.link(r), w.Between(w.Weather.MinDelay, w.Weather.MaxDelay)+w.delays[lane{n.machine.Addr, r}]
+	if m := n.machine; m.Uplink > 0 {
+		m.sentAt = max(m.sentAt, w.now) + time.Duration(float64(frameBytes+len(body))/m.Uplink*float64(time.Second))
+		delay += m.sentAt - w.now
+	}
 	if w.Chance(w.Weather.Lag) {
 		delay += w.Between(0, w.Weather.MaxLag)
 	}

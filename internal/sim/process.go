@@ -13,6 +13,9 @@ type Machine struct {
 	Disk *Disk
 	// ClockError is how far the wall clock is ahead of the true time. Changing it makes the clock jump.
 	ClockError time.Duration
+	// Uplink, unless it is 0, is how many bytes the machine can send in a second. All its frames share one queue.
+	Uplink float64
+	sentAt time.Duration // when that queue will be empty
 
 	world   *World
 	realm   string

@@ -65,6 +65,7 @@ type Host struct {
 	outbox     outbox
 	marks      marks
 	fileServer *transfer.Server
+	uplink     *transfer.Uplink
 	folders    folderWatch
 
 	view      atomic.Pointer[cluster.View]
@@ -111,6 +112,7 @@ func Open(cfg Config) (*Host, error) {
 		return nil, err
 	}
 	pace := &transfer.Pace{Runtime: h.Runtime, Scheduler: h.Scheduler, Strained: h.strained}
+	h.uplink = &pace.Uplink
 	h.fileServer = &transfer.Server{Name: h.Name, Runtime: h.Runtime, FS: h.FS, Holder: h.holderFor, Pace: pace}
 	if err := h.openLog(); err != nil {
 		return nil, fmt.Errorf("opening the write-ahead log: %w", err)
@@ -245,6 +247,7 @@ func (h *Host) tickLoop() {
 			in.busy, in.ownShare = cpu.read(h)
 		}
 		h.measure(&in)
+		h.uplink.EndPeriod(h.Runtime.Elapsed())
 		health := e.examine(in)
 		in.leads = leadHealth{}
 		for _, r := range h.Replicas() {

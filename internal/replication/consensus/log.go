@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
 	"github.com/veltra-grid/wattshed/internal/storage/wal"
@@ -64,7 +65,7 @@ func (s *slot) cachedBytes() int64 {
 // raftLog is the index of one replica's entries in the shared log. It holds an entry from the moment when
 // the write is queued.
 type raftLog struct {
-	readFor        uint64 // the last index when entries were last read from the disk for a follower
+	readFor        uint64 // the last index when old entries were last asked for a follower
 	base, baseTerm uint64 // the entry before slots[0]
 	slots          []slot
 	evicted        uint64 // no entry up to this index is cached
@@ -186,18 +187,17 @@ func (s *storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 	if lo <= s.r.log.base {
 		return nil, raft.ErrCompacted
 	}
-	sending := s.r.leading && !s.collecting
-	if first := s.r.log.at(lo); sending && len(first.data) < int(first.size) {
-		// These come from the disk while live writes wait for the lock. So read little, and then rest as long.
-		started := s.r.host.Runtime.Elapsed()
-		maxSize = min(maxSize, s.readAllowance(started))
-		if maxSize == 0 {
+	sending, now, size := s.r.leading && !s.collecting, s.r.host.Runtime.Elapsed(), uint64(0)
+	first := s.r.log.at(lo)
+	// Live writes wait for the lock during a read of the disk. So it is short, and followed by as long a rest.
+	fromDisk, old := sending && len(first.data) < int(first.size), sending && lo <= s.r.committed
+	if fromDisk || old {
+		if maxSize = min(maxSize, s.allowance(now, fromDisk)); maxSize == 0 {
 			return nil, nil // the next acknowledgment, proposal or heartbeat asks again
 		}
-		defer func() { s.restUntil = 2*s.r.host.Runtime.Elapsed() - started }()
 	}
 	var entries []*pb.Entry
-	for index, size := lo, uint64(0); index < hi && (index == lo || size < maxSize); index++ {
+	for index := lo; index < hi && (index == lo || size < maxSize); index++ {
 		held := *s.r.log.at(index)
 		e := &pb.Entry{Index: new(index), Term: new(held.term), Type: pb.EntryType(held.kind).Enum()}
 		if !held.ordinary() || sending {
@@ -210,19 +210,39 @@ func (s *storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 		size += uint64(len(e.Data)) + slotBytes
 		entries = append(entries, e)
 	}
+	if fromDisk {
+		s.restUntil = 2*s.r.host.Runtime.Elapsed() - now
+	}
+	if old {
+		s.r.host.uplink.NoteLog(int(size), now)
+	} else if sending {
+		s.r.host.uplink.NoteLive(int(size))
+	}
 	return entries, nil
 }
 
-// readAllowance returns how many bytes may now be read from the disk for a follower. Where there is no room, each new entry
+// allowance returns how many bytes of committed entries may now go to a follower. Where there is no room, each new entry
 // lets twice its size go, so the follower gains however busy the leader is.
-func (s *storage) readAllowance(now time.Duration) (bytes uint64) {
-	if last := s.r.log.last(); last != s.r.log.readFor {
-		s.r.log.readFor, bytes = last, 2*(uint64(s.r.log.at(last).size)+slotBytes)
+func (s *storage) allowance(now time.Duration, fromDisk bool) (bytes uint64) {
+	r := s.r
+	if last := r.log.last(); last != r.log.readFor {
+		r.log.readFor, bytes = last, 2*(uint64(r.log.at(last).size)+slotBytes)
 	}
-	if bytes < diskReadBytes && now >= s.restUntil && s.r.host.Scheduler.MaySend(diskReadBytes) {
+	if bytes >= diskReadBytes || s.doesWithoutLaggards() && !r.host.uplink.MaySendLog(now) {
+		return bytes
+	}
+	if !fromDisk || now >= s.restUntil && r.host.Scheduler.MaySend(diskReadBytes) {
 		return diskReadBytes
 	}
 	return bytes
+}
+
+// doesWithoutLaggards reports whether a data group has a working majority that has all its committed entries.
+func (s *storage) doesWithoutLaggards() bool {
+	r, gate := s.r, s.r.recorder.gate
+	return r.Group != cluster.ControlGroup && gate != nil && r.conf().Majority(func(id uint64) bool {
+		return id == r.ID || gate.Logged(id) >= r.hard.Commit && r.peers.logs(id) && !r.peers.disconnected(id)
+	})
 }
 
 // Snapshot only tells a follower to come and copy the checkpoint.

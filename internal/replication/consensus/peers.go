@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -30,15 +31,31 @@ type diskState interface {
 type heard struct {
 	remark
 	at uint64
+	// distance is the least age that its messages have lately had, and heldUp how much older the last one was, until that is reported.
+	distance, heldUp time.Duration
 }
 
 func newPeers(self uint64, control bool, node diskState) peers {
 	return peers{self: self, control: control, node: node, heard: map[uint64]heard{}, ackedAt: map[uint64]uint64{}, broken: map[uint64]bool{}}
 }
 
-func (p *peers) hear(from uint64, a remark) {
-	p.heard[from] = heard{a, p.now}
+func (p *peers) hear(from uint64, a remark, age time.Duration) {
+	const creep = 100 * time.Microsecond // a tick, since routes and the beat change
+	distance := age
+	if last, ever := p.heard[from]; ever {
+		distance = min(age, last.distance+creep*time.Duration(p.now-last.at))
+	}
+	p.heard[from] = heard{a, p.now, distance, age - distance + time.Millisecond}
 	delete(p.broken, from)
+}
+
+// takeQueued returns the queued of a remark to a peer.
+func (p *peers) takeQueued(id uint64) time.Duration {
+	last := p.heard[id]
+	if last.heldUp > 0 {
+		p.heard[id] = heard{last.remark, last.at, last.distance, 0}
+	}
+	return last.heldUp
 }
 
 func (p *peers) disconnect(id uint64) { p.broken[id] = true }

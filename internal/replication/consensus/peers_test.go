@@ -30,10 +30,10 @@ func TestWhatALeaderMakesOfItsFollowers(t *testing.T) {
 	} {
 		p := newPeers(1, false, soundDisk{})
 		if c.second != nil {
-			p.hear(2, *c.second)
+			p.hear(2, *c.second, 0)
 		}
 		p.now += c.quietFor
-		p.hear(3, remark{stuck: true})
+		p.hear(3, remark{stuck: true}, 0)
 		cover, bereaved := p.cover(members.Voters, 3, current)
 		if paralysed := p.paralysed(members); cover != c.cover || bereaved != c.bereaved || paralysed != c.paralysed {
 			t.Errorf("if member 2 %s, the cover is %d, bereaved is %v and paralysed is %v", name, cover, bereaved, paralysed)

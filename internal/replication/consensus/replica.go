@@ -198,7 +198,7 @@ func (r *Replica) step(m *pb.Message, a remark, from string, age time.Duration) 
 			return
 		}
 		if r.isVoter(m.GetFrom()) || slices.Contains(r.conf().Learners, m.GetFrom()) {
-			r.peers.hear(m.GetFrom(), a)
+			r.peers.hear(m.GetFrom(), a, age)
 		}
 		if m.GetFrom() == r.leader && r.resting() && !r.lags(r.committed) {
 			r.applier.credit(a.tally)

@@ -48,6 +48,8 @@ type remark struct {
 	// following is the id of the last leadership that the sender led or vetted. A leader adds its lineage where needed.
 	following uint64
 	lineage   durable.Lineage
+	// queued is how long the receiver's last message was held up on its way, rounded up to a millisecond. It is 0 if that has been said already.
+	queued time.Duration
 }
 
 // disabled reports whether the replica could not serve even after a replay.
@@ -110,6 +112,7 @@ func (r *Replica) isVoter(id uint64) bool { return slices.Contains(r.conf().Voti
 func (r *Replica) remarkFor(m *pb.Message) remark {
 	a := remark{standing: r.standing(), saved: r.note.Checkpoint.Index, tally: r.tally, following: r.following, lineage: r.lineageFor(m)}
 	a.round, a.delay = r.recorder.roundFor(m), max(r.health.expected, r.delay)
+	a.queued = r.peers.takeQueued(m.GetTo())
 	if machine, ok := r.machine.(bulky); ok && r.leading {
 		a.bulk = uint64(machine.Bulk() / bulkUnit)
 	} else if ok {

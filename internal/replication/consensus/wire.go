@@ -20,7 +20,7 @@ import (
 // entries are sent from, and kept in, the buffers that they came in. docs/formats/consensus.md draws it.
 
 const (
-	frameVersion = 5
+	frameVersion = 6
 	// inlineBytes is the size up to which copying an entry costs less than a part of its own.
 	inlineBytes = 1024
 	// frameBytes is the size at which a frame is sent without waiting for the flush.
@@ -78,7 +78,8 @@ func (f *frame) add(group timeline.GroupID, m *pb.Message, a remark) {
 		f.bytes(e.Data)
 	}
 	f.bytes(m.Context)
-	f.numbers(uint64(a.standing), uint64(a.cover), a.word(), uint64(a.delay.Milliseconds()), a.saved, a.tally, a.round, a.following, uint64(len(a.lineage)))
+	f.numbers(uint64(a.standing), uint64(a.cover), a.word(), uint64(a.delay.Milliseconds()), uint64(a.queued.Milliseconds()))
+	f.numbers(a.saved, a.tally, a.round, a.following, uint64(len(a.lineage)))
 	for _, r := range a.lineage {
 		f.numbers(r.ID, r.Term, r.First)
 	}
@@ -116,6 +117,7 @@ func readMessage(r *varint.Reader) (timeline.GroupID, *pb.Message, remark) {
 	a.bereaved, a.stuck, a.room = word&1 != 0, word&2 != 0, room(word>>2&3)
 	a.crowding, a.sought, a.bulk = Crowding(word>>4&3), word>>6&1 != 0, word>>9
 	a.willing, a.isolated, a.delay = word>>7&1 != 0, word>>8&1 != 0, time.Duration(uint32(r.Uint()))*time.Millisecond
+	a.queued = time.Duration(uint32(r.Uint())) * time.Millisecond
 	a.saved, a.tally, a.round, a.following = r.Uint(), r.Uint(), r.Uint(), r.Uint()
 	for range r.Below(durable.MaxLineage + 1) {
 		a.lineage = append(a.lineage, durable.Leadership{ID: r.Uint(), Term: r.Uint(), First: r.Uint()})
@@ -205,6 +207,9 @@ func (h *Host) receive(req *rpc.Request) {
 	age := req.Age()
 	err := readFrame(req.Body, h.NoteMark, func(group timeline.GroupID, m *pb.Message, a remark) {
 		if r := h.Replica(group); r != nil && r.ID == m.GetTo() && req.Sender().Has(roleIn(group)) {
+			if a.queued > 0 {
+				h.uplink.NoteQueue(a.queued)
+			}
 			h.learnAddress(group, m.GetFrom(), req.From)
 			r.step(m, a, req.From, age)
 		}

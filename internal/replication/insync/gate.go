@@ -137,7 +137,7 @@ func (g *Gate) Review(in Situation) (record witness.Record, due bool) {
 	if slices.ContainsFunc(wanted, func(id uint64) bool { return !slices.Contains(g.waits, id) }) {
 		g.waits, g.stored = sortedSet(slices.Concat(g.waits, wanted)), false
 	}
-	if !every(wanted, func(id uint64) bool { return g.logged(id) >= max(g.open, g.first) }) {
+	if !every(wanted, func(id uint64) bool { return g.Logged(id) >= max(g.open, g.first) }) {
 		return record, false // nothing more is committed until they have caught up
 	}
 	if !slices.Equal(wanted, g.record.InSync) || !slices.Equal(lists, g.record.Lists) {

@@ -45,7 +45,8 @@ func (p *pace) tick(majority, last uint64) {
 // due returns the index that a member should have logged if it is not late.
 func (p *pace) due() uint64 { return p.majority[1+p.slack] }
 
-func (g *Gate) logged(id uint64) uint64 {
+// Logged returns the highest index that a member has acknowledged.
+func (g *Gate) Logged(id uint64) uint64 {
 	if i := slices.IndexFunc(g.members, func(m *member) bool { return m.id == id }); i >= 0 {
 		return g.members[i].logged
 	}
@@ -55,7 +56,7 @@ func (g *Gate) logged(id uint64) uint64 {
 // LoggedByMajority returns the highest index that a majority has logged.
 func (g *Gate) LoggedByMajority(conf durable.Membership) (index uint64) {
 	for _, m := range g.members {
-		if m.logged > index && conf.Majority(func(id uint64) bool { return g.logged(id) >= m.logged }) {
+		if m.logged > index && conf.Majority(func(id uint64) bool { return g.Logged(id) >= m.logged }) {
 			index = m.logged
 		}
 	}
@@ -100,7 +101,7 @@ func (g *Gate) wanted(in Situation) []uint64 {
 	})
 	rest := those(conf.Voting(), func(id uint64) bool { return !slices.Contains(wanted, id) })
 	slices.SortStableFunc(rest, func(a, b uint64) int {
-		return cmp.Or(cmp.Compare(g.logged(b), g.logged(a)), cmp.Compare(g.member(a).absentFor, g.member(b).absentFor))
+		return cmp.Or(cmp.Compare(g.Logged(b), g.Logged(a)), cmp.Compare(g.member(a).absentFor, g.member(b).absentFor))
 	})
 	for len(rest) > 0 && !conf.Majority(among(wanted)) {
 		wanted, rest = append(wanted, rest[0]), rest[1:]

@@ -78,6 +78,8 @@ func (f *feed) note(a answer, now time.Duration) {
 		f.width, f.restsUntil = 1, now+min(wasteRest*a.took, benchTime)
 	case !a.full:
 		return
+	case a.depth > 1 && a.idle > longestHold/4: // more chunks would only queue at the source
+		f.width = min(f.width, a.depth-1)
 	case busy < f.quickest+queueLimit:
 		f.width = min(max(f.width, a.depth+1), maxAhead)
 	case a.depth > 1:

@@ -49,12 +49,14 @@ func timeFor(bytes int64, perSecond float64) time.Duration {
 	return time.Duration(float64(bytes) / perSecond * float64(time.Second))
 }
 
-// Pace shares one node's processor and disk between its live writes and all the copies that it makes or serves.
+// Pace shares one node's processor, disk and link between its live writes and all the copies that it makes or serves.
 type Pace struct {
 	Runtime   sched.Runtime
 	Scheduler *sched.Scheduler
 	// Strained reports whether a live write has been waiting at the node ever since the last call.
 	Strained func() bool
+
+	Uplink Uplink
 
 	writing, sending, sendingUrgent sched.Pacer
 

@@ -99,13 +99,25 @@ func (r *reader) dispatch() {
 
 // choose returns the source that should be asked for a chunk now, or nil. awaited says that the file's writer needs this one next.
 func (r *reader) choose(c *chunk, awaited bool, now time.Duration) (best *feed) {
+	wary := r.wary(now)
 	for _, f := range r.feeds {
+		if wary && len(c.asked) == 0 && f.open == 0 {
+			continue
+		}
 		wanted := !slices.ContainsFunc(c.asked, isUp) || awaited && now-c.askedAt >= f.patience()
 		if c.from == nil && wanted && f.ready(now) && !slices.Contains(c.asked, f) && (best == nil || f.delay(now) < best.delay(now)) {
 			best = f
 		}
 	}
 	return best
+}
+
+// wary reports whether no further source should be asked yet. Until one has been quick, the narrow place may be this node's own link.
+func (r *reader) wary(now time.Duration) bool {
+	someSlow := slices.ContainsFunc(r.feeds, func(f *feed) bool { return f.slow })
+	return !slices.ContainsFunc(r.feeds, func(f *feed) bool { return f.last < farthest }) && slices.ContainsFunc(r.feeds, func(f *feed) bool {
+		return isUp(f) && f.open > 0 && (someSlow || now < f.askedAt+farthest)
+	})
 }
 
 func (r *reader) read(f *feed, c *chunk, depth int, began time.Duration) {

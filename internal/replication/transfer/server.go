@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"path"
+	"sync"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
@@ -33,6 +34,9 @@ type Server struct {
 	Holder func(Caller) (Holder, error)
 
 	pins pins
+	// turn is held by the chunk that is next on the link. The others book no time yet, so a cut of the rate takes effect at once.
+	turn *sched.Semaphore
+	once sync.Once
 }
 
 // Serve handles rpc.KindFile.
@@ -46,10 +50,24 @@ func (s *Server) Serve(req *rpc.Request) {
 		var held time.Duration
 		chunk, err := s.answer(request)
 		if len(chunk) == ChunkBytes {
-			held = min(s.Pace.hold(request.Urgent), Timeout)
+			held = s.Pace.hold(request.Urgent)
+			held = min(held+s.awaitLink(), Timeout)
 		}
 		req.Reply(binary.LittleEndian.AppendUint16(chunk, uint16(held.Milliseconds())), err)
 	})
+}
+
+// awaitLink waits until the link has room for a chunk, or its caller would soon give up, and returns how long that took.
+func (s *Server) awaitLink() time.Duration {
+	s.once.Do(func() { s.turn = sched.NewSemaphore(s.Runtime, 1) })
+	began := s.Runtime.Elapsed()
+	if s.turn.Acquire(1, Timeout/2) {
+		defer s.turn.Release(1)
+		if wait := s.Pace.Uplink.bookChunk(s.Runtime.Elapsed()); wait > queueLimit/4 {
+			sched.Sleep(s.Runtime, wait)
+		}
+	}
+	return s.Runtime.Elapsed() - began
 }
 
 func (s *Server) answer(req chunkRequest) ([]byte, error) {

@@ -26,7 +26,7 @@ var insyncBugs = []bug{
 		{"replication/insync/gate.go", "round == g.round || id == g.self", "true"},
 	}},
 	{"name a member that is behind", joinRule, []edit{
-		{"replication/insync/gate.go", "g.logged(id) >= max(g.open, g.first)", "g.logged(id) >= g.first"},
+		{"replication/insync/gate.go", "g.Logged(id) >= max(g.open, g.first)", "g.Logged(id) >= g.first"},
 	}},
 	{"wait for a member only once it is named", joinRule, []edit{
 		{"replication/insync/gate.go", "g.waits, g.stored = sortedSet(slices.Concat(g.waits, wanted)), false", "g.stored = false"},
