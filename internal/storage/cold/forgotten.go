@@ -1,9 +1,13 @@
 package cold
 
 import (
+	"math"
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
@@ -59,7 +63,10 @@ func (k *Keeper) Vouched(c *catalog.Catalog) bool { return k.whileRunning(c.Rece
 // from the next leader.
 func (k *Keeper) reckon() error {
 	f := &k.rivals.forgotten
-	f.histories = slices.DeleteFunc(f.histories, func(h history) bool { return k.group.Accounts(h.last.Receipt.LastAck) })
+	f.histories = slices.DeleteFunc(f.histories, func(h history) bool {
+		imports := lostImports(k.catalog, &h.last)
+		return k.group.Accounts(h.last.Receipt.LastAck) && (imports.ID == 0 || k.tier.Runtime.Elapsed() >= h.due && k.group.Declare(imports))
+	})
 	k.health.update(func(h *Health) { h.searched, h.Doubts = true, len(f.histories) > 0 })
 	if len(f.histories) == 0 {
 		return nil
@@ -68,4 +75,16 @@ func (k *Keeper) reckon() error {
 		k.group.Heed(f.histories[i].last.Receipt.LastAck)
 	}
 	return catalog.ErrOvertaken
+}
+
+// lostImports returns the known loss of the cold time into which a forgotten history has imported since the group's last manifest. It has
+// no ID if there is none.
+func lostImports(ours, theirs *catalog.Catalog) cluster.KnownLoss {
+	loss := cluster.KnownLoss{From: math.MaxInt64}
+	for _, t := range theirs.Rewritten {
+		if t.Imported >= max(ours.Written, 1) && t.Revision > ours.Receipt.Announced.Revision && !slices.Contains(ours.Rewritten, t) {
+			loss.ID, loss.From, loss.Until = xxhash.Sum64String(idOf(theirs.Stamp()))|1, min(loss.From, t.From), max(loss.Until, t.To)
+		}
+	}
+	return loss
 }

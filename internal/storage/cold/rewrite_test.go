@@ -243,3 +243,21 @@ func TestPointsThatExpireWhileStagedAreRefused(t *testing.T) {
 	}
 	r.check()
 }
+
+func TestAnImportThatAllDisksHaveForgottenIsDeclaredLost(t *testing.T) {
+	r := newEditRig(t, false)
+	r.commit(grid(r.Rng, 0, 3, 300, 298), 0)
+	r.MustRun(r.keeper, 5*time.Second, time.Second)
+	old := r.Applied
+	r.commit(grid(r.Rng, 0, 3, 100, 98), 0)
+	r.Applied, r.Clock = old, r.Clock+second
+	r.lead()
+	_ = r.Run(r.keeper, 20*time.Second, time.Second)
+	if lost := r.leader.Asked; lost.From != coldtest.Origin-100*second || lost.Until != coldtest.Origin-98*second || !r.keeper.Health().Doubts {
+		t.Fatalf("it asks to declare %+v, and reports %+v", lost, r.keeper.Health())
+	}
+	r.leader.Declares = true
+	if _ = r.Run(r.keeper, 5*time.Second, time.Second); r.keeper.Health().Doubts {
+		t.Error("reads are still refused")
+	}
+}
