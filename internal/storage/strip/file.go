@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"sort"
 	"sync/atomic"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -205,4 +206,15 @@ func Earliest(parts []Part) int64 {
 		earliest = min(earliest, p.From)
 	}
 	return earliest
+}
+
+// Crossing returns a function that counts the parts which have meters both below an id and from it on.
+func Crossing(parts []Part) func(id string) int {
+	var starts, ends []string
+	for _, part := range parts {
+		starts, ends = append(starts, part[0].Keys.Start), append(ends, part[len(part)-1].Keys.End)
+	}
+	slices.Sort(starts)
+	slices.Sort(ends)
+	return func(id string) int { return sort.SearchStrings(starts, id) - sort.SearchStrings(ends, id+"\x00") }
 }

@@ -2,7 +2,7 @@ package strip
 
 import (
 	"cmp"
-	"math/bits"
+	"math"
 	"slices"
 	"strings"
 
@@ -11,24 +11,18 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/column"
 )
 
-// A row of a Sorter is these words, and then its values.
-const (
-	timeWord = iota
-	fieldsWord
-	tagWord
-	headWords
-)
+// A Sorter keeps its rows in trays of up to trayRows, so that growing copies nothing.
+const trayRows = 1 << 12
 
-// Sorter takes rows in any order, and gives them back by meter and time. It holds up to 32 GiB. The zero Sorter is ready for use.
+// Sorter takes rows in any order, and gives them back by meter and time. It holds up to 2²⁰ trays. The zero Sorter is ready for use.
 type Sorter struct {
 	numbers map[string]uint32
 	meters  []sortedMeter
 	last    uint32 // the meter of the last row
-	idBytes int
-
-	words []uint64
-	rows  []rowPlace
-	// places has where each row begins among the words, meter by meter.
+	// bytes counts the ids and the trays in use. Further trays lie in the list's spare capacity.
+	bytes int
+	trays []tray
+	// places has each row's tray times trayRows plus its place in that, meter by meter.
 	places []uint32
 
 	series  point.Series
@@ -43,30 +37,59 @@ type sortedMeter struct {
 	fields     point.FieldSet
 }
 
-type rowPlace struct{ meter, word uint32 }
+// A tray has rows of one layout: a word for the time, and one for each of the fields.
+type tray struct {
+	fields point.FieldSet
+	width  int
+	words  []uint64
+	meters []uint32
+	// tags says how far each row's tag is above the first.
+	firstTag int
+	tags     []uint16
+}
 
 // Bytes returns about how much memory the rows take.
 func (s *Sorter) Bytes() int {
-	const perRow, perMeter = 12, 96
-	return 8*len(s.words) + perRow*len(s.rows) + perMeter*len(s.meters) + s.idBytes
+	const perMeter = 96
+	return s.bytes + perMeter*len(s.meters)
 }
 
 // Meters returns how many meters the rows have.
 func (s *Sorter) Meters() int { return len(s.meters) }
 
-// Add takes a row, which has one value for each of its fields, and at least one. The tag is for the caller to know it by.
+// Add takes a row, which has one value for each of its fields, and at least one. The tag is for the caller to know it by, and costs
+// least if it rises slowly.
 func (s *Sorter) Add(meter []byte, time int64, fields point.FieldSet, values []point.Value, tag int) {
 	if len(s.meters) == 0 || s.meters[s.last].id != string(meter) {
 		s.turnTo(meter)
 	}
-	m := &s.meters[s.last]
+	m, h := &s.meters[s.last], s.trayFor(fields, tag)
 	m.rows, m.fields = m.rows+1, m.fields|fields
-	s.rows = append(s.rows, rowPlace{s.last, uint32(len(s.words))})
-	words := append(s.words, uint64(time), uint64(fields), uint64(tag)) //nolint:gocritic // It is stored below.
-	for _, v := range values {
-		words = append(words, uint64(v))
+	row := h.words[len(h.meters)*h.width:][:h.width]
+	h.meters, h.tags, row[0] = append(h.meters, s.last), append(h.tags, uint16(tag-h.firstTag)), uint64(time)
+	for i, all := 1, h.fields; i < len(row); i, all = i+1, all&(all-1) {
+		if row[i] = uint64(point.Missing); fields&all&-all != 0 {
+			row[i], values = uint64(values[0]), values[1:]
+		}
 	}
-	s.words = words
+}
+
+// trayFor returns the last tray, if that can take a row, and otherwise begins one.
+func (s *Sorter) trayFor(fields point.FieldSet, tag int) *tray {
+	n := len(s.trays)
+	if n > 0 {
+		last := &s.trays[n-1]
+		if len(last.meters) < trayRows && fields&^last.fields == 0 && uint(tag-last.firstTag) <= math.MaxUint16 {
+			return last
+		}
+		fields |= last.fields
+	}
+	s.trays = slices.Grow(s.trays, 1)[:n+1]
+	h, width := &s.trays[n], 1+fields.Len()
+	*h = tray{fields, width, column.Resized(h.words, width*trayRows), slices.Grow(h.meters[:0], trayRows), tag, slices.Grow(h.tags[:0], trayRows)}
+	const perRow = 4 + 2 + 4 // for its meter, its tag and its place
+	s.bytes += (8*width + perRow) * trayRows
+	return h
 }
 
 func (s *Sorter) turnTo(meter []byte) {
@@ -81,7 +104,7 @@ func (s *Sorter) turnTo(meter []byte) {
 		if s.numbers == nil {
 			s.numbers = map[string]uint32{}
 		}
-		number, s.idBytes = uint32(len(s.meters)), s.idBytes+len(meter)
+		number, s.bytes = uint32(len(s.meters)), s.bytes+len(meter)
 		s.meters = append(s.meters, sortedMeter{id: string(meter)})
 		s.numbers[s.meters[number].id] = number
 	}
@@ -100,20 +123,25 @@ func (s *Sorter) Drain(visit func(*block.Columns), clash func(tag int)) {
 	for _, number := range order {
 		ends[number], end = end, end+s.meters[number].rows
 	}
-	s.places = column.Resized(s.places, len(s.rows))
-	for _, row := range s.rows {
-		s.places[ends[row.meter]] = row.word
-		ends[row.meter]++
+	s.places = column.Resized(s.places, int(end))
+	for n := range s.trays {
+		for row, meter := range s.trays[n].meters {
+			s.places[ends[meter]] = uint32(n*trayRows + row)
+			ends[meter]++
+		}
 	}
 	for _, number := range order {
 		m := &s.meters[number]
 		places := s.places[ends[number]-m.rows : ends[number]]
 		s.gather(m, places)
-		s.settler.settle(&s.points.Points, func(row int, _ int64) { clash(int(s.words[places[row]+tagWord])) })
+		s.settler.settle(&s.points.Points, func(row int, _ int64) {
+			h := &s.trays[places[row]/trayRows]
+			clash(h.firstTag + int(h.tags[places[row]%trayRows]))
+		})
 		visit(&s.points)
 	}
 	clear(s.numbers)
-	s.meters, s.last, s.idBytes, s.words, s.rows = s.meters[:0], 0, 0, s.words[:0], s.rows[:0]
+	s.meters, s.last, s.bytes, s.trays = s.meters[:0], 0, 0, s.trays[:0]
 }
 
 // gather makes columns of a meter's rows, in the order in which they came.
@@ -121,19 +149,19 @@ func (s *Sorter) gather(m *sortedMeter, places []uint32) {
 	times, columns := column.Resized(s.series.Times, len(places)), column.Resized(s.series.Values, m.fields.Len())
 	// This short loop has many rows on their way from memory at once, and leaves them in the cache for the next.
 	for row, at := range places {
-		times[row] = int64(s.words[at+timeWord])
+		h := &s.trays[at/trayRows]
+		times[row] = int64(h.words[int(at%trayRows)*h.width])
 	}
-	for i := range columns {
-		columns[i] = column.Resized(columns[i], len(places))
-	}
-	for row, at := range places {
-		own, all, values := s.words[at+fieldsWord], uint64(m.fields), s.words[at+headWords:]
-		for _, c := range columns {
-			if c[row] = point.Missing; own>>bits.TrailingZeros64(all)&1 != 0 {
-				c[row], values = point.Value(values[0]), values[1:]
+	for i, all := 0, m.fields; i < len(columns); i, all = i+1, all&(all-1) {
+		field, values := all&-all, column.Resized(columns[i], len(places))
+		for row, at := range places {
+			value := point.Missing
+			if h := &s.trays[at/trayRows]; h.fields&field != 0 {
+				value = point.Value(h.words[int(at%trayRows)*h.width+1+(h.fields&(field-1)).Len()])
 			}
-			all &= all - 1
+			values[row] = value
 		}
+		columns[i] = values
 	}
 	s.series.Times, s.series.Values = times, columns
 	s.points.SetSeries(&s.series)

@@ -1,6 +1,6 @@
 // Package strip holds the points of an import on their way from a file to the cold tier. A strip is up to 1,024 points of one meter,
 // coded as in a block. The command's temporary file, the compact body of a request and a leader's staged points are all series of
-// strips. docs/formats/strips.md gives the layout.
+// strips. docs/formats/imports.md gives the layout.
 package strip
 
 import (

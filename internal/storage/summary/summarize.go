@@ -20,7 +20,8 @@ type summarizer struct {
 	meter     []byte
 	partition uint32
 	rows      table
-	one       figures
+	one, lone figures
+	values    []point.Value
 
 	// The open bucket begins at start, and has so many pieces of its rest among the rows.
 	start  int64
@@ -81,6 +82,7 @@ func (s *summarizer) add(piece *block.Columns) error {
 			if s.endBucket(); len(s.rows.times) >= column.MaxRows {
 				s.flush()
 			}
+			from += s.addLone(p, from)
 			s.start = point.AlignDown(p.Times[from], width)
 		}
 		if p.Times[from] == s.start {
