@@ -120,6 +120,8 @@ type Error struct {
 
 	accepted int
 	refused  []Refusal
+	// body is all of an answer that is JSON.
+	body []byte
 	// cut means that the body is no whole JSON, as when the connection broke within it.
 	cut bool
 }
@@ -144,6 +146,7 @@ func readError(resp *http.Response) *Error {
 		return &Error{Status: resp.StatusCode, Message: fmt.Sprintf("%.200s", bytes.TrimSpace(body)), cut: true}
 	}
 	answer.Status, answer.accepted, answer.refused = resp.StatusCode, answer.Accepted, answer.Refused
+	answer.body = body
 	return &answer.Error
 }
 

@@ -17,6 +17,8 @@ type Scheme struct {
 	Effective time.Time     `json:"effective"`
 	Begins    []PartitionID `json:"begins,omitempty"`
 	Ends      []PartitionID `json:"ends,omitempty"`
+	// Backdated are the partitions to which the scheme gave the time before the cluster's oldest point, for an import.
+	Backdated []PartitionID `json:"backdated,omitempty"`
 	// Reason says who asked for the scheme, or what the autopilot saw.
 	Reason string `json:"reason,omitempty"`
 }

@@ -106,3 +106,13 @@ type ConfigureRequest struct {
 	// BucketNonce is as in an InitRequest.
 	BucketNonce uint64 `json:",omitempty"`
 }
+
+// BackdateRequest asks for the scheme that deals the earliest time over the groups.
+type BackdateRequest struct {
+	// The first scheme's groups hold no point below Until, and that time is cold in them.
+	Until int64
+	// Width is that of the widest cold windows.
+	Width int64
+	// Sample has some of the ids that are to be imported, in order.
+	Sample []string
+}

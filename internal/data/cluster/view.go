@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
@@ -77,6 +78,14 @@ func (v *View) Intact(m Member) bool { return v.Node(m.Node).Disk == m.Disk }
 // the point arrived may refuse by it.
 func (v *View) Newest() int64 {
 	return max(v.Present, v.Clock.Now()) + int64(v.Settings.Pulse()+v.Settings.FutureLimit())
+}
+
+// RetainedFrom returns the time below which reads have no points. Nothing expires in a cluster with no cold store.
+func (v *View) RetainedFrom() int64 {
+	if v.Settings.ColdURL == "" {
+		return 0
+	}
+	return max(0, point.AlignDown(v.Clock.Aged-int64(v.Settings.ColdRetention), int64(v.Settings.ColdBucket)))
 }
 
 // Incarnation rises each time that control's state is rebuilt from the nodes' views, which may lack

@@ -59,6 +59,8 @@ type Selector struct {
 	// Milestones lets a cursor that has read much without a row say how far it has come. It then yields a piece whose only time is
 	// Milestone and whose columns are empty. No row of an earlier meter follows that.
 	Milestones bool
+	// Backdated is set if the groups to read were chosen by a timeline that has the backdated scheme.
+	Backdated bool
 	// Parts asks for cold buckets as they are stored, with a point that is stamped at the start of one in a row of its own.
 	Parts bool
 	// Flows asks for the Flow of each of those parts too.

@@ -34,7 +34,7 @@ func (a *Agent) History(line *timeline.Timeline, from, to int64) (all timeline.V
 		if err != nil || page.Volume == nil || page.Volume.Schemes[0].Version > req.Folded {
 			return all, err
 		}
-		all.Schemes, all.Ended = append(all.Schemes, page.Volume.Schemes...), append(all.Ended, page.Volume.Ended...)
+		all.Schemes, all.Ended = append(all.Schemes, page.Volume.Schemes...), append(all.Ended, line.Backdating().Ceded(page.Volume.Ended)...)
 		req.Next = page.Next
 	}
 	return all, nil

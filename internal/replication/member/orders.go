@@ -84,6 +84,9 @@ func (a Admin) Change(req cluster.ChangeRequest) (cluster.ChangeResult, error) {
 // newRequestID returns an id for a request that has none, so that a retry does not take effect twice.
 func (a Admin) newRequestID() string { return fmt.Sprintf("%016x", a.agent.Runtime.Rand()) }
 
+// Backdate commits the backdated scheme, unless the timeline has one.
+func (a Admin) Backdate(req cluster.BackdateRequest) error { return order(a, rpc.KindBackdate, req) }
+
 // Retire starts to move every replica off a node.
 func (a Admin) Retire(name string) error { return order(a, rpc.KindRetire, name) }
 

@@ -58,6 +58,7 @@ func (s *Service) Start() {
 	handle(s, rpc.KindStatus, (*leader).status)
 	handle(s, rpc.KindLoad, (*leader).load)
 	handle(s, rpc.KindChange, (*leader).change)
+	handle(s, rpc.KindBackdate, backdate)
 	handle(s, rpc.KindPlan, (*leader).plan)
 	handle(s, rpc.KindRetire, (*leader).retire)
 	handle(s, rpc.KindReinstate, (*leader).reinstate)

@@ -53,7 +53,7 @@ func (l *layout) improve() string {
 	switch {
 	case l.total < leastLoad || known < surgeSeconds || l.unsettled():
 		return ""
-	case l.view.Timeline.Version() == 1 && len(l.pieces) == 1:
+	case l.view.Timeline.Cutovers() == 0 && len(l.pieces) == 1:
 		return l.spread()
 	case known < periodSeconds || l.ebbing() || l.restrained():
 		return ""

@@ -131,7 +131,7 @@ func (l *layout) pause() time.Duration {
 		if made == len(pauses)-1 || s.Version == 1 || time.Duration(l.view.Clock.Now()-s.Effective) > busyWindow {
 			break
 		}
-		made += oneIf(!requested(&s))
+		made += oneIf(!requested(&s) && s.Backdated == nil)
 	}
 	return pauses[made]
 }

@@ -23,8 +23,8 @@ const (
 )
 
 var (
-	errMoving    = rpc.Errorf(rpc.Unavailable, "the range keeps moving between tiers; ask again")
-	errNewFields = rpc.Errorf(rpc.Unavailable, "this router has not heard of the cluster's new fields yet; ask again")
+	errMoving  = rpc.Errorf(rpc.Unavailable, "the range keeps moving between tiers; ask again")
+	errOldView = rpc.Errorf(rpc.Unavailable, "this router has not heard of the cluster's new fields or its backdated scheme yet; ask again")
 )
 
 // A plan says what the stores are to make of a query's points.
@@ -59,8 +59,7 @@ func edgesOf(view *cluster.View) edges {
 	if s.ColdURL == "" {
 		return edges{}
 	}
-	retained := roundDown(view.Clock.Aged-int64(s.ColdRetention), int64(s.ColdBucket))
-	return edges{cold: view.Clock.Time - int64(s.HotRetention), retained: max(0, retained)}
+	return edges{cold: view.Clock.Time - int64(s.HotRetention), retained: view.RetainedFrom()}
 }
 
 // extent returns the range for which all groups can answer exactly.
@@ -123,18 +122,18 @@ func (r *Reader) open(ctx context.Context, q Query, p plan) (*Answer, error) {
 		}
 		for _, s := range streams {
 			known = edges{max(known.cold, s.page.coldBelow), max(known.retained, s.page.retainedFrom), min(known.final, s.page.finalBelow)}
-			if view = r.viewWithFields(int(s.page.fields), deadline); view == nil {
-				return nil, errNewFields
+			if view = r.viewFor(&s.page.page, deadline); view == nil {
+				return nil, errOldView
 			}
 		}
 	}
 	return nil, errMoving
 }
 
-// viewWithFields waits for a view that has so many fields, and returns nil if none comes.
-func (r *Reader) viewWithFields(n int, query sched.Deadline) *cluster.View {
+// viewFor waits for a view that has all that a page calls for, and returns nil if none comes.
+func (r *Reader) viewFor(g *page, query sched.Deadline) *cluster.View {
 	for patience := sched.After(r.rt, min(coveringTimeout, query.Left())); ; sched.Sleep(r.rt, pollInterval) {
-		if view := r.agent.View(); len(view.Settings.Fields) >= n {
+		if view := r.agent.View(); len(view.Settings.Fields) >= int(g.fields) && (g.flags&flagBackdated == 0 || view.Timeline.Backdating().Version != 0) {
 			return view
 		} else if patience.Left() <= 0 {
 			return nil
@@ -180,6 +179,7 @@ func (a *Answer) start(req request, q Query) ([]*stream, error) {
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Unavailable, "this router cannot confirm the layout for the end of the range: %v", err)
 	}
+	req.sel.Backdated = view.Timeline.Backdating().Version != 0
 	a.line, a.sel, a.partitions = view.Timeline, req.sel, view.Timeline.Touching(req.sel)
 	a.began = view
 	groups := groupsOf(a.partitions)

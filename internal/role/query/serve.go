@@ -60,7 +60,11 @@ func (c *Call) Serve(src Source) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := src.Whole(req.sel); err != nil {
+	// An answer that began before the backdated scheme goes on without it.
+	req.sel.Backdated = req.sel.Backdated || c.envelope.spent > 0
+	if err := src.Whole(req.sel); errors.Is(err, ErrBackdated) {
+		return (&page{flags: flagShifted | flagBackdated, finalBelow: finalBelow}).encode(), nil
+	} else if err != nil {
 		return nil, err
 	}
 	req.sel.Stopped, req.large = c.stopped, c.envelope.large

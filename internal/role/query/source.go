@@ -1,6 +1,8 @@
 package query
 
 import (
+	"errors"
+
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
@@ -52,3 +54,6 @@ type Source interface {
 	// ColdRaw is called only if the cluster keeps raw points.
 	ColdRaw(point.Selector) point.Cursor[point.Series]
 }
+
+// ErrBackdated is what Whole returns to a router that needs the backdated scheme for its read, and lacks it.
+var ErrBackdated = errors.New("other groups now have the earliest time")

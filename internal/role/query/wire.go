@@ -119,6 +119,7 @@ const (
 	flagFull         // the page ended because it had its bytes
 	flagPending      // the page is not ready, and the call is to be repeated
 	flagScreen       // the request's screen, or what the page suggests for it
+	flagBackdated    // the router has the backdated scheme, or the page is shifted because it lacks that
 )
 
 // page is a store's answer to a request.
@@ -182,7 +183,7 @@ func (p *parser) text() []byte { return p.Take(p.count()) }
 
 func (r *request) encode() []byte {
 	flags := flag(r.inOrder, flagInOrder) | flag(r.sel.Parts, flagParts) | flag(r.watchZeros, flagNegativeZero) | flag(r.lateOnly, flagLateOnly) |
-		flag(r.screen, flagScreen)
+		flag(r.screen, flagScreen) | flag(r.sel.Backdated, flagBackdated)
 	out := appendInts(make([]byte, 0, 256), int64(r.op), int64(r.pageBytes), flags, int64(r.sel.Skip), r.sel.From, r.sel.To, r.resume.time)
 	out = appendInts(out, r.posted.From, r.posted.To, int64(r.work), int64(r.farBytes))
 	out = appendInts(r.sieve.append(appendText(out, r.farFrom)), int64(r.sel.Fields), int64(len(r.shared)))
@@ -228,7 +229,7 @@ func decodeRequest(body []byte) (*request, error) {
 	if r.survey = p.survey(); p.Bad || len(p.Rest) > 0 || !r.valid() {
 		return nil, errMalformed
 	}
-	r.sel.Newest, r.sel.Parts = r.op == opNewest, flags&flagParts != 0
+	r.sel.Newest, r.sel.Parts, r.sel.Backdated = r.op == opNewest, flags&flagParts != 0, flags&flagBackdated != 0
 	r.steps.parts, r.watchZeros = r.sel.Parts, flags&flagNegativeZero != 0
 	return r, nil
 }

@@ -148,7 +148,7 @@ func (q *request) refuseInvalid(line *lineproto.Parser, settings *cluster.Settin
 	if len(line.Culprit) > 0 {
 		n.quote = fmt.Sprintf("%.48q", line.Culprit)
 	}
-	n.more = advice(line, settings)
+	n.more = Advice(line, settings)
 }
 
 // refuseTime refuses a line as too old or from the future.

@@ -235,8 +235,8 @@ func (r *Router) reportDropped(names map[string]cluster.Names) {
 	})
 }
 
-// advice returns what the settings have to say about a line's fault.
-func advice(line *lineproto.Parser, settings *cluster.Settings) string {
+// Advice returns what the settings have to say about a line's fault.
+func Advice(line *lineproto.Parser, settings *cluster.Settings) string {
 	switch line.Fault {
 	case lineproto.NoMeter:
 		return fmt.Sprintf(", as in reading,%s=ID", settings.MeterTag)

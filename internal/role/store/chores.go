@@ -41,11 +41,10 @@ func (m *machine) startChores() {
 	m.startLoans()
 }
 
-// repeat pauses after a step with no more to do. A change of the catalog ends the pause, as does a read that waits for the cold
-// store, unless the step failed.
+// repeat pauses after a step with no more to do. A change of the catalog ends the pause, as does a prompt, unless the step failed.
 func (m *machine) repeat(what string, step func() (more bool, err error), pause func() time.Duration) {
 	for failing := false; !m.closed.Load(); {
-		seen, awaited := m.Catalog(), m.awaited.Load()
+		seen, prompts := m.Catalog(), m.prompts.Load()
 		more, err := step()
 		if err != nil && !failing && !m.closed.Load() {
 			m.store.log.Warn("cannot "+what, "group", m.replica.Group, "error", err)
@@ -56,10 +55,16 @@ func (m *machine) repeat(what string, step func() (more bool, err error), pause 
 			// All the chores of a store wake at the same moments, since waking costs more than an idle step.
 			period := pause()
 			m.changed.Await(m.store.rt, period-m.store.rt.Elapsed()%period, func() bool {
-				return m.closed.Load() || !failing && (m.Catalog() != seen || m.awaited.Load() != awaited)
+				return m.closed.Load() || !failing && (m.Catalog() != seen || m.prompts.Load() != prompts)
 			})
 		}
 	}
+}
+
+// prompt ends the pauses of the chores, since someone waits for one of them.
+func (m *machine) prompt() {
+	m.prompts.Add(1)
+	m.changed.Changed()
 }
 
 func (m *machine) unlessResting(step func() (bool, error)) func() (bool, error) {

@@ -41,6 +41,6 @@ func (m *machine) awaitsComparison() bool {
 		return last.patience.Left() > 0
 	}
 	m.awaited.Store(&comparison{term, sched.After(m.store.rt, comparePatience)})
-	m.changed.Changed()
+	m.prompt()
 	return true
 }

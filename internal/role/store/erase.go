@@ -112,4 +112,6 @@ func (provenStore) Leader(r *consensus.Replica) func() *catalog.Catalog {
 	return nil
 }
 
-func (provenStore) HoldsStaged(time.Duration) bool { return false }
+func (s provenStore) HoldsStaged(since time.Duration) bool {
+	return s.staging.any(func(p *stagedPiece) bool { return p.file != nil && p.begun < since })
+}

@@ -57,7 +57,8 @@ type machine struct {
 
 	closed  atomic.Bool
 	awaited atomic.Pointer[comparison]
-	changed sched.Watch // of those two and the catalog
+	prompts atomic.Uint64
+	changed sched.Watch // of closed, prompts and the catalog
 
 	points    sheet.Points
 	outcomes  []point.Outcome

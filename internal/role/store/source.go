@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -24,7 +25,7 @@ type pageSource struct {
 
 func (p *pageSource) Whole(sel point.Selector) error {
 	m := p.machine
-	if err := m.recovery.Whole(p.Snapshot, sel); err != nil {
+	if err := cmp.Or(refuseUnbackdated(sel, p.catalog, m.store.agent.View()), m.recovery.Whole(p.Snapshot, sel)); err != nil {
 		return err
 	}
 	return doubtOfReads(m)

@@ -43,6 +43,7 @@ type Store struct {
 	checking *sched.Semaphore // bytes of writes that wait for a newer view, or for other groups
 	silent   sync.Map         // by askee that does not answer, an *atomic.Bool that is set while it is being asked
 	pages    *query.Server
+	staging  *staging
 }
 
 // New returns a Store, which serves requests as soon as the host runs its replicas.
@@ -69,7 +70,7 @@ func New(agent *member.Agent, host *consensus.Host, openBucket func(url string) 
 	agent.Endpoint.Handle(rpc.KindProbe, s.serveProbe)
 	agent.Endpoint.Handle(rpc.KindQuery, s.serveQuery)
 	agent.Endpoint.Handle(rpc.KindNarrowQuery, s.serveQuery)
-	return s, nil
+	return s, s.serveImports()
 }
 
 // mayBeOld reports whether the bucket shows a later history of a group that the store leads. Its disk may then have forgotten a fence too.

@@ -124,6 +124,10 @@ var rules = [1 << 8]rule{
 	KindColdHistory:  {callers: anyNode, answerers: Store, order: true},
 	KindRelabel:      {callers: anyNode, answerers: Store, order: true},
 	KindExport:       {callers: anyNode, answerers: Store, order: true},
+	KindBackdate:     {callers: anyNode, answerers: Control, order: true},
+	KindStage:        {callers: Router, answerers: Store, order: true},
+	KindPiece:        {callers: Router, answerers: Store, order: true},
+	KindCede:         {callers: Router, answerers: Store, order: true},
 	KindBackup:       {callers: anyNode, answerers: Store, order: true},
 }
 

@@ -33,6 +33,12 @@ func answerJSON(success int, call func(*http.Request) (any, error)) http.Handler
 	})
 }
 
+// withStatus is an answer that has a status of its own.
+type withStatus struct {
+	status int
+	answer any
+}
+
 // withoutBody makes a call refuse a body, which it would not read.
 func withoutBody(call func(*http.Request) (any, error)) func(*http.Request) (any, error) {
 	return func(r *http.Request) (any, error) {
@@ -53,6 +59,10 @@ func answerLargeJSON(success int, limit int64, call func(*http.Request) (any, er
 		answer, err := call(r)
 		if err != nil {
 			writeError(w, cmp.Or(statusOfCode[rpc.CodeOf(err)], http.StatusServiceUnavailable), err.Error())
+			return
+		}
+		if other, ok := answer.(withStatus); ok {
+			writeJSON(w, other.status, other.answer)
 			return
 		}
 		writeJSON(w, success, answer)

@@ -83,6 +83,8 @@ type schemeJSON struct {
 	Ends      []timeline.PartitionID `json:"ends"`
 	Reason    string                 `json:"reason,omitempty"`
 	RequestID string                 `json:"request_id,omitempty"`
+	// Backdated are the partitions to which the scheme gave the time before the oldest point.
+	Backdated []timeline.PartitionID `json:"backdated,omitempty"`
 }
 
 // schemes lists those that are in force at some time of the range.
@@ -118,7 +120,11 @@ func (l layout) schemes(r *http.Request) (any, error) {
 			begins[j] = scheme.Begins[j].ID
 		}
 		ends := append([]timeline.PartitionID{}, scheme.Ends...)
-		listed = append(listed, schemeJSON{scheme.Version, span.jsonTime(scheme.Effective), begins, ends, scheme.Reason, scheme.RequestID})
+		var backdated []timeline.PartitionID
+		for _, p := range scheme.Backdated {
+			backdated = append(backdated, p.ID)
+		}
+		listed = append(listed, schemeJSON{scheme.Version, span.jsonTime(scheme.Effective), begins, ends, scheme.Reason, scheme.RequestID, backdated})
 	}
 	if last > 0 {
 		listed = listed[max(0, len(listed)-int(last)):]

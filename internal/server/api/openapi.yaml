@@ -252,6 +252,38 @@ paths:
       responses:
         "200": {description: The partitions, content: {application/json: {schema: {$ref: "#/components/schemas/Partitions"}}}}
         default: *error
+  /v1/edits/{edit}/prepare:
+    parameters: [&edit {name: edit, in: path, required: true, schema: {type: integer}, example: 1}]
+    post:
+      tags: [router]
+      summary: Deal the time before the oldest point over the groups, by a sample of the ids that an import will bring
+      x-scope: admin
+      requestBody: {required: true, content: {application/json: {schema: {type: object, additionalProperties: false, properties: {meters: {type: array, items: {type: string}}}}, example: {meters: [a]}}}}
+      responses: *object
+  /v1/edits/{edit}/points:
+    parameters: [*edit, *precision, {name: piece, in: query, required: true, schema: {type: integer, minimum: 0}, example: 1}]
+    post:
+      tags: [router]
+      summary: Store the hot points of an import or a replace, and stage its cold ones
+      x-scope: admin
+      requestBody: *lines
+      responses:
+        "200": &imported {description: What has become of the points, content: {application/json: {schema: {$ref: "#/components/schemas/Imported"}}}}
+        "422": *imported
+        default: *error
+  /v1/edits/{edit}/commit:
+    parameters: [*edit, *precision]
+    post:
+      tags: [router]
+      summary: "Make a piece's staged points durable. Repeat it until `done`, and send the piece again after a 409 with `resend`"
+      x-scope: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, required: [piece], properties: {piece: {type: integer}, staged: {type: integer}, last: {type: boolean}}}
+            example: {piece: 1, staged: 0}
+      responses: {"200": *imported, default: *error}
   /v1/plan:
     get:
       summary: What the autopilot would do now
@@ -646,7 +678,23 @@ components:
       type: object
       additionalProperties: false
       required: [version, effective, begins, ends]
-      properties: {version: *integer, effective: *time, begins: &integers {type: array, items: *integer}, ends: *integers, reason: *text, request_id: *text}
+      properties: {version: *integer, effective: *time, begins: &integers {type: array, items: *integer}, ends: *integers, backdated: *integers, reason: *text, request_id: *text}
+    Imported:
+      type: object
+      required: [accepted, refused]
+      properties:
+        code: *text
+        message: *text
+        error: *text
+        done: *flag
+        accepted: *integer
+        staged: *integer
+        refused:
+          type: array
+          items:
+            type: object
+            required: [reason, retryable, detail]
+            properties: {reason: *text, retryable: *flag, detail: *text, lines: *integers, meter: *text, time: *time, end: *time, points: *integer}
     ChangeRequest:
       type: object
       additionalProperties: false

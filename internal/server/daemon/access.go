@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -75,6 +76,9 @@ func (p *process) vet(certificate *x509.Certificate) (*rpc.Sender, error) {
 	return sender, nil
 }
 
+// frequentOrders come many times for one command, so they are not logged.
+var frequentOrders = []rpc.Kind{rpc.KindBackup, rpc.KindExport, rpc.KindStage, rpc.KindPiece}
+
 // checkOrder checks the token of an admin's request, which another node or this one has passed
 // on.
 func (p *process) checkOrder(req *rpc.Request, token string) error {
@@ -82,7 +86,7 @@ func (p *process) checkOrder(req *rpc.Request, token string) error {
 	caller, refusal := p.guard.CheckToken(token, auth.Admin)
 	switch {
 	case refusal == nil:
-		if sender := req.Sender(); sender != nil && req.Kind() != rpc.KindBackup && req.Kind() != rpc.KindExport {
+		if sender := req.Sender(); sender != nil && !slices.Contains(frequentOrders, req.Kind()) {
 			p.Log.Info("took an admin's order", "token", caller.Name, "through", sender.Host)
 		}
 		return nil

@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/node"
 	"github.com/veltra-grid/wattshed/internal/role/health"
+	"github.com/veltra-grid/wattshed/internal/role/importer"
 	"github.com/veltra-grid/wattshed/internal/role/router"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
@@ -164,6 +165,7 @@ func (p *process) nodeRoutes(n *node.Node, roles []cluster.Role, door *door) []a
 		n.ReportOn(writer)
 		n.Probe.Watch(func() health.Writes { return writesOf(writer.Stats()) })
 		p.collect(func(m metrics) { routerMetrics(m, writer.Stats()) })
+		routes = append(routes, api.ImportRoutes(importer.New(n.Agent))...)
 		routes = slices.Concat(routes, door.writeRoutes(writer, ready), p.queries.Track(api.ReadRoutes(newReader(n, writer, cores))), console.Routes())
 	}
 	return routes

@@ -139,6 +139,7 @@ func TestEveryAnswerMatchesTheDescription(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, local.Config{Stores: 1, Routers: 2})
 	send(t, c, "PATCH", c.RouterURLs()[0]+"/v1/settings", `{"field_kinds":{"load":"power"}}`)
+	send(t, c, "POST", c.RouterURLs()[0]+"/v1/edits", `{"request_id":"first","kind":"import"}`)
 	good := fmt.Sprintf("r,meter=a voltage=199.5,load=1 %[1]d\nr,meter=b voltage=230 %[1]d\n", time.Now().UnixNano())
 	if got := send(t, c, "POST", c.RouterURLs()[0]+"/write", good); got.status != http.StatusNoContent {
 		t.Fatalf("writing: %+v", got)
@@ -152,7 +153,7 @@ func TestEveryAnswerMatchesTheDescription(t *testing.T) {
 			}
 		}
 		switch {
-		case strings.HasSuffix(o.Path, "/write"):
+		case strings.HasSuffix(o.Path, "/write") || strings.HasSuffix(o.Path, "/points"):
 			o.check(t, send(t, c, o.Method, target, good+"nonsense\nr,meter=a voltage=1 1\n"), http.StatusUnprocessableEntity)
 			body = good
 		case o.Path == "/v1/backup":

@@ -133,3 +133,18 @@ func decompress(packed []byte, encoding Encoding, limit int) (text Body, fault *
 	}
 	return Body{}, &Fault{http.StatusBadRequest, fmt.Sprintf("the body is not whole, valid %s: %v", encoding, err)}
 }
+
+// ReadWhole returns the text of a body that is no write, and so does not wait in a Queue. The reader must fail after MaxBody bytes.
+func ReadWhole(body io.Reader, encoding Encoding) ([]byte, *Fault) {
+	read, err := io.ReadAll(body)
+	if _, large := errors.AsType[*http.MaxBytesError](err); large {
+		return nil, TooLarge
+	} else if err != nil {
+		return nil, &Fault{http.StatusRequestTimeout, fmt.Sprintf("the body did not arrive whole: %v", err)}
+	} else if encoding == Identity {
+		return read, undeclared(read)
+	}
+	text, fault := decompress(read, encoding, MaxBody)
+	defer text.Release()
+	return bytes.Clone(text.Bytes), fault
+}

@@ -1,0 +1,160 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// stripsType is the media type of the compact body that docs/formats/imports.md describes.
+const stripsType = "application/vnd.wattshed.strips.v1"
+
+// importPatience bounds the wait for an answer to a request of an import, so that a router which hangs does not stop it.
+const importPatience = 45 * time.Second
+
+var (
+	// ErrPieceLost means that the leaders do not have the points that were staged, as after a change of leader. Some may be stored.
+	// Stage the whole piece again.
+	ErrPieceLost = errors.New("the piece has to be sent again")
+	// ErrPieceTooLarge means that a store has no room for more staged points. Drop the piece, and send it as smaller ones.
+	ErrPieceTooLarge = errors.New("a store has no room for the piece")
+)
+
+// Piece names some points of an import that are committed together. Give each piece of an edit its own Number. All the points of one
+// meter's cold bucket must be in one piece.
+type Piece struct{ Edit, Number uint64 }
+
+// Imported says what has become of some points of an import.
+type Imported struct {
+	// Accepted counts the durable points, repeats included, and Staged the cold ones that wait for their piece's commit.
+	Accepted int64         `json:"accepted"`
+	Staged   int64         `json:"staged"`
+	Refused  []RefusedSpan `json:"refused"`
+}
+
+// RefusedSpan is some points that an import has left out. The answer to line protocol names their Lines. Any other names so many Points of
+// a Meter from Time up to End, unless they were too many to name.
+type RefusedSpan struct {
+	Refusal
+	Meter  string    `json:"meter"`
+	Time   time.Time `json:"time"`
+	End    time.Time `json:"end"`
+	Points int64     `json:"points"`
+}
+
+// BeginImport puts an import on record, and returns its number. Its points may be of any retained age. If replace is set they also take
+// the place of stored values, and any unfinished replace ends. The same requestID gets the same edit, and an empty one a new edit.
+func (c *Client) BeginImport(ctx context.Context, requestID string, replace bool) (edit uint64, err error) {
+	request := map[string]string{"request_id": cmp.Or(requestID, rand.Text()), "kind": "import"}
+	if replace {
+		request["kind"] = "replace"
+	}
+	var answer struct{ Edit uint64 }
+	err = c.Call(ctx, http.MethodPost, "/v1/edits", request, &answer)
+	return answer.Edit, err
+}
+
+// ImportLines stores one body of line protocol as a piece, and sends it again if a leader loses it. With last set, the edit is then done.
+func (c *Client) ImportLines(ctx context.Context, piece Piece, lines []byte, precision Precision, last bool) (Imported, error) {
+	for pause := newBackoff(c.retryFor()); ; {
+		staged, err := c.StageLines(ctx, piece, lines, precision)
+		if err != nil {
+			return Imported{}, err
+		}
+		committed, err := c.CommitPiece(ctx, piece, staged.Staged, last)
+		if !errors.Is(err, ErrPieceLost) || !pause.wait(ctx) {
+			return Imported{Accepted: staged.Accepted + committed.Accepted, Refused: append(staged.Refused, committed.Refused...)}, err
+		}
+	}
+}
+
+// StageLines sends some of a piece's points as line protocol, in any order. It retries until each has a final outcome.
+func (c *Client) StageLines(ctx context.Context, piece Piece, lines []byte, precision Precision) (Imported, error) {
+	return c.stage(ctx, piece, "&precision="+url.QueryEscape(string(cmp.Or(precision, Nanoseconds))), "text/plain; charset=utf-8", lines)
+}
+
+// StageStrips is StageLines for the compact body that `wattshed import` sends.
+func (c *Client) StageStrips(ctx context.Context, piece Piece, strips []byte) (Imported, error) {
+	return c.stage(ctx, piece, "", stripsType, strips)
+}
+
+func (c *Client) stage(ctx context.Context, piece Piece, query, contentType string, body []byte) (Imported, error) {
+	r := request{path: fmt.Sprintf("/v1/edits/%d/points?piece=%d%s", piece.Edit, piece.Number, query), contentType: contentType, body: body}
+	answer, err := c.askImport(ctx, r)
+	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Status == http.StatusInsufficientStorage {
+		err = fmt.Errorf("%w: %w", ErrPieceTooLarge, err)
+	}
+	return answer.Imported, err
+}
+
+// CommitPiece makes a piece's staged points durable, however long that takes. Staged is the sum of what its requests were told. With last
+// set, the edit is then done.
+func (c *Client) CommitPiece(ctx context.Context, piece Piece, staged int64, last bool) (Imported, error) {
+	body := fmt.Appendf(nil, `{"piece":%d,"staged":%d,"last":%t}`, piece.Number, staged, last)
+	for {
+		answer, err := c.askImport(ctx, request{path: fmt.Sprintf("/v1/edits/%d/commit", piece.Edit), contentType: "application/json", body: body})
+		var advice struct{ Resend bool }
+		if refusal, ok := errors.AsType[*Error](err); ok && json.Unmarshal(refusal.body, &advice) == nil && advice.Resend {
+			err = fmt.Errorf("%w: %w", ErrPieceLost, err)
+		}
+		if answer.Done || err != nil {
+			return answer.Imported, err
+		}
+	}
+}
+
+// DropPiece has the leaders forget a piece's staged points.
+func (c *Client) DropPiece(ctx context.Context, piece Piece) error {
+	if _, err := c.CommitPiece(ctx, piece, 0, false); !errors.Is(err, ErrPieceLost) {
+		return err
+	}
+	return nil
+}
+
+// PrepareImport tells the cluster some of the ids that an import will bring. The first import of cold time deals the time before the
+// cluster's oldest point over its groups, and without this call goes by the ids of its first request.
+func (c *Client) PrepareImport(ctx context.Context, edit uint64, sample []string) error {
+	return c.Call(ctx, http.MethodPost, fmt.Sprintf("/v1/edits/%d/prepare", edit), map[string][]string{"meters": sample}, nil)
+}
+
+type importAnswer struct {
+	Imported
+	Done bool `json:"done"`
+}
+
+// askImport repeats a POST until its answer is whole and final.
+func (c *Client) askImport(ctx context.Context, r request) (importAnswer, error) {
+	r.method, r.patience = http.MethodPost, importPatience
+	pause := newBackoff(c.retryFor())
+	for tried := tour(nil); ; {
+		to := c.routers.pick(&tried)
+		answer, err := c.tryImport(ctx, to, r)
+		refusal, _ := errors.AsType[*Error](err)
+		if err == nil || !retryable(err) || refusal != nil && refusal.Status == http.StatusInsufficientStorage || !pause.wait(ctx) {
+			return answer, err
+		}
+		tried.add(to)
+	}
+}
+
+func (c *Client) tryImport(ctx context.Context, to *router, r request) (answer importAnswer, err error) {
+	var body []byte
+	resp, err := c.send(ctx, to, r)
+	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Status == http.StatusUnprocessableEntity && refusal.body != nil {
+		body, err = refusal.body, nil
+	} else if err == nil {
+		defer resp.Body.Close()
+		body, err = io.ReadAll(resp.Body)
+	}
+	if err == nil && (json.Unmarshal(body, &answer) != nil || answer.Refused == nil) {
+		return importAnswer{}, notARouter(http.StatusOK)
+	}
+	return answer, err
+}

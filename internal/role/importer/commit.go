@@ -1,0 +1,122 @@
+package importer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/strip"
+)
+
+// Committed says how far the commit of a piece has come. Its Tally is of the staged points, and counts once it is Done.
+type Committed struct {
+	Done bool
+	// Lost is set beside the error that asks for the piece again.
+	Lost bool
+	strip.Tally
+}
+
+// Commit has the leaders store a piece's staged points, and waits a moment for that. Call it until it is Done. Staged is the sum of
+// what the piece's requests were told. If the leaders have any other number, as after a change of leader, it fails with rpc.Conflict and
+// they drop the piece. With last set, the edit is done once the piece is.
+func (s *Service) Commit(id PieceID, staged int64, last bool) (Committed, error) {
+	// The answer to the last commit may have been lost.
+	edit, ended := s.edits().Running(id.Edit)
+	if ended != nil && (edit == nil || edit.State != cluster.EditDone) {
+		return Committed{}, ended
+	}
+	var all []holder
+	for _, g := range s.agent.View().Groups {
+		if g.ID != cluster.ControlGroup && g.Live {
+			all = append(all, holder{group: g.ID})
+		}
+	}
+	held, err := s.tell(all, PieceCall{PieceID: id, Verb: Ask}, staged)
+	unfinished := func() bool { return slices.ContainsFunc(held, func(h holder) bool { return !h.Done }) }
+	if ended != nil && (rpc.CodeOf(err) == rpc.Conflict || err == nil && unfinished()) {
+		return Committed{}, ended
+	}
+	if err == nil && unfinished() {
+		held, err = s.tell(held, PieceCall{PieceID: id, Verb: Commit}, staged)
+	}
+	if err != nil || unfinished() {
+		return Committed{Lost: errors.Is(err, errMiscounted)}, err
+	}
+	tally, err := s.addUp(held)
+	if err == nil && last {
+		err = s.edits().Finish(id.Edit)
+	}
+	return Committed{Done: err == nil, Tally: tally}, err
+}
+
+var errMiscounted = rpc.Errorf(rpc.Conflict, "send the whole piece again")
+
+// holder is a group, with what it last said of a piece.
+type holder struct {
+	group timeline.GroupID
+	PieceState
+}
+
+// tell makes a call to some groups, and returns those that have some of the piece. It fails unless they have so many points.
+func (s *Service) tell(groups []holder, call PieceCall, staged int64) ([]holder, error) {
+	errs := s.callEach(groups, call)
+	var found int64
+	for _, h := range groups {
+		found += h.Staged
+	}
+	held, failure := slices.DeleteFunc(groups, func(h holder) bool { return h.Staged == 0 }), cmp.Or(errs...)
+	switch {
+	case found == staged && (failure == nil || call.Verb == Ask):
+		return held, nil
+	case found <= staged && failure != nil:
+		return nil, failure
+	}
+	s.callEach(held, PieceCall{PieceID: call.PieceID, Verb: Drop}) // A piece that stays fails the next count, and is dropped then.
+	return nil, fmt.Errorf("the leaders have %d staged points of piece %d, not %d: %w", found, call.Piece, staged, errMiscounted)
+}
+
+// callEach renews what each group says. One that fails says nothing.
+func (s *Service) callEach(groups []holder, call PieceCall) []error {
+	errs, timeout := make([]error, len(groups)), askTimeout
+	if call.Verb == Commit {
+		timeout += 2 * CommitWait
+	}
+	_ = sched.Parallel(s.agent.Runtime, len(groups), callsAtOnce, func(i int) error {
+		own := call
+		own.Staged = groups[i].Staged
+		groups[i].PieceState, errs[i] = order[PieceState](s, groups[i].group, rpc.KindPiece, timeout, asJSON(own))
+		return nil
+	})
+	return errs
+}
+
+func (s *Service) addUp(held []holder) (all strip.Tally, _ error) {
+	for _, h := range held {
+		all.Accepted += h.Accepted
+		sel := point.Selector{From: math.MaxInt64}
+		for _, r := range h.Refused {
+			if r.Meter != "" {
+				sel.From, sel.To = min(sel.From, r.From), max(sel.To, r.To)
+			}
+		}
+		owners, err := s.layoutOf(s.agent.View(), sel)
+		if err != nil {
+			return all, err
+		}
+		for _, r := range h.Refused {
+			if r.Meter == "" {
+				all.Refused = append(all.Refused, r)
+			} else {
+				all.Refused = append(all.Refused, owners.narrow(r, h.group)...)
+			}
+		}
+	}
+	return all, nil
+}

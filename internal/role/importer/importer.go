@@ -1,0 +1,114 @@
+// Package importer is a router's part in an import or a replace. It sends each point to the group that the point's own timestamp
+// names. The leader stores hot points at once, and stages cold ones until their piece is committed. docs/formats/imports.md has the rules.
+package importer
+
+import (
+	"encoding/json"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/replication/member"
+	"github.com/veltra-grid/wattshed/internal/role/edits"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/cold"
+)
+
+const (
+	viewTimeout = 3 * time.Second
+	// stageTimeout outlasts an election, and the storing of a call's hot points. askTimeout is for a group that may have no part in a piece.
+	stageTimeout, askTimeout = 15 * time.Second, 2 * time.Second
+	// CommitWait is how long a leader holds the answer to a commit that has not ended.
+	CommitWait  = 2 * time.Second
+	callsAtOnce = 64
+	// MaxPoints bounds the points of one request.
+	MaxPoints = 4 << 20
+)
+
+// Service keeps nothing that an import needs, so each request may go to another router.
+type Service struct {
+	*shared
+	token string
+}
+
+// shared is what the Services of one node have in common.
+type shared struct {
+	agent   *member.Agent
+	archive archive
+	// ceded is set once the groups of the first scheme are known to have recorded the backdated one.
+	ceded atomic.Bool
+}
+
+// New returns the Service of a node, for a cluster with no tokens.
+func New(agent *member.Agent) *Service { return &Service{shared: &shared{agent: agent}} }
+
+// As returns a Service whose calls bear an admin's token.
+func (s *Service) As(token string) *Service { return &Service{s.shared, token} }
+
+func (s *Service) edits() *edits.Service { return edits.New(s.agent).As(s.token) }
+
+// order gives a group's leader an order whose answer is JSON.
+func order[Answer any](s *Service, group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) (answer Answer, _ error) {
+	reply, err := s.agent.CallGroup(group, kind, timeout, append(body, rpc.Signature(s.token))...)
+	if err == nil {
+		err = json.Unmarshal(reply, &answer)
+	}
+	return answer, err
+}
+
+func asJSON(call any) []byte {
+	body, _ := json.Marshal(call) // It holds only numbers and strings.
+	return body
+}
+
+// Prepare makes the time before the cluster's oldest point ready for imports, unless it is. The sample has some of the ids that are
+// to come. Stage does this by itself, but has only its own points to go by.
+func (s *Service) Prepare(edit uint64, sample []string) error {
+	if _, err := s.edits().Running(edit); err != nil || s.ceded.Load() || s.agent.View().Settings.ColdURL == "" {
+		return err
+	}
+	view := s.agent.View()
+	if view.Timeline.Backdating().Version == 0 {
+		until, err := s.cede(view)
+		if err == nil {
+			err = s.agent.As(s.token).Backdate(cluster.BackdateRequest{Until: until, Width: cold.WindowWidth(&view.Settings), Sample: slices.Sorted(slices.Values(sample))})
+		}
+		if err == nil {
+			view, err = s.agent.Fresh(viewTimeout)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	_, err := s.cede(view)
+	s.ceded.Store(err == nil)
+	return err
+}
+
+// cede tells the groups of the first scheme of the view's backdated one, if it has any. It returns the earliest of their answers.
+func (s *Service) cede(view *cluster.View) (until int64, _ error) {
+	var groups []timeline.GroupID
+	for _, p := range view.Timeline.Founding()[0].Begins {
+		if !slices.Contains(groups, p.Group) {
+			groups = append(groups, p.Group)
+		}
+	}
+	answers, call := make([]int64, len(groups)), asJSON(CedeCall{Until: view.Timeline.Backdating().Until})
+	err := sched.Parallel(s.agent.Runtime, len(groups), callsAtOnce, func(i int) (err error) {
+		answers[i], err = order[int64](s, groups[i], rpc.KindCede, stageTimeout, call)
+		return err
+	})
+	return slices.Min(answers), err
+}
+
+// Backdatable reports whether a backdated scheme has some time, or could yet have it.
+func Backdatable(line *timeline.Timeline, time int64) bool {
+	if backdating := line.Backdating(); backdating.Version != 0 {
+		return time < backdating.Until
+	}
+	founding := line.Founding()
+	return len(founding) < 2 || time < founding[1].Effective
+}

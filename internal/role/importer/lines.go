@@ -1,0 +1,113 @@
+package importer
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/lineproto"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/router"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/strip"
+)
+
+// LineRefusal is the lines of a request that were refused for one reason.
+type LineRefusal struct {
+	Reason point.Outcome
+	Lines  []int // rising, and counted from 1
+	// Detail gives the cause for the first.
+	Detail string
+}
+
+// StageLines is Stage for line protocol in any order, whose timestamps count a unit.
+func (s *Service) StageLines(id PieceID, text []byte, unit time.Duration) (Staged, error) {
+	var byReason [point.Outcomes]LineRefusal
+	refuse := func(reason point.Outcome, line int, cause func() string) {
+		r := &byReason[reason]
+		if r.Reason, r.Lines = reason, append(r.Lines, line); len(r.Lines) == 1 {
+			r.Detail = fmt.Sprintf("line %d: %s", line, cause())
+		}
+	}
+	if _, err := s.edits().Running(id.Edit); err != nil {
+		return Staged{}, err
+	}
+	lines, sorter, codec := Lines{Settings: s.agent.View().Settings, Unit: unit}, new(strip.Sorter), new(strip.Codec)
+	lines.Read(text, sorter.Add, func(line int, cause func() string) { refuse(point.Invalid, line, cause) })
+	var strips []byte
+	sorter.Drain(func(points *block.Columns) { strips = codec.Append(strips, points, 0, len(points.Times)) }, func(line int) {
+		refuse(point.Conflict, line, func() string { return strip.Clash })
+	})
+	clashing := slices.Sorted(slices.Values(byReason[point.Conflict].Lines))
+	result, err := s.Stage(id, strips)
+	if index := strip.IndexOf(result.Refused); len(result.Refused) > 0 {
+		lines.Read(text, func(meter []byte, time int64, _ point.FieldSet, _ []point.Value, line int) {
+			if r := index.Find(meter, time); r != nil {
+				if _, listed := slices.BinarySearch(clashing, line); !listed {
+					refuse(r.Reason, line, func() string { return r.Cause })
+				}
+			}
+		}, func(int, func() string) {})
+	}
+	for _, r := range byReason {
+		if slices.Sort(r.Lines); len(r.Lines) > 0 {
+			result.Lines = append(result.Lines, r)
+		}
+	}
+	return result, err
+}
+
+// A Row takes one point, with a value for each of its fields, and the number of its line. It must keep neither slice.
+type Row = func(meter []byte, time int64, fields point.FieldSet, values []point.Value, line int)
+
+// Lines reads the line protocol of an import.
+type Lines struct {
+	// Settings are the cluster's. If they name no measurement yet, they get that of the first line that has one.
+	Settings cluster.Settings
+	Unit     time.Duration
+
+	parser lineproto.Parser
+	values []point.Value
+}
+
+// Read gives each line of a text to row or to invalid.
+func (l *Lines) Read(text []byte, row Row, invalid func(line int, cause func() string)) {
+	p := &l.parser
+	if l.Settings.Unclaimed() {
+		l.claim(text)
+	}
+	for p.Reset(text, l.Unit, &l.Settings); p.Next(); {
+		if p.Fault != 0 {
+			invalid(p.Line, l.cause)
+			continue
+		}
+		l.values = l.values[:0]
+		for field := range point.FieldSet(p.Fields).All() {
+			l.values = append(l.values, p.Values[field])
+		}
+		row(p.Meter, p.Time, point.FieldSet(p.Fields), l.values, p.Line)
+	}
+}
+
+func (l *Lines) claim(text []byte) {
+	var p lineproto.Parser
+	for line := range bytes.Lines(text) {
+		if bytes.HasPrefix(line, []byte(cluster.NoMeasurement+",")) {
+			continue
+		}
+		if p.Reset(line, l.Unit, &l.Settings); p.Next() && p.Fault == 0 {
+			l.Settings.Measurements, l.parser = cluster.Names{string(p.Measurement)}, lineproto.Parser{}
+			return
+		}
+	}
+}
+
+func (l *Lines) cause() string {
+	cause := l.parser.Fault.String() + router.Advice(&l.parser, &l.Settings)
+	if len(l.parser.Culprit) > 0 {
+		return fmt.Sprintf("at %.48q: %s", l.parser.Culprit, cause)
+	}
+	return cause
+}

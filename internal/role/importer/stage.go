@@ -1,0 +1,311 @@
+package importer
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/cold"
+	"github.com/veltra-grid/wattshed/internal/storage/strip"
+)
+
+// A call takes no more strips once it has callBytes, or callHotPoints that are not cold.
+const callBytes, callHotPoints = 1 << 20, 32 << 10
+
+// Staged says what has become of a request's points. Rows of one meter and time count as one point.
+type Staged struct {
+	// Accepted counts the hot points that are durable, and Staged the cold ones that wait for the piece's commit.
+	Accepted, Staged int64
+	Refused          []strip.Refusal
+	// Lines has the same refusals by line, with the lines that gave no point. It is only for line protocol.
+	Lines []LineRefusal
+	// NoRoom is set if some points are refused because a store can stage no more.
+	NoRoom bool
+}
+
+// Retryable reports whether the request has to be sent again.
+func (s *Staged) Retryable() bool {
+	return slices.ContainsFunc(s.Refused, func(r strip.Refusal) bool { return r.Reason.Retryable() })
+}
+
+// The causes for which a router refuses points.
+const (
+	noScheme    = "control no longer has the schemes of that time, so nothing can be placed there"
+	inTheFuture = "the timestamp is ahead of cluster time by more than max-future"
+	notYetSure  = "this router is not yet sure of the scheme at that timestamp"
+)
+
+// causes has those for the outcomes that a leader gives.
+var causes = [point.Outcomes]string{
+	point.Invalid:      "the replicas cannot take such a point",
+	point.Conflict:     "the meter has another value at that timestamp, or a delete has erased it; only a later replace changes that",
+	point.TooOld:       cold.ExpiredCause,
+	point.SchemeUnsure: "the replicas are not yet sure of the scheme at that timestamp",
+	point.Unavailable:  "the replicas cannot store the point now, as while its time is going cold; it may or may not be stored",
+	point.Overloaded:   "the replicas have more to do than they can",
+}
+
+// Stage takes points of a piece, as strips in order of meter and time. Sending the same ones again stages them once.
+func (s *Service) Stage(id PieceID, strips []byte) (Staged, error) {
+	edit, err := s.edits().Running(id.Edit)
+	if err != nil {
+		return Staged{}, err
+	}
+	seen, err := inspect(strips)
+	if err != nil || seen.points == 0 {
+		return Staged{}, err
+	}
+	d := &dealer{edit: edit, open: map[timeline.GroupID]*call{}}
+	if err := s.chooseView(d, &seen); err != nil {
+		return Staged{}, err
+	}
+	d.sel = point.Selector{Keys: seen.keys, From: max(seen.first, d.view.RetainedFrom()), To: min(seen.last, d.view.Newest()+int64(time.Hour)) + 1}
+	if d.layout, err = s.layoutOf(d.view, d.sel); err != nil {
+		return Staged{}, err
+	}
+	d.findErased()
+	if err := strip.Each(strips, d.deal); err != nil {
+		return Staged{}, err
+	}
+	request := xxhash.Sum64(strips)
+	_ = sched.Parallel(s.agent.Runtime, len(d.calls), len(d.open), func(i int) error {
+		c := d.calls[i]
+		head := StageCall{PieceID: id, Part: xxhash.Sum64(c.strips) ^ request, Revision: d.view.Revision}
+		c.answer, c.err = order[StageAnswer](s, c.group, rpc.KindStage, stageTimeout, head.head(), c.strips)
+		return nil
+	})
+	// Time may be cold within the hot retention, if that was lengthened. The next try then finds it prepared.
+	if slices.ContainsFunc(d.calls, func(c *call) bool { return c.answer.Unprepared }) {
+		return Staged{}, cmp.Or(s.Prepare(id.Edit, seen.sample), rpc.Errorf(rpc.Unavailable, "the cluster was not ready for points of that time; send them again"))
+	}
+	for _, c := range d.calls {
+		if err := d.settle(c); err != nil {
+			return Staged{}, err
+		}
+	}
+	return d.result, nil
+}
+
+// contents is what a request's strips hold.
+type contents struct {
+	keys        point.KeyRange
+	first, last int64
+	fields      point.FieldSet
+	points      int
+	sample      []string
+}
+
+// inspect checks each strip, and their order.
+func inspect(strips []byte) (c contents, _ error) {
+	const samples = 1024
+	var before strip.Strip
+	codec, points, unsampled := new(strip.Codec), new(block.Columns), len(strips)
+	c.first, c.last = math.MaxInt64, math.MinInt64
+	err := strip.Each(strips, func(s *strip.Strip) error {
+		if order := bytes.Compare(s.Meter, before.Meter); order < 0 || order == 0 && s.First <= before.Last {
+			return errors.New("the strips are not in order of meter and time")
+		}
+		if c.points += s.Points(); c.points > MaxPoints {
+			return fmt.Errorf("a request may have at most %d points", MaxPoints)
+		}
+		if unsampled += len(s.Chunk); unsampled >= len(strips)/samples {
+			c.sample, unsampled = append(c.sample, string(s.Meter)), 0
+		}
+		c.first, c.last, c.fields, before = min(c.first, s.First), max(c.last, s.Last), c.fields|s.Fields, *s
+		return codec.DecodeUntrusted(s, points)
+	})
+	if err != nil {
+		return c, rpc.Errorf(rpc.Invalid, "%v; nothing was stored", err)
+	} else if c.points > 0 {
+		c.keys = point.KeyRange{Start: c.sample[0], End: point.MeterRange(string(before.Meter)).End}
+	}
+	return c, nil
+}
+
+// chooseView gives a dealer a view that can place the points, as far as any can.
+func (s *Service) chooseView(d *dealer, seen *contents) error {
+	view := s.agent.View()
+	if seen.first < view.Clock.Time-int64(view.Settings.HotRetention) && Backdatable(view.Timeline, seen.first) {
+		if err := s.Prepare(d.edit.Number, seen.sample); err != nil {
+			return err
+		}
+	}
+	d.view, d.futureFrom = s.agent.View(), math.MaxInt64
+	hasNewField := func() bool { return seen.fields&^point.FirstFields(len(d.view.Settings.Fields)) != 0 }
+	if seen.last >= d.view.Horizon() || seen.first < d.view.RetainedFrom() || hasNewField() {
+		// Only a view that control has just confirmed may refuse a point for good.
+		view, err := s.agent.Fresh(viewTimeout)
+		if err != nil {
+			return err
+		}
+		d.view, d.futureFrom = view, view.Newest()+1
+	}
+	if hasNewField() {
+		return rpc.Errorf(rpc.Invalid, "a strip has a field that the cluster lacks; nothing was stored")
+	}
+	return nil
+}
+
+// A dealer sorts one request's points into calls.
+type dealer struct {
+	edit       *cluster.Edit
+	view       *cluster.View
+	futureFrom int64
+	sel        point.Selector // holds all the points that can be placed
+	layout     *layout
+	erased     map[string][]point.Span
+
+	calls  []*call
+	open   map[timeline.GroupID]*call
+	result Staged
+
+	codec  strip.Codec
+	points block.Columns
+}
+
+type call struct {
+	group       timeline.GroupID
+	strips      []byte
+	points, hot int
+	answer      StageAnswer
+	err         error
+}
+
+// findErased looks up the erased spans in the time of the backdated scheme. Its groups lack the erasures that came before it.
+func (d *dealer) findErased() {
+	d.erased = map[string][]point.Span{}
+	for e := range d.view.Edits.Deletes(d.edit.Version().Rank()) {
+		span := point.Span{From: e.From, To: e.To}.Within(d.sel.From, d.view.Timeline.Backdating().Until)
+		first, _ := slices.BinarySearch(e.Meters, d.sel.Keys.Start)
+		for i := first; i < len(e.Meters) && e.Meters[i] < d.sel.Keys.End && !span.Empty(); i++ {
+			d.erased[e.Meters[i]] = point.JoinSpans(append(d.erased[e.Meters[i]], span))
+		}
+	}
+}
+
+// A fate is what becomes of a meter's points up to and including the time last. They go to the partition, or else are refused.
+type fate struct {
+	last      int64
+	partition *timeline.Span
+	reason    point.Outcome
+	cause     string
+}
+
+func (d *dealer) fateOf(meter []byte, time int64) fate {
+	switch {
+	case time < d.sel.From:
+		return fate{last: d.sel.From - 1, reason: point.TooOld, cause: cold.ExpiredCause}
+	case time >= d.futureFrom:
+		return fate{last: math.MaxInt64, reason: point.Future, cause: inTheFuture}
+	}
+	end := d.futureFrom
+	for _, span := range d.erased[string(meter)] {
+		if span.Contains(time) {
+			return fate{last: span.To - 1, reason: point.Conflict, cause: cold.ErasedCause}
+		} else if time < span.From {
+			end = min(end, span.From)
+		}
+	}
+	partitions := d.layout.of(meter)
+	i := sort.Search(len(partitions), func(i int) bool { return partitions[i].Until > time })
+	if i == len(partitions) {
+		return fate{last: end - 1, reason: point.TooOld, cause: noScheme}
+	}
+	p := &partitions[i]
+	sure := p.Until
+	if sure == timeline.Open {
+		sure = d.view.Sure(d.view.Timeline.Partition(p.ID))
+	}
+	switch {
+	case time < p.From:
+		return fate{last: min(end, p.From) - 1, reason: point.TooOld, cause: noScheme}
+	case time >= sure:
+		return fate{last: end - 1, reason: point.SchemeUnsure, cause: notYetSure}
+	}
+	return fate{last: min(end, sure) - 1, partition: p}
+}
+
+// deal adds a strip's points to the calls. One that goes to a single partition is not coded again.
+func (d *dealer) deal(s *strip.Strip) error {
+	if f := d.fateOf(s.Meter, s.First); f.partition != nil && s.Last <= f.last {
+		c := d.callFor(f.partition.Group, s.Points(), s.Last)
+		s.Partition = uint32(f.partition.ID)
+		c.strips = s.Append(c.strips)
+		return nil
+	}
+	if err := d.codec.Decode(s, &d.points); err != nil {
+		return err
+	}
+	for from, to, times := 0, 0, d.points.Times; from < len(times); from = to {
+		f := d.fateOf(s.Meter, times[from])
+		if to = sort.Search(len(times), func(i int) bool { return times[i] > f.last }); f.partition == nil {
+			d.result.Refused = append(d.result.Refused, strip.RefusalAt(s.Meter, times[from:to], f.reason, f.cause))
+			continue
+		}
+		c := d.callFor(f.partition.Group, to-from, times[to-1])
+		d.points.Partition = uint32(f.partition.ID)
+		c.strips = d.codec.Append(c.strips, &d.points, from, to)
+	}
+	return nil
+}
+
+// callFor returns the call that is to take some more points of a group, and counts them.
+func (d *dealer) callFor(group timeline.GroupID, points int, last int64) *call {
+	c := d.open[group]
+	if c == nil || len(c.strips) >= callBytes || c.hot >= callHotPoints {
+		c = &call{group: group}
+		d.open[group], d.calls = c, append(d.calls, c)
+	}
+	// The edit's own time makes a request that is sent again fall into the same calls.
+	if c.points += points; d.view.Settings.ColdURL == "" || last >= cold.DueBelow(&d.view.Settings, d.edit.Time) {
+		c.hot += points
+	}
+	return c
+}
+
+// settle adds a call's outcomes to the result. It fails if the whole request has.
+func (d *dealer) settle(c *call) error {
+	outcomes, cause := c.answer.Outcomes, ""
+	switch code := rpc.CodeOf(c.err); {
+	case c.err == nil && len(outcomes) == 0:
+		d.result.Accepted, d.result.Staged = d.result.Accepted+int64(c.points)-c.answer.Staged, d.result.Staged+c.answer.Staged
+		return nil
+	case c.err == nil && len(outcomes) != c.points:
+		return rpc.Errorf(rpc.Failed, "group %d answered for %d of %d points", c.group, len(outcomes), c.points)
+	case code == rpc.Conflict || code == rpc.Denied || code == rpc.NotFound:
+		return c.err
+	case code == rpc.Overloaded:
+		d.result.NoRoom = d.result.NoRoom || strings.HasSuffix(c.err.Error(), NoRoom)
+		outcomes, cause = bytes.Repeat([]byte{byte(point.Overloaded)}, c.points), c.err.Error()
+	case c.err != nil:
+		outcomes, cause = bytes.Repeat([]byte{byte(point.Unavailable)}, c.points), c.err.Error()
+	}
+	d.result.Accepted, d.result.Staged = d.result.Accepted-c.answer.Staged, d.result.Staged+c.answer.Staged
+	return strip.Each(c.strips, func(s *strip.Strip) error {
+		err := d.codec.Decode(s, &d.points)
+		for times := d.points.Times; len(times) > 0 && err == nil; {
+			outcome, run := point.Outcome(outcomes[0]), len(times)-len(bytes.TrimLeft(outcomes[:len(times)], string(outcomes[:1])))
+			if outcome.Accepted() {
+				d.result.Accepted += int64(run)
+			} else {
+				d.result.Refused = append(d.result.Refused, strip.RefusalAt(s.Meter, times[:run], outcome, cmp.Or(cause, causes[outcome])))
+			}
+			times, outcomes = times[run:], outcomes[run:]
+		}
+		return err
+	})
+}

@@ -1,0 +1,85 @@
+package importer
+
+import (
+	"encoding/binary"
+
+	"github.com/veltra-grid/wattshed/internal/data/varint"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/storage/strip"
+)
+
+// PieceID names a piece. Its sender chooses the Piece.
+type PieceID struct{ Edit, Piece uint64 }
+
+// StageCall is an rpc.KindStage: some of a request's points for one group's leader.
+type StageCall struct {
+	PieceID
+	// Part is the same whenever the same request is sent, so that its points are staged once.
+	Part uint64
+	// Revision is that of the view by which the points were placed.
+	Revision uint64
+	// Strips are in order of meter and time.
+	Strips []byte
+}
+
+// head returns the bytes that go before the strips.
+func (c *StageCall) head() (head []byte) {
+	for _, n := range []uint64{c.Edit, c.Piece, c.Part, c.Revision} {
+		head = binary.AppendUvarint(head, n)
+	}
+	return head
+}
+
+// ReadStageCall returns the call with a body, which it refers to.
+func ReadStageCall(body []byte) (c StageCall, _ error) {
+	r := varint.Reader{Rest: body}
+	c.Edit, c.Piece, c.Part, c.Revision = r.Uint(), r.Uint(), r.Uint(), r.Uint()
+	if c.Strips = r.Rest; r.Bad {
+		return c, rpc.Errorf(rpc.Invalid, "the call is malformed")
+	}
+	return c, nil
+}
+
+// NoRoom is the cause of points that are refused as point.Overloaded because a store can stage no more.
+const NoRoom = "the store has no room for more staged points; commit what is staged, or send smaller pieces"
+
+// StageAnswer answers a StageCall, as JSON.
+type StageAnswer struct {
+	// Outcomes is empty, or has a point.Outcome for each point. That of a staged point is point.Stored.
+	Outcomes []byte
+	Staged   int64
+	// Unprepared is set if nothing was taken, since the backdated scheme has to come first.
+	Unprepared bool
+}
+
+// Verb says what a PieceCall asks for.
+type Verb string
+
+// The verbs. Each is answered with the PieceState.
+const (
+	Ask Verb = "ask"
+	// Commit begins to store the piece, if it has as many points as the call says, and waits a moment for the end.
+	Commit Verb = "commit"
+	Drop   Verb = "drop"
+)
+
+// PieceCall is an rpc.KindPiece, as JSON.
+type PieceCall struct {
+	PieceID
+	Verb   Verb
+	Staged int64
+}
+
+// PieceState is what one leader has of a piece. Its Tally counts once it is Done.
+type PieceState struct {
+	Staged int64
+	Done   bool
+	strip.Tally
+}
+
+// CedeCall is an rpc.KindCede for a group of the first scheme, as JSON. Its answer is the time below which the group has no point, and
+// can get one only by an import.
+type CedeCall struct {
+	// Until is 0, or where the time of the backdated scheme ends. The group records that before it answers.
+	Until int64
+}

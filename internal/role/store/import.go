@@ -1,0 +1,282 @@
+package store
+
+import (
+	"encoding/json"
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/role/control/editlog"
+	"github.com/veltra-grid/wattshed/internal/role/importer"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/store/recovery"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/cold"
+	"github.com/veltra-grid/wattshed/internal/storage/strip"
+)
+
+const (
+	// coldWait is how long a call waits for a group to make the empty time cold that is due to be.
+	coldWait = 2 * time.Second
+	// importViewWait is how long it waits for the view by which its points were placed.
+	importViewWait = 2 * time.Second
+)
+
+// imports serves the calls of package importer.
+type imports struct {
+	*Store
+}
+
+func (s *Store) serveImports() (err error) {
+	if s.staging, err = newStaging(s); err != nil {
+		return err
+	}
+	i := imports{s}
+	s.agent.Endpoint.HandleBlocking(rpc.KindStage, i.serveStage)
+	s.agent.Endpoint.HandleBlocking(rpc.KindPiece, leaderCall(s, i.servePiece))
+	s.agent.Endpoint.HandleBlocking(rpc.KindCede, leaderCall(s, i.serveCede))
+	return nil
+}
+
+// leading returns the machine that a call is for, if it leads, and the call's body.
+func (s *Store) leading(req *rpc.Request) (*machine, []byte, error) {
+	r, body, err := s.leaderFor(req)
+	if err != nil {
+		return nil, nil, err
+	}
+	applied, err := r.Read(readTimeout)
+	if err != nil {
+		return nil, nil, err
+	}
+	return applied.(*machine), body, nil
+}
+
+// leaderCall returns the handler of a call in JSON, which a leader serves once it has applied all that was committed.
+func leaderCall[Call, Answer any](s *Store, serve func(*machine, Call) (Answer, error)) func(*rpc.Request) ([]byte, error) {
+	return func(req *rpc.Request) ([]byte, error) {
+		m, body, err := s.leading(req)
+		if err != nil {
+			return nil, err
+		}
+		var call Call
+		if err := json.Unmarshal(body, &call); err != nil {
+			return nil, rpc.Errorf(rpc.Invalid, "the call is malformed: %v", err)
+		}
+		answer, err := serve(m, call)
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(answer)
+	}
+}
+
+func (i imports) serveStage(req *rpc.Request) ([]byte, error) {
+	m, body, err := i.leading(req)
+	if err != nil {
+		return nil, err
+	}
+	call, err := importer.ReadStageCall(body)
+	if err != nil {
+		return nil, err
+	}
+	var times point.Span
+	view := i.agent.View()
+	if view.Revision < call.Revision {
+		_, _ = i.agent.Fresh(importViewWait) // The view may also come by itself.
+	}
+	view = i.agent.Await(importViewWait, func(view *cluster.View) bool {
+		times, err = placeStrips(view, m.replica.Group, &call)
+		return rpc.CodeOf(err) != rpc.Unsure
+	})
+	if err != nil {
+		return nil, err
+	}
+	edit, err := editlog.Running(view, call.Edit)
+	if err != nil {
+		return nil, err
+	}
+	d := delivery{}
+	if d.coldBelow, d.hotFrom, err = i.tiersOf(m, times); err != nil {
+		return nil, err
+	}
+	if times.From < d.coldBelow && view.Timeline.Backdating().Version == 0 && importer.Backdatable(view.Timeline, times.From) {
+		return json.Marshal(importer.StageAnswer{Unprepared: true})
+	}
+	if err := strip.Each(call.Strips, d.add); err != nil {
+		return nil, rpc.Errorf(rpc.Invalid, "%v", err)
+	}
+	if err := i.staging.add(m, call.PieceID, call.Part, d.cold, d.answer.Staged); err != nil {
+		return nil, err
+	}
+	if err := d.storeHot(m, edit); err != nil {
+		return nil, err
+	}
+	return json.Marshal(d.answer)
+}
+
+// placeStrips requires all of a call's points to belong to a group, and returns their time.
+func placeStrips(view *cluster.View, group timeline.GroupID, call *importer.StageCall) (point.Span, error) {
+	times := point.Span{From: math.MaxInt64}
+	if view.Revision < call.Revision {
+		return times, errUnsure
+	}
+	err := strip.Each(call.Strips, func(s *strip.Strip) error {
+		times = point.Span{From: min(times.From, s.First), To: max(times.To, s.Last+1)}
+		switch p := view.Timeline.Partition(timeline.PartitionID(s.Partition)); {
+		case p == nil && s.First >= 0 && s.Last < view.Timeline.Past().Effective: // Only control has that partition.
+		case p == nil || p.Group != group || s.First < p.From || s.Last >= p.Until || !p.Keys.Contains(s.Meter):
+			return rpc.Errorf(rpc.Failed, "a point does not belong to partition %d of group %d", s.Partition, group)
+		case s.Last >= view.Sure(p):
+			return errUnsure
+		}
+		return nil
+	})
+	return times, err
+}
+
+// tiersOf returns the time below which a group stages points, and that from which it takes them as hot. The time in between is about to
+// go cold. A group that has had no point yet has closed no time, so it does that first if some of the given time needs it.
+func (i imports) tiersOf(m *machine, times point.Span) (coldBelow, hotFrom int64, _ error) {
+	settings := m.Settings()
+	if settings.ColdURL == "" {
+		return 0, m.Catalog().Below, nil
+	}
+	settled := func() bool {
+		c := m.Catalog()
+		coldBelow, hotFrom = c.Below, max(c.Below, cold.EmptyBelow(settings, c, m.Aged()))
+		return times.Within(coldBelow, hotFrom).Empty()
+	}
+	if !settled() {
+		if err := m.closeDue(); err != nil {
+			return 0, 0, err
+		}
+		m.prompt()
+		m.changed.Await(i.rt, coldWait, settled)
+	}
+	return coldBelow, hotFrom, nil
+}
+
+// A delivery is the points of one call, by tier.
+type delivery struct {
+	coldBelow, hotFrom int64
+
+	cold []byte // strips
+	hot  batch.Points
+	// places has the place of each hot point among the answer's Outcomes.
+	places []int
+	answer importer.StageAnswer
+
+	codec  strip.Codec
+	points block.Columns
+}
+
+func (d *delivery) add(s *strip.Strip) error {
+	first := len(d.answer.Outcomes)
+	d.answer.Outcomes = append(d.answer.Outcomes, make([]byte, s.Points())...)
+	if s.Last < d.coldBelow {
+		d.cold, d.answer.Staged = s.Append(d.cold), d.answer.Staged+int64(s.Points())
+		return nil
+	}
+	if err := d.codec.Decode(s, &d.points); err != nil {
+		return err
+	}
+	staged, waiting := strip.Between(d.points.Times, d.coldBelow, d.hotFrom)
+	d.cold, d.answer.Staged = d.codec.Append(d.cold, &d.points, 0, staged), d.answer.Staged+int64(staged)
+	for row := staged; row < waiting; row++ {
+		d.answer.Outcomes[first+row] = byte(point.Unavailable)
+	}
+	d.hot.Widen(bits.Len64(uint64(s.Fields)))
+	values := slices.Repeat([]point.Value{point.Missing}, d.hot.Fields)
+	for row := waiting; row < len(d.points.Times); row++ {
+		columns := d.points.Columns
+		for field := range s.Fields.All() {
+			values[field], columns = columns[0].At(row), columns[1:]
+		}
+		d.hot.Add(s.Partition, s.Meter, d.points.Times[row], values)
+		d.places = append(d.places, first+row)
+	}
+	return nil
+}
+
+// storeHot stores the hot points, and completes the answer.
+func (d *delivery) storeHot(m *machine, edit *cluster.Edit) error {
+	if d.hot.Len() > 0 {
+		if !m.replica.HasRoom() {
+			return recovery.ErrNoRoom
+		}
+		outcomes, err := m.storeEdited(&d.hot, edit)
+		if err != nil {
+			return err
+		}
+		for i, outcome := range outcomes {
+			if outcome == point.TooOld { // Its time is going cold, so the next try will stage it.
+				outcome = point.Unavailable
+			}
+			d.answer.Outcomes[d.places[i]] = byte(outcome)
+		}
+	}
+	if allAccepted(d.answer.Outcomes) {
+		d.answer.Outcomes = nil
+	}
+	return nil
+}
+
+func (i imports) servePiece(m *machine, call importer.PieceCall) (importer.PieceState, error) {
+	switch call.Verb {
+	case importer.Drop:
+		i.staging.drop(func(p *stagedPiece) bool { return p.machine == m && p.id == call.PieceID })
+	case importer.Commit:
+		if err := m.takeErasures(); err != nil {
+			return importer.PieceState{}, err
+		}
+		i.staging.commit(m, call.PieceID, call.Staged)
+		ended := i.staging.changed.Await(i.rt, importer.CommitWait, func() bool {
+			state, err := i.staging.stateOf(m, call.PieceID)
+			return state.Done || state.Staged != call.Staged || err != nil
+		})
+		if trouble := m.keeper.Health().Importing; !ended && trouble != nil {
+			return importer.PieceState{}, rpc.Errorf(rpc.Failed, "group %d cannot store the piece yet: %v", m.replica.Group, trouble)
+		}
+	case importer.Ask:
+	}
+	return i.staging.stateOf(m, call.PieceID)
+}
+
+func (i imports) serveCede(m *machine, call importer.CedeCall) (until int64, err error) {
+	if call.Until > 0 {
+		if m.Catalog().Ceded != call.Until {
+			_, err = m.engine.Editor().Propose(catalog.Edit{Kind: catalog.Cede, To: call.Until})
+		}
+		return call.Until, err
+	}
+	if _, _, err := i.tiersOf(m, point.Span{To: math.MaxInt64}); err != nil {
+		return 0, err
+	}
+	c := m.Catalog()
+	if m.recovery.Searching(c) || m.keeper.Health().Doubts || c.Below == 0 && m.recovery.AwaitedFrom() == math.MaxInt64 {
+		return 0, rpc.Errorf(rpc.Failed, "group %d cannot yet tell where its cold points begin", m.replica.Group)
+	}
+	if until = c.Below; len(c.Segments) > 0 {
+		until = c.Segments[0].From
+	}
+	for _, loss := range m.group().Losses {
+		until = min(until, loss.From)
+	}
+	return max(until, 0), nil
+}
+
+// refuseUnbackdated refuses a read by a router that would look in this group for points that the backdated scheme has placed in others.
+// A group that was rebuilt may have lost its record of that, but then has a view with the scheme.
+func refuseUnbackdated(sel point.Selector, c *catalog.Catalog, view *cluster.View) error {
+	if !sel.Backdated && sel.From < max(c.Ceded, view.Timeline.Backdating().Until) {
+		return query.ErrBackdated
+	}
+	return nil
+}

@@ -1,0 +1,282 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/role/control/editlog"
+	"github.com/veltra-grid/wattshed/internal/role/importer"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/cold"
+	"github.com/veltra-grid/wattshed/internal/storage/strip"
+)
+
+// A leader keeps the cold points of an import on its own disk until their piece is committed. They need no sync and no copy: whatever
+// is lost fails the commit's count, and is sent again.
+
+const (
+	stagingDir = "staging"
+	// Staged points may take maxStagedBytes, and one part in stagedShare of the room that the disk has beyond its reserve.
+	maxStagedBytes, stagedShare = 16 << 30, 4
+	// A piece has up to maxParts, since a page of each may be in memory at once. A store remembers up to maxPieces.
+	maxParts, maxPieces = 2048, 1024
+	// A piece that no call has named for pieceLife is forgotten.
+	pieceLife = 15 * time.Minute
+)
+
+var errStagingFull = rpc.Errorf(rpc.Overloaded, "%s", importer.NoRoom)
+
+// pieceStage says how far a stagedPiece has come.
+type pieceStage int
+
+const (
+	pieceOpen pieceStage = iota
+	pieceCommitting
+	pieceEnded // it has no file any more
+)
+
+// stagedPiece is what one leadership of a group has of a piece.
+type stagedPiece struct {
+	machine *machine
+	term    uint64
+	id      importer.PieceID
+
+	path   string
+	file   disk.File
+	strips *strip.File
+	parts  []stagedPart
+
+	stage          pieceStage
+	begun, touched time.Duration
+	work           *cold.Piece // from its commit on
+	tally          strip.Tally
+	failure        error
+}
+
+type stagedPart struct {
+	id     uint64
+	points int64
+	strips strip.Part
+}
+
+func (p *stagedPiece) points() (points int64) {
+	for _, part := range p.parts {
+		points += part.points
+	}
+	return points
+}
+
+func (p *stagedPiece) deposed() bool {
+	return !p.machine.Leading() || p.machine.replica.Leads() != p.term
+}
+
+// staging has the pieces of all a store's groups.
+type staging struct {
+	store *Store
+	// turn is held by whoever makes, writes or removes a file, or begins a commit.
+	turn    *sched.Semaphore
+	changed sched.Watch
+	files   int
+
+	mu     sync.Mutex // guards the list, and each piece's parts and what follows those
+	pieces []*stagedPiece
+}
+
+func newStaging(s *Store) (*staging, error) {
+	g := &staging{store: s, turn: sched.NewSemaphore(s.rt, 1)}
+	s.rt.Go(g.tidy)
+	return g, s.host.FS.RemoveAll(stagingDir)
+}
+
+func (g *staging) locked(change func()) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	change()
+}
+
+// find returns a copy of a piece's record beside the piece, or nil.
+func (g *staging) find(m *machine, id importer.PieceID) (p *stagedPiece, copied stagedPiece) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if i := slices.IndexFunc(g.pieces, func(p *stagedPiece) bool { return p.machine == m && p.id == id }); i >= 0 {
+		g.pieces[i].touched = g.store.rt.Elapsed()
+		return g.pieces[i], *g.pieces[i]
+	}
+	return nil, copied
+}
+
+func (g *staging) stateOf(m *machine, id importer.PieceID) (importer.PieceState, error) {
+	_, p := g.find(m, id)
+	if errors.Is(p.failure, catalog.ErrSuperseded) {
+		return importer.PieceState{}, rpc.Errorf(rpc.Conflict, "edit %d has ended: %v", id.Edit, p.failure)
+	} else if p.failure != nil {
+		return importer.PieceState{}, nil // Its points are lost.
+	}
+	return importer.PieceState{Staged: p.points(), Done: p.stage == pieceEnded, Tally: p.tally}, nil
+}
+
+// add stages strips as a part of a piece, in place of any with the same id. A piece that has ended begins anew.
+func (g *staging) add(m *machine, id importer.PieceID, part uint64, strips []byte, points int64) error {
+	if points == 0 {
+		return nil
+	} else if !g.turn.Acquire(1, coldWait) {
+		return rpc.Errorf(rpc.Overloaded, "the store's disk is slow")
+	}
+	defer g.turn.Release(1)
+	p, was := g.find(m, id)
+	if p != nil && was.stage == pieceEnded {
+		g.remove(func(other *stagedPiece) bool { return other == p })
+		p, was = nil, stagedPiece{}
+	}
+	others := slices.DeleteFunc(slices.Clone(was.parts), func(other stagedPart) bool { return other.id == part })
+	switch {
+	case slices.ContainsFunc(was.parts, func(other stagedPart) bool { return other.id == part && other.points == points }):
+		return nil
+	case was.stage == pieceCommitting:
+		return rpc.Errorf(rpc.Failed, "piece %d is being committed; give further points another number", id.Piece)
+	case len(others) >= maxParts || !g.hasRoom(m, len(strips)):
+		return errStagingFull
+	case p == nil:
+		var err error
+		if p, err = g.begin(m, id); err != nil {
+			return err
+		}
+	}
+	written, err := p.strips.Write(strips)
+	if err != nil {
+		return rpc.Errorf(rpc.Failed, "store %s cannot stage points: %v", g.store.host.Name, err)
+	}
+	g.locked(func() { p.parts = append(others, stagedPart{part, points, written}) }) //nolint:gocritic // Copies of the record share the old list.
+	return nil
+}
+
+func (g *staging) hasRoom(m *machine, more int) bool {
+	size := int64(more)
+	g.locked(func() {
+		for _, p := range g.pieces {
+			if p.stage != pieceEnded {
+				size += p.strips.Size()
+			}
+		}
+	})
+	return size <= maxStagedBytes && m.replica.Files.Fits((stagedShare-1)*size+int64(more), math.MaxInt64)
+}
+
+func (g *staging) begin(m *machine, id importer.PieceID) (*stagedPiece, error) {
+	full := false
+	g.locked(func() {
+		if i := slices.IndexFunc(g.pieces, func(p *stagedPiece) bool { return p.stage == pieceEnded }); i >= 0 && len(g.pieces) >= maxPieces {
+			g.pieces = slices.Delete(g.pieces, i, i+1)
+		}
+		full = len(g.pieces) >= maxPieces
+	})
+	if full {
+		return nil, errStagingFull
+	}
+	g.files++
+	fs, now := g.store.host.FS, g.store.rt.Elapsed()
+	p := &stagedPiece{machine: m, term: m.replica.Leads(), id: id, path: fmt.Sprint(stagingDir, "/", g.files), begun: now, touched: now}
+	err := fs.MakeDir(stagingDir)
+	if err == nil {
+		p.file, err = fs.Create(p.path)
+	}
+	if err != nil {
+		return nil, rpc.Errorf(rpc.Failed, "store %s cannot stage points: %v", g.store.host.Name, err)
+	}
+	p.strips = &strip.File{Storage: p.file}
+	g.locked(func() { g.pieces = append(g.pieces, p) })
+	g.changed.Changed()
+	return p, nil
+}
+
+// commit hands an open piece to its group's Keeper, if it has so many points.
+func (g *staging) commit(m *machine, id importer.PieceID, points int64) {
+	if !g.turn.Acquire(1, coldWait) {
+		return
+	}
+	defer g.turn.Release(1)
+	p, was := g.find(m, id)
+	if p == nil || was.stage != pieceOpen || was.points() != points {
+		return
+	}
+	work := &cold.Piece{Ended: func(tally strip.Tally, failure error) {
+		g.store.rt.Go(func() { g.end(p, tally, failure) })
+	}}
+	if edit := g.store.agent.View().Edits.Find(id.Edit); edit != nil {
+		work.Replace = edit.Version().Rank()
+	}
+	for _, part := range was.parts {
+		work.Parts = append(work.Parts, part.strips)
+	}
+	g.locked(func() { p.stage, p.work = pieceCommitting, work })
+	m.keeper.Import(work)
+	m.prompt()
+}
+
+func (g *staging) end(p *stagedPiece, tally strip.Tally, failure error) {
+	g.turn.Acquire(1, sched.Forever)
+	defer g.turn.Release(1)
+	g.discard(p)
+	g.locked(func() {
+		p.stage, p.tally, p.failure = pieceEnded, tally, failure
+		p.parts, p.work = []stagedPart{{points: p.points()}}, nil
+	})
+	g.changed.Changed()
+}
+
+// discard removes a piece's file, if it has one.
+func (g *staging) discard(p *stagedPiece) {
+	if p.file != nil {
+		if err := errors.Join(p.file.Close(), g.store.host.FS.Remove(p.path)); err != nil {
+			g.store.log.Warn("cannot remove staged points before the next start", "file", p.path, "error", err)
+		}
+		g.locked(func() { p.file = nil })
+	}
+}
+
+// drop forgets some pieces, whatever their stage.
+func (g *staging) drop(unwanted func(*stagedPiece) bool) {
+	g.turn.Acquire(1, sched.Forever)
+	defer g.turn.Release(1)
+	g.remove(unwanted)
+}
+
+// remove is drop for a caller that has the turn.
+func (g *staging) remove(unwanted func(*stagedPiece) bool) {
+	var all []*stagedPiece
+	g.locked(func() { all = slices.Clone(g.pieces) })
+	for _, p := range all {
+		if unwanted(p) {
+			p.machine.keeper.Withdraw(p.work)
+			g.discard(p)
+			g.locked(func() { g.pieces = slices.DeleteFunc(g.pieces, func(other *stagedPiece) bool { return other == p }) })
+			g.changed.Changed()
+		}
+	}
+}
+
+// any reports whether some piece passes a test, which must not wait.
+func (g *staging) any(test func(*stagedPiece) bool) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.ContainsFunc(g.pieces, test)
+}
+
+// tidy keeps dropping the pieces that no one will ask for again.
+func (g *staging) tidy() {
+	for rt := g.store.rt; ; sched.Sleep(rt, maxChorePause) {
+		g.changed.Await(rt, sched.Forever, func() bool { return g.any(func(*stagedPiece) bool { return true }) })
+		g.drop(func(p *stagedPiece) (idle bool) {
+			g.locked(func() { idle = rt.Elapsed()-p.touched > pieceLife && p.stage != pieceCommitting })
+			_, ended := editlog.Running(g.store.agent.View(), p.id.Edit)
+			return idle || p.deposed() || ended != nil && p.stage != pieceEnded
+		})
+	}
+}
