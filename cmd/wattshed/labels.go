@@ -94,9 +94,9 @@ func importLabels(cmd *cobra.Command, router *client.Client, input *upload, path
 	}
 	packed, _ := gzip.NewWriterLevel(spool, gzip.BestSpeed) // The level is valid.
 	input.csv.options.Stream = isStream(in)
-	text, err := input.decode(&stoppableReader{cmd.Context(), in})
+	raw, err := input.unpack(&stoppableReader{cmd.Context(), in})
 	if err == nil {
-		err = csvimport.CopyLabels(packed, text, input.csv.options)
+		err = csvimport.CopyLabels(packed, input.decode(raw), input.csv.options)
 	}
 	if err = cmp.Or(err, packed.Close()); err != nil {
 		return v, fmt.Errorf("%s: %w", path, err)

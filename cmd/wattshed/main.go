@@ -64,7 +64,7 @@ func newRootCommand() *cobra.Command {
 		newCredentialsCommand(),
 		newBenchCommand(),
 
-		newWriteCommand(),
+		newWriteCommand(), newImportCommand(),
 		newQueryCommand(),
 		newExportCommand(),
 		newLabelsCommand(),

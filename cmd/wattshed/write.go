@@ -22,7 +22,9 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/veltra-grid/wattshed/client"
+	"github.com/veltra-grid/wattshed/internal/command/csvimport"
 	"github.com/veltra-grid/wattshed/internal/command/lines"
+	"github.com/veltra-grid/wattshed/internal/command/parquettable"
 )
 
 const (
@@ -35,7 +37,7 @@ const (
 
 var errInterrupted = errors.New("stopped by a signal")
 
-// upload is one run of `wattshed write`.
+// upload is one run of `wattshed write`, or the reading of the inputs of `wattshed import`.
 type upload struct {
 	cmd     *cobra.Command
 	conn    *connection
@@ -47,12 +49,15 @@ type upload struct {
 	encoding string
 	decoder  transform.Transformer
 	// converts is set if the present input is not UTF-8, so that bytes which its encoding lacks become U+FFFD.
-	converts bool
-	dryRun   bool
-	csv      *csvFlags
-	summary  *writeSummary
+	converts    bool
+	dryRun      bool
+	refusedFile string
+	csv         *csvFlags
+	summary     *writeSummary
 	// askedFields is set once the cluster has named its fields.
 	askedFields bool
+	// collector, if set, takes the points in place of the cluster.
+	collector *rowSink
 }
 
 // sink takes the points of one file, each with its line number.
@@ -65,7 +70,7 @@ type sink interface {
 func newWriteCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "write [FILE...]",
-		Short: "Send line protocol or CSV from files or a pipe",
+		Short: "Send line protocol, CSV or Parquet from files or a pipe",
 		Long: "Write sends the files, or else standard input, plain or gzipped, and says what was refused and why.\n" +
 			"While the cluster is away it holds the points, and stops reading when it has no room.\n" +
 			"It exits 1 unless every point is stored. Sending a file again is harmless.",
@@ -75,19 +80,32 @@ func newWriteCommand() *cobra.Command {
 			"  wattshed write readings.csv --tz Europe/Berlin\n" +
 			"  wattshed write home.txt --meter home --column load=Global_active_power --tz Europe/Paris --shift-to now",
 	}
-	u, flags := &upload{cmd: cmd}, cmd.Flags()
-	flags.StringVar(&u.format, "format", "", "lines or csv (default csv for *.csv and *.tsv or with any flag for CSV, else lines)")
-	flags.StringVar((*string)(&u.batches.Precision), "precision", "ns", "`unit` of the timestamps in line protocol: ns, us, ms or s")
+	u, flags := newUpload(cmd), cmd.Flags()
 	flags.IntVar(&u.batches.BatchLines, "batch", client.DefaultBatchLines, "lines in a request")
 	flags.IntVar(&u.batches.Parallel, "parallel", 1, "requests in flight; with more than one, either of two conflicting lines may win")
 	flags.BoolVar(&u.access.Gzip, "gzip", false, "compress the requests")
 	flags.Var((*duration)(&u.access.RetryFor), "retry-for", "stop when a batch has failed for this long (default: never while input lasts, and 30s after its end)")
+	u.runWith(u.sendAll)
+	return cmd
+}
+
+// newUpload adds the flags that `write` and `import` share.
+func newUpload(cmd *cobra.Command) *upload {
+	u, flags := &upload{cmd: cmd}, cmd.Flags()
+	flags.StringVar(&u.format, "format", "", "lines, csv or parquet (default parquet if it is that, csv for *.csv and *.tsv or with any flag for CSV, else lines)")
+	flags.StringVar((*string)(&u.batches.Precision), "precision", "ns", "`unit` of the timestamps in line protocol: ns, us, ms or s")
 	flags.StringVar(&u.encoding, "encoding", "utf-8", "`name` of the input's encoding, such as windows-1252 or utf-16le")
 	flags.StringVar(&u.access.MeterTag, "meter-tag", client.DefaultMeterTag, "the cluster's --meter-tag, for CSV with --fields or --dry-run")
 	flags.BoolVar(&u.dryRun, "dry-run", false, "print the line protocol instead of sending it")
-	refusedFile := flags.String("refused", "", "list every refused line's number and reason in this `file`")
+	flags.StringVar(&u.refusedFile, "refused", "", "list every refused line's number and reason in this `file`")
 	u.csv = addCSVFlags(cmd)
 	u.conn = addConnectionFlags(cmd)
+	return u
+}
+
+// runWith has the command give its inputs to send, and then sum up.
+func (u *upload) runWith(send func(paths []string) error) {
+	cmd := u.cmd
 	show := addJSONFlag(cmd)
 	cmd.RunE = func(_ *cobra.Command, paths []string) (err error) {
 		if err := u.check(); err != nil {
@@ -98,12 +116,15 @@ func newWriteCommand() *cobra.Command {
 			return err
 		}
 		defer func() { u.api.Close() }()
-		u.summary, err = newWriteSummary(*refusedFile)
+		u.summary, err = newWriteSummary(u.refusedFile)
 		if err != nil {
 			return err
 		}
 		stopTelling := u.summary.tellRefusals(cmd.ErrOrStderr())
-		err = u.sendAll(paths)
+		if len(paths) == 0 {
+			paths = []string{standardInput}
+		}
+		err = send(paths)
 		stopTelling()
 		err = errors.Join(err, u.summary.finish())
 		if u.dryRun {
@@ -113,14 +134,13 @@ func newWriteCommand() *cobra.Command {
 		}
 		return cmp.Or(err, u.summary.err())
 	}
-	return cmd
 }
 
 func (u *upload) check() error {
 	precisions := []client.Precision{client.Nanoseconds, client.Microseconds, client.Milliseconds, client.Seconds}
 	switch {
-	case !slices.Contains([]string{"", "lines", "csv"}, u.format):
-		return fmt.Errorf("--format %q is neither lines nor csv", u.format)
+	case !slices.Contains([]string{"", "lines", "csv", "parquet"}, u.format):
+		return fmt.Errorf("--format %q is not one of lines, csv and parquet", u.format)
 	case u.format == "lines" && u.csv.given():
 		return errors.New("--format lines does not go with the flags for CSV")
 	case !slices.Contains(precisions, u.batches.Precision):
@@ -185,7 +205,12 @@ func (u *upload) send(path string) error {
 		in = file
 	}
 	u.csv.options.Stream = isStream(in)
-	if file, ok := in.(*os.File); ok && !u.csv.options.Stream {
+	file, _ := in.(*os.File)
+	if u.csv.options.Stream {
+		file = nil
+	}
+	// An import sends nothing before the end, so it finds damage in time.
+	if file != nil && u.collector == nil {
 		if err := checkGzip(u.cmd.Context(), file); err != nil {
 			return err
 		}
@@ -195,11 +220,12 @@ func (u *upload) send(path string) error {
 		defer bar.Exit() //nolint:errcheck // The bar is only decoration.
 		in = io.TeeReader(in, bar)
 	}
-	return u.sendText(path, in)
+	return u.sendText(path, in, file)
 }
 
 // sendText stops reading at a signal, or when the writer has stopped. What it has read by then is still sent or reported.
-func (u *upload) sendText(path string, in io.Reader) error {
+// The file is the input, if that is a regular one.
+func (u *upload) sendText(path string, in io.Reader, file *os.File) error {
 	name := inputName(path)
 	reading, stopReading := context.WithCancelCause(context.Background())
 	defer stopReading(nil)
@@ -210,19 +236,16 @@ func (u *upload) sendText(path string, in io.Reader) error {
 		time.AfterFunc(stopGrace, func() { stopSending(errInterrupted) })
 	})()
 
-	text, err := u.decode(&stoppableReader{ctx: reading, in: in})
+	config := u.batches
+	read, err := u.readerOf(reading, path, &stoppableReader{ctx: reading, in: in}, file, &config)
 	if err != nil {
 		return err
+	} else if u.collector != nil {
+		_, err := read(u.collector)
+		return cmp.Or(err, u.collector.Close())
 	}
-	config, read := u.batches, u.readLines
 	config.OnResult = func(result client.Result) { u.summary.add(name, result) }
 	config.OnBacklog = func(backlog client.Backlog) { describeBacklog(u.cmd.ErrOrStderr(), backlog) }
-	if u.format == "csv" || u.format == "" && (u.csv.given() || isNamedCSV(path)) {
-		if err := u.learnFields(reading); err != nil {
-			return err
-		}
-		config.Precision, read = client.Nanoseconds, u.readCSV
-	}
 	var out sink = &printer{bufio.NewWriter(u.cmd.OutOrStdout()), u.access.MeterTag, config.OnResult}
 	if !u.dryRun {
 		writer := u.api.NewWriter(sending, config)
@@ -232,7 +255,7 @@ func (u *upload) sendText(path string, in io.Reader) error {
 		}()
 		out = writer
 	}
-	taken, err := read(reading, name, text, out)
+	taken, err := read(out)
 	if errors.Is(err, lines.ErrDamaged) {
 		err = fmt.Errorf("%w, so lines up to %d may have been sent with wrong values", err, taken)
 	}
@@ -245,8 +268,37 @@ func (u *upload) sendText(path string, in io.Reader) error {
 	return err
 }
 
-// readLines returns the last line that it dealt with, as readCSV does.
-func (u *upload) readLines(_ context.Context, name string, text io.Reader, out sink) (int, error) {
+// A reader gives the points of an input to a sink, and returns the last line that it dealt with.
+type reader func(out sink) (taken int, _ error)
+
+// readerOf returns the reader for an input's format. It sets the precision of the lines that will be sent.
+func (u *upload) readerOf(ctx context.Context, path string, in io.Reader, file *os.File, config *client.WriterConfig) (reader, error) {
+	raw, err := u.unpack(in)
+	if err != nil {
+		return nil, err
+	}
+	if gzipped := u.csv.options.Checked; gzipped {
+		file = nil
+	}
+	start, _ := raw.Peek(len(parquettable.Signature)) // An error comes again with the next read.
+	name, isParquet := inputName(path), u.format == "parquet" || string(start) == parquettable.Signature
+	if !isParquet && (u.format == "lines" || u.format == "" && !u.csv.given() && !isNamedCSV(path)) {
+		return func(out sink) (int, error) { return u.readLines(name, u.decode(raw), out) }, nil
+	}
+	config.Precision = client.Nanoseconds
+	if isParquet {
+		return func(out sink) (int, error) { return u.readParquet(ctx, name, raw, file, out) }, u.learnFields(ctx)
+	}
+	return func(out sink) (int, error) {
+		rows, err := csvimport.NewReader(u.decode(raw), u.csv.options)
+		if err != nil {
+			return 0, err
+		}
+		return u.readRows(ctx, name, rows, out)
+	}, u.learnFields(ctx)
+}
+
+func (u *upload) readLines(name string, text io.Reader, out sink) (int, error) {
 	for in := lines.NewReader(text); ; {
 		line, err := in.Next()
 		switch {

@@ -20,7 +20,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/server/api"
 )
 
-// csvFlags are the flags of `wattshed write` that apply only to CSV.
+// csvFlags are the flags that apply only to CSV and Parquet.
 type csvFlags struct {
 	set                    *pflag.FlagSet
 	options                csvimport.Options
@@ -139,13 +139,12 @@ func (u *upload) anchorShift(name string, first time.Time) {
 	u.cmd.PrintErrf("%s: shifting as --shift-to %s=%s does\n", name, replay.First.UTC().Format(time.RFC3339Nano), replay.Start.UTC().Format(time.RFC3339Nano))
 }
 
-func (u *upload) readCSV(ctx context.Context, name string, text io.Reader, out sink) (taken int, _ error) {
-	rows, err := csvimport.NewReader(text, u.csv.options)
-	if err != nil {
-		return 0, err
-	}
+func (u *upload) readRows(ctx context.Context, name string, rows *csvimport.Reader, out sink) (taken int, _ error) {
 	defer func() { u.summary.Blank, u.summary.Titles = u.summary.Blank+rows.Blank, u.summary.Titles+rows.Titles }()
 	for anchored, first := u.csv.shiftTo == "", true; ; first = false {
+		if u.collector != nil && u.csv.shiftTo == "" {
+			rows.ReadPlain(u.collector.AddPlain)
+		}
 		p, line, err := rows.Next()
 		// The first rows may show that one more column is needed.
 		if first && len(rows.Unused()) > 0 {

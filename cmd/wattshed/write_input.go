@@ -21,16 +21,20 @@ func isNamedCSV(path string) bool {
 	return ending == ".csv" || ending == ".tsv"
 }
 
+// unpack returns an input's bytes, without any gzip.
+func (u *upload) unpack(in io.Reader) (raw *bufio.Reader, err error) {
+	raw, u.csv.options.Checked, err = lines.Unpack(bufio.NewReaderSize(in, textChunkBytes))
+	return raw, err
+}
+
 // decode returns an input's text in UTF-8.
-func (u *upload) decode(in io.Reader) (io.Reader, error) {
-	raw, gzipped, err := lines.Unpack(bufio.NewReaderSize(in, textChunkBytes))
-	if err != nil {
-		return nil, err
-	}
+func (u *upload) decode(raw *bufio.Reader) io.Reader {
 	start, _ := raw.Peek(2) // an error comes again with the next read
 	u.converts = u.decoder != transform.Nop || string(start) == "\xff\xfe" || string(start) == "\xfe\xff"
-	u.csv.options.Checked = gzipped
-	return transform.NewReader(raw, unicode.BOMOverride(u.decoder)), nil
+	if !u.converts && string(start) != "\xef\xbb" { // That begins the byte-order mark of UTF-8.
+		return raw
+	}
+	return transform.NewReader(raw, unicode.BOMOverride(u.decoder))
 }
 
 // checkGzip reads a gzipped file to its end, and leaves its offset as it is. The checksum comes last, and a damaged

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -24,7 +25,7 @@ const (
 )
 
 var refusalAdvice = map[client.Reason]string{
-	client.TooOld:       "older than the cluster's max-age; --shift-to replays an old CSV recording now",
+	client.TooOld:       "older than the cluster's max-age; `wattshed import` loads history, and --shift-to replays an old CSV recording now",
 	client.Future:       "stamped ahead of the cluster's clock; check the zone or the precision",
 	client.Conflict:     "the point is stored with another value, which stands",
 	client.Invalid:      "not understood",
@@ -35,12 +36,17 @@ var refusalAdvice = map[client.Reason]string{
 
 // writeSummary gathers the outcomes of all the lines of all the files.
 type writeSummary struct {
-	Stored int `json:"stored"`
+	// Edit is the number of an import.
+	Edit   uint64 `json:"edit,omitempty"`
+	Stored int    `json:"stored"`
 	// Blank counts CSV rows in which every value was missing.
 	Blank int `json:"blank"`
 	// Titles counts CSV lines that were passed over as titles or repeated headers.
 	Titles  int                             `json:"titles"`
 	Refused map[client.Reason]*refusedLines `json:"refused"`
+
+	// advice goes before refusalAdvice.
+	advice map[client.Reason]string
 
 	mu   sync.Mutex
 	file *os.File
@@ -72,15 +78,7 @@ func (s *writeSummary) add(input string, result client.Result) {
 	defer s.mu.Unlock()
 	s.Stored += result.Accepted
 	for _, refusal := range result.Refused {
-		if s.Refused[refusal.Reason] == nil {
-			s.Refused[refusal.Reason] = new(refusedLines)
-		}
-		lines := s.Refused[refusal.Reason]
-		lines.Count += len(refusal.Lines)
-		s.news = fmt.Sprintf("%s, %s: %s", refusal.Reason, input, refusal.Detail)
-		if len(lines.Examples) < maxRefusalExamples {
-			lines.Examples = append(lines.Examples, input+": "+refusal.Detail)
-		}
+		s.count(refusal.Reason, len(refusal.Lines), input+": "+refusal.Detail)
 		if s.list != nil {
 			for _, line := range refusal.Lines {
 				fmt.Fprintf(s.list, "%s:%d: %s\n", input, line, refusal.Reason)
@@ -89,29 +87,55 @@ func (s *writeSummary) add(input string, result client.Result) {
 	}
 }
 
-// tellRefusals reports new refusals from time to time, until the function that it returns is called.
-func (s *writeSummary) tellRefusals(out io.Writer) (stop func()) {
+// addUnnumbered adds refused points whose lines are not known.
+func (s *writeSummary) addUnnumbered(reason client.Reason, points int, detail string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.count(reason, points, detail); s.list != nil {
+		fmt.Fprintf(s.list, "%s: %s\n", detail, reason)
+	}
+}
+
+func (s *writeSummary) count(reason client.Reason, n int, example string) {
+	if s.Refused[reason] == nil {
+		s.Refused[reason] = new(refusedLines)
+	}
+	lines := s.Refused[reason]
+	lines.Count, s.news = lines.Count+n, fmt.Sprintf("%s, %s", reason, example)
+	if len(lines.Examples) < maxRefusalExamples {
+		lines.Examples = append(lines.Examples, example)
+	}
+}
+
+// repeatedly calls tell every tellEvery, until the function that it returns is called.
+func repeatedly(tell func()) (stop func()) {
 	done := make(chan struct{})
 	go func() {
-		for tick := time.Tick(tellEvery); ; {
+		for tick := time.Tick(tellEvery); ; tell() {
 			select {
 			case <-done:
 				return
 			case <-tick:
 			}
-			s.mu.Lock()
-			if s.news != "" {
-				fmt.Fprintf(out, "So far %s stored and %s refused. The latest is %s\n", humanize.Comma(int64(s.Stored)), humanize.Comma(int64(s.refused())), s.news)
-			}
-			s.news = ""
-			if s.list != nil {
-				// An error stays in the list, and finish returns it.
-				_ = s.list.Flush()
-			}
-			s.mu.Unlock()
 		}
 	}()
 	return func() { done <- struct{}{} }
+}
+
+// tellRefusals reports new refusals from time to time, until the function that it returns is called.
+func (s *writeSummary) tellRefusals(out io.Writer) (stop func()) {
+	return repeatedly(func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.news != "" {
+			fmt.Fprintf(out, "So far %s stored and %s refused. The latest is %s\n", humanize.Comma(int64(s.Stored)), humanize.Comma(int64(s.refused())), s.news)
+		}
+		s.news = ""
+		if s.list != nil {
+			// An error stays in the list, and finish returns it.
+			_ = s.list.Flush()
+		}
+	})
 }
 
 func describeBacklog(out io.Writer, b client.Backlog) {
@@ -161,7 +185,7 @@ func (s *writeSummary) describeRefusals(out io.Writer) {
 		fmt.Fprintf(out, "%s skipped: the line is a title or a repeated header\n", humanize.Comma(int64(s.Titles)))
 	}
 	for _, reason := range slices.Sorted(maps.Keys(s.Refused)) {
-		fmt.Fprintf(out, "%s %s: %s\n", humanize.Comma(int64(s.Refused[reason].Count)), reason, refusalAdvice[reason])
+		fmt.Fprintf(out, "%s %s: %s\n", humanize.Comma(int64(s.Refused[reason].Count)), reason, cmp.Or(s.advice[reason], refusalAdvice[reason]))
 		for _, example := range s.Refused[reason].Examples {
 			fmt.Fprintf(out, "    %s\n", example)
 		}

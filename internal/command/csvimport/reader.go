@@ -113,19 +113,16 @@ type Reader struct {
 	datesSuffice bool
 	numbers      numberReader
 	values       []client.Value
+	// table stands in for the text, if it is set.
+	table   Table
+	stretch stretchReading
 }
 
 // NewReader finds the header in UTF-8 text.
 func NewReader(text io.Reader, options Options) (*Reader, error) {
-	for role := range options.Columns {
-		if usualNames[role] == nil && !slices.Contains(options.Fields, role) {
-			return nil, fmt.Errorf("--column %s is not meter, time, date, field, value or one of the fields %s", role, strings.Join(options.Fields, ","))
-		}
-	}
-	r := &Reader{
-		options: options, text: source{lines: lines.NewReader(text), stream: options.Stream, checked: options.Checked}, courses: map[string]course{},
-		times: newTimeReader(options), numbers: newNumberReader(options),
-		titles: map[string]place{}, namedFields: map[string]string{}, firstUnits: map[string]string{},
+	r, err := newReader(text, options)
+	if err != nil {
+		return nil, err
 	}
 	start, err := r.findStart()
 	if err == nil {
@@ -136,6 +133,19 @@ func NewReader(text io.Reader, options Options) (*Reader, error) {
 	}
 	r.times.column = r.header.timeText(r.header.names)
 	return r, nil
+}
+
+func newReader(text io.Reader, options Options) (*Reader, error) {
+	for role := range options.Columns {
+		if usualNames[role] == nil && !slices.Contains(options.Fields, role) {
+			return nil, fmt.Errorf("--column %s is not meter, time, date, field, value or one of the fields %s", role, strings.Join(options.Fields, ","))
+		}
+	}
+	return &Reader{
+		options: options, text: source{lines: lines.NewReader(text), stream: options.Stream, checked: options.Checked}, courses: map[string]course{},
+		times: newTimeReader(options), numbers: newNumberReader(options),
+		titles: map[string]place{}, namedFields: map[string]string{}, firstUnits: map[string]string{},
+	}, nil
 }
 
 // Unused lists the columns that are not imported.
@@ -229,6 +239,10 @@ func (r *Reader) await(i int, patience *time.Duration) bool {
 
 // readRecord adds the next record to those ahead, unless it is empty or repeats the header.
 func (r *Reader) readRecord() {
+	if r.table != nil {
+		r.readTableRow()
+		return
+	}
 	row, length := r.text.peekRecord(0, r.cells, r.header.delimiter, r.standsAlone)
 	text := r.text.peek(0).text
 	r.text.skip(length)
@@ -355,7 +369,7 @@ func (r *Reader) point() (p client.Point, err error) {
 			return p, fmt.Errorf("the meter id %.140s goes on after its closing quote", p.Meter)
 		}
 		if p.Meter != r.goodID || p.Meter == "" {
-			if err := checkID(p.Meter); err != nil {
+			if err := r.checkID(p.Meter); err != nil {
 				return p, err
 			}
 			r.goodID = p.Meter

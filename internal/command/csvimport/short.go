@@ -3,6 +3,7 @@ package csvimport
 import (
 	"errors"
 	"fmt"
+	"strings"
 )
 
 // Some programs leave out a row's last cells when they are empty. But a row is also short if it was cut off, or has
@@ -32,7 +33,7 @@ func (w *widths) count(row *record, width int) {
 	w.rows++
 	w.keepsEmpty = w.keepsEmpty || cells[len(cells)-1] == ""
 	for i := min(len(cells), width) - 1; i > w.lastNumber; i-- {
-		if isNumeric(cells[i]) || len(cells[i]) > 1 && cells[i][0] == '-' && isDigit(cells[i][1]) {
+		if startsLikeNumber(cells[i]) {
 			w.lastNumber = i
 		}
 	}
@@ -43,6 +44,8 @@ func (w *widths) count(row *record, width int) {
 		}
 	}
 }
+
+func startsLikeNumber(cell string) bool { return isNumeric(strings.TrimPrefix(cell, "-")) }
 
 // explains reports whether a short row can be taken to lack only empty cells at its end. One such row is enough if
 // it lacks nothing but notes.

@@ -33,10 +33,16 @@ func NewReader(text io.Reader) *Reader {
 type lineFeeds struct {
 	text    io.Reader
 	afterCR bool
+	// err is kept, since a look ahead may meet it before the reading does.
+	err error
 }
 
 func (f *lineFeeds) Read(p []byte) (int, error) {
+	if f.err != nil {
+		return 0, f.err
+	}
 	n, err := f.text.Read(p)
+	f.err = err
 	out := p[:0]
 	for rest := p[:n]; len(rest) > 0; {
 		if f.afterCR && rest[0] == '\n' {
@@ -79,4 +85,17 @@ func (r *Reader) Next() ([]byte, error) {
 func (r *Reader) Ready() bool {
 	held, _ := r.text.Peek(r.text.Buffered())
 	return bytes.IndexByte(held, '\n') >= 0
+}
+
+// Ahead returns the whole lines among the next bytes of the text, up to MaxBytes, without passing them. Each ends in an LF. They are valid
+// until another method is called.
+func (r *Reader) Ahead(size int) []byte {
+	held, _ := r.text.Peek(size) // Next returns the error in its turn.
+	return held[:bytes.LastIndexByte(held, '\n')+1]
+}
+
+// Skip passes some lines that Ahead has returned, which have a size.
+func (r *Reader) Skip(lines, size int) {
+	_, _ = r.text.Discard(size) // They are held already.
+	r.Number += lines
 }

@@ -38,7 +38,6 @@ var otherFormats = []struct {
 	{257, "ustar\x00", "a tar archive"},
 	{257, "ustar  \x00", "a tar archive"},
 	{0, "\xd0\xcf\x11\xe0", "an xls workbook"},
-	{0, "PAR1\x15", "a Parquet file"},
 }
 
 // Unpack returns the text of an input that is plain or gzipped, and reports which. It refuses other formats by name.
@@ -53,7 +52,7 @@ func Unpack(in *bufio.Reader) (text *bufio.Reader, gzipped bool, err error) {
 	first := start(in)
 	for _, format := range otherFormats {
 		if strings.HasPrefix(first[min(format.offset, len(first)):], format.signature) {
-			return nil, gzipped, fmt.Errorf("it is %s, and only text and gzip are read; unpack it, or save it as CSV", format.name)
+			return nil, gzipped, fmt.Errorf("it is %s, and only text, Parquet and gzip are read; unpack it, or save it as CSV", format.name)
 		}
 	}
 	return in, gzipped, nil

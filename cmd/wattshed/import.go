@@ -1,0 +1,159 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+	"github.com/spf13/cobra"
+
+	"github.com/veltra-grid/wattshed/internal/command/bulkimport"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/role/importer"
+)
+
+// importRetryFor outlasts the restart of a store or of the cold store.
+const importRetryFor = 2 * time.Minute
+
+// A row's tag has its line below lineBits, and the number of its input above those.
+const lineBits = 40
+
+// importRun is one run of `wattshed import`.
+type importRun struct {
+	*upload
+	replace, yes bool
+	paths        []string
+	settings     cluster.Settings
+	spool        *bulkimport.Spool
+
+	// clashes counts the rows that the sorting has left out, and clashed has the tags of the first.
+	clashing sync.Mutex
+	clashes  int
+	clashed  map[int]bool
+}
+
+func newImportCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "import [--replace [--yes]] FILE...",
+		Short: "Load history from CSV, line protocol or Parquet, or correct it",
+		Long: "Import loads points of any age that the cluster retains. The files and their rows may be in any order.\n" +
+			"It sorts them all in a temporary file under TMPDIR first, and sends nothing if one cannot be read.\n" +
+			"It exits 1 unless every point is stored. Running it again is harmless, and finishes one that was stopped.",
+		GroupID: groupData,
+		Args:    positional(0, math.MaxInt, "files"),
+		Example: "  wattshed import 2025-*.csv.gz --tz Europe/Berlin\n" +
+			"  wattshed import export/day=*/*.parquet\n" +
+			"  wattshed import --replace corrections.csv",
+	}
+	r, flags := &importRun{upload: newUpload(cmd), clashed: map[int]bool{}}, cmd.Flags()
+	flags.BoolVar(&r.replace, "replace", false, "let the files' values take the place of stored or erased ones")
+	flags.BoolVar(&r.yes, "yes", false, "with --replace, do not ask first")
+	flags.IntVar(&r.batches.BatchLines, "batch", bulkimport.DefaultBatchPoints, "about how many points a request has at most")
+	flags.IntVar(&r.batches.Parallel, "parallel", bulkimport.DefaultParallel, "requests in flight")
+	flags.Var((*duration)(&r.access.RetryFor), "retry-for", "stop when a request has failed for this long (default 2m)")
+	flags.Bool("gzip", false, "has no effect, since the requests are always compressed")
+	r.runWith(r.run)
+	return cmd
+}
+
+func (r *importRun) run(paths []string) (err error) {
+	ctx := r.cmd.Context()
+	switch r.paths, r.summary.advice = paths, importAdvice; {
+	case r.dryRun:
+		return r.sendAll(paths)
+	case r.replace && !r.yes && slices.Contains(paths, standardInput):
+		return usageError{errors.New("--replace needs --yes to read standard input")}
+	}
+	if r.settings, err = clusterSettings(ctx, r.api); err != nil {
+		return err
+	} else if err := r.chooseFields(); err != nil {
+		return err
+	}
+	r.spool, err = bulkimport.NewSpool(&r.settings, r.refuseClash)
+	if err != nil {
+		return err
+	}
+	defer r.spool.Close()
+	if err := cmp.Or(r.readAll(r.spool.Add), r.spool.Finish()); err != nil {
+		return fmt.Errorf("%w; nothing was imported", err)
+	}
+	if r.replace && r.spool.Rows > 0 {
+		warning := fmt.Sprintf("The values of %s will take the place of those that the cluster has for their meters and times.", english.Plural(int(r.spool.Rows), "row", ""))
+		if err := confirm(r.cmd, warning, r.yes); err != nil {
+			return err
+		}
+	}
+	return r.sendSpool(ctx)
+}
+
+// chooseFields has the readers look for the cluster's fields, or for those of --fields, in the cluster's order.
+func (r *importRun) chooseFields() error {
+	if err := r.settings.Validate(); err != nil {
+		return fmt.Errorf("the answer to /v1/settings is not a cluster's; check the URL: %w", err)
+	}
+	chosen := &r.csv.options.Fields
+	if r.askedFields = true; !r.cmd.Flags().Changed("fields") {
+		*chosen = r.settings.Fields
+	}
+	if i := slices.IndexFunc(*chosen, func(name string) bool { return !slices.Contains(r.settings.Fields, name) }); i >= 0 {
+		return fmt.Errorf("the cluster has no field %q; `wattshed settings --add-fields` adds it", (*chosen)[i])
+	}
+	*chosen = slices.DeleteFunc(slices.Clone(r.settings.Fields), func(name string) bool { return !slices.Contains(*chosen, name) })
+	return nil
+}
+
+// readAll gives the rows of all the inputs to take, each with its tag.
+func (r *importRun) readAll(take importer.Row) error {
+	unit, _ := time.ParseDuration("1" + string(r.batches.Precision)) // It has been checked.
+	rows := &rowSink{lines: importer.Lines{Settings: r.settings, Unit: unit}, chosen: r.csv.options.Fields, take: take, failure: r.spool.Err}
+	r.collector = rows
+	defer tellProgress(r.cmd, func() string { return fmt.Sprintf("So far %s rows read.", humanize.Comma(rows.counted.Load())) })()
+	for i, path := range r.paths {
+		rows.input, rows.invalid = i<<lineBits, func(line int, cause error) { r.summary.add(inputName(path), invalidLine(line, cause)) }
+		if err := r.send(path); err != nil {
+			return fmt.Errorf("%s: %w", inputName(path), err)
+		}
+	}
+	return nil
+}
+
+// tellProgress prints a line from time to time, until the function that it returns is called.
+func tellProgress(cmd *cobra.Command, line func() string) (stop func()) {
+	return repeatedly(func() { cmd.PrintErrln(line()) })
+}
+
+func (r *importRun) sendSpool(ctx context.Context) error {
+	if !r.cmd.Flags().Changed("retry-for") {
+		r.access.RetryFor = importRetryFor
+	}
+	patient, err := r.conn.open(r.access)
+	if err != nil {
+		return err
+	}
+	defer patient.Close()
+	sender := bulkimport.Sender{
+		API: patient, Settings: &r.settings, Replace: r.replace, Parallel: r.batches.Parallel, BatchPoints: min(r.batches.BatchLines, importer.MaxPoints/2),
+	}
+	stop := tellProgress(r.cmd, func() string {
+		sent, committed := sender.Progress()
+		return fmt.Sprintf("So far %s points of %s rows sent, and %s committed.", humanize.Comma(sent), humanize.Comma(r.spool.Rows), humanize.Comma(committed))
+	})
+	result, err := sender.Send(ctx, r.spool)
+	stop()
+	r.summary.Edit, r.summary.Stored = result.Edit, int(result.Accepted)
+	r.report(result, err == nil)
+	if ctx.Err() != nil && err != nil {
+		err = errInterrupted
+	}
+	if err != nil {
+		return fmt.Errorf("%w; what was stored stays, and the same command finishes the import", err)
+	}
+	return nil
+}

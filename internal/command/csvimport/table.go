@@ -1,0 +1,50 @@
+package csvimport
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// A Table is rows whose cells have types, so that nothing about their layout, their ids or their numbers is in doubt.
+type Table interface {
+	// Names returns those of the columns.
+	Names() []string
+	// Want is called before the first row. The cells of other columns may then be left empty, unless they are text.
+	Want(columns []int)
+	// Next appends the cells of a row, or returns io.EOF. Numbers have a decimal point, and times are spelt as in ISO 8601.
+	Next(cells []string) ([]string, error)
+}
+
+// NewTableReader returns a Reader that finds its columns and reads its times as it would in CSV. Its lines are the rows, from 1.
+func NewTableReader(table Table, options Options) (*Reader, error) {
+	options.Decimal, options.Stream = '.', false
+	r, err := newReader(nil, options)
+	if err != nil {
+		return nil, err
+	}
+	h := matchHeader(table.Names(), '\t', options)
+	if !h.hasTimeAndValue() {
+		return nil, fmt.Errorf("the columns %.40q do not name both a time and one of the fields %s; give --column time=NAME,FIELD=NAME", h.names, strings.Join(options.Fields, ", "))
+	} else if h.problem != nil {
+		return nil, h.problem
+	}
+	table.Want(append(h.used(), h.end))
+	r.table, r.header, r.lastUsed, r.shape.surveyed, r.times.column = table, h, slices.Max(h.used()), true, h.timeText(h.names)
+	return r, nil
+}
+
+// readTableRow is readRecord for a Table.
+func (r *Reader) readTableRow() {
+	r.widths.rows++
+	cells, err := r.table.Next(r.cells)
+	r.ahead, r.cells = append(r.ahead, record{line: r.widths.rows, cells: cells, err: err}), nil
+}
+
+// checkID is the function of that name, but takes a Table's ids as they are.
+func (r *Reader) checkID(id string) error {
+	if r.table != nil && id != "" {
+		return nil
+	}
+	return checkID(id)
+}

@@ -1,0 +1,131 @@
+package parquettable
+
+import (
+	"fmt"
+	"math/big"
+	"strconv"
+	"time"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
+)
+
+// A speller appends the text of a value that is not null.
+type speller func(dst []byte, v parquet.Value) []byte
+
+const (
+	day = 24 * time.Hour
+	// localLayout is for a time that has no zone, as pandas and DuckDB write by default.
+	localLayout = "2006-01-02T15:04:05.999999999"
+	// unixJulianDay is the number of 1 January 1970 in the days that a 96-bit timestamp counts.
+	unixJulianDay = 2_440_588
+)
+
+// spellerOf returns the speller for a type, and whether that is text.
+func spellerOf(t parquet.Type) (_ speller, isText bool) {
+	if logical := t.LogicalType(); logical != nil {
+		if spell := logicalSpeller(logical); spell != nil {
+			return spell, false
+		}
+	}
+	switch t.Kind() {
+	case parquet.Int32, parquet.Int64:
+		return func(dst []byte, v parquet.Value) []byte { return strconv.AppendInt(dst, integerOf(v), 10) }, false
+	case parquet.Int96:
+		return func(dst []byte, v parquet.Value) []byte {
+			words := v.Int96()
+			midnight := (int64(int32(words[2])) - unixJulianDay) * int64(day/time.Second)
+			return time.Unix(midnight, int64(words[1])<<32|int64(words[0])).UTC().AppendFormat(dst, localLayout)
+		}, false
+	case parquet.Float:
+		return func(dst []byte, v parquet.Value) []byte {
+			return strconv.AppendFloat(dst, float64(v.Float()), 'f', -1, 32)
+		}, false
+	case parquet.Double:
+		return func(dst []byte, v parquet.Value) []byte { return strconv.AppendFloat(dst, v.Double(), 'f', -1, 64) }, false
+	case parquet.Boolean:
+		return func(dst []byte, v parquet.Value) []byte { return strconv.AppendBool(dst, v.Boolean()) }, false
+	default:
+		return func(dst []byte, v parquet.Value) []byte { return append(dst, v.ByteArray()...) }, true
+	}
+}
+
+// logicalSpeller returns nil for a type that is spelt as it is stored.
+func logicalSpeller(logical *format.LogicalType) speller {
+	switch t := logical.Value.(type) {
+	case *format.TimestampType:
+		if t.IsAdjustedToUTC {
+			return timeSpeller(unitOf(t.Unit), time.RFC3339Nano)
+		}
+		return timeSpeller(unitOf(t.Unit), localLayout)
+	case *format.Float16Type: // Its bytes could pass for digits.
+		return func(dst []byte, _ parquet.Value) []byte { return append(dst, "a 16-bit float"...) }
+	case *format.TimeType:
+		return timeSpeller(unitOf(t.Unit), "15:04:05.999999999")
+	case *format.DateType:
+		return func(dst []byte, v parquet.Value) []byte {
+			return time.Unix(integerOf(v)*int64(day/time.Second), 0).UTC().AppendFormat(dst, time.DateOnly)
+		}
+	case *format.DecimalType:
+		return func(dst []byte, v parquet.Value) []byte { return appendDecimal(dst, v, t.Scale) }
+	case *format.UUIDType:
+		return func(dst []byte, v parquet.Value) []byte {
+			id := v.ByteArray()
+			return fmt.Appendf(dst, "%x-%x-%x-%x-%x", id[:4], id[4:6], id[6:8], id[8:10], id[10:])
+		}
+	case *format.IntType:
+		if t.IsSigned {
+			return nil
+		}
+		return func(dst []byte, v parquet.Value) []byte {
+			if v.Kind() == parquet.Int32 {
+				return strconv.AppendUint(dst, uint64(v.Uint32()), 10)
+			}
+			return strconv.AppendUint(dst, v.Uint64(), 10)
+		}
+	}
+	return nil
+}
+
+func integerOf(v parquet.Value) int64 {
+	if v.Kind() == parquet.Int32 {
+		return int64(v.Int32())
+	}
+	return v.Int64()
+}
+
+func unitOf(unit format.TimeUnit) time.Duration {
+	switch unit.Value.(type) {
+	case *format.MilliSeconds:
+		return time.Millisecond
+	case *format.MicroSeconds:
+		return time.Microsecond
+	}
+	return time.Nanosecond
+}
+
+func timeSpeller(unit time.Duration, layout string) speller {
+	perSecond := int64(time.Second / unit)
+	return func(dst []byte, v parquet.Value) []byte {
+		count := integerOf(v)
+		return time.Unix(count/perSecond, count%perSecond*int64(unit)).UTC().AppendFormat(dst, layout)
+	}
+}
+
+// appendDecimal spells an integer, or the bytes of one in two's complement, as a count of 10^-scale.
+func appendDecimal(dst []byte, v parquet.Value, scale int32) []byte {
+	if v.Kind() == parquet.Int32 || v.Kind() == parquet.Int64 {
+		dst = strconv.AppendInt(dst, integerOf(v), 10)
+	} else {
+		stored := v.ByteArray()
+		n := new(big.Int).SetBytes(stored)
+		if n.BitLen() == 8*len(stored) && len(stored) > 0 {
+			n.Sub(n, new(big.Int).Lsh(big.NewInt(1), uint(8*len(stored))))
+		}
+		dst = n.Append(dst, 10)
+	}
+	if scale == 0 {
+		return dst
+	}
+	return strconv.AppendInt(append(dst, 'e'), -int64(scale), 10)
+}
