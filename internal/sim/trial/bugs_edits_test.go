@@ -1,0 +1,32 @@
+package trial
+
+// editBugs break the rules by which deletes and replaces hold, and by which a purge is proved.
+var editBugs = []bug{
+	{"the open window takes an edited point", directed(trialFolder, "TestEditsOutlastARestore"), []edit{
+		{"storage/hot/engine.go", "c.EditedUntil > e.Floor()", "c.EditedUntil < 0"},
+	}},
+	{"sums trust the totals of edited meters", directed(trialFolder, "TestEditsOutlastARestore"), []edit{
+		{"storage/catalog/claim.go", "point.JoinRanges(ranges).Within", "point.JoinRanges(ranges[:0]).Within"},
+	}},
+	{"a restore forgets the claims", directed(trialFolder, "TestEditsOutlastARestore"), []edit{
+		{"storage/catalog/manifest.go", "m.Posted, m.Edited", "m.Posted, Edited{}"},
+	}},
+	{"salvage drops versions", directed(trialFolder, "TestSalvageNeitherUndoesNorLosesAnEdit"), []edit{
+		{"role/store/recovery/salvage.go", "destination{p.Group, version}", "destination{p.Group, 0}"},
+	}},
+	{"absorbing drops versions", directed(trialFolder, "TestEditsOutlastTheLossOfEveryDisk"), []edit{
+		{"storage/cold/absorb.go", "StoreLate(points, version)", "StoreLate(points, 0)"},
+	}},
+	{"a corrected value is called lost", directed(trialFolder, "TestSalvageNeitherUndoesNorLosesAnEdit"), []edit{
+		{"storage/hot/annex/precedence.go", "return 0, salvaged && (", "return 0, false && ("},
+	}},
+	{"a purge ignores the log", directed(trialFolder, "TestErasedValuesAreInNoFileOnceTheDeleteIsDone"), []edit{
+		{"role/store/purge/disk.go", "case logged:", "case logged && false:"},
+	}},
+	{"a purge ignores the bucket", directed(trialFolder, "TestErasedValuesAreInNoFileOnceTheDeleteIsDone"), []edit{
+		{"storage/cold/leftover.go", "return !o.Manifest &&", "return false &&"},
+	}},
+	{"a purge ignores what is set aside", directed(trialFolder, "TestADeleteWaitsForAStoreThatIsAwayAndForWhatItSetsAside"), []edit{
+		{"role/store/purge/disk.go", "case len(folders) > 0:", "case len(folders) < 0:"},
+	}},
+}

@@ -1,0 +1,147 @@
+package trial
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/importer"
+)
+
+// correct replaces the load of one point.
+func (p *poster) correct(at int64) {
+	values, request := p.want[at], cluster.EditRequest{RequestID: fmt.Sprint(p.Now()), Kind: cluster.EditReplace}
+	values[loadField] += 1000
+	p.run("replacing", func(h *host) error {
+		number, err := h.node.Edits.Begin(request)
+		if err != nil {
+			return err
+		}
+		line := fmt.Appendf(nil, "r,meter=a load=%v %d\n", values[loadField], at)
+		staged, err := importer.New(h.node.Agent).StageLines(importer.PieceID{Edit: number, Piece: 1}, line, time.Nanosecond)
+		if err == nil && staged.Accepted != 1 {
+			err = fmt.Errorf("the line gets %+v", staged)
+		}
+		return err
+	})
+	p.want[at] = values
+}
+
+// editEveryKind corrects and erases points of a block, an annex and the open window, and restores one. It returns their first loads.
+func (p *poster) editEveryKind(onTime []int64, late [2]int64) (old map[int64]float64) {
+	old = map[int64]float64{}
+	corrected, erased := []int64{onTime[0], late[0], onTime[len(onTime)-2]}, []int64{onTime[1], onTime[2], late[1], onTime[len(onTime)-1]}
+	for _, at := range slices.Concat(corrected, erased) {
+		old[at] = p.want[at][loadField]
+	}
+	for _, at := range erased {
+		p.erase("a", at, at+1)
+	}
+	for _, at := range append(corrected, corrected[0], erased[0]) {
+		p.correct(at)
+	}
+	p.keepsEdits(old)
+	return old
+}
+
+// keepsEdits requires that the wanted points stand, and that the old ones are conflicts.
+func (p *poster) keepsEdits(old map[int64]float64) {
+	p.holds()
+	for _, at := range slices.Sorted(maps.Keys(old)) {
+		p.run("resending", func(h *host) error {
+			outcome := p.offer(h, at, loadField, old[at])
+			if p.require(outcome != point.Stored, "the old value of %s is accepted", clock(at)); outcome != point.Conflict {
+				return fmt.Errorf("it is %v", outcome)
+			}
+			return nil
+		})
+	}
+	p.holds()
+}
+
+// awaitNoLoss waits until no group is known to lack a point.
+func (p *poster) awaitNoLoss() {
+	p.await("ending the known losses", 3*time.Minute, func() error {
+		for _, g := range p.hosts[0].node.Agent.View().Groups {
+			if len(g.Losses) > 0 {
+				return fmt.Errorf("group %d has %+v", g.ID, g.Losses)
+			}
+		}
+		return nil
+	})
+}
+
+func inEditedPoster(t *testing.T, coldURL string, script func(p *poster, edit func() map[int64]float64)) {
+	inPoster(t, time.Hour, coldURL, func(p *poster) {
+		onTime := p.live(20)
+		late := [2]int64{p.post(0), p.post(time.Minute)}
+		script(p, func() map[int64]float64 { return p.editEveryKind(onTime, late) })
+	})
+}
+
+func TestEditsOutlastARestore(t *testing.T) {
+	t.Run("of a backup", func(t *testing.T) {
+		inEditedPoster(t, "", func(p *poster, edit func() map[int64]float64) {
+			old := edit()
+			last := p.lastEdit()
+			p.backUp(0)
+			heir, _ := p.heir(p.buckets[backupURL])
+			heir.keepsEdits(old)
+			heir.erase("b", 0, math.MaxInt64)
+			heir.require(heir.lastEdit().Number == last.Number+1, "edit %d follows edit %d", heir.lastEdit().Number, last.Number)
+		})
+	})
+	t.Run("of the cold store", func(t *testing.T) {
+		inEditedPoster(t, posterURL, func(p *poster, edit func() map[int64]float64) {
+			old := edit()
+			p.Sleep(3 * posterWindow)
+			heir, _ := p.heir(p.cold)
+			heir.keepsEdits(old)
+		})
+	})
+}
+
+// The cold store has the old values in copies of blocks and annexes, and the corrections in later copies.
+func TestEditsOutlastTheLossOfEveryDisk(t *testing.T) {
+	inEditedPoster(t, posterURL, func(p *poster, edit func() map[int64]float64) {
+		old := edit()
+		p.Sleep(3 * posterWindow)
+		p.rebuild(nil)
+		p.Sleep(time.Minute)
+		for _, loss := range p.hosts[0].node.Agent.View().Groups[1].Losses {
+			p.require(len(loss.GivenUp) > 0 || loss.Shown.Index != 0, "a copy's points are called lost: %+v", loss)
+		}
+		p.keepsEdits(old)
+	})
+}
+
+func TestSalvageNeitherUndoesNorLosesAnEdit(t *testing.T) {
+	for name, checkpointed := range map[string]time.Duration{"from a log": 0, "from a checkpoint": 3 * posterWindow} {
+		t.Run(name, func(t *testing.T) {
+			inEditedPoster(t, "", func(p *poster, edit func() map[int64]float64) {
+				stores := p.with(cluster.Store)
+				stop := func(h *host) {
+					h.keptDown++
+					h.machine.CutPower()
+				}
+				stop(stores[2])
+				old := edit()
+				p.Sleep(checkpointed)
+				stop(stores[0])
+				stop(stores[1])
+				stores[2].keptDown--
+				p.recoverGroups()
+				p.Sleep(10 * time.Second)
+				stores[0].keptDown--
+				stores[1].keptDown--
+				p.awaitNoLoss()
+				p.keepsEdits(old)
+			})
+		})
+	}
+}
