@@ -221,3 +221,16 @@ func TestWithoutAColdStoreADeleteOnlyHides(t *testing.T) {
 		p.requirePurging("no cold store")
 	})
 }
+
+// A handover of nothing passes over the empty time after the late point, and must stop at the first block though that shows no point.
+func TestBlocksWhosePointsAreAllErasedGoCold(t *testing.T) {
+	inPoster(t, 30*time.Second, posterURL, func(p *poster) {
+		p.post(10 * time.Second)
+		p.live(5)
+		p.erase("a", 0, math.MaxInt64)
+		p.cold.Failure = 1
+		p.Sleep(time.Minute)
+		p.cold.Failure = 0
+		p.awaitPurged(func() { p.Sleep(time.Second) })
+	}, sweptSoon)
+}

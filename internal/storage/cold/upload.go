@@ -88,7 +88,11 @@ func (k *Keeper) skipEmpty(planned catalog.Edit, hot objstore.Snapshot) (catalog
 		return series != nil || failure != nil
 	}
 	if !hasPoints(0) {
-		planned.To, planned.Segment = start+width*int64(sort.Search(int((k.dueBelow()-start)/width), hasPoints)), nil
+		until := k.dueBelow()
+		if blocks := k.catalog.Blocks; len(blocks) > 0 {
+			until = min(until, blocks[0].From) // Its points must be accounted for, even if all are erased.
+		}
+		planned.To, planned.Segment = max(planned.To, start+width*int64(sort.Search(int((until-start)/width), hasPoints))), nil
 	}
 	return planned, failure
 }
