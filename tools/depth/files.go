@@ -142,6 +142,9 @@ func (w *groupWriter) eachPiece(runs []run, visit func(*point.Summaries) error) 
 			piece.Counts = f.Counts[a:b]
 			piece.Fields = append(piece.Fields, point.FieldSummaries{Counts: f.Counts[a:b], Min: f.Min[a:b], Max: f.Max[a:b], Sum: f.Sum[a:b]})
 		}
+		for t := r.from; w.Kinds && t < r.to; t += bucketWidth {
+			piece.Fields[load].Flows = append(piece.Fields[load].Flows, w.flowOf(r.meter, t))
+		}
 		if err := visit(&piece); err != nil {
 			return err
 		}

@@ -61,16 +61,10 @@ func flood(ctx context.Context, o options) error {
 		return err
 	}
 	defer s.cluster.Close()
-	writes := exec.CommandContext(ctx, o.binary, append([]string{
-		"bench", "--url", strings.Join(s.cluster.RouterURLs(), ","), "--heat-for", "0s",
-		"--warmup", o.warmup.String(), "--duration", (o.warmup + o.lasts).String(),
-	}, strings.Fields(o.writes)...)...)
-	writes.Stdout, writes.Stderr = os.Stdout, os.Stderr
-	if err := writes.Start(); err != nil {
+	writes, err := s.startWrites(ctx, o)
+	if err != nil {
 		return err
 	}
-	bench.Sleep(ctx, o.warmup)
-
 	flooding, stop := context.WithTimeout(ctx, o.lasts)
 	defer stop()
 	var all sync.WaitGroup
@@ -143,4 +137,18 @@ func (b *bulkReaders) read(ctx context.Context, s *served, f *forgery, number in
 			b.failed.Add(1)
 		}
 	}
+}
+
+// startWrites starts the benchmark's writes, and returns once they have warmed up.
+func (s *served) startWrites(ctx context.Context, o options) (*exec.Cmd, error) {
+	writes := exec.CommandContext(ctx, o.binary, append([]string{
+		"bench", "--url", strings.Join(s.cluster.RouterURLs(), ","), "--heat-for", "0s",
+		"--warmup", o.warmup.String(), "--duration", (o.warmup + o.lasts).String(),
+	}, strings.Fields(o.writes)...)...)
+	writes.Stdout, writes.Stderr = os.Stdout, os.Stderr
+	if err := writes.Start(); err != nil {
+		return nil, err
+	}
+	bench.Sleep(ctx, o.warmup)
+	return writes, nil
 }

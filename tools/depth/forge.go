@@ -86,6 +86,9 @@ func (f *forgery) writeBackup(url string, now int64) error {
 	schemes, stays := f.history()
 	settings := cluster.DefaultSettings()
 	settings.ColdURL, settings.Autopilot = url+"-cold", false
+	if f.Kinds {
+		settings.FieldKinds = cluster.FieldKinds{fieldNames[load]: {Quantity: point.Power}}
+	}
 	shared := catalog.Manifest{
 		Catalog: catalog.Catalog{Revision: 1, Below: f.Below, Sealed: f.Sealed, Mirrored: f.Sealed},
 		Cluster: &cluster.Portrait{Revision: 1, Settings: settings, Schemes: schemes, Groups: f.Groups + 1, Time: now, Horizon: point.AlignDown(now, reportGap)},

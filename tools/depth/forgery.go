@@ -38,6 +38,8 @@ type forgery struct {
 	Moved float64
 	// Segments is how many segments each merged window has. A full-size group has 32.
 	Segments int
+	// Kinds declares the load a power, so that its summaries have flows.
+	Kinds bool
 	// Summaries lie in [Start, Below), and points in [HotFrom, Sealed).
 	Start, Below, HotFrom, Sealed int64
 

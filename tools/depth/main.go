@@ -7,7 +7,7 @@
 //
 // Build sends every point through a real cluster, which limits it to a few thousand meters. For more, forge writes the files
 // directly. Ask then times and checks the fleet's questions, and serve runs the cluster for other clients. Flood times small
-// questions beside bulk readers and the benchmark's writes, which stay in the cluster.
+// questions beside bulk readers and the benchmark's writes, which stay in the cluster. Feeders imports labels, and asks by them.
 //
 //	go run ./tools/depth forge --dir /var/tmp/forged --meters 20000 --groups 15 --cold-days 40
 //	go run ./tools/depth ask --dir /var/tmp/forged
@@ -48,14 +48,17 @@ type options struct {
 	readers       int
 	writes        string
 	warmup, lasts time.Duration
+
+	feeders, labelled int
+	besideWrites      bool
 }
 
 func main() {
 	commands := map[string]func(context.Context, options) error{
-		"build": build, "check": check, "measure": measure, "forge": forge, "ask": ask, "flood": flood, "serve": serveForged,
+		"build": build, "check": check, "measure": measure, "forge": forge, "ask": ask, "flood": flood, "feeders": askByFeeder, "serve": serveForged,
 	}
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
-		log.Fatal("usage: depth build|check|measure|forge|ask|flood|serve --dir DIR [flags]")
+		log.Fatal("usage: depth build|check|measure|forge|ask|flood|feeders|serve --dir DIR [flags]")
 	}
 	var o options
 	flags := flag.NewFlagSet(os.Args[1], flag.ExitOnError)
@@ -85,6 +88,10 @@ func main() {
 	flags.IntVar(&o.lastCPU, "last-cpu", runtime.NumCPU()-1, "see --first-cpu")
 	flags.Float64Var(&o.quietCores, "quiet", 0.15, "first wait until the stores together use less than so many cores")
 	flags.BoolVar(&o.uncached, "uncached", false, "ask: drop the stores' files from the page cache before each question")
+	flags.BoolVar(&o.forgery.Kinds, "kinds", false, "forge: declare the load a power, as feeders needs")
+	flags.IntVar(&o.feeders, "feeders", 20_000, "feeders: how many the meters are scattered over")
+	flags.IntVar(&o.labelled, "labelled", 0, "feeders: label so many meters, if that is more than report")
+	flags.BoolVar(&o.besideWrites, "beside-writes", false, "feeders: ask beside the writes of a flood")
 	flags.IntVar(&o.readers, "readers", 64, "flood: bulk readers")
 	flags.StringVar(&o.writes, "writes", "--meters 1000000", "flood: flags for `wattshed bench`, which makes the writes")
 	flags.DurationVar(&o.warmup, "warmup", 20*time.Second, "flood: how long the writes run alone")
