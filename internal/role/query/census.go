@@ -41,21 +41,31 @@ func (h *headcount) appendTo(dst []byte) []byte { return appendInts(dst, h.meter
 func (h *headcount) addFrom(p *parser)          { h.meters, h.silent = h.meters+p.Int(), h.silent+p.Int() }
 func (h *headcount) count(silent bool)          { h.meters, h.silent = h.meters+1, h.silent+flag(silent, 1) }
 
-// fillCensus counts the meters that only this group has had. Of any other it sends a note.
+// pivot returns the time from which a point shows that its meter is not silent, or the nearest time that the census covers.
+func (s *survey) pivot() int64 { return min(max(s.since, s.span.From), s.span.To-1) }
+
+// fillCensus counts the meters that no other group can know of or have heard lately. Every group knows of a meter that has labels, so
+// such a one is left to those that have had it since the pivot. If several groups have a say, each sends a note.
 func (p *pager) fillCensus() error {
 	s, rows := p.req.survey, p.withUnheard(newest(p.nextRows))
 	cells, away := newPageGrid[headcount](p, &allTime, headcountBytes), absences{ahead: s.foreign}
 	var note []byte
-	for {
+	for recent := s.recent; ; {
 		row, err := rows()
 		if row == nil || err != nil {
 			cells.finish(nil)
 			return err
 		}
-		if silent := row.Times[0] < max(0, s.since); len(away.of(row.Meter)) > 0 {
+		silent, elsewhere := row.Times[0] < max(0, s.since), away.of(row.Meter)
+		for len(recent) > 0 && recent[0].End != "" && recent[0].End <= string(row.Meter) {
+			recent = recent[1:]
+		}
+		switch {
+		case p.labelled && (len(recent) == 0 || !recent[0].Contains(row.Meter)):
+		case len(elsewhere) > 0 && (!p.labelled || elsewhere[len(elsewhere)-1].To > s.pivot()):
 			note = append(appendInts(note[:0], flag(silent, 1)), p.key...)
 			p.addNote(noteOfSilence, row.Meter, note)
-		} else {
+		default:
 			count, _ := cells.at(p.key, 0)
 			count.count(silent)
 			cells.account()

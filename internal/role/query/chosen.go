@@ -174,15 +174,14 @@ func (p *pager) withUnheard(source cursor) cursor {
 				// The scan has gone past this meter, so the next page cannot go on with it.
 				p.next, p.cold.cold.rows, in = position{string(roll.Meter), p.req.sel.From}, nil, lookahead{source: noRows}
 			default:
-				hasLabels := !rowAt(roll.Rows, roll.survey.at).Blank
-				row, never.Meter, chosen = never, roll.Meter, hasLabels && roll.call(roll.Meter, roll.Rows)
+				row, never.Meter, chosen = never, roll.Meter, roll.call(roll.Meter, roll.Rows) && roll.labelled
 				if p.work += runWork; p.work >= p.pauseAt {
 					in.err = p.pause()
 				}
 				roll.Next()
 			}
 			if chosen {
-				p.key = roll.stays[0].key
+				p.key, p.labelled = roll.stays[0].key, roll.labelled
 				return row, nil
 			}
 		}

@@ -39,6 +39,9 @@ type grid[C any, P cell[C]] struct {
 	name   []byte
 	number int64
 	tile   []C
+	// The last step has this number and span.
+	step int64
+	span point.Span
 
 	out Rows
 }
@@ -72,14 +75,19 @@ func (s *steps) numbered(n int64) point.Span {
 
 // at returns the cell of a key and a time, with its step. It stays valid until the grid is cleared.
 func (g *grid[C, P]) at(key []byte, t int64) (*C, point.Span) {
-	step := g.steps.number(t)
+	// A meter's steps mostly come in turn, which saves a division.
+	step := g.step + 1
+	if t != g.span.To || g.tile == nil {
+		step = g.steps.number(t)
+	}
+	g.step, g.span = step, g.steps.numbered(step)
 	place := step - g.first - g.number*g.width
 	if uint64(place) >= uint64(len(g.tile)) || !bytes.Equal(key, g.name[:len(g.name)-8]) {
 		g.number, place = (step-g.first)/g.width, (step-g.first)%g.width
 		g.name = binary.BigEndian.AppendUint64(append(g.name[:0], key...), uint64(g.number))
 		g.tile = g.named(g.name)
 	}
-	return &g.tile[place], g.steps.numbered(step)
+	return &g.tile[place], g.span
 }
 
 func (g *grid[C, P]) named(name []byte) []C {

@@ -24,6 +24,7 @@ type pager struct {
 	pending   []point.Selector // what is left to open in that
 	meter     []byte           // of the last row
 	key       []byte           // of the last run that a survey chose
+	labelled  bool             // whether its meter has labels, if the survey asks for unheard ones
 	lastTime  int64
 	pauseAt   int64 // in work
 	due       sched.Deadline

@@ -52,6 +52,8 @@ type roll struct {
 	// stays are those of the meter in hand, in order.
 	stays []stay
 	keys  []byte
+	// labelled says whether it has any label, if the survey is atEnd.
+	labelled bool
 }
 
 // openRoll returns a roll of the request's ids from its position on.
@@ -122,7 +124,9 @@ func (r *roll) call(meter []byte, history []labels.Row) bool {
 		return false
 	}
 	if s.atEnd {
-		r.addStay(rowAt(history, s.at), s.span.From, s.span.To)
+		row := rowAt(history, s.at)
+		r.labelled = !row.Blank
+		r.addStay(row, s.span.From, s.span.To)
 		return len(r.stays) > 0
 	}
 	row, from := &unlabelled, s.span.From

@@ -41,6 +41,8 @@ type survey struct {
 	// owned are the ids of the group's partitions, and foreign those partitions of other groups that have some of them, by first id.
 	owned   []point.KeyRange
 	foreign []rectangle
+	// recent are those of the owned ids that a census's group has had from its pivot on.
+	recent []point.KeyRange
 }
 
 // rectangle is some ids over some time.
@@ -77,6 +79,9 @@ func (s *survey) forGroup(own, all []*timeline.Partition) *survey {
 	}
 	part := *s
 	part.owned = keysOf(inKeyOrder(own))
+	if s.report == reportOfSilence {
+		part.recent = keysOf(slices.DeleteFunc(inKeyOrder(own), func(p *timeline.Partition) bool { return p.Until <= s.pivot() }))
+	}
 	for _, p := range all {
 		if s.report != reportOfEnergy && s.report != reportOfSilence || p.Group == own[0].Group {
 			continue
@@ -106,9 +111,11 @@ func (s *survey) append(dst []byte) []byte {
 	for _, label := range s.by {
 		dst = binary.AppendUvarint(dst, uint64(label))
 	}
-	dst = appendInts(dst, int64(len(s.owned)))
-	for _, keys := range s.owned {
-		dst = appendText(appendText(dst, keys.Start), keys.End)
+	for _, ranges := range [][]point.KeyRange{s.owned, s.recent} {
+		dst = appendInts(dst, int64(len(ranges)))
+		for _, keys := range ranges {
+			dst = appendText(appendText(dst, keys.Start), keys.End)
+		}
 	}
 	dst = appendInts(dst, int64(len(s.foreign)))
 	for _, r := range s.foreign {
@@ -135,8 +142,10 @@ func (p *parser) survey() *survey {
 		s.by = append(s.by, p.Below(labels.MaxLabels))
 	}
 	keys := func() point.KeyRange { return point.KeyRange{Start: string(p.text()), End: string(p.text())} }
-	for range p.count() {
-		s.owned = append(s.owned, keys())
+	for _, ranges := range []*[]point.KeyRange{&s.owned, &s.recent} {
+		for range p.count() {
+			*ranges = append(*ranges, keys())
+		}
 	}
 	for range p.count() {
 		s.foreign = append(s.foreign, rectangle{keys(), point.Span{From: p.Int(), To: p.Int()}})

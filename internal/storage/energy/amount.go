@@ -35,10 +35,16 @@ func (a *Amount) add(v point.Value, nanoseconds int64) {
 }
 
 func (a *Amount) join(other Amount) {
-	if a.rest += other.rest; max(a.units, -a.units, other.units, -other.units) < 1<<62 {
-		a.units += other.units
+	a.rest += other.rest
+	a.addUnits(other.units)
+}
+
+// addUnits moves the units so far to the rest if their sum would overflow.
+func (a *Amount) addUnits(units int64) {
+	if sum := a.units + units; (sum^a.units)&(sum^units) >= 0 {
+		a.units = sum
 	} else {
-		a.rest, a.units = a.rest+Amount{units: a.units}.Float(), other.units
+		a.rest, a.units = a.rest+float64(a.units)/float64(second), units
 	}
 }
 

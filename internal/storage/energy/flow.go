@@ -47,8 +47,8 @@ func (b *FlowBuilder) addLaterPowers(times []int64, c column.Scaled) bool {
 	if leftover != 0 || bitsOf(sizes)+bitsOf(unit)+bitsOf((times[last]-times[0])/millisecond) > 61 {
 		return false
 	}
-	b.sum.Gain.join(Amount{units: gain * unit})
-	b.sum.Loss.join(Amount{units: loss * unit})
+	b.sum.Gain.addUnits(gain * unit)
+	b.sum.Loss.addUnits(loss * unit)
 	b.rule.push(&b.flow, point.Reading{Time: times[last], Value: c.At(last)})
 	return true
 }

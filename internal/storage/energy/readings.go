@@ -8,8 +8,8 @@ import "github.com/veltra-grid/wattshed/internal/data/point"
 // exactUnits converts a mantissa, by its scale, to units of 10^-exactPlaces.
 var exactUnits = [exactPlaces + 1]int64{1e6, 1e5, 1e4, 1e3, 1e2, 1e1, 1}
 
-// A stretch lasts at most longestStretch, and its powers have at most powerBits, so that its area fits an int64.
-const longestStretch, powerBits = (1<<22 - 1) * millisecond, 40
+// A stretch lasts at most longestStretch, and its powers have a size under a million, so that its area fits an int64.
+const longestStretch = (1<<22 - 1) * millisecond
 
 // AddPoints adds readings to the run. Missing values are skipped.
 func (n *Integrator) AddPoints(times []int64, values []point.Value) {
@@ -36,8 +36,8 @@ func (n *Integrator) addStretch(times []int64, values []point.Value) (taken int)
 		taken, gain, loss = n.addUpAreas(times, values, end)
 	}
 	if sum := n.place.Sum; sum != nil && taken > 0 {
-		sum.Gain.join(Amount{units: gain})
-		sum.Loss.join(Amount{units: loss})
+		sum.Gain.addUnits(gain)
+		sum.Loss.addUnits(loss)
 		sum.cover(times[taken-1] - last.Time)
 	}
 	for i := max(0, taken-2); i < taken; i++ {
@@ -57,30 +57,50 @@ func short(v point.Value) (units int64, ok bool) {
 
 // addUpAreas takes readings of a power up to a time.
 func (n *Integrator) addUpAreas(times []int64, values []point.Value, end int64) (taken int, gain, loss int64) {
-	t, backwards := n.last().Time, n.rule.Quantity == point.PowerEnd
-	held, ok := short(n.last().Value)
-	if !ok {
-		return 0, 0, 0
-	}
-	var gap, milliseconds int64
-	for values = values[:len(times)]; taken < len(times) && times[taken] <= end; taken++ {
-		if times[taken]-t != gap {
-			gap = times[taken] - t
-			if milliseconds = gap / millisecond; gap > n.hold || gap != milliseconds*millisecond {
-				break
-			}
-		}
-		next, ok := short(values[taken])
-		if backwards {
-			held = next
-		}
-		if !ok || uint64(held+1<<powerBits) >= 2<<powerBits {
+	last := n.last()
+	held, ok := shortPower(last.Value)
+	for t := last.Time; ok && taken < len(times); {
+		gap := times[taken] - t
+		if gap > n.hold || gap%millisecond != 0 {
 			break
 		}
-		area := held * milliseconds
-		gain, loss, held, t = gain+area, loss+area&(area>>63), next, times[taken]
+		count, sum, negative := addUpEven(times[taken:], values[taken:], t, gap, end)
+		if count == 0 {
+			break
+		}
+		taken, t = taken+count, t+int64(count)*gap
+		if n.rule.Quantity == point.Power {
+			// Each gap belongs to the reading before it.
+			next, _ := shortPower(values[taken-1])
+			sum, negative, held = sum+held-next, negative+min(held, 0)-min(next, 0), next
+		}
+		gain, loss = gain+(sum-negative)*(gap/millisecond), loss+negative*(gap/millisecond)
 	}
-	return taken, gain - loss, loss
+	return taken, gain, loss
+}
+
+// addUpEven adds up the first powers that follow a time at one gap, and those of them that are negative.
+func addUpEven(times []int64, values []point.Value, t, gap, end int64) (count int, sum, negative int64) {
+	for values = values[:len(times)]; count < len(times); count++ {
+		power, ok := shortPower(values[count])
+		if t += gap; !ok || times[count] != t || t > end {
+			break
+		}
+		sum, negative = sum+power, negative+power&(power>>63)
+	}
+	return count, sum, negative
+}
+
+// mostMantissas has, by scale, the mantissa of a million.
+var mostMantissas = [exactPlaces + 1]int64{1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12}
+
+// shortPower is short for a power, which must be under a million.
+func shortPower(v point.Value) (units int64, ok bool) {
+	mantissa, scale := v.Parts()
+	if scale > exactPlaces {
+		return 0, false
+	}
+	return mantissa * exactUnits[scale], mantissa^mantissa>>63 < mostMantissas[scale]
 }
 
 // addUpRises takes readings of a register up to a time, while they rise by clearly less than is plausible.

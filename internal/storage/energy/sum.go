@@ -22,15 +22,23 @@ type Sum struct {
 
 // hold adds a power that lasts so many nanoseconds.
 func (s *Sum) hold(power point.Value, nanoseconds int64) {
+	s.cover(nanoseconds)
+	if units, ok := shortPower(power); ok && nanoseconds <= longestStretch && nanoseconds%millisecond == 0 {
+		if area := units * (nanoseconds / millisecond); units < 0 {
+			s.Loss.addUnits(area)
+		} else {
+			s.Gain.addUnits(area)
+		}
+		return
+	}
 	area := &s.Gain
 	if mantissa, _, decimal := power.Decimal(); decimal && mantissa < 0 || !decimal && power.Float() < 0 {
 		area = &s.Loss
 	}
 	area.add(power, nanoseconds)
-	s.cover(nanoseconds)
 }
 
-func (s *Sum) cover(nanoseconds int64) { s.Covered.join(Amount{units: nanoseconds}) }
+func (s *Sum) cover(nanoseconds int64) { s.Covered.addUnits(nanoseconds) }
 
 // Net returns the gain and the loss together.
 func (s *Sum) Net() Amount {

@@ -25,7 +25,9 @@ func (n *Integrator) AddFlow(flow *point.Flow, from int64) {
 	}
 	if sum := n.at(flow.Ends[0].Time); sum != nil {
 		sum.Gain.join(amountOf(flow.Gain))
-		sum.Loss.join(amountOf(flow.Loss))
+		if flow.Loss != point.Zero {
+			sum.Loss.join(amountOf(flow.Loss))
+		}
 		if sum.Breaks += flow.Breaks; n.rule.Quantity == point.Register {
 			sum.cover(flow.Covered)
 		} else {

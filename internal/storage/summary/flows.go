@@ -5,6 +5,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
+	"github.com/veltra-grid/wattshed/internal/storage/column"
 )
 
 // A Flow's values are mostly near something that the chunk has already. So each list of them is coded as its differences from the
@@ -193,8 +194,27 @@ func (r *flowReader) values(rows []int, place func(row int) *point.Value, guesse
 		r.bad = true
 	default:
 		r.lists.ReadLevel(list)
+		// Amounts of whole seconds end in three zeros, which would cost most of the time to take off one by one.
+		var finer int64
 		for i, row := range rows {
-			*place(row) = point.FromDecimal(list[i]+guesses[chosen-1](r.figures, row), scale)
+			list[i] += guesses[chosen-1](r.figures, row)
+			finer |= list[i] % 1e3
+		}
+		if finer == 0 && scale >= amountPlaces {
+			for i := range list {
+				list[i] /= 1e3
+			}
+			scale -= amountPlaces
+		}
+		if scale > maxScale {
+			for i, row := range rows {
+				*place(row) = point.FromDecimal(list[i], scale)
+			}
+			return
+		}
+		(&column.Scaled{Integers: list, Scale: scale}).ToValues()
+		for i, row := range rows {
+			*place(row) = point.Value(list[i])
 		}
 	}
 }
