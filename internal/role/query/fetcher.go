@@ -124,7 +124,9 @@ func (f *fetcher) fill() {
 			credit -= bytes
 			f.start(p, f.charge(room{bytes, true}))
 		}
-		credit -= bytes
+		if f.answer.gatherer == nil { // The pages of a report are used up as they arrive.
+			credit -= bytes
+		}
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // network is a world whose meters have labels that change.
@@ -235,5 +236,29 @@ func (n *network) checkSilence(t *testing.T, q query.Query, by []string) {
 	}
 	if err != nil || !maps.Equal(got, want) {
 		t.Fatalf("%+v by %v since %d: %v\n got %v\nwant %v", q, by, since, err, got, want)
+	}
+}
+
+// Each page sends all its cells, so small pages of scattered feeders would cost the router nearly a cell for each meter and step.
+func TestThePagesOfScatteredFeedersGrowToHoldAllTheirCells(t *testing.T) {
+	const meters, feeders = 60_000, 5_000
+	var points []querytest.Point
+	var rows []querytest.LabelRow
+	for i := range meters {
+		points = append(points, querytest.Point{Meter: fmt.Sprint(i), Time: begin, Values: querytest.Values(1, 1, 1)})
+		rows = append(rows, querytest.LabelRow{Meter: fmt.Sprint(i), Values: []string{fmt.Sprint(i % feeders)}})
+	}
+	c := querytest.New(querytest.Settings(time.Duration(bucket)), querytest.Timeline(rand.New(rand.NewPCG(1, 1)), 1, []string{"a"}), points)
+	c.Current.Settings.FieldKinds = cluster.FieldKinds{"voltage": {Quantity: point.Power}}
+	c.ImportLabels([]string{"feeder"}, rows)
+	q := query.EnergyQuery{Grouping: query.Grouping{Step: time.Duration(bucket), By: []string{"feeder"}}}
+	q.From, q.To = begin, end
+	a, err := query.NewReader(sched.Real{}, c).Energy(t.Context(), q)
+	if err == nil {
+		defer a.Close()
+		_, err = a.Next()
+	}
+	if err != nil || a.Explain().Pages > 20 {
+		t.Fatalf("the answer took %d pages: %v", a.Explain().Pages, err)
 	}
 }

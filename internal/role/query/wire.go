@@ -205,7 +205,7 @@ func (r *request) encode() []byte {
 
 func decodeRequest(body []byte) (*request, error) {
 	p := parser{varint.Reader{Rest: body}}
-	r := &request{op: operation(p.Int()), pageBytes: int(min(p.Int(), maxPageBytes))}
+	r := &request{op: operation(p.Int()), pageBytes: int(min(p.Int(), maxReportBytes))}
 	flags := p.Int()
 	r.inOrder, r.sel.Skip = flags&flagInOrder != 0, point.FieldSet(p.Int())
 	r.sel.From, r.sel.To, r.resume.time = p.Int(), p.Int(), p.Int()
@@ -230,6 +230,9 @@ func decodeRequest(body []byte) (*request, error) {
 		return nil, errMalformed
 	}
 	r.sel.Newest, r.sel.Parts, r.sel.Backdated = r.op == opNewest, flags&flagParts != 0, flags&flagBackdated != 0
+	if !r.survey.isReport() {
+		r.pageBytes = min(r.pageBytes, maxPageBytes)
+	}
 	r.steps.parts, r.watchZeros = r.sel.Parts, flags&flagNegativeZero != 0
 	return r, nil
 }
