@@ -39,7 +39,7 @@ type slot struct {
 
 // storedSlot returns the slot of an entry that is on the disk.
 func storedSlot(e wal.Entry, pos wal.Position) slot {
-	s := slot{term: e.Term, kind: e.Type, size: uint32(len(e.Data)), pos: pos}
+	s := slot{term: e.Term, kind: e.Type, size: pos.Size, pos: pos}
 	if !s.ordinary() {
 		s.data = bytes.Clone(e.Data)
 	}

@@ -21,6 +21,7 @@ var smallThresholds = []edit{
 	{"storage/hot/window/cells.go", "maxWeight = run.MaxUnbroken - maxRoom", "maxWeight = run.MaxUnbroken / 64"},
 	{"storage/hot/window/series.go", "leafWords = run.MaxUnbroken", "leafWords = run.MaxUnbroken / 128"},
 	{"storage/hot/window/borrow.go", "maxLists = 512", "maxLists = 2"},
+	{"storage/wal/outline.go", "outlineGain = 16 << 20, 16", "outlineGain = 0, 0"},
 	{"role/store/replays.go", "minReplayPoints = 4", "minReplayPoints = 1"},
 	{"role/store/gather.go", "maxGatheredBytes = 512 << 10", "maxGatheredBytes = 1 << 9"},
 	{"role/router/relay.go", "crowdedGroups = 64", "crowdedGroups = 2"},

@@ -28,6 +28,7 @@ const (
 	entryRecord = iota + 1
 	noteRecord
 	deletionRecord
+	outlineRecord
 )
 
 var (
@@ -83,10 +84,10 @@ func (s salt) headerAt(segment []byte, offset int) (header, bool) {
 	return header{b[4], b[5] == 1, order.Uint32(b[8:]), order.Uint32(b[12:]), order.Uint64(b[16:])}, true
 }
 
-// record is an entry or a note.
+// record is an entry, a note or an outline.
 type record struct {
 	kind uint8
-	// Data is also a note's value.
+	// Data is also a note's value, or an outline.
 	Entry
 	key string
 }
@@ -139,7 +140,7 @@ func (s salt) parseRecord(b []byte) (record, bool) {
 	case kind == entryRecord && size >= entryHeader:
 		entry := Entry{order.Uint64(b[9:]), order.Uint64(b[17:]), order.Uint64(b[25:]), b[33], b[entryHeader:size:size]}
 		return record{kind: kind, Entry: entry}, true
-	case (kind == noteRecord || kind == deletionRecord) && keyEnd <= size:
+	case kind >= noteRecord && kind <= outlineRecord && keyEnd <= size:
 		return record{kind: kind, key: string(b[noteHeader:keyEnd]), Entry: Entry{Data: b[keyEnd:size:size]}}, true
 	}
 	return record{}, false

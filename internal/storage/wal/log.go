@@ -89,6 +89,8 @@ type Log struct {
 	queue []*batch
 	// end is the offset in the last segment of the next batch that is not in the queue.
 	end int
+	// outline is that of the last segment so far.
+	outline []byte
 	// firstWrite is when the last segment took its first write, if dirty says that it has taken one.
 	firstWrite time.Duration
 	dirty      bool
@@ -121,6 +123,7 @@ func (l *Log) Write(entries []Entry, notes []Note, done func()) []Position {
 	for i, entry := range entries {
 		positions[i] = Position{b.segment.number, uint32(b.offset + batchHeader + b.size), uint32(len(entry.Data))}
 		b.add(record{kind: entryRecord, Entry: entry})
+		l.outline = appendOutline(l.outline, entry, positions[i])
 	}
 	for _, note := range notes {
 		b.add(noteAsRecord(note))

@@ -17,9 +17,9 @@ const loadBytes = 1 << 20
 const maxBadBlocks = 256
 
 // Open opens the log in cfg.Dir, or starts one there, and calls replay for each entry in the order written. An
-// entry's Data is valid only during that call. All that was replayed is durable when Open returns.
+// entry's Data is valid only during that call, and may be left out if its Type is 0. All that was replayed is durable when Open returns.
 //
-// A write that a crash tore is dropped. Any other damage, and a missing segment, is a *disk.CorruptError.
+// A write that a crash tore is dropped. A missing segment is a *disk.CorruptError, and so is any other damage to one that has no outline.
 func Open(cfg Config, replay func(Entry, Position)) (*Log, error) {
 	cfg.SegmentBytes = cmp.Or(cfg.SegmentBytes, defaultSegmentBytes)
 	l := &Log{cfg: cfg, notes: map[string][]byte{}}
@@ -112,8 +112,14 @@ func (r *recovery) replayAll(first uint64, found []*segment) error {
 		}
 		s := found[0]
 		r.segments, found = append(r.segments, s), found[1:]
-		err := r.loadWhole(s)
-		if err == nil {
+		var outline []byte
+		var err error
+		if r.outline = nil; len(found) > 0 && found[0].number == number+1 {
+			outline = r.outlineIn(found[0])
+		}
+		if outline != nil {
+			err = r.replayOutline(s, outline)
+		} else if err = r.loadWhole(s); err == nil {
 			continued, err = r.replaySegment(s)
 		}
 		if err != nil {
@@ -141,16 +147,20 @@ func (r *recovery) replayAll(first uint64, found []*segment) error {
 	return nil
 }
 
-func (r *recovery) load(s *segment) (err error) {
+func (r *recovery) open(s *segment) (err error) {
 	s.file, err = r.cfg.FS.Open(r.path(s.name()))
 	if err != nil {
 		return err
 	}
 	s.bytes, err = s.file.Size()
-	if err != nil {
+	s.full = s.bytes >= int64(r.cfg.SegmentBytes)
+	return err
+}
+
+func (r *recovery) load(s *segment) error {
+	if err := r.open(s); err != nil {
 		return err
 	}
-	s.full = s.bytes >= int64(r.cfg.SegmentBytes)
 	span := disk.WholeBlocks(int(s.bytes))
 	if cap(r.content) < span {
 		r.content = disk.AlignedBuffer(span + span/8)

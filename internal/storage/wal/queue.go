@@ -89,8 +89,11 @@ func (l *Log) roll() {
 	if b.next, l.ahead = l.ahead, nil; b.next == nil {
 		b.next = l.nextSegment()
 	}
+	outline := l.takeOutline()
 	l.segments, l.end, l.dirty = append(l.segments, b.next), 0, false
-	l.openBatch()
+	if first := l.openBatch(); outline != nil {
+		first.add(record{kind: outlineRecord, Entry: Entry{Data: outline}})
+	}
 }
 
 func (l *Log) nextSegment() *segment {

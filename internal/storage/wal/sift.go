@@ -94,7 +94,9 @@ func (r *recovery) siftRecords(s *segment, end int) {
 func (r *recovery) replayRecord(s *segment, offset int, record record) {
 	switch record.kind {
 	case entryRecord:
-		r.replay(record.Entry, Position{s.number, uint32(offset), uint32(len(record.Data))})
+		at := Position{s.number, uint32(offset), uint32(len(record.Data))}
+		r.outline = appendOutline(r.outline, record.Entry, at)
+		r.replay(record.Entry, at)
 	case noteRecord:
 		r.keep(Note{record.key, bytes.Clone(record.Data)})
 	case deletionRecord:
