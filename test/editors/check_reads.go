@@ -125,8 +125,9 @@ func (c *checker) checkListing(read Read) {
 
 // checkRemains requires that no file has a value from before an erasure.
 func (c *checker) checkRemains(read Read) {
-	for i, row := range read.Rows {
-		seen := c.decode(read.Rows[i:i+1], read)
+	for _, row := range read.Rows {
+		row.Time = c.bucketOf(row.Time)
+		seen := c.decode([]Row{row}, read)
 		for _, p := range c.bucket(row.Meter, row.Time) {
 			for field, digit := range seen[p] {
 				if !p.fields[field].mayRemain(digit, read.Start) {

@@ -44,11 +44,11 @@ type Reply struct {
 
 // Refusal names lines by their numbers, or by Meter and the time [Time, End). With neither it covers all.
 type Refusal struct {
-	Reason    string
-	Retryable bool
-	Lines     []int
-	Meter     string
-	Time, End int64
+	Reason, Detail string
+	Retryable      bool
+	Lines          []int
+	Meter          string
+	Time, End      int64
 }
 
 // Notice tells a consumer of the feed to read the meters [Start, End) afresh over the time [From, To). An End of "" is open.

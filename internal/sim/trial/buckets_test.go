@@ -121,20 +121,29 @@ func (c contents) listed() func(object string) bool {
 
 // summaries returns the rows of the chosen objects, each with its folder in front of its meter.
 func (c contents) summaries(chosen func(object string) bool) (rows []identity) {
+	c.eachSummary(func(name string, s *point.Summaries) {
+		for _, at := range s.Times {
+			if chosen(name) {
+				rows = append(rows, identity{path.Dir(name) + "/" + string(s.Meter), at})
+			}
+		}
+	})
+	return rows
+}
+
+// eachSummary decodes every object that holds summaries.
+func (c contents) eachSummary(visit func(object string, rows *point.Summaries)) {
 	for _, name := range slices.Sorted(maps.Keys(c)) {
 		r, err := summary.Open(bytes.NewReader(c[name]), int64(len(c[name])), name, summary.NewCache(1<<20))
-		if err != nil || !strings.Contains(name, ".sum.") || !chosen(name) {
+		if err != nil || !strings.Contains(name, ".sum.") {
 			continue
 		}
 		file, inTurn := func() (*summary.File, error) { return r, nil }, func(n int, read func(int) error) error { return sched.Parallel(sched.Real{}, n, 1, read) }
 		_ = block.Each(summary.Scan([][]summary.Source{{file}}, point.Selector{To: math.MaxInt64}, summary.OnDemand(block.ReadAhead{Run: inTurn})), func(s *point.Summaries) error {
-			for _, at := range s.Times {
-				rows = append(rows, identity{path.Dir(name) + "/" + string(s.Meter), at})
-			}
+			visit(name, s)
 			return nil
 		})
 	}
-	return rows
 }
 
 // drill starts copies of all the disks on a network of their own, with the same bucket. The copy takes other points and often

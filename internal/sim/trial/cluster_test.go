@@ -11,6 +11,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/node"
+	"github.com/veltra-grid/wattshed/internal/role/importer"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/router"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
@@ -48,9 +49,10 @@ type host struct {
 	machine *sim.Machine
 	process *sim.Process
 	// The parts of the node are nil while it starts.
-	node   *node.Node
-	router *router.Router
-	reader *query.Reader
+	node     *node.Node
+	router   *router.Router
+	reader   *query.Reader
+	importer *importer.Service
 	// The supervisor starts nothing while keptDown is above zero, and never again once the host is gone.
 	keptDown int
 	gone     bool
@@ -121,7 +123,7 @@ func (s *site) boot(h *host) {
 		}
 		h.node = n
 		if h.Has(cluster.Router) {
-			h.router, h.reader = router.New(p, n.Agent, 1), query.NewReader(p, n.Agent)
+			h.router, h.reader, h.importer = router.New(p, n.Agent, 1), query.NewReader(p, n.Agent), importer.New(n.Agent)
 			h.router.JoinRelays(n.Agent.Endpoint)
 			n.ReportOn(h.router)
 		}

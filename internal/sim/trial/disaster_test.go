@@ -238,11 +238,20 @@ func (t *trial) loseEverything() {
 	if t.disaster.kind == keptBucket {
 		t.acceptCutOffs(heir, unforeseen)
 	}
+	t.readRestored(heir, plan, source)
+}
+
+// readRestored reads everything from a restored cluster, first with its source and then without.
+func (t *trial) readRestored(heir *site, plan *backup.Plan, source *sim.Bucket) {
 	for _, summed := range []bool{false, true} {
 		t.await("reading the restored cluster", recoveryLimit, func() error {
 			t.check("the restored cluster", heir.noLossDeclared())
 			return t.ask(heir.hosts[0], func() error { return t.read(heir.hosts[0], everything(), summed) })
 		})
+		if t.editing {
+			t.edits.cluster.via = func() *host { return heir.hosts[0] }
+			t.readEdits(t.disaster.owedBefore(), slices.Collect(maps.Values(plan.CutOffs))...)
+		}
 		// The second answer has to do without the source.
 		t.await("copying the source", recoveryLimit, heir.independent)
 		if !summed {

@@ -61,6 +61,9 @@ func (t *trial) follow(h *host, c *consumer) error {
 			c.to = answer.To
 			return err
 		}
+		if isEdited(rows.Meter) {
+			continue
+		}
 		for i, at := range rows.Times {
 			clear(tally.found)
 			e, err := tally.rawRow(identity{string(rows.Meter), at}, rows.Values, i)

@@ -25,7 +25,8 @@ func owns(p timeline.Partition, e *entry) bool {
 
 func sameScheme(a, b timeline.Scheme) bool {
 	samePartition := func(a, b timeline.Partition) bool { return a.ID == b.ID && a.Keys == b.Keys && a.Group == b.Group }
-	return a.Effective == b.Effective && slices.Equal(a.Ends, b.Ends) && slices.EqualFunc(a.Begins, b.Begins, samePartition)
+	return a.Effective == b.Effective && slices.Equal(a.Ends, b.Ends) && slices.EqualFunc(a.Begins, b.Begins, samePartition) &&
+		slices.Equal(a.Backdated, b.Backdated)
 }
 
 func (h *history) observe(view *cluster.View) error {
@@ -41,10 +42,11 @@ func (h *history) observe(view *cluster.View) error {
 	if n := len(schemes); n > 0 {
 		h.horizons[n-1] = max(h.horizons[n-1], view.Horizon())
 	}
-	for i := 1; i < len(h.schemes); i++ {
-		if h.schemes[i].Effective < h.horizons[i-1] {
+	for i, sure := 1, int64(0); i < len(h.schemes); i++ {
+		// A backdated scheme changes nothing at its threshold.
+		if sure = max(sure, h.horizons[i-1]); h.schemes[i].Effective < sure && len(h.schemes[i].Ends)+len(h.schemes[i].Begins) > 0 {
 			return fmt.Errorf("diverged: scheme %d takes effect at %s, and a node without it was sure up to %s",
-				i+1, clock(h.schemes[i].Effective), clock(h.horizons[i-1]))
+				i+1, clock(h.schemes[i].Effective), clock(sure))
 		}
 	}
 	return nil
@@ -57,6 +59,13 @@ func (h *history) add(scheme timeline.Scheme) {
 	}
 	for _, p := range scheme.Begins {
 		h.partitions = append(h.partitions, timeline.Partition{ID: p.ID, Keys: p.Keys, From: scheme.Effective, Until: timeline.Open})
+	}
+	// Backdated partitions take the oldest time from those of the first scheme.
+	for _, p := range scheme.Backdated {
+		h.partitions = append(h.partitions, timeline.Partition{ID: p.ID, Keys: p.Keys, From: p.From, Until: p.Until})
+		for i := range h.schemes[0].Begins {
+			h.partitions[i].From = max(h.partitions[i].From, p.Until)
+		}
 	}
 }
 

@@ -94,6 +94,7 @@ func (t *trial) readRows(h *host, answer *query.Answer, tally *tally, summed boo
 			switch {
 			case id.meter < last.meter || id.meter == last.meter && at < last.time:
 				err = fmt.Errorf("disordered: %v follows %v", id, last)
+			case isEdited(rows.Meter):
 			case rows.Raw():
 				_, err = tally.rawRow(id, rows.Values, i)
 			case !summed && (t.settings.KeepRaw || answer.End(at) > t.ago(t.settings.HotRetention)):
@@ -137,6 +138,9 @@ func (t *trial) auditReplica(h *host, id timeline.PartitionID) error {
 		}
 		if series == nil {
 			break
+		}
+		if isEdited(series.Meter) {
+			continue
 		}
 		for i, at := range series.Times {
 			e, err := tally.rawRow(identity{string(series.Meter), at}, series.Values, i)

@@ -120,6 +120,9 @@ func (t *trial) runRuin(seed uint64) {
 	r.form(kind.name == "group given up while cut off", lateWindow)
 	t.Go(r.keepWriting)
 	t.Go(r.keepSurveying)
+	if t.editing {
+		t.startEditing(&editedCluster{trial: t, via: func() *host { return r.writer }, blind: &r.blind})
+	}
 	t.Sleep(t.Between(time.Second, pick(t.World, 10*time.Second, checkpointLimit)))
 	t.log.Warn("RUIN", "kind", kind.name)
 	kind.strike(r)
@@ -397,6 +400,9 @@ func (r *ruin) settle() {
 			return err
 		})
 	})
+	if r.editing {
+		r.surveyEdits()
+	}
 	r.counts["points lost and declared"] += len(missing)
 	for _, e := range missing {
 		e.stored = never

@@ -9,6 +9,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/test/editors"
 )
 
 const (
@@ -36,7 +37,18 @@ func (t *trial) chooseFields(s *cluster.Settings) {
 	if t.varied {
 		s.Fields = withExtras(s.Fields, pick(t.World, 3, 5, 16))
 	}
+	if t.editing {
+		s.Fields = withExtras(s.Fields, t.firstOwnField())
+	}
 	t.fields = len(s.Fields)
+}
+
+// firstOwnField returns the first extra field that is not kept for the edited meters.
+func (t *trial) firstOwnField() int {
+	if t.editing {
+		return firstExtraField + len(editors.Fields)
+	}
+	return firstExtraField
 }
 
 // keepAddingFields extends the cluster's fields while the faults last. Clients use new ones as soon as every router must take them.
@@ -81,7 +93,7 @@ func (t *trial) pointOf(meter int, at int64) *entry {
 		e.voltages = [2]float64{voltage, voltage + 1}
 	}
 	if meter%3 == 0 {
-		e.extras = pick(t.World, t.Random.Uint64(), math.MaxUint64, 1<<(t.fields-1)) & (1<<t.fields - 1) &^ (1<<firstExtraField - 1)
+		e.extras = pick(t.World, t.Random.Uint64(), math.MaxUint64, 1<<(t.fields-1)) & (1<<t.fields - 1) &^ (1<<t.firstOwnField() - 1)
 	}
 	return e
 }

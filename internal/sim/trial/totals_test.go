@@ -42,8 +42,14 @@ func (t *trial) readTotals(h *host, sel point.Selector, step time.Duration) {
 	rows, err := answer.Next()
 	for ; rows != nil; rows, err = answer.Next() {
 		for i, at := range rows.Times {
-			got[at] = amount{got[at].points + rows.Counts[i], got[at].load + rows.Fields[loadField].Sum[i].Float()}
-			most[at] = amount{}
+			points := rows.Counts[i]
+			if t.editing {
+				points = rows.Fields[loadField].Counts[i] // The edited meters have no load.
+			}
+			if points > 0 {
+				got[at] = amount{got[at].points + points, got[at].load + rows.Fields[loadField].Sum[i].Float()}
+				most[at] = amount{}
+			}
 		}
 	}
 	if err != nil {

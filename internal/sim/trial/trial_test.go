@@ -45,6 +45,9 @@ type trial struct {
 	fields int
 	// merging trials mostly have hot retentions under which blocks merge.
 	merging bool
+	// editing trials have edits, once the cluster has formed.
+	editing bool
+	edits   *editing
 
 	disaster disaster
 	ledger   *ledger
@@ -77,7 +80,9 @@ type outcome struct {
 func runTrial(seed uint64, log io.Writer) outcome {
 	result := outcome{Seed: seed, Counts: map[string]int{}}
 	err := sim.Run(seed, func(w *sim.World) {
-		t := &trial{site: newSite(w, log), counts: result.Counts, crowded: seed >= firstCrowdedSeed}
+		t := &trial{site: newSite(w, log), counts: result.Counts, editing: seed >= editingSeeds}
+		seed := seed % editingSeeds
+		t.crowded = seed >= firstCrowdedSeed
 		t.restful = seed >= firstRestfulSeed && !t.crowded
 		t.sluggish = seed >= firstSluggishSeed && seed < firstForgetfulSeed
 		t.forgetful = seed >= firstForgetfulSeed && seed < firstRestfulSeed
@@ -213,6 +218,9 @@ func (t *trial) storm() {
 	if t.varied {
 		t.Go(t.keepAddingFields)
 	}
+	if t.editing {
+		t.startEditing(&editedCluster{trial: t, via: t.anyRouter})
+	}
 	t.losing = true
 	lasting := t.keepLosing
 	if t.moving {
@@ -260,6 +268,9 @@ func (t *trial) recover() {
 	}
 	t.checkPlacement()
 	t.checkChanges()
+	if t.editing {
+		t.finishEditing()
+	}
 	if t.disaster.kind != noDisaster {
 		t.loseEverything()
 	} else if t.settings.ColdRetention < recoveryLimit && t.Chance(0.3) && !t.holdsFarFuture() {

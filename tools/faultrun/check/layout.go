@@ -16,7 +16,7 @@ func (c *checker) checkLayout() {
 	c.checkChanges(timeline)
 	c.partitions = map[int]record.Partition{}
 	for _, listing := range c.Listings {
-		c.checkListing(listing)
+		c.checkListing(withoutBackdating(listing, timeline))
 	}
 	for _, scheme := range timeline {
 		for _, id := range scheme.Begins {
@@ -33,6 +33,19 @@ func (c *checker) checkLayout() {
 			}
 		}
 	}
+}
+
+// withoutBackdating gives the first scheme's partitions back the time before the second scheme, if a backdated one has taken some.
+func withoutBackdating(listing []record.Partition, timeline []record.Scheme) []record.Partition {
+	listing = slices.Clone(listing)
+	if slices.ContainsFunc(timeline, func(s record.Scheme) bool { return len(s.Backdated) > 0 }) {
+		for i, p := range listing {
+			if slices.Contains(timeline[0].Begins, p.ID) && p.From < timeline[1].Effective {
+				listing[i].From = timeline[0].Effective
+			}
+		}
+	}
+	return listing
 }
 
 // checkSchemes holds every router's copy against the longest one, which it returns.
@@ -52,6 +65,9 @@ func (c *checker) checkSchemes() (timeline []record.Scheme) {
 		n := len(held.Schemes)
 		if n > 0 && !reflect.DeepEqual(held.Schemes, timeline[:n]) {
 			c.fail(OneTimeline, "%s has another history than the rest", describe(held.Call))
+		}
+		if n < len(timeline) && len(timeline[n].Begins)+len(timeline[n].Ends) == 0 {
+			n++ // A backdated scheme changes nothing at its threshold.
 		}
 		if n < len(timeline) && timeline[n].Effective < held.Horizon {
 			c.fail(Horizon, "%s was sure below %s without %+v", describe(held.Call), clock(held.Horizon), timeline[n])

@@ -260,6 +260,8 @@ type Scheme struct {
 	Version      int
 	Effective    int64
 	Begins, Ends []int
+	// Backdated are partitions that take the time before the oldest point from those of the first scheme.
+	Backdated []int `json:",omitempty"`
 }
 
 // Partition is an entry of /v1/partitions. Until is 0 while it is open.

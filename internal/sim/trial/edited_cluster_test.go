@@ -1,0 +1,182 @@
+package trial
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/importer"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/router"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/test/editors"
+)
+
+// editedCluster implements editors.Cluster with the calls that a router makes for its HTTP interface.
+type editedCluster struct {
+	*trial
+	via func() *host
+	// blind, in a ruinous trial, points to whether no one who could be asked can know of the loss.
+	blind *bool
+}
+
+// through makes a call on one router.
+func through[T any](c *editedCluster, call func(*host) (T, error)) (T, error) {
+	var result T
+	h := c.via()
+	err := c.ask(h, func() (err error) {
+		result, err = call(h)
+		return err
+	})
+	switch rpc.CodeOf(err) {
+	case rpc.Invalid:
+		err = errors.Join(editors.ErrRefused, err)
+	case rpc.Conflict:
+		err = errors.Join(editors.ErrConflict, err)
+	}
+	return result, err
+}
+
+func refusalsOf(result router.Result) (refused []editors.Refusal) {
+	for _, r := range result.Refused {
+		refusal := editors.Refusal{Reason: r.Reason.String(), Retryable: r.Reason.Retryable()}
+		for _, line := range r.Lines {
+			refusal.Lines = append(refusal.Lines, int(line))
+		}
+		refused = append(refused, refusal)
+	}
+	return refused
+}
+
+func (c *editedCluster) Write(body []byte) (editors.Reply, error) {
+	return through(c, func(h *host) (editors.Reply, error) {
+		return editors.Reply{Refused: refusalsOf(h.router.Write(body, time.Nanosecond))}, nil
+	})
+}
+
+func (c *editedCluster) Begin(requestID string, kind editors.Kind, erased editors.Span) (editors.Edit, error) {
+	return through(c, func(h *host) (editors.Edit, error) {
+		request := cluster.EditRequest{RequestID: requestID, Kind: cluster.EditKind(kind), Meters: erased.Meters, From: erased.From, To: erased.To}
+		number, err := h.node.Edits.Begin(request)
+		edit := editors.Edit{Number: int(number), To: erased.To}
+		if record := h.node.Agent.View().Edits.Find(number); record != nil {
+			edit.To = record.To
+		}
+		return edit, err
+	})
+}
+
+func (c *editedCluster) Send(edit, piece int, body []byte) (editors.Reply, error) {
+	return through(c, func(h *host) (editors.Reply, error) {
+		staged, err := h.importer.StageLines(importer.PieceID{Edit: uint64(edit), Piece: uint64(piece)}, body, time.Nanosecond)
+		reply := editors.Reply{Staged: int(staged.Staged)}
+		for _, r := range staged.Lines {
+			reply.Refused = append(reply.Refused, editors.Refusal{Reason: r.Reason.String(), Retryable: r.Reason.Retryable(), Lines: r.Lines, Detail: r.Detail})
+		}
+		return reply, err
+	})
+}
+
+func (c *editedCluster) Commit(edit, piece, staged int, last bool) (editors.Reply, error) {
+	return through(c, func(h *host) (reply editors.Reply, err error) {
+		committed, err := h.importer.Commit(importer.PieceID{Edit: uint64(edit), Piece: uint64(piece)}, int64(staged), last)
+		if err == nil && !committed.Done {
+			err = errors.New("the piece is not done yet")
+		}
+		for _, r := range committed.Refused {
+			reply.Refused = append(reply.Refused, editors.Refusal{
+				Reason: r.Reason.String(), Retryable: r.Reason.Retryable(), Meter: r.Meter, Time: r.From, End: r.To, Detail: r.Cause,
+			})
+		}
+		return reply, err
+	})
+}
+
+func (c *editedCluster) isBlind() bool { return c.blind != nil && *c.blind }
+
+func (c *editedCluster) Read(asked editors.Question) (editors.Answer, error) {
+	return through(c, func(h *host) (editors.Answer, error) {
+		blind := c.isBlind()
+		answer, err := putQuestion(h.reader, asked)
+		if err != nil {
+			return editors.Answer{}, err
+		}
+		defer answer.Close()
+		whole, err := collect(answer)
+		if blind || c.isBlind() {
+			return whole, errors.New("the answer may rightly be wrong")
+		}
+		return whole, err
+	})
+}
+
+func putQuestion(reader *query.Reader, asked editors.Question) (*query.Answer, error) {
+	ctx, q := context.Background(), query.Query{Selector: point.Selector{From: asked.From, To: asked.To}, Timeout: readTimeout}
+	if len(asked.Meters) < editedMeters {
+		q.Meters = asked.Meters
+	}
+	switch asked.Call {
+	case editors.ByMeter, editors.Totals:
+		return reader.Aggregate(ctx, q, query.Grouping{Step: asked.Step, ByMeter: asked.Call == editors.ByMeter})
+	case editors.Latest:
+		return reader.Latest(ctx, q)
+	case editors.Listing:
+		return reader.Meters(ctx, q)
+	}
+	return reader.Readings(ctx, q)
+}
+
+func (c *editedCluster) Follow(from int64) (editors.Answer, []editors.Notice, error) {
+	var notices []editors.Notice
+	whole, err := through(c, func(h *host) (editors.Answer, error) {
+		q := query.Query{Selector: point.Selector{From: from, To: math.MaxInt64}, Timeout: readTimeout}
+		answer, err := h.reader.Changes(context.Background(), q, query.Feed{UpToFinal: true})
+		if err != nil {
+			return editors.Answer{}, err
+		}
+		defer answer.Close()
+		for _, n := range answer.Reread {
+			notices = append(notices, editors.Notice{Start: n.Start, End: n.End, From: n.From, To: n.To})
+		}
+		return collect(answer)
+	})
+	if _, cold := errors.AsType[*query.ColdError](err); cold {
+		err = errors.Join(editors.ErrRefused, err)
+	}
+	return whole, notices, err
+}
+
+func collect(answer *query.Answer) (editors.Answer, error) {
+	var all []editors.Row
+	for {
+		rows, err := answer.Next()
+		if rows == nil {
+			return editors.Answer{Rows: all, From: answer.From, To: answer.To, RetainedFrom: answer.RetainedFrom}, err
+		}
+		if len(rows.Meter) > 0 && !isEdited(rows.Meter) {
+			continue
+		}
+		for i := range rows.Times {
+			all = append(all, editedRow(rows, i))
+		}
+	}
+}
+
+func editedRow(rows *query.Rows, i int) editors.Row {
+	row := editors.Row{Meter: string(rows.Meter), Time: rows.Times[i], Count: 1}
+	for field := range row.Fields {
+		switch column := firstExtraField + field; {
+		case column >= len(rows.Values)+len(rows.Fields): // A listing has no fields.
+		case rows.Raw() && rows.Values[column][i] != point.Missing:
+			row.Fields[field] = editors.One(rows.Values[column][i].Float())
+		case !rows.Raw() && rows.Fields[column].Counts[i] > 0:
+			f := &rows.Fields[column]
+			row.Count = int(rows.Counts[i])
+			row.Fields[field] = editors.Summary{Count: int(f.Counts[i]), Min: f.Min[i].Float(), Max: f.Max[i].Float(), Sum: f.Sum[i].Float()}
+		}
+	}
+	return row
+}
