@@ -13,8 +13,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-// fenceTimeout is short, since the horizon waits while fences are gathered.
-const fenceTimeout = 500 * time.Millisecond
+// fenceTimeout is short, since the horizon waits while fences are gathered. It allows for two slow syncs. A store that is
+// known not to work gets only hastyFenceTimeout.
+const fenceTimeout, hastyFenceTimeout = 1250 * time.Millisecond, 500 * time.Millisecond
 
 // fence returns a threshold, from the earliest on, at which enough stores of each group have agreed that
 // the partitions may end.
@@ -139,7 +140,11 @@ func (l *leader) askFence(view *cluster.View, g *cluster.Group, m cluster.Member
 	for _, peer := range view.Peers(g, m.Disk) {
 		request.Peers = append(request.Peers, peer.Disk)
 	}
-	answer, err := rpc.CallJSON[cluster.FenceAnswer](l.agent.Endpoint, node.Addr, rpc.KindFence, fenceTimeout, request)
+	timeout := fenceTimeout
+	if !node.Serves() {
+		timeout = hastyFenceTimeout
+	}
+	answer, err := rpc.CallJSON[cluster.FenceAnswer](l.agent.Endpoint, node.Addr, rpc.KindFence, timeout, request)
 	if err != nil || answer.Disk != m.Disk {
 		return consent{from: never}
 	}

@@ -218,3 +218,11 @@ func TestAStoreDoesNotFenceAloneWhileItsPeersTakeItForDown(test *testing.T) {
 		a.await("moving by one fence", 20*time.Second, func() error { return a.move(a.back, a.meter) })
 	})
 }
+
+func TestASchemeChangesWhileAllStoresSyncSlowly(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		slowSyncs(550*time.Millisecond, t.with(cluster.Store)...)
+		t.Sleep(10 * time.Second)
+		t.check("a router", t.move(t.with(cluster.Router)[0], t.meters[0]))
+	})
+}
