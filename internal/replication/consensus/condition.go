@@ -1,6 +1,10 @@
 package consensus
 
-import "time"
+import (
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
 
 const (
 	// A disk is slow for slowTicks after a write has waited slowAfter, and until a sync is quicker.
@@ -14,8 +18,7 @@ const (
 	// A node that is late itself, or whose live work takes more than busyShare of its cores, expects one more group to multiply its
 	// delay by busyFactor. So overload is not passed around. The share is looked up once in busyTicks, while the node takes writes.
 	busyShare, busyFactor, busyTicks = 0.75, 3, 5
-	// A node whose own process has had over flatOutShare of its cores counts as overloaded for flatOutTicks. That is no failure,
-	// and control decides what to do about it, since it knows what every store has to spare.
+	// A node whose own process has had over flatOutShare of its cores counts as overloaded for flatOutTicks. That is no failure: see relief.go.
 	flatOutShare, flatOutTicks = 0.9, 20
 	// doubtfulDelay is the least delay that a node claims if it is that busy, or has led no write for ledTicks and so knows nothing
 	// of its links. It then gets a lead only from a member that has all but stopped.
@@ -45,8 +48,10 @@ type nodeHealth struct {
 	// measured is how long writes have lately waited at the node, and expected how long they would if it led one more group.
 	measured, expected time.Duration
 	overloaded         bool
-	recovering         bool // a replica that is to serve callers replays its log, so other replays wait
-	uncalled           int  // the ticks since a call for a leader last came from another node
+	ease               ease
+	queries            time.Duration // how far its small queries are overdue
+	recovering         bool          // a replica that is to serve callers replays its log, so other replays wait
+	uncalled           int           // the ticks since a call for a leader last came from another node
 }
 
 // symptoms are what a node measures of itself at a tick.
@@ -55,19 +60,21 @@ type symptoms struct {
 	backlog, lastSync time.Duration // of its log
 	overslept         time.Duration // how late the tick came
 	calls             uint64        // so far
+	queries           time.Duration // how far its small queries are overdue
 	busy, ownShare    float64       // see cpuMeter.read
 	leads             leadHealth    // as of the last tick
 }
 
 // leadHealth sums up how a node's replicas do as leaders.
 type leadHealth struct {
-	delay   time.Duration // the longest of any group that it leads
-	gaveWay bool          // one has given way, and may not yet ask for the lead again
-	replays bool          // one leads, or is about to, and is replaying its log
+	delay    time.Duration // the longest of any group that it leads
+	gaveWay  bool          // one has given way, and may not yet ask for the lead again
+	relieved bool          // it did so within the last effectTicks
+	replays  bool          // one leads, or is about to, and is replaying its log
 }
 
 func (a leadHealth) with(b leadHealth) leadHealth {
-	return leadHealth{max(a.delay, b.delay), a.gaveWay || b.gaveWay, a.replays || b.replays}
+	return leadHealth{max(a.delay, b.delay), a.gaveWay || b.gaveWay, a.relieved || b.relieved, a.replays || b.replays}
 }
 
 // examiner judges a node's health, once a tick. It reads no clock and takes no lock.
@@ -106,6 +113,7 @@ func (e *examiner) examine(in symptoms) nodeHealth {
 	case e.ledFor == 0:
 		health.expected = max(health.measured, doubtfulDelay)
 	}
+	health.ease, health.queries = easeOf(in, health), in.queries
 	return health
 }
 
@@ -128,6 +136,7 @@ func (e *examiner) condition(in symptoms) condition {
 func (h *Host) measure(in *symptoms) {
 	h.stuck.Store(h.wal.Stalled() > stuckAfter)
 	_, in.backlog = h.wal.Backlog()
+	in.queries = h.Scheduler.Stats()[sched.Query].Arrears
 	in.unable, in.lastSync, in.calls = h.draining.Load() || h.stuck.Load(), h.wal.LastSync(), h.Endpoint.Called()
 }
 

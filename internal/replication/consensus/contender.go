@@ -5,11 +5,12 @@ import "time"
 // Raft elects any member whose log is long enough. This file decides when the lead should then move to a better one. It reads
 // no clock and takes no lock; leadership.go acts on it. Whatever it decides is safe, since a transfer is only a request to Raft.
 //
-// The lead moves for three reasons:
+// The lead moves for four reasons:
 //   - Control prefers a follower. The follower asks, and the leader never offers, because only the follower knows how far its
 //     machine has come.
 //   - The leader is unfit or leaving the group, or would have to replay its log.
 //   - The leader is failing its callers, or they cannot reach it. service.go judges that.
+//   - The leader's node is short of processor time, and another member has plenty. relief.go judges that.
 //
 // Only a follower asks, and only a leader hands over. A replica that has given way is on probation: it asks for no lead, its node
 // claims a long delay, and if it was unreachable it is willing to take none. So the lead cannot circle.
@@ -63,6 +64,8 @@ type leadSituation struct {
 	missed     bool          // callers ask its followers for it, and none reaches its node
 	stalled    bool          // its log has, so that even a slow member would do better
 	overloaded bool          // its node works flat out, so only a stall counts against it
+	ease       ease          // of its node
+	queries    time.Duration // how far its node's small queries are overdue
 	patient    bool          // the group is control's, where a new leader costs more than a short delay does
 	heirs      func() []heir // is called only if it matters, since it takes work
 }
@@ -73,6 +76,7 @@ type contender struct {
 	aboutToAsk bool // it is ready and preferred, and only waits for claimTicks to pass
 
 	service service
+	relief  relief
 	// It last gave way for a cause. That began a probation of some length, which ends at claimAt.
 	cause              serviceState
 	probation, claimAt uint64
@@ -102,6 +106,7 @@ func (c *contender) gaveWay(now uint64, cause serviceState) {
 
 // decide advances the state by a tick. It returns the move, and for a leader the member that is to take over.
 func (c *contender) decide(in leadSituation) (move leadMove, to uint64) {
+	c.relief.next(in)
 	if !in.leading {
 		if c.service.score >= deposedTicks && !c.onProbation(in.now) {
 			c.gaveWay(in.now, failing)
@@ -126,6 +131,9 @@ func (c *contender) decide(in leadSituation) (move leadMove, to uint64) {
 	case unreachable:
 		// Even a spare will do. It passes the lead on to a member that this leader may be unable to reach.
 		to = in.best(func(h heir) bool { return h.willing && h.sought })
+	}
+	if to == 0 && c.relief.needed() {
+		to = in.best(func(h heir) bool { return h.willing && h.standing == current && h.atEase })
 	}
 	if to == 0 {
 		return stay, 0

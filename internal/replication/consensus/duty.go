@@ -42,7 +42,7 @@ type situation struct {
 	now            uint64
 	leading, voter bool
 	spare          bool // control's layout has it outside the majority that applies
-	called         bool // control wants it to take over from a leader that lives
+	called         bool // it is to take over from a leader that lives, at the wish of control or of that leader
 	full           bool // its disk has no room for a copy beside the files that it replaces
 	borrows        bool // its machine has to finish a download, and then take a checkpoint
 	open           bool // its machine is open

@@ -251,7 +251,9 @@ func (h *Host) tickLoop() {
 		health := e.examine(in)
 		in.leads = leadHealth{}
 		for _, r := range h.Replicas() {
-			in.leads = in.leads.with(r.tick(health))
+			if in.leads = in.leads.with(r.tick(health)); in.leads.relieved {
+				health.ease = occupied
+			}
 		}
 		h.flush()
 		if n%ticksPerChore == 0 {

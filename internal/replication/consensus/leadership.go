@@ -60,6 +60,7 @@ func (r *Replica) leadSituation(group *cluster.Group) leadSituation {
 	in.replaying, in.delay, in.patient = r.replaying(), max(r.delay, r.health.delay), r.Group == cluster.ControlGroup
 	in.ledFor, in.stalled, in.overloaded = r.ticks-r.changes.ledAt, r.health.condition == stalled, r.health.overloaded
 	in.missed = r.health.uncalled >= uncalledTicks && slices.ContainsFunc(members.Voting(), r.peers.sought)
+	in.ease, in.queries = r.health.ease, r.health.queries
 	in.heirs = func() []heir { return r.heirs(group) }
 	return in
 }

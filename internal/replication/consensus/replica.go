@@ -179,6 +179,7 @@ func (r *Replica) tick(health nodeHealth) (lead leadHealth) {
 		r.reviewLead(group)
 		lead.replays = (r.leading || r.leader == 0 && prefers(group, r.ID)) && r.rester.duty == replaying && r.machine != nil && r.committed > r.applied
 		lead.gaveWay = r.contender.onProbation(r.ticks)
+		lead.relieved = lead.gaveWay && r.ticks < r.contender.gaveWayAt()+effectTicks
 	})
 	return lead
 }

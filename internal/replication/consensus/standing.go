@@ -49,7 +49,9 @@ type remark struct {
 	following uint64
 	lineage   durable.Lineage
 	// queued is how long the receiver's last message was held up on its way, rounded up to a millisecond. It is 0 if that has been said already.
-	queued time.Duration
+	queued      time.Duration
+	needsRelief bool // from a leader
+	atEase      bool // from a follower, its node is
 }
 
 // disabled reports whether the replica could not serve even after a replay.
@@ -121,8 +123,10 @@ func (r *Replica) remarkFor(m *pb.Message) remark {
 	if !r.leading {
 		a.room, a.stuck, a.sought = r.host.room(), r.host.stuck.Load(), r.ticks < r.contender.soughtUntil
 		a.willing = !r.disabled() && !r.contender.shunned(r.ticks)
+		a.atEase = r.health.ease == atEase
 		return a
 	}
+	a.needsRelief = r.contender.relief.needed()
 	a.isolated = r.peers.isolated(r.conf())
 	a.cover, a.bereaved = r.peers.cover(r.conf().Voters, m.GetTo(), a.standing)
 	return a

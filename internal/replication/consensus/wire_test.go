@@ -30,7 +30,7 @@ func appendMessage(sizes ...int) *pb.Message {
 func remarkOf(i int) remark {
 	return remark{
 		current, time.Duration(i) * time.Second, behind, i == 0, room(i % 3), i == 1, Crowding(i % 4), i%3 == 0, i%2 == 0, i%2 == 1,
-		uint64(i) << 20, uint64(i), 1 << 40, 77, 7, durable.Lineage{{ID: 7, Term: 3, First: 2}}, time.Millisecond,
+		uint64(i) << 20, uint64(i), 1 << 40, 77, 7, durable.Lineage{{ID: 7, Term: 3, First: 2}}, time.Millisecond, i == 1, i == 2,
 	}
 }
 

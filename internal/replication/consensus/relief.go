@@ -1,0 +1,52 @@
+package consensus
+
+// A node that leads more than its processor can bear has not failed, and another that took all its groups would do no better.
+// That is common while a peer is dead. So it passes on one group at a time, and only to a member that is at ease. If that member
+// rests, the leader's remarks rouse it first.
+
+const (
+	// A leader needs relief once reliefTicks more ticks have been late than not.
+	reliefTicks = 10
+	// After a node has given up a group, it waits effectTicks before it seeks more relief.
+	effectTicks = 20
+	// A node is at ease only if its live work takes under easyShare of its cores.
+	easyShare = 0.5
+)
+
+// ease says how much processor time a node has to spare.
+type ease int
+
+const (
+	occupied ease = iota
+	atEase        // it could lead another group
+	strained      // it has none, and has not just given up a group
+)
+
+func easeOf(in symptoms, health nodeHealth) ease {
+	switch {
+	case in.leads.relieved:
+	case health.condition == able && !in.leads.gaveWay && !health.overloaded && min(in.busy, in.ownShare) < easyShare && max(health.measured, in.queries) <= lateDelay/2:
+		return atEase
+	case health.overloaded || in.busy > busyShare:
+		return strained
+	}
+	return occupied
+}
+
+// relief is the state machine of a leader's need of it. It reads no clock and takes no lock, and the zero relief is not needed.
+type relief struct {
+	score int // rises in a late tick and falls in any other, from 0 to twice reliefTicks
+}
+
+func (r *relief) next(in leadSituation) {
+	switch {
+	case !in.leading || in.patient || in.ease != strained:
+		r.score = 0
+	case in.delay > lateDelay || in.queries > urgentDelay:
+		r.score = min(r.score+1, 2*reliefTicks)
+	default:
+		r.score = max(r.score-1, 0)
+	}
+}
+
+func (r *relief) needed() bool { return r.score >= reliefTicks }
