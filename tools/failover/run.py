@@ -82,6 +82,19 @@ def killed(site: Site, nodes: list[rig.Node], end: Callable[[rig.Node], None] = 
 
 
 @contextmanager
+def replaced(site: Site) -> Iterator[None]:
+    """Ends the victim for good. A new store then takes its processor, its zone and its replicas."""
+    old = site.victim
+    old.wipe()
+    yield
+    new = site.victim = rig.Node(site, old.name + "b", "store")
+    site.cpus[new], site.zones[new] = site.cpus[old], site.zones[old]
+    site.stores[site.stores.index(old)] = site.nodes[site.nodes.index(old)] = new
+    site.launch([new])
+    assert rig.soon(lambda: site.cli(f"retire {old.name}")[0] == 0, 5), "the store was not retired"
+
+
+@contextmanager
 def paused(site: Site) -> Iterator[None]:
     site.victim.pause()
     yield
@@ -114,6 +127,7 @@ FAULTS: dict[str, Fault] = {
     "none": lambda s, _: nullcontext(),
     "kill": lambda s, _: killed(s, [s.victim]),
     "wipe": lambda s, _: killed(s, [s.victim], rig.Node.wipe),
+    "replace": lambda s, _: replaced(s),
     "kill-all": lambda s, _: killed(s, s.nodes),
     "pause": lambda s, _: paused(s),
     "slow-syncs": lambda s, a: running(f"strace -f -p {s.victim.proc.pid} -e trace=fsync,fdatasync -e inject=fsync,fdatasync:delay_enter={a.sync}"),
@@ -158,7 +172,7 @@ def measure() -> tuple[bool, str]:
         at, site.victim = ARGS.before + i * turn, site.stores[(2 - i) % len(site.stores)]
         with FAULTS[fault](site, ARGS):
             phases.append((fault, at, at + ARGS.lasts, watch(site, start + at + ARGS.lasts + 1)))
-        phases.append(("after", at + ARGS.lasts, at + turn, watch(site, start + at + turn + 1)))
+        phases.append(("after", at + ARGS.lasts, at + turn, watch(site, start + at + turn + 1, fault in ("wipe", "replace"))))
     bench.wait()
     assert report.exists(), Path(rig.DIR, "bench.log").read_text()
     if ARGS.logs:
@@ -166,14 +180,20 @@ def measure() -> tuple[bool, str]:
     return summarize(json.loads(report.read_text()), phases)
 
 
-def watch(site: Site, until: float) -> str:
-    """Waits, and returns how many elections there were meanwhile, and how busy each of those processes was on average and in its worst second."""
-    elections, used = site.elections(), [site.cpu_seconds()]
+def watch(site: Site, until: float, refills: bool = False) -> str:
+    """Waits, and returns how many elections there were meanwhile, and how busy each of those processes was on average and in its worst second.
+    If the victim refills, it adds how much that held when it became ready."""
+    elections, used, was_ready, ready = site.elections(), [site.cpu_seconds()], True, ""
     while (left := until - time.time()) > 0:
         time.sleep(min(1, left))
         used.append(site.cpu_seconds())
+        is_ready = rig.call(site.victim.url + "/ready", timeout=0.1)[0] == 200 if refills else True
+        if is_ready and not was_ready and not ready:
+            size = subprocess.run(["du", "-sm", site.victim.dir + "/groups"], capture_output=True, text=True).stdout.split()[0]
+            ready = f", {size} MiB in {len(used) - 1} s"
+        was_ready = is_ready
     seconds = [[max(0, b - a) * 100 for a, b in pairwise(store)] or [0] for store in zip(*used)]
-    return f"{site.elections() - elections} elections, busy " + " ".join(f"{mean(s):.0f}/{max(s):.0f}" for s in seconds)
+    return f"{site.elections() - elections} elections, busy " + " ".join(f"{mean(s):.0f}/{max(s):.0f}" for s in seconds) + ready
 
 
 def summarize(report: dict, phases: list[tuple[str, int, int, str]]) -> tuple[bool, str]:
