@@ -68,13 +68,6 @@ func (r *Replica) whenDurable(responses []*pb.Message) func() {
 	}
 }
 
-// standAtOnce has the first leader of a new group, or a lone voter, skip the timeout.
-func (r *Replica) standAtOnce(preferred bool) {
-	if r.leader == 0 && r.election.ballots == 0 && r.prover.whole() && (len(r.conf().Voters) == 1 || preferred && r.hard.Term == 1) {
-		_ = r.node.Campaign()
-	}
-}
-
 // canvass asks for votes once the candidate's own term is durable. The library would ask at once, and could win
 // on the others' votes alone. After a crash it could then win the same term again, and give one index two entries.
 // The term must be stored at the witnesses too, where a voter that forgets its vote will find it.

@@ -14,7 +14,9 @@ import (
 // to a group's leader the last acknowledgment that it had. This is a best effort, since a router keeps that only
 // in memory.
 
+// lastAcks compares those acknowledgments with the log. The replica's lock guards all but stored.
 type lastAcks struct {
+	r      *Replica
 	stored atomic.Pointer[cluster.Stamp] // the last applied entry that stored something
 	// doubted is an acknowledgment that the log does not hold. lacks is set once the replica is sure that it led after that.
 	doubted cluster.LastAck
@@ -46,11 +48,11 @@ func (r *Replica) Admit(lastAck cluster.LastAck, read bool) error {
 	if r.lastAcks.doubted.Index != 0 && !group.Excuses(r.lastAcks.doubted) || read && len(group.Losses) > 0 && lastAck.LossChangedAt < group.LossChangedAt {
 		return &rpc.Error{Code: rpc.NotLeader}
 	}
-	if r.accounts(lastAck, group) {
+	if r.lastAcks.accounts(lastAck, group) {
 		return nil
 	}
 	r.lastAcks.doubted, r.lastAcks.lacks = lastAck, cluster.KnownLoss{}
-	r.host.Runtime.Go(func() { r.judge(lastAck) })
+	r.host.Runtime.Go(func() { r.lastAcks.judge(lastAck) })
 	return &rpc.Error{Code: rpc.NotLeader}
 }
 
@@ -59,27 +61,31 @@ func (r *Replica) Accounts(lastAck cluster.LastAck) bool {
 	group := r.host.group(r.Group)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return group != nil && r.accounts(lastAck, group)
+	return group != nil && r.lastAcks.accounts(lastAck, group)
 }
 
-func (r *Replica) accounts(lastAck cluster.LastAck, group *cluster.Group) bool {
-	return lastAck.Index == 0 || r.holds(lastAck.Stamp) || group.Excuses(lastAck)
+func (a *lastAcks) accounts(lastAck cluster.LastAck, group *cluster.Group) bool {
+	return lastAck.Index == 0 || a.holds(lastAck.Stamp) || group.Excuses(lastAck)
 }
 
 // holds gives an acknowledgment from before the lineage's oldest leadership the benefit of the doubt. Nothing is deleted on its word, and any
 // router that has been idle for long has one.
-func (r *Replica) holds(s cluster.Stamp) bool { return s.Index <= r.log.last() && !r.lineage.Denies(s) }
+func (a *lastAcks) holds(s cluster.Stamp) bool {
+	r := a.r
+	return s.Index <= r.log.last() && !r.lineage.Denies(s)
+}
 
 // judge tells a loss from the acknowledgment of a newer leader, whom this one has yet to hear of.
-func (r *Replica) judge(lastAck cluster.LastAck) {
+func (a *lastAcks) judge(lastAck cluster.LastAck) {
+	r := a.r
 	_, err := r.Read(quarantine.AccountTimeout)
 	group := r.host.group(r.Group)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch {
-	case r.lastAcks.doubted != lastAck:
-	case err != nil || r.holds(lastAck.Stamp):
-		r.lastAcks.doubted = cluster.LastAck{}
+	case a.doubted != lastAck:
+	case err != nil || a.holds(lastAck.Stamp):
+		a.doubted = cluster.LastAck{}
 	default:
 		// The histories part where the acknowledgment's leadership ends here. If it is unknown here, they may have parted at a
 		// rebuilding, or wherever else a member may have forgotten.
@@ -87,15 +93,15 @@ func (r *Replica) judge(lastAck cluster.LastAck) {
 		if i := r.lineage.Index(lastAck.Leadership); i >= 0 {
 			from = r.lineage[min(i+1, len(r.lineage)-1)].Final
 		}
-		r.lastAcks.lacks = cluster.KnownLoss{ID: r.host.Runtime.Rand() | 1, From: from, Shown: lastAck.Stamp}
+		a.lacks = cluster.KnownLoss{ID: r.host.Runtime.Rand() | 1, From: from, Shown: lastAck.Stamp}
 		r.logger.Error("a router was told of entries that the log does not hold", "index", lastAck.Index)
 	}
 }
 
 // undeclared returns the known loss that an acknowledgment has shown, until control has reckoned with it.
-func (e *lastAcks) undeclared(group *cluster.Group) cluster.KnownLoss {
-	if group != nil && !group.Excuses(e.doubted) {
-		return e.lacks
+func (a *lastAcks) undeclared(group *cluster.Group) cluster.KnownLoss {
+	if group != nil && !group.Excuses(a.doubted) {
+		return a.lacks
 	}
 	return cluster.KnownLoss{}
 }

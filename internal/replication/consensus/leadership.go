@@ -16,23 +16,29 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
-// This file describes the replica to its contender, and carries out the moves that come back.
+// placer moves the lead to the member that should have it. It describes the replica to its contender, and carries out the moves
+// that come back. The replica's lock guards it.
+type placer struct {
+	r *Replica
+	contender
+}
 
 // offerTicks is how often a follower that needs a copy of the checkpoint is told so.
 const offerTicks = 5
 
-// reviewLead does, at each tick, what a leader or a follower has to do about the lead and the membership.
-func (r *Replica) reviewLead(group *cluster.Group) {
-	in, repeated := r.leadSituation(group), r.contender.gaveWayAt()+1 == r.ticks
-	move, to := r.contender.decide(in)
+// review does, at each tick, what a leader or a follower has to do about the lead and the membership.
+func (p *placer) review(group *cluster.Group) {
+	r := p.r
+	in, repeated := p.situation(group), p.gaveWayAt()+1 == r.ticks
+	move, to := p.decide(in)
 	if move == giveWay && !repeated {
 		r.logger.Warn("gives way, since callers wait for this node", "reached", !in.missed,
 			"delay", in.delay.Round(time.Millisecond), "successors_delay", r.peers.said(to).delay)
 	}
 	if !r.leading {
 		r.changes.stopLeading()
-		r.standAtOnce(group != nil && group.Leader == r.host.Name && !r.contender.onProbation(r.ticks))
-		r.carryOut(move, to)
+		p.standAtOnce(group != nil && group.Leader == r.host.Name && !p.onProbation(r.ticks))
+		p.carryOut(move, to)
 		if r.prover.proven && r.succession.due(group, r.ID, r.hard.Term, r.ticks) {
 			_ = r.node.Campaign()
 		}
@@ -45,15 +51,24 @@ func (r *Replica) reviewLead(group *cluster.Group) {
 			}
 		}
 	}
-	if r.carryOut(move, to); move == stay {
-		r.reconcile(group)
+	if p.carryOut(move, to); move == stay {
+		r.changes.propose(group)
 	}
 }
 
-func (r *Replica) leadSituation(group *cluster.Group) leadSituation {
+// standAtOnce has the first leader of a new group, or a lone voter, skip the timeout.
+func (p *placer) standAtOnce(preferred bool) {
+	r := p.r
+	if r.leader == 0 && r.election.ballots == 0 && r.prover.whole() && (len(r.conf().Voters) == 1 || preferred && r.hard.Term == 1) {
+		_ = r.node.Campaign()
+	}
+}
+
+func (p *placer) situation(group *cluster.Group) leadSituation {
+	r := p.r
 	in, members := leadSituation{now: r.ticks, leading: r.leading}, r.conf()
 	if !r.leading {
-		in.preferred, in.ready = prefers(group, r.ID), r.readyToLead()
+		in.preferred, in.ready = prefers(group, r.ID), p.ready()
 		return in
 	}
 	in.leaving = r.standing() == unfit || members.VotesOut(r.ID) || describes(group, members) && !staying(group, r.ID)
@@ -61,11 +76,12 @@ func (r *Replica) leadSituation(group *cluster.Group) leadSituation {
 	in.ledFor, in.stalled, in.overloaded = r.ticks-r.changes.ledAt, r.health.condition == stalled, r.health.overloaded
 	in.missed = r.health.uncalled >= uncalledTicks && slices.ContainsFunc(members.Voting(), r.peers.sought)
 	in.ease, in.queries = r.health.ease, r.health.queries
-	in.heirs = func() []heir { return r.heirs(group) }
+	in.heirs = func() []heir { return p.heirs(group) }
 	return in
 }
 
-func (r *Replica) carryOut(move leadMove, to uint64) {
+func (p *placer) carryOut(move leadMove, to uint64) {
+	r := p.r
 	switch move {
 	case stay:
 	case ask:
@@ -76,8 +92,8 @@ func (r *Replica) carryOut(move leadMove, to uint64) {
 		}
 		// The library would wait for the heir's acknowledgment, which may be stuck on a slow link, or behind a gate that this
 		// leader cannot open. It is enough that the whole log has been sent.
-		for id, p := range r.followers() {
-			if last := r.log.last(); id == to && p.Match < last && p.Next > last {
+		for id, progress := range r.followers() {
+			if last := r.log.last(); id == to && progress.Match < last && progress.Next > last {
 				r.send(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(r.ID), To: &to, Term: new(r.hard.Term)})
 			}
 		}
@@ -87,7 +103,7 @@ func (r *Replica) carryOut(move leadMove, to uint64) {
 // GiveWay hands the lead to another replica for a while, whichever the group's record prefers.
 func (r *Replica) GiveWay(heir uint64) {
 	r.drive(func() {
-		r.contender.gaveWay(r.ticks, unreachable)
+		r.placer.gaveWay(r.ticks, unreachable)
 		r.node.TransferLeader(heir)
 	})
 }
@@ -103,7 +119,7 @@ func (h *Host) serveLeader(req *rpc.Request) {
 	if r != nil {
 		r.locked(func() {
 			if !r.leading {
-				r.contender.noteSought(r.ticks)
+				r.placer.noteSought(r.ticks)
 				err = r.notLeader()
 			} else if !r.peers.isolated(r.conf()) && !r.replaying() {
 				err = nil
@@ -115,16 +131,17 @@ func (h *Host) serveLeader(req *rpc.Request) {
 
 // heirs returns the staying voters that keep up. A leader that an exchange votes out takes leaving ones too, since no other change
 // can follow until another leads.
-func (r *Replica) heirs(group *cluster.Group) (heirs []heir) {
+func (p *placer) heirs(group *cluster.Group) (heirs []heir) {
+	r := p.r
 	if r.recorder.stranded() {
 		return nil
 	}
 	members := r.conf()
-	for id, p := range r.followers() {
-		votes := !p.IsLearner && !members.VotesOut(id)
+	for id, progress := range r.followers() {
+		votes := !progress.IsLearner && !members.VotesOut(id)
 		stays := group == nil || staying(group, id) || members.VotesOut(r.ID)
-		if votes && stays && keepsUp(p, r.hard.Commit) && !r.peers.silent(id) {
-			heirs = append(heirs, heir{id, p.Match, prefers(group, id), r.peers.said(id)})
+		if votes && stays && keepsUp(progress, r.hard.Commit) && !r.peers.silent(id) {
+			heirs = append(heirs, heir{id, progress.Match, prefers(group, id), r.peers.said(id)})
 		}
 	}
 	return heirs
@@ -140,9 +157,10 @@ func describes(group *cluster.Group, members durable.Membership) bool {
 	return group != nil && group.Revision >= members.Revision
 }
 
-// readyToLead reports whether taking the lead would keep no write waiting: the machine has applied all that was
+// ready reports whether taking the lead would keep no write waiting: the machine has applied all that was
 // committed a tick ago, no other replica of the node is catching up, and the node is not far slower than the leader's.
-func (r *Replica) readyToLead() bool {
+func (p *placer) ready() bool {
+	r := p.r
 	if r.host.replays.Load() > 0 || r.host.Hidden.Load() || farSlower(r.health.measured, r.peers.said(r.leader).delay) {
 		return false
 	}

@@ -13,8 +13,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/replication/insync"
 )
 
-// memberChanges is a leader's memory of its changes of membership.
+// memberChanges proposes a leader's changes of membership, and applies the committed ones. The replica's lock guards it.
 type memberChanges struct {
+	r         *Replica
 	ledAt     uint64 // the tick in which it last came to lead
 	voters    int    // how many there were at the last look
 	proposed  uint64 // the index of the last change that it proposed
@@ -24,24 +25,26 @@ type memberChanges struct {
 // stopLeading forgets the indexes, since another leader may replace those entries.
 func (c *memberChanges) stopLeading() { c.proposed, c.confirmAt = 0, 0 }
 
-// reconcile proposes the next step toward the membership that control wants.
-func (r *Replica) reconcile(group *cluster.Group) {
-	if !r.leading || !describes(group, r.conf()) || r.termStart == 0 || r.committed < max(r.termStart, r.changes.proposed) {
+// propose proposes the next step toward the membership that control wants.
+func (c *memberChanges) propose(group *cluster.Group) {
+	r := c.r
+	if !r.leading || !describes(group, r.conf()) || r.termStart == 0 || r.committed < max(r.termStart, c.proposed) {
 		return
 	}
 	in := memberSituation{
 		self: r.ID, view: r.host.view.Load(), group: group, members: r.conf(), peers: &r.peers, followers: r.followers,
-		commit: r.hard.Commit, ledFor: r.ticks - r.changes.ledAt, unconfirmed: r.log.last() < r.changes.confirmAt, witnesses: r.recorder.prepare(group.Witnesses),
+		commit: r.hard.Commit, ledFor: r.ticks - c.ledAt, unconfirmed: r.log.last() < c.confirmAt, witnesses: r.recorder.prepare(group.Witnesses),
 	}
 	if change := in.nextChange(); change != nil && r.node.ProposeConfChange(change) == nil {
-		r.changes.proposed = r.log.last() + 1
+		c.proposed = r.log.last() + 1
 	}
 }
 
 // settledRevision returns the membership's revision, or 0 while most voters may not know that a removal is committed. They learn
 // that for good with any later entry, such as a new leader's first.
-func (r *Replica) settledRevision() uint64 {
-	if r.committed < r.changes.confirmAt || len(r.conf().Former) > 0 {
+func (c *memberChanges) settledRevision() uint64 {
+	r := c.r
+	if r.committed < c.confirmAt || len(r.conf().Former) > 0 {
 		return 0
 	}
 	return r.conf().Revision
@@ -124,14 +127,15 @@ func (r *Replica) memberships() insync.Memberships {
 	return all
 }
 
-func (r *Replica) changeConf(index uint64, change *pb.ConfChangeV2) {
+func (c *memberChanges) apply(index uint64, change *pb.ConfChangeV2) {
+	r := c.r
 	next, ok := changed(r.conf(), change)
 	if !ok {
 		return
 	}
 	r.node.ApplyConfChange(change)
 	if r.leading && len(next.All()) < len(r.conf().All()) {
-		r.changes.confirmAt = r.log.last() + 1
+		c.confirmAt = r.log.last() + 1
 	}
 	if next.WitnessList != r.conf().WitnessList {
 		r.logger.Info("witnesses changed", "nodes", next.Witnesses)

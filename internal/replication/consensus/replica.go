@@ -80,12 +80,9 @@ type Replica struct {
 	acks       acks.Queue
 	rounds     rounds
 	election   election
-	contender  contender
 	succession succession
-	changes    memberChanges
 	rester     rester
 	capacity   capacity
-	lastAcks   lastAcks
 
 	// These parts do the replica's work on the disk and with its peers.
 	storage      storage
@@ -94,6 +91,9 @@ type Replica struct {
 	copier       copier
 	recorder     recorder
 	prover       prover
+	placer       placer
+	changes      memberChanges
+	lastAcks     lastAcks
 }
 
 func (h *Host) newReplica(note durable.Replica, hard durable.HardState, log *raftLog) (*Replica, error) {
@@ -114,7 +114,7 @@ func (h *Host) newReplica(note durable.Replica, hard durable.HardState, log *raf
 		peers: newPeers(note.ID, note.Group == cluster.ControlGroup, h),
 	}
 	r.Files, r.storage.r, r.applier.r, r.checkpointer.r, r.copier.r = newFiles(r), r, r, r, r
-	r.recorder.r, r.prover.r = r, r
+	r.recorder.r, r.prover.r, r.placer.r, r.changes.r, r.lastAcks.r = r, r, r, r, r
 	r.rounds.random, r.rounds.request = h.Runtime.Rand, func(id []byte) { r.node.ReadIndex(id) }
 	r.applied, r.applier.credited, r.lineage = cp.Index, cp.Tally, cp.Lineage
 	for i, s := range log.slots {
@@ -143,7 +143,7 @@ func (r *Replica) drive(act func()) {
 	// Halfway through the replacement of a voter the group bears fewer faults, so the next step does not wait for a tick.
 	if voters := len(r.conf().Voting()); voters != r.changes.voters && !r.stopped {
 		r.changes.voters = voters
-		r.reconcile(r.host.group(r.Group))
+		r.changes.propose(r.host.group(r.Group))
 		r.processReady(false)
 	}
 }
@@ -176,10 +176,10 @@ func (r *Replica) tick(health nodeHealth) (lead leadHealth) {
 		} else {
 			r.capacity.follow(r.leader, &r.peers)
 		}
-		r.reviewLead(group)
+		r.placer.review(group)
 		lead.replays = (r.leading || r.leader == 0 && prefers(group, r.ID)) && r.rester.duty == replaying && r.machine != nil && r.committed > r.applied
-		lead.gaveWay = r.contender.onProbation(r.ticks)
-		lead.relieved = lead.gaveWay && r.ticks < r.contender.gaveWayAt()+effectTicks
+		lead.gaveWay = r.placer.onProbation(r.ticks)
+		lead.relieved = lead.gaveWay && r.ticks < r.placer.gaveWayAt()+effectTicks
 	})
 	return lead
 }
@@ -228,7 +228,7 @@ func (r *Replica) step(m *pb.Message, a remark, from string, age time.Duration) 
 		}
 		if acked && r.leading && r.replaying() {
 			// Writes wait for the handover, so it does not wait for a tick.
-			r.carryOut(r.leadSituation(r.host.group(r.Group)).handOver())
+			r.placer.carryOut(r.placer.situation(r.host.group(r.Group)).handOver())
 		}
 	})
 }
@@ -324,7 +324,7 @@ func (r *Replica) commit(m *pb.Message) {
 	for _, e := range m.Entries {
 		assume(checkCommitted(e, r.committed, r.log))
 		if change, _ := confChangeOf(e); change != nil { // it was checked when it arrived
-			r.changeConf(e.GetIndex(), change)
+			r.changes.apply(e.GetIndex(), change)
 			// In a quiet group no entry may follow. Members that all restarted would count the old voters again.
 			r.host.write(nil, []wal.Note{r.hard.Note(r.hardKey)}, func() {})
 		}
@@ -345,7 +345,7 @@ func (r *Replica) commit(m *pb.Message) {
 // eager reports whether committed entries should be applied before the next tick. No client waits for a data
 // group's follower, so it saves itself most of its waking, unless it is about to ask for the lead.
 func (r *Replica) eager() bool {
-	return !r.resting() && (r.leading || r.contender.aboutToAsk || r.Group == cluster.ControlGroup || r.readers > 0 || r.committed >= r.applied+applyBatch)
+	return !r.resting() && (r.leading || r.placer.aboutToAsk || r.Group == cluster.ControlGroup || r.readers > 0 || r.committed >= r.applied+applyBatch)
 }
 
 func (r *Replica) stopLocked() {

@@ -121,12 +121,12 @@ func (r *Replica) remarkFor(m *pb.Message) remark {
 		a.crowding = machine.Crowding()
 	}
 	if !r.leading {
-		a.room, a.stuck, a.sought = r.host.room(), r.host.stuck.Load(), r.ticks < r.contender.soughtUntil
-		a.willing = !r.disabled() && !r.contender.shunned(r.ticks)
+		a.room, a.stuck, a.sought = r.host.room(), r.host.stuck.Load(), r.ticks < r.placer.soughtUntil
+		a.willing = !r.disabled() && !r.placer.shunned(r.ticks)
 		a.atEase = r.health.ease == atEase
 		return a
 	}
-	a.needsRelief = r.contender.relief.needed()
+	a.needsRelief = r.placer.relief.needed()
 	a.isolated = r.peers.isolated(r.conf())
 	a.cover, a.bereaved = r.peers.cover(r.conf().Voters, m.GetTo(), a.standing)
 	return a

@@ -91,7 +91,7 @@ func (r *Replica) Report() cluster.ReplicaReport {
 		report.Leadership = r.lineage.Stamp(report.LastIndex).Leadership
 	}
 	if report.Leads {
-		report.Term, report.Conf, report.ConfRevision = r.hard.Term, r.conf().All(), r.settledRevision()
+		report.Term, report.Conf, report.ConfRevision = r.hard.Term, r.conf().All(), r.changes.settledRevision()
 		group := r.host.group(r.Group)
 		report.Witnessed = group != nil && slices.Equal(group.Witnesses, r.conf().Witnesses) && r.recorder.gate.NamesAll(r.memberships())
 		report.Tally, report.Disproves = r.tally, disproved(group, r.lineage, r.hard.Commit)

@@ -25,7 +25,8 @@ func (l *leader) fence(view *cluster.View, ends []timeline.PartitionID, earliest
 		group := view.Timeline.Partition(id).Group
 		byGroup[group] = append(byGroup[group], id)
 	}
-	lacking, needed := l.gatherFences(view, byGroup, earliest)
+	f := fencer{l.rt, l.agent.Endpoint, l.hears, view, byGroup}
+	lacking, needed := f.gather(earliest)
 	if needed == earliest {
 		return earliest, nil
 	}
@@ -34,7 +35,7 @@ func (l *leader) fence(view *cluster.View, ends []timeline.PartitionID, earliest
 	// schemes.
 	latest := earliest + int64(2*view.Settings.Reach())
 	if later := floorMilli(min(needed, math.MaxInt64/2) + int64(2*view.Settings.Pulse())); later <= latest {
-		lacking, needed = l.gatherFences(view, byGroup, later)
+		lacking, needed = f.gather(later)
 		if needed == later {
 			return later, nil
 		}
@@ -100,51 +101,60 @@ func (f *fencing) note(group timeline.GroupID, c consent) {
 	f.answered.Changed()
 }
 
-// gatherFences asks all the stores at once. needed is the threshold itself if every group is fenced.
-func (l *leader) gatherFences(view *cluster.View, byGroup map[timeline.GroupID][]timeline.PartitionID, threshold int64) (worst []timeline.GroupID, needed int64) {
-	f := &fencing{consents: map[timeline.GroupID][]consent{}}
-	groups := slices.Sorted(maps.Keys(byGroup))
+// fencer asks the stores for the fences of one scheme.
+type fencer struct {
+	rt       sched.Runtime
+	endpoint *rpc.Endpoint
+	hears    func(node string) bool
+	view     *cluster.View
+	ends     map[timeline.GroupID][]timeline.PartitionID
+}
+
+// gather asks all the stores at once. needed is the threshold itself if every group is fenced.
+func (f fencer) gather(threshold int64) (worst []timeline.GroupID, needed int64) {
+	answers := &fencing{consents: map[timeline.GroupID][]consent{}}
+	groups := slices.Sorted(maps.Keys(f.ends))
 	for _, id := range groups {
-		f.consents[id] = nil
-		f.waiting += len(view.Groups[id].Staying())
+		answers.consents[id] = nil
+		answers.waiting += len(f.view.Groups[id].Staying())
 	}
 	for _, id := range groups {
-		g := &view.Groups[id]
+		g := &f.view.Groups[id]
 		for _, m := range g.Staying() {
-			l.rt.Go(func() {
-				f.note(id, l.askFence(view, g, m, cluster.Fence{Threshold: threshold, Partitions: byGroup[id]}))
+			f.rt.Go(func() {
+				answers.note(id, f.ask(g, m, cluster.Fence{Threshold: threshold, Partitions: f.ends[id]}))
 			})
 		}
 	}
-	f.answered.Await(l.rt, sched.Forever, func() (final bool) {
-		worst, needed, final = f.worst()
+	answers.answered.Await(f.rt, sched.Forever, func() (final bool) {
+		worst, needed, final = answers.worst()
 		return final || needed == threshold
 	})
 	return worst, needed
 }
 
-// askFence asks one member for a fence. The consent names the fence's threshold if the member gave
+// ask asks one member for a fence. The consent names the fence's threshold if the member gave
 // it, and otherwise the lowest threshold that the member might accept.
-func (l *leader) askFence(view *cluster.View, g *cluster.Group, m cluster.Member, fence cluster.Fence) consent {
+func (f fencer) ask(g *cluster.Group, m cluster.Member, fence cluster.Fence) consent {
 	if m.FencesFrom > fence.Threshold {
 		return consent{from: m.FencesFrom, alone: true}
 	}
-	node := view.Node(m.Node)
-	if node.Down && !l.hears(m.Node) {
+	node := f.view.Node(m.Node)
+	if node.Down && !f.hears(m.Node) {
 		return consent{from: never} // every other change would wait out the call
 	}
 	request := cluster.FenceRequest{Disk: m.Disk, Fence: fence, UpAt: node.UpAt}
 	if node.Down {
 		request.UpAt = math.MaxUint64
 	}
-	for _, peer := range view.Peers(g, m.Disk) {
+	for _, peer := range f.view.Peers(g, m.Disk) {
 		request.Peers = append(request.Peers, peer.Disk)
 	}
 	timeout := fenceTimeout
 	if !node.Serves() {
 		timeout = hastyFenceTimeout
 	}
-	answer, err := rpc.CallJSON[cluster.FenceAnswer](l.agent.Endpoint, node.Addr, rpc.KindFence, timeout, request)
+	answer, err := rpc.CallJSON[cluster.FenceAnswer](f.endpoint, node.Addr, rpc.KindFence, timeout, request)
 	if err != nil || answer.Disk != m.Disk {
 		return consent{from: never}
 	}

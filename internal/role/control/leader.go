@@ -31,10 +31,8 @@ type leader struct {
 	term    uint64
 
 	// turn is held from reading the view until the update drafted against it is applied.
-	turn *sched.Semaphore
-	// leaderless records since when each data group has had no leader. It is guarded by
-	// turn.
-	leaderless map[timeline.GroupID]vacancy
+	turn       *sched.Semaphore
+	leaderless vacancies // guarded by turn
 
 	statusTurns, steerTurns sched.Pacer
 	loads                   loadLog

@@ -73,7 +73,7 @@ func (f *findings) empty() bool {
 // the copies that they have set aside, and what leaders say that their groups lack.
 func (l *leader) recordCopies(d *draft) error {
 	reports := l.fresh(downAfter)
-	l.noteLeaderless(d.view, reports)
+	l.leaderless = l.leaderless.next(d.view, reports, vacancy{l.rt.Elapsed(), l.pointsBelow(d.view)})
 	if l.listened() < downAfter {
 		return nil
 	}

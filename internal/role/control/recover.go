@@ -104,35 +104,11 @@ func (l *leader) recoverGroups(d *draft, chosen []timeline.GroupID, lost []strin
 	return losses, err
 }
 
-// vacancy is when a group was first seen with no leader, and a time above all the points that it
-// had taken by then.
-type vacancy struct {
-	since   time.Duration
-	horizon int64
-}
-
-// noteLeaderless keeps l.leaderless up to date.
-func (l *leader) noteLeaderless(view *cluster.View, reports map[string]*cluster.Report) {
-	leaders, vacant, now := leadersOf(reports), map[timeline.GroupID]vacancy{}, vacancy{l.rt.Elapsed(), l.pointsBelow(view)}
-	for _, g := range view.Groups[1:] {
-		if !leaders[g.ID].Leads {
-			vacant[g.ID] = cmp.Or(l.leaderless[g.ID], now)
-		}
-	}
-	l.leaderless = vacant
-}
-
-// unledFor returns for how long a group has had no leader, at the least.
-func (l *leader) unledFor(group timeline.GroupID) time.Duration {
-	now := l.rt.Elapsed()
-	return now - cmp.Or(l.leaderless[group].since, now)
-}
-
 // rebuildStranded drafts the recovery of the groups whose members are all there, with most of them set aside. It does
 // the same for a group that has stalled before it was live, which has no points for a silent member to hold.
 func (l *leader) rebuildStranded(d *draft, reports map[string]*cluster.Report) (err error) {
 	for _, g := range d.view.Groups[1:] {
-		if l.unledFor(g.ID) < electionPatience {
+		if l.leaderless.age(g.ID, l.rt.Elapsed()) < electionPatience {
 			continue
 		}
 		w := assess(d.view, g, reports)

@@ -1,0 +1,34 @@
+package control
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+)
+
+// vacancy is when a group was first seen with no leader, and a time above all the points that it had taken by then.
+type vacancy struct {
+	since   time.Duration
+	horizon int64
+}
+
+// vacancies has an entry for each data group that has no leader. It reads no clock and takes no lock.
+type vacancies map[timeline.GroupID]vacancy
+
+// next returns the vacancies that some reports show. Those that are new begin at now.
+func (v vacancies) next(view *cluster.View, reports map[string]*cluster.Report, now vacancy) vacancies {
+	leaders, next := leadersOf(reports), vacancies{}
+	for _, g := range view.Groups[1:] {
+		if !leaders[g.ID].Leads {
+			next[g.ID] = cmp.Or(v[g.ID], now)
+		}
+	}
+	return next
+}
+
+// age returns for how long a group has had no leader, at the least.
+func (v vacancies) age(group timeline.GroupID, now time.Duration) time.Duration {
+	return now - cmp.Or(v[group].since, now)
+}
