@@ -164,8 +164,8 @@ func (n *Node) identity() cluster.Identity {
 // checked and its replicas are listed.
 func (n *Node) report() *cluster.Report {
 	report := &cluster.Report{
-		Identity: n.identity(), Clock: n.cfg.Runtime.Now(),
-		Usage: n.cfg.Usage(), Ready: n.Ready() == nil,
+		Identity: n.identity(),
+		Usage:    n.cfg.Usage(), Ready: n.Ready() == nil,
 	}
 	if n.Host != nil {
 		if report.Disk == 0 || !n.Host.Started() {

@@ -126,7 +126,7 @@ func (a *Agent) passBundle() {
 	for i, req := range requests {
 		reports[i] = req.Body
 	}
-	taken, _ := a.tellLeader(rpc.KindReports, bundleTimeout, cluster.EncodeBundle(reports))
+	taken, _ := a.tellLeader(rpc.KindReports, bundleTimeout, func() []byte { return cluster.EncodeBundle(reports) })
 	for i, req := range requests {
 		if i < len(taken) && taken[i] == 1 {
 			req.Reply(nil, nil)

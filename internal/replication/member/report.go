@@ -38,12 +38,15 @@ func (a *Agent) KeepReporting(describe func() *cluster.Report) {
 		if report != nil {
 			view := a.View()
 			report.Position, report.Hash, report.Horizon = view.Position(), view.Timeline.Hash(), view.Clock.Horizon
-			if a.Following() {
-				report.Reckoned = a.Reckon()
-			}
-			report.Uptime = a.Runtime.Elapsed() - started
 			report.Slow, report.Silent = a.SlowStores()
-			err := a.report(section.deputy, report.Encode())
+			err := a.report(section.deputy, func() []byte {
+				// An attempt at a dead leader takes a second, and control would take an old reading for a change of the clock.
+				report.Clock, report.Uptime = a.Runtime.Now(), a.Runtime.Elapsed()-started
+				if a.Following() {
+					report.Reckoned = a.Reckon()
+				}
+				return report.Encode()
+			})
 			if err == nil {
 				a.followPeer("")
 			}
@@ -59,9 +62,9 @@ func (a *Agent) KeepReporting(describe func() *cluster.Report) {
 
 // report sends a report through the deputy, if there is one. Unless the deputy confirms that
 // the leader has it, the node then sends it directly.
-func (a *Agent) report(deputy string, body []byte) error {
+func (a *Agent) report(deputy string, body func() []byte) error {
 	if deputy != "" {
-		_, err := a.Endpoint.Call(deputy, rpc.KindPassReport, deputyTimeout, body)
+		_, err := a.Endpoint.Call(deputy, rpc.KindPassReport, deputyTimeout, body())
 		a.trust(deputy, err == nil)
 		if err == nil {
 			return nil
@@ -71,10 +74,10 @@ func (a *Agent) report(deputy string, body []byte) error {
 	return err
 }
 
-func (a *Agent) tellLeader(kind rpc.Kind, timeout time.Duration, body []byte) (reply []byte, err error) {
+func (a *Agent) tellLeader(kind rpc.Kind, timeout time.Duration, body func() []byte) (reply []byte, err error) {
 	err = a.CallLeader(cluster.ControlGroup, timeout, func(addr string, timeout time.Duration) (err error) {
 		allowed := sched.After(a.Runtime, timeout)
-		reply, err = a.Endpoint.Call(addr, kind, timeout, body)
+		reply, err = a.Endpoint.Call(addr, kind, timeout, body())
 		// Control's members do not wait, since a new leader needs their clocks.
 		if err != nil && rpc.LeaderOf(err) == "" && !a.Identity.Has(cluster.Control) {
 			sched.Sleep(a.Runtime, min(allowed.Left(), searchPausePerNode*time.Duration(len(a.View().Nodes))))

@@ -173,12 +173,7 @@ func (k *Keeper) watch(settings *cluster.Settings, r Readings, now time.Duration
 	s, jump := &k.state, k.jump(r, now)
 	// Time in which no clock was read does not show that a jump has lasted.
 	s.JumpFor += min(now-k.readAt, 2*settings.Pulse())
-	change := (jump - s.Jump).Abs()
-	if held := k.time(now) + int64(s.Jump); change <= cluster.SmallJump {
-		// When a member falls silent, the other nodes may pick another of control's clocks, though none has changed.
-		change = time.Duration(r.Control.nearest(held) - held).Abs()
-	}
-	if change > max(noise, (s.Jump-s.Followed).Abs()/driftShare) {
+	if (jump - s.Jump).Abs() > max(noise, (s.Jump-s.Followed).Abs()/driftShare) {
 		s.JumpFor = 0
 	}
 	s.Jump, k.readAt = jump, now
