@@ -19,5 +19,7 @@ Two outside nodes in different zones, or one in a zone of its own, give both.
 
 **Replacing dead witnesses from outside.** Control knows that they are dead, but a member on an old disk would still read the old list when they return.
 
-**A store that stopped before control did, and starts while control is down,** gets no new timestamps. It may have started in between, fenced a partition alone, and forgotten that. Its peers see the same either way.
-They could tell, if a store that control has marked down had to renew its leave to fence alone with each of them. That is a change to the protocol and its model, and we did not make it.
+**A store that stopped before control did** was listed here too. [That wait has since gone](restarts-without-control.md).
+
+We looked at the first case again, for a way around it. The cold store could be a further witness, but then the loss of A's zone would wait whenever the bucket is away or lies in that zone. Clocks could show that B and C had no time to go on,
+but a clock is no proof. Any rule that lets B and C go on alone leaves the disks of A, C and the fourth node the same in both histories. So this wait stays.

@@ -189,7 +189,7 @@ def watch(site: Site, until: float, refills: bool = False) -> str:
         used.append(site.cpu_seconds())
         is_ready = rig.call(site.victim.url + "/ready", timeout=0.1)[0] == 200 if refills else True
         if is_ready and not was_ready and not ready:
-            size = subprocess.run(["du", "-sm", site.victim.dir + "/groups"], capture_output=True, text=True).stdout.split()[0]
+            size = subprocess.run(["du", "-sm", site.victim.dir + "/groups"], capture_output=True, text=True, check=False).stdout.split()[0]
             ready = f", {size} MiB in {len(used) - 1} s"
         was_ready = is_ready
     seconds = [[max(0, b - a) * 100 for a, b in pairwise(store)] or [0] for store in zip(*used)]
