@@ -20,13 +20,16 @@ var editBugs = []bug{
 	{"a corrected value is called lost", directed(trialFolder, "TestSalvageNeitherUndoesNorLosesAnEdit"), []edit{
 		{"storage/hot/annex/precedence.go", "return 0, salvaged && (", "return 0, false && ("},
 	}},
-	{"a purge ignores the log", directed(trialFolder, "TestErasedValuesAreInNoFileOnceTheDeleteIsDone"), []edit{
+	{"a handover of nothing passes over an erased block", directed(trialFolder, "TestBlocksWhosePointsAreAllErasedGoCold"), []edit{
+		{"storage/cold/upload.go", "min(until, blocks[0].From)", "max(until, 0)"},
+	}},
+	{"a purge ignores the log", directed(trialFolder, "TestADeleteWaitsForAFileThatIsLeftBehind"), []edit{
 		{"role/store/purge/disk.go", "case logged:", "case logged && false:"},
 	}},
 	{"a purge ignores the bucket", directed(trialFolder, "TestErasedValuesAreInNoFileOnceTheDeleteIsDone"), []edit{
 		{"storage/cold/leftover.go", "return !o.Manifest &&", "return false &&"},
 	}},
-	{"a purge ignores what is set aside", directed(trialFolder, "TestADeleteWaitsForAStoreThatIsAwayAndForWhatItSetsAside"), []edit{
+	{"a purge ignores what is set aside", directed(trialFolder, "TestADeleteWaitsForAFileThatIsLeftBehind"), []edit{
 		{"role/store/purge/disk.go", "case len(folders) > 0:", "case len(folders) < 0:"},
 	}},
 }

@@ -45,7 +45,6 @@ func (p *poster) editEveryKind(onTime []int64, late [2]int64) (old map[int64]flo
 	for _, at := range append(corrected, corrected[0], erased[0]) {
 		p.correct(at)
 	}
-	p.keepsEdits(old)
 	return old
 }
 
@@ -80,7 +79,11 @@ func inEditedPoster(t *testing.T, coldURL string, script func(p *poster, edit fu
 	inPoster(t, time.Hour, coldURL, func(p *poster) {
 		onTime := p.live(20)
 		late := [2]int64{p.post(0), p.post(time.Minute)}
-		script(p, func() map[int64]float64 { return p.editEveryKind(onTime, late) })
+		script(p, func() map[int64]float64 {
+			old := p.editEveryKind(onTime, late)
+			p.keepsEdits(old)
+			return old
+		})
 	})
 }
 
@@ -94,6 +97,14 @@ func TestEditsOutlastARestore(t *testing.T) {
 			heir.keepsEdits(old)
 			heir.erase("b", 0, math.MaxInt64)
 			heir.require(heir.lastEdit().Number == last.Number+1, "edit %d follows edit %d", heir.lastEdit().Number, last.Number)
+		})
+	})
+	t.Run("of a backup with only a correction", func(t *testing.T) {
+		inPoster(t, time.Hour, "", func(p *poster) {
+			p.correct(p.live(3)[0])
+			p.backUp(0)
+			heir, _ := p.heir(p.buckets[backupURL])
+			heir.holds()
 		})
 	})
 	t.Run("of the cold store", func(t *testing.T) {
@@ -120,26 +131,54 @@ func TestEditsOutlastTheLossOfEveryDisk(t *testing.T) {
 	})
 }
 
+func (p *poster) stop(hosts ...*host) {
+	for _, h := range hosts {
+		h.keptDown++
+		h.machine.CutPower()
+	}
+}
+
+func (p *poster) start(hosts ...*host) {
+	for _, h := range hosts {
+		h.keptDown--
+	}
+}
+
+// salvage has the groups rebuilt without what lost does. The stores that have it return once meanwhile has run.
+func (p *poster) salvage(lost, meanwhile func()) {
+	stores := p.with(cluster.Store)
+	p.stop(stores[2])
+	lost()
+	p.stop(stores[:2]...)
+	p.start(stores[2])
+	p.recoverGroups()
+	p.Sleep(10 * time.Second)
+	meanwhile()
+	p.start(stores[:2]...)
+	p.awaitNoLoss()
+}
+
 func TestSalvageNeitherUndoesNorLosesAnEdit(t *testing.T) {
-	for name, checkpointed := range map[string]time.Duration{"from a log": 0, "from a checkpoint": 3 * posterWindow} {
-		t.Run(name, func(t *testing.T) {
+	for name, checkpointed := range map[string]time.Duration{"a log": 0, "a checkpoint": 3 * posterWindow} {
+		t.Run("edits from "+name, func(t *testing.T) {
 			inEditedPoster(t, "", func(p *poster, edit func() map[int64]float64) {
-				stores := p.with(cluster.Store)
-				stop := func(h *host) {
-					h.keptDown++
-					h.machine.CutPower()
-				}
-				stop(stores[2])
-				old := edit()
-				p.Sleep(checkpointed)
-				stop(stores[0])
-				stop(stores[1])
-				stores[2].keptDown--
-				p.recoverGroups()
-				p.Sleep(10 * time.Second)
-				stores[0].keptDown--
-				stores[1].keptDown--
-				p.awaitNoLoss()
+				var old map[int64]float64
+				p.salvage(func() {
+					old = edit()
+					p.Sleep(checkpointed)
+				}, func() {})
+				p.keepsEdits(old)
+			})
+		})
+		t.Run("old values from "+name, func(t *testing.T) {
+			inPoster(t, time.Hour, "", func(p *poster) {
+				var onTime []int64
+				var late [2]int64
+				var old map[int64]float64
+				p.salvage(func() {
+					onTime, late = p.live(6), [2]int64{p.post(0), p.post(time.Minute)}
+					p.Sleep(checkpointed)
+				}, func() { old = p.editEveryKind(onTime, late) })
 				p.keepsEdits(old)
 			})
 		})

@@ -2,6 +2,7 @@ package trial
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -201,13 +202,12 @@ func TestADeleteWaitsForAStoreThatIsAwayAndForWhatItSetsAside(t *testing.T) {
 		p.writeSecrets(20)
 		old := away.machine.Disk.Copy()
 		p.writeSecrets(5)
-		away.keptDown++
-		away.machine.CutPower()
+		p.stop(away)
 		p.erase(secretMeter, 0, math.MaxInt64)
 		p.live(200)
 		p.requirePurging("store " + away.Name + " is away")
 		away.machine.Disk.Restore(old)
-		away.keptDown--
+		p.start(away)
 		p.awaitPurged(func() { p.live(1) })
 	}, sweptSoon)
 }
@@ -224,13 +224,38 @@ func TestWithoutAColdStoreADeleteOnlyHides(t *testing.T) {
 
 // A handover of nothing passes over the empty time after the late point, and must stop at the first block though that shows no point.
 func TestBlocksWhosePointsAreAllErasedGoCold(t *testing.T) {
-	inPoster(t, 30*time.Second, posterURL, func(p *poster) {
-		p.post(10 * time.Second)
+	inPoster(t, time.Minute, posterURL, func(p *poster) {
+		p.post(15 * time.Second)
 		p.live(5)
 		p.erase("a", 0, math.MaxInt64)
-		p.cold.Failure = 1
-		p.Sleep(time.Minute)
-		p.cold.Failure = 0
+		p.Sleep(25 * time.Second)
+		p.stop(p.with(cluster.Store)...)
+		p.Sleep(2 * time.Minute)
+		p.start(p.with(cluster.Store)...)
 		p.awaitPurged(func() { p.Sleep(time.Second) })
 	}, sweptSoon)
+}
+
+// Each case keeps a file under a second name, as if its removal had failed.
+func TestADeleteWaitsForAFileThatIsLeftBehind(t *testing.T) {
+	for _, c := range []struct{ file, kept, reason string }{
+		{"groups/1/block-", "aside/1/block-1-2.1", "set aside"},
+		{"groups/1/run-", "groups/1/stray-run-1-1.1", "older file"},
+		{"wal/", "wal/0000000000000000-00000000.log", "its log"},
+	} {
+		inPoster(t, 30*time.Second, posterURL, func(p *poster) {
+			p.writeSecrets(20)
+			leader := p.hosts[0].node.Agent.View().Groups[1].Leader
+			h := p.where(func(h *host) bool { return h.Name == leader })[0]
+			files := h.process.FS()
+			p.must(p.ask(h, func() error {
+				return errors.Join(files.MakeDir(path.Dir(c.kept)), files.Link(largestFile(h, c.file), c.kept))
+			}))
+			p.erase(secretMeter, 0, math.MaxInt64)
+			p.Sleep(4 * time.Minute)
+			p.requirePurging(c.reason)
+			p.must(p.ask(h, func() error { return files.Remove(c.kept) }))
+			p.awaitPurged(func() { p.Sleep(time.Second) })
+		}, sweptSoon)
+	}
 }
