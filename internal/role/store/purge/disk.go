@@ -30,7 +30,9 @@ type diskProof struct {
 }
 
 func (p *Prover) beginDiskProof(replicas []*consensus.Replica, deletes []uint64) (*diskProof, error) {
-	files, err := p.looseFiles(replicas)
+	files, err := p.looseFiles(slices.DeleteFunc(slices.Clone(replicas), func(r *consensus.Replica) bool {
+		return len(p.concerning(r, deletes)) == 0
+	}))
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +79,7 @@ func (d *diskProof) advance(replicas []*consensus.Replica) (residue string, _ er
 	case len(folders) > 0:
 		return "a copy that it has set aside, " + folders[0], nil
 	case len(d.files) > 0:
-		return "the older file " + d.files[0], nil
+		return "the older file " + d.files[0] + ", which stays until all its points are in other files", nil
 	case logged:
 		return "its log", nil
 	case d.store.HoldsStaged(d.began):

@@ -29,21 +29,15 @@ type folderProof struct {
 
 // advance holds those of some deletes, which the catalog names no file of, that other objects may have values of.
 func (f *folderProof) advance(p *Prover, group timeline.GroupID, current func() *catalog.Catalog, deletes []uint64, report *cluster.PurgeReport) {
-	c := current()
-	var own []uint64
-	for _, e := range c.Erasures {
-		own = append(own, e.Edit)
-	}
-	slices.Sort(own)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.proved = intersection(f.proved, deletes)
-	rest := difference(intersection(deletes, own), f.proved)
+	rest := difference(deletes, f.proved)
 	if len(rest) == 0 {
 		return
 	}
 	if len(f.pending) == 0 {
-		f.pending, f.revision, f.residue = rest, c.Revision, fmt.Sprintf("the folder of group %d", group)
+		f.pending, f.revision, f.residue = rest, current().Revision, fmt.Sprintf("the folder of group %d", group)
 	}
 	report.Hold("the cold store may have values in "+f.residue, rest...)
 	if rt := p.agent.Runtime; rt.Elapsed() >= f.due {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/replication/member"
@@ -69,7 +70,7 @@ func (p *Prover) serve(_ string, deletes []uint64) (report cluster.PurgeReport, 
 	for _, r := range replicas {
 		if current := p.store.Leader(r); current != nil {
 			report.Leads = append(report.Leads, r.Group)
-			p.folders[r].advance(p, r.Group, current, clean, &report)
+			p.folders[r].advance(p, r.Group, current, p.concerning(r, clean), &report)
 		}
 	}
 	err := p.checkDisk(replicas, clean, &report)
@@ -155,6 +156,15 @@ func (p *Prover) checkDisk(replicas []*consensus.Replica, deletes []uint64, repo
 	}
 	report.Hold(fmt.Sprintf("store %s may have values in %s", p.host.Name, residue), difference(rest, p.offDisk)...)
 	return err
+}
+
+// concerning returns those of some deletes whose points a replica's group may ever have had.
+func (p *Prover) concerning(r *consensus.Replica, deletes []uint64) []uint64 {
+	view := p.agent.View()
+	return slices.DeleteFunc(slices.Clone(deletes), func(number uint64) bool {
+		edit := view.Edits.Find(number)
+		return edit != nil && !slices.ContainsFunc(view.Timeline.Touching(edit.Selector()), func(p *timeline.Partition) bool { return p.Group == r.Group })
+	})
 }
 
 // intersection and difference take sorted lists, and return a new one.
