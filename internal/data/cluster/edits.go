@@ -80,6 +80,8 @@ type Edits struct {
 	// Last is the highest number that has been given out, and LastDelete that of the last delete.
 	Last       uint64 `json:"last,omitempty"`
 	LastDelete uint64 `json:"last_delete,omitempty"`
+	// Incarnation is that of the control which gave out Last.
+	Incarnation Incarnation `json:"incarnation,omitempty,string"`
 	// The records of the deletes up to DeletesDropped are gone, and those of the other edits up to OthersDropped.
 	DeletesDropped uint64 `json:"deletes_dropped,omitempty"`
 	OthersDropped  uint64 `json:"others_dropped,omitempty"`
@@ -114,6 +116,7 @@ func (e Edits) With(changes Edits) Edits {
 	next := Edits{
 		Records: e.Records, Last: max(e.Last, changes.Last), LastDelete: max(e.LastDelete, changes.LastDelete),
 		DeletesDropped: max(e.DeletesDropped, changes.DeletesDropped), OthersDropped: max(e.OthersDropped, changes.OthersDropped),
+		Incarnation: max(e.Incarnation, changes.Incarnation),
 	}
 	if len(changes.Records) == 0 && next.DeletesDropped == e.DeletesDropped && next.OthersDropped == e.OthersDropped {
 		return next

@@ -3,6 +3,7 @@ package hot
 import (
 	"errors"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -17,8 +18,9 @@ import (
 // editedTrio is a lateTrio that also takes deletes and replaces. Its model holds what is visible.
 type editedTrio struct {
 	*lateTrio
-	edits   uint64
-	erasers []catalog.Deletion
+	edits    uint64
+	erasers  []catalog.Deletion
+	doubtful point.Span
 }
 
 func (g *editedTrio) erased(r row) bool {
@@ -47,7 +49,7 @@ func (g *editedTrio) offer(origin annex.Origin, rows ...row) []point.Outcome {
 	snapshot := g.leader.Snapshot()
 	defer snapshot.Release()
 	posting, err := snapshot.CompareLate(annex.Batch{
-		Points: points, Origins: slices.Repeat([]annex.Origin{origin}, len(rows)), Outcomes: outcomes, Now: g.now, Known: g.known[g.leader],
+		Points: points, Origins: slices.Repeat([]annex.Origin{origin}, len(rows)), Outcomes: outcomes, Now: g.now, Known: g.known[g.leader], Doubtful: g.doubtful,
 	})
 	if check(err); posting != nil && !g.post(posting) {
 		g.Fatal("a posting that nothing overtook is void")
@@ -165,11 +167,18 @@ func TestWhichVersionOfAPointStands(t *testing.T) {
 			erasure, {plain, loads(1, 2), point.Conflict}, {annex.Origin{Version: point.ImportedBy(6)}, loads(1), point.Conflict},
 			{replace(4), loads(1), point.Conflict}, {replace(7), loads(1), point.Stored}, {plain, loads(1), point.Repeat}, {plain, loads(1, 2), point.Conflict},
 		}, []row{loads(1)}},
-		"an erased point is not lost":     {[]offer{erasure, {annex.Origin{Salvaged: true}, loads(1, 2), point.Repeat}, {salvaged(4, 1), loads(9, 2), point.Repeat}}, nil},
-		"a corrected value is not lost":   {[]offer{{replace(4), loads(7), point.Stored}, {annex.Origin{Salvaged: true}, loads(1, 2, 3), point.Stored}, {salvaged(3, 1), loads(9, 2), point.Repeat}}, []row{loads(7, 2, 3)}},
-		"a lost correction comes back":    {[]offer{{salvaged(3, 1), loads(9, 2), point.Stored}, {salvaged(3, 1), loads(9, 2), point.Repeat}}, []row{loads(9, 2)}},
-		"but not over a later one":        {[]offer{{replace(4), loads(1), point.Stored}, {salvaged(3, 1), loads(9, 2), point.Repeat}}, []row{loads(1, 2)}},
-		"and one that was missed clashes": {[]offer{{replace(4), loads(0, 8), point.Stored}, {salvaged(3, 1), loads(9, 2), point.Conflict}}, []row{loads(1, 8)}},
+		"an erased point is not lost":   {[]offer{erasure, {annex.Origin{Salvaged: true}, loads(1, 2), point.Repeat}, {salvaged(4, 1), loads(9, 2), point.Repeat}}, nil},
+		"a corrected value is not lost": {[]offer{{replace(4), loads(7), point.Stored}, {annex.Origin{Salvaged: true}, loads(1, 2, 3), point.Stored}, {salvaged(3, 1), loads(9, 2), point.Repeat}}, []row{loads(7, 2, 3)}},
+		"a lost correction comes back":  {[]offer{{salvaged(3, 1), loads(9, 2), point.Stored}, {salvaged(3, 1), loads(9, 2), point.Repeat}}, []row{loads(9, 2)}},
+		"but not over a later one":      {[]offer{{replace(4), loads(1), point.Stored}, {salvaged(3, 1), loads(9, 2), point.Repeat}}, []row{loads(1, 2)}},
+		"it joins one of another field": {[]offer{{replace(4), loads(0, 8), point.Stored}, {salvaged(3, 1), loads(9, 2), point.Stored}}, []row{loads(9, 8)}},
+		"one that was corrected again is not lost": {
+			[]offer{{replace(3), loads(7), point.Stored}, {replace(4), loads(0, 8), point.Stored}, {salvaged(2, 1), loads(9, 2), point.Repeat}}, []row{loads(7, 8)},
+		},
+		"a lost row brings the corrections that it kept": {[]offer{
+			{replace(2), loads(7), point.Stored}, {annex.Origin{Version: salvaged(4, 2).Version.After(salvaged(3, 1).Version), Salvaged: true}, loads(9, 8), point.Stored},
+		}, []row{loads(9, 8)}},
+		"plain values still clash": {[]offer{{replace(4), loads(7), point.Stored}, {annex.Origin{Salvaged: true}, loads(1, 3), point.Conflict}}, []row{loads(7, 2)}},
 	} {
 		for _, floor := range []int64{40e9, 60e9} {
 			g := &editedTrio{lateTrio: newLateTrio(t), edits: 4}
@@ -196,5 +205,17 @@ func TestWhichVersionOfAPointStands(t *testing.T) {
 				t.Errorf("%s, under a floor of %d: got %v, %v", name, floor, got, err)
 			}
 		}
+	}
+}
+
+func TestAReplaceKeepsNoCorrectedValueWhileALaterOneMayBeSalvaged(t *testing.T) {
+	g := &editedTrio{lateTrio: newLateTrio(t), doubtful: point.Span{To: math.MaxInt64}}
+	g.write(loads(1, 2))
+	var got []point.Outcome
+	for i, r := range []row{loads(7), loads(8), loads(0, 9), loads(8, 9)} {
+		got = append(got, g.offer(annex.Origin{Version: point.ReplacedBy(uint64(i + 1))}, r)...)
+	}
+	if want := []point.Outcome{point.Stored, point.Stored, point.Unavailable, point.Stored}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
 	}
 }

@@ -24,7 +24,7 @@ const (
 
 	maxRequestID = 128
 	// incarnationStep keeps a rebuilt control from giving out a number that only its lost history had used.
-	incarnationStep = 100_000
+	incarnationStep = 1000
 )
 
 // Begin returns the number of the edit that a request asks for, and the changes that record it. There are none if the request has
@@ -40,8 +40,11 @@ func Begin(view *cluster.View, req cluster.EditRequest, coldBelow int64) (number
 	}
 	req.To = min(req.To, view.Clock.Horizon)
 	edit := cluster.Edit{
-		EditRequest: req, Number: max(view.Edits.Last, uint64(view.Incarnation>>32)*incarnationStep) + 1,
+		EditRequest: req, Number: view.Edits.Last + 1,
 		Time: view.Clock.Now(), Horizon: view.Clock.Horizon, State: cluster.EditRunning,
+	}
+	if view.Incarnation > view.Edits.Incarnation {
+		edit.Number += incarnationStep
 	}
 	if edit.Number > point.MaxEdit {
 		return 0, changes, rpc.Errorf(rpc.Conflict, "the cluster has used up its numbers for edits")
@@ -54,7 +57,7 @@ func Begin(view *cluster.View, req cluster.EditRequest, coldBelow int64) (number
 	} else {
 		changes = makeWay(records, &edit)
 	}
-	changes.Records, changes.Last = append(changes.Records, edit), edit.Number
+	changes.Records, changes.Last, changes.Incarnation = append(changes.Records, edit), edit.Number, view.Incarnation
 	return edit.Number, changes, nil
 }
 
@@ -177,7 +180,7 @@ func Expire(view *cluster.View) (changes cluster.Edits) {
 // Restored returns the record with which a restored cluster begins. Its files may be older than the record, so each delete has
 // to be proved purged again.
 func Restored(source cluster.Edits) cluster.Edits {
-	source.Records = slices.Clone(source.Records)
+	source.Records, source.Incarnation = slices.Clone(source.Records), 0
 	for i := range source.Records {
 		switch edit := &source.Records[i]; {
 		case edit.Kind == cluster.EditDelete && edit.State == cluster.EditDone:

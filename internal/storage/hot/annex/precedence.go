@@ -103,8 +103,9 @@ func (s standing) begin(row []point.Value) standing {
 	return standing{erased: s.erased}
 }
 
-// take gives the point's row the offered values, as far as their origin allows, and returns their outcome.
-func (s *standing) take(row, values []point.Value, origin Origin) point.Outcome {
+// take gives the point's row the offered values, as far as their origin allows, and returns their outcome. If doubtful is set, salvage
+// may yet bring back other versions of the point.
+func (s *standing) take(row, values []point.Value, origin Origin, doubtful bool) point.Outcome {
 	var lacked, differing, same point.FieldSet
 	for field, value := range values {
 		switch had := row[field]; {
@@ -127,6 +128,9 @@ func (s *standing) take(row, values []point.Value, origin Origin) point.Outcome 
 		return point.Repeat
 	case hidden && lacked|differing != 0, !settled:
 		return point.Conflict
+	case doubtful && !origin.Salvaged && offered.Rank() > s.version.Rank() && fieldsOf(row)&^(differing|same)&s.version.Corrected() != 0:
+		// A row has one rank. If it kept a corrected value now, a lost correction of that field could no longer show that it is newer.
+		return point.Unavailable
 	}
 	for field := range (lacked | won).All() {
 		row[field] = values[field]
@@ -134,11 +138,13 @@ func (s *standing) take(row, values []point.Value, origin Origin) point.Outcome 
 	// A replace that changes no value still stores its version, so that an earlier one cannot be salvaged over it.
 	switch before := s.version; {
 	case offered.Rank() > before.Rank(), lacked != 0 && !before.Replaces():
-		s.version = offered
+		s.version = offered.After(before)
 	case offered.Rank() == before.Rank() && offered.Set()&^before.Set() != 0:
-		s.version = before.Setting(offered.Set())
+		s.version = before.Setting(offered.Set()).After(offered)
 	case lacked|won == 0:
 		return point.Repeat
+	default:
+		s.version = before.After(offered)
 	}
 	return point.Stored
 }
@@ -148,13 +154,13 @@ func (s *standing) contest(offered point.Version, differing point.FieldSet, salv
 	switch stored := s.version; {
 	case differing == 0:
 		return 0, true
+	case differing&^(stored.Corrected()|offered.Corrected()) != 0:
+		return 0, false // Two plain values clash.
 	case offered.Rank() < stored.Rank():
-		// A later replace may have kept a field only because the earlier one had been lost. That is a clash.
-		return 0, salvaged && (!offered.Replaces() || differing&^stored.Set() == 0)
-	case !offered.Replaces():
-		return 0, false
+		return differing &^ stored.Corrected(), salvaged
+	case offered.Rank() > stored.Rank():
+		return differing & offered.Corrected(), true
 	default:
-		// What the stored replace has set, and the offered one has only kept, stays. Within one replace the first value stands.
-		return differing &^ (stored.Set() &^ offered.Set()), offered.Rank() > stored.Rank() || differing&stored.Set()&offered.Set() == 0
+		return differing & offered.Corrected() &^ stored.Set(), differing&stored.Set()&offered.Set() == 0 // The first value stands.
 	}
 }
