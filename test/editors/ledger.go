@@ -185,6 +185,17 @@ func clock(t int64) string {
 	return time.Unix(0, t).UTC().Format("15:04:05.999999999")
 }
 
+func (c Change) String() string {
+	text := fmt.Sprintf("%s %d from %.12s to %.12s, hot %v:", c.Kind, c.Edit, clock(c.Start), clock(c.End), c.Hot)
+	if c.Kind == Delete {
+		text += fmt.Sprintf(" %v from %s to %s, done %v", c.Erased.Meters, clock(c.Erased.From), clock(c.Erased.To), c.Done)
+	}
+	for _, l := range c.Lines {
+		text += fmt.Sprintf(" %s at %s %v %s;", l.Meter, clock(l.Time), l.Digits, l.Outcome)
+	}
+	return text
+}
+
 func (p *point) String() string {
 	var all []string
 	for field, vs := range p.fields {

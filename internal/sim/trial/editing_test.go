@@ -184,6 +184,12 @@ func (t *trial) checkEdits(more ...editors.Read) {
 	history.Reads = slices.Concat(history.Reads, more)
 	verdict := editors.Check(history)
 	if len(verdict.Broken) > 0 {
+		for _, change := range history.Changes {
+			t.log.Info("CHANGE " + change.String())
+		}
+		for _, breach := range verdict.Broken {
+			t.log.Error("BROKEN " + breach)
+		}
 		t.Fail(errors.New(verdict.Broken[0]))
 	}
 	maps.Copy(t.counts, verdict.Seen)

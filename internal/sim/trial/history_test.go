@@ -81,7 +81,14 @@ func (t *trial) observeViews() {
 func (t *trial) checkPlacement() {
 	t.observeViews()
 	for _, e := range t.ledger.all {
-		if e.partition != 0 && !owns(t.history.partitions[e.partition-1], e) {
+		if e.partition == 0 {
+			continue
+		}
+		p := t.history.partitions[e.partition-1]
+		if int(p.ID) <= len(t.history.schemes[0].Begins) && e.time < t.ago(t.settings.ColdRetention) {
+			p.From = 0 // A backdated scheme may take the time of points that have expired.
+		}
+		if !owns(p, e) {
 			t.check("the audit", fmt.Errorf("misplaced: %v is stored under partition %d, which does not own it", e.identity, e.partition))
 		}
 	}
