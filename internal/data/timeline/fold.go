@@ -17,6 +17,10 @@ const FoldStep = 128
 // era is the stretch of time within which the coarse map does not tell one group's partitions apart.
 const era = int64(30 * 24 * time.Hour)
 
+// The map tells the last keptEras apart, which outlast the default cold retention. Each group has one span for all earlier time, so
+// the map stops growing. A cluster that keeps history for longer only asks more groups for it.
+const keptEras = 40
+
 // Span is a Partition with all its fields spelled out.
 type Span struct {
 	ID          PartitionID `json:",omitempty"`
@@ -103,20 +107,20 @@ func (t *Timeline) Fold() (*Timeline, *Volume, error) {
 	for _, p := range head.open {
 		past.Open = append(past.Open, p.Span())
 	}
-	past.Coarse = coarsen(slices.Concat(head.coarse(), volume.Ended))
+	past.Coarse = coarsen(slices.Concat(head.coarse(), volume.Ended), past.Effective/era-keptEras)
 	next, err := Restore(past).Append(t.schemes[FoldStep:]...)
 	return next, volume, err
 }
 
-// coarsen joins the spans of one group and era whose keys overlap or meet.
-func coarsen(spans []Span) (joined []Span) {
+// coarsen joins the spans of one group and era whose keys overlap or meet, and all of a group's spans up to the era lastOld.
+func coarsen(spans []Span, lastOld int64) (joined []Span) {
 	order := func(a, b Span) int {
-		return cmp.Or(cmp.Compare(a.Until/era, b.Until/era), cmp.Compare(a.Group, b.Group))
+		return cmp.Or(cmp.Compare(max(a.Until/era, lastOld), max(b.Until/era, lastOld)), cmp.Compare(a.Group, b.Group))
 	}
 	slices.SortStableFunc(spans, func(a, b Span) int { return cmp.Or(order(a, b), cmp.Compare(a.Keys.Start, b.Keys.Start)) })
 	for _, s := range spans {
 		n := len(joined) - 1
-		if n < 0 || order(joined[n], s) != 0 || joined[n].Keys.End != "" && joined[n].Keys.End < s.Keys.Start {
+		if n < 0 || order(joined[n], s) != 0 || s.Until/era > lastOld && joined[n].Keys.End != "" && joined[n].Keys.End < s.Keys.Start {
 			joined = append(joined, Span{Keys: s.Keys, Group: s.Group, From: s.From, Until: s.Until})
 			continue
 		}

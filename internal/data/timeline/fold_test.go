@@ -58,17 +58,43 @@ func TestAFoldedTimelineStillLeadsEveryReadToItsGroups(t *testing.T) {
 			t.Fatalf("seed %d: %d partitions were folded into %d, and %d are left of %d", seed, ended, len(folded.Past().Coarse),
 				len(folded.Partitions()), len(whole.Partitions()))
 		}
-		for _, scheme := range whole.Schemes()[1:] {
-			for at := scheme.Effective - 1; at <= scheme.Effective; at++ {
-				meter := fmt.Sprint(rng.IntN(100))
-				owner := whole.Place([]byte(meter), at)
-				asked := folded.Touching(point.Selector{Meters: []string{meter}, From: at, To: at + 1})
-				if !slices.ContainsFunc(asked, func(p *Partition) bool { return p.Group == owner.Group }) {
-					t.Fatalf("seed %d: a read of %s at %d misses group %d", seed, meter, at, owner.Group)
-				}
-				if p := folded.Place([]byte(meter), at); p != nil && p.Span() != owner.Span() || p == nil && at >= folded.Past().Effective {
-					t.Fatalf("seed %d: %s at %d is placed in %+v, not %+v", seed, meter, at, p, owner)
-				}
+		requireCovered(t, rng, whole, folded)
+	}
+}
+
+func TestTheCoarseMapStopsGrowing(t *testing.T) {
+	const folds = 110 // about seven years
+	rng := rand.New(rand.NewPCG(1, 5))
+	whole := longHistory(t, rng, folds*FoldStep+1)
+	folded, sizes := new(Timeline), []int{}
+	for some := range slices.Chunk(whole.Schemes(), FoldStep) {
+		var err error
+		if folded, err = folded.Append(some...); err == nil && len(folded.Schemes()) > FoldStep {
+			folded, _, err = folded.Fold()
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		sizes = append(sizes, len(folded.Past().Coarse))
+	}
+	if half, last := sizes[folds/2], sizes[folds]; last > half*5/4 {
+		t.Errorf("the map has grown from %d spans to %d", half, last)
+	}
+	requireCovered(t, rng, whole, folded)
+}
+
+func requireCovered(t *testing.T, rng *rand.Rand, whole, folded *Timeline) {
+	t.Helper()
+	for _, scheme := range whole.Schemes()[1:] {
+		for at := scheme.Effective - 1; at <= scheme.Effective; at++ {
+			meter := fmt.Sprint(rng.IntN(100))
+			owner := whole.Place([]byte(meter), at)
+			asked := folded.Touching(point.Selector{Meters: []string{meter}, From: at, To: at + 1})
+			if !slices.ContainsFunc(asked, func(p *Partition) bool { return p.Group == owner.Group }) {
+				t.Fatalf("a read of %s at %d misses group %d", meter, at, owner.Group)
+			}
+			if p := folded.Place([]byte(meter), at); p != nil && p.Span() != owner.Span() || p == nil && at >= folded.Past().Effective {
+				t.Fatalf("%s at %d is placed in %+v, not %+v", meter, at, p, owner)
 			}
 		}
 	}

@@ -3,7 +3,7 @@ package trial
 // annexCopyBugs break the rules by which late points go to a bucket and come back.
 var annexCopyBugs = []bug{
 	{"a backup lacks the annexes", directed(trialFolder, "TestLatePointsComeBackFromABackupAndThenGoCold"), []edit{
-		{"storage/backup/job.go", "m.AnnexCopies = append(m.AnnexCopies, copied)", "_ = copied"},
+		{"storage/backup/files.go", "append(m.AnnexCopies, copied)", "nil"},
 	}},
 	{"a backup's tail has late points", directed(trialFolder, "TestLatePointsComeBackFromABackupAndThenGoCold"), []edit{
 		{"storage/backup/job.go", "hot.ScanOnTime(", "hot.Scan("},

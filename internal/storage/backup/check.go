@@ -108,6 +108,9 @@ func (t *Archive) checkParts(h *holdings, chosen choice, deep bool) (reports []G
 		name := chosen.Parts[group].Manifest
 		m, err := t.namedManifest(h.folder(group), name)
 		s := survey{Inventory: *h.folder(group)}
+		if err == nil && m.Timeline != nil {
+			_, err = t.ReadTimeline(m.Timeline)
+		}
 		if err == nil {
 			_, err = madeTooSoon(group, m)
 		} else if !errors.Is(err, objstore.ErrDamaged) {

@@ -120,11 +120,14 @@ func inSource(s catalog.Segment, err error) error {
 	return fmt.Errorf("%w, in %s", err, s.Source)
 }
 
-// namedManifest reads one of a folder's manifests.
+// namedManifest reads one of a folder's manifests, with all of its timeline but for a coarse map that a backup has stored apart.
 func (t *Archive) namedManifest(held *objstore.Inventory, name string) (*catalog.Manifest, error) {
 	i := slices.IndexFunc(held.Manifests, func(o objstore.Object) bool { return o.Name == name })
 	if i < 0 {
 		return nil, fmt.Errorf("%w: %s is gone", objstore.ErrDamaged, name)
+	}
+	if m, err := t.ReadManifest(held.Manifests[i]); err != nil || m.Timeline == nil || m.Backup != nil {
+		return m, err
 	}
 	return t.ReadWithTimeline(held.Manifests[i])
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -54,7 +55,9 @@ type Job struct {
 	// firstSize is that of the files at the first attempt, and grown is how much larger they are at this one.
 	firstSize *int64
 	grown     int64
-	copied    int64 // the bytes that the target has of them
+	// mu guards copied, and the maps held, sound and lost, while several files are being copied.
+	mu     sync.Mutex
+	copied int64 // the bytes that the target has of the files
 }
 
 // overdueAfter is how long the copy of one file may yield to other work.
@@ -170,58 +173,6 @@ func (b *Job) survey() error {
 	return nil
 }
 
-func sizeOf(c *catalog.Catalog) int64 {
-	size := c.Usage().SummaryBytes + c.Usage().RawBytes
-	for _, hotBlock := range c.Closed() {
-		size += hotBlock.Bytes
-	}
-	for _, a := range c.Annexes {
-		size += a.Bytes
-	}
-	return size
-}
-
-// setCopied leaves out of DoneBytes what has come since the first attempt. One that only keeps up with that is no nearer its end.
-func (b *Job) setCopied(size int64) {
-	b.copied = size
-	b.DoneBytes.Store(max(0, size-b.grown))
-}
-
-// copyFiles returns the manifest of the snapshot's files as the target has them.
-func (b *Job) copyFiles(hot objstore.Snapshot) (*catalog.Manifest, error) {
-	c := hot.Catalog()
-	m := &catalog.Manifest{Catalog: *c}
-	m.Segments, m.Merging, m.Intents, m.Copies, m.AnnexCopies, m.Mirrored = nil, nil, nil, nil, nil, c.Sealed
-	m.Labels = nil
-	m.Blocks, m.Early = c.Closed(), 0 // the tail has the points of the early blocks
-	b.setCopied(0)
-	b.TotalBytes.Store(sizeOf(c))
-	for _, hotBlock := range m.Blocks {
-		copied := catalog.Copy{Block: hotBlock, Object: b.nameOf(hotBlock.Name, hotBlock.To)}
-		if err := b.copyBlock(hot, copied); err != nil {
-			return nil, err
-		}
-		m.Copies = append(m.Copies, copied)
-	}
-	for _, a := range c.Annexes {
-		copied := catalog.AnnexCopy{Annex: a, Object: b.nameOf(a.Name, a.PostedTo)}
-		if err := b.copyBlock(hot, copied.File()); err != nil {
-			return nil, err
-		}
-		m.AnnexCopies = append(m.AnnexCopies, copied)
-	}
-	for _, s := range catalog.FilesOf(c) {
-		copied := s
-		copied.Name, copied.Source, copied.Damaged = b.nameOf(s.Name, s.To), "", false
-		if err := b.copySegment(s, copied); err != nil {
-			return nil, err
-		}
-		copied.Damaged = b.lost[copied.Name]
-		catalog.AddFile(&m.Catalog, copied)
-	}
-	return m, nil
-}
-
 // nameOf returns the target's name for a file that never changes under its own.
 func (b *Job) nameOf(file string, until int64) string {
 	return objstore.SegmentName(b.folder, catalog.Stamp{Writer: xxhash.Sum64String(file)}, until)
@@ -242,37 +193,6 @@ func (b *Job) namesOf(c *catalog.Catalog) map[string]bool {
 	return names
 }
 
-func (b *Job) labour(work func(*objstore.Labour) error) error {
-	if err := b.Stopped(); err != nil {
-		return err
-	}
-	return b.to.Labour(b.Scheduler, overdueAfter, work)
-}
-
-// counting has DoneBytes follow the objects of some files. proceed is called before each, and done after the last.
-func (b *Job) counting(size int64) (proceed func() error, done func()) {
-	before, sent := b.copied, int64(0)
-	return func() error {
-		b.setCopied(before + min(sent, size))
-		sent += objstore.StripeBytes
-		return b.Stopped()
-	}, func() { b.setCopied(before + size) }
-}
-
-func (b *Job) copyBlock(hot objstore.Snapshot, copied catalog.Copy) (err error) {
-	proceed, done := b.counting(copied.Bytes)
-	if b.held.LacksCopy(copied) != nil {
-		err = b.labour(func(l *objstore.Labour) error {
-			return l.PutFile(objstore.FileOfCopy(copied), proceed, func(w io.Writer) error { return hot.CopyBlock(w, copied.Name) })
-		})
-	}
-	if err == nil {
-		b.held.Bytes[copied.Object] = copied.Bytes
-		done()
-	}
-	return err
-}
-
 func (b *Job) finish(hot objstore.Snapshot, earlier *cluster.Portrait) error {
 	// A view from after the snapshot has every scheme that its points were placed by.
 	portrait, err := b.Portrait()
@@ -288,7 +208,9 @@ func (b *Job) finish(hot objstore.Snapshot, earlier *cluster.Portrait) error {
 		ID: b.Request.ID, Number: b.Part.Number, Draft: b.Part.Draft,
 		First: b.first, Began: b.Request.Began, Groups: b.Request.Groups,
 	}
-	m.Backup.Tail, err = b.copyWindow(hot)
+	if m.Backup.Tail, err = b.copyWindow(hot); err == nil {
+		err = b.storePast(m)
+	}
 	if err != nil {
 		return err
 	}

@@ -119,11 +119,11 @@ func (p *pruning) outdated(name string) bool {
 // has left the group for good. So no backup that begins later needs it. One that began earlier has lost its draft, or has a
 // manifest by the last listing.
 func (p *pruning) pruneFolder() error {
-	var listed []objstore.Object
-	err := p.to.List(p.folder+"/", func(o objstore.Object) error {
-		listed = append(listed, o)
-		return nil
-	})
+	var listed, pasts []objstore.Object
+	err := p.to.ListFrom(p.folder, 0, func(o objstore.Object) { listed = append(listed, o) }, func(o objstore.Object) { pasts = append(pasts, o) })
+	if err == nil {
+		pasts, err = p.outdatedPasts(pasts)
+	}
 	if err == nil {
 		err = p.catchUp()
 	}
@@ -149,7 +149,7 @@ func (p *pruning) pruneFolder() error {
 	if err != nil {
 		return err
 	}
-	return p.pruneObjects(listed)
+	return p.pruneObjects(append(listed, pasts...))
 }
 
 // readPart remembers a manifest's part.
@@ -219,7 +219,7 @@ func (p *pruning) dropUnfinished() error {
 	return nil
 }
 
-// pruneObjects deletes those of the listed segments and copies that nothing needs.
+// pruneObjects deletes those of the listed segments, copies and pasts that nothing needs.
 func (p *pruning) pruneObjects(listed []objstore.Object) error {
 	manifests, err := p.to.ListManifests(p.folder)
 	if err != nil {
@@ -266,6 +266,9 @@ func (b *Job) delete(name string) error {
 }
 
 func noteNeeds(needed map[string]bool, m *catalog.Manifest) {
+	if m.Timeline != nil {
+		needed[m.Timeline.Name] = true
+	}
 	for _, name := range catalog.Names(catalog.FilesOf(&m.Catalog)) {
 		needed[name] = true
 	}

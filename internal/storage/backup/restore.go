@@ -119,6 +119,7 @@ func (t *Archive) planParts(p *Plan, chosen choice) error {
 	if chosen.ID != "" {
 		p.record = recordName(p.held.clusterID, chosen.Record)
 	}
+	pasts := map[uint64][]*catalog.StoredTimeline{}
 	for _, group := range slices.Sorted(maps.Keys(chosen.Parts)) {
 		name := chosen.Parts[group].Manifest
 		m, err := t.namedManifest(p.held.folder(group), name)
@@ -131,11 +132,13 @@ func (t *Archive) planParts(p *Plan, chosen choice) error {
 			if from, err := madeTooSoon(group, m); err != nil {
 				p.lack(group, name, from, m.RebuiltAt, err)
 			}
-			p.add(group, name, m)
+			if p.add(group, name, m); m.Timeline != nil && m.Cluster != nil && m.Cluster.Past != nil {
+				pasts[m.Cluster.Past.Hash] = append(pasts[m.Cluster.Past.Hash], m.Timeline)
+			}
 		}
 	}
 	p.Until = chosen.Began
-	return nil
+	return t.restorePast(p, pasts)
 }
 
 func (t *Archive) planBucket(p *Plan, asOf int64) error {

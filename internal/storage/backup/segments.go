@@ -13,15 +13,16 @@ import (
 )
 
 func (b *Job) copySegment(s, copied catalog.Segment) (err error) {
-	there := b.held.Lacks(copied) == nil
+	var there, sound, lost bool
+	b.locked(func() { there, sound, lost = b.held.Lacks(copied) == nil, b.sound[copied.Name], b.lost[copied.Name] })
 	proceed, done := b.counting(s.SummaryBytes + s.RawBytes)
-	if (!there || !b.sound[copied.Name]) && !b.lost[copied.Name] {
+	if (!there || !sound) && !lost {
 		err = b.labour(func(l *objstore.Labour) error {
-			if there && l.Verify(copied) == nil {
+			if there && l.VerifyPages(copied) == nil {
 				return nil
 			}
 			if s.Source != "" && s.Damaged { // The source may be gone, since it has nothing more to give.
-				b.lost[copied.Name] = true
+				lost = true
 				return nil
 			}
 			if there && !failsAgain(l, copied) { // The fault may have been in the reading, and the copy be the last sound one.
@@ -32,18 +33,20 @@ func (b *Job) copySegment(s, copied catalog.Segment) (err error) {
 			if err := l.CopySegment(b.Own, s, copied, proceed); err != nil {
 				return err
 			}
-			return l.Verify(copied)
+			return l.VerifyPages(copied)
 		})
 	}
 	if errors.Is(err, objstore.ErrDamaged) && b.isLost(s, copied) {
-		b.lost[copied.Name], err = true, nil
+		lost, err = true, nil
 	}
 	if err != nil {
 		return err
 	}
-	if !b.lost[copied.Name] {
-		b.held.Bytes[copied.Name], b.sound[copied.Name] = s.SummaryBytes+s.RawBytes, true
-	}
+	b.locked(func() {
+		if b.lost[copied.Name] = lost; !lost {
+			b.held.Bytes[copied.Name], b.sound[copied.Name] = s.SummaryBytes+s.RawBytes, true
+		}
+	})
 	done()
 	return nil
 }

@@ -186,7 +186,7 @@ func (k *Keeper) withIntent(edit *catalog.Edit, until int64, upload func(l *objs
 	}
 	// It may also have gone again with some of the objects, so they are read back only now.
 	for _, s := range edit.NewSegments() {
-		err = k.labour(time.Duration(k.ages.widths[0]), func(l *objstore.Labour) error { return k.readBack(l, s) })
+		err = k.labour(time.Duration(k.ages.widths[0]), func(l *objstore.Labour) error { return k.readBack(l, edit.Kind, s) })
 		if err := errors.Join(err, k.intentStands()); err != nil {
 			return err
 		}
@@ -201,7 +201,10 @@ func (k *Keeper) nameOf(intent uint64, until int64) string {
 
 // readBack requires the segment that has just been uploaded to give as many points as went into it. The catalog holds that count
 // against the sources'.
-func (k *Keeper) readBack(l *objstore.Labour, s segment) error {
+func (k *Keeper) readBack(l *objstore.Labour, kind catalog.Kind, s segment) error {
+	if kind == catalog.BringHome {
+		return l.VerifyPages(s)
+	}
 	if !k.copied {
 		return l.Verify(s)
 	}

@@ -19,14 +19,14 @@ func TestAFileIsCopiedWholeOrLacksItsLastObject(t *testing.T) {
 	var got bytes.Buffer
 	err := errors.Join(
 		l.PutFile(file("original"), proceed, func(w io.Writer) error { _, err := w.Write(data); return err }),
-		l.copyFile(l.Bucket, file("original"), file("copy"), proceed),
+		l.copyObjects(l.Bucket, file("original"), file("copy"), proceed),
 		file("copy").CopyTo(&got, l.Bucket),
 		l.Bucket.Delete(file("original").Stripe(copiesAtOnce+1)),
 	)
 	if err != nil || !bytes.Equal(got.Bytes(), data) {
 		t.Fatalf("the copy differs, with %v", err)
 	}
-	err = l.copyFile(l.Bucket, file("original"), file("short"), proceed)
+	err = l.copyObjects(l.Bucket, file("original"), file("short"), proceed)
 	if last, _ := Has(l.Bucket, file("short").Stripe(copiesAtOnce+2)); last || !errors.Is(err, ErrDamaged) {
 		t.Errorf("copying a file with a hole gave %v, and put its last object: %t", err, last)
 	}

@@ -146,14 +146,19 @@ type stripeWriter struct {
 
 func (w *stripeWriter) Write(p []byte) (int, error) {
 	w.labour.Job.Yield()
+	return cutStripes(p, &w.pending, w.flush)
+}
+
+// cutStripes adds bytes to the pending object. Whenever that is full and more follow, it calls flush, which must empty it.
+func cutStripes(p []byte, pending *[]byte, flush func() error) (int, error) {
 	for done := 0; done < len(p); {
-		if len(w.pending) == StripeBytes {
-			if err := w.flush(); err != nil {
+		if len(*pending) == StripeBytes {
+			if err := flush(); err != nil {
 				return done, err
 			}
 		}
-		n := min(len(p)-done, StripeBytes-len(w.pending))
-		w.pending, done = append(w.pending, p[done:done+n]...), done+n
+		n := min(len(p)-done, StripeBytes-len(*pending))
+		*pending, done = append(*pending, p[done:done+n]...), done+n
 	}
 	return len(p), nil
 }

@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
@@ -57,51 +55,6 @@ func (l *Labour) PutFile(f File, proceed func() error, write func(io.Writer) err
 		return err
 	}
 	return out.flush()
-}
-
-// CopySegment copies a segment of some Store into the labour's bucket under another name. The caller reads it back.
-func (l *Labour) CopySegment(from *Store, original, copied catalog.Segment, proceed func() error) error {
-	for _, pair := range [][2]File{
-		{FileOf[point.Summaries](original), FileOf[point.Summaries](copied)}, {FileOf[point.Series](original), FileOf[point.Series](copied)},
-	} {
-		if err := l.copyFile(from.HomeOf(original), pair[0], pair[1], proceed); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// copiesAtOnce is how many objects of a file are copied at a time. Each is held in memory.
-const copiesAtOnce = 6
-
-// copyFile asks proceed before each object. The last goes alone, since a bucket that has it is taken to have the others.
-func (l *Labour) copyFile(source bucket.Bucket, original, copied File, proceed func() error) error {
-	stripes := (original.Size + StripeBytes - 1) / StripeBytes
-	buffers := make([][]byte, copiesAtOnce)
-	for first, count := int64(0), int64(0); first < stripes; first += count {
-		count = max(1, min(copiesAtOnce, stripes-1-first))
-		l.Job.Yield()
-		err := l.Aside(func() error {
-			for range count {
-				if err := proceed(); err != nil {
-					return err
-				}
-			}
-			return sched.Parallel(l.Runtime, int(count), copiesAtOnce, func(i int) error {
-				index := first + int64(i)
-				size := min(StripeBytes, original.Size-index*StripeBytes)
-				buffers[i] = slices.Grow(buffers[i][:0], int(size))[:size]
-				if err := source.ReadAt(original.Stripe(index), buffers[i], 0); err != nil {
-					return BlameBucket(err)
-				}
-				return l.putObject(copied.Stripe(index), buffers[i])
-			})
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // putObject fails with an ErrNotPut.

@@ -31,6 +31,8 @@ const (
 type Store struct {
 	Runtime sched.Runtime
 	Bucket  *meteredBucket
+	// CopyTurns has a place for each file that the process may be backing up.
+	CopyTurns *sched.Semaphore
 
 	// Open reaches other buckets: those of backups, and the one that the cluster was restored from.
 	Open   func(url string) (bucket.Bucket, error)
@@ -39,7 +41,7 @@ type Store struct {
 
 // New returns a Store that reaches no other bucket until Open is set.
 func New(rt sched.Runtime, b bucket.Bucket) *Store {
-	return &Store{Runtime: rt, Bucket: &meteredBucket{Bucket: b}, others: block.NewLRU[string, bucket.Bucket](otherBuckets)}
+	return &Store{Runtime: rt, Bucket: &meteredBucket{Bucket: b}, CopyTurns: sched.NewSemaphore(rt, FilesAtOnce), others: block.NewLRU[string, bucket.Bucket](otherBuckets)}
 }
 
 // OpenOther returns the bucket at a URL.

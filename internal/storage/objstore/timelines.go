@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
@@ -18,11 +19,24 @@ const timelinePrefix = "timeline-"
 
 var timelineCopies = []string{".a", ".b"}
 
+// TimelineIn returns what PutTimeline would.
+func TimelineIn(folder string, s catalog.Stamp, until int64, data []byte) *catalog.StoredTimeline {
+	return &catalog.StoredTimeline{Name: path.Join(folder, timelinePrefix+stem(s, until)), Bytes: int64(len(data))}
+}
+
+// HoldsTimeline reports whether each copy can be read, and has these very bytes.
+func (t *Store) HoldsTimeline(stored *catalog.StoredTimeline, data []byte) bool {
+	read := make([]byte, len(data))
+	return !slices.ContainsFunc(timelineCopies, func(suffix string) bool {
+		return t.Bucket.ReadAt(stored.Name+suffix, read, 0) != nil || !bytes.Equal(read, data)
+	})
+}
+
 // PutTimeline stores an encoded timeline for the manifest of a revision, and for later ones of the same writer.
 func (t *Store) PutTimeline(folder string, s catalog.Stamp, until int64, data []byte) (*catalog.StoredTimeline, error) {
-	stored := &catalog.StoredTimeline{Name: path.Join(folder, timelinePrefix+stem(s, until)), Bytes: int64(len(data))}
+	stored := TimelineIn(folder, s, until, data)
 	for _, suffix := range timelineCopies {
-		if err := t.Bucket.Put(stored.Name+suffix, bytes.NewReader(data), stored.Bytes); err != nil {
+		if err := t.putObject(stored.Name+suffix, data); err != nil {
 			return nil, err
 		}
 	}
@@ -42,17 +56,22 @@ func (t *Store) ReadWithTimeline(o Object) (*catalog.Manifest, error) {
 	if err != nil || m.Timeline == nil || m.Cluster == nil {
 		return m, err
 	}
+	start, err := t.ReadTimeline(m.Timeline)
+	if err != nil {
+		return nil, fmt.Errorf("the timeline of %s: %w", o.Name, err)
+	}
+	m.Cluster.Past, m.Cluster.Schemes, m.Timeline = start.Past, append(start.Schemes, m.Cluster.Schemes...), nil
+	return m, nil
+}
+
+// ReadTimeline returns ErrDamaged only if each copy is gone or corrupt.
+func (t *Store) ReadTimeline(stored *catalog.StoredTimeline) (start *cluster.Piece, err error) {
 	for _, suffix := range timelineCopies {
-		start, failure := ReadWhole(t, m.Timeline.Name+suffix, m.Timeline.Bytes, catalog.DecodeTimeline)
-		if err = failure; err == nil {
-			m.Cluster.Past, m.Cluster.Schemes, m.Timeline = start.Past, append(start.Schemes, m.Cluster.Schemes...), nil
-			return m, nil
-		}
-		if !errors.Is(err, ErrDamaged) {
+		if start, err = ReadWhole(t, stored.Name+suffix, stored.Bytes, catalog.DecodeTimeline); !errors.Is(err, ErrDamaged) {
 			break
 		}
 	}
-	return nil, fmt.Errorf("the timeline of %s: %w", o.Name, err)
+	return start, err
 }
 
 // ParseTimeline is ParseName for the copies of a timeline, which that function refuses.

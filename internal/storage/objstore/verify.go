@@ -19,8 +19,8 @@ import (
 const readBackCacheBytes = 1 << 20
 
 // readBack decodes a segment's file of Ts straight from the bucket, for the meters in keys. After limit
-// points it stops at a new meter, and returns its id.
-func readBack[T block.Piece](l *Labour, s catalog.Segment, keys point.KeyRange, limit int64) (points int64, stop string, err error) {
+// points it stops at a new meter, and returns its id. The values of the skipped fields are only held against their pages' checksums.
+func readBack[T block.Piece](l *Labour, s catalog.Segment, keys point.KeyRange, limit int64, skip point.FieldSet) (points int64, stop string, err error) {
 	home, err := l.homeOf(s, FileOf[T](s), keys.Start == "" && limit == math.MaxInt64)
 	if err != nil {
 		return 0, "", err
@@ -32,7 +32,7 @@ func readBack[T block.Piece](l *Labour, s catalog.Segment, keys point.KeyRange, 
 	if err != nil {
 		return 0, "", err
 	}
-	cursor := r.WithReadAhead(l.ReadAhead(ScanBytes / 2)).Scan(point.Selector{Keys: keys, From: s.From, To: s.To})
+	cursor := r.WithReadAhead(l.ReadAhead(ScanBytes / 2)).Scan(point.Selector{Keys: keys, From: s.From, To: s.To, Skip: skip})
 	defer cursor.Close()
 	for last := []byte(nil); ; {
 		piece, err := cursor.Next()
@@ -62,7 +62,7 @@ func (l *Labour) readBackSummaries(s catalog.Segment, check summary.Check) (poin
 		return 0, "", l.checkLabels(s)
 	}
 	if !s.Tiled {
-		return readBack[point.Summaries](l, s, point.KeyRange{Start: check.Start}, check.Points)
+		return readBack[point.Summaries](l, s, point.KeyRange{Start: check.Start}, check.Points, 0)
 	}
 	home, err := l.homeOf(s, FileOf[point.Summaries](s), check.Start == "" && check.Points == math.MaxInt64)
 	if err != nil {
@@ -91,15 +91,15 @@ func weigh(piece any) (meter []byte, points int64) {
 // Count reads back some meters of all the segment's files, as readBack does, and checks that they agree. It is for summaries that
 // have been decoded since they were coded, and so makes a shallow check of tiled ones, which costs a fifth as much.
 func (l *Labour) Count(s catalog.Segment, start string, limit int64) (points int64, stop string, err error) {
-	return l.count(s, summary.Check{Start: start, Points: limit, Shallow: true})
+	return l.count(s, summary.Check{Start: start, Points: limit, Shallow: true}, 0)
 }
 
-func (l *Labour) count(s catalog.Segment, check summary.Check) (points int64, stop string, err error) {
+func (l *Labour) count(s catalog.Segment, check summary.Check, skipRaw point.FieldSet) (points int64, stop string, err error) {
 	points, stop, err = l.readBackSummaries(s, check)
 	if err != nil || s.RawBytes == 0 {
 		return points, stop, err
 	}
-	raw, _, err := readBack[point.Series](l, s, point.KeyRange{Start: check.Start, End: stop}, math.MaxInt64)
+	raw, _, err := readBack[point.Series](l, s, point.KeyRange{Start: check.Start, End: stop}, math.MaxInt64, skipRaw)
 	return points, stop, cmp.Or(err, SamePoints(s, raw, points))
 }
 
@@ -113,7 +113,14 @@ func SamePoints(s catalog.Segment, found, want int64) error {
 
 // Verify reads back and decodes a whole segment.
 func (l *Labour) Verify(s catalog.Segment) error {
-	points, _, err := l.count(s, summary.Check{Points: math.MaxInt64})
+	points, _, err := l.count(s, summary.Check{Points: math.MaxInt64}, 0)
+	return cmp.Or(err, SamePoints(s, points, s.Points))
+}
+
+// VerifyPages is Verify for a segment whose bytes were copied from one that had been verified. It holds every page against its checksum
+// and counts the points, but decodes no values.
+func (l *Labour) VerifyPages(s catalog.Segment) error {
+	points, _, err := l.count(s, summary.Check{Points: math.MaxInt64, Shallow: true}, point.AllFields)
 	return cmp.Or(err, SamePoints(s, points, s.Points))
 }
 
