@@ -41,9 +41,9 @@ func (r *Reader) readTableRow() {
 	r.ahead, r.cells = append(r.ahead, record{line: r.widths.rows, cells: cells, err: err}), nil
 }
 
-// checkID is the function of that name, but takes a Table's ids as they are.
+// checkID is the function of that name, but takes a Table's ids as they are, unless one was too long for its column of floats.
 func (r *Reader) checkID(id string) error {
-	if r.table != nil && id != "" {
+	if r.table != nil && id != "" && (!strings.Contains(id, "e+") || !roundedID.MatchString(id)) {
 		return nil
 	}
 	return checkID(id)

@@ -2,6 +2,7 @@ package parquettable
 
 import (
 	"fmt"
+	"math"
 	"math/big"
 	"strconv"
 	"time"
@@ -39,10 +40,10 @@ func spellerOf(t parquet.Type) (_ speller, isText bool) {
 		}, false
 	case parquet.Float:
 		return func(dst []byte, v parquet.Value) []byte {
-			return strconv.AppendFloat(dst, float64(v.Float()), 'f', -1, 32)
+			return appendFloat(dst, float64(v.Float()), 1<<24, 32)
 		}, false
 	case parquet.Double:
-		return func(dst []byte, v parquet.Value) []byte { return strconv.AppendFloat(dst, v.Double(), 'f', -1, 64) }, false
+		return func(dst []byte, v parquet.Value) []byte { return appendFloat(dst, v.Double(), 1<<53, 64) }, false
 	case parquet.Boolean:
 		return func(dst []byte, v parquet.Value) []byte { return strconv.AppendBool(dst, v.Boolean()) }, false
 	default:
@@ -128,4 +129,12 @@ func appendDecimal(dst []byte, v parquet.Value, scale int32) []byte {
 		return dst
 	}
 	return strconv.AppendInt(append(dst, 'e'), -int64(scale), 10)
+}
+
+// appendFloat spells a float with an exponent only beyond the whole numbers that it holds exactly. An id that was rounded then shows that.
+func appendFloat(dst []byte, f, exactBelow float64, bits int) []byte {
+	if math.Abs(f) < exactBelow {
+		return strconv.AppendFloat(dst, f, 'f', -1, bits)
+	}
+	return strconv.AppendFloat(dst, f, 'e', -1, bits)
 }
