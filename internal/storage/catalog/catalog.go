@@ -140,6 +140,8 @@ type Segment struct {
 	Erased uint64 `json:"erased,omitempty"`
 	// LabelVersion is set if it holds that version of the labels in the place of summaries.
 	LabelVersion uint64 `json:"label_version,omitempty"`
+	// Purged counts the erased points that the join which made it has left out.
+	Purged int64 `json:"purged,omitempty"`
 	// Source is the URL of the bucket that a restored group borrows it from, until it has a copy in its own.
 	Source string `json:"source,omitempty"`
 	// Damaged keeps the segment out of joins, so that it does not hold up the sound ones.

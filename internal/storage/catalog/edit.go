@@ -94,7 +94,8 @@ type Edit struct {
 	// AnnexCopies are in order of posting.
 	AnnexCopies []AnnexCopy `json:"annex_copies,omitempty"`
 	Rewriting   *Rewriting  `json:"rewriting,omitempty"`
-	// Hidden counts the points that a handover has left out, since they are erased.
+	// Hidden counts the points that a handover has left out, since they are erased. In a join from older segments than its Inputs, it
+	// counts the erased points that only those have.
 	Hidden int64 `json:"hidden,omitempty"`
 	// Number is that of an import, a replace or a delete, Now is the leader's cluster time, and Bucket is the cold bucket.
 	Number    uint64     `json:"number,omitempty"`
@@ -356,7 +357,7 @@ func (c *Catalog) join(e *Edit) error {
 	if !c.fulfil(Uploading, e) || !slices.Equal(Names(inputs), e.Inputs) || s.Start != "" && !s.continues(c.Merging) {
 		return ErrOvertaken
 	}
-	if has, want := UsageOf(c.windowOf(s)).Points, UsageOf(inputs).Points; s.End == "" && has != want {
+	if has, want := JoinedPoints(c.windowOf(s)), UsageOf(inputs).Points+e.Hidden; s.End == "" && has != want {
 		return unaccounted(s.Name, has, want)
 	}
 	c.add(s)

@@ -135,7 +135,7 @@ func (m *Manifest) Restored(origin *cluster.Origin) (*Catalog, error) {
 		c.Annexes = append(c.Annexes, a.Annex)
 	}
 	c.Posted, c.Edited = m.Posted, m.Edited
-	c.Replaced, c.Restorable = m.Replaced, m.Restorable
+	c.Replaced = m.Replaced
 	return c, c.check()
 }
 

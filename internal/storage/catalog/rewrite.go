@@ -16,8 +16,6 @@ type Rewrites struct {
 	Rewritten []RewrittenTime `json:"rewritten,omitempty"`
 	// Replaced is the number of the newest replace that cold time has taken. Summaries keep no numbers, so it takes no older one.
 	Replaced uint64 `json:"replaced,omitempty"`
-	// Restorable is what Erased was then. Some segments may have new rows where the erasures up to it hide the old ones.
-	Restorable uint64 `json:"restorable,omitempty"`
 }
 
 // RewrittenTime is some time whose points last changed at a revision.
@@ -62,7 +60,7 @@ func takeReplace(c *Catalog, number uint64) error {
 	} else if number < c.Replaced {
 		return ErrSuperseded
 	}
-	c.Replaced, c.Restorable, c.LastEdit = number, c.Erased, max(c.LastEdit, number)
+	c.Replaced, c.LastEdit = number, max(c.LastEdit, number)
 	return nil
 }
 
@@ -145,17 +143,10 @@ func vouch(c *Catalog, e *Edit) {
 	}
 }
 
-// ErasedOfJoined returns the Erased of a segment that has the rows of some others as they are. None of those may be one that MustPurge.
-func (c *Edited) ErasedOfJoined(inputs []Segment) uint64 {
-	erased := c.Erased
-	for _, s := range inputs {
-		if c.Unpurged(s) {
-			erased = min(erased, s.Erased)
-		}
+// JoinedPoints returns how many points went into the join that made a window.
+func JoinedPoints(window []Segment) (points int64) {
+	for _, s := range window {
+		points += s.Points + s.Purged
 	}
-	return erased
+	return points
 }
-
-// MustPurge reports whether a segment has to be purged before it is joined with others. The output would otherwise take its Erased,
-// which would hide the rows that a replace has restored in those.
-func MustPurge(c *Catalog, s Segment) bool { return s.Erased < c.Restorable && c.Unpurged(s) }

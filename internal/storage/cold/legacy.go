@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -105,31 +104,4 @@ func (k *Keeper) scanAny(l *objstore.Labour, window []segment, sel point.Selecto
 		}
 		return r.WithReadAhead(ahead).Scan(sel), nil
 	}}
-}
-
-// joinAny is joinTiled for inputs of either format. It decodes every row and codes it again.
-func (k *Keeper) joinAny(l *objstore.Labour, w *summary.Writer, inputs []segment, keys point.KeyRange, rows int64) (rest string, _ error) {
-	sel := point.Selector{Keys: keys, From: math.MinInt64, To: math.MaxInt64}
-	ahead, cursors := l.ReadAhead(objstore.ScanBytes/len(inputs)), make([]point.Cursor[point.Summaries], len(inputs))
-	for i := range inputs {
-		cursors[i] = k.scanAny(l, inputs[i:i+1], sel, ahead)
-	}
-	// The inputs share no time, so their pieces come whole, and with their flows.
-	merged := block.Merge(cursors...)
-	defer merged.Close()
-	for last := ""; ; {
-		piece, err := merged.Next()
-		if piece == nil {
-			return "", err
-		}
-		if string(piece.Meter) != last {
-			if last = string(piece.Meter); w.Rows() >= rows {
-				return last, nil
-			}
-		}
-		if err := w.Add(piece); err != nil {
-			return "", err
-		}
-		l.Job.Yield()
-	}
 }

@@ -2,6 +2,7 @@ package cold
 
 import (
 	"cmp"
+	"errors"
 	"io"
 	"math"
 	"slices"
@@ -24,11 +25,6 @@ func (k *Keeper) merge() (bool, error) {
 	if k.remake.stands(k.catalog) {
 		merged, sources, replaced = k.remake.next(k.catalog), k.remake.sources, k.remake.window
 	}
-	mustPurge := func(s segment) bool { return catalog.MustPurge(k.catalog, s) }
-	if i := slices.IndexFunc(replaced, mustPurge); i >= 0 && !k.remake.stands(k.catalog) {
-		return k.withUploadTurn(func() (bool, error) { return true, k.purgeSegment(replaced[i]) })
-	}
-	merged.Erased = k.catalog.ErasedOfJoined(replaced)
 	inputs, _ := holding(sources, merged.Start)
 	rewrite := len(inputs) == 1 && !k.remake.stands(k.catalog)
 	if inputs == nil || rewrite && k.tier.Runtime.Elapsed() < k.rewriteDue {
@@ -40,17 +36,45 @@ func (k *Keeper) merge() (bool, error) {
 			defer k.restAfterRewrite(k.tier.Runtime.Elapsed())
 		}
 		edit := catalog.Edit{Kind: catalog.Join, Inputs: catalog.Names(replaced), Segment: &merged}
+		edit.Hidden = catalog.UsageOf(sources).Points - catalog.UsageOf(replaced).Points
 		err := k.addSegment(&edit, func(l *objstore.Labour, s *segment) error {
-			// Imports and purges leave ranges of ids in which no source has a row. The segment then goes on into the next.
-			for next := s.Start; ; next = s.End {
-				inputs, s.End = holding(sources, next)
-				if err := k.uploadMerged(l, s, inputs, rows); err != nil || s.Rows > 0 || s.End == "" {
+			// Imports and deletes leave ranges of ids in which no source has a row. The segment then goes on into the next.
+			for start, c := s.Start, k.catalog; ; s.Start = s.End {
+				inputs, s.End = holding(sources, s.Start)
+				if err := k.uploadUnerased(l, s, c, inputs, rows); err != nil || s.Rows > 0 {
+					s.Start = start
 					return err
+				} else if s.End == "" {
+					return errAllErased
 				}
 			}
 		})
+		if i := slices.IndexFunc(inputs, k.catalog.Unpurged); errors.Is(err, errAllErased) && i >= 0 && !k.remake.stands(k.catalog) {
+			return true, k.purgeSegment(inputs[i])
+		}
 		return true, k.blame(k.dropBadRemake(err), inputs...)
 	})
+}
+
+// errAllErased ends a join that has no row for its last segment. A purge of its inputs lets it begin again without those.
+var errAllErased = errors.New("all the rows that are left to merge are erased")
+
+// uploadUnerased fills s with the rows that some segments have within its bounds, less those that a catalog hides. The inputs may differ in
+// which erasures they have been purged of, so no Erased would suit their rows as they are. Unless rows is 0, s ends at the first meter after
+// so many summaries.
+func (k *Keeper) uploadUnerased(l *objstore.Labour, s *segment, c *catalog.Catalog, inputs []segment, rows int64) error {
+	r := &revision{keeper: k, catalog: c, old: inputs, piece: new(Piece), enoughRows: rows}
+	var found outcome
+	err := k.uploadSummaries(l, s, func(w *summary.Writer) error { return r.reviseSummaries(l, w, selectorOf(*s), &found) })
+	s.End, s.Erased, s.Purged = cmp.Or(found.Rest, s.End), c.Erased, s.Purged-found.Gained
+	switch {
+	case err != nil || inputs[0].RawBytes == 0:
+	case found.Changed || len(windowsOf(inputs)) == 1:
+		err = k.uploadRaw(l, s, objstore.WriteAll(r.revisedPoints(l, selectorOf(*s), new(outcome)), len(k.settings.Fields)))
+	default:
+		err = k.joinRaw(l, s, inputs)
+	}
+	return objstore.BlameBucket(err)
 }
 
 // holding returns the segments whose ids include one, and the first id at which any of them ends.
@@ -117,28 +141,6 @@ func windowsOf(segments []segment) (windows [][]segment) {
 		}
 	}
 	return windows
-}
-
-// uploadMerged fills s from the inputs, and ends it early at the first meter after so many summaries.
-func (k *Keeper) uploadMerged(l *objstore.Labour, s *segment, inputs []segment, rows int64) error {
-	join := k.joinTiled
-	if slices.ContainsFunc(inputs, untiled) {
-		join = k.joinAny
-	}
-	err := k.uploadSummaries(l, s, func(w *summary.Writer) error {
-		rest, err := join(l, w, inputs, s.Keys(), rows)
-		s.End = cmp.Or(rest, s.End)
-		return err
-	})
-	if err == nil && inputs[0].RawBytes > 0 {
-		err = k.joinRaw(l, s, inputs)
-	}
-	return objstore.BlameBucket(err)
-}
-
-// joinTiled adds a range of the inputs' meters to w. After so many rows it stops at a new meter, and returns its id.
-func (k *Keeper) joinTiled(l *objstore.Labour, w *summary.Writer, inputs []segment, keys point.KeyRange, rows int64) (rest string, _ error) {
-	return w.Join(k.sourcesOf(l, inputs), keys, rows, summary.OnDemand(l.ReadAhead(2*objstore.ScanBytes)), l.Job.Yield)
 }
 
 func (k *Keeper) sourcesOf(l *objstore.Labour, segments []segment) []summary.Source {

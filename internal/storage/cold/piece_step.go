@@ -62,7 +62,7 @@ func (k *Keeper) nextStep(l *objstore.Labour, p *Piece, sel point.Selector) (s s
 			return s, err
 		}
 	}
-	if k.worthDividing(s.catalog, window, ofWindow) {
+	if k.worthDividing(window, ofWindow) {
 		// A repeat needs no rewrite at all.
 		found, err := s.compareIn(l, k.wholeBuckets(s.staged))
 		if found.Changed {
@@ -132,9 +132,9 @@ func (k *Keeper) firstMeter(l *objstore.Labour, s segment, start string) (string
 
 // worthDividing reports whether some points look like one of a series of files that each fill a little of a window's time: they are
 // many for that time, and not a few corrections.
-func (k *Keeper) worthDividing(c *catalog.Catalog, window []segment, points strip.Bounds) bool {
+func (k *Keeper) worthDividing(window []segment, points strip.Bounds) bool {
 	length, has := window[0].To-window[0].From, catalog.UsageOf(window)
 	share := length / max(points.To-points.From, k.ages.widths[0])
 	return share >= minFanIn && points.Points*share*minFanIn >= max(has.Points, k.tier.minBesideRows*minFanIn) &&
-		has.Rows <= maxDividedRows && canReshape(c, window)
+		has.Rows <= maxDividedRows
 }

@@ -1,23 +1,15 @@
 package cold
 
 import (
-	"slices"
-
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
-	"github.com/veltra-grid/wattshed/internal/storage/summary"
 )
 
-// These rewrites change only how rows are cut into segments.
+// These rewrites change how rows are cut into segments, and leave out the erased ones.
 
 // gathered is how many neighbouring segments become one, in a window that has over twice fanIn of them.
 const gathered = 8
-
-func canReshape(c *catalog.Catalog, segments []segment) bool {
-	return !slices.ContainsFunc(segments, func(s segment) bool { return s.Damaged || catalog.MustPurge(c, s) })
-}
 
 // divide replaces a window by windows of the next smaller width.
 func (k *Keeper) divide(window []segment) error {
@@ -40,7 +32,7 @@ func (k *Keeper) gather() (bool, error) {
 	for _, window := range windowsOf(k.catalog.Segments) {
 		for i := 0; len(window) > 2*fanIn && i+gathered <= len(window) && !isMerging(k.catalog, window[0]); i++ {
 			some := window[i : i+gathered]
-			if (inputs == nil || catalog.UsageOf(some).Rows < catalog.UsageOf(inputs).Rows) && canReshape(k.catalog, some) {
+			if (inputs == nil || catalog.UsageOf(some).Rows < catalog.UsageOf(inputs).Rows) && !inDamagedWindow(k.catalog, some[0]) {
 				inputs = some
 			}
 		}
@@ -55,17 +47,10 @@ func (k *Keeper) gather() (bool, error) {
 
 // reshape moves the rows of some segments of one window into others that cover the same ids and time.
 func (k *Keeper) reshape(inputs, outputs []segment) error {
-	for i := range outputs {
-		outputs[i].Erased = k.catalog.ErasedOfJoined(inputs)
-	}
-	edit := catalog.Edit{Inputs: catalog.Names(inputs), Rewriting: &catalog.Rewriting{Outputs: outputs}}
+	edit, c := catalog.Edit{Inputs: catalog.Names(inputs), Rewriting: &catalog.Rewriting{Outputs: outputs}}, k.catalog
 	return k.blame(k.rewrite(edit, func(l *objstore.Labour, s *segment) error {
-		err := k.uploadSummaries(l, s, func(w *summary.Writer) error {
-			return block.Each(objstore.Yielding(k.scanAny(l, inputs, selectorOf(*s), l.ReadAhead(objstore.ScanBytes)), l.Job), w.Add)
-		})
-		if err != nil || !k.settings.KeepRaw {
-			return err
-		}
-		return k.uploadRaw(l, s, objstore.WriteAll(k.scanRaw(l, inputs, selectorOf(*s)), len(k.settings.Fields)))
+		err := k.uploadUnerased(l, s, c, inputs, 0)
+		edit.Rewriting.Gained, s.Purged = edit.Rewriting.Gained-s.Purged, 0
+		return err
 	}), inputs...)
 }

@@ -14,13 +14,13 @@ import (
 // ErasedCause is why an import's points are refused in time that a delete has erased.
 const ErasedCause = "a delete has erased that time of the meter; only a later replace can restore it"
 
-// A revision makes one segment of another's rows, less the erased ones, plus some staged points. It serves imports, corrections and
-// purges.
+// A revision makes one segment of others' rows, less the erased ones, plus some staged points. It serves imports, corrections,
+// purges and merges.
 type revision struct {
 	keeper *Keeper
 	// catalog gives the erasures by which both old and new rows are filtered, and so the output's Erased.
 	catalog *catalog.Catalog
-	// old has the segment that is replaced, or none. window has the bounds of the output.
+	// old has the segments that are replaced, if any. window has the bounds of the output.
 	old    []segment
 	window segment
 	// The new points are those of the piece that lie within staged. The piece of a purge is empty.
@@ -28,6 +28,8 @@ type revision struct {
 	staged strip.Bounds
 	// narrowed is the segment that gives up the output's ids, with the bounds that it keeps. It is nil if there is none.
 	narrowed *segment
+	// enoughRows is as in summary.Revision.
+	enoughRows int64
 }
 
 // outcome is what one pass over a revision's rows has found.
@@ -137,6 +139,7 @@ func (r *revision) reviseSummaries(l *objstore.Labour, w *summary.Writer, sel po
 	k := r.keeper
 	rules := summary.Revision{
 		Bucket: int64(k.settings.ColdBucket), Kinds: k.fieldKinds(), Replace: r.piece.Replace != 0, Erased: r.erased, Pause: l.Job.Yield,
+		EnoughRows: r.enoughRows,
 		Refuse: func(meter []byte, bucket point.Span, points int64, cause string) {
 			found.refusals.Refuse(strip.Refusal{Reason: point.Conflict, Cause: cause, Meter: string(meter), Span: bucket, Points: points})
 		},
@@ -144,18 +147,43 @@ func (r *revision) reviseSummaries(l *objstore.Labour, w *summary.Writer, sel po
 	return rules.Apply(w, k.storedIn(l, r.old, sel), r.newPoints(l, found), &found.Tally)
 }
 
-// storedIn returns the selected summaries of some segments of one window, erased ones included.
-func (k *Keeper) storedIn(l *objstore.Labour, window []segment, sel point.Selector) summary.Stored {
-	ahead := l.ReadAhead(objstore.ScanBytes)
-	if slices.ContainsFunc(window, untiled) {
-		return summary.StoredAs(k.scanAny(l, window, sel, ahead))
+// storedIn returns the selected summaries of some segments, erased ones included.
+func (k *Keeper) storedIn(l *objstore.Labour, segments []segment, sel point.Selector) summary.Stored {
+	if slices.ContainsFunc(segments, untiled) {
+		return summary.StoredAs(scanWindows(l, segments, sel, k.scanAny))
 	}
-	return summary.StoredIn(k.sourcesOf(l, window), sel, summary.OnDemand(ahead))
+	var windows [][]summary.Source
+	for _, window := range windowsOf(segments) {
+		windows = append(windows, k.sourcesOf(l, window))
+	}
+	return summary.StoredIn(windows, sel, summary.OnDemand(l.ReadAhead(2*objstore.ScanBytes)))
+}
+
+// scanWindows merges a scan of each window. They share no time, so their pieces come whole.
+func scanWindows[T block.Piece](
+	l *objstore.Labour, segments []segment, sel point.Selector, scan func(*objstore.Labour, []segment, point.Selector, block.ReadAhead) point.Cursor[T],
+) point.Cursor[T] {
+	windows := windowsOf(segments)
+	cursors := make([]point.Cursor[T], len(windows))
+	for i, window := range windows {
+		cursors[i] = scan(l, window, sel, l.ReadAhead(objstore.ScanBytes/len(windows)))
+	}
+	return block.Merge(cursors...)
 }
 
 // erased returns the time in which a meter's old rows are hidden.
-func (r *revision) erased(meter []byte) []point.Span {
-	return point.WholeBuckets(r.catalog.Hidden(meter, r.old[0].Erased), int64(r.keeper.settings.ColdBucket))
+func (r *revision) erased(meter []byte) (spans []point.Span) {
+	if len(r.catalog.Erasures.Of(meter)) == 0 {
+		return nil
+	}
+	for _, s := range r.old {
+		for _, span := range r.catalog.Hidden(meter, s.Erased) {
+			if s.Keys().Contains(meter) {
+				spans = append(spans, span.Within(s.From, s.To))
+			}
+		}
+	}
+	return point.WholeBuckets(point.JoinSpans(spans), int64(r.keeper.settings.ColdBucket))
 }
 
 // newPoints returns the staged points that no erasure hides.

@@ -18,20 +18,20 @@ const OtherValueCause = "the meter already has another value at that timestamp; 
 
 // revisedPoints returns the selected old points that are not erased, with the new ones.
 func (r *revision) revisedPoints(l *objstore.Labour, sel point.Selector, found *outcome) point.Cursor[block.Columns] {
-	old := &sieve{source: r.keeper.scanRaw(l, r.old, sel), holes: r.erased, drop: func(_ []byte, times []int64) {
+	old := &sieve{source: scanWindows(l, r.old, sel, r.keeper.scanRaw), holes: r.erased, drop: func(_ []byte, times []int64) {
 		found.Gained, found.Changed = found.Gained-int64(len(times)), true
 	}}
 	return &overlay{old: reading{source: old}, fresh: reading{source: r.newPoints(l, found)}, replace: r.piece.Replace != 0, outcome: found}
 }
 
 // scanRaw returns the selected points of some segments of one window, erased ones included.
-func (k *Keeper) scanRaw(l *objstore.Labour, window []segment, sel point.Selector) point.Cursor[block.Columns] {
+func (k *Keeper) scanRaw(l *objstore.Labour, window []segment, sel point.Selector, ahead block.ReadAhead) point.Cursor[block.Columns] {
 	return objstore.Yielding(&windowCursor[block.Columns]{later: window, open: func(s segment) (point.Cursor[block.Columns], error) {
 		r, err := objstore.OpenFile[point.Series](l.ReaderOf(s), s, k.tier.pages)
 		if err != nil {
 			return nil, err
 		}
-		return block.AsColumns(r).WithReadAhead(l.ReadAhead(objstore.ScanBytes)).Scan(sel), nil
+		return block.AsColumns(r).WithReadAhead(ahead).Scan(sel), nil
 	}}, l.Job)
 }
 

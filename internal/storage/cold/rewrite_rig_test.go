@@ -197,7 +197,7 @@ func (r *editRig) check() {
 			return nil
 		})
 		if err == nil && r.Config.KeepRaw {
-			err = block.Each(r.keeper.scanRaw(l, []segment{s}, selectorOf(s)), func(p *block.Columns) error {
+			err = block.Each(r.keeper.scanRaw(l, []segment{s}, selectorOf(s), l.ReadAhead(1<<20)), func(p *block.Columns) error {
 				for i, time := range p.Times {
 					if shown(p.Meter, time) {
 						points[stampOf{string(p.Meter), time}] = [2]point.Value{valueOf(p, 0, i), valueOf(p, 1, i)}

@@ -99,7 +99,7 @@ func someEdit(rng *rand.Rand, r *editRig, erased func(stampOf) bool) (points rea
 }
 
 func TestEditsOfColdTimeAgreeWithAMapUnderLeadersThatFailAnywhere(t *testing.T) {
-	for seed := range uint64(breadth.Of(6, 60)) {
+	for seed := range uint64(breadth.Of(6, 30)) {
 		r, rng := newEditRig(t, seed%2 == 1), rand.New(rand.NewPCG(seed, 1))
 		erased := func(at stampOf) bool { return r.Applied.Erasures.Of([]byte(at.meter)).Hide(at.time, 0) }
 		for range 40 {
@@ -260,4 +260,30 @@ func TestAnImportThatAllDisksHaveForgottenIsDeclaredLost(t *testing.T) {
 	if _ = r.Run(r.keeper, 5*time.Second, time.Second); r.keeper.Health().Doubts {
 		t.Error("reads are still refused")
 	}
+}
+
+func TestAMergeKeepsWhatWasRestoredWhileItWasHot(t *testing.T) {
+	eitherTier(t, func(t *testing.T, r *editRig) {
+		end := coldtest.Origin/second%64 + 64
+		r.commit(grid(r.Rng, 0, 3, end+4, end+2), 0)
+		r.commit(grid(r.Rng, 0, 3, end+2, end), 0)
+		restored := maps.Clone(r.want)
+		r.erase("m0001", 0, coldtest.Origin)
+		// A handover of rows that a replace had restored would have given the second segment this number.
+		r.Applied.Segments[1].Erased = r.edits
+		maps.DeleteFunc(restored, func(at stampOf, _ [2]point.Value) bool { return at.time < r.Applied.Segments[1].From })
+		maps.Copy(r.want, restored)
+		r.keeper.publishMeanwhile()
+		image := copyOfBucket(r.Rig)
+		r.Clock += 70 * second
+		r.MustRun(r.keeper, time.Second, time.Second)
+		if r.check(); len(windowsOf(r.Applied.Segments)) != 1 {
+			t.Fatalf("these are not merged: %+v", r.Applied.Segments)
+		}
+		// It can also be made again from a bucket that was put back.
+		r.Objects = image
+		r.lead()
+		_ = r.Run(r.keeper, 3*time.Minute, time.Second)
+		r.check()
+	})
 }

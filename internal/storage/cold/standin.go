@@ -22,7 +22,7 @@ type standIn struct {
 // whole reports whether the sources are all there, and have all the window's points.
 func (s standIn) whole() bool {
 	has := catalog.UsageOf(s.sources)
-	return s.window != nil && has.Damaged == 0 && has.Points == catalog.UsageOf(s.window).Points
+	return s.window != nil && has.Damaged == 0 && has.Points == catalog.JoinedPoints(s.window)
 }
 
 // serves reports whether the sources have all that is selected of the window.

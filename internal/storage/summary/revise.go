@@ -23,6 +23,8 @@ type Revision struct {
 	Refuse func(meter []byte, bucket point.Span, points int64, cause string)
 	// Pause is called after each stored chunk.
 	Pause func()
+	// EnoughRows, unless it is 0, ends a revision with no new points at the first meter after the Writer has so many rows.
+	EnoughRows int64
 }
 
 // Tally says what a revision has done so far.
@@ -33,6 +35,8 @@ type Tally struct {
 	Gained int64
 	// Changed is set if the result differs from what was stored.
 	Changed bool
+	// Rest is the meter at which it ended early, or "".
+	Rest string
 }
 
 // Stored is the summaries that a Revision starts from.
@@ -42,16 +46,16 @@ type Stored struct {
 	close func()
 }
 
-// StoredIn is the selected rows of the files of one window. A Revision that writes needs all of the window's time.
-func StoredIn(files []Source, sel point.Selector, ahead ReadAhead) Stored {
+// StoredIn is the selected rows of some windows, which are as for Scan.
+func StoredIn(windows [][]Source, sel point.Selector, ahead ReadAhead) Stored {
 	sel.Flows = true
-	s, c := newChunkScan([][]Source{files}, sel, ahead), codecs.Get().(*codec)
+	s, c := newChunkScan(windows, sel, ahead), codecs.Get().(*codec)
 	next := func(w *Writer) (meter, chunk []byte, t *table, _ error) {
 		r, l, err := s.next()
 		if r == nil {
 			return nil, nil, nil, err
 		}
-		if w != nil && w.canCopyFrom(l.file) {
+		if w != nil && w.canCopyFrom(l.file) && sel.From <= l.file.From && l.file.To <= sel.To {
 			chunk = r.chunk
 		}
 		t, err = l.decode(c, r)
@@ -132,6 +136,7 @@ type reviser struct {
 	old          rows
 	erased       []point.Span
 	ended        bool
+	lastMeter    []byte
 
 	judge judge
 }
@@ -146,6 +151,11 @@ func (v *reviser) advance() (err error) {
 				v.ended = true
 				return err
 			}
+			if !bytes.Equal(v.meter, v.lastMeter) && v.EnoughRows > 0 && v.writer.Rows() >= v.EnoughRows {
+				v.Rest, v.ended = string(v.meter), true
+				return nil
+			}
+			v.lastMeter = append(v.lastMeter[:0], v.meter...)
 			v.old, v.erased = rows{t, 0, len(t.times)}, v.Erased(v.meter)
 			v.Pause()
 		case len(v.erased) > 0 && v.erased[0].From <= v.old.times[v.old.from]:

@@ -271,3 +271,15 @@ func every(width, offset int64) steps {
 		return start, start + width
 	}
 }
+
+// Join adds a range of the meters of some files, which are in order of time. Once the Writer has the given number of rows, it stops at
+// a new meter and returns its id. A chunk that has a whole slab is copied as it is. Pause is called after each chunk.
+func (w *Writer) Join(sources []Source, keys point.KeyRange, rows int64, ahead ReadAhead, pause func()) (rest string, _ error) {
+	windows := make([][]Source, len(sources))
+	for i := range sources {
+		windows[i] = sources[i : i+1]
+	}
+	r, tally := Revision{Erased: func([]byte) []point.Span { return nil }, Pause: pause, EnoughRows: rows}, new(Tally)
+	err := r.Apply(w, StoredIn(windows, everything(keys), ahead), block.Merge[block.Columns](), tally)
+	return tally.Rest, err
+}

@@ -39,24 +39,6 @@ func (s *chunkScan) eachChunk(enough func() bool, visit func(*record, *File, *ta
 	}
 }
 
-// Join adds a range of the meters of some files, which are in order of time. Once the Writer has the given number of rows, it stops at
-// a new meter and returns its id. A chunk that has a whole slab is copied as it is. Pause is called after each chunk.
-func (w *Writer) Join(sources []Source, keys point.KeyRange, rows int64, ahead ReadAhead, pause func()) (rest string, _ error) {
-	windows := make([][]Source, len(sources))
-	for i := range sources {
-		windows[i] = sources[i : i+1]
-	}
-	return newChunkScan(windows, everything(keys), ahead).eachChunk(func() bool { return w.Rows() >= rows }, func(r *record, f *File, t *table) error {
-		if w.canCopyFrom(f) && len(t.times) > 0 {
-			w.copyChunk(r.meter, r.chunk, t)
-		} else {
-			w.addTable(r.meter, t)
-		}
-		pause()
-		return w.err
-	})
-}
-
 // canCopyFrom reports whether the chunks of a file are those that w would make.
 func (w *Writer) canCopyFrom(f *File) bool { return f.Slab == w.footer.Slab && f.To-f.From >= f.Slab }
 
