@@ -31,7 +31,7 @@ const (
 	postingTimeout = 4 * time.Second
 	// A posting is void only if something else changes closed time first, such as another leader or a block from the bucket.
 	postingAttempts = 3
-	// The vacancies of all a store's groups may take vacancyShare of its memory. They are dropped after vacanciesLast, to make room for other meters.
+	// The vacancies of all a store's groups may take vacancyShare of its memory. They are dropped once they have been unused, or full, for vacanciesLast.
 	vacancyShare, vacanciesLast = 0.05, 5 * time.Minute
 )
 
@@ -261,7 +261,10 @@ func (m *machine) vacancies() *annex.Vacancies {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.vacancies == nil {
-		p.vacancies, p.vacanciesUntil = annex.NewVacancies(int64(room)), m.store.rt.Elapsed()+vacanciesLast
+		p.vacancies = annex.NewVacancies(int64(room))
+	}
+	if !p.vacancies.Full() {
+		p.vacanciesUntil = m.store.rt.Elapsed() + vacanciesLast
 	}
 	return p.vacancies
 }

@@ -13,7 +13,7 @@ import (
 
 const (
 	// A batch takes no more calls once it has postingPoints, or postingBytes of them.
-	postingPoints, postingBytes = 64 << 10, 1 << 20
+	postingPoints, postingBytes = 64 << 10, 2 << 20
 	// Each posting is a file until it is merged, so lone points are posted at most loneEvery on average, in bursts of loneBurst. A posting of
 	// fewPoints takes half as long a turn, and so on, since a sender that waits for each answer may have only so many for each group.
 	loneEvery, loneBurst, fewPoints = 100 * time.Millisecond, time.Second, 32

@@ -44,7 +44,9 @@ func NewWriter[T Piece](out io.Writer, fields int) *Writer[T] {
 }
 
 // WithoutGuides makes the file keep no guides. It must be called before Add.
-func (w *Writer[T]) WithoutGuides() { w.guides = nil }
+func (w *Writer[T]) WithoutGuides() {
+	w.guides.roster, w.guides.lasts, w.guides.chosen = nil, nil, true
+}
 
 // Add appends a piece, which it does not keep. Rows must rise strictly by meter, then time.
 func (w *Writer[T]) Add(piece *T) error {
@@ -72,6 +74,21 @@ func (w *Writer[T]) Add(piece *T) error {
 		w.cutChunk(meter, partition)
 		from = to
 	}
+}
+
+// AddMeter is Add for a piece with all the rows of its meter, and may change the piece. It spares a short one from being copied.
+func (w *Writer[T]) AddMeter(piece *T) error {
+	meter, partition, times := w.shape.header(piece)
+	lastMeter, _, _ := w.shape.header(&w.pending)
+	if w.err != nil || len(times) == 0 || len(times) > longChunk || bytes.Compare(meter, lastMeter) <= 0 {
+		return w.Add(piece)
+	}
+	if w.err = w.check(piece, meter, times, 1); w.err == nil {
+		w.cutChunk(meter, partition)
+		w.count(len(times), times[0], times[len(times)-1])
+		w.encode(piece)
+	}
+	return w.err
 }
 
 // longChunk is the length from which a chunk's header costs little. A chunk ends when it is full, or when it is
@@ -148,9 +165,15 @@ func (w *Writer[T]) count(rows int, first, last int64) {
 
 // cutChunk encodes the pending rows, and makes room for those of a meter and partition.
 func (w *Writer[T]) cutChunk(nextMeter []byte, nextPartition uint32) {
-	if meter, partition, times := w.shape.header(&w.pending); len(times) > 0 {
+	w.encode(&w.pending)
+	w.shape.reset(&w.pending, nextMeter, nextPartition, w.info.Fields)
+}
+
+// encode makes a chunk of some rows, if there are any.
+func (w *Writer[T]) encode(rows *T) {
+	if meter, partition, times := w.shape.header(rows); len(times) > 0 {
 		chunk := &w.chunk
-		body, points := w.shape.write(&w.codec, chunk.body[:0], &w.pending)
+		body, points := w.shape.write(&w.codec, chunk.body[:0], rows)
 		chunk.key.meter, chunk.key.time, chunk.partition, chunk.body = meter, times[0], partition, body
 		if points != nil {
 			chunk.setFields(points.Fields, w.info.Fields)
@@ -160,7 +183,6 @@ func (w *Writer[T]) cutChunk(nextMeter []byte, nextPartition uint32) {
 			w.totals.addPoints(partition, meter, points, w.codec.Sums(points))
 		}
 	}
-	w.shape.reset(&w.pending, nextMeter, nextPartition, w.info.Fields)
 }
 
 // keepsTotals gives the totals up if they have grown too large.

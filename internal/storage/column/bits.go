@@ -15,6 +15,8 @@ const (
 	slackBytes = 16
 	// escapeBits holds a count of up to 64 that is too large for its own few bits.
 	escapeBits = 7
+	// lengthBits is the count that begins a number.
+	lengthBits = 4
 )
 
 var thousands = [4]int64{1, 1e3, 1e6, 1e9}
@@ -80,7 +82,7 @@ func (w *bitWriter) count(n, width uint) {
 // number writes any integer, in fewer bits the nearer it is to zero.
 func (w *bitWriter) number(n int64) {
 	length := uint(bits.Len64(varint.Zigzag(n)))
-	w.count(length, 4)
+	w.count(length, lengthBits)
 	w.bits(varint.Zigzag(n), max(length, 1)-1)
 }
 
@@ -150,7 +152,7 @@ func (r *bitReader) count(width, limit uint) uint {
 }
 
 func (r *bitReader) number() int64 {
-	length := r.count(4, 64)
+	length := r.count(lengthBits, 64)
 	if length == 0 || !r.has(length-1) {
 		return 0
 	}

@@ -112,7 +112,11 @@ func (s *Scaled) appendMissing(rows int) {
 
 func (s *Scaled) extend(integers []int64, scale int) {
 	held := len(s.Integers)
-	s.Integers = append(s.Integers, integers...)
+	if len(integers) == 1 { // This spares a call.
+		s.Integers = append(s.Integers, integers[0])
+	} else {
+		s.Integers = append(s.Integers, integers...)
+	}
 	if scale != s.Scale {
 		s.unify(held, scale)
 	}
@@ -194,6 +198,9 @@ func (c *Codec) AppendPoints(dst []byte, p *Points) []byte {
 	}
 	c.writeTimes(dst, p.Times)
 	for i := range p.Columns {
+		if len(p.Times) == 1 && c.writer.lone(&p.Columns[i]) {
+			continue
+		}
 		if column := &p.Columns[i]; c.writer.flag(column.Scale != AsValues) {
 			c.writer.bits(uint64(column.Scale), plainScaleBits)
 			c.writeWalk(column.Integers)
@@ -207,6 +214,9 @@ func (c *Codec) AppendPoints(dst []byte, p *Points) []byte {
 // ReadColumn reads the next field into the memory of s.
 func (c *Codec) ReadColumn(s *Scaled) {
 	s.Integers, s.Scale = Resized(s.Integers, c.rows), AsValues
+	if c.rows == 1 && c.reader.lone(s) {
+		return
+	}
 	switch read, values := c.ReadScaledInto(s.Integers); {
 	case len(read.Integers) > 0:
 		s.Scale = read.Scale

@@ -124,6 +124,24 @@ func (l *lateLife) trickle() {
 	}
 }
 
+// deliverFleet sends the first rounds of a full-size group's backlog in order of time, in requests of one round of a collector.
+func (l *lateLife) deliverFleet(id func(meter uint64) []byte) {
+	const collectors, meters, rounds = 120, 5000, 30
+	l.known = annex.NewVacancies(10 * *vacancyBytes)
+	pts, random := &batch.Points{Fields: testFields}, rand.New(rand.NewPCG(1, 2))
+	for request := range int64(rounds * collectors) {
+		collector := request * 37 % collectors
+		for meter := collector * meters; meter < (collector+1)*meters; meter++ {
+			stamp := benchStart + (request/collectors+collector*4)*benchInterval + meter%1000*int64(time.Millisecond)
+			pts.Add(1, id(uint64(meter)), stamp,
+				[]point.Value{point.FromDecimal(2290+random.Int64N(16), 1), point.FromDecimal(1000+random.Int64N(256), 3), point.FromDecimal(200+random.Int64N(4), 1)})
+			if pts.Len() == backlogBatch {
+				l.post(pts)
+			}
+		}
+	}
+}
+
 // invent sends points of long ids that are each used once.
 func (l *lateLife) invent() {
 	pts, random := &batch.Points{Fields: testFields}, rand.New(rand.NewPCG(1, 2))
@@ -155,6 +173,12 @@ func BenchmarkLate(b *testing.B) {
 	}{
 		{"none", func(*lateLife) {}},
 		{"in order of time", func(l *lateLife) { l.deliver(false) }},
+		{"fleet", func(l *lateLife) {
+			l.deliverFleet(func(m uint64) []byte { return fmt.Appendf(nil, "r%02d/c%04d/%09d", m/50_000, m/5000, m) })
+		}},
+		{"scattered fleet", func(l *lateLife) {
+			l.deliverFleet(func(m uint64) []byte { return fmt.Appendf(nil, "%016x", m*0x9e3779b97f4a7c15) })
+		}},
 		{"meter by meter", func(l *lateLife) { l.deliver(true) }},
 		{"resent", func(l *lateLife) {
 			l.deliver(false)

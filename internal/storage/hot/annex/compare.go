@@ -116,14 +116,12 @@ type comparison struct {
 }
 
 func newComparison(points *batch.Points, places []int32, fields int, job *sched.Job) *comparison {
-	slices.SortFunc(places, func(i, j int32) int {
-		if order := bytes.Compare(points.Meter(int(i)), points.Meter(int(j))); order != 0 {
-			return order
-		}
-		return cmp.Or(cmp.Compare(points.Times[i], points.Times[j]), cmp.Compare(i, j))
-	})
+	sortPlaces(points, places)
 	job.Yield()
 	c := &comparison{points: points, fields: fields, job: job, places: places}
+	most := len(places) + 1
+	c.meters, c.hashes, c.starts, c.firsts = make([]string, 0, most), make([]uint64, 0, most), make([]int, 0, most), make([]int, 0, most)
+	c.times, c.under = make([]int64, 0, most), make([]uint32, 0, most)
 	ids := string(points.IDs)
 	for at, i := range places {
 		end, time := int(points.IDEnds[i]), points.Times[i]
@@ -139,6 +137,40 @@ func newComparison(points *batch.Points, places []int32, fields int, job *sched.
 	c.starts, c.stored = append(c.starts, len(c.times)), slices.Repeat([]point.Value{point.Missing}, len(c.times)*fields)
 	c.firsts = append(c.firsts, len(places))
 	return c
+}
+
+// sortPlaces orders the places of some points by meter, time and place.
+func sortPlaces(points *batch.Points, places []int32) {
+	// Scattered ids mostly differ in their first bytes, which then need not be fetched for each comparison.
+	type key struct {
+		lead  uint64
+		place int32
+	}
+	keys := make([]key, len(places))
+	for at, i := range places {
+		keys[at] = key{point.LeadKey(points.Meter(int(i))), i}
+	}
+	slices.SortFunc(keys, func(a, b key) int {
+		if a.lead != b.lead {
+			return cmp.Compare(a.lead, b.lead)
+		}
+		if order := bytes.Compare(points.Meter(int(a.place)), points.Meter(int(b.place))); order != 0 {
+			return order
+		}
+		return cmp.Or(cmp.Compare(points.Times[a.place], points.Times[b.place]), cmp.Compare(a.place, b.place))
+	})
+	for at, k := range keys {
+		places[at] = k.place
+	}
+}
+
+// byArrival returns the numbers of the meters in the order in which the batch has their earliest points.
+func (c *comparison) byArrival() []int32 {
+	order := slices.Repeat([]int32{-1}, c.points.Len())
+	for m := range c.meters {
+		order[c.places[c.firsts[m]]] = int32(m)
+	}
+	return slices.DeleteFunc(order, func(m int32) bool { return m < 0 })
 }
 
 func (c *comparison) row(n int) []point.Value { return c.stored[n*c.fields:][:c.fields] }

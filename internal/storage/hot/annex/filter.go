@@ -22,6 +22,8 @@ const (
 	filterShare = 3
 	// Adding a page's points to a filter costs about as much as searching that page so often.
 	filterCost = 2
+	// The filter of an annex with over denseRows for each meter holds only its meters, and not its points.
+	denseRows = 32
 )
 
 // filters holds those of one group's annexes.
@@ -35,6 +37,7 @@ type filter struct {
 	all         *filters
 	used        bool // since the last dropUnused
 	rows, pages int64
+	keys        int64 // rows, or the meters of a dense annex
 	owed        int64 // how many more rows the searches in vain have paid for
 
 	points bloom.Filter // nil until it is begun
@@ -50,6 +53,9 @@ func (fs *filters) of(annex *File) *filter {
 	f := fs.byName[annex.Name]
 	if f == nil {
 		f = &filter{all: fs, rows: annex.points.Info().Rows, pages: annex.Bytes/disk.BlockBytes + 1}
+		if f.keys = annex.points.Meters(); f.keys == 0 || f.rows <= denseRows*f.keys {
+			f.keys = f.rows
+		}
 		fs.byName[annex.Name] = f
 	}
 	f.used = true
@@ -67,11 +73,22 @@ func (fs *filters) dropUnused() {
 	})
 }
 
-func keyOf(meterHash uint64, time int64) uint64 { return meterHash + uint64(time) }
+func (f *filter) keyOf(meterHash uint64, time int64) uint64 {
+	if f.keys < f.rows {
+		return meterHash
+	}
+	return meterHash + uint64(time)
+}
 
 // admits reports whether the annex may have a point of a meter at any of some times.
 func (f *filter) admits(meterHash uint64, times []int64) bool {
-	return f == nil || !f.whole || slices.ContainsFunc(times, func(time int64) bool { return f.points.Admits(keyOf(meterHash, time)) })
+	if f == nil || !f.whole {
+		return true
+	}
+	if f.keys < f.rows {
+		times = times[:1]
+	}
+	return slices.ContainsFunc(times, func(time int64) bool { return f.points.Admits(f.keyOf(meterHash, time)) })
 }
 
 // missed notes that one scan of the annex has looked for so many meters in vain.
@@ -86,7 +103,7 @@ func (f *filter) build(annex *Source, job *sched.Job) error {
 	if f == nil || f.whole || f.owed < min(f.rows, pauseRows) {
 		return nil
 	}
-	if words := bloom.Words(int(f.rows)); f.points == nil {
+	if words := bloom.Words(int(f.keys)); f.points == nil {
 		if 8*int64(words) > f.all.room {
 			f.owed = 0
 			return nil
@@ -107,7 +124,7 @@ func (f *filter) build(annex *Source, job *sched.Job) error {
 			return nil
 		}
 		for _, time := range series.Times {
-			f.points.Add(keyOf(hash, time))
+			f.points.Add(f.keyOf(hash, time))
 		}
 		last, f.owed = hash, f.owed-int64(len(series.Times))
 		if work += len(series.Times) + pieceWork; work >= pauseRows {

@@ -32,7 +32,7 @@ func SourceOf(file *block.Reader[point.Series]) Source {
 func (c *comparison) lookUp(sources []Source, known *Vacancies, floor int64) error {
 	var unknown, inOrder []int
 	// A meter has a step only if it is to get a new expectation.
-	vacancies, steps := known.of(c.meters), make([]int64, len(c.meters))
+	vacancies, steps := known.of(c.meters, c.byArrival()), make([]int64, len(c.meters))
 	for m, v := range vacancies {
 		times := c.timesOf(m)
 		first, last := times[0], times[len(times)-1]

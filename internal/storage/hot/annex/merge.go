@@ -64,12 +64,30 @@ func (s *Set) Backlogged(c *catalog.Catalog) bool {
 	return len(c.Annexes)-len(s.cfg.Limits.periods(c.Annexes)) >= s.cfg.Limits.MaxUnmerged
 }
 
+// A backlog in order of time fills postings with one row of each meter, and a merge of a few would still have about one. Such rows cost
+// several times as much to write and read as those of longer chunks, so these postings are merged wideFanIn times as many at a time.
+// They are known by having wideRows, of at least sparseRowBytes each.
+const wideFanIn, wideRows, sparseRowBytes = 4, 4 << 10, 5
+
+// callsForMerge reports whether some neighbours of one level are enough for a merge. They wait for no more once their time is closed.
+func (l Limits) callsForMerge(run []catalog.Annex, closed int64) bool {
+	var rows, bytes int64
+	for _, a := range run {
+		rows, bytes = rows+a.Points+a.Amends, bytes+a.Bytes
+	}
+	sparse := run[0].Level == 0 && rows >= wideRows*int64(len(run)) && bytes >= sparseRowBytes*rows
+	if sparse && bytes < l.CheckpointBytes && run[len(run)-1].PostedTo > closed {
+		return len(run) >= wideFanIn*l.FanIn
+	}
+	return len(run) >= l.FanIn
+}
+
 // plan returns the inputs of a lane's next merge, or nil. Nothing more is posted below closed. Newer annexes are smaller, and go first.
 func (l Limits) plan(lane Lane, annexes []catalog.Annex, closed int64) []catalog.Annex {
 	for _, period := range slices.Backward(l.periods(annexes)) {
 		var due [][]catalog.Annex
 		if point.AlignDown(period[0].PostedFrom, l.Period)+l.Period > closed {
-			due = held.Keep(runs(period, func(a catalog.Annex) int64 { return int64(a.Level) }), func(run []catalog.Annex) bool { return len(run) >= l.FanIn })
+			due = held.Keep(runs(period, func(a catalog.Annex) int64 { return int64(a.Level) }), func(run []catalog.Annex) bool { return l.callsForMerge(run, closed) })
 		} else if len(period) > 1 {
 			due = append(due, period)
 		}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
 // A backlog that comes in order of time has one point of each meter in a batch, and looking that up costs a page of every file of
@@ -45,6 +47,9 @@ func NewVacancies(bytes int64) *Vacancies {
 	return &Vacancies{room: bytes - bytes/filterShare, filters: filters{room: bytes / filterShare}, all: []vacancy{{}}, byHash: map[uint64]int{}} // The first has no meter.
 }
 
+// Full reports whether there may be no room for another meter.
+func (v *Vacancies) Full() bool { return v.room < vacancyBytes+point.MaxMeterLen }
+
 // follow forgets everything if closed time has changed in a way that the Vacancies have not seen.
 func (v *Vacancies) follow(postings uint64) {
 	if postings == v.postings {
@@ -59,10 +64,11 @@ func (v *Vacancies) follow(postings uint64) {
 
 // of returns the vacancy of each of some distinct meters, which is valid until the next call. That of a new meter holds no time. It is
 // not kept if there is no room, or if another meter has the same hash.
-func (v *Vacancies) of(meters []string) []*vacancy {
+func (v *Vacancies) of(meters []string, byArrival []int32) []*vacancy {
 	v.all = slices.Grow(v.all, len(meters))
 	found, at := make([]*vacancy, len(meters)), 0
-	for m, meter := range meters {
+	for _, m := range byArrival {
+		meter := meters[m]
 		// A collector sends its meters in the same order each time.
 		if at++; !v.isAt(at, meter) {
 			at = v.find(meter)

@@ -17,7 +17,6 @@ type rowWriter struct {
 	fields         int
 	rows           block.Columns // those of the last meter that the file has yet to get
 	one            block.Columns
-	numbers        [point.FieldSetSize + mostHidden]int64 // of one
 	points, amends int64
 }
 
@@ -30,18 +29,29 @@ func newRowWriter(out io.Writer, fields int) *rowWriter {
 // addPoint takes one whole point of a new posting, which has the fields in own.
 func (w *rowWriter) addPoint(meter []byte, partition uint32, time int64, values []point.Value, own, prior point.FieldSet, version point.Version) {
 	one := &w.one
-	one.Meter, one.Partition, one.Times, one.Fields, one.Columns = meter, partition, append(one.Times[:0], time), own, one.Columns[:0]
+	if !bytes.Equal(meter, w.rows.Meter) { // The first row of a meter, which is often its only one, is made in place.
+		w.flush(true)
+		one = &w.rows
+	}
+	one.Meter, one.Partition, one.Times, one.Fields = append(one.Meter[:0], meter...), partition, append(one.Times[:0], time), own
+	one.Columns = column.Resized(one.Columns, own.Len()+mostHidden)
+	rest := one.Columns
 	put := func(n int64, scale int) {
-		at := len(one.Columns)
-		w.numbers[at], one.Columns = n, append(one.Columns, column.Scaled{Integers: w.numbers[at : at+1], Scale: scale})
+		rest[0].Integers, rest[0].Scale, rest = append(rest[0].Integers[:0], n), scale, rest[1:]
 	}
 	for field := range own.All() {
-		put(int64(values[field]), column.AsValues)
+		if n, scale, ok := values[field].Decimal(); ok {
+			put(n, scale)
+		} else {
+			put(int64(values[field]), column.AsValues)
+		}
 	}
 	for _, n := range [mostHidden]point.FieldSet{versionColumn: point.FieldSet(version), priorColumn: prior & point.FirstFields(priorBits), laterPriorColumn: prior >> priorBits} {
 		put(int64(n), 0)
 	}
-	w.add(one)
+	if one != &w.rows {
+		w.add(one)
+	}
 }
 
 // add takes whole points. A later version of the last point replaces it, but keeps its prior fields, since those are the
@@ -65,7 +75,7 @@ func (w *rowWriter) add(in *block.Columns) {
 		return
 	}
 	if !sameMeter || in.Partition != rows.Partition || last+1 >= column.MaxRows {
-		w.flush()
+		w.flush(!sameMeter)
 		rows.Meter, rows.Partition = append(rows.Meter[:0], in.Meter...), in.Partition
 	}
 	rows.Extend(&in.Points, from, len(in.Times))
@@ -75,8 +85,8 @@ func hiddenOf(rows *block.Columns) []column.Scaled {
 	return rows.Columns[len(rows.Columns)-mostHidden:]
 }
 
-// flush counts the held rows, and gives them to the file.
-func (w *rowWriter) flush() {
+// flush counts the held rows, and gives them to the file. last says that their meter has no more.
+func (w *rowWriter) flush(last bool) {
 	rows, kept := &w.rows, hiddenBeside(w.fields)
 	if len(rows.Times) == 0 {
 		return
@@ -90,12 +100,17 @@ func (w *rowWriter) flush() {
 		}
 	}
 	rows.Fields, rows.Columns = rows.Fields|point.FirstFields(kept)<<w.fields, rows.Columns[:len(rows.Columns)-mostHidden+kept]
-	_ = w.file.Add(rows) // The file keeps its first error for close.
+	// The file keeps its first error for close.
+	if last {
+		_ = w.file.AddMeter(rows)
+	} else {
+		_ = w.file.Add(rows)
+	}
 	rows.Times = rows.Times[:0]
 }
 
 func (w *rowWriter) close() (block.Info, error) {
-	w.flush()
+	w.flush(true)
 	return w.file.Close()
 }
 
