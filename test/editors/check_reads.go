@@ -18,6 +18,12 @@ func (c *checker) checkReads() {
 		switch read.Asked.Call {
 		case Totals:
 			c.checkTotals(read)
+		case ByLabel:
+			read.Rows = slices.DeleteFunc(slices.Clone(read.Rows), func(row Row) bool { return row.Fields == [len(Fields)]Summary{} })
+			c.checkTotals(read)
+			c.checkLabels(read)
+		case Energy:
+			c.checkEnergy(read)
 		case Listing:
 			c.checkListing(read)
 		case Remains:

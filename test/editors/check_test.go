@@ -28,7 +28,7 @@ func sound() History {
 	span := Span{[]string{"a"}, 100 * second, 101 * second}
 	first, other := short.stamp(span.From, 0), short.stamp(span.From, 1)
 	read := func(at int64, call Call, rows []Row) Read {
-		return Read{at * second, at*second + 1, Question{call, span, time.Second}, Answer{Rows: rows, From: span.From, To: span.To}}
+		return Read{at * second, at*second + 1, Question{Call: call, Span: span, Step: time.Second}, Answer{Rows: rows, From: span.From, To: span.To}}
 	}
 	h := History{Settings: short, Meters: span.Meters, Changes: []Change{
 		{Kind: Write, Start: 101 * second, End: 102 * second, Lines: []Line{{"a", first, Digits{1, 1}, Stored}, {"a", other, Digits{1, 1}, Stored}}},

@@ -16,6 +16,7 @@ type Cluster interface {
 	Send(edit, piece int, body []byte) (Reply, error)
 	// Commit succeeds only once the piece is done.
 	Commit(edit, piece, staged int, last bool) (Reply, error)
+	Label(meters []string, l Labelling) error
 	// Read succeeds only if the answer is whole.
 	Read(Question) (Answer, error)
 	// Follow reads the change feed up to its newest final time.
@@ -96,7 +97,7 @@ func (c *Clients) History() History {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	h := c.history
-	h.Changes = slices.Clone(h.Changes)
+	h.Changes, h.Labellings = slices.Clone(h.Changes), slices.Clone(h.Labellings)
 	return h
 }
 

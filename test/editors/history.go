@@ -33,10 +33,11 @@ type Settings struct {
 // History is all that the clients sent and got back. Its times are nanoseconds since the Unix epoch.
 type History struct {
 	Settings
-	Meters  []string
-	Changes []Change
-	Reads   []Read
-	Pages   []Page // the whole answers of the change feed, in order
+	Meters     []string
+	Changes    []Change
+	Labellings []Labelling
+	Reads      []Read
+	Pages      []Page // the whole answers of the change feed, in order
 }
 
 // Kind is a kind of change.
@@ -95,6 +96,10 @@ const (
 	// Totals asks for sums over all meters, other clients' too, so that the stores may use the totals in their files.
 	Totals Call = "totals"
 	Latest Call = "latest"
+	// ByLabel is Totals for each bucket and value of Label.
+	ByLabel Call = "totals by label"
+	// Energy asks for each meter's energy in each bucket, with a hold of one bucket.
+	Energy Call = "energy"
 	// Listing asks which meters have points.
 	Listing Call = "listing"
 	// PromQL asks for each meter's sum of the first field in one bucket. Its rows have nothing else.
@@ -105,11 +110,12 @@ const (
 	Remains Call = "remains"
 )
 
-// Question is what a read asks for. Step goes with Totals and ByMeter.
+// Question is what a read asks for. Field goes with Energy.
 type Question struct {
 	Call Call
 	Span
-	Step time.Duration `json:",omitempty"`
+	Step  time.Duration
+	Field int `json:",omitempty"`
 }
 
 // Answer is a whole answer, with the range that it states. It may have rows of other clients' meters.
@@ -120,10 +126,11 @@ type Answer struct {
 
 // Row is a summary, or a point as a summary of one.
 type Row struct {
-	Meter  string `json:",omitempty"`
-	Time   int64
-	Count  int
-	Fields [len(Fields)]Summary
+	Meter, Label string `json:",omitempty"`
+	Time         int64
+	Count        int
+	Fields       [len(Fields)]Summary
+	Energy       float64 `json:",omitempty"`
 }
 
 // Summary describes the values of one field.

@@ -1,6 +1,7 @@
 package editors
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -17,8 +18,10 @@ func (c *Clients) ReadSomething(random *rand.Rand, calls ...Call) {
 	switch q.Call {
 	case Totals:
 		q.Meters, q.Step = c.meters, pick[time.Duration](random, 1, 2, 12, 3600)*c.ColdBucket
-	case Export:
-		q.From, q.To = c.bucketOf(q.From), c.bucketOf(q.To)+bucket
+	case ByLabel:
+		q.Meters = c.meters
+	case Export, Energy:
+		q.From, q.To, q.Field = c.bucketOf(q.From), c.bucketOf(q.To)+bucket, random.IntN(len(Fields))
 	case PromQL:
 		q.From, q.To = c.bucketOf(from), c.bucketOf(from)+bucket
 	}
@@ -33,11 +36,13 @@ func (c *Clients) Everything() Span {
 
 // Ask puts a question, and records a whole answer. That need not show the changes from owedBefore on.
 func (c *Clients) Ask(q Question, owedBefore int64) (Read, error) {
-	if q.Step == 0 && (q.Call == ByMeter || q.Call == Totals) {
-		q.Step = c.ColdBucket
-	}
+	q.Step = cmp.Or(q.Step, c.ColdBucket)
 	start := min(c.clock.Now(), owedBefore)
 	answer, err := c.cluster.Read(q)
+	if q.Call == ByLabel && errors.Is(err, ErrRefused) {
+		// The cluster knows of no such label, so it has to pass for one in which no meter has it.
+		answer, err = c.cluster.Read(Question{Call: Totals, Span: q.Span, Step: q.Step})
+	}
 	read := Read{start, c.clock.Now(), q, c.ownRows(answer)}
 	if err == nil {
 		c.note(func(h *History) { h.Reads = append(h.Reads, read) })

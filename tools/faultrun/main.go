@@ -68,7 +68,7 @@ func parse(args []string) (o options) {
 	flags.Int64Var(&o.DiskMiB, "disk-mib", 256, "run: the size of each small disk")
 	flags.IntVar(&o.Load.Fleet, "fleet", 0, "run: meters that the benchmark drives beside the recorded load, and then audits")
 	flags.BoolVar(&o.Load.Restful, "restful", false, "audit replicas only after a fault, so that they rest; run: aim half of the faults at them")
-	flags.BoolVar(&o.Load.Edits, "edits", false, "import, correct and erase points too; load: the cluster needs the fields extra3 and extra4")
+	flags.BoolVar(&o.Load.Edits, "edits", false, "import, correct, erase and label too; load: the cluster needs the fields and kinds of test/editors")
 	flags.BoolVar(&o.ColdCaches, "cold-caches", false, "run: take the stores' files out of the page cache every second; not with -small-disks")
 	flags.BoolVar(&o.Load.Ruinous, "ruinous", false, "run: add disasters, after which a loss must be declared or mended")
 	flags.BoolVar(&o.Lasting, "lasting", false, "run: add faults of minutes, through which the cluster must serve; needs strace, and the right to use it")

@@ -4,14 +4,17 @@ import (
 	"context"
 	"errors"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/importer"
+	"github.com/veltra-grid/wattshed/internal/role/labelling"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/router"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/storage/labels"
 	"github.com/veltra-grid/wattshed/test/editors"
 )
 
@@ -95,6 +98,22 @@ func (c *editedCluster) Commit(edit, piece, staged int, last bool) (editors.Repl
 	})
 }
 
+func (c *editedCluster) Label(meters []string, l editors.Labelling) error {
+	h := c.via()
+	return c.ask(h, func() error {
+		header, err := labels.ParseHeader([]string{"meter", editors.Label})
+		job := labelling.NewImport(h.node.Agent, h.node.Agent.Runtime.Rand(), "", &header)
+		defer job.Close()
+		for _, meter := range meters {
+			err = errors.Join(err, job.Add([]string{meter, l.Before}, 0), job.Add([]string{meter, l.After}, l.At))
+		}
+		if err == nil {
+			_, err = job.Commit(false)
+		}
+		return err
+	})
+}
+
 func (c *editedCluster) isBlind() bool { return c.blind != nil && *c.blind }
 
 func (c *editedCluster) Read(asked editors.Question) (editors.Answer, error) {
@@ -105,7 +124,7 @@ func (c *editedCluster) Read(asked editors.Question) (editors.Answer, error) {
 			return editors.Answer{}, err
 		}
 		defer answer.Close()
-		whole, err := collect(answer)
+		whole, err := collect(answer, asked.Call)
 		if blind || c.isBlind() {
 			return whole, errors.New("the answer may rightly be wrong")
 		}
@@ -121,6 +140,11 @@ func putQuestion(reader *query.Reader, asked editors.Question) (*query.Answer, e
 	switch asked.Call {
 	case editors.ByMeter, editors.Totals:
 		return reader.Aggregate(ctx, q, query.Grouping{Step: asked.Step, ByMeter: asked.Call == editors.ByMeter})
+	case editors.ByLabel:
+		return reader.Aggregate(ctx, q, query.Grouping{Step: asked.Step, By: []string{editors.Label}})
+	case editors.Energy:
+		grouping := query.Grouping{Step: asked.Step, ByMeter: true}
+		return reader.Energy(ctx, query.EnergyQuery{Query: q, Grouping: grouping, Field: firstExtraField + asked.Field, Hold: asked.Step})
 	case editors.Latest:
 		return reader.Latest(ctx, q)
 	case editors.Listing:
@@ -141,7 +165,7 @@ func (c *editedCluster) Follow(from int64) (editors.Answer, []editors.Notice, er
 		for _, n := range answer.Reread {
 			notices = append(notices, editors.Notice{Start: n.Start, End: n.End, From: n.From, To: n.To})
 		}
-		return collect(answer)
+		return collect(answer, editors.Readings)
 	})
 	if _, cold := errors.AsType[*query.ColdError](err); cold {
 		err = errors.Join(editors.ErrRefused, err)
@@ -149,18 +173,25 @@ func (c *editedCluster) Follow(from int64) (editors.Answer, []editors.Notice, er
 	return whole, notices, err
 }
 
-func collect(answer *query.Answer) (editors.Answer, error) {
+func collect(answer *query.Answer, call editors.Call) (editors.Answer, error) {
 	var all []editors.Row
 	for {
 		rows, err := answer.Next()
 		if rows == nil {
 			return editors.Answer{Rows: all, From: answer.From, To: answer.To, RetainedFrom: answer.RetainedFrom}, err
 		}
-		if len(rows.Meter) > 0 && !isEdited(rows.Meter) {
-			continue
-		}
-		for i := range rows.Times {
-			all = append(all, editedRow(rows, i))
+		for i, at := range rows.Times {
+			switch {
+			case call == editors.ByLabel:
+				row := editedRow(rows, i)
+				row.Meter, row.Label = "", strings.TrimSuffix(row.Meter, "\x00")
+				all = append(all, row)
+			case len(rows.Meter) > 0 && !isEdited(rows.Meter):
+			case call == editors.Energy: // Its figures are the meters, the value and more.
+				all = append(all, editors.Row{Meter: string(rows.Meter), Time: at, Energy: rows.Values[1][i].Float()})
+			default:
+				all = append(all, editedRow(rows, i))
+			}
 		}
 	}
 }

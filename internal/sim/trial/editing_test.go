@@ -23,6 +23,8 @@ const (
 	// editedSuffix ends the ids of their meters, which the ledger leaves to the package editors.
 	editedSuffix = "/edited"
 	editedMeters = 4
+	// purgeLimit allows for a checkpoint of a resting replica, which may take three minutes to come.
+	purgeLimit = 5 * time.Minute
 )
 
 func TestEditsHoldUnderFaults(t *testing.T) {
@@ -43,10 +45,11 @@ type editing struct {
 	cluster  *editedCluster
 	editors  []*editors.Editor
 	follower *editors.Follower
-	busy     int // the editors and the follower, until they have stopped
+	calls    []editors.Call
+	busy     int // the clients, until they have stopped
 }
 
-// startEditing runs two editors, a writer, a reader and a consumer of the feed until the trial is quiet.
+// startEditing runs two editors, a writer, a labeller, readers and a consumer of the feed until the trial is quiet.
 func (t *trial) startEditing(c *editedCluster) {
 	var meters []string
 	for i := range editedMeters {
@@ -75,9 +78,15 @@ func (t *trial) startEditing(c *editedCluster) {
 	repeat(8*time.Second, func() { e.editors[1].EditSomething(t.Random) })
 	repeat(2*time.Second, func() { _ = e.follower.Next() }) // It asks again.
 	for range 2 {
-		repeat(time.Second, func() {
-			clients.ReadSomething(t.Random, editors.Readings, editors.Readings, editors.ByMeter, editors.Totals, editors.Latest, editors.Listing)
-		})
+		repeat(time.Second, func() { clients.ReadSomething(t.Random, e.calls...) })
+	}
+	e.calls = []editors.Call{editors.Readings, editors.ByMeter, editors.Totals, editors.Latest, editors.Listing}
+	if s.ColdURL != "" {
+		e.calls = append(e.calls, editors.Energy)
+	}
+	if c.blind == nil {
+		e.calls = append(e.calls, editors.ByLabel)
+		repeat(10*time.Second, func() { clients.Relabel(t.Random) })
 	}
 }
 
@@ -118,7 +127,7 @@ func (t *trial) awaitPurge() {
 	overdue := func(e cluster.Edit) bool {
 		return e.State == cluster.EditPurging && (t.disaster.drilled == 0 || !strings.Contains(e.Reason, "in the object"))
 	}
-	t.await("purging", 2*recoveryLimit, func() error {
+	t.await("purging", purgeLimit, func() error {
 		all, err := through(t.edits.cluster, func(h *host) ([]cluster.Edit, error) { return h.node.Edits.List() })
 		if i := slices.IndexFunc(all, overdue); i >= 0 {
 			return fmt.Errorf("edit %d is not done: %s", all[i].Number, all[i].Reason)
@@ -146,7 +155,7 @@ func (t *trial) readEdits(owedBefore time.Duration, cutOffs ...int64) {
 	for _, end := range cutOffs {
 		span.To = max(span.From+t.ledger.bucket, min(span.To, end-end%t.ledger.bucket))
 	}
-	for _, call := range []editors.Call{editors.Readings, editors.ByMeter, editors.Totals, editors.Latest, editors.Listing} {
+	for _, call := range t.edits.calls {
 		t.await("reading the edited meters", recoveryLimit, func() error {
 			_, err := t.edits.Ask(editors.Question{Call: call, Span: span}, timestampOf(owedBefore))
 			return err

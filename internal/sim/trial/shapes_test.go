@@ -38,7 +38,12 @@ func (t *trial) chooseFields(s *cluster.Settings) {
 		s.Fields = withExtras(s.Fields, pick(t.World, 3, 5, 16))
 	}
 	if t.editing {
-		s.Fields = withExtras(s.Fields, t.firstOwnField())
+		s.Fields, s.FieldKinds = withExtras(s.Fields, t.firstOwnField()), cluster.FieldKinds{}
+		for field, name := range editors.Fields {
+			kind, err := point.ParseFieldKind(editors.Kinds[field])
+			t.check("the editors", err)
+			s.FieldKinds[name] = kind
+		}
 	}
 	t.fields = len(s.Fields)
 }

@@ -300,7 +300,12 @@ func (t *trial) emptied() error {
 			}
 		}
 	}
-	return t.cold.Objects.List(t.with(cluster.Store)[0].node.Agent.View().Cluster+"/", func(name string, _ int64) error { return fmt.Errorf("the bucket still has %s", name) })
+	return t.cold.Objects.List(t.with(cluster.Store)[0].node.Agent.View().Cluster+"/", func(name string, _ int64) error {
+		if t.editing && (strings.Contains(name, ".labels.") || strings.Contains(name, "/1/manifest-")) {
+			return nil // Labels never expire, and the first group's manifests name them.
+		}
+		return fmt.Errorf("the bucket still has %s", name)
+	})
 }
 
 // tiered returns nil once no store holds hot data that is long past the hot retention.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -96,6 +97,10 @@ func Run(ctx context.Context, config Config) (*record.Record, error) {
 	}
 	b.network.cluster, b.clients.Routers = b.cluster, b.cluster.RouterURLs()
 	b.clients.Note(func(r *record.Record) { r.Supervised = true })
+	if config.Load.Edits {
+		kinds := map[string]string{editors.Fields[0]: editors.Kinds[0], editors.Fields[1]: editors.Kinds[1]}
+		b.must(b.manage(http.MethodPatch, "/v1/settings", map[string]any{"field_kinds": kinds}, nil))
+	}
 	carriers, err := carry.Start(b.Cluster.Binary, b.Cluster.Dir, b.clients.Routers)
 	if err != nil {
 		return nil, err

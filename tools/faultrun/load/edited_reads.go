@@ -26,6 +26,8 @@ type editedAnswer struct {
 		Time           int64
 		Count          int
 		Extra3, Extra4 record.Cell
+		Labels         map[string]string
+		Value          float64
 	}
 	Reread       []editors.Notice
 	From, To     int64
@@ -48,7 +50,9 @@ func (c editedCluster) readJSON(call string, form url.Values) (editors.Answer, [
 	answer := editors.Answer{From: got.From, To: got.To, RetainedFrom: got.RetainedFrom}
 	for _, row := range got.Rows {
 		fields := [...]editors.Summary{summaryOf(row.Extra3), summaryOf(row.Extra4)}
-		answer.Rows = append(answer.Rows, editors.Row{Meter: row.Meter, Time: row.Time, Count: max(row.Count, 1), Fields: fields})
+		answer.Rows = append(answer.Rows, editors.Row{
+			Meter: row.Meter, Label: row.Labels[editors.Label], Time: row.Time, Count: max(row.Count, 1), Fields: fields, Energy: row.Value,
+		})
 	}
 	return answer, got.Reread, nil
 }
@@ -73,6 +77,11 @@ func (c editedCluster) Read(q editors.Question) (editors.Answer, error) {
 		call, form["step"], form["by"] = "aggregate", []string{q.Step.String()}, []string{"meter"}
 	case editors.Totals:
 		call, form["step"], form["prefix"] = "aggregate", []string{q.Step.String()}, []string{c.stem()}
+	case editors.ByLabel:
+		call, form["step"], form["by"] = "aggregate", []string{q.Step.String()}, []string{editors.Label}
+	case editors.Energy:
+		call, form["step"], form["by"] = "energy", []string{q.Step.String()}, []string{"meter"}
+		form["field"], form["hold"] = []string{editors.Fields[q.Field]}, form["step"]
 	case editors.Latest:
 		call = "latest"
 	case editors.Listing:
@@ -122,8 +131,7 @@ type exportedRow struct {
 // export has the stores write the range to a new folder of the lake, whatever fails meanwhile, and reads its files.
 func (c editedCluster) export(q editors.Question) (editors.Answer, error) {
 	folder, began := c.Lake+"/"+strconv.FormatInt(c.Now(), 10), time.Now()
-	spelt := func(t int64) string { return time.Unix(0, t).UTC().Format(time.RFC3339Nano) }
-	request := fmt.Sprintf(`{"url":%q,"from":%q,"to":%q,"prefix":%q}`, folder, spelt(q.From), spelt(q.To), c.editedPrefix())
+	request := fmt.Sprintf(`{"url":%q,"from":%q,"to":%q,"prefix":%q}`, folder, spellTime(q.From), spellTime(q.To), c.editedPrefix())
 	for progress := (struct{ Whole bool }{}); !progress.Whole; time.Sleep(pollInterval) {
 		if err := c.ask("/v1/export", request, &progress); time.Since(began) > 3*callTimeout {
 			return editors.Answer{}, errors.Join(errPartial, err)

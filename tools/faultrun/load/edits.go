@@ -13,7 +13,11 @@ import (
 	"github.com/veltra-grid/wattshed/tools/faultrun/record"
 )
 
-const editedMeters = 6
+const (
+	editedMeters = 6
+	// purgeLimit allows for a checkpoint of a resting replica, which may take three minutes to come.
+	purgeLimit = 5 * time.Minute
+)
 
 // editedCluster implements editors.Cluster and editors.Clock. Each call goes to any router.
 type editedCluster struct{ *Clients }
@@ -37,7 +41,11 @@ func (c *Clients) startEditing(start func(every time.Duration, step func(*rand.R
 		Slack: record.ClockSlack, Ruinous: c.Ruinous,
 	}, meters)
 	busy, follower := clients.NewEditor(meters[2:]...), clients.NewFollower()
-	calls := []editors.Call{editors.Readings, editors.ByMeter, editors.Totals, editors.Latest, editors.Listing}
+	calls := []editors.Call{editors.Readings, editors.ByMeter, editors.Totals, editors.Latest, editors.Listing, editors.Energy}
+	if !c.Ruinous {
+		calls = append(calls, editors.ByLabel)
+		start(5*time.Second, clients.Relabel)
+	}
 	start(s.ColdBucket/4, clients.Report)
 	start(time.Second, busy.EditSomething)
 	start(7*time.Second, clients.NewEditor(meters[:2]...).EditSomething)
@@ -56,7 +64,7 @@ func (c *Clients) startEditing(start func(every time.Duration, step func(*rand.R
 		for _, kind := range []editors.Kind{editors.Delete, editors.Import, editors.Replace} {
 			c.require(deadline, "an edit of the kind "+string(kind)+" is made", func() error { return busy.Edit(random, kind, patience) })
 		}
-		c.require(deadline, "every erasure is done", editedCluster{c}.purged)
+		c.require(deadline, "every older erasure is done", editedCluster{c}.purged)
 		for _, call := range last {
 			c.require(deadline, "the edited meters are read as "+string(call), func() error {
 				_, err := clients.Ask(editors.Question{Call: call, Span: clients.Everything()}, time.Now().UnixNano())
@@ -90,9 +98,19 @@ func (c editedCluster) Write(body []byte) (reply editors.Reply, err error) {
 	return reply, err
 }
 
+func (c editedCluster) Label(meters []string, l editors.Labelling) error {
+	table := fmt.Appendf(nil, "meter,from,%s\n", editors.Label)
+	for _, meter := range meters {
+		table = fmt.Appendf(table, "%s,,%s\n%[1]s,%[3]s,%[4]s\n", meter, l.Before, spellTime(l.At), l.After)
+	}
+	return c.ask("/v1/labels", string(table), &struct{}{})
+}
+
+func spellTime(t int64) string { return time.Unix(0, t).UTC().Format(time.RFC3339Nano) }
+
 type listedEdit struct {
 	Edit          int
-	To            time.Time
+	Time, To      time.Time
 	State, Reason string
 }
 
@@ -104,7 +122,7 @@ func (c editedCluster) list() ([]listedEdit, error) {
 
 func (c editedCluster) purged() error {
 	all, err := c.list()
-	if i := slices.IndexFunc(all, func(e listedEdit) bool { return e.State == "purging" }); i >= 0 {
+	if i := slices.IndexFunc(all, func(e listedEdit) bool { return e.State == "purging" && time.Since(e.Time) > purgeLimit }); i >= 0 {
 		return fmt.Errorf("edit %d is purging: %s", all[i].Edit, all[i].Reason)
 	}
 	return err

@@ -1,0 +1,134 @@
+package editors
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// Label is the name of the label that the clients give their meters.
+const Label = "feeder"
+
+// Kinds has the kind that the cluster must give each of Fields. The register's rate makes every rise plausible, and its slack no fall.
+var Kinds = [len(Fields)]string{"power", "register:rate=1e18,slack=0"}
+
+// Labelling is one attempt to give all the meters the value Before up to a time, and After from then on.
+type Labelling struct {
+	Start, End    int64
+	Before, After string
+	At            int64
+	Done          bool
+}
+
+// Relabel moves the meters to a new feeder at some time, and gives their earlier time a new one too.
+func (c *Clients) Relabel(random *rand.Rand) {
+	now := c.clock.Now()
+	l, index := Labelling{Start: now, Before: fmt.Sprint("a", now), After: fmt.Sprint("b", now), At: c.bucketOf(c.anyTime(random))}, 0
+	c.note(func(h *History) { index, h.Labellings = len(h.Labellings), append(h.Labellings, l) })
+	l.Done = c.cluster.Label(c.meters, l) == nil
+	l.End = c.clock.Now()
+	c.note(func(h *History) { h.Labellings[index] = l })
+}
+
+// checkLabels requires all rows to have the labels of one import, which no later one is known to have replaced.
+func (c *checker) checkLabels(read Read) {
+	possible := []Labelling{{Done: true}}
+	for _, l := range c.Labellings {
+		if l.Done && l.End < read.Start {
+			// One that had no answer may yet take effect.
+			possible = slices.DeleteFunc(possible, func(earlier Labelling) bool { return earlier.Done })
+		}
+		if l.Start <= read.End {
+			possible = append(possible, l)
+		}
+	}
+	if !slices.ContainsFunc(possible, func(l Labelling) bool {
+		return !slices.ContainsFunc(read.Rows, func(row Row) bool {
+			return row.Time < l.At && row.Label != l.Before || row.Time >= l.At && row.Label != l.After
+		})
+	}) {
+		c.fail("changed: the labels, from %q to %q, are of none of %+v in %v", read.Rows[0].Label, read.Rows[len(read.Rows)-1].Label, possible, read)
+	}
+}
+
+type reading struct {
+	time  int64
+	value float64
+}
+
+// settled returns a meter's readings of a field in [from, to), and whether a read can show no others.
+func (c *checker) settled(read Read, meter string, from, to int64) (all []reading, sure bool) {
+	for _, p := range c.between(meter, from, to) {
+		possible := p.fields[read.Asked.Field].possible(read.Start, read.End)
+		digit := possible[0].digit
+		if slices.ContainsFunc(possible, func(v *version) bool { return v.digit != digit }) {
+			return nil, false
+		}
+		if digit != 0 {
+			all = append(all, reading{p.time, c.value(p.time, digit)})
+		}
+	}
+	return all, !c.mayBeAsOld(from, c.ColdRetention, read.End)
+}
+
+// stretch is some energy, spread evenly over the time [from, to).
+type stretch struct {
+	from, to int64
+	energy   float64
+}
+
+// powerStretches has each reading last until the next, or for the hold.
+func powerStretches(readings []reading, hold int64) (all []stretch) {
+	for i, r := range readings {
+		end := r.time + hold
+		if i+1 < len(readings) {
+			end = min(end, readings[i+1].time)
+		}
+		all = append(all, stretch{r.time, end, r.value * time.Duration(end-r.time).Hours()})
+	}
+	return all
+}
+
+// registerStretches returns the rises that last at most the hold. After a fall, a rise from the reading before it is the lesser one.
+func registerStretches(readings []reading, hold int64) (all []stretch) {
+	for i := 1; i < len(readings); i++ {
+		base, r := readings[i-1], readings[i]
+		if i > 1 && base.value < readings[i-2].value && readings[i-2].value <= r.value {
+			base = readings[i-2]
+		}
+		if base.value <= r.value && r.time-base.time <= hold {
+			all = append(all, stretch{base.time, r.time, r.value - base.value})
+		}
+	}
+	return all
+}
+
+// checkEnergy computes each meter's energy in each bucket that depends on no change in doubt.
+func (c *checker) checkEnergy(read Read) {
+	width, stretchesOf := int64(c.ColdBucket), [...]func([]reading, int64) []stretch{powerStretches, registerStretches}[read.Asked.Field]
+	for _, meter := range read.Asked.Meters {
+		got := map[int64]float64{}
+		for _, row := range read.Rows {
+			if row.Meter == meter {
+				got[row.Time] += row.Energy
+			}
+		}
+		for bucket := read.From; bucket < read.To; bucket += width {
+			readings, sure := c.settled(read, meter, max(bucket-3*width, read.From-2*width), bucket+2*width)
+			// A register's first rise into the bucket may depend on a reading of any age.
+			if !sure || read.Asked.Field == 1 && (len(readings) < 2 || readings[1].time > bucket) {
+				continue
+			}
+			want := 0.0
+			for _, s := range stretchesOf(readings, width) {
+				want += s.energy * float64(max(0, min(s.to, bucket+width)-max(s.from, bucket))) / float64(s.to-s.from)
+			}
+			if c.Seen["edits: amounts of energy"]++; math.Abs(got[bucket]-want) > 1e-9*want+1e-3 {
+				c.fail("changed: the energy of %s from %s by %s is %v, and should be %v by %v, in %v",
+					meter, clock(bucket), Fields[read.Asked.Field], got[bucket], want, readings, read)
+			}
+		}
+	}
+}
