@@ -106,7 +106,7 @@ func (c *checker) checkCarried(w *record.Write) {
 }
 
 // futureLimit is how far ahead a line that the call stored may be. Only control can say that a line is from the
-// future, so while it is away, or its clocks are ahead, the limit is the lead.
+// future, so while it is away, or its clocks are wrong, the limit is the horizon.
 func (c *checker) futureLimit(call *record.Call) time.Duration {
 	lead, away := c.Settings.Lead, !c.Supervised
 	var ahead time.Duration
@@ -128,7 +128,8 @@ func (c *checker) futureLimit(call *record.Call) time.Duration {
 	if !away {
 		return c.Settings.MaxFuture + ahead
 	}
-	return max(c.Settings.MaxFuture, lead) + ahead
+	// Control renews the horizon eight times in a lead, and sets it far enough to cover max-future over two renewals.
+	return max(c.Settings.MaxFuture+2*min(lead/8, time.Second), lead) + ahead
 }
 
 func (c *checker) checkOutcome(p *point, a attempt) {
