@@ -109,8 +109,9 @@ type ConfigureRequest struct {
 
 // BackdateRequest asks for the scheme that deals the earliest time over the groups.
 type BackdateRequest struct {
-	// The first scheme's groups hold no point below Until, and that time is cold in them.
-	Until int64
+	// The first scheme's groups hold no point below Until, and that time is cold in the Groups that are to get it.
+	Until  int64
+	Groups []timeline.GroupID
 	// Width is that of the widest cold windows.
 	Width int64
 	// Sample has some of the ids that are to be imported, in order.

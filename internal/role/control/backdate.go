@@ -12,17 +12,12 @@ import (
 // backdate commits the backdated scheme, unless there is one. It ends no partition, so it needs no fence.
 func backdate(l *leader, req cluster.BackdateRequest) (none, error) {
 	return none{}, l.amend(func(d *draft) error {
-		line := d.view.Timeline
-		var groups []timeline.GroupID
-		for _, g := range d.view.Groups {
-			if g.ID != cluster.ControlGroup && g.Live {
-				groups = append(groups, g.ID)
-			}
-		}
+		line, groups := d.view.Timeline, req.Groups
+		unknown := func(id timeline.GroupID) bool { return id == cluster.ControlGroup || int(id) >= len(d.view.Groups) }
 		switch {
-		case !d.view.Formed() || len(groups) == 0:
+		case !d.view.Formed():
 			return errNotFormed
-		case req.Width <= 0 || !slices.IsSorted(req.Sample):
+		case len(groups) == 0 || slices.ContainsFunc(groups, unknown) || req.Until < 0 || req.Width <= 0 || !slices.IsSorted(req.Sample):
 			return rpc.Errorf(rpc.Invalid, "the request to backdate a scheme is malformed")
 		case line.Backdating().Version != 0:
 			return nil

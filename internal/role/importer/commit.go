@@ -33,10 +33,8 @@ func (s *Service) Commit(id PieceID, staged int64, last bool) (Committed, error)
 		return Committed{}, ended
 	}
 	var all []holder
-	for _, g := range s.agent.View().Groups {
-		if g.ID != cluster.ControlGroup && g.Live {
-			all = append(all, holder{group: g.ID})
-		}
+	for _, group := range dataGroups(s.agent.View()) {
+		all = append(all, holder{group: group})
 	}
 	held, err := s.tell(all, PieceCall{PieceID: id, Verb: Ask}, staged)
 	unfinished := func() bool { return slices.ContainsFunc(held, func(h holder) bool { return !h.Done }) }

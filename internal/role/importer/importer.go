@@ -4,6 +4,7 @@ package importer
 
 import (
 	"encoding/json"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -72,9 +73,9 @@ func (s *Service) Prepare(edit uint64, sample []string) error {
 	}
 	view := s.agent.View()
 	if view.Timeline.Backdating().Version == 0 {
-		until, err := s.cede(view)
-		if err == nil {
-			err = s.agent.As(s.token).Backdate(cluster.BackdateRequest{Until: until, Width: cold.WindowWidth(&view.Settings), Sample: slices.Sorted(slices.Values(sample))})
+		req, err := s.survey(view)
+		if req.Sample = slices.Sorted(slices.Values(sample)); err == nil {
+			err = s.agent.As(s.token).Backdate(req)
 		}
 		if err == nil {
 			view, err = s.agent.Fresh(viewTimeout)
@@ -83,25 +84,56 @@ func (s *Service) Prepare(edit uint64, sample []string) error {
 			return err
 		}
 	}
-	_, err := s.cede(view)
+	founders, call := foundersOf(view.Timeline), CedeCall{Until: view.Timeline.Backdating().Until}
+	err := sched.Parallel(s.agent.Runtime, len(founders), callsAtOnce, func(i int) error {
+		_, err := order[ColdTime](s, founders[i], rpc.KindCede, stageTimeout, asJSON(call))
+		return err
+	})
 	s.ceded.Store(err == nil)
 	return err
 }
 
-// cede tells the groups of the first scheme of the view's backdated one, if it has any. It returns the earliest of their answers.
-func (s *Service) cede(view *cluster.View) (until int64, _ error) {
-	var groups []timeline.GroupID
-	for _, p := range view.Timeline.Founding()[0].Begins {
-		if !slices.Contains(groups, p.Group) {
-			groups = append(groups, p.Group)
+// foundersOf returns the groups of the first scheme.
+func foundersOf(line *timeline.Timeline) (groups []timeline.GroupID) {
+	for _, p := range line.Founding()[0].Begins {
+		groups = append(groups, p.Group)
+	}
+	slices.Sort(groups)
+	return slices.Compact(groups)
+}
+
+// survey finds the time that can be backdated. It must be empty in the groups that give it up. It must also be cold in those that get it,
+// or one of them could take an ordinary write there, behind the change feed and the record of edits. A group that does not answer gets none.
+func (s *Service) survey(view *cluster.View) (cluster.BackdateRequest, error) {
+	groups, founders := dataGroups(view), foundersOf(view.Timeline)
+	answers := make([]ColdTime, len(groups))
+	err := sched.Parallel(s.agent.Runtime, len(groups), callsAtOnce, func(i int) (err error) {
+		if answers[i], err = order[ColdTime](s, groups[i], rpc.KindCede, 2*askTimeout, asJSON(CedeCall{})); slices.Contains(founders, groups[i]) {
+			return err
+		}
+		return nil
+	})
+	req := cluster.BackdateRequest{Until: math.MaxInt64, Width: cold.WindowWidth(&view.Settings)}
+	for i, answer := range answers {
+		if slices.Contains(founders, groups[i]) {
+			req.Until = min(req.Until, answer.EmptyBelow)
+		} else if answer.Below == 0 {
+			continue
+		}
+		req.Until, req.Groups = min(req.Until, answer.Below), append(req.Groups, groups[i])
+	}
+	return req, err
+}
+
+// dataGroups returns those that can have points.
+func dataGroups(view *cluster.View) (groups []timeline.GroupID) {
+	founders := foundersOf(view.Timeline)
+	for _, g := range view.Groups {
+		if g.ID != cluster.ControlGroup && g.Live || slices.Contains(founders, g.ID) {
+			groups = append(groups, g.ID)
 		}
 	}
-	answers, call := make([]int64, len(groups)), asJSON(CedeCall{Until: view.Timeline.Backdating().Until})
-	err := sched.Parallel(s.agent.Runtime, len(groups), callsAtOnce, func(i int) (err error) {
-		answers[i], err = order[int64](s, groups[i], rpc.KindCede, stageTimeout, call)
-		return err
-	})
-	return slices.Min(answers), err
+	return groups
 }
 
 // Backdatable reports whether a backdated scheme has some time, or could yet have it.

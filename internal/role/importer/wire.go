@@ -77,9 +77,15 @@ type PieceState struct {
 	strip.Tally
 }
 
-// CedeCall is an rpc.KindCede for a group of the first scheme, as JSON. Its answer is the time below which the group has no point, and
-// can get one only by an import.
+// CedeCall is an rpc.KindCede, as JSON.
 type CedeCall struct {
-	// Until is 0, or where the time of the backdated scheme ends. The group records that before it answers.
+	// Until is where the time of the backdated scheme ends, for a group of the first scheme to record. With 0, any group makes the time
+	// cold that is due to be, and answers with its ColdTime.
 	Until int64
+}
+
+// ColdTime is that of one group.
+type ColdTime struct {
+	// All time is cold in it below Below. It has no point below EmptyBelow, and can get one there only by an import.
+	Below, EmptyBelow int64
 }

@@ -249,27 +249,27 @@ func (i imports) servePiece(m *machine, call importer.PieceCall) (importer.Piece
 	return i.staging.stateOf(m, call.PieceID)
 }
 
-func (i imports) serveCede(m *machine, call importer.CedeCall) (until int64, err error) {
+func (i imports) serveCede(m *machine, call importer.CedeCall) (answer importer.ColdTime, err error) {
 	if call.Until > 0 {
 		if m.Catalog().Ceded != call.Until {
 			_, err = m.engine.Editor().Propose(catalog.Edit{Kind: catalog.Cede, To: call.Until})
 		}
-		return call.Until, err
+		return answer, err
 	}
 	if _, _, err := i.tiersOf(m, point.Span{To: math.MaxInt64}); err != nil {
-		return 0, err
+		return answer, err
 	}
 	c := m.Catalog()
 	if m.recovery.Searching(c) || m.keeper.Health().Doubts || c.Below == 0 && m.recovery.AwaitedFrom() == math.MaxInt64 {
-		return 0, rpc.Errorf(rpc.Failed, "group %d cannot yet tell where its cold points begin", m.replica.Group)
+		return answer, rpc.Errorf(rpc.Failed, "group %d cannot yet tell where its cold points begin", m.replica.Group)
 	}
-	if until = c.Below; len(c.Segments) > 0 {
-		until = c.Segments[0].From
+	if answer = (importer.ColdTime{Below: c.Below, EmptyBelow: c.Below}); len(c.Segments) > 0 {
+		answer.EmptyBelow = c.Segments[0].From
 	}
 	for _, loss := range m.group().Losses {
-		until = min(until, loss.From)
+		answer.EmptyBelow = min(answer.EmptyBelow, max(loss.From, 0))
 	}
-	return max(until, 0), nil
+	return answer, nil
 }
 
 // refuseUnbackdated refuses a read by a router that would look in this group for points that the backdated scheme has placed in others.
