@@ -48,13 +48,12 @@ func newRoom(machine Machine) room {
 	return room{machine: machine, cores: float64(machine.Cores), wroteAt: -quietAfter}
 }
 
-// take charges a slice that ends now.
-func (r *room) take(ran, now time.Duration) {
+// take charges a slice that ends now. It adds no debt beyond a limit, since slices that a class ran on its own share would otherwise
+// add to it without end.
+func (r *room) take(ran, now, limit time.Duration) {
 	r.taken += ran
 	if r.cores < float64(r.machine.Cores) {
-		// The debt is capped, since slices that a class ran on its own share would otherwise
-		// add to it without end.
-		r.freeAt = min(max(r.freeAt, now-ran-burst)+time.Duration(float64(ran)/r.cores), now+roomPeriod)
+		r.freeAt = min(max(r.freeAt, now-ran-burst)+time.Duration(float64(ran)/r.cores), max(r.freeAt, now+limit))
 	}
 }
 

@@ -49,6 +49,10 @@ const (
 	queryAging = 20
 	// A scan falls back by maxHandicap at most, so however many new ones come, it gets a slice that often.
 	maxHandicap = time.Second
+	// lentShare is the part of the small queries' share that scans get while those leave it unused.
+	lentShare = 0.1
+	// scanDebt bounds how far ahead scans use up the room, so that a small query still finds some beside them.
+	scanDebt = 15 * slice
 )
 
 // classRules ranks the classes. A class may borrow the room of up to ahead in the future, so it
@@ -70,6 +74,7 @@ type Scheduler struct {
 	room    room
 	classes [Classes]classState
 	running []*Job
+	lendAt  time.Duration // when lentShare allows a scan's next slice
 }
 
 type classState struct {
@@ -209,7 +214,7 @@ func (s *Scheduler) MaySend(bytes int) bool {
 	}
 	cost := megabyteCost * time.Duration(bytes) >> 20
 	s.classes[CatchUp].used += cost
-	s.room.take(cost, now)
+	s.room.take(cost, now, roomPeriod)
 	return true
 }
 
@@ -229,16 +234,31 @@ func (s *Scheduler) charge(j *Job, now time.Duration) {
 	s.running = without(s.running, j)
 	c, ran, all := &s.classes[j.class], min(now-j.since, lease), float64(s.room.machine.Cores)
 	share := classRules[j.class].share * math.Sqrt(all)
+	c.used += ran
 	if j.class.reads() {
 		j.place, j.ran = j.place+queryAging*ran, j.ran+ran
 	} else if late := now - c.jobs[0].due; late > 0 {
 		share += (lateShare*all - share) * min(1, float64(late)/float64(lateAfter))
 	}
+	lent := j.class == Scan && s.ownTimeAt(Scan) > j.since && s.lendAt <= now
+	if lent || j.class == Query {
+		s.lendAt = paid(s.lendAt, ran, now, lentShare*math.Sqrt(all))
+	}
+	if !lent {
+		c.shareAt = paid(c.shareAt, ran, now, share)
+	}
+	if j.class == Scan {
+		s.room.take(ran, now, scanDebt)
+	} else {
+		s.room.take(ran, now, roomPeriod)
+	}
+}
+
+// paid returns when a share that was free at some time is free again, after a slice that ends now. Slices count against a share
+// while there is room too, but leave only a short debt.
+func paid(freeAt, ran, now time.Duration, share float64) time.Duration {
 	cost := time.Duration(float64(ran) / share)
-	// Slices count against the share while the class has room too, but leave only a short debt.
-	c.shareAt = min(max(c.shareAt, now-ran-burst)+cost, now+max(cost, 2*burst))
-	c.used += ran
-	s.room.take(ran, now)
+	return min(max(freeAt, now-ran-burst)+cost, now+max(cost, 2*burst))
 }
 
 // await queues a Job until it may run. It unlocks mu while it waits.
@@ -281,6 +301,14 @@ func (s *Scheduler) sleep(j *Job, timeout time.Duration) {
 
 // readyAt returns when a class has time for its next slice.
 func (s *Scheduler) readyAt(class Class) time.Duration {
+	if class == Scan {
+		return min(s.ownTimeAt(class), s.lendAt)
+	}
+	return s.ownTimeAt(class)
+}
+
+// ownTimeAt is readyAt without what is lent.
+func (s *Scheduler) ownTimeAt(class Class) time.Duration {
 	return min(s.classes[class].shareAt, s.room.freeAt-classRules[class].ahead)
 }
 

@@ -262,3 +262,22 @@ func TestAScanHasRunOnlyForItsOwnSlices(t *testing.T) {
 		}
 	})
 }
+
+func TestScansGetWhatSmallQueriesLeaveOfAFifthOfAFullCore(t *testing.T) {
+	for _, want := range []struct {
+		gap         time.Duration // between queries of a millisecond
+		least, most float64
+	}{{time.Hour, 0.18, 0.22}, {30 * time.Millisecond, 0.13, 0.18}, {0, 0.09, 0.11}} {
+		onCore(t, 1, func(c *core) {
+			c.flood(sched.Scan, 0)
+			c.w.Go(func() {
+				for ; ; c.w.Sleep(want.gap) {
+					c.work(sched.Query, time.Second, time.Millisecond)
+				}
+			})
+			if got := c.share(sched.Scan); got < want.least || got > want.most {
+				t.Errorf("beside a small query every %v, scans took %.2f; want %v to %v", want.gap, got, want.least, want.most)
+			}
+		})
+	}
+}
