@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -22,8 +23,9 @@ const TotalsGrain = int64(5 * time.Minute)
 const (
 	// A file keeps totals only if it has rowsPerCell for each cell, which holds their cost under 0.05 bytes a point.
 	rowsPerCell = 1 << 12
-	// maxTotals bounds a Writer's memory, in cells times fields.
-	maxTotals = 1 << 19
+	// These bound a Writer's memory. Once its cells times its fields pass maxOpenTotals, it keeps the other partitions' as pages, which
+	// take a fifth as much. If those pass maxPagedBytes, or one partition alone has too many, the file keeps no totals.
+	maxOpenTotals, maxPagedBytes = 1 << 18, 64 << 20
 )
 
 // IsCellEdge reports whether a cell begins at t.
@@ -53,13 +55,16 @@ type totalsBuilder struct {
 	current    *partitionCells
 	overlap    Overlap        // may be nil
 	summed     point.FieldSet // beside an overlap, the columns that have totals
-	settled    int            // the cells of all but the current partition
+	settled    int            // the open cells of all but the current partition
+	// The pages of the partitions that are not open have so many cells and bytes.
+	paged, pagedBytes int
 }
 
 type partitionCells struct {
 	id          uint32
 	first, last []byte
-	cells       *Sums
+	cells       *Sums // nil while they are in page
+	page        []byte
 }
 
 func newTotalsBuilder() *totalsBuilder {
@@ -69,12 +74,18 @@ func newTotalsBuilder() *totalsBuilder {
 // of returns the cells of a partition, and notes that it has meters from first to last.
 func (b *totalsBuilder) of(id uint32, first, last []byte) *Sums {
 	if b.current == nil || b.current.id != id {
-		b.settled = b.cells()
+		b.settled = b.openCells()
 		if b.partitions[id] == nil {
-			b.partitions[id] = &partitionCells{id: id, first: slices.Clone(first), cells: NewSums(b.fields.Len(), 0, cellAt, nil)}
+			b.partitions[id] = &partitionCells{id: id, first: slices.Clone(first)}
 		}
-		b.current = b.partitions[id]
-		b.settled -= b.current.cells.Len()
+		if b.crowded() {
+			b.pageAllBut(nil)
+		}
+		if b.current = b.partitions[id]; b.current.cells == nil {
+			b.open(b.current)
+		} else {
+			b.settled -= b.current.cells.Len()
+		}
 	}
 	p := b.current
 	if string(first) < string(p.first) {
@@ -95,9 +106,15 @@ func (b *totalsBuilder) slot(field int) int {
 }
 
 func (b *totalsBuilder) addSlot(field int) {
+	if b.crowded() {
+		b.pageAllBut(b.current)
+	}
 	b.slots[field], b.fields = uint8(b.fields.Len()), b.fields.With(field)
 	for _, id := range slices.Sorted(maps.Keys(b.partitions)) {
 		cells := b.partitions[id].cells
+		if cells == nil {
+			continue
+		}
 		cells.fields++
 		for _, cell := range cells.steps {
 			cell.Fields = append(cell.Fields, Total{})
@@ -123,14 +140,54 @@ func (b *totalsBuilder) addPoints(partition uint32, meter []byte, points *column
 	}
 }
 
-func (b *totalsBuilder) cells() int {
+func (b *totalsBuilder) cells() int { return b.paged + b.openCells() }
+
+func (b *totalsBuilder) openCells() int {
 	if b.current == nil {
 		return 0
 	}
 	return b.settled + b.current.cells.Len()
 }
 
-func (b *totalsBuilder) tooLarge() bool { return b.cells()*max(1, b.fields.Len()) > maxTotals }
+// crowded reports whether the partitions that are not current have too many open cells.
+func (b *totalsBuilder) crowded() bool { return b.settled*max(1, b.fields.Len()) > maxOpenTotals }
+
+func (b *totalsBuilder) tooLarge() bool {
+	return b.pagedBytes > maxPagedBytes || (b.openCells()-b.settled)*max(1, b.fields.Len()) > maxOpenTotals
+}
+
+// pageAllBut turns the cells of every open partition into its page, but for the current one if that is given.
+func (b *totalsBuilder) pageAllBut(current *partitionCells) {
+	var page []byte
+	for _, id := range slices.Sorted(maps.Keys(b.partitions)) {
+		if p := b.partitions[id]; p.cells != nil && p != current {
+			page = page[:0]
+			for _, cell := range inOrder(p.cells.steps) {
+				page = b.appendFields(binary.AppendVarint(binary.AppendVarint(page, cell.Start), cell.Count), cell)
+			}
+			b.paged, b.pagedBytes = b.paged+p.cells.Len(), b.pagedBytes+len(page)
+			p.cells, p.page = nil, slices.Clone(page)
+		}
+	}
+	b.current, b.settled = current, 0
+}
+
+// open gives a partition the cells of its page, which is empty if it is new.
+func (b *totalsBuilder) open(p *partitionCells) {
+	p.cells = NewSums(b.fields.Len(), 0, cellAt, nil)
+	readCells(p.page, bits.Len64(uint64(b.fields)), true, func(cell *Step, fields point.FieldSet) { b.join(p.cells, cell, fields) })
+	b.paged, b.pagedBytes, p.page = b.paged-p.cells.Len(), b.pagedBytes-len(p.page), nil
+}
+
+// join adds some fields of a stored cell.
+func (b *totalsBuilder) join(cells *Sums, cell *Step, fields point.FieldSet) {
+	into := cells.At(cell.Start)
+	into.Count += cell.Count
+	for field := range fields.All() {
+		slot := b.slot(field)
+		into.Fields[slot].Join(&cell.Fields[field])
+	}
+}
 
 // addFile adds the totals that a file keeps.
 func (b *totalsBuilder) addFile(f *file) error {
@@ -138,33 +195,22 @@ func (b *totalsBuilder) addFile(f *file) error {
 	for i := 0; i < len(partitions) && err == nil && !b.tooLarge(); i++ {
 		p := &partitions[i]
 		cells := b.of(p.id, []byte(p.first), []byte(p.last))
-		err = f.eachCell(p, func(cell *Step, fields point.FieldSet) {
-			into := cells.At(cell.Start)
-			into.Count += cell.Count
-			for field := range fields.All() {
-				slot := b.slot(field)
-				into.Fields[slot].Join(&cell.Fields[field])
-			}
-		})
+		err = f.eachCell(p, func(cell *Step, fields point.FieldSet) { b.join(cells, cell, fields) })
 	}
 	return err
 }
 
 // write passes a page for each partition to writePage, and then their list, whose place it returns.
 func (b *totalsBuilder) write(writePage func(payload []byte) span) span {
-	var list, page []byte
+	var list []byte
+	b.pageAllBut(nil)
 	for _, id := range slices.Sorted(maps.Keys(b.partitions)) {
 		p := b.partitions[id]
-		page = page[:0]
-		for _, cell := range inOrder(p.cells.steps) {
-			page = binary.AppendVarint(binary.AppendVarint(page, cell.Start), cell.Count)
-			page = b.appendFields(page, cell)
-		}
 		list = binary.AppendUvarint(list, uint64(id))
 		for _, meter := range [][]byte{p.first, p.last} {
 			list = append(binary.AppendUvarint(list, uint64(len(meter))), meter...)
 		}
-		list = appendSpan(list, writePage(page))
+		list = appendSpan(list, writePage(p.page))
 	}
 	return writePage(list)
 }
@@ -270,22 +316,30 @@ func (f *file) addCells(p *partition, from, to int64, into *Sums) error {
 // eachCell visits the partition's cells. Only the given fields of a cell are set.
 func (f *file) eachCell(p *partition, visit func(cell *Step, fields point.FieldSet)) error {
 	payload, err := f.payload(p.page)
-	r, cell := varint.Reader{Rest: payload}, Step{Fields: make([]Total, f.columns)}
+	if !readCells(payload, f.columns, f.version >= wideVersion, func(cell *Step, fields point.FieldSet) {
+		cell.Start = max(cell.Start, f.info.From)
+		visit(cell, fields&point.FirstFields(f.info.Fields))
+	}) {
+		return f.damaged(p.page.offset, errMalformed)
+	}
+	return err
+}
+
+// readCells visits the cells of a page, and reports whether that made sense. Unless each names its fields, it has all the columns.
+func readCells(page []byte, columns int, named bool, visit func(cell *Step, fields point.FieldSet)) bool {
+	r, cell := varint.Reader{Rest: page}, Step{Fields: make([]Total, columns)}
 	for len(r.Rest) > 0 {
-		cell.Start, cell.Count = max(r.Int(), f.info.From), r.Int()
-		fields := point.FirstFields(f.columns)
-		if f.version >= wideVersion {
+		cell.Start, cell.Count = r.Int(), r.Int()
+		fields := point.FirstFields(columns)
+		if named {
 			fields &= point.FieldSet(r.Uint())
 		}
 		for field := range fields.All() {
 			cell.Fields[field] = ReadExact(&r)
 		}
 		if !r.Bad {
-			visit(&cell, fields&point.FirstFields(f.info.Fields))
+			visit(&cell, fields)
 		}
 	}
-	if r.Bad {
-		return f.damaged(p.page.offset, errMalformed)
-	}
-	return err
+	return !r.Bad
 }
