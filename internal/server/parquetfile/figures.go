@@ -13,12 +13,12 @@ var figureTypes = [...]any{query.Number: 0.0, query.Integer: int64(0), query.Fla
 func (w *Writer) setKey(key []byte) {
 	if !w.columns.Labelled {
 		if len(key) > 0 {
-			*w.cell(0) = parquet.ByteArrayValue(key)
+			w.set(0, parquet.ByteArrayValue(key))
 		}
 		return
 	}
 	for i, value := range query.LabelValues(key) {
-		*w.cell(i) = parquet.ByteArrayValue(value)
+		w.set(i, parquet.ByteArrayValue(value))
 	}
 }
 
@@ -26,17 +26,18 @@ func (w *Writer) setKey(key []byte) {
 func (w *Writer) setFigures(r *query.Rows, i int, end func(start int64) int64) {
 	figures, first := w.columns.Figures, w.keys
 	if figures.Timed {
-		*w.cell(first + timeColumn), *w.cell(first + endColumn) = parquet.Int64Value(r.Times[i]), parquet.Int64Value(end(r.Times[i]))
+		w.set(first+timeColumn, parquet.Int64Value(r.Times[i]))
+		w.set(first+endColumn, parquet.Int64Value(end(r.Times[i])))
 		first += endColumn + 1
 	}
 	for c, figure := range figures.Columns {
 		switch n := r.Values[c][i].Float(); figure.Kind {
 		case query.Integer:
-			*w.cell(first + c) = parquet.Int64Value(int64(n))
+			w.set(first+c, parquet.Int64Value(int64(n)))
 		case query.Flag:
-			*w.cell(first + c) = parquet.BooleanValue(n != 0)
+			w.set(first+c, parquet.BooleanValue(n != 0))
 		case query.Word:
-			*w.cell(first + c) = parquet.ByteArrayValue([]byte(figure.Words[int(n)]))
+			w.set(first+c, parquet.ByteArrayValue([]byte(figure.Words[int(n)])))
 		default:
 			w.setFigure(first+c, n)
 		}

@@ -39,10 +39,7 @@ const (
 	figuresPerField = 4
 )
 
-var (
-	codec = &zstd.Codec{Level: zstd.SpeedFastest}
-	nulls [batchRows]parquet.Value
-)
+var codec = &zstd.Codec{Level: zstd.SpeedFastest}
 
 // Columns says which a file has.
 type Columns struct {
@@ -104,8 +101,8 @@ type Writer struct {
 	file    *parquet.GenericWriter[any]
 	columns Columns
 	keys    int // how many hold the meter or the labels
-	// batch holds the rows that are not yet encoded, by column. A column's missing end stands for nulls.
-	batch   [][]parquet.Value
+	// batch holds the rows that are not yet encoded, by column. A cell that is not set is null.
+	batch   [][batchRows]parquet.Value
 	batched int
 	// The open row group has so many rows, and began at this size of the file.
 	grouped          int
@@ -119,7 +116,7 @@ func NewWriter(out io.Writer, columns Columns) *Writer {
 	width := len(schema.Columns())
 	// fastparquet cannot read all pages of version 2, nor timestamps coded as differences.
 	file := parquet.NewGenericWriter[any](out, schema, parquet.Compression(codec), parquet.PageBufferSize(min(mostPageBytes, allPageBytes/width)), parquet.DataPageVersion(1))
-	return &Writer{file: file, columns: columns, keys: len(columns.keys()), batch: make([][]parquet.Value, width)}
+	return &Writer{file: file, columns: columns, keys: len(columns.keys()), batch: make([][batchRows]parquet.Value, width)}
 }
 
 // SetMetadata puts a text into the footer.
@@ -142,7 +139,7 @@ func (w *Writer) Add(r *query.Rows, n int, end func(start int64) int64) error {
 		case w.columns.Figures != nil:
 			w.setFigures(r, i, end)
 		case r.Unheard():
-			*w.cell(w.keys + countColumn) = parquet.Int64Value(0)
+			w.set(w.keys+countColumn, parquet.Int64Value(0))
 		default:
 			w.setRow(r, i, end)
 		}
@@ -156,24 +153,24 @@ func (w *Writer) Add(r *query.Rows, n int, end func(start int64) int64) error {
 }
 
 func (w *Writer) setRow(r *query.Rows, i int, end func(start int64) int64) {
-	*w.cell(w.keys + timeColumn) = parquet.Int64Value(r.Times[i])
+	w.set(w.keys+timeColumn, parquet.Int64Value(r.Times[i]))
 	if r.Posted != nil {
-		*w.cell(len(w.batch) - 1) = parquet.Int64Value(r.Posted[i])
+		w.set(len(w.batch)-1, parquet.Int64Value(r.Posted[i]))
 	}
 	if r.Raw() {
-		*w.cell(w.keys + countColumn) = parquet.Int64Value(1)
+		w.set(w.keys+countColumn, parquet.Int64Value(1))
 		for f, values := range r.Values {
 			if values[i] != point.Missing {
-				*w.cell(w.keys + firstMeanColumn + f) = parquet.DoubleValue(values[i].Float())
+				w.set(w.keys+firstMeanColumn+f, parquet.DoubleValue(values[i].Float()))
 			}
 		}
 		return
 	}
-	*w.cell(w.keys + endColumn) = parquet.Int64Value(end(r.Times[i]))
-	*w.cell(w.keys + countColumn) = parquet.Int64Value(r.Counts[i])
+	w.set(w.keys+endColumn, parquet.Int64Value(end(r.Times[i])))
+	w.set(w.keys+countColumn, parquet.Int64Value(r.Counts[i]))
 	for f := range r.Fields {
 		field, figures := &r.Fields[f], w.keys+firstMeanColumn+len(r.Fields)+figuresPerField*f
-		*w.cell(figures) = parquet.Int64Value(field.Counts[i])
+		w.set(figures, parquet.Int64Value(field.Counts[i]))
 		if field.Counts[i] == 0 {
 			continue
 		}
@@ -187,35 +184,23 @@ func (w *Writer) setRow(r *query.Rows, i int, end func(start int64) int64) {
 // setFigure leaves one that has overflowed null.
 func (w *Writer) setFigure(column int, figure float64) {
 	if math.Abs(figure) <= math.MaxFloat64 {
-		*w.cell(column) = parquet.DoubleValue(figure)
+		w.set(column, parquet.DoubleValue(figure))
 	}
 }
 
-// cell makes room for the current row's value in a column.
-func (w *Writer) cell(column int) *parquet.Value {
-	values := &w.batch[column]
-	for len(*values) <= w.batched {
-		*values = append(*values, parquet.Value{})
-	}
-	return &(*values)[w.batched]
+// set gives the current row its value in a column.
+func (w *Writer) set(column int, value parquet.Value) {
+	w.batch[column][w.batched] = value.Level(0, 1, column)
 }
 
 func (w *Writer) encodeBatch() error {
 	rows := w.batched
 	w.batched, w.grouped = 0, w.grouped+rows
 	for i, column := range w.file.ColumnWriters() {
-		values := w.batch[i]
-		w.batch[i] = values[:0]
-		for n := range values {
-			if !values[n].IsNull() {
-				values[n] = values[n].Level(0, 1, i)
-			}
+		if _, err := column.WriteRowValues(w.batch[i][:rows]); err != nil {
+			return err
 		}
-		for _, part := range [...][]parquet.Value{values, nulls[len(values):rows]} {
-			if _, err := column.WriteRowValues(part); err != nil {
-				return err
-			}
-		}
+		clear(w.batch[i][:rows])
 	}
 	if w.size = w.file.Size(); w.grouped < groupRows && w.size-w.groupStart < GroupBytes {
 		return nil
