@@ -8,6 +8,8 @@ import (
 	"iter"
 	"slices"
 	"sort"
+	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
 	prom "github.com/prometheus/prometheus/promql"
@@ -18,8 +20,12 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
-// batchSamples is about what all the selectors of a part load for one batch.
-const batchSamples = maxSamples / 8
+const (
+	// batchSamples is about what all the selectors of a part load for one batch.
+	batchSamples = maxSamples / 32
+	// A query evaluates batches on up to half of the router's cores, and at most maxBatches at once.
+	maxBatches = 4
+)
 
 var errNoMoreBatches = errors.New("no more batches are wanted")
 
@@ -28,11 +34,26 @@ type batches struct {
 	ctx     context.Context // which outlasts that of each batch
 	samples int64           // of a batch
 	feeds   []*feed
-	// sets has the series of each selector, in the order in which the engine asks for them. It has asked for so many in this batch.
-	sets  []*batchSet
-	asked int
+	// selectors has the source of each, in the order in which the engine asks for them.
+	selectors []selected
+}
+
+// selected is where a feed keeps the series of one selector.
+type selected struct {
+	feed   *feed
+	series *[]prom.Series
+}
+
+// batch is one run of the engine over some of a part's meters. It has the feeds to itself until it has taken its series from them.
+// The next batch is then loaded while this one is evaluated.
+type batch struct {
+	*batches
+	sets []*batchSet // that the engine has asked for
 	// end is the first meter after the batch, or "" for the last.
 	end string
+	// take ends its use of the feeds, and closes taken. It may be called again.
+	take  func()
+	taken chan struct{}
 }
 
 // feed is a loader that pauses between two meters.
@@ -56,21 +77,60 @@ func (e *Engine) evaluateInBatches(ctx context.Context, r Request, spoiler parse
 			notes.join(f.notes)
 		}
 	}()
-	for more := true; more; more = b.end != "" {
-		var unkept error
-		b.asked, b.end = 0, ""
-		err := e.evaluate(ctx, r, func(q *querier) { q.batches, q.outerSpoiler = b, spoiler }, func(result parser.Value, own Notes) {
-			notes.join(own)
-			unkept = eachSeries(result, keep)
-		})
-		if err := cmp.Or(err, unkept); err != nil {
-			return err
+	// Each batch passes on the first error so far, once its series have been kept. So they are kept in order.
+	outcome, places := make(chan error, 1), make(chan struct{}, min(maxBatches, (e.reader.Cores()+1)/2))
+	outcome <- nil
+	var failed atomic.Bool
+	for more := true; more; {
+		if places <- struct{}{}; failed.Load() {
+			break
+		}
+		next, earlier, later := b.newBatch(), outcome, make(chan error, 1)
+		awaitEarlier := sync.OnceValue(func() error { return <-earlier })
+		go func() {
+			err := next.evaluate(e, r, spoiler, func(result parser.Value, own Notes) error {
+				if err := awaitEarlier(); err != nil {
+					return err
+				}
+				notes.join(own)
+				return eachSeries(result, keep)
+			})
+			failed.CompareAndSwap(false, err != nil)
+			next.take()
+			later <- cmp.Or(awaitEarlier(), err)
+			<-places
+		}()
+		<-next.taken
+		outcome, more = later, next.end != ""
+	}
+	return <-outcome
+}
+
+// evaluate runs the engine once. A panic ends only this query, as it would on the request's own task.
+func (b *batch) evaluate(e *Engine, r Request, spoiler parser.Node, use func(parser.Value, Notes) error) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("the evaluation failed: %v", cause)
+		}
+	}()
+	var useErr error
+	err = e.evaluate(b.ctx, r, func(q *querier) { q.batch, q.outerSpoiler = b, spoiler }, func(result parser.Value, own Notes) { useErr = use(result, own) })
+	return cmp.Or(err, useErr)
+}
+
+func (b *batches) newBatch() *batch {
+	next := &batch{batches: b, taken: make(chan struct{})}
+	next.take = sync.OnceFunc(func() {
+		defer close(next.taken)
+		for i, set := range next.sets {
+			loaded := *b.selectors[i].series
+			set.rest = slices.DeleteFunc(slices.Clone(loaded[:before(loaded, next.end)]), isEmpty)
 		}
 		for _, f := range b.feeds {
-			f.dropBefore(b.end)
+			f.dropBefore(next.end)
 		}
-	}
-	return nil
+	})
+	return next
 }
 
 func eachSeries(result parser.Value, visit func(prom.Series) error) (err error) {
@@ -88,25 +148,25 @@ func eachSeries(result parser.Value, visit func(prom.Series) error) (err error) 
 }
 
 // next returns the series of the selector that the engine asks for next. The loader is a new one for that.
-func (b *batches) next(l *loader, matchers []*labels.Matcher) (storage.SeriesSet, error) {
+func (b *batch) next(l *loader, matchers []*labels.Matcher) (storage.SeriesSet, error) {
 	q, u := l.querier, l.use
-	if b.asked == len(b.sets) {
+	if len(b.sets) == len(b.selectors) {
 		key := fmt.Sprint(l.grid, matchers)
 		i := slices.IndexFunc(b.feeds, func(f *feed) bool { return f.key == key && f.statistic == query.Sum })
 		if i >= 0 && l.statistic == query.Count {
-			b.sets = append(b.sets, &batchSet{batches: b, feed: b.feeds[i], loaded: &b.feeds[i].counts})
+			b.selectors = append(b.selectors, selected{b.feeds[i], &b.feeds[i].counts})
 		} else {
 			b.feeds = append(b.feeds, newFeed(b.ctx, l, key, b.samples/int64(len(q.uses))))
-			b.sets = append(b.sets, &batchSet{batches: b, feed: b.feeds[len(b.feeds)-1], loaded: &l.series})
+			b.selectors = append(b.selectors, selected{b.feeds[len(b.feeds)-1], &l.series})
 		}
 	}
-	set := b.sets[b.asked]
-	set.querier, set.use, b.asked = q, u, b.asked+1
-	if f := set.feed; set.loaded == &f.series {
+	source, set := b.selectors[len(b.sets)], &batchSet{querier: q, use: u}
+	b.sets = append(b.sets, set)
+	if f := source.feed; source.series == &f.series {
 		f.next, _ = f.resume()
 		b.end = block.LowerEnd(b.end, f.next)
 	}
-	return set, set.feed.err
+	return set, source.feed.err
 }
 
 // newFeed gives the loader a budget and notes of its own, and makes it pause whenever it holds so many samples.
@@ -150,9 +210,6 @@ func (f *feed) dropBefore(end string) {
 // the batch's end is known.
 type batchSet struct {
 	seriesSet
-	batches *batches
-	feed    *feed
-	loaded  *[]prom.Series
 	// These are the batch's own. The querier is nil once the set has been begun.
 	querier *querier
 	use     *use
@@ -161,8 +218,8 @@ type batchSet struct {
 
 func (s *batchSet) Next() bool {
 	if q := s.querier; q != nil {
-		s.rest, s.querier = slices.DeleteFunc(slices.Clone((*s.loaded)[:before(*s.loaded, s.batches.end)]), isEmpty), nil
-		s.err = q.charge(s.use, s.rest)
+		q.batch.take()
+		s.querier, s.err = nil, q.charge(s.use, s.rest)
 		q.err = cmp.Or(q.err, s.err)
 	}
 	return s.err == nil && s.seriesSet.Next()

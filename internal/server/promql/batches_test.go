@@ -30,7 +30,9 @@ func TestBatchesOfMetersGiveWhatAllAtOnceDo(t *testing.T) {
 	}
 	cluster := querytest.New(querytest.Settings(time.Minute), querytest.Timeline(rand.New(rand.NewPCG(1, 1)), 3, meters, 754e9, 1999e9), points)
 	cluster.SetTiers(querytest.Tiers{ColdBelow: hour / 4})
-	engine := NewEngine(query.NewReader(sched.Real{}, cluster))
+	reader := query.NewReader(sched.Real{}, cluster)
+	reader.Schedule(sched.NewScheduler(sched.Real{}, sched.Machine{Cores: 2 * maxBatches}))
+	engine := NewEngine(reader)
 	for expr, wanted := range map[string]int{
 		`sum(avg_over_time(load[5m]))`: 1, `avg(load * voltage) / 1000`: 1, `count(voltage < 230) / count(voltage)`: 1, `-(load > 2) ^ 2`: 1,
 		`max(sqrt(load - 3)) - min(ln(load - 3))`: 2, `topk(3, max_over_time(load[3m]))`: 1, `bottomk(1, sqrt(load))`: 1, `sort_desc(topk(20, load))`: 1,
@@ -125,4 +127,23 @@ func (h heldGroup) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time
 		<-h.released
 	}
 	return h.Cluster.CallGroup(group, kind, timeout, body...)
+}
+
+func TestAMeanIsTheSameWhetherTheLoaderOrTheEngineDivides(t *testing.T) {
+	cluster := querytest.New(querytest.Settings(time.Minute), querytest.Timeline(rand.New(rand.NewPCG(1, 1)), 3, meters, 754e9, 1999e9), reports(time.Millisecond))
+	cluster.SetTiers(querytest.Tiers{ColdBelow: hour / 4})
+	engine := NewEngine(query.NewReader(sched.Real{}, cluster))
+	for _, window := range []string{"load[1m]", "load[2m] offset 3m", `voltage{meter=~"north/.*|007"}[6m]`, "load[5m] @ 1200", "load[30m]"} {
+		for _, r := range []Request{every(0, 0, 960), every(0, 0, 2400), every(time.Minute, 600, 3000), every(6*time.Minute, 60, 3500)} {
+			var results []map[string]float64
+			for _, r.Expr = range []string{"avg_over_time(" + window + ")", "sum_over_time(" + window + ") / count_over_time(" + window + ")"} {
+				if err := engine.Evaluate(t.Context(), r, func(result parser.Value, _ Notes) { results = append(results, samplesOf(result)) }); err != nil {
+					t.Fatal(r.Expr, err)
+				}
+			}
+			if len(results[0]) == 0 || !maps.Equal(results[0], results[1]) {
+				t.Errorf("%s at steps of %v:\n got %.300v\nwant %.300v", window, r.Step, results[0], results[1])
+			}
+		}
+	}
 }

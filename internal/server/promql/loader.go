@@ -46,6 +46,7 @@ type loader struct {
 	// betweenMeters, if set, is called before the rows of each meter, when the series so far are whole.
 	betweenMeters func(next []byte) error
 
+	labels labels.ScratchBuilder
 	place  point.Selector
 	answer *query.Answer
 	// reduced is set if the answer's rows are cells, and not points and cold buckets.
@@ -214,7 +215,10 @@ func (l *loader) beginMeter(meter string) {
 			l.series, l.meanAt = slices.Grow(l.series, 1)[:len(l.series)+1], append(l.meanAt, never)
 			continue
 		}
-		series := prom.Series{Metric: labels.FromStrings(model.MetricNameLabel, name, MeterLabel, meter)}
+		l.labels.Reset()
+		l.labels.Add(model.MetricNameLabel, name)
+		l.labels.Add(MeterLabel, meter)
+		series := prom.Series{Metric: l.labels.Labels()}
 		l.series, l.meanAt = append(l.series, series), append(l.meanAt, never)
 		l.budget.addSeries(l.use)
 		if l.statistic == query.Sum {
@@ -224,6 +228,11 @@ func (l *loader) beginMeter(meter string) {
 }
 
 func (l *loader) endMeter() error {
+	for i := len(l.series) - len(l.meanAt); l.divided && i < len(l.series); i++ {
+		for cell, count := range l.counts[i].Floats {
+			l.series[i].Floats[cell].F /= count.F
+		}
+	}
 	shown := slices.ContainsFunc(l.meanAt, func(t int64) bool { return t != never })
 	l.meanAt, l.magnitude = l.meanAt[:0], 0
 	if shown {

@@ -24,6 +24,8 @@ type use struct {
 	need     need
 	// statistic is the figure that stands for a summary.
 	statistic query.Statistic
+	// divided is set if each window is one cell, whose sum is to be divided by its count.
+	divided bool
 	// spoiler is the operation that a bucket's mean would make false, or nil if means can stand in for points.
 	spoiler parser.Node
 	// pooled is set if only the figure over all meters is used, so that stores can add them up.
@@ -198,6 +200,13 @@ var keepsMeans = map[string]bool{
 var ignoresValues = map[string]bool{"absent": true, "absent_over_time": true, "present_over_time": true, "count_over_time": true}
 
 func (p *plan) visitCall(node *parser.Call, s scope, pool parser.ItemType) {
+	// Joining each meter's sum with its count is most of what a mean costs the engine. Where a window is one cell, the loader divides.
+	if sum, window := sumOfMean(node); sum != nil && !s.inSubquery && s.step%max(1, window.Range.Milliseconds()) == 0 {
+		node.Func, node.Args = sum.Func, sum.Args
+		p.visitCall(node, s, 0)
+		p.uses[window.VectorSelector.(*parser.VectorSelector).LabelMatchers[0]].divided = true
+		return
+	}
 	if name := node.Func.Name; name == "vector" || name == "absent" || name == "absent_over_time" || len(node.Args) == 0 {
 		// These make a series out of nothing.
 		p.cost.room += s.offspring

@@ -63,9 +63,9 @@ type querier struct {
 	storage.Querier
 	engine  *Engine
 	request Request
-	// parts are those that were cut out of the query, and batches is set if the query is one of them.
+	// parts are those that were cut out of the query, and batch is set if the query is one of them.
 	parts        []part
-	batches      *batches
+	batch        *batch
 	outerSpoiler parser.Node // of a part's place in its query
 	reader       *query.Reader
 	lookback     time.Duration
@@ -106,8 +106,8 @@ func (q *querier) load(ctx context.Context, hints *storage.SelectHints, matchers
 	}
 	matchers = unmarked(matchers)
 	l := newLoader(q, u, q.gridOf(u, hints), choose(q.reader.View().Settings.Fields, matchers))
-	if q.batches != nil {
-		return q.batches.next(l, matchers)
+	if q.batch != nil {
+		return q.batch.next(l, matchers)
 	}
 	key := fmt.Sprint(l.grid, u.pooled, matchers)
 	series, loaded := q.counts[key]

@@ -63,8 +63,7 @@ func (p summaryParser) ParseExpr(input string) (parser.Expr, error) {
 	}
 	for _, call := range calls {
 		if window, ok := unwrapped(call.Args[0]).(*parser.MatrixSelector); ok {
-			rewritten, err := p.Parser.ParseExpr(fmt.Sprintf(p.rewrites[call.Func.Name],
-				reading(window, "min"), reading(window, "max"), reading(window, "sum"), reading(window, "count")))
+			rewritten, err := p.Parser.ParseExpr(fill(p.rewrites[call.Func.Name], window))
 			if err != nil {
 				return nil, err
 			}
@@ -72,6 +71,31 @@ func (p summaryParser) ParseExpr(input string) (parser.Expr, error) {
 		}
 	}
 	return expr, nil
+}
+
+// fill spells one of the rewrites for a window.
+func fill(rewrite string, window *parser.MatrixSelector) string {
+	return fmt.Sprintf(rewrite, reading(window, "min"), reading(window, "max"), reading(window, "sum"), reading(window, "count"))
+}
+
+// sumOfMean returns the call and the window of the sum in a mean that has been rewritten, and nil for any other call.
+func sumOfMean(call *parser.Call) (*parser.Call, *parser.MatrixSelector) {
+	if call.Func.Name != "clamp_min" {
+		return nil, nil
+	}
+	quotient, _ := call.Args[0].(*parser.BinaryExpr)
+	if quotient == nil {
+		return nil, nil
+	}
+	sum, _ := quotient.LHS.(*parser.Call)
+	if sum == nil || sum.Func.Name != "sum_over_time" {
+		return nil, nil
+	}
+	window, _ := sum.Args[0].(*parser.MatrixSelector)
+	if window == nil || call.String() != fill(rewrites["avg_over_time"], window) {
+		return nil, nil
+	}
+	return sum, window
 }
 
 // unwrapped returns the expression without its parentheses, and without what the engine puts around it.
@@ -99,10 +123,10 @@ func unmarked(matchers []*labels.Matcher) []*labels.Matcher {
 	return slices.DeleteFunc(slices.Clone(matchers), func(m *labels.Matcher) bool { return m.Name == statisticLabel })
 }
 
-// reading spells the window with a matcher for the statistic added.
+// reading spells the window with a matcher for the statistic.
 func reading(window *parser.MatrixSelector, statistic string) string {
 	marked, selector := *window, *window.VectorSelector.(*parser.VectorSelector)
-	selector.LabelMatchers = append(slices.Clip(selector.LabelMatchers), labels.MustNewMatcher(labels.MatchEqual, statisticLabel, statistic))
+	selector.LabelMatchers = append(unmarked(selector.LabelMatchers), labels.MustNewMatcher(labels.MatchEqual, statisticLabel, statistic))
 	marked.VectorSelector = &selector
 	return marked.String()
 }
