@@ -43,7 +43,7 @@ type Answer struct {
 	Figures *Figures
 
 	plan     plan
-	rows     cursor
+	rows     cursor // see setRows
 	release  func()
 	steps    steps
 	reader   *Reader
@@ -53,7 +53,9 @@ type Answer struct {
 	calls    calls
 	fetcher  fetcher
 	gatherer *gatherer // of a report
-	edges    edges     // as the router knew them before the first pages
+	// plain is set while rows yields all that this merger does, and changes no meter's only run.
+	plain *merger
+	edges edges // as the router knew them before the first pages
 	// spare holds the memory of decoded runs that no stream is using. It has been made for so many.
 	spare   []*Rows
 	decoded int
@@ -86,11 +88,20 @@ func (a *Answer) Next() (*Rows, error) {
 		err = a.losses()
 	}
 	if err != nil {
-		a.rows = func() (*Rows, error) { return nil, err }
+		a.fail(err)
 		return nil, err
 	}
 	return rows, nil
 }
+
+// fail makes every later call of Next return the error.
+func (a *Answer) fail(err error) { a.setRows(func() (*Rows, error) { return nil, err }) }
+
+// setRows puts a stage that may drop or change rows in the place of the answer's cursor.
+func (a *Answer) setRows(rows cursor) { a.rows, a.plain = rows, nil }
+
+// Pages returns how many pages have come from the stores so far. Next waits for nothing else.
+func (a *Answer) Pages() int64 { return a.cost.pages }
 
 // LostError ends an answer that has given all the rows there are, but whose range is known to lack some.
 type LostError struct{ Spans []cluster.LostSpan }

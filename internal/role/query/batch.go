@@ -12,11 +12,16 @@ type Batch struct {
 	meters            []byte
 	runs              []batchRun
 	cells             int
+	// coded holds the runs that were taken from an answer as its stores sent them.
+	coded   []byte
+	answer  *Answer
+	decoded Rows
+	err     error
 }
 
-// batchRun says where a run ends in its Batch.
+// batchRun says where a run ends in its Batch, or else where some coded runs do.
 type batchRun struct {
-	raw           bool
+	raw, coded    bool
 	meterEnd, end int
 }
 
@@ -32,7 +37,6 @@ func (b *Batch) Add(r *Rows) {
 			all.Values[f] = append(all.Values[f][:len(all.Times)], values...)
 		}
 		all.Posted, all.Edits = append(all.Posted, r.Posted...), append(all.Edits, r.Edits...)
-		b.cells += len(r.Times) * len(r.Values)
 	} else {
 		if len(all.Times) == 0 {
 			all.reset(nil, len(r.Fields))
@@ -41,21 +45,38 @@ func (b *Batch) Add(r *Rows) {
 			d, s := &all.Fields[f], &r.Fields[f]
 			d.Counts, d.Min, d.Max, d.Sum = append(d.Counts, s.Counts...), append(d.Min, s.Min...), append(d.Max, s.Max...), append(d.Sum, s.Sum...)
 		}
-		all.Counts, b.cells = append(all.Counts, r.Counts...), b.cells+len(r.Times)*4*len(r.Fields)
+		all.Counts = append(all.Counts, r.Counts...)
 	}
 	all.Times, b.meters = append(all.Times, r.Times...), append(b.meters, r.Meter...)
-	b.runs, b.cells = append(b.runs, batchRun{r.Raw(), len(b.meters), len(all.Times)}), b.cells+len(r.Times)*(3+len(r.Meter)/8)
+	b.runs = append(b.runs, batchRun{raw: r.Raw(), meterEnd: len(b.meters), end: len(all.Times)})
+	b.cells += cellsOf(len(r.Times), r.Meter, max(len(r.Values), len(r.Fields)), r.Raw())
+}
+
+// cellsOf returns about how many words some rows of points or of summaries have, if each is written out with its meter.
+func cellsOf(rows int, meter []byte, fields int, raw bool) int {
+	if !raw {
+		fields *= 4
+	}
+	return rows * (fields + 3 + len(meter)/8)
 }
 
 // Cells returns about how many words the rows have, if each is written out with its meter.
 func (b *Batch) Cells() int { return b.cells }
 
-// Drain yields the runs in order, each of which is valid until the next, and empties the Batch.
+// Drain yields the runs in order, each of which is valid until the next, and empties the Batch. Err tells whether they were all.
 func (b *Batch) Drain() iter.Seq[*Rows] {
 	return func(yield func(*Rows) bool) {
 		var out Rows
-		meter, points, summaries := 0, 0, 0
+		meter, points, summaries, coded := 0, 0, 0, 0
+		b.err = nil
 		for _, run := range b.runs {
+			if run.coded {
+				if !b.decode(b.coded[coded:run.end], yield) {
+					break
+				}
+				coded = run.end
+				continue
+			}
 			if run.raw {
 				out.view(&b.points, points, run.end)
 				if len(b.points.Posted) > 0 {
@@ -72,5 +93,24 @@ func (b *Batch) Drain() iter.Seq[*Rows] {
 		}
 		b.points.Times, b.points.Posted, b.summaries.Times = b.points.Times[:0], b.points.Posted[:0], b.summaries.Times[:0]
 		b.points.Edits, b.meters, b.runs, b.cells = b.points.Edits[:0], b.meters[:0], b.runs[:0], 0
+		b.coded, b.answer = b.coded[:0], nil
 	}
 }
+
+// decode yields coded runs, and reports whether Drain should go on.
+func (b *Batch) decode(body []byte, yield func(*Rows) bool) bool {
+	codec := rowCodecs.Get().(*rowCodec)
+	defer rowCodecs.Put(codec)
+	for r := new(run); len(body) > 0; {
+		if body, b.err = r.cut(body); b.err == nil {
+			b.err = b.answer.decode(codec, &b.decoded, r)
+		}
+		if b.err != nil || !yield(&b.decoded) {
+			return false
+		}
+	}
+	return true
+}
+
+// Err returns the error with which the last Drain ended early.
+func (b *Batch) Err() error { return b.err }

@@ -46,6 +46,18 @@ func newMerger(streams []*stream, s *steps, fields int, zeros *firstZeros) *merg
 
 // first returns the stream with the earliest unused row, which it has decoded, or nil at the end.
 func (m *merger) first() (*stream, error) {
+	top, err := m.least()
+	if top != nil && top.in.rows == nil {
+		err = top.decode()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return top, nil
+}
+
+// least is first, but decodes nothing.
+func (m *merger) least() (*stream, error) {
 	if len(m.streams) > 0 && m.streams[0].in.rows != nil {
 		if top := m.streams[0]; top.in.at < len(top.in.rows.Times) {
 			top.head.time = top.in.time()
@@ -67,13 +79,7 @@ func (m *merger) first() (*stream, error) {
 	if len(m.streams) == 0 {
 		return nil, nil
 	}
-	top := m.streams[0]
-	if top.in.rows == nil {
-		if err := top.decode(); err != nil {
-			return nil, err
-		}
-	}
-	return top, nil
+	return m.streams[0], nil
 }
 
 func (m *merger) next() (*Rows, error) {
@@ -82,7 +88,7 @@ func (m *merger) next() (*Rows, error) {
 		return nil, err
 	}
 	from, to := top.in.at, max(top.in.at+1, top.in.rows.reach(top.in.at, m.rivalTime()))
-	if !top.in.rows.Raw() {
+	if !top.in.rows.Raw() && !m.endsMeter() {
 		// The last of these may reach over the rival's row, or be continued on the group's next page.
 		to--
 		if to == from {
@@ -104,15 +110,20 @@ func (m *merger) rivalTime() int64 {
 	return rival
 }
 
+// endsMeter reports whether the first stream's run is known to be the last that any stream has of its meter.
+func (m *merger) endsMeter() bool {
+	var following run
+	_, err := following.cut(m.streams[0].page.body)
+	return err == nil && !bytes.Equal(following.meter, m.streams[0].head.meter) && m.rivalTime() == math.MaxInt64
+}
+
 // newest is the stage of that name over next. It does not copy a meter's only point.
 func (m *merger) newest() (*Rows, error) {
 	top, err := m.first()
 	if top == nil {
 		return nil, err
 	}
-	var following run
-	if _, err := following.cut(top.page.body); err == nil && top.head.kind == onePoint &&
-		!bytes.Equal(following.meter, top.head.meter) && m.rivalTime() == math.MaxInt64 {
+	if top.head.kind == onePoint && m.endsMeter() {
 		top.in.at++
 		return top.in.rows, nil
 	}

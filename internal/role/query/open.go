@@ -285,7 +285,7 @@ func (a *Answer) combine(op operation, streams []*stream) error {
 			zeros = &firstZeros{partitions: a.partitions, fields: make([][]groupZero, fields)}
 		}
 		m := newMerger(streams, &a.steps, fields, zeros)
-		if a.rows = m.next; op == opNewest {
+		if a.rows, a.plain = m.next, m; op == opNewest {
 			a.rows = m.newest
 		}
 	}

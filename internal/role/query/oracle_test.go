@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -49,27 +50,38 @@ func (r *row) add(p querytest.Point) {
 	}
 }
 
+// drain reads an answer. As the printer of a long one does, it takes some of the runs undecoded, in stretches of varying length.
 func drain(a *query.Answer) (rows []row, err error) {
 	defer a.Close()
-	for {
+	for batch := new(query.Batch); batch.Err() == nil; {
 		r, err := a.Next()
 		if r == nil {
 			return rows, err
 		}
-		for i, time := range r.Times {
-			if r.Raw() {
-				rows = append(rows, rawRow(string(r.Meter), time, func(f int) point.Value { return r.Values[f][i] }))
-				continue
-			}
-			summary := row{meter: string(r.Meter), time: time, end: a.End(time), count: r.Counts[i]}
-			for f, field := range r.Fields {
-				if field.Counts[i] > 0 {
-					summary.fields[f] = figures{field.Counts[i], field.Min[i].Float(), field.Max[i].Float(), field.Sum[i].Float()}
-				}
-			}
-			rows = append(rows, summary)
+		rows = appendRun(rows, a, r)
+		batch.TakeCoded(a, []int{0, 1, 0, 30, 1 << 20}[len(rows)%5])
+		for r := range batch.Drain() {
+			rows = appendRun(rows, a, r)
 		}
 	}
+	return rows, errors.New("a batch has a run that cannot be decoded")
+}
+
+func appendRun(rows []row, a *query.Answer, r *query.Rows) []row {
+	for i, time := range r.Times {
+		if r.Raw() {
+			rows = append(rows, rawRow(string(r.Meter), time, func(f int) point.Value { return r.Values[f][i] }))
+			continue
+		}
+		summary := row{meter: string(r.Meter), time: time, end: a.End(time), count: r.Counts[i]}
+		for f, field := range r.Fields {
+			if field.Counts[i] > 0 {
+				summary.fields[f] = figures{field.Counts[i], field.Min[i].Float(), field.Max[i].Float(), field.Sum[i].Float()}
+			}
+		}
+		rows = append(rows, summary)
+	}
+	return rows
 }
 
 // whole returns a function that reads an answer to its end, and fails the test on any error.

@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -17,25 +18,28 @@ func (a *Answer) KeepSilent(since int64) {
 		since, a.SilentSince = start, start
 	}
 	a.fetcher.sift(sieve{test: keepEarlier, since: since})
-	a.rows = filter(a.rows, func(r *Rows, i int) bool {
+	a.setRows(filter(a.rows, func(r *Rows, i int) bool {
 		if r.Raw() {
 			return r.Times[i] < since
 		}
 		return a.End(r.Times[i]) <= since
-	})
+	}))
 }
 
 // KeepOutside narrows an aggregate to the rows in which the field fell below low or rose above high.
 func (a *Answer) KeepOutside(field int, low, high float64) {
 	outside := sieve{test: keepOutside, Ranking: Ranking{Field: field}, low: low, high: high}
 	a.fetcher.sift(outside)
-	a.rows = filter(a.rows, outside.keeps)
+	a.setRows(filter(a.rows, outside.keeps))
 }
 
 // Limit ends an answer that has one row a meter after n meters, and sets More if there were others.
 func (a *Answer) Limit(n int) {
+	if n == math.MaxInt {
+		return
+	}
 	source := a.rows
-	a.rows = func() (*Rows, error) {
+	a.setRows(func() (*Rows, error) {
 		rows, err := source()
 		n--
 		if n >= 0 {
@@ -43,7 +47,7 @@ func (a *Answer) Limit(n int) {
 		}
 		a.More, a.rows = rows != nil, noRows
 		return nil, err
-	}
+	})
 }
 
 // Statistic is a figure that can be read from a field's summary.
@@ -130,11 +134,11 @@ func (a *Answer) KeepTop(n int, ranking Ranking) error {
 		}
 	}
 	cut()
-	a.rows = func() (row *Rows, _ error) {
+	a.setRows(func() (row *Rows, _ error) {
 		if len(best) > 0 {
 			row, best = best[0], best[1:]
 		}
 		return row, nil
-	}
+	})
 	return in.err
 }

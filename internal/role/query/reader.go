@@ -116,7 +116,7 @@ func (r *Reader) Aggregate(ctx context.Context, q Query, g Grouping) (*Answer, e
 	// One meter's steps come in order, so they can stream.
 	a, err := r.open(ctx, q, plan{op: opSumByMeter, grouping: g})
 	if err == nil && !g.ByMeter {
-		a.rows = unnamed(a.rows)
+		a.setRows(unnamed(a.rows))
 	}
 	return a, err
 }
@@ -150,6 +150,7 @@ func (r *Reader) latest(ctx context.Context, q Query, p plan) (*Answer, error) {
 	if err != nil {
 		return nil, err
 	}
+	// The answer stays plain, since only a row that was folded from several runs is changed.
 	last := a.rows
 	a.rows = func() (*Rows, error) {
 		row, err := last()

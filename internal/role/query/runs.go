@@ -45,14 +45,12 @@ func (c *rowCodec) appendRows(dst []byte, r *Rows, fields int) []byte {
 // appendRun writes the set of the fields that the rows have, and only those. The posted times of changes may follow the last
 // possible field, and are then in no set.
 func (c *rowCodec) appendRun(dst []byte, r *Rows) []byte {
+	if len(r.Times) == 1 && r.Raw() {
+		return c.appendPoint(dst, r)
+	}
 	kind, fields := byte(runOfSummaries), r.OwnFields()
 	c.chunk = binary.AppendUvarint(c.chunk[:0], uint64(fields))
 	switch {
-	case len(r.Times) == 1 && r.Raw():
-		kind, c.own.Values = onePoint, among(c.own.Values, r.Values, fields)
-		for _, values := range c.own.Values {
-			c.chunk = appendValue(c.chunk, values[0])
-		}
 	case len(r.Times) == 1:
 		kind, c.chunk = oneSummary, appendInts(c.chunk, r.Counts[0])
 		for i := range fields.All() {
@@ -67,6 +65,24 @@ func (c *rowCodec) appendRun(dst []byte, r *Rows) []byte {
 		c.chunk = c.AppendSummaries(c.chunk, &point.Summaries{Times: r.Times, Counts: r.Counts, Fields: c.own.Fields})
 	}
 	return appendFramed(dst, r.Times[0], kind, r.Meter, c.chunk)
+}
+
+// appendPoint is appendRun for one point.
+func (c *rowCodec) appendPoint(dst []byte, r *Rows) []byte {
+	var fields point.FieldSet
+	for f, values := range r.Values[:min(len(r.Values), point.FieldSetSize)] {
+		if values[0] != point.Missing {
+			fields = fields.With(f)
+		}
+	}
+	chunk := binary.AppendUvarint(c.chunk[:0], uint64(fields))
+	for f, values := range r.Values {
+		if values[0] != point.Missing || f >= point.FieldSetSize {
+			chunk = appendValue(chunk, values[0])
+		}
+	}
+	c.chunk = chunk
+	return appendFramed(dst, r.Times[0], onePoint, r.Meter, chunk)
 }
 
 // appendFramed appends a run whose chunk is already coded.

@@ -16,6 +16,8 @@ type stream struct {
 	// lies before every row that is to come.
 	head    run
 	between bool
+	// coded is the page's body from the head on.
+	coded []byte
 	// in holds the head's rows once they have been decoded.
 	in lookahead
 	// divided is set once the stream has had its chance to hand parts of its work to others.
@@ -48,11 +50,12 @@ func (s *stream) nextRun() (err error) {
 		s.answer.spare, s.in.rows = append(s.answer.spare, s.in.rows), nil
 	}
 	if s.between = len(s.page.body) == 0; !s.between {
-		s.page.body, err = s.head.cut(s.page.body)
+		s.coded = s.page.body
+		s.page.body, err = s.head.cut(s.coded)
 		return err
 	}
 	s.answer.fetcher.used(&s.pages, s.page.room)
-	s.head, s.page.body = run{time: math.MinInt64, meter: []byte(s.page.next.meter)}, nil
+	s.head, s.page.body, s.coded = run{time: math.MinInt64, meter: []byte(s.page.next.meter)}, nil, nil
 	return nil
 }
 
@@ -79,11 +82,19 @@ func (s *stream) decode() error {
 	}
 	rows := a.spare[len(a.spare)-1]
 	a.spare, s.in = a.spare[:len(a.spare)-1], lookahead{rows: rows}
-	err := a.codec.decodeRows(rows, &s.head, a.columns())
+	if err := a.decode(a.codec, rows, &s.head); err != nil {
+		return err
+	}
+	a.spend(len(rows.Times))
+	return nil
+}
+
+// decode fills rows with one of the answer's runs. Any task that has a codec of its own may call it.
+func (a *Answer) decode(codec *rowCodec, rows *Rows, from *run) error {
+	err := codec.decodeRows(rows, from, a.columns())
 	if err != nil || !slices.IsSorted(rows.Times) || !a.steps.covers(rows.Times[0], rows.Times[len(rows.Times)-1]) {
 		return errMalformed
 	}
-	a.spend(len(rows.Times))
 	return nil
 }
 

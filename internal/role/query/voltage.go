@@ -45,7 +45,7 @@ func (r *Reader) Voltage(ctx context.Context, q Query, field int, nominal float6
 	}
 	a.Figures = &Figures{Columns: voltageFigures, ByMeter: true}
 	in, out, limits := lookahead{source: a.rows}, new(Rows), limitsAround(nominal)
-	a.rows = func() (*Rows, error) {
+	a.setRows(func() (*Rows, error) {
 		if !in.more() {
 			return nil, in.err
 		}
@@ -56,7 +56,7 @@ func (r *Reader) Voltage(ctx context.Context, q Query, field int, nominal float6
 		out.appendFigures(0, integer(count.all), integer(count.all-count.measured-count.interrupted), integer(count.interrupted),
 			integer(count.outside), integer(count.beyond), integer(count.verdict()))
 		return out, in.err
-	}
+	})
 	return a, nil
 }
 

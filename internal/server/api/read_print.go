@@ -1,6 +1,8 @@
 package api
 
 import (
+	"cmp"
+
 	"github.com/veltra-grid/wattshed/internal/role/query"
 )
 
@@ -40,6 +42,10 @@ type printer struct {
 	filling *printJob
 	forked  rowFormat // for that
 	running []*printJob
+	// err is set once a job has met rows that cannot be read. No later row is sent.
+	err error
+	// pages is how many the answer had when the clock was last read.
+	pages int64
 }
 
 func (p *printer) print(rows *query.Rows) error {
@@ -52,7 +58,8 @@ func (p *printer) print(rows *query.Rows) error {
 		p.out.bytes = p.format.appendRows(p.out.bytes, rows)
 		return p.sendIfDue()
 	}
-	if p.filling.rows.Add(rows); p.filling.rows.Cells() >= batchCells {
+	p.filling.rows.Add(rows)
+	if p.filling.rows.TakeCoded(p.answer, batchCells); p.filling.rows.Cells() >= batchCells {
 		p.start()
 	}
 	if len(p.running) > 0 && len(p.running[0].done) > 0 {
@@ -95,12 +102,14 @@ func (p *printer) collect() {
 	} else {
 		p.answer.Aside(func() { <-job.done })
 	}
-	if len(p.out.bytes) == 0 {
+	switch {
+	case p.err != nil:
+	case len(p.out.bytes) == 0:
 		p.out.bytes, job.text = job.text, p.out.bytes
-	} else {
+	default:
 		p.out.bytes = append(p.out.bytes, job.text...)
 	}
-	p.running = p.running[1:]
+	p.running, p.err = p.running[1:], cmp.Or(p.err, job.rows.Err())
 	p.idle <- job
 }
 
@@ -110,7 +119,11 @@ func (p *printer) sendOldest() error {
 }
 
 func (p *printer) sendIfDue() (err error) {
-	if p.out.due() {
+	// Reading the clock costs a tenth of a short row, and only a wait for a page takes long.
+	if len(p.out.bytes) < sendBytes && p.pages == p.answer.Pages() {
+		return nil
+	}
+	if p.pages = p.answer.Pages(); p.out.due() {
 		p.answer.Aside(func() { err = p.out.sendIfFull() })
 	}
 	return err

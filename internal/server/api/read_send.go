@@ -62,7 +62,7 @@ func (f *readForm) send(w http.ResponseWriter, answer *query.Answer) {
 	defer printer.close()
 	var unsent error
 	rows, err := next()
-	for ; rows != nil; rows, err = next() {
+	for ; rows != nil && printer.err == nil; rows, err = next() {
 		f.lastMeter = append(f.lastMeter[:0], rows.Meter...)
 		if unsent = printer.print(rows); unsent != nil {
 			break
@@ -74,7 +74,7 @@ func (f *readForm) send(w http.ResponseWriter, answer *query.Answer) {
 	if unsent != nil && out.begun {
 		return
 	}
-	err = cmp.Or(unsent, err)
+	err = cmp.Or(unsent, printer.err, err)
 	// An answer that touches a known loss still has all its rows.
 	if _, lost := errors.AsType[*query.LostError](err); err != nil && !lost && !out.begun {
 		writeReadError(w, err)

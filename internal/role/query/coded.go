@@ -1,0 +1,77 @@
+package query
+
+import (
+	"bytes"
+	"container/heap"
+	"encoding/binary"
+
+	"github.com/veltra-grid/wattshed/internal/storage/column"
+)
+
+// One task orders all of an answer's rows. But most meters of a long answer have a single run, from a single group, which needs no
+// merging. So that task passes such runs on as they came, and whoever drains the Batch decodes them.
+
+// TakeCoded moves the answer's next runs into the Batch, for as long as they need no merging and it has fewer than so many cells.
+// It may move none. Next goes on after them, and reports any failure.
+func (b *Batch) TakeCoded(a *Answer, cells int) {
+	if a.plain == nil {
+		return
+	}
+	top, err := a.plain.least()
+	if top != nil && (top.in.rows == nil || top.in.at == 0) {
+		before := b.cells
+		if size := b.countAlone(a, top.coded, a.plain.rivalMeter(), cells); size > 0 {
+			b.answer, b.coded = a, append(b.coded, top.coded[:size]...)
+			b.runs = append(b.runs, batchRun{coded: true, end: len(b.coded)})
+			a.spend((b.cells - before) / runWork)
+			err = a.plain.pass(size)
+		}
+	}
+	if err != nil {
+		a.fail(err)
+	}
+}
+
+// countAlone adds the cells of the first runs of a page's body, up to a limit, and returns their bytes. Each is the only run of
+// its meter, which lies below any rival. The page's last meter may go on in the next.
+func (b *Batch) countAlone(a *Answer, body, rival []byte, cells int) (size int) {
+	var this, following run
+	rest, err := this.cut(body)
+	for err == nil && b.cells < cells && (rival == nil || bytes.Compare(this.meter, rival) < 0) {
+		end := len(body) - len(rest)
+		if rest, err = following.cut(rest); err != nil || bytes.Equal(this.meter, following.meter) {
+			break
+		}
+		b.cells += cellsOf(this.rows(), this.meter, a.columns(), this.raw())
+		size, this = end, following
+	}
+	return size
+}
+
+// rows returns how many the run has.
+func (r *run) rows() int {
+	if r.kind == onePoint || r.kind == oneSummary {
+		return 1
+	}
+	_, fieldBytes := binary.Uvarint(r.chunk)
+	return column.Rows(r.chunk[max(0, fieldBytes):])
+}
+
+// rivalMeter returns an id below which no stream but the first has a row left, or nil if there is no other stream.
+func (m *merger) rivalMeter() (least []byte) {
+	for _, s := range m.streams[1:min(3, len(m.streams))] {
+		if least == nil || bytes.Compare(s.head.meter, least) < 0 {
+			least = s.head.meter
+		}
+	}
+	return least
+}
+
+// pass moves the first stream past so many bytes of runs.
+func (m *merger) pass(size int) error {
+	top := m.streams[0]
+	top.page.body = top.coded[size:]
+	err := top.nextRun()
+	heap.Fix(&m.streams, 0)
+	return err
+}
