@@ -14,7 +14,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket/membucket"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
-	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/block/blocktest"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/cold/coldtest"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
@@ -193,7 +193,7 @@ func TestADeepCheckFindsDamageInAnyByteOfABlock(t *testing.T) {
 		t.Fatal(err)
 	}
 	var summaries bytes.Buffer
-	rows, err := objstore.WriteAll(block.Summarize(r.Written(0, r.Clock), int64(r.Config.ColdBucket)), 1)(&summaries)
+	rows, err := blocktest.WriteLegacy(&summaries, blocktest.Summarize(r.Written(0, r.Clock), int64(r.Config.ColdBucket)), point.KeyRange{})
 	if err != nil {
 		t.Fatal(err)
 	}

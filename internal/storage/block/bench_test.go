@@ -55,7 +55,7 @@ func fleetSeries(t testing.TB, alter func(*fleet.Config), meters, reports int) [
 	return all
 }
 
-type sliceCursor[T Piece] struct{ pieces []T }
+type sliceCursor[T Raw] struct{ pieces []T }
 
 func (c *sliceCursor[T]) Next() (piece *T, _ error) {
 	if len(c.pieces) > 0 {
@@ -66,7 +66,7 @@ func (c *sliceCursor[T]) Next() (piece *T, _ error) {
 
 func (*sliceCursor[T]) Close() {}
 
-func writeFile[T Piece](t testing.TB, out io.Writer, cursor point.Cursor[T]) Info {
+func writeFile[T Raw](t testing.TB, out io.Writer, cursor point.Cursor[T]) Info {
 	w := NewWriter[T](out, 3)
 	if err := w.AddAll(cursor); err != nil {
 		t.Fatal(err)
@@ -78,7 +78,7 @@ func writeFile[T Piece](t testing.TB, out io.Writer, cursor point.Cursor[T]) Inf
 	return info
 }
 
-func fileOf[T Piece](t testing.TB, cursor point.Cursor[T]) *Reader[T] {
+func fileOf[T Raw](t testing.TB, cursor point.Cursor[T]) *Reader[T] {
 	var file bytes.Buffer
 	info := writeFile(t, &file, cursor)
 	r, err := Open[T](bytes.NewReader(file.Bytes()), info.Size, "test", NewCache(1<<20))
@@ -93,9 +93,8 @@ func bytesPerRow(info Info) float64 { return float64(info.Size) / float64(info.R
 func TestADayOfReadingsIsSmall(t *testing.T) {
 	for i, most := range []float64{2.0, 2.8, 2.0} {
 		r := fileOf(t, &sliceCursor[point.Series]{fleetSeries(t, traffic[i].alter, 40, 5760)})
-		summaries := fileOf(t, Summarize(r.Scan(everything), int64(5*time.Minute)))
-		if raw, summary := bytesPerRow(r.Info()), bytesPerRow(summaries.Info()); raw > most || summary > 10 {
-			t.Errorf("%s: %.2f bytes a point and %.2f a summary", traffic[i].name, raw, summary)
+		if raw := bytesPerRow(r.Info()); raw > most {
+			t.Errorf("%s: %.2f bytes a point", traffic[i].name, raw)
 		}
 	}
 }
@@ -114,7 +113,7 @@ func timeRows(b *testing.B, name string, info Info, job func(b *testing.B) error
 	})
 }
 
-func benchmarkFile[T Piece](b *testing.B, name string, pieces []T) {
+func benchmarkFile[T Raw](b *testing.B, name string, pieces []T) {
 	r := fileOf(b, &sliceCursor[T]{pieces})
 	timeRows(b, name+"/write", r.Info(), func(b *testing.B) error {
 		writeFile(b, io.Discard, &sliceCursor[T]{pieces})
@@ -148,24 +147,6 @@ func BenchmarkPoints(b *testing.B) {
 			})
 		}
 	}
-}
-
-func BenchmarkSummaries(b *testing.B) {
-	raw := fleetSeries(b, traffic[0].alter, 200, 5760)
-	summarize := func() point.Cursor[point.Summaries] {
-		return Summarize(&sliceCursor[point.Series]{raw}, int64(5*time.Minute))
-	}
-	var days []point.Summaries
-	_ = Each(summarize(), func(s *point.Summaries) error {
-		days = append(days, point.Summaries{})
-		summariesShape{}.reset(&days[len(days)-1], s.Meter, 0, 3)
-		summariesShape{}.extend(&days[len(days)-1], s, 0, len(s.Times))
-		return nil
-	})
-	benchmarkFile(b, "day", days)
-	timeRows(b, "summarize", fileOf(b, &sliceCursor[point.Series]{raw}).Info(), func(*testing.B) error {
-		return Each(summarize(), func(*point.Summaries) error { return nil })
-	})
 }
 
 // BenchmarkCompact joins twelve files, with chunks that are too short to copy and with longer ones.

@@ -14,7 +14,7 @@ import (
 
 // Compaction joins files, which may overlap in time but share no row. The result is what a Writer makes of their merged rows,
 // byte for byte but for the rounding in totals of long decimals. A chunk that the Writer would make again is copied without decoding.
-type Compaction[T Piece] struct {
+type Compaction[T Raw] struct {
 	writer *Writer[T]
 	inputs []compactInput[T]
 	meter  []byte             // the last one that was moved; nil before the first Step
@@ -23,7 +23,7 @@ type Compaction[T Piece] struct {
 	summed Columns
 }
 
-type compactInput[T Piece] struct {
+type compactInput[T Raw] struct {
 	*scan[T]
 	chunk *record // nil at the end
 	// Once the chunk is decoded into piece, times are those of its rows that are left.
@@ -33,11 +33,11 @@ type compactInput[T Piece] struct {
 }
 
 // NewCompaction prepares to add all the rows of the files to w. It must be closed, and so must w.
-func NewCompaction[T Piece](w *Writer[T], files []*Reader[T]) *Compaction[T] {
+func NewCompaction[T Raw](w *Writer[T], files []*Reader[T]) *Compaction[T] {
 	return newCompaction(w, files, point.KeyRange{})
 }
 
-func newCompaction[T Piece](w *Writer[T], files []*Reader[T], keys point.KeyRange) *Compaction[T] {
+func newCompaction[T Raw](w *Writer[T], files []*Reader[T], keys point.KeyRange) *Compaction[T] {
 	c := &Compaction[T]{writer: w}
 	w.compacting = true
 	if keys != (point.KeyRange{}) {
@@ -84,7 +84,7 @@ func (c *Compaction[T]) Close() {
 
 // Compact writes one file of the meters in keys from one or more files. After the given number of rows it stops
 // at a new meter, and returns its id as rest.
-func Compact[T Piece](out io.Writer, files []*Reader[T], keys point.KeyRange, rows int64) (info Info, rest string, err error) {
+func Compact[T Raw](out io.Writer, files []*Reader[T], keys point.KeyRange, rows int64) (info Info, rest string, err error) {
 	w := NewWriter[T](out, MostFields(files))
 	c := newCompaction(w, files, keys)
 	defer c.Close()
@@ -100,7 +100,7 @@ func Compact[T Piece](out io.Writer, files []*Reader[T], keys point.KeyRange, ro
 }
 
 // MostFields returns how many fields the widest of the files has.
-func MostFields[T Piece](files []*Reader[T]) (fields int) {
+func MostFields[T Raw](files []*Reader[T]) (fields int) {
 	for _, r := range files {
 		fields = max(fields, r.info.Fields)
 	}
@@ -113,7 +113,7 @@ func (in *compactInput[T]) advance() (err error) {
 }
 
 // leastMeter copies the lowest id that any input has next into dst, which is empty if they have all ended.
-func leastMeter[T Piece](dst []byte, inputs []compactInput[T]) []byte {
+func leastMeter[T Raw](dst []byte, inputs []compactInput[T]) []byte {
 	var least []byte
 	for i := range inputs {
 		if in := &inputs[i]; in.chunk != nil && (least == nil || bytes.Compare(in.chunk.key.meter, least) < 0) {
@@ -177,7 +177,7 @@ func (c *Compaction[T]) moveBefore(in *compactInput[T], rival int64) (err error)
 			}
 		}
 		// A long chunk would grow into a row of the same grain.
-		if rows := column.Rows(in.chunk.body); rows >= longChunk && f.info.To <= point.AlignDown(rival, w.shape.grain()) && w.wouldCut(in.chunk) {
+		if rows := column.Rows(in.chunk.body); rows >= longChunk && f.info.To <= point.AlignDown(rival, grain) && w.wouldCut(in.chunk) {
 			w.copyChunk(in.chunk, rows, f.info)
 			return in.advance()
 		}

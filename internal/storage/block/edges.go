@@ -1,13 +1,10 @@
 package block
 
 import (
-	"encoding/binary"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/storage/column"
 )
 
 // A bucket holds its start and not its end, and a PromQL window the reverse. So a point that is stamped exactly at a bucket's
@@ -117,77 +114,6 @@ func firstEqual(values []point.Value, v point.Value) point.Value {
 		return values[i]
 	}
 	return v
-}
-
-// Edges and rests are each regular, but not in turn. So a chunk with rows of several parts is coded as two.
-
-var halvesPool = sync.Pool{New: func() any { return new([2]point.Summaries) }}
-
-func (shape summariesShape) encode(c *column.Codec, dst []byte, s *point.Summaries) []byte {
-	halves := halvesPool.Get().(*[2]point.Summaries)
-	defer halvesPool.Put(halves)
-	like, unlike := &halves[0], &halves[1]
-	shape.reset(like, nil, 0, len(s.Fields))
-	shape.reset(unlike, nil, 0, len(s.Fields))
-	for i, t := range s.Times {
-		if partOf(t) == partOf(s.Times[0]) {
-			shape.extend(like, s, i, i+1)
-		} else {
-			shape.extend(unlike, s, i, i+1)
-		}
-	}
-	if len(unlike.Times) == 0 {
-		return c.AppendSummaries(dst, s)
-	}
-	dst = binary.AppendUvarint(column.AppendHalvedHead(dst, len(s.Times)), uint64(unlike.Times[0]-s.Times[0]))
-	sizeAt := len(dst)
-	dst = c.AppendSummaries(append(dst, 0, 0, 0, 0), like)
-	binary.LittleEndian.PutUint32(dst[sizeAt:], uint32(len(dst)-sizeAt-4))
-	return c.AppendSummaries(dst, unlike)
-}
-
-func (shape summariesShape) decode(c *column.Codec, s *point.Summaries, chunk []byte, firstTime int64, _ *point.Selector) error {
-	body, halved := column.CutHalvedHead(chunk)
-	if !halved {
-		return c.DecodeSummaries(s, chunk, firstTime)
-	}
-	step, n := binary.Uvarint(body)
-	if n <= 0 || len(body) < n+4 || int64(binary.LittleEndian.Uint32(body[n:])) > int64(len(body)-n-4) {
-		return column.ErrMalformed
-	}
-	size, body := binary.LittleEndian.Uint32(body[n:]), body[n+4:]
-	halves := halvesPool.Get().(*[2]point.Summaries)
-	defer halvesPool.Put(halves)
-	for i, half := range [][]byte{body[:size], body[size:]} {
-		shape.reset(&halves[i], nil, 0, len(s.Fields))
-		if err := c.DecodeSummaries(&halves[i], half, firstTime+int64(i)*int64(step)); err != nil {
-			return err
-		}
-	}
-	if len(halves[0].Times)+len(halves[1].Times) != column.Rows(chunk) {
-		return column.ErrMalformed
-	}
-	for at := [2]int{}; len(s.Times) < column.Rows(chunk); {
-		i := 0
-		if at[0] == len(halves[0].Times) || at[1] < len(halves[1].Times) && halves[1].Times[at[1]] < halves[0].Times[at[0]] {
-			i = 1
-		}
-		shape.extend(s, &halves[i], at[i], at[i]+1)
-		at[i]++
-	}
-	return nil
-}
-
-func (summariesShape) leads(t int64) bool {
-	part := partOf(t)
-	return part == Edge || FirstPiece <= part && part < LastPiece
-}
-
-func (summariesShape) versionOf(chunk record) uint16 {
-	if _, halved := column.CutHalvedHead(chunk.body); halved || partOf(chunk.key.time) != Whole {
-		return partedVersion
-	}
-	return plainVersion
 }
 
 // FirstTimeOf returns the time by which a stored row counts in a step: the first that its points can have. A whole bucket passes

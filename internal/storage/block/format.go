@@ -1,5 +1,5 @@
-// Package block is the one file format of both tiers: an immutable, checksummed run of raw points or of
-// summaries, sorted by meter and then time. It also merges such runs and adds up summaries.
+// Package block is the file format of raw points in both tiers: an immutable, checksummed run of them,
+// sorted by meter and then time. It also merges such runs and adds up summaries.
 // docs/formats/blocks.md draws the layout.
 package block
 
@@ -17,15 +17,15 @@ import (
 
 const (
 	magic = "WSBK"
-	// Version 1 has no totals and no packed chunks, and is read as it is. Only a file with parts of buckets needs version 4.
-	// Version 3 differs from that only in that no Rest is cut into pieces.
-	plainVersion, partedVersion = 2, 4
+	// Earlier versions are read as they are.
 	// From version 5 on, a chunk or a cell of totals may lack some of the file's fields, and a file may have guides.
 	wideVersion = 5
 
 	checksumBytes = 4
 	// trailerBytes is the footer's length, the version and the magic.
-	trailerBytes   = 2 + 2 + len(magic)
+	trailerBytes = 2 + 2 + len(magic)
+	// Points are read from local disks, where a small page makes one meter's read cheap.
+	dataPageBytes  = 4 << 10
 	indexPageBytes = 32 << 10
 	// tailBytes covers the root index page, the footer and the trailer, so that one read opens a file.
 	tailBytes = indexPageBytes + 1<<10

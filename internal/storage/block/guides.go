@@ -78,7 +78,7 @@ func (g *guidesBuilder) keepLastRow(points *column.Points) {
 
 func (g *guidesBuilder) beginMeter(meter []byte) {
 	if !g.chosen && g.sink.size >= guideFrom {
-		g.roster, g.lasts, g.chosen = g.choose(g.roster, rosterShare, rosterPageBytes), g.choose(g.lasts, lastsShare, pointsShape{}.pageBytes()), true
+		g.roster, g.lasts, g.chosen = g.choose(g.roster, rosterShare, rosterPageBytes), g.choose(g.lasts, lastsShare, dataPageBytes), true
 	}
 	if g.roster != nil {
 		shared := 0

@@ -1,112 +1,62 @@
 package block
 
 import (
-	"bytes"
+	"encoding/binary"
+	"sync"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
 )
 
-// Before cluster format 3, summaries were stored in block files too. No node writes those any more. Tests do, to show that they
-// are still read, and as a plain reference for package summary.
+// Before cluster format 3, summaries were stored in block files too. Those are read until they have been rewritten.
 
-// Summarize gives each bucket of some points Whole, as clusters stored it before format 2. Closing the result closes the source.
-func Summarize(source point.Cursor[point.Series], bucket int64) point.Cursor[point.Summaries] {
-	return &summarizer{source: source, bucket: bucket}
-}
+func (summariesShape) kind() uint8 { return 2 }
 
-// SummarizeParts is Summarize, but gives each bucket as its Edge and its Rest, as format 2 did.
-func SummarizeParts(source point.Cursor[point.Series], bucket int64) point.Cursor[point.Summaries] {
-	return &summarizer{source: source, bucket: bucket, parted: true}
-}
-
-type summarizer struct {
-	source point.Cursor[point.Series]
-	bucket int64
-	parted bool
-	piece  *point.Series // the source's current piece, if it has rows from index taken on
-	taken  int
-	ended  bool
-	totals []Total
-	out    point.Summaries
-}
-
-// Next implements point.Cursor.
-func (s *summarizer) Next() (*point.Summaries, error) {
-	if err := s.fill(); s.piece == nil {
-		return nil, err
+// read relies on a chunk of summaries lacking only the last fields, which were added after it was written.
+func (shape summariesShape) read(d *decoder, s *point.Summaries, chunk *record, sel *point.Selector) error {
+	own := chunk.fieldsOf(d.fields).Len()
+	shape.reset(s, chunk.key.meter, 0, own)
+	if err := shape.decode(&d.Codec, s, chunk.body, chunk.key.time); err != nil {
+		return err
 	}
-	summariesShape{}.reset(&s.out, s.piece.Meter, 0, len(s.piece.Values))
-	s.totals = column.Resized(s.totals, len(s.piece.Values))
-	const mostParts = 2
-	for s.sameMeter() && len(s.out.Times)+mostParts <= column.MaxRows {
-		if err := s.addBucket(point.AlignDown(s.piece.Times[s.taken], s.bucket)); err != nil {
-			return nil, err
-		}
-	}
-	return &s.out, nil
-}
-
-// addBucket consumes the points of the bucket that begins at start, and appends its rows.
-func (s *summarizer) addBucket(start int64) error {
-	if !s.parted {
-		return s.addRow(start, start, s.bucket)
-	}
-	if s.within(start, 1) {
-		if err := s.addRow(start+int64(Edge), start, 1); err != nil {
-			return err
-		}
-	}
-	if s.within(start, s.bucket) {
-		return s.addRow(start+int64(Rest), start, s.bucket)
+	s.Fields = column.Resized(s.Fields, d.width(sel))
+	for i := own; i < len(s.Fields); i++ {
+		column.SetEmpty(&s.Fields[i], len(s.Times))
 	}
 	return nil
 }
 
-// within reports whether the meter's next point lies within width of start.
-func (s *summarizer) within(start, width int64) bool {
-	return s.sameMeter() && s.piece.Times[s.taken]-start < width
-}
+// A chunk with rows of several parts holds two other chunks, whose rows interleave.
+var halvesPool = sync.Pool{New: func() any { return new([2]point.Summaries) }}
 
-func (s *summarizer) sameMeter() bool {
-	return s.piece != nil && bytes.Equal(s.piece.Meter, s.out.Meter)
-}
-
-func (s *summarizer) fill() (err error) {
-	if s.piece == nil && !s.ended {
-		s.piece, err = s.source.Next()
-		s.taken, s.ended = 0, s.piece == nil && err == nil
+func (shape summariesShape) decode(c *column.Codec, s *point.Summaries, chunk []byte, firstTime int64) error {
+	body, halved := column.CutHalvedHead(chunk)
+	if !halved {
+		return c.DecodeSummaries(s, chunk, firstTime)
 	}
-	return err
-}
-
-// addRow consumes the points within width of start, which may span pieces, and gives their row the time at.
-func (s *summarizer) addRow(at, start, width int64) error {
-	count := 0
-	clear(s.totals)
-	for s.within(start, width) {
-		times, to := s.piece.Times, s.taken
-		for to < len(times) && times[to]-start < width {
-			to++
-		}
-		for f := range s.totals {
-			s.totals[f].Add(s.piece.Values[f][s.taken:to])
-		}
-		count += to - s.taken
-		s.taken = to
-		if to == len(times) {
-			s.piece = nil
-		}
-		if err := s.fill(); err != nil {
+	step, n := binary.Uvarint(body)
+	if n <= 0 || len(body) < n+4 || int64(binary.LittleEndian.Uint32(body[n:])) > int64(len(body)-n-4) {
+		return column.ErrMalformed
+	}
+	size, body := binary.LittleEndian.Uint32(body[n:]), body[n+4:]
+	halves := halvesPool.Get().(*[2]point.Summaries)
+	defer halvesPool.Put(halves)
+	for i, half := range [][]byte{body[:size], body[size:]} {
+		shape.reset(&halves[i], nil, 0, len(s.Fields))
+		if err := c.DecodeSummaries(&halves[i], half, firstTime+int64(i)*int64(step)); err != nil {
 			return err
 		}
 	}
-	s.out.Times, s.out.Counts = append(s.out.Times, at), append(s.out.Counts, int64(count))
-	for f := range s.totals {
-		s.totals[f].AppendTo(&s.out.Fields[f])
+	if len(halves[0].Times)+len(halves[1].Times) != column.Rows(chunk) {
+		return column.ErrMalformed
+	}
+	for at := [2]int{}; len(s.Times) < column.Rows(chunk); {
+		i := 0
+		if at[0] == len(halves[0].Times) || at[1] < len(halves[1].Times) && halves[1].Times[at[1]] < halves[0].Times[at[0]] {
+			i = 1
+		}
+		shape.extend(s, &halves[i], at[i], at[i]+1)
+		at[i]++
 	}
 	return nil
 }
-
-// Close implements point.Cursor.
-func (s *summarizer) Close() { s.source.Close() }

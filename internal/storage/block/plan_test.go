@@ -148,7 +148,7 @@ func TestStretchesTileAFileWithSeveralLevelsOfIndex(t *testing.T) {
 	r := fileOf(t, &sliceCursor[point.Series]{pieces})
 	for _, bytes := range []int64{1, 8 << 10, 100 << 10, 3 << 20, 1 << 30} {
 		plan, into := &SumPlan{file: r, sel: everything, scanned: []point.KeyRange{{}}}, NewSums(3, 0, stepsOf(10, 0), func(int) error { return nil })
-		stretches, more, err := plan.Stretches(bytes, int(r.Info().Size/max(bytes, int64(seriesShape{}.pageBytes())))+2)
+		stretches, more, err := plan.Stretches(bytes, int(r.Info().Size/max(bytes, int64(dataPageBytes)))+2)
 		for i := 0; i < len(stretches) && err == nil; i++ {
 			err = plan.AddStretch(stretches[i], into)
 		}

@@ -2,7 +2,6 @@ package block
 
 import (
 	"math/bits"
-	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
@@ -25,15 +24,6 @@ type pointsShape struct{}
 const pointsKind = 1
 
 func (pointsShape) kind() uint8 { return pointsKind }
-
-// Raw points are read from local disks, where a small page makes one meter's read cheap.
-func (pointsShape) pageBytes() int { return 4 << 10 }
-
-func (pointsShape) grain() int64 { return int64(time.Hour) }
-
-func (pointsShape) leads(int64) bool { return false }
-
-func (pointsShape) versionOf(record) uint16 { return wideVersion }
 
 type columnsShape struct{ pointsShape }
 

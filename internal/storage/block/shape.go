@@ -2,7 +2,6 @@ package block
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
@@ -10,32 +9,33 @@ import (
 
 // Piece is what a file holds and a cursor yields: raw points in either form, or summaries.
 type Piece interface {
-	point.Series | Columns | point.Summaries
+	Raw | point.Summaries
 }
+
+// Raw is points in either form. Only those are written.
+type Raw interface{ point.Series | Columns }
 
 // shape is all that differs between the kinds of piece.
 type shape[T Piece] interface {
 	kind() uint8
-	pageBytes() int
-	// grain is the span of time at whose multiples long chunks end.
-	grain() int64
-	// leads reports whether a row at that time must be in one chunk with the next.
-	leads(t int64) bool
-	// versionOf returns the oldest version of the format that has such a chunk.
-	versionOf(chunk record) uint16
 	// header returns what places the piece. A struct would be copied through memory, which costs as much as packing a short column.
 	header(piece *T) (meter []byte, partition uint32, times []int64)
-	// fits reports whether the piece can go into a file of so many fields.
-	fits(piece *T, fields int) bool
 	// reset empties the piece and names it, keeping its memory.
 	reset(piece *T, meter []byte, partition uint32, fields int)
 	// view makes dst share the rows of src from index from up to to.
 	view(dst, src *T, from, to int)
 	extend(dst, src *T, from, to int)
-	// write appends the chunk of a piece, which it may change. For points it also returns the columns that the chunk has.
-	write(e *encoder, dst []byte, piece *T) ([]byte, *column.Points)
 	// read makes the piece hold a chunk's rows. It may leave out what the selector's hints allow.
 	read(d *decoder, piece *T, chunk *record, sel *point.Selector) error
+}
+
+// rawShape is what a Writer needs too.
+type rawShape[T Raw] interface {
+	shape[T]
+	// fits reports whether the piece can go into a file of so many fields.
+	fits(piece *T, fields int) bool
+	// write appends the chunk of a piece, which it may change. It also returns the columns that the chunk has.
+	write(e *encoder, dst []byte, piece *T) ([]byte, *column.Points)
 }
 
 func shapeOf[T Piece]() shape[T] {
@@ -76,37 +76,8 @@ func (d *decoder) end(readAll bool) error {
 
 type summariesShape struct{}
 
-func (summariesShape) kind() uint8 { return 2 }
-
-// Summaries are read from a bucket, where a request costs more than its bytes, and large pages keep the
-// index shallow.
-func (summariesShape) pageBytes() int { return 32 << 10 }
-
-func (summariesShape) grain() int64 { return int64(24 * time.Hour) }
-
 func (summariesShape) header(s *point.Summaries) (meter []byte, partition uint32, times []int64) {
 	return s.Meter, 0, s.Times
-}
-
-func (summariesShape) fits(s *point.Summaries, fields int) bool { return len(s.Fields) == fields }
-
-//nolint:unparam // It implements shape.
-func (shape summariesShape) write(e *encoder, dst []byte, s *point.Summaries) ([]byte, *column.Points) {
-	return shape.encode(&e.Codec, dst, s), nil
-}
-
-// read relies on a chunk of summaries lacking only the last fields, which were added after it was written.
-func (shape summariesShape) read(d *decoder, s *point.Summaries, chunk *record, sel *point.Selector) error {
-	own := chunk.fieldsOf(d.fields).Len()
-	shape.reset(s, chunk.key.meter, 0, own)
-	if err := shape.decode(&d.Codec, s, chunk.body, chunk.key.time, sel); err != nil {
-		return err
-	}
-	s.Fields = column.Resized(s.Fields, d.width(sel))
-	for i := own; i < len(s.Fields); i++ {
-		column.SetEmpty(&s.Fields[i], len(s.Times))
-	}
-	return nil
 }
 
 func (summariesShape) reset(s *point.Summaries, meter []byte, _ uint32, fields int) {

@@ -100,30 +100,3 @@ func TestASumOverflowsAlikeHoweverItIsGrouped(t *testing.T) {
 		}
 	}
 }
-
-func TestSummarizeCountsEachPointInItsBucket(t *testing.T) {
-	rng := rand.New(rand.NewPCG(2, 5))
-	rows := randomRows(rng, 6, 5000)
-	for _, bucket := range []int64{1, 900, 1e5, 1e9} {
-		rest := rows
-		err := Each(Summarize(&pieces{rows, rng}, bucket), func(s *point.Summaries) error {
-			for i, start := range s.Times {
-				var want Total
-				n := 0
-				for ; n < len(rest) && rest[n].meter == string(s.Meter) && rest[n].time >= start && rest[n].time < start+bucket; n++ {
-					want.Add(rest[n].values[:1])
-				}
-				f := s.Fields[0]
-				if count, least, greatest, sum := want.Result(); n == 0 || start%bucket != 0 || s.Counts[i] != int64(n) ||
-					f.Counts[i] != count || f.Min[i] != least || f.Max[i] != greatest || f.Sum[i] != sum {
-					t.Fatalf("meter %s, bucket %d of %d: got %d points, want %d", s.Meter, start, bucket, s.Counts[i], n)
-				}
-				rest = rest[n:]
-			}
-			return nil
-		})
-		if err != nil || len(rest) > 0 {
-			t.Fatalf("%d points were left out: %v", len(rest), err)
-		}
-	}
-}

@@ -16,7 +16,7 @@ import (
 
 const widest = point.FieldSetSize
 
-func bytesOf[T Piece](t testing.TB, fields int, cursor point.Cursor[T]) []byte {
+func bytesOf[T Raw](t testing.TB, fields int, cursor point.Cursor[T]) []byte {
 	var file bytes.Buffer
 	w := NewWriter[T](&file, fields)
 	if err := w.AddAll(cursor); err != nil {
@@ -28,7 +28,7 @@ func bytesOf[T Piece](t testing.TB, fields int, cursor point.Cursor[T]) []byte {
 	return file.Bytes()
 }
 
-func readerOf[T Piece](t testing.TB, file []byte) *Reader[T] {
+func readerOf[T Raw](t testing.TB, file []byte) *Reader[T] {
 	r, err := Open[T](bytes.NewReader(file), int64(len(file)), "test", NewCache(1<<20))
 	if err != nil {
 		t.Fatal(err)
@@ -36,7 +36,7 @@ func readerOf[T Piece](t testing.TB, file []byte) *Reader[T] {
 	return r
 }
 
-func compacted[T Piece](t testing.TB, files []*Reader[T]) []byte {
+func compacted[T Raw](t testing.TB, files []*Reader[T]) []byte {
 	var file bytes.Buffer
 	if _, _, err := Compact(&file, files, point.KeyRange{}, math.MaxInt64); err != nil {
 		t.Fatal(err)
@@ -119,7 +119,6 @@ func TestFilesOfDifferentWidthsAreReadSummedAndJoined(t *testing.T) {
 	var days [][]Columns
 	var files []*Reader[point.Series]
 	var columns []*Reader[Columns]
-	var summaries []*Reader[point.Summaries]
 	for day, fields := range []int{3, 17, 63, widest} {
 		pieces := ownFields(rng, fields, int64(day)*int64(24*time.Hour))
 		file := bytesOf(t, fields, &sliceCursor[Columns]{pieces})
@@ -127,7 +126,6 @@ func TestFilesOfDifferentWidthsAreReadSummedAndJoined(t *testing.T) {
 			t.Fatalf("with %d fields, columns and series give different files", fields)
 		}
 		days, files, columns = append(days, pieces), append(files, readerOf[point.Series](t, file)), append(columns, readerOf[Columns](t, file))
-		summaries = append(summaries, readerOf[point.Summaries](t, bytesOf(t, fields, Summarize(asSeries(pieces, fields), 2e8))))
 	}
 	all := func() point.Cursor[point.Series] {
 		return Merge(asSeries(days[0], widest), asSeries(days[1], widest), asSeries(days[2], widest), asSeries(days[3], widest))
@@ -155,10 +153,6 @@ func TestFilesOfDifferentWidthsAreReadSummedAndJoined(t *testing.T) {
 		if want := figuresOf(ofRows); !joined.hasTotals() || !reflect.DeepEqual(figuresOf(ofJoined), want) || !reflect.DeepEqual(figuresOf(ofFiles), want) {
 			t.Fatalf("%+v gives other sums, or the file has no totals", sel)
 		}
-	}
-	got := readerOf[point.Summaries](t, compacted(t, summaries)).Scan(everything)
-	if !bytes.Equal(bytesOf(t, widest, got), bytesOf(t, widest, Summarize(all(), 2e8))) {
-		t.Fatal("the joined summaries differ from those of all the points")
 	}
 }
 

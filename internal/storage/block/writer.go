@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"sort"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
@@ -14,32 +15,28 @@ import (
 
 // Writer writes one file in bounded memory. Its bytes depend only on the rows, not on how they were cut
 // into pieces. After an error, every call returns that error.
-type Writer[T Piece] struct {
+type Writer[T Raw] struct {
 	pageSink
-	shape shape[T]
+	shape rawShape[T]
 	codec encoder
 	info  Info
-	// version is the oldest that has all the chunks so far.
-	version uint16
 
 	pending T     // rows that are not yet a chunk; with no rows, it still names the last meter
 	last    int64 // the time of the last row
 	chunk   record
 	chunks  *treeBuilder
 
-	guides *guidesBuilder // nil in a file of summaries
+	guides *guidesBuilder // nil if the file will keep none
 	totals *totalsBuilder // nil if the file will keep none
 	// compacting is set if a Compaction gathers the totals.
 	compacting bool
 }
 
 // NewWriter starts a file whose pieces have the given number of fields. It writes a page at a time.
-func NewWriter[T Piece](out io.Writer, fields int) *Writer[T] {
-	w := &Writer[T]{pageSink: pageSink{out: out}, shape: shapeOf[T](), info: Info{Fields: fields}, version: plainVersion}
-	w.chunks, w.codec.fields = newTreeBuilder(&w.pageSink, w.shape.pageBytes(), 0), fields
-	if w.shape.kind() == pointsKind {
-		w.totals, w.guides = newTotalsBuilder(), newGuidesBuilder(&w.pageSink, &w.codec.decoder)
-	}
+func NewWriter[T Raw](out io.Writer, fields int) *Writer[T] {
+	w := &Writer[T]{pageSink: pageSink{out: out}, shape: shapeOf[T]().(rawShape[T]), info: Info{Fields: fields}}
+	w.chunks, w.codec.fields = newTreeBuilder(&w.pageSink, dataPageBytes, 0), fields
+	w.totals, w.guides = newTotalsBuilder(), newGuidesBuilder(&w.pageSink, &w.codec.decoder)
 	return w
 }
 
@@ -94,15 +91,11 @@ func (w *Writer[T]) AddMeter(piece *T) error {
 // longChunk is the length from which a chunk's header costs little. A chunk ends when it is full, or when it is
 // long and reaches a new grain of time. Files that are cut at grains therefore have the same chunks as their
 // union, which lets a Compaction copy them.
-const longChunk = 160
+const longChunk, grain = 160, int64(time.Hour)
 
 // room returns how many of the coming rows belong in the chunk that has the held ones.
 func (w *Writer[T]) room(held, coming []int64) int {
 	coming = coming[:min(len(coming), column.MaxRows-len(held))]
-	if len(coming) > 0 && len(held)+len(coming) == column.MaxRows && w.shape.leads(coming[len(coming)-1]) {
-		start, _ := PartAt(coming[len(coming)-1])
-		coming = coming[:sort.Search(len(coming), func(i int) bool { return coming[i] >= start })]
-	}
 	short := longChunk - len(held)
 	if max(short, 0) >= len(coming) {
 		return len(coming)
@@ -113,7 +106,6 @@ func (w *Writer[T]) room(held, coming []int64) int {
 	} else {
 		reached = held[len(held)-1]
 	}
-	grain := w.shape.grain()
 	if point.AlignDown(coming[len(coming)-1], grain) <= reached {
 		return len(coming)
 	}
@@ -175,9 +167,7 @@ func (w *Writer[T]) encode(rows *T) {
 		chunk := &w.chunk
 		body, points := w.shape.write(&w.codec, chunk.body[:0], rows)
 		chunk.key.meter, chunk.key.time, chunk.partition, chunk.body = meter, times[0], partition, body
-		if points != nil {
-			chunk.setFields(points.Fields, w.info.Fields)
-		}
+		chunk.setFields(points.Fields, w.info.Fields)
 		w.addChunk(chunk, points)
 		if !w.compacting && w.keepsTotals() {
 			w.totals.addPoints(partition, meter, points, w.codec.Sums(points))
@@ -195,11 +185,6 @@ func (w *Writer[T]) keepsTotals() bool {
 
 // addChunk takes an encoded chunk, and its points if they are at hand.
 func (w *Writer[T]) addChunk(chunk *record, points *column.Points) {
-	if chunk.absent != 0 {
-		w.version = wideVersion
-	} else if w.version < wideVersion {
-		w.version = max(w.version, w.shape.versionOf(*chunk))
-	}
 	w.chunks.add(0, chunk)
 	if w.guides != nil {
 		w.guides.add(chunk, points)
@@ -220,7 +205,7 @@ func (w *Writer[T]) Close() (Info, error) {
 	}
 	f.RootSize = uint32(w.writePage(page, 0).size)
 	page.bytes, _ = binary.Append(page.bytes, binary.LittleEndian, f) // It fails only for types of no fixed size.
-	w.write(appendTrailer(nil, int(w.writePage(page, 0).size), w.version))
+	w.write(appendTrailer(nil, int(w.writePage(page, 0).size), wideVersion))
 	w.info.Size = w.size
 	return w.info, w.err
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/block/blocktest"
 	"github.com/veltra-grid/wattshed/internal/storage/cold/coldtest"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 	"github.com/veltra-grid/wattshed/internal/storage/summary"
@@ -22,21 +23,14 @@ func untile(r *coldtest.Rig) {
 	l := &objstore.Labour{Store: objstore.New(r, r.Objects)}
 	for _, segments := range [][]segment{old.Segments, old.Merging} {
 		for i := range segments {
-			s, summarize := &segments[i], block.SummarizeParts
+			s, summarize := &segments[i], blocktest.SummarizeParts
 			if s.From == old.Segments[0].From {
-				summarize = block.Summarize
+				summarize = blocktest.Summarize
 			}
 			err := l.PutFile(objstore.FileOf[point.Summaries](*s), func() error { return nil }, func(out io.Writer) error {
-				w := block.NewWriter[point.Summaries](out, 1)
-				err := block.Each(summarize(r.Written(s.From, s.To), int64(r.Config.ColdBucket)), func(piece *point.Summaries) error {
-					if !s.Keys().Contains(piece.Meter) {
-						return nil
-					}
-					return w.Add(piece)
-				})
-				info, closeErr := w.Close()
+				info, err := blocktest.WriteLegacy(out, summarize(r.Written(s.From, s.To), int64(r.Config.ColdBucket)), s.Keys())
 				s.Tiled, s.Rows, s.SummaryBytes = false, info.Rows, info.Size
-				return errors.Join(err, closeErr)
+				return err
 			})
 			if err != nil {
 				r.T.Fatal(err)

@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/backup"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/block/blocktest"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/cold/coldtest"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
@@ -41,10 +42,10 @@ func audit(r *coldtest.Rig, c *catalog.Catalog) {
 		r.T.Fatalf("%s does not survive encoding: %v", c.Encode(), err)
 	}
 	tier, width := NewTier(r, r.Objects, 1<<20), int64(r.Config.ColdBucket)
-	want, _ := flatten(block.Summarize(r.Written(c.RetainedFrom, c.Below), width))
+	want, _ := flatten(blocktest.Summarize(r.Written(c.RetainedFrom, c.Below), width))
 	cursors := []point.Cursor[point.Summaries]{tier.Summaries(c, everything)}
 	if r.Config.KeepRaw {
-		cursors = append(cursors, block.Summarize(tier.Raw(c, everything), width))
+		cursors = append(cursors, blocktest.Summarize(tier.Raw(c, everything), width))
 	}
 	for _, cursor := range cursors {
 		if got, err := flatten(cursor); err != nil || !reflect.DeepEqual(got, want) {

@@ -1,17 +1,11 @@
 package column
 
 import (
-	"encoding/binary"
-
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
-// AppendHalvedHead begins a chunk of two or more summaries that holds two other chunks. It has the mark of a packed one.
-func AppendHalvedHead(dst []byte, rows int) []byte {
-	return binary.LittleEndian.AppendUint16(dst, packedMark<<rowBits|uint16(rows-1))
-}
-
-// CutHalvedHead returns what follows such a head, if a chunk of summaries has one.
+// CutHalvedHead returns the rest of a chunk of summaries that holds two other chunks, as cluster format 2 wrote some. Its head has
+// the mark of a packed chunk.
 func CutHalvedHead(chunk []byte) (rest []byte, halved bool) {
 	if !isPacked(chunk) {
 		return nil, false

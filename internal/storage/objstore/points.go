@@ -45,7 +45,7 @@ func (y yielding[T]) Next() (*T, error) {
 }
 
 // WriteAll returns a function that writes a cursor's pieces as one block file.
-func WriteAll[T block.Piece](cursor point.Cursor[T], fields int) func(io.Writer) (block.Info, error) {
+func WriteAll[T block.Raw](cursor point.Cursor[T], fields int) func(io.Writer) (block.Info, error) {
 	return func(out io.Writer) (block.Info, error) {
 		w := block.NewWriter[T](out, fields)
 		if err := w.AddAll(cursor); err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/command/bench/fleet"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/block/blocktest"
 )
 
 var (
@@ -23,7 +24,7 @@ var (
 func repeated(series []point.Series, meters int, window Window) []byte {
 	var days []point.Summaries
 	for i := range series {
-		days = append(days, *must(block.SummarizeParts(&pieces{series: series[i : i+1], sel: point.Selector{From: origin, To: origin + day}}, window.Bucket).Next()))
+		days = append(days, *must(blocktest.SummarizeParts(&pieces{series: series[i : i+1], sel: point.Selector{From: origin, To: origin + day}}, window.Bucket).Next()))
 	}
 	return written(window, Sizes{}, func(w *Writer) (err error) {
 		for m := range meters {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/block/blocktest"
 )
 
 const second = 1000 * millisecond
@@ -159,7 +160,7 @@ func TestABucketWithMorePartitionsThanPiecesKeepsEveryPointAndNoWrongFlow(t *tes
 	file, s, sel := summarized(series, rng, window, tiny, testKinds...), newShelf(), point.Selector{To: math.MaxInt64, Fields: fields}
 	steps := point.Selector{Steps: every(day, 0)}
 	sameRows(t, "the buckets", answer(t, block.WholeBuckets(Scan(s.windows([][][]byte{{file}}), sel, s.ahead(1<<20))), steps, false),
-		answer(t, block.Summarize(&pieces{series: series, sel: sel}, day), steps, false))
+		answer(t, blocktest.Summarize(&pieces{series: series, sel: sel}, day), steps, false))
 	flows := flowsOf([][][]byte{{file}})[0]
 	for _, flow := range flows {
 		if within := func(s point.Series) bool {

@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/block/blocktest"
 	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
@@ -59,7 +60,7 @@ func TestAnswersAreTheSameWhicheverLevelServesThem(t *testing.T) {
 				// A bucket's sum of long decimals is rounded when it is stored, and by no level after that.
 				reference := func() point.Cursor[point.Summaries] {
 					if exact {
-						return block.SummarizeParts(&pieces{series: series, sel: sel}, bucket)
+						return blocktest.SummarizeParts(&pieces{series: series, sel: sel}, bucket)
 					}
 					return Scan(s.windows(stored[0]), point.Selector{Meters: sel.Meters, Keys: sel.Keys, From: sel.From, To: sel.To}, s.ahead(1<<20))
 				}
@@ -104,7 +105,7 @@ func TestBucketsKeepBothTheirOrderedExtremesAndTheirFirstZeros(t *testing.T) {
 	stored := s.windows(layouts([]point.Series{series}, rng, Window{origin, origin + buckets*second, second}, 3)[2])
 	steps := point.Selector{Steps: every(second, 0)}
 	sameRows(t, "whole buckets", answer(t, block.WholeBuckets(Scan(stored, sel, s.ahead(1<<20))), steps, false),
-		answer(t, block.Summarize(&pieces{series: []point.Series{series}, sel: sel}, second), steps, false))
+		answer(t, blocktest.Summarize(&pieces{series: []point.Series{series}, sel: sel}, second), steps, false))
 	next := 0
 	err := block.Each(block.WholeRests(Scan(stored, sel, s.ahead(1<<20))), func(s *point.Summaries) error {
 		for i, count := range s.Counts {
@@ -135,8 +136,8 @@ func TestASumSaysWhereBucketsAreStoredWhole(t *testing.T) {
 	series, window := randomFleet(rand.New(rand.NewPCG(3, 3)), 20, 2, second, 100), Window{origin, origin + 100*second, second}
 	file := written(window, tiny, func(w *Writer) error {
 		return block.Each(block.Merge(
-			block.Summarize(&pieces{series: series, sel: point.Selector{To: origin + 50*second}}, second),
-			block.SummarizeParts(&pieces{series: series, sel: point.Selector{From: origin + 50*second, To: window.To}}, second)), w.Add)
+			blocktest.Summarize(&pieces{series: series, sel: point.Selector{To: origin + 50*second}}, second),
+			blocktest.SummarizeParts(&pieces{series: series, sel: point.Selector{From: origin + 50*second, To: window.To}}, second)), w.Add)
 	})
 	for from, want := range map[int64]bool{origin + 49*second: true, origin + 50*second: false} {
 		s, sel := newShelf(), point.Selector{From: from, To: window.To, Steps: every(10*second, 0)}
@@ -144,7 +145,7 @@ func TestASumSaysWhereBucketsAreStoredWhole(t *testing.T) {
 		if got := must(Sum(s.sources(file), sel, nil, s.ahead(1<<20), sums)); got != want {
 			t.Errorf("from %d on, it says %v", from-origin, got)
 		}
-		sameRows(t, "the sum", rowsOf("", sums, 0), answer(t, block.Summarize(&pieces{series: series, sel: sel}, second), sel, true))
+		sameRows(t, "the sum", rowsOf("", sums, 0), answer(t, blocktest.Summarize(&pieces{series: series, sel: sel}, second), sel, true))
 	}
 }
 

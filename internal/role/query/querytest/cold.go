@@ -9,6 +9,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/block/blocktest"
 	"github.com/veltra-grid/wattshed/internal/storage/summary"
 )
 
@@ -51,7 +52,7 @@ func (g *group) summarize(window summary.Window) *summary.File {
 	w, points := summary.NewWriter(&file, window), g.points.Scan(point.Selector{From: window.From, To: window.To})
 	w.Sizes = summary.Sizes{PageBytes: 1 << 10, TileMeters: 3, MaxTileBytes: 16 << 10, LeafBytes: 32, IndexBytes: 64, BandRows: 2, FanOut: 2}
 	if g.Unparted {
-		must(0, block.Each(block.Summarize(points, window.Bucket), w.Add))
+		must(0, block.Each(blocktest.Summarize(points, window.Bucket), w.Add))
 	} else {
 		must(0, w.AddPoints(block.ColumnsOf(points), g.settings.FieldKinds.Of(g.settings.Fields)))
 	}
