@@ -203,14 +203,26 @@ func (c *chunkCursor) at(row int) []byte {
 }
 
 // Cache holds the decoded chunks of any number of files, in bounded memory. It is safe for concurrent use.
-type Cache struct{ chunks *block.LRU[cacheKey, *chunk] }
+type Cache struct {
+	chunks *block.LRU[cacheKey, *chunk]
+	sieves *block.LRU[cacheKey, sieve]
+}
+
+// entryBytes is about what an empty entry of a Cache takes.
+const entryBytes = 256
 
 // NewCache returns a Cache of about so many bytes.
-func NewCache(bytes int64) *Cache { return &Cache{block.NewLRU[cacheKey, *chunk](bytes)} }
+func NewCache(bytes int64) *Cache {
+	return &Cache{block.NewLRU[cacheKey, *chunk](bytes - bytes/5), block.NewLRU[cacheKey, sieve](bytes / 5)}
+}
 
 // cacheKey names a chunk by its content, so that a new version finds those that have not changed.
 type cacheKey struct {
 	chunkRef
 	rows   int
 	tagged bool
+}
+
+func (b *blockRef) keyOf(chunk int) cacheKey {
+	return cacheKey{b.chunks[chunk], b.rows, chunk >= firstLabelChunk}
 }

@@ -25,15 +25,21 @@ func isAmong(values []string, value []byte) bool {
 	return values[i] == string(value)
 }
 
+// searchable yields the labels that have few enough values to search for.
+func (m *Match) searchable(yield func(label int, values []string) bool) {
+	const mostValues = 32
+	for label, values := range m {
+		if len(values) > 0 && len(values) <= mostValues && !yield(label, values) {
+			return
+		}
+	}
+}
+
 // likelyRows appends, in order, the rows of a block that match by whichever label is the rarest there. It reports false if no label
 // has few enough values to search for.
 func (m *Match) likelyRows(rows []int, b *openBlock) ([]int, bool) {
-	const mostValues = 32
 	rarest, fewest := -1, math.MaxInt
-	for label, values := range m {
-		if len(values) == 0 || len(values) > mostValues {
-			continue
-		}
+	for label, values := range m.searchable {
 		count := 0
 		for _, value := range values {
 			count += bytes.Count(b.chunks[firstLabelChunk+label].tags, []byte{tagOf([]byte(value))})

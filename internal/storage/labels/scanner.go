@@ -43,6 +43,8 @@ type Scanner struct {
 	// likely has its rows that may match the hint, if hinted is set. Both are known once it has been searched.
 	likely           []int
 	searched, hinted bool
+	// sifts is set if blocks that the hint never matches may be left unread.
+	sifts bool
 }
 
 type openBlock struct {
@@ -86,7 +88,7 @@ func (f *File) endsBefore(block int, meter []byte) bool {
 
 // Next moves to the next meter, and reports whether there is one.
 func (s *Scanner) Next() bool {
-	for s.Meter = nil; s.open(); {
+	for s.Meter, s.sifts = nil, s.scan.Cache != nil; s.open(); {
 		b := &s.window[0]
 		from := s.row
 		s.skipUnlikely(b)
@@ -201,16 +203,20 @@ func (s *Scanner) fill() error {
 	if run == nil {
 		run, width = InTurn, 1
 	}
-	s.window = make([]openBlock, min(width, len(s.unread)))
+	s.window = make([]openBlock, 0, min(width, len(s.unread)))
 	var missing []*openBlock
-	for i := range s.window {
-		b := &s.window[i]
-		b.index, b.rows = s.unread[i], s.file.blocks[s.unread[i]].rows
-		if s.load(b, nil) != nil {
+	for ; len(s.unread) > 0 && len(s.window) < width; s.unread = s.unread[1:] {
+		ref := &s.file.blocks[s.unread[0]]
+		if s.sifts && s.scan.Cache.rulesOut(&s.scan.Hint, ref) {
+			s.passed += ref.rows
+			continue
+		}
+		s.window = append(s.window, openBlock{index: s.unread[0], rows: ref.rows})
+		if b := &s.window[len(s.window)-1]; s.load(b, nil) != nil {
 			missing = append(missing, b)
 		}
 	}
-	if s.unread = s.unread[len(s.window):]; len(missing) == 0 {
+	if len(missing) == 0 {
 		return nil
 	}
 	return run(len(missing), func(i int) error {
@@ -235,15 +241,18 @@ func (s *Scanner) load(b *openBlock, stored [][]byte) (err error) {
 			if c == nil {
 				return nil, 0, s.file.damaged(ref.offset, "a block is malformed")
 			}
-			return c, int64(256 + cap(c.texts) + 4*cap(c.marks) + cap(c.tags)), nil
+			return c, int64(entryBytes + cap(c.texts) + 4*cap(c.marks) + cap(c.tags)), nil
 		}
 		switch {
 		case isLabel && !slices.Contains(s.scan.Labels, i-firstLabelChunk):
 		case s.scan.Cache == nil:
 			b.chunks[i].chunk, _, err = decode()
 		default:
-			b.chunks[i].chunk, err = s.scan.Cache.chunks.Get(cacheKey{ref.chunks[i], ref.rows, isLabel}, decode)
+			b.chunks[i].chunk, err = s.scan.Cache.chunks.Get(ref.keyOf(i), decode)
 		}
+	}
+	if err == nil && s.sifts {
+		s.scan.Cache.keepSieves(&s.scan.Hint, ref, b)
 	}
 	return err
 }
