@@ -78,7 +78,7 @@ func TestARouterThatServesWhatItCanStaysReadyWithoutControl(t *testing.T) {
 
 	r.Process("c1").Kill()
 	status := r.judged("r1", "degraded", "control_unreachable")
-	if len(status.Nodes) != 8 || status.Nodes[0].State != "unknown" || status.Settled {
+	if len(status.Nodes) != 8 || status.Nodes[0].State != "down" || status.Nodes[7].State != "unknown" || status.Settled {
 		t.Errorf("without control the status is %+v", status)
 	}
 

@@ -5,7 +5,7 @@ import "github.com/veltra-grid/wattshed/internal/data/timeline"
 // LoadHistory is the load that the control leader has seen. Every rate is in points stored a second.
 type LoadHistory struct {
 	Time int64 // cluster time
-	// Latest covers the last few seconds. It is nil if the leader did not see them.
+	// Latest covers the last 4 to 30 seconds. It is nil if the leader did not see them.
 	Latest *LoadStep
 	// Steps are in order of time. The leader did not see a time that none covers.
 	Steps []LoadStep

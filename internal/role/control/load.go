@@ -16,8 +16,9 @@ import (
 const (
 	// loadSteps is how many steps each span of history has.
 	loadSteps = 60
-	// latestLoad is the time that the latest rates are a mean of.
-	latestLoad = 4 * time.Second
+	// The latest rates are a mean of latestLoad at least. Since meters may report in step, it is of steadyLoad, two usual reporting
+	// periods, unless a scheme began or a group fell silent in that time.
+	latestLoad, steadyLoad = 4 * time.Second, 30 * time.Second
 	// Each answer puts off the next by loadGap for each rate in it, so that callers cannot keep the leader busy.
 	loadGap = 2 * time.Microsecond
 )
@@ -157,9 +158,9 @@ func (s *loadSlot) step() *cluster.LoadStep {
 	return step
 }
 
-// slots returns the slots of the shortest ring that covers the span, and the sum of the last few
-// seconds, which is nil if the leader did not see them. The caller may read both without the lock.
-func (h *loadLog) slots(now int64, span time.Duration) (slots []*loadSlot, latest *loadSlot) {
+// slots returns the slots of the shortest ring that covers the span, and the sum of the latest
+// ones, which is nil if the leader did not see them. The caller may read both without the lock.
+func (h *loadLog) slots(now, threshold int64, span time.Duration) (slots []*loadSlot, latest *loadSlot) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	since := func(ring []*loadSlot, age time.Duration) []*loadSlot {
@@ -171,7 +172,12 @@ func (h *loadLog) slots(now int64, span time.Duration) (slots []*loadSlot, lates
 		slots[len(slots)-1] = joined(slots[len(slots)-1:])
 	}
 	if recent := since(h.rings[0], latestLoad); len(recent) > 0 {
-		latest = joined(recent)
+		heard, steady := joined(recent).groups, since(h.rings[0], max(latestLoad, time.Duration(now-max(threshold, now-int64(steadyLoad)))))
+		first := len(steady) - len(recent)
+		for first > 0 && maps.EqualFunc(steady[first-1].groups, heard, func(a, b flow) bool { return true }) {
+			first--
+		}
+		latest = joined(steady[first:])
 	}
 	return slots, latest
 }
@@ -180,7 +186,13 @@ func (l *leader) load(span time.Duration) (*cluster.LoadHistory, error) {
 	l.mu.Lock()
 	history := &cluster.LoadHistory{Time: l.liveTime()}
 	l.mu.Unlock()
-	slots, latest := l.loads.slots(history.Time, span)
+	threshold := int64(0)
+	for _, scheme := range l.view().Timeline.Schemes() {
+		if scheme.Effective <= history.Time {
+			threshold = max(threshold, scheme.Effective)
+		}
+	}
+	slots, latest := l.loads.slots(history.Time, threshold, span)
 	rates := 1
 	for _, s := range slots {
 		rates += len(s.partitions)

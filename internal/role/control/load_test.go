@@ -31,9 +31,20 @@ func TestLoadIsWhatWasStored(t *testing.T) {
 	var r loadRig
 	for stored, want := range map[int64][]float64{400: {100, 300}, 200: {50, 150}, 0: {0, 0}} {
 		r.run(10, stored, 100, 300)
-		_, latest := r.slots(r.last.Clock, time.Minute)
+		_, latest := r.slots(r.last.Clock, r.last.Clock, time.Minute)
 		if step := latest.step(); step.Stored != float64(stored) || !slices.Equal(step.Rates, want) {
 			t.Errorf("with %d stored: %+v", stored, step)
+		}
+	}
+}
+
+func TestTheLatestLoadIsSteadyThoughMetersReportInStep(t *testing.T) {
+	var r loadRig
+	for second := range 100 {
+		burst := int64(1500 * (1 - min(1, second%15)))
+		r.run(1, burst, burst, 0)
+		if _, latest := r.slots(r.last.Clock, 0, time.Minute); second > 40 && (latest.step().Stored < 90 || latest.step().Stored > 150) {
+			t.Fatalf("after %d s at a mean of 100: %+v", second, latest.step())
 		}
 	}
 }
@@ -43,12 +54,12 @@ func TestLoadHistoryIsBoundedAndHasAHoleForASilence(t *testing.T) {
 	r.run(30*3600, 4, 1, 3)
 	silent := r.last.Clock
 	r.last.Clock += int64(30 * time.Second)
-	if _, latest := r.slots(r.last.Clock, time.Minute); latest != nil {
+	if _, latest := r.slots(r.last.Clock, r.last.Clock, time.Minute); latest != nil {
 		t.Errorf("an old load is given as the latest: %+v", latest)
 	}
 	r.run(10, 4, 1, 3)
 	for i, span := range loadSpans {
-		slots, _ := r.slots(r.last.Clock, span)
+		slots, _ := r.slots(r.last.Clock, r.last.Clock, span)
 		if len(r.rings[i]) > loadSteps+1 || time.Duration(r.last.Clock-slots[0].from) < span*9/10 {
 			t.Errorf("%v: %d slots reach back to %d", span, len(r.rings[i]), slots[0].from)
 		}

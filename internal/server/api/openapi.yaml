@@ -736,7 +736,7 @@ components:
       type: object
       additionalProperties: false
       required: [time, steps]
-      description: "`latest` covers the last few seconds, and is absent if they were not seen. Nor was any time that no step covers"
+      description: "`latest` covers the last 4 to 30 seconds, and is absent if they were not seen. Nor was any time that no step covers"
       properties:
         time: *time
         latest: {$ref: "#/components/schemas/LoadStep"}
