@@ -109,7 +109,8 @@ func TestSigningInAndFindingAMeter(t *testing.T) {
 	c := localtest.Start(t, local.Config{Stores: 1, Secure: true, Settings: []string{"--lead=1s", "--autopilot=false"}})
 	api, p := localtest.Client(t, c), browse(t, c.RouterURLs()[0])
 	signIn := func(token string) { p.do(chromedp.SendKeys(chromedp.CSS("#token"), token+"\r")) }
-	p.shows("#refusal", "needs a read token")
+	p.shows("#refusal", "needs a read token.")
+	p.shows("#sign-in", "wattshed token create")
 	signIn("“quoted”")
 	p.shows("#refusal", "curly quote")
 	p.do(chromedp.Reload())

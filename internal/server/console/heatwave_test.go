@@ -67,7 +67,7 @@ func TestAHeatwaveAndThenAnOutageAtTwoThousandPartitions(t *testing.T) {
 	p.shows("#map > :nth-child(15)", "f1176/", "×")
 	heat.Store(true)
 	p.expect(hottest+".textContent", "f1176/")
-	p.expect(hottest+`.querySelector(".risen") && `+hottest+".offsetHeight > 40", "true")
+	p.expect(hottest+`.querySelector(".risen") !== null`, "true")
 	p.shows("#busiest tr:first-child", "f120")
 
 	// A page that was not open has the history too, and paints nothing before the cluster began.

@@ -1,6 +1,8 @@
 // The router's answers, asked for with precision=ms. Times are milliseconds since the Unix epoch,
 // and the durations among the settings are nanoseconds.
 
+import { instant } from "./page.js";
+
 /**
  * @typedef {{version: number, effective: number, begins: number[], ends: number[], reason?: string}} Scheme
  * @typedef {{horizon: number, time: number, schemes: Scheme[]}} Timeline
@@ -11,7 +13,7 @@
  * @typedef {{health: "ok" | "degraded" | "failing", problems: {kind: string, message: string}[], nodes: NodeStatus[]}} Status
  * @typedef {{from: number, to: number, stored: number, partitions: number[], rates: number[], groups: number[]}} LoadStep
  * @typedef {{time: number, latest?: LoadStep, steps: LoadStep[]}} Load
- * @typedef {{cold_bucket: number, fields: string[], meter_tag: string, measurements?: string[] | null}} Settings
+ * @typedef {{cold_bucket: number, fields: string[], meter_tag: string, measurements?: string[] | null, field_kinds?: Record<string, string>}} Settings
  * @typedef {{count: number, min: number, max: number, sum: number}} Summary
  * @typedef {{meter: string, time: number, end?: number} & Record<string, unknown>} Row
  * @typedef {{rows: Row[], from: number, to: number, complete?: boolean}} Rows
@@ -19,6 +21,14 @@
 
 export const nanosPerMilli = 1e6;
 const requestTimeout = 15_000;
+
+let answeredAt = Date.now();
+
+/** Says why a request has no answer. */
+export function silence() {
+  const brief = 3000;
+  return Date.now() - answeredAt < brief ? `waiting for the router at ${location.host}` : `the router at ${location.host} has not answered since ${instant(answeredAt)} UTC`;
+}
 
 /** The router wants a token, or a stronger one. */
 export class Unauthorized extends Error {}
@@ -30,17 +40,20 @@ export const messageOf = (error) => error instanceof Error ? error.message : Str
  * @param {string} path
  * @param {Record<string, string | number>} [parameters]
  * @param {AbortSignal} [signal] ends a request whose answer is no longer wanted
+ * @param {number} [timeout]
  * @returns {Promise<any>}
  */
-export async function get(path, parameters = {}, signal = undefined) {
+export async function get(path, parameters = {}, signal = undefined, timeout = requestTimeout) {
   const query = new URLSearchParams({ precision: "ms" });
   for (const [name, value] of Object.entries(parameters)) query.set(name, String(value));
   const token = sessionStorage.getItem("token") ?? "";
   if (/[^!-~]/.test(token)) throw new Unauthorized("That is not a token: it has a space, a curly quote or another such character.");
   const response = await fetch(`${path}?${query}`, {
     headers: token ? { Authorization: `Token ${token}` } : {},
-    signal: AbortSignal.any([AbortSignal.timeout(requestTimeout), ...signal ? [signal] : []]),
-  });
+    signal: AbortSignal.any([AbortSignal.timeout(timeout), ...signal ? [signal] : []]),
+  }).catch((error) => { throw error instanceof TypeError || error.name === "TimeoutError" ? new Error(silence()) : error; });
+  answeredAt = Date.now();
+  if (response.status === 401 && !token) throw new Unauthorized("This cluster needs a read token.");
   if (!response.ok) {
     const { message = `the answer was ${response.status}` } = await response.json().catch(() => ({}));
     throw response.status === 401 || response.status === 403 ? new Unauthorized(message) : new Error(message);

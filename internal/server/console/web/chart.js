@@ -1,4 +1,4 @@
-// The chart of one field of one meter.
+// The charts, and the series of one field of one meter.
 
 import { get, nanosPerMilli } from "./api.js";
 import { findGaps, stretch } from "./gaps.js";
@@ -19,9 +19,9 @@ const height = 280, line = "#2f86d4", faint = "#778796", rule = "#77879633", cut
 // Beside its widest label, an axis needs tickRoom for its ticks.
 const axisFont = "12px system-ui, sans-serif", tickRoom = 20;
 
-const box = byId("chart", HTMLElement), ruler = new OffscreenCanvas(0, 0).getContext("2d");
-/** @type {{plot: uPlot, series: Series, rows: ChartRow[]} | undefined} */
-let shown;
+const meterBox = byId("chart", HTMLElement), ruler = new OffscreenCanvas(0, 0).getContext("2d");
+/** @type {Map<HTMLElement, {plot: uPlot, series: Series, rows: ChartRow[]}>} */
+const shown = new Map();
 
 /** @param {Row} row @param {string} field @returns {Sample[]} */
 function samplesOf(row, field) {
@@ -89,14 +89,14 @@ function columnsOf(rows) {
   ];
 }
 
-/** @param {uPlot} plot */
-function drawCutovers(plot) {
+/** @param {uPlot} plot @param {number[]} cutovers */
+function drawCutovers(plot, cutovers) {
   const { ctx, bbox } = plot;
   ctx.save();
   ctx.strokeStyle = cutover;
   ctx.setLineDash([4, 3]);
   ctx.beginPath();
-  for (const time of shown?.series.cutovers ?? []) {
+  for (const time of cutovers) {
     ctx.moveTo(plot.valToPos(time, "x", true), bbox.top);
     ctx.lineTo(plot.valToPos(time, "x", true), bbox.top + bbox.height);
   }
@@ -123,8 +123,8 @@ function axisWidth(labels) {
   return tickRoom + Math.ceil(Math.max(0, ...labels.map((label) => ruler.measureText(label).width)));
 }
 
-/** @param {string} field @returns {uPlot.Options} */
-function options(field) {
+/** @param {string} field @param {HTMLElement} box @returns {uPlot.Options} */
+function options(field, box) {
   const axis = { font: axisFont, stroke: faint, grid: { stroke: rule, width: 1 }, ticks: { stroke: rule } };
   // A sample with no neighbour has no line, so it needs its dot however dense the others are.
   /** @type {uPlot.Series.Points} */
@@ -138,37 +138,48 @@ function options(field) {
     tzDate: (time) => uPlot.tzDate(new Date(time), "Etc/UTC"),
     fmtDate: (template) => uPlot.fmtDate(template.replace("{h}{aa}", "{HH}:00").replace("{h}", "{HH}").replace("{aa}", "").replace(/\{M\}\/\{D\}(\/\{YY\})?/, "{D} {MMM}")),
     cursor: { drag: { x: false, y: false } },
-    scales: { x: { range: (_, min, max) => [shown?.series.from ?? min, shown?.series.to ?? max] } },
+    scales: { x: { range: (_, min, max) => [shown.get(box)?.series.from ?? min, shown.get(box)?.series.to ?? max] } },
     axes: [{ ...axis, space: 70 }, { ...axis, size: (_, labels) => axisWidth(labels ?? []), values: (_, splits) => splits.map(labelOf) }],
     series: [
-      { label: "UTC", value: (_plot, _time, _series, at) => spanOf(shown?.rows[at ?? -1]?.sample) }, { label: field, value, stroke: line, width: 1.5, points },
+      { label: "UTC", value: (_plot, _time, _series, at) => spanOf(shown.get(box)?.rows[at ?? -1]?.sample) }, { label: field, value, stroke: line, width: 1.5, points },
       { label: "max", value, stroke: `${line}77`, points: { ...points, size: 3 } }, { label: "min", value, stroke: `${line}77`, points: { ...points, size: 3 } },
     ],
     bands: [{ series: [2, 3], fill: `${line}33` }],
-    hooks: { draw: [drawCutovers] },
+    hooks: { draw: [(drawn) => drawCutovers(drawn, shown.get(box)?.series.cutovers ?? [])] },
   };
 }
 
-export function clearChart() {
-  shown?.plot.destroy();
-  shown = undefined;
+export function clearChart(box = meterBox) {
+  shown.get(box)?.plot.destroy();
+  shown.delete(box);
 }
 
 /**
- * Draws a series that has samples, and returns a sentence on what it shows. Clear the chart before another field.
+ * Draws a series that has samples in a box, and returns how many gaps it has. Clear the box before another field.
+ * @param {Series} series @param {HTMLElement} box
+ */
+export function plot(series, box) {
+  const rows = rowsOf(series), columns = columnsOf(rows), drawn = shown.get(box)?.plot ?? new uPlot(options(series.field, box), columns, box);
+  shown.set(box, { plot: drawn, series, rows });
+  drawn.setData(columns);
+  resizing.observe(box);
+  return rows.length - series.samples.length;
+}
+
+/**
+ * Plots a meter's series, and returns a sentence on what it shows.
  * @param {Series} series
  */
 export function drawChart(series) {
-  const { samples, cutovers } = series, rows = rowsOf(series), columns = columnsOf(rows);
-  shown = { plot: shown?.plot ?? new uPlot(options(series.field), columns, box), series, rows };
-  shown.plot.setData(columns);
-  const points = samples.reduce((total, s) => total + s.count, 0), gaps = columns[0].length - samples.length;
+  const { samples, cutovers } = series, gaps = plot(series, meterBox), last = samples[samples.length - 1];
+  const points = samples.reduce((total, s) => total + s.count, 0);
   const min = samples.reduce((least, s) => Math.min(least, s.min), Infinity), max = samples.reduce((most, s) => Math.max(most, s.max), -Infinity);
   return [
     `${figure(points)} ${points === 1 ? "point" : "points"} from ${min} to ${max}${gaps > 0 ? `, with ${gaps} ${gaps === 1 ? "gap" : "gaps"}` : ""}.`,
+    `The latest ${last.summary ? "mean " : ""}is ${last.mean}, ${last.summary ? "from" : "at"} ${spanOf(last)} UTC.`,
     samples.some((s) => s.summary) ? "The band spans each summary's minimum and maximum." : "",
     cutovers.length > 0 ? "Dashed lines mark cutovers to a new partition." : "",
   ].join(" ").trim();
 }
 
-new ResizeObserver(() => requestAnimationFrame(() => shown?.plot.setSize({ width: box.clientWidth, height }))).observe(box);
+const resizing = new ResizeObserver(() => requestAnimationFrame(() => shown.forEach((chart, box) => chart.plot.setSize({ width: box.clientWidth, height }))));

@@ -1,4 +1,4 @@
-import { messageOf, Unauthorized } from "./api.js";
+import { messageOf, silence, Unauthorized } from "./api.js";
 
 // An answer is current for this long after it came, or for two of its pauses if that is longer.
 const currentFor = 6000;
@@ -15,8 +15,7 @@ export class Feed {
   #answeredAt = 0;
   #asking = new AbortController();
   #timer = 0;
-  /** Why there is no current answer. */
-  trouble = "waiting for the router";
+  #failure = "";
   unauthorized = false;
 
   /** @param {(signal: AbortSignal) => Promise<T>} ask @param {() => void} changed @param {number} pause */
@@ -31,12 +30,18 @@ export class Feed {
     return Math.abs(Date.now() - this.#answeredAt) < Math.max(currentFor, 2 * this.pause) ? this.#answer : undefined;
   }
 
+  /** Why there is no current answer. */
+  get trouble() {
+    return this.#failure || silence();
+  }
+
   /** Drops the answer, and asks at once. */
   restart() {
     this.#asking.abort();
     clearTimeout(this.#timer);
     this.#asking = new AbortController();
     this.#answer = undefined;
+    this.#failure = "";
     this.#poll(this.#asking.signal);
   }
 
@@ -50,7 +55,7 @@ export class Feed {
       this.#answer = answered ? result.value : undefined;
       this.#answeredAt = Date.now();
       fresh = answered;
-      this.trouble = answered ? "waiting for the router" : messageOf(result.reason);
+      this.#failure = answered ? "" : messageOf(result.reason);
       this.unauthorized = !answered && result.reason instanceof Unauthorized;
     }
     this.#timer = setTimeout(() => this.#poll(signal), fresh ? this.pause : Math.min(this.pause, retryPause));

@@ -2,7 +2,7 @@
 
 import { byId, element, figure, instant, show, tableRow } from "./page.js";
 
-/** @import {Load, NodeStatus, Partition, Status, Timeline} from "./api.js" */
+/** @import {Load, NodeStatus, Partition, Scheme, Status, Timeline} from "./api.js" */
 
 const schemesListed = 30;
 const verdicts = {
@@ -28,6 +28,18 @@ export function showHealth(status, trouble) {
   ])));
 }
 
+/** @param {Scheme} scheme @param {Map<number, Partition>} known */
+function changeOf({ ends, begins }, known) {
+  const listed = 3, some = (/** @type {string[]} */ items) => items.slice(0, listed).join(", ") + (items.length > listed ? ", …" : "");
+  const old = some((ends ?? []).map((id) => `p${id}`)), made = begins.flatMap((id) => known.get(id) ?? []);
+  const whole = made.length === begins.length, starts = new Set((ends ?? []).map((id) => known.get(id)?.start));
+  if (!old) return `Began with ${begins.length}`;
+  if (begins.length < ends.length) return `Merged ${old} into ${begins.length}`;
+  if (begins.length === ends.length) return `Moved ${old}${whole ? ` to group ${some(made.map((p) => String(p.group)))}` : ""}`;
+  const cuts = made.slice(1).filter((p) => !starts.has(p.start)).map((p) => JSON.stringify(p.start));
+  return `Split ${old} into ${begins.length}${whole && (ends.length === 1 || !starts.has(undefined)) ? ` at ${some(cuts)}` : ""}`;
+}
+
 /**
  * The router's own cluster time stops while control is away, so the horizon is measured only from control's.
  * @param {Timeline | undefined} timeline @param {Partition[] | undefined} partitions
@@ -39,6 +51,7 @@ export function showFigures(timeline, partitions, control) {
   show("open", partitions ? figure(partitions.filter((p) => p.until === null).length) : "unknown");
   show("version", String(timeline?.schemes.at(-1)?.version ?? "unknown"));
   show("lead", ahead === undefined ? "unknown" : ahead > 0 ? `${ahead.toFixed(1)} s ahead` : "ran out");
+  const known = new Map((partitions ?? []).map((p) => [p.id, p]));
   show("schemes", ...(timeline?.schemes ?? []).slice(-schemesListed).reverse().map((s) =>
-    tableRow([[String(s.version), "number"], [s.version === 1 ? "start" : instant(s.effective).slice(5)], [s.reason ?? ""]])));
+    tableRow([[String(s.version), "number"], [s.version === 1 ? "start" : instant(s.effective).slice(5)], [changeOf(s, known)], [s.reason ?? ""]])));
 }

@@ -2,6 +2,7 @@
 
 import { get } from "./api.js";
 import { Feed } from "./feed.js";
+import { tendFeeders } from "./feeders.js";
 import { showFigures, showHealth } from "./health.js";
 import { showMap } from "./map.js";
 import { tendMeter } from "./meter.js";
@@ -43,7 +44,9 @@ const past = new Feed(async (signal) => {
   const from = Math.min(now(), ...Object.values(steps).flat().map((step) => step.from));
   return { steps, partitions: (await get("v1/partitions", { from }, signal)).partitions };
 }, refresh, 30 * second);
-const feeds = [status, settings, partitions, timeline, control, past];
+/** @type {Feed<{names: string[]}>} */
+const labels = new Feed((signal) => get("v1/labels", { prefix: "", limit: 1 }, signal), refresh, 10 * second);
+const feeds = [labels, status, settings, partitions, timeline, control, past];
 
 /** @type {unknown[]} */
 let mapped = [];
@@ -64,14 +67,18 @@ function refresh() {
   const trouble = load ? partitions.trouble : control.trouble, inputs = [partitions.current, load, trouble, past.current, location.hash];
   if (inputs.some((input, i) => input !== mapped[i])) showMap(partitions.current, load, load?.time ?? now(), trouble, past.current);
   mapped = inputs;
+  tendFeeders(labels.current?.names, settings.current, now, settings.current ? labels.trouble : settings.trouble);
   if (!locked && !document.hidden) tendMeter(settings.current && { settings: settings.current, partitions: partitions.current, now: now(), secured }, settings.trouble);
 }
 
-let span = view().span;
+let earlier = view();
 addEventListener("hashchange", () => {
-  if (span !== view().span) for (const feed of [partitions, timeline, control]) feed.restart();
-  span = view().span;
+  const chosen = view();
+  if (earlier.span !== chosen.span) for (const feed of [partitions, timeline, control]) feed.restart();
   refresh();
+  // A zoom changes the map's height, which may leave all of it above a small screen.
+  if (earlier.start !== chosen.start || earlier.end !== chosen.end) byId("map-choice", HTMLElement).scrollIntoView({ block: "nearest" });
+  earlier = chosen;
 });
 signIn.addEventListener("submit", (event) => {
   event.preventDefault();

@@ -1,7 +1,7 @@
 // The map of load, with ranges of meters down and time across, and the list of the busiest partitions.
 
 import { bandsOf, overlap, ratesOf } from "./bands.js";
-import { byId, element, figure, instant, show, tableRow } from "./page.js";
+import { byId, element, figure, instant, show, steadyOrder, tableRow } from "./page.js";
 import { baselines, joinSteps } from "./rise.js";
 import { link, spans, view } from "./view.js";
 
@@ -20,12 +20,27 @@ const estimate = ({ rate, partial }) => `${partial ? "≳" : "≈"}${figure(rate
 /** @param {Partition} p */
 const chartLink = (p) => link({ meter: "", partition: String(p.id) });
 
+const busiestOrder = steadyOrder("busiest");
+
+/**
+ * Returns a band's first id. Of a long one it leaves out the middle, up to just before it differs from its neighbours'.
+ * @param {Band[]} bands @param {number} i
+ */
+function nameOf(bands, i) {
+  const head = 5, context = 5, id = [...bands[i].start];
+  const shared = Math.max(...[bands[i - 1], bands[i + 1]].map((other) => {
+    const beside = [...other?.start ?? ""];
+    return [...id, undefined].findIndex((c, at) => c === undefined || c !== beside[at]);
+  }));
+  return (shared > head + context + 2 ? [...id.slice(0, head), "…", ...id.slice(shared - context)] : id).join("");
+}
+
 /**
  * @param {Band} band whose last cell is the latest load, and whose others go with the steps
- * @param {Baseline | undefined} baseline
- * @param {{steps: LoadStep[], x: (time: number) => number, heaviest: number, total: number, byRise: boolean}} scales
+ * @param {string} name @param {Baseline | undefined} baseline
+ * @param {{steps: LoadStep[], x: (time: number) => number, heaviest: number, byRise: boolean}} scales
  */
-function bandRow(band, baseline, { steps, x, heaviest, total, byRise }) {
+function bandRow(band, name, baseline, { steps, x, heaviest, byRise }) {
   const latest = band.cells.at(steps.length), { base, scatter = 0 } = baseline ?? {};
   const heat = (/** @type {number} */ rate) => byRise ? Math.min(1, Math.max(0, (rate / (base ?? Infinity) - 1) / (fullRise - 1))) : rate / heaviest;
   const cells = steps.flatMap(({ from, to }, i) => {
@@ -40,11 +55,11 @@ function bandRow(band, baseline, { steps, x, heaviest, total, byRise }) {
   const risen = (rise ?? 0) >= notableRise && (latest?.rate ?? 0) > (base ?? 0) + 2 * scatter;
   const divided = band.open.length > 1;
   return element("a", {
-    class: "band", style: `--share:${((latest?.rate ?? 0) / total).toFixed(1)}`,
+    class: "band",
     href: divided || band.open.length === 0 ? link({ start: band.start, end: band.end }) : chartLink(band.open[0]),
     title: `Meters from ${describe(band)}. ${divided ? `Zoom in on its ${figure(band.open.length)} partitions` : "Chart one of them"}.`,
   },
-  element("span", {}, band.start || "lowest id", element("span", { class: "note" }, divided ? ` (${figure(band.open.length)})` : "")),
+  element("span", {}, name || "lowest id", element("span", { class: "note" }, divided ? ` (${figure(band.open.length)})` : "")),
   element("span", { class: "strip unseen", "aria-hidden": "true" }, ...cells, ...cuts),
   element("span", { class: "number" }, latest ? estimate(latest) : "unknown"),
   element("span", {
@@ -70,7 +85,7 @@ function showBusiest(partitions, latest, now) {
   const rates = latest && ratesOf(latest), groups = new Set(latest?.groups);
   const rate = (/** @type {Partition} */ p) => groups.has(p.group) ? rates?.get(p.id) ?? 0 : -1;
   const busiest = partitions.filter((p) => rate(p) > 0 || now < (p.until ?? Infinity)).sort((a, b) => rate(b) - rate(a) || a.id - b.id);
-  show("busiest", ...busiest.slice(0, partitionsListed).map((p) => tableRow([
+  show("busiest", ...busiestOrder(busiest, (p) => p.id, partitionsListed).map((p) => tableRow([
     [element("a", { href: chartLink(p), title: `Chart a meter from ${describe(p)}` }, `p${p.id}${p.until !== null && p.until <= now ? " (ended)" : ""}`)],
     [p.start || "lowest id"], [p.replicas.join(", ")], [rate(p) < 0 ? "unknown" : estimate({ rate: rate(p), partial: false }), "number"],
   ])));
@@ -85,13 +100,13 @@ export function showMap(all, load, now, trouble, past) {
   const partitions = (all ?? []).filter((p) => overlap(p, chosen)), steps = load?.steps ?? [];
   const bands = all ? bandsOf(partitions, load?.latest ? [...steps, load.latest] : steps, chosen, from) : [];
   const heaviest = Math.max(0, ...bands.flatMap((band) => band.cells.map((cell) => cell?.rate ?? 0)));
-  const total = bands.reduce((sum, band) => sum + (band.cells.at(steps.length)?.rate ?? 0), 0);
   const x = (/** @type {number} */ time) => Math.round(Math.min(1, Math.max(0, (time - from) / span)) * 1000) / 10;
   const history = past && all && load && historyOf(past, all, steps), bases = history ? bands.map(baselines(history)) : [];
   const [earliest] = history?.steps ?? [];
   show("rise-note", earliest ? `Rise: against each range's earliest load since ${instant(earliest.from)} UTC` : "");
   byId("shared-note", HTMLElement).hidden = !bases.some((baseline) => baseline?.shared);
-  show("map", ...bands.map((band, i) => bandRow(band, bases[i], { steps, x, heaviest: heaviest || 1, total: total || 1, byRise })));
+  byId("map", HTMLElement).style.setProperty("--share", String(1 / Math.max(1, bands.length)));
+  show("map", ...bands.map((band, i) => bandRow(band, nameOf(bands, i), bases[i], { steps, x, heaviest: heaviest || 1, byRise })));
   const clock = (/** @type {number} */ time) => instant(time).slice(...span > spans["1h"] ? [5, 16] : [11]);
   show("times", ...[clock(from), clock(from + span / 2), `${clock(now)} UTC`].map((text) => element("span", {}, text)));
   show("scale", byRise ? `×1 to ×${fullRise} of the range's earliest load` : `0 to ${figure(heaviest)} points stored a second`);

@@ -72,7 +72,11 @@ async function whyEmpty(meter, field, signal) {
   const bare = meter.trim(), ids = await findMeters({ prefix: bare || meter, limit: 5 }, signal);
   signal.throwIfAborted();
   if (bare !== meter && ids.includes(bare)) location.replace(link({ meter: bare }));
-  return [`No meter has this id.${ids.length > 0 ? " These begin with it:" : ""}`, ...ids.map((id) => element("a", { href: link({ meter: id }) }, id))];
+  const holders = ids.length > 0 ? [] : await findMeters({ contains: bare || meter, limit: suggestions }, signal);
+  signal.throwIfAborted();
+  if (holders.length === 1) location.replace(link({ meter: holders[0] }));
+  const offer = ids.length > 0 ? " These begin with it:" : holders.length > 0 ? " These contain it:" : " None contains it either.";
+  return [`No meter has this id.${offer}`, ...[...ids, ...holders].map((id) => element("a", { href: link({ meter: id }) }, id))];
 }
 
 /** @param {Cluster} cluster @param {AbortSignal} signal @returns {Promise<{note: (Node | string)[], pause: number}>} */
@@ -87,7 +91,9 @@ async function read(cluster, signal) {
   const pause = Math.min(Math.max(retryPause, (to - from) * staleShare), longestPause);
   if (series.samples.length > 0) return { note: [drawChart(series), pause > retryPause ? ` As of ${instant(cluster.now)} UTC.` : ""], pause };
   clearChart();
-  return { note: await whyEmpty(meter, field, signal), pause };
+  // A search for a part of an id reads every id, so it is repeated seldom.
+  const began = Date.now(), note = await whyEmpty(meter, field, signal);
+  return { note, pause: Math.max(pause, 20 * (Date.now() - began)) };
 }
 
 /** @param {string} cause */

@@ -57,6 +57,22 @@ export function show(id, ...children) {
   patch(byId(id, HTMLElement), children.map((child) => typeof child === "string" ? new Text(child) : child));
 }
 
+/**
+ * Returns a function that takes the first items of a ranking. While the focus is within an element, it keeps to those that it took last,
+ * in their order, so that no link changes its target under the keyboard.
+ * @param {string} id
+ */
+export function steadyOrder(id) {
+  /** @type {unknown[]} */
+  let keys = [];
+  return /** @template T @param {T[]} ranked @param {(item: T) => unknown} keyOf @param {number} count */ (ranked, keyOf, count) => {
+    const kept = byId(id, HTMLElement).contains(document.activeElement) ? keys.flatMap((key) => ranked.find((item) => keyOf(item) === key) ?? []) : [];
+    const taken = kept.length > 0 && kept.length === keys.length ? [...new Set([...kept, ...ranked.slice(0, count)])] : ranked.slice(0, count);
+    keys = taken.map(keyOf);
+    return taken;
+  };
+}
+
 /** @param {[content: Node | string, style?: string][]} cells */
 export function tableRow(cells) {
   return element("tr", {}, ...cells.map(([content, style = ""]) => element("td", { class: style }, content)));

@@ -1,6 +1,9 @@
 // What the operator has chosen to look at. It lives in the address, so a reload or a link shows the same.
 
-const defaults = { meter: "", partition: "", field: "", last: "900", from: "", to: "", span: "2m", colour: "load", start: "", end: "" };
+const defaults = {
+  meter: "", partition: "", field: "", last: "900", from: "", to: "", span: "2m", colour: "load", start: "", end: "",
+  label: "", value: "", kind: "", quiet: "1800", period: "86400",
+};
 /** @typedef {typeof defaults} View */
 
 /** @type {Record<string, number>} */
