@@ -23,8 +23,9 @@ const (
 	// A router's silence stands out only if another answers within promptly. Once a request has waited for farAfter, a
 	// slower answer counts too, since the routers may be far away.
 	promptly, farAfter = 150 * time.Millisecond, 2 * time.Second
-	// A request is suspect only after slowFactor times the last one's wait, so a slow cluster is seldom checked.
-	slowFactor = 4
+	// A request is suspect only after slowFactor times the last one's wait, so a slow cluster is seldom checked. A larger factor
+	// would let the wait for one election hide a router that the same fault has cut off.
+	slowFactor = 1.5
 	// A router that has failed is asked at most this often whether it is back.
 	recheckEvery = time.Second
 	// witnesses is how many other routers are checked at once, since a whole zone of them may be silent.

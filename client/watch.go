@@ -96,7 +96,7 @@ func (r *routers) do(to *router, req *http.Request, patience time.Duration) (*ht
 	ctx, cancel := context.WithCancelCause(req.Context())
 	w, start := &watch{routers: r, to: to, cancel: cancel, patience: patience}, time.Now()
 	w.timer = time.AfterFunc(time.Hour, w.look)
-	w.startWait(min(max(suspectAfter, slowFactor*time.Duration(r.lastWait.Load())), attemptTimeout))
+	w.startWait(min(max(suspectAfter, time.Duration(slowFactor*float64(r.lastWait.Load()))), attemptTimeout))
 	resp, err := r.http.Do(req.WithContext(ctx))
 	w.begun.Store(true)
 	w.endWait()
