@@ -119,7 +119,7 @@ def capped(site: Site, rate: str) -> Iterator[None]:
     shell(f"""nft 'table ip cap {{ chain out {{ type filter hook output priority 1;
         meta skgid {site.victim.gid} ct mark set 7 meta priority set "1:1" accept; ct mark 7 meta priority set "1:2"; }}; }}'""")
     yield
-    shell("nft delete table ip cap")
+    shell("nft delete table ip cap && sleep 0.2 && tc qdisc delete dev lo root")  # the queues drain first
 
 
 Fault = Callable[[Site, argparse.Namespace], AbstractContextManager[None]]
