@@ -117,7 +117,7 @@ def capped(site: Site, rate: str) -> Iterator[None]:
         shell(f"tc qdisc add dev lo parent {queue} bfifo limit 2mb")
     # Nodes dial from 127.0.0.1, so what comes to the victim is known by the connections that it sends on.
     shell(f"""nft 'table ip cap {{ chain out {{ type filter hook output priority 1;
-        meta skgid {site.victim.gid} ct mark set 7 meta priority set "1:1" accept; ct mark 7 meta priority set "1:2"; }}; }}'""")
+        meta skgid {site.victim.gid} ct mark set {site.victim.gid} meta priority set "1:1" accept; ct mark {site.victim.gid} meta priority set "1:2"; }}; }}'""")
     yield
     shell("nft delete table ip cap && sleep 0.2 && tc qdisc delete dev lo root")  # the queues drain first
 

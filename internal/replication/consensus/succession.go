@@ -114,7 +114,8 @@ func (r *Replica) weigh(m *pb.Message, a remark, age time.Duration) (stand bool)
 		choked := age > chokedAge && farSlower(age, r.health.expected)
 		r.succession.hear(m.GetFrom(), m.GetTerm(), r.ticks, a.isolated || choked)
 	}
-	if m.GetType() != pb.MsgPreVote || r.succession.faith(r.hard.Term, r.ticks) < doubting {
+	// Entries that trickle in from a choked leader can make this log the longer one between a pre-vote and its vote.
+	if m.GetType() != pb.MsgPreVote && m.GetType() != pb.MsgVote || r.succession.faith(r.hard.Term, r.ticks) < doubting {
 		return false
 	}
 	_ = r.node.ForgetLeader() // the library would otherwise ignore the candidate until its own timeout

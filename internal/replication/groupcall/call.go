@@ -188,7 +188,7 @@ func (c *Caller) search(group timeline.GroupID, timeout, attemptTime time.Durati
 		err := attempt(addr, min(attemptTime, deadline.Left()))
 		switch code := rpc.CodeOf(err); {
 		case err == nil:
-			c.groups.confirm(group, addr, c.rt.Elapsed())
+			c.groups.confirm(group, addr, began, c.rt.Elapsed())
 			return nil
 		case code == rpc.Unavailable:
 			failure = err

@@ -15,6 +15,7 @@ type group struct {
 	confirmed   string
 	confirmedAt time.Duration
 	questions   map[string]questions // by member
+	lookAt      time.Duration        // when a write that has long waited may next ask the other members
 	// stamp is of the last acknowledged write, and acceptedAt is when a loss had last been accepted in the group by then.
 	stamp      cluster.Stamp
 	acceptedAt int64
@@ -52,10 +53,13 @@ func (g *groups) tryFirst(id timeline.GroupID, addr string) {
 	})
 }
 
-// confirm notes that a member has just been shown to lead.
-func (g *groups) confirm(id timeline.GroupID, addr string, now time.Duration) {
+// confirm notes that a call which began at some time has shown a member to lead. That does not count if another has been shown
+// to lead since, because a former leader's answers may be long on their way.
+func (g *groups) confirm(id timeline.GroupID, addr string, began, now time.Duration) {
 	g.change(id, func(known group) group {
-		known.leader, known.confirmed, known.confirmedAt = addr, addr, now
+		if !known.ledByAnother(addr, began) {
+			known.leader, known.confirmed, known.confirmedAt = addr, addr, now
+		}
 		return known
 	})
 }

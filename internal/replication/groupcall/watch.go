@@ -23,6 +23,9 @@ const (
 	// While its answers name no leader, the pause grows to that time divided by askBackoff, up to longestAskPause.
 	askBackoff, longestAskPause = 8, time.Second
 	askTimeout                  = time.Second
+	// A leader behind a choked link goes on answering after it has given way. So once a write has waited for lookAroundAfter,
+	// the other members are asked once in lookAroundPause, even if the group is not quiet.
+	lookAroundAfter, lookAroundPause = 450 * time.Millisecond, 150 * time.Millisecond
 	// reviewPause is how soon an attempt at a quiet group acts on an answer.
 	reviewPause = 20 * time.Millisecond
 )
@@ -57,6 +60,9 @@ func (w *watch) review(waited time.Duration) time.Duration {
 		w.doubted = true
 		c.seekDetour(w.addr) // the questions travel on the main lane, and so say nothing of a read's
 	}
+	if waited >= lookAroundAfter && w.kind == rpc.KindWrite {
+		w.lookAround(now)
+	}
 	quiet := now - max(w.began, known.confirmedAt)
 	if quiet < askLeaderAfter && !unheard {
 		return min(askLeaderAfter-quiet, 3*reviewPause)
@@ -88,13 +94,31 @@ func (w *watch) end(err error) {
 
 // askOthers looks for another leader than the attempt's member, and for another route to that member.
 func (w *watch) askOthers() {
+	w.askPeers()
+	if _, passable := detourOf(w.kind); passable {
+		w.c.seekDetour(w.addr)
+	}
+}
+
+func (w *watch) askPeers() {
 	for _, member := range w.c.candidates(w.group) {
 		if member != w.addr {
 			w.c.ask(w.group, member, w.addr)
 		}
 	}
-	if _, passable := detourOf(w.kind); passable {
-		w.c.seekDetour(w.addr)
+}
+
+// lookAround asks the other members who leads, unless some attempt at the group has just done so.
+func (w *watch) lookAround(now time.Duration) {
+	var due bool
+	w.c.groups.change(w.group, func(known group) group {
+		if due = now >= known.lookAt; due {
+			known.lookAt = now + lookAroundPause
+		}
+		return known
+	})
+	if due {
+		w.askPeers()
 	}
 }
 
@@ -135,15 +159,16 @@ func (c *Caller) ask(group timeline.GroupID, member, doubted string) {
 		return
 	}
 	c.rt.Go(func() {
+		began := c.rt.Elapsed()
 		_, err := c.endpoint.Call(member, rpc.KindLeader, askTimeout, binary.LittleEndian.AppendUint32(nil, uint32(group)))
 		named := rpc.LeaderOf(err)
 		if err == nil || named != "" {
 			c.groups.question(group, member, func(q *questions) { q.usefulAt = c.rt.Elapsed() })
 		}
 		if err == nil {
-			c.groups.confirm(group, member, c.rt.Elapsed())
+			c.groups.confirm(group, member, began, c.rt.Elapsed())
 		} else if named != "" && named != doubted && !c.health.unheard(named) {
-			c.groups.confirm(group, named, c.rt.Elapsed())
+			c.groups.confirm(group, named, began, c.rt.Elapsed())
 		}
 	})
 }
