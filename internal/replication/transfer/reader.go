@@ -99,9 +99,8 @@ func (r *reader) dispatch() {
 
 // choose returns the source that should be asked for a chunk now, or nil. awaited says that the file's writer needs this one next.
 func (r *reader) choose(c *chunk, awaited bool, now time.Duration) (best *feed) {
-	wary := r.wary(now)
 	for _, f := range r.feeds {
-		if wary && len(c.asked) == 0 && f.open == 0 {
+		if len(c.asked) == 0 && r.wary(f, now) {
 			continue
 		}
 		wanted := !slices.ContainsFunc(c.asked, isUp) || awaited && now-c.askedAt >= f.patience()
@@ -112,12 +111,16 @@ func (r *reader) choose(c *chunk, awaited bool, now time.Duration) (best *feed) 
 	return best
 }
 
-// wary reports whether no further source should be asked yet. Until one has been quick, the narrow place may be this node's own link.
-func (r *reader) wary(now time.Duration) bool {
-	someSlow := slices.ContainsFunc(r.feeds, func(f *feed) bool { return f.slow })
-	return !slices.ContainsFunc(r.feeds, func(f *feed) bool { return f.last < farthest }) && slices.ContainsFunc(r.feeds, func(f *feed) bool {
-		return isUp(f) && f.open > 0 && (someSlow || now < f.askedAt+farthest)
-	})
+// wary reports whether a source should not be asked for a further chunk yet. While none is quick, the narrow place may be this
+// node's own link. A write crosses that several times, so once a source has met a queue, each chunk is followed by as long a gap.
+func (c *copying) wary(of *feed, now time.Duration) bool {
+	if slices.ContainsFunc(c.feeds, func(f *feed) bool { return f.last < farthest }) {
+		return false
+	}
+	if slices.ContainsFunc(c.feeds, func(f *feed) bool { return isUp(f) && f.slow }) {
+		return slices.ContainsFunc(c.feeds, func(f *feed) bool { return isUp(f) && (f.open > 0 || now < f.askedAt+min(2*f.last, benchTime)) })
+	}
+	return of.open == 0 && slices.ContainsFunc(c.feeds, func(f *feed) bool { return isUp(f) && f.open > 0 && now < f.askedAt+farthest })
 }
 
 func (r *reader) read(f *feed, c *chunk, depth int, began time.Duration) {
