@@ -126,7 +126,7 @@ func checkRouterCalls(s secured) {
 
 // checkStoreVotes sends control a call for votes, as docs/formats/consensus.md draws it. Only a control host's is answered.
 func checkStoreVotes(s secured) {
-	const version, vote, term, urgent, emptyRemark = 5, 5, 1000, "\x10CampaignTransfer", "\x00\x00\x00\x00\x00\x00\x00\x00\x00"
+	const version, vote, term, urgent, emptyRemark = 6, 5, 1000, "\x10CampaignTransfer", "\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00"
 	control, answered := s.Process("c1").Listen, map[string]*atomic.Bool{"store": {}, "control": {}}
 	for _, role := range []string{"store", "control"} {
 		peer := s.peer("new-"+role, role, "")
