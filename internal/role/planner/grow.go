@@ -32,7 +32,7 @@ func (r *roster) grow() {
 	}
 	short := func(h *host) bool { return len(h.teams) < want && !h.Full }
 	// A store that is dropping a replica waits for that room, in which it may take over a slight group.
-	lacking := func(h *host) bool { return short(h) && h.outgoing <= smallBytes }
+	lacking := func(h *host) bool { return short(h) && h.outgoing <= smallBytes && !h.reserved }
 	r.planner.newcomer.note(r.planner.now, len(r.ready) >= replicas && slices.ContainsFunc(r.ready, lacking))
 	for _, h := range r.ready {
 		h.state.displaced = h.state.displaced && short(h)
@@ -42,7 +42,7 @@ func (r *roster) grow() {
 	}
 	free := 0
 	for _, h := range r.ready {
-		free += oneIf(!h.maintained)
+		free += oneIf(!h.maintained && !h.reserved)
 	}
 	for free >= replicas && len(r.teams) < r.mostGroups() {
 		t := &team{}

@@ -65,7 +65,7 @@ func (r *roster) level() {
 	for _, h := range r.ready {
 		// A store that is copying or dropping a replica has a disk that is not yet as full as it will be.
 		settled := h.state.keepsUp && h.outgoing == 0 && h.incoming == 0 && p.now-h.state.firstHeard >= effectTime
-		if disk := h.state.usage; settled && !h.maintained && disk.DiskTotal > 0 {
+		if disk := h.state.usage; settled && !h.maintained && !h.reserved && disk.DiskTotal > 0 {
 			stocks = append(stocks, &stock{h, h.held, h.held + max(0, disk.DiskFree-disk.Reserve())})
 		}
 	}

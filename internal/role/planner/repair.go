@@ -75,6 +75,24 @@ func (r *roster) repair() {
 	}
 }
 
+// reserveSuccessors keeps one unused store free for each store of its zone that repair is about to replace. Given other work,
+// it would leave those replicas to stores that have their share already. An outage is not waited for.
+func (r *roster) reserveSuccessors() {
+	if r.planner.patience > RepairDelay(&r.view.Settings) {
+		return
+	}
+	vacancies := map[string]int{}
+	repairable := func(t *team) bool { return r.planner.hasMajority(r.view, t.record) }
+	for _, h := range r.hosts {
+		awaited := !h.Serves() && !h.maintained && !r.planner.overdue(r.view, h.Node, r.planner.patience)
+		vacancies[h.Zone] += oneIf(awaited && slices.ContainsFunc(h.teams, repairable))
+	}
+	for _, h := range r.ready {
+		h.reserved = len(h.teams) == 0 && vacancies[h.Zone] > 0
+		vacancies[h.Zone] -= oneIf(h.reserved)
+	}
+}
+
 // fill gives a group that was recovered from one copy its other members at once, and reports whether it did.
 func (r *roster) fill(t *team) bool {
 	for len(t.members) < r.view.Settings.Replicas {

@@ -37,6 +37,7 @@ func (p *Planner) Groups(view *cluster.View, now time.Duration) []GroupChange {
 	}
 	r := p.newRoster(view)
 	r.repair()
+	r.reserveSuccessors()
 	r.grow()
 	r.level()
 	r.relieve()
@@ -67,6 +68,7 @@ type host struct {
 	*cluster.Node
 	state          *nodeState
 	maintained     bool
+	reserved       bool // it is kept free for the replicas of a store that is away
 	teams          []*team
 	held, incoming int64 // the bytes of its replicas, and those that it has yet to copy
 	outgoing       int64 // the bytes of the replicas that are leaving it, or have only just left
@@ -189,7 +191,7 @@ func (r *roster) recruit(t *team, leaver *host) *host {
 	for i := range r.ready {
 		at := (r.cursor + i) % len(r.ready)
 		h := r.ready[at]
-		if !t.admits(h) || !h.fits(t) || h.maintained {
+		if !t.admits(h) || !h.fits(t) || h.maintained || h.reserved {
 			continue
 		}
 		crowd := t.inZone(h.Zone, leaver)
