@@ -101,7 +101,7 @@ func (s *Store) describeBudget(report *cluster.Report) {
 func (s *Store) offer(w *write, view *cluster.View) {
 	c := w.whole()
 	if w.request.OnBeat() {
-		c.pace = s.pacer.count(s.rt.Elapsed(), s.host.Scheduler.Busy)
+		c.pace = s.pacer.count(s.rt.Elapsed(), c.from, s.agent.Beat().Number())
 		c.hold = s.agent.Beat().PassOnDelay(c.pace > 1)
 	} else if s.pacer.isCrowded(s.rt.Elapsed()) {
 		// Of many routers some are always off the beat, and each of their calls would be an entry.

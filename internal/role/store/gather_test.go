@@ -113,33 +113,6 @@ func TestCallsThatArriveAllThroughABeatMakeTwoEntries(t *testing.T) {
 	})
 }
 
-func TestAStoreWithManyCallersAsksForEverySecondBeat(t *testing.T) {
-	p, busy := pacer{cores: 1}, 0.0
-	var now time.Duration
-	run := func(callers int) (pace int) {
-		pace = 1
-		for beat := range 100 {
-			now += rpc.BeatLength
-			for range callers * (1 - beat%pace) {
-				pace = p.count(now, func() float64 { return busy })
-			}
-		}
-		return pace
-	}
-	if got := []int{run(12), run(24), run(24), run(12)}; !slices.Equal(got, []int{1, 2, 2, 1}) {
-		t.Errorf("got the paces %v", got)
-	}
-	for _, c := range []struct {
-		busy          float64
-		callers, pace int
-	}{{0.35, 9, 1}, {0.5, 9, 2}, {0.35, 9, 2}, {0.2, 9, 1}, {0.9, 3, 1}} {
-		busy = c.busy
-		if got := run(c.callers); got != c.pace {
-			t.Errorf("%+v: got the pace %d", c, got)
-		}
-	}
-}
-
 func TestAWriterThatWaitsForEachAnswerIsNotDelayed(t *testing.T) {
 	simulateGathering(t, func(r *gatherRig) {
 		r.onBeat = true

@@ -39,7 +39,7 @@ type Store struct {
 	coldSide
 
 	budget   budget
-	pacer    pacer
+	pacer    *pacer
 	checking *sched.Semaphore // bytes of writes that wait for a newer view, or for other groups
 	silent   sync.Map         // by askee that does not answer, an *atomic.Bool that is set while it is being asked
 	pages    *query.Server
@@ -58,7 +58,7 @@ func New(agent *member.Agent, host *consensus.Host, openBucket func(url string) 
 		rt: rt, log: agent.Log, agent: agent, host: host, pledges: pledges, shared: hot.NewShared(),
 		checking: sched.NewSemaphore(rt, maxCheckingBytes), pages: query.NewServer(rt, host.Scheduler),
 	}
-	s.pacer.cores = host.Scheduler.Cores()
+	s.pacer = newPacer(host.Scheduler.Cores())
 	s.startColdSide(openBucket)
 	s.pages.BucketProgress = s.tier.Answered
 	s.startLabels()
