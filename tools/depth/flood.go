@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,12 +9,15 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/command/bench"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
@@ -91,6 +95,41 @@ func flood(ctx context.Context, o options) error {
 	return err
 }
 
+// writtenPrefix begins the ids of the benchmark's meters, which lie above all forged ones. Hexadecimal digits follow it.
+const writtenPrefix = "w/"
+
+// spreadWrites cuts the benchmark's ids into eight partitions for each store, unless an earlier flood has done so.
+func (s *served) spreadWrites(ctx context.Context) error {
+	partitions, err := s.api.Partitions(ctx, time.Now(), time.Now().Add(time.Second))
+	last := slices.IndexFunc(partitions, func(p client.Partition) bool { return p.End == "" && p.Start < writtenPrefix })
+	if last < 0 {
+		return err
+	}
+	stores := s.cluster.WithRole(cluster.Store)
+	split, parts := client.Change{Split: partitions[last].ID}, 8*len(stores)
+	for i := range parts {
+		split.At = append(split.At, fmt.Sprintf("%s%04x", writtenPrefix, i<<16/parts))
+	}
+	if err := s.changeNow(ctx, split); err != nil {
+		return err
+	}
+	partitions, err = s.api.Partitions(ctx, time.Now(), time.Now().Add(time.Second))
+	var moves []client.Change
+	for i, p := range partitions {
+		if to := stores[i%len(stores)].Name; p.Start >= writtenPrefix && p.Leader != to {
+			moves = append(moves, client.Change{Move: p.ID, To: to})
+		}
+	}
+	return cmp.Or(err, s.changeNow(ctx, moves...))
+}
+
+// changeNow returns once the changes are in effect.
+func (s *served) changeNow(ctx context.Context, changes ...client.Change) error {
+	scheme, err := s.api.Change(ctx, "", changes...)
+	bench.Sleep(ctx, time.Until(scheme.Effective))
+	return err
+}
+
 func (p *probe) run(ctx context.Context, s *served, lasts time.Duration) {
 	var open sync.WaitGroup
 	defer open.Wait()
@@ -141,8 +180,11 @@ func (b *bulkReaders) read(ctx context.Context, s *served, f *forgery, number in
 
 // startWrites starts the benchmark's writes, and returns once they have warmed up.
 func (s *served) startWrites(ctx context.Context, o options) (*exec.Cmd, error) {
+	if err := s.spreadWrites(ctx); err != nil {
+		return nil, err
+	}
 	writes := exec.CommandContext(ctx, o.binary, append([]string{
-		"bench", "--url", strings.Join(s.cluster.RouterURLs(), ","), "--heat-for", "0s",
+		"bench", "--url", strings.Join(s.cluster.RouterURLs(), ","), "--heat-for", "0s", "--scattered", "--id-prefix", writtenPrefix,
 		"--warmup", o.warmup.String(), "--duration", (o.warmup + o.lasts).String(),
 	}, strings.Fields(o.writes)...)...)
 	writes.Stdout, writes.Stderr = os.Stdout, os.Stderr
