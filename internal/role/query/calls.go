@@ -50,7 +50,9 @@ func (c *calls) page(group timeline.GroupID, s standing, request []byte, query s
 	if !s.large {
 		forPlace = sched.After(c.rt, min(pageTimeout, query.Left()))
 		forPage = forPlace
-	} else if s.spent == 0 {
+	}
+	// A small cold call keeps its place while the bucket answers, so a burst of those takes longer to pass.
+	if s.spent == 0 && (s.large || !s.cold) {
 		forPlace = sched.After(c.rt, min(admissionTimeout, query.Left()))
 	}
 	for err = errFull; c.awaitGap(l, forPlace); {

@@ -21,3 +21,9 @@ const WireVersion = wireVersion
 
 // LimitChosen makes a page list at most so many of the meters that labels choose.
 func (s *Server) LimitChosen(most int) { s.maxChosen = most }
+
+// SmallCall is LargeCall for a small answer.
+func SmallCall(id uint64) []byte {
+	e, _ := decodeEnvelope(LargeCall(id, 0))
+	return append(appendEnvelope(nil, id, standing{}), e.body...)
+}

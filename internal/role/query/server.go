@@ -14,6 +14,8 @@ const (
 	// A store holds maxCalls calls of each class, and half as many small cold ones.
 	// A large answer that has begun is refused only at maxBegunCalls, so overload turns away new queries first.
 	maxCalls, maxBegunCalls = 256, 2048
+	// It also refuses small calls while those wait over maxQueryWait for the processor.
+	maxQueryWait = 500 * time.Millisecond
 	// A store makes at most largePages hot pages of large answers at once on each core, and as many cold ones.
 	largePages = 4
 	// A page of an answer that has cost oldWork or more may be passed by overtakers later pages for each one in the queue.
@@ -109,7 +111,7 @@ func (s *Server) Admit(message []byte, reply func([]byte, error)) *Call {
 	case known != nil:
 		known.replies, known.quietTicks = append(known.replies, reply), 0
 		s.mu.Unlock()
-	case s.running[e.class] >= e.mostCalls():
+	case s.running[e.class] >= e.mostCalls(), !e.large && s.scheduler.QueryWait() > maxQueryWait:
 		err = s.refusal(e.class)
 		s.mu.Unlock()
 		reply(nil, err)

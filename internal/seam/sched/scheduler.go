@@ -229,6 +229,19 @@ func (s *Scheduler) Busy() float64 {
 	return s.room.busy
 }
 
+// QueryWait returns how long the small query whose slice is next has been waiting for it.
+func (s *Scheduler) QueryWait() time.Duration {
+	if s == nil {
+		return 0
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if waiting := s.classes[Query].waiting; len(waiting) > 0 {
+		return s.rt.Elapsed() - waiting[0].since
+	}
+	return 0
+}
+
 // charge ends a slice.
 func (s *Scheduler) charge(j *Job, now time.Duration) {
 	s.running = without(s.running, j)
