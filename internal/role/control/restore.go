@@ -65,7 +65,6 @@ func (l *leader) foundGroups(d *draft, restore *cluster.Restore) error {
 	d.Revoked = d.Revoked.With(restore.Portrait.Revoked)
 	for i, change := range changes {
 		id := timeline.GroupID(i + 1)
-		change.Leader = change.Add[0]
 		g := cluster.Group{ID: id, Origin: restore.Origins[id]}
 		if g.Origin != nil && len(g.Origin.Lenders) > 0 {
 			g.Lenders, g.Loans = g.Origin.Lenders, cluster.LoansNeeded

@@ -30,6 +30,7 @@ func (p *Planner) Found(view *cluster.View, groups int, room map[timeline.GroupI
 			h.incoming += room[timeline.GroupID(i+1)]
 			t.change.Add = append(t.change.Add, h.Name)
 		}
+		t.lead(slices.MinFunc(t.members, func(a, b *host) int { return a.leads - b.leads }), "")
 		changes = append(changes, t.change)
 	}
 	for _, h := range r.ready {
