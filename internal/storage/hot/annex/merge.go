@@ -67,7 +67,7 @@ func (s *Set) Backlogged(c *catalog.Catalog) bool {
 // A backlog in order of time fills postings with one row of each meter, and a merge of a few would still have about one. Such rows cost
 // several times as much to write and read as those of longer chunks, so these postings are merged wideFanIn times as many at a time.
 // They are known by having wideRows, of at least sparseRowBytes each.
-const wideFanIn, wideRows, sparseRowBytes = 4, 4 << 10, 5
+const wideFanIn, wideRows, sparseRowBytes = 4, 512, 5
 
 // callsForMerge reports whether some neighbours of one level are enough for a merge. They wait for no more once their time is closed.
 func (l Limits) callsForMerge(run []catalog.Annex, closed int64) bool {
