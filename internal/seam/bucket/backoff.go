@@ -15,9 +15,11 @@ import (
 const (
 	// LargeUpload is the size from which an upload gives way to all other requests.
 	LargeUpload = 1 << 20
-	// A large upload waits this long for the service to ask for its body, and then sends it anyway.
+	// PlacedUpload is the size from which an upload asks before it sends its body, so that the service can make it wait for a place.
+	PlacedUpload = 16 << 10
+	// Such an upload waits this long for the service to ask for its body, and then sends it anyway.
 	continueTimeout = 3 * time.Second
-	// A large upload outwaits throttling for this long, since its failure costs the whole file that it is a part of.
+	// It outwaits throttling for this long, since its failure costs the whole file that it is a part of.
 	uploadPatience = 4 * time.Minute
 	// The pause after a refusal doubles from firstPause up to longestPause.
 	firstPause, longestPause = 250 * time.Millisecond, 8 * time.Second
@@ -52,7 +54,7 @@ func patiently(ctx context.Context, call func() error) error {
 }
 
 // yielding holds back a client's large uploads after the service has been too busy for any of its requests. So under
-// throttling, what the service can still do goes to reads. It also has a large upload ask before it sends its body, so that
+// throttling, what the service can still do goes to reads. It also has all but the smallest uploads ask before they send their bodies, so that
 // a refusal costs the link nothing.
 type yielding struct {
 	http.RoundTripper
@@ -64,10 +66,10 @@ type yielding struct {
 
 func (y *yielding) RoundTrip(r *http.Request) (*http.Response, error) {
 	large := r.Method == http.MethodPut && r.ContentLength >= LargeUpload
-	if large {
-		if wait := y.wait(); wait > 0 {
-			rest(r.Context(), wait) // The transport fails a request whose context has ended.
-		}
+	if wait := y.wait(); large && wait > 0 {
+		rest(r.Context(), wait) // The transport fails a request whose context has ended.
+	}
+	if r.Method == http.MethodPut && r.ContentLength >= PlacedUpload {
 		r = r.Clone(r.Context())
 		r.Header.Set("Expect", "100-continue")
 	}

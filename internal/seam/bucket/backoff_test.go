@@ -37,7 +37,7 @@ func TestOnlyLargeUploadsWaitAfterReadsWereThrottled(t *testing.T) {
 		client := new(yielding)
 		send := func(method string, size int64, status int) (waited time.Duration) {
 			client.RoundTripper = answering(func(r *http.Request) int {
-				if asks := r.Header.Get("Expect") != ""; asks != (size >= LargeUpload) {
+				if asks := r.Header.Get("Expect") != ""; asks != (size >= PlacedUpload) {
 					t.Errorf("a request of %d bytes asks before it sends: %t", size, asks)
 				}
 				return status

@@ -164,7 +164,7 @@ func (s *S3) put(name string, data io.Reader, size int64, options minio.PutObjec
 	options.Progress = uploaded{ctx, &s.pacer}
 	began := time.Now()
 	return s.describe("put", name, patiently(ctx, func() error {
-		if size >= LargeUpload && time.Since(began) < uploadPatience {
+		if size >= PlacedUpload && time.Since(began) < uploadPatience {
 			ctx.stalled.Reset(s.patience + (maxAttempts+1)*longestPause) // Its pauses are no stall.
 		}
 		info, err := s.core.Client.PutObject(ctx, s.bucket, s.folder+name, io.NewSectionReader(source, start, size), size, options)

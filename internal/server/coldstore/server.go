@@ -60,7 +60,7 @@ func Open(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Server{config: config, dir: dir, uploads: make(uploadPlaces, uploadsAtOnce), stallTimeout: stallTimeout}, nil
+	return &Server{config: config, dir: dir, uploads: newUploadPlaces(), stallTimeout: stallTimeout}, nil
 }
 
 // Close releases the directory.

@@ -10,9 +10,10 @@ import (
 )
 
 // Connections share a link about equally, so beside the uploads of a thousand stores a read would get a thousandth of it. Only
-// the cold store sees all those stores, so it takes a few large uploads at a time, and tells the others to slow down.
+// the cold store sees all those stores, so it takes a few uploads at a time, and tells the others to slow down.
 
 const (
+	// Large and lesser uploads each have uploadsAtOnce places, so that a manifest waits for no segment.
 	uploadsAtOnce = 16
 	// An upload waits placeWait for a place. It loses the place, but may go on, if it sends nothing for that long.
 	placeWait = time.Second
@@ -20,13 +21,21 @@ const (
 
 var errSlowDown = refusal(http.StatusServiceUnavailable, "SlowDown", "The cold store has as many uploads as it can take.")
 
-// uploadPlaces holds a value for each large upload that is under way.
-type uploadPlaces chan struct{}
+// uploadPlaces holds a value for each upload that is under way, but for the smallest.
+type uploadPlaces struct{ large, lesser chan struct{} }
+
+func newUploadPlaces() uploadPlaces {
+	return uploadPlaces{make(chan struct{}, uploadsAtOnce), make(chan struct{}, uploadsAtOnce)}
+}
 
 // take waits until a request's body may be read. The caller must read it through the reader that is returned, and then call leave.
-func (places uploadPlaces) take(r *http.Request) (body io.Reader, leave func(), err error) {
-	if r.ContentLength < bucket.LargeUpload {
+func (all uploadPlaces) take(r *http.Request) (body io.Reader, leave func(), err error) {
+	if r.ContentLength < bucket.PlacedUpload {
 		return r.Body, func() {}, nil
+	}
+	places := all.lesser
+	if r.ContentLength >= bucket.LargeUpload {
+		places = all.large
 	}
 	select {
 	case places <- struct{}{}:

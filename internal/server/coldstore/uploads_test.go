@@ -35,14 +35,20 @@ func serveBucket(t testing.TB) (*httptest.Server, func() *bucket.S3) {
 	return server, connect
 }
 
-func TestOnlySomeLargeUploadsRunAtOnceAndOneThatStallsLosesItsPlace(t *testing.T) {
+func TestOnlySomeUploadsRunAtOnceAndOneThatStallsLosesItsPlace(t *testing.T) {
+	t.Run("large", func(t *testing.T) { fillPlaces(t, 8<<20, 300<<10) })
+	t.Run("lesser", func(t *testing.T) { fillPlaces(t, 400<<10, 1<<10) })
+}
+
+// fillPlaces begins uploads of one size until one is refused. An upload of another size must still get through.
+func fillPlaces(t *testing.T, size, other int) {
 	server, connect := serveBucket(t)
 	var stall atomic.Bool
 	begin := func() (status int) {
 		conn, err := net.Dial("tcp", server.Listener.Addr().String())
 		localtest.Must(t, err)
 		t.Cleanup(func() { conn.Close() })
-		fmt.Fprintf(conn, "PUT /cold/large HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\nContent-MD5: AAAAAAAAAAAAAAAAAAAAAA==\r\nContent-Length: %d\r\n\r\n", 8<<20)
+		fmt.Fprintf(conn, "PUT /cold/large HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\nContent-MD5: AAAAAAAAAAAAAAAAAAAAAA==\r\nContent-Length: %d\r\n\r\n", size)
 		answer, err := http.ReadResponse(bufio.NewReader(conn), nil)
 		localtest.Must(t, err)
 		go func() {
@@ -62,7 +68,7 @@ func TestOnlySomeLargeUploadsRunAtOnceAndOneThatStallsLosesItsPlace(t *testing.T
 	if status != http.StatusServiceUnavailable {
 		t.Fatalf("an upload with no place got status %d", status)
 	}
-	localtest.Must(t, connect().PutNew("manifest", make([]byte, 300<<10)))
+	localtest.Must(t, connect().PutNew("manifest", make([]byte, other)))
 	localtest.Must(t, connect().ReadAt("small", make([]byte, 10), 0))
 	stall.Store(true)
 	for refusals := 0; begin() != http.StatusContinue; refusals++ {
@@ -74,13 +80,19 @@ func TestOnlySomeLargeUploadsRunAtOnceAndOneThatStallsLosesItsPlace(t *testing.T
 
 // BenchmarkReadBesideUploads shows most on a loopback whose bandwidth is capped, as journal/bucket-upkeep.md describes.
 func BenchmarkReadBesideUploads(b *testing.B) {
+	for _, size := range []int{20 << 10, 400 << 10, 2 << 20} {
+		b.Run(fmt.Sprint(size>>10, "KiB"), func(b *testing.B) { readBesideUploads(b, size) })
+	}
+}
+
+func readBesideUploads(b *testing.B, size int) {
 	_, connect := serveBucket(b)
-	object, reader := make([]byte, 2<<20), connect()
+	object, reader := make([]byte, size), connect()
 	var stores sync.WaitGroup
 	var ended atomic.Bool
 	var put, failed atomic.Int64
 	began := time.Now()
-	for store := range 600 {
+	for store := range 900 {
 		stores.Go(func() {
 			for client := connect(); !ended.Load(); {
 				if client.Put(fmt.Sprint(store), bytes.NewReader(object), int64(len(object))) == nil {
