@@ -15,10 +15,10 @@ const runsPerNote = 4096
 // lies within each of the meter's runs, and leaves their ends for the router to join.
 type energyPage struct {
 	*pager
-	ledger     ledger
-	grid       *pageGrid[energyCell, *energyCell]
-	integrator *energy.Integrator
-	absences   absences
+	ledger          ledger
+	grid            *pageGrid[energyCell, *energyCell]
+	integrator      *energy.Integrator
+	absences, homes whereabouts
 	// usedFrom is the time of the first reading that may count.
 	usedFrom, bucket int64
 	// cutsBuckets is set if a step begins within a cold bucket.
@@ -31,6 +31,9 @@ type energyPage struct {
 	away   []point.Span
 	runs   []energy.Run
 	note   []byte
+	// It is known to have been in this group at the times of home, and from its last reading up to homeUntil.
+	home      []point.Span
+	homeUntil int64
 }
 
 func (p *pager) fillEnergy() error {
@@ -39,7 +42,7 @@ func (p *pager) fillEnergy() error {
 		return err
 	}
 	s, rowSteps := p.req.survey, p.req.steps
-	e := &energyPage{pager: p, grid: newPageGrid[energyCell](p, &rowSteps, energyCellBytes), absences: absences{ahead: s.foreign}}
+	e := &energyPage{pager: p, grid: newPageGrid[energyCell](p, &rowSteps, energyCellBytes), absences: whereabouts{ahead: s.foreign}, homes: whereabouts{ahead: s.home}}
 	e.ledger = ledger{cells: e.grid.grid, roll: roll, mostBytes: maxGridBytes}
 	e.integrator = energy.NewIntegrator(s.kind, s.hold, &e.ledger)
 	e.usedFrom, e.bucket = energy.Reach(s.kind, s.hold, s.span).From, int64(p.src.Settings().ColdBucket)
@@ -69,6 +72,7 @@ func (e *energyPage) add(rows *Rows) error {
 	if roll := e.ledger.roll; !bytes.Equal(rows.Meter, e.id) {
 		e.endMeter()
 		e.id, e.away = append(e.id[:0], rows.Meter...), e.absences.of(rows.Meter)
+		e.home, e.homeUntil = e.homes.of(rows.Meter), 0
 		if e.chosen, e.shared = roll.call(e.id, roll.Find(e.id)), len(e.away) > 0; roll.Err != nil {
 			return blameLabels(roll.Err)
 		}
@@ -92,7 +96,7 @@ func (e *energyPage) addPoints(rows *Rows) {
 		if e.arrive(rows.Times[from]); len(e.away) == 0 {
 			to = len(rows.Times)
 		} else {
-			to = max(from+1, rows.reach(from, e.away[0].From))
+			to = max(from+1, rows.reach(from, max(e.away[0].From, e.homeUntil)))
 		}
 		e.integrator.AddPoints(rows.Times[from:to], rows.Values[0][from:to])
 	}
@@ -124,11 +128,14 @@ func (e *energyPage) addSummaries(rows *Rows) error {
 
 // arrive ends the run before a reading if the meter may have been in another group since the last.
 func (e *energyPage) arrive(t int64) {
-	if len(e.away) == 0 || t < e.away[0].From {
+	if len(e.away) == 0 || t < max(e.away[0].From, e.homeUntil) {
 		return
 	}
 	for len(e.away) > 0 && e.away[0].To <= t {
 		e.away = e.away[1:]
+	}
+	for ; len(e.home) > 0 && e.home[0].From <= t; e.home = e.home[1:] {
+		e.homeUntil = e.home[0].To
 	}
 	if e.endRun(); len(e.runs) == runsPerNote {
 		e.sendRuns()

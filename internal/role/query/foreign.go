@@ -4,11 +4,12 @@ import (
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
-// absences tells when each meter lay in another group. Meters must be asked about in order.
-type absences struct {
+// whereabouts tells when each meter lay in some rectangles. Meters must be asked about in order.
+type whereabouts struct {
 	// ahead are the rectangles that begin after the last meter, and current those that hold it.
 	ahead, current []rectangle
 	// spans are the times of those, joined. They hold up to the id until, unless that is empty.
@@ -16,8 +17,8 @@ type absences struct {
 	until string
 }
 
-// of returns a meter's absences, which are disjoint and in order.
-func (a *absences) of(meter []byte) []point.Span {
+// of returns a meter's times there, which are disjoint and in order.
+func (a *whereabouts) of(meter []byte) []point.Span {
 	changed := a.until != "" && a.until <= string(meter)
 	for len(a.ahead) > 0 && a.ahead[0].Start <= string(meter) {
 		a.current, a.ahead, changed = append(a.current, a.ahead[0]), a.ahead[1:], true
@@ -31,4 +32,16 @@ func (a *absences) of(meter []byte) []point.Span {
 		a.spans = joined(a.spans, 1)
 	}
 	return a.spans
+}
+
+// unfolded asks control for the exact partitions of a report of energy that reaches into folded time. Without them the answer is the
+// same, but the router must join every bucket of a meter that moved in the same month. That costs less only for a few meters.
+func (a *Answer) unfolded(groups int) []timeline.Span {
+	const fewMeters = 4
+	s, listed, folded := a.plan.survey, len(a.sel.Meters), a.partitions[0].ID == 0
+	if s == nil || s.report != reportOfEnergy || !folded || groups == 1 || 0 < listed && listed <= fewMeters {
+		return nil
+	}
+	spans, _ := a.spans()
+	return slices.DeleteFunc(spans, func(p timeline.Span) bool { return p.From >= a.line.Past().Effective })
 }

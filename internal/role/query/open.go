@@ -240,8 +240,9 @@ func (a *Answer) firstPages(req request, groups []timeline.GroupID) ([]*stream, 
 			s.req.sel, s.owned = shareOf(s.partitions, req.sel, a.grain), keysOf(s.partitions)
 		}
 	}
+	exact := a.unfolded(len(groups))
 	for _, s := range streams {
-		s.req.survey = req.survey.forGroup(s.partitions, a.partitions)
+		s.req.survey = req.survey.forGroup(s.partitions, a.partitions, exact)
 	}
 	a.fetcher.resize(len(groups), 0)
 	a.fetcher.begin(first...)

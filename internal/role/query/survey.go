@@ -41,6 +41,9 @@ type survey struct {
 	// owned are the ids of the group's partitions, and foreign those partitions of other groups that have some of them, by first id.
 	owned   []point.KeyRange
 	foreign []rectangle
+	// The timeline knows its folded partitions only roughly, so foreign may claim too much. home has those that are known to have been
+	// the group's own, by first id.
+	home []rectangle
 	// recent are those of the owned ids that a census's group has had from its pivot on.
 	recent []point.KeyRange
 }
@@ -72,8 +75,8 @@ func (s *survey) keepsMetersWhole() bool {
 // narrows reports whether only meters that have labels are chosen.
 func (s *survey) narrows() bool { return s != nil && !s.match.Has(new(labels.Row)) }
 
-// forGroup returns the survey for one group of an answer that touches some partitions.
-func (s *survey) forGroup(own, all []*timeline.Partition) *survey {
+// forGroup returns the survey for one group of an answer that touches some partitions. Any of them may be given exactly too.
+func (s *survey) forGroup(own, all []*timeline.Partition, exact []timeline.Span) *survey {
 	if s == nil {
 		return nil
 	}
@@ -90,7 +93,14 @@ func (s *survey) forGroup(own, all []*timeline.Partition) *survey {
 			part.foreign = append(part.foreign, rectangle{p.Keys, point.Span{From: p.From, To: p.Until}})
 		}
 	}
-	slices.SortStableFunc(part.foreign, func(a, b rectangle) int { return strings.Compare(a.Start, b.Start) })
+	for _, p := range exact {
+		if p.Group == own[0].Group {
+			part.home = append(part.home, rectangle{p.Keys, point.Span{From: p.From, To: p.Until}})
+		}
+	}
+	for _, list := range [][]rectangle{part.foreign, part.home} {
+		slices.SortStableFunc(list, func(a, b rectangle) int { return strings.Compare(a.Start, b.Start) })
+	}
 	return &part
 }
 
@@ -117,9 +127,11 @@ func (s *survey) append(dst []byte) []byte {
 			dst = appendText(appendText(dst, keys.Start), keys.End)
 		}
 	}
-	dst = appendInts(dst, int64(len(s.foreign)))
-	for _, r := range s.foreign {
-		dst = appendInts(appendText(appendText(dst, r.Start), r.End), r.From, r.To)
+	for _, list := range [][]rectangle{s.foreign, s.home} {
+		dst = appendInts(dst, int64(len(list)))
+		for _, r := range list {
+			dst = appendInts(appendText(appendText(dst, r.Start), r.End), r.From, r.To)
+		}
 	}
 	return dst
 }
@@ -147,8 +159,10 @@ func (p *parser) survey() *survey {
 			*ranges = append(*ranges, keys())
 		}
 	}
-	for range p.count() {
-		s.foreign = append(s.foreign, rectangle{keys(), point.Span{From: p.Int(), To: p.Int()}})
+	for _, list := range []*[]rectangle{&s.foreign, &s.home} {
+		for range p.count() {
+			*list = append(*list, rectangle{keys(), point.Span{From: p.Int(), To: p.Int()}})
+		}
 	}
 	return s
 }

@@ -5,15 +5,19 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
@@ -132,6 +136,52 @@ func TestReportsDependOnlyOnThePointsAndTheLabels(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// weighed is a cluster that counts the bytes of its stores' answers.
+type weighed struct {
+	query.Agent
+	bytes atomic.Int64
+}
+
+func (w *weighed) CallGroup(id timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	answer, err := w.Agent.CallGroup(id, kind, timeout, body...)
+	w.bytes.Add(int64(len(answer)))
+	return answer, err
+}
+
+func TestEnergyOfFoldedTimeIsTheSameAndCheaperTheMoreControlRemembers(t *testing.T) {
+	var sent [4]int64
+	for seed := range uint64(12) {
+		n, thresholds := newNetwork(seed), make([]int64, timeline.FoldStep+20)
+		for i := range thresholds {
+			thresholds[i] = begin + int64(i)*2*second
+		}
+		line := querytest.Timeline(n.rng, 3, ids, thresholds...)
+		n.Cluster = querytest.New(n.Current.Settings, line, n.points)
+		n.ImportLabels(labelNames, n.labels)
+		folded, volume, err := line.Fold()
+		if err != nil {
+			t.Fatal(err)
+		}
+		n.Current.Timeline, n.Current.Clock.Time = folded, end+5*bucket
+		n.SetTiers(querytest.Tiers{ColdBelow: begin + n.rng.Int64N(buckets+1)*bucket})
+		n.rng.Shuffle(len(volume.Ended), reflect.Swapper(volume.Ended))
+		for halves := range sent {
+			if halves == 3 {
+				n.Current.Timeline = line
+			}
+			agent := &weighed{Agent: n.Cluster}
+			n.Folded.Ended, n.reader, n.rng = volume.Ended[:len(volume.Ended)*min(halves, 2)/2], query.NewReader(sched.Real{}, agent), rand.New(rand.NewPCG(seed, 3))
+			for range 5 {
+				n.checkEnergy(t, query.Query{Selector: point.Selector{From: begin, To: end}}, []string{"feeder"})
+			}
+			sent[halves] += agent.bytes.Load()
+		}
+	}
+	if sent[2] > sent[3]*101/100 {
+		t.Errorf("with none, half and all of the old partitions, and with no fold, the stores sent %d bytes", sent)
 	}
 }
 
