@@ -4,7 +4,7 @@
 in an outage. The autopilot splits a hot range until its partitions are as light as the others, so a heatwave looked palest. At 2,000 partitions all load was one thin line.
 
 **Ranges that stay put.** A row is now a range between the oldest cuts in view that still stand, and its colour is the sum over whatever partitions it had at the time. Neighbours are joined down to
-24 rows, and a row's height grows with its share of the load. Zooming applies the same rule inside one row. Rows of equal load were the other choice, but they all have one colour.
+24 rows. Their heights first grew with their load, which moved them under the pointer, so they are now equal. Zooming applies the same rule inside one row. Rows of equal load were the other choice, but they all have one colour.
 The price is that the rectangles are gone, and with them the strip of ages: a scheme change is a dashed line in the rows that it touched.
 
 **A wrong guess.** A partition that is wider than a row was first spread evenly over its rows. The tests passed, and a screenshot showed the deepest red on feeders that had sent nothing yet.
@@ -18,6 +18,8 @@ an election loses the past, which the map shows as unseen. Writing them to the c
 
 With 2,000 loaded partitions a full answer is 1.3 MB and took 82 to 118 ms (five requests, with the whole cluster on 2 cores). The page asks every 2 s, and the leader gives at most four such answers a second.
 Sending only the new steps would cut that by far, and is not built.
+
+**Steady rates.** Meters may report in step, so a mean of 4 s swung from 0 to twice the truth. A plain mean of 30 s would show writes during an outage. So the mean reaches back 30 s, but not past a threshold or a group's silence.
 
 **Never stale.** Each question has its own loop, and an answer expires after 6 s. One shared loop let a slow chart hold up the health. The horizon is measured from the
 control leader's time, because a router's copy of cluster time stops when control does.
