@@ -5,8 +5,9 @@ package consensus
 // rests, the leader's remarks rouse it first.
 
 const (
-	// A leader needs relief once reliefTicks more ticks have been late than not.
-	reliefTicks = 10
+	// A leader needs relief after reliefTicks late ticks in a row, or later if more than one tick in about lateWeight is late.
+	// That many already decide the 99th percentile.
+	reliefTicks, lateWeight = 10, 10
 	// After a node has given up a group, it waits effectTicks before it seeks more relief.
 	effectTicks = 20
 	// A node is at ease only if its live work takes under easyShare of its cores.
@@ -19,12 +20,14 @@ type ease int
 const (
 	occupied ease = iota
 	atEase        // it could lead another group
-	strained      // it has none, and has not just given up a group
+	strained      // it has none
+	settling      // it has just given up a group
 )
 
 func easeOf(in symptoms, health nodeHealth) ease {
 	switch {
 	case in.leads.relieved:
+		return settling
 	case health.condition == able && !in.leads.gaveWay && !health.overloaded && min(in.busy, in.ownShare) < easyShare && max(health.measured, in.queries) <= lateDelay/2:
 		return atEase
 	case health.overloaded || in.busy > busyShare:
@@ -35,18 +38,20 @@ func easeOf(in symptoms, health nodeHealth) ease {
 
 // relief is the state machine of a leader's need of it. It reads no clock and takes no lock, and the zero relief is not needed.
 type relief struct {
-	score int // rises in a late tick and falls in any other, from 0 to twice reliefTicks
+	score int // rises in a late tick and falls in any other
+	due   bool
 }
 
 func (r *relief) next(in leadSituation) {
 	switch {
-	case !in.leading || in.patient || in.ease != strained:
+	case !in.leading || in.patient || in.ease == settling:
 		r.score = 0
 	case in.delay > lateDelay || in.queries > urgentDelay:
-		r.score = min(r.score+1, 2*reliefTicks)
+		r.score = min(r.score+lateWeight, (reliefTicks+2)*lateWeight)
 	default:
 		r.score = max(r.score-1, 0)
 	}
+	r.due = in.ease == strained && r.score >= reliefTicks*lateWeight
 }
 
-func (r *relief) needed() bool { return r.score >= reliefTicks }
+func (r *relief) needed() bool { return r.due }

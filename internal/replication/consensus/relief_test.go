@@ -27,3 +27,32 @@ func TestALeaderWhoseQueriesStarveRousesASpareThatIsAtEase(t *testing.T) {
 		})
 	}
 }
+
+func TestWhenALeaderNeedsRelief(t *testing.T) {
+	for name, c := range map[string]struct {
+		ease      ease
+		lateEvery int
+		wantAt    int // the tick, or 0 for never
+	}{
+		"always late":                  {strained, 1, reliefTicks},
+		"late in one tick of five":     {strained, 5, 80},
+		"seldom late":                  {strained, 20, 0},
+		"late with time to spare":      {occupied, 1, 0},
+		"late just after other relief": {settling, 1, 0},
+	} {
+		var r relief
+		at := 0
+		for tick := 1; tick <= 1000 && at == 0; tick++ {
+			in := leadSituation{leading: true, ease: c.ease}
+			if tick%c.lateEvery == 0 {
+				in.delay = 2 * lateDelay
+			}
+			if r.next(in); r.needed() {
+				at = tick
+			}
+		}
+		if at != c.wantAt {
+			t.Errorf("%s: it needs relief at tick %d, want %d", name, at, c.wantAt)
+		}
+	}
+}
