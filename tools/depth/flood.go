@@ -125,6 +125,9 @@ func (s *served) spreadWrites(ctx context.Context) error {
 
 // changeNow returns once the changes are in effect.
 func (s *served) changeNow(ctx context.Context, changes ...client.Change) error {
+	if len(changes) == 0 {
+		return nil
+	}
 	scheme, err := s.api.Change(ctx, "", changes...)
 	bench.Sleep(ctx, time.Until(scheme.Effective))
 	return err
