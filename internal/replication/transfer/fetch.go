@@ -171,7 +171,7 @@ func (c *copying) attempt(name string, feeds []*feed) (receipts []receipt, err e
 	if err != nil {
 		return nil, c.end(err)
 	}
-	if c.terms.Haste == Routine {
+	if c.terms.Haste != Urgent {
 		w.SkipCache() // only leaders answer queries
 	}
 	chunks, size := &reader{copying: c, name: name, feeds: slices.Clone(feeds)}, int64(0)
