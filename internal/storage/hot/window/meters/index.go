@@ -108,6 +108,33 @@ func (x *index) expect(hashes int) error {
 	return nil
 }
 
+// pile puts an entry in its segment after those before it, which misses the cache far less often than a search for its slot would. It reports
+// false if the segment is full. The index must have had only piled entries, and cannot be searched before spread.
+func (x *index) pile(hash, number uint32) bool {
+	segment := x.directory[x.prefix(hash)]
+	used := x.segments[segment].used
+	if used < segmentFull {
+		x.set(segment*segmentSlots+uint32(used), hash, number)
+	}
+	return used < segmentFull
+}
+
+// spread moves the piled entries to their slots.
+func (x *index) spread() {
+	for segment := range uint32(len(x.segments)) {
+		deal([2]*[segmentSlots]uint64{x.slotsOf(segment)}, 64)
+	}
+}
+
+// insert adds an entry that the index lacks.
+func (x *index) insert(hash, number uint32) error {
+	slot, err := x.makeRoom(hash, x.free(hash))
+	if err == nil {
+		x.set(slot, hash, number)
+	}
+	return err
+}
+
 // free returns the first free slot for a hash. A line fills from its start, so counting its entries takes no branch.
 func (x *index) free(hash uint32) uint32 {
 	for slot := x.home(hash); ; slot = following(slot + lineSlots - 1) {

@@ -118,7 +118,9 @@ func readEdges(d *varint.Reader) (empty [gapWords]uint64) {
 type Loader struct {
 	*Table
 	list     []uint32
-	restored int // how many meters have their history
+	restored int      // how many meters have their history
+	surplus  []uint32 // the meters that the index had no room to pile
+	indexed  bool
 	ids      [][]byte
 	text     [Group][point.MaxMeterLen]byte
 }
@@ -129,7 +131,7 @@ func (l *Loader) Expect(meters int) error { return l.index.expect(meters) }
 // Dictionary takes the next page of a dictionary.
 func (l *Loader) Dictionary(page []byte) error {
 	switch {
-	case len(page) > 0 && page[0] == idsPage && len(l.list) == 0:
+	case len(page) > 0 && page[0] == idsPage && len(l.list) == 0 && !l.indexed:
 		return l.addIDs(page[1:])
 	case len(page)%4 != 1 || page[0] != listPage:
 		return ErrMalformed
@@ -163,7 +165,38 @@ func (l *Loader) addIDs(page []byte) error {
 			previous = append(append(l.text[len(l.ids)][:0], previous[:shared]...), page[2:2+rest]...)
 			l.ids, page = append(l.ids, previous), page[2+rest:]
 		}
-		if err := l.addAll(l.ids); err != nil {
+		if err := l.pileAll(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *Loader) pileAll() error {
+	var hashes [Group]uint32
+	first := uint32(l.Len())
+	for i, id := range l.ids {
+		hashes[i] = l.hash(id)
+	}
+	for i, id := range l.ids {
+		if _, err := l.add(id, hashes[i]); err != nil {
+			return err
+		}
+	}
+	for i, hash := range hashes[:len(l.ids)] {
+		if !l.index.pile(hash, first+uint32(i)) {
+			l.surplus = append(l.surplus, first+uint32(i))
+		}
+	}
+	return nil
+}
+
+// finishIndex makes the meters of all the dictionaries searchable.
+func (l *Loader) finishIndex() error {
+	l.index.spread()
+	l.indexed = true
+	for _, number := range l.surplus {
+		if err := l.index.insert(l.hash(l.ID(number)), number); err != nil {
 			return err
 		}
 	}
@@ -172,6 +205,11 @@ func (l *Loader) addIDs(page []byte) error {
 
 // History takes the next page of the history.
 func (l *Loader) History(page []byte) error {
+	if !l.indexed {
+		if err := l.finishIndex(); err != nil {
+			return err
+		}
+	}
 	d := varint.Reader{Rest: page}
 	if d.Uint() != l.scale {
 		return ErrMalformed // it counts in the ticks of another late window

@@ -149,11 +149,9 @@ func (t *Table) addAll(ids [][]byte) error {
 	}
 	t.index.cache(hashes[:len(ids)])
 	for i, hash := range hashes[:len(ids)] {
-		slot, err := t.index.makeRoom(hash, t.index.free(hash))
-		if err != nil {
+		if err := t.index.insert(hash, first+uint32(i)); err != nil {
 			return err
 		}
-		t.index.set(slot, hash, first+uint32(i))
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package meters
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -248,4 +249,30 @@ func TestEachPartitionAndEraOfAMeterIsNovelButFewPoints(t *testing.T) {
 	if novel > 3000 {
 		t.Errorf("%d points were novel", novel)
 	}
+}
+
+func BenchmarkLoad(b *testing.B) {
+	const count = 2_500_000
+	saved, random := New(time.Hour), rand.New(rand.NewPCG(1, 2))
+	for range count {
+		id := fmt.Appendf(nil, "%019x", random.Uint64())
+		_, _ = saved.intern(id, saved.hash(id))
+	}
+	var pages [][]byte
+	_ = saved.View().WriteDictionary(make([]uint32, count), 0, func(page []byte) error {
+		pages = append(pages, slices.Clone(page))
+		return nil
+	})
+	for b.Loop() {
+		loader := &Loader{Table: New(time.Hour)}
+		err := loader.Expect(count)
+		for _, page := range pages {
+			err = cmp.Or(err, loader.Dictionary(page))
+		}
+		if err = cmp.Or(err, loader.History(saved.AppendHistory(nil, 0, 1, 1))); err != nil || loader.Find(saved.ID(7)) != 7 {
+			b.Fatal(err)
+		}
+		loader.Free()
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*count), "ns/meter")
 }
