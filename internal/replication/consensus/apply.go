@@ -103,9 +103,11 @@ func (a *applier) applyUntilTrouble() error {
 		// The check comes before each entry, since the work is wasted once the replica rests, and the first entries after an opening are
 		// slow.
 		for i := 0; i < len(batch) && a.goesOn(); i++ {
+			a.readAhead(batch[i:])
 			if err := a.apply(batch[i]); err != nil {
 				return err
 			}
+			batch[i].data = nil
 			r.checkpointer.beginIfDue()
 			if replay.running && a.awaited() {
 				replay.set(false)

@@ -14,6 +14,10 @@ import (
 // A segment is outlined if it has at least leastOutlined bytes, and outlineGain times those of its outline. A smaller one is soon read.
 const leastOutlined, outlineGain = 16 << 20, 16
 
+// Entries of directEntryBytes on average are read past the page cache, since each replica wants only its own, once. Smaller ones
+// gain more from the kernel's read-ahead.
+const directEntryBytes = 32 << 10
+
 // appendOutline appends an entry's line to the outline of its segment. That has the entry's Data unless its Type is 0.
 func appendOutline(outline []byte, e Entry, at Position) []byte {
 	for _, number := range [...]uint64{e.Stream, e.Index, e.Term, uint64(e.Type), uint64(at.Offset), uint64(at.Size)} {
@@ -64,9 +68,9 @@ func (r *recovery) replayOutline(s *segment, outline []byte) error {
 	if err := r.open(s); err != nil {
 		return err
 	}
-	disk.SetDirect(s.file, true) // Each replica reads only its own entries, once.
+	entries := 0
 	clear(r.notes)
-	for d := (varint.Reader{Rest: outline}); len(d.Rest) > 0; {
+	for d := (varint.Reader{Rest: outline}); len(d.Rest) > 0; entries++ {
 		e := Entry{Stream: d.Uint(), Index: d.Uint(), Term: d.Uint(), Type: uint8(d.Uint())}
 		at := Position{s.number, uint32(d.Uint()), uint32(d.Uint())}
 		if e.Type != 0 {
@@ -77,5 +81,6 @@ func (r *recovery) replayOutline(s *segment, outline []byte) error {
 		}
 		r.replay(e, at)
 	}
+	disk.SetDirect(s.file, s.bytes > int64(entries)*directEntryBytes)
 	return nil
 }
