@@ -35,9 +35,9 @@ type call struct {
 	live, backfill  int // points
 	start, deadline time.Duration
 
-	pieces           [][]byte
-	records, bundles []byte // of the small parcels
-	answered         []outcome
+	pieces   [][]byte
+	bundles  []byte // of the small parcels
+	answered []outcome
 }
 
 // An outcome is what is left to do for an answered parcel once no lock is held.
@@ -118,14 +118,20 @@ func (c *call) add(p *parcel) {
 
 // body returns the call's points. Its small parcels must come last.
 func (c *call) body() [][]byte {
-	c.records = c.records[:0]
+	size := 0
 	for _, p := range c.parcels {
-		if c.records = append(c.records, p.records...); p.bundles != nil {
+		if size += len(p.records); p.bundles != nil {
 			c.pieces = append(c.pieces, p.bundles)
 		}
 	}
-	if len(c.records) > 0 {
-		c.bundles = sheet.AppendCall(c.bundles[:0], c.records)
+	if size > 0 {
+		room := buffers.Get(size)
+		defer buffers.Put(room)
+		records := (*room)[:0]
+		for _, p := range c.parcels {
+			records = append(records, p.records...)
+		}
+		c.bundles = sheet.AppendCall(c.bundles[:0], records)
 		c.pieces = append(c.pieces, c.bundles)
 	}
 	return c.pieces
