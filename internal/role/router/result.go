@@ -45,7 +45,7 @@ var (
 	// groupFailures explains each outcome that a group can give a point.
 	groupFailures = [point.Outcomes]*failure{
 		point.Invalid:      {point.Invalid, "the replicas cannot take such a point"},
-		point.Conflict:     {point.Conflict, "the meter already has another value at that timestamp, and the first value stands"},
+		point.Conflict:     {point.Conflict, "the meter already has another value at that timestamp, and the first value stands, or an edit has replaced or erased it"},
 		point.TooOld:       {point.TooOld, "the replicas have closed that time; an earlier attempt may have been stored"},
 		point.Future:       {point.Future, "the replicas take the timestamp to be in the future"},
 		point.SchemeUnsure: {point.SchemeUnsure, "the replicas are not yet sure of the scheme at that timestamp"},
