@@ -1,6 +1,8 @@
 package cold
 
 import (
+	"strings"
+
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
@@ -11,7 +13,7 @@ import (
 func (t *Tier) Leftover(folder string, revision uint64, current func() *catalog.Catalog) (found string, err error) {
 	left := func(o objstore.Object) bool {
 		c := current()
-		return !o.Manifest && (o.Revision <= revision || !c.Committed(o.Stamp)) && !c.InBucket(o.Owner)
+		return !o.Manifest && !strings.Contains(o.Name, objstore.LabelsSuffix) && (o.Revision <= revision || !c.Committed(o.Stamp)) && !c.InBucket(o.Owner)
 	}
 	var owner string
 	err = t.List(folder+"/", func(o objstore.Object) error {

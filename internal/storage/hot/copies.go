@@ -7,7 +7,9 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/sealed"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
 )
 
 // SealedSnapshot is like Snapshot, but may lack the time from its catalog's Sealed on. It so keeps no part of the open
@@ -58,4 +60,12 @@ func CatalogOf(state []byte, dir string) (*catalog.Catalog, error) {
 // HasPoints reports whether a file of an engine's folder, finished or not, has the values of points, by its name.
 func HasPoints(name string) bool {
 	return catalog.IsBlock(name) || catalog.IsAnnex(name) || strings.HasPrefix(name, "run-")
+}
+
+// IsRunFrom reports whether a file is a whole run that has no point before some time.
+func IsRunFrom(fs disk.FS, file string, from int64) bool {
+	files := held.Opener{FS: fs, Dir: path.Dir(file)}
+	defer files.Release()
+	_, r, err := held.Open(&files, path.Base(file), run.OpenBounds)
+	return err == nil && r.First >= from
 }

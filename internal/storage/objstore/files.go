@@ -53,7 +53,7 @@ func FileOf[T block.Piece](s catalog.Segment) File {
 		return File{s.Name + ".raw", s.RawBytes, s.Points}
 	}
 	if s.LabelVersion > 0 {
-		return File{Name: s.Name + ".labels", Size: s.SummaryBytes}
+		return File{Name: s.Name + LabelsSuffix, Size: s.SummaryBytes}
 	}
 	return File{s.Name + ".sum", s.SummaryBytes, s.Rows}
 }
@@ -201,3 +201,6 @@ func (f fetched) ReadAt(_ string, p []byte, offset int64) error {
 	}
 	return err
 }
+
+// LabelsSuffix marks a file of labels, which has no points.
+const LabelsSuffix = ".labels"

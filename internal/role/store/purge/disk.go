@@ -36,6 +36,14 @@ func (p *Prover) beginDiskProof(replicas []*consensus.Replica, deletes []uint64)
 	if err != nil {
 		return nil, err
 	}
+	var until int64
+	for edit := range p.agent.View().Edits.Deletes(0) {
+		if _, own := slices.BinarySearch(deletes, edit.Number); own {
+			until = max(until, edit.To)
+		}
+	}
+	// A run of points from far ahead may stay for years.
+	files = slices.DeleteFunc(files, func(file string) bool { return hot.IsRunFrom(p.host.FS, file, until) })
 	d := &diskProof{Prover: p, deletes: deletes, began: p.agent.Runtime.Elapsed(), files: files}
 	for _, r := range replicas {
 		saved, _ := r.Saved()

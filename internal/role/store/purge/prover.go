@@ -57,8 +57,8 @@ func Start(store Store, agent *member.Agent, host *consensus.Host, tier *cold.Ti
 }
 
 func (p *Prover) serve(_ string, deletes []uint64) (report cluster.PurgeReport, _ error) {
-	if !p.host.Started() || !p.turn.Acquire(1, 0) {
-		return report, rpc.Errorf(rpc.Unavailable, "the store is busy")
+	if len(deletes) == 0 || p.agent.View().Edits.LastDelete < slices.Max(deletes) || !p.host.Started() || !p.turn.Acquire(1, 0) {
+		return report, rpc.Errorf(rpc.Unavailable, "the store is not ready to answer")
 	}
 	defer p.turn.Release(1)
 	replicas := slices.DeleteFunc(slices.Clone(p.host.Replicas()), func(r *consensus.Replica) bool { return r.Group == cluster.ControlGroup })

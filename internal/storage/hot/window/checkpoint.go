@@ -138,7 +138,8 @@ func (c *Flush) Write(theirs func(patience time.Duration) (State, bool)) (State,
 			return State{}, err
 		}
 	}
-	for _, r := range slices.Concat(c.frozen.runs, added.runs) {
+	trimmed := f.trim()
+	for _, r := range slices.Concat(trimmed.of(c.frozen.runs), added.runs) {
 		c.state.Runs = append(c.state.Runs, [2]string{r.Name, r.roster.Name})
 		c.state.LateBelow = append(c.state.LateBelow, r.lateBelow)
 	}
@@ -151,7 +152,7 @@ func (c *Flush) Write(theirs func(patience time.Duration) (State, bool)) (State,
 	}
 	f.keepOrder()
 	w.update(func(next *contents) {
-		next.runs, next.saved, next.memtables = slices.Concat(next.runs, added.runs), added.saved, []*memtable{next.live()}
+		next.runs, next.saved, next.memtables = slices.Concat(trimmed.of(next.runs), added.runs), added.saved, []*memtable{next.live()}
 		next.flushedCut, w.pending = c.state.Cut, nil
 	})
 	c.frozen.Release()
