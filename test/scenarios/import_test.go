@@ -264,3 +264,40 @@ func TestAnImportOutlivesItsProcessAndALeader(t *testing.T) {
 		return nil
 	})
 }
+
+func TestALongerRetentionAdmitsOlderHistory(t *testing.T) {
+	r := start(t, local.Config{})
+	old := []string{r.file("old.csv", "meter,time,load\na,COLDT12:00:00Z,1\na,2001-02-03T04:05:00Z,2\n")}
+	r.expectImport(old, 1, "1 stored", "1 too_old", "line 3", "--cold-retention")
+	r.command("settings", "--cold-retention", "30000d")
+	r.expectImport(old, 0, "2 stored")
+	if _, text := r.call(http.MethodGet, "/v1/readings?meter=a&from=2001-01-01T00:00:00Z&to=2002-01-01T00:00:00Z", ""); !strings.Contains(text, "2001-02-03T04:05:00Z") {
+		t.Error(text)
+	}
+}
+
+func TestAReleasesClusterTakesHistoryAndItsBackupKeepsIt(t *testing.T) {
+	withEach(t, releases, func(t *testing.T, release string) {
+		own, backups := newSwitchedStore(t), newSwitchedStore(t)
+		r := startAs(t, release, append(slices.Clone(coldSoon), "--cold-url="+own.url, "--cold-retention=20000h")...)
+		stop := r.load(r.api)
+		r.commandOf(release, "split", "1", "--at", "m")
+		own.awaitMore(4)
+		stop()
+		r.killAll()
+		r.install(localtest.Binary(t))
+		r.startAll()
+		r.awaitStates("up", "s1", "s2", "s3", "r1", "r2")
+
+		path, count, load := r.history(3)
+		r.expectImport([]string{path}, 0)
+		r.expectTotals("m0", count, load, 0)
+		r.checkReadings()
+		r.command("backup", "--to", backups.url+"/grid")
+		r.Close()
+
+		heir, _ := r.restored(backups.url + "/grid")
+		heir.expectImport([]string{heir.file("more.csv", "meter,time,load\nm001,COLDT12:34:56Z,5\n")}, 0, "1 stored")
+		heir.expectTotals("m0", count+1, load+5, 0)
+	})
+}

@@ -112,6 +112,8 @@ type BackdateRequest struct {
 	// The first scheme's groups hold no point below Until, and that time is cold in the Groups that are to get it.
 	Until  int64
 	Groups []timeline.GroupID
+	// Expired is the time below which points of the first scheme's groups may have expired.
+	Expired int64
 	// Width is that of the widest cold windows.
 	Width int64
 	// Sample has some of the ids that are to be imported, in order.

@@ -30,9 +30,14 @@ const maxStripes, maxBackdated = 36, 1024
 
 // Deal returns the partitions of a backdated scheme that ends at until. It cuts the time after from into stripes that are whole multiples
 // of a width, and each stripe at the same ids. A range of ids goes to the next group in each stripe, so a long history spreads even if
-// the cuts suit it badly.
-func (t *Timeline) Deal(from, until, width int64, cuts []string, groups []GroupID) []Span {
+// the cuts suit it badly. The time below expired stays with the groups of the first scheme, since only they know that it had points.
+func (t *Timeline) Deal(expired, from, until, width int64, cuts []string, groups []GroupID) []Span {
 	dealt, bounds := []Span{}, slices.Concat([]string{""}, cuts, []string{""})
+	from, expired = max(from, expired), min(expired, until)
+	for i := 0; expired > 0 && i < len(t.Founding()[0].Begins); i++ {
+		p := t.Founding()[0].Begins[i]
+		dealt = append(dealt, Span{ID: t.NextID() + PartitionID(i), Keys: p.Keys, Group: p.Group, Until: expired})
+	}
 	stripes := int64(max(1, min(maxStripes, maxBackdated/(len(cuts)+1))))
 	ends := []int64{until}
 	// The newest half of the stripes are one width each, since most imports are of the last years.
@@ -41,11 +46,11 @@ func (t *Timeline) Deal(from, until, width int64, cuts []string, groups []GroupI
 		if left < stripes/2 {
 			step = max(width, (end-from)/(left+1))
 		}
-		if next := point.AlignDown(end-1-(step-width), width); next > max(from, 0) {
+		if next := point.AlignDown(end-1-(step-width), width); next > from {
 			ends = append(ends, next)
 		}
 	}
-	start := int64(0)
+	start := expired
 	for stripe, end := range slices.Backward(ends) {
 		for i := 0; i <= len(cuts) && start < end; i++ {
 			keys := point.KeyRange{Start: bounds[i], End: bounds[i+1]}

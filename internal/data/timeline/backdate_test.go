@@ -17,7 +17,7 @@ const hour = int64(time.Hour)
 func backdatedAfter(t *testing.T, others int) *Timeline {
 	schemes := longHistory(t, rand.New(rand.NewPCG(1, uint64(others))), 2*FoldStep+20).Schemes()
 	line, _ := new(Timeline).Append(schemes[:others]...)
-	dealt := line.Deal(0, hour-hour/60, hour/100, []string{"3", "6"}, []GroupID{1, 2, 3, 4, 5, 6})
+	dealt := line.Deal(hour/50, 0, hour-hour/60, hour/100, []string{"3", "6"}, []GroupID{1, 2, 3, 4, 5, 6})
 	later := []Scheme{{Version: line.Version() + 1, Effective: max(hour-hour/100, line.LastThreshold()+ms), Backdated: dealt}}
 	shifted := func(id PartitionID) PartitionID {
 		if id >= line.NextID() {
@@ -89,7 +89,7 @@ func TestOneMetersHistorySpreadsOverAllGroups(t *testing.T) {
 func TestOnlyEmptyTimeOfTheFirstSchemeIsBackdatedOnce(t *testing.T) {
 	plain := longHistory(t, rand.New(rand.NewPCG(1, 2)), 3)
 	deal := func(line *Timeline, until int64) []Span {
-		return line.Deal(0, until, hour/4, []string{"5"}, []GroupID{1, 2})
+		return line.Deal(0, 0, until, hour/4, []string{"5"}, []GroupID{1, 2})
 	}
 	once := backdatedAfter(t, 1)
 	for name, c := range map[string]struct {

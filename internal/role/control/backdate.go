@@ -29,7 +29,7 @@ func backdate(l *leader, req cluster.BackdateRequest) (none, error) {
 			firstEnds = founding[1].Effective
 		}
 		from, until := d.view.RetainedFrom(), point.AlignDown(min(req.Until, firstEnds-1), bucket)
-		scheme.Backdated = line.Deal(from, until, req.Width, cutsFor(line, req.Sample, len(groups)), groups)
+		scheme.Backdated = line.Deal(req.Expired, from, until, req.Width, cutsFor(line, req.Sample, len(groups)), groups)
 		l.log.Info("backdating a scheme", "version", line.Version()+1, "partitions", len(scheme.Backdated))
 		return d.addScheme(scheme)
 	})

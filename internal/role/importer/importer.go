@@ -116,7 +116,7 @@ func (s *Service) survey(view *cluster.View) (cluster.BackdateRequest, error) {
 	req := cluster.BackdateRequest{Until: math.MaxInt64, Width: cold.WindowWidth(&view.Settings)}
 	for i, answer := range answers {
 		if slices.Contains(founders, groups[i]) {
-			req.Until = min(req.Until, answer.EmptyBelow)
+			req.Until, req.Expired = min(req.Until, answer.EmptyBelow), max(req.Expired, answer.RetainedFrom)
 		} else if answer.Below == 0 {
 			continue
 		}

@@ -139,7 +139,7 @@ func inspect(strips []byte) (c contents, _ error) {
 // chooseView gives a dealer a view that can place the points, as far as any can.
 func (s *Service) chooseView(d *dealer, seen *contents) error {
 	view := s.agent.View()
-	if seen.first < view.Clock.Time-int64(view.Settings.HotRetention) && Backdatable(view.Timeline, seen.first) {
+	if seen.first < view.Clock.Time-int64(view.Settings.HotRetention) && seen.last >= view.RetainedFrom() && Backdatable(view.Timeline, seen.first) {
 		if err := s.Prepare(d.edit.Number, seen.sample); err != nil {
 			return err
 		}

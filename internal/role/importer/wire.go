@@ -88,4 +88,5 @@ type CedeCall struct {
 type ColdTime struct {
 	// All time is cold in it below Below. It has no point below EmptyBelow, and can get one there only by an import.
 	Below, EmptyBelow int64
+	RetainedFrom      int64
 }

@@ -263,7 +263,7 @@ func (i imports) serveCede(m *machine, call importer.CedeCall) (answer importer.
 	if m.recovery.Searching(c) || m.keeper.Health().Doubts || c.Below == 0 && m.recovery.AwaitedFrom() == math.MaxInt64 {
 		return answer, rpc.Errorf(rpc.Failed, "group %d cannot yet tell where its cold points begin", m.replica.Group)
 	}
-	if answer = (importer.ColdTime{Below: c.Below, EmptyBelow: c.Below}); len(c.Segments) > 0 {
+	if answer = (importer.ColdTime{Below: c.Below, EmptyBelow: c.Below, RetainedFrom: c.RetainedFrom}); len(c.Segments) > 0 {
 		answer.EmptyBelow = c.Segments[0].From
 	}
 	for _, loss := range m.group().Losses {

@@ -3,6 +3,7 @@ package cold
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -181,10 +182,18 @@ func (k *Keeper) ripe(retention time.Duration, limit int64) int64 {
 
 func (k *Keeper) expire() (bool, error) {
 	bound := k.ripe(k.settings.ColdRetention, k.catalog.Below)
-	if bound <= k.catalog.RetainedFrom {
+	if bound <= k.catalog.RetainedFrom || k.neverHadTimeBelow(bound) {
 		return false, nil
 	}
 	return true, k.edit(catalog.Edit{Kind: catalog.Expire, To: bound})
+}
+
+// neverHadTimeBelow reports whether nothing of the group, or of another history in its folder, has yet had to expire. Its RetainedFrom then
+// stays at 0, so that a longer retention opens earlier time to imports.
+func (k *Keeper) neverHadTimeBelow(bound int64) bool {
+	c := k.catalog
+	undisturbed := k.editor.RebuiltAt() == 0 && c.Inherited == 0 && len(k.rivals.latest) == 0 && k.group.AwaitedFrom() == math.MaxInt64
+	return undisturbed && c.RetainedFrom == 0 && (len(c.Segments) == 0 || c.Segments[0].From >= bound)
 }
 
 // withUploadTurn runs job if one of the process's turns to upload comes free soon.

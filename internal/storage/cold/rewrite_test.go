@@ -237,6 +237,9 @@ func TestSegmentsOfEarlierReleasesTakeEdits(t *testing.T) {
 
 func TestPointsThatExpireWhileStagedAreRefused(t *testing.T) {
 	r := newEditRig(t, false)
+	r.commit(grid(r.Rng, 0, 1, 3000, 2999), 0)
+	_, _ = r.keeper.Step()
+	clear(r.want)
 	edge := (coldtest.Origin - r.Applied.RetainedFrom) / second
 	if tally := r.commit(grid(r.Rng, 0, 1, edge+3, edge-2), 0); tally.Accepted != 4 || tally.Refused[0].Reason != point.TooOld {
 		t.Errorf("the tally is %+v", tally)
