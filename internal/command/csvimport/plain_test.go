@@ -1,6 +1,7 @@
 package csvimport
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -124,4 +125,24 @@ func FuzzPlainRowsAreReadAsNextReadsThem(f *testing.F) {
 		f.Add(someText(rand.New(rand.NewPCG(seed, 1)), 6, 0.02))
 	}
 	f.Fuzz(func(t *testing.T, text string) { sameBothWays(t, text, options) })
+}
+
+func BenchmarkReadPlain(b *testing.B) {
+	const rows = 200_000
+	for name, meters := range map[string]int{"by time": 1000, "by meter": 1} {
+		text, rng := []byte("meter,time,voltage,load,temperature\n"), rand.New(rand.NewPCG(1, 2))
+		for row := range rows {
+			at := time.Unix(1.7e9+900*int64(row/meters%30_000), 0).UTC().Format(time.RFC3339)
+			text = fmt.Appendf(text, "m%08d,%s,%.1f,%.3f,%.1f\n", row%meters, at, 230+rng.NormFloat64(), rng.ExpFloat64(), 12+5*rng.NormFloat64())
+		}
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				r, err := NewReader(bytes.NewReader(text), Options{Fields: []string{"voltage", "load", "temperature"}})
+				for ; err == nil; _, _, err = r.Next() {
+					r.ReadPlain(func([]byte, int64, point.FieldSet, []point.Value, int) {})
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*rows), "ns/row")
+		})
+	}
 }
