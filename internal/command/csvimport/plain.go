@@ -2,6 +2,8 @@ package csvimport
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math/bits"
 	"runtime"
 	"strings"
 	"sync"
@@ -99,12 +101,21 @@ type plainReader struct {
 
 	*Reader
 	cells        []string
+	columns      []plainColumn // for each of the cells
+	named        int           // the Reader's width
+	timeName     string
 	fieldNumbers map[string]int
 	ownFields    []point.FieldSet // for each of the header's fields
 	ownNumbers   numberReader
 	clock        plainTimes
 	// lastMeter is where the last id begins among the meters.
 	lastMeter int
+}
+
+type plainColumn struct {
+	// isValue is set if any short decimal in it is a field's value. value is then that of the last cell, or 0 if that had none.
+	isValue bool
+	value   point.Value
 }
 
 type plainRow struct {
@@ -121,10 +132,13 @@ func (p *plainReader) read(r *Reader, share []byte) {
 	// No string of the share outlasts this call, unless it is copied.
 	text := unsafe.String(unsafe.SliceData(share), len(share))
 	for at := 0; at < len(text); {
-		line := text[at : at+strings.IndexByte(text[at:], '\n')]
 		p.rows = append(p.rows, plainRow{at: int32(at), value: int32(len(p.values))})
 		row := &p.rows[len(p.rows)-1]
-		row.plain, at = p.split(line) && p.readRow(row, p.cells[p.shape.rowNames:]), at+len(line)+1
+		if length := p.split(text[at:]); length > 0 {
+			row.plain, at = p.fitsHabits() && p.readRow(row, p.cells[p.shape.rowNames:]), at+length
+		} else {
+			at += strings.IndexByte(text[at:], '\n') + 1
+		}
 	}
 	p.rows = append(p.rows, plainRow{at: int32(len(text)), value: int32(len(p.values))})
 }
@@ -135,7 +149,9 @@ func (p *plainReader) learnFrom(r *Reader) {
 		for number, name := range r.options.Fields {
 			p.fieldNumbers[name] = number
 		}
+		p.columns, p.named, p.timeName = make([]plainColumn, len(p.cells)), r.width(), r.header.names[max(r.header.time, r.header.date)]
 		for _, column := range r.header.fields {
+			p.columns[r.shape.rowNames+column.index].isValue = len(r.numbers.missing) == 0
 			p.ownFields = append(p.ownFields, 1<<p.fieldNumbers[column.field])
 		}
 	}
@@ -143,33 +159,86 @@ func (p *plainReader) learnFrom(r *Reader) {
 	p.clock.learnFrom(r)
 }
 
-// split cuts a line into the cells, and reports whether it has as many as it should and needs no more than that.
-func (p *plainReader) split(line string) bool {
-	delimiter, timeName := p.header.delimiter, p.header.names[max(p.header.time, p.header.date)]
-	for i := range p.cells {
-		cell, end := line, strings.IndexByte(line, delimiter)
-		if (end < 0) != (i == len(p.cells)-1) {
-			return false
-		} else if end >= 0 {
-			cell, line = line[:end], line[end+1:]
+// split cuts the first line of a text into the cells, and reads the short decimals among them on the way. It returns the line's length
+// with its end, or 0 unless it has as many cells as it should and they need no more than that.
+func (p *plainReader) split(text string) (length int) {
+	cells, columns, delimiter, mark := p.cells, p.columns[:len(p.cells)], p.header.delimiter, p.numbers.mark
+	for i := range cells {
+		rest, end := text[length:], 0
+		if i == len(cells)-1 {
+			delimiter = '\n'
 		}
-		if cell != "" && (unusual[cell[0]] || unusual[cell[len(cell)-1]]) {
-			var ok bool
-			if cell, ok = unwrapped(cell); !ok {
-				return false
+		if c := &columns[i]; c.isValue {
+			if c.value, end = shortDecimal(rest, mark); end > 0 && rest[end] == delimiter {
+				cells[i], length = rest[:end], length+end+1
+				continue
+			}
+			c.value = 0
+		}
+		var ok bool
+		if end = cellEnd(rest, p.header.delimiter); rest[end] != delimiter {
+			return 0
+		} else if cells[i] = rest[:end]; end > 0 && (unusual[rest[0]] || unusual[rest[end-1]]) {
+			if cells[i], ok = unwrapped(cells[i]); !ok {
+				return 0
 			}
 		}
-		if p.cells[i] = cell; cell == timeName {
-			return false
+		if length += end + 1; cells[i] == p.timeName {
+			return 0
 		}
 	}
-	w, width := &p.widths, p.width()
-	for i := width - 1; i > w.lastNumber; i-- {
+	return length
+}
+
+// cellEnd returns the index of the first delimiter or LF in a text that ends in an LF. It looks at eight bytes at a time.
+func cellEnd(text string, delimiter byte) (end int) {
+	const ones, highs = 0x0101010101010101, 0x8080808080808080
+	for ; end+8 <= len(text); end += 8 {
+		word := binary.LittleEndian.Uint64([]byte(text[end : end+8]))
+		a, b := word^ones*uint64(delimiter), word^ones*'\n'
+		if zeros := ((a-ones)&^a | (b-ones)&^b) & highs; zeros != 0 {
+			return end + bits.TrailingZeros64(zeros)/8
+		}
+	}
+	for text[end] != delimiter && text[end] != '\n' {
+		end++
+	}
+	return end
+}
+
+// shortDecimal reads the decimal of up to 13 digits with which a text begins, which must end in an LF. Its length is 0 if there is none.
+func shortDecimal(text string, mark byte) (_ point.Value, length int) {
+	const longest = 13
+	var mantissa int64
+	first, scale := 0, 0
+	if text[0] == '-' {
+		first = 1
+	}
+	for length = first; isDigit(text[length]); length++ {
+		mantissa = 10*mantissa + int64(text[length]-'0')
+	}
+	if text[length] == mark && mark != 0 && length > first && isDigit(text[length+1]) {
+		for length++; isDigit(text[length]); length, scale = length+1, scale+1 {
+			mantissa = 10*mantissa + int64(text[length]-'0')
+		}
+	}
+	if length == first || length > longest || scale > point.MaxScale || first == 1 && mantissa == 0 {
+		return 0, 0
+	}
+	return point.FromDecimal(mantissa*int64(1-2*first), scale), length
+}
+
+// fitsHabits reports whether the cells show nothing new about the file's widths.
+func (p *plainReader) fitsHabits() bool {
+	for i := p.named - 1; i > p.widths.lastNumber; i-- {
 		if startsLikeNumber(p.cells[i]) {
 			return false
 		}
 	}
-	return filled(p.cells) <= p.shape.rowNames+width && (w.keepsEmpty || p.cells[len(p.cells)-1] != "")
+	if p.cells[len(p.cells)-1] != "" {
+		return len(p.cells) == p.shape.rowNames+p.named
+	}
+	return p.widths.keepsEmpty && filled(p.cells) <= p.shape.rowNames+p.named
 }
 
 // unusual has the bytes other than ASCII letters, digits, and the marks that neither a cell's end nor an id needs a look for.
@@ -205,7 +274,10 @@ func (p *plainReader) readRow(row *plainRow, cells []string) (ok bool) {
 			name = p.namedFields[cells[h.field]]
 			field = 1 << p.fieldNumbers[name]
 		}
-		value, ok := p.value(cells[column.index])
+		value, ok := p.columns[p.shape.rowNames+column.index].value, true
+		if value == 0 {
+			value, ok = p.value(cells[column.index])
+		}
 		if !ok || name == "" || h.unit >= 0 && cells[h.unit] != p.firstUnits[name] {
 			return false
 		} else if value != point.Missing {
@@ -231,29 +303,9 @@ func (p *plainReader) takeMeter(id string) bool {
 	return true
 }
 
-// value reads a cell of a field. A short decimal never becomes a float.
+// value reads a cell of a field that is no bare short decimal.
 func (p *plainReader) value(cell string) (_ point.Value, ok bool) {
-	const shortDigits = 13
 	mark := p.numbers.mark
-	if digits := strings.TrimPrefix(cell, "-"); len(digits) > 0 && len(digits) <= shortDigits && len(p.numbers.missing) == 0 {
-		var mantissa int64
-		i, scale := 0, 0
-		for ; i < len(digits); i++ {
-			if c := digits[i]; isDigit(c) {
-				mantissa = 10*mantissa + int64(c-'0')
-			} else if c != mark || c == 0 || scale != 0 || i == 0 || i == len(digits)-1 {
-				break
-			} else {
-				scale = len(digits) - 1 - i
-			}
-		}
-		if negative := len(digits) < len(cell); i == len(digits) && scale <= point.MaxScale && (mantissa != 0 || !negative) {
-			if negative {
-				mantissa = -mantissa
-			}
-			return point.FromDecimal(mantissa, scale), true
-		}
-	}
 	number, present, err := p.ownNumbers.read(cell, p.header.delimiter)
 	ok, p.ownNumbers.mark = err == nil && p.ownNumbers.mark == mark, mark
 	if !present || !ok {

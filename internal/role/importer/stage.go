@@ -77,6 +77,9 @@ func (s *Service) Stage(id PieceID, strips []byte) (Staged, error) {
 	if d.layout, err = s.layoutOf(d.view, d.sel); err != nil {
 		return Staged{}, err
 	}
+	if d.view.Settings.ColdURL != "" {
+		d.hotFrom = cold.DueBelow(&d.view.Settings, edit.Time)
+	}
 	d.findErased()
 	if err := strip.Each(strips, d.deal); err != nil {
 		return Staged{}, err
@@ -165,9 +168,11 @@ type dealer struct {
 	edit       *cluster.Edit
 	view       *cluster.View
 	futureFrom int64
-	sel        point.Selector // holds all the points that can be placed
-	layout     *layout
-	erased     map[string][]point.Span
+	// hotFrom goes by the edit's own time, so that a request which is sent again falls into the same calls.
+	hotFrom int64
+	sel     point.Selector // holds all the points that can be placed
+	layout  *layout
+	erased  map[string][]point.Span
 
 	calls  []*call
 	open   map[timeline.GroupID]*call
@@ -270,8 +275,10 @@ func (d *dealer) callFor(group timeline.GroupID, points int, last int64) *call {
 		c = &call{group: group}
 		d.open[group], d.calls = c, append(d.calls, c)
 	}
-	// The edit's own time makes a request that is sent again fall into the same calls.
-	if c.points += points; d.view.Settings.ColdURL == "" || last >= cold.DueBelow(&d.view.Settings, d.edit.Time) {
+	if room := cap(c.strips) - len(c.strips); room < len(c.strips)/8 { // Doubling leaves less garbage than append's own growth.
+		c.strips = slices.Grow(c.strips, len(c.strips))
+	}
+	if c.points += points; last >= d.hotFrom {
 		c.hot += points
 	}
 	return c

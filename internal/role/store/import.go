@@ -102,7 +102,7 @@ func (i imports) serveStage(req *rpc.Request) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := delivery{}
+	d := delivery{cold: make([]byte, 0, len(call.Strips))}
 	if d.coldBelow, d.hotFrom, err = i.tiersOf(m, times); err != nil {
 		return nil, err
 	}
@@ -169,18 +169,18 @@ type delivery struct {
 
 	cold []byte // strips
 	hot  batch.Points
-	// places has the place of each hot point among the answer's Outcomes.
-	places []int
-	answer importer.StageAnswer
+	// Among the count points, the hot ones have these places, and those of neither tier are waiting.
+	count           int
+	places, waiting []int
+	answer          importer.StageAnswer
 
 	codec  strip.Codec
 	points block.Columns
 }
 
 func (d *delivery) add(s *strip.Strip) error {
-	first := len(d.answer.Outcomes)
-	d.answer.Outcomes = append(d.answer.Outcomes, make([]byte, s.Points())...)
-	if s.Last < d.coldBelow {
+	first := d.count
+	if d.count += s.Points(); s.Last < d.coldBelow {
 		d.cold, d.answer.Staged = s.Append(d.cold), d.answer.Staged+int64(s.Points())
 		return nil
 	}
@@ -190,7 +190,7 @@ func (d *delivery) add(s *strip.Strip) error {
 	staged, waiting := strip.Between(d.points.Times, d.coldBelow, d.hotFrom)
 	d.cold, d.answer.Staged = d.codec.Append(d.cold, &d.points, 0, staged), d.answer.Staged+int64(staged)
 	for row := staged; row < waiting; row++ {
-		d.answer.Outcomes[first+row] = byte(point.Unavailable)
+		d.waiting = append(d.waiting, first+row)
 	}
 	d.hot.Widen(bits.Len64(uint64(s.Fields)))
 	values := slices.Repeat([]point.Value{point.Missing}, d.hot.Fields)
@@ -207,6 +207,13 @@ func (d *delivery) add(s *strip.Strip) error {
 
 // storeHot stores the hot points, and completes the answer.
 func (d *delivery) storeHot(m *machine, edit *cluster.Edit) error {
+	if d.answer.Staged == int64(d.count) {
+		return nil
+	}
+	d.answer.Outcomes = make([]byte, d.count)
+	for _, place := range d.waiting {
+		d.answer.Outcomes[place] = byte(point.Unavailable)
+	}
 	if d.hot.Len() > 0 {
 		if !m.replica.HasRoom() {
 			return recovery.ErrNoRoom

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
@@ -158,6 +159,9 @@ func cutStripes(p []byte, pending *[]byte, flush func() error) (int, error) {
 			}
 		}
 		n := min(len(p)-done, StripeBytes-len(*pending))
+		if len(*pending)+n > cap(*pending) { // Doubling leaves less garbage than append's own growth.
+			*pending = slices.Grow(*pending, min(len(*pending), StripeBytes-len(*pending)))
+		}
 		*pending, done = append(*pending, p[done:done+n]...), done+n
 	}
 	return len(p), nil

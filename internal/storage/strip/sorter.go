@@ -22,6 +22,7 @@ type Sorter struct {
 	// bytes counts the ids and the trays in use. Further trays lie in the list's spare capacity.
 	bytes int
 	trays []tray
+	open  *tray // the last of those, or nil
 	// places has each row's tray times trayRows plus its place in that, meter by meter.
 	places []uint32
 
@@ -39,10 +40,10 @@ type sortedMeter struct {
 
 // A tray has rows of one layout: a word for the time, and one for each of the fields.
 type tray struct {
-	fields point.FieldSet
-	width  int
-	words  []uint64
-	meters []uint32
+	fields      point.FieldSet
+	width, rows int
+	words       []uint64
+	meters      []uint32
 	// tags says how far each row's tag is above the first.
 	firstTag int
 	tags     []uint16
@@ -63,10 +64,19 @@ func (s *Sorter) Add(meter []byte, time int64, fields point.FieldSet, values []p
 	if len(s.meters) == 0 || s.meters[s.last].id != string(meter) {
 		s.turnTo(meter)
 	}
-	m, h := &s.meters[s.last], s.trayFor(fields, tag)
+	m, h := &s.meters[s.last], s.open
+	if h == nil || h.rows == trayRows || fields&^h.fields != 0 || uint(tag-h.firstTag) > math.MaxUint16 {
+		h = s.beginTray(fields, tag)
+	}
 	m.rows, m.fields = m.rows+1, m.fields|fields
-	row := h.words[len(h.meters)*h.width:][:h.width]
-	h.meters, h.tags, row[0] = append(h.meters, s.last), append(h.tags, uint16(tag-h.firstTag)), uint64(time)
+	row := h.words[h.rows*h.width:][:h.width]
+	h.meters[h.rows], h.tags[h.rows], row[0] = s.last, uint16(tag-h.firstTag), uint64(time)
+	if h.rows++; fields == h.fields {
+		for i, v := range values {
+			row[1+i] = uint64(v)
+		}
+		return
+	}
 	for i, all := 1, h.fields; i < len(row); i, all = i+1, all&(all-1) {
 		if row[i] = uint64(point.Missing); fields&all&-all != 0 {
 			row[i], values = uint64(values[0]), values[1:]
@@ -74,21 +84,17 @@ func (s *Sorter) Add(meter []byte, time int64, fields point.FieldSet, values []p
 	}
 }
 
-// trayFor returns the last tray, if that can take a row, and otherwise begins one.
-func (s *Sorter) trayFor(fields point.FieldSet, tag int) *tray {
+// beginTray begins one for a row. It has the fields of the last one too, so rows with different fields do not each need one.
+func (s *Sorter) beginTray(fields point.FieldSet, tag int) *tray {
 	n := len(s.trays)
 	if n > 0 {
-		last := &s.trays[n-1]
-		if len(last.meters) < trayRows && fields&^last.fields == 0 && uint(tag-last.firstTag) <= math.MaxUint16 {
-			return last
-		}
-		fields |= last.fields
+		fields |= s.open.fields
 	}
 	s.trays = slices.Grow(s.trays, 1)[:n+1]
 	h, width := &s.trays[n], 1+fields.Len()
-	*h = tray{fields, width, column.Resized(h.words, width*trayRows), slices.Grow(h.meters[:0], trayRows), tag, slices.Grow(h.tags[:0], trayRows)}
+	*h = tray{fields, width, 0, column.Resized(h.words, width*trayRows), column.Resized(h.meters, trayRows), tag, column.Resized(h.tags, trayRows)}
 	const perRow = 4 + 2 + 4 // for its meter, its tag and its place
-	s.bytes += (8*width + perRow) * trayRows
+	s.open, s.bytes = h, s.bytes+(8*width+perRow)*trayRows
 	return h
 }
 
@@ -125,7 +131,7 @@ func (s *Sorter) Drain(visit func(*block.Columns), clash func(tag int)) {
 	}
 	s.places = column.Resized(s.places, int(end))
 	for n := range s.trays {
-		for row, meter := range s.trays[n].meters {
+		for row, meter := range s.trays[n].meters[:s.trays[n].rows] {
 			s.places[ends[meter]] = uint32(n*trayRows + row)
 			ends[meter]++
 		}
@@ -141,27 +147,29 @@ func (s *Sorter) Drain(visit func(*block.Columns), clash func(tag int)) {
 		visit(&s.points)
 	}
 	clear(s.numbers)
-	s.meters, s.last, s.bytes, s.trays = s.meters[:0], 0, 0, s.trays[:0]
+	s.meters, s.last, s.bytes, s.trays, s.open = s.meters[:0], 0, 0, s.trays[:0], nil
 }
 
 // gather makes columns of a meter's rows, in the order in which they came.
 func (s *Sorter) gather(m *sortedMeter, places []uint32) {
 	times, columns := column.Resized(s.series.Times, len(places)), column.Resized(s.series.Values, m.fields.Len())
-	// This short loop has many rows on their way from memory at once, and leaves them in the cache for the next.
+	for i := range columns {
+		columns[i] = column.Resized(columns[i], len(places))
+	}
 	for row, at := range places {
 		h := &s.trays[at/trayRows]
-		times[row] = int64(h.words[int(at%trayRows)*h.width])
-	}
-	for i, all := 0, m.fields; i < len(columns); i, all = i+1, all&(all-1) {
-		field, values := all&-all, column.Resized(columns[i], len(places))
-		for row, at := range places {
-			value := point.Missing
-			if h := &s.trays[at/trayRows]; h.fields&field != 0 {
-				value = point.Value(h.words[int(at%trayRows)*h.width+1+(h.fields&(field-1)).Len()])
+		words := h.words[int(at%trayRows)*h.width:][:h.width]
+		if times[row] = int64(words[0]); h.fields == m.fields {
+			for i, word := range words[1:] {
+				columns[i][row] = point.Value(word)
 			}
-			values[row] = value
+			continue
 		}
-		columns[i] = values
+		for i, all := 0, m.fields; i < len(columns); i, all = i+1, all&(all-1) {
+			if columns[i][row] = point.Missing; h.fields&all&-all != 0 {
+				columns[i][row] = point.Value(words[1+(h.fields&(all&-all-1)).Len()])
+			}
+		}
 	}
 	s.series.Times, s.series.Values = times, columns
 	s.points.SetSeries(&s.series)

@@ -65,6 +65,9 @@ func (f *figures) addAt(slots []int, src *figures) {
 	f.rescale(scale)
 	src.rescale(scale)
 	var largest int64
+	if n := len(slots); n > 1 && slots[n-1]-slots[0] >= 2*(n-1) && slots[n/2] != slots[n/2-1]+1 {
+		largest, slots = f.addScattered(slots, src), nil
+	}
 	for from, to := 0, 1; from < len(slots); from, to = to, to+1 {
 		for to < len(slots) && slots[to] == slots[to-1]+1 {
 			to++
@@ -153,4 +156,21 @@ func (g *grid) emit(t *table, visit func(*table)) {
 	visit(t)
 	t.reset()
 	g.slots = g.slots[:0]
+}
+
+// addScattered is addRun for all the rows of a meter that reports less often than once a cell, whose slots make no runs.
+func (f *figures) addScattered(slots []int, src *figures) (largest int64) {
+	counts := f.counts
+	lows, highs, sums := f.columns[least][:len(counts)], f.columns[greatest][:len(counts)], f.columns[sum][:len(counts)]
+	added, addedLows, addedHighs, addedSums := src.counts[:len(slots)], src.columns[least][:len(slots)], src.columns[greatest][:len(slots)], src.columns[sum][:len(slots)]
+	for i, slot := range slots {
+		if counts[slot] == 0 {
+			lows[slot], highs[slot] = addedLows[i], addedHighs[i]
+		} else if added[i] != 0 {
+			lows[slot], highs[slot] = min(lows[slot], addedLows[i]), max(highs[slot], addedHighs[i])
+		}
+		total := sums[slot] + addedSums[i]
+		counts[slot], sums[slot], largest = counts[slot]+added[i], total, largest|max(total, -total)
+	}
+	return largest
 }
