@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -300,4 +301,30 @@ func TestAReleasesClusterTakesHistoryAndItsBackupKeepsIt(t *testing.T) {
 		heir.expectImport([]string{heir.file("more.csv", "meter,time,load\nm001,COLDT12:34:56Z,5\n")}, 0, "1 stored")
 		heir.expectTotals("m0", count+1, load+5, 0)
 	})
+}
+
+func TestTheClustersOwnBucketRestoresAnImportWhole(t *testing.T) {
+	own := newSwitchedStore(t)
+	r := start(t, local.Config{}, "--cold-url="+own.url, "--late-window=3s") // A restore waits for some beats of silence.
+	r.expectImport([]string{r.file("old.csv", "meter,time,load\na,COLDT12:00:00Z,1\n")}, 0)
+	r.Close()
+	heir, _ := r.restored(own.url)
+	path := fmt.Sprintf("/v1/readings?meter=a&precision=s&from=%d&to=%d", daysAgo(400).Unix(), daysAgo(20).Unix())
+	if _, text := heir.call(http.MethodGet, path, ""); !strings.Contains(text, `"count":1`) || !strings.Contains(text, `"complete":true`) || strings.Contains(text, "lost") {
+		t.Error(text)
+	}
+}
+
+func TestTwoRunsOfOneImportAtOnceBothSucceed(t *testing.T) {
+	r := start(t, local.Config{ColdDelay: 20 * time.Millisecond})
+	path, count, load := r.history(10)
+	first := r.importing(path)
+	r.must(first.Start())
+	r.stagingStore()
+	r.must(first.Process.Signal(syscall.SIGSTOP))
+	defer first.Process.Kill() //nolint:errcheck // It has mostly ended.
+	r.expectImport([]string{path}, 0)
+	r.must(first.Process.Signal(syscall.SIGCONT))
+	r.must(first.Wait())
+	r.expectTotals("m", count, load, 0)
 }

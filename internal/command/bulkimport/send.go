@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -35,7 +36,7 @@ const (
 	// The cluster gets from enoughSample to sampleIDs ids to cut its earliest time by.
 	enoughSample, sampleIDs = 32, 4096
 	// A piece is sent up to pieceAttempts times. Each attempt keeps the segments that the one before has stored.
-	pieceAttempts = 100
+	pieceAttempts, editAttempts = 100, 8
 	// DefaultBatchPoints and DefaultParallel suit a cluster nearby.
 	DefaultBatchPoints, DefaultParallel = 1 << 20, 8
 	// namedRefusals bounds the memory that refusals take. Further ones are only counted.
@@ -114,10 +115,25 @@ func (s *Sender) Send(ctx context.Context, spool *Spool) (*Result, error) {
 	if len(all) == 0 {
 		return &s.result, nil
 	}
-	if err := s.begin(ctx, spool.digest(), sample); err != nil {
-		return &s.result, err
-	}
 	s.turns = make(chan struct{}, s.Parallel)
+	for attempt := 1; ; attempt++ {
+		err := s.begin(ctx, spool.digest(), sample)
+		if err == nil {
+			err = s.sendAll(ctx, all)
+		}
+		// Another run of the same import may have taken up the edit, and finished it.
+		if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Status != http.StatusConflict || s.Replace || attempt == editAttempts {
+			return &s.result, err
+		}
+		s.mu.Lock()
+		s.result = Result{}
+		s.mu.Unlock()
+		s.sent.Store(0)
+	}
+}
+
+// sendAll sends the slices as pieces, and ends the edit.
+func (s *Sender) sendAll(ctx context.Context, all []slice) error {
 	pieces, sending := errgroup.WithContext(ctx)
 	pieces.SetLimit(piecesAtOnce)
 	for len(all) > 0 && sending.Err() == nil {
@@ -132,7 +148,7 @@ func (s *Sender) Send(ctx context.Context, spool *Spool) (*Result, error) {
 	slices.SortFunc(s.result.Named, func(a, b strip.Refusal) int {
 		return cmp.Or(cmp.Compare(a.Meter, b.Meter), cmp.Compare(a.From, b.From))
 	})
-	return &s.result, err
+	return err
 }
 
 // begin takes up the unfinished import of the same rows, or else begins an edit. A replace always begins one, which ends the other.

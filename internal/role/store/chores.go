@@ -79,7 +79,8 @@ func (m *machine) unlessResting(step func() (bool, error)) func() (bool, error) 
 // raiseFloor is closeDue for a leader's chore. A floor never falls, so that closes nothing before the group's first point: the
 // cluster may have been formed with its clocks ahead.
 func (m *machine) raiseFloor() error {
-	if !m.Leading() || m.engine.Floor() <= 0 && m.engine.Stats().Points == 0 && m.RebuiltAt() == 0 {
+	backdated := m.store.agent.View().Timeline.Backdating().Until > 0 // A restored group may then own time that was cold.
+	if !m.Leading() || m.engine.Floor() <= 0 && m.engine.Stats().Points == 0 && m.RebuiltAt() == 0 && !backdated {
 		return nil
 	}
 	return m.closeDue()

@@ -337,7 +337,8 @@ func (p *Plan) findUnknown() error {
 	if err != nil {
 		return err
 	}
-	retained := p.Until - int64(p.Portrait.Settings.ColdRetention)
+	// Backdated time has only imported points, and a manifest has named each of those before it was acknowledged.
+	retained := max(p.Until-int64(p.Portrait.Settings.ColdRetention), line.Backdating().Until)
 	copiedUntil := p.CutOffs
 	p.CutOffs = map[timeline.GroupID]int64{}
 	for _, partition := range line.Partitions() {
