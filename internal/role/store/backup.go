@@ -190,7 +190,7 @@ func (m *machine) attemptBackup(b *backupWork) error {
 	return nil
 }
 
-// trustedSnapshot fails, as a read does, while the group may lack points for which no gap stands yet. It also waits for
+// trustedSnapshot fails, as a read does, while the group may lack points for which no known loss has been declared. It also waits for
 // a new leader's first look at the cold store, unless that is away.
 func (m *machine) trustedSnapshot() (objstore.Snapshot, error) {
 	if err := m.doubt(); err != nil {

@@ -23,7 +23,7 @@ type comparison struct {
 	patience sched.Deadline
 }
 
-// doubt fails while the group may have forgotten points for which no gap stands yet. A cold store that is away raises none.
+// doubt fails while the group may have forgotten points for which no known loss has been declared. It does not fail because the cold store is away.
 func (m *machine) doubt() error {
 	switch health := m.keeper.Health(); {
 	case health.Doubts:

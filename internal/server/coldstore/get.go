@@ -9,7 +9,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 )
 
-// serveFile reads the bytes that are asked for before it answers. Once the header has gone, a bad sector could only cut the
+// serveFile answers a GET, after first reading the bytes that it asks for. Once the header has gone, a bad sector could only cut the
 // answer, which the caller would take for a broken connection.
 func serveFile(w http.ResponseWriter, r *http.Request, modified time.Time, file io.ReadSeeker) error {
 	watched := &watchedFile{ReadSeeker: file}

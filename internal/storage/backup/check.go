@@ -65,7 +65,7 @@ func (t *Archive) CheckAsOf(asOf int64, deep bool) ([]GroupReport, error) {
 	return reports, err
 }
 
-// checkEmpty passes only the bucket of a cluster that has no cold data yet.
+// checkEmpty judges a bucket with no folders. It accepts only that of a cluster that has no cold data yet.
 func (t *Archive) checkEmpty() error {
 	occupant, err := objstore.Occupant(t.Bucket, "")
 	if err == nil && occupant == "" {

@@ -21,7 +21,8 @@ func sizeOf(c *catalog.Catalog) int64 {
 	return size
 }
 
-// addCopied leaves out of DoneBytes what has come since the first attempt. One that only keeps up with that is no nearer its end.
+// addCopied counts more bytes as being in the target. DoneBytes leaves out the group's growth since the first attempt, so a backup that
+// only keeps up with new data shows no progress.
 func (b *Job) addCopied(size int64) {
 	b.locked(func() {
 		b.copied += size

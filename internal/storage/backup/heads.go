@@ -15,7 +15,7 @@ import (
 // A cluster's own bucket may hold several histories: those of drills, and those that its disks have forgotten. A restore and a check
 // go by one of them, which must be the same in every folder.
 
-// head is the tip by which a folder is restored or checked.
+// head is the manifest by which a folder is restored or checked, with the doubts about that choice.
 type head struct {
 	tip
 	// damaged are those that could not be read, and may be later. ambiguity is set if another history has as good a claim.
@@ -25,7 +25,7 @@ type head struct {
 	orphaned bool
 }
 
-// descent is what the whole bucket shows of the history that counts.
+// descent describes the history that is to be restored or checked, as all the folders of the bucket together show it.
 type descent struct {
 	// asOf is the time by which the operator says that it ended, or math.MaxInt64.
 	asOf       int64
@@ -44,7 +44,7 @@ func (l *descent) disowns(group timeline.GroupID, m *catalog.Manifest) bool {
 	return slices.Contains(l.rivalSites, m.Receipt.Site) || reachOf(m) < l.recent && int(group) >= l.groups
 }
 
-// reachOf is like writtenAt, but does not go back with the clocks.
+// reachOf returns when a manifest was written, or its horizon if that is later. So it does not fall when the clocks are put back.
 func reachOf(m *catalog.Manifest) int64 {
 	if m.Cluster == nil {
 		return m.Written
@@ -52,7 +52,7 @@ func reachOf(m *catalog.Manifest) int64 {
 	return max(objstore.WrittenAt(m), m.Cluster.Horizon)
 }
 
-// quietOf returns for how long a cluster that runs is never without a manifest.
+// quietOf returns the time without a manifest after which a cluster has surely stopped.
 func quietOf(m *catalog.Manifest) int64 {
 	if m.Cluster == nil {
 		return 0

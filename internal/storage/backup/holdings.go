@@ -74,7 +74,7 @@ func (h *holdings) folder(group timeline.GroupID) *objstore.Inventory {
 
 func (h *holdings) groups() []timeline.GroupID { return slices.Sorted(maps.Keys(h.folders)) }
 
-// isBackup goes by the mark or, in a copy that lacks it, by the first manifest that is sound.
+// isBackup reports whether the folders hold backups. It goes by the mark or, in a copy that lacks it, by the first manifest that is sound.
 func (t *Archive) isBackup(h *holdings) (bool, error) {
 	if marked, err := objstore.Has(t.Bucket, objstore.BackupPrefix+h.clusterID); marked || err != nil {
 		return marked, err
@@ -92,7 +92,7 @@ func (t *Archive) isBackup(h *holdings) (bool, error) {
 // lenders has the listings of the folders from which segments are borrowed, by URL and folder.
 type lenders map[[2]string]*objstore.Inventory
 
-// lacks is that of the listing in which a segment should be: own, unless it is borrowed.
+// lacks returns an objstore.ErrDamaged unless all of a segment is listed: in own or, if it is borrowed, in its lender's folder.
 func (all lenders) lacks(t *Archive, own *objstore.Inventory, s catalog.Segment) error {
 	if s.Source == "" {
 		return own.Lacks(s)

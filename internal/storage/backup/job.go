@@ -83,7 +83,7 @@ func (b *Job) copyPart() error {
 	if err := b.survey(); err != nil {
 		return err
 	}
-	// The first pass has the bulk, so that the second holds the open window only briefly.
+	// The first pass copies nearly all the files. The second needs a snapshot of the open window too, and so should be short.
 	err := b.withSnapshot(b.Group.SealedSnapshot, func(hot objstore.Snapshot) error {
 		size := sizeOf(hot.Catalog())
 		b.firstSize = cmp.Or(b.firstSize, &size)
@@ -94,7 +94,7 @@ func (b *Job) copyPart() error {
 	if err != nil {
 		return err
 	}
-	// A known loss that closes after this may have had its points back only after the snapshot.
+	// The known losses are also read before the snapshot. If one ends after that, the snapshot may still lack its points.
 	earlier, err := b.Portrait()
 	if err != nil {
 		return err
@@ -138,7 +138,8 @@ func (b *Job) withSnapshot(take func() (objstore.Snapshot, error), use func(objs
 
 func numberAt(t int64) uint64 { return uint64(max(0, t) / int64(time.Second)) }
 
-// survey lists what the target has. A segment that no manifest names may be of an attempt that had not read it back.
+// survey lists what the target has, and numbers the part. It trusts only the segments that the last manifest names, since an earlier
+// attempt may have put the others and never read them back.
 func (b *Job) survey() error {
 	b.sound, b.lost = map[string]bool{}, map[string]bool{}
 	records, err := b.to.listRecords(b.clusterID)
@@ -164,7 +165,7 @@ func (b *Job) survey() error {
 	if err != nil {
 		return err
 	}
-	if last.Backup != nil { // It may have no record, and be from before the disks were put back.
+	if last.Backup != nil { // Its backup may have no record. The new number must still not be lower, even if the stores' disks have been put back since.
 		b.Part.Number = max(b.Part.Number, min(last.Backup.Number, numberAt(b.Request.Began)))
 	}
 	for _, s := range catalog.FilesOf(&last.Catalog) {
@@ -247,7 +248,8 @@ func lacksOf(m *catalog.Manifest, group timeline.GroupID) (lacks []cluster.Lack)
 func (b *Job) copyWindow(hot objstore.Snapshot) (tail *catalog.Copy, err error) {
 	sealed, fields := hot.Catalog().Sealed, hot.Fields()
 	name := objstore.SegmentName(b.folder, catalog.Stamp{Writer: b.Own.Runtime.Rand()}, sealed)
-	// Each attempt makes a new block, which may be larger. So its last object is progress only once the part is whole.
+	// Each attempt makes a new and perhaps larger block. Its last object is not counted in DoneBytes, or attempts that keep failing would
+	// look like progress.
 	proceed, _ := b.counting(math.MaxInt64)
 	err = b.labour(func(l *objstore.Labour) error {
 		var info block.Info

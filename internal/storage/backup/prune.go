@@ -22,7 +22,7 @@ func (b *Job) Prune() error {
 	return (&pruning{Job: b}).run(b.record(), nil)
 }
 
-// makeRoom returns the failure of a step. If the bucket has refused an object it may be full, so the group prunes, once.
+// makeRoom returns the failure that it is given. If that is a refused object, the bucket may be full, so it first prunes, once for each Job.
 func (b *Job) makeRoom(failure error) error {
 	if errors.Is(failure, objstore.ErrNotPut) && !b.madeRoom {
 		b.madeRoom = b.pruneEarly() == nil
@@ -38,7 +38,8 @@ func (b *Job) MakeRoom() error {
 	return b.pruneEarly()
 }
 
-// pruneEarly has the last whole backup prune again, at the present time, and drops the parts of other backups that are unfinished.
+// pruneEarly frees room before the Job's own backup is whole. It deletes what the last whole backup has outdated by now, and the parts
+// of other backups that are unfinished.
 func (b *Job) pruneEarly() error {
 	if b.Request.Keep <= 0 {
 		return nil
@@ -115,7 +116,9 @@ func (p *pruning) outdated(name string) bool {
 	return strings.HasPrefix(name, p.folder+draftPrefix) || ok && (o.Manifest && p.kept.outlives(name) || !o.Manifest && !p.needed[o.Owner])
 }
 
-// pruneFolder is safe however long it pauses. An object that was listed before the catalog was taken, and that the catalog lacks,
+// pruneFolder deletes the manifests and files of the group's folder that no kept backup needs.
+//
+// It is safe however long it pauses. An object that was listed before the catalog was taken, and that the catalog lacks,
 // has left the group for good. So no backup that begins later needs it. One that began earlier has lost its draft, or has a
 // manifest by the last listing.
 func (p *pruning) pruneFolder() error {

@@ -163,7 +163,7 @@ func (t *Archive) chooseBackup(h *holdings, asOf int64) (c choice, err error) {
 	slices.SortStableFunc(all, func(a, b *catalog.Record) int { return rankOf(a).compare(rankOf(b)) })
 	c.Record = all[len(all)-1]
 	for _, r := range all {
-		if r.Began > asOf-int64(time.Second) { // Its own time reaches a backup, whatever its rank.
+		if r.Began > asOf-int64(time.Second) { // An operator who gives the very second in which a backup began gets that one, whatever its rank.
 			c.Record = r
 		}
 	}
@@ -221,7 +221,8 @@ func (t *Archive) readRecords(clusterID string, damaged *[]string) (records []*c
 	return records, err
 }
 
-// noteDamage returns the failure of a read, unless that is damage. An object that was pruned since its listing is none.
+// noteDamage adds the failure of a read to damaged if the object is corrupt, and returns any other failure. It ignores an object that
+// has been pruned since it was listed.
 func (t *Archive) noteDamage(name string, failure error, damaged *[]string) error {
 	if !errors.Is(failure, objstore.ErrDamaged) {
 		return failure

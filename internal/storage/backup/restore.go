@@ -210,7 +210,7 @@ func (p *Plan) add(group timeline.GroupID, name string, m *catalog.Manifest) {
 	p.Origins[group], p.Room[group] = origin, roomToOpen(m, origin)
 }
 
-// addSegments declares no known loss for one that is missing. Its reads fail, until an operator puts it back.
+// addSegments adds a manifest's segments to the plan. It declares no known loss for one that is missing: its reads fail until an operator puts it back.
 func (p *Plan) addSegments(group timeline.GroupID, origin *cluster.Origin, m *catalog.Manifest) {
 	sources := lenders{}
 	for _, s := range catalog.FilesOf(&m.Catalog) {
@@ -241,7 +241,8 @@ func (p *Plan) addSegments(group timeline.GroupID, origin *cluster.Origin, m *ca
 	}
 }
 
-// addCopies has a group do without the copies that it cannot take. It returns the first time of which it then lacks hot points.
+// addCopies adds a manifest's copies of blocks to the plan, and declares a known loss for each that is missing or overlaps another.
+// It returns the start of the earliest such loss.
 func (p *Plan) addCopies(group timeline.GroupID, origin *cluster.Origin, m *catalog.Manifest) (short int64) {
 	short = math.MaxInt64
 	lack := func(b catalog.Block, reason error) {

@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
+// copySegment sees that the target has a sound copy of a segment, or notes that the segment is lost.
 func (b *Job) copySegment(s, copied catalog.Segment) (err error) {
 	var there, sound, lost bool
 	b.locked(func() { there, sound, lost = b.held.Lacks(copied) == nil, b.sound[copied.Name], b.lost[copied.Name] })
@@ -21,11 +22,11 @@ func (b *Job) copySegment(s, copied catalog.Segment) (err error) {
 			if there && l.VerifyPages(copied) == nil {
 				return nil
 			}
-			if s.Source != "" && s.Damaged { // The source may be gone, since it has nothing more to give.
+			if s.Source != "" && s.Damaged { // The bucket that the cluster was restored from could not give it, and may no longer exist.
 				lost = true
 				return nil
 			}
-			if there && !failsAgain(l, copied) { // The fault may have been in the reading, and the copy be the last sound one.
+			if there && !failsAgain(l, copied) { // The copy may be sound after all, so only a sound original may replace it.
 				if err := l.In(b.Own).Verify(s); err != nil {
 					return err
 				}

@@ -17,7 +17,7 @@ type Health struct {
 	Marked bool
 	// Rival names a recent manifest of a copy of the cluster.
 	Rival string
-	// Doubts says that the bucket shows points which the group may have forgotten, and no gap stands for them yet.
+	// Doubts says that the bucket shows points which the group may have forgotten, and no known loss has been declared for them yet.
 	Doubts bool
 	// Undecided says that the group was rebuilt, and waits for an operator to choose its history.
 	Undecided bool

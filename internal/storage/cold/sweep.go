@@ -188,7 +188,7 @@ func (k *Keeper) judge(earlier *catalog.Catalog, held *listing) (*verdict, error
 	}
 	rebuilt := k.editor.RebuiltAt()
 	if k.group.AwaitedFrom() != math.MaxInt64 || rebuilt != 0 && k.group.Aged()-rebuilt < int64(k.settings.HotRetention) {
-		// The copies that a lost history mirrored, and its manifests, may be all that is left of the points in a gap,
+		// The copies that a lost history mirrored, and its manifests, may be all that is left of the points of a known loss,
 		// or of those that a stale survivor missed.
 		v.unsoundFrom = math.MaxUint64
 	}

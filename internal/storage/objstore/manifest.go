@@ -44,8 +44,8 @@ func ReadWhole[T any](t *Store, name string, size int64, decode func([]byte) (*T
 // A cluster that has written no manifest for QuietBeats of its beats is not running.
 const QuietBeats = 8
 
-// Beat returns the time between the manifests of a group that does not change. It follows a setting that cannot change, so a
-// copy of the cluster knows that of its original.
+// Beat returns the time between the manifests of a group that does not change. It follows from the late window, which cannot
+// be changed, so a copy of the cluster has the same beat as its original.
 func Beat(s *cluster.Settings) time.Duration {
 	return min(5*time.Minute, max(s.LateWindow/3, time.Second))
 }

@@ -141,8 +141,8 @@ func (s *Set) get(a catalog.Annex) (got bool, err error) {
 	return true, err
 }
 
-// rename has the catalog name the leader's own file of the same postings as a, which no peer gives. Their bytes differ if an
-// earlier release made a.
+// rename is for a merged annex that no peer can give. If the leader has a file of the same postings, the catalog names that instead.
+// The two differ in their bytes if another release made the first.
 func (s *Set) rename(a catalog.Annex, editor *catalog.Editor) (worked bool, err error) {
 	v := s.Hold()
 	own := annexesOf(held.Keep(v.Files, func(f *File) bool { return f.Label() == a.Label() }))
@@ -182,7 +182,7 @@ func (s *Set) lead(inputs []catalog.Annex, editor *catalog.Editor) (worked bool,
 	return true, err
 }
 
-// fits reports whether a merged annex would leave the disk as much room as it takes. A merge can wait, and the log cannot.
+// fits reports whether the disk has room for twice the bytes of a merged annex. The rest is for the log, which unlike a merge cannot wait.
 func (s *Set) fits(bytes int64) bool {
 	free, _, err := s.cfg.FS.Space()
 	return err == nil && free >= 2*bytes

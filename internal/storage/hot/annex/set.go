@@ -48,7 +48,7 @@ type Set struct {
 	named   []catalog.Annex // the catalog's
 	current *Version
 	offered []*File         // to be taken once the catalog has an annex that covers them
-	owned   map[string]bool // the files that Sweep may remove
+	owned   map[string]bool // the files that Frozen.Commit may remove
 	claimed map[string]bool // the labels of the files that some task is making, offering or removing
 	// Since the last Freeze the files have changed, first at changedAt, and postings of so many bytes have come.
 	changed   bool
@@ -133,7 +133,7 @@ func (s *Set) Follow(c *catalog.Catalog) (finish func()) {
 	return s.settle()
 }
 
-// settle drops the files whose postings the catalog has dropped, and takes the offered ones that it has made right. It needs the lock.
+// settle drops the files whose postings the catalog has dropped, and takes the offered files whose postings it lists. It needs the lock.
 func (s *Set) settle() (finish func()) {
 	old := s.current
 	files := held.Keep(old.Files, s.wanted)
