@@ -123,18 +123,27 @@ func (t *trial) awaitPurge() {
 			t.await("retiring "+h.Name, recoveryLimit, func() error { return t.askToRetire(h) })
 		}
 	}
-	// The objects of a drill stay until they expire.
+	// The objects of a drill, and those that were left over at a move, stay until they expire.
+	foreign := t.disaster.drilled > 0 || t.counts["fault: move"] > 0
 	overdue := func(e cluster.Edit) bool {
-		return e.State == cluster.EditPurging && (t.disaster.drilled == 0 || !strings.Contains(e.Reason, "in the object"))
+		return e.State == cluster.EditPurging && (!foreign || !strings.Contains(e.Reason, "in the object"))
 	}
 	t.await("purging", purgeLimit, func() error {
-		all, err := through(t.edits.cluster, func(h *host) ([]cluster.Edit, error) { return h.node.Edits.List() })
+		all, err := through(t.edits.cluster, func(h *host) ([]cluster.Edit, error) {
+			all, err := h.node.Edits.List()
+			for _, e := range all {
+				if e.State == cluster.EditRunning { // Its editor gave up, and its staged rows would stay for a quarter of an hour.
+					err = errors.Join(err, h.node.Edits.Finish(e.Number))
+				}
+			}
+			return all, err
+		})
 		if i := slices.IndexFunc(all, overdue); i >= 0 {
 			return fmt.Errorf("edit %d is not done: %s", all[i].Number, all[i].Reason)
 		}
 		return err
 	})
-	if t.disaster.drilled > 0 {
+	if foreign {
 		return
 	}
 	remains := editors.Read{Start: t.Now(), End: t.Now(), Asked: editors.Question{Call: editors.Remains}}
