@@ -1,9 +1,7 @@
 package meters
 
 import (
-	"math"
-	"math/bits"
-	"runtime"
+	"bytes"
 	"slices"
 	"sort"
 	"sync"
@@ -13,9 +11,6 @@ import (
 
 // maxUnlisted bounds the new meters that are in no list. A range scan looks at each of them.
 const maxUnlisted = 1 << 15
-
-// usualID is the length up to which all of an id is read ahead.
-const usualID = 20
 
 // walkAhead is how many ids of a list a Walk reads at a time.
 const walkAhead = 32
@@ -83,120 +78,89 @@ func (v *View) Range(keys point.KeyRange) [][]uint32 {
 	return lists
 }
 
-// Walk yields the meters of some lists in order of id. It is a tournament among the lists' first meters.
+// Walk yields the meters of some lists in order of id.
 type Walk struct {
-	view    *View
-	walkers []walker
-	left    int // how many of them have meters
-	depth   int // all the ids share so many bytes
-	// matches has the winner, and then the loser of each match. The players of match n come from 2n and 2n+1, and
-	// walker i stands at len(matches)+i.
-	matches []player
+	view *View
+	heap []*walker // by id
 }
 
-// A player is a walker, with the point.LeadKey of its first id at the walk's depth.
-type player struct {
-	key    uint64
-	walker int
-}
-
-// ended is the key of a walker that has no more meters. It is above all others.
-const ended = math.MaxUint64
-
-// walker is the rest of one list. It reads a few ids at a time, so that their cache misses overlap.
+// walker is the rest of one list. It copies a few ids at a time, so that their cache misses overlap, and so
+// that the ids that hundreds of walkers compare lie in little memory.
 type walker struct {
-	id      []byte // of the list's first meter
-	list    []uint32
-	next    int // the place of that meter in offsets
-	offsets [walkAhead]uint32
+	key    uint64 // the leading bytes of id
+	id     []byte
+	list   []uint32
+	copied []byte // the ids after id, each after a byte of length
+	buffer []byte
 }
 
 // Merge walks through the given lists.
 func (v *View) Merge(lists ...[]uint32) *Walk {
-	w := &Walk{view: v, depth: point.MaxMeterLen}
+	w := &Walk{view: v}
 	for _, list := range lists {
 		if len(list) > 0 {
-			w.walkers = append(w.walkers, walker{list: list, next: walkAhead})
-			first := v.ID(w.walkers[0].list[0])
-			w.depth = min(w.depth, point.SharedPrefix(first, v.ID(list[0])), point.SharedPrefix(first, v.ID(list[len(list)-1])))
+			w.heap = append(w.heap, &walker{list: list})
+			w.heap[len(w.heap)-1].load(v)
 		}
 	}
-	if w.left = len(w.walkers); w.left > 1 {
-		w.matches = make([]player, w.left)
-		w.matches[0] = w.play(1)
-	} else {
-		w.matches = make([]player, 1)
-	}
+	slices.SortFunc(w.heap, func(a, b *walker) int { return bytes.Compare(a.id, b.id) })
 	return w
 }
 
-// play holds a match and all those that lead to it, and returns the winner.
-func (w *Walk) play(match int) player {
-	if i := match - len(w.matches); i >= 0 {
-		return player{w.load(&w.walkers[i]), i}
+// load sets id to that of the list's first meter.
+func (w *walker) load(v *View) {
+	if len(w.copied) == 0 {
+		var offsets [walkAhead]uint32
+		var lengths [walkAhead]uint8
+		next := w.list[:min(len(w.list), walkAhead)]
+		for i, number := range next {
+			offsets[i] = *v.offsets.At(number)
+		}
+		for i := range next {
+			lengths[i] = *v.text.At(offsets[i])
+		}
+		w.buffer = w.buffer[:0]
+		for i := range next {
+			w.buffer = append(w.buffer, v.text.From(offsets[i])[:1+int(lengths[i])]...)
+		}
+		w.copied = w.buffer
 	}
-	winner, loser := w.play(2*match), w.play(2*match+1)
-	if loser.key < winner.key || loser.key == winner.key && w.before(loser.walker, winner.walker) {
-		winner, loser = loser, winner
-	}
-	w.matches[match] = loser
-	return winner
+	end := 1 + int(w.copied[0])
+	w.id, w.copied = w.copied[1:end], w.copied[end:]
+	w.key = point.LeadKey(w.id)
 }
 
-// before orders two walkers with the same key.
-func (w *Walk) before(i, j int) bool { return string(w.walkers[i].id) < string(w.walkers[j].id) }
-
-// load sets a walker's id, and returns its key.
-func (w *Walk) load(at *walker) uint64 {
-	if len(at.list) == 0 {
-		return ended
-	}
-	if at.next == walkAhead {
-		w.view.cache(at.offsets[:], at.list[:min(len(at.list), walkAhead)])
-		at.next = 0
-	}
-	at.id = w.view.idAt(at.offsets[at.next])
-	return point.LeadKey(at.id[w.depth:])
+func (w *walker) before(other *walker) bool {
+	return w.key < other.key || w.key == other.key && string(w.id) < string(other.id)
 }
 
 // Next appends the next meters to numbers until it has the given length, or the walk ends.
 func (w *Walk) Next(numbers []uint32, length int) []uint32 {
-	for len(numbers) < length && w.left > 1 {
-		i := w.matches[0].walker
-		top := &w.walkers[i]
-		numbers, top.list, top.next = append(numbers, top.list[0]), top.list[1:], top.next+1
-		if len(top.list) == 0 {
-			w.left--
+	for len(numbers) < length && len(w.heap) > 1 {
+		top := w.heap[0]
+		numbers, top.list = append(numbers, top.list[0]), top.list[1:]
+		if len(top.list) > 0 {
+			top.load(w.view)
+		} else {
+			last := len(w.heap) - 1
+			w.heap[0], w.heap = w.heap[last], w.heap[:last]
 		}
-		w.replay(w.load(top), i)
+		w.sink()
 	}
-	if w.left == 1 { // no id has to be read any more
-		top := &w.walkers[w.matches[0].walker]
+	if len(w.heap) == 1 { // no id has to be read any more
+		top := w.heap[0]
 		taken := min(length-len(numbers), len(top.list))
 		numbers, top.list = append(numbers, top.list[:taken]...), top.list[taken:]
 	}
 	return numbers
 }
 
-// replay holds the matches of the last winner again, now that it has a new key. It takes no branch on who wins, which cannot be foreseen.
-func (w *Walk) replay(key uint64, walker int) {
-	matches := w.matches
-	for match := uint(len(matches)+walker) / 2; match > 0; match /= 2 {
-		other := matches[match]
-		_, lost := bits.Sub64(other.key, key, 0)
-		if other.key == key && w.before(other.walker, walker) {
-			lost = 1
-		}
-		keys, walkers := (key^other.key)&-lost, (walker^other.walker)&-int(lost)
-		matches[match], key, walker = player{other.key ^ keys, other.walker ^ walkers}, key^keys, walker^walkers
-	}
-	matches[0] = player{key, walker}
-}
-
-// IDs sets ids to those of at most a Group of meters.
+// IDs sets ids to those of at most a Group of meters. It reads them in stages, so that their cache misses overlap.
 func (v *View) IDs(ids [][]byte, numbers []uint32) [][]byte {
 	var offsets [Group]uint32
-	v.cache(offsets[:], numbers)
+	for i, number := range numbers {
+		offsets[i] = *v.offsets.At(number)
+	}
 	ids = ids[:0]
 	for _, offset := range offsets[:len(numbers)] {
 		ids = append(ids, v.idAt(offset))
@@ -204,17 +168,16 @@ func (v *View) IDs(ids [][]byte, numbers []uint32) [][]byte {
 	return ids
 }
 
-// cache sets the offsets of some meters' ids, and brings those into the processor's cache. It works in stages, so that the misses
-// of each overlap.
-func (v *View) cache(offsets, numbers []uint32) {
-	offsets = offsets[:len(numbers)]
-	for i, number := range numbers {
-		offsets[i] = *v.offsets.At(number)
+// sink moves the top of the heap down to its place.
+func (w *Walk) sink() {
+	heap := w.heap
+	for at, child := 0, 1; child < len(heap); at, child = child, 2*child+1 {
+		if child+1 < len(heap) && heap[child+1].before(heap[child]) {
+			child++
+		}
+		if heap[at].before(heap[child]) {
+			return
+		}
+		heap[at], heap[child] = heap[child], heap[at]
 	}
-	var touched byte
-	for _, offset := range offsets {
-		text := v.text.From(offset)
-		touched += text[0] + text[min(usualID, len(text)-1)]
-	}
-	runtime.KeepAlive(touched)
 }

@@ -2,7 +2,6 @@ package meters
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 	"sync"
 
@@ -43,11 +42,10 @@ func (v *View) sort(keys, spare []sortKey, depth int) {
 	for i := range keys {
 		keys[i].bytes = point.LeadKey(v.ID(keys[i].number)[depth:])
 	}
-	compared := point.LeadBytes
 	if len(keys) < minRadixKeys {
 		slices.SortFunc(keys, func(a, b sortKey) int { return cmp.Compare(a.bytes, b.bytes) })
 	} else {
-		compared = radixSort(keys, spare[:len(keys)])
+		radixSort(keys, spare[:len(keys)])
 	}
 	for len(keys) > 0 {
 		equal := 1
@@ -55,31 +53,20 @@ func (v *View) sort(keys, spare []sortKey, depth int) {
 			equal++
 		}
 		if equal > 1 {
-			v.sort(keys[:equal], spare, depth+compared)
+			v.sort(keys[:equal], spare, depth+point.LeadBytes)
 		}
 		keys = keys[equal:]
 	}
 }
 
-// radixSort orders the keys by as many leading bytes as should tell most apart, with one pass for each in which they differ. It drops
-// the other bytes, and returns how many of an id it has kept.
-func radixSort(keys, spare []sortKey) (kept int) {
+// radixSort makes one pass for each byte in which the keys differ.
+func radixSort(keys, spare []sortKey) {
 	var differing uint64
 	for _, key := range keys {
 		differing |= key.bytes ^ keys[0].bytes
 	}
-	// A byte that differs is taken to have at least the three bits of a decimal digit.
-	for known := 0; kept < point.LeadBytes && known < bits.Len(uint(len(keys)-1)); kept++ {
-		known += min(3, bits.OnesCount8(byte(differing>>(56-8*kept))))
-	}
-	lowest := 0
-	if short := func(key sortKey) bool { return int(byte(key.bytes)) < kept }; kept < point.LeadBytes && !slices.ContainsFunc(keys, short) {
-		lowest = 64 - 8*kept
-	} else {
-		kept = point.LeadBytes
-	}
 	from, to := keys, spare
-	for shift := lowest; shift < 64; shift += 8 {
+	for shift := 0; shift < 64; shift += 8 {
 		if byte(differing>>shift) == 0 {
 			continue
 		}
@@ -98,8 +85,5 @@ func radixSort(keys, spare []sortKey) (kept int) {
 		}
 		from, to = to, from
 	}
-	for i, key := range from {
-		keys[i] = sortKey{key.bytes >> lowest, key.number}
-	}
-	return kept
+	copy(keys, from)
 }

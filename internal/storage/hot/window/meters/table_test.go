@@ -276,26 +276,3 @@ func BenchmarkLoad(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*count), "ns/meter")
 }
-
-// BenchmarkOrder times what the first flush of new meters does to put them in order.
-func BenchmarkOrder(b *testing.B) {
-	const count = 1 << 21
-	for name, format := range map[string]string{"scattered": "%016[1]x000", "regional": "r%02[2]d/c%04[3]d/%09[4]d"} {
-		b.Run(name, func(b *testing.B) {
-			table := New(time.Minute)
-			for i := range uint64(count) {
-				id := fmt.Appendf(nil, format, i*0x9e3779b97f4a7c15, i/800%12, i/800%170, i%800*15+i/136_000)
-				_, _ = table.intern(id, table.hash(id))
-			}
-			for b.Loop() {
-				var lists [][]uint32
-				view := table.View()
-				for from := 0; from < view.Len(); from += maxUnlisted {
-					lists = append(lists, view.Sorted(&List{from: from, to: min(from+maxUnlisted, view.Len())}))
-				}
-				view.Merge(lists...).Next(make([]uint32, 0, count), count)
-			}
-			b.ReportMetric(float64(b.Elapsed())/float64(b.N*table.Len()), "ns/meter")
-		})
-	}
-}
