@@ -21,8 +21,7 @@ const (
 	// A code of up to maxCodeWidth bytes cannot hold a mantissa that is out of range.
 	maxCodeWidth = 6
 	// valueWidth is the width in a record that has whole Values and not codes.
-	valueWidth   = 8
-	minRecordLen = maskAt + 1 + shortWidth + 1
+	valueWidth = 8
 )
 
 // MaxRecordLen is the size of the largest record.
@@ -53,33 +52,13 @@ func (r Record) Fields() uint64 {
 	return r.wordBefore(maskAt+length) >> (-8 * length & 63)
 }
 
-// Coded reports whether Code may be called. That is so for nearly every point whose values are all decimals.
+// Coded reports whether the values are codes, and not whole. That is so for nearly every point whose values are all decimals.
 func (r Record) Coded() bool { return r.width() != valueWidth }
 
-// Code returns the code of the point's kth value, in the order of its own fields.
+// Code returns the code of the point's kth value, in the order of its own fields, or the whole point.Value unless it is Coded.
 func (r Record) Code(k int) int64 {
 	width := r.width()
 	return int64(r.wordBefore(maskAt+r.maskLen()+(k+1)*width)) >> (-8 * width & 63)
-}
-
-// Value returns the point's kth value, in the order of its own fields.
-func (r Record) Value(k int) point.Value {
-	code := r.Code(k)
-	if !r.Coded() {
-		return point.Value(code)
-	}
-	return point.FromDecimal(Mantissa(code), Scale(code))
-}
-
-// Spread sets values[n] to the value of field n, or to Missing. There must be room for each of the point's fields.
-func (r Record) Spread(values []point.Value) {
-	fields, k := r.Fields(), 0
-	for n := range values {
-		values[n] = point.Missing
-		if fields>>n&1 != 0 {
-			values[n], k = r.Value(k), k+1
-		}
-	}
 }
 
 func (r Record) width() int { return int(r[formAt] & 15) }

@@ -3,6 +3,7 @@ package batch
 import (
 	"bytes"
 	"math"
+	"math/bits"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -11,6 +12,18 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
+
+// valuesOf returns those of a record, up to its last field.
+func valuesOf(r Record) []point.Value {
+	values, k := slices.Repeat([]point.Value{point.Missing}, bits.Len64(r.Fields())), 0
+	for field := range point.FieldSet(r.Fields()).All() {
+		code := r.Code(k)
+		if values[field], k = point.Value(code), k+1; r.Coded() {
+			values[field] = point.FromReduced(Mantissa(code), Scale(code))
+		}
+	}
+	return values
+}
 
 func TestRecordsKeepEveryPointExactly(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
@@ -30,11 +43,10 @@ func TestRecordsKeepEveryPointExactly(t *testing.T) {
 		}
 		var records Records
 		records.Set(slices.Clip(want.AppendRecords(nil)))
-		got, values := Points{Fields: want.Fields}, make([]point.Value, want.Fields)
+		got := Points{Fields: want.Fields}
 		for i := range records.Len() {
 			r := records.At(i)
-			r.Spread(values)
-			got.Add(r.Partition(), r.Meter(), r.Time(), values)
+			got.Add(r.Partition(), r.Meter(), r.Time(), valuesOf(r))
 		}
 		if err := want.Validate(); err != nil || !reflect.DeepEqual(got, want) {
 			t.Fatalf("got %v, want %v (%v)", got, want, err)

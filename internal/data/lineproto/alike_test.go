@@ -4,19 +4,17 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
-	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
 // compareAlike holds each point that Alike gives against Next alone, and returns how many there were.
 func compareAlike(t *testing.T, body string, unit time.Duration) (alike int) {
 	plain, quick, stage := newParser(body, unit), newParser(body, unit), new(batch.Stage)
-	records, values := new(batch.Records), make([]point.Value, len(testFields))
+	records := new(batch.Records)
 	for quick.Next() {
 		if !plain.Next() || plain.Line != quick.Line || plain.Fault != quick.Fault {
 			t.Fatalf("line %d has fault %q, and after Alike line %d has %q", plain.Line, plain.Fault, quick.Line, quick.Fault)
@@ -29,9 +27,8 @@ func compareAlike(t *testing.T, body string, unit time.Duration) (alike int) {
 		records.Set(stage.Bytes(first, stage.Len()))
 		for i := range records.Len() {
 			r := records.At(i)
-			if r.Spread(values); !plain.Next() || plain.Fault != 0 || !bytes.Equal(r.Meter(), plain.Meter) || r.Time() != plain.Time ||
-				!slices.Equal(values, plain.Values) || r.Fields() != plain.Fields || !bytes.Equal(r, batch.AppendRecord(nil, 0, plain.Meter, plain.Time, plain.Values)) {
-				t.Fatalf("%q: Alike gives %q %d %x", strings.Split(body, "\n")[plain.Line-1], r.Meter(), r.Time(), values)
+			if !plain.Next() || plain.Fault != 0 || r.Fields() != plain.Fields || !bytes.Equal(r, batch.AppendRecord(nil, 0, plain.Meter, plain.Time, plain.Values)) {
+				t.Fatalf("%q: Alike gives %q %d in %x", strings.Split(body, "\n")[plain.Line-1], r.Meter(), r.Time(), r)
 			}
 		}
 	}

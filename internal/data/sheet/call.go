@@ -207,40 +207,45 @@ func (c *Call) AppendNumbered(dst []byte, table Table, omitted []byte) []byte {
 	e.numbers[0] = Unnumbered
 	for i := range c.Sheets {
 		s := &c.Sheets[i]
-		meters, body := c.MetersOf(s), s.body
-		if omitted != nil && slices.Max(omitted[s.From:s.To]) != 0 {
-			e.kept = e.kept[:0]
-			for i := s.From; i < s.To; i++ {
-				if omitted[i] == 0 {
-					e.kept = c.AppendRecord(e.kept, i)
-				}
-			}
-			if e.records.Set(e.kept); e.records.Len() == 0 {
-				continue
-			}
-			e.Set(&e.records, 0, e.records.Len())
-			meters, body = &e.Points, nil
+		if omitted == nil || slices.Max(omitted[s.From:s.To]) == 0 {
+			identity := e.beginNumbered(table, c.MetersOf(s))
+			e.sheets = binary.LittleEndian.AppendUint64(append(e.sheets, s.body...), identity)
+		} else if e.setKept(c, s, omitted) {
+			identity := e.beginNumbered(table, &e.Points)
+			e.sheets = binary.LittleEndian.AppendUint64(e.appendBody(e.sheets), identity)
 		}
-		e.sheets = e.appendNumbered(e.sheets, table, meters, body)
 	}
 	dst, e.sheets = append(dst, e.sheets...), e.sheets[:0]
 	return dst
 }
 
-// appendNumbered appends the sheet of some meters that has a body. With none, it is that of the encoder's own points.
-func (e *encoder) appendNumbered(dst []byte, table Table, meters *batch.Points, body []byte) []byte {
-	numbers, identity := e.numbers[:len(meters.IDEnds)], uint64(0)
+// setKept gives the encoder those points of a sheet that are not omitted, and reports whether there are any.
+func (e *encoder) setKept(c *Call, s *Sheet, omitted []byte) bool {
+	e.kept = e.kept[:0]
+	for i := s.From; i < s.To; i++ {
+		if omitted[i] == 0 {
+			e.kept = c.AppendRecord(e.kept, i)
+		}
+	}
+	if len(e.kept) > 0 {
+		e.records.Set(e.kept)
+		e.Set(&e.records, 0, e.records.Len())
+	}
+	return len(e.kept) > 0
+}
+
+// beginNumbered adds to the encoder's sheets what precedes the body of one with some meters. It returns the identity that ends it.
+func (e *encoder) beginNumbered(table Table, meters *batch.Points) (identity uint64) {
+	numbers := e.numbers[:len(meters.IDEnds)]
 	if table != nil {
 		identity = table.Number(meters, numbers)
 	}
 	if identity == 0 {
 		fill(numbers, Unnumbered, 0)
 	}
-	if dst = append(appendNumbers(append(dst, byte(len(numbers)-1)), numbers), body...); body == nil {
-		dst = e.appendBody(dst)
-	}
-	numbers[0] = numbers[len(numbers)-1] + 1
-	return binary.LittleEndian.AppendUint64(dst, identity)
+	e.sheets = appendNumbers(append(e.sheets, byte(len(numbers)-1)), numbers)
+	numbers[0] = numbers[len(numbers)-1] + 1 // the guess for the next sheet
+	return identity
 }
 
 // Width returns one more than the highest field that any of the points has.
