@@ -328,3 +328,20 @@ func TestTwoRunsOfOneImportAtOnceBothSucceed(t *testing.T) {
 	r.must(first.Wait())
 	r.expectTotals("m", count, load, 0)
 }
+
+func TestAnExportInParquetComesBackAsItWas(t *testing.T) {
+	r := start(t, local.Config{})
+	stamp := daysAgo(2).UnixNano()
+	r.expectImport([]string{r.file("odd.lp", fmt.Sprintf(
+		"r,meter=\\ 'null load=-0,voltage=1e300 %d\nr,meter=b load=0.30000000000000004 %[1]d\nr,meter=b voltage=230.1 %d\nr,meter=meter-c load=-1e-7 %[2]d\n", stamp, stamp+1))}, 0)
+	read := fmt.Sprintf("/v1/readings?prefix=&precision=ns&from=%d&to=%d", stamp, stamp+2)
+	_, want := r.call(http.MethodGet, read, "")
+	_, exported := r.call(http.MethodGet, read+"&format=parquet", "")
+	r.command("delete", "--yes", "--meter", " 'null", "--meter", "b", "--meter", "meter-c")
+	back := r.importing("--replace", "--yes")
+	back.Stdin = strings.NewReader(exported)
+	said, err := back.CombinedOutput()
+	if _, got := r.call(http.MethodGet, read, ""); err != nil || got != want {
+		t.Errorf("%v: %s\nThe points are %s, and were %s", err, said, got, want)
+	}
+}

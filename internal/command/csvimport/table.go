@@ -41,6 +41,26 @@ func (r *Reader) readTableRow() {
 	r.ahead, r.cells = append(r.ahead, record{line: r.widths.rows, cells: cells, err: err}), nil
 }
 
+// readPlainTable is ReadPlain for a Table. It leaves the first row that is not plain ahead.
+func (r *Reader) readPlainTable(take PlainRow) {
+	if r.stretch.readers == nil {
+		r.stretch.readers = []*plainReader{{}}
+	}
+	p := r.stretch.readers[0]
+	for p.learnFrom(r); ; r.cells, r.ahead = r.ahead[0].cells[:0], r.ahead[:0] {
+		var row plainRow
+		p.values, p.meters, p.lastMeter = p.values[:0], append(p.meters[:0], r.options.Meter...), 0
+		switch next := r.peek(0); {
+		case next.err != nil || !p.readRow(&row, next.cells):
+			return
+		case row.fields == 0:
+			r.Blank++
+		default:
+			take(p.meters[row.meterFrom:row.meterTo], row.time, row.fields, p.values, next.line)
+		}
+	}
+}
+
 // checkID is the function of that name, but takes a Table's ids as they are, unless one was too long for its column of floats.
 func (r *Reader) checkID(id string) error {
 	if r.table != nil && id != "" && (!strings.Contains(id, "e+") || !roundedID.MatchString(id)) {

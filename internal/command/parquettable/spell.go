@@ -107,9 +107,13 @@ func unitOf(unit format.TimeUnit) time.Duration {
 
 func timeSpeller(unit time.Duration, layout string) speller {
 	perSecond := int64(time.Second / unit)
+	var last int64
+	var text []byte
 	return func(dst []byte, v parquet.Value) []byte {
-		count := integerOf(v)
-		return time.Unix(count/perSecond, count%perSecond*int64(unit)).UTC().AppendFormat(dst, layout)
+		if count := integerOf(v); count != last || text == nil {
+			last, text = count, time.Unix(count/perSecond, count%perSecond*int64(unit)).UTC().AppendFormat(text[:0], layout)
+		}
+		return append(dst, text...)
 	}
 }
 
