@@ -225,11 +225,14 @@ func firstGiver(h *host, via map[*host]*team) *host {
 }
 
 // gainsFrom reports whether evenness is worth having one store lead a group more, and another a group fewer. A slow machine
-// seems at ease while it leads little, so the taker must not end up busier than the giver is. One that has already run short of
-// CPU twice takes none while it is at all busy, though it may still relieve a store that lags.
+// seems at ease while it leads little, so a taker that has lately had to yield must not end up busier than the giver is. One that has
+// run short of CPU twice takes none while it is at all busy, though it may still relieve a store that lags.
 func (r *roster) gainsFrom(taker, giver *host) bool {
+	if taker.state.returnWait == 0 || r.cpuAsHeir(taker) < cpuLow/2 {
+		return true
+	}
 	relapsed := taker.state.yieldedFor == shortOfCPU && taker.state.returnWait > firstReturn
-	return r.cpuAsHeir(taker) < cpuLow/2 || r.cpuAsHeir(taker) <= giver.state.busy() && !relapsed
+	return r.cpuAsHeir(taker) <= giver.state.busy() && !relapsed
 }
 
 func (t *team) lead(h *host, reason string) {

@@ -28,3 +28,16 @@ func TestNoGroupIsFoundedOnStoresInMaintenance(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoreLeadsAgainAfterMaintenanceWhereLeadingCostsLittle(t *testing.T) {
+	f := newFarm(newWorld(t, 1, 3).addCollectors(12, true), 60, 0.6)
+	f.leading = 1.05
+	f.view.Node(storeName(0)).MaintenanceUntil = epoch + int64(time.Minute)
+	if f.run(30 * time.Second); f.census().leads[storeName(0)] != 0 {
+		t.Fatal("a store in maintenance leads")
+	}
+	f.machines[storeName(0)].speed /= 1.3
+	if f.run(2 * time.Minute); f.census().leads[storeName(0)] != 2 {
+		t.Errorf("the stores lead %v", f.census().leads)
+	}
+}
