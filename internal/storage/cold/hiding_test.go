@@ -2,6 +2,7 @@ package cold
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -82,5 +83,32 @@ func TestEveryReadHidesErasedBucketsBeforeTheyArePurged(t *testing.T) {
 	})
 	if want := erased["m0301"].From - second; err != nil || newest != want {
 		t.Errorf("the newest bucket is at %d, want %d: %v", newest, want, err)
+	}
+}
+
+func TestASumReadsOnlyTheBandsOfErasedMeters(t *testing.T) {
+	r := coldtest.NewMerging(t)
+	r.Meters, r.Config.KeepRaw = 10_000, false
+	_, keeper := newLeader(r)
+	r.MustRun(keeper, 55*time.Second, time.Second)
+	sel := point.Selector{To: r.Applied.Below, Fields: 1, Parts: true, Steps: func(int64) (start, end int64) { return 0, math.MaxInt64 }}
+	var perMeter, whole int
+	for _, erased := range []int{0, 10, 100, 1000} {
+		for meter := int(r.Applied.Erased); meter < erased; meter++ {
+			erase(r, fmt.Sprintf("m%04d", meter*7919%10_000), 0, r.Clock)
+		}
+		decoded := 0
+		sums := block.NewSums(1, 0, sel.Steps, func(rows int) error {
+			decoded += rows
+			return nil
+		})
+		_, err := keeper.tier.Sum(r.Applied, sel, sums)
+		if erased == 0 {
+			perMeter, whole = int(sums.At(0).Count)/r.Meters, int(r.Applied.Usage().Rows)
+		}
+		t.Logf("with %d meters erased it decodes %d of %d rows", erased, decoded, whole)
+		if err != nil || int(sums.At(0).Count) != perMeter*(r.Meters-erased) || erased == 10 && decoded > whole/5 {
+			t.Errorf("that gives %d points: %v", sums.At(0).Count, err)
+		}
 	}
 }
