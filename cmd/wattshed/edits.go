@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"strconv"
@@ -38,7 +39,8 @@ func newDeleteCommand() *cobra.Command {
 		if d.From, d.To, err = rangeOf(cmd); err != nil {
 			return usageError{err}
 		}
-		if err := confirm(cmd, fmt.Sprintf("This erases the readings of %s.", describeDeletion(d)), *yes); err != nil {
+		warning := fmt.Sprintf("This erases the readings of %s.", describeDeletion(d))
+		if err := confirm(cmd, warning+noteOnEmptyMeters(cmd.Context(), c, d), *yes); err != nil {
 			return err
 		}
 		number, err := c.Delete(cmd.Context(), d)
@@ -47,6 +49,30 @@ func newDeleteCommand() *cobra.Command {
 		}
 		return err
 	})
+}
+
+// noteOnEmptyMeters names the meters that have nothing to erase, since their ids may be mistyped. A delete does not depend on that
+// read, so that it works beside a known loss too.
+func noteOnEmptyMeters(ctx context.Context, c *client.Client, d client.Deletion) (note string) {
+	q := client.Query{Meters: d.Meters, From: cmp.Or(d.From, time.Unix(0, 0)), To: cmp.Or(d.To, time.Now().Add(time.Minute))}
+	rows, err := c.Ask(ctx, "latest", q.Values())
+	found := map[string]bool{}
+	if err == nil {
+		defer rows.Close()
+		for rows.Next() {
+			found[strings.Clone(rows.Row().Meter)] = true
+		}
+		err = rows.Err()
+	}
+	if err != nil {
+		return fmt.Sprintf("\nNote: it is not known whether they have any: %v", err)
+	}
+	for _, meter := range d.Meters {
+		if !found[meter] {
+			note += fmt.Sprintf("\nNote: %q has no readings in that time, so check the id.", meter)
+		}
+	}
+	return note
 }
 
 // rangeOf returns the times of --from and --to, in the zone of --tz. One that is not given is zero.

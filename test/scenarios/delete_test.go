@@ -43,7 +43,9 @@ func TestADeleteMayCutAHotBucketButNotAColdOne(t *testing.T) {
 		t.Fatalf("the command did not ask: %s", out)
 	}
 	r.checkReadings()
-	r.command(append(args, "--yes")...)
+	if out := r.command(append(args, "--meter", "typo", "--yes")...); strings.Count(out, "Note:") != 1 || !strings.Contains(out, `"typo" has no readings`) {
+		t.Errorf("the command said\n%s", out)
+	}
 	if r.forget("a", at(1), at(2)); len(r.acked) != 4 {
 		t.Fatalf("%d points should remain", len(r.acked))
 	}
@@ -52,6 +54,10 @@ func TestADeleteMayCutAHotBucketButNotAColdOne(t *testing.T) {
 	_, err := r.api.Delete(t.Context(), client.Deletion{Meters: []string{"a"}, From: at(1).AddDate(0, -1, 0), To: at(2).AddDate(0, -1, 0)})
 	if refusal, _ := errors.AsType[*client.Error](err); refusal == nil || refusal.Status != http.StatusBadRequest {
 		t.Errorf("cutting a cold bucket got %v", err)
+	}
+	err = r.api.Call(t.Context(), http.MethodPost, "/v1/edits", map[string]any{"kind": "delete", "meters": []string{"a"}, "to": ""}, nil)
+	if refusal, _ := errors.AsType[*client.Error](err); refusal == nil || refusal.Status != http.StatusBadRequest {
+		t.Errorf("an empty bound got %v", err)
 	}
 	if listing := r.command("edits"); strings.Count(listing, "\n") != 2 || localtest.Contains(listing, "delete", "purging", `"a"`) != nil {
 		t.Errorf("the edits are\n%s", listing)

@@ -1,9 +1,9 @@
 package api
 
 import (
+	"cmp"
 	"math"
 	"net/http"
-	"net/url"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -16,8 +16,8 @@ type editBody struct {
 	RequestID string           `json:"request_id"`
 	Kind      cluster.EditKind `json:"kind"`
 	Meters    []string         `json:"meters"`
-	From      string           `json:"from"`
-	To        string           `json:"to"`
+	From      *string          `json:"from"`
+	To        *string          `json:"to"`
 }
 
 // listedEdit is one edit in the answer of GET /v1/edits.
@@ -63,13 +63,20 @@ func EditRoutes(service *edits.Service) []Route {
 }
 
 func (b *editBody) request(token string) (cluster.EditRequest, error) {
-	f := &readForm{precision: rfc3339, values: url.Values{"from": {b.From}, "to": {b.To}}}
 	request := cluster.EditRequest{RequestID: b.RequestID, Kind: b.Kind, Token: token, Meters: b.Meters}
 	if b.Kind == cluster.EditDelete {
 		request.To = math.MaxInt64
 	}
-	request.From, request.To = max(0, f.timeOr("from", 0)), f.timeOr("to", request.To)
-	return request, f.err
+	// An empty bound is an error, since the default would erase far more.
+	var fromErr, toErr error
+	if b.From != nil {
+		request.From, fromErr = rfc3339.parseTime("from", *b.From)
+	}
+	if b.To != nil {
+		request.To, toErr = rfc3339.parseTime("to", *b.To)
+	}
+	request.From = max(0, request.From)
+	return request, invalid(cmp.Or(fromErr, toErr))
 }
 
 func listEdit(e *cluster.Edit) listedEdit {
