@@ -1,0 +1,80 @@
+# Corrections and erasure
+
+**The problem.** A wrong value could never be mended, and a customer could not be erased. Every part of recovery took a value for final: salvage would have brought erased points back and called corrected
+ones lost, handovers had to conserve points, and sums trusted the totals in each file. [The format](../docs/formats/edits.md) has the rules that came out. This page has the choices.
+
+## Open time
+
+| Option | Verdict |
+|---|---|
+| A correction waits until the floor has passed it | Up to 16 minutes of 503s for the most likely correction, that of a reading which has just come |
+| Versions in the open window | It would tax every live point, and touch words, runs, early blocks and layers |
+| Close a rectangle of ids and time to the window, and judge its points as late ones | Taken. One comparison a sheet when there are no edits, and one place that decides precedence |
+
+Erasures use the same closing, so a resend under one needs no code of its own.
+
+## Hiding
+
+Dropping rows from a scan is wrong under its hints: `Newest` may have skipped the newest visible row, and a cold scan by steps has already added hidden buckets to visible ones. Turning hints off would make
+one delete slow every query. So a scan runs as before, and a meter with an erasure is read again over its visible spans. One cursor does that for both tiers.
+
+An erasure is kept until its time expires, and not only until it is purged. That costs about 100 bytes in a catalog, and spares stand-ins, rebuilt groups and later imports any rule of their own.
+
+Sums cannot just scan each partition that has an erased meter, since a few thousand scattered erasures touch them all. They subtract the edited meters from a block's totals, and scan only if an extreme is in doubt.
+I expected that to be rare. It was not: 9% of the benchmark's loads are 0, so nearly every erased meter has the least value. Reading 64 KiB of the partition to find a tie took the sum of blocks from 57 to 4.5 ms
+at 100 erasures, and from 98 to 26 ms at 1,000.
+
+`BenchmarkReadsUnderErasures`: one group of 100,000 meters, 60 M points, one thread of a busy machine, one run each. Every erasure reaches into the open window, which is the worst case.
+
+| Erased meters | One meter | Newest of all | Scan of all | Sum of blocks | Sum with the open window |
+|---|--:|--:|--:|--:|--:|
+| 0 | 75 µs | 55 ms | 1.17 s | 0.14 ms | 25 ms |
+| 10 | 64 µs | 51 ms | 1.16 s | 0.7 ms | 32 ms |
+| 100 | 63 µs | 53 ms | 1.11 s | 4.5 ms | 61 ms |
+| 1,000 | 67 µs | 65 ms | 1.30 s | 26 ms | 242 ms |
+| 5,000 | 63 µs | 74 ms | 1.06 s | 150 ms | 824 ms |
+
+So a sum pays 30 to 50 µs an erased meter in these blocks, and 130 to 300 µs in the open window, which is summed once for each range between edited meters. A mask of meters inside the window's sum would remove most of that.
+A cold sum decodes the band of 128 meters around each erased one until the purge: of 460,000 rows of 10,000 meters, 460 with no erasure, 59,000 with 10, and 325,000 with 100.
+
+## With no edits
+
+Processor time before and after, alternately, five runs each on a busy machine, with 20,000 meters. The ranges overlap everywhere. This was not repeated on a quiet machine, or with real processes.
+
+| | Before: median (range) | After |
+|---|--:|--:|
+| Apply, ns a point | 222 (199-245) | 219 (202-230) |
+| A late point, ns | 888 (689-948) | 790 (634-992) |
+| One meter's half hour, µs | 60 (56-63) | 60 (52-62) |
+| The same beside 16 annexes, µs | 31 (30-33) | 34 (22-48) |
+| Newest, ns a meter | 553 (484-604) | 549 (481-574) |
+| Sum of the open window, ns a meter | 226 (201-240) | 215 (194-223) |
+
+The version column does cost bytes. A backlog in order of time writes 10.9 bytes a point in place of 10.3, and one that comes meter by meter 3.45 in place of 3.43.
+
+## Salvage of corrections: three tries
+
+A row has one version, but a replace may set only some fields.
+
+1. Note the fields that the last replace set, and declare a clash if an earlier one differs elsewhere. The simulator soon showed losses that were none, for any point that had been corrected in two fields.
+2. Also note the fields that any replace had set, and make a replace wait during a known loss only if it would keep one of those. One seed in about 800 then gave a wrong answer. A replace set one field of a point that was
+   lost, salvage filled in the other from an old correction, and the newer correction that followed looked superseded.
+3. Every replace waits while salvage may still bring points of its time. Reads of that time are marked as incomplete anyway. A rank for each field would need no wait, but up to 64 more columns.
+
+A replace that changes no value still stores a row. Otherwise a lost earlier correction could be salvaged over it.
+
+## Purging
+
+Counting on time (the hot retention, then a grace period) proves nothing, so each store looks at its own folders and each leader lists the bucket. The proof deletes nothing, which keeps it out of
+the code that can lose data. Rewriting hot blocks would have purged a week sooner, at 8.7 GB for each block.
+
+What the simulator and the model found:
+
+- **Going cold stopped for good.** A handover of nothing skipped over time in which a scan showed no point. A block whose points were all erased lay there, so the edit lacked an input and was void each time, with no warning.
+- **Runs that stay for years.** In 8 of 217 seeds a delete never ended. In those that I looked into, all clocks had been three years ahead, and runs held those points beside erased ones. I had assumed that every run goes within a late window.
+  A flush now writes such a run again without its sealed time, and all 8 pass.
+- **Idle clusters took minutes**, since each step waited for a checkpoint. A proof that makes progress now asks idle replicas for one, which took one step from 53 s to 2 s.
+- **The model** showed that a salvaged replace must not be stored before the group has taken earlier deletes. Once cold it has no version, and the delete would hide it.
+- Four of nine planted bugs first went unnoticed. Two hid behind the wait for the bucket's sweep, which outlasts the log and set-aside copies. The tests now leave such files behind on purpose.
+
+With real processes and a hot retention of 20 s, a delete was done about 45 s after it returned.
