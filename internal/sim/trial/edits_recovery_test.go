@@ -155,6 +155,7 @@ func (p *poster) salvage(lost, meanwhile func()) {
 	p.Sleep(10 * time.Second)
 	meanwhile()
 	p.start(stores[:2]...)
+	p.Sleep(10 * time.Second)
 	p.awaitNoLoss()
 }
 
@@ -178,7 +179,13 @@ func TestSalvageNeitherUndoesNorLosesAnEdit(t *testing.T) {
 				p.salvage(func() {
 					onTime, late = p.live(6), [2]int64{p.post(0), p.post(time.Minute)}
 					p.Sleep(checkpointed)
-				}, func() { old = p.editEveryKind(onTime, late) })
+				}, func() {
+					p.run("accepting the loss, which a replace waits for", func(h *host) error {
+						_, err := h.node.Agent.Recover(cluster.RecoverRequest{AcceptLoss: true})
+						return err
+					})
+					old = p.editEveryKind(onTime, late)
+				})
 				p.keepsEdits(old)
 			})
 		})

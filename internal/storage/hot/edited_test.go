@@ -208,14 +208,16 @@ func TestWhichVersionOfAPointStands(t *testing.T) {
 	}
 }
 
-func TestAReplaceKeepsNoCorrectedValueWhileALaterOneMayBeSalvaged(t *testing.T) {
+func TestAReplaceWaitsWhileEarlierOnesMayBeSalvaged(t *testing.T) {
 	g := &editedTrio{lateTrio: newLateTrio(t), doubtful: point.Span{To: math.MaxInt64}}
-	g.write(loads(1, 2))
-	var got []point.Outcome
-	for i, r := range []row{loads(7), loads(8), loads(0, 9), loads(8, 9)} {
-		got = append(got, g.offer(annex.Origin{Version: point.ReplacedBy(uint64(i + 1))}, r)...)
+	replace := annex.Origin{Version: point.ReplacedBy(3)}
+	got := g.offer(replace, loads(0, 9))
+	for edit := range uint64(2) {
+		got = append(got, g.offer(annex.Origin{Version: point.ReplacedBy(edit + 1).Setting(3), Salvaged: true}, loads(float64(edit+1), 5))...)
 	}
-	if want := []point.Outcome{point.Stored, point.Stored, point.Unavailable, point.Stored}; !slices.Equal(got, want) {
+	g.doubtful = point.Span{}
+	got = append(got, g.offer(replace, loads(0, 9))[0], g.write(loads(2, 9)))
+	if want := []point.Outcome{point.Unavailable, point.Stored, point.Stored, point.Stored, point.Repeat}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }

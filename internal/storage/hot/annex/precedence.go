@@ -128,8 +128,8 @@ func (s *standing) take(row, values []point.Value, origin Origin, doubtful bool)
 		return point.Repeat
 	case hidden && lacked|differing != 0, !settled:
 		return point.Conflict
-	case doubtful && !origin.Salvaged && offered.Rank() > s.version.Rank() && fieldsOf(row)&^(differing|same)&s.version.Corrected() != 0:
-		// A row has one rank. If it kept a corrected value now, a lost correction of that field could no longer show that it is newer.
+	case doubtful && !origin.Salvaged && offered.Rank() > s.version.Rank():
+		// A row has one rank for all its fields, so beneath this one the lost corrections could no longer be put in order.
 		return point.Unavailable
 	}
 	for field := range (lacked | won).All() {
