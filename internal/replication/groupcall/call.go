@@ -44,12 +44,13 @@ type Viewer interface {
 
 // Caller makes one node's calls to the leaders of groups.
 type Caller struct {
-	rt       sched.Runtime
-	endpoint *rpc.Endpoint
-	view     Viewer
-	groups   groups
-	health   PeerHealth
-	silence  Silence
+	rt        sched.Runtime
+	endpoint  *rpc.Endpoint
+	view      Viewer
+	groups    groups
+	health    PeerHealth
+	silence   Silence
+	restraint restraint
 
 	scoutTurn atomic.Int64     // the place among the other routers of the last that was asked to scout
 	spare     *sched.Semaphore // bytes of the writes that this node passes on for others

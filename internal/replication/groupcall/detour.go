@@ -56,6 +56,14 @@ func detourOf(kind rpc.Kind) (_ rpc.Kind, ok bool) {
 
 // callStore makes one attempt at a call to a group, and notes how the store's own link served it.
 func (c *Caller) callStore(group timeline.GroupID, addr string, kind rpc.Kind, timeout time.Duration, request [][]byte) ([]byte, error) {
+	deadline, blind := sched.After(c.rt, timeout), blindAttempt
+	if kind == rpc.KindProbe {
+		blind = blindProbe
+	}
+	if err := c.awaitTurn(group, addr, blind, deadline); err != nil {
+		return nil, err
+	}
+	timeout = deadline.Left()
 	w := c.watch(group, addr, kind)
 	if passed, passable := detourOf(kind); passable {
 		var way route
@@ -73,6 +81,9 @@ func (c *Caller) callStore(group timeline.GroupID, addr string, kind rpc.Kind, t
 	} else {
 		reply, err = c.endpoint.CallWhile(addr, w.kind, timeout, w.review, request...)
 		w.end(err)
+	}
+	if code := rpc.CodeOf(err); code == rpc.Unavailable || code == rpc.NotLeader {
+		c.groups.noteRefusal(group, c.rt.Elapsed())
 	}
 	c.health.note(addr, kind, c.rt.Elapsed()-w.began, err)
 	return reply, err
@@ -100,14 +111,14 @@ func (c *Caller) seekDetour(addr string) {
 	}
 	c.rt.Go(func() {
 		for round, via, state := 1, "", scouting; state != direct; round++ {
-			end := sched.After(c.rt, ScoutTime)
+			end, next := sched.After(c.rt, ScoutTime), sched.After(c.rt, (scouts+2)*c.restraint.spacing(c.view.View()))
 			by := c.scout(addr, via, end)
 			if round >= reportedRounds && end.Left() <= 0 && !by.main {
 				c.health.note(addr, rpc.KindProbe, 0, errBypassed)
 			}
 			state, via = c.health.scouted(addr, by, c.rt.Elapsed())
 			// The round takes its whole time, so that calls which fail at once start no more scouts than those that wait.
-			sched.Sleep(c.rt, end.Left())
+			sched.Sleep(c.rt, max(end.Left(), next.Left()))
 		}
 		c.health.endScouting(addr)
 	})

@@ -16,6 +16,7 @@ type group struct {
 	confirmedAt time.Duration
 	questions   map[string]questions // by member
 	lookAt      time.Duration        // when a write that has long waited may next ask the other members
+	refusedAt   time.Duration        // when an attempt last found no leader
 	// stamp is of the last acknowledged write, and acceptedAt is when a loss had last been accepted in the group by then.
 	stamp      cluster.Stamp
 	acceptedAt int64
@@ -60,6 +61,13 @@ func (g *groups) confirm(id timeline.GroupID, addr string, began, now time.Durat
 		if !known.ledByAnother(addr, began) {
 			known.leader, known.confirmed, known.confirmedAt = addr, addr, now
 		}
+		return known
+	})
+}
+
+func (g *groups) noteRefusal(id timeline.GroupID, now time.Duration) {
+	g.change(id, func(known group) group {
+		known.refusedAt = now
 		return known
 	})
 }

@@ -155,7 +155,14 @@ func (q *questions) take(now time.Duration) bool {
 // and likewise one that is unheard, since followers go on naming a leader for some time after it has failed.
 func (c *Caller) ask(group timeline.GroupID, member, doubted string) {
 	var due bool
-	if c.groups.question(group, member, func(q *questions) { due = q.take(c.rt.Elapsed()) }); !due {
+	view, now := c.view.View(), c.rt.Elapsed()
+	crowded := c.restraint.routersIn(view) > manyRouters
+	c.groups.question(group, member, func(q *questions) {
+		if due = q.take(now); due && crowded {
+			q.nextAt += askPause
+		}
+	})
+	if !due || !c.restraint.allows(view, member, question, now) {
 		return
 	}
 	c.rt.Go(func() {

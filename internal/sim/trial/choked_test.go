@@ -23,3 +23,32 @@ func TestRoutersSoonLeaveALeaderWhoseLinkIsChoked(test *testing.T) {
 		})
 	}
 }
+
+func TestManyRoutersDoNotSwampAGroupThatHasNoLeader(test *testing.T) {
+	play(test, slices.Concat(controlApart(3), nodes(59, cluster.Router)), func(t *trial) {
+		t.awaitRecords()
+		t.meters = t.meters[:3]
+		stores, refused := t.with(cluster.Store), 0
+		var longest time.Duration
+		t.keepAsking(t.with(cluster.Router), 200*time.Millisecond, &longest, func(h *host) error {
+			if t.writeThrough(h) != nil {
+				refused++
+			}
+			return nil
+		})
+		t.Sleep(time.Second)
+		leader := t.leaderOf(t.meters[0])
+		stores = slices.DeleteFunc(stores, func(h *host) bool { return h == leader })
+		leader.process.Pause()
+		if t.requireWaitsWithin(2*time.Second, &longest, time.Second); refused > 0 {
+			test.Errorf("one paused store has cost %d writes", refused)
+		}
+		stores[0].process.Pause()
+		t.Sleep(1500 * time.Millisecond)
+		before := stores[1].process.Network().Stats().MessagesReceived
+		t.Sleep(time.Second)
+		if got := stores[1].process.Network().Stats().MessagesReceived - before; got > 600 {
+			test.Errorf("the last member gets %d messages a second", got)
+		}
+	})
+}
