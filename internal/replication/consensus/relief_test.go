@@ -56,3 +56,15 @@ func TestWhenALeaderNeedsRelief(t *testing.T) {
 		}
 	}
 }
+
+func TestAFollowerGrowsPatientWhileTermsFollowEachOtherClosely(t *testing.T) {
+	var s succession
+	for _, step := range []struct{ term, now, patience uint64 }{
+		{2, 1, lostTicks}, {3, 100, lostTicks}, {4, 101, lostTicks}, {5, 110, 2 * lostTicks}, {6, 120, 4 * lostTicks},
+		{6, 120 + unrestTicks, 4 * lostTicks}, {6, 121 + unrestTicks, lostTicks}, {7, 200, lostTicks},
+	} {
+		if s.hear(1, step.term, step.now, false); s.lostAt != step.now+step.patience {
+			t.Errorf("%+v: the leader is lost after %d ticks", step, s.lostAt-step.now)
+		}
+	}
+}

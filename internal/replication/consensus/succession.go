@@ -21,6 +21,9 @@ const (
 	doubtTicks, lostTicks = 3, 4
 	// A message that took over chokedAge to arrive is not recent, unless the follower itself is about as slow.
 	chokedAge = 200 * time.Millisecond
+	// After calmTerms new terms, each within unrestTicks of the last, the trouble is not one leader's. Every further one doubles
+	// lostTicks and chokedAge, up to mostDoublings times, so that elections do not add to an overload.
+	calmTerms, unrestTicks, mostDoublings = 2, 50, 4
 	// turnRounds is how many turns each follower gets.
 	turnRounds = 3
 )
@@ -39,14 +42,37 @@ const (
 type succession struct {
 	leader, term uint64 // the last that it heard from, and in which term
 	lostAt       uint64 // when that leader is or was lost, unless it is heard again
+	unrest       unrest
 }
+
+// unrest counts the terms that have followed each other closely.
+type unrest struct {
+	terms      int
+	term, seen uint64 // the last, and the tick in which it was first heard of
+}
+
+func (u unrest) with(term, now uint64) unrest {
+	switch {
+	case now > u.seen+unrestTicks && term == u.term:
+		u.terms = 0
+	case now > u.seen+unrestTicks || u.term == 0:
+		u = unrest{1, term, now}
+	case term != u.term:
+		u = unrest{u.terms + 1, term, now}
+	}
+	return u
+}
+
+// doublings returns how often a follower's patience is doubled.
+func (u unrest) doublings() int { return min(max(u.terms-calmTerms, 0), mostDoublings) }
 
 // hear notes a message from the leader of a term. If the message shows that leader to be out of touch, a better one must come within a tick.
 func (s *succession) hear(leader, term, now uint64, outOfTouch bool) {
+	s.unrest = s.unrest.with(term, now)
 	if outOfTouch && term == s.term {
 		s.lostAt = min(s.lostAt, now+1)
 	} else {
-		*s = succession{leader, term, now + lostTicks}
+		*s = succession{leader, term, now + lostTicks<<s.unrest.doublings(), s.unrest}
 	}
 }
 
@@ -111,7 +137,7 @@ func (h *Host) lostTouch(addr string) {
 func (r *Replica) weigh(m *pb.Message, a remark, age time.Duration) (stand bool) {
 	if fromLeader(m) && m.GetTerm() >= r.hard.Term {
 		// A leader whose link is choked cannot hand over, since that message would queue behind all the others.
-		choked := age > chokedAge && farSlower(age, r.health.expected)
+		choked := age > chokedAge<<r.succession.unrest.doublings() && farSlower(age, r.health.expected)
 		r.succession.hear(m.GetFrom(), m.GetTerm(), r.ticks, a.isolated || choked)
 	}
 	// Entries that trickle in from a choked leader can make this log the longer one between a pre-vote and its vote.
