@@ -34,6 +34,8 @@ const (
 	maxCheckBytes = 4 << 10
 	// stoppingHeader is on the answers of a router that is about to close its port.
 	stoppingHeader = "Wattshed-Stopping"
+	// unreadyHeader is on the answers of one that would fail a check.
+	unreadyHeader = "Wattshed-Unready"
 )
 
 // A router is one of a Config's URLs.

@@ -88,6 +88,9 @@ func newSwitchedRouter(t *testing.T) *switchedRouter {
 		if s.stopping.Load() {
 			w.Header().Set(stoppingHeader, "true")
 		}
+		if s.unready.Load() {
+			w.Header().Set(unreadyHeader, "true")
+		}
 		fails, count := s.refuses.Load(), &s.writes
 		if r.URL.Path == "/ready" {
 			fails, count = s.stopping.Load() || s.unready.Load(), &s.checks
@@ -142,4 +145,19 @@ func TestAClientDoesNotReturnToARouterThatRefused(t *testing.T) {
 	full.refuses.Store(false)
 	writeUntil(t, c, "the other router is used", func() bool { return other.writes.Load() > 20 })
 	assertEqual(t, []int64{full.writes.Load(), full.checks.Load()}, []int64{1, 0})
+}
+
+func TestARouterThatRefusesAndIsNotReadyGetsNoMoreWritesUntilItIs(t *testing.T) {
+	t.Parallel()
+	cut, other := newSwitchedRouter(t), newSwitchedRouter(t)
+	cut.refuses.Store(true)
+	cut.unready.Store(true)
+	c := mustNew(t, Config{URLs: []string{cut.url, other.url}})
+	for range 10 {
+		writeLine(t, c)
+	}
+	assertEqual(t, cut.writes.Load(), int64(1))
+	cut.refuses.Store(false)
+	cut.unready.Store(false)
+	writeUntil(t, c, "the client returns", func() bool { return cut.writes.Load() > 1 })
 }

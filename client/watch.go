@@ -100,7 +100,8 @@ func (r *routers) do(to *router, req *http.Request, patience time.Duration) (*ht
 	resp, err := r.http.Do(req.WithContext(ctx))
 	w.begun.Store(true)
 	w.endWait()
-	to.failed.Store(err != nil || resp.Header.Get(stoppingHeader) != "" || resp.StatusCode >= http.StatusInternalServerError && w.unready.Load())
+	to.failed.Store(err != nil || resp.Header.Get(stoppingHeader) != "" ||
+		resp.StatusCode >= http.StatusInternalServerError && (w.unready.Load() || resp.Header.Get(unreadyHeader) != ""))
 	if err != nil {
 		cancel(nil)
 		return nil, r.blame(to, err)

@@ -27,10 +27,19 @@ var withMajority = []byte{1}
 type cutState struct {
 	roundTrip atomic.Int64 // of the quickest probe in the last round that had an answer
 	failedAt  atomic.Int64 // when the last check began that got no answer, or 0
+	since     atomic.Int64 // the same for the first of a run of such checks
 }
 
 // cutOff reports whether a check has failed, and no group has answered since.
 func (p *Probe) cutOff() bool { return p.agent.Silence().Since(time.Duration(p.cut.failedAt.Load())) }
+
+// CutOffFor returns how long the router has been cut off, or 0.
+func (p *Probe) CutOffFor() time.Duration {
+	if !p.cutOff() {
+		return 0
+	}
+	return p.rt.Elapsed() - time.Duration(p.cut.since.Load())
+}
 
 // watchForCut checks the router's share of the groups whenever its calls or control fall silent.
 func (p *Probe) watchForCut() {
@@ -45,6 +54,9 @@ func (p *Probe) watchForCut() {
 			return nil
 		})
 		if silence.Since(began) {
+			if !p.cutOff() {
+				p.cut.since.Store(int64(began))
+			}
 			p.cut.failedAt.Store(int64(began))
 		}
 		sched.Sleep(p.rt, next.Left())

@@ -49,6 +49,9 @@ type Agent interface {
 
 // Router takes writes. It runs tasks only while it has points to send, so it needs no closing.
 type Router struct {
+	// CutOffFor may be set before the first write. It returns how long the node has reached no group.
+	CutOffFor func() time.Duration
+
 	rt      sched.Runtime
 	agent   Agent
 	cores   int

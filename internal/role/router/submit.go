@@ -72,7 +72,7 @@ func (r *Router) obstacle() (reason point.Outcome, detail string) {
 		return point.SchemeUnsure, "this router has no scheme yet; the cluster may still need `wattshed init`"
 	case r.parcelBytes.Load() > maxParcelBytes:
 		return point.Overloaded, "this router holds as many unanswered points as it may"
-	case !layout.answers():
+	case !layout.answers() || r.CutOffFor != nil && r.CutOffFor() >= AnswerWithin:
 		return point.Unavailable, "no replica group answers"
 	}
 	return point.Stored, ""

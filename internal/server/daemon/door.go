@@ -87,7 +87,7 @@ func (d *door) serve(p *process, n *node.Node, config NodeConfig, routes []api.R
 	})
 	if d.queue != nil {
 		n.Agent.Endpoint.Handle(rpc.KindRouterReady, func(*rpc.Request) { server.Redeal() })
-		go d.announce(n, config.Name)
+		go d.announce(n, server, config.Name)
 	}
 	listener, err := front.Listen(config.HTTP)
 	if err != nil {
@@ -97,9 +97,11 @@ func (d *door) serve(p *process, n *node.Node, config NodeConfig, routes []api.R
 }
 
 // announce tells the other routers each time that this one becomes ready, so that they give it its share of connections.
-func (d *door) announce(n *node.Node, name string) {
+// While it is not ready, its answers tell the clients so.
+func (d *door) announce(n *node.Node, server *front.Server, name string) {
 	for wasReady := false; d.stop.Err() == nil; time.Sleep(readyEvery) {
 		ready := n.Ready() == nil
+		server.SetReady(ready)
 		if ready && !wasReady {
 			for _, other := range n.Agent.View().Routers() {
 				if other.Name != name {

@@ -163,6 +163,7 @@ func (p *process) nodeRoutes(n *node.Node, roles []cluster.Role, door *door) []a
 		writer := router.New(n.Agent.Runtime, n.Agent, cores)
 		writer.JoinRelays(n.Agent.Endpoint)
 		n.ReportOn(writer)
+		writer.CutOffFor = n.Probe.CutOffFor
 		n.Probe.Watch(func() health.Writes { return writesOf(writer.Stats()) })
 		p.collect(func(m metrics) { routerMetrics(m, writer.Stats()) })
 		routes = append(routes, api.ImportRoutes(importer.New(n.Agent))...)

@@ -81,6 +81,9 @@ func (s *Server) appendHead(dst []byte, status int, ending bool) []byte {
 	if ending {
 		dst = append(dst, "\r\nConnection: close"...)
 	}
+	if s.unready.Load() {
+		dst = append(dst, "\r\n"+UnreadyHeader+": true"...)
+	}
 	if ending && s.stopping.Load() {
 		dst = append(dst, "\r\n"+StoppingHeader+": true"...)
 	}

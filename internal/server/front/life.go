@@ -21,6 +21,8 @@ const (
 	quietFor, noticeFor = time.Second, 5 * time.Second
 	// StoppingHeader is on the answers during that time.
 	StoppingHeader = "Wattshed-Stopping"
+	// UnreadyHeader is on the answers of a node that fails /ready.
+	UnreadyHeader = "Wattshed-Unready"
 )
 
 // life decides when a connection ends.
@@ -45,6 +47,9 @@ func (l life) over(now, news time.Duration) bool {
 func (s *Server) ends(c *conn, now time.Duration) bool {
 	return s.stopping.Load() || c.life.over(now, time.Duration(s.news.Load()))
 }
+
+// SetReady tells the server whether its node is ready.
+func (s *Server) SetReady(ready bool) { s.unready.Store(!ready) }
 
 // Redeal tells the server that another router has become ready. One that has had no write has nothing to give up.
 func (s *Server) Redeal() {

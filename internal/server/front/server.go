@@ -86,6 +86,7 @@ type Server struct {
 	accepts int // only the one goroutine that accepts uses it
 
 	stopping        atomic.Bool
+	unready         atomic.Bool
 	lastWrite, news atomic.Int64 // in elapsed time, or 0
 }
 
@@ -176,6 +177,9 @@ func (s *Server) serveLent(handler http.Handler, w http.ResponseWriter, r *http.
 	}
 	if s.stopping.Load() {
 		w.Header().Set(StoppingHeader, "true")
+	}
+	if s.unready.Load() {
+		w.Header().Set(UnreadyHeader, "true")
 	}
 	writes := c.lentWrites
 	handler.ServeHTTP(w, r)
