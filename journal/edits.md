@@ -50,16 +50,17 @@ Processor time before and after, alternately, five runs each on a busy machine, 
 | Newest, ns a meter | 553 (484-604) | 549 (481-574) |
 | Sum of the open window, ns a meter | 226 (201-240) | 215 (194-223) |
 
-The version column does cost bytes. A backlog in order of time writes 10.9 bytes a point in place of 10.3, and one that comes meter by meter 3.45 in place of 3.43.
+A column of versions that were all 0 took a backlog in order of time from 10.3 to 10.9 bytes a point. Chunks of ordinary writes now leave those columns out. The table is from before that change.
 
-## Salvage of corrections: three tries
+## Salvage of corrections: four tries
 
 A row has one version, but a replace may set only some fields.
 
 1. Note the fields that the last replace set, and declare a clash if an earlier one differs elsewhere. The simulator soon showed losses that were none, for any point that had been corrected in two fields.
 2. Also note the fields that any replace had set, and make a replace wait during a known loss only if it would keep one of those. One seed in about 800 then gave a wrong answer. A replace set one field of a point that was
    lost, salvage filled in the other from an old correction, and the newer correction that followed looked superseded.
-3. Every replace waits while salvage may still bring points of its time. Reads of that time are marked as incomplete anyway. A rank for each field would need no wait, but up to 64 more columns.
+3. Make every replace wait while salvage may still bring points of its time. Two seeds in 600 were still wrong: the replace came before anyone knew of the loss. No wait can stand in for knowing the order.
+4. Give each field a rank. A column for each would be up to 64 more, so a version holds two ranks: that of the fields which its replace set, and the lowest of those that it kept. Where that leaves the order open, salvage declares a loss. Nothing waits.
 
 A replace that changes no value still stores a row. Otherwise a lost earlier correction could be salvaged over it.
 

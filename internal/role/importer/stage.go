@@ -55,7 +55,7 @@ var causes = [point.Outcomes]string{
 	point.Conflict:     "the meter has another value at that timestamp, or a delete has erased it; only a later replace changes that",
 	point.TooOld:       cold.ExpiredCause,
 	point.SchemeUnsure: "the replicas are not yet sure of the scheme at that timestamp",
-	point.Unavailable:  "the replicas cannot store the point now, as while its time is going cold or, for a replace, follows a known loss; it may or may not be stored",
+	point.Unavailable:  "the replicas cannot store the point now, as while its time is going cold; it may or may not be stored",
 	point.Overloaded:   "the replicas have more to do than they can",
 }
 

@@ -83,8 +83,8 @@ func (f Feed) stamps(x Extent) point.Span {
 	return point.Span{To: x.To}
 }
 
-// feedColumns follow the fields in the stores' rows: the posted time and the version.
-const feedColumns = 2
+// feedColumns follow the fields in the stores' rows: the posted time and the version's halves.
+const feedColumns = 3
 
 // withPosted turns those into Posted and Edits.
 func withPosted(source cursor) cursor {

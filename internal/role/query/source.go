@@ -31,8 +31,8 @@ type Source interface {
 	// FinalBelow returns a time below which nothing more will be posted. It first tries to make that at least the given time,
 	// for which it may move on to a later snapshot.
 	FinalBelow(wanted int64) (int64, error)
-	// Changes gives the selected points that were posted in a span that is hot, whatever the tier of their timestamps. Two columns
-	// after the fields have that time in units of catalog.PostedUnit and the point.Version, or Missing for a point that came on time.
+	// Changes gives the selected points that were posted in a span that is hot, whatever the tier of their timestamps. Three columns
+	// after the fields have that time in units of catalog.PostedUnit and the halves of the point.Version, or Missing for a point that came on time.
 	Changes(sel point.Selector, posted point.Span, lateOnly bool) point.Cursor[point.Series]
 	// Notices gives the ranges of the selected meters that an edit has changed otherwise, by when that was posted.
 	Notices(sel point.Selector, posted point.Span) []catalog.Notice

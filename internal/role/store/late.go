@@ -248,9 +248,8 @@ func (m *machine) compareLate(calls []*lateCall, late *lateBatch, ahead []*annex
 			return nil, err
 		}
 	}
-	doubtful := point.Span{From: m.recovery.AwaitedFrom(), To: math.MaxInt64}
 	late.outcomes = slices.Grow(late.outcomes, late.points.Len())[:late.points.Len()]
-	posting, err := snap.CompareLate(annex.Batch{Points: &late.points, Origins: late.origins, Doubtful: doubtful, Outcomes: late.outcomes, Now: view.Clock.Time, Known: m.vacancies(), Job: job, Ahead: ahead})
+	posting, err := snap.CompareLate(annex.Batch{Points: &late.points, Origins: late.origins, Outcomes: late.outcomes, Now: view.Clock.Time, Known: m.vacancies(), Job: job, Ahead: ahead})
 	return posting, m.borrower.blame(err)
 }
 

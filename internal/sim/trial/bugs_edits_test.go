@@ -18,7 +18,7 @@ var editBugs = []bug{
 		{"storage/cold/absorb.go", "StoreLate(points, version)", "StoreLate(points, 0)"},
 	}},
 	{"a corrected value is called lost", directed(trialFolder, "TestSalvageNeitherUndoesNorLosesAnEdit"), []edit{
-		{"storage/hot/annex/precedence.go", "stored.Corrected(), salvaged", "stored.Corrected(), false"},
+		{"storage/hot/annex/precedence.go", "case !origin.Salvaged || offered.Most >= stored.Least:", "default:"},
 	}},
 	{"a handover of nothing passes over an erased block", directed(trialFolder, "TestBlocksWhosePointsAreAllErasedGoCold"), []edit{
 		{"storage/cold/upload.go", "min(until, blocks[0].From)", "max(until, 0)"},

@@ -179,13 +179,7 @@ func TestSalvageNeitherUndoesNorLosesAnEdit(t *testing.T) {
 				p.salvage(func() {
 					onTime, late = p.live(6), [2]int64{p.post(0), p.post(time.Minute)}
 					p.Sleep(checkpointed)
-				}, func() {
-					p.run("accepting the loss, which a replace waits for", func(h *host) error {
-						_, err := h.node.Agent.Recover(cluster.RecoverRequest{AcceptLoss: true})
-						return err
-					})
-					old = p.editEveryKind(onTime, late)
-				})
+				}, func() { old = p.editEveryKind(onTime, late) })
 				p.keepsEdits(old)
 			})
 		})

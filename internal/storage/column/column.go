@@ -20,7 +20,7 @@ const rowBits = 10
 const MaxRows = 1 << rowBits
 
 // MaxColumns is the most that a chunk of points holds: the fields, and room for what a file keeps beside them.
-const MaxColumns = point.FieldSetSize + 4
+const MaxColumns = point.FieldSetSize + 5
 
 // ErrMalformed reports bytes that no Codec wrote.
 var ErrMalformed = errors.New("a chunk is malformed")

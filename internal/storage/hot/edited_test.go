@@ -3,7 +3,6 @@ package hot
 import (
 	"errors"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -18,9 +17,8 @@ import (
 // editedTrio is a lateTrio that also takes deletes and replaces. Its model holds what is visible.
 type editedTrio struct {
 	*lateTrio
-	edits    uint64
-	erasers  []catalog.Deletion
-	doubtful point.Span
+	edits   uint64
+	erasers []catalog.Deletion
 }
 
 func (g *editedTrio) erased(r row) bool {
@@ -49,7 +47,7 @@ func (g *editedTrio) offer(origin annex.Origin, rows ...row) []point.Outcome {
 	snapshot := g.leader.Snapshot()
 	defer snapshot.Release()
 	posting, err := snapshot.CompareLate(annex.Batch{
-		Points: points, Origins: slices.Repeat([]annex.Origin{origin}, len(rows)), Outcomes: outcomes, Now: g.now, Known: g.known[g.leader], Doubtful: g.doubtful,
+		Points: points, Origins: slices.Repeat([]annex.Origin{origin}, len(rows)), Outcomes: outcomes, Now: g.now, Known: g.known[g.leader],
 	})
 	if check(err); posting != nil && !g.post(posting) {
 		g.Fatal("a posting that nothing overtook is void")
@@ -147,8 +145,13 @@ func TestWhichVersionOfAPointStands(t *testing.T) {
 	}
 	plain, erasure := annex.Origin{}, offer{}
 	replace := func(edit uint64) annex.Origin { return annex.Origin{Version: point.ReplacedBy(edit)} }
-	salvaged := func(edit uint64, set point.FieldSet) annex.Origin {
-		return annex.Origin{Version: point.ReplacedBy(edit).Setting(set), Salvaged: true}
+	// A salvaged point has a rank for each of its first fields.
+	salvaged := func(ranks ...uint64) annex.Origin {
+		var fields []point.RankRange
+		for _, rank := range ranks {
+			fields = append(fields, point.RankRange{Least: rank, Most: rank})
+		}
+		return annex.Origin{Version: point.ReplacedBy(slices.Max(ranks)).WithRanks(fields), Salvaged: true}
 	}
 	// Each case begins with the values 1 and 2. An erasure has the number 5.
 	for name, c := range map[string]struct {
@@ -167,17 +170,26 @@ func TestWhichVersionOfAPointStands(t *testing.T) {
 			erasure, {plain, loads(1, 2), point.Conflict}, {annex.Origin{Version: point.ImportedBy(6)}, loads(1), point.Conflict},
 			{replace(4), loads(1), point.Conflict}, {replace(7), loads(1), point.Stored}, {plain, loads(1), point.Repeat}, {plain, loads(1, 2), point.Conflict},
 		}, []row{loads(1)}},
-		"an erased point is not lost":   {[]offer{erasure, {annex.Origin{Salvaged: true}, loads(1, 2), point.Repeat}, {salvaged(4, 1), loads(9, 2), point.Repeat}}, nil},
-		"a corrected value is not lost": {[]offer{{replace(4), loads(7), point.Stored}, {annex.Origin{Salvaged: true}, loads(1, 2, 3), point.Stored}, {salvaged(3, 1), loads(9, 2), point.Repeat}}, []row{loads(7, 2, 3)}},
-		"a lost correction comes back":  {[]offer{{salvaged(3, 1), loads(9, 2), point.Stored}, {salvaged(3, 1), loads(9, 2), point.Repeat}}, []row{loads(9, 2)}},
-		"but not over a later one":      {[]offer{{replace(4), loads(1), point.Stored}, {salvaged(3, 1), loads(9, 2), point.Repeat}}, []row{loads(1, 2)}},
-		"it joins one of another field": {[]offer{{replace(4), loads(0, 8), point.Stored}, {salvaged(3, 1), loads(9, 2), point.Stored}}, []row{loads(9, 8)}},
+		"an erased point is not lost":   {[]offer{erasure, {annex.Origin{Salvaged: true}, loads(1, 2), point.Repeat}, {salvaged(4), loads(9, 2), point.Repeat}}, nil},
+		"a corrected value is not lost": {[]offer{{replace(4), loads(7), point.Stored}, {annex.Origin{Salvaged: true}, loads(1, 2, 3), point.Stored}, {salvaged(3), loads(9, 2), point.Repeat}}, []row{loads(7, 2, 3)}},
+		"a lost correction comes back":  {[]offer{{salvaged(3), loads(9, 2), point.Stored}, {salvaged(3), loads(9, 2), point.Repeat}}, []row{loads(9, 2)}},
+		"but not over a later one":      {[]offer{{replace(4), loads(1), point.Stored}, {salvaged(3), loads(9, 2), point.Repeat}}, []row{loads(1, 2)}},
+		"it joins one of another field": {[]offer{{replace(4), loads(0, 8), point.Stored}, {salvaged(3), loads(9, 2), point.Stored}}, []row{loads(9, 8)}},
 		"one that was corrected again is not lost": {
-			[]offer{{replace(3), loads(7), point.Stored}, {replace(4), loads(0, 8), point.Stored}, {salvaged(2, 1), loads(9, 2), point.Repeat}}, []row{loads(7, 8)},
+			[]offer{{replace(3), loads(7), point.Stored}, {replace(4), loads(0, 8), point.Stored}, {salvaged(2), loads(9, 2), point.Repeat}}, []row{loads(7, 8)},
 		},
 		"a lost row brings the corrections that it kept": {[]offer{
-			{replace(2), loads(7), point.Stored}, {annex.Origin{Version: salvaged(4, 2).Version.After(salvaged(3, 1).Version), Salvaged: true}, loads(9, 8), point.Stored},
+			{replace(2), loads(7), point.Stored}, {salvaged(3, 4), loads(9, 8), point.Stored},
 		}, []row{loads(9, 8)}},
+		"a lost correction replaces a value that a later one kept": {
+			[]offer{{replace(2), loads(7, 7), point.Stored}, {replace(4), loads(0, 8), point.Stored}, {salvaged(3, 3), loads(9, 9), point.Stored}}, []row{loads(9, 8)},
+		},
+		"lost corrections may come in any order": {[]offer{
+			{replace(4), loads(0, 8), point.Stored}, {salvaged(1, 1), loads(5, 5), point.Stored}, {salvaged(3, 3), loads(9, 9), point.Stored}, {salvaged(2, 2), loads(6, 6), point.Repeat},
+		}, []row{loads(9, 8)}},
+		"an order that is not known is a clash": {[]offer{
+			{replace(1), loads(5), point.Stored}, {replace(3), loads(0, 6), point.Stored}, {replace(4), loads(0, 0, 7), point.Stored}, {salvaged(2), loads(9, 2), point.Conflict},
+		}, []row{loads(5, 6, 7)}},
 		"plain values still clash": {[]offer{{replace(4), loads(7), point.Stored}, {annex.Origin{Salvaged: true}, loads(1, 3), point.Conflict}}, []row{loads(7, 2)}},
 	} {
 		for _, floor := range []int64{40e9, 60e9} {
@@ -205,19 +217,5 @@ func TestWhichVersionOfAPointStands(t *testing.T) {
 				t.Errorf("%s, under a floor of %d: got %v, %v", name, floor, got, err)
 			}
 		}
-	}
-}
-
-func TestAReplaceWaitsWhileEarlierOnesMayBeSalvaged(t *testing.T) {
-	g := &editedTrio{lateTrio: newLateTrio(t), doubtful: point.Span{To: math.MaxInt64}}
-	replace := annex.Origin{Version: point.ReplacedBy(3)}
-	got := g.offer(replace, loads(0, 9))
-	for edit := range uint64(2) {
-		got = append(got, g.offer(annex.Origin{Version: point.ReplacedBy(edit + 1).Setting(3), Salvaged: true}, loads(float64(edit+1), 5))...)
-	}
-	g.doubtful = point.Span{}
-	got = append(got, g.offer(replace, loads(0, 9))[0], g.write(loads(2, 9)))
-	if want := []point.Outcome{point.Unavailable, point.Stored, point.Stored, point.Stored, point.Repeat}; !slices.Equal(got, want) {
-		t.Errorf("got %v, want %v", got, want)
 	}
 }

@@ -118,8 +118,8 @@ func (s *Snapshot) Recognize(points *batch.Points, version point.Version, outcom
 	return err
 }
 
-// Changes returns the selected points that were posted in a span, in order of meter and timestamp. Each piece has two more columns after
-// the fields: the posted time in units of catalog.PostedUnit and the version, or Missing for a point that came on time. It leaves those out if lateOnly
+// Changes returns the selected points that were posted in a span, in order of meter and timestamp. Each piece has three more columns after
+// the fields: the posted time in units of catalog.PostedUnit and the version's halves, or Missing for a point that came on time. It leaves those out if lateOnly
 // is set. Of a point that was posted several times, an earlier version may be left out. The span must not begin in cold time.
 func (s *Snapshot) Changes(sel point.Selector, posted point.Span, lateOnly bool) point.Cursor[point.Series] {
 	if s.version == nil {

@@ -19,7 +19,7 @@ func (g *group) Changes(sel point.Selector, posted point.Span, lateOnly bool) po
 	if max(posted.From, 0) < g.ColdBelow() || posted.To > cmp.Or(g.Floor, math.MaxInt64) {
 		panic("a group cannot give changes that are cold, or not final")
 	}
-	sel.Fields += 2
+	sel.Fields += 3
 	form := changesForm{posted, lateOnly, sel.Fields}
 	made, _ := g.changes.LoadOrStore(form, sync.OnceValue(func() *block.Reader[point.Series] { return g.makeChanges(form) }))
 	return made.(func() *block.Reader[point.Series])().Scan(sel)
@@ -40,7 +40,7 @@ func (g *group) makeChanges(form changesForm) *block.Reader[point.Series] {
 			at, column, version = late, point.FromFloat(float64(late/catalog.PostedUnit)), point.FromFloat(0)
 		}
 		if form.posted.From <= at && at < form.posted.To && (!form.lateOnly || column != point.Missing) {
-			chosen = append(chosen, Point{p.Meter, p.Time, append(slices.Clip(p.Values), column, version)})
+			chosen = append(chosen, Point{p.Meter, p.Time, append(slices.Clip(p.Values), column, version, version)})
 		}
 	}
 	return Block(chosen, form.fields)

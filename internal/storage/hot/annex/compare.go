@@ -36,8 +36,6 @@ type Batch struct {
 	Now      int64      // cluster time
 	Known    *Vacancies // may be nil
 	Job      *sched.Job
-	// Doubtful is the time of which salvage may yet bring points back.
-	Doubtful point.Span
 	// Ahead holds the annexes, made by Of, of the postings that have been proposed and may not have been applied yet, in order.
 	Ahead []*File
 }
@@ -191,7 +189,7 @@ func (c *comparison) decide(b *Batch, edited []standing) (*entry.Posting, block.
 			}
 			changed := false
 			for ; len(places) > 0 && c.points.Times[places[0]] == c.times[n] && string(c.points.Meter(int(places[0]))) == meter; places = places[1:] {
-				outcome := state.take(row, c.points.ValuesOf(int(places[0])), b.origin(int(places[0])), b.Doubtful.Contains(c.times[n]))
+				outcome := state.take(row, c.points.ValuesOf(int(places[0])), b.origin(int(places[0])))
 				b.Outcomes[places[0]], changed = outcome, changed || outcome == point.Stored
 			}
 			if changed {

@@ -24,8 +24,10 @@ import (
 const (
 	// postedColumn is when the row was posted, in units of catalog.PostedUnit after the annex's PostedFrom.
 	postedColumn = iota
-	// versionColumn is the point.Version of the row.
+	// versionColumn and laterVersionColumn are the halves of the row's point.Version. In an annex of up to priorBits fields, a chunk in
+	// which all are 0 lacks them.
 	versionColumn
+	laterVersionColumn
 	// priorColumn is the first priorBits of the point.FieldSet that the point had before the annex's first posting. That set is
 	// empty for a new point.
 	priorColumn
@@ -160,9 +162,8 @@ func Unpack(fields int, visit Visit) func(*point.Series) error {
 // ByVersion passes on each run of rows with one version, padded to some width. The rows have so many fields, and then the posted time and
 // the version.
 func ByVersion(rows *point.Series, fields, width int, visit Visit) (err error) {
-	versions := rows.Values[fields+versionColumn]
 	for from, to := 0, 1; from < len(rows.Times) && err == nil; to++ {
-		if to < len(rows.Times) && versions[to] == versions[from] {
+		if to < len(rows.Times) && versionIn(rows, fields, to) == versionIn(rows, fields, from) {
 			continue
 		}
 		run := point.Series{Meter: rows.Meter, Partition: rows.Partition, Times: rows.Times[from:to], Values: make([][]point.Value, width)}
@@ -177,7 +178,11 @@ func ByVersion(rows *point.Series, fields, width int, visit Visit) (err error) {
 
 // versionIn returns the version of a row, whose hidden columns follow so many fields.
 func versionIn(rows *point.Series, fields, row int) point.Version {
-	return point.Version(numberIn(rows.Values[fields+versionColumn][row]))
+	first, second := rows.Values[fields+versionColumn][row], rows.Values[fields+laterVersionColumn][row]
+	if first == point.Missing {
+		return 0
+	}
+	return point.VersionOf(numberIn(first), numberIn(second))
 }
 
 // Remains passes on the points of every sound page of a damaged annex, with at least so many fields, and returns how many rows

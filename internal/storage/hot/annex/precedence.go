@@ -103,64 +103,68 @@ func (s standing) begin(row []point.Value) standing {
 	return standing{erased: s.erased}
 }
 
-// take gives the point's row the offered values, as far as their origin allows, and returns their outcome. If doubtful is set, salvage
-// may yet bring back other versions of the point.
-func (s *standing) take(row, values []point.Value, origin Origin, doubtful bool) point.Outcome {
-	var lacked, differing, same point.FieldSet
+// take gives the point's row the offered values, as far as their origin allows, and returns their outcome.
+func (s *standing) take(row, values []point.Value, origin Origin) point.Outcome {
+	var lacked, differing point.FieldSet
 	for field, value := range values {
 		switch had := row[field]; {
-		case value == point.Missing:
-		case value == had:
-			same = same.With(field)
+		case value == point.Missing || value == had:
 		case had == point.Missing:
 			lacked = lacked.With(field)
 		default:
 			differing = differing.With(field)
 		}
 	}
-	offered := origin.Version
-	if offered.Replaces() && !origin.Salvaged {
-		offered = offered.Setting(lacked | differing | same)
+	taken, version, settled := lacked, origin.Version, differing == 0
+	if s.version.Replaces() || origin.Version.Replaces() {
+		taken, version, settled = s.contest(row, values, origin)
 	}
-	won, settled := s.contest(offered, differing, origin.Salvaged)
-	switch hidden := offered.Rank() < s.erased; {
-	case hidden && origin.Salvaged:
+	switch hidden := origin.Version.Rank() < s.erased; {
+	case hidden && (origin.Salvaged || lacked|differing == 0):
 		return point.Repeat
-	case hidden && lacked|differing != 0, !settled:
+	case hidden || !settled:
 		return point.Conflict
-	case doubtful && !origin.Salvaged && offered.Rank() > s.version.Rank():
-		// A row has one rank for all its fields, so beneath this one the lost corrections could no longer be put in order.
-		return point.Unavailable
+	// A replace that changes no value still stores its version, so that an earlier one cannot be salvaged over it.
+	case taken == 0 && (version == s.version || !version.Replaces()):
+		return point.Repeat
 	}
-	for field := range (lacked | won).All() {
+	for field := range taken.All() {
 		row[field] = values[field]
 	}
-	// A replace that changes no value still stores its version, so that an earlier one cannot be salvaged over it.
-	switch before := s.version; {
-	case offered.Rank() > before.Rank(), lacked != 0 && !before.Replaces():
-		s.version = offered.After(before)
-	case offered.Rank() == before.Rank() && offered.Set()&^before.Set() != 0:
-		s.version = before.Setting(offered.Set()).After(offered)
-	case lacked|won == 0:
-		return point.Repeat
-	default:
-		s.version = before.After(offered)
-	}
+	s.version = version
 	return point.Stored
 }
 
-// contest returns those of the differing fields in which an offered version wins, and whether it loses all others with good reason.
-func (s *standing) contest(offered point.Version, differing point.FieldSet, salvaged bool) (won point.FieldSet, settled bool) {
-	switch stored := s.version; {
-	case differing == 0:
-		return 0, true
-	case differing&^(stored.Corrected()|offered.Corrected()) != 0:
-		return 0, false // Two plain values clash.
-	case offered.Rank() < stored.Rank():
-		return differing &^ stored.Corrected(), salvaged
-	case offered.Rank() > stored.Rank():
-		return differing & offered.Corrected(), true
-	default:
-		return differing & offered.Corrected() &^ stored.Set(), differing&stored.Set()&offered.Set() == 0 // The first value stands.
+// contest compares the ranks of the stored and the offered values, field by field. It returns the fields that the row is to take, its
+// version afterwards, and whether each value that loses does so with good reason.
+func (s *standing) contest(row, values []point.Value, origin Origin) (taken point.FieldSet, version point.Version, settled bool) {
+	var ranks [point.MaxFields]point.RankRange
+	for field := range fieldsOf(row).All() {
+		ranks[field] = s.version.RankOf(field)
 	}
+	before, rank := ranks, origin.Version.Rank()
+	for field := range fieldsOf(values).All() {
+		offered, stored := point.RankRange{Least: rank, Most: rank}, &ranks[field]
+		// Within one replace the first value stands.
+		wins := rank > s.version.Rank() || rank == s.version.Rank() && !s.version.Sets(field)
+		if origin.Salvaged {
+			offered = origin.Version.RankOf(field)
+			wins = offered.Least > stored.Most
+		}
+		switch {
+		case values[field] == row[field]:
+			*stored = point.RankRange{Least: max(stored.Least, offered.Least), Most: max(stored.Most, offered.Most)}
+		case wins || row[field] == point.Missing:
+			*stored, taken = offered, taken.With(field)
+		case !origin.Salvaged || offered.Most >= stored.Least:
+			return 0, 0, false
+		}
+	}
+	if version = s.version; ranks == before {
+		return taken, version, true
+	}
+	if rank > version.Rank() {
+		version = origin.Version
+	}
+	return taken, version.WithRanks(ranks[:len(row)]), true
 }

@@ -66,8 +66,8 @@ func (v *Version) JoinUnerased(sel point.Selector, erasures catalog.Erasures, on
 	}}
 }
 
-// Changes returns the selected points that were posted in a span, and are not erased. They have two more columns: the posted time, in
-// units of catalog.PostedUnit, and the version. It takes in the cursor's points, for which those are Missing. Of a point's rows it gives the last.
+// Changes returns the selected points that were posted in a span, and are not erased. They have three more columns: the posted time, in
+// units of catalog.PostedUnit, and the version's halves. It takes in the cursor's points, for which those are Missing. Of a point's rows it gives the last.
 func (v *Version) Changes(sel point.Selector, posted point.Span, erasures catalog.Erasures, onTime cursor) cursor {
 	var cursors []cursor
 	for _, f := range v.In(sel) {
@@ -95,13 +95,16 @@ func (f *File) postedIn(sel point.Selector, posted point.Span, erasures catalog.
 	return &mapped{f.scanWhole(sel), func(in *point.Series) *point.Series {
 		reset(&rows, in)
 		hidden, erased := out.Values[fields:], erasures.Of(in.Meter)
-		hidden[postedColumn], hidden[versionColumn] = hidden[postedColumn][:0], hidden[versionColumn][:0]
+		for i := range hidden {
+			hidden[i] = hidden[i][:0]
+		}
 		for row := 0; row < len(in.Times) && in.Times[0] != point.Milestone; row++ {
 			at := f.PostedFrom + numberIn(in.Values[own+postedColumn][row])*catalog.PostedUnit
 			if posted.Contains(at) && (len(erased) == 0 || !erased.Hide(in.Times[row], versionIn(in, own, row).Rank())) {
 				appendRow(&rows, in, row)
 				hidden[postedColumn] = append(hidden[postedColumn], number(at/catalog.PostedUnit))
-				hidden[versionColumn] = append(hidden[versionColumn], in.Values[own+versionColumn][row])
+				first, second := versionIn(in, own, row).Halves()
+				hidden[versionColumn], hidden[laterVersionColumn] = append(hidden[versionColumn], number(first)), append(hidden[laterVersionColumn], number(second))
 			}
 		}
 		out.Meter, out.Partition, out.Times, out.Values = rows.Meter, rows.Partition, rows.Times, out.Values[:fields]

@@ -3,6 +3,7 @@ package annex
 import (
 	"bytes"
 	"io"
+	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
@@ -46,8 +47,11 @@ func (w *rowWriter) addPoint(meter []byte, partition uint32, time int64, values 
 			put(int64(values[field]), column.AsValues)
 		}
 	}
-	for _, n := range [mostHidden]point.FieldSet{versionColumn: point.FieldSet(version), priorColumn: prior & point.FirstFields(priorBits), laterPriorColumn: prior >> priorBits} {
-		put(int64(n), 0)
+	first, second := version.Halves()
+	for _, n := range [mostHidden]int64{
+		versionColumn: first, laterVersionColumn: second, priorColumn: int64(prior & point.FirstFields(priorBits)), laterPriorColumn: int64(prior >> priorBits),
+	} {
+		put(n, 0)
 	}
 	if one != &w.rows {
 		w.add(one)
@@ -99,7 +103,13 @@ func (w *rowWriter) flush(last bool) {
 			w.amends++
 		}
 	}
-	rows.Fields, rows.Columns = rows.Fields|point.FirstFields(kept)<<w.fields, rows.Columns[:len(rows.Columns)-mostHidden+kept]
+	present := point.FirstFields(kept)
+	if w.fields <= priorBits && slices.Max(hidden[versionColumn].Integers) == 0 {
+		hidden[versionColumn], hidden[priorColumn] = hidden[priorColumn], hidden[versionColumn] // Each keeps memory of its own.
+		present = point.FieldSet(0).With(postedColumn).With(priorColumn)
+		kept = present.Len()
+	}
+	rows.Fields, rows.Columns = rows.Fields|present<<w.fields, rows.Columns[:len(rows.Columns)-mostHidden+kept]
 	// The file keeps its first error for close.
 	if last {
 		_ = w.file.AddMeter(rows)
@@ -157,8 +167,11 @@ func (r *reposted) Next() (*block.Columns, error) {
 	}
 	fields, columns := r.file.Fields(), r.out.Columns[:0]
 	columns = append(columns, in.Columns...)
-	if hiddenBeside(fields) < mostHidden {
-		columns = append(columns, column.Scaled{Integers: zeros[:len(in.Times)]})
+	if none := (column.Scaled{Integers: zeros[:len(in.Times)]}); hiddenBeside(fields) < mostHidden {
+		if !in.Fields.Has(fields + versionColumn) {
+			columns = slices.Insert(columns, len(columns)-1, none, none)
+		}
+		columns = append(columns, none)
 	}
 	r.out = *in
 	r.out.Fields, r.out.Columns = in.Fields&point.FirstFields(fields), columns
