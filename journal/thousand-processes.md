@@ -22,7 +22,7 @@ The six runs without a cut were meant to have one. Their machine lacked nftables
 So the leader's process stays under half a core, in the one run that gave a figure. Its profile at 400 nodes is flat: a third is the chores, of which no part is over 12%, and a tenth is reports.
 That is the process alone. On real machines the network has cost as much again, or more.
 
-**The return at 1,000 is open.** It needs more than the 12 spare cores for some seconds, and once the machine is full, elections and nodes that seem down make more work. A node with its own core might never get there, but I have not shown that.
+**The return at 1,000 was left open,** and [its cause](zone-cuts.md) was found later. It needs more than the 12 spare cores for some seconds, and once the machine is full, elections and nodes that seem down make more work. A node with its own core might never get there, but I have not shown that.
 In the simulator, where computing is free, a return at 1,000 disturbs nothing. It does show the volume. Every group changes its witnesses at the cut and again at the return, in 15 revisions each time, and all nodes fetch all of them as JSON.
 One member of control sent or received 90 MB in the 20 s after the return. I would try these in turn:
 

@@ -32,5 +32,16 @@ The price is the ramp: a source takes 3.4 s to reach 125 MB/s. That is nothing f
 
 ## The receiver's own link
 
-A refill over 100 Mbit/s delayed writes by 276 ms, since three sources were asked at once before any had answered. While none has been quick, they are now asked 60 ms apart, or one at a time once one has been slow.
-Always waiting for the first answer was too costly: with a silent first source the test's copy fell from about 250 MB/s to 193. It now gives 217 to 224 there, and 352 in place of 372 with sound sources.
+A refill over 100 Mbit/s delayed writes by 276 ms, where `d5497f8` took 99. We had blamed the first three chunks. But the waits went on for the whole copy: each source rested, yet their chunks followed one another, and a write crosses the link six times.
+With all of a cluster's traffic behind one queue, for 15 s of a refill:
+
+| Build | The four longest writes, ms | MB copied |
+|---|---|--:|
+| `d5497f8` | 72, 73, 73, 81 | 109 |
+| Before | 231, 244, 316, 328 | 88 |
+| One source at a time | 242, 297, 309, 398 | 80 |
+| And a gap after each chunk | 161 to 312, in two runs | 97, 105 |
+| The same over both files that are under way | 69, 71, 71, 228; 69, 69, 69, 156; 69, 70, 71, 279 | 92 to 100 |
+
+So one write is still late, which I take to be at the start, before any source is known to be slow. Always waiting for the first answer was too costly: with a silent first source the test's copy fell from about 250 MB/s to 193.
+Sources are now first asked 60 ms apart. That gives 217 to 224 MB/s there, and 352 in place of 372 with sound sources.
