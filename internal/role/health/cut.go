@@ -9,7 +9,7 @@ import (
 )
 
 // A router that is cut off from its cluster says so within half a second, so that its callers can go to another. It goes on
-// with the requests that it holds, so a false alarm refuses nothing.
+// taking requests for as long as one may wait, so a false alarm refuses nothing.
 
 const (
 	lookPause = 40 * time.Millisecond
@@ -25,9 +25,14 @@ var withMajority = []byte{1}
 
 // cutState holds times in nanoseconds.
 type cutState struct {
-	roundTrip atomic.Int64 // of the quickest probe in the last round that had an answer
+	roundTrip atomic.Int64 // of the quickest probe in a round
 	failedAt  atomic.Int64 // when the last check began that got no answer, or 0
 	since     atomic.Int64 // the same for the first of a run of such checks
+}
+
+// noteRoundTrip lets the estimate at most double, so that one busy moment does not slow the next check.
+func (c *cutState) noteRoundTrip(took time.Duration) {
+	c.roundTrip.Store(min(int64(took), 2*max(c.roundTrip.Load(), int64(lostAfter/lostTrips/2))))
 }
 
 // cutOff reports whether a check has failed, and no group has answered since.

@@ -119,7 +119,7 @@ func (p *Probe) round() (answered bool) {
 		_, errs[i] = p.agent.CallGroup(ids[i], rpc.KindProbe, probeTimeout)
 		if errs[i] == nil {
 			p.firstAnswer(ids[i])
-			first.Do(func() { p.cut.roundTrip.Store(int64(p.rt.Elapsed() - began)) })
+			first.Do(func() { p.cut.noteRoundTrip(p.rt.Elapsed() - began) })
 		}
 		return nil
 	})
