@@ -143,6 +143,9 @@ func putQuestion(reader *query.Reader, asked editors.Question) (*query.Answer, e
 	case editors.ByLabel:
 		return reader.Aggregate(ctx, q, query.Grouping{Step: asked.Step, By: []string{editors.Label}})
 	case editors.Energy:
+		if !reader.View().Formed() {
+			return nil, errors.New("the router does not know the field yet")
+		}
 		grouping := query.Grouping{Step: asked.Step, ByMeter: true}
 		return reader.Energy(ctx, query.EnergyQuery{Query: q, Grouping: grouping, Field: firstExtraField + asked.Field, Hold: asked.Step})
 	case editors.Latest:

@@ -40,7 +40,7 @@ func TestPlantedSmallThresholdsBreakNothing(t *testing.T) {
 	}
 	t.Parallel()
 	small := program{path: filepath.Join(builder(t, true)(t), "trial.test"), faults: aim}
-	for _, kind := range []judge{ordinary, restful, crowded} {
+	for _, kind := range []judge{ordinary, restful, crowded, {firstSeed: editingSeeds + 1}} {
 		first := kind.firstSeed - 1 + *firstSeed
 		t.Run(fmt.Sprint("from ", first), func(t *testing.T) {
 			t.Parallel()
