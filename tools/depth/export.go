@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -40,15 +39,18 @@ func (a asking) parseParquet(path string) error {
 	}
 	defer file.Close()
 	reader, rows := parquet.NewReader(file), make([]parquet.Row, 256)
-	var header []string
-	for _, column := range reader.Schema().Fields() {
-		header = append(header, column.Name())
-	}
 	for err == nil {
 		var n int
 		n, err = reader.ReadRows(rows)
 		for _, values := range rows[:n] {
-			if err := a.take(rowOfCSV(header, cellsOf(header, values))); err != nil {
+			r := &client.Row{Meter: values[meterColumn].String(), Time: time.Unix(0, values[timeColumn].Int64())}
+			setFigures(r, false, func(column int) float64 {
+				if values[column].Kind() == parquet.Int64 {
+					return float64(values[column].Int64())
+				}
+				return values[column].Double()
+			})
+			if err := a.take(r); err != nil {
 				return err
 			}
 		}
@@ -57,20 +59,4 @@ func (a asking) parseParquet(path string) error {
 		return nil
 	}
 	return err
-}
-
-// cellsOf spells a row of summaries as a table in CSV would.
-func cellsOf(header []string, values parquet.Row) []string {
-	cells := make([]string, len(values))
-	for i, value := range values {
-		switch {
-		case header[i] == "time":
-			cells[i] = rfc3339(value.Int64())
-		case value.Kind() == parquet.Double:
-			cells[i] = fmt.Sprint(value.Double())
-		default:
-			cells[i] = value.String()
-		}
-	}
-	return cells
 }

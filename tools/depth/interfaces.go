@@ -15,7 +15,6 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -154,11 +153,11 @@ func (a asking) spooled() io.Reader { return io.NewSectionReader(a.spool, 0, mat
 
 func (a asking) parseCSV() error {
 	lines := csv.NewReader(a.spooled())
-	header, err := lines.Read()
+	_, err := lines.Read() // the header
 	for err == nil {
 		var cells []string
 		if cells, err = lines.Read(); err == nil {
-			err = a.take(rowOfCSV(header, cells))
+			err = a.take(rowOfCSV(cells))
 		}
 	}
 	if errors.Is(err, io.EOF) {
@@ -167,28 +166,33 @@ func (a asking) parseCSV() error {
 	return err
 }
 
-// rowOfCSV leaves zero whatever is absent or does not parse. The digest then differs if it should have been there.
-func rowOfCSV(header, cells []string) *client.Row {
-	cell := func(name string) string {
-		if i := slices.Index(header, name); i >= 0 {
-			return cells[i]
-		}
-		return ""
-	}
-	number := func(name string) float64 {
-		n, _ := strconv.ParseFloat(cell(name), 64)
-		return n
-	}
-	r := &client.Row{Meter: cell("meter"), Count: int64(number("count"))}
-	r.Time, _ = time.Parse(time.RFC3339Nano, cell("time"))
-	for _, name := range fieldNames {
-		if cell("end") == "" {
-			r.Count, r.Fields = 1, append(r.Fields, client.Field{Name: name, Count: 1, Min: number(name), Max: number(name), Sum: number(name)})
-		} else {
-			r.Fields = append(r.Fields, client.Field{Name: name, Count: int64(number(name + ".count")), Min: number(name + ".min"), Max: number(name + ".max"), Sum: number(name + ".sum")})
-		}
+// A table begins with these columns. Each field's value or mean follows, and then four figures for each field.
+const meterColumn, timeColumn, endColumn, countColumn, firstField = 0, 1, 2, 3, 4
+
+// rowOfCSV leaves zero whatever does not parse. The digest then differs if it should have been there.
+func rowOfCSV(cells []string) *client.Row {
+	r := &client.Row{Meter: cells[meterColumn]}
+	if len(cells) == firstField+5*len(fieldNames) {
+		r.Time, _ = time.Parse(time.RFC3339Nano, cells[timeColumn])
+		setFigures(r, cells[endColumn] == "", func(column int) float64 {
+			n, _ := strconv.ParseFloat(cells[column], 64)
+			return n
+		})
 	}
 	return r
+}
+
+// setFigures gives a row the numbers in a table's columns.
+func setFigures(r *client.Row, raw bool, number func(column int) float64) {
+	r.Count, r.Fields = int64(number(countColumn)), make([]client.Field, len(fieldNames))
+	for i, name := range fieldNames {
+		if at := firstField + len(fieldNames) + 4*i; !raw {
+			r.Fields[i] = client.Field{Name: name, Count: int64(number(at)), Min: number(at + 1), Max: number(at + 2), Sum: number(at + 3)}
+		} else {
+			value := number(firstField + i)
+			r.Fields[i] = client.Field{Name: name, Count: 1, Min: value, Max: value, Sum: value}
+		}
+	}
 }
 
 func (a asking) parseMatrix() error {
