@@ -109,7 +109,7 @@ func appendCSVSummary(dst []byte, r *query.Rows, i int) []byte {
 	for f := range r.Fields {
 		dst = append(dst, ',')
 		if r.Fields[f].Counts[i] > 0 {
-			dst = appendMean(dst, query.Mean.Of(&r.Fields[f], i))
+			dst = appendValue(dst, point.FromFloat(query.Mean.Of(&r.Fields[f], i)), "")
 		}
 	}
 	for f := range r.Fields {

@@ -54,7 +54,7 @@ func appendValue(dst []byte, v point.Value, overflow string) []byte {
 		dst, mantissa = append(dst, '-'), -mantissa
 	}
 	if mantissa >= eightDigits || scale >= 8 {
-		return appendLongDecimal(dst, mantissa, point.Pow10[scale])
+		return appendLongDecimal(dst, mantissa, scale)
 	}
 	digits := spread(uint64(mantissa))
 	zeros := min(bits.TrailingZeros64(digits)/8, 7-scale)
@@ -66,10 +66,10 @@ func appendValue(dst []byte, v point.Value, overflow string) []byte {
 	return appendDigits(dst, digits>>(8*(7-scale)&63)&^0xff|'.', scale+1)
 }
 
-// appendLongDecimal appends the mantissa divided by a power of ten.
-func appendLongDecimal(dst []byte, mantissa, unit int64) []byte {
+func appendLongDecimal(dst []byte, mantissa int64, scale int) []byte {
+	unit := point.Pow10[scale]
 	dst = appendCount(dst, mantissa/unit)
-	if unit == 1 {
+	if scale == 0 {
 		return dst
 	}
 	// Adding the unit keeps the fraction's leading zeros, behind a 1 that the point replaces.
@@ -89,56 +89,7 @@ func appendFloat(dst []byte, f float64, overflow string) []byte {
 	case size < 1e-6 || size >= 1e15:
 		return strconv.AppendFloat(dst, f, 'e', -1, 64)
 	}
-	digits, places, ok := shortestDecimal(math.Abs(f))
-	if !ok {
-		return strconv.AppendFloat(dst, f, 'f', -1, 64)
-	}
-	if f < 0 {
-		dst = append(dst, '-')
-	}
-	return appendLongDecimal(dst, digits, powersOfTen[places])
-}
-
-// appendMean is appendValue for a number that is seldom a short decimal.
-func appendMean(dst []byte, mean float64) []byte {
-	if size := math.Abs(mean); leastQuick <= size && size < eightDigits {
-		return appendFloat(dst, mean, "")
-	}
-	return appendValue(dst, point.FromFloat(mean), "")
-}
-
-// leastQuick is the least number whose 17 significant digits end within 18 places.
-const leastQuick = 1.0 / 64
-
-var powersOfTen = [...]int64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15, 1e16, 1e17, 1e18}
-
-// shortestDecimal returns the digits that strconv would print, and how many follow the point. It takes only numbers of a usual
-// size, for which 128 bits are exact, and is then several times as quick.
-func shortestDecimal(f float64) (digits int64, places int, ok bool) {
-	const fractionBits, bias = 52, 1023
-	mantissa, exponent := math.Float64bits(f)&(1<<fractionBits-1)|1<<fractionBits, int(math.Float64bits(f)>>fractionBits)-bias
-	if f < leastQuick || f >= eightDigits {
-		return 0, 0, false
-	}
-	// The product is the exponent in base ten, rounded down, so this gives 17 or 18 digits.
-	places = 16 - exponent*1233>>12
-	scaled := func(halves uint64, shift int) uint64 {
-		high, low := bits.Mul64(halves, uint64(powersOfTen[places]))
-		return high<<(64-shift) | low>>shift
-	}
-	// All that lies above low, up to high, reads back as f. Neither end is a whole number before it is cut. The lower half is
-	// narrower for a power of two, but those are short decimals.
-	shift := fractionBits + 1 - exponent
-	low, high, twice := scaled(2*mantissa-1, shift), scaled(2*mantissa+1, shift), scaled(2*mantissa, shift-1)
-	if places >= 8 && low/eightDigits < high/eightDigits {
-		low, high, twice, places = low/eightDigits, high/eightDigits, twice/eightDigits, places-8
-	}
-	for places > 0 && low/10 < high/10 {
-		low, high, twice, places = low/10, high/10, twice/10, places-1
-	}
-	// A number that lies half-way between two candidates has few bits after its point.
-	tied := twice%2 == 1 && bits.TrailingZeros64(mantissa) >= fractionBits-exponent-places-1
-	return int64((twice + 1) / 2), places, !tied
+	return strconv.AppendFloat(dst, f, 'f', -1, 64)
 }
 
 // timePrinter spells times as precision.appendBareTime does, but works out each date only once.
