@@ -35,6 +35,8 @@ func (r *Reader) Energy(ctx context.Context, q EnergyQuery) (*Answer, error) {
 		kind = kinds[q.Field]
 	}
 	switch {
+	case q.Field >= len(settings.Fields):
+		return nil, errOldView
 	case kind.Quantity == 0:
 		return nil, rpc.Errorf(rpc.Invalid, "the field %[1]s has no kind, so its energy is not defined; declare one with "+
 			"`wattshed settings --field-kind %[1]s=power`, or power_end or register", settings.Fields[q.Field])

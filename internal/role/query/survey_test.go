@@ -139,6 +139,12 @@ func TestReportsDependOnlyOnThePointsAndTheLabels(t *testing.T) {
 	}
 }
 
+func TestEnergyOfAFieldThatTheRouterHasYetToLearnIsUnavailable(t *testing.T) {
+	if _, err := newNetwork(1).reader.Energy(t.Context(), query.EnergyQuery{Field: 3}); rpc.CodeOf(err) != rpc.Unavailable {
+		t.Fatal(err)
+	}
+}
+
 // weighed is a cluster that counts the bytes of its stores' answers.
 type weighed struct {
 	query.Agent
