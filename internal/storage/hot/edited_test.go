@@ -137,22 +137,25 @@ func loads(values ...float64) row {
 	return r
 }
 
-func TestWhichVersionOfAPointStands(t *testing.T) {
-	type offer struct {
-		origin annex.Origin
-		row    row
-		want   point.Outcome
+// An offer is a row from some origin, and the outcome that it should get.
+type offer struct {
+	origin annex.Origin
+	row    row
+	want   point.Outcome
+}
+
+// salvaged returns the origin of a salvaged point, given the ranks of its first fields.
+func salvaged(ranks ...uint64) annex.Origin {
+	var fields []point.RankRange
+	for _, rank := range ranks {
+		fields = append(fields, point.RankRange{Least: rank, Most: rank})
 	}
+	return annex.Origin{Version: point.ReplacedBy(slices.Max(ranks)).WithRanks(fields), Salvaged: true}
+}
+
+func TestWhichVersionOfAPointStands(t *testing.T) {
 	plain, erasure := annex.Origin{}, offer{}
 	replace := func(edit uint64) annex.Origin { return annex.Origin{Version: point.ReplacedBy(edit)} }
-	// A salvaged point has a rank for each of its first fields.
-	salvaged := func(ranks ...uint64) annex.Origin {
-		var fields []point.RankRange
-		for _, rank := range ranks {
-			fields = append(fields, point.RankRange{Least: rank, Most: rank})
-		}
-		return annex.Origin{Version: point.ReplacedBy(slices.Max(ranks)).WithRanks(fields), Salvaged: true}
-	}
 	// Each case begins with the values 1 and 2. An erasure has the number 5.
 	for name, c := range map[string]struct {
 		offers []offer
