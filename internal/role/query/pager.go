@@ -157,8 +157,12 @@ func (p *pager) pause() error {
 	return p.stopped()
 }
 
-// full reports whether the page should end before a row of the meter.
+// full reports whether the page should end before a row of the meter. A page first takes a row or gets past the meter at which it
+// began, however long that takes. Otherwise the next would begin at the same place, or at that meter's first row again.
 func (p *pager) full(meter []byte) bool {
+	if p.scanned == 0 && string(meter) <= p.req.resume.meter {
+		return false
+	}
 	far := p.req.farFrom != "" && len(p.body) >= p.req.farBytes && string(meter) >= p.req.farFrom
 	return !p.unlimited && (far || p.late || p.starved || p.work >= int64(p.req.work) || p.hasItsBytes())
 }
