@@ -103,7 +103,7 @@ func (g *editedTrio) replace(r row) {
 }
 
 func TestEditsAgreeWithAPlainMapWhateverBefallsTheReplicas(t *testing.T) {
-	for seed := range uint64(breadth.Of(6, 60)) {
+	eachSeed(t, breadth.Of(6, 60), func(t *testing.T, seed uint64) {
 		g, random := &editedTrio{lateTrio: newLateTrio(t)}, rand.New(rand.NewPCG(seed, 52))
 		load := &traffic{Rand: random, window: 20 * time.Second, fleet: 1 + random.IntN(30), grain: 1e9}
 		for g.now = 100e9; g.now < 140e9; g.now += 1e8 {
@@ -123,7 +123,7 @@ func TestEditsAgreeWithAPlainMapWhateverBefallsTheReplicas(t *testing.T) {
 			clear(g.fed) // A point may be given its earlier values again.
 			g.requireRight(g.members[random.IntN(3)], load.selector(g.now))
 		}
-	}
+	})
 }
 
 // loads returns a row of one point with some of its fields. A 0 stands for a field that it lacks.

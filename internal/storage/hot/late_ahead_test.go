@@ -39,7 +39,7 @@ func TestAPostingThatFollowsAnotherTakesEffectOnlyAfterThatOne(t *testing.T) {
 // Meters go over the same stretches of time again and again, mostly with the values that they had before. That makes the leader keep
 // vacancies, expectations and filters, and none of those may change an outcome.
 func TestBacklogsThatAreSentAgainAgreeWithAPlainMap(t *testing.T) {
-	for seed := range uint64(breadth.Of(3, 30)) {
+	eachSeed(t, breadth.Of(3, 30), func(t *testing.T, seed uint64) {
 		g, random := newLateTrio(t), rand.New(rand.NewPCG(seed, 1))
 		g.each(func(m *member) { g.known[m] = annex.NewVacancies(1 << (11 + 4*(seed%3))) })
 		const times, step = 400, 30
@@ -68,5 +68,5 @@ func TestBacklogsThatAreSentAgainAgreeWithAPlainMap(t *testing.T) {
 			}
 		}
 		g.requireRight(g.leader, everything)
-	}
+	})
 }

@@ -219,8 +219,19 @@ func requireSums(snapshot *Snapshot, sel point.Selector, rows []row) error {
 	return nil
 }
 
+// eachSeed runs a test for so many seeds, side by side with each other and with those of other tests.
+func eachSeed(t *testing.T, seeds int, test func(t *testing.T, seed uint64)) {
+	t.Parallel()
+	for seed := range uint64(seeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			test(t, seed)
+		})
+	}
+}
+
 func TestLatePointsAgreeWithAPlainMapWhateverBefallsTheReplicas(t *testing.T) {
-	for seed := range uint64(breadth.Of(4, 40)) {
+	eachSeed(t, breadth.Of(4, 40), func(t *testing.T, seed uint64) {
 		g, random := newLateTrio(t), rand.New(rand.NewPCG(seed, 48))
 		load := &traffic{Rand: random, window: 20 * time.Second, fleet: 1 + random.IntN(30), grain: []int64{1, 1e9}[seed%2]}
 		for g.now = 100e9; g.now < 140e9; g.now += 1e8 {
@@ -241,7 +252,7 @@ func TestLatePointsAgreeWithAPlainMapWhateverBefallsTheReplicas(t *testing.T) {
 			t.Fatalf("seed %d: the feed's consumer has %d points, and they are not the group's %d", seed, len(g.copied), len(g.model.rows))
 		}
 		g.requireTidy()
-	}
+	})
 }
 
 // befall makes one replica do something, or suffer it.
