@@ -12,11 +12,16 @@ import (
 // A manifest is a copy of a committed catalog in the bucket. It lets the bucket be checked on its own, outlives
 // the loss of any disks, and shows a copy of the cluster that this one is running.
 
+// After a manifest, long work goes on for workPerManifest times as long as that took, or for a beat, before it puts another.
+const workPerManifest = 3
+
 // publication is a Keeper's last manifest.
 type publication struct {
 	name     string
 	revision uint64
 	due      time.Duration // of the next
+	// Long work puts no other before restUntil. Where manifests are slow, it would otherwise put one for each object that it reads or puts.
+	restUntil time.Duration
 	// takesLate is as its settings had it. A restore declares less if they say that the cluster takes no late points.
 	takesLate bool
 }
@@ -54,7 +59,8 @@ func (k *Keeper) publish() (bool, error) {
 		err = k.tier.Bucket.Put(name, bytes.NewReader(data), int64(len(data)))
 	}
 	if err == nil {
-		k.published = publication{name, state.Revision, now + k.ages.beat, k.settings.TakesLate()}
+		end := k.tier.Runtime.Elapsed()
+		k.published = publication{name, state.Revision, now + k.ages.beat, end + min(k.ages.beat, workPerManifest*(end-now)), k.settings.TakesLate()}
 	}
 	k.health.update(func(h *Health) { h.writing = err })
 	return false, err
@@ -63,7 +69,7 @@ func (k *Keeper) publish() (bool, error) {
 // publishMeanwhile keeps the manifests coming through work that puts no object, such as reading a large segment back. A restore
 // finds the mirrors' new copies only through those. A failure does not end that work, and the chore of the manifest reports it later.
 func (k *Keeper) publishMeanwhile() {
-	if !k.editor.Leading() || k.tier.Runtime.Elapsed() < k.publishDue {
+	if !k.editor.Leading() || k.tier.Runtime.Elapsed() < max(k.publishDue, k.published.restUntil) {
 		return
 	}
 	k.catalog = k.editor.Catalog()

@@ -228,7 +228,7 @@ func (k *Keeper) intentStands() error {
 
 // beforePut keeps the manifests coming through an upload of any length, and puts the first ahead of any data.
 func (k *Keeper) beforePut() error {
-	if err := k.intentStands(); err != nil {
+	if err := k.intentStands(); err != nil || k.tier.Runtime.Elapsed() < k.published.restUntil {
 		return err
 	}
 	_, err := k.publish()
