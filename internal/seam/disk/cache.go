@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"io"
 	"syscall"
 	"unsafe"
 
@@ -27,6 +28,14 @@ func SetDirect(file File, direct bool) {
 func StopReadAhead(file File) {
 	if f, ok := realFile(file); ok {
 		_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM)
+	}
+}
+
+// BeginReading has the kernel fetch some bytes of a real file into the page cache, and does not wait for them. It may fetch only
+// the first 128 KiB.
+func BeginReading(source io.ReaderAt, offset, size int64) {
+	if f, ok := realFile(source); ok {
+		_ = unix.Fadvise(int(f.Fd()), offset, size, unix.FADV_WILLNEED)
 	}
 }
 

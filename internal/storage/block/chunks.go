@@ -36,7 +36,7 @@ func (s *chunkScan) start(f *file, sel point.Selector, ahead ReadAhead) {
 // skipTo makes a scan of a range of ids pass all the meters below one in that range.
 func (s *chunkScan) skipTo(meter []byte) {
 	s.limit.id, s.limit.matched, s.inside, s.whole = append(s.limit.id[:0], meter...), point.MaxMeterLen, false, false
-	if s.pages.skipTo(meter) {
+	if s.pages.skipTo(s.file, meter) {
 		s.parser.reset(nil)
 	}
 }

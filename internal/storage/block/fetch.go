@@ -22,6 +22,9 @@ type ReadAhead struct {
 // maxRead cuts a long run of pages into reads that can go side by side.
 const maxRead = 1 << 20
 
+// nearPages is how many pages cost about as much to pass as one read that waits for the disk.
+const nearPages = 6
+
 var diskReadAhead = ReadAhead{First: 32 << 10, Most: 128 << 10, Gap: 4 << 10}
 
 func inTurn(reads int, read func(i int) error) error {
@@ -44,6 +47,7 @@ type pageFetcher struct {
 	begun  bool
 	end    int64   // of the last page planned
 	buffer *[]byte // nil until the first round
+	stream stream
 }
 
 var buffers buffer.Pool
@@ -73,7 +77,7 @@ type placed struct {
 
 func (p *pageFetcher) start(sel point.Selector, ahead ReadAhead) {
 	p.walk.sel, p.walk.done, p.ahead = sel, false, ahead
-	p.pages, p.visited, p.end, p.begun = p.pages[:0], 0, 0, false
+	p.pages, p.visited, p.end, p.begun, p.stream = p.pages[:0], 0, 0, false, stream{}
 	p.walk.aim(key{time: math.MinInt64})
 }
 
@@ -98,12 +102,16 @@ func (p *pageFetcher) next(f *file) (page []byte, at placed, err error) {
 	return p.bytesOf(next), next, nil
 }
 
-// skipTo drops the pages in hand and reports true, if a meter lies beyond them. The next round is then one page.
-func (p *pageFetcher) skipTo(meter []byte) bool {
+// skipTo drops the pages in hand and reports true, if a meter lies beyond them. The next round is then one page, unless
+// the meter is so near that the scan may as well read on.
+func (p *pageFetcher) skipTo(f *file, meter []byte) bool {
 	if p.walk.done || string(meter) <= string(p.walk.target.meter) {
 		return false
 	}
-	p.visited, p.ahead.First = len(p.pages), disk.BlockBytes/2
+	if !p.walk.reaches(f, meter, nearPages) {
+		p.ahead.First = disk.BlockBytes / 2
+	}
+	p.visited, p.walk.done = len(p.pages), false
 	p.walk.aim(key{meter, math.MinInt64})
 	return true
 }
@@ -165,6 +173,12 @@ func (p *pageFetcher) plan(f *file) error {
 // tryReads makes those of the round's reads that the page cache can answer, and has the disk begin the others.
 func (p *pageFetcher) tryReads(f *file) {
 	p.reads = slices.DeleteFunc(p.reads, func(read placed) bool { return disk.TryReadAt(f.source, p.bytesOf(read), read.offset) })
+	if !p.walk.done {
+		last := p.pages[len(p.pages)-1]
+		for at := range p.stream.follow(span{p.pages[0].offset, last.at + last.size}, p.end, len(p.reads) > 0) {
+			disk.BeginReading(f.source, at, streamStep)
+		}
+	}
 }
 
 func (p *pageFetcher) finishReads(f *file) error {

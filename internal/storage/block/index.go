@@ -223,6 +223,16 @@ func (w *pageWalk) next(f *file) (span, error) {
 	return page, nil
 }
 
+// reaches reports whether a meter begins within so many pages. The walk must be aimed again afterwards, and then meets any error again.
+func (w *pageWalk) reaches(f *file, meter []byte, pages int) bool {
+	for range pages {
+		if _, err := w.next(f); err != nil || w.done || string(meter) <= string(w.target.meter) {
+			return err == nil
+		}
+	}
+	return false
+}
+
 // listedAfter returns how many of the listed meters lie wholly beyond the page that next returned.
 func (w *pageWalk) listedAfter() int {
 	switch meters := w.sel.Meters; {
