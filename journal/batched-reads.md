@@ -35,3 +35,14 @@ A merge asks each of its cursors to `Prefetch` before it waits for any. A block'
 That had a bug for 26 minutes. When the index page was not cached, the search failed with "not yet", and the walk aimed past its target all the same. The scan then left out rows with no error.
 The simulator's files have one level of index, which is always in memory, so no seed met it. It was found only because a planted threshold gives tiny files guides, whose roots are read like any other
 index page. `TestAScanThatWasPrefetchedLosesNoRow` now reads a large file that way.
+
+## Long scans
+
+The kernel's read-ahead is off for blocks, and a scan's own was not overlapped: it read 128 KiB, waited, and decoded. No benchmark showed that, since all had their files cached. `depth ask --uncached` did at once.
+A scan that reads from end to end, and has missed the cache, now has the kernel fetch up to 1 MiB ahead. A search for silent meters reads on in whole rounds while they lie within six pages of each other.
+
+| One-core stores, seconds | Before | Fetching ahead | And reading on | Cached |
+|---|--:|--:|--:|--:|
+| `silent`, a million meters in 6 blocks | 0.67, 0.68, 0.70 | 0.29, 0.19, 0.25 | 0.28, 0.27, 0.20 | 0.19, 0.21, 0.20 |
+| `silent`, a day of 30,000 in one group | | 0.035 to 0.054 | 0.024 to 0.039 | |
+| `top`, a day of 12,000 | 0.48, 0.46, 0.44 | | 0.30, 0.29, 0.34 | 0.31, 0.22, 0.25 |

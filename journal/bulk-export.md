@@ -26,3 +26,6 @@ Parquet takes 1.3 µs for a row of three summaries, which is as much as summing 
 | And for extremes and times | 1,199, 1,276 | 24 |
 
 I expected more of dictionaries. They gain under a tenth, and long decimals would make them large, so the columns stay plain.
+
+Giving each value its level as it is set, and not in a second pass, took 1,669, 1,333 and 1,461 ns to 1,567, 1,279 and 1,388. Boxing is still 30%, and only writing into the library's private fields would remove it.
+Snappy in place of zstd took about 1,000 ns, for 42 bytes a row in place of 30, and was not kept.

@@ -108,3 +108,19 @@ that those leave unused. That must be timed against the writes' p99 at peak load
 - To make a page's work follow its time, I read a job's running time, which included what its query had run before. Under a crowd each page then ended after 340 rows, and 500 groups took 84
   processor seconds in place of 5. No test saw it, since the simulator's work takes no time.
 - For a list with no meter left, I asked for the empty id. That ended the stores that were asked. They now refuse it.
+
+## Lending scans what small queries leave
+
+Scans now get a second tenth of a full core, less what small queries use. So reads together take no more than before. In the scheduler's simulated core, scans get 0.18 to 0.22 alone, and 0.1 beside a flood of small queries.
+It was not timed against the writes' p99 at the peak.
+
+At first the lent slices were not counted against the room. A small query of 4 ms still took 16 beside writes at 70%, because the lent time came out of the idle reserve, and the scans' own slices then ran the room into debt. The cure was
+to bound the debt that scans can leave, below what a small query may borrow. That might have saved the earlier attempt too.
+
+## Small queries on a store with no time
+
+On separate machines, a store at half speed kept its small queries waiting for up to 35 s. It took 256 calls however slowly it served them, and routers held the rest for 8 s. It now refuses while the next small query has waited half a second for a slice,
+and a router gives up on a hot one after 2 s. That bounds the wait for a 503. It adds no capacity, so a client that asks again waits as long as before.
+
+I guessed that small queries also lost much of their share by being woken late, and let them keep 100 ms of it unused in place of 8. With a busy loop on each store's core and 600 queries a second, one meter's p99 was
+6.5 and 2.2 s, against 7.3 and 2.2. That was not kept.

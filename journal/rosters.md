@@ -52,3 +52,6 @@ In blocks of 8 hours, which are nearly all of a week, that is an eighth as much:
 - If `to` lies inside a block, that one block is read whole.
 - The writer chooses its guides by a file's first 64 KiB. A file with few rows for each id, or with very long ids, gets none and is walked as before. So are the blocks of earlier releases, until they go cold.
 - A `from` that reaches into cold time scans that time.
+
+A block is in order of meter, and a page holds about all of one meter's 8 hours. So any short range of all meters reads all of it, and so does a `to` inside it. Last rows for each hour would not help, since such a `to` needs
+the chunk that it cuts. Pages of ten meters by one hour would read an eighth of the bytes in reads of 4 KiB, which a disk serves no sooner, and one meter's week would read ten times as much. I left the order as it is.

@@ -34,3 +34,8 @@ Padding is the one cost that is left, about 100 ns a chunk in those runs. A page
 
 A merged annex is made again by a replica that cannot fetch it, and used to come out with the same bytes and so the same name. Across an upgrade it does not. If no replica had saved the old file,
 the catalog would have named an annex that no one could make, and its merges, its copy in the bucket and backups would have waited for ever. The leader now enters its own file in that case.
+
+## Totals of many fields
+
+A writer held every cell of its totals open, at about 110 bytes a field, and gave them up above half a million. A full-size block of 8 hours has 25,000 cells, so it lost them above 20 fields, and sums then scanned the week.
+Joining the inputs' totals one partition at a time would have mended only merges. Instead any writer now keeps the partitions that it is not working on as the pages that it will write, and opens one again when it is needed.
