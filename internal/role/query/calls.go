@@ -57,7 +57,7 @@ func (c *calls) page(group timeline.GroupID, s standing, request []byte, query s
 	}
 	for err = errFull; c.awaitGap(l, forPlace); {
 		taken = c.rt.Elapsed()
-		reply, err = c.attempt(call, [][]byte{appendEnvelope(nil, call.id, s), request}, min(pageTimeout, forPage.Left()), query)
+		reply, err = c.attempt(call, [][]byte{encodeEnvelope(call.id, s), request}, min(pageTimeout, forPage.Left()), query)
 		if rpc.CodeOf(err) != rpc.Overloaded {
 			c.gaps.served(l)
 			return reply, c.rt.Elapsed() - taken, err
@@ -139,7 +139,7 @@ func (c *calls) abandon() {
 	for _, call := range open {
 		c.rt.Go(func() {
 			// A store that does not hear of it stops when the call is not repeated.
-			_, _ = c.agent.CallGroup(call.group, rpc.KindQuery, abandonTimeout, appendEnvelope(nil, call.id, standing{}))
+			_, _ = c.agent.CallGroup(call.group, rpc.KindQuery, abandonTimeout, encodeEnvelope(call.id, standing{}))
 		})
 	}
 }

@@ -62,8 +62,8 @@ func flag(set bool, bit int64) int64 {
 // abandons reports whether the message withdraws the call with its id.
 func (e envelope) abandons() bool { return len(e.body) == 0 }
 
-func appendEnvelope(dst []byte, id uint64, s standing) []byte {
-	return appendInts(append(dst, wireVersion), int64(id), flag(s.large, flagLarge)|flag(s.cold, flagCold), s.spent)
+func encodeEnvelope(id uint64, s standing) []byte {
+	return appendInts([]byte{wireVersion}, int64(id), flag(s.large, flagLarge)|flag(s.cold, flagCold), s.spent)
 }
 
 func decodeEnvelope(message []byte) (envelope, error) {
