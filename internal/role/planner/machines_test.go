@@ -25,6 +25,7 @@ type machine struct {
 	disk     int64
 	taken    int64   // of the disk, by other things
 	work     float64 // what it was asked for in the last second, as a part of its speed
+	others   float64 // the part of its processor that programs of a lower priority take
 	returned time.Duration
 	slowDisk bool
 }
@@ -167,7 +168,7 @@ func (f *farm) copying(g *cluster.Group) bool {
 
 func (f *farm) describe(n *cluster.Node) *cluster.Report {
 	m := f.machines[n.Name]
-	report := &cluster.Report{Identity: n.Identity, Usage: cluster.Usage{CPU: min(1, m.work), DiskTotal: m.disk, DiskFree: m.disk - m.taken}}
+	report := &cluster.Report{Identity: n.Identity, Usage: cluster.Usage{CPU: min(1, m.work+m.others), DiskTotal: m.disk, DiskFree: m.disk - m.taken}}
 	if f.catchingUp(n.Name) {
 		report.Usage.Background, report.Usage.CPU = 1-report.Usage.CPU, 1
 	}

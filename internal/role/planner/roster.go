@@ -185,7 +185,7 @@ func (t *team) inZone(zone string, except *host) int {
 // groups, a store with fewer groups than its peers, and the next in turn. Taking turns lays new
 // groups out as a ring, in which a store has the same few peers however large the cluster is.
 func (r *roster) recruit(t *team, leaver *host) *host {
-	var best *host
+	var best, lastResort *host
 	var bestAt, bestCrowd int
 	awaitedCrowd := len(t.members) // in the best zone that has only a busy store to offer
 	for i := range r.ready {
@@ -197,6 +197,9 @@ func (r *roster) recruit(t *team, leaver *host) *host {
 		crowd := t.inZone(h.Zone, leaver)
 		if t.record != nil && r.planner.tight(h.Name) {
 			awaitedCrowd = min(awaitedCrowd, crowd)
+			if h.state.lag == notLagging && slices.ContainsFunc(t.members, func(m *host) bool { return len(m.teams) > len(h.teams) }) {
+				lastResort = cmp.Or(lastResort, h)
+			}
 			continue
 		}
 		order := -1
@@ -210,6 +213,11 @@ func (r *roster) recruit(t *team, leaver *host) *host {
 	// While the leaver still serves, it is better to wait than to crowd a zone and copy the group a second time.
 	if leaver != nil && leaver.Serves() && awaitedCrowd < bestCrowd {
 		return nil
+	}
+	// A group that lacks a member does not wait for a store that only looks busy: it has fewer groups than a member, and
+	// keeps no caller waiting.
+	if best == nil && leaver != nil && !leaver.Serves() {
+		return lastResort
 	}
 	if len(t.members) == 0 || len(r.zones) == 1 {
 		r.cursor = bestAt + 1

@@ -39,3 +39,12 @@ func TestAMachineThatStaysSlowIsGivenItsLeadershipBackOnlyOnce(t *testing.T) {
 		t.Errorf("there were more handovers: %+v", f.changes[changes:])
 	}
 }
+
+func TestAnEmptyStoreReplacesADeadOneThoughOtherProgramsFillItsProcessor(t *testing.T) {
+	f := steadyFarm(t, 3, 0.4)
+	dead := f.view.Node("s0002")
+	dead.Down, dead.Retiring = true, true
+	f.add("s0003")
+	f.machines["s0003"].others = 1
+	f.until(time.Minute, "its replicas leave", func() bool { return f.census().groups["s0002"] == 0 })
+}
