@@ -145,6 +145,24 @@ func TestEnergyOfAFieldThatTheRouterHasYetToLearnIsUnavailable(t *testing.T) {
 	}
 }
 
+// The time counts as work, so such a page is full at its first milestone.
+func TestAPageThatIsSlowToBeginStillMovesOn(t *testing.T) {
+	points := []querytest.Point{{Meter: "a", Time: begin, Values: querytest.Values(1, 1, 1)}}
+	for _, meter := range []string{"b", "c", "d"} {
+		points = append(points, querytest.Point{Meter: meter, Time: begin + bucket, Values: points[0].Values})
+	}
+	c := querytest.New(querytest.Settings(time.Duration(bucket)), querytest.Timeline(rand.New(rand.NewPCG(1, 1)), 1, ids), points)
+	c.SetTiers(querytest.Tiers{ColdBelow: begin + bucket})
+	c.Stores = query.NewServer(sched.Real{}, sched.NewScheduler(sched.Real{}, sched.Machine{Cores: 3}))
+	c.FirstMilestone = func() { time.Sleep(20 * time.Millisecond) }
+	reader := query.NewReader(sched.Real{}, c)
+	reader.LimitWork(16)
+	rows, _ := whole(t)(reader.Readings(t.Context(), query.Query{Selector: point.Selector{From: begin, To: end}, Timeout: time.Minute}))
+	if err := accountFor(rows, points); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // weighed is a cluster that counts the bytes of its stores' answers.
 type weighed struct {
 	query.Agent

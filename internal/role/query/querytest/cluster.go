@@ -48,6 +48,8 @@ type Cluster struct {
 	// DuringPage, if set, runs on the store once a page has its turn, and OnColdScan whenever a scan of the cold tier is opened.
 	DuringPage func(timeline.GroupID)
 	OnColdScan func(point.Selector)
+	// FirstMilestone, if set, runs and then begins each scan of summaries that starts at an id with a milestone there.
+	FirstMilestone func()
 	// Folded is what control would know of the schemes that the view's timeline has folded.
 	Folded timeline.Volume
 	// PostedAt returns when a point was posted, or 0 if it came on time. It may be set before the first query.

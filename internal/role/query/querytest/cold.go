@@ -81,10 +81,27 @@ func (g *group) ColdFiles(point.Selector) string { return fmt.Sprintf("%p %v", g
 
 func (g *group) ColdSummaries(sel point.Selector) point.Cursor[point.Summaries] {
 	rows := summary.Scan(slices.Collect(slices.Chunk(g.sources(sel), 1)), sel, readAhead)
-	if sel.Parts {
-		return rows
+	if !sel.Parts {
+		rows = block.WholeBuckets(rows)
 	}
-	return block.WholeBuckets(rows)
+	if g.cluster.FirstMilestone != nil && sel.Milestones && sel.Keys.Start != "" {
+		g.cluster.FirstMilestone()
+		return &preceded{rows, &point.Summaries{Meter: []byte(sel.Keys.Start), Times: []int64{point.Milestone}}}
+	}
+	return rows
+}
+
+// preceded is a cursor with one more piece in front.
+type preceded struct {
+	point.Cursor[point.Summaries]
+	first *point.Summaries
+}
+
+func (p *preceded) Next() (piece *point.Summaries, _ error) {
+	if piece, p.first = p.first, nil; piece != nil {
+		return piece, nil
+	}
+	return p.Cursor.Next()
 }
 
 func (g *group) PlanColdSum(sel point.Selector) (plan []summary.Effort) {
