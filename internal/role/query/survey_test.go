@@ -157,6 +157,7 @@ func TestAPageThatIsSlowToBeginStillMovesOn(t *testing.T) {
 	c.FirstMilestone = func() { time.Sleep(20 * time.Millisecond) }
 	reader := query.NewReader(sched.Real{}, c)
 	reader.LimitWork(16)
+	reader.LimitPages(1)
 	rows, _ := whole(t)(reader.Readings(t.Context(), query.Query{Selector: point.Selector{From: begin, To: end}, Timeout: time.Minute}))
 	if err := accountFor(rows, points); err != nil {
 		t.Fatal(err)
