@@ -42,6 +42,9 @@ With all of a cluster's traffic behind one queue, for 15 s of a refill:
 | One source at a time | 242, 297, 309, 398 | 80 |
 | And a gap after each chunk | 161 to 312, in two runs | 97, 105 |
 | The same over both files that are under way | 69, 71, 71, 228; 69, 69, 69, 156; 69, 70, 71, 279 | 92 to 100 |
+| The gap only after whole chunks | 200 to 414, in two runs | 76, 90 |
+| **A gap as long as each answer took** | 74, 88, 170, 176; 150, 172, 185, 241 | 106, 99 |
 
-So one write is still late, which I take to be at the start, before any source is known to be slow. Always waiting for the first answer was too costly: with a silent first source the test's copy fell from about 250 MB/s to 193.
+The best row was landed, and had a bug that seed 10250003038 found: each small file was followed by a whole chunk's gap, so one slow chunk made a copy of 42 files take over a minute.
+A few writes are still late in the first three seconds, before any source is known to be slow. Always waiting for the first answer was too costly: with a silent first source the test's copy fell from about 250 MB/s to 193.
 Sources are now first asked 60 ms apart. That gives 217 to 224 MB/s there, and 352 in place of 372 with sound sources.

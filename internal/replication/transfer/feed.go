@@ -29,6 +29,7 @@ type feed struct {
 	open, width    int // the chunks that are being read, and how many may be
 	quickest, last time.Duration
 	askedAt        time.Duration
+	gapUntil       time.Duration // as long after its last answer as that took
 	restsUntil     time.Duration
 	slow           bool     // its last chunk met a queue, though it was asked for no other
 	down           error    // of the last read, if that failed. The source is still tried, but never waited for.
@@ -72,7 +73,7 @@ func (f *feed) note(a answer, now time.Duration) {
 		return
 	}
 	busy := a.took - a.idle
-	f.quickest = min(f.quickest, busy)
+	f.quickest, f.gapUntil = min(f.quickest, busy), max(f.gapUntil, now+min(a.took, benchTime))
 	switch {
 	case a.wasted:
 		f.width, f.restsUntil = 1, now+min(wasteRest*a.took, benchTime)

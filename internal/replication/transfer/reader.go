@@ -118,7 +118,7 @@ func (c *copying) wary(of *feed, now time.Duration) bool {
 		return false
 	}
 	if slices.ContainsFunc(c.feeds, func(f *feed) bool { return isUp(f) && f.slow }) {
-		return slices.ContainsFunc(c.feeds, func(f *feed) bool { return isUp(f) && (f.open > 0 || now < f.askedAt+min(2*f.last, benchTime)) })
+		return slices.ContainsFunc(c.feeds, func(f *feed) bool { return isUp(f) && (f.open > 0 || now < f.gapUntil) })
 	}
 	return of.open == 0 && slices.ContainsFunc(c.feeds, func(f *feed) bool { return isUp(f) && f.open > 0 && now < f.askedAt+farthest })
 }

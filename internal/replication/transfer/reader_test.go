@@ -176,3 +176,20 @@ func TestALargeFileOutlastsAFailedReadOfItsOnlySource(t *testing.T) {
 		})
 	}
 }
+
+func TestSmallFilesGetNoGapAfterASlowChunk(t *testing.T) {
+	contents := []string{strings.Repeat("a", ChunkBytes+1), strings.Repeat("b", ChunkBytes+1)}
+	for i := range 40 {
+		contents = append(contents, strings.Repeat("c", i+1))
+	}
+	inFolder(t, contents, func(f *Folder, names []string) {
+		source := &shelf{files: map[string]string{}, rt: f.Pace.Runtime, link: &sched.Pacer{}, perChunk: 900 * time.Millisecond}
+		for i, name := range names {
+			source.files[name] = contents[i]
+		}
+		began := f.Pace.Runtime.Elapsed()
+		if err := f.Complete(names, Terms{Haste: Urgent}, source); err != nil || f.Pace.Runtime.Elapsed()-began > 10*time.Second {
+			t.Errorf("the copy took %v: %v", f.Pace.Runtime.Elapsed()-began, err)
+		}
+	})
+}
