@@ -28,6 +28,8 @@ type Source interface {
 	OpenFrom() int64
 	// SumsOpen reports whether SumOpen may add any point. It also adds the meters that have been edited, at any time.
 	SumsOpen(point.Selector) bool
+	// SumSpans divides the selector's time into the spans that are best added up apart.
+	SumSpans(point.Selector) []point.Span
 	// FinalBelow returns a time below which nothing more will be posted. It first tries to make that at least the given time,
 	// for which it may move on to a later snapshot.
 	FinalBelow(wanted int64) (int64, error)

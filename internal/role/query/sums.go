@@ -98,21 +98,25 @@ func (p *pager) cellCuts(sel point.Selector) []int64 {
 
 // planSum returns the tasks that add up the selector, or, if they would be too many for a page, an earlier end for its ids.
 func (p *pager) planSum(sel point.Selector) (tasks []sumTask, end string, _ error) {
-	files, sealed := p.src.Blocks(sel)
-	plans, scanned := make([]*block.SumPlan, len(files)), 0
-	for i, file := range files {
-		plan, err := block.PlanSum(file, sealed, p.req.steps.span)
-		if err != nil {
-			return nil, "", err
+	var plans []*block.SumPlan
+	scanned, shares := 0, p.cores()
+	for _, span := range p.src.SumSpans(sel) {
+		part := sel
+		part.From, part.To = span.From, span.To
+		files, sealed := p.src.Blocks(part)
+		for _, file := range files {
+			plan, err := block.PlanSum(file, sealed, p.req.steps.span)
+			if err != nil {
+				return nil, "", err
+			}
+			if plans = append(plans, plan); plan.Scans() {
+				scanned++
+			}
 		}
-		plans[i] = plan
-		if plan.Scans() {
-			scanned++
-		}
-	}
-	if shares := p.cores(); p.src.SumsOpen(sel) {
-		for share := range shares {
-			tasks = append(tasks, func(into *block.Sums) error { return p.src.SumOpen(sel, share, shares, into) })
+		if p.src.SumsOpen(part) {
+			for share := range shares {
+				tasks = append(tasks, func(into *block.Sums) error { return p.src.SumOpen(part, share, shares, into) })
+			}
 		}
 	}
 	end = sel.Keys.End

@@ -92,3 +92,14 @@ func (c *Edited) EditedMeters(sel point.Selector) point.KeyRanges {
 	}
 	return point.JoinRanges(ranges).Within(sel.Keys)
 }
+
+// WidelyCorrected returns the least span that has all the selected time in which whole ranges of the selected ids may have replaced rows.
+func (c *Edited) WidelyCorrected(sel point.Selector) point.Span {
+	wide := point.Span{From: sel.To, To: sel.From}
+	for _, claim := range c.Claims {
+		if span := claim.Span().Within(sel.From, sel.To); claim.Replaces && !span.Empty() && claim.Keys().Overlaps(sel.Keys) && !claim.Keys().IsMeter() {
+			wide = point.Span{From: min(wide.From, span.From), To: max(wide.To, span.To)}
+		}
+	}
+	return wide
+}

@@ -14,8 +14,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
-// BenchmarkReadsUnderErasures times reads of two and a half hours of a fleet, in 10 partitions, as more of its meters are erased.
-func BenchmarkReadsUnderErasures(b *testing.B) {
+// benchFleet returns an engine with two and a half hours of a fleet, in 10 partitions.
+func benchFleet(b *testing.B) *life {
 	l, random := &life{early: true, figures: map[string][2]float64{}}, rand.New(rand.NewPCG(1, 2))
 	for meter := range *benchMeters {
 		l.ids = append(l.ids, fmt.Sprintf("meter-%08d", meter))
@@ -23,7 +23,7 @@ func BenchmarkReadsUnderErasures(b *testing.B) {
 	var err error
 	l.Engine, err = Open(testConfig(&l.clock, disk.OS(b.TempDir()), ".", benchWindow, 7*24*time.Hour), nil)
 	check(err)
-	defer l.Close()
+	b.Cleanup(func() { l.Close() })
 	for pts := new(batch.Points); l.clock.elapsed < 150*time.Minute; l.clock.elapsed += 15 * time.Second {
 		pts.Reset(testFields)
 		for meter, id := range l.ids {
@@ -34,7 +34,23 @@ func BenchmarkReadsUnderErasures(b *testing.B) {
 		}
 		l.step(pts)
 	}
-	erased := uint64(0)
+	return l
+}
+
+// BenchmarkReadsAfterAWideCorrection times reads once a replace has claimed an hour of all the meters. It changes no value.
+func BenchmarkReadsAfterAWideCorrection(b *testing.B) {
+	l := benchFleet(b)
+	claim := catalog.Claim{Start: "m", End: "n", From: benchStart, To: benchStart + 3600e9, Replaces: true}
+	_, err := l.Editor().Propose(catalog.Edit{Kind: catalog.AddClaims, Number: 1, Claims: catalog.Claims{claim}})
+	check(err)
+	snapshot := l.Snapshot()
+	defer snapshot.Release()
+	benchReads(b, "corrected", snapshot, l.ids)
+}
+
+// BenchmarkReadsUnderErasures times reads as more of a fleet's meters are erased.
+func BenchmarkReadsUnderErasures(b *testing.B) {
+	l, random, erased := benchFleet(b), rand.New(rand.NewPCG(3, 4)), uint64(0)
 	for _, erasures := range []uint64{0, 10, 100, 1000, 5000} {
 		edit := catalog.Edit{Kind: catalog.Erase, Number: erasures, Bucket: 1}
 		for ; erased < erasures; erased++ {

@@ -112,6 +112,9 @@ func TestEditsAgreeWithAPlainMapWhateverBefallsTheReplicas(t *testing.T) {
 				case r.values == [...]point.Value{point.Missing, point.Missing, point.Missing}:
 				case random.IntN(40) == 0:
 					g.erase(r.meter, r.time-random.Int64N(10e9), r.time+1+random.Int64N(2e9))
+				case seed%3 == 2 && random.IntN(400) == 0: // A catalog joins claims once it has too many.
+					wide := catalog.Claim{Start: r.meter[:1], End: r.meter + "~", From: r.time - 3e9, To: min(r.time, g.leader.Floor()), Replaces: true}
+					g.propose(catalog.Edit{Kind: catalog.AddClaims, Claims: catalog.Claims{wide}})
 				case random.IntN(10) == 0:
 					g.replace(r)
 				default:

@@ -179,6 +179,13 @@ func (g *lateTrio) requireRight(m *member, sel point.Selector) {
 
 // addUp sums a selector as a query does.
 func addUp(snapshot *Snapshot, sel point.Selector, step func(int64) (start, end int64), into *block.Sums) {
+	for _, span := range snapshot.SumSpans(sel) {
+		sel.From, sel.To = span.From, span.To
+		addUpSpan(snapshot, sel, step, into)
+	}
+}
+
+func addUpSpan(snapshot *Snapshot, sel point.Selector, step func(int64) (start, end int64), into *block.Sums) {
 	files, sealed := snapshot.Blocks(sel)
 	for _, file := range files {
 		plan, err := block.PlanSum(file, sealed, step)

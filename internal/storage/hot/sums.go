@@ -57,14 +57,20 @@ func (s *Snapshot) SumOpen(sel point.Selector, share, shares int, into *block.Su
 	if sel.From = max(sel.From, s.version.Sealed); sel.From >= sel.To {
 		return nil
 	}
-	others := sel.Keys.Without(edited)
-	if len(others) > 4*shares { // Each share takes some of the ranges whole.
-		others, share, shares = others[len(others)*share/shares:len(others)*(share+1)/shares], 0, 1
+	return s.open.Sum(sel, edited, share, shares, into)
+}
+
+// SumSpans divides the selector's time into the spans that are best added up apart. A sum scans the edited meters over all its time, so
+// the time in which many have been corrected gets a span of its own.
+func (s *Snapshot) SumSpans(sel point.Selector) []point.Span {
+	all := point.Span{From: sel.From, To: sel.To}
+	if s.version == nil {
+		return []point.Span{all}
 	}
-	for _, sel.Keys = range others {
-		if err := s.open.Sum(sel, share, shares, into); err != nil {
-			return err
-		}
+	wide := s.Catalog().WidelyCorrected(sel)
+	if wide.Empty() {
+		return []point.Span{all}
 	}
-	return nil
+	wide = all.Within(point.AlignDown(wide.From, block.TotalsGrain), point.AlignDown(wide.To-1, block.TotalsGrain)+block.TotalsGrain)
+	return append(all.Without([]point.Span{wide}), wide)
 }

@@ -244,6 +244,11 @@ func (g *group) Blocks(sel point.Selector) ([]*block.Reader[point.Series], point
 
 func (g *group) SumsOpen(sel point.Selector) bool { return sel.To > g.OpenFrom() }
 
+func (g *group) SumSpans(sel point.Selector) []point.Span {
+	middle := min(max(g.OpenFrom()/2+g.points.Info().From/2, sel.From), sel.To)
+	return []point.Span{{From: sel.From, To: middle}, {From: middle, To: sel.To}}
+}
+
 func (g *group) SumOpen(sel point.Selector, share, shares int, into *block.Sums) error {
 	sel.From = max(sel.From, g.OpenFrom())
 	return block.Each(g.Hot(sel), func(s *point.Series) error {

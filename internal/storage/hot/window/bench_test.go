@@ -364,7 +364,7 @@ func (l *life) reportSum() {
 	sums := block.NewSums(l.fields, sel.Skip, func(t int64) (start, end int64) { return t - t%step, t - t%step + step }, func(int) error { return nil })
 	snapshot := l.window.Snapshot()
 	defer snapshot.Release()
-	took := threadTime(func() { check(snapshot.Sum(sel, 0, 1, sums)) })
+	took := threadTime(func() { check(snapshot.Sum(sel, nil, 0, 1, sums)) })
 	var rows int64
 	for _, step := range sums.Steps() {
 		rows += step.Count

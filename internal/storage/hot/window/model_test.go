@@ -192,7 +192,7 @@ func (r *rig) verify(m model, sel point.Selector, step int64) {
 	snapshot, sums := r.window.Snapshot(), newSums(step)
 	defer snapshot.Release()
 	for share := range 3 {
-		check(snapshot.Sum(sel, share, 3, sums))
+		check(snapshot.Sum(sel, nil, share, 3, sums))
 	}
 	if got, want := figures(sums), sumOf(want, step); !reflect.DeepEqual(got, want) {
 		r.Fatalf("%+v adds up to %v, want %v", sel, got, want)
@@ -252,7 +252,7 @@ func TestASumCountsOnceAPointThatGainsAFieldMeanwhile(t *testing.T) {
 	snapshot, sums := r.window.Snapshot(), newSums(1e9)
 	defer snapshot.Release()
 	r.apply([]reading{{first.key, 0, [...]point.Value{point.Missing, one, point.Missing}}})
-	check(snapshot.Sum(everything, 0, 1, sums))
+	check(snapshot.Sum(everything, nil, 0, 1, sums))
 	if got, want := figures(sums), sumOf([]reading{first}, 1e9); !slices.Equal(got, want) {
 		t.Errorf("the sum is %v, want %v", got, want)
 	}

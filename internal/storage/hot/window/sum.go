@@ -9,35 +9,43 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/meters"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/word"
 )
 
-// Sum adds one of so many shares of the selected points, which must be of a range of meters, less those of Blocks. It takes
-// each run and memtable by itself, and reads no id. Only the time in which a point may be in two places goes through a scan.
+// Sum adds one of so many shares of the selected points, which must be of a range of meters, less those of Blocks and of some meters.
+// It takes each run and memtable by itself, and reads no id. Only the time in which a point may be in two places goes through a scan.
 //
 // The shares of one sum must use one Snapshot.
-func (s Snapshot) Sum(sel point.Selector, share, shares int, into *block.Sums) error {
+func (s Snapshot) Sum(sel point.Selector, without point.KeyRanges, share, shares int, into *block.Sums) error {
 	sel.From, sel.Newest = max(sel.From, s.version.sealed), false
 	if amended := min(s.mixedBelow(), sel.To); sel.From < amended {
 		early := sel
 		early.To, sel.From = amended, amended
 		if share == 0 {
-			if err := block.Each(s.Scan(early), into.AddSeries); err != nil {
+			if err := s.sumScanned(early, without, into); err != nil {
 				return err
 			}
 		}
 	}
+	kept, ranks := sel.Keys.Without(without), map[*run.Roster]run.Ranks{}
 	for _, p := range s.version.partsOf(sel.From, sel.To) {
+		if ranks[p.Roster] == nil {
+			var err error
+			if ranks[p.Roster], err = p.Roster.Ranks(kept); err != nil {
+				return err
+			}
+		}
 		a := &adder{sel: p.within(sel), into: into}
 		a.stepOfAll(p.First, p.Last)
-		if err := p.Rows(&sel, share, shares, a.add); err != nil {
+		if err := p.Rows(ranks[p.Roster], sel.Skip, share, shares, a.add); err != nil {
 			return err
 		}
 	}
 	a := &adder{sel: sel, into: into}
 	for _, m := range s.version.memtables {
 		if m.overlaps(sel.From, sel.To) {
-			if err := s.sumMemtable(a, m, share, shares); err != nil {
+			if err := s.sumMemtable(a, m, kept, share, shares); err != nil {
 				return err
 			}
 		}
@@ -45,14 +53,25 @@ func (s Snapshot) Sum(sel point.Selector, share, shares int, into *block.Sums) e
 	return nil
 }
 
-// sumMemtable adds a share of a memtable's points. The table's lists change, so the shares go by the meters' numbers.
-func (s Snapshot) sumMemtable(a *adder, m *memtable, share, shares int) error {
+func (s Snapshot) sumScanned(sel point.Selector, without point.KeyRanges, into *block.Sums) error {
+	return block.Each(s.Scan(sel), func(piece *point.Series) error {
+		if without.Contains(piece.Meter) {
+			return into.Spent(len(piece.Times))
+		}
+		return into.AddSeries(piece)
+	})
+}
+
+// sumMemtable adds a share of a memtable's points of some ranges of ids. The table's lists change, so the shares go by the meters' numbers.
+func (s Snapshot) sumMemtable(a *adder, m *memtable, kept []point.KeyRange, share, shares int) error {
 	var view *meters.View
 	s.window.readLocked(func() { view = m.table.View() })
 	chosen := make([]uint64, view.Len()/64+1)
 	for _, list := range view.Range(a.sel.Keys) {
-		for _, number := range list {
-			chosen[number/64] |= 1 << (number % 64)
+		for _, keys := range kept {
+			for _, number := range view.Within(list, keys) {
+				chosen[number/64] |= 1 << (number % 64)
+			}
 		}
 	}
 	rows, numbers := new(word.Batch), make([]uint32, 0, readGroup)

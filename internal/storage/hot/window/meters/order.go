@@ -68,14 +68,18 @@ func (t *Table) ReplaceLists(n int, sorted [][]uint32) {
 func (v *View) Range(keys point.KeyRange) [][]uint32 {
 	lists := [][]uint32{v.inOrder(v.listed, v.Len(), keys)}
 	for _, l := range v.Lists {
-		list := v.Sorted(l)
-		list = list[sort.Search(len(list), func(i int) bool { return string(v.ID(list[i])) >= keys.Start }):]
-		if keys.End != "" {
-			list = list[:sort.Search(len(list), func(i int) bool { return string(v.ID(list[i])) >= keys.End })]
-		}
-		lists = append(lists, list)
+		lists = append(lists, v.Within(v.Sorted(l), keys))
 	}
 	return lists
+}
+
+// Within returns the part of a list in order of id that lies in a range.
+func (v *View) Within(list []uint32, keys point.KeyRange) []uint32 {
+	list = list[sort.Search(len(list), func(i int) bool { return string(v.ID(list[i])) >= keys.Start }):]
+	if keys.End != "" {
+		list = list[:sort.Search(len(list), func(i int) bool { return string(v.ID(list[i])) >= keys.End })]
+	}
+	return list
 }
 
 // Walk yields the meters of some lists in order of id.

@@ -149,12 +149,9 @@ func (c *rosterCursor) seek(r *Roster, id []byte) (rank uint32, found bool, err 
 
 // ranks returns the ranks of a range of ids.
 func (c *rosterCursor) ranks(r *Roster, keys point.KeyRange) (low, high uint32, err error) {
-	high = r.count
-	if keys.End != "" {
+	low, _, err = c.seek(r, []byte(keys.Start))
+	if high = r.count; keys.End != "" && err == nil {
 		high, _, err = c.seek(r, []byte(keys.End))
-	}
-	if err == nil {
-		low, _, err = c.seek(r, []byte(keys.Start))
 	}
 	return low, high, err
 }

@@ -277,7 +277,7 @@ func FuzzPagesNeverPanic(f *testing.F) {
 			_, err := find(new(Finder), r, id, 0, math.MaxInt64)
 			return err
 		})
-		_ = r.Rows(&point.Selector{}, 0, 1, func(word.Frame, []uint64) error { return nil })
+		_ = r.Rows(Ranks{{0, r.Roster.count}}, 0, 0, 1, func(word.Frame, []uint64) error { return nil })
 	})
 }
 

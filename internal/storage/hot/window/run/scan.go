@@ -142,21 +142,19 @@ func (s *Scan) takeNewer(section *section, from, to int, last int64) {
 	}
 }
 
-// Rows passes to visit one of so many shares of the run's rows of a range of meters, some at a time and in no order.
-func (r *Run) Rows(sel *point.Selector, share, shares int, visit func(word.Frame, []uint64) error) error {
-	low, high, err := new(rosterCursor).ranks(r.Roster, sel.Keys)
-	if err != nil || low >= high {
-		return err
+// Rows passes to visit one of so many shares of the run's rows of some meters, some at a time and in no order.
+func (r *Run) Rows(meters Ranks, skip point.FieldSet, share, shares int, visit func(word.Frame, []uint64) error) (err error) {
+	if len(meters) == 0 {
+		return nil
 	}
 	var rows []uint64
-	first := r.pageOf(low)
-	pages, c := r.pageOf(high)+1-first, &cursor{scratch: new(scratch)}
+	first := r.pageOf(meters[0].low)
+	pages, c := r.pageOf(meters[len(meters)-1].high)+1-first, &cursor{scratch: new(scratch)}
 	for index := first + pages*share/shares; err == nil && index < first+pages*(share+1)/shares; index++ {
 		err = c.load(r, index, End)
 		for i := 0; err == nil && i < len(c.page.sections); i++ {
 			section := &c.page.sections[i]
-			if from, to := section.within(low, high); from < to {
-				rows = section.appendRows(rows[:0], from, to, sel.Skip, c.scratch)
+			if rows = section.appendRowsOf(rows[:0], meters, skip, c.scratch); len(rows) > 0 {
 				err = visit(section.Frame, rows)
 			}
 		}
