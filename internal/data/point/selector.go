@@ -70,6 +70,22 @@ type Selector struct {
 	Steps func(t int64) (start, end int64)
 }
 
+// CutSteps divides the selector's Steps at some times, which are in order.
+func (s *Selector) CutSteps(cuts []int64) {
+	steps := s.Steps
+	s.Steps = func(t int64) (start, end int64) {
+		start, end = steps(t)
+		next, _ := slices.BinarySearch(cuts, t+1)
+		if next > 0 {
+			start = max(start, cuts[next-1])
+		}
+		if next < len(cuts) {
+			end = min(end, cuts[next])
+		}
+		return start, end
+	}
+}
+
 // Milestone is the time of a piece that has no row.
 const Milestone = math.MinInt64
 

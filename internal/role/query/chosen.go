@@ -87,24 +87,14 @@ type surveySource struct {
 }
 
 func (s surveySource) ColdSummaries(sel point.Selector) point.Cursor[point.Summaries] {
-	switch steps := sel.Steps; {
+	switch {
 	case s.survey.report == reportOfEnergy:
 		sel.Flows, sel.Steps = true, nil
-	case steps == nil || s.survey.atEnd || s.survey.labels.Object == "":
+	case sel.Steps == nil || s.survey.atEnd || s.survey.labels.Object == "":
 	case !s.listed:
 		sel.Steps = nil
 	case len(s.cuts) > 0:
-		sel.Steps = func(t int64) (start, end int64) {
-			start, end = steps(t)
-			next, _ := slices.BinarySearch(s.cuts, t+1)
-			if next > 0 {
-				start = max(start, s.cuts[next-1])
-			}
-			if next < len(s.cuts) {
-				end = min(end, s.cuts[next])
-			}
-			return start, end
-		}
+		sel.CutSteps(s.cuts)
 	}
 	return s.Source.ColdSummaries(sel)
 }

@@ -95,6 +95,7 @@ func (summariesShape) view(dst, src *point.Summaries, from, to int) {
 	for i := range src.Fields {
 		d, f := &dst.Fields[i], &src.Fields[i]
 		d.Counts, d.Min, d.Max, d.Sum = f.Counts[from:to], f.Min[from:to], f.Max[from:to], f.Sum[from:to]
+		d.Flows = f.Flows[min(from, len(f.Flows)):min(to, len(f.Flows))]
 	}
 }
 

@@ -30,12 +30,9 @@ const passedPerMilestone = 1 << 12
 func (s *substitute[T]) Next() (*T, error) {
 	for {
 		if s.own != nil {
-			if piece, err := s.own.Next(); piece != nil || err != nil {
-				s.passed = 0
+			if piece, err := s.nextOwn(); piece != nil || err != nil {
 				return piece, err
 			}
-			s.own.Close()
-			s.own = nil
 		}
 		piece, err := s.rows.Next()
 		if piece == nil || err != nil {
@@ -56,6 +53,18 @@ func (s *substitute[T]) Next() (*T, error) {
 			}
 		}
 	}
+}
+
+// nextOwn returns the next piece of the chosen meter, and closes its cursor at the end.
+func (s *substitute[T]) nextOwn() (*T, error) {
+	piece, err := s.own.Next()
+	if piece != nil || err != nil {
+		s.passed = 0
+	} else {
+		s.own.Close()
+		s.own = nil
+	}
+	return piece, err
 }
 
 // pause comes before the first row of a chosen meter. It returns a milestone if the selector allows one.

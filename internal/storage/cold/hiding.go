@@ -23,7 +23,7 @@ func hidingOf(c *catalog.Catalog, sel point.Selector) hiding {
 	return h
 }
 
-// spans returns the buckets in which a meter may have rows that are hidden.
+// spans returns the stretches of buckets in which a meter may have selected rows that are hidden.
 func (h hiding) spans(meter []byte) (hidden []point.Span) {
 	for _, e := range h.catalog.Erasures.Of(meter) {
 		for _, s := range h.unpurged {
@@ -35,14 +35,15 @@ func (h hiding) spans(meter []byte) (hidden []point.Span) {
 	if hidden == nil {
 		return nil
 	}
-	return point.WholeBuckets(point.JoinSpans(hidden), h.catalog.Bucket)
+	hidden = point.WholeBuckets(point.JoinSpans(hidden), h.catalog.Bucket)
+	return slices.DeleteFunc(hidden, func(s point.Span) bool { return s.Within(h.sel.From, h.sel.To).Empty() })
 }
 
 // meters returns the selected meters that have such buckets.
 func (h hiding) meters() point.KeyRanges {
 	var meters []point.KeyRange
 	for e := range h.catalog.Erasures.Touching(h.sel) {
-		if h.spans([]byte(e.Meter)) != nil {
+		if len(h.spans([]byte(e.Meter))) > 0 {
 			meters = append(meters, point.MeterRange(e.Meter))
 		}
 	}
@@ -51,33 +52,48 @@ func (h hiding) meters() point.KeyRanges {
 
 // withoutErased returns the rows that stored gives for a selector, less the hidden ones.
 func withoutErased[T block.Piece](c *catalog.Catalog, sel point.Selector, stored func(*catalog.Catalog, point.Selector) point.Cursor[T]) point.Cursor[T] {
-	h := hidingOf(c, sel)
-	if len(h.unpurged) == 0 {
-		return stored(c, sel)
+	h, scan := hidingOf(c, sel), func(sel point.Selector) point.Cursor[T] { return stored(c, sel) }
+	switch {
+	case len(h.unpurged) == 0:
+		return scan(sel)
+	case sel.Steps == nil:
+		return block.ScanWithHoles(sel, h.spans, scan)
 	}
-	return block.Substitute(stored(c, sel), sel, func(meter []byte) bool { return h.spans(meter) != nil }, func(meter string) point.Cursor[T] {
-		return block.ScanAround(sel, meter, h.spans([]byte(meter)), func(part point.Selector) point.Cursor[T] { return stored(c, part) })
-	})
+	// The meters with hidden rows need finer steps, which would cost all the others too.
+	meters := h.meters()
+	others := block.Substitute(scan(sel), sel, meters.Contains, func(string) point.Cursor[T] { return block.Merge[T]() })
+	return block.Merge(others, visibleRows(h, meters, scan))
 }
 
-// sumVisible adds the other rows of the meters that have hidden ones. Those that are visible in the same time share a scan.
-func (h hiding) sumVisible(t *Tier, into *block.Sums) error {
-	var spans []point.Span
-	metersIn := map[point.Span][]string{}
-	for _, meter := range h.meters() {
-		for _, span := range (point.Span{From: h.sel.From, To: h.sel.To}).Without(h.spans([]byte(meter.Start))) {
-			if metersIn[span] == nil {
-				spans = append(spans, span)
+// visibleRows returns the other rows of the meters that have hidden ones. All those meters share one scan.
+func visibleRows[T block.Piece](h hiding, meters point.KeyRanges, scan func(point.Selector) point.Cursor[T]) point.Cursor[T] {
+	sel, segments := h.sel, Touched(h.catalog, h.sel)
+	stored := point.Span{From: sel.From, To: sel.To}.Within(segments[0].From, segments[len(segments)-1].To)
+	var cuts []int64
+	sel.Meters = nil
+	for _, meter := range meters {
+		if holes := h.spans([]byte(meter.Start)); len(stored.Without(holes)) > 0 {
+			sel.Meters = append(sel.Meters, meter.Start)
+			for _, hole := range holes {
+				cuts = append(cuts, hole.From, hole.To)
 			}
-			metersIn[span] = append(metersIn[span], meter.Start)
 		}
 	}
-	for _, span := range spans {
-		sel := h.sel
-		sel.Meters, sel.From, sel.To, sel.Parts, sel.Milestones = metersIn[span], span.From, span.To, true, false
-		if err := block.Each(t.storedSummaries(h.catalog, sel), into.AddParts); err != nil {
-			return err
-		}
+	if sel.Meters == nil {
+		return block.Merge[T]()
 	}
-	return nil
+	if slices.Sort(cuts); sel.Steps != nil {
+		sel.CutSteps(slices.Compact(cuts))
+	}
+	return block.ScanWithHoles(sel, h.spans, scan)
+}
+
+// sumVisible adds up those rows.
+func (h hiding) sumVisible(t *Tier, into *block.Sums) error {
+	if len(h.unpurged) == 0 {
+		return nil
+	}
+	h.sel.Parts, h.sel.Milestones = true, false
+	scan := func(sel point.Selector) point.Cursor[point.Summaries] { return t.storedSummaries(h.catalog, sel) }
+	return block.Each(visibleRows(h, h.meters(), scan), into.AddParts)
 }

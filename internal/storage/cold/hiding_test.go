@@ -3,6 +3,7 @@ package cold
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -109,6 +110,74 @@ func TestASumReadsOnlyTheBandsOfErasedMeters(t *testing.T) {
 		t.Logf("with %d meters erased it decodes %d of %d rows", erased, decoded, whole)
 		if err != nil || int(sums.At(0).Count) != perMeter*(r.Meters-erased) || erased == 10 && decoded > whole/5 {
 			t.Errorf("that gives %d points: %v", sums.At(0).Count, err)
+		}
+	}
+}
+
+// describeRows returns a line for each row that is not hidden, or only for each meter's newest. If the selector has steps, each meter's
+// rows are added up by them.
+func describeRows(t *testing.T, rows point.Cursor[point.Summaries], sel point.Selector, hidden func(meter []byte, t int64) bool) (lines []string) {
+	var last string
+	var points int64
+	err := block.Each(rows, func(s *point.Summaries) error {
+		for i, stamp := range s.Times {
+			if stamp == point.Milestone || hidden(s.Meter, stamp) {
+				continue
+			}
+			f, key := s.Fields[0], fmt.Sprintf("%s %d", s.Meter, stamp)
+			line := fmt.Sprint(key, s.Counts[i], f.Sum[i], f.Flows[min(i, len(f.Flows)):min(i+1, len(f.Flows))])
+			if sel.Newest {
+				key = string(s.Meter)
+			} else if sel.Steps != nil {
+				start, _ := sel.Steps(block.FirstTimeOf(stamp))
+				if key = fmt.Sprintf("%s %d", s.Meter, start); key != last {
+					points = 0
+				}
+				points += s.Counts[i]
+				line = fmt.Sprintln(key, points)
+			}
+			if key == last {
+				lines = lines[:len(lines)-1]
+			}
+			lines, last = append(lines, line), key
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return lines
+}
+
+func TestScansWithAnyHintsHideJustTheErasedBuckets(t *testing.T) {
+	const second = int64(time.Second)
+	r := coldtest.NewMerging(t)
+	r.Meters = 12
+	_, keeper := newLeader(r)
+	r.MustRun(keeper, 70*time.Second, time.Second)
+	someTime := func() int64 { return coldtest.Origin + (r.Rng.Int64N(80)-10)*second }
+	someMeter := func() string { return fmt.Sprintf("m%04d", r.Rng.IntN(r.Meters)) }
+	whole := r.Applied
+	for range 2000 {
+		r.Applied = whole
+		for range 1 + r.Rng.IntN(12) {
+			from := someTime()
+			erase(r, someMeter(), from, from+(1+r.Rng.Int64N(1<<r.Rng.IntN(8)))*second)
+		}
+		from, to := someTime(), someTime()
+		plain := point.Selector{From: min(from, to), To: max(from, to), Fields: 1, Parts: r.Rng.IntN(4) > 0}
+		if plain.Flows = plain.Parts && r.Rng.IntN(3) == 0; r.Rng.IntN(2) == 0 {
+			plain.Meters = slices.Compact(slices.Sorted(slices.Values([]string{someMeter(), someMeter(), someMeter()})))
+		}
+		sel, width := plain, (1+r.Rng.Int64N(30))*second
+		sel.Milestones, sel.Newest = r.Rng.IntN(2) == 0, !sel.Flows && r.Rng.IntN(3) == 0
+		if sel.Parts && !sel.Flows && !sel.Newest {
+			sel.Steps = func(t int64) (start, end int64) { return point.AlignDown(t, width), point.AlignDown(t, width) + width }
+		}
+		want := describeRows(t, keeper.tier.Summaries(whole, plain), sel, func(meter []byte, t int64) bool { return r.Applied.Erasures.Of(meter).Hide(t, 0) })
+		got := describeRows(t, keeper.tier.Summaries(r.Applied, sel), sel, func([]byte, int64) bool { return false })
+		if !slices.Equal(got, want) {
+			t.Fatalf("under %v, %+v gives\n%v\nwant\n%v", r.Applied.Erasures, sel, got, want)
 		}
 	}
 }
