@@ -83,7 +83,8 @@ func (k *Keeper) keepFrom(files, log string, record Record) error {
 		err = k.FS.SyncDir(asideDir)
 	}
 	if err != nil {
-		return err
+		// Its links would keep files on the disk, and deletes purging, until the next start.
+		return errors.Join(err, k.FS.RemoveAll(unfinishedDir))
 	}
 	if record.Tail == nil {
 		k.Log.Warn("set a replica aside", "group", record.Replica.Group, "reason", record.Reason, "folder", c.dir)
