@@ -113,5 +113,5 @@ func (provenStore) Leader(r *consensus.Replica) func() *catalog.Catalog {
 }
 
 func (s provenStore) HoldsStaged(since time.Duration) bool {
-	return s.staging.any(func(p *stagedPiece) bool { return p.file != nil && p.begun < since })
+	return s.staging.any(func(p *stagedPiece) bool { return p.file != nil && p.begun < since }) || s.staging.hasLeftovers()
 }

@@ -85,8 +85,9 @@ type staging struct {
 	changed sched.Watch
 	files   int
 
-	mu     sync.Mutex // guards the list, and each piece's parts and what follows those
-	pieces []*stagedPiece
+	mu        sync.Mutex // guards the lists, and each piece's parts and what follows those
+	pieces    []*stagedPiece
+	leftovers []string // the files that could not be removed
 }
 
 func newStaging(s *Store) (*staging, error) {
@@ -235,10 +236,24 @@ func (g *staging) end(p *stagedPiece, tally strip.Tally, failure error) {
 func (g *staging) discard(p *stagedPiece) {
 	if p.file != nil {
 		if err := errors.Join(p.file.Close(), g.store.host.FS.Remove(p.path)); err != nil {
-			g.store.log.Warn("cannot remove staged points before the next start", "file", p.path, "error", err)
+			g.store.log.Warn("cannot remove staged points yet", "file", p.path, "error", err)
+			g.locked(func() { g.leftovers = append(g.leftovers, p.path) })
 		}
 		g.locked(func() { p.file = nil })
 	}
+}
+
+func (g *staging) hasLeftovers() (some bool) {
+	g.locked(func() { some = len(g.leftovers) > 0 })
+	return some
+}
+
+// removeLeftovers tries again to remove those files.
+func (g *staging) removeLeftovers() {
+	g.turn.Acquire(1, sched.Forever)
+	defer g.turn.Release(1)
+	rest := slices.DeleteFunc(slices.Clone(g.leftovers), func(path string) bool { return g.store.host.FS.RemoveAll(path) == nil })
+	g.locked(func() { g.leftovers = rest })
 }
 
 // drop forgets some pieces, whatever their stage.
@@ -272,7 +287,8 @@ func (g *staging) any(test func(*stagedPiece) bool) bool {
 // tidy keeps dropping the pieces that no one will ask for again.
 func (g *staging) tidy() {
 	for rt := g.store.rt; ; sched.Sleep(rt, maxChorePause) {
-		g.changed.Await(rt, sched.Forever, func() bool { return g.any(func(*stagedPiece) bool { return true }) })
+		g.changed.Await(rt, sched.Forever, func() bool { return g.hasLeftovers() || g.any(func(*stagedPiece) bool { return true }) })
+		g.removeLeftovers()
 		g.drop(func(p *stagedPiece) (idle bool) {
 			g.locked(func() { idle = rt.Elapsed()-p.touched > pieceLife && p.stage != pieceCommitting })
 			_, ended := editlog.Running(g.store.agent.View(), p.id.Edit)

@@ -26,6 +26,9 @@ var editBugs = []bug{
 	{"a purge ignores the log", directed(trialFolder, "TestADeleteWaitsForAFileThatIsLeftBehind"), []edit{
 		{"role/store/purge/disk.go", "case logged:", "case logged && false:"},
 	}},
+	{"a purge ignores staged rows", directed(trialFolder, "TestADeleteWaitsForRowsThatAnImportHasStaged"), []edit{
+		{"role/store/purge/disk.go", "case d.store.HoldsStaged(d.began):", "case d.store.HoldsStaged(0):"},
+	}},
 	{"a purge ignores the bucket", directed(trialFolder, "TestErasedValuesAreInNoFileOnceTheDeleteIsDone"), []edit{
 		{"storage/cold/leftover.go", "return !o.Manifest &&", "return false &&"},
 	}},

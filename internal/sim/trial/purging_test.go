@@ -17,6 +17,7 @@ import (
 	logentry "github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
+	"github.com/veltra-grid/wattshed/internal/role/importer"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
@@ -82,6 +83,10 @@ func (p *poster) searchDisk(found traces, host string, m *sim.Machine) {
 			logs = append(logs, path.Dir(name))
 		case kind == "block" || kind == "annex":
 			p.must(disk.UnlessCorrupt(block.Remains(source, source.Size(), 3, visit)))
+		case strings.HasPrefix(name, "staging/"):
+			if bytes.Contains(m.Disk.Content(name), []byte(secretMeter)) { // Only a strip of its points names a meter.
+				found["staging"] = host + "/" + name
+			}
 		case kind == "run":
 			for _, other := range names { // One of them is its roster.
 				ids := bytes.NewReader(m.Disk.Content(other))
@@ -210,6 +215,44 @@ func TestADeleteWaitsForAStoreThatIsAwayAndForWhatItSetsAside(t *testing.T) {
 		p.start(away)
 		p.awaitPurged(func() { p.live(1) })
 	}, sweptSoon)
+}
+
+func TestADeleteWaitsForRowsThatAnImportHasStaged(t *testing.T) {
+	for _, fate := range []string{"abandoned", "committed", "left behind"} {
+		t.Run(fate, func(t *testing.T) {
+			inPoster(t, 30*time.Second, posterURL, func(p *poster) {
+				line := fmt.Appendf(nil, "r,meter=%s load=%d %d\n", secretMeter, int(secretLoad), p.stamp(0))
+				p.live(60)
+				var piece importer.PieceID
+				p.run("staging", func(h *host) (err error) {
+					if piece.Edit, err = h.node.Edits.Begin(cluster.EditRequest{RequestID: "staged", Kind: cluster.EditImport}); err == nil {
+						_, err = h.importer.StageLines(piece, line, time.Nanosecond)
+					}
+					return err
+				})
+				holder, file, staged := strings.Cut(p.search()["staging"], "/")
+				p.require(staged, "the search finds no staged row")
+				p.erase(secretMeter, 0, math.MaxInt64)
+				p.Sleep(4 * time.Minute)
+				p.requirePurging("staged")
+				leader := p.where(func(h *host) bool { return h.Name == holder })[0]
+				switch fate {
+				case "committed":
+					p.run("committing", func(h *host) error {
+						_, err := h.importer.Commit(piece, 1, true)
+						return err
+					})
+				case "left behind": // A folder in the file's place makes its removal fail.
+					files := leader.process.FS()
+					p.must(p.ask(leader, func() error {
+						return errors.Join(files.Rename(file, file+"x"), files.MakeDir(file), files.Rename(file+"x", file+"/x"))
+					}))
+					p.run("ending the import", func(h *host) error { return h.node.Edits.Finish(piece.Edit) })
+				}
+				p.awaitPurged(func() { p.Sleep(5 * time.Second) })
+			}, sweptSoon)
+		})
+	}
 }
 
 func TestWithoutAColdStoreADeleteOnlyHides(t *testing.T) {
