@@ -225,3 +225,24 @@ func TestWhichVersionOfAPointStands(t *testing.T) {
 		}
 	}
 }
+
+// This is expected to fail. A version has no room for the rank of each field, so salvage cannot always tell that a correction has been
+// superseded, and then reports a clash. The stored values must be right all the same.
+func TestASupersededCorrectionIsNeverLost(t *testing.T) {
+	g := &editedTrio{lateTrio: newLateTrio(t)}
+	g.now = 70e9
+	g.raiseFloor(60e9)
+	for i, r := range []row{loads(0, 5), loads(9), loads(6), loads(0, 0, 7)} {
+		g.offer(annex.Origin{Version: point.ReplacedBy(uint64(1 + i))}, r)
+	}
+	outcome := g.offer(salvaged(2, 1), loads(9, 5))[0]
+	got, err := g.leader.read(everything)
+	if err := errors.Join(err, difference(got, []row{loads(6, 5, 7)})); err != nil {
+		t.Fatal(err)
+	}
+	if outcome == point.Conflict {
+		t.Skip("known issue: salvage would declare the second replace lost")
+	} else if outcome != point.Repeat {
+		t.Errorf("salvaging the second replace gives %v", outcome)
+	}
+}
