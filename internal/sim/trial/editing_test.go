@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -123,11 +124,6 @@ func (t *trial) awaitPurge() {
 			t.await("retiring "+h.Name, recoveryLimit, func() error { return t.askToRetire(h) })
 		}
 	}
-	// The objects of a drill, and those that were left over at a move, stay until they expire.
-	foreign := t.disaster.drilled > 0 || t.counts["fault: move"] > 0
-	overdue := func(e cluster.Edit) bool {
-		return e.State == cluster.EditPurging && (!foreign || !strings.Contains(e.Reason, "in the object"))
-	}
 	t.await("purging", purgeLimit, func() error {
 		all, err := through(t.edits.cluster, func(h *host) ([]cluster.Edit, error) {
 			all, err := h.node.Edits.List()
@@ -138,14 +134,14 @@ func (t *trial) awaitPurge() {
 			}
 			return all, err
 		})
-		if i := slices.IndexFunc(all, overdue); i >= 0 {
+		for _, e := range all {
+			t.removeKeptObject(e.Reason)
+		}
+		if i := slices.IndexFunc(all, func(e cluster.Edit) bool { return e.State == cluster.EditPurging }); i >= 0 {
 			return fmt.Errorf("edit %d is not done: %s", all[i].Number, all[i].Reason)
 		}
 		return err
 	})
-	if foreign {
-		return
-	}
 	remains := editors.Read{Start: t.Now(), End: t.Now(), Asked: editors.Question{Call: editors.Remains}}
 	contentsOf(t.cold.Objects).eachSummary(func(_ string, s *point.Summaries) {
 		for i := range s.Times {
@@ -155,6 +151,21 @@ func (t *trial) awaitPurge() {
 		}
 	})
 	t.checkEdits(remains)
+}
+
+var keptObject = regexp.MustCompile(`in the object (\S+), which is kept for`)
+
+// removeKeptObject takes the manual's step if a delete waits for an object that a drill, a move or a lost history has left.
+func (t *trial) removeKeptObject(reason string) {
+	named := keptObject.FindStringSubmatch(reason)
+	if named == nil {
+		return
+	}
+	rebuilt := slices.ContainsFunc(t.anyRouter().node.Agent.View().Groups, func(g cluster.Group) bool { return g.RebuiltAt != 0 })
+	if rebuilt || t.disaster.drilled > 0 || t.counts["fault: move"] > 0 {
+		t.check("removing a kept object", t.cold.Objects.Delete(named[1]))
+		t.counts["edits: purges that needed an operator"] = 1
+	}
 }
 
 // readEdits reads all edited meters in every way, and checks the whole history. Changes from owedBefore on may be missing.

@@ -18,7 +18,7 @@ func (t *Tier) Leftover(folder string, revision uint64, current func() *catalog.
 	var owner string
 	err = t.List(folder+"/", func(o objstore.Object) error {
 		if o.Owner != owner && left(o) {
-			found = "the object " + o.Name
+			found = "the object " + o.Name + whyKept(o, current())
 			return objstore.ErrFound
 		}
 		owner = o.Owner
@@ -36,4 +36,15 @@ func (t *Tier) Leftover(folder string, revision uint64, current func() *catalog.
 		return found, nil
 	}
 	return "", err
+}
+
+// whyKept says why no sweep removes an object that is not live until it has expired. It returns "" if one will.
+func whyKept(o objstore.Object, c *catalog.Catalog) string {
+	switch {
+	case !c.Committed(o.Stamp) && !isDead(o, c):
+		return ", which is kept for a drill or a lost history"
+	case isInherited(o, c):
+		return ", which is kept for the cluster's former site"
+	}
+	return ""
 }

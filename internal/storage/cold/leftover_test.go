@@ -22,10 +22,19 @@ func TestALeftoverIsFoundUntilItsVersionsAreGoneToo(t *testing.T) {
 		}
 	}
 	require("")
-	for _, stamp := range []catalog.Stamp{r.Applied.Stamp(), {Revision: r.Applied.Revision + 9, Writer: 5}} {
-		name := objstore.SegmentName(keeper.folder, stamp, 1) + ".sum.000000"
+	for _, c := range []struct {
+		stamp     catalog.Stamp
+		inherited uint64
+		why       string
+	}{
+		{r.Applied.Stamp(), 0, ""},
+		{r.Applied.Stamp(), r.Applied.Revision, ", which is kept for the cluster's former site"},
+		{catalog.Stamp{Revision: r.Applied.Revision + 9, Writer: 5}, 0, ", which is kept for a drill or a lost history"},
+	} {
+		r.Applied.Inherited = c.inherited
+		name := objstore.SegmentName(keeper.folder, c.stamp, 1) + ".sum.000000"
 		r.PutObject(name, []byte("of a dead segment, or of another history"))
-		require("the object " + name)
+		require("the object " + name + c.why)
 		if err := versions.Delete(name); err != nil {
 			t.Fatal(err)
 		}
