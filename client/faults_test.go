@@ -276,3 +276,21 @@ func TestARequestLeavesARouterThatIsCutOffOnlyForOneThatIsReady(t *testing.T) {
 		}, "cut", "other")
 	}
 }
+
+func TestARequestThatLeavesACutOffRouterGoesToOneThatWasFoundReady(t *testing.T) {
+	over(t, func(r *http.Request) (*http.Response, error) {
+		switch {
+		case r.URL.Host == "sound":
+			return answerAfter(r, 0, 204, "")
+		case r.URL.Path == "/ready":
+			return answerAfter(r, 50*time.Millisecond, 503, "")
+		}
+		return answerAfter(r, 8*time.Second, 204, "")
+	}, func(t *testing.T, c *Client) {
+		began := time.Now()
+		c.routers.inOrder = true
+		if writeLine(t, c); time.Since(began) > time.Second {
+			t.Errorf("a write took %v", time.Since(began))
+		}
+	}, "cut1", "cut2", "cut3", "sound")
+}

@@ -44,6 +44,7 @@ type router struct {
 	// failed keeps requests away until a check finds the router ready, or it answers one that had nowhere else to go.
 	failed    atomic.Bool
 	recheckAt atomic.Int64
+	readyAt   atomic.Int64 // when a check last found it ready, in Unix nanoseconds
 	// reached is set once the URL has given an answer, and unfit if it has failed the checks of TLS.
 	reached, unfit atomic.Bool
 
@@ -99,6 +100,16 @@ func (r *routers) pick(tried *tour) *router {
 	if len(r.list) == 1 {
 		return r.list[0]
 	}
+	// The next in turn may be beyond the same cut, so a retry goes to a router that has just been found ready, if there is one.
+	if len(*tried) > 0 {
+		since := time.Now().Add(-suspectAfter).UnixNano()
+		vouched := slices.DeleteFunc(slices.Clone(r.list), func(to *router) bool {
+			return to.readyAt.Load() <= since || to.failed.Load() || slices.Contains(*tried, to)
+		})
+		if len(vouched) > 0 {
+			return vouched[rand.IntN(len(vouched))]
+		}
+	}
 	first := int(r.home.Load())
 	if !r.inOrder {
 		first = int(r.turn.Add(1) % uint64(len(r.list)))
@@ -144,7 +155,9 @@ func (r *routers) check(to *router) health {
 		return to.health
 	}
 	to.health, _ = r.ask(to, checkTimeout)
-	to.checked = time.Now()
+	if to.checked = time.Now(); to.health == ready {
+		to.readyAt.Store(to.checked.UnixNano())
+	}
 	return to.health
 }
 

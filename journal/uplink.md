@@ -30,6 +30,8 @@ Simulated: a leader with 5 MB/s of live entries, a follower 60 MB behind, and tw
 
 The price is the ramp: a source takes 3.4 s to reach 125 MB/s. That is nothing for a full group, and most of the time for a small one.
 
+On the 25 machines, the return then cost 137 ms with regional ids, 709 with scattered ones and 197 with collectors. That is one run each, and other changes came in between.
+
 ## The receiver's own link
 
 A refill over 100 Mbit/s delayed writes by 276 ms, where `d5497f8` took 99. We had blamed the first three chunks. But the waits went on for the whole copy: each source rested, yet their chunks followed one another, and a write crosses the link six times.

@@ -46,3 +46,6 @@ With 60 simulated routers, the last member of a group got 1,950 messages a secon
 
 In the same run, routers beyond the cut used 35 to 43% of a core throughout. Clients that a full router had refused moved on to them, and a quick refusal did not count against a router.
 Its answers now say that it is not ready, and after 3.5 s it refuses without parsing. While a relay is down, its team now deals out its groups anew, where each member used to call them all.
+
+A second run, with these changes and 75 routers, had no storm. Two windows were late: the cut, with a p99 of 981 ms and a longest wait of 3.4 s, and the return, at 516 ms. The larger number of routers means that it does not show these changes alone.
+The 3.4 s fits a client that tries one cut-off router after another, for half a second each, since a third of them are. A retry now goes to a router that the client has just found ready. That has been tested only on stubs.
