@@ -95,14 +95,14 @@ func (p *pager) countSums(sums *block.Sums) []*block.Step {
 	return steps
 }
 
-// nextRows is the cursor over the tiers. It ends early, and sets the page's next position, once the page is full and has moved on.
+// nextRows is the cursor over the tiers. It ends early, and sets the page's next position, once the page is full.
 func (p *pager) nextRows() (*Rows, error) {
 	tier, err := p.nextTier()
 	if tier == nil {
 		return nil, err
 	}
 	from, to := tier.at, min(len(tier.rows.Times), tier.at+column.MaxRows)
-	if p.full(tier.rows.Meter) && (p.scanned > 0 || string(tier.rows.Meter) > p.req.resume.meter) {
+	if p.full(tier.rows.Meter) {
 		stop := p.cleanBreak(tier.rows.Meter)
 		to = min(to, tier.rows.reach(from, stop))
 		if to == from {
