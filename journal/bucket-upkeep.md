@@ -21,6 +21,17 @@ window of each still fills the link, and a client then takes the wait for the se
 
 Other services have no such queue, but they throttle. A client now holds back its large uploads after any refusal, a read's included, so what the service can still do goes to reads. Two minutes of throttling make at most 36 rounds of four requests, none with a body if the service refuses first.
 
+That was not enough for the run that had failed. Its 900 groups sealed every 30 s, so by arithmetic a block's copy had about 400 kB, and only uploads from 1 MiB on needed a place.
+Those from 16 KiB on now have 16 places of their own. In one pool a manifest would have competed with segments that each hold a place for seconds. With 900 clients on the same capped link, once on each side:
+
+| Objects | A read's mean and p99 before | After | Uploads before; after |
+|---|--:|--:|--:|
+| 20 KiB | 441 ms, 2.5 s | 3 ms, 19 ms | 29; 17 MB/s |
+| 400 KiB | 4.7 s, 16.4 s | 39 ms, 96 ms | 44; 41 MB/s |
+| 2 MiB, whose path is unchanged | 39 ms, 150 ms | 58 ms, 256 ms | 45; 32 MB/s |
+
+No call failed. The machine was overloaded during the second set, which the last row shows. No run on separate machines has repeated this.
+
 ## The sweep
 
 A sweep listed a group's whole folder after every change, and rebuilt the list of the catalog's names for each object: 8 CPU-seconds for 87,000 objects, and 76 for a full group's 870,000, every 15 minutes.
@@ -29,7 +40,7 @@ The plan was to delete the difference between two catalogs with no listing. But 
 So a sweep lists from the oldest revision that may have died, and all its rules stay as they were. In the test with two years of segments that is 5 of 72 objects. The whole folder is still listed every two hours, which finds late uploads and old objects that have gone.
 
 Judging each segment once brought a whole listing of 87,000 objects to 2.1 CPU-seconds, on a busy machine. That extrapolates to 21 s in two hours for a full group, or 0.3% of a core, and about as much again for the short listings.
-The same run had a folder of 870,000 objects, but no sweep of it fell within the four minutes that were watched. A bucket that keeps versions is still listed whole by each sweep.
+A later run watched a real store sweep a folder of 870,000 objects, which were empty ones added to 21 segments. That cost 19.5 CPU-seconds, or 0.27% of a core over two hours. A bucket that keeps versions is still listed whole by each sweep.
 
 ## The timeline in manifests
 
@@ -43,7 +54,11 @@ With a fifth of the partitions moved daily for three years, each manifest had 36
 
 In that cluster a manifest now has under 50 kB. Each new leader, fold or 256 KiB of schemes costs two puts of the whole timeline. My first version kept a leader's current timeline for ever, after its group's data had expired; the test found that.
 
-Not done: the coarse map still never expires, a store with that timeline holds about 650 MB, and a backup's manifests carry all of it, so a restore of 15 groups took 100 s to serve.
+A backup's manifest now leaves out only the coarse map, which is the one part that grows with age. The map changes only with a fold, so later backups share its object. A restore decodes it once, and no replica reads it, since replicas need only the hot partitions.
+Before, a restore of 15 groups took 100 s to serve. That has not been timed again.
+
+Dropping expired spans from the map was the obvious way to bound it. But a fold must give the same map on every node and knows no retention, and an import into time that a longer retention has opened would reach a group that no read asks.
+So spans older than 40 months are joined into one for each group instead. That is right under any retention, and only makes a read of such time ask more groups.
 
 ## Checks, backups and restores
 
@@ -59,3 +74,16 @@ One run, with 1.07 GB of summaries in three groups, three stores on six busy CPU
 
 So the backup shows no gain at this size, where a segment has two objects and reading it back takes the processor. The parallel listing has not been timed.
 The backup's cold store took 3.1 CPU-seconds for each gigabyte that was put, and 1.2 for each that was read.
+
+Decoding each copy took two thirds of a backup's processor time. The original was decoded when it was made, so a copy is now only held against its pages' checksums and its count of points. With 2.2 GB in three groups,
+segments of up to 340 MB, four busy CPUs for everything, and 20 ms for each request to the backup's bucket:
+
+| | Backup | The stores' CPU-seconds | A restore's copying | The stores' CPU-seconds |
+|---|--:|--:|--:|--:|
+| Before, two runs | 23.5; 29.0 s | 24; 26 | 10.5; 19.6 s | 19; 25 |
+| No decoding, and a block's objects put side by side | 19.8 s | 13 | 6.5 s | 9 |
+| Also four files at a time, two runs | 9.8; 12.1 s | 12; 13 | 10.5 s in the second | 12 |
+| The same, with 2 Gbit/s for all traffic together | 29.4 s | 17 | 28.3 s | 18 |
+
+The second runs fell in a busier time. I had expected the first change to halve the time too, but the link was idle during each read-back and each small file. A segment's bytes cross the link three times, so the capped runs used about 85% of it.
+A restored group still copies one segment at a time.

@@ -43,7 +43,11 @@ The consumers were `Follow` loops that counted rows, one for each of 12 or 16 pr
 | Annexes of a six-hour backlog | 5 min | 4.1 | 162 | 222 | 345 |
 | | 30 s | 2.7 | 373 | 267 | 384 |
 
-At five minutes the whole fleet costs the cluster 0.8 cores, and the consumers one. No run had more than 200,000 meters or four CPUs, so that is an extrapolation.
+At five minutes the whole fleet costs the cluster 0.8 cores, and the consumers one. That was an extrapolation from 200,000 meters.
+
+A later run had the whole fleet, with default settings. `wattshed bench --saturate` stored five minutes of 40 million meters, and once those were final `tools/follow` ran 12 consumers, one for each region, on the cluster's own four busy CPUs.
+They got 802,756,869 readings, which is exactly as many as were acknowledged, in 221 s. That is 3.6 million a second, against the fleet's 2.7. The stores used 142 CPU-seconds, the router 200 and the consumers 283,
+so keeping up takes the cluster 1.1 cores and the consumers 0.9. It ran once, with no writes beside it.
 
 I had expected JSON to be the limit. The worst gap was the short range: a store decodes a meter's whole chunk for the two readings that it wants, and 73% of its time went there in the merged block.
 My first `Follow` asked every 30 s, which made that the usual case. It now waits five minutes, which adds at most that to a delay of 16, and catches up in whole hours, where chunks end. That alone took the cluster's cost from about 1 µs a reading to 0.3.

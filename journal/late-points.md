@@ -93,10 +93,4 @@ In 2 of the 12 runs the audit failed, since a replica was still catching up.
 - One row that added a field made sums scan its whole annex. A second file for such rows would have changed the catalog, the mirror and salvage. Instead the totals leave out prior fields.
 - A test sometimes found data still hot after a minute, and we guessed at a leader that never seals. The catalog showed 2,800 revisions: going cold was crossing the empty time under a sparse annex one width at a time. It now searches for the next point.
 
-## Still open
-
-
-
-- A lone point costs a page of each annex. A filter of ids for each annex would spare most of those.
-- A resend in order of time decodes a chunk for each point.
-- A sum over a short time scans all of an annex that has no totals, as a trickle's has not.
+Most of that backlog was not late. [A deep backlog](deep-backlog.md) and [postings in flight](postings-in-flight.md) go on from here.
