@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // callsPerBeat is how many small calls leave a core enough time for the points. If more lanes have parcels they
@@ -50,12 +49,6 @@ func (r *Router) untilSending() time.Duration {
 		return until
 	}
 	if r.relays.inUse(r.rt.Elapsed()) {
-		if xrelay == 1 {
-			return min(beat.Until(20*time.Millisecond), beat.Until(0))
-		}
-		if xrelay == 2 {
-			return min(beat.Until(relayPhase), beat.Until(0), beat.Until(10*time.Millisecond))
-		}
 		return min(beat.Until(relayPhase), beat.Until(0))
 	}
 	return beat.Until(0)
@@ -64,20 +57,7 @@ func (r *Router) untilSending() time.Duration {
 // sendEarly lets lanes send between two beats: all of them in a step, and otherwise those to relays.
 func (r *Router) sendEarly() {
 	step, beat := time.Duration(r.step.Load()), r.agent.Beat().Number()
-	second := xrelay == 2 && step >= rpc.BeatLength && r.agent.Beat().Until(0) > 15*time.Millisecond
 	for _, l := range *r.lanes.Load() {
-		if second {
-			l.mu.Lock()
-			missed := false
-			for _, p := range l.live.parcels {
-				missed = missed || p.request.relayed
-			}
-			l.mu.Unlock()
-			if missed && l.waiting(beat) {
-				l.release()
-			}
-			continue
-		}
 		if l.kind == relayLane || step > 0 && step < rpc.BeatLength && l.waiting(beat) && r.takeCall() {
 			l.release()
 		}
@@ -120,19 +100,11 @@ func (r *Router) sendInTurn(turn, waiting int) (next int) {
 	lanes, beat := *r.lanes.Load(), r.agent.Beat().Number()
 	spare := max(callsPerBeat*r.cores, (waiting+longestRound-1)/longestRound)
 	for i := 0; i < len(lanes) && spare > 0; i++ {
-		if l := lanes[(turn+i)%len(lanes)]; l.waiting(beat) && (xrelay == 0 || l.kind != relayLane || l.xold(r.rt.Elapsed())) {
+		if l := lanes[(turn+i)%len(lanes)]; l.waiting(beat) {
 			l.release()
 			spare, next = spare-1, (turn+i+1)%len(lanes)
 		}
 	}
 	r.spareCalls.Store(int64(spare))
 	return next
-}
-
-var xrelay = sched.X("X_RELAY", 0)
-
-func (l *lane) xold(now time.Duration) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return len(l.live.parcels) > 0 && now-l.live.parcels[0].queued > 30*time.Millisecond
 }

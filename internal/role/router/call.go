@@ -56,12 +56,7 @@ func (l *lane) dispatch() {
 		return
 	}
 	l.router.calls.Add(1)
-	first := c.start
-	for _, p := range c.parcels {
-		first = min(first, p.queued)
-	}
 	reply, err := l.send(c.deadline-c.start, c.body())
-	sched.Trace('C', l.xg, sched.Ms(c.start-first), sched.Ms(l.router.rt.Elapsed()-c.start), c.live, c.backfill, l.pace, l.credit, sched.Ms(time.Duration(l.router.step.Load())))
 	if errors.Is(err, errBypassed) || errors.Is(err, errRelayFailed) {
 		l.bypass(c, errors.Is(err, errRelayFailed))
 	} else {

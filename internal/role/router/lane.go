@@ -43,7 +43,6 @@ type lane struct {
 	// send makes one call, and returns an encoded batch.Answer.
 	send func(timeout time.Duration, bundles [][]byte) ([]byte, error)
 	kind laneKind
-	xg   int
 	// down is why the group is taken for dead, or nil. Parcels are then refused at once.
 	down atomic.Pointer[failure]
 	// freshUntil is usedFor after the last points that were not even late.

@@ -80,11 +80,9 @@ func (r *Router) newLayout(line *timeline.Timeline, lanes []*lane) *layout {
 }
 
 func (r *Router) newRoute(to route) *lane {
-	l := r.newLane(func(timeout time.Duration, bundles [][]byte) ([]byte, error) {
+	return r.newLane(func(timeout time.Duration, bundles [][]byte) ([]byte, error) {
 		return r.agent.CallGroup(to.group(), rpc.KindWrite, timeout, bundles...)
 	}, to.kind())
-	l.xg = int(to.group())
-	return l
 }
 
 // answers reports whether any group that has a current partition is not taken for dead.

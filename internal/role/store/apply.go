@@ -14,7 +14,6 @@ import (
 // Apply returns, for points, nothing if all were accepted and otherwise each one's outcome. It counts those stored.
 // A replica's own replay of its log comes here too.
 func (m *machine) Apply(data []byte) (result []byte, stored int, err error) {
-	defer xapply(m)()
 	m.atFlush = false
 	if m.downloaded.Load() {
 		m.downloaded.Store(false)

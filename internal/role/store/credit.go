@@ -55,6 +55,6 @@ func (c *credit) observe(calls []call, now time.Duration) {
 
 // grant returns a router's credit: what the others leave, and at least an equal share.
 func (c *credit) grant(router string) int {
-	all := xcredit * max(slices.Max(c.stored[:]), batch.LeastCredit)
+	all := max(slices.Max(c.stored[:]), batch.LeastCredit)
 	return max(all-(c.flights-c.flight[router]), all/max(len(c.flight), 1), 1)
 }

@@ -139,11 +139,7 @@ func (g *gatherer) commit(calls []call) {
 		return
 	}
 	joined := joinEntries(calls)
-	t0 := g.rt.Elapsed()
-	answer := func(outcomes []byte, err error) {
-		sched.Trace('E', sched.Ms(g.rt.Elapsed()-t0), len(joined))
-		g.answer(calls, joined, outcomes, err)
-	}
+	answer := func(outcomes []byte, err error) { g.answer(calls, joined, outcomes, err) }
 	if err := g.propose(joined, answer); err != nil {
 		answer(nil, err)
 	}
@@ -210,11 +206,4 @@ func joinEntries(calls []call) []byte {
 		joined = append(joined, c.entry[entry.HeadBytes:]...)
 	}
 	return joined
-}
-
-var xpace, xcredit = sched.X("X_PACE", 1), int(sched.X("X_CREDIT", 1))
-
-func xapply(m *machine) func() {
-	t := time.Now()
-	return func() { sched.Trace('P', sched.Ms(time.Since(t))) }
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/replication/groupcall"
 	"github.com/veltra-grid/wattshed/internal/role/store/recovery"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 const (
@@ -50,8 +49,6 @@ type write struct {
 // on the task that brought the call, which has its bytes in the processor's cache, unless it has to wait.
 func (s *Store) serveWrite(req *rpc.Request) {
 	w := &write{request: req, points: decoded.Get().(*sheet.Call)}
-	age := req.Age()
-	defer func() { sched.Trace('A', sched.Ms(age), sched.Ms(req.Age()-age)) }()
 	err := s.decode(w)
 	if err == nil {
 		// No scheme can move late points, so the autopilot is not told of them.
@@ -213,7 +210,6 @@ func (m *machine) thenLate(c call, lateBelow int64) call {
 func (w *write) reply(answer []byte, err error) {
 	if err == nil && !w.someLate && !w.awaited {
 		w.replica.NoteWait(w.request.Age())
-		sched.Trace('R', sched.Ms(w.request.Age()))
 	}
 	if doubtFrom := groupcall.DoubtFrom(w.request.Body); doubtFrom != 0 && err == nil {
 		w.machine.store.rt.Go(func() {

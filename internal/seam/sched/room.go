@@ -69,7 +69,7 @@ func (r *room) measure(now time.Duration) {
 	if writes != r.writes {
 		r.wroteAt = now
 	}
-	taken, free, reserve := float64(r.taken)/float64(period), float64(idle-r.idle)/float64(period), xres*math.Sqrt(all)
+	taken, free, reserve := float64(r.taken)/float64(period), float64(idle-r.idle)/float64(period), idleReserve*math.Sqrt(all)
 	switch {
 	case now-r.wroteAt >= quietAfter:
 		r.cores = all
@@ -82,5 +82,3 @@ func (r *room) measure(now time.Duration) {
 	r.busy += (max(0, 1-(free+taken)/all) - r.busy) * min(1, float64(period)/float64(busySpan))
 	r.measuredAt, r.idle, r.taken, r.writes = now, idle, 0, writes
 }
-
-var xres = X("X_RES", idleReserve)

@@ -122,7 +122,6 @@ func (w *writer) store(b *batch) bool {
 	if !written || !w.survive(file.Sync()) {
 		return false
 	}
-	sched.Trace('S', sched.Ms(w.cfg.Runtime.Elapsed()-began), len(blocks))
 	w.lastSync.Store(int64(w.cfg.Runtime.Elapsed() - began))
 	if b.next != nil {
 		// A finished segment is read by followers that catch up, and those reads gain from read-ahead.
