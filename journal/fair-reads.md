@@ -124,3 +124,14 @@ and a router gives up on a hot one after 2 s. That bounds the wait for a 503. It
 
 I guessed that small queries also lost much of their share by being woken late, and let them keep 100 ms of it unused in place of 8. With a busy loop on each store's core and 600 queries a second, one meter's p99 was
 6.5 and 2.2 s, against 7.3 and 2.2. That was not kept.
+
+Refusing was not enough: on separate machines such a store still failed over a thousand queries. It needed 130 to 260 pages a second, and a fifth of a core, counted in time that writes share, gave about half of that.
+So the first 2 ms of each small query now count against half a core. Longer ones keep to the fifth.
+
+| A busy loop on each store's core, single runs: p99 in ms | One meter | Writes, in the worst 10 s |
+|---|--:|--:|
+| 750 queries a second, before | 5,224 | 145 |
+| After | 57, 29 | 147, 105 |
+| 1,500 a second, after | 2,561 | 229 |
+
+So a flood of quick queries can now take more from the writes. The new test also showed that raised shares could add up to over a core, and then left the last class nothing. A class that has waited longer than its own least share allows now goes first.

@@ -16,7 +16,7 @@ func TestAStoreRefusesSmallCallsOnlyWhileThoseWaitLongForTheProcessor(t *testing
 		fullCore := sched.NewScheduler(w, sched.Machine{Cores: 1, Idle: func() time.Duration { return 0 }, Writes: func() int64 { writes++; return writes }})
 		server := query.NewServer(w, fullCore)
 		w.Sleep(time.Second)
-		for range 200 { // These have a fifth of the core, and so take over a second.
+		for range 500 { // These have half of the core, and so take over a second.
 			w.Go(func() {
 				defer fullCore.Begin(sched.Query, time.Second).End()
 				w.Sleep(time.Millisecond)

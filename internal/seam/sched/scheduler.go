@@ -49,6 +49,9 @@ const (
 	queryAging = 20
 	// A scan falls back by maxHandicap at most, so however many new ones come, it gets a slice that often.
 	maxHandicap = time.Second
+	// The first quickTime of each small query, which is all that most need, counts against quickShare in place of its class's own.
+	// On a full core about half of a slice's length goes to the writes that run beside it.
+	quickShare, quickTime = 0.5, 2 * slice
 	// lentShare is the part of the small queries' share that scans get while those leave it unused.
 	lentShare = 0.1
 	// scanDebt bounds how far ahead scans use up the room, so that a small query still finds some beside them.
@@ -247,6 +250,9 @@ func (s *Scheduler) charge(j *Job, now time.Duration) {
 	s.running = without(s.running, j)
 	c, ran, all := &s.classes[j.class], min(now-j.since, lease), float64(s.room.machine.Cores)
 	share := classRules[j.class].share * math.Sqrt(all)
+	if j.class == Query && j.ran < quickTime {
+		share = quickShare * math.Sqrt(all)
+	}
 	c.used += ran
 	if j.class.reads() {
 		j.place, j.ran = j.place+queryAging*ran, j.ran+ran
@@ -336,17 +342,21 @@ func (s *Scheduler) next(now time.Duration) (first *Job) {
 	if busy >= s.room.machine.Cores {
 		return nil
 	}
+	var short *Job
 	for class := range Classes {
 		c := &s.classes[class]
 		switch {
 		case len(c.waiting) == 0:
-		case c.shareAt <= now:
+		case c.shareAt <= now && float64(now-max(c.shareAt, c.waiting[0].since))*classRules[class].share > float64(slice):
+			// Raised shares can add up to more than there is, and must not starve a later class.
 			return c.waiting[0]
+		case c.shareAt <= now:
+			short = cmp.Or(short, c.waiting[0])
 		case first == nil && s.readyAt(class) <= now:
 			first = c.waiting[0]
 		}
 	}
-	return first
+	return cmp.Or(short, first)
 }
 
 func (s *Scheduler) wakeNext(now time.Duration) {

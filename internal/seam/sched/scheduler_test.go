@@ -281,3 +281,26 @@ func TestScansGetWhatSmallQueriesLeaveOfAFifthOfAFullCore(t *testing.T) {
 		})
 	}
 }
+
+func TestHundredsOfQuickQueriesASecondPassOverdueWorkOnAFullCore(t *testing.T) {
+	onCore(t, 1, func(c *core) {
+		overdue := []sched.Class{sched.Flush, sched.CatchUp, sched.Upkeep}
+		for _, class := range overdue {
+			c.flood(class, -time.Minute)
+		}
+		var longest time.Duration
+		c.w.Go(func() {
+			for ; ; c.w.Sleep(time.Second / 260) {
+				c.w.Go(func() { longest = max(longest, c.work(sched.Query, time.Second, time.Millisecond)) })
+			}
+		})
+		for _, class := range overdue {
+			if got := c.share(class); got < 0.04 {
+				t.Errorf("%v got %.2f of the core", class, got)
+			}
+		}
+		if longest == 0 || longest > 100*time.Millisecond {
+			t.Errorf("a query of a millisecond took %v", longest)
+		}
+	})
+}
