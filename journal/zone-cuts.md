@@ -49,3 +49,6 @@ Its answers now say that it is not ready, and after 3.5 s it refuses without par
 
 A second run, with these changes and 75 routers, had no storm. Two windows were late: the cut, with a p99 of 981 ms and a longest wait of 3.4 s, and the return, at 516 ms. The larger number of routers means that it does not show these changes alone.
 The 3.4 s fits a client that tries one cut-off router after another, for half a second each, since a third of them are. A retry now goes to a router that the client has just found ready. That has been tested only on stubs.
+
+**The rationing had a bug,** which showed on 2 of 45 seeds of the test with slow syncs. A leader takes itself for unreachable if its followers are asked about it and it gets no call. Its own question could now be held back while theirs went.
+Asking it more often made that 15 of 100. A question now tells a follower to pass it on only if the leader has just been asked too, which left 3. The rest came from one missed tick being enough for a leader that was late anyway. It now takes three.

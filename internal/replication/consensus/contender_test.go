@@ -28,7 +28,7 @@ func TestWhenTheLeadMoves(t *testing.T) {
 		"a preferred follower":            {in: leadSituation{preferred: true, ready: true}, move: ask, at: claimTicks},
 		"one that was ready before":       {state: contender{readyTicks: claimTicks}, in: leadSituation{preferred: true, ready: true}, move: ask, at: 1},
 		"one that has given way":          {state: contender{claimAt: firstProbation}, in: leadSituation{preferred: true, ready: true}, move: ask, at: firstProbation},
-		"one that was deposed while late": {state: contender{service: service{deposedTicks}}, in: leadSituation{preferred: true, ready: true}, move: ask, at: 1 + firstProbation},
+		"one that was deposed while late": {state: contender{service: service{score: deposedTicks}}, in: leadSituation{preferred: true, ready: true}, move: ask, at: 1 + firstProbation},
 		"one that is not ready":           {in: leadSituation{preferred: true}, at: never},
 		"one that is not preferred":       {in: leadSituation{ready: true}, at: never},
 

@@ -109,17 +109,21 @@ func (r *Replica) GiveWay(heir uint64) {
 }
 
 // serveLeader answers a caller whose call waits, and who asks who leads a group. A leader vouches for itself only while it hears a
-// majority and has no log to replay. A follower names its leader, and tells it that it is sought.
+// majority and has no log to replay. A follower names its leader, and tells it that it is sought unless the question has a
+// byte after the group.
 func (h *Host) serveLeader(req *rpc.Request) {
+	const groupBytes = 4
 	var r *Replica
-	if len(req.Body) == 4 {
+	if len(req.Body) >= groupBytes {
 		r = h.Replica(timeline.GroupID(binary.LittleEndian.Uint32(req.Body)))
 	}
 	err := error(&rpc.Error{Code: rpc.NotLeader})
 	if r != nil {
 		r.locked(func() {
 			if !r.leading {
-				r.placer.noteSought(r.ticks)
+				if len(req.Body) == groupBytes {
+					r.placer.noteSought(r.ticks)
+				}
 				err = r.notLeader()
 			} else if !r.peers.isolated(r.conf()) && !r.replaying() {
 				err = nil

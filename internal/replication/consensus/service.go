@@ -37,10 +37,17 @@ const (
 // service is the state machine that judges a leader. It reads no clock and takes no lock, and the zero service is prompt.
 type service struct {
 	score int // rises in a late tick and falls in any other, from 0 to lateTicks
+	// misses does the same for the ticks in which the leader was missed, up to urgentTicks. One may come of a caller's last question.
+	misses int
 }
 
 // next advances the state by a tick. A patient leader never fails by a delay that is not urgent.
 func (s *service) next(delay time.Duration, missed, patient bool) serviceState {
+	if missed {
+		s.misses = min(s.misses+1, urgentTicks)
+	} else {
+		s.misses = max(s.misses-1, 0)
+	}
 	if !missed && delay <= lateDelay {
 		s.score = max(s.score-1, 0)
 		return prompt
@@ -48,7 +55,7 @@ func (s *service) next(delay time.Duration, missed, patient bool) serviceState {
 	switch s.score = min(s.score+1, lateTicks); {
 	case s.score < urgentTicks:
 		return late
-	case missed:
+	case s.misses == urgentTicks:
 		return unreachable
 	case delay > urgentDelay || s.score == lateTicks && !patient:
 		return failing

@@ -135,8 +135,8 @@ func (c *Caller) awaitLeader(group timeline.GroupID, refuser string, timeout tim
 
 // questions paces the questions about one group to one member.
 type questions struct {
-	nextAt   time.Duration
-	usefulAt time.Duration // when an answer last named a leader, or else when the present run of questions began
+	nextAt, sentAt time.Duration
+	usefulAt       time.Duration // when an answer last named a leader, or else when the present run of questions began
 }
 
 // take reports whether a question is due, and then counts it as asked.
@@ -165,9 +165,18 @@ func (c *Caller) ask(group timeline.GroupID, member, doubted string) {
 	if !due || !c.restraint.allows(view, member, question, now) {
 		return
 	}
+	c.groups.question(group, member, func(q *questions) { q.sentAt = now })
+	// A leader takes itself for unreachable if its followers are asked and it is not. So unless it has just been asked too,
+	// a further byte tells the follower not to pass the question on.
+	body := binary.LittleEndian.AppendUint32(nil, uint32(group))
+	c.groups.question(group, doubted, func(q *questions) {
+		if now > q.sentAt+askPause {
+			body = append(body, 1)
+		}
+	})
 	c.rt.Go(func() {
 		began := c.rt.Elapsed()
-		_, err := c.endpoint.Call(member, rpc.KindLeader, askTimeout, binary.LittleEndian.AppendUint32(nil, uint32(group)))
+		_, err := c.endpoint.Call(member, rpc.KindLeader, askTimeout, body)
 		named := rpc.LeaderOf(err)
 		if err == nil || named != "" {
 			c.groups.question(group, member, func(q *questions) { q.usefulAt = c.rt.Elapsed() })
