@@ -48,10 +48,27 @@ func (k *Keeper) publish() (bool, error) {
 		}
 		return false, err
 	}
-	if err := k.edit(catalog.Edit{Kind: catalog.Announce, To: k.group.Aged(), Receipt: k.group.Receipt()}); err != nil {
-		return false, err
+	return false, k.putManifest(now)
+}
+
+// publishEmpty puts a manifest for a group that has no data, and is about to upload a segment. If that were never committed, a
+// restore would otherwise find it alone in the folder, and take the group's manifests for lost.
+func (k *Keeper) publishEmpty() error {
+	if objstore.HoldsData(k.catalog) {
+		return nil
 	}
-	state = k.catalog
+	if _, err := k.lookAround(); err != nil {
+		return err
+	}
+	return k.putManifest(k.tier.Runtime.Elapsed())
+}
+
+// putManifest must follow lookAround.
+func (k *Keeper) putManifest(now time.Duration) error {
+	if err := k.edit(catalog.Edit{Kind: catalog.Announce, To: k.group.Aged(), Receipt: k.group.Receipt()}); err != nil {
+		return err
+	}
+	state := k.catalog
 	name := objstore.ManifestName(k.folder, state.Stamp(), state.Below)
 	m, err := k.manifestOf(state)
 	if err == nil {
@@ -63,7 +80,7 @@ func (k *Keeper) publish() (bool, error) {
 		k.published = publication{name, state.Revision, now + k.ages.beat, end + min(k.ages.beat, workPerManifest*(end-now)), k.settings.TakesLate()}
 	}
 	k.health.update(func(h *Health) { h.writing = err })
-	return false, err
+	return err
 }
 
 // publishMeanwhile keeps the manifests coming through work that puts no object, such as reading a large segment back. A restore

@@ -78,6 +78,9 @@ func (r *revision) compareIn(l *objstore.Labour, sel point.Selector) (found outc
 // commit uploads the new segment, and puts it in the catalog.
 func (r *revision) commit() (found outcome, err error) {
 	k, out := r.keeper, r.window
+	if err := k.publishEmpty(); err != nil {
+		return found, err
+	}
 	out.Erased = r.catalog.Erased
 	edit := catalog.Edit{Inputs: catalog.Names(r.old), Number: r.piece.Replace, Rewriting: &catalog.Rewriting{Outputs: []segment{out}}}
 	if b := r.staged; b.Points > 0 {

@@ -3,6 +3,7 @@ package cold
 import (
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/backup"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/cold/coldtest"
@@ -289,4 +291,26 @@ func TestAMergeKeepsWhatWasRestoredWhileItWasHot(t *testing.T) {
 		_ = r.Run(r.keeper, 3*time.Minute, time.Second)
 		r.check()
 	})
+}
+
+func TestAFirstImportThatIsCutShortLeavesNoSegmentWithoutAManifest(t *testing.T) {
+	r := newEditRig(t, false)
+	r.keeper.tier.Bucket.Bucket = checkedPuts{r.leader, func(name string) {
+		reports, err := backup.NewArchive(r, r.Objects).Check(false)
+		if err != nil || slices.ContainsFunc(reports, func(g backup.GroupReport) bool { return len(g.Problems) > 0 }) {
+			t.Errorf("after %s was put, the check gives %+v: %v", name, reports, err)
+		}
+	}}
+	r.commit(grid(r.Rng, 0, 2, 100, 90), 0)
+}
+
+// checkedPuts is a bucket that calls after with each object that it has taken.
+type checkedPuts struct {
+	*coldtest.Leader
+	after func(name string)
+}
+
+func (b checkedPuts) Put(name string, data io.Reader, size int64) error {
+	defer b.after(name)
+	return b.Leader.Put(name, data, size)
 }
