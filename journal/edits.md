@@ -79,3 +79,12 @@ What the simulator and the model found:
 - Four of nine planted bugs first went unnoticed. Two hid behind the wait for the bucket's sweep, which outlasts the log and set-aside copies. The tests now leave such files behind on purpose.
 
 With real processes and a hot retention of 20 s, a delete was done about 45 s after it returned.
+
+### What else held a purge up, or should have
+
+- A copy that could not be set aside on a full disk left its links until the next start. They are now removed at once.
+- A staging file whose removal failed was forgotten, and the delete was called done. It now holds the proof, and is removed later.
+- Objects of a drill, a lost history or a former site stay. Having the sweep remove them is not safe: a drill whose original is down looks just like a cluster that has moved. The reason now says whom an object is kept for,
+  and the simulator's operator removes it, which 13 of 122 ordinary and moving seeds needed. They had been excused from the search of the bucket.
+
+Deletes that are done still count against the record's limit. A group that is rebuilt from nothing takes its erasures from that record, and without them would let an import fill erased time again.
