@@ -1,0 +1,78 @@
+# Is any kind of traffic worse off than in the last release?
+
+Each row is one of `tools/traffic.sh`, at `d5497f8` and after [the write path's budget](write-budget.md) was made. Figures are thousands of points a CPU-second, over whole runs, so they include the cost of new meters.
+Every audit, of a sample, was clean. No row shows a cliff that is new, and most gain only a tenth or a fifth.
+
+## The fleet, and collectors
+
+Three alternating runs of each on 32 cores that ran nothing else, with `peak` beside the collectors' rows on one disk. The new code is `b99d6ce`.
+
+```sh
+SERVERS=0-2 GENERATOR=4-6 tools/traffic.sh peak -- --scattered=false --queries 500 --heat-at 40s --heat-for 60s
+SERVERS=10-31 GENERATOR=7-9 tools/traffic.sh collectors collectors-mixed -- --duration 50s --warmup 15s --heat-at 20s --heat-for 30s
+```
+
+| Row | Before | After | Worst p99 of 10 s before, ms | After |
+|---|--:|--:|--:|--:|
+| 40 M meters on three cores | 1,255, 1,280, 1,154 | 1,608, 1,549, 1,384 | 1,153, 1,114, 4,105 | 103, **365, 430** |
+| `collectors` | 383, 420, 381 | 551, 518, 467 | 204, 106, 108 | 153, 155, 190 |
+| `collectors-mixed` | 326, 318, 291 | 428, 401, 370 | 231, 237, 142 | 200, 179, 193 |
+
+Three cores took the heatwave's 4 M points/s and 500 queries a second with 1.9 to 2.8 of them busy, in 10.4 to 10.6 GiB. Before, they were full, in 12.6 to 13.0 GiB. **That is not the 30-minute number:** 100 s are too short to seal,
+memory was not capped, and two of the three runs missed the gate, once soon after the new meters and once as the heatwave began. Sealing and merging should add about 0.4 cores.
+
+## Eight clusters side by side
+
+Three alternating runs, with three CPUs for each cluster and one for its generator. The new code is `92ca87e`. Most rows had 1.8 M meters every 3 s, for 27 s. The eight shared one disk, and the host was busier in the new code's last two runs,
+so waits of over a second came on both sides and say nothing.
+
+| Row | Before | After |
+|---|--:|--:|
+| `regional` | 793, 809, 838 | 1,036, 914, 942 |
+| `scattered` | 817, 764, 806 | 1,046, 886, 839 |
+| `shuffled` | 700, 643, 674 | 779, 783, 722 |
+| `ids-10` | 750, 800, 822 | 1,018, 898, 918 |
+| `ids-96` | 557, 540, 568 | 759, 633, 587 |
+| `gzip` | 661, 604, 634 | 701, 682, 654 |
+| `batch-1` | 13, 11, 12 | 12, 13, 13 |
+| `batch-100` | 510, 455, 495 | 656, 514, 460 |
+| `batch-20000` | 739, 793, 821 | 1,032, 904, 925 |
+| `connections` | 727, 698, 722 | 928, 790, 739 |
+| `jitter` | 831, 776, 794 | 928, 922, 851 |
+| `decimals` | 492, 567, 580 | 676, 590, 608 |
+| `replays` | 803, 737, 770 | 901, 892, 827 |
+| `secure` | 704, 691, 717 | 923, 784, 744 |
+| `reads`, with 2,000 queries a second | 335, 329, 338 | 361, 334, 339 |
+| `sealing` | 550, 545, 561 | 734, 631, 622 |
+| `cold` | 465, 459, 474 | 555, 473, 487 |
+| `all-new`, on two CPUs | 590, 564, 587 | 600, 602, 569 |
+| `overload`, on two | 1,346, 1,221, 1,289 | 1,769, 1,543, 1,374 |
+| `saturate`, on two | 1,000, 862, 981 | 1,209, 935, 956 |
+
+`saturate` is the one row whose median fell, by 3%. It has three reports of each meter. `storm` did not fit into the time, and `half` and `collectors-60` were not run.
+
+## The other rows
+
+One run each on a busy machine, with both programs on the same four CPUs at the same time, at 0.3 to 0.7 M points/s and with time sped up.
+
+| Row | Before | After | Worst p99 before, ms | After |
+|---|--:|--:|--:|--:|
+| `resend` | 405 | 416 | 451 | 250 |
+| `backlog` | 706 | 726 | 169 | 176 |
+| `kill` | 833 | 913 | 387 | 351 |
+| `reshape` | 692 | 796 | 119 | 135 |
+| `twice` | 682 | 738 | 120 | 99 |
+| `collectors-secure`, on 8 nodes | 289 | 307 | 110 | 101 |
+| `collapse` | 619 | 681 | 211 | 245 |
+| `collapse-moving` | 529 | 576 | 252 | 328 |
+| `fields-64` | Refused | 727 | | 122 |
+
+In the same way, at 0.4 M points/s with sealing, `ace122f` gave 405, 353 and 343, and the new code 675, 583 and 554.
+
+## Why waits had risen
+
+[An earlier table](words.md#in-a-cluster) had the worst p99 rise from 74 ms to 106 for large requests, and from 39 to 164 for mixed collectors. Two deliberate changes lie between those commits, and would explain most of that, though we did not undo them to see.
+Large calls now wait for their phase of the beat, up to 40 ms, and collectors get every second beat, up to 40 ms more. In the runs above, collectors' median rose from 39 or 40 ms to between 63 and 67, and their p99 from 94 to 99 to between 122 and 169.
+For mixed lines the p99 was 120 to 195 before and 173 to 184 now.
+
+The longer step stays. It saves 15% of the processor time, and a collector that flushes once a second does not notice it.
