@@ -26,6 +26,8 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [annexes-in-the-bucket](annexes-in-the-bucket.md) | How do late points reach the bucket and backups, and come back? |
 | [change-feed](change-feed.md) | How does a consumer get every reading once? |
 | [brokers](brokers.md) | How is a message from MQTT or Kafka confirmed only once it is stored? |
+| [deep-backlog](deep-backlog.md) | A deep backlog |
+| [postings-in-flight](postings-in-flight.md) | Late points under slow syncs, and conflicts as a leader fails |
 
 ## Speed, failures and a full cluster
 
@@ -52,6 +54,30 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [thousand-processes](thousand-processes.md) | A thousand nodes on one machine, through a cut zone |
 | [wide-blocks](wide-blocks.md) | How do blocks hold 64 fields, when most meters have three? |
 | [words](words.md) | How does a point get from a leader to its first block? |
+| [a-full-cluster](a-full-cluster.md) | The fleet's questions, at several sizes |
+| [bugs-after-faults](bugs-after-faults.md) | Seven bugs at the edges of failover |
+| [page-without-progress](page-without-progress.md) | A page that did not move on |
+| [restarts-without-control](restarts-without-control.md) | Which stores may pledge after a restart, while control is down? |
+| [separate-machines](separate-machines.md) | What holds writes up on one-core machines, with the new window? |
+| [sheets-from-routers](sheets-from-routers.md) | Who should make the sheets? |
+| [small-queries](small-queries.md) | Why a small query costs a millisecond |
+| [start-from-outlines](start-from-outlines.md) | How soon can a cluster take points after every node is killed? |
+| [traffic-rows](traffic-rows.md) | Is any kind of traffic worse off than in the last release? |
+| [uplink](uplink.md) | A return that fills the leader's link |
+| [write-budget](write-budget.md) | Where does a point's time go, and what is left to remove? |
+| [zone-cuts](zone-cuts.md) | A zone that takes routers with it, and its return |
+
+## Edits and feeders
+
+| Entry | Question |
+|---|---|
+| [backdated-scheme](backdated-scheme.md) | Spreading the time before the first split |
+| [cold-rewrites](cold-rewrites.md) | Changing cold time by rewriting it |
+| [edits](edits.md) | Corrections and erasure |
+| [energy](energy.md) | Energy that is the same hot, cold and across a cutover |
+| [import-speed](import-speed.md) | What an imported row costs |
+| [labels](labels.md) | Labels with dates |
+| [reads-under-edits](reads-under-edits.md) | Reads beside many edited meters |
 
 ## Structure
 
