@@ -5,15 +5,16 @@
 The goal was 3 s from the start of the processes. [It took 6.2](words.md#after-a-stop-of-all-nodes).
 
 We killed three stores and a router after 100 s of `wattshed bench --url … --meters 15000000 --batch 5000 --scattered`, in a heatwave of 1.5 M points/s, and started them a second later. Each store had 1.2 GB of log.
-Then 24 clients each wrote a point until it was taken, while the generator went on. Each row is one run on a busy machine. The first row's audit was clean; the others' were not looked at.
+Then 24 clients each wrote a point until it was taken, while the generator went on. Each row is one run on a busy machine. The audits of the first and the last were clean, and the others were not looked at.
 
 | Build | Stores serve, s | First and last point taken, s |
 |---|--:|--:|
 | As it was, with all four nodes on three CPUs | 2.0 | 4.3, 7.3 |
 | With outlines | 0.4 | 3.1, 5.2 |
 | With direct reads too, and a CPU for each node | 0.2 | 1.7, 2.9 |
+| With all the changes below, in the same way | | 2.1, 3.0 |
 
-The last row changes two things. The router's refusals and other stores' followers had taken about half of the shared CPUs.
+The third row changes two things. The router's refusals and other stores' followers had taken much of the shared CPUs.
 
 ## Outlines
 

@@ -76,7 +76,7 @@ Small gains were timed with both test programs on one CPU at the same time, whic
 |---|---|
 | A log with no ids | 2 to 5% on loopback, and a lost table would lose points. See [words.md](words.md#ids-numbers-or-both). It would gain more on a dear network with scattered ids |
 | A follower that keeps only the meters' times, and makes its rows when it has to lead | About 20 ns, for an estimated half second more at each failover |
-| Looking resent points up before the log | It would halve the cost of a resend in other batches, and do nothing for other traffic |
+| Looking resent points up before the log | It would halve the cost of a resend in other batches, and do nothing for other traffic. Of such a look-up, finding the meter's rank takes a third and reading its rows another |
 | Flushing half as often | About 35 ns, but it doubles the replay, and takes 50 B more for each meter |
 | A least time between flushes | It would flatter only the runs whose time is sped up, such as that against ClickHouse |
 | An inflater of our own | Inflating takes 276 ns a point, the most of any stage for collectors that compress. The library is already the quickest that is well kept |
