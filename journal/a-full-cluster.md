@@ -50,7 +50,7 @@ Those had six blocks, where a week has 50. Of `latest`, the stores used 5 proces
 | By `wattshed export`: cold; hot | 1.1; 1.3 | 7.1; 12.1 and 11.2\* |
 
 **That export extrapolates to 25 minutes hot and 16 cold,** where [an earlier run](fair-reads.md) gave 11.6 and 9.6. Summing took 2.4 µs a row here against 1.5 then, and writing Parquet 2.3 against 0.9. The busy host explains some of that.
-I did not run the earlier program beside it, so a regression is not ruled out.
+A program without these changes also took 4.5 µs a row in all, on another busy machine. I did not run that of the earlier figure beside it.
 
 ## What the runs changed
 
