@@ -26,6 +26,8 @@ type Edit struct {
 	State  string    `json:"state"` // running, purging, done or failed
 	// Reason says why it is still purging, or why it has failed.
 	Reason string `json:"reason,omitempty"`
+	// KeptObjects names up to 1,000 objects of the cold store that hold deletes up until they expire. Only the oldest purging delete has them.
+	KeptObjects []string `json:"kept_objects,omitempty"`
 }
 
 // Deletion chooses the points of some meters that are stamped in [From, To). A zero From is the beginning, and a zero To the present.

@@ -84,7 +84,8 @@ With real processes and a hot retention of 20 s, a delete was done about 45 s af
 
 - A copy that could not be set aside on a full disk left its links until the next start. They are now removed at once.
 - A staging file whose removal failed was forgotten, and the delete was called done. It now holds the proof, and is removed later.
-- Objects of a drill, a lost history or a former site stay. Having the sweep remove them is not safe: a drill whose original is down looks just like a cluster that has moved. The reason now says whom an object is kept for,
-  and the simulator's operator removes it, which 13 of 122 ordinary and moving seeds needed. They had been excused from the search of the bucket.
+- Objects of a drill, a lost history or a former site stay. Having the sweep remove them is not safe: a drill whose original is down looks just like a cluster that has moved. The simulator's operator now removes them,
+  which 13 of 122 ordinary and moving seeds needed. Those had been excused from the search of the bucket. At first the reason named one object at a time, which took 4 s each, and two seeds ran out of time after about 50.
+  A real move would leave far more, so a listing now names up to 1,000.
 
 Deletes that are done still count against the record's limit. A group that is rebuilt from nothing takes its erasures from that record, and without them would let an import fill erased time again.

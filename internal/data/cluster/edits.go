@@ -53,6 +53,8 @@ type Edit struct {
 	// Reason says why it has failed or, in a listing, why it is still purging.
 	Reason   string `json:"reason,omitempty"`
 	Revision uint64 `json:"revision"` // of the view in which the record last changed
+	// Kept is that of the last PurgeReport. Only the oldest purging delete of a listing has it.
+	Kept []string `json:"-"`
 }
 
 // Version returns that of the points which an import or a replace sends.

@@ -18,7 +18,12 @@ type PurgeReport struct {
 	Leads []timeline.GroupID
 	// Cut are the deletes that some group took only after a bucket with one of their bounds had gone cold.
 	Cut []uint64
+	// Kept names objects that hold deletes up, and that only an operator can remove before they expire.
+	Kept []string
 }
+
+// MaxKeptObjects is how many of those a group reports, and a listing of edits shows.
+const MaxKeptObjects = 1000
 
 // Hold notes a reason for each of some deletes that has none yet.
 func (r *PurgeReport) Hold(reason string, deletes ...uint64) {

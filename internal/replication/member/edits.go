@@ -26,7 +26,7 @@ func (a *Agent) WithEdit(number uint64, timeout time.Duration) (*cluster.View, e
 	return a.Fresh(timeout)
 }
 
-// Purging returns, by their numbers, why control has last found deletes to be still purging.
-func (a *Agent) Purging() (map[uint64]string, error) {
-	return callControl[map[uint64]string](a, rpc.KindPurging, statusTimeout, struct{}{})
+// Purging returns why control has last found deletes to be still purging.
+func (a *Agent) Purging() (cluster.PurgeReport, error) {
+	return callControl[cluster.PurgeReport](a, rpc.KindPurging, statusTimeout, struct{}{})
 }

@@ -17,7 +17,7 @@ type editor struct{ *leader }
 func (s *Service) serveEdits() {
 	handle(s, rpc.KindBeginEdit, func(l *leader, req cluster.EditRequest) (uint64, error) { return editor{l}.begin(req) })
 	handle(s, rpc.KindFinishEdit, func(l *leader, number uint64) (none, error) { return none{}, editor{l}.finish(number) })
-	handle(s, rpc.KindPurging, func(l *leader, _ none) (*map[uint64]string, error) { return l.purging.Load(), nil })
+	handle(s, rpc.KindPurging, func(l *leader, _ none) (*cluster.PurgeReport, error) { return l.purging.Load(), nil })
 }
 
 var errStaleHorizon = rpc.Errorf(rpc.Unavailable, "control has not renewed the horizon yet")
@@ -71,13 +71,13 @@ func (e editor) purgeLoop() {
 			answers[i], _ = rpc.CallJSON[*cluster.PurgeReport](e.agent.Endpoint, round.Stores[i].Addr, rpc.KindPurged, timeout, round.Asked)
 			return nil
 		})
-		changes, reasons := round.Conclude(answers)
+		changes, found := round.Conclude(answers)
 		// The next round repeats a change that fails.
 		_ = e.amend(func(d *draft) error {
 			d.changeEdits(changes)
 			return nil
 		})
-		e.purging.Store(&reasons)
+		e.purging.Store(found)
 		sched.Sleep(e.rt, pausePerStore*time.Duration(len(answers)))
 	}
 }

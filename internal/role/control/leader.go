@@ -37,7 +37,7 @@ type leader struct {
 	statusTurns, steerTurns sched.Pacer
 	loads                   loadLog
 	// purging says, by its number, why each delete was still purging in the last round.
-	purging atomic.Pointer[map[uint64]string]
+	purging atomic.Pointer[cluster.PurgeReport]
 
 	mu      sync.Mutex
 	reports map[string]heard

@@ -87,11 +87,12 @@ func (s *Service) List() ([]cluster.Edit, error) {
 	if err != nil {
 		return nil, err
 	}
-	reasons, err := s.agent.Purging()
+	found, err := s.agent.Purging()
 	records := slices.Clone(view.Edits.Records)
 	for i := range records {
 		if edit := &records[i]; edit.State == cluster.EditPurging {
-			edit.Reason = cmp.Or(editlog.Unripe(view, edit, math.MaxInt64), reasons[edit.Number], "control has yet to ask the stores")
+			edit.Reason = cmp.Or(editlog.Unripe(view, edit, math.MaxInt64), found.Held[edit.Number], "control has yet to ask the stores")
+			edit.Kept, found.Kept = found.Kept, nil
 		}
 	}
 	return records, err

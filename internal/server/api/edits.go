@@ -32,6 +32,7 @@ type listedEdit struct {
 	To        time.Time         `json:"to,omitzero"`
 	State     cluster.EditState `json:"state"`
 	Reason    string            `json:"reason,omitempty"`
+	Kept      []string          `json:"kept_objects,omitempty"`
 }
 
 // EditRoutes begin and list imports, replaces and deletes.
@@ -82,7 +83,7 @@ func (b *editBody) request(token string) (cluster.EditRequest, error) {
 func listEdit(e *cluster.Edit) listedEdit {
 	instant := func(t int64) time.Time { return time.Unix(0, t).UTC() }
 	listed := listedEdit{
-		Edit: e.Number, RequestID: e.RequestID, Kind: e.Kind, Time: instant(e.Time), Token: e.Token, State: e.State, Reason: e.Reason,
+		Edit: e.Number, RequestID: e.RequestID, Kind: e.Kind, Time: instant(e.Time), Token: e.Token, State: e.State, Reason: e.Reason, Kept: e.Kept,
 	}
 	if e.Kind == cluster.EditDelete {
 		listed.Meters, listed.From, listed.To = e.Meters, instant(e.From), instant(e.To)

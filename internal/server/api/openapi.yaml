@@ -912,6 +912,7 @@ components:
               to: {type: string}
               state: {type: string, enum: [running, purging, done, failed]}
               reason: {type: string, description: "Why it is still purging, or has failed"}
+              kept_objects: {type: array, items: {type: string}, description: "In the oldest purging delete, up to 1,000 objects of the cold store that hold deletes up until they expire"}
     Tokens:
       type: object
       required: [tokens]

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -135,7 +134,9 @@ func (t *trial) awaitPurge() {
 			return all, err
 		})
 		for _, e := range all {
-			t.removeKeptObject(e.Reason)
+			for _, name := range e.Kept {
+				t.removeKeptObject(name)
+			}
 		}
 		if i := slices.IndexFunc(all, func(e cluster.Edit) bool { return e.State == cluster.EditPurging }); i >= 0 {
 			return fmt.Errorf("edit %d is not done: %s", all[i].Number, all[i].Reason)
@@ -153,17 +154,11 @@ func (t *trial) awaitPurge() {
 	t.checkEdits(remains)
 }
 
-var keptObject = regexp.MustCompile(`in the object (\S+), which is kept for`)
-
-// removeKeptObject takes the manual's step if a delete waits for an object that a drill, a move or a lost history has left.
-func (t *trial) removeKeptObject(reason string) {
-	named := keptObject.FindStringSubmatch(reason)
-	if named == nil {
-		return
-	}
+// removeKeptObject takes the manual's step for an object that a drill, a move or a lost history has left.
+func (t *trial) removeKeptObject(name string) {
 	rebuilt := slices.ContainsFunc(t.anyRouter().node.Agent.View().Groups, func(g cluster.Group) bool { return g.RebuiltAt != 0 })
 	if rebuilt || t.disaster.drilled > 0 || t.counts["fault: move"] > 0 {
-		t.check("removing a kept object", t.cold.Objects.Delete(named[1]))
+		t.check("removing a kept object", t.cold.Objects.Delete(name))
 		t.counts["edits: purges that needed an operator"] = 1
 	}
 }

@@ -3,6 +3,7 @@ package cold
 import (
 	"strings"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
@@ -10,20 +11,31 @@ import (
 
 // Leftover describes an object in a group's folder, or an old version of one, that may have data which the group had dropped by some
 // revision of its catalog. It returns "" if there is none. Such an object is not live, and is from before then or of another history.
-func (t *Tier) Leftover(folder string, revision uint64, current func() *catalog.Catalog) (found string, err error) {
+// If the first is one that only an operator can remove, kept names up to cluster.MaxKeptObjects of those.
+func (t *Tier) Leftover(folder string, revision uint64, current func() *catalog.Catalog) (found string, kept []string, err error) {
 	left := func(o objstore.Object) bool {
 		c := current()
 		return !o.Manifest && !strings.Contains(o.Name, objstore.LabelsSuffix) && (o.Revision <= revision || !c.Committed(o.Stamp)) && !c.InBucket(o.Owner)
 	}
-	var owner string
+	owner, keeping := "", false
 	err = t.List(folder+"/", func(o objstore.Object) error {
-		if o.Owner != owner && left(o) {
-			found = "the object " + o.Name + whyKept(o, current())
+		if o.Owner != owner {
+			isLeft := left(o)
+			if owner, keeping = o.Owner, isLeft && isKept(o, current()); isLeft && found == "" {
+				found = "the object " + o.Name
+			}
+		}
+		if keeping {
+			kept = append(kept, o.Name)
+		}
+		if found != "" && (len(kept) == 0 || len(kept) == cluster.MaxKeptObjects) {
 			return objstore.ErrFound
 		}
-		owner = o.Owner
 		return nil
 	})
+	if len(kept) > 0 {
+		return found + ", which is kept for a drill, a lost history or a former site", kept, nil
+	}
 	if versioned, ok := t.Bucket.Bucket.(bucket.Versioned); ok && err == nil {
 		err = versioned.Purge(folder+"/", func(name string) bool {
 			if o, ok := objstore.ParseName(name); ok && found == "" && left(o) {
@@ -33,18 +45,13 @@ func (t *Tier) Leftover(folder string, revision uint64, current func() *catalog.
 		})
 	}
 	if found != "" {
-		return found, nil
+		return found, nil, nil
 	}
-	return "", err
+	return "", nil, err
 }
 
-// whyKept says why no sweep removes an object that is not live until it has expired. It returns "" if one will.
-func whyKept(o objstore.Object, c *catalog.Catalog) string {
-	switch {
-	case !c.Committed(o.Stamp) && !isDead(o, c):
-		return ", which is kept for a drill or a lost history"
-	case isInherited(o, c):
-		return ", which is kept for the cluster's former site"
-	}
-	return ""
+// isKept reports whether no sweep removes an object that is not live until it has expired, since a drill, a lost history or the cluster's
+// former site may need it. Only a revision that the catalog has reached counts, so a stale catalog never names an object of its successor's.
+func isKept(o objstore.Object, c *catalog.Catalog) bool {
+	return o.Revision <= c.Revision && !c.Uploads(o.Revision) && !c.InBucket(o.Owner) && !isDead(o, c)
 }

@@ -1,6 +1,8 @@
 package cold
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,27 +16,36 @@ func TestALeftoverIsFoundUntilItsVersionsAreGoneToo(t *testing.T) {
 	_, keeper := newLeader(r)
 	r.MustRun(keeper, 18*time.Second, time.Second)
 	versions := &coldtest.Versioned{Bucket: r.Objects}
-	require := func(want string) {
+	require := func(want string, wantKept ...string) {
 		t.Helper()
-		got, err := NewTier(r, versions, 1<<20).Leftover(keeper.folder, r.Applied.Revision, func() *catalog.Catalog { return r.Applied })
-		if got != want || (err != nil) != versions.Locked {
-			t.Errorf("got %q and %v, want %q", got, err, want)
+		got, kept, err := NewTier(r, versions, 1<<20).Leftover(keeper.folder, r.Applied.Revision, func() *catalog.Catalog { return r.Applied })
+		if got != want || !slices.Equal(kept, wantKept) || (err != nil) != versions.Locked {
+			t.Errorf("got %q, %q and %v, want %q and %q", got, kept, err, want, wantKept)
 		}
 	}
 	require("")
 	for _, c := range []struct {
 		stamp     catalog.Stamp
 		inherited uint64
-		why       string
+		kept      bool
 	}{
-		{r.Applied.Stamp(), 0, ""},
-		{r.Applied.Stamp(), r.Applied.Revision, ", which is kept for the cluster's former site"},
-		{catalog.Stamp{Revision: r.Applied.Revision + 9, Writer: 5}, 0, ", which is kept for a drill or a lost history"},
+		{r.Applied.Stamp(), 0, false},
+		{r.Applied.Stamp(), r.Applied.Revision, true},
+		{catalog.Stamp{Revision: r.Applied.Revision + 9, Writer: 5}, 0, false},
+		{catalog.Stamp{Revision: r.Applied.Revision, Writer: 5}, 0, true},
 	} {
 		r.Applied.Inherited = c.inherited
 		name := objstore.SegmentName(keeper.folder, c.stamp, 1) + ".sum.000000"
 		r.PutObject(name, []byte("of a dead segment, or of another history"))
-		require("the object " + name + c.why)
+		if second := strings.TrimSuffix(name, "0") + "1"; c.kept {
+			r.PutObject(second, []byte("of the same file"))
+			require("the object "+name+", which is kept for a drill, a lost history or a former site", name, second)
+			if err := r.Objects.Delete(second); err != nil {
+				t.Fatal(err)
+			}
+		} else {
+			require("the object " + name)
+		}
 		if err := versions.Delete(name); err != nil {
 			t.Fatal(err)
 		}

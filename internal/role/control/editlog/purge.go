@@ -52,17 +52,18 @@ func Unripe(view *cluster.View, edit *cluster.Edit, coldBelow int64) string {
 
 // Conclude takes the answer of each of the Stores, which is nil if it gave none. It returns the changes to the record, and why each
 // of the other deletes is still purging.
-func (r *Round) Conclude(answers []*cluster.PurgeReport) (changes cluster.Edits, reasons map[uint64]string) {
-	found := &r.found
+func (r *Round) Conclude(answers []*cluster.PurgeReport) (changes cluster.Edits, found *cluster.PurgeReport) {
+	found = &r.found
 	if i := slices.Index(answers, nil); i >= 0 {
 		found.Hold(fmt.Sprintf("store %s is away or did not answer; if it is gone for good, retire it and wipe its disk", r.Stores[i].Name), r.Asked...)
-		return changes, found.Held
+		return changes, found
 	}
 	for _, answer := range answers {
 		for _, number := range r.Asked {
 			found.Hold(answer.Held[number], number)
 		}
 		found.Leads, found.Cut = append(found.Leads, answer.Leads...), append(found.Cut, answer.Cut...)
+		found.Kept = append(found.Kept, answer.Kept[:min(len(answer.Kept), cluster.MaxKeptObjects-len(found.Kept))]...)
 	}
 	for _, g := range r.view.Groups {
 		if g.ID != cluster.ControlGroup && g.Live && !slices.Contains(found.Leads, g.ID) {
@@ -76,5 +77,5 @@ func (r *Round) Conclude(answers []*cluster.PurgeReport) (changes cluster.Edits,
 		}
 		changes.Records = append(changes.Records, edit)
 	}
-	return changes, found.Held
+	return changes, found
 }

@@ -34,8 +34,8 @@ func TestADeleteIsDoneOnlyOnEveryStoresProof(t *testing.T) {
 		if len(round.Stores) != 2 || !slices.Equal(round.Asked, []uint64{1}) {
 			t.Fatalf("%d stores are asked about %v", len(round.Stores), round.Asked)
 		}
-		changes, reasons := round.Conclude(c.answers)
-		edits := r.view.Edits.With(changes)
+		changes, found := round.Conclude(c.answers)
+		edits, reasons := r.view.Edits.With(changes), found.Held
 		if edits.Find(1).State != c.state || !strings.Contains(reasons[1], c.reason) || !strings.Contains(reasons[2], "still hot") {
 			t.Errorf("%s: the delete is %s, and the reasons are %v", name, edits.Find(1).State, reasons)
 		}

@@ -24,6 +24,7 @@ type folderProof struct {
 	pending  []uint64
 	revision uint64
 	residue  string        // that the last listing has found
+	kept     []string      // likewise
 	due      time.Duration // of the next listing; sched.Forever during one
 }
 
@@ -40,24 +41,25 @@ func (f *folderProof) advance(p *Prover, group timeline.GroupID, current func() 
 		f.pending, f.revision, f.residue = rest, current().Revision, fmt.Sprintf("the folder of group %d", group)
 	}
 	report.Hold("the cold store may have values in "+f.residue, rest...)
+	report.Kept = append(report.Kept, f.kept...)
 	if rt := p.agent.Runtime; rt.Elapsed() >= f.due {
 		f.due = sched.Forever
 		folder, revision := objstore.Folder(p.agent.View().Cluster, group), f.revision
 		rt.Go(func() {
 			began := rt.Elapsed()
-			residue, err := p.tier.Leftover(folder, revision, current)
+			residue, kept, err := p.tier.Leftover(folder, revision, current)
 			if err != nil {
 				residue = fmt.Sprintf("a folder that cannot be listed: %v", err)
 			}
-			f.conclude(residue, rt.Elapsed()+listingRest*(rt.Elapsed()-began))
+			f.conclude(residue, kept, rt.Elapsed()+listingRest*(rt.Elapsed()-began))
 		})
 	}
 }
 
-func (f *folderProof) conclude(residue string, next time.Duration) {
+func (f *folderProof) conclude(residue string, kept []string, next time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.residue, f.due = residue, next; residue == "" {
+	if f.residue, f.kept, f.due = residue, kept, next; residue == "" {
 		f.proved, f.pending = slices.Sorted(slices.Values(slices.Concat(f.proved, f.pending))), nil
 	}
 }
