@@ -120,7 +120,13 @@ func (t *trial) finishEditing() {
 func (t *trial) awaitPurge() {
 	for _, h := range t.hosts {
 		if h.gone && h.Has(cluster.Store) && len(t.where(func(other *host) bool { return other.Name == h.Name })) == 0 {
-			t.await("retiring "+h.Name, recoveryLimit, func() error { return t.askToRetire(h) })
+			t.await("retiring "+h.Name, recoveryLimit, func() error {
+				err := t.askToRetire(h)
+				if err != nil { // A store that `recover` gave up is not retired until the operator does without its copies.
+					err = errors.Join(err, t.requestRecovery(t.anyRouter(), cluster.RecoverRequest{AcceptLoss: true}))
+				}
+				return err
+			})
 		}
 	}
 	t.await("purging", purgeLimit, func() error {
