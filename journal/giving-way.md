@@ -71,7 +71,7 @@ And control's rule that a quarter of late answers make a store slow moved leads 
   acknowledgment, and followers count an old message as none. That gave 1.06 s.
 - **A one-way cut may take only the connection for reads,** since the store has dialled the other. Writes were fine, and 176 reads failed. Reads now move to the main lane.
 - **A read past the horizon** tried control and the pledges in turn, and the failed node held up both: 1.2 s. It now takes whichever answers first.
-- **One audit under a slow link found 94 points missing.** We blamed a bug of that build which made scans of blocks skip rows. That was wrong: the run was too short to have blocks, and the bug has another signature. Thirteen more such faults, nine of them on that build, gave clean audits. **It is unexplained.**
+- **One audit under a slow link found 94 points missing.** That build had a bug which made scans of blocks skip rows, and it fails the same command in the same way. [lost-94](lost-94.md) has the runs.
 
 ## A stop of all nodes
 
