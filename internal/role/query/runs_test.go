@@ -38,8 +38,8 @@ func TestARunComesBackWithTheFieldsThatItLacks(t *testing.T) {
 	var codec rowCodec
 	rng, got := rand.New(rand.NewPCG(1, 1)), new(Rows)
 	for range 500 {
-		// Changes have one column more than there can be fields.
-		columns, rarity := []int{1, 3, 64, 65}[rng.IntN(4)], 1+rng.IntN(9)
+		// Changes have more columns than there can be fields.
+		columns, rarity := []int{1, 3, 64, 65, 64 + feedColumns}[rng.IntN(5)], 1+rng.IntN(9)
 		want := sparseRows(rng, columns, []int{1, 2, 100}[rng.IntN(3)], func(int) bool { return rng.IntN(rarity) == 0 })
 		var encoded run
 		_, err := encoded.cut(codec.appendRun(nil, want))

@@ -81,7 +81,10 @@ func (v *Version) Changes(sel point.Selector, posted point.Span, erasures catalo
 		for len(missing) < len(in.Times) {
 			missing = append(missing, point.Missing)
 		}
-		out = point.Series{Meter: in.Meter, Partition: in.Partition, Times: in.Times, Values: append(append(out.Values[:0], in.Values...), missing[:len(in.Times)], missing[:len(in.Times)])}
+		out = point.Series{Meter: in.Meter, Partition: in.Partition, Times: in.Times, Values: append(out.Values[:0], in.Values...)}
+		for range priorColumn { // as many hidden columns as postedIn gives
+			out.Values = append(out.Values, missing[:len(in.Times)])
+		}
 		return &out
 	}})...))
 }
