@@ -4,7 +4,7 @@ Each has a test in the simulator that failed before its cure.
 
 | Seen | Cause | Cure |
 |---|---|---|
-| With syncs of 0.6 s, 4 of 32 seeds refused writes | A refused line needs two rounds of up to two syncs. Every 15 s the log also synced its folder for a new segment, on the leader and the follower | The next segment is made in the background. 0 of 40 seeds failed then |
+| With syncs of 0.6 s, 4 of 32 seeds refused writes | A refused line needs two rounds of up to two syncs. Every 15 s the log also synced its folder for a new segment, on the leader and the follower | The next segment is made in the background. In the end 0 of 100 seeds fail |
 | With syncs of 0.55 s, no scheme could change | Control waited 0.5 s for a fence, and each new attempt needed a new sync | It waits 1.25 s for a store that is known to work |
 | Reads said `lost` for some seconds when a store that was given up returned | Its log ended in a write that only it had. After a rebuilding, any such entry was declared first and salvaged afterwards | If nothing shows that it was committed, it is salvaged first, and declared only if that leaves something over |
 | A full store removed its files before it had newer ones | It went by the leader's word. With the third store away, the leader's disk was then the only copy | It asks the others, and waits until a majority has committed more. So a group that depends on a full disk may now wait where it once went on at that risk |

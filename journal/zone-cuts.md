@@ -31,6 +31,9 @@ Any router that missed control for 1.5 s under that load began to do the same.
 
 At 300 processes the first four seconds after the return took 13.2, 12.8, 12.1 and 10.5 cores before, and 14.2, 10.5, 9.6 and 8.7 after, against about 8.7 otherwise. That is one run each, at the lowest priority.
 
+**At 1,000 processes on 32 cores the return still overloads the machine.** In one run of `control.plan` on `4d93070e`, the p99 was 0.6 s before the cut, 1.6 to 1.9 s in it, and 17 to 18 s in all three windows after it.
+Control changed its leader twice, where it had held 6 and 16 elections, and marked only as many nodes down as the zone has. Its leader took at most 46% of a core over 5 s, and the audit was clean. I have no profile of that run.
+
 ## The return on 198 machines
 
 With 60 routers and 25 M points/s, one handover after the return set off a storm of 19 s, with waits of 23 s. Six stores were full, and sent 3,100 packets but only a megabyte a second. Every router asked every member
