@@ -38,9 +38,10 @@ func (c *cutState) noteRoundTrip(took time.Duration) {
 // cutOff reports whether a check has failed, and no group has answered since.
 func (p *Probe) cutOff() bool { return p.agent.Silence().Since(time.Duration(p.cut.failedAt.Load())) }
 
-// CutOffFor returns how long the router has been cut off, or 0.
+// CutOffFor returns how long the router has been cut off, or 0. While it hears control, it is the groups that are down,
+// and a write may be the first to find them back.
 func (p *Probe) CutOffFor() time.Duration {
-	if !p.cutOff() {
+	if !p.cutOff() || !p.agent.Overdue() {
 		return 0
 	}
 	return p.rt.Elapsed() - time.Duration(p.cut.since.Load())
