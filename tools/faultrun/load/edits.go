@@ -15,8 +15,9 @@ import (
 
 const (
 	editedMeters = 6
-	// purgeLimit allows for a checkpoint of a resting replica, which may take three minutes to come.
-	purgeLimit = 5 * time.Minute
+	// purgeLimit allows for a merged block to go cold under the longest hot retention that a fault sets, and then for a checkpoint
+	// of a resting replica.
+	purgeLimit = 12 * time.Minute
 )
 
 // editedCluster implements editors.Cluster and editors.Clock. Each call goes to any router.
