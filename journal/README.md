@@ -67,6 +67,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [uplink](uplink.md) | A return that fills the leader's link |
 | [write-budget](write-budget.md) | Where does a point's time go, and what is left to remove? |
 | [zone-cuts](zone-cuts.md) | A zone that takes routers with it, and its return |
+| [failover-at-the-peak](failover-at-the-peak.md) | Faults at the peak, on quiet cores |
 
 ## Edits and feeders
 
@@ -79,6 +80,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [import-speed](import-speed.md) | What an imported row costs |
 | [labels](labels.md) | Labels with dates |
 | [reads-under-edits](reads-under-edits.md) | Reads beside many edited meters |
+| [check-edits](check-edits.md) | Checking imports, corrections, erasure and labels |
 
 ## Structure
 

@@ -83,10 +83,21 @@ makes more calls, and probably for that reason the stores ask for every second b
 
 ## A thousand machines
 
-`full.plan` at `dfb4ac9`, whose program is that of `0c5003d`; [the benchmarks](../docs/benchmarks.md#a-thousand-machines) have the figures. Writes did well, and the one cold store did not. Its tunnel runs on one core, which was 97% busy from the tripling at the latest
+`full.plan` at `dfb4ac9`, whose program is that of `0c5003d`. Writes did well, and the one cold store did not. Its tunnel runs on one core, which was 97% busy from the tripling at the latest
 until 9 minutes after the load. It took in 24 GB, where the first release's run left 8.8: the mirror adds the hot blocks, and at this plan's retention of 2 minutes all data also goes cold at once. Stores then took it for hung, and refused
 cold reads with that reason. Two audits failed so. The third ran once its disk was full and the uploads had stopped, with a minute of machine time left. The rehearsal's cold store had peaked at 89%, which I saw and did not act on.
 
 - Uploads should give way to reads, across the cluster. Nothing paces them now but each store's own processor.
 - One batch of 14 million was never acknowledged, here and in the rehearsal. The Go client spent its 30 s on one cut-off router after another.
 - The control leader's machine was 41 to 52% busy before the faults, and 59 to 72% with the fleet tripled and 5,000 partitions.
+
+One run of `full.plan`: collectors' traffic for 330 s on 900 stores, 60 routers of three cores, and one cold store. Routers of one core did not keep up in a rehearsal. **The run does not pass.**
+
+| Gate | Result |
+|---|---|
+| p99 under 250 ms outside the faults, and within 10 s of each | 61 to 137 ms through a paused router, a killed control leader, ten killed stores and the tripled fleet. Cutting off a zone cost one window, at 4.6 s |
+| Every point acknowledged | **Missed:** 115 of 1.47 billion were not, since the client kept choosing cut-off routers for 30 s |
+| Every scheme at all routers within 1 s | Within 0.4 s, but for routers that were paused or cut off, and one at 1.5 s as the zone returned |
+| The control leader's machine under 50% | **Missed:** 41 to 52% before the faults, and up to 72% with the fleet tripled |
+| Queries | **Missed:** 35,000 failed, while uploads filled the cold store's link |
+| A clean audit of 2% | **Missed:** once the uploads stopped, 33 of 36 generators read their share, or 1.8%, and found no fault |

@@ -94,3 +94,17 @@ alone moved `scattered` from 442 to 481 k (alone, at `7d20600`) down to 384 k, s
 Twice it came 20 s into the heatwave, with an echo 30 s later, so we suspected a flush or some other period of ours. Three more runs stalled at other moments. Moving
 the data to memory, in alternate runs, removed it: worst windows of 212, 897 and 1,232 ms became 164, 27 and 27. In the one stall that `vmstat` caught, up to six tasks were blocked on the disk while
 its writes fell from 380 to 270 MB/s. Three logs of 26 B a point share that disk. Sending a meter's number in place of its id would halve them, and is not built.
+
+## Faults and overload at `0c5003d`
+
+Rows of `tools/traffic.sh` on the quiet machine, shortened, and side by side on separate CPUs. Each figure is one run.
+
+| Row | What happens | Worst 10 s p99, ms |
+|---|---|--:|
+| `collapse` | Six one-core stores at 3 M points/s; one dies while they seal, and returns | 98; 104 |
+| `collapse-moving` | The same, with a scheme change every 10 s | 108 |
+| `reads` | More queries than the stores can serve | 126; 107; 94 |
+| `twice` | The fleet triples for a minute | 26,444; 5,163. Back within the gate 65 s later; at once |
+| `collectors-secure` | TLS, tokens and clocks 50 ms apart, at 357,000 points a CPU-second | 70 |
+| | Collectors from 40 M meters on 6 cores, at 810,000, for under a minute | 115 |
+| | The same on 24 cores with 60 routers, at 262,000 | 132 |
