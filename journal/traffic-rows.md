@@ -21,6 +21,8 @@ SERVERS=10-31 GENERATOR=7-9 tools/traffic.sh collectors collectors-mixed -- --du
 Three cores took the heatwave's 4 M points/s and 500 queries a second with 1.9 to 2.8 of them busy, in 10.4 to 10.6 GiB. Before, they were full, in 12.6 to 13.0 GiB. **That is not the 30-minute number:** 100 s are too short to seal,
 memory was not capped, and two of the three runs missed the gate, once soon after the new meters and once as the heatwave began. Sealing and merging should add about 0.4 cores.
 
+With scattered ids on four cores for 42 s, in which every meter is new, `5990ae7` gave 1,279, 1,320 and 1,221, with worst windows of 153, 93 and 128 ms. The release gave 1,092 twice, with 494 and 123 ms, and once ran out of time.
+
 ## Eight clusters side by side
 
 Three alternating runs, with three CPUs for each cluster and one for its generator. The new code is `92ca87e`. Most rows had 1.8 M meters every 3 s, for 27 s. The eight shared one disk, and the host was busier in the new code's last two runs,
@@ -50,6 +52,9 @@ so waits of over a second came on both sides and say nothing.
 | `saturate`, on two | 1,000, 862, 981 | 1,209, 935, 956 |
 
 `saturate` is the one row whose median fell, by 3%. It has three reports of each meter. `storm` did not fit into the time, and `half` and `collectors-60` were not run.
+
+`batch-100` fell seconds behind on both sides. I blamed the router for counting a request's wait for its round as the sender's rest ("router: try not counting a request's wait for its round as rest", on the branch `next/speed`). That was wrong:
+with four CPUs for the generator, the row keeps up at a p99 of 35 ms. The change lowered its figure from between 633 and 661 to between 510 and 565, and raised no closed loop's rate.
 
 ## The other rows
 
