@@ -74,6 +74,11 @@ One run each on a busy machine, with both programs on the same four CPUs at the 
 
 In the same way, at 0.4 M points/s with sealing, `ace122f` gave 405, 353 and 343, and the new code 675, 583 and 554.
 
+## Against ClickHouse
+
+Two single pairs of `tools/peers -meters 600000 -interval 270ms -live`, on three CPUs of a busy machine, with sealing included. Just after routers began to make the sheets, Wattshed gave 983 and ClickHouse 1,010. At `4d93070` they gave 874 and 750.
+So the ratio is 0.97 and 1.17, and **the goal of 2 is missed**. While writing it was 1.13 and 1.34. On idle cores ClickHouse gave 712 to 889 in six runs, but ours were cut off by too short a time limit.
+
 ## Why waits had risen
 
 [An earlier table](words.md#in-a-cluster) had the worst p99 rise from 74 ms to 106 for large requests, and from 39 to 164 for mixed collectors. Two deliberate changes lie between those commits, and would explain most of that, though we did not undo them to see.
