@@ -196,23 +196,20 @@ var plants = []struct {
 		for i := range r.Healths {
 			h := &r.Healths[i]
 			h.Health, h.Problems = "ok", nil
-			r.Reads = append(r.Reads, record.Read{Call: record.Call{URL: h.URL, Start: h.Start, End: h.Start, Status: 503}})
 		}
+		plantOutage(r)
 	}},
 	{"an outage that pages no one", check.Honest, func(r *record.Record) {
 		for i := range r.Healths {
-			h := &r.Healths[i]
-			h.Health = "failing"
-			r.Reads = append(r.Reads, record.Read{Call: record.Call{URL: h.URL, Start: h.Start, End: h.Start, Status: 503}})
+			r.Healths[i].Health = "failing"
 		}
+		plantOutage(r)
 		for i := range r.Scrapes {
 			r.Scrapes[i].Paging = false
 		}
 	}},
 	{"an outage during a fault that has to be borne", check.Heals, func(r *record.Record) {
-		for _, h := range r.Healths {
-			r.Reads = append(r.Reads, record.Read{Call: record.Call{URL: h.URL, Start: h.Start, End: h.Start, Status: 503}})
-		}
+		plantOutage(r)
 		r.Faults = append(r.Faults, record.Fault{Borne: 1, End: lastWrite(r).End})
 	}},
 	{"a dead node that health hides", check.Honest, func(r *record.Record) {
@@ -244,4 +241,12 @@ var plants = []struct {
 		h.Health, h.Start, h.End = "degraded", h.Start+int64(time.Minute), h.End+int64(time.Minute)
 	}},
 	{"a cluster that stays broken", check.Heals, func(r *record.Record) { r.Troubles = []string{"it is not settled"} }},
+}
+
+// plantOutage has one router fail a read every second of the run.
+func plantOutage(r *record.Record) {
+	first, last := r.Healths[0], r.Healths[len(r.Healths)-1]
+	for at := first.Start; at < last.End; at += int64(time.Second) {
+		r.Reads = append(r.Reads, record.Read{Call: record.Call{URL: first.URL, Start: at, End: at, Status: 503}})
+	}
 }
