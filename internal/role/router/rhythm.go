@@ -55,6 +55,7 @@ type rhythm struct {
 	mu      sync.Mutex
 	running bool // the router's task
 	tempo   tempo
+	step    time.Duration
 	open    int     // requests
 	calm    int     // beats since two were open at once
 	idle    int     // beats since one was open
@@ -170,11 +171,15 @@ func (h *rhythm) next(calls int) (step time.Duration, running bool) {
 	h.running = h.idle < idleBeats
 	switch {
 	case h.tempo == offBeat:
-		return last.step(), h.running
+		// A request lies unread for about half a step, which is no rest. Otherwise a step would keep itself up for senders that it slows.
+		last.rested -= time.Duration(last.hurries) * h.step / 2
+		h.step = last.step()
 	case h.tempo == onBeat && h.atLeisure:
-		return longStep, h.running
+		h.step = longStep
+	default:
+		h.step = rpc.BeatLength
 	}
-	return rpc.BeatLength, h.running
+	return h.step, h.running
 }
 
 // review changes the tempo, given the last beat.
