@@ -53,7 +53,7 @@ so waits of over a second came on both sides and say nothing.
 
 `saturate` is the one row whose median fell, by 3%. It has three reports of each meter. `storm` did not fit into the time, and `half` and `collectors-60` were not run.
 
-`batch-100` fell seconds behind on both sides. I blamed the router for counting a request's wait for its round as the sender's rest ("router: try not counting a request's wait for its round as rest", on the branch `next/speed`). That was wrong:
+`batch-100` fell seconds behind on both sides. I blamed the router for counting a request's wait for its round as the sender's rest (`cddd59e`). That was wrong:
 with four CPUs for the generator, the row keeps up at a p99 of 35 ms. The change lowered its figure from between 633 and 661 to between 510 and 565, and raised no closed loop's rate.
 
 ## The other rows

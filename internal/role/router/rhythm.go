@@ -55,7 +55,6 @@ type rhythm struct {
 	mu      sync.Mutex
 	running bool // the router's task
 	tempo   tempo
-	step    time.Duration
 	open    int     // requests
 	calm    int     // beats since two were open at once
 	idle    int     // beats since one was open
@@ -171,15 +170,11 @@ func (h *rhythm) next(calls int) (step time.Duration, running bool) {
 	h.running = h.idle < idleBeats
 	switch {
 	case h.tempo == offBeat:
-		// A request lies unread for about half a step, which is no rest. Otherwise a step would keep itself up for senders that it slows.
-		last.rested -= time.Duration(last.hurries) * h.step / 2
-		h.step = last.step()
+		return last.step(), h.running
 	case h.tempo == onBeat && h.atLeisure:
-		h.step = longStep
-	default:
-		h.step = rpc.BeatLength
+		return longStep, h.running
 	}
-	return h.step, h.running
+	return rpc.BeatLength, h.running
 }
 
 // review changes the tempo, given the last beat.
