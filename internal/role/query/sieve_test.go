@@ -2,7 +2,6 @@ package query_test
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -68,7 +67,10 @@ func (w *world) checkBandAndTop(t *testing.T, q query.Query, points []querytest.
 	}), func(r row) bool { return r.fields[1].count == 0 })
 	narrowed := func(narrow func(*query.Answer) error) []row {
 		answer, err := w.reader.Aggregate(t.Context(), q, query.Grouping{Step: time.Duration(step), ByMeter: true})
-		rows, _ := whole(t)(answer, errors.Join(err, narrow(answer)))
+		if err == nil {
+			err = narrow(answer)
+		}
+		rows, _ := whole(t)(answer, err)
 		return rows
 	}
 	high := 7 - 0.002*float64(int(1)<<w.rng.IntN(8))
