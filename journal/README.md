@@ -68,6 +68,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [write-budget](write-budget.md) | Where does a point's time go, and what is left to remove? |
 | [zone-cuts](zone-cuts.md) | A zone that takes routers with it, and its return |
 | [failover-at-the-peak](failover-at-the-peak.md) | Faults at the peak, on quiet cores |
+| [last-runs-at-scale](last-runs-at-scale.md) | Does the finished code hold on separate machines? |
 
 ## Edits and feeders
 
