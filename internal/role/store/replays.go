@@ -6,6 +6,8 @@ import (
 	"sync"
 	"unsafe"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/sheet"
 )
@@ -35,6 +37,9 @@ func digestOf(content []byte) digest {
 type parcel struct {
 	from, to int
 	digest   digest
+	// home chooses its bucket. Unlike the digest it is the same in every process, so which parcels a leader forgets, and with
+	// that the course of a simulation, is not left to chance. Writers that crowd a bucket on purpose only lose the short cut.
+	home uint64
 }
 
 // replays recognises the parcels of a request that was sent again. They stay out of the log, which spares every replica a look-up
@@ -50,13 +55,14 @@ type replays struct {
 func (r *replays) sort(points *sheet.Call, floor int64) (repeats, fresh []parcel) {
 	for _, p := range points.Parcels {
 		if p.To-p.From >= minReplayPoints {
-			fresh = append(fresh, parcel{p.From, p.To, digestOf(points.Content(p))})
+			content := points.Content(p)
+			fresh = append(fresh, parcel{p.From, p.To, digestOf(content), xxhash.Sum64(content)})
 		}
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	fresh = slices.DeleteFunc(fresh, func(p parcel) bool {
-		known := r.added > 0 && slices.Contains(r.bucket(p.digest), p.digest)
+		known := r.added > 0 && slices.Contains(r.bucket(p.home), p.digest)
 		for i := p.from; known && points.Oldest < floor && i < p.to; i++ {
 			known = points.Times[i] >= floor
 		}
@@ -68,7 +74,7 @@ func (r *replays) sort(points *sheet.Call, floor int64) (repeats, fresh []parcel
 	return repeats, fresh
 }
 
-func (r *replays) bucket(d digest) []digest { return r.buckets[d[0]&uint64(len(r.buckets)-1)][:] }
+func (r *replays) bucket(home uint64) []digest { return r.buckets[home&uint64(len(r.buckets)-1)][:] }
 
 // remember is told the outcomes of a call, of which there are none if all its points were accepted.
 func (r *replays) remember(parcels []parcel, outcomes []byte) {
@@ -85,7 +91,7 @@ func (r *replays) remember(parcels []parcel, outcomes []byte) {
 			// Each half of a bucket that splits starts with all its digests, and the wrong ones age out.
 			r.buckets = append(r.buckets, r.buckets...)
 		}
-		bucket := r.bucket(p.digest)
+		bucket := r.bucket(p.home)
 		copy(bucket[1:], bucket)
 		bucket[0] = p.digest
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"hash/maphash"
 	"slices"
 	"testing"
 	"time"
@@ -91,10 +92,32 @@ func TestOldParcelsAreForgotten(t *testing.T) {
 	var r replays
 	const parcels = (bucketDigests + 1) * maxBuckets
 	for i := range uint64(parcels) {
-		r.remember([]parcel{{digest: digest{i, 1}}}, nil)
+		r.remember([]parcel{{digest: digest{i, 1}, home: i}}, nil)
 	}
-	knows := func(d digest) bool { return slices.Contains(r.bucket(d), d) }
+	knows := func(d digest) bool { return slices.Contains(r.bucket(d[0]), d) }
 	if kept := uint64(parcels - bucketDigests*maxBuckets); knows(digest{kept - 1, 1}) || !knows(digest{kept, 1}) {
 		t.Errorf("%d buckets do not hold just the last parcels", len(r.buckets))
+	}
+}
+
+func TestEveryProcessForgetsTheSameParcels(t *testing.T) {
+	var parcels [][]byte
+	for i := range int64(4000) {
+		parcels = append(parcels, parcelOf(minReplayPoints, "a", i, 1))
+	}
+	points := callOf(parcels...)
+	forgotten := func() (places []int) {
+		digestSeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
+		var r replays
+		_, fresh := r.sort(points, 0)
+		r.remember(fresh, nil)
+		_, fresh = r.sort(points, 0)
+		for _, p := range fresh {
+			places = append(places, p.from)
+		}
+		return places
+	}
+	if first, second := forgotten(), forgotten(); len(first) == 0 || !slices.Equal(first, second) {
+		t.Errorf("one process forgot the parcels at %v, and another those at %v", first, second)
 	}
 }

@@ -157,7 +157,7 @@ func TestASeedReplaysExactly(t *testing.T) {
 	shared := thisProgram().runShard(t.Context(), *firstSeed, count)
 	for i, want := range shared {
 		if got := thisProgram().runShard(t.Context(), want.Seed, 1)[0]; got.Fingerprint != want.Fingerprint {
-			t.Errorf("seed %d took another course the second time", want.Seed)
+			t.Errorf("seed %d took another course the second time; the runs failed with %q and %q", want.Seed, want.Failure, got.Failure)
 		}
 		if i > 0 && want.Fingerprint == shared[0].Fingerprint {
 			t.Errorf("seeds %d and %d took the same course", want.Seed, shared[0].Seed)
