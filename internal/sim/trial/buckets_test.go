@@ -271,6 +271,10 @@ func (s *site) exercise(meters []string, shorten bool, length time.Duration) {
 // init does what a router does with one request to form the cluster.
 func (s *site) init(h *host, request cluster.InitRequest) (err error) {
 	if view, url := h.node.Agent.View(), request.Settings.ColdURL; url != "" && view.Cluster != "" && !view.Formed() && !view.HasMarked(url) {
+		// A node's first view may name a cluster that control never commits, and the bucket must not be claimed for that one.
+		if view, err = h.node.Agent.Fresh(2 * time.Second); err != nil {
+			return err
+		}
 		if request.BucketNonce, err = objstore.Mark(cmp.Or(s.buckets[url], s.cold).Objects, view.Cluster, s.Rand()); err != nil {
 			return err
 		}
