@@ -46,7 +46,6 @@ func TestWritesAndReadsOutlastAllOfControl(t *testing.T) {
 
 func TestARouterThatCannotBeSureRefuses(t *testing.T) {
 	r := start(t, local.Config{Stores: 3, Controls: 3}, "--lead=1s")
-	r.awaitStates("up", "r1") // by then the router is a witness
 	late := spread(time.Now())
 	r.kill("c1", "c2", "c3", "s3") // without s3, no group can pledge
 	time.Sleep(3 * time.Second)

@@ -11,7 +11,6 @@ import (
 
 func TestOneCommandGoesOnWithoutTheStoreThatCouldProveTheOthers(t *testing.T) {
 	r := start(t, local.Config{Stores: 3}, "--lead=1s")
-	r.awaitStates("up", "r1")
 	r.write(spread(r.split("h", "p")))
 	r.killAll()
 	r.wipe("r1") // the only witness

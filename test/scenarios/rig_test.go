@@ -174,15 +174,7 @@ func (r *rig) split(at ...string) time.Time {
 // awaitStates waits until the cluster is settled and the named nodes are in a state.
 func (r *rig) awaitStates(state string, names ...string) {
 	r.Helper()
-	localtest.Eventually(r.T, func() error {
-		status, err := r.api.Status(r.Context())
-		if err == nil && (!status.Settled || slices.ContainsFunc(status.Nodes, func(n client.NodeStatus) bool {
-			return slices.Contains(names, n.Name) && n.State != state
-		})) {
-			err = fmt.Errorf("the status is %+v", status)
-		}
-		return err
-	})
+	localtest.AwaitStates(r.T, r.api, state, names...)
 }
 
 // raw collects an answer of raw rows, each of which must be right and come once.

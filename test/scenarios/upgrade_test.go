@@ -43,6 +43,7 @@ func startAs(t *testing.T, program string, settings ...string) *rig {
 	r.Cluster, err = local.Start(t.Context(), r.config)
 	r.must(err)
 	t.Cleanup(r.Close)
+	localtest.AwaitAllUp(t, r.Cluster)
 	r.api = localtest.Client(t, r.Cluster)
 	return r
 }

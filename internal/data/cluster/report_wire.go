@@ -128,6 +128,7 @@ func (r *ReplicaReport) code(c *coder) {
 	c.flag(&r.NoRoom)
 	c.flag(&r.Leads)
 	c.flag(&r.Witnessed)
+	list(c, &r.Witnesses, func(name *string) { texts(c, name) })
 	list(c, &r.Awaits, func(id *uint64) { numbers(c, id) })
 	numbers(c, &r.Bucket)
 	numbers(c, &r.Loans)

@@ -93,7 +93,8 @@ func (r *Replica) Report() cluster.ReplicaReport {
 	if report.Leads {
 		report.Term, report.Conf, report.ConfRevision = r.hard.Term, r.conf().All(), r.changes.settledRevision()
 		group := r.host.group(r.Group)
-		report.Witnessed = group != nil && slices.Equal(group.Witnesses, r.conf().Witnesses) && r.recorder.gate.NamesAll(r.memberships())
+		report.Witnesses = r.conf().Witnesses
+		report.Witnessed = group != nil && slices.Equal(group.Witnesses, report.Witnesses) && r.recorder.gate.NamesAll(r.memberships())
 		report.Tally, report.Disproves = r.tally, disproved(group, r.lineage, r.hard.Commit)
 	}
 	return report

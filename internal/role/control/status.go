@@ -54,7 +54,8 @@ func (l *leader) status(none) (*cluster.Status, error) {
 		if !control {
 			leads[leaders[g.ID].node]++
 		}
-		whole := control || leaders[g.ID].Witnessed && len(g.Members) >= view.Settings.Replicas
+		witnessed := leaders[g.ID].Witnessed && slices.Equal(leaders[g.ID].Witnesses, g.Witnesses)
+		whole := control || witnessed && len(g.Members) >= view.Settings.Replicas
 		for _, m := range g.Members {
 			holding[m.Node] = true
 			behind[m.Node] = behind[m.Node] || !view.Intact(m) || !m.Leaving && !replicaOf(reports[m.Node], m).CaughtUp

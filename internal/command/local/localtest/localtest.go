@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -72,14 +73,16 @@ func Binary(t testing.TB) string {
 	return binary
 }
 
-// Start runs a cluster until the test ends, in a temporary folder unless config names one. If the
-// test fails, it shows the end of each process's log.
+// Start runs a cluster until the test ends, in a temporary folder unless config names one. It returns once a new
+// cluster is settled. If the test fails, it shows the end of each process's log.
 func Start(t testing.TB, config local.Config) *local.Cluster {
 	t.Helper()
 	config.Binary = Binary(t)
 	if config.Dir == "" {
 		config.Dir = t.TempDir()
 	}
+	held, _ := os.ReadDir(config.Dir) // It need not exist yet.
+	isNew := len(held) == 0 && config.RestoreFrom == ""
 	c, err := local.Start(t.Context(), config)
 	Must(t, err)
 	t.Cleanup(func() {
@@ -90,7 +93,40 @@ func Start(t testing.TB, config local.Config) *local.Cluster {
 			}
 		}
 	})
+	if isNew {
+		AwaitAllUp(t, c)
+	}
 	return c
+}
+
+// AwaitAllUp waits until the cluster is settled with all its nodes. A router is ready before it has joined, and groups
+// then take it as a witness, so a fault that came earlier would meet a cluster that is still changing.
+func AwaitAllUp(t testing.TB, c *local.Cluster) {
+	t.Helper()
+	var names []string
+	for _, p := range c.Processes() {
+		if p.Name != local.ColdStore {
+			names = append(names, p.Name)
+		}
+	}
+	api := Client(t, c)
+	defer api.Close()
+	AwaitStates(t, api, "up", names...)
+}
+
+// AwaitStates waits until the cluster is settled, and its status lists each of the named nodes in a state.
+func AwaitStates(t testing.TB, api *client.Client, state string, names ...string) {
+	t.Helper()
+	Eventually(t, func() error {
+		status, err := api.Status(t.Context())
+		isAwaited := func(name string) bool {
+			return !slices.ContainsFunc(status.Nodes, func(n client.NodeStatus) bool { return n.Name == name && n.State == state })
+		}
+		if err == nil && (!status.Settled || slices.ContainsFunc(names, isAwaited)) {
+			return fmt.Errorf("the cluster is not settled with %v %s: %+v", names, state, status)
+		}
+		return err
+	})
 }
 
 // Client reaches all of the cluster's routers.
