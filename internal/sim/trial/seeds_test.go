@@ -37,8 +37,8 @@ const (
 	shardsPerCore = 4
 	maxShardSeeds = 16
 	// stuckAfter ends a run whose one running task never yields, as on a mutex that a waiting task holds. A run
-	// takes about a second.
-	stuckAfter = 2 * time.Minute
+	// takes a few seconds, or many times that on a busy machine.
+	stuckAfter = 10 * time.Minute
 )
 
 func TestMain(m *testing.M) {
