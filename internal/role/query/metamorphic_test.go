@@ -40,8 +40,8 @@ func newWorld(seed uint64, points []querytest.Point) *world {
 		thresholds[i] = begin + rng.Int64N((end-begin)/second)*second
 	}
 	w := &world{Cluster: querytest.New(settings, querytest.Timeline(rng, 1+rng.IntN(5), ids, thresholds...), points), rng: rng}
-	w.reader = query.NewReader(sched.Real{}, w)
-	w.Stores = query.NewServer(sched.Real{}, sched.NewScheduler(sched.Real{}, sched.Machine{Cores: 3}))
+	w.reader = query.NewReader(querytest.Unhurried{}, w)
+	w.Stores = query.NewServer(querytest.Unhurried{}, sched.NewScheduler(sched.Real{}, sched.Machine{Cores: 3}))
 	w.Stores.LimitStretches(1<<rng.IntN(16), 1<<rng.IntN(4))
 	w.reader.LimitPages(1 << rng.IntN(14))
 	return w

@@ -38,8 +38,8 @@ func TestWhatStoresSiftOutChangesNoAnswer(t *testing.T) {
 				thresholds = append(thresholds, begin+rng.Int64N(end-begin)/second*second)
 			}
 			w := &world{Cluster: querytest.New(querytest.Settings(time.Duration(bucket)), querytest.Timeline(rng, 1+rng.IntN(4), meters, thresholds...), points), rng: rng}
-			w.Stores = query.NewServer(sched.Real{}, sched.NewScheduler(sched.Real{}, sched.Machine{Cores: 1 + rng.IntN(3)}))
-			w.reader = query.NewReader(sched.Real{}, w)
+			w.Stores = query.NewServer(querytest.Unhurried{}, sched.NewScheduler(sched.Real{}, sched.Machine{Cores: 1 + rng.IntN(3)}))
+			w.reader = query.NewReader(querytest.Unhurried{}, w)
 			w.reader.LimitPages(1 << rng.IntN(10))
 			w.reader.LimitWork(1 << (4 + rng.IntN(10)))
 			q := everything

@@ -153,9 +153,9 @@ func TestAPageThatIsSlowToBeginStillMovesOn(t *testing.T) {
 	}
 	c := querytest.New(querytest.Settings(time.Duration(bucket)), querytest.Timeline(rand.New(rand.NewPCG(1, 1)), 1, ids), points)
 	c.SetTiers(querytest.Tiers{ColdBelow: begin + bucket})
-	c.Stores = query.NewServer(sched.Real{}, sched.NewScheduler(sched.Real{}, sched.Machine{Cores: 3}))
+	c.Stores = query.NewServer(querytest.Unhurried{}, sched.NewScheduler(sched.Real{}, sched.Machine{Cores: 3}))
 	c.FirstMilestone = func() { time.Sleep(20 * time.Millisecond) }
-	reader := query.NewReader(sched.Real{}, c)
+	reader := query.NewReader(querytest.Unhurried{}, c)
 	reader.LimitWork(16)
 	reader.LimitPages(1)
 	rows, _ := whole(t)(reader.Readings(t.Context(), query.Query{Selector: point.Selector{From: begin, To: end}, Timeout: time.Minute}))
@@ -198,7 +198,7 @@ func TestEnergyOfFoldedTimeIsTheSameAndCheaperTheMoreControlRemembers(t *testing
 				n.Current.Timeline = line
 			}
 			agent := &weighed{Agent: n.Cluster}
-			n.Folded.Ended, n.reader, n.rng = volume.Ended[:len(volume.Ended)*min(halves, 2)/2], query.NewReader(sched.Real{}, agent), rand.New(rand.NewPCG(seed, 3))
+			n.Folded.Ended, n.reader, n.rng = volume.Ended[:len(volume.Ended)*min(halves, 2)/2], query.NewReader(querytest.Unhurried{}, agent), rand.New(rand.NewPCG(seed, 3))
 			for range 5 {
 				n.checkEnergy(t, query.Query{Selector: point.Selector{From: begin, To: end}}, []string{"feeder"})
 			}
@@ -328,7 +328,7 @@ func TestThePagesOfScatteredFeedersGrowToHoldAllTheirCells(t *testing.T) {
 	c.ImportLabels([]string{"feeder"}, rows)
 	q := query.EnergyQuery{Grouping: query.Grouping{Step: time.Duration(bucket), By: []string{"feeder"}}}
 	q.From, q.To = begin, end
-	a, err := query.NewReader(sched.Real{}, c).Energy(t.Context(), q)
+	a, err := query.NewReader(querytest.Unhurried{}, c).Energy(t.Context(), q)
 	if err == nil {
 		defer a.Close()
 		_, err = a.Next()

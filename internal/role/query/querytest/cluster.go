@@ -16,7 +16,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/labels"
 	"github.com/veltra-grid/wattshed/internal/storage/summary"
@@ -75,7 +74,7 @@ type group struct {
 
 // New returns a cluster in which each point lies hot in the group that the timeline names.
 func New(settings cluster.Settings, line *timeline.Timeline, points []Point) *Cluster {
-	c := &Cluster{Current: &cluster.View{Settings: settings, Timeline: line}, Stores: query.NewServer(sched.Real{}, nil), groups: map[timeline.GroupID]*group{}}
+	c := &Cluster{Current: &cluster.View{Settings: settings, Timeline: line}, Stores: query.NewServer(Unhurried{}, nil), groups: map[timeline.GroupID]*group{}}
 	c.PostedAt = func(Point) int64 { return 0 }
 	owned := map[timeline.GroupID][]Point{}
 	for _, p := range points {
