@@ -84,8 +84,9 @@ type Write struct {
 	Done func(Outcome)
 
 	arrived time.Duration
-	sent    int  // bytes, before decompression
-	weighed bool // the body has been decompressed, and its cost measured
+	worked  time.Duration // how long it was being decompressed, which is no wait and no sign of overload
+	sent    int           // bytes, before decompression
+	weighed bool          // the body has been decompressed, and its cost measured
 	cost    int64
 	turn    int64 // the lowest goes first
 }
@@ -138,7 +139,7 @@ func (q *Queue) Offer(writes ...*Write) {
 	q.mu.Lock()
 	for _, w := range writes {
 		q.pace.arrive(len(w.Bytes))
-		w.arrived, w.sent, w.weighed, w.cost = now, len(w.Bytes), false, int64(len(w.Bytes))
+		w.arrived, w.worked, w.sent, w.weighed, w.cost = now, 0, len(w.Bytes), false, int64(len(w.Bytes))
 		if w.Encoding != Identity {
 			w.cost *= usualRatio
 		}
@@ -184,7 +185,9 @@ func (q *Queue) shedLocked(now time.Duration) (shed []*Write) {
 		return nil
 	}
 	q.shedAt = now + shedEvery
-	expired := func(w *Write) bool { return now-max(w.arrived, q.resumedAt) > maxWait || now-w.arrived > longestWait }
+	expired := func(w *Write) bool {
+		return now-max(w.arrived+w.worked, q.resumedAt) > maxWait || now-w.arrived > longestWait
+	}
 	for _, which := range [...]int{large, usual} {
 		l := &q.lines[which]
 		short := q.bytes > maxQueued
@@ -316,7 +319,9 @@ func (q *Queue) weigh(which int, w *Write) bool {
 	} else {
 		limit := [...]int{usual: usualBody, large: MaxBody}[which]
 		var text Body
+		began := elapsed()
 		text, fault = decompress(w.Bytes, w.Encoding, limit)
+		w.worked += elapsed() - began
 		if fault == TooLarge && which == usual {
 			q.charge(w, usualBody+1, true)
 			return false

@@ -225,3 +225,16 @@ func TestAskersThatNeverSendShutNoOneOutOfAnIdleRouter(t *testing.T) {
 		time.Sleep(lookEvery)
 	})
 }
+
+func TestAWritesOwnDecompressionIsNoWait(t *testing.T) {
+	for _, c := range []struct {
+		age, worked time.Duration
+		shed        int
+	}{{2 * maxWait, 0, 1}, {2 * maxWait, 3 * maxWait / 2, 0}, {longestWait + 1, longestWait, 1}} {
+		q, now := NewQueue(new(slowRouter), 1), elapsed()
+		q.pushLocked(&Write{Sender: new(Sender), arrived: now, worked: c.worked})
+		if shed := q.shedLocked(now + c.age); len(shed) != c.shed {
+			t.Errorf("%+v: %d writes were shed", c, len(shed))
+		}
+	}
+}
