@@ -65,17 +65,16 @@ func runaway(t testing.TB, meters int) *trial {
 		}
 		const every = 100 * time.Millisecond
 		count := meters / 2 / int(period/every)
-		for now := range time.Tick(every) {
-			if now.Sub(trial.fleet.Start) > trial.fleet.Duration {
-				break
-			}
-			var lines []byte
-			for i := range int64(count) {
-				lines = fmt.Appendf(lines, "reading,meter=%s load=1 %d\n", runawayID, now.UnixNano()-i)
-			}
-			if _, err := trial.client.WriteLines(ctx, lines, client.Nanoseconds); err != nil {
+		// No write waits for the one before it, or slow answers would make the load fall and rise.
+		for due := time.Since(trial.fleet.Start); due < trial.fleet.Duration; due += every {
+			trial.at(due, func(ctx context.Context) error {
+				var lines []byte
+				for i := range int64(count) {
+					lines = fmt.Appendf(lines, "reading,meter=%s load=1 %d\n", runawayID, trial.fleet.Start.Add(due).UnixNano()-i)
+				}
+				_, err := trial.client.WriteLines(ctx, lines, client.Nanoseconds)
 				return err
-			}
+			})
 		}
 		return nil
 	})

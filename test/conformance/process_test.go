@@ -12,6 +12,7 @@ import (
 func TestOnlyInitFormsAClusterAndItWaitsForItsNodes(t *testing.T) {
 	s := newSite(t)
 	nodes := s.nodes("control,store,router", "control,store,router", "control,store,router")
+	localtest.Eventually(t, func() error { return nodes[0].get("/ready").match(503, "") })
 	time.Sleep(2 * time.Second)
 	nodes[0].get("/ready").is(503, "")
 	nodes[0].write("r,meter=a load=1 %d", thisSecond()).is(503, `{"accepted":0,"refused":[{"retryable":true}]}`)

@@ -46,6 +46,9 @@ func newLoneSite(t *testing.T) *site {
 // address passes over the ports of programs that listen on all of the machine's hosts, which would otherwise get
 // the test's requests.
 func (s *site) address() string {
+	// A child forked meanwhile would hold the socket until it runs its program.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	for range maxTakenPorts {
 		s.port++
 		address := fmt.Sprintf("%s:%d", s.host, s.port)

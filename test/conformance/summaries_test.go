@@ -12,7 +12,8 @@ func TestAnswersOverSummariesAreExactOrSayHowTheyAreNot(t *testing.T) {
 	s := newSite(t)
 	n := s.single("--lead 300ms --late-window 5s --hot-retention 6s --cold-bucket 2s --cold-retention 1h " + s.coldStore())
 	// Meter a dips in the first of two buckets. The sums of meter big overflow in each, and cancel over both.
-	begin := time.Now().Truncate(2*time.Second).Unix() - 2
+	begin := time.Now().Truncate(2 * time.Second).Unix()
+	time.Sleep(time.Until(time.Unix(begin+2, 0))) // The points then stay hot for the longest.
 	var lines []string
 	for i, big := range []string{"1.5e308", "1.5e308", "0", "0", "-1.5e308", "-1.5e308", "5", "0"} {
 		stamp, voltage := begin*second+int64(i)*second/2+1e6, 230

@@ -11,13 +11,14 @@ import (
 func TestPromQLGivesTheFirstOfTwoZerosInBothTiers(t *testing.T) {
 	s := newSite(t)
 	n := s.single("--lead 300ms --late-window 5s --hot-retention 6s --cold-bucket 2s --cold-retention 1h " + s.coldStore())
-	begin := time.Now().Truncate(2*time.Second).Unix() - 2
+	begin := time.Now().Add(-300 * time.Millisecond).Truncate(2 * time.Second).Unix()
 	firsts := map[string]string{"a": "0", "b": "-0"}
 	for meter, zeros := range map[string][]string{"a": {"0", "-0", "0"}, "b": {"-0", "0", "-0"}} {
 		for i, zero := range zeros {
 			n.write("r,meter=%s load=%s %d", meter, zero, begin*second+int64(i+1)*1e8).is(204, "")
 		}
 	}
+	time.Sleep(time.Until(time.Unix(begin+2, 0)))
 	alike := func() {
 		for meter, first := range firsts {
 			for _, form := range []string{`F_over_time(load{meter="M"}[1m])`, `F_over_time(load{meter="M"}[2s])`, `F(F_over_time(load{meter=~"M|b"}[1m]))`} {

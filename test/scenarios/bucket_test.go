@@ -106,14 +106,16 @@ func (s *switchedStore) await(what string, done func() bool) {
 func (s *switchedStore) awaitMore(count int) {
 	s.Helper()
 	seen, old := map[string]bool{}, s.objects(".raw.")
-	s.await("it has more objects", func() bool {
-		for _, name := range s.objects(".raw.") {
-			if !slices.Contains(old, name) {
-				seen[name] = true
+	for had := range count { // Each has its own patience, since a busy machine makes fewer and longer segments.
+		s.await("it has more objects", func() bool {
+			for _, name := range s.objects(".raw.") {
+				if !slices.Contains(old, name) {
+					seen[name] = true
+				}
 			}
-		}
-		return len(seen) >= count
-	})
+			return len(seen) > had
+		})
+	}
 }
 
 func (r *rig) awaitProblem(kind string, present bool) {

@@ -27,8 +27,11 @@ import (
 
 const day = 24 * time.Hour
 
+// today is read once, so that a test's dates stay the same if it runs across midnight.
+var today = time.Now().UTC().Truncate(day)
+
 // daysAgo returns the start of a UTC day.
-func daysAgo(n int) time.Time { return time.Now().UTC().Truncate(day).AddDate(0, 0, -n) }
+func daysAgo(n int) time.Time { return today.AddDate(0, 0, -n) }
 
 // file writes a temporary file. Each COLD in the text stands for a date that is cold, and each HOT for one that is not.
 func (r *rig) file(name, text string) string {
