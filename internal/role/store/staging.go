@@ -217,7 +217,7 @@ func (g *staging) commit(m *machine, id importer.PieceID, points int64) {
 		work.Parts = append(work.Parts, part.strips)
 	}
 	g.locked(func() { p.stage, p.work = pieceCommitting, work })
-	m.keeper.Import(work)
+	m.keeper.Importer().Import(work)
 	m.prompt()
 }
 
@@ -269,7 +269,7 @@ func (g *staging) remove(unwanted func(*stagedPiece) bool) {
 	g.locked(func() { all = slices.Clone(g.pieces) })
 	for _, p := range all {
 		if unwanted(p) {
-			p.machine.keeper.Withdraw(p.work)
+			p.machine.keeper.Importer().Withdraw(p.work)
 			g.discard(p)
 			g.locked(func() { g.pieces = slices.DeleteFunc(g.pieces, func(other *stagedPiece) bool { return other == p }) })
 			g.changed.Changed()

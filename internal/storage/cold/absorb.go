@@ -21,34 +21,38 @@ import (
 
 const absorbBatchPoints = 1 << 15
 
-// absorbed is a copy that has been read to its end, with the known loss that it leaves. That has no id if there is none.
-type absorbed struct {
+// absorber absorbs a group's stranded copies, one at a time.
+type absorber struct {
+	keeper *Keeper
+	// object names the last copy that was read to its end. loss covers the points of it that the group could not take, and has no ID if there are none.
 	object string
 	loss   cluster.KnownLoss
 }
 
 // absorb works on one copy.
-func (k *Keeper) absorb() (bool, error) {
+func (a *absorber) absorb() (bool, error) {
+	k := a.keeper
 	c := k.catalog
-	if !slices.ContainsFunc(c.Stranded, func(s catalog.Copy) bool { return s.Object == k.absorbed.object }) {
+	if !slices.ContainsFunc(c.Stranded, func(s catalog.Copy) bool { return s.Object == a.object }) {
 		i := slices.IndexFunc(c.Stranded, func(s catalog.Copy) bool { return c.Absorbable(s, k.tier.suspects(s.Object)) })
 		if i < 0 {
 			return false, nil
 		}
-		loss, err := k.absorbCopy(c.Stranded[i])
+		loss, err := a.absorbCopy(c.Stranded[i])
 		if err != nil {
 			return false, err
 		}
-		k.absorbed = absorbed{c.Stranded[i].Object, loss}
+		a.object, a.loss = c.Stranded[i].Object, loss
 	}
-	if k.absorbed.loss.ID != 0 && !k.group.Declare(k.absorbed.loss) {
+	if a.loss.ID != 0 && !k.group.Declare(a.loss) {
 		return false, nil
 	}
-	return true, k.edit(catalog.Edit{Kind: catalog.Absorb, Inputs: []string{k.absorbed.object}})
+	return true, k.edit(catalog.Edit{Kind: catalog.Absorb, Inputs: []string{a.object}})
 }
 
 // absorbCopy returns the known loss of the points that clash with stored ones, or that cannot be read.
-func (k *Keeper) absorbCopy(copied catalog.Copy) (loss cluster.KnownLoss, err error) {
+func (a *absorber) absorbCopy(copied catalog.Copy) (loss cluster.KnownLoss, err error) {
+	k := a.keeper
 	leave := func(from, until int64) {
 		if loss.ID == 0 {
 			loss = cluster.KnownLoss{ID: xxhash.Sum64String(copied.Object) | 1, From: from}
@@ -57,7 +61,7 @@ func (k *Keeper) absorbCopy(copied catalog.Copy) (loss cluster.KnownLoss, err er
 	}
 	// A garbled read is no damage, and another bucket's lack of the object is none either.
 	for range 2 {
-		err = k.labour(k.ages.sweep, func(l *objstore.Labour) error { return k.offerCopy(l, copied, leave) })
+		err = k.labour(k.ages.sweep, func(l *objstore.Labour) error { return a.offerCopy(l, copied, leave) })
 		if !errors.Is(err, objstore.ErrDamaged) {
 			return loss, err
 		}
@@ -72,13 +76,13 @@ func (k *Keeper) absorbCopy(copied catalog.Copy) (loss cluster.KnownLoss, err er
 	return loss, nil
 }
 
-func (k *Keeper) offerCopy(l *objstore.Labour, copied catalog.Copy, leave func(from, until int64)) error {
+func (a *absorber) offerCopy(l *objstore.Labour, copied catalog.Copy, leave func(from, until int64)) error {
 	const fields = point.MaxFields // this node may not have heard of all that the copy has
 	waiting, count, values := map[point.Version]*batch.Points{}, 0, make([]point.Value, fields)
 	offer := func() (err error) {
 		for _, version := range slices.Sorted(maps.Keys(waiting)) {
 			if err == nil {
-				err = l.Aside(func() error { return k.offer(waiting[version], version, leave) })
+				err = l.Aside(func() error { return a.offer(waiting[version], version, leave) })
 			}
 		}
 		count = 0
@@ -114,7 +118,8 @@ func (k *Keeper) offerCopy(l *objstore.Labour, copied catalog.Copy, leave func(f
 }
 
 // offer waits until the group has taken or refused each of the points, and then empties them.
-func (k *Keeper) offer(points *batch.Points, version point.Version, leave func(from, until int64)) error {
+func (a *absorber) offer(points *batch.Points, version point.Version, leave func(from, until int64)) error {
+	k := a.keeper
 	if points.Len() == 0 {
 		return nil
 	}

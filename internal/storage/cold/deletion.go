@@ -24,19 +24,19 @@ type deletion struct {
 }
 
 // deleteDead deletes an object whose time has not expired, if the bucket still has its newest segment.
-func (k *Keeper) deleteDead(o, newest objstore.Object) error {
-	b := k.tier.Bucket
-	if err := k.confirmDeletion(); err != nil {
+func (s *sweeper) deleteDead(o, newest objstore.Object) error {
+	b := s.keeper.tier.Bucket
+	if err := s.confirmDeletion(); err != nil {
 		return err
 	}
 	var data []byte
 	// The stores still have the points of a copy whose time is hot.
-	if !strings.Contains(o.Name, objstore.CopySuffix) || o.Until <= k.catalog.Below {
+	if !strings.Contains(o.Name, objstore.CopySuffix) || o.Until <= s.keeper.catalog.Below {
 		data = make([]byte, min(o.Size, objstore.MaxManifestBytes))
-		if err := objstore.BlameBucket(b.ReadAt(o.Name, data, 0)); errors.Is(err, objstore.ErrDamaged) || err != nil && k.sweeper.unread == o.Name {
+		if err := objstore.BlameBucket(b.ReadAt(o.Name, data, 0)); errors.Is(err, objstore.ErrDamaged) || err != nil && s.unread == o.Name {
 			data = nil // Some services break off the read of a rotten object.
 		} else if err != nil {
-			k.sweeper.unread = o.Name
+			s.unread = o.Name
 			return err
 		}
 	}
@@ -46,19 +46,20 @@ func (k *Keeper) deleteDead(o, newest objstore.Object) error {
 	if data == nil {
 		return bucket.DeleteBeside(b.Bucket, o.Name, newest.Name)
 	}
-	k.sweeper.unconfirmed = &deletion{o.Name, data, newest}
+	s.unconfirmed = &deletion{o.Name, data, newest}
 	if err := bucket.DeleteBeside(b.Bucket, o.Name, newest.Name); err != nil {
 		return err // It may still take effect, so it is confirmed after the chore's rest.
 	}
 	if versioned, ok := b.Bucket.(bucket.Versioned); ok && versioned.KeepsVersions() {
 		_ = versioned.Purge(o.Name, func(name string) bool { return name == o.Name }) // The sweep reports versions that cannot go.
 	}
-	return k.confirmDeletion()
+	return s.confirmDeletion()
 }
 
 // confirmDeletion undoes the last deletion, and fails, if the bucket has gone back.
-func (k *Keeper) confirmDeletion() error {
-	s, b := &k.sweeper, k.tier.Bucket
+func (s *sweeper) confirmDeletion() error {
+	k := s.keeper
+	b := k.tier.Bucket
 	d := s.unconfirmed
 	if d == nil {
 		return nil

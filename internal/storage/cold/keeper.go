@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
@@ -65,8 +64,6 @@ type Keeper struct {
 	chores    []chore
 	uploading uint64 // the intent of the upload under way
 	copied    bool   // its summaries were all copied from other files
-	// rewriteDue is when the next segment of an earlier release may be rewritten.
-	rewriteDue time.Duration
 	// firstLook has the manifests of a new leader's first look at the bucket, until its first manifest or the end of that Step.
 	// A leader that may not last then needs no second look.
 	firstLook  *[]objstore.Object
@@ -76,20 +73,11 @@ type Keeper struct {
 	rivals     rivals
 	fork       fork
 	watchDue   time.Duration
-	recheckDue time.Duration
-	sweeper    sweeper
-	scrub      scrubPosition
-	absorbed   absorbed
-	remake     remake
-	search     search
-	standIns   atomic.Pointer[[]standIn]
+	lateDue    time.Duration // when new postings may next be copied
 
-	pieces   pieces
-	purgeDue time.Duration
-
-	lateDue        time.Duration // of the next copy of new postings
-	copiesScrubbed uint64
-	copyScrubDue   time.Duration
+	sweeper  sweeper
+	merger   merger
+	importer Importer
 }
 
 type chore struct {
@@ -103,22 +91,23 @@ type chore struct {
 // NewKeeper returns a Keeper for a group of a cluster that has a bucket.
 func (t *Tier) NewKeeper(g Group, editor *catalog.Editor, scheduler *sched.Scheduler) *Keeper {
 	k := t.newKeeper(g, editor, scheduler, catalog.Uploading)
+	purge, scrub := &purger{keeper: k}, &scrubber{keeper: k}
 	k.chores = append(k.chores,
 		chore{name: "watch", run: k.watch, pressing: func() bool { return k.Health().Searching() }},
 		chore{name: "recovery", run: func() (bool, error) { return false, k.resume() }},
 		chore{name: "handover", run: k.handOver},
 		chore{name: "expiry", run: k.expire},
-		chore{name: "import", run: k.importPieces, pressing: k.Importing},
+		chore{name: "import", run: k.importer.importPieces, pressing: k.importer.Importing},
 		chore{name: "manifest", run: k.publish},
 		chore{name: "restore", run: k.bringHome},
-		chore{name: "search for sources", run: k.findRemake},
-		chore{name: "merge", run: k.merge},
+		chore{name: "search for sources", run: k.merger.findRemake},
+		chore{name: "merge", run: k.merger.merge},
 		chore{name: "gathering", run: k.gather},
-		chore{name: "purge", run: k.purgeSome},
-		chore{name: "sweep", run: k.sweep},
-		chore{name: "scrub", run: k.scrubSome},
-		chore{name: "scrub of the mirror", run: k.scrubCopy},
-		chore{name: "recheck", run: k.recheck},
+		chore{name: "purge", run: purge.purgeSome},
+		chore{name: "sweep", run: k.sweeper.sweep},
+		chore{name: "scrub", run: scrub.scrubSome},
+		chore{name: "scrub of the mirror", run: scrub.scrubCopy},
+		chore{name: "recheck", run: scrub.recheck},
 	)
 	return k
 }
@@ -126,6 +115,7 @@ func (t *Tier) NewKeeper(g Group, editor *catalog.Editor, scheduler *sched.Sched
 func (t *Tier) newKeeper(g Group, editor *catalog.Editor, scheduler *sched.Scheduler, task catalog.Task) *Keeper {
 	k := &Keeper{tier: t, group: g, editor: editor, scheduler: scheduler, task: task, rivals: rivals{latest: map[uint64]sighting{}}}
 	k.clusterID, k.folder = g.ID()
+	k.sweeper.keeper, k.merger.keeper, k.importer.keeper = k, k, k
 	k.chores = []chore{{name: "tidying", run: k.tidy}}
 	return k
 }

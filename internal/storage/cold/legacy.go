@@ -86,9 +86,9 @@ func rewritable(c *catalog.Catalog) []segment {
 	return nil
 }
 
-func (k *Keeper) restAfterRewrite(began time.Duration) {
-	now := k.tier.Runtime.Elapsed()
-	k.rewriteDue = now + rewriteRest*(now-began)
+func (m *merger) restAfterRewrite(began time.Duration) {
+	now := m.keeper.tier.Runtime.Elapsed()
+	m.rewriteDue = now + rewriteRest*(now-began)
 }
 
 // scanAny returns the selected summaries of some segments of one window as they are stored, whatever their format.

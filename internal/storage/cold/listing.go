@@ -42,7 +42,8 @@ func (l *listing) nextFrom(by *catalog.Catalog) uint64 {
 }
 
 // list reads the folder for a sweep by a catalog. It reads all of it if there is no last listing, or the newest segment is not where it should be.
-func (k *Keeper) list(by *catalog.Catalog, last *listing) (*listing, error) {
+func (s *sweeper) list(by *catalog.Catalog, last *listing) (*listing, error) {
+	k := s.keeper
 	l := &listing{Inventory: objstore.NewInventory(), open: k.catalog.Revision + 1}
 	for _, intent := range k.catalog.Intents {
 		l.open = min(l.open, intent.Revision)
@@ -52,8 +53,8 @@ func (k *Keeper) list(by *catalog.Catalog, last *listing) (*listing, error) {
 		l.owners = slices.DeleteFunc(slices.Clone(last.owners), func(o objstore.Object) bool { return o.Revision >= l.from })
 	}
 	lastObjects := map[string]bool{}
-	for _, s := range catalog.FilesOf(k.catalog) {
-		lastObjects[objstore.LastObjectOf(s)] = !s.Damaged
+	for _, live := range catalog.FilesOf(k.catalog) {
+		lastObjects[objstore.LastObjectOf(live)] = !live.Damaged
 	}
 	var owner string
 	var dead bool
@@ -74,7 +75,7 @@ func (k *Keeper) list(by *catalog.Catalog, last *listing) (*listing, error) {
 		}
 	}, func(o objstore.Object) { l.timelines = append(l.timelines, o) })
 	if err == nil && l.from > 0 && l.newest.Name == "" {
-		return k.list(by, nil)
+		return s.list(by, nil)
 	}
 	return l, err
 }

@@ -6,6 +6,8 @@ import (
 	"io"
 	"math"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
@@ -17,23 +19,35 @@ import (
 // minMergeRows is how many summaries a segment of a merge holds at least, unless it is the last: about 600 MB.
 const minMergeRows = 1 << 26
 
+// merger joins a group's windows into wider ones. It also makes a damaged window again from the segments that it once replaced.
+type merger struct {
+	keeper *Keeper
+
+	// rewriteDue is when the next segment of an earlier release may be rewritten.
+	rewriteDue time.Duration
+	remake     remake
+	search     search
+	standIns   atomic.Pointer[[]standIn]
+}
+
 // merge adds one segment to the window that is being merged. Each is about as large as one of the windows that
 // it joins, so a failure or a new leader loses no more work than that, and handovers go on in between.
-func (k *Keeper) merge() (bool, error) {
-	merged, sources := k.nextMerge()
+func (m *merger) merge() (bool, error) {
+	k := m.keeper
+	merged, sources := m.nextMerge()
 	replaced := sources
-	if k.remake.stands(k.catalog) {
-		merged, sources, replaced = k.remake.next(k.catalog), k.remake.sources, k.remake.window
+	if m.remake.stands(k.catalog) {
+		merged, sources, replaced = m.remake.next(k.catalog), m.remake.sources, m.remake.window
 	}
 	inputs, _ := holding(sources, merged.Start)
-	rewrite := len(inputs) == 1 && !k.remake.stands(k.catalog)
-	if inputs == nil || rewrite && k.tier.Runtime.Elapsed() < k.rewriteDue {
+	rewrite := len(inputs) == 1 && !m.remake.stands(k.catalog)
+	if inputs == nil || rewrite && k.tier.Runtime.Elapsed() < m.rewriteDue {
 		return false, nil
 	}
 	rows := max(k.tier.minMergeRows, catalog.UsageOf(sources).Rows/int64(len(inputs)))
 	return k.withUploadTurn(func() (bool, error) {
 		if rewrite {
-			defer k.restAfterRewrite(k.tier.Runtime.Elapsed())
+			defer m.restAfterRewrite(k.tier.Runtime.Elapsed())
 		}
 		edit := catalog.Edit{Kind: catalog.Join, Inputs: catalog.Names(replaced), Segment: &merged}
 		edit.Hidden = catalog.UsageOf(sources).Points - catalog.UsageOf(replaced).Points
@@ -49,10 +63,10 @@ func (k *Keeper) merge() (bool, error) {
 				}
 			}
 		})
-		if i := slices.IndexFunc(inputs, k.catalog.Unpurged); errors.Is(err, errAllErased) && i >= 0 && !k.remake.stands(k.catalog) {
+		if i := slices.IndexFunc(inputs, k.catalog.Unpurged); errors.Is(err, errAllErased) && i >= 0 && !m.remake.stands(k.catalog) {
 			return true, k.purgeSegment(inputs[i])
 		}
-		return true, k.blame(k.dropBadRemake(err), inputs...)
+		return true, k.blame(m.dropBadRemake(err), inputs...)
 	})
 }
 
@@ -91,8 +105,8 @@ func holding(segments []segment, id string) (found []segment, end string) {
 }
 
 // nextMerge returns where the next merged segment begins, and all the segments that its window will replace.
-func (k *Keeper) nextMerge() (next segment, sources []segment) {
-	state := k.catalog
+func (m *merger) nextMerge() (next segment, sources []segment) {
+	state := m.keeper.catalog
 	if n := len(state.Merging); n > 0 {
 		last := state.Merging[n-1]
 		sources = state.SegmentsWithin(last)
@@ -100,7 +114,7 @@ func (k *Keeper) nextMerge() (next segment, sources []segment) {
 			return segment{From: last.From, To: last.To, Start: last.End}, sources
 		}
 	}
-	if sources = k.mergeable(); sources == nil {
+	if sources = m.mergeable(); sources == nil {
 		sources = rewritable(state)
 	}
 	if sources == nil {
@@ -112,7 +126,8 @@ func (k *Keeper) nextMerge() (next segment, sources []segment) {
 // mergeable returns the segments of two or more neighbouring windows that lie within one width, the oldest at the
 // lowest level, or nil. A width that is still filling, or has begun to expire, is left alone, so each row is
 // rewritten once a level. An import may still be filling one that it changed within the grace period.
-func (k *Keeper) mergeable() []segment {
+func (m *merger) mergeable() []segment {
+	k := m.keeper
 	windows := windowsOf(k.catalog.Segments)
 	for _, width := range k.ages.widths[1:] {
 		for first := range windows {

@@ -1,10 +1,7 @@
 package cold
 
 import (
-	"cmp"
-	"errors"
 	"slices"
-	"time"
 
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
@@ -15,7 +12,7 @@ import (
 // own, since a handover or a merge of the other Keeper's may take hours.
 func (t *Tier) NewMirror(g Group, editor *catalog.Editor, scheduler *sched.Scheduler) *Keeper {
 	k := t.newKeeper(g, editor, scheduler, catalog.Mirroring)
-	k.chores = append(k.chores, chore{name: "mirror", run: k.mirror}, chore{name: "stranded copy", run: k.absorb},
+	k.chores = append(k.chores, chore{name: "mirror", run: k.mirror}, chore{name: "stranded copy", run: (&absorber{keeper: k}).absorb},
 		chore{name: "mirror of a merged annex", run: k.mirrorMerged})
 	return k
 }
@@ -59,38 +56,4 @@ func (k *Keeper) bringHome() (bool, error) {
 		})
 	}
 	return false, nil
-}
-
-// scrubCopy reads one copy back, at the pace that covers them all in a hot retention. A corrupt one is made again, while
-// the stores still have its file.
-func (k *Keeper) scrubCopy() (bool, error) {
-	copies, now := k.catalog.OwnCopies(), k.tier.Runtime.Elapsed()
-	if len(copies) == 0 || k.copyScrubDue == 0 {
-		k.copyScrubDue = now + k.ages.sweep
-	}
-	if now < k.copyScrubDue {
-		return false, nil
-	}
-	var total int64
-	for _, copied := range copies {
-		total += copied.Bytes
-	}
-	// A new Keeper starts at a random one, so that changes of leader do not favour the oldest.
-	k.copiesScrubbed = cmp.Or(k.copiesScrubbed, k.tier.Runtime.Rand()>>1) + 1
-	copied := copies[k.copiesScrubbed%uint64(len(copies))]
-	verify := func() error {
-		return k.labour(k.ages.sweep, func(l *objstore.Labour) error { return l.VerifyCopy(copied) })
-	}
-	err := verify()
-	if errors.Is(err, objstore.ErrDamaged) {
-		err = verify() // Forgetting a copy forgets all later ones, so a garbled read must not do it.
-	}
-	k.copyScrubDue = now + time.Duration(float64(k.settings.HotRetention)*float64(copied.Bytes)/float64(max(1, total)))
-	switch {
-	case !k.editor.Catalog().InBucket(copied.Object):
-		return false, nil
-	case errors.Is(err, objstore.ErrDamaged):
-		return true, errors.Join(err, k.edit(catalog.Edit{Kind: catalog.Damaged, Inputs: []string{copied.Object}}))
-	}
-	return false, err
 }

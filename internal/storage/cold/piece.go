@@ -31,58 +31,64 @@ type Piece struct {
 	tally strip.Tally
 }
 
-// pieces is a Keeper's queue. Any task may use it.
-type pieces struct {
+// Importer is a Keeper's queue of pieces, and the chore that stores them. Its exported methods may be called from any task.
+type Importer struct {
+	keeper *Keeper
+
 	mu      sync.Mutex
 	waiting []*Piece
 }
 
-func (q *pieces) first() *Piece {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if len(q.waiting) == 0 {
+// Importer returns the queue that takes the group's imported pieces.
+func (k *Keeper) Importer() *Importer { return &k.importer }
+
+func (im *Importer) first() *Piece {
+	im.mu.Lock()
+	defer im.mu.Unlock()
+	if len(im.waiting) == 0 {
 		return nil
 	}
-	return q.waiting[0]
+	return im.waiting[0]
 }
 
 // Import queues a piece, all of whose points are below the catalog's Below. The replica must have applied all that its group had
-// committed before the call. It may be called from any task.
-func (k *Keeper) Import(p *Piece) {
-	k.pieces.mu.Lock()
-	defer k.pieces.mu.Unlock()
+// committed before the call.
+func (im *Importer) Import(p *Piece) {
+	im.mu.Lock()
+	defer im.mu.Unlock()
 	p.left = []point.Selector{{From: math.MinInt64, To: math.MaxInt64}}
-	k.pieces.waiting = append(k.pieces.waiting, p)
+	im.waiting = append(im.waiting, p)
 }
 
-// Withdraw takes a piece out of the queue. A segment that is under way may still be committed. It may be called from any task.
-func (k *Keeper) Withdraw(p *Piece) {
-	k.pieces.mu.Lock()
-	defer k.pieces.mu.Unlock()
-	k.pieces.waiting = slices.DeleteFunc(k.pieces.waiting, func(other *Piece) bool { return other == p })
+// Withdraw takes a piece out of the queue. A segment that is under way may still be committed.
+func (im *Importer) Withdraw(p *Piece) {
+	im.mu.Lock()
+	defer im.mu.Unlock()
+	im.waiting = slices.DeleteFunc(im.waiting, func(other *Piece) bool { return other == p })
 }
 
-// Importing reports whether a piece waits. It may be called from any task.
-func (k *Keeper) Importing() bool { return k.pieces.first() != nil }
+// Importing reports whether a piece waits.
+func (im *Importer) Importing() bool { return im.first() != nil }
 
 // importPieces works on the queue for a while. Someone waits for that, so it does not take turns with each segment of a long merge.
-func (k *Keeper) importPieces() (bool, error) {
-	if !k.Importing() {
+func (im *Importer) importPieces() (bool, error) {
+	if !im.Importing() {
 		return false, nil
 	}
-	return k.withUploadTurn(k.importInTurn)
+	return im.keeper.withUploadTurn(im.importInTurn)
 }
 
-func (k *Keeper) importInTurn() (worked bool, _ error) {
+func (im *Importer) importInTurn() (worked bool, _ error) {
+	k := im.keeper
 	for turn := sched.After(k.tier.Runtime, k.ages.watch); !worked || turn.Left() > 0 && k.editor.Leading(); worked = true {
-		p := k.pieces.first()
+		p := im.first()
 		// The catalog is read after the queue, so that it is as new as Import promises.
 		if k.settings, k.catalog = k.group.Settings(), k.editor.Catalog(); p == nil || k.catalog.SurvivedAt(k.editor.RebuiltAt()) != nil {
 			break
 		}
-		finished, err := k.importSome(p)
+		finished, err := im.importSome(p)
 		if _, lost := errors.AsType[*strip.UnreadableError](err); finished || lost || errors.Is(err, catalog.ErrSuperseded) {
-			k.Withdraw(p)
+			im.Withdraw(p)
 			p.Ended(p.tally, err)
 		} else if err != nil {
 			k.health.update(func(h *Health) { h.Importing = err })
@@ -94,7 +100,8 @@ func (k *Keeper) importInTurn() (worked bool, _ error) {
 }
 
 // importSome deals with the piece's points in one segment. It reports whether there were none left, and all are durable.
-func (k *Keeper) importSome(p *Piece) (finished bool, err error) {
+func (im *Importer) importSome(p *Piece) (finished bool, err error) {
+	k := im.keeper
 	switch replaced := k.catalog.Replaced; {
 	case p.Replace != 0 && p.Replace < replaced:
 		return false, catalog.ErrSuperseded
@@ -109,7 +116,7 @@ func (k *Keeper) importSome(p *Piece) (finished bool, err error) {
 	last := len(p.left) - 1
 	var next step
 	err = k.labour(k.uploadPatience(), func(l *objstore.Labour) (err error) {
-		next, err = k.nextStep(l, p, p.left[last])
+		next, err = im.nextStep(l, p, p.left[last])
 		return err
 	})
 	var found outcome

@@ -32,7 +32,8 @@ type step struct {
 }
 
 // nextStep plans for the earliest of the piece's points within a selector. After an error, its old segment may be the cause.
-func (k *Keeper) nextStep(l *objstore.Labour, p *Piece, sel point.Selector) (s step, err error) {
+func (im *Importer) nextStep(l *objstore.Labour, p *Piece, sel point.Selector) (s step, err error) {
+	k := im.keeper
 	s.revision = revision{keeper: k, catalog: k.catalog, piece: p}
 	survey := func() bool {
 		s.staged, err = strip.Survey(p.Parts, sel, l.Job.Yield)
@@ -41,7 +42,7 @@ func (k *Keeper) nextStep(l *objstore.Labour, p *Piece, sel point.Selector) (s s
 	if !survey() {
 		return s, err
 	}
-	window := k.windowAt(s.catalog, s.staged)
+	window := im.windowAt(s.catalog, s.staged)
 	end := window[0].To
 	if s.expired = s.staged.From < s.catalog.RetainedFrom; s.expired {
 		end = s.catalog.RetainedFrom
@@ -62,7 +63,7 @@ func (k *Keeper) nextStep(l *objstore.Labour, p *Piece, sel point.Selector) (s s
 			return s, err
 		}
 	}
-	if k.worthDividing(window, ofWindow) {
+	if im.worthDividing(window, ofWindow) {
 		// A repeat needs no rewrite at all.
 		found, err := s.compareIn(l, k.wholeBuckets(s.staged))
 		if found.Changed {
@@ -76,8 +77,8 @@ func (k *Keeper) nextStep(l *objstore.Labour, p *Piece, sel point.Selector) (s s
 
 // windowAt returns the window that holds the earliest of some points. If there is none it returns the bounds of a new one, with no Name.
 // That has whole widths of a handover where it can, and lies within one width of the last merge.
-func (k *Keeper) windowAt(c *catalog.Catalog, points strip.Bounds) []segment {
-	narrow, wide := k.ages.widths[0], k.ages.widest()
+func (im *Importer) windowAt(c *catalog.Catalog, points strip.Bounds) []segment {
+	narrow, wide := im.keeper.ages.widths[0], im.keeper.ages.widest()
 	hole := segment{
 		From: max(point.AlignDown(points.From, narrow), c.RetainedFrom),
 		To:   min(point.AlignDown(points.To-1, narrow)+narrow, point.AlignDown(points.From, wide)+wide, c.Below),
@@ -132,9 +133,9 @@ func (k *Keeper) firstMeter(l *objstore.Labour, s segment, start string) (string
 
 // worthDividing reports whether some points look like one of a series of files that each fill a little of a window's time: they are
 // many for that time, and not a few corrections.
-func (k *Keeper) worthDividing(window []segment, points strip.Bounds) bool {
+func (im *Importer) worthDividing(window []segment, points strip.Bounds) bool {
 	length, has := window[0].To-window[0].From, catalog.UsageOf(window)
-	share := length / max(points.To-points.From, k.ages.widths[0])
-	return share >= minFanIn && points.Points*share*minFanIn >= max(has.Points, k.tier.minBesideRows*minFanIn) &&
+	share := length / max(points.To-points.From, im.keeper.ages.widths[0])
+	return share >= minFanIn && points.Points*share*minFanIn >= max(has.Points, im.keeper.tier.minBesideRows*minFanIn) &&
 		has.Rows <= maxDividedRows
 }

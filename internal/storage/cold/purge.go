@@ -11,21 +11,29 @@ import (
 // promptPurgeRows is up to how many summaries are purged without a pause. That is a few minutes of work.
 const promptPurgeRows = 1 << 30
 
+// purger takes erased rows out of a group's segments.
+type purger struct {
+	keeper *Keeper
+	// due is when a large tier may have its next segment rewritten.
+	due time.Duration
+}
+
 // purgeSome rewrites the segment that has had erased rows for longest. A large tier goes at the pace that would cover all of it in half
 // of ages.scrub, so that each rewrite takes out the rows of many deletes, and backups have less to copy again.
-func (k *Keeper) purgeSome() (bool, error) {
+func (p *purger) purgeSome() (bool, error) {
+	k := p.keeper
 	c, now := k.catalog, k.tier.Runtime.Elapsed()
 	// A merge goes on to its end first, or a steady run of deletes would keep undoing it.
 	due := slices.DeleteFunc(slices.Clone(c.Segments), func(s segment) bool { return !c.Unpurged(s) || isMerging(c, s) || inDamagedWindow(c, s) })
 	prompt := catalog.UsageOf(due).Rows <= promptPurgeRows
-	if len(due) == 0 || !prompt && now < k.purgeDue {
+	if len(due) == 0 || !prompt && now < p.due {
 		return false, nil
 	}
 	s := slices.MinFunc(due, func(a, b segment) int { return cmp.Compare(a.Erased, b.Erased) })
 	return k.withUploadTurn(func() (bool, error) {
 		err := k.purgeSegment(s)
 		if !k.catalog.InBucket(s.Name) && !prompt {
-			k.purgeDue = now + time.Duration(float64(k.ages.scrub/2)*float64(s.Rows)/float64(c.Usage().Rows))
+			p.due = now + time.Duration(float64(k.ages.scrub/2)*float64(s.Rows)/float64(c.Usage().Rows))
 		}
 		return true, err
 	})

@@ -43,10 +43,11 @@ func (r remake) next(c *catalog.Catalog) segment {
 }
 
 // findRemake looks now and then for what the bucket can still give of the damaged windows.
-func (k *Keeper) findRemake() (bool, error) {
+func (m *merger) findRemake() (bool, error) {
+	k := m.keeper
 	now, damaged := k.tier.Runtime.Elapsed(), k.catalog.Usage().Damaged
-	k.search.damaged = min(k.search.damaged, damaged)
-	if damaged == 0 || k.remake.stands(k.catalog) || now < k.search.due && damaged == k.search.damaged {
+	m.search.damaged = min(m.search.damaged, damaged)
+	if damaged == 0 || m.remake.stands(k.catalog) || now < m.search.due && damaged == m.search.damaged {
 		return false, nil
 	}
 	held, err := k.tier.InventoryOf(k.folder)
@@ -54,36 +55,37 @@ func (k *Keeper) findRemake() (bool, error) {
 		return false, err
 	}
 	var standIns []standIn
-	k.remake = remake{}
+	m.remake = remake{}
 	for _, window := range windowsOf(k.catalog.Segments) {
 		if catalog.UsageOf(window).Damaged == 0 {
 			continue
 		}
-		former := k.formerSources(window, &held)
+		former := m.formerSources(window, &held)
 		if former.window != nil {
 			standIns = append(standIns, former)
 		}
-		if k.remake.window == nil && !slices.Contains(k.search.failed, window[0].Name) && former.whole() {
-			k.remake = remake{window: window, sources: former.sources}
+		if m.remake.window == nil && !slices.Contains(m.search.failed, window[0].Name) && former.whole() {
+			m.remake = remake{window: window, sources: former.sources}
 		}
 	}
-	k.standIns.Store(&standIns)
-	if k.search.due = 0; k.remake.window == nil {
-		k.search = search{due: now + k.ages.sweep, damaged: damaged}
+	m.standIns.Store(&standIns)
+	if m.search.due = 0; m.remake.window == nil {
+		m.search = search{due: now + k.ages.sweep, damaged: damaged}
 	}
-	return k.remake.window != nil, nil
+	return m.remake.window != nil, nil
 }
 
 // dropBadRemake gives the remake up for a while, if the failure of a merge shows that its sources are damaged too.
-func (k *Keeper) dropBadRemake(failure error) error {
-	if errors.Is(failure, objstore.ErrDamaged) && k.remake.stands(k.catalog) {
-		k.remake, k.search.failed = remake{}, append(k.search.failed, k.remake.window[0].Name)
+func (m *merger) dropBadRemake(failure error) error {
+	if errors.Is(failure, objstore.ErrDamaged) && m.remake.stands(m.keeper.catalog) {
+		m.remake, m.search.failed = remake{}, append(m.search.failed, m.remake.window[0].Name)
 	}
 	return failure
 }
 
 // formerSources returns what the last manifest from before a window had in its time, unless the points of that time have changed since.
-func (k *Keeper) formerSources(window []segment, held *objstore.Inventory) standIn {
+func (m *merger) formerSources(window []segment, held *objstore.Inventory) standIn {
+	k := m.keeper
 	earlier := slices.DeleteFunc(slices.Clone(held.Manifests), func(o objstore.Object) bool {
 		return o.Revision >= window[0].Revision() || !k.catalog.Committed(o.Stamp) && !k.catalog.Forgot(o.Stamp)
 	})

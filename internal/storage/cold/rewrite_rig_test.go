@@ -134,8 +134,8 @@ func (r *editRig) nextEdit() uint64 {
 // try gives a piece some steps, and reports whether it ended.
 func (r *editRig) try(points readings, replace uint64, steps int) (tally strip.Tally, ended bool, failure error) {
 	piece := &Piece{Parts: points.parts(), Replace: replace, Ended: func(t strip.Tally, err error) { tally, ended, failure = t, true, err }}
-	r.keeper.Import(piece)
-	defer r.keeper.Withdraw(piece)
+	r.keeper.Importer().Import(piece)
+	defer r.keeper.Importer().Withdraw(piece)
 	for ; steps > 0 && !ended; steps-- {
 		r.Seal()
 		_, _ = r.keeper.Step()

@@ -224,7 +224,7 @@ func TestSegmentsOfEarlierReleasesTakeEdits(t *testing.T) {
 		})
 		untile(r.Rig)
 		r.lead()
-		r.keeper.rewriteDue = sched.Forever
+		r.keeper.merger.rewriteDue = sched.Forever
 		if tally := r.commit(maps.Clone(r.want), 0); len(tally.Refused) > 0 || slices.ContainsFunc(r.Applied.Segments, tiled) {
 			r.T.Fatalf("a repeat gave %+v", tally)
 		}

@@ -1,6 +1,7 @@
 package cold
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -15,6 +16,19 @@ const (
 	// Damaged segments are read again after recheckPause, or after recheckRest times as long as that took.
 	recheckPause, recheckRest = 20 * time.Second, 10
 )
+
+// scrubber reads a group's objects back at a slow pace, so that damage is found before a query needs them.
+type scrubber struct {
+	keeper *Keeper
+
+	// The scrub of the segments goes on at this segment and meter, once it is due.
+	segment, meter string
+	due            time.Duration
+	// lastCopy, modulo the number of mirrored copies, is the place of the one that was read last.
+	lastCopy   uint64
+	copyDue    time.Duration
+	recheckDue time.Duration
+}
 
 // verify reads back a segment that is in doubt.
 func (k *Keeper) verify(s segment) error {
@@ -44,8 +58,9 @@ func (k *Keeper) noteHealth(s segment, outcome error) error {
 }
 
 // recheck reads the damaged segments back now and then, since an operator may have restored them.
-func (k *Keeper) recheck() (_ bool, err error) {
-	if now := k.tier.Runtime.Elapsed(); now >= k.recheckDue && k.catalog.Usage().Damaged > 0 {
+func (sc *scrubber) recheck() (_ bool, err error) {
+	k := sc.keeper
+	if now := k.tier.Runtime.Elapsed(); now >= sc.recheckDue && k.catalog.Usage().Damaged > 0 {
 		for _, s := range catalog.FilesOf(k.catalog) {
 			if s.Damaged {
 				outcome := k.verify(s)
@@ -53,52 +68,82 @@ func (k *Keeper) recheck() (_ bool, err error) {
 			}
 		}
 		end := k.tier.Runtime.Elapsed()
-		k.recheckDue = end + min(k.ages.sweep, max(recheckPause, recheckRest*(end-now)))
+		sc.recheckDue = end + min(k.ages.sweep, max(recheckPause, recheckRest*(end-now)))
 	}
 	return false, err
 }
 
-type scrubPosition struct {
-	segment string
-	meter   string
-	due     time.Duration
-}
-
 // scrubSome reads back a little of the tier, at the pace that covers all of it in ages.scrub. Each Keeper starts
 // at a random segment, so that changes of leader do not favour the oldest.
-func (k *Keeper) scrubSome() (bool, error) {
-	at, segments, now := &k.scrub, catalog.FilesOf(k.catalog), k.tier.Runtime.Elapsed()
-	if len(segments) == 0 || at.due == 0 {
-		at.due = now + k.ages.sweep
+func (sc *scrubber) scrubSome() (bool, error) {
+	k := sc.keeper
+	segments, now := catalog.FilesOf(k.catalog), k.tier.Runtime.Elapsed()
+	if len(segments) == 0 || sc.due == 0 {
+		sc.due = now + k.ages.sweep
 	}
-	if now < at.due {
+	if now < sc.due {
 		return false, nil
 	}
-	i := slices.IndexFunc(segments, func(s segment) bool { return s.Name == at.segment })
+	i := slices.IndexFunc(segments, func(s segment) bool { return s.Name == sc.segment })
 	if i < 0 {
 		i = int(k.tier.Runtime.Rand() % uint64(len(segments)))
-		at.segment, at.meter = segments[i].Name, ""
+		sc.segment, sc.meter = segments[i].Name, ""
 	}
 	var points int64
 	var stop string
 	err := k.labour(k.ages.sweep, func(l *objstore.Labour) (err error) {
-		points, stop, err = l.Count(segments[i], at.meter, scrubPoints)
+		points, stop, err = l.Count(segments[i], sc.meter, scrubPoints)
 		return err
 	})
 	switch {
-	case !k.editor.Catalog().InBucket(at.segment):
+	case !k.editor.Catalog().InBucket(sc.segment):
 		return false, nil
 	case errors.Is(err, objstore.ErrDamaged):
 		err = errors.Join(err, k.noteHealth(segments[i], err))
 	case err != nil:
 		return false, err
 	}
-	if at.meter = stop; stop == "" {
-		at.segment = segments[(i+1)%len(segments)].Name
+	if sc.meter = stop; stop == "" {
+		sc.segment = segments[(i+1)%len(segments)].Name
 	}
-	at.due = now + time.Duration(float64(k.ages.scrub)*float64(points)/float64(max(1, k.catalog.Usage().Points)))
+	sc.due = now + time.Duration(float64(k.ages.scrub)*float64(points)/float64(max(1, k.catalog.Usage().Points)))
 	if segments[i].LabelVersion > 0 {
-		at.due = now + k.ages.sweep // Labels have no points to set the pace.
+		sc.due = now + k.ages.sweep // Labels have no points to set the pace.
+	}
+	return false, err
+}
+
+// scrubCopy reads one copy back, at the pace that covers them all in a hot retention. A corrupt one is made again, while
+// the stores still have its file.
+func (sc *scrubber) scrubCopy() (bool, error) {
+	k := sc.keeper
+	copies, now := k.catalog.OwnCopies(), k.tier.Runtime.Elapsed()
+	if len(copies) == 0 || sc.copyDue == 0 {
+		sc.copyDue = now + k.ages.sweep
+	}
+	if now < sc.copyDue {
+		return false, nil
+	}
+	var total int64
+	for _, copied := range copies {
+		total += copied.Bytes
+	}
+	// A new Keeper starts at a random one, so that changes of leader do not favour the oldest.
+	sc.lastCopy = cmp.Or(sc.lastCopy, k.tier.Runtime.Rand()>>1) + 1
+	copied := copies[sc.lastCopy%uint64(len(copies))]
+	verify := func() error {
+		return k.labour(k.ages.sweep, func(l *objstore.Labour) error { return l.VerifyCopy(copied) })
+	}
+	err := verify()
+	if errors.Is(err, objstore.ErrDamaged) {
+		err = verify() // Forgetting a copy forgets all later ones, so a garbled read must not do it.
+	}
+	sc.copyDue = now + time.Duration(float64(k.settings.HotRetention)*float64(copied.Bytes)/float64(max(1, total)))
+	switch {
+	case !k.editor.Catalog().InBucket(copied.Object):
+		return false, nil
+	case errors.Is(err, objstore.ErrDamaged):
+		return true, errors.Join(err, k.edit(catalog.Edit{Kind: catalog.Damaged, Inputs: []string{copied.Object}}))
 	}
 	return false, err
 }

@@ -34,7 +34,7 @@ func (s standIn) serves(sel point.Selector) bool {
 // Readable returns the catalog by which to read a selection: c, with stand-ins for its damaged windows where they serve. It may
 // be called from any task.
 func (k *Keeper) Readable(c *catalog.Catalog, sel point.Selector) *catalog.Catalog {
-	standIns := k.standIns.Load()
+	standIns := k.merger.standIns.Load()
 	if standIns == nil {
 		return c
 	}

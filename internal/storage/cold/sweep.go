@@ -16,6 +16,8 @@ import (
 // sweeper deletes what a catalog no longer names, once that catalog is a grace period old. An object that is
 // dead in one catalog is dead in all later ones, so a stale sweeper is safe.
 type sweeper struct {
+	keeper *Keeper
+
 	swept   uint64        // the revision of the last catalog whose dead objects are all gone
 	last    *listing      // of the last sweep, or nil if the next has to list the whole folder
 	wholeAt time.Duration // when a sweep last did
@@ -32,16 +34,17 @@ type sweeper struct {
 var errPaused = errors.New("the sweep has more to delete")
 
 // sweep needs no room in the bucket, so it frees a full one too.
-func (k *Keeper) sweep() (more bool, err error) {
-	undoing := k.confirmDeletion()
-	s, state, now := &k.sweeper, k.catalog, k.tier.Runtime.Elapsed()
+func (s *sweeper) sweep() (more bool, err error) {
+	k := s.keeper
+	undoing := s.confirmDeletion()
+	state, now := k.catalog, k.tier.Runtime.Elapsed()
 	if s.doubt || now-s.wholeAt >= k.ages.sweep {
 		s.last = nil
 	}
 	switch {
 	case s.next != nil && now-s.nextAt >= k.ages.grace:
 		var finished bool
-		finished, err = k.sweepBy(s.next)
+		finished, err = s.sweepBy(s.next)
 		if finished {
 			s.swept = s.next.Revision
 		}
@@ -49,7 +52,7 @@ func (k *Keeper) sweep() (more bool, err error) {
 			s.next, s.doubt = nil, false
 		}
 	case s.doubt:
-		_, err = k.sweepBy(&catalog.Catalog{})
+		_, err = s.sweepBy(&catalog.Catalog{})
 		s.doubt = err != nil
 	}
 	if s.next == nil && (state.Edition > s.swept || state.Edition > 0 && now-s.wholeAt >= k.ages.sweep) {
@@ -111,20 +114,21 @@ func (v *verdict) waits(o objstore.Object) bool {
 
 // sweepBy holds the bucket against k.catalog, and deletes what is dead in an earlier one. It reports whether
 // none of that is left.
-func (k *Keeper) sweepBy(earlier *catalog.Catalog) (finished bool, err error) {
+func (s *sweeper) sweepBy(earlier *catalog.Catalog) (finished bool, err error) {
+	k := s.keeper
 	if _, err := k.recognize(); err != nil {
 		return false, err
 	}
 	began := k.tier.Runtime.Elapsed()
-	held, err := k.list(earlier, k.sweeper.last)
+	held, err := s.list(earlier, s.last)
 	if err != nil {
 		return false, err
 	}
-	k.sweeper.last = &listing{owners: held.owners, open: held.open, newest: held.newest}
+	s.last = &listing{owners: held.owners, open: held.open, newest: held.newest}
 	if held.from == 0 && earlier.Revision > 0 {
-		k.sweeper.wholeAt = began
+		s.wholeAt = began
 	}
-	v, err := k.judge(earlier, held)
+	v, err := s.judge(earlier, held)
 	if err != nil {
 		return false, err
 	}
@@ -147,10 +151,10 @@ func (k *Keeper) sweepBy(earlier *catalog.Catalog) (finished bool, err error) {
 			continue
 		}
 		if k.tier.Runtime.Elapsed() > pauseAt {
-			return false, cmp.Or(k.noteMissing(held), errPaused)
+			return false, cmp.Or(s.noteMissing(held), errPaused)
 		}
 		if held.newest.Name != "" && o.Until > earlier.RetainedFrom {
-			err = k.deleteDead(o, held.newest)
+			err = s.deleteDead(o, held.newest)
 		} else {
 			err = k.tier.Bucket.Delete(o.Name)
 		}
@@ -168,11 +172,12 @@ func (k *Keeper) sweepBy(earlier *catalog.Catalog) (finished bool, err error) {
 			}
 		}
 	}
-	purged := k.purge(v)
-	return finished && purged, k.noteMissing(held)
+	purged := s.purgeVersions(v)
+	return finished && purged, s.noteMissing(held)
 }
 
-func (k *Keeper) judge(earlier *catalog.Catalog, held *listing) (*verdict, error) {
+func (s *sweeper) judge(earlier *catalog.Catalog, held *listing) (*verdict, error) {
+	k := s.keeper
 	if err := k.noteRivals(held.Manifests); err != nil {
 		return nil, err
 	}
@@ -181,9 +186,9 @@ func (k *Keeper) judge(earlier *catalog.Catalog, held *listing) (*verdict, error
 		return nil, err
 	}
 	v := &verdict{Keeper: k, by: earlier, held: held, contested: k.contested(), settled: k.settled(), lent: lent}
-	for _, s := range catalog.FilesOf(k.catalog) {
-		if s.Source == "" && (s.Damaged || held.lacks(s)) {
-			v.unsoundFrom = max(v.unsoundFrom, s.Revision())
+	for _, live := range catalog.FilesOf(k.catalog) {
+		if live.Source == "" && (live.Damaged || held.lacks(live)) {
+			v.unsoundFrom = max(v.unsoundFrom, live.Revision())
 		}
 	}
 	rebuilt := k.editor.RebuiltAt()
@@ -211,9 +216,10 @@ func (k *Keeper) judge(earlier *catalog.Catalog, held *listing) (*verdict, error
 }
 
 // noteMissing marks the segments and copies that a listing lacks. If k.catalog is stale, those that were swept are no longer live.
-func (k *Keeper) noteMissing(held *listing) error {
-	missing := slices.DeleteFunc(slices.Concat(catalog.FilesOf(k.catalog), k.catalog.Merging), func(s segment) bool {
-		return s.Damaged || !held.lacks(s)
+func (s *sweeper) noteMissing(held *listing) error {
+	k := s.keeper
+	missing := slices.DeleteFunc(slices.Concat(catalog.FilesOf(k.catalog), k.catalog.Merging), func(live segment) bool {
+		return live.Damaged || !held.lacks(live)
 	})
 	names := catalog.Names(missing)
 	for _, copied := range k.catalog.OwnCopies() {
@@ -227,8 +233,9 @@ func (k *Keeper) noteMissing(held *listing) error {
 	return k.edit(catalog.Edit{Kind: catalog.Damaged, Inputs: names})
 }
 
-// purge removes what a bucket with versions has kept of deleted objects. If it cannot, Health says why.
-func (k *Keeper) purge(v *verdict) (done bool) {
+// purgeVersions removes what a bucket with versions has kept of deleted objects. If it cannot, Health says why.
+func (s *sweeper) purgeVersions(v *verdict) (done bool) {
+	k := s.keeper
 	versioned, ok := k.tier.Bucket.Bucket.(bucket.Versioned)
 	if !ok || v.by.Revision == 0 || v.held.from > 0 && !versioned.KeepsVersions() {
 		return true
