@@ -15,6 +15,9 @@ func (a Admin) BeginEdit(req cluster.EditRequest) (uint64, error) {
 	return command[uint64](a, rpc.KindBeginEdit, req)
 }
 
+// ContinueEdit tells control that an import or a replace is still getting calls.
+func (a Admin) ContinueEdit(number uint64) error { return order(a, rpc.KindContinueEdit, number) }
+
 // FinishEdit has control record that an import or a replace is done.
 func (a Admin) FinishEdit(number uint64) error { return order(a, rpc.KindFinishEdit, number) }
 

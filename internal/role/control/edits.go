@@ -16,6 +16,10 @@ type editor struct{ *leader }
 // serveEdits answers the requests about edits.
 func (s *Service) serveEdits() {
 	handle(s, rpc.KindBeginEdit, func(l *leader, req cluster.EditRequest) (uint64, error) { return editor{l}.begin(req) })
+	handle(s, rpc.KindContinueEdit, func(l *leader, number uint64) (none, error) {
+		l.editActivity.Note(number, l.rt.Elapsed())
+		return none{}, nil
+	})
 	handle(s, rpc.KindFinishEdit, func(l *leader, number uint64) (none, error) { return none{}, editor{l}.finish(number) })
 	handle(s, rpc.KindPurging, func(l *leader, _ none) (*cluster.PurgeReport, error) { return l.purging.Load(), nil })
 }
@@ -80,6 +84,11 @@ func (e editor) purgeLoop() {
 		e.purging.Store(found)
 		sched.Sleep(e.rt, pausePerStore*time.Duration(len(answers)))
 	}
+}
+
+func (e editor) failAbandoned(d *draft) error {
+	d.changeEdits(e.editActivity.FailAbandoned(d.view, e.rt.Elapsed()))
+	return nil
 }
 
 func expireEdits(d *draft) error {

@@ -9,6 +9,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+	"github.com/veltra-grid/wattshed/internal/role/control/editlog"
 	"github.com/veltra-grid/wattshed/internal/role/planner"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -37,7 +38,8 @@ type leader struct {
 	statusTurns, steerTurns sched.Pacer
 	loads                   loadLog
 	// purging says, by its number, why each delete was still purging in the last round.
-	purging atomic.Pointer[cluster.PurgeReport]
+	purging      atomic.Pointer[cluster.PurgeReport]
+	editActivity editlog.Activity
 
 	mu      sync.Mutex
 	reports map[string]heard

@@ -28,7 +28,7 @@ type Committed struct {
 // they drop the piece. With last set, the edit is done once the piece is.
 func (s *Service) Commit(id PieceID, staged int64, last bool) (Committed, error) {
 	// The answer to the last commit may have been lost.
-	edit, ended := s.edits().Running(id.Edit)
+	edit, ended := s.running(id.Edit)
 	if ended != nil && (edit == nil || edit.State != cluster.EditDone) {
 		return Committed{}, ended
 	}

@@ -39,12 +39,15 @@ type Service struct {
 type shared struct {
 	agent   *member.Agent
 	archive archive
+	reports reports
 	// ceded is set once the groups of the first scheme are known to have recorded the backdated one.
 	ceded atomic.Bool
 }
 
 // New returns the Service of a node, for a cluster with no tokens.
-func New(agent *member.Agent) *Service { return &Service{shared: &shared{agent: agent}} }
+func New(agent *member.Agent) *Service {
+	return &Service{shared: &shared{agent: agent, reports: reports{sent: map[uint64]time.Duration{}}}}
+}
 
 // As returns a Service whose calls bear an admin's token.
 func (s *Service) As(token string) *Service { return &Service{s.shared, token} }
@@ -68,7 +71,7 @@ func asJSON(call any) []byte {
 // Prepare makes the time before the cluster's oldest point ready for imports, unless it is. The sample has some of the ids that are
 // to come. Stage does this by itself, but has only its own points to go by.
 func (s *Service) Prepare(edit uint64, sample []string) error {
-	if _, err := s.edits().Running(edit); err != nil || s.ceded.Load() || s.agent.View().Settings.ColdURL == "" {
+	if _, err := s.running(edit); err != nil || s.ceded.Load() || s.agent.View().Settings.ColdURL == "" {
 		return err
 	}
 	view := s.agent.View()

@@ -61,7 +61,7 @@ var causes = [point.Outcomes]string{
 
 // Stage takes points of a piece, as strips in order of meter and time. Sending the same ones again stages them once.
 func (s *Service) Stage(id PieceID, strips []byte) (Staged, error) {
-	edit, err := s.edits().Running(id.Edit)
+	edit, err := s.running(id.Edit)
 	if err != nil {
 		return Staged{}, err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/replication/groupcall"
 	"github.com/veltra-grid/wattshed/internal/role/control/editlog"
 	"github.com/veltra-grid/wattshed/internal/role/importer"
 	"github.com/veltra-grid/wattshed/internal/role/query"
@@ -77,7 +78,30 @@ func leaderCall[Call, Answer any](s *Store, serve func(*machine, Call) (Answer, 
 	}
 }
 
+// serveStage answers a call with points. If an earlier attempt went unanswered, that may have stored any of them, so each refusal
+// becomes Unavailable. The sender then repeats its request, and gets the final outcomes.
 func (i imports) serveStage(req *rpc.Request) ([]byte, error) {
+	answer, err := i.stage(req)
+	if err != nil && rpc.CodeOf(err) != rpc.Overloaded {
+		return nil, err
+	}
+	doubted := groupcall.DoubtFrom(req.Body) != 0
+	switch {
+	case err != nil && doubted:
+		return groupcall.Doubted(nil, err)
+	case err != nil:
+		return nil, err
+	}
+	for place, outcome := range answer.Outcomes {
+		if doubted && !point.Outcome(outcome).Accepted() {
+			answer.Outcomes[place] = byte(point.Unavailable)
+		}
+	}
+	return json.Marshal(answer)
+}
+
+// stage stores a call's hot points, and stages its cold ones.
+func (i imports) stage(req *rpc.Request) (*importer.StageAnswer, error) {
 	m, body, err := i.leading(req)
 	if err != nil {
 		return nil, err
@@ -107,7 +131,7 @@ func (i imports) serveStage(req *rpc.Request) ([]byte, error) {
 		return nil, err
 	}
 	if times.From < d.coldBelow && view.Timeline.Backdating().Version == 0 && importer.Backdatable(view.Timeline, times.From) {
-		return json.Marshal(importer.StageAnswer{Unprepared: true})
+		return &importer.StageAnswer{Unprepared: true}, nil
 	}
 	if err := strip.Each(call.Strips, d.add); err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "%v", err)
@@ -118,7 +142,7 @@ func (i imports) serveStage(req *rpc.Request) ([]byte, error) {
 	if err := d.storeHot(m, edit); err != nil {
 		return nil, err
 	}
-	return json.Marshal(d.answer)
+	return &d.answer, nil
 }
 
 // placeStrips requires all of a call's points to belong to a group, and returns their time.

@@ -10,18 +10,20 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/sheet"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/hot"
 )
 
-// An attempt that went unanswered may lie in the log of a former leader, and the group may one day be rebuilt from that log. A line
-// that is refused now must be refused there too. So after such an attempt a conflict is final only if the value that it conflicts with,
-// its rival, was stored before the two logs can have parted.
+// An attempt that went unanswered may have stored its points, either in this log or in that of a former leader from which the group may
+// one day be rebuilt. So the retry may call a line a conflict only if the first attempt must have met the same cause: another value,
+// which is the line's rival, or an erasure. That holds if the cause was committed before the router's last acknowledgment.
 
 // vouchTime bounds the search of the log for rivals.
 const vouchTime = time.Second
 
 var errVouchTime = errors.New("the log has too many entries to search")
 
-// vouchForConflicts changes to Unavailable each Conflict of an encoded answer whose rival may be in the log from an index on.
+// vouchForConflicts changes to Unavailable each Conflict of an encoded answer whose cause may be in the log from an index on.
 func (m *machine) vouchForConflicts(bundles, encoded []byte, from uint64) {
 	answer, _ := batch.ReadAnswer(encoded)
 	if !bytes.Contains(answer.Outcomes, []byte{byte(point.Conflict)}) {
@@ -35,28 +37,12 @@ func (m *machine) vouchForConflicts(bundles, encoded []byte, from uint64) {
 			if job.Yield(); deadline.Left() <= 0 {
 				return errVouchTime
 			}
-			logged, err := m.pointsIn(data)
-			if err == nil {
-				doubted.withdraw(logged)
-			}
-			return err
+			return doubted.withdrawBy(data, m.engine)
 		})
 	}
 	if err != nil {
 		copy(answer.Outcomes, bytes.ReplaceAll(answer.Outcomes, []byte{byte(point.Conflict)}, []byte{byte(point.Unavailable)}))
 	}
-}
-
-// pointsIn returns the points that an entry offers, whether or not they were stored.
-func (m *machine) pointsIn(data []byte) (*batch.Points, error) {
-	points := new(batch.Points)
-	e, err := entry.Decode(data)
-	if live, ok := e.(entry.Points); ok {
-		err = live.Spread(points)
-	} else if late, ok := e.(entry.Posting); ok {
-		return m.engine.PostedBy(late)
-	}
-	return points, err
 }
 
 // conflicts holds the points of one call whose outcome is Conflict.
@@ -78,8 +64,36 @@ func newConflicts(bundles, outcomes []byte) (*conflicts, error) {
 	return c, err
 }
 
-// withdraw makes Unavailable each conflict that has a rival among some points.
-func (c *conflicts) withdraw(others *batch.Points) {
+// withdrawBy makes Unavailable each conflict that a log entry may have caused, whether or not the entry took effect.
+func (c *conflicts) withdrawBy(data []byte, engine *hot.Engine) error {
+	points := new(batch.Points)
+	e, err := entry.Decode(data)
+	if live, ok := e.(entry.Points); ok {
+		err = live.Spread(points)
+	} else if late, ok := e.(entry.Posting); ok {
+		points, err = engine.PostedBy(late)
+	} else if edit, ok := e.(entry.Edit); ok {
+		c.withdrawErased(catalog.DeletionsIn(edit.Encoded))
+	}
+	if err == nil {
+		c.withdrawRivalled(points)
+	}
+	return err
+}
+
+func (c *conflicts) withdrawErased(deletions []catalog.Deletion) {
+	for _, d := range deletions {
+		for _, meter := range d.Meters {
+			for _, i := range c.byMeter[meter] {
+				if time := c.call.Times[i]; d.From <= time && time < d.To {
+					c.outcomes[i] = byte(point.Unavailable)
+				}
+			}
+		}
+	}
+}
+
+func (c *conflicts) withdrawRivalled(others *batch.Points) {
 	own := make([]point.Value, max(c.call.Width(), others.Fields))
 	for other := range others.Len() {
 		for _, i := range c.byMeter[string(others.Meter(other))] {

@@ -75,15 +75,16 @@ const (
 	KindNarrowQuery // KindQuery on the main lane, while the bulk lane is cut
 	KindBeginEdit
 	KindFinishEdit
-	KindErase    // hide what this delete erases
-	KindLabels   // which version of the labels is current? Show these meters' rows
-	KindRelabel  // take this batch of an import of labels, or make the new version
-	KindPurged   // are the values of these deletes gone from your disk, and from the bucket?
-	KindPurging  // why is each delete still purging?
-	KindBackdate // deal the time before the oldest point over the groups
-	KindStage    // points of an import for a group's leader
-	KindPiece    // how many points of this piece have you staged? Commit them, or drop them
-	KindCede     // where does your oldest point lie? Note that the time before it is no longer yours
+	KindErase        // hide what this delete erases
+	KindLabels       // which version of the labels is current? Show these meters' rows
+	KindRelabel      // take this batch of an import of labels, or make the new version
+	KindPurged       // are the values of these deletes gone from your disk, and from the bucket?
+	KindPurging      // why is each delete still purging?
+	KindBackdate     // deal the time before the oldest point over the groups
+	KindStage        // points of an import for a group's leader
+	KindPiece        // how many points of this piece have you staged? Commit them, or drop them
+	KindCede         // where does your oldest point lie? Note that the time before it is no longer yours
+	KindContinueEdit // this import or replace is still getting calls
 	kindsEnd
 )
 

@@ -119,6 +119,7 @@ var rules = [1 << 8]rule{
 	KindMaintain:     {callers: anyNode, answerers: Control, order: true},
 	KindAcceptClocks: {callers: anyNode, answerers: Control, order: true},
 	KindBeginEdit:    {callers: anyNode, answerers: Control, order: true},
+	KindContinueEdit: {callers: anyNode, answerers: Control, order: true},
 	KindFinishEdit:   {callers: anyNode, answerers: Control, order: true},
 	KindBucket:       {callers: anyNode, answerers: Store, order: true},
 	KindColdHistory:  {callers: anyNode, answerers: Store, order: true},

@@ -17,6 +17,12 @@ var editBugs = []bug{
 	{"absorbing drops versions", directed(trialFolder, "TestEditsOutlastTheLossOfEveryDisk"), []edit{
 		{"storage/cold/absorb.go", "StoreLate(points, version)", "StoreLate(points, 0)"},
 	}},
+	{"a write that was stored and erased is a conflict", directed(trialFolder, "TestAWriteThatWasStoredAndThenErasedIsNoConflict"), []edit{
+		{"role/store/rivals.go", "d.From <= time && time < d.To", "time < d.From"},
+	}},
+	{"an import's conflict is final after an unanswered attempt", directed(trialFolder, "TestAnImportIsToldNoConflictAfterAnUnansweredAttempt"), []edit{
+		{"role/store/import.go", "if doubted && !point", "if false && !point"},
+	}},
 	{"a corrected value is called lost", directed(trialFolder, "TestSalvageNeitherUndoesNorLosesAnEdit"), []edit{
 		{"storage/hot/annex/precedence.go", "case !origin.Salvaged || offered.Most >= stored.Least:", "default:"},
 	}},

@@ -101,3 +101,11 @@ func (c *Catalog) Apply(encoded []byte, floor int64) (next *Catalog, answer []by
 	answer, _ = json.Marshal(result) // It cannot fail.
 	return next, answer, nil
 }
+
+// editIn decodes an edit without applying it. It returns the zero Edit for one that is malformed, or from the first release.
+func editIn(encoded []byte) (edit Edit) {
+	if e, err := unwrap(encoded); err != nil || e.ofFirstRelease() || json.Unmarshal(e.Body, &edit) != nil {
+		return Edit{}
+	}
+	return edit
+}

@@ -151,6 +151,9 @@ type Deletion struct {
 	To     int64    `json:"to"`
 }
 
+// DeletionsIn returns the deletions of an encoded edit. Only one of the kind Erase has any.
+func DeletionsIn(encoded []byte) []Deletion { return editIn(encoded).Deletions }
+
 // erase adds the erasures that the catalog lacks. It voids the postings that were compared without them.
 func erase(c *Catalog, e *Edit, floor int64) {
 	had := len(c.Erasures)

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"encoding/json"
 	"errors"
 	"slices"
 	"strings"
@@ -44,9 +43,8 @@ func (c *Catalog) ChangedFrom(floor int64) int64 {
 
 // Bodies returns the blocks that an encoded edit would add, with their bytes. Any other edit has none.
 func Bodies(encoded []byte) ([]Block, [][]byte) {
-	var edit Edit
-	e, err := unwrap(encoded)
-	if err != nil || e.ofFirstRelease() || json.Unmarshal(e.Body, &edit) != nil || edit.Kind != Add || len(edit.Bodies) != len(edit.Blocks) {
+	edit := editIn(encoded)
+	if edit.Kind != Add || len(edit.Bodies) != len(edit.Blocks) {
 		return nil, nil
 	}
 	return edit.Blocks, edit.Bodies
