@@ -61,9 +61,11 @@ type Keeper struct {
 	ages     ages
 	catalog  *catalog.Catalog
 
-	chores    []chore
-	uploading uint64 // the intent of the upload under way
-	copied    bool   // its summaries were all copied from other files
+	chores []chore
+	// handoverEnded is when the handovers last ended their turn.
+	handoverEnded time.Duration
+	uploading     uint64 // the intent of the upload under way
+	copied        bool   // its summaries were all copied from other files
 	// firstLook has the manifests of a new leader's first look at the bucket, until its first manifest or the end of that Step.
 	// A leader that may not last then needs no second look.
 	firstLook  *[]objstore.Object
@@ -95,7 +97,7 @@ func (t *Tier) NewKeeper(g Group, editor *catalog.Editor, scheduler *sched.Sched
 	k.chores = append(k.chores,
 		chore{name: "watch", run: k.watch, pressing: func() bool { return k.Health().Searching() }},
 		chore{name: "recovery", run: func() (bool, error) { return false, k.resume() }},
-		chore{name: "handover", run: k.handOver},
+		chore{name: "handover", run: k.handOverInTurn},
 		chore{name: "expiry", run: k.expire},
 		chore{name: "import", run: k.importer.importPieces, pressing: k.importer.Importing},
 		chore{name: "manifest", run: k.publish},
@@ -132,8 +134,7 @@ func (k *Keeper) Step() (worked bool, err error) {
 		if !k.editor.Leading() || k.tier.Runtime.Elapsed() < c.notBefore {
 			continue
 		}
-		k.settings, k.catalog = k.group.Settings(), k.editor.Catalog()
-		k.ages = agesOf(k.settings)
+		k.renew()
 		did, failure := c.run()
 		if failure != nil && !errors.Is(failure, catalog.ErrOvertaken) && !errors.Is(failure, errUnmarked) {
 			if c.pressing == nil || !c.pressing() {
@@ -146,6 +147,12 @@ func (k *Keeper) Step() (worked bool, err error) {
 	k.firstLook = nil
 	k.health.update(func(h *Health) { h.Refused = slices.ContainsFunc(k.chores, func(c chore) bool { return c.refused }) })
 	return worked, err
+}
+
+// renew reads the group's present settings and catalog.
+func (k *Keeper) renew() {
+	k.settings, k.catalog = k.group.Settings(), k.editor.Catalog()
+	k.ages = agesOf(k.settings)
 }
 
 // commit proposes an edit, renews k.catalog, and returns the revision that the edit made.

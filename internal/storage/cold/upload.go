@@ -9,11 +9,27 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 	"github.com/veltra-grid/wattshed/internal/storage/summary"
 )
+
+// handOverInTurn hands over the widths that are due, for as long as the other chores have had since its last turn. A backlog therefore gets
+// half of the Keeper's time. With one width for each turn, long merges and sweeps could keep the disks from ever catching up.
+func (k *Keeper) handOverInTurn() (worked bool, _ error) {
+	rt := k.tier.Runtime
+	turn := sched.After(rt, min(rt.Elapsed()-k.handoverEnded, k.ages.grace))
+	defer func() { k.handoverEnded = rt.Elapsed() }()
+	for ; !worked || turn.Left() > 0 && k.editor.Leading(); worked = true {
+		if did, err := k.handOver(); !did || err != nil {
+			return worked, err
+		}
+		k.renew()
+	}
+	return true, nil
+}
 
 // handOver makes the oldest sealed and aged width of hot time cold.
 func (k *Keeper) handOver() (bool, error) {
