@@ -103,7 +103,7 @@ func withPosted(source cursor) cursor {
 		for i, posted := range rows.Values[last] {
 			if posted != point.Missing {
 				out.Posted[i] = int64(posted.Float()) * catalog.PostedUnit
-				out.Edits[i] = int64(point.Version(rows.Values[last+1][i].Float()).Edit())
+				out.Edits[i] = int64(point.VersionOf(int64(rows.Values[last+1][i].Float()), 0).Edit())
 			}
 		}
 		return &out, err

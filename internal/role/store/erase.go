@@ -54,7 +54,7 @@ func metersOf(sel point.Selector, line *timeline.Timeline, group timeline.GroupI
 
 // claim commits the claims that some points of an import or a replace need.
 func (m *machine) claim(points *batch.Points, version point.Version) error {
-	if version == 0 {
+	if version.Edit() == 0 {
 		return nil
 	}
 	err := m.closeDue() // An empty group has no floor, and would claim all that an import sends.

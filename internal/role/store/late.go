@@ -241,7 +241,7 @@ func (m *machine) compareLate(calls []*lateCall, late *lateBatch, ahead []*annex
 		from, waits := view.TooOldBelow(), held
 		if c.salvaged {
 			from, waits = math.MinInt64, lacks
-		} else if c.version != 0 {
+		} else if c.version.Edit() != 0 {
 			from = math.MinInt64
 		}
 		if err := late.add(c, from, waits); err != nil {

@@ -12,10 +12,10 @@ var editBugs = []bug{
 		{"storage/catalog/manifest.go", "m.Posted, m.Edited", "m.Posted, Edited{}"},
 	}},
 	{"salvage drops versions", directed(trialFolder, "TestSalvageNeitherUndoesNorLosesAnEdit"), []edit{
-		{"role/store/recovery/salvage.go", "destination{p.Group, version}", "destination{p.Group, 0}"},
+		{"role/store/recovery/salvage.go", "destination{p.Group, version}", "destination{group: p.Group}"},
 	}},
 	{"absorbing drops versions", directed(trialFolder, "TestEditsOutlastTheLossOfEveryDisk"), []edit{
-		{"storage/cold/absorb.go", "StoreLate(points, version)", "StoreLate(points, 0)"},
+		{"storage/cold/absorb.go", "StoreLate(points, version)", "StoreLate(points, point.Version{})"},
 	}},
 	{"a write that was stored and erased is a conflict", directed(trialFolder, "TestAWriteThatWasStoredAndThenErasedIsNoConflict"), []edit{
 		{"role/store/rivals.go", "d.From <= time && time < d.To", "time < d.From"},

@@ -80,7 +80,7 @@ func (a *absorber) offerCopy(l *objstore.Labour, copied catalog.Copy, leave func
 	const fields = point.MaxFields // this node may not have heard of all that the copy has
 	waiting, count, values := map[point.Version]*batch.Points{}, 0, make([]point.Value, fields)
 	offer := func() (err error) {
-		for _, version := range slices.Sorted(maps.Keys(waiting)) {
+		for _, version := range slices.SortedFunc(maps.Keys(waiting), point.Version.Compare) {
 			if err == nil {
 				err = l.Aside(func() error { return a.offer(waiting[version], version, leave) })
 			}
@@ -107,7 +107,7 @@ func (a *absorber) offerCopy(l *objstore.Labour, copied catalog.Copy, leave func
 	if catalog.IsAnnex(copied.Name) {
 		err = l.ScanCopy(copied, 0, annex.Unpack(fields, add))
 	} else {
-		err = l.ScanCopy(copied, fields, func(series *point.Series) error { return add(series, 0) })
+		err = l.ScanCopy(copied, fields, func(series *point.Series) error { return add(series, point.Version{}) })
 	}
 	if err == nil || errors.Is(err, objstore.ErrDamaged) {
 		if failure := offer(); failure != nil {

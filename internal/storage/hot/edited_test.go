@@ -41,7 +41,7 @@ func (g *editedTrio) erase(meter string, from, to int64) {
 // offer posts rows of one origin as a store would, and returns their outcomes.
 func (g *editedTrio) offer(origin annex.Origin, rows ...row) []point.Outcome {
 	points, outcomes := batchOf(rows), make([]point.Outcome, len(rows))
-	if claims := g.leader.Claims(points, origin.Version); origin.Version != 0 && len(claims) > 0 {
+	if claims := g.leader.Claims(points, origin.Version); origin.Version.Edit() != 0 && len(claims) > 0 {
 		g.propose(catalog.Edit{Kind: catalog.AddClaims, Number: origin.Version.Edit(), Claims: claims})
 	}
 	snapshot := g.leader.Snapshot()
@@ -193,9 +193,12 @@ func TestWhichVersionOfAPointStands(t *testing.T) {
 		"lost corrections may come in any order": {[]offer{
 			{replace(4), loads(0, 8), point.Stored}, {salvaged(1, 1), loads(5, 5), point.Stored}, {salvaged(3, 3), loads(9, 9), point.Stored}, {salvaged(2, 2), loads(6, 6), point.Repeat},
 		}, []row{loads(9, 8)}},
-		"an order that is not known is a clash": {[]offer{
-			{replace(1), loads(5), point.Stored}, {replace(3), loads(0, 6), point.Stored}, {replace(4), loads(0, 0, 7), point.Stored}, {salvaged(2), loads(9, 2), point.Conflict},
-		}, []row{loads(5, 6, 7)}},
+		"a lost correction finds its place among three": {[]offer{
+			{replace(1), loads(5), point.Stored}, {replace(3), loads(0, 6), point.Stored}, {replace(4), loads(0, 0, 7), point.Stored}, {salvaged(2), loads(9, 2), point.Stored},
+		}, []row{loads(9, 6, 7)}},
+		"one that is superseded among three is not lost": {[]offer{
+			{replace(1), loads(0, 5), point.Stored}, {replace(3), loads(6), point.Stored}, {replace(4), loads(0, 0, 7), point.Stored}, {salvaged(2, 1), loads(9, 5), point.Repeat},
+		}, []row{loads(6, 5, 7)}},
 		"plain values still clash": {[]offer{{replace(4), loads(7), point.Stored}, {annex.Origin{Salvaged: true}, loads(1, 3), point.Conflict}}, []row{loads(7, 2)}},
 	} {
 		for _, floor := range []int64{40e9, 60e9} {
@@ -223,26 +226,5 @@ func TestWhichVersionOfAPointStands(t *testing.T) {
 				t.Errorf("%s, under a floor of %d: got %v, %v", name, floor, got, err)
 			}
 		}
-	}
-}
-
-// This is expected to fail. A version has no room for the rank of each field, so salvage cannot always tell that a correction has been
-// superseded, and then reports a clash. The stored values must be right all the same.
-func TestASupersededCorrectionIsNeverLost(t *testing.T) {
-	g := &editedTrio{lateTrio: newLateTrio(t)}
-	g.now = 70e9
-	g.raiseFloor(60e9)
-	for i, r := range []row{loads(0, 5), loads(9), loads(6), loads(0, 0, 7)} {
-		g.offer(annex.Origin{Version: point.ReplacedBy(uint64(1 + i))}, r)
-	}
-	outcome := g.offer(salvaged(2, 1), loads(9, 5))[0]
-	got, err := g.leader.read(everything)
-	if err := errors.Join(err, difference(got, []row{loads(6, 5, 7)})); err != nil {
-		t.Fatal(err)
-	}
-	if outcome == point.Conflict {
-		t.Skip("known issue: salvage would declare the second replace lost")
-	} else if outcome != point.Repeat {
-		t.Errorf("salvaging the second replace gives %v", outcome)
 	}
 }

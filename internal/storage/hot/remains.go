@@ -31,7 +31,7 @@ func (e *Engine) Remains(visit annex.Visit) (whole []string, _ error) {
 		if err == nil {
 			err = block.Remains(file.Source, file.Size, e.cfg.Fields, func(series *point.Series) error {
 				points += int64(len(series.Times))
-				return visit(series, 0)
+				return visit(series, point.Version{})
 			})
 		}
 		if disk.UnlessCorrupt(err) != nil {
@@ -67,7 +67,7 @@ func (e *Engine) Remains(visit annex.Visit) (whole []string, _ error) {
 			})
 		}
 		if err == nil {
-			err = reader.Remains(point.MaxFields, func(series *point.Series) error { return visit(series, 0) })
+			err = reader.Remains(point.MaxFields, func(series *point.Series) error { return visit(series, point.Version{}) })
 		}
 		if disk.UnlessCorrupt(err) != nil {
 			return nil, err

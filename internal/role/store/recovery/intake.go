@@ -25,7 +25,7 @@ func (s *Service) serveSalvage(req *rpc.Request) ([]byte, error) {
 		return nil, err
 	}
 	request := varint.Reader{Rest: body}
-	source, version := request.Uint(), point.Version(request.Uint())
+	source, version := request.Uint(), point.VersionOf(int64(request.Uint()), int64(request.Uint()))
 	e, _ := entry.Decode(request.Rest)
 	if _, ok := e.(entry.Refusals); ok {
 		return r.Commit(request.Rest, commitTimeout)
@@ -69,7 +69,7 @@ func (in *intake) take() error {
 	if !in.replica.HasRoom() || !view.HasRoom(m.group()) {
 		return in.takeWithoutRoom()
 	}
-	if in.version == 0 && slices.ContainsFunc(in.points.Times, func(time int64) bool { return time >= m.engine.Floor() }) {
+	if in.version.Edit() == 0 && slices.ContainsFunc(in.points.Times, func(time int64) bool { return time >= m.engine.Floor() }) {
 		if err := in.takeOpen(encoded); err != nil {
 			return err
 		}

@@ -42,7 +42,7 @@ func (m *Replica) RecordRefusals(index uint64, data, outcomes []byte, then func(
 		deadline := sched.After(m.rt, refusalTimeout)
 		_, err := m.replica.Commit(list, refusalTimeout)
 		if err != nil {
-			_, err = m.callSalvage(m.replica.Group, deadline.Left(), salvageRequest(fromLog, 0, list))
+			_, err = m.callSalvage(m.replica.Group, deadline.Left(), salvageRequest(fromLog, point.Version{}, list))
 		}
 		then(err == nil)
 	})

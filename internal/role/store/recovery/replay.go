@@ -58,7 +58,7 @@ func (r *replayer) Points(e entry.Points) error {
 	err := r.engine.Apply(points, r.outcomes)
 	for i := 0; r.surplus && err == nil && i < points.Len(); i++ {
 		if outcome := r.outcomes[i]; outcome == point.Stored || outcome == point.Conflict && (!r.exact || len(r.damaged) > 0) && !r.deferred {
-			err = r.offer(points.Partitions[i], points.Meter(i), points.Times[i], points.ValuesOf(i), 0)
+			err = r.offer(points.Partitions[i], points.Meter(i), points.Times[i], points.ValuesOf(i), point.Version{})
 		}
 	}
 	return err
@@ -104,7 +104,7 @@ func (r *replayer) Posting(e entry.Posting) error {
 
 func (r *replayer) offerAll(points *batch.Points) (err error) {
 	for i := 0; err == nil && i < points.Len(); i++ {
-		err = r.offer(points.Partitions[i], points.Meter(i), points.Times[i], points.ValuesOf(i), 0)
+		err = r.offer(points.Partitions[i], points.Meter(i), points.Times[i], points.ValuesOf(i), point.Version{})
 	}
 	return err
 }

@@ -49,8 +49,12 @@ const (
 )
 
 // salvageRequest returns the request that offers an entry, whose points have some version.
-func salvageRequest(source uint64, version point.Version, entry []byte) []byte {
-	return append(binary.AppendUvarint(binary.AppendUvarint(nil, source), uint64(version)), entry...)
+func salvageRequest(source uint64, version point.Version, entry []byte) (request []byte) {
+	first, second := version.Halves()
+	for _, n := range []uint64{source, uint64(first), uint64(second)} {
+		request = binary.AppendUvarint(request, n)
+	}
+	return append(request, entry...)
 }
 
 // A destination is where the points of one batch go, and their version.
@@ -240,7 +244,7 @@ func (v *salvager) compareCold() error {
 // scanOnTime offers and sends the points of some time that came on time.
 func (v *salvager) scanOnTime(snap *hot.Snapshot, from, to int64) error {
 	offer := v.offerFrom(from)
-	if err := block.Each(snap.ScanOnTime(point.Selector{From: from, To: to}), func(series *point.Series) error { return offer(series, 0) }); err != nil {
+	if err := block.Each(snap.ScanOnTime(point.Selector{From: from, To: to}), func(series *point.Series) error { return offer(series, point.Version{}) }); err != nil {
 		return err
 	}
 	return v.sendAll()
@@ -331,7 +335,7 @@ func (v *salvager) ownsFolded(view *cluster.View, meter []byte, stamp int64) boo
 
 func (v *salvager) sendAll() (err error) {
 	for _, to := range slices.SortedFunc(maps.Keys(v.waiting), func(a, b destination) int {
-		return cmp.Or(cmp.Compare(a.group, b.group), cmp.Compare(a.version, b.version))
+		return cmp.Or(cmp.Compare(a.group, b.group), a.version.Compare(b.version))
 	}) {
 		if err == nil {
 			err = v.send(to)

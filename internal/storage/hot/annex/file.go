@@ -180,7 +180,7 @@ func ByVersion(rows *point.Series, fields, width int, visit Visit) (err error) {
 func versionIn(rows *point.Series, fields, row int) point.Version {
 	first, second := rows.Values[fields+versionColumn][row], rows.Values[fields+laterVersionColumn][row]
 	if first == point.Missing {
-		return 0
+		return point.Version{}
 	}
 	return point.VersionOf(numberIn(first), numberIn(second))
 }

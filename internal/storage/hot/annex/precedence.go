@@ -157,7 +157,7 @@ func (s *standing) contest(row, values []point.Value, origin Origin) (taken poin
 		case wins || row[field] == point.Missing:
 			*stored, taken = offered, taken.With(field)
 		case !origin.Salvaged || offered.Most >= stored.Least:
-			return 0, 0, false
+			return 0, s.version, false
 		}
 	}
 	if version = s.version; ranks == before {
