@@ -68,7 +68,7 @@ var (
 	someLayouts = []string{
 		time.RFC3339, time.RFC3339Nano, time.DateTime, "2006-01-02 15:04:05-07", "2006-01-02 15:04:05.000-07:00", "02.01.2006 15:04", "1/2/2006 3:04 PM", "unix", "ms",
 	}
-	someHeaders = []string{"meter,time,load,voltage", "time,note,load,meter", "meter,time,field,value,unit", "meter,time,voltage,load,note,"}
+	someHeaders = []string{"meter,time,load,voltage", "time,note,load,meter", "meter,time,field,value,unit", "meter,time,voltage,load,note,", "time,number,meter,voltage"}
 	oddCells    = []string{
 		"", "?", "NaN", "-0", "-0.0", "1e3", "1,5", "1.250", "0.1234567891", "12345678901234567", ".5", "5.", " 7 ", `"8"`, `"a""b"`, `"open`, "'9", `="007"`,
 		"time", "meter", "null", "\ufeffm1", "é", "1234.0", "x\x00", "2026-10-25 24:00:00", "2026-10-20T24:10:00Z", "2026-10-20T10:61:00Z", "0001-01-01T00:00:00Z",

@@ -23,6 +23,8 @@ type plainTimes struct {
 	// lastText was read as lastNanos. It refers to the share that is being read.
 	lastText  string
 	lastNanos int64
+	// lastSecond is its second of the hour, or -1 unless it has the key of an hour.
+	lastSecond int64
 }
 
 type meaning struct {
@@ -67,12 +69,16 @@ func (t *plainTimes) read(text string) (nanos int64, ok bool) {
 	if text == t.lastText || text == "" {
 		return t.lastNanos, text != ""
 	}
+	if second := t.secondInLastHour(text); second >= 0 {
+		t.lastText, t.lastNanos, t.lastSecond = text, t.lastNanos+(second-t.lastSecond)*int64(time.Second), second
+		return t.lastNanos, true
+	}
 	if t.learnt.kind == epochs && t.learnt.format == "" {
 		if nanos, ok = unixTime(text); ok {
 			return nanos, true
 		}
 	}
-	within := t.setKey(text)
+	within, hourly := t.setKey(text)
 	if string(t.key) != t.last.key {
 		found := t.last.next
 		if found == nil || found.key != string(t.key) {
@@ -89,8 +95,31 @@ func (t *plainTimes) read(text string) (nanos int64, ok bool) {
 		}
 		t.last.next, t.last = found, found
 	}
-	t.lastText, t.lastNanos = text, t.last.nanos+within
+	if t.lastText, t.lastNanos, t.lastSecond = text, t.last.nanos+within, -1; hourly {
+		t.lastSecond = within / int64(time.Second)
+	}
 	return t.lastNanos, true
+}
+
+// The hour and the second of a time of ISO 8601 end after so many bytes.
+const hourEnd, secondEnd = len("2027-01-05T12"), len("2027-01-05T12:00:15")
+
+// secondInLastHour returns a text's second of the hour, if only that differs from the last text. Otherwise it returns -1.
+func (t *plainTimes) secondInLastHour(text string) int64 {
+	last := t.lastText
+	if t.lastSecond < 0 || len(text) != len(last) || text[:hourEnd] != last[:hourEnd] || text[secondEnd:] != last[secondEnd:] {
+		return -1
+	}
+	return secondOfHour(text)
+}
+
+// secondOfHour reads the minute and the second of a time of ISO 8601. It returns -1 if the text has none.
+func secondOfHour(text string) int64 {
+	minute, second := sexagesimal(text[14:]), sexagesimal(text[17:])
+	if text[hourEnd] != ':' || text[16] != ':' || min(minute, second) < 0 {
+		return -1
+	}
+	return 60*minute + second
 }
 
 // parse fails for every text once one has taught the reader something, since the Reader may learn otherwise from the rows before.
@@ -105,11 +134,10 @@ func (t *plainTimes) parse(text string) (nanos int64, ok bool) {
 }
 
 // setKey sets the key of a text, and returns how much later the text is than what the key means.
-func (t *plainTimes) setKey(text string) (nanos int64) {
-	const hourEnd, secondEnd = len("2027-01-05T12"), len("2027-01-05T12:00:15")
-	if len(text) >= secondEnd && text[4] == '-' && text[7] == '-' && text[hourEnd] == ':' && text[16] == ':' && text[11:hourEnd] < "24" && t.learnt.format == "" {
-		minute, second, rest := sexagesimal(text[14:]), sexagesimal(text[17:]), text[secondEnd:]
-		nanos = (60*minute + second) * int64(time.Second)
+func (t *plainTimes) setKey(text string) (nanos int64, hourly bool) {
+	if len(text) >= secondEnd && text[4] == '-' && text[7] == '-' && text[11:hourEnd] < "24" && t.learnt.format == "" {
+		second, rest := secondOfHour(text), text[secondEnd:]
+		nanos = second * int64(time.Second)
 		if len(rest) > 1 && rest[0] == '.' && isDigit(rest[1]) {
 			for unit := int64(time.Second); unit > 1 && len(rest) > 1 && isDigit(rest[1]); rest = rest[1:] {
 				unit /= 10
@@ -118,14 +146,14 @@ func (t *plainTimes) setKey(text string) (nanos int64) {
 			rest = rest[1:]
 		}
 		isOffset := len(rest) > 0 && len(rest) <= len("+01:00") && (rest[0] == '+' || rest[0] == '-' && text[10] == 'T' && !t.reader.dashStated)
-		if min(minute, second) >= 0 && (rest == "" || rest == "Z" || isOffset) {
+		if second >= 0 && (rest == "" || rest == "Z" || isOffset) {
 			// The marks between the two parts keep this key from being any whole text.
 			t.key = append(append(append(t.key[:0], text[:hourEnd]...), '\n', byte(len(text))), rest...)
-			return nanos
+			return nanos, true
 		}
 	}
 	t.key = append(t.key[:0], text...)
-	return 0
+	return 0, false
 }
 
 // sexagesimal returns the number from 00 to 59 with which a text begins, or -1.
