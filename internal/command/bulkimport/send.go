@@ -21,7 +21,6 @@ import (
 	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 	"github.com/veltra-grid/wattshed/internal/storage/strip"
 )
@@ -278,16 +277,16 @@ func (t *sliceTry) stage(ctx context.Context, s slice) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	codec := new(strip.Codec)
-	points := strip.Merge(s.parts, point.Selector{Keys: s.keys, From: math.MinInt64, To: math.MaxInt64}, func(meter []byte, time int64) {
+	clash := func(meter []byte, time int64) {
 		t.outcome.refuse(strip.RefusalAt(meter, []int64{time}, point.Conflict, strip.Clash))
-	})
-	err := block.Each(points, func(p *block.Columns) error {
-		t.body, t.weight = codec.Append(t.body, p, 0, len(p.Times)), t.weight+len(p.Times)
-		t.points += int64(len(p.Times))
-		t.sent.Add(int64(len(p.Times)))
-		if p.Times[len(p.Times)-1] >= t.hotFrom {
-			t.weight += (hotWeight - 1) * len(p.Times)
+	}
+	err := strip.MergeStrips(s.parts, s.keys, clash, func(next *strip.Strip) error {
+		points := next.Points()
+		t.body, t.weight = next.Append(t.body), t.weight+points
+		t.points += int64(points)
+		t.sent.Add(int64(points))
+		if next.Last >= t.hotFrom {
+			t.weight += (hotWeight - 1) * points
 		}
 		if len(t.body) < bodyBytes && t.weight < t.BatchPoints {
 			return nil

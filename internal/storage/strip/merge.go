@@ -15,10 +15,46 @@ import (
 // tangledRows is about how many rows of overlapping strips are sorted at a time.
 const tangledRows = 64 << 10
 
+// Strips of fewer than shortStrip points cost the servers more than it costs to join them.
+const shortStrip = 64
+
 // Merge returns the parts' points within a selector's Keys and time, each once, in pieces of up to column.MaxRows. Rows of one meter and
 // time make one point. Of two that give a field different values one is left out, and clash is told. The cursor holds a page of each
 // part that has begun and not ended.
 func Merge(parts []Part, sel point.Selector, clash func(meter []byte, time int64)) point.Cursor[block.Columns] {
+	return newMerge(parts, sel, clash)
+}
+
+// MergeStrips visits the points that Merge would give for some ids, as strips. A strip is valid only during its visit. One that overlaps no
+// other and is not short is passed on without being decoded.
+func MergeStrips(parts []Part, keys point.KeyRange, clash func(meter []byte, time int64), visit func(*Strip) error) error {
+	m := newMerge(parts, point.Selector{Keys: keys, From: math.MinInt64, To: math.MaxInt64}, clash)
+	for {
+		s, err := m.peek()
+		if err != nil {
+			return err
+		}
+		if s != nil && m.given == len(m.held.Times) && m.standsAlone(s) {
+			err = cmp.Or(visit(s), m.advance())
+		} else if points, failure := m.Next(); points != nil {
+			err = visit(m.codec.encode(points, 0, len(points.Times)))
+		} else {
+			return failure
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// standsAlone reports whether the first part's strip is worth keeping as it is. The next strip of any other part is a child of it in the heap.
+func (m *merge) standsAlone(s *Strip) bool {
+	return s.Points() >= shortStrip && !slices.ContainsFunc(m.heads[1:min(3, len(m.heads))], func(next *head) bool {
+		return next.First <= s.Last && bytes.Equal(next.Meter, s.Meter)
+	})
+}
+
+func newMerge(parts []Part, sel point.Selector, clash func(meter []byte, time int64)) *merge {
 	m := &merge{sel: sel, clash: clash}
 	for i, part := range parts {
 		part = slices.DeleteFunc(slices.Clone(part), func(p page) bool { return !p.touches(sel) })

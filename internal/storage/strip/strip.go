@@ -67,19 +67,25 @@ func Each(data []byte, visit func(*Strip) error) (err error) {
 type Codec struct {
 	columns column.Codec
 	points  column.Points
-	chunk   []byte
+	strip   Strip
 }
 
 // Append appends the strips of the points from index from up to to. Their times must rise.
 func (c *Codec) Append(dst []byte, points *block.Columns, from, to int) []byte {
-	for p := &c.points; from < to; from += len(p.Times) {
-		p.Times = p.Times[:0]
-		p.Extend(&points.Points, from, min(to, from+column.MaxRows))
-		p.Reduce()
-		c.chunk = c.columns.AppendPoints(c.chunk[:0], p)
-		dst = (&Strip{points.Meter, points.Partition, p.Times[0], p.Times[len(p.Times)-1], p.Fields, c.chunk}).Append(dst)
+	for ; from < to; from += column.MaxRows {
+		dst = c.encode(points, from, min(to, from+column.MaxRows)).Append(dst)
 	}
 	return dst
+}
+
+// encode returns the strip of up to column.MaxRows points, which is valid until the next call.
+func (c *Codec) encode(points *block.Columns, from, to int) *Strip {
+	p := &c.points
+	p.Times = p.Times[:0]
+	p.Extend(&points.Points, from, to)
+	p.Reduce()
+	c.strip = Strip{points.Meter, points.Partition, p.Times[0], p.Times[len(p.Times)-1], p.Fields, c.columns.AppendPoints(c.strip.Chunk[:0], p)}
+	return &c.strip
 }
 
 // Decode puts the strip's points into the memory of into, which then shares its Meter.

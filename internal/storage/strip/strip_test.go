@@ -109,6 +109,39 @@ func TestRowsInAnyOrderComeBackSortedAndOnce(t *testing.T) {
 	}
 }
 
+func TestMergedStripsAreTheMergedPoints(t *testing.T) {
+	for seed := range uint64(40) {
+		rng, f := rand.New(rand.NewPCG(seed, 0)), newFile(t)
+		var parts []Part
+		var sorter Sorter
+		for part := range 1 + rng.IntN(7) {
+			for meter := range 4 {
+				// Runs of up to 2,001 points begin at whole hundreds, so some share only one time.
+				first := 100 * rng.Int64N(30)
+				for i := range 1 + 100*rng.Int64N([]int64{3, 21}[meter%2]) {
+					sorter.Add(fmt.Append(nil, "m", meter), first+i, 1, []point.Value{point.FromDecimal(i+int64(part%2), 0)}, 0)
+				}
+			}
+			parts = append(parts, write(t, f, &sorter))
+		}
+		sel, clashes := point.Selector{Keys: point.KeyRange{Start: "m1"}, To: math.MaxInt64}, 0
+		want := cellsOf(t, Merge(parts, sel, func([]byte, int64) { clashes++ }))
+		var strips []byte
+		var last cell
+		err := MergeStrips(parts, sel.Keys, func([]byte, int64) { clashes-- }, func(s *Strip) error {
+			if string(s.Meter) < last.meter || string(s.Meter) == last.meter && s.First <= last.time {
+				return fmt.Errorf("%s at %d follows %v", s.Meter, s.First, last)
+			}
+			strips, last = s.Append(strips), cell{meter: string(s.Meter), time: s.Last}
+			return nil
+		})
+		merged, failure := f.Write(strips)
+		if err != nil || failure != nil || clashes != 0 || !maps.Equal(cellsOf(t, Merge([]Part{merged}, sel, nil)), want) {
+			t.Errorf("seed %d: the strips differ from the points, by %d clashes (%v, %v)", seed, clashes, err, failure)
+		}
+	}
+}
+
 func TestARowThatClashesIsLeftOutWhole(t *testing.T) {
 	one, two, f := point.FromDecimal(1, 0), point.FromDecimal(2, 0), newFile(t)
 	var s Sorter
