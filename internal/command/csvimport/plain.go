@@ -206,11 +206,9 @@ func (p *plainReader) split(text string) (length int) {
 	return length
 }
 
-// These words have the lowest and the highest bit of each byte.
-const ones, highs = 0x0101010101010101, 0x8080808080808080
-
 // cellEnd returns the index of the first delimiter or LF in a text that ends in an LF. It looks at eight bytes at a time.
 func cellEnd(text string, delimiter byte) (end int) {
+	const ones, highs = 0x0101010101010101, 0x8080808080808080
 	for ; end+8 <= len(text); end += 8 {
 		word := binary.LittleEndian.Uint64([]byte(text[end : end+8]))
 		a, b := word^ones*uint64(delimiter), word^ones*'\n'
@@ -227,11 +225,6 @@ func cellEnd(text string, delimiter byte) (end int) {
 // shortDecimal reads the decimal of up to 13 digits with which a text begins, which must end in an LF. Its length is 0 if there is none.
 func shortDecimal(text string, mark byte) (_ point.Value, length int) {
 	const longest = 13
-	if len(text) >= 8 && mark != 0 {
-		if value, length := decimalInWord(binary.LittleEndian.Uint64([]byte(text[:8])), mark); length > 0 {
-			return value, length
-		}
-	}
 	var mantissa int64
 	first, scale := 0, 0
 	if text[0] == '-' {
@@ -249,24 +242,6 @@ func shortDecimal(text string, mark byte) (_ point.Value, length int) {
 		return 0, 0
 	}
 	return point.FromDecimal(mantissa*int64(1-2*first), scale), length
-}
-
-// decimalInWord is shortDecimal for eight bytes of text, with no branch on the number of digits. Its length is 0 unless they begin with
-// digits, the mark, more digits and some other byte.
-func decimalInWord(word uint64, mark byte) (_ point.Value, length int) {
-	digits := word ^ ones*'0'
-	others := ((digits + ones*(0x80-10)) | digits) & highs
-	// The places of the first two bytes that are no digits, and the lengths below, count bits.
-	markAt, end := uint(bits.TrailingZeros64(others))&^7, uint(bits.TrailingZeros64(others&(others-1)))&^7
-	if end == 64 || markAt == 0 || end == markAt+8 || byte(word>>(markAt&63)) != mark {
-		return 0, 0
-	}
-	whole, fraction := uint64(1)<<(markAt&63)-1, end-markAt-8
-	digits = (digits&whole<<8 | digits&^(whole<<8|0xff)) << ((64 - end) & 63) // The mark is gone, and the last digit is in the top byte.
-	zeros := min(uint(bits.LeadingZeros64(digits))&^7, fraction)
-	pairs := digits << (zeros & 63) * (10<<8 | 1) >> 8 & 0x00ff00ff00ff00ff
-	fours := pairs * (100<<16 | 1) >> 16 & 0x0000ffff0000ffff
-	return point.FromReduced(int64(fours*(10_000<<32|1)>>32), int(fraction-zeros)/8), int(end / 8)
 }
 
 // fitsHabits reports whether the cells show nothing new about the file's widths.
