@@ -54,6 +54,13 @@ var scenarios = []struct {
 	{"a member is replaced, with no witness", model{configs: exchange(0), terms: 3, oldMember: a | b | d},
 		[]weakening{trustsOwnConfig, forgetsFormerVoter}},
 	{"a member is replaced", model{configs: exchange(x), terms: 2, records: 1, oldMember: a | b | d}, nil},
+	{"a learner gets ahead", model{configs: exchange(0), terms: 2, oldMember: a | b | d, lateSyncs: true, electable: true},
+		[]weakening{demandsLearners}},
+	{"a third member joins", model{configs: []config{{voters: a | b}, {voters: abc}}, terms: 3, writes: 1, oldMember: abc, lateSyncs: true},
+		[]weakening{ignoresLearners}},
+	{"a fourth member joins", model{
+		configs: []config{{voters: abc}, {voters: abc | d}}, terms: 2, writes: 1, oldMember: a | b | d, lateSyncs: true, electable: true,
+	}, []weakening{demandsLearners}},
 	{"five members", model{configs: []config{{voters: abc | d | e, witnesses: x}}, terms: 2, records: 1, oldMember: a | b}, nil},
 	{"a fourth member leaves", model{
 		configs: []config{{voters: abc | d, witnesses: x}, {voters: abc, former: d, witnesses: x}, {voters: abc, witnesses: x}}, terms: 2, records: 1, oldMember: a | b,

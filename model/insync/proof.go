@@ -17,6 +17,9 @@ func (m *model) prove(s *state, i int, yield func(step)) {
 			}
 		}
 		configs, floor := m.live(newest), newest.log.rank()
+		if p.role == unproven {
+			floor = s.bestLog(asked&^m.leftOut(s, i, asked) | only(i))
+		}
 		if m.weak == trustsOwnConfig {
 			configs = m.live(p)
 		}
@@ -29,6 +32,9 @@ func (m *model) prove(s *state, i int, yield func(step)) {
 		}
 		allAnswered := needed.within(asked|only(i)) || m.weak == onePeerProves && asked != 0
 		if p.role == unproven && (allAnswered || m.neverVoted(newest, i, asked, term)) || p.role == informed && m.witnessed(p, i, asked, configs) {
+			if m.electable && floor > s.bestLog(votersOf(m.configs)&^m.learners(s, peers)) {
+				yield(step{what: "demands a log that only a learner has, after asking", who: i, whom: asked, wrong: true})
+			}
 			yield(step{what: "has its proof from", who: i, whom: asked, next: m.begin(*s, i, term, floor)})
 		}
 	}
@@ -39,6 +45,41 @@ func (m *model) prove(s *state, i int, yield func(step)) {
 			yield(step{what: "asks", who: i, whom: only(j), next: n})
 		}
 	}
+}
+
+// bestLog returns the highest rank among the logs of some members.
+func (s *state) bestLog(of set) (rank uint8) {
+	for j := range of.each {
+		rank = max(rank, s.members[j].log.rank())
+	}
+	return rank
+}
+
+// learners returns the newcomers among some members that do not know of having a vote.
+func (m *model) learners(s *state, among set) (learners set) {
+	for j := range (among &^ m.configs[0].voters).each {
+		if !m.applied(&s.members[j]).voting().has(j) {
+			learners |= only(j)
+		}
+	}
+	return learners
+}
+
+// leftOut returns the learners whose logs a member's proof does not demand.
+func (m *model) leftOut(s *state, i int, asked set) set {
+	if m.weak == demandsLearners {
+		return 0
+	}
+	learners := m.learners(s, asked)
+	out := learners
+	for j := range learners.each {
+		for _, c := range m.live(&s.members[j]) {
+			if c.voting().has(j) && c.majority(learners|only(i)) && m.weak != ignoresLearners {
+				out &^= only(j)
+			}
+		}
+	}
+	return out
 }
 
 // neverVoted reports whether the peers that a member has asked, of which one has the newest log, show that it has never had a vote.

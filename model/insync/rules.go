@@ -26,6 +26,8 @@ const (
 	anyListCounts      weakening = "a witness counts with a record that was made for another list"
 	removedIsSource    weakening = "a peer that has been removed is believed"
 	ignoresPendingList weakening = "a leader writes to a list only once it knows that to be committed"
+	demandsLearners    weakening = "a proof demands the log of every learner"
+	ignoresLearners    weakening = "a proof demands the log of no learner"
 )
 
 // model is a scenario with its bounds.
@@ -35,6 +37,7 @@ type model struct {
 	writes, records       uint8
 	oldMember, oldWitness set  // the nodes whose disk may be the one that goes back
 	lateSyncs             bool // a leader sends entries before it has synced them, and may lose them
+	electable             bool // a proof must not demand a log that only a learner has
 	weak                  weakening
 }
 

@@ -94,6 +94,14 @@ func (g *group) witnessed() {
 	g.kill("c")
 }
 
+// learnerAhead makes member 4 a learner that has the longest log, and answers before member 2.
+func (g *group) learnerAhead(members ...durable.Membership) {
+	members[0].Learners = []uint64{4}
+	g.setMembers(members...)
+	g.answers[4].Log = Position{2, 40}
+	g.Delay("b", "a", false, 50*time.Millisecond)
+}
+
 var proofs = map[string]struct {
 	want   Proof // zero if there is none
 	script func(*group)
@@ -142,6 +150,11 @@ var proofs = map[string]struct {
 	"control has forgotten that voter": {Proof{2, Position{2, 30}}, func(g *group) {
 		g.setMembers(durable.Membership{Voters: []uint64{1, 2, 3}, Former: []uint64{5}})
 	}},
+	"a learner is ahead": {Proof{2, Position{2, 30}}, func(g *group) { g.learnerAhead(voters(1, 2, 3)) }},
+	"a learner is ahead, and may have taken a voter's place": {Proof{2, Position{2, 30}}, func(g *group) {
+		g.learnerAhead(voters(1, 2, 3), durable.Membership{Voters: []uint64{1, 2, 4}, Outgoing: []uint64{1, 2, 3}})
+	}},
+	"a learner is ahead, and may be the third voter": {Proof{2, Position{2, 40}}, func(g *group) { g.learnerAhead(voters(1, 2), voters(1, 2, 4)) }},
 	"a learner hears the leader and a majority": {Proof{2, Position{2, 30}}, func(g *group) {
 		g.setMembers(voters(2, 3, 4))
 		g.answers[3].Leads = true

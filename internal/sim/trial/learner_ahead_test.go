@@ -2,7 +2,6 @@ package trial
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -12,8 +11,8 @@ import (
 )
 
 // leaveLearnerAhead replaces one of three stores, and cuts the power of the other two when only the newcomer has synced the end
-// of a group's log. It returns the newcomer.
-func (t *trial) leaveLearnerAhead(group timeline.GroupID) *host {
+// of a group's log.
+func (t *trial) leaveLearnerAhead(group timeline.GroupID) {
 	stores := t.with(cluster.Store)
 	voters, learner := stores[:2], stores[2]
 	t.takeDown(learner, true)
@@ -39,7 +38,6 @@ func (t *trial) leaveLearnerAhead(group timeline.GroupID) *host {
 	for _, h := range voters {
 		h.keptDown--
 	}
-	return learner
 }
 
 func lastIndexOn(h *host, group timeline.GroupID) uint64 {
@@ -49,36 +47,11 @@ func lastIndexOn(h *host, group timeline.GroupID) uint64 {
 	return h.node.Host.Replica(group).Report().LastIndex
 }
 
-// This is expected to fail. The voters' proofs demand the learner's log, and a learner cannot be elected. An operator must be
-// able to end the wait with no loss all the same.
 func TestALearnerThatIsAheadOfTheVotersStopsNoElection(test *testing.T) {
-	stalled := false
 	play(test, witnessLayouts["no witness"], func(t *trial) {
 		t.awaitRecords()
 		t.check("a router", t.writeEverywhere())
-		group, via := t.groupOf(t.meters[0]).ID, t.hosts[0]
-		learner := t.leaveLearnerAhead(group)
-		t.Sleep(20 * time.Second)
-		if stalled = t.leading(group) == nil; stalled {
-			if max(lastIndexOn(t.hosts[0], group), lastIndexOn(t.hosts[1], group)) >= lastIndexOn(learner, group) {
-				t.Fail(errors.New("the group has no leader, though its learner is not ahead"))
-			}
-			if t.writeEverywhere() == nil {
-				t.Fail(errors.New("a group with no leader took a write"))
-			}
-			t.requireProblem("unreachable", "it has no leader")
-			t.takeDown(learner, false)
-			t.Sleep(10 * time.Second)
-			t.requireProblem("awaiting_proof", "--without "+learner.Name)
-			t.check(via.Name, t.goOnWithout(via, learner.Name))
-			learner.keptDown--
-		}
-		t.await("serving", recoveryLimit, func() error { return errors.Join(t.writeEverywhere(), t.readAll(), t.whole()) })
-		if lost := t.routersView().Lost(everything()); len(lost) > 0 {
-			t.Fail(fmt.Errorf("a loss is declared: %v", lost))
-		}
+		t.leaveLearnerAhead(t.groupOf(t.meters[0]).ID)
+		t.requireAllServed()
 	})
-	if stalled {
-		test.Skip("known issue: the group elected no leader until an operator recovered it")
-	}
 }
