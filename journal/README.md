@@ -173,3 +173,4 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [edge-losses](edge-losses.md) | What does a Writer do in an outage, and how does a cut export show through a proxy? |
 | [health](health.md) | How does the cluster know what its callers meet? |
 | [console](console.md) | How is load shown, and where does its history come from? |
+| [learner-ahead](learner-ahead.md) | Why did a group elect no leader while all its nodes ran? |
