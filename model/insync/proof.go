@@ -18,7 +18,7 @@ func (m *model) prove(s *state, i int, yield func(step)) {
 		}
 		configs, floor := m.live(newest), newest.log.rank()
 		if p.role == unproven {
-			floor = s.bestLog(asked&^m.leftOut(s, i, asked) | only(i))
+			floor = s.bestLog(asked&^m.leftOut(s, asked) | only(i))
 		}
 		if m.weak == trustsOwnConfig {
 			configs = m.live(p)
@@ -32,8 +32,8 @@ func (m *model) prove(s *state, i int, yield func(step)) {
 		}
 		allAnswered := needed.within(asked|only(i)) || m.weak == onePeerProves && asked != 0
 		if p.role == unproven && (allAnswered || m.neverVoted(newest, i, asked, term)) || p.role == informed && m.witnessed(p, i, asked, configs) {
-			if m.electable && floor > s.bestLog(votersOf(m.configs)&^m.learners(s, peers)) {
-				yield(step{what: "demands a log that only a learner has, after asking", who: i, whom: asked, wrong: true})
+			if m.electable && floor > s.bestLog(m.standing(s)|only(i)) {
+				yield(step{what: "demands a log that no voter has, after asking", who: i, whom: asked, wrong: true})
 			}
 			yield(step{what: "has its proof from", who: i, whom: asked, next: m.begin(*s, i, term, floor)})
 		}
@@ -55,31 +55,33 @@ func (s *state) bestLog(of set) (rank uint8) {
 	return rank
 }
 
-// learners returns the newcomers among some members that do not know of having a vote.
-func (m *model) learners(s *state, among set) (learners set) {
-	for j := range (among &^ m.configs[0].voters).each {
-		if !m.applied(&s.members[j]).voting().has(j) {
-			learners |= only(j)
+// standing returns the members that take themselves for voters.
+func (m *model) standing(s *state) (voters set) {
+	for j := range votersOf(m.configs).each {
+		if m.applied(&s.members[j]).voting().has(j) {
+			voters |= only(j)
 		}
 	}
-	return learners
+	return voters
 }
 
-// leftOut returns the learners whose logs a member's proof does not demand.
-func (m *model) leftOut(s *state, i int, asked set) set {
-	if m.weak == demandsLearners {
-		return 0
-	}
-	learners := m.learners(s, asked)
-	out := learners
-	for j := range learners.each {
-		for _, c := range m.live(&s.members[j]) {
-			if c.voting().has(j) && c.majority(learners|only(i)) && m.weak != ignoresLearners {
-				out &^= only(j)
-			}
+// leftOut returns those of the asked members whose logs a proof does not demand.
+func (m *model) leftOut(s *state, asked set) (out set) {
+	for j := range (asked &^ m.standing(s)).each {
+		live := m.live(&s.members[j])
+		learner := !m.configs[0].voters.has(j) && (!votersOf(live).has(j) || m.weak == ignoresPromoted)
+		removed := live[0].former.has(j) && (live[0].voters.size() >= 3 || m.weak == ignoresRemoved)
+		if learner && m.weak != demandsLearners || removed && m.weak != demandsRemoved {
+			out |= only(j)
 		}
 	}
 	return out
+}
+
+// withholds reports whether a leader keeps its log from a learner, since it holds a promotion that is not committed. Safety does not
+// rest on that, so the searches that check only safety withhold nothing.
+func (m *model) withholds(l *member, j int) bool {
+	return m.electable && m.weak != promotesEarly && !m.applied(l).voting().has(j) && votersOf(m.live(l)).has(j)
 }
 
 // neverVoted reports whether the peers that a member has asked, of which one has the newest log, show that it has never had a vote.

@@ -27,7 +27,10 @@ const (
 	removedIsSource    weakening = "a peer that has been removed is believed"
 	ignoresPendingList weakening = "a leader writes to a list only once it knows that to be committed"
 	demandsLearners    weakening = "a proof demands the log of every learner"
-	ignoresLearners    weakening = "a proof demands the log of no learner"
+	ignoresPromoted    weakening = "a proof leaves out a learner that has logged its promotion"
+	demandsRemoved     weakening = "a proof demands the log of every removed voter"
+	ignoresRemoved     weakening = "a proof demands the log of no removed voter"
+	promotesEarly      weakening = "a learner gets its promotion before that is committed"
 )
 
 // model is a scenario with its bounds.
@@ -37,7 +40,7 @@ type model struct {
 	writes, records       uint8
 	oldMember, oldWitness set  // the nodes whose disk may be the one that goes back
 	lateSyncs             bool // a leader sends entries before it has synced them, and may lose them
-	electable             bool // a proof must not demand a log that only a learner has
+	electable             bool // a proof must not demand a log that no voter has
 	weak                  weakening
 }
 
@@ -251,7 +254,7 @@ func (m *model) lead(s *state, i int, yield func(step)) {
 	l := &s.members[i]
 	followers := only(i)
 	for j := range (votersOf(m.configs) &^ only(i)).each {
-		if f := &s.members[j]; f.proven() && f.term <= l.term {
+		if f := &s.members[j]; f.proven() && f.term <= l.term && !m.withholds(l, j) {
 			followers |= only(j)
 			n := *s
 			f = &n.members[j]

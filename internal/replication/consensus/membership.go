@@ -3,6 +3,7 @@ package consensus
 import (
 	"encoding/binary"
 	"encoding/json"
+	"iter"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -48,6 +49,45 @@ func (c *memberChanges) settledRevision() uint64 {
 		return 0
 	}
 	return r.conf().Revision
+}
+
+// withholds reports whether a leader must drop a message, because its receiver could otherwise come to have the longest log and yet stand
+// for no election. The others' proofs might demand that log after a power cut, and none of them could then lead. So a learner gets its
+// promotion only once that is committed, and a voter is not told that its removal is. An exchange needs no such care for the leaver, since it
+// leaves enough voters for a proof to do without that log. The library takes the message for lost.
+func (c *memberChanges) withholds(m *pb.Message) bool {
+	if m.GetType() != pb.MsgApp && m.GetType() != pb.MsgHeartbeat {
+		return false
+	}
+	for _, e := range m.Entries {
+		if change, _ := confChangeOf(e); e.GetIndex() > m.GetCommit() && hasStep(change, pb.ConfChangeAddNode, m.GetTo()) {
+			return true
+		}
+	}
+	for change := range c.pending(m.GetCommit()) {
+		if _, exchange := change.EnterJoint(); !exchange && hasStep(change, pb.ConfChangeRemoveNode, m.GetTo()) {
+			return true
+		}
+	}
+	return false
+}
+
+func hasStep(change *pb.ConfChangeV2, kind pb.ConfChangeType, id uint64) bool {
+	return slices.ContainsFunc(change.GetChanges(), func(c *pb.ConfChangeSingle) bool { return c.GetType() == kind && c.GetNodeId() == id })
+}
+
+// pending yields the changes in the log, up to an index, that have yet to take effect here.
+func (c *memberChanges) pending(upTo uint64) iter.Seq[*pb.ConfChangeV2] {
+	return func(yield func(*pb.ConfChangeV2) bool) {
+		log := c.r.log
+		for index := max(c.r.committed, log.base) + 1; index <= min(upTo, log.last()); index++ {
+			if s := log.at(index); !s.ordinary() {
+				if change, _ := confChangeOf(&pb.Entry{Type: pb.EntryType(s.kind).Enum(), Data: s.data}); change != nil && !yield(change) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // confChangeOf decodes an entry that changes the membership. It returns nil for any other, and false for one that is malformed.
@@ -115,13 +155,9 @@ func (r *Replica) memberships() insync.Memberships {
 		return nil
 	}
 	all := insync.Memberships{r.conf()}
-	for index := max(r.committed, r.log.base) + 1; index <= r.log.last(); index++ {
-		if s := r.log.at(index); !s.ordinary() {
-			if change, _ := confChangeOf(&pb.Entry{Type: pb.EntryType(s.kind).Enum(), Data: s.data}); change != nil {
-				if next, ok := changed(all[len(all)-1], change); ok {
-					all = append(all, next)
-				}
-			}
+	for change := range r.changes.pending(r.log.last()) {
+		if next, ok := changed(all[len(all)-1], change); ok {
+			all = append(all, next)
 		}
 	}
 	return all

@@ -255,7 +255,7 @@ func (r *Replica) processReady(afterAck bool) {
 			case m.GetType() == pb.MsgStorageApply:
 				r.commit(m)
 			case afterAck && m.GetType() == pb.MsgApp && len(m.Entries) == 0 && r.Group != cluster.ControlGroup:
-			case r.peers.needless(m), r.rounds.spares(m, r.ticks, r.conf()), r.capacity.withholds(m, &r.peers):
+			case r.peers.needless(m), r.rounds.spares(m, r.ticks, r.conf()), r.capacity.withholds(m, &r.peers), r.changes.withholds(m):
 			default:
 				r.send(m)
 			}

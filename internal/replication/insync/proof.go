@@ -72,7 +72,7 @@ func (c Caller) Prove(own Answer, timeout time.Duration, thorough bool) (proof P
 		q = c.ask(own, places, timeout, inquiry.settled)
 	}
 	if found = q.allAnswered() || q.neverVoted(); found {
-		proof = Proof{q.term(), q.withoutLearners().newest().Log}
+		proof = Proof{q.term(), q.withoutBystanders().newest().Log}
 	}
 	if !found || thorough {
 		if other, ok := c.proveByWitnesses(q, timeout); ok && (!found || other.Log.Before(proof.Log)) {
@@ -116,24 +116,21 @@ func (q inquiry) newest() (newest Answer) {
 	return newest
 }
 
-// withoutLearners leaves out the peers that take themselves for learners. They stand for no election, so a proof that demanded
-// their logs might never be met. One may have been promoted without knowing it, though. So it stays in if it could have committed
-// an entry with only this replica and other learners, since no other disk need have that entry.
-func (q inquiry) withoutLearners() inquiry {
+// withoutBystanders leaves out the peers that stand for no election, since a proof that demanded their logs might never be met. It does
+// so only where some other peer has every committed entry that they have:
+//
+//   - A learner that has not logged its promotion has never counted toward a majority.
+//   - If a removed voter leaves three or more, every majority that it was part of has two of those. One of them is not this replica.
+func (q inquiry) withoutBystanders() inquiry {
 	kept := maps.Clone(q.answers)
 	maps.DeleteFunc(kept, func(peer uint64, a Answer) bool {
-		return q.learns(peer) && a.Members.all(func(m durable.Membership) bool {
-			return !slices.Contains(m.Voting(), peer) || !m.Majority(func(id uint64) bool { return id == q.self || q.learns(id) })
-		})
+		if len(a.Members) == 0 || slices.Contains(a.Members.Voters(), peer) {
+			return false
+		}
+		learns := slices.ContainsFunc(a.Members, func(m durable.Membership) bool { return slices.Contains(m.Learners, peer) })
+		return learns || slices.Contains(a.Members[0].Former, peer) && len(a.Members[0].Voters) >= 3
 	})
 	return inquiry{q.self, q.own, kept}
-}
-
-// learns reports whether a peer is a learner, as far as it knows.
-func (q inquiry) learns(peer uint64) bool {
-	members := q.answers[peer].Members
-	return slices.ContainsFunc(members, func(m durable.Membership) bool { return slices.Contains(m.Learners, peer) }) &&
-		!slices.Contains(members[0].Voting(), peer)
 }
 
 func (q inquiry) term() (term uint64) {

@@ -102,6 +102,13 @@ func (g *group) learnerAhead(members ...durable.Membership) {
 	g.Delay("b", "a", false, 50*time.Millisecond)
 }
 
+// removedAhead makes member 4 a voter that has just been removed, and has the longest log.
+func (g *group) removedAhead(members durable.Membership) {
+	members.Former = []uint64{4}
+	g.setMembers(members)
+	g.answers[4].Log = Position{2, 40}
+}
+
 var proofs = map[string]struct {
 	want   Proof // zero if there is none
 	script func(*group)
@@ -151,10 +158,9 @@ var proofs = map[string]struct {
 		g.setMembers(durable.Membership{Voters: []uint64{1, 2, 3}, Former: []uint64{5}})
 	}},
 	"a learner is ahead": {Proof{2, Position{2, 30}}, func(g *group) { g.learnerAhead(voters(1, 2, 3)) }},
-	"a learner is ahead, and may have taken a voter's place": {Proof{2, Position{2, 30}}, func(g *group) {
-		g.learnerAhead(voters(1, 2, 3), durable.Membership{Voters: []uint64{1, 2, 4}, Outgoing: []uint64{1, 2, 3}})
-	}},
-	"a learner is ahead, and may be the third voter": {Proof{2, Position{2, 40}}, func(g *group) { g.learnerAhead(voters(1, 2), voters(1, 2, 4)) }},
+	"a learner is ahead, and has logged its promotion": {Proof{2, Position{2, 40}}, func(g *group) { g.learnerAhead(voters(1, 2), voters(1, 2, 4)) }},
+	"a removed voter is ahead of three":                {Proof{2, Position{2, 30}}, func(g *group) { g.removedAhead(voters(1, 2, 3)) }},
+	"a removed voter is ahead of two":                  {Proof{2, Position{2, 40}}, func(g *group) { g.removedAhead(voters(1, 2)) }},
 	"a learner hears the leader and a majority": {Proof{2, Position{2, 30}}, func(g *group) {
 		g.setMembers(voters(2, 3, 4))
 		g.answers[3].Leads = true

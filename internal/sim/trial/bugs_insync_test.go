@@ -77,6 +77,12 @@ var insyncBugs = []bug{
 	{"the peer need not cover what is on its way", proofRule, []edit{
 		{"replication/insync/proof.go", "record.Leader == peer ||", "true ||"},
 	}},
+	{"a proof leaves out a learner that has logged its promotion", proofRule, []edit{
+		{"replication/insync/proof.go", "slices.Contains(a.Members.Voters(), peer)", "slices.Contains(a.Members[0].Voting(), peer)"},
+	}},
+	{"a proof leaves out any removed voter", proofRule, []edit{
+		{"replication/insync/proof.go", "len(a.Members[0].Voters) >= 3", "true"},
+	}},
 	{"a voter that has just been removed is not asked", proofRule, []edit{
 		{"replication/insync/proof.go", "\tif len(members) > 0 {\n\t\tneeded", "if false {\nneeded"},
 	}},

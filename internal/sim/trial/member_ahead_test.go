@@ -1,0 +1,102 @@
+package trial
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/test/breadth"
+)
+
+// awaitCopy returns as soon as a new member of a group has copied its checkpoint.
+func (t *trial) awaitCopy(h *host, group timeline.GroupID) {
+	for deadline := sched.After(t, time.Minute); deadline.Left() > 0; t.Sleep(100 * time.Microsecond) {
+		if h.up() && h.node.Host != nil && h.node.Host.Replica(group) != nil && h.node.Host.Replica(group).Report().LastIndex > 0 {
+			return
+		}
+	}
+	t.Fail(errors.New("the learner got no copy"))
+}
+
+// startWrite sends a write, and gives it time to reach the logs. It need not be acknowledged.
+func (t *trial) startWrite(router *host) {
+	t.Go(func() { _ = t.send(router, t.liveLines()) })
+	t.Sleep(50 * time.Millisecond)
+}
+
+// loseUnsynced cuts the power of some hosts, and starts them again. They then hear any other host before they hear each other,
+// so that its log is always among those that their proofs are made from.
+func (t *trial) loseUnsynced(hosts []*host) {
+	for _, h := range hosts {
+		t.takeDown(h, true)
+		for _, to := range hosts {
+			t.Delay(h.Addr, to.Addr, false, 20*time.Millisecond)
+		}
+	}
+	slowSyncs(time.Millisecond, hosts...)
+	for _, h := range hosts {
+		h.keptDown--
+	}
+}
+
+func TestALearnerThatIsAheadOfTheVotersStopsNoElection(test *testing.T) {
+	play(test, witnessLayouts["no witness"], func(t *trial) {
+		t.awaitRecords()
+		t.check("a router", t.writeEverywhere())
+		voters, learner := t.hosts[:2], t.hosts[2]
+		t.takeDown(learner, true)
+		t.Sleep(5 * time.Second)
+		learner.machine.Disk.Wipe()
+		learner.keptDown--
+		t.awaitCopy(learner, t.groupOf(t.meters[0]).ID)
+		slowSyncs(time.Minute, voters...)
+		for range 3 {
+			t.startWrite(voters[0])
+		}
+		t.loseUnsynced(voters)
+		t.requireAllServed()
+	})
+}
+
+// Only the newcomer or only the leaver syncs quickly, and all the others lose power at some step of the replacement.
+func TestAMemberThatIsAheadAsItJoinsOrLeavesStopsNoElection(test *testing.T) {
+	all := nodes(3, cluster.Control, cluster.Store, cluster.Router)
+	for _, layout := range []shape{all[:1], slices.Concat(all[:1], nodes(1, cluster.Store, cluster.Router)), all} {
+		for place, name := range []string{"leaver", "newcomer"} {
+			for writes := 2; writes < 24; writes += breadth.Of(10, 2) {
+				test.Run(fmt.Sprintf("the %s of %d, after %d writes", name, len(layout), writes), func(test *testing.T) {
+					test.Parallel()
+					play(test, layout, func(t *trial) {
+						t.replaceUnevenly(len(layout)-1+place, writes)
+						t.requireAllServed()
+					}, func(s *cluster.Settings) { s.Replicas = len(layout) })
+				})
+			}
+		}
+	}
+}
+
+// replaceUnevenly begins to replace the last host. After some writes, all but the host at one place lose what they have not synced.
+func (t *trial) replaceUnevenly(place, writes int) {
+	group, leaver := t.groupOf(t.meters[0]).ID, t.hosts[len(t.hosts)-1]
+	newcomer := t.addHost("", leaver.Roles...)
+	t.await("retiring a store", formLimit, func() error {
+		return t.ask(leaver, func() error { return leaver.node.Agent.Retire(leaver.Name) })
+	})
+	t.awaitCopy(newcomer, group)
+	others := t.where(func(h *host) bool { return h != t.hosts[place] })
+	for range writes {
+		slowSyncs(100*time.Millisecond, others...)
+		if h := t.leading(group); slices.Contains(others, h) {
+			slowSyncs(200*time.Millisecond, h) // so that entries are committed before it has synced them
+		}
+		t.startWrite(others[0])
+	}
+	t.loseUnsynced(others)
+	t.await("retiring the store", recoveryLimit, func() error { return t.askToRetire(leaver) })
+}
