@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/sim"
 	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
@@ -63,10 +64,49 @@ func TestALearnerThatIsAheadOfTheVotersStopsNoElection(test *testing.T) {
 	})
 }
 
+// replaceLastHost adds a host, and asks for the one before it to be retired.
+func (t *trial) replaceLastHost() (leaver, newcomer *host) {
+	leaver = t.hosts[len(t.hosts)-1]
+	newcomer = t.addHost("", leaver.Roles...)
+	t.await("retiring a store", formLimit, func() error {
+		return t.ask(leaver, func() error { return leaver.node.Agent.Retire(leaver.Name) })
+	})
+	return leaver, newcomer
+}
+
+var twoStores = slices.Concat(nodes(1, cluster.Control, cluster.Store, cluster.Router), nodes(1, cluster.Store, cluster.Router))
+
+// The leaver and the newcomer commit the removal. Their leader has yet to sync it, and so goes on sending to the leaver.
+func TestARemovedVoterThatIsAheadOfTheOthersStopsNoElection(test *testing.T) {
+	err := sim.Run(*firstSeed, func(w *sim.World) {
+		wire := &tripwire{}
+		t := shapedTrial(w, wire, twoStores, func(s *cluster.Settings) { s.Replicas = 2 })
+		t.await("a first write", formLimit, t.writeEverywhere)
+		group, leader, tripped := t.groupOf(t.meters[0]).ID, t.hosts[0], w.NewSignal()
+		wire.words, wire.act = fmt.Sprintf("node=%s group=%d voters=3", leader.Name, group), func() {
+			slowSyncs(time.Minute, leader)
+			tripped.Notify()
+		}
+		leaver, newcomer := t.replaceLastHost()
+		if !tripped.Wait(time.Minute) {
+			t.Fail(errors.New("the newcomer got no vote"))
+		}
+		t.Sleep(50 * time.Millisecond)
+		slowSyncs(time.Minute, newcomer)
+		t.startWrite(leader)
+		t.loseUnsynced([]*host{leader, newcomer})
+		t.await("retiring the store", recoveryLimit, func() error { return t.askToRetire(leaver) })
+		t.requireAllServed()
+	})
+	if err != nil {
+		test.Fatal(err)
+	}
+}
+
 // Only the newcomer or only the leaver syncs quickly, and all the others lose power at some step of the replacement.
 func TestAMemberThatIsAheadAsItJoinsOrLeavesStopsNoElection(test *testing.T) {
 	all := nodes(3, cluster.Control, cluster.Store, cluster.Router)
-	for _, layout := range []shape{all[:1], slices.Concat(all[:1], nodes(1, cluster.Store, cluster.Router)), all} {
+	for _, layout := range []shape{all[:1], twoStores, all} {
 		for place, name := range []string{"leaver", "newcomer"} {
 			for writes := 2; writes < 24; writes += breadth.Of(10, 2) {
 				test.Run(fmt.Sprintf("the %s of %d, after %d writes", name, len(layout), writes), func(test *testing.T) {
@@ -83,11 +123,8 @@ func TestAMemberThatIsAheadAsItJoinsOrLeavesStopsNoElection(test *testing.T) {
 
 // replaceUnevenly begins to replace the last host. After some writes, all but the host at one place lose what they have not synced.
 func (t *trial) replaceUnevenly(place, writes int) {
-	group, leaver := t.groupOf(t.meters[0]).ID, t.hosts[len(t.hosts)-1]
-	newcomer := t.addHost("", leaver.Roles...)
-	t.await("retiring a store", formLimit, func() error {
-		return t.ask(leaver, func() error { return leaver.node.Agent.Retire(leaver.Name) })
-	})
+	group := t.groupOf(t.meters[0]).ID
+	leaver, newcomer := t.replaceLastHost()
 	t.awaitCopy(newcomer, group)
 	others := t.where(func(h *host) bool { return h != t.hosts[place] })
 	for range writes {
