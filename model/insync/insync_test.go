@@ -54,8 +54,11 @@ var scenarios = []struct {
 	{"a member is replaced, with no witness", model{configs: exchange(0), terms: 3, oldMember: a | b | d},
 		[]weakening{trustsOwnConfig, forgetsFormerVoter}},
 	{"a member is replaced", model{configs: exchange(x), terms: 2, records: 1, oldMember: a | b | d}, nil},
-	{"a newcomer or a leaver gets ahead", model{configs: exchange(0), terms: 2, writes: 1, oldMember: a | b, lateSyncs: true, electable: true},
-		[]weakening{demandsLearners, demandsRemoved, promotesEarly}},
+	{"a newcomer gets ahead", model{configs: exchange(0), terms: 2, oldMember: a | b | d, lateSyncs: true, electable: true},
+		[]weakening{demandsLearners, promotesEarly}},
+	{"a leaver gets ahead", model{
+		configs: []config{{voters: abc | d}, {voters: abc, former: d}}, terms: 2, writes: 1, oldMember: a | b, lateSyncs: true, electable: true,
+	}, []weakening{demandsRemoved}},
 	{"a third member joins", model{configs: []config{{voters: a | b}, {voters: abc}}, terms: 3, writes: 1, oldMember: abc, lateSyncs: true},
 		[]weakening{ignoresPromoted}},
 	{"a third member gets ahead", model{
@@ -64,8 +67,6 @@ var scenarios = []struct {
 	{"a third member leaves", model{configs: []config{{voters: abc}, {voters: a | b, former: c}}, terms: 3, writes: 1, oldMember: abc, lateSyncs: true},
 		[]weakening{ignoresRemoved}},
 	{"a fourth member joins", model{configs: []config{{voters: abc}, {voters: abc | d}}, terms: 2, writes: 1, oldMember: a | b | d, lateSyncs: true}, nil},
-	{"X4 leaves", model{configs: []config{{voters: abc | d}, {voters: abc, former: d}, {voters: abc}}, terms: 2, writes: 1, oldMember: a | b | d, lateSyncs: true}, nil},
-	{"X exchange", model{configs: exchange(0), terms: 2, writes: 1, oldMember: a | b | d, lateSyncs: true}, nil},
 	{"five members", model{configs: []config{{voters: abc | d | e, witnesses: x}}, terms: 2, records: 1, oldMember: a | b}, nil},
 	{"a fourth member leaves", model{
 		configs: []config{{voters: abc | d, witnesses: x}, {voters: abc, former: d, witnesses: x}, {voters: abc, witnesses: x}}, terms: 2, records: 1, oldMember: a | b,

@@ -78,10 +78,13 @@ func (m *model) leftOut(s *state, asked set) (out set) {
 	return out
 }
 
-// withholds reports whether a leader keeps its log from a learner, since it holds a promotion that is not committed. Safety does not
-// rest on that, so the searches that check only safety withhold nothing.
+// withholds reports whether a leader keeps its log from a learner whose promotion is not committed, or from a member that it has removed.
+// Safety does not rest on that, so the searches that check only safety withhold nothing.
 func (m *model) withholds(l *member, j int) bool {
-	return m.electable && m.weak != promotesEarly && !m.applied(l).voting().has(j) && votersOf(m.live(l)).has(j)
+	if !m.electable || m.applied(l).voting().has(j) {
+		return false
+	}
+	return m.configs[0].voters.has(j) || votersOf(m.live(l)).has(j) && m.weak != promotesEarly
 }
 
 // neverVoted reports whether the peers that a member has asked, of which one has the newest log, show that it has never had a vote.

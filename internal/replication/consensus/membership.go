@@ -64,8 +64,16 @@ func (c *memberChanges) withholds(m *pb.Message) bool {
 			return true
 		}
 	}
-	for change := range c.pending(m.GetCommit()) {
-		if _, exchange := change.EnterJoint(); !exchange && hasStep(change, pb.ConfChangeRemoveNode, m.GetTo()) {
+	return c.removes(m.GetTo(), m.GetCommit())
+}
+
+// removesLeader reports whether a leader was elected with its own removal in its log. For the same reason, it must then add nothing to that log.
+func (c *memberChanges) removesLeader() bool { return c.removes(c.r.ID, c.r.termStart) }
+
+// removes reports whether a pending change up to an index removes a member, other than by an exchange.
+func (c *memberChanges) removes(id, upTo uint64) bool {
+	for change := range c.pending(upTo) {
+		if _, exchange := change.EnterJoint(); !exchange && hasStep(change, pb.ConfChangeRemoveNode, id) {
 			return true
 		}
 	}

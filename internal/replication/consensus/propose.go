@@ -24,6 +24,7 @@ func (r *Replica) Propose(data []byte, done func(result []byte, err error)) erro
 			err = r.notLeader()
 		case r.machine == nil || r.replaying():
 			// The answer would wait for the whole replay, even if another member led long before that.
+		case r.changes.removesLeader():
 		case r.acks.Full(size):
 			err = errBusy
 		case r.node.Propose(data) == nil: // it fails while leadership is being handed over

@@ -76,31 +76,66 @@ func (t *trial) replaceLastHost() (leaver, newcomer *host) {
 
 var twoStores = slices.Concat(nodes(1, cluster.Control, cluster.Store, cluster.Router), nodes(1, cluster.Store, cluster.Router))
 
-// The leaver and the newcomer commit the removal. Their leader has yet to sync it, and so goes on sending to the leaver.
+// awaitWords returns once a host has logged some words about a group. It calls act in the very moment of that.
+func (t *trial) awaitWords(wire *tripwire, h *host, group timeline.GroupID, words string, act func()) {
+	tripped := t.NewSignal()
+	wire.words, wire.act = fmt.Sprintf("node=%s group=%d %s", h.Name, group, words), func() {
+		act()
+		tripped.Notify()
+	}
+	if !tripped.Wait(time.Minute) {
+		t.Fail(fmt.Errorf("no line says %q", wire.words))
+	}
+}
+
 func TestARemovedVoterThatIsAheadOfTheOthersStopsNoElection(test *testing.T) {
 	err := sim.Run(*firstSeed, func(w *sim.World) {
 		wire := &tripwire{}
 		t := shapedTrial(w, wire, twoStores, func(s *cluster.Settings) { s.Replicas = 2 })
 		t.await("a first write", formLimit, t.writeEverywhere)
-		group, leader, tripped := t.groupOf(t.meters[0]).ID, t.hosts[0], w.NewSignal()
-		wire.words, wire.act = fmt.Sprintf("node=%s group=%d voters=3", leader.Name, group), func() {
-			slowSyncs(time.Minute, leader)
-			tripped.Notify()
-		}
+		group, leader := t.groupOf(t.meters[0]).ID, t.hosts[0]
 		leaver, newcomer := t.replaceLastHost()
-		if !tripped.Wait(time.Minute) {
-			t.Fail(errors.New("the newcomer got no vote"))
-		}
+
+		// The leaver and the newcomer commit the removal. Their leader has yet to sync it, and so goes on sending to the leaver.
+		t.awaitWords(wire, leader, group, "voters=3", func() { slowSyncs(time.Minute, leader) })
 		t.Sleep(50 * time.Millisecond)
 		slowSyncs(time.Minute, newcomer)
 		t.startWrite(leader)
 		t.loseUnsynced([]*host{leader, newcomer})
-		t.await("retiring the store", recoveryLimit, func() error { return t.askToRetire(leaver) })
-		t.requireAllServed()
+		t.requireRetirement(leaver)
 	})
 	if err != nil {
 		test.Fatal(err)
 	}
+}
+
+func TestALeaderThatCommitsItsOwnRemovalStopsNoElection(test *testing.T) {
+	err := sim.Run(*firstSeed, func(w *sim.World) {
+		wire := &tripwire{}
+		t := shapedTrial(w, wire, twoStores, func(s *cluster.Settings) { s.Replicas = 2 })
+		t.await("a first write", formLimit, t.writeEverywhere)
+		leaver, newcomer := t.replaceLastHost()
+		group, others := t.groupOf(t.meters[0]).ID, []*host{t.hosts[0], newcomer}
+
+		// Only the leaver syncs its removal, so it wins the next election.
+		t.awaitWords(wire, others[0], group, "voters=3", func() { slowSyncs(time.Minute, others...) })
+		t.Sleep(50 * time.Millisecond)
+		t.loseUnsynced(others)
+		t.awaitWords(wire, leaver, group, "term=", func() { slowSyncs(50*time.Millisecond, others...) })
+		t.Sleep(25 * time.Millisecond)
+		_ = leaver.node.Host.Replica(group).Propose(nil, func([]byte, error) {}) // It may refuse.
+		t.awaitWords(wire, leaver, group, "voters=2", func() {})
+		t.loseUnsynced(others)
+		t.requireRetirement(leaver)
+	})
+	if err != nil {
+		test.Fatal(err)
+	}
+}
+
+func (t *trial) requireRetirement(h *host) {
+	t.await("retiring "+h.Name, recoveryLimit, func() error { return t.askToRetire(h) })
+	t.requireAllServed()
 }
 
 // Only the newcomer or only the leaver syncs quickly, and all the others lose power at some step of the replacement.
@@ -113,7 +148,6 @@ func TestAMemberThatIsAheadAsItJoinsOrLeavesStopsNoElection(test *testing.T) {
 					test.Parallel()
 					play(test, layout, func(t *trial) {
 						t.replaceUnevenly(len(layout)-1+place, writes)
-						t.requireAllServed()
 					}, func(s *cluster.Settings) { s.Replicas = len(layout) })
 				})
 			}
@@ -135,5 +169,5 @@ func (t *trial) replaceUnevenly(place, writes int) {
 		t.startWrite(others[0])
 	}
 	t.loseUnsynced(others)
-	t.await("retiring the store", recoveryLimit, func() error { return t.askToRetire(leaver) })
+	t.requireRetirement(leaver)
 }
