@@ -120,7 +120,7 @@ func (q inquiry) newest() (newest Answer) {
 // so only where some other peer has every committed entry that they have:
 //
 //   - A learner that has not logged its promotion has never counted toward a majority.
-//   - If a removed voter leaves three or more, every majority that it was part of has two of those. One of them is not this replica.
+//   - If a removed voter leaves three or more, two of those have each entry that it helped to commit. One of them is not this replica.
 func (q inquiry) withoutBystanders() inquiry {
 	kept := maps.Clone(q.answers)
 	maps.DeleteFunc(kept, func(peer uint64, a Answer) bool {
