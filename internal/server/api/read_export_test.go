@@ -20,7 +20,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
-	"github.com/veltra-grid/wattshed/internal/server/parquetfile"
 )
 
 func TestParquetKeepsZeroApartFromMissing(t *testing.T) {
@@ -60,7 +59,7 @@ func TestParquetKeepsTheOrderOfRowsAcrossGroups(t *testing.T) {
 		Meter string   `parquet:"meter,optional"`
 		Load  *float64 `parquet:"load,optional"`
 	}](strings.NewReader(body), int64(len(body)))
-	if err != nil || len(got) != len(points) || len(body) < parquetfile.GroupBytes {
+	if err != nil || len(got) != len(points) || len(parquet.NewReader(strings.NewReader(body)).File().RowGroups()) < 2 {
 		t.Fatalf("%d rows came back in %d bytes: %v", len(got), len(body), err)
 	}
 	for i, row := range got {

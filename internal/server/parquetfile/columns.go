@@ -1,0 +1,90 @@
+package parquetfile
+
+import (
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/encoding/thrift"
+	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/veltra-grid/wattshed/internal/role/query"
+)
+
+// These columns follow those of the meter or the labels. Each field's mean follows, and then figuresPerField for each field.
+const (
+	timeColumn = iota
+	endColumn
+	countColumn
+	firstMeanColumn
+
+	figuresPerField = 4
+)
+
+var (
+	textType, timeType = parquet.String().Type(), parquet.Timestamp(parquet.Nanosecond).Type()
+
+	figureTypes = [...]parquet.Type{query.Number: parquet.DoubleType, query.Integer: parquet.Int(64).Type(), query.Flag: parquet.BooleanType, query.Word: textType}
+)
+
+// Columns says which a file has.
+type Columns struct {
+	Fields []string
+	// IDsOnly leaves only the meter, and Posted adds that time.
+	IDsOnly, Posted bool
+	// If Labelled is set, Labels take the place of the meter. Figures, if set, take that of the fields.
+	Labelled bool
+	Labels   []string
+	Figures  *query.Figures
+}
+
+func (c Columns) keys() []string {
+	if c.Labelled {
+		return c.Labels
+	}
+	return []string{"meter"}
+}
+
+// empty returns the file's columns in order, with no rows.
+func (c Columns) empty() (all []column) {
+	add := func(kind parquet.Type, names ...string) {
+		for _, name := range names {
+			all = append(all, column{name: name, kind: kind})
+		}
+	}
+	number, integer := figureTypes[query.Number], figureTypes[query.Integer]
+	add(textType, c.keys()...)
+	if !c.IDsOnly && (c.Figures == nil || c.Figures.Timed) {
+		add(timeType, "time", "end")
+	}
+	if c.Figures != nil {
+		for _, figure := range c.Figures.Columns {
+			add(figureTypes[figure.Kind], figure.Name)
+		}
+	} else if !c.IDsOnly {
+		add(integer, "count")
+		add(number, c.Fields...)
+		for _, name := range c.Fields {
+			add(integer, name+".count")
+			add(number, name+".min", name+".max", name+".sum")
+		}
+	}
+	if c.Posted {
+		add(timeType, "posted")
+	}
+	return all
+}
+
+// schemaOf describes some columns for a footer. Any cell may be null.
+func schemaOf(columns []column) []format.SchemaElement {
+	schema := []format.SchemaElement{{Name: "readings", NumChildren: thrift.New(int32(len(columns)))}}
+	for i := range columns {
+		c := &columns[i]
+		element := format.SchemaElement{Name: c.name, Type: thrift.New(c.physical()), RepetitionType: thrift.New(format.Optional)}
+		if logical := c.kind.LogicalType(); logical != nil {
+			element.LogicalType = *logical
+		}
+		if converted := c.kind.ConvertedType(); converted != nil {
+			element.ConvertedType.Set(*converted)
+		}
+		schema = append(schema, element)
+	}
+	return schema
+}

@@ -1,0 +1,102 @@
+package parquetfile
+
+import (
+	"math"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+)
+
+// addRows gives every column its cells of the first n rows of a run.
+func (w *Writer) addRows(r *query.Rows, n int, end func(start int64) int64) {
+	keys := len(w.layout.keys())
+	switch {
+	case w.layout.Labelled:
+		for i, value := range query.LabelValues(r.Meter) {
+			w.columns[i].repeatText(value, n)
+		}
+	case len(r.Meter) > 0:
+		w.columns[0].repeatText(r.Meter, n)
+	}
+	switch rest, figures := w.columns[keys:], w.layout.Figures; {
+	case w.layout.IDsOnly:
+	case figures != nil:
+		if figures.Timed {
+			addSpans(rest, r.Times[:n], end)
+			rest = rest[endColumn+1:]
+		}
+		for i, figure := range figures.Columns {
+			rest[i].addFigures(figure, r.Values[i][:n])
+		}
+	case r.Unheard():
+		rest[countColumn].repeat(0, n)
+	default:
+		if r.Raw() {
+			addPoints(rest, r, n)
+		} else {
+			w.addSummaries(rest, r, n, end)
+		}
+		if r.Posted != nil {
+			addWords(&rest[len(rest)-1], r.Posted[:n])
+		}
+	}
+	w.grouped += n
+	for i := range w.columns {
+		w.columns[i].addNulls(w.grouped - w.columns[i].cells)
+	}
+}
+
+func addSpans(columns []column, starts []int64, end func(start int64) int64) {
+	addWords(&columns[timeColumn], starts)
+	ends := columns[endColumn].extend(len(starts))
+	for i, start := range starts {
+		ends[i] = uint64(end(start))
+	}
+}
+
+func addPoints(columns []column, r *query.Rows, n int) {
+	addWords(&columns[timeColumn], r.Times[:n])
+	columns[countColumn].repeat(1, n)
+	for f, values := range r.Values {
+		columns[firstMeanColumn+f].addNumbers(values[:n])
+	}
+}
+
+func (w *Writer) addSummaries(columns []column, r *query.Rows, n int, end func(start int64) int64) {
+	addSpans(columns, r.Times[:n], end)
+	addWords(&columns[countColumn], r.Counts[:n])
+	w.means = slices.Grow(w.means[:0], n)[:n]
+	for f := range r.Fields {
+		field, figures := &r.Fields[f], columns[firstMeanColumn+len(r.Fields)+figuresPerField*f:]
+		for i := range w.means {
+			// A column only turns its Values into floats, so a mean need not be given its decimal form.
+			mean := query.Mean.Of(field, i)
+			if w.means[i] = point.Value(math.Float64bits(mean)); math.IsNaN(mean) {
+				w.means[i] = point.Missing
+			}
+		}
+		columns[firstMeanColumn+f].addNumbers(w.means)
+		addWords(&figures[0], field.Counts[:n])
+		for i, values := range [...][]point.Value{field.Min, field.Max, field.Sum} {
+			figures[1+i].addNumbers(values[:n])
+		}
+	}
+}
+
+func (c *column) addFigures(figure query.Figure, values []point.Value) {
+	if figure.Kind == query.Number {
+		c.addNumbers(values)
+		return
+	}
+	for _, v := range values {
+		switch n := int64(v.Float()); figure.Kind {
+		case query.Word:
+			c.repeatText([]byte(figure.Words[n]), 1)
+		case query.Flag:
+			c.repeat(min(uint64(n), 1), 1)
+		default:
+			c.repeat(uint64(n), 1)
+		}
+	}
+}
