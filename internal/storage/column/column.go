@@ -31,6 +31,7 @@ type Codec struct {
 	reader               bitReader
 	lists                [3][MaxRows]int64
 	codes, runs, escapes [MaxRows]uint64
+	large                [MaxRows]uint64
 	quotients            [2*MaxRows + 8]byte // the room beyond MaxRows spares a check of bounds
 	mixed                [MaxRows]point.Value
 

@@ -112,17 +112,14 @@ func (c *Codec) ReadOne(row int) point.Value {
 
 func (c *Codec) skipResiduals(n int) {
 	r := &c.reader
-	if !r.flag() {
-		return
-	}
-	if r.flag() {
-		r.round()
-	}
-	if n >= sparseFrom && r.flag() {
+	factor, sparse := r.readForm(n)
+	if sparse {
 		n = int(min(uint64(r.number()), uint64(n)))
 		r.skipRice(n)
 	}
-	r.skipRice(n)
+	if sparse || factor != 0 {
+		r.skipRice(n)
+	}
 }
 
 // skipRice passes n codes by counting the ones among their quotients, and those of them that follow capQuotient zeros.

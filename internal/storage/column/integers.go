@@ -87,22 +87,30 @@ func (c *Codec) writeSparse(codes []uint64) {
 	c.writeRice(codes[:found], codesUnion)
 }
 
-// readCodes reads n residuals, each of which is its code, unzigzagged, times the factor. If that is 0, the codes
-// are left as they were.
-func (c *Codec) readCodes(n int) (codes []uint64, factor int64) {
-	r, codes := &c.reader, c.codes[:n]
+// readForm begins n residuals. Each is its code, unzigzagged, times the factor. If that is 0, no codes follow.
+func (r *bitReader) readForm(n int) (factor int64, sparse bool) {
 	if !r.flag() {
-		return codes, 0
+		return 0, false
 	}
 	if factor = 1; r.flag() {
 		factor = r.round()
 	}
-	if n < sparseFrom || !r.flag() {
-		c.readRice(codes)
-	} else {
-		c.readSparse(codes)
+	return factor, n >= sparseFrom && r.flag()
+}
+
+// readCodes reads n residuals. If their factor is 0, the codes are left as they were.
+func (c *Codec) readCodes(n int) (codes []uint64, factor int64) {
+	factor, sparse := c.reader.readForm(n)
+	return c.readCodesOf(n, factor, sparse), factor
+}
+
+func (c *Codec) readCodesOf(n int, factor int64, sparse bool) []uint64 {
+	if sparse {
+		c.readSparse(c.codes[:n])
+	} else if factor != 0 {
+		c.readRice(c.codes[:n])
 	}
-	return codes, factor
+	return c.codes[:n]
 }
 
 // readSparse reads the members that are not zero into the front of codes, and then moves each to its place.
@@ -199,14 +207,19 @@ func zigzagSteps(codes []uint64, list []int64) (union uint64) {
 }
 
 func (c *Codec) readWalk(list []int64) {
-	if len(list) > 0 {
-		n := c.reader.number()
-		codes, factor := c.readCodes(len(list) - 1)
-		list[0], list = n, list[1:]
-		for i, code := range codes[:len(list)] {
-			n += varint.Unzigzag(code) * factor
-			list[i] = n
-		}
+	if len(list) == 0 {
+		return
+	}
+	n := c.reader.number()
+	list[0], list = n, list[1:]
+	factor, sparse := c.reader.readForm(len(list))
+	if factor == 1 && !sparse && len(list) > 0 {
+		c.readSteps(list, n)
+		return
+	}
+	for i, code := range c.readCodesOf(len(list), factor, sparse)[:len(list)] {
+		n += varint.Unzigzag(code) * factor
+		list[i] = n
 	}
 }
 

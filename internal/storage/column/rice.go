@@ -2,7 +2,11 @@ package column
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
+
+	"github.com/veltra-grid/wattshed/internal/data/bulk"
+	"github.com/veltra-grid/wattshed/internal/data/varint"
 )
 
 // A list of unsigned integers is Rice coded: each is split into its low bits and a quotient in unary. The
@@ -103,37 +107,79 @@ func (w *bitWriter) fixed(list []uint64, width uint) {
 	}
 }
 
-func (c *Codec) readRice(list []uint64) {
+// riceList is a list whose quotients have been decoded into the Codec.
+type riceList struct {
+	// A member is its quotient, followed by so many low bits. Those of the first start at lowAt in the input.
+	low, lowAt uint
+	// So many quotients are too large for a byte. Their indexes are in Codec.escapes, and they are in Codec.large.
+	large int
+}
+
+// openRice passes a list of n members, and decodes its quotients.
+func (c *Codec) openRice(n int) (list riceList) {
 	r := &c.reader
 	low := r.count(3, wordBits)
 	excess := r.count(4, 64-low)
-	quotients := c.readQuotients(len(list))
-	escapesAt, escapes := r.at, c.findEscapes(len(list))
-	if !r.has(uint(len(escapes))*excess + uint(len(list))*low) {
-		return
+	c.readQuotients(n)
+	in, at, escapes := r.in, r.at, c.findEscapes(n)
+	if !r.has(uint(len(escapes))*excess + uint(n)*low) {
+		return list
 	}
-	r.at += uint(len(escapes)) * excess
-	joinLowBits(list, quotients, r.in, r.at, low)
-	r.at += uint(len(list)) * low
-	for in, lowBits := r.in, mask(low); len(escapes) > 0; escapes, escapesAt = escapes[1:], escapesAt+excess {
-		list[escapes[0]] = field(in, escapesAt, excess)<<(low&63) | list[escapes[0]]&lowBits
+	for _, i := range escapes {
+		quotient := field(in, at, excess)
+		if c.quotients[i%MaxRows], at = byte(quotient), at+excess; quotient > math.MaxUint8 {
+			escapes[list.large], c.large[list.large] = i, quotient
+			list.large++
+		}
+	}
+	list.low, list.lowAt, r.at = low, at, at+uint(n)*low
+	return list
+}
+
+// member returns that at an index, given its quotient.
+func (l riceList) member(in []byte, i int, quotient uint64) uint64 {
+	return quotient<<(l.low&63) | load(in, l.lowAt+uint(i)*l.low)&(1<<(l.low&63)-1)
+}
+
+// inFours returns how many of n members can be decoded four to a load.
+func (l riceList) inFours(n int) int {
+	if l.low > wordBits/4 {
+		return 0
+	}
+	return n &^ 3
+}
+
+func (c *Codec) readRice(list []uint64) {
+	coded, in := c.openRice(len(list)), c.reader.in
+	i := coded.inFours(len(list))
+	for bulk.Join(list[:i], c.quotients[:], in, coded.lowAt, coded.low); i < len(list); i++ {
+		list[i] = coded.member(in, i, uint64(c.quotients[i]))
+	}
+	for n, i := range c.escapes[:coded.large] {
+		list[i] = coded.member(in, int(i), c.large[n])
 	}
 }
 
-// joinLowBits fills the list with each quotient followed by its low bits, which start at a position in the input.
-func joinLowBits(list []uint64, quotients, in []byte, at, low uint) {
-	// Multiplying is cheaper than shifting by a variable, and four members share one load.
-	lowBits, unit := mask(low), uint64(1)<<low
-	low &= 63
-	for ; len(list) >= 4 && len(quotients) >= 4 && low <= wordBits/4; list, quotients, at = list[4:], quotients[4:], at+4*low {
-		word := load(in, at)
-		list[0], word = uint64(quotients[0])*unit|word&lowBits, word>>low
-		list[1], word = uint64(quotients[1])*unit|word&lowBits, word>>low
-		list[2], word = uint64(quotients[2])*unit|word&lowBits, word>>low
-		list[3] = uint64(quotients[3])*unit | word&lowBits
-	}
-	for i := range list {
-		list[i], at = uint64(quotients[i])*unit|load(in, at)&lowBits, at+low
+// readSteps reads the zigzags of some steps, and sets the list to where each leads from n. This is one pass, since nearly every
+// value that is read comes this way.
+func (c *Codec) readSteps(list []int64, n int64) {
+	coded, in := c.openRice(len(list)), c.reader.in
+	for i, large := 0, 0; i < len(list); i, large = i+1, large+1 {
+		end := len(list)
+		if large < coded.large {
+			end = int(c.escapes[large])
+		}
+		if fours := coded.inFours(end - i); fours > 0 {
+			n, i = bulk.JoinSteps(list[i:i+fours], c.quotients[i:], in, coded.lowAt+uint(i)*coded.low, coded.low, n), i+fours
+		}
+		for ; i < end; i++ {
+			n += varint.Unzigzag(coded.member(in, i, uint64(c.quotients[i])))
+			list[i] = n
+		}
+		if i < len(list) {
+			n += varint.Unzigzag(coded.member(in, i, c.large[large]))
+			list[i] = n
+		}
 	}
 }
 
@@ -157,7 +203,7 @@ var unaryCodes = func() (table [256]unaryByte) {
 }()
 
 // readQuotients decodes n unary codes, a byte of input at a time.
-func (c *Codec) readQuotients(n int) []byte {
+func (c *Codec) readQuotients(n int) {
 	r, spare := &c.reader, uint32(0)
 	for done := uint(0); done < uint(n) && r.has(1); r.at += wordBits {
 		word, wanted := load(r.in, r.at), uint(n)-done
@@ -172,7 +218,6 @@ func (c *Codec) readQuotients(n int) []byte {
 		}
 	}
 	r.at = min(r.at, r.size+1)
-	return c.quotients[:n]
 }
 
 // onesInByte[n][b] is the length of byte b up to and including its one number n, counted from 0.
@@ -199,13 +244,18 @@ func throughOnes(word uint64, n uint) uint {
 
 // findEscapes returns the indexes of those of the first n quotients that stand for a larger one.
 func (c *Codec) findEscapes(n int) []uint64 {
-	const capped = capQuotient * 0x0101010101010101
-	found := c.escapes[:0]
+	const each, gather = 0x0101010101010101, 0x0102040810204080
+	found := 0
 	binary.LittleEndian.PutUint64(c.quotients[n:], 0)
-	for at := 0; at < n; at += 8 {
-		for word := binary.LittleEndian.Uint64(c.quotients[at:]) & capped; word != 0; word &= word - 1 {
-			found = append(found, uint64(at+bits.TrailingZeros64(word)/8))
+	// The end of each inner loop is hard to predict, so one takes the marks of 64 quotients.
+	for from := uint(0); from < uint(n); from += 64 {
+		var marks uint64
+		for at, end := from, min(from+64, uint(n)); at < end; at += 8 {
+			marks |= (binary.LittleEndian.Uint64(c.quotients[at%MaxRows:]) >> capLog & each) * gather >> 56 << (at % 64)
+		}
+		for ; marks != 0; marks, found = marks&(marks-1), found+1 {
+			c.escapes[uint(found)%MaxRows] = uint64(from) + uint64(bits.TrailingZeros64(marks))
 		}
 	}
-	return found
+	return c.escapes[:found]
 }

@@ -1,9 +1,6 @@
 package column
 
-import (
-	"github.com/veltra-grid/wattshed/internal/data/bulk"
-	"github.com/veltra-grid/wattshed/internal/data/varint"
-)
+import "github.com/veltra-grid/wattshed/internal/data/bulk"
 
 // RunningLimit is above the magnitude of any integer that a Running holds.
 const RunningLimit = 1 << 40
@@ -31,9 +28,8 @@ func (c *Codec) ReadRunning(into *Running) bool {
 		}
 	case r.flag():
 		into.Scale = int(r.bits(plainScaleBits))
-		first := r.number()
-		codes, factor := c.readCodes(c.rows - 1)
-		if into.Least, into.Greatest = addWalk(into.Sums[1:], first, codes, factor); into.Least > -RunningLimit && into.Greatest < RunningLimit {
+		c.readWalk(into.Sums[1 : c.rows+1])
+		if into.Least, into.Greatest = accumulate(into.Sums[1 : c.rows+1]); into.Least > -RunningLimit && into.Greatest < RunningLimit {
 			return true
 		}
 	}
@@ -41,14 +37,12 @@ func (c *Codec) ReadRunning(into *Running) bool {
 	return false
 }
 
-// addWalk sets the running sums of a walk, and returns its extremes.
-func addWalk(sums []int64, n int64, codes []uint64, factor int64) (least, greatest int64) {
-	sum := n
-	least, greatest, sums[0], sums = n, n, n, sums[1:][:len(codes)]
-	for i, code := range codes {
-		n += varint.Unzigzag(code) * factor
+// accumulate turns a list into its running sums, and returns its extremes.
+func accumulate(list []int64) (least, greatest int64) {
+	least, greatest, sum := list[0], list[0], int64(0)
+	for i, n := range list {
 		sum += n
-		sums[i], least, greatest = sum, min(least, n), max(greatest, n)
+		list[i], least, greatest = sum, min(least, n), max(greatest, n)
 	}
 	return least, greatest
 }
