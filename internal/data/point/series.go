@@ -24,6 +24,14 @@ type FieldSummaries struct {
 	Flows []Flow
 }
 
+// Append adds the figures of one more bucket.
+func (f *FieldSummaries) Append(count int64, least, greatest, sum Value) {
+	f.Counts = append(f.Counts, count)
+	f.Min = append(f.Min, least)
+	f.Max = append(f.Max, greatest)
+	f.Sum = append(f.Sum, sum)
+}
+
 // Cursor yields pieces in order of meter, then time. One meter may come as several pieces, none empty.
 type Cursor[T any] interface {
 	// Next returns the next piece, or nil at the end. The piece is valid until the next call.

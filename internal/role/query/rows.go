@@ -18,6 +18,8 @@ type Rows struct {
 
 	// mixed marks a summary into which the router folded raw points.
 	mixed bool
+	// scales is set only for points on their way to sumByMeter. Each of the Values is then the memory of a column.Scaled.
+	scales []int
 	// room holds the Values of rows that were decoded from a page.
 	room []point.Value
 }
@@ -79,7 +81,7 @@ func (r *Rows) OwnFields() (own point.FieldSet) {
 
 // view makes r share the rows of src from index from up to to, and returns it.
 func (r *Rows) view(src *Rows, from, to int) *Rows {
-	r.Meter, r.Times, r.mixed = src.Meter, src.Times[from:to], src.mixed
+	r.Meter, r.Times, r.mixed, r.scales = src.Meter, src.Times[from:to], src.mixed, src.scales
 	r.Values = column.Resized(r.Values, len(src.Values))
 	for f, values := range src.Values {
 		r.Values[f] = values[from:to]
@@ -113,9 +115,8 @@ func (r *Rows) copyRow(src *Rows, i int) {
 	if !src.Raw() {
 		r.Counts = append(r.Counts, src.Counts[i])
 		for f := range src.Fields {
-			d, s := &r.Fields[f], &src.Fields[f]
-			d.Counts, d.Sum = append(d.Counts, s.Counts[i]), append(d.Sum, s.Sum[i])
-			d.Min, d.Max = append(d.Min, s.Min[i]), append(d.Max, s.Max[i])
+			s := &src.Fields[f]
+			r.Fields[f].Append(s.Counts[i], s.Min[i], s.Max[i], s.Sum[i])
 		}
 	}
 }
@@ -140,18 +141,32 @@ type tally block.Step
 func newTally(fields int) *tally { return &tally{Fields: make([]block.Total, fields)} }
 
 func (t *tally) add(r *Rows, from, to int) {
+	t.Count += r.points(from, to)
+	for f := range t.Fields {
+		r.addField(&t.Fields[f], f, from, to)
+	}
+}
+
+// points returns how many the rows from index from up to to stand for.
+func (r *Rows) points(from, to int) (points int64) {
 	if r.Raw() {
-		t.Count += int64(to - from)
-		for f := range t.Fields {
-			t.Fields[f].Add(r.Values[f][from:to])
-		}
-		return
+		return int64(to - from)
 	}
 	for _, count := range r.Counts[from:to] {
-		t.Count += count
+		points += count
 	}
-	for f := range t.Fields {
-		t.Fields[f].AddSummaries(&r.Fields[f], from, to)
+	return points
+}
+
+// addField adds one field of the rows from index from up to to.
+func (r *Rows) addField(total *block.Total, f, from, to int) {
+	switch integers := r.integers(f); {
+	case integers != nil:
+		total.AddIntegers(integers[from:to], r.scales[f])
+	case r.Raw():
+		total.Add(r.Values[f][from:to])
+	default:
+		total.AddSummaries(&r.Fields[f], from, to)
 	}
 }
 

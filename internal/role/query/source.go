@@ -21,6 +21,8 @@ type Source interface {
 	// Whole fails if selected points may be missing, and the answer would not say so.
 	Whole(point.Selector) error
 	Hot(point.Selector) point.Cursor[point.Series]
+	// ScanColumns gives the same points as Hot, as integers.
+	ScanColumns(point.Selector) point.Cursor[block.Columns]
 	// Blocks and SumOpen give the same points as Hot, for a range of ids and in no order: the sealed files with what of the
 	// selector may be read in them, and one of so many shares of the rest. The open window has none before OpenFrom.
 	Blocks(point.Selector) ([]*block.Reader[point.Series], point.Selector)

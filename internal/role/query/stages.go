@@ -43,24 +43,6 @@ func (l *lookahead) addBefore(end int64, t *tally) {
 	l.at = to
 }
 
-// sumByMeter yields one summary for each meter and step.
-func sumByMeter(source cursor, s *steps, fields int) cursor {
-	in, sum, out := lookahead{source: source}, newTally(fields), new(Rows)
-	return func() (*Rows, error) {
-		if !in.more() {
-			return nil, in.err
-		}
-		for out.reset(in.rows.Meter, fields); len(out.Times) < column.MaxRows && in.moreOf(out.Meter); {
-			start, end := s.span(in.time() + s.lagOf(in.rows))
-			for in.moreOf(out.Meter) && in.time() < end-s.lagOf(in.rows) {
-				in.addBefore(end-s.lagOf(in.rows), sum)
-			}
-			sum.moveTo(out, start)
-		}
-		return out, in.err
-	}
-}
-
 // stepBytes is about the memory that sumOverall needs for each step that has a point.
 func stepBytes(fields int) int { return fields*int(unsafe.Sizeof(block.Total{})) + 112 }
 

@@ -9,7 +9,7 @@ func ColumnsOf(source point.Cursor[point.Series]) point.Cursor[Columns] {
 
 type convertedSeries struct {
 	point.Cursor[point.Series]
-	out Columns
+	out, milestone Columns
 }
 
 // Next implements point.Cursor.
@@ -17,6 +17,9 @@ func (c *convertedSeries) Next() (*Columns, error) {
 	piece, err := c.Cursor.Next()
 	if piece == nil {
 		return nil, err
+	}
+	if piece.Times[0] == point.Milestone {
+		return asMilestone(&c.milestone, piece.Meter, piece.Partition, 0), nil
 	}
 	c.out.Meter, c.out.Partition = piece.Meter, piece.Partition
 	c.out.SetSeries(piece)

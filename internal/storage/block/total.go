@@ -268,7 +268,4 @@ func (t *Total) decimalSum() point.Value {
 }
 
 // AppendTo appends the Result to f as one more bucket.
-func (t *Total) AppendTo(f *point.FieldSummaries) {
-	count, least, greatest, sum := t.Result()
-	f.Counts, f.Min, f.Max, f.Sum = append(f.Counts, count), append(f.Min, least), append(f.Max, greatest), append(f.Sum, sum)
-}
+func (t *Total) AppendTo(f *point.FieldSummaries) { f.Append(t.Result()) }

@@ -7,11 +7,11 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
-// ScanColumns is Scan with the points as columns of integers, which for sealed time costs about half as much. It takes no hints. The
-// cursor is valid only until Release.
+// ScanColumns is Scan with the points as columns of integers, which for sealed time costs about half as much. The selector must
+// not have Newest. The cursor is valid only until Release.
 func (s *Snapshot) ScanColumns(sel point.Selector) point.Cursor[block.Columns] {
 	v := s.version
-	if v == nil || sel.To > v.Sealed {
+	if v == nil {
 		return block.ColumnsOf(s.Scan(sel))
 	}
 	sel = s.withFields(sel)
@@ -22,6 +22,10 @@ func (s *Snapshot) ScanColumns(sel point.Selector) point.Cursor[block.Columns] {
 		if info := b.Info(); info.From < sel.To && info.To > sel.From {
 			cursors = append(cursors, block.AsColumns(b.Reader).Scan(sel))
 		}
+	}
+	if open := sel; sel.To > max(v.Sealed, sel.From) {
+		open.Milestones = false
+		cursors = append(cursors, block.ColumnsOf(s.open.Scan(open)))
 	}
 	return hideErased(s, &withoutRepeats{Cursor: block.Merge(cursors...)}, sel, s.annexes, block.ColumnsOf)
 }
@@ -37,8 +41,8 @@ type withoutRepeats struct {
 func (c *withoutRepeats) Next() (*block.Columns, error) {
 	for {
 		piece, err := c.Cursor.Next()
-		if piece == nil {
-			return nil, err
+		if piece == nil || piece.Times[0] == point.Milestone {
+			return piece, err
 		}
 		repeats := piece.Times[0] == c.last && bytes.Equal(piece.Meter, c.meter)
 		c.meter, c.last = append(c.meter[:0], piece.Meter...), piece.Times[len(piece.Times)-1]

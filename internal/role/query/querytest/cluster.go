@@ -225,6 +225,10 @@ func (g *group) Hot(sel point.Selector) point.Cursor[point.Series] {
 	return g.scan(sel, sel.From >= g.ColdBelow())
 }
 
+func (g *group) ScanColumns(sel point.Selector) point.Cursor[block.Columns] {
+	return block.ColumnsOf(g.Hot(sel))
+}
+
 func (g *group) Whole(point.Selector) error {
 	if g.cluster.DuringPage != nil {
 		g.cluster.DuringPage(g.id)

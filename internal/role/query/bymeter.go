@@ -1,0 +1,111 @@
+package query
+
+import (
+	"unsafe"
+
+	loops "github.com/veltra-grid/wattshed/internal/data/bulk"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/column"
+)
+
+// sumByMeter yields one summary for each meter and step.
+func sumByMeter(source cursor, s *steps, fields int) cursor {
+	in, sum, out := lookahead{source: source}, newTally(fields), new(Rows)
+	var cuts []int
+	return func() (*Rows, error) {
+		if !in.more() {
+			return nil, in.err
+		}
+		for out.reset(in.rows.Meter, fields); len(out.Times) < column.MaxRows && in.moreOf(out.Meter); {
+			// The steps that end within the run need no tally, and are added up a field at a time.
+			cuts, out.Times = in.passSteps(s, cuts[:0], out.Times)
+			out.appendSums(in.rows, cuts)
+			start, end := s.span(in.time() + s.lagOf(in.rows))
+			for in.moreOf(out.Meter) && in.time() < end-s.lagOf(in.rows) {
+				in.addBefore(end-s.lagOf(in.rows), sum)
+			}
+			sum.moveTo(out, start)
+		}
+		return out, in.err
+	}
+}
+
+// passSteps moves past the steps that end before the current run's last row, but leaves room for one more start in a run. It appends
+// their starts, and the indexes at which the first begins and each ends.
+func (l *lookahead) passSteps(s *steps, cuts []int, starts []int64) ([]int, []int64) {
+	times, lag, rows := l.rows.Times, s.lagOf(l.rows), 1
+	for cuts = append(cuts, l.at); len(starts) < column.MaxRows-1; {
+		start, end := s.span(times[l.at] + lag)
+		// A step mostly has as many rows as the one before.
+		to := l.at + rows
+		if end -= lag; to >= len(times) || times[to-1] >= end || times[to] < end {
+			to = l.rows.reach(l.at, end)
+		}
+		if to == len(times) {
+			break
+		}
+		cuts, starts, rows, l.at = append(cuts, to), append(starts, start), to-l.at, to
+	}
+	return cuts, starts
+}
+
+// appendSums appends all but the time of a summary for the rows of src between each two cuts.
+func (r *Rows) appendSums(src *Rows, cuts []int) {
+	for i, to := range cuts[1:] {
+		r.Counts = append(r.Counts, src.points(cuts[i], to))
+	}
+	for f := range r.Fields {
+		into, integers := &r.Fields[f], src.integers(f)
+		for i, to := range cuts[1:] {
+			switch from := cuts[i]; {
+			case integers != nil && appendSmall(into, integers[from:to], src.scales[f]):
+			case !src.Raw() && to == from+1:
+				only := &src.Fields[f]
+				into.Append(only.Counts[from], only.Min[from], only.Max[from], only.Sum[from])
+			default:
+				var total block.Total
+				src.addField(&total, f, from, to)
+				total.AppendTo(into)
+			}
+		}
+	}
+}
+
+// appendSmall appends the figures of up to column.MaxRows decimals, unless their sum may be too large for one.
+func appendSmall(into *point.FieldSummaries, integers []int64, scale int) bool {
+	sum := loops.SumOf(integers)
+	if max(sum.Greatest, -sum.Least) >= point.MantissaLimit/column.MaxRows {
+		return false
+	}
+	into.Append(sum.Count, point.FromDecimal(sum.Least, scale), point.FromDecimal(sum.Greatest, scale), point.FromDecimal(sum.Total, scale))
+	return true
+}
+
+// integers returns those of a field, or nil if it has Values or summaries.
+func (r *Rows) integers(f int) []int64 {
+	if f >= len(r.scales) || r.scales[f] == column.AsValues {
+		return nil
+	}
+	return unsafe.Slice((*int64)(unsafe.Pointer(unsafe.SliceData(r.Values[f]))), len(r.Values[f]))
+}
+
+// integers yields points of so many fields with scales, which spares making a Value of each only to take it apart again.
+func (t *tiers) integers(source point.Cursor[block.Columns], fields int) cursor {
+	t.closers = append(t.closers, source.Close)
+	var missing []point.Value
+	return adapt(source, t.skip, func(r *Rows, piece *block.Columns, skip point.FieldSet) {
+		r.Meter, r.Times, r.Values, r.scales = piece.Meter, piece.Times, r.Values[:0], r.scales[:0]
+		for f := range (point.FirstFields(fields) &^ skip).All() {
+			if piece.Fields.Has(f) {
+				own := &piece.Columns[(piece.Fields & point.FirstFields(f)).Len()]
+				r.Values, r.scales = append(r.Values, own.Values()), append(r.scales, own.Scale)
+				continue
+			}
+			for len(missing) < len(piece.Times) {
+				missing = append(missing, point.Missing)
+			}
+			r.Values, r.scales = append(r.Values, missing[:len(piece.Times)]), append(r.scales, column.AsValues)
+		}
+	})
+}
