@@ -96,16 +96,18 @@ func (t *tiers) integers(source point.Cursor[block.Columns], fields int) cursor 
 	var missing []point.Value
 	return adapt(source, t.skip, func(r *Rows, piece *block.Columns, skip point.FieldSet) {
 		r.Meter, r.Times, r.Values, r.scales = piece.Meter, piece.Times, r.Values[:0], r.scales[:0]
-		for f := range (point.FirstFields(fields) &^ skip).All() {
-			if piece.Fields.Has(f) {
+		for f := range fields {
+			switch {
+			case skip.Has(f):
+			case piece.Fields.Has(f):
 				own := &piece.Columns[(piece.Fields & point.FirstFields(f)).Len()]
 				r.Values, r.scales = append(r.Values, own.Values()), append(r.scales, own.Scale)
-				continue
+			default:
+				for len(missing) < len(piece.Times) {
+					missing = append(missing, point.Missing)
+				}
+				r.Values, r.scales = append(r.Values, missing[:len(piece.Times)]), append(r.scales, column.AsValues)
 			}
-			for len(missing) < len(piece.Times) {
-				missing = append(missing, point.Missing)
-			}
-			r.Values, r.scales = append(r.Values, missing[:len(piece.Times)]), append(r.scales, column.AsValues)
 		}
 	})
 }

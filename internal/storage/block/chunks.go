@@ -11,7 +11,8 @@ type chunkScan struct {
 	pages pageFetcher
 
 	parser pageParser
-	page   placed // the parser's
+	peek   pageParser // a local one would be allocated
+	page   placed     // the parser's
 	done   bool
 	// limit is the next listed meter, or the start of the range. Once the scan is inside the range, it is its end.
 	limit  limit
@@ -107,8 +108,8 @@ func (s *chunkScan) superseded() bool {
 	if s.parser.key.time >= bound || len(s.parser.rest) == 0 || s.parser.rest[0]&(idRespelt|suffixMask) != 0 {
 		return false
 	}
-	peek := s.parser
-	return peek.advance() && peek.key.time <= bound
+	s.peek = s.parser
+	return s.peek.advance() && s.peek.key.time <= bound
 }
 
 func (s *chunkScan) turnPage() (err error) {

@@ -119,6 +119,7 @@ func (s *scan[T]) Close() {
 	if s.scanState != nil {
 		s.chunks.pages.release()
 		s.chunks.parser.reset(nil)
+		s.chunks.peek.reset(nil)
 		s.chunks.file, s.chunks.pages.walk.search.held, s.chunks.pages.walk.search.leaf = nil, nil, nil
 		s.chunks.pages.walk.search.parser.reset(nil)
 		scanPool[T]().Put(s.scanState)
