@@ -69,6 +69,7 @@ func flood(ctx context.Context, o options) error {
 	if err != nil {
 		return err
 	}
+	before, beforeErr := s.effort(ctx)
 	flooding, stop := context.WithTimeout(ctx, o.lasts)
 	defer stop()
 	var all sync.WaitGroup
@@ -81,10 +82,11 @@ func flood(ctx context.Context, o options) error {
 		all.Go(func() { p.run(ctx, s, o.lasts) })
 	}
 	all.Wait()
-	err = writes.Wait()
+	after, afterErr := s.effort(ctx)
+	err = errors.Join(beforeErr, afterErr, writes.Wait())
 
-	fmt.Printf("%d bulk readers got %.0f MB/s; %d answers were whole, and %d failed\n",
-		o.readers, float64(bulk.bytes.Load())/1e6/o.lasts.Seconds(), bulk.whole.Load(), bulk.failed.Load())
+	fmt.Printf("%d bulk readers got %.0f MB/s, while the stores read %.0f; %d answers were whole, and %d failed\n",
+		o.readers, float64(bulk.bytes.Load())/1e6/o.lasts.Seconds(), (after.readBytes-before.readBytes)/1e6/o.lasts.Seconds(), bulk.whole.Load(), bulk.failed.Load())
 	fmt.Println("| Question | Right | Failed or wrong | p50, p99, worst |\n|---|--:|--:|--:|")
 	for _, p := range probes {
 		fmt.Printf("| %s | %d | %d | %s |\n", p.draw().name, len(p.waits)-len(p.failures), len(p.failures), quantiles(p.waits))
