@@ -190,6 +190,7 @@ func (s *served) startWrites(ctx context.Context, o options) (*exec.Cmd, error) 
 	}
 	writes := exec.CommandContext(ctx, o.binary, append([]string{
 		"bench", "--url", strings.Join(s.cluster.RouterURLs(), ","), "--heat-for", "0s", "--scattered", "--id-prefix", writtenPrefix,
+		"--seed", fmt.Sprint(rand.Uint32()), // An earlier flood's meters may still have recent points.
 		"--warmup", o.warmup.String(), "--duration", (o.warmup + o.lasts).String(),
 	}, strings.Fields(o.writes)...)...)
 	writes.Stdout, writes.Stderr = os.Stdout, os.Stderr

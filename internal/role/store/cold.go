@@ -30,6 +30,7 @@ type coldSide struct {
 func (s *Store) startColdSide(openBucket func(url string) (bucket.Bucket, error)) {
 	current := &currentBucket{url: func() string { return s.agent.View().Settings.ColdURL }, open: openBucket}
 	s.tier = cold.NewTier(s.rt, current, coldCacheBytes)
+	s.tier.Cores = s.host.Scheduler.Cores()
 	s.tier.Former = func() string { return s.agent.View().FormerColdURL }
 	s.tier.Open, s.sourceTroubles.byGroup = openBucket, map[timeline.GroupID]sourceTrouble{}
 	if s.agent.Identity.Has(cluster.Control) {

@@ -11,53 +11,76 @@ import (
 // to the bucket, so bulk scans, which share one queue, leave some to small queries and uploads.
 const requestsAtOnce = 192
 
-// requestQueue makes batches of reads in the background, in order and requestsAtOnce at a time. It is safe for concurrent use.
+// weightBytes is how much of a bulk read counts as one request, for each core. Bytes that are on their way hold up small queries
+// in the bucket, on the link and on the store's processor. This allows about what one core can take in while it waits.
+const weightBytes = 32 << 10
+
+// weightOf returns how many requests a bulk read counts as.
+func weightOf(bytes int64, cores int) int {
+	return int(min(max(bytes/weightBytes/int64(max(cores, 1)), 1), requestsAtOnce))
+}
+
+// requestQueue makes batches of reads in the background, in order. It begins one while those that are running weigh less than
+// requestsAtOnce. It is safe for concurrent use.
 type requestQueue struct {
 	rt sched.Runtime
 
 	mu      sync.Mutex
 	batches []*requestBatch // those with reads that have not begun
-	workers int
+	running int             // the weight of those that have begun and not ended
 }
 
 type requestBatch struct {
-	read              func(i int) error
-	reads, begun, due int
-	err               error
-	done              sched.Signal
+	read                      func(i int) error
+	reads, weight, begun, due int
+	err                       error
+	done                      sched.Signal
 }
 
-// start adds a batch of at least one read. What it returns may be called once, and gives the first failure.
-func (q *requestQueue) start(reads int, read func(i int) error) (wait func() error) {
-	b := &requestBatch{read: read, reads: reads, due: reads, done: q.rt.NewSignal()}
+// start adds a batch of at least one read, each of some weight. What it returns may be called once, and gives the first failure.
+func (q *requestQueue) start(reads, weight int, read func(i int) error) (wait func() error) {
+	b := &requestBatch{read: read, reads: reads, weight: weight, due: reads, done: q.rt.NewSignal()}
 	q.mu.Lock()
-	hired := min(reads, requestsAtOnce-q.workers)
-	q.batches, q.workers = append(q.batches, b), q.workers+hired
+	q.batches = append(q.batches, b)
 	q.mu.Unlock()
-	for range hired {
-		q.rt.Go(q.work)
-	}
+	q.hire()
 	return func() error {
 		b.done.Wait(sched.Forever)
 		return b.err
 	}
 }
 
-func (q *requestQueue) work() {
+// take returns the next read, or nil if none may begin.
+func (q *requestQueue) take() (b *requestBatch, i int) {
 	q.mu.Lock()
-	for len(q.batches) > 0 {
-		b := q.batches[0]
-		i := b.begun
-		if b.begun++; b.begun == b.reads {
-			q.batches[0], q.batches = nil, q.batches[1:]
-		}
-		q.mu.Unlock()
+	defer q.mu.Unlock()
+	if len(q.batches) == 0 || q.running >= requestsAtOnce {
+		return nil, 0
+	}
+	b = q.batches[0]
+	if b.begun, q.running = b.begun+1, q.running+b.weight; b.begun == b.reads {
+		q.batches[0], q.batches = nil, q.batches[1:]
+	}
+	return b, b.begun - 1
+}
+
+// hire starts a task for each read that may begin.
+func (q *requestQueue) hire() {
+	for b, i := q.take(); b != nil; b, i = q.take() {
+		q.rt.Go(func() { q.work(b, i) })
+	}
+}
+
+// work makes a read, and then others for as long as one may begin.
+func (q *requestQueue) work(b *requestBatch, i int) {
+	for b != nil {
 		err := b.read(i)
 		q.mu.Lock()
-		if b.err, b.due = cmp.Or(b.err, err), b.due-1; b.due == 0 {
+		if b.err, b.due, q.running = cmp.Or(b.err, err), b.due-1, q.running-b.weight; b.due == 0 {
 			b.done.Notify()
 		}
+		q.mu.Unlock()
+		b, i = q.take()
+		q.hire()
 	}
-	q.workers--
-	q.mu.Unlock()
 }

@@ -70,8 +70,12 @@ func (t *Tier) readAheadOf(sel point.Selector) summary.ReadAhead {
 	if !sel.Bulk {
 		queue = &requestQueue{rt: t.Runtime}
 	}
-	start := func(reads int, read func(int) error) func() error {
-		wait := queue.start(reads, read)
+	start := func(reads int, bytes int64, read func(int) error) func() error {
+		weight := 1
+		if sel.Bulk {
+			weight = weightOf(bytes/int64(reads), t.Cores)
+		}
+		wait := queue.start(reads, weight, read)
 		return func() (err error) {
 			w.run(func() { err = wait() })
 			return err

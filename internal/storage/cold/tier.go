@@ -35,6 +35,8 @@ type Tier struct {
 
 	// Former, if set, returns the URL that the bucket has moved from, or "".
 	Former func() string
+	// Cores is how many the process has. Bulk scans may have more bytes on their way with each.
+	Cores int
 
 	probe     probe
 	answered  atomic.Int64 // the reads of queries that have succeeded

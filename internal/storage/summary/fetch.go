@@ -21,14 +21,14 @@ const maxLoad = 1 << 20
 type ReadAhead struct {
 	// Bytes is how much it may hold. Up to Gap unwanted bytes are read to join two requests.
 	Bytes, Gap int64
-	// Start begins some reads, which may run in any order and on any tasks. They must have ended when wait returns, which is called
-	// once at most, on the reader's task.
-	Start func(reads int, read func(i int) error) (wait func() error)
+	// Start begins some reads of about so many bytes in all. They may run in any order and on any tasks, and must have ended when wait
+	// returns, which is called once at most, on the reader's task.
+	Start func(reads int, bytes int64, read func(i int) error) (wait func() error)
 }
 
 // OnDemand returns a ReadAhead that makes each batch of reads only when it is needed, as a block's scan does.
 func OnDemand(ahead block.ReadAhead) ReadAhead {
-	return ReadAhead{ahead.Most, ahead.Gap, func(reads int, read func(int) error) func() error {
+	return ReadAhead{ahead.Most, ahead.Gap, func(reads int, _ int64, read func(int) error) func() error {
 		return func() error { return ahead.Run(reads, read) }
 	}}
 }
@@ -98,10 +98,10 @@ type flight struct {
 	loads []*load // that they fetch, if any
 }
 
-func (f *fetcher) begin(jobs int, job func(i int) error) *flight {
+func (f *fetcher) begin(jobs int, bytes int64, job func(i int) error) *flight {
 	fl := &flight{wait: func() error { return nil }}
 	if jobs > 0 {
-		fl.wait = f.Start(jobs, func(i int) error {
+		fl.wait = f.Start(jobs, bytes, func(i int) error {
 			if fl.ended.Load() {
 				return nil
 			}
@@ -129,14 +129,19 @@ func (f *fetcher) await(fl *flight) (err error) {
 	return err
 }
 
-func (f *fetcher) run(jobs int, job func(i int) error) error { return f.await(f.begin(jobs, job)) }
+// run is for jobs that read little.
+func (f *fetcher) run(jobs int, job func(i int) error) error { return f.await(f.begin(jobs, 0, job)) }
 
 // A reader keeps its read-ahead in so many flights, so that the later ones arrive while it decodes the first.
 const flights = 3
 
 // launch begins to fetch the chunks of some loads.
 func (f *fetcher) launch(loads []*load) *flight {
-	fl := f.begin(len(loads), func(i int) error { return loads[i].fetchChunks() })
+	var size int64
+	for _, l := range loads {
+		size += l.size
+	}
+	fl := f.begin(len(loads), size, func(i int) error { return loads[i].fetchChunks() })
 	fl.loads = loads
 	for _, l := range loads {
 		l.flight = fl

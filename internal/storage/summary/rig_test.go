@@ -65,7 +65,7 @@ func (s *shelf) windows(windows [][][]byte) (sources [][]Source) {
 }
 
 func (s *shelf) ahead(bytes int64) ReadAhead {
-	return ReadAhead{Bytes: bytes, Gap: min(bytes/64, 64<<10), Start: func(reads int, read func(int) error) func() error {
+	return ReadAhead{Bytes: bytes, Gap: min(bytes/64, 64<<10), Start: func(reads int, _ int64, read func(int) error) func() error {
 		s.rounds.Add(1)
 		done := make(chan error, 1)
 		go func() { done <- sched.Parallel(sched.Real{}, reads, 2, read) }()
