@@ -63,6 +63,7 @@ func TestEachQuestionReadsLittleOfAMonth(t *testing.T) {
 		{"one meter's month", point.Selector{Meters: []string{id(77)}}, false, 13.0 / meters, 1},
 		{"one meter's newest", point.Selector{Meters: []string{id(77)}, Newest: true}, false, 1.0 / meters, 1},
 		{"three meters by day in Berlin", point.Selector{Meters: []string{id(7), id(300), id(600)}, Steps: every(day, -hour)}, false, 5.0 / meters, 3},
+		{"three meters by day in Kolkata", point.Selector{Meters: []string{id(7), id(300), id(600)}, Steps: every(day, -330*minute)}, false, 5.0 / meters, 3},
 		{"the sum of all", point.Selector{Steps: every(hour, 0)}, true, 3.0 / meters, 1},
 		{"the sum of a range by day in Kathmandu", point.Selector{Keys: point.KeyRange{Start: id(120), End: id(650)}, Steps: every(day, -345*minute)}, true, 50.0 / meters, 12},
 	} {

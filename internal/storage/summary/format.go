@@ -35,7 +35,8 @@ func (w Window) slab() int64 { return (slabBuckets*min(w.Bucket, day) + day - 1)
 
 // hourly returns the width of each meter's coarser rows, or 0 if they would spare a reader too little.
 func (w Window) hourly() int64 {
-	if hour%w.Bucket != 0 || hour/w.Bucket < hourlyShare || w.To-w.From <= 2*w.slab() {
+	const leastBuckets = 6
+	if hour%w.Bucket != 0 || hour/w.Bucket < leastBuckets || w.To-w.From <= 2*w.slab() {
 		return 0
 	}
 	return hour

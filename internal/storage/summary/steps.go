@@ -10,34 +10,6 @@ import (
 // steps gives the step that holds a time.
 type steps = func(t int64) (start, end int64)
 
-// cellsOf returns the steps of a coarser level. The first nanosecond of each is a step of its own, so that windows which are open
-// on the left fit too.
-func cellsOf(width int64) steps {
-	return func(t int64) (start, end int64) {
-		if start = point.AlignDown(t, width); t == start {
-			return t, t + 1
-		}
-		return start + 1, start + width
-	}
-}
-
-// serves reports whether cells of a width give the same answer as buckets, because neither the selector's bounds nor its steps cut one.
-func (w Window) serves(width int64, sel *point.Selector) bool {
-	from, to := max(sel.From, w.From), min(sel.To, w.To)
-	if width == 0 || sel.Steps == nil || from > w.From && from%width != 0 || to < w.To && to%width != 0 {
-		return false
-	}
-	for t := from; t < to && width != w.Bucket; {
-		if _, t = sel.Steps(t); t < to && t%w.Bucket > 1 {
-			t = point.AlignDown(t, w.Bucket) + w.Bucket // No row is stamped in between.
-		}
-		if t < to && t%width > 1 {
-			return false
-		}
-	}
-	return true
-}
-
 // runs appends the index after the last row of each step that has some of the times.
 func runs(ends []int, times []int64, steps steps) []int {
 	for row := 0; row < len(times); ends = append(ends, row) {

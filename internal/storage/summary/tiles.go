@@ -11,7 +11,7 @@ import (
 // all the meters costs only that day's bytes.
 
 // A tile keeps its hours only if its buckets take hourlyShare times as much room.
-const hourlyShare = 6
+const hourlyShare = 4
 
 // A tile also ends where the ids leap: the next differs leapBytes earlier than the last few did. Other groups have the meters in
 // between, and a list that names some of those then needs no request to learn that they are not here.
@@ -63,7 +63,7 @@ func (w *tileWriter) add(meter, chunk []byte, t *table) {
 		return
 	}
 	codec := &w.file.codec
-	codec.ends = runs(codec.ends[:0], t.times, cellsOf(w.file.footer.Hourly))
+	codec.ends = runs(codec.ends[:0], t.times, hourRows)
 	t.reduce(codec.ends)
 	if len(w.pending.times)+len(t.times) > column.MaxRows {
 		w.cutHours()
