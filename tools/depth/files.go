@@ -124,6 +124,9 @@ func (w *groupWriter) writeWindow(from, to int64, segments int) error {
 func (w *groupWriter) writeSegment(s catalog.Segment, runs []run) error {
 	var file bytes.Buffer
 	writer := summary.NewWriter(&file, summary.Window{From: s.From, To: s.To, Bucket: bucketWidth})
+	if w.Kinds {
+		writer.Kinds = []point.FieldKind{load: {Quantity: point.Power}}
+	}
 	err := w.eachPiece(runs, writer.Add)
 	info, closeErr := writer.Close()
 	s.Tiled, s.Rows, s.SummaryBytes = true, info.Rows, info.Size

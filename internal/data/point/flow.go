@@ -100,3 +100,6 @@ type Flow struct {
 	// Covered adds up the nanoseconds over which those rises are spread. Breaks counts those readings that have no plausible rise.
 	Covered, Breaks int64
 }
+
+// Last returns the last of the Ends.
+func (f *Flow) Last() *Reading { return &f.Ends[max(0, f.Known-1)] }

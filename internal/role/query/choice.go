@@ -92,6 +92,7 @@ func (a *Answer) fitSurvey(req *request) {
 		if reach := energy.Reach(s.kind, s.hold, s.span); s.span.From < s.span.To {
 			req.sel.From, req.sel.To = max(roundDown(reach.From, a.grain), a.edges.retained), roundUp(reach.To, a.grain)
 			a.mayBeCold = req.sel.From < a.edges.cold
+			req.readHours(a.edges, a.grain)
 		}
 		a.gatherEnergy(&s)
 	}

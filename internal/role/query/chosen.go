@@ -10,7 +10,7 @@ import (
 
 // surveyed makes the page of a request that has a survey. If few meters are chosen, it lists them first and reads only those.
 func (m pageMaker) surveyed(req *request) (page, error) {
-	s, src := req.survey, surveySource{Source: m.src, survey: req.survey}
+	s, src := req.survey, surveySource{Source: m.src, survey: req.survey, steps: &req.steps}
 	if err := s.fitsTiers(m.src, coldGrain(req.op, m.src.Settings())); err != nil {
 		return page{}, err
 	}
@@ -24,8 +24,7 @@ func (m pageMaker) surveyed(req *request) (page, error) {
 			narrow.sel.Meters, rest, src.cuts, src.listed = list.meters, position{meter: list.next}, list.cuts, true
 		}
 	}
-	m.src = src
-	g, err := m.make(&narrow, position{})
+	g, err := m.makeFrom(src, &narrow)
 	g.next = cmp.Or(g.next, rest)
 	return g, err
 }
@@ -81,6 +80,7 @@ func (p *pager) listChosen() (list chosenList, _ error) {
 type surveySource struct {
 	Source
 	survey *survey
+	steps  *steps
 	// If the page's meters are listed, cuts has the times at which their labels change.
 	listed bool
 	cuts   []int64
@@ -88,6 +88,8 @@ type surveySource struct {
 
 func (s surveySource) ColdSummaries(sel point.Selector) point.Cursor[point.Summaries] {
 	switch {
+	case s.survey.hourly && sel.Steps != nil:
+		sel.Flows, sel.Steps = true, s.stepOrRest
 	case s.survey.report == reportOfEnergy:
 		sel.Flows, sel.Steps = true, nil
 	case sel.Steps == nil || s.survey.atEnd || s.survey.labels.Object == "":

@@ -23,6 +23,8 @@ type energyPage struct {
 	usedFrom, bucket int64
 	// cutsBuckets is set if a step begins within a cold bucket.
 	cutsBuckets bool
+	// rereads counts the hours that were read again by bucket.
+	rereads int64
 
 	// These describe the meter in hand. away has its absences that end after its last reading.
 	id     []byte
@@ -111,9 +113,10 @@ func (e *energyPage) addSummaries(rows *Rows) error {
 		case e.cutsBuckets && span.From <= rows.Times[i] && rows.Times[i] < span.To:
 			return errCutBuckets(e.bucket)
 		case hasFlow(i):
-			e.arrive(f.Flows[i].Ends[0].Time)
-			e.integrator.AddFlow(&f.Flows[i], e.usedFrom)
-		default:
+			if err := e.addFlow(&f.Flows[i]); err != nil {
+				return err
+			}
+		case rows.Times[i] >= roundDown(e.usedFrom, e.bucket):
 			start, _ := block.PartAt(rows.Times[i])
 			first := i
 			for i+1 < len(rows.Times) && rows.Times[i+1] < start+e.bucket && !hasFlow(i+1) {
@@ -126,9 +129,14 @@ func (e *energyPage) addSummaries(rows *Rows) error {
 	return nil
 }
 
+// staysThrough reports whether the meter is known to have been in this group from its last reading through a time.
+func (e *energyPage) staysThrough(t int64) bool {
+	return len(e.away) == 0 || t < max(e.away[0].From, e.homeUntil)
+}
+
 // arrive ends the run before a reading if the meter may have been in another group since the last.
 func (e *energyPage) arrive(t int64) {
-	if len(e.away) == 0 || t < max(e.away[0].From, e.homeUntil) {
+	if e.staysThrough(t) {
 		return
 	}
 	for len(e.away) > 0 && e.away[0].To <= t {

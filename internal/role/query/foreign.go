@@ -37,11 +37,15 @@ func (a *whereabouts) of(meter []byte) []point.Span {
 // unfolded asks control for the exact partitions of a report of energy that reaches into folded time. Without them the answer is the
 // same, but the router must join every bucket of a meter that moved in the same month. That costs less only for a few meters.
 func (a *Answer) unfolded(groups int) []timeline.Span {
-	const fewMeters = 4
-	s, listed, folded := a.plan.survey, len(a.sel.Meters), a.partitions[0].ID == 0
-	if s == nil || s.report != reportOfEnergy || !folded || groups == 1 || 0 < listed && listed <= fewMeters {
+	s, folded := a.plan.survey, a.partitions[0].ID == 0
+	if s == nil || s.report != reportOfEnergy || !folded || groups == 1 || listsFew(a.sel) {
 		return nil
 	}
 	spans, _ := a.spans()
 	return slices.DeleteFunc(spans, func(p timeline.Span) bool { return p.From >= a.line.Past().Effective })
+}
+
+func listsFew(sel point.Selector) bool {
+	const fewMeters = 4
+	return 0 < len(sel.Meters) && len(sel.Meters) <= fewMeters
 }

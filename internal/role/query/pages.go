@@ -86,6 +86,9 @@ func (p *pages) follow(next fetched, allowed int, err error) {
 	if p.req.sel.From < next.from && next.from < p.req.sel.To {
 		p.req.sel.From = next.from
 	}
+	if next.flags&flagByBucket != 0 && p.req.survey != nil {
+		p.req.survey.hourly = false
+	}
 	p.req.screen = next.flags&flagScreen != 0
 	p.cold = p.req.op != opChanges && p.req.sel.From < next.coldBelow
 	switch {

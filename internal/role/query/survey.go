@@ -35,6 +35,8 @@ type survey struct {
 	kind  point.FieldKind
 	hold  time.Duration
 	since int64
+	// hourly lets a report of energy read the cold tier's hours.
+	hourly bool
 	// perHour has the router divide the energy by each row's hours. It is not sent.
 	perHour bool
 
@@ -108,7 +110,7 @@ func (s *survey) append(dst []byte) []byte {
 	if s == nil {
 		return dst
 	}
-	dst = appendInts(dst, int64(s.report), flag(s.atEnd, 1), flag(s.unheard, 1), flag(s.byMeter, 1))
+	dst = appendInts(dst, int64(s.report), flag(s.atEnd, 1), flag(s.unheard, 1), flag(s.byMeter, 1), flag(s.hourly, 1))
 	dst = appendInts(dst, s.at, s.span.From, s.span.To, int64(s.hold), s.since, s.labels.Bytes)
 	dst = appendText(appendText(appendText(appendText(dst, s.labels.Object), s.labels.Source), s.contains), s.kind.String())
 	for _, values := range s.match {
@@ -141,7 +143,7 @@ func (p *parser) survey() *survey {
 	if len(p.Rest) == 0 {
 		return nil
 	}
-	s := &survey{report: report(p.Int()), atEnd: p.Int() != 0, unheard: p.Int() != 0, byMeter: p.Int() != 0}
+	s := &survey{report: report(p.Int()), atEnd: p.Int() != 0, unheard: p.Int() != 0, byMeter: p.Int() != 0, hourly: p.Int() != 0}
 	s.at, s.span.From, s.span.To, s.hold, s.since, s.labels.Bytes = p.Int(), p.Int(), p.Int(), time.Duration(p.Int()), p.Int(), p.Int()
 	s.labels.Object, s.labels.Source, s.contains = string(p.text()), string(p.text()), string(p.text())
 	s.kind, _ = point.ParseFieldKind(string(p.text())) // suits refuses a report of energy with none.
@@ -174,6 +176,8 @@ func (r *request) stepsAndSurveyFit() bool {
 	case s == nil:
 		return covered
 	case s.report >= reports || r.op == opSumOverall || r.op == opChanges || s.unheard && r.op != opNewest || len(s.by) > labels.MaxLabels:
+		return false
+	case s.hourly && s.report != reportOfEnergy:
 		return false
 	case s.report == noReport:
 		return covered

@@ -120,6 +120,7 @@ const (
 	flagPending      // the page is not ready, and the call is to be repeated
 	flagScreen       // the request's screen, or what the page suggests for it
 	flagBackdated    // the router has the backdated scheme, or the page is shifted because it lacks that
+	flagByBucket     // it is a report of energy that has given up the hours
 )
 
 // page is a store's answer to a request.

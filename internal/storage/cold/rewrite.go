@@ -128,7 +128,7 @@ func (r *revision) upload(l *objstore.Labour, s *segment, found *outcome) error 
 	if !k.settings.KeepRaw {
 		return k.uploadSummaries(l, s, func(w *summary.Writer) error { return r.reviseSummaries(l, w, sel, found) })
 	}
-	err := k.uploadSummaries(l, s, func(w *summary.Writer) error { return w.AddPoints(r.revisedPoints(l, sel, found), k.fieldKinds()) })
+	err := k.uploadSummaries(l, s, func(w *summary.Writer) error { return w.AddPoints(r.revisedPoints(l, sel, found)) })
 	if err != nil {
 		return err
 	}

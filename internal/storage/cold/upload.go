@@ -131,7 +131,7 @@ func (k *Keeper) tidy() (bool, error) { return false, k.editor.Tidy(k.task) }
 func (k *Keeper) uploadHot(l *objstore.Labour, s *segment, hot objstore.Snapshot) error {
 	sel := point.Selector{From: s.From, To: s.To, Fields: hot.Fields()}
 	err := k.uploadSummaries(l, s, func(w *summary.Writer) error {
-		return w.AddPoints(objstore.Yielding(hot.ScanColumns(sel), l.Job), k.fieldKinds())
+		return w.AddPoints(objstore.Yielding(hot.ScanColumns(sel), l.Job))
 	})
 	if err == nil && k.settings.KeepRaw {
 		err = k.uploadRaw(l, s, objstore.WriteAll(hot.Scan(sel), sel.Fields))
@@ -143,6 +143,7 @@ func (k *Keeper) uploadHot(l *objstore.Labour, s *segment, hot objstore.Snapshot
 func (k *Keeper) uploadSummaries(l *objstore.Labour, s *segment, fill func(*summary.Writer) error) error {
 	return k.upload(l, objstore.FileOf[point.Summaries](*s), func(out io.Writer) (int64, error) {
 		w := summary.NewWriter(out, summary.Window{From: s.From, To: s.To, Bucket: int64(k.settings.ColdBucket)})
+		w.Kinds = k.fieldKinds()
 		if err := fill(w); err != nil {
 			return 0, err
 		}

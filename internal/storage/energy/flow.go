@@ -1,9 +1,15 @@
 package energy
 
 import (
+	"time"
+
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
 )
+
+// JoinedGap is the longest time between two readings of a Flow that stands for several buckets. Such a Flow gives the same energy
+// as its readings only for a hold of at least that.
+const JoinedGap = 15 * time.Minute
 
 // FlowBuilder makes the Flow of one field's readings, which come in order of time.
 type FlowBuilder struct {
@@ -24,6 +30,23 @@ func (b *FlowBuilder) Add(times []int64, c column.Scaled) {
 		if i == 0 && b.addLaterPowers(times, c) {
 			return
 		}
+	}
+}
+
+// AddFlow adds the readings that a Flow of the same kind stands for.
+func (b *FlowBuilder) AddFlow(flow *point.Flow) {
+	first := min(flow.Known, b.rule.lookBack())
+	for _, next := range flow.Ends[:first] {
+		b.add(next)
+	}
+	if first == flow.Known {
+		return
+	}
+	b.sum.Gain.join(amountOf(flow.Gain))
+	b.sum.Loss.join(amountOf(flow.Loss))
+	b.flow.Covered, b.flow.Breaks = b.flow.Covered+flow.Covered, b.flow.Breaks+flow.Breaks
+	for _, next := range flow.Ends[first:flow.Known] {
+		b.rule.push(&b.flow, next)
 	}
 }
 

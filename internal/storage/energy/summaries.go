@@ -5,8 +5,14 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
-// AddFlow adds the readings of a part of a cold bucket to the run. No row may begin or end inside that bucket. Readings before the
-// time from are not used, and their bucket must lie in no row.
+// Fits reports whether all the readings of a Flow lie in one Place.
+func (n *Integrator) Fits(flow *point.Flow) bool {
+	n.moveTo(flow.Ends[0].Time)
+	return flow.Last().Time < n.place.To
+}
+
+// AddFlow adds the readings of a Flow that Fits to the run. Readings before the time from are not used, and their Flow must lie in
+// no row.
 func (n *Integrator) AddFlow(flow *point.Flow, from int64) {
 	if flow.Ends[0].Time < from {
 		for _, next := range flow.Ends[max(0, flow.Known-n.rule.lookBack()):flow.Known] {

@@ -152,7 +152,8 @@ func BenchmarkGoingCold(b *testing.B) {
 			name, points := kind.name+[]string{"", "+power"}[name], must(newShelf().sources(file)[0]()).Points
 			timePer(b, name+"/write", "point", points, file, func() error {
 				w := NewWriter(io.Discard, firstDay)
-				must(0, w.AddPoints(reader.Scan(sel), kinds))
+				w.Kinds = kinds
+				must(0, w.AddPoints(reader.Scan(sel)))
 				_, err := w.Close()
 				return err
 			})

@@ -303,7 +303,7 @@ type view struct {
 }
 
 func newView(f *File, sel *point.Selector) *view {
-	return &view{file: f, sel: sel, hourly: !sel.Flows && f.hoursServe(sel)}
+	return &view{file: f, sel: sel, hourly: (!sel.Flows || f.Unjoined&^sel.Skip == 0) && f.hoursServe(sel)}
 }
 
 // leaves appends those that may have a selected meter.

@@ -19,23 +19,21 @@ var (
 		func(f *figures, row int) int64 { return f.columns[least][row] },
 		func(f *figures, row int) int64 { return f.columns[greatest][row] },
 		// The last readings are coded first, so this guess is not for them.
-		func(f *figures, row int) int64 { return f.integer(lastOf(&f.flows[max(0, row-1)]).Value) },
+		func(f *figures, row int) int64 { return f.integer(f.flows[max(0, row-1)].Last().Value) },
 	}
 	// An amount has amountPlaces more decimal places than the figures, since times are mostly whole milliseconds.
 	amountGuesses = []guess{
 		func(*figures, int) int64 { return 0 },
-		func(f *figures, row int) int64 { return f.evenArea(row, lastOf(&f.flows[row]).Value) },
+		func(f *figures, row int) int64 { return f.evenArea(row, f.flows[row].Last().Value) },
 		func(f *figures, row int) int64 { return f.evenArea(row, f.flows[row].Ends[0].Value) },
 		func(f *figures, row int) int64 {
 			flow := &f.flows[row]
-			return (f.integer(lastOf(flow).Value) - f.integer(flow.Ends[min(1, flow.Known-1)].Value)) * point.Pow10[amountPlaces]
+			return (f.integer(flow.Last().Value) - f.integer(flow.Ends[min(1, flow.Known-1)].Value)) * point.Pow10[amountPlaces]
 		},
 	}
 )
 
 const amountPlaces = 3
-
-func lastOf(flow *point.Flow) *point.Reading { return &flow.Ends[max(0, flow.Known-1)] }
 
 func (f *figures) integer(v point.Value) int64 {
 	n, _ := v.Integer(f.scale)
@@ -45,7 +43,7 @@ func (f *figures) integer(v point.Value) int64 {
 // evenArea returns the area of a row's readings but one, were they evenly spaced.
 func (f *figures) evenArea(row int, but point.Value) int64 {
 	flow := &f.flows[row]
-	return (f.columns[sum][row] - f.integer(but)) * ((lastOf(flow).Time - flow.Ends[0].Time) / millisecond) / max(1, f.counts[row]-1)
+	return (f.columns[sum][row] - f.integer(but)) * ((flow.Last().Time - flow.Ends[0].Time) / millisecond) / max(1, f.counts[row]-1)
 }
 
 // flowCoder writes or reads one list of the flows. Both directions share walkFlows, so they cannot differ in their order.
@@ -61,8 +59,8 @@ func (c *codec) walkFlows(t *table, f *figures, coder flowCoder) {
 	bucketOf := func(row int) int64 { return point.AlignDown(t.times[row], millisecond) }
 	for half := range c.eachHalf {
 		rows := c.subset(1, half, func(row int) bool { return f.flows[row].Known > 0 })
-		coder.numbers(rows, func(row int) (*int64, int64) { return &lastOf(&f.flows[row]).Time, bucketOf(row) })
-		coder.values(rows, func(row int) *point.Value { return &lastOf(&f.flows[row]).Value }, readingGuesses[:2], f.scale)
+		coder.numbers(rows, func(row int) (*int64, int64) { return &f.flows[row].Last().Time, bucketOf(row) })
+		coder.values(rows, func(row int) *point.Value { return &f.flows[row].Last().Value }, readingGuesses[:2], f.scale)
 	}
 	for half := range c.eachHalf {
 		for end := range len(point.Flow{}.Ends) - 1 {
@@ -77,7 +75,7 @@ func (c *codec) walkFlows(t *table, f *figures, coder flowCoder) {
 		rows = c.subset(2, rows, func(row int) bool { return f.flows[row].Known > 2 })
 		coder.numbers(rows, func(row int) (*int64, int64) { return &f.flows[row].Breaks, 0 })
 		coder.numbers(rows, func(row int) (*int64, int64) {
-			return &f.flows[row].Covered, lastOf(&f.flows[row]).Time - f.flows[row].Ends[1].Time
+			return &f.flows[row].Covered, f.flows[row].Last().Time - f.flows[row].Ends[1].Time
 		})
 	}
 }

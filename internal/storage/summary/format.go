@@ -68,6 +68,8 @@ type footer struct {
 	Fields int64
 	// UnpartedUntil lies just after the last bucket that is stored whole, as the first releases did, or is 0.
 	UnpartedUntil int64
+	// Unjoined has the fields for which some row of the hours lacks its flow.
+	Unjoined point.FieldSet
 }
 
 // slabOf returns the number of the slab that holds a time of the window.

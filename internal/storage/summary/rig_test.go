@@ -117,7 +117,8 @@ func written(window Window, sizes Sizes, fill func(*Writer) error) []byte {
 
 func summarized(series []point.Series, rng *rand.Rand, window Window, sizes Sizes, kinds ...point.FieldKind) []byte {
 	return written(window, sizes, func(w *Writer) error {
-		return w.AddPoints(block.ColumnsOf(&pieces{series: series, sel: point.Selector{From: window.From, To: window.To}, rng: rng}), kinds)
+		w.Kinds = kinds
+		return w.AddPoints(block.ColumnsOf(&pieces{series: series, sel: point.Selector{From: window.From, To: window.To}, rng: rng}))
 	})
 }
 

@@ -70,7 +70,7 @@ func (s *scan) narrow(t *table) {
 		t.keep(min(from, len(t.times)-1), len(t.times))
 	case sel.Steps != nil && !sel.Flows:
 		c.ends = runs(c.ends[:0], t.times, sel.Steps)
-		t.reduce(c.ends)
+		t.reduce(c.ends, nil)
 	}
 }
 

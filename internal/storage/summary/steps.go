@@ -39,7 +39,8 @@ func (f *figures) fold(from, to int) (count, low, high, total int64) {
 
 // reduce makes one row of each run, at the time of its first. It leaves the table as it is unless every sum is sure to stay
 // exact, so no answer depends on whether it has run. A table with a -0 is left too, since the order of zeros matters.
-func (t *table) reduce(ends []int) {
+// Each field that has flows must have a kind.
+func (t *table) reduce(ends []int, kinds []point.FieldKind) {
 	longest := ends[0]
 	for i, end := range ends[1:] {
 		longest = max(longest, end-ends[i])
@@ -55,7 +56,9 @@ func (t *table) reduce(ends []int) {
 			f.counts[row], f.columns[least][row], f.columns[greatest][row], f.columns[sum][row] = f.fold(from, to)
 			from = to
 		}
-		f.flows = f.flows[:0]
+		if len(f.flows) > 0 {
+			f.joinFlows(kinds[field], ends)
+		}
 	}
 	from := 0
 	for row, to := range ends {

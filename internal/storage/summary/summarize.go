@@ -41,10 +41,9 @@ type summarizer struct {
 	flows    [point.MaxFields]energy.FlowBuilder
 }
 
-// AddPoints summarizes all that a cursor yields, and closes it. It keeps the Flow of each field that has a kind. The kinds are by
-// field, and may be too few.
-func (w *Writer) AddPoints(points point.Cursor[block.Columns], kinds []point.FieldKind) error {
-	return summarize(points, w.window.Bucket, kinds, func(meter []byte, buckets *table) error {
+// AddPoints summarizes all that a cursor yields, and closes it. It keeps the Flow of each field that has one of the Writer's Kinds.
+func (w *Writer) AddPoints(points point.Cursor[block.Columns]) error {
+	return summarize(points, w.window.Bucket, w.Kinds, func(meter []byte, buckets *table) error {
 		w.addTable(meter, buckets)
 		return w.err
 	})

@@ -10,8 +10,9 @@ import (
 // A tile has a few neighbouring meters, with a page for each slab of time. So one request reads a meter's whole window, and a day of
 // all the meters costs only that day's bytes.
 
-// A tile keeps its hours only if its buckets take hourlyShare times as much room.
-const hourlyShare = 4
+// A tile keeps its hours only if its buckets take hourlyShare times as much room. Flows shrink less than figures do, so
+// flowingShare is enough if its hours have those.
+const hourlyShare, flowingShare = 4, 2
 
 // A tile also ends where the ids leap: the next differs leapBytes earlier than the last few did. Other groups have the meters in
 // between, and a list that names some of those then needs no request to learn that they are not here.
@@ -33,6 +34,7 @@ type tileWriter struct {
 	pending    table // the last meter's hours that are not yet a chunk
 	// hourless is set once the tile's hours have turned out to be too many.
 	hourless bool
+	share    int // hourlyShare or flowingShare
 	chunk    []byte
 
 	leaf      entryList
@@ -50,7 +52,7 @@ func (w *tileWriter) add(meter, chunk []byte, t *table) {
 		w.cut()
 	}
 	if w.bytes == 0 {
-		w.before = append(w.before[:0], w.first...)
+		w.before, w.share = append(w.before[:0], w.first...), hourlyShare
 		w.first, w.settled, w.hourless = append(w.first[:0], meter...), math.MaxInt64, w.file.footer.Hourly == 0
 	}
 	w.last, w.reached = append(w.last[:0], meter...), w.file.footer.slabOf(t.times[0])
@@ -63,8 +65,12 @@ func (w *tileWriter) add(meter, chunk []byte, t *table) {
 		return
 	}
 	codec := &w.file.codec
-	codec.ends = runs(codec.ends[:0], t.times, hourRows)
-	t.reduce(codec.ends)
+	unjoined := t.dropUnjoinable(w.file.Kinds)
+	if w.file.footer.Unjoined |= unjoined; unjoined != t.has {
+		w.share = flowingShare
+	}
+	codec.ends = t.cutAtGaps(runs(codec.ends[:0], t.times, hourRows))
+	t.reduce(codec.ends, w.file.Kinds)
 	if len(w.pending.times)+len(t.times) > column.MaxRows {
 		w.cutHours()
 	}
@@ -104,7 +110,7 @@ func (w *tileWriter) cut() {
 			p.slabs, page.bytes = append(p.slabs, slabPage{int64(slab), w.file.writePage(page.bytes)}), page.bytes[:0]
 		}
 	}
-	if w.hourless || len(w.hours.bytes)*hourlyShare > w.bytes {
+	if w.hourless || len(w.hours.bytes)*w.share > w.bytes {
 		w.hours.bytes = w.hours.bytes[:0]
 	}
 	p.tail, w.hours.bytes = w.file.writePage(w.hours.bytes), w.hours.bytes[:0]

@@ -37,6 +37,8 @@ type Sizes struct {
 type Writer struct {
 	// Sizes may be changed before the first row, as tests do to give small files every part.
 	Sizes Sizes
+	// Kinds are those of the first fields, and may be set before the first row. New buckets and all hours keep the flows of those.
+	Kinds []point.FieldKind
 
 	pageWriter
 	footer footer

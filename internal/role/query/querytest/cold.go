@@ -54,7 +54,8 @@ func (g *group) summarize(window summary.Window) *summary.File {
 	if g.Unparted {
 		must(0, block.Each(blocktest.Summarize(points, window.Bucket), w.Add))
 	} else {
-		must(0, w.AddPoints(block.ColumnsOf(points), g.settings.FieldKinds.Of(g.settings.Fields)))
+		w.Kinds = g.settings.FieldKinds.Of(g.settings.Fields)
+		must(0, w.AddPoints(block.ColumnsOf(points)))
 	}
 	size := must(w.Close()).Size
 	return must(summary.Open(bytes.NewReader(file.Bytes()), size, "test", summary.NewCache(1<<20)))
