@@ -22,6 +22,9 @@ func (t *Tier) Labels(v labels.Version) (*labels.File, error) {
 func (t *Tier) Relabel(g Group, editor *catalog.Editor, scheduler *sched.Scheduler, work labels.Import, replace bool) (version uint64, meters int64, err error) {
 	k := t.newKeeper(g, editor, nil, catalog.Labelling)
 	k.settings, k.catalog, k.ages = g.Settings(), editor.Catalog(), agesOf(g.Settings())
+	if err := k.publishEmpty(); err != nil {
+		return 0, 0, err
+	}
 	old := catalog.LabelsOf(k.catalog)
 	next := &segment{To: catalog.LabelsUntil, LabelVersion: old.LabelVersion + 1}
 	err = k.withIntent(&catalog.Edit{Kind: catalog.Relabel, Segment: next}, next.To, func(l *objstore.Labour, name string) (err error) {

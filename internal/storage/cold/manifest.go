@@ -51,7 +51,7 @@ func (k *Keeper) publish() (bool, error) {
 	return false, k.putManifest(now)
 }
 
-// publishEmpty puts a manifest for a group that has no data, and is about to upload a segment. If that were never committed, a
+// publishEmpty puts a manifest for a group that has no data, and is about to upload a segment or labels. If that were never committed, a
 // restore would otherwise find it alone in the folder, and take the group's manifests for lost.
 func (k *Keeper) publishEmpty() error {
 	if objstore.HoldsData(k.catalog) {
