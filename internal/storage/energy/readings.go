@@ -27,23 +27,56 @@ func (n *Integrator) AddPoints(times []int64, values []point.Value) {
 
 // addStretch returns how many of the first readings it has added.
 func (n *Integrator) addStretch(times []int64, values []point.Value) (taken int) {
-	last := n.last()
-	n.moveTo(last.Time)
-	var gain, loss int64
-	if end := min(n.place.To, later(last.Time, longestStretch)); n.rule.Quantity == point.Register {
-		taken, gain = n.addUpRises(times, values, end)
+	if n.rule.Quantity == point.Register {
+		taken = n.addRises(times, values)
 	} else {
-		taken, gain, loss = n.addUpAreas(times, values, end)
-	}
-	if sum := n.place.Sum; sum != nil && taken > 0 {
-		sum.Gain.addUnits(gain)
-		sum.Loss.addUnits(loss)
-		sum.cover(times[taken-1] - last.Time)
+		taken = n.addPowers(times, values)
 	}
 	for i := max(0, taken-2); i < taken; i++ {
 		n.push(point.Reading{Time: times[i], Value: values[i]})
 	}
 	return taken
+}
+
+// stretchEnd moves to the Place of a time, and returns how far a stretch from then may go.
+func (n *Integrator) stretchEnd(t int64) int64 {
+	n.moveTo(t)
+	return min(n.place.To, later(t, longestStretch))
+}
+
+// book adds a stretch to its Place.
+func (n *Integrator) book(gain, loss, nanoseconds int64) {
+	if sum := n.place.Sum; sum != nil {
+		sum.Gain.addUnits(gain)
+		sum.Loss.addUnits(loss)
+		sum.cover(nanoseconds)
+	}
+}
+
+func (n *Integrator) addRises(times []int64, values []point.Value) int {
+	from := n.last().Time
+	taken, gain := n.addUpRises(times, values, n.stretchEnd(from))
+	if taken > 0 {
+		n.book(gain, 0, times[taken-1]-from)
+	}
+	return taken
+}
+
+// addPowers takes readings of a power, over any number of rows, until one is missing or follows a gap.
+func (n *Integrator) addPowers(times []int64, values []point.Value) (taken int) {
+	for last := n.last(); ; taken++ {
+		count, net, loss := n.addUpAreas(last, times[taken:], values[taken:], n.stretchEnd(last.Time))
+		if taken += count; count > 0 {
+			n.book(net-loss, loss, times[taken-1]-last.Time)
+			last = point.Reading{Time: times[taken-1], Value: values[taken-1]}
+		}
+		if taken == len(times) || values[taken] == point.Missing || times[taken]-last.Time > n.hold {
+			return taken
+		}
+		next := point.Reading{Time: times[taken], Value: values[taken]}
+		n.spreadPower(n.rule.held(last, next), last.Time, next.Time)
+		last = next
+	}
 }
 
 // short returns a value in units of 10^-exactPlaces, if its mantissa has at most 40 bits.
@@ -55,16 +88,15 @@ func short(v point.Value) (units int64, ok bool) {
 	return mantissa * exactUnits[scale], uint64(mantissa+1<<40) < 1<<41
 }
 
-// addUpAreas takes readings of a power up to a time.
-func (n *Integrator) addUpAreas(times []int64, values []point.Value, end int64) (taken int, gain, loss int64) {
-	last := n.last()
-	held, ok := shortPower(last.Value)
+// addUpAreas takes the readings of a power that follow one, up to a time.
+func (n *Integrator) addUpAreas(last point.Reading, times []int64, values []point.Value, end int64) (taken int, net, loss int64) {
+	before, ok := shortPower(last.Value)
 	for t := last.Time; ok && taken < len(times); {
 		gap := times[taken] - t
-		if gap > n.hold || gap%millisecond != 0 {
+		if times[taken] > end || gap > n.hold || gap%millisecond != 0 {
 			break
 		}
-		count, sum, negative := addUpEven(times[taken:], values[taken:], t, gap, end)
+		count, sum, negative := addUpPowers(values[taken:][:evenUntil(times[taken:], gap, end)])
 		if count == 0 {
 			break
 		}
@@ -72,23 +104,42 @@ func (n *Integrator) addUpAreas(times []int64, values []point.Value, end int64) 
 		if n.rule.Quantity == point.Power {
 			// Each gap belongs to the reading before it.
 			next, _ := shortPower(values[taken-1])
-			sum, negative, held = sum+held-next, negative+min(held, 0)-min(next, 0), next
+			sum, negative, before = sum+before-next, negative+min(before, 0)-min(next, 0), next
 		}
-		gain, loss = gain+(sum-negative)*(gap/millisecond), loss+negative*(gap/millisecond)
+		net, loss = net+sum*(gap/millisecond), loss+negative*(gap/millisecond)
 	}
-	return taken, gain, loss
+	return taken, net, loss
 }
 
-// addUpEven adds up the first powers that follow a time at one gap, and those of them that are negative.
-func addUpEven(times []int64, values []point.Value, t, gap, end int64) (count int, sum, negative int64) {
-	for values = values[:len(times)]; count < len(times); count++ {
-		power, ok := shortPower(values[count])
-		if t += gap; !ok || times[count] != t || t > end {
-			break
+// evenUntil returns how many of the times, at least one, lie a gap apart and not after the end.
+func evenUntil(times []int64, gap, end int64) int {
+	due := times[0]
+	for i, t := range times {
+		if t != due || t > end {
+			return i
 		}
-		sum, negative = sum+power, negative+power&(power>>63)
+		due += gap
 	}
-	return count, sum, negative
+	return len(times)
+}
+
+// addUpPowers adds up the first powers that are short, and those of them that are negative.
+func addUpPowers(values []point.Value) (count int, sum, negative int64) {
+	for i, v := range values {
+		mantissa, scale := v.Parts()
+		if scale > exactPlaces {
+			return i, sum, negative
+		}
+		power := mantissa * exactUnits[scale]
+		if uint64(mantissa) >= 1e6 {
+			if max(mantissa, -mantissa) >= mostMantissas[scale] {
+				return i, sum, negative
+			}
+			negative += min(power, 0)
+		}
+		sum += power
+	}
+	return len(values), sum, negative
 }
 
 // mostMantissas has, by scale, the mantissa of a million.

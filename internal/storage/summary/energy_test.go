@@ -164,7 +164,7 @@ func TestABucketWithMorePartitionsThanPiecesKeepsEveryPointAndNoWrongFlow(t *tes
 	flows := flowsOf([][][]byte{{file}})[0]
 	for _, flow := range flows {
 		if within := func(s point.Series) bool {
-			return s.Times[0] <= flow.Ends[0].Time && lastOf(&flow).Time <= s.Times[len(s.Times)-1]
+			return s.Times[0] <= flow.Ends[0].Time && flow.Last().Time <= s.Times[len(s.Times)-1]
 		}; flow.Known > 0 && !slices.ContainsFunc(series, within) {
 			t.Fatalf("%+v spans partitions", flow)
 		}
