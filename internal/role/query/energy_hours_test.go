@@ -9,9 +9,12 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
 const (
@@ -132,5 +135,64 @@ func TestEnergyGivesUpTheHoursIfManyOfThemAreCut(t *testing.T) {
 	}
 	if rows := newLongNetwork(1, 1, 60).checkLongEnergy(t, asked); rows < 10 {
 		t.Errorf("with many changes it read %.1f rows for each meter and hour, so not the buckets", rows)
+	}
+}
+
+// pacedGroups is a cluster whose pages each take 20 ms on the link.
+type pacedGroups struct {
+	*querytest.Cluster
+	rt sched.Runtime
+}
+
+func (p pacedGroups) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	sched.Sleep(p.rt, 20*time.Millisecond)
+	return p.Cluster.CallGroup(group, kind, timeout, body...)
+}
+
+func TestAllGroupsWorkAtOnceOnAReportOfSmallPages(t *testing.T) {
+	const groups, pagesEach = 15, 20
+	scheme := timeline.Scheme{Version: 1}
+	var points []querytest.Point
+	var rows []querytest.LabelRow
+	for g := range groups {
+		scheme.Begins = append(scheme.Begins, timeline.Partition{ID: timeline.PartitionID(g + 1), Group: timeline.GroupID(g + 1), Keys: point.PrefixRange(string(rune('a' + g)))})
+		for i := range pagesEach * 10 {
+			meter := fmt.Sprintf("%c%03d", 'a'+g, i)
+			points = append(points, querytest.Point{Meter: meter, Time: begin, Values: querytest.Values(1, 1, 1)})
+			rows = append(rows, querytest.LabelRow{Meter: meter, Values: []string{fmt.Sprint("F", i%10)}})
+		}
+	}
+	scheme.Begins[0].Keys.Start, scheme.Begins[groups-1].Keys.End = "", ""
+	line, err := new(timeline.Timeline).Append(scheme)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := querytest.New(querytest.Settings(time.Duration(bucket)), line, points)
+	c.Current.Settings.FieldKinds = cluster.FieldKinds{c.Current.Settings.Fields[0]: {Quantity: point.Power}}
+	c.ImportLabels([]string{"feeder"}, rows)
+	q := query.EnergyQuery{Query: query.Query{Selector: point.Selector{From: begin, To: end}}}
+	q.Labels = []query.Label{{Name: "feeder", Value: "F0"}}
+	err = sim.Run(1, func(w *sim.World) {
+		rt, openLabels := w.NewMachine("router").Boot(), c.Stores.OpenLabels
+		c.Stores = query.NewServer(rt, sched.NewScheduler(rt, sched.Machine{Cores: groups}))
+		c.Stores.OpenLabels, c.DuringPage = openLabels, func(timeline.GroupID) { sched.Sleep(rt, 100*time.Millisecond) }
+		c.Stores.LimitChosen(1)
+		rt.Go(func() {
+			began := rt.Elapsed()
+			a, err := query.NewReader(rt, pacedGroups{c, rt}).Energy(t.Context(), q)
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			defer a.Close()
+			_, err = a.Next()
+			if took, pages := rt.Elapsed()-began, a.Explain().Pages; err != nil || pages < groups*pagesEach || took > pagesEach*180*time.Millisecond {
+				t.Errorf("%d pages took %v of simulated time: %v", pages, took, err)
+			}
+		})
+		w.Sleep(time.Hour)
+	})
+	if err != nil {
+		t.Fatal(err)
 	}
 }

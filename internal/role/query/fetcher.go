@@ -180,7 +180,7 @@ func (f *fetcher) start(p *pages, r room) {
 		if err == nil {
 			f.window.observe(flying, size, onLink, now)
 		}
-		f.arrive(p, fetched{next, r}, err)
+		f.arrive(p, fetched{next, r, size}, err)
 	})
 }
 

@@ -47,6 +47,8 @@ type pages struct {
 type fetched struct {
 	page
 	room room
+	// size is that of its body as it arrived, with any cells.
+	size int
 }
 
 // call returns the page that req asks for, and how long it took outside its store.
@@ -95,7 +97,10 @@ func (p *pages) follow(next fetched, allowed int, err error) {
 	case p.answer.few:
 	case next.flags&flagFull != 0:
 		p.allowance = min(pageGrowth*max(allowed, minPageBytes), p.answer.mostPageBytes())
-	case len(next.body) < allowed/(2*pageGrowth) && p.req.op != opSumOverall && !p.req.survey.isReport():
+	case p.req.survey.isReport():
+		// The answer's window grows only by the bytes that arrive. Room that is asked for and left empty would keep other groups waiting.
+		p.allowance = min(p.allowance, max(pageGrowth*next.size, minPageBytes))
+	case len(next.body) < allowed/(2*pageGrowth) && p.req.op != opSumOverall:
 		// A stream whose pages are nearly empty leaves its room to others.
 		p.allowance = min(p.allowance, max(p.allowance/2, leastPageBytes))
 	}
