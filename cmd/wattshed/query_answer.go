@@ -89,7 +89,7 @@ func (r *queryRequest) answer(cmd *cobra.Command, router *client.Client, out io.
 		cmd.PrintErrf("That is all that was posted before %[1]s; continue with --from %[1]s --cluster %[2]s\n", extent.To.In(r.zone).Format(time.RFC3339Nano), extent.Cluster)
 	}
 	if extent.Unplaced != 0 {
-		cmd.PrintErrf("No row has another %v of energy, by which registers rose over gaps longer than --hold. Longer steps may place it.\n", extent.Unplaced)
+		cmd.PrintErrf("The rows leave out %v of energy: registers rose by that over gaps longer than --hold. Raise --hold or --step to include it.\n", extent.Unplaced)
 	}
 	if extent.Estimated {
 		cmd.PrintErrln("Some of this is estimated, since it went cold before the field had a kind.")

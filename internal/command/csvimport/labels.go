@@ -99,6 +99,9 @@ func (c *labelCopy) findHeader(given map[string]string) (err error) {
 			return nil
 		}
 	}
+	if err := c.text.peek(0).err; err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
 	return errors.New("no header names a column meter beside the labels, as meter,from,feeder,region does; name that column with --column meter=NAME")
 }
 

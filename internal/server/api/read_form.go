@@ -158,7 +158,9 @@ func (f *readForm) number(name string, fallback float64) float64 {
 
 func (f *readForm) field(name string) int {
 	i := slices.Index(f.fields, name)
-	if i < 0 {
+	if name == "" {
+		f.fail("field is required, and must be one of " + strings.Join(f.fields, ", "))
+	} else if i < 0 {
 		f.fail(fmt.Sprintf("field=%.70q is not one of %s", name, strings.Join(f.fields, ", ")))
 	}
 	return max(i, 0)

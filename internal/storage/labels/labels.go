@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -58,6 +59,12 @@ type Header struct {
 	Columns []int
 }
 
+// Other systems give these names to the dates between which a row holds. Taking one for a label would put energy on the wrong feeder.
+var (
+	startNames = regexp.MustCompile(`(?i)^(((valid|effective|date)[ _-]?)?(from|since|start|begin)([ _-]?(date|time))?|effective([ _-]?date)?|date|time|timestamp)$`)
+	endNames   = regexp.MustCompile(`(?i)^((valid|effective|date)[ _-]?)?(to|until|through|end)([ _-]?(date|time))?$`)
+)
+
 // ParseHeader reads the first row of a table. Columns with no name are left out.
 func ParseHeader(cells []string) (Header, error) {
 	h := Header{Meter: Index(cells, "meter"), From: Index(cells, "from")}
@@ -71,6 +78,10 @@ func ParseHeader(cells []string) (Header, error) {
 			return h, fmt.Errorf("the header has the column %.70q twice", name)
 		case len(name) > MaxNameBytes || !isText(name) || strings.ContainsAny(name, `:,;"\`):
 			return h, fmt.Errorf(`the name %.70q must be at most %d bytes of UTF-8, with none of : , ; " \`, name, MaxNameBytes)
+		case endNames.MatchString(name):
+			return h, fmt.Errorf("the column %q would become a label, and end nothing; to end a meter's labels, add a row with that from and empty cells", name)
+		case h.From < 0 && startNames.MatchString(name):
+			return h, fmt.Errorf("the column %q would become a label, and each row would hold for all time; name it from if it says since when", name)
 		case i != h.Meter && i != h.From:
 			h.Names, h.Columns = append(h.Names, name), append(h.Columns, i)
 		}
