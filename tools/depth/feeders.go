@@ -96,25 +96,36 @@ func askByFeeder(ctx context.Context, o options) error {
 	for _, q := range questions {
 		q.workOut(o, f)
 	}
-	wait := func() error { return nil }
-	if o.besideWrites {
-		writes, err := s.startWrites(ctx, o)
-		if err != nil {
-			return err
-		}
-		wait = writes.Wait
+	if err := s.askEach(ctx, o, questions); err != nil || !o.besideWrites {
+		return err
 	}
+	writes, err := s.startWrites(ctx, o)
+	if err != nil {
+		return err
+	}
+	fmt.Println("Beside the writes:")
+	began := time.Now()
+	if err = s.askEach(ctx, o, questions); err == nil && time.Since(began) > o.lasts {
+		err = errors.New("the writes ended before the questions did; give a longer --for")
+	}
+	return errors.Join(err, writes.Wait())
+}
+
+func (s *served) askEach(ctx context.Context, o options, questions []*feederQuestion) (err error) {
 	fmt.Println("| Question | Through | Rows | Seconds | Bucket's requests | Stores' CPU seconds | Routers' CPU seconds |\n|---|---|--:|--:|--:|--:|--:|")
 	for through := range strings.SplitSeq(o.through, ",") {
 		for i := 0; i < len(questions) && err == nil && slices.Contains([]string{"http", "command", "go"}, through); i++ {
 			err = questions[i].ask(ctx, s, o, through)
 		}
 	}
-	return errors.Join(err, wait())
+	return err
 }
 
 // importLabels gives five labels to each meter, and to further ones that never report. The rows come in no order.
 func (s *served) importLabels(ctx context.Context, o options, f *forgery) error {
+	if o.keepLabels {
+		return nil
+	}
 	in, out := io.Pipe()
 	defer in.Close()
 	meters := max(f.Meters, o.labelled)

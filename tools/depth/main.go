@@ -49,8 +49,8 @@ type options struct {
 	writes        string
 	warmup, lasts time.Duration
 
-	feeders, labelled int
-	besideWrites      bool
+	feeders, labelled        int
+	besideWrites, keepLabels bool
 }
 
 func main() {
@@ -91,7 +91,8 @@ func main() {
 	flags.BoolVar(&o.forgery.Kinds, "kinds", false, "forge: declare the load a power, as feeders needs")
 	flags.IntVar(&o.feeders, "feeders", 20_000, "feeders: how many the meters are scattered over")
 	flags.IntVar(&o.labelled, "labelled", 0, "feeders: label so many meters, if that is more than report")
-	flags.BoolVar(&o.besideWrites, "beside-writes", false, "feeders: ask beside the writes of a flood")
+	flags.BoolVar(&o.besideWrites, "beside-writes", false, "feeders: ask again beside the writes of a flood")
+	flags.BoolVar(&o.keepLabels, "keep-labels", false, "feeders: use the labels that an earlier run with the same flags imported")
 	flags.IntVar(&o.readers, "readers", 64, "flood: bulk readers")
 	flags.StringVar(&o.writes, "writes", "--meters 1000000", "flood: flags for `wattshed bench`, which makes the writes")
 	flags.DurationVar(&o.warmup, "warmup", 20*time.Second, "flood: how long the writes run alone")
