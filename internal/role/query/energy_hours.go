@@ -67,7 +67,7 @@ func (s surveySource) stepOrRest(t int64) (start, end int64) {
 // addFlow adds the readings of a cold row of the meter in hand.
 func (e *energyPage) addFlow(flow *point.Flow) error {
 	first, last := flow.Ends[0].Time, flow.Last().Time
-	if e.arrive(first); e.req.survey.hourly && !(e.staysThrough(last) && e.integrator.Fits(flow)) && first/e.bucket != last/e.bucket {
+	if e.arrive(first); e.req.survey.hourly && (!e.staysThrough(last) || !e.integrator.Fits(flow)) && first/e.bucket != last/e.bucket {
 		return e.reread(first, last)
 	}
 	e.integrator.AddFlow(flow, e.usedFrom)
