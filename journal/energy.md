@@ -20,15 +20,47 @@ A missing volume then costs time, and cannot change an answer. Guessing from gap
 
 Buckets that went cold with no kind are read as made-up readings by the same rule, and their rows are marked `estimated`.
 
-## Not built: flows by hour
+## A feeder's year
 
-A year's energy decodes every bucket, while aggregates read [each tile's hours](summaries.md). An hour's flow would be right only if it hid no gap longer than `hold`, no stay in another group, no change of label and no erasure.
-That is four more ways to be wrong in silence, so the year is slower than its goal.
+A year of 2,000 meters by day took 17 to 21 s on 15 stores, of which their processor time explained 4. There were two causes.
+
+**Most stores were idle.** A trace of pages showed stores that waited up to 0.9 s for their next request. The router bounds the bytes that an answer has asked for, and raises that bound only by the bytes that arrive.
+Each page asked for 70 kB and brought 4, so the bound stayed too low for 15 requests. A report now asks for four times its last page.
+By itself, that took 15 simulated groups with 20 small pages each from 8.4 to 2.9 s, where the floor is 2.4. The scheduler and the cold store were the first suspects, and both were innocent.
+
+**Every bucket was decoded.** Flows by hour had been left out, because an hour's flow is wrong if it hides a gap longer than `hold`, a stay in another group, a change of label or an erasure.
+
+| Option | Verdict |
+|---|---|
+| Decide for each file beforehand, as aggregates do for labels | Not built. One meter that changes feeder at 12:30 would cost all the others that month's hours, and nearly every month has a move |
+| **Check each hour as it is used, and read one that is cut again by bucket** | Chosen. No plan has to be right for the answer to be right |
+
+The writer ends an hour's row at a gap of over 15 minutes, and a shorter `hold` reads buckets. Erasures already divided a scan's steps.
+Reading an hour again waits 20 ms for the bucket, so a fleet that was all relabelled at 12:35 would be ten times slower than before. A page that meets too many such hours starts again by bucket, and so do its group's later pages.
+Taking out any one of the four checks (group, label, `hold`, gap) fails 7 to 16 of the 16 seeds of `TestEnergyFromTheHoursIsThatOfTheReadings`.
+
+By itself, on 3 busy cores with 400 meters, this took the year from 8.7 and 9.1 s to 1.7 and 1.8, and the stores' processor time from 9.1 to 2.0 s. The cold files grew by 1.7%, with a kind for one field of three.
+With kinds for all three the hours were up to 5.5 times as large, which would have lost aggregates their hours too, so a tile with flows may give them twice the usual share.
+
+Hours still do not help a meter that reports every 5 minutes or less often, or a meter's day that has a long decimal or a -0 in any field. The second showed when a test file printed `-0.000`.
+
+## Every feeder's last hour
+
+The goal of 15 s leaves 5.6 µs for each meter's 300 readings. These are the store's processor seconds for 400,000 meters on a busy machine, six runs each, in turn.
+
+| Change | Seconds | Verdict |
+|---|--:|---|
+| None | 3.2 to 3.7 | |
+| One loop across rows, with separate passes over times and values | 2.9 to 3.1 | Kept |
+| That, and reading a feeder's 12 cells at once so that their cache misses overlap | 3.0 to 3.5 | Dropped. It was six lines in `ledger.At`, and was not committed |
+
+The scan of the blocks is now 60% of the time, when the hour lies in ten of them. Adding up is 20%, and the misses on 15 MB of cells are 10%.
 
 ## Checks
 
 `tools/crosscheck` works out 23 answers in DuckDB's SQL. On 160,202 points made from three public data sets, none of 148,770 rows differed, hot or cold.
 Nor did any after an import into cold time, a correction of 14,191 rows and three deletes, with and without `--keep-raw`.
+Flows by hour were checked on 270,726 made-up readings, one a minute: none of 175,377 rows differed, hot or cold, and none did after two deletes.
 
 ## Wrong guesses
 

@@ -28,3 +28,8 @@ To find one feeder, a store searches a byte of each value's hash. It lists the m
 - I took a cache of 128 MiB a core to be enough. One 3-core store with all 40 million meters read 9,900 blocks for every question, in 14 s. Each block now leaves a Bloom filter behind, in a cache of its own.
 - A restore did not copy the file home, because its segment had no rows. The simulator found that.
 - A meter's time before its first row counted as labelled, so meters that were not yet installed were silent.
+
+## Found by using it
+
+- A first import into a group with no points put its file before any manifest. Cut short, it left a folder that `check-cold` called damaged. It now puts a manifest first, as an import of points does.
+- A column `Valid to` or `start_date` became a label, so a meter stayed on a feeder for all time, with no warning. Such names are now refused. Refusing values that look like dates would catch other languages too, but also a transformer named `10.2.2001`, with no way out.
