@@ -45,6 +45,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [fair-reads](fair-reads.md) | One queue for reads, and all stores at once |
 | [giving-way](giving-way.md) | A store that half fails |
 | [lost-94](lost-94.md) | An audit that missed 94 points |
+| [handover-turns](handover-turns.md) | A backlog that never went cold, and the keeper's parts |
 | [going-cold-on-a-slow-disk](going-cold-on-a-slow-disk.md) | Going cold on a slow disk |
 | [levelling-disks](levelling-disks.md) | A new store takes over stored bytes |
 | [promql-over-a-fleet](promql-over-a-fleet.md) | PromQL over more meters than its engine holds |

@@ -52,7 +52,7 @@ Processor time before and after, alternately, five runs each on a busy machine, 
 
 A column of versions that were all 0 took a backlog in order of time from 10.3 to 10.9 bytes a point. Chunks of ordinary writes now leave those columns out. The table is from before that change.
 
-## Salvage of corrections: four tries
+## Salvage of corrections: five tries
 
 A row has one version, but a replace may set only some fields.
 
@@ -61,8 +61,35 @@ A row has one version, but a replace may set only some fields.
    lost, salvage filled in the other from an old correction, and the newer correction that followed looked superseded.
 3. Make every replace wait while salvage may still bring points of its time. Two seeds in 600 were still wrong: the replace came before anyone knew of the loss. No wait can stand in for knowing the order.
 4. Give each field a rank. A column for each would be up to 64 more, so a version holds two ranks: that of the fields which its replace set, and the lowest of those that it kept. Where that leaves the order open, salvage declares a loss. Nothing waits.
+5. Use all 92 bits of the version's two columns. I set out only to remove a false loss for a point with values of three replaces, and found a silent one. The set of corrected fields was kept modulo 8, which had been taken for
+   a safe overestimate. It was read as exact, so a correction of field 0 made field 16 look corrected too, and salvage dropped that field's lost correction without declaring it. No trial edits a field beyond the eighth.
+   A version now has the exact set, and the exact ranks of up to three replaces in the first 16 fields. A random test holds every range against the true rank, and failed at once on the old code.
+
+That is exact for a cluster of three fields. In a wider one salvage can still declare a superseded correction lost: after four replaces of one point, or after two with a field beyond the 16th. A rank for each of 64 fields would take 1,600 bits,
+and chunks of wide annexes cannot leave columns out, so every late write would pay for it. That was not built.
 
 A replace that changes no value still stores a row. Otherwise a lost earlier correction could be salvaged over it.
+
+## A conflict after an unanswered attempt
+
+A router retries a call that got no answer, and the first attempt may have stored its points. For writes, the leader already searched its log for a rival value since the router's last acknowledgment. Two causes had been missed.
+
+| Case | Cause | Change |
+|---|---|---|
+| A write is stored, a delete erases it, and the retry is a `conflict` | The search knew only values | It finds erasures too |
+| An import is stored by a leader that is cut off, the retry meets a correction, and salvage later brings one field in (seed 13000080128 of `26367081`) | An import's call ignored the doubt | Every refusal after such an attempt is `unavailable` |
+
+Imports could have used the same search. But their answers carry no position in the log, so a router that only imports would always search from the start. Sending one request again costs less.
+
+## Abandoned imports
+
+An import whose command was killed stayed `running` for ever. Its staged points did go after 15 minutes, so it held no purge up for longer than that.
+
+| Option | Verdict |
+|---|---|
+| A limit from its beginning | It would end a long import that is going well |
+| A time of the last call in the record | Each renewal would change the view, and a jump of the clocks or a long stop of control would end every import |
+| Routers tell control's leader once a minute, which counts an hour of its own elapsed time | Taken. A new leader begins again, so a failure may come late but not early. A router that is cut off from a running control for an hour is the exception |
 
 ## Purging
 
