@@ -229,50 +229,58 @@ func TestBackupsOfAnEarlierReleaseBelongToTheFirstSite(t *testing.T) {
 	}
 }
 
+// twoGroups is a cluster whose second group gets points only in its first 5 s.
+type twoGroups struct {
+	busy, idle             *coldtest.Rig
+	busyKeeper, idleKeeper coldtest.Stepper
+}
+
+func newTwoGroups(t *testing.T) twoGroups {
+	busy := coldtest.NewMerging(t)
+	busy.View.Groups = 3
+	idle := busy.Clone()
+	idle.Group, idle.QuietFrom = 2, coldtest.Origin+int64(5*time.Second)
+	return twoGroups{busy, idle, newKeeper(busy), newKeeper(idle)}
+}
+
+// drill returns a copy of the cluster at another site.
+func (c twoGroups) drill() twoGroups {
+	busy, idle := c.busy.Clone(), c.idle.Clone()
+	busy.Site, idle.Site, idle.QuietFrom = 1, 1, c.idle.QuietFrom
+	return twoGroups{busy, idle, newKeeper(busy), newKeeper(idle)}
+}
+
+func (c twoGroups) run(seconds int) {
+	coldtest.RunBoth(c.busy, c.busyKeeper, c.idle, c.idleKeeper, seconds)
+}
+
 func TestAPastDrillDoesNotMakeAGroupWhosePointsHaveExpiredLookLost(t *testing.T) {
 	t.Parallel()
-	r := coldtest.NewMerging(t)
-	r.View.Groups = 3
-	idle := r.Clone()
-	idle.Group, idle.QuietFrom = 2, coldtest.Origin+int64(5*time.Second)
-	k := newKeeper(r)
-	kIdle := newKeeper(idle)
-	coldtest.RunBoth(r, k, idle, kIdle, 70)
-	drill, idleDrill := r.Clone(), idle.Clone()
-	drill.Site, idleDrill.Site, idleDrill.QuietFrom = 1, 1, idle.QuietFrom
-	kd := newKeeper(drill)
-	ki := newKeeper(idleDrill)
-	coldtest.RunBoth(drill, kd, idleDrill, ki, 3)
-	coldtest.RunBoth(r, k, idle, kIdle, 20)
-	for range r.Config.ColdRetention / time.Second {
-		coldtest.RunBoth(r, k, idle, kIdle, 1)
-		if plan, err := NewArchive(r, r.Objects).PlanRestore("", "", math.MaxInt64); err != nil || len(plan.Portrait.Losses) > 0 {
-			t.Fatalf("at %v a restore gives %v, or declares a loss", r.Elapsed(), err)
+	c := newTwoGroups(t)
+	c.run(70)
+	c.drill().run(3)
+	c.run(20)
+	for range c.busy.Config.ColdRetention / time.Second {
+		c.run(1)
+		if plan, err := NewArchive(c.busy, c.busy.Objects).PlanRestore("", "", math.MaxInt64); err != nil || len(plan.Portrait.Losses) > 0 {
+			t.Fatalf("at %v a restore gives %v, or declares a loss", c.busy.Elapsed(), err)
 		}
 	}
 }
 
 func TestADrillsOwnPointsDoNotMakeAGroupLookLost(t *testing.T) {
 	t.Parallel()
-	r := coldtest.NewMerging(t)
-	r.View.Groups = 3
-	idle := r.Clone()
-	idle.Group, idle.QuietFrom = 2, coldtest.Origin+int64(5*time.Second)
-	k := newKeeper(r)
-	kIdle := newKeeper(idle)
-	coldtest.RunBoth(r, k, idle, kIdle, 250)
-	drill, busy := r.Clone(), idle.Clone()
-	drill.Site, busy.Site, busy.QuietFrom = 1, 1, idle.QuietFrom
-	kd := newKeeper(drill)
-	kb := newKeeper(busy)
-	coldtest.RunBoth(drill, kd, busy, kb, 1)
-	busy.QuietFrom = math.MaxInt64
+	c := newTwoGroups(t)
+	c.run(250)
+	drill := c.drill()
+	drill.run(1)
+	drill.idle.QuietFrom = math.MaxInt64
 	for range 40 {
-		coldtest.RunBoth(drill, kd, busy, kb, 1)
-		coldtest.RunBoth(r, k, idle, kIdle, 1)
+		drill.run(1)
+		c.run(1)
 	}
-	archive := NewArchive(r, r.Objects)
-	archive.Site = &r.Site
+	archive := NewArchive(c.busy, c.busy.Objects)
+	archive.Site = &c.busy.Site
 	if plan, err := archive.PlanRestore("", "", math.MaxInt64); err != nil || len(plan.Portrait.Losses) > 0 {
 		t.Errorf("a restore gives %v, or declares a loss", err)
 	}
