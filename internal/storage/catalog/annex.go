@@ -15,7 +15,7 @@ import (
 // A point that comes after the floor has passed its timestamp goes into an annex. Blocks are cut by the times of their points,
 // and annexes by when their points were posted, so a late point disturbs no block. docs/formats/annexes.md has the rules.
 
-// PostedUnit is what posted times are multiples of.
+// PostedUnit is the resolution of posted times.
 const PostedUnit = int64(time.Millisecond)
 
 // Annex is a file with all the rows that the group posted in some time. Each row is a whole point, and of rows with one meter
@@ -64,9 +64,9 @@ func (c *Catalog) HotFrom() int64 {
 // PostableFrom returns the earliest timestamp that a posting may have.
 func (c *Catalog) PostableFrom() int64 { return max(c.Below, c.Shut) }
 
-// Post returns the catalog with one more annex. Its rows were compared with a catalog whose Postings were after, and it
-// is void, with ErrOvertaken, if closed time has changed since. It is also void if it is posted below the floor, so the postings
-// of that time are final. A posting is no revision, since it changes nothing that an edit or the bucket depends on.
+// Post returns the catalog with one more annex. after is the Postings of the catalog with which the annex's rows were compared. The
+// posting is void, with ErrOvertaken, if closed time has changed since then. It is also void if it is dated below the floor, so that the
+// postings below the floor are final. A posting makes no revision, since it changes nothing that an edit or the bucket depends on.
 func (c *Catalog) Post(a Annex, after uint64, floor int64) (*Catalog, error) {
 	if after != c.Postings || a.PostedFrom <= c.Posted || a.PostedFrom < floor || a.From < c.PostableFrom() || a.To > max(floor, c.EditedUntil) {
 		return nil, ErrOvertaken
@@ -76,8 +76,8 @@ func (c *Catalog) Post(a Annex, after uint64, floor int64) (*Catalog, error) {
 	return &next, next.checkAnnexes()
 }
 
-// Chain returns a catalog's Postings once the annex has been posted, given those before. A count would not do: a leader compares with
-// postings that are still on their way, and another leader's might take effect in their place.
+// Chain returns a catalog's Postings once the annex has been posted, given its Postings before. That is a hash and not a count, because a
+// leader compares with its own postings that are not applied yet, and as many of another leader's might take effect in their place.
 func (a Annex) Chain(before uint64) uint64 {
 	return xxhash.Sum64(binary.LittleEndian.AppendUint64([]byte(a.Name), before))
 }
@@ -120,8 +120,8 @@ func (e *Edit) addsClosed() bool {
 		e.Kind == Merge && slices.ContainsFunc(e.Blocks, func(b Block) bool { return b.Reclaimed })
 }
 
-// settleAnnexes follows an edit that has taken effect. An annex stays until its posted time is cold, which is later than
-// all of its timestamps, since the change feed reads it by that time.
+// settleAnnexes updates the annexes after an edit has taken effect. An annex stays until its posted time is cold, since the change feed
+// reads it by that time. That is later than all of its timestamps.
 func (c *Catalog) settleAnnexes(e *Edit) {
 	if e.addsClosed() && c.countsPostings() {
 		c.Postings++

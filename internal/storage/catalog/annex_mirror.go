@@ -29,7 +29,7 @@ func filesOf(copies []AnnexCopy) (files []Copy) {
 	return files
 }
 
-// OwnCopies returns the copies that this history has made, of blocks and of annexes.
+// OwnCopies returns the copies of blocks and annexes that are not stranded.
 func (c *Catalog) OwnCopies() []Copy { return slices.Concat(c.Copies, filesOf(c.AnnexCopies)) }
 
 // AnnexesMirrored returns a time such that the bucket has all that was posted before it.
@@ -58,8 +58,8 @@ func (c *Catalog) hasCopyOf(a Annex) bool {
 	return slices.ContainsFunc(c.AnnexCopies, func(copied AnnexCopy) bool { return copied.Covers(a) })
 }
 
-// mirrorAnnexes puts each copy in the place of those whose postings it has. It is void if the copies that were to come before
-// them have been forgotten meanwhile.
+// mirrorAnnexes adds an edit's copies, each in place of the older copies that it covers. The edit is void if the copies of earlier
+// postings have been forgotten meanwhile.
 func (c *Catalog) mirrorAnnexes(e *Edit) error {
 	if !c.fulfil(e.Task, e) || e.From > c.AnnexesMirrored() {
 		return ErrOvertaken
@@ -112,9 +112,9 @@ func (m *Manifest) PostingsUntil() int64 {
 	return m.Written
 }
 
-// restoredAnnexes divides the copies of annexes that a restored group takes. It adopts an annex as its own file only if the file's
-// counts will be true there: none of its points may be in a restored block, and all that it amends must be restored. The others are
-// stranded, so the group compares and posts their points again.
+// restoredAnnexes decides how a restored group takes each copy of an annex. The group adopts the annex as its own file only if the file's
+// counts will be true there: none of its points may be in a restored block, and all the points that it amends must be restored. The other
+// copies are stranded, so the group compares and posts their points again.
 func (m *Manifest) restoredAnnexes(origin *cluster.Origin) (adopted []AnnexCopy, stranded []Copy) {
 	without := func(c Copy) bool { return slices.Contains(origin.Without, c.Object) }
 	strand := func(c Copy) {

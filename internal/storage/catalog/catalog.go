@@ -23,8 +23,8 @@ type Catalog struct {
 	// Edition is the last revision that changed what the bucket should hold, or ended an upload.
 	Edition uint64 `json:"edition"`
 
-	// Three bounds, which only rise, cut time into four. Under RetainedFrom it has expired, under Below it is in
-	// Segments, under Sealed it is in Blocks, and the rest is in the open window. The first two are whole buckets.
+	// These three bounds only rise. Time below RetainedFrom has expired, the rest below Below is in Segments, the rest below Sealed is in
+	// Blocks, and later time is in the open window. The first two are multiples of the cold bucket.
 	RetainedFrom int64 `json:"retained_from"`
 	Below        int64 `json:"below"`
 	Sealed       int64 `json:"sealed"`
@@ -41,7 +41,8 @@ type Catalog struct {
 	Postings uint64 `json:"postings,omitempty"`
 	// Shut only rises. No later posting has a point below it, so that a handover can have all the points of its time.
 	Shut int64 `json:"shut,omitempty"`
-	// No point has been added to sealed time below AddedFrom, nor since the floor passed AddedUnder.
+	// Points that were added to time which was already sealed are all stamped at or after AddedFrom. The floor was AddedUnder when the last
+	// were added.
 	AddedFrom  int64 `json:"added_from,omitempty"`
 	AddedUnder int64 `json:"added_under,omitempty"`
 	Edited
@@ -53,10 +54,10 @@ type Catalog struct {
 	// Merging holds the segments that an unfinished join has made. Nothing reads them until the last is added.
 	Merging []Segment `json:"merging,omitempty"`
 	Intents []Intent  `json:"intents,omitempty"` // at most one for each Task
-	// Handover is the last that was begun. It outlasts its intent, so that a new leader knows what was too much for the one before.
+	// Handover is the last handover that was begun. It outlasts its intent, so that a new leader can try a smaller one if it did not finish.
 	Handover Attempt `json:"handover,omitzero"`
 
-	// The bucket has Copies of all the blocks' points below Mirrored. Later ones may lack late points. They are in order of From.
+	// The bucket has Copies of all the blocks' points below Mirrored. Copies of later time may lack late points. Copies are in order of From.
 	Mirrored int64  `json:"mirrored,omitempty"`
 	Copies   []Copy `json:"copies,omitempty"`
 	// AnnexCopies have all the postings up to the end of the last. They are in order of posting.
@@ -67,19 +68,19 @@ type Catalog struct {
 	// Lineage says who made the revisions above Unsigned, in order.
 	Lineage  []Era  `json:"lineage,omitempty"`
 	Unsigned uint64 `json:"unsigned,omitempty"`
-	// RebuiltAt is when the group was last made again. Survived is the revision that it then had, until the bucket
-	// has been searched for the history that was lost.
+	// RebuiltAt is when the group was last rebuilt. Survived is the revision that it had then, and is cleared once the bucket has been
+	// searched for the lost history.
 	RebuiltAt int64  `json:"rebuilt_at,omitempty"`
 	Survived  *Stamp `json:"survived,omitempty"`
-	// LostAncestry is that of the lost history which it then found, if any.
+	// LostAncestry is the ancestry of the lost history's log, if that search found one.
 	LostAncestry *cluster.Ancestry `json:"lost_ancestry,omitempty"`
 	// Written is the cluster time of the last manifest.
 	Written int64   `json:"written,omitempty"`
 	Receipt Receipt `json:"receipt,omitzero"`
-	// Inherited is the revision at which the history last left a site. If it was copied and not moved, its original may still
-	// need the segments up to that.
+	// Inherited is the revision at which the cluster last changed its site. If it was copied and not moved, the original may still need the
+	// segments up to that revision.
 	Inherited uint64 `json:"inherited,omitempty"`
-	// InheritedUntil is where the history's sealed points then ended.
+	// InheritedUntil is where the sealed points ended at that revision.
 	InheritedUntil int64 `json:"inherited_until,omitempty"`
 }
 
@@ -104,14 +105,15 @@ type Receipt struct {
 
 // Block is a file on every replica with the group's points of a range of time, less those that other blocks have.
 type Block struct {
-	Name string `json:"name"` // ends in a hash of its bytes
-	From int64  `json:"from"` // its first point
-	To   int64  `json:"to"`   // just after its last
-	// Points counts those that have not gone cold. If it is Uncounted, there may be fewer.
+	Name string `json:"name"` // ends in a hash of the file's bytes
+	From int64  `json:"from"` // the timestamp of its first point
+	To   int64  `json:"to"`   // just after that of its last point
+	// Points counts the block's points that have not gone cold. If Uncounted is set, that is only an upper bound.
 	Points    int64 `json:"points"`
 	Uncounted bool  `json:"uncounted,omitempty"`
 	Bytes     int64 `json:"bytes"`
-	// Late marks a layer. Mixed marks an early block that may have late points too, and so takes no layer.
+	// Late marks a layer, which holds the points that the other blocks of its time lack. Mixed marks an early block that may have late points
+	// too, and so can have no layer.
 	Late  bool `json:"late,omitempty"`
 	Mixed bool `json:"mixed,omitempty"`
 	// Reclaimed marks a block with points that came from the bucket and were never in the log. A replica that lacks it has no
@@ -161,12 +163,12 @@ const (
 	MirroringLate Task = "mirror_late"
 )
 
-// Intent announces files that are not live yet, and keeps them from being removed. It ends when its edit commits,
-// when its Task has another, and at the first edit of another leader. It never stands again.
+// Intent announces files that are not live yet, and keeps them from being removed. It stands until its edit commits, its Task gets
+// another intent, or another leader makes an edit. Once it has ended it never stands again.
 type Intent struct {
 	Task     Task   `json:"task"`
 	Revision uint64 `json:"revision"` // identifies it
-	// Blocks are for the followers to fetch.
+	// Blocks names the new blocks, so that the followers can fetch them before the edit commits.
 	Blocks []Block `json:"blocks,omitempty"`
 	// Until keeps merges off the blocks that are being handed over.
 	Until int64 `json:"until,omitempty"`
@@ -211,7 +213,7 @@ func (c *Catalog) PointsUntil() (until int64) {
 // InBucket reports whether a segment or a copy is live, or part of an unfinished join.
 func (c *Catalog) InBucket(name string) bool { return slices.Contains(c.objects(), name) }
 
-// objects returns the names of those.
+// objects returns the names of the live segments and copies, and of the segments of an unfinished join.
 func (c *Catalog) objects() []string {
 	names := slices.Concat(Names(FilesOf(c)), Names(c.Merging))
 	for _, copied := range slices.Concat(c.OwnCopies(), c.Stranded) {
@@ -269,7 +271,7 @@ type Usage struct {
 	BorrowedBytes int64 `json:"borrowed_bytes,omitempty"`
 }
 
-// OwnsSegments reports whether the group's own bucket should have any.
+// OwnsSegments reports whether some live segment is in the group's own bucket, and not borrowed from another.
 func (c *Catalog) OwnsSegments() bool {
 	return slices.ContainsFunc(FilesOf(c), func(s Segment) bool { return s.Source == "" })
 }

@@ -2,8 +2,9 @@ package catalog
 
 import "slices"
 
-// Shares returns a time below which this catalog's cold tier is known to hold all that another's does. That is all of it
-// if this history made the other's last change to the bucket, and otherwise as far as it names the same segments.
+// Shares returns a time below which this catalog's cold tier is known to hold all that another's does. If this history includes the
+// other's last change to the bucket, that covers all the time that is cold in both. Otherwise it ends at the first segment that only the
+// other names.
 func (c *Catalog) Shares(other *Catalog) int64 {
 	below := min(c.Below, other.Below)
 	if era := other.eraOf(other.Edition); era != nil && c.Committed(Stamp{other.Edition, era.Writer}) {

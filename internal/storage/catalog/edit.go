@@ -18,8 +18,8 @@ const (
 	Intend Kind = "intend"
 	// Abandon ends the intent of Task.
 	Abandon Kind = "abandon"
-	// Seal says that Blocks hold all the points from From, which is the catalog's Sealed, up to To. They replace
-	// Inputs, the early blocks of that time. Layer is the same, but Blocks hold only the points that those lack, and they stay.
+	// Seal says that Blocks hold all the points from From, which is the catalog's Sealed, up to To. They replace Inputs, which are the early
+	// blocks of that time. In a Layer, the Inputs stay, and Blocks hold only the points that those lack.
 	Seal  Kind = "seal"
 	Layer Kind = "layer"
 	// SealEarly says that Blocks hold the on-time points from From up to To. Either From is where the early blocks end, or the
@@ -34,8 +34,9 @@ const (
 	MergeAnnexes Kind = "merge_annexes"
 	// Shut closes the time below To to postings.
 	Shut Kind = "shut"
-	// HandOver says that Segment, or nothing, holds all the points from From, which is the catalog's Below, up to
-	// To. Inputs are all the blocks with some of that time, and Late of the points were in annexes alone. Shut is that of its snapshot.
+	// HandOver says that Segment holds all the points from From, which is the catalog's Below, up to To. Segment is nil if there are none.
+	// Inputs are all the blocks with some of that time. Late counts the points that were only in annexes, and Shut is the Shut of the catalog
+	// that was read.
 	HandOver Kind = "hand_over"
 	// Join adds Segment to the window that is to replace the segments Inputs, and replaces them if it is the last.
 	Join Kind = "join"
@@ -50,7 +51,7 @@ const (
 	// Damaged and Sound mark the segments Inputs. A damaged copy of a block or an annex is forgotten.
 	Damaged Kind = "damaged"
 	Sound   Kind = "sound"
-	// Announce makes a revision for a manifest that is written at the cluster time To, with Receipt.
+	// Announce makes a revision for a manifest. To is the cluster time at which that is written, and Receipt is its receipt.
 	Announce Kind = "announce"
 	// Resume ends the search for lost history, and takes the cold tier of Lost if there is one.
 	Resume Kind = "resume"
@@ -58,7 +59,7 @@ const (
 	Reclaim Kind = "reclaim"
 	// Absorb lets go of the stranded copy Inputs. Each of its points is stored, or declared as lost.
 	Absorb Kind = "absorb"
-	// Erase says that Deletions are the group's part of the deletes up to Number, less some that the catalog has already.
+	// Erase says that Deletions are the group's part of the deletes up to Number. It may leave out those that the catalog has already.
 	Erase Kind = "erase"
 	// AddClaims adds Claims for the import or the replace Number.
 	AddClaims Kind = "claim"
@@ -72,8 +73,8 @@ const (
 	Cede Kind = "cede"
 )
 
-// Edit is one change to a Catalog. It names what it was made from, and takes effect only while all of that is live.
-// So leaders may be as stale as they like, edits may repeat, and one task's edits do not disturb another's.
+// Edit is one change to a Catalog. It names the files that it was made from, and takes effect only if all of them are still live. So a
+// stale leader does no harm, an edit may be repeated, and one task's edits do not disturb another's.
 type Edit struct {
 	Kind Kind `json:"kind"`
 	Task Task `json:"task,omitempty"`
@@ -158,7 +159,8 @@ func (c *Catalog) after(e *Edit, floor int64) (*Catalog, error) {
 	return &next, next.check()
 }
 
-// touchesBucket reports whether an edit would make the cold tier part from a history that was lost.
+// touchesBucket reports whether an edit may change the cold tier. A rebuilt group takes no such edit until it has looked for its lost
+// history.
 func (e *Edit) touchesBucket() bool {
 	if e.Kind == Intend {
 		return e.Task == Uploading || e.Task == Mirroring || e.Task == MirroringLate || e.Task == Labelling
@@ -166,7 +168,7 @@ func (e *Edit) touchesBucket() bool {
 	return !slices.Contains([]Kind{Abandon, Seal, Layer, SealEarly, Add, Merge, MergeAnnexes, Announce, Resume, Erase, AddClaims}, e.Kind)
 }
 
-// change works on a copy of a catalog, which shares its slices with the original.
+// change applies an edit to c, which is a shallow copy. It must replace any slice that it changes, since the original shares them.
 func (c *Catalog) change(e *Edit, floor int64) error {
 	switch e.Kind {
 	case Intend:
@@ -236,13 +238,14 @@ func (c *Catalog) change(e *Edit, floor int64) error {
 	return nil
 }
 
-// announce keeps the last entry that stored points, which a leader that has stored none does not know.
+// announce records a manifest's time and receipt. If the receipt names no entry that stored points, as under a leader that has stored
+// none, the earlier one's is kept.
 func (c *Catalog) announce(e *Edit) {
 	announced := c.Written != 0
 	c.Written = e.To
 	if !c.underFormat1() {
 		stored, storedAt, moves := cmp.Or(e.Receipt.LastAck.Stamp, c.Receipt.LastAck.Stamp), c.Receipt.StoredAt, c.Receipt.Moves
-		// A copy applies its original's last entries again, but no leadership goes on at another site.
+		// A copy of the cluster applies its original's last entries again, so only a new leadership shows that this site has stored points.
 		if stored.Leadership != c.Receipt.LastAck.Leadership {
 			storedAt = e.Receipt.Site
 		}
@@ -261,8 +264,8 @@ func (c *Catalog) end(task Task) {
 	c.Intents = slices.DeleteFunc(slices.Clone(c.Intents), func(in Intent) bool { return in.Task == task })
 }
 
-// fulfil ends the intent of an edit's new files, and reports whether it stood. Once it has fallen, they may
-// have been removed.
+// fulfil ends a task's intent, and reports whether the edit may take effect. An edit with new files may only if its intent still stood,
+// since they could otherwise have been removed.
 func (c *Catalog) fulfil(task Task, e *Edit) bool {
 	stood := c.Stands(task, e.Intent)
 	c.end(task)
@@ -394,7 +397,7 @@ func (c *Catalog) expire(bound int64) {
 	}
 }
 
-// mark also gives up an unfinished join that has a damaged segment.
+// mark sets whether the named segments are damaged. It gives up an unfinished join if one of its segments is.
 func (c *Catalog) mark(names []string, damaged bool) {
 	changeFiles(c, names, func(s *Segment) { s.Damaged = damaged })
 	if damaged && slices.ContainsFunc(c.Merging, func(s Segment) bool { return slices.Contains(names, s.Name) }) {
@@ -415,7 +418,7 @@ func (c *Catalog) resume(lost *Catalog, floor int64) error {
 	case !lost.Continues(*survived) && (c.underFormat1() || !lost.Forgot(*survived)) || lost.Below < c.Below || lost.RetainedFrom < c.RetainedFrom:
 		return errors.New("the manifest does not continue the survivor's catalog")
 	case floor < lost.Below:
-		return ErrOvertaken // Time must be closed here before it is cold here. The floor follows cluster time, so it soon is.
+		return ErrOvertaken // The floor must first pass the time that is to be cold. It follows cluster time, so it soon will.
 	}
 	c.Revision = max(c.Revision, lost.Revision+1)
 	c.Edition, c.Intents, c.Lineage, c.Unsigned = c.Revision, nil, lost.Lineage, lost.Unsigned

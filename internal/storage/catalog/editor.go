@@ -29,7 +29,7 @@ type Editor struct {
 	Writer uint64
 }
 
-// NewEditor needs a random number that no other Editor, of this cluster or a copy of it, may draw.
+// NewEditor returns the Editor of a log. It needs a random number that no other Editor of this cluster, or of a copy of it, may draw.
 func NewEditor(log Log, random uint64) *Editor { return &Editor{log, random | 1} }
 
 // Propose returns the revision that an edit made. Its error is ErrOvertaken, or says what is wrong with the edit
@@ -52,7 +52,7 @@ func (ed *Editor) Propose(e Edit) (revision uint64, err error) {
 	return result.Revision, nil
 }
 
-// Tidy ends the intent of a task that is not at work, so that what it left can be removed.
+// Tidy abandons the intent of a task that is not at work, so that the files which it left can be removed.
 func (ed *Editor) Tidy(task Task) (err error) {
 	if ed.Catalog().Intent(task) != nil {
 		_, err = ed.Propose(Edit{Kind: Abandon, Task: task})

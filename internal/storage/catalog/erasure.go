@@ -51,7 +51,7 @@ func (e Erasure) cutsBucket(c *Catalog, bucket int64) bool {
 // Erasures are in order of meter, and then of edit.
 type Erasures []Erasure
 
-// Sort puts them in order, if those of each meter are in order of edit.
+// Sort puts the erasures in order. Those of each meter must be in order of edit already.
 func (all Erasures) Sort() {
 	slices.SortStableFunc(all, func(a, b Erasure) int { return strings.Compare(a.Meter, b.Meter) })
 }
@@ -108,7 +108,7 @@ func (all Erasures) Hide(time int64, rank uint64) bool {
 	return all.LastAt(time) > rank
 }
 
-// LastAt returns the highest number among those that have some time, whatever their meters, or 0.
+// LastAt returns the highest number among the erasures that cover a time, whatever their meters, or 0.
 func (all Erasures) LastAt(time int64) (edit uint64) {
 	for i := range all {
 		if all[i].Span().Contains(time) {

@@ -12,8 +12,8 @@ import (
 // objects apart: each leader draws a random number, signs its edits and its objects with it, and the catalog
 // remembers which revisions each such writer made.
 
-// KeptEras is how many of the newest eras are remembered in any case, for the sake of late uploads and stale
-// survivors. An object of a forgotten era is taken for a rival's, and so stays until it expires.
+// KeptEras is how many of the newest eras are remembered even if they have no objects, since a late upload or a stale survivor may refer
+// to them. An object of a forgotten era is taken for a rival's, and so stays until it expires.
 const KeptEras = 32
 
 // Stamp names one revision of one history. Writer 0 stands for the first release, which signed nothing.
@@ -27,11 +27,11 @@ type Era struct {
 	Writer uint64 `json:"writer,string"`
 	First  uint64 `json:"first"`
 	Last   uint64 `json:"last"`
-	// Used is the last revision at which it wrote, or had a live object.
+	// Used is the last revision at which the era's writer made an edit, or one of its objects was live.
 	Used uint64 `json:"used"`
 }
 
-// Stamp returns that of the catalog's last revision.
+// Stamp returns the stamp of the catalog's last revision.
 func (c *Catalog) Stamp() Stamp {
 	if len(c.Lineage) == 0 {
 		return Stamp{Revision: c.Revision}
@@ -74,7 +74,7 @@ func (c *Catalog) SurvivedAt(rebuiltAt int64) *Stamp {
 	return c.Survived
 }
 
-// Revision returns that of the segment's intent.
+// Revision returns the revision of the intent under which the segment was uploaded.
 func (s Segment) Revision() uint64 { return revisionOf(s.Name) }
 
 func revisionOf(segment string) uint64 {
@@ -98,7 +98,8 @@ func (c *Catalog) sign(writer uint64) {
 	}
 }
 
-// forget drops the eras whose objects were all dead in a catalog that has been swept by, or that had none.
+// forget drops the eras that have no object left in the bucket, but for the newest KeptEras. swept is the revision of the last catalog
+// whose dead objects are all deleted.
 func (c *Catalog) forget(swept uint64) {
 	if c.Edition == 0 && c.Written == 0 {
 		swept = c.Revision

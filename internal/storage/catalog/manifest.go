@@ -45,7 +45,7 @@ type Backup struct {
 	Draft string `json:"draft,omitempty"`
 	// First is set if the bucket had no record when it began.
 	First bool `json:"first,omitempty"`
-	// It holds all that was acknowledged before Began, when the cluster had Groups.
+	// The backup holds all that was acknowledged before Began. Groups are those that the cluster had then.
 	Began  int64              `json:"began"`
 	Groups []timeline.GroupID `json:"groups"`
 	// Tail holds the points of the open window, if it had any.
@@ -80,8 +80,8 @@ func (m *Manifest) BlockCopies() []Copy {
 	return append(slices.Clip(m.Copies), *m.Backup.Tail)
 }
 
-// MayShare reports whether two of the copies of blocks may have the same point. Those of one history never do. Stranded ones may be
-// of several, and then some overlap that are not layers.
+// MayShare reports whether two copies of blocks may have the same point. The copies of one history never do. Stranded copies may come
+// from several histories, which shows in an overlap between blocks that are not layers.
 func (m *Manifest) MayShare(a, b Copy) bool {
 	if !a.overlaps(b.From, b.To) {
 		return false
@@ -116,9 +116,9 @@ func (m *Manifest) Adopted(origin *cluster.Origin) []Copy {
 	return filesOf(adopted)
 }
 
-// Restored returns the first catalog of a group that is made from a manifest. It has the taken blocks as
-// its own, those from origin.Sealed up to origin.Early as early ones, and borrows the segments where they are. Nothing is shut in it, since
-// it has no handover under way, and must be able to post what is stranded.
+// Restored returns the first catalog of a group that is made from a manifest. The blocks that Taken returns become its own, and those
+// from origin.Sealed up to origin.Early are early blocks. It borrows the segments where they are. No time is shut in it, since it has no
+// handover under way and must be able to post the points of stranded copies.
 func (m *Manifest) Restored(origin *cluster.Origin) (*Catalog, error) {
 	c := &Catalog{RetainedFrom: m.RetainedFrom, Below: m.Below, Sealed: origin.Sealed, Early: origin.Early, Mirrored: m.Below}
 	for _, s := range FilesOf(&m.Catalog) {
@@ -139,14 +139,14 @@ func (m *Manifest) Restored(origin *cluster.Origin) (*Catalog, error) {
 	return c, c.check()
 }
 
-// Record is written last of a backup, and says that it is whole.
+// Record is the last object that a backup writes. It says that the backup is whole.
 type Record struct {
 	ID string `json:"id"`
 	// Number is the lowest of its parts'. Backups are in order of Number, and then of Began, since clocks may go back.
 	Number uint64                                  `json:"number"`
 	Began  int64                                   `json:"began"`
 	Parts  map[timeline.GroupID]cluster.BackupPart `json:"parts"`
-	// Volumes is how many of those the bucket had.
+	// Volumes is how many volumes of schemes the bucket had.
 	Volumes int `json:"volumes,omitempty"`
 }
 
@@ -170,7 +170,7 @@ func DecodeVolume(encoded []byte) (*Volume, error) { return decodeBody[Volume](e
 // Loan names the manifest, the segments and the copies in a folder that a restored cluster may still need.
 type Loan struct {
 	Objects []string `json:"objects"`
-	// Taken is when, by the clock of the command, and Router is the address that this restored to. They only help an operator.
+	// Taken is when the loan was made, by the command's clock, and Router is the address of the restored cluster. Both only help an operator.
 	Taken  int64  `json:"taken,omitempty"`
 	Router string `json:"router,omitempty"`
 }

@@ -42,8 +42,8 @@ func (c *Catalog) uncopied(b Block) bool {
 	return !slices.ContainsFunc(c.Copies, func(copied Copy) bool { return copied.Name == b.Name })
 }
 
-// firstUncopied returns the first block that ends after a time and has no copy, or nil. Added layers do not count, so they
-// hold no merged block above Mirrored, where a restore would take it for an early one.
+// firstUncopied returns the first block that ends after a time and has no copy, or nil. It ignores added layers. They would otherwise
+// hold Mirrored below a merged block, which a restore would then take for an early block.
 func (c *Catalog) firstUncopied(after int64) *Block {
 	if i := slices.IndexFunc(c.Blocks, func(b Block) bool { return b.To > after && !IsAdded(b.Name) && c.uncopied(b) }); i >= 0 {
 		return &c.Blocks[i]
@@ -73,7 +73,7 @@ func (c *Catalog) mirror(e *Edit) error {
 	return nil
 }
 
-// settleMirror raises Mirrored to the first stack that lacks a copy, and follows time that has gone cold.
+// settleMirror raises Mirrored to the first stack that lacks a copy, and drops the copies whose time has gone cold.
 func (c *Catalog) settleMirror() {
 	c.Mirrored = max(c.Mirrored, c.Below)
 	whole := c.Sealed
@@ -94,7 +94,7 @@ func (c *Catalog) unmirror(objects []string) {
 	}
 }
 
-// StackFrom returns the time below which the other copies do without one.
+// StackFrom returns where a copy's stack begins. The copies below that time are whole without it.
 func (c *Catalog) StackFrom(copied Copy) int64 {
 	from, _ := StackOf(copied.Block, blocksOf(c.Copies))
 	return from
@@ -127,7 +127,7 @@ func (c *Catalog) Unmirrored() (blocks []Block) {
 				copied += old.Points
 			}
 		}
-		// The count tells nothing of a block that reaches beyond that time, or whose points may have gained fields.
+		// The counts cannot be compared for a block that reaches beyond that time, or whose points may have gained fields.
 		counts := from == b.From && to == b.To && !b.Uncounted && !b.Reclaimed
 		added := c.AddedUnder > c.Below && from < c.AddedUnder && to > c.AddedFrom
 		if IsAdded(b.Name) || counts && copied < b.Points || !counts && added {

@@ -12,7 +12,7 @@ import (
 
 // Rewrites is what a catalog remembers of the changes to its cold time.
 type Rewrites struct {
-	// Rewritten has the windows whose points have changed since they went cold. They are apart, and in no order.
+	// Rewritten has the times whose points have changed since they went cold. They are disjoint, and in no order.
 	Rewritten []RewrittenTime `json:"rewritten,omitempty"`
 	// Replaced is the number of the newest replace that cold time has taken. Summaries keep no numbers, so it takes no older one.
 	Replaced uint64 `json:"replaced,omitempty"`
@@ -27,7 +27,8 @@ type RewrittenTime struct {
 	Imported int64 `json:"imported,omitempty"`
 }
 
-// LastRewrite returns the newest Revision and Imported of some time, with the bounds of all the records that give those.
+// LastRewrite returns the highest Revision and Imported among the records that overlap some time. Its bounds cover that time and all
+// those records.
 func (r *Rewrites) LastRewrite(from, to int64) RewrittenTime {
 	last := RewrittenTime{From: from, To: to}
 	for _, t := range r.Rewritten {
@@ -53,7 +54,7 @@ type Rewriting struct {
 // ErrSuperseded refuses the points of a replace after a later one has reached the group.
 var ErrSuperseded = errors.New("a later replace has begun")
 
-// takeReplace records that cold time holds what the replace with a number says. The number 0 stands for any other edit.
+// takeReplace records that a replace has reached cold time, and fails if a later one has. It does nothing for the number 0.
 func takeReplace(c *Catalog, number uint64) error {
 	if number == 0 {
 		return nil
@@ -105,7 +106,7 @@ func rewrite(c *Catalog, e *Edit, floor int64) error {
 	return takeReplace(c, e.Number)
 }
 
-// inOrder sorts segments. If one is gone, it also has the neighbours cover its ids.
+// inOrder sorts segments. If oneGone is set, it also widens them so that each window again covers every id.
 func inOrder(segments []Segment, oneGone bool) []Segment {
 	slices.SortFunc(segments, func(a, b Segment) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.Start, b.Start)) })
 	for i := 0; oneGone && i < len(segments); i++ {

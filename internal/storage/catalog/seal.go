@@ -29,7 +29,8 @@ func (c *Catalog) BlocksIn(from, to int64) []Block {
 
 func (b Block) overlaps(from, to int64) bool { return b.From < to && b.To > from }
 
-// StackOf returns the time of the blocks that overlap b or each other, with that of b. They are in order.
+// StackOf returns the time of b's stack, which is b and all the blocks that overlap it directly or through others. The blocks must be in
+// order of From.
 func StackOf(b Block, blocks []Block) (from, to int64) {
 	from, to = b.From, b.To
 	for _, other := range slices.Backward(blocks) {

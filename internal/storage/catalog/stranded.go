@@ -5,9 +5,9 @@ import (
 	"slices"
 )
 
-// A group that is made again may lack blocks that its lost history had mirrored. Those copies are stranded. Once the group
-// has sealed a copy's time, it reclaims the copy as a block if it has none there. Otherwise it absorbs the copy: it adds the
-// points that it lacks, as salvage does. The copy of an annex is always absorbed, since its counts hold only beside the lost history's files.
+// A rebuilt group may lack blocks that its lost history had mirrored. Those copies are stranded. Once the group has sealed a copy's time,
+// it reclaims the copy as a block if it has no file there. Otherwise it absorbs the copy: it adds the points that it lacks, as salvage
+// does. The copy of an annex is always absorbed, since its counts are true only together with the lost history's files.
 
 // strand takes over the copies of a lost history.
 func (c *Catalog) strand(lost *Catalog) {
@@ -99,7 +99,7 @@ func (c *Catalog) Reclaimable() (sets [][]Block) {
 	})
 }
 
-// reclaim makes stranded copies blocks again. They are the copies of those from then on.
+// reclaim makes stranded copies live blocks again. Their objects then serve as the copies of those blocks.
 func (c *Catalog) reclaim(e *Edit) error {
 	if !c.fulfil(Merging, e) || !slices.ContainsFunc(c.Reclaimable(), func(set []Block) bool { return slices.Equal(set, e.Blocks) }) {
 		return ErrOvertaken

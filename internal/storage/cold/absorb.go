@@ -16,8 +16,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
-// A stranded copy that cannot come back as a file of the group's is absorbed: the group adds those of its points that it lacks. The copy is
-// let go only once the group has them all, or control has declared the time of the others as lost.
+// A stranded copy is a hot file that a lost history of the group left in the bucket. If it cannot come back as a file, it is absorbed:
+// the group stores those of its points that it lacks. The catalog drops the copy only once the group has all its points, or control has
+// declared the time of the others lost.
 
 const absorbBatchPoints = 1 << 15
 
@@ -29,7 +30,7 @@ type absorber struct {
 	loss   cluster.KnownLoss
 }
 
-// absorb works on one copy.
+// absorb absorbs the first stranded copy that is ready, and reports whether it has proposed to drop it from the catalog.
 func (a *absorber) absorb() (bool, error) {
 	k := a.keeper
 	c := k.catalog
@@ -50,7 +51,8 @@ func (a *absorber) absorb() (bool, error) {
 	return true, k.edit(catalog.Edit{Kind: catalog.Absorb, Inputs: []string{a.object}})
 }
 
-// absorbCopy returns the known loss of the points that clash with stored ones, or that cannot be read.
+// absorbCopy offers a copy's points to the group. It returns the known loss that covers those which conflict with stored ones or cannot
+// be read.
 func (a *absorber) absorbCopy(copied catalog.Copy) (loss cluster.KnownLoss, err error) {
 	k := a.keeper
 	leave := func(from, until int64) {
@@ -59,7 +61,8 @@ func (a *absorber) absorbCopy(copied catalog.Copy) (loss cluster.KnownLoss, err 
 		}
 		loss.From, loss.Until = min(loss.From, from), max(loss.Until, until)
 	}
-	// A garbled read is no damage, and another bucket's lack of the object is none either.
+	// The copy counts as damaged only if two reads fail in a bucket that is still the cluster's. One read may be garbled on its way, or reach
+	// another bucket.
 	for range 2 {
 		err = k.labour(k.ages.sweep, func(l *objstore.Labour) error { return a.offerCopy(l, copied, leave) })
 		if !errors.Is(err, objstore.ErrDamaged) {
@@ -77,7 +80,7 @@ func (a *absorber) absorbCopy(copied catalog.Copy) (loss cluster.KnownLoss, err 
 }
 
 func (a *absorber) offerCopy(l *objstore.Labour, copied catalog.Copy, leave func(from, until int64)) error {
-	const fields = point.MaxFields // this node may not have heard of all that the copy has
+	const fields = point.MaxFields // This node may not know all the copy's fields yet.
 	waiting, count, values := map[point.Version]*batch.Points{}, 0, make([]point.Value, fields)
 	offer := func() (err error) {
 		for _, version := range slices.SortedFunc(maps.Keys(waiting), point.Version.Compare) {

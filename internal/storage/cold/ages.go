@@ -32,8 +32,7 @@ type ages struct {
 	scrub time.Duration
 	// retry is the pause after a failure.
 	retry time.Duration
-	// beat is the time between the manifests of a group that does not change, and watch that between two looks
-	// for the bucket's mark.
+	// beat is the time between two manifests of a group that does not change. watch is the time between two checks of the bucket's mark.
 	beat, watch time.Duration
 	// late is the least time between two copies of new postings. Each costs a manifest.
 	late time.Duration
@@ -41,8 +40,8 @@ type ages struct {
 	wait time.Duration
 }
 
-// agesOf keeps data at most a sixth beyond the hot retention and a fifth beyond the cold one, unless a single
-// bucket is wider than that allows.
+// agesOf derives the ages from the settings. They keep data for at most a sixth beyond the hot retention and a fifth beyond the cold one,
+// unless a single cold bucket is wider than that allows.
 func agesOf(s *cluster.Settings) ages {
 	widest := min(month, s.ColdRetention/10)
 	width := multipleWithin(s.ColdBucket, min(day, s.HotRetention/6, widest))

@@ -19,8 +19,8 @@ func (t *Tier) NewLateMirror(g Group, editor *catalog.Editor, scheduler *sched.S
 	return k
 }
 
-// mirrorLate copies a posting at once, unless it has lately copied all that there were. Its pause is in elapsed time, since cluster
-// time stands still without control, and a new leader begins with none.
+// mirrorLate copies the postings that have no copy yet. Once it has caught up, it pauses for ages.late. That pause is in elapsed time,
+// because cluster time stands still without control. A new leader begins with no pause.
 func (k *Keeper) mirrorLate() (bool, error) {
 	now := k.tier.Runtime.Elapsed()
 	if now < k.lateDue {
@@ -34,7 +34,8 @@ func (k *Keeper) mirrorLate() (bool, error) {
 	return worked, err
 }
 
-// mirrorMerged keeps the copies as few as the annexes. It leaves the task to any block that has no copy.
+// mirrorMerged copies the annexes that were merged since they were copied, so that the bucket needs no more copies than there are
+// annexes. It waits while any block has no copy.
 func (k *Keeper) mirrorMerged() (bool, error) {
 	if k.settings.ColdURL == "" || k.catalog.NextToMirror() != nil {
 		return false, nil
@@ -42,7 +43,7 @@ func (k *Keeper) mirrorMerged() (bool, error) {
 	return k.copyAnnexes((*catalog.Catalog).MergedSinceMirrored)
 }
 
-// copyAnnexes copies the first of the annexes that choose returns. It takes them from a snapshot, so merges cannot disturb it.
+// copyAnnexes copies one round of the annexes that choose returns. It reads them from a snapshot, so merges cannot disturb it.
 func (k *Keeper) copyAnnexes(choose func(*catalog.Catalog) []catalog.Annex) (bool, error) {
 	if len(choose(k.catalog)) == 0 {
 		return false, nil

@@ -14,7 +14,7 @@ import (
 // usualRead is how long a bucket that has no queue may take over a read.
 const usualRead = 60 * time.Millisecond
 
-// A Source is a bucket with copies of blocks.
+// A Source is a bucket that holds copies of hot files.
 type Source struct {
 	tier *Tier
 	url  string
@@ -23,7 +23,7 @@ type Source struct {
 // Source returns the bucket at a URL, or the Tier's own for "".
 func (t *Tier) Source(url string) Source { return Source{t, url} }
 
-// Reader reads a copy where it is.
+// Reader returns a reader that fetches a copy's bytes from the bucket as they are asked for.
 func (s Source) Reader(copied catalog.Copy) io.ReaderAt {
 	return copyReader{objstore.FileOfCopy(copied).ReaderIn(s.tier.HomeOf(segment{Source: s.url}))}
 }
@@ -35,7 +35,7 @@ func (r copyReader) ReadAt(p []byte, offset int64) (int, error) {
 	return n, objstore.BlameBucket(err)
 }
 
-// Download is the copies of some blocks in a bucket. It implements transfer.Source.
+// Download serves the copies of some blocks from a bucket. It implements transfer.Source.
 type Download struct {
 	source Source
 	copies map[string]catalog.Copy // by the block's name
@@ -50,7 +50,7 @@ func (s Source) Download(copies ...catalog.Copy) Download {
 	return d
 }
 
-// Read returns a part of a block, and has its object checked if that is missing or short.
+// Read returns a part of a block. If the block's object is missing or short, the Tier notes it as suspect.
 func (d Download) Read(name string, offset int64, size int) (chunk []byte, idle time.Duration, err error) {
 	copied, ok := d.copies[name]
 	if !ok {
@@ -63,7 +63,7 @@ func (d Download) Read(name string, offset int64, size int) (chunk []byte, idle 
 	return chunk, usualRead, err
 }
 
-// Reject has the object checked, and returns objstore.ErrDamaged.
+// Reject notes a block's object as suspect, because its bytes did not match its hash. It returns objstore.ErrDamaged.
 func (d Download) Reject(name string) error {
 	object := d.copies[name].Object
 	d.source.tier.suspect(object)

@@ -9,17 +9,18 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
-// A deletion is decided on one state of the bucket, and may be carried out on an older copy that has been put in its place. There the
-// object may be the last of its points. A cold-store then refuses it. Other services let no request depend on another object, so the
-// Keeper also keeps the bytes until it has seen that the bucket still has what replaced them, and otherwise puts them back.
+// Between a sweep's listing and a deletion, someone may replace the bucket with an older copy, in which the dead object is the only one
+// with its points. The built-in cold store refuses such a deletion, because the request names a newer object that must exist. Other
+// services have no such condition. So the sweeper also keeps the deleted bytes until it has seen that the newer object is still there,
+// and otherwise uploads them again.
 
 var errWentBack = errors.New("the bucket has lost its newest segment, and may be an older copy")
 
-// deletion is one that may yet have to be undone.
+// deletion holds what is needed to undo the deletion of one object.
 type deletion struct {
 	name string
 	data []byte
-	// newest is of a live segment. A bucket that lacks the object's replacement lacks that too.
+	// newest is the last object of the newest live segment. A bucket that lacks the deleted object's replacement lacks this object too.
 	newest objstore.Object
 }
 
@@ -34,7 +35,7 @@ func (s *sweeper) deleteDead(o, newest objstore.Object) error {
 	if !strings.Contains(o.Name, objstore.CopySuffix) || o.Until <= s.keeper.catalog.Below {
 		data = make([]byte, min(o.Size, objstore.MaxManifestBytes))
 		if err := objstore.BlameBucket(b.ReadAt(o.Name, data, 0)); errors.Is(err, objstore.ErrDamaged) || err != nil && s.unread == o.Name {
-			data = nil // Some services break off the read of a rotten object.
+			data = nil // Some services break off the read of a corrupt object.
 		} else if err != nil {
 			s.unread = o.Name
 			return err
@@ -56,7 +57,8 @@ func (s *sweeper) deleteDead(o, newest objstore.Object) error {
 	return s.confirmDeletion()
 }
 
-// confirmDeletion undoes the last deletion, and fails, if the bucket has gone back.
+// confirmDeletion checks that the last deletion reached the bucket that was listed. If it reached an older copy, confirmDeletion uploads
+// the object again and returns errWentBack.
 func (s *sweeper) confirmDeletion() error {
 	k := s.keeper
 	b := k.tier.Bucket

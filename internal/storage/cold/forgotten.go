@@ -12,12 +12,13 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
-// When every disk is put back to an older copy, only the bucket remembers what came after. A manifest names the last entry
-// that stored points, as a router's acknowledgment does, and has the same effect. It counts as the group's own forgotten history, and
-// not as a rival's, if it is from this site, was there before the process started, and goes on from the group's last manifest.
+// If every disk is put back to an older copy, only the bucket shows what the group stored afterwards. That is a forgotten history. Each
+// manifest names the last log entry that stored points, as a router's acknowledgment does, so the group can declare a loss if its log
+// lacks that entry. A manifest belongs to a forgotten history, and not to a rival, if it is from this site, was written before the
+// process started, and continues from the group's last manifest.
 
-// forgotten has the last manifest of each such history, until the group has reckoned with it. Disks may have been put back
-// more than once.
+// forgotten holds the last manifest of each forgotten history, until the group has declared what that history stored. There may be
+// several, since disks can be put back more than once.
 type forgotten struct {
 	histories []history
 	rivalAt   uint64 // the manifests up to this revision are a rival's
@@ -25,10 +26,10 @@ type forgotten struct {
 
 type history struct {
 	last catalog.Catalog
-	due  time.Duration // in elapsed time
+	due  time.Duration // the elapsed time from which its loss may be declared
 }
 
-// recall takes note of a manifest from the Keeper's first look, if it may be of a forgotten history.
+// recall records a manifest from the Keeper's first listing, if it may belong to a forgotten history.
 func (k *Keeper) recall(theirs *catalog.Catalog, now time.Duration) {
 	ours, f := k.catalog, &k.rivals.forgotten
 	if theirs.Receipt.Site != k.group.Receipt().Site || theirs.Revision < f.rivalAt || !k.goesOnFrom(theirs, ours.Receipt.Announced) ||
@@ -41,26 +42,26 @@ func (k *Keeper) recall(theirs *catalog.Catalog, now time.Duration) {
 		return
 	}
 	due := now
-	// A copy that was started a moment before this cluster looks the same, but does not stay silent.
+	// A rival that started just before this cluster looks like a forgotten history. The wait lets it show itself by another manifest.
 	if ours.Written == 0 || theirs.Written-ours.Written < int64(objstore.QuietBeats*k.ages.beat) {
 		due += silentBeats * k.ages.beat
 	}
 	f.histories = append(slices.DeleteFunc(f.histories, func(h history) bool { return theirs.Committed(h.last.Stamp()) }), history{*theirs, due})
 }
 
-// whileRunning reports whether a manifest was written since the process started. One from the future shows only that the
-// clocks have been put back too.
+// whileRunning reports whether a manifest was written since the process started. A manifest dated in the future does not count, since it
+// shows only that the clocks have been put back too.
 func (k *Keeper) whileRunning(r catalog.Receipt) bool {
 	age := time.Duration(k.group.Receipt().Clock - r.Clock)
 	return age >= 0 && age < k.tier.Runtime.Elapsed()-k.tier.started
 }
 
-// Vouched reports whether a leader has held the group's log against the bucket since this process started, as each does before
-// it writes a manifest. It may be called from any task.
+// Vouched reports whether some leader has compared the group's log with the bucket since this process started. Every leader does that
+// before it writes a manifest. Vouched may be called from any task.
 func (k *Keeper) Vouched(c *catalog.Catalog) bool { return k.whileRunning(c.Receipt) }
 
-// reckon fails while the group has yet to declare what a forgotten history stored. A manifest of its own would hide that
-// from the next leader.
+// reckon has the losses of the forgotten histories declared, and returns catalog.ErrOvertaken until all are. The group must write no
+// manifest before then, since that would hide those histories from the next leader.
 func (k *Keeper) reckon() error {
 	f := &k.rivals.forgotten
 	f.histories = slices.DeleteFunc(f.histories, func(h history) bool {

@@ -10,8 +10,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
-// fork is the wait of a rebuilt group that has found several histories which go on from its catalog. Nothing in the bucket
-// tells the one that was lost from that of a drill at the same addresses, so an operator has to choose.
+// fork holds the choice that a rebuilt group waits for when the bucket has several histories that continue from its catalog. Nothing in
+// the bucket tells the lost history from that of a drill at the same addresses, so an operator has to choose.
 type fork struct {
 	mu      sync.Mutex
 	offered []cluster.History // empty unless the group waits
@@ -27,7 +27,7 @@ func (f *fork) clear() {
 	f.offered, f.chosen = nil, ""
 }
 
-// worthALook is true unless the group waits, and has looked at the bucket within a pause.
+// worthALook reports whether to list the bucket again. While the group waits for the operator, it allows one listing in each pause.
 func (f *fork) worthALook(now, pause time.Duration) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -65,8 +65,8 @@ func (f *fork) decide(heads []*catalog.Catalog) (heir *catalog.Catalog, decided 
 	return nil, false
 }
 
-// Histories returns those between which the group waits for an operator to choose. If it waits and choice is not empty, it takes
-// that up at its next step: the id of a History, or cluster.NoHistory. It may be called from any task.
+// Histories returns the histories between which an operator has to choose, or none if the group does not wait for that. A choice that is
+// not empty takes effect at the next Step. It is the id of a History, or cluster.NoHistory. Histories may be called from any task.
 func (k *Keeper) Histories(choice string) []cluster.History {
 	k.fork.mu.Lock()
 	defer k.fork.mu.Unlock()

@@ -27,7 +27,7 @@ type Health struct {
 	borrowers string
 	// Refused says that the last upload of some kind failed. A bucket that is nearly full still takes manifests.
 	Refused bool
-	// The last outcomes of looking for the mark, putting a manifest, and removing old versions.
+	// These are the last errors of looking for the mark, putting a manifest, and removing old versions.
 	reaching, writing, purging error
 }
 
@@ -42,7 +42,7 @@ func (h Health) Searching() bool {
 // KeepsVersions reports whether the bucket holds on to versions of deleted objects.
 func (h Health) KeepsVersions() bool { return h.purging != nil }
 
-// Problems says what an operator should know. Groups with the same trouble say it in the same words, where they can.
+// Problems returns the warnings for an operator. Groups with the same trouble give the same text where they can.
 func (h Health) Problems() (problems []cluster.Problem) {
 	add := func(kind, format string, args ...any) {
 		problems = append(problems, cluster.Problem{Kind: kind, Message: fmt.Sprintf(format, args...)})
@@ -88,7 +88,7 @@ func (s *sharedHealth) update(change func(*Health)) {
 	change(&s.Health)
 }
 
-// Health may be called from any task.
+// Health returns what the Keeper last found of the bucket. It may be called from any task.
 func (k *Keeper) Health() (h Health) {
 	k.health.update(func(current *Health) { h = *current })
 	h.Undecided = len(k.Histories("")) > 0

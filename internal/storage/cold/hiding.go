@@ -39,7 +39,7 @@ func (h hiding) spans(meter []byte) (hidden []point.Span) {
 	return slices.DeleteFunc(hidden, func(s point.Span) bool { return s.Within(h.sel.From, h.sel.To).Empty() })
 }
 
-// meters returns the selected meters that have such buckets.
+// meters returns the selected meters that may have hidden rows.
 func (h hiding) meters() point.KeyRanges {
 	var meters []point.KeyRange
 	for e := range h.catalog.Erasures.Touching(h.sel) {
@@ -88,7 +88,7 @@ func visibleRows[T block.Piece](h hiding, meters point.KeyRanges, scan func(poin
 	return block.ScanWithHoles(sel, h.spans, scan)
 }
 
-// sumVisible adds up those rows.
+// sumVisible adds up the visible rows of the meters that may have hidden ones.
 func (h hiding) sumVisible(t *Tier, into *block.Sums) error {
 	if len(h.unpurged) == 0 {
 		return nil

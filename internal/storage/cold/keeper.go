@@ -19,17 +19,18 @@ import (
 type Group interface {
 	// ID returns the cluster's id, and the group's folder in the bucket.
 	ID() (cluster, folder string)
-	// Bucket is what the cluster knows of its bucket.
+	// Bucket returns what control has recorded about the cluster's bucket.
 	Bucket() cluster.BucketState
-	// BucketNonce is that of the bucket's mark, or 0 if control has recorded none.
+	// BucketNonce returns the nonce of the bucket's mark, or 0 if control has recorded none.
 	BucketNonce() uint64
-	// AwaitedFrom is the first time for which lost points may still be salvaged; math.MaxInt64 if there is none.
+	// AwaitedFrom returns the first time for which lost points may still be salvaged, or math.MaxInt64 if there is none.
 	AwaitedFrom() int64
 	Settings() *cluster.Settings
-	// Time is cluster time. Aged, by which retention is judged, is earlier while the clocks are behind that.
+	// Time returns cluster time. Aged returns the time by which retention is judged, which is earlier while the clocks are behind cluster
+	// time.
 	Time() int64
 	Aged() int64
-	// Portrait is of the replica's view.
+	// Portrait returns the part of the replica's view that a manifest carries for a restore.
 	Portrait() *cluster.Portrait
 	// SealedSnapshot captures the applied state at one position in the log. It may lack the time that is not sealed.
 	SealedSnapshot() (objstore.Snapshot, error)
@@ -37,22 +38,22 @@ type Group interface {
 	StoreLate(*batch.Points, point.Version) ([]point.Outcome, error)
 	// Declare asks control to record a known loss, and reports whether it has.
 	Declare(cluster.KnownLoss) bool
-	// Receipt is for the next manifest. Accounts reports whether the log holds the entry of another manifest's, or its loss has been
-	// declared. Heed asks for that.
+	// Receipt returns the receipt for the next manifest. Accounts reports whether the log holds an acknowledged entry that another manifest
+	// names, or its loss has been declared. Heed asks the replica to declare that loss.
 	Receipt() catalog.Receipt
 	Accounts(cluster.LastAck) bool
 	Heed(cluster.LastAck)
 }
 
-// Keeper does the chores of one group's cold tier. Any number may run for a group at once, however stale,
-// without harm. One Keeper is for one task.
+// Keeper does the chores of one group's cold tier. Any number of Keepers may run for a group at once without harm, however stale they
+// are. Only one task may use a Keeper, except for the methods that say otherwise.
 type Keeper struct {
 	tier      *Tier
 	group     Group
 	editor    *catalog.Editor
 	scheduler *sched.Scheduler
 
-	task              catalog.Task // of its intents
+	task              catalog.Task // the kind of the intents that it commits
 	clusterID, folder string
 	health            sharedHealth
 
@@ -65,13 +66,13 @@ type Keeper struct {
 	// handoverEnded is when the handovers last ended their turn.
 	handoverEnded time.Duration
 	uploading     uint64 // the intent of the upload under way
-	copied        bool   // its summaries were all copied from other files
-	// firstLook has the manifests of a new leader's first look at the bucket, until its first manifest or the end of that Step.
-	// A leader that may not last then needs no second look.
+	copied        bool   // whether all of that upload's summaries were copied from other files
+	// firstLook holds the manifests that a new leader listed first. Its first manifest uses that listing instead of another, which helps a
+	// leader that does not last. It is dropped at the end of the same Step.
 	firstLook  *[]objstore.Object
 	published  publication
 	timeline   keptTimeline
-	publishDue time.Duration // after a failure of publishMeanwhile
+	publishDue time.Duration // when publishMeanwhile may try again after a failure
 	rivals     rivals
 	fork       fork
 	watchDue   time.Duration
@@ -158,7 +159,7 @@ func (k *Keeper) renew() {
 // commit proposes an edit, renews k.catalog, and returns the revision that the edit made.
 func (k *Keeper) commit(e catalog.Edit) (revision uint64, err error) {
 	if e.Kind != catalog.Resume && k.catalog.SurvivedAt(k.editor.RebuiltAt()) != nil {
-		return 0, catalog.ErrOvertaken // as it would be in the log
+		return 0, catalog.ErrOvertaken // The log would refuse it too.
 	}
 	k.tier.enrol(k.editor.Writer)
 	e.Swept = k.sweeper.swept
@@ -185,8 +186,8 @@ func (k *Keeper) expire() (bool, error) {
 	return true, k.edit(catalog.Edit{Kind: catalog.Expire, To: bound})
 }
 
-// neverHadTimeBelow reports whether nothing of the group, or of another history in its folder, has yet had to expire. Its RetainedFrom then
-// stays at 0, so that a longer retention opens earlier time to imports.
+// neverHadTimeBelow reports whether neither the group nor another history in its folder can have had data below a bound. RetainedFrom
+// then stays at 0, so that a longer retention can still open earlier time to imports.
 func (k *Keeper) neverHadTimeBelow(bound int64) bool {
 	c := k.catalog
 	undisturbed := k.editor.RebuiltAt() == 0 && c.Inherited == 0 && len(k.rivals.latest) == 0 && k.group.AwaitedFrom() == math.MaxInt64
@@ -202,7 +203,8 @@ func (k *Keeper) withUploadTurn(job func() (bool, error)) (bool, error) {
 	return job()
 }
 
-// labour runs work that is overdue after some time. That is at least a late window, except for the copies of new postings.
+// labour runs background work that yields to other work for the given time at most. That time is raised to a late window, except for the
+// copies of new postings.
 func (k *Keeper) labour(within time.Duration, work func(*objstore.Labour) error) error {
 	if k.task != catalog.MirroringLate {
 		within = max(within, k.settings.LateWindow)

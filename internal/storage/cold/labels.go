@@ -17,8 +17,8 @@ func (t *Tier) Labels(v labels.Version) (*labels.File, error) {
 	return cached[point.Summaries](t, s, func(b bucket.Bucket) (*labels.File, error) { return objstore.OpenLabels(b, s) })
 }
 
-// Relabel uploads the next version of the labels, reads it back and commits it. That is the present version with the import's batches,
-// or only those if replace is set. A group must run only one at a time.
+// Relabel uploads the next version of the labels, reads it back and commits it. The new version is the present one plus the import's
+// batches, or only those batches if replace is set. A group must run only one Relabel at a time.
 func (t *Tier) Relabel(g Group, editor *catalog.Editor, scheduler *sched.Scheduler, work labels.Import, replace bool) (version uint64, meters int64, err error) {
 	k := t.newKeeper(g, editor, nil, catalog.Labelling)
 	k.settings, k.catalog, k.ages = g.Settings(), editor.Catalog(), agesOf(g.Settings())

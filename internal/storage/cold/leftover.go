@@ -50,8 +50,9 @@ func (t *Tier) Leftover(folder string, revision uint64, current func() *catalog.
 	return "", nil, err
 }
 
-// isKept reports whether no sweep removes an object that is not live until it has expired, since a drill, a lost history or the cluster's
-// former site may need it. Only a revision that the catalog has reached counts, so a stale catalog never names an object of its successor's.
+// isKept reports whether a sweep keeps an object that is not live until it expires, because a drill, a lost history or the cluster's
+// former site may need it. It is false for a revision that the catalog has not reached, so a stale leader never reports an object of its
+// successor.
 func isKept(o objstore.Object, c *catalog.Catalog) bool {
 	return o.Revision <= c.Revision && !c.Uploads(o.Revision) && !c.InBucket(o.Owner) && !isDead(o, c)
 }

@@ -18,7 +18,7 @@ import (
 // The first release left no mark, and the next two let the stores write it soon after init. Control has recorded none for a
 // cluster that was upgraded before that happened, so its stores still have to find out which bucket is its own.
 
-// errUnmarked holds up a group with no cold data, which cannot tell one bucket from another.
+// errUnmarked stops the chores of a group that has no cold data, since it cannot tell whether an unmarked bucket is the cluster's.
 var errUnmarked = errors.New("no group has recognised the bucket yet")
 
 // vouchForUnmarked returns nil if a bucket with no mark is the cluster's: it has the group's objects, or no group has any.
@@ -56,8 +56,8 @@ func (k *Keeper) markUpgraded() error {
 // Releases before cluster format 3 kept summaries in block files, with no totals and no tiles. Those are read as they are, until the
 // leader has rewritten them. A rewrite is a merge of one window, so it is as safe as any other, and outlasts a change of leader.
 
-// rewriteRest is how many times as long as a segment's rewrite took the next one waits. A sweep spares the old files for a day after
-// a start, and this keeps that day's rewrites to a small part of a full group's data.
+// After rewriting a segment, the merger rests for rewriteRest times as long as that took. A sweep spares the old files for a day after a
+// start, so this keeps the extra space to a small part of a full group's data.
 const rewriteRest = 3
 
 func tiled(s segment) bool   { return s.Tiled }

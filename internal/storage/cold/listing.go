@@ -7,30 +7,31 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
-// A full group's folder has about a million objects, in order of revision, and nearly all that die are among the newest. So a sweep
-// lists the folder only from the oldest revision that it may delete. That shows all that it needs, since only a newer object can
-// keep a dead one alive.
+// A full group's folder has about a million objects, in order of revision, and nearly all that die are among the newest. So a sweep lists
+// the folder only from the oldest revision that it may delete. That is enough, since whether a dead object may go depends only on newer
+// objects.
 
 // A listing is what a sweep has seen of the folder.
 type listing struct {
-	// The Inventory has every manifest, and the other objects from this revision on. It is 0 for the whole folder.
+	// The Inventory has every manifest, and the other objects whose revision is at least from. from is 0 if the whole folder was listed.
 	objstore.Inventory
 	from      uint64
 	timelines []objstore.Object
 	// dead are the objects that the sweep's catalog will never need, in the order of their names.
 	dead []objstore.Object
-	// newest is the last object that was uploaded of a live segment. A bucket that lacks some of a replacement lacks this too.
+	// newest is the last object that was uploaded for any live segment. An older copy of the bucket that lacks part of a dead object's
+	// replacement lacks this object too.
 	newest objstore.Object
 	// data counts the objects of segments and copies.
 	data int
 
 	// owners has one object of each segment and copy in the folder, with those that earlier listings saw below from.
 	owners []objstore.Object
-	// No upload below the revision open was under way or still to come.
+	// open is the lowest revision under which an upload may have been under way, or still to come, during the listing.
 	open uint64
 }
 
-// nextFrom returns the revision from which the next sweep has to list, if it goes by a catalog.
+// nextFrom returns the revision from which the next sweep has to list, given the catalog by which it will delete.
 func (l *listing) nextFrom(by *catalog.Catalog) uint64 {
 	from := min(l.open, l.newest.Revision)
 	for _, o := range l.owners {
@@ -41,7 +42,8 @@ func (l *listing) nextFrom(by *catalog.Catalog) uint64 {
 	return from
 }
 
-// list reads the folder for a sweep by a catalog. It reads all of it if there is no last listing, or the newest segment is not where it should be.
+// list lists the folder for a sweep that deletes by a catalog. It lists the whole folder if last is nil, or if the listed part has no
+// live segment.
 func (s *sweeper) list(by *catalog.Catalog, last *listing) (*listing, error) {
 	k := s.keeper
 	l := &listing{Inventory: objstore.NewInventory(), open: k.catalog.Revision + 1}

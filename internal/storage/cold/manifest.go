@@ -12,22 +12,25 @@ import (
 // A manifest is a copy of a committed catalog in the bucket. It lets the bucket be checked on its own, outlives
 // the loss of any disks, and shows a copy of the cluster that this one is running.
 
-// After a manifest, long work goes on for workPerManifest times as long as that took, or for a beat, before it puts another.
+// After putting a manifest, long work continues for workPerManifest times as long as the put took, or for a beat if that is less, before
+// it puts another.
 const workPerManifest = 3
 
 // publication is a Keeper's last manifest.
 type publication struct {
 	name     string
 	revision uint64
-	due      time.Duration // of the next
-	// Long work puts no other before restUntil. Where manifests are slow, it would otherwise put one for each object that it reads or puts.
+	due      time.Duration // when the next manifest is due
+	// Long work puts no further manifest before restUntil. If manifests are slow, it would otherwise put one for each object that it reads or
+	// writes.
 	restUntil time.Duration
-	// takesLate is as its settings had it. A restore declares less if they say that the cluster takes no late points.
+	// takesLate says whether the manifest's settings allowed late points. If not, a restore declares a smaller loss, so a change to that
+	// needs a new manifest.
 	takesLate bool
 }
 
-// publish puts a manifest after each change of the segments, and once a beat while there are any. Each has a
-// revision of its own, or a copy could take it for one from before the two parted.
+// publish puts a manifest after each change of the group's objects, and once a beat while it has any. Each manifest gets a new revision,
+// or a rival could take it for one from before the two clusters parted.
 func (k *Keeper) publish() (bool, error) {
 	state, now := k.catalog, k.tier.Runtime.Elapsed()
 	unchanged := state.Edition <= k.published.revision && (k.published.takesLate || k.published.name == "" || !k.settings.TakesLate())
@@ -38,10 +41,11 @@ func (k *Keeper) publish() (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	// A copy whose data has expired must not fall silent while its original could take that for the end of a forgotten history.
+	// A cluster that has just started keeps writing manifests even if its data has expired. A rival would otherwise take it for a forgotten
+	// history.
 	young := now-k.tier.started < (objstore.QuietBeats+silentBeats)*k.ages.beat
 	if !objstore.HoldsData(state) && (unchanged && !young || !slices.ContainsFunc(manifests, func(o objstore.Object) bool { return state.Committed(o.Stamp) })) {
-		// The group still parts from any copy of it, whose first manifest would otherwise seem to go on from the group's own history.
+		// The group commits a revision even with no manifest. Otherwise a rival's first manifest would seem to continue the group's own history.
 		err = k.edit(catalog.Edit{Kind: catalog.Announce, To: state.Written, Receipt: k.group.Receipt()})
 		if err == nil {
 			k.published = publication{revision: state.Revision, due: now + k.ages.beat}
@@ -63,7 +67,7 @@ func (k *Keeper) publishEmpty() error {
 	return k.putManifest(k.tier.Runtime.Elapsed())
 }
 
-// putManifest must follow lookAround.
+// putManifest commits a new revision, and uploads its catalog as a manifest. The caller must have called lookAround just before.
 func (k *Keeper) putManifest(now time.Duration) error {
 	if err := k.edit(catalog.Edit{Kind: catalog.Announce, To: k.group.Aged(), Receipt: k.group.Receipt()}); err != nil {
 		return err
@@ -83,8 +87,9 @@ func (k *Keeper) putManifest(now time.Duration) error {
 	return err
 }
 
-// publishMeanwhile keeps the manifests coming through work that puts no object, such as reading a large segment back. A restore
-// finds the mirrors' new copies only through those. A failure does not end that work, and the chore of the manifest reports it later.
+// publishMeanwhile puts the manifests that fall due during long work which uploads nothing, such as reading a large segment back. A
+// restore finds the mirrors' new copies only through those manifests. A failure does not end the work, and the manifest's own chore
+// reports it later.
 func (k *Keeper) publishMeanwhile() {
 	if !k.editor.Leading() || k.tier.Runtime.Elapsed() < max(k.publishDue, k.published.restUntil) {
 		return
@@ -95,7 +100,8 @@ func (k *Keeper) publishMeanwhile() {
 	}
 }
 
-// lookAround lists the manifests of a bucket that may be written, and takes note of what they show.
+// lookAround checks that the bucket is the cluster's, and returns the group's manifests. It records any rival or forgotten history among
+// them, and fails while the group may not write a manifest.
 func (k *Keeper) lookAround() ([]objstore.Object, error) {
 	if look := k.firstLook; look != nil {
 		k.firstLook = nil

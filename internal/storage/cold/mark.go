@@ -9,7 +9,7 @@ import (
 
 // recognize fails unless the bucket is the cluster's, and reports whether it has its mark yet.
 func (k *Keeper) recognize() (marked bool, err error) {
-	// The state comes first. Read afterwards, it could be of a mark that was put in between.
+	// The state is read before the bucket. Otherwise it could record a mark that was put after the bucket had answered.
 	state := k.group.Bucket()
 	err = objstore.Recognize(k.tier.Bucket.Bucket, k.clusterID, k.group.BucketNonce())
 	if state != cluster.BucketMarked && errors.Is(err, objstore.ErrWrongBucket) {
@@ -18,7 +18,7 @@ func (k *Keeper) recognize() (marked bool, err error) {
 	return err == nil, err
 }
 
-// claim fails unless the bucket is the cluster's, and has its mark. It comes before each write.
+// claim fails unless the bucket is the cluster's and has its mark. Call it before each write.
 func (k *Keeper) claim() error {
 	marked, err := k.recognize()
 	if err == nil && !marked {
@@ -28,7 +28,7 @@ func (k *Keeper) claim() error {
 	return err
 }
 
-// watch keeps the Keeper's Health current while there is nothing to write.
+// watch checks the bucket once in ages.watch, so that Health stays current while there is nothing to write.
 func (k *Keeper) watch() (bool, error) {
 	now := k.tier.Runtime.Elapsed()
 	if now < k.watchDue {

@@ -73,9 +73,9 @@ func (m *merger) merge() (bool, error) {
 // errAllErased ends a join that has no row for its last segment. A purge of its inputs lets it begin again without those.
 var errAllErased = errors.New("all the rows that are left to merge are erased")
 
-// uploadUnerased fills s with the rows that some segments have within its bounds, less those that a catalog hides. The inputs may differ in
-// which erasures they have been purged of, so no Erased would suit their rows as they are. Unless rows is 0, s ends at the first meter after
-// so many summaries.
+// uploadUnerased fills s with the rows that the inputs have within its bounds, less those that a catalog hides. It has to filter them,
+// because the inputs may have been purged of different erasures and s has only one Erased. Unless rows is 0, s ends at the first meter
+// after that many summaries.
 func (k *Keeper) uploadUnerased(l *objstore.Labour, s *segment, c *catalog.Catalog, inputs []segment, rows int64) error {
 	r := &revision{keeper: k, catalog: c, old: inputs, piece: new(Piece), enoughRows: rows}
 	var found outcome

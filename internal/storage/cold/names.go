@@ -8,8 +8,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
-// Names returns a text that names the segments which a scan of the selection reads, and where they lie. Segments never change, so
-// two catalogs with the same text give the same rows.
+// Names returns a key for caching the rows of a selection. It names the segments that a scan reads, their buckets and the last erasure.
+// Segments never change, so two catalogs with the same key give the same rows.
 func Names(c *catalog.Catalog, sel point.Selector) string {
 	var names strings.Builder
 	for _, s := range Touched(c, sel) {

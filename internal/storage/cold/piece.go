@@ -70,7 +70,7 @@ func (im *Importer) Withdraw(p *Piece) {
 // Importing reports whether a piece waits.
 func (im *Importer) Importing() bool { return im.first() != nil }
 
-// importPieces works on the queue for a while. Someone waits for that, so it does not take turns with each segment of a long merge.
+// importPieces stores queued pieces for up to ages.watch. It does several segments in one turn, because a client is waiting.
 func (im *Importer) importPieces() (bool, error) {
 	if !im.Importing() {
 		return false, nil
@@ -99,14 +99,14 @@ func (im *Importer) importInTurn() (worked bool, _ error) {
 	return worked, nil
 }
 
-// importSome deals with the piece's points in one segment. It reports whether there were none left, and all are durable.
+// importSome stores the piece's points in one more segment. It reports finished once none are left and all are durable.
 func (im *Importer) importSome(p *Piece) (finished bool, err error) {
 	k := im.keeper
 	switch replaced := k.catalog.Replaced; {
 	case p.Replace != 0 && p.Replace < replaced:
 		return false, catalog.ErrSuperseded
 	case p.Replace > replaced:
-		// An older replace must not undo even the points that this one finds unchanged.
+		// The number is committed first, so that an older replace cannot change even the points that this one finds equal.
 		return false, k.edit(catalog.Edit{Kind: catalog.TakeReplace, Number: p.Replace})
 	case len(p.left) == 0:
 		// Repeats need a manifest too, since an earlier leader may have stored them and written none.

@@ -10,8 +10,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/strip"
 )
 
-// An import's cost should follow what it brings, however that is cut into files and pieces. So new time gets a window of its own,
-// new ids get a segment beside the old ones, and a window that is filled a day at a time is divided first. Merges wait until it is quiet.
+// An import's cost should depend on its points, and not on how they are cut into files and pieces. So new time gets a window of its own,
+// new ids get a segment beside the old ones, and a window that is filled a day at a time is divided first. Merges wait until imports have
+// stopped changing their time.
 
 const (
 	// minBesideRows is how many summaries a segment needs before new ids go beside it. Fewer cost less to copy than a file costs.
@@ -31,7 +32,8 @@ type step struct {
 	left []point.Selector
 }
 
-// nextStep plans for the earliest of the piece's points within a selector. After an error, its old segment may be the cause.
+// nextStep plans the step for the earliest of the piece's points within a selector. After an error, the step's old segment may be the
+// cause.
 func (im *Importer) nextStep(l *objstore.Labour, p *Piece, sel point.Selector) (s step, err error) {
 	k := im.keeper
 	s.revision = revision{keeper: k, catalog: k.catalog, piece: p}
@@ -75,8 +77,8 @@ func (im *Importer) nextStep(l *objstore.Labour, p *Piece, sel point.Selector) (
 	return s, err
 }
 
-// windowAt returns the window that holds the earliest of some points. If there is none it returns the bounds of a new one, with no Name.
-// That has whole widths of a handover where it can, and lies within one width of the last merge.
+// windowAt returns the window that holds the earliest of some points. If there is none, it returns the bounds of a new one, with no Name.
+// Those are multiples of a handover's width where the neighbours allow, and lie within one width of the last level of merge.
 func (im *Importer) windowAt(c *catalog.Catalog, points strip.Bounds) []segment {
 	narrow, wide := im.keeper.ages.widths[0], im.keeper.ages.widest()
 	hole := segment{
@@ -96,7 +98,8 @@ func (im *Importer) windowAt(c *catalog.Catalog, points strip.Bounds) []segment 
 	return []segment{hole}
 }
 
-// goBeside spares the old segment a rewrite if all the new ids lie above its rows, or all below.
+// goBeside changes the step to add a segment beside the old one, if all the new ids lie above the old rows or all below. The old segment
+// then needs no rewrite.
 func (s *step) goBeside(l *objstore.Labour) error {
 	old, fresh, k := s.old[0], s.staged.Keys, s.keeper
 	if old.Rows < k.tier.minBesideRows {
@@ -131,8 +134,8 @@ func (k *Keeper) firstMeter(l *objstore.Labour, s segment, start string) (string
 	return string(piece.Meter), nil
 }
 
-// worthDividing reports whether some points look like one of a series of files that each fill a little of a window's time: they are
-// many for that time, and not a few corrections.
+// worthDividing reports whether to divide a window before storing some points. That pays if they cover a small part of its time densely,
+// as one of a series of daily files does. It does not pay for a few corrections.
 func (im *Importer) worthDividing(window []segment, points strip.Bounds) bool {
 	length, has := window[0].To-window[0].From, catalog.UsageOf(window)
 	share := length / max(points.To-points.From, im.keeper.ages.widths[0])

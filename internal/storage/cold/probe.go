@@ -19,17 +19,17 @@ const (
 // ErrHangs says that the cold store takes requests and answers none.
 var ErrHangs = fmt.Errorf("the cold store has given no answer for %v", hangsAfter)
 
-// probe is the state of a Tier's last look at its bucket. A Keeper's own calls cannot tell that, since one that hangs
-// holds the Keeper up for much longer.
+// probe is the state of a Tier's last check that its bucket answers. A Keeper's own calls cannot serve for that, since one that hangs
+// blocks the Keeper for much longer.
 type probe struct {
 	mu       sync.Mutex
 	open     bool
-	askedAt  time.Duration // or when the bucket was last seen to have answered a query since
+	askedAt  time.Duration // when the probe began, or a later moment at which the bucket had answered a query
 	answered int64         // the Tier's count at askedAt
 	failure  error
 }
 
-// Probe asks the bucket for one byte, so that Unreachable is current without any traffic. It is for one task.
+// Probe asks the bucket for one byte, so that Unreachable is current without any traffic. Only one task may call it.
 func (t *Tier) Probe(clusterID string) {
 	p := &t.probe
 	p.mu.Lock()

@@ -8,7 +8,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
-// promptPurgeRows is up to how many summaries are purged without a pause. That is a few minutes of work.
+// Purges make no pause while the segments that await them have at most promptPurgeRows summaries. That is a few minutes of work.
 const promptPurgeRows = 1 << 30
 
 // purger takes erased rows out of a group's segments.
@@ -23,7 +23,7 @@ type purger struct {
 func (p *purger) purgeSome() (bool, error) {
 	k := p.keeper
 	c, now := k.catalog, k.tier.Runtime.Elapsed()
-	// A merge goes on to its end first, or a steady run of deletes would keep undoing it.
+	// The inputs of an unfinished merge wait for its end, or a steady run of deletes would keep restarting it.
 	due := slices.DeleteFunc(slices.Clone(c.Segments), func(s segment) bool { return !c.Unpurged(s) || isMerging(c, s) || inDamagedWindow(c, s) })
 	prompt := catalog.UsageOf(due).Rows <= promptPurgeRows
 	if len(due) == 0 || !prompt && now < p.due {

@@ -9,15 +9,15 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
-// A bucket that is put back may lack a merged window, and still hold what that was made from. The window is then merged again.
-// The old segments cannot be made live instead, since what is dead in one catalog must be dead in all later ones.
+// An older copy of the bucket may lack a merged window, and still hold the segments that it was made from. The window is then merged
+// again. Those segments cannot simply be made live again, since an object that is dead in one catalog must be dead in all later ones.
 
 // remake is a damaged window, and the segments of an older manifest that have all its points.
 type remake struct {
 	window, sources []segment
 }
 
-// search is the state of the search for those.
+// search is the state of the search for a remake.
 type search struct {
 	due     time.Duration
 	damaged int64    // how many segments were damaged at the last
@@ -42,7 +42,8 @@ func (r remake) next(c *catalog.Catalog) segment {
 	return next
 }
 
-// findRemake looks now and then for what the bucket can still give of the damaged windows.
+// findRemake looks in older manifests for segments that can stand in for the damaged windows, and chooses one window to make again. It
+// looks whenever more segments are damaged, and otherwise once in ages.sweep.
 func (m *merger) findRemake() (bool, error) {
 	k := m.keeper
 	now, damaged := k.tier.Runtime.Elapsed(), k.catalog.Usage().Damaged
@@ -83,7 +84,8 @@ func (m *merger) dropBadRemake(failure error) error {
 	return failure
 }
 
-// formerSources returns what the last manifest from before a window had in its time, unless the points of that time have changed since.
+// formerSources returns the segments that covered a window's time in the last manifest before the window was made. It returns none if the
+// points of that time have changed since.
 func (m *merger) formerSources(window []segment, held *objstore.Inventory) standIn {
 	k := m.keeper
 	earlier := slices.DeleteFunc(slices.Clone(held.Manifests), func(o objstore.Object) bool {
@@ -95,13 +97,14 @@ func (m *merger) formerSources(window []segment, held *objstore.Inventory) stand
 			continue
 		}
 		if old.Revision < k.catalog.LastRewrite(window[0].From, window[0].To).Revision {
-			break // It may have as many points, and yet not the same.
+			break // Its segments may have the same number of points, but other values.
 		}
 		found := standIn{window: window, below: old.Below, sources: old.SegmentsWithin(window[0])}
 		for i, s := range found.sources {
 			found.sources[i].Damaged = s.Source != "" || held.Lacks(s) != nil
 		}
-		// Only the count shows that a manifest of a forgotten era is the group's own, unless the bucket has no other history.
+		// The catalog may have forgotten who wrote the manifest. It is then trusted only if the bucket has no other history, or if its count of
+		// points matches.
 		own := k.catalog.Committed(o.Stamp) || !slices.ContainsFunc(earlier, func(other objstore.Object) bool { return !old.Committed(other.Stamp) })
 		if !own && !found.whole() || slices.ContainsFunc(old.Segments, func(s segment) bool { return straddles(s, window[0]) }) {
 			break

@@ -8,7 +8,7 @@ import (
 
 // These rewrites change how rows are cut into segments, and leave out the erased ones.
 
-// gathered is how many neighbouring segments become one, in a window that has over twice fanIn of them.
+// Once a window has over twice fanIn segments, gather joins this many neighbours into one.
 const gathered = 8
 
 // divide replaces a window by windows of the next smaller width.

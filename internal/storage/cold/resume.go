@@ -7,9 +7,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
-// resume is the one way in which a catalog comes from the bucket. When an operator has rebuilt the group from a
-// survivor, the log that was lost may have committed merges and handovers that the survivor missed. Nothing else
-// changes the cold tier until it has looked for them.
+// resume lets a rebuilt group take up the manifest of its lost history, which may have merges and handovers that the surviving replica
+// missed. It is the only way in which a running group takes a catalog from the bucket. No other edit of the cold tier is committed before
+// it.
 func (k *Keeper) resume() error {
 	survived := k.catalog.SurvivedAt(k.editor.RebuiltAt())
 	if survived == nil {
@@ -58,7 +58,7 @@ func (k *Keeper) laterHistories(survived catalog.Stamp) (heads []*catalog.Catalo
 			return nil, err
 		}
 		read = append(read, o.Stamp)
-		// A copy on another site may have gone on from this one's last manifest, which must still count.
+		// A manifest of this site stays a candidate even if a copy at another site has continued from it.
 		continued := slices.ContainsFunc(heads, func(c *catalog.Catalog) bool { return later.Receipt.Site != site && c.Committed(o.Stamp) })
 		if !continued && k.goesOnFrom(&later.Catalog, survived) {
 			heads = append(heads, &later.Catalog)
@@ -67,8 +67,8 @@ func (k *Keeper) laterHistories(survived catalog.Stamp) (heads []*catalog.Catalo
 	return heads, nil
 }
 
-// goesOnFrom reports whether a manifest is a later state of the history that made one of this catalog's revisions. If it has
-// forgotten who made that, it must be from this site, and no older than the catalog.
+// goesOnFrom reports whether a later catalog continues from s, which is one of the Keeper's own revisions. If the later one has forgotten
+// who made s, it counts only if it is from this site and in no way behind the Keeper's catalog.
 func (k *Keeper) goesOnFrom(later *catalog.Catalog, s catalog.Stamp) bool {
 	c := k.catalog
 	return later.Continues(s) || later.Forgot(s) && later.Receipt.Site == k.group.Receipt().Site &&

@@ -14,11 +14,11 @@ import (
 // ErasedCause is why an import's points are refused in time that a delete has erased.
 const ErasedCause = "a delete has erased that time of the meter; only a later replace can restore it"
 
-// A revision makes one segment of others' rows, less the erased ones, plus some staged points. It serves imports, corrections,
+// A revision makes one segment from the rows of others, less the erased ones, plus some staged points. It serves imports, corrections,
 // purges and merges.
 type revision struct {
 	keeper *Keeper
-	// catalog gives the erasures by which both old and new rows are filtered, and so the output's Erased.
+	// catalog has the erasures that filter both old and new rows. The output takes its Erased.
 	catalog *catalog.Catalog
 	// old has the segments that are replaced, if any. window has the bounds of the output.
 	old    []segment
@@ -49,7 +49,8 @@ func selectorOf(s segment) point.Selector {
 	return point.Selector{Keys: s.Keys(), From: s.From, To: s.To}
 }
 
-// compare reads a selection of the old rows, up to the first that would change. If none would, the outcome is whole.
+// compare reads the selected old rows up to the first that would change, and uploads nothing. The outcome's counts are complete only if
+// none would change.
 func (r *revision) compare(sel point.Selector) (found outcome, err error) {
 	if len(r.old) == 0 && !r.catalog.Erasures.Touch(r.staged.Selector()) {
 		return outcome{Tally: summary.Tally{Changed: true}}, nil

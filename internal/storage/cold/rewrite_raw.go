@@ -10,8 +10,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
-// A cluster that keeps raw points cold can judge each imported point by itself, as the hot tier does. Its summaries are then made
-// anew from the result.
+// A cluster that keeps raw points in the cold tier judges each imported point by itself, as the hot tier does. The segment's summaries
+// are then computed again from the resulting points.
 
 // OtherValueCause is why an import's point is refused if it is stored with another value.
 const OtherValueCause = "the meter already has another value at that timestamp; only a replace changes it"
@@ -52,10 +52,10 @@ func (r *reading) fill() (moved bool, err error) {
 	return moved, err
 }
 
-// times returns those of the rest of the piece.
+// times returns the timestamps of the piece's remaining rows.
 func (r *reading) times() []int64 { return r.piece.Times[r.at:] }
 
-// before returns how many of those are earlier than a time.
+// before returns how many of the piece's remaining rows are earlier than a time.
 func (r *reading) before(time int64) int {
 	n, _ := slices.BinarySearch(r.times(), time)
 	return n
@@ -149,7 +149,7 @@ func (o *overlay) Next() (*block.Columns, error) {
 	return o.join(o.old.take(rows), o.fresh.take(rows)), nil
 }
 
-// join returns the points that come of old and new ones with the same times.
+// join combines old and new points that have the same timestamps, and counts each new one as accepted or refused.
 func (o *overlay) join(old, fresh *block.Columns) *block.Columns {
 	fields, s := old.Fields|fresh.Fields, &o.series
 	s.Times, s.Values = old.Times, column.Resized(s.Values, fields.Len())

@@ -16,7 +16,7 @@ import (
 type rivals struct {
 	looked bool
 	latest map[uint64]sighting // by writer
-	// blindUntil gives a rival time to show itself after the bucket has been away.
+	// blindUntil is when a rival has had time to show itself after the bucket was unreachable.
 	blindUntil time.Duration
 	forgotten  forgotten
 }
@@ -24,13 +24,14 @@ type rivals struct {
 type sighting struct {
 	objstore.Object
 	writtenAt, seenAt time.Duration // in elapsed time
-	// local is set if it was there at the first look, and is from this site. It may then be the cluster's own, from before a rollback.
+	// local is set if the manifest was in the Keeper's first listing, and is from this site. It may then be the cluster's own, from before a
+	// rollback.
 	local bool
 }
 
 func (r *rivals) blindAt(now time.Duration, a ages) { r.blindUntil = now + objstore.QuietBeats*a.beat }
 
-// noteRivals takes in a whole listing of the group's manifests.
+// noteRivals records the newest manifest of each writer that the log does not know. It needs a list of all the group's manifests.
 func (k *Keeper) noteRivals(manifests []objstore.Object) error {
 	r, now, current := &k.rivals, k.tier.Runtime.Elapsed(), k.editor.Catalog()
 	newest := map[uint64]objstore.Object{}
@@ -58,8 +59,8 @@ func (k *Keeper) noteRivals(manifests []objstore.Object) error {
 	return nil
 }
 
-// sight dates a manifest that the Keeper has not seen before. One that was there at the first look may be of a
-// drill long past, and is the only kind whose own date is believed.
+// sight decides when a manifest that the Keeper has not seen before was written. It trusts the manifest's own date only in the first
+// listing, where it may be from a drill long past. Any later one counts as written now.
 func (k *Keeper) sight(o objstore.Object, now time.Duration) (sighting, error) {
 	s := sighting{Object: o, writtenAt: now, seenAt: now}
 	if k.rivals.looked && len(k.rivals.forgotten.histories) == 0 {
@@ -71,7 +72,7 @@ func (k *Keeper) sight(o objstore.Object, now time.Duration) (sighting, error) {
 		return s, nil
 	case err == nil && k.rivals.looked:
 		if theirs.Receipt.Site == k.group.Receipt().Site {
-			k.rivals.forgotten = forgotten{} // That history goes on.
+			k.rivals.forgotten = forgotten{} // That history is still running, so it is a rival.
 		}
 	case err == nil && theirs.Written > 0:
 		s.writtenAt -= time.Duration(max(0, k.group.Aged()-objstore.WrittenAt(theirs)))
@@ -93,7 +94,7 @@ func (k *Keeper) rival(counts func(sighting) bool) string {
 	return ""
 }
 
-// contested reports whether a rival may be running. Whatever a manifest's date, its writer gets the time to show itself.
+// contested reports whether a rival may be running. Even a manifest with an old date counts until its writer has had time to put another.
 func (k *Keeper) contested() bool {
 	now := k.tier.Runtime.Elapsed()
 	return k.rival(func(s sighting) bool {

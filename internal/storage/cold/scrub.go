@@ -30,12 +30,13 @@ type scrubber struct {
 	recheckDue time.Duration
 }
 
-// verify reads back a segment that is in doubt.
+// verify reads a whole segment back, and returns objstore.ErrDamaged if it is missing or corrupt.
 func (k *Keeper) verify(s segment) error {
 	return k.labour(k.ages.sweep, func(l *objstore.Labour) error { return l.Verify(s) })
 }
 
-// blame marks those of an upload's inputs that are the cause of its failure.
+// blame returns the failure of an upload. If that shows damage, it first reads each input back, and marks the damaged ones in the
+// catalog.
 func (k *Keeper) blame(failure error, inputs ...segment) error {
 	if errors.Is(failure, objstore.ErrDamaged) && !errors.Is(failure, catalog.ErrOvertaken) {
 		for _, s := range inputs {

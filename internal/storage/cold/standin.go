@@ -7,9 +7,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
-// A bucket that is put back may have only some of what a window was merged from. The catalog goes on naming the window, which a newer
-// copy of the bucket may have whole. Queries meanwhile read the parts, provided that no rewrite has changed their time since.
-// No sweep takes what is older than a damaged segment.
+// An older copy of the bucket may have only some of the segments that a window was merged from. The catalog goes on naming the window,
+// since a newer copy of the bucket may have it whole. Meanwhile queries read those older segments, unless a rewrite has changed their
+// time since. No sweep deletes an object that is older than a damaged segment.
 
 // standIn is what an older manifest had in the time of a damaged window.
 type standIn struct {

@@ -13,15 +13,15 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
-// sweeper deletes what a catalog no longer names, once that catalog is a grace period old. An object that is
-// dead in one catalog is dead in all later ones, so a stale sweeper is safe.
+// sweeper deletes the objects that a catalog no longer names, once that catalog is a grace period old. An object that is dead in one
+// catalog is dead in all later ones, so a stale sweeper is safe.
 type sweeper struct {
 	keeper *Keeper
 
 	swept   uint64        // the revision of the last catalog whose dead objects are all gone
 	last    *listing      // of the last sweep, or nil if the next has to list the whole folder
-	wholeAt time.Duration // when a sweep last did
-	doubt   bool          // the bucket should be held against the catalog at once
+	wholeAt time.Duration // when a sweep last listed the whole folder
+	doubt   bool          // whether to compare the bucket with the catalog at once
 
 	next   *catalog.Catalog // the catalog of the next sweep, or nil
 	nextAt time.Duration
@@ -33,7 +33,8 @@ type sweeper struct {
 // errPaused lets the other chores have their turn during a long sweep.
 var errPaused = errors.New("the sweep has more to delete")
 
-// sweep needs no room in the bucket, so it frees a full one too.
+// sweep runs the sweep that is due, if any, and reports whether that has more to delete. It needs no room in the bucket, so it frees a
+// full one too.
 func (s *sweeper) sweep() (more bool, err error) {
 	k := s.keeper
 	undoing := s.confirmDeletion()
@@ -89,8 +90,8 @@ func isDead(o objstore.Object, c *catalog.Catalog) bool {
 	return !c.Uploads(o.Revision) && !c.InBucket(o.Owner) && !isInherited(o, c)
 }
 
-// isInherited reports whether an original at another site may still read an object. Only its expiry shows that none does,
-// so a name that does not tell that is left out.
+// isInherited reports whether an object dates from before the cluster moved, so that the original at the former site may still read it.
+// Such an object stays until it expires. An object whose name has no end of its time never counts, since it would stay for ever.
 func isInherited(o objstore.Object, c *catalog.Catalog) bool {
 	segment := !o.Manifest && !strings.Contains(o.Name, objstore.CopySuffix)
 	return segment && o.Revision <= c.Inherited && c.RetainedFrom < o.Until && o.Until != math.MaxInt64
@@ -107,13 +108,13 @@ func (v *verdict) spares(o objstore.Object) bool {
 	return (!replaced || v.restorable != nil && v.restorable.InBucket(o.Owner)) && o.Until > v.by.RetainedFrom
 }
 
-// waits reports whether a copy of the cluster, or one that was restored from the bucket, may still need an object.
+// waits reports whether a rival, or a cluster that was restored from the bucket, may still need an object.
 func (v *verdict) waits(o objstore.Object) bool {
 	return v.contested || !v.settled && !v.tier.signed(o.Writer) || v.lent.Keeps(o)
 }
 
-// sweepBy holds the bucket against k.catalog, and deletes what is dead in an earlier one. It reports whether
-// none of that is left.
+// sweepBy deletes the objects that are dead in an earlier catalog, and marks the live ones that the bucket lacks as damaged. It reports
+// whether it has left no dead object behind.
 func (s *sweeper) sweepBy(earlier *catalog.Catalog) (finished bool, err error) {
 	k := s.keeper
 	if _, err := k.recognize(); err != nil {
@@ -193,8 +194,8 @@ func (s *sweeper) judge(earlier *catalog.Catalog, held *listing) (*verdict, erro
 	}
 	rebuilt := k.editor.RebuiltAt()
 	if k.group.AwaitedFrom() != math.MaxInt64 || rebuilt != 0 && k.group.Aged()-rebuilt < int64(k.settings.HotRetention) {
-		// The copies that a lost history mirrored, and its manifests, may be all that is left of the points of a known loss,
-		// or of those that a stale survivor missed.
+		// Everything is spared. The copies and manifests of a lost history may be all that is left of the points of a known loss, or of those
+		// that a stale survivor missed.
 		v.unsoundFrom = math.MaxUint64
 	}
 	var newest objstore.Object
@@ -215,7 +216,8 @@ func (s *sweeper) judge(earlier *catalog.Catalog, held *listing) (*verdict, erro
 	return v, err
 }
 
-// noteMissing marks the segments and copies that a listing lacks. If k.catalog is stale, those that were swept are no longer live.
+// noteMissing marks as damaged the segments and copies that a listing lacks. A stale catalog does no harm, since the edit ignores objects
+// that are no longer live.
 func (s *sweeper) noteMissing(held *listing) error {
 	k := s.keeper
 	missing := slices.DeleteFunc(slices.Concat(catalog.FilesOf(k.catalog), k.catalog.Merging), func(live segment) bool {

@@ -1,5 +1,10 @@
-// Package cold is the cold tier of one replica group: the Tier that reads the segments which its catalog names, and
-// the Keeper that hands sealed time over, merges, expires and sweeps. docs/formats/cold.md describes the objects.
+// Package cold is the cold tier of one replica group. A Tier reads the segments that a catalog names. A Keeper hands sealed time over,
+// mirrors hot files, stores imports, and merges, expires, sweeps and scrubs. docs/formats/cold.md describes the objects.
+//
+// A segment holds the summaries of a range of ids and a span of time, and a window is all the segments of one span. Before any upload, a
+// leader commits an intent, whose revision names the new objects. An intent falls if it is abandoned, and its objects can then never be
+// committed. An object is live while the catalog names it, and dead once no later catalog can. A manifest is a copy of the catalog in the
+// bucket.
 package cold
 
 import (
@@ -42,7 +47,7 @@ type Tier struct {
 	answered  atomic.Int64 // the reads of queries that have succeeded
 	started   time.Duration
 	mu        sync.Mutex
-	writers   map[uint64]bool // those of its Keepers that have proposed an op
+	writers   map[uint64]bool // those of its Keepers that have proposed an edit
 	suspected map[string]bool // the copies whose download has found damage
 
 	minMergeRows, minBesideRows int64 // the constants, which tests lower
@@ -59,8 +64,9 @@ func NewTier(rt sched.Runtime, b bucket.Bucket, cacheBytes int64) *Tier {
 	}
 }
 
-// servingBucket is a segment's home as queries read it. What went cold while the bucket was being copied to a new address is only
-// at the old one for a while. The sweep and the scrub do not look there, so status says that it has yet to be copied.
+// servingBucket is a segment's bucket as queries read it. After the bucket has moved, it falls back to the former address, which may have
+// the only copy of what went cold during the move. The sweep and the scrub do not look there, so status still reports those objects as
+// missing.
 type servingBucket struct {
 	bucket.Bucket
 	tier *Tier
@@ -85,8 +91,8 @@ func (t *Tier) enrol(writer uint64) {
 	t.writers[writer] = true
 }
 
-// signed reports whether a writer is one of this process's. No copy of the cluster inherits its objects without
-// being started afresh.
+// signed reports whether a writer is one of this process's Keepers. A rival can have inherited that writer's objects only if it started
+// after this process did.
 func (t *Tier) signed(writer uint64) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -11,7 +11,8 @@ import (
 // maxCarriedTimeline is the most bytes of the timeline that a manifest carries itself.
 const maxCarriedTimeline = 256 << 10
 
-// keptTimeline is the last timeline that a Keeper has stored. It has so many schemes after its past.
+// keptTimeline is the last timeline that a Keeper has stored as an object of its own, with the version of its first scheme and the number
+// of its schemes.
 type keptTimeline struct {
 	*catalog.StoredTimeline // nil if there is none
 	first                   timeline.Version
@@ -43,8 +44,7 @@ func (k *Keeper) manifestOf(state *catalog.Catalog) (*catalog.Manifest, error) {
 	return m, err
 }
 
-// deletesTimeline reports whether a copy of a timeline may go, once the verdict's manifests have gone. It stays for as long
-// as any manifest that may use it, and so has the protection of each.
+// deletesTimeline reports whether a stored timeline may go. It stays for as long as the verdict keeps any manifest that may refer to it.
 func (v *verdict) deletesTimeline(o objstore.Object) bool {
 	current := v.timeline.StoredTimeline != nil && v.timeline.Name == o.Owner && objstore.HoldsData(v.catalog)
 	return !current && isDead(o, v.by) && !v.waits(o) && !slices.ContainsFunc(v.held.Manifests, func(m objstore.Object) bool {

@@ -90,8 +90,8 @@ func (k *Keeper) dueBelow() int64 {
 	return min(k.ripe(k.settings.HotRetention, min(c.Sealed, k.group.AwaitedFrom())), point.AlignDown(c.StrandedFrom(), k.ages.widths[0]))
 }
 
-// skipEmpty returns the planned handover, unless the snapshot has no point in its width. It then returns a handover of nothing, for
-// all the widths before the next point. The catalog cannot show those, since an annex has only the bounds of its points.
+// skipEmpty returns the planned handover if the snapshot has a point in its width. Otherwise it returns a handover with no segment, for
+// all the widths before the next point. The catalog alone cannot show that those are empty, since it has only the bounds of each annex.
 func (k *Keeper) skipEmpty(planned catalog.Edit, hot objstore.Snapshot) (catalog.Edit, error) {
 	width := k.ages.widths[0]
 	start := point.AlignDown(planned.Segment.From, width)
@@ -106,15 +106,16 @@ func (k *Keeper) skipEmpty(planned catalog.Edit, hot objstore.Snapshot) (catalog
 	if !hasPoints(0) {
 		until := k.dueBelow()
 		if blocks := k.catalog.Blocks; len(blocks) > 0 {
-			until = min(until, blocks[0].From) // Its points must be accounted for, even if all are erased.
+			until = min(until, blocks[0].From) // A handover must count a block's points, even if all are erased.
 		}
 		planned.To, planned.Segment = max(planned.To, start+width*int64(sort.Search(int((until-start)/width), hasPoints))), nil
 	}
 	return planned, failure
 }
 
-// endOfPiece returns how much of the width from start to hand over, whose first hot point is at first. Each piece that is committed
-// stays, so a leader takes a quarter of what the one before did not finish, and then twice as much each time.
+// endOfPiece returns where the next handover ends, within the width that begins at start and has its first hot point at first. That is
+// normally the width's end. If an earlier leader did not finish its handover, this one takes a quarter of that, and then twice as much
+// each time. So even leaders that do not last make progress.
 func (k *Keeper) endOfPiece(start, first int64) int64 {
 	c, bucket, length := k.catalog, int64(k.settings.ColdBucket), k.ages.widths[0]
 	first = point.AlignDown(first, bucket)
@@ -174,8 +175,8 @@ func (k *Keeper) addSegment(edit *catalog.Edit, fill func(*objstore.Labour, *seg
 	})
 }
 
-// withIntent commits an intent, lets upload put an object of some time under the name that this gives, and then
-// proposes the edit.
+// withIntent commits an intent, and calls upload with the name for an object whose time ends at until. It then reads the edit's new
+// segments back, and proposes the edit.
 func (k *Keeper) withIntent(edit *catalog.Edit, until int64, upload func(l *objstore.Labour, name string) error) (err error) {
 	if k.firstLook == nil {
 		if err := k.claim(); err != nil {
@@ -187,7 +188,7 @@ func (k *Keeper) withIntent(edit *catalog.Edit, until int64, upload func(l *objs
 	}
 	k.uploading = edit.Intent
 	defer func() { k.uploading = 0 }()
-	if k.firstLook != nil { // The look would be stale by the first object.
+	if k.firstLook != nil { // That listing would be stale by the time of the first upload.
 		if _, err := k.publish(); err != nil {
 			return err
 		}
@@ -201,7 +202,7 @@ func (k *Keeper) withIntent(edit *catalog.Edit, until int64, upload func(l *objs
 	if err := k.claim(); err != nil {
 		return err
 	}
-	// It may also have gone again with some of the objects, so they are read back only now.
+	// Another bucket may also have come and gone, taking some of the objects with it, so they are read back only now.
 	for _, s := range edit.NewSegments() {
 		err = k.labour(time.Duration(k.ages.widths[0]), func(l *objstore.Labour) error { return k.readBack(l, edit.Kind, s) })
 		if err := errors.Join(err, k.intentStands()); err != nil {
@@ -216,8 +217,8 @@ func (k *Keeper) nameOf(intent uint64, until int64) string {
 	return objstore.SegmentName(k.folder, catalog.Stamp{Revision: intent, Writer: k.editor.Writer}, until)
 }
 
-// readBack requires the segment that has just been uploaded to give as many points as went into it. The catalog holds that count
-// against the sources'.
+// readBack fails unless a segment that has just been uploaded yields as many points as went into it. The catalog compares that count with
+// the count of the segment's sources.
 func (k *Keeper) readBack(l *objstore.Labour, kind catalog.Kind, s segment) error {
 	if kind == catalog.BringHome {
 		return l.VerifyPages(s)
@@ -243,7 +244,8 @@ func (k *Keeper) intentStands() error {
 	return k.editor.Pursues(k.task, k.uploading)
 }
 
-// beforePut keeps the manifests coming through an upload of any length, and puts the first ahead of any data.
+// beforePut is called before each object of an upload. It fails if the intent has fallen, and puts any manifest that is due, so that
+// manifests keep coming and the first precedes any data.
 func (k *Keeper) beforePut() error {
 	if err := k.intentStands(); err != nil || k.tier.Runtime.Elapsed() < k.published.restUntil {
 		return err

@@ -15,7 +15,7 @@ const (
 	Pressing = window.Pressing
 )
 
-// Urge returns how much the engine wants a checkpoint.
+// Urge returns how urgently the engine needs a checkpoint.
 func (e *Engine) Urge() window.Urge {
 	if !e.enter() {
 		return window.Content

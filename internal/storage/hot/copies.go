@@ -12,8 +12,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
 )
 
-// SealedSnapshot is like Snapshot, but may lack the time from its catalog's Sealed on. It so keeps no part of the open
-// window alive through work that takes long.
+// SealedSnapshot is like Snapshot, but may lack the time from its catalog's Sealed on. Long work uses it, so as not to keep the open
+// window's memory and files alive.
 func (e *Engine) SealedSnapshot() *Snapshot {
 	s := e.Snapshot()
 	if s.version == nil || s.version.Sealed < s.version.Catalog.Sealed || !e.enter() {
@@ -48,7 +48,7 @@ func StateOf(c *catalog.Catalog) ([]byte, error) {
 	return manifest{openState: openState{Cut: c.Early}, sealedState: blocks, annexState: annexState{Annexes: c.Annexes}, Catalog: c.Encode()}.encode()
 }
 
-// CatalogOf returns the catalog in a state, and opens no file. That of the first release's is empty.
+// CatalogOf returns the catalog in a checkpoint's state, and opens no file. A state of the first release gives an empty catalog.
 func CatalogOf(state []byte, dir string) (*catalog.Catalog, error) {
 	saved, err := decodeManifest(state, dir)
 	if err != nil {

@@ -45,10 +45,10 @@ type Shared struct {
 // NewShared returns the Shared for one process.
 func NewShared() *Shared { return &Shared{cache: block.NewCache(blockCacheBytes)} }
 
-// MeterBytes returns the memory that the engines take for knowing their meters.
+// MeterBytes returns the memory that the engines' tables of meters take.
 func (s *Shared) MeterBytes() int64 { return s.windows.Tables() }
 
-// LimitMeterBytes sets the most that they may take for the moments in which one rebuilds its table of meters.
+// LimitMeterBytes sets the most memory that those tables may take together, which they approach only while an engine rebuilds its table.
 func (s *Shared) LimitMeterBytes(bytes int64) { s.windows.LimitTables(bytes) }
 
 // Config describes an Engine.
@@ -57,17 +57,17 @@ type Config struct {
 	Scheduler    *sched.Scheduler // nil lets all work run at once
 	FS           disk.FS
 	Dir          string // must exist
-	Fields       int    // the fewest that a piece has by default; points may have more
+	Fields       int    // the fewest fields that a scan gives by default; points may have more
 	LateWindow   time.Duration
 	HotRetention time.Duration
 	Shared       *Shared
 	Group        Group        // nil for an engine that has no peers
-	Log          sealed.Group // likewise
+	Log          sealed.Group // nil for an engine that has no log
 	// ColdCatalog is the catalog of a state that the first release saved, which kept it apart.
 	ColdCatalog []byte
 	// Without names files of the state to leave out. Such an engine lacks their points, and is only for salvage.
 	Without []string
-	// Turn sets the moments at which flushes and seals are due. Engines with neighbouring turns work well apart.
+	// Turn staggers the moments at which flushes and seals are due. Engines with consecutive turns do that work far apart in time.
 	Turn uint64
 }
 
@@ -75,8 +75,8 @@ type Config struct {
 type Engine struct {
 	cfg     Config
 	closed  atomic.Bool
-	calls   atomic.Int32 // under way, for which Close waits
-	changed sched.Watch  // of closed and calls
+	calls   atomic.Int32 // counts the calls under way, for which Close waits
+	changed sched.Watch  // signals changes of closed and calls
 	window  *window.Window
 	shelf   *sealed.Shelf
 	annexes *annex.Set
@@ -217,7 +217,7 @@ func (e *Engine) applySheets(pts *sheet.Points, outcomes []point.Outcome, closed
 	return err
 }
 
-// ErrUnread is the one error of Apply that a replica with no peers may go on after.
+// ErrUnread is the only error of Apply after which a replica with no peers may go on.
 var ErrUnread = window.ErrUnread
 
 // Number implements sheet.Table.
@@ -229,7 +229,7 @@ func (e *Engine) Number(pts *batch.Points, numbers []uint32) (identity uint64) {
 	return e.window.Number(pts, numbers)
 }
 
-// Strangers returns the places of the points whose meters have had none within about the late window.
+// Strangers returns the places of the points whose meters have had no point for about a late window.
 func (e *Engine) Strangers(pts *sheet.Call) []int {
 	if !e.enter() {
 		return nil
@@ -238,7 +238,7 @@ func (e *Engine) Strangers(pts *sheet.Call) []int {
 	return e.window.Strangers(pts)
 }
 
-// KnowsMeters reports whether Strangers can tell, which it cannot before the first Apply.
+// KnowsMeters reports whether the answer of Strangers means anything yet. It does not before the first Apply.
 func (e *Engine) KnowsMeters() bool { return e.window.Loaded() }
 
 // Era is a span of time of about 18 minutes.
@@ -256,10 +256,10 @@ func (e *Engine) MeterBytes() int64 { return e.window.TableBytes() }
 // RaiseFloor closes the time below t, unless it is closed already.
 func (e *Engine) RaiseFloor(t int64) { e.window.RaiseFloor(t) }
 
-// NextCut returns the time at which a leader should have its group's next flush Cut.
+// NextCut returns the time that a leader should give to Cut in its group's next flush.
 func (e *Engine) NextCut() int64 { return e.shelf.NextCut() }
 
-// Cut lets the points so far below t be sealed early. A Freeze should follow directly.
+// Cut allows the points below t that have been applied so far to be sealed early. A Freeze should follow directly.
 func (e *Engine) Cut(t int64) { e.window.Cut(t) }
 
 // Edit applies an edit of the catalog, and returns the answer for the replica that proposed it. Later snapshots

@@ -80,7 +80,7 @@ func (s *Snapshot) CountHidden(from, to int64, job *sched.Job) (hidden int64, _ 
 	return hidden, err
 }
 
-// Claims returns those that the group must add before it can post some points of a version.
+// Claims returns the claims that the group must add before it can post some points of a version.
 func (e *Engine) Claims(points *batch.Points, version point.Version) catalog.Claims {
 	return annex.Closed{Catalog: e.Catalog(), Floor: e.Floor()}.Claims(points, version)
 }

@@ -6,13 +6,14 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window"
 )
 
-// Group is what an engine's window asks about its replica group. No answer changes an outcome or what a scan finds.
+// Group is what an engine's window asks of its replica group. No answer changes an outcome, or what a scan finds.
 //
-// The files of a flush depend only on its entries. So the leader makes them, and the others copy them if they come in time.
+// The files of a flush depend only on the log's entries. So the leader makes them, and the other replicas copy them if they are ready in
+// time.
 type Group interface {
 	window.Group
-	// Flushed returns the state of a peer's checkpoint that was frozen at the same place in the log as the one
-	// being written, and whose predecessor was too. It returns nil if there is none in time.
+	// Flushed returns the state of a peer's checkpoint, if both it and its predecessor were frozen at the same places in the log as this
+	// replica's. It returns nil if no peer has one in time.
 	Flushed(patience time.Duration) []byte
 }
 

@@ -96,8 +96,9 @@ func (s *Snapshot) closed() annex.Closed {
 	return annex.Closed{Catalog: v.Catalog, Floor: s.floor, Fields: s.Fields(), OnTime: onTime, Annexes: s.annexes}
 }
 
-// Recognize looks for the salvaged points whose outcome is TooOld, in all of hot time. One becomes a Repeat if the snapshot has all its values, or an edit has superseded them,
-// and a Conflict if it has another in some field. The others stay as they are. The snapshot must lack no block.
+// Recognize compares the salvaged points whose outcome is TooOld with all of hot time, and stores none. An outcome becomes Repeat if the
+// snapshot has all the point's values or an edit has superseded them, and Conflict if the snapshot has another value in some field. The
+// others stay TooOld. The snapshot must lack no block.
 func (s *Snapshot) Recognize(points *batch.Points, version point.Version, outcomes []point.Outcome, job *sched.Job) error {
 	if s.version == nil {
 		return ErrClosed
@@ -118,9 +119,10 @@ func (s *Snapshot) Recognize(points *batch.Points, version point.Version, outcom
 	return err
 }
 
-// Changes returns the selected points that were posted in a span, in order of meter and timestamp. Each piece has three more columns after
-// the fields: the posted time in units of catalog.PostedUnit and the version's halves, or Missing for a point that came on time. It leaves those out if lateOnly
-// is set. Of a point that was posted several times, an earlier version may be left out. The span must not begin in cold time.
+// Changes returns the selected points that were posted in a span, in order of meter and timestamp. Each piece has three more columns
+// after the fields: the posted time in units of catalog.PostedUnit, and the version's halves. Those are Missing for a point that came on
+// time, and lateOnly leaves such points out. If a point was posted several times, its earlier versions may be left out. The span must not
+// begin in cold time.
 func (s *Snapshot) Changes(sel point.Selector, posted point.Span, lateOnly bool) point.Cursor[point.Series] {
 	if s.version == nil {
 		return &heldCursor{}

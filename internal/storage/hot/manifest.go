@@ -37,7 +37,8 @@ func (m manifest) encode() ([]byte, error) {
 	return binary.LittleEndian.AppendUint32(text, crc32.ChecksumIEEE(text)), err
 }
 
-// leaveOut drops a file, with the runs that need it, and notes those. The table of meters only spares look-ups, and always goes.
+// leaveOut removes a file from the state, with the runs that need it, and records them in out. It always removes the table of meters,
+// which only saves look-ups.
 func (m *manifest) leaveOut(name string, out *leftOut) {
 	if slices.Contains(m.Blocks, name) {
 		out.blocks = append(out.blocks, name)

@@ -28,7 +28,7 @@ func (e *Engine) Snapshot() *Snapshot {
 		return &Snapshot{}
 	}
 	defer e.leave()
-	// The floor is read first, so all that lies below it has been applied by the time of the rest.
+	// The floor is read first, so that the snapshot has everything that was posted below it.
 	s := &Snapshot{engine: e, floor: e.window.Floor()}
 	s.version = e.shelf.Hold(func() { s.open, s.annexes = e.window.Snapshot(), e.annexes.Hold() })
 	return s
@@ -41,7 +41,7 @@ func (e *Engine) scanOnTime(sel point.Selector) point.Cursor[point.Series] {
 	return s.ScanOnTime(sel)
 }
 
-// Catalog returns that of the snapshot's moment, or nil if the engine was closed.
+// Catalog returns the catalog at the snapshot's moment, or nil if the engine was closed.
 func (s *Snapshot) Catalog() *catalog.Catalog {
 	if s.version == nil {
 		return nil

@@ -8,8 +8,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
-// Blocks returns the blocks and annexes that touch the selector's time, and what of the selector may be read in them. They are
-// valid until Release, and only for sums. Those leave out the meters that have been edited, which SumOpen adds.
+// Blocks returns the blocks and annexes that touch the selector's time, and the part of the selector that may be read in them. They are
+// valid until Release, and only for sums. Their sums leave out the edited meters, which SumOpen adds.
 func (s *Snapshot) Blocks(sel point.Selector) (files []*block.Reader[point.Series], _ point.Selector) {
 	if s.version == nil {
 		return nil, sel
@@ -41,7 +41,8 @@ func (s *Snapshot) SumsOpen(sel point.Selector) bool {
 	return sel.To > s.OpenFrom() || len(s.Catalog().EditedMeters(sel)) > 0
 }
 
-// SumOpen adds one of so many shares of the selected points that the sums of Blocks leave out.
+// SumOpen adds up the selected points that the sums of Blocks leave out. The work is divided into shares, and one call does the share
+// with the given index.
 func (s *Snapshot) SumOpen(sel point.Selector, share, shares int, into *block.Sums) error {
 	if s.version == nil {
 		return ErrClosed
