@@ -2,6 +2,7 @@ package trial
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -21,6 +22,28 @@ func TestAPartThatIsDroppedBeforeItsRecordIsMadeAgain(t *testing.T) {
 		run := s.backUp(time.Hour)
 		s.require(run.Attempt == 1 && len(named(s.vault, "/draft-")) == 0, "the backup took attempt %d, and left %v", run.Attempt, named(s.vault, "/draft-"))
 		heir, _ := s.restored(s.buckets[backupURL])
+		heir.holdsAll(0)
+	})
+}
+
+// A group's manifest arrives after a pruning has revoked its draft, and has deleted the objects that no manifest named.
+func TestAManifestThatArrivesAfterItsPartWasPrunedMakesNoBackupWhole(t *testing.T) {
+	inSaver(t, time.Hour, func(s *saver) {
+		s.writeFor(5)
+		whole, saved := s.backUp(time.Hour), s.acked
+		before := named(s.vault, "/1/")
+		s.writeFor(5)
+		s.vault.refuses = func(name string) bool { return strings.Contains(name, "/closing-") }
+		_, err := s.runBackup(time.Hour, 3*time.Second)
+		s.require(err != nil && len(named(s.vault, "/1/manifest-")) == 2, "the second backup gives %v, and leaves %v", err, named(s.vault, "/1/"))
+		for _, name := range named(s.vault, "/1/") {
+			if !slices.Contains(before, name) && !strings.Contains(name, "/manifest-") {
+				s.must(s.vault.Bucket.Delete(name))
+			}
+		}
+		s.acked = saved
+		heir, plan := s.restored(s.buckets[backupURL])
+		s.require(plan.Until == whole.Began && plan.Unfinished != 0, "a restore takes the backup of %s, and lacks %v", clock(plan.Until), plan.Lacks)
 		heir.holdsAll(0)
 	})
 }

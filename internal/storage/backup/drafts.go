@@ -86,10 +86,10 @@ func (b *Job) revokeDrafts(spared []string) error {
 }
 
 // closedBackups returns whether the backup with some id has a closing or a record.
-func (b *Job) closedBackups() (func(id string) bool, error) {
+func (t *Archive) closedBackups(clusterID string) (func(id string) bool, error) {
 	var names []string
 	for _, prefix := range []string{closingPrefix, recordPrefix} {
-		err := b.to.Bucket.List(b.clusterID+prefix, func(name string, _ int64) error {
+		err := t.Bucket.List(clusterID+prefix, func(name string, _ int64) error {
 			names = append(names, name)
 			return nil
 		})
@@ -100,4 +100,21 @@ func (b *Job) closedBackups() (func(id string) bool, error) {
 	return func(id string) bool {
 		return slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, hashOfID(id)) })
 	}, nil
+}
+
+// givenUp reports whether a manifest is of a part that can never get into a record, and whose objects pruning has begun to delete. Such a
+// manifest can still arrive afterwards: from an upload that seemed to fail, or from a leader that was paused.
+func (t *Archive) givenUp(h *holdings, group timeline.GroupID, m *catalog.Manifest) (bool, error) {
+	held := h.folders[group]
+	lacking := slices.ContainsFunc(m.AllCopies(), func(c catalog.Copy) bool { return held.LacksCopy(c) != nil }) ||
+		slices.ContainsFunc(catalog.FilesOf(&m.Catalog), func(s catalog.Segment) bool { return !s.Damaged && held.Lacks(s) != nil })
+	if !lacking || m.Backup == nil || m.Backup.Draft == "" {
+		return false, nil
+	}
+	// A whole backup gets its closing before its drafts go, so the draft is looked for first.
+	if drafted, err := objstore.Has(t.Bucket, m.Backup.Draft); drafted || err != nil {
+		return false, err
+	}
+	closed, err := t.closedBackups(h.clusterID)
+	return err == nil && !closed(m.Backup.ID), err
 }

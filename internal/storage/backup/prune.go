@@ -199,7 +199,7 @@ func (p *pruning) pruneManifests() error {
 
 // dropUnfinished deletes the manifests of the other backups that can never get a record. It follows the revocation of their drafts.
 func (p *pruning) dropUnfinished() error {
-	closed, err := p.closedBackups()
+	closed, err := p.to.closedBackups(p.clusterID)
 	if err != nil {
 		return err
 	}

@@ -290,7 +290,11 @@ func (t *Archive) looseParts(h *holdings, records []*catalog.Record, damaged *[]
 	failures := make([]error, len(parts))
 	_ = sched.Parallel(t.Runtime, len(parts), manifestsAtOnce, func(i int) error {
 		var m *catalog.Manifest
-		if m, failures[i] = t.ReadManifest(objects[i]); m != nil {
+		if m, failures[i] = t.ReadManifest(objects[i]); m == nil {
+			return nil
+		}
+		var givenUp bool
+		if givenUp, failures[i] = t.givenUp(h, parts[i].group, m); !givenUp {
 			parts[i].Backup, parts[i].lacks = m.Backup, lacksOf(m, parts[i].group)
 		}
 		return nil
