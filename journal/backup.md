@@ -73,3 +73,11 @@ A second seed showed that a margin of time cannot cover a group whose first poin
 
 A review found two ways to destroy a last copy. A backup had the cluster's own mark, so a cold URL could be pointed at it, and the sweep then removed its manifests. And a group that was made again from nothing swept the copies of
 the blocks that it had lost. Backups now have a mark of their own, and a group with a gap deletes only what has expired.
+
+## A manifest that arrived after its pruning
+
+In a sweep of seeds, a restore declared a loss although the bucket had a sound backup. The upload of one group's manifest had timed out. The group took that for a full bucket, revoked its draft, and pruned the part's block.
+Then the upload arrived after all. Drafts kept that part out of any record, but a restore also takes a backup that has all its manifests and no record, and this one was the newest.
+
+Ignoring every manifest whose draft is gone would be simplest. But drafts also go once a backup is recorded, so a copy of the bucket that lacks its records and closings could no longer be restored.
+A manifest is therefore ignored only if its draft is gone, its backup has no closing, and some object that it names is missing.

@@ -23,7 +23,8 @@ type Archive struct {
 	decoders *sched.Semaphore
 }
 
-// An Archive works on foldersAtOnce, and itself decodes up to decodersAtOnce files, each with its read-ahead in memory.
+// An Archive works on up to foldersAtOnce folders at a time. It decodes up to decodersAtOnce files itself, each with its read-ahead in
+// memory.
 const foldersAtOnce, decodersAtOnce = 256, 32
 
 // NewArchive returns an Archive that reaches no other bucket until Open is set.
@@ -35,7 +36,7 @@ func NewArchive(rt sched.Runtime, b bucket.Bucket) *Archive {
 type Group interface {
 	// ID returns the cluster's id, and the group's folder in a bucket.
 	ID() (cluster, folder string)
-	// BucketNonce is that of the mark of the cluster's own bucket, or 0.
+	// BucketNonce returns the nonce in the mark of the cluster's own bucket, or 0.
 	BucketNonce() uint64
 	Settings() *cluster.Settings
 	// Time is cluster time. Aged, by which retention is judged, is earlier while the clocks are behind that.
@@ -49,7 +50,8 @@ type Group interface {
 
 // ChoiceError refuses to choose between two backups or two histories. Its text names the flags by which an operator can.
 type ChoiceError struct {
-	// AsOf has the times that select each, if time can. The first is that of the one which the bucket puts last.
+	// AsOf has a time that selects each candidate, if they can be told apart by time. The first selects the one that comes last in the
+	// bucket's order.
 	AsOf []int64
 	text string
 }

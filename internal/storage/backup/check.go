@@ -18,9 +18,9 @@ import (
 // GroupReport is what a check found in one group's folder.
 type GroupReport struct {
 	Folder string `json:"folder"`
-	// Manifest is the newest one, or empty if the group has none. In a backup's bucket it is that of the newest whole backup,
-	// which Began then. Unfinished is when a later one began, and Outranked is the time of one that comes
-	// earlier in the bucket's order, and yet bears a later time.
+	// Manifest names the newest manifest, or is empty if the group has none. In a backup's bucket it belongs to the newest whole backup, and
+	// Began is when that began. Unfinished is when a later, unfinished backup began. Outranked is the time of a backup that comes earlier in
+	// the bucket's order, and yet bears a later time.
 	Manifest   string `json:"manifest"`
 	Began      int64  `json:"backup_began,omitempty"`
 	Unfinished int64  `json:"unfinished_backup_began,omitempty"`
@@ -28,7 +28,7 @@ type GroupReport struct {
 	catalog.Usage
 	// HotBytes are those of the copies of hot blocks and annexes.
 	HotBytes int64 `json:"hot_bytes"`
-	// Unlisted counts the bytes of uploads in progress, of objects that wait to be swept, and of a rival's.
+	// Unlisted counts the bytes that the manifest does not name: uploads in progress, objects that wait to be swept, and a rival's objects.
 	Unlisted int64 `json:"unlisted_bytes"`
 	// Rival is the newest manifest that a copy of the cluster has written.
 	Rival    string   `json:"rival,omitempty"`
@@ -43,9 +43,9 @@ var errNotCold = errors.New("that bucket holds a backup, which cannot be held ag
 // checkAttempts bounds how often a folder is checked again because it changed meanwhile.
 const checkAttempts = 3
 
-// Check holds each group's objects against the manifest that a restore would take, while the cluster runs or not. It compares
-// sizes and, if deep, reads everything back. Damage goes into the reports; an error means that the bucket
-// could not be read, is empty, or has no whole backup.
+// Check compares each group's objects with the manifest that a restore would take, whether or not the cluster runs. It compares sizes
+// and, if deep is set, reads everything back. Damage goes into the reports. An error means that the bucket could not be read, is empty,
+// or has no whole backup.
 func (t *Archive) Check(deep bool) ([]GroupReport, error) { return t.CheckAsOf(math.MaxInt64, deep) }
 
 // CheckAsOf is Check for what PlanRestore would take by a time.
@@ -141,8 +141,8 @@ func (t *Archive) checkParts(h *holdings, chosen choice, deep bool) (reports []G
 	return reports, err
 }
 
-// CheckAgainst is like Check, but holds the bucket against what a running cluster knows that it holds. It calls
-// catalogOf for the current catalog of each folder.
+// CheckAgainst is like Check, but compares the bucket with the catalogs of a running cluster. It calls catalogOf for the current catalog
+// of each folder.
 func (t *Archive) CheckAgainst(clusterID string, folders []string, catalogOf func(folder string) (*catalog.Catalog, error), deep bool) ([]GroupReport, error) {
 	marked, err := objstore.IsMarked(t.Bucket, clusterID)
 	if err == nil && !marked {
@@ -174,15 +174,16 @@ func (t *Archive) checkFolders(folders []string, look func(folder string) (surve
 	return slices.DeleteFunc(reports, func(r GroupReport) bool { return r.Manifest == "" && r.Unlisted == 0 && len(r.Problems) == 0 }), nil
 }
 
-// survey is a folder's listing, and the catalogs to hold it against.
+// survey is a folder's listing, and the catalogs to compare it with.
 type survey struct {
 	objstore.Inventory
-	// The folder must hold the segments of before, and every manifest of the cluster's is committed in after.
+	// before and after are the catalogs from before and after the listing. The folder must hold the segments of the first, and the second has
+	// committed every listed manifest that is the cluster's own.
 	before, after *catalog.Catalog
 	copies        []catalog.Copy
 	problems      []string
-	ambiguity     error // of a head
-	orphaned      bool  // the same
+	ambiguity     error // as in head
+	orphaned      bool  // also as in head
 }
 
 // goBy takes the catalogs from a manifest, which may be nil.
@@ -213,7 +214,8 @@ func (t *Archive) surveyByHead(folder string, line *descent, group timeline.Grou
 	return s, err
 }
 
-// checkSettled looks twice at a folder with problems, since a merge or an expiry during the check looks like loss.
+// checkSettled checks a folder with problems again for as long as it changes, up to checkAttempts times. A merge or an expiry during a
+// check looks like a loss.
 func (t *Archive) checkSettled(folder string, look func(string) (survey, error), deep bool) (report GroupReport, err error) {
 	var last survey
 	for attempt := range checkAttempts {

@@ -12,8 +12,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
-// Pruning deletes whatever no kept manifest names, and in a full bucket the parts of unfinished backups too. Another backup may be
-// under way, under another leader, and count on those. Two kinds of empty object settle who wins, and pruning needs no room for it.
+// Pruning deletes whatever no kept manifest names, and in a full bucket also the parts of unfinished backups. Another backup may be under
+// way under another leader, and rely on those objects. Two kinds of empty object, drafts and closings, settle that race. A pruner writes
+// neither, so it needs no room.
 //
 //   - A group puts a draft before it looks at the bucket. Its part can get into a record only while that draft is there.
 //   - The recorder puts the backup's closing, and then checks that all the drafts are there.
@@ -39,7 +40,7 @@ func (b *Job) putDraft() error {
 	return b.put(b.Part.Draft, nil)
 }
 
-// close succeeds once no pruner can take the parts of a record any more.
+// close puts a backup's closing. Once it has succeeded, no pruner can delete that backup's parts as unfinished.
 func (b *Job) close(r *catalog.Record) error {
 	// A backup that cannot be recorded should leave no closing, which would keep its other parts.
 	err := b.requireParts(func(part cluster.BackupPart) []string { return []string{part.Manifest, part.Draft} })
@@ -52,7 +53,7 @@ func (b *Job) close(r *catalog.Record) error {
 	return b.requireParts(func(part cluster.BackupPart) []string { return []string{part.Draft} })
 }
 
-// requireParts returns a DroppedError unless the bucket has some objects of each part.
+// requireParts returns a DroppedError unless the bucket has all the objects that the function names for each part.
 func (b *Job) requireParts(objects func(cluster.BackupPart) []string) error {
 	groups := b.Request.Groups
 	missing := make([]bool, len(groups))
@@ -85,7 +86,7 @@ func (b *Job) revokeDrafts(spared []string) error {
 	return b.deleteListed(b.folder+draftPrefix, func(name string) bool { return !slices.Contains(spared, name) })
 }
 
-// closedBackups returns whether the backup with some id has a closing or a record.
+// closedBackups returns a function that reports whether the backup with some id has a closing or a record.
 func (t *Archive) closedBackups(clusterID string) (func(id string) bool, error) {
 	var names []string
 	for _, prefix := range []string{closingPrefix, recordPrefix} {

@@ -95,7 +95,8 @@ func (b *Job) labour(work func(*objstore.Labour) error) error {
 	return b.to.Labour(b.Scheduler, overdueAfter, work)
 }
 
-// counting has DoneBytes follow the objects of some files. proceed is called before each, and done after the last.
+// counting returns the callbacks that keep DoneBytes current while files of some size are copied. Call proceed before each object, and
+// done after the last.
 func (b *Job) counting(size int64) (proceed func() error, done func()) {
 	counted, sent := int64(0), int64(0)
 	return func() error {

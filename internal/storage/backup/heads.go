@@ -12,16 +12,18 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
-// A cluster's own bucket may hold several histories: those of drills, and those that its disks have forgotten. A restore and a check
-// go by one of them, which must be the same in every folder.
+// A cluster's own bucket may hold several histories: its own, those of drills, and those that its disks have forgotten. A restore or a
+// check follows one of them, which must be the same in every folder.
 
 // head is the manifest by which a folder is restored or checked, with the doubts about that choice.
 type head struct {
 	tip
-	// damaged are those that could not be read, and may be later. ambiguity is set if another history has as good a claim.
+	// damaged describes the manifests that could not be read, and may be later. ambiguity is set if another history could equally be the
+	// right one.
 	damaged   []string
 	ambiguity error
-	// orphaned is set if the only manifests are of another site, and show unexpired points from before it parted from the history that counts.
+	// orphaned is set if the folder has only another history's manifests, and those show that the chosen history had unexpired points here
+	// too.
 	orphaned bool
 }
 
@@ -32,14 +34,14 @@ type descent struct {
 	rivalSites []uint64
 	// storedAt has, for each site, the sites at which its groups stored their last points.
 	storedAt map[uint64][]uint64
-	// A manifest whose view had not reached recent is from long before the end. The cluster then had so many groups.
+	// A manifest whose reach is below recent is from long before the history's end. groups is how many groups the cluster had at that end.
 	recent   int64
 	groups   int
-	moves    uint64 // from site to site
-	retained int64  // earlier points had expired
+	moves    uint64 // how often the history has changed its site
+	retained int64  // the time below which its points had expired
 }
 
-// disowns reports whether a manifest is of some other history.
+// disowns reports whether a manifest belongs to some other history.
 func (l *descent) disowns(group timeline.GroupID, m *catalog.Manifest) bool {
 	return slices.Contains(l.rivalSites, m.Receipt.Site) || reachOf(m) < l.recent && int(group) >= l.groups
 }
@@ -60,8 +62,8 @@ func quietOf(m *catalog.Manifest) int64 {
 	return int64(objstore.QuietBeats * objstore.Beat(&m.Cluster.Settings))
 }
 
-// outranks reports whether a history is the one to restore, beyond doubt. The other must have ended long before. It must also
-// have stored nothing of its own, unless the operator has chosen between the two.
+// outranks reports whether the history h is beyond doubt the one to restore, and not the other. The other must have ended long before. It
+// must also have stored nothing of its own, unless the operator has chosen between the two.
 func (l *descent) outranks(h, other *tip) bool {
 	own, theirs := h.Receipt, other.Receipt
 	if !endedBefore(other, h) {
@@ -84,7 +86,7 @@ func (h *tip) choosesBy() int64 {
 	return objstore.WrittenAt(h.Manifest) + quietOf(h.Manifest)/4
 }
 
-// ambiguityWith says how to choose between a tip and one that was written no later.
+// ambiguityWith returns the error that tells an operator how to choose between a tip and one that was written no later.
 func (h *tip) ambiguityWith(other *tip) error {
 	until, otherUntil := instant(objstore.WrittenAt(h.Manifest)), instant(objstore.WrittenAt(other.Manifest))
 	switch {
@@ -131,8 +133,8 @@ func (t *Archive) headOf(line *descent, group timeline.GroupID, manifests []objs
 	return last, err
 }
 
-// descentOf follows the history that was written last by a time, at the Archive's Site if it has one. Another site is a rival's if it
-// has lost to that in some folder.
+// descentOf chooses the history that was written last by a time, at the Archive's Site if that is set. Another site counts as a rival's
+// if the chosen history outranks it in some folder.
 func (t *Archive) descentOf(h *holdings, asOf int64) (*descent, error) {
 	var folders [][]tip
 	line := &descent{asOf: asOf, storedAt: map[uint64][]uint64{}}
@@ -171,8 +173,8 @@ func (t *Archive) descentOf(h *holdings, asOf int64) (*descent, error) {
 	return line, nil
 }
 
-// lastOf returns the tip that was written last by a time, or nil. If any is later, only the folders with several count: the one
-// tip of another may be that of an idle group, whose history went on.
+// lastOf returns the tip that was written last by a time, or nil. If any tip is later than that time, only folders with several tips
+// count. The single tip of another folder may be that of an idle group whose history went on.
 func (t *Archive) lastOf(folders [][]tip, asOf int64) (last *catalog.Manifest) {
 	anyLater := slices.ContainsFunc(slices.Concat(folders...), func(h tip) bool { return objstore.WrittenAt(h.Manifest) > asOf })
 	for _, heads := range folders {
@@ -186,7 +188,7 @@ func (t *Archive) lastOf(folders [][]tip, asOf int64) (last *catalog.Manifest) {
 	return last
 }
 
-// outlineOf leaves out the files and the timeline, which are too large to keep for every folder.
+// outlineOf returns a manifest without its files and its timeline, which are too large to keep for every folder.
 func outlineOf(m *catalog.Manifest) *catalog.Manifest {
 	outline := &catalog.Manifest{Catalog: catalog.Catalog{RetainedFrom: m.RetainedFrom, Written: m.Written, Receipt: m.Receipt}}
 	if c := m.Cluster; c != nil {
@@ -203,7 +205,7 @@ type tip struct {
 
 // tipsOf returns the tip of each history in a folder, the one that was written last first. It passes over manifests that are disowned.
 func (t *Archive) tipsOf(manifests []objstore.Object, disowned func(*catalog.Manifest) bool) (heads []tip, damaged []string, _ error) {
-	var strangers []uint64 // the writers of those
+	var strangers []uint64 // the writers of disowned manifests
 	for _, o := range slices.Backward(manifests) {
 		if o.Writer != 0 && slices.Contains(strangers, o.Writer) || slices.ContainsFunc(heads, func(h tip) bool { return h.Committed(o.Stamp) }) {
 			continue

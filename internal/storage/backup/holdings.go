@@ -64,7 +64,7 @@ func (t *Archive) listHoldings(prefix string) (all []*holdings, err error) {
 	})
 }
 
-// folder returns an empty listing for a group that has nothing there.
+// folder returns a group's listing, which is empty if the group has nothing in the bucket.
 func (h *holdings) folder(group timeline.GroupID) *objstore.Inventory {
 	if h.folders[group] == nil {
 		h.folders[group] = new(objstore.NewInventory())

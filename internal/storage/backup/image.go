@@ -55,8 +55,8 @@ func roomToOpen(m *catalog.Manifest, origin *cluster.Origin) (bytes int64) {
 	return bytes
 }
 
-// Floor returns the least floor that the group may have once it holds the tail. The open window would take again a point that
-// is in an annex, so the time of all those is closed.
+// Floor returns the least floor that the group may have once it holds the tail. That closes the time of every annex and stranded copy,
+// since the open window would otherwise store their points a second time.
 func (i *Image) Floor() int64 {
 	floor := i.First.Sealed
 	for _, a := range i.First.Annexes {

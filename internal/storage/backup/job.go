@@ -32,7 +32,7 @@ type Job struct {
 	Own       *objstore.Store
 	Editor    *catalog.Editor
 	Scheduler *sched.Scheduler
-	// Snapshot holds all of the group's points, and Portrait is of a view that is current.
+	// Snapshot returns a snapshot with all of the group's points, and Portrait describes a view that control has just confirmed.
 	Snapshot func() (objstore.Snapshot, error)
 	Portrait func() (*cluster.Portrait, error)
 	// Stopped is asked before each object, and ends the work with its error.
@@ -49,8 +49,8 @@ type Job struct {
 	held              objstore.Inventory
 	first             bool            // the target had no record
 	sound             map[string]bool // the segments in the target that have been read back
-	lost              map[string]bool // those that neither bucket has whole
-	deleted           map[string]bool // by pruning
+	lost              map[string]bool // the segments that neither bucket has whole
+	deleted           map[string]bool // the objects that pruning has deleted
 	madeRoom          bool
 	// firstSize is that of the files at the first attempt, and grown is how much larger they are at this one.
 	firstSize *int64
@@ -174,7 +174,7 @@ func (b *Job) survey() error {
 	return nil
 }
 
-// nameOf returns the target's name for a file that never changes under its own.
+// nameOf returns the name under which the target stores a file. It follows from the file's own name, which never stands for other bytes.
 func (b *Job) nameOf(file string, until int64) string {
 	return objstore.SegmentName(b.folder, catalog.Stamp{Writer: xxhash.Sum64String(file)}, until)
 }

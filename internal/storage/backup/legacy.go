@@ -29,8 +29,9 @@ func (b *Job) ofFormat1() ([]*catalog.Record, error) {
 	return whole, err
 }
 
-// madeTooSoon returns an error for a part that may lack what its rebuilt group had yet to take back, and where that time begins.
-// Format 1 did not wait, and left no trace of stranded copies. Those are of hot time from before the rebuilding.
+// madeTooSoon returns an error for a part that may lack points which its rebuilt group had yet to take back from the cold store, and the
+// time at which those begin. Backups of format 1 did not wait for that, and left no trace of stranded copies. Such copies hold hot time
+// from before the rebuilding.
 func madeTooSoon(group timeline.GroupID, m *catalog.Manifest) (from int64, err error) {
 	if m.Survived == nil {
 		from = m.Below
@@ -78,8 +79,8 @@ func standInFor(loose []loosePart, group timeline.GroupID, began int64) int {
 	return slices.IndexFunc(loose, func(p loosePart) bool { return p.group == group && p.ID == "" && p.Began > began })
 }
 
-// wholeWithoutRecord returns the group's manifests of the whole backups that earlier releases left with no record. Those wrote no
-// closings, so it reads the other folders too, if one of the parts is such a release's.
+// wholeWithoutRecord reports which of the group's manifests belong to whole backups that an earlier release left with no record. Those
+// releases wrote no closings, so if any part is from one, this has to read the other groups' folders too.
 func (b *Job) wholeWithoutRecord(parts map[string]*part, closed func(id string) bool) (map[string]bool, error) {
 	if !slices.ContainsFunc(slices.Collect(maps.Values(parts)), func(p *part) bool { return p.Draft == "" && !closed(p.ID) }) {
 		return nil, nil

@@ -11,7 +11,8 @@ import (
 
 const backupText = "This bucket holds a backup of the Wattshed cluster whose id is in this object's name.\n"
 
-// ErrOtherSite keeps a drill's backups from replacing those of its original. A cluster that has moved looks the same.
+// ErrOtherSite refuses a backup into a bucket that has those of another site, so that a drill cannot replace its original's. A cluster
+// that has moved gets it too.
 var ErrOtherSite = errors.New("the bucket has the backups of this cluster at other addresses")
 
 // Mark makes a bucket one for the backups of the cluster at one site.
@@ -28,7 +29,7 @@ func Mark(b bucket.Bucket, clusterID string, site uint64) error {
 		return err
 	}
 	mark := objstore.BackupPrefix + clusterID
-	if there, err := objstore.Has(b, mark); there || err != nil { // A full bucket takes no object.
+	if there, err := objstore.Has(b, mark); there || err != nil { // An existing mark is not put again, since the bucket may be full.
 		return err
 	}
 	return b.Put(mark, strings.NewReader(backupText), int64(len(backupText)))

@@ -22,7 +22,8 @@ func (b *Job) Prune() error {
 	return (&pruning{Job: b}).run(b.record(), nil)
 }
 
-// makeRoom returns the failure that it is given. If that is a refused object, the bucket may be full, so it first prunes, once for each Job.
+// makeRoom returns the failure that it is given. If the bucket has refused an object it may be full, so makeRoom first prunes it, unless
+// this Job has done so already.
 func (b *Job) makeRoom(failure error) error {
 	if errors.Is(failure, objstore.ErrNotPut) && !b.madeRoom {
 		b.madeRoom = b.pruneEarly() == nil
@@ -75,7 +76,7 @@ type pruning struct {
 	*Job
 	makesRoom bool
 	kept      retention
-	// read has what the folder's remaining manifests say of their backups, and needed the segments and copies that must stay.
+	// read holds what the folder's remaining manifests say of their backups. needed holds the segments and copies that must stay.
 	read   map[string]*part
 	needed map[string]bool
 }
@@ -94,8 +95,8 @@ func (p *pruning) run(whole *catalog.Record, unrecorded []*catalog.Record) (err 
 	if err == nil {
 		err = p.pruneFolder()
 	}
-	// An earlier run may have left versions, as under an object lock. They go only beside a backup that is Keep old, so those of a bucket
-	// that was emptied by mistake stay for that long.
+	// An earlier run may have left old versions, as under an object lock. They are removed only once some backup is Keep old, so the versions
+	// in a bucket that was emptied by mistake stay for that long.
 	tidies := err == nil && p.kept.oldest != nil && !p.kept.lossStands && !p.kept.unread && len(p.kept.manifests) > 0
 	if versioned, ok := p.to.Bucket.Bucket.(bucket.Versioned); ok {
 		for _, prefix := range []string{p.clusterID + recordPrefix, p.clusterID + closingPrefix, p.folder + "/"} {
@@ -155,7 +156,7 @@ func (p *pruning) pruneFolder() error {
 	return p.pruneObjects(append(listed, pasts...))
 }
 
-// readPart remembers a manifest's part.
+// readPart returns what pruning needs of a manifest, and reads each manifest only once.
 func (p *pruning) readPart(o objstore.Object) (*part, error) {
 	if p.read[o.Name] != nil {
 		return p.read[o.Name], nil
@@ -172,7 +173,7 @@ func (p *pruning) readPart(o objstore.Object) (*part, error) {
 	return p.read[o.Name], nil
 }
 
-// pruneManifests deletes those of outdated backups, and reads the others.
+// pruneManifests deletes the manifests of outdated backups, and reads the others.
 func (p *pruning) pruneManifests() error {
 	listed, err := p.to.ListManifests(p.folder)
 	if err != nil {
@@ -197,7 +198,7 @@ func (p *pruning) pruneManifests() error {
 	return err
 }
 
-// dropUnfinished deletes the manifests of the other backups that can never get a record. It follows the revocation of their drafts.
+// dropUnfinished deletes the manifests of the other backups that can never get a record. Their drafts must have been revoked first.
 func (p *pruning) dropUnfinished() error {
 	closed, err := p.to.closedBackups(p.clusterID)
 	if err != nil {

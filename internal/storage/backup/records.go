@@ -19,9 +19,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
-// A backup is whole once each of its groups has a manifest of it. Its record, which is written then, names those. Pruning goes
-// by records. A restore and a check also count a backup that has all its manifests and no record, and so does the pruning of
-// a full bucket if that backup is of cluster format 1.
+// A backup is whole once each of its groups has a manifest of it. Its record is then written, and names those manifests. Pruning counts
+// only backups with records. A restore and a check also count a backup that has all its manifests and no record. So does the pruning of a
+// full bucket, if that backup is of cluster format 1.
 
 const (
 	recordPrefix = "/backup-"
@@ -122,10 +122,11 @@ type choice struct {
 	*catalog.Record
 	// unfinished is when the last of the later backups began, which are not whole, or 0.
 	unfinished int64
-	// outranked is the latest time of a whole backup that ranks lower, bears a later one, and is not known to be older; or 0.
-	// Either the clocks were wrong, or it is the newer, and was numbered by a cluster time that had gone back, with no record in sight.
+	// outranked is the latest time of a whole backup that ranks lower, bears a later time, and is not known to be older. It is 0 if there is
+	// none. Either the clocks were wrong, or that backup really is newer, and got its number while cluster time had gone back and no record
+	// was in the bucket.
 	outranked int64
-	// damaged are the records and manifests that could not be read on the way, and may be of a later one.
+	// damaged describes the records and manifests that could not be read, and may belong to a later backup.
 	damaged []string
 }
 
@@ -237,8 +238,8 @@ func (t *Archive) noteDamage(name string, failure error, damaged *[]string) erro
 // backupAttempts bounds how often backups may come and go while one is read.
 const backupAttempts = 5
 
-// withBackup lets use read the newest whole backup that began by a time, and starts again while that finds damage and the
-// backup has changed meanwhile. It may have been pruned, or listed before it was whole.
+// withBackup calls use with the newest whole backup that began by a time. If use finds damage and the backup has changed meanwhile, it
+// starts again, since the backup may have been pruned, or listed before it was whole.
 func (t *Archive) withBackup(h *holdings, asOf int64, use func(choice) (sound bool, err error)) error {
 	var last choice
 	var seen holdings
@@ -260,7 +261,7 @@ func (c choice) same(h *holdings, earlier choice, seen *holdings) bool {
 	if !maps.EqualFunc(c.Parts, earlier.Parts, func(a, b cluster.BackupPart) bool { return a.Manifest == b.Manifest }) {
 		return false
 	}
-	// A listing may pass a backup's last objects and yet have its manifest, unless the record came before.
+	// A listing may miss a backup's last objects and yet have its manifest, unless the record was there before it began.
 	recorded := earlier.ID != ""
 	return recorded || !slices.ContainsFunc(h.groups(), func(g timeline.GroupID) bool { return !maps.Equal(h.folder(g).Bytes, seen.folder(g).Bytes) })
 }
@@ -277,7 +278,7 @@ func (p loosePart) part() cluster.BackupPart {
 	return cluster.BackupPart{Manifest: p.manifest, Lacks: p.lacks}
 }
 
-// looseParts returns each group's in order of revision.
+// looseParts returns the parts that no record names, by group and then in order of revision.
 func (t *Archive) looseParts(h *holdings, records []*catalog.Record, damaged *[]string) (parts []loosePart, err error) {
 	var objects []objstore.Object
 	for _, group := range h.groups() {

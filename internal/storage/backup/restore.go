@@ -22,14 +22,14 @@ import (
 // Plan is what a cluster that is restored from a bucket would hold.
 type Plan struct {
 	cluster.Restore
-	// Until is the time before which it holds every point: by when each was acknowledged if FromBackup, and
-	// otherwise by its stamp. That leaves out what is Unreadable, and the known losses in its Portrait.
+	// Until is the time before which the restored cluster holds every point. That goes by when each point was acknowledged if FromBackup is
+	// set, and otherwise by its timestamp. What is Unreadable, and the known losses in the Portrait, are exceptions.
 	Until      int64
 	FromBackup bool
 	// OnTimeUntil is the same for the points that were acknowledged within catalog.Grace of their stamps. It is never earlier.
 	OnTimeUntil int64
-	// LateUntil is set if the source is the bucket of a cluster that took late points. Until then leaves out those that were
-	// acknowledged from LateUntil on, whatever their stamps.
+	// LateUntil is set if the source is the bucket of a cluster that took late points. Late points that were acknowledged from then on may be
+	// missing, even if they are stamped before Until.
 	LateUntil int64
 	// Unknown are the groups that Until does not cover. They had partitions, and nothing in the bucket, so they may
 	// have had points that were not sealed yet.
@@ -38,7 +38,7 @@ type Plan struct {
 	Oldest, OldestHot int64
 	// Lacks says what the source had and the bucket cannot give.
 	Lacks []string
-	// Unreadable are the times of the cold segments among those.
+	// Unreadable has the times of the cold segments that the bucket cannot give.
 	Unreadable map[timeline.GroupID][]point.Span
 	// Unfinished is when a later backup began that is not whole, or 0.
 	Unfinished int64
@@ -53,10 +53,10 @@ type Plan struct {
 	url         string
 	held        *holdings
 	record      string                      // the backup's, if it has one
-	wallClock   int64                       // the latest of the stores that wrote the manifests
+	wallClock   int64                       // the latest clock of any store that wrote one of the manifests
 	recent      int64                       // an older view may be of another history, whatever its revision
 	gathered    cluster.Portrait            // the known losses, the revocations and the times of all the manifests
-	holders     []timeline.GroupID          // those with data in the bucket
+	holders     []timeline.GroupID          // the groups with data in the bucket
 	lent        map[cluster.Lender][]string // the objects that the restore reads
 	unreachable map[string]error            // those of Borrows that do not answer
 }
@@ -357,8 +357,9 @@ func (p *Plan) findUnknown() error {
 	return nil
 }
 
-// Silence returns how long to watch the source for another manifest, which its cluster would write if it were running. Clocks
-// differ, and cluster time stands still without control, so only a source that has long been silent by every clock needs none.
+// Silence returns how long to watch the source for another manifest, which its cluster would write if it were running. It is 0 for a
+// backup, and for a source that has long been silent by both its stores' clocks and cluster time. Neither is enough alone, since clocks
+// differ and cluster time stands still without control.
 func (p *Plan) Silence(now int64) time.Duration {
 	settings := &p.Portrait.Settings
 	if p.FromBackup || time.Duration(now-max(p.Portrait.Time, p.wallClock)) > objstore.RivalWait(settings) {

@@ -15,8 +15,9 @@ import (
 type retention struct {
 	// oldest is the newest whole backup that is Keep old, if there is one. It stays, and all that rank after it.
 	oldest    *rank
-	manifests []string // the group's, of the backups that stay
-	// lossStands also keeps the backups from before the first record, as of format 1, which may be from before the loss.
+	manifests []string // the group's manifests of the backups that stay
+	// lossStands is set if the newest backup has a loss. The backups from before the first record, such as those of format 1, then stay too,
+	// since they may be from before that loss.
 	lossStands bool
 	// unread is set if a record that stays could not be read. Its manifests stay by their own rank.
 	unread bool
@@ -37,7 +38,8 @@ func (r *retention) outlives(manifest string) bool {
 	return r.oldest != nil && !r.lossStands && !r.unread && len(r.manifests) > 0 && manifest < slices.Min(r.manifests)
 }
 
-// pruneRecords comes first, so that no record names what is gone.
+// pruneRecords deletes the records and closings of outdated backups, and returns which backups stay. It is the first step of pruning, so
+// that no record names an object that is gone.
 func (b *Job) pruneRecords(own *catalog.Record, unrecorded []*catalog.Record) (kept retention, err error) {
 	listed, err := b.to.listRecords(b.clusterID)
 	if err != nil {
@@ -90,8 +92,8 @@ func (b *Job) pruneRecords(own *catalog.Record, unrecorded []*catalog.Record) (k
 	})
 }
 
-// predatesLoss reports whether a backup is from before a loss that the newest still has. It may have the last copy, even if a
-// later one does not know of the loss either.
+// predatesLoss reports whether a backup is from before a loss that the newest backup still has. It may then have the last copy of those
+// points.
 func predatesLoss(r, newest *catalog.Record) bool {
 	for group, part := range newest.Parts {
 		for _, lack := range part.Lacks {

@@ -12,8 +12,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
-// A manifest has only the outline of the schemes that are folded. So that a restored cluster can list them, a bucket keeps
-// those of each fold in full. The object's name has the version and the threshold of the last.
+// A manifest has only an outline of the folded schemes. A bucket also keeps the schemes of each fold in full, as a volume, so that a
+// restored cluster can list them. A volume's name has the version and the threshold of its last scheme.
 
 const volumePrefix = "/schemes-"
 
@@ -24,7 +24,8 @@ type listedVolume struct {
 	effective int64
 }
 
-// listVolumes returns a cluster's volumes, up to the first that is missing. They are put in order, so that one was lost if there are later ones.
+// listVolumes returns a cluster's volumes up to the first that is missing. Volumes are uploaded in order, so it reports that one as lost
+// if there are later ones.
 func listVolumes(b bucket.Bucket, clusterID string) (volumes []listedVolume, lost bool, err error) {
 	err = b.List(clusterID+volumePrefix, func(name string, size int64) error {
 		v := listedVolume{name: name, size: size}
@@ -39,8 +40,8 @@ func listVolumes(b bucket.Bucket, clusterID string) (volumes []listedVolume, los
 	return volumes, lost, err
 }
 
-// KeepSchemes puts the schemes up to folded that it lacks into the bucket at a URL, or into the Store's own for "". It calls
-// since for the folded schemes from a time on.
+// KeepSchemes uploads the volumes that a bucket lacks, up to the version folded. That is the bucket at a URL, or the Store's own for "".
+// It calls since for the folded schemes from a time on.
 func KeepSchemes(t *objstore.Store, url, clusterID string, folded timeline.Version, since func(from int64) ([]timeline.Scheme, error)) (err error) {
 	var b bucket.Bucket = t.Bucket
 	if url != "" {
@@ -80,7 +81,7 @@ func lossAfter(clusterID string, volumes []listedVolume) string {
 		objstore.ErrDamaged, clusterID, volumePrefix, (len(volumes)+1)*timeline.FoldStep)
 }
 
-// checkVolumes lists them and, if deep, reads them back. It adds any damage to the reports.
+// checkVolumes lists a cluster's volumes and, if deep is set, reads them back. It adds any damage to the reports.
 func (t *Archive) checkVolumes(clusterID string, reports []GroupReport, deep bool) ([]GroupReport, error) {
 	var damaged []string
 	volumes, lost, err := listVolumes(t.Bucket, clusterID)

@@ -52,8 +52,8 @@ func (b *Job) copySegment(s, copied catalog.Segment) (err error) {
 	return nil
 }
 
-// isLost reports whether the cluster itself cannot read a segment that it needs, and has the catalog say so. One that was
-// merged away meanwhile is not lost, and neither is one that another bucket lacks in the place of the cluster's.
+// isLost reports whether the cluster itself cannot read a live segment, and if so marks it as damaged in the catalog. A segment is not
+// lost if it was merged away meanwhile, or if another bucket has taken the place of the cluster's.
 func (b *Job) isLost(s, copied catalog.Segment) bool {
 	// The right bucket may come back at any moment, so its mark must be there both before and after the read that fails.
 	isOwn := func() bool { return objstore.Recognize(b.Own.Bucket, b.clusterID, b.Group.BucketNonce()) == nil }
@@ -61,7 +61,7 @@ func (b *Job) isLost(s, copied catalog.Segment) bool {
 		return false
 	}
 	outcome := b.Own.Labour(b.Scheduler, overdueAfter, func(l *objstore.Labour) error {
-		// Bytes may also be garbled on their way, but then not alike in the copy and in a second read.
+		// Bytes may also be garbled on their way, but the copy and a second read would then differ.
 		second, err := digestOf(l.ReaderOf(s), s)
 		if err != nil {
 			return err
