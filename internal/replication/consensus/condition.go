@@ -28,6 +28,8 @@ const (
 	syncsPerWrite = 3
 	// delayMemory is about how many ticks the node's delay is averaged over.
 	delayMemory = 5
+	// A link is choked while every round trip queues for over chokedQueue. Its node then claims chokedDelay, for delayMemory ticks.
+	chokedQueue, chokedDelay = 50 * time.Millisecond, 500 * time.Millisecond
 )
 
 // condition says how well a node's log takes writes.
@@ -48,6 +50,7 @@ type nodeHealth struct {
 	// measured is how long writes have lately waited at the node, and expected how long they would if it led one more group.
 	measured, expected time.Duration
 	overloaded         bool
+	choked             bool // its link is
 	ease               ease
 	queries            time.Duration // how far its small queries are overdue
 	recovering         bool          // a replica that is to serve callers replays its log, so other replays wait
@@ -59,6 +62,7 @@ type symptoms struct {
 	unable            bool
 	backlog, lastSync time.Duration // of its log
 	overslept         time.Duration // how late the tick came
+	linkQueue         time.Duration // see linkMeter
 	calls             uint64        // so far
 	queries           time.Duration // how far its small queries are overdue
 	busy, ownShare    float64       // see cpuMeter.read
@@ -79,12 +83,12 @@ func (a leadHealth) with(b leadHealth) leadHealth {
 
 // examiner judges a node's health, once a tick. It reads no clock and takes no lock.
 type examiner struct {
-	slowFor, flatOutFor int // ticks
-	calls               uint64
-	uncalled            int
-	led                 time.Duration // the last delay that it measured as a leader, which counts for ledFor more ticks
-	ledFor              int
-	usual               time.Duration // a moving average of the delay
+	slowFor, flatOutFor, chokedFor int // ticks
+	calls                          uint64
+	uncalled                       int
+	led                            time.Duration // the last delay that it measured as a leader, which counts for ledFor more ticks
+	ledFor                         int
+	usual                          time.Duration // a moving average of the delay
 }
 
 func (e *examiner) examine(in symptoms) nodeHealth {
@@ -113,6 +117,14 @@ func (e *examiner) examine(in symptoms) nodeHealth {
 	case e.ledFor == 0:
 		health.expected = max(health.measured, doubtfulDelay)
 	}
+	// A node that is busy with its own work reads its messages late, which only looks like a queue on its link.
+	health.choked = in.linkQueue > chokedQueue && in.ownShare <= busyShare && !health.overloaded
+	if e.chokedFor = max(0, e.chokedFor-1); health.choked {
+		e.chokedFor = delayMemory
+	}
+	if e.chokedFor > 0 {
+		health.expected = max(health.expected, chokedDelay)
+	}
 	health.ease, health.queries = easeOf(in, health), in.queries
 	return health
 }
@@ -136,6 +148,7 @@ func (e *examiner) condition(in symptoms) condition {
 func (h *Host) measure(in *symptoms) {
 	h.stuck.Store(h.wal.Stalled() > stuckAfter)
 	_, in.backlog = h.wal.Backlog()
+	in.linkQueue = h.link.endPeriod()
 	in.queries = h.Scheduler.Stats()[sched.Query].Arrears
 	in.unable, in.lastSync, in.calls = h.draining.Load() || h.stuck.Load(), h.wal.LastSync(), h.Endpoint.Called()
 }

@@ -64,6 +64,7 @@ type leadSituation struct {
 	missed     bool          // callers ask its followers for it, and none reaches its node
 	stalled    bool          // its log has, so that even a slow member would do better
 	overloaded bool          // its node works flat out, so only a stall counts against it
+	choked     bool          // its node's link is
 	ease       ease          // of its node
 	queries    time.Duration // how far its node's small queries are overdue
 	patient    bool          // the group is control's, where a new leader costs more than a short delay does
@@ -118,6 +119,10 @@ func (c *contender) decide(in leadSituation) (move leadMove, to uint64) {
 	if in.overloaded && in.delay < stallAfter {
 		in.delay = 0
 	}
+	// Callers keep only so many writes in flight. Behind a choked link the rest wait at their end, which the delay does not show.
+	if in.choked = in.choked && in.delay > chokedQueue; in.choked {
+		in.delay = max(in.delay, doubtfulDelay)
+	}
 	state := c.service.next(in.delay, in.missed, in.patient)
 	if move, to = in.handOver(); move != stay {
 		return move, to
@@ -126,14 +131,16 @@ func (c *contender) decide(in leadSituation) (move leadMove, to uint64) {
 	case prompt, late:
 	case failing:
 		to = in.best(func(h heir) bool {
-			return h.willing && h.standing == current && (in.stalled || farSlower(in.delay, h.delay))
+			return h.willing && h.standing == current && (in.stalled || farSlower(in.delay, h.delay) || in.choked && h.delay < chokedDelay)
 		})
 	case unreachable:
 		// Even a spare will do. It passes the lead on to a member that this leader may be unable to reach.
 		to = in.best(func(h heir) bool { return h.willing && h.sought })
 	}
 	if to == 0 && c.relief.needed() {
-		to = in.best(func(h heir) bool { return h.willing && h.standing == current && h.atEase })
+		to = in.best(func(h heir) bool {
+			return h.willing && h.standing == current && (h.atEase || in.ease == robbed && h.delay <= lateDelay)
+		})
 	}
 	if to == 0 {
 		return stay, 0

@@ -66,6 +66,7 @@ type Host struct {
 	marks      marks
 	fileServer *transfer.Server
 	uplink     *transfer.Uplink
+	link       linkMeter
 	folders    folderWatch
 
 	view      atomic.Pointer[cluster.View]

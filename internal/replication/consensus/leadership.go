@@ -32,7 +32,7 @@ func (p *placer) review(group *cluster.Group) {
 	in, repeated := p.situation(group), p.gaveWayAt()+1 == r.ticks
 	move, to := p.decide(in)
 	if move == giveWay && !repeated {
-		r.logger.Warn("gives way, since callers wait for this node", "reached", !in.missed,
+		r.logger.Warn("gives way, since callers wait for this node", "reached", !in.missed, "choked_link", in.choked,
 			"delay", in.delay.Round(time.Millisecond), "successors_delay", r.peers.said(to).delay)
 	}
 	if !r.leading {
@@ -75,7 +75,7 @@ func (p *placer) situation(group *cluster.Group) leadSituation {
 	in.replaying, in.delay, in.patient = r.replaying(), max(r.delay, r.health.delay), r.Group == cluster.ControlGroup
 	in.ledFor, in.stalled, in.overloaded = r.ticks-r.changes.ledAt, r.health.condition == stalled, r.health.overloaded
 	in.missed = r.health.uncalled >= uncalledTicks && slices.ContainsFunc(members.Voting(), r.peers.sought)
-	in.ease, in.queries = r.health.ease, r.health.queries
+	in.ease, in.queries, in.choked = r.health.ease, r.health.queries, r.health.choked
 	in.heirs = func() []heir { return p.heirs(group) }
 	return in
 }
@@ -144,6 +144,8 @@ func (p *placer) heirs(group *cluster.Group) (heirs []heir) {
 	for id, progress := range r.followers() {
 		votes := !progress.IsLearner && !members.VotesOut(id)
 		stays := group == nil || staying(group, id) || members.VotesOut(r.ID)
+		// The library forgets who has answered once in each election timeout, just before that tick's decision.
+		progress.RecentActive = progress.RecentActive || r.peers.quietFor(id) <= 1
 		if votes && stays && keepsUp(progress, r.hard.Commit) && !r.peers.silent(id) {
 			heirs = append(heirs, heir{id, progress.Match, prefers(group, id), r.peers.said(id)})
 		}

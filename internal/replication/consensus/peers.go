@@ -39,7 +39,8 @@ func newPeers(self uint64, control bool, node diskState) peers {
 	return peers{self: self, control: control, node: node, heard: map[uint64]heard{}, ackedAt: map[uint64]uint64{}, broken: map[uint64]bool{}}
 }
 
-func (p *peers) hear(from uint64, a remark, age time.Duration) {
+// hear takes a message that was sent some time ago, and returns how long it was held up on its way.
+func (p *peers) hear(from uint64, a remark, age time.Duration) time.Duration {
 	const creep = 100 * time.Microsecond // a tick, since routes and the beat change
 	distance := age
 	if last, ever := p.heard[from]; ever {
@@ -47,6 +48,7 @@ func (p *peers) hear(from uint64, a remark, age time.Duration) {
 	}
 	p.heard[from] = heard{a, p.now, distance, age - distance + time.Millisecond}
 	delete(p.broken, from)
+	return p.heard[from].heldUp
 }
 
 // takeQueued returns the queued of a remark to a peer.

@@ -2,7 +2,8 @@ package consensus
 
 // A node that leads more than its processor can bear has not failed, and another that took all its groups would do no better.
 // That is common while a peer is dead. So it passes on one group at a time, and only to a member that is at ease. If that member
-// rests, the leader's remarks rouse it first.
+// rests, the leader's remarks rouse it first. A node that other programs rob of its processor has no overload to pass on, so
+// there any member will do that is neither busy nor late.
 
 const (
 	// A leader needs relief after reliefTicks late ticks in a row, or later if more than one tick in about lateWeight is late.
@@ -21,6 +22,7 @@ const (
 	occupied ease = iota
 	atEase        // it could lead another group
 	strained      // it has none
+	robbed        // it has none, and other programs take more than it does
 	settling      // it has just given up a group
 )
 
@@ -30,6 +32,8 @@ func easeOf(in symptoms, health nodeHealth) ease {
 		return settling
 	case health.condition == able && !in.leads.gaveWay && !health.overloaded && min(in.busy, in.ownShare) < easyShare && max(health.measured, in.queries) <= lateDelay/2:
 		return atEase
+	case !health.overloaded && in.busy > max(2*in.ownShare, easyShare):
+		return robbed
 	case health.overloaded || in.busy > busyShare:
 		return strained
 	}
@@ -51,7 +55,7 @@ func (r *relief) next(in leadSituation) {
 	default:
 		r.score = max(r.score-1, 0)
 	}
-	r.due = in.ease == strained && r.score >= reliefTicks*lateWeight
+	r.due = (in.ease == strained || in.ease == robbed) && r.score >= reliefTicks*lateWeight
 }
 
 func (r *relief) needed() bool { return r.due }

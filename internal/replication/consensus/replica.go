@@ -199,7 +199,7 @@ func (r *Replica) step(m *pb.Message, a remark, from string, age time.Duration) 
 			return
 		}
 		if r.isVoter(m.GetFrom()) || slices.Contains(r.conf().Learners, m.GetFrom()) {
-			r.peers.hear(m.GetFrom(), a, age)
+			r.host.link.note(r.peers.hear(m.GetFrom(), a, age), a.queued)
 		}
 		if m.GetFrom() == r.leader && r.resting() && !r.lags(r.committed) {
 			r.applier.credit(a.tally)

@@ -52,3 +52,27 @@ func TestManyRoutersDoNotSwampAGroupThatHasNoLeader(test *testing.T) {
 		}
 	})
 }
+
+// Senders that wait for their answers keep the queue short, so no one write waits for long. They fall behind all the same.
+func TestALeaderGivesWayWhenItsLinkHoldsBackSendersThatWait(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		const senders, interval = 4, 110 * time.Millisecond
+		t.awaitRecords()
+		router := t.with(cluster.Router)[0]
+		var longest time.Duration
+		for range senders {
+			t.Sleep(interval / senders)
+			router.spawn(func() {
+				for due := t.Elapsed(); ; due += interval {
+					t.Sleep(max(0, due-t.Elapsed()))
+					t.check(router.Name, t.writeThrough(router))
+					longest = max(longest, t.Elapsed()-due)
+				}
+			})
+		}
+		t.Sleep(3 * time.Second)
+		t.delayLinks(t.leaderOf(t.meters[0]), 35*time.Millisecond, false, true)
+		t.requireWaitsWithin(5*time.Second, &longest, time.Second)
+		t.requireWaitsWithin(5*time.Second, &longest, 250*time.Millisecond)
+	})
+}
