@@ -107,6 +107,10 @@ func (c *contender) gaveWay(now uint64, cause serviceState) {
 
 // decide advances the state by a tick. It returns the move, and for a leader the member that is to take over.
 func (c *contender) decide(in leadSituation) (move leadMove, to uint64) {
+	// Callers keep only so many writes in flight. Behind a choked link the rest wait at their end, which the delay does not show.
+	if in.choked = in.choked && in.delay > chokedQueue; in.choked {
+		in.delay = max(in.delay, doubtfulDelay)
+	}
 	c.relief.next(in)
 	if !in.leading {
 		if c.service.score >= deposedTicks && !c.onProbation(in.now) {
@@ -118,10 +122,6 @@ func (c *contender) decide(in leadSituation) (move leadMove, to uint64) {
 	c.readyTicks, c.aboutToAsk = 0, false
 	if in.overloaded && in.delay < stallAfter {
 		in.delay = 0
-	}
-	// Callers keep only so many writes in flight. Behind a choked link the rest wait at their end, which the delay does not show.
-	if in.choked = in.choked && in.delay > chokedQueue; in.choked {
-		in.delay = max(in.delay, doubtfulDelay)
 	}
 	state := c.service.next(in.delay, in.missed, in.patient)
 	if move, to = in.handOver(); move != stay {

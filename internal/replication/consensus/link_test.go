@@ -3,6 +3,8 @@ package consensus
 import (
 	"testing"
 	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 func TestOnlyAQueueThatHoldsUpEveryMessageCounts(t *testing.T) {
@@ -56,4 +58,20 @@ func TestWhoRelievesANodeThatIsOftenLate(t *testing.T) {
 			t.Errorf("%s: the lead has moved: %v", name, moved)
 		}
 	}
+}
+
+// A choked leader's messages come in bursts, so a follower that granted the pre-vote may have heard it again before the vote.
+func TestAFollowerThatHearsItsLeaderAgainStillAnswersTheCandidate(t *testing.T) {
+	runTrio(t, 1, func(g *trio) {
+		g.write(time.Second)
+		voter, candidate := g.replica(2), g.replica(1)
+		term, end := voter.hard.Term+1, candidate.prover.end()
+		g.processes[2].Go(func() {
+			vote := &pb.Message{Type: pb.MsgVote.Enum(), From: &candidate.ID, To: &voter.ID, Term: &term, LogTerm: &end.Term, Index: &end.Index}
+			if voter.step(vote, remark{}, "b", 0); voter.hard.Term != term || voter.hard.Vote != candidate.ID {
+				t.Errorf("the follower's state is %+v", voter.hard)
+			}
+		})
+		g.w.Sleep(time.Millisecond)
+	})
 }

@@ -3,7 +3,7 @@ package consensus
 // A node that leads more than its processor can bear has not failed, and another that took all its groups would do no better.
 // That is common while a peer is dead. So it passes on one group at a time, and only to a member that is at ease. If that member
 // rests, the leader's remarks rouse it first. A node that other programs rob of its processor has no overload to pass on, so
-// there any member will do that is neither busy nor late.
+// there any member will do that is neither busy nor late. A leader whose link is choked seeks relief too, if no member that is awake can take over.
 
 const (
 	// A leader needs relief after reliefTicks late ticks in a row, or later if more than one tick in about lateWeight is late.
@@ -55,7 +55,7 @@ func (r *relief) next(in leadSituation) {
 	default:
 		r.score = max(r.score-1, 0)
 	}
-	r.due = (in.ease == strained || in.ease == robbed) && r.score >= reliefTicks*lateWeight
+	r.due = (in.ease == strained || in.ease == robbed || in.choked) && r.score >= reliefTicks*lateWeight
 }
 
 func (r *relief) needed() bool { return r.due }

@@ -141,7 +141,11 @@ func (r *Replica) weigh(m *pb.Message, a remark, age time.Duration) (stand bool)
 		r.succession.hear(m.GetFrom(), m.GetTerm(), r.ticks, a.isolated || choked)
 	}
 	// Entries that trickle in from a choked leader can make this log the longer one between a pre-vote and its vote.
-	if m.GetType() != pb.MsgPreVote && m.GetType() != pb.MsgVote || r.succession.faith(r.hard.Term, r.ticks) < doubting {
+	// They can also restore this replica's faith. But a candidate that has had its pre-votes deposes that leader anyway, so it gets an answer.
+	// One that the leader has asked to stand says so in its context, and the library answers it.
+	backed := m.GetType() == pb.MsgVote && len(m.Context) == 0 && m.GetTerm() > r.hard.Term && r.isVoter(m.GetFrom()) && !r.leading
+	doubts := (m.GetType() == pb.MsgPreVote || m.GetType() == pb.MsgVote) && r.succession.faith(r.hard.Term, r.ticks) >= doubting
+	if !backed && !doubts {
 		return false
 	}
 	_ = r.node.ForgetLeader() // the library would otherwise ignore the candidate until its own timeout
