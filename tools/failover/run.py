@@ -18,6 +18,7 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
+from datetime import datetime
 from itertools import pairwise
 from pathlib import Path
 from statistics import mean
@@ -58,8 +59,16 @@ class Site(rig.Cluster):
         stats = [Path(f"/proc/{p.pid}/stat").read_text().split() if p.poll() is None else [] for p in procs]
         return [sum(map(int, s[13:15])) / os.sysconf("SC_CLK_TCK") for s in stats]
 
-    def elections(self) -> int:
-        return sum(len(n.log("msg=leading")) for n in self.nodes)
+    def elections(self, since: float) -> list[float]:
+        """How many seconds after a time each later election was won."""
+        times = [datetime.fromisoformat(line.split()[0].removeprefix("time=")).timestamp() for n in self.nodes for line in n.log("msg=leading")]
+        return sorted(round(t - since, 1) for t in times if t >= since)
+
+    def overloaded(self) -> int:
+        """How many points, and whole requests, the running routers have refused as overloaded."""
+        lines = [line for r in self.routers for line in rig.call(r.url + "/metrics", timeout=1)[1]["message"].splitlines()]
+        names = ('wattshed_points_refused_total{reason="overloaded"}', "wattshed_requests_shed_total")
+        return round(sum(float(line.split()[-1]) for line in lines if line.startswith(names)))
 
 
 @contextmanager
@@ -181,9 +190,9 @@ def measure() -> tuple[bool, str]:
 
 
 def watch(site: Site, until: float, refills: bool = False) -> str:
-    """Waits, and returns how many elections there were meanwhile, and how busy each of those processes was on average and in its worst second.
+    """Waits, and returns when elections were won, what was refused, and how busy each of those processes was on average and in its worst second.
     If the victim refills, it adds how much that held when it became ready."""
-    elections, used, was_ready, ready = site.elections(), [site.cpu_seconds()], True, ""
+    began, refused, used, was_ready, ready = time.time(), site.overloaded(), [site.cpu_seconds()], True, ""
     while (left := until - time.time()) > 0:
         time.sleep(min(1, left))
         used.append(site.cpu_seconds())
@@ -193,7 +202,8 @@ def watch(site: Site, until: float, refills: bool = False) -> str:
             ready = f", {size} MiB in {len(used) - 1} s"
         was_ready = is_ready
     seconds = [[max(0, b - a) * 100 for a, b in pairwise(store)] or [0] for store in zip(*used)]
-    return f"{site.elections() - elections} elections, busy " + " ".join(f"{mean(s):.0f}/{max(s):.0f}" for s in seconds) + ready
+    events = f"elections at {site.elections(began)}, {max(0, site.overloaded() - refused)} overloaded"
+    return f"{events}, busy " + " ".join(f"{mean(s):.0f}/{max(s):.0f}" for s in seconds) + ready
 
 
 def summarize(report: dict, phases: list[tuple[str, int, int, str]]) -> tuple[bool, str]:
