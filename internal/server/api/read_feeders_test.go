@@ -195,7 +195,7 @@ func TestBadQuestionsAboutFeedersSayWhatToChange(t *testing.T) {
 		"changes?prefix=&label=feeder:F1":         "no parameter",
 		"aggregate?prefix=&by=meter&by=feeder":    "either meter",
 		"aggregate?prefix=&by=feeder&by=Feeder":   "more than once",
-		"energy?prefix=":                          "not one of voltage",
+		"energy?prefix=":                          "field is required, and must be one of voltage",
 		"energy?prefix=&field=load&step=1m":       "multiple of the cold bucket",
 		"energy?prefix=&field=load&hold=9y":       "limit of 366 days",
 		"voltage?prefix=&nominal=0":               "above 0",
