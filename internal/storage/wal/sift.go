@@ -16,6 +16,10 @@ func Sift(fs disk.FS, dir string, replay func(Entry, Position), damage func(), r
 	if err != nil {
 		return nil, err
 	}
+	begun := len(found)
+	if begun > 1 && r.isUnused(found[begun-1]) && found[begun-1].number == found[begun-2].number+1 {
+		begun--
+	}
 	for i, s := range found {
 		if err := r.loadAndClose(s); err != nil {
 			return nil, err
@@ -24,11 +28,16 @@ func Sift(fs disk.FS, dir string, replay func(Entry, Position), damage func(), r
 			refused(s.name())
 		}
 		last := i == len(found)-1
-		if continued := r.sift(s, last, damage); continued && (last || found[i+1].number != s.number+1) {
+		if continued := r.sift(s, i >= begun-1, damage); continued && (last || found[i+1].number != s.number+1) {
 			damage()
 		}
 	}
 	return r.notes, nil
+}
+
+// isUnused reports whether a segment's file can be read, and has no batch. A log makes that file before it has finished the segment before.
+func (r *recovery) isUnused(s *segment) bool {
+	return r.loadAndClose(s) == nil && len(r.bad) == 0 && !r.hasBatch(s, 0)
 }
 
 // Readable reports whether every sector of a segment can be read, in the way that Sift reads

@@ -1,6 +1,7 @@
 package wal_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -56,6 +57,24 @@ func TestASegmentWithAnotherNameIsNeverWrittenOver(t *testing.T) {
 		r.fill(24)
 		if after := count(); after != before || before == 0 {
 			t.Errorf("the link had %d entries, and has %d", before, after)
+		}
+	})
+}
+
+func TestASegmentThatWasMadeAheadIsNoDamage(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.fill(1)
+		// The power fails once the next segment's file is durable, and before anything is written to it.
+		r.CutPower()
+		p := r.Boot()
+		ahead, err := p.FS().Create(fmt.Sprintf("wal/%016x-00000001.log", r.log.Segment()+1))
+		if err != nil {
+			r.Fail(err)
+			return
+		}
+		defer ahead.Close()
+		if _, err := wal.Sift(p.FS(), "wal", func(wal.Entry, wal.Position) {}, func() { t.Error("it shows as damage") }, func(string) {}); err != nil {
+			t.Error(err)
 		}
 	})
 }
