@@ -77,9 +77,10 @@ A router retries a call that got no answer, and the first attempt may have store
 | Case | Cause | Change |
 |---|---|---|
 | A write is stored, a delete erases it, and the retry is a `conflict` | The search knew only values | It finds erasures too |
-| An import is stored by a leader that is cut off, the retry meets a correction, and salvage later brings one field in (seed 13000080128 of `26367081`) | An import's call ignored the doubt | Every refusal after such an attempt is `unavailable` |
+| An import is stored by a leader that is cut off, the retry meets a correction, and salvage later brings one field in (seed 13000080128 of `26367081`) | An import's call ignored the doubt | The whole call is `unavailable` after such an attempt |
 
 Imports could have used the same search. But their answers carry no position in the log, so a router that only imports would always search from the start. Sending one request again costs less.
+My first fix changed only the retry's refusals. Seed 10000001074 of `78edb90e` then showed a line that the first attempt stored hot, the retry staged as cold, and the commit refused.
 
 ## Abandoned imports
 

@@ -78,33 +78,17 @@ func leaderCall[Call, Answer any](s *Store, serve func(*machine, Call) (Answer, 
 	}
 }
 
-// serveStage answers a call with points. If an earlier attempt went unanswered, that may have stored any of them, so each refusal
-// becomes Unavailable. The sender then repeats its request, and gets the final outcomes.
-func (i imports) serveStage(req *rpc.Request) ([]byte, error) {
-	answer, err := i.stage(req)
-	if err != nil && rpc.CodeOf(err) != rpc.Overloaded {
-		return nil, err
-	}
-	doubted := groupcall.DoubtFrom(req.Body) != 0
-	switch {
-	case err != nil && doubted:
-		return groupcall.Doubted(nil, err)
-	case err != nil:
-		return nil, err
-	}
-	for place, outcome := range answer.Outcomes {
-		if doubted && !point.Outcome(outcome).Accepted() {
-			answer.Outcomes[place] = byte(point.Unavailable)
-		}
-	}
-	return json.Marshal(answer)
-}
+var errUnanswered = rpc.Errorf(rpc.Failed, "an attempt went unanswered, so the points may or may not be stored; send them again")
 
-// stage stores a call's hot points, and stages its cold ones.
-func (i imports) stage(req *rpc.Request) (*importer.StageAnswer, error) {
+// serveStage stores a call's hot points, and stages its cold ones. It takes none if an earlier attempt of the call went unanswered, since
+// that may have stored points which this one, or the piece's commit, would refuse for good.
+func (i imports) serveStage(req *rpc.Request) ([]byte, error) {
 	m, body, err := i.leading(req)
 	if err != nil {
 		return nil, err
+	}
+	if groupcall.DoubtFrom(req.Body) != 0 {
+		return nil, errUnanswered
 	}
 	call, err := importer.ReadStageCall(body)
 	if err != nil {
@@ -131,7 +115,7 @@ func (i imports) stage(req *rpc.Request) (*importer.StageAnswer, error) {
 		return nil, err
 	}
 	if times.From < d.coldBelow && view.Timeline.Backdating().Version == 0 && importer.Backdatable(view.Timeline, times.From) {
-		return &importer.StageAnswer{Unprepared: true}, nil
+		return json.Marshal(importer.StageAnswer{Unprepared: true})
 	}
 	if err := strip.Each(call.Strips, d.add); err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "%v", err)
@@ -142,7 +126,7 @@ func (i imports) stage(req *rpc.Request) (*importer.StageAnswer, error) {
 	if err := d.storeHot(m, edit); err != nil {
 		return nil, err
 	}
-	return &d.answer, nil
+	return json.Marshal(d.answer)
 }
 
 // placeStrips requires all of a call's points to belong to a group, and returns their time.

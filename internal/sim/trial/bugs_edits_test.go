@@ -21,7 +21,7 @@ var editBugs = []bug{
 		{"role/store/rivals.go", "d.From <= time && time < d.To", "time < d.From"},
 	}},
 	{"an import's conflict is final after an unanswered attempt", directed(trialFolder, "TestAnImportIsToldNoConflictAfterAnUnansweredAttempt"), []edit{
-		{"role/store/import.go", "if doubted && !point", "if false && !point"},
+		{"role/store/import.go", "return nil, errUnanswered", ""},
 	}},
 	{"a corrected value is called lost", directed(trialFolder, "TestSalvageNeitherUndoesNorLosesAnEdit"), []edit{
 		{"storage/hot/annex/precedence.go", "case !origin.Salvaged || offered.Most >= stored.Least:", "default:"},

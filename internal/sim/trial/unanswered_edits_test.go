@@ -84,6 +84,20 @@ func TestAnImportIsToldNoConflictAfterAnUnansweredAttempt(t *testing.T) {
 	})
 }
 
+// The attempt that got no answer may have stored the line while its time was still hot. If the retry staged it, the commit could refuse it
+// for good, since its bucket may have other points too.
+func TestAnImportStagesNothingAfterAnUnansweredAttempt(t *testing.T) {
+	inPoster(t, 10*time.Second, posterURL, func(p *poster) {
+		at, edit, via := p.live(20)[0], p.beginImport(), importer.New(p.hosts[0].node.Agent)
+		p.require(p.stageLoad(via, edit, at+1, 1) == point.Stored, "a cold line is not staged")
+		p.leaderOf(p.hosts[0], at).process.Pause()
+		outcome := p.stageLoad(via, edit, at+2, 1)
+		p.require(outcome == point.Unavailable, "the line is %v", outcome)
+		outcome = p.stageLoad(via, edit, at+2, 1)
+		p.require(outcome == point.Stored, "its resend is %v", outcome)
+	})
+}
+
 func TestAnAbandonedImportFailsAndASlowOneGoesOn(t *testing.T) {
 	breadth.FullOnly(t, "an hour of simulated time")
 	inPoster(t, 3*time.Hour, "", func(p *poster) {
