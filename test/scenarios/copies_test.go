@@ -125,6 +125,24 @@ func (r *rig) fillLogs() {
 	}
 }
 
+// fillLogsUnderOneLeader fills the logs of some stores and kills them. It starts again if the lead has moved meanwhile, as it does
+// from a slow disk. A hole before a change of leader could hide replaced entries, so the group would rightly keep its known loss.
+func (r *rig) fillLogsUnderOneLeader(stores ...string) {
+	r.Helper()
+	elections := func() int { return strings.Count(r.logsOf(stores...), " group=1 term=") }
+	localtest.Eventually(r.T, func() error {
+		before := elections()
+		r.fillLogs()
+		if r.kill(stores...); before > 0 && elections() == before {
+			return nil
+		}
+		r.restart(stores...)
+		r.write(spread(time.Now()))
+		r.awaitStates("up", stores...)
+		return errors.New("the lead keeps moving")
+	})
+}
+
 // zeroInLog zeroes the first block of a batch near the end of a log, of those that hold points. It leaves the last skip.
 func (r *rig) zeroInLog(name string, skip int) {
 	const block, text = 4096, "z/1" // the last meter of a spread
@@ -190,8 +208,7 @@ func (r *rig) acceptLoss(missing int) {
 
 func TestDamageNearTheEndOfEveryLogCostsNoPointThatAnotherHolds(t *testing.T) {
 	r := start(t, local.Config{}, "--lead=1s")
-	r.fillLogs()
-	r.kill("s1", "s2", "s3")
+	r.fillLogsUnderOneLeader("s1", "s2", "s3")
 	for i, name := range []string{"s1", "s2", "s3"} {
 		r.zeroInLog(name, 3+5*i)
 	}
