@@ -155,6 +155,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [headline](headline.md) | Where do the whole fleet's cores go, and what would remove the rest? |
 | [traffic-shapes](traffic-shapes.md) | Which traffic is dearest, and what does overload cost? |
 | [simulation](simulation.md) | How does the real code run under a seed, and which bugs did that find? |
+| [chance-failures](chance-failures.md) | Why did tests fail by chance? |
 | [test-time](test-time.md) | Where did the time of the tests and the planted bugs go? |
 | [fault-run](fault-run.md) | What do clients see while real processes fail? |
 | [second-check](second-check.md) | Do the mended faults stay mended in a user's hands, and what did the fault run not reach? |
