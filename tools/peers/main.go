@@ -35,6 +35,7 @@ type setup struct {
 	connections  int
 	chdb         string
 	live, sealed bool
+	feeders      bool
 	linger       time.Duration
 }
 
@@ -56,6 +57,7 @@ func main() {
 	flag.IntVar(&s.connections, "connections", 64, "batches in flight")
 	flag.StringVar(&s.chdb, "chdb", "node_modules/@chdb/lib-linux-x64-gnu/libchdb.so", "ClickHouse's library, from: npm install --ignore-scripts chdb@3.4.0")
 	flag.BoolVar(&s.sealed, "sealed", true, "wait for the late window to pass; if false, Wattshed is read with its window open, and its settled figures leave out sealing")
+	flag.BoolVar(&s.feeders, "feeders", true, "also load labels, and time the sums by feeder; a release without labels needs false")
 	flag.DurationVar(&s.linger, "linger", 0, "how long to leave each system running after its trial, for profiles or other queries")
 	flag.BoolVar(&s.live, "live", false, "send each write when it is due, as a fleet does; if false, the fleet's history is sent as fast as it is taken")
 	reports := flag.Int("reports", 40, "how often each meter reports")

@@ -125,8 +125,10 @@ func runTrial(ctx context.Context, s setup, name string) error {
 	if err := r.askFleetwide(ctx, f, want(), under, pids); err != nil {
 		return err
 	}
-	if err := r.askByFeeder(ctx, f, under, pids); err != nil {
-		return err
+	if s.feeders {
+		if err := r.askByFeeder(ctx, f, under, pids); err != nil {
+			return err
+		}
 	}
 	r.reads, err = readBack(ctx, f, under)
 	if err != nil {
