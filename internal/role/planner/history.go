@@ -62,7 +62,7 @@ func (h history) tallies(now time.Duration) []tally {
 	if len(h) == 0 || now-h[len(h)-1].to > remembered {
 		return nil
 	}
-	var tallies []tally
+	tallies := make([]tally, 0, max(len(h[0].counts), len(h[len(h)-1].counts))*9/8) // Most records name nearly all.
 	for i := range h {
 		newest := int((h[len(h)-1].to - h[i].to) / time.Second)
 		oldest := int((h[len(h)-1].to - h[i].from) / time.Second)
