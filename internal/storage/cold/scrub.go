@@ -115,7 +115,7 @@ func (sc *scrubber) scrubSome() (bool, error) {
 }
 
 // scrubCopy reads one copy back, at the pace that covers them all in a hot retention. A corrupt one is made again, while
-// the stores still have its file.
+// the stores still have its file. Decoding its points would add nothing, since a new copy would have the same bytes.
 func (sc *scrubber) scrubCopy() (bool, error) {
 	k := sc.keeper
 	copies, now := k.catalog.OwnCopies(), k.tier.Runtime.Elapsed()
@@ -133,7 +133,7 @@ func (sc *scrubber) scrubCopy() (bool, error) {
 	sc.lastCopy = cmp.Or(sc.lastCopy, k.tier.Runtime.Rand()>>1) + 1
 	copied := copies[sc.lastCopy%uint64(len(copies))]
 	verify := func() error {
-		return k.labour(k.ages.sweep, func(l *objstore.Labour) error { return l.VerifyCopy(copied) })
+		return k.labour(k.ages.sweep, func(l *objstore.Labour) error { return l.VerifyHash(copied) })
 	}
 	err := verify()
 	if errors.Is(err, objstore.ErrDamaged) {

@@ -130,6 +130,11 @@ func (l *Labour) VerifyCopy(copied catalog.Copy) error {
 	if err != nil || copied.Name == "" { // The tail of a backup has no name.
 		return err
 	}
+	return l.VerifyHash(copied)
+}
+
+// VerifyHash checks that a copy has the very bytes of the file that it is named after. It decodes nothing.
+func (l *Labour) VerifyHash(copied catalog.Copy) error {
 	hash := xxhash.New()
 	if err := FileOfCopy(copied).CopyTo(hash, labourReader{l.Bucket, l}); err != nil {
 		return err
