@@ -65,8 +65,8 @@ func (*rehearsal) Write(p []byte) (int, error) { return len(p), nil }
 
 // ReadFrom takes all of the body.
 func (h *rehearsal) ReadFrom(body io.Reader) (int64, error) {
-	kept, _ := io.ReadFull(body, h.room[:]) // It may be shorter, and a watchedFile notes any real failure.
-	rest, err := io.Copy(io.Discard, body)
+	kept, _ := io.ReadFull(body, h.room[:])                             // It may be shorter, and a watchedFile notes any real failure.
+	rest, err := io.CopyBuffer(struct{ io.Writer }{h}, body, h.room[:]) // Any more overwrites it.
 	if rest == 0 {
 		h.whole = h.room[:kept]
 	}
