@@ -103,6 +103,7 @@ type Flush struct {
 func (w *Window) Freeze() *Flush {
 	c := &Flush{window: w, blindBelow: w.blindBelow, cutBelow: w.lateBelow, began: w.cfg.Runtime.Elapsed()}
 	w.applier.learners.endPeriod()
+	w.applier.searcher.ranks.DropIdle()
 	w.lock.Lock()
 	defer w.lock.Unlock()
 	w.update(func(next *contents) {

@@ -10,11 +10,13 @@ import (
 
 // searcher finds single points in runs and early blocks. It keeps a page of each run for as long as the runs stay the same.
 type searcher struct {
-	runs   []*runFile
-	early  int64
-	finder run.Finder
-	rows   word.Batch
-	blocks []blockSearch
+	runs     []*runFile
+	early    int64
+	finder   run.Finder
+	ranks    run.RankCache // by the numbers of the table that has the identity
+	identity uint64
+	rows     word.Batch
+	blocks   []blockSearch
 }
 
 // blockSearch is one pass over the meters that are wanted of an early block.
@@ -30,7 +32,10 @@ func (s *searcher) begin(c *contents, wanted []run.Want) {
 		s.runs = c.runs
 		s.finder.Reset()
 	}
-	s.early = c.early
+	if identity := c.live().table.identity; identity != s.identity {
+		s.ranks, s.identity = run.RankCache{}, identity
+	}
+	s.early, s.finder.Cache = c.early, &s.ranks
 	for _, b := range c.blocks {
 		sel := point.Selector{From: b.Info().From, To: b.Info().To}
 		for _, w := range wanted {
@@ -71,7 +76,8 @@ func (s *searcher) end() {
 
 // find sets stored, which must be empty, to what the files have of a point. A run can have a later row than a block only
 // below overlapBelow.
-func (s *searcher) find(stored *row, id []byte, time, overlapBelow int64) error {
+func (s *searcher) find(stored *row, w *run.Want, overlapBelow int64) error {
+	id, time := w.ID, w.From
 	for i := range s.blocks {
 		if err := s.blocks[i].find(stored, id, time); err != nil {
 			return err
@@ -80,7 +86,7 @@ func (s *searcher) find(stored *row, id []byte, time, overlapBelow int64) error 
 	if stored.found && time >= overlapBelow {
 		return nil
 	}
-	s.finder.Choose(id)
+	s.finder.ChooseWanted(w)
 	sel := point.Selector{From: time, To: time + 1}
 	for _, r := range slices.Backward(s.runs) {
 		if !s.mayHold(r, time) {

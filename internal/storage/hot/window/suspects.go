@@ -62,7 +62,7 @@ func (a *applier) applyDeferred() (unread error) {
 	})
 	a.wanted = a.wanted[:0]
 	for _, s := range a.deferred {
-		a.wanted = append(a.wanted, run.Want{ID: a.idOf(s), From: times[s.at], To: times[s.at] + 1})
+		a.wanted = append(a.wanted, run.Want{ID: a.idOf(s), From: times[s.at], To: times[s.at] + 1, Number: s.meter})
 	}
 	a.searcher.begin(&a.version.contents, a.wanted)
 	defer a.searcher.end()
@@ -72,7 +72,7 @@ func (a *applier) applyDeferred() (unread error) {
 		}
 		holder := a.findInMemory(s)
 		if holder == nil {
-			if err := a.searcher.find(&a.stored, a.idOf(s), times[s.at], a.overlapBelow.Load()); err != nil {
+			if err := a.searcher.find(&a.stored, &a.wanted[i], a.overlapBelow.Load()); err != nil {
 				a.outcomes[s.at], unread = point.Unavailable, fmt.Errorf("%w: %w", ErrUnread, err)
 				continue
 			}

@@ -13,6 +13,7 @@ const MaxAhead = 32
 type Want struct {
 	ID       []byte
 	From, To int64
+	Number   uint32 // for a Finder with a Cache
 }
 
 // BeginRanks begins the reads that give the ranks of the wanted meters. It reports whether BeginRows would have to wait for them.
@@ -24,9 +25,14 @@ func (f *Finder) BeginRanks(runs []*Run, wants []Want) (waits bool) {
 		}
 		f.rosters = append(f.rosters, r.Roster)
 		for i, last := 0, -1; i < len(wants); i++ {
-			f.Choose(wants[i].ID)
+			if _, known := f.Cache.get(r.Roster, wants[i].Number); known {
+				continue
+			}
+			if f.ChooseWanted(&wants[i]); !r.Roster.keys.Admits(f.hash) {
+				continue
+			}
 			page := r.Roster.pageOf(f.id)
-			if page == last || !r.Roster.keys.Admits(f.hash) {
+			if page == last {
 				continue
 			}
 			if last = page; !f.roster.try(r.Roster, page) {
@@ -45,7 +51,7 @@ func (f *Finder) BeginRanks(runs []*Run, wants []Want) (waits bool) {
 // BeginRows begins the reads of the wanted meters' rows. It follows BeginRanks.
 func (f *Finder) BeginRows(runs []*Run, wants []Want) {
 	for i := 0; i < len(wants) && (i == 0 || f.missed); i++ {
-		f.Choose(wants[i].ID)
+		f.ChooseWanted(&wants[i])
 		for _, r := range runs {
 			if rank, _ := f.rankFor(r, wants[i].From, wants[i].To); rank != End && !f.cursorFor(r).try(r, rank) {
 				f.missed = true

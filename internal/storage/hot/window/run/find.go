@@ -11,7 +11,11 @@ import (
 
 // Finder reads single meters from runs. The zero Finder is ready for use, by one task at a time.
 type Finder struct {
+	// Cache may be nil. Otherwise every meter must be chosen by a Want, whose Number stands for that meter alone.
+	Cache *RankCache
+
 	id      []byte
+	number  uint32
 	hash    uint64
 	ranks   []ranked
 	roster  rosterCursor
@@ -57,11 +61,20 @@ func (f *Finder) Choose(id []byte) {
 	}
 }
 
+// ChooseWanted is Choose for the meter of a Want.
+func (f *Finder) ChooseWanted(w *Want) {
+	f.Choose(w.ID)
+	f.number = w.Number
+}
+
 func (f *Finder) rankIn(roster *Roster) (uint32, error) {
 	for _, known := range f.ranks {
 		if known.roster == roster {
 			return known.rank, nil
 		}
+	}
+	if rank, known := f.Cache.get(roster, f.number); known {
+		return rank, nil
 	}
 	if !roster.keys.Admits(f.hash) {
 		return End, nil
@@ -70,7 +83,9 @@ func (f *Finder) rankIn(roster *Roster) (uint32, error) {
 	if err != nil {
 		return End, err
 	}
-	if !found {
+	if found {
+		f.Cache.put(roster, f.number, rank)
+	} else {
 		rank = End
 	}
 	f.ranks = append(f.ranks, ranked{roster, rank})
