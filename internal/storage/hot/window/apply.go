@@ -44,8 +44,8 @@ type applier struct {
 	}
 
 	suspects []placed // the points that may have come before
-	deferred []placed // those that the files may hold
-	stored   row      // of the suspect in hand
+	deferred []deferred
+	stored   row // of the suspect in hand
 	offered  point.Sparse
 	single   word.Packer
 	searcher searcher

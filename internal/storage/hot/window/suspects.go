@@ -17,12 +17,19 @@ type row struct {
 	point.Sparse
 }
 
+// deferred is a suspect that the files may hold. It has its meter's id at hand, so that sorting misses no cache.
+type deferred struct {
+	placed
+	key uint64 // the id's point.LeadKey
+	id  []byte
+}
+
 // applySuspects settles those of the sheet in hand, or defers them if the files have to be read.
 func (a *applier) applySuspects() error {
 	for _, s := range a.suspects {
 		holder := a.findInMemory(s)
 		if holder == nil && a.pts.Times[s.at] < a.version.filesBelow {
-			a.deferred = append(a.deferred, s)
+			a.deferred = append(a.deferred, deferred{s, point.LeadKey(a.idOf(s)), a.idOf(s)})
 		} else if err := a.settle(s, holder); err != nil {
 			return err
 		}
@@ -54,15 +61,18 @@ func (a *applier) findInMemory(s placed) *memtable {
 // applyDeferred reads the files with no lock held, and in their own order, so that neighbours share a page.
 func (a *applier) applyDeferred() (unread error) {
 	times := a.pts.Times
-	slices.SortFunc(a.deferred, func(x, y placed) int {
-		if x.meter != y.meter {
-			return bytes.Compare(a.idOf(x), a.idOf(y))
+	slices.SortFunc(a.deferred, func(x, y deferred) int {
+		switch {
+		case x.key != y.key:
+			return cmp.Compare(x.key, y.key)
+		case x.meter != y.meter:
+			return bytes.Compare(x.id, y.id)
 		}
 		return cmp.Or(cmp.Compare(times[x.at], times[y.at]), x.at-y.at)
 	})
 	a.wanted = a.wanted[:0]
 	for _, s := range a.deferred {
-		a.wanted = append(a.wanted, run.Want{ID: a.idOf(s), From: times[s.at], To: times[s.at] + 1, Number: s.meter})
+		a.wanted = append(a.wanted, run.Want{ID: s.id, From: times[s.at], To: times[s.at] + 1, Number: s.meter})
 	}
 	a.searcher.begin(&a.version.contents, a.wanted)
 	defer a.searcher.end()
@@ -70,7 +80,7 @@ func (a *applier) applyDeferred() (unread error) {
 		if i%run.MaxAhead == 0 {
 			a.searcher.readAhead(a.wanted[i:min(i+run.MaxAhead, len(a.wanted))])
 		}
-		holder := a.findInMemory(s)
+		holder := a.findInMemory(s.placed)
 		if holder == nil {
 			if err := a.searcher.find(&a.stored, &a.wanted[i], a.overlapBelow.Load()); err != nil {
 				a.outcomes[s.at], unread = point.Unavailable, fmt.Errorf("%w: %w", ErrUnread, err)
@@ -78,7 +88,7 @@ func (a *applier) applyDeferred() (unread error) {
 			}
 		}
 		a.lock.Lock()
-		err := a.settle(s, holder)
+		err := a.settle(s.placed, holder)
 		a.lock.Unlock()
 		if err != nil {
 			return err

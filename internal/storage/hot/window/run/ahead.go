@@ -25,8 +25,8 @@ func (f *Finder) BeginRanks(runs []*Run, wants []Want) (waits bool) {
 		}
 		f.rosters = append(f.rosters, r.Roster)
 		for i, last := 0, -1; i < len(wants); i++ {
-			if _, known := f.Cache.get(r.Roster, wants[i].Number); known {
-				continue
+			if f.Cache.has(wants[i].Number) {
+				continue // Other rosters seldom have it too.
 			}
 			if f.ChooseWanted(&wants[i]); !r.Roster.keys.Admits(f.hash) {
 				continue

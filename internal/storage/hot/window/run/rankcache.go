@@ -16,6 +16,13 @@ type cachedRanks struct {
 	used   bool                          // since the last DropIdle
 }
 
+func (c *cachedRanks) entry(number uint32) uint32 {
+	if line := c.lines[number/cacheLine]; line != nil {
+		return line[number%cacheLine]
+	}
+	return 0
+}
+
 func (c *RankCache) of(roster *Roster) *cachedRanks {
 	for i := 0; c != nil && i < len(c.rosters); i++ {
 		if own := c.rosters[i]; own.roster == roster {
@@ -28,11 +35,14 @@ func (c *RankCache) of(roster *Roster) *cachedRanks {
 
 func (c *RankCache) get(roster *Roster, number uint32) (rank uint32, known bool) {
 	if own := c.of(roster); own != nil {
-		if line := own.lines[number/cacheLine]; line != nil {
-			rank = line[number%cacheLine]
-		}
+		rank = own.entry(number)
 	}
 	return rank - 1, rank > 0
+}
+
+// has reports whether a meter's rank in any roster is known.
+func (c *RankCache) has(number uint32) bool {
+	return c != nil && slices.ContainsFunc(c.rosters, func(own *cachedRanks) bool { return own.entry(number) > 0 })
 }
 
 func (c *RankCache) put(roster *Roster, number, rank uint32) {
