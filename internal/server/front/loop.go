@@ -20,6 +20,9 @@ const (
 	workFactor = 4
 	// A pause may end timerSlack late.
 	timerSlack = time.Millisecond
+	// The first round of a step has one part in spareShare of it to spare. Its writes have waited longest, and any that missed the
+	// sending would wait a whole step more. A round that begins within one part in finestShare of the sending is not worth waking for.
+	spareShare, finestShare = 4, 32
 	// loadMemory is about how long the loop remembers the time that it has spent reading.
 	loadMemory = 250 * time.Millisecond
 	// firstRead bounds the read that finds a request's head. The rest of a body goes straight to its own buffer.
@@ -147,19 +150,26 @@ func (l *loop) countWork(work time.Duration, unfinished bool) {
 // pause waits until the next round is due.
 func (l *loop) pause(waiting bool) {
 	until, step := l.server.Queue.NextSending()
-	pause, work := step, workFactor*l.reading*step/loadMemory
-	for _, lead := range slices.Backward(roundLeads) {
-		if lead < step && lead != until {
-			pause = min(pause, (until-lead+step)%step)
-		}
-		if lead-timerSlack > work {
-			break
-		}
-	}
+	pause := untilRound(until, step, workFactor*l.reading*step/loadMemory)
 	if waiting && (step == 0 || pause > retryRound) {
 		pause = retryRound
 	}
 	time.Sleep(pause)
+}
+
+// untilRound returns the time until the next round, given that until the router's next sending, the length of its step, and the
+// work that the writes of a step take.
+func untilRound(sending, step, work time.Duration) time.Duration {
+	pause := step
+	for _, lead := range slices.Backward(roundLeads) {
+		if lead < step && lead != sending && lead > step/finestShare {
+			pause = min(pause, (sending-lead+step)%step)
+		}
+		if lead-max(timerSlack, step/spareShare) > work {
+			break
+		}
+	}
+	return pause
 }
 
 func (r *reader) read(visits []visit, queue *intake.Queue) {
