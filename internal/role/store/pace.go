@@ -7,7 +7,7 @@ import (
 
 const (
 	// affordableCalls is how many calls a second leave one core of a small machine enough time for their points.
-	affordableCalls = 400
+	affordableCalls = 800
 	pacePeriod      = time.Second
 )
 
