@@ -172,7 +172,7 @@ func (h *rhythm) next(calls int) (step time.Duration, running bool) {
 	case h.tempo == offBeat:
 		return last.step(), h.running
 	case h.tempo == onBeat && h.atLeisure:
-		return rpc.BeatLength, h.running
+		return longStep, h.running
 	}
 	return rpc.BeatLength, h.running
 }

@@ -7,7 +7,7 @@ import (
 
 const (
 	// affordableCalls is how many calls a second leave one core of a small machine enough time for their points.
-	affordableCalls = 800
+	affordableCalls = 400
 	pacePeriod      = time.Second
 )
 
