@@ -19,6 +19,8 @@ const (
 	pageOverhead = 256
 	// callWork is what a page costs besides its scan, counted in rows.
 	callWork = 1 << 13
+	// An answer's window is divided among up to windowSharers of its streams.
+	windowSharers = 16
 )
 
 // fetcher fetches the pages of one answer's streams.
@@ -109,11 +111,21 @@ func (f *fetcher) place(p *pages) {
 // share is how much of the answer's own memory each stream may hold until its rows are needed.
 func (f *fetcher) share() int { return f.own / 2 / max(1, f.streams) }
 
+// portion is the most of the window that one page may take. While that is small, a few long pages would fill it and leave the other
+// groups idle. The page that is needed first may take a quarter, since the others' streams may have no memory to go on.
+func (f *fetcher) portion(first bool) int {
+	sharers := windowSharers
+	if first {
+		sharers = 4
+	}
+	return max(f.window.limit()/min(max(1, f.streams), sharers), minPageBytes)
+}
+
 // fill starts the calls that there is room for. Each stream sets aside one more page before those behind it may borrow.
 func (f *fetcher) fill() {
 	credit := f.answer.reader.loans.limit() - f.borrowed
 	for i, p := range f.ahead {
-		bytes := min(p.allowance, f.window.limit())
+		bytes := min(p.allowance, f.portion(i == 0))
 		switch {
 		case f.closed || f.inFlight+bytes > f.window.limit() && !p.fetching:
 			return
@@ -132,7 +144,7 @@ func (f *fetcher) fill() {
 
 // demand starts the call for a page that the reader waits for, in whatever room there is.
 func (f *fetcher) demand(p *pages) {
-	f.start(p, f.charge(room{bytes: min(p.allowance, f.window.limit(), max(f.own-f.ownUsed, f.share(), minPageBytes))}))
+	f.start(p, f.charge(room{bytes: min(p.allowance, f.portion(true), max(f.own-f.ownUsed, f.share(), minPageBytes))}))
 }
 
 func (f *fetcher) charge(r room) room {
