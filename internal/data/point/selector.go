@@ -52,6 +52,8 @@ type Selector struct {
 	Stopped func() error
 	// ReadAhead is how many bytes a scan of the cold tier may hold, if that is more than the least it needs. Zero stands for the default.
 	ReadAhead int
+	// FirstRead is a hint: a scan of summaries will probably be closed once it has read so many bytes. Zero says nothing.
+	FirstRead int
 	// Bulk makes its requests to the cold store queue with those of other bulk scans, so that they do not hold up small ones.
 	Bulk bool
 	// Wait, if set, is given each of the scan's waits for the cold store or a disk to run, on the task that reads the cursor.

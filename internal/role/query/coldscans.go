@@ -17,6 +17,8 @@ const (
 	readAheadMemory, smallReadAhead = 192 << 20, 48 << 20
 	// A scan can use up to mostReadAhead. The first page of a range of ids, which is short, takes only firstReadAhead.
 	mostReadAhead, firstReadAhead = 16 << 20, 1 << 20
+	// A meter's summaries come from the bucket with those of up to tileMeters.
+	tileMeters = 16
 	// A kept scan is closed after keptTicks, and is the first to make room after staleTicks.
 	keptTicks, staleTicks = int(30 * time.Second / tick), int(10 * time.Second / tick)
 )
@@ -185,6 +187,10 @@ func openGranted[T any](p *pager, sel point.Selector, open func(point.Selector) 
 		return Failing[T](err)
 	}
 	sel.ReadAhead, sel.Bulk, sel.Stopped, sel.Wait = p.cold.bytes, p.req.large, p.cold.stopped, p.cold.wait
+	if p.req.large && p.req.op == opReadings {
+		// Most groups' first pages are short, and their next are not needed for long.
+		sel.FirstRead = tileMeters * p.req.pageBytes
+	}
 	return open(sel)
 }
 

@@ -28,6 +28,8 @@ type chunkScan struct {
 	rounds int
 	// The ready loads have held bytes. They may have allowed, which grows to the whole read-ahead, since many scans end early.
 	held, allowed int64
+	// sparing is set while a scan that may well end within its first meter is there. It then fetches the windows in turn.
+	sparing bool
 }
 
 // lane is one window's progress. Each part of it passes through these queues in turn.
@@ -43,6 +45,9 @@ func newChunkScan(windows [][]Source, sel point.Selector, ahead ReadAhead) *chun
 	if s.allowed = s.Bytes / 4; len(sel.Meters) > 0 {
 		s.allowed = s.Bytes
 	}
+	if s.sparing = len(windows) > 1 && sel.FirstRead > 0 && int64(sel.FirstRead) < s.Bytes; s.sparing {
+		s.allowed = int64(sel.FirstRead)
+	}
 	for _, sources := range windows {
 		s.lanes = append(s.lanes, &lane{unopened: sources})
 	}
@@ -51,6 +56,11 @@ func newChunkScan(windows [][]Source, sel point.Selector, ahead ReadAhead) *chun
 
 // next returns a chunk with its load, or nil at the end. They are valid until the next call.
 func (s *chunkScan) next() (*record, *load, error) {
+	if s.sparing && s.at == len(s.lanes) {
+		if err := s.guessFirstMeter(); err != nil {
+			return nil, nil, err
+		}
+	}
 	for {
 		for ; s.at < len(s.lanes); s.at++ {
 			l, err := s.head(s.lanes[s.at])
@@ -63,6 +73,7 @@ func (s *chunkScan) next() (*record, *load, error) {
 				return r, l, nil
 			}
 		}
+		s.sparing = false
 		var lowest []byte
 		for i, lane := range s.lanes {
 			l, err := s.head(lane)
@@ -78,6 +89,25 @@ func (s *chunkScan) next() (*record, *load, error) {
 		}
 		s.meter = append(s.meter[:0], lowest...)
 	}
+}
+
+// guessFirstMeter begins at the lowest id that the indexes allow, which takes no window's tile to learn.
+func (s *chunkScan) guessFirstMeter() error {
+	for _, l := range s.lanes {
+		for len(l.planned) == 0 && l.unplanned() {
+			if err := s.advance(); err != nil {
+				return err
+			}
+		}
+	}
+	start := s.sel.Keys.Start
+	if len(s.sel.Meters) > 0 {
+		start = s.sel.Meters[0]
+	}
+	if first := s.nextByMeter(); first != nil {
+		s.meter, s.at = []byte(max(start, first.planned[0].first)), 0
+	}
+	return nil
 }
 
 // head returns the load with the lane's next chunk, or nil at its end.
@@ -179,10 +209,14 @@ func (s *chunkScan) fetchMore() error {
 		loads, s.held = append(loads, l.planned[0]), s.held+l.planned[0].size
 		l.ready, l.planned = append(l.ready, l.planned[0]), l.planned[1:]
 	}
-	for _, l := range s.lanes {
-		if len(l.ready) == 0 && len(l.planned) > 0 {
-			take(l)
+	for i, l := range s.lanes {
+		if len(l.ready) > 0 || len(l.planned) == 0 || s.sparing && i < s.at {
+			continue
 		}
+		if s.sparing && i > s.at && s.held+l.planned[0].size > s.allowed {
+			break
+		}
+		take(l)
 	}
 	if s.held-before > s.Bytes {
 		// Each batch must first shrink to its selected meters.
@@ -193,7 +227,7 @@ func (s *chunkScan) fetchMore() error {
 		}
 		return nil
 	}
-	for l := s.nextByMeter(); l != nil && s.held+l.planned[0].size <= s.allowed; l = s.nextByMeter() {
+	for l := s.nextByMeter(); l != nil && !s.sparing && s.held+l.planned[0].size <= s.allowed; l = s.nextByMeter() {
 		take(l)
 	}
 	for batch := range batches(loads, s.allowed/flights) {

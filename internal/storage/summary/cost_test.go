@@ -94,6 +94,19 @@ func TestAllWindowsShareEachWait(t *testing.T) {
 	}
 }
 
+func TestAScanThatWillEndSoonReadsFewWindows(t *testing.T) {
+	series, s := benchFleet(usual, 2), newShelf()
+	var windows [][][]byte
+	for from := origin; from < month.To; from += day {
+		windows = append(windows, [][]byte{repeated(series, 40, Window{from, from + day, month.Bucket})})
+	}
+	rows := Scan(s.windows(windows), point.Selector{To: math.MaxInt64, FirstRead: 1}, s.ahead(16<<20))
+	defer rows.Close()
+	if first, err := rows.Next(); first == nil || s.requests.Load() != int64(len(windows))+1 {
+		t.Errorf("opening %d files and reading one piece took %d requests: %v", len(windows), s.requests.Load(), err)
+	}
+}
+
 func TestListedMetersThatOtherGroupsHaveCostNoRequest(t *testing.T) {
 	series, s, sel := benchFleet(usual, 200), newShelf(), point.Selector{To: math.MaxInt64}
 	for m := range series {

@@ -33,6 +33,7 @@ func randomSelector(rng *rand.Rand, w Window, meters int) point.Selector {
 	at := func() int64 { return w.From + (rng.Int64N(2*(w.To-w.From))-(w.To-w.From)/2)/grain*grain }
 	a, b := at(), at()
 	sel := point.Selector{From: min(a, b), To: max(a, b), Fields: fields, Parts: true, Skip: point.FieldSet(rng.IntN(2) * rng.IntN(1<<fields)), Milestones: rng.IntN(2) == 0}
+	sel.FirstRead = []int{0, 1, 3000}[uint64(a/grain)%3]
 	// The offsets are those of whole steps, of PromQL's windows with and without an offset of its own, and of a time zone.
 	sel.Steps = every([]int64{1, 3, 12, 12, 288, 1e5 * 12}[rng.IntN(6)]*w.Bucket, []int64{0, 0, 1, 1 - millisecond, 9 * w.Bucket}[rng.IntN(5)])
 	switch ids := []string{id(), id(), id(), id()}; rng.IntN(4) {
