@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"regexp"
 	"strings"
 	"time"
 
@@ -51,17 +50,24 @@ func moveTo(p *local.Process, cpus []int) error {
 	return err
 }
 
-// serveForged runs a forged cluster until the context ends.
-func serveForged(ctx context.Context, o options) error {
-	f, err := loadForgery(o.dir)
-	if err != nil {
-		return err
+// onForged returns a command that runs a forged cluster for as long as it is used.
+func onForged(use func(context.Context, options, *served, *forgery) error) func(context.Context, options) error {
+	return func(ctx context.Context, o options) error {
+		f, err := loadForgery(o.dir)
+		if err != nil {
+			return err
+		}
+		s, err := startForged(ctx, o)
+		if err != nil {
+			return err
+		}
+		defer s.cluster.Close()
+		return use(ctx, o, s, f)
 	}
-	s, err := startForged(ctx, o)
-	if err != nil {
-		return err
-	}
-	defer s.cluster.Close()
+}
+
+// serveForged leaves a forged cluster to other clients until the context ends.
+func serveForged(ctx context.Context, _ options, s *served, f *forgery) error {
 	for _, p := range s.cluster.Processes() {
 		fmt.Println(p.Name, p.URL(), "process", p.PID())
 	}
@@ -71,25 +77,14 @@ func serveForged(ctx context.Context, o options) error {
 }
 
 // ask puts the fleet's questions to a forged cluster through each interface, times them, and checks every row.
-func ask(ctx context.Context, o options) (wrong error) {
-	f, err := loadForgery(o.dir)
-	only, patternErr := regexp.Compile(o.only)
-	if err := errors.Join(err, patternErr); err != nil {
-		return err
-	}
-	s, err := startForged(ctx, o)
-	if err != nil {
-		return err
-	}
-	defer s.cluster.Close()
-	fmt.Println("| Question | Through | Rows | Seconds | Bucket's requests | MB that the stores read | Stores' CPU seconds | Routers' CPU seconds |")
-	fmt.Println("|---|---|--:|--:|--:|--:|--:|--:|")
+func ask(ctx context.Context, o options, s *served, f *forgery) (wrong error) {
+	fmt.Println(costHead)
 	for name := range strings.SplitSeq(o.through, ",") {
 		if interfaces[name] == nil {
 			return fmt.Errorf("--through knows no interface %q", name)
 		}
 		for _, q := range f.questions(o.listed) {
-			if !only.MatchString(q.name) || !q.suits(name) {
+			if !o.only.MatchString(q.name) || !q.suits(name) {
 				continue
 			}
 			result, err := s.askOne(ctx, o, name, q)
@@ -108,15 +103,17 @@ func ask(ctx context.Context, o options) (wrong error) {
 	return wrong
 }
 
-func (s *served) askOne(ctx context.Context, o options, through string, q fleetQuestion) (string, error) {
+const costHead = `| Question | Through | Rows | Seconds | Bucket's requests | MB that the stores read | Stores' CPU seconds | Routers' CPU seconds |
+|---|---|--:|--:|--:|--:|--:|--:|`
+
+// timed has a question put, with a file for its answer, and then has that read. It returns the cells of costHead that follow Rows.
+func (s *served) timed(ctx context.Context, o options, put func(spool *os.File) (read func() error, _ error)) (string, error) {
 	spool, err := os.CreateTemp(o.dir, "answer")
 	if err != nil {
 		return "", err
 	}
 	defer os.Remove(spool.Name())
 	defer spool.Close()
-	got := digest{ranked: q.path == "top", unordered: through == "export"}
-	want := got
 	for _, p := range s.cluster.WithRole(cluster.Store) {
 		if o.uncached {
 			_ = dropFromPageCache(p.Dir()) // A running store may remove a file meanwhile.
@@ -124,13 +121,23 @@ func (s *served) askOne(ctx context.Context, o options, through string, q fleetQ
 	}
 	before, beforeErr := s.effort(ctx)
 	began := time.Now()
-	parse, err := interfaces[through](ctx, asking{s, o.binary, q, spool, &got})
+	read, err := put(spool)
 	took := time.Since(began)
 	after, afterErr := s.effort(ctx)
 	if err := errors.Join(err, beforeErr, afterErr); err != nil {
 		return "", fmt.Errorf("failed after %.1f s: %w", took.Seconds(), err)
 	}
-	if err := parse(); err != nil {
+	return fmt.Sprintf("%.3f | %.0f | %.1f | %.2f | %.2f", took.Seconds(), after.requests-before.requests,
+		(after.readBytes-before.readBytes)/1e6, after.storeSeconds-before.storeSeconds, after.routerSeconds-before.routerSeconds), read()
+}
+
+func (s *served) askOne(ctx context.Context, o options, through string, q fleetQuestion) (string, error) {
+	got := digest{ranked: q.path == "top", unordered: through == "export"}
+	want := got
+	cost, err := s.timed(ctx, o, func(spool *os.File) (func() error, error) {
+		return interfaces[through](ctx, asking{s, o.binary, q, spool, &got})
+	})
+	if err != nil {
 		return "", err
 	}
 	if through == "promql" {
@@ -141,8 +148,7 @@ func (s *served) askOne(ctx context.Context, o options, through string, q fleetQ
 	if got != want {
 		return "", fmt.Errorf("%w: its %d rows are not the %d that were stored", errWrong, got.rows, want.rows)
 	}
-	return fmt.Sprintf("%d | %.3f | %.0f | %.1f | %.2f | %.2f", got.rows, took.Seconds(), after.requests-before.requests,
-		(after.readBytes-before.readBytes)/1e6, after.storeSeconds-before.storeSeconds, after.routerSeconds-before.routerSeconds), nil
+	return fmt.Sprint(got.rows, " | ", cost), nil
 }
 
 // effort is what a cluster has done since it started.

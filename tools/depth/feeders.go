@@ -12,7 +12,6 @@ import (
 	"math"
 	"os"
 	"os/exec"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -78,21 +77,11 @@ func (f *forgery) energy(meter int, from, to int64) float64 {
 }
 
 // askByFeeder labels a forged cluster's meters, and then times and checks questions by feeder through each interface.
-func askByFeeder(ctx context.Context, o options) error {
-	f, err := loadForgery(o.dir)
-	only, patternErr := regexp.Compile(o.only)
-	if err := errors.Join(err, patternErr); err != nil {
-		return err
-	}
-	s, err := startForged(ctx, o)
-	if err != nil {
-		return err
-	}
-	defer s.cluster.Close()
+func askByFeeder(ctx context.Context, o options, s *served, f *forgery) error {
 	if err := s.importLabels(ctx, o, f); err != nil {
 		return err
 	}
-	questions := slices.DeleteFunc(f.feederQuestions(), func(q *feederQuestion) bool { return !only.MatchString(q.name) })
+	questions := slices.DeleteFunc(f.feederQuestions(), func(q *feederQuestion) bool { return !o.only.MatchString(q.name) })
 	for _, q := range questions {
 		q.workOut(o, f)
 	}
@@ -112,7 +101,7 @@ func askByFeeder(ctx context.Context, o options) error {
 }
 
 func (s *served) askEach(ctx context.Context, o options, questions []*feederQuestion) (err error) {
-	fmt.Println("| Question | Through | Rows | Seconds | Bucket's requests | Stores' CPU seconds | Routers' CPU seconds |\n|---|---|--:|--:|--:|--:|--:|")
+	fmt.Println(costHead)
 	for through := range strings.SplitSeq(o.through, ",") {
 		for i := 0; i < len(questions) && err == nil && slices.Contains([]string{"http", "command", "go"}, through); i++ {
 			err = questions[i].ask(ctx, s, o, through)
@@ -210,30 +199,34 @@ func (q *feederQuestion) workOut(o options, f *forgery) {
 }
 
 func (q *feederQuestion) ask(ctx context.Context, s *served, o options, through string) error {
-	spool, err := os.CreateTemp(o.dir, "answer")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(spool.Name())
-	defer spool.Close()
 	asked, column, got := fleetQuestion{path: "total", parameters: q.Values()}, "value", map[feederCell]float64{}
 	asked.parameters["from"], asked.parameters["to"] = []string{rfc3339(q.From.UnixNano())}, []string{rfc3339(q.To.UnixNano())}
 	if q.Step == 0 {
 		asked.path, asked.parameters["since"], column = "silent", []string{rfc3339(q.since().UnixNano())}, "silent"
 	}
-	before, beforeErr := s.effort(ctx)
-	began := time.Now()
-	if through == "go" {
-		err = q.throughClient(ctx, s.api, got)
-	} else {
-		_, err = interfaces[through](ctx, asking{served: s, binary: o.binary, fleetQuestion: asked, spool: spool})
-	}
-	took := time.Since(began)
-	after, afterErr := s.effort(ctx)
-	rows, readErr := csv.NewReader(io.NewSectionReader(spool, 0, math.MaxInt64)).ReadAll()
-	if err := errors.Join(err, beforeErr, afterErr, readErr); err != nil {
+	cost, err := s.timed(ctx, o, func(spool *os.File) (_ func() error, err error) {
+		if through == "go" {
+			err = q.throughClient(ctx, s.api, got)
+		} else {
+			_, err = interfaces[through](ctx, asking{served: s, binary: o.binary, fleetQuestion: asked, spool: spool})
+		}
+		return func() error { return readCells(spool, column, got) }, err
+	})
+	if err != nil {
 		return fmt.Errorf("%s: %w", q.name, err)
 	}
+	fmt.Printf("| %s | %s | %d | %s |\n", q.name, through, len(got), cost)
+	for _, cell := range slices.AppendSeq(slices.Collect(maps.Keys(got)), maps.Keys(q.want)) {
+		if math.Abs(got[cell]-q.want[cell]) > 1e-9*q.want[cell] {
+			return fmt.Errorf("%w: %+v has %v, not %v", errWrong, cell, got[cell], q.want[cell])
+		}
+	}
+	return nil
+}
+
+// readCells takes one column of an answer in CSV.
+func readCells(spool *os.File, column string, got map[feederCell]float64) error {
+	rows, err := csv.NewReader(io.NewSectionReader(spool, 0, math.MaxInt64)).ReadAll()
 	for i := 1; i < len(rows); i++ {
 		cell := feederCell{feeder: rows[i][0]}
 		if t, err := time.Parse(time.RFC3339, rows[i][1]); err == nil {
@@ -241,14 +234,7 @@ func (q *feederQuestion) ask(ctx context.Context, s *served, o options, through 
 		}
 		got[cell], _ = strconv.ParseFloat(rows[i][slices.Index(rows[0], column)], 64) // What is no number differs from the truth.
 	}
-	fmt.Printf("| %s | %s | %d | %.3f | %.0f | %.2f | %.2f |\n", q.name, through, len(got), took.Seconds(),
-		after.requests-before.requests, after.storeSeconds-before.storeSeconds, after.routerSeconds-before.routerSeconds)
-	for _, cell := range slices.AppendSeq(slices.Collect(maps.Keys(got)), maps.Keys(q.want)) {
-		if math.Abs(got[cell]-q.want[cell]) > 1e-9*q.want[cell] {
-			return fmt.Errorf("%w: %+v has %v, not %v", errWrong, cell, got[cell], q.want[cell])
-		}
-	}
-	return nil
+	return err
 }
 
 func (q *feederQuestion) throughClient(ctx context.Context, api *client.Client, got map[feederCell]float64) error {

@@ -52,19 +52,10 @@ func (f *forgery) probes() []*probe {
 }
 
 // flood times and checks small questions, while bulk readers and the benchmark's writes keep a forged cluster busy.
-func flood(ctx context.Context, o options) error {
-	f, err := loadForgery(o.dir)
-	if err != nil {
-		return err
-	}
+func flood(ctx context.Context, o options, s *served, f *forgery) error {
 	if f.ColdDays == 0 || f.HotDays == 0 {
 		return errors.New("a flood needs both cold and hot days")
 	}
-	s, err := startForged(ctx, o)
-	if err != nil {
-		return err
-	}
-	defer s.cluster.Close()
 	writes, err := s.startWrites(ctx, o)
 	if err != nil {
 		return err

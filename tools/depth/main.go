@@ -21,6 +21,7 @@ import (
 	"log"
 	"os"
 	"os/signal"
+	"regexp"
 	"runtime"
 	"syscall"
 	"time"
@@ -39,7 +40,8 @@ type options struct {
 	settings    string
 
 	forgery           forgery
-	only, through     string
+	only              regexp.Regexp
+	through           string
 	listed            int
 	firstCPU, lastCPU int
 	quietCores        float64
@@ -55,7 +57,8 @@ type options struct {
 
 func main() {
 	commands := map[string]func(context.Context, options) error{
-		"build": build, "check": check, "measure": measure, "forge": forge, "ask": ask, "flood": flood, "feeders": askByFeeder, "serve": serveForged,
+		"build": build, "check": check, "measure": measure, "forge": forge,
+		"ask": onForged(ask), "flood": onForged(flood), "feeders": onForged(askByFeeder), "serve": onForged(serveForged),
 	}
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
 		log.Fatal("usage: depth build|check|measure|forge|ask|flood|feeders|serve --dir DIR [flags]")
@@ -81,7 +84,7 @@ func main() {
 	flags.Float64Var(&o.forgery.HotDays, "hot-days", 2, "forge: days of points, up to the hot retention; a fraction leaves room for more meters")
 	flags.Float64Var(&o.forgery.Moved, "moved", 0.02, "forge: share of the partitions that move each day")
 	flags.IntVar(&o.forgery.Segments, "segments", 1, "forge: segments in each merged window; a full-size group has 32")
-	flags.StringVar(&o.only, "only", "", "ask: a regular expression that chooses the questions")
+	flags.TextVar(&o.only, "only", regexp.MustCompile(""), "ask: a regular expression that chooses the questions")
 	flags.StringVar(&o.through, "through", "http,promql,command,go,export", "ask: the interfaces")
 	flags.IntVar(&o.listed, "listed", 2000, "ask: meters in a scattered list")
 	flags.IntVar(&o.firstCPU, "first-cpu", -1, "ask, flood, serve: give each process one CPU, in turn from this one to --last-cpu, and the cold store any that are left")
