@@ -103,7 +103,7 @@ func (c *Caller) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.D
 		return err
 	})
 	if rpc.CodeOf(err) != rpc.Unavailable {
-		c.silence.answeredAt.Store(int64(c.rt.Elapsed()))
+		c.silence.noteAnswer(kind, c.rt.Elapsed())
 	}
 	if end := len(reply) - cluster.StampBytes; err == nil && kind == rpc.KindWrite && end >= 0 {
 		c.groups.remember(group, cluster.ReadStamp(reply[end:]), c.view.View())

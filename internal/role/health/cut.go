@@ -35,8 +35,10 @@ func (c *cutState) noteRoundTrip(took time.Duration) {
 	c.roundTrip.Store(min(int64(took), 2*max(c.roundTrip.Load(), int64(lostAfter/lostTrips/2))))
 }
 
-// cutOff reports whether a check has failed, and no group has answered since.
-func (p *Probe) cutOff() bool { return p.agent.Silence().Since(time.Duration(p.cut.failedAt.Load())) }
+// cutOff reports whether a check has failed, and no group has served the router since.
+func (p *Probe) cutOff() bool {
+	return p.agent.Silence().UnservedSince(time.Duration(p.cut.failedAt.Load()))
+}
 
 // CutOffFor returns how long the router has been cut off, or 0. While it hears control, it is the groups that are down,
 // and a write may be the first to find them back.

@@ -115,8 +115,12 @@ func (p *Probe) round() (answered bool) {
 	ids, began := p.share(p.agent.View()), p.rt.Elapsed()
 	errs := make([]error, len(ids))
 	var first sync.Once
+	var body []byte
+	if p.agent.Silence().HoldsUpCalls() || p.cutOff() {
+		body = withMajority
+	}
 	_ = sched.Parallel(p.rt, len(ids), probeWidth, func(i int) error {
-		_, errs[i] = p.agent.CallGroup(ids[i], rpc.KindProbe, probeTimeout)
+		_, errs[i] = p.agent.CallGroup(ids[i], rpc.KindProbe, probeTimeout, body)
 		if errs[i] == nil {
 			p.firstAnswer(ids[i])
 			first.Do(func() { p.cut.noteRoundTrip(p.rt.Elapsed() - began) })
