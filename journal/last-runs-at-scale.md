@@ -10,3 +10,32 @@
 | Does small reads' larger share end their starving under collectors' traffic, and what does it cost writes? | `heat-collectors.plan`: 39 servers and a spare |
 | Does the final code meet `heat.plan`'s goal with each kind of traffic? | 24, 24 and 39 servers |
 | With scattered ids a request waits for the slowest of 120 stores. Do the same cores meet the gate as fewer, larger nodes? | About 200 cores |
+
+## Collectors: reads no longer starve, and the step uses up the gate
+
+`heat-collectors.plan` at `9d2bdd9` failed no query, where 1,154 had failed, and one meter's read had a p99 of 83 ms in place of 12 s. Writes paid little: the median window went from 193 to 200 ms, on other hosts.
+
+But 10 windows were late, and 7 of them had no fault. Every window had a p99 of about 190 ms, also before the heatwave and with stores 41% busy. So the step of 80 ms, and not the load, left only 60 ms for a noisy host.
+Five runs of 110 s on the same machines compared the cures.
+
+| Run, in order | Median | p99 | One meter's read, median | Points a CPU-second |
+|---|--:|--:|--:|--:|
+| Every beat, and 800 calls a second for a store | 49 ms | 127 ms | 10 ms | 607,000 |
+| As it was | 86 | 202 | 23 | 674,000 |
+| Every beat again | 52 | 141 | 11 | 580,000 |
+| Every second beat, with requests read a quarter of a step early | 89 | 193 | 24 | 646,000 |
+| The same again | 86 | 170 | 23 | 645,000 |
+
+Every beat is in `d89726c`. It was a close choice. It has the shorter waits, but it costs 8% more here and 15% on one machine, and a collector that flushes once a second does not notice 37 ms. So the early reading was kept, and the step too.
+
+## Scattered ids on larger nodes
+
+`next-large.plan` at `42d5578` has the cores of `next-scattered.plan` as 30 stores and 18 routers of four cores. It carried the 16.7 million points a second with stores 19% busy, and its audit was clean.
+
+| Nodes | Median | p99 of each 10 s before the cut | Late windows of 13 | Longest wait |
+|---|--:|--:|--:|--:|
+| 195 of one core | 140 ms | 311 to 682 ms | 13 | 5.1 s |
+| 48 of four | 80 | 128 to 231 | 5 | 1.9 s |
+
+The cut straddled two windows (1,706 and 587 ms), and the return made one of 307. Two more, of 1.3 and 1.2 s, came when stores fell half a second behind and gave way. One of those was on a host that took 37% of its time.
+So larger nodes bring a calm cluster within the gate, as guessed. One slow store still delays every request until it has given way. 1.3 million points were answered `overloaded`, and 6.8 million `unavailable`. All were stored when sent again.
