@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/replication/transfer"
 	"github.com/veltra-grid/wattshed/internal/replication/witness"
@@ -22,6 +24,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
 // Config is what a Node is and runs on.
@@ -94,8 +97,10 @@ func Start(cfg Config) (*Node, error) {
 func (n *Node) startReplicas() (err error) {
 	cfg := n.cfg
 	machine := sched.Machine{Cores: max(cfg.Cores, 1), Idle: cfg.Idle, Writes: func() int64 { return n.Host.Tally() }}
+	// A backlog keeps every replica writing annexes at once. Other large files are spread out by the clock.
+	files := disk.TakingTurns(cfg.Runtime, cfg.FS, func(name string) bool { return catalog.IsAnnex(strings.TrimPrefix(name, durable.StrayPrefix)) })
 	n.Host, err = consensus.Open(consensus.Config{
-		Name: cfg.Identity.Name, Runtime: cfg.Runtime, FS: cfg.FS, Endpoint: cfg.Endpoint, Log: cfg.Log, Fatal: cfg.Fatal,
+		Name: cfg.Identity.Name, Runtime: cfg.Runtime, FS: files, Endpoint: cfg.Endpoint, Log: cfg.Log, Fatal: cfg.Fatal,
 		Scheduler: sched.NewScheduler(cfg.Runtime, machine), OpenMachine: n.openMachine, Used: cfg.Used, Mirror: n.mirror, NewestView: n.Agent.View,
 	})
 	if err != nil {

@@ -17,6 +17,8 @@ const (
 type Disk struct {
 	// A sync takes from MinSync to MaxSync.
 	MinSync, MaxSync time.Duration
+	// BytesPerSecond, if it is set, is how fast the disk stores what files sync. It serves them in order of arrival.
+	BytesPerSecond int
 	// Full makes every write fail that would grow a file.
 	Full bool
 	// Capacity, if it is set, is how many bytes the files may take together.
@@ -34,6 +36,7 @@ type Disk struct {
 	unsynced     []*dirChange
 	stalledUntil time.Duration
 	stallChanged sched.Watch
+	storing      sched.Pacer
 }
 
 // inode is a file, or a folder if it has children.
@@ -139,6 +142,19 @@ func (d *Disk) Stall(length time.Duration) {
 	d.stalledUntil = d.world.now + length
 	d.stallChanged.Changed()
 	d.world.after(length, d.stallChanged.Changed)
+}
+
+// awaitStoring waits for as long as BytesPerSecond makes some writes take.
+func (d *Disk) awaitStoring(writes []write) {
+	if d.BytesPerSecond == 0 {
+		return
+	}
+	var length time.Duration
+	for _, w := range writes {
+		length += time.Duration(w.length) * time.Second / time.Duration(d.BytesPerSecond)
+	}
+	wait, _ := d.storing.Book(d.world.now, length, sched.Forever)
+	d.world.Sleep(wait + length)
 }
 
 // Files returns the size of each file by its path.

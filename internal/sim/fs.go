@@ -231,6 +231,7 @@ func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 func (f *file) Sync() error {
 	n := f.node
 	covered := n.synced + len(n.undo)
+	f.awaitStoring(n.undo)
 	if err := errors.Join(f.usable(), f.awaitSync()); err != nil {
 		return err
 	}
