@@ -131,7 +131,7 @@ func (m *machine) storeAnyAge(points *batch.Points, c *lateCall) (outcomes []poi
 // postQueued compares and proposes one batch after another, until no call is queued.
 func (m *machine) postQueued() {
 	p, rt := &m.poster, m.store.rt
-	for p.awaitTurn(rt) {
+	for p.awaitTurn(rt, m.engine.Backlogged) {
 		calls, stale := p.take(rt.Elapsed())
 		if m.answerLate(stale, errLateBusy); len(calls) == 0 {
 			continue
@@ -167,6 +167,7 @@ func (m *machine) post(f *flight) error {
 		return err
 	}
 	f.applied, f.deadline = m.store.rt.NewSignal(), sched.After(m.store.rt, postingTimeout)
+	f.proposedAt = m.store.rt.Elapsed()
 	return m.replica.Propose(posting.Encode(), func(result []byte, err error) {
 		switch f.err = err; string(result) {
 		case unfitResult:
@@ -174,6 +175,7 @@ func (m *machine) post(f *flight) error {
 		case voidPosting:
 			f.err = errVoid
 		}
+		f.appliedAt = m.store.rt.Elapsed()
 		f.applied.Notify()
 	})
 }

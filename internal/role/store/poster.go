@@ -21,6 +21,8 @@ const (
 	maxLateBytes = 24 << 20
 	// A call that has waited for lateQueueTime is refused, since its answer would come too late.
 	lateQueueTime = 2500 * time.Millisecond
+	// A call waits up to mergeWait for merges to catch up, since it would cost more to refuse it and get it again.
+	mergeWait = 2 * time.Second
 )
 
 var errPostingTimeout = rpc.Errorf(rpc.Unavailable, "the group did not commit the late points in time")
@@ -32,10 +34,13 @@ type flight struct {
 	// failures is the poster's count when the batch was compared.
 	failures int
 	// The rest is set only if the batch needed a posting.
-	annex    *annex.File
-	deadline sched.Deadline
-	applied  sched.Signal
-	err      error // the posting's result, once applied has been notified
+	annex      *annex.File
+	proposedAt time.Duration
+	deadline   sched.Deadline
+	applied    sched.Signal
+	// These are set once applied has been notified.
+	appliedAt time.Duration
+	err       error
 }
 
 // poster holds a leader's lateCalls. Each is admitted, queued, taken into a flight, and ended. One task takes calls while some are
@@ -45,12 +50,13 @@ type poster struct {
 	bytes  int // of the calls that have been admitted, and not ended
 	credit credit
 
-	calls   []*lateCall
-	running bool         // the task that takes them
-	changed sched.Signal // wakes that task
-	tookAt  time.Duration
-	tookFew bool // the last batch had only calls of a few points
-	pacer   sched.Pacer
+	calls     []*lateCall
+	running   bool         // the task that takes them
+	changed   sched.Signal // wakes that task
+	tookAt    time.Duration
+	tookFew   bool // the last batch had only calls of a few points
+	pacer     sched.Pacer
+	restraint restraint
 
 	flights  []*flight // in order of comparing
 	failures int       // counts the postings that were void, or whose fate is not known
@@ -100,12 +106,15 @@ func (p *poster) queue(c *lateCall) (start bool) {
 	return start
 }
 
-// awaitTurn waits until a batch is due. It returns false, and ends the task, if no call is queued.
-func (p *poster) awaitTurn(rt sched.Runtime) bool {
+// awaitTurn waits until a batch is due. It returns false, and ends the task, if no call is queued. While the group is backlogged, a
+// batch is due only once its first call has waited for mergeWait.
+func (p *poster) awaitTurn(rt sched.Runtime, backlogged func() bool) bool {
 	for {
+		merging := backlogged()
 		p.mu.Lock()
-		p.running = len(p.calls) > 0
-		some, due := p.running, p.running && p.due(rt.Elapsed())
+		now, some := rt.Elapsed(), len(p.calls) > 0
+		due := some && (!merging || now-p.calls[0].queuedAt >= mergeWait) && p.due(now)
+		p.running = some
 		p.mu.Unlock()
 		if !some || due {
 			return some
@@ -124,26 +133,31 @@ func (p *poster) due(now time.Duration) bool {
 	if len(p.flights) > 0 && !isFull(points, size) && now-p.tookAt < loneEvery {
 		return false
 	}
+	if p.restraint.holds(p.flights, now) && !slices.ContainsFunc(p.calls, hasFewPoints) {
+		return false
+	}
 	_, booked := p.pacer.Book(now, loneEvery*fewPoints/time.Duration(fewPoints+points), loneBurst)
 	return booked
 }
 
 func isFull(points, size int) bool { return points >= postingPoints || size >= postingBytes }
 
+func hasFewPoints(c *lateCall) bool { return c.points <= fewPoints }
+
 // take returns the next batch, and the calls that have waited too long. Every second batch is of the calls of a few points alone, if
-// there are any, so a sender that is nearly up to date waits for one batch of a backlog and not for all of the queue.
+// there are any, so a sender that is nearly up to date waits for one batch of a backlog and not for all of the queue. While the
+// restraint holds, every batch is.
 func (p *poster) take(now time.Duration) (calls, stale []*lateCall) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	few := func(c *lateCall) bool { return c.points <= fewPoints }
-	p.tookFew = !p.tookFew && slices.ContainsFunc(p.calls, few)
+	p.tookFew = (!p.tookFew || p.restraint.holds(p.flights, now)) && slices.ContainsFunc(p.calls, hasFewPoints)
 	points, size := 0, 0
 	p.tookAt = now
 	p.calls = slices.DeleteFunc(p.calls, func(c *lateCall) bool {
 		switch {
 		case now-c.queuedAt > lateQueueTime && !c.salvaged:
 			stale = append(stale, c)
-		case isFull(points, size) || p.tookFew && !few(c):
+		case isFull(points, size) || p.tookFew && !hasFewPoints(c):
 			return false
 		default:
 			calls, points, size = append(calls, c), points+c.points, size+c.size()
@@ -186,9 +200,12 @@ func (p *poster) land() (f *flight, more bool, err error) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if err != nil {
+	switch {
+	case err != nil:
 		p.failures++
-	} else if f.annex == nil && f.failures != p.failures {
+	case f.annex != nil:
+		p.restraint.observe(pointsIn(f.calls), f.appliedAt-f.proposedAt, f.appliedAt)
+	case f.failures != p.failures:
 		// Its repeats and conflicts may be those of a posting that never took effect.
 		err = errVoid
 	}
