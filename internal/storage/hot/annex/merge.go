@@ -23,14 +23,15 @@ type Limits struct {
 	Period int64
 	// MaxUnmerged is how many annexes may stand, beside one for each period, before postings have to wait.
 	MaxUnmerged int
-	// A checkpoint is wanted CheckpointAfter the files change, or once postings of CheckpointBytes have come.
+	// A checkpoint is wanted CheckpointAfter the files change.
 	CheckpointAfter time.Duration
-	CheckpointBytes int64
+	// Postings of MergeBytes wait for no wider merge. The bounds on postings in memory and in the log are multiples of it.
+	MergeBytes int64
 }
 
 // DefaultLimits returns the Limits that suit a cluster's settings.
 func DefaultLimits(lateWindow, hotRetention time.Duration) Limits {
-	return Limits{FanIn: 16, Period: int64(max(hotRetention, lateWindow) / 20), MaxUnmerged: 256, CheckpointAfter: lateWindow / 30, CheckpointBytes: 64 << 20}
+	return Limits{FanIn: 16, Period: int64(max(hotRetention, lateWindow) / 20), MaxUnmerged: 256, CheckpointAfter: lateWindow / 30, MergeBytes: 64 << 20}
 }
 
 // A Lane is a kind of merge. Each needs a task of its own, so that a long merge never holds up those of fresh postings.
@@ -59,9 +60,11 @@ func runs(annexes []catalog.Annex, key func(catalog.Annex) int64) (all [][]catal
 	return all
 }
 
-// Backlogged reports whether merges are so far behind that postings should wait. Each annex costs every read of its time a page.
+// Backlogged reports whether merges are so far behind that postings should wait. Each annex costs every read of its time a page,
+// and each posting takes memory until it is merged or saved.
 func (s *Set) Backlogged(c *catalog.Catalog) bool {
-	return len(c.Annexes)-len(s.cfg.Limits.periods(c.Annexes)) >= s.cfg.Limits.MaxUnmerged
+	_, memory := s.postingBytes()
+	return memory >= 2*s.cfg.Limits.MergeBytes || len(c.Annexes)-len(s.cfg.Limits.periods(c.Annexes)) >= s.cfg.Limits.MaxUnmerged
 }
 
 // A backlog in order of time fills postings with one row of each meter, and a merge of a few would still have about one. Such rows cost
@@ -76,7 +79,7 @@ func (l Limits) callsForMerge(run []catalog.Annex, closed int64) bool {
 		rows, bytes = rows+a.Points+a.Amends, bytes+a.Bytes
 	}
 	sparse := run[0].Level == 0 && rows >= wideRows*int64(len(run)) && bytes >= sparseRowBytes*rows
-	if sparse && bytes < l.CheckpointBytes && run[len(run)-1].PostedTo > closed {
+	if sparse && bytes < l.MergeBytes && run[len(run)-1].PostedTo > closed {
 		return len(run) >= wideFanIn*l.FanIn
 	}
 	return len(run) >= l.FanIn

@@ -47,6 +47,7 @@ type Set struct {
 	mu      sync.Mutex
 	named   []catalog.Annex // the catalog's
 	current *Version
+	memory  int64           // the bytes of its files that are only in memory
 	offered []*File         // to be taken once the catalog has an annex that covers them
 	owned   map[string]bool // the files that Frozen.Commit may remove
 	claimed map[string]bool // the labels of the files that some task is making, offering or removing
@@ -145,6 +146,10 @@ func (s *Set) settle() (finish func()) {
 		files = replaced(files, f)
 	}
 	s.offered, s.current = held.Keep(s.offered, func(f *File) bool { return !slices.Contains(taken, f) }), s.newVersion(files)
+	s.memory = 0
+	for _, f := range files {
+		s.memory += int64(len(f.body))
+	}
 	if !slices.Equal(annexesOf(files), annexesOf(old.Files)) {
 		s.noteChange()
 	}
@@ -238,25 +243,27 @@ func (s *Set) Changed() bool {
 	return s.changed && s.cfg.Runtime.Elapsed()-s.changedAt >= s.cfg.Limits.CheckpointAfter
 }
 
-// Full reports whether the postings since the last Freeze take enough of the log to call for the next.
+// Full reports whether the postings since the last Freeze call for the next. A checkpoint writes each unmerged posting as a file
+// of its own, so one is wanted only once the log is long, or merges leave too much in memory.
 func (s *Set) Full() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.received >= s.cfg.Limits.CheckpointBytes
+	received, memory := s.postingBytes()
+	unit := s.cfg.Limits.MergeBytes
+	return received >= 4*unit || received >= unit && memory >= unit*3/2
 }
 
-// Crowded reports whether the postings in memory take so much that Apply should wait for a checkpoint.
+// Crowded reports whether the postings in memory take so much that Apply should wait for a checkpoint. A leader's live points never
+// wait for this, since it is Backlogged sooner.
 func (s *Set) Crowded() bool {
+	received, memory := s.postingBytes()
+	unit := s.cfg.Limits.MergeBytes
+	return received >= unit && memory >= unit*5/2
+}
+
+// postingBytes returns the bytes of the postings since the last Freeze, and of those that are only in memory.
+func (s *Set) postingBytes() (received, memory int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.received < s.cfg.Limits.CheckpointBytes {
-		return false
-	}
-	var bytes int64
-	for _, f := range s.current.Files {
-		bytes += int64(len(f.body))
-	}
-	return bytes >= 2*s.cfg.Limits.CheckpointBytes
+	return s.received, s.memory
 }
 
 // Frozen is a Set at one place in the log, on its way to the disk.
