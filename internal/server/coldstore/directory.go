@@ -11,6 +11,7 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
@@ -20,6 +21,10 @@ const uploadsDir = ".uploads"
 // syncsAtOnce bounds the folders that one request syncs at a time.
 const syncsAtOnce = 4
 
+// largeSyncsAtOnce bounds the large uploads that are being synced. Two keep a disk busy. More would only lengthen its queue, in which
+// reads wait, and so does the log of a store that shares the disk.
+const largeSyncsAtOnce = 2
+
 // directory keeps each object as the file BUCKET/KEY. It reaches files only through an os.Root, so
 // no name or symbolic link leads outside it.
 type directory struct {
@@ -27,6 +32,8 @@ type directory struct {
 	// naming is held alone to remove empty folders or to take a name that must be new, and shared to put any other file.
 	naming  sync.RWMutex
 	folders folderCache
+	// largeSyncs has an element for each large upload that is being synced.
+	largeSyncs chan struct{}
 }
 
 // openDirectory discards the uploads that a crash cut short. It creates nothing, since the disk may be full.
@@ -38,7 +45,7 @@ func openDirectory(dir string) (*directory, error) {
 	if err := root.RemoveAll(uploadsDir); err != nil {
 		return nil, errors.Join(err, root.Close())
 	}
-	return &directory{root: root}, nil
+	return &directory{root: root, largeSyncs: make(chan struct{}, largeSyncsAtOnce)}, nil
 }
 
 // isMissing also covers a path that leads through a file.
@@ -85,8 +92,13 @@ func (d *directory) writeSynced(name string, content io.Reader) error {
 		return err
 	}
 	defer file.Close()
-	if _, err := io.Copy(file, content); err != nil {
+	size, err := io.Copy(file, content)
+	if err != nil {
 		return err
+	}
+	if size >= bucket.LargeUpload {
+		d.largeSyncs <- struct{}{}
+		defer func() { <-d.largeSyncs }()
 	}
 	return file.Sync()
 }
