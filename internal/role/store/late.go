@@ -65,8 +65,8 @@ func pointsIn(calls []*lateCall) (points int) {
 	return points
 }
 
-// offerLate sees that a call is answered. Its late points are stamped no later than newest. If the floor has yet to pass that, the
-// call waits for it outside the queue, where it holds up no other. offerLate neither blocks nor calls the replica.
+// offerLate admits a call, which is then answered exactly once. newest is the latest timestamp of its late points. The call joins the
+// queue only once the floor has passed that, so it holds up no other. offerLate neither blocks nor calls the replica.
 func (m *machine) offerLate(c *lateCall, newest int64) {
 	switch {
 	case !m.poster.admit(c, m.store.rt):

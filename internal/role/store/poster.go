@@ -14,8 +14,8 @@ import (
 const (
 	// A batch takes no more calls once it has postingPoints, or postingBytes of them.
 	postingPoints, postingBytes = 64 << 10, 2 << 20
-	// Each posting is a file until it is merged, so lone points are posted at most loneEvery on average, in bursts of loneBurst. A posting of
-	// fewPoints takes half as long a turn, and so on, since a sender that waits for each answer may have only so many for each group.
+	// Each posting is a file until it is merged, so postings of lone points are loneEvery apart on average, and may run loneBurst ahead of that.
+	// The pause is halved for a posting of fewPoints, and shrinks further with its size, so it does not slow a sender that waits for each answer.
 	loneEvery, loneBurst, fewPoints = 100 * time.Millisecond, time.Second, 32
 	// maxLateBytes bounds one group's calls that have no answer yet.
 	maxLateBytes = 24 << 20
@@ -97,7 +97,7 @@ func (p *poster) end(calls []*lateCall, stored bool, now time.Duration) (grants 
 	return grants
 }
 
-// queue reports whether the caller must start the task that takes calls.
+// queue adds a call to the queue, and reports whether the caller must start the task that takes calls.
 func (p *poster) queue(c *lateCall) (start bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -180,7 +180,7 @@ func (p *poster) aheadOf(next *flight) (ahead []*annex.File) {
 	return ahead
 }
 
-// launch reports whether the caller must start the task that lands flights.
+// launch adds a flight to those that wait for the log, and reports whether the caller must start the task that lands flights.
 func (p *poster) launch(f *flight) (start bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -214,7 +214,7 @@ func (p *poster) land() (f *flight, more bool, err error) {
 	return f, len(p.flights) > 0, err
 }
 
-// dropVacancies does so if they are due to go by an elapsed time.
+// dropVacancies frees the vacancies if they have expired by now.
 func (p *poster) dropVacancies(now time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -13,9 +13,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-// A lone late point, or one of an invented id, costs a page of every annex of its time, and is hardly ever there. So the leader makes a
-// filter of the points of an annex that it keeps searching in vain. It does so a part at a time, and spends on that about what the
-// searches have wasted, so an annex that is soon merged, or seldom searched, costs little.
+// Looking up a lone late point, or one of an invented id, reads a page of every annex of its time, and hardly ever finds it. So the leader
+// builds a Bloom filter for an annex in which searches keep finding nothing. Each such search pays for about as much building as it
+// has cost, so an annex that is soon merged, or seldom searched, gets little of that work.
 
 const (
 	// The filters may take one part in filterShare of the room for vacancies.
@@ -38,7 +38,7 @@ type filter struct {
 	used        bool // since the last dropUnused
 	rows, pages int64
 	keys        int64 // rows, or the meters of a dense annex
-	owed        int64 // how many more rows the searches in vain have paid for
+	owed        int64 // the rows that build may still add, as paid for by missed
 
 	points bloom.Filter // nil until it is begun
 	next   string       // the meters below it have been added

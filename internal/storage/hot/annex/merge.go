@@ -144,7 +144,7 @@ func (s *Set) get(a catalog.Annex) (got bool, err error) {
 	return true, err
 }
 
-// rename is for a merged annex that no peer can give. If the leader has a file of the same postings, the catalog names that instead.
+// rename makes the catalog name the leader's own file of the same postings, in place of a merged annex that no peer can give.
 // The two differ in their bytes if another release made the first.
 func (s *Set) rename(a catalog.Annex, editor *catalog.Editor) (worked bool, err error) {
 	v := s.Hold()

@@ -51,11 +51,11 @@ type Set struct {
 	offered []*File         // to be taken once the catalog has an annex that covers them
 	owned   map[string]bool // the files that Frozen.Commit may remove
 	claimed map[string]bool // the labels of the files that some task is making, offering or removing
-	// Since the last Freeze the files have changed, first at changedAt, and postings of so many bytes have come.
+	// changed is set if the files have changed since the last Freeze, and changedAt is when they first did.
 	changed   bool
 	changedAt time.Duration
-	received  int64
-	written   int64
+	received  int64 // the bytes of the postings since the last Freeze
+	written   int64 // the bytes of all the files that it has made or fetched
 }
 
 // OpenSet reads only the indexes of the saved annexes. The Set must then Follow its catalog.
@@ -183,8 +183,8 @@ func replaced(files []*File, f *File) []*File {
 	return slices.Concat(files[:first], []*File{f}, files[end:])
 }
 
-// offer opens a file of the folder, whose label the caller has claimed. The Set takes it if the catalog covers it now, or does before
-// withdraw is called.
+// offer opens a file of the folder, whose label the caller has claimed. The Set begins to read it as soon as the catalog has an annex
+// that covers it. The caller must call withdraw, which closes the file if that has not happened.
 func (s *Set) offer(a catalog.Annex) (withdraw func(), _ error) {
 	f, err := s.open(a)
 	if err != nil {

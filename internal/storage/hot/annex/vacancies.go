@@ -9,8 +9,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
-// A backlog that comes in order of time has one point of each meter in a batch, and looking that up costs a page of every file of
-// its time. So once a meter has sent new points twice in a row, the leader looks for its next stored one, and needs no file until then.
+// A vacancy is a span of time in which a meter is known to have no stored point, so a late point within it needs no look-up. That matters
+// for a backlog in order of time, whose batches have one point of each meter: each look-up would read a page of every file of that time.
+// Once a meter has sent new points in two batches, the leader finds its next stored point, and records the vacancy up to that.
 
 const (
 	// A meter counts as sending in order if it goes on within inOrderGap of its last point. The leader then looks lookAhead further.
@@ -23,7 +24,7 @@ const (
 // holds the other aids to comparing: expectations and filters. None of them changes an outcome. It is for one task.
 type Vacancies struct {
 	room     int64  // in bytes
-	postings uint64 // the catalog's digest, under which the rest is true
+	postings uint64 // the vacancies and expectations hold while the catalog has this digest of postings
 	// There may be millions, so they hold no pointer for the garbage collector to follow.
 	all    []vacancy // in order of arrival
 	ids    []byte
