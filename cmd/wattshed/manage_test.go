@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/command/local"
 	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
+	"github.com/veltra-grid/wattshed/internal/seam/ports"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
 	"github.com/veltra-grid/wattshed/internal/server/dirlock"
 )
@@ -63,21 +63,20 @@ func TestARetentionIsShortenedOnlyWithConsent(t *testing.T) {
 }
 
 func TestTheProcessesOfUpAreRestartedAndEndEvenWhenItIsKilled(t *testing.T) {
-	free, err := net.Listen("tcp", "127.0.0.1:0")
+	free, err := ports.Reserve()
 	if err != nil {
 		t.Fatal(err)
 	}
-	free.Close()
 	dir := t.TempDir()
-	up := exec.CommandContext(t.Context(), localtest.Binary(t), "up", "--dir", dir, "--stores", "1", "--http", free.Addr().String())
+	up := exec.CommandContext(t.Context(), localtest.Binary(t), "up", "--dir", dir, "--stores", "1", "--http", free)
 	output, err := up.StdoutPipe()
 	if err = errors.Join(err, up.Start()); err != nil {
 		t.Fatal(err)
 	}
-	if line, _ := bufio.NewReader(output).ReadString('\n'); !strings.Contains(line, free.Addr().String()) {
+	if line, _ := bufio.NewReader(output).ReadString('\n'); !strings.Contains(line, free) {
 		t.Fatalf("up began with %q", line)
 	}
-	expect(t, fmt.Sprintf("cold-store --listen %s --dir %s/s1", free.Addr(), dir), "", exitFailure, "another wattshed process")
+	expect(t, fmt.Sprintf("cold-store --listen %s --dir %s/s1", free, dir), "", exitFailure, "another wattshed process")
 	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", up.Process.Pid))
 	var children []string
 	for _, list := range lists {
@@ -92,7 +91,7 @@ func TestTheProcessesOfUpAreRestartedAndEndEvenWhenItIsKilled(t *testing.T) {
 		localtest.Must(t, err)
 		localtest.Must(t, syscall.Kill(pid, syscall.SIGKILL))
 	}
-	expect(t, "write --url http://"+free.Addr().String(), fmt.Sprint("m,meter=a load=1 ", time.Now().UnixNano()), 0, "1 stored")
+	expect(t, "write --url http://"+free, fmt.Sprint("m,meter=a load=1 ", time.Now().UnixNano()), 0, "1 stored")
 	_, _ = up.Process.Kill(), up.Wait()
 	for _, name := range []string{"s1", "r1", local.ColdStore} {
 		localtest.Eventually(t, func() error {

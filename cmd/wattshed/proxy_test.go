@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/command/local"
 	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
+	"github.com/veltra-grid/wattshed/internal/seam/ports"
 )
 
 // nginxConfig is a plain proxy_pass, which speaks HTTP/1.0 to the router and takes bodies of 1 MiB. It keeps no answer
@@ -28,15 +28,14 @@ http { access_log off; client_body_temp_path .; proxy_temp_path .; fastcgi_temp_
 } }`
 
 func startNginx(t *testing.T, upstream string) (url string) {
-	free, err := net.Listen("tcp", "127.0.0.1:0")
+	free, err := ports.Reserve()
 	localtest.Must(t, err)
-	free.Close()
-	config := tempFile(t, fmt.Sprintf(nginxConfig, free.Addr(), upstream))
+	config := tempFile(t, fmt.Sprintf(nginxConfig, free, upstream))
 	nginx := exec.CommandContext(t.Context(), "nginx", "-p", filepath.Dir(config), "-c", config, "-e", "stderr")
 	nginx.Stderr = t.Output()
 	localtest.Must(t, nginx.Start())
 	t.Cleanup(func() { _ = nginx.Wait() })
-	return "http://" + free.Addr().String()
+	return "http://" + free
 }
 
 // tripwire calls a function at the first write, and discards all.

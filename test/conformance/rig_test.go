@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -20,6 +19,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
+	"github.com/veltra-grid/wattshed/internal/seam/ports"
 )
 
 const maxTakenPorts = 100
@@ -46,14 +46,10 @@ func newLoneSite(t *testing.T) *site {
 // address passes over the ports of programs that listen on all of the machine's hosts, which would otherwise get
 // the test's requests.
 func (s *site) address() string {
-	// A child forked meanwhile would hold the socket until it runs its program.
-	syscall.ForkLock.RLock()
-	defer syscall.ForkLock.RUnlock()
 	for range maxTakenPorts {
 		s.port++
 		address := fmt.Sprintf("%s:%d", s.host, s.port)
-		if listener, err := net.Listen("tcp", address); err == nil {
-			localtest.Must(s, listener.Close())
+		if ports.CheckFree(address) == nil {
 			return address
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/command/bench/fleet"
+	"github.com/veltra-grid/wattshed/internal/seam/ports"
 )
 
 //go:embed chdb.py
@@ -27,7 +28,7 @@ ENGINE = MergeTree PARTITION BY intDiv(ts, 86400000) ORDER BY (id, ts)`
 type clickHouse struct{ peer }
 
 func (c *clickHouse) start(ctx context.Context, s setup, dir string) (pids []int, err error) {
-	c.address, err = freeAddress()
+	c.address, err = ports.Reserve()
 	if err != nil {
 		return nil, err
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -27,15 +26,6 @@ var peerClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 25
 type peer struct {
 	cmd     *exec.Cmd
 	address string
-}
-
-func freeAddress() (string, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return "", err
-	}
-	defer listener.Close()
-	return listener.Addr().String(), nil
 }
 
 // launch writes the files into dir, runs the command there, and waits until /ping answers.

@@ -21,6 +21,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/ports"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
 	"github.com/veltra-grid/wattshed/internal/server/dirlock"
 )
@@ -153,7 +154,7 @@ func (c *Cluster) makePlan(context.Context) (err error) {
 	var control []string
 	for _, spec := range c.plan.Processes {
 		// A stranger on one of these addresses would otherwise answer for the process that failed to start.
-		if err := checkFree(spec.HTTP); err != nil {
+		if err := ports.CheckFree(spec.HTTP); err != nil {
 			return fmt.Errorf("%s cannot have its address; is another cluster running? %w", spec.Name, err)
 		}
 		if spec.Has(cluster.Control) {

@@ -5,27 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
-	"sync"
-	"syscall"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/ports"
 )
 
 const (
 	planFile    = "cluster.json"
 	planVersion = 1
 	loopback    = "127.0.0.1"
-	// Ports come from below the range that the kernel gives to outgoing connections, so that none
-	// is taken while its process is down.
-	firstPort, lastPort = 10000, 32767
-	maxPortDraws        = 1000
 	// coldRole stands among a Spec's roles for the cold store, which is no node.
 	coldRole cluster.Role = "cold-store"
 )
@@ -104,15 +97,17 @@ func (p *plan) add(roles ...cluster.Role) error {
 }
 
 func (p *plan) drawAddress(into *string) error {
-	for range maxPortDraws {
-		address := net.JoinHostPort(loopback, strconv.Itoa(firstPort+rand.IntN(lastPort-firstPort)))
-		planned := func(s Spec) bool { return s.Listen == address || s.HTTP == address }
-		if !slices.ContainsFunc(p.Processes, planned) && reserve(address) && checkFree(address) == nil {
+	for {
+		address, err := ports.Reserve()
+		if err != nil {
+			return err
+		}
+		// An earlier run of the program may have planned it.
+		if !slices.ContainsFunc(p.Processes, func(s Spec) bool { return s.Listen == address || s.HTTP == address }) {
 			*into = address
 			return nil
 		}
 	}
-	return fmt.Errorf("found no free port on %s", loopback)
 }
 
 // settle gives the nodes new addresses if the folder has moved or is a copy. They are then on a site of their own, so neither
@@ -128,30 +123,6 @@ func (p *plan) settle(dir string) (err error) {
 		}
 	}
 	return err
-}
-
-// reserved keeps the reservations from being collected.
-var reserved sync.Map
-
-// reserve holds the UDP port of the same number until this program ends. Every local cluster does so, which
-// keeps one from drawing a port whose process in another has not started yet, or is down.
-func reserve(address string) bool {
-	socket, err := net.ListenPacket("udp", address)
-	if err == nil {
-		reserved.Store(address, socket)
-	}
-	return err == nil
-}
-
-func checkFree(address string) error {
-	// A child forked meanwhile would hold the socket until it runs its program.
-	syscall.ForkLock.RLock()
-	defer syscall.ForkLock.RUnlock()
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return err
-	}
-	return listener.Close()
 }
 
 // extend adds the processes that the configuration asks for and the plan lacks. The control members

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -16,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/seam/ports"
 	"github.com/veltra-grid/wattshed/tools/faultrun/record"
 )
 
@@ -35,7 +35,7 @@ type balancer struct {
 }
 
 func startBalancer(dir string, routers []string) (*balancer, error) {
-	free, err := net.Listen("tcp", "127.0.0.1:0")
+	free, err := ports.Reserve()
 	if err != nil {
 		return nil, err
 	}
@@ -44,10 +44,10 @@ func startBalancer(dir string, routers []string) (*balancer, error) {
 		servers += "server " + strings.TrimPrefix(router, "http://") + " fail_timeout=1s; "
 	}
 	config, err := filepath.Abs(filepath.Join(dir, "nginx.conf"))
-	if err = errors.Join(err, free.Close(), os.WriteFile(config, fmt.Appendf(nil, nginxConfig, servers, free.Addr()), 0o600)); err != nil {
+	if err = errors.Join(err, os.WriteFile(config, fmt.Appendf(nil, nginxConfig, servers, free), 0o600)); err != nil {
 		return nil, err
 	}
-	b := &balancer{url: "http://" + free.Addr().String(), ended: make(chan struct{}), web: http.Client{Timeout: 12 * time.Second}}
+	b := &balancer{url: "http://" + free, ended: make(chan struct{}), web: http.Client{Timeout: 12 * time.Second}}
 	b.nginx = exec.Command("nginx", "-p", filepath.Dir(config), "-c", config, "-e", "nginx.log")
 	b.nginx.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	started := make(chan error)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/command/local"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/ports"
 	"github.com/veltra-grid/wattshed/tools/faultrun/load"
 )
 
@@ -67,10 +67,7 @@ func (b *breaker) feedClone(ctx context.Context, router string) {
 }
 
 func (b *breaker) freeAddress() string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if b.must(err); err != nil {
-		return ""
-	}
-	defer listener.Close()
-	return listener.Addr().String()
+	address, err := ports.Reserve()
+	b.must(err)
+	return address
 }

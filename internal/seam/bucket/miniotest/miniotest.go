@@ -2,7 +2,6 @@
 package miniotest
 
 import (
-	"net"
 	"os"
 	"os/exec"
 	"testing"
@@ -10,6 +9,8 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/veltra-grid/wattshed/internal/seam/ports"
 )
 
 // The server's only key.
@@ -38,10 +39,9 @@ func Start(t testing.TB) Server {
 	if _, err := exec.LookPath("minio"); err != nil {
 		t.Skip("the minio server is not installed")
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	address, err := ports.Reserve()
 	must(err)
-	must(listener.Close())
-	address, dir := listener.Addr().String(), t.TempDir()
+	dir := t.TempDir()
 	server := exec.CommandContext(t.Context(), "minio", "server", "--quiet", "--certs-dir", t.TempDir(), "--address", address, dir)
 	server.Env = append(os.Environ(), "MINIO_ROOT_USER="+KeyID, "MINIO_ROOT_PASSWORD="+Secret, "MINIO_BROWSER=off", "MINIO_UPDATE=off")
 	must(server.Start())

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/seam/ports"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc/tcp"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -42,7 +43,11 @@ func start(t testing.TB, listen string, config *tls.Config) node {
 }
 
 func pair(t testing.TB, config *tls.Config) (a, b node) {
-	return start(t, "127.0.0.1:0", config), start(t, "127.0.0.1:0", config)
+	address, err := ports.Reserve() // A test may stop this node and start it again.
+	if err != nil {
+		t.Fatal(err)
+	}
+	return start(t, "127.0.0.1:0", config), start(t, address, config)
 }
 
 // loopbackTLS borrows the certificate that httptest has for 127.0.0.1.
