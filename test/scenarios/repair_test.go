@@ -112,14 +112,17 @@ func TestRecoveringGroupsFromOneSurvivor(t *testing.T) {
 	localtest.Eventually(t, func() error {
 		return localtest.Contains(r.command("recover", "--dry-run"), "Group 6 has no majority", "The copy on s3 goes on", "s1, s2")
 	})
+	// Until the survivor has stopped leading, it would log a write that it cannot commit, and the recovery would keep that.
+	localtest.Eventually(t, func() error {
+		if plan := r.command("recover", "--dry-run"); strings.Count(plan, "has no majority") < 6 {
+			return fmt.Errorf("some group still has a leader:\n%s", plan)
+		}
+		return nil
+	})
 	if err := r.send(r.via("r1"), spread(time.Now())); err == nil {
 		t.Fatal("a group took writes without its majority")
 	}
-	var groups []string
-	for id := range strings.Count(r.command("recover", "--dry-run"), "has no majority") {
-		groups = append(groups, fmt.Sprint(id+1))
-	}
-	r.must(localtest.Contains(r.command("recover", "--group", strings.Join(groups, ",")), "Group 1 is recovered"))
+	r.must(localtest.Contains(r.command("recover", "--group", "1,2,3,4,5,6"), "Group 1 is recovered"))
 	r.awaitStates("up", "s1", "s2", "s3")
 	r.write(spread(r.split("d")))
 	r.audit()
