@@ -8,6 +8,7 @@
 // Build sends every point through a real cluster, which limits it to a few thousand meters. For more, forge writes the files
 // directly. Ask then times and checks the fleet's questions, and serve runs the cluster for other clients. Flood times small
 // questions beside bulk readers and the benchmark's writes, which stay in the cluster. Feeders imports labels, and asks by them.
+// Upkeep times what the cluster does by itself, and a deep check.
 //
 //	go run ./tools/depth forge --dir /var/tmp/forged --meters 20000 --groups 15 --cold-days 40
 //	go run ./tools/depth ask --dir /var/tmp/forged
@@ -58,10 +59,10 @@ type options struct {
 func main() {
 	commands := map[string]func(context.Context, options) error{
 		"build": build, "check": check, "measure": measure, "forge": forge,
-		"ask": onForged(ask), "flood": onForged(flood), "feeders": onForged(askByFeeder), "serve": onForged(serveForged),
+		"ask": onForged(ask), "flood": onForged(flood), "feeders": onForged(askByFeeder), "upkeep": onForged(upkeep), "serve": onForged(serveForged),
 	}
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
-		log.Fatal("usage: depth build|check|measure|forge|ask|flood|feeders|serve --dir DIR [flags]")
+		log.Fatal("usage: depth build|check|measure|forge|ask|flood|feeders|upkeep|serve --dir DIR [flags]")
 	}
 	var o options
 	flags := flag.NewFlagSet(os.Args[1], flag.ExitOnError)
@@ -99,7 +100,7 @@ func main() {
 	flags.IntVar(&o.readers, "readers", 64, "flood: bulk readers")
 	flags.StringVar(&o.writes, "writes", "--meters 1000000", "flood: flags for `wattshed bench`, which makes the writes")
 	flags.DurationVar(&o.warmup, "warmup", 20*time.Second, "flood: how long the writes run alone")
-	flags.DurationVar(&o.lasts, "for", 20*time.Second, "flood: how long the readers run")
+	flags.DurationVar(&o.lasts, "for", 20*time.Second, "flood: how long the readers run; upkeep: how long the cluster is left alone")
 	_ = flags.Parse(os.Args[2:]) // It exits on an error.
 	if o.dir == "" {
 		log.Fatal("--dir is required")

@@ -2,17 +2,19 @@ package hot
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
-// requireColumns holds the sealed part of a selector, as a handover reads it, against the selector's rows.
+// requireColumns holds a selector's points, as a handover or an aggregate reads them, against its rows.
 func requireColumns(snapshot *Snapshot, sel point.Selector, want []row) error {
 	var got []row
-	sel = point.Selector{Keys: sel.Keys, From: sel.From, To: min(sel.To, snapshot.version.Sealed)}
+	sel = point.Selector{Keys: sel.Keys, From: sel.From, To: sel.To, Milestones: true}
 	err := block.Each(snapshot.ScanColumns(sel), func(c *block.Columns) error {
+		if c.Times[0] == point.Milestone {
+			return nil
+		}
 		for i, stamp := range c.Times {
 			r, columns := row{pointKey: pointKey{string(c.Meter), stamp}, partition: c.Partition}, c.Columns
 			for field := range r.values {
@@ -24,5 +26,5 @@ func requireColumns(snapshot *Snapshot, sel point.Selector, want []row) error {
 		}
 		return nil
 	})
-	return errors.Join(err, difference(got, slices.DeleteFunc(slices.Clone(want), func(r row) bool { return r.time >= sel.To })))
+	return errors.Join(err, difference(got, want))
 }
