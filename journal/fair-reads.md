@@ -135,3 +135,29 @@ So the first 2 ms of each small query now count against half a core. Longer ones
 | 1,500 a second, after | 2,561 | 229 |
 
 So a flood of quick queries can now take more from the writes. The new test also showed that raised shares could add up to over a core, and then left the last class nothing. A class that has waited longer than its own least share allows now goes first.
+
+## A small window kept most groups idle
+
+A year of 2,000 meters took 2.5 s, though each store worked for 0.65 s and the router for 1.1. An answer's window begins at 128 kB and doubles with each round, but one page could take all of it. So for most of an answer of 11 MB, only one to four of the 15 groups worked.
+`TestAllGroupsWorkWhileTheWindowIsStillSmall` models that in simulated time, and took 2.30 s. With a sixteenth of the window for each page it takes 1.35, of which the reader's own work is 0.91.
+Giving the page that is needed first a quarter or a half changes that by under 1%, and it has a quarter.
+
+## Bulk scans of a year
+
+Beside 64 readers of a year's history, small cold queries had a p99 of 0.8 s and more, while hot ones stayed under 0.1. With 12 cold days they had been fine. The scheduler meters a scan's decoding, but not its requests, and a store allowed 192 of a megabyte each.
+Small queries waited behind those in the cold store and on the store's core. A bulk read now counts as one request for each 32 kB, so about 6 MB a core are on their way.
+
+These are single runs on three stores, which shared four busy cores with the cold store. By a mistake only the first had writes, of 7,000 points a second.
+
+| Bytes on their way | One meter's cold day: p50, p99, ms | 500 meters' | The readers got, MB/s |
+|---|--:|--:|--:|
+| 192 MB | 463, 2,177 | 2,205, 7,746 | 5 |
+| **6 MB** | 111, 319 | 237, 478 | 21 |
+| 1.5 MB | 43, 230 | 94, 397 | 7 |
+
+The last would hold a lone large query to 75 MB/s a store, or less with a slower bucket. On 15 stores with the full write load, on a busy host, the 500 meters' p50 went from 672 and 678 ms to 542 and 279, and their p99 from 1,597 and 1,604 to 1,798 and 584.
+**The readers there got 17 MB/s in place of 28 to 34.**
+
+That run also showed the stores reading 1.5 GB/s for it. A scan of a year holds a tile of each month, which is 12 MB, so a store can keep only twelve. Any other page opens its scan again, and uses one meter of the tile's twelve.
+In the first seconds all readers also fetch short pages from every group. Such a page now fetches the months in turn. With 15 groups on three stores, that took the readers from 1 to 2 MB/s and the 500 meters' p99 from 509 and 341 ms to 475 and 285.
+With three groups it showed nothing beyond the noise. Many concurrent scans of years still read twelve times what they send. Letting a few finish while the others wait would cure that, but a page waits for its read-ahead while it holds a turn, so that needs another queue.

@@ -107,3 +107,17 @@ A declared power adds 2.4 bytes to a summary, or 6.3 with 40 ms of jitter, and a
 - I expected totals with their rounding error to give the same bits as buckets. One seed in 60 differed in the last bit, because short decimals were added to the error before the sum was. It can still happen, far more rarely.
 - I blamed branches for the time in the loop over a bucket's readings. It was the benchmark's own input missing the cache, so the benchmark now scans a block.
 - Of ten faults that I put into the package, nine failed a test. Nothing made a total outgrow 64 bits, and now a test does.
+
+## Days in India
+
+A day in Kolkata begins at 18:30 UTC, which cut an hour. So a year of 2,000 scattered meters read their tiles' buckets: 10.5 GB and 6.3 to 7.4 s, against 1.9 GB and 2.7 to 4.0 s for Berlin.
+
+| Option | Why not, or why |
+|---|---|
+| Hours, and buckets only for the hour that is cut | A page has a whole day, so that still reads every page |
+| Half-hours in place of hours | By arithmetic 9% more storage and twice the decoding, and Nepal is left out |
+| A setting for the cluster's zone | One more row a day, but it must be right before anything goes cold |
+| **Cut the hours at the nine times when such zones' days begin** | 33 rows a day for 24 |
+
+Only the last was built. Both zones then took 2.4 to 3.3 s, in runs that alternated with those above. A summary in a merged month grew from 9.46 to 9.85 bytes, which is 5 TB for the whole fleet, and days from hours cost
+5.6 ns a summary in place of 3.9. Everyone pays that, for zones that hold a fifth of the world's people. Eucla and the Chatham and Marquesas Islands still read buckets.
