@@ -33,7 +33,14 @@ func (c *column) memory() int {
 	return 8*(len(c.words)+len(c.runs)) + c.textBytes + perText*len(c.texts)
 }
 
+// reset keeps only memory that was well used, since the next meters may fill other columns.
 func (c *column) reset() {
+	if len(c.words) < cap(c.words)/2 {
+		c.words = nil
+	}
+	if len(c.runs) < cap(c.runs)/2 {
+		c.runs = nil
+	}
 	clear(c.indexes)
 	c.words, c.runs, c.cells, c.texts, c.textBytes = c.words[:0], c.runs[:0], 0, c.texts[:0], 0
 }

@@ -3,9 +3,11 @@ package parquetfile
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
@@ -139,4 +141,25 @@ func TestFiguresKeepTheirKinds(t *testing.T) {
 		t.Fatal("writing failed")
 	}
 	checkFile(t, text.Bytes(), want)
+}
+
+func TestMetersWithDifferentFieldsDoNotAddUpInMemory(t *testing.T) {
+	const fields, rows = 24, 1000
+	w := NewWriter(io.Discard, Columns{Fields: strings.Split("abcdefghijklmnopqrstuvwx", "")})
+	for field := range fields {
+		r := &query.Rows{Values: slices.Repeat([][]point.Value{slices.Repeat([]point.Value{point.Missing}, rows)}, fields)}
+		r.Meter, r.Times, r.Values[field] = []byte("m"), make([]int64, rows), slices.Repeat([]point.Value{point.Zero}, rows)
+		for len(w.footer.RowGroups) == field {
+			if err := w.Add(r, rows, nil); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	held := 0
+	for i := range w.columns {
+		held += 8 * cap(w.columns[i].words)
+	}
+	if held > w.Memory() {
+		t.Errorf("the columns hold %d bytes, and the Writer claims %d", held, w.Memory())
+	}
 }
