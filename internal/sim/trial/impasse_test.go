@@ -2,6 +2,8 @@ package trial
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -19,9 +21,10 @@ func (r *ruin) emptyAndDamage(damaged ...*host) {
 	}
 	r.stores[0].machine.Disk.Wipe()
 	for _, h := range damaged {
-		for name, size := range h.machine.Disk.Files() {
+		sizes := h.machine.Disk.Files()
+		for _, name := range slices.Sorted(maps.Keys(sizes)) {
 			if strings.Contains(name, "/block-") {
-				garble(h.machine.Disk, name, 0, size)
+				garble(h.machine.Disk, name, 0, sizes[name])
 			}
 		}
 	}

@@ -36,6 +36,13 @@ func newIndex() index {
 	return x
 }
 
+// indexBytes returns the usual size of an index of so many meters. The true size varies a little with the table's random seed, and
+// counting that would let a simulation take another course each time.
+func indexBytes(meters int) int64 {
+	const slotBytes, meterBytes = 8, 14.25
+	return max(segmentSlots*slotBytes, int64(meterBytes*float64(meters)))
+}
+
 // skew turns an even hash into one whose highest values are twice as common as its lowest. Segments then fill at
 // different speeds and split at a steady rate, where even ones would all split together.
 func skew(even uint64) uint32 {

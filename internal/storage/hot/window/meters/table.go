@@ -65,7 +65,7 @@ func newTable(scale uint64) *Table {
 
 // Bytes returns the memory in use.
 func (t *Table) Bytes() int64 {
-	return t.text.Bytes() + t.offsets.Bytes() + t.index.slots.Bytes() + t.tags.Bytes() + t.states.Bytes() + t.gaps.Bytes() +
+	return t.text.Bytes() + t.offsets.Bytes() + indexBytes(t.Len()) + t.tags.Bytes() + t.states.Bytes() + t.gaps.Bytes() +
 		4*int64(t.listed)
 }
 
