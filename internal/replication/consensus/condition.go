@@ -29,7 +29,7 @@ const (
 	// delayMemory is about how many ticks the node's delay is averaged over.
 	delayMemory = 5
 	// A link is choked while every round trip queues for over chokedQueue. Its node then claims chokedDelay, for delayMemory ticks.
-	chokedQueue, chokedDelay = 50 * time.Millisecond, 500 * time.Millisecond
+	chokedQueue, chokedDelay = 30 * time.Millisecond, 500 * time.Millisecond
 )
 
 // condition says how well a node's log takes writes.

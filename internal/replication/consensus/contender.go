@@ -108,7 +108,7 @@ func (c *contender) gaveWay(now uint64, cause serviceState) {
 // decide advances the state by a tick. It returns the move, and for a leader the member that is to take over.
 func (c *contender) decide(in leadSituation) (move leadMove, to uint64) {
 	// Callers keep only so many writes in flight. Behind a choked link the rest wait at their end, which the delay does not show.
-	if in.choked = in.choked && in.delay > chokedQueue; in.choked {
+	if in.choked = in.choked && in.delay > lateDelay/2; in.choked {
 		in.delay = max(in.delay, doubtfulDelay)
 	}
 	c.relief.next(in)
