@@ -177,3 +177,4 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [health](health.md) | How does the cluster know what its callers meet? |
 | [console](console.md) | How is load shown, and where does its history come from? |
 | [learner-ahead](learner-ahead.md) | Why did a group elect no leader while all its nodes ran? |
+| [missed-faults](missed-faults.md) | Why did five faults miss their goals? |
