@@ -102,10 +102,12 @@ type tally struct {
 	began time.Duration
 	now   func() time.Duration
 	found map[*entry]bool
+	// optional has a bit for each field that rows need no column for. An answer keeps the fields with which it began.
+	optional uint64
 }
 
 func (l *ledger) newTally(rt sched.Runtime) *tally {
-	return &tally{l, rt.Elapsed(), rt.Elapsed, map[*entry]bool{}}
+	return &tally{ledger: l, began: rt.Elapsed(), now: rt.Elapsed, found: map[*entry]bool{}}
 }
 
 func (t *tally) find(e *entry, voltage int) error {
@@ -134,7 +136,7 @@ func (t *tally) rawRow(id identity, values [][]point.Value, i int) (*entry, erro
 	case warm:
 		e.warmed = min(e.warmed, t.now())
 	}
-	return e, cmp.Or(e.checkExtras(values, i), t.find(e, voltage))
+	return e, cmp.Or(e.checkExtras(values, i, t.optional), t.find(e, voltage))
 }
 
 // summaryRow checks a row that sums up some of one meter's points in one bucket.

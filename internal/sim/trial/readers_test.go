@@ -60,6 +60,7 @@ func within(keys point.KeyRange, meter string) bool {
 func (t *trial) read(h *host, sel point.Selector, summed bool) (err error) {
 	tally, q := t.ledger.newTally(t), query.Query{Selector: sel, Timeout: readTimeout}
 	tally.began = min(tally.began, t.disaster.owedBefore())
+	tally.optional = ^uint64(0) << t.fields // No client has sent these yet.
 	var answer *query.Answer
 	if summed {
 		answer, err = h.reader.Aggregate(context.Background(), q, query.Grouping{Step: t.settings.ColdBucket, ByMeter: true})

@@ -120,9 +120,9 @@ func (e *entry) appendExtras(body []byte) []byte {
 	return body
 }
 
-// checkExtras requires row i of some columns to have just the point's extra fields.
-func (e *entry) checkExtras(values [][]point.Value, i int) error {
-	if e.extras>>len(values) != 0 {
+// checkExtras requires row i of some columns to have just the point's extra fields. Only the optional ones may have no column.
+func (e *entry) checkExtras(values [][]point.Value, i int, optional uint64) error {
+	if (e.extras&^optional)>>len(values) != 0 {
 		return fmt.Errorf("lost: %v has fields beyond the %d of its row", e.identity, len(values))
 	}
 	for field := firstExtraField; field < len(values); field++ {
