@@ -11,8 +11,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
 )
 
-// Apply returns, for points, nothing if all were accepted and otherwise each one's outcome. It counts those stored.
-// A replica's own replay of its log comes here too.
+// Apply applies one entry of the log, also during a replica's replay, and returns how many points it stored. For an entry of points, the
+// result is empty if all were accepted, and otherwise has each one's outcome.
 func (m *machine) Apply(data []byte) (result []byte, stored int, err error) {
 	m.atFlush = false
 	if m.downloaded.Load() {

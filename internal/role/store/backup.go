@@ -17,7 +17,7 @@ import (
 const (
 	// backupLease is how long a backup goes on after its caller last asked.
 	backupLease = 30 * time.Second
-	// backupYields is how long after that it gives way to a new one, such as its own resumption.
+	// backupYields is how long after its caller last asked a backup gives way to a new one, such as its own resumption.
 	backupYields = 3 * time.Second
 	// backupRetry is the pause after a failed attempt, and backupWait how long a request waits for the end.
 	backupRetry, backupWait = time.Second, 200 * time.Millisecond
@@ -63,13 +63,13 @@ func (all *backups) find(request *cluster.BackupRequest) *backupWork {
 	return nil
 }
 
-// backupWork's own fields are guarded by the mutex of its backups.
+// backupWork is one step of a backup in one group. The mutex of its backups guards the fields other than Job.
 type backupWork struct {
 	backup.Job
 	lease   sched.Deadline
 	running bool
 	whole   bool
-	// troubled is the last failure, until the caller has been told. The next attempt may be slow and sound.
+	// troubled is the last failure. It is cleared once the caller has been told, since the next attempt may be slow and yet succeed.
 	troubled error
 }
 

@@ -17,16 +17,17 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
 )
 
-// A restored replica opens before it has its blocks and annexes, which this file treats alike. Its engine gets a file system in which they seem to be there, and
-// reads each from the source until it has been downloaded. A checkpoint lists as files only those that are on the disk.
+// A restored replica opens before it has its blocks and annexes. This file calls both blocks. The engine gets a file system in which they
+// seem to be there, and which reads each from the source bucket until it has been downloaded. A checkpoint lists as files only those that
+// are on the disk.
 
-// borrowing is the part of a checkpoint that names the other blocks.
+// borrowing is the part of a checkpoint that names the blocks which are only in the source.
 type borrowing struct {
 	URL    string
 	Copies []catalog.Copy // the blocks in order of time, and then the annexes
 }
 
-// borrower is that file system.
+// borrower is the file system that shows a restored replica's borrowed blocks as files.
 type borrower struct {
 	disk.FS
 	url    string
@@ -34,7 +35,7 @@ type borrower struct {
 	blocks []*borrowedBlock
 
 	mu    sync.Mutex // guards owing, and the blocks
-	owing bool       // the last durable checkpoint borrows some
+	owing bool       // whether the last durable checkpoint borrows any block
 }
 
 type borrowedBlock struct {
@@ -110,7 +111,8 @@ func (f *borrowedFile) Close() error {
 	return last.Close()
 }
 
-// next returns the newest block that is in use and not downloaded, from those before one that failed, or nil.
+// next returns the newest block that is in use and not downloaded, or nil. After a failure it goes on with the blocks older than the
+// failed one, and so tries that one last.
 func (b *borrower) next(failed *borrowedBlock) *borrowedBlock {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -123,7 +125,7 @@ func (b *borrower) next(failed *borrowedBlock) *borrowedBlock {
 	return nil
 }
 
-// arrive has a block's readers turn to its file, or removes that if it has none left.
+// arrive switches a block's readers to its downloaded file. It removes the file if the block has no readers left.
 func (b *borrower) arrive(block *borrowedBlock, dir string) error {
 	file := path.Join(dir, block.Name)
 	local, err := b.FS.Open(file)
@@ -174,7 +176,7 @@ type downloader struct {
 	failed *borrowedBlock
 }
 
-// step gets one block. A peer that has it spares the source.
+// step downloads one block, from a peer if one has it, and otherwise from the source.
 func (d *downloader) step() (more bool, err error) {
 	d.downloading.Acquire(1, sched.Forever)
 	defer d.downloading.Release(1)
@@ -204,7 +206,7 @@ func (d *downloader) step() (more bool, err error) {
 	return true, err
 }
 
-// roomFor keeps the disk's reserve, as the copy of a replica does.
+// roomFor fails if downloading so many more bytes would use the disk's reserve.
 func (d *downloader) roomFor(bytes int64) error {
 	var whole int64
 	for _, block := range d.borrower.blocks {
@@ -223,9 +225,9 @@ func (m *machine) stopped() error {
 	return nil
 }
 
-// Borrows reports whether the replica needs its source, as far as it knows. A follower says so too, since the group may have no
-// leader. That also keeps it from resting: in an idle group it would wait a minute for a checkpoint of the leader's. A segment
-// that the source could not give has a problem of its own.
+// Borrows reports whether the replica needs its source, as far as it knows. A follower reports that too, since the group may have no
+// leader. That also keeps the follower from resting, in which it would wait a minute for a checkpoint of an idle leader's. A segment that
+// the source could not give does not count, and is reported as damaged instead.
 func (m *machine) Borrows() bool {
 	c := m.Catalog()
 	return m.borrower.owes() || c.BorrowsStranded() || slices.ContainsFunc(catalog.FilesOf(c), func(s catalog.Segment) bool { return s.Source != "" && !s.Damaged })

@@ -77,7 +77,7 @@ func (s *Store) describeSource(report *cluster.Report, group timeline.GroupID) {
 // damage has the replica mend the file that an error blames, unless that is only in the source.
 func (m *machine) damage(err error) { m.replica.Files.Damage(m.borrower.blame(err)) }
 
-// blame turns damage in a borrowed block into that of its object.
+// blame returns an error as it is, unless it reports damage in a borrowed block. It then reports that block's object as damaged instead.
 func (b *borrower) blame(err error) error {
 	corrupt, ok := errors.AsType[*disk.CorruptError](err)
 	if !ok {

@@ -10,18 +10,18 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-// Every meter of the open window takes memory, so a sender that invents ids could end a store. A leader therefore keeps new
-// meters out of the log once the meters of any of its group's stores take their share of that store's memory. No replica ever has
-// to refuse one. Such a point is always to be retried: once it is late, it needs no place among those meters.
+// Every meter of the open window takes memory, so a sender that invents ids could run a store out of it. A leader therefore keeps new
+// meters out of the log once the meters on any of its group's stores take their share of that store's memory. No replica ever has to
+// refuse one. That refusal is always retryable, since a point needs no place in the open window once it is late.
 const (
 	meterShare = 0.45
 	// Meters that move here are new to the group, but not to the cluster. They may bring the share up to movedShare.
 	movedShare = 0.55
-	// A third of a store's replicas usually rest, and any fault may wake them. With their meters, each share is larger by a
-	// half of meterShare. A table that is being thinned has a copy beside it, which may bring all to peakShare.
+	// A third of a store's replicas usually rest, and any fault may wake them. When their meters are counted too, each share is larger by
+	// restingShare. While a table of meters is rebuilt it exists twice, which may bring the total to peakShare.
 	restingShare, peakShare = meterShare / 2, 0.8
-	// The meters that are installed meanwhile must not wait for that sender to stop. So new ones still trickle in, at a
-	// pace that would take trickleShare in two late windows, and up to movedShare. trickleBurst of it may be used at once.
+	// Real new meters must not have to wait until a sender of invented ids stops. So new meters still trickle in, up to movedShare, at a pace
+	// that would take trickleShare in two late windows. The allowance of trickleBurst may be used at once.
 	trickleShare, trickleBurst = 0.05, 30 * time.Second
 	// refusingFor outlasts the pause that a collector makes between two tries.
 	refusingFor = time.Minute
@@ -33,7 +33,7 @@ const (
 
 // budget is a store's limit on its meters.
 type budget struct {
-	memory  atomic.Int64 // that the shares are of; 0 while that is not known
+	memory  atomic.Int64 // the memory that the shares apply to; 0 while it is not known
 	awake   atomic.Int64 // the bytes of the meters if no replica rested, as of the last report
 	refused atomic.Int64 // points
 	// refusingUntil is when the last refusal stops counting against the cluster's health.
@@ -54,8 +54,8 @@ func (s *Store) metersExceed(share float64) bool {
 		float64(s.budget.awake.Load()) >= (share+restingShare)*float64(memory))
 }
 
-// A store is crowded beyond meterShare, and overcrowded beyond movedShare. Waking its replicas can bring that about, so it is
-// full only beyond the share that includes them. Until then it takes the meters that a former group says it knows.
+// A store is crowded once its meters pass meterShare, and overcrowded once they pass movedShare. Waking its resting replicas can cause
+// that, so it is full only once they also pass the share for those. Until then it still takes the meters that a former group knows.
 const (
 	uncrowded consensus.Crowding = iota
 	crowded
@@ -112,7 +112,7 @@ func (s *Store) offer(w *write, view *cluster.View) {
 	}
 	var refused []int
 	if crowding := w.crowding(); crowding >= crowded {
-		refused = slices.DeleteFunc(w.machine.engine.Strangers(w.points), w.isLate) // those need no room
+		refused = slices.DeleteFunc(w.machine.engine.Strangers(w.points), w.isLate) // Late points need no room.
 		switch crowding {
 		case crowded:
 			refused = slices.DeleteFunc(refused, func(i int) bool { return w.mayHaveMoved(view, i) })
@@ -133,9 +133,8 @@ func (s *Store) offer(w *write, view *cluster.View) {
 	w.machine.gatherer.offer(w.withEntry(w.machine.thenLate(c, w.lateBelow), refused))
 }
 
-// letTrickle returns those of the new meters' places that the trickle has no room for. A parcel holds points of one
-// request, and the fewer of its meters are new, the more of the burst it may use. So a
-// sender that invents ids gets only what the others leave.
+// letTrickle returns the places of those new meters that the trickle has no room for. A parcel holds the points of one request, and the
+// fewer of its meters are new, the more of the burst it may use. So a sender that invents ids gets only what the others leave.
 func (b *budget) letTrickle(w *write, strangers []int, now, lateWindow time.Duration) (refused []int) {
 	perByte := 2 * float64(lateWindow) / (trickleShare * float64(b.memory.Load()))
 	for _, parcel := range w.points.Parcels {

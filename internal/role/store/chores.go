@@ -41,7 +41,8 @@ func (m *machine) startChores() {
 	m.startLoans()
 }
 
-// repeat pauses after a step with no more to do. A change of the catalog ends the pause, as does a prompt, unless the step failed.
+// repeat calls step until the machine is closed, and pauses whenever that fails or has no more to do. A change of the catalog or a prompt
+// ends the pause, unless the step failed.
 func (m *machine) repeat(what string, step func() (more bool, err error), pause func() time.Duration) {
 	for failing := false; !m.closed.Load(); {
 		seen, prompts := m.Catalog(), m.prompts.Load()
@@ -76,8 +77,8 @@ func (m *machine) unlessResting(step func() (bool, error)) func() (bool, error) 
 	}
 }
 
-// raiseFloor is closeDue for a leader's chore. A floor never falls, so that closes nothing before the group's first point: the
-// cluster may have been formed with its clocks ahead.
+// raiseFloor is the chore in which a leader calls closeDue. It closes nothing before the group's first point, because a floor never
+// falls, and the cluster may have been formed with its clocks ahead.
 func (m *machine) raiseFloor() error {
 	backdated := m.store.agent.View().Timeline.Backdating().Until > 0 // A restored group may then own time that was cold.
 	if !m.Leading() || m.engine.Floor() <= 0 && m.engine.Stats().Points == 0 && m.RebuiltAt() == 0 && !backdated {

@@ -92,7 +92,8 @@ func (m *machine) SealedSnapshot() (objstore.Snapshot, error) {
 
 func (m *machine) wholeSnapshot() (objstore.Snapshot, error) { return m.forBucket(m.engine.Snapshot) }
 
-// forBucket takes a snapshot that has the view's deletes. It refuses that of a replica that is closed, or lacks points of its group's.
+// forBucket commits the view's deletes, and then takes a snapshot to upload from. It fails if the replica is closed, or lacks some of its
+// group's points.
 func (m *machine) forBucket(take func() *hot.Snapshot) (objstore.Snapshot, error) {
 	if err := m.takeErasures(); err != nil {
 		return nil, err
@@ -134,7 +135,7 @@ func (m *machine) startKeepers() {
 	m.startSchemeKeeper()
 }
 
-// coldHealth is empty unless the replica leads.
+// coldHealth returns what the Keepers have found of the bucket. It is empty unless the replica leads.
 func (m *machine) coldHealth() cold.Health {
 	if !m.Leading() {
 		return cold.Health{}
@@ -144,7 +145,8 @@ func (m *machine) coldHealth() cold.Health {
 	return health
 }
 
-// describeReach is for followers too, so that control gives no lead to a store that cannot reach the bucket.
+// describeReach reports a store that cannot reach the bucket. It does so for one that leads no group too, so that control gives it no
+// lead.
 func (s *Store) describeReach(report *cluster.Report) {
 	if err := s.tier.Unreachable(); err != nil {
 		report.Problems = append(report.Problems, cluster.Problemf("cold_store_failing", "Nothing can go cold through store %s: %v", s.host.Name, err))
@@ -169,7 +171,7 @@ func (m *machine) describeCold(report *cluster.Report, replica *cluster.ReplicaR
 	if c := m.Catalog(); len(c.Stranded) > 0 || m.recovery.Searching(c) {
 		problems = append(problems, cluster.Problemf("reclaiming", "A group that was rebuilt or restored is taking its data back from a bucket. Until this ends, reads of that time fail or say what they lack."))
 	}
-	// Control would end a restore for this, though the rest can be restored.
+	// This is not reported during a restore, which control would end for it although the rest can be restored.
 	if usage.Damaged > 0 && m.store.agent.View().Formed() {
 		problems = append(problems, cluster.Problemf("cold_damaged",
 			"The bucket lacks cold segments of group %d, or they are corrupt, so reads of their time fail. It may be an old copy. "+

@@ -7,7 +7,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 )
 
-// currentBucket is whichever bucket the cluster's cold URL leads to at each call.
+// currentBucket is a bucket.Bucket that follows the cluster's cold URL, and opens another bucket when that changes.
 type currentBucket struct {
 	url  func() string
 	open func(url string) (bucket.Bucket, error)

@@ -17,7 +17,7 @@ var (
 	errDoubt      = rpc.Errorf(rpc.Unavailable, "the cold store shows points that the group lacks, and it has yet to tell a rollback from a copy of the cluster")
 )
 
-// comparison is the one that reads have waited for in a term.
+// comparison bounds how long the reads of one term wait for the leader to compare its log with the cold store.
 type comparison struct {
 	term     uint64
 	patience sched.Deadline
@@ -34,7 +34,8 @@ func (m *machine) doubt() error {
 	return nil
 }
 
-// awaitsComparison reports whether a read should still wait for that. The first one wakes the Keeper.
+// awaitsComparison reports whether a read should still wait for the leader to compare its log with the cold store. The first call in a
+// term wakes the Keeper.
 func (m *machine) awaitsComparison() bool {
 	term := m.replica.Leads()
 	if last := m.awaited.Load(); last != nil && last.term == term {

@@ -12,16 +12,16 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
 )
 
-// extent bounds the points that really came to a replica under one partition. An audit of the partition scans
-// its extent: the whole group would take too long, and the partition's own bounds would hide a stray point.
+// extent bounds the points that a replica has really received under one partition. An audit of the partition scans its extent, since the
+// whole group would take too long, and the partition's own bounds would hide a stray point.
 type extent struct {
 	Partition       uint32
 	Lowest, Highest string
 	Oldest, Newest  int64
-	// Latest is the very timestamp that Newest rounds up.
+	// Latest is the exact newest timestamp, which Newest rounds up.
 	Latest int64 `json:",omitempty"`
 
-	between batch.IDRange // those ids
+	between batch.IDRange // from Lowest to Highest
 }
 
 func (e extent) selector() point.Selector {
@@ -70,7 +70,7 @@ func (x *extents) cover(partitions []uint32, times []int64, meters iter.Seq2[int
 	}
 }
 
-// reach raises Latest by all the points.
+// reach raises the Latest of each point's extent to that point's timestamp.
 func (x extents) reach(points *sheet.Points) {
 	times := points.Times[:len(points.Partitions)]
 	for i, partition := range points.Partitions {
@@ -80,8 +80,8 @@ func (x extents) reach(points *sheet.Points) {
 	}
 }
 
-// strays returns the known loss for points that lie beyond the end of their partition, or one with no ID. The group's stores had then
-// forgotten a fence. It leaves out those from before an operator accepted a loss.
+// strays returns the known loss for points that lie beyond the end of their partition, or one with no ID if there are none. Such points
+// mean that the group's stores had forgotten a fence. It leaves out those from before an operator last accepted a loss.
 func (x extents) strays(line *timeline.Timeline, acceptedAt int64) (loss cluster.KnownLoss) {
 	from, until := int64(timeline.Open), int64(0)
 	for _, e := range x {
@@ -98,7 +98,7 @@ func (x extents) strays(line *timeline.Timeline, acceptedAt int64) (loss cluster
 	return loss
 }
 
-// describeStrays adds that known loss to a leader's report, until control has declared it.
+// describeStrays adds the known loss of stray points to a leader's report, until control has declared it.
 func (m *machine) describeStrays(report *cluster.ReplicaReport) {
 	m.mu.Lock()
 	loss := m.extents.strays(m.store.agent.View().Timeline, m.group().AcceptedAt)

@@ -27,13 +27,13 @@ const (
 
 // A call is a router's points, checked and ready for the log.
 type call struct {
-	bundles  []byte // all of them, as they came
+	bundles  []byte // all its points, as they came
 	unpacked int    // about how many bytes their ids and values have
 	entry    []byte
 	points   int
 	from     string
 	hold     time.Duration // how long it should wait for others, if it was sent on the beat
-	pace     int           // for its answer
+	pace     int           // the pace to put in its answer
 	reply    func(answer []byte, err error)
 }
 
@@ -42,7 +42,7 @@ type gatherer struct {
 	rt      sched.Runtime
 	propose func(entry []byte, done func(outcomes []byte, err error)) error
 	onPhase func() // is called first when calls have been held for long enough
-	// record is called at once with the outcomes of an entry that had lines refused. Their calls are answered then.
+	// record is called with the outcomes of an entry in which lines were refused. Their calls are answered once it has called then.
 	record func(entry, outcomes []byte, then func(recorded bool))
 
 	mu      sync.Mutex
@@ -160,7 +160,7 @@ func (g *gatherer) answer(calls []call, joined, outcomes []byte, err error) {
 	}
 	g.entries--
 	if len(g.calls) > 0 && !g.tended {
-		g.tend(0) // this task holds the replica's lock
+		g.tend(0) // A new task proposes them, since this one holds the replica's lock.
 	}
 	g.mu.Unlock()
 	var refusing []func()

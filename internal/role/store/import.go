@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	// coldWait is how long a call waits for a group to make the empty time cold that is due to be.
+	// coldWait is how long a call waits for a group to hand over empty time that is due to be cold.
 	coldWait = 2 * time.Second
 	// importViewWait is how long it waits for the view by which its points were placed.
 	importViewWait = 2 * time.Second
@@ -149,8 +149,8 @@ func placeStrips(view *cluster.View, group timeline.GroupID, call *importer.Stag
 	return times, err
 }
 
-// tiersOf returns the time below which a group stages points, and that from which it takes them as hot. The time in between is about to
-// go cold. A group that has had no point yet has closed no time, so it does that first if some of the given time needs it.
+// tiersOf returns the time below which a group stages points, and the time from which it takes them as hot. The time in between is about
+// to go cold. If some of the given time lies there, tiersOf first closes the time that is due, and waits a moment for it to go cold.
 func (i imports) tiersOf(m *machine, times point.Span) (coldBelow, hotFrom int64, _ error) {
 	settings := m.Settings()
 	if settings.ColdURL == "" {
@@ -177,7 +177,7 @@ type delivery struct {
 
 	cold []byte // strips
 	hot  batch.Points
-	// Among the count points, the hot ones have these places, and those of neither tier are waiting.
+	// count is the number of the call's points. places lists those that are hot, and waiting those whose time is just going cold.
 	count           int
 	places, waiting []int
 	answer          importer.StageAnswer

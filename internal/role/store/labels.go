@@ -47,7 +47,8 @@ type labelLeader struct {
 	replica *consensus.Replica
 }
 
-// machine returns the replica's once it has applied all that is committed. It fails while the group may have forgotten an import.
+// machine returns the replica's machine once it has applied all that is committed. It fails while the group may have forgotten an import
+// of labels.
 func (l labelLeader) machine() (*machine, error) {
 	applied, err := l.replica.Read(readTimeout)
 	if err != nil {

@@ -45,7 +45,7 @@ type lateCall struct {
 	call
 	// outcomes has TooOld for those, and the final outcome of each other point.
 	outcomes []byte
-	// salvaged points are taken whatever their age, and while ordinary ones wait for them.
+	// salvaged is set for salvaged points. Those are taken whatever their age, even while ordinary late points have to wait for the salvage.
 	salvaged bool
 	// version is that of an import or a replace, whose points are also taken whatever their age.
 	version point.Version
@@ -102,7 +102,7 @@ func (m *machine) storeEdited(points *batch.Points, edit *cluster.Edit) ([]point
 	return m.storeAnyAge(points, &lateCall{version: edit.Version()})
 }
 
-// storeAnyAge completes a call with some points, and waits for its answer.
+// storeAnyAge fills a call with some points, offers it as late, and waits for its answer.
 func (m *machine) storeAnyAge(points *batch.Points, c *lateCall) (outcomes []point.Outcome, err error) {
 	if err := points.Validate(); err != nil {
 		return nil, err
@@ -255,7 +255,7 @@ func (m *machine) compareLate(calls []*lateCall, late *lateBatch, ahead []*annex
 	return posting, m.borrower.blame(err)
 }
 
-// vacancies returns the poster's, which it makes if need be.
+// vacancies returns the poster's record of vacant time, and makes one if there is none.
 func (m *machine) vacancies() *annex.Vacancies {
 	room := vacancyShare * float64(m.store.budget.memory.Load()) / float64(max(1, len(m.store.host.Replicas())))
 	p := &m.poster

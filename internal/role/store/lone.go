@@ -21,7 +21,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
 )
 
-// A replica with no peers has none to mend a damaged file from, and goes on beside it for a while. This file is what it can do about that.
+// A replica with no peers has no one from whom to mend a damaged file, so it goes on beside the damage for a while. This file mends it
+// from the bucket, or has the group start again without it.
 
 // mendFromBucket replaces damaged blocks by their copies, and has the machine opened again. It waits until all the damaged files
 // have one, since the opening might not get past another.
@@ -49,8 +50,8 @@ func (m *machine) mendFromBucket() (more bool, err error) {
 	return false, err
 }
 
-// mayStartAgain reports whether the group has borne its damage for long enough, and could now start again without it, as one does whose
-// replicas all have the same. It says so at most once in damagePatience, unless the damage is costly.
+// mayStartAgain reports whether a lone replica has had its damage for long enough, and its group could now start again without the
+// damaged files. It returns true at most once in damagePatience, unless the damage forces many checkpoints.
 func (m *machine) mayStartAgain(damaged bool) bool {
 	s, settings := m.store, m.Settings()
 	// Salvage of closed time would wait for the cold store.
@@ -61,8 +62,8 @@ func (m *machine) mayStartAgain(damaged bool) bool {
 	return err == nil
 }
 
-// inTheWay reports whether a damaged file keeps other points from being sealed, going cold or moving. One whose points can all still be
-// read does not: it will be sealed or merged, while salvage would have to do without its index in memory.
+// inTheWay reports whether a damaged file keeps other points from being sealed, going cold or moving. A file whose points can all still
+// be read does not, since it will be sealed or merged. Salvage would do worse, as it would lack the index that is in memory now.
 func (m *machine) inTheWay(name string) bool {
 	leaving, label := m.store.agent.View().Leaves(m.group(), m.store.host.Name), disk.LabelOf(name)
 	if catalog.IsBlock(name) && !leaving && m.Settings().ColdURL == "" {
@@ -86,7 +87,8 @@ func (m *machine) inTheWay(name string) bool {
 	return found && path.Base(corrupt.Path) == name
 }
 
-// openEngine gets past the damaged blocks that a lone replica can replace, since one with a damaged index fails the opening.
+// openEngine opens a replica's engine. A block with a damaged index fails that, so a lone replica replaces such a block from the bucket
+// and tries again.
 func (m *machine) openEngine(cfg hot.Config, saved []byte) (*hot.Engine, error) {
 	for last := ""; ; {
 		engine, err := hot.Open(cfg, saved)
@@ -127,8 +129,8 @@ const (
 	damagePatience, maxForcedRuns = time.Minute, 32
 )
 
-// unread is the points that could not be compared with a damaged file. Each entry with one costs a checkpoint, and so a run, so
-// their repeats are refused before the log.
+// unread holds the points that could not be compared with stored ones because of a damaged file. Each entry with such a point costs a
+// checkpoint, and so a run. Their repeats are therefore refused before they reach the log.
 type unread struct {
 	any atomic.Bool
 
@@ -140,8 +142,8 @@ type unread struct {
 	forced  int           // the entries since then that have cost a run
 }
 
-// overdue is told whether the replica has damage. It reports whether that has cost too many runs or, unless it is told to be patient,
-// has lasted. The count then begins again.
+// overdue reports whether a replica's damage has cost too many runs or, unless patient is set, has lasted for damagePatience. Both counts
+// begin again after it has returned true, or once damaged is false.
 func (u *unread) overdue(damaged, patient bool, now time.Duration) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -158,7 +160,7 @@ type identity struct {
 	time  int64
 }
 
-// note takes the outcomes of an entry.
+// note records the points of an entry that could not be compared, and forgets those that could.
 func (u *unread) note(points *sheet.Points, outcomes []point.Outcome, now time.Duration) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -178,7 +180,8 @@ func (u *unread) note(points *sheet.Points, outcomes []point.Outcome, now time.D
 	u.any.Store(len(u.points) > 0)
 }
 
-// among returns the places of those to refuse. Once the floor has passed one, the log refuses it for good.
+// among returns the places of a call's points to refuse. It forgets the points below the floor, and lets the others through once in
+// retrialPause.
 func (u *unread) among(points *sheet.Call, floor int64, now time.Duration) (places []int) {
 	u.mu.Lock()
 	defer u.mu.Unlock()

@@ -46,7 +46,8 @@ type machine struct {
 	poster         poster
 	backups        backups
 	recovery       *recovery.Replica
-	// downloading is held while the machine gets a borrowed block. downloaded is set from the last until the next entry.
+	// downloading is held while the machine downloads a block. downloaded is set after the last borrowed block, until the next entry is
+	// applied.
 	downloading   *sched.Semaphore
 	downloaded    atomic.Bool
 	loansReleased atomic.Bool
@@ -117,14 +118,16 @@ func (s *Store) OpenMachine(r *consensus.Replica, dir string, encoded []byte) (c
 	return m, nil
 }
 
-// halt ends the node at data of a later program. Replicas that run that one have used it, so this one may not skip it.
+// halt ends the node because it has met data of a later release. Replicas that run that release have used the data, so this one may not
+// skip it.
 func (s *Store) halt(found string) error {
 	err := fmt.Errorf("%s: %w", found, cluster.ErrTooOld)
 	s.agent.Fatal(err)
 	return err
 }
 
-// WantsCheckpoint also has the leader mark the place for the group's next one.
+// WantsCheckpoint reports whether the replica must take a checkpoint now. If one is merely due, a leader proposes a flush, which marks
+// its place in the log for the whole group.
 func (m *machine) WantsCheckpoint() bool {
 	if m.atFlush || m.unsaved {
 		return true
@@ -136,7 +139,7 @@ func (m *machine) WantsCheckpoint() bool {
 	return urge == hot.Pressing
 }
 
-// proposeFlush does nothing while its last proposal is open.
+// proposeFlush proposes a flush, unless its last proposal has no answer yet.
 func (m *machine) proposeFlush() {
 	if m.flushProposed.Swap(true) {
 		return

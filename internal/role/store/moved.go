@@ -15,8 +15,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-// A crowded store keeps some room for the meters of ranges that move to it. They are strangers to their new group, as
-// invented ids are, which would soon fill that room. So the leader asks the groups that had the range which is which.
+// A crowded store keeps some room for the meters of ranges that move to it. Their new group knows them no better than invented ids, which
+// would soon fill that room. So the leader asks the groups that had the range which meters they know.
 
 // askWait is how long a write may wait for those groups. One that does not answer is taken to know every meter.
 const askWait = 700 * time.Millisecond
@@ -112,8 +112,8 @@ func (s *Store) askStrangers(who askee, question []byte, wait time.Duration) ([]
 	return s.agent.Endpoint.Call(who.addr, rpc.KindStrangers, wait, binary.LittleEndian.AppendUint32([]byte{toAnyMember}, uint32(who.group)), question)
 }
 
-// askUnlessSilent returns an answer, or nil. No write waits for one who left its last question unanswered, or
-// this leader would pass for slow. That one gets one question at a time in the background, until it answers again.
+// askUnlessSilent returns an askee's answer, or nil. It does not wait for one that left its last question unanswered, since this leader
+// would then seem slow. Such an askee gets one question at a time in the background, until it answers again.
 func (s *Store) askUnlessSilent(who askee, question []byte, wait time.Duration) []byte {
 	ask := func(wait time.Duration) []byte {
 		answer, err := s.askStrangers(who, question, wait)

@@ -24,7 +24,7 @@ const (
 	schemeNotePause  = time.Second
 )
 
-// schemeNote is the part that a store with the control role takes in that.
+// schemeNote reads and writes that object, on a store that also has the control role.
 type schemeNote struct {
 	agent  *member.Agent
 	bucket bucket.Bucket
@@ -45,7 +45,7 @@ func (n *schemeNote) run() {
 		view := n.agent.Await(sched.Forever, func(v *cluster.View) bool {
 			return hasBucket(v) && (v.Timeline.Version() != noted || v.Settings.ColdURL != notedAt) && n.isWriter(v)
 		})
-		// Only a control that is at work may replace the note, which could show it to be old.
+		// Only a working control may replace the note, since the note could show that its disks are old.
 		if n.agent.Following() && n.write(view) == nil {
 			noted, notedAt = view.Timeline.Version(), view.Settings.ColdURL
 		}
@@ -60,7 +60,7 @@ func (n *schemeNote) isWriter(view *cluster.View) bool {
 	return i >= 0 && view.Nodes[i].Name == n.agent.Identity.Name
 }
 
-// prefix has the site, so that a copy of the cluster keeps notes of its own.
+// prefix returns how the names of the notes begin. It includes the site, so that a copy of the cluster keeps notes of its own.
 func (n *schemeNote) prefix(view *cluster.View) string {
 	return fmt.Sprintf("%s%s-%x-", schemeNotePrefix, view.Cluster, n.agent.Site())
 }

@@ -10,7 +10,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
-// A leader holds every point against its partition. Most lie well inside one that it has just seen, which a few integers show.
+// A leader checks that every point lies in its partition. Most lie well inside a partition that it has just seen, and comparing a few
+// integers then proves that.
 
 // plotCache holds the sure parts of some partitions of one view. A plot's owner is its group, and the cache's generation when it was learned.
 type plotCache struct {

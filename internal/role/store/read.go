@@ -79,7 +79,7 @@ func (s *Store) current(r *consensus.Replica, timeout time.Duration) (*machine, 
 	}
 }
 
-// fetched is current, once the replica also has the blocks whose values were never in the log.
+// fetched is like current, but also waits until the replica has the blocks whose values were never in the log.
 func (s *Store) fetched(r *consensus.Replica, timeout time.Duration) (*machine, *snapshot, error) {
 	for deadline := sched.After(s.rt, timeout); deadline.Left() > 0; sched.Sleep(s.rt, fetchPoll) {
 		m, snap, err := s.current(r, deadline.Left())
@@ -102,7 +102,7 @@ func (s *Store) serveQuery(req *rpc.Request) {
 	}
 }
 
-// readPage fails as Unavailable only where another replica could do better.
+// readPage serves one page of a query. It fails as Unavailable only where another replica could do better.
 func (s *Store) readPage(r *consensus.Replica, call *query.Call) ([]byte, error) {
 	if err := call.AwaitTurn(); err != nil {
 		return nil, err

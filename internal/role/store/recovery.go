@@ -75,7 +75,7 @@ func (s *Store) Mirror(dir string, state []byte) (transfer.Source, error) {
 	return s.tier.Source("").Download(c.OwnCopies()...), nil
 }
 
-// Floors tells consensus from when on a history that parts here can differ. Cold time takes no points.
+// Floors returns the floor and the end of cold time. From those, consensus can tell in which time a history that parts here may differ.
 func (m *machine) Floors() durable.Floors {
 	return durable.Floors{Floor: m.engine.Floor(), Final: m.Catalog().Below}
 }
@@ -83,7 +83,7 @@ func (m *machine) Floors() durable.Floors {
 // AwaitTails is called by consensus when a leadership begins that may have replaced acknowledged entries.
 func (m *machine) AwaitTails(from int64) { m.recovery.AwaitTails(from) }
 
-// Obtain turns to the bucket for a block that no peer gives, if it is or was stranded.
+// Obtain fetches a block from a peer, and reports whether it has. For a block that is or was stranded, it also tries the bucket.
 func (m *machine) Obtain(name string) bool {
 	c := m.Catalog()
 	copies := slices.Concat(c.Stranded, slices.DeleteFunc(slices.Clone(c.Copies), func(c catalog.Copy) bool { return !c.Reclaimed }))
@@ -100,7 +100,8 @@ type coldGroup struct {
 	*recovery.Replica
 }
 
-// StoreLate has the points wait while the group is busy or has no room, since an error would make its caller read them all again.
+// StoreLate implements cold.Group. While the group is busy or has no room it answers Unavailable, since an error would make its caller
+// read all the points again.
 func (g coldGroup) StoreLate(points *batch.Points, version point.Version) (outcomes []point.Outcome, err error) {
 	err = errLateBusy
 	if g.store.agent.View().HasRoom(g.group()) {

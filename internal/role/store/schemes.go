@@ -7,7 +7,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/backup"
 )
 
-// The leader of schemeKeeper copies the folded schemes to the cold store, and looks for a new fold at each schemePause.
+// The leader of the group schemeKeeper copies the folded schemes to the cold store, and looks for a new fold once in schemePause.
 const schemeKeeper, schemePause = 1, 2 * time.Second
 
 func (m *machine) startSchemeKeeper() {
@@ -28,7 +28,7 @@ func (m *machine) startSchemeKeeper() {
 	})
 }
 
-// keepSchemes copies them to a backup's bucket, or for "" to the cold store.
+// keepSchemes copies the folded schemes to a backup's bucket, or for "" to the cold store.
 func (m *machine) keepSchemes(url string) error {
 	view := m.store.agent.View()
 	if view.Timeline.Past().Version == 0 {

@@ -41,7 +41,7 @@ type Store struct {
 	budget   budget
 	pacer    *pacer
 	checking *sched.Semaphore // bytes of writes that wait for a newer view, or for other groups
-	silent   sync.Map         // by askee that does not answer, an *atomic.Bool that is set while it is being asked
+	silent   sync.Map         // maps each askee that does not answer to an *atomic.Bool, which is set while it is being asked
 	pages    *query.Server
 	staging  *staging
 }
@@ -86,7 +86,7 @@ func (s *Store) leaderFor(req *rpc.Request) (*consensus.Replica, []byte, error) 
 	return s.admit(req, true)
 }
 
-// admit is leaderFor for a call that may be no read.
+// admit is leaderFor for any call. read says whether the call is a read.
 func (s *Store) admit(req *rpc.Request, read bool) (*consensus.Replica, []byte, error) {
 	group, lastAck, body, err := groupcall.Open(req.Body)
 	if err != nil {

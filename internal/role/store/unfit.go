@@ -10,7 +10,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
 )
 
-// An entry that makes no sense would fail again after every reopening, on every replica. So each refuses it, and it changes nothing.
+// An entry that cannot be decoded would fail again after every reopening, on every replica. So each replica refuses it, and it changes
+// nothing.
 
 // unfitResult is the whole result of such an entry. No point has it as its outcome, and it begins no answer to an edit.
 const unfitResult = "\xff"
@@ -20,8 +21,9 @@ const formatTimeout = 2 * time.Second
 
 var errUnfit = rpc.Errorf(rpc.Failed, "the replicas could not make sense of the entry, and stored none of it")
 
-// refuse sets the result of an entry that makes no sense to this program. A later one may have written it, and would then
-// apply it. But that takes a higher format of the cluster, which ends this node once it has a fresh view.
+// refuse sets the result of an entry that this program cannot decode. If a later release wrote the entry, that release would apply it,
+// and the replicas would differ. But the cluster would then have a higher format, so refuse first gets a fresh view, which ends this node
+// in that case.
 func (a *applier) refuse(cause error) error {
 	m := a.m
 	if _, err := m.store.agent.Fresh(formatTimeout); err != nil {
@@ -42,9 +44,9 @@ func failingUnfit(done func([]byte, error)) func([]byte, error) {
 	}
 }
 
-// bears reports whether the replica may go on after an error of the engine's Apply. One with no peers has nobody to mend a
-// damaged run from, and nobody to differ from. A read error is not borne: it may pass, and a replay would then differ.
-// Nor is damage in a replay, whose lines may have been acknowledged.
+// bears reports whether the replica may go on after an error of the engine's Apply. Only one with no peers may, since it can neither mend
+// a damaged run nor come to differ from another. It may not after a failed read, which could succeed in a replay and give another result.
+// Nor may it during a replay, whose lines may have been acknowledged.
 func (m *machine) bears(err error) bool {
 	return errors.Is(err, hot.ErrUnread) && !disk.Unreadable(err) && m.replica.Alone() && m.replica.Files.Damage(err) && m.replica.Deviate()
 }
