@@ -16,7 +16,7 @@ The windows with a wait of over 250 ms ended at 60, 110, 120, 140, 190 and 250 s
 | The log's syncs | All that remains between a write and a read | Yes |
 
 That run's logs were gone, so I ran its first two minutes again on another machine, beside a loop that timed a small sync. Neither of two runs missed the gate: their longest waits under the backlog were 206 and 152 ms.
-But the servers wrote 490 to 670 MB a second, where the live fleet alone wrote 110, and our disk takes about 750. In each run the worst window after the backlog's start was the one with most threads blocked in syncs,
+But the servers wrote 490 to 670 MB a second, where the live fleet alone wrote 110, and our disk takes about 750. From 40 s on, each run's worst window had many threads blocked in syncs,
 chiefly of files being sealed. With the data in memory, the longest wait was 125 ms. With scattered ids it was 2,736 ms on the disk and 164 ms in memory, though the host withheld much processor time from the first of those.
 
 So the backlog ran the disk near its limit, and nothing held it back when the disk fell behind. **Why the disk was slow in those seconds of the first run is not known.** Its late windows fall about when all groups merge their
@@ -62,6 +62,32 @@ Apply never paused in any of them. While the disk was fast, each took 1.6 to 2.1
 A disk that suddenly becomes twelve times slower still costs live points more with a backlog than without, probably for what is already in its queue.
 
 In the simulator, on disks of 2 MiB/s, the median live wait beside a backlog fell from 473 to 108 ms, and the backlog went half as fast.
+
+## At full size
+
+Single runs of `9aa166ed9` and `e5657c28e`, on the second machine, with 40 million meters on 16 cores. That machine had not shown the stall, so these show that the changes do little harm there. Only the slowed disk above shows that they help.
+
+| Backlog | Points, seconds | Million a second | For each CPU-second | Worst live p99; longest, ms | Audit |
+|---|--:|--:|--:|--:|---|
+| 75 minutes in order of time | 1,070 M, 341 | 3.14 | 352,000 | 145; 204 | Clean |
+| 40 minutes, scattered ids | 571 M, 249 | 2.29 | 293,000 | **252**; 288 | Clean |
+| 60 minutes, meter by meter | 850 M, 145 | 5.88 | | Unknown; 138 | Cut off |
+| The same, sent again | 856 M, 136 | 6.31 | | Unknown; **298** | Cut off |
+| 30 minutes in order of time | 422 M, 111 | 3.81 | | Unknown; 167 | Cut off |
+| Half of that, sent again | 211 M, 50 | 4.22 | | Unknown; **400** | Cut off |
+
+My time limits were too short. Two runs ended before their reports, and the live fleet stopped when 91% and 67% of the first two backlogs had come, and about 60 s into the first resending. The two whole runs had no point answered `overloaded`.
+
+From 40 to 130 s, the first run took 6.6 million live and late points a second, against 6.5 in both runs before the changes, and wrote 485 MB a second, against about 590.
+Its whole rate is lower than the 3.86 million at the top, and a point cost a fifth more. That run was on another machine, and the old code was not run as deep on this one, so **a loss in the later minutes is not ruled out.**
+
+The processors bind at first: the servers used up to 14.7 cores. In the last third the backlog fell to 2 or 3 million a second, as it did in the last minute of the run at the top. Probably the smaller collectors have finished by then, and each of the others waits for its answer.
+
+## What is left
+
+- Sending a backlog again delays live points more than the first sending, and the cause is not known. It makes no postings, so nothing above holds it back. Repeats of its last 15 minutes take the live path, and are looked up in Apply.
+- Scattered ids write 575 MB a second, and miss the gate by 2 ms.
+- A very large annex is still removed in one piece.
 
 ## The price
 

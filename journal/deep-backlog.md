@@ -42,7 +42,7 @@ The later figures leave out a second merge, which 30 rounds no longer reach. Rea
 | After | 463,000; 491,000; 381,000 | 36; 35; 121 |
 
 The slow runs left the processors idle, probably because others were using the disk. Only about 27 collectors had a backlog, and each waits for its answer, so postings had about 10,000 rows. The whole fleet has about 90.
-A gain of 1.3 to 2 times would make 2.7 to 4.2 million a second at full size. That has not been run.
+A gain of 1.3 to 2 times would make 2.7 to 4.2 million a second at full size. One run of `f6cdc6b4`, 75 minutes deep, then gave 3.86 million with a clean audit, but with a live p99 of 1,014 ms. [backlog-and-the-disk](backlog-and-the-disk.md) follows that up.
 
 ## Look-ups
 
