@@ -117,3 +117,6 @@ With real processes and a hot retention of 20 s, a delete was done about 45 s af
   A real move would leave far more, so a listing now names up to 1,000.
 
 Deletes that are done still count against the record's limit. A group that is rebuilt from nothing takes its erasures from that record, and without them would let an import fill erased time again.
+
+A group with no data deletes its last manifest. That had meant that all its points had expired, but now they may all be erased. In seed 10250200029 of `157ca64ca` only a past drill's manifests were left, and a restore declared
+their points lost. Such a group now keeps its last manifest for as long as another history's is there.

@@ -113,6 +113,14 @@ func (v *verdict) waits(o objstore.Object) bool {
 	return v.contested || !v.settled && !v.tier.signed(o.Writer) || v.lent.Keeps(o)
 }
 
+// mustShowErasures reports whether a group with no data still needs its last manifest. Another history's manifest may show points that
+// have been erased since, and a restore that found only that one would declare them lost.
+func (v *verdict) mustShowErasures() bool {
+	return len(v.by.Erasures) > 0 && slices.ContainsFunc(v.held.Manifests, func(o objstore.Object) bool {
+		return !v.catalog.Committed(o.Stamp) && !isDead(o, v.by)
+	})
+}
+
 // sweepBy deletes the objects that are dead in an earlier catalog, and marks the live ones that the bucket lacks as damaged. It reports
 // whether it has left no dead object behind.
 func (s *sweeper) sweepBy(earlier *catalog.Catalog) (finished bool, err error) {
@@ -145,7 +153,7 @@ func (s *sweeper) sweepBy(earlier *catalog.Catalog) (finished bool, err error) {
 	pauseAt, remaining := now+max(k.ages.watch, now-began), held.data
 	// Segments are listed before manifests.
 	for _, o := range held.dead {
-		if remaining == 0 && held.from == 0 && !objstore.HoldsData(earlier) {
+		if remaining == 0 && held.from == 0 && !objstore.HoldsData(earlier) && !v.mustShowErasures() {
 			v.lastManifest = 0
 		}
 		if !v.deletes(o) {
