@@ -122,7 +122,7 @@ func (s *site) advanceBackup(h *host, run *backup.Run, keep time.Duration) error
 	return nil
 }
 
-// backedUpAnOldBucket reports whether the newest backup says that it lacks segments which the cold store may really have lacked
+// backedUpAnOldBucket reports whether the newest backup says that it lacks segments or labels which the cold store may have lacked
 // at the time. An operator who is told so backs up again once those are back, and that backup must lack nothing.
 func (t *trial) backedUpAnOldBucket() bool {
 	if t.counts["fault: old copy of the bucket"] == 0 {
@@ -130,17 +130,20 @@ func (t *trial) backedUpAnOldBucket() bool {
 	}
 	vault := t.buckets[backupURL].Objects
 	plan, err := tierOf(vault).PlanRestore(sourceURL, "", math.MaxInt64)
-	if err != nil || len(plan.Unreadable) == 0 {
+	if err != nil || len(plan.Lacks) == 0 {
 		return false
 	}
-	all := contentsOf(vault)
-	for group, spans := range plan.Unreadable {
-		m, err := catalog.DecodeManifest(all[plan.Origins[group].Manifest])
-		if err != nil || m.Usage().Damaged < int64(len(spans)) {
+	all, declared := contentsOf(vault), int64(0)
+	for group, origin := range plan.Origins {
+		var damaged int64
+		if m, err := catalog.DecodeManifest(all[origin.Manifest]); err == nil {
+			damaged = m.Usage().Damaged
+		}
+		if declared += damaged; damaged < int64(len(plan.Unreadable[group])) {
 			return false // It has not said so.
 		}
 	}
-	return true
+	return declared >= int64(len(plan.Lacks))
 }
 
 // lag is how far a store's cluster time was behind the true time at some moment. It follows a stop of all nodes only after a while.
