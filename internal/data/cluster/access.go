@@ -45,7 +45,7 @@ type Revoked struct {
 	Unmatched []string `json:"unmatched,omitempty"`
 }
 
-// Outlives reports whether a group has a majority that is up, and on none of the hosts.
+// Outlives reports whether most of a group's staying members are up and on none of the given hosts.
 func (v *View) Outlives(g *Group, hosts []string) bool {
 	members, left := g.Staying(), 0
 	for _, m := range members {

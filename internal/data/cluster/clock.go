@@ -32,8 +32,8 @@ func (s *Settings) MaxCorrection() time.Duration {
 	return max(SmallJump, min(s.LateWindow/2, s.AgePatience()/4))
 }
 
-// Clock is the part of a view that moves by itself. Its Horizon rises with every change, so of two clocks the one
-// with the higher Horizon is the newer. The other times can fall.
+// Clock is the part of a view that changes without a new revision. Its Horizon rises with every change, so of two
+// clocks the one with the higher Horizon is the newer. The other times can fall.
 type Clock struct {
 	// The timeline that ends at Version, with this Hash, is final for all timestamps below Horizon.
 	Version timeline.Version
@@ -58,7 +58,8 @@ type Clock struct {
 // Now returns the live time. It may be far ahead of the true time, so nothing may be deleted or refused as too old by it.
 func (c Clock) Now() int64 { return c.Time + int64(c.Followed) }
 
-// ClockState says how control's clocks stand to the two times. A difference of up to SmallJump counts as none.
+// ClockState says how control's wall clocks compare with cluster time and the live time. A difference of up to
+// SmallJump counts as none.
 type ClockState int
 
 const (

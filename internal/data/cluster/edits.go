@@ -53,11 +53,11 @@ type Edit struct {
 	// Reason says why it has failed or, in a listing, why it is still purging.
 	Reason   string `json:"reason,omitempty"`
 	Revision uint64 `json:"revision"` // of the view in which the record last changed
-	// Kept is that of the last PurgeReport. Only the oldest purging delete of a listing has it.
+	// Kept repeats the field of the last PurgeReport. Only the oldest purging delete of a listing has it.
 	Kept []string `json:"-"`
 }
 
-// Version returns that of the points which an import or a replace sends.
+// Version returns the version of the points that an import or a replace sends.
 func (e *Edit) Version() point.Version {
 	if e.Kind == EditReplace {
 		return point.ReplacedBy(e.Number)
@@ -70,7 +70,7 @@ func (e *Edit) Selector() point.Selector {
 	return point.Selector{Meters: e.Meters, From: e.From, To: e.To}
 }
 
-// CutsBucket reports whether a bound of a delete lies inside a cold bucket, given the time below which those are.
+// CutsBucket reports whether From or To falls strictly inside a summary's bucket in the time below coldBelow.
 func (r *EditRequest) CutsBucket(coldBelow int64, bucket time.Duration) bool {
 	cuts := func(bound int64) bool { return bound < coldBelow && bound%int64(bucket) != 0 }
 	return cuts(r.From) || cuts(r.To)

@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// Health is the one judgement of a cluster, which every interface shows. A later one is worse.
+// Health is the overall state of a cluster, which every interface shows. A higher value is worse.
 type Health int
 
 // The judgements.

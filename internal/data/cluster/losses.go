@@ -113,10 +113,9 @@ func AsideFolder(group timeline.GroupID, id uint64) string {
 	return fmt.Sprintf("aside/%d-%016x", group, id)
 }
 
-// KnownLoss is a known loss: a stretch of time in which a group may lack points that were acknowledged.
-// It stays open until salvage has brought them back, or an operator accepts the loss. Any entry can
-// add points to any time that is still hot, so a loss of entries whose content is unknown begins
-// where cold time ended before them.
+// KnownLoss is a stretch of time in which a group may lack points that were acknowledged. It stays open until salvage
+// has brought them back, or an operator accepts the loss. Any entry can add points to any time that is still hot, so a
+// loss of entries whose content is unknown begins where cold time ended before them.
 type KnownLoss struct {
 	ID          uint64
 	From, Until int64

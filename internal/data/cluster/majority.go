@@ -1,7 +1,7 @@
 package cluster
 
-// Majority reports whether the replicas that count are enough for a decision: most of the voters
-// and, during a joint change of membership, most of the outgoing voters too.
+// Majority reports whether counts holds for most of the voters and, during a joint change of membership, for most of
+// the outgoing voters too.
 func Majority(voters, outgoing []uint64, counts func(replica uint64) bool) bool {
 	most := func(ids []uint64) bool {
 		n := 0

@@ -149,8 +149,8 @@ func (g *Group) On(disk uint64) *Member {
 	return nil
 }
 
-// Spare reports whether a node is a member outside the majority that starts at the preferred leader, and goes on
-// round the list of members.
+// Spare reports whether a node's replica is a spare, which may rest. The members that apply the log are the preferred
+// leader and those that follow it in Members, wrapping around, until they make a majority. The others are spares.
 func (g *Group) Spare(node string) bool {
 	place := func(name string) int {
 		return slices.IndexFunc(g.Members, func(m Member) bool { return m.Node == name })

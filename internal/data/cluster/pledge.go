@@ -50,7 +50,7 @@ type FenceRequest struct {
 	Disk  uint64
 	Fence Fence
 	Peers []uint64 // the disks of the group's other members
-	// UpAt is that of the store's Node or, if that is down, a revision that no view has yet.
+	// UpAt is the store's Node.UpAt or, if the store is down, a revision that no view has yet.
 	UpAt uint64 `json:",omitempty"`
 }
 

@@ -7,18 +7,19 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
-// CutBucket is why a delete fails whose bound lay in hot time when it was recorded, and in cold time when a group took it.
+// CutBucket is the reason given for a failed delete, if one of its bounds was in hot time when it was recorded and had
+// gone cold by the time that a group took it.
 const CutBucket = "a bucket that it has only part of went cold first, and stays; all else is erased, so delete again with bounds that are multiples of the cold bucket"
 
-// PurgeReport is a store's answer to the question whether the values of some deletes are gone from its disk, and from the bucket's
-// folders of the groups that it leads. That is so for each of them that is not Held.
+// PurgeReport is a store's answer about some deletes. For each that is not in Held, the values are gone from the
+// store's disk, and from the bucket's folders of the groups in Leads.
 type PurgeReport struct {
 	// Held says, by a delete's number, where its values may still be.
 	Held  map[uint64]string
 	Leads []timeline.GroupID
 	// Cut are the deletes that some group took only after a bucket with one of their bounds had gone cold.
 	Cut []uint64
-	// Kept names objects that hold deletes up, and that only an operator can remove before they expire.
+	// Kept names objects that keep deletes from finishing, and that only an operator can remove before they expire.
 	Kept []string
 }
 

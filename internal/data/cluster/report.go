@@ -11,7 +11,7 @@ type Report struct {
 	Identity
 	Position      Position
 	Hash          uint64 // of its timeline
-	Horizon       int64  // control's, in its view
+	Horizon       int64  // control's horizon, as the node's view has it
 	Mark          Mark
 	Clock         int64 // its wall clock
 	Reckoned      int64 // cluster time, counted on from the last that it heard; 0 until it has seen control at work
@@ -21,7 +21,7 @@ type Report struct {
 	PointsApplied int64
 	Slow          []string // the addresses of the stores that answered its writes far more slowly than others
 	Silent        []string // those of them that did not answer at all
-	Lines         Lines    // a router's
+	Lines         Lines    // set only by a router
 	Replicas      []ReplicaReport
 	Problems      []Problem // for the cluster's status
 	Aside         []AsideReport
@@ -61,8 +61,8 @@ type AsideReport struct {
 // Differs reports whether the copy is known to have entries that its group's log lacks.
 func (a *AsideReport) Differs() bool { return a.Surplus.ID != 0 || a.Settled.Index != 0 }
 
-// Mark says how far a disk has come. Peers remember it, so that they can detect an old copy of the
-// disk.
+// Mark identifies a disk, its current boot and the position of its log. Peers remember it, so that they can detect an
+// old copy of the disk.
 type Mark struct {
 	Disk   uint64
 	Boot   uint64 // how often a node has started on the disk
@@ -136,7 +136,7 @@ const (
 	minSamples   = 48
 )
 
-// Thin cuts the samples down to one group's share, in a cluster of so many groups.
+// Thin cuts the samples down to one group's share of sampleBudget, given the number of groups.
 func (l *Load) Thin(groups int) {
 	kept := min(len(l.Samples), max(sampleBudget/max(groups, 1), minSamples))
 	for i := range kept {

@@ -49,7 +49,7 @@ type HistoryRequest struct {
 	Next     int // from the page before
 }
 
-// HistoryPage has no Volume after the last one.
+// HistoryPage answers a HistoryRequest. Its Volume is nil once there are no more.
 type HistoryPage struct {
 	Volume *timeline.Volume
 	Next   int

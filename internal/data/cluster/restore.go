@@ -134,7 +134,7 @@ const (
 	LoansReleased
 )
 
-// Beginning is what a node knows of a cluster that is to be restored.
+// Beginning says how far a cluster that is to be restored has come in forming.
 type Beginning struct {
 	Cluster string `json:"cluster"`
 	// HasGroups is set once an init or a restore has made groups of stores. A restore writes its loans

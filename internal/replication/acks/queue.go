@@ -41,7 +41,7 @@ type Queue struct {
 	pendingBytes int64
 }
 
-// Full reports whether a proposal of some size must be refused. An empty queue takes any.
+// Full reports whether a proposal of the given size must be refused. An empty queue accepts any size.
 func (q *Queue) Full(size int64) bool {
 	return len(q.pending) > 0 && (q.pendingBytes+size > MaxPendingBytes || q.pending[0].waited >= BehindTicks)
 }

@@ -12,7 +12,7 @@ import (
 const (
 	applyBatch = 64
 	retryPause = 200 * time.Millisecond
-	// catchUpTime is how long a replay makes do with the time that live writes leave.
+	// catchUpTime is how long a replay runs only on the processor time that live writes leave over.
 	catchUpTime = 30 * time.Second
 )
 
@@ -26,11 +26,11 @@ type applier struct {
 	appliedTerm uint64
 	credited    uint64 // the highest tally that the node has been credited with
 	unopened    bool   // the last attempt to open the machine failed
-	deviated    uint64 // see Deviate
+	deviated    uint64 // the index of the last entry for which Deviate returned true
 	reopenAt    uint64 // see Reopen; 0 for never
 	finished    bool   // the task has ended, or has not begun
 	dweltAt     uint64 // what was applied at the last tick
-	dwelt       int    // the ticks that the machine has spent in one entry
+	dwelt       int    // how many ticks the machine has spent applying its current entry
 }
 
 // run returns once the replica has stopped, and its machine is closed.
@@ -56,7 +56,7 @@ func (a *applier) run() {
 	r.changed.Changed()
 }
 
-// settling reports whether entries wait for the checkpoint that covers one which deviated.
+// settling reports whether applying is paused until a checkpoint covers the entry for which Deviate returned true.
 func (a *applier) settling() bool {
 	return a.r.applied >= a.deviated && a.r.note.Checkpoint.Index < a.deviated
 }
@@ -132,7 +132,7 @@ func (a *applier) awaited() bool {
 	return r.leading || r.readers > 0
 }
 
-// replayJob is a backlog's place with the node's scheduler.
+// replayJob registers the replay of a backlog with the node's scheduler, as catch-up work.
 type replayJob struct {
 	host    *Host
 	running bool
@@ -194,7 +194,7 @@ func (a *applier) apply(entry slot) (err error) {
 	return nil
 }
 
-// credit adds to the node's tally what the replica has reached, once however often that is replayed.
+// credit raises Host.Tally by the growth of the replica's tally. Entries that are replayed are not counted twice.
 func (a *applier) credit(tally uint64) {
 	if tally > a.credited {
 		a.r.host.tally.Add(int64(tally - a.credited))
@@ -252,7 +252,7 @@ func (a *applier) revive() bool {
 	}
 }
 
-// countDwelling is called at each tick.
+// countDwelling counts the ticks for which the machine has been applying the same entry. It is called at each tick.
 func (a *applier) countDwelling() {
 	if a.dwelt++; a.r.applied != a.dweltAt || !a.inEntry.Load() {
 		a.dweltAt, a.dwelt = a.r.applied, 0

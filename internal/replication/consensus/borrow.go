@@ -27,9 +27,9 @@ type stateRequest struct {
 	stretch
 }
 
-// LeadersState may be called only by Frozen.Write. It returns the state of the leader's checkpoint, if that covers exactly the
-// same new entries as the frozen one. It waits, for at most patience, while the leader may still take such a checkpoint.
-// Otherwise it returns nil.
+// LeadersState returns the state of the leader's checkpoint if that covers exactly the same new entries as the frozen
+// state, and otherwise nil. It waits, for at most patience, while the leader may still take such a checkpoint. Only
+// Frozen.Write may call it.
 func (f *Files) LeadersState(patience time.Duration) []byte {
 	r := f.r
 	request := stateRequest{Caller: f.caller()}

@@ -7,7 +7,7 @@ package consensus
 // Crowding is a machine's own measure, from 0 to 3, of how short its node is of memory.
 type Crowding uint64
 
-// bulkUnit is what a remark counts a machine's size in.
+// bulkUnit is the unit, in bytes, of the machine's size in a remark.
 const bulkUnit = 64 << 10
 
 // bulky is a Machine that takes much memory. Its methods are called from any task, and must not block.

@@ -10,18 +10,18 @@ import (
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
 )
 
-// capacity is what a replica has concluded about the disks and the memory of its group, as of the last tick. It reads no clock
-// and takes no lock. room.go and bulk.go say why it matters.
+// capacity is what a replica knows of the free disk space and memory in its group, as of the last tick. It reads no
+// clock and takes no lock. See room.go for disk space and bulk.go for memory.
 type capacity struct {
 	// These are a leader's, and any task may read them.
 	cramped  atomic.Bool   // the group has no room for points
 	crowding atomic.Uint64 // the highest Crowding of the followers that answer
 
-	sparing     bool  // a majority logs without the members that brim
+	sparing     bool  // a majority can log without the members whose disks are brimming
 	leadersBulk int64 // the size of the leader's machine as last heard, or 0 in the leader itself
 }
 
-// lead is a leader's review.
+// lead updates the capacity of a leader. It is called at each tick.
 func (c *capacity) lead(view *cluster.View, group *cluster.Group, members durable.Membership, p *peers) {
 	c.crowding.Store(uint64(p.worstCrowding()))
 	c.leadersBulk = 0
@@ -35,7 +35,7 @@ func (c *capacity) lead(view *cluster.View, group *cluster.Group, members durabl
 	}))
 }
 
-// follow is a follower's review. leader is 0 if there is none.
+// follow updates the capacity of a follower at each tick. leader is 0 if there is none.
 func (c *capacity) follow(leader uint64, p *peers) {
 	c.crowding.Store(0)
 	if leader != 0 {
@@ -43,7 +43,7 @@ func (c *capacity) follow(leader uint64, p *peers) {
 	}
 }
 
-// withholds reports whether a message has entries for a member that the group does without.
+// withholds reports whether to drop a message because it has entries for a brimming member that no majority needs.
 func (c *capacity) withholds(m *pb.Message, p *peers) bool {
 	return c.sparing && m.GetType() == pb.MsgApp && len(m.Entries) > 0 && p.brims(m.GetTo())
 }
@@ -51,5 +51,5 @@ func (c *capacity) withholds(m *pb.Message, p *peers) bool {
 // HasRoom reports whether the group that the replica leads can take points.
 func (r *Replica) HasRoom() bool { return !r.capacity.cramped.Load() }
 
-// FollowersCrowding returns how crowded the worst off of a leader's followers is.
+// FollowersCrowding returns the highest Crowding among the followers that answer this leader.
 func (r *Replica) FollowersCrowding() Crowding { return Crowding(r.capacity.crowding.Load()) }

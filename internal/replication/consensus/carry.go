@@ -27,7 +27,8 @@ type hold struct {
 	segment uint64 // the first that it needs
 }
 
-// releaseLog lets go of the segments that no replica needs, and has those freed that little is needed of.
+// releaseLog releases the segments of the shared log that no replica needs. If a few entries pin many more segments, it
+// starts to carry those entries forward.
 func (h *Host) releaseLog() {
 	needed := h.wal.Segment()
 	needed = cmp.Or(h.restoring.Load(), needed)
@@ -49,7 +50,8 @@ func (h *Host) releaseLog() {
 	}
 }
 
-// worthCarrying returns the first of some holds, which are in order and end with the log's own.
+// worthCarrying returns the longest prefix of holds whose entries are worth carrying forward. The holds are sorted by
+// segment, and the last one stands for the end of the log.
 func (h *Host) worthCarrying(holds []hold) (cheap []hold) {
 	gain, bytes, end := int64(carryGain), int64(0), holds[len(holds)-1].segment
 	if h.full() {
@@ -135,7 +137,7 @@ func (s *storage) compactLog() (segment uint64) {
 	upTo := r.note.Checkpoint.Index
 	if r.leading && len(r.checkpointer.earlier) > 0 {
 		for id, p := range r.followers() {
-			// One that brims has to copy a checkpoint, which lets it drop its outdated files.
+			// A brimming follower has to copy a checkpoint, which lets it drop its outdated files.
 			if !r.peers.brims(id) && (!r.host.full() || !r.peers.silent(id)) {
 				upTo = min(upTo, max(p.Match, r.checkpointer.earlier[0]))
 			}

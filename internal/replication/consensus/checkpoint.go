@@ -24,8 +24,9 @@ const (
 	checkpointsHeld = 3
 )
 
-// checkpointer decides when the machine's state is saved, and keeps the folder to the files that the checkpoint names. The replica's lock
-// guards its fields, but for the last two: those belong to whichever task is saving a checkpoint or has the machine closed.
+// checkpointer decides when the machine's state is saved, and removes the files that the checkpoint does not name. The
+// replica's lock guards its fields, except that list and listed belong to whichever task is saving a checkpoint or has
+// the machine closed.
 type checkpointer struct {
 	r *Replica
 

@@ -7,10 +7,11 @@ import (
 )
 
 const (
-	// A disk is slow for slowTicks after a write has waited slowAfter, and until a sync is quicker.
+	// A disk counts as slow for slowTicks after a write has waited over slowAfter, and while its last sync took that
+	// long.
 	slowAfter = 500 * time.Millisecond
 	slowTicks = 20
-	// It has stalled while a write has waited stallAfter.
+	// A disk counts as stalled while a write has been waiting for over stallAfter.
 	stallAfter = time.Second
 	// stuckAfter is how long one sync may take before the node drops the messages that would queue behind it.
 	stuckAfter = 5 * time.Second
@@ -20,8 +21,8 @@ const (
 	busyShare, busyFactor, busyTicks = 0.75, 3, 5
 	// A node whose own process has had over flatOutShare of its cores counts as overloaded for flatOutTicks. That is no failure: see relief.go.
 	flatOutShare, flatOutTicks = 0.9, 20
-	// doubtfulDelay is the least delay that a node claims if it is that busy, or has led no write for ledTicks and so knows nothing
-	// of its links. It then gets a lead only from a member that has all but stopped.
+	// doubtfulDelay is the least delay that a node reports if it is busy, or has led no write for ledTicks and so knows
+	// nothing of its links. Only a leader that has almost stopped gives way to such a node.
 	ledTicks      = 20
 	doubtfulDelay = 200 * time.Millisecond
 	// A write may wait for a sync that is under way, and then for its own, and syncs vary.
@@ -50,7 +51,7 @@ type nodeHealth struct {
 	// measured is how long writes have lately waited at the node, and expected how long they would if it led one more group.
 	measured, expected time.Duration
 	overloaded         bool
-	choked             bool // its link is
+	choked             bool // the node's link has a standing queue; see chokedQueue
 	ease               ease
 	queries            time.Duration // how far its small queries are overdue
 	recovering         bool          // a replica that is to serve callers replays its log, so other replays wait
@@ -63,18 +64,18 @@ type symptoms struct {
 	backlog, lastSync time.Duration // of its log
 	overslept         time.Duration // how late the tick came
 	linkQueue         time.Duration // see linkMeter
-	calls             uint64        // so far
+	calls             uint64        // how many calls for a leader have come from other nodes so far
 	queries           time.Duration // how far its small queries are overdue
 	busy, ownShare    float64       // see cpuMeter.read
 	leads             leadHealth    // as of the last tick
 }
 
-// leadHealth sums up how a node's replicas do as leaders.
+// leadHealth summarizes how a node's replicas perform as leaders.
 type leadHealth struct {
 	delay    time.Duration // the longest of any group that it leads
-	gaveWay  bool          // one has given way, and may not yet ask for the lead again
-	relieved bool          // it did so within the last effectTicks
-	replays  bool          // one leads, or is about to, and is replaying its log
+	gaveWay  bool          // some replica has given way, and is still on probation
+	relieved bool          // some replica gave way within the last effectTicks
+	replays  bool          // some replica leads, or is about to, and is replaying its log
 }
 
 func (a leadHealth) with(b leadHealth) leadHealth {

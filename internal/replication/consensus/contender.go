@@ -40,10 +40,10 @@ const (
 	giveWay           // a leader that is failing or unreachable does so
 )
 
-// heir is a voter that keeps up with its leader's log, with its last remark.
+// heir is a possible successor of the leader: a voter that keeps up with the log, and its last remark.
 type heir struct {
 	id, match uint64
-	preferred bool // by control
+	preferred bool // control wants this member to lead
 	remark
 }
 
@@ -52,33 +52,33 @@ type leadSituation struct {
 	now     uint64 // in ticks
 	leading bool
 
-	// These are a follower's.
+	// These are set only for a follower.
 	preferred bool // control wants it to lead, and to stay in the group
 	ready     bool // taking the lead would keep no write waiting
 
-	// These are a leader's.
+	// These are set only for a leader.
 	leaving    bool // it is unfit, or is losing its vote
 	replaying  bool
 	ledFor     uint64 // ticks
 	delay      time.Duration
 	missed     bool          // callers ask its followers for it, and none reaches its node
-	stalled    bool          // its log has, so that even a slow member would do better
+	stalled    bool          // its log has stalled, so even a slow member would do better
 	overloaded bool          // its node works flat out, so only a stall counts against it
-	choked     bool          // its node's link is
-	ease       ease          // of its node
+	choked     bool          // its node's link is choked
+	ease       ease          // how much processor time its node has to spare
 	queries    time.Duration // how far its node's small queries are overdue
 	patient    bool          // the group is control's, where a new leader costs more than a short delay does
-	heirs      func() []heir // is called only if it matters, since it takes work
+	heirs      func() []heir // lists the possible successors; it is costly, so it is called on demand
 }
 
-// contender is the state machine of a replica's part in placing the lead. Times are in ticks.
+// contender is the state machine that decides when a replica asks for the lead or gives it up. Times are in ticks.
 type contender struct {
-	readyTicks int  // in a row in which it has been ready to lead
+	readyTicks int  // for how many ticks in a row the replica has been ready to lead
 	aboutToAsk bool // it is ready and preferred, and only waits for claimTicks to pass
 
 	service service
 	relief  relief
-	// It last gave way for a cause. That began a probation of some length, which ends at claimAt.
+	// cause is why the replica last gave way. That began a probation, which lasts probation ticks and ends at claimAt.
 	cause              serviceState
 	probation, claimAt uint64
 
@@ -178,7 +178,7 @@ func (in leadSituation) handOver() (move leadMove, to uint64) {
 	return handOver, to
 }
 
-// best returns the id of the best heir among those that will do, or 0.
+// best returns the id of the best heir that willDo accepts, or 0.
 func (in leadSituation) best(willDo func(heir) bool) uint64 {
 	var best heir
 	for _, h := range in.heirs() {

@@ -144,7 +144,8 @@ func (c *copier) mend(cp durable.Checkpoint, attempt int) error {
 	return c.takePeers(peers[attempt%len(peers)], cp.Index)
 }
 
-// ErrBorrowed marks a failure of OpenMachine to read something outside its folder, which a later checkpoint may do without.
+// ErrBorrowed means that OpenMachine could not read something outside the replica's folder. A later checkpoint may not
+// need it, so the replica tries to copy one from a peer.
 var ErrBorrowed = errors.New("the checkpoint needs more than its files")
 
 // takePeers replaces the checkpoint with a peer's at or above an index.
@@ -191,8 +192,8 @@ func (c *copier) image(addr string, request imageRequest) (durable.Checkpoint, e
 	return rpc.CallJSON[durable.Checkpoint](c.r.host.Endpoint, addr, rpc.KindImage, transfer.Timeout, request)
 }
 
-// due reports whether a resting replica should copy the leader's checkpoint now. One that skips fills its log first, since its
-// group lacks a member until then.
+// due reports whether a resting replica should copy the leader's checkpoint now. A replica that is skipping to a
+// checkpoint first catches up on the log, since its group lacks a member until then.
 func (c *copier) due() bool {
 	r := c.r
 	return (r.rester.skipTo == 0 || !r.lags(r.committed)) &&

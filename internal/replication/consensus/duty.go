@@ -72,7 +72,8 @@ type rester struct {
 	maySkip  bool   // it has restarted, and not been roused since
 	skipTo   uint64 // the index that a copied checkpoint has to cover, or 0
 
-	// It is outrun if it takes too long to reach target, a checkpoint of the leader's first heard of at targetAt.
+	// target is the index of a checkpoint of the leader's, first heard of at the tick targetAt. A replica that takes
+	// more than checkpointTicks to apply that far is outrun.
 	target, targetAt uint64
 }
 
@@ -101,7 +102,7 @@ func (s rester) next(in situation) rester {
 	return s
 }
 
-// observe brings up to date all but the duty.
+// observe returns the state with all fields updated except those that next decides.
 func (s rester) observe(in situation) rester {
 	if in.leaderFit && (in.leader.cover == current || in.leader.bereaved) {
 		s.sparedAt = in.now
@@ -109,7 +110,7 @@ func (s rester) observe(in situation) rester {
 	if in.leaderFit && (in.leader.cover == current || s.duty == applying && !in.lagging) {
 		s.unproven = false
 	}
-	// One that stays behind a checkpoint of the leader's rests until it has copied it, or its log would grow without bound.
+	// A replica that stays behind the leader's checkpoint rests until it has copied it, or its log would grow without bound.
 	if in.applied >= s.target || !in.open && s.duty != logOnly || !in.leaderFit {
 		s.target, s.targetAt = in.leader.saved, in.now
 	}

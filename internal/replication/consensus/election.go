@@ -19,7 +19,7 @@ var stretches = [...]uint64{4, 8, 16}
 type election struct {
 	ballots     int  // writes under way that hold the replica's vote
 	hopeful     bool // it is a candidate, and no one has refused it
-	candidacies int  // since it last knew a leader
+	candidacies int  // how often it has been a candidate since it last knew a leader
 	// unwatched is the last term in which the replica had the vote of a member that may have forgotten entries.
 	unwatched uint64
 }
@@ -32,15 +32,16 @@ func (e *election) clockRuns(now uint64, leaderless bool, disk condition) bool {
 	return !e.hopeful || now%stretches[min(e.candidacies+int(disk), len(stretches))-1] == 0
 }
 
-// hear comes before each message to a replica in some term.
+// hear notes whether a message refuses the replica's candidacy in term. It is called before the library gets the
+// message.
 func (e *election) hear(m *pb.Message, term uint64) {
 	if m.GetType() == pb.MsgVoteResp && m.GetReject() && m.GetTerm() == term {
 		e.hopeful = false
 	}
 }
 
-// deaf reports whether the replica drops a message. One whose log is stuck takes none that would queue behind it, and one
-// that is writing its vote backs no further election.
+// deaf reports whether the replica must drop a message. While its log is stuck, it drops appends and requests for votes
+// and pre-votes. While it is writing its vote, it drops requests for pre-votes.
 func (e *election) deaf(kind pb.MessageType, stuck bool) bool {
 	return stuck && (kind == pb.MsgApp || kind == pb.MsgVote) || (stuck || e.ballots > 0) && kind == pb.MsgPreVote
 }

@@ -14,13 +14,14 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
-// A copy of a checkpoint leaves the log leastReserve of the disk's reserve. Otherwise nothing could be written that frees space.
+// These are the shares of the disk's reserve that a copy must leave free. Even the most urgent copy leaves leastReserve
+// for the log, or nothing could be written that frees space.
 const wholeReserve, leastReserve = 1, 0.25
 
 var errNeedless = errors.New("the file is no longer needed")
 
-// Files is the sealed files of a replica: it gets them from peers, and takes reports of damage. Its methods may be called from
-// any task, without the replica's lock.
+// Files manages the sealed files of a replica: it fetches them from peers, and takes reports of damage. Its methods may
+// be called from any task, without the replica's lock.
 type Files struct {
 	r      *Replica
 	folder *transfer.Folder
@@ -48,7 +49,7 @@ func (h *Host) Fetcher(dir string) transfer.Fetcher {
 // Dir returns the replica's folder.
 func (f *Files) Dir() string { return f.r.dir }
 
-// Fits reports whether the disk has room beyond its reserve for some bytes of a copy, which has a whole size.
+// Fits reports whether the disk can take bytes more of a copy whose total size is whole. See Host.fits.
 func (f *Files) Fits(bytes, whole int64) bool { return f.r.host.fits(int(bytes), wholeReserve, whole) }
 
 // Fetch copies one of the leader's files for a flush, and reports whether it could.
@@ -74,7 +75,7 @@ func (f *Files) Obtain(name string, stopped func() error, others ...transfer.Sou
 	return err
 }
 
-// follow copies those of some files that are lacking from the leader, for a replica that rests.
+// follow copies from the leader those of the named files that a resting replica lacks.
 func (f *Files) follow(names []string, leader string, needless func() bool) error {
 	return f.folder.Complete(names, transfer.Terms{KeepFree: leastReserve, Stopped: f.until(needless)}, f.peer(leader, transfer.Routine))
 }
@@ -119,7 +120,7 @@ func (f *Files) peer(addr string, haste transfer.Haste) transfer.Peer {
 	return transfer.Peer{Endpoint: f.r.host.Endpoint, Caller: f.caller(), Addr: addr, Haste: haste}
 }
 
-// peers returns the peer at an address, unless that is empty, and then those of peerAddresses.
+// peers returns a source for the address first, unless that is empty, followed by one for each of peerAddresses.
 func (f *Files) peers(first string, haste transfer.Haste, more ...uint64) (sources []transfer.Source) {
 	if first != "" {
 		sources = append(sources, f.peer(first, haste))
@@ -132,7 +133,8 @@ func (f *Files) peers(first string, haste transfer.Haste, more ...uint64) (sourc
 	return sources
 }
 
-// peerAddresses returns where the other members live, and some more that the replica may not know as members yet.
+// peerAddresses returns the addresses of the other members and of the replicas in more, which this one may not know as
+// members yet.
 func (f *Files) peerAddresses(more ...uint64) (addrs []string) {
 	r := f.r
 	r.mu.Lock()
@@ -155,7 +157,8 @@ func (f *Files) live() (names []string) {
 	return names
 }
 
-// Damage has the file that err blames mended from another replica, and reports whether err blames one.
+// Damage reports whether err is a disk.CorruptError for a file in the replica's folder, and has that file mended from
+// another replica. A lone replica with an open machine ignores read errors.
 func (f *Files) Damage(err error) bool {
 	r := f.r
 	corrupt, ok := errors.AsType[*disk.CorruptError](err)

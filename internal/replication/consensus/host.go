@@ -54,7 +54,7 @@ type Config struct {
 	Mirror func(dir string, state []byte) (transfer.Source, error)
 }
 
-// Host is all the Raft replicas of one node.
+// Host runs all the Raft replicas of one node.
 type Host struct {
 	Config
 	// Quarantine has the copies of the replicas that were set aside.
@@ -165,8 +165,8 @@ func (h *Host) openLog() error {
 	return h.Quarantine.KeepOrphans(logged, len(h.marks.earlier) == 0)
 }
 
-// Start blocks until the disk is cleared, and then runs its replicas. view is the node's stored copy, and
-// control the addresses of the control members.
+// Start blocks until the disk is cleared, which means checked for being an old copy (see marks.go), and then runs the
+// replicas. view is the node's stored view, and control the addresses of the control members.
 func (h *Host) Start(view *cluster.View, control []string) {
 	h.view.Store(view)
 	h.clearDisk(view, control)
@@ -223,7 +223,8 @@ func (h *Host) Problems() (problems []cluster.Problem) {
 // Mending returns how many replicas are copying files from their peers.
 func (h *Host) Mending() int64 { return h.mending.Load() }
 
-// Tally returns the sum of the counts of the entries that the node's replicas have taken in since it started.
+// Tally returns the sum of the counts that Machine.Apply gives for the entries that the node's replicas have taken in
+// since it started.
 func (h *Host) Tally() int64 { return h.tally.Load() }
 
 // Drain hands over the leadership of every group, and asks for none back.

@@ -107,11 +107,11 @@ func (f *Files) giveUp() {
 	f.r.standAside(quarantine.Doubt{Reason: "no replica has a sound copy of one of its files", Sound: true, Unusable: true})
 }
 
-// NoCopy tells a lone voter that no peer and no bucket has a copy of a damaged file. inTheWay says that the file keeps other
-// points from being sealed, going cold or moving.
+// NoCopy tells a lone voter that no peer and no bucket has a copy of a damaged file. inTheWay says that the file keeps
+// other points from being sealed, going cold or moving.
 //
-// If the group is to have more members, they could never copy that file, so the replica gives up as at an impasse. If the group
-// is to have only this one, the replica goes on beside the file unless it is in the way.
+// If the group is to have more members, they could never copy that file, so the replica is set aside as at an impasse.
+// If the group is to have only this member, the replica keeps running with the damaged file unless inTheWay is set.
 func (f *Files) NoCopy(name string, inTheWay bool) {
 	r := f.r
 	view, group := r.host.view.Load(), r.host.group(r.Group)
@@ -153,7 +153,7 @@ func (f *Files) canStartAgain(view *cluster.View, group *cluster.Group, without 
 	return wait == roomWait{}
 }
 
-// roomWait says that a group would start again without a damaged file, and is waiting for so many bytes of room.
+// roomWait names a damaged file, and the bytes of free space that its group needs to start again without it.
 type roomWait struct {
 	file  string
 	bytes int64

@@ -16,8 +16,8 @@ import (
 type recorder struct {
 	r      *Replica
 	gate   *insync.Gate // nil unless the replica leads
-	coming witnessList  // the one that a leader is to propose next, if any
-	// A follower repeats the last round of the leader of roundTerm.
+	coming witnessList  // the witness list that a leader is to propose next, if any
+	// round is the highest round of the gate heard from the leader of roundTerm. A follower repeats it in its messages.
 	round, roundTerm uint64
 	// silent are the voters that did not take a term or a record which the witnesses did not take either, in silentTerm.
 	silent     []uint64
@@ -58,7 +58,7 @@ func (c *recorder) lead(term, first uint64) {
 	c.gate, c.coming = insync.NewGate(c.r.ID, term, first, c.r.memberships()), witnessList{}
 }
 
-// hear comes before each message.
+// hear notes the round that a leader's message carries. It is called before step.
 func (c *recorder) hear(m *pb.Message, round uint64) {
 	switch {
 	case !fromLeader(m) || m.GetTerm() < c.roundTerm:
@@ -196,7 +196,8 @@ func (c *recorder) sent(record witness.Record, outcome insync.Outcome) {
 	c.review()
 }
 
-// askAgain has the followers repeat their acknowledgments, if the gate has left a round. If that is lost, a heartbeat does the same.
+// askAgain has the followers repeat their acknowledgments if the gate is no longer in the given round. If these
+// requests are lost, the next heartbeat has the same effect.
 func (c *recorder) askAgain(round uint64) {
 	r := c.r
 	if c.gate.Round() == round {

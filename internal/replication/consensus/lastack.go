@@ -18,7 +18,8 @@ import (
 type lastAcks struct {
 	r      *Replica
 	stored atomic.Pointer[cluster.Stamp] // the last applied entry that stored something
-	// doubted is an acknowledgment that the log does not hold. lacks is set once the replica is sure that it led after that.
+	// doubted is an acknowledgment whose entry the log does not hold. lacks is the resulting known loss, which is set
+	// once the replica has confirmed that it still leads.
 	doubted cluster.LastAck
 	lacks   cluster.KnownLoss
 }
@@ -29,15 +30,16 @@ func (r *Replica) Stamp() cluster.Stamp {
 	return *cmp.Or(r.lastAcks.stored.Load(), &cluster.Stamp{})
 }
 
-// Lineage returns that of the replica's log.
+// Lineage returns the lineage of the replica's log.
 func (r *Replica) Lineage() durable.Lineage {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.lineage
 }
 
-// Admit is Redirect for a router's write or read. A leader also refuses them all from when an acknowledgment shows that the log
-// has lost acknowledged entries until control has declared the known loss, and a read until its router has heard of that.
+// Admit returns nil if the replica may serve a router's write or read, and otherwise a NotLeader error, as Redirect
+// does. If lastAck shows that the log has lost acknowledged entries, a leader refuses all calls until control has
+// declared the known loss. It refuses a read until the router has heard of that loss too.
 func (r *Replica) Admit(lastAck cluster.LastAck, read bool) error {
 	group := r.host.group(r.Group)
 	r.mu.Lock()
@@ -68,14 +70,15 @@ func (a *lastAcks) accounts(lastAck cluster.LastAck, group *cluster.Group) bool 
 	return lastAck.Index == 0 || a.holds(lastAck.Stamp) || group.Excuses(lastAck)
 }
 
-// holds gives an acknowledgment from before the lineage's oldest leadership the benefit of the doubt. Nothing is deleted on its word, and any
-// router that has been idle for long has one.
+// holds reports whether the log may hold the entry s. An entry from before the lineage's oldest leadership is assumed
+// to be held: nothing is deleted because of that, and any router that has long been idle cites such an entry.
 func (a *lastAcks) holds(s cluster.Stamp) bool {
 	r := a.r
 	return s.Index <= r.log.last() && !r.lineage.Denies(s)
 }
 
-// judge tells a loss from the acknowledgment of a newer leader, whom this one has yet to hear of.
+// judge decides whether a doubted acknowledgment shows a loss, or came from a newer leader that this one has yet to
+// hear of.
 func (a *lastAcks) judge(lastAck cluster.LastAck) {
 	r := a.r
 	_, err := r.Read(quarantine.AccountTimeout)
@@ -98,7 +101,7 @@ func (a *lastAcks) judge(lastAck cluster.LastAck) {
 	}
 }
 
-// undeclared returns the known loss that an acknowledgment has shown, until control has reckoned with it.
+// undeclared returns the known loss that an acknowledgment has shown, until the group's record accounts for it.
 func (a *lastAcks) undeclared(group *cluster.Group) cluster.KnownLoss {
 	if group != nil && !group.Excuses(a.doubted) {
 		return a.lacks
@@ -106,7 +109,7 @@ func (a *lastAcks) undeclared(group *cluster.Group) cluster.KnownLoss {
 	return cluster.KnownLoss{}
 }
 
-// disproved returns the id of a known loss that stands only for entries which a log has committed, or 0.
+// disproved returns the id of a known loss whose missing entries the log turns out to have committed, or 0.
 func disproved(group *cluster.Group, lineage durable.Lineage, commit uint64) uint64 {
 	if group == nil {
 		return 0

@@ -108,9 +108,9 @@ func (r *Replica) GiveWay(heir uint64) {
 	})
 }
 
-// serveLeader answers a caller whose call waits, and who asks who leads a group. A leader vouches for itself only while it hears a
-// majority and has no log to replay. A follower names its leader, and tells it that it is sought unless the question has a
-// byte after the group.
+// serveLeader answers a caller that asks who leads a group. A leader confirms itself only while it hears a majority and
+// has no log to replay. A follower names its leader. It also tells that leader that callers seek it, unless the request
+// has a further byte after the group.
 func (h *Host) serveLeader(req *rpc.Request) {
 	const groupBytes = 4
 	var r *Replica
@@ -158,7 +158,7 @@ func keepsUp(p tracker.Progress, commit uint64) bool {
 	return p.State == tracker.StateReplicate && p.RecentActive && p.Match+caughtUpEntries >= commit
 }
 
-// describes reports whether the node's record of a group is as new as a membership.
+// describes reports whether the node's record of a group is at least as new as the membership.
 func describes(group *cluster.Group, members durable.Membership) bool {
 	return group != nil && group.Revision >= members.Revision
 }
@@ -173,8 +173,9 @@ func (p *placer) ready() bool {
 	return r.standing() == current && r.caughtUp() && r.applied >= r.commits.ago(r.ticks, 1)
 }
 
-// replaying reports whether a leader has much of its log to apply before it can answer anyone, as one has that won
-// its election at rest. Its duty changes only at a tick, and two members that have just caught up must not pass the lead to and fro.
+// replaying reports whether a leader has much of its log to apply before it can answer, as when it was elected while
+// resting. It checks the standing too, because the duty changes only at a tick, and two members that have just caught
+// up must not pass the lead back and forth.
 func (r *Replica) replaying() bool {
 	return r.applied+caughtUpEntries < r.termStart || r.rester.duty != applying && r.standing() != current
 }
@@ -192,7 +193,7 @@ func (r *Replica) followers() iter.Seq2[uint64, tracker.Progress] {
 	}
 }
 
-// hasHeir reports whether the replica leads a group that another member could lead.
+// hasHeir reports whether the replica leads a group that has another voter, or still has proposals to answer.
 func (r *Replica) hasHeir() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -30,8 +30,8 @@ func fromLeader(m *pb.Message) bool {
 	return m.GetType() == pb.MsgApp || m.GetType() == pb.MsgHeartbeat || m.GetType() == pb.MsgSnap
 }
 
-// lineageFor returns what a message must carry for its receiver to vet this leader. One that has restarted drops
-// the leader's messages until it can, and so falls silent.
+// lineageFor returns the leader's lineage if the receiver of m may need it for vet, and otherwise nil. A follower that
+// has restarted drops the leader's messages until it has the lineage, so heartbeats to a silent follower carry it too.
 func (r *Replica) lineageFor(m *pb.Message) durable.Lineage {
 	peer := r.peers.said(m.GetTo())
 	if fromLeader(m) && (peer.following != r.following || m.GetType() == pb.MsgHeartbeat && r.peers.quietFor(m.GetTo()) > silentTicks) {

@@ -62,8 +62,7 @@ func (s *slot) cachedBytes() int64 {
 	return int64(len(s.data))
 }
 
-// raftLog is the index of one replica's entries in the shared log. It holds an entry from the moment when
-// the write is queued.
+// raftLog indexes one replica's entries in the shared log. An entry is listed as soon as its write is queued.
 type raftLog struct {
 	readFor        uint64 // the last index when old entries were last asked for a follower
 	base, baseTerm uint64 // the entry before slots[0]
@@ -89,7 +88,7 @@ func (l *raftLog) put(index uint64, s slot) {
 	l.cached += s.cachedBytes()
 }
 
-// evict shrinks the cache, from among the entries up to a durable index.
+// evict drops the cached data of the oldest entries, up to the index durable, until at most limit bytes are cached.
 func (l *raftLog) evict(durable uint64, limit int64) {
 	for l.evicted = max(l.evicted, l.base); l.cached > limit && l.evicted < durable; {
 		l.evicted++
@@ -221,8 +220,8 @@ func (s *storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 	return entries, nil
 }
 
-// allowance returns how many bytes of committed entries may now go to a follower. Where there is no room, each new entry
-// lets twice its size go, so the follower gains however busy the leader is.
+// allowance returns how many bytes of committed entries may now go to a follower. When the node has no capacity to
+// spare, each new entry still allows twice its own size, so the follower catches up however busy the leader is.
 func (s *storage) allowance(now time.Duration, fromDisk bool) (bytes uint64) {
 	r := s.r
 	if last := r.log.last(); last != r.log.readFor {

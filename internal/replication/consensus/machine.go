@@ -45,9 +45,9 @@ func (r *Replica) Reopen() {
 	})
 }
 
-// Deviate may be called only by the machine's Apply. It asks whether the entry may have an outcome that a replay would not
-// repeat. That is allowed if the entry's proposer is waiting on this replica, since the entry was then never answered before. No
-// later entry is applied until a checkpoint covers it.
+// Deviate reports whether the entry being applied may have an outcome that a replay would not repeat. That is allowed
+// if its proposer is waiting on this replica, since the entry was then never answered before. After true, no later
+// entry is applied until a checkpoint covers this one. Only the machine's Apply may call it.
 func (r *Replica) Deviate() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -23,7 +23,8 @@ import (
 const (
 	// clearTimeout is how long a starting node waits for peers that do not answer.
 	clearTimeout = 4 * time.Second
-	// controlTimeout takes its place for control members that share no group with it, since reads must go on while control is down.
+	// controlTimeout replaces clearTimeout for control members that share no group with the node, since reads must go
+	// on while control is down.
 	controlTimeout = 300 * time.Millisecond
 	markAskTimeout = time.Second
 	markAskPause   = 100 * time.Millisecond
@@ -107,7 +108,7 @@ func (h *Host) writeWithMarks(entries []wal.Entry, notes []wal.Note, done func()
 	return h.write(entries, notes, done)
 }
 
-// takeUnsaved returns notes, which must reach the log before the lock is released.
+// takeUnsaved returns a note for each mark that has changed. The caller must write them before it releases the lock.
 func (m *marks) takeUnsaved() (notes []wal.Note) {
 	for _, id := range slices.Sorted(maps.Keys(m.unsaved)) {
 		notes = append(notes, durable.Note(fmt.Sprint(markKey, id), m.seen[id]))
@@ -122,7 +123,7 @@ func (h *Host) serveMark(_ string, id uint64) (cluster.Mark, error) {
 	return h.marks.seen[id], nil
 }
 
-// remembers reports whether the disk holds all that it held when a peer saw it at the mark.
+// remembers reports whether the disk still holds all that it held when a peer recorded the mark seen.
 func (m *marks) remembers(seen cluster.Mark) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()

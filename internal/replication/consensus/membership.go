@@ -41,8 +41,8 @@ func (c *memberChanges) propose(group *cluster.Group) {
 	}
 }
 
-// settledRevision returns the membership's revision, or 0 while most voters may not know that a removal is committed. They learn
-// that for good with any later entry, such as a new leader's first.
+// settledRevision returns the membership's revision, or 0 while most voters may not know that a removal is committed.
+// They learn that durably with any later entry, such as a new leader's first.
 func (c *memberChanges) settledRevision() uint64 {
 	r := c.r
 	if r.committed < c.confirmAt || len(r.conf().Former) > 0 {
@@ -67,7 +67,8 @@ func (c *memberChanges) withholds(m *pb.Message) bool {
 	return c.removes(m.GetTo(), m.GetCommit())
 }
 
-// removesLeader reports whether a leader was elected with its own removal in its log. For the same reason, it must then add nothing to that log.
+// removesLeader reports whether a leader was elected with its own removal in its log. It must then add nothing to that
+// log, for the reason given at withholds.
 func (c *memberChanges) removesLeader() bool { return c.removes(c.r.ID, c.r.termStart) }
 
 // removes reports whether a pending change up to an index removes a member, other than by an exchange.

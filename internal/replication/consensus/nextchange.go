@@ -85,7 +85,7 @@ type fitness int
 const (
 	ended   fitness = iota // its disk is lost, or its node runs the newcomer in its place
 	absent                 // it is silent or stuck
-	cramped                // its disk brims
+	cramped                // its disk is brimming
 	working
 )
 

@@ -31,7 +31,8 @@ type diskState interface {
 type heard struct {
 	remark
 	at uint64
-	// distance is the least age that its messages have lately had, and heldUp how much older the last one was, until that is reported.
+	// distance is the shortest transit time that the peer's messages have lately had. heldUp is how much longer the
+	// last one took, until takeQueued clears it.
 	distance, heldUp time.Duration
 }
 
@@ -39,7 +40,7 @@ func newPeers(self uint64, control bool, node diskState) peers {
 	return peers{self: self, control: control, node: node, heard: map[uint64]heard{}, ackedAt: map[uint64]uint64{}, broken: map[uint64]bool{}}
 }
 
-// hear takes a message that was sent some time ago, and returns how long it was held up on its way.
+// hear records the remark of a message that was sent age ago, and returns how much longer than usual the message took.
 func (p *peers) hear(from uint64, a remark, age time.Duration) time.Duration {
 	const creep = 100 * time.Microsecond // a tick, since routes and the beat change
 	distance := age
@@ -51,7 +52,8 @@ func (p *peers) hear(from uint64, a remark, age time.Duration) time.Duration {
 	return p.heard[from].heldUp
 }
 
-// takeQueued returns the queued of a remark to a peer.
+// takeQueued returns how long a peer's last message was held up, for remark.queued. It then returns 0 until the next
+// message.
 func (p *peers) takeQueued(id uint64) time.Duration {
 	last := p.heard[id]
 	if last.heldUp > 0 {
@@ -110,10 +112,11 @@ func (p *peers) room(id uint64) room {
 	return p.heard[id].room
 }
 
-// brims reports whether a member of a data group is so short of room that it may be left out. Control's entries take next to none.
+// brims reports whether a member's disk is brimming, so that its group may stop sending it entries. It is always false
+// in the control group, whose entries take almost no space.
 func (p *peers) brims(id uint64) bool { return !p.control && p.room(id) == brimming }
 
-// paralysed reports whether a leader keeps its majority only by members that are stuck.
+// paralysed reports whether some voter's log is stuck, and the members that can still log are not a majority.
 func (p *peers) paralysed(members durable.Membership) bool {
 	return !members.Majority(p.logs) && slices.ContainsFunc(members.Voting(), p.stuck)
 }
@@ -129,8 +132,8 @@ func (p *peers) manageWithout(voters []uint64, leaver uint64) bool {
 	return 2*able > len(voters)-1
 }
 
-// cover returns, for a leader of some standing, the standing that a majority of the voters has without one of them. bereaved
-// says that such a majority would be current if its silent members counted.
+// cover returns the best standing that a majority of the voters reaches when the voter without is left out. own is the
+// leader's standing. bereaved says that this majority is not current, but would be if its silent members counted.
 func (p *peers) cover(voters []uint64, without uint64, own standing) (cover standing, bereaved bool) {
 	count, silent := [current + 1]int{}, 0
 	for _, id := range voters {
@@ -157,7 +160,7 @@ func (p *peers) cover(voters []uint64, without uint64, own standing) (cover stan
 // sought reports whether a caller has just asked a peer who leads.
 func (p *peers) sought(id uint64) bool { return p.heard[id].sought && !p.silent(id) }
 
-// worstCrowding returns how short of memory the worst off of the peers that answer is.
+// worstCrowding returns the highest Crowding among the peers that are not silent.
 func (p *peers) worstCrowding() (worst Crowding) {
 	for id, a := range p.heard {
 		if !p.silent(id) {
@@ -167,9 +170,9 @@ func (p *peers) worstCrowding() (worst Crowding) {
 	return worst
 }
 
-// needless reports whether a message only asks after a data group's follower that has just acknowledged entries, which
-// showed each side that the other is there. That is a heartbeat that confirms no read, or the empty append that the library
-// sends for each answer to a heartbeat while entries are on their way.
+// needless reports whether a message to a data group's follower can be dropped, because that follower has just
+// acknowledged entries and so both sides know that the other is alive. It applies to a heartbeat that confirms no read,
+// and to the empty append that the library sends for each answer to a heartbeat while entries are on their way.
 func (p *peers) needless(m *pb.Message) bool {
 	asking := m.GetType() == pb.MsgHeartbeat && len(m.Context) == 0 || m.GetType() == pb.MsgApp && len(m.Entries) == 0
 	at, ever := p.ackedAt[m.GetTo()]

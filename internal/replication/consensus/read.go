@@ -10,7 +10,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-// shareWait is how long a crowded leader's read waits for company, which spares it two messages.
+// shareWait is how long a busy leader's read waits to share a round with an entry or other reads, which saves two
+// messages.
 const shareWait = 15 * time.Millisecond
 
 // Read returns the machine once it has applied all that was acknowledged before the call.
@@ -75,7 +76,7 @@ func (r *Replica) confirm(round, term uint64, deadline sched.Deadline) error {
 	return nil
 }
 
-// ShareRounds has the leader's reads wait for up to shareWait for an entry or for other reads, for the next moments.
+// ShareRounds makes the leader's reads, during the next three ticks, wait up to shareWait to share a round.
 func (r *Replica) ShareRounds() {
 	const ticks = 3
 	r.locked(func() { r.rounds.sharingUntil = r.ticks + ticks })

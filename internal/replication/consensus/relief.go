@@ -1,9 +1,11 @@
 package consensus
 
-// A node that leads more than its processor can bear has not failed, and another that took all its groups would do no better.
-// That is common while a peer is dead. So it passes on one group at a time, and only to a member that is at ease. If that member
-// rests, the leader's remarks rouse it first. A node that other programs rob of its processor has no overload to pass on, so
-// there any member will do that is neither busy nor late. A leader whose link is choked seeks relief too, if no member that is awake can take over.
+// Relief moves groups off a node that leads more than its processor can bear, which is common while a peer is dead. A
+// node that took all those groups would do no better, so the node passes on one group at a time, and only to a member
+// that is at ease. If that member rests, the leader's remarks rouse it first.
+//
+// If other programs take the node's processor, its own load is not the trouble, so any member that is neither busy nor
+// late will do. A leader whose link is choked also seeks relief, if no member that is awake can take over.
 
 const (
 	// A leader needs relief after reliefTicks late ticks in a row, or later if more than one tick in about lateWeight is late.
@@ -40,7 +42,8 @@ func easeOf(in symptoms, health nodeHealth) ease {
 	return occupied
 }
 
-// relief is the state machine of a leader's need of it. It reads no clock and takes no lock, and the zero relief is not needed.
+// relief is the state machine that decides whether a leader needs relief. It reads no clock and takes no lock. The zero
+// value needs none.
 type relief struct {
 	score int // rises in a late tick and falls in any other
 	due   bool

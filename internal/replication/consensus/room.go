@@ -13,13 +13,13 @@ import (
 // that none of this needs control. A group refuses points once most of its members are full. If it goes on without a
 // full member, that one gets no more entries once half of its reserve is gone, and later copies a checkpoint that fits.
 
-// room is how much of its reserve a disk has left.
+// room says how full a disk is, compared with the reserve of space that it should keep free.
 type room uint64
 
 const (
 	roomy    room = iota
-	full          // only the reserve
-	brimming      // under half of it
+	full          // only the reserve is free
+	brimming      // under half of the reserve is free
 )
 
 // space returns the size of the node's disk, and what is free of it. Both are 0 if they are unknown.
@@ -31,7 +31,8 @@ func (h *Host) space() cluster.Usage {
 	return cluster.Usage{DiskFree: free, DiskTotal: total}
 }
 
-// spaceLoop has a task of its own, since a disk that hangs may not answer.
+// spaceLoop measures the disk's free space at each tick. It has a task of its own, since a disk that hangs may not
+// answer.
 func (h *Host) spaceLoop() {
 	for ; ; sched.Sleep(h.Runtime, tickInterval) {
 		usage, left := h.space(), roomy
@@ -53,8 +54,9 @@ func (h *Host) fits(bytes int, keepFree float64, whole int64) bool {
 	return usage.DiskTotal == 0 || usage.DiskFree-int64(bytes) >= min(int64(keepFree*float64(usage.Reserve())), whole)
 }
 
-// takes reports whether a disk that brims has room for the entries of a message, and for the backlog that they begin. A group that
-// comes to need such a member sends it all that it was spared. Taking a part of that would help no one.
+// takes reports whether a brimming disk has room for the entries of m, and for the estimated backlog behind them. A
+// group that needs such a member again sends it all that it has missed, and taking only a part of that would be
+// useless.
 func (h *Host) takes(m *pb.Message) bool {
 	const keptPart = 64 // of the reserve, unless the backlog is smaller
 	if m.GetType() != pb.MsgApp || len(m.Entries) == 0 {

@@ -54,7 +54,8 @@ func (h *Host) member(id timeline.GroupID) *cluster.Member {
 	return nil
 }
 
-// dismiss ends replicas that the view no longer names. It sets aside all that their groups do not vouch for.
+// dismiss stops replicas that the view no longer names. It deletes those whose groups are known to hold all their
+// entries, and sets the others aside.
 func (h *Host) dismiss(replicas []*Replica, view *cluster.View) {
 	if len(replicas) == 0 {
 		return

@@ -26,7 +26,7 @@ type rounds struct {
 
 	ledRound, ledTerm    uint64 // the last round that confirmed this replica as the leader, and in which term
 	quickest, quickestAt uint64 // the follower whose answer last ended a round, and when
-	sharingUntil         uint64 // until then a leader's reads wait for company
+	sharingUntil         uint64 // until this tick a leader's reads wait to share a round
 }
 
 // want returns the round that will serve a read that arrives now.
@@ -88,8 +88,8 @@ func (s *rounds) confirms(round, term uint64) bool { return s.ledTerm == term &&
 
 func (s *rounds) endedBy(follower, now uint64) { s.quickest, s.quickestAt = follower, now }
 
-// spares reports whether a message asks a second follower to confirm a read, and need not be sent. The quickest one makes a
-// majority of three, and the others are asked again with the next tick.
+// spares reports whether m can be dropped because it asks a second follower to confirm a read. With three voters, the
+// leader and its quickest follower are a majority. The others are asked again from the next tick.
 func (s *rounds) spares(m *pb.Message, now uint64, members durable.Membership) bool {
 	return m.GetType() == pb.MsgHeartbeat && len(m.Context) > 0 && s.quickest != 0 && s.quickestAt == now &&
 		m.GetTo() != s.quickest && len(members.Voting()) <= 3

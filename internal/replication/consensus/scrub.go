@@ -28,7 +28,7 @@ func (h *Host) scrubLoop() {
 	}
 }
 
-// pacer is a writer that takes its time, and then waits for its job's next slice.
+// pacer is a writer that discards data at scrubBytesPerSecond, and waits for its job's next slice after each write.
 type pacer struct {
 	rt  sched.Runtime
 	job *sched.Job

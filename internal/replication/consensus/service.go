@@ -18,7 +18,7 @@ const (
 	urgentDelay            = 450 * time.Millisecond
 	// One member does far better than another if the other's delay is delayRatio times its own.
 	delayRatio = 3
-	// Entries that the gate has held back for a follower are answered within heldTicks.
+	// Writes that the gate has held back for a slow follower are assumed to be answered within heldTicks.
 	heldTicks = 3
 	// A leader is missed if callers ask its followers for it, and no call has reached its node for uncalledTicks.
 	uncalledTicks = 3
@@ -37,7 +37,8 @@ const (
 // service is the state machine that judges a leader. It reads no clock and takes no lock, and the zero service is prompt.
 type service struct {
 	score int // rises in a late tick and falls in any other, from 0 to lateTicks
-	// misses does the same for the ticks in which the leader was missed, up to urgentTicks. One may come of a caller's last question.
+	// misses rises in a tick in which the leader was missed and falls in any other, from 0 to urgentTicks. A single
+	// miss proves nothing, since a caller's last question can cause it.
 	misses int
 }
 

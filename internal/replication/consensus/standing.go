@@ -27,7 +27,8 @@ const (
 	current                 // it could serve at once
 )
 
-// remark is what a replica says of itself with each Raft message.
+// remark is the status that a replica attaches to each Raft message. Some fields are set only by a leader, and some
+// only by a follower.
 type remark struct {
 	standing standing
 	delay    time.Duration // how long callers would wait if the sender led
@@ -35,23 +36,23 @@ type remark struct {
 	cover standing
 	// bereaved, from a leader, says that a majority is current without the receiver only if its silent members count.
 	bereaved bool
-	room     room     // from a follower, its disk's
-	stuck    bool     // from a follower, its log is
-	crowding Crowding // from a follower
+	room     room     // from a follower, how full its disk is
+	stuck    bool     // from a follower, its log takes no writes
+	crowding Crowding // from a follower, how short of memory its node is
 	sought   bool     // from a follower, a caller has just asked it who leads
 	willing  bool     // from a follower, it would take the lead, if only to pass it on
 	isolated bool     // from a leader, it has not heard a majority lately
 	bulk     uint64   // from a leader, the size of its machine
 	saved    uint64   // the index of the sender's checkpoint
-	tally    uint64   // the sender's, which a resting replica takes as its own
-	round    uint64   // from a leader, its gate's; from a follower, the last that it has heard from that leader
+	tally    uint64   // the sender's tally, which a resting replica takes as its own
+	round    uint64   // the round of the leader's gate; a follower repeats the last that it has heard
 	// following is the id of the last leadership that the sender led or vetted. A leader adds its lineage where needed.
 	following uint64
 	lineage   durable.Lineage
 	// queued is how long the receiver's last message was held up on its way, rounded up to a millisecond. It is 0 if that has been said already.
 	queued      time.Duration
-	needsRelief bool // from a leader
-	atEase      bool // from a follower, its node is
+	needsRelief bool // from a leader, it wants to pass the group on; see relief.go
+	atEase      bool // from a follower, its node could lead another group
 }
 
 // disabled reports whether the replica could not serve even after a replay.
@@ -79,7 +80,7 @@ func (h *commitHistory) ago(now, ticks uint64) uint64 {
 	return h[(now+uint64(len(h))-ticks)%uint64(len(h))]
 }
 
-// age returns at how many of the last ticks, up to lagTicks, more than an index was committed.
+// age returns for how many ticks, up to lagTicks, the commit index has been above index.
 func (h *commitHistory) age(now, index uint64) (ticks int) {
 	for ticks < lagTicks && h.ago(now, uint64(ticks)) > index {
 		ticks++
@@ -95,7 +96,8 @@ func (r *Replica) lags(index uint64) bool {
 // groupCommit returns the highest index that the replica knows to be committed.
 func (r *Replica) groupCommit() uint64 { return max(r.hard.Commit, r.leaderCommit) }
 
-// caughtUp reports whether the replica is all that its group needs of it.
+// caughtUp reports whether the replica is a healthy, proven voter that keeps up with its leader. A replica that is
+// excused from applying need only keep up in its log.
 func (r *Replica) caughtUp() bool {
 	switch {
 	case r.leader == 0 || r.applier.unopened || r.Files.folder.HasDamage() || !r.isVoter(r.ID) || r.host.stuck.Load() || r.peers.brims(r.ID):

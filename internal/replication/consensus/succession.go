@@ -28,19 +28,20 @@ const (
 	turnRounds = 3
 )
 
-// faith is what a follower makes of its leader.
+// faith says how sure a follower is that its leader is alive.
 type faith int
 
 const (
 	leaderless faith = iota // it has followed no leader in its term
 	trusting
-	doubting // it holds no candidate to the leader
-	bereft   // it also stands for election itself
+	doubting // it will vote for another candidate
+	bereft   // it has lost the leader, and stands for election itself
 )
 
-// succession is the state machine of a follower's faith. It reads no clock and takes no lock. Times are in ticks.
+// succession is the state machine that decides when a follower gives up on its leader and stands for election. It reads
+// no clock and takes no lock. Times are in ticks.
 type succession struct {
-	leader, term uint64 // the last that it heard from, and in which term
+	leader, term uint64 // the last leader that it heard from, and that leader's term
 	lostAt       uint64 // when that leader is or was lost, unless it is heard again
 	unrest       unrest
 }
@@ -66,7 +67,8 @@ func (u unrest) with(term, now uint64) unrest {
 // doublings returns how often a follower's patience is doubled.
 func (u unrest) doublings() int { return min(max(u.terms-calmTerms, 0), mostDoublings) }
 
-// hear notes a message from the leader of a term. If the message shows that leader to be out of touch, a better one must come within a tick.
+// hear notes a message from the leader of a term, and restarts the wait for the next. If outOfTouch says that the
+// leader is isolated or choked, the leader is lost unless a healthy message comes within a tick.
 func (s *succession) hear(leader, term, now uint64, outOfTouch bool) {
 	s.unrest = s.unrest.with(term, now)
 	if outOfTouch && term == s.term {
@@ -132,8 +134,8 @@ func (h *Host) lostTouch(addr string) {
 	}
 }
 
-// weigh tells the succession of a message before the library gets it. It reports whether the replica should then stand without waiting
-// for its turn, because the message is from a candidate whose log is shorter.
+// weigh shows a message to the succession before the library gets it. It reports whether the replica should then stand
+// for election without waiting for its turn, because the message is from a candidate whose log is shorter.
 func (r *Replica) weigh(m *pb.Message, a remark, age time.Duration) (stand bool) {
 	if fromLeader(m) && m.GetTerm() >= r.hard.Term {
 		// A leader whose link is choked cannot hand over, since that message would queue behind all the others.

@@ -21,7 +21,8 @@ import (
 // tailPause is the wait after a failure to keep a tail.
 const tailPause = 5 * time.Second
 
-// mustKeepTail reports whether the replica may not follow a leader yet, and sees to it that it soon may.
+// mustKeepTail reports whether the replica must set its tail aside before it follows a leader. If so, it starts that in
+// the background.
 func (r *Replica) mustKeepTail(m *pb.Message, leader durable.Lineage) bool {
 	h, last := r.host, r.lineage.Stamp(r.log.last())
 	if r.Group == cluster.ControlGroup || leader.Allows(last) {
@@ -51,7 +52,8 @@ func (r *Replica) mustKeepTail(m *pb.Message, leader durable.Lineage) bool {
 	return true
 }
 
-// keepTail leaves it to the leader's next message to bring another attempt.
+// keepTail stores the tail as a copy in the quarantine. If that fails, the leader's next message causes another
+// attempt.
 func (r *Replica) keepTail(record quarantine.Record, tail []slot) {
 	for i, s := range tail {
 		data, ok := r.storage.load(s)

@@ -27,7 +27,8 @@ func (r *Replica) SaveIfIdle() {
 // NextLogSegment returns a number above those of the segments that the node's log has written so far.
 func (h *Host) NextLogSegment() uint64 { return h.wal.Segment() + 1 }
 
-// ForgetLog is wal.Log.Forget.
+// ForgetLog calls wal.Log.Forget. If the segments are not yet forgotten, it ends the current one so that a later call
+// can succeed.
 func (h *Host) ForgetLog(below uint64) (forgotten bool, err error) {
 	if forgotten, err = h.wal.Forget(below); !forgotten {
 		h.writeAndWait() // An idle log would never end its segment.

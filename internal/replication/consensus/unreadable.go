@@ -23,7 +23,7 @@ import (
 // fails, or does not start, and control replaces it like a dead one.
 
 const (
-	// unreadablePatience is how long a read error has to pass by itself.
+	// unreadablePatience is how long the node waits for a read error to go away by itself.
 	unreadablePatience = 5 * time.Second
 	// The folders are checked once in folderPause, and once in retryPause while one fails.
 	folderPause = 5 * time.Second

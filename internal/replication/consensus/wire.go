@@ -85,7 +85,7 @@ func (f *frame) add(group timeline.GroupID, m *pb.Message, a remark) {
 	}
 }
 
-// word packs what only a leader says with what only a follower does.
+// word packs the remark's flags and small fields into one number.
 func (a remark) word() uint64 {
 	return flag(a.bereaved) | flag(a.stuck)<<1 | uint64(a.room)<<2 | uint64(a.crowding)<<4 | flag(a.sought)<<6 |
 		flag(a.willing)<<7 | flag(a.isolated)<<8 | flag(a.needsRelief)<<9 | flag(a.atEase)<<10 | a.bulk<<11
@@ -150,7 +150,7 @@ func readFrame(data []byte, noteMark func(cluster.Mark), take func(timeline.Grou
 type outbox struct {
 	mu     sync.Mutex
 	frames []frame
-	held   int // by calls of Together
+	held   int // how many calls of Together are delaying the flush
 }
 
 // Together runs work, which must not block, and then sends what the replicas have made in one frame for each peer.

@@ -35,7 +35,7 @@ type Floors struct {
 	Final int64 `json:",omitempty"`
 }
 
-// Max returns the higher of each.
+// Max returns the higher Floor and the higher Final of the two.
 func (f Floors) Max(other Floors) Floors {
 	return Floors{max(f.Floor, other.Floor), max(f.Final, other.Final)}
 }
@@ -44,7 +44,7 @@ func (f Floors) Max(other Floors) Floors {
 type Leadership struct {
 	ID, Term uint64
 	First    uint64 // the index of its first entry
-	// Floors are the machine's when the leadership began, or 0 until that entry has been applied.
+	// Floors are the machine's floors when the leadership began, or 0 until its first entry has been applied.
 	Floors
 }
 
@@ -124,7 +124,7 @@ func (l Lineage) Denies(s cluster.Stamp) bool {
 	return !l.Allows(s) && l.Stamp(s.Index).Leadership != forgotten
 }
 
-// Put returns the lineage of the log once it has an entry, and nothing after it.
+// Put returns the lineage of the log after e has replaced all entries from its index on.
 func (l Lineage) Put(e wal.Entry) Lineage {
 	l = l.UpTo(e.Index - 1)
 	if e.Type != EntryLeadership || len(e.Data) != 8 {

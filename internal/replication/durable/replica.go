@@ -64,7 +64,7 @@ func (m Membership) VotesOut(id uint64) bool {
 	return slices.Contains(m.Outgoing, id) && !slices.Contains(m.Voters, id)
 }
 
-// Voting returns all who have a vote. The caller must not change it.
+// Voting returns the voters, including outgoing ones. The caller must not change the result.
 func (m Membership) Voting() []uint64 {
 	voting := slices.Clip(m.Voters)
 	for _, id := range m.Outgoing {
@@ -78,7 +78,8 @@ func (m Membership) Voting() []uint64 {
 // All returns those who have a vote, and then the learners.
 func (m Membership) All() []uint64 { return slices.Concat(m.Voting(), m.Learners) }
 
-// Majority reports whether the members that count are enough for a decision.
+// Majority reports whether counts holds for a majority of the voters and, during an exchange, of the outgoing voters
+// too.
 func (m Membership) Majority(counts func(id uint64) bool) bool {
 	return cluster.Majority(m.Voters, m.Outgoing, counts)
 }

@@ -23,7 +23,8 @@ const (
 	// use it all.
 	minAttempt         = time.Second
 	minRetry, maxRetry = 2 * time.Millisecond, 50 * time.Millisecond
-	// A write is large, so once members that know no leader have refused it blindResends times, questions go in its place.
+	// A write is costly to send. So after blindResends refusals by members that know no leader, the caller asks who
+	// leads before each further attempt.
 	blindResends = 3
 
 	groupCallVersion = 2
@@ -53,8 +54,8 @@ type Caller struct {
 	restraint restraint
 
 	scoutTurn atomic.Int64     // the place among the other routers of the last that was asked to scout
-	spare     *sched.Semaphore // bytes of the writes that this node passes on for others
-	pages     *sched.Semaphore // the pages that it passes on
+	spare     *sched.Semaphore // limits the bytes of the writes that this node passes on for others
+	pages     *sched.Semaphore // limits the pages that it passes on for others
 }
 
 // New returns a Caller, which also makes attempts for other routers.
@@ -124,9 +125,9 @@ func appendHead(to []byte, group timeline.GroupID, lastAck cluster.LastAck, doub
 // hold one of those attempts, and DoubtFrom returns an index before which that log is the same as the leader's.
 func DoubtFrom(request []byte) uint64 { return binary.LittleEndian.Uint64(request[doubtAt:]) }
 
-// Doubted corrects the answer to a write of which an earlier attempt went unanswered. That attempt may have
-// stored the points, so no refusal may say that it did not. Even one that conflicts here may be in a log that a rollback brings back.
-// The proven outcomes stay as they are.
+// Doubted corrects the answer to a write of which an earlier attempt went unanswered. That attempt may have stored the
+// points, so each refusal becomes an unknown outcome, unless it is listed in proven. Even a point that conflicts here
+// may be in a log that a rollback brings back.
 func Doubted(reply []byte, err error, proven ...point.Outcome) ([]byte, error) {
 	if code := rpc.CodeOf(err); code == rpc.Overloaded || code == rpc.Unsure {
 		return nil, rpc.Errorf(rpc.Failed, "one attempt went unanswered, and the next was refused: %v", err)

@@ -16,7 +16,7 @@ const (
 	// A leader is reported as slow only after leastLong long waits. Among many stores each gets few
 	// calls, and one lost packet would decide its average.
 	leastLong = 3
-	// unanswered is the least that a write with no answer counts for.
+	// unanswered is the least wait that is recorded for a write with no answer.
 	unanswered = time.Second
 	// The ways to a store are no longer tried once no call has wanted it for detourFor.
 	detourFor = 10 * time.Second
@@ -36,7 +36,7 @@ const (
 // peer is all that this node knows of one store.
 type peer struct {
 	route  route
-	tended bool          // a task tries the ways to it
+	tended bool          // a task is scouting the routes to the store
 	via    string        // the other router's address, which is set exactly while the route is detoured
 	usedAt time.Duration // when a call last wanted a route other than direct
 	timing
@@ -98,15 +98,15 @@ func (h *PeerHealth) beginScouting(addr string, now time.Duration) bool {
 	return true
 }
 
-// ways are those by which a store has answered in one round.
+// ways lists the routes by which a store has answered in one round of scouting.
 type ways struct {
 	main    bool     // this node's own main lane
 	noBulk  bool     // its bulk lane is cut, as far as can be told
 	routers []string // best first
 }
 
-// scouted takes the outcome of a round. If the store answered by no way, a detour stays. It returns the route, and the router
-// that calls now go through or "".
+// scouted records the outcome of a round, and returns the route and the router that calls now go through, or "". If the
+// store answered by no route, an existing detour is kept.
 func (h *PeerHealth) scouted(addr string, by ways, now time.Duration) (_ route, via string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()

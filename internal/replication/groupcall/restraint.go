@@ -33,7 +33,7 @@ const (
 	errands
 )
 
-// restraint rations the messages to each store. It reads no clock.
+// restraint limits the rate at which this router sends each errand to each store. It reads no clock.
 type restraint struct {
 	mu       sync.Mutex
 	revision uint64
@@ -41,7 +41,7 @@ type restraint struct {
 	turns    map[string]*[errands]sched.Pacer // by address
 }
 
-// routersIn returns how many routers share a store's attention.
+// routersIn returns how many routers are up, and at least 1.
 func (r *restraint) routersIn(view *cluster.View) int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -71,8 +71,9 @@ func (r *restraint) allows(view *cluster.View, addr string, kind errand, now tim
 	return booked
 }
 
-// awaitTurn returns nil once an attempt may go to a member. While the group has refused more lately than it has shown a leader,
-// only a few attempts do, and the others wait for what those and the questions find.
+// awaitTurn returns nil once an attempt may go to the member at addr. If the group's last refusal is newer than its
+// last confirmed leader, attempts are rationed. Those that wait get NotLeader when another leader is found or the
+// deadline passes.
 func (c *Caller) awaitTurn(group timeline.GroupID, addr string, kind errand, deadline sched.Deadline) error {
 	for began := c.rt.Elapsed(); ; sched.Sleep(c.rt, min(reviewPause, deadline.Left())) {
 		switch known := c.groups.get(group); {

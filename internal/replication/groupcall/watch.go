@@ -30,7 +30,7 @@ const (
 	reviewPause = 20 * time.Millisecond
 )
 
-// watch follows one attempt.
+// watch monitors one attempt at a call while it waits for its answer.
 type watch struct {
 	c       *Caller
 	group   timeline.GroupID
@@ -45,7 +45,7 @@ func (c *Caller) watch(group timeline.GroupID, addr string, kind rpc.Kind) watch
 	return watch{c: c, group: group, addr: addr, kind: kind, began: c.rt.Elapsed()}
 }
 
-// review is the attempt's rpc.Review.
+// review is the attempt's rpc.Review. It returns the time until the next review, or 0 to withdraw the attempt.
 func (w *watch) review(waited time.Duration) time.Duration {
 	c := w.c
 	unheard := c.health.unheard(w.addr)
@@ -84,7 +84,8 @@ func (w *watch) rerouted(now time.Duration) bool {
 	return via != w.via || way == narrow && w.kind == rpc.KindQuery
 }
 
-// end takes the attempt's outcome. A link that refuses calls at once leaves no time for reviews.
+// end asks the other members if the attempt failed as Unavailable, since a link that refuses calls at once leaves no
+// time for reviews.
 func (w *watch) end(err error) {
 	if rpc.CodeOf(err) == rpc.Unavailable {
 		w.c.silence.missedAt.Store(int64(w.c.rt.Elapsed()))
@@ -151,8 +152,9 @@ func (q *questions) take(now time.Duration) bool {
 	return true
 }
 
-// ask has a member say who leads, in the background, unless it has just been asked. Only the doubted member can vouch for itself,
-// and likewise one that is unheard, since followers go on naming a leader for some time after it has failed.
+// ask asks a member who leads, in the background, unless it has just been asked. An answer that names the doubted
+// member or an unheard one counts only if it comes from that member itself, since followers go on naming a leader for
+// some time after it has failed.
 func (c *Caller) ask(group timeline.GroupID, member, doubted string) {
 	var due bool
 	view, now := c.view.View(), c.rt.Elapsed()

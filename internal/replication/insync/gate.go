@@ -11,20 +11,19 @@ import (
 // refreshTicks is how often a record is stored again, for a witness that has missed or lost it.
 const refreshTicks = 50
 
-// Gate stands between the acknowledgments that come to one leadership and Raft, and so decides what Raft may commit. It reads
-// no clock and takes no lock. These always hold:
-//
-//   - It passes on no acknowledgment of an entry that a member for which it waits has yet to log.
-//   - It waits for every member that a record may name: at first for all voters, and then for those in its last stored record and
-//     in any since.
+// Gate filters the acknowledgments that one leadership gets before Raft sees them, and so decides what Raft may commit.
+// It reads no clock and takes no lock. These always hold:
+//   - It passes on no acknowledgment of an entry until every member that it waits for has logged that entry.
+//   - It waits for every member that a record may name: at first for all voters, and then for those in its last stored
+//     record and in any since.
 //   - A record names only members that have logged all that may be committed.
-//   - Once it stops waiting for a member, it counts only acknowledgments that were sent after that. An earlier one may be from a
-//     member that has since returned on an old disk, and read the record before this one.
+//   - Once it stops waiting for a member, a new round begins, and it counts only acknowledgments that were sent after
+//     that. An earlier one may be from a member that has since returned on an old disk, and read the previous record.
 type Gate struct {
 	self, term uint64
 	first      uint64 // the index of the leadership's first entry
 	members    []*member
-	waits      []uint64 // in order
+	waits      []uint64 // the sorted ids of the members that the gate waits for
 
 	open    uint64 // acknowledgments pass up to this index
 	round   uint64 // counts the times that it has stopped waiting for a member
@@ -32,17 +31,17 @@ type Gate struct {
 
 	pace
 
-	record   witness.Record // the last that it began
+	record   witness.Record // the last record that the gate began to store
 	stored   bool
 	sending  bool
 	sendAt   uint64 // the tick in which to send it again
-	failures int    // in a row
+	failures int    // how many attempts in a row have failed to store a record
 }
 
 type member struct {
 	id     uint64
-	logged uint64 // by any acknowledgment
-	fresh  uint64 // by those of the present round
+	logged uint64 // the highest index that the member has acknowledged
+	fresh  uint64 // the highest that it has acknowledged in the present round
 	passed uint64 // what Raft has been told
 
 	penalty   int  // see latePenalty
@@ -50,7 +49,7 @@ type member struct {
 	absentFor int  // ticks
 }
 
-// NewGate returns the gate of a leader whose first entry has an index.
+// NewGate returns the gate of the leader self, whose first entry in term has the index first.
 func NewGate(self, term, first uint64, members Memberships) *Gate {
 	g := &Gate{self: self, term: term, first: first, open: first - 1, settled: first - 1}
 	if len(members.Witnesses()) > 0 {

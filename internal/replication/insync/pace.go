@@ -7,8 +7,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
 )
 
-// This file decides which members a gate wants in sync. Any choice is safe. A member that is in holds up writes while it lags, and one
-// that is out cannot prove its peers whole. All times are in ticks.
+// This file decides which members a gate wants in sync. Any choice is safe. An in-sync member holds up writes while it
+// lags, and any other member cannot help the witnesses to prove a restarted peer. All times are in ticks.
 
 const (
 	// A member is late if it lacks an entry that a majority had a tick ago, and the gate then goes on without it. It earns a penalty

@@ -12,8 +12,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
-// A replica that starts supposes that its own disk is the old one, and so that all others are sound. If it is wrong, the proof
-// costs it only time. So the peers that it asks need no proofs of their own.
+// A replica that starts assumes that its own disk is the one old disk, and so that all others are sound. If its disk is
+// not old, the proof only costs time. So the peers that it asks need no proofs of their own.
 
 // Position is the end of a log.
 type Position struct{ Term, Index uint64 }
@@ -39,7 +39,8 @@ type Question struct {
 
 // Answer is what a replica says of itself.
 type Answer struct {
-	// Lost is set in place of all the rest by a node that has lost the replica, or set it aside. That is then the one bad disk.
+	// Lost says that the node has lost the replica or set it aside, and that no other field is set. That node is then
+	// taken to have the group's one bad disk.
 	Lost    bool `json:",omitempty"`
 	Term    uint64
 	Log     Position
@@ -63,8 +64,8 @@ type inquiry struct {
 	answers map[uint64]Answer // by replica
 }
 
-// Prove makes one attempt to find a proof for a replica that would give the answer own. Without one, it returns the voters
-// that did not answer. It takes the first proof that it finds, unless it is to be thorough and look for the one that asks least.
+// Prove makes one attempt to find a proof for the replica that own describes. It also returns the voters that did not
+// answer. It takes the first proof that it finds or, if thorough is set, the one that demands the shortest log.
 func (c Caller) Prove(own Answer, timeout time.Duration, thorough bool) (proof Proof, silent []uint64, found bool) {
 	q := c.ask(own, own.Places, timeout, inquiry.settled)
 	if places := q.places(); len(places) > len(own.Places) && !q.settled() {
@@ -172,7 +173,8 @@ func (q inquiry) silent() []uint64 {
 	return those(needed, func(id uint64) bool { return id != q.self && !q.answered(id) })
 }
 
-// allAnswered reports whether every other voter has. Whatever the replica voted for or acknowledged came from one of them.
+// allAnswered reports whether every other voter has answered. Whatever the replica voted for or acknowledged came from
+// one of them.
 func (q inquiry) allAnswered() bool { return len(q.newest().Members) > 0 && len(q.silent()) == 0 }
 
 // neverVoted reports whether a leader and a majority show that the replica has never had a vote, so that nothing rests on it.
@@ -185,7 +187,8 @@ func (q inquiry) neverVoted() bool {
 	})
 }
 
-// settled reports whether no further answer is needed. A lone voter hears out whomever it can ask, since its group may have grown.
+// settled reports whether no further answer is needed. A lone voter waits for all answers, since its group may have
+// grown.
 func (q inquiry) settled() bool {
 	return q.allAnswered() && len(q.newest().Members.Voters()) > 1 || q.neverVoted()
 }
@@ -235,9 +238,10 @@ func covers(kept map[string]witness.State, members Memberships) bool {
 	})
 }
 
-// vouches reports whether the log of a peer that the record names bounds all that may depend on the replica self. The peer has
-// all that is committed. But entries that self acknowledged before it stopped may yet be committed. The peer has those too if it
-// is their leader, none are if self was, and they do not depend on self if the record names a majority without it.
+// vouches reports whether the log of peer, which the record names, covers every entry that may depend on the replica
+// self. The peer has all that is committed, but entries that self acknowledged before it stopped may be committed
+// later. That is harmless in three cases: the peer is the leader, and so has them; self was the leader, so none will
+// be; or the record names a majority without self.
 func vouches(record witness.Record, peer, self uint64, members Memberships) bool {
 	return members.all(func(m durable.Membership) bool {
 		others := m.Majority(func(id uint64) bool { return id != self && slices.Contains(record.InSync, id) })

@@ -13,7 +13,7 @@ const statusTimeout = 2 * time.Second
 // ErrNotFormed is the answer of a cluster that has no scheme yet.
 var ErrNotFormed = rpc.Errorf(rpc.Unavailable, "the cluster is not formed yet; run `wattshed init`")
 
-// Learn tells control of names that a router has met. This node's view may not show the result yet.
+// Learn tells control of the new names that a router has seen in points. This node's view may not show the result yet.
 func (a *Agent) Learn(seen cluster.Sighting, timeout time.Duration) error {
 	_, err := callControl[struct{}](a, rpc.KindLearn, timeout, seen)
 	return err

@@ -70,7 +70,7 @@ type Agent struct {
 	hearsay  hearsay
 	shutOut  shutOut
 	fresh    rounds
-	present  atomic.Int64 // from the last round
+	present  atomic.Int64 // control's Present, from the last round of Fresh
 }
 
 // viewRequest asks for what a view has beyond a position and a horizon, and lets the answer wait for that.

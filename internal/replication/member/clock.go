@@ -19,7 +19,8 @@ const (
 // Elapsed times.
 type reckoning struct {
 	origin int64 // cluster time at moment 0; 0 until a clock has come
-	// keptUntil is when origin gives way to control's earlier one, which is disputed. It is 0 while control's is no earlier.
+	// keptUntil is when the node will adopt disputed, an earlier origin that control publishes. It is 0 while control's
+	// origin is not earlier than this node's.
 	keptUntil time.Duration
 	disputed  int64
 
@@ -27,8 +28,8 @@ type reckoning struct {
 	steadySince time.Duration // since when the wall clock has not jumped
 }
 
-// hear takes a new clock from control. An earlier time counts only once it has run steadily for keepReckoning. A clock that
-// was proposed before control lost its leader comes long after, and must not make the node forget how long that was.
+// hear takes a new clock from control. A time well behind the reckoning is believed only once it has run steadily for
+// keepReckoning, because a clock that was proposed before control lost its leader may arrive long afterwards.
 func (r *reckoning) hear(c cluster.Clock, now time.Duration) {
 	origin := c.Time - int64(now)
 	steady := r.keptUntil != 0 && time.Duration(origin-r.disputed).Abs() < keepReckoning/2

@@ -25,7 +25,7 @@ const (
 
 var errNotPassed = rpc.Errorf(rpc.Failed, "the deputy could not pass the report on")
 
-// section is a node's place in one revision of the view.
+// section is a node's deputy and time of reporting, as of one revision of the view.
 type section struct {
 	revision uint64
 	deputy   string        // its address, or "" if the node has none

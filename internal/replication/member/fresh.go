@@ -43,7 +43,8 @@ type rounds struct {
 
 func never() bool { return false }
 
-// enter asks for a round, and returns what waits for it. That wait also ends if needless holds when finished changes.
+// enter asks for a round, and returns a function that waits for it. The wait also ends if needless holds when finished
+// changes.
 func (r *rounds) enter(rt sched.Runtime, gap time.Duration, call func() error) func(timeout time.Duration, needless func() bool) error {
 	r.mu.Lock()
 	round, idle := r.started+1, r.wanted == r.done

@@ -22,10 +22,10 @@ const (
 	lastPulses = 3
 )
 
-// hearsay is what a router has heard lately, and whom it is still waiting for.
+// hearsay holds the pledges that a router has lately gathered, and its unanswered requests for more.
 type hearsay struct {
 	mu      sync.Mutex
-	share   map[string]cluster.Pledge // of its own stores, for the other routers
+	share   map[string]cluster.Pledge // the pledges of its own share of the stores, for the other routers
 	arrived map[string]cluster.Pledge // not yet used to extend the view
 	asking  map[string]bool           // the calls that are open
 	changed sched.Watch

@@ -93,7 +93,7 @@ func (a Admin) Retire(name string) error { return order(a, rpc.KindRetire, name)
 // Reinstate undoes Retire.
 func (a Admin) Reinstate(name string) error { return order(a, rpc.KindReinstate, name) }
 
-// Configure changes the settings, unless they are no longer from.
+// Configure replaces the settings with to, provided that they still equal from.
 func (a Admin) Configure(from, to cluster.Settings) error {
 	return order(a, rpc.KindConfigure, cluster.ConfigureRequest{From: from, To: to})
 }

@@ -26,8 +26,8 @@ func (a *Agent) Overdue() bool {
 	return a.Runtime.Elapsed()-a.renewed > overduePulses*a.View().Settings.Pulse()
 }
 
-// pledgeLoop carries the view past a horizon that control has stopped renewing, until that has caught up.
-// Otherwise it sends nothing.
+// pledgeLoop extends the view with pledges while control's horizon is overdue or behind the clocks. Otherwise it sends
+// nothing.
 func (a *Agent) pledgeLoop() {
 	for sleep := a.Runtime.NewSignal(); ; {
 		view := a.View()

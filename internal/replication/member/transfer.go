@@ -27,7 +27,7 @@ type Delivery struct {
 	*cluster.Update
 	// Paged means that the update lacks its Schemes, and its Past if the receiver needs one.
 	Paged bool `json:",omitempty"`
-	// Answered is that of the sender's Past, if the update is paged.
+	// Answered repeats the field of the sender's Past, if the update is paged.
 	Answered timeline.Version `json:",omitempty"`
 	// Expected tells a node with no cluster that it is meant for this one.
 	Expected bool   `json:",omitempty"`
@@ -38,7 +38,7 @@ type Delivery struct {
 	Present int64 `json:",omitempty"`
 }
 
-// Deliver returns what brings a holder of have up to view.
+// Deliver returns the update that brings a node at the position have up to view.
 func Deliver(view *cluster.View, have cluster.Position) Delivery {
 	d := Delivery{Update: view.Since(have)}
 	for i, size := 0, 0; i < len(d.Schemes) && !d.Paged; i++ {
@@ -112,7 +112,7 @@ func (p *pager) encode(schemes *timeline.Timeline, at line) []byte {
 	return p.text
 }
 
-// transfer is what has come of a paged timeline so far.
+// transfer holds the part of a paged timeline that has arrived so far.
 type transfer struct {
 	first, next line
 	past        *timeline.Past

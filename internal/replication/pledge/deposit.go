@@ -23,7 +23,7 @@ const (
 	withdrawn // the peer holds none, and no call that is still under way can give it one
 )
 
-// peer is a store's account of one of its peers.
+// peer is what a store knows of its own deposit at one of its peers.
 type peer struct {
 	state   depositState
 	version uint64 // of the peer's box, as last seen

@@ -32,8 +32,8 @@ const (
 
 var errDiskNotReady = rpc.Errorf(rpc.Unavailable, "the store's disk is not ready")
 
-// Keeper gives a store's pledges and fences. It never gives a fence below a pledge, and it stores
-// each on disk before it answers.
+// Keeper gives a store's pledges and accepts its fences. It never accepts a fence below a pledge, and it stores each on
+// disk before it answers.
 type Keeper struct {
 	agent *member.Agent
 	host  *consensus.Host

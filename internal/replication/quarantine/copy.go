@@ -28,7 +28,7 @@ type Doubt struct {
 	Unusable bool `json:",omitempty"` // its state cannot be opened
 }
 
-// Record describes a copy that is set aside.
+// Record describes a replica that was set aside. It is stored in the copy's folder.
 type Record struct {
 	Doubt
 	ID      uint64

@@ -35,7 +35,7 @@ type holeRequest struct {
 
 var errEnough = errors.New("no more entries are needed")
 
-// serveHole answers with a run of such entries from each copy that has the first.
+// serveHole returns, for each copy that continues req.After, the consecutive entries that follow it.
 func (k *Keeper) serveHole(_ string, req holeRequest) (runs [][]wal.Entry, _ error) {
 	size := 0
 	for _, c := range k.copies() {
@@ -100,7 +100,7 @@ func between(term uint64, next wal.Entry, runs [][]wal.Entry) (longest []wal.Ent
 	return longest
 }
 
-// Refusals is what a log says of the outcomes of its own entries.
+// Refusals collects the lines that a log's later entries list as refused, and removes them from its earlier entries.
 type Refusals interface {
 	// Note is shown each entry, which it must not keep.
 	Note(entry []byte)

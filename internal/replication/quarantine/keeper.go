@@ -1,8 +1,10 @@
-// Package quarantine keeps the copies of replicas that were set aside, until their groups are known to hold all that they do.
+// Package quarantine keeps the copies of replicas that were set aside, until their groups are known to hold all their
+// data.
 //
-// A replica that may be stale, damaged or of another history never runs again. A folder of its own keeps its files, the node's
-// log and a Record. The files are hard links, so they take no time and no room, and the replica's successor finds them where they
-// were. The Keeper compares each copy with its group's leader, has what the group lacks salvaged, and then removes the copy.
+// A replica that may be stale, damaged or of another history never runs again. A folder of its own keeps its files, the
+// node's log and a Record. The files are hard links, so they take no time and no room, and the replica's successor
+// finds them where they were. The Keeper compares each copy with its group's leader, salvages what the group lacks, and
+// then removes the copy.
 package quarantine
 
 import (
@@ -35,7 +37,7 @@ type Config struct {
 	Roster *sched.Semaphore
 }
 
-// Keeper is all the copies of one node.
+// Keeper manages all the copies of one node.
 type Keeper struct {
 	Config
 	// Salvage writes the surplus of a data group's copy to the cluster. After an error it is called

@@ -15,7 +15,7 @@ import (
 //   - A loss that an entry shows is closed only by a copy that is Held, or that the loss itself names.
 //   - While its group has a known loss, no copy goes but a tail that has no bearing on it.
 
-// State is how a copy stands to its group.
+// State says whether a copy's group holds the copy's data.
 type State int
 
 const (
@@ -41,7 +41,7 @@ type Case struct {
 	*Record
 	Group      *cluster.Group
 	Account    Account // from the group's leader, who has heard of no newer Group
-	Replicas   int     // that a data group should have
+	Replicas   int     // how many replicas a data group should have
 	DiskFull   bool
 	CanSalvage bool // the node is a store
 	GivenUp    bool // an operator has had groups rebuilt without this node

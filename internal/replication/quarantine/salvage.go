@@ -50,7 +50,8 @@ func (l *Leftover) Cover(from, until int64) {
 	*l = Leftover{From: min(l.From, from), Until: max(l.Until, until)}
 }
 
-// NotYet is the error of a salvage that has done what it can for now, and should be repeated after so long.
+// NotYet is the error of a salvage that has done what it can for now. Its value is the time to wait before the next
+// attempt.
 type NotYet time.Duration
 
 func (NotYet) Error() string {
@@ -62,7 +63,7 @@ type Salvaging struct {
 	state    salvageState
 	into     int64 // the RebuiltAt of the group that took the points
 	quiet    bool  // the copy was quiet, so only its last entries were offered
-	failed   bool  // some attempt has
+	failed   bool  // some attempt has failed
 	putOff   bool  // it has failed through no fault of the copy, so more of it may be taken later
 	leftover Leftover
 	reach    uint64 // the group has been offered every entry of the copy's history up to here
@@ -77,7 +78,7 @@ const (
 	notSalvaged salvageState = iota
 	beingSalvaged
 	salvageFailed // it is tried again
-	salvaged      // all but the leftover
+	salvaged      // the group has taken all but the leftover
 )
 
 // salvage offers the copy's surplus to its group. Copies take turns, since each may need as much memory as a replica.

@@ -22,14 +22,15 @@ const (
 	benchTime = 2 * time.Second
 )
 
-// feed is what one copy has learned of one Source, and decides how hard that is pressed. It reads no clock and takes no lock.
+// feed is what one copy has learned of one Source's speed. It decides how many chunks to request from it, and when. It
+// reads no clock and takes no lock.
 type feed struct {
 	source Source
 
 	open, width    int // the chunks that are being read, and how many may be
 	quickest, last time.Duration
 	askedAt        time.Duration
-	gapUntil       time.Duration // as long after its last answer as that took
+	gapUntil       time.Duration // the end of a pause after its last answer, as long as that answer took
 	restsUntil     time.Duration
 	slow           bool     // its last chunk met a queue, though it was asked for no other
 	down           error    // of the last read, if that failed. The source is still tried, but never waited for.
@@ -62,8 +63,9 @@ type answer struct {
 	err        error
 }
 
-// note takes an answer that has come at a time. A source is asked for one chunk more at once after each quick answer, and for
-// one fewer after a slow one. If a single chunk is slow, the source rests for as long, which leaves live writes half of the link.
+// note records an answer that arrived at now. The source's width grows by one after a quick answer, and shrinks after a
+// slow one. If even a single chunk is slow, the source rests for as long as that chunk took, which leaves live writes
+// half of the link.
 func (f *feed) note(a answer, now time.Duration) {
 	f.open, f.down = f.open-1, nil
 	if a.err != nil {
@@ -91,8 +93,8 @@ func (f *feed) note(a answer, now time.Duration) {
 	f.last, f.slow = a.took, a.depth == 1 && busy >= f.quickest+queueLimit
 }
 
-// shareLink has a source that has just given a chunk rest for the others' chunks too, if none of them is quick. The narrow place is
-// then likely to be this node's own link, which they would fill between them.
+// shareLink lengthens the rest of a source that has just given a chunk, if no source is quick and one has met a queue.
+// The bottleneck is then likely to be this node's own link, which the sources together would fill.
 func (f *feed) shareLink(all []*feed, now time.Duration) {
 	up := slices.DeleteFunc(slices.Clone(all), func(other *feed) bool { return !isUp(other) })
 	if slices.ContainsFunc(up, func(other *feed) bool { return other.slow }) && !slices.ContainsFunc(up, func(other *feed) bool { return other.last < farthest }) {

@@ -8,17 +8,17 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-// Haste says what waits for a copy.
+// Haste is the priority of a copy, which depends on what waits for it.
 type Haste uint8
 
 const (
-	Routine  Haste = iota // nothing does
-	Flushing              // a flush does, which would otherwise make the file itself
+	Routine  Haste = iota // nothing waits
+	Flushing              // a flush waits, and would otherwise make the file itself
 	Urgent                // a replica cannot serve without it, so its group may be short of a member
 )
 
-// hasteRules has each copy's speeds, in bytes a second. A copy takes the time that live writes leave, up to its ceiling. Once
-// it is more than grace behind its floor, it takes from them too.
+// hasteRules has the speeds of each Haste, in bytes a second. A copy uses the processor time that live writes leave
+// over, up to its ceiling. Once it is more than grace behind its floor, it competes with live writes too.
 var hasteRules = [...]struct {
 	class          sched.Class
 	floor, ceiling float64
@@ -65,8 +65,8 @@ type Pace struct {
 	relief, reliefUntil time.Duration
 }
 
-// calm reports whether urgent copies may take from live writes. What a byte costs differs tenfold between machines, so no
-// one floor is both useful and safe on all of them.
+// calm reports whether urgent copies may compete with live writes, which they may unless those have lately waited. The
+// cost of a byte differs tenfold between machines, so no fixed floor is both useful and safe on all of them.
 func (p *Pace) calm() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -111,8 +111,9 @@ func (r *reader) choose(c *chunk, awaited bool, now time.Duration) (best *feed) 
 	return best
 }
 
-// wary reports whether a source should not be asked for a further chunk yet. While none is quick, the narrow place may be this
-// node's own link. A write crosses that several times, so once a source has met a queue, each chunk is followed by as long a gap.
+// wary reports whether a source should not be asked for a further chunk yet. While no source is quick, the bottleneck
+// may be this node's own link, which a write crosses several times. So once a source has met a queue, each chunk is
+// followed by a pause as long as the chunk took.
 func (c *copying) wary(of *feed, now time.Duration) bool {
 	if slices.ContainsFunc(c.feeds, func(f *feed) bool { return f.last < farthest }) {
 		return false

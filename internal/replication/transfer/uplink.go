@@ -26,7 +26,7 @@ const (
 // the zero Uplink is ready for use.
 type Uplink struct {
 	mu              sync.Mutex
-	excess          float64       // the rate, less restingRate
+	excess          float64       // the current rate minus restingRate
 	freeAt, logFree time.Duration // when more may be sent: of anything, and of the log
 
 	// These describe the period that began at since.

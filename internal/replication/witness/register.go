@@ -20,7 +20,7 @@ const (
 
 type states = map[timeline.GroupID]State
 
-// Register is one node's states. It answers only with what is on its disk.
+// Register holds the State of each group that a node keeps one for. It answers only with what is on its disk.
 type Register struct {
 	rt      sched.Runtime
 	name    string

@@ -1,6 +1,6 @@
 // Package witness keeps, on every node, a small durable register for each group that asks it to. The register holds the
-// group's highest term and its newest record of in-sync members. A replica that starts reads it to learn whether its own
-// disk may lack committed entries. Package consensus has that rule.
+// group's highest term and its newest record of in-sync members. A replica that starts reads it to learn whether its
+// own disk may lack committed entries. Package insync has the rules.
 package witness
 
 import (
@@ -30,7 +30,8 @@ type State struct {
 	Record Record // the newest
 }
 
-// Merge returns the highest term of the two states and their records, and the newer record. Of two with the same stamp it keeps s's.
+// Merge returns the highest term of the two states and their records, and the newer record. If the records have the
+// same Term and Seq, it keeps the one in s.
 func (s State) Merge(other State) State {
 	if other.Record.After(s.Record) {
 		s.Record = other.Record

@@ -71,7 +71,7 @@ func (e editor) purgeLoop() {
 		round := editlog.NewRound(e.view(), e.coldBelow())
 		answers := make([]*cluster.PurgeReport, len(round.Stores))
 		_ = sched.Parallel(e.rt, len(answers), gatherWidth, func(i int) error {
-			// A store that gives no answer holds all of them up.
+			// A store that gives no answer keeps all these deletes purging.
 			answers[i], _ = rpc.CallJSON[*cluster.PurgeReport](e.agent.Endpoint, round.Stores[i].Addr, rpc.KindPurged, timeout, round.Asked)
 			return nil
 		})

@@ -19,8 +19,8 @@ import (
 
 const founderTimeout = 500 * time.Millisecond
 
-// founder is what a control member reports about itself. The members exchange it
-// while control has no leader.
+// founder is what a control member reports about itself. The members exchange it to form or rebuild control, and to
+// choose a better leader.
 type founder struct {
 	cluster.Identity
 	Cluster string

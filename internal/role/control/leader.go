@@ -23,8 +23,8 @@ const (
 	pausePerNode = 2 * time.Millisecond
 )
 
-// leader is the state of one leadership of control. All that it knows beyond the view is kept only
-// in memory, and is rebuilt from the nodes' next reports.
+// leader is the state of one leadership of control. All that it knows beyond the view is kept only in memory, and a new
+// leader rebuilds it from the nodes' next reports.
 type leader struct {
 	*Service
 	replica *consensus.Replica
@@ -37,7 +37,7 @@ type leader struct {
 
 	statusTurns, steerTurns sched.Pacer
 	loads                   loadLog
-	// purging says, by its number, why each delete was still purging in the last round.
+	// purging says why each delete was still purging in the last round.
 	purging      atomic.Pointer[cluster.PurgeReport]
 	editActivity editlog.Activity
 
@@ -117,7 +117,7 @@ type draft struct {
 	view *cluster.View
 }
 
-// revise makes the update one that changes more than the clock.
+// revise gives the draft the next revision, which any change other than the clock's needs. Further calls do nothing.
 func (d *draft) revise() {
 	if d.Settings == nil {
 		d.Revision, d.Settings, d.Tokens, d.Revoked = d.view.Revision+1, new(d.view.Settings), d.view.Tokens, d.view.Revoked
@@ -187,8 +187,7 @@ func (l *leader) editInTurn(fill func(*draft) error) error {
 	return l.commit(d.Update)
 }
 
-// amend is edit for a change that often turns out to be empty. It then commits nothing,
-// not even the clock.
+// amend is like edit, but commits nothing, not even the clock, if fill drafts no change.
 func (l *leader) amend(fill func(*draft) error) error {
 	err := l.edit(func(d *draft) error {
 		if err := fill(d); err != nil || d.Revision > d.view.Revision {

@@ -120,7 +120,7 @@ func (s *loadSlot) count(report, before *cluster.Report) {
 	}
 }
 
-// joined returns a new slot with the sums of some that follow one another.
+// joined returns a new slot with the sums of some consecutive slots.
 func joined(slots []*loadSlot) *loadSlot {
 	sum := newLoadSlot(slots[0].from, slots[len(slots)-1].to)
 	for _, s := range slots {

@@ -82,8 +82,8 @@ func (r relic) filledBy(other relic) bool {
 	return r.HoleEnd != 0 && r.Leadership != 0 && r.Leadership == other.Leadership && (before || after)
 }
 
-// noneInDoubt reports whether every member shows all that it ever had. Their copies then hold everything between them, though only one
-// may have voted, as when a group fails again just after it was rebuilt.
+// noneInDoubt reports whether no member is absent and every copy is sound. The copies together then hold everything,
+// even if only one has voted, as when a group fails again just after it was rebuilt.
 func (w wreck) noneInDoubt() bool {
 	return len(w.absent) == 0 && !slices.ContainsFunc(w.aside, func(r relic) bool { return !r.Sound })
 }

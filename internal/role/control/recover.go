@@ -136,7 +136,7 @@ func cannotElect(running []cluster.ReplicaReport) bool {
 	})
 }
 
-// relic is what a node has of a group: a replica that runs, or a copy that is set aside.
+// relic describes one node's data of a group that may need rebuilding: a running replica, or a copy that is set aside.
 type relic struct {
 	cluster.AsideReport
 	node string
@@ -163,15 +163,15 @@ func (r relic) partsFrom(other relic) bool {
 	return r.LastIndex <= other.Commit && (r.LastTerm > other.LastTerm || rival)
 }
 
-// wreck is what is left of a group.
+// wreck lists the replicas and copies that remain of a group that may need rebuilding.
 type wreck struct {
 	group          cluster.Group
 	reports        map[string]*cluster.Report
 	running, aside []relic
-	live           []cluster.ReplicaReport // of those that run
+	live           []cluster.ReplicaReport // the reports of the running replicas
 	absent         []cluster.Member        // the members with neither a replica nor a copy
 	forgotten      int                     // how many of those were on a disk that is back, and was set aside without them
-	heir           relic                   // its node is "" if there is no copy
+	heir           relic                   // the best copy to rebuild from; its node is "" if there is none
 }
 
 func assess(view *cluster.View, g cluster.Group, reports map[string]*cluster.Report) wreck {

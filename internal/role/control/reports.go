@@ -12,7 +12,7 @@ import (
 const (
 	// downAfter is how long a node may be silent before it counts as down.
 	downAfter = 3 * time.Second
-	// A leader that has no report for deafAfter, not even its own node's, has been paused.
+	// A leader that gets no report for deafAfter, not even its own node's, assumes that it was paused.
 	deafAfter = 1500 * time.Millisecond
 )
 

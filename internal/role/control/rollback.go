@@ -16,11 +16,11 @@ import (
 // nothing until it has heard from a quorum of the stores outside it, and a control that meets a
 // newer view issues nothing until that view is in its log.
 
-// assurance is how far a leader knows that its log is the cluster's newest history.
+// assurance says how sure a leader is that its log is the cluster's newest history.
 type assurance int
 
 const (
-	listening assurance = iota // for the nodes' first reports
+	listening assurance = iota // the leader waits for the nodes' first reports
 	timing                     // the leader has heard enough, and must renew the horizon before anything else
 	assured
 )
@@ -99,7 +99,7 @@ func (l *leader) setAssurance(a assurance) {
 
 var errUnassured = rpc.Errorf(rpc.Unavailable, "control has just started, and waits for the stores to show that its state is the newest")
 
-// mayIssue returns why the leader may neither commit nor confirm anything now, or nil.
+// mayIssue returns nil if the leader may commit changes and confirm views, and otherwise the reason why not.
 func (l *leader) mayIssue() error {
 	if newer := l.newerViews(); len(newer) > 0 {
 		return rpc.Errorf(rpc.Unavailable, "control waits for the newer view that %s holds", newer[0].Name)

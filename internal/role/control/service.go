@@ -31,7 +31,8 @@ type Service struct {
 	leader     atomic.Pointer[leader] // nil unless this member leads
 	callers    callers
 	redirected callers // those that this member could send to a leader
-	// yieldedAt is when this member last gave up the lead for want of a link, in elapsed time, or 0.
+	// yieldedAt is the elapsed time at which this member last gave up the lead because some nodes could not reach it,
+	// or 0.
 	yieldedAt atomic.Int64
 }
 

@@ -66,7 +66,8 @@ func (m *machine) stagedPiece() *cluster.Piece {
 	return &cluster.Piece{Past: line.Past(), Schemes: line.Schemes()}
 }
 
-// withStaged gives the staged timeline to the update that names it and lacks it.
+// withStaged returns u with the staged timeline filled in, if one is staged and u names a version but carries no
+// schemes.
 func (m *machine) withStaged(u *cluster.Update) *cluster.Update {
 	if p := m.stagedPiece(); p != nil && u.Clock.Version > 0 && len(u.Schemes) == 0 {
 		u.Past, u.Schemes = p.Past, p.Schemes

@@ -91,7 +91,7 @@ func (l *leader) status(none) (*cluster.Status, error) {
 	return status, nil
 }
 
-// awaited returns an empty report for each node that a new leader has not heard, and may not call down yet.
+// awaited returns an empty report for each node that a new leader has not heard from, and may not count as down yet.
 func (l *leader) awaited(view *cluster.View, reports map[string]*cluster.Report) map[string]*cluster.Report {
 	if l.listened() >= downAfter {
 		return nil

@@ -14,7 +14,7 @@ type vacancy struct {
 	horizon int64
 }
 
-// vacancies has an entry for each data group that has no leader. It reads no clock and takes no lock.
+// vacancies has an entry for each data group that has no leader. Its methods read no clock and take no lock.
 type vacancies map[timeline.GroupID]vacancy
 
 // next returns the vacancies that some reports show. Those that are new begin at now.

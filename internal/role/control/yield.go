@@ -15,7 +15,8 @@ import (
 // and the leader gives way to it.
 
 const (
-	// A node that only looks for the leader calls a member for less than callersFor.
+	// A node that is merely searching for the leader calls a member for less than callersFor. One that calls for longer
+	// cannot reach the leader.
 	callersFor = 2 * time.Second
 	// A node that finds no leader calls each member at least once in callersRound, even if most
 	// members are silent.
@@ -99,8 +100,8 @@ func (l *leader) betterLeader() (heir founder, missed []string) {
 	return founder{}, nil
 }
 
-// yieldGapFor returns the least time between two yields that applies, and those of another member's
-// callers that are down in the view.
+// yieldGapFor returns the least time that must pass between two yields, and the nodes among another member's callers
+// that are down in the view.
 func yieldGapFor(view *cluster.View, callers []string) (gap time.Duration, missed []string) {
 	balance := map[cluster.Role]int{} // the nodes that are missed, less those that are heard
 	for _, n := range view.Nodes {

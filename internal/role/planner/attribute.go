@@ -8,8 +8,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
-// trickle is the part of a group's load below which an old partition's late points are not worth tracing by
-// their samples.
+// trickle is the share of a group's load below which a long-ended partition's load is split evenly among its
+// successors, without looking at its samples.
 const trickle = 0.03
 
 // attribute returns the load of each piece's meters. The load on a partition that has ended counts

@@ -62,9 +62,9 @@ func median(values []float64) float64 {
 	return values[len(values)/2]
 }
 
-// unrest measures how much a group's load differs from one period to the next when nothing has
-// changed, as a part of the mean load. It is near zero for meters that keep to the period. For
-// other traffic it keeps the autopilot from chasing bursts.
+// unrest measures the noise in the load: how much a group's load differs from one period to the next when nothing has
+// changed, as a share of the mean. It is near zero for meters that keep to the period. For other traffic it keeps the
+// autopilot from chasing bursts.
 type unrest struct {
 	readings [24]float64
 	count    int
@@ -78,7 +78,8 @@ const (
 	erraticFrom = 0.05
 )
 
-// survey notes what must be remembered for longer than the loads themselves.
+// survey updates the figures that outlive the history of loads: the partitions' peaks, the stores' shares, the total
+// load and the unrest. It runs at most once in surveyEvery.
 func (p *Planner) survey(view *cluster.View) {
 	if !view.Formed() || p.now-p.surveyed < surveyEvery {
 		return

@@ -54,7 +54,7 @@ func (p *Planner) usable(view *cluster.View, g *cluster.Group) bool {
 	return g.Live && p.hasMajority(view, g) && view.HasRoom(g) && !p.beyondRouters(view, g)
 }
 
-// overdue reports whether a node has been away for so long, and no maintenance excuses it.
+// overdue reports whether a node has been away for at least patience, and is not in maintenance.
 func (p *Planner) overdue(view *cluster.View, node *cluster.Node, patience time.Duration) bool {
 	away := peek(p.nodes, node.Name).away
 	// An earlier control leader may have seen most of the wait.

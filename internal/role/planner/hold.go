@@ -12,8 +12,8 @@ import (
 // only for cuts. So once its pieces have had time to settle, they may move or be cut again if
 // nothing else relieves a store.
 
-// settleTime returns how long a split's pieces are left alone whatever the load. It is also the hold of a request that
-// the first release took.
+// settleTime returns how long a split's pieces are left alone whatever the load. It also serves as the hold of a scheme
+// that has none recorded.
 func settleTime(s cluster.Settings) time.Duration { return max(time.Minute, s.LateWindow*2/3) }
 
 // holds reports whether a scheme was requested by an operator, and its hold

@@ -136,8 +136,8 @@ func (p *piece) join(upper *piece, g *group) {
 	p.moveTo(g)
 }
 
-// roomiest returns the best home for more load among the usable groups that pass the first of the tests that
-// any passes, or nil.
+// roomiest returns the usable group with the most room for load. It tries the tests in order, and chooses among the
+// groups that pass the first test that any group passes. It returns nil if none passes any.
 func (l *layout) roomiest(tests ...func(*group) bool) *group {
 	for _, passes := range tests {
 		var best *group

@@ -24,7 +24,7 @@ const (
 	dropTime = 30 * time.Second
 )
 
-// A drop is the replicas that were last seen to be leaving a store.
+// A drop remembers the size of the replicas that were last seen leaving a store, for dropTime.
 type drop struct {
 	bytes int64
 	until time.Duration
@@ -38,7 +38,7 @@ func (d *drop) lingering(leaving int64, now time.Duration) int64 {
 	return d.bytes
 }
 
-// A stock is what a store is to hold, and could.
+// A stock is a store with the bytes that it is to hold, and the most that it could hold.
 type stock struct {
 	*host
 	bytes, capacity int64

@@ -40,7 +40,7 @@ type nodeState struct {
 	firstHeard time.Duration
 	dropped    drop
 	keepsUp    bool // all its replicas were caught up at its last report
-	displaced  bool // its replicas were rebuilt elsewhere, and it has yet to get as many back
+	displaced  bool // its replicas were rebuilt elsewhere, and it still has too few groups
 	usage      cluster.Usage
 	lines      cluster.Lines
 	strain
@@ -49,7 +49,7 @@ type nodeState struct {
 type groupState struct {
 	term    uint64
 	led     time.Duration // when a leader last reported
-	short   spell         // how long most of its members have been down or without their disks
+	short   spell         // how long its living members have been no majority
 	lost    spell         // how long the group has been unable to take writes
 	history history
 	leader  string               // the node that last reported that it leads

@@ -25,8 +25,7 @@ var (
 // groupImportance is what a group's own imbalance counts for, beside a store's.
 const groupImportance = 0.1
 
-// A resource is something that load uses up: a store, or the task that applies a group's
-// log.
+// A resource is something whose load the autopilot balances: a store, or the task that applies a group's log.
 type resource struct {
 	band
 	store      string // empty for a group's task
@@ -48,7 +47,7 @@ func (r *resource) alarming() bool {
 	return r.load > max(r.tooHigh*r.fair, r.high*r.fair+r.chance) || r.load < min(r.tooLow*r.fair, r.low*r.fair-r.chance)
 }
 
-// A group is a replica group as a place for load.
+// A group is a replica group in a layout, to which pieces can be assigned.
 type group struct {
 	id      timeline.GroupID
 	usable  bool        // it can take writes
@@ -142,8 +141,7 @@ func (l *layout) addGroups() {
 	l.shareOut(l.view.Settings)
 }
 
-// newStore returns a store's resource. Its fair share is a multiple of an equal share
-// until shareOut scales it.
+// newStore returns a store's resource. Until shareOut scales it, its fair share is relative, with 1 for an equal share.
 func (l *layout) newStore(node *cluster.Node) *resource {
 	r := &resource{band: storeBand, store: node.Name, importance: 1, fair: 1 - peek(l.planner.nodes, node.Name).shed}
 	if r.closed = !node.Serves() || node.Full || l.planner.tight(node.Name) || l.planner.untried(node.Name); r.closed {

@@ -31,12 +31,11 @@ const (
 	busyWindow = 2 * time.Minute
 )
 
-// pauses is how long the last scheme must have been in force before the next, by the number made within busyWindow.
-// A heatwave takes one or two. Any more mean that they are not working.
+// pauses lists how long the last scheme must have been in force before the next, indexed by the number of schemes made
+// within busyWindow. A heatwave takes one or two schemes, so more mean that they are not working.
 var pauses = [...]time.Duration{0, 0, 5 * time.Second, 15 * time.Second, 30 * time.Second}
 
-// weather records the refusals and faults that distort the figures of load. Its
-// moments are 0 for never.
+// weather records the refusals and faults that distort the figures of load. A time of 0 means never.
 type weather struct {
 	stored, refused float64 // fading sums of the routers' lines
 	faded           time.Duration

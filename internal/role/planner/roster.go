@@ -58,7 +58,7 @@ type roster struct {
 	view    *cluster.View
 	hosts   map[string]*host
 	ready   []*host  // the stores that can take a replica, in order of name
-	zones   []string // theirs, sorted and distinct
+	zones   []string // the zones of the ready stores, sorted and distinct
 	teams   []*team
 	cursor  int // where in ready the next search starts
 }
@@ -76,7 +76,7 @@ type host struct {
 	copies         int // the replicas under construction in its groups
 }
 
-// A team is a data group in a roster.
+// A team is a data group in a roster, with the change that is drafted for it.
 type team struct {
 	record  *cluster.Group // nil for a new group
 	members []*host        // those that are to stay
@@ -116,7 +116,7 @@ func (p *Planner) newRoster(view *cluster.View) *roster {
 	return r
 }
 
-// weigh finds the size of a group, and what its members hold of it and have yet to copy.
+// weigh sets a group's size, and adds to each member's held, incoming and outgoing bytes.
 func (r *roster) weigh(t *team) {
 	copies := r.planner.groups[t.record.ID].copies
 	maps.DeleteFunc(copies, func(node string, _ copyState) bool {

@@ -92,7 +92,7 @@ type strain struct {
 	yielded    int           // the leaderships that it has given up
 	yieldedFor lag           // why it last gave one up
 	returnWait time.Duration
-	shed       float64 // the part of an equal share that it is spared
+	shed       float64 // the fraction by which its share of the load has been cut
 }
 
 // busyness is the part of each resource that is in use.
@@ -149,7 +149,7 @@ func (s *strain) regain(now time.Duration) {
 	}
 }
 
-// busy returns the CPU of a store that may be given work. A rise counts at once, and a fall only on average.
+// busy returns the store's CPU use for deciding whether to give it work: the higher of its average and its last report.
 func (s *strain) busy() float64 { return max(s.cpu, s.cpuNow) }
 
 // rested reports whether the last relief has had time to take effect.

@@ -35,11 +35,11 @@ type Answer struct {
 	SilentSince int64
 	// Fields names the columns of the rows.
 	Fields []string
-	// More is set once Limit has held rows back.
+	// More is set once Limit has left rows out.
 	More bool
 	// By names the labels whose values each row has in the place of a meter. See LabelValues.
 	By []string
-	// Figures is set if the rows have those in the place of Fields.
+	// Figures is set if the rows hold computed figures, such as energy, in place of Fields.
 	Figures *Figures
 
 	plan     plan
@@ -52,18 +52,19 @@ type Answer struct {
 	codec    *rowCodec
 	calls    calls
 	fetcher  fetcher
-	gatherer *gatherer // of a report
-	// plain is set while rows yields all that this merger does, and changes no meter's only run.
+	gatherer *gatherer // set only for a report
+	// plain is the merger behind rows, for as long as no stage has been added that drops or changes rows. It lets
+	// TakeCoded pass runs on without decoding them.
 	plain *merger
 	edges edges // as the router knew them before the first pages
-	// spare holds the memory of decoded runs that no stream is using. It has been made for so many.
+	// spare holds the buffers of decoded runs that no stream is using. decoded counts all such buffers that were made.
 	spare   []*Rows
 	decoded int
 	// few is set if the caller wants only the first few rows. The answer then stays small, and reads nothing ahead.
 	few, large bool
 	// Time is divided among streams at multiples of grain.
 	grain      int64
-	unfinished int // streams, after their first pages
+	unfinished int // how many streams had more to fetch after their first pages
 	held       memory
 	// job is set while a large answer is read, and work counts the rows since it last yielded.
 	job  *sched.Job
@@ -110,8 +111,9 @@ func (*LostError) Error() string {
 	return "points of this range are known to be missing; see `wattshed recover --dry-run`"
 }
 
-// losses counts the spans that were lost when the reading began, since a page may have come before their points returned.
-// One that was declared since may be closed again by now, so the answer then fails.
+// losses returns a LostError if the range touched a known loss when the reading began, since a page may have come
+// before the points were salvaged. If a loss was declared or accepted during the reading, it returns an error that asks
+// for a retry.
 func (a *Answer) losses() error {
 	if a.began == nil {
 		return nil
@@ -138,7 +140,7 @@ func (a *Answer) Close() {
 	a.release = func() {}
 }
 
-// begin ties the answer's calls to its context, and makes Close give up all that it holds.
+// begin ties the answer's calls to its context, and sets what Close has to release.
 func (a *Answer) begin() {
 	a.calls.Reader, a.codec = a.reader, rowCodecs.Get().(*rowCodec)
 	a.fetcher.answer, a.fetcher.signal = a, a.reader.rt.NewSignal()
@@ -153,7 +155,7 @@ func (a *Answer) begin() {
 	}
 }
 
-// columns returns how many the stores' raw rows have.
+// columns returns the number of columns in the stores' raw rows.
 func (a *Answer) columns() int {
 	if a.IsFeed() {
 		return len(a.Fields) + feedColumns
@@ -170,7 +172,7 @@ func (a *Answer) spend(rows int) {
 	}
 }
 
-// Aside runs a wait of the answer's reader, such as for its client, and lets other work run meanwhile.
+// Aside calls wait, which may block, as on a slow client. Other work gets the answer's processor time meanwhile.
 func (a *Answer) Aside(wait func()) { a.job.Aside(wait) }
 
 // Assist runs work for a large answer when the scheduler has room for it. Any task may call it, for a millisecond's work or so.

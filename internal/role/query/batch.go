@@ -63,7 +63,8 @@ func cellsOf(rows int, meter []byte, fields int, raw bool) int {
 // Cells returns about how many words the rows have, if each is written out with its meter.
 func (b *Batch) Cells() int { return b.cells }
 
-// Drain yields the runs in order, each of which is valid until the next, and empties the Batch. Err tells whether they were all.
+// Drain yields the runs in order, each of which is valid until the next, and empties the Batch. Err reports whether it
+// ended early.
 func (b *Batch) Drain() iter.Seq[*Rows] {
 	return func(yield func(*Rows) bool) {
 		var out Rows

@@ -20,8 +20,8 @@ type lane struct {
 	class class
 }
 
-// gaps spaces all of a router's calls to a store that refuses some, since on a full machine a refusal costs as much as a small page.
-// Each refusal doubles the gap, and each page shortens it by a quarter.
+// gaps spaces out a router's calls to a store that refuses some, since on a full machine a refusal costs as much as a
+// small page. Each refusal doubles the gap between calls, and each page shortens it by a quarter.
 type gaps struct {
 	mu    sync.Mutex
 	lanes map[lane]*gap
@@ -56,7 +56,7 @@ func (g *gaps) queue(l lane, calls int) bool {
 	return g.lanes[l].waiting <= maxSpaced
 }
 
-// refused notes the refusal of a call that was sent at a time. One that was sent before the gap last grew is no news.
+// refused doubles a lane's gap after a refusal, unless the refused call was sent before the gap last grew.
 func (g *gaps) refused(l lane, sent, now time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()

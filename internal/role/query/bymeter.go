@@ -72,7 +72,8 @@ func (r *Rows) appendSums(src *Rows, cuts []int) {
 	}
 }
 
-// appendSmall appends the figures of up to column.MaxRows decimals, unless their sum may be too large for one.
+// appendSmall appends the summary of up to column.MaxRows decimals. It returns false, and appends nothing, if their sum
+// might overflow a decimal.
 func appendSmall(into *point.FieldSummaries, integers []int64, scale int) bool {
 	sum := loops.SumOf(integers)
 	if max(sum.Greatest, -sum.Least) >= point.MantissaLimit/column.MaxRows {
@@ -82,7 +83,7 @@ func appendSmall(into *point.FieldSummaries, integers []int64, scale int) bool {
 	return true
 }
 
-// integers returns those of a field, or nil if it has Values or summaries.
+// integers returns the scaled integers of field f, or nil if the rows hold Values or summaries.
 func (r *Rows) integers(f int) []int64 {
 	if f >= len(r.scales) || r.scales[f] == column.AsValues {
 		return nil
@@ -90,7 +91,8 @@ func (r *Rows) integers(f int) []int64 {
 	return unsafe.Slice((*int64)(unsafe.Pointer(unsafe.SliceData(r.Values[f]))), len(r.Values[f]))
 }
 
-// integers yields points of so many fields with scales, which spares making a Value of each only to take it apart again.
+// integers returns a cursor whose rows keep their values as scaled integers. That saves making a Value of each only to
+// take it apart again.
 func (t *tiers) integers(source point.Cursor[block.Columns], fields int) cursor {
 	t.closers = append(t.closers, source.Close)
 	var missing []point.Value

@@ -75,7 +75,7 @@ func (c *calls) attempt(call openCall, message [][]byte, timeout time.Duration, 
 	for ; ; timeout = min(pageTimeout, query.Left()) {
 		sent, congested, arrivals := c.rt.Elapsed(), c.agent.Congested(), c.arrivals.Load()
 		reply, err := c.agent.CallGroup(call.group, rpc.KindQuery, timeout, message...)
-		// Only the store's own pages let a call outlast its time. Those of other stores may have left it no share of the link.
+		// A store is not at fault for a silence while its own pages, or those of other stores, have filled the link.
 		crowdedOut := rpc.CodeOf(err) == rpc.Unavailable &&
 			(c.rt.Elapsed()-sent > timeout+leastProgress || c.agent.Congested() > congested && c.arrivals.Load() > arrivals)
 		if !crowdedOut && !bytes.Equal(reply, pendingPage) {

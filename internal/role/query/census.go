@@ -21,8 +21,8 @@ func (r *Reader) Silent(ctx context.Context, q Query, since int64) (*Answer, err
 	return a, err
 }
 
-// Census counts, for each combination of some labels, the meters and those of them that are silent. A meter counts if it has a label
-// or a point.
+// Census counts, for each combination of the labels in by, all meters and those that are silent. A meter counts if it
+// has a label or a point.
 func (r *Reader) Census(ctx context.Context, q Query, since int64, by []string) (*Answer, error) {
 	q.Skip = point.AllFields &^ 1
 	return r.open(ctx, q, plan{op: opNewest, grouping: Grouping{By: by}, survey: &survey{report: reportOfSilence, unheard: true, since: since}})

@@ -86,7 +86,7 @@ func (f Feed) stamps(x Extent) point.Span {
 // feedColumns follow the fields in the stores' rows: the posted time and the version's halves.
 const feedColumns = 3
 
-// withPosted turns those into Posted and Edits.
+// withPosted returns a cursor that turns the feedColumns of the source's rows into Posted and Edits.
 func withPosted(source cursor) cursor {
 	var out Rows
 	return func() (*Rows, error) {
@@ -110,7 +110,7 @@ func withPosted(source cursor) cursor {
 	}
 }
 
-// notices returns those of a page. Only the first of a request has any.
+// notices returns the change feed's notices for a page. Only the first page of a request has any.
 func (r *request) notices(src Source) []catalog.Notice {
 	if r.op != opChanges || r.resume != (position{}) {
 		return nil
@@ -118,7 +118,7 @@ func (r *request) notices(src Source) []catalog.Notice {
 	return src.Notices(r.sel, r.posted)
 }
 
-// rereads returns what the notices of some first pages have of a range of ids, each once and in order.
+// rereads returns the notices of the streams' first pages, cut to the range keys, sorted and without duplicates.
 func rereads(streams []*stream, keys point.KeyRange) (all []catalog.Notice) {
 	for _, s := range streams {
 		for _, n := range s.page.notices {

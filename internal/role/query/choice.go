@@ -29,7 +29,7 @@ type Choice struct {
 // Never is the time of the row that stands for a meter with no point. It has no values.
 const Never = -1
 
-// Unheard reports whether the rows are such a one.
+// Unheard reports whether the rows stand for a meter with no point. See Never.
 func (r *Rows) Unheard() bool { return r.Times[0] == Never && r.Raw() }
 
 // newSurvey completes the survey of a plan by the current labels. It returns nil if the query needs none.

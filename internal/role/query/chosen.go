@@ -81,7 +81,7 @@ type surveySource struct {
 	Source
 	survey *survey
 	steps  *steps
-	// If the page's meters are listed, cuts has the times at which their labels change.
+	// listed is set if the page's meters are listed. cuts then has the times at which their labels change.
 	listed bool
 	cuts   []int64
 }
@@ -139,7 +139,8 @@ func (p *pager) chosen(source cursor) cursor {
 	}
 }
 
-// withUnheard is chosen for a survey that asks for unheard meters, and adds their rows. The source has one row for each meter.
+// withUnheard takes the place of chosen if the survey asks for unheard meters: it also adds a row for each chosen meter
+// that has no point. The source has one row for each meter.
 func (p *pager) withUnheard(source cursor) cursor {
 	if p.req.survey == nil || !p.req.survey.unheard {
 		return source

@@ -11,8 +11,8 @@ import (
 // One task orders all of an answer's rows. But most meters of a long answer have a single run, from a single group, which needs no
 // merging. So that task passes such runs on as they came, and whoever drains the Batch decodes them.
 
-// TakeCoded moves the answer's next runs into the Batch, for as long as they need no merging and it has fewer than so many cells.
-// It may move none. Next goes on after them, and reports any failure.
+// TakeCoded moves the answer's next runs into the Batch without decoding them, while they need no merging and Cells is
+// below cells. It may move none. Next continues after them, and reports any failure.
 func (b *Batch) TakeCoded(a *Answer, cells int) {
 	if a.plain == nil {
 		return
@@ -48,7 +48,7 @@ func (b *Batch) countAlone(a *Answer, body, rival []byte, cells int) (size int) 
 	return size
 }
 
-// rows returns how many the run has.
+// rows returns the number of rows in the run.
 func (r *run) rows() int {
 	if r.kind == onePoint || r.kind == oneSummary {
 		return 1
@@ -67,7 +67,7 @@ func (m *merger) rivalMeter() (least []byte) {
 	return least
 }
 
-// pass moves the first stream past so many bytes of runs.
+// pass moves the first stream past size bytes of runs.
 func (m *merger) pass(size int) error {
 	top := m.streams[0]
 	top.page.body = top.coded[size:]

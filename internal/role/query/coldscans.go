@@ -194,7 +194,7 @@ func openGranted[T any](p *pager, sel point.Selector, open func(point.Selector) 
 	return open(sel)
 }
 
-// appetite returns that of the page's cold scan, which is about to read the selector.
+// appetite returns how much read-ahead the page's cold scan needs, and can use, to read sel.
 func (p *pager) appetite(sel point.Selector) appetite {
 	a := appetite{least: max(1, p.src.ColdReadAhead(sel)), most: mostReadAhead, large: p.req.large}
 	if listed := len(p.req.sel.Meters); listed > 0 {

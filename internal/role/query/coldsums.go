@@ -12,7 +12,7 @@ import (
 // A page of a small answer decodes about smallColdRows, and any page about maxColdRows, unless one window has more.
 const smallColdRows, maxColdRows = 1 << 20, 1 << 22
 
-// sumCold is sumInAnyOrder for a selector of which the cold tier has the part cold.
+// sumCold does the work of sumInAnyOrder if part of sel is in the cold tier. cold is that part.
 func (p *pager) sumCold(sel, cold point.Selector) (*block.Sums, error) {
 	cold.Steps = p.req.steps.span
 	mostSteps := int64(maxPageBytes / stepRowBytes / cold.Fields)

@@ -89,7 +89,7 @@ func (l *ledger) Unplaced(rise point.Span) *energy.Sum {
 	return nil
 }
 
-// energyBooks is what a router has of a report of energy.
+// energyBooks is a router's state while it gathers a report of energy.
 type energyBooks struct {
 	ledger
 	survey     *survey

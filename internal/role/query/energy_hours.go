@@ -18,8 +18,8 @@ const (
 	hour = int64(time.Hour)
 	// The hours of a month take as much room as the buckets of leastHourlySpan.
 	leastHourlySpan = 3 * day
-	// Reading an hour again waits for the cold store, which costs what reading rowsPerReread hours has saved. A page that has done so
-	// freeRereads times more than that pays for gives up the hours.
+	// Reading one hour again by bucket costs about what reading rowsPerReread hours has saved. A page gives up the
+	// hours once its rereads exceed that break-even number by more than freeRereads.
 	rowsPerReread, freeRereads = 8192, 8
 )
 

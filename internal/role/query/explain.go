@@ -19,7 +19,8 @@ type Explanation struct {
 	Partitions []timeline.PartitionID `json:"partitions"`
 	// Schemes are the versions that began those partitions.
 	Schemes []timeline.Version `json:"schemes"`
-	// Partial is set if the oldest of those two are left out, because control cannot be reached or lacks them.
+	// Partial is set if the oldest partitions and schemes are left out, because control cannot be reached or lacks
+	// them.
 	Partial     bool               `json:"partial,omitempty"`
 	Groups      []timeline.GroupID `json:"groups"`
 	Tiers       []string           `json:"tiers"`

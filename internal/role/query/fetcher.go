@@ -31,7 +31,8 @@ type fetcher struct {
 	mu sync.Mutex
 	// ahead holds the streams that may be fetched before they are needed, by the position of their next page.
 	ahead []*pages
-	// The answer was admitted with own bytes for pages, and may borrow more.
+	// own is the bytes for pages that the answer was admitted with, and ownUsed how many of them are in use. borrowed
+	// is what it has from the router's loans.
 	own, ownUsed, borrowed int
 	streams                int // that have pages left to fetch
 	inFlight               int // the bytes that the open calls may bring
@@ -64,7 +65,7 @@ func (f *fetcher) resize(streams, bytes int) {
 	f.streams, f.own = f.streams+streams, f.own+bytes
 }
 
-// enlarge makes the answer a large one, with so much memory for pages.
+// enlarge makes the answer a large one, with the given bytes of memory for pages.
 func (f *fetcher) enlarge(bytes int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()

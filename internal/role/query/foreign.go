@@ -17,7 +17,7 @@ type whereabouts struct {
 	until string
 }
 
-// of returns a meter's times there, which are disjoint and in order.
+// of returns the spans of time in which a meter lay in the rectangles. They are disjoint and in order.
 func (a *whereabouts) of(meter []byte) []point.Span {
 	changed := a.until != "" && a.until <= string(meter)
 	for len(a.ahead) > 0 && a.ahead[0].Start <= string(meter) {

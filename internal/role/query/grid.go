@@ -14,7 +14,7 @@ import (
 type cell[C any] interface {
 	*C
 	empty() bool
-	// addFrom adds a cell that appendTo wrote.
+	// appendTo encodes the cell, and addFrom adds a cell that appendTo encoded.
 	appendTo(dst []byte) []byte
 	addFrom(*parser)
 }
@@ -46,7 +46,7 @@ type grid[C any, P cell[C]] struct {
 	out Rows
 }
 
-// newGrid returns an empty grid for the steps of a survey's span. A cell takes about so many bytes.
+// newGrid returns an empty grid for the steps of a survey's span. cellBytes is about the size of a cell.
 func newGrid[C any, P cell[C]](s *survey, steps *steps, cellBytes int) *grid[C, P] {
 	g := &grid[C, P]{steps: steps, width: 1, tiles: map[string][]C{}, cellBytes: cellBytes}
 	if s.span.From < s.span.To {
@@ -110,7 +110,7 @@ func (g *grid[C, P]) clear() {
 	g.names, g.tile, g.memory = g.names[:0], nil, 0
 }
 
-// appendTile appends a tile's name, the set of its cells that are not empty, and those.
+// appendTile appends a tile's name, a bitmap of its non-empty cells, and those cells.
 func (g *grid[C, P]) appendTile(dst []byte, name string) []byte {
 	tile, filled := g.tiles[name], uint64(0)
 	for i := range tile {
@@ -147,8 +147,8 @@ func (g *grid[C, P]) has(tile uint64, n int) bool {
 	return g.steps.width > 0 || tile < math.MaxInt32 && g.first+int64(tile)*g.width+int64(n) < int64(len(g.steps.bounds))
 }
 
-// rows takes the tiles out of the grid, and yields a run for each, in order.
-// It has add append each cell that is not empty to a run that begin has emptied.
+// rows takes the tiles out of the grid, and returns a cursor with one run for each, in order. It calls begin to start a
+// run, and add for each non-empty cell.
 func (g *grid[C, P]) rows(begin func(*Rows, []byte), add func(*Rows, *C, point.Span)) cursor {
 	slices.Sort(g.names)
 	names, tiles, out := slices.Clone(g.names), make([][]C, len(g.names)), &g.out

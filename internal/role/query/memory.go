@@ -37,7 +37,7 @@ var errRouterFull = rpc.Errorf(rpc.Overloaded, "this router is running as many q
 // memory is what an answer holds of its router's, in bytes.
 type memory struct {
 	small, large int // taken from those pools
-	// used is how much of that it needs, and streams how much of that is for its streams.
+	// used is how much of that memory the answer needs, and streams is the part of used that is for its streams.
 	used, streams int
 	expected      int // the query's Memory
 }
@@ -62,8 +62,8 @@ func (a *Answer) patience() time.Duration { return min(admissionTimeout, a.deadl
 // runBytes is the most that a decoded run takes.
 func (a *Answer) runBytes() int { return runRows(len(a.Fields)) * 8 * (2 + 4*len(a.Fields)) }
 
-// streamBytes is the memory for so many bytes of pages, and the requests of n streams. Hundreds of
-// requests are never all in flight.
+// streamBytes returns the memory for pageBytes of pages and the requests of n streams. It is capped at streamMemory,
+// since hundreds of requests are never all in flight.
 func (a *Answer) streamBytes(n, pageBytes int) int {
 	return min(streamMemory, n*boundBytes*len(a.steps.bounds)+pageBytes)
 }

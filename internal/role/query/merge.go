@@ -56,7 +56,7 @@ func (m *merger) first() (*stream, error) {
 	return top, nil
 }
 
-// least is first, but decodes nothing.
+// least is like first, but does not decode the stream's run.
 func (m *merger) least() (*stream, error) {
 	if len(m.streams) > 0 && m.streams[0].in.rows != nil {
 		if top := m.streams[0]; top.in.at < len(top.in.rows.Times) {
@@ -117,7 +117,7 @@ func (m *merger) endsMeter() bool {
 	return err == nil && !bytes.Equal(following.meter, m.streams[0].head.meter) && m.rivalTime() == math.MaxInt64
 }
 
-// newest is the stage of that name over next. It does not copy a meter's only point.
+// newest returns the newest row of the next meter. It does not copy a meter's only point.
 func (m *merger) newest() (*Rows, error) {
 	top, err := m.first()
 	if top == nil {

@@ -293,8 +293,8 @@ func (a *Answer) combine(op operation, streams []*stream) error {
 	return nil
 }
 
-// widen makes the answer large, now that so many of its streams are unfinished after their first pages. It keeps those pages while it
-// waits for memory, unless waiting queries hold too much of what small ones need.
+// widen makes the answer large, because some of its streams are unfinished after their first pages. It keeps those
+// pages while it waits for memory, unless waiting queries hold too much of what small ones need.
 func (a *Answer) widen(streams, unfinished int) error {
 	if !a.large {
 		wait := a.patience()

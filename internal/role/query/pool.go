@@ -8,8 +8,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-// greed is how many times the free memory one owner may hold. So one alone gets three quarters of a pool, and
-// however many want more, they come to equal shares and leave room for a newcomer.
+// greed limits an owner's share of a pool to that many times the memory that is left free. So a lone owner gets at most
+// three quarters, and several come to equal shares and leave room for a newcomer.
 const greed = 3
 
 type ownerKey struct{}

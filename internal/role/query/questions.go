@@ -80,8 +80,8 @@ func (s Statistic) Of(f *point.FieldSummaries, i int) float64 {
 	return mean(f, i)
 }
 
-// mean divides a decimal sum with one rounding, so that equal means are the same number. That of one value is the value
-// bit for bit, which its sum is not for -0.
+// mean returns the mean of row i. It divides a decimal sum with one rounding, so that equal means are the same number.
+// If all values are the same it returns that value bit for bit, since a sum would lose the sign of -0.
 func mean(f *point.FieldSummaries, i int) float64 {
 	if f.Min[i] == f.Max[i] {
 		return f.Min[i].Float()

@@ -73,7 +73,7 @@ func (q *queue) length() int {
 type turns struct {
 	queue
 	free atomic.Int64
-	// progress grows while the pages that hold the turns make any.
+	// progress grows while the pages that hold the turns make progress.
 	progress atomic.Int64
 }
 
@@ -83,7 +83,7 @@ func newTurns(n int) *turns {
 	return t
 }
 
-// take is for the queue's await.
+// take takes a turn if one is free. It must be called through the queue's await.
 func (t *turns) take() bool { return t.free.Load() > 0 && t.free.Add(-1) >= 0 }
 
 func (t *turns) give() {

@@ -1,6 +1,8 @@
-// Package query is the read path. A group holds only the points that its partitions own, so the groups that
-// a range touches hold each of its points exactly once. Stores scan and aggregate in bounded pages (Server),
-// and a router merges the pages into an answer (Reader).
+// Package query is the read path. A group holds only the points that its partitions own, so the groups that a range
+// touches hold each of its points exactly once. Stores scan and aggregate in bounded pages (Server), and a router
+// merges the pages into an answer (Reader).
+//
+// Here a run is some consecutive rows of one meter, not a file. A stream is the pages of one request to one group.
 package query
 
 import (
@@ -24,7 +26,7 @@ type Agent interface {
 	Covering(sel point.Selector, timeout time.Duration) (*cluster.View, error)
 	History(line *timeline.Timeline, from, to int64) (timeline.Volume, error)
 	CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error)
-	// Congested returns for how long so far pages have been reaching this node slowly.
+	// Congested returns the total time so far during which pages have been reaching this node slowly.
 	Congested() time.Duration
 }
 
@@ -38,7 +40,7 @@ type Reader struct {
 	scheduler    *sched.Scheduler
 	gaps         gaps
 	silences     *silences
-	// These start as the constants, and tests lower them.
+	// These start at the values of their constants, and tests lower them.
 	pageBytes, pageWork, forkRows int
 }
 
@@ -72,7 +74,7 @@ type Query struct {
 	// row may begin a nanosecond late, and a point at its start then has a row of its own.
 	point.Selector
 	Choice
-	// NoMeters gives an empty answer for the range. An empty list of meters would choose by Keys.
+	// NoMeters gives an empty answer for the range. An empty list of Meters cannot say that, since it selects by Keys.
 	NoMeters bool
 	// Timeout bounds the whole answer. Zero stands for DefaultTimeout.
 	Timeout time.Duration

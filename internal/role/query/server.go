@@ -18,8 +18,8 @@ const (
 	maxQueryWait = 500 * time.Millisecond
 	// A store makes at most largePages hot pages of large answers at once on each core, and as many cold ones.
 	largePages = 4
-	// A page of an answer that has cost oldWork or more may be passed by overtakers later pages for each one in the queue.
-	// Younger answers are passed by fewer, in proportion.
+	// The queue of large answers favours those that have cost least. A page of an answer that has cost oldWork or more
+	// lets overtakers later pages pass for each page in the queue. A cheaper answer lets fewer pass, in proportion.
 	oldWork, overtakers = 1 << 24, 8
 	// workTime is about what a unit of work takes.
 	workTime = 25 * time.Nanosecond
@@ -45,7 +45,7 @@ type Server struct {
 	memory              *sched.Semaphore
 	hotTurns, coldTurns *turns // apart, since the cold store may hang
 	coldScans           coldScans
-	// These start as the constants, and tests lower them.
+	// These start at the values of their constants, and tests lower them.
 	stretchBytes int64
 	maxStretches int
 	maxChosen    int
@@ -73,7 +73,7 @@ type Call struct {
 	*Server
 	envelope     envelope
 	admitted     time.Duration
-	place        int64 // in any queue
+	place        int64 // its rank in any queue; the lowest goes first
 	hasTurn      bool
 	abandoned    atomic.Bool
 	held, shared atomic.Int64 // bytes of sums, and how many of them came from the Server's memory
@@ -132,8 +132,8 @@ func (s standing) mostCalls() int {
 	return maxCalls
 }
 
-// refusal returns the answer to a call for which there is no place. A router keeps a query waiting after rpc.Overloaded, which is in vain
-// while nothing moves. It needs the mutex.
+// refusal returns the error for a call that cannot be admitted. A router keeps a query waiting after rpc.Overloaded, so
+// a hanging cold store gets rpc.Failed instead. The caller must hold the mutex.
 func (s *Server) refusal(c class) error {
 	switch oldest := slices.IndexFunc(s.calls, func(call *Call) bool { return call.envelope.class == c && !call.done }); {
 	case !c.cold:
@@ -144,7 +144,7 @@ func (s *Server) refusal(c class) error {
 	return errColdFull
 }
 
-// newCall needs the mutex.
+// newCall registers an admitted call. The caller must hold the mutex.
 func (s *Server) newCall(e envelope, reply func([]byte, error)) *Call {
 	call := &Call{Server: s, envelope: e, admitted: s.rt.Elapsed(), replies: []func([]byte, error){reply}}
 	if e.large {

@@ -17,7 +17,7 @@ type survey struct {
 	// labels is the version that the whole answer uses.
 	labels labels.Version
 	match  labels.Match
-	// If atEnd is set, each meter has the labels of the time at throughout.
+	// If atEnd is set, each meter counts throughout with the labels that it has at the time in the field at.
 	atEnd bool
 	at    int64
 	// contains is a text that the ids must have.
@@ -26,10 +26,10 @@ type survey struct {
 	unheard bool
 
 	report report
-	// Its rows are by these labels, or by meter.
+	// A report's rows are grouped by the labels with the indexes in by, or by meter if byMeter is set.
 	by      []int
 	byMeter bool
-	// span is the time that it counts, which for energy is less than the time that is read.
+	// span is the time that the survey counts. A report of energy reads more time than that.
 	span point.Span
 	// A report of energy has a kind and a hold, and a census a time since which a silent meter has had no point.
 	kind  point.FieldKind
@@ -40,7 +40,8 @@ type survey struct {
 	// perHour has the router divide the energy by each row's hours. It is not sent.
 	perHour bool
 
-	// owned are the ids of the group's partitions, and foreign those partitions of other groups that have some of them, by first id.
+	// owned are the ranges of ids of the group's partitions. foreign are the other groups' partitions that overlap
+	// those ranges, in order of first id.
 	owned   []point.KeyRange
 	foreign []rectangle
 	// The timeline knows its folded partitions only roughly, so foreign may claim too much. home has those that are known to have been
@@ -77,7 +78,8 @@ func (s *survey) keepsMetersWhole() bool {
 // narrows reports whether only meters that have labels are chosen.
 func (s *survey) narrows() bool { return s != nil && !s.match.Has(new(labels.Row)) }
 
-// forGroup returns the survey for one group of an answer that touches some partitions. Any of them may be given exactly too.
+// forGroup returns the survey to send to one group. all are the partitions that the answer touches, and own the group's
+// among them. exact has the true extents of folded partitions, if control has given them.
 func (s *survey) forGroup(own, all []*timeline.Partition, exact []timeline.Span) *survey {
 	if s == nil {
 		return nil

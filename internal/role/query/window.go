@@ -28,7 +28,8 @@ func (w *window) limit() int {
 	return w.bytes
 }
 
-// observe follows a page of some size that was asked for with so many bytes in flight, its own included.
+// observe adjusts the window after a page of size bytes has spent onLink on the link. inFlight is the bytes that were
+// in flight when it was asked for, its own included.
 func (w *window) observe(inFlight, size int, onLink, now time.Duration) {
 	switch {
 	case onLink < briskPage && (!w.disturbed || now >= w.calmAt):

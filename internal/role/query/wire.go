@@ -42,10 +42,11 @@ type envelope struct {
 	body []byte // a request
 }
 
-// class is a kind of call. A store admits each apart, so that neither large answers nor a hanging cold store shut out the others.
+// class is a kind of call. A store admits each class separately, so that neither large answers nor a hanging cold store
+// shut out the others.
 type class struct{ large, cold bool }
 
-// standing is what a store queues a call by.
+// standing is a call's class and its answer's work so far, which together decide its place in a store's queue.
 type standing struct {
 	class
 	spent int64 // the work that all stores have done for the answer so far
@@ -95,7 +96,7 @@ type request struct {
 	screen bool
 	// inOrder is set once a page has had flagInOrder.
 	inOrder bool
-	// large is the envelope's.
+	// large is copied from the envelope.
 	large bool
 	// watchZeros asks for flagNegativeZero.
 	watchZeros bool
@@ -113,7 +114,7 @@ const (
 	flagInOrder      // it is a sum over meters that could not be made in any order
 	flagLarge        // it is a sum that a small page cannot make, and has no rows
 	flagParts        // the request is for the parts of cold buckets
-	flagWhole        // it was, and the page has a bucket that was not stored in parts
+	flagWhole        // the request was for parts, and the page has a bucket that was stored whole
 	flagNegativeZero // the request asks whether a value is -0, or the page may have added one up
 	flagLateOnly     // the request is for the changes that came late
 	flagFull         // the page ended because it had its bytes
@@ -138,7 +139,7 @@ type page struct {
 	cuts                    []int64          // if any, the page has no rows, and the times between them are to be asked for apart
 	notices                 []catalog.Notice // without Posted
 	body                    []byte           // runs of rows, as appendRows writes them
-	kept                    int64            // about how many, which is not sent
+	kept                    int64            // about how many runs the body has; it is not sent
 }
 
 // last reports whether no page follows.
@@ -238,7 +239,7 @@ func decodeRequest(body []byte) (*request, error) {
 	return r, nil
 }
 
-// fields returns how many the rows have.
+// fields returns the number of fields in the rows.
 func (r *request) fields() int { return (point.FirstFields(r.sel.Fields) &^ r.sel.Skip).Len() }
 
 func (r *request) valid() bool {

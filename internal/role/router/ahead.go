@@ -7,12 +7,12 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
-// Clocks that come back slow from a stop of all nodes look like a shorter stop, and clocks that have jumped ahead may be right. A
-// point that is ahead of the cluster may then be a live one, so it is not refused for good.
+// After a stop of all nodes, clocks that restart slow look like a shorter stop, and clocks that have jumped ahead may
+// be right. A point that is ahead of the cluster may then be a live one, so it gets a refusal that can be retried.
 
 const (
-	// Such a point holds up its collector until its time has come. So one is still from the future if it is ahead by over one
-	// part in doubtShare of the age limit, or the collector's later points might become too old.
+	// A collector retries such a point until its time has come, and its later points might become too old meanwhile. So
+	// a point that is ahead by more than 1/doubtShare of the age limit is still refused for good, as from the future.
 	doubtShare = 4
 	// Status names the doubt for doubtShownFor after the last such point, which outlasts a collector's pause between two tries.
 	doubtShownFor = 30 * time.Second
@@ -33,7 +33,7 @@ func (q *request) refuseAhead(line uint32, stamp int64, fresh *cluster.View) {
 	q.refuse(aheadInDoubt, []uint32{line})
 }
 
-// Problems says whether points have lately been refused for that doubt.
+// Problems returns a problem if points have lately been refused because cluster time is in doubt.
 func (r *Router) Problems() []cluster.Problem {
 	if int64(r.rt.Elapsed()) >= r.doubtedUntil.Load() || !mayBeSlow(r.agent.View().Clock) {
 		return nil

@@ -13,9 +13,10 @@ const (
 const (
 	// Backfill may have one part in backfillShare of the credit.
 	backfillShare = 8
-	// Beside live points it also keeps to an allowance, under which its calls take about backfillWait longer than the quickest.
+	// While a lane has live points, backfill is also limited so that its calls take about backfillWait longer than the
+	// lane's quickest call. See allowance.
 	backfillWait = 50 * time.Millisecond
-	// leastAllowance is in points.
+	// leastAllowance is the smallest allowance, in points.
 	leastAllowance = 512
 )
 
@@ -27,9 +28,10 @@ const (
 	// A lane that has only begun to send backfill has shown no rate. Its queue is a backlog once the first parcel has
 	// waited for backlogAfter, and at any age for backlogMemory after that.
 	backlogAfter, backlogMemory = 300 * time.Millisecond, 5 * time.Second
-	// A request with less backfill than leastRefused costs little, and is spared.
+	// A request with fewer than leastRefused points of backfill costs little, and is not refused for a backlog.
 	leastRefused = 256
-	// So is a modest one, beside which those that wait are modestBy times as large. It also goes before them.
+	// A request is modest if the waiting parcels are modestBy times as large as its own. It is not refused for a
+	// backlog, and goes before them.
 	modestBy = 2
 )
 
@@ -52,7 +54,8 @@ func (o *outflow) add(points int, now time.Duration) int {
 	return o.recent + int(int64(o.before)*int64(o.since+backlogTime-now)/int64(backlogTime))
 }
 
-// backlog also reports whether backfill has to wait at all, and the mean points of the parcels that do.
+// backlog reports whether the lane's backfill is a backlog, and whether it has lately had to wait at all. usual is the
+// mean number of points in its queued parcels.
 func (l *lane) backlog(now time.Duration) (backlog, waits bool, usual int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -67,7 +70,7 @@ func (l *lane) backlog(now time.Duration) (backlog, waits bool, usual int) {
 type posting struct {
 	to    *lane
 	first *parcel
-	waits bool // it is backfill, and its lane's has lately had to wait
+	waits bool // it is backfill, and backfill has lately had to wait in its lane
 }
 
 // refusesBackfill reports whether a request's backfill is to be refused, and marks the postings that wait, and those of a modest request.

@@ -10,8 +10,8 @@ import (
 // take turns, over at most longestRound beats.
 const callsPerBeat, longestRound = 56, 4
 
-// keepTime is the router's one task, which runs while it has requests. On each beat it lets the lanes send and
-// refuse, so no request needs a timer.
+// keepTime is the router's one task, which runs while it has requests. On each beat it lets the lanes send their
+// parcels and refuse the overdue ones, so no request needs a timer.
 func (r *Router) keepTime() {
 	sleep, beat, calls := r.rt.NewSignal(), r.agent.Beat(), r.calls.Load()
 	for turn := 0; ; {
@@ -74,7 +74,7 @@ func (r *Router) takeCall() bool {
 
 func (r *Router) fewLanes() bool { return r.liveLanes.Load() <= callsPerBeat }
 
-// sweep lets every lane refuse, and returns how many wait to send.
+// sweep has every lane refuse its overdue parcels, and returns how many lanes have parcels to send.
 func (r *Router) sweep() (waiting int) {
 	now, lanes, used, late := r.rt.Elapsed(), *r.lanes.Load(), 0, 0
 	beat := r.agent.Beat().Number()

@@ -45,7 +45,7 @@ type lane struct {
 	kind laneKind
 	// down is why the group is taken for dead, or nil. Parcels are then refused at once.
 	down atomic.Pointer[failure]
-	// freshUntil is usedFor after the last points that were not even late.
+	// freshUntil is usedFor after the lane last got points that were no older than lateAge.
 	freshUntil atomic.Int64
 
 	mu             sync.Mutex // taken before a request's
@@ -57,7 +57,7 @@ type lane struct {
 	calls          []*call
 	starting       bool // a task is about to make a call
 	overdue        bool // parcels have been left for lack of credit, and go as soon as there is some
-	behind         bool // as counted in the router
+	behind         bool // the lane is counted in Router.behind
 	usedAt         time.Duration
 	answeredAt     time.Duration
 	resumedAt      time.Duration // the first answer after the last silence
@@ -155,7 +155,8 @@ func (l *lane) next() *queue {
 	return nil
 }
 
-// countBehind tells the router whether live points for half of the credit are waiting for more.
+// countBehind updates Router.behind. A lane is behind if it lacks credit, and its waiting live points exceed half of
+// its credit.
 func (l *lane) countBehind() {
 	switch behind := l.overdue && 2*l.live.points > l.credit; {
 	case behind && !l.behind:
@@ -226,9 +227,9 @@ func (l *lane) tooLong(p *parcel, now time.Duration) bool {
 	return now-max(p.queued, l.resumedAt) > refuseAfter
 }
 
-// share orders the parcels by how many points their senders have in the queue up to them. Whoever asks for least
-// goes first, and whoever asks for most is left to be refused. Backfill keeps its order of arrival unless it is small or modest, so that
-// all lanes serve the same requests.
+// share sorts the queue so that senders share the credit fairly. A parcel's rank is the number of points that its
+// sender has queued up to and including it, so the sender with the most is refused first. Backfill keeps its order of
+// arrival unless it is small or modest, so that all lanes serve the same requests.
 func (q *queue) share() {
 	asked := map[uint64]int{}
 	for _, p := range q.parcels {

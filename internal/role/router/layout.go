@@ -34,7 +34,7 @@ func (r route) group() timeline.GroupID { return timeline.GroupID(r / 2) }
 
 func (r route) kind() laneKind { return [...]laneKind{liveLane, lateLane}[r%2] }
 
-// A target is as much of a partition as nearly every point needs.
+// A target holds the few facts about a partition that are needed to place almost every point.
 type target struct {
 	from      int64
 	partition timeline.PartitionID

@@ -53,8 +53,8 @@ func (p *parcel) add(records []byte, lines ...uint32) {
 	p.records, p.lines = append(p.records, records...), append(p.lines, lines...)
 }
 
-// reserve makes room for so many more bytes of records. If that takes a new buffer, it allows for the rest of the request, given
-// the share of that which has been read.
+// reserve makes room for bytes more of records. A new buffer is sized for the whole request, of which the fraction
+// progress has been read.
 func (p *parcel) reserve(bytes int, progress float64) {
 	needed := len(p.records) + bytes
 	if needed <= cap(p.records) {
@@ -134,7 +134,7 @@ func (p *parcel) recycle() *parcel {
 // A sorter gathers a request's points into one chain of parcels for each route.
 type sorter struct {
 	chains []chain
-	places []int32 // by route: how many chains there are up to and including its own, or 0
+	places []int32 // by route: 1 plus the index of its chain, or 0 if it has none
 }
 
 type chain struct {

@@ -41,7 +41,8 @@ func (q *request) newPass() *pass {
 	return p
 }
 
-// addLines takes the parser's point, and those of the lines after it that are alike. It counts the latter as the request's.
+// addLines stages the parser's current point, and those of the following lines that have the same shape. It adds the
+// following lines to the request's count of points, and leaves the first for the caller to count.
 func (p *pass) addLines() {
 	line, stage := &p.parser, &p.stage
 	p.lines[stage.Len()] = uint32(line.Line)

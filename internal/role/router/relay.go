@@ -99,8 +99,8 @@ func (s *relays) noteCrowd(groups int, now time.Duration) {
 	}
 }
 
-// noteBeat records how many of the lanes wait for a beat. One burst does not turn the relays on, nor does a crowd that is
-// hardly more than a team's own messages: twice the root of twice the groups, as teamOf shows.
+// noteBeat records how many lanes have parcels to send in a beat. It turns the relays on only if the moving average of
+// that number is well above the messages that relaying would take, which are 2*sqrt(2*groups); see teamOf.
 func (s *relays) noteBeat(waiting, lanes int, now time.Duration) {
 	const beats = 8
 	if s.inUse(now) {

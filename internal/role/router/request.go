@@ -48,7 +48,8 @@ func (r *Router) newRequest(timeout time.Duration, sender uint64, done func(Resu
 	return q
 }
 
-// meetSender takes up what is known of the request's sender.
+// meetSender loads the sender's spare points, and tells the rhythm how long the sender has paused since its last
+// answer.
 func (q *request) meetSender(bytes int) {
 	r, rest := q.router, sched.Forever
 	if last, known := r.senders.find(q.sender); known {

@@ -10,23 +10,23 @@ import (
 )
 
 const (
-	// A router sends on the beat once its requests overlap, and it makes busyCalls in a beat without.
+	// A router tries sending on the beat once its requests overlap and it makes busyCalls calls per beat.
 	busyCalls = 6
 	// It stops when none have overlapped for calmBeats.
 	calmBeats = 12
 	// idleBeats with no request end the router's task.
 	idleBeats = 25
 
-	// Senders that wait for each answer would be slowed by the beat. They are hurried: each rests for less than
-	// hurriedRest between an answer and its next request.
+	// A sender is hurried if it rests for less than hurriedRest between an answer and its next request. The beat would
+	// slow such a sender, since it waits for each answer.
 	hurriedRest = 4 * rpc.BeatLength
 	// Senders that rest for less than leastRest on the beat have their next request ready, and fall behind.
 	leastRest = rpc.BeatLength / 3
 	// A proxy's connections are hurried too, and only the rate of requests tells them from senders that rest for longer.
 	// It is measured for at least measureBeats off the beat, and then watched for trialBeats.
 	measureBeats, trialBeats = 5, 12
-	// A trial's verdict stands for leastVerdict beats, and four times as long each time that it is repeated. So one
-	// that a stall has falsified costs little.
+	// The result of a trial stands for leastVerdict beats, and four times as long each time that it is repeated, up to
+	// mostVerdict. So a wrong result that a stall has caused costs little.
 	leastVerdict, mostVerdict = 12, 750
 
 	// A sender is leisurely if it sends at most leisurelyBytes after a rest of leisurelyRest. While all but one in leisurelyShare
@@ -36,8 +36,8 @@ const (
 	leisurelyRest, leisurelyBytes = 4 * longStep, 64 << 10
 	leisurelyShare, leisureBeats  = 32, 12
 
-	// Hurried senders get a part of the beat, of at least shortestStep, in which at least fewRequests must come. A step
-	// that gathers manyRequests saves so much more that it may be longer.
+	// For hurried senders the step is a fraction of the beat, and at least shortestStep. It must gather fewRequests or
+	// more. A step that gathers manyRequests saves enough to be longer.
 	shortestStep, fewRequests, manyRequests = rpc.BeatLength / 8, 2, 8
 )
 
@@ -53,13 +53,13 @@ const (
 // rhythm chooses the step: the time from one sending to the next, or 0 if each request goes as it comes.
 type rhythm struct {
 	mu      sync.Mutex
-	running bool // the router's task
+	running bool // the router's task is running
 	tempo   tempo
-	open    int     // requests
-	calm    int     // beats since two were open at once
-	idle    int     // beats since one was open
+	open    int     // how many requests have no answer yet
+	calm    int     // beats since two requests were open at once
+	idle    int     // beats since a request was open
 	pause   int     // the beats to wait before the next trial, if the last one failed
-	keep    int     // and to stay on the beat, if it passed
+	keep    int     // the beats to stay on the beat, if the last trial passed
 	usual   float64 // arrivals in a beat before the trial
 
 	beat, span traffic // in the present beat, and in the whole ones at this tempo
@@ -67,13 +67,13 @@ type rhythm struct {
 	atLeisure  bool
 }
 
-// traffic is what came and went in some beats.
+// traffic counts the requests and calls of some beats.
 type traffic struct {
 	beats, calls, arrivals int
 	hurries                int           // arrivals of hurried senders
-	rested                 time.Duration // by those together
+	rested                 time.Duration // the sum of the hurried senders' rests
 	leisurely              int           // arrivals of leisurely senders
-	prompt                 int           // and of those that rested for under a longStep
+	prompt                 int           // arrivals of senders that rested for under a longStep
 }
 
 func (t traffic) plus(u traffic) traffic {
@@ -198,7 +198,7 @@ func (h *rhythm) review(last traffic) {
 	}
 }
 
-// considerTrial begins one if the router is busy, and its senders may be able to bear the beat.
+// considerTrial begins a trial of the beat if the router is busy, and the beat might not slow its senders.
 func (h *rhythm) considerTrial() {
 	span := h.span
 	if span.beats < measureBeats || span.beats < h.pause && span.hurried() {

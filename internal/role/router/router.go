@@ -73,7 +73,7 @@ type Router struct {
 	// used counts the lanes that have had live points of late, and behind those that lack credit for them.
 	used, behind atomic.Int64
 
-	strangers atomic.Uint64 // the senders that Write has made up
+	strangers atomic.Uint64 // how many sender numbers Write has made up
 	askedAt   atomic.Int64  // when the last request came
 	silentAt  atomic.Int64  // the cluster time at which control last failed to confirm a view
 	// doubtedUntil is when status stops saying that points have been refused for a doubt of the clocks.

@@ -17,7 +17,7 @@ type record struct {
 	spare int
 }
 
-// senders has each sender's record, unless another's has taken its place.
+// senders is a fixed-size table of the senders' records. Two senders that map to one slot replace each other's record.
 type senders struct {
 	mu      sync.Mutex
 	records [1 << 13]record

@@ -187,8 +187,8 @@ func firstMeasurement(body []byte, unit time.Duration, view *cluster.View, fresh
 	return ""
 }
 
-// Confirm makes a Result final that has Unconfirmed settings. If control does not confirm them, the invalid lines
-// need a retry instead. It may wait for control.
+// Confirm returns the final form of a Result that has Unconfirmed settings. If control does not confirm those settings,
+// the invalid lines become retryable. It may wait for control.
 func (r *Router) Confirm(result Result) Result {
 	used := result.Unconfirmed
 	if used == nil || len(result.Refused[0].Lines) == 0 {
@@ -235,7 +235,7 @@ func (r *Router) reportDropped(names map[string]cluster.Names) {
 	})
 }
 
-// Advice returns what the settings have to say about a line's fault.
+// Advice returns a hint to append to the description of a line's fault, based on the settings, or "".
 func Advice(line *lineproto.Parser, settings *cluster.Settings) string {
 	switch line.Fault {
 	case lineproto.NoMeter:

@@ -73,7 +73,7 @@ func (q *request) viewTime() time.Duration {
 	return q.deadline - storeAllowance - q.router.rt.Elapsed()
 }
 
-// reach returns the timestamp up to which a current view will have become sure when the wait must end.
+// reach returns where the horizon is expected to be when the request must stop waiting for a view.
 func (q *request) reach(view *cluster.View) int64 {
 	left := q.viewTime()
 	if left <= 0 {
@@ -104,8 +104,8 @@ func (q *request) renewView() *cluster.View {
 	return fresh
 }
 
-// retry makes another pass over the held points, and returns the view that it used. Only fresh, if there is
-// one, can show that a point is from the future.
+// retry makes another pass over the held points, and returns the view that it used. fresh is a view that control has
+// just confirmed, or nil. Without it, no point is refused as from the future.
 func (q *request) retry(fresh *cluster.View) *cluster.View {
 	held, p := q.unsure, q.newPass()
 	view := p.view

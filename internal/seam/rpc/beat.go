@@ -12,8 +12,8 @@ import (
 // depends on it.
 const (
 	BeatLength = 40 * time.Millisecond
-	// Routers send at phase 0. Leaders pass on what they have at passOn, and what came too late for that one step
-	// afterwards. Stores sync at the end of each of those two steps.
+	// Routers send at phase 0. Leaders propose what they have at the phase passOn, and later calls at passOn+step.
+	// Stores sync at the phases step and 2*step.
 	passOn, step = 5 * time.Millisecond, 10 * time.Millisecond
 )
 
@@ -24,8 +24,8 @@ type Strike uint8
 // The values of a Strike.
 const (
 	NotStruck Strike = iota
-	Heard            // some router sends on it
-	Struck           // the sender itself does
+	Heard            // some other node is sending writes on the beat
+	Struck           // the frame's sender is sending writes on the beat
 )
 
 // Beat is a node's copy of the cluster's beat. It runs on the monotonic clock, and jumps forward whenever a frame
@@ -56,17 +56,18 @@ func (b *Beat) Until(phase time.Duration) time.Duration {
 // UntilStep returns the time until the next step begins, given a length that divides the beat's or is a multiple of it.
 func (b *Beat) UntilStep(length time.Duration) time.Duration { return length - b.now()%length }
 
-// Number counts the beats, alike on all nodes.
+// Number returns the number of the present beat, which is the same on all nodes that follow it.
 func (b *Beat) Number() int64 { return int64(b.now() / BeatLength) }
 
-// Strike says that this node is sending on the present beat. Every node that hears of it keeps that beat's phases.
+// Strike records that this node is sending writes on the present beat. Every node that hears of it then times its syncs
+// by that beat's phases.
 func (b *Beat) Strike() {
 	now := b.now()
 	extend(&b.struck, now)
 	extend(&b.heard, now)
 }
 
-// extend raises end to that of the beat in which a moment lies.
+// extend raises end to the end of the beat that contains moment.
 func extend(end *atomic.Int64, moment time.Duration) {
 	if next := int64(moment - moment%BeatLength + BeatLength); next > end.Load() {
 		end.Store(next)

@@ -22,7 +22,7 @@ func JoinBody(header Header, parts [][]byte) []byte {
 	return body
 }
 
-// Release lets a later request have the memory of the Body. Nothing may refer to that afterwards.
+// Release returns the memory of Body to a pool. Nothing may refer to it afterwards.
 func (r *Request) Release() {
 	if size := cap(r.Body); size > 0 && size == buffer.Size(size) {
 		bodies.Put(new(r.Body[:size]))

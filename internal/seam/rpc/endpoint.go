@@ -103,8 +103,8 @@ func (e *Endpoint) Handle(kind Kind, handler func(*Request)) {
 	e.handlers[kind].Store(&handler)
 }
 
-// OnBroken sets what is called when a connection for other than bulk kinds ends, or cannot be made. Like a handler,
-// it must not block.
+// OnBroken sets a function that is called when a peer's main connection, as opposed to its bulk one, ends or cannot be
+// made. Like a handler, it must not block.
 func (e *Endpoint) OnBroken(notice func(peer string)) { e.onBroken.Store(&notice) }
 
 // Send sends a one-way message. It never blocks, and drops the message if the peer's queue is full. The parts
@@ -113,8 +113,8 @@ func (e *Endpoint) Send(addr string, kind Kind, body ...[]byte) {
 	_ = e.send(addr, Header{Kind: kind, Role: Message}, body)
 }
 
-// Call sends a request and waits for the reply. Every error is an *Error. The body is the caller's again once
-// Call has returned.
+// Call sends a request and waits for the reply. Every error is an *Error. The caller may reuse the body once Call has
+// returned.
 func (e *Endpoint) Call(addr string, kind Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
 	return e.CallWhile(addr, kind, timeout, nil, body...)
 }
@@ -237,7 +237,7 @@ func (r *receiver) Broken(peer string, bulk bool, cause error) {
 // Request is a call or a one-way message that has arrived.
 type Request struct {
 	From string
-	// Body is the handler's to keep.
+	// Body belongs to the handler, which may keep it.
 	Body []byte
 
 	endpoint *Endpoint

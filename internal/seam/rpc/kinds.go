@@ -9,7 +9,7 @@ import (
 // Each needs a rule in privilege.go.
 type Kind uint8
 
-// The kinds of message.
+// The kinds of message. A comment that is a question or a command is what the caller says to the receiver.
 const (
 	KindRaft      Kind = iota + 1 // Raft messages of all the groups that two nodes share
 	KindMark                      // what is the furthest that you saw my disk get?
@@ -59,8 +59,8 @@ const (
 	KindClaim        // keep this name for the first measurement, unless you have one
 	KindStrangers    // which of these meters does your group not know?
 	KindDetour       // make this attempt at a write for me
-	KindReadDetour   // or at a page
-	KindPledgeDetour // or at a store's standing pledge
+	KindReadDetour   // make this attempt at a page of a read for me
+	KindPledgeDetour // ask this store for its standing pledge for me
 	KindWitness      // merge this into your record of the group, and show the result
 	KindDeposit      // keep my pledge, give it up, or show it
 	KindConfirm      // ask control for its horizon, for me
@@ -88,8 +88,8 @@ const (
 	kindsEnd
 )
 
-// Bulk reports whether the kind's messages can be large and are in no hurry. They travel on a connection of
-// their own, so that writes and heartbeats never queue behind them.
+// Bulk reports whether the kind's messages can be large and are not urgent. They travel on a connection of their own,
+// the bulk lane, so that writes and heartbeats on the main lane never queue behind them.
 func (k Kind) Bulk() bool {
 	return k == KindFile || k.isPage() || k == KindHistory || k == KindTimeline || k == KindLoad || k == KindHole || k == KindRelabel || k == KindStage
 }

@@ -23,7 +23,7 @@ type Header struct {
 	// Code is set in the Answer to a call that failed, whose body is then the error's detail.
 	Code Code
 	Call uint64
-	// Cluster stands for the sender's cluster, and is 0 if it has none yet.
+	// Cluster identifies the sender's cluster, and is 0 if it has none yet.
 	Cluster uint64
 	// Beat is the time on the sender's Beat.
 	Beat   time.Duration

@@ -132,7 +132,7 @@ var rules = [1 << 8]rule{
 	KindBackup:       {callers: anyNode, answerers: Store, order: true},
 }
 
-// Signature returns the last part of an order's body. It is empty in a cluster with no tokens.
+// Signature encodes an admin's token as the last part of an order's body. It is empty in a cluster with no tokens.
 func Signature(token string) []byte {
 	if token == "" {
 		return nil

@@ -35,7 +35,7 @@ const (
 
 // Keeper keeps the time for one leadership of control. Its moments are times on the leader's monotonic clock.
 type Keeper struct {
-	// state has Jump, JumpFor, Followed, Adrift and Resumed as of the last reading. The other fields are not kept up.
+	// state has Jump, JumpFor, Followed, Adrift and Resumed as of the last reading. Its other fields are not updated.
 	state  cluster.Clock
 	origin int64 // cluster time at moment 0
 	// founded is false until a new cluster has taken its time from the clocks.

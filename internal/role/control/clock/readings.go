@@ -63,7 +63,8 @@ func (c Clocks) votes(want, other int64) (count int) {
 	return count
 }
 
-// halfPrefer reports whether at least half of the set is closer to one time than to another. Silence is no assent.
+// halfPrefer reports whether at least half of the set's clocks are closer to want than to other. Silent nodes count
+// against.
 func (c Clocks) halfPrefer(want, other int64) bool { return 2*c.votes(want, other) >= c.Count }
 
 // mostPrefer is halfPrefer for more than half.

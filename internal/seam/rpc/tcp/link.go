@@ -167,7 +167,7 @@ func (l *link) write(conn *connection, frames []frame) {
 	}
 }
 
-// writerTo returns what writes vectors, with one system call if w is a bare socket.
+// writerTo returns a function that writes vectors to w, with one system call if w is a bare socket.
 func writerTo(w io.Writer) func(net.Buffers) (int64, error) {
 	return func(vectors net.Buffers) (int64, error) { return vectors.WriteTo(w) }
 }

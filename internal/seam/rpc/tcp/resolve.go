@@ -12,7 +12,7 @@ const (
 	slowLookup    = time.Second
 )
 
-// connect gives dialTimeout to the connection alone, however long its name takes to look up.
+// connect looks up a peer's name and dials it. The look-up does not count against dialTimeout.
 func (n *Network) connect(peer string) (net.Conn, error) {
 	host, port, err := net.SplitHostPort(peer)
 	if err != nil {

@@ -23,7 +23,7 @@ func (t *transit) total() time.Duration {
 	return t.past + t.waited()
 }
 
-// waited needs the lock.
+// waited returns how long the current read has waited, up to maxStall. The caller must hold the lock.
 func (t *transit) waited() time.Duration {
 	if t.since.IsZero() {
 		return 0

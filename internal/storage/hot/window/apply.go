@@ -12,15 +12,16 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/word"
 )
 
-// ErrUnread comes with the error of a file that could not be read. The points that it might hold are Unavailable, and the
-// others have been applied. Only a replica with no peers may go on, since theirs may have other outcomes.
+// ErrUnread accompanies the error of a file that Apply could not read. The points that the file might hold get the
+// outcome Unavailable, and the others have been applied. Only a replica with no peers may continue, since a peer may
+// reach other outcomes.
 var ErrUnread = errors.New("some points could not be compared with the stored ones")
 
 // Era is a span of time of about 18 minutes.
 const Era = meters.Era
 
-// applier is the state of Apply. A point is new unless the table suspects it. A suspect is looked for in the memtables,
-// and then in the files.
+// applier is the state of Apply. The table of meters shows that most points are new. The rest are suspects, which may
+// repeat a stored point, and are looked up in the memtables and then in the files.
 type applier struct {
 	*Window
 	version  *version
@@ -58,13 +59,14 @@ type placed struct {
 	meter uint32
 }
 
-// Closed is some points at or above the floor, all stamped below Until, that are refused as if they lay below it.
+// Closed selects points at or above the floor that are refused as if they lay below it: those stamped below Until for
+// which Has returns true.
 type Closed struct {
 	Until int64
 	Has   func(meter []byte, time int64) bool
 }
 
-// Refuse sets those for the calls of Apply that follow.
+// Refuse sets the Closed points for the calls of Apply that follow.
 func (w *Window) Refuse(closed Closed) { w.applier.refused = closed }
 
 // Apply takes the points in order, and sets each one's outcome: Stored, Repeat, Conflict or TooOld. A point may
@@ -93,8 +95,8 @@ func (w *Window) Apply(pts *sheet.Points, outcomes []point.Outcome) (added int64
 	return a.added, err
 }
 
-// Novel yields the places and the meters of some points of the Apply that has just returned. Each other point that was not too
-// old has the meter, the partition and the aligned Era of a point that Novel has named since Open.
+// Novel yields the index and meter of the novel points of the Apply that has just returned. Every other point that was
+// not too old has the same meter, partition and aligned Era as some point that Novel has yielded since Open.
 func (w *Window) Novel() iter.Seq2[int, []byte] {
 	return func(yield func(int, []byte) bool) {
 		for _, p := range w.applier.novel {
@@ -161,7 +163,7 @@ func (a *applier) number(s *sheet.Sheet, t *table) (taken int, err error) {
 	return taken, err
 }
 
-// suspectUnseen makes suspects of the points that the table is blind to.
+// suspectUnseen marks the points below blindBelow as suspects, since the table may not know of stored points there.
 func (a *applier) suspectUnseen(times []int64) {
 	for i, time := range times {
 		if a.numbers[i] != meters.None && time < a.blindBelow {
@@ -172,7 +174,7 @@ func (a *applier) suspectUnseen(times []int64) {
 	a.marks.Suspects = slices.Compact(a.marks.Suspects)
 }
 
-// applyShape stores those points of a shape that have numbers.
+// applyShape stores the points of a shape, except those numbered meters.None.
 func (a *applier) applyShape(s *sheet.Sheet, shape *sheet.Shape, m *memtable) error {
 	p, times := &a.packed, a.pts.Times[s.From:s.To]
 	p.numbers, p.partitions = a.numbers[:len(times)], a.pts.Partitions[s.From:s.To]

@@ -14,9 +14,11 @@ import (
 
 const (
 	pageMeters = 64
-	// A first cell has room for at least minRoom words, or for so many rows if nothing is known of its meter.
+	// minRoom and maxRoom bound the words of a first cell. If nothing is known of its meter, it has room for minRoom
+	// rows.
 	minRoom, maxRoom = 3, 1<<usedBits - 1
-	// Each further cell of a meter weighs as much as its rows, and at least minWeight. Above maxWeight, the meter is busy.
+	// The weight of a further cell is its number of rows, and at least minWeight. A meter whose further cells weigh
+	// over maxWeight in all is busy, and its rows move to a series.
 	minWeight = 8
 	maxWeight = run.MaxUnbroken - maxRoom
 	// cachedCells is how many further cells of each meter a reader loads ahead.
@@ -56,7 +58,8 @@ func (c cell) word(n int) *uint64 { return (*uint64)(unsafe.Add(unsafe.Pointer(c
 // page is the first cells of pageMeters meters, end to end.
 type page struct {
 	cells cell // that of its first meter; it has no head until the page is open
-	// links is nil, or has the address of each meter's latest further cell. That begins with the address of the one before.
+	// links is nil, or has the address of each meter's latest further cell. Each such cell begins with the address of
+	// the one before it.
 	links *[pageMeters]uint32
 	room  uint32 // of each cell, in words. Until the page is open, that which it is to have, or 0.
 	words uint32 // of all the rows that have come for its meters
@@ -66,8 +69,9 @@ func (p *page) cellOf(meter uint32) cell {
 	return cell{p.cells.word(int(meter % pageMeters * (1 + p.room)))}
 }
 
-// cells holds rows by meter number. Meters are numbered in the order in which they report, so Apply walks through their first cells in
-// sequence. A flush leaves in order of id, and misses the cache once for a meter. Rows that have no room are moved to further cells.
+// cells holds rows by meter number. Each meter has one first cell, and rows that do not fit there move to a chain of
+// further cells. Meters are numbered in the order in which they report, so Apply walks through the first cells in
+// sequence. A flush reads them in order of id, and misses the processor's cache once for each meter.
 type cells struct {
 	words region.Arena
 	pages []page
@@ -97,7 +101,7 @@ func (s *cells) isBusy(meter uint32) bool {
 	return open && c.busy()
 }
 
-// open returns the first cell of a meter whose rows have so many words.
+// open returns a meter's first cell, and opens its page if necessary. rowWords is the length of the meter's rows.
 func (s *cells) open(meter uint32, rowWords int) (cell, error) {
 	if c, open := s.first(meter); open {
 		return c, nil
@@ -121,8 +125,8 @@ type targets struct {
 	rooms [sheet.MaxPoints]uint8
 }
 
-// aim finds the first cells of some points whose rows have so many words. It brings them into the processor's cache, with
-// loads that do not wait for each other.
+// aim sets t to the first cells of the numbered meters, whose rows have rowWords words. It brings the cells into the
+// processor's cache, with loads that do not wait for each other.
 func (s *cells) aim(t *targets, numbers []uint32, rowWords int) error {
 	var touched uint64
 	for i := 0; i < len(numbers); {
@@ -184,7 +188,8 @@ func (t *targets) appendWords(rows []uint64, partitions []uint32, i, frame int, 
 	return i
 }
 
-// insert stores any row of a meter whose page is open, and that is not busy. It may then be.
+// insert stores a row of any time. The meter's page must be open, and the meter must not be busy. It may be busy
+// afterwards.
 func (s *cells) insert(meter uint32, key uint64, f word.Frame, row []uint64) error {
 	p := &s.pages[meter/pageMeters]
 	first := p.cellOf(meter)
@@ -215,7 +220,7 @@ func (s *cells) insert(meter uint32, key uint64, f word.Frame, row []uint64) err
 	return nil
 }
 
-// addFurther gives a meter a further cell with so many rows.
+// addFurther gives a meter a further cell that holds rows, of which there are count.
 func (s *cells) addFurther(meter uint32, key uint64, rows []uint64, count int) error {
 	p := &s.pages[meter/pageMeters]
 	if p.links == nil {

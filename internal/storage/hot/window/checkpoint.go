@@ -15,7 +15,7 @@ const (
 	sharedMemtableBytes = 128 << 20
 	rowsPerMeter        = 16
 	minMemtableBytes    = 4 << 20
-	// At crowding times those sizes, checkpoints are not keeping up with the points.
+	// A memtable is crowded at crowding times those sizes, which shows that checkpoints are not keeping up.
 	crowding = 4
 )
 
@@ -31,7 +31,8 @@ const (
 	Pressing
 )
 
-// Urge returns the present Urge. It is told whether the checkpoint would save anything beside the window.
+// Urge returns how much the window wants a checkpoint now. more says whether the checkpoint would save anything besides
+// the window.
 func (w *Window) Urge(more bool) Urge {
 	w.lock.RLock()
 	defer w.lock.RUnlock()
@@ -123,8 +124,8 @@ func (w *Window) Freeze() *Flush {
 
 // Write makes the frozen points durable. It may be called again after an error.
 //
-// It first asks theirs for the State of a peer's Flush that was frozen at the same place in the log, and whose predecessor
-// was too. If one comes in time, its files are copied.
+// It first calls theirs, which returns the State of a peer's Flush that covers exactly the same entries of the log. If
+// one comes in time, Write copies its files instead of writing them.
 func (c *Flush) Write(theirs func(patience time.Duration) (State, bool)) (State, error) {
 	if c.written {
 		return c.state, nil

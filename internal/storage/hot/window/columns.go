@@ -6,7 +6,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/column"
 )
 
-// ScanColumns is Scan for a block's writer. The lanes of most rows are already the integers that it wants.
+// ScanColumns is like Scan, but yields the columns of integers that a block's writer wants. Most rows hold those
+// already.
 func (s Snapshot) ScanColumns(sel point.Selector) point.Cursor[block.Columns] {
 	if len(s.version.blocks) > 0 {
 		return &seriesAsColumns{Cursor: s.Scan(sel)}

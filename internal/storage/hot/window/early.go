@@ -68,16 +68,16 @@ func (w *Window) Overlap(t int64) {
 	w.overlapBelow.Store(max(w.overlapBelow.Load(), t))
 }
 
-// Shed gives up all the points below sealed, and reads the on-time ones from there up to early from blocks. Early must not
-// be above FlushedCut. Later snapshots show the change.
+// Shed drops all the points below sealed, and from then on reads the on-time points in [sealed, early) from blocks.
+// early must not be above FlushedCut. Only later snapshots show the change.
 func (w *Window) Shed(sealed, early int64, blocks []*Block) {
 	w.update(func(next *contents) {
 		next.sealed, next.early, next.blocks = max(next.sealed, sealed), max(next.early, early), blocks
 	})
 }
 
-// OnTime returns the points of an early block of [from, to), which lies below FlushedCut and has no such block here. If they
-// are not exact, they may include late ones.
+// OnTime returns the points for a new early block of [from, to). That time must lie below FlushedCut, and have no early
+// block here. Unless exact is true, the points may include late ones.
 func (w *Window) OnTime(from, to int64) (_ Snapshot, exact bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -89,7 +89,8 @@ func (w *Window) OnTime(from, to int64) (_ Snapshot, exact bool) {
 	return Snapshot{w, contents{runs: runs}.hold(), w.amendedBelow.Load()}, exact
 }
 
-// Late returns those points of a Span that no early block has. It fails if they cannot be told apart from a time on.
+// Late returns those points of a snapshot from Span that no early block has. apart is false if a point stamped at or
+// after from may be in both.
 func (s Snapshot) Late(from int64) (_ Snapshot, apart bool) {
 	if s.window.overlapBelow.Load() > from {
 		return Snapshot{}, false

@@ -43,7 +43,7 @@ type Cohort struct {
 	Roster     string `json:"roster,omitempty"`
 }
 
-// names returns those of the dictionaries, and then that of the history.
+// names returns the file names of the dictionaries, and then that of the history.
 func (m Meters) names() (names []string) {
 	for _, c := range m.Cohorts {
 		names = append(names, c.Dictionary)
@@ -107,7 +107,7 @@ func newOpener(cfg *Config, known contents) *opener {
 
 func (o *opener) has(name string) bool { return o.rosters[name] != nil || o.pages[name] != nil }
 
-// runs opens runs with their rosters. The first release saved no cuts.
+// runs opens runs with their rosters. cuts may be empty, since the first release saved none.
 func (o *opener) runs(names [][2]string, cuts []int64) (runs []*runFile, _ error) {
 	for i, pair := range names {
 		roster := o.rosters[pair[1]]

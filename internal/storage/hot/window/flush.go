@@ -28,7 +28,8 @@ type flush struct {
 	rewritten int // see table.rewritten
 }
 
-// write returns the names of the new runs with those of their rosters, and those of the saved table.
+// write writes the flush's files. It returns the names of each new run and its roster, and the files of the saved
+// table.
 func (f *flush) write() (runs [][2]string, saved Meters, err error) {
 	f.job = f.cfg.Scheduler.Begin(sched.Flush, f.cfg.Limits.FlushPeriod/2-(f.cfg.Runtime.Elapsed()-f.began))
 	defer f.job.End()
@@ -139,7 +140,8 @@ func (f *flush) seal(out *disk.SealedWriter, failure error) (string, error) {
 	return name, err
 }
 
-// writeLists writes those files of a cohort that are needed and no longer there. Its lowest number is first.
+// writeLists writes a cohort's dictionary and, if withRoster is set, its roster, unless they exist already. first is
+// the cohort's lowest meter number.
 func (f *flush) writeLists(c *Cohort, list []uint32, first int, withRoster bool) (err error) {
 	if withRoster && !f.files.has(c.Roster) {
 		c.Roster, err = f.create("roster", func(out io.Writer) error { return f.writeRoster(out, list) })
@@ -172,8 +174,8 @@ func (f *flush) writeRoster(out io.Writer, list []uint32) error {
 	return cmp.Or(stopped, err)
 }
 
-// writeHistory saves the times of the frozen meters. Apply goes on meanwhile, so it may tell of some later points too,
-// which a replay then has to look up. So it comes first in a flush.
+// writeHistory saves what the table knows of the frozen meters' times. Apply continues meanwhile, so the file may cover
+// some later points too, which a replay then has to look up. A flush writes it first to keep those few.
 func (f *flush) writeHistory(out io.Writer) error {
 	m, count, w := f.frozen.live(), f.meters.Len(), run.NewPageWriter(out)
 	until := max(f.frozen.filesBelow, m.last.Load()+1)
@@ -194,7 +196,7 @@ type runOutput struct {
 	writer *run.Writer
 }
 
-// runPair is the late run of a cohort, and the other.
+// runPair is the two runs that a flush writes for a cohort: one of late points, and one of the others.
 type runPair struct {
 	cfg       *Config
 	outputs   [2]runOutput

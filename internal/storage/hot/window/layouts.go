@@ -30,7 +30,7 @@ type learner struct {
 	idle            bool // it has had no point in this flush period
 }
 
-// learners holds those of a window. They belong to the task that follows the log.
+// learners holds a window's learners. Only the task that follows the log may use it.
 type learners struct {
 	own    []*learner
 	others *learner
@@ -64,7 +64,8 @@ func (ls *learners) endPeriod() {
 	}
 }
 
-// see shows a learner some points, by their times and a function that gives their values, and has it learn a layout if it needs one. The window has so many meters.
+// see samples some points, and learns a new layout if one is needed. values returns the values of point i, and meters
+// is the number of meters in the window.
 func (l *learner) see(times []int64, values func(i int) *point.Sparse, meters int, cfg *Config) {
 	misfitting := l.misfits > max(l.points/misfitShare, minMisfits<<(2*l.relearnt))
 	// The sample spans about one report of every meter, unless the latest points are what matters.

@@ -6,9 +6,10 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/meters"
 )
 
-// load fills the table from the saved one. The first Apply does it, so a replica that only copies checkpoints never pays.
+// load fills the table of meters from the saved one. The first Apply calls it, so a replica that only copies
+// checkpoints never pays for it.
 //
-// The table only spares look-ups. So if it cannot be read, or the checkpoint is older than saved tables, an empty one does:
+// The table only saves look-ups. So if it cannot be read, or the checkpoint has none, the window uses an empty one:
 // every point that the files may hold is then a suspect.
 func (w *Window) load() {
 	v := w.acquire()

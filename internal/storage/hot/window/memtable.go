@@ -15,7 +15,7 @@ import (
 const (
 	// maxMemtableBytes is twice the size at which a window is crowded, however much memory there is.
 	maxMemtableBytes = 4 << 30
-	// A memtable with maxFrames takes only plain ones for the first so many fields, of which there are few.
+	// Once a memtable has maxFrames frames, it adds only plain frames for fields 0 to n, of which few can exist.
 	maxFrames = 256
 	// timesEvery is how many points there are for each sampled time.
 	timesEvery = 1 << 10
@@ -114,7 +114,8 @@ type packed struct {
 	partitions []uint32
 }
 
-// add stores the points that suit their frame, and passes the places of the others to misfit. The memtable must have none of them.
+// add stores the points that suit their frame, and calls misfit with the index of each other one. The memtable must not
+// hold any of the points yet.
 func (m *memtable) add(p *packed, misfit func(i int) error) (err error) {
 	m.rowWords += len(p.Rows)
 	var t targets
@@ -173,7 +174,7 @@ func (m *memtable) putPlain(meter, partition uint32, time int64, values *point.S
 	return m.put(meter, partition, frame, m.single.Rows)
 }
 
-// convert sets converted to a row in another frame, and reports whether that can hold it.
+// convert repacks a row from one frame to another, into m.converted, and reports whether the new frame can hold it.
 func (m *memtable) convert(row []uint64, from, to int) bool {
 	if m.frames[from].Fields&^m.frames[to].Fields != 0 {
 		return false
@@ -201,7 +202,8 @@ func (m *memtable) count(points int, oldest, last, typical int64) {
 	}
 }
 
-// find gives stored what the memtable has of a meter's point. If it is told to, it then removes that. Only Apply may call it.
+// find adds to stored what the memtable has of a meter's point, and removes it from the memtable if remove is set. Only
+// Apply may call it.
 func (m *memtable) find(stored *row, meter uint32, time int64, remove bool) {
 	take := func(frame int, partition uint32, rows []uint64) []uint64 {
 		f := m.frames[frame]

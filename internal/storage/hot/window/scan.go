@@ -21,7 +21,8 @@ type cursor struct {
 	taken     int     // how many of those have the meter in hand
 	meter     []byte
 	next      int64 // the time from which the meter in hand is yet to be looked up, or sel.To
-	// The reads of so many of the listed meters have been begun. If halfway is set, those of their rows have not.
+	// begun is the number of listed meters whose reads have been started. If halfway is set, only the reads of their
+	// ranks have, and not those of their rows.
 	begun   int
 	halfway bool
 	// The rows that are yet to be yielded are in a batch, and of the meter at a place in it.

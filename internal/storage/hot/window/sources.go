@@ -14,7 +14,7 @@ import (
 type source interface {
 	// next reads a batch, which is nil at the end. It also lists the meters in it that are busy, and have no rows there.
 	next() (batch *word.Batch, busy []int, err error)
-	// id returns that of one of the batch's meters. It is valid until the next call.
+	// id returns the id of one of the batch's meters. It is valid until the next call.
 	id(meter int) ([]byte, error)
 }
 

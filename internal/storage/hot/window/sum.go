@@ -13,8 +13,10 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/word"
 )
 
-// Sum adds one of so many shares of the selected points, which must be of a range of meters, less those of Blocks and of some meters.
-// It takes each run and memtable by itself, and reads no id. Only the time in which a point may be in two places goes through a scan.
+// Sum divides the selected points into shares parts, and adds the part numbered share to into. The selector must be for
+// a range of meters. Sum leaves out the meters in without, and the points of the blocks that Blocks returns. It adds
+// each run and memtable by itself, and reads no id. Only the time in which a point may be in two places goes through a
+// scan.
 //
 // The shares of one sum must use one Snapshot.
 func (s Snapshot) Sum(sel point.Selector, without point.KeyRanges, share, shares int, into *block.Sums) error {
@@ -155,7 +157,8 @@ type adder struct {
 	values []point.Value
 }
 
-// stepOfAll is told that all the rows are stamped from first to last. If those times are selected and in one step, none has to be read.
+// stepOfAll sets a.step if the times from first to last, which bound all the rows, are selected and lie in one step.
+// The rows' times then need not be read.
 func (a *adder) stepOfAll(first, last int64) {
 	if first >= a.sel.From && last < a.sel.To {
 		if step := a.into.At(first); last < step.End {

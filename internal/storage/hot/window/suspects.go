@@ -24,7 +24,7 @@ type deferred struct {
 	id  []byte
 }
 
-// applySuspects settles those of the sheet in hand, or defers them if the files have to be read.
+// applySuspects settles the suspects of the current sheet, or defers those that need a look-up in the files.
 func (a *applier) applySuspects() error {
 	for _, s := range a.suspects {
 		holder := a.findInMemory(s)

@@ -25,8 +25,8 @@ func (t trimmed) of(runs []*runFile) []*runFile {
 	return runs
 }
 
-// trim writes the frozen runs again that reach far to both sides of sealed time. One that fails stays as it is, since the checkpoint
-// must not wait for it. The scrub finds its damage.
+// trim rewrites the frozen runs that reach far to both sides of the sealed bound. A run whose rewrite fails stays as it
+// is, since the checkpoint must not wait for it. The scrub finds its damage.
 func (f *flush) trim() trimmed {
 	made, read := trimmed{}, int64(0)
 	sealed, far := f.frozen.sealed, int64(2*f.cfg.LateWindow+10*time.Second)

@@ -1,10 +1,11 @@
 // Package window holds a replica's open window: the points that are not sealed yet.
 //
-// A table numbers the meters, and tells that nearly every new point is new. Points go into a memtable, by number, as rows of words.
-// A flush writes those to disk as runs, in order of id, and saves the table beside them.
+// A table numbers the meters, and can tell without a read that nearly every new point is new. Points go into a
+// memtable, by meter number, as rows of 8-byte words. A flush writes those to disk as runs, in order of id, and saves
+// the table beside them.
 //
-// Apply, RaiseFloor, Cut and Freeze follow the group's log, and must be called from one task. The other methods may be called
-// from any, but none during or after Close.
+// Apply, RaiseFloor, Cut and Freeze follow the group's log, and must be called from one task. The other methods may be
+// called from any task, but not during or after Close.
 package window
 
 import (
@@ -38,13 +39,14 @@ func (s *Shared) Tables() int64 { return s.tables.Load() }
 // LimitTables sets how much the tables may take while one is thinned. With 0 there is no limit.
 func (s *Shared) LimitTables(bytes int64) { s.peak.Store(bytes) }
 
-// fits always finds room for a sixteenth of the limit, so that tables which have outgrown it can shrink again.
+// fits reports whether a further table of the given size fits within the limit. A sixteenth of the limit always fits,
+// so that tables which have outgrown it can be thinned.
 func (s *Shared) fits(bytes int64) bool {
 	peak := s.peak.Load()
 	return peak == 0 || bytes <= max(peak-s.tables.Load(), peak/16)
 }
 
-// Group is what a window asks of its replica group.
+// Group is what a window needs from its replica group.
 type Group interface {
 	// Fetch copies the leader's sealed file into Dir, and reports whether it could.
 	Fetch(name string) bool

@@ -6,9 +6,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/region"
 )
 
-// A point is certainly new if it is newer than all its meter's others, older than all of them, or falls in a gap:
-// a stretch in which the meter was silent for longer than is its habit. A steady meter has no gaps, and takes no memory
-// for them. Time is counted in slots, of which gapSlots cover the late window, and in ticks.
+// A point is certainly new if it is newer than all its meter's others, older than all of them, or falls in a gap: a
+// stretch in which the meter was silent for longer than usual. A steady meter has no gaps, and takes no memory for
+// them. Time is counted in slots, of which gapSlots cover the late window, and each slot has ticksPerSlot ticks.
 const (
 	gapWords     = 3
 	gapSlots     = 64 * gapWords
@@ -30,8 +30,9 @@ const (
 type state struct {
 	until  int64  // just past the newest time; 0 if there is none
 	placed uint32 // one more than the partition of the newest point, or 0 if that is not known
-	// The low stepBits of pace are the ticks that the meter usually leaves between two points. The others are its past: up
-	// to maxSpan the ticks from its oldest point to its newest, and above that the place of its gaps.
+	// pace packs two numbers. Its low stepBits are the step: the ticks that the meter usually leaves between two
+	// points. The other bits are the past. A past of up to maxSpan is the ticks from the meter's oldest point to its
+	// newest, and a higher one is maxSpan+1 plus the index of its gaps.
 	pace uint32
 }
 
@@ -96,9 +97,9 @@ func (h *history) tick(time int64) int64 {
 	return int64(tick)
 }
 
-// Marks tells about the points of one call of Note, by their places in it.
+// Marks lists the points that one call of Note has found to be suspects or novel, by their indexes in that call.
 type Marks struct {
-	// Suspects may have the meter and time of an earlier point. No other point has.
+	// Suspects may have the same meter and time as an earlier point. All other points are certainly new.
 	Suspects []uint8
 	// Each point that is not Novel has the meter, the partition and the aligned Era of an earlier one that was.
 	Novel []uint8
@@ -251,8 +252,8 @@ func (h *history) newGaps(number uint32) *gaps {
 	return g
 }
 
-// CloseGaps frees those of some gaps, from a place on, that no point above the floor can fall in. It returns the
-// place at which to go on, or 0 after the last.
+// CloseGaps looks at up to count records of gaps, starting at the index from, and frees those in which no point above
+// the floor can fall. It returns the index at which to continue, or 0 after the last.
 func (t *Table) CloseGaps(from, count int, floor int64) (next int) {
 	end, closed := min(from+count, t.gaps.Len()), t.tick(floor)/ticksPerSlot
 	for place := uint32(from); int(place) < end; place++ {

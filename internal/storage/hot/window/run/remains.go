@@ -23,7 +23,7 @@ func OpenDamagedRoster(source io.ReaderAt, size int64, name string) (*Roster, er
 	return r, err
 }
 
-// OpenDamaged is the same for a run.
+// OpenDamaged is like OpenDamagedRoster, for a run.
 func OpenDamaged(source io.ReaderAt, size int64, name string, roster *Roster) (*Run, error) {
 	// The index is checked against no roster, since a damaged one may seem shorter than it was.
 	r, err := Open(source, size, name, &Roster{count: End})
@@ -63,7 +63,8 @@ func matchPage(data []byte, offset int64) int {
 	return size
 }
 
-// Remains passes on the points of every sound page whose meters the roster can still name, with so many fields, until visit fails.
+// Remains calls visit with the points of every sound page whose meters the roster can still name, until visit fails.
+// Each series has the given number of fields.
 func (r *Run) Remains(fields int, visit func(*point.Series) error) error {
 	var ids rosterCursor
 	var rows word.Batch

@@ -142,7 +142,8 @@ func (s *Scan) takeNewer(section *section, from, to int, last int64) {
 	}
 }
 
-// Rows passes to visit one of so many shares of the run's rows of some meters, some at a time and in no order.
+// Rows divides the run's rows of some meters into shares parts, and passes the part numbered share to visit, several
+// rows at a time and in no order.
 func (r *Run) Rows(meters Ranks, skip point.FieldSet, share, shares int, visit func(word.Frame, []uint64) error) (err error) {
 	if len(meters) == 0 {
 		return nil

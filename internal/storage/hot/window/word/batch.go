@@ -81,7 +81,7 @@ func (b *Batch) AddRows(other *Batch, rows []Row) {
 // WordsOf returns the rows of one of the Pieces.
 func (b *Batch) WordsOf(p *Piece) []uint64 { return b.Words[p.At:][:int(p.Rows)*p.Words] }
 
-// Meters returns how many have been arranged.
+// Meters returns the number of meters that Arrange has listed.
 func (b *Batch) Meters() int { return len(b.lists) }
 
 // Of returns the rows of a meter, as Arrange has listed them.
@@ -139,7 +139,7 @@ func (b *Batch) list(from int64, span uint64) {
 // maxInsertedRows is the most rows that are sorted by insertion, which is quickest when few are out of place.
 const maxInsertedRows = 256
 
-// sort returns how many rows are left.
+// sort orders rows by time, keeps only the fuller of two with the same time, and returns how many are left.
 func (b *Batch) sort(rows []Row) int {
 	if len(rows) > maxInsertedRows {
 		slices.SortFunc(rows, func(x, y Row) int { return cmp.Compare(x.Time, y.Time) })
@@ -160,7 +160,7 @@ func (b *Batch) sort(rows []Row) int {
 	return sorted
 }
 
-// fuller returns that of two rows of one point which has all the other's fields.
+// fuller takes two rows of one point, and returns the one that has all the other's fields.
 func (b *Batch) fuller(x, y Row) Row {
 	var ofX, ofY point.Sparse
 	b.Join(&ofX, x)

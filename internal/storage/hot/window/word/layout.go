@@ -23,7 +23,8 @@ const (
 	Whole = sheet.Whole
 )
 
-// Lane is the bits of a row that hold one field. They are the excess of the value's integer over Base, or 0 if it is missing.
+// Lane describes the bits of a row that hold one field. They store the value's integer minus Base, or 0 if the value is
+// missing.
 type Lane struct {
 	Field, Word, Shift, Width, Scale uint8
 	Base                             int64

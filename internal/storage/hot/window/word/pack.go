@@ -179,7 +179,8 @@ func DivisorOf(number uint64) Divisor {
 	return Divisor{shift, inverse}
 }
 
-// Divide returns the quotient of a multiple. For any other number, the result times the divisor is 2^64 or more.
+// Divide returns the quotient of an exact multiple of the divisor. For any other number, the result times the divisor
+// is 2^64 or more.
 func (d Divisor) Divide(multiple uint64) uint64 {
 	return bits.RotateLeft64(multiple*d.inverse, -d.shift)
 }

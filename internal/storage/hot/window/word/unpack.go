@@ -42,7 +42,7 @@ func (s *Stretch) Times(buffer []int64) []int64 {
 	return times
 }
 
-// lane returns that of a field, or nil.
+// lane returns the lane of a field, or nil if the layout lacks the field.
 func (l *Layout) lane(field int) *Lane {
 	if !l.Fields.Has(field) {
 		return nil
@@ -50,7 +50,7 @@ func (l *Layout) lane(field int) *Lane {
 	return &l.Lanes[(l.Fields & point.FirstFields(field)).Len()]
 }
 
-// Values sets a value for each row to that of a field.
+// Values fills values with each row's value of a field.
 func (s *Stretch) Values(values []point.Value, field int) {
 	for rows := s.rows; len(rows) > 0; {
 		l, count := s.layout, len(rows)
@@ -104,7 +104,8 @@ func (l loosener) value(word uint64) point.Value {
 	return l.zero | point.Value(code+l.base)&mantissaMask | missing
 }
 
-// Integers sets an integer for each row to a field's value in units of 10^-scale. It fails unless the rows hold them so.
+// Integers fills integers with each row's value of a field, in units of 10^-scale. It returns false unless all the rows
+// have one layout, and hold the field as an integer.
 func (s *Stretch) Integers(integers []int64, field int) (scale int, ok bool) {
 	if s.layout == nil {
 		return 0, false
@@ -131,8 +132,8 @@ type Unpacker struct {
 	missing []point.Value
 }
 
-// Series returns the points with so many fields, until the next call. The columns of the skipped fields, and of those that no
-// row has, are one and must not be changed.
+// Series returns the stretch as a series with the given number of fields, which is valid until the next call. Skipped
+// fields, and those that no row has, share one column that must not be changed.
 func (u *Unpacker) Series(meter []byte, s *Stretch, fields int, skip point.FieldSet) *point.Series {
 	series, rows, wanted := &u.series, len(s.rows), s.Fields&^skip
 	series.Meter, series.Partition, series.Times, series.Values = meter, s.Partition, s.Times(series.Times), column.Resized(series.Values, fields)
