@@ -81,3 +81,16 @@ Then the upload arrived after all. Drafts kept that part out of any record, but 
 
 Ignoring every manifest whose draft is gone would be simplest. But drafts also go once a backup is recorded, so a copy of the bucket that lacks its records and closings could no longer be restored.
 A manifest is therefore ignored only if its draft is gone, its backup has no closing, and some object that it names is missing.
+
+## Garbled bytes that arrived after the read-back
+
+Seed 2000300035 of `4eed9dc39` restored a whole backup with a corrupt segment. One read of the cold store had flipped a bit, and the upload of those bytes seemed to fail. The next attempt copied the segment and read it back.
+The first upload then arrived, 1.3 s after it was sent, under the same name. Reading back cannot catch that, so the bytes must be right before they are sent.
+
+| Option | Verdict |
+|---|---|
+| A new name for each attempt | Later backups find a segment by its name, and would copy everything again |
+| Check each page before the upload | Pages cross objects, and the index comes last |
+| Read each object twice, and compare hashes | Taken. It needs no memory, and doubles what a backup reads of new segments. That cost was not timed |
+
+Blocks come from a store's own disk, and a restore copies under a new name each time, so neither needs it.

@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -45,5 +46,26 @@ func TestAManifestThatArrivesAfterItsPartWasPrunedMakesNoBackupWhole(t *testing.
 		heir, plan := s.restored(s.buckets[backupURL])
 		s.require(plan.Until == whole.Began && plan.Unfinished != 0, "a restore takes the backup of %s, and lacks %v", clock(plan.Until), plan.Lacks)
 		heir.holdsAll(0)
+	})
+}
+
+// Any upload may arrive late, and then overwrites the copy that a later attempt has read back.
+func TestABackupUploadsNoBytesThatWereGarbledOnTheirWay(t *testing.T) {
+	inSaver(t, 12*time.Second, func(s *saver) {
+		s.writeFor(2)
+		s.Sleep(25 * time.Second)
+		originals := slices.Collect(maps.Values(contentsOf(s.cold.Objects)))
+		s.vault.changed = func() {
+			for _, name := range slices.Concat(named(s.vault, ".sum."), named(s.vault, ".raw.")) {
+				copied := contentsOf(s.vault)[name]
+				s.require(slices.ContainsFunc(originals, func(original []byte) bool { return slices.Equal(original, copied) }), "%s is garbled", name)
+			}
+		}
+		s.cold.Garble = 0.5
+		_, _ = s.runBackup(0, 10*time.Second) // It may or may not get through.
+		s.cold.Garble = 0
+		s.Sleep(5 * time.Second)
+		s.backUp(0)
+		s.require(len(named(s.vault, ".sum.")) > 0, "no segment was copied")
 	})
 }

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"errors"
+	"fmt"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -31,7 +32,7 @@ func (b *Job) copySegment(s, copied catalog.Segment) (err error) {
 					return err
 				}
 			}
-			if err := l.CopySegment(b.Own, s, copied, proceed); err != nil {
+			if err := l.CopySegment(readTwice{b.Own.HomeOf(s)}, s, copied, proceed); err != nil {
 				return err
 			}
 			return l.VerifyPages(copied)
@@ -50,6 +51,21 @@ func (b *Job) copySegment(s, copied catalog.Segment) (err error) {
 	})
 	done()
 	return nil
+}
+
+// readTwice is a bucket whose reads fail unless they give the same bytes twice. Every attempt at a backup uploads a segment under the same
+// name, so an upload of garbled bytes that arrived late would overwrite a copy that has been read back.
+type readTwice struct{ bucket.Bucket }
+
+func (b readTwice) ReadAt(name string, p []byte, offset int64) error {
+	if err := b.Bucket.ReadAt(name, p, offset); err != nil {
+		return err
+	}
+	first := xxhash.Sum64(p)
+	if err := b.Bucket.ReadAt(name, p, offset); err != nil || xxhash.Sum64(p) == first {
+		return err
+	}
+	return fmt.Errorf("two reads of %s gave different bytes", name)
 }
 
 // isLost reports whether the cluster itself cannot read a live segment, and if so marks it as damaged in the catalog. A segment is not

@@ -50,7 +50,7 @@ func (k *Keeper) bringHome() (bool, error) {
 		return k.withUploadTurn(func() (bool, error) {
 			err := k.addSegment(&catalog.Edit{Kind: catalog.BringHome, Inputs: []string{borrowed.Name}, Segment: &own},
 				func(l *objstore.Labour, s *segment) error {
-					return l.CopySegment(k.tier.Store, borrowed, *s, k.beforePut)
+					return l.CopySegment(k.tier.HomeOf(borrowed), borrowed, *s, k.beforePut)
 				})
 			return true, k.blame(err, borrowed)
 		})

@@ -14,12 +14,12 @@ import (
 // A process backs up FilesAtOnce files at a time, and copiesAtOnce objects of each. Those are held in memory.
 const FilesAtOnce, copiesAtOnce = 4, 4
 
-// CopySegment copies a segment of some Store into the labour's bucket under another name. The caller reads it back.
-func (l *Labour) CopySegment(from *Store, original, copied catalog.Segment, proceed func() error) error {
+// CopySegment copies a segment from some bucket into the labour's bucket under another name. The caller reads it back.
+func (l *Labour) CopySegment(from bucket.Bucket, original, copied catalog.Segment, proceed func() error) error {
 	for _, pair := range [][2]File{
 		{FileOf[point.Summaries](original), FileOf[point.Summaries](copied)}, {FileOf[point.Series](original), FileOf[point.Series](copied)},
 	} {
-		if err := l.copyObjects(from.HomeOf(original), pair[0], pair[1], proceed); err != nil {
+		if err := l.copyObjects(from, pair[0], pair[1], proceed); err != nil {
 			return err
 		}
 	}
