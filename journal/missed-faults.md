@@ -19,7 +19,7 @@ wait builds up in the collectors. In a small run the delay was 118 to 196 ms, an
 | A late leader with processor time to spare gives way to anyone | Not built. Between distant sites the lead would keep moving to idle members |
 | **A standing queue on the node's link counts as late** | Kept. In the directed test the longest wait fell from 2.6 s, and growing, to 0.6 s |
 
-The limit on that queue was first 50 ms. One full-size run in three still waited for control to move the lead, so it is now 30.
+The limit on that queue was first 50 ms. One full-size run in three still waited for control to move the lead, so it is now 30. That has run only in the simulator.
 
 **A second cause let the choked store win again.** Its messages come in bursts. A follower granted a pre-vote, heard the leader again, and then ignored the vote.
 The candidate's term deposed the leader all the same, and all three waited for Raft's random timeout. A follower now answers any candidate that has had its pre-votes.
