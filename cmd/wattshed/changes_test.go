@@ -25,8 +25,8 @@ func TestARestoredClusterRefusesItsSourcesPositionInTheFeed(t *testing.T) {
 	backup := source.Process(local.ColdStore).URL() + "/backups"
 	expect(t, "backup --to "+backup+" --url "+source.RouterURLs()[0], "", 0, "The backup is whole")
 
-	heir := localtest.Start(t, local.Config{Stores: 1, RestoreFrom: backup})
-	ask := fmt.Sprintf("query changes --meter a --url %s --from %s", heir.RouterURLs()[0], stamp.UTC().Format(time.RFC3339))
+	target := localtest.Start(t, local.Config{Stores: 1, RestoreFrom: backup})
+	ask := fmt.Sprintf("query changes --meter a --url %s --from %s", target.RouterURLs()[0], stamp.UTC().Format(time.RFC3339))
 	expect(t, ask+" --cluster "+rows.Extent().Cursor().Cluster, "", 1, "HTTP 409")
 	expect(t, ask+" --to "+stamp.Add(time.Second).UTC().Format(time.RFC3339), "", 0, "POSTED", "1.5")
 }

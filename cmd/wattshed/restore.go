@@ -98,17 +98,17 @@ func (f *restoreFlags) restore(cmd *cobra.Command, conn *connection, source *bac
 	if err != nil {
 		return err
 	}
-	var heir cluster.Beginning
+	var target cluster.Beginning
 	err = whileNodesStart(cmd, conn, f.timeout, func(ctx context.Context, api *client.Client) error {
-		return api.Call(ctx, http.MethodPost, "/v1/init/begin", nil, &heir)
+		return api.Call(ctx, http.MethodPost, "/v1/init/begin", nil, &target)
 	})
 	if err != nil {
 		return err
 	}
 	// An earlier run that made the groups has taken the loans, and the stores may have released some since.
-	borrows := !f.withoutLoan && !heir.HasGroups
+	borrows := !f.withoutLoan && !target.HasGroups
 	if borrows {
-		err = source.Borrow(plan, heir.Cluster, catalog.Loan{Taken: time.Now().UnixNano(), Router: conn.host()})
+		err = source.Borrow(plan, target.Cluster, catalog.Loan{Taken: time.Now().UnixNano(), Router: conn.host()})
 	}
 	if errors.Is(err, backup.ErrNoLoan) {
 		err = fmt.Errorf("%w\nIts cluster could then delete what the new one has yet to copy. Give a key that may write there. Or keep that "+
@@ -118,8 +118,8 @@ func (f *restoreFlags) restore(cmd *cobra.Command, conn *connection, source *bac
 		err = awaitSilence(cmd, source, plan)
 	}
 	if err != nil {
-		if borrows && source.Return(plan, heir.Cluster) != nil {
-			f.describeLoan(cmd.ErrOrStderr(), heir.Cluster)
+		if borrows && source.Return(plan, target.Cluster) != nil {
+			f.describeLoan(cmd.ErrOrStderr(), target.Cluster)
 		}
 		return err
 	}
@@ -131,7 +131,7 @@ func (f *restoreFlags) restore(cmd *cobra.Command, conn *connection, source *bac
 		describeRestored(cmd.OutOrStdout(), plan)
 	}
 	if borrows {
-		f.describeLoan(cmd.OutOrStdout(), heir.Cluster)
+		f.describeLoan(cmd.OutOrStdout(), target.Cluster)
 	}
 	return err
 }

@@ -48,9 +48,9 @@ func TestSettingsForOtherCommandsMisleadNeitherACheckNorARestore(t *testing.T) {
 	expect(t, "check-cold --cold-url "+backup+" --url "+router, "", 1, "holds a backup")
 
 	// A repeated restore succeeds only if it asks for the settings that the cluster has.
-	heir := localtest.Start(t, local.Config{Stores: 1, RestoreFrom: backup})
+	target := localtest.Start(t, local.Config{Stores: 1, RestoreFrom: backup})
 	file := tempFile(t, "hot-retention: 1d\ncold-retention: 30d\n")
-	again := "restore --stores 1 --from " + backup + " --url " + heir.RouterURLs()[0] + " --cold-url " + heir.Process(local.ColdStore).URL() + "/wattshed"
+	again := "restore --stores 1 --from " + backup + " --url " + target.RouterURLs()[0] + " --cold-url " + target.Process(local.ColdStore).URL() + "/wattshed"
 	expect(t, again+" --config "+file, "", 0, "The source's cold retention holds", "The cluster is restored")
 	expect(t, again+" --cold-retention 30d", "", 1, "other settings")
 
@@ -98,15 +98,15 @@ func TestNoBackupPrunesTheOneThatARestoreHasChosen(t *testing.T) {
 		return local.Start(t.Context(), local.Config{Dir: t.TempDir(), Binary: localtest.Binary(t), Stores: 1, RestoreFrom: vault, Settings: settings})
 	}
 	// It gets as far as asking the nodes to form.
-	if heir, err := restore("--cold-url=" + vault); err == nil {
-		heir.Close()
+	if target, err := restore("--cold-url=" + vault); err == nil {
+		target.Close()
 		t.Fatal("the source was taken as the new cluster's bucket")
 	}
 	time.Sleep(2 * time.Second)
 	expect(t, "backup --keep 1ms --to "+vault+router, "", 0, "A loan keeps")
-	heir, err := restore()
+	target, err := restore()
 	localtest.Must(t, err)
-	heir.Close()
+	target.Close()
 	// A cluster that has groups already could never release a loan, so it is given none.
 	loans := expect(t, "loans --from "+vault, "", 0)
 	expect(t, "restore --stores 1 --cold-url "+vault+"2 --from "+vault+router, "", 1, "needs empty ones")

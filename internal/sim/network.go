@@ -19,8 +19,8 @@ const (
 
 var errConnection = errors.New("the connection broke")
 
-// Weather is how the network treats each frame. The chances are from 0 to 1.
-type Weather struct {
+// Conditions says how the network treats each frame. The chances are from 0 to 1.
+type Conditions struct {
 	MinDelay, MaxDelay time.Duration
 	// Loss drops a frame unnoticed, and Reset drops it and fails the calls between its two nodes.
 	Loss, Reset float64
@@ -29,8 +29,8 @@ type Weather struct {
 	MaxLag       time.Duration
 }
 
-// Fair is a healthy network.
-var Fair = Weather{MinDelay: 200 * time.Microsecond, MaxDelay: time.Millisecond}
+// Healthy is a network with short delays and no faults.
+var Healthy = Conditions{MinDelay: 200 * time.Microsecond, MaxDelay: time.Millisecond}
 
 // Cut drops the frames that go from one address to another, until mend is called. Cuts may overlap.
 func (w *World) Cut(from, to string) (mend func()) {
@@ -38,12 +38,12 @@ func (w *World) Cut(from, to string) (mend func()) {
 	return func() { w.cuts[[2]string{from, to}]-- }
 }
 
-// Delay holds up the frames that go from one address to another on one lane, or with 0 no longer does.
+// Delay holds up the frames that go from one address to another on one connection, or with 0 no longer does.
 func (w *World) Delay(from, to string, bulk bool, by time.Duration) {
-	w.delays[lane{from, route{to, bulk}}] = by
+	w.delays[hop{from, route{to, bulk}}] = by
 }
 
-type lane struct {
+type hop struct {
 	from string
 	route
 }
@@ -53,7 +53,7 @@ type route struct {
 	bulk bool
 }
 
-// link is a process's end of one lane to one peer.
+// link is a process's end of one connection to one peer.
 type link struct {
 	lastArrival time.Duration
 	// breaking is set while a report of a broken connection is on its way.
@@ -102,7 +102,7 @@ func (p *Process) closeConnections() {
 	w, addr := p.world, p.machine.Addr
 	for _, r := range p.routes {
 		if peer := w.listener(p.machine.realm + r.peer); peer != nil && !p.machine.dark && w.cuts[[2]string{addr, r.peer}] == 0 {
-			peer.breakLink(route{addr, r.bulk}, w.Weather.MaxDelay, errConnection)
+			peer.breakLink(route{addr, r.bulk}, w.Conditions.MaxDelay, errConnection)
 		}
 	}
 }
@@ -138,20 +138,20 @@ func (n network) Send(to string, header rpc.Header, parts [][]byte) error {
 	n.stats.BytesSent += int64(frameBytes + len(body))
 	w.record(xxhash.Sum64(body))
 
-	l, delay := n.link(r), w.Between(w.Weather.MinDelay, w.Weather.MaxDelay)+w.delays[lane{n.machine.Addr, r}]
+	l, delay := n.link(r), w.Between(w.Conditions.MinDelay, w.Conditions.MaxDelay)+w.delays[hop{n.machine.Addr, r}]
 	if m := n.machine; m.Uplink > 0 {
 		m.sentAt = max(m.sentAt, w.now) + time.Duration(float64(frameBytes+len(body))/m.Uplink*float64(time.Second))
 		delay += m.sentAt - w.now
 	}
-	if w.Chance(w.Weather.Lag) {
-		delay += w.Between(0, w.Weather.MaxLag)
+	if w.Chance(w.Conditions.Lag) {
+		delay += w.Between(0, w.Conditions.MaxLag)
 	}
 	l.lastArrival = max(l.lastArrival, w.now+delay)
 	delay = l.lastArrival - w.now
-	if w.Chance(w.Weather.Reorder) {
-		delay += w.Between(0, w.Weather.MaxLag)
+	if w.Chance(w.Conditions.Reorder) {
+		delay += w.Between(0, w.Conditions.MaxLag)
 	}
-	if !w.Chance(w.Weather.Loss) {
+	if !w.Chance(w.Conditions.Loss) {
 		w.after(delay, func() { n.arrive(r, header, parts, body) })
 	}
 	return nil
@@ -166,9 +166,9 @@ func (n network) arrive(r route, header rpc.Header, parts [][]byte, body []byte)
 	case w.cuts[[2]string{from, r.peer}] > 0 || m != nil && m.dark:
 		n.breakLink(r, silenceTimeout, errConnection)
 	case peer == nil:
-		n.breakLink(r, w.Weather.MinDelay, syscall.ECONNREFUSED)
-	case w.Chance(w.Weather.Reset):
-		n.breakLink(r, w.Weather.MinDelay, errConnection)
+		n.breakLink(r, w.Conditions.MinDelay, syscall.ECONNREFUSED)
+	case w.Chance(w.Conditions.Reset):
+		n.breakLink(r, w.Conditions.MinDelay, errConnection)
 		peer.breakLink(back, 0, errConnection)
 	default:
 		peer.link(back)

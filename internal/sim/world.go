@@ -25,8 +25,8 @@ type World struct {
 	*Process
 	// Random makes every choice. The script may draw from it too.
 	Random *rand.Rand
-	// Weather is the state of the whole network, and may be changed at any time.
-	Weather Weather
+	// Conditions is the state of the whole network, and may be changed at any time.
+	Conditions Conditions
 	// Preemption is the chance that a task which is ready has to wait a few milliseconds, as on a busy processor.
 	Preemption float64
 
@@ -39,7 +39,7 @@ type World struct {
 	machines map[string]*Machine
 	booted   []*Process
 	cuts     map[[2]string]int
-	delays   map[lane]time.Duration
+	delays   map[hop]time.Duration
 	trace    uint64
 	failure  error
 }
@@ -50,8 +50,8 @@ var oneAtATime sync.Mutex
 // Run runs script as a task of a new World, and ends every other task when it returns. The error tells of a
 // panic, a deadlock or a call of Fail. Runs in one program take turns.
 func Run(seed uint64, script func(w *World)) error {
-	w := &World{Random: rand.New(rand.NewPCG(seed, 0)), Weather: Fair}
-	w.machines, w.cuts, w.delays = map[string]*Machine{}, map[[2]string]int{}, map[lane]time.Duration{}
+	w := &World{Random: rand.New(rand.NewPCG(seed, 0)), Conditions: Healthy}
+	w.machines, w.cuts, w.delays = map[string]*Machine{}, map[[2]string]int{}, map[hop]time.Duration{}
 	w.Process = w.NewMachine("script").Boot()
 
 	oneAtATime.Lock()

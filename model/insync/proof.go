@@ -32,7 +32,7 @@ func (m *model) prove(s *state, i int, yield func(step)) {
 		}
 		allAnswered := needed.within(asked|only(i)) || m.weak == onePeerProves && asked != 0
 		if p.role == unproven && (allAnswered || m.neverVoted(newest, i, asked, term)) || p.role == informed && m.witnessed(p, i, asked, configs) {
-			if m.electable && floor > s.bestLog(m.standing(s)|only(i)) {
+			if m.electable && floor > s.bestLog(m.selfDeclaredVoters(s)|only(i)) {
 				yield(step{what: "demands a log that no voter has, after asking", who: i, whom: asked, wrong: true})
 			}
 			yield(step{what: "has its proof from", who: i, whom: asked, next: m.begin(*s, i, term, floor)})
@@ -55,8 +55,8 @@ func (s *state) bestLog(of set) (rank uint8) {
 	return rank
 }
 
-// standing returns the members that take themselves for voters.
-func (m *model) standing(s *state) (voters set) {
+// selfDeclaredVoters returns the members that take themselves for voters.
+func (m *model) selfDeclaredVoters(s *state) (voters set) {
 	for j := range votersOf(m.configs).each {
 		if m.applied(&s.members[j]).voting().has(j) {
 			voters |= only(j)
@@ -67,7 +67,7 @@ func (m *model) standing(s *state) (voters set) {
 
 // leftOut returns those of the asked members whose logs a proof does not demand.
 func (m *model) leftOut(s *state, asked set) (out set) {
-	for j := range (asked &^ m.standing(s)).each {
+	for j := range (asked &^ m.selfDeclaredVoters(s)).each {
 		live := m.live(&s.members[j])
 		learner := !m.configs[0].voters.has(j) && (!votersOf(live).has(j) || m.weak == ignoresPromoted)
 		removed := live[0].former.has(j) && (live[0].voters.size() >= 3 || m.weak == ignoresRemoved)

@@ -126,14 +126,14 @@ func TestAddedFieldsReachEveryTier(t *testing.T) {
 	feed := fmt.Sprintf("/v1/changes?meter=m/last&precision=ns&from=%d&to=%d", onTime-second, thisSecond()+second)
 	other.await(feed, `{"rows":[{"time":%d,"f63":0.1234567890123},{"time":%d,"f63":0.1234567890123}]}`, late, onTime)
 
-	heir := newLoneSite(t).nodes("control,store,router")[0]
-	heir.run("restore --url http://%s --from %s --stores 1 --replicas 1 %s-heir", heir.http, backups, cold)
-	for _, n := range []*node{other, heir} {
+	target := newLoneSite(t).nodes("control,store,router")[0]
+	target.run("restore --url http://%s --from %s --stores 1 --replicas 1 %s-heir", target.http, backups, cold)
+	for _, n := range []*node{other, target} {
 		n.checkAddedFields(onTime)
 		n.checkAddedFields(late)
 		n.run("settings --url http://%s --hot-retention 15s --yes", n.http)
 	}
-	for _, n := range []*node{other, heir} {
+	for _, n := range []*node{other, target} {
 		n.checkColdAddedFields(onTime)
 		n.checkColdAddedFields(late)
 		n.await(narrow, `{"rows":[{"load":{"sum":1},"f63":"-"}]}`)

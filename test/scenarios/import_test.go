@@ -300,9 +300,9 @@ func TestAReleasesClusterTakesHistoryAndItsBackupKeepsIt(t *testing.T) {
 		r.command("backup", "--to", backups.url+"/grid")
 		r.Close()
 
-		heir, _ := r.restored(backups.url + "/grid")
-		heir.expectImport([]string{heir.file("more.csv", "meter,time,load\nm001,COLDT12:34:56Z,5\n")}, 0, "1 stored")
-		heir.expectTotals("m0", count+1, load+5, 0)
+		target, _ := r.restored(backups.url + "/grid")
+		target.expectImport([]string{target.file("more.csv", "meter,time,load\nm001,COLDT12:34:56Z,5\n")}, 0, "1 stored")
+		target.expectTotals("m0", count+1, load+5, 0)
 	})
 }
 
@@ -311,9 +311,9 @@ func TestTheClustersOwnBucketRestoresAnImportWhole(t *testing.T) {
 	r := start(t, local.Config{}, "--cold-url="+own.url, "--late-window=3s") // A restore waits for some beats of silence.
 	r.expectImport([]string{r.file("old.csv", "meter,time,load\na,COLDT12:00:00Z,1\n")}, 0)
 	r.Close()
-	heir, _ := r.restored(own.url)
+	target, _ := r.restored(own.url)
 	path := fmt.Sprintf("/v1/readings?meter=a&precision=s&from=%d&to=%d", daysAgo(400).Unix(), daysAgo(20).Unix())
-	if _, text := heir.call(http.MethodGet, path, ""); !strings.Contains(text, `"count":1`) || !strings.Contains(text, `"complete":true`) || strings.Contains(text, "lost") {
+	if _, text := target.call(http.MethodGet, path, ""); !strings.Contains(text, `"count":1`) || !strings.Contains(text, `"complete":true`) || strings.Contains(text, "lost") {
 		t.Error(text)
 	}
 }

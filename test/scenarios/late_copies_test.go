@@ -41,17 +41,17 @@ func TestTheNextBackupHasTheLatePointsOfTimeThatTheLastOneHeld(t *testing.T) {
 	r.Close()
 	r.checkCold("", "--cold-url", backups.url+"/grid")
 
-	heir, _ := r.restored(backups.url + "/grid")
-	heir.acked = maps.Clone(r.acked)
-	if len(heir.acked) != 12 {
-		t.Fatalf("%d points were acknowledged", len(heir.acked))
+	target, _ := r.restored(backups.url + "/grid")
+	target.acked = maps.Clone(r.acked)
+	if len(target.acked) != 12 {
+		t.Fatalf("%d points were acknowledged", len(target.acked))
 	}
-	heir.checkReadings()
-	heir.awaitProblem("restoring", false)
+	target.checkReadings()
+	target.awaitProblem("restoring", false)
 	backups.serve(backups.emptyDir())
-	heir.Close()
-	heir.resume()
-	heir.checkReadings()
+	target.Close()
+	target.resume()
+	target.checkReadings()
 }
 
 func TestAGroupThatLosesEveryDiskGetsItsLatePointsBackFromTheBucket(t *testing.T) {
@@ -84,12 +84,12 @@ func TestARestoreFromTheColdStoreAloneHasItsLatePointsAndDeclaresAnyOther(t *tes
 	r.Close()
 	own.serve(kept)
 
-	heir, _ := r.restored(own.url)
-	heir.acked = maps.Clone(r.acked)
-	heir.awaitSurvey(func(missing int, lost []lostSpan) bool { return missing == len(unmirrored) && len(lost) > 0 })
+	target, _ := r.restored(own.url)
+	target.acked = maps.Clone(r.acked)
+	target.awaitSurvey(func(missing int, lost []lostSpan) bool { return missing == len(unmirrored) && len(lost) > 0 })
 	for k := range r.acked {
-		heir.write([]key{k})
+		target.write([]key{k})
 	}
-	heir.command("recover", "--accept-loss")
-	heir.checkReadings()
+	target.command("recover", "--accept-loss")
+	target.checkReadings()
 }

@@ -19,9 +19,9 @@ func TestARestoreNeedsALoanOrConsentAndLoansCanBeListedAndReleased(t *testing.T)
 	r.command("backup", "--to", backups.url)
 	restore := func(settings ...string) (*rig, string) {
 		var said bytes.Buffer
-		heir := &rig{T: t, acked: r.acked, config: local.Config{Dir: t.TempDir(), Stores: 1, RestoreFrom: backups.url, Said: &said, Settings: settings}}
-		heir.resume()
-		return heir, said.String()
+		target := &rig{T: t, acked: r.acked, config: local.Config{Dir: t.TempDir(), Stores: 1, RestoreFrom: backups.url, Said: &said, Settings: settings}}
+		target.resume()
+		return target, said.String()
 	}
 	loans := func(args ...string) string {
 		out, _ := exec.Command(localtest.Binary(t), append([]string{"loans", "--from", backups.url}, args...)...).CombinedOutput()
@@ -35,16 +35,16 @@ func TestARestoreNeedsALoanOrConsentAndLoansCanBeListedAndReleased(t *testing.T)
 		t.Fatal("a source that takes no loan was restored without consent")
 	}
 	r.must(localtest.Contains(err.Error(), "takes no loan", "--without-loan"))
-	heir, _ := restore("--without-loan")
-	heir.checkReadings()
-	heir.Close()
+	target, _ := restore("--without-loan")
+	target.checkReadings()
+	target.Close()
 	backups.full.Store(false)
 
 	// This drill cannot copy the cold segments, and is thrown away.
 	slow := newSwitchedStore(t)
 	slow.refused.Store(new(".sum."))
-	heir, said := restore("--cold-url=" + slow.url)
-	heir.Close()
+	target, said := restore("--cold-url=" + slow.url)
+	target.Close()
 	id := regexp.MustCompile(`--release (\S+)`).FindStringSubmatch(said)
 	if id == nil {
 		t.Fatalf("restore said: %s", said)
@@ -54,7 +54,7 @@ func TestARestoreNeedsALoanOrConsentAndLoansCanBeListedAndReleased(t *testing.T)
 	r.must(localtest.Contains(loans("--release", "unknown"), "no loan to"))
 	r.must(localtest.Contains(loans("--release", id[1]), "has no loans"))
 
-	heir, _ = restore()
+	target, _ = restore()
 	backups.await("the restored cluster has released its loans", func() bool { return len(backups.objects("/loan-")) == 0 })
-	heir.checkReadings()
+	target.checkReadings()
 }

@@ -128,10 +128,10 @@ func TestAReleasesBackupRestoresWhole(t *testing.T) {
 		r.commandOf(release, "backup", "--to", backups.url+"/grid")
 		r.Close()
 
-		heir, _ := r.restored(backups.url + "/grid")
-		heir.acked = maps.Clone(r.acked)
-		heir.checkReadings()
-		heir.checkRewrite()
+		target, _ := r.restored(backups.url + "/grid")
+		target.acked = maps.Clone(r.acked)
+		target.checkReadings()
+		target.checkRewrite()
 	})
 }
 

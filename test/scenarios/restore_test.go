@@ -27,15 +27,15 @@ var restoredUntil = regexp.MustCompile(`holds all points .* before (\S+)\.`)
 func (r *rig) restored(from string) (*rig, time.Time) {
 	r.Helper()
 	var said bytes.Buffer
-	heir := &rig{T: r.T, acked: map[key]bool{}, config: local.Config{Dir: r.TempDir(), Stores: 1, RestoreFrom: from, Said: &said}}
-	heir.resume()
+	target := &rig{T: r.T, acked: map[key]bool{}, config: local.Config{Dir: r.TempDir(), Stores: 1, RestoreFrom: from, Said: &said}}
+	target.resume()
 	claim := restoredUntil.FindStringSubmatch(said.String())
 	if claim == nil {
 		r.Fatalf("restore said: %s", &said)
 	}
 	until, err := time.Parse(time.RFC3339, claim[1])
 	r.must(err)
-	return heir, until
+	return target, until
 }
 
 // checkLastTwoAreKept requires that the first backup is gone, and that the one from before a time can be restored.
@@ -109,28 +109,28 @@ func TestAllDisksAreLostAndAClusterIsRestoredFromItsBackupOrItsBucket(t *testing
 	}
 	r.checkCold("", "--cold-url", backups.url+"/grid")
 
-	heir, _ := r.restored(backups.url + "/grid")
-	heir.acked = maps.Clone(r.acked)
-	heir.checkReadings()
-	heir.awaitProblem("restoring", false)
+	target, _ := r.restored(backups.url + "/grid")
+	target.acked = maps.Clone(r.acked)
+	target.checkReadings()
+	target.awaitProblem("restoring", false)
 	saved := backups.dir
 	backups.serve(backups.emptyDir())
-	heir.write(spread(time.Now()))
-	heir.split("f")
-	heir.Close()
-	heir.resume()
-	heir.checkReadings()
-	heir.checkCold("", "--url", heir.RouterURLs()[0])
-	heir.Close()
+	target.write(spread(time.Now()))
+	target.split("f")
+	target.Close()
+	target.resume()
+	target.checkReadings()
+	target.checkCold("", "--url", target.RouterURLs()[0])
+	target.Close()
 
 	backups.serve(saved)
 	r.checkDamageIsNamed(backups)
 	untouched := own.objects("")
-	heir, until := r.restored(own.url)
-	r.must(localtest.Contains(heir.command("recover", "--dry-run"), "known to lack points"))
-	heir.command("recover", "--accept-loss")
+	target, until := r.restored(own.url)
+	r.must(localtest.Contains(target.command("recover", "--dry-run"), "known to lack points"))
+	target.command("recover", "--accept-loss")
 	own.await("the loans are released", func() bool { return len(own.objects("/loan-")) == 0 })
-	found := heir.raw(heir.api.Readings(t.Context(), client.Query{From: lostAt.Add(-time.Hour), To: until}))
+	found := target.raw(target.api.Readings(t.Context(), client.Query{From: lostAt.Add(-time.Hour), To: until}))
 	owed := maps.Clone(r.acked)
 	maps.DeleteFunc(owed, func(k key, _ bool) bool { return k.time >= until.UnixNano() })
 	if len(owed) == 0 || !maps.Equal(found, owed) || !slices.Equal(untouched, own.objects("")) {
@@ -138,7 +138,7 @@ func TestAllDisksAreLostAndAClusterIsRestoredFromItsBackupOrItsBucket(t *testing
 	}
 	t.Logf("the bucket lacked the last %v", lostAt.Sub(until))
 
-	out, err := exec.Command(localtest.Binary(t), "restore", "--from", backups.url, "--stores", "1", "--url", heir.RouterURLs()[0]).CombinedOutput()
+	out, err := exec.Command(localtest.Binary(t), "restore", "--from", backups.url, "--stores", "1", "--url", target.RouterURLs()[0]).CombinedOutput()
 	if err == nil || localtest.Contains(string(out), "holds no data to restore") != nil {
 		t.Errorf("restoring from an empty bucket gave %v: %s", err, out)
 	}
@@ -154,10 +154,10 @@ func TestATimelineLargerThanARequestIsRestored(t *testing.T) {
 	r.must(err)
 	backup := r.Process(local.ColdStore).URL() + "/backups"
 	r.command("backup", "--to", backup)
-	heir, _ := r.restored(backup)
-	heir.acked = r.acked
-	heir.checkReadings()
-	if line, err := heir.api.Schemes(t.Context(), time.Time{}, time.Time{}); err != nil || len(line.Schemes) < 5 {
+	target, _ := r.restored(backup)
+	target.acked = r.acked
+	target.checkReadings()
+	if line, err := target.api.Schemes(t.Context(), time.Time{}, time.Time{}); err != nil || len(line.Schemes) < 5 {
 		t.Errorf("the restored cluster has %d of the 5 schemes: %v", len(line.Schemes), err)
 	}
 }

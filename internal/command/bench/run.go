@@ -244,7 +244,7 @@ func (r *run) drive(ctx context.Context, report *Report) {
 	report.Writes = r.load.summarize()
 	report.Writes.GeneratorCores = (cpuTime() - ownCPU).Seconds() / report.Writes.Seconds
 	report.Writes.GeneratorBusy = report.Writes.GeneratorCores / float64(runtime.GOMAXPROCS(0))
-	backlog, arrears := r.servers.standing(ctx)
+	backlog, arrears := r.servers.waitingWork(ctx)
 	stopWriting()
 	beside.Wait()
 	Sleep(ctx, r.Settle)

@@ -83,8 +83,8 @@ func (s *servers) watch(ctx context.Context) {
 	}
 }
 
-// standing returns the work that waits now.
-func (s *servers) standing(ctx context.Context) (backlog, arrears float64) {
+// waitingWork returns the work that waits now.
+func (s *servers) waitingWork(ctx context.Context) (backlog, arrears float64) {
 	s.sample(ctx)
 	s.mu.Lock()
 	defer s.mu.Unlock()

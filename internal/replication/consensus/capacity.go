@@ -17,7 +17,7 @@ type capacity struct {
 	cramped  atomic.Bool   // the group has no room for points
 	crowding atomic.Uint64 // the highest Crowding of the followers that answer
 
-	sparing     bool  // a majority can log without the members whose disks are brimming
+	sparing     bool  // a majority can log without the members whose disks are overfull
 	leadersBulk int64 // the size of the leader's machine as last heard, or 0 in the leader itself
 }
 
@@ -28,8 +28,8 @@ func (c *capacity) lead(view *cluster.View, group *cluster.Group, members durabl
 	if group == nil {
 		return
 	}
-	c.sparing = members.Majority(func(id uint64) bool { return !p.brims(id) && p.logs(id) })
-	c.cramped.Store(slices.ContainsFunc(members.Voting(), p.brims) && !c.sparing || !group.HasRoom(func(m cluster.Member) (isFull, serves bool) {
+	c.sparing = members.Majority(func(id uint64) bool { return !p.isOverfull(id) && p.logs(id) })
+	c.cramped.Store(slices.ContainsFunc(members.Voting(), p.isOverfull) && !c.sparing || !group.HasRoom(func(m cluster.Member) (isFull, serves bool) {
 		node := view.Node(m.Node)
 		return node.Full || p.room(m.Replica) >= full, node.Serves() && p.logs(m.Replica)
 	}))
@@ -43,9 +43,9 @@ func (c *capacity) follow(leader uint64, p *peers) {
 	}
 }
 
-// withholds reports whether to drop a message because it has entries for a brimming member that no majority needs.
+// withholds reports whether to drop a message because it has entries for an overfull member that no majority needs.
 func (c *capacity) withholds(m *pb.Message, p *peers) bool {
-	return c.sparing && m.GetType() == pb.MsgApp && len(m.Entries) > 0 && p.brims(m.GetTo())
+	return c.sparing && m.GetType() == pb.MsgApp && len(m.Entries) > 0 && p.isOverfull(m.GetTo())
 }
 
 // HasRoom reports whether the group that the replica leads can take points.

@@ -137,8 +137,8 @@ func (s *storage) compactLog() (segment uint64) {
 	upTo := r.note.Checkpoint.Index
 	if r.leading && len(r.checkpointer.earlier) > 0 {
 		for id, p := range r.followers() {
-			// A brimming follower has to copy a checkpoint, which lets it drop its outdated files.
-			if !r.peers.brims(id) && (!r.host.full() || !r.peers.silent(id)) {
+			// An overfull follower has to copy a checkpoint, which lets it drop its outdated files.
+			if !r.peers.isOverfull(id) && (!r.host.full() || !r.peers.silent(id)) {
 				upTo = min(upTo, max(p.Match, r.checkpointer.earlier[0]))
 			}
 		}

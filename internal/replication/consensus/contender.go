@@ -139,7 +139,7 @@ func (c *contender) decide(in leadSituation) (move leadMove, to uint64) {
 	}
 	if to == 0 && c.relief.needed() {
 		to = in.best(func(h heir) bool {
-			return h.willing && h.standing == current && (h.atEase || in.ease == robbed && h.delay <= lateDelay)
+			return h.willing && h.standing == current && (h.atEase || in.ease == contended && h.delay <= lateDelay)
 		})
 	}
 	if to == 0 {

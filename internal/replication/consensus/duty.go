@@ -104,7 +104,7 @@ func (s rester) next(in situation) rester {
 
 // observe returns the state with all fields updated except those that next decides.
 func (s rester) observe(in situation) rester {
-	if in.leaderFit && (in.leader.cover == current || in.leader.bereaved) {
+	if in.leaderFit && (in.leader.cover == current || in.leader.coverSilent) {
 		s.sparedAt = in.now
 	}
 	if in.leaderFit && (in.leader.cover == current || s.duty == applying && !in.lagging) {
@@ -143,7 +143,7 @@ func (s rester) needed(in situation) bool {
 	if in.called || in.full || in.borrows || in.now-s.sparedAt > laggingTicks {
 		return true
 	}
-	return !in.spare && (s.duty != logOnly || s.unproven || !in.leader.bereaved)
+	return !in.spare && (s.duty != logOnly || s.unproven || !in.leader.coverSilent)
 }
 
 // roused returns the state of a replica that has to apply its log, for at least restTicks.
@@ -159,5 +159,5 @@ func (s rester) roused(now, committed uint64) rester {
 // group could afford to lose its leader, since a rolling restart may take the leader next. One that has not restarted stays
 // excused when a peer dies, so that its node does not seem to fail too.
 func (s rester) excused(leader remark) bool {
-	return leader.cover == current || !s.unproven && s.skipTo == 0 && (s.duty == logOnly || leader.bereaved)
+	return leader.cover == current || !s.unproven && s.skipTo == 0 && (s.duty == logOnly || leader.coverSilent)
 }

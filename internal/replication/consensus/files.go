@@ -55,7 +55,7 @@ func (f *Files) Fits(bytes, whole int64) bool { return f.r.host.fits(int(bytes),
 // Fetch copies one of the leader's files for a flush, and reports whether it could.
 func (f *Files) Fetch(name string) bool {
 	leader := f.peer(rpc.LeaderOf(f.r.Redirect()), transfer.Flushing)
-	return leader.Addr != "" && f.folder.Fetch(name, transfer.Terms{Haste: transfer.Flushing, Stopped: f.until(f.closed)}, leader) == nil
+	return leader.Addr != "" && f.folder.Fetch(name, transfer.Terms{Priority: transfer.Flushing, Stopped: f.until(f.closed)}, leader) == nil
 }
 
 // Obtain copies a file for the machine from the first source that has it whole: the leader, another peer, or one of some
@@ -84,7 +84,7 @@ func (f *Files) follow(names []string, leader string, needless func() bool) erro
 // that has the checkpoint, if there is one, and from all the other members and the cold store at the same time.
 func (f *Files) repair(cp durable.Checkpoint, owner string, keepFree float64) error {
 	r, h := f.r, f.r.host
-	terms := transfer.Terms{Haste: transfer.Urgent, KeepFree: keepFree, Stopped: f.until(func() bool { return r.stopped })}
+	terms := transfer.Terms{Priority: transfer.Urgent, KeepFree: keepFree, Stopped: f.until(func() bool { return r.stopped })}
 	sources := f.peers(owner, transfer.Urgent, cp.Conf.Voting()...)
 	if cp.State != "" && h.Mirror != nil && r.Group != cluster.ControlGroup {
 		// The state says what the cold store has. Without it the peers have to do, and the second call reports the failure.
@@ -116,18 +116,18 @@ func (f *Files) until(needless func() bool) func() error {
 
 func (f *Files) caller() transfer.Caller { return transfer.Caller{Group: f.r.Group, From: f.r.ID} }
 
-func (f *Files) peer(addr string, haste transfer.Haste) transfer.Peer {
-	return transfer.Peer{Endpoint: f.r.host.Endpoint, Caller: f.caller(), Addr: addr, Haste: haste}
+func (f *Files) peer(addr string, priority transfer.Priority) transfer.Peer {
+	return transfer.Peer{Endpoint: f.r.host.Endpoint, Caller: f.caller(), Addr: addr, Priority: priority}
 }
 
 // peers returns a source for the address first, unless that is empty, followed by one for each of peerAddresses.
-func (f *Files) peers(first string, haste transfer.Haste, more ...uint64) (sources []transfer.Source) {
+func (f *Files) peers(first string, priority transfer.Priority, more ...uint64) (sources []transfer.Source) {
 	if first != "" {
-		sources = append(sources, f.peer(first, haste))
+		sources = append(sources, f.peer(first, priority))
 	}
 	for _, addr := range f.peerAddresses(more...) {
 		if addr != first {
-			sources = append(sources, f.peer(addr, haste))
+			sources = append(sources, f.peer(addr, priority))
 		}
 	}
 	return sources

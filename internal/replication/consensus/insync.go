@@ -106,7 +106,7 @@ func (c *recorder) absent(id uint64) bool {
 			return true
 		}
 	}
-	return !p.logs(id) || p.disconnected(id) || c.r.capacity.sparing && p.brims(id)
+	return !p.logs(id) || p.disconnected(id) || c.r.capacity.sparing && p.isOverfull(id)
 }
 
 func (c *recorder) situation() insync.Situation {
@@ -216,11 +216,11 @@ func (c *recorder) announce(term uint64, then func()) {
 	members := r.memberships()
 	places := r.places(members.Witnesses())
 	r.host.Runtime.Go(func() {
-		for failures, standing := 0, true; standing; failures++ {
+		for failures, campaigning := 0, true; campaigning; failures++ {
 			outcome := r.caller().Store(members, places, witness.State{Term: term}, insync.Timeout(failures+1))
 			r.locked(func() {
 				c.silent, c.silentTerm = outcome.Silent, term
-				standing = !r.stopped && r.hard.Term == term && r.leader == 0
+				campaigning = !r.stopped && r.hard.Term == term && r.leader == 0
 			})
 			if outcome.Stored {
 				then()

@@ -85,7 +85,7 @@ type fitness int
 const (
 	ended   fitness = iota // its disk is lost, or its node runs the newcomer in its place
 	absent                 // it is silent or stuck
-	cramped                // its disk is brimming
+	cramped                // its disk is overfull
 	working
 )
 
@@ -101,7 +101,7 @@ func (s *memberSituation) weakestLeaver(learner uint64) (leaver uint64, least fi
 			f = ended
 		case !s.peers.logs(m.Replica):
 			f = absent
-		case s.peers.brims(m.Replica):
+		case s.peers.isOverfull(m.Replica):
 			f = cramped
 		}
 		if leaver == 0 || f < least {

@@ -112,9 +112,9 @@ func (p *peers) room(id uint64) room {
 	return p.heard[id].room
 }
 
-// brims reports whether a member's disk is brimming, so that its group may stop sending it entries. It is always false
+// isOverfull reports whether a member's disk is overfull, so that its group may stop sending it entries. It is always false
 // in the control group, whose entries take almost no space.
-func (p *peers) brims(id uint64) bool { return !p.control && p.room(id) == brimming }
+func (p *peers) isOverfull(id uint64) bool { return !p.control && p.room(id) == overfull }
 
 // paralysed reports whether some voter's log is stuck, and the members that can still log are not a majority.
 func (p *peers) paralysed(members durable.Membership) bool {
@@ -133,8 +133,8 @@ func (p *peers) manageWithout(voters []uint64, leaver uint64) bool {
 }
 
 // cover returns the best standing that a majority of the voters reaches when the voter without is left out. own is the
-// leader's standing. bereaved says that this majority is not current, but would be if its silent members counted.
-func (p *peers) cover(voters []uint64, without uint64, own standing) (cover standing, bereaved bool) {
+// leader's standing. coverSilent says that this majority is not current, but would be if its silent members counted.
+func (p *peers) cover(voters []uint64, without uint64, own standing) (cover standing, coverSilent bool) {
 	count, silent := [current + 1]int{}, 0
 	for _, id := range voters {
 		switch {

@@ -21,11 +21,11 @@ const (
 type ease int
 
 const (
-	occupied ease = iota
-	atEase        // it could lead another group
-	strained      // it has none
-	robbed        // it has none, and other programs take more than it does
-	settling      // it has just given up a group
+	occupied  ease = iota
+	atEase         // it could lead another group
+	strained       // it has none
+	contended      // it has none, and other programs take more than it does
+	settling       // it has just given up a group
 )
 
 func easeOf(in symptoms, health nodeHealth) ease {
@@ -35,7 +35,7 @@ func easeOf(in symptoms, health nodeHealth) ease {
 	case health.condition == able && !in.leads.gaveWay && !health.overloaded && min(in.busy, in.ownShare) < easyShare && max(health.measured, in.queries) <= lateDelay/2:
 		return atEase
 	case !health.overloaded && in.busy > max(2*in.ownShare, easyShare):
-		return robbed
+		return contended
 	case health.overloaded || in.busy > busyShare:
 		return strained
 	}
@@ -58,7 +58,7 @@ func (r *relief) next(in leadSituation) {
 	default:
 		r.score = max(r.score-1, 0)
 	}
-	r.due = (in.ease == strained || in.ease == robbed || in.choked) && r.score >= reliefTicks*lateWeight
+	r.due = (in.ease == strained || in.ease == contended || in.choked) && r.score >= reliefTicks*lateWeight
 }
 
 func (r *relief) needed() bool { return r.due }

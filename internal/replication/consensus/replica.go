@@ -209,7 +209,7 @@ func (r *Replica) step(m *pb.Message, a remark, from string, age time.Duration) 
 		if m.GetType() == pb.MsgApp {
 			r.leaderCommit = max(r.leaderCommit, m.GetCommit())
 		}
-		if m.GetType() == pb.MsgSnap && r.copier.takeOffer(m, from) || r.peers.brims(r.ID) && !r.host.takes(m) {
+		if m.GetType() == pb.MsgSnap && r.copier.takeOffer(m, from) || r.peers.isOverfull(r.ID) && !r.host.takes(m) {
 			return
 		}
 		r.recorder.hear(m, a.round)

@@ -17,7 +17,7 @@ func (r *Replica) reviewDuty(group *cluster.Group) {
 		leader: r.peers.said(r.leader), leaderFit: r.leader != r.ID && r.peers.standing(r.leader) != unfit,
 	}
 	if r.leader == 0 {
-		in.leader.bereaved = true // an election is no reason to wake
+		in.leader.coverSilent = true // an election is no reason to wake
 	}
 	changing := func(m cluster.Member) bool { return m.Leaving || !r.isVoter(m.Replica) }
 	in.spare = group != nil && !slices.ContainsFunc(group.Members, changing) && group.Spare(r.host.Name)

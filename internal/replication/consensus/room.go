@@ -19,7 +19,7 @@ type room uint64
 const (
 	roomy    room = iota
 	full          // only the reserve is free
-	brimming      // under half of the reserve is free
+	overfull      // under half of the reserve is free
 )
 
 // space returns the size of the node's disk, and what is free of it. Both are 0 if they are unknown.
@@ -37,7 +37,7 @@ func (h *Host) spaceLoop() {
 	for ; ; sched.Sleep(h.Runtime, tickInterval) {
 		usage, left := h.space(), roomy
 		if usage.DiskFree < usage.Reserve()/2 {
-			left = brimming
+			left = overfull
 		} else if usage.Full(h.full()) {
 			left = full
 		}
@@ -54,7 +54,7 @@ func (h *Host) fits(bytes int, keepFree float64, whole int64) bool {
 	return usage.DiskTotal == 0 || usage.DiskFree-int64(bytes) >= min(int64(keepFree*float64(usage.Reserve())), whole)
 }
 
-// takes reports whether a brimming disk has room for the entries of m, and for the estimated backlog behind them. A
+// takes reports whether an overfull disk has room for the entries of m, and for the estimated backlog behind them. A
 // group that needs such a member again sends it all that it has missed, and taking only a part of that would be
 // useless.
 func (h *Host) takes(m *pb.Message) bool {
@@ -75,7 +75,7 @@ func (h *Host) takes(m *pb.Message) bool {
 // lacksRoom reports whether the replica cannot catch up, or be rid of a damaged file, on this disk. It needs the replica's lock.
 func (f *Files) lacksRoom() bool {
 	r := f.r
-	return r.peers.brims(r.ID) || f.copyRefused && r.machine == nil || slices.Contains(f.folder.Damaged(), f.roomWait.file)
+	return r.peers.isOverfull(r.ID) || f.copyRefused && r.machine == nil || slices.Contains(f.folder.Damaged(), f.roomWait.file)
 }
 
 func (h *Host) room() room { return room(h.left.Load()) }

@@ -22,7 +22,7 @@ const dwellTicks = 2
 type standing uint64
 
 const (
-	unfit   standing = iota // its machine is closed, damaged or resting, or its node is draining, stuck or brimming
+	unfit   standing = iota // its machine is closed, damaged or resting, or its node is draining, stuck or overfull
 	behind                  // it applies entries, but has many to go or a slow disk
 	current                 // it could serve at once
 )
@@ -34,18 +34,18 @@ type remark struct {
 	delay    time.Duration // how long callers would wait if the sender led
 	// cover, from a leader, is the standing that a majority has without the receiver.
 	cover standing
-	// bereaved, from a leader, says that a majority is current without the receiver only if its silent members count.
-	bereaved bool
-	room     room     // from a follower, how full its disk is
-	stuck    bool     // from a follower, its log takes no writes
-	crowding Crowding // from a follower, how short of memory its node is
-	sought   bool     // from a follower, a caller has just asked it who leads
-	willing  bool     // from a follower, it would take the lead, if only to pass it on
-	isolated bool     // from a leader, it has not heard a majority lately
-	bulk     uint64   // from a leader, the size of its machine
-	saved    uint64   // the index of the sender's checkpoint
-	tally    uint64   // the sender's tally, which a resting replica takes as its own
-	round    uint64   // the round of the leader's gate; a follower repeats the last that it has heard
+	// coverSilent, from a leader, says that a majority is current without the receiver only if its silent members count.
+	coverSilent bool
+	room        room     // from a follower, how full its disk is
+	stuck       bool     // from a follower, its log takes no writes
+	crowding    Crowding // from a follower, how short of memory its node is
+	sought      bool     // from a follower, a caller has just asked it who leads
+	willing     bool     // from a follower, it would take the lead, if only to pass it on
+	isolated    bool     // from a leader, it has not heard a majority lately
+	bulk        uint64   // from a leader, the size of its machine
+	saved       uint64   // the index of the sender's checkpoint
+	tally       uint64   // the sender's tally, which a resting replica takes as its own
+	round       uint64   // the round of the leader's gate; a follower repeats the last that it has heard
 	// following is the id of the last leadership that the sender led or vetted. A leader adds its lineage where needed.
 	following uint64
 	lineage   durable.Lineage
@@ -57,7 +57,7 @@ type remark struct {
 
 // disabled reports whether the replica could not serve even after a replay.
 func (r *Replica) disabled() bool {
-	return r.health.condition == unable || r.peers.brims(r.ID) || r.machine == nil || r.Files.folder.HasDamage()
+	return r.health.condition == unable || r.peers.isOverfull(r.ID) || r.machine == nil || r.Files.folder.HasDamage()
 }
 
 func (r *Replica) standing() standing {
@@ -100,7 +100,7 @@ func (r *Replica) groupCommit() uint64 { return max(r.hard.Commit, r.leaderCommi
 // excused from applying need only keep up in its log.
 func (r *Replica) caughtUp() bool {
 	switch {
-	case r.leader == 0 || r.applier.unopened || r.Files.folder.HasDamage() || !r.isVoter(r.ID) || r.host.stuck.Load() || r.peers.brims(r.ID):
+	case r.leader == 0 || r.applier.unopened || r.Files.folder.HasDamage() || !r.isVoter(r.ID) || r.host.stuck.Load() || r.peers.isOverfull(r.ID):
 		return false
 	case r.leading && r.peers.paralysed(r.conf()) || !r.prover.whole():
 		return false
@@ -130,6 +130,6 @@ func (r *Replica) remarkFor(m *pb.Message) remark {
 	}
 	a.needsRelief = r.placer.relief.needed()
 	a.isolated = r.peers.isolated(r.conf())
-	a.cover, a.bereaved = r.peers.cover(r.conf().Voters, m.GetTo(), a.standing)
+	a.cover, a.coverSilent = r.peers.cover(r.conf().Voters, m.GetTo(), a.standing)
 	return a
 }

@@ -28,11 +28,11 @@ const (
 	turnRounds = 3
 )
 
-// faith says how sure a follower is that its leader is alive.
-type faith int
+// confidence says how sure a follower is that its leader is alive.
+type confidence int
 
 const (
-	leaderless faith = iota // it has followed no leader in its term
+	leaderless confidence = iota // it has followed no leader in its term
 	trusting
 	doubting // it will vote for another candidate
 	bereft   // it has lost the leader, and stands for election itself
@@ -84,8 +84,8 @@ func (s *succession) start(term, now uint64) { *s = succession{term: term, lostA
 // disconnect notes that the connection to the leader has broken.
 func (s *succession) disconnect(now uint64) { s.lostAt = min(s.lostAt, now) }
 
-// faith returns the state of a follower in some term.
-func (s *succession) faith(term, now uint64) faith {
+// confidence returns the state of a follower in some term.
+func (s *succession) confidence(term, now uint64) confidence {
 	switch {
 	case s.term != term || term == 0:
 		return leaderless
@@ -99,7 +99,7 @@ func (s *succession) faith(term, now uint64) faith {
 
 // due reports whether this is a tick in which the replica self stands for election.
 func (s *succession) due(group *cluster.Group, self, term, now uint64) bool {
-	if s.faith(term, now) != bereft || group == nil || now == s.lostAt {
+	if s.confidence(term, now) != bereft || group == nil || now == s.lostAt {
 		return false
 	}
 	order, turn := s.order(group), now-s.lostAt-1
@@ -143,10 +143,10 @@ func (r *Replica) weigh(m *pb.Message, a remark, age time.Duration) (stand bool)
 		r.succession.hear(m.GetFrom(), m.GetTerm(), r.ticks, a.isolated || choked)
 	}
 	// Entries that trickle in from a choked leader can make this log the longer one between a pre-vote and its vote.
-	// They can also restore this replica's faith. But a candidate that has had its pre-votes deposes that leader anyway, so it gets an answer.
+	// They can also restore this replica's confidence. But a candidate that has had its pre-votes deposes that leader anyway, so it gets an answer.
 	// One that the leader has asked to stand says so in its context, and the library answers it.
 	backed := m.GetType() == pb.MsgVote && len(m.Context) == 0 && m.GetTerm() > r.hard.Term && r.isVoter(m.GetFrom()) && !r.leading
-	doubts := (m.GetType() == pb.MsgPreVote || m.GetType() == pb.MsgVote) && r.succession.faith(r.hard.Term, r.ticks) >= doubting
+	doubts := (m.GetType() == pb.MsgPreVote || m.GetType() == pb.MsgVote) && r.succession.confidence(r.hard.Term, r.ticks) >= doubting
 	if !backed && !doubts {
 		return false
 	}

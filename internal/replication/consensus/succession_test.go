@@ -30,7 +30,7 @@ func TestWhenAFollowerDoubtsItsLeaderAndStands(t *testing.T) {
 		var doubtsAt uint64
 		var standsAt []uint64
 		for now := uint64(heardAt); now < 100; now++ {
-			if doubtsAt == 0 && s.faith(c.term, now) >= doubting {
+			if doubtsAt == 0 && s.confidence(c.term, now) >= doubting {
 				doubtsAt = now
 			}
 			if s.due(group, c.self, c.term, now) {

@@ -87,7 +87,7 @@ func (f *frame) add(group timeline.GroupID, m *pb.Message, a remark) {
 
 // word packs the remark's flags and small fields into one number.
 func (a remark) word() uint64 {
-	return flag(a.bereaved) | flag(a.stuck)<<1 | uint64(a.room)<<2 | uint64(a.crowding)<<4 | flag(a.sought)<<6 |
+	return flag(a.coverSilent) | flag(a.stuck)<<1 | uint64(a.room)<<2 | uint64(a.crowding)<<4 | flag(a.sought)<<6 |
 		flag(a.willing)<<7 | flag(a.isolated)<<8 | flag(a.needsRelief)<<9 | flag(a.atEase)<<10 | a.bulk<<11
 }
 
@@ -114,7 +114,7 @@ func readMessage(r *varint.Reader) (timeline.GroupID, *pb.Message, remark) {
 	m.Context = r.Bytes()
 	a := remark{standing: standing(r.Uint()), cover: standing(r.Uint())}
 	word := r.Uint()
-	a.bereaved, a.stuck, a.room = word&1 != 0, word&2 != 0, room(word>>2&3)
+	a.coverSilent, a.stuck, a.room = word&1 != 0, word&2 != 0, room(word>>2&3)
 	a.crowding, a.sought, a.bulk = Crowding(word>>4&3), word>>6&1 != 0, word>>11
 	a.needsRelief, a.atEase = word>>9&1 != 0, word>>10&1 != 0
 	a.willing, a.isolated, a.delay = word>>7&1 != 0, word>>8&1 != 0, time.Duration(uint32(r.Uint()))*time.Millisecond

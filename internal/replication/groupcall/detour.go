@@ -136,7 +136,7 @@ func (c *Caller) scout(addr, via string, round sched.Deadline) (by ways) {
 	routers := c.nextScouts(via)
 	_ = sched.Parallel(c.rt, len(routers)+1, len(routers)+1, func(i int) error {
 		if i == len(routers) {
-			by.main, by.noBulk = c.tryLanes(addr, round)
+			by.main, by.noBulk = c.tryConnections(addr, round)
 		} else if _, err := c.callVia(routers[i], addr, rpc.KindDetour, round.Left(), nil, ping()); rpc.CodeOf(err) != rpc.NotLeader {
 			routers[i] = ""
 		}
@@ -146,9 +146,9 @@ func (c *Caller) scout(addr, via string, round sched.Deadline) (by ways) {
 	return by
 }
 
-// tryLanes pings a store on this node's main lane, and then on its bulk lane. It takes the bulk lane for cut only if the main
+// tryConnections pings a store on this node's main connection, and then on its bulk connection. It takes the bulk connection for cut only if the main
 // one was prompt, since on a slow link either may be late.
-func (c *Caller) tryLanes(addr string, round sched.Deadline) (main, noBulk bool) {
+func (c *Caller) tryConnections(addr string, round sched.Deadline) (main, noBulk bool) {
 	answers := func(kind rpc.Kind) bool {
 		_, err := c.endpoint.Call(addr, kind, round.Left(), ping())
 		return rpc.CodeOf(err) == rpc.NotLeader
@@ -202,7 +202,7 @@ func (c *Caller) serveDetour(body []byte, kind rpc.Kind, room *sched.Semaphore, 
 	return c.endpoint.Call(store, kind, timeout, body[end:])
 }
 
-// passPage asks a store for a page on whichever lane reaches it.
+// passPage asks a store for a page on whichever connection reaches it.
 func (c *Caller) passPage(store string, deadline sched.Deadline, request []byte) ([]byte, error) {
 	isNarrow := func() bool {
 		way, _ := c.health.take(store, c.rt.Elapsed())

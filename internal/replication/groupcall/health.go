@@ -29,7 +29,7 @@ const (
 	direct   route = iota
 	scouting       // a call went unanswered, and the ways to the store are being tried
 	lost           // the store answered by no way in the last round
-	narrow         // it answers on the main lane only, as when a firewall admits no new connection, so reads take that lane too
+	narrow         // it answers on the main connection only, as when a firewall admits no new connection, so reads take that connection too
 	detoured       // the store answers another router and not this one, so that router makes the calls
 )
 
@@ -100,8 +100,8 @@ func (h *PeerHealth) beginScouting(addr string, now time.Duration) bool {
 
 // ways lists the routes by which a store has answered in one round of scouting.
 type ways struct {
-	main    bool     // this node's own main lane
-	noBulk  bool     // its bulk lane is cut, as far as can be told
+	main    bool     // this node's own main connection
+	noBulk  bool     // its bulk connection is cut, as far as can be told
 	routers []string // best first
 }
 

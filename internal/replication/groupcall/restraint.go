@@ -15,7 +15,7 @@ import (
 // So each router takes only its share of what a store can bear.
 
 const (
-	// searchRate is how many messages of each errand a store gets in a second, from all routers together.
+	// searchRate is how many messages of each kind a store gets in a second, from all routers together.
 	searchRate = 150
 	// A router may send searchBurst at once, or its share of two seconds if that is more. That lasts for one election.
 	searchBurst = 8
@@ -23,22 +23,22 @@ const (
 	manyRouters = 16
 )
 
-// An errand is a kind of message that only looks for a leader.
-type errand uint8
+// A probeKind is a kind of message that only looks for a leader.
+type probeKind uint8
 
 const (
-	question     errand = iota
-	blindAttempt        // a call to a group in which no member is known to lead
+	question     probeKind = iota
+	blindAttempt           // a call to a group in which no member is known to lead
 	blindProbe
-	errands
+	probeKinds
 )
 
-// restraint limits the rate at which this router sends each errand to each store. It reads no clock.
+// restraint limits the rate at which this router sends each kind of probe to each store. It reads no clock.
 type restraint struct {
 	mu       sync.Mutex
 	revision uint64
 	routers  int
-	turns    map[string]*[errands]sched.Pacer // by address
+	turns    map[string]*[probeKinds]sched.Pacer // by address
 }
 
 // routersIn returns how many routers are up, and at least 1.
@@ -57,15 +57,15 @@ func (r *restraint) spacing(view *cluster.View) time.Duration {
 }
 
 // allows reports whether a message may go to a store now, and then counts it.
-func (r *restraint) allows(view *cluster.View, addr string, kind errand, now time.Duration) bool {
+func (r *restraint) allows(view *cluster.View, addr string, kind probeKind, now time.Duration) bool {
 	spacing := r.spacing(view)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.turns == nil {
-		r.turns = map[string]*[errands]sched.Pacer{}
+		r.turns = map[string]*[probeKinds]sched.Pacer{}
 	}
 	if r.turns[addr] == nil {
-		r.turns[addr] = new([errands]sched.Pacer)
+		r.turns[addr] = new([probeKinds]sched.Pacer)
 	}
 	_, booked := r.turns[addr][kind].Book(now, spacing, max(searchBurst*spacing, 2*time.Second))
 	return booked
@@ -74,7 +74,7 @@ func (r *restraint) allows(view *cluster.View, addr string, kind errand, now tim
 // awaitTurn returns nil once an attempt may go to the member at addr. If the group's last refusal is newer than its
 // last confirmed leader, attempts are rationed. Those that wait get NotLeader when another leader is found or the
 // deadline passes.
-func (c *Caller) awaitTurn(group timeline.GroupID, addr string, kind errand, deadline sched.Deadline) error {
+func (c *Caller) awaitTurn(group timeline.GroupID, addr string, kind probeKind, deadline sched.Deadline) error {
 	for began := c.rt.Elapsed(); ; sched.Sleep(c.rt, min(reviewPause, deadline.Left())) {
 		switch known := c.groups.get(group); {
 		case known.ledByAnother(addr, began):

@@ -38,7 +38,7 @@ type watch struct {
 	began   time.Duration
 	kind    rpc.Kind
 	via     string // the router that it goes through, or ""
-	doubted bool   // the lane of a read has been checked
+	doubted bool   // the connection of a read has been checked
 }
 
 func (c *Caller) watch(group timeline.GroupID, addr string, kind rpc.Kind) watch {
@@ -58,7 +58,7 @@ func (w *watch) review(waited time.Duration) time.Duration {
 	}
 	if w.kind == rpc.KindQuery && waited >= askOthersAfter && !w.doubted {
 		w.doubted = true
-		c.seekDetour(w.addr) // the questions travel on the main lane, and so say nothing of a read's
+		c.seekDetour(w.addr) // the questions travel on the main connection, and so say nothing of a read's
 	}
 	if waited >= lookAroundAfter && w.kind == rpc.KindWrite {
 		w.lookAround(now)

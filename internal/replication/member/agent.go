@@ -61,16 +61,16 @@ type Agent struct {
 	transfer     transfer // guarded by transferTurn
 	pager        pager
 
-	pullTurn *sched.Semaphore
-	answers  answerCache
-	pulling  atomic.Bool
-	offers   offers
-	sites    sites
-	deputies deputies
-	hearsay  hearsay
-	shutOut  shutOut
-	fresh    rounds
-	present  atomic.Int64 // control's Present, from the last round of Fresh
+	pullTurn    *sched.Semaphore
+	answers     answerCache
+	pulling     atomic.Bool
+	offers      offers
+	sites       sites
+	deputies    deputies
+	pledgeCache pledgeCache
+	shutOut     shutOut
+	fresh       rounds
+	present     atomic.Int64 // control's Present, from the last round of Fresh
 }
 
 // viewRequest asks for what a view has beyond a position and a horizon, and lets the answer wait for that.
@@ -85,7 +85,7 @@ type viewRequest struct {
 func Start(cfg Config) (*Agent, error) {
 	a := &Agent{Config: cfg, renewed: cfg.Runtime.Elapsed(), pledges: map[string]cluster.Pledge{}}
 	a.Admin = a.As("")
-	a.hearsay = hearsay{share: map[string]cluster.Pledge{}, arrived: map[string]cluster.Pledge{}, asking: map[string]bool{}}
+	a.pledgeCache = pledgeCache{share: map[string]cluster.Pledge{}, arrived: map[string]cluster.Pledge{}, asking: map[string]bool{}}
 	view, err := readView(cfg.FS)
 	if err != nil {
 		return nil, err
@@ -98,7 +98,7 @@ func Start(cfg Config) (*Agent, error) {
 	rpc.HandleJSON(cfg.Endpoint, rpc.KindSite, a.serveSite)
 	cfg.Endpoint.HandleBlocking(rpc.KindTimeline, a.servePage)
 	cfg.Endpoint.HandleBlocking(rpc.KindView, a.serveView)
-	rpc.HandleJSON(cfg.Endpoint, rpc.KindPledges, a.hearsay.serveShare)
+	rpc.HandleJSON(cfg.Endpoint, rpc.KindPledges, a.pledgeCache.serveShare)
 	cfg.Endpoint.Handle(rpc.KindPassReport, a.servePassReport)
 	cfg.Runtime.Go(a.followLoop)
 	cfg.Runtime.Go(a.saveLoop)

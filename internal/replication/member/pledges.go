@@ -37,7 +37,7 @@ func (a *Agent) pledgeLoop() {
 		if view.Formed() && (a.Overdue() || a.aheadOfControl()) {
 			a.keepPledges(a.renewPledges(view, next))
 		} else {
-			a.hearsay.forget()
+			a.pledgeCache.forget()
 			a.keepPledges(nil)
 		}
 		sleep.Wait(next.Left())

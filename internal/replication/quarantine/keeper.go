@@ -143,14 +143,14 @@ func (k *Keeper) Reports() (reports []cluster.AsideReport) {
 }
 
 // Inherited returns the copy that a member of a rebuilt group inherits, or nil.
-func (k *Keeper) Inherited(m *cluster.Member) (heir *Copy) {
+func (k *Keeper) Inherited(m *cluster.Member) (inherited *Copy) {
 	for _, c := range k.copies() {
 		if c.ID == m.Inherits {
 			return c
 		}
 		if m.Inherits != 0 && c.Replica.ID == m.Inherits {
-			heir = c
+			inherited = c
 		}
 	}
-	return heir
+	return inherited
 }

@@ -38,7 +38,7 @@ var errMismatch = errors.New("the copy does not match the hash in its name")
 
 // Terms say how fast a copy goes, and when it is given up.
 type Terms struct {
-	Haste Haste
+	Priority Priority
 	// Stopped is asked before each write and during each wait, and ends the copy with any error that it returns. It may be nil.
 	Stopped func() error
 	// KeepFree is the share of the disk's reserve that has to stay free. A copy that is smaller in all
@@ -171,7 +171,7 @@ func (c *copying) attempt(name string, feeds []*feed) (receipts []receipt, err e
 	if err != nil {
 		return nil, c.end(err)
 	}
-	if c.terms.Haste != Urgent {
+	if c.terms.Priority != Urgent {
 		w.SkipCache() // only leaders answer queries
 	}
 	chunks, size := &reader{copying: c, name: name, feeds: slices.Clone(feeds)}, int64(0)
@@ -203,12 +203,12 @@ func (c *copying) write(w *disk.SealedWriter, data []byte) error {
 		_, err := w.Write(data)
 		return err
 	}
-	rt, rule := c.Pace.Runtime, hasteRules[c.terms.Haste]
+	rt, rule := c.Pace.Runtime, priorityRules[c.terms.Priority]
 	if wait, _ := c.ceiling.Book(rt.Elapsed(), timeFor(ChunkBytes, rule.ceiling), sched.Forever); wait > queueLimit {
 		sched.Sleep(rt, wait-queueLimit/2)
 	}
 	due := c.began + rule.grace + timeFor(c.written.Add(ChunkBytes), rule.floor)
-	return c.Pace.write(w, data, c.terms.Haste, due-rt.Elapsed())
+	return c.Pace.write(w, data, c.terms.Priority, due-rt.Elapsed())
 }
 
 func (c *copying) seal(w *disk.SealedWriter, name string) error {

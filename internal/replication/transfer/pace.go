@@ -8,18 +8,18 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-// Haste is the priority of a copy, which depends on what waits for it.
-type Haste uint8
+// Priority says how urgent a copy is, which depends on what waits for it.
+type Priority uint8
 
 const (
-	Routine  Haste = iota // nothing waits
-	Flushing              // a flush waits, and would otherwise make the file itself
-	Urgent                // a replica cannot serve without it, so its group may be short of a member
+	Routine  Priority = iota // nothing waits
+	Flushing                 // a flush waits, and would otherwise make the file itself
+	Urgent                   // a replica cannot serve without it, so its group may be short of a member
 )
 
-// hasteRules has the speeds of each Haste, in bytes a second. A copy uses the processor time that live writes leave
+// priorityRules has the speeds of each Priority, in bytes a second. A copy uses the processor time that live writes leave
 // over, up to its ceiling. Once it is more than grace behind its floor, it competes with live writes too.
-var hasteRules = [...]struct {
+var priorityRules = [...]struct {
 	class          sched.Class
 	floor, ceiling float64
 	grace          time.Duration
@@ -40,9 +40,9 @@ const (
 
 	// StrainPeriod is the least time between two calls of Pace.Strained.
 	StrainPeriod = 100 * time.Millisecond
-	// Urgent copies lose their floor for leastRelief after live writes have waited. That doubles, up to mostRelief, whenever
+	// Urgent copies lose their floor for leastBackoff after live writes have waited. That doubles, up to mostBackoff, whenever
 	// they wait again soon after the floor is back.
-	leastRelief, mostRelief = time.Second, 2 * time.Minute
+	leastBackoff, mostBackoff = time.Second, 2 * time.Minute
 )
 
 func timeFor(bytes int64, perSecond float64) time.Duration {
@@ -60,9 +60,9 @@ type Pace struct {
 
 	writing, sending, sendingUrgent sched.Pacer
 
-	mu                  sync.Mutex
-	sampleAt            time.Duration
-	relief, reliefUntil time.Duration
+	mu                    sync.Mutex
+	sampleAt              time.Duration
+	backoff, backoffUntil time.Duration
 }
 
 // calm reports whether urgent copies may compete with live writes, which they may unless those have lately waited. The
@@ -71,28 +71,28 @@ func (p *Pace) calm() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := p.Runtime.Elapsed()
-	if now >= max(p.sampleAt, p.reliefUntil) {
+	if now >= max(p.sampleAt, p.backoffUntil) {
 		p.sampleAt = now + StrainPeriod
 		if p.Strained() {
-			if now > p.reliefUntil+2*leastRelief {
-				p.relief = 0
+			if now > p.backoffUntil+2*leastBackoff {
+				p.backoff = 0
 			}
-			p.relief = min(max(2*p.relief, leastRelief), mostRelief)
-			p.reliefUntil = now + p.relief
+			p.backoff = min(max(2*p.backoff, leastBackoff), mostBackoff)
+			p.backoffUntil = now + p.backoff
 		}
 	}
-	return now >= p.reliefUntil
+	return now >= p.backoffUntil
 }
 
 // write adds a chunk to a file. The chunk is overdue after within.
-func (p *Pace) write(w *disk.SealedWriter, chunk []byte, haste Haste, within time.Duration) error {
+func (p *Pace) write(w *disk.SealedWriter, chunk []byte, priority Priority, within time.Duration) error {
 	if wait, _ := p.writing.Book(p.Runtime.Elapsed(), 0, sched.Forever); wait > 0 {
 		sched.Sleep(p.Runtime, wait)
 	}
-	if haste == Urgent && within < 0 && !p.calm() {
+	if priority == Urgent && within < 0 && !p.calm() {
 		within = 0
 	}
-	job := p.Scheduler.Begin(hasteRules[haste].class, max(within, -mostOverdue))
+	job := p.Scheduler.Begin(priorityRules[priority].class, max(within, -mostOverdue))
 	_, err := w.Write(chunk)
 	job.End()
 	if err != nil {

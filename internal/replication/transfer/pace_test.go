@@ -47,7 +47,7 @@ func TestAFloorThatHoldsUpWritesIsTriedEverLessOften(t *testing.T) {
 			p.calm()
 		}
 		harmful = false
-		if w.Sleep(mostRelief); tries > 12 || !p.calm() {
+		if w.Sleep(mostBackoff); tries > 12 || !p.calm() {
 			t.Errorf("it was tried %d times, and is back: %v", tries, p.calm())
 		}
 	})

@@ -39,12 +39,12 @@ type Peer struct {
 	Endpoint *rpc.Endpoint
 	Caller   Caller
 	Addr     string
-	Haste    Haste
+	Priority Priority
 }
 
 // Read implements Source, for a size of ChunkBytes.
 func (p Peer) Read(name string, offset int64, _ int) (chunk []byte, idle time.Duration, err error) {
-	request, err := json.Marshal(chunkRequest{Caller: p.Caller, Name: name, Offset: offset, Urgent: p.Haste == Urgent})
+	request, err := json.Marshal(chunkRequest{Caller: p.Caller, Name: name, Offset: offset, Urgent: p.Priority == Urgent})
 	if err != nil {
 		return nil, 0, err
 	}

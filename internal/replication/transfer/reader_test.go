@@ -38,9 +38,9 @@ func shelvesOf(f *Folder, names []string, n int) (shelves []*shelf, sources []So
 }
 
 // complete copies the large files, checks them, and returns the megabytes a second.
-func complete(t *testing.T, f *Folder, names []string, haste Haste, sources []Source) float64 {
+func complete(t *testing.T, f *Folder, names []string, priority Priority, sources []Source) float64 {
 	began := f.Pace.Runtime.Elapsed()
-	err := f.Complete(names, Terms{Haste: haste}, sources...)
+	err := f.Complete(names, Terms{Priority: priority}, sources...)
 	took := f.Pace.Runtime.Elapsed() - began
 	f.Distrust()
 	lacking, _ := f.Lacking(names)
@@ -141,7 +141,7 @@ func TestFilesThatArriveTogetherShareOneAllowanceOfRoom(t *testing.T) {
 			}
 			return whole <= room
 		}
-		if _, sources := shelvesOf(f, names, 3); !errors.Is(f.Complete(names[:2], Terms{Haste: Urgent}, sources...), ErrNoRoom) {
+		if _, sources := shelvesOf(f, names, 3); !errors.Is(f.Complete(names[:2], Terms{Priority: Urgent}, sources...), ErrNoRoom) {
 			t.Error("two files were copied into the room for one and a half")
 		}
 	})
@@ -188,7 +188,7 @@ func TestSmallFilesGetNoGapAfterASlowChunk(t *testing.T) {
 			source.files[name] = contents[i]
 		}
 		began := f.Pace.Runtime.Elapsed()
-		if err := f.Complete(names, Terms{Haste: Urgent}, source); err != nil || f.Pace.Runtime.Elapsed()-began > 10*time.Second {
+		if err := f.Complete(names, Terms{Priority: Urgent}, source); err != nil || f.Pace.Runtime.Elapsed()-began > 10*time.Second {
 			t.Errorf("the copy took %v: %v", f.Pace.Runtime.Elapsed()-began, err)
 		}
 	})

@@ -46,7 +46,7 @@ type leader struct {
 	// listeningSince is when the leader began to hear reports without a break, and lastHeard when the last came.
 	listeningSince, lastHeard time.Duration
 	planner                   *planner.Planner
-	lookout                   lookout
+	rollbackWatch             rollbackWatch
 	clock                     timekeeper
 	forming                   bool // an init request has seen enough stores
 }
@@ -68,9 +68,9 @@ func (s *Service) newLeader(r *consensus.Replica) *leader {
 		return nil
 	}
 	l.clock = newTimekeeper(l.view().Clock, now)
-	l.lookout = lookout{newer: map[string]*cluster.Report{}, forked: map[string]cluster.Position{}}
+	l.rollbackWatch = rollbackWatch{newer: map[string]*cluster.Report{}, forked: map[string]cluster.Position{}}
 	if s.agent.Following() || !l.view().Formed() {
-		l.lookout.assurance = assured
+		l.rollbackWatch.assurance = assured
 	}
 	return l
 }

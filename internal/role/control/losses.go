@@ -24,7 +24,7 @@ const promptEvidence = 5 * time.Second
 
 // findings is what the nodes' reports say about the points of one group.
 type findings struct {
-	copies    []relic
+	copies    []replicaData
 	losses    []cluster.KnownLoss
 	settled   []cluster.Settlement
 	reclaimed []cluster.Reclaimed
@@ -36,7 +36,7 @@ func findingsIn(reports map[string]*cluster.Report, view *cluster.View) []findin
 	for _, name := range slices.Sorted(maps.Keys(reports)) {
 		for _, a := range reports[name].Aside {
 			if int(a.Group) < len(all) {
-				all[a.Group].addCopy(relic{a, name}, &view.Groups[a.Group], view)
+				all[a.Group].addCopy(replicaData{a, name}, &view.Groups[a.Group], view)
 			}
 		}
 		for i := range reports[name].Replicas {
@@ -48,7 +48,7 @@ func findingsIn(reports map[string]*cluster.Report, view *cluster.View) []findin
 	return all
 }
 
-func (f *findings) addCopy(c relic, g *cluster.Group, view *cluster.View) {
+func (f *findings) addCopy(c replicaData, g *cluster.Group, view *cluster.View) {
 	f.copies = append(f.copies, c)
 	if c.Surplus.ID != 0 {
 		f.losses = append(f.losses, bounded(c.Surplus, g, c.Replica, view))
@@ -137,7 +137,7 @@ func isVoid(loss cluster.KnownLoss, g cluster.Group, view *cluster.View) bool {
 
 // unbind marks a member that set its own replica aside as having lost its disk, so that the planner
 // replaces it.
-func unbind(g *cluster.Group, c relic, view *cluster.View) {
+func unbind(g *cluster.Group, c replicaData, view *cluster.View) {
 	for i, m := range g.Members {
 		if m.Replica == c.Replica && view.Intact(m) {
 			g.Members[i].Disk = 0
@@ -185,7 +185,7 @@ func (l *leader) declareLosses(g *cluster.Group, f *findings, view *cluster.View
 // copy has shown is left alone, since the copy's own reports bound it.
 func narrowLoss(g *cluster.Group, raised cluster.Reclaimed, f *findings) {
 	i := slices.IndexFunc(g.Losses, func(loss cluster.KnownLoss) bool { return loss.ID == raised.Loss })
-	if i >= 0 && !slices.ContainsFunc(f.copies, func(c relic) bool { return c.ID == raised.Loss && c.Differs() }) {
+	if i >= 0 && !slices.ContainsFunc(f.copies, func(c replicaData) bool { return c.ID == raised.Loss && c.Differs() }) {
 		g.Losses[i].From = max(g.Losses[i].From, min(raised.Below, g.Losses[i].Until-1))
 	}
 }
@@ -198,7 +198,7 @@ func (l *leader) declare(g *cluster.Group, loss cluster.KnownLoss) {
 
 // closeLosses counts a fully salvaged copy toward each known loss that it names, and closes
 // those that need no more copies.
-func closeLosses(g *cluster.Group, c relic) {
+func closeLosses(g *cluster.Group, c replicaData) {
 	for _, id := range c.Closes {
 		i := slices.IndexFunc(g.Losses, func(loss cluster.KnownLoss) bool { return loss.ID == id })
 		if i < 0 || g.Losses[i].Strayed {
@@ -241,11 +241,11 @@ func (l *leader) reviewLosses(d *draft, accept bool) (lost []cluster.Missing, as
 	leaders := leadersOf(reports)
 	for _, g := range d.view.Groups {
 		lost = append(lost, missingOf(d.view, &g, accept)...)
-		gaps, closed := g.Losses, g.Closed
+		losses, closed := g.Losses, g.Closed
 		for _, n := range d.view.Nodes {
 			for _, c := range copiesOf(reports[n.Name], g.ID) {
 				// A group with no leader may yet be rebuilt from the copy.
-				released := accept && leaders[g.ID].Leads && (len(gaps) > 0 || c.Differs())
+				released := accept && leaders[g.ID].Leads && (len(losses) > 0 || c.Differs())
 				aside = append(aside, cluster.SetAside{
 					Node: n.Name, Group: g.ID, Folder: cluster.AsideFolder(g.ID, c.ID), Reason: c.Reason, Surplus: c.Differs(), Released: released,
 				})
@@ -254,9 +254,9 @@ func (l *leader) reviewLosses(d *draft, accept bool) (lost []cluster.Missing, as
 				}
 			}
 		}
-		if accept && (len(gaps) > 0 || !slices.Equal(closed, g.Closed)) {
+		if accept && (len(losses) > 0 || !slices.Equal(closed, g.Closed)) {
 			l.log.Warn("an operator has accepted the loss of points", "group", g.ID)
-			for _, loss := range gaps {
+			for _, loss := range losses {
 				noteClosed(&g, loss.ID)
 			}
 			g.Losses, g.AcceptedAt = nil, max(l.nextHorizon(), g.AcceptedAt+1, g.LossChangedAt+1)

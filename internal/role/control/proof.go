@@ -12,28 +12,28 @@ import (
 // half of the members overlaps every majority, so whole copies of half of them hold all that was
 // acknowledged. An operator who goes on from sound copies of fewer has given up on the others, so a
 // loss is then declared only on evidence.
-func (w wreck) knownLoss() cluster.KnownLoss {
-	loss := cluster.KnownLoss{From: w.heir.Final}
-	for _, m := range w.group.Members {
-		if m.Replica != w.heir.Replica || !w.heir.Whole {
+func (a assessment) knownLoss() cluster.KnownLoss {
+	loss := cluster.KnownLoss{From: a.survivor.Final}
+	for _, m := range a.group.Members {
+		if m.Replica != a.survivor.Replica || !a.survivor.Whole {
 			loss.GivenUp = append(loss.GivenUp, m.Replica)
 		}
 	}
-	if !w.heir.Whole || w.forgotten > 0 || slices.ContainsFunc(w.aside, func(r relic) bool { return !r.Whole }) {
-		loss.Needed = int64(w.half()) - int64(len(w.group.Members)-len(loss.GivenUp))
+	if !a.survivor.Whole || a.forgotten > 0 || slices.ContainsFunc(a.aside, func(r replicaData) bool { return !r.Whole }) {
+		loss.Needed = int64(a.half()) - int64(len(a.group.Members)-len(loss.GivenUp))
 	}
 	// Histories may have parted, so each other whole copy has to be compared with the
-	// heir.
+	// survivor.
 	var others int64
-	for _, r := range slices.Concat(w.running, w.aside) {
-		if r.Whole && r.Replica != w.heir.Replica && len(w.aside) > 0 {
+	for _, r := range slices.Concat(a.running, a.aside) {
+		if r.Whole && r.Replica != a.survivor.Replica && len(a.aside) > 0 {
 			others++
 		}
 	}
 	loss.Needed = max(loss.Needed, others)
-	if w.noneInDoubt() || w.holesAreFilled() || w.oneInDoubt() {
-		for _, r := range slices.Concat(w.running, w.aside) {
-			if r.ID != w.heir.ID || !r.Sound {
+	if a.noneInDoubt() || a.holesAreFilled() || a.oneInDoubt() {
+		for _, r := range slices.Concat(a.running, a.aside) {
+			if r.ID != a.survivor.ID || !r.Sound {
 				loss.Awaits = append(loss.Awaits, r.ID)
 			}
 		}
@@ -44,14 +44,14 @@ func (w wreck) knownLoss() cluster.KnownLoss {
 // half returns how many whole copies it takes to hold all that was acknowledged. Once a successor
 // has voted, a majority may have formed without both it and the member that it replaces, so each
 // such pair needs one more copy.
-func (w wreck) half() int {
-	half, all := (len(w.group.Staying())+1)/2, slices.Concat(w.running, w.aside)
+func (a assessment) half() int {
+	half, all := (len(a.group.Staying())+1)/2, slices.Concat(a.running, a.aside)
 	voted := func(m cluster.Member) bool {
-		return slices.ContainsFunc(all, func(r relic) bool { return r.Replica == m.Replica && r.Whole }) ||
-			slices.ContainsFunc(w.live, func(r cluster.ReplicaReport) bool { return slices.Contains(r.Voters, m.Replica) })
+		return slices.ContainsFunc(all, func(r replicaData) bool { return r.Replica == m.Replica && r.Whole }) ||
+			slices.ContainsFunc(a.live, func(r cluster.ReplicaReport) bool { return slices.Contains(r.Voters, m.Replica) })
 	}
-	for _, leaver := range w.group.Members {
-		if leaver.Leaving && slices.ContainsFunc(w.group.Staying(), func(m cluster.Member) bool { return m.Since == leaver.Since && voted(m) }) {
+	for _, leaver := range a.group.Members {
+		if leaver.Leaving && slices.ContainsFunc(a.group.Staying(), func(m cluster.Member) bool { return m.Since == leaver.Since && voted(m) }) {
 			half++
 		}
 	}
@@ -59,24 +59,24 @@ func (w wreck) half() int {
 }
 
 // holesAreFilled reports whether half the members have copies that are whole, or lack only entries that another has.
-func (w wreck) holesAreFilled() bool {
-	all, whole := slices.Concat(w.running, w.aside), map[uint64]bool{}
+func (a assessment) holesAreFilled() bool {
+	all, whole := slices.Concat(a.running, a.aside), map[uint64]bool{}
 	for _, r := range all {
 		if r.Whole || slices.ContainsFunc(all, r.filledBy) {
 			whole[r.Replica] = true
 		}
 	}
 	filled := 0
-	for _, m := range w.group.Members {
+	for _, m := range a.group.Members {
 		if whole[m.Replica] {
 			filled++
 		}
 	}
-	return filled >= w.half()
+	return filled >= a.half()
 }
 
 // filledBy reports whether other has all the entries of r's hole.
-func (r relic) filledBy(other relic) bool {
+func (r replicaData) filledBy(other replicaData) bool {
 	before := r.HoleEnd <= other.LastIndex
 	after := other.HoleEnd != 0 && other.HoleEnd <= r.LastIndex && r.HoleEnd <= other.End
 	return r.HoleEnd != 0 && r.Leadership != 0 && r.Leadership == other.Leadership && (before || after)
@@ -84,29 +84,29 @@ func (r relic) filledBy(other relic) bool {
 
 // noneInDoubt reports whether no member is absent and every copy is sound. The copies together then hold everything,
 // even if only one has voted, as when a group fails again just after it was rebuilt.
-func (w wreck) noneInDoubt() bool {
-	return len(w.absent) == 0 && !slices.ContainsFunc(w.aside, func(r relic) bool { return !r.Sound })
+func (a assessment) noneInDoubt() bool {
+	return len(a.absent) == 0 && !slices.ContainsFunc(a.aside, func(r replicaData) bool { return !r.Sound })
 }
 
 // oneInDoubt reports whether all replicas are sound but one, which never was the only voter. Every majority then had a
 // sound member, though that may have been a learner which had not heard of its promotion.
-func (w wreck) oneInDoubt() bool {
-	i := slices.IndexFunc(w.live, func(r cluster.ReplicaReport) bool {
-		return slices.Contains(r.Voters, r.Replica) && slices.ContainsFunc(w.group.Staying(), func(m cluster.Member) bool { return m.Replica == r.Replica })
+func (a assessment) oneInDoubt() bool {
+	i := slices.IndexFunc(a.live, func(r cluster.ReplicaReport) bool {
+		return slices.Contains(r.Voters, r.Replica) && slices.ContainsFunc(a.group.Staying(), func(m cluster.Member) bool { return m.Replica == r.Replica })
 	})
 	if i < 0 {
 		return false
 	}
 	doubtful := map[uint64]bool{}
-	for _, id := range slices.Concat(w.live[i].Voters, w.live[i].Outgoing, w.live[i].Learners) {
-		if !slices.ContainsFunc(w.group.Members, func(m cluster.Member) bool { return m.Replica == id }) {
+	for _, id := range slices.Concat(a.live[i].Voters, a.live[i].Outgoing, a.live[i].Learners) {
+		if !slices.ContainsFunc(a.group.Members, func(m cluster.Member) bool { return m.Replica == id }) {
 			doubtful[id] = true
 		}
 	}
-	for _, m := range w.absent {
+	for _, m := range a.absent {
 		doubtful[m.Replica] = true
 	}
-	for _, r := range w.aside {
+	for _, r := range a.aside {
 		if !r.Sound {
 			doubtful[r.Replica] = true
 		}

@@ -53,7 +53,7 @@ func TestAGapClosesByItselfOnlyIfTheCopiesHoldEverythingBetweenThem(t *testing.T
 				t.Errorf("%s: the gap closed before %d was salvaged", name, r.ID)
 			}
 			r.Closes = []uint64{0}
-			if r.ID != w.heir.ID || !r.Sound {
+			if r.ID != w.survivor.ID || !r.Sound {
 				closeLosses(&group, r)
 			}
 		}

@@ -82,15 +82,15 @@ func (l *leader) recoverGroups(d *draft, chosen []timeline.GroupID, lost []strin
 	reports := l.fresh(downAfter)
 	leaders := leadersOf(reports)
 	for _, g := range d.view.Groups[1:] {
-		w, wanted := assess(d.view, g, reports), slices.Contains(chosen, g.ID)
-		switch minority := cannotElect(w.live) && !leaders[g.ID].Leads && !w.starting(); {
+		a, wanted := assess(d.view, g, reports), slices.Contains(chosen, g.ID)
+		switch minority := cannotElect(a.live) && !leaders[g.ID].Leads && !a.starting(); {
 		case minority || len(stalledOn(&g, reports)) > 0 || outdated(&g, reports):
-			wanted = wanted || w.lacksOnly(lost)
-			loss := w.describe(d.view, wanted)
+			wanted = wanted || a.lacksOnly(lost)
+			loss := a.describe(d.view, wanted)
 			loss.AwaitingProof = !minority
 			losses = append(losses, loss)
 			if wanted {
-				err = cmp.Or(err, l.rebuild(d, w))
+				err = cmp.Or(err, l.rebuild(d, a))
 			}
 		case wanted && g.RebuiltAt != 0:
 			losses = append(losses, cluster.GroupRecovery{Group: g.ID, Effect: "It has been rebuilt already.", Recovered: true})
@@ -111,9 +111,9 @@ func (l *leader) rebuildStranded(d *draft, reports map[string]*cluster.Report) (
 		if l.leaderless.age(g.ID, l.rt.Elapsed()) < electionPatience {
 			continue
 		}
-		w := assess(d.view, g, reports)
-		if len(w.absent) == w.forgotten && len(w.aside)+w.forgotten > 0 && cannotElect(w.live) || !g.Live && len(stalledOn(&g, reports)) > 0 {
-			err = cmp.Or(err, l.rebuild(d, w))
+		a := assess(d.view, g, reports)
+		if len(a.absent) == a.forgotten && len(a.aside)+a.forgotten > 0 && cannotElect(a.live) || !g.Live && len(stalledOn(&g, reports)) > 0 {
+			err = cmp.Or(err, l.rebuild(d, a))
 		}
 	}
 	return err
@@ -136,8 +136,8 @@ func cannotElect(running []cluster.ReplicaReport) bool {
 	})
 }
 
-// relic describes one node's data of a group that may need rebuilding: a running replica, or a copy that is set aside.
-type relic struct {
+// replicaData describes one node's data of a group that may need rebuilding: a running replica, or a copy that is set aside.
+type replicaData struct {
 	cluster.AsideReport
 	node string
 }
@@ -145,7 +145,7 @@ type relic struct {
 // outranks reports whether r is the better copy to go on from. Raft's own rule decides, unless one
 // has committed beyond the other's end. Of two histories that have parted, the one with the higher
 // floor wins, since the group may have made its points cold, where salvage cannot reach them.
-func (r relic) outranks(other relic) bool {
+func (r replicaData) outranks(other replicaData) bool {
 	if r.Floor != other.Floor && (r.partsFrom(other) || other.partsFrom(r)) {
 		return r.Floor > other.Floor
 	}
@@ -158,97 +158,97 @@ func (r relic) outranks(other relic) bool {
 
 // partsFrom reports whether other has committed up to r's end or beyond, and r's log cannot belong
 // to that history.
-func (r relic) partsFrom(other relic) bool {
+func (r replicaData) partsFrom(other replicaData) bool {
 	rival := r.LastTerm == other.LastTerm && r.Leadership != other.Leadership && r.Leadership != 0 && other.Leadership != 0
 	return r.LastIndex <= other.Commit && (r.LastTerm > other.LastTerm || rival)
 }
 
-// wreck lists the replicas and copies that remain of a group that may need rebuilding.
-type wreck struct {
+// assessment lists the replicas and copies that remain of a group that may need rebuilding.
+type assessment struct {
 	group          cluster.Group
 	reports        map[string]*cluster.Report
-	running, aside []relic
+	running, aside []replicaData
 	live           []cluster.ReplicaReport // the reports of the running replicas
 	absent         []cluster.Member        // the members with neither a replica nor a copy
 	forgotten      int                     // how many of those were on a disk that is back, and was set aside without them
-	heir           relic                   // the best copy to rebuild from; its node is "" if there is none
+	survivor       replicaData             // the best copy to rebuild from; its node is "" if there is none
 }
 
-func assess(view *cluster.View, g cluster.Group, reports map[string]*cluster.Report) wreck {
-	w := wreck{group: g, reports: reports}
+func assess(view *cluster.View, g cluster.Group, reports map[string]*cluster.Report) assessment {
+	a := assessment{group: g, reports: reports}
 	for _, m := range g.Members {
 		r := replicaOf(reports[m.Node], m)
 		copies := copiesOf(reports[m.Node], g.ID)
-		copies = slices.DeleteFunc(copies, func(c relic) bool { return c.Replica != m.Replica })
+		copies = slices.DeleteFunc(copies, func(c replicaData) bool { return c.Replica != m.Replica })
 		switch {
 		case len(copies) > 0:
 			found := best(copies)
 			if found.node == "" { // The group cannot go on from a copy that shows no log, but salvage can still use it.
 				found = copies[0]
 			}
-			w.aside = append(w.aside, found)
+			a.aside = append(a.aside, found)
 		case r.LastIndex > 0:
-			w.live = append(w.live, r)
-			w.running = append(w.running, relic{cluster.AsideReport{
+			a.live = append(a.live, r)
+			a.running = append(a.running, replicaData{cluster.AsideReport{
 				ID: m.Replica, Replica: m.Replica, Sound: true, Whole: r.Votes,
 				LastTerm: r.LastTerm, LastIndex: r.LastIndex, Commit: r.Commit, Leadership: r.Leadership, Floor: r.Floor, Final: r.Final,
 			}, m.Node})
 		case r.Replica == 0: // a newcomer that runs is not absent, though it has nothing yet
-			w.absent = append(w.absent, m)
-			if reports[m.Node] != nil && slices.ContainsFunc(reports[m.Node].Aside, func(a cluster.AsideReport) bool { return a.Disk == m.Disk && a.Disk != reports[m.Node].Disk }) {
-				w.forgotten++
+			a.absent = append(a.absent, m)
+			if reports[m.Node] != nil && slices.ContainsFunc(reports[m.Node].Aside, func(c cluster.AsideReport) bool { return c.Disk == m.Disk && c.Disk != reports[m.Node].Disk }) {
+				a.forgotten++
 			}
 		}
 	}
-	w.heir = best(slices.Concat(w.running, w.aside))
-	if w.heir.node == "" && len(w.aside) == 0 {
+	a.survivor = best(slices.Concat(a.running, a.aside))
+	if a.survivor.node == "" && len(a.aside) == 0 {
 		// At most a former member's copy is left. It is never whole, since the group went on after it. If a
 		// member's own copy is unusable, no former one is used, since it may be the very copy that the
 		// unusable one was made from.
-		var former []relic
+		var former []replicaData
 		for _, n := range view.Nodes {
 			former = append(former, copiesOf(reports[n.Name], g.ID)...)
 		}
-		w.heir = best(former)
-		w.heir.Whole = false
+		a.survivor = best(former)
+		a.survivor.Whole = false
 	}
-	return w
+	return a
 }
 
 // lacksOnly reports whether some members are silent, and all of those are on the lost nodes.
-func (w wreck) lacksOnly(lost []string) bool {
-	silent := slices.DeleteFunc(slices.Clone(w.absent), func(m cluster.Member) bool { return w.reports[m.Node] != nil })
+func (a assessment) lacksOnly(lost []string) bool {
+	silent := slices.DeleteFunc(slices.Clone(a.absent), func(m cluster.Member) bool { return a.reports[m.Node] != nil })
 	return len(silent) > 0 && !slices.ContainsFunc(silent, func(m cluster.Member) bool { return !slices.Contains(lost, m.Node) })
 }
 
 // starting reports whether the group has just been founded or rebuilt, and most of its stores are
 // up, though some have not reported their replicas yet.
-func (w wreck) starting() bool {
-	g, ready := w.group, 0
+func (a assessment) starting() bool {
+	g, ready := a.group, 0
 	for _, m := range g.Members {
-		if w.reports[m.Node] != nil && w.reports[m.Node].Disk == m.Disk {
+		if a.reports[m.Node] != nil && a.reports[m.Node].Disk == m.Disk {
 			ready++
 		}
 	}
 	fresh := !g.Live || g.RebuiltAt != 0 && len(g.Members) == 1
-	return fresh && len(w.aside) == 0 && len(w.absent) > 0 && 2*ready > len(g.Members)
+	return fresh && len(a.aside) == 0 && len(a.absent) > 0 && 2*ready > len(g.Members)
 }
 
 // copiesOf returns what a report, which may be nil, has set aside of a group.
-func copiesOf(report *cluster.Report, group timeline.GroupID) (copies []relic) {
+func copiesOf(report *cluster.Report, group timeline.GroupID) (copies []replicaData) {
 	if report == nil {
 		return nil
 	}
 	for _, a := range report.Aside {
 		if a.Group == group {
-			copies = append(copies, relic{a, report.Name})
+			copies = append(copies, replicaData{a, report.Name})
 		}
 	}
 	return copies
 }
 
-func best(relics []relic) (found relic) {
-	for _, r := range relics {
+func best(candidates []replicaData) (found replicaData) {
+	for _, r := range candidates {
 		if r.LastIndex > 0 && r.outranks(found) {
 			found = r
 		}
@@ -256,64 +256,64 @@ func best(relics []relic) (found relic) {
 	return found
 }
 
-func (w wreck) describe(view *cluster.View, recovered bool) cluster.GroupRecovery {
-	loss := cluster.GroupRecovery{Group: w.group.ID, Survivor: w.heir.node, Recovered: recovered}
-	for _, m := range w.absent {
+func (a assessment) describe(view *cluster.View, recovered bool) cluster.GroupRecovery {
+	loss := cluster.GroupRecovery{Group: a.group.ID, Survivor: a.survivor.node, Recovered: recovered}
+	for _, m := range a.absent {
 		loss.Missing = append(loss.Missing, m.Node)
 	}
 	for _, p := range view.Timeline.Partitions() {
-		if p.Group == w.group.ID && p.Until > w.heir.Final {
+		if p.Group == a.group.ID && p.Until > a.survivor.Final {
 			loss.Partitions = append(loss.Partitions, p.ID)
 		}
 	}
-	from := time.Unix(0, w.heir.Final).UTC().Format(time.RFC3339)
+	from := time.Unix(0, a.survivor.Final).UTC().Format(time.RFC3339)
 	switch {
-	case w.heir.node == "":
+	case a.survivor.node == "":
 		loss.Effect = "No copy is left. The group starts again, empty, and reads of its past say that points are missing."
-	case w.knownLoss().Needed > 0:
-		loss.Effect = fmt.Sprintf("The copy on %s goes on. Points stamped from %s on may be missing, and reads of them say so; earlier ones are all there.", w.heir.node, from)
+	case a.knownLoss().Needed > 0:
+		loss.Effect = fmt.Sprintf("The copy on %s goes on. Points stamped from %s on may be missing, and reads of them say so; earlier ones are all there.", a.survivor.node, from)
 	default:
-		loss.Effect = fmt.Sprintf("The copy on %s goes on. Points stamped from %s on that only the missing nodes had are lost; earlier ones are all there.", w.heir.node, from)
+		loss.Effect = fmt.Sprintf("The copy on %s goes on. Points stamped from %s on that only the missing nodes had are lost; earlier ones are all there.", a.survivor.node, from)
 	}
 	return loss
 }
 
-// rebuild drafts the group as a single member that takes over the heir's log, or starts an empty
-// one if there is no heir. The member's id is new, so the old members cannot rejoin if they come
+// rebuild drafts the group as a single member that takes over the survivor's log, or starts an empty
+// one if there is no survivor. The member's id is new, so the old members cannot rejoin if they come
 // back. The planner then adds members, as to any group that has too few.
-func (l *leader) rebuild(d *draft, w wreck) error {
-	home := cmp.Or(w.heir.node, w.newHome(d.view))
+func (l *leader) rebuild(d *draft, a assessment) error {
+	home := cmp.Or(a.survivor.node, a.newHome(d.view))
 	if home == "" {
-		return rpc.Errorf(rpc.Conflict, "no store is up to take group %d, so nothing was recovered; start one on an empty disk", w.group.ID)
+		return rpc.Errorf(rpc.Conflict, "no store is up to take group %d, so nothing was recovered; start one on an empty disk", a.group.ID)
 	}
-	l.log.Warn("rebuilding a group", "group", w.group.ID, "survivor", w.heir.node)
+	l.log.Warn("rebuilding a group", "group", a.group.ID, "survivor", a.survivor.node)
 	horizon := l.nextHorizon()
 	bound := max(horizon, d.view.Clock.Horizon)
-	g := w.successor(horizon)
-	g = l.changed(d.view, g, planner.GroupChange{New: w.heir.node == "", Add: []string{home}, Leader: home})
-	g.Members[0].Disk = w.reports[home].Disk // its record may not show a new identity yet
-	g.Members[0].Inherits, g.Members[0].FencesFrom = w.heir.ID, horizon
+	g := a.successor(horizon)
+	g = l.changed(d.view, g, planner.GroupChange{New: a.survivor.node == "", Add: []string{home}, Leader: home})
+	g.Members[0].Disk = a.reports[home].Disk // its record may not show a new identity yet
+	g.Members[0].Inherits, g.Members[0].FencesFrom = a.survivor.ID, horizon
 	// No scheme names a group before it is live, so until then it has nothing to lose.
-	if gap := w.knownLoss(); gap.Needed > 0 && g.Live {
-		gap.ID, gap.Until = rebuildingLoss(&g), bound
+	if loss := a.knownLoss(); loss.Needed > 0 && g.Live {
+		loss.ID, loss.Until = rebuildingLoss(&g), bound
 		switch {
-		case len(w.absent) == 0:
+		case len(a.absent) == 0:
 			// The group took no point beyond the horizon that held when it lost its leader.
-			gap.Until = cmp.Or(l.leaderless[g.ID].horizon, bound)
-		case w.mostAreSilent() && l.routerIsSilent(d.view): // they may be cut off together, and go on
-			gap.Until = timeline.Open
+			loss.Until = cmp.Or(l.leaderless[g.ID].horizon, bound)
+		case a.mostAreSilent() && l.routerIsSilent(d.view): // they may be cut off together, and go on
+			loss.Until = timeline.Open
 		}
-		l.declare(&g, gap)
+		l.declare(&g, loss)
 	}
-	w.markGivenUp(d)
+	a.markGivenUp(d)
 	d.setGroup(g)
 	return nil
 }
 
 // markGivenUp drafts the GivenUp field of the stores of the silent members.
-func (w wreck) markGivenUp(d *draft) {
-	for _, m := range w.absent {
-		if n := *d.view.Node(m.Node); w.group.Live && w.reports[m.Node] == nil && d.view.Intact(m) {
+func (a assessment) markGivenUp(d *draft) {
+	for _, m := range a.absent {
+		if n := *d.view.Node(m.Node); a.group.Live && a.reports[m.Node] == nil && d.view.Intact(m) {
 			n.GivenUp = m.Disk
 			d.setNode(n)
 		}
@@ -321,14 +321,14 @@ func (w wreck) markGivenUp(d *draft) {
 }
 
 // successor returns the record of the group once it is rebuilt, as yet with no member.
-func (w wreck) successor(horizon int64) cluster.Group {
-	old, g := w.group, w.group
-	g.Members, g.Founders, g.Witnesses, g.RebuiltAt, g.RebuiltFrom = nil, nil, nil, max(horizon, old.RebuiltAt+1), w.heir.Final
-	if w.heir.node == "" && old.Live {
+func (a assessment) successor(horizon int64) cluster.Group {
+	old, g := a.group, a.group
+	g.Members, g.Founders, g.Witnesses, g.RebuiltAt, g.RebuiltFrom = nil, nil, nil, max(horizon, old.RebuiltAt+1), a.survivor.Final
+	if a.survivor.node == "" && old.Live {
 		g.Origin = nil // its source may be long gone, and all of its past is declared lost
 	}
 	if old.AcceptedAt < old.LossChangedAt {
-		g.Closed = nil // the heir may lack what salvage had added, so those copies count again
+		g.Closed = nil // the survivor may lack what salvage had added, so those copies count again
 	}
 	if old.RebuiltAt > old.AcceptedAt {
 		g.RebuiltFrom = min(g.RebuiltFrom, old.RebuiltFrom)
@@ -339,14 +339,14 @@ func (w wreck) successor(horizon int64) cluster.Group {
 	return g
 }
 
-func (w wreck) mostAreSilent() bool {
+func (a assessment) mostAreSilent() bool {
 	silent := 0
-	for _, m := range w.absent {
-		if w.reports[m.Node] == nil {
+	for _, m := range a.absent {
+		if a.reports[m.Node] == nil {
 			silent++
 		}
 	}
-	return 2*silent > len(w.group.Members)
+	return 2*silent > len(a.group.Members)
 }
 
 // routerIsSilent reports whether some router lacks a current report. It does not wait for
@@ -358,12 +358,12 @@ func (l *leader) routerIsSilent(view *cluster.View) bool {
 
 // newHome returns a store that can take a group with no copy, or "". It prefers the group's former
 // stores, where the lost replicas have left room, and of those the ones that were to stay. It spreads the groups over the candidates.
-func (w wreck) newHome(view *cluster.View) string {
-	g := w.group
+func (a assessment) newHome(view *cluster.View) string {
+	g := a.group
 	var staying, former, others []string
 	for _, n := range view.Nodes {
 		switch {
-		case !n.Has(cluster.Store) || w.reports[n.Name] == nil || n.Retiring:
+		case !n.Has(cluster.Store) || a.reports[n.Name] == nil || n.Retiring:
 		case !view.Leaves(&g, n.Name):
 			staying = append(staying, n.Name)
 		case g.Has(n.Name):

@@ -42,7 +42,7 @@ func TestARebuiltGroupKeepsAllOfItsRecordButItsMembers(t *testing.T) {
 	}
 	want := old
 	want.Members, want.Founders, want.Witnesses, want.RebuiltAt, want.RebuiltFrom = nil, nil, nil, 20, 15
-	w := wreck{group: old, heir: relic{cluster.AsideReport{Floor: 18, Final: 15}, "s1"}}
+	w := assessment{group: old, survivor: replicaData{cluster.AsideReport{Floor: 18, Final: 15}, "s1"}}
 	if got := w.successor(20); !reflect.DeepEqual(got, want) {
 		t.Errorf("the record is %+v, want %+v", got, want)
 	}
@@ -63,13 +63,13 @@ func TestColdHistoryThatComesBackBoundsNoLaterEcho(t *testing.T) {
 func TestTheStoreOfASilentMemberIsMarkedAsGivenUp(t *testing.T) {
 	view := &cluster.View{Nodes: []cluster.Node{{Identity: cluster.Identity{Name: "s1", Disk: 7}}}}
 	d := &draft{&cluster.Update{}, view}
-	if (wreck{group: cluster.Group{Live: true}, absent: []cluster.Member{{Node: "s1", Disk: 7}}}).markGivenUp(d); len(d.Nodes) != 1 || d.Nodes[0].GivenUp != 7 {
+	if (assessment{group: cluster.Group{Live: true}, absent: []cluster.Member{{Node: "s1", Disk: 7}}}).markGivenUp(d); len(d.Nodes) != 1 || d.Nodes[0].GivenUp != 7 {
 		t.Errorf("the draft has %+v", d.Nodes)
 	}
 }
 
 func TestOfTwoHistoriesTheLaterGoesOn(t *testing.T) {
-	long := relic{AsideReport: cluster.AsideReport{LastTerm: 3, Leadership: 7, LastIndex: 900, Commit: 899, Floor: 100}}
+	long := replicaData{AsideReport: cluster.AsideReport{LastTerm: 3, Leadership: 7, LastIndex: 900, Commit: 899, Floor: 100}}
 	for name, c := range map[string]struct {
 		short cluster.AsideReport
 		wins  bool
@@ -79,7 +79,7 @@ func TestOfTwoHistoriesTheLaterGoesOn(t *testing.T) {
 		"the same, in a term that recurs":    {cluster.AsideReport{LastTerm: 3, Leadership: 8, LastIndex: 300, Floor: 500}, true},
 		"an earlier history":                 {cluster.AsideReport{LastTerm: 4, Leadership: 8, LastIndex: 300, Floor: 50}, false},
 	} {
-		if short := (relic{AsideReport: c.short}); short.outranks(long) != c.wins || long.outranks(short) == c.wins {
+		if short := (replicaData{AsideReport: c.short}); short.outranks(long) != c.wins || long.outranks(short) == c.wins {
 			t.Errorf("%s: it should go on: %v", name, c.wins)
 		}
 	}

@@ -75,7 +75,7 @@ func (l *leader) takeReport(encoded []byte, passedOn bool) error {
 		l.listeningSince = now
 	}
 	l.lastHeard = now
-	if err := l.lookout.check(report, view); err != nil {
+	if err := l.rollbackWatch.check(report, view); err != nil {
 		return err
 	}
 	if passedOn && !continues(report, view.Node(report.Name), old.Report) {

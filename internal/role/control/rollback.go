@@ -25,8 +25,8 @@ const (
 	assured
 )
 
-// lookout watches the reports for views that the log lacks. It is guarded by the leader's mu.
-type lookout struct {
+// rollbackWatch watches the reports for views that the log lacks. It is guarded by the leader's mu.
+type rollbackWatch struct {
 	assurance assurance
 	newer     map[string]*cluster.Report  // by node
 	forked    map[string]cluster.Position // the nodes whose views cannot be joined with the log's
@@ -56,7 +56,7 @@ func contradicts(r *cluster.Report, view *cluster.View) bool {
 }
 
 // check notes a report of a newer view, and returns why its node may not serve, or nil.
-func (o *lookout) check(r *cluster.Report, view *cluster.View) error {
+func (o *rollbackWatch) check(r *cluster.Report, view *cluster.View) error {
 	if r.Format < view.Format {
 		return rpc.Errorf(rpc.Conflict, "%v", cluster.ErrTooOld)
 	}
@@ -78,9 +78,9 @@ func (l *leader) newerViews() (reports []*cluster.Report) {
 	view := l.view()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	maps.DeleteFunc(l.lookout.newer, func(_ string, r *cluster.Report) bool { return !isNewer(r, view) })
-	for _, name := range slices.Sorted(maps.Keys(l.lookout.newer)) {
-		reports = append(reports, l.lookout.newer[name])
+	maps.DeleteFunc(l.rollbackWatch.newer, func(_ string, r *cluster.Report) bool { return !isNewer(r, view) })
+	for _, name := range slices.Sorted(maps.Keys(l.rollbackWatch.newer)) {
+		reports = append(reports, l.rollbackWatch.newer[name])
 	}
 	return reports
 }
@@ -88,13 +88,13 @@ func (l *leader) newerViews() (reports []*cluster.Report) {
 func (l *leader) assurance() assurance {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.lookout.assurance
+	return l.rollbackWatch.assurance
 }
 
 func (l *leader) setAssurance(a assurance) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.lookout.assurance = a
+	l.rollbackWatch.assurance = a
 }
 
 var errUnassured = rpc.Errorf(rpc.Unavailable, "control has just started, and waits for the stores to show that its state is the newest")
@@ -193,10 +193,10 @@ func (l *leader) catchUp(newer []*cluster.Report) error {
 		}
 		l.mu.Lock()
 		if err != nil {
-			l.lookout.forked[r.Name] = r.Position
+			l.rollbackWatch.forked[r.Name] = r.Position
 		}
 		if isNewer(r, l.agent.View()) {
-			delete(l.lookout.newer, r.Name) // the node has forked, or has restarted with an older copy
+			delete(l.rollbackWatch.newer, r.Name) // the node has forked, or has restarted with an older copy
 		}
 		l.mu.Unlock()
 	}
@@ -221,7 +221,7 @@ func (l *leader) catchUp(newer []*cluster.Report) error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.clock, l.lookout.assurance = newTimekeeper(newest.Clock, l.rt.Elapsed()), timing
+	l.clock, l.rollbackWatch.assurance = newTimekeeper(newest.Clock, l.rt.Elapsed()), timing
 	return nil
 }
 
@@ -236,7 +236,7 @@ func (l *leader) historyProblems() (problems []cluster.Problem) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, name := range slices.Sorted(maps.Keys(l.lookout.forked)) {
+	for _, name := range slices.Sorted(maps.Keys(l.rollbackWatch.forked)) {
 		problems = append(problems, cluster.Problem{Kind: "forked", Message: fmt.Sprintf("Node %s has stopped: %v.", name, cluster.ErrSuperseded)})
 	}
 	return problems

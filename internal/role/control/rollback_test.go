@@ -27,7 +27,7 @@ func TestWhatControlMakesOfANodesView(t *testing.T) {
 		"more schemes, sooner":        {change: func(r *cluster.Report) { r.Position.Version++ }, refusal: cluster.ErrSuperseded},
 		"an older program":            {change: func(r *cluster.Report) { r.Format-- }, refusal: cluster.ErrTooOld},
 	} {
-		o := lookout{newer: map[string]*cluster.Report{}, forked: map[string]cluster.Position{}}
+		o := rollbackWatch{newer: map[string]*cluster.Report{}, forked: map[string]cluster.Position{}}
 		report := &cluster.Report{Identity: cluster.Identity{Format: 1}, Position: view.Position(), Hash: view.Timeline.Hash(), Horizon: 100}
 		c.change(report)
 		err := o.check(report, view)

@@ -31,7 +31,7 @@ func (l *layout) attribute() []seconds {
 				continue
 			}
 			traced := part.Until > l.view.Clock.Now()-int64(remembered) || points.sum(0, keptSeconds) > trickle*total
-			first, last := l.heirs(part.Keys)
+			first, last := l.overlapping(part.Keys)
 			if traced {
 				addSource(l.pieces[first:last], g.ID)
 			}
@@ -46,28 +46,28 @@ func (l *layout) attribute() []seconds {
 	return loads
 }
 
-// heirs returns the span of the current partitions that overlap keys.
-func (l *layout) heirs(keys point.KeyRange) (first, last int) {
+// overlapping returns the span of the current partitions that overlap keys.
+func (l *layout) overlapping(keys point.KeyRange) (first, last int) {
 	above := func(i int) bool { return keys.End != "" && l.pieces[i].keys.Start >= keys.End }
 	return l.index(keys.Start), sort.Search(len(l.pieces), above)
 }
 
-func addSource(heirs []*piece, g timeline.GroupID) {
-	for _, heir := range heirs {
-		if !slices.Contains(heir.sources, g) {
-			heir.sources = append(heir.sources, g)
+func addSource(overlapping []*piece, g timeline.GroupID) {
+	for _, overlap := range overlapping {
+		if !slices.Contains(overlap.sources, g) {
+			overlap.sources = append(overlap.sources, g)
 		}
 	}
 }
 
-// divide shares one second's points among the heirs: as the samples fall, or evenly if there are none.
-func divide(heirs []*piece, loads []seconds, second int, points float64, samples []sample) {
+// divide shares one second's points among the overlapping partitions: as the samples fall, or evenly if there are none.
+func divide(overlapping []*piece, loads []seconds, second int, points float64, samples []sample) {
 	sum := 0.0
 	for _, s := range samples {
 		sum += s.weight
 	}
 	for _, s := range samples {
-		at := sort.Search(len(heirs), func(i int) bool { return heirs[i].keys.Start > s.meter }) - 1
+		at := sort.Search(len(overlapping), func(i int) bool { return overlapping[i].keys.Start > s.meter }) - 1
 		loads[at][second] += points * s.weight / sum
 	}
 	if len(samples) == 0 && points > 0 {

@@ -13,9 +13,9 @@ import (
 const (
 	// leastLoad is the cluster's load, in points a second, below which balance is not worth a scheme.
 	leastLoad = 50
-	// leastRelief applies to a store whose share has been cut. A scheme must bring it at least this
+	// leastImprovement applies to a store whose share has been cut. A scheme must bring it at least this
 	// part of the way to that share, since its neighbours may never let it get all the way.
-	leastRelief = 0.2
+	leastImprovement = 0.2
 	// movesPerCut is how many partitions a merge may end for each cut that it saves.
 	movesPerCut = 6
 	// tidyAfter is how long the layout must have stood before a scheme is made only to save cuts.
@@ -59,7 +59,7 @@ func (l *layout) improve() string {
 		return ""
 	}
 	steps := []func(*layout) string{(*layout).mergeBack, (*layout).rebalance, (*layout).rebalanceHeld, (*layout).consolidate, (*layout).tidy}
-	if l.planner.weather.troubled.on {
+	if l.planner.disturbances.troubled.on {
 		steps = []func(*layout) string{(*layout).rebalance, (*layout).rebalanceHeld}
 	}
 	for _, step := range steps {
@@ -95,13 +95,13 @@ func (l *layout) rebalance() string {
 	if len(alarms) == 0 {
 		return ""
 	}
-	if !l.planner.weather.troubled.on {
+	if !l.planner.disturbances.troubled.on {
 		l.merge(nil)
 	}
 	if len(l.alarms()) > 0 {
 		l.balance()
 	}
-	return l.relief(alarms)
+	return l.improvement(alarms)
 }
 
 // rebalanceHeld is the last resort for an overloaded store or group. It may
@@ -181,19 +181,19 @@ func (l *layout) alarms() []alarm {
 	return alarms
 }
 
-// relief describes the alarm that the draft relieves most, or returns "" if it does too little for
+// improvement describes the alarm that the draft relieves most, or returns "" if it does too little for
 // any.
-func (l *layout) relief(alarms []alarm) string {
+func (l *layout) improvement(alarms []alarm) string {
 	var best *alarm
 	most := 0.0
 	for i, a := range alarms {
-		relief := math.Abs(a.was-1) - math.Abs(a.ratio()-1)
+		improvement := math.Abs(a.was-1) - math.Abs(a.ratio()-1)
 		enough := (a.tooHigh - a.high) / 2
 		if peek(l.planner.nodes, a.store).shed > 0 {
-			enough = max(enough, leastRelief*math.Abs(a.was-1))
+			enough = max(enough, leastImprovement*math.Abs(a.was-1))
 		}
-		if relief >= enough && relief*a.importance > most {
-			best, most = &alarms[i], relief*a.importance
+		if improvement >= enough && improvement*a.importance > most {
+			best, most = &alarms[i], improvement*a.importance
 		}
 	}
 	if best == nil {

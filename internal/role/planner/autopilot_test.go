@@ -162,12 +162,12 @@ func TestAnOperatorsChangeStandsForAWhile(t *testing.T) {
 	w := newWorld(t, 1, 6).addCollectors(60, false).form(6)
 	w.run(40 * time.Second)
 	s := w.request(cluster.Change{Move: 1, To: "s0003"}, cluster.Change{Move: 3, To: "s0003"}, cluster.Change{Move: 5, To: "s0003"})
-	standing := func() bool {
+	inForce := func() bool {
 		return !slices.ContainsFunc(w.view.Timeline.Schemes(), func(later timeline.Scheme) bool {
 			return slices.ContainsFunc(s.Begins, func(p timeline.Partition) bool { return slices.Contains(later.Ends, p.ID) })
 		})
 	}
-	w.stays(settleTime(w.view.Settings), "the operator's partitions", standing)
+	w.stays(settleTime(w.view.Settings), "the operator's partitions", inForce)
 	if !w.balanced() {
 		t.Fatalf("the other partitions did not make room\n%s", w.reasons())
 	}

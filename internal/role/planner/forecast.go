@@ -89,7 +89,7 @@ func (p *Planner) survey(view *cluster.View) {
 		// Only a steady, counted rate sets a peak. One that was estimated from samples, or seen in a surge
 		// or a backlog, does not.
 		peaks[piece.origin.ID] = peakDecay * piece.peak
-		if piece.span == periodSeconds && l.age(piece.origin) >= period && !p.weather.troubled.on {
+		if piece.span == periodSeconds && l.age(piece.origin) >= period && !p.disturbances.troubled.on {
 			peaks[piece.origin.ID] = max(peakDecay*piece.peak, piece.rate)
 		}
 	}
@@ -99,9 +99,9 @@ func (p *Planner) survey(view *cluster.View) {
 			node.share = r.ratio() * (1 - node.shed)
 		}
 	}
-	totals := p.weather.totals[:]
+	totals := p.disturbances.totals[:]
 	totals[copy(totals, totals[1:])] = l.total
-	if p.secondsKnown() == keptSeconds && l.total >= leastLoad && len(l.usable) > 0 && !p.weather.troubled.on {
+	if p.secondsKnown() == keptSeconds && l.total >= leastLoad && len(l.usable) > 0 && !p.disturbances.troubled.on {
 		p.unrest.add(l)
 	}
 }

@@ -24,7 +24,7 @@ func (p *Planner) watch(view *cluster.View, now time.Duration) {
 	for i := range view.Nodes {
 		node, state := &view.Nodes[i], entry(p.nodes, view.Nodes[i].Name)
 		if away := !node.Serves(); node.Has(cluster.Store) && away != state.away.on && state.away.last != 0 {
-			p.weather.shakenAt = now
+			p.disturbances.shakenAt = now
 			if !away {
 				state.returned = now
 			}
@@ -37,7 +37,7 @@ func (p *Planner) watch(view *cluster.View, now time.Duration) {
 	}
 	stores = max(stores, 1)
 	p.mean = busyness{sum.cpu / stores, sum.memory / stores, sum.disk / stores}
-	p.watchWeather()
+	p.watchDisturbances()
 	for i := range view.Groups {
 		g, state := &view.Groups[i], entry(p.groups, view.Groups[i].ID)
 		state.short.note(now, !mostAlive(view, g))

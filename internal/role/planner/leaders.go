@@ -35,7 +35,7 @@ func (r *roster) relieve() {
 			if cause == shortOfCPU {
 				break
 			}
-			p.weather.slowedAt = p.now
+			p.disturbances.slowedAt = p.now
 		}
 	}
 }
@@ -82,7 +82,7 @@ func (r *roster) mayInherit(t *team, h, heir *host) bool {
 	// The heir must end up less busy than h is, and the resting member needs the CPU
 	// to start applying.
 	most := cpuFull
-	if r.planner.weather.refusing() {
+	if r.planner.disturbances.refusing() {
 		most = cpuOverfull
 	}
 	roomless := func(m *host) bool {
@@ -138,7 +138,7 @@ func (r *roster) spreadLeaders() {
 			t.lead(heir, fmt.Sprintf("store %s leads, but control does not hear from it", t.leader.Name))
 		}
 	}
-	if r.planner.weather.refusing() {
+	if r.planner.disturbances.refusing() {
 		return
 	}
 	most, least := 0, len(r.teams)

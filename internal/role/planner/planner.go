@@ -25,13 +25,13 @@ type Planner struct {
 	levelled time.Duration
 	unrest   unrest
 	// outageUntil is when repair stops allowing for the last outage.
-	outageUntil time.Duration
-	patience    time.Duration     // how long a node may be away before it is replaced
-	blamed      map[string]*blame // by address
-	weather     weather
-	problems    []cluster.Problem                // of the last call to Groups
-	mean        busyness                         // of the stores that are up
-	peaks       map[timeline.PartitionID]float64 // the highest steady rate of each current partition
+	outageUntil  time.Duration
+	patience     time.Duration     // how long a node may be away before it is replaced
+	blamed       map[string]*blame // by address
+	disturbances disturbances
+	problems     []cluster.Problem                // of the last call to Groups
+	mean         busyness                         // of the stores that are up
+	peaks        map[timeline.PartitionID]float64 // the highest steady rate of each current partition
 }
 
 type nodeState struct {
@@ -94,7 +94,7 @@ func (p *Planner) Observe(now time.Duration, r *cluster.Report) {
 	node := entry(p.nodes, r.Name)
 	node.observe(now, r.Usage, p.mean)
 	node.coldless.note(now, slices.ContainsFunc(r.Problems, func(p cluster.Problem) bool { return p.Kind == "cold_store_failing" }))
-	p.weather.count(now, node.lines, r.Lines)
+	p.disturbances.count(now, node.lines, r.Lines)
 	node.lines, node.firstHeard = r.Lines, cmp.Or(node.firstHeard, now)
 	node.keepsUp = len(r.Replicas) > 0 && !slices.ContainsFunc(r.Replicas, func(replica cluster.ReplicaReport) bool { return !replica.CaughtUp })
 	for _, addr := range r.Slow {
@@ -113,7 +113,7 @@ func (p *Planner) Observe(now time.Duration, r *cluster.Report) {
 			node.returned = now
 		}
 		if !replica.CaughtUp && node.returned != 0 && now-node.returned < longestReturn {
-			p.weather.shakenAt = now
+			p.disturbances.shakenAt = now
 		}
 		if !replica.Leads || len(replica.Awaits) > 0 || replica.Term < g.term {
 			continue

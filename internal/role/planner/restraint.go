@@ -35,8 +35,8 @@ const (
 // within busyWindow. A heatwave takes one or two schemes, so more mean that they are not working.
 var pauses = [...]time.Duration{0, 0, 5 * time.Second, 15 * time.Second, 30 * time.Second}
 
-// weather records the refusals and faults that distort the figures of load. A time of 0 means never.
-type weather struct {
+// disturbances records the refusals and faults that distort the figures of load. A time of 0 means never.
+type disturbances struct {
 	stored, refused float64 // fading sums of the routers' lines
 	faded           time.Duration
 	refusedAt       time.Duration // when the cluster was last refusing
@@ -46,56 +46,56 @@ type weather struct {
 	totals          [time.Minute / surveyEvery]float64 // the load at each of the last surveys, oldest first
 }
 
-func (w *weather) fade(now time.Duration) {
-	kept := math.Exp(-float64(now-w.faded) / float64(refusalMemory))
-	w.stored, w.refused, w.faded = w.stored*kept, w.refused*kept, now
+func (d *disturbances) fade(now time.Duration) {
+	kept := math.Exp(-float64(now-d.faded) / float64(refusalMemory))
+	d.stored, d.refused, d.faded = d.stored*kept, d.refused*kept, now
 }
 
 // count takes the lines of a router between two of its reports.
-func (w *weather) count(now time.Duration, before, after cluster.Lines) {
+func (d *disturbances) count(now time.Duration, before, after cluster.Lines) {
 	if before == (cluster.Lines{}) || after.Stored < before.Stored || after.Refused < before.Refused {
 		return // the router or this planner has only just started
 	}
-	w.fade(now)
-	w.stored += float64(after.Stored - before.Stored)
-	w.refused += float64(after.Refused - before.Refused)
+	d.fade(now)
+	d.stored += float64(after.Stored - before.Stored)
+	d.refused += float64(after.Refused - before.Refused)
 }
 
-func (w *weather) refusing() bool {
-	return w.refused > max(leastLoad, refusedShare*(w.stored+w.refused))
+func (d *disturbances) refusing() bool {
+	return d.refused > max(leastLoad, refusedShare*(d.stored+d.refused))
 }
 
 // faultAt returns when a store's fault last showed.
-func (w *weather) faultAt() time.Duration { return max(w.shakenAt, w.slowedAt) }
+func (d *disturbances) faultAt() time.Duration { return max(d.shakenAt, d.slowedAt) }
 
 func (p *Planner) lately(moment time.Duration) bool { return moment != 0 && p.now-moment < remembered }
 
-func (p *Planner) watchWeather() {
-	w := &p.weather
-	if w.fade(p.now); w.refusing() {
-		w.refusedAt = p.now
+func (p *Planner) watchDisturbances() {
+	d := &p.disturbances
+	if d.fade(p.now); d.refusing() {
+		d.refusedAt = p.now
 	}
-	w.troubled.note(p.now, p.lately(w.faultAt()) || p.lately(w.refusedAt))
+	d.troubled.note(p.now, p.lately(d.faultAt()) || p.lately(d.refusedAt))
 }
 
 // shaken reports whether a store's fault still shows in the figures.
 func (p *Planner) shaken() bool {
-	return p.lately(p.weather.faultAt()) && !p.weather.troubled.lasted(chronicAfter)
+	return p.lately(p.disturbances.faultAt()) && !p.disturbances.troubled.lasted(chronicAfter)
 }
 
 // roomless reports whether the stores are too busy on the whole for any move to help.
-func (p *Planner) roomless() bool { return p.weather.troubled.on && p.mean.cpu > cpuHigh }
+func (p *Planner) roomless() bool { return p.disturbances.troubled.on && p.mean.cpu > cpuHigh }
 
 // addRefused raises the pieces' rates to what they were offered, while the cluster is refusing.
 // Each piece gets at least its recent peak. The remaining refusals are put down to the stores that
 // are short of CPU. They at most double a rate, since senders repeat what is refused.
 func (l *layout) addRefused() {
 	p := l.planner
-	if !p.weather.refusing() {
+	if !p.disturbances.refusing() {
 		return
 	}
 	var throttled []*piece
-	unexplained, sum := p.weather.refused/refusalMemory.Seconds(), 0.0
+	unexplained, sum := p.disturbances.refused/refusalMemory.Seconds(), 0.0
 	for _, piece := range l.pieces {
 		lift := max(0, piece.peak-piece.rate)
 		piece.rate, l.total, unexplained = piece.rate+lift, l.total+lift, unexplained-lift
@@ -114,14 +114,14 @@ func (l *layout) addRefused() {
 
 // restrained reports whether the autopilot must leave the balance as it is for now.
 func (l *layout) restrained() bool {
-	p, w := l.planner, &l.planner.weather
+	p, d := l.planner, &l.planner.disturbances
 	// The backlog that follows a fault looks the same as a heatwave.
-	heatwave := w.refusing() && l.total > grownBy*w.totals[0] && w.faultAt() < w.troubled.first
+	heatwave := d.refusing() && l.total > grownBy*d.totals[0] && d.faultAt() < d.troubled.first
 	slowStore := slices.ContainsFunc(l.resources, func(r *resource) bool {
 		node := peek(p.nodes, r.store)
 		return node.pressed.on && node.shed > 0
 	})
-	return p.shaken() || w.troubled.on && !heatwave && !slowStore && !w.troubled.lasted(chronicAfter) || l.sinceLastScheme() < l.pause()
+	return p.shaken() || d.troubled.on && !heatwave && !slowStore && !d.troubled.lasted(chronicAfter) || l.sinceLastScheme() < l.pause()
 }
 
 func (l *layout) pause() time.Duration {

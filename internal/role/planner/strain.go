@@ -192,7 +192,7 @@ func (b *blame) note(now time.Duration, router string, silent bool) {
 // wait is more likely caused by a backlog, so only a long silence of a store with CPU to spare
 // counts.
 func (p *Planner) watchLag(view *cluster.View) {
-	shaken := p.weather.shakenAt != 0 && p.now-p.weather.shakenAt < effectTime
+	shaken := p.disturbances.shakenAt != 0 && p.now-p.disturbances.shakenAt < effectTime
 	sound := p.soundRouters(view)
 	bucketWorks, seated := p.mostReachBucket(view), seatedStores(view)
 	routers := len(slices.DeleteFunc(view.Routers(), func(n *cluster.Node) bool { return n.Down }))
@@ -296,7 +296,7 @@ func (p *Planner) tight(name string) bool {
 // the CPU to take over its work. Meters that have just moved cost more than usual, so relieving one
 // store in a busy cluster overloads several.
 func (p *Planner) mayShedCPU(s *nodeState) bool {
-	return p.mean.cpu <= cpuLow && (s.lag != notLagging || !s.keepsUp || p.weather.refusing())
+	return p.mean.cpu <= cpuLow && (s.lag != notLagging || !s.keepsUp || p.disturbances.refusing())
 }
 
 // shed cuts the share of each store that is still short once every earlier change has had its

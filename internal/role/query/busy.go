@@ -14,8 +14,8 @@ const (
 	maxSpaced = 256
 )
 
-// lane is the calls of one class to one group.
-type lane struct {
+// callClass is the calls of one class to one group.
+type callClass struct {
 	group timeline.GroupID
 	class class
 }
@@ -23,8 +23,8 @@ type lane struct {
 // gaps spaces out a router's calls to a store that refuses some, since on a full machine a refusal costs as much as a
 // small page. Each refusal doubles the gap between calls, and each page shortens it by a quarter.
 type gaps struct {
-	mu    sync.Mutex
-	lanes map[lane]*gap
+	mu      sync.Mutex
+	byClass map[callClass]*gap
 }
 
 type gap struct {
@@ -34,10 +34,10 @@ type gap struct {
 }
 
 // try returns 0 if a call may go now, and otherwise the least that it must wait.
-func (g *gaps) try(l lane, now time.Duration) time.Duration {
+func (g *gaps) try(l callClass, now time.Duration) time.Duration {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	switch s := g.lanes[l]; {
+	switch s := g.byClass[l]; {
 	case s == nil || s.length == 0:
 		return 0
 	case now < s.next:
@@ -48,31 +48,31 @@ func (g *gaps) try(l lane, now time.Duration) time.Duration {
 	}
 }
 
-// queue counts calls that begin or cease to wait, and reports whether there is room for them. The lane must have had a refusal.
-func (g *gaps) queue(l lane, calls int) bool {
+// queue counts calls that begin or cease to wait, and reports whether there is room for them. The class must have had a refusal.
+func (g *gaps) queue(l callClass, calls int) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.lanes[l].waiting += calls
-	return g.lanes[l].waiting <= maxSpaced
+	g.byClass[l].waiting += calls
+	return g.byClass[l].waiting <= maxSpaced
 }
 
-// refused doubles a lane's gap after a refusal, unless the refused call was sent before the gap last grew.
-func (g *gaps) refused(l lane, sent, now time.Duration) {
+// refused doubles a class's gap after a refusal, unless the refused call was sent before the gap last grew.
+func (g *gaps) refused(l callClass, sent, now time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.lanes[l] == nil {
-		g.lanes[l] = new(gap)
+	if g.byClass[l] == nil {
+		g.byClass[l] = new(gap)
 	}
-	if s := g.lanes[l]; sent >= s.widened || s.length == 0 {
+	if s := g.byClass[l]; sent >= s.widened || s.length == 0 {
 		s.length = min(max(2*s.length, firstGap), longestGap)
 		s.next, s.widened = now+s.length, now
 	}
 }
 
-func (g *gaps) served(l lane) {
+func (g *gaps) served(l callClass) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if s := g.lanes[l]; s != nil {
+	if s := g.byClass[l]; s != nil {
 		s.length -= s.length / 4
 		if s.length < leastGap {
 			s.length = 0

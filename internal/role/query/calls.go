@@ -39,8 +39,8 @@ type openCall struct {
 
 // page returns a page, and how long ago its store took the call. It asks again while the page is pending, and while the store has no
 // place for it. A large answer that has begun waits for as long as the query may take.
-func (c *calls) page(group timeline.GroupID, s standing, request []byte, query sched.Deadline) (reply []byte, took time.Duration, err error) {
-	call, l, taken := openCall{group, c.rt.Rand()}, lane{group, s.class}, c.rt.Elapsed()
+func (c *calls) page(group timeline.GroupID, s priority, request []byte, query sched.Deadline) (reply []byte, took time.Duration, err error) {
+	call, l, taken := openCall{group, c.rt.Rand()}, callClass{group, s.class}, c.rt.Elapsed()
 	c.silences.called(askee{group, s.cold}, taken)
 	defer func() {
 		code := rpc.CodeOf(err)
@@ -90,7 +90,7 @@ func (c *calls) attempt(call openCall, message [][]byte, timeout time.Duration, 
 }
 
 // awaitGap waits, sending nothing, until the call may go, and reports whether that came in time.
-func (c *calls) awaitGap(l lane, patience sched.Deadline) bool {
+func (c *calls) awaitGap(l callClass, patience sched.Deadline) bool {
 	wait := c.gaps.try(l, c.rt.Elapsed())
 	if wait == 0 {
 		return true
@@ -139,7 +139,7 @@ func (c *calls) abandon() {
 	for _, call := range open {
 		c.rt.Go(func() {
 			// A store that does not hear of it stops when the call is not repeated.
-			_, _ = c.agent.CallGroup(call.group, rpc.KindQuery, abandonTimeout, encodeEnvelope(call.id, standing{}))
+			_, _ = c.agent.CallGroup(call.group, rpc.KindQuery, abandonTimeout, encodeEnvelope(call.id, priority{}))
 		})
 	}
 }

@@ -48,7 +48,7 @@ func (s *survey) pivot() int64 { return min(max(s.since, s.span.From), s.span.To
 // such a one is left to those that have had it since the pivot. If several groups have a say, each sends a note.
 func (p *pager) fillCensus() error {
 	s, rows := p.req.survey, p.withUnheard(newest(p.nextRows))
-	cells, away := newPageGrid[headcount](p, &allTime, headcountBytes), whereabouts{ahead: s.foreign}
+	cells, away := newPageGrid[headcount](p, &allTime, headcountBytes), meterSpans{ahead: s.foreign}
 	var note []byte
 	for recent := s.recent; ; {
 		row, err := rows()

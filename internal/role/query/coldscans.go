@@ -48,8 +48,8 @@ func (s *coldScan) stopped() error {
 
 func (s *coldScan) wait(read func()) { s.reader.Load().awaitCold(read) }
 
-// appetite is how much read-ahead a scan needs and how much it can use.
-type appetite struct {
+// readAheadNeed is how much read-ahead a scan needs and how much it can use.
+type readAheadNeed struct {
 	least, most int
 	large       bool
 }
@@ -65,7 +65,7 @@ type coldScans struct {
 }
 
 // offer returns what one more scan would get, and whether that is free. The scans then come to about equal shares. It needs the mutex.
-func (c *coldScans) offer(a appetite) (bytes int, free bool) {
+func (c *coldScans) offer(a readAheadNeed) (bytes int, free bool) {
 	all := readAheadMemory
 	if a.large {
 		all -= smallReadAhead
@@ -75,7 +75,7 @@ func (c *coldScans) offer(a appetite) (bytes int, free bool) {
 }
 
 // grant waits until the scan has its read-ahead. Kept scans are closed to make room.
-func (c *coldScans) grant(s *coldScan, a appetite, call *Call) error {
+func (c *coldScans) grant(s *coldScan, a readAheadNeed, call *Call) error {
 	c.release(s)
 	q := &c.small
 	if a.large {
@@ -129,7 +129,7 @@ func (c *coldScans) change(edit func()) {
 }
 
 // resume returns the scan that was kept under a key, or nil. One whose read-ahead is far from its share by now is closed.
-func (c *coldScans) resume(key string, a appetite) *coldScan {
+func (c *coldScans) resume(key string, a readAheadNeed) *coldScan {
 	const tolerance = 3
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -180,7 +180,7 @@ func (b budgeted) ColdRaw(sel point.Selector) point.Cursor[point.Series] {
 
 func openGranted[T any](p *pager, sel point.Selector, open func(point.Selector) point.Cursor[T]) point.Cursor[T] {
 	var err error
-	if a := p.appetite(sel); p.cold.bytes < a.least {
+	if a := p.readAheadNeed(sel); p.cold.bytes < a.least {
 		p.awaitCold(func() { err = p.coldScans.grant(p.cold, a, p.Call) })
 	}
 	if err != nil {
@@ -194,9 +194,9 @@ func openGranted[T any](p *pager, sel point.Selector, open func(point.Selector) 
 	return open(sel)
 }
 
-// appetite returns how much read-ahead the page's cold scan needs, and can use, to read sel.
-func (p *pager) appetite(sel point.Selector) appetite {
-	a := appetite{least: max(1, p.src.ColdReadAhead(sel)), most: mostReadAhead, large: p.req.large}
+// readAheadNeed returns how much read-ahead the page's cold scan needs, and can use, to read sel.
+func (p *pager) readAheadNeed(sel point.Selector) readAheadNeed {
+	a := readAheadNeed{least: max(1, p.src.ColdReadAhead(sel)), most: mostReadAhead, large: p.req.large}
 	if listed := len(p.req.sel.Meters); listed > 0 {
 		a.most = min(a.most, 2*listed*a.least)
 	} else if p.req.resume.meter == "" {
@@ -217,7 +217,7 @@ func (p *pager) coldRest(at position) (point.Selector, string) {
 func (p *pager) beginCold() {
 	if p.req.resume.meter != "" && !p.unlimited && p.req.op != opChanges && p.req.sel.From < p.src.ColdBelow() {
 		sel, key := p.coldRest(p.req.resume)
-		p.cold = p.coldScans.resume(key, p.appetite(sel))
+		p.cold = p.coldScans.resume(key, p.readAheadNeed(sel))
 	}
 	if p.cold == nil {
 		p.cold = newColdScan(p.pending)

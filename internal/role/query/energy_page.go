@@ -18,7 +18,7 @@ type energyPage struct {
 	ledger          ledger
 	grid            *pageGrid[energyCell, *energyCell]
 	integrator      *energy.Integrator
-	absences, homes whereabouts
+	absences, homes meterSpans
 	// usedFrom is the time of the first reading that may count.
 	usedFrom, bucket int64
 	// cutsBuckets is set if a step begins within a cold bucket.
@@ -44,7 +44,7 @@ func (p *pager) fillEnergy() error {
 		return err
 	}
 	s, rowSteps := p.req.survey, p.req.steps
-	e := &energyPage{pager: p, grid: newPageGrid[energyCell](p, &rowSteps, energyCellBytes), absences: whereabouts{ahead: s.foreign}, homes: whereabouts{ahead: s.home}}
+	e := &energyPage{pager: p, grid: newPageGrid[energyCell](p, &rowSteps, energyCellBytes), absences: meterSpans{ahead: s.foreign}, homes: meterSpans{ahead: s.home}}
 	e.ledger = ledger{cells: e.grid.grid, roll: roll, mostBytes: maxGridBytes}
 	e.integrator = energy.NewIntegrator(s.kind, s.hold, &e.ledger)
 	e.usedFrom, e.bucket = energy.Reach(s.kind, s.hold, s.span).From, int64(p.src.Settings().ColdBucket)

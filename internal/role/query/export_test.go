@@ -14,7 +14,7 @@ func (s *Server) LimitStretches(bytes int64, most int) { s.stretchBytes, s.maxSt
 // LargeCall returns a call for an empty page of a large answer that has cost so much.
 func LargeCall(id uint64, spent int64) []byte {
 	req := request{sel: point.Selector{To: 1, Fields: 3}, pageBytes: 1, work: 1}
-	return append(encodeEnvelope(id, standing{class{large: true}, spent}), req.encode()...)
+	return append(encodeEnvelope(id, priority{class{large: true}, spent}), req.encode()...)
 }
 
 const WireVersion = wireVersion
@@ -25,5 +25,5 @@ func (s *Server) LimitChosen(most int) { s.maxChosen = most }
 // SmallCall is LargeCall for a small answer.
 func SmallCall(id uint64) []byte {
 	e, _ := decodeEnvelope(LargeCall(id, 0))
-	return append(encodeEnvelope(id, standing{}), e.body...)
+	return append(encodeEnvelope(id, priority{}), e.body...)
 }

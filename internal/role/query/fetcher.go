@@ -37,7 +37,7 @@ type fetcher struct {
 	streams                int // that have pages left to fetch
 	inFlight               int // the bytes that the open calls may bring
 	window                 window
-	standing               standing
+	priority               priority
 	sieve                  sieve
 	shared                 []point.KeyRange // the ids that several groups had, once there is a sieve
 	closed                 bool
@@ -69,7 +69,7 @@ func (f *fetcher) resize(streams, bytes int) {
 func (f *fetcher) enlarge(bytes int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.standing.large, f.own = true, bytes
+	f.priority.large, f.own = true, bytes
 }
 
 // sift lets the stores leave rows out of the pages that are asked for from now on.
@@ -168,9 +168,9 @@ func (f *fetcher) refund(p *pages, r room) {
 
 // start fetches a stream's next page on a task of its own, since a call over a slow link can outlast the query.
 func (f *fetcher) start(p *pages, r room) {
-	req, standing := p.req, f.standing
-	req.pageBytes, standing.cold = r.bytes, p.cold
-	if standing.spent > 0 && standing.large {
+	req, priority := p.req, f.priority
+	req.pageBytes, priority.cold = r.bytes, p.cold
+	if priority.spent > 0 && priority.large {
 		p.req.work = min(pageGrowth*p.req.work, f.answer.reader.pageWork)
 		req.work = p.req.work
 		req.farBytes = max(leastPageBytes, f.share()+f.answer.reader.loans.limit()/4/max(1, f.streams))
@@ -183,10 +183,10 @@ func (f *fetcher) start(p *pages, r room) {
 	p.fetching, p.held, f.inFlight = true, p.held+r.bytes, f.inFlight+r.bytes
 	flying := f.inFlight
 	f.answer.reader.rt.Go(func() {
-		next, onLink, err := p.call(req, standing)
+		next, onLink, err := p.call(req, priority)
 		now, size := f.answer.reader.rt.Elapsed(), len(next.body)
 		if err == nil {
-			err = f.answer.gatherer.takeCells(&next, standing.large)
+			err = f.answer.gatherer.takeCells(&next, priority.large)
 		}
 		f.mu.Lock()
 		defer f.mu.Unlock()
@@ -202,7 +202,7 @@ func (f *fetcher) arrive(p *pages, next fetched, err error) {
 	allowed := next.room.bytes
 	next.room.bytes = min(allowed, len(next.body)+pageOverhead)
 	f.refund(p, room{allowed - next.room.bytes, next.room.borrowed})
-	f.inFlight, f.standing.spent = f.inFlight-allowed, f.standing.spent+max(0, next.work)+callWork
+	f.inFlight, f.priority.spent = f.inFlight-allowed, f.priority.spent+max(0, next.work)+callWork
 	p.follow(next, allowed, err)
 	if p.ended {
 		f.streams--

@@ -8,8 +8,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
-// whereabouts tells when each meter lay in some rectangles. Meters must be asked about in order.
-type whereabouts struct {
+// meterSpans tells when each meter lay in some rectangles. Meters must be asked about in order.
+type meterSpans struct {
 	// ahead are the rectangles that begin after the last meter, and current those that hold it.
 	ahead, current []rectangle
 	// spans are the times of those, joined. They hold up to the id until, unless that is empty.
@@ -18,7 +18,7 @@ type whereabouts struct {
 }
 
 // of returns the spans of time in which a meter lay in the rectangles. They are disjoint and in order.
-func (a *whereabouts) of(meter []byte) []point.Span {
+func (a *meterSpans) of(meter []byte) []point.Span {
 	changed := a.until != "" && a.until <= string(meter)
 	for len(a.ahead) > 0 && a.ahead[0].Start <= string(meter) {
 		a.current, a.ahead, changed = append(a.current, a.ahead[0]), a.ahead[1:], true

@@ -52,7 +52,7 @@ type fetched struct {
 }
 
 // call returns the page that req asks for, and how long it took outside its store.
-func (p *pages) call(req request, standing standing) (next page, onLink time.Duration, err error) {
+func (p *pages) call(req request, priority priority) (next page, onLink time.Duration, err error) {
 	var unasked position
 	first, _ := slices.BinarySearch(req.sel.Meters, req.resume.meter)
 	// The parts of a long list end at fixed places, so that a store can go on with its scan.
@@ -63,11 +63,11 @@ func (p *pages) call(req request, standing standing) (next page, onLink time.Dur
 	if ahead := rangesFrom(p.owned, req.resume.meter); len(ahead) > 1 && req.farBytes > 0 {
 		req.farFrom = ahead[0].End
 	}
-	reply, took, err := p.answer.calls.page(p.group, standing, req.encode(), p.answer.deadline)
+	reply, took, err := p.answer.calls.page(p.group, priority, req.encode(), p.answer.deadline)
 	if err == nil {
 		next, err = decodePage(reply)
 	}
-	if err == nil && standing.large && next.flags&flagLarge != 0 {
+	if err == nil && priority.large && next.flags&flagLarge != 0 {
 		err = errMalformed
 	}
 	if err != nil && rpc.CodeOf(err) != rpc.Invalid {

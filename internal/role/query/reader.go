@@ -48,7 +48,7 @@ type Reader struct {
 func NewReader(rt sched.Runtime, agent Agent) *Reader {
 	return &Reader{
 		rt: rt, agent: agent, small: newPool(rt, smallMemory), large: newPool(rt, largeMemory), silences: newSilences(),
-		gaps: gaps{lanes: map[lane]*gap{}}, pageBytes: maxPageBytes, pageWork: largeWork, forkRows: forkRows,
+		gaps: gaps{byClass: map[callClass]*gap{}}, pageBytes: maxPageBytes, pageWork: largeWork, forkRows: forkRows,
 	}
 }
 

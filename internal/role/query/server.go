@@ -122,7 +122,7 @@ func (s *Server) Admit(message []byte, reply func([]byte, error)) *Call {
 	return nil
 }
 
-func (s standing) mostCalls() int {
+func (s priority) mostCalls() int {
 	switch {
 	case s.large && s.spent > 0:
 		return maxBegunCalls

@@ -38,7 +38,7 @@ type position struct {
 // envelope is what a store reads of a message before it admits it.
 type envelope struct {
 	id uint64 // the same in each attempt of one call
-	standing
+	priority
 	body []byte // a request
 }
 
@@ -46,8 +46,8 @@ type envelope struct {
 // shut out the others.
 type class struct{ large, cold bool }
 
-// standing is a call's class and its answer's work so far, which together decide its place in a store's queue.
-type standing struct {
+// priority is a call's class and its answer's work so far, which together decide its place in a store's queue.
+type priority struct {
 	class
 	spent int64 // the work that all stores have done for the answer so far
 }
@@ -63,7 +63,7 @@ func flag(set bool, bit int64) int64 {
 // abandons reports whether the message withdraws the call with its id.
 func (e envelope) abandons() bool { return len(e.body) == 0 }
 
-func encodeEnvelope(id uint64, s standing) []byte {
+func encodeEnvelope(id uint64, s priority) []byte {
 	return appendInts([]byte{wireVersion}, int64(id), flag(s.large, flagLarge)|flag(s.cold, flagCold), s.spent)
 }
 
@@ -73,7 +73,7 @@ func decodeEnvelope(message []byte) (envelope, error) {
 		return envelope{}, err
 	}
 	id, flags := uint64(p.Int()), p.Int()
-	e := envelope{id: id, standing: standing{class{flags&flagLarge != 0, flags&flagCold != 0}, max(0, p.Int())}}
+	e := envelope{id: id, priority: priority{class{flags&flagLarge != 0, flags&flagCold != 0}, max(0, p.Int())}}
 	if p.Bad {
 		return envelope{}, errMalformed
 	}

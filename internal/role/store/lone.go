@@ -114,7 +114,7 @@ func (m *machine) replace(copied catalog.Copy) error {
 	err := m.stopped()
 	if err == nil {
 		bucket := m.store.tier.Source("").Download(copied)
-		err = m.store.host.Fetcher(m.dir).Fetch(copied.Name, transfer.Terms{Haste: transfer.Urgent, Stopped: m.stopped}, bucket)
+		err = m.store.host.Fetcher(m.dir).Fetch(copied.Name, transfer.Terms{Priority: transfer.Urgent, Stopped: m.stopped}, bucket)
 	}
 	if err == nil {
 		m.store.log.Info("mended a file from the cold store", "group", m.replica.Group, "file", copied.Name)

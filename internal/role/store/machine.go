@@ -132,11 +132,11 @@ func (m *machine) WantsCheckpoint() bool {
 	if m.atFlush || m.unsaved {
 		return true
 	}
-	urge := m.engine.Urge()
-	if urge == hot.Due && m.Leading() {
+	urgency := m.engine.Urgency()
+	if urgency == hot.Due && m.Leading() {
 		m.proposeFlush()
 	}
-	return urge == hot.Pressing
+	return urgency == hot.Pressing
 }
 
 // proposeFlush proposes a flush, unless its last proposal has no answer yet.

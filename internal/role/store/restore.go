@@ -47,7 +47,7 @@ func (s *Store) restoredState(r *consensus.Replica, dir string, origin *cluster.
 		}
 		// Apply reads it, and must not wait for a bucket.
 		err = s.download(r, func() error {
-			return s.host.Fetcher(dir).Fetch(copied.Name, transfer.Terms{Haste: transfer.Urgent}, s.tier.Source(origin.URL).Download(copied))
+			return s.host.Fetcher(dir).Fetch(copied.Name, transfer.Terms{Priority: transfer.Urgent}, s.tier.Source(origin.URL).Download(copied))
 		})
 		if err != nil {
 			return saved, err
@@ -143,7 +143,7 @@ func (l *tailLoader) apply() error {
 		err = fmt.Errorf("a point of the backup was not stored: %v", outcomes[i])
 	}
 	l.points.Reset(len(l.values))
-	if err == nil && l.engine.Urge() != window.Content {
+	if err == nil && l.engine.Urgency() != window.Content {
 		_, err = l.flush()
 	}
 	return err

@@ -72,7 +72,7 @@ const (
 	KindReadBack    // read this file of your group's back from the bucket
 	KindExport      // see this export through, or write this part of one; how far are you?
 	KindLeader      // who leads this group?
-	KindNarrowQuery // KindQuery on the main lane, while the bulk lane is cut
+	KindNarrowQuery // KindQuery on the main connection, while the bulk connection is cut
 	KindBeginEdit
 	KindFinishEdit
 	KindErase        // hide what this delete erases
@@ -89,7 +89,7 @@ const (
 )
 
 // Bulk reports whether the kind's messages can be large and are not urgent. They travel on a connection of their own,
-// the bulk lane, so that writes and heartbeats on the main lane never queue behind them.
+// the bulk connection, so that writes and heartbeats on the main connection never queue behind them.
 func (k Kind) Bulk() bool {
 	return k == KindFile || k.isPage() || k == KindHistory || k == KindTimeline || k == KindLoad || k == KindHole || k == KindRelabel || k == KindStage
 }

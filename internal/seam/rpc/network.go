@@ -33,7 +33,7 @@ type Header struct {
 }
 
 // Network moves frames one way between addresses. It may lose frames, and never alters one. Frames to one
-// address on one lane (see Kind.Bulk) keep their order for as long as a connection lasts.
+// address on one connection (see Kind.Bulk) keep their order for as long as it lasts.
 type Network interface {
 	// Addr is the address at which other nodes reach this one.
 	Addr() string
@@ -42,7 +42,7 @@ type Network interface {
 	// Send queues a frame and never blocks. An error means that the frame was dropped. It copies the body of a
 	// Question. The parts of any other body must never change afterwards.
 	Send(to string, header Header, body [][]byte) error
-	// Transit returns how long frames from a peer have so far spent arriving on the bulk lane.
+	// Transit returns how long frames from a peer have so far spent arriving on the bulk connection.
 	Transit(from string) time.Duration
 	// Congested returns the total time so far during which slow frames were
 	// arriving from any peer.
@@ -54,7 +54,7 @@ type Network interface {
 type Receiver interface {
 	// Receive takes a frame, and may keep body.
 	Receive(from string, header Header, body []byte)
-	// Broken reports that frames to or from peer on one lane may have been lost.
+	// Broken reports that frames to or from peer on one connection may have been lost.
 	Broken(peer string, bulk bool, cause error)
 }
 

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// Each group is given from leastLanes to mostLanes parts at a time, and all of them about allLanes.
-	leastLanes, mostLanes, allLanes = 2, 8, 256
-	retryPause                      = 500 * time.Millisecond
+	// Each group is given from leastAtOnce to mostAtOnce parts at a time, and all of them about allAtOnce.
+	leastAtOnce, mostAtOnce, allAtOnce = 2, 8, 256
+	retryPause                         = 500 * time.Millisecond
 
 	widenedWarning = "the range was widened to whole cold buckets"
 	expiredWarning = "the range reaches past the cold retention, and its oldest points have expired"
@@ -116,7 +116,7 @@ func (c *coordinator) writeParts(ctx context.Context, p *plan, warnings []string
 	var groups sync.WaitGroup
 	for group, parts := range homes {
 		groups.Go(func() {
-			_ = sched.Parallel(sched.Real{}, len(parts), min(max(allLanes/len(homes), leastLanes), mostLanes), func(n int) error {
+			_ = sched.Parallel(sched.Real{}, len(parts), min(max(allAtOnce/len(homes), leastAtOnce), mostAtOnce), func(n int) error {
 				if err := c.delegate(ctx, group, p.part(parts[n], steps), &states[parts[n]]); err != nil {
 					fail(err)
 				}

@@ -53,7 +53,7 @@ type Service struct {
 
 // Serve makes the store take orders.
 func (s *Service) Serve() {
-	s.turns = s.Reader.NewTurns(min(s.Reader.Cores()+1, mostLanes))
+	s.turns = s.Reader.NewTurns(min(s.Reader.Cores()+1, mostAtOnce))
 	rpc.HandleJSON(s.Agent.Endpoint, rpc.KindExport, func(_ string, o order) (any, error) {
 		if o.Part != nil {
 			return s.parts.poll(o.URL+string(encode(o.Part)), func(ctx context.Context, j *job[partState]) error { return s.Judge(s.writePart(ctx, o, j)) })

@@ -11,28 +11,28 @@ import (
 // tokenTimeout is how long a request with an unknown token waits for the newest list.
 const tokenTimeout = time.Second
 
-// A standing says how sure a node is that a token has expired. Control removes a token by cluster time, which lags
+// A validity says how sure a node is that a token has expired. Control removes a token by cluster time, which lags
 // after a stop, and a node that is cut off never hears of it. But collectors drop a batch on a 401, so no single
 // clock may end a token.
-type standing int
+type validity int
 
 const (
-	undoubted standing = iota // this node's clock is before the expiry
+	undoubted validity = iota // this node's clock is before the expiry
 	unended                   // this node's clock is past the expiry, but control's clocks may not be
 	ending                    // control's clocks are past it too, but may have only just jumped
 	ended                     // the live time is past it, or the token is unknown
 )
 
-func grantOf(view *cluster.View, hash auth.Hash) (auth.Grant, standing) {
+func grantOf(view *cluster.View, hash auth.Hash) (auth.Grant, validity) {
 	for i := range view.Tokens {
 		if token := &view.Tokens[i]; token.Hash == hash {
-			return auth.Grant{Name: token.Name, Scope: auth.Scope(token.Scope)}, standingOf(token.Expires, view.Clock)
+			return auth.Grant{Name: token.Name, Scope: auth.Scope(token.Scope)}, validityOf(token.Expires, view.Clock)
 		}
 	}
 	return auth.Grant{}, ended
 }
 
-func standingOf(expires int64, clock cluster.Clock) standing {
+func validityOf(expires int64, clock cluster.Clock) validity {
 	switch {
 	case expires == 0 || time.Now().UnixNano() < expires:
 		return undoubted
@@ -45,11 +45,11 @@ func standingOf(expires int64, clock cluster.Clock) standing {
 }
 
 // knownTokens returns a guard that never waits for control. It refuses a token that this node has not heard of, or
-// whose standing is worse than the given one.
-func (p *process) knownTokens(worst standing) auth.Guard {
+// whose validity is worse than the given one.
+func (p *process) knownTokens(worst validity) auth.Guard {
 	known := p.guard
 	known.Tokens = func(hash auth.Hash) (auth.Grant, bool) {
-		if grant, standing := grantOf(p.agent.View(), hash); standing <= worst {
+		if grant, validity := grantOf(p.agent.View(), hash); validity <= worst {
 			return grant, false
 		}
 		return auth.Grant{}, false
@@ -61,14 +61,14 @@ func (p *process) knownTokens(worst standing) auth.Guard {
 // once. The agent batches those calls, so a flood of wrong tokens costs control one call at a time.
 func tokensOf(agent *member.Agent) auth.Tokens {
 	return func(hash auth.Hash) (auth.Grant, bool) {
-		if grant, standing := grantOf(agent.View(), hash); standing == undoubted {
+		if grant, validity := grantOf(agent.View(), hash); validity == undoubted {
 			return grant, true
 		}
 		view, err := agent.Fresh(tokenTimeout)
-		grant, standing := grantOf(view, hash)
-		if standing == undoubted || standing == unended && err == nil {
+		grant, validity := grantOf(view, hash)
+		if validity == undoubted || validity == unended && err == nil {
 			return grant, true
 		}
-		return auth.Grant{}, err == nil && standing == ended
+		return auth.Grant{}, err == nil && validity == ended
 	}
 }

@@ -69,7 +69,7 @@ func TestNoSingleClockEndsAToken(t *testing.T) {
 	for name, c := range map[string]struct {
 		expires int64
 		clock   cluster.Clock
-		want    standing
+		want    validity
 	}{
 		"never":                        {0, cluster.Clock{Time: now}, undoubted},
 		"control has jumped ahead":     {now + hour, cluster.Clock{Time: now, Jump: 2 * time.Hour, Followed: 2 * time.Hour}, undoubted},
@@ -77,7 +77,7 @@ func TestNoSingleClockEndsAToken(t *testing.T) {
 		"the cluster has just started": {now - hour, cluster.Clock{Time: now - 2*hour, Jump: 2 * time.Hour}, ending},
 		"cluster time still lags":      {now - hour, cluster.Clock{Time: now - 2*hour, Jump: 2 * time.Hour, Followed: 2 * time.Hour}, ended},
 	} {
-		if got := standingOf(c.expires, c.clock); got != c.want {
+		if got := validityOf(c.expires, c.clock); got != c.want {
 			t.Errorf("%s: got standing %d, want %d", name, got, c.want)
 		}
 	}

@@ -16,7 +16,7 @@ const (
 )
 
 // places bounds the port's connections. When all are taken, a new connection gets that of one that is not being
-// served and has long been quiet, for its standing.
+// served and has long been quiet, for its idle factor.
 type places struct {
 	limit int
 	grace time.Duration
@@ -25,17 +25,17 @@ type places struct {
 	conns []*conn
 }
 
-// A connection's standing says how much longer it may be quiet than one that has had no answer yet.
+// A connection's idle factor says how much longer it may be quiet than one that has had no answer yet.
 const stranger, answered, writer = 1, 4, 32
 
 // A place is what decides whether a connection may stay.
 type place struct {
-	index    int          // in places.conns, which guards it
-	since    atomic.Int64 // its last request or answer, in elapsed time
-	standing atomic.Int64
-	working  atomic.Bool // it waits for this process
-	writing  atomic.Bool // this process waits for it to read
-	trusted  atomic.Bool // it cannot be displaced
+	index      int          // in places.conns, which guards it
+	since      atomic.Int64 // its last request or answer, in elapsed time
+	idleFactor atomic.Int64
+	working    atomic.Bool // it waits for this process
+	writing    atomic.Bool // this process waits for it to read
+	trusted    atomic.Bool // it cannot be displaced
 }
 
 func (p *place) beginWriting() {
@@ -60,8 +60,8 @@ func (p *place) quiet(now time.Duration) time.Duration {
 	return now - time.Duration(p.since.Load())
 }
 
-// raise never lowers the standing. Only the connection's own requests call it.
-func (p *place) raise(standing int64) { p.standing.Store(max(p.standing.Load(), standing)) }
+// raise never lowers the idle factor. Only the connection's own requests call it.
+func (p *place) raise(idleFactor int64) { p.idleFactor.Store(max(p.idleFactor.Load(), idleFactor)) }
 
 // enter reports whether the connection got a place. If not, try again shortly.
 func (p *places) enter(c *conn) bool {
@@ -90,7 +90,7 @@ func (p *places) idlest() (idlest *conn) {
 	for range candidates {
 		c := p.conns[rand.IntN(len(p.conns))]
 		quiet := c.quiet(now)
-		if idleness := (quiet + p.grace) / time.Duration(c.standing.Load()); quiet > 0 && idleness > most {
+		if idleness := (quiet + p.grace) / time.Duration(c.idleFactor.Load()); quiet > 0 && idleness > most {
 			idlest, most = c, idleness
 		}
 	}

@@ -41,19 +41,19 @@ func TestLatePointsComeBackFromABackupAndThenGoCold(t *testing.T) {
 		p.writeEveryKind()
 		p.backUp(time.Nanosecond)
 		source := p.buckets[backupURL]
-		heir, _ := p.heir(source)
-		heir.holds()
-		heir.keepsFirstValues()
-		heir.await("releasing the loans", time.Minute, func() error { return noLoansIn(source) })
+		target, _ := p.restoreFrom(source)
+		target.holds()
+		target.keepsFirstValues()
+		target.await("releasing the loans", time.Minute, func() error { return noLoansIn(source) })
 		source.Failure = 1
-		for _, h := range heir.hosts {
+		for _, h := range target.hosts {
 			h.machine.CutPower()
 		}
-		heir.holds()
-		heir.Sleep(90 * time.Second)
-		last := lastManifest(heir.cold)
-		heir.require(last.Usage().Points == int64(len(p.want)) && len(last.AnnexCopies) == 0, "%d points are cold, and %d annexes are left", last.Usage().Points, len(last.AnnexCopies))
-		heir.holds()
+		target.holds()
+		target.Sleep(90 * time.Second)
+		last := lastManifest(target.cold)
+		target.require(last.Usage().Points == int64(len(p.want)) && len(last.AnnexCopies) == 0, "%d points are cold, and %d annexes are left", last.Usage().Points, len(last.AnnexCopies))
+		target.holds()
 	})
 }
 
@@ -62,12 +62,12 @@ func TestARestoredClusterWithSlowClocksTakesNoLatePointAgain(t *testing.T) {
 	inPoster(t, time.Hour, posterURL, func(p *poster) {
 		p.post(0)
 		p.backUp(0)
-		heir, _ := p.heir(p.buckets[backupURL], func(heir *saver) {
-			for _, h := range heir.hosts {
+		target, _ := p.restoreFrom(p.buckets[backupURL], func(target *saver) {
+			for _, h := range target.hosts {
 				h.machine.ClockError = -posterWindow
 			}
 		})
-		heir.keepsFirstValues()
+		target.keepsFirstValues()
 	})
 }
 
@@ -87,8 +87,8 @@ func TestBackupsCopyEachAnnexOnceAndPruneThoseThatWereMerged(t *testing.T) {
 			earlier = last
 			p.require(len(problemsIn(p.vault))+len(unnamedIn(p.vault)) == 0, "the check finds %v, and nothing names %v", problemsIn(p.vault), unnamedIn(p.vault))
 		}
-		heir, _ := p.heir(p.buckets[backupURL])
-		heir.holds()
+		target, _ := p.restoreFrom(p.buckets[backupURL])
+		target.holds()
 	})
 }
 
@@ -105,13 +105,13 @@ func TestAMissingAnnexIsDeclaredAndCostsNoOtherPoint(t *testing.T) {
 				p.discard(source, copied.Object)
 			}
 			p.require(len(problemsIn(p.vault)) == 2, "the check finds %v", problemsIn(p.vault))
-			heir, _ := p.heir(source)
-			heir.run("reading", func(h *host) error { _, err := heir.survey(h); return err })
-			heir.await("releasing the loans", time.Minute, func() error { return noLoansIn(source) })
+			target, _ := p.restoreFrom(source)
+			target.run("reading", func(h *host) error { _, err := target.survey(h); return err })
+			target.await("releasing the loans", time.Minute, func() error { return noLoansIn(source) })
 			source.Failure = 1
-			delete(heir.want, lost)
-			heir.holds()
-			heir.feeds()
+			delete(target.want, lost)
+			target.holds()
+			target.feeds()
 		})
 	}
 }
@@ -190,12 +190,12 @@ func TestARestoreFromTheColdStoreHasItsLatePointsAndDeclaresTheRest(t *testing.T
 		own := guard(p.cold)
 		own.refuses = func(string) bool { return true }
 		lost := p.post(50 * time.Minute)
-		heir, lateUntil := p.heir(p.cold, func(*saver) { own.refuses = func(string) bool { return false } })
+		target, lateUntil := p.restoreFrom(p.cold, func(*saver) { own.refuses = func(string) bool { return false } })
 		p.require(mirroredAt < lateUntil && lateUntil <= mirroredAt+int64(mirrorLimit), "the restore claims the late points before %s", clock(lateUntil))
-		heir.run("reading", func(h *host) error { _, err := heir.survey(h); return err })
-		delete(heir.want, lost)
-		heir.keepsFirstValues()
-		heir.feeds()
+		target.run("reading", func(h *host) error { _, err := target.survey(h); return err })
+		delete(target.want, lost)
+		target.keepsFirstValues()
+		target.feeds()
 	})
 }
 
@@ -206,8 +206,8 @@ func TestARestoreFromTheColdStoreDeclaresAFirstLatePointThatNeverReachedIt(t *te
 		own := guard(p.cold)
 		own.refuses = func(string) bool { return true }
 		p.post(50 * time.Minute)
-		heir, _ := p.heir(p.cold, func(*saver) { own.refuses = func(string) bool { return false } })
-		heir.run("reading", func(h *host) error { _, err := heir.survey(h); return err })
+		target, _ := p.restoreFrom(p.cold, func(*saver) { own.refuses = func(string) bool { return false } })
+		target.run("reading", func(h *host) error { _, err := target.survey(h); return err })
 	})
 }
 
@@ -224,16 +224,16 @@ func TestAnAnnexThatAmendsAnUnmirroredBlockIsRestoredAsWholePoints(t *testing.T)
 		// The source hides the annex for a while, and no read may do without it meanwhile.
 		stranded := lastManifest(p.cold).AnnexCopies[0].Object
 		own.hides = func(name string) bool { return strings.HasPrefix(name, stranded) }
-		heir, _ := p.heir(p.cold)
-		heir.acceptLoss()
-		heir.Sleep(10 * time.Second)
-		err := heir.ask(heir.hosts[0], func() error { _, err := heir.survey(heir.hosts[0]); return err })
-		p.require(err != nil && heir.hasProblem("restoring") && len(named(own.Bucket, objstore.LoanPrefix)) > 0, "the restored cluster does not wait for its source")
+		target, _ := p.restoreFrom(p.cold)
+		target.acceptLoss()
+		target.Sleep(10 * time.Second)
+		err := target.ask(target.hosts[0], func() error { _, err := target.survey(target.hosts[0]); return err })
+		p.require(err != nil && target.hasProblem("restoring") && len(named(own.Bucket, objstore.LoanPrefix)) > 0, "the restored cluster does not wait for its source")
 		own.hides = func(string) bool { return false }
-		heir.holds()
-		heir.Sleep(90 * time.Second)
-		p.require(lastManifest(heir.cold).Usage().Points == int64(len(p.want)), "not all points have gone cold")
-		heir.holds()
+		target.holds()
+		target.Sleep(90 * time.Second)
+		p.require(lastManifest(target.cold).Usage().Points == int64(len(p.want)), "not all points have gone cold")
+		target.holds()
 	})
 }
 
@@ -308,8 +308,8 @@ func TestARebuiltGroupGetsItsLatePointsBackFromTheBucket(t *testing.T) {
 				p.feeds()
 				// The bucket has them again, as the new history's own.
 				p.Sleep(3 * posterWindow)
-				heir, _ := p.heir(p.cold)
-				heir.holds()
+				target, _ := p.restoreFrom(p.cold)
+				target.holds()
 			})
 		})
 	}

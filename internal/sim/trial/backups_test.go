@@ -29,9 +29,9 @@ func TestBackupsThatFailDeleteNothingOfTheLastWholeOne(t *testing.T) {
 		left := named(s.vault, "/")
 		s.require(!slices.ContainsFunc(saved, func(name string) bool { return !slices.Contains(left, name) }), "of %v, there are %v", saved, left)
 		s.acked = owed
-		heir, plan := s.restored(s.buckets[backupURL])
+		target, plan := s.restored(s.buckets[backupURL])
 		s.require(plan.Until == whole.Began && plan.Unfinished > whole.Began, "the plan is %+v", plan)
-		heir.holdsAll(0)
+		target.holdsAll(0)
 	})
 }
 
@@ -61,8 +61,8 @@ func TestTheLastWholeBackupIsSoundAtEveryStepOfTheNext(t *testing.T) {
 		}
 		left := named(s.vault, "manifest-")
 		s.require(steps > 50 && len(left) == 2*len(last.Groups) && !slices.Contains(left, first[0]), "%d steps have left %v", steps, left)
-		heir, _ := s.restored(s.buckets[backupURL])
-		heir.holdsAll(0)
+		target, _ := s.restored(s.buckets[backupURL])
+		target.holdsAll(0)
 	})
 }
 
@@ -98,9 +98,9 @@ func TestTheLastBackupIsRestoredAndCheckedThoughTimeAndRevisionsWentBack(t *test
 		before := named(s.vault, ".block")
 		last := s.backUp(0)
 		s.require(last.Began < abandoned.Began, "time did not go back")
-		heir, plan := s.restored(s.buckets[backupURL])
+		target, plan := s.restored(s.buckets[backupURL])
 		s.require(plan.Until == last.Began, "the backup of %d was restored, and the last began at %d", plan.Until, last.Began)
-		stamps, _ := heir.read("a", 0)
+		stamps, _ := target.read("a", 0)
 		s.require(slices.Equal(stamps, s.acked), "%d of %d points were restored", len(stamps), len(s.acked))
 
 		s.require(len(problemsIn(s.vault)) == 0, "the check finds %v", problemsIn(s.vault))
@@ -137,16 +137,16 @@ func TestALostColdObjectEndsNoBackupAndTheLastOneWithItsPointsStays(t *testing.T
 		s.require(err == nil && len(plan.Lacks) == 0, "the backup from before the loss gives %+v and %v", plan, err)
 		s.require(len(named(s.vault, "/backup-")) == 3, "the records are %v", named(s.vault, "/backup-"))
 		// One group loads slowly, while the others already know what they lack.
-		heir, plan := s.restored(s.buckets[backupURL], func(heir *saver) {
+		target, plan := s.restored(s.buckets[backupURL], func(target *saver) {
 			slow := sched.After(s, 20*time.Second)
 			s.vault.hides = func(name string) bool {
 				return slow.Left() > 0 && strings.Contains(name, "/2/") && strings.Contains(name, ".block")
 			}
 			s.Go(func() {
 				for ; slow.Left() > 0; s.Sleep(time.Second) {
-					for _, h := range heir.where((*host).up) {
+					for _, h := range target.where((*host).up) {
 						var status *cluster.Status
-						if heir.ask(h, func() (err error) { status, err = h.node.Agent.Status(); return err }) == nil {
+						if target.ask(h, func() (err error) { status, err = h.node.Agent.Status(); return err }) == nil {
 							s.require(!slices.ContainsFunc(status.Problems, func(p cluster.Problem) bool { return p.Kind == "cold_damaged" }), "the restore would end")
 						}
 					}
@@ -155,11 +155,11 @@ func TestALostColdObjectEndsNoBackupAndTheLastOneWithItsPointsStays(t *testing.T
 		})
 		s.require(len(plan.Unreadable) > 0, "the restore names no loss")
 		s.Sleep(2 * time.Second) // for the next reports
-		heir.await("copying the rest", time.Minute, heir.independent)
-		s.require(heir.hasProblem("cold_damaged"), "status hides the loss")
-		s.buckets[backupURL].Failure, heir.buckets[backupURL] = 1, s.NewBucket()
-		heir.holdsAll(since - since%int64(time.Second))
-		heir.backUp(0)
+		target.await("copying the rest", time.Minute, target.independent)
+		s.require(target.hasProblem("cold_damaged"), "status hides the loss")
+		s.buckets[backupURL].Failure, target.buckets[backupURL] = 1, s.NewBucket()
+		target.holdsAll(since - since%int64(time.Second))
+		target.backUp(0)
 	})
 }
 
@@ -262,14 +262,14 @@ func TestASavedBackupRestores(t *testing.T) {
 		end := savedFrom.Add(savedSeconds * time.Second).UnixNano()
 		lost.Sleep(time.Duration(end-lost.Now()) - 30*time.Second)
 		s := &saver{site: lost}
-		heir, plan := s.restored(lost.cold)
-		problems, horizon := problemsIn(lost.cold.Objects), heir.hosts[0].node.Agent.View().Clock.Horizon
+		target, plan := s.restored(lost.cold)
+		problems, horizon := problemsIn(lost.cold.Objects), target.hosts[0].node.Agent.View().Clock.Horizon
 		s.require(len(plan.Lacks)+len(problems) == 0 && plan.Until > end-int64(2*time.Second), "the plan is %+v, and the check finds %v", plan, problems)
 		_, newest, _ := savedPoint(savedMeters-1, savedSeconds-1)
 		s.require(s.Now() < newest && horizon > newest, "at %d the horizon is %d, and the newest point is of %d", s.Now(), horizon, newest)
-		s.require(heir.history().Partial && plan.LacksRevocations, "the folded schemes or the revocations are missing with no word")
+		s.require(target.history().Partial && plan.LacksRevocations, "the folded schemes or the revocations are missing with no word")
 		s.Sleep(time.Minute)
-		return heir.ask(heir.hosts[0], func() error { return checkSavedPoints(heir.hosts[0]) })
+		return target.ask(target.hosts[0], func() error { return checkSavedPoints(target.hosts[0]) })
 	})
 }
 
@@ -290,9 +290,9 @@ func TestABackupThatIsRefusedPrunesAsTheLastWholeOneWould(t *testing.T) {
 		records, left := named(s.vault, "/backup-"), named(s.vault, ".block.")
 		s.require(err != nil && len(records) == 2 && len(left) < len(objects), "after %v there are %v, and %d of %d blocks", err, records, len(left), len(objects))
 		s.acked, s.vault.changed, s.vault.refuses = owed, func() {}, func(string) bool { return false }
-		heir, plan := s.restored(s.buckets[backupURL])
+		target, plan := s.restored(s.buckets[backupURL])
 		s.require(plan.Until == whole.Began, "the plan is %+v", plan)
-		heir.holdsAll(0)
+		target.holdsAll(0)
 	})
 }
 
@@ -315,7 +315,7 @@ func TestAGroupThatIsNotRefusedMakesRoomForOneThatIs(t *testing.T) {
 			s.require(len(problemsIn(s.vault.Bucket)) == 0, "the backup has %v", problemsIn(s.vault.Bucket))
 		}
 		s.backUp(time.Second)
-		heir, _ := s.restored(s.buckets[backupURL])
-		heir.holdsAll(0)
+		target, _ := s.restored(s.buckets[backupURL])
+		target.holdsAll(0)
 	})
 }

@@ -55,7 +55,7 @@ var replicationBugs = []bug{
 		{"replication/consensus/lastack.go", "return lastAck.Index == 0 ||", "return true ||"},
 	}},
 	{"rebuild from a doubtful copy and declare nothing", ruinous, []edit{
-		{"role/control/recover.go", "gap := w.knownLoss(); gap.Needed > 0", "gap := w.knownLoss(); false"},
+		{"role/control/recover.go", "loss := a.knownLoss(); loss.Needed > 0", "loss := a.knownLoss(); false"},
 	}},
 	{"salvage forgets the points that were too old", directed("sim/trial", "TestSalvageLeavesOverAPointWhoseTimeHasGoneCold"), []edit{
 		{"role/store/recovery/salvage.go", "case point.Repeat, point.Stored:", "case point.Repeat, point.Stored, point.TooOld:"},

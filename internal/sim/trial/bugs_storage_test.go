@@ -94,7 +94,7 @@ var storageBugs = []bug{
 		{"role/store/replays.go", "len(outcomes) > 0 && !allAccepted", "false && !allAccepted"},
 	}},
 	{"a thinned table forgets its meters' times", ordinary, []edit{
-		{"storage/hot/window/meters/thin.go", "*t.next.states.At(heir) = *s", "if s != nil {\n*t.next.states.At(heir) = state{until: 1}\ncontinue\n}"},
+		{"storage/hot/window/meters/thin.go", "*t.next.states.At(renumbered) = *s", "if s != nil {\n*t.next.states.At(renumbered) = state{until: 1}\ncontinue\n}"},
 	}},
 	{"a late point leaves its gap open", ordinary, []edit{
 		{"storage/hot/window/meters/history.go", "\t*word &^= bit\n", ""},

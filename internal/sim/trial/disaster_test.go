@@ -237,31 +237,31 @@ func (t *trial) loseEverything() {
 		t.disaster.claimed = func(e *entry) bool { return claims(e, e.stored) }
 	}
 	unforeseen := max(t.Now()+int64(t.settings.Reach()), plan.Portrait.Horizon)
-	heir := t.restoreFrom(plan, source)
+	target := t.restoreFrom(plan, source)
 	if t.disaster.kind == keptBucket {
-		t.acceptCutOffs(heir, unforeseen)
+		t.acceptCutOffs(target, unforeseen)
 	}
-	t.readRestored(heir, plan, source)
+	t.readRestored(target, plan, source)
 }
 
 // readRestored reads everything from a restored cluster, first with its source and then without.
-func (t *trial) readRestored(heir *site, plan *backup.Plan, source *sim.Bucket) {
+func (t *trial) readRestored(target *site, plan *backup.Plan, source *sim.Bucket) {
 	for _, summed := range []bool{false, true} {
 		t.await("reading the restored cluster", recoveryLimit, func() error {
-			t.check("the restored cluster", heir.noLossDeclared())
-			return t.ask(heir.hosts[0], func() error { return t.read(heir.hosts[0], everything(), summed) })
+			t.check("the restored cluster", target.noLossDeclared())
+			return t.ask(target.hosts[0], func() error { return t.read(target.hosts[0], everything(), summed) })
 		})
 		if t.editing {
-			t.edits.cluster.via = func() *host { return heir.hosts[0] }
+			t.edits.cluster.via = func() *host { return target.hosts[0] }
 			t.readEdits(t.disaster.owedBefore(), slices.Collect(maps.Values(plan.CutOffs))...)
 		}
 		// The second answer has to do without the source.
-		t.await("copying the source", recoveryLimit, heir.independent)
+		t.await("copying the source", recoveryLimit, target.independent)
 		if !summed {
 			t.await("releasing the loans", recoveryLimit, func() error { return noLoansIn(source) })
 		}
 		source.Failure = 1
-		for _, h := range heir.hosts[1:] {
+		for _, h := range target.hosts[1:] {
 			h.machine.CutPower()
 		}
 	}
@@ -325,18 +325,18 @@ func (s *site) independent() error {
 
 // restoreFrom does what `wattshed restore` does, while a store loses power.
 func (t *trial) restoreFrom(plan *backup.Plan, source *sim.Bucket) *site {
-	heir := newSite(t.World, nil)
-	heir.realm, heir.log, heir.buckets[sourceURL] = "heir: ", t.log, source
-	heir.control = []string{heir.addHost("", cluster.Control, cluster.Router).Addr}
+	target := newSite(t.World, nil)
+	target.realm, target.log, target.buckets[sourceURL] = "heir: ", t.log, source
+	target.control = []string{target.addHost("", cluster.Control, cluster.Router).Addr}
 	for range pick(t.World, 3, 4, 7) {
-		heir.addHost("", cluster.Store)
+		target.addHost("", cluster.Store)
 	}
 	t.Go(func() {
 		t.Sleep(t.Between(0, 2*time.Second))
-		heir.hosts[1].machine.CutPower()
+		target.hosts[1].machine.CutPower()
 	})
-	heir.formBy(plan, source)
-	return heir
+	target.formBy(plan, source)
+	return target
 }
 
 // formBy restores a cluster through its first host.

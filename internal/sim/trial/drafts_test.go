@@ -22,8 +22,8 @@ func TestAPartThatIsDroppedBeforeItsRecordIsMadeAgain(t *testing.T) {
 		}
 		run := s.backUp(time.Hour)
 		s.require(run.Attempt == 1 && len(named(s.vault, "/draft-")) == 0, "the backup took attempt %d, and left %v", run.Attempt, named(s.vault, "/draft-"))
-		heir, _ := s.restored(s.buckets[backupURL])
-		heir.holdsAll(0)
+		target, _ := s.restored(s.buckets[backupURL])
+		target.holdsAll(0)
 	})
 }
 
@@ -43,9 +43,9 @@ func TestAManifestThatArrivesAfterItsPartWasPrunedMakesNoBackupWhole(t *testing.
 			}
 		}
 		s.acked = saved
-		heir, plan := s.restored(s.buckets[backupURL])
+		target, plan := s.restored(s.buckets[backupURL])
 		s.require(plan.Until == whole.Began && plan.Unfinished != 0, "a restore takes the backup of %s, and lacks %v", clock(plan.Until), plan.Lacks)
-		heir.holdsAll(0)
+		target.holdsAll(0)
 	})
 }
 

@@ -177,23 +177,23 @@ func TestARestoreRefusesDisksThatCannotSealItsNewestPoints(test *testing.T) {
 		s.writeRandom(100_000)
 		s.backUp(0)
 		source := s.buckets[backupURL]
-		heir, _ := s.restored(source, func(heir *saver) {
-			small := heir.hosts[1]
+		target, _ := s.restored(source, func(target *saver) {
+			small := target.hosts[1]
 			small.machine.Disk.Capacity = 2 << 20
-			plan, err := tierOf(source.Objects).PlanRestore(heir.realm+sourceURL, "", math.MaxInt64)
+			plan, err := tierOf(source.Objects).PlanRestore(target.realm+sourceURL, "", math.MaxInt64)
 			s.must(err)
 			steps, err := plan.Steps(nil)
 			s.must(err)
-			request := cluster.InitRequest{Settings: plan.Portrait.Settings, Stores: len(heir.with(cluster.Store)), Restore: steps[len(steps)-1]}
-			heir.run("being refused", func(h *host) error {
-				if err := heir.init(h, request); rpc.CodeOf(err) != rpc.Conflict || !strings.Contains(err.Error(), small.Name+" has 1 MiB free") {
+			request := cluster.InitRequest{Settings: plan.Portrait.Settings, Stores: len(target.with(cluster.Store)), Restore: steps[len(steps)-1]}
+			target.run("being refused", func(h *host) error {
+				if err := target.init(h, request); rpc.CodeOf(err) != rpc.Conflict || !strings.Contains(err.Error(), small.Name+" has 1 MiB free") {
 					return fmt.Errorf("the answer is %w", err)
 				}
 				return nil
 			})
 			small.machine.Disk.Capacity = 0
 		})
-		heir.holdsAll(0)
+		target.holdsAll(0)
 	})
 }
 

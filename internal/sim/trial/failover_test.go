@@ -56,9 +56,9 @@ func (t *trial) readPresent(via *host) error {
 	return t.read(via, sel, false)
 }
 
-func (t *trial) delayLinks(h *host, by time.Duration, lanes ...bool) {
+func (t *trial) delayLinks(h *host, by time.Duration, connections ...bool) {
 	for _, other := range t.hosts {
-		for _, bulk := range lanes {
+		for _, bulk := range connections {
 			t.Delay(h.Addr, other.Addr, bulk, by)
 			t.Delay(other.Addr, h.Addr, bulk, by)
 		}
@@ -89,8 +89,8 @@ var halfFailures = map[string]func(t *trial, h *host){
 			t.Sleep(20 * time.Millisecond)
 		}
 	},
-	"its bulk lanes carry nothing": func(t *trial, h *host) { t.delayLinks(h, time.Hour, true) },
-	"it gets only one router's main lane": func(t *trial, h *host) {
+	"its bulk connections carry nothing": func(t *trial, h *host) { t.delayLinks(h, time.Hour, true) },
+	"it gets only one router's main connection": func(t *trial, h *host) {
 		t.delayLinks(h, time.Hour, true)
 		t.sever([]*host{h}, t.with(cluster.Router)[1:])
 	},

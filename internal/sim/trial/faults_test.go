@@ -202,12 +202,12 @@ func (t *trial) spoilNetwork(*host) {
 		return
 	}
 	chance := func() float64 { return pick(t.World, 0, 0.01, 0.1) }
-	t.Weather = sim.Weather{
-		MinDelay: sim.Fair.MinDelay, MaxDelay: pick(t.World, time.Millisecond, 30*time.Millisecond),
+	t.Conditions = sim.Conditions{
+		MinDelay: sim.Healthy.MinDelay, MaxDelay: pick(t.World, time.Millisecond, 30*time.Millisecond),
 		Loss: chance(), Reset: chance(), Lag: chance() / 5, Reorder: chance(), MaxLag: t.Between(0, maxLag),
 	}
 	t.last()
-	t.Weather = sim.Fair
+	t.Conditions = sim.Healthy
 }
 
 // jumpClock spares the control members whose clocks the cluster relies on, which are a majority. It puts

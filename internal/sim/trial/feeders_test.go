@@ -197,8 +197,8 @@ func TestLabelsOutliveSweepsExpiryAndRestores(t *testing.T) {
 		second, _ := s.restored(s.buckets[backupURL])
 		second.Sleep(time.Minute)
 		s.require(listed(second).Source == "", "the labels are still read from the backup")
-		third, _ := second.restored(second.cold, func(heir *saver) {
-			guard(heir.cold).refuses = func(name string) bool { return strings.Contains(name, ".labels.") }
+		third, _ := second.restored(second.cold, func(target *saver) {
+			guard(target.cold).refuses = func(name string) bool { return strings.Contains(name, ".labels.") }
 		})
 		s.require(len(want) >= 5 && reflect.DeepEqual(listed(third).Rows, want), "the labels were %v, and are %v", want, listed(third).Rows)
 		g.saver = third

@@ -462,7 +462,7 @@ func TestReadsPastTheHorizonWaitForAFarControlWhileAStoreIsSilent(test *testing.
 	play(test, controlApart(3), func(t *trial) {
 		t.with(cluster.Store)[0].process.Pause()
 		t.Sleep(8 * time.Second)
-		t.Weather.MinDelay, t.Weather.MaxDelay = 200*time.Millisecond, 200*time.Millisecond
+		t.Conditions.MinDelay, t.Conditions.MaxDelay = 200*time.Millisecond, 200*time.Millisecond
 		router := t.with(cluster.Router)[0]
 		for range 100 {
 			router.spawn(func() {

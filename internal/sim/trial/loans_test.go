@@ -56,8 +56,8 @@ func (s *site) acceptLoss() {
 // acceptCutOffs requires a cluster that was restored from the cold store to call lost each acknowledged point that the restore
 // does not claim, and nothing before those. Its operator then accepts that. From the time unforeseen on, neither right clocks nor the
 // bucket give the restore a reason to expect points.
-func (t *trial) acceptCutOffs(heir *site, unforeseen int64) {
-	view := heir.hosts[0].node.Agent.View()
+func (t *trial) acceptCutOffs(target *site, unforeseen int64) {
+	view := target.hosts[0].node.Agent.View()
 	retained := t.ago(t.settings.ColdRetention)
 	for _, e := range t.ledger.all {
 		owed := e.stored != never && e.time > retained && !t.disaster.claimed(e)
@@ -68,16 +68,16 @@ func (t *trial) acceptCutOffs(heir *site, unforeseen int64) {
 			t.Fail(fmt.Errorf("lost: the restore does not claim %v, and reads call its time complete", e.identity))
 		}
 	}
-	t.check("the restored cluster", heir.noLossDeclared())
-	heir.acceptLoss()
+	t.check("the restored cluster", target.noLossDeclared())
+	target.acceptLoss()
 }
 
 func TestARestoreFromTheColdStoreCallsItsShortEndLostAndStillGoesCold(t *testing.T) {
 	inSaver(t, 12*time.Second, func(s *saver) {
 		s.writeFor(30)
-		heir, plan := s.restored(s.cold, func(heir *saver) { heir.keepsCutOffs = true })
+		target, plan := s.restored(s.cold, func(target *saver) { target.keepsCutOffs = true })
 		for _, meter := range []string{"a", "z"} {
-			stamps, lost := heir.read(meter, 0)
+			stamps, lost := target.read(meter, 0)
 			s.require(len(stamps) < len(s.acked) && len(lost) == 1, "meter %s has %d of %d points, and %v are lost", meter, len(stamps), len(s.acked), lost)
 			for _, at := range s.acked {
 				s.require(slices.Contains(stamps, at) || lost[0].From <= at && at < lost[0].Until, "a missing point is outside %v", lost)
@@ -85,19 +85,19 @@ func TestARestoreFromTheColdStoreCallsItsShortEndLostAndStillGoesCold(t *testing
 			s.require(lost[0].From >= plan.Until && lost[0].Until < s.Now()+int64(10*time.Second), "%v is lost, and all before %d is claimed", lost, plan.Until)
 		}
 		s.Sleep(10 * time.Second)
-		heir.acked = nil
-		heir.writeFor(3)
+		target.acked = nil
+		target.writeFor(3)
 		s.Sleep(40 * time.Second)
-		heir.holdsAll(heir.acked[0])
+		target.holdsAll(target.acked[0])
 		cold := 0
-		for _, m := range contentsOf(heir.cold.Objects).manifests() {
-			if m.Below > heir.acked[0] {
+		for _, m := range contentsOf(target.cold.Objects).manifests() {
+			if m.Below > target.acked[0] {
 				cold++
 			}
 		}
-		s.require(cold > 0 && heir.hasProblem("points_lost"), "nothing new has gone cold, or the loss has ended by itself")
-		heir.acceptLoss()
-		_, lost := heir.read("a", 0)
+		s.require(cold > 0 && target.hasProblem("points_lost"), "nothing new has gone cold, or the loss has ended by itself")
+		target.acceptLoss()
+		_, lost := target.read("a", 0)
 		s.require(len(lost) == 0, "%v are still lost", lost)
 	}, takingNoLatePoints)
 }
@@ -106,18 +106,18 @@ func TestALoanStandsUntilEveryReplicaCanDoWithoutIt(t *testing.T) {
 	inSaver(t, 12*time.Second, func(s *saver) {
 		s.writeFor(10)
 		s.Sleep(18 * time.Second)
-		heir, own, _ := s.restoredSlowly()
+		target, own, _ := s.restoredSlowly()
 		s.Sleep(10 * time.Second)
 		loans := named(s.cold.Objects, objstore.LoanPrefix)
-		heir.hosts[2].process.Pause()
+		target.hosts[2].process.Pause()
 		own.refuses = func(string) bool { return false }
 		s.Sleep(30 * time.Second)
 		s.require(len(loans) == 2 && len(named(own, ".sum.")) > 0, "the source has %v, or nothing was copied", loans)
 		s.require(slices.Equal(named(s.cold.Objects, objstore.LoanPrefix), loans), "a loan has ended while a store still reads from the source")
-		heir.hosts[2].process.Resume()
-		heir.await("releasing the loans", time.Minute, func() error { return noLoansIn(s.cold) })
+		target.hosts[2].process.Resume()
+		target.await("releasing the loans", time.Minute, func() error { return noLoansIn(s.cold) })
 		s.cold.Failure = 1
-		heir.holdsAll(0)
+		target.holdsAll(0)
 	})
 }
 

@@ -142,11 +142,11 @@ func TestAClusterThatIsRestoredOnFastNodesKeepsItsPointsAndTakesLiveOnes(t *test
 	inSaver(t, time.Hour, func(s *saver) {
 		s.writeFor(5)
 		s.backUp(0)
-		heir, _ := s.restored(s.buckets[backupURL], func(heir *saver) { setClocks(heir.hosts, 10*365*24*time.Hour) })
-		heir.Sleep(time.Minute)
-		setClocks(heir.hosts, 0)
-		heir.writeFor(5)
-		heir.holdsAll(0)
+		target, _ := s.restored(s.buckets[backupURL], func(target *saver) { setClocks(target.hosts, 10*365*24*time.Hour) })
+		target.Sleep(time.Minute)
+		setClocks(target.hosts, 0)
+		target.writeFor(5)
+		target.holdsAll(0)
 	})
 }
 

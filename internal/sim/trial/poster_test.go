@@ -97,10 +97,10 @@ func (p *poster) post(before time.Duration) int64 {
 	return p.put(at, loadField)
 }
 
-// heir restores the cluster from a bucket. The loss that this declares stands.
-func (p *poster) heir(source *sim.Bucket, prepare ...func(*saver)) (*poster, int64) {
-	heir, plan := p.restored(source, append(prepare, func(heir *saver) { heir.keepsCutOffs = true })...)
-	return &poster{heir, maps.Clone(p.want)}, plan.LateUntil
+// restoreFrom restores the cluster from a bucket. The loss that this declares stands.
+func (p *poster) restoreFrom(source *sim.Bucket, prepare ...func(*saver)) (*poster, int64) {
+	target, plan := p.restored(source, append(prepare, func(target *saver) { target.keepsCutOffs = true })...)
+	return &poster{target, maps.Clone(p.want)}, plan.LateUntil
 }
 
 // rowsOf visits the rows of an answer, and returns the spans that it calls lost.

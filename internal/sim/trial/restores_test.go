@@ -29,17 +29,17 @@ func TestARestoredClusterKeepsItsSourcesHorizonAndRevocations(t *testing.T) {
 		})
 		horizon := s.hosts[0].node.Agent.View().Clock.Horizon
 		s.backUp(0)
-		heir, _ := s.restored(s.buckets[backupURL], func(heir *saver) {
-			for _, h := range heir.hosts {
+		target, _ := s.restored(s.buckets[backupURL], func(target *saver) {
+			for _, h := range target.hosts {
 				h.machine.ClockError = -time.Minute
 			}
 		})
-		heir.run("moving", func(h *host) error {
+		target.run("moving", func(h *host) error {
 			moved, err := h.node.Agent.Change(cluster.ChangeRequest{Changes: []cluster.Change{{Move: 1}}})
 			s.require(err != nil || moved.Effective >= horizon, "a scheme takes effect %v below the source's horizon", time.Duration(horizon-moved.Effective))
 			return err
 		})
-		revoked := heir.hosts[0].node.Agent.View().Revoked
+		revoked := target.hosts[0].node.Agent.View().Revoked
 		s.require(revoked["intruder"] == 7, "the restored cluster has revoked %v", revoked)
 	})
 }
@@ -51,22 +51,22 @@ func TestAnInterruptedRestoreGoesOnWithALongerColdRetention(t *testing.T) {
 		s.lose()
 		source := s.buckets[backupURL]
 		plan := s.plan(source)
-		heir := &saver{site: newSite(s.World, nil), acked: s.acked}
-		heir.realm, heir.buckets[sourceURL] = "heir: ", source
-		heir.addSavedHosts()
+		target := &saver{site: newSite(s.World, nil), acked: s.acked}
+		target.realm, target.buckets[sourceURL] = "heir: ", source
+		target.addSavedHosts()
 		steps, err := plan.Steps(nil)
 		s.must(err)
-		heir.run("beginning to restore", func(h *host) error {
-			err := h.node.Agent.Init(cluster.InitRequest{Settings: plan.Portrait.Settings, Stores: len(heir.hosts), Restore: steps[0]})
+		target.run("beginning to restore", func(h *host) error {
+			err := h.node.Agent.Init(cluster.InitRequest{Settings: plan.Portrait.Settings, Stores: len(target.hosts), Restore: steps[0]})
 			if len(h.node.Agent.View().Groups) > 1 {
 				return nil
 			}
 			return errors.Join(err, errors.New("the cluster has no groups"))
 		})
 		plan.Portrait.Settings.ColdRetention *= 2
-		heir.formBy(plan, source)
-		heir.holdsAll(0)
-		kept := heir.hosts[0].node.Agent.View().Settings.ColdRetention
+		target.formBy(plan, source)
+		target.holdsAll(0)
+		kept := target.hosts[0].node.Agent.View().Settings.ColdRetention
 		s.require(kept == plan.Portrait.Settings.ColdRetention, "the cold retention is %v", kept)
 	})
 }
@@ -92,12 +92,12 @@ func TestAMissingBlockCostsOnlyItsOwnPointsAndReadsSaySo(t *testing.T) {
 					s.must(source.Objects.Delete(name))
 				}
 			}
-			heir, plan := s.restored(source)
+			target, plan := s.restored(source)
 			end := slices.Min(append(slices.Collect(maps.Values(plan.CutOffs)), s.Now()))
 			s.require(end > s.acked[len(s.acked)-1]-int64(5*time.Second), "the restore is cut off early")
 			s.acked = slices.DeleteFunc(s.acked, func(at int64) bool { return at >= end })
-			a, lostOfA := heir.readUntil("a", 0, end)
-			z, lostOfZ := heir.readUntil("z", 0, end)
+			a, lostOfA := target.readUntil("a", 0, end)
+			z, lostOfZ := target.readUntil("z", 0, end)
 			stamps, lost := slices.MinFunc([][]int64{a, z}, func(a, b []int64) int { return len(a) - len(b) }), slices.Concat(lostOfA, lostOfZ)
 			s.require(len(lost) == 1 && len(plan.Lacks) == 1, "reads call %v lost, and the plan lacks %v", lost, plan.Lacks)
 			want := slices.DeleteFunc(slices.Clone(s.acked), func(at int64) bool { return lost[0].From <= at && at < lost[0].Until })
@@ -119,19 +119,19 @@ func TestARottenBlockInTheSourceDeposesNoLeader(t *testing.T) {
 			rotten[0] ^= 1
 			contents{name: rotten}.putInto(source.Objects)
 		}
-		heir, _ := s.restored(source)
+		target, _ := s.restored(source)
 		s.Sleep(20 * time.Second)
 		for range 100 {
-			s.require(heir.ask(heir.hosts[0], func() error {
-				_, _, err := readStamps(heir.hosts[0], point.Selector{Meters: []string{"a"}, To: s.Now()})
+			s.require(target.ask(target.hosts[0], func() error {
+				_, _, err := readStamps(target.hosts[0], point.Selector{Meters: []string{"a"}, To: s.Now()})
 				return err
 			}) != nil, "a rotten block is read")
-			s.require(heir.hasProblem("cold_damaged") && heir.whole() == nil, "status lacks the damage, or the cluster says %v", heir.whole())
+			s.require(target.hasProblem("cold_damaged") && target.whole() == nil, "status lacks the damage, or the cluster says %v", target.whole())
 			s.Sleep(100 * time.Millisecond)
 		}
 		sound.putInto(source.Objects)
-		heir.await("copying the source", time.Minute, heir.independent)
-		heir.holdsAll(0)
+		target.await("copying the source", time.Minute, target.independent)
+		target.holdsAll(0)
 	})
 }
 
@@ -159,29 +159,29 @@ func TestARestoreLeavesSmallDisksTheirReserveAndEndsOnceItsBlocksAreCold(t *test
 		}
 		s.Sleep(15 * time.Second)
 		s.backUp(0)
-		heir, _ := s.restored(s.buckets[backupURL], func(heir *saver) {
-			for _, h := range heir.hosts {
+		target, _ := s.restored(s.buckets[backupURL], func(target *saver) {
+			for _, h := range target.hosts {
 				h.machine.Disk.Capacity = capacity
 			}
 		})
 		s.Sleep(20 * time.Second)
 		used := 0
-		for name, size := range heir.hosts[0].machine.Disk.Files() {
+		for name, size := range target.hosts[0].machine.Disk.Files() {
 			if strings.Contains(name, "/block-") {
 				used += size
 			}
 		}
-		s.require(used < capacity*3/4 && heir.hasProblem("disk_full") && !heir.hasProblem("cold_unreadable"), "blocks take %d bytes, or status blames the source", used)
-		heir.run("shortening the hot retention", func(h *host) error {
+		s.require(used < capacity*3/4 && target.hasProblem("disk_full") && !target.hasProblem("cold_unreadable"), "blocks take %d bytes, or status blames the source", used)
+		target.run("shortening the hot retention", func(h *host) error {
 			from := h.node.Agent.View().Settings
 			to := from
 			to.HotRetention = 12 * time.Second
 			return h.node.Agent.Configure(from, to)
 		})
-		heir.await("going cold", time.Minute, heir.independent)
+		target.await("going cold", time.Minute, target.independent)
 		s.Sleep(5 * time.Second)
-		s.require(!heir.hasProblem("disk_full") && !heir.hasProblem("cold_unreadable"), "status still has the trouble of the restore")
-		heir.holdsAll(0)
+		s.require(!target.hasProblem("disk_full") && !target.hasProblem("cold_unreadable"), "status still has the trouble of the restore")
+		target.holdsAll(0)
 	})
 }
 
@@ -189,8 +189,8 @@ func TestAClusterIsRestoredFromTheBucketOfOneThatStillBorrowed(t *testing.T) {
 	inSaver(t, 12*time.Second, func(s *saver) {
 		s.writeFor(5)
 		s.Sleep(25 * time.Second)
-		second, _ := s.restored(s.cold, func(heir *saver) {
-			guard(heir.cold).refuses = func(name string) bool { return strings.Contains(name, ".sum.") }
+		second, _ := s.restored(s.cold, func(target *saver) {
+			guard(target.cold).refuses = func(name string) bool { return strings.Contains(name, ".sum.") }
 		})
 		second.writeFor(5)
 		second.Sleep(15 * time.Second)
@@ -212,16 +212,16 @@ func TestAClusterIsRestoredFromTheBucketOfOneThatStillBorrowed(t *testing.T) {
 }
 
 // restoredSlowly returns a cluster that is restored from the cold store, and whose own takes no segments. The saver's disks are kept.
-func (s *saver) restoredSlowly() (heir *saver, own *guarded, startAgain func()) {
+func (s *saver) restoredSlowly() (target *saver, own *guarded, startAgain func()) {
 	images := map[*host]sim.Image{}
-	heir, _ = s.restored(s.cold, func(heir *saver) {
-		own = guard(heir.cold)
+	target, _ = s.restored(s.cold, func(target *saver) {
+		own = guard(target.cold)
 		own.refuses = func(name string) bool { return strings.Contains(name, ".sum.") }
 		for _, h := range s.hosts {
 			images[h] = h.machine.Disk.Copy()
 		}
 	})
-	return heir, own, func() {
+	return target, own, func() {
 		again := newSite(s.World, nil)
 		again.cold, again.control, again.realm = s.cold, s.control, "again: "
 		for _, h := range s.hosts {
@@ -235,15 +235,15 @@ func TestASourceThatRunsAgainKeepsWhatARestoredClusterHasYetToCopy(t *testing.T)
 		s.mergeEvery(10 * time.Second)
 		s.writeFor(10)
 		s.Sleep(18 * time.Second)
-		heir, own, startAgain := s.restoredSlowly()
-		heir.mergeEvery(time.Minute)
+		target, own, startAgain := s.restoredSlowly()
+		target.mergeEvery(time.Minute)
 		startAgain()
 		s.Sleep(200 * time.Second)
 		own.refuses = func(string) bool { return false }
-		heir.await("copying the source", time.Minute, heir.independent)
-		heir.await("releasing the loans", time.Minute, func() error { return noLoansIn(s.cold) })
+		target.await("copying the source", time.Minute, target.independent)
+		target.await("releasing the loans", time.Minute, func() error { return noLoansIn(s.cold) })
 		s.cold.Failure = 1
-		heir.holdsAll(0)
+		target.holdsAll(0)
 	})
 }
 
@@ -283,22 +283,22 @@ func TestARestoreIsNotCalledDoneWhileAGroupHasNoLeader(t *testing.T) {
 		s.writeFor(5)
 		s.Sleep(25 * time.Second)
 		var own *guarded
-		heir, _ := s.restored(s.cold, func(heir *saver) {
-			own = guard(heir.cold)
+		target, _ := s.restored(s.cold, func(target *saver) {
+			own = guard(target.cold)
 			own.refuses = func(name string) bool { return strings.Contains(name, "/1/") && strings.Contains(name, ".sum.") }
 		})
 		s.Sleep(20 * time.Second)
-		for _, h := range slices.Backward(heir.hosts[1:]) {
+		for _, h := range slices.Backward(target.hosts[1:]) {
 			h.process.Kill()
 			for range 200 {
-				s.require(heir.hasProblem("restoring"), "status lets the source go")
+				s.require(target.hasProblem("restoring"), "status lets the source go")
 				s.Sleep(50 * time.Millisecond)
 			}
 		}
 		own.refuses = func(string) bool { return false }
-		heir.await("copying the source", time.Minute, heir.independent)
+		target.await("copying the source", time.Minute, target.independent)
 		s.cold.Failure = 1
-		heir.holdsAll(0)
+		target.holdsAll(0)
 	})
 }
 
@@ -344,16 +344,16 @@ func TestARestoredClusterListsTheFoldedSchemesOrSaysThatItCannot(t *testing.T) {
 		s.require(len(folded.Schemes) == 2*timeline.FoldStep && !folded.Partial, "the source has folded %d schemes", len(folded.Schemes))
 		s.backUp(0)
 		for _, source := range []*sim.Bucket{s.cold, s.buckets[backupURL]} {
-			s, _ = s.restored(source, func(heir *saver) {
+			s, _ = s.restored(source, func(target *saver) {
 				// Control loses power while the timeline comes.
-				heir.Go(func() {
-					for agent := (*member.Agent)(nil); agent == nil || len(agent.View().Groups) < 2; heir.Sleep(time.Millisecond) {
-						if heir.hosts[0].up() {
-							agent = heir.hosts[0].node.Agent
+				target.Go(func() {
+					for agent := (*member.Agent)(nil); agent == nil || len(agent.View().Groups) < 2; target.Sleep(time.Millisecond) {
+						if target.hosts[0].up() {
+							agent = target.hosts[0].node.Agent
 						}
 					}
-					heir.Sleep(50 * time.Millisecond)
-					for _, h := range heir.hosts {
+					target.Sleep(50 * time.Millisecond)
+					for _, h := range target.hosts {
 						h.machine.CutPower()
 					}
 				})

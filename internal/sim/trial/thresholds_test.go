@@ -9,7 +9,7 @@ import (
 // smallThresholds change no answer. They let a trial's few nodes and points reach code that otherwise runs only in
 // a large cluster.
 var smallThresholds = []edit{
-	{"replication/member/hearsay.go", " || stores < max(sharedFrom, 2*len(addrs))", ""},
+	{"replication/member/pledgecache.go", " || stores < max(sharedFrom, 2*len(addrs))", ""},
 	{"data/cluster/section.go", "sectionSize = 16", "sectionSize = 3"},
 	{"storage/cold/merge.go", "minMergeRows = 1 << 26", "minMergeRows = 4"},
 	{"storage/summary/writer.go", "28 << 10", "64"},

@@ -158,24 +158,24 @@ func (s *saver) lose() {
 // restored loses the cluster, and forms another from a bucket. It calls prepare before that starts.
 func (s *saver) restored(source *sim.Bucket, prepare ...func(*saver)) (*saver, *backup.Plan) {
 	s.lose()
-	heir := &saver{site: newSite(s.World, nil), acked: s.acked}
-	heir.realm, heir.buckets = s.realm+"heir: ", maps.Clone(s.buckets)
-	heir.addSavedHosts()
+	target := &saver{site: newSite(s.World, nil), acked: s.acked}
+	target.realm, target.buckets = s.realm+"heir: ", maps.Clone(s.buckets)
+	target.addSavedHosts()
 	for _, step := range prepare {
-		step(heir)
+		step(target)
 	}
-	url := heir.realm + sourceURL
+	url := target.realm + sourceURL
 	tier := tierOf(source.Objects)
 	tier.Open = func(url string) (bucket.Bucket, error) { return s.buckets[url].Objects, nil }
 	plan, err := tier.PlanRestore(url, "", math.MaxInt64)
 	s.must(err)
-	heir.buckets[url] = source
-	heir.formBy(plan, source)
-	heir.await("settling", time.Minute, heir.whole)
-	if !plan.FromBackup && len(plan.Portrait.Losses) == 0 && !heir.keepsCutOffs {
-		heir.acceptLoss()
+	target.buckets[url] = source
+	target.formBy(plan, source)
+	target.await("settling", time.Minute, target.whole)
+	if !plan.FromBackup && len(plan.Portrait.Losses) == 0 && !target.keepsCutOffs {
+		target.acceptLoss()
 	}
-	return heir, plan
+	return target, plan
 }
 
 // read returns the stamps of a meter from a time on, and the spans that the answer calls lost.

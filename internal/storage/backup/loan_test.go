@@ -17,7 +17,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
-const heir = "00000000000000c2"
+const borrowerID = "00000000000000c2"
 
 // borrowFrom restores the rig's group from a bucket. It returns the first catalog, and the step that releases its loans.
 func borrowFrom(r *coldtest.Rig, source bucket.Bucket) (*catalog.Catalog, func()) {
@@ -25,7 +25,7 @@ func borrowFrom(r *coldtest.Rig, source bucket.Bucket) (*catalog.Catalog, func()
 	archive := NewArchive(r, source)
 	plan, err := archive.PlanRestore("source", "", math.MaxInt64)
 	if err == nil {
-		err = archive.Borrow(plan, heir, catalog.Loan{})
+		err = archive.Borrow(plan, borrowerID, catalog.Loan{})
 	}
 	if err != nil {
 		r.T.Fatal(err)
@@ -39,7 +39,7 @@ func borrowFrom(r *coldtest.Rig, source bucket.Bucket) (*catalog.Catalog, func()
 	}
 	return open().First, func() {
 		open() // A replica may need the manifest until then.
-		if err := archive.Return(plan, heir); err != nil {
+		if err := archive.Return(plan, borrowerID); err != nil {
 			r.T.Fatal(err)
 		}
 	}
@@ -63,7 +63,7 @@ func TestALoanKeepsExpiredSegmentsUntilItIsReleased(t *testing.T) {
 	borrowed, release := borrowFrom(r, r.Objects)
 	r.MustRun(k, day, 10*time.Minute)
 	r.MustRun(k, 400*day, day)
-	if missing, problems := missingFrom(r, r.Objects, borrowed), k.Health().Problems(); len(missing) > 0 || len(problems) != 1 || !strings.Contains(problems[0].Message, heir) {
+	if missing, problems := missingFrom(r, r.Objects, borrowed), k.Health().Problems(); len(missing) > 0 || len(problems) != 1 || !strings.Contains(problems[0].Message, borrowerID) {
 		t.Errorf("the source has deleted %v, and says %v", missing, problems)
 	}
 	release()
@@ -78,12 +78,12 @@ func TestTheDatedLoanOfAnEarlierReleaseStandsAndIsListed(t *testing.T) {
 	k := newKeeper(r)
 	r.MustRun(k, 30*time.Second, time.Second)
 	borrowed := r.Applied
-	name := fmt.Sprintf("%s/1%s%d-%s", coldtest.ClusterID, objstore.LoanPrefix, r.Clock, heir)
+	name := fmt.Sprintf("%s/1%s%d-%s", coldtest.ClusterID, objstore.LoanPrefix, r.Clock, borrowerID)
 	r.PutObject(name, (&catalog.Loan{Objects: catalog.Names(borrowed.Segments)}).Encode())
 	if r.MustRun(k, 250*time.Second, time.Second); len(missingFrom(r, r.Objects, borrowed)) > 0 {
 		t.Errorf("the source has deleted %v", missingFrom(r, r.Objects, borrowed))
 	}
-	if listed, err := NewArchive(r, r.Objects).Borrowers(); err != nil || !reflect.DeepEqual(listed, []Borrower{{Cluster: heir, Loans: []string{name}}}) {
+	if listed, err := NewArchive(r, r.Objects).Borrowers(); err != nil || !reflect.DeepEqual(listed, []Borrower{{Cluster: borrowerID, Loans: []string{name}}}) {
 		t.Errorf("the bucket lists %+v and %v", listed, err)
 	}
 }
@@ -137,7 +137,7 @@ func TestARestoreOfAnEarlierBackupKeepsItOrIsRefused(t *testing.T) {
 	second := g.backUp()
 	tooSlow := plan(first)
 	g.backUp()
-	if err := archive.Borrow(plan(second), heir, catalog.Loan{}); err != nil {
+	if err := archive.Borrow(plan(second), borrowerID, catalog.Loan{}); err != nil {
 		t.Fatal(err)
 	}
 	if err := archive.Borrow(tooSlow, "00000000000000c3", catalog.Loan{}); !errors.Is(err, ErrPruned) {
@@ -146,7 +146,7 @@ func TestARestoreOfAnEarlierBackupKeepsItOrIsRefused(t *testing.T) {
 	g.backUp()
 	g.backUp()
 	plan(second)
-	if err := archive.Return(plan(second), heir); err != nil {
+	if err := archive.Return(plan(second), borrowerID); err != nil {
 		t.Fatal(err)
 	}
 	g.backUp()
@@ -162,7 +162,7 @@ func TestARestoreOfTheNewestBackupKeepsItOrIsRefused(t *testing.T) {
 		archive, began := NewArchive(g, target), g.backUp()
 		plan, err := archive.PlanRestore("", "", math.MaxInt64)
 		if err == nil && inTime {
-			err = archive.Borrow(plan, heir, catalog.Loan{})
+			err = archive.Borrow(plan, borrowerID, catalog.Loan{})
 		}
 		if err != nil {
 			t.Fatal(err)
@@ -170,7 +170,7 @@ func TestARestoreOfTheNewestBackupKeepsItOrIsRefused(t *testing.T) {
 		g.backUp()
 		g.backUp()
 		if !inTime {
-			if err := archive.Borrow(plan, heir, catalog.Loan{}); !errors.Is(err, ErrPruned) {
+			if err := archive.Borrow(plan, borrowerID, catalog.Loan{}); !errors.Is(err, ErrPruned) {
 				t.Errorf("a restore of a backup that was pruned gives %v", err)
 			}
 		} else if left, err := archive.PlanRestore("", "", began); err != nil || len(left.Lacks) > 0 {

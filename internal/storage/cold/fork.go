@@ -39,7 +39,7 @@ func (f *fork) worthALook(now, pause time.Duration) bool {
 }
 
 // decide returns the history to take up, or nil for none. It reports false while the operator has yet to choose.
-func (f *fork) decide(heads []*catalog.Catalog) (heir *catalog.Catalog, decided bool) {
+func (f *fork) decide(heads []*catalog.Catalog) (resumed *catalog.Catalog, decided bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.chosen == cluster.NoHistory || len(heads) == 0 {

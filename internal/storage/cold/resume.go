@@ -26,15 +26,15 @@ func (k *Keeper) resume() error {
 	if err != nil {
 		return err
 	}
-	heir, decided := k.fork.decide(k.atOwnSite(heads))
+	resumed, decided := k.fork.decide(k.atOwnSite(heads))
 	if !decided {
 		return nil
 	}
-	if heir != nil && !k.group.Accounts(heir.Receipt.LastAck) {
-		k.group.Heed(heir.Receipt.LastAck)
+	if resumed != nil && !k.group.Accounts(resumed.Receipt.LastAck) {
+		k.group.Heed(resumed.Receipt.LastAck)
 		return catalog.ErrOvertaken
 	}
-	return k.edit(catalog.Edit{Kind: catalog.Resume, Lost: heir})
+	return k.edit(catalog.Edit{Kind: catalog.Resume, Lost: resumed})
 }
 
 // laterHistories returns the newest manifest of each history that goes on from a revision.

@@ -90,7 +90,7 @@ func (l *life) step(pts *batch.Points) {
 	outcomes, written := make([]point.Outcome, pts.Len()), l.Stats().BytesWritten
 	l.time("apply-ns/point", pts.Len(), func() { check(l.Apply(pts, outcomes)) })
 	l.RaiseFloor(l.clock.Now() - int64(benchWindow+l.clock.elapsed%(30*time.Second)))
-	flushing := l.Urge() != window.Content
+	flushing := l.Urgency() != window.Content
 	l.time("flush-ns/point", pts.Len(), func() {
 		if flushing && l.early {
 			l.Cut(l.NextCut())

@@ -15,20 +15,20 @@ const (
 	Pressing = window.Pressing
 )
 
-// Urge returns how urgently the engine needs a checkpoint.
-func (e *Engine) Urge() window.Urge {
+// Urgency returns how urgently the engine needs a checkpoint.
+func (e *Engine) Urgency() window.Urgency {
 	if !e.enter() {
 		return window.Content
 	}
 	defer e.leave()
-	urge := e.window.Urge(e.shelf.Changed() || e.annexes.Changed())
+	urgency := e.window.Urgency(e.shelf.Changed() || e.annexes.Changed())
 	switch {
 	case e.annexes.Crowded():
 		return Pressing
-	case urge == window.Content && (e.annexes.Full() || e.window.AwaitsCut(e.NextCut())):
+	case urgency == window.Content && (e.annexes.Full() || e.window.AwaitsCut(e.NextCut())):
 		return Due
 	}
-	return urge
+	return urgency
 }
 
 // Crowded reports whether the points since the last Freeze take so much memory that Apply should wait for the next.

@@ -47,7 +47,7 @@ type replica struct {
 	writing   bool
 	atCut     bool                 // the last entry cut time
 	cut       [2]int               // the places in the log of the last checkpoint begun, and the one before
-	flushesAt func(index int) bool // nil to follow the engine's urge
+	flushesAt func(index int) bool // nil to follow the engine's urgency
 	lastWork  time.Duration        // of Maintain
 
 	// The last checkpoint that was committed.
@@ -149,7 +149,7 @@ func (r *replica) catchUp(log []step) {
 }
 
 func (r *replica) poll() {
-	wanted := r.engine.Urge() != window.Content || r.atCut
+	wanted := r.engine.Urgency() != window.Content || r.atCut
 	r.atCut = false
 	if r.flushesAt != nil {
 		wanted = r.flushesAt(r.applied)

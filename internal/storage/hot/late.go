@@ -62,14 +62,14 @@ func (e *Engine) PostedBy(p entry.Posting) (*batch.Points, error) {
 	})
 }
 
-// MergeFreshAnnexes and MergeOlderAnnexes are background work like Maintain, on the two lanes of merges.
+// MergeFreshAnnexes and MergeOlderAnnexes are background work like Maintain, on the two kinds of merges.
 func (e *Engine) MergeFreshAnnexes() (worked bool, err error) { return e.mergeAnnexes(annex.Fresh) }
 
 // MergeOlderAnnexes is described with MergeFreshAnnexes.
 func (e *Engine) MergeOlderAnnexes() (worked bool, err error) { return e.mergeAnnexes(annex.Older) }
 
-func (e *Engine) mergeAnnexes(lane annex.Lane) (worked bool, err error) {
-	return e.work(func() (bool, error) { return e.annexes.Merge(lane, e.Editor()) })
+func (e *Engine) mergeAnnexes(kind annex.MergeKind) (worked bool, err error) {
+	return e.work(func() (bool, error) { return e.annexes.Merge(kind, e.Editor()) })
 }
 
 // Backlogged reports whether so many annexes wait for a merge that no more should be posted.

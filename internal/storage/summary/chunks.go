@@ -20,10 +20,10 @@ type chunkScan struct {
 	sel point.Selector
 	// These two are for a Check.
 	checking, shallow bool
-	lanes             []*lane
+	scans             []*windowScan
 
 	meter []byte
-	at    int // the lanes before this one have no more chunks of the meter
+	at    int // the windows before this one have no more chunks of the meter
 	// rounds counts the flights that it has waited for.
 	rounds int
 	// The ready loads have held bytes. They may have allowed, which grows to the whole read-ahead, since many scans end early.
@@ -32,8 +32,8 @@ type chunkScan struct {
 	sparing bool
 }
 
-// lane is one window's progress. Each part of it passes through these queues in turn.
-type lane struct {
+// windowScan is one window's progress. Each part of it passes through these queues in turn.
+type windowScan struct {
 	unopened       []Source
 	leaves         []*list
 	planned, ready []*load
@@ -49,21 +49,21 @@ func newChunkScan(windows [][]Source, sel point.Selector, ahead ReadAhead) *chun
 		s.allowed = int64(sel.FirstRead)
 	}
 	for _, sources := range windows {
-		s.lanes = append(s.lanes, &lane{unopened: sources})
+		s.scans = append(s.scans, &windowScan{unopened: sources})
 	}
 	return s
 }
 
 // next returns a chunk with its load, or nil at the end. They are valid until the next call.
 func (s *chunkScan) next() (*record, *load, error) {
-	if s.sparing && s.at == len(s.lanes) {
+	if s.sparing && s.at == len(s.scans) {
 		if err := s.guessFirstMeter(); err != nil {
 			return nil, nil, err
 		}
 	}
 	for {
-		for ; s.at < len(s.lanes); s.at++ {
-			l, err := s.head(s.lanes[s.at])
+		for ; s.at < len(s.scans); s.at++ {
+			l, err := s.head(s.scans[s.at])
 			if err != nil {
 				return nil, nil, err
 			}
@@ -75,16 +75,16 @@ func (s *chunkScan) next() (*record, *load, error) {
 		}
 		s.sparing = false
 		var lowest []byte
-		for i, lane := range s.lanes {
-			l, err := s.head(lane)
+		for i, windowScan := range s.scans {
+			l, err := s.head(windowScan)
 			if err != nil {
 				return nil, nil, err
 			}
-			if l != nil && (s.at == len(s.lanes) || bytes.Compare(l.records[0].meter, lowest) < 0) {
+			if l != nil && (s.at == len(s.scans) || bytes.Compare(l.records[0].meter, lowest) < 0) {
 				lowest, s.at = l.records[0].meter, i
 			}
 		}
-		if s.at == len(s.lanes) {
+		if s.at == len(s.scans) {
 			return nil, nil, nil
 		}
 		s.meter = append(s.meter[:0], lowest...)
@@ -93,7 +93,7 @@ func (s *chunkScan) next() (*record, *load, error) {
 
 // guessFirstMeter begins at the lowest id that the indexes allow, which takes no window's tile to learn.
 func (s *chunkScan) guessFirstMeter() error {
-	for _, l := range s.lanes {
+	for _, l := range s.scans {
 		for len(l.planned) == 0 && l.unplanned() {
 			if err := s.advance(); err != nil {
 				return err
@@ -110,8 +110,8 @@ func (s *chunkScan) guessFirstMeter() error {
 	return nil
 }
 
-// head returns the load with the lane's next chunk, or nil at its end.
-func (s *chunkScan) head(l *lane) (_ *load, err error) {
+// head returns the load with the window's next chunk, or nil at its end.
+func (s *chunkScan) head(l *windowScan) (_ *load, err error) {
 	for err == nil {
 		switch {
 		case len(l.ready) == 0 && len(l.planned) == 0 && !l.unplanned():
@@ -142,12 +142,12 @@ func (s *chunkScan) land(fl *flight) error {
 	return err
 }
 
-func (l *lane) unplanned() bool { return len(l.leaves)+len(l.unopened) > 0 }
+func (l *windowScan) unplanned() bool { return len(l.leaves)+len(l.unopened) > 0 }
 
-// advance does the earliest stage that some lane is waiting for.
+// advance does the earliest stage that some window is waiting for.
 func (s *chunkScan) advance() error {
 	stage := s.fetchMore
-	for _, l := range s.lanes {
+	for _, l := range s.scans {
 		switch {
 		case len(l.planned) > 0:
 		case len(l.leaves) > 0:
@@ -163,14 +163,14 @@ func (s *chunkScan) reach() (files, leaves int) {
 	if len(s.sel.Meters) > 0 {
 		return listedFiles, listedLeaves
 	}
-	return rangeFiles, max(1, rangeLeaves/len(s.lanes))
+	return rangeFiles, max(1, rangeLeaves/len(s.scans))
 }
 
 func (s *chunkScan) openMore() error {
 	var sources []Source
-	var owners []*lane
+	var owners []*windowScan
 	files, leaves := s.reach()
-	for _, l := range s.lanes {
+	for _, l := range s.scans {
 		for n := 0; n < files && len(l.unopened) > 0 && len(l.leaves) < leaves; n++ {
 			sources, owners, l.unopened = append(sources, l.unopened[0]), append(owners, l), l.unopened[1:]
 		}
@@ -186,10 +186,10 @@ func (s *chunkScan) openMore() error {
 
 func (s *chunkScan) planMore() error {
 	var lists []*list
-	var owners []*lane
+	var owners []*windowScan
 	_, leaves := s.reach()
-	for _, l := range s.lanes {
-		for n := 0; n < leaves && len(l.leaves) > 0 && len(l.planned) <= plannedLoads/len(s.lanes); n++ {
+	for _, l := range s.scans {
+		for n := 0; n < leaves && len(l.leaves) > 0 && len(l.planned) <= plannedLoads/len(s.scans); n++ {
 			lists, owners, l.leaves = append(lists, l.leaves[0]), append(owners, l), l.leaves[1:]
 		}
 	}
@@ -201,15 +201,15 @@ func (s *chunkScan) planMore() error {
 	return err
 }
 
-// fetchMore gives every lane that needs one its next load, and fills the read-ahead with the loads that come next by meter.
+// fetchMore gives every window that needs one its next load, and fills the read-ahead with the loads that come next by meter.
 func (s *chunkScan) fetchMore() error {
 	var loads []*load
 	before := s.held
-	take := func(l *lane) {
+	take := func(l *windowScan) {
 		loads, s.held = append(loads, l.planned[0]), s.held+l.planned[0].size
 		l.ready, l.planned = append(l.ready, l.planned[0]), l.planned[1:]
 	}
-	for i, l := range s.lanes {
+	for i, l := range s.scans {
 		if len(l.ready) > 0 || len(l.planned) == 0 || s.sparing && i < s.at {
 			continue
 		}
@@ -236,9 +236,9 @@ func (s *chunkScan) fetchMore() error {
 	return nil
 }
 
-// nextByMeter returns the lane whose planned load is needed first, or nil if that cannot be told without planning more.
-func (s *chunkScan) nextByMeter() (first *lane) {
-	for _, l := range s.lanes {
+// nextByMeter returns the window whose planned load is needed first, or nil if that cannot be told without planning more.
+func (s *chunkScan) nextByMeter() (first *windowScan) {
+	for _, l := range s.scans {
 		switch {
 		case len(l.planned) == 0 && l.unplanned():
 			return nil
@@ -250,8 +250,8 @@ func (s *chunkScan) nextByMeter() (first *lane) {
 }
 
 func (s *chunkScan) close() {
-	for _, l := range s.lanes {
+	for _, l := range s.scans {
 		abandon(l.ready)
 	}
-	s.lanes, s.at = nil, 0
+	s.scans, s.at = nil, 0
 }

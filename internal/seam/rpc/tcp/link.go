@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// maxQueuedBytes bounds what waits for one lane to one peer. A frame is taken while the queue is under it.
+	// maxQueuedBytes bounds what waits for one connection to one peer. A frame is taken while the queue is under it.
 	maxQueuedBytes = 32 << 20
 	// frameOverheadBytes is about the memory that a queued frame takes besides its body.
 	frameOverheadBytes = 128
@@ -28,11 +28,11 @@ const (
 
 var encoders = sync.Pool{New: func() any { return new(encoder) }}
 
-// link is one lane to one peer. It has a writer only while frames are queued.
+// link sends on one route. It has a writer only while frames are queued.
 type link struct {
 	network *Network
 	route   route
-	transit transit // of the bulk lane only
+	transit transit // of the bulk connection only
 
 	mu sync.Mutex
 	// conns holds the connection to write to, and after it another if both nodes dialled at the same moment.

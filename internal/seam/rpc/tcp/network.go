@@ -1,4 +1,4 @@
-// Package tcp is the rpc.Network of real nodes. Two nodes share one connection for each lane, which either may
+// Package tcp is the rpc.Network of real nodes. Two nodes share a main and a bulk connection, which either may
 // dial and both write to.
 package tcp
 
@@ -56,7 +56,7 @@ type Network struct {
 	messagesSent, messagesReceived, bytesSent, bytesReceived, connections atomic.Int64
 }
 
-// route names one lane to one peer.
+// route names the main or the bulk connection to one peer.
 type route struct {
 	peer string
 	bulk bool

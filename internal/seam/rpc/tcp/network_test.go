@@ -143,7 +143,7 @@ func TestAPeerThatStopsReadingFillsABoundedQueue(t *testing.T) {
 	for range 1000 {
 		if rpc.CodeOf(a.network.Send(b.Addr(), rpc.Header{Kind: rpc.KindRaft, Role: rpc.Message}, body)) == rpc.Overloaded {
 			if _, err := a.Call(b.Addr(), rpc.KindQuery, patience); err != nil {
-				t.Errorf("the bulk lane failed too: %v", err)
+				t.Errorf("the bulk connection failed too: %v", err)
 			}
 			return
 		}

@@ -30,8 +30,8 @@ export const overlap = (a, b) => below(a.start, b.end) && below(b.start, a.end);
  * @param {Partition[]} partitions @param {Keys} zoom @param {number} from
  */
 function bandStarts(partitions, zoom, from) {
-  const standing = new Set(partitions.filter((p) => p.until === null).map((p) => p.start));
-  const inner = partitions.filter((p) => standing.has(p.start) && compareIds(p.start, zoom.start) > 0);
+  const ongoing = new Set(partitions.filter((p) => p.until === null).map((p) => p.start));
+  const inner = partitions.filter((p) => ongoing.has(p.start) && compareIds(p.start, zoom.start) > 0);
   const first = Math.max(from, inner.reduce((least, p) => Math.min(least, p.from), Infinity));
   const starts = [zoom.start, ...inner.filter((p) => p.from <= first && first < (p.until ?? Infinity)).map((p) => p.start).sort(compareIds)];
   const stride = Math.ceil(starts.length / maxBands);

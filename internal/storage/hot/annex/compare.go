@@ -176,14 +176,14 @@ func (c *comparison) row(n int) []point.Value { return c.stored[n*c.fields:][:c.
 func (c *comparison) timesOf(m int) []int64 { return c.times[c.starts[m]:c.starts[m+1]] }
 
 // decide sets the outcomes, and returns a posting of the rows that they change, or nil. It also describes the posting's body.
-func (c *comparison) decide(b *Batch, edited []standing) (*entry.Posting, block.Info, error) {
+func (c *comparison) decide(b *Batch, edited []editState) (*entry.Posting, block.Info, error) {
 	var body bytes.Buffer
 	w, places := newRowWriter(&body, c.fields), c.places
 	w.file.WithoutGuides() // A posting is small, and is soon merged.
 	for m, meter := range c.meters {
 		for n := c.starts[m]; n < c.starts[m+1]; n++ {
 			row, id := c.row(n), c.points.Meter(int(places[0]))
-			prior, state := fieldsOf(row), standing{}
+			prior, state := fieldsOf(row), editState{}
 			if edited != nil {
 				state = edited[n].begin(row)
 			}

@@ -34,16 +34,16 @@ func DefaultLimits(lateWindow, hotRetention time.Duration) Limits {
 	return Limits{FanIn: 16, Period: int64(max(hotRetention, lateWindow) / 20), MaxUnmerged: 256, CheckpointAfter: lateWindow / 30, MergeBytes: 64 << 20}
 }
 
-// A Lane is a kind of merge. Each needs a task of its own, so that a long merge never holds up those of fresh postings.
-type Lane bool
+// A MergeKind is a kind of merge. Each needs a task of its own, so that a long merge never holds up those of fresh postings.
+type MergeKind bool
 
-// The lanes.
+// The kinds.
 const (
-	Fresh Lane = true  // makes annexes of level 1
-	Older Lane = false // makes all the others
+	Fresh MergeKind = true  // makes annexes of level 1
+	Older MergeKind = false // makes all the others
 )
 
-func laneOf(a catalog.Annex) Lane { return a.Level <= 1 }
+func mergeKindOf(a catalog.Annex) MergeKind { return a.Level <= 1 }
 
 // periods cuts annexes wherever a new period begins.
 func (l Limits) periods(annexes []catalog.Annex) (periods [][]catalog.Annex) {
@@ -85,8 +85,8 @@ func (l Limits) callsForMerge(run []catalog.Annex, closed int64) bool {
 	return len(run) >= l.FanIn
 }
 
-// plan returns the inputs of a lane's next merge, or nil. Nothing more is posted below closed. Newer annexes are smaller, and go first.
-func (l Limits) plan(lane Lane, annexes []catalog.Annex, closed int64) []catalog.Annex {
+// plan returns the inputs of a kind's next merge, or nil. Nothing more is posted below closed. Newer annexes are smaller, and go first.
+func (l Limits) plan(kind MergeKind, annexes []catalog.Annex, closed int64) []catalog.Annex {
 	for _, period := range slices.Backward(l.periods(annexes)) {
 		var due [][]catalog.Annex
 		if point.AlignDown(period[0].PostedFrom, l.Period)+l.Period > closed {
@@ -95,7 +95,7 @@ func (l Limits) plan(lane Lane, annexes []catalog.Annex, closed int64) []catalog
 			due = append(due, period)
 		}
 		for _, inputs := range slices.Backward(due) {
-			if laneOf(catalog.Merged(inputs)) == lane {
+			if mergeKindOf(catalog.Merged(inputs)) == kind {
 				return inputs
 			}
 		}
@@ -103,12 +103,12 @@ func (l Limits) plan(lane Lane, annexes []catalog.Annex, closed int64) []catalog
 	return nil
 }
 
-// Merge gets the lane's next annex that the replica lacks or, on the leader, makes and commits one. It reports whether there may be
+// Merge gets the kind's next annex that the replica lacks or, on the leader, makes and commits one. It reports whether there may be
 // more to do.
-func (s *Set) Merge(lane Lane, editor *catalog.Editor) (worked bool, err error) {
+func (s *Set) Merge(kind MergeKind, editor *catalog.Editor) (worked bool, err error) {
 	c := editor.Catalog()
 	for _, a := range slices.Backward(c.Annexes) {
-		if laneOf(a) == lane && !worked && err == nil && !s.reads(a.Name) {
+		if mergeKindOf(a) == kind && !worked && err == nil && !s.reads(a.Name) {
 			worked, err = s.get(a)
 			if errors.Is(err, catalog.ErrOvertaken) && editor.Leading() {
 				worked, err = s.rename(a, editor)
@@ -116,7 +116,7 @@ func (s *Set) Merge(lane Lane, editor *catalog.Editor) (worked bool, err error) 
 		}
 	}
 	if !worked && err == nil && editor.Leading() {
-		if inputs := s.cfg.Limits.plan(lane, c.Annexes, max(c.Posted, s.cfg.Floor())); inputs != nil {
+		if inputs := s.cfg.Limits.plan(kind, c.Annexes, max(c.Posted, s.cfg.Floor())); inputs != nil {
 			worked, err = s.lead(inputs, editor)
 		}
 	}

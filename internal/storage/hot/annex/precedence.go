@@ -47,14 +47,14 @@ func (g Closed) Claims(points *batch.Points, version point.Version) catalog.Clai
 	return catalog.JoinClaims(claims)
 }
 
-// standing is what edits have done to one point.
-type standing struct {
+// editState is what edits have done to one point.
+type editState struct {
 	version point.Version // of its stored row
 	erased  uint64        // the number of its last erasure
 }
 
-// lookUpEdits returns the standing of each distinct point, or nil if no edit has touched any. The stored rows must have been looked up.
-func (c *comparison) lookUpEdits(edits *catalog.Edited, files []*File) (all []standing, err error) {
+// lookUpEdits returns the edit state of each distinct point, or nil if no edit has touched any. The stored rows must have been looked up.
+func (c *comparison) lookUpEdits(edits *catalog.Edited, files []*File) (all []editState, err error) {
 	var stored []int // the meters with a point that a replace may have stored
 	for m := 0; m < len(c.meters) && edits.EditedUntil > 0; m++ {
 		id := c.points.Meter(int(c.places[c.firsts[m]]))
@@ -63,7 +63,7 @@ func (c *comparison) lookUpEdits(edits *catalog.Edited, files []*File) (all []st
 			continue
 		}
 		if all == nil {
-			all = make([]standing, len(c.times))
+			all = make([]editState, len(c.times))
 		}
 		for n := c.starts[m]; n < c.starts[m+1]; n++ {
 			if all[n].erased = erasures.LastAt(c.times[n]); claim.Span().Contains(c.times[n]) && fieldsOf(c.row(n)) != 0 {
@@ -78,7 +78,7 @@ func (c *comparison) lookUpEdits(edits *catalog.Edited, files []*File) (all []st
 	return all, err
 }
 
-func (c *comparison) lookUpVersions(f *File, meters []int, all []standing) error {
+func (c *comparison) lookUpVersions(f *File, meters []int, all []editState) error {
 	source := Source{From: f.From, To: f.To, Scan: f.scanWhole}
 	return c.search([]Source{source}, meters, point.AllFields, func(m int, s *Source) (from, to int64) {
 		return max(c.times[c.starts[m]], s.From), min(c.times[c.starts[m+1]-1]+1, s.To)
@@ -92,19 +92,19 @@ func (c *comparison) lookUpVersions(f *File, meters []int, all []standing) error
 	})
 }
 
-// begin empties the point's stored row if that is hidden, and returns the standing of what is left.
-func (s standing) begin(row []point.Value) standing {
+// begin empties the point's stored row if that is hidden, and returns the edit state of what is left.
+func (s editState) begin(row []point.Value) editState {
 	if s.version.Rank() >= s.erased {
 		return s
 	}
 	for field := range row {
 		row[field] = point.Missing
 	}
-	return standing{erased: s.erased}
+	return editState{erased: s.erased}
 }
 
 // take gives the point's row the offered values, as far as their origin allows, and returns their outcome.
-func (s *standing) take(row, values []point.Value, origin Origin) point.Outcome {
+func (s *editState) take(row, values []point.Value, origin Origin) point.Outcome {
 	var lacked, differing point.FieldSet
 	for field, value := range values {
 		switch had := row[field]; {
@@ -137,7 +137,7 @@ func (s *standing) take(row, values []point.Value, origin Origin) point.Outcome 
 
 // contest compares the ranks of the stored and the offered values, field by field. It returns the fields that the row is to take, its
 // version afterwards, and whether each value that loses does so with good reason.
-func (s *standing) contest(row, values []point.Value, origin Origin) (taken point.FieldSet, version point.Version, settled bool) {
+func (s *editState) contest(row, values []point.Value, origin Origin) (taken point.FieldSet, version point.Version, settled bool) {
 	var ranks [point.MaxFields]point.RankRange
 	for field := range fieldsOf(row).All() {
 		ranks[field] = s.version.RankOf(field)

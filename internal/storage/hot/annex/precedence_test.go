@@ -10,7 +10,7 @@ import (
 // Two histories of a group each correct another field of one point, and one is then salvaged into the other.
 func TestSalvageKeepsTheCorrectionsOfAnyTwoFields(t *testing.T) {
 	old, corrected := point.FromFloat(1), point.FromFloat(2)
-	history := func(edit uint64, field int) (row []point.Value, s standing) {
+	history := func(edit uint64, field int) (row []point.Value, s editState) {
 		row, offered := slices.Repeat([]point.Value{old}, point.MaxFields), slices.Repeat([]point.Value{point.Missing}, point.MaxFields)
 		offered[field] = corrected
 		s.take(row, offered, Origin{Version: point.ReplacedBy(edit)})
@@ -36,7 +36,7 @@ func TestASupersededCorrectionIsNeverLost(t *testing.T) {
 	for name, fields := range map[string][]int{"four replaces": {0, 1, 1, 2, 3}, "a field beyond the 16th": {16, 0, 0}} {
 		t.Run(name, func(t *testing.T) {
 			row := slices.Repeat([]point.Value{point.FromFloat(0)}, point.MaxFields)
-			var s, second standing
+			var s, second editState
 			var afterSecond []point.Value
 			for i, field := range fields {
 				offered := slices.Repeat([]point.Value{point.Missing}, point.MaxFields)

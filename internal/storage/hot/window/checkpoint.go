@@ -19,21 +19,21 @@ const (
 	crowding = 4
 )
 
-// Urge says how much a window wants a checkpoint.
-type Urge uint8
+// Urgency says how much a window wants a checkpoint.
+type Urgency uint8
 
 // The urges, from the weakest.
 const (
-	Content Urge = iota
+	Content Urgency = iota
 	// Due asks all the replicas for a checkpoint at one place in the log, so that they can share its runs.
 	Due
 	// Pressing asks for a checkpoint now: the shared one has not come, or there are no points to share.
 	Pressing
 )
 
-// Urge returns how much the window wants a checkpoint now. more says whether the checkpoint would save anything besides
+// Urgency returns how much the window wants a checkpoint now. more says whether the checkpoint would save anything besides
 // the window.
-func (w *Window) Urge(more bool) Urge {
+func (w *Window) Urgency(more bool) Urgency {
 	w.lock.RLock()
 	defer w.lock.RUnlock()
 	w.mu.Lock()

@@ -26,7 +26,7 @@ func TestAnEngineIsCrowdedOnlyIfItAndItsProcessHoldTooMuch(t *testing.T) {
 	if e.Crowded() {
 		t.Error("it is crowded while the process has room")
 	}
-	if shared.unflushed.Add(crowding * sharedMemtableBytes); !e.Crowded() || e.Urge(false) != Pressing {
+	if shared.unflushed.Add(crowding * sharedMemtableBytes); !e.Crowded() || e.Urgency(false) != Pressing {
 		t.Error("it takes more points, or wants no checkpoint")
 	}
 	if e.Freeze(); e.Crowded() {

@@ -199,25 +199,25 @@ func leading(values []point.Value) (point.Value, int) {
 func (a *adder) addPart(step *block.Step, l *word.Layout, rows []uint64, times []int64, sieve bulk.Sieve) {
 	a.values = column.Resized(a.values, len(times))
 	values, passed := a.values, -1
-	for i := 0; i < len(l.Lanes) && len(times) > 0; i++ {
-		field := int(l.Lanes[i].Field)
+	for i := 0; i < len(l.BitFields) && len(times) > 0; i++ {
+		field := int(l.BitFields[i].Field)
 		if a.sel.Skip.Has(field) || field >= len(step.Fields) {
 			continue
 		}
 		if a.step != nil {
-			if sum, ok := l.Sum(rows, &l.Lanes[i]); ok {
-				step.Fields[field].AddScaled(sum.Count, sum.Least, sum.Greatest, sum.Total, int(l.Lanes[i].Scale))
+			if sum, ok := l.Sum(rows, &l.BitFields[i]); ok {
+				step.Fields[field].AddScaled(sum.Count, sum.Least, sum.Greatest, sum.Total, int(l.BitFields[i].Scale))
 				passed = len(times)
 				continue
 			}
 		}
-		l.LooseValues(values, rows, &l.Lanes[i])
+		l.LooseValues(values, rows, &l.BitFields[i])
 		lead, scale := leading(values)
 		sieve.Bits, sieve.Like = mantissaBits, uint64(lead)
 		var sum bulk.Sum
 		passed, sum = bulk.SumWhere(times, values, &sieve)
 		step.Fields[field].AddScaled(sum.Count, sum.Least, sum.Greatest, sum.Total, scale)
-		others := values[:0] // they are missing, or from a lane of whole values, and so not loose
+		others := values[:0] // they are missing, or from a bit field of whole values, and so not loose
 		for row := 0; sum.Count < int64(passed) && row < len(values); row++ {
 			if (values[row]^lead)>>mantissaBits != 0 && uint64(times[row]-sieve.Low) < sieve.Length {
 				others = append(others, values[row])

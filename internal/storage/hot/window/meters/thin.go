@@ -70,7 +70,7 @@ func (t *Thinning) Take() error {
 func (t *Thinning) Finish(floor int64) (*Table, error) {
 	kept := uint32(0)
 	for number := range uint32(t.old.Len()) {
-		heir := kept
+		renumbered := kept
 		switch {
 		case int(number) < t.visited && t.kept[number/64]>>(number%64)&1 != 0:
 			kept++
@@ -79,14 +79,14 @@ func (t *Thinning) Finish(floor int64) (*Table, error) {
 		default:
 			id := t.old.ID(number)
 			var err error
-			if heir, err = t.next.intern(id, t.next.hash(id)); err != nil {
+			if renumbered, err = t.next.intern(id, t.next.hash(id)); err != nil {
 				return nil, err
 			}
 		}
 		s := t.old.states.At(number)
-		*t.next.states.At(heir) = *s
+		*t.next.states.At(renumbered) = *s
 		if s.past() > maxSpan {
-			if g := t.next.newGaps(heir); g != nil {
+			if g := t.next.newGaps(renumbered); g != nil {
 				old := t.old.gaps.At(s.past() - maxSpan - 1)
 				g.empty, g.anchor = old.empty, old.anchor
 			}

@@ -9,53 +9,53 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/word"
 )
 
-// A column of words is squeezed: each lane keeps only the bits that its range within the column needs, and the lanes move together.
-// The lowest lane is also divided by its grain, which suits times. That is exact for any words, whatever they stand for.
+// A column of words is squeezed: each bit field keeps only the bits that its range within the column needs, and the bit fields move together.
+// The lowest bit field is also divided by its grain, which suits times. That is exact for any words, whatever they stand for.
 
-// quadLanes is how many lanes one pass moves, which is all that a usual word has.
-const quadLanes = 4
+// quadFields is how many bit fields one pass moves, which is all that a usual word has.
+const quadFields = 4
 
 // squeezing is how the words of one column are squeezed.
 type squeezing struct {
-	base  uint64 // the least of every lane
-	grain uint64
-	lanes int
-	// Each lane has its mask in a squeezed word, and moves down so many bits to get there.
+	base      uint64 // the least of every bit field
+	grain     uint64
+	bitFields int
+	// Each bit field has its mask in a squeezed word, and moves down so many bits to get there.
 	masks [64]uint64
 	moves [64]uint8
 	width int
 }
 
-// addLane adds the lane that begins at a bit, and keeps so many. Only the lowest is listed if it keeps none.
-func (s *squeezing) addLane(start uint8, width int) {
+// addBitField adds the bit field that begins at a bit, and keeps so many. Only the lowest is listed if it keeps none.
+func (s *squeezing) addBitField(start uint8, width int) {
 	if start == 0 {
-		s.lanes, s.width = 0, 0
-		clear(s.masks[:quadLanes])
+		s.bitFields, s.width = 0, 0
+		clear(s.masks[:quadFields])
 	} else if width == 0 {
 		return
 	}
-	s.masks[s.lanes], s.moves[s.lanes] = (1<<width-1)<<s.width, start-uint8(s.width)
-	s.lanes, s.width = s.lanes+1, s.width+width
+	s.masks[s.bitFields], s.moves[s.bitFields] = (1<<width-1)<<s.width, start-uint8(s.width)
+	s.bitFields, s.width = s.bitFields+1, s.width+width
 }
 
-// appendSqueezed appends some words, at least one, whose lanes begin at the cuts. It uses as much scratch space as there are words.
+// appendSqueezed appends some words, at least one, whose bit fields begin at the cuts. It uses as much scratch space as there are words.
 func (s *squeezing) appendSqueezed(page []byte, words, scratch []uint64, cuts []uint8) []byte {
-	leasts, greatests := laneExtremes(words, cuts)
+	leasts, greatests := bitFieldExtremes(words, cuts)
 	for i, start := range cuts[:len(cuts)-1] {
-		least, greatest := leasts&laneMask(cuts, i), greatests&laneMask(cuts, i)
+		least, greatest := leasts&bitFieldMask(cuts, i), greatests&bitFieldMask(cuts, i)
 		span := (greatest - least) >> start
 		if start == 0 {
 			s.grain = grainOf(words, 1<<cuts[1]-1, least, span)
 			span /= s.grain
 		}
-		s.addLane(start, bits.Len64(span))
+		s.addBitField(start, bits.Len64(span))
 		page = append(page, byte(bits.Len64(span)))
 	}
 	s.base = leasts
 	page = binary.AppendUvarint(binary.LittleEndian.AppendUint64(page, s.base), s.grain)
 	s.squeeze(scratch, words, 1<<cuts[1]-1)
-	for lane := quadLanes; lane < s.lanes; lane++ {
-		base, move, mask := s.base, s.moves[lane]%64, s.masks[lane]
+	for bitField := quadFields; bitField < s.bitFields; bitField++ {
+		base, move, mask := s.base, s.moves[bitField]%64, s.masks[bitField]
 		for i, w := range words {
 			scratch[i] |= (w - base) >> move & mask
 		}
@@ -63,12 +63,12 @@ func (s *squeezing) appendSqueezed(page []byte, words, scratch []uint64, cuts []
 	return bulk.AppendAbove(page, scratch[:len(words)], 0, s.width)
 }
 
-func laneMask(cuts []uint8, lane int) uint64 { return 1<<cuts[lane+1] - 1<<cuts[lane] }
+func bitFieldMask(cuts []uint8, bitField int) uint64 { return 1<<cuts[bitField+1] - 1<<cuts[bitField] }
 
-// laneExtremes returns the words that have the least and the greatest of every lane.
-func laneExtremes(words []uint64, cuts []uint8) (leasts, greatests uint64) {
-	for lane, last := 0, len(cuts)-2; lane <= last; lane += 2 {
-		least, greatest := pairExtremes(words, laneMask(cuts, lane), laneMask(cuts, min(lane+1, last)))
+// bitFieldExtremes returns the words that have the least and the greatest of every bit field.
+func bitFieldExtremes(words []uint64, cuts []uint8) (leasts, greatests uint64) {
+	for bitField, last := 0, len(cuts)-2; bitField <= last; bitField += 2 {
+		least, greatest := pairExtremes(words, bitFieldMask(cuts, bitField), bitFieldMask(cuts, min(bitField+1, last)))
 		leasts, greatests = leasts|least, greatests|greatest
 	}
 	return leasts, greatests
@@ -101,7 +101,7 @@ func grainOf(words []uint64, mask, least, span uint64) uint64 {
 	return grain
 }
 
-// squeeze moves the first quadLanes.
+// squeeze moves the first quadFields.
 //
 //go:noinline
 func (s *squeezing) squeeze(squeezed, words []uint64, lowest uint64) {
@@ -152,12 +152,12 @@ func (c *squeezed) unpack(words []uint64, first int, room *scratch) {
 	s, numbers := &room.squeezing, room.numbers[:len(words)]
 	s.base, s.grain = c.base, c.grain
 	for i, width := range c.widths {
-		s.addLane(c.cuts[i], int(width))
+		s.addBitField(c.cuts[i], int(width))
 	}
 	bulk.UnpackColumn(numbers, &c.packed, first)
 	s.expand(words, numbers)
-	for lane := quadLanes; lane < s.lanes; lane++ {
-		move, mask := s.moves[lane]%64, s.masks[lane]
+	for bitField := quadFields; bitField < s.bitFields; bitField++ {
+		move, mask := s.moves[bitField]%64, s.masks[bitField]
 		for i, x := range numbers {
 			words[i] += x & mask << move
 		}

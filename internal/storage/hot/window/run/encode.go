@@ -99,7 +99,7 @@ func (e *pageEncoder) encode(page []byte) []byte {
 	return page
 }
 
-// stepBias returns the word that is added to each step. It has the top bit of every lane, so a lane that falls borrows from no other.
+// stepBias returns the word that is added to each step. It has the top bit of every bit field, so a bit field that falls borrows from no other.
 func stepBias(cuts []uint8) (bias uint64) {
 	for _, end := range cuts[1:] {
 		bias |= 1 << (end - 1)

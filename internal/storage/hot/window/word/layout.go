@@ -19,21 +19,21 @@ import (
 const (
 	// MaxRowWords is the length of the longest row.
 	MaxRowWords = 1 + point.MaxFields
-	// Whole is the scale of a lane that takes a word, and holds a point.Value as it is.
+	// Whole is the scale of a bit field that takes a word, and holds a point.Value as it is.
 	Whole = sheet.Whole
 )
 
-// Lane describes the bits of a row that hold one field. They store the value's integer minus Base, or 0 if the value is
+// BitField describes the bits of a row that hold one field. They store the value's integer minus Base, or 0 if the value is
 // missing.
-type Lane struct {
+type BitField struct {
 	Field, Word, Shift, Width, Scale uint8
 	Base                             int64
 }
 
-func (l *Lane) mask() uint64 { return 1<<l.Width - 1 }
+func (l *BitField) mask() uint64 { return 1<<l.Width - 1 }
 
-// bitsOf returns the lane's part of a word for a value, and whether it can hold that.
-func (l *Lane) bitsOf(value point.Value) (_ uint64, fits bool) {
+// bitsOf returns the bit field's part of a word for a value, and whether it can hold that.
+func (l *BitField) bitsOf(value point.Value) (_ uint64, fits bool) {
 	mantissa, scale := value.Parts()
 	switch {
 	case l.Scale == Whole:
@@ -47,8 +47,8 @@ func (l *Lane) bitsOf(value point.Value) (_ uint64, fits bool) {
 	return code << (l.Shift % 64), code-1 < l.mask() && overflow == 0
 }
 
-// Value returns the lane's value in a row.
-func (l *Lane) Value(row []uint64) point.Value {
+// Value returns the bit field's value in a row.
+func (l *BitField) Value(row []uint64) point.Value {
 	if l.Scale == Whole {
 		return point.Value(row[l.Word])
 	}
@@ -61,22 +61,22 @@ func (l *Lane) Value(row []uint64) point.Value {
 // Layout says how the points with some set of fields are packed into rows. The lowest bits of a row's first word are its time,
 // counted from the base of a Frame. A Layout never changes.
 type Layout struct {
-	Fields   point.FieldSet
-	Words    int   // in a row
-	Unit     int64 // of time, in nanoseconds
-	TimeMask uint64
-	Lanes    []Lane           // by rising field
-	FieldsIn []point.FieldSet // by word
-	// Cuts has, for each word, the bits at which its lanes begin, from 0 up, and then 64.
+	Fields    point.FieldSet
+	Words     int   // in a row
+	Unit      int64 // of time, in nanoseconds
+	TimeMask  uint64
+	BitFields []BitField       // by rising field
+	FieldsIn  []point.FieldSet // by word
+	// Cuts has, for each word, the bits at which its bit fields begin, from 0 up, and then 64.
 	Cuts    [][]uint8
 	perUnit Divisor
 	encoded string
 }
 
 // newLayout returns the Layout with the given parts, which must make sense.
-func newLayout(words int, unit int64, timeWidth int, lanes []Lane) *Layout {
+func newLayout(words int, unit int64, timeWidth int, bitFields []BitField) *Layout {
 	encoded := binary.AppendUvarint([]byte{byte(words), byte(timeWidth)}, uint64(unit))
-	for _, l := range lanes {
+	for _, l := range bitFields {
 		encoded = binary.AppendVarint(append(encoded, l.Field, l.Word, l.Shift, l.Width, l.Scale), l.Base)
 	}
 	return Parse(encoded)
@@ -84,11 +84,11 @@ func newLayout(words int, unit int64, timeWidth int, lanes []Lane) *Layout {
 
 // Plain returns the layout that suits every point with no other fields than the given ones. Its frames have the base 0.
 func Plain(fields point.FieldSet) *Layout {
-	var lanes []Lane
+	var bitFields []BitField
 	for field := range fields.All() {
-		lanes = append(lanes, Lane{Field: uint8(field), Word: uint8(1 + len(lanes)), Width: 64, Scale: Whole})
+		bitFields = append(bitFields, BitField{Field: uint8(field), Word: uint8(1 + len(bitFields)), Width: 64, Scale: Whole})
 	}
-	return newLayout(1+len(lanes), 1, 63, lanes)
+	return newLayout(1+len(bitFields), 1, 63, bitFields)
 }
 
 // IsPlain reports whether Plain has made the layout.
@@ -119,15 +119,15 @@ func parse(encoded []byte) *Layout {
 	l := &Layout{Words: d.Below(MaxRowWords + 1), TimeMask: 1<<d.Below(64) - 1, Unit: int64(d.Below(1e9 + 1)), encoded: string(encoded)}
 	l.Cuts, l.FieldsIn = make([][]uint8, l.Words), make([]point.FieldSet, l.Words)
 	for len(d.Rest) > 0 {
-		lane := Lane{
+		bitField := BitField{
 			Field: uint8(d.Below(point.MaxFields)), Word: uint8(d.Below(l.Words)), Shift: uint8(d.Below(64)), Width: uint8(d.Below(65)),
 			Scale: uint8(d.Below(Whole + 1)), Base: d.Int(),
 		}
-		if d.Bad || l.Fields>>lane.Field != 0 || lane.Shift+lane.Width > 64 || lane.Scale > point.MaxScale && lane.Scale != Whole {
+		if d.Bad || l.Fields>>bitField.Field != 0 || bitField.Shift+bitField.Width > 64 || bitField.Scale > point.MaxScale && bitField.Scale != Whole {
 			return nil
 		}
-		l.FieldsIn[lane.Word] = l.FieldsIn[lane.Word].With(int(lane.Field))
-		l.Fields, l.Lanes, l.Cuts[lane.Word] = l.Fields.With(int(lane.Field)), append(l.Lanes, lane), append(l.Cuts[lane.Word], lane.Shift)
+		l.FieldsIn[bitField.Word] = l.FieldsIn[bitField.Word].With(int(bitField.Field))
+		l.Fields, l.BitFields, l.Cuts[bitField.Word] = l.Fields.With(int(bitField.Field)), append(l.BitFields, bitField), append(l.Cuts[bitField.Word], bitField.Shift)
 	}
 	if d.Bad || l.Words == 0 || l.Unit == 0 {
 		return nil

@@ -15,8 +15,8 @@ const (
 	outlierShare = 256
 	// headroomBits is how much a field's range may grow at least.
 	headroomBits = 2
-	// maxLaneWidth keeps all the integers of a lane within the range of a mantissa.
-	maxLaneWidth = 46
+	// maxFieldWidth keeps all the integers of a bit field within the range of a mantissa.
+	maxFieldWidth = 46
 )
 
 // Sample holds some of the latest points that have one set of fields.
@@ -54,7 +54,7 @@ func (s *Sample) Misfits(l *Layout) (count int) {
 	var p Packer
 	p.begin(Frame{Layout: l}, make([]int64, s.Len()))
 	for i, values := range s.values {
-		p.set(&l.Lanes[i], values)
+		p.set(&l.BitFields[i], values)
 	}
 	for i, misfit := range p.Misfit {
 		if misfit || s.times[i]%l.Unit != 0 {
@@ -80,25 +80,25 @@ func (s *Sample) Learn(span int64) *Layout {
 	}
 	// The spare bit keeps the mask below what a Divisor makes of a time that is no multiple of the unit.
 	timeWidth := min(bits.Len64(uint64(span/unit+1)), 63-bits.Len64(uint64(unit)))
-	used, lanes := []int{timeWidth}, make([]Lane, len(s.fields)) // bits by word
+	used, bitFields := []int{timeWidth}, make([]BitField, len(s.fields)) // bits by word
 	for i, field := range s.fields {
-		lane := learnLane(s.values[i], spared)
-		word := slices.IndexFunc(used, func(n int) bool { return n+int(lane.Width) <= 64 })
+		bitField := learnBitField(s.values[i], spared)
+		word := slices.IndexFunc(used, func(n int) bool { return n+int(bitField.Width) <= 64 })
 		if word < 0 {
 			word, used = len(used), append(used, 0)
 		}
-		used[word] += int(lane.Width)
-		lane.Field, lane.Word = uint8(field), uint8(word)
-		lanes[i] = lane
+		used[word] += int(bitField.Width)
+		bitField.Field, bitField.Word = uint8(field), uint8(word)
+		bitFields[i] = bitField
 	}
 	for word := range used {
-		spread(lanes, word, 64-used[word])
+		spread(bitFields, word, 64-used[word])
 	}
-	return newLayout(len(used), unit, timeWidth, lanes)
+	return newLayout(len(used), unit, timeWidth, bitFields)
 }
 
-// learnLane returns a lane with the scale and the width that some values need. Its base is the middle of their range.
-func learnLane(values []point.Value, spared int) Lane {
+// learnBitField returns a bit field with the scale and the width that some values need. Its base is the middle of their range.
+func learnBitField(values []point.Value, spared int) BitField {
 	scaled := make([]int64, 0, len(values))
 	for scale := range point.MaxScale + 1 {
 		unfit := 0
@@ -115,33 +115,33 @@ func learnLane(values []point.Value, spared int) Lane {
 			continue
 		}
 		if len(scaled) == 0 {
-			return Lane{Width: 1}
+			return BitField{Width: 1}
 		}
 		slices.Sort(scaled)
 		ends := len(scaled) / outlierShare
 		least, most := scaled[ends], scaled[len(scaled)-1-ends]
-		if width := bits.Len64(uint64(most-least)+2) + headroomBits; width <= maxLaneWidth {
-			return Lane{Width: uint8(width), Scale: uint8(scale), Base: least + (most-least)/2}
+		if width := bits.Len64(uint64(most-least)+2) + headroomBits; width <= maxFieldWidth {
+			return BitField{Width: uint8(width), Scale: uint8(scale), Base: least + (most-least)/2}
 		}
 		break
 	}
-	return Lane{Width: 64, Scale: Whole}
+	return BitField{Width: 64, Scale: Whole}
 }
 
-// spread shares a word's spare bits among its lanes, and places them with their ranges around their bases.
-func spread(lanes []Lane, word, spare int) {
-	var sharing []*Lane
-	for i := range lanes {
-		if int(lanes[i].Word) == word && lanes[i].Scale != Whole {
-			sharing = append(sharing, &lanes[i])
+// spread shares a word's spare bits among its bit fields, and places them with their ranges around their bases.
+func spread(bitFields []BitField, word, spare int) {
+	var sharing []*BitField
+	for i := range bitFields {
+		if int(bitFields[i].Word) == word && bitFields[i].Scale != Whole {
+			sharing = append(sharing, &bitFields[i])
 		}
 	}
 	end := 64
-	for i, lane := range sharing {
+	for i, bitField := range sharing {
 		extra := spare / (len(sharing) - i)
-		width := min(int(lane.Width)+extra, maxLaneWidth)
+		width := min(int(bitField.Width)+extra, maxFieldWidth)
 		spare, end = spare-extra, end-width
-		lane.Shift, lane.Width = uint8(end), uint8(width)
-		lane.Base = min(max(lane.Base-1<<(width-1), -point.MantissaLimit), point.MantissaLimit-1<<width)
+		bitField.Shift, bitField.Width = uint8(end), uint8(width)
+		bitField.Base = min(max(bitField.Base-1<<(width-1), -point.MantissaLimit), point.MantissaLimit-1<<width)
 	}
 }

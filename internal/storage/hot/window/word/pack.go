@@ -12,8 +12,8 @@ import (
 
 // Join gives a point the fields of a row.
 func (l *Layout) Join(p *point.Sparse, row []uint64) {
-	for i := range l.Lanes {
-		p.Set(int(l.Lanes[i].Field), l.Lanes[i].Value(row))
+	for i := range l.BitFields {
+		p.Set(int(l.BitFields[i].Field), l.BitFields[i].Value(row))
 	}
 }
 
@@ -57,10 +57,10 @@ func (p *Packer) Shape(f Frame, s *sheet.Sheet, shape *sheet.Shape, times []int6
 	p.begin(f, times)
 	p.integers, p.values = column.Resized(p.integers, len(times)), column.Resized(p.values, len(times))
 	columns := shape.Columns
-	for i := range f.Lanes {
-		lane := &f.Lanes[i]
-		if len(columns) == 0 || columns[0].Field != int(lane.Field) {
-			p.lack(lane)
+	for i := range f.BitFields {
+		bitField := &f.BitFields[i]
+		if len(columns) == 0 || columns[0].Field != int(bitField.Field) {
+			p.lack(bitField)
 			continue
 		}
 		c := &columns[0]
@@ -71,11 +71,11 @@ func (p *Packer) Shape(f Frame, s *sheet.Sheet, shape *sheet.Shape, times []int6
 			for row, n := range p.integers {
 				p.values[row] = point.FromReduced(n, c.Scale)
 			}
-			if int(lane.Scale) < c.Scale || lane.Scale == Whole {
+			if int(bitField.Scale) < c.Scale || bitField.Scale == Whole {
 				bulk.Reduce(p.values)
 			}
 		}
-		p.set(lane, p.values)
+		p.set(bitField, p.values)
 	}
 }
 
@@ -84,16 +84,16 @@ func (f Frame) holdsAll(s *sheet.Sheet, shape *sheet.Shape) bool {
 	if f.Fields != shape.Fields || s.Unit%f.Unit != 0 || !f.Covers(s.Oldest, s.Newest) {
 		return false
 	}
-	for i := range f.Lanes {
-		lane, c := &f.Lanes[i], &shape.Columns[i]
+	for i := range f.BitFields {
+		bitField, c := &f.BitFields[i], &shape.Columns[i]
 		switch {
-		case lane.Scale == Whole && c.Scale == sheet.Whole:
-		case lane.Scale == Whole || int(lane.Scale) < c.Scale || c.Width > maxLaneWidth:
+		case bitField.Scale == Whole && c.Scale == sheet.Whole:
+		case bitField.Scale == Whole || int(bitField.Scale) < c.Scale || c.Width > maxFieldWidth:
 			return false
 		default:
-			least, greatest, factor := c.Least, c.Least+1<<c.Width-1, point.Pow10[int(lane.Scale)-c.Scale]
+			least, greatest, factor := c.Least, c.Least+1<<c.Width-1, point.Pow10[int(bitField.Scale)-c.Scale]
 			if factor > 1 && (least < math.MinInt32 || least > math.MaxInt32 || c.Width > 31) ||
-				uint64(least*factor-lane.Base-1) >= lane.mask() || uint64(greatest*factor-lane.Base-1) >= lane.mask() {
+				uint64(least*factor-bitField.Base-1) >= bitField.mask() || uint64(greatest*factor-bitField.Base-1) >= bitField.mask() {
 				return false
 			}
 		}
@@ -101,19 +101,19 @@ func (f Frame) holdsAll(s *sheet.Sheet, shape *sheet.Shape) bool {
 	return true
 }
 
-// copyShape is Shape if the frame holds all the points. Each number then only has to move to its lane.
+// copyShape is Shape if the frame holds all the points. Each number then only has to move to its bit field.
 func (p *Packer) copyShape(f Frame, shape *sheet.Shape, times []int64) {
 	p.Frame, p.Rows, p.Misfit = f, column.Resized(p.Rows, len(times)*f.Words), p.Misfit[:0]
 	if f.Words > 1 {
 		clear(p.Rows)
 	}
 	copyTimes(p.Rows, f.Words, times, f.Base, f.perUnit)
-	for i := range f.Lanes {
-		lane, c, factor := &f.Lanes[i], &shape.Columns[i], int64(1)
-		if lane.Scale != Whole {
-			factor = point.Pow10[int(lane.Scale)-c.Scale]
+	for i := range f.BitFields {
+		bitField, c, factor := &f.BitFields[i], &shape.Columns[i], int64(1)
+		if bitField.Scale != Whole {
+			factor = point.Pow10[int(bitField.Scale)-c.Scale]
 		}
-		c.AddExcesses(p.Rows[lane.Word:], f.Words, len(times), uint64(factor)<<lane.Shift, uint64(c.Least*factor-lane.Base)<<lane.Shift)
+		c.AddExcesses(p.Rows[bitField.Word:], f.Words, len(times), uint64(factor)<<bitField.Shift, uint64(c.Least*factor-bitField.Base)<<bitField.Shift)
 	}
 }
 
@@ -125,18 +125,18 @@ func copyTimes(rows []uint64, words int, times []int64, base int64, unit Divisor
 	}
 }
 
-// set sets a lane from values.
-func (p *Packer) set(lane *Lane, values []point.Value) {
+// set sets a bit field from values.
+func (p *Packer) set(bitField *BitField, values []point.Value) {
 	for i, value := range values {
-		bits, fits := lane.bitsOf(value)
-		p.Rows[i*p.Words+int(lane.Word)] |= bits
+		bits, fits := bitField.bitsOf(value)
+		p.Rows[i*p.Words+int(bitField.Word)] |= bits
 		p.Misfit[i] = p.Misfit[i] || !fits
 	}
 }
 
-// lack leaves a lane's field missing.
-func (p *Packer) lack(lane *Lane) {
-	for at := int(lane.Word); lane.Scale == Whole && at < len(p.Rows); at += p.Words {
+// lack marks the values of a bit field as missing.
+func (p *Packer) lack(bitField *BitField) {
+	for at := int(bitField.Word); bitField.Scale == Whole && at < len(p.Rows); at += p.Words {
 		p.Rows[at] = uint64(point.Missing)
 	}
 }
@@ -150,14 +150,14 @@ func (p *Packer) One(f Frame, time int64, values *point.Sparse) bool {
 	}
 	row[0] = f.perUnit.Divide(uint64(time - f.Base))
 	fits := row[0] <= f.TimeMask && values.Fields&^f.Fields == 0
-	for i := 0; fits && i < len(f.Lanes); i++ {
+	for i := 0; fits && i < len(f.BitFields); i++ {
 		var bits uint64
-		lane, value := &f.Lanes[i], point.Missing
-		if values.Fields.Has(int(lane.Field)) {
-			value = values.Values[lane.Field]
+		bitField, value := &f.BitFields[i], point.Missing
+		if values.Fields.Has(int(bitField.Field)) {
+			value = values.Values[bitField.Field]
 		}
-		bits, fits = lane.bitsOf(value)
-		row[lane.Word] |= bits
+		bits, fits = bitField.bitsOf(value)
+		row[bitField.Word] |= bits
 	}
 	return fits
 }

@@ -42,12 +42,12 @@ func (s *Stretch) Times(buffer []int64) []int64 {
 	return times
 }
 
-// lane returns the lane of a field, or nil if the layout lacks the field.
-func (l *Layout) lane(field int) *Lane {
+// bitField returns the bit field of a field, or nil if the layout lacks the field.
+func (l *Layout) bitField(field int) *BitField {
 	if !l.Fields.Has(field) {
 		return nil
 	}
-	return &l.Lanes[(l.Fields & point.FirstFields(field)).Len()]
+	return &l.BitFields[(l.Fields & point.FirstFields(field)).Len()]
 }
 
 // Values fills values with each row's value of a field.
@@ -60,40 +60,40 @@ func (s *Stretch) Values(values []point.Value, field int) {
 				count++
 			}
 		}
-		pickValues(values[:count], rows, s.batch.Words, l.lane(field))
+		pickValues(values[:count], rows, s.batch.Words, l.bitField(field))
 		values, rows = values[count:], rows[count:]
 	}
 }
 
-func pickValues(values []point.Value, rows []Row, words []uint64, lane *Lane) {
-	if lane == nil {
+func pickValues(values []point.Value, rows []Row, words []uint64, bitField *BitField) {
+	if bitField == nil {
 		for i := range values {
 			values[i] = point.Missing
 		}
 		return
 	}
-	rows, words = rows[:len(values)], words[lane.Word:]
-	if lane.Scale == Whole {
+	rows, words = rows[:len(values)], words[bitField.Word:]
+	if bitField.Scale == Whole {
 		for i := range rows {
 			values[i] = point.Value(words[rows[i].At])
 		}
 		return
 	}
-	loose := lane.loosener()
+	loose := bitField.loosener()
 	for i := range rows {
 		values[i] = loose.value(words[rows[i].At])
 	}
 	bulk.Reduce(values)
 }
 
-// loosener reads a lane of integers. Each decimal gets the lane's scale, though it may end in zeros.
+// loosener reads a bit field of integers. Each decimal gets the bit field's scale, though it may end in zeros.
 type loosener struct {
 	zero       point.Value
 	shift      uint8
 	mask, base uint64
 }
 
-func (l *Lane) loosener() loosener {
+func (l *BitField) loosener() loosener {
 	return loosener{point.FromReduced(0, int(l.Scale)), l.Shift, l.mask(), uint64(l.Base)}
 }
 
@@ -110,13 +110,13 @@ func (s *Stretch) Integers(integers []int64, field int) (scale int, ok bool) {
 	if s.layout == nil {
 		return 0, false
 	}
-	lane := s.layout.lane(field)
-	return int(lane.Scale), lane.Scale != Whole && pickIntegers(integers, s.rows, s.batch.Words[lane.Word:], lane)
+	bitField := s.layout.bitField(field)
+	return int(bitField.Scale), bitField.Scale != Whole && pickIntegers(integers, s.rows, s.batch.Words[bitField.Word:], bitField)
 }
 
 // pickIntegers reports whether no row lacks the field.
-func pickIntegers(integers []int64, rows []Row, words []uint64, lane *Lane) bool {
-	shift, mask, base, missing := lane.Shift%64, lane.mask(), lane.Base, int64(0)
+func pickIntegers(integers []int64, rows []Row, words []uint64, bitField *BitField) bool {
+	shift, mask, base, missing := bitField.Shift%64, bitField.mask(), bitField.Base, int64(0)
 	integers = integers[:len(rows)]
 	for i := range rows {
 		code := int64(words[rows[i].At] >> shift & mask)
@@ -160,30 +160,30 @@ func (f Frame) Times(times []int64, rows []uint64) {
 	}
 }
 
-// LooseValues sets a value for each of some rows that lie together, at least one. A decimal gets its lane's scale, though it may end in zeros.
-func (l *Layout) LooseValues(values []point.Value, rows []uint64, lane *Lane) {
-	if lane.Scale != Whole {
-		loose, rows, words := lane.loosener(), rows[lane.Word:], l.Words
+// LooseValues sets a value for each of some rows that lie together, at least one. A decimal gets its bit field's scale, though it may end in zeros.
+func (l *Layout) LooseValues(values []point.Value, rows []uint64, bitField *BitField) {
+	if bitField.Scale != Whole {
+		loose, rows, words := bitField.loosener(), rows[bitField.Word:], l.Words
 		for i := range values {
 			values[i] = loose.value(rows[i*words])
 		}
 		return
 	}
 	for i := range values {
-		values[i] = point.Value(rows[i*l.Words+int(lane.Word)])
+		values[i] = point.Value(rows[i*l.Words+int(bitField.Word)])
 	}
 }
 
-// Sum describes a lane's integers in some rows that lie together, at least one. It fails if any row lacks the field, or has it whole.
-func (l *Layout) Sum(rows []uint64, lane *Lane) (_ bulk.Sum, ok bool) {
-	if lane.Scale == Whole {
+// Sum describes a bit field's integers in some rows that lie together, at least one. It fails if any row lacks the field, or has it whole.
+func (l *Layout) Sum(rows []uint64, bitField *BitField) (_ bulk.Sum, ok bool) {
+	if bitField.Scale == Whole {
 		return bulk.Sum{}, false
 	}
-	shift, mask, least, greatest, total := lane.Shift%64, lane.mask(), lane.mask(), uint64(0), uint64(0)
-	for at, words := uint(lane.Word), uint(l.Words); at < uint(len(rows)); at += words {
+	shift, mask, least, greatest, total := bitField.Shift%64, bitField.mask(), bitField.mask(), uint64(0), uint64(0)
+	for at, words := uint(bitField.Word), uint(l.Words); at < uint(len(rows)); at += words {
 		code := rows[at] >> shift & mask
 		least, greatest, total = min(least, code), max(greatest, code), total+code
 	}
 	count := int64(len(rows) / l.Words)
-	return bulk.Sum{Count: count, Least: int64(least) + lane.Base, Greatest: int64(greatest) + lane.Base, Total: int64(total) + count*lane.Base}, least > 0
+	return bulk.Sum{Count: count, Least: int64(least) + bitField.Base, Greatest: int64(greatest) + bitField.Base, Total: int64(total) + count*bitField.Base}, least > 0
 }

@@ -22,8 +22,8 @@ const (
 	lastPulses = 3
 )
 
-// hearsay holds the pledges that a router has lately gathered, and its unanswered requests for more.
-type hearsay struct {
+// pledgeCache holds the pledges that a router has lately gathered, and its unanswered requests for more.
+type pledgeCache struct {
 	mu      sync.Mutex
 	share   map[string]cluster.Pledge // the pledges of its own share of the stores, for the other routers
 	arrived map[string]cluster.Pledge // not yet used to extend the view
@@ -49,7 +49,7 @@ func (a *Agent) sharers(view *cluster.View, stores int) (addrs []string, self in
 // gatherShared makes one round of asking, and returns the pledges that have come by the deadline. Those that
 // come later count for the next round, so a silent node holds nothing up.
 func (a *Agent) gatherShared(view *cluster.View, stores, routers []string, self int, deadline sched.Deadline) map[string]cluster.Pledge {
-	h, wanted := &a.hearsay, a.NextHorizon()
+	h, wanted := &a.pledgeCache, a.NextHorizon()
 	runsOut := wanted - int64(view.Settings.Reach()-lastPulses*view.Settings.Pulse())
 	for i, name := range stores {
 		own, addr := i%len(routers) == self, view.Node(name).Addr
@@ -80,7 +80,7 @@ func (a *Agent) sureOf(store string) int64 {
 }
 
 // ask makes a call in the background, unless the last one with the same key is still open.
-func (h *hearsay) ask(rt sched.Runtime, key string, own bool, call func() map[string]cluster.Pledge) {
+func (h *pledgeCache) ask(rt sched.Runtime, key string, own bool, call func() map[string]cluster.Pledge) {
 	h.mu.Lock()
 	open := h.asking[key]
 	h.asking[key] = true
@@ -113,7 +113,7 @@ func (a *Agent) askShare(addr string, view *cluster.View) map[string]cluster.Ple
 	return pledges
 }
 
-func (h *hearsay) serveShare(string, struct{}) (map[string]cluster.Pledge, error) {
+func (h *pledgeCache) serveShare(string, struct{}) (map[string]cluster.Pledge, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return maps.Clone(h.share), nil
@@ -121,7 +121,7 @@ func (h *hearsay) serveShare(string, struct{}) (map[string]cluster.Pledge, error
 
 // forget drops the share, since the stores may be divided differently next
 // time.
-func (h *hearsay) forget() {
+func (h *pledgeCache) forget() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	clear(h.share)
