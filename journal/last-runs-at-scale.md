@@ -10,6 +10,7 @@
 | Does small reads' larger share end their starving under collectors' traffic, and what does it cost writes? | `heat-collectors.plan`: 39 servers and a spare |
 | Does the final code meet `heat.plan`'s goal with each kind of traffic? | 24, 24 and 39 servers |
 | With scattered ids a request waits for the slowest of 120 stores. Do the same cores meet the gate as fewer, larger nodes? | About 200 cores |
+| A router that was cut off with its zone [seemed ready again](failover-at-the-peak.md) for a second. With that mended, does a cut zone cost under a second at 25 million points a second? | `next.plan`: 198 servers |
 
 ## Collectors: reads no longer starve, and the step uses up the gate
 
