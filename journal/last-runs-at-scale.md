@@ -10,7 +10,7 @@
 | Does small reads' larger share end their starving under collectors' traffic, and what does it cost writes? | `heat-collectors.plan`: 39 servers and a spare |
 | Does the final code meet `heat.plan`'s goal with each kind of traffic? | 24, 24 and 39 servers |
 | With scattered ids a request waits for the slowest of 120 stores. Do the same cores meet the gate as fewer, larger nodes? | About 200 cores |
-| A router that was cut off with its zone [seemed ready again](failover-at-the-peak.md) for a second. With that mended, does a cut zone cost under a second at 25 million points a second? | `next.plan`: 198 servers |
+| A router that was cut off with its zone [seemed ready again](missed-faults.md) for a second. With that mended, does a cut zone cost under a second at 25 million points a second? | `next.plan`: 198 servers |
 
 ## Collectors: reads no longer starve, and the step uses up the gate
 
@@ -35,8 +35,38 @@ Every beat is in `d89726c`. It was a close choice. It has the shorter waits, but
 
 | Nodes | Median | p99 of each 10 s before the cut | Late windows of 13 | Longest wait |
 |---|--:|--:|--:|--:|
-| 195 of one core | 140 ms | 311 to 682 ms | 13 | 5.1 s |
+| 195 of one core | 140 ms | Over 310 ms | 13 | 5.1 s |
 | 48 of four | 80 | 128 to 231 | 5 | 1.9 s |
 
 The cut straddled two windows (1,706 and 587 ms), and the return made one of 307. Two more, of 1.3 and 1.2 s, came when stores fell half a second behind and gave way. One of those was on a host that took 37% of its time.
 So larger nodes bring a calm cluster within the gate, as guessed. One slow store still delays every request until it has given way. 1.3 million points were answered `overloaded`, and 6.8 million `unavailable`. All were stored when sent again.
+
+## The final code
+
+These are single runs of `157ca64`. Every audit was clean. None was repeated for a better figure.
+
+| Plan | Late windows: before the faults; in all | Median window | Worst | Longest wait | One meter's read, p99 |
+|---|--:|--:|--:|--:|--:|
+| `heat.plan` | 3; 8 of 156 | 130 ms | 730 ms | 1.9 s | 41 ms |
+| `heat-scattered.plan` | 6; 19 | 166 | 668 | 1.7 s | 74 |
+| `heat-collectors.plan` | 5; 14 | 154 | 26,583 | 37 s | 292 |
+| `next.plan` | 0; 2 of 13 | 142 | 1,608 | 2.6 s | 91 |
+
+**`heat.plan` did worse than at `1f376c8`,** which had one late window and a median of 91 ms. Half of this run's stores lost over a quarter of their time to their hosts in some 5 s.
+The hosts differed, so small reads' larger share is not ruled out as a cause.
+
+**The collectors' last seven windows came from one load generator.** From 1,490 s its host took 36% of its time, and at worst 64%, so it sent half its rate and its requests aged in its own queue. It also had 1.5 million points answered
+`unavailable`, and one query of the run failed. In those seconds the other five generators waited at most 433 ms. Before that, 7 of 149 windows were late, the worst at 716 ms. Reading requests early took the median window from 200 to 154 ms, on other hosts.
+
+**A cut zone still costs over a second at 198 nodes:** a p99 of 1,608 ms at the cut and 805 at the return, against 981 and 516 before. The longest wait fell from 3.4 to 2.6 s. So the cure that met the goal on three stores did not meet it here, and I did not trace why.
+
+`full.plan` was not run, since these have not passed.
+
+## Power cuts
+
+Five stores, two routers and a cold store each had a machine, whose unsynced writes were dropped at every cut. `faultrun load -edits` recorded the clients.
+
+| Commit | Cuts: of one machine; all stores; all eight | Lines acknowledged | Of those, late | Erasures done | Result |
+|---|--:|--:|--:|--:|---|
+| `9d2bdd9` | 12; 4; 3 | 458,948 | 29,070 | 89 | Every promise held |
+| `157ca64` | 8; 7; 8 | 503,763 | 35,361 | 103 | Every promise held |

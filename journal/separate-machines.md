@@ -29,7 +29,7 @@ The first run showed these faults.
 
 **A wrong guess.** I took stolen time for long stalls, and planned to have nodes report those. A probe that slept 100 ms at a time was never over 70 ms late. The time goes in small pieces, so such a host is simply a slower machine.
 
-**Small reads starved** on stores with no idle time, in the first and the last run. [They have since been given a larger share](fair-reads.md), which has not run on separate machines.
+**Small reads starved** on stores with no idle time, in the first and the last run. [They have since been given a larger share](fair-reads.md), which [ended that](last-runs-at-scale.md).
 
 A kill of every node for 2 s, with scattered ids at `dd34daa`, cost waits of 15 s. That was before [starts from outlines](start-from-outlines.md).
 
