@@ -87,6 +87,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [labels](labels.md) | Labels with dates |
 | [reads-under-edits](reads-under-edits.md) | Reads beside many edited meters |
 | [check-edits](check-edits.md) | Checking imports, corrections, erasure and labels |
+| [check-final](check-final.md) | What did the last check of the finished code run, and find? |
 
 ## Structure
 
