@@ -1,0 +1,46 @@
+# The last check of cluster format 3
+
+Whoever wrote this entry wrote none of the product's code. It says what was run on the finished code, on which commit, and what was not.
+The runs on separate machines, with power cuts that drop unsynced writes, have [their own entry](last-runs-at-scale.md).
+
+## Changes to fault tests and promises
+
+At least 7,500 seeds on `157ca64c` gave four failures. All four were answered by changing a test or a document, so each change was judged.
+
+| Change | Seeds | Judgement |
+|---|---|---|
+| `5a946d42`: the trial expects no proof from witnesses that a group never took up | 200820, 1000200452 | The old check was wrong. Until a list of witnesses is committed, the group commits by a plain majority, so the record that they were offered proves nothing. Status must still name the command, which must lose nothing, and healthy groups must still get witnesses |
+| `4c6f8cec`: the promises say that a new group has no witnesses at first | The same | This narrows a promise of service, and none on data. "In its first second" was not the rule, though: a group has none until it has committed their list, however long that takes. The page now says so |
+| `4eed9dc3`: the trial backs up again when a backup says that it lacks the labels | 10000200142, 10250200029 | As strict: each lack must be declared in the backup, and the next backup must lack nothing. But only the manifest said so. With the labels' object removed, `wattshed backup` named the loss as points "from 1970-01-01 to 1677-09-21" |
+| `9f3e1f5d`: the race detector gets a plain run's seeds | | **Narrower** than in `d5497f8`, which gave it every seed. No test is left out and no limit differs, and all seeds still run without the detector |
+
+## The record of clients
+
+A checker that shares no code with the system, the simulator or the fault run drives real processes. It is not in the repository.
+It notes when each request was sent and answered, and afterwards holds each answer against what had been acknowledged before it began, and sent before it ended.
+
+| Promise | What the record must show |
+|---|---|
+| An acknowledged point is returned once, bit for bit, in either tier and across cutovers | Readings and latest readings are in order, lack nothing that was acknowledged, and have nothing that was refused or never sent |
+| Summaries and aggregates count each point once | Counts and extremes are exact, and sums right to 1 part in 10^12. A point in flight gives a lower and an upper bound |
+| That holds for any point within `--max-age` | Points are up to 5.7 days late. None is `too_old` within the limit, or `future`, or `invalid` |
+| A repeat stores nothing, fields can be added, and the first value stands | A value one bit away is never acknowledged, and no other line is a `conflict` |
+| The feed gives each reading once | A reading comes again only with more fields or after an edit, and the consumer's copy ends equal to the record |
+| No read shows old values after an edit, and no resend undoes one | Each point of an edited meter has a version that could be current during the read. Old values are sent again, and must be refused |
+| Each answer uses one version of the labels | Every sum by feeder in an answer fits one import, with its dates |
+| An export or a backup has all that was acknowledged before it began | Both are made during the faults. DuckDB reads the export, and a new cluster is restored from the backup |
+| One bad disk costs nothing, and the cluster settles by itself | No loss is declared, no process ends, and the only command is `accept-clocks` |
+
+The faults are kills of one, two or all nodes, clean stops, pauses, cuts in one or both directions, an empty or an old disk, and a dead cold store. The scheme changes every few seconds.
+The load is about 4,000 points a second on 1,440 meters, of which a few are far busier, so it says nothing about peak traffic.
+As a test of the checker, one acknowledged point that was never sent was added to a record of 302,333. The checker reported it missing from readings, a cold summary, a sum by feeder, both exports, the restore and the feed.
+
+## What was run
+
+The logs of the first three rows were lost with their machine, so those rows rest on a report.
+
+| Commit | Run | Result |
+|---|---|---|
+| `9d2bdd94` | The README's two commands in a clean clone on 2 cores, and the demo from the release archive and from a git URL | Passed. The tests took about 25 minutes |
+| `4b4db826` | Upgrades from the three releases, and the tests of `d5497f8` | 14 of 14 upgrades passed, and so did those tests, but for the steps in the changelog |
+| `157ca64c` | At least 7,500 new seeds | The four failures above |
