@@ -59,3 +59,10 @@ Sleeping up to 25 s before the writes, cutting off the end of the leader's log, 
 
 Clusters refuse work on an overloaded machine, as they should. `nice` did not protect them: it does not act across sessions, nor on the disk. So the jobs that run by the real clock
 now run first, one job and four packages at a time, after everything is compiled. The jobs that only compute follow, together. That about doubles the time, of which CI has plenty.
+
+## A planted bug that only the watchdog caught
+
+The job `planted` took over ten minutes. With the bug "follow a leader of another history", a leader and a follower reject each other's entries for ever, and the trial ended only at the
+watchdog's ten minutes of real time. A limit on the simulator's steps did not help: the storm took as few as 5,000 steps in a simulated second, since one frame holds many messages.
+Aiming the trials at forked histories only made the storm more common, in 7 seeds of 12. A trial now fails once its nodes have sent 1 GB. Seventy sound trials sent a median of 22 MB,
+and at most 73. At half that limit, two storms were caught in 5 and 8 s.

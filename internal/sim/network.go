@@ -136,6 +136,9 @@ func (n network) Send(to string, header rpc.Header, parts [][]byte) error {
 	w, r, body := n.world, route{to, header.Kind.Bulk()}, rpc.JoinBody(header, parts)
 	n.stats.MessagesSent++
 	n.stats.BytesSent += int64(frameBytes + len(body))
+	if w.BytesSent += len(body); w.MaxBytesSent > 0 && w.BytesSent > w.MaxBytesSent {
+		w.Fail(errors.New("progress: the nodes have sent too many bytes, as in a storm of messages"))
+	}
 	w.record(xxhash.Sum64(body))
 
 	l, delay := n.link(r), w.Between(w.Conditions.MinDelay, w.Conditions.MaxDelay)+w.delays[hop{n.machine.Addr, r}]

@@ -41,6 +41,10 @@ func TestBrokenRunsAreReported(t *testing.T) {
 	for want, script := range map[string]func(*sim.World){
 		"waits for ever": func(w *sim.World) { w.Sleep(sched.Forever) },
 		"panicked: boom": func(*sim.World) { panic("boom") },
+		"too many bytes": func(w *sim.World) {
+			w.MaxBytesSent = 100
+			rpc.NewEndpoint(w, w.Network()).Send("b", rpc.KindRaft, make([]byte, 101))
+		},
 		"a handler blocked": func(w *sim.World) {
 			p := w.NewMachine("b").Boot()
 			rpc.NewEndpoint(p, p.Network()).Handle(rpc.KindRaft, func(*rpc.Request) { w.Sleep(time.Second) })

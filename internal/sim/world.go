@@ -29,6 +29,8 @@ type World struct {
 	Conditions Conditions
 	// Preemption is the chance that a task which is ready has to wait a few milliseconds, as on a busy processor.
 	Preemption float64
+	// BytesSent counts the bodies of all frames. The run fails when it passes MaxBytesSent, unless that is 0.
+	BytesSent, MaxBytesSent int
 
 	now      time.Duration
 	events   eventQueue

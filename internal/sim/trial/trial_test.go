@@ -26,6 +26,8 @@ const (
 	requestLimit = 10 * time.Second
 	// clockSlack allows for control's rounding of its time.
 	clockSlack = time.Millisecond
+	// maxBytesSent is over ten times what the busiest trials send.
+	maxBytesSent = 1e9
 )
 
 // trial is one seed's run.
@@ -88,7 +90,8 @@ func runTrial(seed uint64, log io.Writer) outcome {
 		t.forgetful = seed >= firstForgetfulSeed && seed < firstRestfulSeed
 		t.moving = seed >= firstMovingSeed && seed < firstSluggishSeed
 		t.varied = seed%2 == 0
-		defer func() { result.Fingerprint = w.Fingerprint() }()
+		w.MaxBytesSent = maxBytesSent
+		defer func() { result.Fingerprint, result.Counts["MB sent"] = w.Fingerprint(), w.BytesSent/1e6 }()
 		if seed >= firstRuinousSeed {
 			t.runRuin(seed)
 			return
