@@ -57,6 +57,3 @@ The searches for safety hold no message back.
 ## What is left
 
 With two bad disks, which is outside the promise, a learner's log no longer holds back voters that lack a committed entry.
-
-Seeds 200820 and 1000200452 at `157ca64ca` looked like this fault, and are not. A group was founded on a store that had died 2 s before, and a second founder restarted
-within 0.2 s of the first election, before any list of witnesses was committed. That is the usual wait of a group with no witnesses, and `recover --without` ended it with no loss.

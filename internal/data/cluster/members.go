@@ -68,7 +68,7 @@ type Group struct {
 	Members  []Member
 	Founders []uint64 // the replicas that the group started with
 	Leader   string   // the node that should lead when it can
-	Live     bool     // the group has committed an entry, so a scheme may name it
+	Live     bool     // the group has had a leader, and its witnesses if it can have any, so a scheme may name it
 
 	// Witnesses are the nodes, in order of name, that are to keep the record of which members are in sync.
 	Witnesses []string `json:",omitempty"`

@@ -3,6 +3,7 @@ package control
 import (
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
@@ -33,9 +34,13 @@ func leadersOf(reports map[string]*cluster.Report) map[timeline.GroupID]groupLea
 func (l *leader) recordGroups(d *draft) error {
 	reports := l.fresh(downAfter)
 	leaders := leadersOf(reports)
+	allChosen := sync.OnceValue(func() bool { return len(planner.Witnesses(d.view, failingWitness(reports))) == 0 })
 	for _, old := range d.view.Groups {
 		g, leader := old, leaders[old.ID]
-		g.Live, g.Members = g.Live || leader.Leads, slices.Clone(g.Members)
+		// A group gets no points before it has its witnesses. Without them, a restart beside a dead member stalls it, and
+		// only a group with no points can then be rebuilt without an operator.
+		g.Live = g.Live || leader.Leads && (len(leader.Witnesses) > 0 || len(g.Witnesses) == 0 && allChosen())
+		g.Members = slices.Clone(g.Members)
 		left := func(m cluster.Member) bool {
 			return m.Leaving && leader.ConfRevision >= g.Revision && !slices.Contains(leader.Conf, m.Replica)
 		}

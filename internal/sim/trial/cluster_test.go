@@ -36,8 +36,6 @@ type site struct {
 	onEvent func(*host)
 	// elected has the winner of each election, by group and term.
 	elected map[[2]string]string
-	// witnessed has the groups in which some replica has taken up a list of witnesses.
-	witnessed map[string]bool
 	// wereResting has the replicas that rested a moment ago, by host and group. wonAtRest counts their elections.
 	wereResting [][2]string
 	wonAtRest   int
@@ -70,10 +68,7 @@ type host struct {
 }
 
 func newSite(w *sim.World, log io.Writer) *site {
-	s := &site{
-		World: w, cold: w.NewBucket(), buckets: map[string]*sim.Bucket{}, log: slog.New(slog.DiscardHandler),
-		elected: map[[2]string]string{}, witnessed: map[string]bool{},
-	}
+	s := &site{World: w, cold: w.NewBucket(), buckets: map[string]*sim.Bucket{}, elected: map[[2]string]string{}, log: slog.New(slog.DiscardHandler)}
 	if log != nil {
 		s.log = slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
 			if a.Key == slog.TimeKey {

@@ -41,9 +41,6 @@ func (e eventHandler) Handle(ctx context.Context, record slog.Record) error {
 		}
 		e.site.noteElection(e.host, e.group, strings.Join(term, "/"))
 	}
-	if record.Message == "witnesses changed" {
-		e.site.witnessed[e.group] = true
-	}
 	if e.host.events++; e.site.onEvent != nil {
 		e.site.onEvent(e.host)
 	}

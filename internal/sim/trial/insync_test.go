@@ -232,6 +232,44 @@ func TestAGroupWhoseFoundersFailAtOnceNeedsNoOperator(test *testing.T) {
 	}
 }
 
+// A group is founded on a store that has just died. Another founder restarts after the first election, at each of a range of moments.
+func TestAFounderThatRestartsBesideADeadOneNeedsNoOperator(test *testing.T) {
+	for after := time.Duration(0); after <= 2400*time.Millisecond; after += breadth.Of(400*time.Millisecond, 50*time.Millisecond) {
+		err := sim.Run(*firstSeed, func(w *sim.World) {
+			wire := &tripwire{words: "has too few groups"}
+			t := shapedTrial(w, wire, controlApart(6))
+			t.awaitRecords()
+			group := timeline.GroupID(len(t.routersView().Groups))
+			newcomer := t.addHost("", cluster.Store)
+			var founders []*host
+			wire.act = func() {
+				founders = t.where(func(h *host) bool { return h != newcomer && bytes.Contains(wire.line, []byte(" "+h.Name)) })
+				// Slow witnesses lengthen the time in which the group has a leader and none of them.
+				slowSyncs(600*time.Millisecond, t.where(func(h *host) bool { return h != newcomer && !slices.Contains(founders, h) })...)
+				t.Go(func() { t.takeDown(founders[0], true) })
+			}
+			for limit := t.Elapsed() + recoveryLimit; t.leading(group) == nil; t.Sleep(5 * time.Millisecond) {
+				if t.Elapsed() > limit {
+					t.Fail(errors.New("no group was founded"))
+				}
+			}
+			t.Sleep(after)
+			t.restart([]*host{newcomer}, time.Second)
+			t.Sleep(2 * witnessTime)
+			t.await("going on without the dead founder", recoveryLimit, func() error {
+				if t.leading(group) == nil || !t.routersView().Groups[group].Live {
+					return errors.New("the group is not live with a leader")
+				}
+				return nil
+			})
+			t.check("every node", t.noLossDeclared())
+		})
+		if err != nil {
+			test.Errorf("a restart after %v: %v", after, err)
+		}
+	}
+}
+
 func TestTwoVotersOnSlowDisksElectALeader(test *testing.T) {
 	for name, layout := range witnessLayouts {
 		var longest time.Duration

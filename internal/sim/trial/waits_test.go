@@ -68,7 +68,6 @@ func (t *trial) endWaitForProof() bool {
 }
 
 // witnessesVouch reports whether a group has witnesses, and all of them hold one record that names a majority of living members.
-// A new group offers them a record before it takes them up, and that one proves nothing.
 func (t *trial) witnessesVouch(via *host, g *cluster.Group) bool {
 	var records []witness.Record
 	err := t.ask(via, func() error {
@@ -85,7 +84,7 @@ func (t *trial) witnessesVouch(via *host, g *cluster.Group) bool {
 		return false
 	}
 	living := slices.DeleteFunc(g.NodesOf(records[0].InSync), t.isLost)
-	return len(living) > len(g.Members)/2 && t.witnessed[fmt.Sprint(g.ID)]
+	return len(living) > len(g.Members)/2
 }
 
 // killInPowerCut cuts the power of a healthy cluster, and one store never starts again. If any node lies outside a group, the
