@@ -22,6 +22,7 @@ from datetime import datetime
 from itertools import pairwise
 from pathlib import Path
 from statistics import mean
+from typing import NamedTuple
 
 sys.dont_write_bytecode = True
 sys.path.append(str(Path(__file__).resolve().parents[2] / "test/known"))
@@ -147,17 +148,32 @@ FAULTS: dict[str, Fault] = {
 }
 
 
+class Turn(NamedTuple):
+    """A fault, its length in seconds, and the seconds of load that follow it."""
+
+    fault: str
+    lasts: int = 20
+    after: int = 20
+
+
+def turn(text: str) -> Turn:
+    fault, *seconds = text.split(":")
+    parsed = Turn(fault, *map(int, seconds))
+    if fault not in FAULTS or parsed.lasts % WINDOW or parsed.after % WINDOW:
+        raise ValueError(text)
+    return parsed
+
+
 def arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--meters", type=int, default=2_000_000, help="each reports every 0.75 s")
     parser.add_argument("--routers", type=int, default=2, help="with 3, the first victim's zone has one")
     parser.add_argument("--before", type=int, default=60, help="seconds of load before the first fault; all these times are multiples of 10")
-    parser.add_argument("--lasts", type=int, default=20, help="seconds of the fault")
-    parser.add_argument("--after", type=int, default=20, help="seconds of load once it has ended")
     parser.add_argument("--sync", default="300ms", help="for slow-syncs")
     parser.add_argument("--link", default="150mbit", help="for slow-link")
     parser.add_argument("--logs", help="an existing folder, which gets the logs and the report")
-    parser.add_argument("--fault", dest="faults", choices=FAULTS, action="append", required=True, help="repeat it to strike one store after another")
+    parser.add_argument("--fault", dest="turns", type=turn, action="append", required=True, metavar="NAME[:LASTS[:AFTER]]",
+                        help=f"one of {', '.join(FAULTS)}, with its seconds and those of load after it (20 each); repeat it to strike one store after another")
     parser.add_argument("bench", nargs="*", help="flags of the bench")
     return parser.parse_args()
 
@@ -170,18 +186,17 @@ def measure() -> tuple[bool, str]:
     site = Site(subprocess.check_output([rig.BIN, "bench", "ids", *fleet], text=True).split(), cpus[:3])
 
     start, report = int(time.time()) + 3, Path(rig.DIR, "report.json")
-    turn = ARGS.lasts + ARGS.after
     flags = f"""--url {",".join(r.url for r in site.routers)} --start {time.strftime("%FT%TZ", time.gmtime(start))} --report {report}
-        --duration {ARGS.before + len(ARGS.faults) * turn}s --warmup {WARMUP}s --interval 750ms --max-delay 30s --heat-for 0s --audit-share 0.005"""
+        --duration {ARGS.before + sum(t.lasts + t.after for t in ARGS.turns)}s --warmup {WARMUP}s --interval 750ms --max-delay 30s --heat-for 0s --audit-share 0.005"""
     bench = site.bench = rig.spawn([rig.BIN, "bench", *fleet, *flags.split(), *ARGS.bench], rig.DIR + "/bench.log")
     watch(site, start + ARGS.before - 2 * WINDOW)
     assert bench.poll() is None, Path(rig.DIR, "bench.log").read_text()
     phases = [("before", ARGS.before - 2 * WINDOW, ARGS.before, watch(site, start + ARGS.before + 1))]
-    for i, fault in enumerate(ARGS.faults):
-        at, site.victim = ARGS.before + i * turn, site.stores[(2 - i) % len(site.stores)]
+    for i, (fault, lasts, after) in enumerate(ARGS.turns):
+        at, site.victim = phases[-1][2], site.stores[(2 - i) % len(site.stores)]
         with FAULTS[fault](site, ARGS):
-            phases.append((fault, at, at + ARGS.lasts, watch(site, start + at + ARGS.lasts + 1)))
-        phases.append(("after", at + ARGS.lasts, at + turn, watch(site, start + at + turn + 1, fault in ("wipe", "replace"))))
+            phases.append((fault, at, at + lasts, watch(site, start + at + lasts + 1)))
+        phases.append(("after", at + lasts, at + lasts + after, watch(site, start + at + lasts + after + 1, fault in ("wipe", "replace"))))
     bench.wait()
     assert report.exists(), Path(rig.DIR, "bench.log").read_text()
     if ARGS.logs:
