@@ -182,3 +182,4 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [console](console.md) | How is load shown, and where does its history come from? |
 | [learner-ahead](learner-ahead.md) | Why did a group elect no leader while all its nodes ran? |
 | [missed-faults](missed-faults.md) | Why did five faults miss their goals? |
+| [first-witnesses](first-witnesses.md) | When may a new group take points? |
