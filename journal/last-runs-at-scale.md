@@ -70,3 +70,8 @@ Five stores, two routers and a cold store each had a machine, whose unsynced wri
 |---|--:|--:|--:|--:|---|
 | `9d2bdd9` | 12; 4; 3 | 458,948 | 29,070 | 89 | Every promise held |
 | `157ca64` | 8; 7; 8 | 503,763 | 35,361 | 103 | Every promise held |
+
+## Where the 1.6 s of a cut zone go
+
+The question: at 198 nodes, is the wait in the elections, in routers finding the new leaders, or in clients leaving the routers that are cut off? Three stores meet the goal, and the suspects grow with the number of routers
+and with the cost of a packet. One machine cannot carry the load. So `next.plan` runs again, with each router's `/ready` polled and several cuts.
