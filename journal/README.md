@@ -68,6 +68,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [traffic-rows](traffic-rows.md) | Is any kind of traffic worse off than in the last release? |
 | [uplink](uplink.md) | A return that fills the leader's link |
 | [write-budget](write-budget.md) | Where does a point's time go, and what is left to remove? |
+| [the-whole-fleet](the-whole-fleet.md) | How many cores does the whole fleet need? |
 | [after-the-seal](after-the-seal.md) | What do sealing and going cold cost, in time and memory? |
 | [missed-sendings](missed-sendings.md) | Why was collectors' p99 two steps long? |
 | [resent-ranks](resent-ranks.md) | Why is a resent point so dear? |
