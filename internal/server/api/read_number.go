@@ -111,7 +111,12 @@ func (p *timePrinter) append(dst []byte, nanos int64) []byte {
 	}
 	seconds := nanos / 1e9
 	if day := seconds / daySeconds; day != p.day || p.date == nil {
-		p.day, p.date = day, time.Unix(seconds, 0).UTC().AppendFormat(p.date[:0], "2006-01-02T")
+		// Rows by day each have a new date, and a layout is slow.
+		year, month, date := time.Unix(seconds, 0).UTC().Date()
+		digits := spread(uint64(year*10000+int(month)*100+date)) | asciiZeros
+		p.date = append(appendDigits(p.date[:0], digits, 4), '-')
+		p.date = append(appendDigits(p.date, digits>>32, 2), '-')
+		p.day, p.date = day, append(appendDigits(p.date, digits>>48, 2), 'T')
 	}
 	// The clock is printed as the number HH0MM0SS, whose two zeros then become colons.
 	const colons = (':'-'0')<<16 | (':'-'0')<<40
