@@ -210,6 +210,7 @@ func (p *pager) coldRest(at position) (point.Selector, string) {
 	sel, _ := StartingAt(p.req.sel, at.meter)
 	sel.To = min(sel.To, p.src.ColdBelow())
 	rows := request{op: p.req.op, sel: sel, steps: p.req.steps, resume: at, watchZeros: p.req.watchZeros}
+	rows.sel.Backdated = false // It changes no row, and differs between an answer's first page and its second.
 	return sel, string(appendInts(rows.encode(), p.src.RetainedFrom())) + p.src.ColdFiles(sel)
 }
 

@@ -108,6 +108,20 @@ func TestAColdScanLastsFromPageToPage(t *testing.T) {
 	})
 }
 
+func TestTheSecondPageOfAListGoesOnWithTheFirstPagesScan(t *testing.T) {
+	c, scans, list := fleet(1), 0, allTime
+	c.SetTiers(querytest.Tiers{ColdBelow: allTime.To})
+	c.OnColdScan = func(point.Selector) { scans++ }
+	list.Meters = []string{"m0003", "m0007", "m0011"}
+	simulated(t, c, func(_ *sim.World, reader *query.Reader) {
+		reader.LimitPages(64)
+		answer, err := reader.Readings(t.Context(), list)
+		if n, err := countRows(answer, err); n != 120 || err != nil || answer.Explain().Pages < 3 || scans != 1 {
+			t.Errorf("%d rows in %d pages took %d scans: %v", n, answer.Explain().Pages, scans, err)
+		}
+	})
+}
+
 func TestOverloadRefusesBulkQueriesBeforeAnyPageAndAdmitsOthers(t *testing.T) {
 	c, pages := fleet(1), 0
 	simulated(t, c, func(w *sim.World, reader *query.Reader) {
