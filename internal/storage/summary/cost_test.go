@@ -82,12 +82,31 @@ func TestEachQuestionReadsLittleOfAMonth(t *testing.T) {
 	}
 }
 
-func TestAllWindowsShareEachWait(t *testing.T) {
-	series, s := benchFleet(usual, 2), newShelf()
-	var windows [][][]byte
+// unmergedDays returns a month of some meters, with a window for each day.
+func unmergedDays(meters int) (windows [][][]byte) {
+	series := benchFleet(usual, 2)
 	for from := origin; from < month.To; from += day {
-		windows = append(windows, [][]byte{repeated(series, 40, Window{from, from + day, month.Bucket})})
+		windows = append(windows, [][]byte{repeated(series, meters, Window{from, from + day, month.Bucket})})
 	}
+	return windows
+}
+
+func TestTheNewestRowsTakeOneChunkOfEachMeter(t *testing.T) {
+	const meters = 40
+	s, chunks := newShelf(), 0
+	err := block.Each(Scan(s.windows(unmergedDays(meters)), point.Selector{To: math.MaxInt64, Newest: true}, s.ahead(16<<20)), func(piece *point.Summaries) error {
+		if chunks++; piece.Times[0] < month.To-day {
+			return fmt.Errorf("%s has a row at %d", piece.Meter, piece.Times[0])
+		}
+		return nil
+	})
+	if err != nil || chunks != meters {
+		t.Errorf("the scan decoded %d chunks: %v", chunks, err)
+	}
+}
+
+func TestAllWindowsShareEachWait(t *testing.T) {
+	windows, s := unmergedDays(40), newShelf()
 	sel := point.Selector{Meters: []string{"north/f12/m00000001", "north/f12/m00000039"}, To: math.MaxInt64}
 	if err := drain(Scan(s.windows(windows), sel, s.ahead(16<<20))); err != nil || s.rounds.Load() != 2 {
 		t.Errorf("the scan waited %d times: %v", s.rounds.Load(), err)
@@ -95,11 +114,7 @@ func TestAllWindowsShareEachWait(t *testing.T) {
 }
 
 func TestAScanThatWillEndSoonReadsFewWindows(t *testing.T) {
-	series, s := benchFleet(usual, 2), newShelf()
-	var windows [][][]byte
-	for from := origin; from < month.To; from += day {
-		windows = append(windows, [][]byte{repeated(series, 40, Window{from, from + day, month.Bucket})})
-	}
+	windows, s := unmergedDays(40), newShelf()
 	rows := Scan(s.windows(windows), point.Selector{To: math.MaxInt64, FirstRead: 1}, s.ahead(16<<20))
 	defer rows.Close()
 	if first, err := rows.Next(); first == nil || s.requests.Load() != int64(len(windows))+1 {

@@ -12,6 +12,11 @@ import (
 // order of time, and the files of each in order of id. Nothing is read until the first call of Next. The scan holds ahead.Most bytes,
 // or a tile of each window if that is more.
 func Scan(windows [][]Source, sel point.Selector, ahead ReadAhead) point.Cursor[point.Summaries] {
+	if sel.Newest {
+		// A meter's newest window then comes first, and its chunks in the others need no decoding.
+		windows = slices.Clone(windows)
+		slices.Reverse(windows)
+	}
 	return &scan{chunks: newChunkScan(windows, sel, ahead), codec: codecs.Get().(*codec)}
 }
 
@@ -21,7 +26,10 @@ type scan struct {
 	out    point.Summaries
 	// fruitful is the round that gave the last row or milestone.
 	fruitful int
-	err      error
+	// With Newest, these are the last meter that had a row, and the window in which it had it.
+	found   []byte
+	foundIn int
+	err     error
 }
 
 // Next implements point.Cursor.
@@ -31,7 +39,7 @@ func (s *scan) Next() (*point.Summaries, error) {
 		if s.err = err; r == nil {
 			break
 		}
-		if sel.Newest && len(l.records) > 0 && string(l.records[0].meter) == string(r.meter) && startOf(l.records[0].chunk) < sel.To {
+		if sel.Newest && s.superseded(r, l) {
 			continue
 		}
 		t, err := l.decode(s.codec, r)
@@ -46,10 +54,20 @@ func (s *scan) Next() (*point.Summaries, error) {
 		t.show(&s.out, cmp.Or(sel.Fields, int(l.file.Fields)))
 		if s.out.Meter, s.fruitful = r.meter, s.chunks.rounds; len(t.times) == 0 {
 			s.out.Times, s.fruitful = append(s.out.Times, point.Milestone), s.fruitful-1
+		} else if sel.Newest {
+			s.found, s.foundIn = append(s.found[:0], r.meter...), s.chunks.at
 		}
 		return &s.out, nil
 	}
 	return nil, s.err
+}
+
+// superseded reports whether the meter of a load's chunk is known to have a selected row in a later one.
+func (s *scan) superseded(r *record, l *load) bool {
+	if s.chunks.at > s.foundIn && string(r.meter) == string(s.found) {
+		return true
+	}
+	return len(l.records) > 0 && string(l.records[0].meter) == string(r.meter) && startOf(l.records[0].chunk) < s.chunks.sel.To
 }
 
 func (l *load) decode(c *codec, r *record) (*table, error) {
