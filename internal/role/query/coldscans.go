@@ -187,11 +187,25 @@ func openGranted[T any](p *pager, sel point.Selector, open func(point.Selector) 
 		return Failing[T](err)
 	}
 	sel.ReadAhead, sel.Bulk, sel.Stopped, sel.Wait = p.cold.bytes, p.req.large, p.cold.stopped, p.cold.wait
-	if p.req.large && p.req.op == opReadings {
+	if p.req.large {
 		// Most groups' first pages are short, and their next are not needed for long.
-		sel.FirstRead = tileMeters * p.req.pageBytes
+		sel.FirstRead = tileMeters * p.req.pageBytes * p.storedPerRow()
 	}
 	return open(sel)
+}
+
+// storedPerRow returns about how many cold rows are read for each row of the page, or 0 if that may be many.
+func (p *pager) storedPerRow() int {
+	switch step := time.Duration(p.req.steps.width); {
+	case p.req.op == opReadings:
+		return 1
+	case p.req.op != opSumByMeter || p.req.survey != nil || step > time.Hour:
+		return 0
+	case step == time.Hour:
+		return 1 // Tiles keep their meters' hours.
+	default:
+		return int(step / max(1, p.src.Settings().ColdBucket))
+	}
 }
 
 // readAheadNeed returns how much read-ahead the page's cold scan needs, and can use, to read sel.

@@ -122,6 +122,20 @@ func TestTheSecondPageOfAListGoesOnWithTheFirstPagesScan(t *testing.T) {
 	})
 }
 
+func TestABulkReadByShortStepsReadsLittleForItsFirstPage(t *testing.T) {
+	for step, sparing := range map[time.Duration]bool{15 * time.Minute: true, time.Hour: true, 24 * time.Hour: false, 0: false} {
+		c, firstReads := fleet(1), []int(nil)
+		c.SetTiers(querytest.Tiers{ColdBelow: allTime.To})
+		c.OnColdScan = func(sel point.Selector) { firstReads = append(firstReads, sel.FirstRead) }
+		simulated(t, c, func(_ *sim.World, reader *query.Reader) {
+			_, err := countRows(reader.Aggregate(t.Context(), allTime, query.Grouping{Step: step, ByMeter: true}))
+			if err != nil || firstReads[0] > 0 != sparing {
+				t.Errorf("with a step of %v, the scans expected to read %v bytes: %v", step, firstReads, err)
+			}
+		})
+	}
+}
+
 func TestOverloadRefusesBulkQueriesBeforeAnyPageAndAdmitsOthers(t *testing.T) {
 	c, pages := fleet(1), 0
 	simulated(t, c, func(w *sim.World, reader *query.Reader) {
