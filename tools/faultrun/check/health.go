@@ -109,10 +109,40 @@ func (c *checker) checkOutage(o outage) {
 // checkDoubt requires a router that keeps putting off the lines of fast clocks to say that something is wrong.
 func (c *checker) checkDoubt(o outage) {
 	for _, h := range c.Healths {
-		if h.URL == o.first.URL && h.Start > o.from+healthLag && h.End < o.to && h.Health == "ok" {
+		if h.URL == o.first.URL && h.Start > o.from+healthLag && h.End < o.to && h.Health == "ok" && !c.doubtHasEnded(h.Call) {
 			c.fail(Honest, "%s is ok, though requests fail from %.12s to %.12s: %s", describe(h.Call), clock(o.from), clock(o.to), o.first.Error)
 		}
 	}
+}
+
+// doubtHasEnded reports whether, between the last write that a router put off and a call, it refused as future a line that was no
+// further ahead. Its health is then rightly ok, however soon it puts off a line that is nearer.
+func (c *checker) doubtHasEnded(call record.Call) bool {
+	var last *record.Write
+	for i := range c.Writes {
+		w := &c.Writes[i]
+		if w.URL == call.URL && w.Status == http.StatusServiceUnavailable && w.Start < call.End && (last == nil || w.End > last.End) {
+			last = w
+		}
+	}
+	if last == nil {
+		return false
+	}
+	doubted := leadsOf(last, "scheme_unsure")
+	return len(doubted) > 0 && slices.ContainsFunc(c.Writes, func(w record.Write) bool {
+		return w.URL == call.URL && last.End < w.Start && w.End < call.Start &&
+			slices.ContainsFunc(leadsOf(&w, "future"), func(lead int64) bool { return lead <= slices.Min(doubted) })
+	})
+}
+
+// leadsOf returns how far ahead of a write's start each of its lines with some outcome was.
+func leadsOf(w *record.Write, outcome string) (leads []int64) {
+	for i, got := range w.Outcomes() {
+		if got == outcome {
+			leads = append(leads, w.Lines[i].Time-w.Start)
+		}
+	}
+	return leads
 }
 
 // onlyDoubts reports whether every line that a write has to send again is from a fast clock, and was put off as scheme_unsure.
