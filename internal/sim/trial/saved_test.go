@@ -76,7 +76,10 @@ func TestSavedClustersReadBack(t *testing.T) {
 					return err
 				}
 				s.await("opening the saved cluster", time.Minute, s.whole)
-				return s.ask(s.hosts[0], func() error { return errors.Join(checkSavedSchemes(archive, s.hosts[0]), checkSaved(t, s.hosts[0])) })
+				h := s.hosts[0]
+				return s.ask(h, func() error {
+					return errors.Join(checkSavedSchemes(archive, h), checkSaved(t, h), checkSavedEdits(archive, h))
+				})
 			})
 		})
 	}
@@ -97,13 +100,18 @@ func (s *site) addSavedHosts() {
 
 func (s *site) save(archive string) error {
 	settings := cluster.DefaultSettings()
+	settings.FieldKinds = cluster.FieldKinds{"load": {Quantity: point.Power}, "temperature": {Quantity: point.Register, Rate: 1e4, Slack: 1}}
 	settings.LateWindow, settings.HotRetention, settings.ColdBucket = 15*time.Second, 40*time.Second, savedBucket
 	settings.ColdURL, settings.KeepRaw, settings.Autopilot = "http://cold/wattshed", true, false
 	s.addSavedHosts()
 	s.form(settings, []string{"m12"}, time.Minute)
 	for second, h := 0, s.hosts[0]; second < savedSeconds; second++ {
 		s.Sleep(time.Duration(savedFrom.UnixNano()-s.Now()) + time.Duration(second)*time.Second)
-		if err := s.ask(h, func() error { return errors.Join(writeSaved(h, second), changeSaved(h, second)) }); err != nil {
+		err := s.ask(h, func() error { return errors.Join(writeSaved(h, second), changeSaved(h, second)) })
+		if second == savedEditing {
+			err = errors.Join(err, s.editSaved())
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -146,7 +154,7 @@ func unpack(archive string) (fstest.MapFS, error) {
 
 // writeSaved holds some meters' points back for ten seconds at a time, so that there are layers.
 func writeSaved(h *host, second int) error {
-	var lines []byte
+	lines := irregularLines(second)
 	for meter := range savedMeters {
 		first := second
 		if meter%8 == 0 {
@@ -156,18 +164,24 @@ func writeSaved(h *host, second int) error {
 			first -= second % 10
 		}
 		for ; first <= second; first++ {
-			id, at, values := savedPoint(meter, first)
-			var fields []string
-			for _, name := range slices.Sorted(maps.Keys(values)) {
-				fields = append(fields, fmt.Sprint(name, "=", values[name]))
+			if !isIrregular(meter, first) {
+				lines = appendSavedLine(lines, meter, first)
 			}
-			lines = fmt.Appendf(lines, "reading,meter=%s %s %d\n", id, strings.Join(fields, ","), at)
 		}
 	}
 	if result := h.router.Write(lines, time.Nanosecond); result.Accepted != bytes.Count(lines, []byte("\n")) {
 		return fmt.Errorf("second %d: %+v", second, result)
 	}
 	return nil
+}
+
+func appendSavedLine(lines []byte, meter, second int) []byte {
+	id, at, values := savedPoint(meter, second)
+	var fields []string
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		fields = append(fields, fmt.Sprint(name, "=", values[name]))
+	}
+	return fmt.Appendf(lines, "reading,meter=%s %s %d\n", id, strings.Join(fields, ","), at)
 }
 
 // changeSaved makes one second's changes of scheme.
@@ -195,6 +209,8 @@ func checkSavedSchemes(archive string, h *host) error {
 	want, wantFolded := 1+len(savedSplits)+savedSeconds*savedMoves, savedFolds*timeline.FoldStep
 	if archive == firstSaved {
 		want, wantFolded = firstSavedSchemes, 0
+	} else if hasEdits(archive) {
+		want++ // The import made one.
 	}
 	line := h.reader.View().Timeline
 	folded, err := h.node.Agent.History(line, 0, timeline.Open)
