@@ -33,7 +33,7 @@ The checker was written from the interface before the code landed. A seed plus 1
 | `"to":""` erased all of a meter's time, and a mistyped id was reported as erased | Using the manual | | Fixed |
 | An erasure stays `purging` for a segment that `af08deb` had left over | An upgrade by hand | After a restart, the sweep waits a quarter of the cold retention, or a day, for a rival | It ended after 937 s. The reason now says that the object is kept |
 | A line is refused as `conflict`, though a read had shown it | Seed 10500003005 of `c817bb49` | Its answer was lost, and a delete came before the router's retry. The leader looks for rival values in its log, and not for erasures | [Fixed later](edits.md#a-conflict-after-an-unanswered-attempt), as was the like for an import across a fork, in seed 13000080128 |
-| Health was `ok` for a second while lines from fast clocks were still put off | `faultrun -small-disks -seed 107 -for 4m` on `d91ea2f9` | Not traced. All clocks had been a day slow, and the nodes were restarting with right ones | Open, with no script |
+| Health was `ok` for a second while lines from fast clocks were still put off | `faultrun -small-disks -seed 107 -for 4m` on `d91ea2f9` | Not traced. All clocks had been a day slow, and the nodes were restarting with right ones | Probably [a mistake of the checker](check-final.md#a-false-complaint-about-health) |
 
 ## Three old findings
 

@@ -10,7 +10,9 @@ At least 7,500 seeds on `157ca64c` gave four failures. All four were answered by
 | Change | Seeds | Judgement |
 |---|---|---|
 | `5a946d42`: the trial expects no proof from witnesses that a group never took up | 200820, 1000200452 | The old check was wrong. Until a list of witnesses is committed, the group commits by a plain majority, so the record that they were offered proves nothing. Status must still name the command, which must lose nothing, and healthy groups must still get witnesses |
-| `4c6f8cec`: the promises say that a new group has no witnesses at first | The same | This narrows a promise of service, and none on data. "In its first second" was not the rule, though: a group has none until it has committed their list, however long that takes. The page now says so |
+| `4c6f8cec`: the promises say that a new group has no witnesses at first | The same | This narrows a promise of service, and none on data. "In its first second" was not the rule, though: a group has none until it has committed their list, however long that takes. |
+| `18c02bad` undoes those two: a group gets no points before it has its witnesses | The same | Better than my judgement, which had let the narrower promise stand. The promise and the trial are as strict as before, and a directed test is added |
+| `6dac764a`: a trial fails once its nodes have sent 1 GB | | Only stricter |
 | `4eed9dc3`: the trial backs up again when a backup says that it lacks the labels | 10000200142, 10250200029 | As strict: each lack must be declared in the backup, and the next backup must lack nothing. But only the manifest said so. With the labels' object removed, `wattshed backup` named the loss as points "from 1970-01-01 to 1677-09-21" |
 | `9f3e1f5d`: the race detector gets a plain run's seeds | | **Narrower** than in `d5497f8`, which gave it every seed. No test is left out and no limit differs, and all seeds still run without the detector |
 
@@ -44,3 +46,13 @@ The logs of the first three rows were lost with their machine, so those rows res
 | `9d2bdd94` | The README's two commands in a clean clone on 2 cores, and the demo from the release archive and from a git URL | Passed. The tests took about 25 minutes |
 | `4b4db826` | Upgrades from the three releases, and the tests of `d5497f8` | 14 of 14 upgrades passed, and so did those tests, but for the steps in the changelog |
 | `157ca64c` | At least 7,500 new seeds | The four failures above |
+| `bcc16049` | Five records of clients: 3.4 million acknowledged lines, 7,088 answers, 105 faults, 783 edits, 31 exports and 5 restores | No complaint |
+| `bcc16049` | The fault run for 3 to 6 minutes with each of `-edits`, `-ruinous`, `-restful -cold-caches`, `-small-disks`, `-lasting` and `-stores 20` | Five passed. The third met a mistake of its checker, below |
+
+## A false complaint about health
+
+In `-restful -cold-caches -seed 303`, all clocks had been a day slow, and a router said `ok` twice "though requests fail". [An earlier check](check-edits.md) had left the same complaint untraced.
+The record shows that the router had stopped putting off lines an hour ahead just before, and refused them as `future`. After 1.6 s it put off one line that was 18 s ahead, and its next health was not `ok`.
+So each health was true. The checker had joined the two, since they were under 2 s apart.
+
+It now excuses an `ok` only if the router has, since the last write that it put off, refused as `future` a line that was no further ahead. The same record then passes. I wrote that change myself.
