@@ -109,6 +109,7 @@ type Reader struct {
 	goodID  string // the last that was checked
 	times   timeReader
 	courses map[string]course
+	order   orderTally
 	// datesSuffice is set once the file has shown that its bare dates lack no time of day.
 	datesSuffice bool
 	numbers      numberReader
@@ -183,8 +184,8 @@ func (r *Reader) Next() (client.Point, int, error) {
 		}
 		if len(r.ahead) == 1 {
 			r.cells, r.ahead = r.ahead[0].cells[:0], r.ahead[:0]
-		} else {
-			r.ahead = r.ahead[1:]
+		} else if r.ahead = r.ahead[1:]; len(r.ahead) == 1 {
+			r.ahead = slices.Clone(r.ahead) // That frees the rows of a long look ahead.
 		}
 		if err != nil || len(p.Values) > 0 {
 			return p, line, err

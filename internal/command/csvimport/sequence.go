@@ -2,6 +2,7 @@ package csvimport
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -17,6 +18,8 @@ const (
 	firstPass
 	secondPass
 	eitherPass
+	// tooFar means that the look ahead ended before the meter had left that hour.
+	tooFar
 )
 
 // course is how one meter's times have run in the days around a change of the clocks.
@@ -64,8 +67,12 @@ func (r *Reader) instant(cells []string) (time.Time, error) {
 	case secondPass:
 		return s.again, nil
 	}
-	return s.at, fmt.Errorf("the time %q came twice in %s, when the clocks went back, and the order of the meter's rows does not show which is meant; add its offset, such as %s",
-		text, r.times.zone, s.at.In(r.times.zone).Format("-07:00"))
+	doubt := "the order of the meter's rows does not show which is meant;"
+	if r.peek(0).pass == tooFar {
+		doubt = "the rows that would show which is meant are too far ahead; export the rows by meter, or"
+	}
+	return s.at, fmt.Errorf("the time %q came twice in %s, when the clocks went back, and %s add its offset, such as %s",
+		text, r.times.zone, doubt, s.at.In(r.times.zone).Format("-07:00"))
 }
 
 // clockNames are those of a column that counts a day's parts.
@@ -104,17 +111,62 @@ type stretch struct {
 	course course
 }
 
+// maxRepeatedRows bounds the rows of an hour that came twice which are held to judge them, besides maxLookAhead others. A file in order of
+// time has that many for half a million meters at 15 minutes.
+const maxRepeatedRows = 4_000_000
+
+// orderTally counts a file's stretches that start over once in rows that run one way, and those in rows that run both ways.
+type orderTally struct{ oneWay, bothWays int }
+
 // judgeRepeatedHour decides which instant the current row means, in an hour that came twice. It
 // does the same for the following rows, until each of their meters has left that hour.
 func (r *Reader) judgeRepeatedHour() {
-	open, passed, last := map[string]*stretch{}, map[string]course{}, 0
+	whole, cut := r.findStretches()
+	for _, s := range cut {
+		r.setPass(s.rows, tooFar)
+	}
+	restarts := make([]int, len(whole))
+	for i, s := range whole {
+		if restarts[i] = s.restart(); restarts[i] > 0 {
+			r.order.oneWay++
+		} else if s.course.forth && s.course.backward {
+			r.order.bothWays++
+		}
+	}
+	for i, s := range whole {
+		// In a file that has no order, some meters' rows seem to have one by chance.
+		if restarts[i] == 0 || r.order.bothWays > r.order.oneWay {
+			r.setPass(s.rows, eitherPass)
+		} else {
+			r.setPass(s.rows[:restarts[i]], firstPass)
+			r.setPass(s.rows[restarts[i]:], secondPass)
+		}
+	}
+}
+
+func (r *Reader) setPass(rows []int, p pass) {
+	for _, row := range rows {
+		r.peek(row).pass = p
+	}
+}
+
+// findStretches looks ahead until no meter is in the hour that came twice. The stretches that are cut may go on beyond its look.
+func (r *Reader) findStretches() (whole, cut []*stretch) {
+	open, passed, repeated, exhausted := map[string]*stretch{}, map[string]course{}, 0, false
 	courseOf := func(meter string) course {
 		if c, ok := passed[meter]; ok {
 			return c
 		}
 		return r.courses[meter]
 	}
-	for i, cells := range r.following(maxWait) {
+	for i, patience := 0, maxWait; r.await(i, &patience); i++ {
+		if exhausted = i >= maxLookAhead+min(repeated, maxRepeatedRows); exhausted {
+			break
+		}
+		cells, err := r.fit(r.peek(i))
+		if err != nil {
+			continue
+		}
 		s, err := r.times.read(r.header.timeText(cells))
 		meter := r.seriesOf(cells)
 		switch current := open[meter]; {
@@ -125,28 +177,26 @@ func (r *Reader) judgeRepeatedHour() {
 				open[meter] = current
 			}
 			current.rows, current.times = append(current.rows, i), append(current.times, s.at)
+			repeated++
 		case current != nil:
-			current.course = current.course.then(s.at)
-			r.judge(current)
+			current.course, whole = current.course.then(s.at), append(whole, current)
 			delete(open, meter)
 		case s.nearChange:
 			passed[meter] = courseOf(meter).then(s.at)
 		}
-		last = i
 		if len(open) == 0 {
-			return
+			break
 		}
 	}
-	for _, unfinished := range open {
-		if last+1 >= maxLookAhead || r.gaveUp {
-			unfinished.course = course{}
-		}
-		r.judge(unfinished)
+	if exhausted || r.gaveUp {
+		return whole, slices.Collect(maps.Values(open))
 	}
+	return slices.AppendSeq(whole, maps.Values(open)), nil
 }
 
-// judge tells the passes apart if the meter's rows run one way, and their clock starts over exactly once.
-func (r *Reader) judge(s *stretch) {
+// restart puts the earliest row first, and returns where the second pass begins. It returns 0 unless the meter's rows run one way, and
+// their clock starts over exactly once.
+func (s *stretch) restart() int {
 	if s.course.backward {
 		slices.Reverse(s.rows)
 		slices.Reverse(s.times)
@@ -158,16 +208,9 @@ func (r *Reader) judge(s *stretch) {
 		}
 	}
 	// Among more rows than two, or where other rows are doubled, one time twice in a row is more likely a row that was sent twice.
-	known := s.course.forth != s.course.backward && len(restarts) == 1 &&
-		(len(s.times) == 2 && !s.course.doubled || !s.times[restarts[0]].Equal(s.times[restarts[0]-1]))
-	for i, row := range s.rows {
-		switch {
-		case !known:
-			r.peek(row).pass = eitherPass
-		case i < restarts[0]:
-			r.peek(row).pass = firstPass
-		default:
-			r.peek(row).pass = secondPass
-		}
+	if s.course.forth != s.course.backward && len(restarts) == 1 &&
+		(len(s.times) == 2 && !s.course.doubled || !s.times[restarts[0]].Equal(s.times[restarts[0]-1])) {
+		return restarts[0]
 	}
+	return 0
 }
