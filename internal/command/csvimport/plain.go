@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"unsafe"
@@ -104,9 +105,11 @@ type plainReader struct {
 	values []point.Value
 
 	*Reader
-	cells        []string
-	columns      []plainColumn // for each of the cells
-	named        int           // the Reader's width
+	cells []string
+	// isValue is set for each cell in which any short decimal is a field's value. cellValues has those of the last row, or else 0.
+	isValue      []bool
+	cellValues   []point.Value
+	named        int // the Reader's width
 	timeName     string
 	fieldNumbers map[string]int
 	ownFields    []point.FieldSet // for each of the header's fields
@@ -115,12 +118,6 @@ type plainReader struct {
 	bare         bareLayout
 	// lastMeter is where the last id begins among the meters.
 	lastMeter int
-}
-
-type plainColumn struct {
-	// isValue is set if any short decimal in it is a field's value. value is then that of the last cell, or 0 if that had none.
-	isValue bool
-	value   point.Value
 }
 
 type plainRow struct {
@@ -160,14 +157,16 @@ func (p *plainReader) readLine(row *plainRow, text string) (length int) {
 }
 
 func (p *plainReader) learnFrom(r *Reader) {
-	if p.Reader == nil {
+	if h := &r.header; p.Reader == nil {
 		p.Reader, p.fieldNumbers, p.cells = r, map[string]int{}, make([]string, r.shape.rowNames+len(r.header.names)+r.shape.padding)
 		for number, name := range r.options.Fields {
 			p.fieldNumbers[name] = number
 		}
-		p.columns, p.named, p.timeName = make([]plainColumn, len(p.cells)), r.width(), r.header.names[max(r.header.time, r.header.date)]
+		p.isValue, p.cellValues = make([]bool, len(p.cells)), make([]point.Value, len(p.cells))
+		p.named, p.timeName = r.width(), r.header.names[max(r.header.time, r.header.date)]
 		for _, column := range r.header.fields {
-			p.columns[r.shape.rowNames+column.index].isValue = len(r.numbers.missing) == 0
+			hasOtherRole := slices.Contains([]int{h.meter, h.time, h.date, h.field, h.unit, h.end}, column.index)
+			p.isValue[r.shape.rowNames+column.index] = len(r.numbers.missing) == 0 && !hasOtherRole
 			p.ownFields = append(p.ownFields, 1<<p.fieldNumbers[column.field])
 		}
 	}
@@ -178,21 +177,29 @@ func (p *plainReader) learnFrom(r *Reader) {
 // split cuts the first line of a text into the cells, and reads the short decimals among them on the way. It returns the line's length
 // with its end, or 0 unless it has as many cells as it should and they need no more than that.
 func (p *plainReader) split(text string) (length int) {
-	cells, columns, delimiter, mark := p.cells, p.columns[:len(p.cells)], p.header.delimiter, p.numbers.mark
+	cells, values, delimiter, mark := p.cells, p.cellValues[:len(p.cells)], p.header.delimiter, p.numbers.mark
 	for i := range cells {
 		rest, end := text[length:], 0
 		if i == len(cells)-1 {
 			delimiter = '\n'
 		}
-		if c := &columns[i]; c.isValue {
-			if c.value, end = shortDecimal(rest, mark); end > 0 && rest[end] == delimiter {
+		if p.isValue[i] {
+			if values[i], end = shortDecimal(rest, mark); end > 0 && rest[end] == delimiter {
 				cells[i], length = rest[:end], length+end+1
 				continue
+			} else if rest[0] == '"' {
+				if values[i], end = shortDecimal(rest[1:], mark); end > 0 && rest[1+end] == '"' && rest[2+end] == delimiter {
+					cells[i], length = rest[1:1+end], length+end+3
+					continue
+				}
 			}
-			c.value = 0
+			values[i] = 0
+		}
+		if end = 0; rest[0] == '"' { // A delimiter before the next quote is text.
+			end = 1 + cellEnd(rest[1:], '"')
 		}
 		var ok bool
-		if end = cellEnd(rest, p.header.delimiter); rest[end] != delimiter {
+		if end += cellEnd(rest[end:], p.header.delimiter); rest[end] != delimiter {
 			return 0
 		} else if cells[i] = rest[:end]; end > 0 && (unusual[rest[0]] || unusual[rest[end-1]]) {
 			if cells[i], ok = unwrapped(cells[i]); !ok {
@@ -290,7 +297,7 @@ func (p *plainReader) readRow(row *plainRow, cells []string) (ok bool) {
 			name = p.namedFields[cells[h.field]]
 			field = 1 << p.fieldNumbers[name]
 		}
-		value, ok := p.columns[p.shape.rowNames+column.index].value, true
+		value, ok := p.cellValues[p.shape.rowNames+column.index], true
 		if value == 0 {
 			value, ok = p.value(cells[column.index])
 		}

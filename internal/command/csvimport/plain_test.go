@@ -71,6 +71,7 @@ var (
 	someHeaders = []string{"meter,time,load,voltage", "time,note,load,meter", "meter,time,field,value,unit", "meter,time,voltage,load,note,", "time,number,meter,voltage"}
 	oddCells    = []string{
 		"", "?", "NaN", "-0", "-0.0", "1e3", "1,5", "1.250", "0.1234567891", "12345678901234567", ".5", "5.", " 7 ", `"8"`, `"a""b"`, `"open`, "'9", `="007"`,
+		`"1,5"`, `"1,250.5"`, `"a;b,c"`, `"a,b"c`, `"a,"",b"`, `"8"9`, `"8" `, `""`, `"`, `'a,b'`, "\"a,\nb\"",
 		"time", "meter", "null", "\ufeffm1", "é", "1234.0", "x\x00", "2026-10-25 24:00:00", "2026-10-20T24:10:00Z", "2026-10-20T10:61:00Z", "0001-01-01T00:00:00Z",
 		"2026-10-20", "voltage", "W", "-9999", "\n", "\r", "\nmeter,time,load,voltage\n", "\nmeter,time,voltage,load\n", strings.Repeat("m", 200),
 	}
@@ -80,6 +81,7 @@ func someText(rng *rand.Rand, rows int, oddShare float64) string {
 	header, layout := someHeaders[rng.IntN(len(someHeaders))], someLayouts[rng.IntN(len(someLayouts))]
 	at := time.Date(2026, 10, 13, 0, 0, 0, 0, time.FixedZone("", 3600*(rng.IntN(3)-1)*5))
 	step, separator, quote := []time.Duration{15 * time.Minute, 1234567 * time.Microsecond}[rng.IntN(2)], ",;"[rng.IntN(2):][:1], `"`[:rng.IntN(2)]
+	note, valueQuote := []string{"ok", `"read, checked; sent"`}[rng.IntN(2)], `"`[:rng.IntN(2)]
 	var text strings.Builder
 	text.WriteString(strings.ReplaceAll(header, ",", separator) + "\n")
 	for row := range rows {
@@ -89,9 +91,9 @@ func someText(rng *rand.Rand, rows int, oddShare float64) string {
 		cells := strings.Split(header, ",")
 		for i, name := range cells {
 			stamp := cmp.Or(map[string]string{"unix": fmt.Sprint(at.Unix()), "ms": fmt.Sprint(at.UnixMilli())}[layout], at.Format(layout))
-			cell, isText := map[string]string{"meter": quote + fmt.Sprint("meter-", row%3) + quote, "time": stamp, "field": "load", "unit": "kW", "note": "ok", "": ""}[name]
+			cell, isText := map[string]string{"meter": quote + fmt.Sprint("meter-", row%3) + quote, "time": stamp, "field": "load", "unit": "kW", "note": note, "": ""}[name]
 			if !isText {
-				cell = strconv.FormatFloat(100*rng.NormFloat64(), 'f', rng.IntN(3), 64)
+				cell = valueQuote + strconv.FormatFloat(100*rng.NormFloat64(), 'f', rng.IntN(3), 64) + valueQuote
 			}
 			if cells[i] = cell; rng.Float64() < oddShare {
 				cells[i] = oddCells[rng.IntN(len(oddCells))]

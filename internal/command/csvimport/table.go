@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
 // A Table is rows whose cells have types, so that nothing about their layout, their ids or their numbers is in doubt.
@@ -14,6 +16,11 @@ type Table interface {
 	Want(columns []int)
 	// Next appends the cells of a row, or returns io.EOF. Numbers have a decimal point, and times are spelt as in ISO 8601.
 	Next(cells []string) ([]string, error)
+	// Peek sets the cells to those of the next row without passing it, and reports whether there is one. Where isNumber is set,
+	// it may set the value that a number's text would be read as, in place of the cell. Otherwise it sets that value to 0.
+	Peek(cells []string, isNumber []bool, values []point.Value) bool
+	// Skip passes the row that Peek has given.
+	Skip()
 }
 
 // NewTableReader returns a Reader that finds its columns and reads its times as it would in CSV. Its lines are the rows, from 1.
@@ -41,22 +48,22 @@ func (r *Reader) readTableRow() {
 	r.ahead, r.cells = append(r.ahead, record{line: r.widths.rows, cells: cells, err: err}), nil
 }
 
-// readPlainTable is ReadPlain for a Table. It leaves the first row that is not plain ahead.
+// readPlainTable is ReadPlain for a Table.
 func (r *Reader) readPlainTable(take PlainRow) {
 	if r.stretch.readers == nil {
 		r.stretch.readers = []*plainReader{{}}
 	}
 	p := r.stretch.readers[0]
-	for p.learnFrom(r); ; r.cells, r.ahead = r.ahead[0].cells[:0], r.ahead[:0] {
+	for p.learnFrom(r); r.table.Peek(p.cells, p.isValue, p.cellValues); r.table.Skip() {
 		var row plainRow
 		p.values, p.meters, p.lastMeter = p.values[:0], append(p.meters[:0], r.options.Meter...), 0
-		switch next := r.peek(0); {
-		case next.err != nil || !p.readRow(&row, next.cells):
+		if !p.readRow(&row, p.cells) {
 			return
-		case row.fields == 0:
+		}
+		if r.widths.rows++; row.fields == 0 {
 			r.Blank++
-		default:
-			take(p.meters[row.meterFrom:row.meterTo], row.time, row.fields, p.values, next.line)
+		} else {
+			take(p.meters[row.meterFrom:row.meterTo], row.time, row.fields, p.values, r.widths.rows)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package parquettable
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"math/big"
@@ -105,14 +106,25 @@ func unitOf(unit format.TimeUnit) time.Duration {
 	return time.Nanosecond
 }
 
+// timeSpeller takes a layout with a time of day. Among whole seconds of one day, it changes only the digits of that.
 func timeSpeller(unit time.Duration, layout string) speller {
 	perSecond := int64(time.Second / unit)
-	var last int64
-	var text []byte
+	var last, lastMidnight int64
+	var text, clock []byte // clock is a part of the text, or nil if that has a fraction
 	return func(dst []byte, v parquet.Value) []byte {
-		if count := integerOf(v); count != last || text == nil {
-			last, text = count, time.Unix(count/perSecond, count%perSecond*int64(unit)).UTC().AppendFormat(text[:0], layout)
+		count := integerOf(v)
+		if count == last && text != nil {
+			return append(dst, text...)
 		}
+		seconds, fraction := count/perSecond, count%perSecond
+		if ofDay := seconds - lastMidnight; clock != nil && fraction == 0 && seconds >= lastMidnight && ofDay < int64(day/time.Second) {
+			for i, n := range [...]int64{ofDay / 3600, ofDay / 60 % 60, ofDay % 60} {
+				clock[3*i], clock[3*i+1] = '0'+byte(n/10), '0'+byte(n%10)
+			}
+		} else if text, clock = time.Unix(seconds, fraction*int64(unit)).UTC().AppendFormat(text[:0], layout), nil; fraction == 0 && count >= 0 {
+			clock, lastMidnight = text[bytes.IndexByte(text, ':')-2:], seconds-seconds%int64(day/time.Second)
+		}
+		last = count
 		return append(dst, text...)
 	}
 }

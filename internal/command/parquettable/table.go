@@ -8,8 +8,11 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/parquet-go/parquet-go"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
 // Signature begins every Parquet file: its magic number, and the first byte of a page's header or of the footer.
@@ -18,31 +21,41 @@ const Signature = "PAR1\x15"
 // batchValues is how many values of a column are decoded at a time.
 const batchValues = 512
 
+// textBytes is how much room for cells is made at a time.
+const textBytes = 4 << 10
+
 // Table has the file's columns that hold one value in each row.
 type Table struct {
 	columns []*column
-	// groups are the row groups that have not begun, and left counts the rows of the one that has.
+	// groups are the row groups that have not begun, and left counts the rows of the present one that are not ready yet.
 	groups  []parquet.RowGroup
 	left    int64
 	err     error
 	stopped func() error
 
-	text []byte
-	ends []int
+	// The wanted columns have values for so many ready rows, and row is the next of those.
+	wanted     []*column
+	ready, row int
+	// spelt is scratch space. The cells are cut from texts, so that they take no allocation each.
+	spelt []byte
+	texts strings.Builder
 }
 
 type column struct {
 	name   string
 	index  int
 	spell  speller
+	number numberer // nil unless it has numbers
 	isText bool
-	wanted bool
+	// place is its index among the Table's columns, and cell the last text that it gave.
+	place int
+	cell  string
 
 	pages  parquet.Pages
 	page   parquet.Page
 	reader parquet.ValueReader
 	buffer []parquet.Value
-	values []parquet.Value // those of the buffer that have not been taken
+	values []parquet.Value // those of the buffer from the first ready row on
 }
 
 // guard turns a panic into an error, since the library panics at some damaged files.
@@ -66,7 +79,7 @@ func Open(ctx context.Context, file io.ReaderAt, size int64) (_ *Table, err erro
 	for _, c := range f.Root().Columns() {
 		if c.Leaf() && !c.Repeated() {
 			spell, isText := spellerOf(c.Type())
-			t.columns = append(t.columns, &column{name: c.Name(), index: c.Index(), spell: spell, isText: isText})
+			t.columns = append(t.columns, &column{name: c.Name(), index: c.Index(), spell: spell, number: numbererOf(c.Type()), isText: isText, place: len(t.columns)})
 		}
 	}
 	return t, nil
@@ -83,54 +96,100 @@ func (t *Table) Names() (names []string) {
 // Want implements csvimport.Table.
 func (t *Table) Want(columns []int) {
 	for i, c := range t.columns {
-		c.wanted = c.isText || slices.Contains(columns, i)
+		if c.isText || slices.Contains(columns, i) {
+			t.wanted = append(t.wanted, c)
+		}
 	}
 }
 
 // Next implements csvimport.Table. Its errors are final.
 func (t *Table) Next(cells []string) ([]string, error) {
-	if t.err == nil && t.left%batchValues == 0 {
-		t.err = t.stopped()
+	given := len(cells)
+	if cells = append(cells, make([]string, len(t.columns))...); !t.Peek(cells[given:], nil, nil) {
+		return cells[:given], t.err
 	}
-	if t.err == nil {
-		t.err = t.spellRow()
-	}
-	if t.err != nil {
-		return cells, t.err
-	}
-	text, from := string(t.text), 0
-	for _, end := range t.ends {
-		cells, from = append(cells, text[from:end]), end
-	}
+	t.Skip()
 	return cells, nil
 }
 
-func (t *Table) spellRow() (err error) {
+// Peek implements csvimport.Table.
+func (t *Table) Peek(cells []string, isNumber []bool, values []point.Value) bool {
+	if t.row == t.ready && t.err == nil {
+		if t.err = t.stopped(); t.err == nil {
+			t.err = t.decode()
+		}
+	}
+	if t.err != nil {
+		return false
+	}
+	t.err = t.giveRow(cells, isNumber, values)
+	return t.err == nil
+}
+
+// Skip implements csvimport.Table.
+func (t *Table) Skip() { t.row++ }
+
+func (t *Table) giveRow(cells []string, isNumber []bool, values []point.Value) (err error) {
 	defer guard(&err)
+	for _, c := range t.wanted {
+		v := c.values[t.row]
+		if isNumber != nil && isNumber[c.place] {
+			if values[c.place] = c.valueOf(v); values[c.place] != 0 {
+				continue
+			}
+		}
+		cells[c.place] = t.textOf(c, v)
+	}
+	return nil
+}
+
+func (c *column) valueOf(v parquet.Value) point.Value {
+	if v.IsNull() {
+		return point.Missing
+	} else if c.number == nil {
+		return 0
+	}
+	return c.number(v)
+}
+
+func (t *Table) textOf(c *column, v parquet.Value) string {
+	if v.IsNull() {
+		return ""
+	}
+	if t.spelt = c.spell(t.spelt[:0], v); string(t.spelt) != c.cell {
+		if t.texts.Cap()-t.texts.Len() < len(t.spelt) {
+			t.texts.Reset()
+			t.texts.Grow(textBytes)
+		}
+		t.texts.Write(t.spelt)
+		c.cell = t.texts.String()[t.texts.Len()-len(t.spelt):]
+	}
+	return c.cell
+}
+
+// decode drops the rows that were ready, and makes at least one more so.
+func (t *Table) decode() (err error) {
+	defer guard(&err)
+	for _, c := range t.wanted {
+		c.values = c.values[t.ready:]
+	}
 	for ; t.left <= 0; t.groups = t.groups[1:] {
 		if len(t.groups) == 0 {
 			return io.EOF
 		}
 		t.left = t.groups[0].NumRows()
-		for _, c := range t.columns {
-			if c.wanted {
-				c.begin(t.groups[0].ColumnChunks()[c.index])
-			}
+		for _, c := range t.wanted {
+			c.begin(t.groups[0].ColumnChunks()[c.index])
 		}
 	}
-	t.left, t.text, t.ends = t.left-1, t.text[:0], t.ends[:0]
-	for _, c := range t.columns {
-		if c.wanted {
-			if err := c.fill(); err != nil {
-				return fmt.Errorf("column %s: %w", c.name, err)
-			}
-			if !c.values[0].IsNull() {
-				t.text = c.spell(t.text, c.values[0])
-			}
-			c.values = c.values[1:]
+	t.row, t.ready = 0, int(min(t.left, batchValues))
+	for _, c := range t.wanted {
+		if err := c.fill(); err != nil {
+			return fmt.Errorf("column %s: %w", c.name, err)
 		}
-		t.ends = append(t.ends, len(t.text))
+		t.ready = min(t.ready, len(c.values))
 	}
+	t.left -= int64(t.ready)
 	return nil
 }
 

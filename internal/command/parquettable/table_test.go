@@ -28,7 +28,7 @@ type stored struct {
 	Pulses  uint32   `parquet:"pulses"`
 }
 
-func fileOf(t *testing.T, rows []stored) []byte {
+func fileOf[Row any](t *testing.T, rows []Row) []byte {
 	var file bytes.Buffer
 	if err := parquet.Write(&file, rows, parquet.MaxRowsPerRowGroup(700), parquet.PageBufferSize(512)); err != nil {
 		t.Fatal(err)
