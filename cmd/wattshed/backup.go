@@ -17,6 +17,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/storage/backup"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
 const (
@@ -52,13 +53,17 @@ func newBackupCommand() *cobra.Command {
 }
 
 func describeBackup(out io.Writer, b *backup.Run) {
-	lacks := map[timeline.GroupID][]point.Span{}
+	lacks, labels := map[timeline.GroupID][]point.Span{}, ""
 	for group, part := range b.Parts {
 		for _, lack := range part.Lacks {
-			lacks[group] = append(lacks[group], point.Span{From: lack.From, To: lack.Until})
+			if lack.Until == catalog.LabelsUntil {
+				labels = "It lacks the labels, since their file in the cold store is missing or corrupt. Run `wattshed labels import --replace`, and back up again.\n"
+			} else {
+				lacks[group] = append(lacks[group], point.Span{From: lack.From, To: lack.Until})
+			}
 		}
 	}
-	fmt.Fprintf(out, "The backup is whole. It holds all that was acknowledged before %s%s", instant(b.Began), butFor(lacks))
+	fmt.Fprintf(out, "The backup is whole. It holds all that was acknowledged before %s%s%s", instant(b.Began), butFor(lacks), labels)
 	for _, id := range b.Borrowers {
 		fmt.Fprintf(out, "A loan keeps the backup from which cluster %s is restored. If that is gone, run `wattshed loans --from %s --release %[1]s`.\n", id, b.URL)
 	}

@@ -15,8 +15,20 @@ import (
 	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/command/local"
 	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/storage/backup"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
+
+func TestABackupThatLacksTheLabelsNamesNoLostPoints(t *testing.T) {
+	var run backup.Run
+	var said strings.Builder
+	run.Parts = map[timeline.GroupID]cluster.BackupPart{1: {Lacks: []cluster.Lack{{ID: 1, Until: catalog.LabelsUntil}}}}
+	if describeBackup(&said, &run); !strings.Contains(said.String(), "lacks the labels") || strings.Contains(said.String(), "points") {
+		t.Errorf("it said %q", &said)
+	}
+}
 
 func TestABackupGivesUpOnlyWhenFailuresGoOn(t *testing.T) {
 	for every, status := range map[int64]int{3: 1, 100: 0} {

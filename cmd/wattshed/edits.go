@@ -109,7 +109,7 @@ func describeDeletion(d client.Deletion) string {
 	if d.To.IsZero() {
 		return text + " up to the present"
 	}
-	return text + " before " + formatInstant(d.To)
+	return text + " until " + formatInstant(d.To)
 }
 
 func newEditsCommand() *cobra.Command {
