@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -82,7 +81,7 @@ func (r *importRun) run(paths []string) (err error) {
 		return err
 	}
 	defer r.spool.Close()
-	if err := cmp.Or(r.readAll(r.spool.Add), r.spool.Finish()); err != nil {
+	if err := r.sortAll(ctx); err != nil {
 		return fmt.Errorf("%w; nothing was imported", err)
 	}
 	if r.replace && r.spool.Rows > 0 {
@@ -108,6 +107,15 @@ func (r *importRun) chooseFields() error {
 	}
 	*chosen = slices.DeleteFunc(slices.Clone(r.settings.Fields), func(name string) bool { return !slices.Contains(*chosen, name) })
 	return nil
+}
+
+// sortAll reads the inputs into the spool, and finishes that.
+func (r *importRun) sortAll(ctx context.Context) error {
+	if err := r.readAll(r.spool.Add); err != nil {
+		return err
+	}
+	defer tellProgress(r.cmd, func() string { return fmt.Sprintf("Sorting %s rows.", humanize.Comma(r.spool.Rows)) })()
+	return r.spool.Finish(ctx)
 }
 
 // readAll gives the rows of all the inputs to take, each with its tag.

@@ -112,7 +112,7 @@ func TestEveryPointIsCommittedOnceThoughPiecesAreLostOrTooLarge(t *testing.T) {
 		spool.Add(strconv.AppendInt(nil, int64(row/times), 10), stamp, 1, []point.Value{point.FromFloat(rand.Float64())}, line)
 	}
 	sender := Sender{API: api, Settings: &settings, BatchPoints: DefaultBatchPoints, Parallel: DefaultParallel}
-	err = spool.Finish()
+	err = spool.Finish(t.Context())
 	result, sendErr := sender.Send(t.Context(), spool)
 	sent, _ := sender.Progress()
 	if err != nil || sendErr != nil || result.Accepted != meters*times || fake.stored != meters*times || sent != meters*times || !fake.done || fake.refused == 0 {

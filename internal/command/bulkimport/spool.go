@@ -3,6 +3,8 @@
 package bulkimport
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"os"
@@ -24,6 +26,10 @@ const (
 	// Rows are sorted in memory until they take sorterBytes. Fresh memory is dear, so that ends sooner once there are enoughRows,
 	// and each meter has longRun of them on average. They must also be one in spillShare of all so far, which keeps the spills few.
 	sorterBytes, enoughRows, longRun, spillShare = 192 << 20, 64 << 10, 64, 32
+	// Once a full sorter has fewer than shortRun rows for each meter, the later rows go through bins.
+	shortRun = 8
+	// A sorter is looked at once in checkRows.
+	checkRows = 1024
 	// Up to so many sorters are full or being filled at once.
 	sorters = 3
 	// flushBytes is how many bytes of one window's strips are written at a time.
@@ -39,7 +45,10 @@ type Spool struct {
 	file  *strip.File
 
 	sorter *strip.Sorter
-	rows   int // in that sorter
+	room   int      // for its rows, in bytes
+	rows   int      // in that sorter
+	sample []string // of their ids
+	bins   *bins    // takes the rows in place of the sorter, unless it is nil
 	// Rows counts all that were added.
 	Rows     int64
 	idle     chan *strip.Sorter
@@ -78,23 +87,66 @@ func NewSpool(settings *cluster.Settings, clash func(tag int)) (*Spool, error) {
 	}
 	return &Spool{
 		width: cold.WindowWidth(settings), clash: clash, temp: temp, file: &strip.File{Storage: temp},
-		sorter: new(strip.Sorter), idle: make(chan *strip.Sorter, sorters), spare: sorters - 1,
+		sorter: new(strip.Sorter), room: sorterBytes, idle: make(chan *strip.Sorter, sorters), spare: sorters - 1,
 	}, nil
 }
 
-// Close gives up the temporary file.
+// Close gives up the temporary files.
 func (s *Spool) Close() error {
 	s.spilling.Wait()
+	s.dropBins()
 	return s.temp.Close()
+}
+
+func (s *Spool) dropBins() {
+	if s.bins != nil {
+		_ = s.bins.file.Close() // Nothing more is read from it.
+		s.bins = nil
+	}
 }
 
 // Add takes a row as strip.Sorter does.
 func (s *Spool) Add(meter []byte, time int64, fields point.FieldSet, values []point.Value, tag int) {
+	if s.Rows++; s.bins != nil {
+		s.note(s.bins.add(meter, time, fields, values, tag))
+		return
+	}
 	s.sorter.Add(meter, time, fields, values, tag)
-	s.Rows++
-	if s.rows++; s.rows%1024 == 0 && (s.sorter.Bytes() >= sorterBytes || s.rows >= max(enoughRows, longRun*s.sorter.Meters(), int(s.Rows/spillShare))) {
-		s.spill()
-		s.sorter, s.rows = s.nextSorter(), 0
+	if s.rows++; s.rows%checkRows != 0 {
+		return
+	}
+	if s.sample = append(s.sample, string(meter)); !s.full() {
+		return
+	}
+	if s.rows < shortRun*s.sorter.Meters() {
+		var err error
+		s.bins, err = newBins(s.sample)
+		s.note(err)
+	}
+	s.changeSorter()
+}
+
+// addFromBin is Add for a row that has been through the bins.
+func (s *Spool) addFromBin(meter []byte, time int64, fields point.FieldSet, values []point.Value, tag int) {
+	s.sorter.Add(meter, time, fields, values, tag)
+	if s.rows++; s.rows%checkRows == 0 && s.full() {
+		s.changeSorter()
+	}
+}
+
+func (s *Spool) full() bool {
+	return s.sorter.Bytes() >= s.room || s.rows >= max(enoughRows, longRun*s.sorter.Meters(), int(s.Rows/spillShare))
+}
+
+func (s *Spool) changeSorter() {
+	s.spill()
+	s.sorter, s.rows, s.sample = s.nextSorter(), 0, s.sample[:0]
+}
+
+// note keeps the first error for Err.
+func (s *Spool) note(err error) {
+	if err != nil {
+		s.failure.CompareAndSwap(nil, new(err))
 	}
 }
 
@@ -121,7 +173,7 @@ func (s *Spool) drain(full *strip.Sorter, out *spill) {
 	flush := func(window int64) {
 		pages, err := s.file.Write(pending[window])
 		if err != nil {
-			s.failure.CompareAndSwap(nil, new(explainTemp(err)))
+			s.note(explainTemp(err))
 		}
 		out.parts[window], out.digest = append(out.parts[window], pages...), out.digest+xxhash.Sum64(pending[window])
 		pending[window] = pending[window][:0]
@@ -152,7 +204,15 @@ func (s *Spool) Err() error {
 }
 
 // Finish sorts the last rows, and gives up the sorters' memory. No row may be added after it.
-func (s *Spool) Finish() error {
+func (s *Spool) Finish(ctx context.Context) error {
+	stopped := func() error { return cmp.Or(s.Err(), context.Cause(ctx)) }
+	for i := 0; s.bins != nil && i < len(s.bins.all); i++ {
+		if err := s.bins.replay(&s.bins.all[i], s.addFromBin, stopped); err != nil {
+			return err
+		}
+		s.changeSorter()
+	}
+	s.dropBins()
 	s.spill()
 	s.spilling.Wait()
 	s.sorter, s.idle = nil, nil
