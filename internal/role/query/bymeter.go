@@ -88,7 +88,16 @@ func (r *Rows) integers(f int) []int64 {
 	if f >= len(r.scales) || r.scales[f] == column.AsValues {
 		return nil
 	}
-	return unsafe.Slice((*int64)(unsafe.Pointer(unsafe.SliceData(r.Values[f]))), len(r.Values[f]))
+	return r.scaled(f, 0, len(r.Values[f])).Integers
+}
+
+// scaled returns field f of the points from index from up to to, in the rows' own memory.
+func (r *Rows) scaled(f, from, to int) column.Scaled {
+	values, scale := r.Values[f][from:to], column.AsValues
+	if f < len(r.scales) {
+		scale = r.scales[f]
+	}
+	return column.Scaled{Integers: unsafe.Slice((*int64)(unsafe.Pointer(unsafe.SliceData(values))), len(values)), Scale: scale}
 }
 
 // integers returns a cursor whose rows keep their values as scaled integers. That saves making a Value of each only to

@@ -100,7 +100,7 @@ func (e *energyPage) addPoints(rows *Rows) {
 		} else {
 			to = max(from+1, rows.reach(from, max(e.away[0].From, e.homeUntil)))
 		}
-		e.integrator.AddPoints(rows.Times[from:to], rows.Values[0][from:to])
+		e.integrator.AddPoints(rows.Times[from:to], rows.scaled(0, from, to))
 	}
 }
 

@@ -245,7 +245,7 @@ func (p *pager) openHot(sel point.Selector) error {
 	if sel.From = max(sel.From, p.src.ColdBelow()); sel.From < sel.To {
 		// A wait for the disk would otherwise hold a core, and count against the queries' share of the time.
 		sel.Wait = p.job.Aside
-		if p.req.op == opSumByMeter && p.req.survey == nil && len(sel.Meters) != 1 {
+		if p.req.op == opSumByMeter && len(sel.Meters) != 1 {
 			p.tiers.hot.source = p.tiers.integers(p.src.ScanColumns(sel), sel.Fields)
 		} else {
 			p.tiers.hot.source = p.tiers.points(p.src.Hot(sel))

@@ -18,7 +18,7 @@ type Rows struct {
 
 	// mixed marks a summary into which the router folded raw points.
 	mixed bool
-	// scales is set only for points on their way to sumByMeter. Each of the Values is then the memory of a column.Scaled.
+	// scales is set only for points on their way to a sum or a report. Each of the Values is then the memory of a column.Scaled.
 	scales []int
 	// room holds the Values of rows that were decoded from a page.
 	room []point.Value

@@ -42,6 +42,8 @@ type Integrator struct {
 	run   Run
 	// doubt is for how many more readings the result depends on a guessed one.
 	doubt int
+	// times and integers are room for the short decimals of a column that has other values too.
+	times, integers []int64
 }
 
 // NewIntegrator returns an Integrator. The hold must be a whole number of cold buckets.

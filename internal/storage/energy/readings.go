@@ -1,6 +1,9 @@
 package energy
 
-import "github.com/veltra-grid/wattshed/internal/data/point"
+import (
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/column"
+)
 
 // Nearly all readings are short decimals, lie whole milliseconds apart, and count in the same row as the one before. The loops in
 // this file take stretches of those in plain integers, and leave any other reading to Integrator.add.
@@ -12,28 +15,48 @@ var exactUnits = [exactPlaces + 1]int64{1e6, 1e5, 1e4, 1e3, 1e2, 1e1, 1}
 const longestStretch = (1<<22 - 1) * millisecond
 
 // AddPoints adds readings to the run. Missing values are skipped.
-func (n *Integrator) AddPoints(times []int64, values []point.Value) {
+func (n *Integrator) AddPoints(times []int64, values column.Scaled) {
+	if 0 <= values.Scale && values.Scale <= exactPlaces {
+		n.addDecimals(times, values)
+		return
+	}
 	for i := 0; i < len(times); i++ {
-		if n.run.Known >= n.rule.lookBack() && n.doubt == 0 {
-			if i += n.addStretch(times[i:], values[i:]); i == len(times) {
-				return
+		n.times, n.integers = n.times[:0], n.integers[:0]
+		for ; i < len(times); i++ {
+			v := values.At(i)
+			if units, ok := short(v); ok {
+				n.times, n.integers = append(n.times, times[i]), append(n.integers, units)
+			} else if v != point.Missing {
+				break
 			}
 		}
-		if values[i] != point.Missing {
-			n.add(point.Reading{Time: times[i], Value: values[i]})
+		if n.addDecimals(n.times, column.Scaled{Integers: n.integers, Scale: exactPlaces}); i < len(times) {
+			n.add(point.Reading{Time: times[i], Value: values.At(i)})
 		}
 	}
 }
 
+// addDecimals is AddPoints for a Scale from 0 to exactPlaces.
+func (n *Integrator) addDecimals(times []int64, values column.Scaled) {
+	for i := 0; i < len(times); i++ {
+		if n.run.Known >= n.rule.lookBack() && n.doubt == 0 {
+			if i += n.addStretch(times[i:], column.Scaled{Integers: values.Integers[i:], Scale: values.Scale}); i == len(times) {
+				return
+			}
+		}
+		n.add(point.Reading{Time: times[i], Value: values.At(i)})
+	}
+}
+
 // addStretch returns how many of the first readings it has added.
-func (n *Integrator) addStretch(times []int64, values []point.Value) (taken int) {
+func (n *Integrator) addStretch(times []int64, values column.Scaled) (taken int) {
 	if n.rule.Quantity == point.Register {
 		taken = n.addRises(times, values)
 	} else {
 		taken = n.addPowers(times, values)
 	}
-	for i := max(0, taken-2); i < taken; i++ {
-		n.push(point.Reading{Time: times[i], Value: values[i]})
+	for i := max(0, taken-n.rule.lookBack()); i < taken; i++ {
+		n.push(point.Reading{Time: times[i], Value: values.At(i)})
 	}
 	return taken
 }
@@ -53,7 +76,7 @@ func (n *Integrator) book(gain, loss, nanoseconds int64) {
 	}
 }
 
-func (n *Integrator) addRises(times []int64, values []point.Value) int {
+func (n *Integrator) addRises(times []int64, values column.Scaled) int {
 	from := n.last().Time
 	taken, gain := n.addUpRises(times, values, n.stretchEnd(from))
 	if taken > 0 {
@@ -62,84 +85,66 @@ func (n *Integrator) addRises(times []int64, values []point.Value) int {
 	return taken
 }
 
-// addPowers takes readings of a power, over any number of rows, until one is missing or follows a gap.
-func (n *Integrator) addPowers(times []int64, values []point.Value) (taken int) {
-	for last := n.last(); ; taken++ {
-		count, net, loss := n.addUpAreas(last, times[taken:], values[taken:], n.stretchEnd(last.Time))
-		if taken += count; count > 0 {
-			n.book(net-loss, loss, times[taken-1]-last.Time)
-			last = point.Reading{Time: times[taken-1], Value: values[taken-1]}
-		}
-		if taken == len(times) || values[taken] == point.Missing || times[taken]-last.Time > n.hold {
-			return taken
-		}
-		next := point.Reading{Time: times[taken], Value: values[taken]}
-		n.spreadPower(n.rule.held(last, next), last.Time, next.Time)
-		last = next
+// addPowers takes at least one reading of a power, and goes on over any number of rows until one follows a gap longer than the hold.
+func (n *Integrator) addPowers(times []int64, values column.Scaled) (taken int) {
+	n.count(point.Reading{Time: times[0], Value: values.At(0)})
+	// held has the power between each reading and the next.
+	held, unit := values.Integers, exactUnits[values.Scale]
+	if n.rule.Quantity == point.PowerEnd {
+		held = held[1:]
 	}
+	t, most := times[0], mostMantissas[values.Scale]
+	for taken = 1; taken < len(times) && times[taken]-t <= n.hold; {
+		count, reached, net, loss := n.addUpAreas(t, n.stretchEnd(t), times[taken:], held[taken-1:], most)
+		if reached > t {
+			n.book((net-loss)*unit, loss*unit, reached-t)
+		} else {
+			count, reached = 1, times[taken]
+			n.spreadPower(point.FromDecimal(held[taken-1], values.Scale), t, reached)
+		}
+		taken, t = taken+count, reached
+	}
+	return taken
 }
 
-// short returns a value in units of 10^-exactPlaces, if its mantissa has at most 40 bits.
+// A mantissa of a size under shortMantissa fits an int64 in units of 10^-exactPlaces.
+const shortMantissa = 1 << 40
+
+// short returns a value in units of 10^-exactPlaces, if it has such a mantissa.
 func short(v point.Value) (units int64, ok bool) {
 	mantissa, scale := v.Parts()
 	if scale > exactPlaces {
 		return 0, false
 	}
-	return mantissa * exactUnits[scale], uint64(mantissa+1<<40) < 1<<41
+	return mantissa * exactUnits[scale], max(mantissa, -mantissa) < shortMantissa
 }
 
-// addUpAreas takes the readings of a power that follow one, up to a time.
-func (n *Integrator) addUpAreas(last point.Reading, times []int64, values []point.Value, end int64) (taken int, net, loss int64) {
-	before, ok := shortPower(last.Value)
-	for t := last.Time; ok && taken < len(times); {
-		gap := times[taken] - t
-		if times[taken] > end || gap > n.hold || gap%millisecond != 0 {
+// addUpAreas adds up powers times milliseconds from the time t to at most the end. Each power lasts until the time of its index.
+// It stops before a power whose size is most or more, or that lasts longer than the hold or not for whole milliseconds. It returns
+// how many of the times it has reached, where it has stopped, the area, and the negative part of that.
+func (n *Integrator) addUpAreas(t, end int64, times, powers []int64, most int64) (count int, reached, net, loss int64) {
+	for powers = powers[:len(times)]; count < len(times) && t < end; {
+		gap := min(times[count], end) - t
+		if times[count]-t > n.hold || gap%millisecond != 0 || max(powers[count], -powers[count]) >= most {
 			break
 		}
-		count, sum, negative := addUpPowers(values[taken:][:evenUntil(times[taken:], gap, end)])
-		if count == 0 {
-			break
-		}
-		taken, t = taken+count, t+int64(count)*gap
-		if n.rule.Quantity == point.Power {
-			// Each gap belongs to the reading before it.
-			next, _ := shortPower(values[taken-1])
-			sum, negative, before = sum+before-next, negative+min(before, 0)-min(next, 0), next
+		sum, negative := powers[count], min(powers[count], 0)
+		if t += gap; t == times[count] {
+			// Most meters report at even gaps, which share one multiplication.
+			for count++; count < len(times) && times[count] == t+gap && times[count] <= end; count, t = count+1, t+gap {
+				power := powers[count]
+				if uint64(power) >= uint64(most) {
+					if max(power, -power) >= most {
+						break
+					}
+					negative += power
+				}
+				sum += power
+			}
 		}
 		net, loss = net+sum*(gap/millisecond), loss+negative*(gap/millisecond)
 	}
-	return taken, net, loss
-}
-
-// evenUntil returns how many of the times, at least one, lie a gap apart and not after the end.
-func evenUntil(times []int64, gap, end int64) int {
-	due := times[0]
-	for i, t := range times {
-		if t != due || t > end {
-			return i
-		}
-		due += gap
-	}
-	return len(times)
-}
-
-// addUpPowers adds up the first powers that are short, and those of them that are negative.
-func addUpPowers(values []point.Value) (count int, sum, negative int64) {
-	for i, v := range values {
-		mantissa, scale := v.Parts()
-		if scale > exactPlaces {
-			return i, sum, negative
-		}
-		power := mantissa * exactUnits[scale]
-		if uint64(mantissa) >= 1e6 {
-			if max(mantissa, -mantissa) >= mostMantissas[scale] {
-				return i, sum, negative
-			}
-			negative += min(power, 0)
-		}
-		sum += power
-	}
-	return len(values), sum, negative
+	return count, t, net, loss
 }
 
 // mostMantissas has, by scale, the mantissa of a million.
@@ -155,7 +160,7 @@ func shortPower(v point.Value) (units int64, ok bool) {
 }
 
 // addUpRises takes readings of a register up to a time, while they rise by clearly less than is plausible.
-func (n *Integrator) addUpRises(times []int64, values []point.Value, end int64) (taken int, gain int64) {
+func (n *Integrator) addUpRises(times []int64, values column.Scaled, end int64) (taken int, gain int64) {
 	t := n.last().Time
 	first, ok := short(n.last().Value)
 	if _, sound := n.rule.step(n.run.Ends[n.run.Known-2], n.last()); !ok || !sound {
@@ -163,8 +168,9 @@ func (n *Integrator) addUpRises(times []int64, values []point.Value, end int64) 
 	}
 	const mostGain = 1 << 50
 	var gap, steepest int64
-	reached := first
-	for values = values[:len(times)]; taken < len(times) && times[taken] <= end; taken++ {
+	reached, unit := first, exactUnits[values.Scale]
+	most := shortMantissa * point.Pow10[values.Scale]
+	for integers := values.Integers[:len(times)]; taken < len(times) && times[taken] <= end; taken++ {
 		if times[taken]-t != gap {
 			if gap = times[taken] - t; gap > n.hold {
 				break
@@ -175,8 +181,8 @@ func (n *Integrator) addUpRises(times []int64, values []point.Value, end int64) 
 			}
 			steepest = int64(min(0.999*limit*float64(exactUnits[0]), mostGain))
 		}
-		next, ok := short(values[taken])
-		if !ok || uint64(next-reached) > uint64(steepest) || next-first > mostGain {
+		next := integers[taken] * unit
+		if max(integers[taken], -integers[taken]) >= most || uint64(next-reached) > uint64(steepest) || next-first > mostGain {
 			break
 		}
 		reached, t = next, times[taken]
