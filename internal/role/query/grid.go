@@ -6,7 +6,6 @@ import (
 	"math"
 	"math/bits"
 	"slices"
-	"unsafe"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
@@ -40,7 +39,6 @@ type grid[C any, P cell[C]] struct {
 	name   []byte
 	number int64
 	tile   []C
-	loaded byte // keeps the compiler from dropping the reads of load
 	// The last step has this number and span.
 	step int64
 	span point.Span
@@ -88,18 +86,8 @@ func (g *grid[C, P]) at(key []byte, t int64) (*C, point.Span) {
 		g.number, place = (step-g.first)/g.width, (step-g.first)%g.width
 		g.name = binary.BigEndian.AppendUint64(append(g.name[:0], key...), uint64(g.number))
 		g.tile = g.named(g.name)
-		g.loaded = load(g.tile[place:])
 	}
 	return &g.tile[place], g.span
-}
-
-// load reads a byte of each cell. The cells of many keys do not fit the processor's caches, and it waits for these reads side by
-// side, whereas it would wait for each cell in turn as a meter adds to it.
-func load[C any](cells []C) (read byte) {
-	for i := range cells {
-		read |= *(*byte)(unsafe.Pointer(&cells[i]))
-	}
-	return read
 }
 
 func (g *grid[C, P]) named(name []byte) []C {
