@@ -103,6 +103,8 @@ func TestEnergyOfTroubledMetersIsTheSameHotColdAndAcrossMoves(t *testing.T) {
 		{"a reset", "register", series("a", monday, five, 500, 500.2, 0, 0.3), "energy?", 1, []string{`"value":0.5,`, `"breaks":1}`}},
 		{"a step back", "register", series("a", monday, five, 215.6, 215.7, 215.6, 215.8), "energy?", 1, []string{`"value":0.2,`, `"breaks":0}`}},
 		{"a wrap", "register:modulus=100000", series("a", monday, five, 99998, 99999, 2), "energy?", 1, []string{`"value":4,`}},
+		{"a large register", "register", series("a", monday, time.Minute, 8e9+0.1, 8e9+0.2, 8e9+0.4, 8e9+0.7), "energy?", 1, []string{`"value":0.6,`}},
+		{"a large wrap", "register:modulus=10000000000", series("a", monday, five, 1e10-0.3, 1e10-0.2, 0.4), "energy?", 1, []string{`"value":0.7,`}},
 		{"a lower new meter", "register", series("a", monday, five, 8000, 8004, 120, 123), "energy?", 1, []string{`"value":7,`, `"breaks":1}`}},
 		{"a higher new meter", "register", series("a", monday, five, 8000, 8004, 9000, 9003), "energy?", 1, []string{`"value":7,`, `"breaks":1}`}},
 		{"a reset in a bucket", "register", series("a", monday, 90*time.Second, 100, 102, 0, 3), "energy?step=5m", 1, []string{`"value":5,`}},

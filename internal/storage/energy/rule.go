@@ -49,8 +49,7 @@ func (r *rule) rise(flow *point.Flow, next point.Reading) (rise Amount, since in
 }
 
 func (r *rule) step(from, to point.Reading) (rise Amount, plausible bool) {
-	rise.add(to.Value, second)
-	rise.add(from.Value, -second)
+	rise = difference(from.Value, to.Value, point.Zero, 0)
 	size := rise.Float()
 	if r.Modulus > 0 && (size < -r.Slack || size+r.Slack >= r.Modulus) {
 		// A reading that lies so far outside the register's range has no precision left.
@@ -59,10 +58,26 @@ func (r *rule) step(from, to point.Reading) (rise Amount, plausible bool) {
 		if math.Abs(wraps) > mostWraps {
 			return rise, false
 		}
-		rise.add(point.FromFloat(r.Modulus), -int64(wraps)*second)
+		rise = difference(from.Value, to.Value, point.FromFloat(r.Modulus), int64(wraps))
 		size = rise.Float()
 	}
 	return rise, -r.Slack <= size && size <= r.steepest(to.Time-from.Time)
+}
+
+// difference returns the rise from one value to another, less a modulus for each wrap. Short decimals are subtracted before they
+// become an Amount, since a register may be far too large for an exact one while its rise is not.
+func difference(from, to, modulus point.Value, wraps int64) (rise Amount) {
+	a, shortFrom := from.Integer(exactPlaces)
+	b, shortTo := to.Integer(exactPlaces)
+	m, shortModulus := modulus.Integer(exactPlaces)
+	const unit = second / millisecond
+	if n := b - a - wraps*m; shortFrom && shortTo && shortModulus && max(bitsOf(m)+bitsOf(wraps), bitsOf(n)+bitsOf(unit)) <= 62 {
+		return Amount{units: n * unit}
+	}
+	rise.add(to, second)
+	rise.add(from, -second)
+	rise.add(modulus, -wraps*second)
+	return rise
 }
 
 // steepest returns the largest rise that is plausible over so many nanoseconds.
