@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -39,6 +40,12 @@ func TestLabelsAreImportedUsedBackedUpAndRestored(t *testing.T) {
 	expect(t, "labels import - --replace"+at, shown, 0, "version 2")
 	expect(t, "labels show"+at, "", 0, shown)
 
+	const cutStep, total = "only a part of its first or last step", "query total --prefix= --field load --from 2027-01-04 --to 2027-01-05 --tz Europe/Berlin --step "
+	for step, cut := range map[string]bool{"15m": false, "day": false, "week": true} {
+		if said := expect(t, total+step+at, "", 0); strings.Contains(said, cutStep) != cut {
+			t.Errorf("by %s it says %s", step, said)
+		}
+	}
 	expect(t, "query energy --label feeder:F2 --by region --field load --from 5h"+at, "", 0, "REGION", "=1;2", " -1 ")
 	expect(t, "query silent --label region:Süd --since 1h"+at, "", 0, "007", "never")
 	expect(t, "query voltage --label feeder:F1 --from 1d"+at, "", 0, "007", "144", "fail")

@@ -18,6 +18,7 @@ import (
 	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/command/export"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/server/api"
 )
 
@@ -52,6 +53,15 @@ func (r *queryRequest) stepsNeedZone() bool {
 		t = end
 	}
 	return shifts(r.times["to"])
+}
+
+// cutsSteps reports whether an answer's range has only a part of its first or last step.
+func (r *queryRequest) cutsSteps(extent client.Extent) bool {
+	steps := query.Grouping{Period: query.Periods[r.parameters.Get("step")], Zone: r.zone}
+	if width, err := api.ParseSpan(r.parameters.Get("step")); err == nil {
+		steps.Step = width
+	}
+	return steps.CutBy(extent.From.UnixNano(), extent.To.UnixNano())
 }
 
 // answer writes the answer, and says on standard error how it differs from what was asked.
@@ -90,6 +100,9 @@ func (r *queryRequest) answer(cmd *cobra.Command, router *client.Client, out io.
 	}
 	if extent.Unplaced != 0 {
 		cmd.PrintErrf("The rows leave out %v of energy: registers rose by that over gaps longer than --hold. Raise --hold or --step to include it.\n", extent.Unplaced)
+	}
+	if r.question == "total" && r.cutsSteps(extent) {
+		cmd.PrintErrln("The range has only a part of its first or last step, so that step's load and meters are lower in proportion.")
 	}
 	if extent.Estimated {
 		cmd.PrintErrln("Some of this is estimated, since it went cold before the field had a kind.")

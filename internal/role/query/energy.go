@@ -49,6 +49,16 @@ func (r *Reader) Energy(ctx context.Context, q EnergyQuery) (*Answer, error) {
 	return r.open(ctx, q.Query, plan{op: opSumByMeter, grouping: q.Grouping, survey: s})
 }
 
+// CutBy reports whether a range has only a part of its first or last step, whose mean load is then lower in proportion.
+func (g Grouping) CutBy(from, to int64) bool {
+	if g.Step <= 0 && g.Period == 0 {
+		return false
+	}
+	first, _ := g.StepAt(max(0, from))
+	_, last := g.StepAt(max(0, to-1))
+	return first < from || last > to
+}
+
 // energyCell is a cell of a report of energy.
 type energyCell energy.Sum
 

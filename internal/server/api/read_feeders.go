@@ -50,11 +50,7 @@ func askEnergy(perHour bool) question {
 			return nil, f.err
 		}
 		answer, err := reader.Energy(f.ctx, q)
-		if err == nil && perHour && (q.Step > 0 || q.Period != 0) {
-			first, _ := q.StepAt(max(0, answer.From))
-			_, last := q.StepAt(max(0, answer.To-1))
-			f.cutsSteps = first < answer.From || last > answer.To
-		}
+		f.cutsSteps = err == nil && perHour && q.CutBy(answer.From, answer.To)
 		return answer, err
 	}
 }
