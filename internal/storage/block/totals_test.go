@@ -51,3 +51,30 @@ func TestAFullBlockKeepsTheTotalsOfAllFields(t *testing.T) {
 		t.Errorf("%d cells were written, and %d counted", cells, builder.cells())
 	}
 }
+
+// Replicas must make the same annex whether or not their release expects its rows.
+func TestExpectingRowsChangesNoByte(t *testing.T) {
+	const cells = 2
+	for _, rows := range []int64{100, cells * rowsPerCell, cells*rowsPerCell + 1} {
+		var plain, expected bytes.Buffer
+		for _, out := range []*bytes.Buffer{&plain, &expected} {
+			w := NewWriter[point.Series](out, 1)
+			if out == &expected {
+				w.ExpectAtMost(rows)
+			}
+			for row := range rows {
+				// Close returns the first error.
+				_ = w.Add(&point.Series{Meter: fmt.Appendf(nil, "m%05d", row), Times: []int64{row%cells*TotalsGrain + 9}, Values: [][]point.Value{{point.Zero}}})
+			}
+			if gathers := w.totals != nil; gathers != (out == &plain || rows > cells*rowsPerCell) {
+				t.Errorf("after %d rows, gathering totals is %t", rows, gathers)
+			}
+			if _, err := w.Close(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if !bytes.Equal(plain.Bytes(), expected.Bytes()) {
+			t.Errorf("files of %d rows differ", rows)
+		}
+	}
+}

@@ -30,11 +30,12 @@ type Writer[T Raw] struct {
 	totals *totalsBuilder // nil if the file will keep none
 	// compacting is set if a Compaction gathers the totals.
 	compacting bool
+	mostRows   int64 // see ExpectAtMost
 }
 
 // NewWriter starts a file whose pieces have the given number of fields. It writes a page at a time.
 func NewWriter[T Raw](out io.Writer, fields int) *Writer[T] {
-	w := &Writer[T]{pageSink: pageSink{out: out}, shape: shapeOf[T]().(rawShape[T]), info: Info{Fields: fields}}
+	w := &Writer[T]{pageSink: pageSink{out: out}, shape: shapeOf[T]().(rawShape[T]), info: Info{Fields: fields}, mostRows: math.MaxInt64}
 	w.chunks, w.codec.fields = newTreeBuilder(&w.pageSink, dataPageBytes, 0), fields
 	w.totals, w.guides = newTotalsBuilder(), newGuidesBuilder(&w.pageSink, &w.codec.decoder)
 	return w
@@ -44,6 +45,10 @@ func NewWriter[T Raw](out io.Writer, fields int) *Writer[T] {
 func (w *Writer[T]) WithoutGuides() {
 	w.guides.roster, w.guides.lasts, w.guides.chosen = nil, nil, true
 }
+
+// ExpectAtMost says that the file will have no more than so many rows. That changes none of its bytes, but lets the Writer stop
+// gathering totals as soon as they have too many cells to be kept.
+func (w *Writer[T]) ExpectAtMost(rows int64) { w.mostRows = rows }
 
 // Add appends a piece, which it does not keep. Rows must rise strictly by meter, then time.
 func (w *Writer[T]) Add(piece *T) error {
@@ -177,7 +182,7 @@ func (w *Writer[T]) encode(rows *T) {
 
 // keepsTotals gives the totals up if they have grown too large.
 func (w *Writer[T]) keepsTotals() bool {
-	if w.totals != nil && w.totals.tooLarge() {
+	if w.totals != nil && (w.totals.tooLarge() || int64(w.totals.cells())*rowsPerCell >= w.mostRows) {
 		w.totals = nil
 	}
 	return w.totals != nil

@@ -98,73 +98,52 @@ func (g Closed) after(postings []*File) (*catalog.Catalog, []*File) {
 
 // comparison is the state of Compare.
 type comparison struct {
-	points *batch.Points
+	points *batch.Points // a copy of those to judge, in order of meter, time and place
+	places []int32       // of those in their batch
 	fields int
 	job    *sched.Job
-	places []int32 // of the points to judge, in order of meter, time and place
 
 	// The distinct points are numbered in that order. Those of meter m are from starts[m] up to starts[m+1].
 	meters []string
 	hashes []uint64 // of the meters
 	starts []int
 	times  []int64
-	firsts []int         // where the places of each meter begin, and where those of the last end
+	firsts []int         // where the points of each meter begin, and where those of the last end
 	stored []point.Value // what the group has of each, a row after a row
 	under  []uint32      // the partition of each
 }
 
-func newComparison(points *batch.Points, places []int32, fields int, job *sched.Job) *comparison {
-	sortPlaces(points, places)
+func newComparison(all *batch.Points, places []int32, fields int, job *sched.Job) *comparison {
+	sortPlaces(all, places)
 	job.Yield()
+	points := pickPoints(all, places)
 	c := &comparison{points: points, fields: fields, job: job, places: places}
 	most := len(places) + 1
 	c.meters, c.hashes, c.starts, c.firsts = make([]string, 0, most), make([]uint64, 0, most), make([]int, 0, most), make([]int, 0, most)
 	c.times, c.under = make([]int64, 0, most), make([]uint32, 0, most)
-	ids := string(points.IDs)
-	for at, i := range places {
-		end, time := int(points.IDEnds[i]), points.Times[i]
-		meter := ids[end-len(points.Meter(int(i))) : end]
-		if n := len(c.meters); n == 0 || c.meters[n-1] != meter {
-			c.meters, c.starts, c.firsts = append(c.meters, meter), append(c.starts, len(c.times)), append(c.firsts, at)
-			c.hashes = append(c.hashes, xxhash.Sum64String(meter))
+	// The vacancies read the meters in order of arrival, so their ids stay in that order.
+	ids, idEnds := string(all.IDs), pick(all.IDEnds, places)
+	for at, time := range points.Times {
+		if id := points.Meter(at); at == 0 || !bytes.Equal(id, points.Meter(at-1)) {
+			end := int(idEnds[at])
+			c.meters, c.starts, c.firsts = append(c.meters, ids[end-len(id):end]), append(c.starts, len(c.times)), append(c.firsts, at)
+			c.hashes = append(c.hashes, xxhash.Sum64(id))
 		} else if c.times[len(c.times)-1] == time {
 			continue
 		}
-		c.times, c.under = append(c.times, time), append(c.under, points.Partitions[i])
+		c.times, c.under = append(c.times, time), append(c.under, points.Partitions[at])
 	}
 	c.starts, c.stored = append(c.starts, len(c.times)), slices.Repeat([]point.Value{point.Missing}, len(c.times)*fields)
 	c.firsts = append(c.firsts, len(places))
 	return c
 }
 
-// sortPlaces orders the places of some points by meter, time and place.
-func sortPlaces(points *batch.Points, places []int32) {
-	// Scattered ids mostly differ in their first bytes, which then need not be fetched for each comparison.
-	type key struct {
-		lead  uint64
-		place int32
-	}
-	keys := make([]key, len(places))
-	for at, i := range places {
-		keys[at] = key{point.LeadKey(points.Meter(int(i))), i}
-	}
-	slices.SortFunc(keys, func(a, b key) int {
-		if a.lead != b.lead {
-			return cmp.Compare(a.lead, b.lead)
-		}
-		if order := bytes.Compare(points.Meter(int(a.place)), points.Meter(int(b.place))); order != 0 {
-			return order
-		}
-		return cmp.Or(cmp.Compare(points.Times[a.place], points.Times[b.place]), cmp.Compare(a.place, b.place))
-	})
-	for at, k := range keys {
-		places[at] = k.place
-	}
-}
-
 // byArrival returns the numbers of the meters in the order in which the batch has their earliest points.
 func (c *comparison) byArrival() []int32 {
-	order := slices.Repeat([]int32{-1}, c.points.Len())
+	if len(c.places) == 0 {
+		return nil
+	}
+	order := slices.Repeat([]int32{-1}, int(slices.Max(c.places))+1)
 	for m := range c.meters {
 		order[c.places[c.firsts[m]]] = int32(m)
 	}
@@ -178,19 +157,25 @@ func (c *comparison) timesOf(m int) []int64 { return c.times[c.starts[m]:c.start
 // decide sets the outcomes, and returns a posting of the rows that they change, or nil. It also describes the posting's body.
 func (c *comparison) decide(b *Batch, edited []editState) (*entry.Posting, block.Info, error) {
 	var body bytes.Buffer
-	w, places := newRowWriter(&body, c.fields), c.places
+	w := newRowWriter(&body, c.fields, int64(len(c.times)))
 	w.file.WithoutGuides() // A posting is small, and is soon merged.
-	for m, meter := range c.meters {
+	origins := make([]Origin, len(c.places))
+	for at, i := range c.places {
+		origins[at] = b.origin(int(i))
+	}
+	for m := range c.meters {
+		at := c.firsts[m]
+		id := c.points.Meter(at)
 		for n := c.starts[m]; n < c.starts[m+1]; n++ {
-			row, id := c.row(n), c.points.Meter(int(places[0]))
+			row := c.row(n)
 			prior, state := fieldsOf(row), editState{}
 			if edited != nil {
 				state = edited[n].begin(row)
 			}
 			changed := false
-			for ; len(places) > 0 && c.points.Times[places[0]] == c.times[n] && string(c.points.Meter(int(places[0]))) == meter; places = places[1:] {
-				outcome := state.take(row, c.points.ValuesOf(int(places[0])), b.origin(int(places[0])))
-				b.Outcomes[places[0]], changed = outcome, changed || outcome == point.Stored
+			for ; at < c.firsts[m+1] && c.points.Times[at] == c.times[n]; at++ {
+				outcome := state.take(row, c.points.ValuesOf(at), origins[at])
+				b.Outcomes[c.places[at]], changed = outcome, changed || outcome == point.Stored
 			}
 			if changed {
 				w.addPoint(id, c.under[n], c.times[n], row, fieldsOf(row), prior, state.version)

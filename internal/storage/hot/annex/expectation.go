@@ -64,19 +64,20 @@ func (e *expectation) learn(rows *point.Series, after, step int64) {
 
 // takeExpected reports whether all the points of meter m are in an expectation, which may be nil. If so it notes them as stored.
 func (c *comparison) takeExpected(m int, e *expectation) bool {
-	places := c.places[c.firsts[m]:c.firsts[m+1]]
-	if e == nil || slices.ContainsFunc(places, func(i int32) bool {
-		values := c.points.ValuesOf(int(i))
-		return !slices.Contains(e[:], digestOf(c.points.Times[i], len(values), func(field int) point.Value { return values[field] }))
-	}) {
+	if e == nil {
 		return false
 	}
-	n := c.starts[m]
-	for _, i := range places {
-		if c.points.Times[i] != c.times[n] {
+	for at := c.firsts[m]; at < c.firsts[m+1]; at++ {
+		values := c.points.ValuesOf(at)
+		if !slices.Contains(e[:], digestOf(c.points.Times[at], len(values), func(field int) point.Value { return values[field] })) {
+			return false
+		}
+	}
+	for at, n := c.firsts[m], c.starts[m]; at < c.firsts[m+1]; at++ {
+		if c.points.Times[at] != c.times[n] {
 			n++
 		}
-		copy(c.row(n), c.points.ValuesOf(int(i)))
+		copy(c.row(n), c.points.ValuesOf(at))
 	}
 	return true
 }

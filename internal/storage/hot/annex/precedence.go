@@ -57,7 +57,7 @@ type editState struct {
 func (c *comparison) lookUpEdits(edits *catalog.Edited, files []*File) (all []editState, err error) {
 	var stored []int // the meters with a point that a replace may have stored
 	for m := 0; m < len(c.meters) && edits.EditedUntil > 0; m++ {
-		id := c.points.Meter(int(c.places[c.firsts[m]]))
+		id := c.points.Meter(c.firsts[m])
 		erasures, claim := edits.Erasures.Of(id), edits.Claims.Of(id)
 		if len(erasures) == 0 && !claim.Replaces {
 			continue

@@ -21,9 +21,11 @@ type rowWriter struct {
 	points, amends int64
 }
 
-func newRowWriter(out io.Writer, fields int) *rowWriter {
+// newRowWriter starts an annex that will have at most mostRows.
+func newRowWriter(out io.Writer, fields int, mostRows int64) *rowWriter {
 	file := block.NewWriter[block.Columns](out, fields+hiddenBeside(fields))
 	file.SetOverlap(overlapOf(fields), fields)
+	file.ExpectAtMost(mostRows)
 	return &rowWriter{file: file, fields: fields}
 }
 
@@ -129,11 +131,12 @@ func (w *rowWriter) close() (block.Info, error) {
 func writeMerged(out io.Writer, inputs []*File, pause func() error) (catalog.Annex, error) {
 	merged, fields := catalog.Merged(annexesOf(inputs)), 0
 	var cursors []point.Cursor[block.Columns]
+	var mostRows int64
 	for _, f := range inputs {
-		fields = max(fields, f.Fields())
+		fields, mostRows = max(fields, f.Fields()), mostRows+f.whole.Info().Rows
 		cursors = append(cursors, &reposted{Cursor: block.AsColumns(f.whole).Scan(everything), file: f, origin: merged.PostedFrom})
 	}
-	w, rows := newRowWriter(out, fields), 0
+	w, rows := newRowWriter(out, fields, mostRows), 0
 	err := block.Each(block.Merge(cursors...), func(in *block.Columns) error {
 		w.add(in)
 		if rows += len(in.Times); rows < pauseRows {

@@ -1,0 +1,92 @@
+package annex
+
+import (
+	"bytes"
+
+	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+// sortPlaces orders the places of some points by meter and time. Those of the same point keep their order.
+func sortPlaces(points *batch.Points, places []int32) {
+	keys := make([]sortKey, len(places))
+	for at, i := range places {
+		keys[at] = sortKey{point.LeadKey(points.Meter(int(i))), i}
+	}
+	s := sorter{points, make([]sortKey, len(keys)/2)}
+	s.sort(keys)
+	for at, k := range keys {
+		places[at] = k.place
+	}
+}
+
+// A sortKey stands for a point. Scattered ids mostly differ in their lead, and then need not be fetched for a comparison.
+type sortKey struct {
+	lead  uint64
+	place int32
+}
+
+// A sorter is a merge sort that leaves alone what is in order already. A batch is a few requests, each of which is often sorted or
+// nearly so, and slices.SortFunc gains nothing from that. See journal/backlog-at-full-size.md.
+type sorter struct {
+	points *batch.Points
+	spare  []sortKey
+}
+
+func (s *sorter) less(a, b sortKey) bool {
+	if a.lead != b.lead {
+		return a.lead < b.lead
+	}
+	return s.precedes(a, b)
+}
+
+// precedes is less for keys of any lead.
+func (s *sorter) precedes(a, b sortKey) bool {
+	order := bytes.Compare(s.points.Meter(int(a.place)), s.points.Meter(int(b.place)))
+	return order < 0 || order == 0 && s.points.Times[a.place] < s.points.Times[b.place]
+}
+
+func (s *sorter) sort(keys []sortKey) {
+	if len(keys) < 2 {
+		return
+	}
+	right := len(keys) / 2
+	s.sort(keys[:right])
+	s.sort(keys[right:])
+	to := right
+	for to > 0 && s.less(keys[right], keys[to-1]) {
+		to--
+	}
+	for left := s.spare[:copy(s.spare, keys[to:right])]; len(left) > 0; to++ {
+		if right < len(keys) && s.less(keys[right], left[0]) {
+			keys[to], right = keys[right], right+1
+		} else {
+			keys[to], left = left[0], left[1:]
+		}
+	}
+}
+
+// pickPoints copies the points at some places, in that order. The cache misses of these short loops overlap, so they cost less than
+// one miss after another in the long loops that follow.
+func pickPoints(all *batch.Points, places []int32) *batch.Points {
+	picked := &batch.Points{
+		Fields: all.Fields, Partitions: pick(all.Partitions, places), Times: pick(all.Times, places),
+		Values: make([]point.Value, 0, len(places)*all.Fields), IDs: make([]byte, 0, len(all.IDs)), IDEnds: make([]uint32, len(places)),
+	}
+	for _, i := range places {
+		picked.Values = append(picked.Values, all.ValuesOf(int(i))...)
+	}
+	for at, i := range places {
+		picked.IDs = append(picked.IDs, all.Meter(int(i))...)
+		picked.IDEnds[at] = uint32(len(picked.IDs))
+	}
+	return picked
+}
+
+func pick[T any](all []T, places []int32) []T {
+	picked := make([]T, len(places))
+	for at, i := range places {
+		picked[at] = all[i]
+	}
+	return picked
+}
