@@ -12,9 +12,11 @@ import (
 	"math"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -23,6 +25,7 @@ import (
 	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/command/bench/fleet"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // longFeeder is the feeder that has --listed scattered meters. The other meters are scattered over --feeders others.
@@ -82,8 +85,13 @@ func askByFeeder(ctx context.Context, o options, s *served, f *forgery) error {
 		return err
 	}
 	questions := slices.DeleteFunc(f.feederQuestions(), func(q *feederQuestion) bool { return !o.only.MatchString(q.name) })
+	meters := map[string][]int{}
+	for meter := range f.Meters {
+		feeder := o.feederOf(f, meter)
+		meters[feeder] = append(meters[feeder], meter)
+	}
 	for _, q := range questions {
-		q.workOut(o, f)
+		q.workOut(f, meters)
 	}
 	if err := s.askEach(ctx, o, questions); err != nil || !o.besideWrites {
 		return err
@@ -180,22 +188,39 @@ func (f *forgery) feederQuestions() []*feederQuestion {
 
 func (q *feederQuestion) since() time.Time { return q.To.Add(-time.Duration(bucketWidth)) }
 
-func (q *feederQuestion) workOut(o options, f *forgery) {
-	from, to, step := q.From.UnixNano(), q.To.UnixNano(), int64(q.Step)
-	q.want = map[feederCell]float64{}
-	for meter := range f.Meters {
-		switch feeder := o.feederOf(f, meter); {
-		case q.Labels != nil && feeder != longFeeder:
-		case step == 0:
-			q.want[feederCell{feeder: feeder}] += float64(min(1, f.Sealed-f.endOf(meter)))
-		default:
-			for t := point.AlignDown(from, step); t < to; t += step {
-				if energy := f.energy(meter, max(t, from), min(t+step, to)); energy != 0 {
-					q.want[feederCell{feeder, t}] += energy / q.Step.Hours()
-				}
-			}
-		}
+// workOut sets want from the meters of each feeder.
+func (q *feederQuestion) workOut(f *forgery, meters map[string][]int) {
+	feeders := slices.Collect(maps.Keys(meters))
+	if q.Labels != nil {
+		feeders = q.Labels["feeder"]
 	}
+	var mu sync.Mutex
+	q.want = map[feederCell]float64{}
+	_ = sched.Parallel(sched.Real{}, len(feeders), runtime.NumCPU(), func(i int) error { // It cannot fail.
+		cells := q.cellsOf(f, feeders[i], meters[feeders[i]])
+		mu.Lock()
+		defer mu.Unlock()
+		maps.Copy(q.want, cells)
+		return nil
+	})
+}
+
+func (q *feederQuestion) cellsOf(f *forgery, feeder string, meters []int) map[feederCell]float64 {
+	from, to, step, cells := q.From.UnixNano(), q.To.UnixNano(), int64(q.Step), map[feederCell]float64{}
+	if step == 0 {
+		for _, meter := range meters {
+			cells[feederCell{feeder: feeder}] += float64(min(1, f.Sealed-f.endOf(meter)))
+		}
+		return cells
+	}
+	for t := point.AlignDown(from, step); t < to; t += step {
+		var energy float64
+		for _, meter := range meters {
+			energy += f.energy(meter, max(t, from), min(t+step, to))
+		}
+		cells[feederCell{feeder, t}] = energy / q.Step.Hours()
+	}
+	return cells
 }
 
 func (q *feederQuestion) ask(ctx context.Context, s *served, o options, through string) error {
