@@ -13,7 +13,7 @@ At least 7,500 seeds on `157ca64c` gave four failures. All four were answered by
 | `4c6f8cec`: the promises say that a new group has no witnesses at first | The same | This narrows a promise of service, and none on data. "In its first second" was not the rule, though: a group has none until it has committed their list, however long that takes. |
 | `18c02bad` undoes those two: a group gets no points before it has its witnesses | The same | Better than my judgement, which had let the narrower promise stand. The promise and the trial are as strict as before, and a directed test is added |
 | `6dac764a`: a trial fails once its nodes have sent 1 GB | | Only stricter |
-| `4eed9dc3`: the trial backs up again when a backup says that it lacks the labels | 10000200142, 10250200029 | As strict: each lack must be declared in the backup, and the next backup must lack nothing. But only the manifest said so. With the labels' object removed, `wattshed backup` named the loss as points "from 1970-01-01 to 1677-09-21" |
+| `4eed9dc3`: the trial backs up again when a backup says that it lacks the labels | 10000200142, 10250200029 | As strict: each lack must be declared in the backup, and the next backup must lack nothing. But only the manifest said so. With the labels' object removed, `wattshed backup` named the loss as points "from 1970-01-01 to 1677-09-21". `6c8bbc6b` mended that |
 | `9f3e1f5d`: the race detector gets a plain run's seeds | | **Narrower** than in `d5497f8`, which gave it every seed. No test is left out and no limit differs, and all seeds still run without the detector |
 
 ## The record of clients
@@ -56,3 +56,17 @@ The record shows that the router had stopped putting off lines an hour ahead jus
 So each health was true. The checker had joined the two, since they were under 2 s apart.
 
 It now excuses an `ok` only if the router has, since the last write that it put off, refused as `future` a line that was no further ahead. The same record then passes. I wrote that change myself.
+
+## The scripts of old bugs
+
+All 177 ran: 173 on `bcc16049`, and the four for relays on `9695d592`. 162 held as they are, and one shows Telegraf's own panic, as before. The other 14 could not reach their check, or expected what was changed on purpose. Each holds once it is restaged.
+
+| Scripts | They expected | Restaged |
+|---|---|---|
+| 5 | A restore from the cold store to declare no loss | Four accept the loss first, and one requires it. The counts must still be exact |
+| 4 | One old disk to fork a group | Two disks are put back. One then lets the restore write its loan, and one gives the `--as-of` that `restore` names. In one run, writes did not resume within a minute of that rollback, and I did not see why |
+| 1 | A group to answer without the only store that has its last write | No short answer may be complete, and all points must be read once the store is back |
+| 1 | A point of an hour ago to be `too_old` | It is eight days old |
+| 1 | A leader that is cut off from its peers to commit nothing | Its detours are cut too |
+| 1 | A CSV answer to begin while it is read, through nginx with HTTP/1.0 | The router is stopped after 4 s, and `curl` must fail |
+| 1 | Six groups to lose their majority | New stores joined just as two died, and control founded three more groups on those. The new ones now start 10 s later |
