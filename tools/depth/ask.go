@@ -79,6 +79,7 @@ func serveForged(ctx context.Context, _ options, s *served, f *forgery) error {
 // ask puts the fleet's questions to a forged cluster through each interface, times them, and checks every row.
 func ask(ctx context.Context, o options, s *served, f *forgery) (wrong error) {
 	fmt.Println(costHead)
+	right := rightAnswers{}
 	for name := range strings.SplitSeq(o.through, ",") {
 		if interfaces[name] == nil {
 			return fmt.Errorf("--through knows no interface %q", name)
@@ -87,7 +88,7 @@ func ask(ctx context.Context, o options, s *served, f *forgery) (wrong error) {
 			if !o.only.MatchString(q.name) || !q.suits(name) {
 				continue
 			}
-			result, err := s.askOne(ctx, o, name, q)
+			result, err := s.askOne(ctx, o, name, q, right.of(name, q))
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
@@ -131,19 +132,31 @@ func (s *served) timed(ctx context.Context, o options, put func(spool *os.File) 
 		(after.readBytes-before.readBytes)/1e6, after.storeSeconds-before.storeSeconds, after.routerSeconds-before.routerSeconds), read()
 }
 
-func (s *served) askOne(ctx context.Context, o options, through string, q fleetQuestion) (string, error) {
-	got := digest{ranked: q.path == "top", unordered: through == "export"}
-	want := got
-	cost, err := s.timed(ctx, o, func(spool *os.File) (func() error, error) {
-		return interfaces[through](ctx, asking{s, o.binary, q, spool, &got})
-	})
-	if err != nil {
-		return "", err
+// rightAnswers remembers the digests that answers must have, since working one out can take far longer than the answer.
+type rightAnswers map[string]digest
+
+func (known rightAnswers) of(through string, q fleetQuestion) digest {
+	want := digest{ranked: q.path == "top", unordered: through == "export"}
+	key := fmt.Sprint(want, through == "promql", q.path, q.parameters.Encode())
+	if found, ok := known[key]; ok {
+		return found
 	}
 	if through == "promql" {
 		q.rows(func(r row) { want.addSample(r.meter, r.time+q.step, r.sum[load]) })
 	} else {
 		q.rows(want.add)
+	}
+	known[key] = want
+	return want
+}
+
+func (s *served) askOne(ctx context.Context, o options, through string, q fleetQuestion, want digest) (string, error) {
+	got := digest{ranked: want.ranked, unordered: want.unordered}
+	cost, err := s.timed(ctx, o, func(spool *os.File) (func() error, error) {
+		return interfaces[through](ctx, asking{s, o.binary, q, spool, &got})
+	})
+	if err != nil {
+		return "", err
 	}
 	if got != want {
 		return "", fmt.Errorf("%w: its %d rows are not the %d that were stored", errWrong, got.rows, want.rows)

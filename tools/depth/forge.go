@@ -54,17 +54,24 @@ func forge(ctx context.Context, o options) error {
 	if err := f.writeBackup(server.URL+"/forged", now); err != nil {
 		return err
 	}
+	began := time.Now()
 	s, err := start(ctx, local.Config{Binary: o.binary, Dir: o.dir, Stores: f.Stores, Routers: f.Routers, RestoreFrom: server.URL + "/forged"})
 	if err != nil {
 		return err
 	}
 	defer s.cluster.Close()
-	return errors.Join(s.awaitRestore(ctx), f.save(o.dir))
+	if err := errors.Join(s.awaitRestore(ctx), f.save(o.dir)); err != nil {
+		return err
+	}
+	fmt.Printf("The restore took %.0f s.\n", (time.Since(began) - steady).Seconds())
+	return nil
 }
+
+// steady is how long a restored cluster must have been healthy.
+const steady = 5 * time.Second
 
 // awaitRestore returns once the cluster has been healthy for some seconds, and so no longer needs the backup.
 func (s *served) awaitRestore(ctx context.Context) error {
-	const steady = 5 * time.Second
 	troubled := time.Now()
 	return await("the restore", func() (bool, error) {
 		status, err := s.api.Status(ctx)

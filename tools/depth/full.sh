@@ -1,40 +1,44 @@
 #!/bin/bash
-# Takes the figures of "A full cluster" in docs/benchmarks.md. It needs ./wattshed, ./depth, 32 CPUs and 50 GB under DIR.
+# Takes the figures of "A full cluster" in docs/benchmarks.md. It needs ./wattshed, ./depth, 32 CPUs and 70 GB under DIR.
 #
-# Usage: tools/depth/full.sh DIR STEP...
-# The steps are forge-days, and then days; and forge-year, and then lists, sums, upkeep or flood.
+# Usage: tools/depth/full.sh DIR forge CLUSTER...
+#        tools/depth/full.sh DIR ask|upkeep|flood CLUSTER [flags of depth]
+#
+# A cluster is year, day or wide. With -tenth after its name it has a tenth of the meters, and with -500 it has 500 groups in place of 15.
+# A flood's writes stay in its cluster, so run that last.
 set -euo pipefail
-dir=$1
+dir=$1 command=$2
 
-forge() { ./depth forge --dir "$dir/$1" "${@:2}"; }
-
-# on runs a command of depth against a cluster. The servers have a range of CPUs, and the client those up to a third.
-on() {
-  local name=$1 first=$2 last=$3 end=$4
-  taskset -c "$((last + 1))-$end" ./depth "$5" --dir "$dir/$name" --first-cpu "$first" --last-cpu "$last" "${@:6}" | sed "s/^/$name /"
+forge() {
+  local meters shape partitions=60 groups=15
+  case $1 in
+    year*) meters=20000 shape=(--routers 4 --hot-days 0.1) ;;
+    day*) meters=200000 partitions=30 shape=(--cold-days 3 --hot-days 1.05) ;;
+    wide*) meters=4000000 partitions=200 shape=(--cold-days 0 --hot-days 0.022) ;;
+    *) echo "there is no cluster $1" >&2 && exit 2 ;;
+  esac
+  if [[ $1 == *-tenth* ]]; then meters=$((meters / 10)); fi
+  if [[ $1 == *-500* ]]; then groups=500; fi
+  ./depth forge --dir "$dir/$1" --stores 15 --meters "$meters" --groups "$groups" --partitions "$partitions" "${shape[@]}"
 }
 
-year() { on year 0 25 31 "$@" --quiet 1.5; }
+if [[ $command == forge ]]; then
+  jobs=()
+  for name in "${@:3}"; do
+    forge "$name" &
+    jobs+=($!)
+  done
+  for job in "${jobs[@]}"; do wait "$job"; done
+  exit
+fi
 
-for step in "${@:2}"; do
-  case $step in
-    forge-days)
-      forge small --meters 6000 --cold-days 3 --hot-days 1.05 &
-      forge large --meters 60000 --cold-days 3 --hot-days 1.05 &
-      forge wide --meters 4000000 --cold-days 0 --hot-days 0.022 --partitions 200
-      ;;
-    days)
-      on small 0 4 5 ask --through export --only '^quarter' &
-      on wide 6 10 11 ask --through http --only '^latest$|^silent|^meters' &
-      on large 12 17 19 ask --through export --only '^quarter'
-      on large 12 17 19 ask --through http --only '^top|^band'
-      ;;
-    forge-year) forge year --meters 20000 --stores 15 --routers 4 --hot-days 0.1 ;;
-    lists) year ask --through http --only 'Berlin|Kolkata' ;;
-    sums) year ask --through http --only 'sum by (hour|day in)' ;;
-    upkeep) year upkeep --for 15s ;;
-    flood) year flood --warmup 18s --for 15s --writes '--meters 40000000 --batch 5000 --audit-share 0.00001' ;;
-    *) echo "there is no step $step" >&2 && exit 2 ;;
-  esac
-  for job in $(jobs -p); do wait "$job"; done
-done
+case $command-$3 in
+  ask-year*) flags=(--only "'s sum by .*a year|^scattered meters by day(,| in Berlin)") ;;
+  ask-day*) flags=(--only '^top|^band|^quarter' --through export,http) ;;
+  ask-wide*) flags=(--only '^latest$|^silent|^meters') ;;
+  upkeep-*) flags=(--for 15s) ;;
+  flood-*) flags=(--warmup 18s --for 30s --writes '--meters 40000000 --batch 5000 --audit-share 0.00001') ;;
+  *) echo "there is no command $command for $3" >&2 && exit 2 ;;
+esac
+# Each store and router has one CPU, the cold store the rest of the first 26, and the clients the others.
+exec taskset -c 26-31 ./depth "$command" --dir "$dir/$3" --first-cpu 0 --last-cpu 25 --quiet 1.5 "${flags[@]}" "${@:4}"

@@ -8,7 +8,7 @@
 // Build sends every point through a real cluster, which limits it to a few thousand meters. For more, forge writes the files
 // directly. Ask then times and checks the fleet's questions, and serve runs the cluster for other clients. Flood times small
 // questions beside bulk readers and the benchmark's writes, which stay in the cluster. Feeders imports labels, and asks by them.
-// Upkeep times what the cluster does by itself, and a deep check.
+// Upkeep times what the cluster does by itself, a deep check and a backup.
 //
 //	go run ./tools/depth forge --dir /var/tmp/forged --meters 20000 --groups 15 --cold-days 40
 //	go run ./tools/depth ask --dir /var/tmp/forged

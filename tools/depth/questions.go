@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/url"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	_ "time/tzdata" // A host may have no zone database of its own.
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // The fields' places, and how many meters top returns.
@@ -104,16 +106,22 @@ func daysOf(zoneName string) stepping {
 
 // totals yields a row for each step in which the meters have a point.
 func (f *forgery) totals(id string, meters []int, from, to int64, steps stepping, yield func(row)) {
+	const metersPerCore = 2000
+	var rows []row
+	bounds := []int64{from}
 	for t := from; t < to; {
 		start, end := steps.span(t)
-		r := row{meter: id, time: start}
-		for _, meter := range meters {
-			r.join(new(f.total(meter, t, min(end, to))))
-		}
-		if t = end; r.count > 0 {
-			yield(r)
-		}
+		rows, bounds, t = append(rows, row{meter: id, time: start}), append(bounds, min(end, to)), end
 	}
+	_ = sched.Parallel(sched.Real{}, len(rows), min(1+len(meters)/metersPerCore, runtime.NumCPU()), func(i int) error {
+		var sum figures
+		for _, meter := range meters {
+			sum.join(new(f.total(meter, bounds[i], bounds[i+1])))
+		}
+		rows[i].figures = sum
+		return nil
+	})
+	listed(slices.DeleteFunc(rows, func(r row) bool { return r.count == 0 }))(yield)
 }
 
 func (f *forgery) sum(name string, c choice, from, to int64, steps stepping) fleetQuestion {
