@@ -1,6 +1,6 @@
 # An honest new meter was refused for good
 
-**Found by** the review of the documents against the brief, a model.
+**Found by** the review of the documents against the requirements, a model.
 
 ## How it showed
 

@@ -14,7 +14,7 @@
 
 ## Two stores that fall silent together
 
-The same tester found that neither is then known to be down. A read gave each a whole attempt, and took 5.4 s with a majority alive. `docs/promises.md` sets no time for a read, but the brief wants a point within 5 s.
+The same tester found that neither is then known to be down. A read gave each a whole attempt, and took 5.4 s with a majority alive. `docs/promises.md` sets no time for a read, but the requirements want a point within 5 s.
 
 With five replicas or more, once one member has been silent, any other must answer a ping within 0.5 s before it gets a read's attempt (`member/patience.go`). The same read takes 3.2 s.
 `TestAReadWaitsLongForOnlyOneOfSeveralSilentStores` in the simulator fails without it. It costs such a read one more round trip for each member that it asks.

@@ -1,6 +1,6 @@
 # `check-cold` passed a restored cluster whose borrowed segment was damaged
 
-**Found by** this round's tester of the operator's tools, a model. Status said `cold_damaged` and sent the operator to `check-cold --deep`, which exited 0.
+**Found by** a tester of the operator's tools, a model. Status said `cold_damaged` and sent the operator to `check-cold --deep`, which exited 0.
 
 **Cause.** The check skipped every segment that was still in the source's bucket.
 

@@ -1,11 +1,11 @@
 # Where the documents disagreed
 
-**Found by** the model that listed the promises of `0e7b62a`. It found 18 places where two pages, or a page and the brief, said different things. `docs/promises.md` is unchanged.
+**Found by** the model that listed the promises of `0e7b62a`. It found 18 places where two pages, or a page and the requirements, said different things. `docs/promises.md` is unchanged.
 These are the ones that needed no change to the product, or whose change has no entry of its own. They have no test.
 
 | Disagreement | How it stands |
 |---|---|
-| The brief wants a point read within 5 s. The promises allow no delay at all, yet let reads wait for a replay | A read that waits is never short, and a point that a read misses is a bug at any delay. The wait itself remains, as the promises' second table says: a replica cannot serve what it has not applied. Ending it would be speed work |
+| The requirements want a point read within 5 s. The promises allow no delay at all, yet let reads wait for a replay | A read that waits is never short, and a point that a read misses is a bug at any delay. The wait itself remains, as the promises' second table says: a replica cannot serve what it has not applied. Ending it would be speed work |
 | The architecture said that any surviving majority can serve at once | It now says: once it has applied what it had logged |
 | "Writes and reads go on" without control, but a group that lacks a store stops | The README now has the condition. It cannot be lifted: any one store may have given a fence, which is what lets a range leave a group that has lost its majority |
 | An answer "within 4 s", from a router that is paused for 30 | A stopped process cannot answer. The page on writing says so |

@@ -1,6 +1,6 @@
 # A listing swallowed its visitor's error
 
-**Found by** this round's tester of the operator's tools, a model. It was read in the code: a restore could call a manifest gone if its read, within a listing, ended in `SlowDown`.
+**Found by** a tester of the operator's tools, a model. It was read in the code: a restore could call a manifest gone if its read, within a listing, ended in `SlowDown`.
 
 **Cause.** The listing took the visitor's error for the service's, and went on after that object.
 

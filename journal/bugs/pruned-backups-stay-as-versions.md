@@ -1,6 +1,6 @@
 # Pruned backups stayed in a versioned bucket
 
-**Found by** this round's tester of the operator's tools, a model. Every block that `--keep` had deleted stayed as a hidden version.
+**Found by** a tester of the operator's tools, a model. Every block that `--keep` had deleted stayed as a hidden version.
 
 **Cause.** Pruning only deleted, where a sweep also purges.
 

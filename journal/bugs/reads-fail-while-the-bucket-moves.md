@@ -1,6 +1,6 @@
 # Reads failed while the cold store was moved as the manual says
 
-**Found by** this round's tester of the operator's tools, a model. Between `settings --cold-url` and the second copy, every read of what had gone cold during the first copy was a 503.
+**Found by** a tester of the operator's tools, a model. Between `settings --cold-url` and the second copy, every read of what had gone cold during the first copy was a 503.
 
 **Cause.** Stores turned to the new address at once, where those objects were not yet.
 

@@ -1,6 +1,6 @@
 # Retiring a lone replica with a damaged file stopped its group
 
-**Found by** the tester who checked the record of clients' requests in the last round. With `--replicas 1` and one flipped bit, writes and other reads went on until the store was retired. Then every request got 503.
+**Found by** the tester who checked the record of clients' requests. With `--replicas 1` and one flipped bit, writes and other reads went on until the store was retired. Then every request got 503.
 
 **Cause.** The replica took its empty successor for a peer to mend from, so it closed its state and never opened it again. It also went on answering probes.
 
