@@ -56,14 +56,38 @@ The goal of 15 s leaves 5.6 µs for each meter's 300 readings. These are the sto
 
 The scan of the blocks is now 60% of the time, when the hour lies in ten of them. Adding up is 20%, and the misses on 15 MB of cells are 10%.
 
+### Integers in place of Values
+
+Beside a store's share of the writes, the hour extrapolated to 52 s against a goal of 40. Blocks hold integers, and the scan made a Value of each only for the Integrator to take it apart.
+Other work made runs in turn differ by a third, so each build got a cluster of its own, and all were asked at once with their stores on one core. These are the stores' processor seconds. The answers were the same bytes.
+
+| Load by feeder | `95b5cd30` | Integers, one pass for each row (`d1a61b75`) | That, and a feeder's cells read at once (`d1b4f98c`) |
+|---|--:|--:|--:|
+| An hour of 200,000 meters in blocks of 5 minutes | 1.46, 2.21, 1.51, 1.45 | 1.32, 2.03, 1.41, 1.29 | 1.40, 2.02, 1.43, 1.31 |
+| A day of 12,000 meters in merged blocks | 0.98, 0.72, 0.77, 0.88 | 0.84, 0.59, 0.65, 0.76 | |
+
+So integers gain 7 to 11% and 14 to 18%, and aggregates by label gain 4 to 15%. I had expected a fifth, but with 20 readings to a chunk the time goes to finding and merging the chunks.
+**They cost about a tenth in the open window,** whose Values must be converted. That is its share of a profile. Three pairs of `tools/peers -sealed=false` gave 1.49, 1.86 and 1.29 s before, and 2.03, 2.14 and 1.29 after.
+An hour that ends now is a third open, and so gains nothing. Longer ranges gain, and those are the slow ones, so it was kept.
+
+Reading the cells at once halved their share of the profile, from 11%, and again saved no time. It was removed.
+What would change the order of the cost is not built: keeping each sealed block's cells for a version of the labels, so that a repeated question scans only the new blocks.
+
 ## Checks
 
 `tools/crosscheck` works out 23 answers in DuckDB's SQL. On 160,202 points made from three public data sets, none of 148,770 rows differed, hot or cold.
 Nor did any after an import into cold time, a correction of 14,191 rows and three deletes, with and without `--keep-raw`.
 Flows by hour were checked on 270,726 made-up readings, one a minute: none of 175,377 rows differed, hot or cold, and none did after two deletes.
 
+The last runs made twelve random fleets from the three data sets, with gaps, resets, false zeros, exports and jitter: hot, cold, across the tiers, and with `--keep-raw`. Of 1,520,461 rows from 1,962,913 points, none differed.
+
+Two fleets before those did differ, and the SQL was wrong. It took a row that repeats a meter's feeder for a change, and so left a long rise unplaced although one row contained it. Both agree since that was mended.
+
 ## Wrong guesses
 
+- Rises were taken for exact because they are small. But each reading became an amount before the subtraction, and amounts are floats above 4.6 billion. A register at 8,000,000,000.1 Wh that rose by 0.6 gave 0.5999994.
+  A test of the quick loops against the plain rule found it at its sixth seed. Readings are now subtracted first.
+- `wattshed query total --from 1h --step 15m` began with a load of 0.09 where 4 was drawn, because the range cut that step. The HTTP answer warned of it, and the command dropped the warning.
 - Shares of a register's rise were rounded to 10⁻⁹, and four of them added up to 3.999999996. The remainder is now kept.
 - Pages of 1 MiB each carried nearly every feeder's cells. Pages that grow until they hold them all took a million meters from 160 pages to 10, and the router from 1.55 to 0.34 s of processor.
 - A count of silent meters first named each meter that two groups had had. A labelled meter is now left to the group that has it last.

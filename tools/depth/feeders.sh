@@ -1,4 +1,4 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # Takes the figures of "Feeders" in docs/benchmarks.md. It needs ./wattshed, ./depth, 32 CPUs and 80 GB under DIR.
 #
 # Usage: tools/depth/feeders.sh DIR forge, and then as often as wanted: tools/depth/feeders.sh DIR hour|year [FLAG...]
