@@ -39,3 +39,20 @@ None of these changes a stored byte.
 |---|--:|--:|--:|
 | Regional ids | 597, 651, 742, 796 | 479, 548, 650, 720 | 491, 571, 584, 627 |
 | Scattered ids | 1,282, 1,358 | 1,054, 1,240 | 709 |
+
+## A resend is slow only in its last 15 minutes
+
+At full size, 20 minutes arrived in under a minute, and were then sent again. Three minutes later that had not finished, and my time limit ended the run before its audit. The longest live waits were 336 to 393 ms in each 20 s.
+The tasks for late points were idle for most of it, and Apply took 77% of a store's time. The last 15 minutes are in the open window, where each repeat is looked up in the window's files, in the one task that also applies the group's live points.
+
+With 4 million meters on five crowded CPUs, 17 million such repeats took 34 s and 42 to 45 CPU-seconds in two runs, against 10 s and 6 to 8 for their first sending. The live p99 rose from 92 and 128 ms to 198 and 220. Both audits were clean.
+
+I guessed that the long waits were those of the bench's own repeated batches, which queue as backfill. In that small run none of the 40 slowest was one.
+The router lets backfill add 50 ms to a call. A lower bound would also slow the recovery from every short outage, so I left it. The real cure is to recognise repeats at the leader and outside Apply, as for late points. That was not built.
+
+## The trickle and the feed
+
+Three runs of each at `9dcd58e0`, on five CPUs that other work shared.
+
+- A lone late point took 8.2 to 9.2 µs to post and 3.4 to 3.5 to merge, and wrote 71 B. There were at most 45 annexes. One meter's day took 110 to 121 µs to read, against 11 to 14 with none.
+- `wattshed bench --saturate` stored five minutes of 6 million meters. Twelve consumers then got its 120,403,093 readings in 27.7, 27.6 and 27.2 s. Each time the stores used 15 CPU-seconds, the router 33 and the consumers 46 to 49.
