@@ -75,3 +75,5 @@ Five stores, two routers and a cold store each had a machine, whose unsynced wri
 
 The question: at 198 nodes, is the wait in the elections, in routers finding the new leaders, or in clients leaving the routers that are cut off? Three stores meet the goal, and the suspects grow with the number of routers
 and with the cost of a packet. One machine cannot carry the load. So `next.plan` runs again, with each router's `/ready` polled and several cuts.
+
+That run, at `c833779`, met a storm at each of three returns. So the next question, for the same machines, is which messages fill the stores then.
