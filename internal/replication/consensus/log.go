@@ -22,6 +22,8 @@ const (
 	cacheBytes = 8 << 20
 	// diskReadBytes is the usual read of the log for a follower that lags.
 	diskReadBytes = 256 << 10
+	// Each byte of a new entry lets so many bytes of old ones go to a follower that lags: spareShare if the group commits without it.
+	spareShare, neededShare = 1.25, 2.0
 	// slotBytes is what an entry counts for beside its data.
 	slotBytes = 64
 	// An entry counts as lost once it has failed its checksum, or its reads have failed, for this long.
@@ -143,6 +145,7 @@ func (u *unreadable) note(pos wal.Position, err error, now time.Duration) time.D
 // storage reads a replica's entries back from the shared log, and keeps them from pinning it. It implements raft.Storage, whose
 // methods the library calls with the replica's lock held.
 type storage struct {
+	earned      int64 // the bytes of old entries that may still be sent, which is negative after a large entry
 	r           *Replica
 	failedReads unreadable
 
@@ -212,6 +215,9 @@ func (s *storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 	if fromDisk {
 		s.restUntil = 2*s.r.host.Runtime.Elapsed() - now
 	}
+	if fromDisk || old {
+		s.earned = max(s.earned-int64(max(size, maxSize)), -int64(size))
+	}
 	if old {
 		s.r.host.uplink.NoteLog(int(size), now)
 	} else if sending {
@@ -221,19 +227,26 @@ func (s *storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 }
 
 // allowance returns how many bytes of committed entries may now go to a follower. When the node has no capacity to
-// spare, each new entry still allows twice its own size, so the follower catches up however busy the leader is.
-func (s *storage) allowance(now time.Duration, fromDisk bool) (bytes uint64) {
-	r := s.r
+// spare, new entries still earn a little more than their own size, so the follower catches up however busy the leader is.
+func (s *storage) allowance(now time.Duration, fromDisk bool) uint64 {
+	r, needed := s.r, !s.doesWithoutLaggards()
 	if last := r.log.last(); last != r.log.readFor {
-		r.log.readFor, bytes = last, 2*(uint64(r.log.at(last).size)+slotBytes)
+		share := spareShare
+		if needed {
+			share = neededShare
+		}
+		r.log.readFor = last
+		s.earned = min(s.earned, diskReadBytes) + int64(share*float64(r.log.at(last).size+slotBytes))
 	}
-	if bytes >= diskReadBytes || s.doesWithoutLaggards() && !r.host.uplink.MaySendLog(now) {
-		return bytes
+	earned := uint64(max(s.earned, 0))
+	if earned >= diskReadBytes || !needed && !r.host.uplink.MaySendLog(now) || fromDisk && now < s.restUntil {
+		return earned
 	}
-	if !fromDisk || now >= s.restUntil && r.host.Scheduler.MaySend(diskReadBytes) {
+	if needed && !fromDisk || (needed || !r.host.Scheduler.Tight()) && r.host.Scheduler.MaySend(diskReadBytes) {
+		s.earned += diskReadBytes
 		return diskReadBytes
 	}
-	return bytes
+	return earned
 }
 
 // doesWithoutLaggards reports whether a data group has a working majority that has all its committed entries.

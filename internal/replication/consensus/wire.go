@@ -150,21 +150,22 @@ func readFrame(data []byte, noteMark func(cluster.Mark), take func(timeline.Grou
 type outbox struct {
 	mu     sync.Mutex
 	frames []frame
-	held   int // how many calls of Together are delaying the flush
+	held   bool // a call of Together is delaying the flush
 }
 
 // Together runs work, which must not block, and then sends what the replicas have made in one frame for each peer.
+// If calls overlap, the first to end sends everything. Waiting for the last could silence a busy node for good.
 func (h *Host) Together(work func()) {
-	h.outbox.hold(1)
+	h.outbox.hold(true)
 	work()
-	h.outbox.hold(-1)
+	h.outbox.hold(false)
 	h.flush()
 }
 
-func (o *outbox) hold(change int) {
+func (o *outbox) hold(held bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.held += change
+	o.held = held
 }
 
 func (r *Replica) send(m *pb.Message) {
@@ -193,7 +194,7 @@ func (r *Replica) send(m *pb.Message) {
 func (h *Host) flush() {
 	h.outbox.mu.Lock()
 	defer h.outbox.mu.Unlock()
-	if h.outbox.held > 0 {
+	if h.outbox.held {
 		return
 	}
 	for i := range h.outbox.frames {

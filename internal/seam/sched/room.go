@@ -37,6 +37,7 @@ type room struct {
 	cores   float64       // the rate at which Jobs may run
 	freeAt  time.Duration // when the slices so far are paid for
 	busy    float64       // the part of the cores that is neither idle nor taken by Jobs
+	tight   bool          // less than the reserve was idle in the last period, beside live writes
 
 	measuredAt, idle time.Duration
 	taken            time.Duration // since measuredAt
@@ -78,7 +79,7 @@ func (r *room) measure(now time.Duration) {
 	default:
 		r.cores = taken + (free-reserve)/2
 	}
-	r.cores = min(max(r.cores, leastRoom), all)
+	r.cores, r.tight = min(max(r.cores, leastRoom), all), free < reserve && now-r.wroteAt < quietAfter
 	r.busy += (max(0, 1-(free+taken)/all) - r.busy) * min(1, float64(period)/float64(busySpan))
 	r.measuredAt, r.idle, r.taken, r.writes = now, idle, 0, writes
 }

@@ -221,6 +221,17 @@ func (s *Scheduler) MaySend(bytes int) bool {
 	return true
 }
 
+// Tight reports whether live writes have lately had less idle time beside them than they need.
+func (s *Scheduler) Tight() bool {
+	if s == nil {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.room.measure(s.rt.Elapsed())
+	return s.room.tight
+}
+
 // Busy returns the part of the cores that has lately gone to other work than Jobs, such as live writes and the network.
 func (s *Scheduler) Busy() float64 {
 	if s == nil {
