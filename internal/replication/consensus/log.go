@@ -22,8 +22,8 @@ const (
 	cacheBytes = 8 << 20
 	// diskReadBytes is the usual read of the log for a follower that lags.
 	diskReadBytes = 256 << 10
-	// Each byte of a new entry lets so many bytes of old ones go to a follower that lags: spareShare if the group commits without it.
-	spareShare, neededShare = 1.25, 2.0
+	// quietGroupAfter is longer than the gaps between the entries of a group under load.
+	quietGroupAfter = 90 * time.Millisecond
 	// slotBytes is what an entry counts for beside its data.
 	slotBytes = 64
 	// An entry counts as lost once it has failed its checksum, or its reads have failed, for this long.
@@ -145,13 +145,14 @@ func (u *unreadable) note(pos wal.Position, err error, now time.Duration) time.D
 // storage reads a replica's entries back from the shared log, and keeps them from pinning it. It implements raft.Storage, whose
 // methods the library calls with the replica's lock held.
 type storage struct {
-	earned      int64 // the bytes of old entries that may still be sent, which is negative after a large entry
 	r           *Replica
 	failedReads unreadable
 
 	// The replica's lock guards these.
 	collecting bool          // the library is collecting committed entries, and needs no ordinary entry's data
 	restUntil  time.Duration // no entry is read from the disk for a follower before this
+	// sentOldAt is when committed entries last went to a follower.
+	sentOldAt time.Duration
 }
 
 // load returns a slot's data, or false if the caller should try again. An entry that stays unreadable is lost, and
@@ -215,10 +216,8 @@ func (s *storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 	if fromDisk {
 		s.restUntil = 2*s.r.host.Runtime.Elapsed() - now
 	}
-	if fromDisk || old {
-		s.earned = max(s.earned-int64(max(size, maxSize)), -int64(size))
-	}
 	if old {
+		s.sentOldAt = now
 		s.r.host.uplink.NoteLog(int(size), now)
 	} else if sending {
 		s.r.host.uplink.NoteLive(int(size))
@@ -227,26 +226,21 @@ func (s *storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 }
 
 // allowance returns how many bytes of committed entries may now go to a follower. When the node has no capacity to
-// spare, new entries still earn a little more than their own size, so the follower catches up however busy the leader is.
-func (s *storage) allowance(now time.Duration, fromDisk bool) uint64 {
-	r, needed := s.r, !s.doesWithoutLaggards()
+// spare, each new entry still allows twice its own size, so the follower catches up however busy the leader is.
+func (s *storage) allowance(now time.Duration, fromDisk bool) (bytes uint64) {
+	r := s.r
 	if last := r.log.last(); last != r.log.readFor {
-		share := spareShare
-		if needed {
-			share = neededShare
-		}
-		r.log.readFor = last
-		s.earned = min(s.earned, diskReadBytes) + int64(share*float64(r.log.at(last).size+slotBytes))
+		r.log.readFor, bytes = last, 2*(uint64(r.log.at(last).size)+slotBytes)
 	}
-	earned := uint64(max(s.earned, 0))
-	if earned >= diskReadBytes || !needed && !r.host.uplink.MaySendLog(now) || fromDisk && now < s.restUntil {
-		return earned
+	// A full node sends no more than that, unless the group is too quiet for its new entries to let old ones go.
+	full := now < s.sentOldAt+quietGroupAfter && r.host.Scheduler.Tight()
+	if bytes >= diskReadBytes || s.doesWithoutLaggards() && (full || !r.host.uplink.MaySendLog(now)) {
+		return bytes
 	}
-	if needed && !fromDisk || (needed || !r.host.Scheduler.Tight()) && r.host.Scheduler.MaySend(diskReadBytes) {
-		s.earned += diskReadBytes
+	if !fromDisk || now >= s.restUntil && r.host.Scheduler.MaySend(diskReadBytes) {
 		return diskReadBytes
 	}
-	return earned
+	return bytes
 }
 
 // doesWithoutLaggards reports whether a data group has a working majority that has all its committed entries.

@@ -95,9 +95,20 @@ func TestALeaderWithNoRoomLetsAFollowerGainSlowly(t *testing.T) {
 		for g.replica(2).Report().LastIndex+2 < g.replica(0).Report().LastIndex && writes < 3*missed {
 			write()
 		}
-		// It gains at least one entry for each new one. The last cacheBytes come at once.
-		if took := writes - missed; took < missed/4 || took > missed {
+		// It gains one entry for each new one, and little more, even among those that are still in memory.
+		if took := writes - missed; took < missed*9/10 || took > missed {
 			t.Errorf("the follower made up for %d entries beside %d new ones", missed, took)
+		}
+
+		mend = g.w.Cut("a", "c")
+		for range missed / 5 {
+			write()
+		}
+		mend()
+		for limit := g.w.Elapsed() + 10*time.Second; g.replica(2).Report().LastIndex < g.replica(0).Report().LastIndex; g.w.Sleep(period) {
+			if writes++; g.w.Elapsed() > limit {
+				t.Fatal("the follower does not catch up while only the node's other groups take writes")
+			}
 		}
 	})
 }

@@ -104,3 +104,17 @@ func TestEntriesProposedTogetherShareAFrame(t *testing.T) {
 		}
 	})
 }
+
+func TestOverlappingWorkDoesNotSilenceANode(t *testing.T) {
+	runTrio(t, 1, func(g *trio) {
+		g.write(time.Second)
+		leader := g.replica(0)
+		before := leader.host.Endpoint.Stats().MessagesSent
+		leader.host.Together(func() {
+			leader.host.Together(func() { _ = leader.Propose([]byte("entry"), func([]byte, error) {}) })
+			if sent := leader.host.Endpoint.Stats().MessagesSent - before; sent != 2 {
+				t.Errorf("%d messages went to two followers", sent)
+			}
+		})
+	})
+}
