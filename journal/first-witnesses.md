@@ -22,5 +22,7 @@ A group that can have no witnesses is live at its first election, as before. Con
 ## Results
 
 - The directed test kills one founder, slows the witnesses' disks, and restarts the leader at 49 moments after its election. 20 of them stalled for good, and none does now.
-- Any change to forming a cluster gives a seed another history. So I replayed both seeds on `157ca64c` with the rule applied to that one group. Control rebuilt it 6 and 8 s after its election.
+- Any change to forming a cluster gives a seed another history. So I replayed both seeds on `157ca64c` with the rule applied only to the groups founded later. Both pass, with the stalled groups rebuilt.
+  My first replay applied it to one group, and the second seed then failed on another that had been founded beside it.
+- 500 seeds of four kinds of trial passed on `6bf61875`.
 - `init` on a busy machine took 0.78, 0.96 and 1.02 s, where it took 0.73, 0.77 and 0.80. The new build lacked its profile.

@@ -19,7 +19,7 @@ wait builds up in the collectors. In a small run the delay was 118 to 196 ms, an
 | A late leader with processor time to spare gives way to anyone | Not built. Between distant sites the lead would keep moving to idle members |
 | **A standing queue on the node's link counts as late** | Kept. In the directed test the longest wait fell from 2.6 s, and growing, to 0.6 s |
 
-The limit on that queue was first 50 ms. One full-size run in three still waited for control to move the lead, so it is now 30. That has run only in the simulator.
+The limit on that queue was first 50 ms. One full-size run in three still waited for control to move the lead, so it is now 30. [The whole table](#the-whole-table) has its runs.
 
 **A second cause let the choked store win again.** Its messages come in bursts. A follower granted a pre-vote, heard the leader again, and then ignored the vote.
 The candidate's term deposed the leader all the same, and all three waited for Raft's random timeout. A follower now answers any candidate that has had its pre-votes.
@@ -67,3 +67,37 @@ Those costs would not matter to a full group, but no full group has been copied.
 | Its next 10 s | 424, 653, 610 | 222, 882, 298 |
 
 † The generator had been seconds behind before the fault. All audits were clean. In an earlier attempt at higher rates, three of four runs met my time limit and printed nothing.
+
+## The whole table
+
+Three runs of `tools/failover/table.sh` at `6bf61875`, with four clusters side by side on 32 cores. The host held the processors back for 29, 6 and 29 s in all. Data was in memory.
+`465f08aa` and `ffe45d9b` later changed how a returning follower is paced, and the table was not taken again.
+[Benchmarks](../docs/benchmarks.md#failover-and-repair) has the longest writes. All ten audits that finished were clean.
+
+Each cluster met four or six faults in a row, to fit the time. That was a mistake for the last four: one bad fault spoiled those after it, and a run that timed out lost all its figures.
+Those four ran with a change of scheme every 5 s, which by itself made no window late.
+
+| Fault | Scattered ids: p99 in the second 10 s, ms | Collectors |
+|---|--:|--:|
+| Slow link | 103, 102, 102 | **1,345**, 40, 45 |
+| Pause | 100, 86, 84 | **453**, 45, 47 |
+| Slow syncs | 177, 104, 87 | **1,443**, 54, 44 |
+| One-way cut | 79, 87, 103 | 56, 50, 55 |
+| Zone | 96, 99, 100 | 61, 53, 51 |
+| Kill | 81, 172, 96 | 76, 78, 44 |
+| Stolen processor | 135 | **11,473, 2,049, 6,144** |
+
+- **The longest reads** over the first six faults were 1,116, 736 and 808 ms with scattered ids, and 769, 707 and 725 with collectors.
+- **Refusals.** Those six runs resent 38,000 to 426,000 points that were answered `unavailable`, which I take to be the cut-off router's. One had 21,816 answered `overloaded`, none of them in a fault or after one.
+- **The lower limit on a queue works.** The choked store gave way after 0.6 to 1.9 s in all six runs, and none waited for control. Four still missed the second. In the collectors' first run the survivors were 76% busy, against 54% in the next, and stayed late through three faults.
+- **Five one-way cuts cost under 230 ms,** where earlier ones cost 662 and 825. I do not know why. That store had given up its groups 90 s before, and may have led no busy one. Trust the higher figures.
+- **Repair,** from the store's start until it was ready: 992 MiB in 5 s, 1,393 in 9, 1,428 in 11 and 2,192 in 23, with no late window. With a backlog or just after one, 1,138 took 20 s, 1,727 took 30, and one was not ready in 40.
+  Nor was the replacement with scattered ids, whose survivors were 96 and 98% busy, with a p99 of 416 to 1,354 ms. Two one-core stores have no time left for a copy at that load.
+- **A kill of all nodes** came next. Collectors waited 11.3 to 11.5 s for an outage of 10, and 3.0, 5.1 and 1.4 s in the fourth window after it. The generator sends its oldest points first, so this does not show how soon a live point would be taken.
+  With scattered ids, writes waited for up to 94 s, a million points were answered `overloaded`, and 113 queries failed. The other two runs had not ended some 70 s after their load did.
+  Stores that were full before have nothing to drain a backlog with. The rig's late window is 45 s, so such a backlog also turns into late points, which cost more. I kept no logs to confirm either.
+
+### A stolen processor with collectors is not mended
+
+No election was held in 30 s, in any of the three runs. It is the slow link's cause again. In a trace of a small run, the store knew that other programs had its processor, and a member at ease was ready.
+But its delay was 58 to 155 ms on average in each second, under the limit of 150 in most ticks, while the collectors fell 10 s behind. An operator can end it by stopping that store.
