@@ -67,6 +67,43 @@ The output was cut before the last server's figure. The six groups held 1,317 to
 
 Small files take 0.04 s for one row, and 0.06 to 0.13 s for real files of 8,000 to 37,000 rows under their own dates.
 
+## Shapes that nobody had tuned for
+
+All the figures above are for bare CSV of at most 100,000 meters. So the same 2.88 million rows (10,000 meters, three days) were written in other shapes, and each was loaded into a new cluster.
+These are single runs on 3 CPUs of a busy machine, built without the profile. Wherever the points were the same, so were all totals by hour and by meter, before and after.
+
+| Shape | The command's processor time before, s | After | What changed |
+|---|--:|--:|---|
+| Bare CSV, by time; by meter | 1.1; 0.9 | | |
+| Gzipped; 13 columns; shuffled | 1.6; 1.5; 2.8 | | |
+| Line protocol; gzipped | 1.2; 1.8 | | |
+| A quoted address with a comma | 4.3 | 1.5 | Such a row had gone to the general reader |
+| Every cell quoted, CRLF | 2.2 | 1.5 | Quoted decimals are read in place |
+| Parquet with doubles; with decimals | 3.3; 3.0 | 1.9; 1.7 | Each number had been spelt and parsed again |
+| Local time, as the clocks go back | 6.9 | | Not mended. Rows within a day of a change take the general reader, which is four days in a year |
+| Values of 17 digits, with gaps | 2.7 | | The servers take 4.0 s, against 1.2 to 1.9 for the others |
+
+Hot time costs the servers 4.5 s for those rows, with its three copies. Each further file costs the command about 1 ms.
+
+### A large fleet in order of time
+
+This was the worst gap, and it is how a utility exports. A sorter holds 192 MiB. With a million meters that is two rows of each, so a map's lookup, a strip's coding and a step of the merge were paid for every second row.
+
+| Option | Verdict |
+|---|---|
+| Larger sorters | Not built. Sixteen rows of a million meters take 670 MB, three times over, and the cliff only moves |
+| A leaner table of ids | Not built. The table was 24% of the profile, and the short strips over half |
+| Bins in a temporary file, by a hash of the id | Not built. Every sorted part would span all ids, so the merge would hold a page of each, and the least piece that a store must stage would grow |
+| **Bins by range of ids,** cut from a sample of the first full sorter | Taken, once that sorter has fewer than 8 rows a meter. Rising ids beyond the sample open new bins |
+
+| File | The command's processor time, s | Wall time, s | Its memory, MiB | Servers, s |
+|---|--:|--:|--:|--:|
+| 1 M meters, 24 rows each, ids rising | From 39.5 to 17.4 | From 25.0 to 14.7 | Not measured | 14.7, 12.4 |
+| 2 M meters, 6 rows each, ids scattered | From 46.2 to 22.5 | From 25.6 to 17.3 | From 908 to 446 | 13.5, 14.9 |
+
+Those are single runs too. The price is a second temporary file with all later rows, until they are sorted. A meter still has a fixed cost: before the bins, 1.44 million meters with two rows each took
+6 µs a meter in the command and 10 to 12 in the servers, whose profile was flat. Bins are not split again, so with tens of millions of scattered or falling ids the runs are short again. That was not measured.
+
 ## What is left
 
 The command costs 400 to 500 ns a row on the quiet machine, and the servers about 250 at scale. So the command is where to look. Each core could parse into a sorter of its own, so that rows do not cross between cores twice.

@@ -53,3 +53,17 @@ Two million rows with `--dry-run`, on two cores of a busy machine, old and new i
 | The first file, gzipped | | 1.86 to 2.09 |
 
 CSV is about a tenth slower. The fourth file also pays for one look at 200,000 rows. It took 1.60 to 1.88 s while each row was fitted twice, once for its labels.
+
+## The hour that comes twice, for a fleet
+
+Local times in the autumn's repeated hour are told apart by the order of each meter's rows. That had been tried only on small files in order.
+
+| File | What happened | Change |
+|---|---|---|
+| 10,000 meters, shuffled | 79,984 of that hour's 80,000 rows were refused, rightly. **The other 16 were stored on a guess,** since their meters' few rows were in order by chance. A test showed such a row an hour off | No meter is trusted while more of the file's meters run both ways than one way |
+| 100,000 meters, in order of time | All 800,000 were refused, since the look ahead ended after 200,000 rows | The rows of that hour no longer count toward those |
+
+I expected the second change to serve half a million meters. A run of 450,000 showed that it serves 200,000, because each meter's first row after the hour still counts. The others are refused by line, with advice.
+With those rows exempt too, all 450,000 loaded, in 2 GB. 100,000 meters take about 470 MiB. Judging by the whole file's clock would need no memory, but would guess for a meter that lacks one of the two passes.
+
+161 machine-made variants of three CSV samples and one of line protocol showed no misreading. One ordinary form is refused: R's row names together with a separator at the end of each line.

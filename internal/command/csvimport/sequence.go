@@ -111,8 +111,8 @@ type stretch struct {
 	course course
 }
 
-// maxRepeatedRows bounds the rows of an hour that came twice which are held to judge them, besides maxLookAhead others. A file in order of
-// time has that many for half a million meters at 15 minutes.
+// maxRepeatedRows bounds the rows of an hour that came twice which are held to judge them, besides maxLookAhead others. Each meter's first
+// row after that hour is one of those others.
 const maxRepeatedRows = 4_000_000
 
 // orderTally counts a file's stretches that start over once in rows that run one way, and those in rows that run both ways.
