@@ -18,7 +18,7 @@ Each has a test in the simulator that failed before its cure.
 - I took the 1.002 s for the test's clocks being apart, and landed a rule to allow for that. The failure came back with the next change of the random numbers, and the clocks turned out to be equal. That rule has gone.
 - For the returning store I first meant to treat its entries like any tail that a new leader replaces. But what is left over of such a tail is dropped without a word, and after a rebuilding it may have been acknowledged.
 
-## One that is open
+## One that was [fixed later](learner-ahead.md)
 
 On seed 11029 of `ca99f268`, after ordinary faults, a group never elects a leader. One voter's replica is gone, and its replacement is still a learner. That learner has one entry more than either remaining voter.
 A proof from all members takes the longest log among their answers, the learner's too, so neither voter ever counts as whole. Leaving out the log of a member that has never voted should end the wait. That changes the in-sync rule, and has not been modelled.
