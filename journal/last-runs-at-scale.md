@@ -77,3 +77,5 @@ The question: at 198 nodes, is the wait in the elections, in routers finding the
 and with the cost of a packet. One machine cannot carry the load. So `next.plan` runs again, with each router's `/ready` polled and several cuts.
 
 That run, at `c833779`, met a storm at each of three returns. So the next question, for the same machines, is which messages fill the stores then.
+
+The last question is whether `ffe45d9`, which keeps only part of the cure that was measured, does as well.
