@@ -75,6 +75,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [resent-ranks](resent-ranks.md) | Why is a resent point so dear? |
 | [zone-cuts](zone-cuts.md) | A zone that takes routers with it, and its return |
 | [failover-at-the-peak](failover-at-the-peak.md) | Faults at the peak, on quiet cores |
+| [return-after-a-short-cut](return-after-a-short-cut.md) | Why does a zone's return after a short cut cause a storm? |
 | [last-runs-at-scale](last-runs-at-scale.md) | Does the finished code hold on separate machines? |
 
 ## Edits and feeders

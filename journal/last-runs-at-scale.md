@@ -78,4 +78,4 @@ and with the cost of a packet. One machine cannot carry the load. So `next.plan`
 
 That run, at `c833779`, met a storm at each of three returns. So the next question, for the same machines, is which messages fill the stores then.
 
-The last question is whether `ffe45d9`, which keeps only part of the cure that was measured, does as well.
+The last question is whether `ffe45d9`, which keeps only part of the cure that was measured, does as well. [A separate entry](return-after-a-short-cut.md) has the answers.
