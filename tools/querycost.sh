@@ -1,6 +1,6 @@
 #!/bin/bash
 # Prints the processor time that a local cluster's servers use in a second, beside a given rate of the benchmark's small queries.
-# A query's cost is the difference from a run with a rate of 0. Time runs about 30 times as fast as it does in a real cluster.
+# A query's cost is the difference from a run with a rate of 0. Time runs about 30 times as fast as it does in a real cluster. It needs jq.
 #
 # Usage: tools/querycost.sh PROGRAM SERVER_CPUS METERS QUERIES_A_SECOND cached|uncached [FLAG OF BENCH]...
 set -euo pipefail
@@ -10,7 +10,8 @@ warmup=36 seconds=12
 dir=$(mktemp -d)
 trap 'rm -rf "$dir"' EXIT
 "$program" bench --meters "$meters" --interval 510ms --late-window 30s --max-delay 20s --batch 5000 --heat-for 0s --partitions 200 \
-  --queries "$rate" --duration "$((warmup + seconds + 1))s" --audit-share 0.05 --server-cpus "$cpus" --dir "$dir" "${@:6}" >"$dir/log" 2>&1 &
+  --queries "$rate" --duration "$((warmup + seconds + 1))s" --audit-share 0.05 --server-cpus "$cpus" --dir "$dir" \
+  --report "$dir/report.json" "${@:6}" >"$dir/log" 2>&1 &
 bench=$!
 
 # used prints the nanoseconds that the servers have run.
@@ -37,5 +38,7 @@ before=$(used)
 if [ "$cache" = uncached ]; then evict; else sleep "$seconds"; fi
 after=$(used)
 verdict=passed
-wait "$bench" || verdict="FAILED ($(tail -n 2 "$dir/log" | tr -s " \n" " "))"
+# A run with a rate of 0 misses the gate that asks for queries, and must meet all the others.
+wait "$bench" || jq -e '.broken + .missed == ["no queries ran beside the writes"]' "$dir/report.json" >/dev/null ||
+  verdict="FAILED ($(tail -n 2 "$dir/log" | tr -s " \n" " "))"
 echo "$meters meters, $rate queries/s, $cache: $(((after - before) / seconds / 1000000)) ms/s; $verdict; $(grep -m1 -o 'one meter  .*' "$dir/log" | tr -s ' ')"
