@@ -86,3 +86,52 @@ Large calls now wait for their phase of the beat, up to 40 ms, and collectors ge
 For mixed lines the p99 was 120 to 195 before and 173 to 184 now.
 
 The longer step stays. It saves 15% of the processor time, and a collector that flushes once a second does not notice it.
+
+## The finished code
+
+Three alternating runs of `d5497f8` and `9695d59`, on 32 cores that ran nothing else. Every audit, of a sample, was clean. The host withheld 55 s of processor time in the old code's first run, and 2 to 16 s in the others.
+
+The collectors' rows ran for 45 s on 22 CPUs, with the trials against ClickHouse on seven others and the same disk. `collectors-60` ran alone for 35 s, with its 76 nodes on those 22 CPUs.
+The other rows ran in nine clusters at once. Most had two CPUs, and 1.2 M meters every 3 s for 24 s. `sealing` had three CPUs and a late window of 20 s, and `all-new` three CPUs.
+
+| Row | Before | After | Worst p99 of 10 s before, ms | After |
+|---|--:|--:|--:|--:|
+| `collectors` | 391, 364, 406 | 511, 517, 552 | 200, 109, 103 | 136, 129, 128 |
+| `collectors-mixed` | 321, 302, 353 | 409, 411, 416 | 205, 175, 94 | 144, 132, 123 |
+| `collectors-60` | 360, 410, 443 | 448, 463, 455 | 211, 119, 122 | 134, 141, 145 |
+| `regional` | 778, 833, 875 | 816, 926, 894 | 106, 99, 97 | 110, 99, 77 |
+| `scattered` | 744, 746, 839 | 753, 915, 831 | 120, 119, 89 | 88, 85, 94 |
+| `shuffled` | 610, 632, 728 | 660, 750, 730 | 88, 91, 80 | 126, 122, 102 |
+| `ids-96` | 552, 550, 609 | 570, 677, 634 | 96, 86, 86 | 77, 85, 84 |
+| `jitter` | 728, 750, 811 | 780, 885, 839 | 95, 111, 69 | 79, 105, 82 |
+| `decimals` | 572, 616, 677 | 570, 671, 629 | 133, 125, 110 | 103, 99, 130 |
+| `replays` | 687, 740, 788 | 756, 827, 823 | 106, 73, 80 | 96, 75, 118 |
+| `gzip` | 589, 602, 666 | 591, 691, 650 | 94, 96, 87 | 94, 89, 95 |
+| `secure` | Not run | 682, 777, 747 | | 77, 67, 72 |
+| `fields-64` | Not run | 757, 877, 854 | | 93, 102, 120 |
+| `sealing` | 418, 433, 484 | 447, 545, 502 | 116, 109, 96 | 101, 81, 85 |
+| `all-new` | 514, 544, 572 | 536, 656, 585 | **538, 710**, 201 | **960**, 229, **339** |
+| `saturate`, with 6 M meters | 938, 1,059, 1,178 | 1,045, 1,340, 1,074 | | |
+
+No row's median fell. Collectors gain a third, and their median wait has risen from 40 ms to 65. The small clusters gain 1 to 16%, which is mostly within the spread of the runs: at 0.4 M points a second, much of their cost does not depend on the points.
+`fields-64` is `scattered` in a cluster of 64 fields, and costs the same. `all-new` misses the gate in two runs of three on both sides, and its median wait is worse than it was: 87 to 114 ms, from 52 to 68.
+
+`ace122f` gave 91, 86 and 88 for `collectors`, and 246, 250 and 266 for `sealing`, where it fell seconds behind. So the finished code is about six times and twice as efficient as that.
+
+`tools/querycost.sh` ran among those nine, with 30,000 meters, 300 uncached queries a second and three CPUs. A query cost 2.55, 2.45 and 2.27 ms before, and 2.14, 1.82 and 2.05 after. The script called every run with no queries failed,
+since the bench has a gate that wants some. It now overlooks that gate.
+
+### ClickHouse at two sizes
+
+The usual trial runs time 55 times as fast, writes for 11 s, and then waits half a minute for the seal. With only 30,000 meters in place of 600,000, it still cost Wattshed 10 to 15 CPU-seconds on a busy machine, where the full trial costs about 26.
+So we added a second size, with the same rate of points for 2.5 times as long. We chose it before seeing any result, as the largest that fitted the time, and the manual gives both.
+
+| Meters | Thousand points a CPU-second | Wattshed | ClickHouse | Ratio |
+|---|---|--:|--:|--:|
+| 600,000 | While writing | 1,152, 1,210, 1,334 | 953, 964, 993 | 1.21 to 1.34 |
+| | Settled | 882, 909, 1,003 | 933, 950, 984 | 0.95 to 1.02 |
+| 1.5 M | While writing | 1,300, 1,165, 1,418 | 687, 731, 826 | 1.59 to 1.89 |
+| | Settled | 975, 951, 1,103 | 630, 654, 752 | 1.45 to 1.55 |
+
+We had expected Wattshed to gain from the longer trial. It gained a twelfth, and most of the change is ClickHouse's loss, probably from merging more parts. **The goal of 2 is missed at both sizes.**
+Size works the other way for a sum that scans: it takes 0.65 to 0.81 of ClickHouse's time in the small trial, and 0.89 to 1.26 in the large.
