@@ -3,7 +3,6 @@ package cold
 import (
 	"cmp"
 	"sync"
-	"sync/atomic"
 
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -21,18 +20,10 @@ func weightOf(bytes int64, cores int) int {
 	return int(min(max(bytes/weightBytes/int64(max(cores, 1)), 1), requestsAtOnce))
 }
 
-// yieldingRequests takes the place of requestsAtOnce for bulk scans while a small query waits for the bucket. The slower the bucket is,
-// the more of the time that is, so they give way most where they hold others up.
-const yieldingRequests = requestsAtOnce / 4
-
 // requestQueue makes batches of reads in the background, in order. It begins one while those that are running weigh less than
 // requestsAtOnce. It is safe for concurrent use.
 type requestQueue struct {
 	rt sched.Runtime
-	// outranks, if set, is a queue that keeps to yieldingRequests while this one has a read running.
-	outranks *requestQueue
-	// outranked counts the running reads of the queues that outrank this one.
-	outranked atomic.Int64
 
 	mu      sync.Mutex
 	batches []*requestBatch // those with reads that have not begun
@@ -63,7 +54,7 @@ func (q *requestQueue) start(reads, weight int, read func(i int) error) (wait fu
 func (q *requestQueue) take() (b *requestBatch, i int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.batches) == 0 || q.running >= requestsAtOnce || q.running >= yieldingRequests && q.outranked.Load() > 0 {
+	if len(q.batches) == 0 || q.running >= requestsAtOnce {
 		return nil, 0
 	}
 	b = q.batches[0]
@@ -80,19 +71,10 @@ func (q *requestQueue) hire() {
 	}
 }
 
-// read makes one read. The queue that it holds back has reads running, and goes on when the next of those ends.
-func (q *requestQueue) read(b *requestBatch, i int) error {
-	if q.outranks != nil {
-		q.outranks.outranked.Add(1)
-		defer q.outranks.outranked.Add(-1)
-	}
-	return b.read(i)
-}
-
 // work makes a read, and then others for as long as one may begin.
 func (q *requestQueue) work(b *requestBatch, i int) {
 	for b != nil {
-		err := q.read(b, i)
+		err := b.read(i)
 		q.mu.Lock()
 		if b.err, b.due, q.running = cmp.Or(b.err, err), b.due-1, q.running-b.weight; b.due == 0 {
 			b.done.Notify()

@@ -1,7 +1,6 @@
 package cold
 
 import (
-	"errors"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -39,34 +38,4 @@ func TestBulkScansHaveFewBytesOnTheirWay(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestBulkScansGiveWayWhileASmallQueryWaitsForTheBucket(t *testing.T) {
-	const reads = 1000
-	synctest.Test(t, func(t *testing.T) {
-		var running atomic.Int64
-		tier, smallAnswered, answered := NewTier(unpooled{}, nil, 1<<20), make(chan struct{}), make(chan struct{})
-		small := tier.readAheadOf(point.Selector{}).Start(1, 0, func(int) error {
-			<-smallAnswered
-			return nil
-		})
-		synctest.Wait()
-		bulk := tier.readAheadOf(point.Selector{Bulk: true}).Start(reads, 0, func(int) error {
-			running.Add(1)
-			defer running.Add(-1)
-			<-answered
-			return nil
-		})
-		synctest.Wait()
-		beside := running.Load()
-		close(smallAnswered)
-		synctest.Wait()
-		answered <- struct{}{}
-		synctest.Wait()
-		after := running.Load()
-		close(answered)
-		if err := errors.Join(small(), bulk()); err != nil || beside != 48 || after != 192 {
-			t.Errorf("%d bulk reads ran beside a small one, and %d after it: %v", beside, after, err)
-		}
-	})
 }
