@@ -161,3 +161,22 @@ The last would hold a lone large query to 75 MB/s a store, or less with a slower
 That run also showed the stores reading 1.5 GB/s for it. A scan of a year holds a tile of each month, which is 12 MB, so a store can keep only twelve. Any other page opens its scan again, and uses one meter of the tile's twelve.
 In the first seconds all readers also fetch short pages from every group. Such a page now fetches the months in turn. With 15 groups on three stores, that took the readers from 1 to 2 MB/s and the 500 meters' p99 from 509 and 341 ms to 475 and 285.
 With three groups it showed nothing beyond the noise. Many concurrent scans of years still read twelve times what they send. Letting a few finish while the others wait would cure that, but a page waits for its read-ahead while it holds a turn, so that needs another queue.
+
+## Short pages of sums by meter
+
+Only pages of readings fetched the months in turn. Those of sums by meter now do too, for steps of up to an hour. In two alternating floods of 20 s on three stores, with no writes, the p99 of 500 meters' cold day went from 333 and 342 ms to 241 and 200.
+The readers got 12 and 10 MB/s in place of 10 and 9.
+
+## Giving way in the bucket
+
+In `8fc8e6cc`, bulk scans keep only a quarter of their requests on their way while a small query of that store waits for the bucket. That needs no timer, and acts most when the bucket is slowest.
+These are alternating floods of 15 s with no writes, in which 15 stores, four routers and the cold store shared four cores.
+
+| ms | Without | With |
+|---|--:|--:|
+| One meter's cold day: p50 | 452, 751 | 212, 170 |
+| p99 | 3,413, 6,039 | 1,722, 2,786 |
+| 500 meters': p50 | 953, 3,067 | 365, 324 |
+| p99 | 4,548, 12,470 | 2,033, 13,541 |
+
+It was taken back, because its cost to a bulk scan beside steady small queries was not measured. With a core for each store, [the cold goal is met without it](a-full-cluster.md#the-final-figures). But **a starved cold store still lets bulk readers delay small cold queries for seconds.**
