@@ -99,5 +99,12 @@ Those four ran with a change of scheme every 5 s, which by itself made no window
 
 ### A stolen processor with collectors is not mended
 
-No election was held in 30 s, in any of the three runs. It is the slow link's cause again. In a trace of a small run, the store knew that other programs had its processor, and a member at ease was ready.
+No election was held in 30 s, in any of the three runs. As with the slow link, the wait builds up in the collectors. In a trace of a small run, the store knew that other programs had its processor, and a member at ease was ready.
 But its delay was 58 to 155 ms on average in each second, under the limit of 150 in most ticks, while the collectors fell 10 s behind. An operator can end it by stopping that store.
+
+I tried the slow link's cure: a store whose processor is taken counts a delay of over 75 ms as late. That is one condition in `contender.decide`, and was never committed.
+At 0.67 M points/s on a busy machine, with eight programs on the core, the longest writes were 8.4, 6.5, 8.9 and 6.4 s with it, and 10.5, 9.6 and 11.4 without. So it is no cure.
+
+A trace of the last run shows why. The store's delay was only 22 to 46 ms, and it took itself to be at ease. The rig runs twenty times as fast, so a collector flushes every 50 ms, and falls behind once its answers take that long.
+No sound limit on a store's delay is so low. A real collector flushes once a second, so the rig very likely overstates this miss, and the collectors' slow recoveries too. That is not measured.
+The next step is to run this fault at the real pace, before changing the store.
