@@ -28,8 +28,8 @@ const (
 	partitionsPerStore = 4
 
 	leadHelp      = "how far ahead the timeline is final, and so how long a scheme change waits"
-	maxAgeHelp    = "older points are refused; from the late window up to the hot retention, for which 0s stands"
-	maxFutureHelp = "points further ahead are refused; 0s stands for 3s, or half of a longer lead; a scheme change waits at least this long"
+	maxAgeHelp    = "refuse older points; at least the late window, and 0s means the hot retention, as in a new cluster"
+	maxFutureHelp = "refuse points further ahead, and have scheme changes wait as long; 0s means 3s, or half of a --lead over 6s"
 )
 
 // clusterFlags are the settings that `init` and `up` take.

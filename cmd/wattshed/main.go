@@ -90,6 +90,7 @@ func newRootCommand() *cobra.Command {
 		newTokenCommand(),
 		newRevokeCommand(),
 	)
+	hideUnsetDefaults(root)
 	return root
 }
 

@@ -41,7 +41,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&config.HTTP, "http", "", "`HOST:PORT` for clients, health checks and metrics (required)")
 	flags.StringSliceVar(&config.Control, "control", nil, "node-to-node addresses of the control members (required)")
 	flags.DurationVar(&config.ClockOffset, "clock-offset", 0, "shift this process's wall clock, for fault tests")
-	reserve := flags.String("reserve-memory", "0", "a store takes this `size` of memory at its start, such as 2GiB, for meters that are yet to come")
+	reserve := flags.String("reserve-memory", "0", "`size` of the memory that a store allocates at its start for new meters, such as 2GiB")
 	for _, name := range []string{"name", "roles", "listen", "http", "control"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}

@@ -30,6 +30,22 @@ func positional(least, most int, what string) cobra.PositionalArgs {
 // noArguments is for commands that take only flags.
 var noArguments = positional(0, 0, "only flags")
 
+// hideUnsetDefaults keeps the help of cmd and its subcommands from showing "not given" as a default of 0s or [].
+// pflag does that only for the types of flag that it knows.
+func hideUnsetDefaults(cmd *cobra.Command) {
+	cmd.Flags().VisitAll(func(f *pflag.Flag) {
+		switch f.Value.Type() + " " + f.DefValue {
+		case "duration 0s":
+			f.DefValue = "0"
+		case "stringToString []", "uintSlice []":
+			f.DefValue = ""
+		}
+	})
+	for _, child := range cmd.Commands() {
+		hideUnsetDefaults(child)
+	}
+}
+
 // explainFlagError adds to an unknown flag the flags that resemble it, or the commands that have it.
 func explainFlagError(cmd *cobra.Command, err error) error {
 	unknown, ok := errors.AsType[*pflag.NotExistError](err)

@@ -42,6 +42,16 @@ func tempFile(t *testing.T, content string) string {
 	return path
 }
 
+func TestHelpShowsNoDefaultForAFlagThatIsUnset(t *testing.T) {
+	for commands := newRootCommand().Commands(); len(commands) > 0; commands = slices.Concat(commands[1:], commands[0].Commands()) {
+		for line := range strings.Lines(commands[0].UsageString()) {
+			if strings.Contains(line, "(default 0s)") || strings.Contains(line, "(default [])") || strings.Count(line, "(default") > 1 {
+				t.Errorf("%s: %s", commands[0].CommandPath(), line)
+			}
+		}
+	}
+}
+
 func TestAMixedUpCommandLineSaysWhatToTry(t *testing.T) {
 	node := "node --name n --roles store --listen 127.0.0.1:1 --http 127.0.0.1:2 --control 127.0.0.1:1 --dir " + os.DevNull
 	for line, says := range map[string]string{
