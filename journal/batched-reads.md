@@ -21,7 +21,7 @@ Thread time in µs a read, from one run on a virtual machine with a load of 30 f
 ## The choice
 
 A read that must not wait still starts the kernel's fetch, so trying all the reads first is enough to have the device work on them together. A cached
-page costs one system call, as before. `disk.TryReadAt` is that one call, and `disk.ReadAll` the two loops.
+page costs one system call, as before. `disk.TryReadAt` is that one call, and `disk.ReadAll` was the two loops. No caller needed that, and it was removed after `bcc16049`.
 
 Direct reads are cheaper still when nothing is cached. But they make a cached page three times dearer, keep nothing for the next query of a busy meter, and need
 a second descriptor, aligned buffers and a pool of kernel contexts.

@@ -2,15 +2,13 @@ package disk
 
 import (
 	"bytes"
-	"errors"
-	"io"
 	"math/rand/v2"
 	"testing"
 
 	"golang.org/x/sys/unix"
 )
 
-func TestReadsTogetherGiveWhatEachWouldAlone(t *testing.T) {
+func TestAReadAsideGivesTheFilesBytesHoweverMuchIsCached(t *testing.T) {
 	fsys, body, rng := OS(t.TempDir()), make([]byte, 1<<20), rand.NewChaCha8([32]byte{1})
 	_, _ = rng.Read(body)
 	if err := WriteFile(fsys, "file", body); err != nil {
@@ -25,19 +23,15 @@ func TestReadsTogetherGiveWhatEachWouldAlone(t *testing.T) {
 	f, _ := realFile(file)
 	_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED)
 	// The later rounds find more and more of their pages cached, and some reads only a part of theirs.
+	now := func(read func()) { read() }
 	for range 8 {
-		reads := []Read{{File: file, Offset: int64(len(body)) - 10, Into: make([]byte, 11)}}
-		for i := range 40 {
-			source := []io.ReaderAt{file, file, bytes.NewReader(body)}[i%3]
-			reads = append(reads, Read{source, int64(rng.Uint64() % 1e6), make([]byte, rng.Uint64()%20_000), io.ErrClosedPipe})
+		if ReadAside(file, make([]byte, 11), int64(len(body))-10, now) {
+			t.Fatal("a read beyond the end succeeded")
 		}
-		ReadAll(reads)
-		if !errors.Is(reads[0].Err, io.EOF) {
-			t.Fatalf("a read beyond the end gave %v", reads[0].Err)
-		}
-		for _, r := range reads[1:] {
-			if r.Err != nil || !bytes.Equal(r.Into, body[r.Offset:][:len(r.Into)]) {
-				t.Fatalf("%d bytes at %d are misread: %v", len(r.Into), r.Offset, r.Err)
+		for range 40 {
+			offset, got := int64(rng.Uint64()%1e6), make([]byte, rng.Uint64()%20_000)
+			if !ReadAside(file, got, offset, now) || !bytes.Equal(got, body[offset:][:len(got)]) {
+				t.Fatalf("%d bytes at %d are misread", len(got), offset)
 			}
 		}
 	}
