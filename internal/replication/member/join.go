@@ -77,7 +77,7 @@ func (a *Agent) checkOffer(addr, id string) error {
 		}
 	}
 	if 2*agreeing <= len(a.Control) {
-		return fmt.Errorf("it was given another --control than this node, and most of this node's members have not named its cluster, %s", id)
+		return fmt.Errorf("it was given another --control than this node, and most of this node's members have not named its cluster, %s; to join that cluster, restart the member with this node's --control", id)
 	}
 	return nil
 }

@@ -271,9 +271,9 @@ func (a assessment) describe(view *cluster.View, recovered bool) cluster.GroupRe
 	case a.survivor.node == "":
 		loss.Effect = "No copy is left. The group starts again, empty, and reads of its past say that points are missing."
 	case a.knownLoss().Needed > 0:
-		loss.Effect = fmt.Sprintf("The copy on %s goes on. Points stamped from %s on may be missing, and reads of them say so; earlier ones are all there.", a.survivor.node, from)
+		loss.Effect = fmt.Sprintf("The copy on %s goes on. Points stamped %s or later may be missing, and reads of them say so. Earlier ones are all there.", a.survivor.node, from)
 	default:
-		loss.Effect = fmt.Sprintf("The copy on %s goes on. Points stamped from %s on that only the missing nodes had are lost; earlier ones are all there.", a.survivor.node, from)
+		loss.Effect = fmt.Sprintf("The copy on %s goes on. Points stamped %s or later are lost if only the missing nodes had them. Earlier ones are all there.", a.survivor.node, from)
 	}
 	return loss
 }

@@ -119,12 +119,12 @@ func (s *Service) restartControl(decide func(missing []string) (bool, error)) (l
 		return loss, err
 	}
 	view := s.agent.View()
-	loss.Effect = fmt.Sprintf("Control starts again from scheme %d, with %d members. No point is deleted. ", view.Timeline.Version(), len(founders))
+	loss.Effect = fmt.Sprintf("Control starts again from scheme %d, with %d of its members. No point is deleted. ", view.Timeline.Version(), len(founders))
 	if len(loss.Missing) == 0 {
 		loss.Effect += "Every node was asked, so no scheme that is in use is missing."
 	} else {
-		loss.Effect += "Make sure that the missing nodes have stopped: beyond a cut they may still serve, and each side's reads then lack the other's points. " +
-			"A later scheme known only to the missing nodes is lost, with the points written under it; such a node stops when it meets the new control, and must come back on an empty disk."
+		loss.Effect += "Make sure that the missing nodes have stopped. If they are only cut off, they may still serve, and reads on each side then lack the other's points. " +
+			"A later scheme that only the missing nodes know is lost, with the points written under it. Such a node stops as `forked` if it returns, and keeps its disk."
 	}
 	if folded := view.Timeline.Past().Version; folded > 0 {
 		loss.Effect += fmt.Sprintf(" Schemes up to %d are no longer listed; their points can still be read.", folded)

@@ -238,7 +238,7 @@ func (p *Probe) Problems() (problems []cluster.Problem) {
 	}
 	if p.unsure.lasts() {
 		problems = append(problems, cluster.Problemf("no_horizon",
-			"Router %s has no current horizon for %v, and refuses their new points as scheme_unsure. Without control, that takes a pledge from every store of the group, which one that has started since may be unable to prove. "+
+			"Router %s has no current horizon for %v, and refuses their new points as scheme_unsure. Without control, it needs every store of a group, and a store that has restarted meanwhile may not count. "+
 				"Bring back a majority of control, or the router's link to it; if control's disks are lost, run `wattshed recover --control`.",
 			name, p.unsure.err))
 	}
