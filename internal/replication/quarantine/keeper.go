@@ -2,7 +2,7 @@
 // data.
 //
 // A replica that may be stale, damaged or of another history never runs again. A folder of its own keeps its files, the
-// node's log and a Record. The files are hard links, so they take no time and no room, and the replica's successor
+// node's log and a Record. The files are hard links, so nothing is copied, and the replica's successor
 // finds them where they were. The Keeper compares each copy with its group's leader, salvages what the group lacks, and
 // then removes the copy.
 package quarantine

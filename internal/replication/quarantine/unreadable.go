@@ -11,8 +11,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
 )
 
-// A log or a folder that the device cannot read can become no Copy, since nothing is known of what it holds. The error may also pass.
-// So it is moved out of the way only once its groups have proved that they do without it, and removed only once they are whole again.
+// A log or a folder that the device cannot read cannot become a Copy, since nothing is known of what it holds. The error may also pass.
+// So it is moved out of the way only once its groups have proved that they work without it, and removed only once they are whole again.
 
 const unreadableMark = ".unreadable-"
 

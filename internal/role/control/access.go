@@ -55,7 +55,7 @@ func (d *draft) dropTokens(chosen func(cluster.Token) bool) []string {
 	return names
 }
 
-// expireTokens goes by cluster time. Collectors drop what is refused, so no node's own clock may end a token.
+// expireTokens removes the tokens that have expired by cluster time. Collectors drop a batch on a 401, so one node's wrong clock must not end a token.
 func (l *leader) expireTokens(d *draft) error {
 	for _, name := range d.dropTokens(func(t cluster.Token) bool { return t.Expires != 0 && t.Expires <= d.view.Clock.Time }) {
 		l.log.Warn("a token has expired", "token", name)

@@ -142,7 +142,7 @@ func electorate(view *cluster.View) (count int) {
 
 func placesPoints(id cluster.Identity) bool { return id.Has(cluster.Store) || id.Has(cluster.Router) }
 
-// liveTime returns the time that live points are taken to bear. It is called with l.mu held.
+// liveTime returns the estimated timestamp of a reading taken now. It is called with l.mu held.
 func (l *leader) liveTime() int64 { return l.clock.Live(l.rt.Elapsed()) }
 
 // nextHorizon returns where the horizon would be now if it had followed the clocks at once. No one clock can move it.

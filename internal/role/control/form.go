@@ -32,7 +32,7 @@ type founder struct {
 	Callers []string `json:",omitempty"`
 }
 
-// marksOf returns what looks up a founder's mark by its name.
+// marksOf returns a function that looks up a founder's mark by its name.
 func marksOf(founders []founder) func(node string) cluster.Mark {
 	return func(node string) cluster.Mark {
 		return founders[slices.IndexFunc(founders, func(f founder) bool { return f.Name == node })].Mark

@@ -10,7 +10,7 @@ import (
 )
 
 // A restored cluster's timeline comes in pieces, which wait in the machine. No view has any of it until one update takes it
-// whole, so no node ever places or reads by a part.
+// whole, so no node ever uses a partial timeline.
 
 // stage commits one piece of the timeline. The groups must exist already, since their origins fix
 // which timeline the piece may belong to.

@@ -17,8 +17,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
 )
 
-// diskProof begins once no checkpoint of the store's names a block or an annex with values of some deletes. No file or entry that is made
-// afterwards has any, so it ends once all other files and entries of that moment are gone.
+// diskProof shows that the values of some deletes have left the store's disk. It begins once no checkpoint names a block or an annex
+// that has them. Files and log entries made after that moment cannot have them, so it ends once the other files and entries that existed then are gone.
 type diskProof struct {
 	*Prover
 	deletes []uint64

@@ -13,7 +13,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
-// listingRest is how many times as long as a listing of a group's folder took the next one waits. A full folder has a million objects.
+// listingRest is the pause between two listings of a group's folder, as a multiple of the time that the first took. A full folder has a million objects.
 const listingRest = 20
 
 // folderProof is a leader's proof for its group's folder of the bucket. It lists the folder in the background.
@@ -28,7 +28,7 @@ type folderProof struct {
 	due      time.Duration // of the next listing; sched.Forever during one
 }
 
-// advance holds those of some deletes, which the catalog names no file of, that other objects may have values of.
+// advance is given deletes whose values are in no file of the catalog. It holds back those whose values may still be in other objects of the folder.
 func (f *folderProof) advance(p *Prover, group timeline.GroupID, current func() *catalog.Catalog, deletes []uint64, report *cluster.PurgeReport) {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -101,7 +101,7 @@ func (p *Prover) follow(replicas []*consensus.Replica) {
 	}
 }
 
-// checkCatalogs holds the deletes whose values may be in a file that some replica's checkpoint names.
+// checkCatalogs holds back the deletes whose values may be in a file that some replica's checkpoint names.
 func (p *Prover) checkCatalogs(replicas []*consensus.Replica, deletes []uint64, report *cluster.PurgeReport) error {
 	known := p.catalogs
 	p.catalogs = map[string]*catalog.Catalog{"": {}}
@@ -134,7 +134,7 @@ func (p *Prover) checkCatalogs(replicas []*consensus.Replica, deletes []uint64, 
 	return nil
 }
 
-// checkDisk holds those of some deletes, which no checkpoint has values of, that older files may have.
+// checkDisk is given deletes whose values are in no checkpoint. It holds back those whose values may still be in older files.
 func (p *Prover) checkDisk(replicas []*consensus.Replica, deletes []uint64, report *cluster.PurgeReport) (err error) {
 	p.offDisk = intersection(p.offDisk, deletes)
 	rest := difference(deletes, p.offDisk)
@@ -158,7 +158,7 @@ func (p *Prover) checkDisk(replicas []*consensus.Replica, deletes []uint64, repo
 	return err
 }
 
-// concerning returns those of some deletes whose points a replica's group may ever have had.
+// concerning narrows a list of deletes to those that cover points which the replica's group may ever have held.
 func (p *Prover) concerning(r *consensus.Replica, deletes []uint64) []uint64 {
 	view := p.agent.View()
 	return slices.DeleteFunc(slices.Clone(deletes), func(number uint64) bool {

@@ -11,14 +11,14 @@ import (
 // offerPatience is how long a store may take to start with the others and offer its tail, or to repeat an offer.
 const offerPatience = 15 * time.Second
 
-// expected is the time from which points may soon be offered, and the moment up to which that holds.
+// expected says that points from some timestamp on may soon be offered for salvage, and how long to wait for them.
 type expected struct {
 	mu    sync.Mutex
 	from  int64
 	until time.Duration
 }
 
-// AwaitTails keeps time hot for a while. It is for when a leadership begins that may have replaced acknowledged entries.
+// AwaitTails keeps time hot for a while. Call it when a new leader may have replaced acknowledged entries.
 func (m *Replica) AwaitTails(from int64) { m.expect(from, offerPatience) }
 
 func (m *Replica) expect(from int64, patience time.Duration) {

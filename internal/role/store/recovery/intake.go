@@ -101,7 +101,7 @@ func (in *intake) takeOpen(encoded []byte) error {
 	return nil
 }
 
-// takeClosed settles the other points, as late writes are. Only those whose time is cold, or shut for that, stay TooOld.
+// takeClosed settles the other points, by the path of late writes. A point stays TooOld only if its time is cold, or is closed in order to go cold.
 func (in *intake) takeClosed() error {
 	m, snap, err := in.store.Current(in.replica, commitTimeout)
 	if err != nil {
@@ -163,7 +163,7 @@ func (in *intake) recognize(snap *hot.Snapshot) error {
 	return err
 }
 
-// takeWithoutRoom answers for a group with no room, if none of the points needs any. A copy that the group holds can then still go.
+// takeWithoutRoom answers for a group whose disks are full, provided that no point has to be stored. So a copy that adds nothing can still be removed.
 func (in *intake) takeWithoutRoom() error {
 	m, snap, err := in.store.Current(in.replica, commitTimeout)
 	if err != nil {

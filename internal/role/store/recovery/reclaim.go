@@ -14,7 +14,7 @@ import (
 )
 
 // A group that was rebuilt takes back what its lost history left in the bucket. Until it has, no read of that time may
-// pass for whole.
+// claim to be complete.
 
 var errReclaiming = rpc.Errorf(rpc.Unavailable, "the group was rebuilt or restored, and is taking the points of that time back from a bucket")
 

@@ -37,8 +37,8 @@ func (v *salvager) replay(surplus quarantine.Surplus) error {
 	})
 }
 
-// unreadable goes on past an entry that makes no sense to this program. Nothing shows which points it held, so if the group may
-// lack it, all the time that it could have changed is left over. The copy then stays, and that time is a known loss.
+// unreadable skips an entry that this program cannot decode. Nothing shows which points it held, so if the group may
+// lack it, all the time that it could have changed joins the leftover. The copy then stays, and that time is a known loss.
 func (r *replayer) unreadable(cause error) error {
 	r.log.Error("cannot salvage an entry of a copy; please report this", "group", r.group, "error", cause)
 	if r.surplus {

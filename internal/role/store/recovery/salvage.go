@@ -108,7 +108,7 @@ func (s *Service) Salvage(surplus quarantine.Surplus) (quarantine.Leftover, erro
 	}
 }
 
-// mendCopy replaces a damaged block or annex in the links to a copy by the cold store's. It fails with objstore.ErrDamaged if that has none.
+// mendCopy replaces a damaged block or annex among a copy's linked files with the one in the cold store. It fails with objstore.ErrDamaged if there is none.
 func (s *Service) mendCopy(surplus quarantine.Surplus, name string) error {
 	view := s.agent.View()
 	own, err := s.store.CatalogOfCopy(surplus)
@@ -172,7 +172,7 @@ func (s *Service) salvageWithout(damaged []string, surplus quarantine.Surplus) (
 	return v.leftover, err
 }
 
-// offerRemains offers the hot points that the damaged files still hold, and leaves over the time of each that may have held more.
+// offerRemains offers the hot points that the damaged files still hold, and adds to the leftover the time of each file that may have held more.
 func (v *salvager) offerRemains(hotFrom int64) error {
 	whole, err := v.engine.Remains(v.offerFrom(hotFrom))
 	for _, name := range v.damaged {
@@ -184,7 +184,8 @@ func (v *salvager) offerRemains(hotFrom int64) error {
 	return err
 }
 
-// offerCheckpoint offers the points that the checkpoint has gained since the parting, and leaves over the cold time that may have such points.
+// offerCheckpoint offers the points that the checkpoint has gained since the copy's log diverged from its group's.
+// Cold time that may have such points joins the leftover.
 func (v *salvager) offerCheckpoint(parting durable.Floors) error {
 	snap := v.engine.Snapshot()
 	defer snap.Release()
@@ -223,7 +224,7 @@ func (v *salvager) offerCheckpoint(parting durable.Floors) error {
 	return err
 }
 
-// compareCold takes out of the leftover the time that the copy's own history made cold, as far as its group has that too.
+// compareCold removes from the leftover the time that went cold in the copy's own history, as far as the group has that cold data too.
 func (v *salvager) compareCold() error {
 	if v.leftover.Until == 0 || v.leftover.From >= v.catalog.Below {
 		return nil

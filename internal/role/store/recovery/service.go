@@ -1,4 +1,4 @@
-// Package recovery brings back the points that a data group has lost, and keeps reads honest until it has.
+// Package recovery brings back the points that a data group has lost, and until then keeps reads from claiming to be complete.
 //
 // A store's Service salvages the copies that the store has set aside, and takes the points that other stores salvage for the groups that it
 // leads. Each open replica has a Replica, which knows what its group still expects, and tells control what is lost.
