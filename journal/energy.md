@@ -73,6 +73,34 @@ An hour that ends now is a third open, and so gains nothing. Longer ranges gain,
 Reading the cells at once halved their share of the profile, from 11%, and again saved no time. It was removed.
 What would change the order of the cost is not built: keeping each sealed block's cells for a version of the labels, so that a repeated question scans only the new blocks.
 
+## The last figures
+
+`tools/depth/feeders.sh` was written for a quiet machine of 32 cores, which did not come free in time. It has only been tried with 100,000 meters. These runs are of one store with no replicas, on three cores of an
+overloaded machine, with files in memory and `-pgo=off`. The writes are those of 4 million meters, where one of 15 stores leads 2.67 million and follows twice as many.
+
+```sh
+depth forge --dir h --kinds --stores 1 --groups 1 --partitions 20 --meters 400000 --cold-days 0 --hot-days 0.0556
+depth forge --dir y --kinds --stores 1 --groups 1 --partitions 20 --meters 800 --hot-days 1.05 --segments 16
+beside=(--first-cpu 0 --last-cpu 2 --beside-writes --warmup 18s --for 35s --writes '--meters 4000000 --batch 5000 --audit-share 0.00001')
+depth feeders --dir h --only 'every|silent' "${beside[@]}"
+depth feeders --dir y --only one --listed 133 "${beside[@]}"
+```
+
+| Seconds | `bcc16049`, idle | Beside writes | `d69881ad`, idle | Beside writes |
+|---|--:|--:|--:|--:|
+| Every feeder's hour | 3.2 | 7.9 | 3.0, 2.9, 3.4 | 23.4 |
+| Silent meters | 0.43 | 1.1 | 0.38, 0.43, 0.43 | 3.5 |
+| A feeder's year | 1.4, 1.1 | 1.7, 1.7 | 1.2, 1.1, 1.1 | 3.1, 3.1, 3.0 |
+
+**Beside writes the later runs took two to three times as long, and I do not know why.** The store was busy for 60% of the hour's question in the first, and 31% in the second, so it waited and did not work more.
+The runs were 90 minutes apart, and their blocks differ. A busier host and a change in the queries' share of the core are both possible, and runs in turn would tell them apart.
+The later writes ended before the hour had been asked through the command and the Go client, so those have no figure beside writes.
+
+Three things flatter these figures. The hour is all sealed, whereas the open window took about 5 µs a meter for 40 readings. The feeder's meters share tiles, two to each, which in a full fleet they would not.
+And silence was sought in 80 minutes, though a week of 16,000 meters took only 1.25 µs each, against 1.0 here.
+
+`tools/peers -meters 600000 -interval 270ms`, once on two cores, gave 2.02 s for the load by feeder and 2.24 for the sums, against ClickHouse's 4.21 for the sums.
+
 ## Checks
 
 `tools/crosscheck` works out 23 answers in DuckDB's SQL. On 160,202 points made from three public data sets, none of 148,770 rows differed, hot or cold.
