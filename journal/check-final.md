@@ -48,6 +48,23 @@ The logs of the first three rows were lost with their machine, so those rows res
 | `157ca64c` | At least 7,500 new seeds | The four failures above |
 | `bcc16049` | Five records of clients: 3.4 million acknowledged lines, 7,088 answers, 105 faults, 783 edits, 31 exports and 5 restores | No complaint |
 | `bcc16049` | The fault run for 3 to 6 minutes with each of `-edits`, `-ruinous`, `-restful -cold-caches`, `-small-disks`, `-lasting` and `-stores 20` | Five passed. The third met a mistake of its checker, below |
+| `bcc16049`, `6bf61875`, `9695d592` | 712, 1,408 and 380 new seeds, evenly over all 18 kinds of trial | All passed |
+| `9695d592` | Three records, each of which begins on a release, kills it under load, and goes on with this code: 2.4 million lines | No complaint |
+| `9695d592` | The fault run with 68 stores and relays | Passed |
+| `e1d8e961` | 4,292 new seeds; three records of 2.1 million lines and 70 faults; the fault run with `-edits`, `-ruinous`, `-restful -cold-caches` and `-fleet 2000000` | All passed |
+| `e1d8e961` | The README's two commands in a clean clone on 2 cores | The demo passed. **The tests failed,** in one of 88 packages, after 28 minutes: see below |
+| `ba9ba02c` | Saving the cluster of format 3 again | The same bytes as `3a11a0e3` committed. Its three nodes have no witness's files |
+| `644995e2` | The demo from the release archive, and from an install by a git URL | Both passed, and showed the backlog |
+| `e7bfb974` | 215 new seeds; one record; the fault run with `-edits` and `-small-disks` | All passed |
+
+`e7bfb974` has the last change to consensus. The commits after it, up to `e1cd4e8c`, change messages, help and comments by their titles, and none of these checks ran on them.
+
+Not done: the goal was 20,000 seeds on the last commit, but a seed costs about 7 processor-seconds. The scripts of old bugs were not repeated after the last fix, and the race detector never had all seeds.
+
+## A test that failed on two cores
+
+`TestATimelineLargerThanARequestIsRestored` splits a partition at 16,000 long ids. Beside another package's tests, that request got a 503 four times in 32 s, while the log said that control's leader was busy.
+No answer was wrong. Run alone on `e1cd4e8c`, with other work on its two cores, the test passed in 32 s.
 
 ## A false complaint about health
 
