@@ -59,6 +59,10 @@ that cannot read its source now takes a peer's checkpoint. One that still borrow
 | Needed no source after another | 0.1 s | 6.7 s |
 | Audit of 1% | Clean | Clean |
 
+At `ffe45d9` it ran once with 4 million meters on 3 busy CPUs, with files in memory. Of 26.6 million points, the backup in the heatwave took 43.4 s, and the worst p99 was 107 ms. The second took 13.3 s,
+the check 51.9 s and the restore 23.5 s, and the audit was clean. For each point and CPU, the check and the restore took about 2.5 times as long as in the first column. Whether the machine, the smaller
+fleet or the code accounts for that is not known, since the run of 40 million was not repeated.
+
 ## Backups
 
 A backup has the layout of a cluster's own bucket, so one restore and one check serve both. It takes no lease on the source's objects: if a merge replaces one in mid-copy, the next attempt copies the

@@ -104,6 +104,19 @@ This was the worst gap, and it is how a utility exports. A sorter holds 192 MiB.
 Those are single runs too. The price is a second temporary file with all later rows, until they are sorted. A meter still has a fixed cost: before the bins, 1.44 million meters with two rows each took
 6 µs a meter in the command and 10 to 12 in the servers, whose profile was flat. Bins are not split again, so with tens of millions of scattered or falling ids the runs are short again. That was not measured.
 
+### Old and new in turn
+
+Each file was loaded three times by `bcc16049` and by the new code, alternately, on the same busy CPUs. Each shape gains from only one of the changes. All totals agreed.
+
+| File | The command's processor time: old, s | New | Wall time: old, s | New |
+|---|--:|--:|--:|--:|
+| A million meters by time | 38.6, 35.7, 37.0 | 19.9, 12.6, 17.7 | 27.5, 28.2, 26.5 | 18.6, 15.7, 17.0 |
+| A quoted address | 3.9, 3.6, 4.9 | 1.3, 1.3, 1.5 | 4.3, 4.2, 5.3 | 1.6, 1.5, 1.9 |
+| Parquet with doubles | 2.3, 2.3, 3.2 | 1.7, 1.5, 2.2 | 3.0, 2.6, 3.6 | 2.2, 1.9, 2.5 |
+| Bare CSV, which none should change | 1.04, 0.88, 1.37 | 1.15, 1.03, 1.35 | 1.6, 1.3, 1.6 | 1.6, 1.3, 1.6 |
+
+ClickHouse still loads the first file sooner, in 10 to 12 s. The servers' profile for bare CSV was flat, with no function of ours above 5%, so they were left alone.
+
 ## What is left
 
 The command costs 400 to 500 ns a row on the quiet machine, and the servers about 250 at scale. So the command is where to look. Each core could parse into a sorter of its own, so that rows do not cross between cores twice.
