@@ -93,7 +93,9 @@ depth feeders --dir y --only one --listed 133 "${beside[@]}"
 | A feeder's year | 1.4, 1.1 | 1.7, 1.7 | 1.2, 1.1, 1.1 | 3.1, 3.1, 3.0 |
 
 **Beside writes the later runs took two to three times as long, and I do not know why.** The store was busy for 60% of the hour's question in the first, and 31% in the second, so it waited and did not work more.
-The runs were 90 minutes apart, and their blocks differ. A busier host and a change in the queries' share of the core are both possible, and runs in turn would tell them apart.
+The runs were 90 minutes apart, and their blocks differ. A busier host and a change in the queries' share of the core are both possible.
+Two pairs in turn, with 200,000 meters, did not settle it. Beside writes `bcc16049` took 3.0 and 5.2 s, and `d69881ad` **4.9 and 8.8**. Idle they took 2.8 and 3.6, against 2.7 and 3.3.
+Neither later run gave the writes' verdict, perhaps because I stopped each after 50 s. So a regression beside writes is not ruled out, and needs a quiet machine.
 The later writes ended before the hour had been asked through the command and the Go client, so those have no figure beside writes.
 
 Three things flatter these figures. The hour is all sealed, whereas the open window took about 5 µs a meter for 40 readings. The feeder's meters share tiles, two to each, which in a full fleet they would not.
