@@ -101,7 +101,9 @@ func (p *piece) surging() bool { return p.span < periodSeconds }
 func (p *piece) moveTo(g *group) {
 	if p.group != nil {
 		p.group.add(-p.rate)
-		p.group.pieces = slices.DeleteFunc(p.group.pieces, func(other *piece) bool { return other == p })
+		if i := slices.Index(p.group.pieces, p); i >= 0 {
+			p.group.pieces = slices.Delete(p.group.pieces, i, i+1)
+		}
 	}
 	if p.group = g; g != nil {
 		g.add(p.rate)
