@@ -55,11 +55,11 @@ The logs of the first three rows were lost with their machine, so those rows res
 | `e1d8e961` | The README's two commands in a clean clone on 2 cores | The demo passed. **The tests failed,** in one of 88 packages, after 28 minutes: see below |
 | `ba9ba02c` | Saving the cluster of format 3 again | The same bytes as `3a11a0e3` committed. Its three nodes have no witness's files |
 | `644995e2` | The demo from the release archive, and from an install by a git URL | Both passed, and showed the backlog |
-| `e7bfb974` | 215 new seeds; one record; the fault run with `-edits` and `-small-disks` | All passed |
+| `e7bfb974` | 592 new seeds; three records of 1.9 million lines and 62 faults; the fault run with `-edits`, `-small-disks`, `-lasting` and `-stores 20` | All passed |
 
-`e7bfb974` has the last change to consensus. The commits after it, up to `e1cd4e8c`, change messages, help and comments by their titles, and none of these checks ran on them.
+`e7bfb974` has the last change to consensus. By their titles, the commits after it change messages, help and comments, beside the fix below. None of these checks ran on them.
 
-Not done: the goal was 20,000 seeds on the last commit, but a seed costs about 7 processor-seconds. The scripts of old bugs were not repeated after the last fix, and the race detector never had all seeds.
+Not done: the goal was 20,000 seeds on the last commit, and 7,384 ran over five commits, at about 7 processor-seconds each. The busiest sent 205 MB, a fifth of the new limit. The scripts of old bugs were not repeated after the last fix, and the race detector never had all seeds.
 
 ## A test that failed on two cores
 
@@ -87,3 +87,6 @@ All 177 ran: 173 on `bcc16049`, and the four for relays on `9695d592`. 162 held 
 | 1 | A leader that is cut off from its peers to commit nothing | Its detours are cut too |
 | 1 | A CSV answer to begin while it is read, through nginx with HTTP/1.0 | The router is stopped after 4 s, and `curl` must fail |
 | 1 | Six groups to lose their majority | New stores joined just as two died, and control founded three more groups on those. The new ones now start 10 s later |
+
+A profile put 0.6 s of that request's 1.1 s in the planner, which searched all of a group's pieces for each one that it moved. That is the likely cause, but I did not trace why no retry succeeded.
+`2a735dc3` makes that step much cheaper, and the test alone then passed in 15 s. The whole run on two cores was not repeated after it.

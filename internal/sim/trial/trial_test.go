@@ -26,7 +26,7 @@ const (
 	requestLimit = 10 * time.Second
 	// clockSlack allows for control's rounding of its time.
 	clockSlack = time.Millisecond
-	// maxBytesSent is over ten times what the busiest trials send.
+	// maxBytesSent is about five times what the busiest trials send.
 	maxBytesSent = 1e9
 )
 
