@@ -40,6 +40,20 @@ None of these changes a stored byte.
 | Regional ids | 597, 651, 742, 796 | 479, 548, 650, 720 | 491, 571, 584, 627 |
 | Scattered ids | 1,282, 1,358 | 1,054, 1,240 | 709 |
 
+## At full size again
+
+One run of each at `e1cd4e8c`, on another machine of the same kind. That commit has other changes too, and old and new were not alternated, so the gain from 2.90 is not proved to be this change's. Both audits were clean, and both runs passed the gates.
+
+| Backlog | Points, seconds | Million a second | For each CPU-second | Beside the live fleet | Worst live p99; longest, ms |
+|---|--:|--:|--:|--:|--:|
+| 60 minutes by time, before | 856 M, 295 | 2.90 | 355,000 | 86% | 293; 328 |
+| The same, after | 856 M, 255 | 3.36 | 368,000 | 96% | 156; 278 |
+| 30 minutes by meter | 424 M, 66 | 6.44 | 874,000 | All | 76; 139 |
+| That, sent again | 428 M, 101 | 4.26 | 403,000 | 83% | 248; 338 |
+
+Scattered ids were not run again, and six whole hours never have been. Of the six tasks, 1 to 1.6 still wait for an earlier posting's commit while calls are queued. Letting a batch of a few thousand points go at once is the next thing to try,
+though it would load the disk more.
+
 ## A resend is slow only in its last 15 minutes
 
 At full size, 20 minutes arrived in under a minute, and were then sent again. Three minutes later that had not finished, and my time limit ended the run before its audit. The longest live waits were 336 to 393 ms in each 20 s.
@@ -47,7 +61,7 @@ The tasks for late points were idle for most of it, and Apply took 77% of a stor
 
 With 4 million meters on five crowded CPUs, 17 million such repeats took 34 s and 42 to 45 CPU-seconds in two runs, against 10 s and 6 to 8 for their first sending. The live p99 rose from 92 and 128 ms to 198 and 220. Both audits were clean.
 
-I guessed that the long waits were those of the bench's own repeated batches, which queue as backfill. In that small run none of the 40 slowest was one.
+I guessed that the long waits were those of the bench's own repeated batches, which queue as backfill. In that small run none of the 40 slowest was one, nor was any of the 150 over 250 ms in the full-size run by meter.
 The router lets backfill add 50 ms to a call. A lower bound would also slow the recovery from every short outage, so I left it. The real cure is to recognise repeats at the leader and outside Apply, as for late points. That was not built.
 
 ## The trickle and the feed
@@ -55,4 +69,4 @@ The router lets backfill add 50 ms to a call. A lower bound would also slow the 
 Three runs of each at `9dcd58e0`, on five CPUs that other work shared.
 
 - A lone late point took 8.2 to 9.2 µs to post and 3.4 to 3.5 to merge, and wrote 71 B. There were at most 45 annexes. One meter's day took 110 to 121 µs to read, against 11 to 14 with none.
-- `wattshed bench --saturate` stored five minutes of 6 million meters. Twelve consumers then got its 120,403,093 readings in 27.7, 27.6 and 27.2 s. Each time the stores used 15 CPU-seconds, the router 33 and the consumers 46 to 49.
+- `wattshed bench --saturate` stored five minutes of 6 million meters. Twelve consumers then got 120,403,093 readings, exactly as many as were acknowledged, in 27.7, 27.6 and 27.2 s. Each time the stores used 15 CPU-seconds, the router 33 and the consumers 46 to 49.
