@@ -98,6 +98,9 @@ Two pairs in turn, with 200,000 meters, did not settle it. Beside writes `bcc160
 Neither later run gave the writes' verdict, perhaps because I stopped each after 50 s. So a regression beside writes is not ruled out, and needs a quiet machine.
 The later writes ended before the hour had been asked through the command and the Go client, so those have no figure beside writes.
 
+Three alternating runs on a quiet machine then showed no regression. Beside writes, with 400,000 meters and 14 s of warming up, the hour took 3.7, 5.6 and 5.6 s at `bcc16049`, and 3.2, 5.3 and 3.3 at `2a735dc3`.
+Silent meters took 0.61, 0.81 and 0.68 s, against 0.46, 1.43 and 0.47. The writes passed their gate in all six. A feeder's year was not repeated.
+
 Three things flatter these figures. The hour is all sealed, whereas the open window took about 5 µs a meter for 40 readings. The feeder's meters share tiles, two to each, which in a full fleet they would not.
 And silence was sought in 80 minutes, though a week of 16,000 meters took only 1.25 µs each, against 1.0 here.
 
