@@ -263,14 +263,14 @@ func describeRestored(out io.Writer, plan *backup.Plan) {
 		fmt.Fprintf(out, "Up to %s it holds those that came within %s of their stamps.\n", instant(plan.OnTimeUntil), &grace)
 	}
 	if plan.LateUntil != 0 {
-		fmt.Fprintf(out, "That leaves out late points that were acknowledged from %s on. They may bear any hot time, so all of that is in the known loss.\n", instant(plan.LateUntil))
+		fmt.Fprintf(out, "That leaves out late points and edits that were acknowledged from %s on. They may bear any hot time, so all of that is in the known loss.\n", instant(plan.LateUntil))
 	}
 	if len(plan.Unknown) > 0 {
 		fmt.Fprintf(out, "That leaves out %s, of which the bucket had no data. Any points there had not been sealed yet.\n", cluster.Named("group", plan.Unknown))
 	}
 	if len(plan.CutOffs) > 0 {
-		fmt.Fprintln(out, "Whatever the old cluster took after that is a known loss, and reads of that time say so. Once the collectors have\n"+
-			"sent again what they have, run `wattshed recover --accept-loss`.")
+		fmt.Fprintln(out, "Whatever the old cluster took after that is a known loss, and reads of that time and of the present say so. Once the\n"+
+			"collectors have sent again what they have, run `wattshed recover --accept-loss`.")
 	}
 	if plan.LacksRevocations {
 		fmt.Fprintln(out, "An earlier release wrote the source, and kept no revocations in it. Revoke again any host that was revoked.")

@@ -50,6 +50,9 @@ type Edit struct {
 	Time    int64     `json:"time"`
 	Horizon int64     `json:"horizon"`
 	State   EditState `json:"state"`
+	// Ended is the horizon at which an import or a replace became done, so all its points were stamped and stored before then. It is 0
+	// if that was before cluster format 4.
+	Ended int64 `json:"ended,omitempty"`
 	// Reason says why it has failed or, in a listing, why it is still purging.
 	Reason   string `json:"reason,omitempty"`
 	Revision uint64 `json:"revision"` // of the view in which the record last changed

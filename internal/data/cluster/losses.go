@@ -172,10 +172,13 @@ func (v *View) LostBy(g *Group, sel point.Selector) (spans []LostSpan) {
 		if loss.Strayed {
 			reach.From = min(reach.From, loss.From-1)
 		}
+		if loss.CutOff { // Nor did the source of a restore hear of the schemes since then.
+			reach.From = min(reach.From, loss.From)
+		}
 		reach.To = max(within.To, reach.From+1)
 		for _, p := range v.Timeline.Touching(reach) {
 			span := LostSpan{p.Keys, max(p.From, within.From), min(p.Until, within.To)}
-			if p.From <= g.RebuiltAt && g.RebuiltAt < p.Until && loss.From <= g.RebuiltAt || loss.Strayed && p.Until >= loss.From {
+			if p.From <= g.RebuiltAt && g.RebuiltAt < p.Until && loss.From <= g.RebuiltAt || loss.Strayed && p.Until >= loss.From || loss.CutOff {
 				span.Until = within.To
 			}
 			if p.Group == g.ID && span.From < span.Until {

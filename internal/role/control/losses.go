@@ -156,7 +156,7 @@ func (l *leader) pointsBelow(view *cluster.View) int64 {
 func (l *leader) declareLosses(g *cluster.Group, f *findings, view *cluster.View) {
 	horizon, routerIsSilent := l.pointsBelow(view), l.routerIsSilent(view)
 	for i := range g.Losses {
-		if g.Losses[i].Until == timeline.Open && !routerIsSilent {
+		if g.Losses[i].Until == timeline.Open && !g.Losses[i].CutOff && !routerIsSilent {
 			g.Losses[i].Until = horizon
 		}
 	}

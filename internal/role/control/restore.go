@@ -102,12 +102,12 @@ func (l *leader) takeTimeline(d *draft, restore *cluster.Restore) error {
 	d.Clock.Version, d.Clock.Hash, d.Clock.Horizon = line.Version(), line.Hash(), max(d.Clock.Horizon, source.Horizon)
 	for _, g := range d.view.Groups[1:] {
 		g.Losses = source.Losses[g.ID]
-		// The source may have run on for any time after its last manifest, but not beyond the start of this cluster.
+		// Nothing shows how long the source ran after its last manifest, or by what clocks. So the loss has no end until it is accepted.
 		if from, ok := restore.CutOffs[g.ID]; ok {
-			until := max(d.Clock.Horizon, max(l.rt.Now(), restore.Time)+int64(d.view.Settings.Reach()), from+1)
-			g.Losses = append(slices.Clip(g.Losses), cluster.KnownLoss{ID: l.rt.Rand() | 1, From: from, Until: until, Needed: 1, CutOff: true})
+			g.Losses = append(slices.Clip(g.Losses), cluster.KnownLoss{ID: l.rt.Rand() | 1, From: from, Until: timeline.Open, Needed: 1, CutOff: true})
 		}
 		if len(g.Losses) > 0 {
+			g.LossChangedAt = max(d.Clock.Horizon, g.LossChangedAt)
 			d.setGroup(g)
 		}
 	}

@@ -98,9 +98,8 @@ func (s *Store) withTail(image *backup.Image, files disk.FS, dir string) (saved 
 	}
 	defer engine.Close()
 	engine.RaiseFloor(image.First.Sealed)
-	loader := tailLoader{engine: engine, values: make([]point.Value, len(settings.Fields))}
-	loader.points.Reset(len(settings.Fields))
-	if err = image.ScanTail(len(loader.values), loader.add); err == nil {
+	loader := tailLoader{engine: engine}
+	if err = image.ScanTail(loader.add); err == nil && loader.points.Len() > 0 {
 		err = loader.apply()
 	}
 	if err != nil {
@@ -117,6 +116,10 @@ type tailLoader struct {
 }
 
 func (l *tailLoader) add(series *point.Series) error {
+	if l.values == nil {
+		l.values = make([]point.Value, len(series.Values))
+		l.points.Reset(len(l.values))
+	}
 	for i, stamp := range series.Times {
 		for field := range l.values {
 			l.values[field] = series.Values[field][i]

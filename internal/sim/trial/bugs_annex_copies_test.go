@@ -27,7 +27,7 @@ var annexCopyBugs = []bug{
 		{"role/store/loans.go", " || c.BorrowsStranded()", ""},
 	}},
 	{"cut a restore off at its last block", directed(trialFolder, "TestARestoreFromTheColdStoreDeclaresAFirstLatePointThatNeverReachedIt"), []edit{
-		{"storage/catalog/annex_mirror.go", " || m.countsPostings() && m.Cluster != nil && m.Cluster.Settings.TakesLate()", ""},
+		{"storage/backup/restore.go", "p.LateUntil = m.Below,", "p.LateUntil = until,"},
 	}},
 	{"mirror late points only after a late window", directed(trialFolder, "TestALatePointIsSoonInTheBucketWhateverElseGoesOn/nothing"), []edit{
 		{"storage/cold/annexes.go", "k.lateDue = now + k.ages.late", "k.lateDue = now + k.settings.LateWindow"},

@@ -236,10 +236,9 @@ func (t *trial) loseEverything() {
 		}
 		t.disaster.claimed = func(e *entry) bool { return claims(e, e.stored) }
 	}
-	unforeseen := max(t.Now()+int64(t.settings.Reach()), plan.Portrait.Horizon)
 	target := t.restoreFrom(plan, source)
 	if t.disaster.kind == keptBucket {
-		t.acceptCutOffs(target, unforeseen)
+		t.acceptCutOffs(target)
 	}
 	t.readRestored(target, plan, source)
 }

@@ -54,16 +54,12 @@ func (s *site) acceptLoss() {
 }
 
 // acceptCutOffs requires a cluster that was restored from the cold store to call lost each acknowledged point that the restore
-// does not claim, and nothing before those. Its operator then accepts that. From the time unforeseen on, neither right clocks nor the
-// bucket give the restore a reason to expect points.
-func (t *trial) acceptCutOffs(target *site, unforeseen int64) {
+// does not claim, and nothing before those. Its operator then accepts that.
+func (t *trial) acceptCutOffs(target *site) {
 	view := target.hosts[0].node.Agent.View()
 	retained := t.ago(t.settings.ColdRetention)
 	for _, e := range t.ledger.all {
 		owed := e.stored != never && e.time > retained && !t.disaster.claimed(e)
-		if t.jumpedAhead > 0 && e.time >= unforeseen {
-			continue // Wrong clocks let it in, and nothing in the bucket shows that they did.
-		}
 		if owed && len(view.Lost(point.Selector{Meters: []string{e.meter}, From: e.time, To: e.time + 1})) == 0 {
 			t.Fail(fmt.Errorf("lost: the restore does not claim %v, and reads call its time complete", e.identity))
 		}
@@ -82,13 +78,12 @@ func TestARestoreFromTheColdStoreCallsItsShortEndLostAndStillGoesCold(t *testing
 			for _, at := range s.acked {
 				s.require(slices.Contains(stamps, at) || lost[0].From <= at && at < lost[0].Until, "a missing point is outside %v", lost)
 			}
-			s.require(lost[0].From >= plan.Until && lost[0].Until < s.Now()+int64(10*time.Second), "%v is lost, and all before %d is claimed", lost, plan.Until)
+			s.require(lost[0].From > s.acked[0] && s.acked[len(stamps)] >= plan.Until, "%v is lost, and all before %d is claimed", lost, plan.Until)
 		}
 		s.Sleep(10 * time.Second)
 		target.acked = nil
 		target.writeFor(3)
 		s.Sleep(40 * time.Second)
-		target.holdsAll(target.acked[0])
 		cold := 0
 		for _, m := range contentsOf(target.cold.Objects).manifests() {
 			if m.Below > target.acked[0] {
@@ -97,9 +92,10 @@ func TestARestoreFromTheColdStoreCallsItsShortEndLostAndStillGoesCold(t *testing
 		}
 		s.require(cold > 0 && target.hasProblem("points_lost"), "nothing new has gone cold, or the loss has ended by itself")
 		target.acceptLoss()
+		target.holdsAll(target.acked[0])
 		_, lost := target.read("a", 0)
 		s.require(len(lost) == 0, "%v are still lost", lost)
-	}, takingNoLatePoints)
+	})
 }
 
 func TestALoanStandsUntilEveryReplicaCanDoWithoutIt(t *testing.T) {

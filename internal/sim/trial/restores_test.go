@@ -3,7 +3,6 @@ package trial
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -93,18 +92,34 @@ func TestAMissingBlockCostsOnlyItsOwnPointsAndReadsSaySo(t *testing.T) {
 				}
 			}
 			target, plan := s.restored(source)
-			end := slices.Min(append(slices.Collect(maps.Values(plan.CutOffs)), s.Now()))
+			end := s.Now()
+			if !plan.FromBackup {
+				end = min(plan.Origins[1].Sealed, plan.Origins[2].Sealed)
+			}
 			s.require(end > s.acked[len(s.acked)-1]-int64(5*time.Second), "the restore is cut off early")
 			s.acked = slices.DeleteFunc(s.acked, func(at int64) bool { return at >= end })
 			a, lostOfA := target.readUntil("a", 0, end)
 			z, lostOfZ := target.readUntil("z", 0, end)
 			stamps, lost := slices.MinFunc([][]int64{a, z}, func(a, b []int64) int { return len(a) - len(b) }), slices.Concat(lostOfA, lostOfZ)
+			if !plan.FromBackup {
+				// Reads also call all hot time lost, for the late points that the cold store may lack.
+				s.require(len(lost) == 2, "reads call %v lost", lost)
+				lost = lostBesideCutOffs(target.hosts[0].node.Agent.View())
+			}
 			s.require(len(lost) == 1 && len(plan.Lacks) == 1, "reads call %v lost, and the plan lacks %v", lost, plan.Lacks)
 			want := slices.DeleteFunc(slices.Clone(s.acked), func(at int64) bool { return lost[0].From <= at && at < lost[0].Until })
 			s.require(len(want) > 10 && slices.Equal(stamps, want), "%d points are outside the lost span, and %d were restored", len(want), len(stamps))
 			s.require(plan.FromBackup || plan.Until <= lost[0].From, "the stated time is after the missing points")
-		}, takingNoLatePoints)
+		})
 	}
+}
+
+func lostBesideCutOffs(view *cluster.View) (lost []cluster.LostSpan) {
+	for _, g := range view.Groups {
+		g.Losses = slices.DeleteFunc(slices.Clone(g.Losses), func(loss cluster.KnownLoss) bool { return loss.CutOff })
+		lost = append(lost, view.LostBy(&g, everything())...)
+	}
+	return lost
 }
 
 func TestARottenBlockInTheSourceDeposesNoLeader(t *testing.T) {

@@ -86,9 +86,6 @@ func inSaver(t *testing.T, hot time.Duration, script func(*saver), changes ...fu
 	})
 }
 
-// takingNoLatePoints lets a restore from the cold store vouch for all the time of its blocks. Otherwise any hot time may lack late points.
-func takingNoLatePoints(s *cluster.Settings) { s.MaxAge = s.LateWindow }
-
 func (s *saver) must(err error) {
 	if err != nil {
 		s.Fail(err)

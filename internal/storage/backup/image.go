@@ -68,10 +68,21 @@ func (i *Image) Floor() int64 {
 	return floor
 }
 
-// ScanTail visits the points that a backup took from the open window, in order of meter and with so many fields.
-func (i *Image) ScanTail(fields int, visit func(*point.Series) error) error {
+// ScanTail visits the points that a backup took from the open window, in order of meter. It leaves out the partitions and the fields
+// that the manifest does not know, of which a backup before cluster format 4 may have points. Those came after the backup began, and
+// the restored cluster gives their numbers to others. It must not go by a node's view, or the replicas would begin differently.
+func (i *Image) ScanTail(visit func(*point.Series) error) error {
 	if i.Backup == nil || i.Backup.Tail == nil {
 		return nil
 	}
-	return (&objstore.Labour{Store: i.source.Store}).ScanCopy(*i.Backup.Tail, fields, visit)
+	line, err := i.Cluster.Timeline()
+	if err != nil {
+		return err
+	}
+	return (&objstore.Labour{Store: i.source.Store}).ScanCopy(*i.Backup.Tail, len(i.Cluster.Settings.Fields), func(series *point.Series) error {
+		if series.Partition >= uint32(line.NextID()) {
+			return nil
+		}
+		return visit(series)
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -94,7 +95,7 @@ func (b *Job) copyPart() error {
 	if err != nil {
 		return err
 	}
-	// The known losses are also read before the snapshot. If one ends after that, the snapshot may still lack its points.
+	// The known losses and the edits are also read before the snapshot. If one ends after that, the snapshot may still lack its points.
 	earlier, err := b.Portrait()
 	if err != nil {
 		return err
@@ -195,8 +196,7 @@ func (b *Job) namesOf(c *catalog.Catalog) map[string]bool {
 }
 
 func (b *Job) finish(hot objstore.Snapshot, earlier *cluster.Portrait) error {
-	// A view from after the snapshot has every scheme that its points were placed by.
-	portrait, err := b.Portrait()
+	atSnapshot, err := b.Portrait()
 	if err != nil {
 		return err
 	}
@@ -204,15 +204,22 @@ func (b *Job) finish(hot objstore.Snapshot, earlier *cluster.Portrait) error {
 	if err != nil {
 		return err
 	}
-	portrait.AddLosses(b.GroupID, earlier.Losses[b.GroupID]...)
+	tail, err := b.copyWindow(hot)
+	if err != nil {
+		return err
+	}
+	// The open window also shows points that came after the snapshot. Only a view from after its scan has all their schemes and fields.
+	portrait, err := b.Portrait()
+	if err != nil {
+		return err
+	}
+	portrait.AddLosses(b.GroupID, slices.Concat(earlier.Losses[b.GroupID], atSnapshot.Losses[b.GroupID])...)
+	portrait.Edits = unfinish(portrait.Edits, endedIn(&earlier.Edits))
 	m.Cluster, m.Backup = portrait, &catalog.Backup{
 		ID: b.Request.ID, Number: b.Part.Number, Draft: b.Part.Draft,
-		First: b.first, Began: b.Request.Began, Groups: b.Request.Groups,
+		First: b.first, Began: b.Request.Began, Groups: b.Request.Groups, Tail: tail,
 	}
-	if m.Backup.Tail, err = b.copyWindow(hot); err == nil {
-		err = b.storePast(m)
-	}
-	if err != nil {
+	if err := b.storePast(m); err != nil {
 		return err
 	}
 	b.Part.Manifest, b.Part.Bytes, b.Part.Lacks = objstore.ManifestName(b.folder, m.Stamp(), m.Below), b.TotalBytes.Load(), lacksOf(m, b.GroupID)

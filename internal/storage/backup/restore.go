@@ -28,7 +28,7 @@ type Plan struct {
 	FromBackup bool
 	// OnTimeUntil is the same for the points that were acknowledged within catalog.Grace of their stamps. It is never earlier.
 	OnTimeUntil int64
-	// LateUntil is set if the source is the bucket of a cluster that took late points. Late points that were acknowledged from then on may be
+	// LateUntil is set if the source is a cluster's own bucket. Late points and edits that were acknowledged from then on may be
 	// missing, even if they are stamped before Until.
 	LateUntil int64
 	// Unknown are the groups that Until does not cover. They had partitions, and nothing in the bucket, so they may
@@ -56,6 +56,7 @@ type Plan struct {
 	wallClock   int64                       // the latest clock of any store that wrote one of the manifests
 	recent      int64                       // an older view may be of another history, whatever its revision
 	gathered    cluster.Portrait            // the known losses, the revocations and the times of all the manifests
+	editEnded   []func(*cluster.Edit) bool  // by the record of each manifest
 	holders     []timeline.GroupID          // the groups with data in the bucket
 	lent        map[cluster.Lender][]string // the objects that the restore reads
 	unreachable map[string]error            // those of Borrows that do not answer
@@ -183,21 +184,23 @@ func (p *Plan) add(group timeline.GroupID, name string, m *catalog.Manifest) {
 		}
 		all.Horizon, all.Revoked = max(all.Horizon, m.Cluster.Horizon), all.Revoked.With(m.Cluster.Revoked)
 		// A group's log may have taken an edit that its leader's view lacked, and that number must not be given out again.
-		all.Edits.Last = max(all.Edits.Last, m.Cluster.Edits.Last, m.LastEdit)
+		all.Edits.Last = max(all.Edits.Last, m.Cluster.Edits.Last, m.LastEdit, m.Erased, m.Replaced)
 		// Another group's manifest may be from after the points came back.
 		all.AddLosses(group, m.Cluster.Losses[group]...)
+		if p.FromBackup || objstore.HoldsData(&m.Catalog) { // A group with no data may have stopped writing manifests.
+			p.editEnded = append(p.editEnded, endedIn(&m.Cluster.Edits))
+		}
 	}
 	origin := &cluster.Origin{URL: p.url, Manifest: name, Sealed: max(m.Mirrored, m.Below), Early: m.MirroredOnTime()}
 	p.lend(origin, p.url, name)
 	p.addSegments(group, origin, m)
 	until, onTimeUntil := origin.Sealed, origin.Early
-	if !p.FromBackup {
-		p.CutOffs[group] = until
-	}
-	if m.MayLackPostings() {
-		p.CutOffs[group], p.LateUntil = m.Below, min(cmp.Or(p.LateUntil, math.MaxInt64), m.PostingsUntil())
-	}
 	short := p.addCopies(group, origin, m)
+	if !p.FromBackup {
+		// No setting closes hot time: an import or a replace adds to any of it, and --max-age may have been raised since.
+		p.CutOffs[group], p.LateUntil = m.Below, min(cmp.Or(p.LateUntil, math.MaxInt64), max(1, m.PostingsUntil()))
+		short = min(short, m.SalvagedFrom())
+	}
 	p.addAnnexes(group, origin, m)
 	// A manifest of format 1 has no horizon, and pledges let points pass one.
 	all.Horizon = max(all.Horizon, origin.Sealed, origin.Early)
@@ -323,7 +326,7 @@ func (p *Plan) finish() error {
 	if p.FromBackup || len(p.holders) == 0 {
 		p.OnTimeUntil = p.Until
 	}
-	return err
+	return cmp.Or(err, p.judgeEdits())
 }
 
 // findUnknown finds the groups that Until does not cover, and the time from which each group may lack points.

@@ -98,13 +98,19 @@ func (c *Catalog) inheritAnnexCopies() {
 	}
 }
 
-// MayLackPostings reports whether the group may have taken late points that the manifest's copies lack, then or afterwards.
-// Those may have any timestamp from Below on.
-func (m *Manifest) MayLackPostings() bool {
-	return m.Backup == nil && (m.Posted != 0 || m.countsPostings() && m.Cluster != nil && m.Cluster.Settings.TakesLate())
+// SalvagedFrom returns the earliest timestamp of a point that may have come back after a loss, and that the manifest's copies lack, or
+// math.MaxInt64. Such a point is posted long after its acknowledgment, so PostingsUntil says nothing of it.
+func (m *Manifest) SalvagedFrom() int64 {
+	from, lostBelow := int64(math.MaxInt64), max(m.Receipt.LastAck.LossChangedAt, m.RebuiltAt)
+	for _, a := range m.UnmirroredAnnexes() {
+		if oldest := max(a.From, m.Below); oldest < min(a.To, lostBelow) {
+			from = min(from, oldest)
+		}
+	}
+	return from
 }
 
-// PostingsUntil returns a time such that the manifest's copies have all the late points that were acknowledged before it.
+// PostingsUntil returns a time such that the manifest's copies have all the late points that were posted before it.
 func (m *Manifest) PostingsUntil() int64 {
 	if rest := m.UnmirroredAnnexes(); len(rest) > 0 {
 		return min(m.Written, max(rest[0].PostedFrom, m.AnnexesMirrored()))

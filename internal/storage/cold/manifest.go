@@ -24,16 +24,13 @@ type publication struct {
 	// Long work puts no further manifest before restUntil. If manifests are slow, it would otherwise put one for each object that it reads or
 	// writes.
 	restUntil time.Duration
-	// takesLate says whether the manifest's settings allowed late points. If not, a restore declares a smaller loss, so a change to that
-	// needs a new manifest.
-	takesLate bool
 }
 
 // publish puts a manifest after each change of the group's objects, and once a beat while it has any. Each manifest gets a new revision,
 // or a rival could take it for one from before the two clusters parted.
 func (k *Keeper) publish() (bool, error) {
 	state, now := k.catalog, k.tier.Runtime.Elapsed()
-	unchanged := state.Edition <= k.published.revision && (k.published.takesLate || k.published.name == "" || !k.settings.TakesLate())
+	unchanged := state.Edition <= k.published.revision
 	if unchanged && now < k.published.due && (k.published.name != "" || !objstore.HoldsData(state)) {
 		return false, nil
 	}
@@ -81,7 +78,7 @@ func (k *Keeper) putManifest(now time.Duration) error {
 	}
 	if err == nil {
 		end := k.tier.Runtime.Elapsed()
-		k.published = publication{name, state.Revision, now + k.ages.beat, end + min(k.ages.beat, workPerManifest*(end-now)), k.settings.TakesLate()}
+		k.published = publication{name, state.Revision, now + k.ages.beat, end + min(k.ages.beat, workPerManifest*(end-now))}
 	}
 	k.health.update(func(h *Health) { h.writing = err })
 	return err
