@@ -58,9 +58,10 @@ func (g Closed) Compare(b Batch) (*entry.Posting, error) {
 	if slices.ContainsFunc(b.Origins, func(o Origin) bool { return o.Version.Replaces() }) {
 		b.Known = nil // It takes stored values for final. It will forget them at the next batch, since it has missed this posting.
 	}
-	// A later row of a point stands for the earlier ones, so the sources are in order of posting.
-	c, sources, known := newComparison(b.Points, places, max(g.Fields, b.Points.Fields), b.Job), slices.Clip(g.OnTime), cmp.Or(b.Known, NewVacancies(0))
+	// A later row of a point stands for the earlier ones. So it needs a column for each of their fields, and the sources are in order of posting.
 	expected, files := g.after(b.Ahead)
+	c := newComparison(b.Points, places, max(g.Fields, b.Points.Fields, mostFields(files)), b.Job)
+	sources, known := slices.Clip(g.OnTime), cmp.Or(b.Known, NewVacancies(0))
 	for _, f := range files {
 		s := SourceOf(f.points)
 		s.filter = known.filters.of(f)
@@ -94,6 +95,14 @@ func (g Closed) after(postings []*File) (*catalog.Catalog, []*File) {
 		}
 	}
 	return expected, files
+}
+
+// mostFields returns how many fields the widest of some annexes has.
+func mostFields(files []*File) (fields int) {
+	for _, f := range files {
+		fields = max(fields, f.Fields())
+	}
+	return fields
 }
 
 // comparison is the state of Compare.

@@ -116,3 +116,15 @@ func TestAnnexesOfAGrowingClusterAreReadAndMergedTogether(t *testing.T) {
 		}
 	}
 }
+
+func TestANarrowBatchKeepsTheFieldsOfWiderPostingsAhead(t *testing.T) {
+	rng, want, cache := rand.New(rand.NewPCG(1, 2)), points{}, block.NewCache(1<<20)
+	closed := Closed{Catalog: &catalog.Catalog{}, Floor: 100, Fields: 3, Annexes: &Version{}}
+	var ahead []*File
+	for _, fields := range []int{4, 3, 40, 2, 4} {
+		offered := offer(rng, fields, want)
+		posting := must(closed.Compare(Batch{Points: offered, Outcomes: make([]point.Outcome, offered.Len()), Now: 1e9, Ahead: ahead}))
+		ahead = append(ahead, must(Of(*posting, cache)))
+	}
+	requireHolds(t, &Version{Files: ahead}, want)
+}
