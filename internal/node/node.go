@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/replication/member"
@@ -102,6 +103,7 @@ func (n *Node) startReplicas() (err error) {
 	n.Host, err = consensus.Open(consensus.Config{
 		Name: cfg.Identity.Name, Runtime: cfg.Runtime, FS: files, Endpoint: cfg.Endpoint, Log: cfg.Log, Fatal: cfg.Fatal,
 		Scheduler: sched.NewScheduler(cfg.Runtime, machine), OpenMachine: n.openMachine, Used: cfg.Used, Mirror: n.mirror, NewestView: n.Agent.View,
+		ListMembers: n.listMembers,
 	})
 	if err != nil {
 		return err
@@ -145,6 +147,27 @@ func (n *Node) mirror(dir string, state []byte) (transfer.Source, error) {
 		return nil, errNoRole
 	}
 	return n.Store.Mirror(dir, state)
+}
+
+// listTimeout outlasts an election of control's leader.
+const listTimeout = 3 * time.Second
+
+// listMembers has control confirm a data group's members. Control's own are confirmed by the nodes that it may have grown to.
+func (n *Node) listMembers(group timeline.GroupID) (listing consensus.Listing) {
+	var err error
+	switch {
+	case group == cluster.ControlGroup && n.control != nil:
+		listing.Silent = n.control.AskOtherMembers()
+	case group != cluster.ControlGroup && n.Agent.View().Settings.Replicas == 1:
+		// No group of such a cluster bears an old disk, and each must be able to start while control is down.
+		return consensus.Listing{Confirmed: true}
+	default:
+		_, err = n.Agent.Fresh(listTimeout)
+	}
+	if groups := n.Agent.View().Groups; err == nil && len(listing.Silent) == 0 && int(group) < len(groups) {
+		listing.Members, listing.Confirmed = groups[group].Members, true
+	}
+	return listing
 }
 
 // followLoop keeps the node's replicas as the view wants them.

@@ -66,6 +66,16 @@ var scenarios = []struct {
 	}, []weakening{demandsLearners, promotesEarly}},
 	{"a third member leaves", model{configs: []config{{voters: abc}, {voters: a | b, former: c}}, terms: 3, writes: 1, oldMember: abc, lateSyncs: true},
 		[]weakening{ignoresRemoved}},
+	{"a lone voter gains two members", model{
+		configs: []config{{voters: a}, {voters: a | b}, {voters: abc}}, terms: 3, writes: 1, oldMember: abc, lateSyncs: true,
+	}, []weakening{loneAsksNobody, loneElectsItself}},
+	{"a lone voter gains a witness and two members", model{
+		configs: []config{{voters: a}, {voters: a, witnesses: x, list: 1}, {voters: a | b, witnesses: x, list: 1}, {voters: abc, witnesses: x, list: 1}},
+		terms:   2, writes: 1, records: 2, oldMember: a | b,
+	}, []weakening{loneAsksNobody}},
+	{"one of two members is replaced", model{
+		configs: []config{{voters: a | b}, {voters: a, former: b}, {voters: a | c}}, terms: 3, writes: 1, oldMember: abc, lateSyncs: true,
+	}, []weakening{loneOnlyIfKnown}},
 	{"a fourth member joins", model{configs: []config{{voters: abc}, {voters: abc | d}}, terms: 2, writes: 1, oldMember: a | b | d, lateSyncs: true}, nil},
 	{"five members", model{configs: []config{{voters: abc | d | e, witnesses: x}}, terms: 2, records: 1, oldMember: a | b}, nil},
 	{"a fourth member leaves", model{

@@ -1,5 +1,7 @@
 package insync
 
+import "slices"
+
 // prove has a member that has started on an old disk look for its proof. One on a sound disk needs no steps, since a proof only
 // takes moves away from it.
 func (m *model) prove(s *state, i int, yield func(step)) {
@@ -30,6 +32,9 @@ func (m *model) prove(s *state, i int, yield func(step)) {
 		if m.weak != forgetsFormerVoter {
 			needed |= configs[0].former
 		}
+		if m.alone(configs, i) {
+			needed |= m.listed(s)
+		}
 		allAnswered := needed.within(asked|only(i)) || m.weak == onePeerProves && asked != 0
 		if p.role == unproven && (allAnswered || m.neverVoted(newest, i, asked, term)) || p.role == informed && m.witnessed(p, i, asked, configs) {
 			if m.electable && floor > s.bestLog(m.selfDeclaredVoters(s)|only(i)) {
@@ -45,6 +50,26 @@ func (m *model) prove(s *state, i int, yield func(step)) {
 			yield(step{what: "asks", who: i, whom: only(j), next: n})
 		}
 	}
+}
+
+// alone reports whether a member may have been the only voter.
+func (m *model) alone(configs []config, i int) bool {
+	if m.weak == loneOnlyIfKnown {
+		configs = configs[:1]
+	}
+	return m.weak != loneAsksNobody && slices.ContainsFunc(configs, func(c config) bool { return c.voting() == only(i) })
+}
+
+// listed returns the fewest members that control can list: it names each before a leader adds it, and until its removal is settled.
+func (m *model) listed(s *state) set {
+	at := s.committed.changes(s.committed.length)
+	listed := m.configs[at].voting() | m.configs[at].former
+	for i := range s.members {
+		if l := s.members[i].log; l.changes(l.length) > at {
+			listed |= votersOf(m.configs[at : l.changes(l.length)+1])
+		}
+	}
+	return listed
 }
 
 // bestLog returns the highest rank among the logs of some members.

@@ -1,5 +1,7 @@
 package insync
 
+import "slices"
+
 // weakening is a condition of the rule that a search leaves out.
 type weakening string
 
@@ -31,6 +33,9 @@ const (
 	demandsRemoved     weakening = "a proof demands the log of every removed voter"
 	ignoresRemoved     weakening = "a proof demands the log of no removed voter"
 	promotesEarly      weakening = "a learner gets its promotion before that is committed"
+	loneAsksNobody     weakening = "a lone voter goes by its own log"
+	loneOnlyIfKnown    weakening = "a voter is alone only once it knows that to be committed"
+	loneElectsItself   weakening = "a lone voter's own vote is not held to its proof"
 )
 
 // model is a scenario with its bounds.
@@ -141,12 +146,25 @@ func (m *model) putBack(s *state, yield func(step)) {
 	for i := range m.oldMember.each {
 		p := &s.members[i]
 		for length := uint8(1); length <= p.log.length; length++ {
+			if m.onlyCopy(s, i) && length < s.committed.length {
+				continue
+			}
 			n := *s
 			n.oldDisks, n.registers[i] = 0, m.start().registers[i]
 			n.members[i] = member{term: p.log.termAt(length), commit: min(p.commit, length), log: p.log.prefix(length), role: unproven}
 			yield(step{what: "returns on an old disk", who: i, next: n})
 		}
 	}
+}
+
+// onlyCopy reports whether no other voter has all that is committed. That takes a group of one, and no rule can make up for its disk.
+func (m *model) onlyCopy(s *state, i int) bool {
+	for j := range (m.configs[s.committed.changes(s.committed.length)].voting() &^ only(i)).each {
+		if s.members[j].log.extends(s.committed) {
+			return false
+		}
+	}
+	return slices.ContainsFunc(m.configs, func(c config) bool { return c.voting() == only(i) })
 }
 
 // follow has a member take a term that is at least its own.
@@ -159,7 +177,8 @@ func (p *member) proven() bool { return p.role < unproven }
 // stand begins a candidacy, whose term is stored before any vote is asked for.
 func (m *model) stand(s *state, i int, yield func(step)) {
 	p := &s.members[i]
-	if p.role == leader || p.log.rank() < max(p.floor, 1) || !m.applied(p).voting().has(i) {
+	short := p.log.rank() < max(p.floor, 1) && (m.weak != loneElectsItself || m.applied(p).voting() != only(i))
+	if p.role == leader || short || !m.applied(p).voting().has(i) {
 		return
 	}
 	nodes, lists := witnessesOf(m.written(p))
@@ -231,6 +250,10 @@ func (m *model) acknowledged(st step, by int) step {
 func (m *model) advanced(st step) step {
 	s := &st.next
 	l := &s.members[st.who]
+	// A leader steps down once it is removed. That matters only if it leaves one voter, so the other searches let it go on.
+	if voting := m.applied(l).voting(); voting.size() == 1 && !voting.has(st.who) {
+		return st
+	}
 	for index := l.log.length; index >= l.first && index > l.commit; index-- {
 		var holders set
 		for j, fresh := range l.fresh {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
@@ -42,10 +43,14 @@ func (m *hoarder) Write() (state []byte, files []string, err error) {
 	return []byte("state"), nil, nil
 }
 
+// neverGrown stands in for a control that knows of no further members.
+func neverGrown(timeline.GroupID) Listing { return Listing{Confirmed: true} }
+
 // leadAlone returns the only replica of a group, once it leads.
 func leadAlone(w *sim.World, m Machine) *Replica {
 	h, err := Open(Config{
 		Name: "n", Runtime: w, FS: w.FS(), Endpoint: rpc.NewEndpoint(w, w.Network()), Log: slog.New(slog.DiscardHandler), Fatal: w.Fail,
+		NewestView: cluster.EmptyView, ListMembers: neverGrown,
 		OpenMachine: func(*Replica, string, []byte) (Machine, error) { return m, nil },
 	})
 	if err != nil {

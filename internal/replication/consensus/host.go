@@ -48,8 +48,10 @@ type Config struct {
 	Used func() time.Duration
 	// OpenMachine opens a replica's state machine. Its files are in dir; state is nil for an empty one.
 	OpenMachine func(r *Replica, dir string, state []byte) (Machine, error)
-	// NewestView returns the node's view. It is called only before Start, if the log cannot be read.
+	// NewestView returns the node's view, which the host may not have followed yet.
 	NewestView func() *cluster.View
+	// ListMembers asks other nodes which members a group has, for a lone voter that has started. It may take seconds.
+	ListMembers func(timeline.GroupID) Listing
 	// Mirror, if set, returns a source outside the group for the files of a data replica's checkpoint with some state.
 	Mirror func(dir string, state []byte) (transfer.Source, error)
 }

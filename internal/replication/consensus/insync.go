@@ -5,6 +5,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/replication/insync"
 	"github.com/veltra-grid/wattshed/internal/replication/witness"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -26,7 +27,7 @@ type recorder struct {
 
 func (r *Replica) caller() insync.Caller {
 	h := r.host
-	return insync.Caller{Runtime: h.Runtime, Endpoint: h.Endpoint, Node: h.Name, Group: r.Group, Replica: r.ID}
+	return insync.Caller{Runtime: h.Runtime, Endpoint: h.Endpoint, Node: h.Name, Group: r.Group, Replica: r.ID, Listed: r.prover.listed}
 }
 
 // places returns where the group's members and some witnesses are, as far as the node's view says.
@@ -34,13 +35,20 @@ func (r *Replica) places(witnesses []string) (places []insync.Place) {
 	h := r.host
 	view := h.view.Load()
 	if group := h.group(r.Group); group != nil {
-		for _, m := range group.Members {
-			places = append(places, insync.Place{Replica: m.Replica, Node: m.Node, Addr: h.addressOfNode(view.Node(m.Node)), Disk: m.Disk})
-		}
+		places = h.placesOf(view, group.Members)
 	}
 	for _, name := range witnesses {
 		if node := view.Node(name); node != nil {
 			places = append(places, insync.Place{Node: name, Addr: h.addressOfNode(node)})
+		}
+	}
+	return places
+}
+
+func (h *Host) placesOf(view *cluster.View, members []cluster.Member) (places []insync.Place) {
+	for _, m := range members {
+		if node := view.Node(m.Node); node != nil {
+			places = append(places, insync.Place{Replica: m.Replica, Node: m.Node, Addr: h.addressOfNode(node), Disk: m.Disk})
 		}
 	}
 	return places

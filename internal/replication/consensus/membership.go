@@ -32,6 +32,9 @@ func (c *memberChanges) propose(group *cluster.Group) {
 	if !r.leading || !describes(group, r.conf()) || r.termStart == 0 || r.committed < max(r.termStart, c.proposed) {
 		return
 	}
+	if len(r.conf().Voters) == 1 && !ordered(r.machine, group) {
+		return
+	}
 	in := memberSituation{
 		self: r.ID, view: r.host.view.Load(), group: group, members: r.conf(), peers: &r.peers, followers: r.followers,
 		commit: r.hard.Commit, ledFor: r.ticks - c.ledAt, unconfirmed: r.log.last() < c.confirmAt, witnesses: r.recorder.prepare(group.Witnesses),

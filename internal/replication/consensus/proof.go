@@ -18,6 +18,8 @@ type prover struct {
 	proven bool
 	proof  insync.Proof
 	silent []uint64 // the voters that did not answer the last attempt
+	// unheard are the addresses that did not answer a lone voter's last attempt.
+	unheard []string
 }
 
 // Proven reports whether the replica is known to hold all that its group may rely on it for, even if its disk is an old copy.

@@ -312,10 +312,12 @@ func (r *Replica) deliver(responses []*pb.Message) {
 }
 
 func (r *Replica) respond(m *pb.Message) {
-	if m.GetTo() == r.ID {
-		r.recorder.step(m, 0)
-	} else {
+	// A lone voter needs no vote but its own, so a proof must bar that one too.
+	vote := m.GetType() == pb.MsgPreVoteResp || m.GetType() == pb.MsgVoteResp
+	if m.GetTo() != r.ID {
 		r.send(m)
+	} else if !vote || r.prover.whole() {
+		r.recorder.step(m, 0)
 	}
 }
 

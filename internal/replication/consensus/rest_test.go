@@ -85,6 +85,7 @@ func (g *trio) start(i int, name string, view *cluster.View) {
 	g.readers[i] = slowReader{Runtime: p, FS: p.FS()}
 	h, err := Open(Config{
 		Name: name, Runtime: &g.readers[i], FS: &g.readers[i], Endpoint: rpc.NewEndpoint(p, p.Network()), Log: slog.New(slog.DiscardHandler), Fatal: g.w.Fail,
+		NewestView: cluster.EmptyView, ListMembers: neverGrown,
 		OpenMachine: func(_ *Replica, _ string, state []byte) (Machine, error) {
 			entries, _ := binary.Uvarint(state)
 			return &counter{rt: p, entries: entries, work: &g.work[i], drag: &g.drag[i]}, g.unopened[i]

@@ -8,6 +8,7 @@
 //     the witnesses and one in-sync voter. Caller.Prove looks for one.
 //
 // A group without witnesses commits by a plain majority, so its replicas can only have their proofs from all the other voters.
+// A log that names one voter shows nobody who would know what came after it. Such a voter asks all the members that control lists.
 // Time decides when a leader goes on without a member and when a call is repeated, and never what is safe. model/insync checks the rules.
 package insync
 
@@ -75,6 +76,8 @@ type Caller struct {
 	Node     string // the replica's own
 	Group    timeline.GroupID
 	Replica  uint64
+	// Listed returns every member that may have had a vote when it was called, unless nothing beyond the replica's own disk confirms that.
+	Listed func() (members []Place, confirmed bool)
 }
 
 // Timeout returns how long to wait for answers after so many attempts in a row have failed. It grows, since links and disks may be slow.

@@ -62,6 +62,9 @@ type inquiry struct {
 	self    uint64
 	own     Answer
 	answers map[uint64]Answer // by replica
+	// A lone voter has no proof until it has a confirmed list of members.
+	listed    []Place
+	confirmed bool
 }
 
 // Prove makes one attempt to find a proof for the replica that own describes. It also returns the voters that did not
@@ -71,6 +74,9 @@ func (c Caller) Prove(own Answer, timeout time.Duration, thorough bool) (proof P
 	if places := q.places(); len(places) > len(own.Places) && !q.settled() {
 		own.Places = places
 		q = c.ask(own, places, timeout, inquiry.settled)
+	}
+	if q.alone() {
+		q = c.askListed(q, timeout)
 	}
 	if found = q.allAnswered() || q.neverVoted(); found {
 		proof = Proof{q.term(), q.withoutBystanders().newest().Log}
@@ -83,15 +89,28 @@ func (c Caller) Prove(own Answer, timeout time.Duration, thorough bool) (proof P
 	return proof, q.silent(), found
 }
 
+// askListed repeats a lone voter's inquiry with all the members that its group may have gained.
+func (c Caller) askListed(q inquiry, timeout time.Duration) inquiry {
+	listed, confirmed := c.Listed()
+	if !every(listed, func(p Place) bool { return p.Replica == q.self || q.answered(p.Replica) }) {
+		q.own.Places = slices.Concat(listed, those(q.own.Places, func(p Place) bool { return !slices.Contains(replicasAt(listed), p.Replica) }))
+		q = c.ask(q.own, q.own.Places, timeout, inquiry.settled)
+	}
+	q.listed, q.confirmed = listed, confirmed
+	return q
+}
+
+func replicasAt(places []Place) (ids []uint64) {
+	for _, p := range places {
+		ids = append(ids, p.Replica)
+	}
+	return ids
+}
+
 // ask questions the members at some places, until their answers are enough.
 func (c Caller) ask(own Answer, places []Place, timeout time.Duration, enough func(inquiry) bool) inquiry {
-	var ids []uint64
-	for _, p := range places {
-		if p.Replica != 0 && p.Replica != c.Replica {
-			ids = append(ids, p.Replica)
-		}
-	}
-	heard := func(answers map[uint64]Answer) inquiry { return inquiry{c.Replica, own, answers} }
+	ids := those(replicasAt(places), func(id uint64) bool { return id != 0 && id != c.Replica })
+	heard := func(answers map[uint64]Answer) inquiry { return inquiry{self: c.Replica, own: own, answers: answers} }
 	return heard(poll(c.Runtime, ids, func(answers map[uint64]Answer) bool { return enough(heard(answers)) }, func(id uint64) (Answer, error) {
 		place := places[slices.IndexFunc(places, func(p Place) bool { return p.Replica == id })]
 		return rpc.CallJSON[Answer](c.Endpoint, place.Addr, rpc.KindProof, timeout, Question{c.Group, place, own.Revision})
@@ -131,7 +150,7 @@ func (q inquiry) withoutBystanders() inquiry {
 		learns := slices.ContainsFunc(a.Members, func(m durable.Membership) bool { return slices.Contains(m.Learners, peer) })
 		return learns || slices.Contains(a.Members[0].Former, peer) && len(a.Members[0].Voters) >= 3
 	})
-	return inquiry{q.self, q.own, kept}
+	return inquiry{self: q.self, own: q.own, answers: kept}
 }
 
 func (q inquiry) term() (term uint64) {
@@ -170,12 +189,22 @@ func (q inquiry) silent() []uint64 {
 			})
 		})...)
 	}
+	if q.alone() {
+		needed = sortedSet(append(needed, replicasAt(q.listed)...))
+	}
 	return those(needed, func(id uint64) bool { return id != q.self && !q.answered(id) })
 }
 
 // allAnswered reports whether every other voter has answered. Whatever the replica voted for or acknowledged came from
 // one of them.
-func (q inquiry) allAnswered() bool { return len(q.newest().Members) > 0 && len(q.silent()) == 0 }
+func (q inquiry) allAnswered() bool {
+	return len(q.newest().Members) > 0 && len(q.silent()) == 0 && (q.confirmed || !q.alone())
+}
+
+// alone reports whether the replica may have been the only voter. It could then change the members with no other voter's knowledge.
+func (q inquiry) alone() bool {
+	return slices.ContainsFunc(q.newest().Members, func(m durable.Membership) bool { return slices.Equal(m.Voting(), []uint64{q.self}) })
+}
 
 // neverVoted reports whether a leader and a majority show that the replica has never had a vote, so that nothing rests on it.
 func (q inquiry) neverVoted() bool {
@@ -215,10 +244,10 @@ func (c Caller) proveByWitnesses(first inquiry, timeout time.Duration) (best Pro
 	}
 	q := c.ask(first.own, sources, timeout, func(inquiry) bool { return false })
 	for _, source := range sources {
-		pair := inquiry{q.self, q.own, map[uint64]Answer{source.Replica: q.answers[source.Replica]}}
+		pair := inquiry{self: q.self, own: q.own, answers: map[uint64]Answer{source.Replica: q.answers[source.Replica]}}
 		newest := pair.newest()
 		valid := len(q.answers[source.Replica].Members) > 0 && covers(kept, newest.Members) && vouches(state.Record, source.Replica, q.self, newest.Members)
-		if valid && (!found || newest.Log.Before(best.Log)) {
+		if valid && !pair.alone() && (!found || newest.Log.Before(best.Log)) {
 			best, found = Proof{max(state.Term, q.term()), newest.Log}, true
 		}
 	}

@@ -18,6 +18,7 @@ type group struct {
 	*sim.World
 	Caller
 	places    []Place
+	listed    []Place // what control confirms, or nil while it is away
 	answers   map[uint64]*Answer
 	processes map[string]*sim.Process
 	asked     func(id uint64) // is called after each answer is made, if set
@@ -37,7 +38,7 @@ func play(t *testing.T, script func(*group)) {
 			witness.Serve(p, p.FS(), ep, node)
 			rpc.HandleJSON(ep, rpc.KindProof, g.answer)
 			if i == 0 {
-				g.Caller = Caller{Runtime: p, Endpoint: ep, Node: node, Group: 1, Replica: 1}
+				g.Caller = Caller{Runtime: p, Endpoint: ep, Node: node, Group: 1, Replica: 1, Listed: func() ([]Place, bool) { return g.listed, g.listed != nil }}
 			}
 			if i < 4 {
 				place.Replica = uint64(i + 1)
@@ -109,6 +110,21 @@ func (g *group) removedAhead(members durable.Membership) {
 	g.answers[4].Log = Position{2, 40}
 }
 
+// alone makes member 1 the only voter, on a node that knows of no other member.
+func (g *group) alone() {
+	g.setMembers(voters(1))
+	g.answers[1].Places = g.places[:1]
+}
+
+func TestALoneVotersOwnLogIsNoProof(t *testing.T) {
+	play(t, func(g *group) {
+		g.alone()
+		if proof, _, found := g.Prove(*g.answers[1], time.Second, false); found {
+			t.Errorf("got %+v", proof)
+		}
+	})
+}
+
 var proofs = map[string]struct {
 	want   Proof // zero if there is none
 	script func(*group)
@@ -168,6 +184,14 @@ var proofs = map[string]struct {
 	}},
 	"a learner hears no leader":      {Proof{}, func(g *group) { g.setMembers(voters(2, 3, 4)); g.kill("d") }},
 	"a lone voter's group has grown": {Proof{2, Position{2, 30}}, func(g *group) { g.answers[1].Members = Memberships{voters(1)} }},
+
+	"a lone voter hears nobody":           {Proof{}, func(g *group) { g.alone(); g.listed = g.places[:3]; g.kill("b", "c") }},
+	"a lone voter hears only one learner": {Proof{}, func(g *group) { g.alone(); g.listed = g.places[:3]; g.kill("c") }},
+	"a voter was about to be alone":       {Proof{}, func(g *group) { g.setMembers(voters(1, 2), voters(1)); g.listed = g.places[:3]; g.kill("c") }},
+	"control lists only the lone voter":   {Proof{2, Position{2, 10}}, func(g *group) { g.alone(); g.listed = g.places[:1] }},
+	"control lists a lone voter's new peers": {Proof{2, Position{2, 30}}, func(g *group) {
+		g.answers[1].Members, g.answers[1].Places, g.listed = Memberships{voters(1)}, g.places[:1], g.places[:3]
+	}},
 }
 
 func TestWhatProvesAReplica(t *testing.T) {

@@ -212,6 +212,10 @@ func (l *leader) catchUp(newer []*cluster.Report) error {
 	if !slices.ContainsFunc(newest.Groups[cluster.ControlGroup].Members, func(m cluster.Member) bool { return m.Replica == l.replica.ID }) {
 		return rpc.Errorf(rpc.Unavailable, "control has gone on without this member") // its replica is about to stop
 	}
+	if len(l.replica.Voters()) == 1 && !l.machine.Ordered(&newest.Groups[cluster.ControlGroup]) {
+		l.replica.Outgrown()
+		return rpc.Errorf(rpc.Unavailable, "control has grown since this member's disk was copied")
+	}
 	l.log.Warn("control's state is older than the nodes'; it takes theirs", "revision", own.Revision, "theirs", newest.Revision)
 	newest.Incarnation, newest.Revision = newest.Incarnation.Next(l.rt.Rand()), newest.Revision+revisionLeap
 	update := newest.Since(own.Position())

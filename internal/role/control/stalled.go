@@ -57,7 +57,7 @@ func stallProblems(view *cluster.View, reports map[string]*cluster.Report) (prob
 }
 
 // serveAwaited returns the nodes whose silence keeps this member of control from going on. It fails with rpc.Conflict
-// if the member waits for one that control has since removed.
+// if the member waits for one that control has since removed, or for an address that is no node's.
 func (s *Service) serveAwaited(string, none) ([]string, error) {
 	r, view := s.host.Replica(cluster.ControlGroup), s.agent.View()
 	if r == nil || len(view.Groups) == 0 {
@@ -67,6 +67,13 @@ func (s *Service) serveAwaited(string, none) ([]string, error) {
 	nodes := view.Groups[cluster.ControlGroup].NodesOf(awaited)
 	if len(nodes) < len(awaited) {
 		return nil, rpc.Errorf(rpc.Conflict, "the copy on %s is from before a change of control's members", s.host.Name)
+	}
+	for _, addr := range r.Unheard() {
+		name := nodeAt(view, addr)
+		if name == "" || view.Node(name).Retiring {
+			return nil, rpc.Errorf(rpc.Conflict, "the copy on %s may be from before control grew, and %s in its --control does not answer", s.host.Name, addr)
+		}
+		nodes = append(nodes, name)
 	}
 	return nodes, nil
 }
