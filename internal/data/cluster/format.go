@@ -15,8 +15,12 @@ const Format2 Format = 2
 // takes a stored view of a lower format to have this one, and need not wait for control to raise it.
 const BaseFormat Format = 3
 
+// FormatAudited is the first format that programs of BaseFormat cannot read. Whatever they would refuse, misread or
+// apply differently is written only once the view has it. docs/formats/README.md lists what it adds.
+const FormatAudited Format = 4
+
 // NewestFormat is the highest format that this program supports.
-const NewestFormat Format = 3
+const NewestFormat Format = 4
 
 // ErrTooOld marks data of a format above NewestFormat.
 var ErrTooOld = errors.New("this program is too old for the cluster's format; upgrade it")
