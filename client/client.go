@@ -162,6 +162,7 @@ func notARouter(status int) *Error {
 type request struct {
 	method, path string
 	contentType  string
+	ticket       string
 	gzipped      bool
 	body         []byte
 	// file, if set, takes the place of body.
@@ -183,6 +184,9 @@ func (c *Client) send(ctx context.Context, router *router, r request) (*http.Res
 	}
 	if r.contentType != "" {
 		req.Header.Set("Content-Type", r.contentType)
+	}
+	if r.ticket != "" {
+		req.Header.Set("Wattshed-Ticket", r.ticket)
 	}
 	if r.gzipped {
 		req.Header.Set("Content-Encoding", "gzip")
@@ -231,7 +235,7 @@ func (c *Client) Get(ctx context.Context, path string) (io.ReadCloser, error) {
 }
 
 // Call sends in as JSON to any endpoint that is harmless to repeat, and decodes
-// the answer into out. Either may be nil.
+// the answer into out. Either may be nil. An admin's change takes effect at most once, and never after a later one.
 func (c *Client) Call(ctx context.Context, method, path string, in, out any) error {
 	r := request{method: method, path: path}
 	if in != nil {
@@ -246,7 +250,7 @@ func (c *Client) Call(ctx context.Context, method, path string, in, out any) err
 
 // exchange decodes the answer to a request into out, which may be nil.
 func (c *Client) exchange(ctx context.Context, r request, out any) error {
-	resp, err := c.open(ctx, r)
+	resp, err := c.openOnce(ctx, r)
 	if err != nil {
 		return err
 	}

@@ -32,12 +32,13 @@ func newRecoverCommand() *cobra.Command {
 	groups := cmd.Flags().UintSlice("group", nil, "rebuild these replica `groups`")
 	without := cmd.Flags().StringSlice("without", nil, "rebuild control and every group that waits only for these lost `nodes`")
 	accept := cmd.Flags().Bool("accept-loss", false, "give up on the spans that are known to lack points")
+	listing := cmd.Flags().Uint64("listing", 0, "do nothing if the known losses have changed since the --dry-run that printed this `number`")
 	// A node's settings have a "control" too, and must never start a recovery.
-	commandLineOnly(cmd.Flags(), "control", "group", "without", "accept-loss")
+	commandLineOnly(cmd.Flags(), "control", "group", "without", "accept-loss", "listing")
 	cmd.MarkFlagsOneRequired("dry-run", "control", "group", "without", "accept-loss")
 	show := addJSONFlag(cmd)
 	return withClient(cmd, func(cmd *cobra.Command, api *client.Client, _ []string) error {
-		request := cluster.RecoverRequest{Groups: []timeline.GroupID{}, Without: *without, AcceptLoss: *accept}
+		request := cluster.RecoverRequest{Groups: []timeline.GroupID{}, Without: *without, AcceptLoss: *accept, Listing: *listing}
 		for _, id := range *groups {
 			request.Groups = append(request.Groups, timeline.GroupID(id))
 		}
@@ -55,6 +56,9 @@ func newRecoverCommand() *cobra.Command {
 			describeLosses(out, plan.Losses)
 			describeMissing(out, plan.Lost, request.AcceptLoss)
 			describeCopies(out, plan.SetAside)
+			if len(plan.Lost) > 0 && plan.Listing != 0 && !request.AcceptLoss {
+				fmt.Fprintf(out, "\nTo accept these losses and no later one: wattshed recover --accept-loss --listing %d\n", plan.Listing)
+			}
 		})
 	})
 }

@@ -13,13 +13,20 @@ type RecoverRequest struct {
 	// Without names nodes that are lost for good. Control and every group that waits only for those go on without them.
 	Without    []string `json:"without,omitempty"`
 	AcceptLoss bool     `json:"accept_loss,omitempty"`
+	// Listing, if set, is that of an earlier Recovery. Nothing is done if the known losses have changed since.
+	Listing uint64 `json:"listing,omitempty,string"`
 }
+
+// OnlyAsks reports whether the request changes nothing.
+func (r *RecoverRequest) OnlyAsks() bool { return !r.AcceptLoss && len(r.Groups)+len(r.Without) == 0 }
 
 // Recovery is the answer to a RecoverRequest.
 type Recovery struct {
 	Losses   []GroupRecovery `json:"losses"`
 	Lost     []Missing       `json:"lost"`
 	SetAside []SetAside      `json:"set_aside"`
+	// Listing is the LossMark of the view from which Lost was listed.
+	Listing uint64 `json:"listing,omitempty,string"`
 }
 
 // GroupRecovery describes a group that cannot go on, and what recovering it gives up.

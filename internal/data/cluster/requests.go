@@ -103,6 +103,8 @@ const (
 // ConfigureRequest replaces the settings From by To, and fails if they have changed since From was read.
 type ConfigureRequest struct {
 	From, To Settings
+	// ChoosesSeries is set if the operator has given one of the lists of the Series, even as it is in From.
+	ChoosesSeries bool `json:",omitempty"`
 	// BucketNonce is as in an InitRequest.
 	BucketNonce uint64 `json:",omitempty"`
 }

@@ -23,13 +23,15 @@ type Portrait struct {
 	Horizon int64       `json:"horizon,omitempty"`
 	Revoked Revocations `json:"revoked,omitempty"`
 	Edits   Edits       `json:"edits,omitzero"`
+	// Orders is the view's Orders.Count.
+	Orders uint64 `json:"orders,omitempty"`
 }
 
 // Portrait returns the portrait of a formed cluster.
 func (v *View) Portrait() *Portrait {
 	p := &Portrait{
 		Revision: v.Revision, Settings: v.Settings, Schemes: v.Timeline.Schemes(), Groups: len(v.Groups),
-		Time: v.Clock.Now(), Horizon: v.Clock.Horizon, Revoked: v.Revoked, Edits: v.Edits,
+		Time: v.Clock.Now(), Horizon: v.Clock.Horizon, Revoked: v.Revoked, Edits: v.Edits, Orders: v.Orders.Count,
 	}
 	if past := v.Timeline.Past(); past.Version > 0 {
 		p.Past = past

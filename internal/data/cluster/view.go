@@ -27,6 +27,7 @@ type View struct {
 	Groups      []Group // group n is at index n
 	Timeline    *timeline.Timeline
 	Edits       Edits
+	Orders      Orders
 	Clock       Clock
 	// Present is set in a view that control has just confirmed. It is a time that live
 	// points had not passed then. The Clock cannot give that bound, since it stands still
@@ -124,6 +125,7 @@ type Update struct {
 	Groups      []Group           `json:",omitempty"`
 	Schemes     []timeline.Scheme `json:",omitempty"`
 	Edits       Edits             `json:",omitzero"`
+	Orders      Orders            `json:",omitzero"`
 	// Folded is the last folded scheme. Past is set for a holder that lacks some of those.
 	Folded timeline.Version `json:",omitempty"`
 	Past   *timeline.Past   `json:",omitempty"`
@@ -143,6 +145,7 @@ func (v *View) Since(have Position) *Update {
 	}
 	u.Settings, u.Tokens, u.Revoked, u.Bucket, u.FormerColdURL = &v.Settings, v.Tokens, v.Revoked, v.Bucket, v.FormerColdURL
 	u.BucketNonce, u.Edits = v.BucketNonce, v.Edits.since(have.Revision)
+	u.Orders = Orders{v.Orders.Count, v.Orders.After(have.Revision)}
 	u.Schemes = v.Timeline.After(have.Version)
 	if have.Version < u.Folded {
 		u.Past = v.Timeline.Past()
@@ -195,7 +198,7 @@ func (v *View) withIncarnation(u *Update) (*View, error) {
 	}
 	base := *v
 	if whole {
-		base.Nodes, base.Groups, base.Edits = nil, nil, Edits{}
+		base.Nodes, base.Groups, base.Edits, base.Orders = nil, nil, Edits{}, Orders{}
 	}
 	next, err := base.withRevision(u)
 	if errors.Is(err, ErrForked) {
@@ -220,7 +223,7 @@ func (v *View) withRevision(u *Update) (*View, error) {
 		Cluster: u.Cluster, Revision: u.Revision, Settings: *u.Settings, Tokens: u.Tokens, Revoked: u.Revoked, Timeline: line, Clock: u.Clock,
 		Nodes: slices.Clone(v.Nodes), Groups: slices.Clone(v.Groups), Bucket: max(v.Bucket, u.Bucket),
 		FormerColdURL: cmp.Or(u.FormerColdURL, v.FormerColdURL), BucketNonce: cmp.Or(u.BucketNonce, v.BucketNonce),
-		Edits: v.Edits.With(u.Edits),
+		Edits: v.Edits.With(u.Edits), Orders: v.Orders.With(u.Orders),
 	}
 	next.Settings.Series = next.Settings.upgraded()
 	for _, n := range u.Nodes {

@@ -12,7 +12,7 @@ func (a Admin) BeginEdit(req cluster.EditRequest) (uint64, error) {
 	if req.RequestID == "" {
 		req.RequestID = a.newRequestID()
 	}
-	return command[uint64](a, rpc.KindBeginEdit, req)
+	return decide[uint64](a, rpc.KindBeginEdit, req)
 }
 
 // ContinueEdit tells control that an import or a replace is still getting calls.

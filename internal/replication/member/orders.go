@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -24,6 +25,7 @@ type Admin struct {
 	token string // empty in a cluster with no tokens
 	// avoided are the hosts that must not see the token.
 	avoided []string
+	sender  Sender
 }
 
 // As returns an Admin whose orders bear the token.
@@ -41,6 +43,9 @@ func send[Reply any](a Admin, kind rpc.Kind, timeout time.Duration, request any)
 			}
 		}
 		reply, err = rpc.OrderJSON[Reply](a.agent.Endpoint, addr, kind, timeout, request, a.token)
+		if kind == rpc.KindRecover && rpc.CodeOf(err) == rpc.Stale {
+			_ = a.agent.Pull(addr, signOfLife) // Without control, the next ticket comes from this node's view.
+		}
 		return err
 	})
 	return reply, err
@@ -82,55 +87,70 @@ func (a Admin) Change(req cluster.ChangeRequest) (cluster.ChangeResult, error) {
 }
 
 // newRequestID returns an id for a request that has none, so that a retry does not take effect twice.
-func (a Admin) newRequestID() string { return fmt.Sprintf("%016x", a.agent.Runtime.Rand()) }
+func (a Admin) newRequestID() string {
+	return fmt.Sprintf("%016x", cmp.Or(a.sender.Ticket.ID, a.agent.Runtime.Rand()))
+}
 
 // Backdate commits the backdated scheme, unless the timeline has one.
 func (a Admin) Backdate(req cluster.BackdateRequest) error { return order(a, rpc.KindBackdate, req) }
 
 // Retire starts to move every replica off a node.
-func (a Admin) Retire(name string) error { return order(a, rpc.KindRetire, name) }
+func (a Admin) Retire(name string) error { return decree(a, rpc.KindRetire, name) }
 
 // Reinstate undoes Retire.
-func (a Admin) Reinstate(name string) error { return order(a, rpc.KindReinstate, name) }
+func (a Admin) Reinstate(name string) error { return decree(a, rpc.KindReinstate, name) }
 
 // Configure replaces the settings with to, provided that they still equal from.
 func (a Admin) Configure(from, to cluster.Settings) error {
-	return order(a, rpc.KindConfigure, cluster.ConfigureRequest{From: from, To: to})
+	return decree(a, rpc.KindConfigure, cluster.ConfigureRequest{From: from, To: to})
 }
 
-// ConfigureBucket is Configure for a change of the cold URL. It has a store prepare that bucket first.
-func (a Admin) ConfigureBucket(from, to cluster.Settings) error {
-	nonce, err := a.PrepareBucket(cluster.BucketRequest{URL: to.ColdURL})
-	if err != nil {
-		return err
-	}
-	return order(a, rpc.KindConfigure, cluster.ConfigureRequest{From: from, To: to, BucketNonce: nonce})
+// Reconfigure is Configure for an operator's request. If that changes the cold URL, a store prepares the bucket first.
+func (a Admin) Reconfigure(req cluster.ConfigureRequest) error {
+	prepared := req.To.ColdURL == req.From.ColdURL
+	return a.give(func(ticket cluster.Ticket) (err error) {
+		// Control will not carry out an order that another has overtaken, so that one must not mark a bucket either.
+		if !prepared && (ticket.ID == 0 || len(a.agent.View().Orders.After(ticket.Revision)) == 0) {
+			if req.BucketNonce, err = a.PrepareBucket(cluster.BucketRequest{URL: req.To.ColdURL}); err != nil {
+				return err
+			}
+			prepared = true
+		}
+		return order(a, rpc.KindConfigure, Ticketed[any]{ticket, req})
+	})
 }
 
 // Token adds or revokes a client's token.
-func (a Admin) Token(req cluster.TokenRequest) error { return order(a, rpc.KindToken, req) }
+func (a Admin) Token(req cluster.TokenRequest) error { return decree(a, rpc.KindToken, req) }
 
 // Recover describes the groups that have lost their majority and the known losses, and does what the request says.
-func (a Admin) Recover(req cluster.RecoverRequest) (cluster.Recovery, error) {
-	plan, err := send[cluster.Recovery](a, rpc.KindRecover, recoverTimeout, req)
-	if err == nil && len(req.Without) > 0 && len(plan.Losses) == 1 && plan.Losses[0].Group == cluster.ControlGroup {
-		plan, err = a.recoverAfterControl(req, plan.Losses[0])
+func (a Admin) Recover(req cluster.RecoverRequest) (plan cluster.Recovery, _ error) {
+	if req.OnlyAsks() {
+		return send[cluster.Recovery](a, rpc.KindRecover, recoverTimeout, req)
 	}
-	if err == nil && (req.AcceptLoss || len(req.Groups)+len(req.Without) > 0) {
+	err := a.give(func(ticket cluster.Ticket) (err error) {
+		plan, err = send[cluster.Recovery](a, rpc.KindRecover, recoverTimeout, Ticketed[any]{ticket, req})
+		return err
+	})
+	if err == nil && len(req.Without) > 0 && len(plan.Losses) == 1 && plan.Losses[0].Group == cluster.ControlGroup {
+		return a.recoverAfterControl(req, plan.Losses[0])
+	}
+	if err == nil {
 		_, _ = a.agent.Fresh(statusTimeout) // so that this node's next read shows it
 	}
 	return plan, err
 }
 
-// recoverAfterControl repeats a request for the data groups, once the control that it has just rebuilt is at work.
+// recoverAfterControl repeats a request for the data groups, once the control that it has just rebuilt is at work. That is
+// another order, to a control that takes no earlier ticket, so it is given only if the sender still waits.
 func (a Admin) recoverAfterControl(req cluster.RecoverRequest, control cluster.GroupRecovery) (plan cluster.Recovery, err error) {
 	deadline := sched.After(a.agent.Runtime, recoverTimeout)
 	for _, err = a.agent.Fresh(freshTimeout); err != nil && deadline.Left() > 0; _, err = a.agent.Fresh(freshTimeout) {
 		sched.Sleep(a.agent.Runtime, failurePause)
 	}
 	if err == nil {
-		req.Groups = nil
-		plan, err = send[cluster.Recovery](a, rpc.KindRecover, recoverTimeout, req)
+		req.Groups, a.sender.Ticket = nil, cluster.Ticket{}
+		plan, err = a.Recover(req)
 	}
 	if err != nil {
 		return plan, rpc.Errorf(rpc.CodeOf(err), "control is recovered, but no group is; repeat the command: %v", err)
@@ -144,11 +164,11 @@ func (a Admin) Maintain(req cluster.MaintenanceRequest) ([]string, error) {
 	if len(req.Nodes) == 0 {
 		req.Nodes = []string{a.agent.Identity.Name}
 	}
-	return req.Nodes, order(a, rpc.KindMaintain, req)
+	return req.Nodes, decree(a, rpc.KindMaintain, req)
 }
 
 // AcceptClocks has cluster time follow a jump of the clocks now.
-func (a Admin) AcceptClocks() error { return order(a, rpc.KindAcceptClocks, struct{}{}) }
+func (a Admin) AcceptClocks() error { return decree(a, rpc.KindAcceptClocks, struct{}{}) }
 
 // PrepareBucket has a store do the work, since no other node has the bucket's key. It returns the nonce of the mark, if the
 // store has made the bucket the cluster's own.

@@ -28,7 +28,7 @@ func (a Admin) Revoke(req cluster.RevokeRequest) (cluster.Revoked, error) {
 		return cluster.Revoked{}, err
 	}
 	a.avoided = req.Hosts
-	return command[cluster.Revoked](a, rpc.KindRevoke, req)
+	return decide[cluster.Revoked](a, rpc.KindRevoke, req)
 }
 
 // avoids reports whether an order must not go to addr. An address that the view does not know may be another name of

@@ -13,8 +13,8 @@ import (
 // maxTokens and maxRevocations bound lists that travel with every change of the view.
 const maxTokens, maxRevocations = 1000, 10_000
 
-func (l *leader) token(req cluster.TokenRequest) (none, error) {
-	return none{}, l.amend(func(d *draft) error {
+func (l *leader) token(ticket cluster.Ticket, req cluster.TokenRequest) (none, error) {
+	return none{}, l.obey(ticket, &none{}, func(d *draft) error {
 		tokens, token, now := d.view.Tokens, req.Token, d.view.Clock.Now()
 		i := slices.IndexFunc(tokens, func(t cluster.Token) bool { return t.Name == token.Name })
 		switch {
@@ -65,10 +65,11 @@ func (l *leader) expireTokens(d *draft) error {
 
 // serveRevoke revokes hosts and tokens. The request is never sent to a leader on a revoked host, so
 // a member that follows such a leader shuts it out, which forces an election.
-func (s *Service) serveRevoke(_ string, req cluster.RevokeRequest) (done cluster.Revoked, err error) {
+func (s *Service) serveRevoke(_ string, order member.Ticketed[cluster.RevokeRequest]) (done cluster.Revoked, err error) {
+	req := order.Request
 	l, err := s.leading()
 	if err == nil {
-		return l.revoke(req)
+		return l.revoke(order.Ticket, req)
 	}
 	view := s.agent.View()
 	if !slices.ContainsFunc(view.Nodes, func(n cluster.Node) bool { return n.Addr == rpc.LeaderOf(err) && slices.Contains(req.Hosts, n.Host) }) {
@@ -82,11 +83,11 @@ func (s *Service) serveRevoke(_ string, req cluster.RevokeRequest) (done cluster
 	return done, &rpc.Error{Code: rpc.NotLeader}
 }
 
-func (l *leader) revoke(req cluster.RevokeRequest) (done cluster.Revoked, err error) {
+func (l *leader) revoke(ticket cluster.Ticket, req cluster.RevokeRequest) (done cluster.Revoked, err error) {
 	if l.listened() < currentFor {
 		return done, errUnheard
 	}
-	err = l.amend(func(d *draft) error {
+	err = l.obey(ticket, &done, func(d *draft) error {
 		done.Tokens = d.dropTokens(func(t cluster.Token) bool {
 			return !req.TokensSince.IsZero() && !time.Unix(0, t.Created).Before(req.TokensSince)
 		})

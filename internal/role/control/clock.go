@@ -102,9 +102,10 @@ func (l *leader) mayBeGivenUp(view *cluster.View, now time.Duration) bool {
 		slices.ContainsFunc(view.Nodes, func(n cluster.Node) bool { return n.Down && !n.Retiring && n.Has(cluster.Control) })
 }
 
-// acceptClocks takes an operator's word that control's clocks are right.
-func (l *leader) acceptClocks(none) (none, error) {
-	return none{}, l.edit(func(d *draft) error {
+// acceptClocks takes an operator's word that control's clocks are right, if they still show the jump that the ticket has.
+func (l *leader) acceptClocks(ticket cluster.Ticket, _ none) (none, error) {
+	const sameJump = 2 * time.Second // Late reports make two readings differ.
+	return none{}, l.obey(ticket, &none{}, func(d *draft) error {
 		voters := l.replica.Voters()
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -113,6 +114,13 @@ func (l *leader) acceptClocks(none) (none, error) {
 		if !d.view.Formed() || !readings.Control.Quorate() {
 			return rpc.Errorf(rpc.Unavailable, "control cannot tell the time yet")
 		}
+		if ticket.ID != 0 && ticket.Live == 0 {
+			return stale("control has learned the time")
+		}
+		if moved := l.clock.Jump(readings, now) - ticket.Jump; ticket.ID != 0 && moved.Abs() > sameJump {
+			return rpc.Errorf(rpc.Conflict, "control's clocks have moved by %v meanwhile, so they were not accepted; check them in `wattshed status`", moved.Round(time.Second))
+		}
+		d.revise()
 		l.log.Warn("an operator accepts the clocks", "jump", l.clock.Accept(readings, now))
 		return nil
 	})
@@ -160,6 +168,19 @@ func (l *leader) present(view *cluster.View) int64 {
 	defer l.mu.Unlock()
 	now := l.rt.Elapsed()
 	return l.clock.Present(l.readControl(view, voters, now), now)
+}
+
+// readTime returns the timestamp of a reading taken now, even if the horizon has yet to follow, and the jump of control's clocks.
+// Both are 0 if the leader cannot tell yet.
+func (l *leader) readTime(view *cluster.View) (live int64, jump time.Duration) {
+	voters := l.replica.Voters()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.clock.Started() {
+		return 0, 0
+	}
+	now := l.rt.Elapsed()
+	return l.clock.Eager(now), l.clock.Jump(l.readClocks(view, voters, now), now)
 }
 
 func (l *leader) outvoted() bool {

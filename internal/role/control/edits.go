@@ -2,6 +2,7 @@ package control
 
 import (
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -15,7 +16,9 @@ type editor struct{ *leader }
 
 // serveEdits answers the requests about edits.
 func (s *Service) serveEdits() {
-	handle(s, rpc.KindBeginEdit, func(l *leader, req cluster.EditRequest) (uint64, error) { return editor{l}.begin(req) })
+	handleOrder(s, rpc.KindBeginEdit, func(l *leader, ticket cluster.Ticket, req cluster.EditRequest) (uint64, error) {
+		return editor{l}.begin(ticket, req)
+	})
 	handle(s, rpc.KindContinueEdit, func(l *leader, number uint64) (none, error) {
 		l.editActivity.Note(number, l.rt.Elapsed())
 		return none{}, nil
@@ -26,14 +29,24 @@ func (s *Service) serveEdits() {
 
 var errStaleHorizon = rpc.Errorf(rpc.Unavailable, "control has not renewed the horizon yet")
 
-func (e editor) begin(req cluster.EditRequest) (number uint64, _ error) {
+func (e editor) begin(ticket cluster.Ticket, req cluster.EditRequest) (number uint64, _ error) {
 	err := e.amend(func(d *draft) (err error) {
 		if !d.view.Formed() {
 			return errNotFormed
 		}
-		// Pledges may have let points pass a horizon that is behind the present, and a delete would miss those.
-		if req.Kind == cluster.EditDelete && d.view.Clock.Horizon < min(req.To, e.present(d.view)) {
-			return errStaleHorizon
+		if !slices.ContainsFunc(d.view.Edits.Records, func(earlier cluster.Edit) bool { return earlier.RequestID == req.RequestID }) {
+			if err := admitEdit(d.view, ticket, req.Kind); err != nil {
+				return err
+			}
+			if req.Kind == cluster.EditDelete && req.From < req.To {
+				if req.To, err = e.endOfDelete(d.view, ticket, req.To); err != nil {
+					return err
+				}
+				if req.From >= req.To {
+					return editlog.ErrFutureDelete
+				}
+			}
+			d.countOrder()
 		}
 		var changes cluster.Edits
 		number, changes, err = editlog.Begin(d.view, req, e.coldBelow())
@@ -41,6 +54,37 @@ func (e editor) begin(req cluster.EditRequest) (number uint64, _ error) {
 		return err
 	})
 	return number, err
+}
+
+// admitEdit refuses a delete or a replace that would undo an import or a replace which came after its ticket. Other edits have the
+// same effect in any order.
+func admitEdit(view *cluster.View, ticket cluster.Ticket, kind cluster.EditKind) error {
+	if err := checkIssuer(view, ticket); err != nil || ticket.ID == 0 || kind == cluster.EditImport {
+		return err
+	}
+	if slices.ContainsFunc(view.Edits.Records, func(e cluster.Edit) bool { return e.Number > ticket.Edit && e.Kind != cluster.EditDelete }) {
+		return stale("an import has begun")
+	}
+	return nil
+}
+
+// endOfDelete returns where a delete ends that is asked to end at a time. One beyond the horizon stands for the present of the ticket.
+func (e editor) endOfDelete(view *cluster.View, ticket cluster.Ticket, to int64) (int64, error) {
+	live, _ := e.readTime(view)
+	if ticket.ID == 0 {
+		ticket.Live, ticket.Horizon = live, view.Clock.Horizon
+	}
+	switch end := min(ticket.Live, live) + int64(cluster.DeleteReach); {
+	case to <= ticket.Horizon:
+		return to, nil
+	case live == 0 || view.Clock.Horizon < min(to, live):
+		// Pledges may have let points pass a horizon that is behind the present, and the delete would miss those.
+		return 0, errStaleHorizon
+	case end <= max(live, view.Clock.Now()):
+		return 0, stale("the meters may have sent more readings")
+	default:
+		return min(to, end), nil
+	}
 }
 
 func (e editor) finish(number uint64) error {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/role/planner"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -22,12 +23,13 @@ const electionPatience = 3 * time.Second
 
 const reportPoll = 50 * time.Millisecond
 
-func (s *Service) serveRecover(_ string, req cluster.RecoverRequest) (plan cluster.Recovery, err error) {
+func (s *Service) serveRecover(_ string, order member.Ticketed[cluster.RecoverRequest]) (plan cluster.Recovery, err error) {
+	ticket, req := order.Ticket, order.Request
 	if i := slices.IndexFunc(req.Without, func(name string) bool { return s.agent.View().Node(name) == nil }); i >= 0 && s.agent.View().Formed() {
 		return plan, rpc.Errorf(rpc.NotFound, "the cluster has no node named %.140q, so nothing was recovered", req.Without[i])
 	}
 	if _, err := s.agent.Fresh(electionPatience); err != nil {
-		loss, err := s.recoverControl(req)
+		loss, err := s.recoverControl(ticket, req)
 		if err == nil && req.AcceptLoss && !loss.Recovered {
 			err = rpc.Errorf(rpc.Conflict, "control has no majority, so no loss was accepted; see `wattshed recover --dry-run`")
 		}
@@ -47,14 +49,32 @@ func (s *Service) serveRecover(_ string, req cluster.RecoverRequest) (plan clust
 		l.awaitReports()
 	}
 	err = l.amend(func(d *draft) (err error) {
-		plan.Losses, err = l.recoverGroups(d, req.Groups, req.Without)
+		if earlier, err := admit(d.view, ticket); earlier != nil || err != nil {
+			return err
+		}
+		if err := checkLossConsent(d.view, ticket, req); err != nil {
+			return err
+		}
+		plan.Losses, err = l.recoverGroups(d, ticket, req.Groups, req.Without)
+		if after, invalid := d.view.With(d.Update); invalid == nil {
+			ticket.Losses, req.Listing = after.LossMark(), 0 // The consent covers what this very request gives up.
+		}
 		return err
 	})
 	if err != nil {
 		return plan, err
 	}
-	err = l.amend(func(d *draft) error {
+	err = l.obey(ticket, &plan, func(d *draft) error {
+		if err := checkLossConsent(d.view, ticket, req); err != nil {
+			return err
+		}
 		plan.Lost, plan.SetAside = l.reviewLosses(d, req.AcceptLoss)
+		if d.view.TakesTickets() {
+			plan.Listing = d.view.LossMark()
+		}
+		if req.OnlyAsks() {
+			return errNoChange
+		}
 		return nil
 	})
 	return plan, err
@@ -78,7 +98,7 @@ func (l *leader) awaitReports() {
 
 // recoverGroups describes every data group that has lost its majority or is stalled. It drafts the
 // recovery of the chosen groups, and of those whose silent members are all on the lost nodes.
-func (l *leader) recoverGroups(d *draft, chosen []timeline.GroupID, lost []string) (losses []cluster.GroupRecovery, err error) {
+func (l *leader) recoverGroups(d *draft, ticket cluster.Ticket, chosen []timeline.GroupID, lost []string) (losses []cluster.GroupRecovery, err error) {
 	reports := l.fresh(downAfter)
 	leaders := leadersOf(reports)
 	for _, g := range d.view.Groups[1:] {
@@ -90,6 +110,9 @@ func (l *leader) recoverGroups(d *draft, chosen []timeline.GroupID, lost []strin
 			loss.AwaitingProof = !minority
 			losses = append(losses, loss)
 			if wanted {
+				if err := checkOutageConsent(d.view, ticket, a); err != nil {
+					return nil, err
+				}
 				err = cmp.Or(err, l.rebuild(d, a))
 			}
 		case wanted && g.RebuiltAt != 0:

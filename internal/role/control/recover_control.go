@@ -22,7 +22,7 @@ const (
 
 // recoverControl describes a recovery of control, and makes it if asked to. It refuses while the other nodes show that
 // this member is merely cut off from the rest.
-func (s *Service) recoverControl(req cluster.RecoverRequest) (cluster.GroupRecovery, error) {
+func (s *Service) recoverControl(ticket cluster.Ticket, req cluster.RecoverRequest) (cluster.GroupRecovery, error) {
 	// A member on an empty disk knows no other node until one has called it.
 	s.agent.Await(offerWait, (*cluster.View).Formed)
 	return s.restartControl(func(missing []string) (bool, error) {
@@ -43,6 +43,9 @@ func (s *Service) recoverControl(req cluster.RecoverRequest) (cluster.GroupRecov
 		if !s.othersLackControl(before) {
 			return false, rpc.Errorf(rpc.Conflict, "no router or other node is looking for control at %s, so it may be cut off from a control that still works; "+
 				"if all of them are lost, first start a router, or one of them on an empty disk, that reaches it", s.host.Name)
+		}
+		if err := checkControlConsent(s.agent.View(), ticket); err != nil {
+			return false, err
 		}
 		if asked := slices.Contains(req.Groups, cluster.ControlGroup); asked || len(req.Without) == 0 {
 			return asked, nil

@@ -8,14 +8,14 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
-func (l *leader) configure(req cluster.ConfigureRequest) (none, error) {
+func (l *leader) configure(ticket cluster.Ticket, req cluster.ConfigureRequest) (none, error) {
 	settings := req.To
 	if err := settings.ValidateChange(&req.From); err != nil {
 		return none{}, rpc.Errorf(rpc.Invalid, "%v", err)
 	}
-	return none{}, l.amend(func(d *draft) error {
+	return none{}, l.obey(ticket, &none{}, func(d *draft) error {
 		allowed, req, settings := d.view.Settings, req, settings
-		if reflect.DeepEqual(req.From.Series, settings.Series) {
+		if !req.ChoosesSeries && reflect.DeepEqual(req.From.Series, settings.Series) {
 			// The request leaves the series rules alone, so names that routers have reported
 			// since it was made must not make it conflict.
 			req.From.Series, settings.Series = allowed.Series, allowed.Series

@@ -16,11 +16,11 @@ const maxMaintenance = 7 * 24 * time.Hour
 
 // maintain puts nodes into maintenance, or ends it. It refuses if a group would
 // have no majority without them.
-func (l *leader) maintain(req cluster.MaintenanceRequest) (none, error) {
+func (l *leader) maintain(ticket cluster.Ticket, req cluster.MaintenanceRequest) (none, error) {
 	if req.For < 0 || req.For > maxMaintenance {
 		return none{}, rpc.Errorf(rpc.Invalid, "maintenance lasts from 0 to 7 days")
 	}
-	return none{}, l.amend(func(d *draft) error {
+	return none{}, l.obey(ticket, &none{}, func(d *draft) error {
 		for _, name := range slices.Compact(slices.Sorted(slices.Values(req.Nodes))) {
 			old := d.view.Node(name)
 			if old == nil {
@@ -82,8 +82,8 @@ func absentees(view *cluster.View, members []cluster.Member, excused []string, r
 
 func list(names []string) string { return strings.Join(names, " and ") }
 
-func (l *leader) retire(name string) (none, error) {
-	return none{}, l.amend(func(d *draft) error {
+func (l *leader) retire(ticket cluster.Ticket, name string) (none, error) {
+	return none{}, l.obey(ticket, &none{}, func(d *draft) error {
 		old := d.view.Node(name)
 		switch {
 		case old == nil:
@@ -104,8 +104,8 @@ func (l *leader) retire(name string) (none, error) {
 }
 
 // reinstate lets a node that is retiring or retired take replicas and traffic again.
-func (l *leader) reinstate(name string) (none, error) {
-	return none{}, l.amend(func(d *draft) error {
+func (l *leader) reinstate(ticket cluster.Ticket, name string) (none, error) {
+	return none{}, l.obey(ticket, &none{}, func(d *draft) error {
 		old := d.view.Node(name)
 		if old == nil {
 			return rpc.Errorf(rpc.NotFound, "the cluster has no node of that name")

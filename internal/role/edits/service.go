@@ -26,20 +26,24 @@ const (
 
 // Service has no state, so any router can go on with an edit that another has begun.
 type Service struct {
-	agent *member.Agent
-	token string
+	agent  *member.Agent
+	token  string
+	sender member.Sender
 }
 
 // New returns the Service of a node, for a cluster with no tokens.
 func New(agent *member.Agent) *Service { return &Service{agent: agent} }
 
 // As returns a Service whose calls bear an admin's token.
-func (s *Service) As(token string) *Service { return &Service{s.agent, token} }
+func (s *Service) As(token string) *Service { return &Service{s.agent, token, s.sender} }
+
+// For returns a Service that begins edits for a sender.
+func (s *Service) For(sender member.Sender) *Service { return &Service{s.agent, s.token, sender} }
 
 // Begin records an edit, and returns its number. A delete returns once every group hides its points. If one fails after it was
 // recorded, its number comes with the error, and the groups that were not reached hide the points as soon as they serve again.
 func (s *Service) Begin(req cluster.EditRequest) (number uint64, err error) {
-	number, err = s.agent.As(s.token).BeginEdit(req)
+	number, err = s.agent.As(s.token).For(s.sender).BeginEdit(req)
 	if err != nil || req.Kind != cluster.EditDelete {
 		return number, err
 	}
@@ -49,12 +53,17 @@ func (s *Service) Begin(req cluster.EditRequest) (number uint64, err error) {
 	return number, err
 }
 
-// erase waits until each group that may hold points of a delete hides them.
+// erase waits until each group that may hold points of a delete hides them. A delete up to the present also waits
+// for its end to pass, so that it refuses no reading which is taken after it has returned.
 func (s *Service) erase(number uint64) error {
 	view, err := s.agent.WithEdit(number, viewTimeout)
 	edit := view.Edits.Find(number)
 	if edit == nil {
 		return err // Without an error, its time has expired.
+	}
+	if ahead := time.Duration(edit.To - view.Clock.Now()); ahead > 0 {
+		passed := sched.After(s.agent.Runtime, min(ahead, cluster.DeleteReach))
+		defer func() { sched.Sleep(s.agent.Runtime, max(0, passed.Left())) }()
 	}
 	var groups []timeline.GroupID
 	for _, p := range view.Timeline.Touching(edit.Selector()) {

@@ -25,6 +25,8 @@ type Caller interface {
 type Import struct {
 	// BatchBytes may be lowered before the first row.
 	BatchBytes int
+	// Version, if set, is the only one that Commit may make. After ErrStale, Commit may be called again with a later one.
+	Version uint64
 
 	caller Caller
 	token  string
@@ -68,11 +70,13 @@ func (i *Import) call(next step, batch []byte, timeout time.Duration) (result Re
 // Commit makes the next version. With replace, that has nothing of the present one. After an error other than rpc.Invalid, the
 // version may have been made or not.
 func (i *Import) Commit(replace bool) (result Result, err error) {
-	if i.batch.Bytes() == 0 {
-		return result, rpc.Errorf(rpc.Invalid, "the table has no rows")
+	if !i.next.Commit {
+		if i.batch.Bytes() == 0 {
+			return result, rpc.Errorf(rpc.Invalid, "the table has no rows")
+		}
+		err = i.sendBatch()
 	}
-	err = i.sendBatch()
-	for i.next.Commit, i.next.Replace = true, replace; err == nil && result.Version == 0; {
+	for i.next.Commit, i.next.Replace, i.next.Version = true, replace, i.Version; err == nil && result.Version == 0; {
 		result, err = i.call(i.next, nil, stepTimeout)
 	}
 	return result, err

@@ -38,10 +38,18 @@ type keyRange struct{ Start, End []byte }
 type question struct {
 	Keys  []keyRange
 	Limit int
+	// NumberOnly asks for the number of the version, which is known even if its file cannot be read.
+	NumberOnly bool `json:",omitempty"`
+}
+
+// NextVersion returns the number of the version that the next import will make.
+func NextVersion(caller Caller) (uint64, error) {
+	listing, err := ask(caller, question{NumberOnly: true})
+	return listing.Number + 1, err
 }
 
 // List returns the rows of the first of the selected meters, and of at most limit.
-func List(caller Caller, sel point.Selector, limit int) (listing Listing, _ error) {
+func List(caller Caller, sel point.Selector, limit int) (Listing, error) {
 	var keys []keyRange
 	for _, meter := range sel.Meters {
 		keys = append(keys, keyRange{[]byte(meter), []byte(meter + "\x00")})
@@ -49,7 +57,11 @@ func List(caller Caller, sel point.Selector, limit int) (listing Listing, _ erro
 	if len(keys) == 0 {
 		keys = []keyRange{{[]byte(sel.Keys.Start), []byte(sel.Keys.End)}}
 	}
-	body, _ := json.Marshal(question{keys, limit}) // It cannot fail on bytes.
+	return ask(caller, question{Keys: keys, Limit: limit})
+}
+
+func ask(caller Caller, asked question) (listing Listing, _ error) {
+	body, _ := json.Marshal(asked) // It cannot fail on bytes.
 	reply, err := caller.CallGroup(labels.Group, rpc.KindLabels, listTimeout, body)
 	if err == nil {
 		err = json.Unmarshal(reply, &listing)
@@ -68,7 +80,7 @@ func (s *Service) List(leader Leader, body []byte) ([]byte, error) {
 		return nil, err
 	}
 	listing := Listing{Version: labels.Version{Number: current.LabelVersion, Object: current.Name, Bytes: current.SummaryBytes, Source: current.Source}}
-	if listing.Number > 0 {
+	if listing.Number > 0 && !asked.NumberOnly {
 		if err := s.fill(&listing, asked); err != nil {
 			return nil, rpc.Errorf(rpc.Failed, "the labels cannot be read from the cold store: %.300v", err)
 		}

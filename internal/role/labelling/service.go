@@ -59,6 +59,8 @@ type step struct {
 	Batches int  `json:"batches"`
 	Commit  bool `json:"commit,omitempty"`
 	Replace bool `json:"replace,omitempty"`
+	// Version, if set, is the only one that the commit may make. After rpc.Stale, the commit may be repeated with another.
+	Version uint64 `json:"version,omitempty"`
 	// Forget ends the import, unless its version is being made.
 	Forget bool `json:"forget,omitempty"`
 }
@@ -77,10 +79,14 @@ type staging struct {
 	batches []*labels.File
 	lease   sched.Deadline
 	// making is set once the import is committed, and is held until result and err are known.
-	making *sched.Semaphore
-	result Result
-	err    error
+	making  *sched.Semaphore
+	version uint64 // as in the last commit
+	result  Result
+	err     error
 }
+
+// ErrStale refuses an import whose ticket is for another version.
+var ErrStale = rpc.Errorf(rpc.Stale, "nothing was done, because labels have been imported since this request's ticket was taken")
 
 var errLost = rpc.Errorf(rpc.Failed, "the store that had the first rows has restarted, given up or lost the lead; send the file again")
 
@@ -122,7 +128,17 @@ func (s *Service) advance(leader Leader, next step, batch []byte) (staged *stagi
 	case next.Commit && next.Batches != len(staged.batches):
 		return nil, errLost
 	case next.Commit && staged.making == nil:
-		staged.making = sched.NewSemaphore(s.rt, 0)
+		staged.making, staged.version = sched.NewSemaphore(s.rt, 0), next.Version
+		s.rt.Go(func() { s.make(leader, staged, next.Replace) })
+	case next.Commit && next.Version > staged.version:
+		if !staged.making.Acquire(1, 0) {
+			return nil, rpc.Errorf(rpc.Unavailable, "the import is still being committed")
+		}
+		if rpc.CodeOf(staged.err) != rpc.Stale {
+			staged.making.Release(1)
+			break
+		}
+		staged.version, staged.err = next.Version, nil
 		s.rt.Go(func() { s.make(leader, staged, next.Replace) })
 	case next.Forget:
 		s.forget(next.Import)
@@ -196,9 +212,11 @@ func (s *Service) keep(staged *staging, batch []byte) error {
 
 func (s *Service) make(leader Leader, staged *staging, replace bool) {
 	s.merging.Acquire(1, sched.Forever)
-	version, meters, err := leader.Relabel(labels.Import{Batches: staged.batches}, replace)
+	version, meters, err := leader.Relabel(labels.Import{Batches: staged.batches, Version: staged.version}, replace)
 	s.merging.Release(1)
 	switch {
+	case errors.Is(err, labels.ErrOvertaken):
+		staged.err = ErrStale
 	case errors.Is(err, labels.ErrInvalid):
 		staged.err = rpc.Errorf(rpc.Invalid, "%v", err)
 	case errors.Is(err, objstore.ErrDamaged):

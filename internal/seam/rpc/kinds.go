@@ -85,6 +85,7 @@ const (
 	KindPiece        // how many points of this piece have you staged? Commit them, or drop them
 	KindCede         // where does your oldest point lie? Note that the time before it is no longer yours
 	KindContinueEdit // this import or replace is still getting calls
+	KindTicket       // what is the cluster like, for an order that is about to be given?
 	kindsEnd
 )
 
@@ -103,7 +104,7 @@ func (k Kind) seeksLeader() bool {
 // Code sorts the ways in which a call fails.
 type Code uint8
 
-// The codes. Only Invalid, Conflict, NotFound and Denied are final.
+// The codes. Only Invalid, Conflict, NotFound, Denied and Stale are final.
 const (
 	Unavailable Code = iota + 1 // no answer, or the other node cannot serve now; the request may have taken effect
 	NotLeader                   // Detail holds the address of the leader, if one is known
@@ -114,6 +115,7 @@ const (
 	NotFound
 	Failed // the group was reached but something that it needs was not, so another replica would do no better
 	Denied // a certificate or a token does not allow the call
+	Stale  // nothing was done, since the order's ticket is out of date; a sender that still wants it renews the ticket
 )
 
 // Error is a failed call. It reaches the caller with its code.

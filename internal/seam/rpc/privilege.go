@@ -93,6 +93,7 @@ var rules = [1 << 8]rule{
 	KindRouterReady:  {callers: Router, answerers: Router},
 
 	KindStatus:   {callers: anyNode, answerers: Control},
+	KindTicket:   {callers: anyNode, answerers: Control},
 	KindPurging:  {callers: anyNode, answerers: Control},
 	KindAwaited:  {callers: anyNode, answerers: Control},
 	KindLoad:     {callers: anyNode, answerers: Control},

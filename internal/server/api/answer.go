@@ -15,6 +15,7 @@ var errorCodes = map[int]string{
 	http.StatusRequestTimeout:        "invalid",
 	http.StatusLengthRequired:        "invalid",
 	http.StatusConflict:              "conflict",
+	http.StatusPreconditionFailed:    "conflict",
 	http.StatusGone:                  "gone",
 	http.StatusRequestEntityTooLarge: "request too large",
 	http.StatusUnsupportedMediaType:  "unsupported media type",

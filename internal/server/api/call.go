@@ -20,6 +20,7 @@ var statusOfCode = map[rpc.Code]int{
 	rpc.NotFound: http.StatusNotFound,
 	rpc.Conflict: http.StatusConflict,
 	rpc.Denied:   http.StatusForbidden,
+	rpc.Stale:    http.StatusPreconditionFailed,
 }
 
 // answerJSON serves a call whose answer is one JSON value. An error's rpc code decides its status,

@@ -46,7 +46,7 @@ func EditRoutes(service *edits.Service) []Route {
 		if err != nil {
 			return nil, err
 		}
-		number, err := service.As(callerOf(r).Token).Begin(request)
+		number, err := service.As(callerOf(r).Token).For(senderOf(r)).Begin(request)
 		return map[string]uint64{"edit": number}, err
 	}
 	list := func(*http.Request) (any, error) {

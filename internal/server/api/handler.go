@@ -40,7 +40,7 @@ func NewHandler(routes []Route, guard *auth.Guard, registry prometheus.Registere
 	for _, route := range routes {
 		labels := prometheus.Labels{"route": route.Pattern}
 		mux.Handle(route.Pattern, promhttp.InstrumentHandlerCounter(requests.MustCurryWith(labels),
-			promhttp.InstrumentHandlerDuration(latency.MustCurryWith(labels), guarded(guard, strict(route)))))
+			promhttp.InstrumentHandlerDuration(latency.MustCurryWith(labels), guarded(guard, strict(ordered(route))))))
 		catchesAll = catchesAll || route.Pattern == "/"
 	}
 	if !catchesAll {

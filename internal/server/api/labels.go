@@ -18,6 +18,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/role/labelling"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -34,11 +35,11 @@ const (
 )
 
 // LabelRoutes import labels, and read them back.
-func LabelRoutes(groups labelling.Caller, view func() *cluster.View) []Route {
+func LabelRoutes(agent *member.Agent) []Route {
 	turns := sched.NewSemaphore(sched.Real{}, importsAtOnce)
 	post := func(w http.ResponseWriter, r *http.Request) {
 		connection, result := http.NewResponseController(w), labelling.Result{}
-		current, err := formed(view())
+		current, err := formed(agent.View())
 		switch {
 		case err != nil:
 		case current.Settings.ColdURL == "":
@@ -46,7 +47,7 @@ func LabelRoutes(groups labelling.Caller, view func() *cluster.View) []Route {
 		case !turns.Acquire(1, labelPause):
 			err = fmt.Errorf("this node is importing %d other tables; send this one again", importsAtOnce)
 		default:
-			result, err = importLabels(groups, r, patientBody{r.Body, connection})
+			result, err = importLabels(agent, r, patientBody{r.Body, connection})
 			turns.Release(1)
 		}
 		_ = connection.SetWriteDeadline(time.Now().Add(jsonTimeout)) // It fails only on a connection that is closed.
@@ -57,10 +58,10 @@ func LabelRoutes(groups labelling.Caller, view func() *cluster.View) []Route {
 		writeJSON(w, http.StatusOK, result)
 	}
 	get := answerJSON(http.StatusOK, func(r *http.Request) (any, error) {
-		if _, err := formed(view()); err != nil {
+		if _, err := formed(agent.View()); err != nil {
 			return nil, err
 		}
-		return listLabels(groups, &readForm{values: r.URL.Query()})
+		return listLabels(agent, &readForm{values: r.URL.Query()})
 	})
 	return []Route{{"POST /v1/labels", auth.Admin, post}, {"GET /v1/labels", auth.Read, get}}
 }
@@ -78,7 +79,7 @@ func (b patientBody) Read(p []byte) (int, error) {
 }
 
 // importLabels makes a version of a table in CSV. One bad row refuses the whole table.
-func importLabels(groups labelling.Caller, r *http.Request, body io.Reader) (result labelling.Result, err error) {
+func importLabels(agent *member.Agent, r *http.Request, body io.Reader) (result labelling.Result, err error) {
 	f := &readForm{values: r.URL.Query()}
 	replace := f.choice("replace", "false", "true") == "true"
 	f.precision, _ = parsePrecision(f.text("precision")) // The route has checked it.
@@ -92,12 +93,12 @@ func importLabels(groups labelling.Caller, r *http.Request, body io.Reader) (res
 	if err != nil {
 		return result, invalid(err)
 	}
-	job := labelling.NewImport(groups, rand.Uint64(), callerOf(r).Token, &table.header)
+	job := labelling.NewImport(agent, rand.Uint64(), callerOf(r).Token, &table.header)
 	defer job.Close()
 	for {
 		switch cells, from, err := table.next(); {
 		case errors.Is(err, io.EOF):
-			return job.Commit(replace)
+			return commitLabels(agent, senderOf(r), job, replace)
 		case err != nil:
 			return result, invalid(fmt.Errorf("%w: %w", labels.ErrInvalid, err))
 		default:
@@ -106,6 +107,19 @@ func importLabels(groups labelling.Caller, r *http.Request, body io.Reader) (res
 			}
 		}
 	}
+}
+
+func commitLabels(agent *member.Agent, sender member.Sender, job *labelling.Import, replace bool) (result labelling.Result, _ error) {
+	renew := func(stale cluster.Ticket) (cluster.Ticket, error) { return labelTicket(agent, stale) }
+	err := sender.Give(agent.Runtime, renew, func(ticket cluster.Ticket) (err error) {
+		if ticket.ID != 0 && (ticket.Labels == 0 || ticket.Cluster != agent.View().Cluster) {
+			return rpc.Errorf(rpc.Conflict, "the ticket is not for this cluster's labels; take one with for=labels")
+		}
+		job.Version = ticket.Labels
+		result, err = job.Commit(replace)
+		return err
+	})
+	return result, err
 }
 
 // labelTable reads a table of labels.

@@ -28,8 +28,10 @@ type Control interface {
 	As(token string) member.Admin
 }
 
-// adminOf returns what gives orders with a request's own token.
-func adminOf(control Control, r *http.Request) member.Admin { return control.As(callerOf(r).Token) }
+// adminOf returns what gives orders with a request's own token and ticket.
+func adminOf(control Control, r *http.Request) member.Admin {
+	return control.As(callerOf(r).Token).For(senderOf(r))
+}
 
 type layout struct{ control Control }
 

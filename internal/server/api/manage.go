@@ -73,7 +73,7 @@ func (m manager) recover(r *http.Request) (any, error) {
 	// An empty list is not null.
 	return cluster.Recovery{
 		Losses: append([]cluster.GroupRecovery{}, plan.Losses...), Lost: append([]cluster.Missing{}, plan.Lost...),
-		SetAside: append([]cluster.SetAside{}, plan.SetAside...),
+		SetAside: append([]cluster.SetAside{}, plan.SetAside...), Listing: plan.Listing,
 	}, err
 }
 
@@ -170,14 +170,16 @@ func (c SettingsChange) Losses(old cluster.Settings, now time.Time) []string {
 }
 
 func (m manager) configure(r *http.Request) (any, error) {
-	// A change that follows another must see it, or it would be refused as a clash. If control is away, the order says so.
-	catchUp := func() { _, _ = m.control.Fresh(time.Second) }
-	catchUp()
-	defer catchUp()
+	const patience = 4 * time.Second // It outlasts an election.
 	var change SettingsChange
-	view, err := m.formedView()
+	_, err := m.formedView()
 	if err = cmp.Or(readJSON(r, &change), err); err != nil {
 		return nil, err
+	}
+	// What the change amounts to, and what it destroys, depends on the settings that are in force.
+	view, err := m.control.Fresh(patience)
+	if err != nil {
+		return nil, rpc.Errorf(rpc.Unavailable, "nothing was changed, since control cannot be reached: %v", err)
 	}
 	next := change.Apply(view.Settings)
 	if err := next.ValidateChange(&view.Settings); err != nil {
@@ -186,8 +188,7 @@ func (m manager) configure(r *http.Request) (any, error) {
 	if losses := change.Losses(view.Settings, time.Unix(0, view.Clock.Time)); len(losses) > 0 && !change.AllowLoss {
 		return nil, rpc.Errorf(rpc.Conflict, `%s To go ahead, add "allow_loss":true.`, strings.Join(losses, " "))
 	}
-	if next.ColdURL != view.Settings.ColdURL {
-		return shown(next), adminOf(m.control, r).ConfigureBucket(view.Settings, next)
-	}
-	return shown(next), adminOf(m.control, r).Configure(view.Settings, next)
+	return shown(next), adminOf(m.control, r).Reconfigure(cluster.ConfigureRequest{
+		From: view.Settings, To: next, ChoosesSeries: cmp.Or(change.IgnoreTags, change.FieldTags, change.Measurements) != nil,
+	})
 }

@@ -319,7 +319,7 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, properties: {groups: {type: array, items: {type: integer}}, without: {type: array, items: {type: string}}, accept_loss: {type: boolean}}}
+            schema: {type: object, properties: {groups: {type: array, items: {type: integer}}, without: {type: array, items: {type: string}}, accept_loss: {type: boolean}, listing: {type: string, description: "That of an earlier answer. The request is a 409 if the known losses have changed since"}}}
             example: {groups: []}
       responses:
         "200": {description: "The groups without a majority, the known losses and the copies that are set aside", content: {application/json: {schema: {$ref: "#/components/schemas/Losses"}}}}
@@ -505,6 +505,18 @@ paths:
       summary: Have cluster time follow a jump of the clocks now
       x-scope: admin
       responses: {"200": {$ref: "#/components/responses/Object"}, default: *error}
+  /v1/ticket:
+    get:
+      summary: >
+        A ticket for the Wattshed-Ticket header of one change of the settings, tokens, nodes, clocks, edits or labels, or of a recovery.
+        That request then takes effect at most once. It is a 412, and does nothing, if a later change has overtaken it
+      x-scope: admin
+      parameters:
+        - {name: for, in: query, schema: {type: string, default: control, enum: [control, labels]}}
+        - {name: renew, in: query, description: A ticket that has got a 412, schema: {type: string}}
+      responses:
+        "200": {description: "The ticket, which is empty until all nodes have this release", content: {application/json: {schema: {type: object, required: [ticket], properties: {ticket: {type: string}}}}}}
+        default: *error
   /v1/tokens:
     get:
       summary: The names and scopes of the revocable tokens
@@ -764,6 +776,7 @@ components:
       type: object
       required: [losses, lost, set_aside]
       properties:
+        listing: {type: string}
         losses:
           type: array
           items:

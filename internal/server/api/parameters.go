@@ -57,6 +57,7 @@ var urlParameters = map[string]parameters{
 	"GET /v1/partitions": takes("from to meter"),
 	"GET /v1/labels":     takes("meter... prefix", ofPages),
 	"POST /v1/labels":    takes("replace"),
+	"GET /v1/ticket":     takes("for renew"),
 	"GET /v1/load":       takes("span"),
 	pointsPattern:        takes("piece"),
 	"POST /v1/admit":     takes("bytes waited_ms"),

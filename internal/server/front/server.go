@@ -114,6 +114,7 @@ func New(config Config) (*Server, error) {
 			ctx = connContext(ctx, stream)
 		}
 		ctx = context.WithValue(ctx, earlyKey{}, &stream.(*loan).early)
+		ctx = context.WithValue(ctx, loanKey{}, stream)
 		return context.WithValue(ctx, connKey{}, stream.(*loan).owner)
 	}
 	s.HTTP.ConnState = func(stream net.Conn, state http.ConnState) {

@@ -27,6 +27,9 @@ func (t *Tier) Relabel(g Group, editor *catalog.Editor, scheduler *sched.Schedul
 	}
 	old := catalog.LabelsOf(k.catalog)
 	next := &segment{To: catalog.LabelsUntil, LabelVersion: old.LabelVersion + 1}
+	if work.Version != 0 && work.Version != next.LabelVersion {
+		return 0, 0, labels.ErrOvertaken
+	}
 	err = k.withIntent(&catalog.Edit{Kind: catalog.Relabel, Segment: next}, next.To, func(l *objstore.Labour, name string) (err error) {
 		// Someone waits for it, so it takes turns with large queries, and does not queue behind hours of upkeep.
 		l.Job = scheduler.BeginScan(0)

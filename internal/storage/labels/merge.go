@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"container/heap"
+	"errors"
 	"io"
 	"math"
 	"slices"
@@ -20,6 +21,8 @@ type Import struct {
 	Run Runner
 	// Batches are the files that a Batch has made of one table. There must be at least one.
 	Batches []*File
+	// Version, unless it is 0, is the only version that the import may make.
+	Version uint64
 	// Bucket is the width to whose multiples the dates are rounded up.
 	Bucket int64
 	// Pause is called now and then, and ends the import if it fails.
@@ -28,6 +31,9 @@ type Import struct {
 	// BlockRows, if set, makes the blocks so small that a few meters fill several.
 	BlockRows int
 }
+
+// ErrOvertaken refuses an Import whose Version is not the next.
+var ErrOvertaken = errors.New("the labels have changed")
 
 // Outcome describes a new version.
 type Outcome struct {

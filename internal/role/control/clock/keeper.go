@@ -71,6 +71,9 @@ func (k *Keeper) Eager(now time.Duration) int64 {
 	return k.time(now) + int64(max(k.state.Followed, k.state.Jump))
 }
 
+// Started reports whether the Keeper has had a reading.
+func (k *Keeper) Started() bool { return k.started }
+
 // Outvoted reports whether control's clocks have long been ahead, and most nodes' clocks deny it.
 func (k *Keeper) Outvoted() bool { return k.outvoted }
 
@@ -120,7 +123,7 @@ func (k *Keeper) Advance(c cluster.Clock, settings *cluster.Settings, r Readings
 // Accept takes an operator's word that control's clocks are right as r shows them, and sets cluster time by them. It returns
 // how far that moves it. Control must be quorate.
 func (k *Keeper) Accept(r Readings, now time.Duration) time.Duration {
-	jump := k.jump(r, now)
+	jump := k.Jump(r, now)
 	k.correct(jump)
 	k.state.Jump, k.started, k.countUntil = 0, true, now
 	return jump
@@ -140,20 +143,20 @@ func (k *Keeper) count(r Readings, now time.Duration) {
 		// That time may have been taken for a jump, and must not count twice. Whether an earlier leader did so, only the clocks show.
 		k.origin += int64(missed)
 		kept := min(s.Followed, k.inherited)
-		if jump := k.jump(r, now); jump >= -noise {
+		if jump := k.Jump(r, now); jump >= -noise {
 			kept = min(kept, max(jump, 0))
 		}
 		s.Followed = max(s.Followed-missed, kept)
 	}
 	if stopped {
 		// The wait gives machines that booted with wrong clocks time to set them, so it runs from their start.
-		s.Resumed, s.Jump, s.JumpFor, k.readAt = true, k.jump(r, now), min(r.Uptime, cluster.HorizonPatience), now
+		s.Resumed, s.Jump, s.JumpFor, k.readAt = true, k.Jump(r, now), min(r.Uptime, cluster.HorizonPatience), now
 	}
 }
 
-// jump returns how far control's clocks are ahead of cluster time. While a member is silent, any time between two readings may
+// Jump returns how far control's clocks are ahead of cluster time. While a member is silent, any time between two readings may
 // be the majority's. The other nodes' clocks then decide, and otherwise what has held so far.
-func (k *Keeper) jump(r Readings, now time.Duration) time.Duration {
+func (k *Keeper) Jump(r Readings, now time.Duration) time.Duration {
 	likely := max(k.time(now), heard(r.Nodes.Shown).nearest(k.Live(now)))
 	return time.Duration(r.Control.nearest(likely) - k.time(now))
 }
@@ -170,7 +173,7 @@ func (k *Keeper) othersJump(r Readings, now time.Duration) time.Duration {
 
 // watch notes what the clocks show, for how long they have shown it, and whether the other nodes dispute it.
 func (k *Keeper) watch(settings *cluster.Settings, r Readings, now time.Duration) {
-	s, jump := &k.state, k.jump(r, now)
+	s, jump := &k.state, k.Jump(r, now)
 	// Time in which no clock was read does not show that a jump has lasted.
 	s.JumpFor += min(now-k.readAt, 2*settings.Pulse())
 	if (jump - s.Jump).Abs() > max(noise, (s.Jump-s.Followed).Abs()/driftShare) {

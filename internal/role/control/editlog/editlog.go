@@ -27,6 +27,9 @@ const (
 	incarnationStep = 1000
 )
 
+// ErrFutureDelete refuses a delete that would cover no time.
+var ErrFutureDelete = rpc.Errorf(rpc.Invalid, "from lies in the future, and a delete ends at the present")
+
 // Begin returns the number of the edit that a request asks for, and the changes that record it. There are none if the request has
 // been made before. Some group may have only summaries of the time below coldBelow.
 func Begin(view *cluster.View, req cluster.EditRequest, coldBelow int64) (number uint64, changes cluster.Edits, _ error) {
@@ -84,7 +87,8 @@ func validate(req *cluster.EditRequest) error {
 }
 
 func checkRepeat(earlier *cluster.Edit, req *cluster.EditRequest) error {
-	if earlier.Kind != req.Kind || !slices.Equal(earlier.Meters, req.Meters) || earlier.From != req.From || earlier.To != min(req.To, earlier.Horizon) {
+	endedAtPresent := earlier.To >= min(earlier.Time, earlier.Horizon) && req.To > earlier.To
+	if earlier.Kind != req.Kind || !slices.Equal(earlier.Meters, req.Meters) || earlier.From != req.From || earlier.To != req.To && !endedAtPresent {
 		return rpc.Errorf(rpc.Conflict, "that request id was used for another request, which made edit %d; choose a new one", earlier.Number)
 	}
 	return nil
@@ -101,7 +105,7 @@ func checkDelete(view *cluster.View, edit *cluster.Edit, coldBelow int64) error 
 	}
 	switch {
 	case edit.From >= edit.To:
-		return rpc.Errorf(rpc.Invalid, "from lies in the future, and a delete ends at the present")
+		return ErrFutureDelete
 	case edit.CutsBucket(coldBelow, settings.ColdBucket):
 		return rpc.Errorf(rpc.Invalid, "time before %s may be cold, so from and to must be multiples of the cold bucket there, which is %v",
 			time.Unix(0, coldBelow).UTC().Format(time.RFC3339), settings.ColdBucket)

@@ -1,0 +1,57 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+)
+
+// ticketedCalls are the admin's requests that would do harm if they arrived late. One that ends in a slash stands for all below it.
+var ticketedCalls = []string{
+	"/v1/settings", "/v1/tokens/", "/v1/revoke", "/v1/nodes/", "/v1/maintenance", "/v1/recover", "/v1/clocks/accept", "/v1/edits", "/v1/labels",
+}
+
+// ticketPath returns where a request gets its ticket, or "" if it needs none.
+func (r *request) ticketPath() string {
+	path, _, _ := strings.Cut(r.path, "?")
+	covers := func(call string) bool {
+		return path == call || strings.HasSuffix(call, "/") && strings.HasPrefix(path, call)
+	}
+	switch {
+	case r.method == http.MethodGet || !slices.ContainsFunc(ticketedCalls, covers):
+		return ""
+	case path == "/v1/labels":
+		return "/v1/ticket?for=labels"
+	}
+	return "/v1/ticket?for=control"
+}
+
+// openOnce is open for a request that may need a ticket. All attempts then bear the same, so a copy that a paused router
+// holds can do nothing later. The ticket is renewed only when the cluster has said that it did nothing with it.
+func (c *Client) openOnce(ctx context.Context, r request) (*http.Response, error) {
+	source := r.ticketPath()
+	if source == "" {
+		return c.open(ctx, r)
+	}
+	for pause, again := newBackoff(max(c.retryFor(), DefaultRetryFor)), true; ; again = pause.wait(ctx) {
+		var taken struct{ Ticket string }
+		err := c.Call(ctx, http.MethodGet, source+"&renew="+url.QueryEscape(r.ticket), nil, &taken)
+		// A router of an earlier release gives no tickets.
+		if err != nil && (r.ticket != "" || !hasStatus(err, http.StatusNotFound)) {
+			return nil, err
+		}
+		r.ticket = taken.Ticket
+		resp, err := c.open(ctx, r)
+		if !again || !hasStatus(err, http.StatusPreconditionFailed) {
+			return resp, err
+		}
+	}
+}
+
+func hasStatus(err error, status int) bool {
+	answer, ok := errors.AsType[*Error](err)
+	return ok && answer.Status == status
+}

@@ -1,0 +1,129 @@
+package member
+
+import (
+	"encoding/json"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+const (
+	ticketTimeout = time.Second
+	// An order whose tickets keep going stale is tried for renewFor, with pauses of up to renewPause.
+	renewFor, renewPause = 30 * time.Second, 100 * time.Millisecond
+)
+
+// ErrAbandoned is the outcome of an order whose sender no longer waits for it.
+var ErrAbandoned = rpc.Errorf(rpc.Unavailable, "nothing was done, since the caller has left")
+
+// Ticketed is an order as it travels: a JSON list of the ticket and the request, or only the request if it has no ticket.
+type Ticketed[Request any] struct {
+	Ticket  cluster.Ticket
+	Request Request
+}
+
+// MarshalJSON implements json.Marshaler.
+func (t Ticketed[Request]) MarshalJSON() ([]byte, error) {
+	if t.Ticket.ID == 0 {
+		return json.Marshal(t.Request)
+	}
+	return json.Marshal([]any{t.Ticket, t.Request})
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (t *Ticketed[Request]) UnmarshalJSON(text []byte) error {
+	if text[0] != '[' {
+		return json.Unmarshal(text, &t.Request)
+	}
+	return json.Unmarshal(text, &[]any{&t.Ticket, &t.Request})
+}
+
+// NewTicket returns an unconfirmed ticket with the id of a stale one, or with a new id if that is zero. The ticket is zero
+// if the cluster takes none.
+func (a *Agent) NewTicket(stale cluster.Ticket) cluster.Ticket {
+	view := a.View()
+	if stale.ID == 0 && !view.TakesTickets() {
+		return cluster.Ticket{}
+	}
+	ticket := view.Ticket()
+	if ticket.ID = stale.ID; ticket.ID == 0 {
+		ticket.ID = a.Runtime.Rand() | 1
+	}
+	return ticket
+}
+
+// Ticket is NewTicket for an order to control, which confirms it if it can. A renewal consents to no further loss or jump.
+func (a *Agent) Ticket(stale cluster.Ticket) cluster.Ticket {
+	ticket := a.NewTicket(stale)
+	if ticket.ID == 0 {
+		return ticket
+	}
+	confirmed, err := callControl[cluster.Ticket](a, rpc.KindTicket, ticketTimeout, struct{}{})
+	switch confirmed.ID = ticket.ID; {
+	case err != nil && stale.Confirmed:
+		return stale
+	case err != nil:
+		return ticket
+	case stale.Confirmed:
+		if confirmed.Losses = stale.Losses; stale.Live != 0 {
+			confirmed.Jump = stale.Jump
+		}
+	}
+	return confirmed
+}
+
+// A Sender is whoever gives an order. The zero Sender is this node itself.
+type Sender struct {
+	// Ticket is the one that came with the order, if any.
+	Ticket cluster.Ticket
+	// Left, if set, reports whether the sender has stopped waiting for the answer.
+	Left func() bool
+}
+
+// Give makes the attempts at one order. If the sender has brought no ticket, Give takes one in its place, and only then looks
+// whether the sender still waits. So the ticket is as good as the sender's own, wherever this node is paused.
+func (s Sender) Give(rt sched.Runtime, renew func(stale cluster.Ticket) (cluster.Ticket, error), attempt func(cluster.Ticket) error) (err error) {
+	ticket := s.Ticket
+	if ticket.ID != 0 {
+		return attempt(ticket)
+	}
+	for deadline, last := sched.After(rt, renewFor), false; !last; sched.Sleep(rt, time.Duration(rt.Rand()%uint64(renewPause))) {
+		last = deadline.Left() <= 0
+		if ticket, err = renew(ticket); err != nil {
+			return err
+		}
+		if s.Left != nil && s.Left() {
+			return ErrAbandoned
+		}
+		if err = attempt(ticket); rpc.CodeOf(err) != rpc.Stale {
+			return err
+		}
+	}
+	return rpc.Errorf(rpc.Unavailable, "%v", err)
+}
+
+// For returns an Admin that passes on a sender's orders.
+func (a Admin) For(sender Sender) Admin {
+	a.sender = sender
+	return a
+}
+
+func (a Admin) give(attempt func(cluster.Ticket) error) error {
+	return a.sender.Give(a.agent.Runtime, func(stale cluster.Ticket) (cluster.Ticket, error) { return a.agent.Ticket(stale), nil }, attempt)
+}
+
+// decide is command for an order that would do harm if it arrived late.
+func decide[Reply any](a Admin, kind rpc.Kind, request any) (reply Reply, _ error) {
+	err := a.give(func(ticket cluster.Ticket) (err error) {
+		reply, err = command[Reply](a, kind, Ticketed[any]{ticket, request})
+		return err
+	})
+	return reply, err
+}
+
+func decree(a Admin, kind rpc.Kind, request any) error {
+	_, err := decide[struct{}](a, kind, request)
+	return err
+}
