@@ -80,7 +80,6 @@ func addBenchFlags(cmd *cobra.Command) *benchFlags {
 	f.connection = addConnectionFlags(cmd)
 	url := set.Lookup("url")
 	url.DefValue, url.Usage = "[]", "routers of a running cluster, which keeps the simulated points"
-	commandLineOnly(set, "url")
 	f.addLocalFlags(cmd)
 	return f
 }
@@ -101,7 +100,6 @@ func (f *benchFlags) addLocalFlags(cmd *cobra.Command) {
 	f.localSet.DurationVar(&f.killFor, "kill-for", 20*time.Second, "how long that store stays down")
 	f.localSet.BoolVar(&f.keep, "keep", false, "keep the local cluster's data and logs")
 	set.AddFlagSet(f.localSet)
-	commandLineOnly(set, "dir")
 	f.cluster = addClusterFlags(cmd)
 	f.localSet.AddFlagSet(f.cluster.set)
 }

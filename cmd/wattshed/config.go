@@ -17,9 +17,10 @@ import (
 
 const (
 	configFlag = "config"
-	// explicitMark annotates a flag that only the command line may set, and filledMark one that something else did.
+	// explicitMark annotates a flag that only the command line may set.
 	explicitMark = "wattshed_command_line_only"
-	filledMark   = "wattshed_filled"
+	// filledMark annotates a flag that the environment or the settings file has set.
+	filledMark = "wattshed_filled"
 	// exclusiveMark is where cobra lists the groups of flags that exclude each other.
 	exclusiveMark = "cobra_annotation_mutually_exclusive"
 )
@@ -47,7 +48,11 @@ func openFlags(flags *pflag.FlagSet) map[string]*pflag.Flag {
 
 // fill gives a flag its values from the environment or the settings file.
 func fill(cmd *cobra.Command, f *pflag.Flag, values ...string) error {
-	if f.Annotations[explicitMark] != nil {
+	if maySkip(cmd, f.Name) {
+		cmd.PrintErrf("Note: `%s` takes --%s only from the command line, and goes on without it.\n", cmd.CommandPath(), f.Name)
+		return nil
+	}
+	if !mayFill(cmd, f.Name) || f.Annotations[explicitMark] != nil {
 		return fmt.Errorf("`%s` takes --%s only from the command line; give it there, or remove it here", cmd.CommandPath(), f.Name)
 	}
 	for _, value := range values {
@@ -124,6 +129,9 @@ func applySetting(cmd *cobra.Command, flag *pflag.Flag, name string, value yaml.
 	case flag == nil && len(commandsWithFlag(cmd.Root(), name)) == 0:
 		return fmt.Errorf("no command has a setting %q", name)
 	case flag == nil:
+		if !isKey(cmd.Root(), name) {
+			cmd.PrintErrf("Note: %q in the settings file has no effect, since --%[1]s is taken only from the command line.\n", name)
+		}
 		return nil
 	}
 	_, isList := flag.Value.(pflag.SliceValue)

@@ -28,7 +28,9 @@ func TestEveryFlagObeysTheFileAndTheEnvironmentOrIsRefusedByName(t *testing.T) {
 				},
 			} {
 				fresh, _, _ := newRootCommand().Find(path)
-				if err := apply(fresh); !fresh.Flags().Changed(f.Name) && !strings.Contains(fmt.Sprint(err), f.Name) {
+				said := new(strings.Builder)
+				fresh.SetErr(said)
+				if err := apply(fresh); !fresh.Flags().Changed(f.Name) && !strings.Contains(fmt.Sprint(err, said), f.Name) {
 					t.Errorf("%s ignores --%s from the %s (%v)", cmd.CommandPath(), f.Name, source, err)
 				}
 			}
@@ -40,12 +42,30 @@ func TestEveryFlagObeysTheFileAndTheEnvironmentOrIsRefusedByName(t *testing.T) {
 	visit(nil, newRootCommand())
 }
 
+func TestNoSettingChoosesWhatACommandSelectsReplacesOrSkips(t *testing.T) {
+	for command, keys := range map[string]string{
+		"labels import": "replace column", "import": "replace yes dry-run fields meter", "write": "dry-run fields meter shift-to short-rows",
+		"export": "prefix step field from to", "query energy": "hold prefix meter from", "backup": "to keep", "restore": "from as-of",
+		"move": "to request-id", "revoke": "tokens-since", "token create": "scope",
+	} {
+		for key := range strings.FieldsSeq(keys) {
+			cmd, _, _ := newRootCommand().Find(strings.Fields(command))
+			said := new(strings.Builder)
+			cmd.SetErr(said)
+			if err := applyFile(cmd, tempFile(t, key+": 1")); cmd.Flags().Changed(key) || !strings.Contains(fmt.Sprint(err, said), "only from the command line") {
+				t.Errorf("%s with the key %s: %v %s", command, key, err, said)
+			}
+		}
+	}
+	expect(t, "delete --meter a --to 2027-01-01 --yes --config "+tempFile(t, "tz: Asia/Tokyo"), "", exitUsage, "add --tz Asia/Tokyo")
+}
+
 func TestSettingsForCSVApplyToCSVAlone(t *testing.T) {
-	t.Setenv("WATTSHED_CONFIG", tempFile(t, "tz: Asia/Kolkata\nmissing: -9999\ncolumn: {load: P}\ndry-run: true"))
-	if got := expect(t, "write --format csv", "meter,time,P,voltage\na,1970-01-01 05:30:01,2,-9999", 0); got != "_,meter=a load=2 1000000000\n" {
+	t.Setenv("WATTSHED_CONFIG", tempFile(t, "tz: Asia/Kolkata\nmissing: -9999\ncolumn: {load: P}"))
+	if got := expect(t, "write --dry-run --format csv", "meter,time,P,voltage\na,1970-01-01 05:30:01,2,-9999", 0); got != "_,meter=a load=2 1000000000\n" {
 		t.Errorf("got %q", got)
 	}
-	expect(t, "write", "m,meter=a load=1 5", 0, "m,meter=a load=1 5")
+	expect(t, "write --dry-run", "m,meter=a load=1 5", 0, "m,meter=a load=1 5")
 	expect(t, "write --config "+tempFile(t, "gzip: true\n---\ntz: UTC"), "", exitFailure, `"tz"`)
 	// The command line's choice of meters replaces the file's, so only the format is wrong.
 	expect(t, "query --meter a --format ods --config "+tempFile(t, "prefix: b"), "", exitUsage, "is not one of")

@@ -52,7 +52,6 @@ func newDemoCommand() *cobra.Command {
 	config := local.Config{Stores: demoStores, Routers: 2, Settings: demoSettings}
 	cmd.Flags().StringVar(&config.Dir, "dir", "", "existing `folder` under which the cluster lives (default the temporary folder)")
 	cmd.Flags().StringVar(&config.RouterAddress, "http", "", "loopback `HOST:PORT` of the console (default a free port)")
-	commandLineOnly(cmd.Flags(), "dir", "http")
 	stay := cmd.Flags().Bool("stay", false, "keep the cluster running after the audit, until Ctrl-C")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		run, out := demoRun(), cmd.OutOrStdout()

@@ -41,7 +41,6 @@ func newHistoriesCommand() *cobra.Command {
 	flags.StringSliceVar(&f.ids, "take", nil, "`ids` of the histories to take up, one for each group")
 	f.asOf = flags.Time("take-as-of", time.Time{}, []string{time.RFC3339}, "in each group, take up the history that ended last by this time, in RFC 3339")
 	flags.BoolVar(&f.none, "take-none", false, "go on without the points of any of them")
-	commandLineOnly(flags, "take", "take-as-of", "take-none")
 	cmd.MarkFlagsMutuallyExclusive("take", "take-as-of", "take-none")
 	show := addJSONFlag(cmd)
 	return withClient(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {

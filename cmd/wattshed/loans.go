@@ -28,7 +28,6 @@ func newLoansCommand() *cobra.Command {
 	from := cmd.Flags().String("from", "", "`URL` of the backups, or a cluster's cold URL (required)")
 	release := cmd.Flags().StringSlice("release", nil, "`ids` of the restored clusters whose loans are to end")
 	show := addJSONFlag(cmd)
-	commandLineOnly(cmd.Flags(), "release")
 	cobra.CheckErr(cmd.MarkFlagRequired("from"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		source, err := openArchive(*from, "--from", conn)

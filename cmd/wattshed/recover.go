@@ -33,8 +33,6 @@ func newRecoverCommand() *cobra.Command {
 	without := cmd.Flags().StringSlice("without", nil, "rebuild control and every group that waits only for these lost `nodes`")
 	accept := cmd.Flags().Bool("accept-loss", false, "give up on the spans that are known to lack points")
 	listing := cmd.Flags().Uint64("listing", 0, "do nothing if the known losses have changed since the --dry-run that printed this `number`")
-	// A node's settings have a "control" too, and must never start a recovery.
-	commandLineOnly(cmd.Flags(), "control", "group", "without", "accept-loss", "listing")
 	cmd.MarkFlagsOneRequired("dry-run", "control", "group", "without", "accept-loss")
 	show := addJSONFlag(cmd)
 	return withClient(cmd, func(cmd *cobra.Command, api *client.Client, _ []string) error {

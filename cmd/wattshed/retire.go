@@ -21,7 +21,6 @@ func newRetireCommand() *cobra.Command {
 	}
 	wait := cmd.Flags().Duration("wait", 0, "wait up to this long for the node to be retired, and fail if it is not")
 	undo := cmd.Flags().Bool("undo", false, "let a node that is retiring or retired serve again")
-	commandLineOnly(cmd.Flags(), "undo")
 	return withClient(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
 		name := args[0]
 		if *undo {

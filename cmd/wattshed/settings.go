@@ -42,8 +42,6 @@ func newSettingsCommand() *cobra.Command {
 	var series cluster.Series
 	addSeriesFlags(flags, &series)
 	yes := flags.Bool("yes", false, "shorten a retention without asking")
-	// A settings file or a variable that was written for `init` must not change a running cluster.
-	commandLineOnly(flags, "lead", "max-future", "max-age", "hot-retention", "cold-retention", "cold-url", "autopilot", "add-fields", "field-kind", "ignore-tags", "field-tags", "measurements", "yes")
 	show := addJSONFlag(cmd)
 	return withClient(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
 		change := api.SettingsChange{

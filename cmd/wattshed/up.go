@@ -33,7 +33,6 @@ func newUpCommand() *cobra.Command {
 	flags.Uint64("site", 0, "`number` of the copy to restore, if several have written to that URL")
 	flags.String("as-of", "", "`time` of the backup or history to restore, in RFC 3339")
 	flags.Bool("without-loan", false, withoutLoanHelp)
-	commandLineOnly(flags, "without-loan")
 	flags.BoolVar(&config.Secure, "secure", false, "issue credentials, and require TLS and tokens")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if (flags.Changed("stores") && config.Stores < 1) || (flags.Changed("routers") && config.Routers < 1) {

@@ -43,9 +43,10 @@ func TestThePrintedShiftGivesEveryRowTheSameTimeAgain(t *testing.T) {
 	}
 }
 
-func TestTheMeterOfAnImportMayComeFromTheEnvironment(t *testing.T) {
+func TestAMeterFromTheEnvironmentNamesNoRows(t *testing.T) {
 	t.Setenv("WATTSHED_METER", "home")
-	expect(t, "write --dry-run --format=csv", "time,load\n1801483200,1\n", 0, "meter=home ")
+	expect(t, "write --dry-run --format=csv", "time,load\n1801483200,1\n", exitFailure, "--meter only from the command line")
+	expect(t, "write --dry-run --format=csv --meter shed", "time,load\n1801483200,1\n", 0, "meter=shed ")
 }
 
 func TestBytesThatTheEncodingLacksMergeNoIds(t *testing.T) {

@@ -1,0 +1,63 @@
+package main
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+)
+
+// One settings file, and one environment, serve all commands, and a flag's name may mean something else to each. So they fill
+// only the flags that are listed here. None of those chooses what a command selects, replaces or skips, or gives a consent.
+
+const (
+	keysOfAll      = "config url token ca json tz timeout wait patience retry-for batch parallel gzip"
+	keysOfSettings = "stores replicas partitions sample-meters lead late-window max-age max-future hot-retention cold-retention cold-bucket cold-url " +
+		"keep-raw autopilot fields meter-tag field-tags ignore-tags measurements"
+	keysOfServers = "dir listen credentials insecure browser-host log-format log-level"
+	keysOfText    = "date-order encoding time-format"
+	keysOfInput   = keysOfText + " format precision decimal dash missing column meter-tag refused"
+)
+
+// keysOf has, by command, what it takes beside keysOfAll.
+var keysOf = map[string]string{
+	"node":          keysOfServers + " name roles zone advertise control http clock-offset reserve-memory",
+	"cold-store":    keysOfServers + " delay",
+	"credentials":   "out roles",
+	"init":          keysOfSettings,
+	"restore":       keysOfSettings,
+	"up":            keysOfSettings + " routers secure dir http",
+	"bench":         keysOfSettings + " routers secure",
+	"write":         keysOfInput,
+	"import":        keysOfInput,
+	"labels import": keysOfText,
+	"query":         "format exact-ids",
+	"check-cold":    "cold-url deep",
+}
+
+func nameOf(cmd *cobra.Command) string {
+	return strings.TrimPrefix(cmd.CommandPath(), cmd.Root().Name()+" ")
+}
+
+// mayFill reports whether a command takes one of its flags from the environment or the settings file.
+func mayFill(cmd *cobra.Command, flag string) bool {
+	if nameOf(cmd) == "bench" && flag == "url" {
+		return false // It would fill the cluster in use with made-up points.
+	}
+	for ; cmd != nil; cmd = cmd.Parent() {
+		if slices.Contains(strings.Fields(keysOfAll+" "+keysOf[nameOf(cmd)]), flag) {
+			return true
+		}
+	}
+	return false
+}
+
+// maySkip reports whether a command can go on without a flag that it may not fill. Input is then stored whole, or refused.
+func maySkip(cmd *cobra.Command, flag string) bool {
+	return keysOf[nameOf(cmd)] == keysOfInput && (flag == "fields" || flag == "meter")
+}
+
+// isKey reports whether a command, or any below it, takes a flag from the settings file.
+func isKey(cmd *cobra.Command, flag string) bool {
+	return mayFill(cmd, flag) || slices.ContainsFunc(cmd.Commands(), func(child *cobra.Command) bool { return isKey(child, flag) })
+}
