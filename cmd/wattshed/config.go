@@ -17,20 +17,11 @@ import (
 
 const (
 	configFlag = "config"
-	// explicitMark annotates a flag that only the command line may set.
-	explicitMark = "wattshed_command_line_only"
 	// filledMark annotates a flag that the environment or the settings file has set.
 	filledMark = "wattshed_filled"
 	// exclusiveMark is where cobra lists the groups of flags that exclude each other.
 	exclusiveMark = "cobra_annotation_mutually_exclusive"
 )
-
-// commandLineOnly is for flags that would do harm with a value that was meant for another command.
-func commandLineOnly(flags *pflag.FlagSet, names ...string) {
-	for _, name := range names {
-		cobra.CheckErr(flags.SetAnnotation(name, explicitMark, []string{"true"}))
-	}
-}
 
 func onCommandLine(f *pflag.Flag) bool { return f.Changed && f.Annotations[filledMark] == nil }
 
@@ -52,7 +43,7 @@ func fill(cmd *cobra.Command, f *pflag.Flag, values ...string) error {
 		cmd.PrintErrf("Note: `%s` takes --%s only from the command line, and goes on without it.\n", cmd.CommandPath(), f.Name)
 		return nil
 	}
-	if !mayFill(cmd, f.Name) || f.Annotations[explicitMark] != nil {
+	if !mayFill(cmd, f.Name) {
 		return fmt.Errorf("`%s` takes --%s only from the command line; give it there, or remove it here", cmd.CommandPath(), f.Name)
 	}
 	for _, value := range values {

@@ -57,7 +57,6 @@ func newRestoreCommand() *cobra.Command {
 	site := flags.Uint64("site", 0, "`number` of the copy to restore, if several have written to the cold URL; restore names them")
 	flags.BoolVar(&f.withoutLoan, "without-loan", false, withoutLoanHelp)
 	flags.DurationVar(&f.timeout, "timeout", 24*time.Hour, "stop waiting after this long")
-	commandLineOnly(flags, "without-loan")
 	cobra.CheckErr(cmd.MarkFlagRequired("from"))
 	cobra.CheckErr(cmd.MarkFlagRequired("stores"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
