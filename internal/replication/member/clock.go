@@ -81,6 +81,16 @@ func (a *Agent) PledgeLimit() int64 {
 	return max(reckoned, byWall)
 }
 
+// SecondedHorizon is NextHorizon for a horizon that is to be published. It follows a large jump of this node's wall clock only if
+// a store has pledged that far.
+func (a *Agent) SecondedHorizon() int64 {
+	reckoned, byWall := a.horizons()
+	if time.Duration(byWall-reckoned) > cluster.SmallJump && !a.pledgedNear(byWall) {
+		return reckoned
+	}
+	return max(reckoned, byWall)
+}
+
 // aheadOfControl reports whether control's horizon has yet to follow a jump, while the pledges keep up with this node's
 // clock. That is so when control is the last to return from a stop of all nodes.
 func (a *Agent) aheadOfControl() bool {

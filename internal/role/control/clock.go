@@ -56,6 +56,9 @@ func (l *leader) readClocks(view *cluster.View, voters []uint64, now time.Durati
 		if h.Has(cluster.Store) {
 			r.Stores = append(r.Stores, h.Clock+int64(now-h.at))
 		}
+		if h.Has(cluster.Router) {
+			r.Routers = append(r.Routers, h.Clock+int64(now-h.at))
+		}
 		if uptime := h.Uptime + now - h.at; h.Has(cluster.Control) && (r.Uptime == 0 || uptime < r.Uptime) {
 			r.Uptime = uptime
 		}
@@ -87,6 +90,9 @@ func (l *leader) advanceClock(d *draft) {
 	}
 	if now >= l.clock.stillUntil {
 		d.Clock = l.clock.Advance(d.Clock, settings, l.readClocks(d.view, voters, now), now)
+	}
+	if d.view.Format < cluster.FormatAudited {
+		d.Clock.Gained = 0
 	}
 }
 
@@ -181,6 +187,13 @@ func (l *leader) readTime(view *cluster.View) (live int64, jump time.Duration) {
 	}
 	now := l.rt.Elapsed()
 	return l.clock.Eager(now), l.clock.Jump(l.readClocks(view, voters, now), now)
+}
+
+// wentBack reports whether no majority of clocks bears the live time out.
+func (l *leader) wentBack(view *cluster.View) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return view.Clock.Followed-view.Clock.Jump > cluster.SmallJump && l.clock.AheadOfNodes() > cluster.SmallJump
 }
 
 func (l *leader) outvoted() bool {

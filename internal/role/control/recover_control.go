@@ -164,7 +164,7 @@ func (s *Service) nextIncarnation(view *cluster.View, founders []founder, missin
 		d.setGroup(g)
 	}
 	// The old group may have published a horizon that none of these nodes saw.
-	d.Clock.Horizon = max(d.Clock.Horizon, floorMilli(s.agent.NextHorizon()))
+	d.Clock.Horizon = max(d.Clock.Horizon, floorMilli(s.agent.SecondedHorizon()))
 	return d.Update
 }
 

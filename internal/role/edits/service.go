@@ -61,8 +61,8 @@ func (s *Service) erase(number uint64) error {
 	if edit == nil {
 		return err // Without an error, its time has expired.
 	}
-	if ahead := time.Duration(edit.To - view.Clock.Now()); ahead > 0 {
-		passed := sched.After(s.agent.Runtime, min(ahead, cluster.DeleteReach))
+	if ahead := time.Duration(edit.To-view.Clock.Time) - min(view.Clock.Followed, view.Clock.Jump); ahead > 0 && edit.To > edit.Time {
+		passed := sched.After(s.agent.Runtime, min(ahead, cluster.DeleteReach+cluster.SmallJump))
 		defer func() { sched.Sleep(s.agent.Runtime, max(0, passed.Left())) }()
 	}
 	var groups []timeline.GroupID

@@ -1,14 +1,15 @@
 // Package clock decides what time it is. It does no I/O and reads no clock: the control leader gives it readings, and
 // publishes the cluster.Clock that it returns.
 //
-// It keeps two times, and these invariants hold for any readings.
+// It keeps two times, and these rules hold for any readings.
 //
-//   - Cluster time, by which data is closed, summarized and deleted, runs by monotonic clocks. Wall clocks move it by at most
-//     Settings.MaxCorrection in each Settings.AgePatience, and only if that brings it level with them. So a jump of any size and
-//     length puts it ahead of the true time by MaxCorrection at most. Only Accept moves it further.
+//   - Cluster time, by which data is closed, summarized and deleted, runs by monotonic clocks. Wall clocks that have been steady for
+//     Settings.AgePatience move it ahead by Settings.MaxCorrection in all, beside making up for short stops of all nodes. They move
+//     it back only by as much as they have moved it ahead, or by drift. Only Accept moves it further.
 //   - The live time, which the horizon follows, is never before cluster time. Nothing is deleted or refused as too old by it.
-//     It rises readily, since a time that is too late only delays scheme changes. It falls reluctantly, since a time that is too
-//     early refuses live points.
+//     It rises to what control's clocks show, if half of all nodes bear them out, and to what most nodes show. It falls
+//     reluctantly, and only with most nodes' clocks, since a time that is too early refuses live points.
+//   - No point is from the future at a time that control's clocks, or most nodes', have reached.
 //   - The horizon rises with every reading.
 package clock
 
@@ -23,7 +24,9 @@ import (
 const (
 	// countingFor is how long after its first reading a Keeper takes the nodes' word for the time that passed without a leader.
 	countingFor = 4 * time.Second
-	// maxOverruling is how far the other nodes' clocks may take the live time past control's, unless those are plainly wrong.
+	// maxDrift is how far right clocks may fall behind monotonic ones between two corrections.
+	maxDrift = 2 * time.Second
+	// maxOverruling is how far the other nodes' clocks may take the live time past control's, if the count of time bears those out.
 	maxOverruling = time.Minute
 	// noise is how far two readings of right clocks may differ, because reports are late.
 	noise = time.Second
@@ -49,13 +52,19 @@ type Keeper struct {
 	readAt, countUntil time.Duration // the moment of the last one, and the end of countingFor
 	// outvoted is set while most nodes deny a lasting jump ahead of control's clocks.
 	outvoted bool
+	// denied is set while most nodes, or most stores, deny a jump ahead, however new it is.
+	denied bool
+	// othersSince is the last moment at which the nodes at large were not far ahead of the live time.
+	othersSince time.Duration
 	// nodesOrigin is a time that most nodes' clocks had not passed at moment 0. They stand in for control's when those are wrong.
 	nodesOrigin int64
+	// reachedOrigin is a time that most of the clocks that were heard had reached at moment 0.
+	reachedOrigin int64
 }
 
 // NewKeeper goes on from the last clock that was committed, or from the zero Clock for a new cluster.
 func NewKeeper(last cluster.Clock, now time.Duration) Keeper {
-	return Keeper{state: last, origin: last.Time - int64(now), founded: last.Time != 0, inherited: last.Followed, readAt: now}
+	return Keeper{state: last, origin: last.Time - int64(now), founded: last.Time != 0, inherited: last.Followed, readAt: now, othersSince: now}
 }
 
 // StartNoLaterThan bounds the time that a new cluster takes from the clocks, given another reading of the present.
@@ -66,10 +75,16 @@ func (k *Keeper) time(now time.Duration) int64 { return k.origin + int64(now) }
 // Live returns the time that live points are taken to bear.
 func (k *Keeper) Live(now time.Duration) int64 { return k.time(now) + int64(k.state.Followed) }
 
-// Eager returns what the live time would be if it followed every jump ahead at once.
+// Eager returns what the live time would be if it followed a jump ahead at once, unless the other nodes deny that.
 func (k *Keeper) Eager(now time.Duration) int64 {
+	if k.denied {
+		return k.Live(now)
+	}
 	return k.time(now) + int64(max(k.state.Followed, k.state.Jump))
 }
+
+// AheadOfNodes returns how far the live time was ahead of most nodes' clocks at the last reading.
+func (k *Keeper) AheadOfNodes() time.Duration { return time.Duration(k.Live(0) - k.reachedOrigin) }
 
 // Started reports whether the Keeper has had a reading.
 func (k *Keeper) Started() bool { return k.started }
@@ -95,7 +110,7 @@ func (k *Keeper) Present(r Readings, now time.Duration) int64 {
 		shown = k.nodesOrigin + int64(now)
 	default:
 		// The live time may not have followed the last reading yet, and the clocks may have gone back since Advance last judged them.
-		shown = max(shown, k.Eager(now))
+		shown = max(shown, k.time(now)+int64(k.state.Jump), k.reachedOrigin+int64(now))
 	}
 	return max(shown, k.Live(now), r.Counted+int64(k.state.Followed))
 }
@@ -106,7 +121,7 @@ func (k *Keeper) Advance(c cluster.Clock, settings *cluster.Settings, r Readings
 	if !r.Control.Quorate() {
 		return c
 	}
-	k.count(r, now)
+	k.count(settings, r, now)
 	k.watch(settings, r, now)
 	k.follow(r, now)
 	k.settle(settings, r, now)
@@ -130,10 +145,15 @@ func (k *Keeper) Accept(r Readings, now time.Duration) time.Duration {
 }
 
 // count founds a new cluster's time, or adds the time that passed without a leader.
-func (k *Keeper) count(r Readings, now time.Duration) {
+func (k *Keeper) count(settings *cluster.Settings, r Readings, now time.Duration) {
 	s, stopped := &k.state, k.founded && !k.started && !r.Carried
 	if !k.founded {
 		k.origin, k.founded = r.Control.nearest(heard(r.Nodes.Shown).nearest(0))-int64(now), true
+		// Nothing bears control's clocks out yet, so the other nodes overrule them either way.
+		_, nodes := heard(r.Nodes.Shown).middle()
+		_, stores := heard(r.Stores).middle()
+		k.origin = min(k.origin, max(nodes, stores)-int64(now))
+		s.Followed = max(0, time.Duration(r.agreed()-k.time(now)))
 		k.origin = min(k.origin, cmp.Or(k.latestStart, k.origin))
 	}
 	if !k.started {
@@ -143,12 +163,18 @@ func (k *Keeper) count(r Readings, now time.Duration) {
 		// That time may have been taken for a jump, and must not count twice. Whether an earlier leader did so, only the clocks show.
 		k.origin += int64(missed)
 		kept := min(s.Followed, k.inherited)
+		_, nodes := r.Nodes.middle()
+		if s.Resumed {
+			_, nodes = heard(r.Nodes.Shown).middle()
+		}
 		if jump := k.Jump(r, now); jump >= -noise {
-			kept = min(kept, max(jump, 0))
+			kept = min(kept, max(jump, time.Duration(nodes-k.time(now)), 0))
 		}
 		s.Followed = max(s.Followed-missed, kept)
 	}
 	if stopped {
+		// Making up for the stop is no gain.
+		s.Gained = max(s.Gained-max(0, k.Jump(r, now)-s.Jump), -settings.MaxCorrection())
 		// The wait gives machines that booted with wrong clocks time to set them, so it runs from their start.
 		s.Resumed, s.Jump, s.JumpFor, k.readAt = true, k.Jump(r, now), min(r.Uptime, cluster.HorizonPatience), now
 	}
@@ -161,12 +187,12 @@ func (k *Keeper) Jump(r Readings, now time.Duration) time.Duration {
 	return time.Duration(r.Control.nearest(likely) - k.time(now))
 }
 
-// othersJump is jump for the nodes at large. Unless control's clocks are behind cluster time, and so plainly wrong, the stores
+// othersJump is Jump for the nodes at large. Unless control's clocks are behind cluster time, and so plainly wrong, the stores
 // must show it too: routers alone prove nothing, however many there are.
 func (k *Keeper) othersJump(r Readings, now time.Duration) time.Duration {
 	shown := heard(r.Nodes.Shown).nearest(k.time(now))
 	if k.state.Jump >= -noise {
-		shown = min(shown, heard(r.Stores).nearest(k.time(now)))
+		shown = min(shown, max(heard(r.Stores).nearest(k.time(now)), r.agreed()))
 	}
 	return time.Duration(shown - k.time(now))
 }
@@ -183,13 +209,19 @@ func (k *Keeper) watch(settings *cluster.Settings, r Readings, now time.Duration
 
 	// Even with no stop the count can lack time, as when nodes hear old clocks after a pause. Only a right clock would show that.
 	others := k.othersJump(r, now)
+	if others-s.Followed <= cluster.SmallJump {
+		k.othersSince = now
+	}
 	slow := jump < -noise || others-max(jump, 0) > settings.FutureLimit()
 	s.Adrift = slow && (s.Resumed || others < -noise) || s.Adrift && k.Counting(now) // A new leader has yet to hear most nodes.
 
-	k.outvoted = s.State() == cluster.ClocksJumped && s.JumpFor >= cluster.HorizonPatience && !s.Resumed &&
-		r.Nodes.mostPrefer(k.Live(now), k.time(now)+int64(jump))
-	_, shown := r.Nodes.middle()
-	k.nodesOrigin = shown - int64(now)
+	live, shown := k.Live(now), k.time(now)+int64(jump)
+	mostDeny := !s.Resumed && r.Nodes.mostPrefer(live, shown)
+	k.outvoted = mostDeny && s.State() == cluster.ClocksJumped && s.JumpFor >= cluster.HorizonPatience
+	k.denied = mostDeny || !s.Resumed && heard(r.Stores).mostPrefer(live, shown)
+	_, unpassed := r.Nodes.middle()
+	reached, _ := heard(r.Nodes.Shown).middle()
+	k.nodesOrigin, k.reachedOrigin = unpassed-int64(now), reached-int64(now)
 }
 
 // follow moves the live time toward the clocks.
@@ -203,23 +235,39 @@ func (k *Keeper) follow(r Readings, now time.Duration) {
 			s.Followed = s.Jump
 		}
 	case step >= -noise:
+		// Small steps must not add up to a jump that the other nodes would have denied.
+		allowed := s.Jump
+		if !s.Resumed {
+			allowed = min(allowed, max(0, time.Duration(r.Nodes.halfReached()-k.time(now)))+cluster.SmallJump)
+		}
 		// A reading that is a little early comes of a late report, or of drift.
-		s.Followed = max(s.Jump, s.Followed-time.Millisecond, 0)
+		s.Followed = max(allowed, min(s.Followed, s.Jump), s.Followed-time.Millisecond, 0)
 	case lasted && !s.Resumed && s.Jump.Abs() <= noise && r.Nodes.mostPrefer(shown, live):
 		// Clocks that return to cluster time have been mended. Any other step back waits for settle.
 		s.Followed = max(s.Jump, 0)
 	}
-	// If control's clocks are not behind cluster time it may be the others' that are wrong, and a horizon cannot be taken back.
-	if others := k.othersJump(r, now); s.Adrift && lasted && (s.Jump < -noise || others-s.Jump <= maxOverruling) {
+	k.followOthers(r, now)
+}
+
+// followOthers raises the live time to the clocks of the nodes at large, if they are ahead of control's.
+func (k *Keeper) followOthers(r Readings, now time.Duration) {
+	s, others := &k.state, k.othersJump(r, now)
+	lasted := s.Adrift && s.JumpFor >= cluster.HorizonPatience || now-k.othersSince >= cluster.HorizonPatience
+	switch {
+	case others-s.Jump <= noise, !s.Adrift && !r.Nodes.Quorate(), others-s.Followed > cluster.SmallJump && !lasted:
+	case s.Jump < -noise || others-s.Jump <= maxOverruling:
 		s.Followed = max(s.Followed, others)
+	case s.Resumed:
+		// It may be the others' clocks that are wrong, and a horizon cannot be taken back.
+		s.Followed = max(s.Followed, time.Duration(r.agreed()-k.time(now)))
 	}
 }
 
 // settle believes clocks that have long been steady. The live time then follows them back as well as ahead, and cluster time
 // joins it if it is near.
 func (k *Keeper) settle(settings *cluster.Settings, r Readings, now time.Duration) {
-	s, limit := &k.state, settings.MaxCorrection()
-	if s.JumpFor < settings.AgePatience() || s.State() == cluster.ClocksJumped || s.Jump < -limit {
+	s, limit := &k.state, settings.MaxCorrection()-max(k.state.Gained, 0)
+	if s.JumpFor < settings.AgePatience() || s.State() == cluster.ClocksJumped || s.Jump < -max(s.Gained, 0)-maxDrift {
 		return
 	}
 	believed := s.Followed
@@ -232,7 +280,9 @@ func (k *Keeper) settle(settings *cluster.Settings, r Readings, now time.Duratio
 			// The live time gives up a small excess only slowly, and cluster time must not take that over.
 			believed = min(believed, max(s.Jump, 0))
 		}
+		gained := max(s.Gained+believed, 0)
 		k.correct(believed)
+		s.Gained = gained
 	}
 }
 

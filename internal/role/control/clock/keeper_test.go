@@ -47,10 +47,13 @@ func (r *rig) readings() Readings {
 		}
 		shown := r.now() + int64(e)
 		read.Nodes.Shown = append(read.Nodes.Shown, shown)
-		if i < 3 {
+		switch {
+		case i < 3:
 			read.Control.Shown = append(read.Control.Shown, shown)
-		} else if i < 6 {
+		case i < 6:
 			read.Stores = append(read.Stores, shown)
+		default:
+			read.Routers = append(read.Routers, shown)
 		}
 	}
 	return read
@@ -148,7 +151,7 @@ func TestTheTimesThatFollowFromTheClocks(t *testing.T) {
 		"a slow member is heard after a stop":    {steps: []step{stop(minute), run(second, errs{-hour, day, silent, silent, silent, silent, silent}), show(control(-hour))}, aged: -hour, live: -minute, present: unknown},
 		"nothing bears out a new leader's count": {steps: []step{lag(minute), run(minute, all(-day))}, aged: -day, live: -minute, present: unknown, state: cluster.ClocksAdrift},
 		"control alone stays behind":             {steps: []step{run(minute, control(-day))}, aged: -day, state: cluster.ClocksBehind},
-		"control is slow as time lags":           {steps: []step{lag(minute), run(minute, control(-day))}, aged: -day, live: -minute, state: cluster.ClocksBehind},
+		"control is slow as time lags":           {steps: []step{lag(minute), run(minute, control(-day))}, aged: -day, state: cluster.ClocksBehind},
 		"a stop is followed, and then counted":   {steps: []step{stop(9 * second), run(second, right), failover(second), recount, run(second, right)}},
 		"control is away":                        {steps: []step{failover(day), run(second, right)}},
 		"a jump is not timed without it":         {steps: []step{run(5*second, all(day)), failover(minute), run(second, all(day))}, present: day, state: cluster.ClocksJumped},

@@ -19,15 +19,25 @@ type Clocks struct {
 
 // Readings is all that the control leader has heard about the time, brought forward to one moment.
 type Readings struct {
-	// Control is the members of control. Nodes is every node that has a say, and Stores has the stores' times among those.
-	Control, Nodes Clocks
-	Stores         []int64
+	// Control is the members of control. Nodes is every node that has a say, and Stores and Routers have those roles' times among those.
+	Control, Nodes  Clocks
+	Stores, Routers []int64
 	// Counted is the latest cluster time that any node has reached by its monotonic clock.
 	Counted int64
 	// Carried is set if some node has run since it saw control at work, so that Counted leaves no time out.
 	Carried bool
 	// Uptime is how long the member of control that started last has run.
 	Uptime time.Duration
+}
+
+// agreed returns the latest time that most of the nodes that were heard have reached, with most routers and a store among them, or 0.
+func (r Readings) agreed() int64 {
+	nodes, _ := heard(r.Nodes.Shown).middle()
+	routers, _ := heard(r.Routers).middle()
+	if len(r.Stores) == 0 || !r.Nodes.Quorate() {
+		return 0
+	}
+	return min(nodes, routers, slices.Max(r.Stores))
 }
 
 // heard returns the set of just those nodes that show these times.
@@ -45,6 +55,15 @@ func (c Clocks) middle() (low, high int64) {
 	sorted, most := slices.Sorted(slices.Values(c.Shown)), c.Count/2+1
 	low, high = sorted[len(sorted)-most], sorted[most-1]
 	return min(low, high), max(low, high)
+}
+
+// halfReached returns the latest time that half of the set is known to have reached, or 0.
+func (c Clocks) halfReached() int64 {
+	half := max(1, (c.Count+1)/2)
+	if len(c.Shown) < half {
+		return 0
+	}
+	return slices.Sorted(slices.Values(c.Shown))[len(c.Shown)-half]
 }
 
 // nearest returns the time closest to t that the middle of the set may show.

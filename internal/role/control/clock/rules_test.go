@@ -1,0 +1,86 @@
+package clock
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/test/breadth"
+)
+
+func briefRig(t *testing.T) *rig {
+	r := newRig(t)
+	r.settings.LateWindow, r.settings.HotRetention = 20*time.Second, 20*time.Second
+	return r
+}
+
+func (r *rig) ahead(t int64) time.Duration { return time.Duration(t - r.now()) }
+
+func oneOf[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+// Control's clocks drift and step back, from the cluster's first moment on, among stops, lags and elections. All others are right.
+func TestSlowClocksOnControlAloneCostNoLivePoint(t *testing.T) {
+	for seed := range breadth.Of[uint64](20, 400) {
+		random, r := rand.New(rand.NewPCG(seed, 0)), briefRig(t)
+		wrong := -oneOf(random, 0, 15*time.Second, day)
+		run(time.Second, control(wrong))(r)
+		for i := range 12 {
+			length := oneOf(random, time.Second, 15*time.Second, 80*time.Second)
+			wrong = oneOf(random, 0, wrong-time.Second/2, wrong-5*time.Second, -15*time.Second, -70*time.Second, -day)
+			events := []step{stop(length), failover(length), run(time.Minute, control(wrong)), show(control(wrong))}
+			if wrong >= -maxOverruling { // Otherwise the count of time would bear the slow clocks out.
+				events = append(events, lag(length))
+			}
+			oneOf(random, events...)(r)
+			for range 20 {
+				if run(time.Second/2, control(wrong))(r); r.ahead(r.keeper.Present(r.readings(), r.elapsed)) < 0 {
+					t.Fatalf("seed %d, step %d: a live point is from the future: %+v", seed, i, r.clock)
+				}
+			}
+			if r.ahead(r.clock.Now()).Abs() > noise {
+				t.Fatalf("seed %d, step %d: the live time is %v ahead, with clocks wrong by %v: %+v", seed, i, r.ahead(r.clock.Now()), wrong, r.clock)
+			}
+		}
+	}
+}
+
+func TestSmallStepsDoNoMoreThanOneJumpOfTheirSum(t *testing.T) {
+	for seed := range breadth.Of[uint64](12, 200) {
+		random, r := rand.New(rand.NewPCG(seed, 0)), briefRig(t)
+		struck, sign := []func(time.Duration) errs{all, control}[seed%2], time.Duration(1-int(seed&2))
+		run(time.Second, all(0))(r)
+		var wrong time.Duration
+		for range 20 {
+			wrong += sign * time.Duration(3+random.IntN(7)) * time.Second
+			run(oneOf(random, time.Second, 10*time.Second, time.Minute), struck(wrong))(r)
+			switch {
+			case r.ahead(r.clock.Time).Abs() > r.settings.MaxCorrection():
+				t.Fatalf("seed %d: cluster time is %v ahead", seed, r.ahead(r.clock.Time))
+			case r.ahead(r.keeper.Present(r.readings(), r.elapsed)) < 0:
+				t.Fatalf("seed %d: a live point is from the future", seed)
+			case seed%2 == 1 && r.ahead(max(r.clock.Now(), r.keeper.Eager(r.elapsed))) > cluster.SmallJump:
+				t.Fatalf("seed %d: control alone has moved the live time: %+v", seed, r.clock)
+			}
+			oneOf(random, failover(time.Second), show(struck(wrong)))(r)
+		}
+	}
+}
+
+func TestAnyNumberOfShortStopsIsMadeUp(t *testing.T) {
+	r := briefRig(t)
+	for range 10 {
+		run(time.Minute, all(0))(r)
+		if r.clock.Time != r.now() {
+			t.Fatalf("cluster time is %v ahead", r.ahead(r.clock.Time))
+		}
+		stop(8 * time.Second)(r)
+	}
+}
+
+func TestControlAloneCannotFoundAClusterInTheFuture(t *testing.T) {
+	r := newRig(t)
+	if run(time.Minute, control(day))(r); r.clock.Now() != r.now() {
+		t.Errorf("it begins %v ahead", r.ahead(r.clock.Now()))
+	}
+}

@@ -1,0 +1,74 @@
+package trial
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+func (t *trial) requirePromptMove() {
+	t.await("moving a partition", 20*time.Second, func() error { return t.move(t.with(cluster.Router)[0], t.meters[0]) })
+	if wait := time.Duration(t.routersView().Timeline.LastThreshold() - t.Now()); wait > 3*t.settings.Lead {
+		t.Fail(fmt.Errorf("the move waits %v", wait))
+	}
+}
+
+func TestAGroupThatIsRebuiltUnderOutvotedClocksCanBeLeft(test *testing.T) {
+	play(test, append(controlApart(3), nodes(2, cluster.Router)...), func(t *trial) {
+		setClocks(t.with(cluster.Control)[:2], week)
+		t.lose(t.with(cluster.Store)[1:]...)
+		t.Sleep(10 * time.Second)
+		t.check("control", t.askRecovery(t.with(cluster.Router)[0], []timeline.GroupID{1, 2, 3, 4, 5, 6}...))
+		setClocks(t.hosts, 0)
+		t.requirePromptMove()
+	})
+}
+
+func TestControlThatIsRecoveredOnAFastClockPutsOffNoScheme(test *testing.T) {
+	play(test, controlApart(4), func(t *trial) {
+		setClocks(t.hosts[:1], week)
+		t.Sleep(10 * time.Second)
+		t.lose(t.hosts[1:3]...)
+		t.Sleep(5 * time.Second)
+		t.check("control", t.askRecovery(t.with(cluster.Router)[0], cluster.ControlGroup))
+		t.Sleep(15 * time.Second)
+		t.requirePromptMove()
+	})
+}
+
+func TestADeleteUpToThePresentEndsThereOrIsRefusedWhateverTheClocksHaveShown(test *testing.T) {
+	play(test, controlOnStores(3, 1), func(t *trial) {
+		router := t.with(cluster.Router)[0]
+		erase := func(want rpc.Code) {
+			err := t.ask(router, func() error {
+				_, err := router.node.Edits.Begin(cluster.EditRequest{Kind: cluster.EditDelete, Meters: []string{"unused"}, To: math.MaxInt64})
+				return err
+			})
+			if edits := t.routersView().Edits; rpc.CodeOf(err) != want || edits.Find(edits.Last).To > t.Now() {
+				t.Fail(fmt.Errorf("at %d the edits are %+v: %w", t.Now(), edits, err))
+			}
+		}
+		setClocks(t.hosts, -3*time.Second)
+		t.Sleep(15 * time.Second)
+		erase(0)
+		setClocks(t.hosts, week)
+		t.Sleep(15 * time.Second)
+		setClocks(t.hosts, 0)
+		t.Sleep(15 * time.Second)
+		erase(0)
+		// After a stop of all nodes, it may be the earlier time that is wrong.
+		setClocks(t.hosts, week)
+		t.Sleep(15 * time.Second)
+		setClocks(t.hosts, 0)
+		t.restart(t.hosts, time.Second)
+		t.awaitRestart()
+		erase(rpc.Conflict)
+		t.acceptClocks()
+		erase(0)
+	})
+}
