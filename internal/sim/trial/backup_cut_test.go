@@ -71,7 +71,7 @@ func (s *saver) backUpAround(meanwhile func()) {
 // inEitherBackup restores a backup during which change ran. It does so again with the parts describing the view from before that, as
 // those of cluster format 3 do.
 func inEitherBackup(t *testing.T, change, check func(*saver), prepare ...func(*saver)) {
-	for _, format := range []cluster.Format{3, 4} {
+	for _, format := range []cluster.Format{3, cluster.FormatAudited} {
 		t.Run(fmt.Sprint("format ", format), func(t *testing.T) {
 			inSaver(t, time.Hour, func(s *saver) {
 				s.writeFor(1)
@@ -163,11 +163,18 @@ func TestAFieldAddedDuringABackupIsNeverRestoredAsAnother(t *testing.T) {
 }
 
 // replaceAt corrects both meters' points of a time, and returns the edit's number once it is done.
-func (s *saver) replaceAt(at int64) (number uint64) {
-	s.run("replacing", func(h *host) (err error) {
-		if number, err = h.node.Edits.Begin(cluster.EditRequest{RequestID: fmt.Sprint(s.Now()), Kind: cluster.EditReplace}); err != nil {
-			return err
-		}
+func (s *saver) replaceAt(at int64) uint64 { return s.finishReplace(s.beginReplace(), at) }
+
+func (s *saver) beginReplace() (number uint64) {
+	s.run("beginning a replace", func(h *host) (err error) {
+		number, err = h.node.Edits.Begin(cluster.EditRequest{RequestID: fmt.Sprint(s.Now()), Kind: cluster.EditReplace})
+		return err
+	})
+	return number
+}
+
+func (s *saver) finishReplace(number uint64, at int64) uint64 {
+	s.run("replacing", func(h *host) error {
 		piece := importer.PieceID{Edit: number, Piece: 1}
 		staged, err := h.importer.StageLines(piece, fmt.Appendf(nil, "r,meter=a load=7 %d\nr,meter=z load=7 %[1]d\n", at), time.Nanosecond)
 		for committed := (importer.Committed{}); err == nil && !committed.Done; {
@@ -212,10 +219,10 @@ func TestARestoredClusterCallsOnlyThoseEditsDoneThatItHasWhole(t *testing.T) {
 	t.Run("from the cold store", func(t *testing.T) {
 		inSaver(t, time.Hour, func(s *saver) {
 			s.writeFor(2)
-			whole := s.replaceAt(s.acked[0])
+			whole, half := s.replaceAt(s.acked[0]), s.beginReplace()
 			s.writeFor(30)
 			guard(s.cold).refuses = func(name string) bool { return strings.Contains(name, "/2/") && strings.Contains(name, ".block") }
-			half := s.replaceAt(s.acked[1])
+			s.finishReplace(half, s.acked[1])
 			s.writeFor(10)
 			target, _ := s.restored(s.cold)
 			target.requireEdit(whole, cluster.EditDone)

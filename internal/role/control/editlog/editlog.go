@@ -166,6 +166,9 @@ func Finish(view *cluster.View, number uint64) (changes cluster.Edits, _ error) 
 	default:
 		changes.Records = []cluster.Edit{*edit}
 		changes.Records[0].State = cluster.EditDone
+		if view.Format >= cluster.FormatAudited {
+			changes.Records[0].Ended = view.Clock.Horizon
+		}
 	}
 	return changes, nil
 }
