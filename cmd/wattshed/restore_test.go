@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/command/local"
 	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/server/auth"
 	"github.com/veltra-grid/wattshed/internal/storage/backup"
 )
 
@@ -111,4 +113,25 @@ func TestNoBackupPrunesTheOneThatARestoreHasChosen(t *testing.T) {
 	loans := expect(t, "loans --from "+vault, "", 0)
 	expect(t, "restore --stores 1 --cold-url "+vault+"2 --from "+vault+router, "", 1, "needs empty ones")
 	expect(t, "loans --from "+vault, "", 0, loans)
+}
+
+func TestASecureClustersBackupCanBeRehearsed(t *testing.T) {
+	source := localtest.Start(t, local.Config{Stores: 1, Secure: true})
+	reading := client.Point{Meter: "a", Time: time.Now(), Values: []client.Value{{Field: "load", Value: 1.5}}}
+	_, err := localtest.Client(t, source).Write(t.Context(), []client.Point{reading})
+	localtest.Must(t, err)
+	authority, backup := filepath.Join(source.CredentialsDir(), auth.AuthorityFile), source.Process(local.ColdStore).URL()+"/backups"
+	t.Setenv("WATTSHED_TOKEN", source.ClientConfig().Token)
+	expect(t, "backup --to "+backup+" --ca "+authority+" --url "+source.RouterURLs()[0], "", 0)
+	key, err := auth.ReadSecret(source.CredentialsDir(), auth.ColdKeyFile)
+	localtest.Must(t, err)
+	for _, secure := range []bool{false, true} {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		drill, err := local.Start(ctx, local.Config{
+			Binary: localtest.Binary(t), Dir: t.TempDir(), Stores: 1, Secure: secure, RestoreFrom: backup, SourceCA: authority, Environment: strings.Fields(key),
+		})
+		cancel()
+		localtest.Must(t, err)
+		drill.Close()
+	}
 }

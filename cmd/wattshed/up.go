@@ -30,6 +30,7 @@ func newUpCommand() *cobra.Command {
 	flags.IntVar(&config.Routers, "routers", 0, "router nodes (default 1)")
 	flags.StringVar(&config.RouterAddress, "http", defaultRouter, "loopback `HOST:PORT` of the first router")
 	flags.StringVar(&config.RestoreFrom, "restore-from", "", "`URL` of a backup, or a lost cluster's cold URL, to form the new cluster from")
+	flags.StringVar(&config.SourceCA, "ca", "", "`file` with the authority of that URL's service, such as its cluster's ca.crt")
 	flags.Uint64("site", 0, "`number` of the copy to restore, if several have written to that URL")
 	flags.String("as-of", "", "`time` of the backup or history to restore, in RFC 3339")
 	flags.Bool("without-loan", false, withoutLoanHelp)

@@ -53,6 +53,8 @@ type Config struct {
 	// RestoreFrom has a new cluster formed by `wattshed restore`, from this URL. Said, if set, gets what that prints.
 	RestoreFrom string
 	Said        io.Writer
+	// SourceCA is a file with the authority of that URL's service, if the system does not know it.
+	SourceCA string
 	// Check, if set, may refuse a new cluster of so many stores before the folder remembers anything of it.
 	Check func(stores int) error
 	// Environment holds further variables for the processes, as NAME=VALUE.
@@ -176,6 +178,11 @@ func (c *Cluster) prepareAccess(context.Context) (err error) {
 			return err
 		}
 	}
+	if c.plan.RestoredFrom != "" {
+		if err := c.reachSource(); err != nil {
+			return err
+		}
+	}
 	probe := c.access
 	probe.RetryFor = -1
 	c.probe, err = client.New(probe)
@@ -262,7 +269,10 @@ func (c *Cluster) form(ctx context.Context) error {
 	cmd := exec.CommandContext(ctx, c.config.Binary, c.initArguments()...)
 	var output bytes.Buffer
 	cmd.Env, cmd.Stderr = append(slices.Clone(c.environment), "WATTSHED_TOKEN="+c.access.Token), &output
-	cmd.Stdout = c.config.Said
+	if c.config.Said != nil { // A restore may take long, and says what it waits for.
+		cmd.Stdout = io.MultiWriter(c.config.Said, &output)
+		cmd.Stderr = cmd.Stdout
+	}
 	init, err := spawn(cmd, nil)
 	if err != nil {
 		return err
