@@ -19,6 +19,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/storage/backup"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 func TestABackupThatLacksTheLabelsNamesNoLostPoints(t *testing.T) {
@@ -81,4 +82,26 @@ func freeAFullBucket(t *testing.T, status int) {
 	}
 	expect(t, backUp+" --keep 1ms", "", 0, "is whole")
 	expect(t, "check-cold --deep --cold-url "+vault.URL+"/backups", "", 0)
+}
+
+func TestABucketThatCannotKeepItsObjectsIsRefused(t *testing.T) {
+	source := localtest.Start(t, local.Config{Stores: 1})
+	store, router := source.Process(local.ColdStore), " --url "+source.RouterURLs()[0]
+	t.Run("a folder of the cold store", func(t *testing.T) {
+		marks, _ := filepath.Glob(filepath.Join(store.Dir(), "wattshed", objstore.MarkPrefix+"*"))
+		id := strings.TrimPrefix(filepath.Base(marks[0]), objstore.MarkPrefix)
+		expect(t, "backup --to "+store.URL()+"/wattshed/"+id+"/1"+router, "", 1, "cluster's cold store")
+		expect(t, "backup --to "+store.URL()+"/wattshed/backups"+router, "", 0)
+	})
+	t.Run("a service that ignores conditions", func(t *testing.T) {
+		proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: store.HTTP})
+		careless := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			r.Header.Del("If-None-Match")
+			proxy.ServeHTTP(w, r)
+		}))
+		defer careless.Close()
+		for _, command := range []string{"backup --to", "export --from 2020-01-01 --to 2020-01-02"} {
+			expect(t, command+" "+careless.URL+"/wattshed/new-"+command[:1]+router, "", 1, "If-None-Match")
+		}
+	})
 }

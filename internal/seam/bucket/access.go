@@ -101,11 +101,38 @@ func (s *S3) Prove(caller string) error {
 	if err == nil && (!listed || string(back) != text) {
 		err = s.describe("check", name, errors.New("an object that was just written is not listed, or reads back otherwise"))
 	}
-	if err := errors.Join(err, s.Delete(name)); err != nil {
+	return errors.Join(err, s.discard(name))
+}
+
+// discard deletes the object of a trial, with its versions.
+func (s *S3) discard(name string) error {
+	if err := s.Delete(name); err != nil {
 		return err
 	}
 	if s.versioning.Load() {
 		_ = s.Purge(name, func(found string) bool { return found == name }) // the sweep reports versions that cannot go
 	}
 	return nil
+}
+
+// ProveConditional returns ErrUnconditional unless PutNew keeps an object that is there.
+func (s *S3) ProveConditional() error {
+	name := TrialPrefix + rand.Text()
+	return errors.Join(PutFirst(s, name, []byte(name)), s.discard(name))
+}
+
+// PutFirst is PutNew for a service that may ignore the condition. It puts the object a second time, and if that succeeds it deletes the
+// object and returns ErrUnconditional.
+func PutFirst(b Bucket, name string, data []byte) error {
+	if err := b.PutNew(name, data); err != nil {
+		return err
+	}
+	switch err := b.PutNew(name, data); {
+	case err == nil:
+		return errors.Join(ErrUnconditional, b.Delete(name))
+	case errors.Is(err, ErrExists):
+		return nil
+	default:
+		return err
+	}
 }

@@ -90,7 +90,10 @@ func (f folder) claim(proposed *plan) (*plan, *success, error) {
 		if stray != "" {
 			return nil, nil, occupied(stray)
 		}
-		err = f.PutNew(planName, encode(proposed))
+		err = bucket.PutFirst(f, planName, encode(proposed))
+	}
+	if errors.Is(err, bucket.ErrUnconditional) {
+		return nil, nil, rpc.Errorf(rpc.Conflict, "%v", err)
 	}
 	if err != nil && !errors.Is(err, bucket.ErrExists) {
 		return nil, nil, err

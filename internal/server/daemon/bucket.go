@@ -56,7 +56,7 @@ func (p *process) prepareBucket(_ string, req cluster.BucketRequest) (nonce uint
 	view, err := p.agent.Fresh(freshTimeout)
 	switch {
 	case err != nil:
-	case req.Backup && strings.TrimSuffix(req.URL, "/") == strings.TrimSuffix(view.Settings.ColdURL, "/"):
+	case req.Backup && inColdStore(req.URL, view):
 		err = objstore.ErrOwnBucket
 	case req.Backup:
 		if err = p.requireFree(view, objects, req.URL); err == nil {
@@ -70,6 +70,12 @@ func (p *process) prepareBucket(_ string, req cluster.BucketRequest) (nonce uint
 		}
 	}
 	return nonce, final(err)
+}
+
+// inColdStore reports whether a URL is that of the cluster's cold store, or lies in the cluster's folder there.
+func inColdStore(url string, view *cluster.View) bool {
+	rest, within := strings.CutPrefix(strings.TrimSuffix(url, "/")+"/", strings.TrimSuffix(view.Settings.ColdURL, "/")+"/")
+	return within && (rest == "" || strings.HasPrefix(rest, view.Cluster+"/"))
 }
 
 // final turns a refusal that no retry can cure into an rpc.Conflict, which
@@ -102,7 +108,8 @@ func (p *process) recognizeBucket(view *cluster.View, objects *bucket.S3) error 
 	return p.prove(objects)
 }
 
-// requireFree creates the bucket if need be, and fails if another cluster uses it or the key lacks a right.
+// requireFree creates the bucket if need be, and fails if another cluster uses it, the key lacks a right, or the service
+// could not keep two clusters from claiming it.
 func (p *process) requireFree(view *cluster.View, objects *bucket.S3, url string) error {
 	if err := objects.Create(); err != nil {
 		return err
@@ -116,9 +123,15 @@ func (p *process) requireFree(view *cluster.View, objects *bucket.S3, url string
 		err = p.prove(objects)
 	}
 	if bucket.MayBeFull(err) && objstore.HoldsBackups(objects, view.Cluster) {
-		err = nil // A backup makes room, or fails by itself.
+		return nil // A backup makes room, or fails by itself.
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	if claimed, err := objstore.Has(objects, objstore.ClaimName); claimed || err != nil {
+		return err
+	}
+	return objects.ProveConditional()
 }
 
 func (p *process) prove(objects *bucket.S3) error {

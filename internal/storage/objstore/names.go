@@ -44,7 +44,7 @@ func stem(s catalog.Stamp, until int64) string {
 	return fmt.Sprintf("%012d-%016x-%d", s.Revision, s.Writer, until)
 }
 
-// ParseName returns false for a name that the cold tier never gives.
+// ParseName returns false for a name that the cold tier never gives. Deeper folders than a group's are someone else's prefix.
 func ParseName(name string) (o Object, ok bool) {
 	dir, base := path.Split(name)
 	base, _, _ = strings.Cut(base, ".")
@@ -59,7 +59,7 @@ func ParseName(name string) (o Object, ok bool) {
 	if err == nil && len(parts) == 3 {
 		o.Until, err = strconv.ParseInt(parts[2], 10, 64)
 	}
-	return o, err == nil && len(parts[0]) >= 12 && len(parts) <= 3
+	return o, err == nil && len(parts[0]) >= 12 && len(parts) <= 3 && strings.Count(dir, "/") <= 2
 }
 
 // List visits the cold tier's objects whose names start with prefix. Those of one kind in one folder come in

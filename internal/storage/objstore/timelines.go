@@ -77,7 +77,7 @@ func (t *Store) ReadTimeline(stored *catalog.StoredTimeline) (start *cluster.Pie
 // ParseTimeline is ParseName for the copies of a timeline, which that function refuses.
 func ParseTimeline(name string) (o Object, ok bool) {
 	base, isTimeline := strings.CutPrefix(path.Base(name), timelinePrefix)
-	o, ok = ParseName(base)
+	o, ok = ParseName(path.Join(path.Dir(name), base))
 	o.Name, o.Owner = name, strings.TrimSuffix(name, path.Ext(name))
 	return o, ok && isTimeline
 }
