@@ -75,6 +75,7 @@ func newRootCommand() *cobra.Command {
 		newBackupCommand(),
 		newCheckColdCommand(),
 		newLoansCommand(),
+		newSitesCommand(),
 		newHistoriesCommand(),
 		newPartitionsCommand(),
 		newSchemesCommand(),

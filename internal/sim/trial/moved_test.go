@@ -1,8 +1,11 @@
 package trial
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 const (
@@ -44,6 +47,14 @@ func (t *trial) moveAll(*host) {
 		h.machine.Disk.MaxSync = old.MaxSync
 		h.keptDown--
 	}
+	t.Go(func() { // The operator says that this is no drill.
+		for control := t.control; slices.Equal(control, t.control); t.Sleep(restartPause) {
+			if up := t.where(func(h *host) bool { return h.up() && h.node.Agent.View().Formed() }); len(up) > 0 {
+				t.check("the bucket", objstore.MoveHome(t.cold.Objects, up[0].node.Agent.View().Cluster, up[0].node.Agent.Site()))
+				return
+			}
+		}
+	})
 }
 
 func suffixed(addrs []string, suffix string) (others []string) {

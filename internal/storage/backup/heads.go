@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -32,6 +33,11 @@ type descent struct {
 	// asOf is the time by which the operator says that it ended, or math.MaxInt64.
 	asOf       int64
 	rivalSites []uint64
+	// heir is the site that the operator has chosen, or else the bucket's home. Only there is a history that went on from another site's
+	// known to be no drill.
+	heir uint64
+	// last is the outline of the history's last manifest, or nil.
+	last *catalog.Manifest
 	// storedAt has, for each site, the sites at which its groups stored their last points.
 	storedAt map[uint64][]uint64
 	// A manifest whose reach is below recent is from long before the history's end. groups is how many groups the cluster had at that end.
@@ -44,6 +50,11 @@ type descent struct {
 // disowns reports whether a manifest belongs to some other history.
 func (l *descent) disowns(group timeline.GroupID, m *catalog.Manifest) bool {
 	return slices.Contains(l.rivalSites, m.Receipt.Site) || reachOf(m) < l.recent && int(group) >= l.groups
+}
+
+// doubtsSiteOf reports whether a manifest is from another site than the history ended at, and not known to be from its own past.
+func (l *descent) doubtsSiteOf(m *catalog.Manifest) bool {
+	return l.last != nil && m.Receipt.Site != l.last.Receipt.Site && (l.last.Receipt.Site != l.heir || m.Receipt.Moves >= l.moves)
 }
 
 // reachOf returns when a manifest was written, or its horizon if that is later. So it does not fall when the clocks are put back.
@@ -113,15 +124,18 @@ func (t *Archive) headOf(line *descent, group timeline.GroupID, manifests []objs
 		return line.disowns(group, m)
 	}
 	late := func(h tip) bool { return objstore.WrittenAt(h.Manifest) > line.asOf }
-	heads, damaged, err := t.tipsOf(manifests, disowned)
+	heads, damaged, err := t.tipsOf(manifests, line.heir, disowned)
 	later := slices.DeleteFunc(slices.Clone(heads), func(h tip) bool { return !late(h) })
 	if heads = slices.DeleteFunc(heads, late); len(heads) == 0 && len(later) > 0 {
 		// The later history went on from the chosen one's last manifest in this folder.
-		heads, damaged, err = t.tipsOf(manifests, func(m *catalog.Manifest) bool { return late(tip{Manifest: m}) || disowned(m) })
+		heads, damaged, err = t.tipsOf(manifests, line.heir, func(m *catalog.Manifest) bool { return late(tip{Manifest: m}) || disowned(m) })
 		last.orphaned, later = last.orphaned || int(group) < line.groups, nil
 	}
 	if len(heads) > 0 {
 		last.tip = heads[0]
+		if line.doubtsSiteOf(last.Manifest) {
+			last.ambiguity = (&tip{Manifest: line.last}).ambiguityWith(&last.tip)
+		}
 		if i := slices.IndexFunc(heads[1:], func(other tip) bool { return !line.outranks(&last.tip, &other) }); i >= 0 {
 			last.ambiguity = last.ambiguityWith(&heads[1+i])
 		}
@@ -136,20 +150,19 @@ func (t *Archive) headOf(line *descent, group timeline.GroupID, manifests []objs
 // descentOf chooses the history that was written last by a time, at the Archive's Site if that is set. Another site counts as a rival's
 // if the chosen history outranks it in some folder.
 func (t *Archive) descentOf(h *holdings, asOf int64) (*descent, error) {
-	var folders [][]tip
-	line := &descent{asOf: asOf, storedAt: map[uint64][]uint64{}}
-	for _, group := range h.groups() {
-		heads, _, err := t.tipsOf(h.folders[group].Manifests, func(*catalog.Manifest) bool { return false })
-		if err != nil {
-			return nil, err
+	heir, err := objstore.Home(t.Bucket, h.clusterID)
+	if err != nil {
+		return nil, err
+	}
+	line := &descent{asOf: asOf, heir: *cmp.Or(t.Site, &heir), storedAt: map[uint64][]uint64{}}
+	folders, err := t.outlinesOf(h, line.heir)
+	if err != nil {
+		return nil, err
+	}
+	for _, h := range slices.Concat(folders...) {
+		if r := h.Receipt; r.LastAck.Index != 0 {
+			line.storedAt[r.Site] = append(line.storedAt[r.Site], r.StoredAt)
 		}
-		for i := range heads {
-			heads[i].Manifest = outlineOf(heads[i].Manifest)
-			if r := heads[i].Receipt; r.LastAck.Index != 0 {
-				line.storedAt[r.Site] = append(line.storedAt[r.Site], r.StoredAt)
-			}
-		}
-		folders = append(folders, heads)
 	}
 	last := t.lastOf(folders, asOf)
 	switch {
@@ -160,17 +173,39 @@ func (t *Archive) descentOf(h *holdings, asOf int64) (*descent, error) {
 	case last == nil || last.Cluster == nil:
 		return line, nil
 	}
-	line.recent, line.groups, line.moves = reachOf(last)-quietOf(last), last.Cluster.Groups, last.Receipt.Moves
+	line.last, line.recent, line.groups, line.moves = last, reachOf(last)-quietOf(last), last.Cluster.Groups, last.Receipt.Moves
 	line.retained = max(last.RetainedFrom, last.Written-int64(last.Cluster.Settings.ColdRetention))
 	for _, heads := range folders {
 		own := slices.IndexFunc(heads, func(h tip) bool { return h.Receipt.Site == last.Receipt.Site })
 		for _, other := range heads {
-			if site := other.Receipt.Site; own >= 0 && site != last.Receipt.Site && !slices.Contains(line.rivalSites, site) && (t.Site != nil || line.outranks(&heads[own], &other)) {
+			// A folder with nothing of this site is judged by the last manifest of all, unless it may be from before the cluster moved.
+			ours := &tip{Manifest: last}
+			if own >= 0 {
+				ours = &heads[own]
+			} else if other.Receipt.Moves < line.moves {
+				continue
+			}
+			if site := other.Receipt.Site; site != last.Receipt.Site && !slices.Contains(line.rivalSites, site) && (t.Site != nil || line.outranks(ours, &other)) {
 				line.rivalSites = append(line.rivalSites, site)
 			}
 		}
 	}
 	return line, nil
+}
+
+// outlinesOf returns the outlines of each folder's tips.
+func (t *Archive) outlinesOf(h *holdings, heir uint64) (folders [][]tip, _ error) {
+	for _, group := range h.groups() {
+		heads, _, err := t.tipsOf(h.folders[group].Manifests, heir, func(*catalog.Manifest) bool { return false })
+		if err != nil {
+			return nil, err
+		}
+		for i := range heads {
+			heads[i].Manifest = outlineOf(heads[i].Manifest)
+		}
+		folders = append(folders, heads)
+	}
+	return folders, nil
 }
 
 // lastOf returns the tip that was written last by a time, or nil. If any tip is later than that time, only folders with several tips
@@ -204,10 +239,12 @@ type tip struct {
 }
 
 // tipsOf returns the tip of each history in a folder, the one that was written last first. It passes over manifests that are disowned.
-func (t *Archive) tipsOf(manifests []objstore.Object, disowned func(*catalog.Manifest) bool) (heads []tip, damaged []string, _ error) {
+// A history ends where a copy at another site went on from it, unless that site is the heir.
+func (t *Archive) tipsOf(manifests []objstore.Object, heir uint64, disowned func(*catalog.Manifest) bool) (heads []tip, damaged []string, _ error) {
 	var strangers []uint64 // the writers of disowned manifests
 	for _, o := range slices.Backward(manifests) {
-		if o.Writer != 0 && slices.Contains(strangers, o.Writer) || slices.ContainsFunc(heads, func(h tip) bool { return h.Committed(o.Stamp) }) {
+		continues := func(h tip) bool { return h.Committed(o.Stamp) && (o.Revision >= h.Inherited || h.Receipt.Site == heir) }
+		if o.Writer != 0 && slices.Contains(strangers, o.Writer) || slices.ContainsFunc(heads, continues) {
 			continue
 		}
 		switch m, err := t.ReadWithTimeline(o); {

@@ -36,6 +36,7 @@ func TestARestoreDoesNotTakeADrillForTheOriginalThatItOutlasted(t *testing.T) {
 	for _, home := range []uint64{0, 5} {
 		r := steadyRig(t)
 		r.Site = home
+		r.MakeHome()
 		k := newKeeper(r)
 		r.MustRun(k, 5*time.Second, time.Second)
 		drill := r.Clone()
@@ -96,10 +97,12 @@ func TestARestoreDeclaresAGroupOfWhichADrillLeftNoManifest(t *testing.T) {
 	drill.Site, revived.Site = 1, 1
 	kd := newKeeper(drill)
 	kr := newKeeper(revived)
+	drill.MakeHome() // It then deletes as any drill of an earlier release did.
 	for range objstore.RivalWait(&r.Config)/time.Second + 20 {
 		coldtest.RunBoth(drill, kd, revived, kr, 1)
 		r.MustRun(k, time.Second, time.Second)
 	}
+	r.MakeHome()
 	r.MustRun(k, 15*time.Second, time.Second)
 	archive := NewArchive(r, r.Objects)
 	if plan, err := archive.PlanRestore("", "", math.MaxInt64); err != nil || len(plan.Portrait.Losses[2]) == 0 {
@@ -328,5 +331,66 @@ func TestTheOperatorChoosesBetweenTwoHistoriesWithPointsAtTheSameAddresses(t *te
 		if _, err := archive.PlanRestore("", "", r.Clock-int64(20*time.Second)); err == nil {
 			t.Error("a time at which no history ended is accepted")
 		}
+	}
+}
+
+func TestARestoreAsksWhetherACopyThatWentOnFromTheLastManifestsIsADrill(t *testing.T) {
+	t.Parallel()
+	for _, group := range []timeline.GroupID{1, 2} { // The original has no data in the second.
+		r := coldtest.NewMerging(t)
+		r.View.Groups = 3
+		r.MustRun(newKeeper(r), 30*time.Second, time.Second)
+		drill := r.Clone()
+		if drill.Site, drill.Group = 1, group; group == 2 {
+			drill.Applied, drill.QuietFrom = &catalog.Catalog{}, math.MaxInt64
+		}
+		drill.MustRun(newKeeper(drill), 5*time.Second, time.Second)
+		archive := NewArchive(r, r.Objects)
+		if _, err := archive.PlanRestore("", "", math.MaxInt64); err == nil || !strings.Contains(err.Error(), "--site") {
+			t.Fatalf("after a drill of group %d, a restore says %v", group, err)
+		}
+		requireOwnPlan(r, &r.Site)
+
+		if archive.MoveHome(2) == nil || archive.MoveHome(drill.Site) != nil {
+			t.Fatal("a site that never ran can be made the home, or one that did cannot")
+		}
+		plan, err := archive.PlanRestore("", "", math.MaxInt64)
+		if err != nil || len(plan.Origins) != int(group) || len(plan.Lacks) > 0 {
+			t.Fatalf("a restore of the cluster that has moved gives %+v and %v", plan, err)
+		}
+		if o, _ := objstore.ParseName(plan.Origins[group].Manifest); o.Stamp != drill.Applied.Receipt.Announced {
+			t.Errorf("a restore of the cluster that has moved takes %s", o.Name)
+		}
+	}
+}
+
+func TestARestoreTakesNoDrillsManifestForAGroupWithNoData(t *testing.T) {
+	t.Parallel()
+	for name, expires := range map[string]bool{"it never had any": false, "its data has expired": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newTwoGroups(t)
+			if !expires {
+				c.idle.QuietFrom = 0
+			}
+			c.run(70)
+			drill := c.drill()
+			if drill.busy.Site, drill.idle.Site = 0, 0; !expires {
+				drill.idle.QuietFrom = math.MaxInt64
+			}
+			drill.run(20)
+			for c.run(40); objstore.HoldsData(c.idle.Applied); {
+				c.run(1)
+			}
+			for range 20 {
+				c.run(1)
+				plan, err := NewArchive(c.busy, c.busy.Objects).PlanRestore("", "", math.MaxInt64)
+				if err != nil {
+					t.Fatal(err)
+				}
+				if o, _ := objstore.ParseName(plan.Origins[2].Manifest); !c.idle.Applied.Committed(o.Stamp) || len(plan.Lacks) > 0 {
+					t.Fatalf("a restore takes %s, and lacks %v", o.Name, plan.Lacks)
+				}
+			}
+		})
 	}
 }

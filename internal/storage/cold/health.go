@@ -25,6 +25,9 @@ type Health struct {
 	searched bool
 	// borrowers names the restored clusters for whose loans the last sweep left dead objects.
 	borrowers string
+	// away says that the bucket belongs to another site than the Keeper's own, which is site.
+	away bool
+	site uint64
 	// Refused says that the last upload of some kind failed. A bucket that is nearly full still takes manifests.
 	Refused bool
 	// These are the last errors of looking for the mark, putting a manifest, and removing old versions.
@@ -65,6 +68,10 @@ func (h Health) Problems() (problems []cluster.Problem) {
 	if h.Rival != "" {
 		add("bucket_rival", "A copy of this cluster, or a history that its disks have forgotten, has just written to the same bucket. All is served, "+
 			"but nothing there is deleted until a day after that has stopped. `wattshed check-cold` lists its manifests.")
+	}
+	if h.away {
+		add("bucket_rival", "This cluster has moved or is a copy, so it keeps what the other site may need in the bucket, even if that has expired or been erased. "+
+			"All is served. If it has moved for good, run `wattshed sites --cold-url URL --home %d`.", h.site)
 	}
 	if h.borrowers != "" {
 		add("bucket_rival", "Loans keep old objects in the bucket for %s, which was restored from it. All is served. A loan ends once "+

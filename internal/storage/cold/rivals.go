@@ -19,6 +19,8 @@ type rivals struct {
 	// blindUntil is when a rival has had time to show itself after the bucket was unreachable.
 	blindUntil time.Duration
 	forgotten  forgotten
+	// home is set if the last look, after the wait, found that the bucket belongs to this site.
+	home bool
 }
 
 type sighting struct {
@@ -56,7 +58,20 @@ func (k *Keeper) noteRivals(manifests []objstore.Object) error {
 		return now-s.writtenAt < objstore.QuietBeats*k.ages.beat || !s.local && now-s.writtenAt < k.ages.wait
 	})
 	k.health.update(func(h *Health) { h.Rival = rival })
-	return nil
+	return k.noteHome()
+}
+
+// noteHome looks whether the bucket belongs to the Keeper's site, once that is all that it needs to be settled.
+func (k *Keeper) noteHome() error {
+	if k.rivals.home = false; !k.waited() {
+		return nil
+	}
+	home, err := objstore.Home(k.tier.Bucket, k.clusterID)
+	if site := k.group.Receipt().Site; err == nil {
+		k.rivals.home = site == home
+		k.health.update(func(h *Health) { h.away, h.site = site != home, site })
+	}
+	return err
 }
 
 // sight decides when a manifest that the Keeper has not seen before was written. It trusts the manifest's own date only in the first
@@ -102,9 +117,12 @@ func (k *Keeper) contested() bool {
 	}) != ""
 }
 
-// settled reports whether the process has run for so long that a rival would have shown itself. Until then it
-// may be the copy, and deletes only what it has uploaded itself.
-func (k *Keeper) settled() bool {
+// settled reports whether the process is known to be the cluster's own. Until then it may be a copy's, and deletes only what it has
+// uploaded itself.
+func (k *Keeper) settled() bool { return k.rivals.home && k.waited() }
+
+// waited reports whether the process has run for so long that a rival would have shown itself.
+func (k *Keeper) waited() bool {
 	now := k.tier.Runtime.Elapsed()
 	return now-k.tier.started >= k.ages.wait && now >= k.rivals.blindUntil
 }

@@ -331,6 +331,7 @@ func TestACopyDeletesNoHistoryOfAnOriginalThatIsSilentForLong(t *testing.T) {
 		t.Error("the copy has replaced none of the original's segments")
 	}
 	// A cluster that has only moved still gives back all its space.
+	drill.MakeHome()
 	drill.QuietFrom = drill.Clock
 	if drill.MustRun(kd, 300*time.Second, time.Second); len(r.Names()) > 0 {
 		t.Errorf("%v outlived the retention", r.Names())
@@ -372,5 +373,46 @@ func TestADrillWhoseDataExpiresAtOnceStillShowsThatItRuns(t *testing.T) {
 	_, k := newLeader(r)
 	if coldtest.RunBoth(r, k, drill, kd, 20); r.Lacked.Index != 0 {
 		t.Errorf("the drill has cost the original %v", r.Lacked)
+	}
+}
+
+func TestACopyDeletesNothingOfASilentHomeWhateverItsRetention(t *testing.T) {
+	t.Parallel()
+	for _, sites := range [][2]uint64{{0, 1}, {1, 0}} { // The second copy is the old hosts of a cluster that has moved.
+		r := coldtest.NewMerging(t)
+		_, k := newLeader(r)
+		r.MustRun(k, 40*time.Second, time.Second)
+		drill := r.Clone()
+		r.Site, drill.Site = sites[0], sites[1]
+		r.MakeHome()
+		_, k = newLeader(r)
+		r.MustRun(k, 7*time.Second, time.Second)
+		needed := r.Names()
+		drill.Config.ColdRetention = drill.Config.HotRetention
+		_, kd := newLeader(drill)
+		drill.MustRun(kd, 100*time.Second, time.Second)
+		left := r.Names()
+		if gone := slices.DeleteFunc(needed, func(name string) bool { return slices.Contains(left, name) }); len(gone) > 0 {
+			t.Errorf("the copy at site %d has deleted %v", drill.Site, gone)
+		}
+		if !slices.ContainsFunc(kd.Health().Problems(), func(p cluster.Problem) bool { return strings.Contains(p.Message, "--home") }) {
+			t.Errorf("the copy's problems are %v", kd.Health().Problems())
+		}
+	}
+}
+
+func TestASweepLeavesDeeperFoldersAlone(t *testing.T) {
+	t.Parallel()
+	r := coldtest.NewMerging(t)
+	_, k := newLeader(r)
+	r.MustRun(k, 30*time.Second, time.Second)
+	var deeper []string
+	for _, name := range append(r.Names(), k.folder+"/timeline-000000000001-0000000000000001-1.0") {
+		deeper = append(deeper, k.folder+"/"+name)
+		_ = r.Objects.Put(k.folder+"/"+name, strings.NewReader("x"), 1) // It cannot fail.
+	}
+	r.QuietFrom = r.Clock
+	if r.MustRun(k, 300*time.Second, time.Second); !slices.Equal(r.Names(), deeper) {
+		t.Errorf("of %v, there are %v", deeper, r.Names())
 	}
 }

@@ -183,3 +183,10 @@ func (r *Rig) PutObject(name string, data []byte) {
 type Stepper interface {
 	Step() (worked bool, err error)
 }
+
+// MakeHome gives the bucket to the rig's site, as an operator does after a move.
+func (r *Rig) MakeHome() {
+	if err := objstore.MoveHome(r.Objects, ClusterID, r.Site); err != nil {
+		r.T.Fatal(err)
+	}
+}
