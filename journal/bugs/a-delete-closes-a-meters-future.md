@@ -1,0 +1,13 @@
+# A delete closed a meter's future
+
+**Found by** the testers of edits and of control, both models.
+
+**How it showed.** After clocks that were a day ahead, a delete made a day of the meter's later readings a `conflict`. So did a long `--max-future`. While the clocks were 3 s slow, every delete got a 503.
+
+**Cause.** A delete ended at the horizon, which never falls. It also waited for a bound on the present that does not exist while the clocks seem slow.
+
+**Fix.** It ends 4 s past the live time, and returns once that has passed. If most clocks are far behind the live time, either may be right, so it asks for `--to` or `accept-clocks`.
+
+**Test.** `TestADeleteUpToThePresentEndsThereOrIsRefusedWhateverTheClocksHaveShown` and `TestADeleteUpToThePresentLeavesLaterReadings`, which fail without the fix.
+
+**Cost.** A delete up to the present takes 4 s. Readings that are stamped further ahead need a `--to`. A delete that an earlier release recorded keeps its end, and only `import --replace` stores points before that.
