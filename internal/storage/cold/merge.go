@@ -132,7 +132,7 @@ func (m *merger) mergeable() []segment {
 	for _, width := range k.ages.widths[1:] {
 		for first := range windows {
 			start := point.AlignDown(windows[first][0].From, width)
-			if start < k.catalog.RetainedFrom || start+width > k.catalog.Below {
+			if start < k.catalog.RetainedFrom || start+width > k.catalog.Below || k.importer.needsApart(start, start+width) {
 				continue
 			}
 			end, limit := first, min(len(windows), first+2*fanIn)

@@ -23,12 +23,21 @@ type Piece struct {
 	Parts []strip.Part
 	// Replace is the number of the replace that sent the points, or 0 for an import.
 	Replace uint64
+	// Shared has the buckets of the whole piece in which the group has a part beside others. Its points are refused in those of Vetoes.
+	Shared Shared
+	Vetoes Vetoes
 	// Ended is called once, on the Keeper's task. Without an error, a manifest in the bucket names all the accepted points.
 	Ended func(strip.Tally, error)
 
 	// left has the ids and times that are still to be done. The last comes next.
 	left  []point.Selector
 	tally strip.Tally
+	// divided is the time of the window that was last divided for it.
+	divided point.Span
+	// reviewing is set if it is only to be reviewed, and named counts its vetoes so far.
+	reviewing bool
+	named     int
+	vetoed    map[string][]point.Span
 }
 
 // Importer is a Keeper's queue of pieces, and the chore that stores them. Its exported methods may be called from any task.
@@ -54,9 +63,21 @@ func (im *Importer) first() *Piece {
 // Import queues a piece, all of whose points are below the catalog's Below. The replica must have applied all that its group had
 // committed before the call.
 func (im *Importer) Import(p *Piece) {
+	p.left, p.vetoed = []point.Selector{{From: math.MinInt64, To: math.MaxInt64}}, p.Shared.under(p.Vetoes, im.bucket())
+	im.queue(p)
+}
+
+// Review is like Import, but stores nothing. The piece ends with the group's own Vetoes, which have each key of its Shared.
+func (im *Importer) Review(p *Piece) {
+	p.left, p.reviewing, p.Vetoes = p.Shared.selectors(im.bucket()), true, Vetoes{}
+	im.queue(p)
+}
+
+func (im *Importer) bucket() int64 { return int64(im.keeper.group.Settings().ColdBucket) }
+
+func (im *Importer) queue(p *Piece) {
 	im.mu.Lock()
 	defer im.mu.Unlock()
-	p.left = []point.Selector{{From: math.MinInt64, To: math.MaxInt64}}
 	im.waiting = append(im.waiting, p)
 }
 
@@ -69,6 +90,12 @@ func (im *Importer) Withdraw(p *Piece) {
 
 // Importing reports whether a piece waits.
 func (im *Importer) Importing() bool { return im.first() != nil }
+
+// needsApart reports whether the piece under way has had a window of some time divided, which a merge would join again.
+func (im *Importer) needsApart(from, to int64) bool {
+	p := im.first()
+	return p != nil && !p.divided.Within(from, to).Empty()
+}
 
 // importPieces stores queued pieces for up to ages.watch. It does several segments in one turn, because a client is waiting.
 func (im *Importer) importPieces() (bool, error) {
@@ -103,6 +130,10 @@ func (im *Importer) importInTurn() (worked bool, _ error) {
 func (im *Importer) importSome(p *Piece) (finished bool, err error) {
 	k := im.keeper
 	switch replaced := k.catalog.Replaced; {
+	case p.reviewing && len(p.left) > 0:
+		return false, im.reviewSome(p)
+	case p.reviewing || len(p.Parts) == 0:
+		return true, nil
 	case p.Replace != 0 && p.Replace < replaced:
 		return false, catalog.ErrSuperseded
 	case p.Replace > replaced:
@@ -124,6 +155,7 @@ func (im *Importer) importSome(p *Piece) (finished bool, err error) {
 	case err != nil:
 		return false, k.blame(objstore.BlameBucket(err), next.old...)
 	case next.divide != nil:
+		p.divided = point.Span{From: next.divide[0].From, To: next.divide[0].To}
 		return false, k.divide(next.divide)
 	case next.expired:
 		found.refusals, err = expire(p, next.staged)

@@ -52,7 +52,7 @@ func selectorOf(s segment) point.Selector {
 // compare reads the selected old rows up to the first that would change, and uploads nothing. The outcome's counts are complete only if
 // none would change.
 func (r *revision) compare(sel point.Selector) (found outcome, err error) {
-	if len(r.old) == 0 && !r.catalog.Erasures.Touch(r.staged.Selector()) {
+	if len(r.old)+len(r.piece.vetoed) == 0 && !r.catalog.Erasures.Touch(r.staged.Selector()) {
 		return outcome{Tally: summary.Tally{Changed: true}}, nil
 	}
 	k := r.keeper
@@ -140,15 +140,17 @@ func (k *Keeper) fieldKinds() []point.FieldKind { return k.settings.FieldKinds.O
 
 // reviseSummaries adds the result to w, which may be nil.
 func (r *revision) reviseSummaries(l *objstore.Labour, w *summary.Writer, sel point.Selector, found *outcome) error {
+	return r.rules(l, func(meter []byte, bucket point.Span, points int64, cause string) {
+		found.refusals.Refuse(strip.Refusal{Reason: point.Conflict, Cause: cause, Meter: string(meter), Span: bucket, Points: points})
+	}).Apply(w, r.keeper.storedIn(l, r.old, sel), r.newPoints(l, found), &found.Tally)
+}
+
+func (r *revision) rules(l *objstore.Labour, refuse func(meter []byte, bucket point.Span, points int64, cause string)) *summary.Revision {
 	k := r.keeper
-	rules := summary.Revision{
+	return &summary.Revision{
 		Bucket: int64(k.settings.ColdBucket), Kinds: k.fieldKinds(), Replace: r.piece.Replace != 0, Erased: r.erased, Pause: l.Job.Yield,
-		EnoughRows: r.enoughRows,
-		Refuse: func(meter []byte, bucket point.Span, points int64, cause string) {
-			found.refusals.Refuse(strip.Refusal{Reason: point.Conflict, Cause: cause, Meter: string(meter), Span: bucket, Points: points})
-		},
+		EnoughRows: r.enoughRows, Refuse: refuse,
 	}
-	return rules.Apply(w, k.storedIn(l, r.old, sel), r.newPoints(l, found), &found.Tally)
 }
 
 // storedIn returns the selected summaries of some segments, erased ones included.
@@ -190,14 +192,19 @@ func (r *revision) erased(meter []byte) (spans []point.Span) {
 	return point.WholeBuckets(point.JoinSpans(spans), int64(r.keeper.settings.ColdBucket))
 }
 
-// newPoints returns the staged points that no erasure hides.
+// newPoints returns the staged points that no erasure hides, and no other group has vetoed.
 func (r *revision) newPoints(l *objstore.Labour, found *outcome) point.Cursor[block.Columns] {
 	points := strip.Merge(r.piece.Parts, r.staged.Selector(), func(meter []byte, time int64) {
 		found.refusals.RefuseAt(meter, []int64{time}, point.Conflict, strip.Clash)
 	})
-	return &sieve{
+	points = &sieve{
 		source: objstore.Yielding(points, l.Job),
 		holes:  func(meter []byte) []point.Span { return r.catalog.Hidden(meter, r.piece.Replace) },
 		drop:   func(meter []byte, times []int64) { found.refusals.RefuseAt(meter, times, point.Conflict, ErasedCause) },
+	}
+	return &sieve{
+		source: points,
+		holes:  func(meter []byte) []point.Span { return r.piece.vetoed[string(meter)] },
+		drop:   func(meter []byte, times []int64) { found.refusals.RefuseAt(meter, times, point.Conflict, vetoedCause) },
 	}
 }

@@ -52,6 +52,7 @@ func TestAnOccupiedBucketIsJudgedWhole(t *testing.T) {
 		"one field replaced":         {stored: withVoltages, sent: loads(0, 11, 21), replace: true},
 		"replaced with fewer":        {stored: loads(0, 10, 20), sent: loads(0, 11), replace: true, refused: true},
 		"more, of one field":         {stored: withVoltages, sent: loads(0, 10, 20, 30), replace: true, refused: true},
+		"one field at other times":   {stored: withVoltages, sent: loads(3, 11, 21), replace: true, refused: true},
 		"a field blank in one row": {
 			stored: withVoltages, sent: bucket(0, [2]point.Value{number(1), number(2)}, [2]point.Value{number(3), none}), replace: true, refused: true,
 		},
@@ -68,13 +69,6 @@ func TestAnOccupiedBucketIsJudgedWhole(t *testing.T) {
 			r.check()
 		})
 	}
-	t.Run("one field replaced at other times", func(t *testing.T) {
-		r := newEditRig(t, false)
-		r.commit(withVoltages, 0)
-		r.commit(loads(3, 11, 21), r.nextEdit())
-		r.want = bucket(0, [2]point.Value{number(11), number(230)}, [2]point.Value{number(21), number(231)})
-		r.check()
-	})
 }
 
 // someEdit returns a random piece, with the number of its replace and how many of its points must be refused.

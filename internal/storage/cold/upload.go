@@ -8,6 +8,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
@@ -144,7 +145,7 @@ func (k *Keeper) uploadHot(l *objstore.Labour, s *segment, hot objstore.Snapshot
 func (k *Keeper) uploadSummaries(l *objstore.Labour, s *segment, fill func(*summary.Writer) error) error {
 	return k.upload(l, objstore.FileOf[point.Summaries](*s), func(out io.Writer) (int64, error) {
 		w := summary.NewWriter(out, summary.Window{From: s.From, To: s.To, Bucket: int64(k.settings.ColdBucket)})
-		w.Kinds = k.fieldKinds()
+		w.Kinds, w.Unstamped = k.fieldKinds(), max(k.editor.Format(), k.catalog.Format) < cluster.FormatAudited
 		if err := fill(w); err != nil {
 			return 0, err
 		}

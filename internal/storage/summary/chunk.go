@@ -128,6 +128,9 @@ func (c *codec) encode(dst []byte, t *table) []byte {
 			dst = c.appendLists(dst, func() { c.writeFlows(t, f) })
 		}
 	}
+	if t.hasStamps() {
+		dst = c.appendLists(dst, func() { c.writeStamps(t) })
+	}
 	return dst
 }
 
@@ -190,8 +193,8 @@ func startOf(chunk []byte) int64 {
 	return start * millisecond
 }
 
-// decode returns those of a chunk's rows that lie in the selected time, without the fields that the selector skips. The table
-// is valid until the next call.
+// decode returns those of a chunk's rows that lie in the selected time, without the fields that the selector skips. They have
+// their stamps only if it asks for flows and skips nothing. The table is valid until the next call.
 func (c *codec) decode(chunk []byte, sel *point.Selector) (*table, error) {
 	r, t := varint.Reader{Rest: chunk}, &c.table
 	start, rests, edges := r.Int()*millisecond, r.Below(column.MaxRows+1), r.Below(column.MaxRows+1)
@@ -218,6 +221,11 @@ func (c *codec) decode(chunk []byte, sel *point.Selector) (*table, error) {
 		f := t.field(field)
 		f.scale = scale
 		if !c.readFigures(t, f, stored) || sel.Flows && flowing.Has(field) && !c.readFlows(t, f, flows) {
+			return nil, column.ErrMalformed
+		}
+	}
+	if len(r.Rest) > 0 {
+		if stored := section(); sel.Flows && sel.Skip == 0 && !c.readStamps(t, stored) {
 			return nil, column.ErrMalformed
 		}
 	}

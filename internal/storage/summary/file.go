@@ -63,8 +63,8 @@ func Open(source io.ReaderAt, size int64, name string, cache *Cache) (*File, err
 		return nil, f.damaged(size, errors.New("it does not end as a file of summaries does"))
 	}
 	trailer := tail[len(tail)-trailerBytes:]
-	if found := binary.LittleEndian.Uint16(trailer[4:]); found != version {
-		return nil, f.damaged(size, fmt.Errorf("it has format version %d, and this program reads version %d", found, version))
+	if found := binary.LittleEndian.Uint16(trailer[4:]); found != version && found != unstampedVersion {
+		return nil, f.damaged(size, fmt.Errorf("it has format version %d, and this program reads up to version %d", found, version))
 	}
 	head := span{size: int64(binary.LittleEndian.Uint32(trailer))}
 	if head.offset = size - int64(trailerBytes) - head.size; head.offset < 0 {

@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	magic   = "WSSM"
-	version = 1
+	magic = "WSSM"
+	// A file of unstampedVersion differs only in that no chunk has stamps.
+	version, unstampedVersion = 2, 1
 
 	// trailerBytes is the size of the head, the version and the magic.
 	trailerBytes = 4 + 2 + len(magic)

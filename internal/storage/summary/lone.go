@@ -18,6 +18,7 @@ const leastLone = 4
 func (s *summarizer) addLone(p *column.Points, from int) (added int) {
 	times, t := p.Times[from:], &s.rows
 	held, start := len(t.times), point.AlignDown(times[0], s.bucket)
+	t.stamps = padded(t.stamps, held)
 	// Regular times need no division, since their buckets are the same step apart.
 	for step := s.bucket; added+1 < len(times) && times[added+1]-start >= s.bucket; added++ {
 		part := block.Rest
@@ -27,10 +28,11 @@ func (s *summarizer) addLone(p *column.Points, from int) (added int) {
 		if uint64(times[added+1]-start-step) >= uint64(s.bucket) {
 			step = point.AlignDown(times[added+1], s.bucket) - start
 		}
+		t.stamps = append(t.stamps, stamps{}.with(start, tickOf(s.bucket), times[added:added+1]))
 		t.times, start = append(t.times, start+int64(part)), start+step
 	}
 	if added < leastLone {
-		t.times = t.times[:held]
+		t.times, t.stamps = t.times[:held], t.stamps[:held]
 		return 0
 	}
 	t.counts = appendOnes(t.counts, added)

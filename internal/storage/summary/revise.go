@@ -10,8 +10,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
-// A Revision adds points to stored summaries, and takes erased buckets out. One meter's bucket is its unit, since a summary does not
-// say which points it has.
+// A Revision adds points to stored summaries, and takes erased buckets out. One meter's bucket is its unit, since a summary cannot
+// be taken apart.
 type Revision struct {
 	Bucket int64
 	Kinds  []point.FieldKind
@@ -85,9 +85,20 @@ var errChanged = errors.New("the revision changes something")
 
 // Apply adds the result to w, and closes both sources. Given no Writer it stops at the first change, and the Tally is then incomplete.
 func (r *Revision) Apply(w *Writer, stored Stored, points point.Cursor[block.Columns], tally *Tally) error {
-	defer stored.close()
-	v := &reviser{Revision: r, Tally: tally, writer: w, stored: stored}
-	err := summarize(points, r.Bucket, r.Kinds, v.add)
+	return (&reviser{Revision: r, Tally: tally, writer: w, stored: stored}).run(points)
+}
+
+// Review changes nothing, and tells Refuse of all the buckets that Apply would. It also tells it of each stored bucket for which there
+// is no new point. It closes both sources.
+func (r *Revision) Review(stored Stored, points point.Cursor[block.Columns]) error {
+	return (&reviser{Revision: r, Tally: new(Tally), reviewing: true, stored: stored}).run(points)
+}
+
+func (v *reviser) run(points point.Cursor[block.Columns]) error {
+	defer v.stored.close()
+	s := newSummarizer(v.Bucket, v.Kinds)
+	v.judge.Revision, s.source = v.Revision, &v.judge.source
+	err := s.summarize(points, v.add)
 	if err == nil {
 		err = v.keepBefore(nil, 0)
 	}
@@ -128,8 +139,9 @@ func (r rows) points() int64 { return addUp(r.counts[r.from:r.to]) }
 type reviser struct {
 	*Revision
 	*Tally
-	writer *Writer // may be nil
-	stored Stored
+	writer    *Writer // may be nil
+	reviewing bool
+	stored    Stored
 
 	// old is what remains of the last stored table, which is of the meter. chunk is all of that table, or nil.
 	meter, chunk []byte
@@ -173,7 +185,7 @@ func (v *reviser) advance() (err error) {
 func (v *reviser) failure() error {
 	if v.writer != nil {
 		return v.writer.err
-	} else if v.Changed {
+	} else if v.Changed && !v.reviewing {
 		return errChanged
 	}
 	return nil
@@ -194,9 +206,13 @@ func (v *reviser) keepBefore(meter []byte, time int64) error {
 		if len(v.erased) > 0 {
 			kept = kept.before(v.erased[0].From)
 		}
-		if v.chunk != nil && kept.to-kept.from == len(kept.times) {
+		switch {
+		case v.reviewing:
+			kept = kept.firstBucket()
+			v.Refuse(v.meter, point.Span{From: kept.start(), To: kept.start() + v.Bucket}, 0, fewerPoints)
+		case v.chunk != nil && kept.to-kept.from == len(kept.times):
 			v.writer.copyChunk(v.meter, v.chunk, kept.table)
-		} else {
+		default:
 			v.write(v.meter, kept)
 		}
 		v.old.from = kept.to
@@ -242,7 +258,7 @@ func (v *reviser) add(meter []byte, buckets *table) error {
 
 // resolve returns what a bucket holds that has both stored and new rows.
 func (v *reviser) resolve(meter []byte, old, fresh rows) rows {
-	result, refusal := v.judge.decide(old, fresh, v.Replace)
+	result, refusal := v.judge.decide(old, fresh)
 	if refusal != "" {
 		v.Refuse(meter, point.Span{From: old.start(), To: old.start() + v.Bucket}, fresh.points(), refusal)
 		return old

@@ -14,19 +14,27 @@ const (
 	fewerPoints  = "the cold bucket has more points than these; a replacement needs all of them"
 	omittedField = "the cold bucket has a field that these points lack, so they must be exactly as many as it has"
 	fewerValues  = "the cold bucket has more values of a field than these points; give all of them, or none"
+	otherTimes   = "the cold bucket has a reading at a timestamp that these points lack, and a replacement would drop it; " +
+		"give that reading too, or delete the bucket first"
 )
 
 // judge holds the scratch space for deciding what becomes of an occupied bucket.
-type judge struct{ result table }
+type judge struct {
+	*Revision
+	// source has the new points of the bucket, among others.
+	source source
+	cutter *summarizer
+}
 
 // decide returns the rows that a bucket has after its new points, or why those are refused.
-func (j *judge) decide(old, fresh rows, replace bool) (_ rows, refusal string) {
+func (j *judge) decide(old, fresh rows) (_ rows, refusal string) {
 	given, aligned := fresh.valued(), sameParts(old, fresh)
-	if aligned && sameFigures(old, fresh, given, replace) {
+	named := j.names(old, given)
+	if named && aligned && sameFigures(old, fresh, given, j.Replace) {
 		return old, ""
 	}
-	if !replace {
-		if !sameTotals(old, fresh, given) {
+	if !j.Replace {
+		if !named || !sameTotals(old, fresh, given) {
 			return old, otherSummary
 		}
 		return old, ""
@@ -43,10 +51,71 @@ func (j *judge) decide(old, fresh rows, replace bool) (_ rows, refusal string) {
 			return old, fewerValues
 		}
 	}
-	if omitted == 0 {
+	switch {
+	case !named:
+		return old, otherTimes
+	case omitted == 0:
 		return fresh, ""
 	}
-	return j.combine(old, omitted, fresh, aligned), ""
+	return j.combine(old, omitted), ""
+}
+
+// between returns the range of indexes of the points from start up to end.
+func (s *source) between(start, end int64) (from, to int) {
+	from, _ = slices.BinarySearch(s.Times, start)
+	to, _ = slices.BinarySearch(s.Times[from:], end)
+	return from, from + to
+}
+
+// values returns how many of a range of points have a field of the source.
+func (s *source) values(field, from, to int) (count int64) {
+	c := &s.Columns[(s.Fields & point.FirstFields(field)).Len()]
+	if c.Scale != column.AsValues {
+		return int64(to - from)
+	}
+	for _, value := range c.Values()[from:to] {
+		if value != point.Missing {
+			count++
+		}
+	}
+	return count
+}
+
+// names reports whether the new points have the timestamp of each of a bucket's stored ones, and there each of some fields that it
+// has, as far as its rows show those.
+func (j *judge) names(old rows, given point.FieldSet) bool {
+	s, tick, rests := &j.source, tickOf(j.Bucket), int64(0)
+	for row := old.from; row < old.to; row++ {
+		start, part := block.PartAt(old.times[row])
+		span, stamps := point.Span{From: start, To: start + j.Bucket}, old.stampsAt(row)
+		switch {
+		case part == block.Edge:
+			span.To = start + 1
+		case stamps.first != 0:
+			span = stamps.span(start, tick).Within(start+1, span.To)
+		case part != block.Whole:
+			span.From, rests = start+1, rests+old.counts[row]
+		}
+		from, to := s.between(span.From, span.To)
+		if times := s.Times[from:to]; int64(len(times)) < max(rests, old.counts[row]) ||
+			stamps.first != 0 && !stamps.mayBeAmong(start, tick, times, int(old.counts[row])) {
+			return false
+		}
+		for field := range (given & old.has).All() {
+			if f := &old.fields[field]; s.values(field, from, to) < f.counts[row] || !s.hasEnds(field, f, row) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// hasEnds reports whether the source has a value of a field at each time that the flow of a row shows.
+func (s *source) hasEnds(field int, f *figures, row int) bool {
+	return row >= len(f.flows) || !slices.ContainsFunc(f.flows[row].Ends[:f.flows[row].Known], func(end point.Reading) bool {
+		from, to := s.between(end.Time, end.Time+1)
+		return s.values(field, from, to) == 0
+	})
 }
 
 // values returns how many values of a field the rows stand for.
@@ -132,24 +201,30 @@ func sameTotals(a, b rows, fields point.FieldSet) bool {
 	return a.points() == b.points()
 }
 
-// combine returns a bucket with some fields of the stored rows, and all those of the new ones. If their parts differ, it is stored
-// whole, and has no flows.
-func (j *judge) combine(old rows, kept point.FieldSet, fresh rows, aligned bool) rows {
-	t := &j.result
-	if t.reset(); aligned {
-		t.extend(fresh.table, fresh.from, fresh.to)
-		for field := range kept.All() {
-			t.field(field).extend(&old.fields[field], old.from, old.to)
-		}
-		return rows{t, 0, len(t.times)}
+// combine returns a bucket with some fields of the stored rows, and all those of the new points, which are as many. Those are cut into
+// the stored parts, so that the kept fields stay just as they are.
+func (j *judge) combine(old rows, kept point.FieldSet) rows {
+	if j.cutter == nil {
+		j.cutter = newSummarizer(j.Bucket, j.Kinds)
 	}
-	t.times, t.counts = append(t.times, old.start()+int64(block.Whole)), append(t.counts, old.points())
-	for field := range (kept | fresh.valued()).All() {
-		all := fresh.total(field)
-		if kept.Has(field) {
-			all = old.total(field)
+	s, t, times := j.cutter, &j.cutter.rows, j.source.Times
+	t.reset()
+	s.start = old.start()
+	from, _ := slices.BinarySearch(times, s.start)
+	for row := old.from; row < old.to; row++ {
+		_, part := block.PartAt(old.times[row])
+		to := from + int(old.counts[row])
+		s.addPoints(&j.source.Points, from, to, true)
+		if s.mixed = slices.ContainsFunc(j.source.moves, point.Span{From: times[from] + 1, To: times[to-1] + 1}.Contains); part == block.Whole {
+			s.mixed, s.stamps = true, stamps{}
 		}
-		t.field(field).load([]int64{all.count}, [3][]point.Value{{all.least}, {all.greatest}, {all.sum}})
+		s.endRow(part)
+		from = to
 	}
-	return rows{t, 0, 1}
+	t.pad()
+	t.has &^= kept
+	for field := range kept.All() {
+		t.field(field).extend(&old.fields[field], old.from, old.to)
+	}
+	return rows{t, 0, len(t.times)}
 }

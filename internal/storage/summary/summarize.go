@@ -22,6 +22,8 @@ type summarizer struct {
 	rows      table
 	one, lone figures
 	values    []point.Value
+	// source, unless it is nil, has the points of the rows that emit is given.
+	source *source
 
 	// The open bucket begins at start, and has so many pieces of its rest among the rows.
 	start  int64
@@ -31,6 +33,7 @@ type summarizer struct {
 
 	// The open row has count points. The figures of the fields in totalled are in totals, and those of others in the rows already.
 	count    int64
+	stamps   stamps
 	totalled point.FieldSet
 	totals   [point.MaxFields]block.Total
 	signed   point.FieldSet // the fields that have had a -0
@@ -41,21 +44,36 @@ type summarizer struct {
 	flows    [point.MaxFields]energy.FlowBuilder
 }
 
+// source is some points of one meter.
+type source struct {
+	column.Points
+	// moves has the time of each point whose partition is not that of the one before.
+	moves []int64
+}
+
+// sourcePoints is how many of those make a summarizer emit its rows at the next bucket.
+const sourcePoints = 64 << 10
+
 // AddPoints summarizes all that a cursor yields, and closes it. It keeps the Flow of each field that has one of the Writer's Kinds.
 func (w *Writer) AddPoints(points point.Cursor[block.Columns]) error {
-	return summarize(points, w.window.Bucket, w.Kinds, func(meter []byte, buckets *table) error {
+	return newSummarizer(w.window.Bucket, w.Kinds).summarize(points, func(meter []byte, buckets *table) error {
 		w.addTable(meter, buckets)
 		return w.err
 	})
 }
 
-func summarize(points point.Cursor[block.Columns], bucket int64, kinds []point.FieldKind, emit func([]byte, *table) error) error {
-	s := &summarizer{bucket: bucket, emit: emit}
+func newSummarizer(bucket int64, kinds []point.FieldKind) *summarizer {
+	s := &summarizer{bucket: bucket}
 	for field, kind := range kinds {
 		if s.flows[field] = energy.NewFlowBuilder(kind); kind.Quantity != 0 {
 			s.declared = s.declared.With(field)
 		}
 	}
+	return s
+}
+
+func (s *summarizer) summarize(points point.Cursor[block.Columns], emit func([]byte, *table) error) error {
+	s.emit = emit
 	if err := block.Each(points, s.add); err != nil {
 		return err
 	}
@@ -65,6 +83,9 @@ func summarize(points point.Cursor[block.Columns], bucket int64, kinds []point.F
 
 func (s *summarizer) add(piece *block.Columns) error {
 	meter, partition, p := piece.Meter, piece.Partition, &piece.Points
+	if s.source != nil && partition != s.partition && len(p.Times) > 0 && bytes.Equal(meter, s.meter) {
+		s.source.moves = append(s.source.moves, p.Times[0])
+	}
 	switch {
 	case !bytes.Equal(meter, s.meter):
 		s.flush()
@@ -76,10 +97,13 @@ func (s *summarizer) add(piece *block.Columns) error {
 		s.mixed = true
 	}
 	s.partition = partition
+	kept := 0
 	for from, width := 0, s.bucket; from < len(p.Times); {
 		if uint64(p.Times[from]-s.start) >= uint64(width) {
-			if s.endBucket(); len(s.rows.times) >= column.MaxRows {
+			if s.endBucket(); len(s.rows.times) >= column.MaxRows || s.source != nil && len(s.source.Times) >= sourcePoints {
+				s.keep(p, kept, from)
 				s.flush()
+				kept = from
 			}
 			from += s.addLone(p, from)
 			s.start = point.AlignDown(p.Times[from], width)
@@ -100,7 +124,14 @@ func (s *summarizer) add(piece *block.Columns) error {
 		}
 		from = to
 	}
+	s.keep(p, kept, len(p.Times))
 	return s.err
+}
+
+func (s *summarizer) keep(p *column.Points, from, to int) {
+	if s.source != nil && from < to {
+		s.source.Extend(p, from, to)
+	}
 }
 
 func (s *summarizer) flush() {
@@ -109,7 +140,9 @@ func (s *summarizer) flush() {
 	if s.err == nil && len(s.rows.times) > 0 {
 		s.err = s.emit(s.meter, &s.rows)
 	}
-	s.rows.reset()
+	if s.rows.reset(); s.source != nil {
+		s.source.Times, s.source.moves = s.source.Times[:0], s.source.moves[:0]
+	}
 }
 
 // addPoints adds to the open row. Last says that it will get no more.
@@ -134,6 +167,7 @@ func (s *summarizer) addPoints(p *column.Points, from, to int, last bool) {
 		}
 	}
 	s.count += int64(to - from)
+	s.stamps = s.stamps.with(s.start, tickOf(s.bucket), p.Times[from:to])
 }
 
 // appendWhole is the short way for a column that has all of a row's points, at the scale of the rows so far. It reports whether it
@@ -217,7 +251,8 @@ func (s *summarizer) endRow(part block.Part) {
 		}
 	}
 	s.rows.times, s.rows.counts = append(s.rows.times, s.start+int64(part)), append(s.rows.counts, s.count)
-	s.count, s.totalled, s.signed, s.mixed = 0, 0, 0, false
+	s.rows.stamps = append(padded(s.rows.stamps, row), s.stamps)
+	s.count, s.stamps, s.totalled, s.signed, s.mixed = 0, stamps{}, 0, 0, false
 }
 
 func (s *summarizer) appendValues(f *figures, count int64, low, high, total point.Value) {

@@ -30,6 +30,7 @@ type table struct {
 	times, counts []int64
 	has           point.FieldSet
 	fields        []figures // by field; only those in has count
+	stamps        []stamps  // of the first rows; the others have none
 }
 
 // figures is one field of a table. With a scale of 0 or more, each integer is below point.MantissaLimit in magnitude. Rows whose
@@ -55,7 +56,9 @@ func magnitude(list []int64) float64 {
 
 func padded[E any](list []E, length int) []E { return append(list, make([]E, length-len(list))...) }
 
-func (t *table) reset() { t.times, t.counts, t.has = t.times[:0], t.counts[:0], 0 }
+func (t *table) reset() {
+	t.times, t.counts, t.has, t.stamps = t.times[:0], t.counts[:0], 0, t.stamps[:0]
+}
 
 // field returns the figures of a field. If the table lacked them, they are empty.
 func (t *table) field(field int) *figures {
@@ -146,6 +149,9 @@ func (t *table) extend(src *table, from, to int) {
 			f.extend(&src.fields[field], from, to)
 		}
 	}
+	if from < len(src.stamps) {
+		t.stamps = append(padded(t.stamps, len(t.times)), src.stamps[from:min(to, len(src.stamps))]...)
+	}
 	t.times, t.counts = append(t.times, src.times[from:to]...), append(t.counts, src.counts[from:to]...)
 	t.pad()
 }
@@ -166,7 +172,7 @@ func (t *table) keep(from, to int) {
 	if to-from == len(t.times) {
 		return
 	}
-	t.times, t.counts = kept(t.times, from, to), kept(t.counts, from, to)
+	t.times, t.counts, t.stamps = kept(t.times, from, to), kept(t.counts, from, to), kept(t.stamps, from, to)
 	for field := range t.has.All() {
 		f := &t.fields[field]
 		f.counts, f.totals, f.flows = kept(f.counts, from, to), kept(f.totals, from, to), kept(f.flows, from, to)

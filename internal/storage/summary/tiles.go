@@ -65,6 +65,7 @@ func (w *tileWriter) add(meter, chunk []byte, t *table) {
 		return
 	}
 	codec := &w.file.codec
+	t.stamps = t.stamps[:0]
 	unjoined := t.dropUnjoinable(w.file.Kinds)
 	if w.file.footer.Unjoined |= unjoined; unjoined != t.has {
 		w.share = flowingShare

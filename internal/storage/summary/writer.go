@@ -39,6 +39,8 @@ type Writer struct {
 	Sizes Sizes
 	// Kinds are those of the first fields, and may be set before the first row. New buckets and all hours keep the flows of those.
 	Kinds []point.FieldKind
+	// Unstamped may be set before the first row, for a file that programs of cluster format 3 must read.
+	Unstamped bool
 
 	pageWriter
 	footer footer
@@ -156,6 +158,9 @@ func (w *Writer) admit(meter []byte, t *table) bool {
 }
 
 func (w *Writer) cutChunk() {
+	if w.Unstamped {
+		w.pending.stamps = w.pending.stamps[:0]
+	}
 	if len(w.pending.times) > 0 {
 		w.chunk, w.coded = w.codec.encode(w.chunk[:0], &w.pending), true
 		w.addChunk(w.chunk, &w.pending)
@@ -190,6 +195,10 @@ func (w *Writer) Close() (Info, error) {
 	leaves := w.tiles.close()
 	head, _ := binary.Append(nil, binary.LittleEndian, w.footer) // It fails only for types of no fixed size.
 	size := w.writePage(append(appendSection(head, root), leaves...)).size
-	w.write(append(binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint32(nil, uint32(size)), version), magic...))
+	written := uint16(version)
+	if w.Unstamped {
+		written = unstampedVersion
+	}
+	w.write(append(binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint32(nil, uint32(size)), written), magic...))
 	return Info{w.size, w.footer.Rows, w.footer.Points, !w.coded}, w.err
 }

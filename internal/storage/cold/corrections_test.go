@@ -1,0 +1,122 @@
+package cold
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/cold/coldtest"
+)
+
+// loadsAt returns a load of one meter at some milliseconds of a cold bucket.
+func loadsAt(load int, milliseconds ...int64) readings {
+	all := readings{}
+	for _, ms := range milliseconds {
+		all[stampOf{"a", coldtest.Origin - 100*second + ms*second/1000}] = [2]point.Value{number(load), point.Missing}
+	}
+	return all
+}
+
+func (r *editRig) declarePowers() {
+	r.Config.FieldKinds = cluster.FieldKinds{"load": {Quantity: point.Power}, "voltage": {Quantity: point.Power}}
+}
+
+func TestACorrectionDropsNoReadingThatItDoesNotName(t *testing.T) {
+	// A summary of cluster format 3 shows less, and least if its fields have no kind.
+	const stamps, flows, edges = 0, 1, 2
+	for name, c := range map[string]struct {
+		stored, sent []int64
+		shownBy      int
+	}{
+		"the one at the edge":     {[]int64{0}, []int64{400}, edges},
+		"the edge, among more":    {[]int64{0, 100}, []int64{100, 200, 300}, edges},
+		"one after the edge":      {[]int64{400}, []int64{0}, edges},
+		"a lone one":              {[]int64{7}, []int64{400}, flows},
+		"the earlier part":        {[]int64{100, 200}, []int64{300, 400, 500}, flows},
+		"the last":                {[]int64{100, 900}, []int64{100, 400, 500}, flows},
+		"one in the middle":       {[]int64{100, 200, 900}, []int64{100, 201, 900}, stamps},
+		"two that moved apart":    {[]int64{100, 300, 400, 900}, []int64{100, 200, 500, 900}, stamps},
+		"the middle, among more":  {[]int64{100, 200, 900}, []int64{100, 300, 400, 500, 900}, stamps},
+		"none":                    {[]int64{0, 100, 200, 900}, []int64{0, 100, 200, 900}, edges},
+		"none, with gaps to fill": {[]int64{100, 400, 600, 900}, []int64{0, 50, 100, 300, 400, 500, 600, 900, 950}, edges},
+	} {
+		for kept := range c.shownBy + 1 {
+			r := newEditRig(t, false)
+			if kept != stamps {
+				r.ClusterFormat, r.Applied.Format = cluster.BaseFormat, cluster.BaseFormat
+			}
+			if kept == flows {
+				r.declarePowers()
+			}
+			r.commit(loadsAt(1, c.stored...), 0)
+			if tally := r.commit(loadsAt(1, c.sent...), 0); (tally.Accepted > 0) != slices.Equal(c.stored, c.sent) {
+				t.Fatalf("an import that lacks %s, by summary %d: %+v", name, kept, tally)
+			}
+			lacks := slices.ContainsFunc(c.stored, func(ms int64) bool { return !slices.Contains(c.sent, ms) })
+			if tally := r.commit(loadsAt(2, c.sent...), r.nextEdit()); (tally.Accepted == 0) != lacks {
+				t.Fatalf("a replace that lacks %s, by summary %d: %+v", name, kept, tally)
+			}
+			r.check()
+		}
+	}
+}
+
+// flows returns those of one field, in order.
+func (r *editRig) flows(field int) (all []point.Flow) {
+	sel := everything
+	sel.Flows, sel.Parts, sel.Fields = true, true, 2
+	if err := block.Each(r.keeper.tier.Summaries(r.keeper.Readable(r.Applied, sel), sel), func(s *point.Summaries) error {
+		for _, flow := range s.Fields[field].Flows {
+			clear(flow.Ends[flow.Known:])
+			all = append(all, flow)
+		}
+		return nil
+	}); err != nil {
+		r.T.Fatal(err)
+	}
+	return all
+}
+
+func TestACorrectionOfOneFieldKeepsTheFlowsOfAll(t *testing.T) {
+	r, rng := newEditRig(t, false), rand.New(rand.NewPCG(1, 2))
+	r.declarePowers()
+	// A bucket is cut where one zero follows the other, so each field's values give it other parts.
+	anyValue := func() point.Value { return []point.Value{point.Zero, point.NegativeZero, number(4)}[rng.IntN(3)] }
+	stored := readings{}
+	for range 400 {
+		stored[stampOf{"a", coldtest.Origin - 200*second + rng.Int64N(600)*second/10}] = [2]point.Value{anyValue(), anyValue()}
+	}
+	r.commit(stored, 0)
+	r.MustRun(r.keeper, 2*time.Minute, time.Second)
+	loads, voltages := r.flows(0), maps.Clone(stored)
+	for _, at := range slices.SortedFunc(maps.Keys(stored), func(a, b stampOf) int { return int(a.time - b.time) }) {
+		voltages[at] = [2]point.Value{point.Missing, anyValue()}
+	}
+	tally := r.commit(voltages, r.nextEdit())
+	if r.check(); len(tally.Refused) > 0 || len(loads) == 0 || !slices.Equal(r.flows(0), loads) {
+		t.Errorf("the flows of the loads have changed, or some points were refused: %+v", tally)
+	}
+	if flows := r.flows(1); len(flows) != len(loads) || slices.ContainsFunc(flows, func(f point.Flow) bool { return f.Known == 0 }) {
+		t.Error("a corrected row has no flow")
+	}
+}
+
+func TestACorrectionEndsThoughDividingItsWindowTakesAWholeTurn(t *testing.T) {
+	r := newEditRig(t, false)
+	end := coldtest.Origin/second%64 + 64
+	r.commit(grid(r.Rng, 0, 8, end+64, end), 0)
+	r.MustRun(r.keeper, 2*time.Minute, time.Second)
+	r.leader.Before = func(string) error {
+		r.Clock += second / 20
+		return nil
+	}
+	r.keeper.tier.minMergeRows = minMergeRows // so that one turn joins the window again
+	if _, ended, err := r.try(grid(r.Rng, 0, 8, end+10, end+8), r.nextEdit(), 20); !ended || err != nil {
+		t.Errorf("it has not ended after %d bytes: %v", r.uploaded, err)
+	}
+}

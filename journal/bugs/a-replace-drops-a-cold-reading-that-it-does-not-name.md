@@ -1,0 +1,18 @@
+# A replace dropped a cold reading that it did not name
+
+**Found by** the tester of a utility's work from end to end, a model.
+
+**How it showed.** A meter had a reading at 10:00. A month later `import --replace` added one at 10:02, and exited 0. The reading of 10:00 was gone.
+
+**Cause.** A summary kept no timestamps, so as many new points as stored ones were taken for the same points.
+
+**Fix.** Each row of a summary now keeps the second of its first and last timestamp, and a 16-bit sum of hashes of all of them. An import or a replace that lacks one of the bucket's readings is refused, and the message says what to do.
+Looking only at the bucket's edge would have passed the report, and still lost a reading of 10:00:07.
+
+**What remains.** A row that went cold before cluster format 4 shows only its edge and the ends of its flows, so a moved timestamp can pass there. So can one in the middle of a bucket whose gaps the same replace fills.
+Refusing all that cannot be proved would refuse most corrections of older history, and keeping every timestamp would cost as much as keeping a field raw.
+
+**Test.** `TestACorrectionDropsNoReadingThatItDoesNotName`. A case of `TestAnOccupiedBucketIsJudgedWhole` had required the loss, and now requires the refusal.
+
+**Cost.** Version 2 of the file of summaries. A test row of three fields takes 6.8 bytes as before if the meter is steady, and 8.9 if its timestamps jitter.
+The exact first and last timestamps were tried first, and took up to 16.6 bytes a row. To move a cold timestamp, delete its bucket first.
