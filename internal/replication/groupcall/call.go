@@ -107,13 +107,18 @@ func (c *Caller) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.D
 		c.silence.noteAnswer(kind, c.rt.Elapsed())
 	}
 	if end := len(reply) - cluster.StampBytes; err == nil && kind == rpc.KindWrite && end >= 0 {
-		c.groups.remember(group, cluster.ReadStamp(reply[end:]), c.view.View())
+		c.Remember(group, cluster.ReadStamp(reply[end:]))
 		reply = reply[:end]
 	}
 	if doubtFrom != 0 && kind == rpc.KindWrite {
 		return Doubted(reply, err, point.Conflict) // The leader has heard of the doubt, and has vouched for those.
 	}
 	return reply, err
+}
+
+// Remember has later calls repeat the stamp of a group's acknowledgment, so that a leader whose log lacks it declares the loss.
+func (c *Caller) Remember(group timeline.GroupID, stamp cluster.Stamp) {
+	c.groups.remember(group, stamp, c.view.View())
 }
 
 func appendHead(to []byte, group timeline.GroupID, lastAck cluster.LastAck, doubtFrom uint64) []byte {

@@ -9,22 +9,32 @@ import (
 	"github.com/veltra-grid/wattshed/internal/role/control/editlog"
 )
 
-// reports holds when this router last told control that each edit is getting calls.
-type reports struct {
+// reports holds when this router last told others that each edit or piece is getting calls. The zero reports is ready.
+type reports[Key comparable] struct {
 	mu   sync.Mutex
-	sent map[uint64]time.Duration
+	sent map[Key]time.Duration
 }
 
-// due reports whether control should be told of an edit again, and then counts it as told.
-func (r *reports) due(number uint64, now time.Duration) bool {
+// due reports whether they should be told of one again, and then counts it as told.
+func (r *reports[Key]) due(key Key, now time.Duration) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	maps.DeleteFunc(r.sent, func(_ uint64, at time.Duration) bool { return now-at >= editlog.ReportPause })
-	_, lately := r.sent[number]
+	if r.sent == nil {
+		r.sent = map[Key]time.Duration{}
+	}
+	maps.DeleteFunc(r.sent, func(_ Key, at time.Duration) bool { return now-at >= editlog.ReportPause })
+	_, lately := r.sent[key]
 	if !lately {
-		r.sent[number] = now
+		r.sent[key] = now
 	}
 	return !lately
+}
+
+// keepPiece keeps the leaders from taking a piece for abandoned. One that is sent slowly in order of meter brings most of them nothing for long.
+func (s *Service) keepPiece(id PieceID) {
+	if rt := s.agent.Runtime; s.pieces.due(id, rt.Elapsed()) {
+		rt.Go(func() { s.callEach(s.allHolders(), PieceCall{PieceID: id, Verb: Ask}) })
+	}
 }
 
 // running returns an edit's record as edits.Service.Running does, and keeps control from taking the edit for abandoned.

@@ -32,16 +32,18 @@ func (s *Service) Commit(id PieceID, staged int64, last bool) (Committed, error)
 	if ended != nil && (edit == nil || edit.State != cluster.EditDone) {
 		return Committed{}, ended
 	}
-	var all []holder
-	for _, group := range dataGroups(s.agent.View()) {
-		all = append(all, holder{group: group})
-	}
-	held, err := s.tell(all, PieceCall{PieceID: id, Verb: Ask}, staged)
+	held, err := s.tell(s.allHolders(), PieceCall{PieceID: id, Verb: Ask}, staged)
 	unfinished := func() bool { return slices.ContainsFunc(held, func(h holder) bool { return !h.Done }) }
 	if ended != nil && (rpc.CodeOf(err) == rpc.Conflict || err == nil && unfinished()) {
 		return Committed{}, ended
 	}
-	if err == nil && unfinished() {
+	unreviewed := func() bool {
+		return slices.ContainsFunc(held, func(h holder) bool { return h.Shares > 0 && h.Vetoes == nil })
+	}
+	if err == nil && unreviewed() {
+		held, err = s.tell(held, PieceCall{PieceID: id, Verb: Review}, staged)
+	}
+	if err == nil && unfinished() && !unreviewed() {
 		held, err = s.tell(held, PieceCall{PieceID: id, Verb: Commit}, staged)
 	}
 	if err != nil || unfinished() {
@@ -62,33 +64,46 @@ type holder struct {
 	PieceState
 }
 
+func (s *Service) allHolders() (all []holder) {
+	for _, group := range dataGroups(s.agent.View()) {
+		all = append(all, holder{group: group})
+	}
+	return all
+}
+
 // tell makes a call to some groups, and returns those that have some of the piece. It fails unless they have so many points.
 func (s *Service) tell(groups []holder, call PieceCall, staged int64) ([]holder, error) {
 	errs := s.callEach(groups, call)
-	var found int64
+	found, balance := int64(0), uint64(0)
 	for _, h := range groups {
-		found += h.Staged
+		found, balance = found+h.Staged, balance+h.Balance
 	}
-	held, failure := slices.DeleteFunc(groups, func(h holder) bool { return h.Staged == 0 }), cmp.Or(errs...)
+	held, failure := slices.DeleteFunc(groups, func(h holder) bool { return h.Staged == 0 && h.Shares == 0 }), cmp.Or(errs...)
 	switch {
-	case found == staged && (failure == nil || call.Verb == Ask):
+	case found == staged && balance == 0 && (failure == nil || call.Verb == Ask):
 		return held, nil
 	case found <= staged && failure != nil:
 		return nil, failure
 	}
 	s.callEach(held, PieceCall{PieceID: call.PieceID, Verb: Drop}) // A piece that stays fails the next count, and is dropped then.
+	if found == staged {
+		return nil, fmt.Errorf("a leader has lost its part of piece %d: %w", call.Piece, errMiscounted)
+	}
 	return nil, fmt.Errorf("the leaders have %d staged points of piece %d, not %d: %w", found, call.Piece, staged, errMiscounted)
 }
 
 // callEach renews what each group says. One that fails says nothing.
 func (s *Service) callEach(groups []holder, call PieceCall) []error {
 	errs, timeout := make([]error, len(groups)), askTimeout
-	if call.Verb == Commit {
+	if call.Verb == Commit || call.Verb == Review {
 		timeout += 2 * CommitWait
 	}
+	before := slices.Clone(groups)
 	_ = sched.Parallel(s.agent.Runtime, len(groups), callsAtOnce, func(i int) error {
 		own := call
-		own.Staged = groups[i].Staged
+		if own.Staged = groups[i].Staged; call.Verb == Commit {
+			own.Vetoes = vetoesFor(&before[i], before)
+		}
 		groups[i].PieceState, errs[i] = order[PieceState](s, groups[i].group, rpc.KindPiece, timeout, asJSON(own))
 		return nil
 	})

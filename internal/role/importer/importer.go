@@ -39,14 +39,15 @@ type Service struct {
 type shared struct {
 	agent   *member.Agent
 	archive archive
-	reports reports
+	reports reports[uint64]
+	pieces  reports[PieceID]
 	// ceded is set once the groups of the first scheme are known to have recorded the backdated one.
 	ceded atomic.Bool
 }
 
 // New returns the Service of a node, for a cluster with no tokens.
 func New(agent *member.Agent) *Service {
-	return &Service{shared: &shared{agent: agent, reports: reports{sent: map[uint64]time.Duration{}}}}
+	return &Service{shared: &shared{agent: agent}}
 }
 
 // As returns a Service whose calls bear an admin's token.

@@ -23,8 +23,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/strip"
 )
 
-// A call takes no more strips once it has callBytes, or callHotPoints that are not cold.
-const callBytes, callHotPoints = 1 << 20, 32 << 10
+// A call is full once it has callBytes, or callHotPoints that are not cold. It then takes only the rest of its last bucket, so that no
+// part of that can go cold by itself, and at most overfill times as much in all.
+const callBytes, callHotPoints, overfill = 1 << 20, 32 << 10, 2
 
 // Staged says what has become of a request's points. Rows of one meter and time count as one point.
 type Staged struct {
@@ -65,6 +66,7 @@ func (s *Service) Stage(id PieceID, strips []byte) (Staged, error) {
 	if err != nil {
 		return Staged{}, err
 	}
+	s.keepPiece(id)
 	seen, err := inspect(strips)
 	if err != nil || seen.points == 0 {
 		return Staged{}, err
@@ -74,7 +76,9 @@ func (s *Service) Stage(id PieceID, strips []byte) (Staged, error) {
 		return Staged{}, err
 	}
 	d.sel = point.Selector{Keys: seen.keys, From: max(seen.first, d.view.RetainedFrom()), To: min(seen.last, d.view.Newest()+int64(time.Hour)) + 1}
-	if d.layout, err = s.layoutOf(d.view, d.sel); err != nil {
+	d.bucket = int64(d.view.Settings.ColdBucket)
+	buckets := point.Selector{Keys: seen.keys, From: point.AlignDown(d.sel.From, d.bucket), To: point.AlignDown(d.sel.To-1, d.bucket) + d.bucket}
+	if d.layout, err = s.layoutOf(d.view, buckets); err != nil {
 		return Staged{}, err
 	}
 	if d.view.Settings.ColdURL != "" {
@@ -88,7 +92,10 @@ func (s *Service) Stage(id PieceID, strips []byte) (Staged, error) {
 	_ = sched.Parallel(s.agent.Runtime, len(d.calls), len(d.open), func(i int) error {
 		c := d.calls[i]
 		head := StageCall{PieceID: id, Part: xxhash.Sum64(c.strips) ^ request, Revision: d.view.Revision}
-		c.answer, c.err = order[StageAnswer](s, c.group, rpc.KindStage, stageTimeout, head.head(), c.strips)
+		if c.answer, c.err = order[StageAnswer](s, c.group, rpc.KindStage, stageTimeout, head.head(), c.strips); c.err == nil {
+			s.agent.Remember(c.group, c.answer.Stamp)
+			c.err = s.share(&head, c)
+		}
 		return nil
 	})
 	// Time may be cold within the hot retention, if that was lengthened. The next try then finds it prepared.
@@ -168,6 +175,7 @@ type dealer struct {
 	edit       *cluster.Edit
 	view       *cluster.View
 	futureFrom int64
+	bucket     int64
 	// hotFrom goes by the edit's own time, so that a request which is sent again falls into the same calls.
 	hotFrom int64
 	sel     point.Selector // holds all the points that can be placed
@@ -186,8 +194,14 @@ type call struct {
 	group       timeline.GroupID
 	strips      []byte
 	points, hot int
+	tail        strip.Tail
+	shared      []sharedBucket
 	answer      StageAnswer
 	err         error
+}
+
+func (c *call) holds(calls int) bool {
+	return len(c.strips) >= calls*callBytes || c.hot >= calls*callHotPoints
 }
 
 // findErased looks up the erased spans in the time of the backdated scheme. Its groups lack the erasures that came before it.
@@ -244,10 +258,10 @@ func (d *dealer) fateOf(meter []byte, time int64) fate {
 	return fate{last: min(end, sure) - 1, partition: p}
 }
 
-// deal adds a strip's points to the calls. One that goes to a single partition is not coded again.
+// deal adds a strip's points to the calls. One that goes to a single call and partition is not coded again.
 func (d *dealer) deal(s *strip.Strip) error {
-	if f := d.fateOf(s.Meter, s.First); f.partition != nil && s.Last <= f.last {
-		c := d.callFor(f.partition.Group, s.Points(), s.Last)
+	if f, c := d.callFor(s.Meter, s.First); c != nil && s.Last <= f.last {
+		d.count(c, s.Meter, f.partition, s.Points(), s.First, s.Last)
 		s.Partition = uint32(f.partition.ID)
 		c.strips = s.Append(c.strips)
 		return nil
@@ -256,32 +270,46 @@ func (d *dealer) deal(s *strip.Strip) error {
 		return err
 	}
 	for from, to, times := 0, 0, d.points.Times; from < len(times); from = to {
-		f := d.fateOf(s.Meter, times[from])
-		if to = sort.Search(len(times), func(i int) bool { return times[i] > f.last }); f.partition == nil {
+		f, c := d.callFor(s.Meter, times[from])
+		if to = sort.Search(len(times), func(i int) bool { return times[i] > f.last }); c == nil {
 			d.result.Refused = append(d.result.Refused, strip.RefusalAt(s.Meter, times[from:to], f.reason, f.cause))
 			continue
 		}
-		c := d.callFor(f.partition.Group, to-from, times[to-1])
+		d.count(c, s.Meter, f.partition, to-from, times[from], times[to-1])
 		d.points.Partition = uint32(f.partition.ID)
 		c.strips = d.codec.Append(c.strips, &d.points, from, to)
 	}
 	return nil
 }
 
-// callFor returns the call that is to take some more points of a group, and counts them.
-func (d *dealer) callFor(group timeline.GroupID, points int, last int64) *call {
-	c := d.open[group]
-	if c == nil || len(c.strips) >= callBytes || c.hot >= callHotPoints {
-		c = &call{group: group}
-		d.open[group], d.calls = c, append(d.calls, c)
+// callFor returns the fate of a meter's next points, and the call that is to take them unless they are refused.
+func (d *dealer) callFor(meter []byte, time int64) (fate, *call) {
+	f := d.fateOf(meter, time)
+	if f.partition == nil {
+		return f, nil
 	}
+	group := f.partition.Group
+	switch c := d.open[group]; {
+	case c != nil && !c.holds(1):
+	case c != nil && !c.holds(overfill) && c.tail.Has(meter, time):
+		f.last = min(f.last, c.tail.Last)
+	default:
+		d.open[group] = &call{group: group}
+		d.calls = append(d.calls, d.open[group])
+	}
+	return f, d.open[group]
+}
+
+// count prepares a call for some points of a meter, which run from first to last.
+func (d *dealer) count(c *call, meter []byte, p *timeline.Span, points int, first, last int64) {
+	c.tail.Set(meter, last, d.bucket)
+	d.noteShared(c, meter, p, first, last)
 	if room := cap(c.strips) - len(c.strips); room < len(c.strips)/8 { // Doubling leaves less garbage than append's own growth.
 		c.strips = slices.Grow(c.strips, len(c.strips))
 	}
 	if c.points += points; last >= d.hotFrom {
 		c.hot += points
 	}
-	return c
 }
 
 // settle adds a call's outcomes to the result. It fails if the whole request has.
@@ -301,7 +329,9 @@ func (d *dealer) settle(c *call) error {
 	case c.err != nil:
 		outcomes, cause = bytes.Repeat([]byte{byte(point.Unavailable)}, c.points), c.err.Error()
 	}
-	d.result.Accepted, d.result.Staged = d.result.Accepted-c.answer.Staged, d.result.Staged+c.answer.Staged
+	if c.err == nil {
+		d.result.Accepted, d.result.Staged = d.result.Accepted-c.answer.Staged, d.result.Staged+c.answer.Staged
+	}
 	return strip.Each(c.strips, func(s *strip.Strip) error {
 		err := d.codec.Decode(s, &d.points)
 		for times := d.points.Times; len(times) > 0 && err == nil; {

@@ -3,8 +3,10 @@ package importer
 import (
 	"encoding/binary"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/storage/cold"
 	"github.com/veltra-grid/wattshed/internal/storage/strip"
 )
 
@@ -50,6 +52,10 @@ type StageAnswer struct {
 	Staged   int64
 	// Unprepared is set if nothing was taken, since the backdated scheme has to come first.
 	Unprepared bool
+	// ColdBelow is the time below which the points were staged.
+	ColdBelow int64
+	// Stamp is as in the answer to a write.
+	Stamp cluster.Stamp
 }
 
 // Verb says what a PieceCall asks for.
@@ -58,6 +64,10 @@ type Verb string
 // The verbs. Each is answered with the PieceState.
 const (
 	Ask Verb = "ask"
+	// Share adds some buckets to those of the piece that the group shares with others.
+	Share Verb = "share"
+	// Review is like Commit, but only finds the group's vetoes.
+	Review Verb = "review"
 	// Commit begins to store the piece, if it has as many points as the call says, and waits a moment for the end.
 	Commit Verb = "commit"
 	Drop   Verb = "drop"
@@ -68,6 +78,11 @@ type PieceCall struct {
 	PieceID
 	Verb   Verb
 	Staged int64
+	// Shared goes to two groups, under ids that add up to 0. So the sum of all ids shows whether a group has lost any.
+	Shared  cold.Shared `json:",omitempty"`
+	ShareID uint64      `json:",omitempty"`
+	// Vetoes are the other groups', for a Commit.
+	Vetoes cold.Vetoes `json:",omitempty"`
 }
 
 // PieceState is what one leader has of a piece. Its Tally counts once it is Done.
@@ -75,6 +90,10 @@ type PieceState struct {
 	Staged int64
 	Done   bool
 	strip.Tally
+	// Shares counts the calls of Share, and Balance adds up their ids. Vetoes is nil until a review of their buckets has ended.
+	Shares  int         `json:",omitempty"`
+	Balance uint64      `json:",omitempty"`
+	Vetoes  cold.Vetoes `json:",omitzero"`
 }
 
 // CedeCall is an rpc.KindCede, as JSON.

@@ -117,6 +117,7 @@ func (i imports) serveStage(req *rpc.Request) ([]byte, error) {
 	if times.From < d.coldBelow && view.Timeline.Backdating().Version == 0 && importer.Backdatable(view.Timeline, times.From) {
 		return json.Marshal(importer.StageAnswer{Unprepared: true})
 	}
+	d.answer.ColdBelow = d.coldBelow
 	if err := strip.Each(call.Strips, d.add); err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "%v", err)
 	}
@@ -126,6 +127,7 @@ func (i imports) serveStage(req *rpc.Request) ([]byte, error) {
 	if err := d.storeHot(m, edit); err != nil {
 		return nil, err
 	}
+	d.answer.Stamp = m.replica.Stamp()
 	return json.Marshal(d.answer)
 }
 
@@ -247,14 +249,20 @@ func (i imports) servePiece(m *machine, call importer.PieceCall) (importer.Piece
 	switch call.Verb {
 	case importer.Drop:
 		i.staging.drop(func(p *stagedPiece) bool { return p.machine == m && p.id == call.PieceID })
-	case importer.Commit:
+	case importer.Share:
+		if _, err := i.agent.WithEdit(call.Edit, importViewWait); err != nil {
+			return importer.PieceState{}, err
+		} else if err := i.staging.share(m, &call); err != nil {
+			return importer.PieceState{}, err
+		}
+	case importer.Review, importer.Commit:
 		if err := m.takeErasures(); err != nil {
 			return importer.PieceState{}, err
 		}
-		i.staging.commit(m, call.PieceID, call.Staged)
+		i.staging.submit(m, &call)
 		ended := i.staging.changed.Await(i.rt, importer.CommitWait, func() bool {
 			state, err := i.staging.stateOf(m, call.PieceID)
-			return state.Done || state.Staged != call.Staged || err != nil
+			return state.Done || call.Verb == importer.Review && state.Vetoes != nil || state.Staged != call.Staged || err != nil
 		})
 		if trouble := m.keeper.Health().Importing; !ended && trouble != nil {
 			return importer.PieceState{}, rpc.Errorf(rpc.Failed, "group %d cannot store the piece yet: %v", m.replica.Group, trouble)

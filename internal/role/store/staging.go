@@ -27,7 +27,7 @@ const (
 	maxStagedBytes, stagedShare = 16 << 30, 4
 	// A piece has up to maxParts, since a page of each may be in memory at once. A store remembers up to maxPieces.
 	maxParts, maxPieces = 2048, 1024
-	// A piece that no call has named for pieceLife is forgotten.
+	// A piece that no call has named for pieceLife is forgotten. Routers name it to all groups while any gets its points.
 	pieceLife = 15 * time.Minute
 )
 
@@ -38,6 +38,7 @@ type pieceStage int
 
 const (
 	pieceOpen pieceStage = iota
+	pieceReviewing
 	pieceCommitting
 	pieceEnded // it has no file any more
 )
@@ -52,10 +53,12 @@ type stagedPiece struct {
 	file   disk.File
 	strips *strip.File
 	parts  []stagedPart
+	shares []sharedBuckets
 
 	stage          pieceStage
 	begun, touched time.Duration
-	work           *cold.Piece // from its commit on
+	work           *cold.Piece // during its review and its commit
+	vetoes         cold.Vetoes // nil unless all that it has has been reviewed
 	tally          strip.Tally
 	failure        error
 }
@@ -120,14 +123,16 @@ func (g *staging) stateOf(m *machine, id importer.PieceID) (importer.PieceState,
 	} else if p.failure != nil {
 		return importer.PieceState{}, nil // Its points are lost.
 	}
-	return importer.PieceState{Staged: p.points(), Done: p.stage == pieceEnded, Tally: p.tally}, nil
+	state := importer.PieceState{Staged: p.points(), Done: p.stage == pieceEnded, Tally: p.tally, Shares: len(p.shares), Vetoes: p.vetoes}
+	for _, share := range p.shares {
+		state.Balance += share.id
+	}
+	return state, nil
 }
 
-// add stages strips as a part of a piece, in place of any with the same id. A piece that has ended begins anew.
-func (g *staging) add(m *machine, id importer.PieceID, part uint64, strips []byte, points int64) error {
-	if points == 0 {
-		return nil
-	} else if !g.turn.Acquire(1, coldWait) {
+// extend lets add change an open piece, unless has finds that there is no need. A piece that has ended begins anew.
+func (g *staging) extend(m *machine, id importer.PieceID, has, fits func(*stagedPiece) bool, add func(*stagedPiece) error) error {
+	if !g.turn.Acquire(1, coldWait) {
 		return rpc.Errorf(rpc.Overloaded, "the store's disk is slow")
 	}
 	defer g.turn.Release(1)
@@ -136,25 +141,46 @@ func (g *staging) add(m *machine, id importer.PieceID, part uint64, strips []byt
 		g.remove(func(other *stagedPiece) bool { return other == p })
 		p, was = nil, stagedPiece{}
 	}
-	others := slices.DeleteFunc(slices.Clone(was.parts), func(other stagedPart) bool { return other.id == part })
-	switch {
-	case slices.ContainsFunc(was.parts, func(other stagedPart) bool { return other.id == part && other.points == points }):
+	if has(&was) {
 		return nil
-	case was.stage == pieceCommitting:
+	} else if was.stage != pieceOpen {
 		return rpc.Errorf(rpc.Failed, "piece %d is being committed; give further points another number", id.Piece)
-	case len(others) >= maxParts || !g.hasRoom(m, len(strips)):
+	}
+	if !fits(&was) || p == nil && !g.makeSlot() {
 		return errStagingFull
-	case p == nil:
+	}
+	if p == nil {
 		var err error
 		if p, err = g.begin(m, id); err != nil {
 			return err
 		}
 	}
+	g.locked(func() { p.vetoes = nil })
+	return add(p)
+}
+
+// add stages strips as a part of a piece, in place of any with the same id.
+func (g *staging) add(m *machine, id importer.PieceID, part uint64, strips []byte, points int64) error {
+	if points == 0 {
+		return nil
+	}
+	has := func(p *stagedPiece) bool {
+		return slices.ContainsFunc(p.parts, func(other stagedPart) bool { return other.id == part && other.points == points })
+	}
+	fits := func(p *stagedPiece) bool { return len(p.partsBut(part)) < maxParts && g.hasRoom(m, len(strips)) }
+	return g.extend(m, id, has, fits, func(p *stagedPiece) error { return g.write(p, part, strips, points) })
+}
+
+func (p *stagedPiece) partsBut(id uint64) []stagedPart {
+	return slices.DeleteFunc(slices.Clone(p.parts), func(part stagedPart) bool { return part.id == id })
+}
+
+func (g *staging) write(p *stagedPiece, part uint64, strips []byte, points int64) error {
 	written, err := p.strips.Write(strips)
 	if err != nil {
 		return rpc.Errorf(rpc.Failed, "store %s cannot stage points: %v", g.store.host.Name, err)
 	}
-	g.locked(func() { p.parts = append(others, stagedPart{part, points, written}) }) //nolint:gocritic // Copies of the record share the old list.
+	g.locked(func() { p.parts = append(p.partsBut(part), stagedPart{part, points, written}) })
 	return nil
 }
 
@@ -170,17 +196,18 @@ func (g *staging) hasRoom(m *machine, more int) bool {
 	return size <= maxStagedBytes && m.replica.Files.Fits((stagedShare-1)*size+int64(more), math.MaxInt64)
 }
 
-func (g *staging) begin(m *machine, id importer.PieceID) (*stagedPiece, error) {
-	full := false
+// makeSlot reports whether the store can remember one more piece. It may forget one that has ended.
+func (g *staging) makeSlot() (free bool) {
 	g.locked(func() {
 		if i := slices.IndexFunc(g.pieces, func(p *stagedPiece) bool { return p.stage == pieceEnded }); i >= 0 && len(g.pieces) >= maxPieces {
 			g.pieces = slices.Delete(g.pieces, i, i+1)
 		}
-		full = len(g.pieces) >= maxPieces
+		free = len(g.pieces) < maxPieces
 	})
-	if full {
-		return nil, errStagingFull
-	}
+	return free
+}
+
+func (g *staging) begin(m *machine, id importer.PieceID) (*stagedPiece, error) {
 	g.files++
 	fs, now := g.store.host.FS, g.store.rt.Elapsed()
 	p := &stagedPiece{machine: m, term: m.replica.Leads(), id: id, path: fmt.Sprint(stagingDir, "/", g.files), begun: now, touched: now}
@@ -197,27 +224,38 @@ func (g *staging) begin(m *machine, id importer.PieceID) (*stagedPiece, error) {
 	return p, nil
 }
 
-// commit hands an open piece to its group's Keeper, if it has so many points.
-func (g *staging) commit(m *machine, id importer.PieceID, points int64) {
+// submit hands an open piece to its group's Keeper, if it has as many points as the call says, and is due for the call's verb.
+func (g *staging) submit(m *machine, call *importer.PieceCall) {
 	if !g.turn.Acquire(1, coldWait) {
 		return
 	}
 	defer g.turn.Release(1)
-	p, was := g.find(m, id)
-	if p == nil || was.stage != pieceOpen || was.points() != points {
+	p, was := g.find(m, call.PieceID)
+	unreviewed := len(was.shares) > 0 && was.vetoes == nil
+	if p == nil || was.stage != pieceOpen || was.points() != call.Staged || unreviewed != (call.Verb == importer.Review) {
 		return
 	}
-	work := &cold.Piece{Ended: func(tally strip.Tally, failure error) {
-		g.store.rt.Go(func() { g.end(p, tally, failure) })
-	}}
-	if edit := g.store.agent.View().Edits.Find(id.Edit); edit != nil {
+	work := &cold.Piece{Shared: was.shared(), Vetoes: call.Vetoes}
+	work.Ended = func(tally strip.Tally, failure error) {
+		if unreviewed && failure == nil {
+			g.locked(func() { p.stage, p.work, p.vetoes = pieceOpen, nil, work.Vetoes })
+			g.changed.Changed()
+		} else {
+			g.store.rt.Go(func() { g.end(p, tally, failure) })
+		}
+	}
+	if edit := g.store.agent.View().Edits.Find(call.Edit); edit != nil {
 		work.Replace = edit.Version().Rank()
 	}
 	for _, part := range was.parts {
 		work.Parts = append(work.Parts, part.strips)
 	}
-	g.locked(func() { p.stage, p.work = pieceCommitting, work })
-	m.keeper.Importer().Import(work)
+	stage, queue := pieceCommitting, m.keeper.Importer().Import
+	if unreviewed {
+		stage, queue = pieceReviewing, m.keeper.Importer().Review
+	}
+	g.locked(func() { p.stage, p.work = stage, work })
+	queue(work)
 	m.prompt()
 }
 
@@ -228,6 +266,10 @@ func (g *staging) end(p *stagedPiece, tally strip.Tally, failure error) {
 	g.locked(func() {
 		p.stage, p.tally, p.failure = pieceEnded, tally, failure
 		p.parts, p.work = []stagedPart{{points: p.points()}}, nil
+		p.shares = slices.Clone(p.shares)
+		for i, share := range p.shares {
+			p.shares[i] = sharedBuckets{id: share.id}
+		}
 	})
 	g.changed.Changed()
 }
@@ -269,7 +311,7 @@ func (g *staging) remove(unwanted func(*stagedPiece) bool) {
 	g.locked(func() { all = slices.Clone(g.pieces) })
 	for _, p := range all {
 		if unwanted(p) {
-			p.machine.keeper.Importer().Withdraw(p.work)
+			g.locked(func() { p.machine.keeper.Importer().Withdraw(p.work) })
 			g.discard(p)
 			g.locked(func() { g.pieces = slices.DeleteFunc(g.pieces, func(other *stagedPiece) bool { return other == p }) })
 			g.changed.Changed()
@@ -290,9 +332,10 @@ func (g *staging) tidy() {
 		g.changed.Await(rt, sched.Forever, func() bool { return g.hasLeftovers() || g.any(func(*stagedPiece) bool { return true }) })
 		g.removeLeftovers()
 		g.drop(func(p *stagedPiece) (idle bool) {
-			g.locked(func() { idle = rt.Elapsed()-p.touched > pieceLife && p.stage != pieceCommitting })
+			var stage pieceStage
+			g.locked(func() { idle, stage = rt.Elapsed()-p.touched > pieceLife && p.stage != pieceCommitting, p.stage })
 			_, ended := editlog.Running(g.store.agent.View(), p.id.Edit)
-			return idle || p.deposed() || ended != nil && p.stage != pieceEnded
+			return idle || p.deposed() || ended != nil && stage != pieceEnded
 		})
 	}
 }

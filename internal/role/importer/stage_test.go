@@ -1,0 +1,39 @@
+package importer
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/column"
+	"github.com/veltra-grid/wattshed/internal/storage/strip"
+)
+
+func TestNoCallEndsWithinAMetersBucket(t *testing.T) {
+	const bucket, points = int64(5 * time.Minute), 5 * callHotPoints
+	rows := &block.Columns{Meter: []byte("a"), Points: column.Points{Fields: 1, Columns: []column.Scaled{{Integers: make([]int64, points)}}}}
+	for i := range int64(points) {
+		rows.Times = append(rows.Times, i*int64(time.Second))
+	}
+	d := &dealer{
+		view: new(cluster.View), futureFrom: math.MaxInt64, bucket: bucket, open: map[timeline.GroupID]*call{},
+		layout: &layout{all: []timeline.Span{{Group: 1, Until: points * int64(time.Second)}}},
+	}
+	if err := strip.Each(new(strip.Codec).Append(nil, rows, 0, points), d.deal); err != nil {
+		t.Fatal(err)
+	}
+	dealt := 0
+	for _, c := range d.calls {
+		var first strip.Strip
+		if _, err := first.Cut(c.strips); err != nil || first.First%bucket != 0 {
+			t.Errorf("a call begins at %v: %v", time.Duration(first.First), err)
+		}
+		dealt += c.points
+	}
+	if dealt != points || len(d.calls) != 5 {
+		t.Errorf("%d calls have %d points", len(d.calls), dealt)
+	}
+}

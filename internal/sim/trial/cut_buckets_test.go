@@ -1,0 +1,120 @@
+package trial
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/importer"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/test/breadth"
+)
+
+const cutBucket = int64(20 * time.Second)
+
+// withCutBucket gives a script the start of a cold bucket in the middle of which the imported meters moved to another group.
+func withCutBucket(test *testing.T, script func(t *trial, router *host, start int64)) {
+	play(test, controlApart(3), func(t *trial) {
+		router := t.with(cluster.Router)[0]
+		start := point.AlignDown(t.routersView().Clock.Time, cutBucket) + cutBucket
+		t.Sleep(time.Duration(start-t.routersView().Clock.Time) + 3*time.Second)
+		t.check(router.Name, t.move(router, importedPrefix))
+		t.Sleep(2 * time.Minute)
+		if line, id := t.routersView().Timeline, []byte(importedPrefix); line.Place(id, start+1).Group == line.Place(id, start+cutBucket-2).Group {
+			t.Fail(errors.New("the move has not cut the bucket"))
+		}
+		script(t, router, start)
+	}, func(s *cluster.Settings) {
+		s.LateWindow, s.HotRetention, s.ColdBucket, s.KeepRaw, s.Autopilot = 5*time.Second, 30*time.Second, time.Duration(cutBucket), false, false
+	})
+}
+
+func TestABucketThatACutoverHasSplitIsJudgedWhole(test *testing.T) {
+	withCutBucket(test, func(t *trial, router *host, early int64) {
+		late, want := early+cutBucket-1, importedLoads{}
+		for i, step := range []struct {
+			kind           cluster.EditKind
+			taken, refused importedLoads
+		}{
+			{kind: cluster.EditImport, taken: importedLoads{{0, late}: 999, {1, early}: 999}},
+			{kind: cluster.EditImport, taken: importedLoads{{2, late}: 1}, refused: importedLoads{{0, early}: 1, {1, late}: 1}},
+			{kind: cluster.EditReplace, taken: importedLoads{{1, early}: 2}, refused: importedLoads{{0, early}: 2}},
+			{kind: cluster.EditReplace, refused: importedLoads{{0, early}: 3, {0, late - 1}: 3}},
+			{kind: cluster.EditReplace, taken: importedLoads{{0, early}: 4, {0, late}: 4}},
+			{kind: cluster.EditReplace, refused: importedLoads{{0, late}: 5}},
+			{kind: cluster.EditImport, taken: importedLoads{{0, early}: 4, {0, late}: 4}},
+		} {
+			id := importer.PieceID{Edit: t.beginEdit(router, step.kind, fmt.Sprint(i))}
+			if refused := t.importPiece(router, id, append(step.taken.lines(), step.refused.lines()...)); refused != len(step.refused) {
+				t.Fail(fmt.Errorf("edit %d has %d refusals", i, refused))
+			}
+			maps.Copy(want, step.taken)
+			t.check(router.Name, t.readImported(router, want))
+		}
+	})
+}
+
+// stage sends one request of a piece until its points are staged.
+func (t *trial) stage(via *host, id importer.PieceID, loads importedLoads) {
+	t.await("staging", time.Minute, func() error {
+		return t.ask(via, func() error {
+			staged, err := via.importer.StageLines(id, loads.lines(), time.Nanosecond)
+			if err == nil && staged.Staged != int64(len(loads)) {
+				err = fmt.Errorf("the request gets %+v", staged)
+			}
+			return err
+		})
+	})
+}
+
+func (t *trial) commit(via *host, id importer.PieceID, staged int64) (end importer.Committed) {
+	t.await("a commit", time.Minute, func() error {
+		return t.ask(via, func() (err error) {
+			if end, err = via.importer.Commit(id, staged, false); end.Done || end.Lost {
+				return nil
+			}
+			return errors.Join(errors.New("it has not ended"), err)
+		})
+	})
+	return end
+}
+
+func TestAPieceIsSentAgainIfAGroupForgetsThatItSharesABucket(test *testing.T) {
+	withCutBucket(test, func(t *trial, router *host, start int64) {
+		id := importer.PieceID{Edit: t.beginEdit(router, cluster.EditReplace, "a")}
+		t.stage(router, id, importedLoads{{0, start + cutBucket - 1}: 1})
+		other := t.routersView().Timeline.Place([]byte(importedPrefix+"0"), start).Group
+		t.check(router.Name, t.ask(router, func() error {
+			call, _ := json.Marshal(importer.PieceCall{PieceID: id, Verb: importer.Drop})
+			_, err := router.node.Agent.CallGroup(other, rpc.KindPiece, readTimeout, call, rpc.Signature(""))
+			return err
+		}))
+		if end := t.commit(router, id, 1); !end.Lost {
+			t.Fail(fmt.Errorf("the commit gets %+v", end))
+		}
+	})
+}
+
+func TestAGroupKeepsAPieceWhileOnlyOthersGetItsPoints(test *testing.T) {
+	breadth.FullOnly(test, "it simulates 18 minutes")
+	withCutBucket(test, func(t *trial, router *host, start int64) {
+		const slowRequests = 4
+		id := importer.PieceID{Edit: t.beginEdit(router, cluster.EditImport, "a")}
+		t.stage(router, id, importedLoads{{0, start - cutBucket}: 1})
+		if line, id := t.routersView().Timeline, []byte(importedPrefix+"0"); line.Place(id, start-cutBucket).Group == line.Place(id, start+cutBucket).Group {
+			t.Fail(errors.New("one group gets all the points"))
+		}
+		for request := range int64(slowRequests) {
+			t.Sleep(4 * time.Minute)
+			t.stage(router, id, importedLoads{{0, start + cutBucket + request}: 1})
+		}
+		if end := t.commit(router, id, 1+slowRequests); end.Accepted != 1+slowRequests {
+			t.Fail(fmt.Errorf("the commit gets %+v", end))
+		}
+	})
+}
