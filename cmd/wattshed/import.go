@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,7 @@ type importRun struct {
 	paths        []string
 	settings     cluster.Settings
 	spool        *bulkimport.Spool
+	restoration  restoration
 
 	// clashes counts the rows that the sorting has left out, and clashed has the tags of the first.
 	clashing sync.Mutex
@@ -53,7 +55,8 @@ func newImportCommand() *cobra.Command {
 	}
 	r, flags := &importRun{upload: newUpload(cmd), clashed: map[int]bool{}}, cmd.Flags()
 	flags.BoolVar(&r.replace, "replace", false, "let the files' values take the place of stored or erased ones")
-	flags.BoolVar(&r.yes, "yes", false, "with --replace, do not ask first")
+	flags.BoolVar(&r.yes, "yes", false, "with --replace, do not ask first, nor before restoring erased readings")
+	flags.BoolVar(&r.restoration.declined, "keep-erased", false, "with --replace, leave out the rows whose time a delete has erased")
 	flags.IntVar(&r.batches.BatchLines, "batch", bulkimport.DefaultBatchPoints, "about how many points a request has at most")
 	flags.IntVar(&r.batches.Parallel, "parallel", bulkimport.DefaultParallel, "requests in flight")
 	flags.Var((*duration)(&r.access.RetryFor), "retry-for", "stop when a request has failed for this long (default 2m)")
@@ -81,14 +84,21 @@ func (r *importRun) run(paths []string) (err error) {
 		return err
 	}
 	defer r.spool.Close()
+	if r.replace {
+		if err := r.restoration.lookUp(ctx, r.api); err != nil {
+			return err
+		}
+	}
 	if err := r.sortAll(ctx); err != nil {
 		return fmt.Errorf("%w; nothing was imported", err)
 	}
 	if r.replace && r.spool.Rows > 0 {
 		warning := fmt.Sprintf("The values of %s will take the place of those that the cluster has for their meters and times.", english.Plural(int(r.spool.Rows), "row", ""))
+		r.cmd.SetIn(bufio.NewReader(r.cmd.InOrStdin())) // The first question must not use up the second's answer.
 		if err := confirm(r.cmd, warning, r.yes); err != nil {
 			return err
 		}
+		r.restoration.ask(r.cmd, r.yes)
 	}
 	return r.sendSpool(ctx)
 }
@@ -111,7 +121,7 @@ func (r *importRun) chooseFields() error {
 
 // sortAll reads the inputs into the spool, and finishes that.
 func (r *importRun) sortAll(ctx context.Context) error {
-	if err := r.readAll(r.spool.Add); err != nil {
+	if err := r.readAll(r.restoration.counting(r.spool.Add)); err != nil {
 		return err
 	}
 	defer tellProgress(r.cmd, func() string { return fmt.Sprintf("Sorting %s rows.", humanize.Comma(r.spool.Rows)) })()
@@ -149,6 +159,7 @@ func (r *importRun) sendSpool(ctx context.Context) error {
 	defer patient.Close()
 	sender := bulkimport.Sender{
 		API: patient, Settings: &r.settings, Replace: r.replace, Parallel: r.batches.Parallel, BatchPoints: min(r.batches.BatchLines, importer.MaxPoints/2),
+		RestoreUpTo: r.restoration.consent,
 	}
 	stop := tellProgress(r.cmd, func() string {
 		sent, committed := sender.Progress()
@@ -157,7 +168,9 @@ func (r *importRun) sendSpool(ctx context.Context) error {
 	result, err := sender.Send(ctx, r.spool)
 	stop()
 	r.summary.Edit, r.summary.Stored = result.Edit, int(result.Accepted)
-	r.report(result, err == nil)
+	if r.report(result, err == nil); r.restoration.consent > 0 {
+		r.summary.Restoring = r.restoration.rows
+	}
 	if ctx.Err() != nil && err != nil {
 		err = errInterrupted
 	}

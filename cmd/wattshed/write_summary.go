@@ -39,6 +39,8 @@ type writeSummary struct {
 	// Edit is the number of an import.
 	Edit   uint64 `json:"edit,omitempty"`
 	Stored int    `json:"stored"`
+	// Restoring counts the rows that a replace had consent to store in erased time.
+	Restoring int `json:"restoring,omitempty"`
 	// Blank counts CSV rows in which every value was missing.
 	Blank int `json:"blank"`
 	// Titles counts CSV lines that were passed over as titles or repeated headers.
@@ -174,6 +176,9 @@ func (s *writeSummary) err() error {
 
 func (s *writeSummary) describe(out io.Writer) {
 	fmt.Fprintf(out, "%s stored, counting any that were there already\n", humanize.Comma(int64(s.Stored)))
+	if s.Restoring > 0 {
+		fmt.Fprintf(out, "%s sent to restore time that a delete had erased\n", humanize.Comma(int64(s.Restoring)))
+	}
 	s.describeRefusals(out)
 }
 

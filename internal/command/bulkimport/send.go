@@ -30,12 +30,12 @@ const (
 	// also ends with a window once it has enoughPages, or after pieceSlices.
 	piecePages, enoughPages, pieceSlices = 16 << 10, 128, 512
 	piecesAtOnce                         = 3
-	// A request ends at bodyBytes or at its Sender's BatchPoints, and sooner by hotWeight for hot points.
-	bodyBytes, hotWeight = 1 << 20, 16
 	// The cluster gets from enoughSample to sampleIDs ids to cut its earliest time by.
 	enoughSample, sampleIDs = 32, 4096
 	// A piece is sent up to pieceAttempts times. Each attempt keeps the segments that the one before has stored.
 	pieceAttempts, editAttempts = 100, 8
+	// One that is lost after wholeAttempts may take longer to send than the leaders last.
+	wholeAttempts = 2
 	// DefaultBatchPoints and DefaultParallel suit a cluster nearby.
 	DefaultBatchPoints, DefaultParallel = 1 << 20, 8
 	// namedRefusals bounds the memory that refusals take. Further ones are only counted.
@@ -47,14 +47,19 @@ type Sender struct {
 	API      *client.Client
 	Settings *cluster.Settings
 	Replace  bool
+	// RestoreUpTo is the number of the last delete that a replace may undo. It leaves out the points that later ones have erased.
+	RestoreUpTo uint64
 	// BatchPoints bounds a request, and Parallel those in flight.
 	BatchPoints, Parallel int
 
 	edit  uint64
 	turns chan struct{}
+	// spared is the time that stays erased, though the cluster would let the edit restore it.
+	spared Erased
 	// hotFrom is about where hot time begins.
 	hotFrom int64
 	sent    atomic.Int64
+	size    bodySize
 
 	mu     sync.Mutex
 	result Result
@@ -166,6 +171,12 @@ func (s *Sender) begin(ctx context.Context, digest uint64, sample []string) erro
 	if s.edit, err = s.API.BeginImport(ctx, id, s.Replace); err != nil {
 		return err
 	}
+	if s.Replace { // It outranks all the deletes before it, so only a listing from after its start has them all.
+		if edits, err = s.API.Edits(ctx); err != nil {
+			return err
+		}
+		s.spared = ErasedAfter(s.RestoreUpTo, edits)
+	}
 	// The first request has a better sample of a small import.
 	if s.result.Edit = s.edit; len(sample) < enoughSample {
 		return nil
@@ -196,9 +207,9 @@ func nextPiece(all []slice) []slice {
 	return all
 }
 
-// sendPiece sends some slices until they are committed. If a store has no room for them all, it sends them in halves.
+// sendPiece sends some slices until they are committed. If a store has no room for them all, or they keep getting lost, it sends them in halves.
 func (s *Sender) sendPiece(ctx context.Context, piece []slice) (failure error) {
-	for range pieceAttempts {
+	for attempt := 1; attempt <= pieceAttempts; attempt++ {
 		// Nothing that an earlier attempt or process has staged counts toward a new number.
 		id := client.Piece{Edit: s.edit, Number: 1 + rand.Uint64N(1<<52)}
 		result, err := s.tryPiece(ctx, id, piece)
@@ -208,7 +219,12 @@ func (s *Sender) sendPiece(ctx context.Context, piece []slice) (failure error) {
 			defer s.mu.Unlock()
 			s.result.add(result)
 			return nil
-		case errors.Is(err, client.ErrPieceTooLarge) && len(piece) > 1:
+		case errors.Is(err, errBodyTooLarge):
+			// Requests that are cut otherwise would be staged beside the earlier ones.
+			if err := s.API.DropPiece(ctx, id); err != nil {
+				return err
+			}
+		case len(piece) > 1 && (errors.Is(err, client.ErrPieceTooLarge) || errors.Is(err, client.ErrPieceLost) && attempt >= wholeAttempts):
 			if err = s.API.DropPiece(ctx, id); err == nil {
 				err = s.sendPiece(ctx, piece[:len(piece)/2])
 			}
@@ -259,50 +275,4 @@ func (s *Sender) tryPiece(ctx context.Context, id client.Piece, piece []slice) (
 	committed, err := s.API.CommitPiece(ctx, id, staged, false)
 	result.take(committed.Accepted, committed.Refused)
 	return result, err
-}
-
-// sliceTry is one attempt at staging a slice.
-type sliceTry struct {
-	*Sender
-	piece          client.Piece
-	outcome        Result
-	points, staged int64
-
-	// The next request has this body, and its points weigh so much.
-	body   []byte
-	weight int
-}
-
-func (t *sliceTry) stage(ctx context.Context, s slice) error {
-	if ctx.Err() != nil {
-		return ctx.Err()
-	}
-	clash := func(meter []byte, time int64) {
-		t.outcome.refuse(strip.RefusalAt(meter, []int64{time}, point.Conflict, strip.Clash))
-	}
-	err := strip.MergeStrips(s.parts, s.keys, clash, func(next *strip.Strip) error {
-		points := next.Points()
-		t.body, t.weight = next.Append(t.body), t.weight+points
-		t.points += int64(points)
-		t.sent.Add(int64(points))
-		if next.Last >= t.hotFrom {
-			t.weight += (hotWeight - 1) * points
-		}
-		if len(t.body) < bodyBytes && t.weight < t.BatchPoints {
-			return nil
-		}
-		return t.flush(ctx)
-	})
-	if err != nil || len(t.body) == 0 {
-		return err
-	}
-	return t.flush(ctx)
-}
-
-func (t *sliceTry) flush(ctx context.Context) error {
-	answer, err := t.API.StageStrips(ctx, t.piece, t.body)
-	t.outcome.take(answer.Accepted, answer.Refused)
-	// The transport may still be reading the body of an attempt that failed.
-	t.staged, t.body, t.weight = t.staged+answer.Staged, make([]byte, 0, cap(t.body)), 0
-	return err
 }

@@ -1,0 +1,16 @@
+# An import was cut inside a bucket that then went cold
+
+**Found by** the tester of edits, and a tester who followed that lead. Both are models.
+
+**How it showed.** A day went cold between two requests of `import --replace`. It said that 69,120 rows were stored, and the cluster had 69,116. A plain import that had been stopped refused its own rows in every later run.
+
+**Cause.** The command and the router both ended a batch after any strip. The first part of a bucket was stored as hot, and went cold. The rest was then judged as if it were the whole bucket.
+
+**Fix.** Requests and calls end only between a meter's buckets. If a program cuts one itself, the [stamps](a-replace-drops-a-cold-reading-that-it-does-not-name.md) show that the second part lacks the first, and it is refused.
+A replace with the whole bucket mends that, and any bucket that the bug has left short.
+
+**Not done.** Keeping a day hot while an edit runs would spare such a program the refusal. But a stopped import runs for another hour, and overlapping ones could keep a day hot for ever.
+
+**Tests.** `TestNoRequestEndsWithinAMetersBucket`, `TestNoCallEndsWithinAMetersBucket`, and the case "the earlier part" of `TestACorrectionDropsNoReadingThatItDoesNotName`.
+
+**Cost.** One strip of each request and call is coded again.
