@@ -30,8 +30,12 @@ type Bucket struct {
 	Failure float64
 	// Garble is the chance that a read comes back with one bit flipped.
 	Garble float64
+	// Gateway, if set, sees each upload first, and may hold it up. If it reports true, that attempt has gone unanswered and another
+	// follows. It may carry the first out at any time.
+	Gateway func(name string, put func() error) (kept bool)
 
-	world *World
+	world  *World
+	doubts bucket.Doubts
 }
 
 // NewBucket returns an empty, healthy cold store.
@@ -60,23 +64,30 @@ func (b *Bucket) Put(name string, data io.Reader, size int64) error {
 	if _, err := io.ReadFull(data, object); err != nil {
 		return err
 	}
-	return b.upload(func() error { return b.Objects.Put(name, bytes.NewReader(object), size) })
+	return b.upload(name, func() error { return b.Objects.Put(name, bytes.NewReader(object), size) })
 }
 
 // PutNew implements bucket.Bucket.
 func (b *Bucket) PutNew(name string, data []byte) error {
 	object := slices.Clone(data)
-	return b.upload(func() error { return b.Objects.PutNew(name, object) })
+	return b.upload(name, func() error { return b.Objects.PutNew(name, object) })
 }
 
 // upload is a request that may still arrive long after it has failed.
-func (b *Bucket) upload(put func() error) error {
+func (b *Bucket) upload(name string, put func() error) error {
+	kept := b.Gateway != nil && b.Gateway(name, put)
 	err := b.request(put)
+	if kept || err != nil {
+		b.doubts.Note(name, Epoch.Add(b.world.Elapsed()))
+	}
 	if w := b.world; err != nil && w.Chance(0.3) {
 		w.after(w.Between(0, maxLatePut), func() { _ = put() })
 	}
 	return err
 }
+
+// Unanswered implements bucket.Doubting.
+func (b *Bucket) Unanswered() []bucket.Upload { return b.doubts.At(Epoch.Add(b.world.Elapsed())) }
 
 // ReadAt implements bucket.Bucket.
 func (b *Bucket) ReadAt(name string, p []byte, off int64) error {

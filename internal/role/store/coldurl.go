@@ -63,6 +63,11 @@ func (c *currentBucket) List(prefix string, visit func(name string, size int64) 
 	return c.call(func(b bucket.Bucket) error { return b.List(prefix, visit) })
 }
 
+func (c *currentBucket) Unanswered() []bucket.Upload {
+	b, _ := c.current() // One that does not open has had no upload.
+	return bucket.Unanswered(b)
+}
+
 func (c *currentBucket) KeepsVersions() bool {
 	b, _ := c.current() // One that does not open keeps none.
 	versioned, ok := b.(bucket.Versioned)

@@ -55,6 +55,7 @@ type S3 struct {
 	versioning atomic.Bool
 	patience   time.Duration // callTimeout, which tests lower
 	pacer      pacer
+	doubts     Doubts
 }
 
 // OpenS3 prepares a client for http[s]://HOST[:PORT]/BUCKET[/PREFIX] without contacting it. HTTPS trusts
@@ -91,7 +92,7 @@ func OpenVetted(address string, roots *x509.CertPool, vet Vet) (*S3, error) {
 		Secure:     u.Scheme == "https",
 		Region:     cmp.Or(s3utils.GetRegionFromURL(*u), os.Getenv("AWS_REGION"), "us-east-1"),
 		MaxRetries: maxAttempts,
-		Transport:  &yielding{RoundTripper: checkedListings{withRequired{vetted{newTransport(roots), vet}}}},
+		Transport:  &yielding{RoundTripper: checkedListings{withRequired{withDoubts{vetted{newTransport(roots), vet}}}}},
 	})
 	if err != nil {
 		return nil, fmt.Errorf("cold URL %s: %w", address, err)
@@ -167,7 +168,7 @@ func (s *S3) put(name string, data io.Reader, size int64, options minio.PutObjec
 		if size >= PlacedUpload && time.Since(began) < uploadPatience {
 			ctx.stalled.Reset(s.patience + (maxAttempts+1)*longestPause) // Its pauses are no stall.
 		}
-		info, err := s.core.Client.PutObject(ctx, s.bucket, s.folder+name, io.NewSectionReader(source, start, size), size, options)
+		info, err := s.core.Client.PutObject(s.doubting(ctx, name), s.bucket, s.folder+name, io.NewSectionReader(source, start, size), size, options)
 		if info.VersionID != "" {
 			s.versioning.Store(true)
 		}

@@ -107,6 +107,7 @@ func (t *Tier) NewKeeper(g Group, editor *catalog.Editor, scheduler *sched.Sched
 		chore{name: "merge", run: k.merger.merge},
 		chore{name: "gathering", run: k.gather},
 		chore{name: "purge", run: purge.purgeSome},
+		chore{name: "late upload", run: (&stragglers{keeper: k, swept: map[string]bool{}}).look},
 		chore{name: "sweep", run: k.sweeper.sweep},
 		chore{name: "scrub", run: scrub.scrubSome},
 		chore{name: "scrub of the mirror", run: scrub.scrubCopy},
@@ -135,8 +136,7 @@ func (k *Keeper) Step() (worked bool, err error) {
 		if !k.editor.Leading() || k.tier.Runtime.Elapsed() < c.notBefore {
 			continue
 		}
-		k.renew()
-		did, failure := c.run()
+		did, failure := k.do(c)
 		if failure != nil && !errors.Is(failure, catalog.ErrOvertaken) && !errors.Is(failure, errUnmarked) {
 			if c.pressing == nil || !c.pressing() {
 				c.notBefore = k.tier.Runtime.Elapsed() + k.ages.retry
@@ -164,7 +164,9 @@ func (k *Keeper) commit(e catalog.Edit) (revision uint64, err error) {
 	k.tier.enrol(k.editor.Writer)
 	e.Swept = k.sweeper.swept
 	revision, err = k.editor.Propose(e)
-	k.catalog = k.editor.Catalog()
+	if k.catalog = k.editor.Catalog(); e.Kind == catalog.Intend {
+		k.noteIntent(revision)
+	}
 	return revision, err
 }
 

@@ -13,15 +13,30 @@ import (
 // revision of its catalog. It returns "" if there is none. Such an object is not live, and is from before then or of another history.
 // If the first is one that only an operator can remove, kept names up to cluster.MaxKeptObjects of those.
 func (t *Tier) Leftover(folder string, revision uint64, current func() *catalog.Catalog) (found string, kept []string, err error) {
-	left := func(o objstore.Object) bool {
+	return t.findLeft(folder, func(o objstore.Object) bool {
 		c := current()
-		return !o.Manifest && !strings.Contains(o.Name, objstore.LabelsSuffix) && (o.Revision <= revision || !c.Committed(o.Stamp)) && !c.InBucket(o.Owner)
-	}
+		return hasPoints(o) && (o.Revision <= revision || !c.Committed(o.Stamp)) && !c.InBucket(o.Owner)
+	}, func(o objstore.Object) bool { return isKept(o, current()) })
+}
+
+// OwnLeftover is Leftover for the objects that this process has put. It serves a replica that no longer leads, and has only an old catalog.
+func (t *Tier) OwnLeftover(folder string, revision uint64, c *catalog.Catalog) (string, error) {
+	found, _, err := t.findLeft(folder, func(o objstore.Object) bool {
+		return hasPoints(o) && o.Revision <= revision && t.signed(o.Writer) && !c.InBucket(o.Owner)
+	}, func(objstore.Object) bool { return false })
+	return found, err
+}
+
+func hasPoints(o objstore.Object) bool {
+	return !o.Manifest && !strings.Contains(o.Name, objstore.LabelsSuffix)
+}
+
+func (t *Tier) findLeft(folder string, left, stays func(objstore.Object) bool) (found string, kept []string, err error) {
 	owner, keeping := "", false
 	err = t.List(folder+"/", func(o objstore.Object) error {
 		if o.Owner != owner {
 			isLeft := left(o)
-			if owner, keeping = o.Owner, isLeft && isKept(o, current()); isLeft && found == "" {
+			if owner, keeping = o.Owner, isLeft && stays(o); isLeft && found == "" {
 				found = "the object " + o.Name
 			}
 		}

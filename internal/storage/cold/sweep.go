@@ -25,6 +25,7 @@ type sweeper struct {
 
 	next   *catalog.Catalog // the catalog of the next sweep, or nil
 	nextAt time.Duration
+	ripe   *catalog.Catalog // that of the last sweep, or nil
 
 	unconfirmed *deletion
 	unread      string // the dead object that the last sweep could not read
@@ -50,7 +51,7 @@ func (s *sweeper) sweep() (more bool, err error) {
 			s.swept = s.next.Revision
 		}
 		if finished || err == nil {
-			s.next, s.doubt = nil, false
+			s.ripe, s.next, s.doubt = s.next, nil, false
 		}
 	case s.doubt:
 		_, err = s.sweepBy(&catalog.Catalog{})

@@ -44,6 +44,7 @@ type Tier struct {
 	Cores int
 
 	probe     probe
+	activity  activity
 	answered  atomic.Int64 // the reads of queries that have succeeded
 	started   time.Duration
 	mu        sync.Mutex

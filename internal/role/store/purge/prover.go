@@ -45,9 +45,15 @@ type Prover struct {
 	disk     *diskProof                  // the one under way, or nil
 	offDisk  []uint64                    // the deletes for which one has ended
 	replicas []*consensus.Replica        // for which those two hold
-	folders  map[*consensus.Replica]*folderProof
+	folders  map[*consensus.Replica]*folderProofs
 	held     map[uint64]string // in each of the last so many rounds
 	rounds   int
+}
+
+// folderProofs are those of one replica in either role, with the catalog of its checkpoint in this round.
+type folderProofs struct {
+	leading, following folderProof
+	saved              *catalog.Catalog
 }
 
 // Start serves a store's proofs.
@@ -68,10 +74,12 @@ func (p *Prover) serve(_ string, deletes []uint64) (report cluster.PurgeReport, 
 	}
 	clean := report.Unheld(deletes)
 	for _, r := range replicas {
-		if current := p.store.Leader(r); current != nil {
-			report.Leads = append(report.Leads, r.Group)
-			p.folders[r].advance(p, r.Group, current, p.concerning(r, clean), &report)
+		s := subject{r.Group, p.folders[r].saved, p.store.Leader(r)}
+		proof := &p.folders[r].following
+		if s.current != nil {
+			report.Leads, proof = append(report.Leads, r.Group), &p.folders[r].leading
 		}
+		proof.advance(p, s, p.concerning(r, clean), &report)
 	}
 	err := p.checkDisk(replicas, clean, &report)
 	p.hasten(report.Held)
@@ -94,9 +102,9 @@ func (p *Prover) hasten(held map[uint64]string) {
 // follow starts all proofs again if the store's replicas have changed, since a new one may have copied old files.
 func (p *Prover) follow(replicas []*consensus.Replica) {
 	if !slices.Equal(replicas, p.replicas) {
-		p.replicas, p.disk, p.offDisk, p.folders = replicas, nil, nil, map[*consensus.Replica]*folderProof{}
+		p.replicas, p.disk, p.offDisk, p.folders = replicas, nil, nil, map[*consensus.Replica]*folderProofs{}
 		for _, r := range replicas {
-			p.folders[r] = new(folderProof)
+			p.folders[r] = new(folderProofs)
 		}
 	}
 }
@@ -117,7 +125,7 @@ func (p *Prover) checkCatalogs(replicas []*consensus.Replica, deletes []uint64, 
 				return err
 			}
 		}
-		p.catalogs[saved.State] = c
+		p.catalogs[saved.State], p.folders[r].saved = c, c
 		taken, _ := slices.BinarySearch(deletes, c.Erased+1)
 		report.Hold(fmt.Sprintf("store %s has yet to save the delete for group %d", p.host.Name, r.Group), deletes[taken:]...)
 		for _, e := range c.Erasures {

@@ -1,0 +1,17 @@
+# A delete was done before an upload arrived
+
+**Found by** the tester of disks and the bucket, a model.
+
+**How it showed.** A delete said `done`, and the bucket then got a segment with the meter's readings. In one case the upload had been throttled. In the other a gateway had kept an attempt that the store had long since repeated.
+
+**Cause.** One clean listing was proof, though a listing cannot show what is on its way.
+
+**Fix.** Each store [first waits](../../docs/formats/edits.md#proof-of-a-purge) for the chores that began before the delete, and for a grace period after any attempt that went unanswered. Former leaders list the folder too.
+A leader keeps looking for the objects of such attempts, and sweeps if one arrives.
+
+**What remains.** S3 has no call that cancels a request. If a service carries one out after the grace period, `done` is untrue until the leader sees it: it checks one such name every 10 s.
+If the store that sent it has restarted or no longer leads, that lasts until the next whole sweep, within about 2 hours. A restarted store does not wait for the grace period either.
+
+**Tests.** `TestADeleteWaitsForAnUploadThatBeganBeforeIt`, `TestAnUploadThatGotNoAnswerLeavesNoErasedValue` and `TestAPutThatSucceedsRemembersItsUnansweredAttempts`.
+
+**Cost.** `done` can come a chore or a grace period later, and takes up to three listings of a folder where it took one.
