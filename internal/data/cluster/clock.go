@@ -26,8 +26,8 @@ func (s *Settings) AgePatience() time.Duration {
 }
 
 // MaxCorrection is the sum of the jumps that cluster time follows without an operator. If they were wrong, floors are that far
-// ahead for good, so it must leave room for live points in the late window. It is also small beside the wait for it, so that a
-// series of jumps that pass for stops ages data little faster than time passes.
+// ahead for good, so it must leave room for live points in the late window. It is also small beside the wait for it, so that
+// it ages data little faster than time passes.
 func (s *Settings) MaxCorrection() time.Duration {
 	return max(SmallJump, min(s.LateWindow/2, s.AgePatience()/4))
 }
@@ -48,8 +48,7 @@ type Clock struct {
 	JumpFor time.Duration `json:",omitempty"`
 	// Followed is how far the live time is ahead of Time. It is never negative.
 	Followed time.Duration `json:",omitempty"`
-	// Gained is how far the wall clocks have moved Time ahead since they were last accepted, less the stops of all nodes that they
-	// have shown. It is 0 below FormatAudited.
+	// Gained is how far the wall clocks have moved Time ahead since they were last accepted. It is 0 below FormatAudited.
 	Gained time.Duration `json:",omitempty"`
 	// Resumed is set from a stop of all nodes until the clocks have been steady for the AgePatience,
 	// since only the wall clocks can tell how long the stop was.
@@ -139,7 +138,7 @@ func (v *View) ClockProblems(shared bool) (problems []Problem) {
 		if shared {
 			kind = "time_lags"
 		}
-		if c.Jump+max(c.Gained, 0) <= v.Settings.MaxCorrection() {
+		if c.Jump+c.Gained <= v.Settings.MaxCorrection() {
 			effect = "It follows them in " + max(0, v.Settings.AgePatience()-c.JumpFor).Round(time.Second).String() + ", if half of all nodes' clocks agree."
 		}
 		report(kind, effect)

@@ -4,7 +4,7 @@
 // It keeps two times, and these rules hold for any readings.
 //
 //   - Cluster time, by which data is closed, summarized and deleted, runs by monotonic clocks. Wall clocks that have been steady for
-//     Settings.AgePatience move it ahead by Settings.MaxCorrection in all, beside making up for short stops of all nodes. They move
+//     Settings.AgePatience move it ahead by Settings.MaxCorrection in all, stops of all nodes included. They move
 //     it back only by as much as they have moved it ahead, or by drift. Only Accept moves it further.
 //   - The live time, which the horizon follows, is never before cluster time. Nothing is deleted or refused as too old by it.
 //     It rises to what control's clocks show, if half of all nodes bear them out, and to what most nodes show. It falls
@@ -121,7 +121,7 @@ func (k *Keeper) Advance(c cluster.Clock, settings *cluster.Settings, r Readings
 	if !r.Control.Quorate() {
 		return c
 	}
-	k.count(settings, r, now)
+	k.count(r, now)
 	k.watch(settings, r, now)
 	k.follow(r, now)
 	k.settle(settings, r, now)
@@ -145,7 +145,7 @@ func (k *Keeper) Accept(r Readings, now time.Duration) time.Duration {
 }
 
 // count founds a new cluster's time, or adds the time that passed without a leader.
-func (k *Keeper) count(settings *cluster.Settings, r Readings, now time.Duration) {
+func (k *Keeper) count(r Readings, now time.Duration) {
 	s, stopped := &k.state, k.founded && !k.started && !r.Carried
 	if !k.founded {
 		k.origin, k.founded = r.Control.nearest(heard(r.Nodes.Shown).nearest(0))-int64(now), true
@@ -173,8 +173,6 @@ func (k *Keeper) count(settings *cluster.Settings, r Readings, now time.Duration
 		s.Followed = max(s.Followed-missed, kept)
 	}
 	if stopped {
-		// Making up for the stop is no gain.
-		s.Gained = max(s.Gained-max(0, k.Jump(r, now)-s.Jump), -settings.MaxCorrection())
 		// The wait gives machines that booted with wrong clocks time to set them, so it runs from their start.
 		s.Resumed, s.Jump, s.JumpFor, k.readAt = true, k.Jump(r, now), min(r.Uptime, cluster.HorizonPatience), now
 	}
@@ -266,8 +264,8 @@ func (k *Keeper) followOthers(r Readings, now time.Duration) {
 // settle believes clocks that have long been steady. The live time then follows them back as well as ahead, and cluster time
 // joins it if it is near.
 func (k *Keeper) settle(settings *cluster.Settings, r Readings, now time.Duration) {
-	s, limit := &k.state, settings.MaxCorrection()-max(k.state.Gained, 0)
-	if s.JumpFor < settings.AgePatience() || s.State() == cluster.ClocksJumped || s.Jump < -max(s.Gained, 0)-maxDrift {
+	s, limit := &k.state, settings.MaxCorrection()-k.state.Gained
+	if s.JumpFor < settings.AgePatience() || s.State() == cluster.ClocksJumped || s.Jump < -s.Gained-maxDrift {
 		return
 	}
 	believed := s.Followed

@@ -67,14 +67,19 @@ func TestSmallStepsDoNoMoreThanOneJumpOfTheirSum(t *testing.T) {
 	}
 }
 
-func TestAnyNumberOfShortStopsIsMadeUp(t *testing.T) {
+func TestStepsThatPassForStopsAddUpTooUntilTheClocksAreAccepted(t *testing.T) {
 	r := briefRig(t)
-	for range 10 {
-		run(time.Minute, all(0))(r)
-		if r.clock.Time != r.now() {
+	for step := range time.Duration(10) {
+		if run(time.Minute, all(step*8*time.Second))(r); r.ahead(r.clock.Time) > r.settings.MaxCorrection() {
 			t.Fatalf("cluster time is %v ahead", r.ahead(r.clock.Time))
 		}
-		stop(8 * time.Second)(r)
+		stop(0)(r)
+	}
+	for _, next := range []step{run(time.Second, all(0)), accept, stop(8 * time.Second), run(time.Minute, all(0))} {
+		next(r)
+	}
+	if r.clock.Time != r.now() {
+		t.Errorf("after a real stop, cluster time is %v ahead", r.ahead(r.clock.Time))
 	}
 }
 
