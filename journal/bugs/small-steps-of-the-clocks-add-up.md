@@ -8,8 +8,8 @@
 
 **Fix.** The clock records what cluster time has `Gained`, and the limit is on that sum. It goes back only by as much, or by 2 s of drift, so slow clocks are no longer believed after an hour. Control's clocks take the live time at most 10 s past those of half of the nodes.
 
-**Test.** `TestSmallStepsDoNoMoreThanOneJumpOfTheirSum`, which fails without the fix.
+**Test.** `TestSmallStepsDoNoMoreThanOneJumpOfTheirSum`, which fails without the fix, and `TestStepsThatPassForStopsAddUpTooUntilTheClocksAreAccepted`.
 
-**Cost.** Clocks that are stepped by half the late window in all, or back by over 2 s, need `accept-clocks`.
+**Cost.** Once steps and stops of all nodes add up to half the late window, cluster time lags until `accept-clocks`. Clocks that go back by over 2 s need that command too.
 
-**What is left.** A step that comes with a stop of all nodes looks like a longer stop, and is not counted. Counting it would make a few power cuts need an operator.
+**A failed attempt.** The first fix left stops of all nodes out of the sum, so that power cuts would need no operator. On real processes cluster time still gained 40 s: a quick restart of every node looks like a stop, and a step that comes with it like a longer one.
