@@ -13,3 +13,6 @@
 **Cost.** One more call to control for each part.
 
 **What is left.** A cluster that was already restored from such a backup keeps its extra rows. Restoring it again from that backup mends it.
+
+**The simulator** now makes some backups slow, sends a restored cluster every point again, and audits its placement. On the faulty code 63 such trials still passed, seemingly because under their late windows of seconds a flush soon ends what a snapshot shows.
+`TestASlowBackupIsOneCutUnderALongLateWindow` has one of 10 minutes, and fails there on 6 seeds of 8.

@@ -18,6 +18,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/sim"
 	"github.com/veltra-grid/wattshed/internal/storage/backup"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 // Some trials end with the loss of every disk. A cluster of another shape is then restored, from the cold store or from
@@ -81,6 +82,32 @@ func (t *trial) backUp(patience time.Duration) error {
 		t.counts["backups made"]++
 	}
 	return err
+}
+
+// backUpSlowly makes a backup whose uploads take up to 10 s each, while points come and partitions change.
+func (t *trial) backUpSlowly() {
+	vault := t.buckets[backupURL]
+	quick := vault.Objects
+	vault.Objects = delaying{quick, func(name string) {
+		if strings.Contains(name, objstore.CopySuffix) && t.Chance(0.5) {
+			t.Sleep(t.Between(0, 10*time.Second))
+		}
+	}}
+	var whole, calm bool
+	t.Go(func() {
+		for ; !whole; t.Sleep(250 * time.Millisecond) {
+			if h := t.anyRouter(); t.Chance(0.3) {
+				_ = t.ask(h, func() error { return t.change(h, t.nextChange()) }) // Not every change fits the layout.
+			}
+			t.sendBatch()
+		}
+		calm = true
+	})
+	t.check("the slow backup", t.backUp(10*recoveryLimit))
+	for whole, vault.Objects = true, quick; !calm; {
+		t.Sleep(restartPause)
+	}
+	t.counts["slow backups made"]++
 }
 
 // runBackup does what `wattshed backup` does, for as long as its patience lasts.
@@ -188,6 +215,9 @@ func (t *trial) loseEverything() {
 		if t.disaster.backedUp == 0 || t.Chance(0.3) || t.backedUpAnOldBucket() {
 			t.await("backing up", recoveryLimit, func() error { return t.backUp(recoveryLimit) })
 		}
+		if t.Chance(0.4) {
+			t.backUpSlowly()
+		}
 	}
 	// A cluster that formed late in the storm has sealed nothing yet.
 	t.await("putting a first manifest", recoveryLimit, func() error {
@@ -212,6 +242,7 @@ func (t *trial) loseEverything() {
 		return
 	}
 	t.disaster.struck = true
+	t.checkTails(source)
 	if t.disaster.kind == keptBucket {
 		line, err := plan.Portrait.Timeline()
 		t.check("the bucket", err)
@@ -245,11 +276,20 @@ func (t *trial) loseEverything() {
 
 // readRestored reads everything from a restored cluster, first with its source and then without.
 func (t *trial) readRestored(target *site, plan *backup.Plan, source *sim.Bucket) {
-	for _, summed := range []bool{false, true} {
+	read := func(summed bool) {
 		t.await("reading the restored cluster", recoveryLimit, func() error {
 			t.check("the restored cluster", target.noLossDeclared())
 			return t.ask(target.hosts[0], func() error { return t.read(target.hosts[0], everything(), summed) })
 		})
+	}
+	for _, summed := range []bool{false, true} {
+		if read(summed); !summed {
+			t.await("auditing the restored cluster", recoveryLimit, func() error { return t.auditRestored(target) })
+		}
+		if !summed && t.Chance(0.5) { // Otherwise the second answer still has only what was restored.
+			t.sendAgain(target)
+			read(false)
+		}
 		if t.editing {
 			t.edits.cluster.via = func() *host { return target.hosts[0] }
 			t.readEdits(t.disaster.owedBefore(), slices.Collect(maps.Values(plan.CutOffs))...)
