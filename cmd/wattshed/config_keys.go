@@ -33,6 +33,7 @@ var keysOf = map[string]string{
 	"labels import": keysOfText,
 	"query":         "format exact-ids",
 	"check-cold":    "cold-url deep",
+	"sites":         "cold-url",
 }
 
 func nameOf(cmd *cobra.Command) string {

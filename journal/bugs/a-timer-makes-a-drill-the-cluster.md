@@ -16,3 +16,5 @@ The word is an object in the bucket, since a copy of the disks would carry along
 **Cost.** A cluster that has moved, also under an earlier release, frees no older object until an operator says so. Status asks for that after the wait. Each group lists one more prefix in each beat.
 
 **What is left.** A copy at the home's own addresses is the cluster, for all that anyone can tell.
+
+With the operator's word, the former site's segments no longer stay until they expire. They had kept a delete `purging` for as long.

@@ -3,7 +3,6 @@ package cold
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -188,12 +187,19 @@ func (k *Keeper) expire() (bool, error) {
 	return true, k.edit(catalog.Edit{Kind: catalog.Expire, To: bound})
 }
 
-// neverHadTimeBelow reports whether neither the group nor another history in its folder can have had data below a bound. RetainedFrom
+// neverHadTimeBelow reports whether neither the group nor another history in its folder has anything to expire below a bound. RetainedFrom
 // then stays at 0, so that a longer retention can still open earlier time to imports.
 func (k *Keeper) neverHadTimeBelow(bound int64) bool {
 	c := k.catalog
-	undisturbed := k.editor.RebuiltAt() == 0 && c.Inherited == 0 && len(k.rivals.latest) == 0 && k.group.AwaitedFrom() == math.MaxInt64
-	return undisturbed && c.RetainedFrom == 0 && (len(c.Segments) == 0 || c.Segments[0].From >= bound)
+	if last := k.sweeper.last; last != nil && slices.ContainsFunc(last.owners, func(o objstore.Object) bool { return hasPoints(o) && o.Until < bound }) {
+		return false
+	}
+	for _, rival := range k.rivals.latest {
+		if k.tier.Runtime.Elapsed()-rival.writtenAt > k.settings.ColdRetention {
+			return false
+		}
+	}
+	return c.RetainedFrom == 0 && (len(c.Segments) == 0 || c.Segments[0].From >= bound)
 }
 
 // withUploadTurn runs job if one of the process's turns to upload comes free soon.

@@ -29,3 +29,25 @@ func TestAGroupWhosePointsAreAllErasedKeepsAManifestOnlyBesideADrills(t *testing
 		}
 	}
 }
+
+func TestNothingCountsAsExpiredInAGroupThatWasOnlyDisturbed(t *testing.T) {
+	for name, disturb := range map[string]func(*coldtest.Rig){
+		"a new leader awaits tails": func(r *coldtest.Rig) { r.Awaited = r.Applied.Below },
+		"it is rebuilt":             func(r *coldtest.Rig) { r.Rebuilt = r.Clock },
+		"it has moved":              func(r *coldtest.Rig) { r.Site = 1 },
+		"a drill has run": func(r *coldtest.Rig) {
+			drill := r.Clone()
+			_, k := newLeader(drill)
+			drill.MustRun(k, time.Second, time.Second)
+		},
+	} {
+		r := coldtest.NewMerging(t)
+		_, k := newLeader(r)
+		r.MustRun(k, 30*time.Second, time.Second)
+		disturb(r)
+		_, k = newLeader(r)
+		if r.MustRun(k, 10*time.Second, time.Second); r.Applied.RetainedFrom != 0 {
+			t.Errorf("once %s, time counts as expired", name)
+		}
+	}
+}

@@ -49,7 +49,7 @@ func (t *Tier) findLeft(folder string, left, stays func(objstore.Object) bool) (
 		return nil
 	})
 	if len(kept) > 0 {
-		return found + ", which is kept for a drill, a lost history or a former site", kept, nil
+		return found + ", which is kept for a drill or a lost history", kept, nil
 	}
 	if versioned, ok := t.Bucket.Bucket.(bucket.Versioned); ok && err == nil {
 		err = versioned.Purge(folder+"/", func(name string) bool {
@@ -65,9 +65,8 @@ func (t *Tier) findLeft(folder string, left, stays func(objstore.Object) bool) (
 	return "", nil, err
 }
 
-// isKept reports whether a sweep keeps an object that is not live until it expires, because a drill, a lost history or the cluster's
-// former site may need it. It is false for a revision that the catalog has not reached, so a stale leader never reports an object of its
-// successor.
+// isKept reports whether a sweep keeps an object that is not live until it expires, because a drill or a lost history may need it. It
+// is false for a revision that the catalog has not reached, so a stale leader never reports an object of its successor.
 func isKept(o objstore.Object, c *catalog.Catalog) bool {
 	return o.Revision <= c.Revision && !c.Uploads(o.Revision) && !c.InBucket(o.Owner) && !isDead(o, c)
 }

@@ -30,7 +30,7 @@ func TestALeftoverIsFoundUntilItsVersionsAreGoneToo(t *testing.T) {
 		kept      bool
 	}{
 		{r.Applied.Stamp(), 0, false},
-		{r.Applied.Stamp(), r.Applied.Revision, true},
+		{r.Applied.Stamp(), r.Applied.Revision, false},
 		{catalog.Stamp{Revision: r.Applied.Revision + 9, Writer: 5}, 0, false},
 		{catalog.Stamp{Revision: r.Applied.Revision, Writer: 5}, 0, true},
 	} {
@@ -39,7 +39,7 @@ func TestALeftoverIsFoundUntilItsVersionsAreGoneToo(t *testing.T) {
 		r.PutObject(name, []byte("of a dead segment, or of another history"))
 		if second := strings.TrimSuffix(name, "0") + "1"; c.kept {
 			r.PutObject(second, []byte("of the same file"))
-			require("the object "+name+", which is kept for a drill, a lost history or a former site", name, second)
+			require("the object "+name+", which is kept for a drill or a lost history", name, second)
 			if err := r.Objects.Delete(second); err != nil {
 				t.Fatal(err)
 			}

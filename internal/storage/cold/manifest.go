@@ -41,8 +41,7 @@ func (k *Keeper) publish() (bool, error) {
 	// A cluster that has just started keeps writing manifests even if its data has expired. A rival would otherwise take it for a forgotten
 	// history.
 	young := now-k.tier.started < (objstore.QuietBeats+silentBeats)*k.ages.beat
-	// So does a group whose folder has another history's manifest, which a restore or a rebuilding would otherwise take for its own.
-	alone := !slices.ContainsFunc(manifests, func(o objstore.Object) bool { return !state.Committed(o.Stamp) && !isDead(o, state) })
+	alone := !hasOtherHistory(manifests, state)
 	if !objstore.HoldsData(state) && alone && (unchanged && !young || !slices.ContainsFunc(manifests, func(o objstore.Object) bool { return state.Committed(o.Stamp) })) {
 		// The group commits a revision even with no manifest. Otherwise a rival's first manifest would seem to continue the group's own history.
 		err = k.edit(catalog.Edit{Kind: catalog.Announce, To: state.Written, Receipt: k.group.Receipt()})

@@ -88,14 +88,7 @@ func isDead(o objstore.Object, c *catalog.Catalog) bool {
 	if !c.Committed(o.Stamp) {
 		return o.Until < c.RetainedFrom
 	}
-	return !c.Uploads(o.Revision) && !c.InBucket(o.Owner) && !isInherited(o, c)
-}
-
-// isInherited reports whether an object dates from before the cluster moved, so that the original at the former site may still read it.
-// Such an object stays until it expires. An object whose name has no end of its time never counts, since it would stay for ever.
-func isInherited(o objstore.Object, c *catalog.Catalog) bool {
-	segment := !o.Manifest && !strings.Contains(o.Name, objstore.CopySuffix)
-	return segment && o.Revision <= c.Inherited && c.RetainedFrom < o.Until && o.Until != math.MaxInt64
+	return !c.Uploads(o.Revision) && !c.InBucket(o.Owner)
 }
 
 // deletes reports whether an object may go now.
@@ -114,12 +107,10 @@ func (v *verdict) waits(o objstore.Object) bool {
 	return v.contested || !v.settled && !v.tier.signed(o.Writer) || v.lent.Keeps(o)
 }
 
-// mustShowErasures reports whether a group with no data still needs its last manifest. Another history's manifest may show points that
-// have been erased since, and a restore that found only that one would declare them lost.
-func (v *verdict) mustShowErasures() bool {
-	return len(v.by.Erasures) > 0 && slices.ContainsFunc(v.held.Manifests, func(o objstore.Object) bool {
-		return !v.catalog.Committed(o.Stamp) && !isDead(o, v.by)
-	})
+// hasOtherHistory reports whether some of a folder's manifests are of another history, and have not expired. A group with no data then
+// still needs a manifest, or a restore or a rebuilding would take one of those for its own.
+func hasOtherHistory(manifests []objstore.Object, c *catalog.Catalog) bool {
+	return slices.ContainsFunc(manifests, func(o objstore.Object) bool { return !c.Committed(o.Stamp) && !isDead(o, c) })
 }
 
 // sweepBy deletes the objects that are dead in an earlier catalog, and marks the live ones that the bucket lacks as damaged. It reports
@@ -154,7 +145,7 @@ func (s *sweeper) sweepBy(earlier *catalog.Catalog) (finished bool, err error) {
 	pauseAt, remaining := now+max(k.ages.watch, now-began), held.data
 	// Segments are listed before manifests.
 	for _, o := range held.dead {
-		if remaining == 0 && held.from == 0 && !objstore.HoldsData(earlier) && !v.mustShowErasures() {
+		if remaining == 0 && held.from == 0 && !objstore.HoldsData(earlier) && !hasOtherHistory(held.Manifests, k.catalog) {
 			v.lastManifest = 0
 		}
 		if !v.deletes(o) {
