@@ -6,11 +6,12 @@
 
 **Cause.** The command and the router both ended a batch after any strip. The first part of a bucket was stored as hot, and went cold. The rest was then judged as if it were the whole bucket.
 
-**Fix.** Requests and calls end only between a meter's buckets. If a program cuts one itself, the [stamps](a-replace-drops-a-cold-reading-that-it-does-not-name.md) show that the second part lacks the first, and it is refused.
+**Fix.** Requests and calls end only between a meter's buckets. A program may still cut one, so a leader keeps a copy of a piece's hot points, and judges them together with the staged rest.
+If that copy is gone, as after a change of leader, the [stamps](a-replace-drops-a-cold-reading-that-it-does-not-name.md) show that the second part lacks the first, and it is refused.
 A replace with the whole bucket mends that, and any bucket that the bug has left short.
 
-**Not done.** Keeping a day hot while an edit runs would spare such a program the refusal. But a stopped import runs for another hour, and overlapping ones could keep a day hot for ever.
+**Rejected.** Keeping a day hot while an edit runs would outlast a leader. But a stopped import runs for another hour, and overlapping ones could keep a day hot for ever.
 
-**Tests.** `TestNoRequestEndsWithinAMetersBucket`, `TestNoCallEndsWithinAMetersBucket`, and the case "the earlier part" of `TestACorrectionDropsNoReadingThatItDoesNotName`.
+**Tests.** `TestNoRequestEndsWithinAMetersBucket`, `TestNoCallEndsWithinAMetersBucket`, `TestABucketThatGoesColdBetweenTwoRequestsIsJudgedWhole`, and the case "the earlier part" of `TestACorrectionDropsNoReadingThatItDoesNotName`.
 
-**Cost.** One strip of each request and call is coded again.
+**Cost.** One strip of each request and call is coded again, and a leader writes an import's hot points to one more file, with no sync.

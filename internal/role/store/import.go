@@ -127,6 +127,9 @@ func (i imports) serveStage(req *rpc.Request) ([]byte, error) {
 	if err := d.storeHot(m, edit); err != nil {
 		return nil, err
 	}
+	if d.hot.Len() > 0 && view.Settings.ColdURL != "" && !view.Settings.KeepRaw {
+		i.staging.keepPosted(m, call.PieceID, d.posted(call.Strips))
+	}
 	d.answer.Stamp = m.replica.Stamp()
 	return json.Marshal(d.answer)
 }
@@ -243,6 +246,28 @@ func (d *delivery) storeHot(m *machine, edit *cluster.Edit) error {
 		d.answer.Outcomes = nil
 	}
 	return nil
+}
+
+// posted returns the strips of those of the call's points that were accepted as hot.
+func (d *delivery) posted(call []byte) (strips []byte) {
+	if d.answer.Staged == 0 && d.answer.Outcomes == nil {
+		return call
+	}
+	place := 0
+	_ = strip.Each(call, func(s *strip.Strip) error { // They have been cut before, and the router has decoded them.
+		err, from := d.codec.Decode(s, &d.points), 0
+		if err != nil {
+			return err
+		}
+		for row, time := range d.points.Times {
+			if time < d.coldBelow || d.answer.Outcomes != nil && !point.Outcome(d.answer.Outcomes[place+row]).Accepted() {
+				strips, from = d.codec.Append(strips, &d.points, from, row), row+1
+			}
+		}
+		strips, place = d.codec.Append(strips, &d.points, from, s.Points()), place+s.Points()
+		return nil
+	})
+	return strips
 }
 
 func (i imports) servePiece(m *machine, call importer.PieceCall) (importer.PieceState, error) {

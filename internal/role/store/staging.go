@@ -54,6 +54,7 @@ type stagedPiece struct {
 	strips *strip.File
 	parts  []stagedPart
 	shares []sharedBuckets
+	posted []strip.Part
 
 	stage          pieceStage
 	begun, touched time.Duration
@@ -171,6 +172,22 @@ func (g *staging) add(m *machine, id importer.PieceID, part uint64, strips []byt
 	return g.extend(m, id, has, fits, func(p *stagedPiece) error { return g.write(p, part, strips, points) })
 }
 
+// keepPosted keeps a copy of hot points that a piece has stored, in case their bucket goes cold before the rest of it comes. Such copies
+// take only half of the room. Without one, that rest is refused.
+func (g *staging) keepPosted(m *machine, id importer.PieceID, strips []byte) {
+	fits := func(p *stagedPiece) (few bool) {
+		g.locked(func() { few = len(g.pieces) < maxPieces/2 || slices.ContainsFunc(g.pieces, (*stagedPiece).ended) })
+		return few && len(p.posted) < maxParts && g.hasRoom(m, int(g.size())+2*len(strips))
+	}
+	_ = g.extend(m, id, func(*stagedPiece) bool { return false }, fits, func(p *stagedPiece) error {
+		written, err := p.strips.Write(strips)
+		g.locked(func() { p.posted = append(p.posted, written) })
+		return err
+	})
+}
+
+func (p *stagedPiece) ended() bool { return p.stage == pieceEnded }
+
 func (p *stagedPiece) partsBut(id uint64) []stagedPart {
 	return slices.DeleteFunc(slices.Clone(p.parts), func(part stagedPart) bool { return part.id == id })
 }
@@ -184,8 +201,7 @@ func (g *staging) write(p *stagedPiece, part uint64, strips []byte, points int64
 	return nil
 }
 
-func (g *staging) hasRoom(m *machine, more int) bool {
-	size := int64(more)
+func (g *staging) size() (size int64) {
 	g.locked(func() {
 		for _, p := range g.pieces {
 			if p.stage != pieceEnded {
@@ -193,13 +209,18 @@ func (g *staging) hasRoom(m *machine, more int) bool {
 			}
 		}
 	})
+	return size
+}
+
+func (g *staging) hasRoom(m *machine, more int) bool {
+	size := g.size() + int64(more)
 	return size <= maxStagedBytes && m.replica.Files.Fits((stagedShare-1)*size+int64(more), math.MaxInt64)
 }
 
 // makeSlot reports whether the store can remember one more piece. It may forget one that has ended.
 func (g *staging) makeSlot() (free bool) {
 	g.locked(func() {
-		if i := slices.IndexFunc(g.pieces, func(p *stagedPiece) bool { return p.stage == pieceEnded }); i >= 0 && len(g.pieces) >= maxPieces {
+		if i := slices.IndexFunc(g.pieces, (*stagedPiece).ended); i >= 0 && len(g.pieces) >= maxPieces {
 			g.pieces = slices.Delete(g.pieces, i, i+1)
 		}
 		free = len(g.pieces) < maxPieces
@@ -235,7 +256,7 @@ func (g *staging) submit(m *machine, call *importer.PieceCall) {
 	if p == nil || was.stage != pieceOpen || was.points() != call.Staged || unreviewed != (call.Verb == importer.Review) {
 		return
 	}
-	work := &cold.Piece{Shared: was.shared(), Vetoes: call.Vetoes}
+	work := &cold.Piece{Posted: was.posted, File: was.strips, Shared: was.shared(), Vetoes: call.Vetoes}
 	work.Ended = func(tally strip.Tally, failure error) {
 		if unreviewed && failure == nil {
 			g.locked(func() { p.stage, p.work, p.vetoes = pieceOpen, nil, work.Vetoes })
@@ -266,7 +287,7 @@ func (g *staging) end(p *stagedPiece, tally strip.Tally, failure error) {
 	g.locked(func() {
 		p.stage, p.tally, p.failure = pieceEnded, tally, failure
 		p.parts, p.work = []stagedPart{{points: p.points()}}, nil
-		p.shares = slices.Clone(p.shares)
+		p.shares, p.posted = slices.Clone(p.shares), nil
 		for i, share := range p.shares {
 			p.shares[i] = sharedBuckets{id: share.id}
 		}

@@ -118,3 +118,36 @@ func TestAGroupKeepsAPieceWhileOnlyOthersGetItsPoints(test *testing.T) {
 		}
 	})
 }
+
+func TestABucketThatGoesColdBetweenTwoRequestsIsJudgedWhole(test *testing.T) {
+	for _, kind := range []cluster.EditKind{cluster.EditImport, cluster.EditReplace} {
+		withCutBucket(test, func(t *trial, router *host, _ int64) {
+			start, want := point.AlignDown(t.routersView().Clock.Time, cutBucket)-cutBucket, importedLoads{}
+			loads := func(meter int64, seconds ...int64) importedLoads {
+				some := importedLoads{}
+				for _, s := range seconds {
+					some[[2]int64{meter, start + s*int64(time.Second)}] = s + 1
+				}
+				return some
+			}
+			// Meter 2's bucket also has another edit's point, which the piece lacks.
+			other, id := importer.PieceID{Edit: t.beginEdit(router, cluster.EditImport, "a")}, importer.PieceID{Edit: t.beginEdit(router, kind, "b")}
+			t.importPiece(router, other, loads(2, 9).lines())
+			maps.Copy(want, loads(2, 9))
+			for _, hot := range []importedLoads{loads(0, 1, 7), loads(0, 4), loads(1, 0, 2), loads(2, 1), loads(3, 1)} {
+				t.importPiece(router, id, hot.lines())
+				maps.Copy(want, hot)
+			}
+			t.Sleep(90 * time.Second)
+			for _, cold := range []importedLoads{loads(0, 0, 5, 8), loads(1, 2, 3)} {
+				t.stage(router, id, cold)
+				maps.Copy(want, cold)
+			}
+			t.stage(router, id, loads(2, 2, 3))
+			if end := t.commit(router, id, 7); end.Accepted != 5 || len(end.Refused) != 1 || end.Refused[0].Points != 2 {
+				t.Fail(fmt.Errorf("the commit of the %s gets %+v", kind, end))
+			}
+			t.check(router.Name, t.readImported(router, want))
+		})
+	}
+}

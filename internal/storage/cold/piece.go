@@ -21,6 +21,9 @@ const ExpiredCause = "the timestamp is before retained_from, which `wattshed set
 // that fails may be stored in part. Committing it again does no harm.
 type Piece struct {
 	Parts []strip.Part
+	// Posted has points of the same piece that were stored as hot. If there are any, File can take another part.
+	Posted []strip.Part
+	File   *strip.File
 	// Replace is the number of the replace that sent the points, or 0 for an import.
 	Replace uint64
 	// Shared has the buckets of the whole piece in which the group has a part beside others. Its points are refused in those of Vetoes.
@@ -38,6 +41,7 @@ type Piece struct {
 	reviewing bool
 	named     int
 	vetoed    map[string][]point.Span
+	rejoined  *rejoined // nil until Posted has been looked at
 }
 
 // Importer is a Keeper's queue of pieces, and the chore that stores them. Its exported methods may be called from any task.
@@ -116,6 +120,9 @@ func (im *Importer) importInTurn() (worked bool, _ error) {
 		finished, err := im.importSome(p)
 		if _, lost := errors.AsType[*strip.UnreadableError](err); finished || lost || errors.Is(err, catalog.ErrSuperseded) {
 			im.Withdraw(p)
+			if p.rejoined != nil {
+				p.tally.Accepted -= p.rejoined.count
+			}
 			p.Ended(p.tally, err)
 		} else if err != nil {
 			k.health.update(func(h *Health) { h.Importing = err })
@@ -130,6 +137,8 @@ func (im *Importer) importInTurn() (worked bool, _ error) {
 func (im *Importer) importSome(p *Piece) (finished bool, err error) {
 	k := im.keeper
 	switch replaced := k.catalog.Replaced; {
+	case len(p.Posted) > 0 && p.rejoined == nil:
+		return false, k.labour(k.uploadPatience(), func(l *objstore.Labour) error { return im.rejoin(l, p) })
 	case p.reviewing && len(p.left) > 0:
 		return false, im.reviewSome(p)
 	case p.reviewing || len(p.Parts) == 0:
@@ -158,7 +167,7 @@ func (im *Importer) importSome(p *Piece) (finished bool, err error) {
 		p.divided = point.Span{From: next.divide[0].From, To: next.divide[0].To}
 		return false, k.divide(next.divide)
 	case next.expired:
-		found.refusals, err = expire(p, next.staged)
+		found, err = expire(p, next.staged)
 	case next.staged.Points > 0:
 		if found, err = next.compare(k.wholeBuckets(next.staged)); err == nil && found.Changed {
 			found, err = next.commit()
@@ -173,11 +182,13 @@ func (im *Importer) importSome(p *Piece) (finished bool, err error) {
 }
 
 // expire refuses a piece's points whose time has expired since they were staged.
-func expire(p *Piece, points strip.Bounds) (refused strip.Tally, _ error) {
-	refuse := func(meter []byte, times ...int64) { refused.RefuseAt(meter, times, point.TooOld, ExpiredCause) }
-	err := block.Each(strip.Merge(p.Parts, points.Selector(), func(meter []byte, time int64) { refuse(meter, time) }), func(c *block.Columns) error {
-		refuse(c.Meter, c.Times...)
+func expire(p *Piece, points strip.Bounds) (found outcome, _ error) {
+	clash := func(meter []byte, time int64) {
+		found.refusals.RefuseAt(meter, []int64{time}, point.TooOld, ExpiredCause)
+	}
+	err := block.Each(strip.Merge(p.Parts, points.Selector(), clash), func(c *block.Columns) error {
+		p.refuse(&found, strip.RefusalAt(c.Meter, c.Times, point.TooOld, ExpiredCause))
 		return nil
 	})
-	return refused, err
+	return found, err
 }

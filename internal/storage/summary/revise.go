@@ -19,6 +19,8 @@ type Revision struct {
 	Replace bool
 	// Erased returns the spans, in order and of whole buckets, in which a meter's stored rows are dropped.
 	Erased func(meter []byte) []point.Span
+	// Posted returns the timestamps of those new points of a bucket that their sender had stored while it was hot.
+	Posted func(meter []byte, bucket point.Span) []int64
 	// Refuse is told of each bucket whose new points are left out.
 	Refuse func(meter []byte, bucket point.Span, points int64, cause string)
 	// Pause is called after each stored chunk.
@@ -258,9 +260,10 @@ func (v *reviser) add(meter []byte, buckets *table) error {
 
 // resolve returns what a bucket holds that has both stored and new rows.
 func (v *reviser) resolve(meter []byte, old, fresh rows) rows {
-	result, refusal := v.judge.decide(old, fresh)
+	bucket := point.Span{From: old.start(), To: old.start() + v.Bucket}
+	result, refusal := v.judge.decide(old, fresh, v.Posted(meter, bucket))
 	if refusal != "" {
-		v.Refuse(meter, point.Span{From: old.start(), To: old.start() + v.Bucket}, fresh.points(), refusal)
+		v.Refuse(meter, bucket, fresh.points(), refusal)
 		return old
 	}
 	v.Accepted, v.Gained, v.Changed = v.Accepted+fresh.points(), v.Gained+result.points()-old.points(), v.Changed || result != old

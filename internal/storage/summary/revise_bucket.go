@@ -27,17 +27,20 @@ type judge struct {
 }
 
 // decide returns the rows that a bucket has after its new points, or why those are refused.
-func (j *judge) decide(old, fresh rows) (_ rows, refusal string) {
+func (j *judge) decide(old, fresh rows, posted []int64) (_ rows, refusal string) {
 	given, aligned := fresh.valued(), sameParts(old, fresh)
 	named := j.names(old, given)
 	if named && aligned && sameFigures(old, fresh, given, j.Replace) {
 		return old, ""
 	}
-	if !j.Replace {
-		if !named || !sameTotals(old, fresh, given) {
-			return old, otherSummary
-		}
+	switch {
+	case j.Replace:
+	case named && sameTotals(old, fresh, given):
 		return old, ""
+	case named && j.hasOnly(old, posted):
+		return fresh, ""
+	default:
+		return old, otherSummary
 	}
 	omitted := old.valued() &^ given
 	switch {
@@ -67,9 +70,13 @@ func (s *source) between(start, end int64) (from, to int) {
 	return from, from + to
 }
 
+func (s *source) column(field int) *column.Scaled {
+	return &s.Columns[(s.Fields & point.FirstFields(field)).Len()]
+}
+
 // values returns how many of a range of points have a field of the source.
 func (s *source) values(field, from, to int) (count int64) {
-	c := &s.Columns[(s.Fields & point.FirstFields(field)).Len()]
+	c := s.column(field)
 	if c.Scale != column.AsValues {
 		return int64(to - from)
 	}
@@ -110,6 +117,28 @@ func (j *judge) names(old rows, given point.FieldSet) bool {
 	return true
 }
 
+// hasOnly reports whether a bucket's rows are the summary of just those new points that have some timestamps.
+func (j *judge) hasOnly(old rows, times []int64) bool {
+	s := &j.source
+	if int64(len(times)) != old.points() || old.valued()&^s.Fields != 0 {
+		return false
+	}
+	for field := range s.Fields.All() {
+		var all block.Total
+		for _, time := range times {
+			from, to := s.between(time, time+1)
+			if from == to {
+				return false
+			}
+			all.Add([]point.Value{s.column(field).At(from)})
+		}
+		if totalOf(&all) != old.total(field) {
+			return false
+		}
+	}
+	return true
+}
+
 // hasEnds reports whether the source has a value of a field at each time that the flow of a row shows.
 func (s *source) hasEnds(field int, f *figures, row int) bool {
 	return row >= len(f.flows) || !slices.ContainsFunc(f.flows[row].Ends[:f.flows[row].Known], func(end point.Reading) bool {
@@ -142,11 +171,15 @@ type total struct {
 	least, greatest, sum point.Value
 }
 
-func (r rows) total(field int) (t total) {
+func (r rows) total(field int) total {
 	var all block.Total
 	if r.has.Has(field) {
 		r.fields[field].addTo(&all, r.from, r.to)
 	}
+	return totalOf(&all)
+}
+
+func totalOf(all *block.Total) (t total) {
 	t.count, t.least, t.greatest, t.sum = all.Result()
 	return t
 }
