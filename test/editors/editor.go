@@ -43,7 +43,7 @@ func (e *Editor) Edit(random *rand.Rand, kind Kind, patience time.Duration) erro
 	for i := 0; i < len(pieces) && err == nil; i++ {
 		err = e.retry(func() (err error) {
 			e.attempt(Change{Kind: kind, Edit: edit.Number, Turn: e.turn, Lines: pieces[i]}, func(change *Change) {
-				err = e.sendPiece(change, i+1, i == len(pieces)-1)
+				err = e.sendPiece(random, change, i+1, i == len(pieces)-1)
 			})
 			return err
 		})
@@ -80,8 +80,9 @@ func (e *Editor) erase(span Span) (err error) {
 }
 
 // sendPiece sends and commits the lines of a change. An error that is of no special kind means that they must be sent again.
-func (e *Editor) sendPiece(change *Change, piece int, last bool) error {
-	sent, err := e.cluster.Send(change.Edit, piece, e.spell(change.Lines))
+func (e *Editor) sendPiece(random *rand.Rand, change *Change, piece int, last bool) error {
+	cut := pick(random, 0, 0, random.IntN(len(change.Lines)))
+	sent, err := e.sendCut(change, piece, cut, time.Duration(random.Int64N(2*int64(e.ColdBucket))))
 	if err != nil {
 		return err
 	}
@@ -100,7 +101,41 @@ func (e *Editor) sendPiece(change *Change, piece int, last bool) error {
 	if errors.Is(err, ErrConflict) || err == nil && !judge(change.Lines, append(sent.Refused, committed.Refused...), Stored) {
 		return errPutOff
 	}
+	if cut > 0 {
+		e.doubtCutBuckets(change, cut, sent.Staged)
+	}
 	return err
+}
+
+// sendCut sends the lines before an index, if there are any, and after a pause the others. It returns the answer to all.
+func (e *Editor) sendCut(change *Change, piece, cut int, pause time.Duration) (all Reply, err error) {
+	if cut > 0 {
+		if all, err = e.cluster.Send(change.Edit, piece, e.spell(change.Lines[:cut])); err != nil {
+			return all, err
+		}
+		e.clock.Sleep(pause)
+	}
+	rest, err := e.cluster.Send(change.Edit, piece, e.spell(change.Lines[cut:]))
+	for _, r := range rest.Refused {
+		for i := range r.Lines {
+			r.Lines[i] += cut
+		}
+	}
+	return Reply{all.Staged + rest.Staged, append(all.Refused, rest.Refused...)}, err
+}
+
+// doubtCutBuckets takes a conflict to say nothing of a bucket that may have gone cold between its two requests. A new leader may refuse
+// that, and names the whole bucket, though the first request's lines stand.
+func (e *Editor) doubtCutBuckets(change *Change, cut, staged int) {
+	for i, line := range change.Lines {
+		beside := func(other Line) bool {
+			return other.Meter == line.Meter && e.bucketOf(other.Time) == e.bucketOf(line.Time)
+		}
+		if line.Outcome == "conflict" && !change.Hot && staged < len(change.Lines) &&
+			slices.ContainsFunc(change.Lines[:cut], beside) && slices.ContainsFunc(change.Lines[cut:], beside) {
+			change.Lines[i].Outcome = Unknown
+		}
+	}
 }
 
 // anySpan draws what to erase: a few buckets, parts of some, or all of the past.

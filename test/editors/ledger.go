@@ -136,14 +136,9 @@ func (l ledger) addLines(change *Change) {
 		if !line.mayBeStored() {
 			continue
 		}
-		sent := l.sentFor(change, line)
-		for slot, p := range l.bucket(line.Meter, line.Time) {
-			for field, digit := range line.Digits {
-				if p.time == line.Time && digit != 0 {
-					p.offer(field, digit, change, line.Outcome == Stored)
-				} else if change.Kind == Replace && !change.Hot && sent[slot] == (Digits{}) {
-					p.offer(field, 0, change, false) // A cold bucket is replaced whole.
-				}
+		for field, digit := range line.Digits {
+			if digit != 0 {
+				l.bucket(line.Meter, line.Time)[l.slotOf(line.Time)].offer(field, digit, change, line.Outcome == Stored)
 			}
 		}
 	}
