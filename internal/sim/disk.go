@@ -21,6 +21,8 @@ type Disk struct {
 	BytesPerSecond int
 	// Full makes every write fail that would grow a file.
 	Full bool
+	// DropsUnsynced makes a power cut take all that is not synced, and not a random share of it.
+	DropsUnsynced bool
 	// Capacity, if it is set, is how many bytes the files may take together.
 	Capacity int
 	// FailReads makes every read of a file fail.
@@ -107,6 +109,9 @@ func (n *inode) walk(visit func(*inode)) {
 // losePower keeps none, some or all of the unsynced sectors and changes to folders.
 func (d *Disk) losePower() {
 	survival := []float64{0, 0, 0.5, 0.9, 1}[d.world.Random.IntN(5)]
+	if d.DropsUnsynced {
+		survival = 0
+	}
 	for _, c := range d.unsynced {
 		if d.world.Chance(survival) {
 			c.persist()

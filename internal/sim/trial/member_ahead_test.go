@@ -34,6 +34,7 @@ func (t *trial) startWrite(router *host) {
 // so that its log is always among those that their proofs are made from.
 func (t *trial) loseUnsynced(hosts []*host) {
 	for _, h := range hosts {
+		h.machine.Disk.DropsUnsynced = true
 		t.takeDown(h, true)
 		for _, to := range hosts {
 			t.Delay(h.Addr, to.Addr, false, 20*time.Millisecond)
