@@ -39,12 +39,13 @@ func (r *Replica) mustKeepTail(m *pb.Message, leader durable.Lineage) bool {
 	}
 	// A former leader must stop adding to it.
 	_ = r.node.Step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: m.From, To: m.To, Term: m.Term})
+	// The entries that it shares with this leader may yet be replaced by another, so they must not pass for committed ones.
 	record := quarantine.Record{
 		Doubt: quarantine.Doubt{Reason: "a new leader has replaced these last entries"}, Disk: h.marks.disk(), Lineage: r.lineage,
-		Replica: r.note, Hard: durable.HardState{Commit: parting}, Reach: last.Index, End: last.Index,
+		Replica: r.note, Hard: durable.HardState{Commit: r.hard.Commit}, Reach: last.Index, End: last.Index,
 	}
 	record.Replica.ID = 0 // control must not take it for the member
-	r.keepingTail, tail = true, slices.Clone(tail)
+	r.keepingTail, tail = true, slices.Clone(r.log.slots[r.hard.Commit-r.log.base:])
 	h.Runtime.Go(func() {
 		r.keepTail(record, tail)
 		r.locked(func() { r.keepingTail = false })

@@ -121,8 +121,11 @@ func (l Lineage) Allows(s cluster.Stamp) bool {
 
 // Denies reports whether a log of this lineage is known to lack the entry.
 func (l Lineage) Denies(s cluster.Stamp) bool {
-	return !l.Allows(s) && l.Stamp(s.Index).Leadership != forgotten
+	return !l.Allows(s) && !l.Forgot(s.Index)
 }
+
+// Forgot reports whether the lineage no longer lists the leadership that made the entry at an index.
+func (l Lineage) Forgot(index uint64) bool { return l.Stamp(index).Leadership == forgotten }
 
 // Put returns the lineage of the log after e has replaced all entries from its index on.
 func (l Lineage) Put(e wal.Entry) Lineage {

@@ -71,10 +71,32 @@ func (r *Record) partingFloors(a Account) durable.Floors {
 // quiet reports whether nothing shows that the group has lost an entry of the copy. The group then holds all that the copy
 // knows to be committed, and may have replaced the rest in the ordinary way.
 func (r *Record) quiet(group *cluster.Group, a Account) bool {
+	replaced := r.hidesReplacement(a)
 	concerns := func(loss cluster.KnownLoss) bool {
-		return loss.ID == r.ID || loss.Shown.Index != 0 && r.Lineage.Allows(loss.Shown) && !a.holds(loss.Shown)
+		if loss.ID == r.ID {
+			return !replaced // an earlier release declared that
+		}
+		return loss.Shown.Index != 0 && r.Lineage.Allows(loss.Shown) && !a.holds(loss.Shown)
 	}
-	return group.RebuiltAt == r.Replica.RebuiltAt && !slices.ContainsFunc(group.Losses, concerns) && a.holds(r.committed())
+	return group.RebuiltAt == r.Replica.RebuiltAt && !slices.ContainsFunc(group.Losses, concerns) && (replaced || a.holds(r.committed()))
+}
+
+// hidesReplacement reports whether the copy only seems to know that entries are committed which its group lacks. Its replica had
+// heard of the leader that replaced them, and damage has taken the records of that. Its commit index is of their replacements.
+func (r *Record) hidesReplacement(a Account) bool {
+	parting := r.Lineage.Common(a.Lineage, r.Reach)
+	replaced, replacing := r.Lineage.UpTo(parting+1).Newest(), a.Lineage.UpTo(parting+1).Newest()
+	heard := replaced.Term < replacing.Term && replacing.Term <= r.Hard.Term && r.ReachTerm < replacing.Term
+	strange := slices.ContainsFunc(r.Lineage, func(l durable.Leadership) bool {
+		return l.First > r.Reach && l.First <= r.Hard.Commit && !a.Lineage.Lists(l.ID)
+	})
+	return !r.Sound && parting >= r.Replica.Checkpoint.Index && parting < r.committed().Index && heard && !strange && r.Hard.Commit <= a.Commit
+}
+
+// outlived reports whether the copy is an old or damaged state of a replica, from before all the leaderships that the group's log
+// still lists. Nothing can be compared then, but the replica itself went on from that state, and compared its log with each leader's.
+func (r *Record) outlived(group *cluster.Group, a Account) bool {
+	return !r.Sound && group.RebuiltAt == r.Replica.RebuiltAt && a.Lineage.Forgot(r.End)
 }
 
 // suspect reports whether the group has replaced entries of the copy that may have been committed, and control has yet to

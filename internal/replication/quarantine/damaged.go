@@ -30,6 +30,11 @@ type slot struct {
 	pos wal.Position
 }
 
+// replacedBefore reports whether next shows that a leader had replaced the entry just before it. A term begins with its leadership's entry.
+func (s slot) replacedBefore(next wal.Entry) bool {
+	return s.Index+1 == next.Index && s.Term < next.Term && next.Type != durable.EntryLeadership && len(next.Data) > 0
+}
+
 func slotOf(e wal.Entry, pos wal.Position) slot {
 	if e.Type == durable.EntryOrdinary {
 		e.Data = nil
@@ -59,6 +64,9 @@ func (k *Keeper) siftLog(dir string, refused func(segment string)) (*remains, er
 	values, err := wal.Sift(k.FS, dir, func(e wal.Entry, pos wal.Position) {
 		f := cmp.Or(streams[e.Stream], &fragment{})
 		kept, _ := slices.BinarySearch(f.indexes, e.Index)
+		if f.cut && kept > 0 && f.slots[kept-1].replacedBefore(e) {
+			kept--
+		}
 		f.indexes, f.slots, f.cut = append(f.indexes[:kept], e.Index), append(f.slots[:kept], slotOf(e, pos)), false
 		streams[e.Stream] = f
 	}, r.cutAll, refused)

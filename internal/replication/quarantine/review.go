@@ -99,7 +99,7 @@ func Review(c Case) (Verdict, Salvaging) {
 
 // inLog reports whether the group needs no salvage to have all that it needs of the copy.
 func (c *Case) inLog(quiet bool) bool {
-	if c.Replica.RebuiltAt < c.Group.EmptyAt {
+	if c.Replica.RebuiltAt < c.Group.EmptyAt || c.outlived(c.Group, c.Account) {
 		return true
 	}
 	// Every node has the view, so control can miss nothing of a copy but the archive of schemes. A
@@ -140,8 +140,10 @@ func (c *Case) state(quiet bool) State {
 // unconfirmed reports whether the copy's group was rebuilt without it and with no known loss, and nothing shows that its last
 // entries were committed. It is salvaged in full, and a loss is declared only if the first attempt leaves something over.
 func (c *Case) unconfirmed() bool {
-	rebuilt := c.GivenUp && c.Group.ID != cluster.ControlGroup && c.Group.RebuiltAt != c.Replica.RebuiltAt
-	return rebuilt && c.CanSalvage && c.Sound && len(c.Group.Losses) == 0 && c.Account.holds(c.committed())
+	// Each of two replicas has every committed entry, so control rebuilds their group from one with no operator and no known loss.
+	without := c.GivenUp && c.Sound || c.Replicas == 2
+	rebuilt := without && c.Group.ID != cluster.ControlGroup && c.Group.RebuiltAt != c.Replica.RebuiltAt
+	return rebuilt && c.CanSalvage && len(c.Group.Losses) == 0 && c.Account.holds(c.committed())
 }
 
 func (c *Case) accepted() bool { return slices.Contains(c.Group.Closed, c.ID) }

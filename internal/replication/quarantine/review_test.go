@@ -66,6 +66,17 @@ func awaited(c *Case) {
 	c.Group.Losses = append(c.Group.Losses, cluster.KnownLoss{ID: otherLoss, Awaits: []uint64{copyID}})
 }
 
+// hidden has the copy's replica follow the later leadership, and lose the records of its entries up to 45.
+func hidden(c *Case) { c.Hard, c.Reach, c.ReachTerm = durable.HardState{Term: 3, Commit: 49}, 41, 2 }
+
+// ancient has the group go on from the copy, under more leaders than a lineage lists.
+func ancient(c *Case) {
+	c.Account.Lineage, c.Account.Commit = own, 5000
+	for i := range uint64(durable.MaxLineage) {
+		c.Account.Lineage = c.Account.Lineage.Put(wal.Entry{Index: 60 + i, Term: 3 + i, Type: durable.EntryLeadership, Data: durable.LeadershipID(i<<8, false)})
+	}
+}
+
 func TestVerdictsOnACopy(t *testing.T) {
 	open := cluster.KnownLoss{ID: copyID, From: 1000, Shown: lastOwn}
 	bounded := cluster.KnownLoss{ID: copyID, From: 2000, Until: 3000, Shown: lastOwn}
@@ -93,6 +104,13 @@ func TestVerdictsOnACopy(t *testing.T) {
 		"it has a hole":                   {aCase(committed, holed, declared, shownByPeer), Verdict{State: Lacking, Loss: open}},
 		"and a rebuilding awaits it":      {aCase(committed, holed, declared, awaited), Verdict{State: Lacking, Loss: open, Closes: []uint64{otherLoss}}},
 		"the group was rebuilt since":     {aCase(committed, whole, declared, rebuilt), Verdict{State: Lacking, Loss: open, Salvage: true}},
+
+		"damage hides their replacement":    {aCase(hidden), Verdict{State: Quiet, Salvage: true}},
+		"and that was declared a loss":      {aCase(hidden, declared, holed, quietly), Verdict{State: Held, Closes: []uint64{copyID}}},
+		"it never heard of that leader":     {aCase(hidden, func(c *Case) { c.Hard.Term = 2 }), Verdict{State: Lacking, Loss: open, Salvage: true}},
+		"an old disk predates the lineage":  {aCase(committed, ancient), Verdict{State: Held, MayGo: true}},
+		"which was declared a loss":         {aCase(committed, ancient, declared), Verdict{State: Held, Closes: []uint64{copyID}}},
+		"the other of two replicas went on": {aCase(rebuilt, func(c *Case) { c.Replicas = 2 }), Verdict{State: Quiet, Salvage: true}},
 
 		"it had no points by then":      {aCase(committed, neverLive), Verdict{State: Held, MayGo: true}},
 		"the loss is accepted at once":  {aCase(committed, accepted), Verdict{State: Accepted, Salvage: true}},

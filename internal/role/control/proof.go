@@ -26,7 +26,7 @@ func (a assessment) knownLoss() cluster.KnownLoss {
 	// survivor.
 	var others int64
 	for _, r := range slices.Concat(a.running, a.aside) {
-		if r.Whole && r.Replica != a.survivor.Replica && len(a.aside) > 0 {
+		if r.Whole && r.Replica != a.survivor.Replica && len(a.aside) > 0 && !a.onlyPeerOfSurvivor(r) {
 			others++
 		}
 	}
@@ -39,6 +39,14 @@ func (a assessment) knownLoss() cluster.KnownLoss {
 		}
 	}
 	return loss
+}
+
+// onlyPeerOfSurvivor reports whether a copy is of the other of two voters, and nothing in it speaks against the one that has run on.
+// That one has logged every entry that the two committed.
+func (a assessment) onlyPeerOfSurvivor(r replicaData) bool {
+	s := a.survivor
+	ranOn := len(a.group.Members) == 2 && len(a.running) == 1 && a.running[0].ID == s.ID && s.Whole && len(a.live[0].Voters) == 2
+	return ranOn && r.Commit <= s.LastIndex && !r.partsFrom(s) && !s.partsFrom(r)
 }
 
 // half returns how many whole copies it takes to hold all that was acknowledged. Once a successor

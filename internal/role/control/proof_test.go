@@ -105,3 +105,19 @@ func TestALeaverAndASuccessorThatHasVotedProveNothingBetweenThem(t *testing.T) {
 		}
 	}
 }
+
+func TestOneOfTwoVotersThatRanOnNeedsNoOtherCopy(t *testing.T) {
+	for leadership, want := range map[uint64]int64{7: 0, 8: 1} {
+		group := cluster.Group{ID: 1, Members: []cluster.Member{{Node: "a", Replica: 1}, {Node: "b", Replica: 2}}}
+		reports := map[string]*cluster.Report{
+			"a": {Replicas: []cluster.ReplicaReport{{Group: 1, Replica: 1, LastIndex: 50, Commit: 50, Leadership: 7, Votes: true, Voters: []uint64{1, 2}}}},
+			"b": {Aside: []cluster.AsideReport{{ID: 102, Group: 1, Replica: 2, LastIndex: 50, Commit: 49, Leadership: leadership, Sound: true, Whole: true}}},
+		}
+		for name, report := range reports {
+			report.Name = name
+		}
+		if loss := assess(&cluster.View{}, group, reports).knownLoss(); loss.Needed != want {
+			t.Errorf("beside a copy of leadership %d, the loss needs %d copies", leadership, loss.Needed)
+		}
+	}
+}

@@ -64,9 +64,11 @@ func (k *Keeper) Vouched(c *catalog.Catalog) bool { return k.whileRunning(c.Rece
 // manifest before then, since that would hide those histories from the next leader.
 func (k *Keeper) reckon() error {
 	f := &k.rivals.forgotten
+	// A rebuilt group is about to take up its lost history, imports and all, unless it waits for an operator's choice.
+	resuming := k.catalog.SurvivedAt(k.editor.RebuiltAt()) != nil && len(k.Histories("")) == 0
 	f.histories = slices.DeleteFunc(f.histories, func(h history) bool {
 		imports := lostImports(k.catalog, &h.last)
-		return k.group.Accounts(h.last.Receipt.LastAck) && (imports.ID == 0 || k.tier.Runtime.Elapsed() >= h.due && k.group.Declare(imports))
+		return k.group.Accounts(h.last.Receipt.LastAck) && (imports.ID == 0 || !resuming && k.tier.Runtime.Elapsed() >= h.due && k.group.Declare(imports))
 	})
 	k.health.update(func(h *Health) { h.searched, h.Doubts = true, len(f.histories) > 0 })
 	if len(f.histories) == 0 {
@@ -82,6 +84,9 @@ func (k *Keeper) reckon() error {
 // no ID if there is none.
 func lostImports(ours, theirs *catalog.Catalog) cluster.KnownLoss {
 	loss := cluster.KnownLoss{From: math.MaxInt64}
+	if ours.Continues(theirs.Stamp()) {
+		return loss
+	}
 	for _, t := range theirs.Rewritten {
 		if t.Imported >= max(ours.Written, 1) && t.Revision > ours.Receipt.Announced.Revision && !slices.Contains(ours.Rewritten, t) {
 			loss.ID, loss.From, loss.Until = xxhash.Sum64String(idOf(theirs.Stamp()))|1, min(loss.From, t.From), max(loss.Until, t.To)
