@@ -1,4 +1,4 @@
-# Three stores, which are also control, and two routers, for the namespace wattshed. The cold store is an S3 service.
+# Three stores, which are also control, and three routers, for the namespace wattshed. The cold store is an S3 service.
 #
 #   wattshed credentials --out secrets --roles control,store 'db,*.db.wattshed.svc'
 #   wattshed credentials --out secrets --roles router 'router,*.router.wattshed.svc,ingest.wattshed.svc,localhost'
@@ -92,7 +92,7 @@ kind: StatefulSet
 metadata: {name: router}
 spec:
   serviceName: router
-  replicas: 2
+  replicas: 3
   podManagementPolicy: Parallel
   selector: {matchLabels: {app: wattshed-router}}
   template:

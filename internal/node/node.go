@@ -104,6 +104,7 @@ func (n *Node) startReplicas() (err error) {
 		Name: cfg.Identity.Name, Runtime: cfg.Runtime, FS: files, Endpoint: cfg.Endpoint, Log: cfg.Log, Fatal: cfg.Fatal,
 		Scheduler: sched.NewScheduler(cfg.Runtime, machine), OpenMachine: n.openMachine, Used: cfg.Used, Mirror: n.mirror, NewestView: n.Agent.View,
 		ListMembers: n.listMembers,
+		ColdWitness: &witness.Cold{Runtime: cfg.Runtime, Node: cfg.Identity.Name, View: n.Agent.View, Site: n.Agent.Site, Open: cfg.OpenBucket},
 	})
 	if err != nil {
 		return err
@@ -202,7 +203,7 @@ func (n *Node) report() *cluster.Report {
 		// The replicas are read before the copies, so that a replica which is being set
 		// aside is in at least one of the lists.
 		replicas := n.Host.Replicas()
-		report.Mark, report.Aside, report.Problems = n.Host.Mark(), n.Host.Aside(), n.Host.Problems()
+		report.Mark, report.Aside, report.Problems = n.Host.Mark(), n.Host.Aside(), append(n.Host.Problems(), n.Host.ColdWitness.Problems()...)
 		for _, r := range replicas {
 			report.Replicas = append(report.Replicas, r.Report())
 		}

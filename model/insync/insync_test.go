@@ -50,10 +50,17 @@ var scenarios = []struct {
 	{"a leader that syncs late", model{configs: witnessedBy(x), terms: 2, writes: 1, records: 1, oldMember: a | b, lateSyncs: true}, []weakening{sourceMayLag}},
 	{"a witness is replaced", model{configs: witnessedBy(x, y), terms: 2, writes: 1, records: 1, oldMember: a | b},
 		[]weakening{trustsOwnConfig, ignoresPendingList}},
+	{"the cold store becomes a witness", model{configs: witnessedBy(0, x, 0), terms: 2, writes: 1, records: 1, oldMember: a | b, oldWitness: x},
+		[]weakening{anyPeerIsSource}},
 	{"a witness goes and returns", model{configs: witnessedBy(x, 0, x), terms: 2, writes: 1, oldMember: a | b}, []weakening{anyListCounts}},
 	{"a member is replaced, with no witness", model{configs: exchange(0), terms: 3, oldMember: a | b | d},
 		[]weakening{trustsOwnConfig, forgetsFormerVoter}},
 	{"a member is replaced", model{configs: exchange(x), terms: 2, records: 1, oldMember: a | b | d}, nil},
+	{"an exchange ends with its newcomer behind", model{
+		configs: exchange(x)[1:3], terms: 2, writes: 1, records: 1, oldMember: b | d, heartbeats: true, outOfSync: d,
+	}, []weakening{endsExchangeEarly}},
+	{"an exchange ends as its newcomer falls behind", model{configs: exchange(x)[1:3], terms: 2, writes: 1, records: 1, oldMember: b, heartbeats: true},
+		[]weakening{namesLoneLeaver}},
 	{"a newcomer gets ahead", model{configs: exchange(0), terms: 2, oldMember: a | b | d, lateSyncs: true, electable: true},
 		[]weakening{demandsLearners, promotesEarly}},
 	{"a leaver gets ahead", model{

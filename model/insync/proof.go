@@ -176,6 +176,9 @@ func (m *model) witnessed(p *member, i int, asked set, configs []config) bool {
 		if !c.voting().has(source) && m.weak != removedIsSource {
 			return false
 		}
+		if c.outgoing.has(i) {
+			c = config{voters: c.outgoing}
+		}
 		covers = covers && c.majority(newest.inSync&^only(i))
 	}
 	return covers || int(newest.leader) == source || int(newest.leader) == i || m.weak == sourceMayLag

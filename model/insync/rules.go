@@ -36,6 +36,8 @@ const (
 	loneAsksNobody     weakening = "a lone voter goes by its own log"
 	loneOnlyIfKnown    weakening = "a voter is alone only once it knows that to be committed"
 	loneElectsItself   weakening = "a lone voter's own vote is not held to its proof"
+	endsExchangeEarly  weakening = "an exchange ends while the record names the leaver and not the newcomer"
+	namesLoneLeaver    weakening = "such a record is begun once the end of the exchange is logged"
 )
 
 // model is a scenario with its bounds.
@@ -46,6 +48,8 @@ type model struct {
 	oldMember, oldWitness set  // the nodes whose disk may be the one that goes back
 	lateSyncs             bool // a leader sends entries before it has synced them, and may lose them
 	electable             bool // a proof must not demand a log that no voter has
+	heartbeats            bool // a leader may tell of its commit index without sending its log
+	outOfSync             set  // the voters that the first record leaves out
 	weak                  weakening
 }
 
@@ -58,18 +62,18 @@ type step struct {
 	next  state
 }
 
-// start has member 0 leading in term 1, with all in sync.
+// start has member 0 leading in term 1.
 func (m *model) start() state {
 	c, first := m.configs[0], log{}.with(newEntry(1, 0, false))
 	s := state{committed: first, writes: m.writes, records: m.records, oldDisks: 1}
-	for i := range c.voters.each {
+	for i := range c.voting().each {
 		s.members[i] = member{term: 1, commit: 1, log: first}
 		s.members[0].logged[i], s.members[0].fresh[i] = 1, 1
 	}
-	l := &s.members[0]
+	l, inSync := &s.members[0], c.voting()&^m.outOfSync
 	l.role, l.first, l.seq = leader, 1, 1
 	for w := range c.witnesses.each {
-		s.registers[w], l.waits = register{1, record{1, 1, 0, c.voters, only(c.list)}}, c.voters
+		s.registers[w], l.waits = register{1, record{1, 1, 0, inSync, only(c.list)}}, inSync
 	}
 	return s
 }
@@ -284,6 +288,11 @@ func (m *model) lead(s *state, i int, yield func(step)) {
 			f.follow(l.term)
 			f.log, f.commit = l.log, max(min(f.commit, l.log.length), l.commit)
 			yield(m.acknowledged(step{what: "copies its log to", who: i, whom: only(j), next: n}, j))
+			if known := min(l.commit, l.logged[j]); m.heartbeats && known > s.members[j].commit && s.members[j].log.extends(l.log.prefix(known)) {
+				n = *s
+				n.members[j].commit = known
+				yield(step{what: "tells of its commit index", who: i, whom: only(j), next: n})
+			}
 		}
 	}
 	if l.commit >= l.first && !l.log.extends(s.committed) && m.applied(l).majority(followers) {
@@ -301,6 +310,9 @@ func (m *model) lead(s *state, i int, yield func(step)) {
 		n := *s
 		n.writes, n.members[i].log = n.writes-1, l.log.with(newEntry(l.term, i, false))
 		yield(m.appended(step{what: "logs a write", who: i, next: n}))
+	}
+	if m.applied(l).onlyLeaver(l.waits) && m.weak != endsExchangeEarly {
+		return
 	}
 	if next := l.log.changes(l.log.length) + 1; l.commit >= l.first && len(m.live(l)) == 1 && next < len(m.configs) && m.configs[next].voting().has(i) {
 		n := *s
@@ -332,7 +344,7 @@ func (m *model) keepRecord(s *state, i int, yield func(step)) {
 		for j := range inSync.each {
 			fit = fit && (l.logged[j] >= max(l.commit, l.first) || m.weak == namesLaggard)
 		}
-		if !fit {
+		if !fit || len(m.live(l)) > 1 && m.applied(l).onlyLeaver(inSync) && m.weak != namesLoneLeaver {
 			continue
 		}
 		n := *s

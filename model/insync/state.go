@@ -55,6 +55,9 @@ func (c config) majority(s set) bool {
 	return 2*(s&c.voters).size() > c.voters.size() && (c.outgoing == 0 || 2*(s&c.outgoing).size() > c.outgoing.size())
 }
 
+// onlyLeaver reports whether s has the voter that an exchange removes, and not the one that it adds.
+func (c config) onlyLeaver(s set) bool { return s.within(c.outgoing) && !s.within(c.voters) }
+
 // writeQuorum is how many witnesses must take a term or a record, and readQuorum how many a starting member must hear.
 func (c config) writeQuorum() int { return (c.witnesses.size() + 1) / 2 }
 func (c config) readQuorum() int  { return c.witnesses.size() - c.writeQuorum() + 1 }

@@ -21,6 +21,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
 	"github.com/veltra-grid/wattshed/internal/replication/transfer"
+	"github.com/veltra-grid/wattshed/internal/replication/witness"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -52,6 +53,8 @@ type Config struct {
 	NewestView func() *cluster.View
 	// ListMembers asks other nodes which members a group has, for a lone voter that has started. It may take seconds.
 	ListMembers func(timeline.GroupID) Listing
+	// ColdWitness is used for the groups that have the cold store as a witness.
+	ColdWitness *witness.Cold
 	// Mirror, if set, returns a source outside the group for the files of a data replica's checkpoint with some state.
 	Mirror func(dir string, state []byte) (transfer.Source, error)
 }

@@ -27,7 +27,10 @@ type recorder struct {
 
 func (r *Replica) caller() insync.Caller {
 	h := r.host
-	return insync.Caller{Runtime: h.Runtime, Endpoint: h.Endpoint, Node: h.Name, Group: r.Group, Replica: r.ID, Listed: r.prover.listed}
+	return insync.Caller{
+		Runtime: h.Runtime, Endpoint: h.Endpoint, Node: h.Name, Group: r.Group, Replica: r.ID, Listed: r.prover.listed,
+		Cold: h.ColdWitness, PatientExchanges: h.view.Load().Format >= cluster.FormatAudited,
+	}
 }
 
 // places returns where the group's members and some witnesses are, as far as the node's view says.
@@ -38,7 +41,9 @@ func (r *Replica) places(witnesses []string) (places []insync.Place) {
 		places = h.placesOf(view, group.Members)
 	}
 	for _, name := range witnesses {
-		if node := view.Node(name); node != nil {
+		if cluster.IsColdWitness(name) {
+			places = append(places, insync.Place{Node: name})
+		} else if node := view.Node(name); node != nil {
 			places = append(places, insync.Place{Node: name, Addr: h.addressOfNode(node)})
 		}
 	}
@@ -137,7 +142,9 @@ func (c *recorder) prepare(nodes []string) (ready witnessList) {
 		c.coming = witnessList{c.r.host.Runtime.Rand() | 1, nodes}
 		c.review()
 	}
-	if len(nodes) == 0 || c.gate.Offered(c.coming.ID) {
+	// The cold store may have failed together with the member that is away, and the group does better with no witness than with a dead one.
+	lacking := slices.ContainsFunc(nodes, cluster.IsColdWitness) && !slices.Contains(c.r.host.ColdWitness.Kept(c.r.Group).Record.Lists, c.coming.ID)
+	if len(nodes) == 0 || c.gate.Offered(c.coming.ID) && !lacking {
 		return c.coming
 	}
 	return ready

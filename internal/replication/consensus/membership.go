@@ -38,6 +38,7 @@ func (c *memberChanges) propose(group *cluster.Group) {
 	in := memberSituation{
 		self: r.ID, view: r.host.view.Load(), group: group, members: r.conf(), peers: &r.peers, followers: r.followers,
 		commit: r.hard.Commit, ledFor: r.ticks - c.ledAt, unconfirmed: r.log.last() < c.confirmAt, witnesses: r.recorder.prepare(group.Witnesses),
+		mayEndExchange: r.recorder.gate.MayEndExchange(r.conf()),
 	}
 	if change := in.nextChange(); change != nil && r.node.ProposeConfChange(change) == nil {
 		c.proposed = r.log.last() + 1

@@ -29,6 +29,8 @@ type memberSituation struct {
 	unconfirmed bool
 	// witnesses are the ones that control wants, once they are ready and until they are in force.
 	witnesses witnessList
+	// mayEndExchange says that the record of in-sync members allows it.
+	mayEndExchange bool
 }
 
 func revisionContext(revision uint64) []byte { return binary.LittleEndian.AppendUint64(nil, revision) }
@@ -42,7 +44,7 @@ func (s *memberSituation) nextChange() pb.ConfChangeI {
 	conf, allVote := s.members, true
 	if conf.Exchanging() {
 		// A leader that voted itself out could be left with the longest log, which no one could outvote. It hands over first.
-		if conf.VotesOut(s.self) {
+		if conf.VotesOut(s.self) || !s.mayEndExchange {
 			return nil
 		}
 		// With the same revision, a rebuilt group passes over both entries of an exchange or neither.

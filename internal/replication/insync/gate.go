@@ -30,6 +30,7 @@ type Gate struct {
 	settled uint64 // what open was when the round began
 
 	pace
+	exchangeFor int // the ticks for which an exchange of voters has been under way
 
 	record   witness.Record // the last record that the gate began to store
 	stored   bool
@@ -44,9 +45,10 @@ type member struct {
 	fresh  uint64 // the highest that it has acknowledged in the present round
 	passed uint64 // what Raft has been told
 
-	penalty   int  // see latePenalty
-	late      bool // at the last tick
-	absentFor int  // ticks
+	penalty     int    // see latePenalty
+	late        bool   // at the last tick
+	absentFor   int    // ticks
+	warnedUntil uint64 // the tick until which falling late is a repeat
 }
 
 // NewGate returns the gate of the leader self, whose first entry in term has the index first.

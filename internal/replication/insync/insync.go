@@ -18,6 +18,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/replication/witness"
@@ -76,6 +77,9 @@ type Caller struct {
 	Node     string // the replica's own
 	Group    timeline.GroupID
 	Replica  uint64
+	Cold     *witness.Cold
+	// PatientExchanges says that every leader heeds Gate.MayEndExchange, as those of earlier releases do not.
+	PatientExchanges bool
 	// Listed returns every member that may have had a vote when it was called, unless nothing beyond the replica's own disk confirms that.
 	Listed func() (members []Place, confirmed bool)
 }
@@ -83,16 +87,22 @@ type Caller struct {
 // Timeout returns how long to wait for answers after so many attempts in a row have failed. It grows, since links and disks may be slow.
 func Timeout(failures int) time.Duration { return 500 * time.Millisecond << min(failures, 3) }
 
+// coldTimeout is the least time that the cold store is given, since an exchange with it takes several requests.
+const coldTimeout = time.Second
+
 // exchange offers a state to the nodes at some places, and returns what they then keep, by name. It returns once that is enough.
 func (c Caller) exchange(places []Place, offer witness.State, timeout time.Duration, enough func(map[string]witness.State) bool) map[string]witness.State {
 	addrs := map[string]string{}
 	var names []string
 	for _, p := range places {
-		if addrs[p.Node] == "" {
+		if _, known := addrs[p.Node]; !known {
 			addrs[p.Node], names = p.Addr, append(names, p.Node)
 		}
 	}
 	return poll(c.Runtime, names, enough, func(name string) (witness.State, error) {
+		if cluster.IsColdWitness(name) {
+			return c.Cold.Exchange(name, c.Group, offer, max(timeout, coldTimeout))
+		}
 		return witness.Exchange(c.Endpoint, addrs[name], name, c.Group, offer, timeout)
 	})
 }

@@ -7,14 +7,16 @@ import (
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
 )
 
-// This file decides which members a gate wants in sync. Any choice is safe. An in-sync member holds up writes while it
+// This file decides which members a gate wants in sync. Any choice is safe, but for the rule at MayEndExchange. An in-sync member holds up writes while it
 // lags, and any other member cannot help the witnesses to prove a restarted peer. All times are in ticks.
 
 const (
 	// A member is late if it lacks an entry that a majority had a tick ago, and the gate then goes on without it. It earns a penalty
 	// each time that it falls late, loses a point at each tick at which it keeps pace, and is waited for again at 0. So a member that
-	// is often late stays out. One that was only absent is soon back.
+	// is often late stays out. One that was only absent is soon back, and so is one that falls late for the first time in latePenalty ticks.
 	latePenalty, maxPenalty, absentPenalty = 20, 300, 3
+	// An exchange waits up to joinTicks for its newcomer to be in sync.
+	joinTicks = 20
 	// An absent member that holds up no entry is dropped after goneTicks, so that the witnesses need not answer when the next write comes.
 	goneTicks = 10
 	// On slow disks the members' syncs end far apart. So each may also lag by twice the time that a majority has lately taken, up to maxSlack.
@@ -66,6 +68,9 @@ func (g *Gate) LoggedByMajority(conf durable.Membership) (index uint64) {
 // Tick advances the gate's clock.
 func (g *Gate) Tick(in Situation) {
 	g.tick(g.LoggedByMajority(in.Members[0]), in.Last)
+	if g.exchangeFor++; !in.Members[0].Exchanging() {
+		g.exchangeFor = 0
+	}
 	for _, id := range in.Members[0].All() {
 		m := g.member(id)
 		if in.Absent(id) {
@@ -75,11 +80,24 @@ func (g *Gate) Tick(in Situation) {
 		late := m.logged < g.due()
 		if !late {
 			m.penalty = max(m.penalty-1, 0)
-		} else if !m.late {
-			m.penalty = min(m.penalty+latePenalty, maxPenalty)
+		} else {
+			if !m.late && (g.now < m.warnedUntil || m.penalty > absentPenalty) {
+				m.penalty = min(m.penalty+latePenalty, maxPenalty)
+			}
+			m.penalty, m.warnedUntil = max(m.penalty, absentPenalty), g.now+latePenalty
 		}
 		m.late, m.absentFor = late, 0
 	}
+}
+
+// MayEndExchange reports whether the leader may propose the end of an exchange of voters. Until then a proof may count on the leaver: see
+// vouches. So from then on, nothing may be committed under a record that names the leaver and not the newcomer.
+func (g *Gate) MayEndExchange(conf durable.Membership) bool {
+	return !g.WaitsFor(conf.VotesOut) || namesNewcomer(conf, g.record.InSync) && (g.stored || g.failures > 0)
+}
+
+func namesNewcomer(conf durable.Membership, ids []uint64) bool {
+	return !every(ids, among(conf.Outgoing))
 }
 
 // wanted returns the voters that should be in sync: the leader, those that keep pace, and as many of the rest as a majority needs.
@@ -106,5 +124,13 @@ func (g *Gate) wanted(in Situation) []uint64 {
 	for len(rest) > 0 && !conf.Majority(among(wanted)) {
 		wanted, rest = append(wanted, rest[0]), rest[1:]
 	}
+	if len(in.Members) > 1 || g.exchangeFor > joinTicks && !conf.VotesOut(g.self) {
+		wanted = withoutLoneLeaver(conf, wanted)
+	}
 	return sortedSet(wanted)
+}
+
+// withoutLoneLeaver takes an exchange's leaver out of a majority that lacks the newcomer. The rest are still a majority.
+func withoutLoneLeaver(conf durable.Membership, majority []uint64) []uint64 {
+	return those(majority, func(id uint64) bool { return !conf.VotesOut(id) || namesNewcomer(conf, majority) })
 }

@@ -246,7 +246,7 @@ func (c Caller) proveByWitnesses(first inquiry, timeout time.Duration) (best Pro
 	for _, source := range sources {
 		pair := inquiry{self: q.self, own: q.own, answers: map[uint64]Answer{source.Replica: q.answers[source.Replica]}}
 		newest := pair.newest()
-		valid := len(q.answers[source.Replica].Members) > 0 && covers(kept, newest.Members) && vouches(state.Record, source.Replica, q.self, newest.Members)
+		valid := len(q.answers[source.Replica].Members) > 0 && covers(kept, newest.Members) && c.vouches(state.Record, source.Replica, q.self, newest.Members)
 		if valid && !pair.alone() && (!found || newest.Log.Before(best.Log)) {
 			best, found = Proof{max(state.Term, q.term()), newest.Log}, true
 		}
@@ -270,10 +270,15 @@ func covers(kept map[string]witness.State, members Memberships) bool {
 // vouches reports whether the log of peer, which the record names, covers every entry that may depend on the replica
 // self. The peer has all that is committed, but entries that self acknowledged before it stopped may be committed
 // later. That is harmless in three cases: the peer is the leader, and so has them; self was the leader, so none will
-// be; or the record names a majority without self.
-func vouches(record witness.Record, peer, self uint64, members Memberships) bool {
+// be; or the record names a majority without self. During an exchange, a majority of the former voters will do for one of those. No leader
+// is elected without them until it ends, and by then the newcomer is in sync, or the acknowledgments of self have ceased to count.
+func (c Caller) vouches(record witness.Record, peer, self uint64, members Memberships) bool {
 	return members.all(func(m durable.Membership) bool {
-		others := m.Majority(func(id uint64) bool { return id != self && slices.Contains(record.InSync, id) })
+		electors := m
+		if c.PatientExchanges && slices.Contains(m.Outgoing, self) {
+			electors = durable.Membership{Voters: m.Outgoing}
+		}
+		others := electors.Majority(func(id uint64) bool { return id != self && slices.Contains(record.InSync, id) })
 		return slices.Contains(m.Voting(), peer) && (record.Leader == peer || record.Leader == self || others)
 	})
 }

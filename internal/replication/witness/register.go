@@ -15,7 +15,10 @@ import (
 const (
 	// syncPatience is how long a request waits for the disk, and how long the disk may fail before status says so.
 	syncPatience = 5 * time.Second
-	retryPause   = 200 * time.Millisecond
+	// checkPause is how often a witness writes its files though nothing has changed. Once a member has failed too, it is too late
+	// to find that the disk is dead.
+	checkPause = 4 * time.Second
+	retryPause = 200 * time.Millisecond
 )
 
 type states = map[timeline.GroupID]State
@@ -31,6 +34,8 @@ type Register struct {
 	mu      sync.Mutex
 	durable states // nil until the files have been read
 	pending states // offers that the next sync is to add
+	// checkAt is the Elapsed time from which even a repeated record is written.
+	checkAt time.Duration
 	// err is from the last attempt to read or write the files, and failures counts those that failed.
 	err      error
 	failures int
@@ -53,7 +58,8 @@ func (r *Register) serve(_ string, req request) (state State, err error) {
 	}
 	r.mu.Lock()
 	failures := r.failures
-	if !r.durable[req.Group].covers(req.Offer) {
+	if now := r.rt.Elapsed(); !r.durable[req.Group].covers(req.Offer) || req.Offer.Record.Term != 0 && now >= r.checkAt {
+		r.checkAt = now + checkPause
 		r.pending[req.Group] = r.pending[req.Group].Merge(req.Offer)
 		r.wake.Notify()
 	}

@@ -155,6 +155,20 @@ func TestAFailingDiskConfirmsNothingAndIsReported(t *testing.T) {
 	})
 }
 
+func TestADeadDiskIsReportedThoughRecordsAreOnlyRepeated(t *testing.T) {
+	play(t, 1, func(r *rig) {
+		r.require(1, record(1, 1), record(1, 1))
+		r.machine.Disk.Stall(time.Hour)
+		for range 3 {
+			r.Sleep(syncPatience)
+			r.require(1, record(1, 1), record(1, 1))
+		}
+		if len(r.register.Problems()) == 0 {
+			t.Error("the dead disk is not reported")
+		}
+	})
+}
+
 func TestANodeWithAnotherNameRefuses(t *testing.T) {
 	play(t, 1, func(r *rig) {
 		if _, err := Exchange(r.caller, "w", "other", 1, record(1, 1), time.Second); rpc.CodeOf(err) != rpc.Conflict {

@@ -34,7 +34,7 @@ func leadersOf(reports map[string]*cluster.Report) map[timeline.GroupID]groupLea
 func (l *leader) recordGroups(d *draft) error {
 	reports := l.fresh(downAfter)
 	leaders := leadersOf(reports)
-	allChosen := sync.OnceValue(func() bool { return len(planner.Witnesses(d.view, failingWitness(reports))) == 0 })
+	allChosen := sync.OnceValue(func() bool { return len(planner.Witnesses(d.view, l.ableWitnesses(d.view, reports))) == 0 })
 	for _, old := range d.view.Groups {
 		g, leader := old, leaders[old.ID]
 		// A group gets no points before it has its witnesses. Without them, a restart beside a dead member stalls it, and
@@ -79,10 +79,10 @@ func (l *leader) planGroups(d *draft) error {
 
 // planWitnesses commits the planner's changes to the groups' witnesses.
 func (l *leader) planWitnesses(d *draft) error {
-	failing := failingWitness(l.fresh(downAfter))
+	able := l.ableWitnesses(d.view, l.fresh(downAfter))
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, change := range l.planner.WitnessesDue(d.view, failing, l.rt.Elapsed()) {
+	for _, change := range l.planner.WitnessesDue(d.view, able, l.rt.Elapsed()) {
 		g := d.view.Groups[change.Group]
 		g.Witnesses = change.Witnesses
 		d.setGroup(g)
@@ -90,11 +90,18 @@ func (l *leader) planWitnesses(d *draft) error {
 	return nil
 }
 
-// failingWitness returns a test of whether a node reports that it cannot write its witness files.
-func failingWitness(reports map[string]*cluster.Report) func(node string) bool {
-	return func(node string) bool {
-		return reports[node] != nil && slices.ContainsFunc(reports[node].Problems, func(p cluster.Problem) bool { return p.Kind == cluster.WitnessFailing })
+// ableWitnesses returns what the reports say of the nodes' witness files, and of the cold store.
+func (l *leader) ableWitnesses(view *cluster.View, reports map[string]*cluster.Report) planner.Able {
+	has := func(r *cluster.Report, kinds ...string) bool {
+		return r != nil && slices.ContainsFunc(r.Problems, func(p cluster.Problem) bool { return slices.Contains(kinds, p.Kind) })
 	}
+	able := planner.Able{Failing: func(node string) bool { return has(reports[node], cluster.WitnessFailing) }, Cold: view.ColdWitness(l.agent.Site())}
+	for _, r := range reports {
+		if has(r, "cold_store_failing", "wrong_bucket") {
+			able.Cold = ""
+		}
+	}
+	return able
 }
 
 // markOf returns the mark in a node's last report. It needs the leader's lock.

@@ -24,11 +24,13 @@ type heard struct {
 
 func (s *Service) serveReport(req *rpc.Request) ([]byte, error) {
 	l, err := s.leading()
+	if moved := s.movedCaller(req); err != nil || moved.Name != "" {
+		s.callers.note(req.From, moved, s.rt.Elapsed())
+	}
 	if err != nil {
-		s.callers.note(req.From, s.rt.Elapsed())
 		// A member that knows no leader may be cut off together with its callers, and is no better placed than they are once that heals.
 		if rpc.LeaderOf(err) != "" {
-			s.redirected.note(req.From, s.rt.Elapsed())
+			s.redirected.note(req.From, cluster.Identity{}, s.rt.Elapsed())
 		}
 		return nil, err
 	}

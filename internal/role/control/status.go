@@ -66,7 +66,7 @@ func (l *leader) status(none) (*cluster.Status, error) {
 		}
 		status.Settled = status.Settled && whole
 	}
-	status.Settled = status.Settled && len(planner.Witnesses(view, failingWitness(reports))) == 0
+	status.Settled = status.Settled && len(planner.Witnesses(view, l.ableWitnesses(view, reports))) == 0
 	awaited := l.awaited(view, reports)
 	for _, n := range view.Nodes {
 		node := cluster.NodeStatus{

@@ -4,11 +4,13 @@ import (
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/replication/member"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // watchControl looks for the other members at all their addresses, whenever control stays without a leader that can commit.
-// They may have moved, or most of them may have set their replicas aside.
+// They or the witnesses may have moved, or most of them may have set their replicas aside.
 func (s *Service) watchControl() {
 	for patience := sched.After(s.rt, electionPatience); ; sched.Sleep(s.rt, chorePause) {
 		view := s.agent.View()
@@ -19,7 +21,11 @@ func (s *Service) watchControl() {
 			continue
 		}
 		founders, _ := s.founders()
-		s.host.Relocate(movedNodes(view, founders))
+		found := slices.Clone(founders)
+		for _, id := range s.callers.identities(s.rt.Elapsed()) {
+			found = append(found, founder{Identity: id})
+		}
+		s.host.Relocate(movedNodes(view, found))
 		if len(founders) > 0 && founders[0].Name == s.host.Name && stranded(view.Groups[cluster.ControlGroup], founders) {
 			s.rebuildControl()
 			patience = sched.After(s.rt, electionPatience)
@@ -28,6 +34,20 @@ func (s *Service) watchControl() {
 }
 
 func goesOn(r cluster.ReplicaReport) bool { return r.CaughtUp && len(r.Awaits) == 0 }
+
+// movedCaller returns who sends a report, if that is a node at a new address and control is not at work. Only a working control
+// could record that address, and it may first need the node as a witness.
+func (s *Service) movedCaller(req *rpc.Request) (moved cluster.Identity) {
+	view := s.agent.View()
+	if !view.Formed() || !s.agent.Overdue() || member.CheckReport(req, view) != nil {
+		return moved
+	}
+	r, err := cluster.DecodeReport(req.Body)
+	if err == nil && view.Node(r.Name) != nil && view.Node(r.Name).Addr != r.Addr {
+		return r.Identity
+	}
+	return moved
+}
 
 // movedNodes returns the records of the founders that have their disks at other addresses, with those addresses.
 func movedNodes(view *cluster.View, founders []founder) (moved []cluster.Node) {

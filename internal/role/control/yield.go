@@ -27,15 +27,18 @@ const (
 )
 
 // callers records, by address, when nodes have brought their reports to this member while it did
-// not lead.
+// not lead, or from an address that is not on record.
 type callers struct {
 	mu    sync.Mutex
 	calls map[string]calling
 }
 
-type calling struct{ first, last time.Duration }
+type calling struct {
+	first, last time.Duration
+	as          cluster.Identity // what its last report said, if that was looked at
+}
 
-func (c *callers) note(addr string, now time.Duration) {
+func (c *callers) note(addr string, as cluster.Identity, now time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.calls == nil {
@@ -45,7 +48,18 @@ func (c *callers) note(addr string, now time.Duration) {
 	if !known || now-call.last >= callersRound {
 		call.first = now
 	}
-	c.calls[addr] = calling{call.first, now}
+	c.calls[addr] = calling{call.first, now, as}
+}
+
+// identities returns who has called within the last round.
+func (c *callers) identities(now time.Duration) (ids []cluster.Identity) {
+	addrs := c.recent(now, 0)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, addr := range addrs {
+		ids = append(ids, c.calls[addr].as)
+	}
+	return ids
 }
 
 // recent returns the sorted addresses that have called within the last round, and have kept calling

@@ -25,29 +25,36 @@ type WitnessChange struct {
 	Witnesses []string // in order of name
 }
 
-// Witnesses returns the lists that should change. A node for which failing returns true cannot write its witness files.
+// Able says who can be a witness, by the nodes' reports.
+type Able struct {
+	Failing func(node string) bool // it cannot write its witness files
+	Cold    string                 // the cold store's name as a witness, or "" if some store cannot use it
+}
+
+// Witnesses returns the lists that should change.
 //
 // A group with three members or more gets up to three witnesses among the nodes outside it, in distinct zones where it can.
 // A group stops if a member fails together with most of its witnesses. So no two of them are in a member's zone, nor, where there is
-// a choice, in another group of a member's. Two witnesses are enough, since either may fail.
+// a choice, in another group of a member's. Of two witnesses either may fail while the members run, but a proof needs both.
 // A node that is away is left out even if none can take its place, since a group does better with fewer witnesses than with dead ones.
-func Witnesses(view *cluster.View, failing func(node string) bool) []WitnessChange {
-	return witnessChanges(view, failing, true)
+// A group with no other witness gets the cold store while a member is down. At other times, no failover should depend on that.
+func Witnesses(view *cluster.View, able Able) []WitnessChange {
+	return witnessChanges(view, able, true)
 }
 
 // WitnessesDue returns those of the changes from Witnesses that should be made now.
-func (p *Planner) WitnessesDue(view *cluster.View, failing func(node string) bool, now time.Duration) []WitnessChange {
-	changes := witnessChanges(view, failing, now >= p.improveAt)
+func (p *Planner) WitnessesDue(view *cluster.View, able Able, now time.Duration) []WitnessChange {
+	changes := witnessChanges(view, able, now >= p.improveAt)
 	if len(changes) == maxWitnessChanges {
 		p.improveAt = now + improvementPause
 	}
 	return changes
 }
 
-func witnessChanges(view *cluster.View, failing func(node string) bool, improve bool) (changes []WitnessChange) {
+func witnessChanges(view *cluster.View, able Able, improve bool) (changes []WitnessChange) {
 	pool := witnessPool{duties: map[string]int{}, byName: map[string]*cluster.Node{}, zones: map[string]bool{}, seats: map[string][]*cluster.Group{}}
 	for i := range view.Nodes {
-		if n := &view.Nodes[i]; n.Serves() && !n.Retiring && !view.InMaintenance(n) && !failing(n.Name) {
+		if n := &view.Nodes[i]; n.Serves() && !n.Retiring && !view.InMaintenance(n) && !able.Failing(n.Name) {
 			pool.nodes, pool.byName[n.Name], pool.zones[n.Zone] = append(pool.nodes, n), n, true
 		}
 	}
@@ -64,12 +71,21 @@ func witnessChanges(view *cluster.View, failing func(node string) bool, improve 
 		}
 		pool.book(g.Witnesses, -1)
 		chosen := pool.choose(g)
+		if len(chosen) == 0 && able.Cold != "" && needsColdWitness(view, g) {
+			chosen = []string{able.Cold}
+		}
 		pool.book(chosen, 1)
 		if !slices.Equal(chosen, g.Witnesses) {
 			changes = append(changes, WitnessChange{g.ID, chosen})
 		}
 	}
 	return changes
+}
+
+// needsColdWitness reports whether a group goes on without a member. Only stores have the cold store's key.
+func needsColdWitness(view *cluster.View, g *cluster.Group) bool {
+	return len(g.Staying()) >= 3 && slices.ContainsFunc(g.Members, func(m cluster.Member) bool { return view.Node(m.Node).Down }) &&
+		!slices.ContainsFunc(g.Members, func(m cluster.Member) bool { return !view.Node(m.Node).Has(cluster.Store) })
 }
 
 // witnessPool is the nodes that can be witnesses now.
@@ -173,7 +189,9 @@ func (p *witnessPool) spread(g *cluster.Group, candidates []*cluster.Node) (chos
 		// other nodes.
 		mixed := slices.ContainsFunc(chosen, func(name string) bool { return witnessRank(p.byName[name]) == controlOnly }) && hasOthers
 		zoneTaken := p.outlivesZone(g, best.Zone)
-		sound := len(chosen) > 1 && !p.shareGroup(g, best.Name, chosen) // a further witness must not spoil that
+		// A further witness must not spoil a sound pair. One that a zone's loss would break is not sound, since a proof needs both.
+		sound := len(chosen) > 1 && !p.shareGroup(g, best.Name, chosen) &&
+			!slices.ContainsFunc(chosen, func(name string) bool { return p.outlivesZone(g, p.byName[name].Zone) })
 		candidates = slices.DeleteFunc(candidates, func(n *cluster.Node) bool {
 			return n == best || mixed && witnessRank(n) == controlOnly || zoneTaken && n.Zone == best.Zone || sound && p.shareGroup(g, n.Name, chosen)
 		})

@@ -33,7 +33,7 @@ func groupOf(members ...string) (g cluster.Group) {
 // settleWitnesses makes changes until there are none, and returns how many rounds had some.
 func settleWitnesses(view *cluster.View, failing string) (rounds int) {
 	for ; ; rounds++ {
-		changes := Witnesses(view, func(node string) bool { return node == failing })
+		changes := Witnesses(view, Able{Failing: func(node string) bool { return node == failing }})
 		if len(changes) == 0 || rounds > len(view.Groups) {
 			return rounds
 		}
@@ -70,6 +70,17 @@ func TestWhichNodesAreAGroupsWitnesses(t *testing.T) {
 		if got := strings.Join(view.Groups[0].Witnesses, " "); got != c.want || rounds > 1 {
 			t.Errorf("%s: got %q after %d changes, want %q", name, got, rounds, c.want)
 		}
+	}
+}
+
+func TestEachZoneGetsAWitnessEvenIfTwoOfThemShareAGroup(t *testing.T) {
+	view := &cluster.View{
+		Nodes:  nodesOf("s1a s2b s3c s4a s5b s6c"),
+		Groups: []cluster.Group{groupOf("s1a", "s2b", "s3c"), groupOf("s1a", "s5b", "s6c")},
+	}
+	view.Groups[1].ID = 1
+	if settleWitnesses(view, ""); len(view.Groups[0].Witnesses) != 3 {
+		t.Errorf("the witnesses are %v", view.Groups[0].Witnesses)
 	}
 }
 
@@ -112,7 +123,7 @@ func TestDeadWitnessesAreReplacedAtOnceAndWorkingOnesSlowly(t *testing.T) {
 		for i := range w.view.Nodes {
 			w.view.Nodes[i].Down = down && w.view.Nodes[i].Zone == "b"
 		}
-		began, none := now, func(string) bool { return false }
+		began, none := now, Able{Failing: func(string) bool { return false }}
 		for ; len(Witnesses(w.view, none)) > 0 && now < began+time.Minute; now += 500 * time.Millisecond {
 			for _, c := range p.WitnessesDue(w.view, none, now) {
 				w.view.Groups[c.Group].Witnesses = c.Witnesses

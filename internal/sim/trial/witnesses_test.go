@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -88,4 +89,84 @@ func TestAPowerCutThatKillsALeaderWhoseDiskHangsNeedsNoOperator(test *testing.T)
 		t.restart(t.with(cluster.Store), time.Second)
 		t.await("reading", 15*time.Second, t.readAll)
 	})
+}
+
+// cutPowerAndKill cuts the power of all hosts, and requires the cluster to serve again by itself without some of them.
+func (t *trial) cutPowerAndKill(dead ...*host) {
+	t.lose(dead...)
+	t.restart(t.where(func(*host) bool { return true }), time.Second)
+	t.Sleep(time.Second)
+	t.await("serving", 30*time.Second, func() error { return errors.Join(t.readAll(), t.writeEverywhere(), t.allLed(t.routersView().Groups)) })
+}
+
+func TestAPowerCutThatLeavesAZoneDarkNeedsNoOperatorIfEachZoneCanHaveAWitness(test *testing.T) {
+	for zone := range strings.SplitSeq("abc", "") {
+		play(test, controlOnStores(6, 2), func(t *trial) {
+			for i, h := range t.hosts {
+				h.Zone = "abcabcba"[i : i+1]
+			}
+			t.restart(t.hosts, time.Second)
+			t.Sleep(20 * time.Second)
+			t.await("becoming whole", recoveryLimit, t.whole)
+			t.cutPowerAndKill(t.where(func(h *host) bool { return h.Zone == zone })...)
+		})
+	}
+}
+
+func TestAWitnessAtANewAddressIsFoundAfterAPowerCut(test *testing.T) {
+	play(test, controlOnStores(3, 1), func(t *trial) {
+		t.awaitRecords()
+		old := t.with(cluster.Router)[0]
+		t.lose(old)
+		id := old.Identity
+		id.Addr = "elsewhere"
+		t.addMachine(id).machine.Disk.Restore(old.machine.Disk.Copy())
+		t.cutPowerAndKill(t.hosts[2])
+	})
+}
+
+func TestAStoreMayDieLongAfterTheOnlyWitnessesDisk(test *testing.T) {
+	play(test, controlOnStores(3, 1), func(t *trial) {
+		t.awaitRecords()
+		t.with(cluster.Router)[0].machine.Disk.Stall(time.Hour)
+		t.requireProblem(cluster.WitnessFailing)
+		t.Sleep(3 * time.Second)
+		t.lose(t.hosts[2])
+		t.requireNoRefusal(3 * time.Second)
+	})
+}
+
+func TestAPowerCutASecondAfterAShortStallNeedsNoOperator(test *testing.T) {
+	play(test, controlOnStores(3, 1), func(t *trial) {
+		t.awaitRecords()
+		t.keepAsking(t.with(cluster.Router), 50*time.Millisecond, new(time.Duration), func(via *host) error {
+			_ = t.writeThrough(via) // the power cut fails some
+			return nil
+		})
+		leader := t.leaderOf(t.meters[0])
+		follower := t.where(func(h *host) bool { return h != leader })[0].process
+		follower.Pause()
+		t.Sleep(400 * time.Millisecond)
+		follower.Resume()
+		t.Sleep(time.Second)
+		t.cutPowerAndKill(leader)
+	})
+}
+
+func TestAPowerCutAsMembersAreExchangedNeedsNoOperator(test *testing.T) {
+	for _, after := range []time.Duration{0, 5 * time.Millisecond, 50 * time.Millisecond} {
+		play(test, slices.Concat(controlApart(3), nodes(1, cluster.Router)), func(t *trial) {
+			group := t.groupOf(t.meters[0])
+			t.addHost("", cluster.Store)
+			t.awaitRecords()
+			leader := t.leading(group.ID)
+			leaver := slices.DeleteFunc(t.membersOf(group), func(h *host) bool { return h == leader })[0]
+			t.check(leaver.Name, t.ask(leader, func() error { return leader.node.Agent.Retire(leaver.Name) }))
+			for replica := leader.node.Host.Replica(group.ID); len(replica.Voters()) < 4; {
+				t.Sleep(100 * time.Microsecond)
+			}
+			t.Sleep(after)
+			t.cutPowerAndKill(leader)
+		}, func(s *cluster.Settings) { s.Autopilot = false })
+	}
 }

@@ -1,0 +1,223 @@
+package witness
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
+)
+
+// A witness only keeps a maximum, so the cold store can be one with no conditional write. Each state is the name of an empty
+// object, and the register is the merger of a folder's names.
+
+const (
+	// ColdPrefix begins the names of those objects.
+	ColdPrefix = "wattshed-witness-"
+	// An object is removed once coldCover others cover it. A listing need not be atomic, and must not miss both it and what replaces it.
+	coldCover = 8
+	// maxColdCalls bounds the calls that a cold store which hangs can hold.
+	maxColdCalls   = 64
+	coldRetryPause = time.Second
+)
+
+var (
+	errColdSilent = errors.New("the cold store does not answer")
+	errColdMoved  = errors.New("that witness is not the cold store which this node knows")
+)
+
+// Cold is a store's way to the registers in the cold store.
+type Cold struct {
+	Runtime sched.Runtime
+	Node    string
+	View    func() *cluster.View
+	Site    func() uint64
+	Open    func(url string) (bucket.Bucket, error)
+
+	mu       sync.Mutex
+	openedAt string
+	opened   bucket.Bucket
+	calls    int
+	kept     states // as last listed
+	// err is set from the Elapsed time failedAt, when a call failed, until that call has succeeded.
+	err      error
+	failedAt time.Duration
+}
+
+// Exchange is like the function Exchange, for a name from cluster.View.ColdWitness.
+func (c *Cold) Exchange(name string, group timeline.GroupID, offer State, timeout time.Duration) (State, error) {
+	c.mu.Lock()
+	crowded := c.calls == maxColdCalls
+	c.calls = min(c.calls+1, maxColdCalls)
+	c.mu.Unlock()
+	if crowded {
+		return State{}, errColdSilent
+	}
+	var state State
+	var err error
+	done := c.Runtime.NewSignal()
+	c.Runtime.Go(func() {
+		state, err = c.exchange(name, group, offer)
+		done.Notify()
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.calls--; err != nil && c.err == nil {
+			c.err, c.failedAt = err, c.Runtime.Elapsed()
+			c.Runtime.Go(func() { c.retry(name, group, offer) })
+		}
+	})
+	if !done.Wait(timeout) {
+		return State{}, errColdSilent
+	}
+	return state, err
+}
+
+// retry repeats a failed call, since nothing else would show that the cold store works again once it is off the lists.
+func (c *Cold) retry(name string, group timeline.GroupID, offer State) {
+	for err := errColdSilent; err != nil; {
+		sched.Sleep(c.Runtime, coldRetryPause)
+		if _, err = c.exchange(name, group, offer); errors.Is(err, errColdMoved) {
+			err = nil
+		}
+		c.mu.Lock()
+		c.err = err
+		c.mu.Unlock()
+	}
+}
+
+// Kept returns what the cold store had of a group when this node last asked.
+func (c *Cold) Kept(group timeline.GroupID) State {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.kept[group]
+}
+
+// Problems says whether the cold store fails as a witness. Control then takes it off the lists.
+func (c *Cold) Problems() []cluster.Problem {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.err == nil || c.Runtime.Elapsed()-c.failedAt < syncPatience {
+		return nil
+	}
+	return []cluster.Problem{cluster.Problemf("cold_store_failing", "Store %s cannot use the cold store as a witness: %v", c.Node, c.err)}
+}
+
+func (c *Cold) bucketAt(url string) (bucket.Bucket, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.opened == nil || url != c.openedAt {
+		opened, err := c.Open(url)
+		if err != nil {
+			return nil, err
+		}
+		c.opened, c.openedAt = opened, url
+	}
+	return c.opened, nil
+}
+
+func (c *Cold) exchange(name string, group timeline.GroupID, offer State) (State, error) {
+	view := c.View()
+	if name != view.ColdWitness(c.Site()) {
+		return State{}, errColdMoved
+	}
+	b, err := c.bucketAt(view.Settings.ColdURL)
+	if err != nil {
+		return State{}, err
+	}
+	f := folder{b, fmt.Sprintf("%s%s-%x/%d/", ColdPrefix, view.Cluster, c.Site(), group)}
+	state, _, err := f.read()
+	if err == nil && !state.covers(offer) {
+		var spent []State
+		// A read needs no such check, since another bucket has no record for the group's list.
+		if err = objstore.Recognize(b, view.Cluster, view.BucketNonce); err == nil {
+			err = f.add(state.Merge(offer))
+		}
+		if err == nil {
+			state, spent, err = f.read()
+		}
+		if err == nil && !state.covers(offer) {
+			err = errors.New("its listing lacks an object that it has just stored")
+		}
+		c.Runtime.Go(func() { f.remove(spent) })
+	}
+	if err != nil {
+		return State{}, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.kept == nil {
+		c.kept = states{}
+	}
+	c.kept[group] = state
+	return state, nil
+}
+
+// folder is one group's register in a bucket.
+type folder struct {
+	bucket bucket.Bucket
+	prefix string
+}
+
+// read returns the register, and the states whose objects may go.
+func (f folder) read() (merged State, spent []State, err error) {
+	var all []State
+	err = f.bucket.List(f.prefix, func(name string, _ int64) error {
+		state, err := parseName(strings.TrimPrefix(name, f.prefix))
+		all = append(all, state)
+		return err
+	})
+	for _, state := range all {
+		covering := 0
+		for _, other := range all {
+			if other.covers(state) {
+				covering++
+			}
+		}
+		if merged = merged.Merge(state); covering > coldCover {
+			spent = append(spent, state)
+		}
+	}
+	return merged, spent, err
+}
+
+func (f folder) add(s State) error { return f.bucket.Put(f.prefix+s.name(), strings.NewReader(""), 0) }
+
+func (f folder) remove(spent []State) {
+	for _, s := range spent {
+		_ = f.bucket.Delete(f.prefix + s.name()) // the next write tries again
+	}
+}
+
+// name returns the state's numbers in base 36, joined by hyphens.
+func (s State) name() string {
+	r := s.Record
+	var words []string
+	for _, n := range slices.Concat([]uint64{s.Term, r.Term, r.Seq, r.Leader, uint64(len(r.InSync))}, r.InSync, r.Lists) {
+		words = append(words, strconv.FormatUint(n, 36))
+	}
+	return strings.Join(words, "-")
+}
+
+func parseName(name string) (State, error) {
+	const head = 5
+	var n []uint64
+	for word := range strings.SplitSeq(name, "-") {
+		number, err := strconv.ParseUint(word, 36, 64)
+		if err != nil {
+			return State{}, fmt.Errorf("the object %q is no witness's state: %w", name, err)
+		}
+		n = append(n, number)
+	}
+	if len(n) < head || n[4] > uint64(len(n)-head) {
+		return State{}, fmt.Errorf("the object %q is no witness's state", name)
+	}
+	return State{n[0], Record{n[1], n[2], n[3], n[head : head+n[4]], n[head+n[4]:]}}, nil
+}

@@ -1,0 +1,18 @@
+# Two of three nodes waited for an operator after a restart
+
+**Found by** the tester of what the journal admits, a model.
+
+**How it showed.** One of three nodes was dead, and another restarted. The two served nothing until `recover`.
+
+**Cause.** A group with no node outside it had no witness, so a replica that started needed both peers.
+
+**Fix.** While a member of such a group is down, control makes the cold store its witness. A witness only keeps a maximum, so each state is the name of an empty object, and a listing reads them.
+A leader puts the cold store on its list only once that holds its record. Control takes it off when the member is back, or when a store cannot use it. Its name changes with its URL, since a copied bucket may lack the last records.
+
+**Test.** `cold_witness_test.go` in the trials. The model has a witness that comes and goes, with an old disk or an old witness.
+
+**Cost.** While a member is down, elections need the cold store, and each group lists it every 5 s. If it fails then, an election in the next 10 s or so waits for it or for the member.
+
+**What is left.** A restart within about 4 s of the death still waits, and so does a power cut that kills one of three nodes, or any such restart with no cold store.
+If two nodes may go on without the third and tell nobody, then the third beside an old disk looks like a cluster that never went on. The model fails in just that way if one peer's answer is a proof.
+A cold store that was always a witness would close this. But every failover would then wait for it, and it often runs on one of the three.
