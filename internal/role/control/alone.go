@@ -14,12 +14,13 @@ import (
 
 // AskOtherMembers brings the node's view up to those of all nodes that answer, and returns the addresses of control that are silent.
 func (s *Service) AskOtherMembers() (silent []string) {
-	s.gatherViews()
+	missing := s.gatherViews()
 	view := s.agent.View()
+	vouched := storesVouch(view, s.host.Name, missing)
 	addrs := slices.DeleteFunc(slices.Clone(s.agent.Control), func(addr string) bool {
-		// A control of one that has moved to another node may still be given the old address.
+		// It may still be given the addresses of members that a recovery gave up, or of the one node that control has moved from.
 		former := view.Node(nodeAt(view, addr))
-		return addr == s.agent.Endpoint.Addr() || former != nil && former.Retiring && len(s.agent.Control) < planner.SafeControl
+		return addr == s.agent.Endpoint.Addr() || former != nil && (former.Down && vouched || former.Retiring && len(s.agent.Control) < planner.SafeControl)
 	})
 	errs := make([]error, len(addrs))
 	_ = sched.Parallel(s.rt, len(addrs), gatherWidth, func(i int) error {
@@ -32,6 +33,12 @@ func (s *Service) AskOtherMembers() (silent []string) {
 		}
 	}
 	return silent
+}
+
+// storesVouch reports whether other stores are in service, and all of them have given their views. They would have heard of new members.
+func storesVouch(view *cluster.View, self string, missing []string) bool {
+	stores := slices.DeleteFunc(slices.Clone(view.Nodes), func(n cluster.Node) bool { return n.Name == self || !n.Has(cluster.Store) || !isAwaited(view, n) })
+	return len(stores) > 0 && !slices.ContainsFunc(stores, func(n cluster.Node) bool { return slices.Contains(missing, n.Name) })
 }
 
 // nodeAt returns the name of the node at an address, or "". One that is not retiring comes first.

@@ -161,3 +161,14 @@ func TestTheOnlySurvivorOfControlSaysWhatItWaitsForAfterARestart(test *testing.T
 		t.check("every node", t.noLossDeclared())
 	})
 }
+
+func TestTheOnlySurvivorOfControlRestartsOnTheWordOfAllStores(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		router := t.with(cluster.Router)[0]
+		t.lose(t.hosts[1:3]...)
+		t.await("recovering", recoveryLimit, func() error { return t.goOnWithout(router, t.hosts[1].Name, t.hosts[2].Name) })
+		t.Sleep(100 * time.Millisecond)
+		t.restart(t.hosts[:1], time.Second)
+		t.await("moving a range", 15*time.Second, func() error { return t.move(router, t.meters[0]) })
+	})
+}
