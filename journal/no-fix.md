@@ -24,6 +24,9 @@ Disks, bucket and addresses are the same in both stories. A machine id or inode 
 same machines and a rollback may restore into new files. A new incarnation for each start shows that two histories exist, which is already
 known, but not which one clients relied on. So the cluster declares a loss, and the operator accepts it if it was a drill.
 
+Where both histories have left backups, there is something to go by. `restore` used to take the later in silence, and now asks if that lacks points of the other
+(`TestARestoreAsksBeforeItTakesTheBackupOfADrillAtTheSameAddresses`). A drill that backs up for longer than `--keep` still prunes a silent original's backups.
+
 ## Two holes in the only log: stands for today's log
 
 The first hole hides a point's first value, and the second hides the record that a later value was refused.

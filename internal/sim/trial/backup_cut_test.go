@@ -2,8 +2,10 @@ package trial
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +16,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/importer"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"github.com/veltra-grid/wattshed/internal/storage/backup"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
@@ -228,5 +231,27 @@ func TestARestoredClusterCallsOnlyThoseEditsDoneThatItHasWhole(t *testing.T) {
 			target.requireEdit(whole, cluster.EditDone)
 			target.requireEdit(half, cluster.EditFailed)
 		})
+	})
+}
+
+func TestARestoreAsksBeforeItTakesTheBackupOfADrillAtTheSameAddresses(t *testing.T) {
+	inSaver(t, time.Hour, func(s *saver) {
+		s.writeFor(15)
+		drill := &saver{site: newSite(s.World, nil)}
+		drill.cold, drill.buckets, drill.control, drill.realm = s.cold, s.buckets, s.control, "drill: "
+		for _, h := range s.hosts {
+			drill.addMachine(h.Identity).machine.Disk.Restore(h.machine.Disk.Copy())
+		}
+		s.writeFor(15)
+		own := s.backUp(0)
+		for range 2 {
+			drill.writeFor(2)
+			drill.backUp(0)
+		}
+		_, err := tierOf(s.vault).PlanRestore("", "", math.MaxInt64)
+		doubt, asks := errors.AsType[*backup.ChoiceError](err)
+		s.require(asks, "a restore says %v", err)
+		plan, err := tierOf(s.vault).PlanRestore("", "", doubt.AsOf[1])
+		s.require(err == nil && plan.Until == own.Began, "the second choice gives %+v and %v", plan, err)
 	})
 }

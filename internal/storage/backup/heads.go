@@ -81,7 +81,7 @@ func (l *descent) outranks(h, other *tip) bool {
 		return false
 	}
 	if own.Site == theirs.Site {
-		return l.asOf != math.MaxInt64 || theirs.LastAck.Index == 0 || own.LastAck.Stamp == theirs.LastAck.Stamp || own.Ancestry.Lists(theirs.LastAck.Stamp)
+		return l.asOf != math.MaxInt64 || hasPointsOf(own, theirs)
 	}
 	// A copy at another site that has stored points may be the cluster, after it moved.
 	return own.Moves < theirs.Moves && !slices.ContainsFunc(l.storedAt[theirs.Site], func(site uint64) bool { return site != own.Site })

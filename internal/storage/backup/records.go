@@ -128,6 +128,8 @@ type choice struct {
 	outranked int64
 	// damaged describes the records and manifests that could not be read, and may belong to a later backup.
 	damaged []string
+	// others are the earlier whole backups, in order, unless the operator has chosen by time.
+	others []*catalog.Record
 }
 
 // doubt returns a *ChoiceError if the order of the backups and their times disagree on which is the newest.
@@ -162,7 +164,9 @@ func (t *Archive) chooseBackup(h *holdings, asOf int64) (c choice, err error) {
 		return c, errUnfinished
 	}
 	slices.SortStableFunc(all, func(a, b *catalog.Record) int { return rankOf(a).compare(rankOf(b)) })
-	c.Record = all[len(all)-1]
+	if c.Record = all[len(all)-1]; asOf == math.MaxInt64 {
+		c.others = all[:len(all)-1]
+	}
 	for _, r := range all {
 		if r.Began > asOf-int64(time.Second) { // An operator who gives the very second in which a backup began gets that one, whatever its rank.
 			c.Record = r

@@ -130,6 +130,9 @@ func (t *Archive) planParts(p *Plan, chosen choice) error {
 		case err != nil:
 			return err
 		default:
+			if err := t.checkDescent(p.held.folder(group), chosen, group, m); err != nil {
+				return err
+			}
 			if from, err := madeTooSoon(group, m); err != nil {
 				p.lack(group, name, from, m.RebuiltAt, err)
 			}
