@@ -54,6 +54,11 @@ Requiring most stores or witnesses on the recovering side would refuse the scrip
 really lost most nodes, and a working control with few stores could still be beyond the cut. Fencing the old control needs to reach it. The command is
 itself the operator's word that the silent nodes have stopped. The other side stops and keeps its disks, and gives no wrong answer.
 
+## Loans that are waived or forgotten
+
+This was reasoned later, and has had no second reader. A source knows of a restored cluster only by its loan, so with none it can protect that cluster only by never deleting.
+And a discarded drill looks just like a restored cluster that is down, so a loan that lapsed would delete that one's only copy. Both are left to the operator's word.
+
 ## A half-closed client: has a fix
 
 The argument says that only writing tells a client that has left from one that has finished sending. That is true, and the server can write.
