@@ -211,6 +211,7 @@ func (w *write) reply(answer []byte, err error) {
 	if err == nil && !w.someLate && !w.awaited {
 		w.replica.NoteWait(w.request.Age())
 	}
+	answer = w.machine.excuseClosedPresent(answer)
 	if doubtFrom := groupcall.DoubtFrom(w.request.Body); doubtFrom != 0 && err == nil {
 		w.machine.store.rt.Go(func() {
 			w.machine.vouchForConflicts(w.body, answer, doubtFrom)

@@ -72,3 +72,18 @@ func TestADeleteUpToThePresentEndsThereOrIsRefusedWhateverTheClocksHaveShown(tes
 		erase(0)
 	})
 }
+
+// The trial fails any write whose live point is refused for good.
+func TestClocksThatWereBelievedFarAheadRefuseNoLivePointForGoodOnceMended(test *testing.T) {
+	play(test, controlOnStores(3, 1), func(t *trial) {
+		setClocks(t.hosts, time.Hour)
+		t.awaitRestart()
+		t.acceptClocks()
+		t.Sleep(time.Minute)
+		setClocks(t.hosts, 0)
+		t.Sleep(5 * time.Second)
+		_ = t.writeEverywhere()
+		t.acceptClocks()
+		_ = t.writeEverywhere()
+	}, func(s *cluster.Settings) { s.MaxAge = s.LateWindow })
+}

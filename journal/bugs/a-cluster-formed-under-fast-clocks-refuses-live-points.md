@@ -1,0 +1,15 @@
+# A cluster that was formed under fast clocks refused live points for good
+
+**Found by** the tester of what the journal admits, a model. **It is only partly fixed.**
+
+**How it showed.** A cluster was formed a month ahead, and stored one batch. Once the clocks were mended, every live point was `too_old`, so collectors dropped it.
+
+**Cause.** A new cluster has only its clocks to go by. Its groups raised their floors by them, and made the empty time before the hot retention cold. Neither bound falls.
+
+**Fix.** A group whose floor is ahead of cluster time asks for a retry, in place of `too_old`. And control's clocks alone no longer found a cluster in the future: most nodes and most stores overrule them.
+
+**Test.** `TestClocksThatWereBelievedFarAheadRefuseNoLivePointForGoodOnceMended` and `TestControlAloneCannotFoundAClusterInTheFuture`, which fail without the fix.
+
+**Cost.** A store reads the head of each answer once more.
+
+**What is left.** If all clocks were ahead by more than the hot retention, live points get a 503 until the true time has left the time that was made cold. Such a cluster has to be formed again.
