@@ -189,6 +189,23 @@ func (l *leader) readTime(view *cluster.View) (live int64, jump time.Duration) {
 	return l.clock.Eager(now), l.clock.Jump(l.readClocks(view, voters, now), now)
 }
 
+// disputeProblems returns a problem if most nodes' clocks are well ahead of control's.
+func disputeProblems(view *cluster.View, reports map[string]*cluster.Report) []cluster.Problem {
+	var control, all []int64
+	for _, report := range reports {
+		if all = append(all, report.Clock); view.Groups[cluster.ControlGroup].Has(report.Name) {
+			control = append(control, report.Clock)
+		}
+	}
+	slices.Sort(control)
+	slices.Sort(all)
+	if len(control) == 0 || time.Duration(all[(len(all)-1)/2]-control[len(control)/2]) <= cluster.SmallJump {
+		return nil
+	}
+	return []cluster.Problem{cluster.Problemf("clock", "Control's clocks show %s, and most nodes' show %s. Mend those that are wrong.",
+		time.Unix(0, control[len(control)/2]).UTC().Format(time.RFC3339), time.Unix(0, all[(len(all)-1)/2]).UTC().Format(time.RFC3339))}
+}
+
 // wentBack reports whether no majority of clocks bears the live time out.
 func (l *leader) wentBack(view *cluster.View) bool {
 	l.mu.Lock()

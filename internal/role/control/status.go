@@ -151,5 +151,6 @@ func problemsOf(view *cluster.View, reports map[string]*cluster.Report) (problem
 		shared = shared && time.Duration(report.Clock-view.Clock.Time) > view.Clock.Jump/2
 	}
 	problems = append(problems, view.ClockProblems(shared)...)
+	problems = append(problems, disputeProblems(view, reports)...)
 	return slices.Concat(problems, nodeProblems(view, reports), groupProblems(view, reports), stallProblems(view, reports))
 }

@@ -87,3 +87,15 @@ func TestClocksThatWereBelievedFarAheadRefuseNoLivePointForGoodOnceMended(test *
 		_ = t.writeEverywhere()
 	}, func(s *cluster.Settings) { s.MaxAge = s.LateWindow })
 }
+
+func TestStatusSaysSoWhenMostClocksAreAheadOfControls(test *testing.T) {
+	play(test, controlApart(4), func(t *trial) {
+		setClocks(t.hosts[3:], time.Hour)
+		t.Sleep(15 * time.Second)
+		status, err := t.status()
+		t.check("control", err)
+		if cluster.HealthOf(status.Problems) != cluster.Degraded {
+			t.Fail(fmt.Errorf("the problems are %v", status.Problems))
+		}
+	})
+}
