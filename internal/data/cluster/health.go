@@ -57,6 +57,7 @@ var Kinds = map[string]Health{
 	"disk_full":           Degraded,
 	"too_many_meters":     Degraded,
 	"work_overdue":        Degraded,
+	"work_stuck":          Degraded,
 	"slow_store":          Degraded,
 	"time_lags":           OK,
 	"clock":               Degraded,

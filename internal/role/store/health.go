@@ -41,3 +41,12 @@ func (s *Store) overdueWork() (problems []cluster.Problem) {
 	}
 	return problems
 }
+
+func (m *machine) stuckWork() (problems []cluster.Problem) {
+	for _, answer := range m.engine.Editor().Stuck() {
+		problems = append(problems, cluster.Problemf("work_stuck",
+			"Group %d cannot merge some files or make them cold, so its disks fill and it may miscount: %v. Finish any upgrade. If this stays, report it as a bug.",
+			m.replica.Group, answer))
+	}
+	return problems
+}

@@ -127,6 +127,7 @@ func (s *Store) Describe(report *cluster.Report) {
 				r.Load = load
 				m.describeCold(report, r)
 				m.describeStrays(r)
+				report.Problems = append(report.Problems, m.stuckWork()...)
 			}
 		}
 	}

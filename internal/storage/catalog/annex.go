@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
 
 // A point that comes after the floor has passed its timestamp goes into an annex. Blocks are cut by the times of their points,
@@ -99,14 +101,30 @@ func (c *Catalog) mergeAnnexes(e *Edit) error {
 	if first < 0 || end > len(c.Annexes) || !slices.Equal(Names(c.Annexes[first:end]), e.Inputs) {
 		return ErrOvertaken
 	}
+	var doubled int64
+	if c.Format >= cluster.FormatAudited {
+		doubled = max(0, e.Doubled)
+	}
 	switch want := Merged(c.Annexes[first:end]); {
 	case e.Annex == nil || e.Annex.Label() != want.Label():
 		return errors.New("a merge of annexes makes one annex, with the times of its inputs")
-	case e.Annex.Points != want.Points:
+	case e.Annex.Points+doubled != want.Points:
 		return unaccounted(e.Annex.Name, e.Annex.Points, want.Points)
 	}
 	c.Annexes = slices.Concat(c.Annexes[:first], []Annex{*e.Annex}, c.Annexes[end:])
+	if doubled > 0 && e.Annex.From < c.Below {
+		// A handover that counted too many late points has left too many to the blocks that it cut.
+		c.Blocks = slices.Clone(c.Blocks)
+		for i := range c.BlocksBelow(c.Below) {
+			c.Blocks[i].Uncounted = true
+		}
+	}
 	return nil
+}
+
+// AwaitsAnnexCheck reports whether the leader should look for rows that an earlier release has posted without seeing another's fields.
+func (c *Catalog) AwaitsAnnexCheck(format cluster.Format) bool {
+	return format >= cluster.FormatAudited && !c.AnnexesChecked && len(c.Annexes) > 1
 }
 
 // MayLackLate reports whether a handover may lack late points of its time. It has them all if that time was shut in its snapshot.

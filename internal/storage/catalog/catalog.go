@@ -39,6 +39,8 @@ type Catalog struct {
 	// Posted is the time of the last posting. Postings is a digest of all of them, which also changes with each edit that changes closed time.
 	Posted   int64  `json:"posted,omitempty"`
 	Postings uint64 `json:"postings,omitempty"`
+	// AnnexesChecked is set by CheckAnnexes.
+	AnnexesChecked bool `json:"annexes_checked,omitempty"`
 	// Shut only rises. No later posting has a point below it, so that a handover can have all the points of its time.
 	Shut int64 `json:"shut,omitempty"`
 	// Points that were added to time which was already sealed are all stamped at or after AddedFrom. The floor was AddedUnder when the last

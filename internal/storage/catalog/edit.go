@@ -32,6 +32,8 @@ const (
 	Merge Kind = "merge"
 	// MergeAnnexes replaces the neighbouring annexes Inputs by Annex. It needs no intent, since each replica can make that from those.
 	MergeAnnexes Kind = "merge_annexes"
+	// CheckAnnexes says that each row of an annex was compared with all the fields of its point's previous row.
+	CheckAnnexes Kind = "check_annexes"
 	// Shut closes the time below To to postings.
 	Shut Kind = "shut"
 	// HandOver says that Segment holds all the points from From, which is the catalog's Below, up to To. Segment is nil if there are none.
@@ -98,6 +100,8 @@ type Edit struct {
 	// Hidden counts the points that a handover has left out, since they are erased. In a join from older segments than its Inputs, it
 	// counts the erased points that only those have.
 	Hidden int64 `json:"hidden,omitempty"`
+	// Doubled counts the rows that a merge of annexes has found posted as new points, though an earlier input has them.
+	Doubled int64 `json:"doubled,omitempty"`
 	// Number is that of an import, a replace or a delete, Now is the leader's cluster time, and Bucket is the cold bucket.
 	Number    uint64     `json:"number,omitempty"`
 	Now       int64      `json:"now,omitempty"`
@@ -165,7 +169,7 @@ func (e *Edit) touchesBucket() bool {
 	if e.Kind == Intend {
 		return e.Task == Uploading || e.Task == Mirroring || e.Task == MirroringLate || e.Task == Labelling
 	}
-	return !slices.Contains([]Kind{Abandon, Seal, Layer, SealEarly, Add, Merge, MergeAnnexes, Announce, Resume, Erase, AddClaims}, e.Kind)
+	return !slices.Contains([]Kind{Abandon, Seal, Layer, SealEarly, Add, Merge, MergeAnnexes, CheckAnnexes, Announce, Resume, Erase, AddClaims}, e.Kind)
 }
 
 // change applies an edit to c, which is a shallow copy. It must replace any slice that it changes, since the original shares them.
@@ -189,6 +193,8 @@ func (c *Catalog) change(e *Edit, floor int64) error {
 		return c.merge(e, floor)
 	case MergeAnnexes:
 		return c.mergeAnnexes(e)
+	case CheckAnnexes:
+		c.AnnexesChecked = true
 	case Shut:
 		c.Shut = max(c.Shut, e.To)
 	case HandOver:

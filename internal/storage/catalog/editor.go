@@ -26,11 +26,12 @@ type Log interface {
 type Editor struct {
 	Log
 	// Writer signs its edits and objects.
-	Writer uint64
+	Writer  uint64
+	refused refusals
 }
 
 // NewEditor returns the Editor of a log. It needs a random number that no other Editor of this cluster, or of a copy of it, may draw.
-func NewEditor(log Log, random uint64) *Editor { return &Editor{log, random | 1} }
+func NewEditor(log Log, random uint64) *Editor { return &Editor{Log: log, Writer: random | 1} }
 
 // Propose returns the revision that an edit made. Its error is ErrOvertaken, or says what is wrong with the edit
 // or the log.
@@ -47,9 +48,10 @@ func (ed *Editor) Propose(e Edit) (revision uint64, err error) {
 	case result.Overtaken:
 		return 0, ErrOvertaken
 	case result.Refusal != "":
-		return 0, fmt.Errorf("the catalog refused to %s: %s", e.Kind, result.Refusal)
+		err = fmt.Errorf("the catalog refused to %s: %s", e.Kind, result.Refusal)
 	}
-	return result.Revision, nil
+	ed.refused.note(&e, err, ed.Catalog())
+	return result.Revision, err
 }
 
 // Tidy abandons the intent of a task that is not at work, so that the files which it left can be removed.

@@ -115,6 +115,9 @@ func (s *Set) Merge(kind MergeKind, editor *catalog.Editor) (worked bool, err er
 			}
 		}
 	}
+	if !worked && err == nil && editor.Leading() && kind == Older && c.AwaitsAnnexCheck(editor.Format()) {
+		worked, err = s.check(editor)
+	}
 	if !worked && err == nil && editor.Leading() {
 		if inputs := s.cfg.Limits.plan(kind, c.Annexes, max(c.Posted, s.cfg.Floor())); inputs != nil {
 			worked, err = s.lead(inputs, editor)
@@ -133,7 +136,7 @@ func (s *Set) get(a catalog.Annex) (got bool, err error) {
 	}
 	defer s.unclaim(a.Label())
 	if !s.cfg.Obtain(a.Name) {
-		if a, err = s.make(a, s.cfg.Stopped); err != nil {
+		if a, _, err = s.make(a, s.cfg.Stopped); err != nil {
 			return false, err
 		}
 	}
@@ -167,12 +170,7 @@ func (s *Set) lead(inputs []catalog.Annex, editor *catalog.Editor) (worked bool,
 		return false, nil
 	}
 	defer s.unclaim(planned.Label())
-	made, err := s.make(planned, func() error {
-		if !editor.Leading() {
-			return catalog.ErrOvertaken
-		}
-		return s.cfg.Stopped()
-	})
+	made, doubled, err := s.make(planned, func() error { return s.leads(editor) })
 	if err != nil {
 		return false, err
 	}
@@ -181,8 +179,16 @@ func (s *Set) lead(inputs []catalog.Annex, editor *catalog.Editor) (worked bool,
 		return false, err
 	}
 	defer withdraw()
-	_, err = editor.Propose(catalog.Edit{Kind: catalog.MergeAnnexes, Inputs: catalog.Names(inputs), Annex: &made})
+	_, err = editor.Propose(catalog.Edit{Kind: catalog.MergeAnnexes, Inputs: catalog.Names(inputs), Annex: &made, Doubled: doubled})
 	return true, err
+}
+
+// leads returns an error once the leader's long work should end.
+func (s *Set) leads(editor *catalog.Editor) error {
+	if !editor.Leading() {
+		return catalog.ErrOvertaken
+	}
+	return s.cfg.Stopped()
 }
 
 // fits reports whether the disk has room for twice the bytes of a merged annex. The rest is for the log, which unlike a merge cannot wait.
@@ -193,25 +199,28 @@ func (s *Set) fits(bytes int64) bool {
 
 // make writes the annex of the same postings as a, from the replica's own files. It ends with the error of stopped. It fails with
 // catalog.ErrOvertaken if the replica has those postings in one file already, or has dropped some.
-func (s *Set) make(a catalog.Annex, stopped func() error) (made catalog.Annex, err error) {
+func (s *Set) make(a catalog.Annex, stopped func() error) (made catalog.Annex, doubled int64, err error) {
 	v := s.Hold()
 	inputs := held.Keep(v.Files, func(f *File) bool { return a.Covers(f.Annex) })
 	sources := s.newVersion(inputs)
 	v.Release()
 	defer sources.Release()
 	if len(inputs) < 2 || catalog.Merged(annexesOf(inputs)).Label() != a.Label() {
-		return made, catalog.ErrOvertaken
+		return made, 0, catalog.ErrOvertaken
 	}
 	// Postings stop once too many wait for a merge, so it is overdue in about the time that its inputs took to come.
 	job := s.cfg.Scheduler.Begin(sched.Upkeep, time.Duration(a.PostedTo-a.PostedFrom))
 	defer job.End()
+	s.mu.Lock()
+	erasures := s.erasures
+	s.mu.Unlock()
 	name, err := s.create(a.Label(), func(w io.Writer) (err error) {
-		made, err = writeMerged(w, inputs, func() error {
+		made, doubled, err = writeMerged(w, inputs, erasures, func() error {
 			job.Yield()
 			return stopped()
 		})
 		return err
 	})
 	made.Name, made.Level = name, a.Level
-	return made, err
+	return made, doubled, err
 }

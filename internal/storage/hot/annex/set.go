@@ -44,13 +44,14 @@ type State struct {
 type Set struct {
 	cfg Config
 
-	mu      sync.Mutex
-	named   []catalog.Annex // the catalog's
-	current *Version
-	memory  int64           // the bytes of its files that are only in memory
-	offered []*File         // to be taken once the catalog has an annex that covers them
-	owned   map[string]bool // the files that Frozen.Commit may remove
-	claimed map[string]bool // the labels of the files that some task is making, offering or removing
+	mu       sync.Mutex
+	named    []catalog.Annex  // the catalog's
+	erasures catalog.Erasures // likewise
+	current  *Version
+	memory   int64           // the bytes of its files that are only in memory
+	offered  []*File         // to be taken once the catalog has an annex that covers them
+	owned    map[string]bool // the files that Frozen.Commit may remove
+	claimed  map[string]bool // the labels of the files that some task is making, offering or removing
 	// changed is set if the files have changed since the last Freeze, and changedAt is when they first did.
 	changed   bool
 	changedAt time.Duration
@@ -130,7 +131,7 @@ func (s *Set) Receive(f *File) {
 func (s *Set) Follow(c *catalog.Catalog) (finish func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.named = c.Annexes
+	s.named, s.erasures = c.Annexes, c.Erasures
 	return s.settle()
 }
 

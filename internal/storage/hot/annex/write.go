@@ -19,6 +19,11 @@ type rowWriter struct {
 	rows           block.Columns // those of the last meter that the file has yet to get
 	one            block.Columns
 	points, amends int64
+
+	// These are for a merge. doubled counts the rows that were posted as new points, though an earlier row has their point.
+	erasures       catalog.Erasures
+	previous, next wholeRow
+	doubled        int64
 }
 
 // newRowWriter starts an annex that will have at most mostRows.
@@ -66,14 +71,17 @@ func (w *rowWriter) add(in *block.Columns) {
 	rows, last := &w.rows, len(w.rows.Times)-1
 	sameMeter, from := bytes.Equal(in.Meter, rows.Meter), 0
 	if sameMeter && rows.Times[last] == in.Times[0] {
-		var prior [mostHidden]int64
-		for i, c := range hiddenOf(rows) {
-			prior[i] = c.Integers[last]
+		w.previous.read(rows, last)
+		if w.next.read(in, 0); w.next.prior() == 0 {
+			w.doubled++
 		}
-		rows.View(&rows.Points, 0, last)
-		rows.Extend(&in.Points, 0, 1)
+		if rows.View(&rows.Points, 0, last); w.next.recover(&w.previous, w.erasures.Of(in.Meter)) {
+			rows.Extend(w.next.points(), 0, 1)
+		} else {
+			rows.Extend(&in.Points, 0, 1)
+		}
 		for i := priorColumn; i < mostHidden; i++ {
-			hiddenOf(rows)[i].Integers[last] = prior[i]
+			hiddenOf(rows)[i].Integers[last] = w.previous.hidden[i]
 		}
 		from = 1
 	}
@@ -128,29 +136,34 @@ func (w *rowWriter) close() (block.Info, error) {
 
 // writeMerged writes the annex that replaces some neighbouring ones, and returns all of its description but the name. Its bytes
 // depend only on the postings, and not on how the inputs had grouped them. It calls pause now and then, and ends with its error.
-func writeMerged(out io.Writer, inputs []*File, pause func() error) (catalog.Annex, error) {
-	merged, fields := catalog.Merged(annexesOf(inputs)), 0
+func writeMerged(out io.Writer, inputs []*File, erasures catalog.Erasures, pause func() error) (merged catalog.Annex, doubled int64, _ error) {
+	merged = catalog.Merged(annexesOf(inputs))
 	var cursors []point.Cursor[block.Columns]
 	var mostRows int64
 	for _, f := range inputs {
-		fields, mostRows = max(fields, f.Fields()), mostRows+f.whole.Info().Rows
-		cursors = append(cursors, &reposted{Cursor: block.AsColumns(f.whole).Scan(everything), file: f, origin: merged.PostedFrom})
+		cursors, mostRows = append(cursors, f.reposted(merged.PostedFrom)), mostRows+f.whole.Info().Rows
 	}
-	w, rows := newRowWriter(out, fields, mostRows), 0
-	err := block.Each(block.Merge(cursors...), func(in *block.Columns) error {
-		w.add(in)
+	w := newRowWriter(out, mostFields(inputs), mostRows)
+	w.erasures = erasures
+	if err := eachPausing(block.Merge(cursors...), pause, w.add); err != nil {
+		return merged, 0, err
+	}
+	info, err := w.close()
+	merged.Points, merged.Amends, merged.Bytes = w.points, w.amends, info.Size
+	return merged, w.doubled, err
+}
+
+// eachPausing passes on a cursor's pieces. It calls pause now and then, and ends with its error.
+func eachPausing(c point.Cursor[block.Columns], pause func() error, take func(*block.Columns)) error {
+	rows := 0
+	return block.Each(c, func(in *block.Columns) error {
+		take(in)
 		if rows += len(in.Times); rows < pauseRows {
 			return nil
 		}
 		rows = 0
 		return pause()
 	})
-	if err != nil {
-		return merged, err
-	}
-	info, err := w.close()
-	merged.Points, merged.Amends, merged.Bytes = w.points, w.amends, info.Size
-	return merged, err
 }
 
 // reposted yields a file's rows in the form that a rowWriter takes, with their posted times counted from an earlier origin.
@@ -159,6 +172,10 @@ type reposted struct {
 	file   *File
 	origin int64
 	out    block.Columns
+}
+
+func (f *File) reposted(origin int64) *reposted {
+	return &reposted{Cursor: block.AsColumns(f.whole).Scan(everything), file: f, origin: origin}
 }
 
 var zeros [column.MaxRows]int64
