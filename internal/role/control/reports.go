@@ -24,8 +24,8 @@ type heard struct {
 
 func (s *Service) serveReport(req *rpc.Request) ([]byte, error) {
 	l, err := s.leading()
-	if moved := s.movedCaller(req); err != nil || moved.Name != "" {
-		s.callers.note(req.From, moved, s.rt.Elapsed())
+	if caller := s.caller(req); err != nil || len(movedNodes(s.agent.View(), []founder{{Identity: caller}})) > 0 {
+		s.callers.note(req.From, caller, s.rt.Elapsed())
 	}
 	if err != nil {
 		// A member that knows no leader may be cut off together with its callers, and is no better placed than they are once that heals.

@@ -12,8 +12,19 @@ import (
 // watchControl looks for the other members at all their addresses, whenever control stays without a leader that can commit.
 // They or the witnesses may have moved, or most of them may have set their replicas aside.
 func (s *Service) watchControl() {
+	var moved []cluster.Node
+	relocate := func(view *cluster.View, found []founder) {
+		moved = append(movedNodes(view, found), slices.DeleteFunc(slices.Clone(moved), func(old cluster.Node) bool {
+			return slices.ContainsFunc(found, func(f founder) bool { return f.Name == old.Name })
+		})...)
+		s.host.Relocate(moved)
+	}
 	for patience := sched.After(s.rt, electionPatience); ; sched.Sleep(s.rt, chorePause) {
 		view := s.agent.View()
+		// A follower needs those addresses too, or it could not take over the lead.
+		for _, id := range s.callers.identities(s.rt.Elapsed()) {
+			relocate(view, []founder{{Identity: id}})
+		}
 		if r := s.host.Replica(cluster.ControlGroup); !view.Formed() || r != nil && goesOn(r.Report()) {
 			patience = sched.After(s.rt, electionPatience)
 		}
@@ -21,11 +32,7 @@ func (s *Service) watchControl() {
 			continue
 		}
 		founders, _ := s.founders()
-		found := slices.Clone(founders)
-		for _, id := range s.callers.identities(s.rt.Elapsed()) {
-			found = append(found, founder{Identity: id})
-		}
-		s.host.Relocate(movedNodes(view, found))
+		relocate(view, founders)
 		if len(founders) > 0 && founders[0].Name == s.host.Name && stranded(view.Groups[cluster.ControlGroup], founders) {
 			s.rebuildControl()
 			patience = sched.After(s.rt, electionPatience)
@@ -35,18 +42,18 @@ func (s *Service) watchControl() {
 
 func goesOn(r cluster.ReplicaReport) bool { return r.CaughtUp && len(r.Awaits) == 0 }
 
-// movedCaller returns who sends a report, if that is a node at a new address and control is not at work. Only a working control
-// could record that address, and it may first need the node as a witness.
-func (s *Service) movedCaller(req *rpc.Request) (moved cluster.Identity) {
+// caller returns who sends a report, if control is not at work. Only a working control
+// could record a new address, and it may first need the node as a witness.
+func (s *Service) caller(req *rpc.Request) (nobody cluster.Identity) {
 	view := s.agent.View()
 	if !view.Formed() || !s.agent.Overdue() || member.CheckReport(req, view) != nil {
-		return moved
+		return nobody
 	}
 	r, err := cluster.DecodeReport(req.Body)
-	if err == nil && view.Node(r.Name) != nil && view.Node(r.Name).Addr != r.Addr {
+	if err == nil && view.Node(r.Name) != nil {
 		return r.Identity
 	}
-	return moved
+	return nobody
 }
 
 // movedNodes returns the records of the founders that have their disks at other addresses, with those addresses.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
 func TestTheLossOfAnyOneZoneStopsNoGroup(test *testing.T) {
@@ -114,7 +115,7 @@ func TestAPowerCutThatLeavesAZoneDarkNeedsNoOperatorIfEachZoneCanHaveAWitness(te
 }
 
 func TestAWitnessAtANewAddressIsFoundAfterAPowerCut(test *testing.T) {
-	play(test, controlOnStores(3, 1), func(t *trial) {
+	eachSeed(test, breadth.Of[uint64](2, 40), controlOnStores(3, 1), func(t *trial) {
 		t.awaitRecords()
 		old := t.with(cluster.Router)[0]
 		t.lose(old)
