@@ -6,12 +6,12 @@
 
 **Cause.** One clean listing was proof, though a listing cannot show what is on its way.
 
-**Fix.** Each store [first waits](../../docs/formats/edits.md#proof-of-a-purge) for the chores that began before the delete, and for a grace period after any attempt that went unanswered. Former leaders list the folder too.
+**Fix.** Each store [first waits](../../docs/formats/edits.md#proof-of-a-purge) for the chores that began before the delete, and for a grace period after any attempt that went unanswered or that a dead leader left. Former leaders list the folder too.
 A leader keeps looking for the objects of such attempts, and sweeps if one arrives.
 
 **What remains.** S3 has no call that cancels a request. If a service carries one out after the grace period, `done` is untrue until the leader sees it: it checks one such name every 10 s.
-If the store that sent it has restarted or no longer leads, that lasts until the next whole sweep, within about 2 hours. A restarted store does not wait for the grace period either.
+If the present leader does not know of the attempt, that lasts until the next whole sweep, within about 2 hours. A leader that has just restarted deletes no other process's object for a day, as a first test of a dead leader's upload showed. A service that checks signatures refuses so old a request, with the default settings.
 
-**Tests.** `TestADeleteWaitsForAnUploadThatBeganBeforeIt`, `TestAnUploadThatGotNoAnswerLeavesNoErasedValue` and `TestAPutThatSucceedsRemembersItsUnansweredAttempts`.
+**Tests.** `TestADeleteWaitsForAnUploadThatBeganBeforeIt`, `TestAnUploadThatGotNoAnswerLeavesNoErasedValue`, `TestADeleteWaitsForTheUploadOfALeaderThatDied`, `TestAnUploadThatALeaderLeftIsExpectedForAGracePeriod` and `TestAPutThatSucceedsRemembersItsUnansweredAttempts`.
 
 **Cost.** `done` can come a chore or a grace period later, and takes up to three listings of a folder where it took one.

@@ -64,10 +64,27 @@ func TestAnUploadThatGotNoAnswerLeavesNoErasedValue(t *testing.T) {
 			arrive = put
 			return true
 		})
-		p.awaitPurged(func() { p.Sleep(time.Second) })
-		p.must(arrive())
-		p.require(len(p.search()) > 0, "the late upload has no erased value")
-		p.Sleep(10 * time.Second)
-		p.awaitPurged(nil)
+		p.requireSweptAfter(arrive)
 	}, sweptSoon)
+}
+
+func TestADeleteWaitsForTheUploadOfALeaderThatDied(t *testing.T) {
+	inPoster(t, 30*time.Second, posterURL, func(p *poster) {
+		p.eraseDuringUpload(func(func() error) bool {
+			p.Sleep(time.Hour)
+			return false
+		}).machine.CutPower()
+		p.Sleep(50 * time.Second) // nearly a grace period
+		p.requirePurging("may yet arrive")
+		p.awaitPurged(func() { p.Sleep(time.Second) })
+	}, sweptSoon)
+}
+
+// requireSweptAfter lets an upload arrive once the last delete is done, and requires it to go again at once.
+func (p *poster) requireSweptAfter(arrive func() error) {
+	p.awaitPurged(func() { p.Sleep(time.Second) })
+	p.must(arrive())
+	p.require(len(p.search()) > 0, "the late upload has no erased value")
+	p.Sleep(10 * time.Second)
+	p.awaitPurged(nil)
 }

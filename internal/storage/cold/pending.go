@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
@@ -20,6 +21,8 @@ type activity struct {
 	began map[*Keeper]time.Duration
 	// intents has the last intent of any, by folder.
 	intents map[string]uint64
+	// fallen has one name for each upload that a change of leader has cut short.
+	fallen bucket.Doubts
 }
 
 func (a *activity) locked(do func()) {
@@ -61,20 +64,35 @@ func (t *Tier) LastIntent(folder string) (revision uint64) {
 	return revision
 }
 
+// NoteEdit takes a group's catalogs before and after an edit. If a new leader made that, the old one's uploads count as unanswered, since
+// it may have died and cannot tell.
+func (t *Tier) NoteEdit(folder string, before, after *catalog.Catalog) {
+	for _, in := range before.Intents {
+		if old := before.Stamp().Writer; old != after.Stamp().Writer && before.Uploads(in.Revision) {
+			owner := objstore.SegmentName(folder, catalog.Stamp{Revision: in.Revision, Writer: old}, 0)
+			t.activity.fallen.Note(owner+".sum.000000", time.Time{}.Add(t.Runtime.Elapsed()))
+		}
+	}
+}
+
+// intentOf returns how the names begin that share an object's intent.
+func intentOf(name string) string { return name[:strings.LastIndex(name, "-")+1] }
+
 // unanswered returns those uploads of points to a folder.
 func (t *Tier) unanswered(folder string) []bucket.Upload {
-	return slices.DeleteFunc(bucket.Unanswered(t.Bucket.Bucket), func(u bucket.Upload) bool {
+	all := append(bucket.Unanswered(t.Bucket.Bucket), t.activity.fallen.At(time.Time{}.Add(t.Runtime.Elapsed()))...)
+	return slices.DeleteFunc(all, func(u bucket.Upload) bool {
 		o, ok := objstore.ParseName(u.Name)
 		return !ok || !strings.HasPrefix(u.Name, folder+"/") || !hasPoints(o)
 	})
 }
 
-// Expected names an object of a folder whose upload went unanswered before an elapsed time, and within the grace period, or returns "".
+// Expected returns the start of the name of an upload to a folder that went unanswered before an elapsed time, and within the grace period, or "".
 // With the default settings, that is as long as S3 honours a request's signature.
 func (t *Tier) Expected(folder string, before time.Duration, s *cluster.Settings) string {
 	for _, u := range t.unanswered(folder) {
 		if u.Age < agesOf(s).grace && t.Runtime.Elapsed()-u.Age <= before {
-			return u.Name
+			return intentOf(u.Name)
 		}
 	}
 	return ""
@@ -89,7 +107,7 @@ type stragglers struct {
 	swept map[string]bool
 }
 
-// look checks on one object that the last sweep has left none of, in turn. If it is there, the whole folder is swept again at once.
+// look checks on one upload that was dead at the last sweep, in turn. If it has an object, the whole folder is swept again at once.
 func (g *stragglers) look() (bool, error) {
 	k, s := g.keeper, &g.keeper.sweeper
 	now := k.tier.Runtime.Elapsed()
@@ -105,9 +123,8 @@ func (g *stragglers) look() (bool, error) {
 		return false, nil
 	}
 	name := dead[g.next%len(dead)].Name
-	found, err := objstore.Has(k.tier.Bucket, name)
-	if found {
+	return false, k.tier.Bucket.List(intentOf(name), func(string, int64) error {
 		g.swept[name], s.last, s.next, s.nextAt = true, nil, s.ripe, now-k.ages.grace
-	}
-	return false, err
+		return nil
+	})
 }

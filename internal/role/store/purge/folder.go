@@ -73,7 +73,7 @@ func (f *folderProof) step(p *Prover, s subject) string {
 		}
 	}
 	if name := p.tier.Expected(folder, f.rested, &view.Settings); name != "" {
-		return fmt.Sprintf("the object %s, whose upload got no answer and may yet arrive", name)
+		return fmt.Sprintf("an object named %s*, whose upload got no answer and may yet arrive", name)
 	}
 	switch revision := f.revision; {
 	case s.current == nil && revision == 0:

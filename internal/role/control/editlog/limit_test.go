@@ -1,0 +1,29 @@
+package editlog
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+// This is expected to fail. The record of a delete that is done stays in the view, and so counts against the limit.
+func TestDeletesThatAreDoneLeaveRoomForMore(t *testing.T) {
+	const meters, idBytes = 1000, 33
+	r := newRig(t)
+	for n := range 2 * MaxDeleteBytes / (meters * idBytes) {
+		req := deletion(fmt.Sprint(n), 0, hour)
+		for i := range meters {
+			req.Meters = append(req.Meters, fmt.Sprintf("%0*d", idBytes, n*meters+i))
+		}
+		number, err := r.begin(req)
+		if rpc.CodeOf(err) == rpc.Conflict {
+			t.Skipf("a known issue: %v", err)
+		} else if err != nil {
+			t.Fatal(err)
+		}
+		r.view.Edits.Find(number).State = cluster.EditDone
+	}
+	t.Error("the known issue is gone, so let this test require that")
+}
