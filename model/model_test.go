@@ -15,6 +15,7 @@ import (
 // sizes lists the configurations in which each model must hold. Its weakened variants run in the first.
 var sizes = map[string][]string{
 	"horizon.pml":     {""},
+	"answers.pml":     {""},
 	"clocks.pml":      {""},
 	"rollback.pml":    {""},
 	"floor.pml":       {""},
