@@ -264,6 +264,9 @@ func describeRestored(out io.Writer, plan *backup.Plan) {
 	if plan.LateUntil != 0 {
 		fmt.Fprintf(out, "That leaves out late points and edits that were acknowledged from %s on. They may bear any hot time, so all of that is in the known loss.\n", instant(plan.LateUntil))
 	}
+	for _, number := range plan.LaterDeletes {
+		fmt.Fprintf(out, "That leaves out what delete %d erased while the backup ran. An earlier backup has it.\n", number)
+	}
 	if len(plan.Unknown) > 0 {
 		fmt.Fprintf(out, "That leaves out %s, of which the bucket had no data. Any points there had not been sealed yet.\n", cluster.Named("group", plan.Unknown))
 	}

@@ -9,7 +9,7 @@ import (
 
 // Each group's manifest is from a moment of its own, and a restore takes the newest record of edits. So an import or a replace that is
 // done on that record may have reached some group after its manifest's moment. It is put back to running, and the restored cluster
-// then fails it. A delete needs no such care, since every group applies it from the record.
+// then fails it. Every group applies a delete from the record, so that is whole or not there.
 
 // unfinish returns a record in which the imports and replaces that are not known to be whole are still running.
 func unfinish(edits cluster.Edits, whole func(*cluster.Edit) bool) cluster.Edits {
@@ -53,4 +53,18 @@ func (p *Plan) judgeEdits() error {
 		return snapshots || cmp.Or(e.Ended, e.Time) <= until
 	})
 	return nil
+}
+
+// judgeDeletes leaves out the deletes that came after the snapshot of every group that they concern. Any other delete stands in all
+// groups, since some of its points may be gone.
+func (p *Plan) judgeDeletes() {
+	edits := &p.Portrait.Edits
+	edits.Records = slices.DeleteFunc(edits.Records, func(e cluster.Edit) bool {
+		return e.Kind == cluster.EditDelete && e.Number > p.erasedByAll && !p.erasing[e.Number]
+	})
+	for e := range edits.Deletes(0) {
+		if p.erasing[e.Number] && (e.Number > p.erasedByAll || e.Time > p.Until) {
+			p.LaterDeletes = append(p.LaterDeletes, e.Number)
+		}
+	}
 }

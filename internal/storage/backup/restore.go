@@ -40,6 +40,8 @@ type Plan struct {
 	Lacks []string
 	// Unreadable has the times of the cold segments that the bucket cannot give.
 	Unreadable map[timeline.GroupID][]point.Span
+	// LaterDeletes are the numbers of those that were made while the backup ran, and that it has taken in.
+	LaterDeletes []uint64
 	// Unfinished is when a later backup began that is not whole, or 0.
 	Unfinished int64
 	// RivalSites are those of the copies of the cluster whose histories are passed over.
@@ -55,8 +57,10 @@ type Plan struct {
 	record      string                      // the backup's, if it has one
 	wallClock   int64                       // the latest clock of any store that wrote one of the manifests
 	recent      int64                       // an older view may be of another history, whatever its revision
-	gathered    cluster.Portrait            // the known losses, the revocations and the times of all the manifests
+	gathered    cluster.Portrait            // the known losses, revocations, retentions and times of all the manifests
 	editEnded   []func(*cluster.Edit) bool  // by the record of each manifest
+	erasedByAll uint64                      // the last delete that every manifest has taken
+	erasing     map[uint64]bool             // the deletes that hide points of some manifest
 	holders     []timeline.GroupID          // the groups with data in the bucket
 	lent        map[cluster.Lender][]string // the objects that the restore reads
 	unreachable map[string]error            // those of Borrows that do not answer
@@ -99,6 +103,7 @@ func (t *Archive) newPlan(url string, held *holdings) *Plan {
 	p := &Plan{Until: math.MaxInt64, OnTimeUntil: math.MaxInt64, Oldest: math.MaxInt64, OldestHot: math.MaxInt64, archive: t, url: url, held: held}
 	p.lent, p.CutOffs, p.Room = map[cluster.Lender][]string{}, map[timeline.GroupID]int64{}, map[timeline.GroupID]int64{}
 	p.Origins, p.Unreadable, p.unreachable = map[timeline.GroupID]*cluster.Origin{}, map[timeline.GroupID][]point.Span{}, map[string]error{}
+	p.erasedByAll, p.erasing = math.MaxUint64, map[uint64]bool{}
 	return p
 }
 
@@ -188,11 +193,16 @@ func (p *Plan) add(group timeline.GroupID, name string, m *catalog.Manifest) {
 		all.Horizon, all.Revoked = max(all.Horizon, m.Cluster.Horizon), all.Revoked.With(m.Cluster.Revoked)
 		// A group's log may have taken an edit that its leader's view lacked, and that number must not be given out again.
 		all.Edits.Last = max(all.Edits.Last, m.Cluster.Edits.Last, m.LastEdit, m.Erased, m.Replaced)
+		keepLonger(&all.Settings, &m.Cluster.Settings)
 		// Another group's manifest may be from after the points came back.
 		all.AddLosses(group, m.Cluster.Losses[group]...)
 		if p.FromBackup || objstore.HoldsData(&m.Catalog) { // A group with no data may have stopped writing manifests.
 			p.editEnded = append(p.editEnded, endedIn(&m.Cluster.Edits))
 		}
+	}
+	p.erasedByAll = min(p.erasedByAll, m.Erased)
+	for _, e := range m.Erasures {
+		p.erasing[e.Edit] = true
 	}
 	origin := &cluster.Origin{URL: p.url, Manifest: name, Sealed: max(m.Mirrored, m.Below), Early: m.MirroredOnTime()}
 	p.lend(origin, p.url, name)
@@ -329,7 +339,11 @@ func (p *Plan) finish() error {
 	if p.FromBackup || len(p.holders) == 0 {
 		p.OnTimeUntil = p.Until
 	}
-	return cmp.Or(err, p.judgeEdits())
+	if err = cmp.Or(err, p.judgeEdits()); p.FromBackup {
+		p.judgeDeletes()
+		keepLonger(&source.Settings, &all.Settings)
+	}
+	return err
 }
 
 // findUnknown finds the groups that Until does not cover, and the time from which each group may lack points.
