@@ -5,6 +5,7 @@ import (
 	"reflect"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/role/control/editlog"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
@@ -39,6 +40,7 @@ func (l *leader) configure(ticket cluster.Ticket, req cluster.ConfigureRequest) 
 		if settings.ColdURL != d.view.Settings.ColdURL {
 			d.FormerColdURL = d.view.Settings.ColdURL
 			d.recordMark(settings.ColdURL, req.BucketNonce)
+			d.changeEdits(editlog.Reopen(d.view))
 		}
 		return nil
 	})

@@ -302,3 +302,21 @@ func TestADeleteWaitsForAFileThatIsLeftBehind(t *testing.T) {
 		}, sweptSoon)
 	}
 }
+
+func TestADeleteIsProvedAgainInABucketThatWasCopiedBeforeItsPurge(t *testing.T) {
+	inPoster(t, 30*time.Second, posterURL, func(p *poster) {
+		p.writeSecrets(5)
+		p.Sleep(time.Minute)
+		copied := contentsOf(p.cold.Objects)
+		p.erase(secretMeter, 0, math.MaxInt64)
+		p.awaitPurged(func() { p.Sleep(time.Second) })
+		copied.putInto(p.cold.Objects)
+		p.run("moving the bucket", func(h *host) error {
+			from := h.node.Agent.View().Settings
+			to := from
+			to.ColdURL = "http://moved/wattshed"
+			return h.node.Agent.As("").Configure(from, to)
+		})
+		p.awaitPurged(func() { p.Sleep(time.Second) })
+	}, sweptSoon)
+}

@@ -79,8 +79,7 @@ type Catalog struct {
 	// Written is the cluster time of the last manifest.
 	Written int64   `json:"written,omitempty"`
 	Receipt Receipt `json:"receipt,omitzero"`
-	// Inherited is the revision at which the cluster last changed its site. If it was copied and not moved, the original may still need the
-	// segments up to that revision.
+	// Inherited is the revision at which the cluster last changed its site.
 	Inherited uint64 `json:"inherited,omitempty"`
 	// InheritedUntil is where the sealed points ended at that revision.
 	InheritedUntil int64 `json:"inherited_until,omitempty"`

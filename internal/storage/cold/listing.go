@@ -22,6 +22,8 @@ type listing struct {
 	// newest is the last object that was uploaded for any live segment. An older copy of the bucket that lacks part of a dead object's
 	// replacement lacks this object too.
 	newest objstore.Object
+	// alone is set if all the manifests are the group's own.
+	alone bool
 	// data counts the objects of segments and copies.
 	data int
 
@@ -60,6 +62,7 @@ func (s *sweeper) list(by *catalog.Catalog, last *listing) (*listing, error) {
 	}
 	var owner string
 	var dead bool
+	var strays []objstore.Object
 	err := k.tier.ListFrom(k.folder, l.from, func(o objstore.Object) {
 		if l.Add(o); o.Owner != owner {
 			if owner, dead = o.Owner, isDead(o, by); !o.Manifest {
@@ -68,6 +71,8 @@ func (s *sweeper) list(by *catalog.Catalog, last *listing) (*listing, error) {
 		}
 		if dead {
 			l.dead = append(l.dead, o)
+		} else if !o.Manifest && by.Forgot(o.Stamp) {
+			strays = append(strays, o)
 		}
 		if !o.Manifest {
 			l.data++
@@ -79,7 +84,15 @@ func (s *sweeper) list(by *catalog.Catalog, last *listing) (*listing, error) {
 	if err == nil && l.from > 0 && l.newest.Name == "" {
 		return s.list(by, nil)
 	}
+	l.alone = !slices.ContainsFunc(l.Manifests, func(m objstore.Object) bool { return !k.catalog.Committed(m.Stamp) })
+	l.dead = append(slices.DeleteFunc(strays, func(o objstore.Object) bool { return !l.isStray(o, by) }), l.dead...)
 	return l, err
+}
+
+// isStray reports whether an object is one that was swept before its writer was forgotten, and that a copy of the bucket has brought
+// back. Another history's objects come with its manifests.
+func (l *listing) isStray(o objstore.Object, c *catalog.Catalog) bool {
+	return l.alone && c.Forgot(o.Stamp) && !c.InBucket(o.Owner)
 }
 
 // lacks reports whether the listing shows that the bucket lacks some of a segment.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
@@ -58,20 +59,28 @@ func (k *Keeper) noteRivals(manifests []objstore.Object) error {
 		return now-s.writtenAt < objstore.QuietBeats*k.ages.beat || !s.local && now-s.writtenAt < k.ages.wait
 	})
 	k.health.update(func(h *Health) { h.Rival = rival })
-	return k.noteHome()
+	return k.noteHome(manifests)
 }
 
 // noteHome looks whether the bucket belongs to the Keeper's site, once that is all that it needs to be settled.
-func (k *Keeper) noteHome() error {
+func (k *Keeper) noteHome(manifests []objstore.Object) error {
 	if k.rivals.home = false; !k.waited() {
 		return nil
 	}
 	home, err := objstore.Home(k.tier.Bucket, k.clusterID)
 	if site := k.group.Receipt().Site; err == nil {
-		k.rivals.home = site == home
-		k.health.update(func(h *Health) { h.away, h.site = site != home, site })
+		k.rivals.home = site == home || home == 0 && allOfSite(manifests, k.editor.Catalog(), site)
+		k.health.update(func(h *Health) { h.away, h.site = !k.rivals.home, site })
 	}
 	return err
+}
+
+// allOfSite reports whether a catalog's own history wrote all of a folder's manifests at a site. No other site then has anything to lose
+// there, as when the cluster moved under a release that deleted the former site's objects unasked.
+func allOfSite(manifests []objstore.Object, c *catalog.Catalog, site uint64) bool {
+	return c.Receipt.Site == site && !slices.ContainsFunc(manifests, func(o objstore.Object) bool {
+		return o.Writer == 0 || o.Revision < c.Inherited || !c.Committed(o.Stamp)
+	})
 }
 
 // sight decides when a manifest that the Keeper has not seen before was written. It trusts the manifest's own date only in the first

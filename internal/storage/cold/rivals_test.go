@@ -416,3 +416,39 @@ func TestASweepLeavesDeeperFoldersAlone(t *testing.T) {
 		t.Errorf("of %v, there are %v", deeper, r.Names())
 	}
 }
+
+func TestAClusterWhoseFormerSiteHasLeftNoManifestNeedsNoWord(t *testing.T) {
+	t.Parallel()
+	r := coldtest.NewMerging(t)
+	_, k := newLeader(r)
+	r.MustRun(k, 30*time.Second, time.Second)
+	former, _ := k.tier.ListManifests(k.folder) // Neither it nor a deletion can fail.
+	for _, o := range former {
+		_ = r.Objects.Delete(o.Name)
+	}
+	r.Site, r.QuietFrom = 1, r.Clock
+	_, k = newLeader(r)
+	if r.MustRun(k, 300*time.Second, time.Second); len(r.Names()) > 0 {
+		t.Errorf("%v outlived the retention", r.Names())
+	}
+}
+
+func TestASweptSegmentThatComesBackGoesAgainThoughItsWriterIsForgotten(t *testing.T) {
+	t.Parallel()
+	r := coldtest.NewMerging(t)
+	_, k := newLeader(r)
+	r.MustRun(k, 20*time.Second, time.Second)
+	old := r.Applied.Stamp()
+	for !r.Applied.Forgot(old) {
+		for range catalog.KeptEras {
+			_, k = newLeader(r)
+			r.MustRun(k, time.Second, time.Second)
+		}
+		r.MustRun(k, 2*k.ages.wait, time.Second)
+	}
+	name := objstore.SegmentName(k.folder, old, r.Clock) + ".sum.000000"
+	r.PutObject(name, []byte("erased values"))
+	if r.MustRun(k, 2*k.ages.sweep, time.Second); slices.Contains(r.Names(), name) {
+		t.Errorf("%s is still there", name)
+	}
+}

@@ -93,7 +93,7 @@ func isDead(o objstore.Object, c *catalog.Catalog) bool {
 
 // deletes reports whether an object may go now.
 func (v *verdict) deletes(o objstore.Object) bool {
-	return isDead(o, v.by) && !v.spares(o) && !v.waits(o) && (!o.Manifest || o.Revision != v.lastManifest)
+	return (isDead(o, v.by) || v.held.isStray(o, v.by)) && !v.spares(o) && !v.waits(o) && (!o.Manifest || o.Revision != v.lastManifest)
 }
 
 // spares reports whether the bucket still needs a dead object, as a last copy or for a restore.

@@ -79,3 +79,14 @@ func (r *Round) Conclude(answers []*cluster.PurgeReport) (changes cluster.Edits,
 	}
 	return changes, found
 }
+
+// Reopen returns the changes that have each delete proved again, as when the cold store moves to a copy that may be older than the purge.
+func Reopen(view *cluster.View) (changes cluster.Edits) {
+	for edit := range view.Edits.Deletes(0) {
+		if edit.State == cluster.EditDone {
+			changes.Records = append(changes.Records, *edit)
+			changes.Records[len(changes.Records)-1].State = cluster.EditPurging
+		}
+	}
+	return changes
+}

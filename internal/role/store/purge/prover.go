@@ -45,6 +45,7 @@ type Prover struct {
 	disk     *diskProof                  // the one under way, or nil
 	offDisk  []uint64                    // the deletes for which one has ended
 	replicas []*consensus.Replica        // for which those two hold
+	coldURL  string                      // for which the folders' proofs hold
 	folders  map[*consensus.Replica]*folderProofs
 	held     map[uint64]string // in each of the last so many rounds
 	rounds   int
@@ -99,9 +100,10 @@ func (p *Prover) hasten(held map[uint64]string) {
 	}
 }
 
-// follow starts all proofs again if the store's replicas have changed, since a new one may have copied old files.
+// follow starts all proofs again if the store's replicas or its bucket have changed, since a new one may have copied old files.
 func (p *Prover) follow(replicas []*consensus.Replica) {
-	if !slices.Equal(replicas, p.replicas) {
+	if url := p.agent.View().Settings.ColdURL; !slices.Equal(replicas, p.replicas) || url != p.coldURL {
+		p.coldURL = url
 		p.replicas, p.disk, p.offDisk, p.folders = replicas, nil, nil, map[*consensus.Replica]*folderProofs{}
 		for _, r := range replicas {
 			p.folders[r] = new(folderProofs)
