@@ -1,4 +1,4 @@
-// Package manual checks that the manual's links lead somewhere, and that it lists every known issue.
+// Package manual checks that the manual's links lead somewhere, and that the README lists every known issue.
 package manual
 
 import (
@@ -65,14 +65,11 @@ func TestEveryLinkLeadsToAFileAndAHeading(t *testing.T) {
 	}
 }
 
-func TestEveryKnownIssueIsInTheManual(t *testing.T) {
-	var manual strings.Builder
-	for _, page := range pages(t) {
-		manual.WriteString(read(t, page))
-	}
-	for _, script := range glob(t, "test/known/*-*.py") {
-		if !strings.Contains(manual.String(), "test/known/"+filepath.Base(script)) {
-			t.Errorf("no page links to %s", script)
+func TestEveryKnownIssueIsInTheReadme(t *testing.T) {
+	readme := read(t, filepath.Join(root, "README.md"))
+	for _, script := range glob(t, "test/known/*-*.py", "test/known/long/*.py") {
+		if !strings.Contains(readme, "("+strings.TrimPrefix(script, root+"/")+")") {
+			t.Errorf("the README does not link to %s", script)
 		}
 	}
 }

@@ -1,0 +1,25 @@
+#!/usr/bin/env python3
+"""An admin's request with no ticket arrives a second time, as from a proxy that retries. It undoes the change that was made in between.
+
+With TRIGGER=0 the request has a ticket.
+"""
+from rig import *
+
+
+def case() -> tuple[bool, str]:
+    c = Cluster()
+    url = c.r.url + "/v1/settings"
+    headers = {} if TRIGGER else {"Wattshed-Ticket": call(c.r.url + "/v1/ticket")[1]["ticket"]}
+    shorten = {"cold_retention": "720h", "allow_loss": True}
+    code, answer = call(url, shorten, method="PATCH", headers=headers)
+    assert code == 200, answer
+    assert c.cli("settings --cold-retention 1000d")[0] == 0
+    time.sleep(2)
+    wanted = call(url)[1]["cold_retention"]
+    call(url, shorten, method="PATCH", headers=headers)
+    time.sleep(2)
+    got = call(url)[1]["cold_retention"]
+    return got == wanted, f"the cold retention was last set to {wanted}, and is {got}"
+
+
+run(case)
