@@ -1,9 +1,12 @@
 # Bugs
 
-One entry for each bug of the second release, `0e7b62a`, by its number on the list that testers made of it. Those with no number were found later, some in the fixes. All finders were models.
-The [README](../../README.md#known-issues) lists those that are open.
+One entry for each bug that was fixed or tried: who found it, how it showed, its cause, the fix and the test. All finders were models.
+Those with numbers are from the list that testers made of the second release, `0e7b62a`. Those named in words were found later: in the fixes, or in the third and fourth releases, `d5497f8` and `c330190e`.
+`git diff --name-only --diff-filter=A c330190e -- journal/bugs` lists the entries since the fourth.
 
-## What the fixes cost in speed
+The [README](../../README.md#known-issues) lists the bugs that are open, many of which have had no attempt and so have no entry. An entry tells of its own time, so a script that it names may have left `test/known` since.
+
+## What the fixes of the second release's bugs cost in speed
 
 Several fixes touch the path of a point, so they were timed together: `0e7b62a` and `714bd72` in turn, three times each, on a quiet machine of 32 cores, with the two commands under
 [Against the first release](../../docs/benchmarks.md#against-the-first-release). Each entry has its own costs in availability.
