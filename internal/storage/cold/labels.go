@@ -52,6 +52,25 @@ func (t *Tier) Relabel(g Group, editor *catalog.Editor, scheduler *sched.Schedul
 	})
 	if err != nil {
 		_ = editor.Tidy(k.task) // Failing that, the intent falls with the next import or leader.
+		return 0, 0, err
 	}
-	return next.LabelVersion, meters, err
+	return next.LabelVersion, meters, k.publishLabels()
+}
+
+// publishLabels puts a manifest that names the new labels, since a rebuilt group gets them back in no other way.
+func (k *Keeper) publishLabels() (err error) {
+	const attempts = 5
+	for attempt := range attempts {
+		if attempt > 0 {
+			sched.Sleep(k.tier.Runtime, k.Pause())
+		}
+		k.catalog = k.editor.Catalog()
+		if _, err = k.lookAround(); err == nil {
+			err = k.putManifest(k.tier.Runtime.Elapsed())
+		}
+		if err == nil {
+			return nil
+		}
+	}
+	return err
 }

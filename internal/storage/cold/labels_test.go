@@ -4,13 +4,15 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/veltra-grid/wattshed/internal/storage/backup"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/labels"
 )
 
-func TestFirstLabelsThatAreCutShortLookLikeNoLoss(t *testing.T) {
+func oneLabel(t *testing.T) *labels.File {
 	header, headerErr := labels.ParseHeader([]string{"meter", "feeder"})
 	batch := labels.NewBatch(&header)
 	batch.Add([]string{"a", "F1"}, 0)
@@ -19,7 +21,22 @@ func TestFirstLabelsThatAreCutShortLookLikeNoLoss(t *testing.T) {
 	if err := errors.Join(headerErr, batchErr, err); err != nil {
 		t.Fatal(err)
 	}
-	r := newEditRig(t, false)
+	return file
+}
+
+func TestLabelsAreAcknowledgedOnlyOnceAManifestNamesThem(t *testing.T) {
+	r, named := newEditRig(t, false), false
+	r.keeper.tier.Bucket.Bucket = checkedPuts{r.leader, func(name string) {
+		named = named || strings.Contains(name, "manifest-") && catalog.LabelsOf(r.Applied).LabelVersion == 1
+	}}
+	_, _, err := r.keeper.tier.Relabel(r.keeper.group, r.keeper.editor, nil, labels.Import{Batches: []*labels.File{oneLabel(t)}}, false)
+	if err != nil || !named {
+		t.Fatalf("no manifest names the labels (%v)", err)
+	}
+}
+
+func TestFirstLabelsThatAreCutShortLookLikeNoLoss(t *testing.T) {
+	r, file := newEditRig(t, false), oneLabel(t)
 	r.keeper.tier.Bucket.Bucket = checkedPuts{r.leader, func(name string) {
 		reports, err := backup.NewArchive(r, r.Objects).Check(false)
 		if err != nil || slices.ContainsFunc(reports, func(g backup.GroupReport) bool { return len(g.Problems) > 0 }) {
