@@ -57,7 +57,7 @@ func (p *pageSource) FinalBelow(wanted int64) (int64, error) {
 }
 
 func (p *pageSource) Notices(sel point.Selector, posted point.Span) []catalog.Notice {
-	return p.catalog.NoticesOf(sel, posted)
+	return bound(p.catalog.NoticesOf(sel, posted), p.machine.store.agent.View(), p.machine.replica.Group)
 }
 
 func (p *pageSource) HasCold(sel point.Selector) bool { return len(cold.Touched(p.catalog, sel)) > 0 }

@@ -3,6 +3,8 @@ package catalog
 import (
 	"math"
 	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
 
 // A rebuilt group may lack blocks that its lost history had mirrored. Those copies are stranded. Once the group has sealed a copy's time,
@@ -13,6 +15,15 @@ import (
 func (c *Catalog) strand(lost *Catalog) {
 	c.Stranded = slices.Concat(lost.OwnCopies(), lost.Stranded)
 	sortCopies(c.Stranded)
+	if c.Format < cluster.FormatAudited {
+		return
+	}
+	// Late points that have gone cold come back in the segments, where the change feed does not look.
+	for _, a := range lost.Annexes {
+		if a.From < lost.Below && !slices.ContainsFunc(c.Annexes, func(own Annex) bool { return own.Covers(a) }) {
+			c.Notices = append(slices.Clip(c.Notices), Notice{From: a.From, To: min(a.To, lost.Below), Posted: a.PostedTo - 1})
+		}
+	}
 }
 
 // inheritCopies makes the stranded copies of live blocks the group's own, since a block may be damaged and have no other. It stops

@@ -53,6 +53,10 @@ func (m *Replica) Whole(snap *hot.Snapshot, sel point.Selector) error {
 	awaited := m.Searching(c) && sel.From < g.RebuiltAt || c.StrandedIn(sel.From, sel.To) || snap.Lacks(sel.From, sel.To)
 	// A known loss in the log has the time of all that the lost history stored. One that a single copy left does not.
 	declared := g.LossChangedAt >= g.RebuiltAt && slices.ContainsFunc(g.Losses, func(loss cluster.KnownLoss) bool { return loss.Shown.Index != 0 || len(loss.GivenUp) > 0 })
+	// Imports change cold time too, where no known loss of entries reaches.
+	if m.Searching(c) && !slices.ContainsFunc(g.Losses, func(loss cluster.KnownLoss) bool { return loss.From <= max(0, sel.From) }) {
+		declared = false
+	}
 	if awaited && !declared {
 		return errReclaiming
 	}
