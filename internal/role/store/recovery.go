@@ -87,6 +87,12 @@ func (m *machine) AwaitTails(from int64) { m.recovery.AwaitTails(from) }
 func (m *machine) Obtain(name string) bool {
 	c := m.Catalog()
 	copies := slices.Concat(c.Stranded, slices.DeleteFunc(slices.Clone(c.Copies), func(c catalog.Copy) bool { return !c.Reclaimed }))
+	// Only a new incarnation of control can lack a scheme that a lost history went by.
+	if i := slices.IndexFunc(c.Stranded, func(c catalog.Copy) bool { return c.Name == name }); i >= 0 && m.store.agent.View().Incarnation != 0 {
+		if !m.store.tier.Vet(coldGroup{m, m.recovery}, m.engine.Editor(), m.store.host.Scheduler, c.Stranded[i], m.recovery.Placed) {
+			return false
+		}
+	}
 	var bucket []transfer.Source
 	if i := slices.IndexFunc(copies, func(c catalog.Copy) bool { return c.Name == name }); i >= 0 {
 		bucket = append(bucket, m.store.tier.Source("").Download(copies[i]))
@@ -105,7 +111,7 @@ type coldGroup struct {
 func (g coldGroup) StoreLate(points *batch.Points, version point.Version) (outcomes []point.Outcome, err error) {
 	err = errLateBusy
 	if g.store.agent.View().HasRoom(g.group()) {
-		outcomes, err = g.storeLate(points, version)
+		outcomes, err = g.StoreOwn(points, version)
 	}
 	if errors.Is(err, errLateBusy) {
 		return slices.Repeat([]point.Outcome{point.Unavailable}, points.Len()), nil
