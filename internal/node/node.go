@@ -91,6 +91,7 @@ func Start(cfg Config) (*Node, error) {
 	if cfg.Identity.Has(cluster.Router) {
 		n.Probe = health.Start(agent)
 	}
+	agent.ServeBequests()
 	cfg.Runtime.Go(func() { agent.KeepReporting(n.report) })
 	return n, nil
 }

@@ -12,6 +12,8 @@ type Token struct {
 	Created     int64 `json:",omitempty"`
 	// Expires is when control removes it, or 0 for never.
 	Expires int64 `json:",omitempty"`
+	// Revision is that of the view which granted it, or 0 if that was below FormatAudited.
+	Revision uint64 `json:",omitempty"`
 }
 
 // TokenRequest adds a token or revokes the one of its name.

@@ -56,6 +56,8 @@ type Node struct {
 	// GivenUp is the disk that this store had when a group was rebuilt in its absence. It is 0 again once the groups have all
 	// that was on that disk, or an operator has accepted a loss.
 	GivenUp uint64 `json:",omitempty"`
+	// Unheard is set if control was recovered without this node, and has yet to learn what it knows of the time after that moment.
+	Unheard Moment `json:",omitzero"`
 }
 
 // ControlGroup is the group of the control members. It carries no partition.

@@ -38,6 +38,8 @@ type View struct {
 	// BucketNonce is the nonce of the bucket's mark. It is 0 if an earlier release set the
 	// bucket up.
 	BucketNonce uint64
+	// Bequests are this node's own, oldest first. It has none unless some node is Unheard.
+	Bequests []Bequest
 
 	extension *extension // this node's own, and nil unless control has fallen silent
 }
@@ -132,6 +134,8 @@ type Update struct {
 	// FormerColdURL and BucketNonce are empty in an update that leaves them as they are.
 	FormerColdURL string `json:",omitempty"`
 	BucketNonce   uint64 `json:",omitempty"`
+	// Bequests is set only in the first record of a node's view file.
+	Bequests []Bequest `json:",omitempty"`
 }
 
 // Since returns the update that brings a holder of have up to v.
@@ -197,6 +201,7 @@ func (v *View) withIncarnation(u *Update) (*View, error) {
 		return nil, ErrSuperseded
 	}
 	base := *v
+	base.Bequests = append(slices.Clip(v.Bequests), v.bequest())
 	if whole {
 		base.Nodes, base.Groups, base.Edits, base.Orders = nil, nil, Edits{}, Orders{}
 	}
@@ -242,6 +247,9 @@ func (v *View) withRevision(u *Update) (*View, error) {
 		default:
 			return nil, fmt.Errorf("group %d does not take the next free id", id)
 		}
+	}
+	if left := slices.Concat(v.Bequests, u.Bequests); len(left) > 0 && len(next.Unheard()) > 0 {
+		next.Bequests = left
 	}
 	return next.WithClock(v.Clock), nil
 }

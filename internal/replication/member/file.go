@@ -115,6 +115,9 @@ func (w *viewWriter) save(fsys disk.FS, view *cluster.View) (err error) {
 
 func (w *viewWriter) append(view *cluster.View) error {
 	u := view.Since(w.saved)
+	if w.records == 0 {
+		u.Bequests = view.Bequests
+	}
 	schemes := u.Schemes
 	u.Schemes = nil
 	// The checksum starts with the text's length, and the text may be too long to hold in memory. So

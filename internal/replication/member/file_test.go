@@ -98,3 +98,24 @@ func (f notedFile) WriteAt(p []byte, offset int64) (int, error) {
 	*f.largest = max(*f.largest, len(p))
 	return f.File.WriteAt(p, offset)
 }
+
+func TestABequestOutlastsARestart(t *testing.T) {
+	old := cluster.EmptyView()
+	old.Cluster, old.Revision, old.Revoked = "x", 9, cluster.Revocations{"host": 1}
+	recovered := cluster.EmptyView()
+	recovered.Cluster, recovered.Revision, recovered.Incarnation = "x", 100, 1
+	recovered.Nodes = []cluster.Node{{Revision: 100, Unheard: cluster.Moment{Revision: 5}}}
+	joined, err := old.With(recovered.Since(old.Position()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var w viewWriter
+	defer w.close()
+	fsys := disk.OS(t.TempDir())
+	if err := w.save(fsys, joined); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := readView(fsys); err != nil || len(got.Bequests) != 1 || !reflect.DeepEqual(got.Bequests[0].Revoked, old.Revoked) {
+		t.Errorf("loaded %+v, %v", got, err)
+	}
+}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"reflect"
 	"slices"
 	"time"
@@ -35,7 +36,7 @@ func (e editor) begin(ticket cluster.Ticket, req cluster.EditRequest) (number ui
 			return errNotFormed
 		}
 		if !slices.ContainsFunc(d.view.Edits.Records, func(earlier cluster.Edit) bool { return earlier.RequestID == req.RequestID }) {
-			if err := admitEdit(d.view, ticket, req.Kind); err != nil {
+			if err := cmp.Or(admitEdit(d.view, ticket, req.Kind), checkHeard(d.view)); err != nil {
 				return err
 			}
 			if req.Kind == cluster.EditDelete && req.From < req.To {
@@ -139,7 +140,9 @@ func (e editor) failAbandoned(d *draft) error {
 }
 
 func expireEdits(d *draft) error {
-	d.changeEdits(editlog.Expire(d.view))
+	if len(d.view.Unheard()) == 0 {
+		d.changeEdits(editlog.Expire(d.view))
+	}
 	return nil
 }
 

@@ -86,6 +86,7 @@ func (l *leader) run() {
 	l.rt.Go(l.choreLoop)
 	l.rt.Go(l.seekLoop)
 	l.rt.Go(l.yieldLoop)
+	l.rt.Go(l.bequestLoop)
 	l.rt.Go(editor{l}.purgeLoop)
 	for l.leads() {
 		view := l.view()

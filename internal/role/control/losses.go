@@ -73,7 +73,7 @@ func (f *findings) empty() bool {
 // the copies that they have set aside, and what leaders say that their groups lack.
 func (l *leader) recordCopies(d *draft) error {
 	reports := l.fresh(downAfter)
-	l.leaderless = l.leaderless.next(d.view, reports, vacancy{l.rt.Elapsed(), l.pointsBelow(d.view)})
+	l.leaderless = l.leaderless.next(d.view, reports, vacancy{since: l.rt.Elapsed(), horizon: l.pointsBelow(d.view)})
 	if l.listened() < downAfter {
 		return nil
 	}
@@ -265,8 +265,8 @@ func (l *leader) reviewLosses(d *draft, accept bool) (lost []cluster.Missing, as
 		}
 	}
 	for _, n := range d.view.Nodes {
-		if accept && n.GivenUp != 0 {
-			n.GivenUp = 0
+		if accept && (n.GivenUp != 0 || n.Unheard != cluster.Moment{}) {
+			n.GivenUp, n.Unheard = 0, cluster.Moment{}
 			d.setNode(n)
 		}
 	}

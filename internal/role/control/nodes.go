@@ -72,7 +72,7 @@ func recordOf(report *cluster.Report, old *cluster.Node) cluster.Node {
 		return p.Kind == "log_stuck" || p.Kind == "store_cut_off" || p.Kind == cluster.DiskFailing
 	})
 	if old != nil {
-		n.MaintenanceUntil, n.GivenUp, n.UpAt = old.MaintenanceUntil, old.GivenUp, old.UpAt
+		n.MaintenanceUntil, n.GivenUp, n.UpAt, n.Unheard = old.MaintenanceUntil, old.GivenUp, old.UpAt, old.Unheard
 		n.Retiring, n.Retired = old.Retiring, old.Retired // on any disk, until an operator reinstates it
 	}
 	return n

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -127,7 +128,8 @@ func (s *Service) restartControl(decide func(missing []string) (bool, error)) (l
 		loss.Effect += "Every node was asked, so no scheme that is in use is missing."
 	} else {
 		loss.Effect += "Make sure that the missing nodes have stopped. If they are only cut off, they may still serve, and reads on each side then lack the other's points. " +
-			"A later scheme that only the missing nodes know is lost, with the points written under it. Such a node stops as `forked` if it returns, and keeps its disk."
+			"A later scheme that only the missing nodes know is lost, with the points written under it. Such a node stops as `forked` if it returns, and keeps its disk. " +
+			"Later deletes, revocations, fields, retentions and known losses are missing until those nodes return."
 	}
 	if folded := view.Timeline.Past().Version; folded > 0 {
 		loss.Effect += fmt.Sprintf(" Schemes up to %d are no longer listed; their points can still be read.", folded)
@@ -155,6 +157,9 @@ func (s *Service) nextIncarnation(view *cluster.View, founders []founder, missin
 		// The new leader must neither wait for these, nor take them for members.
 		if slices.Contains(missing, n.Name) && !slices.Contains(group.Add, n.Name) {
 			n.Down = true
+			if view.Format >= cluster.FormatAudited && (n.Has(cluster.Control) || n.Has(cluster.Store)) {
+				n.Unheard = cmp.Or(n.Unheard, view.Moment())
+			}
 			d.setNode(n)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
 func TestOnlyAGroupWhoseVotersCannotElectIsRebuilt(t *testing.T) {
@@ -117,6 +118,38 @@ func TestHalfwayThroughAnExchangeAnElectionNeedsMostOfBothSets(t *testing.T) {
 		report, err := cluster.DecodeReport(sent.Encode())
 		if err != nil || cannotElect(report.Replicas) != c.lost {
 			t.Errorf("%+v was misjudged (%v)", c, err)
+		}
+	}
+}
+
+func TestABequestBringsAKnownLossBack(t *testing.T) {
+	silent := cluster.Node{Identity: cluster.Identity{Name: "s1"}, Unheard: cluster.Moment{Revision: 5}}
+	view := &cluster.View{Settings: cluster.DefaultSettings(), Nodes: []cluster.Node{silent}, Groups: []cluster.Group{{}, {ID: 1, Closed: []uint64{7}}}}
+	for revision, want := range map[uint64][]cluster.KnownLoss{5: nil, 6: {{ID: 8}}} {
+		d := &draft{&cluster.Update{}, view}
+		err := d.hear(silent, []cluster.Bequest{{
+			Moment: cluster.Moment{Revision: revision}, Settings: view.Settings, Losses: map[timeline.GroupID][]cluster.KnownLoss{1: {{ID: 7}, {ID: 8}}},
+		}}, func(g *cluster.Group, loss cluster.KnownLoss) { g.Losses = append(g.Losses, loss) })
+		var got []cluster.KnownLoss
+		for _, g := range d.Groups {
+			got = append(got, g.Losses...)
+		}
+		if err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("a bequest of revision %d declares %v, want %v (%v)", revision, got, want, err)
+		}
+	}
+}
+
+func TestAGroupThatControlCannotHearMayStillTakePoints(t *testing.T) {
+	view := &cluster.View{Groups: []cluster.Group{{}, {ID: 1, Members: []cluster.Member{{Node: "s1"}, {Node: "s2"}}}}}
+	some, all := map[string]*cluster.Report{"s1": {}}, map[string]*cluster.Report{"s1": {}, "s2": {}}
+	var v vacancies
+	for i, step := range []struct {
+		reports map[string]*cluster.Report
+		bound   int64
+	}{{some, 10}, {some, 20}, {all, 30}, {all, 30}} {
+		if v = v.next(view, step.reports, vacancy{since: 1, horizon: int64(10 * (i + 1))}); v[1].horizon != step.bound {
+			t.Errorf("after look %d its points end at %d, want %d", i, v[1].horizon, step.bound)
 		}
 	}
 }

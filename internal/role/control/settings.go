@@ -35,6 +35,11 @@ func (l *leader) configure(ticket cluster.Ticket, req cluster.ConfigureRequest) 
 		if !reflect.DeepEqual(allowed, settings) {
 			return rpc.Errorf(rpc.Invalid, "only lead, max-future, max-age, hot-retention, cold-retention, cold-url, autopilot, fields, field kinds, ignore-tags, field-tags and measurements can change on a running cluster")
 		}
+		if len(settings.Fields) > len(req.From.Fields) || len(settings.FieldKinds) > len(req.From.FieldKinds) {
+			if err := checkHeard(d.view); err != nil {
+				return err
+			}
+		}
 		d.revise()
 		d.Settings = &settings
 		if settings.ColdURL != d.view.Settings.ColdURL {

@@ -2,16 +2,18 @@ package control
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
-// vacancy is when a group was first seen with no leader, and a time above all the points that it had taken by then.
+// vacancy is when a group was first seen with no leader, and a time above all the points that it can have taken.
 type vacancy struct {
 	since   time.Duration
 	horizon int64
+	unseen  bool // some member was silent at the last look
 }
 
 // vacancies has an entry for each data group that has no leader. Its methods read no clock and take no lock.
@@ -22,7 +24,14 @@ func (v vacancies) next(view *cluster.View, reports map[string]*cluster.Report, 
 	leaders, next := leadersOf(reports), vacancies{}
 	for _, g := range view.Groups[1:] {
 		if !leaders[g.ID].Leads {
-			next[g.ID] = cmp.Or(v[g.ID], now)
+			vacant := cmp.Or(v[g.ID], now)
+			// A member that control does not hear may lead, and take points on pledges until it is heard again.
+			silent := slices.ContainsFunc(g.Members, func(m cluster.Member) bool { return reports[m.Node] == nil })
+			if silent || vacant.unseen {
+				vacant.horizon = max(vacant.horizon, now.horizon)
+			}
+			vacant.unseen = silent
+			next[g.ID] = vacant
 		}
 	}
 	return next

@@ -86,6 +86,7 @@ const (
 	KindCede         // where does your oldest point lie? Note that the time before it is no longer yours
 	KindContinueEdit // this import or replace is still getting calls
 	KindTicket       // what is the cluster like, for an order that is about to be given?
+	KindBequests     // what did your view hold before you joined this incarnation?
 	kindsEnd
 )
 

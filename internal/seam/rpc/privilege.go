@@ -72,6 +72,7 @@ var rules = [1 << 8]rule{
 	// A view holds the tokens, the settings and the voters, so none is taken from a router.
 	KindView:       {callers: anyNode, answerers: replicas},
 	KindTimeline:   {callers: anyNode, answerers: replicas},
+	KindBequests:   {callers: Control, answerers: replicas},
 	KindSite:       {callers: anyNode, answerers: Control},
 	KindFreshView:  {callers: anyNode, answerers: Control},
 	KindPledge:     {callers: anyNode, answerers: Store},

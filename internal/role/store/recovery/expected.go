@@ -31,8 +31,14 @@ func (m *Replica) expect(from int64, patience time.Duration) {
 	a.from, a.until = from, max(a.until, now+patience)
 }
 
+// RetentionsInDoubt reports whether a recovery of control may have lost a longer retention.
+func (m *Replica) RetentionsInDoubt() bool { return len(m.agent.View().Unheard()) > 0 }
+
 // AwaitedFrom implements cold.Group.
 func (m *Replica) AwaitedFrom() int64 {
+	if m.RetentionsInDoubt() {
+		return 0
+	}
 	from, below := int64(math.MaxInt64), m.engine.Catalog().Below
 	for _, loss := range m.group().Losses {
 		// What a copy has of cold time cannot be added, however long the rest waits.
