@@ -3,13 +3,13 @@ package main
 import (
 	"errors"
 	"fmt"
+	"net/url"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/veltra-grid/wattshed/client"
-	"github.com/veltra-grid/wattshed/internal/role/query"
 )
 
 func newExportCommand() *cobra.Command {
@@ -69,9 +69,12 @@ func exportQuery(cmd *cobra.Command) (q client.Query, err error) {
 	text := func(name string) string { return cmd.Flag(name).Value.String() }
 	q.Prefix, q.Period = text("prefix"), client.Period(text("step"))
 	q.Fields, _ = cmd.Flags().GetStringSlice("field")
-	if query.Periods[text("step")] != 0 {
+	if q.From, q.To, err = rangeOf(cmd); err != nil {
+		return q, err
+	}
+	r := queryRequest{parameters: url.Values{"step": {text("step")}}, times: map[string]time.Time{"from": q.From, "to": q.To}}
+	if r.zone, err = time.LoadLocation(text("tz")); err == nil && r.stepsNeedZone() {
 		q.Zone = text("tz")
 	}
-	q.From, q.To, err = rangeOf(cmd)
 	return q, err
 }

@@ -86,7 +86,7 @@ var rowCodecs = sync.Pool{New: func() any { return new(rowCodec) }}
 func (a *Answer) Next() (*Rows, error) {
 	rows, err := a.rows()
 	if rows == nil && err == nil {
-		err = a.losses()
+		err = a.Losses()
 	}
 	if err != nil {
 		a.fail(err)
@@ -111,10 +111,10 @@ func (*LostError) Error() string {
 	return "points of this range are known to be missing; see `wattshed recover --dry-run`"
 }
 
-// losses returns a LostError if the range touched a known loss when the reading began, since a page may have come
+// Losses returns a LostError if the range touched a known loss when the reading began, since a page may have come
 // before the points were salvaged. If a loss was declared or accepted during the reading, it returns an error that asks
-// for a retry.
-func (a *Answer) losses() error {
+// for a retry. Next gives the same after the last row, so only a caller that stops before that must ask.
+func (a *Answer) Losses() error {
 	if a.began == nil {
 		return nil
 	}

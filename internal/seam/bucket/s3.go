@@ -137,14 +137,19 @@ func (s *S3) Create() error {
 
 // Put sends the object in one request, with an MD5 that the service checks before it keeps anything.
 func (s *S3) Put(name string, data io.Reader, size int64) error {
-	return s.put(name, data, size, minio.PutObjectOptions{})
+	return s.put(context.Background(), name, data, size, minio.PutObjectOptions{}, func(error) {})
 }
 
 // PutNew sends the condition If-None-Match.
 func (s *S3) PutNew(name string, data []byte) error {
+	return s.PutNewWhile(context.Background(), name, data, func(error) {})
+}
+
+// PutNewWhile is PutNew for as long as the context lasts. It tells delayed of each refusal that it outwaits.
+func (s *S3) PutNewWhile(wanted context.Context, name string, data []byte, delayed func(error)) error {
 	var options minio.PutObjectOptions
 	options.SetMatchETagExcept("*")
-	err := s.put(name, bytes.NewReader(data), int64(len(data)), options)
+	err := s.put(wanted, name, bytes.NewReader(data), int64(len(data)), options, delayed)
 	switch answer, _ := errors.AsType[minio.ErrorResponse](err); answer.StatusCode {
 	case http.StatusPreconditionFailed:
 		return s.describe("put", name, ErrExists)
@@ -154,9 +159,10 @@ func (s *S3) PutNew(name string, data []byte) error {
 	return err
 }
 
-func (s *S3) put(name string, data io.Reader, size int64, options minio.PutObjectOptions) error {
+func (s *S3) put(wanted context.Context, name string, data io.Reader, size int64, options minio.PutObjectOptions, delayed func(error)) error {
 	ctx := s.newTransfer(size)
 	defer ctx.end()
+	defer context.AfterFunc(wanted, ctx.end)()
 	source, start, err := rewindable(data, size)
 	if err != nil {
 		return s.describe("put", name, err)
@@ -171,6 +177,9 @@ func (s *S3) put(name string, data io.Reader, size int64, options minio.PutObjec
 		info, err := s.core.Client.PutObject(s.doubting(ctx, name), s.bucket, s.folder+name, io.NewSectionReader(source, start, size), size, options)
 		if info.VersionID != "" {
 			s.versioning.Store(true)
+		}
+		if throttled(err) {
+			delayed(s.describe("put", name, err))
 		}
 		return err
 	}))

@@ -18,7 +18,7 @@ import (
 const (
 	// A file is held in memory until it is put, and ends soon after fileBytes.
 	fileBytes = 32 << 20
-	// nextKey names the position of the part's next file, in a file's metadata.
+	// nextKey names the link to the part's next file, in a file's metadata.
 	nextKey = "Wattshed-Next"
 )
 
@@ -28,12 +28,20 @@ type position struct {
 	Time  int64  `json:"time,omitempty"`
 }
 
+// link is what a file says of its part: where the next file begins, and whether rows of its own time had expired.
+type link struct {
+	position
+	Expired bool `json:"expired,omitempty"`
+}
+
 // partState says how far a part is.
 type partState struct {
 	Files []File
 	Rows  int64 // in those, and in the one that is being written
 	// Expired is set if some of the part's time was past the retention.
 	Expired, Whole bool
+	// Trouble is why the lake has not taken the last file yet.
+	Trouble string
 }
 
 // chain writes the files of one part.
@@ -58,37 +66,51 @@ func (c *chain) write(ctx context.Context) error {
 			// Another store was quicker, and its file may end elsewhere.
 			file, next, err = c.adopt(name)
 		}
-		if lost, ok := errors.AsType[*query.LostError](err); ok {
-			return rpc.Errorf(rpc.Conflict, "%v", lost)
-		} else if err != nil {
-			return err
+		if err != nil {
+			return finalIfLost(err)
 		}
-		if at, rows = next, rows+file.Rows; file.Path != "" {
-			c.job.update(func(s *partState) { s.Files, s.Rows = append(s.Files, file), rows })
-		}
+		at, rows = next.position, rows+file.Rows
+		c.job.update(func(s *partState) {
+			if s.Rows, s.Expired, s.Trouble = rows, s.Expired || next.Expired, ""; file.Path != "" {
+				s.Files = append(s.Files, file)
+			}
+		})
 	}
 	c.job.update(func(s *partState) { s.Whole = true })
 	return nil
 }
 
+func finalIfLost(err error) error {
+	if lost, ok := errors.AsType[*query.LostError](err); ok {
+		return rpc.Errorf(rpc.Conflict, "%v", lost)
+	}
+	return err
+}
+
+// owner returns what seals the file of a name.
+func (c *chain) owner(name string) string {
+	if c.Export == "" {
+		return ""
+	}
+	return c.Export + name
+}
+
 // adopt describes a file that is in the bucket.
-func (c *chain) adopt(name string) (file File, next position, err error) {
+func (c *chain) adopt(name string) (file File, next link, err error) {
 	file.Path = name
 	if file.Bytes, err = c.folder.size(name); err != nil {
 		return file, next, err
 	}
 	var text string
-	if file.Rows, text, err = parquetfile.ReadFooter(object{c.folder, name}, file.Bytes, nextKey); err != nil {
-		return file, next, fmt.Errorf("%s: %w", name, err)
-	}
-	if json.Unmarshal([]byte(text), &next) != nil {
-		err = occupied(name)
+	file.Rows, text, err = parquetfile.ReadFooter(object{c.folder, name}, file.Bytes, c.owner(name), nextKey)
+	if errors.Is(err, parquetfile.ErrUnsound) || err == nil && json.Unmarshal([]byte(text), &next) != nil {
+		err = rpc.Errorf(rpc.Conflict, "%s is damaged, or another export wrote it; %s", name, afresh)
 	}
 	return file, next, err
 }
 
 // create writes the file that begins at a position. A part with no rows has none.
-func (c *chain) create(ctx context.Context, name string, at position) (File, position, error) {
+func (c *chain) create(ctx context.Context, name string, at position) (File, link, error) {
 	steps, _, err := c.Request.grouping(c.reader.View().Settings.ColdBucket)
 	d := draft{chain: c, steps: steps}
 	for _, sel := range query.Remainder(c.selector(), at.Meter, at.Time) {
@@ -97,22 +119,27 @@ func (c *chain) create(ctx context.Context, name string, at position) (File, pos
 		}
 	}
 	if err != nil || d.rows == 0 && at == (position{}) {
-		return File{}, position{}, err
+		return File{}, link{Expired: d.expired}, err
 	}
-	d.writer.SetMetadata(nextKey, string(encode(d.next)))
+	next := link{d.next, d.expired}
+	d.writer.SetMetadata(nextKey, string(encode(next)))
+	d.writer.Seal(c.owner(name))
 	if err := errors.Join(d.writer.Close(), ctx.Err()); err != nil {
-		return File{}, position{}, err
+		return File{}, link{}, err
 	}
-	return File{name, d.rows, int64(d.text.Len())}, d.next, c.folder.PutNew(name, d.text.Bytes())
+	return File{name, d.rows, int64(d.text.Len())}, next, c.folder.putWhile(ctx, name, d.text.Bytes(), func(err error) {
+		c.job.update(func(s *partState) { s.Trouble = err.Error() })
+	})
 }
 
 // draft is a file that is being written.
 type draft struct {
 	*chain
-	steps  query.Grouping
-	writer *parquetfile.Writer
-	text   bytes.Buffer
-	rows   int64
+	steps   query.Grouping
+	writer  *parquetfile.Writer
+	text    bytes.Buffer
+	rows    int64
+	expired bool
 	// meter and last are those of the last row, and next is set once the file is full.
 	meter []byte
 	last  int64
@@ -129,10 +156,10 @@ func (d *draft) fill(ctx context.Context, sel point.Selector) error {
 	if d.writer == nil {
 		d.writer = parquetfile.NewWriter(&d.text, parquetfile.Columns{Fields: answer.Fields})
 	}
+	d.expired = d.expired || answer.RetainedFrom != 0
 	for d.next == (position{}) {
 		rows, err := answer.Next()
 		if rows == nil {
-			d.job.update(func(s *partState) { s.Expired = s.Expired || answer.RetainedFrom != 0 })
 			return err
 		}
 		n := d.room(rows)
@@ -142,7 +169,7 @@ func (d *draft) fill(ctx context.Context, sel point.Selector) error {
 		d.meter, d.last, d.rows = append(d.meter[:0], rows.Meter...), rows.Times[max(0, n-1)], d.rows+int64(n)
 		d.job.update(func(s *partState) { s.Rows += int64(n) })
 	}
-	return nil
+	return answer.Losses()
 }
 
 // room returns how many of the rows go into the file. If that is not all, it sets where the next file begins, which is between two steps.

@@ -45,10 +45,9 @@ func (c *coordinator) run(ctx context.Context) error {
 		return err
 	})
 	if err == nil && end == nil {
-		end, err = c.writeParts(ctx, fixed, warnings)
-	}
-	if err == nil {
-		err = c.persist(ctx, func(int) error { return f.finish(end) })
+		end, err = c.complete(ctx, f, fixed, warnings)
+	} else if err == nil {
+		err = c.persist(ctx, func(int) error { return f.finish(ctx, end, c.noteTrouble) })
 	}
 	if err != nil {
 		return err
@@ -58,6 +57,27 @@ func (c *coordinator) run(ctx context.Context) error {
 		p.count(end.Files)
 	})
 	return nil
+}
+
+// complete writes what a plan still lacks, and then its end.
+func (c *coordinator) complete(ctx context.Context, f folder, p *plan, warnings []string) (*success, error) {
+	if err := p.checkLosses(c.Agent.View()); err != nil {
+		return nil, err
+	}
+	end, err := c.writeParts(ctx, p, warnings)
+	if err != nil {
+		return nil, err
+	}
+	return end, c.persist(ctx, func(int) error {
+		if err := p.checkLosses(c.Agent.View()); err != nil {
+			return err
+		}
+		return f.finish(ctx, end, c.noteTrouble)
+	})
+}
+
+func (c *coordinator) noteTrouble(err error) {
+	c.job.update(func(p *Progress) { p.Trouble = err.Error() })
 }
 
 func (p *Progress) count(files []File) {
@@ -73,7 +93,7 @@ func (c *coordinator) persist(ctx context.Context, attempt func(failures int) er
 		if err == nil || slices.Contains([]rpc.Code{rpc.Invalid, rpc.Conflict, rpc.Denied}, rpc.CodeOf(err)) {
 			return err
 		}
-		c.job.update(func(p *Progress) { p.Trouble = err.Error() })
+		c.noteTrouble(err)
 		time.Sleep(retryPause)
 	}
 	return context.Cause(ctx)
@@ -82,11 +102,14 @@ func (c *coordinator) persist(ctx context.Context, attempt func(failures int) er
 // propose returns a plan, once every group has shown that it can answer the request.
 func (c *coordinator) propose(ctx context.Context) (_ *plan, warnings []string, _ error) {
 	r := c.Request
-	answer, err := r.open(ctx, c.Reader, point.Selector{Keys: point.PrefixRange(r.Prefix), From: r.From.UnixNano(), To: r.To.UnixNano()}, r.Fields)
+	answer, err := r.open(ctx, c.Reader, r.selector(), r.Fields)
 	if err != nil {
 		return nil, nil, err
 	}
-	answer.Close()
+	defer answer.Close()
+	if err := answer.Losses(); err != nil {
+		return nil, nil, finalIfLost(err)
+	}
 	if answer.Widened {
 		warnings = append(warnings, widenedWarning)
 	}
@@ -159,7 +182,9 @@ func (c *coordinator) delegate(ctx context.Context, home timeline.GroupID, p par
 			if err != nil {
 				return err
 			}
-			c.note(state, next)
+			if c.note(state, next); next.Trouble != "" {
+				c.job.update(func(p *Progress) { p.Trouble = next.Trouble })
+			}
 		}
 		return context.Cause(ctx)
 	})

@@ -124,7 +124,7 @@ func TestStoresThatRaceAndFailPutEachRowInOneFileOfItsDay(t *testing.T) {
 }
 
 func TestAFolderTakesOnlyItsOwnExport(t *testing.T) {
-	own := &plan{identity: identity{"c", Request{Prefix: "a", Fields: []string{"x", "y"}}}, Times: []int64{1, 2}}
+	own := &plan{identity: identity{Cluster: "c", Request: Request{Prefix: "a", Fields: []string{"x", "y"}}}, Times: []int64{1, 2}}
 	for name, c := range map[string]struct {
 		object string
 		text   []byte
@@ -133,10 +133,10 @@ func TestAFolderTakesOnlyItsOwnExport(t *testing.T) {
 		"a stranger's file":        {"notes.txt", nil, "conflict"},
 		"files with no plan":       {"day=2027-01-01/part-00000-0000.parquet", nil, "conflict"},
 		"another program's marker": {successName, nil, "conflict"},
-		"another range":            {planName, encode(identity{"c", Request{Prefix: "b"}}), "conflict"},
-		"another cluster":          {successName, encode(identity{"d", own.Request}), "conflict"},
+		"another range":            {planName, encode(identity{Cluster: "c", Request: Request{Prefix: "b"}}), "conflict"},
+		"another cluster":          {successName, encode(identity{Cluster: "d", Request: own.Request}), "conflict"},
 		"its end":                  {successName, encode(own.identity), "whole"},
-		"its first plan":           {planName, encode(plan{identity: identity{"c", Request{Prefix: "a", Fields: []string{"y", "x"}}}, Times: []int64{1, 3}}), "[1 3]"},
+		"its first plan":           {planName, encode(plan{identity: identity{Cluster: "c", Request: Request{Prefix: "a", Fields: []string{"y", "x"}}}, Times: []int64{1, 3}}), "[1 3]"},
 	} {
 		f := folder{membucket.New()}
 		must(0, f.Put(c.object, bytes.NewReader(c.text), int64(len(c.text))))

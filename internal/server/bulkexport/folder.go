@@ -1,6 +1,7 @@
 package bulkexport
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"regexp"
@@ -12,7 +13,7 @@ import (
 // Readers of a data lake pass over names that begin with an underscore.
 const planName, successName = "_PLAN", "_SUCCESS"
 
-var fileName = regexp.MustCompile(`^day=\d+-\d\d-\d\d/part-\d+-\d+\.parquet$`)
+var fileName = regexp.MustCompile(`^(utc_)*day=\d+-\d\d-\d\d/part-\d+-\d+\.parquet$`)
 
 // File is one of an export's.
 type File struct {
@@ -112,14 +113,12 @@ func (f folder) claim(proposed *plan) (*plan, *success, error) {
 	return fixed, nil, planErr
 }
 
-// finish marks the export as whole.
-func (f folder) finish(end *success) error {
-	if err := f.PutNew(successName, encode(end)); err != nil && !errors.Is(err, bucket.ErrExists) {
-		return err
+// putWhile is PutNew. A bucket whose uploads can take long gives up when the context ends, and tells delayed why it waits.
+func (f folder) putWhile(ctx context.Context, name string, data []byte, delayed func(error)) error {
+	if s3, ok := f.Bucket.(*bucket.S3); ok {
+		return s3.PutNewWhile(ctx, name, data, delayed)
 	}
-	// A key that may not delete leaves the plan, which does no harm.
-	_ = f.Delete(planName)
-	return nil
+	return f.PutNew(name, data)
 }
 
 // object is one of the folder's as an io.ReaderAt.

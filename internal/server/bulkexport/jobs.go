@@ -9,6 +9,8 @@ import (
 const (
 	// A poll waits pollWait for its job to end, and the caller waits pollTimeout for the answer.
 	pollWait, pollTimeout = 2 * time.Second, 6 * time.Second
+	// A coordinator's last answer also waits for the lake.
+	advanceTimeout = 2 * pollTimeout
 	// A job that no one has polled for lease is stopped and forgotten.
 	lease = 15 * time.Second
 )

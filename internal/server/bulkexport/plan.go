@@ -8,9 +8,11 @@ package bulkexport
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -63,6 +65,8 @@ func (r Request) grouping(bucket time.Duration) (g query.Grouping, aggregated bo
 type identity struct {
 	Cluster string  `json:"cluster"`
 	Request Request `json:"request"`
+	// ID is drawn with the plan, and seals each file. A plan from before cluster.FormatAudited has none.
+	ID string `json:"id,omitempty"`
 }
 
 // plan is all that decides which rows go into which part.
@@ -72,11 +76,14 @@ type plan struct {
 	// Keys and Times are the bounds of the parts, in order. Keys are bytes, since the end of a prefix need not be UTF-8.
 	Keys  [][]byte `json:"keys"`
 	Times []int64  `json:"times"`
+	// Losses has each group's LossChangedAt, as it was when the plan was made.
+	Losses []int64 `json:"losses,omitempty"`
 }
 
 // part is the rows of some ids that start in one day.
 type part struct {
 	Name       string // which its files' names begin with
+	Export     string // the plan's ID
 	Request    Request
 	Fields     []string
 	Start, End []byte
@@ -93,7 +100,13 @@ func newPlan(r Request, view *cluster.View, retainedFrom int64) (*plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &plan{identity: identity{view.Cluster, r}, Fields: r.Fields}
+	p := &plan{identity: identity{Cluster: view.Cluster, Request: r}, Fields: r.Fields}
+	if view.Format >= cluster.FormatAudited {
+		p.ID = rand.Text()
+	}
+	for i := range view.Groups {
+		p.Losses = append(p.Losses, view.Groups[i].LossChangedAt)
+	}
 	if len(p.Fields) == 0 {
 		p.Fields = view.Settings.Fields
 	}
@@ -124,8 +137,36 @@ func (p *plan) parts() int { return max(0, len(p.Times)-1) * max(0, len(p.Keys)-
 func (p *plan) part(i int, g query.Grouping) part {
 	t, k := i/(len(p.Keys)-1), i%(len(p.Keys)-1)
 	first, _ := g.StepAt(p.Times[t])
-	name := fmt.Sprintf("day=%s/part-%05d", time.Unix(0, first).UTC().Format(time.DateOnly), k)
-	return part{name, p.Request, p.Fields, p.Keys[k], p.Keys[k+1], p.Times[t], p.Times[t+1]}
+	name := fmt.Sprintf("%s=%s/part-%05d", p.dayKey(), time.Unix(0, first).UTC().Format(time.DateOnly), k)
+	return part{name, p.ID, p.Request, p.Fields, p.Keys[k], p.Keys[k+1], p.Times[t], p.Times[t+1]}
+}
+
+// dayKey returns the key in the folders' names. Readers show it in place of a column of that name, so it avoids the fields.
+func (p *plan) dayKey() string {
+	key := "day"
+	for p.ID != "" && slices.ContainsFunc(p.Fields, func(field string) bool { return strings.EqualFold(field, key) }) {
+		key = "utc_" + key
+	}
+	return key
+}
+
+// checkLosses fails if a group that the export reads has declared a loss since the plan was made. A file from before
+// that may lack points, even once they are back in the cluster.
+func (p *plan) checkLosses(view *cluster.View) error {
+	for _, partition := range view.Timeline.Touching(p.Request.selector()) {
+		var known int64
+		if int(partition.Group) < len(p.Losses) {
+			known = p.Losses[partition.Group]
+		}
+		if view.LossChangedAt(partition.Group) > known {
+			return rpc.Errorf(rpc.Conflict, "group %d was found to lack points, and the files so far may lack them too; %s", partition.Group, afresh)
+		}
+	}
+	return nil
+}
+
+func (r Request) selector() point.Selector {
+	return point.Selector{Keys: point.PrefixRange(r.Prefix), From: r.From.UnixNano(), To: r.To.UnixNano()}
 }
 
 // open returns the answer that has a request's rows within the selector.

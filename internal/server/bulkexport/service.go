@@ -58,10 +58,27 @@ func (s *Service) Serve() {
 		if o.Part != nil {
 			return s.parts.poll(o.URL+string(encode(o.Part)), func(ctx context.Context, j *job[partState]) error { return s.Judge(s.writePart(ctx, o, j)) })
 		}
-		return s.exports.poll(o.URL+o.Request.String()+o.Token, func(ctx context.Context, j *job[Progress]) error {
-			return (&coordinator{s, o, j}).run(ctx)
-		})
+		return s.coordinate(o)
 	})
+}
+
+// coordinate returns the progress of an export. It refuses a bad URL first, since the router logs one that is taken.
+func (s *Service) coordinate(o order) (Progress, error) {
+	objects, err := s.Open(o.URL, false)
+	if err != nil {
+		return Progress{}, err
+	}
+	progress, err := s.exports.poll(o.URL+o.Request.String()+o.Token, func(ctx context.Context, j *job[Progress]) error {
+		return (&coordinator{s, o, j}).run(ctx)
+	})
+	if err != nil || !progress.Whole {
+		return progress, err
+	}
+	// The job may be an earlier caller's, and have ended before this one emptied the URL. The next poll then begins afresh.
+	if _, err := (folder{objects}).size(successName); err != nil {
+		return Progress{Trouble: "looking for " + successName + ": " + err.Error()}, nil
+	}
+	return progress, nil
 }
 
 func (s *Service) writePart(ctx context.Context, o order, j *job[partState]) error {
@@ -83,7 +100,7 @@ func Advance(agent *member.Agent, url string, r Request, token string) (progress
 	err = rpc.Errorf(rpc.Unavailable, "no store is up")
 	stores := rankedStores(agent.View(), url)
 	for _, store := range stores[:min(tries, len(stores))] {
-		progress, err = rpc.OrderJSON[Progress](agent.Endpoint, store, rpc.KindExport, pollTimeout, order{URL: url, Request: r, Token: token}, token)
+		progress, err = rpc.OrderJSON[Progress](agent.Endpoint, store, rpc.KindExport, advanceTimeout, order{URL: url, Request: r, Token: token}, token)
 		if rpc.CodeOf(err) != rpc.Unavailable {
 			break
 		}

@@ -7,7 +7,6 @@ import (
 	"io"
 	"slices"
 
-	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
 
@@ -32,6 +31,7 @@ type Writer struct {
 	size   int64
 	err    error
 	footer format.FileMetaData
+	owner  string // see Seal
 
 	layout Columns
 	// columns hold the open row group, which has grouped rows.
@@ -117,16 +117,9 @@ func (w *Writer) endGroup() {
 func (w *Writer) Close() error {
 	w.endGroup()
 	footer, err := thrift.Marshal(new(thrift.CompactProtocol), &w.footer)
+	if w.owner != "" {
+		w.write(sealOf(w.owner, footer), nil)
+	}
 	w.write(append(binary.LittleEndian.AppendUint32(footer, uint32(len(footer))), magic...), err)
 	return w.err
-}
-
-// ReadFooter returns how many rows a file has, and the text under a key of its metadata.
-func ReadFooter(source io.ReaderAt, size int64, key string) (rows int64, value string, _ error) {
-	file, err := parquet.OpenFile(source, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), parquet.SkipMagicBytes(true))
-	if err != nil {
-		return 0, "", err
-	}
-	value, _ = file.Lookup(key)
-	return file.NumRows(), value, nil
 }

@@ -45,7 +45,7 @@ func (e *Engine) scanMeters(ctx context.Context, q query.Query, c choice, more f
 		err = cmp.Or(err, failure)
 		for _, meter := range found.meters {
 			if fields := found.among(meter, c.fields); len(fields) > 0 && !more(meter, fields) {
-				return err
+				return cmp.Or(err, answer.Losses())
 			}
 		}
 	}
