@@ -13,10 +13,14 @@ import (
 
 	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
 
 // releases are the commits whose clusters, buckets and backups must open whole, oldest first.
-var releases = []string{"af08deb", "0e7b62a", "d5497f8"}
+var releases = []string{"af08deb", "0e7b62a", "d5497f8", "c330190e"}
+
+// firstRolling is the place of the first release that can run beside this program.
+const firstRolling = 3
 
 // withEach runs a test with the program of each of these releases, which is $WATTSHED_RELEASES/COMMIT/wattshed.
 func withEach(t *testing.T, commits []string, test func(t *testing.T, release string)) {
@@ -34,7 +38,7 @@ func withEach(t *testing.T, commits []string, test func(t *testing.T, release st
 }
 
 func TestAReleaseAndThisProgramRefuseEachOther(t *testing.T) {
-	withEach(t, releases, func(t *testing.T, release string) {
+	withEach(t, releases[:firstRolling], func(t *testing.T, release string) {
 		r := startAs(t, release)
 		r.write(spread(time.Now()))
 
@@ -65,6 +69,12 @@ func TestAReleaseAndThisProgramRefuseEachOther(t *testing.T) {
 		}
 		r.restartAs(localtest.Binary(t), "s3", "r2")
 		r.audit()
+	})
+}
+
+func TestAReleaseUpgradesByRollingRestartUnderLoad(t *testing.T) {
+	withEach(t, releases[firstRolling:], func(t *testing.T, release string) {
+		checkRollingUpgrade(t, release, localtest.Binary(t), cluster.NewestFormat)
 	})
 }
 

@@ -88,11 +88,15 @@ func (r *rig) awaitExit(name string) {
 func TestARollingUpgradeAndAStepBackRefuseNoWrite(t *testing.T) {
 	breadth.FullOnly(t, "builds the program a second time")
 	t.Parallel()
-	present, next := localtest.Binary(t), nextRelease(t)
+	checkRollingUpgrade(t, localtest.Binary(t), nextRelease(t), cluster.NewestFormat+1)
+}
+
+// checkRollingUpgrade takes a cluster under load to the next program and its format, with one step back on the way.
+func checkRollingUpgrade(t *testing.T, present, next string, format cluster.Format) {
 	r := startAs(t, present, "--late-window=20s")
 	stop := r.load(r.api)
 	raised := func() error {
-		return localtest.Contains(r.logsOf("s1", "s2", "s3"), fmt.Sprint("format=", cluster.NewestFormat+1))
+		return localtest.Contains(r.logsOf("s1", "s2", "s3"), fmt.Sprint("format=", format))
 	}
 
 	r.restartAs(next, "s1", "r1", "s2")
