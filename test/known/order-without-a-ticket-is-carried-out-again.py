@@ -10,7 +10,7 @@ def case() -> tuple[bool, str]:
     c = Cluster()
     url = c.r.url + "/v1/settings"
     headers = {} if TRIGGER else {"Wattshed-Ticket": call(c.r.url + "/v1/ticket")[1]["ticket"]}
-    shorten = {"cold_retention": "720h", "allow_loss": True}
+    shorten = {"cold_retention": 30 * 86400 * S, "allow_loss": True}
     code, answer = call(url, shorten, method="PATCH", headers=headers)
     assert code == 200, answer
     assert c.cli("settings --cold-retention 1000d")[0] == 0
