@@ -14,3 +14,4 @@ Earlier leaders do not, so the shorter proof waits for cluster format 4.
 **Cost.** An exchange lasts a few ticks longer.
 
 **Failed attempt.** We first had the record name the learner before its promotion. But a learner is not sent its promotion until that is committed, so the leader stalled for 0.2 s and dropped it again.
+The model at first checked only whom the leader waits for, and lost an entry under a record that was still on its way. The code checks that record too, and now so does the model.

@@ -311,7 +311,7 @@ func (m *model) lead(s *state, i int, yield func(step)) {
 		n.writes, n.members[i].log = n.writes-1, l.log.with(newEntry(l.term, i, false))
 		yield(m.appended(step{what: "logs a write", who: i, next: n}))
 	}
-	if m.applied(l).onlyLeaver(l.waits) && m.weak != endsExchangeEarly {
+	if c := m.applied(l); (c.onlyLeaver(l.waits) || c.onlyLeaver(l.sending.inSync)) && m.weak != endsExchangeEarly {
 		return
 	}
 	if next := l.log.changes(l.log.length) + 1; l.commit >= l.first && len(m.live(l)) == 1 && next < len(m.configs) && m.configs[next].voting().has(i) {

@@ -217,3 +217,24 @@ func TestARecordIsRepeatedAndGoesToEveryListThatMayBeInForce(t *testing.T) {
 		t.Error("the new list does not count as offered")
 	}
 }
+
+func TestAnExchangeDoesNotEndUnderARecordOfItsLeaverWithoutItsNewcomer(t *testing.T) {
+	l := lead("w")
+	conf := &l.in.Members[0]
+	conf.Voters, conf.Outgoing = []uint64{1, 2, 4}, conf.Voters
+	l.log(10, 1, 2, 3, 4)
+	if l.settle(t, 1, 1, 2, 3, 4); !l.MayEndExchange(*conf) {
+		t.Fatal("it may not end with all in sync")
+	}
+	l.log(11, 1, 2, 3)
+	record := l.pass(lateTicks)
+	if l.MayEndExchange(*conf) {
+		t.Fatalf("it may end while %+v is on its way", record)
+	}
+	if l.Sent(record, true); l.MayEndExchange(*conf) {
+		t.Fatalf("it may end under %+v", record)
+	}
+	if l.settle(t, joinTicks, 1, 2); !l.MayEndExchange(*conf) {
+		t.Error("it may not end without the leaver")
+	}
+}
