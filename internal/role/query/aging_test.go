@@ -137,6 +137,7 @@ func (g *agingGroup) Bucket() cluster.BucketState  { return cluster.BucketUnused
 func (g *agingGroup) Receipt() catalog.Receipt     { return catalog.Receipt{} }
 func (g *agingGroup) Format() cluster.Format       { return cluster.NewestFormat }
 func (g *agingGroup) RebuiltAt() int64             { return 0 }
+func (g *agingGroup) RetentionsInDoubt() bool      { return false }
 func (g *agingGroup) AwaitedFrom() int64           { return math.MaxInt64 }
 func (g *agingGroup) Settings() *cluster.Settings  { return &g.Current.Settings }
 func (g *agingGroup) Time() int64                  { return g.Current.Clock.Time }

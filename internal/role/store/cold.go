@@ -25,6 +25,7 @@ type coldSide struct {
 	tier           *cold.Tier
 	sourceTroubles sourceTroubles
 	schemeNote     schemeNote
+	succession     succession
 }
 
 func (s *Store) startColdSide(openBucket func(url string) (bucket.Bucket, error)) {
@@ -33,6 +34,8 @@ func (s *Store) startColdSide(openBucket func(url string) (bucket.Bucket, error)
 	s.tier.Cores = s.host.Scheduler.Cores()
 	s.tier.Former = func() string { return s.agent.View().FormerColdURL }
 	s.tier.Open, s.sourceTroubles.byGroup = openBucket, map[timeline.GroupID]sourceTrouble{}
+	s.succession.agent, s.succession.bucket = s.agent, current
+	s.rt.Go(s.succession.run)
 	if s.agent.Identity.Has(cluster.Control) {
 		s.schemeNote.agent, s.schemeNote.bucket = s.agent, current
 		s.rt.Go(s.schemeNote.run)

@@ -92,6 +92,9 @@ func (s *Store) admit(req *rpc.Request, read bool) (*consensus.Replica, []byte, 
 	if err != nil {
 		return nil, nil, err
 	}
+	if err := s.succession.check(); err != nil {
+		return nil, nil, err
+	}
 	r := s.host.Replica(group)
 	if r == nil || group == cluster.ControlGroup {
 		return nil, nil, &rpc.Error{Code: rpc.NotLeader}
@@ -114,6 +117,10 @@ func (s *Store) Describe(report *cluster.Report) {
 	report.Problems = append(report.Problems, s.overdueWork()...)
 	s.describeBudget(report)
 	s.describeReach(report)
+	if s.succession.check() != nil {
+		report.Problems = append(report.Problems, cluster.Problemf("forked", "Store %s serves nothing, since the cold store shows that control was recovered without it. "+
+			"Mend the network. If the stores on the other side are lost for good, retire them.", s.host.Name))
+	}
 	for i := range report.Replicas {
 		r := &report.Replicas[i]
 		s.describeSource(report, r.Group)

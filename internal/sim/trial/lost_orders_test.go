@@ -166,3 +166,19 @@ func TestPointsOfALostSchemeComeBackOnlyWhereTheTimelinePutsThem(test *testing.T
 		}))
 	}, func(s *cluster.Settings) { s.LateWindow, s.Autopilot = 6*time.Second, false })
 }
+
+func TestStoresThatARecoveryGaveUpBeyondACutServeNothing(test *testing.T) {
+	play(test, controlOnStores(3, 2), func(t *trial) {
+		routers := t.with(cluster.Router)
+		t.Sleep(5 * time.Second)
+		t.sever([]*host{t.hosts[0], routers[0]}, []*host{t.hosts[1], t.hosts[2], routers[1]})
+		t.Sleep(10 * time.Second)
+		t.check("the larger side", t.send(routers[1], t.liveLines()))
+		t.check("the recovery", t.goOnWithout(routers[0], t.hosts[1].Name, t.hosts[2].Name))
+		t.Sleep(15 * time.Second)
+		t.check("the recovered side", t.send(routers[0], t.liveLines()))
+		if t.send(routers[1], t.liveLines()) == nil || t.ask(routers[1], func() error { _, err := tiersOf(routers[1]); return err }) == nil {
+			test.Error("the side that was given up still serves")
+		}
+	})
+}

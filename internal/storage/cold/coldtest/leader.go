@@ -34,6 +34,9 @@ func (l *Leader) ID() (string, string) {
 
 func (l *Leader) AwaitedFrom() int64 { return l.Awaited }
 
+// RetentionsInDoubt implements cold.Group.
+func (l *Leader) RetentionsInDoubt() bool { return false }
+
 func (l *Leader) RebuiltAt() int64 { return l.Rebuilt }
 
 func (l *Leader) Format() cluster.Format { return cmp.Or(l.ClusterFormat, cluster.NewestFormat) }
