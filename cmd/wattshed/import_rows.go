@@ -39,6 +39,11 @@ type rowSink struct {
 
 var errTimeOutOfRange = errors.New("the time is outside the years 1678 to 2262")
 
+// A timestamp that is read in too fine a unit falls before endOf1970.
+const endOf1970 = int64(365 * 24 * time.Hour)
+
+var errCoarserUnit = errors.New("the time is in 1970, so the timestamp seems to count a larger unit; give that with --precision")
+
 func (s *rowSink) add(meter []byte, time int64, fields point.FieldSet, values []point.Value, line int) {
 	if time == math.MaxInt64 {
 		s.invalid(line, errTimeOutOfRange)
@@ -91,6 +96,10 @@ func (s *rowSink) AddLine(text []byte, line int) error {
 // Close implements sink. More may be added afterwards.
 func (s *rowSink) Close() error {
 	s.lines.Read(s.text, func(meter []byte, time int64, fields point.FieldSet, values []point.Value, line int) {
+		if time > 0 && time < endOf1970 {
+			s.invalid(s.numbers[line-1], errCoarserUnit)
+			return
+		}
 		s.add(meter, time, fields, values, s.numbers[line-1])
 	}, func(line int, cause func() string) { s.invalid(s.numbers[line-1], errors.New(cause())) })
 	s.text, s.numbers = s.text[:0], s.numbers[:0]

@@ -80,7 +80,7 @@ func (f *csvFlags) check() (err error) {
 	if f.zone != "" {
 		f.options.Zone = zone
 	}
-	f.options.Relative = f.shiftTo != ""
+	f.options.Relative, f.options.Units = f.shiftTo != "", csvimport.Units{}
 	if !f.options.Relative {
 		return nil
 	}

@@ -32,10 +32,11 @@ func gzipped(t *testing.T, texts ...string) string {
 func TestGzipAndEveryLineEndGiveTheSameLines(t *testing.T) {
 	const first, second = "m,meter=a load=1.5 5\n", "m,meter=b load=2.5 6\n"
 	for name, input := range map[string]string{
-		"gzip":            gzipped(t, first+second),
-		"several members": gzipped(t, first+second[:7], "", second[7:]),
-		"CR":              strings.ReplaceAll(first+second, "\n", "\r"),
-		"CR in gzip":      gzipped(t, strings.ReplaceAll("\ufeff"+first+second, "\n", "\r")),
+		"gzip":             gzipped(t, first+second),
+		"several members":  gzipped(t, first+second[:7], "", second[7:]),
+		"zeros at the end": gzipped(t, first, second) + strings.Repeat("\x00", 300),
+		"CR":               strings.ReplaceAll(first+second, "\n", "\r"),
+		"CR in gzip":       gzipped(t, strings.ReplaceAll("\ufeff"+first+second, "\n", "\r")),
 	} {
 		for _, got := range []string{expect(t, "write --dry-run", input, 0), expect(t, "write --dry-run "+tempFile(t, input), "", 0)} {
 			if got != first+second {
@@ -84,4 +85,10 @@ func TestAnImportTakesTheClustersFieldsAndMeterTag(t *testing.T) {
 	expect(t, "write --format csv"+url, text, 0, "1 stored", `leaving out the columns ["voltage"]`)
 	expect(t, "query --meter a"+url, "", 0, "1.5", "8004.25")
 	expect(t, "write --format csv --retry-for 0 --url "+closedURL(t), text, exitFailure, "--fields")
+}
+
+func TestAnImportRefusesSecondsThatPassForNanoseconds(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Config{Stores: 1})
+	expect(t, "import --url "+c.RouterURLs()[0], "m,meter=a load=1.5 1782900000\n", exitFailure, "in 1970", "--precision")
 }

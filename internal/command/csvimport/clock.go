@@ -26,7 +26,11 @@ type stamp struct {
 	// nearChange means that the clocks changed within a day.
 	nearChange bool
 	bareDate   bool
+	// local means that the text has no offset, and was read in the given zone.
+	local bool
 }
+
+var errBefore1970 = errors.New("is before 1970")
 
 // wall returns the time as though it were UTC. A day may end at 24:00.
 func (c clock) wall() (time.Time, error) {
@@ -47,7 +51,7 @@ func (c clock) wall() (time.Time, error) {
 	case c.minute > 59 || c.second > 59 || sinceMidnight > 24*time.Hour || c.hour > 12 && strings.EqualFold(c.half, "am") || c.hour > 24:
 		return midnight, errors.New("does not exist on any clock")
 	case c.year < 1970:
-		return midnight, errors.New("is before 1970")
+		return midnight, errBefore1970
 	}
 	return midnight.Add(sinceMidnight), nil
 }
@@ -90,7 +94,7 @@ func (r *timeReader) inZone(wall time.Time, abbreviation string) (s stamp, err e
 	}
 	_, before := wall.Add(-24 * time.Hour).In(r.zone).Zone()
 	_, after := wall.Add(24 * time.Hour).In(r.zone).Zone()
-	s.nearChange = before != after
+	s.nearChange, s.local = before != after, true
 	for _, assumed := range [...]int{before, after} {
 		instant := wall.Add(-time.Duration(assumed) * time.Second)
 		name, actual := instant.In(r.zone).Zone()
@@ -111,4 +115,15 @@ func (r *timeReader) inZone(wall time.Time, abbreviation string) (s stamp, err e
 		return s, fmt.Errorf("was skipped in %s, when the clocks went forward; is that the file's zone?", r.zone)
 	}
 	return s, nil
+}
+
+// endsRepeatedHour reports whether a local time is the one at which the clocks were put back, and when that was.
+func (r *timeReader) endsRepeatedHour(s stamp) (change time.Time, ends bool) {
+	if !s.local {
+		return change, false
+	}
+	change, _ = s.at.In(r.zone).ZoneBounds()
+	_, before := change.Add(-time.Second).Zone()
+	_, after := change.Zone()
+	return change, s.at.Sub(change) == time.Duration(before-after)*time.Second
 }

@@ -3,6 +3,7 @@ package csvimport
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -47,6 +48,11 @@ type header struct {
 	problem error
 }
 
+// minusSign is a dash that joins no words. Metering marks energy that is fed in so, as in kWh- and -A.
+var minusSign = regexp.MustCompile(`(^|[\s_(\[])-\pL|\pL-[\s_(\[]|-\s*($|[)\]])`)
+
+func hasMinus(name string) bool { return strings.Contains(name, "-") && minusSign.MatchString(name) }
+
 // sameName ignores case, and what is put between words.
 func sameName(a, b string) bool {
 	keep := func(c rune) rune {
@@ -55,7 +61,7 @@ func sameName(a, b string) bool {
 		}
 		return c
 	}
-	return strings.EqualFold(strings.Map(keep, a), strings.Map(keep, b))
+	return strings.EqualFold(strings.Map(keep, a), strings.Map(keep, b)) && hasMinus(a) == hasMinus(b)
 }
 
 // position returns the column number that an option gives, or 0 if it gives a
@@ -94,6 +100,9 @@ func matchHeader(names []string, delimiter byte, options Options) header {
 	used := slices.Sorted(slices.Values(h.used()))
 	for i := 1; i < len(used); i++ {
 		if used[i] == used[i-1] {
+			if len(options.Columns) == 0 {
+				h.note("the column %q fits two names; say which is meant with --column NAME=%d", h.names[used[i]], used[i]+1)
+			}
 			h.note("--column gives column %d two roles", used[i]+1)
 		}
 	}
@@ -140,6 +149,9 @@ func (h *header) named(given string, options Options) (columns []int) {
 
 func (h *header) find(role string, options Options) int {
 	given, isGiven := options.Columns[role]
+	if role == "date" && given == noColumn {
+		return -1
+	}
 	columns := h.named(given, options)
 	if !isGiven {
 		columns = nil
@@ -149,6 +161,10 @@ func (h *header) find(role string, options Options) int {
 		}
 		for _, name := range wanted {
 			columns = append(columns, h.named(name, options)...)
+		}
+		if usualNames[role] == nil {
+			// Fields may differ only in case, and a column with the very name of one is not another's.
+			columns = slices.DeleteFunc(columns, func(i int) bool { return h.names[i] != role && slices.Contains(options.Fields, h.names[i]) })
 		}
 		for otherRole, other := range options.Columns {
 			if h.field >= 0 && usualNames[otherRole] == nil {
@@ -181,7 +197,7 @@ func (h *header) timeText(cells []string) string {
 	case h.date < 0 || !isTimeOfDay(cells[h.time]) && len(cells[h.time]) >= len("1782900001") && looksLikeTime(cells[h.time]):
 		return cells[h.time]
 	}
-	return cells[h.date] + " " + cells[h.time]
+	return withoutMidnight(cells[h.date]) + " " + cells[h.time]
 }
 
 func (h *header) used() []int {
@@ -192,10 +208,16 @@ func (h *header) used() []int {
 	return slices.DeleteFunc(columns, func(i int) bool { return i < 0 })
 }
 
-func (h *header) unused() (columns []int) {
+// unused lists the spare columns that have a name.
+func (h *header) unused() []int {
+	return slices.DeleteFunc(h.spare(len(h.names)), func(i int) bool { return h.names[i] == "" })
+}
+
+// spare lists the columns of a row of some width that are not imported.
+func (h *header) spare(width int) (columns []int) {
 	used := h.used()
-	for i, name := range h.names {
-		if name != "" && !slices.Contains(used, i) {
+	for i := range width {
+		if !slices.Contains(used, i) {
 			columns = append(columns, i)
 		}
 	}

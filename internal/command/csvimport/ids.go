@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -11,9 +12,42 @@ import (
 
 // These are ids that a program has taken for numbers.
 var (
-	roundedID = regexp.MustCompile(`^\d([.,]\d+)?[Ee]\+\d\d$`)
+	roundedID = regexp.MustCompile(`^\d([Ee]\+\d{1,3}|[.,]\d+[Ee]\+?\d{1,3})$`)
 	alteredID = regexp.MustCompile(`^\d{4,}[.,]0+$`)
 )
+
+func isRounded(id string) bool { return strings.ContainsAny(id, "+.,") && roundedID.MatchString(id) }
+
+// sheetError is what a spreadsheet shows for a formula that failed.
+var sheetError = regexp.MustCompile(`^#(N/?[ADV]|##+|[\p{Lu}/0¡¿]+[!?])$`)
+
+func isSheetError(cell string) bool {
+	return strings.HasPrefix(cell, "#") && sheetError.MatchString(cell)
+}
+
+// nullMarks are how databases and programs spell a cell that has no value.
+var nullMarks = []string{"null", `\N`, "NaN", "NaT", "<NA>", "(null)", "[null]", "<null>", "<nil>"}
+
+func isNull(cell string) bool {
+	return slices.ContainsFunc(nullMarks, func(mark string) bool { return strings.EqualFold(mark, cell) })
+}
+
+// isOwn reports whether the columns begin as those of Wattshed's own exports do.
+func (h *header) isOwn() bool { return h.meter == 0 && h.time == 1 && h.end == 2 }
+
+// keepOwnID gives a row that is spelt just as Wattshed exports it the spaces and apostrophes of its id back.
+func (h *header) keepOwnID(text string, cells []string) {
+	if !h.isOwn() {
+		return
+	}
+	id, _, found := strings.Cut(text, ","+cells[h.time]+",,1,")
+	if len(id) > 1 && id[0] == '"' && closingQuote(id) == len(id)-1 {
+		id = strings.ReplaceAll(id[1:len(id)-1], `""`, `"`)
+	}
+	if found && !strings.HasPrefix(id, `="`) {
+		cells[h.meter] = id
+	}
+}
 
 // HasQuotes reports whether an id begins or ends with a quote of any kind.
 func HasQuotes(id string) bool {
@@ -30,11 +64,11 @@ func checkID(id string) error {
 	switch {
 	case id == "":
 		return errors.New("the meter id is empty")
-	case isMissingMark(id):
+	case isMissingMark(id) || isNull(id) || isSheetError(id):
 		return fmt.Errorf("the meter id is missing, and marked %s", id)
 	case HasQuotes(id):
 		return fmt.Errorf("the meter id %.140s begins or ends with a quote; remove it, or send line protocol if it is part of the id", id)
-	case strings.IndexByte(id, '+') > 0 && roundedID.MatchString(id):
+	case isRounded(id):
 		return fmt.Errorf("the meter id %s has been rounded by a spreadsheet; save that column as text", id)
 	case id[len(id)-1] == '0' && strings.ContainsAny(id, ".,") && alteredID.MatchString(id):
 		return fmt.Errorf("the meter id %s seems to have been changed by a spreadsheet; save that column as plain text", id)

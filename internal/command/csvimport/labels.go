@@ -27,6 +27,7 @@ const (
 type labelCopy struct {
 	text      source
 	times     timeReader
+	dates     namedDays
 	out       *csv.Writer
 	delimiter byte
 	names     []string // as the file has them
@@ -129,13 +130,16 @@ func (c *labelCopy) copy(row record, mayWait bool) {
 			return
 		}
 	}
+	if err == nil {
+		err = c.checkValues(row.cells, from)
+	}
 	if err != nil {
 		c.faults = append(c.faults, fmt.Errorf("line %d: %w", row.line, err))
 		return
 	}
 	c.plain = append(c.plain[:0], row.cells[c.header.Meter], from)
 	for _, column := range c.header.Columns {
-		c.plain = append(c.plain, row.cells[column])
+		c.plain = append(c.plain, labelOf(row.cells[column]))
 	}
 	_ = c.out.Write(c.plain) // Error reports a failure.
 }
@@ -155,7 +159,7 @@ func (c *labelCopy) check(row record) error {
 		if !utf8.ValidString(cell) {
 			return errors.New("the row " + notUTF8)
 		}
-		if strings.IndexByte(cell, '+') > 0 && roundedID.MatchString(cell) {
+		if isRounded(cell) {
 			return fmt.Errorf("%s has been rounded by a spreadsheet; save that column as text", cell)
 		}
 	}
@@ -164,11 +168,15 @@ func (c *labelCopy) check(row record) error {
 
 // date returns a row's from in RFC 3339, or "" if it has none.
 func (c *labelCopy) date(text string) (string, error) {
-	if text == "" || isMissingMark(text) {
+	if text == "" || isNull(text) {
 		return "", nil
+	} else if isMissingMark(text) || isSheetError(text) {
+		return "", fmt.Errorf("the from is %s, which is no date; give one, or leave the cell empty if the row has always held", text)
 	}
 	when, err := c.times.read(text)
 	switch {
+	case errors.Is(err, errBefore1970): // No reading is that old.
+		return "", nil
 	case err != nil:
 		return "", err
 	case !when.again.IsZero():

@@ -10,7 +10,7 @@ import (
 	"strings"
 )
 
-var missingMarks = []string{"", "?", "-", "--", "–", "—", "NA", "N/A", "#N/A", "NaN", "null", "none", `\N`}
+var missingMarks = []string{"", "?", "-", "--", "–", "—", "NA", "N/A", "#N/A", "NaN", "<NA>", "null", "none", `\N`}
 
 const groupMarks = `' \x{a0}\x{202f}\x{2019}`
 

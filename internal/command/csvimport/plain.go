@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 	"unsafe"
 
 	"github.com/veltra-grid/wattshed/internal/command/lines"
@@ -54,7 +55,9 @@ func (r *Reader) ReadPlain(take PlainRow) {
 		}
 		end := first
 		for ; end < len(p.rows)-1 && p.rows[end].plain; end++ {
-			if row := &p.rows[end]; row.fields == 0 {
+			if row := &p.rows[end]; !r.passesPlainly(p.meters[row.meterFrom:row.meterTo], row) {
+				break
+			} else if row.fields == 0 {
 				r.Blank++
 			} else {
 				take(p.meters[row.meterFrom:row.meterTo], row.time, row.fields, p.values[row.value:p.rows[end+1].value], p.linesBefore+end+1)
@@ -113,8 +116,8 @@ type plainReader struct {
 	timeName     string
 	fieldNumbers map[string]int
 	ownFields    []point.FieldSet // for each of the header's fields
-	ownNumbers   numberReader
 	clock        plainTimes
+	ownDates     namedDays
 	bare         bareLayout
 	// lastMeter is where the last id begins among the meters.
 	lastMeter int
@@ -123,6 +126,8 @@ type plainReader struct {
 type plainRow struct {
 	time   int64
 	fields point.FieldSet
+	// named is the field that the row names, if rows do.
+	named point.FieldSet
 	// These are where it begins in the share, where its id is, and where its values begin.
 	at, meterFrom, meterTo, value int32
 	plain                         bool
@@ -170,7 +175,7 @@ func (p *plainReader) learnFrom(r *Reader) {
 			p.ownFields = append(p.ownFields, 1<<p.fieldNumbers[column.field])
 		}
 	}
-	p.ownNumbers, p.bare = r.numbers, p.bareLayout()
+	p.bare = p.bareLayout()
 	p.clock.learnFrom(r)
 }
 
@@ -202,7 +207,7 @@ func (p *plainReader) split(text string) (length int) {
 		if end += cellEnd(rest[end:], p.header.delimiter); rest[end] != delimiter {
 			return 0
 		} else if cells[i] = rest[:end]; end > 0 && (unusual[rest[0]] || unusual[rest[end-1]]) {
-			if cells[i], ok = unwrapped(cells[i]); !ok {
+			if cells[i], ok = unwrapped(cells[i]); !ok || i == 0 && p.header.isOwn() && len(cells[i]) < end {
 				return 0
 			}
 		}
@@ -286,6 +291,9 @@ func (p *plainReader) readRow(row *plainRow, cells []string) (ok bool) {
 		return false
 	}
 	row.meterFrom, row.meterTo = int32(p.lastMeter), int32(len(p.meters))
+	if (min(h.date, h.time) >= 0 || p.witnesses.halves != nil || p.witnesses.offsets != nil) && p.checkBeside(cells, time.Unix(0, row.time), true, &p.ownDates) != nil {
+		return false
+	}
 	for i := range p.labels {
 		if l := &p.labels[i]; len(l.seen) < maxLabels && !l.seen[cells[l.column]] {
 			return false
@@ -296,12 +304,13 @@ func (p *plainReader) readRow(row *plainRow, cells []string) (ok bool) {
 		if h.field >= 0 {
 			name = p.namedFields[cells[h.field]]
 			field = 1 << p.fieldNumbers[name]
+			row.named = field
 		}
 		value, ok := p.cellValues[p.shape.rowNames+column.index], true
 		if value == 0 {
-			value, ok = p.value(cells[column.index])
+			value, ok = p.value(cells[column.index], column.index)
 		}
-		if !ok || name == "" || h.unit >= 0 && cells[h.unit] != p.firstUnits[name] {
+		if !ok || name == "" || h.unit >= 0 && cells[h.unit] != p.firstUnits[unitKey{field: name}] || value != point.Missing && !p.keepsUnits(name, cells) {
 			return false
 		} else if value != point.Missing {
 			row.fields, p.values = row.fields|field, append(p.values, value)
@@ -327,10 +336,10 @@ func (p *plainReader) takeMeter(id string) bool {
 }
 
 // value reads a cell of a field that is no bare short decimal.
-func (p *plainReader) value(cell string) (_ point.Value, ok bool) {
-	mark := p.numbers.mark
-	number, present, err := p.ownNumbers.read(cell, p.header.delimiter)
-	ok, p.ownNumbers.mark = err == nil && p.ownNumbers.mark == mark, mark
+func (p *plainReader) value(cell string, column int) (_ point.Value, ok bool) {
+	own := *p.numbersOf(column)
+	number, present, err := own.read(cell, p.header.delimiter)
+	ok = err == nil && own.mark == p.numbersOf(column).mark
 	if !present || !ok {
 		return point.Missing, ok
 	}

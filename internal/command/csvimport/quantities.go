@@ -24,6 +24,8 @@ var (
 	// vagueNames are also used for what describes a meter.
 	vagueNames = []string{"key", "name", "type", "tag", "sensor"}
 
+	// flowWord is a direction of energy, or the OBIS code of a register.
+	flowWord     = regexp.MustCompile(`(?i)^((active|grid)[ _]?)?((im|ex)port(ed)?|delivered|received|consum(ed|ption)|generat(ed|ion)|feed[ _-]?in|bezug|einspeisung|(1-\d:)?\d\.8\.\d(\*255)?)$`)
 	quantityWord = regexp.MustCompile(`(?i)volt|power|current|energy|temperat|humid|pressure|frequen|consum|generat|(^|[^a-z])(temp|import|export)($|[^a-z])|\d+[-:.]\d+\.\d+(\*255)?$`)
 )
 
@@ -125,38 +127,59 @@ type label struct {
 	last   string
 	// quantity is the first cell that named a quantity.
 	quantity string
+	// flowOnly is set if the values' own columns name their quantities, so that only a direction can differ.
+	flowOnly bool
 }
 
 // surveyLabels looks for a column that names each row's field, if only one column of values is imported.
 // It takes that column where both its name and a cell show what it is, and fails on other signs of several quantities.
 func (r *Reader) surveyLabels(first []string) error {
 	h := &r.header
-	if len(h.fields) > 1 || h.field >= 0 || r.options.fieldColumn() == noColumn {
+	if r.options.fieldColumn() == noColumn {
 		return nil
 	}
-	// A column under its field's own name says what it holds, unless a row names another field.
-	if name := h.names[h.fields[0].index]; !sameName(name, h.fields[0].field) || sameName(name, "value") {
-		for _, column := range h.unused() {
-			if cell := first[column]; r.namesQuantities(column) || r.kindOf(cell) == word && !looksLikeTime(cell) && !clockAlone.MatchString(cell) {
-				r.labels = append(r.labels, label{column: column, seen: map[string]bool{}})
-			}
+	// A column under its field's own name says what it measures, but not in which direction or on which channel.
+	name, single := h.names[h.fields[0].index], len(h.fields) == 1 && h.field < 0
+	vague := single && (!sameName(name, h.fields[0].field) || sameName(name, "value"))
+	var splits []*division
+	for _, column := range h.spare(len(first)) {
+		cell := first[column]
+		switch {
+		case vague && (r.namesQuantities(column) || r.kindOf(cell) == word && !looksLikeTime(cell) && !clockAlone.MatchString(cell)):
+			r.labels = append(r.labels, label{column: column, seen: map[string]bool{}})
+			splits = append(splits, &division{column: column})
+		case h.field < 0 && flowWord.MatchString(cell):
+			r.labels = append(r.labels, label{column: column, seen: map[string]bool{}, flowOnly: true})
+		case isNamed(h.names[column], channelNames):
+			splits = append(splits, &division{column: column, isChannel: true})
 		}
 	}
-	field, earlier := h.firstNamed(quantityNames), map[[2]string][]string{}
-	if field < 0 && r.labels == nil {
+	field, earlier := -1, map[[2]string][]string{}
+	if single {
+		field = h.firstNamed(quantityNames)
+	}
+	if field < 0 && r.labels == nil && splits == nil {
 		return nil
 	}
 	for i, cells := range r.following(surveyWait) {
 		if field >= 0 && r.fieldNamed(cells[field]) != "" {
 			h.nameRows(field, h.fields[0].index)
 			r.labels = nil
-			return nil
+			return r.surveyLabels(first)
 		}
-		key := [2]string{r.meterOf(cells), h.timeText(cells)}
+		key := [2]string{r.seriesOf(cells), h.timeText(cells)}
 		if err := cmp.Or(r.checkLabels(cells), r.checkTwins(earlier[key], cells)); err != nil {
 			return fmt.Errorf("line %d: %w", r.peek(i).line, err)
 		}
 		earlier[key] = cells
+		for _, d := range splits {
+			d.add(r, cells)
+		}
+	}
+	for _, d := range splits {
+		if a, b, found := d.twoSeries(); found {
+			return fmt.Errorf("line %d: %w", r.peek(0).line, r.mixed(d.column, fmt.Sprintf("both %.60q and %.60q for one meter", a, b)))
+		}
 	}
 	return nil
 }
@@ -173,13 +196,17 @@ func (r *Reader) checkLabels(cells []string) error {
 		if cell == l.last || len(l.seen) >= maxLabels {
 			continue
 		}
+		if l.flowOnly && r.hasSignOrNothing(cells) {
+			continue
+		}
 		if l.last = cell; l.seen[cell] {
 			continue
 		}
 		l.seen[cell] = true
 		field := r.fieldNamed(cell)
 		switch {
-		case field != "" && field != r.header.fields[0].field:
+		case l.flowOnly && !flowWord.MatchString(cell):
+		case !l.flowOnly && field != "" && field != r.header.fields[0].field:
 			return r.mixed(l.column, fmt.Sprintf("%q", cell))
 		case field == "" && !r.standsForQuantity(l.column, cell):
 		case l.quantity == "":
@@ -199,7 +226,7 @@ func (r *Reader) standsForQuantity(column int, cell string) bool {
 	}
 	mayBeUnit := !strings.ContainsFunc(cell, unicode.IsDigit) && len(cell) <= len("fahrenheit") &&
 		(len(cell) > 1 || cell == "V" || cell == "W" || isNamed(r.header.names[column], unitNames))
-	return r.namesQuantities(column) || quantityWord.MatchString(cell) || mayBeUnit && isUnit(cell)
+	return r.namesQuantities(column) || quantityWord.MatchString(cell) || flowWord.MatchString(cell) || mayBeUnit && isUnit(cell)
 }
 
 // checkTwins fails if two rows of one meter and time have different values, and a label tells them apart.
@@ -221,6 +248,21 @@ func (r *Reader) checkTwins(a, b []string) error {
 func (r *Reader) mixed(column int, has string) error {
 	h := &r.header
 	value := h.fields[0]
+	if len(h.fields) > 1 || h.field >= 0 {
+		return fmt.Errorf("the rows seem to hold several quantities: the column %q has %s. Import each by itself, or remove that column if they are one", h.names[column], has)
+	}
 	return fmt.Errorf("the rows seem to hold several quantities: the column %q has %s. If it names each row's field, give --column field=%d,value=%d and %s=TEXT for what it calls the %[5]s. "+
 		"If all the values are of one field, add --column field=%s", h.names[column], has, column+1, value.index+1, value.field, noColumn)
+}
+
+// hasSignOrNothing reports whether a row's values need no word for their direction, since one is negative or all are zero.
+func (r *Reader) hasSignOrNothing(cells []string) bool {
+	nothing := true
+	for _, c := range r.header.fields {
+		if strings.HasPrefix(cells[c.index], "-") {
+			return true
+		}
+		nothing = nothing && strings.Trim(cells[c.index], "0.,") == ""
+	}
+	return nothing
 }

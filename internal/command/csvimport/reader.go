@@ -51,6 +51,8 @@ type Options struct {
 	// Checked means that the reader returns an error if the text is cut short, so a stream's last line
 	// needs no line end.
 	Checked bool
+	// Units is shared by the files of one command, which must agree in their units. It may be nil.
+	Units Units
 }
 
 // RowError is a row that cannot be read. The rows after it still can.
@@ -95,8 +97,12 @@ type Reader struct {
 	labelsChosen bool
 	// namedFields holds the field for each text in the column that names it.
 	namedFields map[string]string
-	// firstUnits holds the unit in which each field first came.
-	firstUnits map[string]string
+	firstUnits  Units
+	// unitColumns may hold units, besides the header's column of them.
+	unitColumns []int
+	witnesses   witnesses
+	dates       namedDays
+	trails      trails
 	// padded is set if the last row that fitted the header ended in spare separators.
 	padded bool
 	// doubt is set while the next row may be under another header.
@@ -115,8 +121,9 @@ type Reader struct {
 	numbers      numberReader
 	values       []client.Value
 	// table stands in for the text, if it is set.
-	table   Table
-	stretch stretchReading
+	table        Table
+	typedNumbers numberReader
+	stretch      stretchReading
 }
 
 // NewReader finds the header in UTF-8 text.
@@ -142,10 +149,13 @@ func newReader(text io.Reader, options Options) (*Reader, error) {
 			return nil, fmt.Errorf("--column %s is not meter, time, date, field, value or one of the fields %s", role, strings.Join(options.Fields, ","))
 		}
 	}
+	if options.Units == nil {
+		options.Units = Units{}
+	}
 	return &Reader{
 		options: options, text: source{lines: lines.NewReader(text), stream: options.Stream, checked: options.Checked}, courses: map[string]course{},
 		times: newTimeReader(options), numbers: newNumberReader(options),
-		titles: map[string]place{}, namedFields: map[string]string{}, firstUnits: map[string]string{},
+		titles: map[string]place{}, namedFields: map[string]string{}, firstUnits: options.Units,
 	}, nil
 }
 
@@ -153,6 +163,9 @@ func newReader(text io.Reader, options Options) (*Reader, error) {
 func (r *Reader) Unused() (names []string) {
 	for _, i := range r.header.unused() {
 		names = append(names, r.header.names[i])
+	}
+	if r.table != nil {
+		return append(names, r.table.Nested()...)
 	}
 	return names
 }
@@ -208,6 +221,10 @@ func (r *Reader) inspect() error {
 	}
 	if cells, err := r.fit(r.peek(0)); err == nil && r.hasTime(r.peek(0).cells) {
 		r.labelsChosen = true
+		r.findUnitColumns(cells)
+		if err := r.surveyTimes(cells); err != nil {
+			return err
+		}
 		return r.surveyLabels(cells)
 	}
 	return nil
@@ -256,6 +273,7 @@ func (r *Reader) readRecord() {
 		r.weighGlued(row.line, row.cells)
 		r.weighWidth(row.cells, true)
 		r.widths.count(&row, r.width())
+		r.header.keepOwnID(text, row.cells)
 		r.begun = true
 		if width := r.shape.rowNames + len(r.header.names); filled(row.cells) <= width {
 			r.padded = len(row.cells) > width
@@ -320,7 +338,7 @@ func (r *Reader) settle(question undecided) bool {
 		_, _ = r.times.read(r.header.timeText(cells))
 		for _, column := range r.header.fields {
 			if _, err := r.fieldOf(column, cells); err == nil {
-				r.numbers.learn(cells[column.index])
+				r.numbersOf(column.index).learn(cells[column.index])
 			}
 		}
 		if question.settled() {
@@ -385,7 +403,7 @@ func (r *Reader) point() (p client.Point, err error) {
 		if err != nil {
 			return p, err
 		}
-		value, present, err := r.numbers.read(cells[column.index], r.header.delimiter)
+		value, present, err := r.numbersOf(column.index).read(cells[column.index], r.header.delimiter)
 		if err != nil {
 			return p, fmt.Errorf("column %s: %w", r.header.names[column.index], err)
 		}

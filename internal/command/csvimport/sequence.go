@@ -1,6 +1,7 @@
 package csvimport
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -51,7 +52,19 @@ func (r *Reader) instant(cells []string) (time.Time, error) {
 		}
 		r.datesSuffice = true
 	}
-	if s.again.IsZero() {
+	at, err := r.choosePass(cells, text, s)
+	if err != nil {
+		return at, err
+	}
+	if err := cmp.Or(r.checkBeside(cells, at, s.local, &r.dates), r.checkDayEnd(cells, at.UnixNano())); err != nil {
+		return at, undecided{error: err}
+	}
+	return at, nil
+}
+
+// choosePass returns the instant of the current row, which may be in doubt when the clocks go back.
+func (r *Reader) choosePass(cells []string, text string, s stamp) (time.Time, error) {
+	if s.again.IsZero() && r.peek(0).pass == unjudged {
 		if s.nearChange {
 			series := r.seriesOf(cells)
 			r.courses[series] = r.courses[series].then(s.at)
@@ -80,7 +93,7 @@ var clockNames = []string{"hour", "hour_ending", "minute"}
 
 // checkBareDates looks for signs that a column which is left out holds the time of day.
 func (r *Reader) checkBareDates() error {
-	seen, unused := map[[2]string][]string{}, r.header.unused()
+	seen, unused := map[[2]string][]string{}, r.header.spare(r.width())
 	for i, cells := range r.following(maxWait) {
 		text := r.header.timeText(cells)
 		if strings.Contains(text, ":") {
@@ -109,10 +122,39 @@ type stretch struct {
 	rows   []int // in Reader.ahead
 	times  []time.Time
 	course course
+	// end has the row after them, if its time is the very end of that hour and the meter then goes back into it. Rows that are stamped at the
+	// ends of their periods do that.
+	end []int
 }
 
-// maxRepeatedRows bounds the rows of an hour that came twice which are held to judge them, besides maxLookAhead others. Each meter's first
-// row after that hour is one of those others.
+// An exit is a row at the very end of the hour that came twice, after a stretch whose clock has not started over.
+type exit struct {
+	stretch *stretch
+	row     int
+	// change is when the clocks went back, and at is the later meaning of the row's time.
+	change, at time.Time
+}
+
+// isFirstPass reports whether the row lies just halfway between its neighbours, if it is read as the instant of the change.
+func (e exit) isFirstPass(next stamp) bool {
+	last := e.stretch.times[len(e.stretch.times)-1]
+	if e.stretch.course.backward {
+		return e.change.Sub(next.at) == last.Sub(e.change)+e.at.Sub(e.change)
+	}
+	return cmp.Or(next.again, next.at).Sub(e.change) == e.change.Sub(last)
+}
+
+// runsOneWay reports whether the meter's clock has neither turned nor stood still so far.
+func (s *stretch) runsOneWay() bool {
+	c := s.course
+	for _, t := range s.times[1:] {
+		c = c.then(t)
+	}
+	return !c.doubled && (!c.forth || !c.backward)
+}
+
+// maxRepeatedRows bounds the rows of an hour that came twice which are held to judge them, besides maxLookAhead others. The first row of
+// each series after that hour is held too.
 const maxRepeatedRows = 4_000_000
 
 // orderTally counts a file's stretches that start over once in rows that run one way, and those in rows that run both ways.
@@ -127,7 +169,7 @@ func (r *Reader) judgeRepeatedHour() {
 	}
 	restarts := make([]int, len(whole))
 	for i, s := range whole {
-		if restarts[i] = s.restart(); restarts[i] > 0 {
+		if restarts[i] = s.restart(); restarts[i] > 0 || s.end != nil {
 			r.order.oneWay++
 		} else if s.course.forth && s.course.backward {
 			r.order.bothWays++
@@ -137,6 +179,9 @@ func (r *Reader) judgeRepeatedHour() {
 		// In a file that has no order, some meters' rows seem to have one by chance.
 		if restarts[i] == 0 || r.order.bothWays > r.order.oneWay {
 			r.setPass(s.rows, eitherPass)
+			if r.order.bothWays <= r.order.oneWay {
+				r.setPass(s.end, eitherPass)
+			}
 		} else {
 			r.setPass(s.rows[:restarts[i]], firstPass)
 			r.setPass(s.rows[restarts[i]:], secondPass)
@@ -153,6 +198,7 @@ func (r *Reader) setPass(rows []int, p pass) {
 // findStretches looks ahead until no meter is in the hour that came twice. The stretches that are cut may go on beyond its look.
 func (r *Reader) findStretches() (whole, cut []*stretch) {
 	open, passed, repeated, exhausted := map[string]*stretch{}, map[string]course{}, 0, false
+	exits := map[string]exit{}
 	courseOf := func(meter string) course {
 		if c, ok := passed[meter]; ok {
 			return c
@@ -160,7 +206,7 @@ func (r *Reader) findStretches() (whole, cut []*stretch) {
 		return r.courses[meter]
 	}
 	for i, patience := 0, maxWait; r.await(i, &patience); i++ {
-		if exhausted = i >= maxLookAhead+min(repeated, maxRepeatedRows); exhausted {
+		if exhausted = i >= maxLookAhead+min(repeated, maxRepeatedRows)+len(whole); exhausted {
 			break
 		}
 		cells, err := r.fit(r.peek(i))
@@ -169,6 +215,11 @@ func (r *Reader) findStretches() (whole, cut []*stretch) {
 		}
 		s, err := r.times.read(r.header.timeText(cells))
 		meter := r.seriesOf(cells)
+		if e, ok := exits[meter]; ok && err == nil {
+			if delete(exits, meter); e.isFirstPass(s) {
+				e.stretch.end = []int{e.row}
+			}
+		}
 		switch current := open[meter]; {
 		case err != nil:
 		case !s.again.IsZero():
@@ -179,12 +230,15 @@ func (r *Reader) findStretches() (whole, cut []*stretch) {
 			current.rows, current.times = append(current.rows, i), append(current.times, s.at)
 			repeated++
 		case current != nil:
+			if change, ends := r.times.endsRepeatedHour(s); ends && current.runsOneWay() {
+				exits[meter] = exit{current, i, change, s.at}
+			}
 			current.course, whole = current.course.then(s.at), append(whole, current)
 			delete(open, meter)
 		case s.nearChange:
 			passed[meter] = courseOf(meter).then(s.at)
 		}
-		if len(open) == 0 {
+		if len(open)+len(exits) == 0 {
 			break
 		}
 	}

@@ -3,6 +3,7 @@ package csvimport
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -21,6 +22,8 @@ type widths struct {
 	lastNumber int
 	// keepsEmpty is set once a row has ended in an empty cell.
 	keepsEmpty bool
+	// numbers has the extent of each column in the first whole rows.
+	numbers []extent
 }
 
 var errMayBeNarrower = errors.New("the row is short, and follows a line that could be the header of fewer columns; import the rest as a file of its own, or give --one-header")
@@ -42,7 +45,28 @@ func (w *widths) count(row *record, width int) {
 		if !row.unended && (w.fewest == 0 || len(cells) < w.fewest) {
 			w.fewest = len(cells)
 		}
+	} else if w.rows-w.short <= surveyRows {
+		w.numbers = append(w.numbers, make([]extent, max(0, width-len(w.numbers)))...)
+		for i, cell := range cells[:width] {
+			if v, ok := roughly(cell); ok {
+				w.numbers[i].add(v)
+			}
+		}
 	}
+}
+
+// seemsShifted reports whether a short row's last cell is far from its column's numbers, and much nearer to those of a later column.
+func (w *widths) seemsShifted(cells []string) bool {
+	const fewestRows, nearer = 3, 4
+	last := len(cells) - 1
+	v, ok := roughly(cells[last])
+	if !ok || last >= len(w.numbers) {
+		return false
+	}
+	own := w.numbers[last]
+	return own.count >= fewestRows && own.distance(v) > own.high-own.low && slices.ContainsFunc(w.numbers[last+1:], func(later extent) bool {
+		return later.count >= fewestRows && nearer*later.distance(v) < own.distance(v)
+	})
 }
 
 func startsLikeNumber(cell string) bool { return isNumeric(strings.TrimPrefix(cell, "-")) }
@@ -80,6 +104,8 @@ func (r *Reader) lengthen(row *record, cells []string) ([]string, error) {
 	remedy := ""
 	switch {
 	case len(cells) <= max(h.meter, h.time, h.date, h.field) || !r.hasTime(row.cells):
+	case !r.options.ShortRows && r.widths.seemsShifted(row.cells):
+		remedy = ", and its last value is like those of a later column; mend it, or give --short-rows if it lacks only empty cells at its end"
 	case r.options.ShortRows || r.widths.explains(row, r.lastUsed):
 		return append(cells, make([]string, width-len(cells))...), nil
 	default:

@@ -3,6 +3,7 @@ package csvimport
 import (
 	"cmp"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 )
@@ -102,10 +103,16 @@ const (
 	belowHeader
 )
 
-// titleKey is what a title has in common with its repeats. Of an annotation such as #datatype, that is the first cell.
+// titleKey is what a title has in common with its repeats. Of an annotation such as #datatype, that is the first cell and any units.
 func titleKey(cells []string) string {
 	if strings.HasPrefix(cells[0], "#") && len(cells) > 1 {
-		return cells[0]
+		key := []string{cells[0]}
+		for i, cell := range cells {
+			if isUnit(cell) || slices.ContainsFunc(strings.FieldsFunc(cell, func(c rune) bool { return !unicode.IsLetter(c) }), sureUnit.MatchString) {
+				key = append(key, strconv.Itoa(i), cell)
+			}
+		}
+		return strings.Join(key, "\x00")
 	}
 	return strings.Join(cells[:filled(cells)], "\x00")
 }

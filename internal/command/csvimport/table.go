@@ -8,11 +8,15 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
-// A Table is rows whose cells have types, so that nothing about their layout, their ids or their numbers is in doubt.
+// A Table is rows whose cells have types, so that their layout is not in doubt. Its text is checked as that of CSV is.
 type Table interface {
 	// Names returns those of the columns.
 	Names() []string
-	// Want is called before the first row. The cells of other columns may then be left empty, unless they are text.
+	// Nested returns the names of further columns, whose cells are lists or groups and cannot be read.
+	Nested() []string
+	// IsText reports whether a column holds text, in which a number may be spelt in any way.
+	IsText(column int) bool
+	// Want is called before the first row. The cells of other columns may then be left empty, if they are numbers.
 	Want(columns []int)
 	// Next appends the cells of a row, or returns io.EOF. Numbers have a decimal point, and times are spelt as in ISO 8601.
 	Next(cells []string) ([]string, error)
@@ -25,18 +29,23 @@ type Table interface {
 
 // NewTableReader returns a Reader that finds its columns and reads its times as it would in CSV. Its lines are the rows, from 1.
 func NewTableReader(table Table, options Options) (*Reader, error) {
-	options.Decimal, options.Stream = '.', false
+	options.Stream = false
 	r, err := newReader(nil, options)
 	if err != nil {
 		return nil, err
 	}
 	h := matchHeader(table.Names(), '\t', options)
-	if !h.hasTimeAndValue() {
+	if nested := table.Nested(); nested != nil && (!h.hasTimeAndValue() || h.meter < 0 && options.Meter == "") {
+		return nil, fmt.Errorf("the columns %.40q do not name a meter, a time and a field, and %.40q hold lists or groups, which are not read; flatten those, or give --column or --meter", h.names, nested)
+	} else if !h.hasTimeAndValue() {
 		return nil, fmt.Errorf("the columns %.40q do not name both a time and one of the fields %s; give --column time=NAME,FIELD=NAME", h.names, strings.Join(options.Fields, ", "))
 	} else if h.problem != nil {
 		return nil, h.problem
 	}
-	table.Want(append(h.used(), h.end))
+	telling := slices.DeleteFunc(h.unused(), func(i int) bool { return !isNamed(h.names[i], slices.Concat(quantityNames, channelNames, clockNames)) })
+	table.Want(slices.Concat(h.used(), telling, []int{h.end}))
+	r.typedNumbers = r.numbers
+	r.typedNumbers.mark, r.typedNumbers.stated = '.', true
 	r.table, r.header, r.lastUsed, r.shape.surveyed, r.times.column = table, h, slices.Max(h.used()), true, h.timeText(h.names)
 	return r, nil
 }
@@ -57,7 +66,7 @@ func (r *Reader) readPlainTable(take PlainRow) {
 	for p.learnFrom(r); r.table.Peek(p.cells, p.isValue, p.cellValues); r.table.Skip() {
 		var row plainRow
 		p.values, p.meters, p.lastMeter = p.values[:0], append(p.meters[:0], r.options.Meter...), 0
-		if !p.readRow(&row, p.cells) {
+		if !p.readRow(&row, p.cells) || !r.passesPlainly(p.meters[row.meterFrom:row.meterTo], &row) {
 			return
 		}
 		if r.widths.rows++; row.fields == 0 {
@@ -68,9 +77,19 @@ func (r *Reader) readPlainTable(take PlainRow) {
 	}
 }
 
-// checkID is the function of that name, but takes a Table's ids as they are, unless one was too long for its column of floats.
+// isTyped reports whether a column's numbers were spelt by a Table, and so have a decimal point whatever its text has.
+func (r *Reader) isTyped(column int) bool { return r.table != nil && !r.table.IsText(column) }
+
+func (r *Reader) numbersOf(column int) *numberReader {
+	if r.isTyped(column) {
+		return &r.typedNumbers
+	}
+	return &r.numbers
+}
+
+// checkID is the function of that name, but takes the ids of Wattshed's own Table as they are.
 func (r *Reader) checkID(id string) error {
-	if r.table != nil && id != "" && (!strings.Contains(id, "e+") || !roundedID.MatchString(id)) {
+	if r.table != nil && id != "" && r.header.isOwn() && r.table.IsText(r.header.meter) {
 		return nil
 	}
 	return checkID(id)

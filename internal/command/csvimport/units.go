@@ -30,17 +30,60 @@ var (
 // unitNames are those of a column that gives each row's unit.
 var unitNames = []string{"unit", "units", "uom"}
 
-// checkUnit fails if a row gives its one value in another unit than the field's first row did.
+// Units holds the unit in which each field first came.
+type Units map[unitKey]string
+
+// A unitKey has the name of a column that may be of the field's units, or none for the one that surely is.
+type unitKey struct{ field, column string }
+
+var (
+	unitHeading = regexp.MustCompile(`(?i)unit|uom|einheit|unidad|eenheid|enhe[td]`)
+	// sureUnit matches the units that are hardly anything else, as a flat's letter or a reading's grade could be.
+	sureUnit = regexp.MustCompile(`(?i)^(([mkg]|milli|kilo|mega)?(wh|vah?|varh?|watts?([ -]?hours?)?|volts?)|[mkg][wvj]|ma|(?-i:[WV])|(°|deg) ?[cf]|celsius|fahrenheit|m3|m³)$`)
+)
+
+// findUnitColumns takes the columns that are left out, and whose name or first cell speaks of units.
+func (r *Reader) findUnitColumns(first []string) {
+	r.unitColumns = slices.DeleteFunc(r.header.spare(len(first)), func(i int) bool {
+		return i == r.header.unit || !unitHeading.MatchString(r.header.names[i]) && !sureUnit.MatchString(bareUnit(first[i]))
+	})
+}
+
+// keepsUnits reports whether a row has just the units that a field has had.
+func (r *Reader) keepsUnits(field string, cells []string) bool {
+	for _, column := range r.unitColumns {
+		if cells[column] != r.firstUnits[unitKey{field, r.header.names[column]}] && sureUnit.MatchString(bareUnit(cells[column])) {
+			return false
+		}
+	}
+	return true
+}
+
+// checkUnit fails if a row gives a value in another unit than the field's first row did.
 func (r *Reader) checkUnit(field string, cells []string) error {
+	for _, column := range r.unitColumns {
+		key, unit := unitKey{field, r.header.names[column]}, cells[column]
+		// V and W alone may be grades, or phases.
+		if first := r.firstUnits[key]; unit == first || !sureUnit.MatchString(bareUnit(unit)) || len(unit) == 1 && len(first) == 1 && !unitHeading.MatchString(key.column) {
+			continue
+		}
+		if err := r.firstUnits.check(key, fmt.Sprintf("column %q", key.column), unit); err != nil {
+			return err
+		}
+	}
 	if r.header.unit < 0 {
 		return nil
 	}
-	switch unit, first := cells[r.header.unit], r.firstUnits[field]; {
+	return r.firstUnits.check(unitKey{field: field}, field, cells[r.header.unit])
+}
+
+func (u Units) check(key unitKey, subject, unit string) error {
+	switch first := u[key]; {
 	case unit == first || !isUnit(unit):
 	case first == "":
-		r.firstUnits[field] = unit
+		u[key] = unit
 	case !strings.EqualFold(unit, first) || unit[0] != first[0] && strings.EqualFold(unit[:1], "m"):
-		return fmt.Errorf("the %s is in %s here, but in %s above, and units are not converted; give it in one unit", field, unit, first)
+		return fmt.Errorf("the %s is in %s here, but in %s above, and units are not converted; give it in one unit", subject, unit, first)
 	}
 	return nil
 }

@@ -47,7 +47,8 @@ func Unpack(in *bufio.Reader) (text *bufio.Reader, gzipped bool, err error) {
 		if err != nil {
 			return nil, true, explain(err)
 		}
-		in = bufio.NewReaderSize(gzipText{members}, in.Size())
+		members.Multistream(false)
+		in = bufio.NewReaderSize(&gzipText{member: members, packed: in}, in.Size())
 	}
 	first := start(in)
 	for _, format := range otherFormats {
@@ -66,11 +67,41 @@ func start(in *bufio.Reader) string {
 	return string(first)
 }
 
-type gzipText struct{ members io.Reader }
+// gzipText is the text of one gzip member after another.
+type gzipText struct {
+	member *gzip.Reader
+	packed *bufio.Reader
+	ended  bool
+	err    error
+}
 
-func (t gzipText) Read(p []byte) (int, error) {
-	n, err := t.members.Read(p)
-	return n, explain(err)
+func (t *gzipText) Read(p []byte) (n int, _ error) {
+	for n == 0 && t.err == nil && len(p) > 0 {
+		if t.ended {
+			t.ended, t.err = false, t.nextMember()
+		} else if n, t.err = t.member.Read(p); errors.Is(t.err, io.EOF) {
+			t.ended, t.err = true, nil
+		}
+	}
+	return n, explain(t.err)
+}
+
+// nextMember passes over the zeros with which tapes and dd fill a block.
+func (t *gzipText) nextMember() error {
+	for {
+		if c, err := t.packed.ReadByte(); err != nil {
+			return err
+		} else if c != 0 {
+			break
+		}
+	}
+	_ = t.packed.UnreadByte() // It cannot fail after a read.
+	err := t.member.Reset(t.packed)
+	t.member.Multistream(false)
+	if errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF
+	}
+	return err
 }
 
 func explain(err error) error {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/big"
+	"slices"
 	"strconv"
 	"time"
 
@@ -23,7 +24,7 @@ const (
 	unixJulianDay = 2_440_588
 )
 
-// spellerOf returns the speller for a type, and whether that is text.
+// spellerOf returns the speller for a type, and whether that is text. A 96-bit time is spelt as a local one.
 func spellerOf(t parquet.Type) (_ speller, isText bool) {
 	if logical := t.LogicalType(); logical != nil {
 		if spell := logicalSpeller(logical); spell != nil {
@@ -50,6 +51,11 @@ func spellerOf(t parquet.Type) (_ speller, isText bool) {
 	default:
 		return func(dst []byte, v parquet.Value) []byte { return append(dst, v.ByteArray()...) }, true
 	}
+}
+
+// inUTC marks the times of a speller as UTC.
+func inUTC(local speller) speller {
+	return func(dst []byte, v parquet.Value) []byte { return append(local(dst, v), 'Z') }
 }
 
 // logicalSpeller returns nil for a type that is spelt as it is stored.
@@ -129,8 +135,11 @@ func timeSpeller(unit time.Duration, layout string) speller {
 	}
 }
 
-// appendDecimal spells an integer, or the bytes of one in two's complement, as a count of 10^-scale.
+// appendDecimal spells an integer, or the bytes of one in two's complement, as a count of 10^-scale. It writes no exponent and no
+// zeros at the end of a fraction, since the number may be an id or a time.
 func appendDecimal(dst []byte, v parquet.Value, scale int32) []byte {
+	const mostPlaces = 100
+	start := len(dst)
 	if v.Kind() == parquet.Int32 || v.Kind() == parquet.Int64 {
 		dst = strconv.AppendInt(dst, integerOf(v), 10)
 	} else {
@@ -144,7 +153,17 @@ func appendDecimal(dst []byte, v parquet.Value, scale int32) []byte {
 	if scale == 0 {
 		return dst
 	}
-	return strconv.AppendInt(append(dst, 'e'), -int64(scale), 10)
+	if scale < 0 || scale > mostPlaces {
+		return fmt.Appendf(dst, " with a scale of %d", scale)
+	}
+	if dst[start] == '-' {
+		start++
+	}
+	for len(dst)-start <= int(scale) {
+		dst = slices.Insert(dst, start, '0')
+	}
+	dst = slices.Insert(dst, len(dst)-int(scale), '.')
+	return bytes.TrimSuffix(bytes.TrimRight(dst, "0"), []byte("."))
 }
 
 // appendFloat spells a float with an exponent only beyond the whole numbers that it holds exactly. An id that was rounded then shows that.

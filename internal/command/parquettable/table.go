@@ -27,6 +27,7 @@ const textBytes = 4 << 10
 // Table has the file's columns that hold one value in each row.
 type Table struct {
 	columns []*column
+	nested  []string
 	// groups are the row groups that have not begun, and left counts the rows of the present one that are not ready yet.
 	groups  []parquet.RowGroup
 	left    int64
@@ -63,7 +64,7 @@ func guard(err *error) {
 	if cause := recover(); cause != nil {
 		*err = fmt.Errorf("%v", cause)
 	}
-	if *err != nil && *err != io.EOF { //nolint:errorlint // A wrapped EOF is a file that is cut short.
+	if *err != nil && *err != io.EOF && !errors.Is(*err, errUnsupported) { //nolint:errorlint // A wrapped EOF is a file that is cut short.
 		*err = fmt.Errorf("the Parquet file is damaged or cut short: %.200s", (*err).Error()) // It must not pass for io.EOF.
 	}
 }
@@ -75,10 +76,18 @@ func Open(ctx context.Context, file io.ReaderAt, size int64) (_ *Table, err erro
 	if err != nil {
 		return nil, err
 	}
+	if err := checkCodecs(f); err != nil {
+		return nil, err
+	}
 	t := &Table{stopped: func() error { return context.Cause(ctx) }, groups: f.RowGroups()}
 	for _, c := range f.Root().Columns() {
-		if c.Leaf() && !c.Repeated() {
+		if !c.Leaf() || c.Repeated() {
+			t.nested = append(t.nested, c.Name())
+		} else {
 			spell, isText := spellerOf(c.Type())
+			if c.Type().Kind() == parquet.Int96 && holdsInstants(f, c.Name()) {
+				spell = inUTC(spell)
+			}
 			t.columns = append(t.columns, &column{name: c.Name(), index: c.Index(), spell: spell, number: numbererOf(c.Type()), isText: isText, place: len(t.columns)})
 		}
 	}
@@ -93,10 +102,16 @@ func (t *Table) Names() (names []string) {
 	return names
 }
 
+// Nested implements csvimport.Table.
+func (t *Table) Nested() []string { return t.nested }
+
+// IsText implements csvimport.Table.
+func (t *Table) IsText(column int) bool { return t.columns[column].isText }
+
 // Want implements csvimport.Table.
 func (t *Table) Want(columns []int) {
 	for i, c := range t.columns {
-		if c.isText || slices.Contains(columns, i) {
+		if c.number == nil || slices.Contains(columns, i) {
 			t.wanted = append(t.wanted, c)
 		}
 	}

@@ -62,7 +62,7 @@ type Header struct {
 // Other systems give these names to the dates between which a row holds. Taking one for a label would put energy on the wrong feeder.
 var (
 	startNames = regexp.MustCompile(`(?i)^(((valid|effective|date)[ _-]?)?(from|since|start|begin)([ _-]?(date|time))?|effective([ _-]?date)?|date|time|timestamp)$`)
-	endNames   = regexp.MustCompile(`(?i)^((valid|effective|date)[ _-]?)?(to|until|through|end)([ _-]?(date|time))?$`)
+	endNames   = regexp.MustCompile(`(?i)^((.*valid|.*effective|date)[ _-]?)?(to|until|through|end)([ _-]?(date|time))?$`)
 )
 
 // ParseHeader reads the first row of a table. Columns with no name are left out.
@@ -82,6 +82,8 @@ func ParseHeader(cells []string) (Header, error) {
 			return h, fmt.Errorf("the column %q would become a label, and end nothing; to end a meter's labels, add a row with that from and empty cells", name)
 		case h.From < 0 && startNames.MatchString(name):
 			return h, fmt.Errorf("the column %q would become a label, and each row would hold for all time; name it from if it says since when", name)
+		case Index([]string{"time", "hour"}, name) >= 0 && h.From >= 0:
+			return h, fmt.Errorf("the column %q would become a label; put the time of day in the cell of the from", name)
 		case i != h.Meter && i != h.From:
 			h.Names, h.Columns = append(h.Names, name), append(h.Columns, i)
 		}

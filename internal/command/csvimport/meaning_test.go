@@ -1,0 +1,163 @@
+package csvimport
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// tableOf returns a header and n rows.
+func tableOf(header string, n int, row func(i int) string) string {
+	lines := []string{header}
+	for i := range n {
+		lines = append(lines, row(i))
+	}
+	return strings.Join(lines, "\n") + "\n"
+}
+
+// checkFaults reads each text both ways. Its first error must hold the given words, which are EOF for a text that is read whole.
+func checkFaults(t *testing.T, cases map[string]string) {
+	t.Helper()
+	for text, want := range cases {
+		text = strings.ReplaceAll(text, " / ", "\n")
+		sameBothWays(t, text, berlinOptions(t))
+		events, _ := transcript(text, berlinOptions(t), true)
+		if got := events[slices.IndexFunc(events, func(e string) bool { return !isDigit(e[0]) })]; !strings.Contains(got, want) {
+			t.Errorf("%.150q gave %q, want %q", text, got, want)
+		}
+	}
+}
+
+func quarter(i int) time.Time { return time.Date(2027, 1, 5, 0, 15*i, 0, 0, time.UTC) }
+
+func TestRowsThatPassMidnightUnderOneDateStopTheFile(t *testing.T) {
+	const head, stop = "meter,date,time,load", "pass midnight"
+	ended := func(i int) string { return quarter(i).Format(",2006-01-02,") + quarter(i+1).Format("15:04") + ",1" }
+	begun := func(i int) string { return quarter(i).Format(",2006-01-02,15:04") + ",1" }
+	checkFaults(t, map[string]string{
+		tableOf(head, 96, func(i int) string { return "a" + ended(i) }):                                         stop,
+		tableOf(head, 192, func(i int) string { return "a" + ended(191-i) }):                                    stop,
+		tableOf(head, 600, func(i int) string { return fmt.Sprint("m", i%3, ended(i/3)) }):                      stop,
+		tableOf(head, 96, func(i int) string { return "a,2027-01-05," + quarter(24+i).Format("15:04") + ",1" }): stop,
+		"meter,time,load / a,2027-01-05 22:00,1 / a,2027-01-05 23:00,1 / a,2027-01-05 00:00,1":                  stop,
+		tableOf(head, 300, func(i int) string { return "a" + begun(i) }):                                        "EOF",
+		tableOf(head, 193, func(i int) string { return "a" + begun(192-i) }):                                    "EOF",
+		tableOf(head, 192, func(i int) string { return "a" + begun(i%96) }):                                     "EOF",
+		tableOf(head, 192, func(i int) string { return "a" + begun(95-i%96) }):                                  "EOF",
+		tableOf(head, 192, func(i int) string { return "a" + begun((i+96)%192) }):                               "EOF",
+		tableOf(head, 288, func(i int) string { return fmt.Sprint("m", i/96, begun(i%96)) }):                    "EOF",
+	})
+}
+
+func TestAColumnThatContradictsTheTimeStopsTheFile(t *testing.T) {
+	checkFaults(t, map[string]string{
+		"meter,date,time,load / a,2027-01-05,2027-01-06 10:00:00,1":                                         "is not on the date",
+		"meter,date,time,load / a,06.01.2027,2027-01-06 09:00:00,1 / a,05.01.2027,2027-01-06 10:00:00,1 / ": "is not on the date",
+		"meter,date,time,load / a,2027-01-05,1970-01-01T10:00:00Z,1":                                        "is not on the date",
+		"meter,date,time,load / a,2027-01-05,2027-01-04T23:00:00Z,1 / a,2027-01-05,2027-01-06 00:00,1":      "EOF",
+		"meter,date,time,,load / a,2027-01-05,11:00,AM,1 / b,2027-01-05,01:00,PM,1 / ":                      "has PM",
+		"meter,time,half,load / a,2027-01-05 11:00,AM,1 / b,2027-01-05 13:00,PM,1":                          "EOF",
+		"meter,time,state,load / a,2027-01-05 14:00,AM,1 / b,2027-01-05 14:00,SP,1":                         "EOF",
+		"meter,time,offset,load / a,2027-01-05 11:00,+01:00,1 / a,2027-07-05 11:00,+01:00,1 / ":             "has +01:00",
+		"meter,date,read time,load / a,2027-01-05 00:00:00,07:15,1 / b,2027-01-05 00:00:00,08:15,1":         "all midnight",
+		"meter,time,until,load / a,2027-01-05 00:00:00,00:15,1 / a,2027-01-05 00:15:00,00:30,1":             "EOF",
+		"meter,date,,load / a,2027-01-05,07:15,1":                                                           "has no time of day",
+	})
+	check(t, []sample{
+		{"date,time,load / 2027-01-05T00:00:00,10:00,1 / 1/13/2027 12:00:00 AM,10:15,1", Options{Zone: time.UTC}, "01-05T10:00:00Z / 01-13T10:15:00Z"},
+		{"date,time,load / 2027-02-01,2027-01-06 10:00,1", Options{Zone: time.UTC, Columns: map[string]string{"date": "none"}}, "01-06T10:00:00Z"},
+	})
+}
+
+func TestTheEndOfTheRepeatedHourIsInDoubtWithIt(t *testing.T) {
+	check(t, []sample{{
+		"time,load / 2026-10-25 01:00,1 / 2026-10-25 02:00,2 / 2026-10-25 03:00,3 / 2026-10-25 03:00,4", Options{Zone: paris(t)},
+		"{load 1} / refused: line 3 / refused: line 4 / T02:00:00Z [{load 4}",
+	}})
+}
+
+func TestOtherUnitsAndQuantitiesNeverShareAField(t *testing.T) {
+	const a, b, several = " / a,1801483200,", " / a,1801484100,", "several quantities"
+	logged := func(cells func(i int) string) string {
+		return tableOf("meter,time,Art,value", 30, func(i int) string { return fmt.Sprint("a,", 1801483200+i, ",", cells(i)) })
+	}
+	checkFaults(t, map[string]string{
+		"meter,time,load,unit_of_measurement" + a + "2,kW" + b + "2000,W / ":              "in W here",
+		"meter,time,load,unit,voltage" + a + "2,kW,230" + b + "2000,W,230 / ":             "in W here",
+		"meter,time,load,jednostka" + a + "2,kWh" + b + "2000,Wh / ":                      "in Wh here",
+		"meter,time,load,unit,voltage" + a + "2,A,230" + b + "2,C,230 / ":                 "EOF",
+		"meter,time,load / #units,,kW" + a + "2 / meter,time,load / #units,,kW" + b + "2": "EOF",
+		"meter,time,flow,load" + a + "import,1" + b + "export,5":                          several,
+		"meter,time,flow,load" + a + "import,1" + b + "export,-5":                         "EOF",
+		"meter,time,phase,load,voltage" + a + "L1,1,230" + b + "L2,5,230":                 several,
+		"meter,time,phase,load" + a + "L1,1 / b,1801483200,L2,5":                          "EOF",
+		"meter,time,Load+,Load-" + a + "1,5":                                              "--column",
+		"meter,time,field,value" + a + "load,1" + b + "load-,5":                           "none of the fields",
+	})
+	shared := Options{Units: Units{}}
+	check(t, []sample{
+		{"meter,time,load / #units,,kW" + a + "2 / meter,time,load / #units,,W" + b + "2000", Options{}, "{load 2} / refused / another header"},
+		{"meter,time,load,unit" + a + "2,kW", shared, "{load 2}"},
+		{"meter,time,load,unit" + b + "2000,W", shared, "refused"},
+	})
+	options := Options{Columns: map[string]string{"load": "value"}}
+	if got := readAll(logged(func(i int) string { return []string{"Leistung,1.5", "Spannung,230.5"}[i%2] }), options); !strings.Contains(got, several) {
+		t.Errorf("two quantities gave %.200s", got)
+	}
+	if got := readAll(logged(func(i int) string { return []string{"Nacht,1.5", "Tag,230.5"}[i/10%2] }), options); strings.Count(got, "{load") != 30 {
+		t.Errorf("two tariffs gave %.200s", got)
+	}
+}
+
+func TestARowThatLostAMiddleCellIsRefusedAmongShortOnes(t *testing.T) {
+	with := func(odd string) string {
+		return tableOf("meter,time,voltage,load,temperature", 20, func(i int) string {
+			cells := []string{"230.5,1.5", "231,1.25,21.5", "229,2.1,21", "230,0.5,22"}[i%4]
+			if i == 10 {
+				cells = odd
+			}
+			return fmt.Sprint("a,", 1801483200+i, ",", cells)
+		})
+	}
+	checkFaults(t, map[string]string{with("1.5,21.5"): "line 12", with("230,21.5"): "line 12", with("1.5"): "line 12", with("0,0"): "EOF", with("230,9"): "EOF"})
+}
+
+func TestIDsAreNeverChangedInSilence(t *testing.T) {
+	const own, rest = "meter,time,end,count,load / ", ",2027-01-05T00:00:00Z,,1,2"
+	for _, id := range []string{"1.2345678E7", "#REF!", "#DIV/0!", "<NA>", "(null)"} {
+		checkFaults(t, map[string]string{"meter,time,load / #12,1801483200,1 / 1E7,1801483200,1 / " + id + ",1801483200,1 / ": "line 4: the meter id"})
+	}
+	checkFaults(t, map[string]string{own + "4711" + rest + " / 4711  " + rest + " / ": "EOF"})
+	check(t, []sample{{own + "4711  " + rest + " / '4711" + rest + ` / "=""=1"""` + rest, Options{}, "4711   2027 / refused: line 3: the meter id '4711 / =1 2027"}})
+}
+
+func TestFieldsThatDifferInCaseKeepTheirColumns(t *testing.T) {
+	events, _ := transcript("meter,time,Load\na,1801483200,1\n", Options{Fields: []string{"load", "Load"}}, false)
+	want, _ := transcript("meter,time,other\na,1801483200,1\n", Options{Fields: []string{"load", "other"}}, false)
+	if !slices.Equal(events, want) {
+		t.Errorf("got %q, want %q", events, want)
+	}
+}
+
+func TestALabelIsNeitherAMarkNorPartOfItsRowsTime(t *testing.T) {
+	for text, want := range map[string]string{
+		"meter,from,feeder,region\na,NULL,NULL,NA":                                   "\na,,,NA\n",
+		"meter,from,feeder\na,1900-01-01,F1":                                         "\na,,F1\n",
+		"meter,from,feeder\na,#N/A,F1":                                               "is no date",
+		"meter,from,feeder\na,,#N/A":                                                 "is no value",
+		"meter,from,feeder,dbt_valid_to\na,2026-01-01,F1,":                           "end nothing",
+		"meter,from,feeder,hasta\na,2026-01-01,F1,2026-06-01 00:00:00":               "end nothing",
+		"meter,feeder,row_start\na,F1,2026-06-01":                                    "for all time",
+		"meter,from,time,feeder\na,2026-01-01,14:00,F1":                              "time of day",
+		"meter,from,Uhrzeit,feeder\na,2026-01-01,14:00,F1":                           "time of day",
+		"meter,from,fitted,firmware,connected_to\na,2026-01-01,2019-03-01,1.2.30,T1": ",2019-03-01,1.2.30,T1\n",
+	} {
+		var out strings.Builder
+		err := CopyLabels(&out, strings.NewReader(text), Options{Zone: time.UTC})
+		if got := fmt.Sprint(out.String(), err); !strings.Contains(got, want) {
+			t.Errorf("%q gave %q, want %q", text, got, want)
+		}
+	}
+}

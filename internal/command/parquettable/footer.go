@@ -1,0 +1,42 @@
+package parquettable
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
+)
+
+var errUnsupported = errors.New("is not supported")
+
+// checkCodecs names a compression that the library lacks, which it would fail at as it does at damage.
+func checkCodecs(f *parquet.File) error {
+	for _, group := range f.Metadata().RowGroups {
+		for _, chunk := range group.Columns {
+			if codec := chunk.MetaData.Codec; codec == format.Lz4 || codec == format.LZO {
+				return fmt.Errorf("the Parquet file's compression, %s, %w; write it with snappy, zstd, gzip, brotli or lz4_raw", codec, errUnsupported)
+			}
+		}
+	}
+	return nil
+}
+
+// holdsInstants reports whether the footer shows a column's 96-bit times to be in UTC, which their type does not say. Spark and Hive
+// convert all their times to UTC, and pandas those that have a zone.
+func holdsInstants(f *parquet.File, name string) bool {
+	type pandasColumn struct {
+		Name string `json:"field_name"`
+		Type string `json:"pandas_type"`
+	}
+	return slices.ContainsFunc(f.Metadata().KeyValueMetadata, func(entry format.KeyValue) bool {
+		var frame struct {
+			Columns []pandasColumn `json:"columns"`
+		}
+		return strings.HasPrefix(entry.Key, "org.apache.spark.") || entry.Key == "writer.time.zone" ||
+			entry.Key == "pandas" && json.Unmarshal([]byte(entry.Value), &frame) == nil && slices.Contains(frame.Columns, pandasColumn{name, "datetimetz"})
+	})
+}

@@ -1,0 +1,81 @@
+package parquettable
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/compress/uncompressed"
+	"github.com/parquet-go/parquet-go/deprecated"
+	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/veltra-grid/wattshed/internal/command/csvimport"
+)
+
+type reading[Meter, Time, Load any] struct {
+	Meter   Meter   `parquet:"meter"`
+	Time    Time    `parquet:"time"`
+	Load    Load    `parquet:"load"`
+	Voltage float64 `parquet:"voltage"`
+}
+
+// hadoopLZ4 marks pages with a compression that the library cannot read.
+type hadoopLZ4 struct{ uncompressed.Codec }
+
+func (*hadoopLZ4) CompressionCodec() format.CompressionCodec { return format.Lz4 }
+
+func expect[Row any](t *testing.T, want string, rows []Row, options ...parquet.WriterOption) {
+	t.Helper()
+	var file bytes.Buffer
+	if err := parquet.Write(&file, rows, options...); err != nil {
+		t.Fatal(err)
+	}
+	if got := fmt.Sprint(readAll(file.Bytes(), time.FixedZone("", 7200))); !strings.Contains(got, want) {
+		t.Errorf("%v gave %s, want %s", rows, got, want)
+	}
+}
+
+func TestCellsGetTheChecksOfCSV(t *testing.T) {
+	const at = 1782900000
+	type texts = []reading[string, int64, string]
+	expect(t, "{voltage 230.125} {load 1.25}", texts{{"a", at, "1,250", 230.125}, {"b", at, "0,5", 1}})
+	expect(t, "--decimal", texts{{"a", at, "1,250", 230.5}})
+	expect(t, "id is missing", texts{{"nan", at, "1", 1}})
+	expect(t, "changed by a spreadsheet", texts{{"3002.0", at, "1", 1}})
+	expect(t, "compression, LZ4, is not supported", texts{{"a", at, "1", 1}}, parquet.Compression(new(hadoopLZ4)))
+	expect(t, `"3000" 2026-07-01T10:00:00Z [{load -0.005}]`, []struct {
+		Meter int64 `parquet:"meter,decimal(10:18)"`
+		Time  int64 `parquet:"time,decimal(3:18)"`
+		Load  int64 `parquet:"load,decimal(4:18)"`
+	}{{3000e10, at * 1000, -50}})
+	expect(t, "several quantities", []struct {
+		Meter         string
+		Time, Channel int64
+		Load          float64
+	}{{"a", at, 1, 1.5}, {"a", at + 900, 2, 7.5}})
+}
+
+func TestTheFooterSaysWhetherA96BitTimeIsInUTC(t *testing.T) {
+	rows := []reading[string, deprecated.Int96, float64]{{"a", deprecated.Int96{0, 0, unixJulianDay + 20635}, 1, 1}}
+	expect(t, "2026-06-30T22:00:00Z", rows)
+	expect(t, "2026-07-01T00:00:00Z", rows, parquet.KeyValueMetadata("org.apache.spark.version", "4.1.2"))
+	expect(t, "2026-07-01T00:00:00Z", rows, parquet.KeyValueMetadata("pandas", `{"columns":[{"field_name":"time","pandas_type":"datetimetz"}]}`))
+}
+
+func TestANestedColumnIsListedAsLeftOut(t *testing.T) {
+	file := fileOf(t, []stored{{}})
+	table, err := Open(t.Context(), bytes.NewReader(file), int64(len(file)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	rows, err := csvimport.NewTableReader(table, csvimport.Options{Fields: []string{"voltage", "load", "energy", "pulses"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := fmt.Sprint(rows.Unused()); got != "[notes]" {
+		t.Errorf("the columns left out are %s", got)
+	}
+}

@@ -1,0 +1,13 @@
+# Ordinary files were refused
+
+**Found by** several testers, all models.
+
+**How it showed.** A field `Load` beside `load` stopped every import. Hadoop's LZ4, and gzip with zeros after it, were called damaged. A pandas date beside a time of day, a label from 1900, and the repeated hour of 70,000 meters with three fields were refused.
+
+**Cause.** Each reader assumed the commonest form.
+
+**Fix.** An exact name wins. An unsupported compression is named. Zeros after a gzip member are passed over. A date loses its midnight before it is joined. A `from` before 1970 means always. The rows that end the repeated hour no longer count against the look ahead. That hour may still hold only 4 million rows in order of time.
+
+**Test.** `TestFieldsThatDifferInCaseKeepTheirColumns`, and cases in the tests of times, labels, Parquet and gzip. The large fleet was checked by a script alone.
+
+**Cost.** More rows are held in that hour.
