@@ -90,6 +90,9 @@ func (p *Parser) Next() bool {
 		}
 		p.rest = line[min(end+1, len(line)):]
 		start := 0
+		if bytes.HasPrefix(line, []byte(byteOrderMark)) { // A collector joins messages, each of which may have one.
+			start = len(byteOrderMark)
+		}
 		for start < end && isBlank(line[start]) {
 			start++
 		}

@@ -91,6 +91,13 @@ func TestSpellingsOfOnePoint(t *testing.T) {
 	}
 }
 
+func TestAnyLineMayHaveAByteOrderMark(t *testing.T) {
+	p := newParser("# first\n\ufeffr,meter=a load=1 5\n\ufeff# a comment\n\ufeff", 1)
+	if !p.Next() || p.Fault != 0 || string(p.Meter) != "a" || p.Next() {
+		t.Errorf("line %d has the fault %q", p.Line, p.Fault)
+	}
+}
+
 func TestResetForgetsTheLastMeterTag(t *testing.T) {
 	const line = `r,meter=a,my\ id=b load=1 1`
 	p := newParser(line, 1)

@@ -46,7 +46,8 @@ func (l *loan) explainHandshake(err error) {
 		return
 	}
 	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
-		_, _ = io.WriteString(plain.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nThis port takes only HTTPS.\n")
+		// Telegraf keeps its batch on a 403, and would drop it on a 400.
+		_, _ = io.WriteString(plain.Conn, "HTTP/1.0 403 Forbidden\r\n\r\nThis port takes only HTTPS.\n")
 	}
 	if log := l.owner.server.HTTP.ErrorLog; log != nil {
 		log.Printf("http: TLS handshake error from %s: %v", l.RemoteAddr(), err)
