@@ -19,6 +19,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	suite "github.com/veltra-grid/wattshed/test/breadth"
 )
 
 func TestBatchesOfMetersGiveWhatAllAtOnceDo(t *testing.T) {
@@ -44,7 +45,7 @@ func TestBatchesOfMetersGiveWhatAllAtOnceDo(t *testing.T) {
 	} {
 		var parts []part
 		parsed, _ := engine.plain.ParseExpr(expr)
-		if cutParts(parsed, &parts); len(parts) != wanted {
+		if cutParts(parsed, &parts, true); len(parts) != wanted {
 			t.Errorf("%s has the parts %v", expr, parts)
 		}
 		for _, r := range []Request{every(0, 0, 2400), every(time.Minute, 1800, 4200), every(7*time.Minute, 60, 3500), every(17*time.Second, 2203, 3500)}[:4*min(1, wanted)] {
@@ -83,6 +84,26 @@ func TestAFleetThatDoesNotFitTheEngineIsRankedSummedAndFiltered(t *testing.T) {
 		}
 		if got != want {
 			t.Errorf("%s gave %.200s", expr, got)
+		}
+	}
+}
+
+func TestAChartOfAFleetIsAnsweredWhicheverLimitItFirstMeets(t *testing.T) {
+	suite.FullOnly(t, "it evaluates millions of samples")
+	for expr, size := range map[string]int{`count(voltage > 207)`: 2500, `sum(sum_over_time(load{meter!~"test/.*"}[5m]))`: 9000} {
+		var fleet []querytest.Point
+		for i := range size {
+			meter, values := fmt.Sprintf("m%04d", i), querytest.Values(230, 1, 20)
+			for at := hour; at <= hour+1000*int64(time.Minute); at += int64(5 * time.Minute) {
+				fleet = append(fleet, querytest.Point{Meter: meter, Time: at, Values: values})
+			}
+		}
+		engine := NewEngine(query.NewReader(sched.Real{}, querytest.New(querytest.Settings(time.Minute), querytest.Timeline(rand.New(rand.NewPCG(1, 1)), 3, meters), fleet)))
+		r, got := every(time.Minute, 3600, 3600+999*60), []float64{}
+		r.Expr = expr
+		err := engine.Evaluate(t.Context(), r, func(result parser.Value, _ Notes) { got = slices.Collect(maps.Values(samplesOf(result))) })
+		if err != nil || !slices.Equal(got, slices.Repeat([]float64{float64(size)}, 1000)) {
+			t.Errorf("%s gave %.100s: %v", expr, fmt.Sprint(got), err)
 		}
 	}
 }

@@ -106,23 +106,35 @@ func (e *Engine) evaluateInTurn(ctx context.Context, r Request, use func(parser.
 func (e *Engine) evaluateAnySize(ctx context.Context, r Request, use func(parser.Value, Notes)) error {
 	var source *querier
 	err := e.evaluate(ctx, r, func(q *querier) { source = q }, use)
-	if source.budget.samples > 0 && (errors.Is(err, errTooManySamples) || errors.Is(err, errTooMuchRoom)) {
+	if source.budget.samples > 0 && isTooLarge(err) {
 		return e.evaluateInParts(ctx, r, err, use)
 	}
 	return err
 }
 
-// evaluateInParts is for a query that is too large, and returns that refusal if it has no parts.
+// isTooLarge reports whether the loader or Prometheus's engine has refused a query for its samples.
+func isTooLarge(err error) bool {
+	failed, _ := errors.AsType[ExecutionError](err)
+	_, inEngine := errors.AsType[prom.ErrTooManySamples](failed.error)
+	return inEngine || errors.Is(err, errTooManySamples) || errors.Is(err, errTooMuchRoom)
+}
+
+// evaluateInParts is for a query that is too large, and returns that refusal if it has no parts. Aggregates that the stores can pool
+// are cut only if nothing else helps, since whether they do depends on the matchers and the steps.
 func (e *Engine) evaluateInParts(ctx context.Context, r Request, refusal error, use func(parser.Value, Notes)) error {
-	expr, err := e.plain.ParseExpr(r.Expr)
-	if err != nil || strings.Contains(expr.String(), partLabel) {
-		return refusal
+	whole := r.Expr
+	for _, trustPools := range []bool{true, false} {
+		expr, err := e.plain.ParseExpr(whole)
+		if err != nil || strings.Contains(expr.String(), partLabel) || !isTooLarge(refusal) {
+			break
+		}
+		var parts []part
+		if cut := cutParts(expr, &parts, trustPools).String(); len(parts) > 0 && cut != r.Expr {
+			r.Expr = cut
+			refusal = e.evaluate(ctx, r, func(q *querier) { q.parts = parts }, use)
+		}
 	}
-	var parts []part
-	if r.Expr = cutParts(expr, &parts).String(); len(parts) == 0 {
-		return refusal
-	}
-	return e.evaluate(ctx, r, func(q *querier) { q.parts = parts }, use)
+	return refusal
 }
 
 // evaluate runs Prometheus's engine once, on a querier that prepare may change.

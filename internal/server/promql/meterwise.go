@@ -25,7 +25,7 @@ type part struct {
 }
 
 // cutParts returns the expression with selectors in the place of its parts, which it appends to a list.
-func cutParts(expr parser.Expr, parts *[]part) parser.Expr {
+func cutParts(expr parser.Expr, parts *[]part, trustPools bool) parser.Expr {
 	cut := func(inner parser.Expr, p part) parser.Expr {
 		p.text = inner.String()
 		*parts = append(*parts, p)
@@ -38,22 +38,22 @@ func cutParts(expr parser.Expr, parts *[]part) parser.Expr {
 	case *parser.AggregateExpr:
 		n, literal := unwrapped(node.Param).(*parser.NumberLiteral)
 		switch overAll := !node.Without && len(node.Grouping) == 0 && isMeterwise(node.Expr); {
-		case overAll && foldable[node.Op] && !isFoldedAsItIs(node):
+		case overAll && foldable[node.Op] && !isFoldedAsItIs(node, trustPools):
 			node.Expr = cut(node.Expr, part{})
 		case overAll && (node.Op == parser.TOPK || node.Op == parser.BOTTOMK) && literal && 1 <= n.Val && n.Val <= maxSamples:
 			node.Expr = cut(node.Expr, part{top: int(n.Val), lowest: node.Op == parser.BOTTOMK})
 		default:
-			node.Expr = cutParts(node.Expr, parts)
+			node.Expr = cutParts(node.Expr, parts, trustPools)
 		}
 	case *parser.BinaryExpr:
-		node.LHS, node.RHS = cutParts(node.LHS, parts), cutParts(node.RHS, parts)
+		node.LHS, node.RHS = cutParts(node.LHS, parts, trustPools), cutParts(node.RHS, parts, trustPools)
 	case *parser.UnaryExpr:
-		node.Expr = cutParts(node.Expr, parts)
+		node.Expr = cutParts(node.Expr, parts, trustPools)
 	case *parser.Call:
 		for i, arg := range node.Args {
 			// The labels of absent come from its selector, and info takes only a selector.
 			if node.Func.Name != "absent" && node.Func.Name != "info" {
-				node.Args[i] = cutParts(arg, parts)
+				node.Args[i] = cutParts(arg, parts, trustPools)
 			}
 		}
 	}
@@ -61,13 +61,13 @@ func cutParts(expr parser.Expr, parts *[]part) parser.Expr {
 }
 
 // isFoldedAsItIs reports whether the stores or the loader make an aggregate over all series by themselves.
-func isFoldedAsItIs(node *parser.AggregateExpr) bool {
+func isFoldedAsItIs(node *parser.AggregateExpr, trustPools bool) bool {
 	switch inner := unwrapped(node.Expr).(type) {
 	case *parser.VectorSelector:
 		return true
 	case *parser.Call:
 		_, plain := unwrapped(inner.Args[0]).(*parser.MatrixSelector)
-		return plain && pools[strings.Replace(inner.Func.Name, "count_", "sum_", 1)] == node.Op
+		return trustPools && plain && pools[strings.Replace(inner.Func.Name, "count_", "sum_", 1)] == node.Op
 	}
 	return false
 }
