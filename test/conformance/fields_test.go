@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"encoding/csv"
 	"fmt"
 	"net/http"
 	"strings"
@@ -53,6 +54,17 @@ func TestFieldsCanOnlyBeAddedAndUpTo64(t *testing.T) {
 	s.run("settings --url http://%s --add-fields a,b", n.http)
 	s.run("init --url http://%s --stores 1 --replicas 1", n.http)
 	n.await("/v1/fields", `{"fields":[%s,"a","b"]}`, first)
+}
+
+func TestAReplicasTableHasACellForAFieldWithNoValueYet(t *testing.T) {
+	s := newSite(t)
+	n := s.single("")
+	n.write("r,meter=m load=1 %d", thisSecond()).is(204, "")
+	s.run("settings --url http://%s --add-fields a", n.http)
+	n.await("/v1/fields", `{"fields":["voltage","load","temperature","a"]}`)
+	if rows, err := csv.NewReader(strings.NewReader(n.get("/v1/replicas/1/readings?format=csv").text)).ReadAll(); err != nil || len(rows) != 2 {
+		t.Fatal(rows, err)
+	}
 }
 
 // checkAddedFields reads, in every way, what TestAddedFieldsReachEveryTier wrote at a time that is still hot.

@@ -154,6 +154,8 @@ func (s *Store) ReplicaScan(id timeline.PartitionID, timeout time.Duration) (poi
 	if p := s.agent.View().Timeline.Partition(id); p != nil && (p.From < m.RebuiltAt() || len(snap.catalog.AnnexesIn(p.From, p.Until)) > 0) {
 		sel = widened(sel, p)
 	}
+	// The group has no column for an added field until it has a value of it.
+	sel.Fields = max(snap.Fields(), len(s.agent.View().Settings.Fields))
 	return &partitionCursor{snap.Scan(sel), snap, m, uint32(id)}, nil
 }
 
