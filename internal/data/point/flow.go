@@ -91,7 +91,7 @@ type Reading struct {
 // would, for any hold of whole buckets. The zero Flow is that of a summary that was made before the kind was declared.
 type Flow struct {
 	// Ends has the first and the last reading of a power, and the first two and the last two of a register. They are in order of
-	// time, and none is there twice, so only the first Known count.
+	// time, and none is there twice, so only the first Known count. One of a register's zeros may stand for several in a row.
 	Ends  [4]Reading
 	Known int
 	// For a power, Gain and Loss are the areas above and below zero between the first and the last reading, as value times seconds.

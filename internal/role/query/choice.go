@@ -11,7 +11,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
-	"github.com/veltra-grid/wattshed/internal/storage/energy"
 	"github.com/veltra-grid/wattshed/internal/storage/labels"
 )
 
@@ -39,7 +38,7 @@ func (r *Reader) newSurvey(q Query, p plan, deadline sched.Deadline) (*survey, e
 		return nil, nil
 	}
 	s = new(*cmp.Or(s, &survey{}))
-	s.contains, s.atEnd, s.at = q.Contains, s.atEnd || p.op == opNewest, min(q.To-1, r.agent.View().Clock.Now())
+	s.contains, s.atEnd, s.at = q.Contains, s.atEnd || p.op == opNewest, min(q.To-1, r.now())
 	if !named {
 		return s, nil
 	}
@@ -73,6 +72,13 @@ func (r *Reader) newSurvey(q Query, p plan, deadline sched.Deadline) (*survey, e
 	return s, err
 }
 
+// now returns the live time. The view's stands still while control is down.
+func (r *Reader) now() int64 {
+	clock := r.agent.View().Clock
+	clock.Time = max(clock.Time, r.agent.Reckon())
+	return clock.Now()
+}
+
 // fitSurvey gives a request the survey of this attempt at the answer, and the time that it must read for that.
 func (a *Answer) fitSurvey(req *request) {
 	if a.plan.survey == nil {
@@ -89,7 +95,7 @@ func (a *Answer) fitSurvey(req *request) {
 		}
 		a.gatherCensus(&s)
 	case reportOfEnergy:
-		if reach := energy.Reach(s.kind, s.hold, s.span); s.span.From < s.span.To {
+		if reach := s.reach(); s.span.From < s.span.To {
 			req.sel.From, req.sel.To = max(roundDown(reach.From, a.grain), a.edges.retained), roundUp(reach.To, a.grain)
 			a.mayBeCold = req.sel.From < a.edges.cold
 			req.readHours(a.edges, a.grain)

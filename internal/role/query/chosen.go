@@ -3,6 +3,7 @@ package query
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -38,6 +39,9 @@ func (s *survey) fitsTiers(src Source, grain int64) error {
 	return nil
 }
 
+// A page whose labels change at over maxCuts times keeps no more of those, and reads every bucket.
+const maxCuts = 1 << 13
+
 // chosenList is the first meters that a request chooses.
 type chosenList struct {
 	meters []string
@@ -54,6 +58,7 @@ func (p *pager) listChosen() (list chosenList, _ error) {
 	if err != nil {
 		return list, err
 	}
+	cuts := map[int64]bool{}
 	for seen := 1; err == nil && list.next == "" && roll.Next(); seen++ {
 		switch {
 		case !roll.call(roll.Meter, roll.Rows):
@@ -62,8 +67,8 @@ func (p *pager) listChosen() (list chosenList, _ error) {
 		default:
 			list.meters = append(list.meters, string(roll.Meter))
 			for _, stay := range roll.stays {
-				if stay.Span != p.req.survey.span {
-					list.cuts = append(list.cuts, stay.From, stay.To)
+				if stay.Span != p.req.survey.span && len(cuts) <= maxCuts {
+					cuts[stay.From], cuts[stay.To] = true, true
 				}
 			}
 		}
@@ -71,8 +76,7 @@ func (p *pager) listChosen() (list chosenList, _ error) {
 			err = p.pause()
 		}
 	}
-	slices.Sort(list.cuts)
-	list.cuts = slices.Compact(list.cuts)
+	list.cuts = slices.Sorted(maps.Keys(cuts))
 	return list, cmp.Or(err, blameLabels(roll.Err))
 }
 
@@ -93,7 +97,7 @@ func (s surveySource) ColdSummaries(sel point.Selector) point.Cursor[point.Summa
 	case s.survey.report == reportOfEnergy:
 		sel.Flows, sel.Steps = true, nil
 	case sel.Steps == nil || s.survey.atEnd || s.survey.labels.Object == "":
-	case !s.listed:
+	case !s.listed || len(s.cuts) > maxCuts:
 		sel.Steps = nil
 	case len(s.cuts) > 0:
 		sel.CutSteps(s.cuts)

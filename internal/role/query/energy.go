@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"slices"
 	"time"
 	"unsafe"
 
@@ -44,7 +43,8 @@ func (r *Reader) Energy(ctx context.Context, q EnergyQuery) (*Answer, error) {
 		return nil, rpc.Errorf(rpc.Invalid, "hold is over the limit of %d days", int64(MaxHold)/day)
 	}
 	q.Skip = point.AllFields &^ (1 << q.Field)
-	s := &survey{report: reportOfEnergy, byMeter: q.ByMeter, kind: kind, perHour: q.PerHour}
+	s := &survey{report: reportOfEnergy, byMeter: q.ByMeter, kind: kind, perHour: q.PerHour, since: r.View().Horizon()}
+	s.named = kind.Quantity == point.Register && len(q.Meters) > 0 && len(q.Labels)+len(q.By) == 0 && q.Contains == ""
 	s.hold = time.Duration(roundUp(int64(cmp.Or(q.Hold, DefaultHold)), int64(settings.ColdBucket)))
 	return r.open(ctx, q.Query, plan{op: opSumByMeter, grouping: q.Grouping, survey: s})
 }
@@ -55,7 +55,7 @@ func (g Grouping) CutBy(from, to int64) bool {
 		return false
 	}
 	first, _ := g.StepAt(max(0, from))
-	_, last := g.StepAt(max(0, to-1))
+	_, last := g.StepAt(max(1, to) - 1)
 	return first < from || last > to
 }
 
@@ -73,16 +73,19 @@ type ledger struct {
 	cells    *grid[energyCell, *energyCell]
 	roll     *roll
 	unplaced energy.Sum
-	// overfull is set once the cells have more than mostBytes. No more are made then.
-	mostBytes int
-	overfull  bool
+	// grant is asked before the cells grow. After a refusal, no more are made.
+	grant   func() error
+	refusal error
 }
 
 // At implements energy.Rows.
 func (l *ledger) At(t int64) energy.Place {
 	stay := l.roll.stayAfter(t)
-	switch l.overfull = l.overfull || l.cells.memory > l.mostBytes; {
-	case stay == nil || l.overfull:
+	if l.refusal == nil {
+		l.refusal = l.grant()
+	}
+	switch {
+	case stay == nil || l.refusal != nil:
 		return energy.Place{Span: point.Span{From: t, To: math.MaxInt64}}
 	case t < stay.From:
 		return energy.Place{Span: point.Span{From: t, To: stay.From}}
@@ -91,12 +94,12 @@ func (l *ledger) At(t int64) energy.Place {
 	return energy.Place{Span: point.Span{From: max(step.From, stay.From), To: min(step.To, stay.To)}, Sum: (*energy.Sum)(sum)}
 }
 
-// Unplaced implements energy.Rows. A rise counts if it lies within the range, and its meter is chosen for some of its time.
-func (l *ledger) Unplaced(rise point.Span) *energy.Sum {
-	if span, stay := l.roll.survey.span, l.roll.stayAfter(rise.From); span.From <= rise.From && rise.To <= span.To && stay != nil && stay.From < rise.To {
-		return &l.unplaced
+// Unplaced implements energy.Rows. The part of a rise that lies within the range counts, if its meter is chosen for some of that.
+func (l *ledger) Unplaced(rise point.Span) (*energy.Sum, int64) {
+	if span, stay := l.roll.survey.span, l.roll.stayAfter(rise.From); stay != nil && stay.From < rise.To {
+		return &l.unplaced, min(rise.To, span.To) - max(rise.From, span.From)
 	}
-	return nil
+	return nil, 0
 }
 
 // energyBooks is a router's state while it gathers a report of energy.
@@ -104,7 +107,15 @@ type energyBooks struct {
 	ledger
 	survey     *survey
 	integrator *energy.Integrator
-	runs       []energy.Run // of the meter in hand
+	answer     *Answer
+	// inHand has the notes of the meter in hand, and waiting those of the meters before it that are yet to be joined.
+	inHand       account
+	waiting      []account
+	waitingBytes int
+	// passed counts the named meters that have had their turn.
+	passed int
+	// coldFailed is set once the cold store has failed to give the readings around a hot range.
+	coldFailed bool
 	// all has the breaks of the rows so far, and whether any is estimated.
 	all energy.Sum
 }
@@ -117,11 +128,12 @@ func (a *Answer) gatherEnergy(s *survey) {
 	if s.kind.Quantity == point.Register {
 		a.Figures.Columns, a.Figures.Totals = append(a.Figures.Columns, breaks), append(a.Figures.Totals, breaks, Figure{Name: "unplaced"})
 	}
-	b := &energyBooks{survey: s, ledger: ledger{cells: newGrid[energyCell](s, &a.steps, energyCellBytes), roll: &roll{survey: s}, mostBytes: queryMemory}}
-	b.integrator = energy.NewIntegrator(s.kind, s.hold, &b.ledger)
+	b := &energyBooks{survey: s, answer: a, ledger: ledger{cells: newGrid[energyCell](s, &a.steps, energyCellBytes), roll: &roll{survey: s}}}
+	b.grant = func() error { return a.gatherer.grant() }
+	b.integrator = energy.NewIntegrator(s.kind, s.hold, a.reader.View().Settings.ColdBucket, &b.ledger)
 	a.gatherer = &gatherer{
 		answer: a, addNote: b.addNote, endMeter: b.endMeter,
-		memory: func() int { return b.cells.memory + cap(b.runs)*int(unsafe.Sizeof(energy.Run{})) },
+		memory: func() int { return b.cells.memory + b.inHand.bytes + b.waitingBytes },
 		addCells: func(p *parser) error {
 			if (*energyCell)(&b.unplaced).addFrom(p); s.byMeter && len(p.Rest) > 0 {
 				return errMalformed
@@ -129,43 +141,35 @@ func (a *Answer) gatherEnergy(s *survey) {
 			return b.cells.addTiles(p)
 		},
 		rows: func() cursor {
-			rows := b.rows(nil)
-			a.Figures.TotalValues = []point.Value{
-				integer(flag(b.all.Estimated || b.unplaced.Estimated, 1)), integer(b.all.Breaks), figure(b.unplaced.Gain.Float()),
-			}
-			return rows
+			b.awaitSilent(nil)
+			return chain(b.settle, b.lastRows)
 		},
 	}
 }
 
-func (b *energyBooks) addNote(kind byte, note *parser) error {
-	if kind == noteOfCells {
-		return b.cells.addTiles(note)
+// chain returns the rows of some cursors in turn. Each is opened once the one before has ended.
+func chain(opens ...func() (cursor, error)) cursor {
+	current := cursor(noRows)
+	return func() (*Rows, error) {
+		for {
+			rows, err := current()
+			if rows != nil || err != nil || len(opens) == 0 {
+				return rows, err
+			}
+			if current, err = opens[0](); err != nil {
+				return nil, err
+			}
+			opens = opens[1:]
+		}
 	}
-	b.roll.stays, b.runs = note.stays(b.roll.stays[:0]), note.runs(b.runs)
-	if note.Bad || slices.ContainsFunc(b.roll.stays, func(s stay) bool { return s.From < b.survey.span.From || s.To > b.survey.span.To }) {
-		return errMalformed
-	}
-	return nil
 }
 
-// endMeter joins the runs that the groups have sent of a meter.
-func (b *energyBooks) endMeter(meter []byte) (cursor, error) {
-	// Only guessed readings can tie.
-	slices.SortStableFunc(b.runs, func(x, y energy.Run) int {
-		return cmp.Or(cmp.Compare(x.Ends[0].Time, y.Ends[0].Time), cmp.Compare(x.Ends[0].Value.Float(), y.Ends[0].Value.Float()))
-	})
-	for i := range b.runs {
-		b.integrator.Join(&b.runs[i])
+func (b *energyBooks) lastRows() (cursor, error) {
+	rows := b.rows(nil)
+	b.answer.Figures.TotalValues = []point.Value{
+		integer(flag(b.all.Estimated || b.unplaced.Estimated, 1)), integer(b.all.Breaks), figure(b.unplaced.Gain.Float()),
 	}
-	b.integrator.EndJoin()
-	switch b.runs = b.runs[:0]; {
-	case b.overfull:
-		return nil, errManyRows
-	case b.survey.byMeter:
-		return b.rows(meter), nil
-	}
-	return noRows, nil
+	return rows, nil
 }
 
 // rows takes the cells out of the grid. Their key is the meter, unless that is nil.

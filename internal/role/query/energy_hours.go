@@ -26,10 +26,11 @@ const (
 var errManyRereads = errors.New("the hours cost more than the buckets")
 
 // readHours lets a report of energy read the hours if those suit it. It then widens the cold bounds of the time that is read, since
-// a file's hours serve only a range that cuts none of them. The further readings change nothing.
+// a file's hours serve only a range that cuts none of them. The further readings change no answer.
 func (r *request) readHours(known edges, bucket int64) {
 	s, sel := r.survey, &r.sel
-	s.hourly = s.hold >= energy.JoinedGap && hour%bucket == 0 && min(sel.To, known.cold)-sel.From >= leastHourlySpan && !listsFew(*sel)
+	s.hourly = s.hold >= energy.JoinedGap && hour%bucket == 0 && min(sel.To, known.cold)-sel.From >= leastHourlySpan && !listsFew(*sel) &&
+		(s.outskirts == nil || sel.From%hour == 0 && sel.To%hour == 0)
 	if !s.hourly {
 		return
 	}
@@ -67,7 +68,7 @@ func (s surveySource) stepOrRest(t int64) (start, end int64) {
 // addFlow adds the readings of a cold row of the meter in hand.
 func (e *energyPage) addFlow(flow *point.Flow) error {
 	first, last := flow.Ends[0].Time, flow.Last().Time
-	if e.arrive(first); e.req.survey.hourly && (!e.staysThrough(last) || !e.integrator.Fits(flow)) && first/e.bucket != last/e.bucket {
+	if e.arrive(first); e.req.survey.hourly && (!e.staysThrough(last) || !e.integrator.Fits(flow)) && first != last {
 		return e.reread(first, last)
 	}
 	e.integrator.AddFlow(flow, e.usedFrom)

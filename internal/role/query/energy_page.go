@@ -2,6 +2,7 @@ package query
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
@@ -11,8 +12,8 @@ import (
 // runsPerNote keeps a note within the size of a run's frame.
 const runsPerNote = 4096
 
-// energyPage makes one page of a report of energy. It finishes each meter that only its group has had. For any other it counts what
-// lies within each of the meter's runs, and leaves their ends for the router to join.
+// energyPage makes one page of a report of energy. It finishes each meter of which it has all the readings that matter. For any other
+// it counts what lies within each of the meter's runs, and leaves their ends for the router to join.
 type energyPage struct {
 	*pager
 	ledger          ledger
@@ -45,9 +46,11 @@ func (p *pager) fillEnergy() error {
 	}
 	s, rowSteps := p.req.survey, p.req.steps
 	e := &energyPage{pager: p, grid: newPageGrid[energyCell](p, &rowSteps, energyCellBytes), absences: meterSpans{ahead: s.foreign}, homes: meterSpans{ahead: s.home}}
-	e.ledger = ledger{cells: e.grid.grid, roll: roll, mostBytes: maxGridBytes}
-	e.integrator = energy.NewIntegrator(s.kind, s.hold, &e.ledger)
-	e.usedFrom, e.bucket = energy.Reach(s.kind, s.hold, s.span).From, int64(p.src.Settings().ColdBucket)
+	e.ledger, e.bucket = ledger{cells: e.grid.grid, roll: roll, grant: e.grid.grant}, int64(p.src.Settings().ColdBucket)
+	e.integrator = energy.NewIntegrator(s.kind, s.hold, time.Duration(e.bucket), &e.ledger)
+	if s.kind.Quantity != point.Register {
+		e.usedFrom = s.reach().From
+	}
 	e.cutsBuckets = !rowSteps.fits(e.bucket, s.span.From, min(s.span.To, p.src.ColdBelow()))
 	// The time around the range may be cold whatever the steps, so the tiers are read by bucket.
 	p.req.steps = steps{width: e.bucket}
@@ -59,8 +62,8 @@ func (p *pager) fillEnergy() error {
 			e.endMeter()
 		}
 		switch {
-		case e.ledger.overfull:
-			return errManyRows
+		case e.ledger.refusal != nil:
+			return e.ledger.refusal
 		case err != nil:
 			return err
 		case rows == nil:
@@ -145,24 +148,22 @@ func (e *energyPage) arrive(t int64) {
 	for ; len(e.home) > 0 && e.home[0].From <= t; e.home = e.home[1:] {
 		e.homeUntil = e.home[0].To
 	}
-	if e.endRun(); len(e.runs) == runsPerNote {
+	if e.endRun(); len(e.runs) >= runsPerNote {
 		e.sendRuns()
 	}
 }
 
-func (e *energyPage) endRun() {
-	if run, some := e.integrator.EndRun(); some {
-		e.runs = append(e.runs, run)
-	}
-}
+func (e *energyPage) endRun() { e.runs = e.integrator.EndRun(e.runs) }
 
 func (e *energyPage) endMeter() {
 	switch e.endRun(); {
 	case len(e.runs) == 0:
-	case e.shared:
+	case e.shared || e.req.survey.lacks(e.integrator, e.runs) != [2]bool{}:
 		e.sendRuns()
 	default:
-		e.integrator.Join(&e.runs[0])
+		for i := range e.runs {
+			e.integrator.Join(&e.runs[i])
+		}
 		e.integrator.EndJoin()
 		e.runs = e.runs[:0]
 	}

@@ -17,6 +17,9 @@ func LargeCall(id uint64, spent int64) []byte {
 	return append(encodeEnvelope(id, priority{class{large: true}, spent}), req.encode()...)
 }
 
+// TakeMemory leaves a store none of the memory that its pages share.
+func (s *Server) TakeMemory() { s.memory.Acquire(stepMemory, 0) }
+
 const WireVersion = wireVersion
 
 // LimitChosen makes a page list at most so many of the meters that labels choose.

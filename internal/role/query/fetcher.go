@@ -200,7 +200,10 @@ func (f *fetcher) start(p *pages, r room) {
 // arrive takes the outcome of a call.
 func (f *fetcher) arrive(p *pages, next fetched, err error) {
 	allowed := next.room.bytes
-	next.room.bytes = min(allowed, len(next.body)+pageOverhead)
+	if next.room.bytes = min(allowed, len(next.body)+pageOverhead); len(next.body) > allowed {
+		// A page that cannot end within a meter may be far larger than its room. No more is read ahead until that is repaid.
+		next.room.bytes = len(next.body)
+	}
 	f.refund(p, room{allowed - next.room.bytes, next.room.borrowed})
 	f.inFlight, f.priority.spent = f.inFlight-allowed, f.priority.spent+max(0, next.work)+callWork
 	p.follow(next, allowed, err)

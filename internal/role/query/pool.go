@@ -38,7 +38,10 @@ func newPool(rt sched.Runtime, bytes int) *pool {
 type Turns struct{ pool *pool }
 
 // NewTurns returns n Turns.
-func (r *Reader) NewTurns(n int) Turns { return Turns{newPool(r.rt, n)} }
+func NewTurns(rt sched.Runtime, n int) Turns { return Turns{newPool(rt, n)} }
+
+// NewTurns returns n Turns on the Reader's runtime.
+func (r *Reader) NewTurns(n int) Turns { return NewTurns(r.rt, n) }
 
 // Take waits for a turn until the context ends. Give must follow, unless it fails.
 func (t Turns) Take(ctx context.Context) error {

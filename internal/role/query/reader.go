@@ -28,6 +28,8 @@ type Agent interface {
 	CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error)
 	// Congested returns the total time so far during which pages have been reaching this node slowly.
 	Congested() time.Duration
+	// Reckon returns cluster time, counted on from the last that this node heard.
+	Reckon() int64
 }
 
 // Reader answers queries on a router. An error with the code rpc.Invalid blames the query; any other may

@@ -125,16 +125,23 @@ func (g *gatherer) takeCells(from *page, large bool) (err error) {
 
 // change adds to the cells, and takes the memory by which they have grown. It does not wait.
 func (g *gatherer) change(add func() error) error {
-	const grant = 1 << 20
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.closed {
 		return errAbandoned
 	}
-	err := add()
-	switch lacking := g.memory() - g.taken - spareBytes; {
-	case err != nil || lacking <= 0:
+	if err := add(); err != nil {
 		return err
+	}
+	return g.grant()
+}
+
+// grant takes the memory by which the cells have grown. It needs the mutex.
+func (g *gatherer) grant() error {
+	const grant = 1 << 20
+	switch lacking := g.memory() - g.taken - spareBytes; {
+	case lacking <= 0:
+		return nil
 	case g.memory() > queryMemory:
 		return errManyRows
 	case !g.answer.reader.large.take(g.answer.ctx, lacking+grant, 0, 0):

@@ -49,7 +49,8 @@ func (p *pager) fillReport() error {
 type pageGrid[C any, P cell[C]] struct {
 	*grid[C, P]
 	pager *pager
-	held  int // bytes
+	// It has asked for held bytes, and has been granted some.
+	held, granted int
 }
 
 func newPageGrid[C any, P cell[C]](p *pager, steps *steps, cellBytes int) *pageGrid[C, P] {
@@ -60,10 +61,26 @@ func newPageGrid[C any, P cell[C]](p *pager, steps *steps, cellBytes int) *pageG
 func (g *pageGrid[C, P]) account() {
 	if p := g.pager; g.memory > g.held {
 		p.starved, g.held = p.starved || !p.hold(g.memory-g.held), g.memory
+		if !p.starved {
+			g.granted = g.held
+		}
 		if p.unwritten = g.cells() * sentCellBytes * p.req.fields(); p.req.large {
 			p.req.work = max(p.req.work, g.cells()*cellWork)
 		}
 	}
+}
+
+// grant fails unless the grid may grow further within a meter, where its page cannot end.
+func (g *pageGrid[C, P]) grant() error {
+	if g.memory > maxGridBytes {
+		return errManyRows
+	}
+	if g.memory-g.granted > ownStepMemory {
+		if g.account(); g.pager.starved {
+			return errFull
+		}
+	}
+	return nil
 }
 
 // finish puts some bytes and then the cells before the page's notes.

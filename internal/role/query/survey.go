@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/storage/energy"
 	"github.com/veltra-grid/wattshed/internal/storage/labels"
 )
 
@@ -32,6 +33,7 @@ type survey struct {
 	// span is the time that the survey counts. A report of energy reads more time than that.
 	span point.Span
 	// A report of energy has a kind and a hold, and a census a time since which a silent meter has had no point.
+	// For energy, since is a time from which there are no readings yet.
 	kind  point.FieldKind
 	hold  time.Duration
 	since int64
@@ -39,6 +41,10 @@ type survey struct {
 	hourly bool
 	// perHour has the router divide the energy by each row's hours. It is not sent.
 	perHour bool
+	// named is set if the meters of a register's report are chosen by id alone. The router then joins them all. It is not sent.
+	named bool
+	// outskirts takes each meter's runs in the place of any rows, if the report only serves another. It is not sent.
+	outskirts func(meter []byte, runs []energy.Run)
 
 	// owned are the ranges of ids of the group's partitions. foreign are the other groups' partitions that overlap
 	// those ranges, in order of first id.
@@ -96,6 +102,10 @@ func (s *survey) forGroup(own, all []*timeline.Partition, exact []timeline.Span)
 		if ahead := rangesFrom(part.owned, p.Keys.Start); len(ahead) > 0 && ahead[0].Overlaps(p.Keys) {
 			part.foreign = append(part.foreign, rectangle{p.Keys, point.Span{From: p.From, To: p.Until}})
 		}
+	}
+	if s.named {
+		// A store sends the runs of each meter that was ever away.
+		part.foreign = append(part.foreign, rectangle{Span: point.Span{From: 0, To: 1}})
 	}
 	for _, p := range exact {
 		if p.Group == own[0].Group {

@@ -30,6 +30,8 @@ import (
 const (
 	// importsAtOnce bounds the tables that a node sorts at a time, and so their memory.
 	importsAtOnce = 4
+	// listingsAtOnce bounds the pages of labels that a node holds for its clients. The largest takes about 40 MB.
+	listingsAtOnce = 8
 	// A table's lines have at most maxLabelLine bytes, and its sender may pause for labelPause.
 	maxLabelLine, labelPause = 64 << 10, time.Minute
 )
@@ -63,7 +65,7 @@ func LabelRoutes(agent *member.Agent) []Route {
 		}
 		return listLabels(agent, &readForm{values: r.URL.Query()})
 	})
-	return []Route{{"POST /v1/labels", auth.Admin, post}, {"GET /v1/labels", auth.Read, get}}
+	return []Route{{"POST /v1/labels", auth.Admin, post}, {"GET /v1/labels", auth.Read, inTurns(listingsAtOnce, get)}}
 }
 
 // patientBody lets a body take any time while it keeps coming.

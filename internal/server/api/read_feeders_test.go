@@ -101,6 +101,12 @@ func TestEnergyOfTroubledMetersIsTheSameHotColdAndAcrossMoves(t *testing.T) {
 	}{
 		{"a false zero", "register", series("a", monday, five, 500, 500.2, 0, 500.5), "energy?", 1, []string{`"value":0.5,`, `"breaks":1}`}},
 		{"a reset", "register", series("a", monday, five, 500, 500.2, 0, 0.3), "energy?", 1, []string{`"value":0.5,`, `"breaks":1}`}},
+		{"two false zeros", "register", series("a", monday, quarter, 20, 20.1, 0, 0, 20.4, 20.5), "energy?", 1, []string{`"value":0.5,`, `"breaks":1}`}},
+		{"false zeros over buckets", "register", series("a", monday, time.Minute, slices.Concat([]float64{2, 2.1}, steady(0, 16), []float64{2.4, 2.5})...), "energy?", 1, []string{`"value":0.5,`}},
+		{"small resets", "register", series("a", monday, time.Minute, 0.3, 0.6, 0, 0.1, 0.7, 0, 0, 0.4), "energy?", 1, []string{`"value":1.4,`, `"breaks":2}`}},
+		{"a false zero at the start", "register", series("a", monday.Add(-day), day, 1500, 0, 1520, 1530), "energy?", 1, []string{`"value":10,`, `"breaks":1}`, `"unplaced":10,`}},
+		{"gaps over both ends", "register", series("a", monday.Add(-38*day), 40*day, 100, 140, 180), "energy?", 0, []string{`"unplaced":7,`}},
+		{"long decimals", "register", series("a", monday, time.Minute, 1e6, 1e6+0x1p-20, 1e6+0.25, 1e6+0.25+0x1p-20, 1e6+0.5, 1e6+0.5+0x1p-20, 1e6+0.75), "energy?", 1, []string{`"value":0.75,`}},
 		{"a step back", "register", series("a", monday, five, 215.6, 215.7, 215.6, 215.8), "energy?", 1, []string{`"value":0.2,`, `"breaks":0}`}},
 		{"a wrap", "register:modulus=100000", series("a", monday, five, 99998, 99999, 2), "energy?", 1, []string{`"value":4,`}},
 		{"a large register", "register", series("a", monday, time.Minute, 8e9+0.1, 8e9+0.2, 8e9+0.4, 8e9+0.7), "energy?", 1, []string{`"value":0.6,`}},
@@ -143,6 +149,33 @@ func TestSummariesOlderThanTheKindGiveAnEstimate(t *testing.T) {
 		r.declare(t, kind)
 		r.expect(t, "energy?prefix=&field=load&from=2027-01-04T00:00:00Z&to=2027-01-04T00:10:00Z", value, `"estimated":true`, "]", `"estimated":true`)
 	}
+}
+
+func TestEveryRowThatAGuessedReadingMayReachIsAnEstimate(t *testing.T) {
+	for kind, span := range map[string]string{"power": "from=2027-01-04T01:15:00Z&to=2027-01-04T01:20:00Z", "power_end": "from=2027-01-04T00:45:00Z&to=2027-01-04T00:50:00Z"} {
+		r := newFeederRig(t, 1, "", series("a", monday.Add(62*time.Minute), 0, 12))
+		r.expect(t, "readings?prefix=", `"count":1`)
+		r.declare(t, kind)
+		r.expect(t, "energy?prefix=&field=load&"+span, `"estimated":true`, "]", `"estimated":true`)
+	}
+}
+
+func TestATableOfEnergyWarnsOfWhatIsUnplaced(t *testing.T) {
+	r := newFeederRig(t, 0, "register", series("a", monday.Add(6*time.Hour), 24*time.Hour, 500, 502, 504, 506))
+	for target, want := range map[string]string{
+		"format=csv&step=day": "leave out 6 of", "format=parquet&step=day": "leave out 6 of", "format=csv&step=day&by=meter": "leave out 6 of",
+		"format=csv&step=day&by=meter&hold=1d": "", "format=csv&step=10s&by=meter&hold=1d": "may leave out",
+	} {
+		answer := httptest.NewRecorder()
+		r.mux.ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "/v1/energy?prefix=&field=load&from=2027-01-04T00:00:00Z&to=2027-01-11T00:00:00Z&"+target, nil))
+		if got := answer.Header().Get("Wattshed-Warning"); answer.Code != http.StatusOK || !strings.Contains(got, want) || want == "" && got != "" {
+			t.Errorf("%s has the status %d and the warning %q", target, answer.Code, got)
+		}
+	}
+}
+
+func TestATotalMayEndAtTheLeastTime(t *testing.T) {
+	newFeederRig(t, 0, "power", nil).expect(t, "total?prefix=&field=load&step=day&precision=ns&from=-9223372036854775808&to=-9223372036854775808", `"complete":true`)
 }
 
 func TestVoltageIsJudgedByItsWindows(t *testing.T) {

@@ -61,7 +61,13 @@ func (f *readForm) send(w http.ResponseWriter, answer *query.Answer) {
 	printer := printer{format: format, answer: answer, out: out, idle: f.printers}
 	defer printer.close()
 	var unsent error
+	warn := func() {
+		if answer.Figures != nil && f.format != "json" && !out.begun {
+			warnOfUnplaced(w.Header(), answer)
+		}
+	}
 	rows, err := next()
+	warn()
 	for ; rows != nil && printer.err == nil; rows, err = next() {
 		f.lastMeter = append(f.lastMeter[:0], rows.Meter...)
 		if unsent = printer.print(rows); unsent != nil {
@@ -80,6 +86,7 @@ func (f *readForm) send(w http.ResponseWriter, answer *query.Answer) {
 		writeReadError(w, err)
 		return
 	}
+	warn()
 	out.bytes = format.end(out.bytes, err)
 	out.finish(err == nil)
 	if err != nil && table {

@@ -2,6 +2,9 @@ package api
 
 import (
 	"fmt"
+	"net/http"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -44,6 +47,21 @@ func (f *readForm) warnings(a *query.Answer) (warnings []string) {
 			model.Duration(f.step), time.Unix(0, start).UTC().Weekday(), spellTime(start)))
 	}
 	return warnings
+}
+
+// warnOfUnplaced keeps a table's headers up to date on the energy that its rows lack. A long answer sends them before that is known.
+func warnOfUnplaced(header http.Header, a *query.Answer) {
+	const name, cause = "Wattshed-Warning", " by which registers rose over gaps longer than hold; raise hold to include it"
+	const unknown = "the rows may leave out energy, which a JSON answer gives as unplaced," + cause
+	i := slices.IndexFunc(a.Figures.Totals, func(f query.Figure) bool { return f.Name == "unplaced" })
+	header[name] = slices.DeleteFunc(header[name], func(warning string) bool { return strings.HasSuffix(warning, cause) })
+	switch totals := a.Figures.TotalValues; {
+	case i < 0:
+	case totals == nil:
+		header.Add(name, unknown)
+	case totals[i] != point.Zero:
+		header.Add(name, fmt.Sprintf("the rows leave out %v of energy,%s", totals[i].Float(), cause))
+	}
 }
 
 // lookedBackWarning is for a listing of meters that was not given the parameter for its start.

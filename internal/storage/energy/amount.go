@@ -67,6 +67,9 @@ func (a Amount) Scaled(factor, nanoseconds float64) float64 {
 
 // share returns the fraction part/whole of the amount. The fraction must lie from 0 to 1.
 func (a Amount) share(part, whole int64) Amount {
+	if part == whole {
+		return a
+	}
 	high, low := bits.Mul64(uint64(max(a.units, -a.units)), uint64(part))
 	size, left := bits.Div64(high, low, uint64(whole))
 	sign := a.units>>63 | 1

@@ -11,6 +11,13 @@ import (
 // as its readings only for a hold of at least that.
 const JoinedGap = 15 * time.Minute
 
+// Joinable reports whether one Flow may stand for two that follow each other. It must hide no long gap, nor the time at which a
+// register that has stood at 0 throughout the first leaves that.
+func Joinable(kind point.FieldKind, first, second *point.Flow) bool {
+	atZero := func(f *point.Flow) bool { return isZero(f.Ends[0]) && isZero(f.Ends[min(1, f.Known-1)]) }
+	return second.Ends[0].Time-first.Last().Time <= int64(JoinedGap) && (kind.Quantity != point.Register || !atZero(first) || atZero(second))
+}
+
 // FlowBuilder makes the Flow of one field's readings, which come in order of time.
 type FlowBuilder struct {
 	rule rule
@@ -77,20 +84,34 @@ func (b *FlowBuilder) addLaterPowers(times []int64, c column.Scaled) bool {
 }
 
 func (b *FlowBuilder) add(next point.Reading) {
+	if b.rule.onlyZeros(&b.flow) && !isZero(next) {
+		b.keepOneZero(next)
+	}
 	switch flow := &b.flow; {
 	case flow.Known < b.rule.lookBack():
 	case b.rule.Quantity != point.Register:
 		last := flow.Ends[flow.Known-1]
 		b.sum.hold(b.rule.held(last, next), next.Time-last.Time)
 	default:
-		if rise, since, plausible := b.rule.rise(flow, next); plausible {
-			b.sum.Gain.join(rise)
-			flow.Covered += next.Time - since
+		o := b.rule.judge(flow, next)
+		if flow.Covered += next.Time - o.coveredSince; o.plausible {
+			b.sum.Gain.join(o.rise)
 		} else {
 			flow.Breaks++
 		}
 	}
 	b.rule.push(&b.flow, next)
+}
+
+// keepOneZero lets one zero stand for all that the Flow begins with. The next reading is then among its first Ends, as it must be,
+// since what it adds depends on what came before the zeros. The first zero is kept, unless that would make a jump plausible.
+func (b *FlowBuilder) keepOneZero(next point.Reading) {
+	kept, last := b.flow.Ends[0], *b.flow.Last()
+	_, fromFirst := b.rule.step(kept, next)
+	if _, fromLast := b.rule.step(last, next); fromFirst != fromLast {
+		kept = last
+	}
+	b.flow.Ends, b.flow.Known, b.flow.Covered = [4]point.Reading{kept}, 1, 0
 }
 
 // Take returns the Flow, and starts the next.

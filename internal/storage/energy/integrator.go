@@ -18,8 +18,8 @@ type Place struct {
 type Rows interface {
 	// At returns the Place that holds a time, which is all of the meter's unbroken time in one row. It is valid until the next call.
 	At(t int64) Place
-	// Unplaced returns the Sum for a long rise that no row contains, or nil if it is left out.
-	Unplaced(point.Span) *Sum
+	// Unplaced returns the Sum for a long rise that no row contains, or nil if it is left out, and how much of its time counts.
+	Unplaced(point.Span) (*Sum, int64)
 }
 
 // A Run stands for some consecutive readings of a meter. All that they add among themselves has been counted. What its first
@@ -34,12 +34,14 @@ type Run struct {
 // Integrator turns readings into energy, one meter at a time. A meter's readings may lie in several replica groups. Each group adds
 // its own as runs, and whoever has all the runs joins them.
 type Integrator struct {
-	rule rule
-	hold int64
-	rows Rows
+	rule         rule
+	hold, bucket int64
+	rows         Rows
 
 	place Place
 	run   Run
+	// zeros are those that came before any other reading. The last of them is also the run's first.
+	zeros Run
 	// doubt is for how many more readings the result depends on a guessed one.
 	doubt int
 	// times and integers are room for the short decimals of a column that has other values too.
@@ -47,11 +49,11 @@ type Integrator struct {
 }
 
 // NewIntegrator returns an Integrator. The hold must be a whole number of cold buckets.
-func NewIntegrator(kind point.FieldKind, hold time.Duration, rows Rows) *Integrator {
-	return &Integrator{rule: rule(kind), hold: int64(hold), rows: rows}
+func NewIntegrator(kind point.FieldKind, hold, bucket time.Duration, rows Rows) *Integrator {
+	return &Integrator{rule: rule(kind), hold: int64(hold), bucket: int64(bucket), rows: rows}
 }
 
-// Reach returns the time of the readings that bear on the energy of a range.
+// Reach returns the time of the readings that bear on the energy of a range. A register may need more: see Lacks.
 func Reach(kind point.FieldKind, hold time.Duration, of point.Span) point.Span {
 	before, after := 2*int64(hold), int64(hold)
 	switch kind.Quantity {
@@ -65,12 +67,39 @@ func Reach(kind point.FieldKind, hold time.Duration, of point.Span) point.Span {
 
 func later(t, by int64) int64 { return min(t, math.MaxInt64-by) + by }
 
-// EndRun returns the run of the readings that were added since the last, and whether there were any.
-func (n *Integrator) EndRun() (Run, bool) {
-	run := n.run
-	run.LastGuessed = n.doubt > 0
-	n.run, n.place, n.doubt = Run{}, Place{}, 0
-	return run, run.Known > 0
+// EndRun appends the runs of any readings that were added since the last call. Zeros at their start make a run of their own.
+func (n *Integrator) EndRun(runs []Run) []Run {
+	n.run.LastGuessed = n.doubt > 0
+	for _, run := range [...]*Run{&n.zeros, &n.run} {
+		if run.Known > 0 {
+			runs = append(runs, *run)
+		}
+	}
+	n.reset()
+	return runs
+}
+
+func (n *Integrator) reset() { n.run, n.zeros, n.place, n.doubt = Run{}, Run{}, Place{}, 0 }
+
+// Lacks reports whether readings before and after a meter's runs, which are in order, could add anything to a range. Many registers
+// have always stood at 0, so what lies beyond runs of nothing but zeros is lacked only if thorough is set.
+func (n *Integrator) Lacks(runs []Run, of point.Span, thorough bool) (earlier, later bool) {
+	if register := n.rule.Quantity == point.Register; !register || len(runs) == 0 {
+		return register, register
+	}
+	var all point.Flow
+	earlier = true
+	for i := range runs {
+		for _, next := range runs[i].Ends[:runs[i].Known] {
+			n.rule.push(&all, next)
+			earlier = earlier && (next.Time >= of.From || all.Known < 2 || n.rule.onlyZeros(&all))
+		}
+	}
+	if !thorough && n.rule.onlyZeros(&all) {
+		earlier = all.Ends[0].Time >= of.From
+	}
+	before, doubted := n.rule.fallback(&all)
+	return earlier, all.Last().Time < of.To || doubted && before.Time < of.To
 }
 
 // Join counts what the first readings of a run add. It must be given all of a meter's runs in order, and EndJoin must follow.
@@ -96,8 +125,9 @@ func (n *Integrator) EndJoin() {
 	if n.run.Known > 0 && n.rule.Quantity == point.Power {
 		last := n.last()
 		n.spreadPower(last.Value, last.Time, later(last.Time, n.hold))
+		n.doubtRows(last.Time, later(last.Time, n.hold+n.bucket))
 	}
-	n.EndRun()
+	n.reset()
 }
 
 func (n *Integrator) last() point.Reading { return n.run.Ends[n.run.Known-1] }
@@ -110,12 +140,17 @@ func (n *Integrator) suspect(guessed bool) {
 }
 
 func (n *Integrator) push(next point.Reading) {
-	n.rule.push(&n.run.Flow, next)
-	n.doubt = max(0, n.doubt-1)
+	repeat := n.doubt == 1 && n.rule.Quantity == point.Register && isZero(next) && isZero(n.last())
+	if n.rule.push(&n.run.Flow, next); !repeat {
+		n.doubt = max(0, n.doubt-1)
+	}
 }
 
 // add takes the next reading of a run.
 func (n *Integrator) add(next point.Reading) {
+	if n.zeros.Known == 0 && n.rule.onlyZeros(&n.run.Flow) && !isZero(next) {
+		n.zeros, n.run = n.run, Run{Flow: point.Flow{Ends: [4]point.Reading{n.last()}, Known: 1}}
+	}
 	if n.run.Known >= n.rule.lookBack() {
 		n.count(next)
 	} else {
@@ -129,18 +164,38 @@ func (n *Integrator) count(next point.Reading) {
 	switch known := n.run.Known > 0; {
 	case n.rule.Quantity == point.PowerEnd && known:
 		n.spreadPower(next.Value, max(next.Time-n.hold, n.last().Time), next.Time)
+		n.doubtRows(max(next.Time-n.hold-n.bucket, n.last().Time), next.Time)
 	case n.rule.Quantity == point.PowerEnd:
 		n.spreadPower(next.Value, next.Time-n.hold, next.Time)
+		n.doubtRows(next.Time-n.hold-n.bucket, next.Time)
 	case !known:
 	case n.rule.Quantity == point.Power:
 		last := n.last()
 		n.spreadPower(last.Value, last.Time, min(next.Time, later(last.Time, n.hold)))
+		n.doubtRows(last.Time, min(next.Time, later(last.Time, n.hold+n.bucket)))
 	default:
-		if rise, since, plausible := n.rule.rise(&n.run.Flow, next); plausible {
-			n.spreadRise(rise, since, next.Time)
-		} else if sum := n.at(next.Time); sum != nil {
-			sum.Breaks++
-		}
+		n.countRise(n.rule.judge(&n.run.Flow, next), next.Time)
+	}
+}
+
+func (n *Integrator) countRise(o outcome, t int64) {
+	if o.plausible {
+		n.spread(o.since, t, func(sum *Sum, part int64) { sum.Gain.join(o.rise.share(part, t-o.since)) })
+	} else if sum := n.at(t); sum != nil {
+		sum.Breaks++
+	}
+	if o.coveredSince < t {
+		n.spread(o.coveredSince, t, (*Sum).cover)
+	}
+	if t-o.since <= n.hold+n.bucket {
+		n.doubtRows(o.since, t)
+	}
+}
+
+// doubtRows marks the rows of some time if the reading in hand depends on a guess, whose true time may be anywhere in its bucket.
+func (n *Integrator) doubtRows(from, to int64) {
+	for ; n.doubt > 0 && from < to; from = n.place.To {
+		n.at(from)
 	}
 }
 
@@ -171,23 +226,21 @@ func (n *Integrator) spreadPower(power point.Value, from, to int64) {
 	}
 }
 
-func (n *Integrator) spreadRise(rise Amount, from, to int64) {
+// spread calls add with each Sum that has a part of a rise's time, and the length of that part.
+func (n *Integrator) spread(from, to int64, add func(sum *Sum, part int64)) {
 	if n.moveTo(from); to <= n.place.To || to-from > n.hold {
-		sum := n.place.Sum
+		sum, part := n.place.Sum, to-from
 		if to > n.place.To {
-			sum = n.rows.Unplaced(point.Span{From: from, To: to})
+			sum, part = n.rows.Unplaced(point.Span{From: from, To: to})
 		}
 		if n.marked(sum) != nil {
-			sum.Gain.join(rise)
-			sum.cover(to - from)
+			add(sum, part)
 		}
 		return
 	}
 	for t := from; t < to; t = n.place.To {
 		if sum := n.at(t); sum != nil {
-			part := min(to, n.place.To) - t
-			sum.Gain.join(rise.share(part, to-from))
-			sum.cover(part)
+			add(sum, min(to, n.place.To)-t)
 		}
 	}
 }

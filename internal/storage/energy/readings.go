@@ -163,7 +163,7 @@ func shortPower(v point.Value) (units int64, ok bool) {
 func (n *Integrator) addUpRises(times []int64, values column.Scaled, end int64) (taken int, gain int64) {
 	t := n.last().Time
 	first, ok := short(n.last().Value)
-	if _, sound := n.rule.step(n.run.Ends[n.run.Known-2], n.last()); !ok || !sound {
+	if _, sound := n.rule.step(n.run.Ends[n.run.Known-2], n.last()); !ok || !sound || first == 0 {
 		return 0, 0
 	}
 	const mostGain = 1 << 50
@@ -182,7 +182,7 @@ func (n *Integrator) addUpRises(times []int64, values column.Scaled, end int64) 
 			steepest = int64(min(0.999*limit*float64(exactUnits[0]), mostGain))
 		}
 		next := integers[taken] * unit
-		if max(integers[taken], -integers[taken]) >= most || uint64(next-reached) > uint64(steepest) || next-first > mostGain {
+		if max(integers[taken], -integers[taken]) >= most || next == 0 || uint64(next-reached) > uint64(steepest) || next-first > mostGain {
 			break
 		}
 		reached, t = next, times[taken]

@@ -23,7 +23,7 @@ func (r evenRows) sum(row int64) *Sum {
 	return r.sums[row]
 }
 
-func (r evenRows) Unplaced(point.Span) *Sum { return r.sum(-1) }
+func (r evenRows) Unplaced(rise point.Span) (*Sum, int64) { return r.sum(-1), rise.To - rise.From }
 
 func (r evenRows) At(t int64) Place {
 	row := t / r.width
@@ -56,6 +56,18 @@ func randomColumn(rng *rand.Rand, t int64) (times []int64, c column.Scaled) {
 	return times, c
 }
 
+func TestAFlowOfAnEarlierRuleGivesAnEstimate(t *testing.T) {
+	for _, values := range [][4]float64{{0, 0, 20, 20.1}, {20, 20.1, 0, 0}, {0.6, 0.7, 0, 0.1}} {
+		flow, rows := point.Flow{Known: 4, Gain: point.FromFloat(values[3] - values[1])}, evenRows{60 * second, map[int64]*Sum{}}
+		for i, v := range values {
+			flow.Ends[i] = point.Reading{Time: int64(i) * second, Value: point.FromFloat(v)}
+		}
+		if NewIntegrator(point.FieldKind{Quantity: point.Register, Rate: 100, Slack: 1}, time.Hour, time.Minute, rows).AddFlow(&flow, 0); !rows.sum(0).Estimated {
+			t.Errorf("the ends %v pass for exact", values)
+		}
+	}
+}
+
 func TestColumnsGiveTheEnergyOfTheirReadingsOneByOne(t *testing.T) {
 	kinds := []point.FieldKind{
 		{Quantity: point.Power}, {Quantity: point.PowerEnd},
@@ -66,7 +78,7 @@ func TestColumnsGiveTheEnergyOfTheirReadingsOneByOne(t *testing.T) {
 		kind, hold := kinds[rng.IntN(len(kinds))], []time.Duration{15 * time.Minute, 24 * time.Hour}[rng.IntN(2)]
 		width := []int64{300 * second, 300*second + 1, 86400 * second}[rng.IntN(3)]
 		got, want := evenRows{width, map[int64]*Sum{}}, evenRows{width, map[int64]*Sum{}}
-		quick, plain, last := NewIntegrator(kind, hold, got), NewIntegrator(kind, hold, want), int64(hold)
+		quick, plain, last := NewIntegrator(kind, hold, time.Minute, got), NewIntegrator(kind, hold, time.Minute, want), int64(hold)
 		for range 4 {
 			times, values := randomColumn(rng, last)
 			quick.AddPoints(times, values)

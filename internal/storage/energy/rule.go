@@ -18,8 +18,27 @@ func (r *rule) lookBack() int {
 	return 1
 }
 
-// push makes a reading the last of a Flow's Ends.
+func isZero(r point.Reading) bool { return r.Value.Float() == 0 }
+
+// onlyZeros reports whether a Flow stands for two or more readings of a register, which are all 0.
+func (r *rule) onlyZeros(flow *point.Flow) bool {
+	return r.Quantity == point.Register && flow.Known >= 2 && isZero(flow.Ends[0]) && isZero(*flow.Last()) && isZero(beforeLast(flow))
+}
+
+// beforeLast returns the reading before a register's last. Zeros in a row count as one.
+func beforeLast(flow *point.Flow) point.Reading {
+	i := max(0, flow.Known-2)
+	for i > 0 && isZero(flow.Ends[i]) && isZero(flow.Ends[i+1]) {
+		i--
+	}
+	return flow.Ends[i]
+}
+
+// push makes a reading the last of a Flow's Ends. No number of zeros pushes out the reading before them.
 func (r *rule) push(flow *point.Flow, next point.Reading) {
+	if flow.Known > 2 && isZero(next) && isZero(*flow.Last()) {
+		flow.Known--
+	}
 	if flow.Known == 4 {
 		flow.Ends[2] = flow.Ends[3]
 	}
@@ -35,22 +54,54 @@ func (r *rule) held(last, next point.Reading) point.Value {
 	return last.Value
 }
 
-// rise returns what a register's next reading adds after a Flow's Ends, and since when. If the step into the last reading was
-// implausible, that may be a false one, so the lesser plausible rise from it and from the one before counts.
-func (r *rule) rise(flow *point.Flow, next point.Reading) (rise Amount, since int64, plausible bool) {
-	before, last := flow.Ends[max(0, flow.Known-2)], flow.Ends[flow.Known-1]
-	rise, plausible = r.step(last, next)
-	if _, sound := r.step(before, last); !sound {
-		if other, ok := r.step(before, next); ok && (!plausible || other.Float() < rise.Float()) {
-			return other, before.Time, true
+// An outcome is what a register's reading adds.
+type outcome struct {
+	// rise is spread over the time since then, if it is plausible.
+	rise      Amount
+	since     int64
+	plausible bool
+	// coveredSince is the start of the time that the reading covers.
+	coveredSince int64
+}
+
+// fallback returns the reading from which a rise is tried too, if the last of a Flow's Ends may be a false one.
+func (r *rule) fallback(flow *point.Flow) (_ point.Reading, doubted bool) {
+	before := beforeLast(flow)
+	_, sound := r.step(before, *flow.Last())
+	return before, !sound
+}
+
+// judge returns what a register's next reading adds after a Flow's Ends: the lesser plausible rise from the last and from its fallback.
+func (r *rule) judge(flow *point.Flow, next point.Reading) outcome {
+	last := *flow.Last()
+	o := outcome{since: last.Time, coveredSince: next.Time}
+	o.rise, o.plausible = r.step(last, next)
+	if before, doubted := r.fallback(flow); doubted && !isZero(next) {
+		other, ok := r.step(before, next)
+		restarted := o.plausible && other.Float() < 0 && math.Abs(next.Value.Float()) <= r.Slack
+		if ok && !restarted && (!o.plausible || other.Float() < o.rise.Float()) {
+			o.rise, o.since, o.plausible = other, before.Time, true
 		}
 	}
-	return rise, last.Time, plausible
+	switch {
+	case isZero(last) || isZero(next):
+		// Whether zeros are false shows only later, so each covers its own time, and a rise across them does not cover that again.
+		o.coveredSince = last.Time
+	case o.plausible:
+		o.coveredSince = o.since
+	}
+	return o
+}
+
+// isReset reports whether a register has gone to 0, or over half of the way down to it.
+func isReset(from, to point.Reading) bool {
+	a, b := from.Value.Float(), to.Value.Float()
+	return b == 0 && a != 0 || 0 < b && b < a/2
 }
 
 func (r *rule) step(from, to point.Reading) (rise Amount, plausible bool) {
 	rise = difference(from.Value, to.Value, point.Zero, 0)
-	size := rise.Float()
+	size, gap := rise.Float(), to.Time-from.Time
 	if r.Modulus > 0 && (size < -r.Slack || size+r.Slack >= r.Modulus) {
 		// A reading that lies so far outside the register's range has no precision left.
 		const mostWraps = 1 << 30
@@ -59,14 +110,19 @@ func (r *rule) step(from, to point.Reading) (rise Amount, plausible bool) {
 			return rise, false
 		}
 		rise = difference(from.Value, to.Value, point.FromFloat(r.Modulus), int64(wraps))
-		size = rise.Float()
+		if size = rise.Float(); isZero(to) {
+			// Given time, any fall to 0 would pass for a wrap.
+			gap = 0
+		}
+	} else if isReset(from, to) {
+		return rise, false
 	}
-	return rise, -r.Slack <= size && size <= r.steepest(to.Time-from.Time)
+	return rise, -r.Slack <= size && size <= r.steepest(gap)
 }
 
 // difference returns the rise from one value to another, less a modulus for each wrap. Short decimals are subtracted before they
 // become an Amount, since a register may be far too large for an exact one while its rise is not.
-func difference(from, to, modulus point.Value, wraps int64) (rise Amount) {
+func difference(from, to, modulus point.Value, wraps int64) Amount {
 	a, shortFrom := from.Integer(exactPlaces)
 	b, shortTo := to.Integer(exactPlaces)
 	m, shortModulus := modulus.Integer(exactPlaces)
@@ -74,10 +130,7 @@ func difference(from, to, modulus point.Value, wraps int64) (rise Amount) {
 	if n := b - a - wraps*m; shortFrom && shortTo && shortModulus && max(bitsOf(m)+bitsOf(wraps), bitsOf(n)+bitsOf(unit)) <= 62 {
 		return Amount{units: n * unit}
 	}
-	rise.add(to, second)
-	rise.add(from, -second)
-	rise.add(modulus, -wraps*second)
-	return rise
+	return Amount{rest: to.Float() - from.Float() - float64(float64(wraps)*modulus.Float())}
 }
 
 // steepest returns the largest rise that is plausible over so many nanoseconds.

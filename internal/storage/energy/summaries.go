@@ -29,6 +29,8 @@ func (n *Integrator) AddFlow(flow *point.Flow, from int64) {
 	if first == flow.Known {
 		return
 	}
+	outdated := n.rule.outdated(flow)
+	n.suspect(outdated)
 	if sum := n.at(flow.Ends[0].Time); sum != nil {
 		sum.Gain.join(amountOf(flow.Gain))
 		if flow.Loss != point.Zero {
@@ -41,8 +43,20 @@ func (n *Integrator) AddFlow(flow *point.Flow, from int64) {
 		}
 	}
 	for _, next := range flow.Ends[first:flow.Known] {
+		n.suspect(outdated)
 		n.push(next)
 	}
+}
+
+// outdated reports whether a Flow of three or more readings shows that it was made by an earlier rule, which took a second zero for
+// a true one, and a small reset for a fall.
+func (r *rule) outdated(flow *point.Flow) bool {
+	if r.Quantity != point.Register || r.onlyZeros(flow) && flow.Breaks == 0 {
+		return false
+	}
+	ends := &flow.Ends
+	return isZero(ends[0]) && isZero(ends[1]) || flow.Known == 4 && isZero(ends[2]) && isZero(ends[3]) ||
+		flow.Breaks == 0 && flow.Gain.Float() < 0 && isReset(ends[0], *flow.Last()) && isReset(ends[1], *flow.Last())
 }
 
 // amountOf undoes Amount.value.

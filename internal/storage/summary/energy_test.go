@@ -29,13 +29,20 @@ type byTheRules struct {
 
 func (e *byTheRules) rise(a, b point.Reading) (float64, bool) {
 	d := math.Round((b.Value.Float()-a.Value.Float())*1e9) / 1e9
+	from, to, hours := a.Value.Float(), b.Value.Float(), float64(b.Time-a.Time)/float64(hour)
+	if to == 0 {
+		hours = 0
+	}
+	if math.Abs(d) <= e.kind.Slack && (to == 0 && from != 0 || to > 0 && 2*to < from) {
+		return d, false
+	}
 	for e.kind.Modulus > 0 && d < -e.kind.Slack {
 		d += e.kind.Modulus
 	}
 	for e.kind.Modulus > 0 && d >= e.kind.Modulus-e.kind.Slack {
 		d -= e.kind.Modulus
 	}
-	return d, d >= -e.kind.Slack && d <= e.kind.Slack+e.kind.Rate*float64(b.Time-a.Time)/float64(hour)
+	return d, d >= -e.kind.Slack && d <= e.kind.Slack+e.kind.Rate*hours
 }
 
 func (e *byTheRules) read(next point.Reading) {
@@ -49,21 +56,29 @@ func (e *byTheRules) read(next point.Reading) {
 		return
 	}
 	starts := []point.Reading{e.seen[n-1]}
-	if n > 1 {
-		if _, plausible := e.rise(e.seen[n-2], e.seen[n-1]); !plausible {
-			starts = append(starts, e.seen[n-2])
-		}
+	last, before := e.seen[n-1], max(0, n-2)
+	for before > 0 && last.Value == point.Zero && e.seen[before].Value == point.Zero {
+		before--
+	}
+	if _, plausible := e.rise(e.seen[before], last); !plausible && next.Value != point.Zero {
+		starts = append(starts, e.seen[before])
 	}
 	least, since := math.Inf(1), int64(0)
 	for _, start := range starts {
-		if d, plausible := e.rise(start, next); plausible && d < least {
+		if d, plausible := e.rise(start, next); plausible && d < least && (since == 0 || d >= 0 || next.Value.Float() > e.kind.Slack) {
 			least, since = d, start.Time
 		}
 	}
 	if since == 0 {
 		e.breaks++
 	} else {
-		e.gain, e.covered = e.gain+least, e.covered+next.Time-since
+		e.gain += least
+	}
+	if last.Value == point.Zero || next.Value == point.Zero {
+		since = last.Time
+	}
+	if since != 0 {
+		e.covered += next.Time - since
 	}
 }
 

@@ -28,8 +28,8 @@ func (f *figures) hasAllFlows() bool {
 	return true
 }
 
-// cutAtGaps divides the runs of rows that have the given ends, so that none hides a gap of over energy.JoinedGap between two flows.
-func (t *table) cutAtGaps(ends []int) []int {
+// cutAtGaps divides the runs of rows that have the given ends, wherever two flows are not energy.Joinable.
+func (t *table) cutAtGaps(ends []int, kinds []point.FieldKind) []int {
 	runs := len(ends)
 	for field := range t.has.All() {
 		flows, before := t.fields[field].flows, -1
@@ -37,7 +37,7 @@ func (t *table) cutAtGaps(ends []int) []int {
 			if flows[row].Known == 0 {
 				continue
 			}
-			if before >= 0 && flows[row].Ends[0].Time-flows[before].Last().Time > int64(energy.JoinedGap) {
+			if before >= 0 && !energy.Joinable(kinds[field], &flows[before], &flows[row]) {
 				ends = append(ends, row)
 			}
 			before = row

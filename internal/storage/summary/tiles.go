@@ -70,7 +70,7 @@ func (w *tileWriter) add(meter, chunk []byte, t *table) {
 	if w.file.footer.Unjoined |= unjoined; unjoined != t.has {
 		w.share = flowingShare
 	}
-	codec.ends = t.cutAtGaps(runs(codec.ends[:0], t.times, hourRows))
+	codec.ends = t.cutAtGaps(runs(codec.ends[:0], t.times, hourRows), w.file.Kinds)
 	t.reduce(codec.ends, w.file.Kinds)
 	if len(w.pending.times)+len(t.times) > column.MaxRows {
 		w.cutHours()

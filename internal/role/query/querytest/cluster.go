@@ -39,6 +39,8 @@ type Tiers struct {
 
 // Cluster implements query.Agent.
 type Cluster struct {
+	// ViewAge is how long ago control published the view.
+	ViewAge time.Duration
 	// Current is the router's view. A test may change its clock between queries.
 	Current *cluster.View
 	// BeforePage, if set, runs before each page, for one page at a time. It may move the group's tiers, or fail
@@ -79,7 +81,7 @@ func New(settings cluster.Settings, line *timeline.Timeline, points []Point) *Cl
 	owned := map[timeline.GroupID][]Point{}
 	for _, p := range points {
 		id := line.Place([]byte(p.Meter), p.Time).Group
-		owned[id] = append(owned[id], p)
+		owned[id], c.Current.Clock.Horizon = append(owned[id], p), max(c.Current.Clock.Horizon, p.Time+1)
 	}
 	for _, p := range line.Partitions() {
 		if c.groups[p.Group] == nil {
@@ -152,6 +154,9 @@ func (c *Cluster) History(*timeline.Timeline, int64, int64) (timeline.Volume, er
 
 // Congested implements query.Agent.
 func (c *Cluster) Congested() time.Duration { return 0 }
+
+// Reckon implements query.Agent.
+func (c *Cluster) Reckon() int64 { return c.View().Clock.Time + int64(c.ViewAge) }
 
 // CallGroup implements query.Agent.
 func (c *Cluster) CallGroup(id timeline.GroupID, kind rpc.Kind, _ time.Duration, body ...[]byte) (_ []byte, err error) {

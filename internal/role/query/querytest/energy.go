@@ -28,17 +28,26 @@ type EnergyOracle struct {
 	// RowOf returns the row in which a meter's time counts, and whether it counts. That may change only at multiples of Grain.
 	RowOf func(meter string, t int64) (EnergyRow, bool)
 	Grain int64
+	// Named is set if the meters are chosen by id alone, and not grouped by label.
+	Named bool
 
 	Rows     map[EnergyRow]EnergySum
 	Unplaced float64
+	// heard has the meters with a reading other than 0 near the range. unsure is the size of what the others add to Unplaced.
+	heard  map[string]bool
+	unsure float64
 }
 
 // Add adds one field of some points, which are sorted.
 func (o *EnergyOracle) Add(points []Point, field int) {
 	o.Rows = map[EnergyRow]EnergySum{}
-	points = slices.DeleteFunc(slices.Clone(points), func(p Point) bool {
-		return p.Values[field] == point.Missing || p.Time < o.From-2*o.Hold || p.Time > o.To+2*o.Hold
-	})
+	points = slices.DeleteFunc(slices.Clone(points), func(p Point) bool { return p.Values[field] == point.Missing })
+	o.heard = map[string]bool{}
+	for _, p := range points {
+		if o.Named || o.From-2*o.Hold <= p.Time && p.Time < o.To+o.Hold && p.Values[field].Float() != 0 {
+			o.heard[p.Meter] = true
+		}
+	}
 	for i, p := range points {
 		has := func(offset int) bool {
 			return i+offset >= 0 && i+offset < len(points) && points[i+offset].Meter == p.Meter
@@ -53,58 +62,83 @@ func (o *EnergyOracle) Add(points []Point, field int) {
 			from = max(from-o.Hold, points[i-1].Time)
 		case o.Kind.Quantity == point.PowerEnd:
 			from -= o.Hold
-		case has(-2) && math.IsInf(o.rise(points[i-2], points[i-1], field), 1) && o.rise(points[i-2], p, field) < o.rise(points[i-1], p, field):
-			o.addRise(points[i-2], p, field)
 		case has(-1):
-			o.addRise(points[i-1], p, field)
+			back := -1
+			if has(-2) {
+				back = -2
+			}
+			for points[i-1].Values[field].Float() == 0 && points[i+back].Values[field].Float() == 0 && has(back-1) {
+				back--
+			}
+			o.addReading(points[i+back], points[i-1], p, field)
 		}
-		o.spread(p.Meter, from, to, p.Values[field].Float()*time.Duration(to-from).Hours())
+		o.spread(p.Meter, from, to, p.Values[field].Float()*time.Duration(to-from).Hours(), 1)
 	}
 }
 
 // rise is infinite unless it is plausible.
 func (o *EnergyOracle) rise(a, b Point, field int) float64 {
 	k, d := o.Kind, b.Values[field].Float()-a.Values[field].Float()
+	from, to, wraps, hours := a.Values[field].Float(), b.Values[field].Float(), 0.0, float64(b.Time-a.Time)/float64(time.Hour)
 	if k.Modulus > 0 {
-		d -= k.Modulus * math.Floor((d+k.Slack+1e-9)/k.Modulus)
+		wraps = math.Floor((d + k.Slack + 1e-9) / k.Modulus)
 	}
-	if d = math.Round(d*1e8) / 1e8; d < -k.Slack || d > k.Slack+k.Rate*float64(b.Time-a.Time)/float64(time.Hour) {
+	if to == 0 {
+		hours = 0
+	}
+	reset := wraps == 0 && (to == 0 && from != 0 || to > 0 && 2*to < from)
+	if d = math.Round((d-wraps*k.Modulus)*1e8) / 1e8; reset || d < -k.Slack || d > k.Slack+k.Rate*hours {
 		return math.Inf(1)
 	}
 	return d
 }
 
-func (o *EnergyOracle) addRise(a, b Point, field int) {
-	rise := o.rise(a, b, field)
-	switch row, counts := o.RowOf(b.Meter, b.Time); {
-	case math.IsInf(rise, 1):
-		if sum := o.Rows[row]; counts && o.From <= b.Time && b.Time < o.To {
-			sum.Breaks++
-			o.Rows[row] = sum
-		}
-	case b.Time-a.Time <= o.Hold:
-		o.spread(b.Meter, a.Time, b.Time, rise)
-	case o.From <= a.Time && b.Time <= o.To:
-		first, _ := o.RowOf(b.Meter, a.Time)
-		always, ever := true, false
-		for t := a.Time; t < b.Time; t += o.Grain - t%o.Grain {
-			row, counts := o.RowOf(b.Meter, t)
-			always, ever = always && counts && row == first, ever || counts
-		}
-		if always {
-			o.spread(b.Meter, a.Time, b.Time, rise)
-		} else if ever {
-			o.Unplaced += rise
+// addReading adds a register's reading c, which follows b. a is the one before b, or before all the zeros of which b is the last.
+func (o *EnergyOracle) addReading(a, b, c Point, field int) {
+	start, rise, value := b, o.rise(b, c, field), c.Values[field].Float()
+	other := o.rise(a, c, field)
+	restarted := !math.IsInf(rise, 1) && other < 0 && math.Abs(value) <= o.Kind.Slack
+	if math.IsInf(o.rise(a, b, field), 1) && value != 0 && other < rise && !restarted {
+		start, rise = a, other
+	}
+	covers := 1.0
+	if value == 0 || b.Values[field].Float() == 0 {
+		o.addRise(b, c, 0, 1)
+		covers = 0
+	}
+	if !math.IsInf(rise, 1) {
+		o.addRise(start, c, rise, covers)
+	} else if row, counts := o.RowOf(c.Meter, c.Time); counts && o.From <= c.Time && c.Time < o.To {
+		sum := o.Rows[row]
+		sum.Breaks++
+		o.Rows[row] = sum
+	}
+}
+
+func (o *EnergyOracle) addRise(a, b Point, rise, covers float64) {
+	from, to := max(a.Time, o.From), min(b.Time, o.To)
+	first, _ := o.RowOf(b.Meter, a.Time)
+	always, ever := from == a.Time && to == b.Time, false
+	for t := from; t < to && b.Time-a.Time > o.Hold; t += o.Grain - t%o.Grain {
+		row, counts := o.RowOf(b.Meter, t)
+		always, ever = always && counts && row == first, ever || counts
+	}
+	if always || b.Time-a.Time <= o.Hold {
+		o.spread(b.Meter, a.Time, b.Time, rise, covers)
+	} else if ever {
+		share := rise * float64(to-from) / float64(b.Time-a.Time)
+		if o.Unplaced += share; !o.heard[b.Meter] {
+			o.unsure += math.Abs(share)
 		}
 	}
 }
 
-func (o *EnergyOracle) spread(meter string, from, to int64, amount float64) {
+func (o *EnergyOracle) spread(meter string, from, to int64, amount, covers float64) {
 	for t, end := max(from, o.From), int64(0); t < min(to, o.To); t = end {
 		end = min(to, o.To, t+o.Grain-t%o.Grain)
 		if row, counts := o.RowOf(meter, t); counts {
 			sum, part := o.Rows[row], amount*float64(end-t)/float64(to-from)
-			sum.Value, sum.Import, sum.Seconds = sum.Value+part, sum.Import+max(0, part), sum.Seconds+time.Duration(end-t).Seconds()
+			sum.Value, sum.Import, sum.Seconds = sum.Value+part, sum.Import+max(0, part), sum.Seconds+covers*time.Duration(end-t).Seconds()
 			o.Rows[row] = sum
 		}
 	}
@@ -139,7 +173,7 @@ func (o *EnergyOracle) Check(a *query.Answer) error {
 		return err
 	case len(o.Rows) > 0:
 		return fmt.Errorf("the answer lacks %.400s", fmt.Sprintf("%+v", o.Rows))
-	case !near(a.Figures.TotalValues[2].Float(), o.Unplaced):
+	case !near(a.Figures.TotalValues[2].Float(), o.Unplaced) && math.Abs(a.Figures.TotalValues[2].Float()-o.Unplaced) > o.unsure+1e-7:
 		return fmt.Errorf("%v is unplaced, and %v should be", a.Figures.TotalValues[2].Float(), o.Unplaced)
 	}
 	return nil

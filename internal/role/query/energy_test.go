@@ -1,0 +1,261 @@
+package query_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/sim"
+	"github.com/veltra-grid/wattshed/test/breadth"
+)
+
+// troubledRegister returns the readings of a register with gaps, runs of false zeros and resets, and what it truly counted. After a
+// reset it starts lower than it ever stood, since otherwise nothing could tell the two apart.
+func troubledRegister(rng *rand.Rand) (points []querytest.Point, truth float64) {
+	t, pace := longBegin+oneHour, []int64{40, 100, 900, 7200}[rng.IntN(4)]*second
+	register := []int64{100, 20_000, 1_500_000}[rng.IntN(3)]
+	read := func(wh int64) {
+		v := point.FromDecimal(wh, 3)
+		points = append(points, querytest.Point{Meter: "a", Time: t, Values: []point.Value{v, v, v}})
+		t += pace + rng.Int64N(2)*second + rng.Int64N(200)/199*rng.Int64N(20*3600)*second
+	}
+	for read(register); t < longEnd-48*oneHour; read(register) {
+		rise := 10 + rng.Int64N(30)
+		if register >= 10 && rng.IntN(12) == 0 {
+			for range 1 + rng.IntN(1<<rng.IntN(6)) {
+				read(0)
+			}
+			if rng.IntN(6) == 0 {
+				register, rise = 0, 1+rng.Int64N(9)
+			}
+		}
+		register, truth = register+rise, truth+float64(rise)/1000
+	}
+	return points, truth
+}
+
+func energyCluster(kind point.FieldKind, line *timeline.Timeline, points []querytest.Point) *querytest.Cluster {
+	settings := querytest.Settings(time.Duration(fiveMinutes))
+	settings.FieldKinds = cluster.FieldKinds{settings.Fields[0]: kind}
+	return querytest.New(settings, line, points)
+}
+
+func TestAdjacentRangesAddUpToWhatARegisterTrulyCounted(t *testing.T) {
+	for seed := range uint64(48) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			rng, kind := rand.New(rand.NewPCG(seed, 8)), point.FieldKind{Quantity: point.Register, Rate: 100, Slack: 1}
+			points, truth := troubledRegister(rng)
+			var moves []int64
+			for range rng.IntN(4) {
+				at := points[rng.IntN(len(points))].Time
+				moves = append(moves, at, at+rng.Int64N(600)*second)
+			}
+			c, last := energyCluster(kind, querytest.Timeline(rng, 2, []string{"a", "b"}, moves...), points), points[len(points)-1].Time
+			coldBelow := longBegin + rng.Int64N((last-longBegin)/oneHour)*oneHour
+			c.Current.Clock.Time, c.Current.Settings.HotRetention = last+oneHour, time.Duration(last+oneHour-coldBelow)
+			c.SetTiers(querytest.Tiers{ColdBelow: coldBelow})
+			reader, sum := query.NewReader(querytest.Unhurried{}, c), 0.0
+			for from := longBegin; from < last; {
+				q := query.EnergyQuery{Grouping: query.Grouping{Step: []time.Duration{1, 24}[rng.IntN(2)] * time.Hour}}
+				q.Meters, q.From, q.To = []string{"a", "b", "c", "d", "e"}, from, from+(1+rng.Int64N(2<<rng.IntN(11)))*fiveMinutes
+				want := querytest.EnergyOracle{Kind: kind, From: q.From, To: q.To, Hold: int64(query.DefaultHold), Grain: fiveMinutes, Named: true}
+				want.RowOf = func(_ string, at int64) (querytest.EnergyRow, bool) {
+					return querytest.EnergyRow{Time: at - at%int64(q.Step)}, true
+				}
+				want.Add(points, 0)
+				for _, row := range want.Rows {
+					sum += row.Value
+				}
+				a, err := reader.Energy(t.Context(), q)
+				if err == nil {
+					err = want.Check(a)
+					a.Close()
+				}
+				if err != nil {
+					t.Fatalf("from %d to %d, cold below %d: %v", q.From, q.To, coldBelow, err)
+				}
+				from, sum = q.To, sum+want.Unplaced
+			}
+			if math.Abs(sum-truth) > 1e-6 {
+				t.Errorf("the ranges add up to %v, and the register counted %v", sum, truth)
+			}
+		})
+	}
+}
+
+// alternating returns a timeline in which the meters from d on go from one of two groups to the other at each of some times.
+func alternating(t *testing.T, moves ...int64) *timeline.Timeline {
+	line := new(timeline.Timeline)
+	for i, at := range append([]int64{0}, moves...) {
+		scheme := timeline.Scheme{Version: line.Version() + 1, Effective: at}
+		scheme.Begins = []timeline.Partition{{ID: timeline.PartitionID(i + 2), Group: timeline.GroupID(i%2 + 1), Keys: point.KeyRange{Start: "d"}}}
+		if i == 0 {
+			scheme.Begins = []timeline.Partition{{ID: 1, Group: 1, Keys: point.KeyRange{End: "d"}}, scheme.Begins[0]}
+		} else {
+			scheme.Ends = []timeline.PartitionID{timeline.PartitionID(i + 1)}
+		}
+		var err error
+		if line, err = line.Append(scheme); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return line
+}
+
+func steadyPoints(meter string, from, to, every int64) (points []querytest.Point) {
+	for t := from; t < to; t += every {
+		points = append(points, querytest.Point{Meter: meter, Time: t, Values: querytest.Values(1.37, 1, 1)})
+	}
+	return points
+}
+
+func TestEnergyIsCountedOnceIfAMeterLeavesAndReturnsWithinAnHoursOnlyBucket(t *testing.T) {
+	const at = longBegin + 130*oneHour
+	n := newLongNetwork(1, 1, 1)
+	n.points = append(steadyPoints("a", longBegin+second, longEnd, 30*second), steadyPoints("d", longBegin+second, longEnd, 30*second)...)
+	for _, p := range n.points {
+		// A file keeps hours only if they take far less room than the buckets.
+		p.Values[0] = point.FromDecimal(n.rng.Int64N(5000), 3)
+	}
+	before := n.Current
+	n.Cluster = querytest.New(before.Settings, alternating(t, at+60*second, at+120*second, at+180*second), n.points)
+	n.Current.Clock = before.Clock
+	n.SetTiers(querytest.Tiers{ColdBelow: longEnd})
+	n.ImportLabels(labelNames, n.labels)
+	asked := query.EnergyQuery{Grouping: query.Grouping{Step: time.Hour}, Hold: query.DefaultHold}
+	asked.From, asked.To = longBegin+oneHour, longEnd-oneHour
+	n.checkLongEnergy(t, asked)
+}
+
+func TestLabelsOfThePresentMoveOnWhileControlIsDown(t *testing.T) {
+	c := energyCluster(point.FieldKind{}, alternating(t), steadyPoints("a", longBegin, longBegin+1, 1))
+	c.ImportLabels([]string{"feeder"}, []querytest.LabelRow{{Meter: "a", Values: []string{"F1"}}, {Meter: "a", From: longBegin + fiveMinutes, Values: []string{"F2"}}})
+	c.Current.Clock.Time, c.ViewAge = longBegin, time.Hour
+	q := query.Query{Selector: point.Selector{From: longBegin, To: longEnd}, Choice: query.Choice{Labels: []query.Label{{Name: "feeder", Value: "F2"}}}}
+	if rows, _ := whole(t)(query.NewReader(querytest.Unhurried{}, c).Latest(t.Context(), q)); len(rows) != 1 {
+		t.Errorf("the new feeder has %d meters", len(rows))
+	}
+}
+
+// unforgiving is a cluster whose stores' refusals are final.
+type unforgiving struct{ *querytest.Cluster }
+
+func (u unforgiving) CallGroup(id timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	page, err := u.Cluster.CallGroup(id, kind, timeout, body...)
+	if err != nil {
+		err = rpc.Errorf(rpc.Invalid, "%v", err)
+	}
+	return page, err
+}
+
+// allocatedBy returns the MiB that the first pages of an answer allocate.
+func allocatedBy(t *testing.T, agent query.Agent, q query.EnergyQuery) (uint64, error) {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	a, err := query.NewReader(querytest.Unhurried{}, agent).Energy(t.Context(), q)
+	if runtime.ReadMemStats(&after); err == nil {
+		a.Close()
+	}
+	return (after.TotalAlloc - before.TotalAlloc) >> 20, err
+}
+
+func TestAPageOfEnergyTakesNoMemoryThatItWasRefused(t *testing.T) {
+	c := energyCluster(point.FieldKind{Quantity: point.Power}, alternating(t), steadyPoints("a", longBegin, longBegin+oneHour, fiveMinutes))
+	c.Stores.TakeMemory()
+	q := query.EnergyQuery{Grouping: query.Grouping{Step: time.Millisecond}}
+	q.From, q.To = longBegin, longBegin+oneHour
+	if size, err := allocatedBy(t, unforgiving{c}, q); err == nil || size > 16 {
+		t.Errorf("it allocated %d MiB: %v", size, err)
+	}
+}
+
+func TestLabelsThatChangeTogetherTakeTheMemoryOfOneHistory(t *testing.T) {
+	var rows []querytest.LabelRow
+	for m := range 500 {
+		for meter, i := fmt.Sprintf("%03d", m), int64(0); i < 2000; i++ {
+			rows = append(rows, querytest.LabelRow{Meter: meter, From: longBegin + i*fiveMinutes, Values: labelNames[i%2:][:1]})
+		}
+	}
+	c := energyCluster(point.FieldKind{Quantity: point.Power}, alternating(t), steadyPoints("000", longBegin, longBegin+1, 1))
+	c.ImportLabels([]string{"tariff"}, rows)
+	var q query.EnergyQuery
+	q.From, q.To, q.Labels = longBegin, longEnd, []query.Label{{Name: "tariff", Value: labelNames[0]}}
+	_, _ = allocatedBy(t, c, q) // This fills the cache of labels.
+	if size, err := allocatedBy(t, c, q); err != nil || size > 16 {
+		t.Errorf("it allocated %d MiB: %v", size, err)
+	}
+}
+
+func TestARouterReadsNoFurtherAheadThanThePagesTrueSizeAllows(t *testing.T) {
+	breadth.FullOnly(t, "it makes over 100 MB of pages")
+	var points []querytest.Point
+	for m := range 24 {
+		points = append(points, steadyPoints(fmt.Sprint(m), longBegin, longEnd, 3*fiveMinutes)...)
+	}
+	c := energyCluster(point.FieldKind{Quantity: point.Power}, alternating(t), points)
+	agent, q := &weighed{Agent: c}, query.EnergyQuery{Grouping: query.Grouping{Step: time.Second, ByMeter: true}}
+	q.From, q.To = longBegin, longEnd
+	err := sim.Run(1, func(w *sim.World) {
+		rt := w.NewMachine("router").Boot()
+		c.Stores = query.NewServer(rt, nil)
+		rt.Go(func() {
+			a, err := query.NewReader(rt, agent).Energy(t.Context(), q)
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			defer a.Close()
+			sched.Sleep(rt, 10*time.Second)
+		})
+		w.Sleep(time.Minute)
+	})
+	if size := agent.bytes.Load() >> 20; err != nil || size > 140 {
+		t.Errorf("it holds %d MiB for a client that reads nothing: %v", size, err)
+	}
+}
+
+func TestHotEnergyIsAnEstimateIfTheColdReadingBeforeItCannotBeHad(t *testing.T) {
+	c := energyCluster(point.FieldKind{Quantity: point.Register}, alternating(t), steadyPoints("a", longBegin, longEnd, 48*oneHour))
+	c.Current.Clock.Time, c.Current.Settings.HotRetention = longEnd, time.Duration(longEnd-longBegin-oneHour)
+	c.SetTiers(querytest.Tiers{ColdBelow: longBegin + oneHour})
+	var q query.EnergyQuery
+	q.From, q.To = longBegin+24*oneHour, longEnd
+	for _, fails := range []bool{false, true} {
+		agent := &coldless{Cluster: c}
+		c.OnColdScan = func(point.Selector) { agent.failed.Store(fails) }
+		a, err := query.NewReader(querytest.Unhurried{}, agent).Energy(t.Context(), q)
+		for rows := new(query.Rows); rows != nil && err == nil; {
+			rows, err = a.Next()
+		}
+		if err != nil || (a.Figures.TotalValues[0] != point.Zero) != fails {
+			t.Fatalf("the answer should be an estimate only if the cold store fails, which is %v: %v", fails, err)
+		}
+		a.Close()
+	}
+}
+
+// coldless is a cluster that fails a page during which failed was set.
+type coldless struct {
+	*querytest.Cluster
+	failed atomic.Bool
+}
+
+func (c *coldless) CallGroup(id timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	page, err := c.Cluster.CallGroup(id, kind, timeout, body...)
+	if len(page) > 0 && c.failed.Swap(false) {
+		return nil, rpc.Errorf(rpc.Invalid, "the cold store is away")
+	}
+	return page, err
+}

@@ -1,0 +1,16 @@
+# A register's energy was wrong at the edges of a range
+
+**Found by** the tester who followed others' leads, a model.
+
+**How it showed.** One false zero on the 1st made a month 2,110 kWh, and 290 in a longer range. A rise across a month's end was in neither month, and nothing said so.
+
+**Cause.** Only readings within twice `hold` were read, and a long rise that crossed an end of the range was dropped.
+
+**Fix.** A store hands the router each meter whose energy may depend on readings further out. The router reads ever longer stretches on that side, for up to 4,096 meters at once and from whichever groups had them. A long rise across an end adds the range's share to `unplaced`.
+Reading a fixed longer margin was rejected: it makes every hour of the fleet cost a month. A search by the store alone would miss the meter's earlier groups.
+
+**Left.** A meter with no reading but 0 in or near the range is not seen, so its share of a rise across the whole range is in `unplaced` only if it is named with `meter`, without labels. The ranges that hold the rise's ends still tell of it.
+
+**Test.** `TestAdjacentRangesAddUpToWhatARegisterTrulyCounted`, `TestHotEnergyIsAnEstimateIfTheColdReadingBeforeItCannotBeHad`, and new cases of `TestEnergyOfTroubledMetersIsTheSameHotColdAndAcrossMoves`, seen failing without the fix.
+
+**Cost.** Not timed. Meters that are new, silent at an end, or slower than `hold` cost up to six more reads on each side, and need the groups that had them then.
