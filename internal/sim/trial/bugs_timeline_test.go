@@ -36,7 +36,7 @@ var timelineBugs = []bug{
 		{"role/control/clock/keeper.go", "min(next.Time, point.AlignDown(reached, tick))", "point.AlignDown(reached, tick)"},
 	}},
 	{"cluster time follows any jump that lasts", longJumps, []edit{
-		{"role/control/clock/keeper.go", "believed <= limit && ", ""},
+		{"role/control/clock/keeper.go", "believed <= limit && ", "believed <= max(limit, believed) && "},
 	}},
 	{"the horizon follows a jump at once", clockJumps, []edit{
 		{"role/control/clock/keeper.go", "if lasted && (s.Resumed ||", "if (s.Resumed ||"},
