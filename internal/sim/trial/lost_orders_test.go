@@ -105,7 +105,7 @@ func TestNothingAgesByTheRetentionsThatARecoveryOfControlWentBackTo(test *testin
 			})
 		})
 	}, func(s *cluster.Settings) {
-		s.LateWindow, s.HotRetention, s.ColdRetention, s.ColdBucket = 6*time.Second, 30*time.Second, 30*time.Minute, time.Second
+		s.LateWindow, s.HotRetention, s.ColdRetention, s.ColdBucket = 6*time.Second, 30*time.Second, 3*time.Minute, time.Second
 	})
 }
 

@@ -24,6 +24,8 @@ type Group interface {
 	BucketNonce() uint64
 	// AwaitedFrom returns the first time for which lost points may still be salvaged, or math.MaxInt64 if there is none.
 	AwaitedFrom() int64
+	// RetentionsInDoubt reports whether the true retentions may be longer than the settings say.
+	RetentionsInDoubt() bool
 	Settings() *cluster.Settings
 	// Time returns cluster time. Aged returns the time by which retention is judged, which is earlier while the clocks are behind cluster
 	// time.
@@ -181,7 +183,7 @@ func (k *Keeper) ripe(retention time.Duration, limit int64) int64 {
 
 func (k *Keeper) expire() (bool, error) {
 	bound := k.ripe(k.settings.ColdRetention, k.catalog.Below)
-	if bound <= k.catalog.RetainedFrom || k.neverHadTimeBelow(bound) {
+	if bound <= k.catalog.RetainedFrom || k.neverHadTimeBelow(bound) || k.group.RetentionsInDoubt() {
 		return false, nil
 	}
 	return true, k.edit(catalog.Edit{Kind: catalog.Expire, To: bound})
