@@ -5,7 +5,7 @@ Promise: the chain from Kafka loses nothing. Kafka's design page, "Message Deliv
 isolation.level=read_committed is spared aborted records. Kafka Streams and Flink abort and redo a transaction after each failure.
 Steps: a transactional producer sends load=111 for a meter and time, and aborts (TRIGGER=0: it sends nothing). It then sends
 load=222, and commits. Telegraf runs on deploy/telegraf-kafka.conf.
-Expected: 222 is stored. If Telegraf cannot do that, the supplied file must say so, and a mention of transactions there passes.
+Expected: 222 is stored.
 Got: 111 is stored for good, and 222 is refused and confirmed.
 Cause: Telegraf 1.38.4 leaves Sarama at read_uncommitted, and has no option for it (deploy/telegraf-kafka.conf).
 The broker is franz-go's kfake. Needs Go and Telegraf on PATH, and the source in $WATTSHED_SRC.
@@ -56,7 +56,7 @@ def case() -> tuple[bool, str]:
     assert soon(loads, 60)
     with open(supplied) as f:
         warned = "transaction" in f.read().lower()
-    return loads() == [222] or warned, f"the committed load is 222, and {loads()} is stored; the supplied file tells of transactions: {warned}"
+    return loads() == [222], f"the committed load is 222, and {loads()} is stored; the supplied file tells of transactions: {warned}"
 
 
 run(case)

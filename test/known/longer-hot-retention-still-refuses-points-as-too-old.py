@@ -26,7 +26,7 @@ def case() -> tuple[bool, str]:
     if TRIGGER:
         code, out = c.cli("settings " + LONGER)
         if code != 0 or "too_old" in out or "too old" in out:
-            return True, "the command refused or warned: " + out
+            return True, "the command refused: " + out
     time.sleep(3)
     stored, code, answer = c.write(at=now() - 10 * 86400 * S)
     final = [r for r in answer.get("refused", []) if not r["retryable"]]

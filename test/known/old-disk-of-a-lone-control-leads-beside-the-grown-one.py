@@ -17,7 +17,6 @@ def case() -> tuple[bool, str]:
     snapshot([c1])
     for n in old:
         n.kill()
-    c.control = control
     for n in new:
         n.start()
     time.sleep(25)
