@@ -2,12 +2,14 @@ package disk
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"path"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -20,6 +22,7 @@ import (
 
 const (
 	sealedWriteBytes = 64 << 10
+	smallBytes       = 512
 	sealedReadBytes  = 256 << 10
 	// sealedSyncBytes bounds the unsynced bytes of a large file, which the log's syncs would queue behind.
 	sealedSyncBytes = 2 << 20
@@ -158,6 +161,48 @@ func (f sealedFile) ReadAt(p []byte, offset int64) (int, error) {
 	return n, unreadableAsCorrupt(err, f.name, offset+int64(n))
 }
 
+// OpenPaged is OpenSealed for a file that is read a page at a time. A page's checksum does not say whose page it is, and one stale
+// sector can hold all of a small file that is gone. So each read of a file that fits a sector checks all of it against its name.
+func OpenPaged(fsys FS, file string) (File, error) {
+	f, err := OpenSealed(fsys, file)
+	if err != nil {
+		return nil, err
+	}
+	switch size, err := f.Size(); {
+	case err != nil:
+		_ = f.Close()
+		return nil, err
+	case size <= smallBytes:
+		return smallFile{f, file, size}, nil
+	}
+	return f, nil
+}
+
+type smallFile struct {
+	File
+	name string
+	size int64
+}
+
+var smallBuffers = sync.Pool{New: func() any { return new([smallBytes]byte) }}
+
+func (f smallFile) ReadAt(p []byte, offset int64) (int, error) {
+	buffer := smallBuffers.Get().(*[smallBytes]byte)
+	defer smallBuffers.Put(buffer)
+	n, err := f.File.ReadAt(buffer[:f.size], 0)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return 0, err
+	}
+	if NameOf(LabelOf(f.name), buffer[:n]) != f.name {
+		return 0, mismatch(f.name)
+	}
+	return bytes.NewReader(buffer[:n]).ReadAt(p, offset)
+}
+
+func mismatch(file string) error {
+	return &CorruptError{Path: file, Reason: "its bytes do not match the hash in its name"}
+}
+
 func unreadableAsCorrupt(err error, file string, offset int64) error {
 	if err != nil && Unreadable(err) {
 		return &CorruptError{Path: file, Offset: offset, Reason: err.Error(), Cause: err}
@@ -189,7 +234,7 @@ func CopySealed(w io.Writer, f io.ReaderAt, size int64, file string) error {
 		return err
 	}
 	if !Matches(file, hash) {
-		return &CorruptError{Path: file, Reason: "its bytes do not match the hash in its name"}
+		return mismatch(file)
 	}
 	return nil
 }

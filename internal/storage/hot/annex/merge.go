@@ -215,12 +215,22 @@ func (s *Set) make(a catalog.Annex, stopped func() error) (made catalog.Annex, d
 	erasures := s.erasures
 	s.mu.Unlock()
 	name, err := s.create(a.Label(), func(w io.Writer) (err error) {
-		made, doubled, err = writeMerged(w, inputs, erasures, func() error {
+		pause := func() error {
 			job.Yield()
 			return stopped()
-		})
+		}
+		made, doubled, err = writeMerged(w, inputs, erasures, pause)
+		// Other replicas will drop their inputs for this output, so each of these must prove to be the file of its name.
+		for i := 0; i < len(inputs) && err == nil; i++ {
+			err = sources.Copy(pausing(pause), inputs[i].Name)
+		}
 		return err
 	})
 	made.Name, made.Level = name, a.Level
 	return made, doubled, err
 }
+
+// pausing is a writer that drops its bytes, and calls the function after each write.
+type pausing func() error
+
+func (pause pausing) Write(p []byte) (int, error) { return len(p), pause() }

@@ -81,7 +81,7 @@ func (s *Set) open(a catalog.Annex) (*File, error) {
 	s.owned[a.Name] = true
 	s.mu.Unlock()
 	where := path.Join(s.cfg.Dir, a.Name)
-	source, err := disk.OpenSealed(s.cfg.FS, where)
+	source, err := disk.OpenPaged(s.cfg.FS, where)
 	if err != nil {
 		return nil, err
 	}
