@@ -1,0 +1,15 @@
+# A stale sector passes for an annex
+
+**Found by** the tester of disks and the bucket, a model.
+
+**It showed** as one late point lost and another doubled on all replicas, after one sector of the leader had got the bytes of an earlier annex.
+
+**Cause.** A page's checksum covers its offset, but not its file. The leader merged the wrong page, and the followers dropped their sound inputs.
+
+**Fix.** A merge of annexes checks each input against the hash in its name. So does each read of an annex that fits a sector. Blocks, runs and reads of larger annexes still rely on their pages' checksums and the scrub.
+
+**Failed attempt.** Checking every file of up to 8 KiB at each read made one bad page cost the sound ones beside it. Four tests of damage showed that. The rest needs checksums that name their file.
+
+**Test.** `TestAnAnnexWithTheBytesOfAnotherIsDamaged`.
+
+**Cost.** A merge of annexes reads its inputs twice.

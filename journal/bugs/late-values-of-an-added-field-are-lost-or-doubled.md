@@ -1,0 +1,13 @@
+# Late values of an added field are lost or doubled
+
+**Found by** the tester of the path of a point, a model.
+
+**It showed** when two backlogs of the same points overlapped after `--add-fields`. Values vanished, or points came twice and the group refused every merge.
+
+**Cause.** A comparison took its width from the snapshot and its batch, and not from the postings still in the log.
+
+**Fix.** It counts those too. A merge carries an overlooked value into the later row, and states how many doubles it removed. At format 4 each group searches its annexes once, and merges those that are affected. Status has `work_stuck` while the catalog keeps refusing a merge or a handover. A value that an earlier release has merged away or made cold is gone, and must be sent again.
+
+**Tests.** `TestANarrowBatchKeepsTheFieldsOfWiderPostingsAhead`, and those in `internal/storage/hot/late_overlooked_test.go`.
+
+**Cost.** One read of a group's annexes. A mended annex may span periods, and so stay longer.
