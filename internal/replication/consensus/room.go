@@ -18,7 +18,7 @@ type room uint64
 
 const (
 	roomy    room = iota
-	full          // only the reserve is free
+	full          // only the reserve is free, beside what checkpoints are owed
 	overfull      // under half of the reserve is free
 )
 
@@ -38,13 +38,23 @@ func (h *Host) spaceLoop() {
 		usage, left := h.space(), roomy
 		if usage.DiskFree < usage.Reserve()/2 {
 			left = overfull
-		} else if usage.Full(h.full()) {
+		} else if (cluster.Usage{DiskFree: max(0, usage.DiskFree-h.owed()), DiskTotal: usage.DiskTotal}).Full(h.full()) {
 			left = full
 		}
 		h.free.Store(usage.DiskFree)
 		h.reserve.Store(usage.Reserve())
 		h.left.Store(uint64(left))
 	}
+}
+
+// owed returns about how many bytes checkpoints have yet to write. An entry's points may be only in the log and in memory, and the log
+// is freed only once they are in files too.
+func (h *Host) owed() (bytes int64) {
+	for _, r := range h.Replicas() {
+		_, uncovered := r.storage.logBytes()
+		bytes += uncovered
+	}
+	return bytes
 }
 
 // fits reports whether the disk can take some bytes of a copy. What is then free must be at least the share keepFree of the

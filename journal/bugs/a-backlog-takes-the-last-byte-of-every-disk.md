@@ -1,0 +1,13 @@
+# A backlog takes the last byte of every disk
+
+**Found by** the tester of disks and the bucket, a model.
+
+**It showed** as disks that went on filling after the stores had refused a backlog, until the cluster stopped.
+
+**Cause.** Points were admitted by the free space alone. Postings in the log must be written again as files before the log is freed.
+
+**Fix.** A disk counts as full once its free space, less the entries that no checkpoint covers, is down to the reserve.
+
+**Test.** The tester's script on small real disks holds. There is no Go test yet.
+
+**Cost.** A store refuses points sooner, by the size of those entries.
