@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -87,6 +88,7 @@ type staging struct {
 	// turn is held by whoever makes, writes or removes a file, or begins a commit.
 	turn    *sched.Semaphore
 	changed sched.Watch
+	dir     string
 	files   int
 
 	mu        sync.Mutex // guards the lists, and each piece's parts and what follows those
@@ -95,9 +97,22 @@ type staging struct {
 }
 
 func newStaging(s *Store) (*staging, error) {
-	g := &staging{store: s, turn: sched.NewSemaphore(s.rt, 1)}
+	g := &staging{store: s, turn: sched.NewSemaphore(s.rt, 1), dir: stagingDir}
+	names, err := s.host.FS.List(".")
+	// Nothing in such a folder is needed, so one that is damaged is left, and a longer name is taken.
+	for _, name := range names {
+		if !strings.HasPrefix(name, stagingDir) {
+			continue
+		}
+		if err := s.host.FS.RemoveAll(name); disk.Unreadable(err) {
+			s.log.Warn("cannot remove a damaged folder of imports", "folder", name, "error", err)
+			g.dir = max(g.dir, name+"+")
+		} else if err != nil {
+			return nil, err
+		}
+	}
 	s.rt.Go(g.tidy)
-	return g, s.host.FS.RemoveAll(stagingDir)
+	return g, err
 }
 
 func (g *staging) locked(change func()) {
@@ -231,8 +246,8 @@ func (g *staging) makeSlot() (free bool) {
 func (g *staging) begin(m *machine, id importer.PieceID) (*stagedPiece, error) {
 	g.files++
 	fs, now := g.store.host.FS, g.store.rt.Elapsed()
-	p := &stagedPiece{machine: m, term: m.replica.Leads(), id: id, path: fmt.Sprint(stagingDir, "/", g.files), begun: now, touched: now}
-	err := fs.MakeDir(stagingDir)
+	p := &stagedPiece{machine: m, term: m.replica.Leads(), id: id, path: fmt.Sprint(g.dir, "/", g.files), begun: now, touched: now}
+	err := fs.MakeDir(g.dir)
 	if err == nil {
 		p.file, err = fs.Create(p.path)
 	}
