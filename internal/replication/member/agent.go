@@ -70,6 +70,7 @@ type Agent struct {
 	pledgeCache pledgeCache
 	shutOut     shutOut
 	fresh       rounds
+	fromStores  rounds
 	present     atomic.Int64 // control's Present, from the last round of Fresh
 }
 

@@ -108,6 +108,21 @@ func (a *Agent) askPledge(addr string, wanted int64, timeout time.Duration) clus
 	return answer.Pledge
 }
 
+// AskStores brings the view up to the newest that some stores have, as far as they answer in time. It is for a node that control does
+// not answer, and that has yet to ask for pledges.
+func (a *Agent) AskStores(timeout time.Duration) {
+	const mostAsked = 8
+	_ = a.fromStores.enter(a.Runtime, a.roundGap(), func() error {
+		view := a.View()
+		stores := stayingStores(a.servedGroups(view))
+		asked := min(len(stores), mostAsked)
+		return sched.Parallel(a.Runtime, asked, mostAsked, func(i int) error {
+			_ = a.Pull(view.Node(stores[i*len(stores)/asked]).Addr, timeout)
+			return nil
+		})
+	})(timeout, never)
+}
+
 // HeldPledge returns the pledge of a store that extends this node's view, if there is one.
 func (a *Agent) HeldPledge(store string) cluster.Pledge {
 	a.adoptMu.Lock()

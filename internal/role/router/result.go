@@ -15,7 +15,7 @@ import (
 type Result struct {
 	Accepted int       // repeats included
 	Refused  []Refusal // one for each reason
-	// Unconfirmed is set if lines are invalid by settings that may be outdated. The Result must then go through Confirm.
+	// Unconfirmed is set if lines are invalid or too old by settings that may be outdated. The Result must then go through Confirm.
 	Unconfirmed *cluster.Settings
 }
 
@@ -160,6 +160,8 @@ func (q *request) refuseTime(reason point.Outcome, line uint32, stamp int64, vie
 	if reason == point.Future {
 		cause, limit = "the timestamp is ahead of cluster time by more than ", view.Settings.FutureLimit()
 		judged = max(view.Present, view.Clock.Now())
+	} else if q.ruledBy == nil {
+		q.ruledBy = &view.Settings
 	}
 	if n := q.refusals.record(reason, cause, line); n != nil {
 		n.quote = time.Unix(0, stamp).UTC().Format(time.RFC3339Nano)

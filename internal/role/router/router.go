@@ -34,6 +34,8 @@ type Agent interface {
 	Await(timeout time.Duration, done func(*cluster.View) bool) *cluster.View
 	// Fresh returns a view that control confirmed after the call began.
 	Fresh(timeout time.Duration) (*cluster.View, error)
+	// AskStores brings the view up to the newest that some stores have, as far as they answer in time.
+	AskStores(timeout time.Duration)
 	// NextHorizon returns about where the horizon would be now if control were up.
 	NextHorizon() int64
 	// CallGroup calls the group's leader, and retries across changes of leader until the timeout. It keeps

@@ -30,7 +30,7 @@ const (
 	restBeforeAsking = time.Second
 
 	unclaimed   = "the cluster has stored no measurement yet, and too few stores answer to name the first"
-	unconfirmed = "this router is not sure that it has the current settings for fields, tags and measurements"
+	unconfirmed = "this router is not sure that it has the current settings for fields, tags, measurements and --max-age"
 )
 
 var outdatedRules = &failure{point.SchemeUnsure, unconfirmed}
@@ -77,7 +77,7 @@ func (r *Router) claimAtStores(name string) {
 
 // catchUp asks control for its view after a rest. A process that wakes from a pause meets the writes that have
 // queued up before it meets a newer view. If control does not answer, or recent pledges show that it is away, writes go
-// on by the view that there is.
+// on by the stores' view.
 func (r *Router) catchUp() {
 	now, view := r.rt.Elapsed(), r.agent.View()
 	until := time.Duration(r.series.awakeUntil.Load())
@@ -104,6 +104,7 @@ func (r *Router) askUnlessAway(view *cluster.View) {
 		patience = silentPatience
 	}
 	if _, err := r.agent.Fresh(patience); err != nil {
+		r.agent.AskStores(patience)
 		r.series.askedInVain.Store(bound)
 	}
 }
@@ -188,7 +189,7 @@ func firstMeasurement(body []byte, unit time.Duration, view *cluster.View, fresh
 }
 
 // Confirm returns the final form of a Result that has Unconfirmed settings. If control does not confirm those settings,
-// the invalid lines become retryable. It may wait for control.
+// the lines that are invalid or too old become retryable. It may wait for control.
 func (r *Router) Confirm(result Result) Result {
 	used := result.Unconfirmed
 	if used == nil || len(result.Refused[0].Lines) == 0 {
@@ -202,14 +203,14 @@ func (r *Router) Confirm(result Result) Result {
 			r.series.confirmedUntil.Store(int64(now + confirmedFor))
 		}
 	}
-	if err == nil && view.Settings.SameRules(&used.Series) && used.HasFields(view.Settings.Fields) {
+	if err == nil && view.Settings.SameRules(&used.Series) && used.HasFields(view.Settings.Fields) && used.AgeLimit() >= view.Settings.AgeLimit() {
 		return result
 	}
 	unsure, others := Refusal{Reason: point.SchemeUnsure, Detail: unconfirmed}, []Refusal(nil)
 	for _, refusal := range result.Refused {
 		switch refusal.Reason {
-		case point.Invalid:
-			r.refused[point.Invalid].Add(-int64(len(refusal.Lines)))
+		case point.Invalid, point.TooOld:
+			r.refused[refusal.Reason].Add(-int64(len(refusal.Lines)))
 			r.refused[point.SchemeUnsure].Add(int64(len(refusal.Lines)))
 			fallthrough
 		case point.SchemeUnsure:

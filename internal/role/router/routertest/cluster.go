@@ -212,3 +212,6 @@ func (c *Cluster) Stored() int {
 	defer c.mu.Unlock()
 	return len(c.points)
 }
+
+// AskStores implements router.Agent. These stores have no newer view than the router.
+func (c *Cluster) AskStores(time.Duration) {}
