@@ -31,6 +31,7 @@ type importRun struct {
 	replace, yes bool
 	paths        []string
 	settings     cluster.Settings
+	measurement  string // that of the rows, if the settings name none yet
 	spool        *bulkimport.Spool
 	restoration  restoration
 
@@ -140,6 +141,9 @@ func (r *importRun) readAll(take importer.Row) error {
 			return fmt.Errorf("%s: %w", inputName(path), err)
 		}
 	}
+	if r.settings.Unclaimed() && !rows.lines.Settings.Unclaimed() {
+		r.measurement = rows.lines.Settings.Measurements[0]
+	}
 	return nil
 }
 
@@ -159,7 +163,7 @@ func (r *importRun) sendSpool(ctx context.Context) error {
 	defer patient.Close()
 	sender := bulkimport.Sender{
 		API: patient, Settings: &r.settings, Replace: r.replace, Parallel: r.batches.Parallel, BatchPoints: min(r.batches.BatchLines, importer.MaxPoints/2),
-		RestoreUpTo: r.restoration.consent,
+		RestoreUpTo: r.restoration.consent, Measurement: r.measurement,
 	}
 	stop := tellProgress(r.cmd, func() string {
 		sent, committed := sender.Progress()

@@ -47,6 +47,8 @@ type Sender struct {
 	API      *client.Client
 	Settings *cluster.Settings
 	Replace  bool
+	// Measurement is that of the rows, if the Settings name none yet.
+	Measurement string
 	// RestoreUpTo is the number of the last delete that a replace may undo. It leaves out the points that later ones have erased.
 	RestoreUpTo uint64
 	// BatchPoints bounds a request, and Parallel those in flight.
@@ -176,6 +178,11 @@ func (s *Sender) begin(ctx context.Context, digest uint64, sample []string) erro
 			return err
 		}
 		s.spared = ErasedAfter(s.RestoreUpTo, edits)
+	}
+	if s.Measurement != "" {
+		if err := s.API.Call(ctx, http.MethodPost, fmt.Sprintf("/v1/edits/%d/prepare", s.edit), map[string]string{"measurement": s.Measurement}, nil); err != nil {
+			return err
+		}
 	}
 	// The first request has a better sample of a small import.
 	if s.result.Edit = s.edit; len(sample) < enoughSample {

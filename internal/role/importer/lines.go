@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/lineproto"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/router"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/strip"
 )
@@ -35,6 +36,15 @@ func (s *Service) StageLines(id PieceID, text []byte, unit time.Duration) (Stage
 		return Staged{}, err
 	}
 	lines, sorter, codec := Lines{Settings: s.agent.View().Settings, Unit: unit}, new(strip.Sorter), new(strip.Codec)
+	if lines.Settings.Unclaimed() {
+		if lines.claim(text); !lines.Settings.Unclaimed() {
+			settings, err := s.claim(lines.Settings.Measurements[0])
+			if err != nil {
+				return Staged{}, err
+			}
+			lines.Settings = *settings
+		}
+	}
 	lines.Read(text, sorter.Add, func(line int, cause func() string) { refuse(point.Invalid, line, cause) })
 	var strips []byte
 	sorter.Drain(func(points *block.Columns) { strips = codec.Append(strips, points, 0, len(points.Times)) }, func(line int) {
@@ -57,6 +67,28 @@ func (s *Service) StageLines(id PieceID, text []byte, unit time.Duration) (Stage
 		}
 	}
 	return result, err
+}
+
+// claim offers control a name for the cluster's first measurement, and returns the settings once they have one.
+func (s *Service) claim(name string) (*cluster.Settings, error) {
+	if err := s.agent.Learn(cluster.Sighting{Claim: name}, viewTimeout); err != nil {
+		return nil, err
+	}
+	view, err := s.agent.Fresh(viewTimeout)
+	return &view.Settings, err
+}
+
+// Claim does for an import of strips, which name no measurement, what its first line would have done. It fails if the cluster does not
+// take that measurement.
+func (s *Service) Claim(edit uint64, measurement string) error {
+	if _, err := s.running(edit); err != nil {
+		return err
+	}
+	settings, err := s.claim(measurement)
+	if err == nil && !slices.Contains(settings.Measurements, measurement) {
+		return rpc.Errorf(rpc.Invalid, "the cluster's measurements have meanwhile become %q, and the import has %q", settings.Measurements, measurement)
+	}
+	return err
 }
 
 // A Row takes one point, with a value for each of its fields, and the number of its line. It must keep neither slice.

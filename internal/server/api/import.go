@@ -165,7 +165,8 @@ func (i imports) commit(r *http.Request) (any, error) {
 
 func (i imports) prepare(r *http.Request) (any, error) {
 	var body struct {
-		Meters []string `json:"meters"`
+		Meters      []string `json:"meters"`
+		Measurement string   `json:"measurement"`
 	}
 	edit, err := editOf(r)
 	if err = cmp.Or(err, readJSON(r, &body)); err != nil {
@@ -173,5 +174,11 @@ func (i imports) prepare(r *http.Request) (any, error) {
 	} else if slices.ContainsFunc(body.Meters, func(id string) bool { return id == "" || len(id) > point.MaxMeterLen }) {
 		return nil, rpc.Errorf(rpc.Invalid, "a meter id must have from 1 to %d bytes", point.MaxMeterLen)
 	}
-	return struct{}{}, i.service.As(callerOf(r).Token).Prepare(edit, body.Meters)
+	service := i.service.As(callerOf(r).Token)
+	if body.Measurement != "" {
+		if err := service.Claim(edit, body.Measurement); err != nil || body.Meters == nil {
+			return struct{}{}, err
+		}
+	}
+	return struct{}{}, service.Prepare(edit, body.Meters)
 }

@@ -258,7 +258,7 @@ paths:
       tags: [router]
       summary: Deal the time before the oldest point over the groups, by a sample of the ids that an import will bring
       x-scope: admin
-      requestBody: {required: true, content: {application/json: {schema: {type: object, additionalProperties: false, properties: {meters: {type: array, items: {type: string}}}}, example: {meters: [a]}}}}
+      requestBody: {required: true, content: {application/json: {schema: {type: object, additionalProperties: false, properties: {meters: {type: array, items: {type: string}}, measurement: {type: string, description: "That of an import of strips. It becomes the cluster's if there is none yet"}}}, example: {meters: [a]}}}}
       responses: *object
   /v1/edits/{edit}/points:
     parameters: [*edit, *precision, {name: piece, in: query, required: true, schema: {type: integer, minimum: 0}, example: 1}]
