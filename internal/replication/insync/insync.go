@@ -87,9 +87,6 @@ type Caller struct {
 // Timeout returns how long to wait for answers after so many attempts in a row have failed. It grows, since links and disks may be slow.
 func Timeout(failures int) time.Duration { return 500 * time.Millisecond << min(failures, 3) }
 
-// coldTimeout is the least time that the cold store is given, since an exchange with it takes several requests.
-const coldTimeout = time.Second
-
 // exchange offers a state to the nodes at some places, and returns what they then keep, by name. It returns once that is enough.
 func (c Caller) exchange(places []Place, offer witness.State, timeout time.Duration, enough func(map[string]witness.State) bool) map[string]witness.State {
 	addrs := map[string]string{}
@@ -101,7 +98,7 @@ func (c Caller) exchange(places []Place, offer witness.State, timeout time.Durat
 	}
 	return poll(c.Runtime, names, enough, func(name string) (witness.State, error) {
 		if cluster.IsColdWitness(name) {
-			return c.Cold.Exchange(name, c.Group, offer, max(timeout, coldTimeout))
+			return c.Cold.Exchange(name, c.Group, offer, max(timeout, witness.ColdTimeout))
 		}
 		return witness.Exchange(c.Endpoint, addrs[name], name, c.Group, offer, timeout)
 	})

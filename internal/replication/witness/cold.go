@@ -22,6 +22,8 @@ import (
 const (
 	// ColdPrefix begins the names of those objects.
 	ColdPrefix = "wattshed-witness-"
+	// ColdTimeout is the least time that an exchange with the cold store is given, since it takes several requests.
+	ColdTimeout = time.Second
 	// An object is removed once coldCover others cover it. A listing need not be atomic, and must not miss both it and what replaces it.
 	coldCover = 8
 	// maxColdCalls bounds the calls that a cold store which hangs can hold.
@@ -47,9 +49,9 @@ type Cold struct {
 	opened   bucket.Bucket
 	calls    int
 	kept     states // as last listed
-	// err is set from the Elapsed time failedAt, when a call failed, until that call has succeeded.
-	err      error
-	failedAt time.Duration
+	// err is set from the Elapsed time checkedAt, when the last check began, until that has succeeded.
+	err       error
+	checkedAt time.Duration
 }
 
 // Exchange is like the function Exchange, for a name from cluster.View.ColdWitness.
@@ -57,6 +59,10 @@ func (c *Cold) Exchange(name string, group timeline.GroupID, offer State, timeou
 	c.mu.Lock()
 	crowded := c.calls == maxColdCalls
 	c.calls = min(c.calls+1, maxColdCalls)
+	if now := c.Runtime.Elapsed(); offer.Record.Term != 0 && c.err == nil && now >= c.checkedAt+checkPause {
+		c.err, c.checkedAt = errColdSilent, now
+		c.Runtime.Go(func() { c.check(name, group, offer) })
+	}
 	c.mu.Unlock()
 	if crowded {
 		return State{}, errColdSilent
@@ -65,14 +71,11 @@ func (c *Cold) Exchange(name string, group timeline.GroupID, offer State, timeou
 	var err error
 	done := c.Runtime.NewSignal()
 	c.Runtime.Go(func() {
-		state, err = c.exchange(name, group, offer)
+		state, err = c.exchange(name, group, offer, false)
 		done.Notify()
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if c.calls--; err != nil && c.err == nil {
-			c.err, c.failedAt = err, c.Runtime.Elapsed()
-			c.Runtime.Go(func() { c.retry(name, group, offer) })
-		}
+		c.calls--
 	})
 	if !done.Wait(timeout) {
 		return State{}, errColdSilent
@@ -80,16 +83,23 @@ func (c *Cold) Exchange(name string, group timeline.GroupID, offer State, timeou
 	return state, err
 }
 
-// retry repeats a failed call, since nothing else would show that the cold store works again once it is off the lists.
-func (c *Cold) retry(name string, group timeline.GroupID, offer State) {
-	for err := errColdSilent; err != nil; {
-		sched.Sleep(c.Runtime, coldRetryPause)
-		if _, err = c.exchange(name, group, offer); errors.Is(err, errColdMoved) {
+// check writes a state even if it is there already, and repeats that until it succeeds within ColdTimeout. Once an election needs the
+// cold store, it is too late to find it full or slow. And once it is off the lists, nothing else would show that it works again.
+func (c *Cold) check(name string, group timeline.GroupID, offer State) {
+	for ; ; sched.Sleep(c.Runtime, coldRetryPause) {
+		allowed := sched.After(c.Runtime, ColdTimeout)
+		_, err := c.exchange(name, group, offer, true)
+		if errors.Is(err, errColdMoved) {
 			err = nil
+		} else if err == nil && allowed.Left() <= 0 {
+			err = errors.New("it answers too slowly")
 		}
 		c.mu.Lock()
 		c.err = err
 		c.mu.Unlock()
+		if err == nil {
+			return
+		}
 	}
 }
 
@@ -104,7 +114,7 @@ func (c *Cold) Kept(group timeline.GroupID) State {
 func (c *Cold) Problems() []cluster.Problem {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.err == nil || c.Runtime.Elapsed()-c.failedAt < syncPatience {
+	if c.err == nil || c.Runtime.Elapsed()-c.checkedAt < syncPatience {
 		return nil
 	}
 	return []cluster.Problem{cluster.Problemf("cold_store_failing", "Store %s cannot use the cold store as a witness: %v", c.Node, c.err)}
@@ -123,7 +133,7 @@ func (c *Cold) bucketAt(url string) (bucket.Bucket, error) {
 	return c.opened, nil
 }
 
-func (c *Cold) exchange(name string, group timeline.GroupID, offer State) (State, error) {
+func (c *Cold) exchange(name string, group timeline.GroupID, offer State, rewrite bool) (State, error) {
 	view := c.View()
 	if name != view.ColdWitness(c.Site()) {
 		return State{}, errColdMoved
@@ -134,7 +144,7 @@ func (c *Cold) exchange(name string, group timeline.GroupID, offer State) (State
 	}
 	f := folder{b, fmt.Sprintf("%s%s-%x/%d/", ColdPrefix, view.Cluster, c.Site(), group)}
 	state, _, err := f.read()
-	if err == nil && !state.covers(offer) {
+	if err == nil && (rewrite || !state.covers(offer)) {
 		var spent []State
 		// A read needs no such check, since another bucket has no record for the group's list.
 		if err = objstore.Recognize(b, view.Cluster, view.BucketNonce); err == nil {

@@ -3,12 +3,14 @@ package trial
 import (
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/replication/witness"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket/membucket"
 )
 
@@ -47,10 +49,16 @@ func TestTwoOfThreeBareNodesRestartByTheWordOfTheColdStore(test *testing.T) {
 	})
 }
 
+type takingNoObject struct{ bucket.Bucket }
+
+func (takingNoObject) Put(string, io.Reader, int64) error { return errors.New("the bucket is full") }
+
 func TestAColdStoreThatFailsHoldsUpNoTwoOfThreeBareNodes(test *testing.T) {
 	for name, fail := range map[string]func(*trial){
 		"it refuses":  func(t *trial) { t.cold.Failure = 1 },
 		"it hangs":    func(t *trial) { t.cold.Failure, t.cold.MaxDelay = 1, 10*time.Second },
+		"it is slow":  func(t *trial) { t.cold.MaxDelay = 1500 * time.Millisecond },
+		"it is full":  func(t *trial) { t.cold.Objects = takingNoObject{t.cold.Objects} },
 		"it is empty": func(t *trial) { t.cold.Objects = membucket.New() },
 	} {
 		for _, after := range []time.Duration{0, 10 * time.Second} {
