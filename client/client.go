@@ -163,6 +163,7 @@ type request struct {
 	method, path string
 	contentType  string
 	ticket       string
+	retried      func(error) // if set, hears of each failure that another attempt follows
 	gzipped      bool
 	body         []byte
 	// file, if set, takes the place of body.
@@ -221,7 +222,9 @@ func (c *Client) open(ctx context.Context, r request) (*http.Response, error) {
 		if err == nil || !retryable(err) || !pause.wait(ctx) {
 			return resp, err
 		}
-		tried.add(to)
+		if tried.add(to); r.retried != nil {
+			r.retried(err)
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
@@ -14,6 +15,8 @@ var ticketedCalls = []string{
 	"/v1/settings", "/v1/tokens/", "/v1/revoke", "/v1/nodes/", "/v1/maintenance", "/v1/recover", "/v1/clocks/accept", "/v1/edits", "/v1/labels",
 }
 
+const labelsTicket = "/v1/ticket?for=labels"
+
 // ticketPath returns where a request gets its ticket, or "" if it needs none.
 func (r *request) ticketPath() string {
 	path, _, _ := strings.Cut(r.path, "?")
@@ -24,7 +27,7 @@ func (r *request) ticketPath() string {
 	case r.method == http.MethodGet || !slices.ContainsFunc(ticketedCalls, covers):
 		return ""
 	case path == "/v1/labels":
-		return "/v1/ticket?for=labels"
+		return labelsTicket
 	}
 	return "/v1/ticket?for=control"
 }
@@ -36,6 +39,8 @@ func (c *Client) openOnce(ctx context.Context, r request) (*http.Response, error
 	if source == "" {
 		return c.open(ctx, r)
 	}
+	var unanswered error
+	r.retried = func(err error) { unanswered = err }
 	for pause, again := newBackoff(max(c.retryFor(), DefaultRetryFor)), true; ; again = pause.wait(ctx) {
 		var taken struct{ Ticket string }
 		err := c.Call(ctx, http.MethodGet, source+"&renew="+url.QueryEscape(r.ticket), nil, &taken)
@@ -45,6 +50,10 @@ func (c *Client) openOnce(ctx context.Context, r request) (*http.Response, error
 		}
 		r.ticket = taken.Ticket
 		resp, err := c.open(ctx, r)
+		// Labels keep no receipts, so the import that has overtaken this attempt may be an earlier attempt.
+		if source == labelsTicket && unanswered != nil && hasStatus(err, http.StatusPreconditionFailed) {
+			return nil, fmt.Errorf("the labels have changed, perhaps by an attempt whose answer was lost; look at them before you import again: %w", unanswered)
+		}
 		if !again || !hasStatus(err, http.StatusPreconditionFailed) {
 			return resp, err
 		}

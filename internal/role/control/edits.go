@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"math"
 	"reflect"
 	"slices"
 	"time"
@@ -69,7 +70,8 @@ func admitEdit(view *cluster.View, ticket cluster.Ticket, kind cluster.EditKind)
 	return nil
 }
 
-// endOfDelete returns where a delete ends that is asked to end at a time. One beyond the horizon stands for the present of the ticket.
+// endOfDelete returns where a delete ends that is asked to end at a time. One with no end stops at the present
+// of the ticket, and no other passes its horizon, beyond which no point had been stored.
 func (e editor) endOfDelete(view *cluster.View, ticket cluster.Ticket, to int64) (int64, error) {
 	live, _ := e.readTime(view)
 	if ticket.ID == 0 {
@@ -86,8 +88,10 @@ func (e editor) endOfDelete(view *cluster.View, ticket cluster.Ticket, to int64)
 			"give the delete an end, or run `wattshed accept-clocks` if they are right now", time.Unix(0, live).UTC().Format(time.RFC3339))
 	case end <= max(live, view.Clock.Now()):
 		return 0, stale("the meters may have sent more readings")
+	case to < math.MaxInt64:
+		return min(to, max(end, ticket.Horizon)), nil
 	default:
-		return min(to, end), nil
+		return end, nil
 	}
 }
 

@@ -41,6 +41,20 @@ func TestControlThatIsRecoveredOnAFastClockPutsOffNoScheme(test *testing.T) {
 	})
 }
 
+func TestADeleteWithAFarEndCoversEveryTimeThatCanHavePoints(test *testing.T) {
+	const ahead = 15 * time.Minute
+	play(test, controlOnStores(3, 1), func(t *trial) {
+		router, stored := t.with(cluster.Router)[0], t.Now()+int64(ahead-time.Minute)
+		t.check("the delete", t.ask(router, func() error {
+			_, err := router.node.Edits.Begin(cluster.EditRequest{Kind: cluster.EditDelete, Meters: []string{"unused"}, To: t.Now() + int64(week)})
+			return err
+		}))
+		if edits := t.routersView().Edits; edits.Find(edits.Last).To <= stored {
+			t.Fail(fmt.Errorf("a point at %d outlives %+v", stored, edits))
+		}
+	}, func(s *cluster.Settings) { s.MaxFuture = ahead })
+}
+
 func TestADeleteUpToThePresentEndsThereOrIsRefusedWhateverTheClocksHaveShown(test *testing.T) {
 	play(test, controlOnStores(3, 1), func(t *trial) {
 		router := t.with(cluster.Router)[0]
