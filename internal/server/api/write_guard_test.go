@@ -100,7 +100,7 @@ func TestPlainHTTPToASecurePortIsToldSo(t *testing.T) {
 	answer, err := http.Get("http://" + r.address + "/ping")
 	r.must(err)
 	defer answer.Body.Close()
-	if text, _ := io.ReadAll(answer.Body); answer.StatusCode != http.StatusBadRequest || !strings.Contains(string(text), "HTTPS") {
+	if text, _ := io.ReadAll(answer.Body); answer.StatusCode != http.StatusForbidden || !strings.Contains(string(text), "HTTPS") {
 		t.Errorf("got %s: %s", answer.Status, text)
 	}
 }
