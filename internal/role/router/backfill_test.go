@@ -126,3 +126,39 @@ func TestAModestLateSenderIsServedBesideLargeOnes(t *testing.T) {
 		r.Sleep(10 * time.Second)
 	})
 }
+
+// The fleet takes half of what a group can store, and a part of it is 20 s behind. Each sender has one batch in flight. Under
+// load every call takes longer than the first did on the idle group, whatever it holds.
+func TestSendersThatAreBehindCatchUp(t *testing.T) {
+	const senders, points, interval, outage, length = 30, 200, time.Second, 20 * time.Second, 100 * time.Second
+	for _, behind := range []int{senders, senders / 3} {
+		simulate(t, 1, func(r *rig) {
+			r.write(r.lines(1, "a", 0))
+			r.limit(2 * senders * points)
+			store := r.cluster.Before
+			r.cluster.Before = func(g timeline.GroupID, points int, timeout time.Duration) error {
+				r.Sleep(2 * backfillWait)
+				return store(g, points, timeout)
+			}
+			var fresh tally
+			r.Go(func() { fresh = r.offer(4, length, func() string { return r.lines(2, "a", 0) }) })
+			end, lag := r.Elapsed()+length, time.Duration(0)
+			_ = sched.Parallel(r.World, senders, senders, func(i int) error {
+				due := r.Elapsed() + interval*time.Duration(i)/senders
+				if i < behind {
+					due -= outage
+				}
+				for ; r.Elapsed() < end; r.Sleep(max(due-r.Elapsed(), time.Millisecond)) {
+					if result, _ := r.write(r.lines(points, "a", max(0, r.Elapsed()-due))); len(result.Refused) == 0 {
+						due += interval
+					}
+				}
+				lag = max(lag, end-due)
+				return nil
+			})
+			if r.Sleep(AnswerWithin); lag > interval || fresh.whole != 4*int(length/time.Second) || fresh.slowest > time.Second {
+				t.Errorf("with %d behind, a sender ends %v behind; fresh requests: %+v", behind, lag, fresh)
+			}
+		})
+	}
+}

@@ -173,7 +173,7 @@ func (l *lane) end(c *call, answer batch.Answer, failed *failure, code rpc.Code)
 	}
 	now := l.router.rt.Elapsed()
 	if failed == nil {
-		l.allowance.observe(c, l.backfill.flight+c.backfill, now)
+		l.allowance.observe(c, l.backfill.flight+c.backfill, widen(l.arrears, backfillWait, widestWait), now)
 	}
 	if code != rpc.Unavailable {
 		if now-l.answeredAt >= silence {

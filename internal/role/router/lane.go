@@ -53,6 +53,7 @@ type lane struct {
 	credit         int // the points that may be in flight
 	pace           int // the beats from one call to the next, as the leader asks
 	allowance      allowance
+	arrears        arrears
 	outflow        outflow
 	calls          []*call
 	starting       bool // a task is about to make a call
@@ -81,6 +82,7 @@ type queue struct {
 
 func (r *Router) newLane(send func(time.Duration, [][]byte) ([]byte, error), kind laneKind) *lane {
 	l := &lane{router: r, send: send, kind: kind, credit: batch.LeastCredit, pace: 1, usedAt: r.rt.Elapsed() - usedFor}
+	l.arrears.notedAt = r.rt.Elapsed()
 	r.adding.Lock()
 	defer r.adding.Unlock()
 	r.lanes.Store(new(append(*r.lanes.Load(), l)))
@@ -180,6 +182,7 @@ func (l *lane) sweep(now time.Duration) (used bool) {
 			}
 		}
 	}
+	l.arrears.note(l.overdue && l.backfill.points > 0, now)
 	room := maxLaneBytes
 	for _, q := range []*queue{&l.live, &l.backfill} {
 		if l.overdue || q.points > l.credit {
