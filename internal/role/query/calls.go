@@ -41,10 +41,10 @@ type openCall struct {
 // place for it. A large answer that has begun waits for as long as the query may take.
 func (c *calls) page(group timeline.GroupID, s priority, request []byte, query sched.Deadline) (reply []byte, took time.Duration, err error) {
 	call, l, taken := openCall{group, c.rt.Rand()}, callClass{group, s.class}, c.rt.Elapsed()
-	c.silences.called(askee{group, s.cold}, taken)
+	c.silences.called(askee{group, s.needsBucket()}, taken)
 	defer func() {
 		code := rpc.CodeOf(err)
-		c.silences.returned(askee{group, s.cold}, code != rpc.Unavailable && code != rpc.Overloaded)
+		c.silences.returned(askee{group, s.needsBucket()}, code != rpc.Unavailable && code != rpc.Overloaded)
 	}()
 	forPlace, forPage := query, query
 	if !s.large {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // Small and large queries take their memory from separate pools, so no number of large ones shuts out a small one. A large query
@@ -13,6 +14,9 @@ import (
 const (
 	// These are shared by all the queries of a router. The first two bound how many run at once.
 	smallMemory, largeMemory, aheadMemory = 128 << 20, 320 << 20, 96 << 20
+	// The cold store may hang, so the queries that need it get only these parts of the first two. Of one query's large memory only
+	// the first coldCounted counts, so that it may still grow to queryMemory while its pages come.
+	coldSmallMemory, coldLargeMemory, coldCounted = 96 << 20, 192 << 20, 96 << 20
 	// queryMemory is the most that one query may take, and streamMemory the most of that for its streams.
 	queryMemory, streamMemory = 240 << 20, 64 << 20
 	// admissionTimeout is how long a query waits for memory before it is refused. A bulk one waits only bulkTimeout, since those that
@@ -32,11 +36,14 @@ const (
 // headroom is how much of largeMemory a new query must leave free: for those that have begun to grow, and for middling ones.
 var headroom = [...]int{middling: 32 << 20, bulk: 96 << 20}
 
+// coldHeadroom is the same for coldLargeMemory.
+var coldHeadroom = [...]int{bulk: 32 << 20}
+
 var errRouterFull = rpc.Errorf(rpc.Overloaded, "this router is running as many queries as its memory, or the token's share of it, allows; ask again")
 
 // memory is what an answer holds of its router's, in bytes.
 type memory struct {
-	small, large int // taken from those pools
+	small, large, coldSmall, coldLarge int // taken from those pools
 	// used is how much of that memory the answer needs, and streams is the part of used that is for its streams.
 	used, streams int
 	expected      int // the query's Memory
@@ -68,10 +75,44 @@ func (a *Answer) streamBytes(n, pageBytes int) int {
 	return min(streamMemory, n*boundBytes*len(a.steps.bounds)+pageBytes)
 }
 
+func (a *Answer) readsLabels() bool { return a.plan.survey != nil && a.plan.survey.labels.Object != "" }
+
+// needsBucket reports whether the answer may have to wait for the cold store.
+func (a *Answer) needsBucket() bool { return a.mayBeCold || a.readsLabels() }
+
+// takeCold counts bytes against a pool for the queries that need the cold store, if this is one, and adds them to held.
+func (a *Answer) takeCold(from *pool, held *int, bytes, headroom int, by sched.Deadline) bool {
+	if !a.needsBucket() || bytes == 0 {
+		return true
+	}
+	taken := from.take(a.ctx, bytes, headroom, by.Left())
+	if taken {
+		*held += bytes
+	}
+	return taken
+}
+
+// takeLarge reports whether large memory came within the time. It leaves the headroom for a size.
+func (a *Answer) takeLarge(bytes int, size size, wait time.Duration) bool {
+	r, h, by := a.reader, &a.held, sched.After(a.reader.rt, wait)
+	taken := a.takeCold(r.coldLarge, &h.coldLarge, min(bytes, coldCounted-h.coldLarge), coldHeadroom[size], by) && r.large.take(a.ctx, bytes, headroom[size], by.Left())
+	if taken {
+		h.large += bytes
+	}
+	return taken
+}
+
+func (a *Answer) freeSmall() {
+	a.reader.small.give(a.ctx, a.held.small)
+	a.reader.coldSmall.give(a.ctx, a.held.coldSmall)
+	a.held.small, a.held.coldSmall = 0, 0
+}
+
 // beginSmall takes the memory for the first pages of n streams.
 func (a *Answer) beginSmall(n, pageBytes int) error {
 	bytes := a.streamBytes(n, n*pageBytes) + a.runBytes()
-	if !a.reader.small.take(a.ctx, bytes+spareBytes, 0, a.patience()) {
+	r, by := a.reader, sched.After(a.reader.rt, a.patience())
+	if !a.takeCold(r.coldSmall, &a.held.coldSmall, bytes+spareBytes, 0, by) || !r.small.take(a.ctx, bytes+spareBytes, 0, by.Left()) {
 		return errRouterFull
 	}
 	a.held.small, a.held.streams, a.held.used = bytes+spareBytes, bytes, a.held.used+bytes
@@ -83,12 +124,11 @@ func (a *Answer) beginSmall(n, pageBytes int) error {
 func (a *Answer) becomeLarge(n int, size size, wait time.Duration) error {
 	pages := 2*maxPageBytes + 4*n*leastPageBytes
 	h, bytes := &a.held, a.streamBytes(n, pages)+a.runBytes()
-	taken := bytes + spareBytes + h.expected
-	if !a.reader.large.take(a.ctx, taken, headroom[size], wait) {
+	if !a.takeLarge(bytes+spareBytes+h.expected, size, wait) {
 		return errRouterFull
 	}
-	a.reader.small.give(a.ctx, h.small)
-	h.small, h.large, h.used, h.streams = 0, h.large+taken, h.used-h.streams+bytes, bytes
+	a.freeSmall()
+	h.used, h.streams = h.used-h.streams+bytes, bytes
 	a.large = true
 	a.reader.loans.borrowers.Add(1)
 	a.fetcher.enlarge(pages)
@@ -114,18 +154,17 @@ func (a *Answer) Reserve(bytes int) error {
 	if h.used > queryMemory {
 		return rpc.Errorf(rpc.Invalid, "the query needs more than its %d MiB of memory; choose a longer step, a shorter range or fewer meters", queryMemory>>20)
 	}
-	more := max(h.used-h.small-h.large, grant)
-	if !a.reader.large.take(a.ctx, more, 0, a.patience()) {
+	if !a.takeLarge(max(h.used-h.small-h.large, grant), small, a.patience()) {
 		return errRouterFull
 	}
-	h.large += more
 	return nil
 }
 
 func (a *Answer) freeMemory() {
 	a.fetcher.close()
-	a.reader.small.give(a.ctx, a.held.small)
+	a.freeSmall()
 	a.reader.large.give(a.ctx, a.held.large)
+	a.reader.coldLarge.give(a.ctx, a.held.coldLarge)
 	if a.large {
 		a.reader.loans.borrowers.Add(-1)
 	}

@@ -42,6 +42,8 @@ type Reader struct {
 	scheduler    *sched.Scheduler
 	gaps         gaps
 	silences     *silences
+	// coldSmall and coldLarge count what the queries that need the cold store hold of small and large.
+	coldSmall, coldLarge *pool
 	// These start at the values of their constants, and tests lower them.
 	pageBytes, pageWork, forkRows int
 }
@@ -50,6 +52,7 @@ type Reader struct {
 func NewReader(rt sched.Runtime, agent Agent) *Reader {
 	return &Reader{
 		rt: rt, agent: agent, small: newPool(rt, smallMemory), large: newPool(rt, largeMemory), silences: newSilences(),
+		coldSmall: newPool(rt, coldSmallMemory), coldLarge: newPool(rt, coldLargeMemory),
 		gaps: gaps{byClass: map[callClass]*gap{}}, pageBytes: maxPageBytes, pageWork: largeWork, forkRows: forkRows,
 	}
 }
@@ -69,6 +72,9 @@ func (r *Reader) HotFrom() int64 {
 	view := r.agent.View()
 	return roundDown(view.Clock.Time-int64(view.Settings.HotRetention), int64(view.Settings.ColdBucket))
 }
+
+// MayBeCold reports whether a read from that time on may need the cold store.
+func (r *Reader) MayBeCold(from int64) bool { return from < edgesOf(r.agent.View()).cold }
 
 // Query chooses the points of an answer.
 type Query struct {

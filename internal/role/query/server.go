@@ -16,7 +16,7 @@ const (
 	maxCalls, maxBegunCalls = 256, 2048
 	// It also refuses small calls while those wait over maxQueryWait for the processor.
 	maxQueryWait = 500 * time.Millisecond
-	// A store makes at most largePages hot pages of large answers at once on each core, and as many cold ones.
+	// A store makes at most largePages pages of each class of large answers at once on each core.
 	largePages = 4
 	// The queue of large answers favours those that have cost least. A page of an answer that has cost oldWork or more
 	// lets overtakers later pages pass for each page in the queue. A cheaper answer lets fewer pass, in proportion.
@@ -40,11 +40,12 @@ type Server struct {
 	BucketProgress func() int64
 	labelStore
 
-	rt                  sched.Runtime
-	scheduler           *sched.Scheduler
-	memory              *sched.Semaphore
-	hotTurns, coldTurns *turns // apart, since the cold store may hang
-	coldScans           coldScans
+	rt        sched.Runtime
+	scheduler *sched.Scheduler
+	memory    *sched.Semaphore
+	coldScans coldScans
+	// These are apart, since the cold store may hang.
+	hotTurns, coldTurns, labelledTurns *turns
 	// These start at the values of their constants, and tests lower them.
 	stretchBytes int64
 	maxStretches int
@@ -62,7 +63,8 @@ func NewServer(rt sched.Runtime, scheduler *sched.Scheduler) *Server {
 	pages := largePages * max(2, scheduler.Cores())
 	return &Server{
 		BucketProgress: func() int64 { return 0 },
-		rt:             rt, scheduler: scheduler, memory: sched.NewSemaphore(rt, stepMemory), hotTurns: newTurns(pages), coldTurns: newTurns(pages),
+		rt:             rt, scheduler: scheduler, memory: sched.NewSemaphore(rt, stepMemory),
+		hotTurns: newTurns(pages), coldTurns: newTurns(pages), labelledTurns: newTurns(pages),
 		stretchBytes: stretchBytes, maxStretches: maxStretches, running: map[class]int{},
 		labelStore: newLabelStore(rt, scheduler.Cores()), maxChosen: maxChosen,
 	}
@@ -136,10 +138,10 @@ func (s priority) mostCalls() int {
 // a hanging cold store gets rpc.Failed instead. The caller must hold the mutex.
 func (s *Server) refusal(c class) error {
 	switch oldest := slices.IndexFunc(s.calls, func(call *Call) bool { return call.envelope.class == c && !call.done }); {
+	case c.needsBucket() && oldest >= 0 && s.calls[oldest].stillTicks >= stuckTicks/2:
+		return errColdHangs
 	case !c.cold:
 		return errFull
-	case oldest >= 0 && s.calls[oldest].stillTicks >= stuckTicks/2:
-		return errColdHangs
 	}
 	return errColdFull
 }
@@ -181,8 +183,11 @@ func (c *Call) AwaitTurn() error {
 }
 
 func (c *Call) turns() *turns {
-	if c.envelope.cold {
+	switch {
+	case c.envelope.cold:
 		return c.coldTurns
+	case c.envelope.labelled:
+		return c.labelledTurns
 	}
 	return c.hotTurns
 }

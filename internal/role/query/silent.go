@@ -17,7 +17,7 @@ const (
 	stalledMemory = smallMemory / 2
 )
 
-// askee is a group, with whether a query reaches into its cold time. Only those fall silent when the cold store hangs.
+// askee is a group, with whether a query needs the cold store. Only those fall silent when the cold store hangs.
 type askee struct {
 	id   timeline.GroupID
 	cold bool
@@ -82,7 +82,7 @@ func (s *silences) blocking(groups []timeline.GroupID, cold bool, now time.Durat
 func (a *Answer) awaitGroups(groups []timeline.GroupID) error {
 	rt := a.reader.rt
 	for patience := sched.After(rt, admissionTimeout); ; sched.Sleep(rt, pollInterval) {
-		i := a.reader.silences.blocking(groups, a.mayBeCold, rt.Elapsed())
+		i := a.reader.silences.blocking(groups, a.needsBucket(), rt.Elapsed())
 		if i < 0 {
 			return nil
 		}

@@ -94,7 +94,7 @@ func (c *Call) awaited() (progress int64, stuck error) {
 	if queued {
 		progress += c.turns().progress.Load()
 	}
-	if c.inBucket.Load() || queued && c.envelope.cold {
+	if c.inBucket.Load() || queued && c.envelope.needsBucket() {
 		progress, stuck = progress+c.BucketProgress(), errBucketStuck
 	}
 	return progress, stuck

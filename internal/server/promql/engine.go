@@ -24,8 +24,9 @@ const (
 	// Timeout bounds every query.
 	Timeout = 2 * time.Minute
 
-	// maxRunning is how many queries are evaluated at once, and maxBulk how many of them may read in bulk. Others wait their turn.
-	maxRunning, maxBulk = 8, 5
+	// maxRunning is how many queries are evaluated at once, and maxBulk how many of them may read in bulk. Only maxCold may read
+	// cold time, since the cold store may hang. Others wait their turn.
+	maxRunning, maxBulk, maxCold = 8, 5, 4
 	// lookback is how long a sample stays current, unless cold buckets lie further apart.
 	lookback = 5 * time.Minute
 	// subqueryStep is the step of a subquery that names none.
@@ -39,8 +40,8 @@ type Engine struct {
 	// The parser rewrites what it reads, and the plain one does not.
 	parser, plain parser.Parser
 	// batchSamples starts as the constant, and tests lower it.
-	batchSamples     int64
-	turns, bulkTurns query.Turns
+	batchSamples                int64
+	turns, bulkTurns, coldTurns query.Turns
 	// ofPoints takes each mean from the points themselves, for values whose sum could overflow.
 	ofPoints *Engine
 }
@@ -50,7 +51,7 @@ func NewEngine(reader *query.Reader) *Engine {
 	turns := reader.NewTurns(maxRunning)
 	e := newEngine(reader, turns, rewrites)
 	e.ofPoints = newEngine(reader, turns, rewritesButMean())
-	e.bulkTurns = reader.NewTurns(maxBulk)
+	e.bulkTurns, e.coldTurns = reader.NewTurns(maxBulk), reader.NewTurns(maxCold)
 	return e
 }
 
@@ -70,8 +71,10 @@ type Request struct {
 	Step       time.Duration
 	Lookback   time.Duration // 0 for the default
 
-	bulk bool // it has a turn for reading in bulk
+	bulk, cold bool // it has a turn for reading so
 }
+
+var errCold = errors.New("the query reads cold time")
 
 // ExecutionError is a fault of the query that showed only when it ran.
 type ExecutionError struct{ error }
@@ -80,23 +83,49 @@ type ExecutionError struct{ error }
 func (e *Engine) Evaluate(ctx context.Context, r Request, use func(parser.Value, Notes)) error {
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
-	if err := e.evaluateInTurn(ctx, r, use); !errors.Is(err, query.ErrBulk) {
-		return err
+	for {
+		switch err := e.evaluateInTurn(ctx, r, use); {
+		case errors.Is(err, errCold):
+			r.cold = true
+		case errors.Is(err, query.ErrBulk):
+			r.bulk = true
+		default:
+			return err
+		}
 	}
-	if err := e.bulkTurns.Take(ctx); err != nil {
-		return err
+}
+
+// takeTurns waits for a query's turns, and returns what ends them. No query waits for a cold turn with another in hand.
+func (e *Engine) takeTurns(ctx context.Context, cold, bulk bool) (give func(), _ error) {
+	var all, taken []query.Turns
+	if cold {
+		all = append(all, e.coldTurns)
 	}
-	defer e.bulkTurns.Give(ctx)
-	r.bulk = true
-	return e.evaluateInTurn(ctx, r, use)
+	if bulk {
+		all = append(all, e.bulkTurns)
+	}
+	give = func() {
+		for _, turns := range taken {
+			turns.Give(ctx)
+		}
+	}
+	for _, turns := range append(all, e.turns) {
+		if err := turns.Take(ctx); err != nil {
+			give()
+			return nil, err
+		}
+		taken = append(taken, turns)
+	}
+	return give, nil
 }
 
 func (e *Engine) evaluateInTurn(ctx context.Context, r Request, use func(parser.Value, Notes)) error {
-	if err := e.turns.Take(ctx); err != nil {
+	give, err := e.takeTurns(ctx, r.cold, r.bulk)
+	if err != nil {
 		return err
 	}
-	defer e.turns.Give(ctx)
-	err := e.evaluateAnySize(ctx, r, use)
+	defer give()
+	err = e.evaluateAnySize(ctx, r, use)
 	if errors.Is(err, errHuge) {
 		return e.ofPoints.evaluateAnySize(ctx, r, use)
 	}

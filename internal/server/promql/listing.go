@@ -102,10 +102,11 @@ func firstSeries(series []Series, n int) []Series {
 // eachMeter visits the first meters of each selector, up to one more than the limit. It goes on after a
 // *query.LostError, and returns that at the end.
 func (e *Engine) eachMeter(ctx context.Context, l Listing, visit func(meter string, fields []int)) error {
-	if err := e.turns.Take(ctx); err != nil {
+	give, err := e.takeTurns(ctx, e.reader.MayBeCold(l.From), false)
+	if err != nil {
 		return err
 	}
-	defer e.turns.Give(ctx)
+	defer give()
 	choices, err := e.choices(l.Selectors)
 	var lost error
 	for _, c := range choices {

@@ -115,6 +115,9 @@ func (l *loader) load(ctx context.Context) error {
 func isEmpty(s prom.Series) bool { return len(s.Floats) == 0 }
 
 func (l *loader) loadPlace(ctx context.Context, place point.Selector) error {
+	if !l.request.cold && l.reader.MayBeCold(place.From) {
+		return errCold
+	}
 	place.Parts = true
 	l.place = place
 	if err := l.open(ctx, query.Query{Selector: place}); err != nil {

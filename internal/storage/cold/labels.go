@@ -14,7 +14,20 @@ import (
 // Labels returns the open file of a version, as queries read it.
 func (t *Tier) Labels(v labels.Version) (*labels.File, error) {
 	s := segment{Name: v.Object, SummaryBytes: v.Bytes, Source: v.Source, LabelVersion: max(1, v.Number)}
-	return cached[point.Summaries](t, s, func(b bucket.Bucket) (*labels.File, error) { return objstore.OpenLabels(b, s) })
+	return cached[point.Summaries](t, s, func(b bucket.Bucket) (*labels.File, error) { return objstore.OpenLabels(impatient{b, t}, s) })
+}
+
+// impatient is a bucket whose reads fail at once while it is known to hang.
+type impatient struct {
+	bucket.Bucket
+	tier *Tier
+}
+
+func (b impatient) ReadAt(name string, p []byte, offset int64) error {
+	if b.tier.Hangs() {
+		return ErrHangs
+	}
+	return b.Bucket.ReadAt(name, p, offset)
 }
 
 // Relabel uploads the next version of the labels, reads it back and commits it. The new version is the present one plus the import's
