@@ -259,6 +259,9 @@ func lacksOf(m *catalog.Manifest, group timeline.GroupID) (lacks []cluster.Lack)
 	return lacks
 }
 
+// errWidened means that the scan of the open window may have shown a later point without its newest fields.
+var errWidened = errors.New("the open window has gained a field")
+
 // copyWindow writes the open window as one block, and reads that back. It returns nil if the window is empty.
 func (b *Job) copyWindow(hot objstore.Snapshot) (tail *catalog.Copy, err error) {
 	sealed, fields := hot.Catalog().Sealed, hot.Fields()
@@ -273,6 +276,8 @@ func (b *Job) copyWindow(hot objstore.Snapshot) (tail *catalog.Copy, err error) 
 			info, err = objstore.WriteAll(points, fields)(io.MultiWriter(w, tailSize{b}))
 			if err == nil && info.Rows == 0 {
 				err = objstore.ErrNoRows
+			} else if err == nil && hot.Fields() > fields {
+				err = errWidened
 			}
 			return err
 		})
@@ -285,8 +290,12 @@ func (b *Job) copyWindow(hot objstore.Snapshot) (tail *catalog.Copy, err error) 
 	if errors.Is(err, objstore.ErrNoRows) {
 		return nil, nil
 	}
-	if errors.Is(err, objstore.ErrNotPut) { // Nothing names its first objects, and they would take the room of the next attempt.
+	widened := errors.Is(err, errWidened)
+	if widened || errors.Is(err, objstore.ErrNotPut) { // Nothing names its first objects, and they would take the room of the next attempt.
 		_ = b.deleteListed(name+objstore.CopySuffix, func(string) bool { return true })
+	}
+	if widened {
+		return b.copyWindow(hot)
 	}
 	return tail, err
 }

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"io"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket/membucket"
@@ -79,6 +81,61 @@ func TestAWindowThatIsRefusedHalfwayTakesNoRoom(t *testing.T) {
 	left, _ := NewArchive(g, objects).InventoryOf(objstore.Folder(coldtest.ClusterID, uint32(1)))
 	if !errors.Is(err, objstore.ErrNotPut) || len(left.Bytes) > 0 {
 		t.Errorf("the attempt gives %v, and leaves %v", err, left.Bytes)
+	}
+}
+
+// widening is a snapshot whose points get a second field once a scan of the open window has begun.
+type widening struct {
+	objstore.Snapshot
+	fields int
+}
+
+func (w *widening) Fields() int { return w.fields }
+
+func (w *widening) ScanOnTime(sel point.Selector) point.Cursor[point.Series] {
+	w.fields = 2
+	return repeated{w.Snapshot.ScanOnTime(sel), sel.Fields}
+}
+
+// repeated gives each of so many fields the values of the first.
+type repeated struct {
+	point.Cursor[point.Series]
+	fields int
+}
+
+func (r repeated) Next() (*point.Series, error) {
+	series, err := r.Cursor.Next()
+	if series == nil {
+		return nil, err
+	}
+	wide := *series
+	wide.Values = slices.Repeat(series.Values[:1], r.fields)
+	return &wide, nil
+}
+
+func TestAPointWithANewFieldThatComesDuringABackupIsCopiedWhole(t *testing.T) {
+	g := backingUpTo(coldtest.New(t, time.Second), membucket.New())
+	b := g.nextBackup()
+	b.Snapshot = func() (objstore.Snapshot, error) {
+		hot, err := g.SealedSnapshot()
+		return &widening{hot, 1}, err
+	}
+	if err := b.Copy(); err != nil {
+		t.Fatal(err)
+	}
+	manifests, _ := b.to.ListManifests(b.folder)
+	m, err := b.to.ReadManifest(manifests[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	err = (&objstore.Labour{Store: b.to.Store}).ScanCopy(*m.Backup.Tail, 2, func(series *point.Series) error {
+		if !slices.Equal(series.Values[0], series.Values[1]) {
+			return errors.New("a point lacks its second field")
+		}
+		return nil
+	})
+	if err != nil {
+		t.Error(err)
 	}
 }
 
