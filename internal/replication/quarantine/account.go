@@ -78,7 +78,9 @@ func (r *Record) quiet(group *cluster.Group, a Account) bool {
 		}
 		return loss.Shown.Index != 0 && r.Lineage.Allows(loss.Shown) && !a.holds(loss.Shown)
 	}
-	return group.RebuiltAt == r.Replica.RebuiltAt && !slices.ContainsFunc(group.Losses, concerns) && (replaced || a.holds(r.committed()))
+	// A rebuilding does not make a loss of entries that an election had already shown to be uncommitted.
+	ordinary := group.RebuiltAt == r.Replica.RebuiltAt || a.Lineage.Disowns(r.Lineage, r.parting(a))
+	return ordinary && !slices.ContainsFunc(group.Losses, concerns) && (replaced || a.holds(r.committed()))
 }
 
 // hidesReplacement reports whether the copy only seems to know that entries are committed which its group lacks. Its replica had

@@ -137,11 +137,13 @@ func (c *Case) state(quiet bool) State {
 	return Lacking
 }
 
-// unconfirmed reports whether the copy's group was rebuilt without it and with no known loss, and nothing shows that its last
+// unconfirmed reports whether the copy's group was rebuilt from another and with no known loss, and nothing shows that its last
 // entries were committed. It is salvaged in full, and a loss is declared only if the first attempt leaves something over.
 func (c *Case) unconfirmed() bool {
 	// Each of two replicas has every committed entry, so control rebuilds their group from one with no operator and no known loss.
-	without := c.GivenUp && c.Sound || c.Replicas == 2
+	without := c.Replicas == 2 || c.GivenUp && (c.Sound || c.Tail != nil)
+	// Control has weighed the copies of the nodes that it did not give up.
+	without = without || !c.GivenUp && c.Group.LossChangedAt < c.Group.RebuiltAt
 	rebuilt := without && c.Group.ID != cluster.ControlGroup && c.Group.RebuiltAt != c.Replica.RebuiltAt
 	return rebuilt && c.CanSalvage && len(c.Group.Losses) == 0 && c.Account.holds(c.committed())
 }

@@ -37,3 +37,41 @@ func TestDamageThatHidesTheReplacementOfAnEntryIsNoLoss(test *testing.T) {
 		t.requireAllServed()
 	}, func(s *cluster.Settings) { s.Autopilot = false })
 }
+
+// A deposed leader has a write that no other log got. It has not heard its successor when the third store is lost,
+// and the group is rebuilt.
+func TestARebuildingShowsNoLossByAnotherSurvivorsUnansweredWrite(test *testing.T) {
+	for name, c := range map[string]struct{ seamless, clashing bool }{
+		"after a power cut": {}, "after a plain election": {seamless: true}, "with other values since": {seamless: true, clashing: true},
+	} {
+		test.Run(name, func(test *testing.T) {
+			play(test, controlApart(3), func(t *trial) {
+				group, router := t.groupOf(t.meters[0]).ID, t.with(cluster.Router)[0]
+				t.requireNoRefusal(5 * time.Second)
+				deposed, lines := t.leading(group), []line{{entry: t.newPoint(t.meters[0], t.Now())}}
+				others := t.where(func(h *host) bool { return h.Has(cluster.Store) && h != deposed })
+				mend := t.sever([]*host{deposed}, others)
+				router.spawn(func() { _ = t.write(router, lines) })
+				t.Sleep(100 * time.Millisecond)
+				if t.restart([]*host{router}, 0); !c.seamless {
+					t.restart(others, time.Second)
+				}
+				later := t.liveLines()[:1]
+				if c.clashing {
+					later = []line{{entry: lines[0].entry, voltage: 1}}
+				}
+				t.await("a write under the next leader", recoveryLimit, func() error { return t.send(router, later) })
+				t.lose(others[0])
+				t.restart(others[1:], time.Second) // It then waits for proof from the only other member in sync.
+				t.Sleep(10 * time.Second)
+				t.check(router.Name, t.goOnWithout(router, others[0].Name))
+				if t.Sleep(time.Second); t.routersView().Groups[group].RebuiltAt == 0 {
+					t.Fail(errors.New("the group was not rebuilt"))
+				}
+				mend()
+				t.addHost("", cluster.Store)
+				t.requireAllServed()
+			}, func(s *cluster.Settings) { s.Autopilot = false })
+		})
+	}
+}
