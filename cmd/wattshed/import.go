@@ -122,9 +122,16 @@ func (r *importRun) chooseFields() error {
 
 // sortAll reads the inputs into the spool, and finishes that.
 func (r *importRun) sortAll(ctx context.Context) error {
-	if err := r.readAll(r.restoration.counting(r.spool.Add)); err != nil {
+	var early earlyCold
+	if r.settings.ColdURL != "" && !r.settings.KeepRaw {
+		if err := early.lookUp(ctx, r.api, &r.settings); err != nil {
+			r.cmd.PrintErrf("Cannot tell where cold time ends, before which only summaries are kept: %v\n", err)
+		}
+	}
+	if err := r.readAll(early.counting(r.restoration.counting(r.spool.Add))); err != nil {
 		return err
 	}
+	early.tellOfRows(r.cmd)
 	defer tellProgress(r.cmd, func() string { return fmt.Sprintf("Sorting %s rows.", humanize.Comma(r.spool.Rows)) })()
 	return r.spool.Finish(ctx)
 }

@@ -62,8 +62,12 @@ func newSettingsCommand() *cobra.Command {
 		change.Fields = ifGiven(cmd, "add-fields", new(withAdded(settings.Fields, *addFields)))
 		if err == nil && change != (api.SettingsChange{}) {
 			change.AllowLoss, err = approve(cmd, change, settings, *yes)
+			lengthens := hot > settings.HotRetention && settings.ColdURL != ""
 			if err == nil {
 				err = c.Call(cmd.Context(), http.MethodPatch, "/v1/settings", change, &settings)
+			}
+			if err == nil && lengthens {
+				tellOfEarlyCold(cmd, c, &settings)
 			}
 		}
 		if err != nil {

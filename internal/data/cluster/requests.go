@@ -66,6 +66,8 @@ type Status struct {
 	// Rates holds the points a second that each partition is offered.
 	Rates    map[timeline.PartitionID]float64 `json:"rates"`
 	Problems []Problem                        `json:"problems"`
+	// ColdBelow is the latest time that any group has reported as cold.
+	ColdBelow int64 `json:"cold_below,omitempty"`
 }
 
 // Problem is something that an operator should know of, in words.

@@ -104,8 +104,8 @@ func (e editor) finish(number uint64) error {
 }
 
 // coldBelow returns the latest time that any group has reported as cold. It is past the hot retention unless that was lengthened.
-func (e editor) coldBelow() (below int64) {
-	for _, report := range e.fresh(downAfter) {
+func (l *leader) coldBelow() (below int64) {
+	for _, report := range l.fresh(downAfter) {
 		for i := range report.Replicas {
 			below = max(below, report.Replicas[i].Final)
 		}

@@ -45,7 +45,7 @@ func (l *leader) status(none) (*cluster.Status, error) {
 		slices.ContainsFunc(view.Nodes, func(n cluster.Node) bool { return !n.Down && reports[n.Name] == nil }) {
 		return nil, rpc.Errorf(rpc.Unavailable, "the new control leader has not heard from every node yet")
 	}
-	status := &cluster.Status{Settled: view.Formed() && l.mayIssue() == nil, Leaders: make([]string, len(view.Groups))}
+	status := &cluster.Status{Settled: view.Formed() && l.mayIssue() == nil, Leaders: make([]string, len(view.Groups)), ColdBelow: l.coldBelow()}
 	leaders := leadersOf(reports)
 	holding, behind, leads := map[string]bool{}, map[string]bool{}, map[string]int{}
 	for _, g := range view.Groups {

@@ -252,6 +252,7 @@ func (m *machine) compareLate(calls []*lateCall, late *lateBatch, ahead []*annex
 	}
 	late.outcomes = slices.Grow(late.outcomes, late.points.Len())[:late.points.Len()]
 	posting, err := snap.CompareLate(annex.Batch{Points: &late.points, Origins: late.origins, Outcomes: late.outcomes, Now: view.Clock.Time, Known: m.vacancies(), Job: job, Ahead: ahead})
+	late.excuseShut(snap.Catalog().Below)
 	return posting, m.borrower.blame(err)
 }
 
@@ -307,6 +308,16 @@ func (b *lateBatch) add(c *lateCall, from int64, waits bool) error {
 		}
 	}
 	return nil
+}
+
+// excuseShut asks for a retry of the ordinary points whose time is shut, and is not cold. They are within the age limit, so that has been
+// raised, and their time is about to be opened again.
+func (b *lateBatch) excuseShut(coldBelow int64) {
+	for i, outcome := range b.outcomes {
+		if outcome == point.TooOld && b.points.Times[i] >= coldBelow && b.origins[i] == (annex.Origin{}) {
+			b.outcomes[i] = point.Unavailable
+		}
+	}
 }
 
 // settle gives the calls their outcomes.

@@ -882,6 +882,7 @@ components:
         dropping: *dropping
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         time: {type: string, format: date-time, description: Cluster time}
+        cold_before: {type: string, format: date-time, description: "Where cold time ends, if that is within a hot retention that was lengthened"}
         problems: {type: array, items: {type: object, required: [kind, message], properties: {kind: *text, message: *text}}}
     Node:
       type: object

@@ -23,6 +23,9 @@ func StatusRoutes(current func() (*cluster.Status, error), latest func() *cluste
 		if len(view.Settings.Dropping) > 0 {
 			answer["dropping"] = view.Settings.Dropping
 		}
+		if status.ColdBelow > max(0, view.Clock.Time-int64(view.Settings.HotRetention)) {
+			answer["cold_before"] = time.Unix(0, status.ColdBelow).UTC()
+		}
 		return answer, nil
 	})}}
 }

@@ -127,9 +127,10 @@ func (c *Catalog) AwaitsAnnexCheck(format cluster.Format) bool {
 	return format >= cluster.FormatAudited && !c.AnnexesChecked && len(c.Annexes) > 1
 }
 
-// MayLackLate reports whether a handover may lack late points of its time. It has them all if that time was shut in its snapshot.
+// MayLackLate reports whether a handover may lack late points of its time. It has them all if that time was shut in its snapshot, and
+// has stayed so.
 func (c *Catalog) MayLackLate(e *Edit) bool {
-	return e.Shut < e.To && len(c.AnnexesIn(e.From, e.To)) > 0
+	return (e.Shut < e.To || e.Reopened != c.Reopened) && len(c.AnnexesIn(e.From, e.To)) > 0
 }
 
 // addsClosed reports whether the edit gives blocks points or fields that the group lacked.

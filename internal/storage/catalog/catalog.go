@@ -41,8 +41,10 @@ type Catalog struct {
 	Postings uint64 `json:"postings,omitempty"`
 	// AnnexesChecked is set by CheckAnnexes.
 	AnnexesChecked bool `json:"annexes_checked,omitempty"`
-	// Shut only rises. No later posting has a point below it, so that a handover can have all the points of its time.
-	Shut int64 `json:"shut,omitempty"`
+	// No posting is taken with a point below Shut, so that a handover can have all the points of its time. Reopened is the last revision
+	// that lowered it.
+	Shut     int64  `json:"shut,omitempty"`
+	Reopened uint64 `json:"reopened,omitempty"`
 	// Points that were added to time which was already sealed are all stamped at or after AddedFrom. The floor was AddedUnder when the last
 	// were added.
 	AddedFrom  int64 `json:"added_from,omitempty"`

@@ -36,9 +36,11 @@ const (
 	CheckAnnexes Kind = "check_annexes"
 	// Shut closes the time below To to postings.
 	Shut Kind = "shut"
+	// Reopen opens the time from To on to postings again, if it is shut and not cold.
+	Reopen Kind = "reopen"
 	// HandOver says that Segment holds all the points from From, which is the catalog's Below, up to To. Segment is nil if there are none.
-	// Inputs are all the blocks with some of that time. Late counts the points that were only in annexes, and Shut is the Shut of the catalog
-	// that was read.
+	// Inputs are all the blocks with some of that time. Late counts the points that were only in annexes, and Shut and Reopened are those of the
+	// catalog that was read.
 	HandOver Kind = "hand_over"
 	// Join adds Segment to the window that is to replace the segments Inputs, and replaces them if it is the last.
 	Join Kind = "join"
@@ -102,6 +104,8 @@ type Edit struct {
 	Hidden int64 `json:"hidden,omitempty"`
 	// Doubled counts the rows that a merge of annexes has found posted as new points, though an earlier input has them.
 	Doubled int64 `json:"doubled,omitempty"`
+	// Reopened goes with Shut.
+	Reopened uint64 `json:"reopened,omitempty"`
 	// Number is that of an import, a replace or a delete, Now is the leader's cluster time, and Bucket is the cold bucket.
 	Number    uint64     `json:"number,omitempty"`
 	Now       int64      `json:"now,omitempty"`
@@ -197,6 +201,8 @@ func (c *Catalog) change(e *Edit, floor int64) error {
 		c.AnnexesChecked = true
 	case Shut:
 		c.Shut = max(c.Shut, e.To)
+	case Reopen:
+		c.Shut, c.Reopened = min(c.Shut, e.To), c.Revision
 	case HandOver:
 		return c.handOver(e)
 	case Join:

@@ -97,6 +97,7 @@ func (t *Tier) NewKeeper(g Group, editor *catalog.Editor, scheduler *sched.Sched
 	k := t.newKeeper(g, editor, scheduler, catalog.Uploading)
 	purge, scrub := &purger{keeper: k}, &scrubber{keeper: k}
 	k.chores = append(k.chores,
+		chore{name: "reopening", run: k.reopen},
 		chore{name: "watch", run: k.watch, pressing: func() bool { return k.Health().Searching() }},
 		chore{name: "recovery", run: func() (bool, error) { return false, k.resume() }},
 		chore{name: "handover", run: k.handOverInTurn},

@@ -72,7 +72,7 @@ func (k *Keeper) handOver() (bool, error) {
 // nextHandover plans the edit for the oldest width that has points, or for all the time that is due if none has.
 func (k *Keeper) nextHandover() (edit catalog.Edit, due bool) {
 	c, width := k.catalog, k.ages.widths[0]
-	edit = catalog.Edit{Kind: catalog.HandOver, From: c.Below, Shut: c.Shut, To: k.dueBelow()}
+	edit = catalog.Edit{Kind: catalog.HandOver, From: c.Below, Shut: c.Shut, Reopened: c.Reopened, To: k.dueBelow()}
 	if edit.To <= c.Below {
 		return edit, false
 	}
@@ -83,6 +83,19 @@ func (k *Keeper) nextHandover() (edit catalog.Edit, due bool) {
 		edit.Inputs = catalog.Names(c.BlocksBelow(edit.To))
 	}
 	return edit, true
+}
+
+// reopen opens the time that was shut for a handover which a longer retention has put off.
+func (k *Keeper) reopen() (bool, error) {
+	if c := k.catalog; c.Shut <= c.Below || !k.retainsHot(c.Shut) || k.editor.Format() < cluster.FormatAudited {
+		return false, nil
+	}
+	return true, k.edit(catalog.Edit{Kind: catalog.Reopen, To: max(0, DueBelow(k.settings, k.group.Aged()))})
+}
+
+// retainsHot reports whether the present hot retention keeps some of the time below a bound.
+func (k *Keeper) retainsHot(bound int64) bool {
+	return bound > DueBelow(k.group.Settings(), k.group.Aged())
 }
 
 // dueBelow returns the end of the whole widths that may go cold now.
@@ -209,6 +222,9 @@ func (k *Keeper) withIntent(edit *catalog.Edit, until int64, upload func(l *objs
 		if err := errors.Join(err, k.intentStands()); err != nil {
 			return err
 		}
+	}
+	if edit.Kind == catalog.HandOver && k.retainsHot(edit.To) {
+		return catalog.ErrOvertaken // The retention was lengthened during the upload.
 	}
 	return k.edit(*edit)
 }

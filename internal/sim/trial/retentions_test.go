@@ -1,0 +1,71 @@
+package trial
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+)
+
+func summariesOnly(s *cluster.Settings) { s.KeepRaw = false }
+
+func (p *poster) retainHot(retention time.Duration) {
+	p.run("changing the hot retention", func(h *host) error {
+		from := h.node.Agent.View().Settings
+		to := from
+		to.HotRetention, to.MaxAge = retention, retention
+		return h.node.Agent.Configure(from, to)
+	})
+	p.Sleep(2 * time.Second)
+}
+
+func (p *poster) awaitCatalog(what string, ready func(*catalog.Catalog) bool) {
+	p.run(what, func(h *host) error {
+		encoded, err := h.node.Agent.CallGroup(1, rpc.KindCatalog, readTimeout)
+		if c, _ := catalog.Decode(encoded); err == nil && !ready(c) {
+			return errors.New("the catalog has not got there")
+		}
+		return err
+	})
+}
+
+// putWithinAge is put for a point that must never be refused for good.
+func (p *poster) putWithinAge(at int64) {
+	p.run("writing", func(h *host) error {
+		outcome := p.offer(h, at, loadField, 1)
+		if p.require(outcome == point.Stored || outcome.Retryable(), "the point is %v", outcome); outcome != point.Stored {
+			return fmt.Errorf("the point is %v", outcome)
+		}
+		return nil
+	})
+	p.want[at] = [3]float64{loadField: 1}
+}
+
+func TestALongerHotRetentionCallsOffAHandover(t *testing.T) {
+	for name, spoil := range map[string]func(*poster){
+		"the cold store is away": func(p *poster) { p.cold.Failure = 1 },
+		"the cold store is slow": func(p *poster) { p.cold.MaxDelay = 8 * time.Second },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inPoster(t, time.Hour, posterURL, func(p *poster) {
+				p.live(15)
+				at, delay := p.post(20*time.Minute), p.cold.MaxDelay
+				for round := range int64(2) {
+					spoil(p)
+					p.retainHot(6 * time.Minute)
+					p.awaitCatalog("shutting", func(c *catalog.Catalog) bool { return c.Shut > at })
+					p.retainHot(time.Hour)
+					p.cold.Failure, p.cold.MaxDelay = 0, delay
+					p.putWithinAge(at + 1 + round)
+					p.Sleep(time.Minute)
+					p.holds()
+				}
+			}, summariesOnly)
+		})
+	}
+}
