@@ -101,9 +101,6 @@ func (e *Editor) sendPiece(random *rand.Rand, change *Change, piece int, last bo
 	if errors.Is(err, ErrConflict) || err == nil && !judge(change.Lines, append(sent.Refused, committed.Refused...), Stored) {
 		return errPutOff
 	}
-	if cut > 0 {
-		e.doubtCutBuckets(change, cut, sent.Staged)
-	}
 	return err
 }
 
@@ -122,20 +119,6 @@ func (e *Editor) sendCut(change *Change, piece, cut int, pause time.Duration) (a
 		}
 	}
 	return Reply{all.Staged + rest.Staged, append(all.Refused, rest.Refused...)}, err
-}
-
-// doubtCutBuckets takes a conflict to say nothing of a bucket that may have gone cold between its two requests. A new leader may refuse
-// that, and names the whole bucket, though the first request's lines stand.
-func (e *Editor) doubtCutBuckets(change *Change, cut, staged int) {
-	for i, line := range change.Lines {
-		beside := func(other Line) bool {
-			return other.Meter == line.Meter && e.bucketOf(other.Time) == e.bucketOf(line.Time)
-		}
-		if line.Outcome == "conflict" && !change.Hot && staged < len(change.Lines) &&
-			slices.ContainsFunc(change.Lines[:cut], beside) && slices.ContainsFunc(change.Lines[cut:], beside) {
-			change.Lines[i].Outcome = Unknown
-		}
-	}
 }
 
 // anySpan draws what to erase: a few buckets, parts of some, or all of the past.

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/cold"
 	"github.com/veltra-grid/wattshed/internal/storage/strip"
 )
 
@@ -50,7 +52,7 @@ func (s *Service) Commit(id PieceID, staged int64, last bool) (Committed, error)
 		return Committed{Lost: errors.Is(err, errMiscounted)}, err
 	}
 	tally, err := s.addUp(held)
-	if err == nil && last {
+	if s.blameExpiry(tally.Refused); err == nil && last {
 		err = s.edits().Finish(id.Edit)
 	}
 	return Committed{Done: err == nil, Tally: tally}, err
@@ -132,4 +134,18 @@ func (s *Service) addUp(held []holder) (all strip.Tally, _ error) {
 		}
 	}
 	return all, nil
+}
+
+// blameExpiry gives the true reason to conflicts in time that has expired. A bucket that does so between two requests is staged only in part.
+func (s *Service) blameExpiry(refused []strip.Refusal) {
+	view := s.agent.View()
+	if slices.ContainsFunc(refused, func(r strip.Refusal) bool { return r.Meter != "" && r.From < view.RetainedFrom()+int64(time.Minute) }) {
+		_, _ = s.agent.Fresh(viewTimeout) // Another router may have had a newer view. Without control the reason stays as it is.
+		view = s.agent.View()
+	}
+	for i, r := range refused {
+		if r.Meter != "" && r.To <= view.RetainedFrom() {
+			refused[i].Reason, refused[i].Cause = point.TooOld, cold.ExpiredCause
+		}
+	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/store/recovery"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
@@ -268,6 +269,17 @@ func (d *delivery) posted(call []byte) (strips []byte) {
 		return nil
 	})
 	return strips
+}
+
+// recall finds the points that an edit has posted since some time.
+func (m *machine) recall(edit uint64, since int64) cold.Recall {
+	return func(sel point.Selector, job *sched.Job, visit func(*block.Columns) error) error {
+		snapshot := m.engine.Snapshot()
+		defer snapshot.Release()
+		err := snapshot.EachPostedBy(edit, since, sel, job, visit)
+		m.damage(err)
+		return err
+	}
 }
 
 func (i imports) servePiece(m *machine, call importer.PieceCall) (importer.PieceState, error) {

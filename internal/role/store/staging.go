@@ -162,8 +162,12 @@ func (g *staging) extend(m *machine, id importer.PieceID, has, fits func(*staged
 	} else if was.stage != pieceOpen {
 		return rpc.Errorf(rpc.Failed, "piece %d is being committed; give further points another number", id.Piece)
 	}
-	if !fits(&was) || p == nil && !g.makeSlot() {
-		return errStagingFull
+	for !fits(&was) || p == nil && !g.makeSlot() {
+		spares := g.sparesBut(p)
+		if len(spares) == 0 {
+			return errStagingFull
+		}
+		g.remove(func(other *stagedPiece) bool { return other == spares[0] })
 	}
 	if p == nil {
 		var err error
@@ -188,10 +192,10 @@ func (g *staging) add(m *machine, id importer.PieceID, part uint64, strips []byt
 }
 
 // keepPosted keeps a copy of hot points that a piece has stored, in case their bucket goes cold before the rest of it comes. Such copies
-// take only half of the room. Without one, that rest is refused.
+// take only half of the room. A commit needs them only for the points that the annexes lack.
 func (g *staging) keepPosted(m *machine, id importer.PieceID, strips []byte) {
-	fits := func(p *stagedPiece) (few bool) {
-		g.locked(func() { few = len(g.pieces) < maxPieces/2 || slices.ContainsFunc(g.pieces, (*stagedPiece).ended) })
+	fits := func(p *stagedPiece) bool {
+		few := p.machine != nil || len(g.sparesBut(nil)) < maxPieces/2
 		return few && len(p.posted) < maxParts && g.hasRoom(m, int(g.size())+2*len(strips))
 	}
 	_ = g.extend(m, id, func(*stagedPiece) bool { return false }, fits, func(p *stagedPiece) error {
@@ -199,6 +203,16 @@ func (g *staging) keepPosted(m *machine, id importer.PieceID, strips []byte) {
 		g.locked(func() { p.posted = append(p.posted, written) })
 		return err
 	})
+}
+
+// sparesBut returns the other pieces that have only such copies, oldest first. They give way to whatever lacks room.
+func (g *staging) sparesBut(own *stagedPiece) (spares []*stagedPiece) {
+	g.locked(func() {
+		spares = slices.DeleteFunc(slices.Clone(g.pieces), func(p *stagedPiece) bool {
+			return p == own || p.stage != pieceOpen || len(p.parts)+len(p.shares) > 0
+		})
+	})
+	return spares
 }
 
 func (p *stagedPiece) ended() bool { return p.stage == pieceEnded }
@@ -282,6 +296,10 @@ func (g *staging) submit(m *machine, call *importer.PieceCall) {
 	}
 	if edit := g.store.agent.View().Edits.Find(call.Edit); edit != nil {
 		work.Replace = edit.Version().Rank()
+		if settings := m.Settings(); !settings.KeepRaw {
+			work.PostedFrom = edit.Time - int64(settings.LateWindow)
+			work.Recall = m.recall(edit.Number, work.PostedFrom)
+		}
 	}
 	for _, part := range was.parts {
 		work.Parts = append(work.Parts, part.strips)

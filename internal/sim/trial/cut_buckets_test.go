@@ -151,3 +151,80 @@ func TestABucketThatGoesColdBetweenTwoRequestsIsJudgedWhole(test *testing.T) {
 		})
 	}
 }
+
+func TestAnEditIsNeverInConflictWithWhatItStoredAsHot(test *testing.T) {
+	for _, c := range []struct {
+		kind cluster.EditKind
+		// outlasted is set if the time at which the first request was posted goes cold too.
+		outlasted bool
+	}{{cluster.EditImport, false}, {cluster.EditReplace, false}, {cluster.EditImport, true}} {
+		play(test, controlApart(3), func(t *trial) {
+			router, want := t.with(cluster.Router)[0], importedLoads{}
+			at := point.AlignDown(t.routersView().Clock.Time, int64(time.Second)) - int64(20*time.Second) + 1
+			other, id := importer.PieceID{Edit: t.beginEdit(router, cluster.EditImport, "a")}, importer.PieceID{Edit: t.beginEdit(router, c.kind, "b")}
+			// Meter 0 is sent again with more, and 1 is cut. 2 is repeated beside another edit's point, and 3 also gets a point too many.
+			others, hot := importedLoads{{2, at}: 1, {3, at}: 1}, importedLoads{{0, at + 1}: 2, {1, at + 1}: 2, {2, at + 1}: 2, {3, at + 1}: 2}
+			cold, refused := importedLoads{{0, at}: 3, {0, at + 1}: 2, {0, at + 2}: 4}, importedLoads{{3, at + 2}: 5}
+			if !c.outlasted {
+				maps.Copy(cold, importedLoads{{1, at}: 3, {1, at + 2}: 4, {2, at + 1}: 2, {3, at + 1}: 2})
+			}
+			t.importPiece(router, other, others.lines())
+			t.importPiece(router, id, hot.lines())
+			t.restart(t.with(cluster.Store), time.Second)
+			if t.Sleep(20 * time.Second); c.outlasted {
+				t.Sleep(30 * time.Second)
+			}
+			t.stage(router, id, cold)
+			t.stage(router, id, refused)
+			end := t.commit(router, id, int64(len(cold)+1))
+			if end.Accepted != int64(len(cold)) || len(end.Refused) != 1 || end.Refused[0].Points != 1 || !c.outlasted && end.Refused[0].Contains(at+1) {
+				t.Fail(fmt.Errorf("the commit of %+v gets %+v", c, end))
+			}
+			for _, loads := range []importedLoads{others, hot, cold} {
+				maps.Copy(want, loads)
+			}
+			t.check(router.Name, t.readImported(router, want))
+		}, func(s *cluster.Settings) {
+			s.LateWindow, s.HotRetention, s.ColdBucket, s.KeepRaw, s.Autopilot = 3*time.Second, 24*time.Second, time.Second, false, false
+		})
+	}
+}
+
+func TestHotPiecesLeaveRoomForColdOnes(test *testing.T) {
+	breadth.FullOnly(test, "it sends over a thousand pieces")
+	play(test, controlApart(3), func(t *trial) {
+		router, now := t.with(cluster.Router)[0], t.routersView().Clock.Time
+		id := importer.PieceID{Edit: t.beginEdit(router, cluster.EditImport, "a")}
+		for id.Piece = 1; id.Piece < 1100; id.Piece++ {
+			t.importPiece(router, id, importedLoads{{0, now - int64(time.Hour) + int64(id.Piece)}: 1}.lines())
+			if id.Piece%100 == 0 {
+				everywhere := importedLoads{}
+				for month := range int64(12) {
+					everywhere[[2]int64{1, now - (1+month)*int64(720*time.Hour)}] = 1
+				}
+				t.importPiece(router, id, everywhere.lines())
+			}
+		}
+		for month := range int64(12) {
+			t.stage(router, id, importedLoads{{2, now - (1+month)*int64(720*time.Hour)}: 1})
+		}
+	}, func(s *cluster.Settings) { s.KeepRaw = false })
+}
+
+func TestABucketThatExpiresBetweenTwoRequestsIsTooOld(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		router := t.with(cluster.Router)[0]
+		at := point.AlignDown(t.routersView().Clock.Time, int64(time.Second)) - int64(50*time.Second)
+		id := importer.PieceID{Edit: t.beginEdit(router, cluster.EditReplace, "a")}
+		t.importPiece(router, id, importedLoads{{0, at}: 1, {0, at + 1}: 1}.lines())
+		t.stage(router, id, importedLoads{{0, at}: 2})
+		for t.routersView().RetainedFrom() <= at {
+			t.Sleep(100 * time.Millisecond)
+		}
+		if end := t.commit(router, id, 1); len(end.Refused) != 1 || end.Refused[0].Reason != point.TooOld {
+			t.Fail(fmt.Errorf("the commit gets %+v", end))
+		}
+	}, func(s *cluster.Settings) {
+		s.LateWindow, s.HotRetention, s.ColdRetention, s.ColdBucket, s.KeepRaw = 3*time.Second, 24*time.Second, time.Minute, time.Second, false
+	})
+}

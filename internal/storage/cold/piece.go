@@ -21,9 +21,12 @@ const ExpiredCause = "the timestamp is before retained_from, which `wattshed set
 // that fails may be stored in part. Committing it again does no harm.
 type Piece struct {
 	Parts []strip.Part
-	// Posted has points of the same piece that were stored as hot. If there are any, File can take another part.
-	Posted []strip.Part
-	File   *strip.File
+	// Posted has the leader's copies of the piece's points that were accepted as hot. Recall finds those of its edit, which has posted
+	// none before PostedFrom. File takes further parts. None of these counts if Recall is nil.
+	Posted     []strip.Part
+	Recall     Recall
+	PostedFrom int64
+	File       *strip.File
 	// Replace is the number of the replace that sent the points, or 0 for an import.
 	Replace uint64
 	// Shared has the buckets of the whole piece in which the group has a part beside others. Its points are refused in those of Vetoes.
@@ -41,7 +44,7 @@ type Piece struct {
 	reviewing bool
 	named     int
 	vetoed    map[string][]point.Span
-	rejoined  *rejoined // nil until Posted has been looked at
+	rejoined  rejoined // zero until the posted points have been looked for
 }
 
 // Importer is a Keeper's queue of pieces, and the chore that stores them. Its exported methods may be called from any task.
@@ -120,9 +123,7 @@ func (im *Importer) importInTurn() (worked bool, _ error) {
 		finished, err := im.importSome(p)
 		if _, lost := errors.AsType[*strip.UnreadableError](err); finished || lost || errors.Is(err, catalog.ErrSuperseded) {
 			im.Withdraw(p)
-			if p.rejoined != nil {
-				p.tally.Accepted -= p.rejoined.count
-			}
+			p.tally.Accepted -= p.rejoined.count
 			p.Ended(p.tally, err)
 		} else if err != nil {
 			k.health.update(func(h *Health) { h.Importing = err })
@@ -137,7 +138,7 @@ func (im *Importer) importInTurn() (worked bool, _ error) {
 func (im *Importer) importSome(p *Piece) (finished bool, err error) {
 	k := im.keeper
 	switch replaced := k.catalog.Replaced; {
-	case len(p.Posted) > 0 && p.rejoined == nil:
+	case p.Recall != nil && p.rejoined.all == nil && len(p.Parts)+len(p.Shared) > 0:
 		return false, k.labour(k.uploadPatience(), func(l *objstore.Labour) error { return im.rejoin(l, p) })
 	case p.reviewing && len(p.left) > 0:
 		return false, im.reviewSome(p)
@@ -187,7 +188,7 @@ func expire(p *Piece, points strip.Bounds) (found outcome, _ error) {
 		found.refusals.RefuseAt(meter, []int64{time}, point.TooOld, ExpiredCause)
 	}
 	err := block.Each(strip.Merge(p.Parts, points.Selector(), clash), func(c *block.Columns) error {
-		p.refuse(&found, strip.RefusalAt(c.Meter, c.Times, point.TooOld, ExpiredCause))
+		found.refuseAt(c.Meter, c.Times, p.rejoined.added, point.TooOld, ExpiredCause)
 		return nil
 	})
 	return found, err

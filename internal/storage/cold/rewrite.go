@@ -141,7 +141,7 @@ func (k *Keeper) fieldKinds() []point.FieldKind { return k.settings.FieldKinds.O
 // reviseSummaries adds the result to w, which may be nil.
 func (r *revision) reviseSummaries(l *objstore.Labour, w *summary.Writer, sel point.Selector, found *outcome) error {
 	return r.rules(l, func(meter []byte, bucket point.Span, points int64, cause string) {
-		r.piece.refuse(found, strip.Refusal{Reason: point.Conflict, Cause: cause, Meter: string(meter), Span: bucket, Points: points})
+		r.refuseBucket(found, meter, bucket, points, cause)
 	}).Apply(w, r.keeper.storedIn(l, r.old, sel), r.newPoints(l, found), &found.Tally)
 }
 
@@ -149,7 +149,7 @@ func (r *revision) rules(l *objstore.Labour, refuse func(meter []byte, bucket po
 	k := r.keeper
 	return &summary.Revision{
 		Bucket: int64(k.settings.ColdBucket), Kinds: k.fieldKinds(), Replace: r.piece.Replace != 0, Erased: r.erased, Pause: l.Job.Yield,
-		EnoughRows: r.enoughRows, Posted: r.piece.posted, Refuse: refuse,
+		EnoughRows: r.enoughRows, Posted: r.piece.rejoined.all.within, Forgetful: r.piece.rejoined.forgetful, Refuse: refuse,
 	}
 }
 
@@ -197,19 +197,19 @@ func (r *revision) newPoints(l *objstore.Labour, found *outcome) point.Cursor[bl
 	points := strip.Merge(r.piece.Parts, r.staged.Selector(), func(meter []byte, time int64) {
 		found.refusals.RefuseAt(meter, []int64{time}, point.Conflict, strip.Clash)
 	})
-	refuseFor := func(cause string) func([]byte, []int64) {
+	refuseFor := func(cause string, spared timestamps) func([]byte, []int64) {
 		return func(meter []byte, times []int64) {
-			r.piece.refuse(found, strip.RefusalAt(meter, times, point.Conflict, cause))
+			found.refuseAt(meter, times, spared, point.Conflict, cause)
 		}
 	}
 	points = &sieve{
 		source: objstore.Yielding(points, l.Job),
 		holes:  func(meter []byte) []point.Span { return r.catalog.Hidden(meter, r.piece.Replace) },
-		drop:   refuseFor(ErasedCause),
+		drop:   refuseFor(ErasedCause, r.piece.rejoined.added),
 	}
 	return &sieve{
 		source: points,
 		holes:  func(meter []byte) []point.Span { return r.piece.vetoed[string(meter)] },
-		drop:   refuseFor(vetoedCause),
+		drop:   refuseFor(vetoedCause, r.piece.rejoined.standing),
 	}
 }

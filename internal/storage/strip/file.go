@@ -28,7 +28,8 @@ func (b Bounds) Selector() point.Selector {
 	return point.Selector{Keys: b.Keys, From: b.From, To: b.To}
 }
 
-func (b *Bounds) add(other Bounds) {
+// Add makes the rectangle hold the points of another too.
+func (b *Bounds) Add(other Bounds) {
 	if b.Points == 0 {
 		*b = other
 	} else if other.Points > 0 {
@@ -136,13 +137,13 @@ func Survey(parts []Part, sel point.Selector, pause func()) (all Bounds, err err
 		for i := range part {
 			switch p := &part[i]; {
 			case p.within(sel):
-				all.add(p.Bounds)
+				all.Add(p.Bounds)
 			case p.touches(sel):
 				some, err := s.survey(p, sel)
 				if err != nil {
 					return Bounds{}, err
 				}
-				all.add(some)
+				all.Add(some)
 				pause()
 			}
 		}

@@ -100,7 +100,7 @@ func TestRowsInAnyOrderComeBackSortedAndOnce(t *testing.T) {
 		}
 		var bounds Bounds
 		for c := range want {
-			bounds.add(Bounds{point.KeyRange{Start: c.meter, End: c.meter + "\x00"}, c.time, c.time + 1, 1})
+			bounds.Add(Bounds{point.KeyRange{Start: c.meter, End: c.meter + "\x00"}, c.time, c.time + 1, 1})
 		}
 		found, err := Survey(parts, sel, func() {})
 		if bounds.Points = found.Points; err != nil || found != bounds {

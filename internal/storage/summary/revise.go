@@ -21,6 +21,8 @@ type Revision struct {
 	Erased func(meter []byte) []point.Span
 	// Posted returns the timestamps of those new points of a bucket that their sender had stored while it was hot.
 	Posted func(meter []byte, bucket point.Span) []int64
+	// Forgetful is set if Posted may lack some. Any stored points that are among the new ones then count as the sender's.
+	Forgetful bool
 	// Refuse is told of each bucket whose new points are left out.
 	Refuse func(meter []byte, bucket point.Span, points int64, cause string)
 	// Pause is called after each stored chunk.

@@ -37,7 +37,7 @@ func (j *judge) decide(old, fresh rows, posted []int64) (_ rows, refusal string)
 	case j.Replace:
 	case named && sameTotals(old, fresh, given):
 		return old, ""
-	case named && j.hasOnly(old, posted):
+	case named && (j.hasOnly(old, posted) || j.Forgetful && j.hasSome(old)):
 		return fresh, ""
 	default:
 		return old, otherSummary
@@ -94,16 +94,11 @@ func (j *judge) names(old rows, given point.FieldSet) bool {
 	s, tick, rests := &j.source, tickOf(j.Bucket), int64(0)
 	for row := old.from; row < old.to; row++ {
 		start, part := block.PartAt(old.times[row])
-		span, stamps := point.Span{From: start, To: start + j.Bucket}, old.stampsAt(row)
-		switch {
-		case part == block.Edge:
-			span.To = start + 1
-		case stamps.first != 0:
-			span = stamps.span(start, tick).Within(start+1, span.To)
-		case part != block.Whole:
-			span.From, rests = start+1, rests+old.counts[row]
+		stamps := old.stampsAt(row)
+		if part != block.Edge && stamps.first == 0 {
+			rests += old.counts[row]
 		}
-		from, to := s.between(span.From, span.To)
+		from, to := j.within(old, row)
 		if times := s.Times[from:to]; int64(len(times)) < max(rests, old.counts[row]) ||
 			stamps.first != 0 && !stamps.mayBeAmong(start, tick, times, int(old.counts[row])) {
 			return false
@@ -112,6 +107,42 @@ func (j *judge) names(old rows, given point.FieldSet) bool {
 			if f := &old.fields[field]; s.values(field, from, to) < f.counts[row] || !s.hasEnds(field, f, row) {
 				return false
 			}
+		}
+	}
+	return true
+}
+
+// within returns the range of the new points in the time that a stored row may cover.
+func (j *judge) within(old rows, row int) (from, to int) {
+	start, part := block.PartAt(old.times[row])
+	span, stamps := point.Span{From: start, To: start + j.Bucket}, old.stampsAt(row)
+	switch {
+	case part == block.Edge:
+		span.To = start + 1
+	case stamps.first != 0:
+		span = stamps.span(start, tickOf(j.Bucket)).Within(start+1, span.To)
+	case part != block.Whole:
+		span.From = start + 1
+	}
+	return j.source.between(span.From, span.To)
+}
+
+// hasSome reports whether each of a bucket's rows is the summary of some of the new points, timestamps included.
+func (j *judge) hasSome(old rows) bool {
+	for row := old.from; row < old.to; row++ {
+		start, part := block.PartAt(old.times[row])
+		stamps, found := old.stampsAt(row), false
+		if stamps.first == 0 && part != block.Edge {
+			return false
+		}
+		from, to := j.within(old, row)
+		for _, times := range stamps.among(start, tickOf(j.Bucket), j.source.Times[from:to], int(old.counts[row])) {
+			if found = j.hasOnly(rows{old.table, row, row + 1}, times); found {
+				break
+			}
+		}
+		if !found {
+			return false
 		}
 	}
 	return true

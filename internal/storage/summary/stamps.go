@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"iter"
 	"math/bits"
 	"slices"
 
@@ -47,27 +48,38 @@ func (s stamps) with(start, tick int64, times []int64) stamps {
 	return s
 }
 
-// maxChoices bounds the search of mayBeAmong. Among many more, some choice would have any sum of marks by chance.
-const maxChoices = 1 << 12
+// among yields the choices of so many timestamps that have the stamps' marks, each after its number. The timestamps must lie in the
+// stamps' span. Without stamps, any choice will do.
+func (s stamps) among(start, tick int64, times []int64, count int) iter.Seq2[int, []int64] {
+	return func(yield func(int, []int64) bool) {
+		sums, from, chosen := make([]uint16, len(times)+1), s.span(start, tick).From, []int64(nil)
+		for i, time := range times {
+			sums[i+1] = sums[i] + markOf(time-from)
+		}
+		for number, gaps := range choices(len(times), len(times)-count) {
+			marks := sums[len(times)]
+			for _, g := range gaps {
+				marks -= sums[g.to] - sums[g.from]
+			}
+			if s.first != 0 && marks != s.marks {
+				continue
+			} else if chosen = without(chosen[:0], times, gaps); !yield(number, chosen) {
+				return
+			}
+		}
+	}
+}
 
 // mayBeAmong reports whether a row of so many points may have only some of the given timestamps. Those must be at least as many, and
 // lie in its span.
 func (s stamps) mayBeAmong(start, tick int64, times []int64, count int) bool {
-	all, from, choices := stamps{}.with(start, tick, times), s.span(start, tick).From, 0
-	if all.first != s.first || all.length != s.length {
+	if all := (stamps{}).with(start, tick, times); all.first != s.first || all.length != s.length {
 		return false
 	}
-	// explains reports whether the marks of n of some timestamps can add up to a sum.
-	var explains func(some []int64, n int, sum uint16) bool
-	explains = func(some []int64, n int, sum uint16) bool {
-		for i := 0; n > 0 && i+n <= len(some); i++ {
-			if choices++; choices > maxChoices || explains(some[i+1:], n-1, sum-markOf(some[i]-from)) {
-				return true
-			}
-		}
-		return n == 0 && sum == 0
+	for range s.among(start, tick, times, count) {
+		return true
 	}
-	return explains(times, len(times)-count, all.marks-s.marks)
+	return tooManyChoices(len(times), count)
 }
 
 func (t *table) stampsAt(row int) stamps {
