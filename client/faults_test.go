@@ -294,3 +294,22 @@ func TestARequestThatLeavesACutOffRouterGoesToOneThatWasFoundReady(t *testing.T)
 		}
 	}, "cut1", "cut2", "cut3", "sound")
 }
+
+func TestAClientReturnsToARouterThatNoCheckCanReach(t *testing.T) {
+	var restarted atomic.Bool
+	over(t, func(r *http.Request) (*http.Response, error) {
+		switch {
+		case r.URL.Path != "/api/v2/write":
+			return answerAfter(r, 0, http.StatusForbidden, "")
+		case r.URL.Host == "first" && !restarted.Load():
+			return nil, io.EOF
+		case r.URL.Host == "second" && restarted.Load():
+			return answerAfter(r, 0, http.StatusBadGateway, "")
+		}
+		return answerAfter(r, 0, http.StatusNoContent, "")
+	}, func(t *testing.T, c *Client) {
+		stream(t, c, 10)
+		restarted.Store(true)
+		stream(t, c, 10)
+	}, "first", "second")
+}

@@ -125,8 +125,8 @@ func (r *routers) pick(tried *tour) *router {
 			return candidate
 		}
 	}
-	if untried := slices.DeleteFunc(slices.Clone(r.list), func(to *router) bool { return slices.Contains(*tried, to) }); len(untried) > 0 &&
-		!slices.ContainsFunc(r.list, func(to *router) bool { return !to.failed.Load() }) {
+	// A failed router may be back without a check showing it, as behind a proxy that passes only writes.
+	if untried := slices.DeleteFunc(slices.Clone(r.list), func(to *router) bool { return slices.Contains(*tried, to) }); len(untried) > 0 {
 		return untried[rand.IntN(len(untried))]
 	}
 	*tried = nil
