@@ -23,7 +23,6 @@ const ticketHeader = "Wattshed-Ticket"
 // TicketRoutes give out the tickets that keep an admin's request from taking effect late, or twice.
 func TicketRoutes(agent *member.Agent) []Route {
 	return []Route{{"GET /v1/ticket", auth.Admin, func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Cache-Control", "no-store")
 		answerJSON(http.StatusOK, func(r *http.Request) (any, error) {
 			ticket, err := takeTicket(agent, &readForm{values: r.URL.Query()})
 			return map[string]string{"ticket": formatTicket(ticket)}, err
