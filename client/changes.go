@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/url"
 	"time"
 )
 
@@ -38,6 +39,10 @@ type ChangeQuery struct {
 // Changes returns the chosen readings, ordered by meter and then by time, with Posted set. If they are complete, the
 // Extent's Cursor asks for the next ones. Follow does that in a loop.
 func (c *Client) Changes(ctx context.Context, q ChangeQuery) (*Rows, error) {
+	return c.Ask(ctx, "changes", q.values())
+}
+
+func (q ChangeQuery) values() url.Values {
 	values := Query{Meters: q.Meters, Prefix: q.Prefix, From: q.From, To: q.To}.Values()
 	if q.Cluster != "" {
 		values.Set("cluster", q.Cluster)
@@ -48,7 +53,7 @@ func (c *Client) Changes(ctx context.Context, q ChangeQuery) (*Rows, error) {
 	if q.LateOnly {
 		values.Set("late", "only")
 	}
-	return c.Ask(ctx, "changes", values)
+	return values
 }
 
 // Cursor returns the place in the feed that follows a complete answer of Changes.
@@ -65,8 +70,8 @@ type Feed struct {
 	// Store takes a reading, which is valid only during the call. One that has changed comes again, whole, so it
 	// should replace any that has its meter and time.
 	Store func(*Row) error
-	// Forget must drop all that the consumer holds of a range, which a delete or an import has changed. Store then gets what the range
-	// now has, without Posted, and for cold time as summaries. If Forget is nil, Follow returns an error at such a range.
+	// Forget must drop all that the consumer holds of a range, which a delete or an import has changed. Store then gets what belongs there.
+	// After an import into cold time that is summaries, without Posted. If Forget is nil, Follow returns an error at such a range.
 	Forget func(Range) error
 	// Commit must make the batch's readings durable together with the cursor, or else before it.
 	Commit func(Cursor) error
@@ -88,10 +93,11 @@ func (c *Client) Follow(ctx context.Context, at Cursor, feed Feed) error {
 		return errors.New("to follow the change feed, give a cursor with From, both Store and Commit, and no negative time")
 	}
 	const mostHalvings = 12
-	longest, halvings := cmp.Or(feed.Span, DefaultFeedSpan), 0
+	longest, halvings, timeout := cmp.Or(feed.Span, DefaultFeedSpan), 0, defaultReadTimeout
 	for {
 		span := max(longest>>halvings, time.Millisecond).Truncate(time.Millisecond)
-		b, err := c.consume(ctx, ChangeQuery{Meters: feed.Meters, Prefix: feed.Prefix, LateOnly: feed.LateOnly, Cursor: at, Span: span}, feed)
+		b, began := feedBatch{client: c, feed: feed, timeout: timeout}, time.Now()
+		err := b.consume(ctx, ChangeQuery{Meters: feed.Meters, Prefix: feed.Prefix, LateOnly: feed.LateOnly, Cursor: at, Span: span})
 		var pause time.Duration
 		switch {
 		case err != nil:
@@ -99,10 +105,14 @@ func (c *Client) Follow(ctx context.Context, at Cursor, feed Feed) error {
 		case b.broken != nil && b.rows > 0:
 			// A batch that is too long for the query's timeout, or for the time between faults, would never end.
 			halvings, pause = min(halvings+1, mostHalvings), maxPause
+			// An import can post more in the shortest span than a slow consumer takes within the usual timeout.
+			if time.Since(began) >= timeout {
+				timeout = min(2*timeout, maxReadTimeout)
+			}
 		case b.broken != nil:
 			pause = maxPause
 		case b.next.From.Equal(at.From) || b.next.From.UnixNano()%int64(span) != 0:
-			at, pause = b.next, cmp.Or(feed.Every, DefaultFeedEvery)
+			at, pause, timeout = b.next, cmp.Or(feed.Every, DefaultFeedEvery), defaultReadTimeout
 		default:
 			at, halvings = b.next, max(halvings-1, 0)
 		}
@@ -114,43 +124,57 @@ func (c *Client) Follow(ctx context.Context, at Cursor, feed Feed) error {
 	}
 }
 
-// A feedBatch is how one answer of the feed ended.
+// A feedBatch gives one answer of the feed to its consumer.
 type feedBatch struct {
+	client  *Client
+	feed    Feed
+	timeout time.Duration
+
 	rows   int
+	edited bool // an edit stored one of them
 	next   Cursor
 	broken error // if it is to be asked for again
 }
 
-// consume gives one answer to the consumer. An error is final.
-func (c *Client) consume(ctx context.Context, q ChangeQuery, feed Feed) (b feedBatch, err error) {
-	rows, failure := c.Changes(ctx, q)
+func (b *feedBatch) changes(ctx context.Context, q ChangeQuery) (*Rows, error) {
+	values := q.values()
+	values.Set("timeout", b.timeout.String())
+	return b.client.Ask(ctx, "changes", values)
+}
+
+// consume commits the answer, or rolls it back. An error is final.
+func (b *feedBatch) consume(ctx context.Context, q ChangeQuery) (err error) {
+	rows, failure := b.changes(ctx, q)
 	final := failure != nil && !retryable(failure)
 	if failure == nil {
-		final, failure = b.drain(rows, feed.Store)
+		final, failure = b.drain(rows, func(*Row) bool { return true })
 	}
-	for i := 0; failure == nil && i < len(rows.Extent().Reread()); i++ {
-		final, failure = c.reread(ctx, rows.Extent().Reread()[i], feed, &b)
+	if failure == nil {
+		final, failure = b.refresh(ctx, rows.Extent())
 	}
 	if failure == nil {
 		if b.next = rows.Extent().Cursor(); b.next.From.After(q.From) {
-			err = feed.Commit(b.next)
+			err = b.feed.Commit(b.next)
 		}
-		return b, err
+		return err
 	}
-	if feed.Rollback != nil {
-		err = feed.Rollback(failure)
+	if b.feed.Rollback != nil {
+		err = b.feed.Rollback(failure)
 	}
 	if b.broken = failure; final {
-		return b, errors.Join(failure, err)
+		return errors.Join(failure, err)
 	}
-	return b, err
+	return err
 }
 
-// drain passes on and counts the rows of an answer, and closes it. Only an error of store is final.
-func (b *feedBatch) drain(rows *Rows, store func(*Row) error) (final bool, err error) {
+// drain stores and counts the wanted rows of an answer, and closes it. Only an error of the consumer is final.
+func (b *feedBatch) drain(rows *Rows, wanted func(*Row) bool) (final bool, err error) {
 	defer rows.Close()
-	for ; err == nil && rows.Next(); b.rows++ {
-		err = store(rows.Row())
+	for err == nil && rows.Next() {
+		if row := rows.Row(); wanted(row) {
+			b.rows, b.edited = b.rows+1, b.edited || row.Edit != 0
+			err = b.feed.Store(row)
+		}
 	}
 	return err != nil, cmp.Or(err, rows.Err())
 }

@@ -63,7 +63,8 @@ type Extent struct {
 	reread *[]Range // a pointer keeps Extents comparable
 }
 
-// Reread returns the ranges that a reader of the change feed must read afresh, after it has stored the answer's rows.
+// Reread returns the ranges that a reader of the change feed must drop. It does so before it stores the answer's rows if they
+// are Erased. It drops any other afterwards, and reads it afresh.
 func (e Extent) Reread() []Range {
 	if e.reread == nil {
 		return nil
@@ -90,9 +91,10 @@ func readEnding(in io.Reader, unit Precision) (Extent, error) {
 		Reread               []struct {
 			Start, End string
 			From, To   json.RawMessage
+			Erased     bool
 		}
 	}
-	if err := json.NewDecoder(io.LimitReader(in, maxErrorBytes)).Decode(&end); err != nil {
+	if err := json.NewDecoder(in).Decode(&end); err != nil {
 		return Extent{}, fmt.Errorf("%w: it breaks off after its rows: %w", ErrIncomplete, err)
 	}
 	if len(end.Lost) > 0 {
@@ -111,7 +113,7 @@ func readEnding(in io.Reader, unit Precision) (Extent, error) {
 		Unplaced: end.Unplaced, Breaks: end.Breaks, Estimated: end.Estimated, Cluster: end.Cluster,
 	}
 	for _, r := range end.Reread {
-		extent.reread = new(append(extent.Reread(), Range{r.Start, r.End, unit.instant(r.From), unit.instant(r.To)}))
+		extent.reread = new(append(extent.Reread(), Range{r.Start, r.End, unit.instant(r.From), unit.instant(r.To), r.Erased}))
 	}
 	return extent, nil
 }

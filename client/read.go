@@ -229,13 +229,16 @@ func (c *Client) ask(ctx context.Context, question string, parameters url.Values
 	return resp.Body, nil
 }
 
+// These are a router's.
+const defaultReadTimeout, maxReadTimeout = 10 * time.Minute, 24 * time.Hour
+
 // patienceFor outlasts the timeout of a read, by which a running router ends it. Behind a balancer, nothing else shows
 // that the router has stopped.
 func patienceFor(timeout string) time.Duration {
-	const routersDefault, routersMost, slack = "10m", 24 * time.Hour, 5 * time.Second
-	limit, err := time.ParseDuration(cmp.Or(timeout, routersDefault))
+	const slack = 5 * time.Second
+	limit, err := time.ParseDuration(cmp.Or(timeout, defaultReadTimeout.String()))
 	if err != nil || limit <= 0 {
-		limit = routersMost
+		limit = maxReadTimeout
 	}
-	return min(limit, routersMost) + slack
+	return min(limit, maxReadTimeout) + slack
 }

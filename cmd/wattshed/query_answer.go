@@ -92,8 +92,12 @@ func (r *queryRequest) answer(cmd *cobra.Command, router *client.Client, out io.
 			r.parameters.Get("step"), first.In(r.zone).Weekday(), local(first))
 	}
 	for _, changed := range extent.Reread() {
-		cmd.PrintErrf("An edit has changed the meters %s, so read them afresh with --from %s --to %s\n",
-			formatKeys(changed.Start, changed.End), changed.From.In(r.zone).Format(time.RFC3339Nano), changed.To.In(r.zone).Format(time.RFC3339Nano))
+		from, to := changed.From.In(r.zone).Format(time.RFC3339Nano), changed.To.In(r.zone).Format(time.RFC3339Nano)
+		if changed.Erased {
+			cmd.PrintErrf("A delete has erased the meter %q from %s to %s, so drop that before you store these rows.\n", changed.Start, from, to)
+		} else {
+			cmd.PrintErrf("An edit has changed the meters %s, so read them afresh with --from %s --to %s\n", formatKeys(changed.Start, changed.End), from, to)
+		}
 	}
 	if extent.Cluster != "" {
 		cmd.PrintErrf("That is all that was posted before %[1]s; continue with --from %[1]s --cluster %[2]s\n", extent.To.In(r.zone).Format(time.RFC3339Nano), extent.Cluster)

@@ -22,6 +22,7 @@ const (
 	kindRefusals
 	kindPosting
 	kindPoints
+	kindDatedPosting
 )
 
 // HeadBytes is the length of what precedes the body of an entry.
@@ -64,8 +65,8 @@ func Decode(data []byte) (Entry, error) {
 		return decodeFlush(body)
 	case kindRefusals:
 		return decodeRefusals(body)
-	case kindPosting:
-		return decodePosting(body)
+	case kindPosting, kindDatedPosting:
+		return decodePosting(kind, body)
 	default:
 		return nil, fmt.Errorf("an entry has the unknown kind %d", kind)
 	}

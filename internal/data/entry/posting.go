@@ -9,20 +9,31 @@ import (
 type Posting struct {
 	// After is the catalog's digest of the postings that the comparison knew of. The entry is void under any other.
 	After uint64
-	// Posted is the time under which the change feed gives the rows.
-	Posted int64
+	// Posted orders the annexes. Date is the time from which the change feed gives the rows, but for those that came on time, which are
+	// stamped from PunctualFrom on. Before cluster format 4 both of these are 0, and Posted serves as the date.
+	Posted, Date, PunctualFrom int64
 	// Points counts the rows that are new points, and Amends those that give a point more fields.
 	Points, Amends int64
 	Body           []byte // the annex's file
 }
 
-const postingHeadBytes = 4 * 8
+// words returns the numbers that follow After in an entry of some kind.
+func (p *Posting) words(kind byte) []*int64 {
+	if kind == kindPosting {
+		return []*int64{&p.Posted, &p.Points, &p.Amends}
+	}
+	return []*int64{&p.Posted, &p.Points, &p.Amends, &p.Date, &p.PunctualFrom}
+}
 
 // Encode implements Entry.
 func (p Posting) Encode() []byte {
-	data := append(make([]byte, 0, HeadBytes+postingHeadBytes+len(p.Body)), kindPosting)
-	for _, word := range []uint64{p.After, uint64(p.Posted), uint64(p.Points), uint64(p.Amends)} {
-		data = binary.LittleEndian.AppendUint64(data, word)
+	kind := kindDatedPosting
+	if p.Date == 0 {
+		kind = kindPosting
+	}
+	data := binary.LittleEndian.AppendUint64([]byte{kind}, p.After)
+	for _, word := range p.words(kind) {
+		data = binary.LittleEndian.AppendUint64(data, uint64(*word))
 	}
 	return append(data, p.Body...)
 }
@@ -30,10 +41,15 @@ func (p Posting) Encode() []byte {
 // Visit implements Entry.
 func (p Posting) Visit(h Handler) error { return h.Posting(p) }
 
-func decodePosting(body []byte) (Entry, error) {
-	if len(body) < postingHeadBytes {
+func decodePosting(kind byte, body []byte) (Entry, error) {
+	var p Posting
+	words := p.words(kind)
+	if len(body) < 8*(1+len(words)) {
 		return nil, errors.New("an entry of late points is malformed")
 	}
-	word := func(i int) int64 { return int64(binary.LittleEndian.Uint64(body[8*i:])) }
-	return Posting{uint64(word(0)), word(1), word(2), word(3), body[postingHeadBytes:]}, nil
+	p.After, p.Body = binary.LittleEndian.Uint64(body), body[8:]
+	for _, word := range words {
+		*word, p.Body = int64(binary.LittleEndian.Uint64(p.Body)), p.Body[8:]
+	}
+	return p, nil
 }

@@ -2,6 +2,7 @@ package query_test
 
 import (
 	"fmt"
+	"iter"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -170,7 +171,7 @@ func (b bothTiers) RetainedFrom() int64         { return b.Catalog().RetainedFro
 
 func (b bothTiers) FinalBelow(int64) (int64, error) { return b.Floor(), nil }
 
-func (b bothTiers) Notices(point.Selector, point.Span) []catalog.Notice { return nil }
+func (b bothTiers) Notices(point.Selector, point.Span) iter.Seq[catalog.Notice] { return nil }
 
 func (b bothTiers) Hot(sel point.Selector) point.Cursor[point.Series] { return b.Scan(sel) }
 

@@ -27,8 +27,6 @@ type Extent struct {
 // Answer is a stream of rows. It is whole only if Next ends without an error. It must be closed.
 type Answer struct {
 	Extent
-	// Reread are the ranges that a reader of the change feed must read afresh.
-	Reread []catalog.Notice
 	// Widened is set if the Extent is more than was asked for.
 	Widened bool
 	// SilentSince is the time by which KeepSilent judges, if that is not the one it was given.
@@ -53,6 +51,8 @@ type Answer struct {
 	calls    calls
 	fetcher  fetcher
 	gatherer *gatherer // set only for a report
+	// notices are those of the change feed. One may have meters that a list leaves out.
+	notices []catalog.Notice
 	// plain is the merger behind rows, for as long as no stage has been added that drops or changes rows. It lets
 	// TakeCoded pass runs on without decoding them.
 	plain *merger

@@ -1,16 +1,13 @@
 package query
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
-	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
@@ -110,28 +107,6 @@ func withPosted(source cursor) cursor {
 	}
 }
 
-// notices returns the change feed's notices for a page. Only the first page of a request has any.
-func (r *request) notices(src Source) []catalog.Notice {
-	if r.op != opChanges || r.resume != (position{}) {
-		return nil
-	}
-	return src.Notices(r.sel, r.posted)
-}
-
-// rereads returns the notices of the streams' first pages, cut to the range keys, sorted and without duplicates.
-func rereads(streams []*stream, keys point.KeyRange) (all []catalog.Notice) {
-	for _, s := range streams {
-		for _, n := range s.page.notices {
-			n.Start, n.End = max(n.Start, keys.Start), block.LowerEnd(n.End, keys.End)
-			all = append(all, n)
-		}
-	}
-	slices.SortFunc(all, func(a, b catalog.Notice) int {
-		return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End), cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To))
-	})
-	return slices.Compact(all)
-}
-
 // Cluster returns the id of the cluster that gave the answer.
 func (a *Answer) Cluster() string { return a.began.Cluster }
 
@@ -147,9 +122,13 @@ func (r *request) finalBelow(src Source) (floor int64, err error) {
 	return floor, err
 }
 
+func (r *request) isFinalAndHot(src Source, finalBelow int64) bool {
+	return src.ColdBelow() <= max(r.posted.From, 0) && r.posted.To <= finalBelow
+}
+
 // openChanges fails with errShifted unless all of the request's posted time is final and hot.
 func (t *tiers) openChanges(src Source, req *request, sel point.Selector, finalBelow int64) error {
-	if max(req.posted.From, 0) < src.ColdBelow() || req.posted.To > finalBelow {
+	if !req.isFinalAndHot(src, finalBelow) {
 		return errShifted
 	}
 	t.hot, t.cold, t.skip = lookahead{}, lookahead{source: noRows}, 0

@@ -2,9 +2,6 @@ package query
 
 import "github.com/veltra-grid/wattshed/internal/data/point"
 
-// LimitPages makes the reader ask for pages of about this size, so that a small test has many, and fork whenever it can.
-func (r *Reader) LimitPages(bytes int) { r.pageBytes, r.forkRows = bytes, 1 }
-
 // LimitWork makes the later pages of large answers end after so much work.
 func (r *Reader) LimitWork(rows int) { r.pageWork = rows }
 

@@ -108,11 +108,14 @@ func (r *Reader) open(ctx context.Context, q Query, p plan) (*Answer, error) {
 		q.Fields = len(view.Settings.Fields)
 		streams, err := a.start(request{op: p.op, sel: q.Selector, watchZeros: p.grouping.WatchZeros}, q)
 		if err == nil && a.cost.flags&flagShifted == 0 {
-			a.coldBelow, a.Reread = known.cold, rereads(streams, q.Keys)
+			a.coldBelow = known.cold
 			for _, s := range streams {
 				a.coldBelow = max(a.coldBelow, s.page.coldBelow)
 			}
-			if err = a.combine(p.op, streams); err == nil {
+			if err = a.gatherNotices(streams); err == nil {
+				err = a.combine(p.op, streams)
+			}
+			if err == nil {
 				return a, nil
 			}
 		}
@@ -157,6 +160,7 @@ func (a *Answer) start(req request, q Query) ([]*stream, error) {
 	req.sel.From, req.sel.To = max(a.From, a.RetainedFrom), a.To
 	if a.IsFeed() {
 		req.posted, req.lateOnly = point.Span{From: a.From, To: a.To}, feed.LateOnly
+		req.noticesApart = a.reader.View().Format >= cluster.FormatAudited
 		stamps := feed.stamps(a.Extent)
 		req.sel.From, req.sel.To = stamps.From, stamps.To
 	}

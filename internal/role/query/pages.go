@@ -105,3 +105,6 @@ func (p *pages) follow(next fetched, allowed int, err error) {
 		p.allowance = min(p.allowance, max(p.allowance/2, leastPageBytes))
 	}
 }
+
+// LimitPages makes the reader ask for pages of about this size, so that a small test has many, and fork whenever it can.
+func (r *Reader) LimitPages(bytes int) { r.pageBytes, r.forkRows = bytes, 1 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
 // Bounds on one page. It ends at the first clean break after reaching any of them.
@@ -97,6 +98,8 @@ func (m pageMaker) answer(req *request) (g page, err error) {
 	switch {
 	case req.sel.Fields < len(m.src.Settings().Fields) && m.envelope.spent == 0:
 		return page{}, errShifted
+	case req.onlyNotices:
+		return m.noticePage(req)
 	case req.survey != nil:
 		g, err = m.surveyed(req)
 	case req.screen && req.canScreen():
@@ -104,7 +107,8 @@ func (m pageMaker) answer(req *request) (g page, err error) {
 	default:
 		g, err = m.make(req, position{})
 	}
-	g.from, g.notices = req.sel.From, req.notices(m.src)
+	g.from = req.sel.From
+	req.announceNotices(&g, m.src)
 	g.flags |= flag(req.worthScreening(&g), flagScreen)
 	return g, err
 }
@@ -182,4 +186,15 @@ func StartingAt(sel point.Selector, first string) (point.Selector, bool) {
 	}
 	sel.Keys.Start = max(sel.Keys.Start, first)
 	return sel, sel.Keys.End == "" || sel.Keys.Start < sel.Keys.End
+}
+
+// EndingAt is StartingAt for the meters before end.
+func EndingAt(sel point.Selector, end string) (point.Selector, bool) {
+	if len(sel.Meters) > 0 {
+		kept, _ := slices.BinarySearch(sel.Meters, end)
+		sel.Meters = sel.Meters[:kept]
+		return sel, kept > 0
+	}
+	sel.Keys.End = block.LowerEnd(sel.Keys.End, end)
+	return sel, sel.Keys.Start < sel.Keys.End
 }

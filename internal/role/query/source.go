@@ -1,6 +1,8 @@
 package query
 
 import (
+	"iter"
+
 	"errors"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -39,7 +41,7 @@ type Source interface {
 	// after the fields have that time in units of catalog.PostedUnit and the halves of the point.Version, or Missing for a point that came on time.
 	Changes(sel point.Selector, posted point.Span, lateOnly bool) point.Cursor[point.Series]
 	// Notices gives the ranges of the selected meters that an edit has changed otherwise, by when that was posted.
-	Notices(sel point.Selector, posted point.Span) []catalog.Notice
+	Notices(sel point.Selector, posted point.Span) iter.Seq[catalog.Notice]
 	// HasCold reports whether the cold tier may have rows of the selection. If not, it is left alone.
 	HasCold(point.Selector) bool
 	// ColdFrom returns a time before which the cold tier has no row of the selection. It is ColdBelow at the latest.

@@ -109,7 +109,9 @@ type request struct {
 	// A request for changes chooses points by when they were posted, too. With lateOnly it leaves out those that came on time.
 	posted   point.Span
 	lateOnly bool
-	survey   *survey
+	// With noticesApart its first page only says whether there are notices. With onlyNotices it is for a page of those.
+	noticesApart, onlyNotices bool
+	survey                    *survey
 }
 
 // The flags of a page.
@@ -128,6 +130,8 @@ const (
 	flagScreen       // the request's screen, or what the page suggests for it
 	flagBackdated    // the router has the backdated scheme, or the page is shifted because it lacks that
 	flagByBucket     // it is a report of energy that has given up the hours
+	flagNotices      // the request has noticesApart, or notices remain to be fetched after the page
+	flagOnlyNotices  // the request has onlyNotices
 )
 
 // page is a store's answer to a request.
@@ -191,7 +195,7 @@ func (p *parser) text() []byte { return p.Take(p.count()) }
 
 func (r *request) encode() []byte {
 	flags := flag(r.inOrder, flagInOrder) | flag(r.sel.Parts, flagParts) | flag(r.watchZeros, flagNegativeZero) | flag(r.lateOnly, flagLateOnly) |
-		flag(r.screen, flagScreen) | flag(r.sel.Backdated, flagBackdated)
+		flag(r.screen, flagScreen) | flag(r.sel.Backdated, flagBackdated) | flag(r.noticesApart, flagNotices) | flag(r.onlyNotices, flagOnlyNotices)
 	out := appendInts(make([]byte, 0, 256), int64(r.op), int64(r.pageBytes), flags, int64(r.sel.Skip), r.sel.From, r.sel.To, r.resume.time)
 	out = appendInts(out, r.posted.From, r.posted.To, int64(r.work), int64(r.farBytes))
 	out = appendInts(r.sieve.append(appendText(out, r.farFrom)), int64(r.sel.Fields), int64(len(r.shared)))
@@ -218,6 +222,7 @@ func decodeRequest(body []byte) (*request, error) {
 	r.inOrder, r.sel.Skip = flags&flagInOrder != 0, point.FieldSet(p.Int())
 	r.sel.From, r.sel.To, r.resume.time = p.Int(), p.Int(), p.Int()
 	r.posted.From, r.posted.To, r.lateOnly = p.Int(), p.Int(), flags&flagLateOnly != 0
+	r.noticesApart, r.onlyNotices = flags&flagNotices != 0, flags&flagOnlyNotices != 0
 	r.work, r.farBytes, r.farFrom = int(min(p.Int(), largeWork)), int(p.Int()), string(p.text())
 	r.sieve, r.screen, r.sel.Fields = p.sieve(), flags&flagScreen != 0, int(p.Int())
 	for range p.count() {
@@ -263,6 +268,9 @@ func (g *page) encode() []byte {
 	out = appendInts(appendInts(appendText(out, g.next.meter), int64(len(g.cuts))), g.cuts...)
 	out = appendInts(out, int64(len(g.notices)))
 	for _, n := range g.notices {
+		if n.Erased {
+			n.End = n.Start
+		}
 		out = appendInts(appendText(appendText(out, n.Start), n.End), n.From, n.To)
 	}
 	return append(out, g.body...)
@@ -281,7 +289,11 @@ func decodePage(message []byte) (page, error) {
 		g.cuts = append(g.cuts, p.Int())
 	}
 	for range p.count() {
-		g.notices = append(g.notices, catalog.Notice{Start: string(p.text()), End: string(p.text()), From: p.Int(), To: p.Int()})
+		n := catalog.Notice{Start: string(p.text()), End: string(p.text()), From: p.Int(), To: p.Int()}
+		if n.Erased = n.Start != "" && n.End == n.Start; n.Erased {
+			n.End = point.MeterRange(n.Start).End
+		}
+		g.notices = append(g.notices, n)
 	}
 	g.body = p.Rest
 	if p.Bad {

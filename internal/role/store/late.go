@@ -251,7 +251,10 @@ func (m *machine) compareLate(calls []*lateCall, late *lateBatch, ahead []*annex
 		}
 	}
 	late.outcomes = slices.Grow(late.outcomes, late.points.Len())[:late.points.Len()]
-	posting, err := snap.CompareLate(annex.Batch{Points: &late.points, Origins: late.origins, Outcomes: late.outcomes, Now: view.Clock.Time, Known: m.vacancies(), Job: job, Ahead: ahead})
+	posting, err := snap.CompareLate(annex.Batch{
+		Points: &late.points, Origins: late.origins, Outcomes: late.outcomes, Now: view.Clock.Time, Known: m.vacancies(), Job: job, Ahead: ahead,
+		LastAttempt: slices.ContainsFunc(calls, func(c *lateCall) bool { return c.attempts == postingAttempts-1 }),
+	})
 	late.excuseShut(snap.Catalog().Below)
 	return posting, m.borrower.blame(err)
 }

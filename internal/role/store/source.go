@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"iter"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
@@ -56,8 +57,8 @@ func (p *pageSource) FinalBelow(wanted int64) (int64, error) {
 	return p.Floor(), nil
 }
 
-func (p *pageSource) Notices(sel point.Selector, posted point.Span) []catalog.Notice {
-	return bound(p.catalog.NoticesOf(sel, posted), p.machine.store.agent.View(), p.machine.replica.Group)
+func (p *pageSource) Notices(sel point.Selector, posted point.Span) iter.Seq[catalog.Notice] {
+	return p.catalog.NoticesOf(sel, posted)
 }
 
 func (p *pageSource) HasCold(sel point.Selector) bool { return len(cold.Touched(p.catalog, sel)) > 0 }

@@ -77,6 +77,8 @@ paths:
       - &end_mark {$ref: "#/components/parameters/end_mark"}
       - &timeout {$ref: "#/components/parameters/timeout"}
       - &explain {$ref: "#/components/parameters/explain"}
+      - {name: start_meter, in: query, description: Leaves out the meters before this id, schema: {type: string}}
+      - {name: end_meter, in: query, description: Leaves out the meters from this id on, schema: {type: string}}
     get: &readings
       tags: [router]
       summary: Every point of the chosen meters, raw where it is hot and summarised where it is cold
@@ -652,7 +654,7 @@ components:
         looked_back_to: {description: "In latest, silent and meters without `from`. A meter with no point since then is left out", oneOf: *times}
         first_step: {description: "If `step` is a duration of a week or more, when the first step of the range begins", oneOf: *times}
         cluster: {type: string, description: "In changes, the id to give with the next call"}
-        reread: {type: array, items: {type: object}, description: "In changes, the meters [start, end) and times [from, to) to read afresh"}
+        reread: {type: array, items: {type: object}, description: "In changes, the meters [start, end) and times [from, to) to drop, and unless erased is true to read afresh"}
         unplaced: {type: number, description: "In energy and total, what registers rose over long gaps that no row contains"}
         breaks: {type: integer}
         estimated: {type: boolean, description: Some rows come from summaries that are older than the field's kind}

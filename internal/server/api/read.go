@@ -68,6 +68,11 @@ func askReadings(reader *query.Reader, f *readForm) (*query.Answer, error) {
 	if f.err != nil {
 		return nil, f.err
 	}
+	rest, some := query.StartingAt(q.Selector, f.text("start_meter"))
+	if end := f.text("end_meter"); end != "" && some {
+		rest, some = query.EndingAt(rest, end)
+	}
+	q.Selector, q.NoMeters = rest, !some
 	return reader.Readings(f.ctx, q)
 }
 

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"iter"
 	"math"
 	"time"
 
@@ -44,17 +45,38 @@ func apartFromFeedKeys(fields []string) (names []string) {
 	return names
 }
 
-// appendReread appends the key reread. A coarse precision widens its ranges.
-func appendReread(dst []byte, ranges []catalog.Notice, p precision) []byte {
-	dst = append(dst, `,"reread":[`...)
-	for i, r := range ranges {
-		if i > 0 {
-			dst = append(dst, ',')
+// rereadsIn yields an answer's ranges in whole units of a precision. Since that widens them, a unit that an erased one has only a part of
+// must be read afresh.
+func rereadsIn(answer *query.Answer, p precision) iter.Seq[catalog.Notice] {
+	unit := max(1, int64(p))
+	down, up := func(t int64) int64 { return point.AlignDown(t, unit) }, func(t int64) int64 { return -point.AlignDown(-t, unit) }
+	return func(yield func(catalog.Notice) bool) {
+		for n := range answer.Reread() {
+			bounds := []int64{down(n.From), up(n.To)}
+			if n.Erased && up(n.From) < down(n.To) {
+				bounds = []int64{down(n.From), up(n.From), down(n.To), up(n.To)}
+			}
+			for i, to := range bounds[1:] {
+				if n.From, n.To, n.Erased = bounds[i], to, i == 1; n.From < n.To && !yield(n) {
+					return
+				}
+			}
 		}
-		dst = appendJSON(append(dst, `{"start":`...), r.Start)
+	}
+}
+
+// appendReread appends the key reread.
+func (f *readForm) appendReread(dst []byte, answer *query.Answer) []byte {
+	dst = append(dst, `,"reread":[`...)
+	opening := `{"start":`
+	for r := range rereadsIn(answer, f.precision) {
+		dst = appendJSON(append(dst, opening...), r.Start)
 		dst = appendJSON(append(dst, `,"end":`...), r.End)
-		dst = p.appendTime(append(dst, `,"from":`...), r.From)
-		dst = append(p.appendTime(append(dst, `,"to":`...), -point.AlignDown(-r.To, max(1, int64(p)))), '}')
+		dst = f.precision.appendTime(append(dst, `,"from":`...), r.From)
+		if dst = f.precision.appendTime(append(dst, `,"to":`...), r.To); r.Erased {
+			dst = append(dst, `,"erased":true`...)
+		}
+		dst, opening = f.spill(append(dst, '}')), `,{"start":`
 	}
 	return append(dst, ']')
 }

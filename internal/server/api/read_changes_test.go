@@ -2,13 +2,25 @@ package api
 
 import (
 	"bytes"
+	"encoding/json"
+	"fmt"
+	"math"
+	"net/url"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/parquet-go/parquet-go"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
 // newFeedRig has a reading that was posted at 700.5 s, when its timestamp was cold. Time is final up to 720 s.
@@ -83,4 +95,81 @@ func TestChangesInParquetSayWhenTheyWerePosted(t *testing.T) {
 	if err != nil || len(rows) != 1 || rows[0].Posted.UnixMilli() != 700_500 || rows[0].Load != 2 {
 		t.Errorf("got %v, %v", rows, err)
 	}
+}
+
+// takeEverywhere gives every group the same erasures and notices.
+func (r *readRig) takeEverywhere(edited catalog.Edited) {
+	r.Edited, r.Current.Format = map[timeline.GroupID]catalog.Edited{}, cluster.NewestFormat
+	for _, p := range r.Current.Timeline.Touching(point.Selector{To: math.MaxInt64}) {
+		r.Edited[p.Group] = edited
+	}
+}
+
+func (r *readRig) requireReread(form, want string) {
+	r.t.Helper()
+	if _, body, _ := r.ask("/v1/changes?precision=s&from=700&" + form); !strings.Contains(body, `"reread":[`+want+"]") {
+		r.t.Errorf("%.60s gave %.600s, want the ranges %s", form, body, want)
+	}
+}
+
+func TestRereadRangesHaveOnlyTheConsumersMeters(t *testing.T) {
+	rig := newFeedRig(t)
+	rig.takeEverywhere(catalog.Edited{Notices: []catalog.Notice{{Start: "m", End: "\U0010ffff", To: 60e9, Posted: 710e9}}})
+	for _, rig.Current.Format = range []cluster.Format{cluster.BaseFormat, cluster.NewestFormat} {
+		rig.requireReread("prefix=п", `{"start":"п","end":"р","from":0,"to":60}`)
+		rig.requireReread("meter=a&meter=n&meter=p", `{"start":"n","end":"n\u0000","from":0,"to":60},{"start":"p","end":"p\u0000","from":0,"to":60}`)
+	}
+}
+
+func TestTheFeedOfALongListTellsOfEveryDelete(t *testing.T) {
+	rig, form := newFeedRig(t), url.Values{}
+	for i := range 9000 {
+		form.Add("meter", fmt.Sprintf("m%04d", i))
+	}
+	rig.takeEverywhere(catalog.Edited{Erasures: catalog.Erasures{{Meter: "m5000x", To: 700e9, Posted: 710e9}, {Meter: "m8999", To: 700e9, Posted: 710e9}}})
+	rig.requireReread(form.Encode(), `{"start":"m8999","end":"m8999\u0000","from":0,"to":700,"erased":true}`)
+}
+
+func TestAnErasedRangeHasNothingThatMayRemain(t *testing.T) {
+	const meter = `{"start":"m","end":"m\u0000",`
+	rig := newFeedRig(t)
+	rig.takeEverywhere(catalog.Edited{Erasures: catalog.Erasures{{Meter: "m", From: 610e9, To: 620.5e9, Posted: 710e9}}})
+	rig.requireReread("meter=m", meter+`"from":610,"to":620,"erased":true},`+meter+`"from":620,"to":621}`)
+	rig.takeEverywhere(catalog.Edited{Bucket: 60e9, Erasures: catalog.Erasures{{Meter: "m", From: 130e9, To: 550e9, Posted: 710e9, Cut: true, CutBelow: 480e9}}})
+	rig.requireReread("meter=m", meter+`"from":130,"to":550,"erased":true},`+meter+`"from":120,"to":180}`)
+}
+
+func TestAGroupTellsOnlyOfItsOwnPartOfADelete(t *testing.T) {
+	rig := newFeedRig(t)
+	all := rig.Current.Timeline.Touching(point.Selector{To: math.MaxInt64})
+	p := all[slices.IndexFunc(all, func(p *timeline.Partition) bool {
+		return p.Until < 700e9 && rig.Current.Timeline.Place([]byte(p.Keys.Start+"0"), p.Until).Group != p.Group
+	})]
+	erasure := catalog.Erasure{Meter: p.Keys.Start + "0", From: p.Until - 5e9, To: p.Until + 5e9, Posted: 710e9}
+	rig.takeEverywhere(catalog.Edited{})
+	rig.Edited[p.Group] = catalog.Edited{Erasures: catalog.Erasures{erasure}}
+	rig.requireReread("prefix=", fmt.Sprintf(`{"start":%q,"end":"%[1]s\u0000","from":%d,"to":%d,"erased":true}`, erasure.Meter, erasure.From/1e9, p.Until/1e9))
+}
+
+func TestTheRangesOfALargeDeleteCountAgainstTheRoutersMemory(t *testing.T) {
+	rig, erasures := newFeedRig(t), make(catalog.Erasures, 130_000)
+	for i := range erasures {
+		erasures[i] = catalog.Erasure{Meter: fmt.Sprintf("m%0120d", i), To: 60e9, Posted: 710e9}
+	}
+	rig.takeEverywhere(catalog.Edited{})
+	rig.Edited[rig.Current.Timeline.Place([]byte("m"), 0).Group] = catalog.Edited{Erasures: erasures}
+	if _, body, err := rig.ask("/v1/changes?precision=s&from=700&prefix="); err != nil || strings.Count(body, "erased") != len(erasures) || !json.Valid([]byte(body)) {
+		t.Errorf("the answer has %d ranges, and %v", strings.Count(body, "erased"), err)
+	}
+	reader := query.NewReader(sched.Real{}, rig.Cluster)
+	for range 12 {
+		answer, err := reader.Changes(t.Context(), query.Query{Selector: point.Selector{From: 700e9, To: 720e9}}, query.Feed{})
+		if rpc.CodeOf(err) == rpc.Overloaded {
+			return
+		} else if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(answer.Close)
+	}
+	t.Error("the router holds more ranges than it has memory for")
 }

@@ -17,7 +17,11 @@ func setExtentHeaders(header http.Header, form *readForm, answer *query.Answer) 
 	set("Wattshed-To", answer.To)
 	if answer.IsFeed() {
 		header.Set("Wattshed-Cluster", answer.Cluster())
-		header.Set("Wattshed-Reread", strconv.Itoa(len(answer.Reread)))
+		ranges := 0
+		for range rereadsIn(answer, form.precision) {
+			ranges++
+		}
+		header.Set("Wattshed-Reread", strconv.Itoa(ranges))
 	}
 	if answer.RetainedFrom != 0 {
 		set("Wattshed-Retained-From", answer.RetainedFrom)

@@ -47,6 +47,8 @@ type readForm struct {
 
 	printers  chan *printJob // nil on a store
 	lastMeter []byte         // of the rows so far
+	// spill takes the bytes of a long ending so far, and returns those that it has not sent.
+	spill func([]byte) []byte
 }
 
 // formOf returns the parameters of a request that a formGate has admitted.

@@ -135,7 +135,7 @@ func (j *jsonFormat) end(dst []byte, err error) []byte {
 	}
 	a, p := j.answer, j.form.precision
 	if a.IsFeed() {
-		dst = appendJSON(append(appendReread(dst, a.Reread, p), `,"cluster":`...), a.Cluster())
+		dst = appendJSON(append(j.form.appendReread(dst, a), `,"cluster":`...), a.Cluster())
 	}
 	dst = p.appendTime(append(dst, `,"from":`...), a.From)
 	dst = p.appendTime(append(dst, `,"to":`...), a.To)

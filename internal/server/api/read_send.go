@@ -87,7 +87,19 @@ func (f *readForm) send(w http.ResponseWriter, answer *query.Answer) {
 		return
 	}
 	warn()
-	out.bytes = format.end(out.bytes, err)
+	f.spill = func(ending []byte) []byte {
+		if unsent != nil {
+			return ending[:0]
+		}
+		out.bytes = ending
+		if out.due() {
+			answer.Aside(func() { unsent = out.sendIfFull() })
+		}
+		return out.bytes
+	}
+	if out.bytes = format.end(out.bytes, err); unsent != nil {
+		panic(http.ErrAbortHandler)
+	}
 	out.finish(err == nil)
 	if err != nil && table {
 		breakOff(w)

@@ -165,7 +165,7 @@ func (c *editedCluster) Follow(from int64) (editors.Answer, []editors.Notice, er
 			return editors.Answer{}, err
 		}
 		defer answer.Close()
-		for _, n := range answer.Reread {
+		for n := range answer.Reread() {
 			notices = append(notices, editors.Notice{Start: n.Start, End: n.End, From: n.From, To: n.To})
 		}
 		return collect(answer, editors.Readings)

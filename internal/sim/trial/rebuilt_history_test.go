@@ -28,7 +28,7 @@ func TestTheFeedTellsOfLatePointsThatARebuiltGroupGotBackCold(t *testing.T) {
 			if _, err = rowsOf(answer, err, func(rows *query.Rows, i int) { given = given || rows.Times[i] == late }); err != nil {
 				return err
 			}
-			p.require(given || slices.ContainsFunc(answer.Reread, func(n catalog.Notice) bool { return n.From <= late && late < n.To }), "the feed skips the late point")
+			p.require(given || slices.ContainsFunc(slices.Collect(answer.Reread()), func(n catalog.Notice) bool { return n.From <= late && late < n.To }), "the feed skips the late point")
 			return nil
 		})
 	})

@@ -27,6 +27,7 @@ type Annex struct {
 	Block
 	PostedFrom int64 `json:"posted_from"`
 	PostedTo   int64 `json:"posted_to"`
+	Dates
 	// Amends counts the other rows, which give more fields to a point of a block or of an earlier annex.
 	Amends int64 `json:"amends,omitempty"`
 	// Level is 0 for a single posting, and a merge adds one to the highest of its inputs.
@@ -70,11 +71,13 @@ func (c *Catalog) PostableFrom() int64 { return max(c.Below, c.Shut) }
 // posting is void, with ErrOvertaken, if closed time has changed since then. It is also void if it is dated below the floor, so that the
 // postings below the floor are final. A posting makes no revision, since it changes nothing that an edit or the bucket depends on.
 func (c *Catalog) Post(a Annex, after uint64, floor int64) (*Catalog, error) {
-	if after != c.Postings || a.PostedFrom <= c.Posted || a.PostedFrom < floor || a.From < c.PostableFrom() || a.To > max(floor, c.EditedUntil) {
+	if after != c.Postings || a.PostedFrom <= c.Posted || a.FirstDate < c.Dated || a.FedFrom() < floor ||
+		a.From < c.PostableFrom() || a.To > max(floor, c.EditedUntil) {
 		return nil, ErrOvertaken
 	}
 	next := *c
 	next.Annexes, next.Posted, next.Postings = append(slices.Clip(c.Annexes), a), a.PostedFrom, a.Chain(c.Postings)
+	next.takeDate(a.FirstDate)
 	return &next, next.checkAnnexes()
 }
 
@@ -86,7 +89,7 @@ func (a Annex) Chain(before uint64) uint64 {
 
 // Merged describes the annex that replaces some neighbouring ones. Its Name, Bytes and Amends follow from its file.
 func Merged(inputs []Annex) Annex {
-	merged := Annex{PostedFrom: inputs[0].PostedFrom, PostedTo: inputs[len(inputs)-1].PostedTo}
+	merged := Annex{PostedFrom: inputs[0].PostedFrom, PostedTo: inputs[len(inputs)-1].PostedTo, Dates: mergedDates(inputs)}
 	merged.From = inputs[0].From
 	for _, a := range inputs {
 		merged.From, merged.To = min(merged.From, a.From), max(merged.To, a.To)

@@ -112,10 +112,15 @@ func (m *Manifest) SalvagedFrom() int64 {
 
 // PostingsUntil returns a time such that the manifest's copies have all the late points that were posted before it.
 func (m *Manifest) PostingsUntil() int64 {
-	if rest := m.UnmirroredAnnexes(); len(rest) > 0 {
-		return min(m.Written, max(rest[0].PostedFrom, m.AnnexesMirrored()))
+	rest := m.UnmirroredAnnexes()
+	if len(rest) == 0 {
+		return m.Written
 	}
-	return m.Written
+	mirrored := m.AnnexesMirrored()
+	if n := len(m.AnnexCopies); n > 0 {
+		mirrored = cmp.Or(m.AnnexCopies[n-1].LastDate, mirrored)
+	}
+	return min(m.Written, max(rest[0].Origin(), mirrored))
 }
 
 // restoredAnnexes decides how a restored group takes each copy of an annex. The group adopts the annex as its own file only if the file's

@@ -6,6 +6,7 @@ import (
 	"sort"
 	"strings"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
@@ -22,6 +23,8 @@ type Edited struct {
 	LastEdit    uint64 `json:"last_edit,omitempty"`
 	// Notices are those of changes to cold time. Each stays until its posted time is cold.
 	Notices []Notice `json:"notices,omitempty"`
+	// Dated is the latest date of a posting or an erasure. It is 0 until a posting has had one.
+	Dated int64 `json:"dated,omitempty"`
 }
 
 // Erasure hides the rows of a meter that are stamped in [From, To), unless their rank is at least Edit. The rank of a cold row is
@@ -34,6 +37,8 @@ type Erasure struct {
 	// Posted is when the group took it. Cut is set if a bound then lay inside a cold bucket, which stays as it is.
 	Posted int64 `json:"posted"`
 	Cut    bool  `json:"cut,omitempty"`
+	// CutBelow is where cold time ended then, if Cut is set and the catalog had cluster.FormatAudited.
+	CutBelow int64 `json:"cut_below,omitempty"`
 }
 
 // Span returns the time that the erasure hides.
@@ -156,12 +161,14 @@ func DeletionsIn(encoded []byte) []Deletion { return editIn(encoded).Deletions }
 
 // erase adds the erasures that the catalog lacks. It voids the postings that were compared without them.
 func erase(c *Catalog, e *Edit, floor int64) {
-	had := len(c.Erasures)
+	had, date := len(c.Erasures), c.dateAt(e.Now, floor)
 	c.Erasures = slices.Clip(c.Erasures)
 	for _, d := range e.Deletions {
 		for i := 0; d.Edit > c.Erased && i < len(d.Meters); i++ {
-			taken := Erasure{Meter: d.Meters[i], Edit: d.Edit, From: d.From, To: d.To, Posted: max(e.Now, floor, c.Posted)}
-			taken.Cut = taken.cutsBucket(c, e.Bucket)
+			taken := Erasure{Meter: d.Meters[i], Edit: d.Edit, From: d.From, To: d.To, Posted: date}
+			if taken.Cut = taken.cutsBucket(c, e.Bucket); taken.Cut && c.Format >= cluster.FormatAudited {
+				taken.CutBelow = c.Below
+			}
 			c.Erasures, c.EditedUntil = append(c.Erasures, taken), max(c.EditedUntil, d.To)
 		}
 	}
@@ -172,6 +179,9 @@ func erase(c *Catalog, e *Edit, floor int64) {
 	c.Erasures.Sort()
 	c.Bucket = e.Bucket
 	c.Postings++
+	if c.Dated != 0 {
+		c.Dated = date
+	}
 	if c.Written != 0 {
 		c.Edition = c.Revision // so that a manifest follows at once
 	}
@@ -192,7 +202,7 @@ func settleEdited(c *Catalog) {
 		gone = min(gone, c.Segments[0].From)
 	}
 	if len(c.Annexes) > 0 {
-		gone = min(gone, c.Annexes[0].PostedFrom)
+		gone = min(gone, c.Annexes[0].Origin())
 	}
 	c.Erasures = slices.DeleteFunc(slices.Clone(c.Erasures), func(e Erasure) bool { return e.To <= gone && e.Posted < gone })
 	c.Claims = slices.DeleteFunc(slices.Clone(c.Claims), func(claim Claim) bool { return claim.To <= c.Below })
@@ -202,7 +212,7 @@ func settleEdited(c *Catalog) {
 // Residue says which of a catalog's files may still have values that the erasure hides. It is empty if none may.
 func (e Erasure) Residue(c *Catalog) string {
 	inBlock := func(b Block) bool { return b.overlaps(e.From, e.To) }
-	inAnnex := func(a Annex) bool { return inBlock(a.Block) && a.PostedFrom <= e.Posted }
+	inAnnex := func(a Annex) bool { return inBlock(a.Block) && c.mayPredate(a, e) }
 	switch {
 	case e.To > c.Below:
 		return "hot time"

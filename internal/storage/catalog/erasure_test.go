@@ -31,7 +31,7 @@ func coldUpTo100() *Catalog {
 
 func TestAnErasureIsTakenOnceAndStaysUntilItsTimeHasExpired(t *testing.T) {
 	c := afterAll(t, coldUpTo100(), erasing(3, 0, 50), erasing(3, 0, 50), erasing(4, 0, 55), erasing(5, 100, 2005))
-	want := Erasures{{"a", 3, 0, 50, 1000, false}, {"a", 4, 0, 55, 1000, true}, {"a", 5, 100, 2005, 1000, false}}
+	want := Erasures{{"a", 3, 0, 50, 1000, false, 0}, {"a", 4, 0, 55, 1000, true, 0}, {"a", 5, 100, 2005, 1000, false, 0}}
 	if !slices.Equal(c.Erasures, want) || !c.Unpurged(c.Segments[0]) {
 		t.Fatalf("the erasures are %v, want %v", c.Erasures, want)
 	}

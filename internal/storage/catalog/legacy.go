@@ -83,3 +83,14 @@ func (c *Catalog) afterOpOfRelease(body []byte) (*Catalog, error) {
 	next := old.upgraded()
 	return next, next.check()
 }
+
+// noteImport is notify for an edit from before cluster.FormatAudited, which has one notice.
+func (c *Edited) noteImport(n Notice, now, floor int64) {
+	const exactNotices = 256
+	n.Posted = max(now, floor)
+	if last := len(c.Notices) - 1; last >= exactNotices && c.Notices[last].Posted >= floor {
+		n.Posted = c.Notices[last].Posted
+		c.Notices, n = c.Notices[:last], n.With(c.Notices[last])
+	}
+	c.Notices = append(slices.Clip(c.Notices), n)
+}

@@ -1,38 +1,100 @@
 package catalog
 
 import (
+	"cmp"
+	"iter"
 	"math"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
-// Notice tells the change feed's readers to read some ids and time afresh.
+// Notice tells the change feed's readers to drop some ids and time, and to read them afresh.
 type Notice struct {
 	Start  string `json:"start,omitempty"`
 	End    string `json:"end,omitempty"`
 	From   int64  `json:"from"`
 	To     int64  `json:"to"`
 	Posted int64  `json:"posted"`
+	// Erased is set in that of an erasure, which needs no read. All that is stored there afterwards has a posting or a notice of its own.
+	Erased bool `json:"-"`
 }
 
-// notify adds a notice at the leader's cluster time. It is never posted below the floor, where the feed is final.
-func (c *Edited) notify(keys point.KeyRange, from, to, now, floor int64) {
-	c.Notices = append(slices.Clip(c.Notices), Notice{keys.Start, keys.End, from, to, max(now, floor)})
+// Keys returns the notice's ids.
+func (n Notice) Keys() point.KeyRange { return point.KeyRange{Start: n.Start, End: n.End} }
+
+// With returns n, widened to cover another.
+func (n Notice) With(other Notice) Notice {
+	if n.End != "" && (other.End == "" || other.End > n.End) {
+		n.End = other.End
+	}
+	n.Start, n.From, n.To, n.Posted = min(n.Start, other.Start), min(n.From, other.From), max(n.To, other.To), max(n.Posted, other.Posted)
+	return n
 }
 
-// NoticesOf returns the notices, those of erasures included, that were posted in a span and touch a selector's meters.
-func (c *Edited) NoticesOf(sel point.Selector, posted point.Span) (notices []Notice) {
+// JoinNotices returns at most so many that cover all the given ones, by joining neighbours in the list. It reuses the slice.
+func JoinNotices(notices []Notice, most int) []Notice {
+	if len(notices) <= most {
+		return notices
+	}
+	joined := notices[:0]
+	for i, n := range notices {
+		if at := i * most / len(notices); at < len(joined) {
+			joined[at] = joined[at].With(n)
+		} else {
+			joined = append(joined, n)
+		}
+	}
+	return joined
+}
+
+// MaxNotices is how many notices a catalog keeps apart. A wider one has its readers give up readings that no edit has changed, for summaries.
+const MaxNotices = 1 << 15
+
+// notify adds notices at a date. Past the limit it widens the last one instead, while no reader of the feed can have seen that.
+func (c *Edited) notify(notices []Notice, date, floor int64) {
+	// A reader must not drop for an erasure what it has read for a later replace.
+	for i := range c.Erasures {
+		date = max(date, c.Erasures[i].Posted)
+	}
+	c.Notices = slices.Clone(c.Notices)
+	for _, n := range JoinNotices(slices.Clone(notices), max(1, MaxNotices-len(c.Notices))) {
+		n.Posted = date
+		if last := len(c.Notices) - 1; last >= MaxNotices && c.Notices[last].Posted >= floor {
+			c.Notices[last] = c.Notices[last].With(n)
+		} else {
+			c.Notices = append(c.Notices, n)
+		}
+	}
+}
+
+// NoticesOf yields the notices, those of erasures included, that were posted in a span and touch a selector's meters.
+func (c *Catalog) NoticesOf(sel point.Selector, posted point.Span) iter.Seq[Notice] {
 	sel.From, sel.To = 0, math.MaxInt64
-	for e := range c.Erasures.Touching(sel) {
-		if posted.Contains(e.Posted) {
-			notices = append(notices, Notice{e.Meter, point.MeterRange(e.Meter).End, e.From, e.To, e.Posted})
+	return func(yield func(Notice) bool) {
+		for e := range c.Erasures.Touching(sel) {
+			if posted.Contains(e.Posted) && !c.tellOf(e, yield) {
+				return
+			}
+		}
+		for _, n := range c.Notices {
+			if posted.Contains(n.Posted) && sel.Touches(n.Keys()) && !yield(n) {
+				return
+			}
 		}
 	}
-	for _, n := range c.Notices {
-		if posted.Contains(n.Posted) && sel.Touches(point.KeyRange{Start: n.Start, End: n.End}) {
-			notices = append(notices, n)
+}
+
+// tellOf yields the notices of an erasure, and reports whether more are wanted. A cold bucket that it cuts stays whole, so that calls for a read.
+func (c *Catalog) tellOf(e *Erasure, yield func(Notice) bool) bool {
+	n := Notice{Start: e.Meter, End: point.MeterRange(e.Meter).End, From: e.From, To: e.To, Erased: true}
+	more := yield(n)
+	for _, bound := range [...]int64{e.From, e.To} {
+		if more && e.Cut && bound < cmp.Or(e.CutBelow, c.Below) && bound%c.Bucket != 0 {
+			n.From, n.Erased = point.AlignDown(bound, c.Bucket), false
+			n.To = n.From + c.Bucket
+			more = yield(n)
 		}
 	}
-	return notices
+	return more
 }

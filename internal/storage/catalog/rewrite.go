@@ -49,6 +49,8 @@ type Rewriting struct {
 	Gained int64 `json:"gained,omitempty"`
 	// Imported bounds the new points, if there are any. Its Posted is not set.
 	Imported *Notice `json:"imported,omitempty"`
+	// Changed has the buckets that those have changed. Before cluster.FormatAudited it is nil, and Imported stands for it.
+	Changed []Notice `json:"changed,omitzero"`
 }
 
 // ErrSuperseded refuses the points of a replace after a later one has reached the group.
@@ -97,6 +99,10 @@ func rewrite(c *Catalog, e *Edit, floor int64) error {
 		changed := c.LastRewrite(window.From, window.To)
 		if changed.Revision = c.Revision; r.Imported != nil {
 			changed.Imported = e.Now
+		}
+		if r.Changed != nil {
+			c.notify(r.Changed, c.dateAt(e.Now, floor), floor)
+		} else if r.Imported != nil {
 			c.noteImport(*r.Imported, e.Now, floor)
 		}
 		c.Rewritten = append(slices.DeleteFunc(slices.Clone(c.Rewritten), func(t RewrittenTime) bool {
@@ -119,19 +125,6 @@ func inOrder(segments []Segment, oneGone bool) []Segment {
 		}
 	}
 	return segments
-}
-
-// exactNotices is how many notices a catalog keeps before it joins new ones.
-const exactNotices = 256
-
-// noteImport adds a notice. In a long import it widens the last one instead, while no reader of the feed can have seen that.
-func (c *Edited) noteImport(n Notice, now, floor int64) {
-	if last := len(c.Notices) - 1; last >= exactNotices && c.Notices[last].Posted >= floor {
-		old := c.Notices[last]
-		n.Start, n.End, n.From, n.To = min(n.Start, old.Start), max(n.End, old.End), min(n.From, old.From), max(n.To, old.To)
-		c.Notices, now = c.Notices[:last], old.Posted
-	}
-	c.notify(point.KeyRange{Start: n.Start, End: n.End}, n.From, n.To, now, floor)
 }
 
 // vouch raises the Erased of the segments that the edit names.

@@ -3,6 +3,7 @@ package cold
 import (
 	"slices"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
@@ -36,6 +37,7 @@ type revision struct {
 type outcome struct {
 	summary.Tally
 	refusals strip.Tally
+	changes  changes
 }
 
 func (k *Keeper) newRevision(old segment, p *Piece) *revision {
@@ -92,8 +94,11 @@ func (r *revision) commit() (found outcome, err error) {
 		edit.Inputs, edit.Rewriting.Narrowed = []string{r.narrowed.Name}, new(r.narrowed.Keys())
 	}
 	err = k.rewrite(edit, func(l *objstore.Labour, s *segment) error {
+		found.changes.bucket = int64(k.settings.ColdBucket)
 		err := r.upload(l, s, &found)
-		edit.Rewriting.Gained = found.Gained
+		if edit.Rewriting.Gained = found.Gained; r.staged.Points > 0 && k.editor.Format() >= cluster.FormatAudited {
+			edit.Rewriting.Changed = found.changes.all()
+		}
 		return err
 	})
 	return found, k.blame(err, r.old...)
@@ -140,9 +145,11 @@ func (k *Keeper) fieldKinds() []point.FieldKind { return k.settings.FieldKinds.O
 
 // reviseSummaries adds the result to w, which may be nil.
 func (r *revision) reviseSummaries(l *objstore.Labour, w *summary.Writer, sel point.Selector, found *outcome) error {
-	return r.rules(l, func(meter []byte, bucket point.Span, points int64, cause string) {
+	rules := r.rules(l, func(meter []byte, bucket point.Span, points int64, cause string) {
 		r.refuseBucket(found, meter, bucket, points, cause)
-	}).Apply(w, r.keeper.storedIn(l, r.old, sel), r.newPoints(l, found), &found.Tally)
+	})
+	rules.Note = found.changes.note
+	return rules.Apply(w, r.keeper.storedIn(l, r.old, sel), r.newPoints(l, found), &found.Tally)
 }
 
 func (r *revision) rules(l *objstore.Labour, refuse func(meter []byte, bucket point.Span, points int64, cause string)) *summary.Revision {

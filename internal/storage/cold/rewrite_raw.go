@@ -133,10 +133,12 @@ func (o *overlay) Next() (*block.Columns, error) {
 		}
 	}
 	if rows := o.old.ahead(&o.fresh); rows > 0 {
+		o.changes.note(o.old.piece.Meter, o.old.times()[:rows], false)
 		return o.old.take(rows), nil
 	}
 	if rows := o.fresh.ahead(&o.old); rows > 0 {
 		o.Accepted, o.Gained, o.Changed = o.Accepted+int64(rows), o.Gained+int64(rows), true
+		o.changes.note(o.fresh.piece.Meter, o.fresh.times()[:rows], true)
 		return o.fresh.take(rows), nil
 	}
 	if o.old.piece == nil {
@@ -162,14 +164,15 @@ func (o *overlay) join(old, fresh *block.Columns) *block.Columns {
 			had, given := valueOf(old, field, row), valueOf(fresh, field, row)
 			refused = refused || !o.replace && had != given && had != point.Missing && given != point.Missing
 		}
-		i := 0
+		i, changed := 0, false
 		for field := range fields.All() {
 			value := valueOf(old, field, row)
 			if given := valueOf(fresh, field, row); !refused && given != point.Missing && given != value {
-				value, o.Changed = given, true
+				value, changed, o.Changed = given, true, true
 			}
 			s.Values[i][row], i = value, i+1
 		}
+		o.changes.note(old.Meter, s.Times[row:row+1], changed)
 		if refused {
 			o.refusals.RefuseAt(old.Meter, s.Times[row:row+1], point.Conflict, OtherValueCause)
 		} else {

@@ -9,6 +9,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/annex"
 )
@@ -129,11 +130,20 @@ func (s *Snapshot) Changes(sel point.Selector, posted point.Span, lateOnly bool)
 	}
 	sel = s.withFields(sel)
 	sel.Newest, sel.During = false, nil
-	onTime := sel
-	if onTime.From, onTime.To = max(sel.From, posted.From), min(sel.To, posted.To); lateOnly {
-		onTime.To = onTime.From
+	if lateOnly {
+		return s.hold(s.annexes.LateChanges(sel, posted, s.Catalog().Erasures))
 	}
+	onTime := sel
+	onTime.From, onTime.To = max(sel.From, posted.From), min(sel.To, posted.To)
 	return s.hold(s.annexes.Changes(sel, posted, s.Catalog().Erasures, s.withoutErased(onTime, new(annex.Version))))
+}
+
+// ScanPosted returns, in the form of Changes, at least the selected rows that annexes have got since the floor was at some time.
+func (s *Snapshot) ScanPosted(sel point.Selector, since int64) point.Cursor[point.Series] {
+	if s.version == nil {
+		return &heldCursor{}
+	}
+	return s.hold(s.annexes.Changes(s.withFields(sel), point.Span{From: since, To: math.MaxInt64}, s.Catalog().Erasures, block.Merge[point.Series]()))
 }
 
 // CountLate returns how many of the points stamped in [from, to) are in annexes alone.

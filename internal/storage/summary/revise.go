@@ -25,6 +25,8 @@ type Revision struct {
 	Forgetful bool
 	// Refuse is told of each bucket whose new points are left out.
 	Refuse func(meter []byte, bucket point.Span, points int64, cause string)
+	// Note, if set, is told of the result's rows in order, and whether they differ from the stored ones.
+	Note func(meter []byte, times []int64, changed bool)
 	// Pause is called after each stored chunk.
 	Pause func()
 	// EnoughRows, unless it is 0, ends a revision with no new points at the first meter after the Writer has so many rows.
@@ -219,7 +221,14 @@ func (v *reviser) keepBefore(meter []byte, time int64) error {
 		default:
 			v.write(v.meter, kept)
 		}
+		v.note(v.meter, kept, false)
 		v.old.from = kept.to
+	}
+}
+
+func (v *reviser) note(meter []byte, r rows, changed bool) {
+	if v.Note != nil && r.from < r.to {
+		v.Note(meter, r.times[r.from:r.to], changed)
 	}
 }
 
@@ -246,13 +255,16 @@ func (v *reviser) add(meter []byte, buckets *table) error {
 		case shared && v.old.start() == fresh.start():
 			old := v.old.firstBucket()
 			taken, v.old.from = fresh.firstBucket(), old.to
-			v.write(meter, v.resolve(meter, old, taken))
+			result := v.resolve(meter, old, taken)
+			v.note(meter, result, result != old)
+			v.write(meter, result)
 		case shared:
 			taken = fresh.before(v.old.start())
 			fallthrough
 		default:
 			points := taken.points()
 			v.Accepted, v.Gained, v.Changed = v.Accepted+points, v.Gained+points, true
+			v.note(meter, taken, true)
 			v.write(meter, taken)
 		}
 		fresh.from = taken.to

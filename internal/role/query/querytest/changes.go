@@ -2,6 +2,7 @@ package querytest
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 	"sync"
@@ -13,7 +14,10 @@ import (
 
 func (g *group) FinalBelow(int64) (int64, error) { return cmp.Or(g.Floor, math.MaxInt64), nil }
 
-func (g *group) Notices(point.Selector, point.Span) []catalog.Notice { return nil }
+func (g *group) Notices(sel point.Selector, posted point.Span) iter.Seq[catalog.Notice] {
+	edited := g.cluster.Edited[g.id]
+	return (&catalog.Catalog{Below: g.ColdBelow(), Edited: edited}).NoticesOf(sel, posted)
+}
 
 func (g *group) Changes(sel point.Selector, posted point.Span, lateOnly bool) point.Cursor[point.Series] {
 	if max(posted.From, 0) < g.ColdBelow() || posted.To > cmp.Or(g.Floor, math.MaxInt64) {

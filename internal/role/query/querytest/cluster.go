@@ -17,6 +17,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/labels"
 	"github.com/veltra-grid/wattshed/internal/storage/summary"
 )
@@ -55,6 +56,8 @@ type Cluster struct {
 	Folded timeline.Volume
 	// PostedAt returns when a point was posted, or 0 if it came on time. It may be set before the first query.
 	PostedAt func(Point) int64
+	// Edited has the groups' erasures and notices, which only the change feed's ranges show.
+	Edited map[timeline.GroupID]catalog.Edited
 	// Stores serves the pages of all the groups.
 	Stores *query.Server
 

@@ -254,7 +254,7 @@ func (v *salvager) scanOnTime(snap *hot.Snapshot, from, to int64) error {
 // scanPosted does the same for the other points of some time, if they were posted from postedFrom on.
 func (v *salvager) scanPosted(snap *hot.Snapshot, from, to, postedFrom int64) error {
 	offer, fields := v.offerFrom(from), snap.Fields()
-	rows := snap.Changes(point.Selector{From: from, To: to}, point.Span{From: postedFrom, To: math.MaxInt64}, true)
+	rows := snap.ScanPosted(point.Selector{From: from, To: to}, postedFrom)
 	if err := block.Each(rows, func(series *point.Series) error { return annex.ByVersion(series, fields, fields, offer) }); err != nil {
 		return err
 	}

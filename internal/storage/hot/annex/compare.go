@@ -38,6 +38,8 @@ type Batch struct {
 	Job      *sched.Job
 	// Ahead holds the annexes, made by Of, of the postings that have been proposed and may not have been applied yet, in order.
 	Ahead []*File
+	// LastAttempt dates every point as a late one, so that the posting is not void if the floor passes one on its way.
+	LastAttempt bool
 }
 
 // Compare sets the outcome of each point, as if they came one after the other: Stored, Repeat or Conflict. One whose time is cold or
@@ -76,10 +78,10 @@ func (g Closed) Compare(b Batch) (*entry.Posting, error) {
 	if err != nil {
 		return nil, err
 	}
-	posting, body, err := c.decide(&b, edited)
+	posting, body, err := c.decide(&b, edited, g.dating(&b, expected))
 	if posting != nil {
 		posting.After = expected.Postings
-		posting.Posted = point.AlignDown(max(b.Now-1, g.Floor-1, body.To-1, expected.Posted), catalog.PostedUnit) + catalog.PostedUnit
+		posting.Posted = justAfter(max(b.Now-1, g.Floor-1, posting.Date-1, body.To-1, expected.Posted))
 		known.postings = describe(*posting, body).Chain(posting.After)
 	}
 	return posting, err
@@ -164,7 +166,7 @@ func (c *comparison) row(n int) []point.Value { return c.stored[n*c.fields:][:c.
 func (c *comparison) timesOf(m int) []int64 { return c.times[c.starts[m]:c.starts[m+1]] }
 
 // decide sets the outcomes, and returns a posting of the rows that they change, or nil. It also describes the posting's body.
-func (c *comparison) decide(b *Batch, edited []editState) (*entry.Posting, block.Info, error) {
+func (c *comparison) decide(b *Batch, edited []editState, dates dating) (*entry.Posting, block.Info, error) {
 	var body bytes.Buffer
 	w := newRowWriter(&body, c.fields, int64(len(c.times)))
 	w.file.WithoutGuides() // A posting is small, and is soon merged.
@@ -187,7 +189,7 @@ func (c *comparison) decide(b *Batch, edited []editState) (*entry.Posting, block
 				b.Outcomes[c.places[at]], changed = outcome, changed || outcome == point.Stored
 			}
 			if changed {
-				w.addPoint(id, c.under[n], c.times[n], row, fieldsOf(row), prior, state.version)
+				w.addPoint(id, c.under[n], c.times[n], row, fieldsOf(row), prior, state.version, dates.column(c.times[n], prior, state))
 			}
 			if n%pauseRows == 0 {
 				c.job.Yield()
@@ -198,7 +200,7 @@ func (c *comparison) decide(b *Batch, edited []editState) (*entry.Posting, block
 	if err != nil || w.points+w.amends == 0 {
 		return nil, info, err
 	}
-	return &entry.Posting{Points: w.points, Amends: w.amends, Body: body.Bytes()}, info, nil
+	return &entry.Posting{Date: dates.date, PunctualFrom: dates.punctualFrom, Points: w.points, Amends: w.amends, Body: body.Bytes()}, info, nil
 }
 
 func fieldsOf(row []point.Value) (set point.FieldSet) {

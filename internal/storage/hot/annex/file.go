@@ -22,7 +22,7 @@ import (
 
 // An annex is a block file whose rows have these columns after the fields. All hold whole numbers.
 const (
-	// postedColumn is when the row was posted, in units of catalog.PostedUnit after the annex's PostedFrom.
+	// postedColumn is the row's date, in units of catalog.PostedUnit after the annex's Origin, or else punctual or unchanged.
 	postedColumn = iota
 	// versionColumn and laterVersionColumn are the halves of the row's point.Version. In an annex of up to priorBits fields, a chunk in
 	// which all are 0 lacks them.
@@ -134,6 +134,7 @@ func Of(p entry.Posting, cache *block.Cache) (*File, error) {
 func describe(p entry.Posting, body block.Info) catalog.Annex {
 	a := catalog.Annex{PostedFrom: p.Posted, PostedTo: p.Posted + catalog.PostedUnit, Amends: p.Amends}
 	a.From, a.To, a.Points, a.Bytes = body.From, body.To, p.Points, body.Size
+	a.Dates = catalog.Dates{FirstDate: p.Date, LastDate: p.Date, PunctualFrom: p.PunctualFrom}
 	a.Name = disk.NameOf(a.Label(), p.Body)
 	return a
 }

@@ -2,6 +2,7 @@ package annex
 
 import (
 	"bytes"
+	"math"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -110,7 +111,7 @@ func (s *Set) check(editor *catalog.Editor) (worked bool, err error) {
 func findOverlooked(files []*File, pause func() error) (first, end int, err error) {
 	var cursors []point.Cursor[block.Columns]
 	for i, f := range files {
-		cursors = append(cursors, numbered{f.reposted(f.PostedFrom), int64(i)})
+		cursors = append(cursors, numbered{f.reposted(f.Origin(), math.MaxInt64), int64(i)})
 	}
 	var meter []byte
 	var previous, next wholeRow

@@ -51,6 +51,7 @@ func (g Closed) Claims(points *batch.Points, version point.Version) catalog.Clai
 type editState struct {
 	version point.Version // of its stored row
 	erased  uint64        // the number of its last erasure
+	changed bool          // it has taken a value
 }
 
 // lookUpEdits returns the edit state of each distinct point, or nil if no edit has touched any. The stored rows must have been looked up.
@@ -131,7 +132,7 @@ func (s *editState) take(row, values []point.Value, origin Origin) point.Outcome
 	for field := range taken.All() {
 		row[field] = values[field]
 	}
-	s.version = version
+	s.version, s.changed = version, s.changed || taken != 0
 	return point.Stored
 }
 

@@ -68,11 +68,21 @@ func (v *Version) JoinUnerased(sel point.Selector, erasures catalog.Erasures, on
 
 // Changes returns the selected points that were posted in a span, and are not erased. They have three more columns: the posted time, in
 // units of catalog.PostedUnit, and the version's halves. It takes in the cursor's points, for which those are Missing. Of a point's rows it gives the last.
+// A span with no end is for those who need versions, so it also has the replaces that changed no value.
 func (v *Version) Changes(sel point.Selector, posted point.Span, erasures catalog.Erasures, onTime cursor) cursor {
+	return v.changes(sel, posted, erasures, onTime, false)
+}
+
+// LateChanges is Changes without the points that came on time.
+func (v *Version) LateChanges(sel point.Selector, posted point.Span, erasures catalog.Erasures) cursor {
+	return v.changes(sel, posted, erasures, block.Merge[point.Series](), true)
+}
+
+func (v *Version) changes(sel point.Selector, posted point.Span, erasures catalog.Erasures, onTime cursor, lateOnly bool) cursor {
 	var cursors []cursor
 	for _, f := range v.In(sel) {
-		if f.PostedFrom < posted.To && f.PostedTo > posted.From {
-			cursors = append(cursors, f.postedIn(sel, posted, erasures))
+		if latest := latestDate(f, v.Files); min(f.FedFrom(), latest) < posted.To && f.PostedTo > posted.From {
+			cursors = append(cursors, f.postedIn(sel, posted, latest, erasures, lateOnly))
 		}
 	}
 	var missing []point.Value
@@ -90,9 +100,10 @@ func (v *Version) Changes(sel point.Selector, posted point.Span, erasures catalo
 }
 
 // postedIn is Changes for one file. In place of a long stretch of rows of other postings it gives a milestone, if the selector allows.
-func (f *File) postedIn(sel point.Selector, posted point.Span, erasures catalog.Erasures) cursor {
+func (f *File) postedIn(sel point.Selector, posted point.Span, latest int64, erasures catalog.Erasures, lateOnly bool) cursor {
 	const rowsPerMilestone = 1 << 12
 	fields, own, passed := sel.Fields, f.Fields(), 0
+	allReplaces := posted.To == math.MaxInt64 && f.FirstDate != 0
 	// rows has the columns of out that the annex has too.
 	rows, out := point.Series{Values: make([][]point.Value, min(fields, own))}, point.Series{Values: make([][]point.Value, fields+priorColumn)}
 	return &mapped{f.scanWhole(sel), func(in *point.Series) *point.Series {
@@ -102,12 +113,20 @@ func (f *File) postedIn(sel point.Selector, posted point.Span, erasures catalog.
 			hidden[i] = hidden[i][:0]
 		}
 		for row := 0; row < len(in.Times) && in.Times[0] != point.Milestone; row++ {
-			at := f.PostedFrom + numberIn(in.Values[own+postedColumn][row])*catalog.PostedUnit
-			if posted.Contains(at) && (len(erased) == 0 || !erased.Hide(in.Times[row], versionIn(in, own, row).Rank())) {
-				appendRow(&rows, in, row)
-				hidden[postedColumn] = append(hidden[postedColumn], number(at/catalog.PostedUnit))
-				first, second := versionIn(in, own, row).Halves()
-				hidden[versionColumn], hidden[laterVersionColumn] = append(hidden[versionColumn], number(first)), append(hidden[laterVersionColumn], number(second))
+			column, version := numberIn(in.Values[own+postedColumn][row]), versionIn(in, own, row)
+			at := f.dateOf(in.Times[row], column, latest)
+			wanted := at >= 0 && posted.Contains(at) || allReplaces && version.Replaces()
+			if !wanted || lateOnly && column == punctual || erased.Hide(in.Times[row], version.Rank()) {
+				continue
+			}
+			appendRow(&rows, in, row)
+			first, second := version.Halves()
+			values := [priorColumn]point.Value{number(at / catalog.PostedUnit), number(first), number(second)}
+			for i, value := range values {
+				if column == punctual {
+					value = point.Missing
+				}
+				hidden[i] = append(hidden[i], value)
 			}
 		}
 		out.Meter, out.Partition, out.Times, out.Values = rows.Meter, rows.Partition, rows.Times, out.Values[:fields]

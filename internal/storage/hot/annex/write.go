@@ -35,7 +35,7 @@ func newRowWriter(out io.Writer, fields int, mostRows int64) *rowWriter {
 }
 
 // addPoint takes one whole point of a new posting, which has the fields in own.
-func (w *rowWriter) addPoint(meter []byte, partition uint32, time int64, values []point.Value, own, prior point.FieldSet, version point.Version) {
+func (w *rowWriter) addPoint(meter []byte, partition uint32, time int64, values []point.Value, own, prior point.FieldSet, version point.Version, posted int64) {
 	one := &w.one
 	if !bytes.Equal(meter, w.rows.Meter) { // The first row of a meter, which is often its only one, is made in place.
 		w.flush(true)
@@ -56,7 +56,8 @@ func (w *rowWriter) addPoint(meter []byte, partition uint32, time int64, values 
 	}
 	first, second := version.Halves()
 	for _, n := range [mostHidden]int64{
-		versionColumn: first, laterVersionColumn: second, priorColumn: int64(prior & point.FirstFields(priorBits)), laterPriorColumn: int64(prior >> priorBits),
+		postedColumn: posted, versionColumn: first, laterVersionColumn: second,
+		priorColumn: int64(prior & point.FirstFields(priorBits)), laterPriorColumn: int64(prior >> priorBits),
 	} {
 		put(n, 0)
 	}
@@ -66,7 +67,7 @@ func (w *rowWriter) addPoint(meter []byte, partition uint32, time int64, values 
 }
 
 // add takes whole points. A later version of the last point replaces it, but keeps its prior fields, since those are the
-// ones that lie outside the annex.
+// ones that lie outside the annex. If no value has changed, it keeps its date too.
 func (w *rowWriter) add(in *block.Columns) {
 	rows, last := &w.rows, len(w.rows.Times)-1
 	sameMeter, from := bytes.Equal(in.Meter, rows.Meter), 0
@@ -82,6 +83,9 @@ func (w *rowWriter) add(in *block.Columns) {
 		}
 		for i := priorColumn; i < mostHidden; i++ {
 			hiddenOf(rows)[i].Integers[last] = w.previous.hidden[i]
+		}
+		if w.next.hidden[postedColumn] == unchanged {
+			hiddenOf(rows)[postedColumn].Integers[last] = w.previous.hidden[postedColumn]
 		}
 		from = 1
 	}
@@ -141,7 +145,7 @@ func writeMerged(out io.Writer, inputs []*File, erasures catalog.Erasures, pause
 	var cursors []point.Cursor[block.Columns]
 	var mostRows int64
 	for _, f := range inputs {
-		cursors, mostRows = append(cursors, f.reposted(merged.PostedFrom)), mostRows+f.whole.Info().Rows
+		cursors, mostRows = append(cursors, f.reposted(merged.Origin(), latestDate(f, inputs))), mostRows+f.whole.Info().Rows
 	}
 	w := newRowWriter(out, mostFields(inputs), mostRows)
 	w.erasures = erasures
@@ -171,11 +175,12 @@ type reposted struct {
 	point.Cursor[block.Columns]
 	file   *File
 	origin int64
+	latest int64 // see latestDate
 	out    block.Columns
 }
 
-func (f *File) reposted(origin int64) *reposted {
-	return &reposted{Cursor: block.AsColumns(f.whole).Scan(everything), file: f, origin: origin}
+func (f *File) reposted(origin, latest int64) *reposted {
+	return &reposted{Cursor: block.AsColumns(f.whole).Scan(everything), file: f, origin: origin, latest: latest}
 }
 
 var zeros [column.MaxRows]int64
@@ -195,9 +200,11 @@ func (r *reposted) Next() (*block.Columns, error) {
 	}
 	r.out = *in
 	r.out.Fields, r.out.Columns = in.Fields&point.FirstFields(fields), columns
-	posted, shift := hiddenOf(&r.out)[postedColumn].Integers, (r.file.PostedFrom-r.origin)/catalog.PostedUnit
-	for row := range posted {
-		posted[row] += shift
+	posted := hiddenOf(&r.out)[postedColumn].Integers
+	for row, column := range posted {
+		if column >= 0 {
+			posted[row] = (r.file.dateOf(in.Times[row], column, r.latest) - r.origin) / catalog.PostedUnit
+		}
 	}
 	return &r.out, nil
 }

@@ -1,0 +1,336 @@
+package trial
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/client"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/role/importer"
+	"github.com/veltra-grid/wattshed/internal/sim"
+)
+
+// The end of the second prefix is no UTF-8.
+var fedPrefixes = []string{"a", "甲县", "甲市"}
+
+const fedBucket = int64(5 * time.Second)
+
+// A fedSite is a small cluster whose changes are followed. Its first host is control and the router.
+type fedSite struct {
+	*gateway
+	settings cluster.Settings
+	meters   []string
+	// sent has every point that was offered. edited has the buckets that an import or a replace was sent into, or a delete has cut.
+	sent    []rowKey
+	edited  map[rowKey]bool
+	deletes []point.Selector
+	edits   int
+}
+
+func inFedSite(t *testing.T, seed uint64, change func(*sim.World, *cluster.Settings), script func(*fedSite)) {
+	shut := func() {}
+	err := sim.Run(seed, func(w *sim.World) {
+		s, f := newSite(w, nil), &fedSite{settings: cluster.DefaultSettings(), edited: map[rowKey]bool{}}
+		f.settings.LateWindow, f.settings.HotRetention, f.settings.MaxAge = 4*time.Second, 30*time.Second, 30*time.Second
+		f.settings.ColdBucket, f.settings.ColdURL, f.settings.Autopilot = time.Duration(fedBucket), posterURL, false
+		change(w, &f.settings)
+		s.control = []string{s.addHost("", cluster.Control, cluster.Router).Addr}
+		for _, prefix := range fedPrefixes {
+			s.addHost("", cluster.Store)
+			f.meters = append(f.meters, prefix+"0", prefix+"1", prefix+"2")
+		}
+		s.form(f.settings, []string{f.meters[1]}, time.Minute)
+		s.await("settling", time.Minute, s.whole)
+		f.gateway, shut = openGateway(s, s.hosts[0])
+		script(f)
+	})
+	if shut(); err != nil {
+		t.Errorf("seed %d: %v", seed, err)
+	}
+}
+
+func (f *fedSite) lines(fields string, points []rowKey) (body []byte) {
+	for _, p := range points {
+		body = fmt.Appendf(body, "r,meter=%s %s %d\n", p.meter, fields, p.time)
+	}
+	f.sent = append(f.sent, points...)
+	return body
+}
+
+// attempt makes a call on the router. It may be refused or fail in any way, since a read says in the end what the cluster has.
+func (f *fedSite) attempt(call func(h *host) error) {
+	_ = f.ask(f.hosts[0], func() error { return call(f.hosts[0]) })
+}
+
+func (f *fedSite) write(fields string, points ...rowKey) {
+	f.attempt(func(h *host) error {
+		h.router.Write(f.lines(fields, points), time.Nanosecond)
+		return nil
+	})
+}
+
+func (f *fedSite) begin(h *host, request cluster.EditRequest) (uint64, error) {
+	f.edits++
+	request.RequestID = fmt.Sprint(f.edits)
+	return h.node.Edits.Begin(request)
+}
+
+func (f *fedSite) load(kind cluster.EditKind, fields string, points ...rowKey) {
+	for _, p := range points {
+		f.edited[bucketOfRow(p)] = true
+	}
+	f.attempt(func(h *host) error {
+		number, err := f.begin(h, cluster.EditRequest{Kind: kind})
+		if err != nil {
+			return err
+		}
+		staged, err := h.importer.StageLines(importer.PieceID{Edit: number}, f.lines(fields, points), time.Nanosecond)
+		for end := (importer.Committed{}); err == nil && !end.Done && !end.Lost; {
+			end, err = h.importer.Commit(importer.PieceID{Edit: number}, staged.Staged, true)
+		}
+		return err
+	})
+}
+
+func (f *fedSite) erase(sel point.Selector) {
+	f.deletes = append(f.deletes, sel)
+	for _, meter := range sel.Meters {
+		for _, bound := range []int64{sel.From, sel.To} {
+			if bound%fedBucket != 0 {
+				f.edited[bucketOfRow(rowKey{meter, bound})] = true
+			}
+		}
+	}
+	f.attempt(func(h *host) error {
+		_, err := f.begin(h, cluster.EditRequest{Kind: cluster.EditDelete, Meters: sel.Meters, From: sel.From, To: sel.To})
+		return err
+	})
+}
+
+func bucketOfRow(row rowKey) rowKey { return rowKey{row.meter, point.AlignDown(row.time, fedBucket)} }
+
+func selects(sel point.Selector, row rowKey) bool {
+	return slices.Contains(sel.Meters, row.meter) && sel.From <= row.time && row.time < sel.To
+}
+
+func (f *fedSite) sentIn(sel point.Selector) (points []rowKey) {
+	for _, p := range f.sent {
+		if selects(sel, p) && !slices.Contains(points, p) {
+			points = append(points, p)
+		}
+	}
+	return points
+}
+
+func (f *fedSite) newConsumer(feed client.Feed, table rowTable) *tableConsumer {
+	mayDrop := func(r client.Range, row rowKey) bool {
+		if r.Erased {
+			return slices.ContainsFunc(f.deletes, func(sel point.Selector) bool { return selects(sel, row) })
+		}
+		return f.edited[bucketOfRow(row)]
+	}
+	return &tableConsumer{Feed: feed, table: table, at: client.Cursor{From: time.Unix(0, f.final())}, mayDrop: mayDrop}
+}
+
+func (f *fedSite) ago(age time.Duration) int64 { return f.Now() - int64(age) }
+
+// final returns a time up to which the feed is final.
+func (f *fedSite) final() int64 { return f.ago(f.settings.LateWindow + time.Second) }
+
+// catchUp gives some consumers all that has been posted so far.
+func (f *fedSite) catchUp(consumers ...*tableConsumer) {
+	f.Sleep(f.settings.LateWindow + 2*time.Second)
+	for _, c := range consumers {
+		f.follow(c, f.final())
+	}
+}
+
+// totals returns the count and the fields' sums of each bucket. A row that is raw in the other table stands alone.
+func (t rowTable) totals(other rowTable) map[string]float64 {
+	totals := map[string]float64{}
+	for key, row := range t {
+		if same, both := other[key]; !both || same.IsSummary() {
+			key = bucketOfRow(key)
+		}
+		place := key.meter + " at " + clock(key.time)
+		totals["the count of "+place] += float64(row.Count)
+		for _, field := range row.Fields {
+			totals["the "+field.Name+" of "+place] += field.Sum
+		}
+	}
+	return totals
+}
+
+// requireCopies requires each of some tables to have just what a read gives.
+func (f *fedSite) requireCopies(tables ...rowTable) {
+	read := f.readAll()
+	want := read.totals(read)
+	for i, table := range tables {
+		got := table.totals(read)
+		for _, what := range slices.Concat(slices.Sorted(maps.Keys(want)), slices.Sorted(maps.Keys(got))) {
+			if got[what] != want[what] {
+				f.Fail(fmt.Errorf("%s is %v in table %d, and %v in a read", what, got[what], i, want[what]))
+			}
+		}
+	}
+}
+
+func (f *fedSite) someMeters() []string {
+	sure := pick(f.World, f.meters...)
+	return slices.DeleteFunc(slices.Clone(f.meters), func(meter string) bool { return meter != sure && f.Random.IntN(2) == 0 })
+}
+
+func (f *fedSite) somePoints(newest, oldest time.Duration) (points []rowKey) {
+	for _, meter := range f.someMeters() {
+		for range 1 + f.Random.IntN(3) {
+			points = append(points, rowKey{meter, point.AlignDown(f.ago(newest+f.Between(0, oldest-newest)), pick[int64](f.World, 1, 1e8))})
+		}
+	}
+	return points
+}
+
+// changeSomething takes one step of any kind.
+func (f *fedSite) changeSomething() {
+	const reach = 50 * time.Second
+	fields := fmt.Sprintf("%s=%d", pick(f.World, "load", "load", "voltage"), 1+f.Random.IntN(4))
+	sel := point.Selector{Meters: f.someMeters(), To: point.AlignDown(f.ago(f.Between(0, reach)), pick(f.World, 1, fedBucket))}
+	sel.From = pick(f.World, 0, sel.To-int64(f.Between(1, reach/4)), point.AlignDown(sel.To-int64(f.Between(1, reach/2)), fedBucket))
+	switch f.Random.IntN(12) {
+	case 0, 1, 2:
+		f.write(fields, f.somePoints(0, f.settings.LateWindow)...)
+	case 3:
+		f.write(fields, f.somePoints(0, f.settings.HotRetention)...)
+	case 4:
+		f.write(fields, f.sentIn(sel)...)
+	case 5, 6:
+		f.load(pick(f.World, cluster.EditImport, cluster.EditReplace), fields, f.somePoints(-2*time.Second, pick(f.World, time.Second, reach))...)
+	case 7:
+		f.erase(sel)
+	case 8:
+		f.erase(sel)
+		f.Sleep(f.Between(0, 2*time.Second))
+		fallthrough
+	case 9:
+		f.load(cluster.EditReplace, fields, f.sentIn(sel)...)
+	case 10:
+		f.attempt(func(h *host) error {
+			current := h.node.Agent.View().Timeline.Place([]byte(sel.Meters[len(sel.Meters)/2]), timeline.Open-1)
+			_, err := h.node.Agent.Change(cluster.ChangeRequest{Changes: []cluster.Change{{Move: current.ID}}})
+			return err
+		})
+	default:
+		pick(f.World, f.with(cluster.Store)...).process.Kill()
+		f.await("a restart", time.Minute, f.whole)
+	}
+}
+
+// everyConsumer returns consumers that share out the meters among them in three ways, each with a table.
+func (f *fedSite) everyConsumer() (consumers []*tableConsumer, tables []rowTable) {
+	tables = []rowTable{{}, {}, {}}
+	add := func(table int, feed client.Feed) {
+		feed.Span = pick(f.World, 2*time.Second, 10*time.Second, time.Hour)
+		consumers = append(consumers, f.newConsumer(feed, tables[table]))
+	}
+	add(0, client.Feed{})
+	for _, prefix := range fedPrefixes {
+		add(1, client.Feed{Prefix: prefix})
+	}
+	some := f.someMeters()
+	others := slices.DeleteFunc(slices.Clone(f.meters), func(meter string) bool { return slices.Contains(some, meter) })
+	for i := range pick(f.World, 1, 1, 1, 4200) { // A request to a store lists fewer.
+		others = append(others, fmt.Sprint("b", i))
+	}
+	add(2, client.Feed{Meters: some})
+	add(2, client.Feed{Meters: others})
+	return consumers, tables
+}
+
+func TestEveryConsumerEndsWithWhatAReadGives(t *testing.T) {
+	for seed := range uint64(max(2, *seedCount/4)) {
+		inFedSite(t, *firstSeed+seed, func(w *sim.World, s *cluster.Settings) {
+			s.LateWindow, s.KeepRaw = pick(w, 3*time.Second, 6*time.Second), w.Random.IntN(4) == 0
+		}, func(f *fedSite) {
+			f.hosts[0].reader.LimitPages(pick(f.World, 100, 1000, 1<<20))
+			f.breaks = pick(f.World, 0, 0.2)
+			consumers, tables := f.everyConsumer()
+			for range 60 {
+				f.changeSomething()
+				f.Sleep(f.Between(0, 2*time.Second))
+				for _, c := range consumers {
+					if f.Random.IntN(20) == 0 || c.at.From.UnixNano() < f.ago(f.settings.HotRetention*2/3) {
+						f.follow(c, f.final())
+					}
+				}
+			}
+			for _, c := range consumers {
+				f.follow(c, f.final())
+			}
+			f.Sleep(2 * time.Second)
+			f.catchUp(consumers...)
+			f.requireCopies(tables...)
+		})
+	}
+}
+
+// requireGiven catches up, and requires that the consumer has got just these loads since it last did.
+func (f *fedSite) requireGiven(c *tableConsumer, want string) {
+	var got []string
+	f.catchUp(c)
+	for _, row := range c.given {
+		got = append(got, fmt.Sprint(row.Meter, "=", row.Fields[0].Sum))
+	}
+	if c.given = nil; strings.Join(got, " ") != want {
+		f.Fail(fmt.Errorf("the feed gives %q, and should give %q", got, want))
+	}
+}
+
+func TestARowThatIsStampedAheadHoldsUpNoOtherChange(t *testing.T) {
+	inFedSite(t, 1, func(_ *sim.World, s *cluster.Settings) { s.MaxFuture = time.Minute }, func(f *fedSite) {
+		c, erased, ahead := f.newConsumer(client.Feed{}, rowTable{}), rowKey{"a2", f.Now()}, rowKey{"甲县0", f.ago(-25 * time.Second)}
+		f.write("load=1", erased, ahead)
+		f.requireGiven(c, "a2=1")
+		f.load(cluster.EditReplace, "load=2", ahead)
+		f.write("load=3", rowKey{"a1", f.ago(20 * time.Second)})
+		f.erase(point.Selector{Meters: []string{erased.meter}, To: erased.time + 1})
+		if f.requireGiven(c, "a1=3"); len(c.table) != 1 {
+			f.Fail(fmt.Errorf("after the delete the consumer has %v", c.table))
+		}
+		f.Sleep(15 * time.Second)
+		f.requireGiven(c, "甲县0=2")
+	})
+}
+
+func TestTheFeedGivesOnlyWhatAReplaceHasChanged(t *testing.T) {
+	inFedSite(t, 1, func(_ *sim.World, s *cluster.Settings) { s.HotRetention = 2 * time.Minute }, func(f *fedSite) {
+		prompt, away := f.newConsumer(client.Feed{}, rowTable{}), f.newConsumer(client.Feed{}, rowTable{})
+		onTime, late, wrong := rowKey{"a1", f.Now()}, rowKey{"a2", f.ago(20 * time.Second)}, rowKey{"甲县0", f.Now()}
+		f.write("load=1", onTime, late)
+		f.write("load=2", wrong)
+		f.load(cluster.EditReplace, "load=1", onTime, late)
+		f.requireGiven(prompt, "a1=1 a2=1 甲县0=2")
+		f.load(cluster.EditReplace, "load=1", onTime, late, wrong)
+		f.requireGiven(prompt, "甲县0=1")
+		f.Sleep(20 * time.Second) // The annexes are merged.
+		f.requireGiven(away, "a1=1 a2=1 甲县0=1")
+	})
+}
+
+func TestACorrectionMakesNoOtherReadingLate(t *testing.T) {
+	inFedSite(t, 1, func(*sim.World, *cluster.Settings) {}, func(f *fedSite) {
+		f.Sleep(5 * time.Second)
+		all, late := f.newConsumer(client.Feed{}, rowTable{}), f.newConsumer(client.Feed{LateOnly: true}, rowTable{})
+		punctual := rowKey{"a1", f.ago(2 * time.Second)}
+		f.load(cluster.EditReplace, "load=1", rowKey{"a1", f.Now()})
+		f.write("load=2", punctual)
+		f.requireGiven(late, "a1=1")
+		if f.requireGiven(all, "a1=2 a1=1"); all.table[punctual].Posted.UnixNano() != punctual.time {
+			f.Fail(fmt.Errorf("the feed gives %+v", all.table[punctual]))
+		}
+	})
+}

@@ -1,0 +1,20 @@
+# A consumer of the feed lost or doubled readings after a delete and a replace
+
+**Found by** the tester of the clients, a model.
+
+**How it showed.** Thirty readings were erased and loaded again, and went cold before the consumer got there. `Follow` ended with 20 of them, or with 60, and no error.
+
+**Cause.** A delete's range was read afresh, which shows the present and not the consumer's position. By then that was summaries. Those that reached past the range were left out, and the others were joined by their own points from a later batch.
+
+**Fix.** A delete's range says `erased`, and is only dropped. All that is stored there later comes by the feed. `Follow` streams the rows before it learns the ranges, so it asks again for the batch's own rows in them.
+
+Dropping without a read needs exact ranges, which showed four more cases.
+
+- Each group posts a delete's whole span at its own time, so the router cuts it to that group's partitions.
+- The folded timeline is not exact, so its old time is still read afresh.
+- A cold bucket that a failed delete has cut stays whole, so it is read afresh.
+- So is a unit of a coarse `precision` that the delete has only a part of. If that has gone cold, the old fault remains for its bucket, so the manual asks for the default precision.
+
+**Test.** `TestEveryConsumerEndsWithWhatAReadGives` runs the real `Follow` and the HTTP handlers against a simulated cluster, and fails without the fix. `TestAGroupTellsOnlyOfItsOwnPartOfADelete` and `TestAnErasedRangeHasNothingThatMayRemain` have the further cases, but for the folded timeline.
+
+**Cost.** One more request for each 1,000 erased meters, in a batch that also has rows of an edit. A program that ignores `erased` works as before, with the old fault.
