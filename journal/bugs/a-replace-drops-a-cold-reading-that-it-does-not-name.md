@@ -9,8 +9,12 @@
 **Fix.** Each row of a summary now keeps the second of its first and last timestamp, and a 16-bit sum of hashes of all of them. An import or a replace that lacks one of the bucket's readings is refused, and the message says what to do.
 Looking only at the bucket's edge would have passed the report, and still lost a reading of 10:00:07.
 
-**What remains.** A row that went cold before cluster format 4 shows only its edge and the ends of its flows, so a moved timestamp can pass there. So can one in the middle of a bucket whose gaps the same replace fills.
-Refusing all that cannot be proved would refuse most corrections of older history, and keeping every timestamp would cost as much as keeping a field raw.
+**Second fix.** The tester of that fix, a model, still lost values in three ways: in a row with no stamps, in one whose gaps the replace filled, and in a field that only some points had. Each time "cannot tell" was taken for "the same".
+A field with blanks now has its own marks, and a replace needs [evidence](../../docs/formats/summaries.md#stamps). Tests: `TestACorrectionNeedsEvidenceThatItNamesEachStoredValue` and `TestMarksThatMatchByChanceAreNoEvidence`.
+The first test had required a row with no stamps to take other values at irregular times, which it cannot tell from other readings. It now sends that row unchanged values.
+
+**What remains.** Evidence is not proof. A row with no stamps takes equal values at another time for its own, and takes a whole series that is shifted. Refusing those would refuse most corrections of older history.
+A correction of a lone older reading, off the bucket's edge and with no kind, now needs a delete first.
 
 **Test.** `TestACorrectionDropsNoReadingThatItDoesNotName`. A case of `TestAnOccupiedBucketIsJudgedWhole` had required the loss, and now requires the refusal.
 

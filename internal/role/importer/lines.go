@@ -34,6 +34,8 @@ func (s *Service) StageLines(id PieceID, text []byte, unit time.Duration) (Stage
 	}
 	if _, err := s.edits().Running(id.Edit); err != nil {
 		return Staged{}, err
+	} else if bytes.Count(text, []byte{'\n'}) > MaxPoints {
+		return Staged{}, rpc.Errorf(rpc.Invalid, "a request may have at most %d lines; nothing was stored", MaxPoints)
 	}
 	lines, sorter, codec := Lines{Settings: s.agent.View().Settings, Unit: unit}, new(strip.Sorter), new(strip.Codec)
 	if lines.Settings.Unclaimed() {

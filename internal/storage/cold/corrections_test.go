@@ -58,7 +58,11 @@ func TestACorrectionDropsNoReadingThatItDoesNotName(t *testing.T) {
 				t.Fatalf("an import that lacks %s, by summary %d: %+v", name, kept, tally)
 			}
 			lacks := slices.ContainsFunc(c.stored, func(ms int64) bool { return !slices.Contains(c.sent, ms) })
-			if tally := r.commit(loadsAt(2, c.sent...), r.nextEdit()); (tally.Accepted == 0) != lacks {
+			load := 2
+			if !lacks && kept != stamps { // Only unchanged values show such a summary that these are its readings.
+				load = 1
+			}
+			if tally := r.commit(loadsAt(load, c.sent...), r.nextEdit()); (tally.Accepted == 0) != lacks {
 				t.Fatalf("a replace that lacks %s, by summary %d: %+v", name, kept, tally)
 			}
 			r.check()
@@ -118,5 +122,63 @@ func TestACorrectionEndsThoughDividingItsWindowTakesAWholeTurn(t *testing.T) {
 	r.keeper.tier.minMergeRows = minMergeRows // so that one turn joins the window again
 	if _, ended, err := r.try(grid(r.Rng, 0, 8, end+10, end+8), r.nextEdit(), 20); !ended || err != nil {
 		t.Errorf("it has not ended after %d bytes: %v", r.uploaded, err)
+	}
+}
+
+func TestACorrectionNeedsEvidenceThatItNamesEachStoredValue(t *testing.T) {
+	series := func(without ...int64) (times []int64) {
+		for i := range int64(20) {
+			if !slices.Contains(without, i) {
+				times = append(times, 20+50*i)
+			}
+		}
+		return times
+	}
+	withVoltage := func(all readings, voltage int, ms int64) readings {
+		for at := range loadsAt(0, ms) {
+			all[at] = [2]point.Value{all[at][0], number(voltage)}
+		}
+		return all
+	}
+	scattered := series(2, 5, 8, 11, 13, 16)
+	for _, format := range []cluster.Format{cluster.BaseFormat, cluster.FormatAudited} {
+		stamped := format == cluster.FormatAudited
+		for name, c := range map[string]struct {
+			stored, sent readings
+			taken        bool
+		}{
+			"another reading":           {loadsAt(1, 7), loadsAt(2, 400), false},
+			"two other readings":        {loadsAt(1, 7, 9), loadsAt(2, 400, 500), false},
+			"a lone reading":            {loadsAt(1, 7), loadsAt(2, 7), stamped},
+			"a whole series":            {loadsAt(1, scattered...), loadsAt(2, series()...), true},
+			"one gap for another":       {loadsAt(1, series(10, 11, 12, 13, 14)...), loadsAt(2, series(3)...), false},
+			"many gaps for another":     {loadsAt(1, scattered...), loadsAt(2, series(3)...), false},
+			"the same, and more":        {loadsAt(1, scattered...), loadsAt(1, series(5)...), true},
+			"one blank for another":     {withVoltage(loadsAt(1, 7, 9), 20, 7), withVoltage(loadsAt(1, 7, 9), 35, 9), false},
+			"a value beside its blanks": {withVoltage(loadsAt(1, 7, 9), 20, 7), withVoltage(loadsAt(1, 7, 9), 35, 7), stamped},
+		} {
+			r := newEditRig(t, false)
+			r.ClusterFormat, r.Applied.Format = format, format
+			r.commit(c.stored, 0)
+			r.commit(grid(r.Rng, 0, 1, 101, 99), 0) // The stored row passes through another file.
+			if tally := r.commit(c.sent, r.nextEdit()); (tally.Accepted > 0) != c.taken {
+				t.Errorf("a replace with %s, in format %d: %+v", name, format, tally)
+			} else {
+				r.check()
+			}
+		}
+	}
+}
+
+func TestMarksThatMatchByChanceAreNoEvidence(t *testing.T) {
+	r, all := newEditRig(t, false), []int64(nil)
+	for ms := int64(20); ms < 1000; ms += 40 {
+		all = append(all, ms)
+	}
+	r.commit(loadsAt(1, append(slices.Clone(all[:12]), all[len(all)-1])...), 0)
+	for lacked := 1; lacked < 12; lacked++ {
+		if tally := r.commit(loadsAt(2, slices.Delete(slices.Clone(all), lacked, lacked+1)...), r.nextEdit()); tally.Accepted > 0 {
+			t.Fatalf("a replace has dropped reading %d", lacked)
+		}
 	}
 }

@@ -14,6 +14,12 @@ import (
 // A Sorter keeps its rows in trays of up to trayRows, so that growing copies nothing.
 const trayRows = 1 << 12
 
+// A meter whose rows would take over gatheredCells as columns is given back in pieces of gatheredRows.
+const gatheredCells, gatheredRows = 1 << 20, 8 << 10
+
+// A row may take spareWords more than twice its values. Once one would take more, the trays are ragged.
+const spareWords = 8
+
 // Sorter takes rows in any order, and gives them back by meter and time. It holds up to 2²⁰ trays. The zero Sorter is ready for use.
 type Sorter struct {
 	numbers map[string]uint32
@@ -47,7 +53,21 @@ type tray struct {
 	// tags says how far each row's tag is above the first.
 	firstTag int
 	tags     []uint16
+	// The rows of a ragged tray begin at its starts, and each follows a word with its own fields.
+	ragged bool
+	starts []uint32
 }
+
+// row returns a row's fields, and its time followed by their values.
+func (h *tray) row(row int) (point.FieldSet, []uint64) {
+	if !h.ragged {
+		return h.fields, h.words[row*h.width:][:h.width]
+	}
+	fields := point.FieldSet(h.words[h.starts[row]-1])
+	return fields, h.words[h.starts[row]:][:1+fields.Len()]
+}
+
+func wastes(width int, fields point.FieldSet) bool { return width > 2*fields.Len()+spareWords }
 
 // Bytes returns about how much memory the rows take.
 func (s *Sorter) Bytes() int {
@@ -64,14 +84,25 @@ func (s *Sorter) Add(meter []byte, time int64, fields point.FieldSet, values []p
 	if len(s.meters) == 0 || s.meters[s.last].id != string(meter) {
 		s.turnTo(meter)
 	}
-	m, h := &s.meters[s.last], s.open
-	if h == nil || h.rows == trayRows || fields&^h.fields != 0 || uint(tag-h.firstTag) > math.MaxUint16 {
+	m := &s.meters[s.last]
+	m.rows, m.fields = m.rows+1, m.fields|fields
+	s.put(time, fields, values, tag)
+}
+
+func (s *Sorter) put(time int64, fields point.FieldSet, values []point.Value, tag int) {
+	h := s.open
+	if h == nil || h.rows == trayRows || fields&^h.fields != 0 || wastes(h.width, fields) || uint(tag-h.firstTag) > math.MaxUint16 {
 		h = s.beginTray(fields, tag)
 	}
-	m.rows, m.fields = m.rows+1, m.fields|fields
 	row := h.words[h.rows*h.width:][:h.width]
+	if h.ragged {
+		h.words = append(h.words, uint64(fields))
+		h.starts, s.bytes = append(h.starts, uint32(len(h.words))), s.bytes+4+8*(2+len(values))
+		h.words = append(h.words, make([]uint64, 1+len(values))...)
+		_, row = h.row(h.rows)
+	}
 	h.meters[h.rows], h.tags[h.rows], row[0] = s.last, uint16(tag-h.firstTag), uint64(time)
-	if h.rows++; fields == h.fields {
+	if h.rows++; fields == h.fields || h.ragged {
 		for i, v := range values {
 			row[1+i] = uint64(v)
 		}
@@ -86,13 +117,20 @@ func (s *Sorter) Add(meter []byte, time int64, fields point.FieldSet, values []p
 
 // beginTray begins one for a row. It has the fields of the last one too, so rows with different fields do not each need one.
 func (s *Sorter) beginTray(fields point.FieldSet, tag int) *tray {
-	n := len(s.trays)
+	n, ragged := len(s.trays), false
 	if n > 0 {
+		ragged = s.open.ragged || wastes(1+(fields|s.open.fields).Len(), fields) || n > point.MaxFields && s.open.rows < trayRows/2
 		fields |= s.open.fields
 	}
 	s.trays = slices.Grow(s.trays, 1)[:n+1]
 	h, width := &s.trays[n], 1+fields.Len()
-	*h = tray{fields, width, 0, column.Resized(h.words, width*trayRows), column.Resized(h.meters, trayRows), tag, column.Resized(h.tags, trayRows)}
+	if ragged {
+		fields, width = point.AllFields, 0
+	}
+	*h = tray{
+		fields, width, 0, column.Resized(h.words, width*trayRows), column.Resized(h.meters, trayRows), tag, column.Resized(h.tags, trayRows),
+		ragged, h.starts[:0],
+	}
 	const perRow = 4 + 2 + 4 // for its meter, its tag and its place
 	s.open, s.bytes = h, s.bytes+(8*width+perRow)*trayRows
 	return h
@@ -117,7 +155,7 @@ func (s *Sorter) turnTo(meter []byte) {
 	s.meters[s.last].next, s.last = number, number
 }
 
-// Drain visits all the points of each meter, in order, and empties the Sorter. Rows of one meter and time make one point. A row
+// Drain visits the points in order of meter and time, and empties the Sorter. Rows of one meter and time make one point. A row
 // that gives a field another value than an earlier row did is left out, and clash gets its tag.
 func (s *Sorter) Drain(visit func(*block.Columns), clash func(tag int)) {
 	order := make([]uint32, len(s.meters))
@@ -138,36 +176,67 @@ func (s *Sorter) Drain(visit func(*block.Columns), clash func(tag int)) {
 	}
 	for _, number := range order {
 		m := &s.meters[number]
-		places := s.places[ends[number]-m.rows : ends[number]]
-		s.gather(m, places)
-		s.settler.settle(&s.points.Points, func(row int, _ int64) {
-			h := &s.trays[places[row]/trayRows]
-			clash(h.firstTag + int(h.tags[places[row]%trayRows]))
-		})
-		visit(&s.points)
+		s.drainMeter(m, s.places[ends[number]-m.rows:ends[number]], visit, clash)
 	}
 	clear(s.numbers)
 	s.meters, s.last, s.bytes, s.trays, s.open = s.meters[:0], 0, 0, s.trays[:0], nil
 }
 
-// gather makes columns of a meter's rows, in the order in which they came.
+func (s *Sorter) row(at uint32) (point.FieldSet, []uint64) {
+	return s.trays[at/trayRows].row(int(at % trayRows))
+}
+
+func (s *Sorter) drainMeter(m *sortedMeter, places []uint32, visit func(*block.Columns), clash func(tag int)) {
+	rows, p := len(places), &s.points
+	if rows*m.fields.Len() > gatheredCells {
+		rows = gatheredRows
+		slices.SortFunc(places, func(a, b uint32) int {
+			_, first := s.row(a)
+			_, second := s.row(b)
+			return cmp.Or(cmp.Compare(int64(first[0]), int64(second[0])), cmp.Compare(a, b))
+		})
+	}
+	for {
+		s.gather(m, places[:min(rows, len(places))])
+		s.settler.settle(&p.Points, func(row int, _ int64) {
+			h := &s.trays[places[row]/trayRows]
+			clash(h.firstTag + int(h.tags[places[row]%trayRows]))
+		})
+		if len(places) <= rows {
+			visit(p)
+			return
+		}
+		// More rows may have the time of the last point, so that becomes the first row of the next piece.
+		last, values := len(p.Times)-1, make([]point.Value, len(p.Columns))
+		for i := range values {
+			values[i] = p.Columns[i].At(last)
+		}
+		s.put(p.Times[last], m.fields, values, s.open.firstTag)
+		places = places[rows-1:]
+		places[0] = uint32((len(s.trays)-1)*trayRows + s.open.rows - 1)
+		if p.View(&p.Points, 0, last); last > 0 {
+			visit(p)
+		}
+	}
+}
+
+// gather makes columns of some of a meter's rows.
 func (s *Sorter) gather(m *sortedMeter, places []uint32) {
 	times, columns := column.Resized(s.series.Times, len(places)), column.Resized(s.series.Values, m.fields.Len())
 	for i := range columns {
 		columns[i] = column.Resized(columns[i], len(places))
 	}
 	for row, at := range places {
-		h := &s.trays[at/trayRows]
-		words := h.words[int(at%trayRows)*h.width:][:h.width]
-		if times[row] = int64(words[0]); h.fields == m.fields {
+		fields, words := s.row(at)
+		if times[row] = int64(words[0]); fields == m.fields {
 			for i, word := range words[1:] {
 				columns[i][row] = point.Value(word)
 			}
 			continue
 		}
 		for i, all := 0, m.fields; i < len(columns); i, all = i+1, all&(all-1) {
-			if columns[i][row] = point.Missing; h.fields&all&-all != 0 {
-				columns[i][row] = point.Value(words[1+(h.fields&(all&-all-1)).Len()])
+			if columns[i][row] = point.Missing; fields&all&-all != 0 {
+				columns[i][row] = point.Value(words[1+(fields&(all&-all-1)).Len()])
 			}
 		}
 	}

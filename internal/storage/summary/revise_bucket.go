@@ -14,8 +14,8 @@ const (
 	fewerPoints  = "the cold bucket has more points than these; a replacement needs all of them"
 	omittedField = "the cold bucket has a field that these points lack, so they must be exactly as many as it has"
 	fewerValues  = "the cold bucket has more values of a field than these points; give all of them, or none"
-	otherTimes   = "the cold bucket has a reading at a timestamp that these points lack, and a replacement would drop it; " +
-		"give that reading too, or delete the bucket first"
+	otherTimes   = "the cold bucket has, or may have, a value at a timestamp at which these points have none, and a replacement would drop it; " +
+		"give that value too, or delete the bucket first"
 )
 
 // judge holds the scratch space for deciding what becomes of an occupied bucket.
@@ -63,70 +63,6 @@ func (j *judge) decide(old, fresh rows, posted []int64) (_ rows, refusal string)
 	return j.combine(old, omitted), ""
 }
 
-// between returns the range of indexes of the points from start up to end.
-func (s *source) between(start, end int64) (from, to int) {
-	from, _ = slices.BinarySearch(s.Times, start)
-	to, _ = slices.BinarySearch(s.Times[from:], end)
-	return from, from + to
-}
-
-func (s *source) column(field int) *column.Scaled {
-	return &s.Columns[(s.Fields & point.FirstFields(field)).Len()]
-}
-
-// values returns how many of a range of points have a field of the source.
-func (s *source) values(field, from, to int) (count int64) {
-	c := s.column(field)
-	if c.Scale != column.AsValues {
-		return int64(to - from)
-	}
-	for _, value := range c.Values()[from:to] {
-		if value != point.Missing {
-			count++
-		}
-	}
-	return count
-}
-
-// names reports whether the new points have the timestamp of each of a bucket's stored ones, and there each of some fields that it
-// has, as far as its rows show those.
-func (j *judge) names(old rows, given point.FieldSet) bool {
-	s, tick, rests := &j.source, tickOf(j.Bucket), int64(0)
-	for row := old.from; row < old.to; row++ {
-		start, part := block.PartAt(old.times[row])
-		stamps := old.stampsAt(row)
-		if part != block.Edge && stamps.first == 0 {
-			rests += old.counts[row]
-		}
-		from, to := j.within(old, row)
-		if times := s.Times[from:to]; int64(len(times)) < max(rests, old.counts[row]) ||
-			stamps.first != 0 && !stamps.mayBeAmong(start, tick, times, int(old.counts[row])) {
-			return false
-		}
-		for field := range (given & old.has).All() {
-			if f := &old.fields[field]; s.values(field, from, to) < f.counts[row] || !s.hasEnds(field, f, row) {
-				return false
-			}
-		}
-	}
-	return true
-}
-
-// within returns the range of the new points in the time that a stored row may cover.
-func (j *judge) within(old rows, row int) (from, to int) {
-	start, part := block.PartAt(old.times[row])
-	span, stamps := point.Span{From: start, To: start + j.Bucket}, old.stampsAt(row)
-	switch {
-	case part == block.Edge:
-		span.To = start + 1
-	case stamps.first != 0:
-		span = stamps.span(start, tickOf(j.Bucket)).Within(start+1, span.To)
-	case part != block.Whole:
-		span.From = start + 1
-	}
-	return j.source.between(span.From, span.To)
-}
-
 // hasSome reports whether each of a bucket's rows is the summary of some of the new points, timestamps included.
 func (j *judge) hasSome(old rows) bool {
 	for row := old.from; row < old.to; row++ {
@@ -155,27 +91,11 @@ func (j *judge) hasOnly(old rows, times []int64) bool {
 		return false
 	}
 	for field := range s.Fields.All() {
-		var all block.Total
-		for _, time := range times {
-			from, to := s.between(time, time+1)
-			if from == to {
-				return false
-			}
-			all.Add([]point.Value{s.column(field).At(from)})
-		}
-		if totalOf(&all) != old.total(field) {
+		if s.totalAt(field, times) != old.total(field) {
 			return false
 		}
 	}
 	return true
-}
-
-// hasEnds reports whether the source has a value of a field at each time that the flow of a row shows.
-func (s *source) hasEnds(field int, f *figures, row int) bool {
-	return row >= len(f.flows) || !slices.ContainsFunc(f.flows[row].Ends[:f.flows[row].Known], func(end point.Reading) bool {
-		from, to := s.between(end.Time, end.Time+1)
-		return s.values(field, from, to) == 0
-	})
 }
 
 // values returns how many values of a field the rows stand for.

@@ -70,16 +70,27 @@ func (s stamps) among(start, tick int64, times []int64, count int) iter.Seq2[int
 	}
 }
 
-// mayBeAmong reports whether a row of so many points may have only some of the given timestamps. Those must be at least as many, and
-// lie in its span.
-func (s stamps) mayBeAmong(start, tick int64, times []int64, count int) bool {
-	if all := (stamps{}).with(start, tick, times); all.first != s.first || all.length != s.length {
-		return false
+// marksOfBlanks returns the marks of those of a row's points for which a column has no value.
+func (s stamps) marksOfBlanks(start, tick int64, times []int64, c *column.Scaled) (marks uint16) {
+	for i := 0; i < len(times) && c.Scale == column.AsValues; i++ {
+		if c.Values()[i] == point.Missing {
+			marks += markOf(times[i] - s.span(start, tick).From)
+		}
 	}
-	for range s.among(start, tick, times, count) {
-		return true
+	return marks
+}
+
+// isSparse reports whether some of a row's points have a field, and others lack it.
+func (t *table) isSparse(field, row int) bool {
+	count := t.fields[field].counts[row]
+	return 0 < count && count < t.counts[row]
+}
+
+func (f *figures) marksAt(row int) uint16 {
+	if row < len(f.marks) {
+		return f.marks[row]
 	}
-	return tooManyChoices(len(times), count)
+	return 0
 }
 
 func (t *table) stampsAt(row int) stamps {
@@ -99,6 +110,24 @@ func (c *codec) writeStamps(t *table) {
 	for list := range 3 {
 		c.lists.WriteLevel(c.scratch[list][:len(rows)])
 	}
+	for f, rows := range c.sparse(t) {
+		for i, row := range rows {
+			c.scratch[0][i] = int64(f.marksAt(row))
+		}
+		c.lists.WriteLevel(c.scratch[0][:len(rows)])
+	}
+}
+
+// sparse yields each field that has marks of its own, with their rows.
+func (c *codec) sparse(t *table) iter.Seq2[*figures, []int] {
+	return func(yield func(*figures, []int) bool) {
+		for field := range t.has.All() {
+			rows := c.subset(0, c.halves[0], func(row int) bool { return t.isSparse(field, row) })
+			if len(rows) > 0 && !yield(&t.fields[field], rows) {
+				return
+			}
+		}
+	}
 }
 
 func (c *codec) readStamps(t *table, section []byte) bool {
@@ -111,6 +140,13 @@ func (c *codec) readStamps(t *table, section []byte) bool {
 	clear(t.stamps)
 	for i, row := range rows {
 		t.stamps[row] = stamps{c.scratch[0][i], c.scratch[1][i], uint16(c.scratch[2][i])}
+	}
+	for f, rows := range c.sparse(t) {
+		c.lists.ReadLevel(c.scratch[0][:len(rows)])
+		f.marks = padded(f.marks[:0], len(t.times))
+		for i, row := range rows {
+			f.marks[row] = uint16(c.scratch[0][i])
+		}
 	}
 	return c.lists.Close() == nil
 }

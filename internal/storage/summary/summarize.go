@@ -36,6 +36,7 @@ type summarizer struct {
 	stamps   stamps
 	totalled point.FieldSet
 	totals   [point.MaxFields]block.Total
+	marks    [point.MaxFields]uint16
 	signed   point.FieldSet // the fields that have had a -0
 	// mixed is set if the bucket has run out of pieces, so that the row has points of several partitions. It then keeps no flows.
 	mixed bool
@@ -150,7 +151,8 @@ func (s *summarizer) addPoints(p *column.Points, from, to int, last bool) {
 	if from == to {
 		return
 	}
-	columns := p.Columns
+	columns, tick, before := p.Columns, tickOf(s.bucket), s.stamps.marks
+	s.stamps = s.stamps.with(s.start, tick, p.Times[from:to])
 	for field := range p.Fields.All() {
 		c := column.Scaled{Integers: columns[0].Integers[from:to], Scale: columns[0].Scale}
 		columns = columns[1:]
@@ -162,12 +164,14 @@ func (s *summarizer) addPoints(p *column.Points, from, to int, last bool) {
 			s.totalled = s.totalled.With(field)
 			s.totals[field].AddIntegers(c.Integers, c.Scale)
 		}
+		if s.totalled.Has(field) {
+			s.marks[field] += s.stamps.marks - before - s.stamps.marksOfBlanks(s.start, tick, p.Times[from:to], &c)
+		}
 		if s.declared.Has(field) {
 			s.flows[field].Add(p.Times[from:to], c)
 		}
 	}
 	s.count += int64(to - from)
-	s.stamps = s.stamps.with(s.start, tickOf(s.bucket), p.Times[from:to])
 }
 
 // appendWhole is the short way for a column that has all of a row's points, at the scale of the rows so far. It reports whether it
@@ -240,9 +244,11 @@ func (s *summarizer) endRow(part block.Part) {
 		if count, low, high, total := s.totals[field].Result(); count > 0 {
 			f := s.rows.field(field)
 			f.pad(row)
-			s.appendValues(f, count, low, high, total)
+			if s.appendValues(f, count, low, high, total); count < s.count {
+				f.marks = append(padded(f.marks, row), s.marks[field])
+			}
 		}
-		s.totals[field] = block.Total{}
+		s.totals[field], s.marks[field] = block.Total{}, 0
 	}
 	for field := range s.declared.All() {
 		if flow := s.flows[field].Take(); flow.Known > 0 && !s.mixed {

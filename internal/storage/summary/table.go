@@ -41,6 +41,7 @@ type figures struct {
 	columns [3][]int64
 	totals  []block.Total // in place of the counts and columns, if the scale is asTotals
 	flows   []point.Flow  // of the first rows; the others have none
+	marks   []uint16      // likewise; as in stamps, of a row's points that have the field, if others lack it
 }
 
 func valuesOf(list []int64) []point.Value { return (&column.Scaled{Integers: list}).Values() }
@@ -68,6 +69,7 @@ func (t *table) field(field int) *figures {
 	f := &t.fields[field]
 	if !t.has.Has(field) {
 		t.has, f.scale, f.totals, f.flows = t.has.With(field), 0, f.totals[:0], f.flows[:0]
+		f.marks = f.marks[:0]
 		f.resize(0)
 	}
 	return f
@@ -134,6 +136,9 @@ func (f *figures) extend(src *figures, from, to int) {
 	if from < len(src.flows) {
 		f.flows = append(padded(f.flows, len(f.counts)), src.flows[from:min(to, len(src.flows))]...)
 	}
+	if from < len(src.marks) {
+		f.marks = append(padded(f.marks, len(f.counts)), src.marks[from:min(to, len(src.marks))]...)
+	}
 	f.counts = append(f.counts, src.counts[from:to]...)
 	for i := range f.columns {
 		f.columns[i] = append(f.columns[i], src.columns[i][from:to]...)
@@ -176,6 +181,7 @@ func (t *table) keep(from, to int) {
 	for field := range t.has.All() {
 		f := &t.fields[field]
 		f.counts, f.totals, f.flows = kept(f.counts, from, to), kept(f.totals, from, to), kept(f.flows, from, to)
+		f.marks = kept(f.marks, from, to)
 		for i := range f.columns {
 			f.columns[i] = kept(f.columns[i], from, to)
 		}

@@ -1,0 +1,180 @@
+package summary
+
+import (
+	"math"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/column"
+)
+
+// A summary does not keep its points' timestamps. So new points may take its place only on evidence that they name them all.
+
+const (
+	// Matching marks suffice within so many choices, or as many as there are points. Among more they could match by chance.
+	plainChoices = 64
+	// So many choices are compared with a summary that has no stamps.
+	unstampedChoices = 512
+)
+
+// names reports whether the new points have the timestamp of each of a bucket's stored ones, and there each of some fields that it has.
+func (j *judge) names(old rows, given point.FieldSet) bool {
+	s := &j.source
+	for part := old; part.from < old.to; part.from = part.to {
+		// Rows with no stamps may cover the same time, and are taken together.
+		for part.to = part.from + 1; part.to < old.to && !old.isTimed(part.to-1) && !old.isTimed(part.to); {
+			part.to++
+		}
+		from, to := j.within(old, part.from)
+		fields, stamps := given&part.valued(), old.stampsAt(part.from)
+		if !j.shows(part, stamps, part.points(), fields, s.Times[from:to]) && !part.endsAmong(s.Times[from:to]) {
+			return false
+		}
+		for field := range fields.All() {
+			times, only, own := s.timesOf(field, from, to), point.FieldSet(0).With(field), stamps
+			if old.isSparse(field, part.from) {
+				own.marks = old.fields[field].marksAt(part.from)
+			}
+			ends, found := part.ends(field, times)
+			if count := part.values(field); found < ends || len(times) < to-from && ends < count && !j.shows(part, own, count, only, times) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// isTimed reports whether a row says where in its bucket it lies.
+func (t *table) isTimed(row int) bool {
+	_, part := block.PartAt(t.times[row])
+	return part == block.Edge || t.stampsAt(row).first != 0
+}
+
+// within returns the range of the new points in the time that a stored row may cover.
+func (j *judge) within(old rows, row int) (from, to int) {
+	start, part := block.PartAt(old.times[row])
+	span, stamps := point.Span{From: start, To: start + j.Bucket}, old.stampsAt(row)
+	switch {
+	case part == block.Edge:
+		span.To = start + 1
+	case stamps.first != 0:
+		span = stamps.span(start, tickOf(j.Bucket)).Within(start+1, span.To)
+	case part != block.Whole:
+		span.From = start + 1
+	}
+	return j.source.between(span.From, span.To)
+}
+
+// shows reports whether so many stored points are among the new ones at some times, by their stamps or by the figures of some fields.
+func (j *judge) shows(old rows, stored stamps, count int64, fields point.FieldSet, times []int64) bool {
+	start, tick, stamped, spare := old.start(), tickOf(j.Bucket), stored.first != 0, len(times)-int(count)
+	step := steadyStep(times)
+	switch {
+	case spare < 0:
+		return false
+	case !stamped && old.isTimed(old.from):
+		return true
+	case !stamped && spare < int(count) && step >= max(times[0]-start, start+j.Bucket-times[len(times)-1]):
+		return true // They are a whole series, most of which was stored.
+	case stamped && count == old.points():
+		if all := (stamps{}).with(start, tick, times); all.first != stored.first || all.length != stored.length {
+			return false
+		}
+	}
+	for number, chosen := range stored.among(start, tick, times, int(count)) {
+		if !stamped && number > unstampedChoices {
+			break
+		} else if stamped && (step > 0 || number <= max(plainChoices, len(times))) || j.resembles(old, fields, chosen, stamped || spare == 0) {
+			return true
+		}
+	}
+	return stamped && step > 0 && spare < int(count) && tooManyChoices(len(times), spare)
+}
+
+// steadyStep returns the longest step between at least three timestamps that leave no gap, or else 0.
+func steadyStep(times []int64) (longest int64) {
+	shortest := int64(math.MaxInt64)
+	for i := 1; i < len(times); i++ {
+		shortest, longest = min(shortest, times[i]-times[i-1]), max(longest, times[i]-times[i-1])
+	}
+	if len(times) < 3 || longest-shortest > shortest/2 {
+		return 0
+	}
+	return longest
+}
+
+// resembles reports whether the new points at some times have the stored figures of all of some fields. If oneWillDo, so does a single
+// field whose values vary.
+func (j *judge) resembles(old rows, fields point.FieldSet, times []int64, oneWillDo bool) bool {
+	all := fields != 0
+	for field := range fields.All() {
+		switch stored := old.total(field); {
+		case j.source.totalAt(field, times) != stored:
+			all = false
+		case oneWillDo && stored.least != stored.greatest:
+			return true
+		}
+	}
+	return all
+}
+
+// ends returns how many timestamps the flows of a field show, and how many of those are among some.
+func (r rows) ends(field int, times []int64) (ends, found int64) {
+	for row := r.from; row < r.to; row++ {
+		flow := flowAt(&r.fields[field], row)
+		for _, end := range flow.Ends[:flow.Known] {
+			if _, among := slices.BinarySearch(times, end.Time); among {
+				found++
+			}
+			ends++
+		}
+	}
+	return ends, found
+}
+
+// endsAmong reports whether the flows of a field show all the rows' points to be at some timestamps.
+func (r rows) endsAmong(times []int64) bool {
+	for field := range r.valued().All() {
+		if _, found := r.ends(field, times); found == r.points() {
+			return true
+		}
+	}
+	return false
+}
+
+// between returns the range of indexes of the points from start up to end.
+func (s *source) between(start, end int64) (from, to int) {
+	from, _ = slices.BinarySearch(s.Times, start)
+	to, _ = slices.BinarySearch(s.Times[from:], end)
+	return from, from + to
+}
+
+func (s *source) column(field int) *column.Scaled {
+	return &s.Columns[(s.Fields & point.FirstFields(field)).Len()]
+}
+
+// timesOf returns the timestamps of those of a range of points that have a field of the source.
+func (s *source) timesOf(field, from, to int) (times []int64) {
+	c := s.column(field)
+	if c.Scale != column.AsValues {
+		return s.Times[from:to]
+	}
+	for i, value := range c.Values()[from:to] {
+		if value != point.Missing {
+			times = append(times, s.Times[from+i])
+		}
+	}
+	return times
+}
+
+// totalAt returns the figures of a field of the source at some timestamps.
+func (s *source) totalAt(field int, times []int64) total {
+	var all block.Total
+	for _, time := range times {
+		if at, found := slices.BinarySearch(s.Times, time); found {
+			all.Add([]point.Value{s.column(field).At(at)})
+		}
+	}
+	return totalOf(&all)
+}
