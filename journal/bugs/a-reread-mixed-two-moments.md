@@ -15,6 +15,6 @@ Dropping without a read needs exact ranges, which showed four more cases.
 - A cold bucket that a failed delete has cut stays whole, so it is read afresh.
 - So is a unit of a coarse `precision` that the delete has only a part of. If that has gone cold, the old fault remains for its bucket, so the manual asks for the default precision.
 
-**Test.** `TestEveryConsumerEndsWithWhatAReadGives` runs the real `Follow` and the HTTP handlers against a simulated cluster, and fails without the fix. `TestAGroupTellsOnlyOfItsOwnPartOfADelete` and `TestAnErasedRangeHasNothingThatMayRemain` have the further cases, but for the folded timeline.
+**Test.** `TestAConsumerGetsReplacedReadingsOnceThoughTheyHaveGoneCold` runs the real `Follow` and the HTTP handlers against a simulated cluster. `TestAGroupTellsOnlyOfItsOwnPartOfADelete` and `TestAnErasedRangeHasNothingThatMayRemain` have the further cases, but for the folded timeline.
 
 **Cost.** One more request for each 1,000 erased meters, in a batch that also has rows of an edit. A program that ignores `erased` works as before, with the old fault.

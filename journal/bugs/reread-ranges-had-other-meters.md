@@ -8,6 +8,6 @@
 
 **Fix.** A bound becomes the first text that does not sort before it, which keeps the same ids. A list gets a range for each of its meters. A rewrite sees every row of its segment, and now makes boxes that have each changed bucket and no kept one.
 
-**Test.** `TestRereadRangesHaveOnlyTheConsumersMeters`, `TestNoticesHaveEveryChangedBucketAndNoKeptOne`, and `TestEveryConsumerEndsWithWhatAReadGives`, whose consumers share tables and check each row that they drop.
+**Test.** `TestRereadRangesHaveOnlyTheConsumersMeters`, `TestNoticesHaveEveryChangedBucketAndNoKeptOne`, and `TestAnImportHasAConsumerDropOnlyWhatItChanges`.
 
 **Cost.** A catalog keeps up to 32,768 notices, about 4 MB. Past that, neighbours are joined as before: the consumer's totals stay right, but it gets summaries of some buckets that did not change.
