@@ -171,6 +171,7 @@ func (i imports) tiersOf(m *machine, times point.Span) (coldBelow, hotFrom int64
 		if err := m.closeDue(); err != nil {
 			return 0, 0, err
 		}
+		m.keeper.WantCold()
 		m.prompt()
 		m.changed.Await(i.rt, coldWait, settled)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/importer"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
@@ -44,6 +45,22 @@ func (p *poster) putWithinAge(at int64) {
 		return nil
 	})
 	p.want[at] = [3]float64{loadField: 1}
+}
+
+func TestALongerHotRetentionOpensTimeThatNeverHadAPoint(t *testing.T) {
+	inPoster(t, 6*time.Minute, posterURL, func(p *poster) {
+		p.live(15)
+		p.retainHot(time.Hour)
+		p.putWithinAge(p.stamp(20 * time.Minute))
+		piece, at := importer.PieceID{Edit: p.beginImport()}, p.stamp(30*time.Minute)
+		p.run("importing", func(h *host) error {
+			staged, err := h.importer.StageLines(piece, fmt.Appendf(nil, "r,meter=a load=1 %d\n", at), time.Nanosecond)
+			p.require(err != nil || staged.Accepted == 1, "the row is not taken as hot: %+v", staged)
+			return err
+		})
+		p.want[at] = [3]float64{loadField: 1}
+		p.holds()
+	}, summariesOnly)
 }
 
 func TestALongerHotRetentionCallsOffAHandover(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
@@ -63,7 +64,8 @@ type Keeper struct {
 	ages     ages
 	catalog  *catalog.Catalog
 
-	chores []chore
+	chores     []chore
+	coldWanted atomic.Bool
 	// handoverEnded is when the handovers last ended their turn.
 	handoverEnded time.Duration
 	uploading     uint64 // the intent of the upload under way

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"slices"
 	"sort"
 	"time"
 
@@ -73,7 +74,7 @@ func (k *Keeper) handOver() (bool, error) {
 func (k *Keeper) nextHandover() (edit catalog.Edit, due bool) {
 	c, width := k.catalog, k.ages.widths[0]
 	edit = catalog.Edit{Kind: catalog.HandOver, From: c.Below, Shut: c.Shut, Reopened: c.Reopened, To: k.dueBelow()}
-	if edit.To <= c.Below {
+	if edit.To <= c.Below || k.leavesOpen(edit.To) {
 		return edit, false
 	}
 	if first := c.HotFrom(); first < edit.To {
@@ -84,6 +85,17 @@ func (k *Keeper) nextHandover() (edit catalog.Edit, due bool) {
 	}
 	return edit, true
 }
+
+// leavesOpen reports whether a group that has no cold time yet has no cause to make the time below a bound cold. That cannot be undone, and
+// a longer retention may still want the time for writes and imports.
+func (k *Keeper) leavesOpen(bound int64) bool {
+	c := k.catalog
+	toPurge := slices.ContainsFunc(c.Erasures, func(e catalog.Erasure) bool { return e.To <= bound })
+	return c.Below == 0 && c.HotFrom() >= bound && !k.coldWanted.Load() && !toPurge && k.neverHadTimeBelow(bound)
+}
+
+// WantCold has the time that is due go cold even if it is empty, so that an import can store summaries there. Any task may call it.
+func (k *Keeper) WantCold() { k.coldWanted.Store(true) }
 
 // reopen opens the time that was shut for a handover which a longer retention has put off.
 func (k *Keeper) reopen() (bool, error) {
