@@ -97,14 +97,23 @@ func (p *Probe) Watch(writes func() Writes) {
 	p.writes = writes
 }
 
+func liveGroups(view *cluster.View) (ids []timeline.GroupID) {
+	for _, g := range view.Groups {
+		if g.ID != cluster.ControlGroup && g.Live {
+			ids = append(ids, g.ID)
+		}
+	}
+	return ids
+}
+
 // share returns the groups that this router tries. They stay the same, so its connections do not grow with the cluster.
 func (p *Probe) share(view *cluster.View) (ids []timeline.GroupID) {
-	live := slices.DeleteFunc(slices.Clone(view.Groups), func(g cluster.Group) bool { return g.ID == cluster.ControlGroup || !g.Live })
+	live := liveGroups(view)
 	routers := slices.DeleteFunc(view.Routers(), func(n *cluster.Node) bool { return n.Down && n.Name != p.agent.Identity.Name })
 	place := max(0, slices.IndexFunc(routers, func(n *cluster.Node) bool { return n.Name == p.agent.Identity.Name }))
 	each := len(live)/max(1, len(routers)) + 1
 	for i := range min(len(live), max(each, leastProbed)) {
-		ids = append(ids, live[(place*each+i)%len(live)].ID)
+		ids = append(ids, live[(place*each+i)%len(live)])
 	}
 	slices.Sort(ids)
 	return ids
@@ -127,7 +136,8 @@ func (p *Probe) round() (answered bool) {
 		}
 		return nil
 	})
-	unsure, now := p.unsureOf(ids), p.rt.Elapsed()
+	// Control cannot pass on what the other routers find when it is the cause, so this covers every group.
+	unsure, now := p.unsureOf(liveGroups(p.agent.View())), p.rt.Elapsed()
 	// Time during which this process was paused does not count against a group.
 	began = max(began, now-probeTimeout)
 	p.mu.Lock()
