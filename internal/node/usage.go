@@ -30,7 +30,10 @@ func (n *Node) measure(report *cluster.Report) {
 	if router := g.router.Load(); router != nil {
 		report.Lines, report.Problems = (*router).Lines(), append(report.Problems, (*router).Problems()...)
 	}
-	if n.Host == nil || now == g.reported {
+	if n.Host == nil {
+		return
+	}
+	if report.Usage.DiskFree = n.Host.ReportedFree(report.Usage); now == g.reported {
 		return
 	}
 	stats := n.Host.Scheduler.Stats()

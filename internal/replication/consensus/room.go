@@ -57,6 +57,15 @@ func (h *Host) owed() (bytes int64) {
 	return bytes
 }
 
+// ReportedFree returns how many of a disk's free bytes control may count on. That is under the reserve for as long as the node takes the disk
+// for full, since a report may miss the moment that made it so.
+func (h *Host) ReportedFree(usage cluster.Usage) int64 {
+	if h.full() {
+		return max(0, min(usage.DiskFree, usage.Reserve()-1))
+	}
+	return usage.DiskFree
+}
+
 // fits reports whether the disk can take some bytes of a copy. What is then free must be at least the share keepFree of the
 // reserve, or the size of the whole copy if that is less. So a disk that something else has filled still takes small copies.
 func (h *Host) fits(bytes int, keepFree float64, whole int64) bool {

@@ -187,3 +187,20 @@ func TestAFullDiskTakesNoSalvagedPointThoughControlHasNotHeardOfIt(test *testing
 		test.Fatal(err)
 	}
 }
+
+// The disks stay full until they have half a reserve more, and no report falls into the moment that made them so.
+func TestControlHearsOfEveryDiskThatRefusesPoints(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		for _, h := range t.with(cluster.Store) {
+			t.crowdOut(h, 12<<20)
+			t.Sleep(120 * time.Millisecond)
+			h.machine.Disk.Capacity += 14 << 20
+		}
+		if t.Sleep(2 * time.Second); t.writeEverywhere() == nil {
+			t.Fail(errors.New("the disks are not full"))
+		}
+		for _, h := range t.with(cluster.Store) {
+			t.requireProblem("disk_full", h.Name)
+		}
+	})
+}
