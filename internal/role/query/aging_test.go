@@ -168,6 +168,7 @@ func (b bothTiers) Whole(point.Selector) error  { return nil }
 func (b bothTiers) HasCold(point.Selector) bool { return true }
 func (b bothTiers) ColdBelow() int64            { return b.Catalog().Below }
 func (b bothTiers) RetainedFrom() int64         { return b.Catalog().RetainedFrom }
+func (bothTiers) ExpiredEarly() bool            { return false }
 
 func (b bothTiers) FinalBelow(int64) (int64, error) { return b.Floor(), nil }
 

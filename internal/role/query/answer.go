@@ -20,13 +20,15 @@ type Extent struct {
 	// From and To are the query's, rounded outward to whole buckets where they are old.
 	From, To int64
 	// RetainedFrom is set if the range reaches past the cold retention. The answer has every point from then
-	// on, and none before.
+	// on. It has earlier ones only if the retention was lengthened when not all groups had given that time up.
 	RetainedFrom int64
 }
 
 // Answer is a stream of rows. It is whole only if Next ends without an error. It must be closed.
 type Answer struct {
 	Extent
+	// Begins is the time before which it has no point.
+	Begins int64
 	// Widened is set if the Extent is more than was asked for.
 	Widened bool
 	// SilentSince is the time by which KeepSilent judges, if that is not the one it was given.

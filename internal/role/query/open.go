@@ -101,16 +101,20 @@ func (r *Reader) open(ctx context.Context, q Query, p plan) (*Answer, error) {
 			Extent: extent, plan: p, Fields: kept(nil, view.Settings.Fields, q.Skip),
 			reader: r, ctx: ctx, deadline: deadline, grain: grain, edges: known,
 		}
+		a.Begins = max(a.From, a.RetainedFrom)
 		a.Widened = a.From < q.From || a.To > q.To
 		a.begin()
 		a.mayBeCold = a.From < known.cold
 		a.steps.width, a.steps.edged = int64(view.Settings.ColdBucket), q.Parts
 		q.Fields = len(view.Settings.Fields)
-		streams, err := a.start(request{op: p.op, sel: q.Selector, watchZeros: p.grouping.WatchZeros}, q)
+		streams, err := a.start(request{op: p.op, sel: q.Selector, watchZeros: p.grouping.WatchZeros, ownStart: p.op != opChanges}, q)
 		if err == nil && a.cost.flags&flagShifted == 0 {
 			a.coldBelow = known.cold
 			for _, s := range streams {
 				a.coldBelow = max(a.coldBelow, s.page.coldBelow)
+				if s.page.flags&flagOwnStart != 0 && s.page.retainedFrom > a.Begins {
+					a.RetainedFrom = max(a.RetainedFrom, s.page.retainedFrom)
+				}
 			}
 			if err = a.gatherNotices(streams); err == nil {
 				err = a.combine(p.op, streams)
@@ -124,7 +128,10 @@ func (r *Reader) open(ctx context.Context, q Query, p plan) (*Answer, error) {
 			return nil, err
 		}
 		for _, s := range streams {
-			known = edges{max(known.cold, s.page.coldBelow), max(known.retained, s.page.retainedFrom), min(known.final, s.page.finalBelow)}
+			known.cold, known.final = max(known.cold, s.page.coldBelow), min(known.final, s.page.finalBelow)
+			if s.page.flags&flagOwnStart == 0 {
+				known.retained = max(known.retained, s.page.retainedFrom)
+			}
 			if view = r.viewFor(&s.page.page, deadline); view == nil {
 				return nil, errOldView
 			}
@@ -157,7 +164,7 @@ func (g Grouping) steps(x Extent, firstPoint int64) steps {
 // start asks each group that the request touches for its first page, and waits for them all.
 func (a *Answer) start(req request, q Query) ([]*stream, error) {
 	g, feed := a.plan.grouping, a.plan.feed
-	req.sel.From, req.sel.To = max(a.From, a.RetainedFrom), a.To
+	req.sel.From, req.sel.To = a.Begins, a.To
 	if a.IsFeed() {
 		req.posted, req.lateOnly = point.Span{From: a.From, To: a.To}, feed.LateOnly
 		req.noticesApart = a.reader.View().Format >= cluster.FormatAudited

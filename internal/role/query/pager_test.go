@@ -22,6 +22,7 @@ func (m *tardyMeter) Elapsed() time.Duration    { return m.elapsed }
 func (*tardyMeter) Settings() *cluster.Settings { return &cluster.Settings{ColdBucket: 10} }
 func (*tardyMeter) ColdBelow() int64            { return 0 }
 func (*tardyMeter) RetainedFrom() int64         { return 0 }
+func (*tardyMeter) ExpiredEarly() bool          { return false }
 func (*tardyMeter) Close()                      {}
 
 func (m *tardyMeter) Hot(sel point.Selector) point.Cursor[point.Series] {

@@ -80,6 +80,34 @@ func TestExtentIsOneThatEveryGroupCanServe(t *testing.T) {
 	}
 }
 
+func TestTimeThatExpiredEarlyCostsOnlyItsOwnGroupsPoints(t *testing.T) {
+	for _, bound := range []int64{begin + 150*second, end} {
+		left := slices.DeleteFunc(slices.Clone(somePoints), func(p querytest.Point) bool { return begin+105*second <= p.Time && p.Time < bound })
+		twin, twinReader := moved(t, left)
+		twin.SetTiers(querytest.Tiers{ColdBelow: end})
+		cluster, reader := moved(t, somePoints)
+		cluster.BeforePage = func(group timeline.GroupID, tiers *querytest.Tiers) error {
+			if tiers.ColdBelow = end; group == 2 {
+				tiers.RetainedFrom, tiers.ExpiredEarly = bound, true
+			}
+			return nil
+		}
+		// The first pages are shifted, since the range cuts a cold bucket.
+		q := query.Query{Selector: point.Selector{From: begin + second, To: end}}
+		for name, ask := range map[string]func(*query.Reader) (*query.Answer, error){
+			"readings": func(r *query.Reader) (*query.Answer, error) { return r.Readings(t.Context(), q) },
+			"latest":   func(r *query.Reader) (*query.Answer, error) { return r.Latest(t.Context(), q) },
+			"a sum":    func(r *query.Reader) (*query.Answer, error) { return r.Aggregate(t.Context(), q, query.Grouping{}) },
+		} {
+			want, _ := whole(t)(ask(twinReader))
+			rows, x := whole(t)(ask(reader))
+			if sameRows(t, name, rows, want); x.RetainedFrom != bound {
+				t.Errorf("%s has the extent %+v", name, x)
+			}
+		}
+	}
+}
+
 func TestBucketWhoseSidesAreInDifferentTiersIsOneRow(t *testing.T) {
 	var points []querytest.Point
 	for i := range int64(10) {

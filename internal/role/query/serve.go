@@ -86,6 +86,7 @@ func (c *Call) Serve(src Source) ([]byte, error) {
 		return nil, err
 	}
 	g.coldBelow, g.retainedFrom, g.finalBelow, g.fields = src.ColdBelow(), src.RetainedFrom(), finalBelow, int64(len(src.Settings().Fields))
+	g.flags |= flag(req.ownStart && src.ExpiredEarly(), flagOwnStart)
 	g.cores, g.took = int64(c.scheduler.Cores()), c.rt.Elapsed()-c.admitted
 	return g.encode(), nil
 }
@@ -93,6 +94,11 @@ func (c *Call) Serve(src Source) ([]byte, error) {
 // answer makes the page of a request. An answer keeps the fields with which it began, but must begin with all that there are.
 func (m pageMaker) answer(req *request) (g page, err error) {
 	if m.envelope.spent == 0 {
+		if req.ownStart && m.src.ExpiredEarly() {
+			if req.sel.From = max(req.sel.From, m.src.RetainedFrom()); req.sel.From >= req.sel.To {
+				return page{}, nil
+			}
+		}
 		req.skipEmptyStart(m.src)
 	}
 	switch {

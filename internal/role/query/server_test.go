@@ -31,6 +31,7 @@ func (*barren) Whole(point.Selector) error { return nil }
 func (b *barren) Settings() *cluster.Settings { return b.settings }
 func (*barren) ColdBelow() int64              { return 0 }
 func (*barren) RetainedFrom() int64           { return 0 }
+func (*barren) ExpiredEarly() bool            { return false }
 func (*barren) Close()                        {}
 
 func (b *barren) Hot(sel point.Selector) point.Cursor[point.Series] {

@@ -20,6 +20,8 @@ type Source interface {
 	ColdBelow() int64
 	// RetainedFrom is a multiple of the bucket. Earlier points may have been dropped.
 	RetainedFrom() int64
+	// ExpiredEarly reports whether RetainedFrom is within the cold retention, which has been lengthened. Other groups may have older points.
+	ExpiredEarly() bool
 	// Whole fails if selected points may be missing, and the answer would not say so.
 	Whole(point.Selector) error
 	Hot(point.Selector) point.Cursor[point.Series]

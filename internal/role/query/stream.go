@@ -64,7 +64,7 @@ func (s *stream) turnPage() (bool, error) {
 	if some, err := s.receive(); !some || err != nil {
 		return false, err
 	}
-	if s.page.flags&flagShifted != 0 {
+	if s.page.flags&flagShifted != 0 || s.page.flags&flagOwnStart != 0 && s.page.retainedFrom > max(s.answer.Begins, s.answer.RetainedFrom) {
 		return false, rpc.Errorf(rpc.Unavailable, "the start of the range went cold or expired while it was being read; ask again")
 	}
 	return true, s.proceed()

@@ -102,6 +102,8 @@ type request struct {
 	screen bool
 	// inOrder is set once a page has had flagInOrder.
 	inOrder bool
+	// ownStart is sent as flagOwnStart.
+	ownStart bool
 	// large is copied from the envelope.
 	large bool
 	// watchZeros asks for flagNegativeZero.
@@ -130,6 +132,7 @@ const (
 	flagScreen       // the request's screen, or what the page suggests for it
 	flagBackdated    // the router has the backdated scheme, or the page is shifted because it lacks that
 	flagByBucket     // it is a report of energy that has given up the hours
+	flagOwnStart     // the request may begin at a bound that the group has from a shorter retention, or the page's retainedFrom is such a bound
 	flagNotices      // the request has noticesApart, or notices remain to be fetched after the page
 	flagOnlyNotices  // the request has onlyNotices
 )
@@ -195,7 +198,7 @@ func (p *parser) text() []byte { return p.Take(p.count()) }
 
 func (r *request) encode() []byte {
 	flags := flag(r.inOrder, flagInOrder) | flag(r.sel.Parts, flagParts) | flag(r.watchZeros, flagNegativeZero) | flag(r.lateOnly, flagLateOnly) |
-		flag(r.screen, flagScreen) | flag(r.sel.Backdated, flagBackdated) | flag(r.noticesApart, flagNotices) | flag(r.onlyNotices, flagOnlyNotices)
+		flag(r.screen, flagScreen) | flag(r.sel.Backdated, flagBackdated) | flag(r.ownStart, flagOwnStart) | flag(r.noticesApart, flagNotices) | flag(r.onlyNotices, flagOnlyNotices)
 	out := appendInts(make([]byte, 0, 256), int64(r.op), int64(r.pageBytes), flags, int64(r.sel.Skip), r.sel.From, r.sel.To, r.resume.time)
 	out = appendInts(out, r.posted.From, r.posted.To, int64(r.work), int64(r.farBytes))
 	out = appendInts(r.sieve.append(appendText(out, r.farFrom)), int64(r.sel.Fields), int64(len(r.shared)))
@@ -246,6 +249,7 @@ func decodeRequest(body []byte) (*request, error) {
 	if !r.survey.isReport() {
 		r.pageBytes = min(r.pageBytes, maxPageBytes)
 	}
+	r.ownStart = flags&flagOwnStart != 0
 	r.steps.parts, r.watchZeros = r.sel.Parts, flags&flagNegativeZero != 0
 	return r, nil
 }

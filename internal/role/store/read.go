@@ -209,3 +209,10 @@ func (c *partitionCursor) Close() {
 	c.all.Close()
 	c.snap.Release()
 }
+
+// ExpiredEarly takes the time from the floor too, since a new leader's view may be older than the last one's.
+func (p *pageSource) ExpiredEarly() bool {
+	s := p.settings
+	now := max(p.machine.Aged(), p.machine.engine.Floor()+int64(s.LateWindow+2*s.FloorStep()))
+	return p.catalog.RetainedFrom > max(0, now-int64(s.ColdRetention))
+}

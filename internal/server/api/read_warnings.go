@@ -21,7 +21,7 @@ func (f *readForm) firstLongStep(a *query.Answer) (start int64, long bool) {
 	if f.step < longStep {
 		return 0, false
 	}
-	return point.AlignDown(max(a.From, a.RetainedFrom, 0), int64(f.step)), true
+	return point.AlignDown(max(a.Begins, 0), int64(f.step)), true
 }
 
 // warnings says in words how an answer may differ from what its reader expects.
@@ -32,7 +32,9 @@ func (f *readForm) warnings(a *query.Answer) (warnings []string) {
 	if a.Widened {
 		warnings = append(warnings, "the range was widened to whole cold buckets; from and to are those of the answer")
 	}
-	if a.RetainedFrom != 0 {
+	if a.RetainedFrom > max(a.Begins, 0) {
+		warnings = append(warnings, "some points before retained_from expired before the cold retention was lengthened; rows of that time have only the others")
+	} else if a.RetainedFrom != 0 {
 		warnings = append(warnings, "the range reaches past the cold retention; points before retained_from have expired")
 	}
 	if f.cutsSteps {

@@ -116,7 +116,7 @@ func (c *coordinator) propose(ctx context.Context) (_ *plan, warnings []string, 
 	if answer.RetainedFrom != 0 {
 		warnings = append(warnings, expiredWarning)
 	}
-	proposed, err := newPlan(r, c.Agent.View(), answer.RetainedFrom)
+	proposed, err := newPlan(r, c.Agent.View(), answer.Begins)
 	return proposed, warnings, err
 }
 

@@ -3,6 +3,7 @@ package trial
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
@@ -85,4 +86,43 @@ func TestALongerHotRetentionCallsOffAHandover(t *testing.T) {
 			}, summariesOnly)
 		})
 	}
+}
+
+func TestNoGroupsExpiredTimeHidesAnothersHistory(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		router, want := t.with(cluster.Router)[0], importedLoads{}
+		retain := func(retention time.Duration) {
+			t.check(router.Name, t.ask(router, func() error {
+				from := router.node.Agent.View().Settings
+				to := from
+				to.ColdRetention = retention
+				return router.node.Agent.Configure(from, to)
+			}))
+			t.Sleep(5 * time.Second)
+		}
+		store := func(meter int64, age time.Duration) bool {
+			piece := importedLoads{{meter, t.Now() - int64(age)}: meter}
+			id := importer.PieceID{Edit: t.beginEdit(router, cluster.EditImport, fmt.Sprint(t.Rand())), Piece: 1}
+			stored := t.importPiece(router, id, piece.lines()) == 0
+			if stored {
+				maps.Copy(want, piece)
+			}
+			return stored
+		}
+		store(0, 3000*time.Hour)
+		retain(2000 * time.Hour)
+		clear(want)
+		retain(20000 * time.Hour)
+		stored := 0
+		for month := range int64(12) {
+			store(month, 1000*time.Hour)
+			if store(month, time.Duration(6+month)*768*time.Hour) {
+				stored++
+			}
+		}
+		if stored == 0 || stored == 12 {
+			t.Fail(fmt.Errorf("%d of the older points were stored, and just one group has given their time up", stored))
+		}
+		t.check(router.Name, t.readImported(router, want))
+	})
 }

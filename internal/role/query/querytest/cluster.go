@@ -32,6 +32,7 @@ type Point struct {
 // Tiers says where a group's tiers meet.
 type Tiers struct {
 	ColdBelow, RetainedFrom int64
+	ExpiredEarly            bool
 	// Floor is the time below which the group posts nothing more. Zero stands for all time.
 	Floor int64
 	// Unparted stores whole cold buckets, as cluster format 1 does.
@@ -217,6 +218,7 @@ func Serve(server *query.Server, src query.Source, message []byte) (page []byte,
 func (g *group) Settings() *cluster.Settings { return g.settings }
 func (g *group) ColdBelow() int64            { return g.Tiers.ColdBelow }
 func (g *group) RetainedFrom() int64         { return g.Tiers.RetainedFrom }
+func (g *group) ExpiredEarly() bool          { return g.Tiers.ExpiredEarly }
 
 // scan reads a tier, and panics if a real store could not.
 func (g *group) scan(sel point.Selector, allowed bool) point.Cursor[point.Series] {
