@@ -104,7 +104,6 @@ func newEditRig(t *testing.T, raw bool) *editRig {
 	r := &editRig{Rig: coldtest.NewMerging(t), want: readings{}}
 	r.Config.KeepRaw, r.Config.ColdRetention, r.Config.Fields, r.QuietFrom = raw, 2000*time.Second, []string{"load", "voltage"}, coldtest.Origin
 	r.lead()
-	r.keeper.WantCold()
 	r.MustRun(r.keeper, 20*time.Second, time.Second)
 	return r
 }

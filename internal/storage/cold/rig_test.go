@@ -20,7 +20,9 @@ func newLeader(r *coldtest.Rig) (*coldtest.Leader, *Keeper) {
 	l := r.Lead()
 	tier := NewTier(r, l, 1<<20)
 	tier.minMergeRows = 1
-	return l, tier.NewKeeper(l, catalog.NewEditor(l, r.Rand()), nil)
+	k := tier.NewKeeper(l, catalog.NewEditor(l, r.Rand()), nil)
+	k.WantCold()
+	return l, k
 }
 
 func flatten(cursor point.Cursor[point.Summaries]) (rows [][]any, err error) {
