@@ -132,9 +132,9 @@ const (
 	flagScreen       // the request's screen, or what the page suggests for it
 	flagBackdated    // the router has the backdated scheme, or the page is shifted because it lacks that
 	flagByBucket     // it is a report of energy that has given up the hours
-	flagOwnStart     // the request may begin at a bound that the group has from a shorter retention, or the page's retainedFrom is such a bound
 	flagNotices      // the request has noticesApart, or notices remain to be fetched after the page
 	flagOnlyNotices  // the request has onlyNotices
+	flagOwnStart     // the request may begin at a bound that the group has from a shorter retention, or the page's retainedFrom is such a bound
 )
 
 // page is a store's answer to a request.

@@ -1,0 +1,15 @@
+# A longer hot retention opens no time
+
+**Found by** the testers of a utility's work, of the path of a point and of edits, all models.
+
+**It showed** after `settings --hot-retention` was raised. In the added time an import kept only summaries without a word, and writes were `too_old`. A day whose handover had been held up took neither for weeks.
+
+**Cause.** Within seconds of its first point, a group made all the empty time before the retention cold. And time that was shut for a handover stayed shut when that was no longer due.
+
+**Fix.** A group's first handover waits until a point, an import or a delete needs it. A handover is called off if the retention has grown during its upload. From format 4 the edit `reopen` opens its time again and voids the handovers in flight; until then writes there get a retryable refusal. Where time is cold already, `settings`, `import` and status say so.
+
+**Still open.** One bound parts cold time from hot, so empty time stays cold once older history has been imported, or a later point has gone cold. Lowering that bound was considered and not built: known losses, the comparison of histories, the change feed and the backdated scheme all rely on its rising.
+
+**Tests.** `TestALongerHotRetentionOpensTimeThatNeverHadAPoint`, `TestALongerHotRetentionCallsOffAHandover`.
+
+**Cost.** A group with no cold time that loses its majority declares the loss from the epoch, as in a cluster with no cold store. `import` asks for the status once.
