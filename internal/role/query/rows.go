@@ -30,6 +30,9 @@ type cursor func() (*Rows, error)
 // Raw reports whether the rows are points rather than summaries.
 func (r *Rows) Raw() bool { return len(r.Values) > 0 }
 
+// Without returns the rows after the first n, which share r's memory.
+func (r *Rows) Without(n int) *Rows { return new(Rows).view(r, n, len(r.Times)) }
+
 // hasNegativeZero reports whether a value, or the maximum of a summary, is -0.
 func (r *Rows) hasNegativeZero() bool {
 	has := func(values []point.Value) bool { return slices.Contains(values, point.NegativeZero) }

@@ -18,6 +18,8 @@ import (
 const (
 	// A file is held in memory until it is put, and ends soon after fileBytes.
 	fileBytes = 32 << 20
+	// A full file takes about maxOverrun more readings in order to end between two cold buckets.
+	maxOverrun = 1 << 16
 	// nextKey names the link to the part's next file, in a file's metadata.
 	nextKey = "Wattshed-Next"
 )
@@ -112,7 +114,7 @@ func (c *chain) adopt(name string) (file File, next link, err error) {
 // create writes the file that begins at a position. A part with no rows has none.
 func (c *chain) create(ctx context.Context, name string, at position) (File, link, error) {
 	steps, _, err := c.Request.grouping(c.reader.View().Settings.ColdBucket)
-	d := draft{chain: c, steps: steps}
+	d := draft{chain: c, steps: steps, at: at}
 	for _, sel := range query.Remainder(c.selector(), at.Meter, at.Time) {
 		if err == nil && d.next == (position{}) {
 			err = d.fill(ctx, sel)
@@ -136,9 +138,11 @@ func (c *chain) create(ctx context.Context, name string, at position) (File, lin
 type draft struct {
 	*chain
 	steps   query.Grouping
+	at      position // where it begins
 	writer  *parquetfile.Writer
 	text    bytes.Buffer
 	rows    int64
+	overrun int // the rows since it was full
 	expired bool
 	// meter and last are those of the last row, and next is set once the file is full.
 	meter []byte
@@ -162,6 +166,11 @@ func (d *draft) fill(ctx context.Context, sel point.Selector) error {
 		if rows == nil {
 			return err
 		}
+		if rows, err = d.unwritten(rows, answer.End); err != nil {
+			return err
+		} else if len(rows.Times) == 0 {
+			continue
+		}
 		n := d.room(rows)
 		if err := d.writer.Add(rows, n, answer.End); err != nil {
 			return err
@@ -172,7 +181,20 @@ func (d *draft) fill(ctx context.Context, sel point.Selector) error {
 	return answer.Losses()
 }
 
-// room returns how many of the rows go into the file. If that is not all, it sets where the next file begins, which is between two steps.
+// unwritten leaves out the rows that the last file has. If that ended within a cold bucket, a read may still begin at the bucket's start.
+func (d *draft) unwritten(rows *query.Rows, end func(start int64) int64) (*query.Rows, error) {
+	if d.at.Time == 0 || string(rows.Meter) != d.at.Meter || rows.Times[0] >= d.at.Time {
+		return rows, nil
+	}
+	n, _ := slices.BinarySearch(rows.Times, d.at.Time)
+	if !rows.Raw() && end(rows.Times[n-1]) > d.at.Time {
+		return nil, rpc.Errorf(rpc.Conflict, "a bucket of meter %q went cold while its readings were being exported; %s", d.at.Meter, afresh)
+	}
+	return rows.Without(n), nil
+}
+
+// room returns how many of the rows go into the file. If that is not all, it sets where the next file begins. That is between two steps,
+// unless one has too many readings.
 func (d *draft) room(rows *query.Rows) int {
 	if d.rows == 0 || d.writer.Size() < d.fileBytes {
 		return len(rows.Times)
@@ -182,8 +204,12 @@ func (d *draft) room(rows *query.Rows) int {
 		return 0
 	}
 	_, stop := d.steps.StepAt(d.last)
+	// An export with no ID may be resumed by a store that cannot begin within a bucket.
+	if rows.Raw() && d.Export != "" && d.overrun >= maxOverrun {
+		stop = min(stop, rows.Times[0])
+	}
 	n, _ := slices.BinarySearch(rows.Times, stop)
-	if n < len(rows.Times) {
+	if d.overrun += n; n < len(rows.Times) {
 		d.next = position{string(rows.Meter), stop}
 	}
 	return n

@@ -52,7 +52,7 @@ func encode(value any) []byte {
 	return text
 }
 
-// grouping returns the steps of the rows. Readings are cut only between the cluster's buckets, which may turn into summaries at any time.
+// grouping returns the steps of the rows. Readings are best cut between the cluster's buckets, which may turn into summaries at any time.
 func (r Request) grouping(bucket time.Duration) (g query.Grouping, aggregated bool, err error) {
 	g = query.Grouping{Step: cmp.Or(r.Step, bucket), Period: query.Periods[r.Period], ByMeter: true}
 	if g.Zone, err = time.LoadLocation(r.Zone); err != nil {
