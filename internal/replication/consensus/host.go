@@ -99,6 +99,8 @@ type Host struct {
 
 	learnedMu sync.Mutex
 	learned   map[uint64]string // addresses of replicas that the view does not name
+
+	feeding feeding
 }
 
 // Open reads the node's log. No replica runs until Start has cleared the disk.

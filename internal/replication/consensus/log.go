@@ -147,6 +147,7 @@ func (u *unreadable) note(pos wal.Position, err error, now time.Duration) time.D
 type storage struct {
 	r           *Replica
 	failedReads unreadable
+	feeder      feeder
 
 	// The replica's lock guards these.
 	collecting bool          // the library is collecting committed entries, and needs no ordinary entry's data
@@ -226,11 +227,15 @@ func (s *storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 }
 
 // allowance returns how many bytes of committed entries may now go to a follower. When the node has no capacity to
-// spare, each new entry still allows twice its own size, so the follower catches up however busy the leader is.
+// spare, each new entry still allows twice its own size, so the follower catches up however busy the leader is. For entries
+// on the disk, that holds while it is the group's turn.
 func (s *storage) allowance(now time.Duration, fromDisk bool) (bytes uint64) {
 	r := s.r
 	if last := r.log.last(); last != r.log.readFor {
 		r.log.readFor, bytes = last, 2*(uint64(r.log.at(last).size)+slotBytes)
+	}
+	if fromDisk && s.doesWithoutLaggards() && !r.host.feeding.allows(&s.feeder, now) && r.host.Scheduler.Tight() {
+		bytes = 0
 	}
 	// A full node sends no more than that, unless the group is too quiet for its new entries to let old ones go.
 	full := now < s.sentOldAt+quietGroupAfter && r.host.Scheduler.Tight()
