@@ -16,15 +16,15 @@ type bulky interface {
 	Crowding() Crowding
 }
 
-// Dormant returns how much more memory the node's machines would take if each were as far along as its leader's.
-func (h *Host) Dormant() (bytes int64) {
+// BulkAwake returns the memory that the node's machines would take if each were as far along as its leader's.
+func (h *Host) BulkAwake() (bytes int64) {
 	for _, r := range h.Replicas() {
 		r.locked(func() {
-			var own int64
+			bulk := r.capacity.leadersBulk
 			if m, ok := r.machine.(bulky); ok {
-				own = m.Bulk()
+				bulk = max(bulk, m.Bulk())
 			}
-			bytes += max(0, r.capacity.leadersBulk-own)
+			bytes += bulk
 		})
 	}
 	return bytes

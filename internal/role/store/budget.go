@@ -17,9 +17,13 @@ const (
 	meterShare = 0.45
 	// Meters that move here are new to the group, but not to the cluster. They may bring the share up to movedShare.
 	movedShare = 0.55
-	// A third of a store's replicas usually rest, and any fault may wake them. When their meters are counted too, each share is larger by
-	// restingShare. While a table of meters is rebuilt it exists twice, which may bring the total to peakShare.
+	// With restingFrom replicas or more, a third of a store's usually rest. Any fault may wake them, so their meters always count.
+	restingFrom = 3
+	// Each share is then larger by restingShare. While a table of meters is rebuilt it exists twice, which may bring the total to peakShare.
 	restingShare, peakShare = meterShare / 2, 0.8
+	// The points that wait for a flush get what the meters leave of windowShare. Those of resting replicas count a third here, since
+	// a flush makes room while they wake.
+	windowShare = 0.84
 	// Real new meters must not have to wait until a sender of invented ids stops. So new meters still trickle in, up to movedShare, at a pace
 	// that would take trickleShare in two late windows. The allowance of trickleBurst may be used at once.
 	trickleShare, trickleBurst = 0.05, 30 * time.Second
@@ -50,12 +54,14 @@ func (s *Store) budgetStats() BudgetStats {
 
 func (s *Store) metersExceed(share float64) bool {
 	memory := s.budget.memory.Load()
-	return memory > 0 && (float64(s.shared.MeterBytes()) >= share*float64(memory) ||
-		float64(s.budget.awake.Load()) >= (share+restingShare)*float64(memory))
+	if s.agent.View().Settings.Replicas >= restingFrom {
+		share += restingShare
+	}
+	return memory > 0 && float64(max(s.shared.MeterBytes(), s.budget.awake.Load())) >= share*float64(memory)
 }
 
-// A store is crowded once its meters pass meterShare, and overcrowded once they pass movedShare. Waking its resting replicas can cause
-// that, so it is full only once they also pass the share for those. Until then it still takes the meters that a former group knows.
+// A store is crowded once its meters pass meterShare, and overcrowded once they pass movedShare. It is full once they pass that and
+// restingShare, whether or not any replica rests. Until then it still takes the meters that a former group knows.
 const (
 	uncrowded consensus.Crowding = iota
 	crowded
@@ -83,7 +89,10 @@ func (m *machine) Bulk() int64 { return m.engine.MeterBytes() }
 func (s *Store) describeBudget(report *cluster.Report) {
 	memory := report.Usage.MemoryLimit
 	s.budget.memory.Store(memory - min(fixedBytes, memory/3))
-	s.budget.awake.Store(s.shared.MeterBytes() + s.host.Dormant())
+	awake := s.host.BulkAwake()
+	s.budget.awake.Store(awake)
+	forWindows, dormant := int64(windowShare*float64(s.budget.memory.Load())), max(0, awake-s.shared.MeterBytes())
+	s.shared.LimitMemory(max(forWindows-dormant/3, forWindows/2))
 	s.shared.LimitMeterBytes(int64(peakShare * float64(s.budget.memory.Load())))
 	if s.metersExceed(meterShare) {
 		report.Problems = append(report.Problems, cluster.Problemf("too_many_meters",

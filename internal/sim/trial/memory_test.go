@@ -3,6 +3,7 @@ package trial
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -31,14 +32,7 @@ func TestInventedIdsFitInTheMemoryOfEveryReplica(test *testing.T) {
 			for round := range 200 {
 				flood(round)
 			}
-			t.check(h.Name, t.ask(h, func() (err error) {
-				for _, r := range h.node.Host.Replicas() {
-					if err == nil {
-						_, err = r.Read(10 * time.Second) // wakes it
-					}
-				}
-				return err
-			}))
+			t.wakeReplicas(h)
 			flood(0)
 			w.Sleep(time.Second)
 			if used := h.node.Store.Stats().Budget.Bytes; used > memory*2/3 || used < memory/5 {
@@ -139,13 +133,57 @@ func TestWokenReplicasLeaveRoomForMetersThatMove(test *testing.T) {
 		t.Sleep(12 * time.Second)
 		t.check(via.Name, t.move(via, "z"))
 		t.Sleep(15 * time.Second)
-		if send("z-invented-%d", 0, 1) {
-			t.Fail(errors.New("a new meter finds room, so no store is overcrowded"))
+		if send("z-invented-%0110d", 0, 300) {
+			t.Fail(errors.New("new meters find room, so no store is at its limit"))
 		}
 		if !send("z-known-%d", 0, 300) {
 			t.Fail(errors.New("known meters are refused"))
 		}
 	}, func(s *cluster.Settings) { s.Autopilot = false })
+}
+
+func TestWakingTheSparesRefusesNoMeterWithinTheLimit(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		stores, via, invented := t.with(cluster.Store), t.with(cluster.Router)[0], 0
+		for _, h := range stores {
+			h.memory = 12 << 20
+		}
+		t.Sleep(15 * time.Second)
+		addMeters := func() {
+			var body []byte
+			for range 200 {
+				invented++
+				body = fmt.Appendf(body, "reading,meter=%s%0120d voltage=1 %d\n", t.meters[invented%len(t.meters)], invented, t.Now())
+			}
+			t.check(via.Name, t.ask(via, func() error {
+				if result := via.router.Write(body, time.Nanosecond); len(result.Refused) > 0 {
+					return errors.New(result.Refused[0].Detail)
+				}
+				return nil
+			}))
+			t.Sleep(100 * time.Millisecond)
+		}
+		nearLimit := func(h *host) bool { b := h.node.Store.Stats().Budget; return b.Bytes > b.Limit*85/100 }
+		for !slices.ContainsFunc(stores, nearLimit) {
+			addMeters()
+		}
+		for _, h := range stores {
+			t.wakeReplicas(h)
+		}
+		t.Sleep(2 * time.Second)
+		addMeters()
+	}, func(s *cluster.Settings) { s.Autopilot = false })
+}
+
+func (t *trial) wakeReplicas(h *host) {
+	t.check(h.Name, t.ask(h, func() (err error) {
+		for _, r := range h.node.Host.Replicas() {
+			if err == nil {
+				_, err = r.Read(10 * time.Second)
+			}
+		}
+		return err
+	}))
 }
 
 // The stores are at their limit on meters, so the new group's leader has questions for the dead one.

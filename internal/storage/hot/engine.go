@@ -51,6 +51,9 @@ func (s *Shared) MeterBytes() int64 { return s.windows.Tables() }
 // LimitMeterBytes sets the most memory that those tables may take together, which they approach only while an engine rebuilds its table.
 func (s *Shared) LimitMeterBytes(bytes int64) { s.windows.LimitTables(bytes) }
 
+// LimitMemory sets the most memory that those tables and the points that wait for a flush may take together.
+func (s *Shared) LimitMemory(bytes int64) { s.windows.LimitMemory(bytes) }
+
 // Config describes an Engine.
 type Config struct {
 	Runtime      sched.Runtime

@@ -10,13 +10,15 @@ import (
 )
 
 // A memtable is flushed early once the process holds more than sharedMemtableBytes in memtables, and this
-// one more than its meters' allowance.
+// one more than its meters' allowance. So it is too when the process is short of memory: see pressed.
 const (
 	sharedMemtableBytes = 128 << 20
 	rowsPerMeter        = 16
 	minMemtableBytes    = 4 << 20
 	// A memtable is crowded at crowding times those sizes, which shows that checkpoints are not keeping up.
 	crowding = 4
+	// Flushes come early, and yield to nothing, while the memtables take over nearlyFull of their room.
+	nearlyFull = 0.75
 )
 
 // Urgency says how much a window wants a checkpoint.
@@ -41,9 +43,9 @@ func (w *Window) Urgency(more bool) Urgency {
 	switch now, live := w.cfg.Runtime.Elapsed(), w.current.live(); {
 	case w.flushDue == 0 && !more && !w.filesChanged && !w.upkeep.ready:
 		return Content
-	case w.flushDue == 0 || now >= w.filled+2*w.cfg.Limits.FlushPeriod || live.outgrown(2):
+	case w.flushDue == 0 || now >= w.filled+2*w.cfg.Limits.FlushPeriod || live.outgrown(2) || live.pressed(1, 0.25):
 		return Pressing
-	case now >= w.flushDue || live.outgrown(1):
+	case now >= w.flushDue || live.outgrown(1) || live.pressed(nearlyFull, 0.5):
 		return Due
 	}
 	return Content
@@ -71,14 +73,23 @@ func (w *Window) untilTurn() time.Duration {
 // Crowded reports whether the points since the last Freeze take so much memory that Apply should wait for the next.
 func (w *Window) Crowded() bool {
 	// Nearly every call ends here, and takes no lock.
-	if w.cfg.Shared.unflushed.Load() <= crowding*sharedMemtableBytes {
+	if s := w.cfg.Shared; s.unflushed.Load() <= crowding*sharedMemtableBytes && !s.short(1) {
 		return false
 	}
 	w.lock.RLock()
 	defer w.lock.RUnlock()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.current.live().outgrown(crowding)
+	live := w.current.live()
+	return live.outgrown(crowding) || live.pressed(1, 0)
+}
+
+// pressed reports whether the process's memtables take over one part of their room, and m over another part of its own share of that.
+// The shares go by the sizes of the tables.
+func (m *memtable) pressed(all, own float64) bool {
+	s := m.cfg.Shared
+	room, _ := s.memtableRoom()
+	return m.size > minMemtableBytes && s.short(all) && float64(m.size)*float64(s.tables.Load()) >= own*float64(room)*float64(m.table.bytes())
 }
 
 // outgrown reports whether m has passed a multiple of the size at which it is flushed early, or half its limit.
@@ -168,7 +179,11 @@ func (f *flush) obtain(theirs func(time.Duration) (State, bool)) (added contents
 	var borrowed bool
 	if !f.asked {
 		f.asked = true
-		if state, ok := theirs(f.cfg.Limits.FlushPeriod); ok {
+		patience := f.cfg.Limits.FlushPeriod
+		if f.cfg.Shared.short(1) {
+			patience /= 16 // The leader may be in no such hurry.
+		}
+		if state, ok := theirs(patience); ok {
 			runs, saved, borrowed = f.borrow(state)
 		}
 	}

@@ -58,9 +58,11 @@ func (f *flush) write() (runs [][2]string, saved Meters, err error) {
 	return runs, saved, nil
 }
 
-// pause lets other work run, and fails once the flush is no longer wanted.
+// pause lets other work run, unless writes are about to wait for the flush. It fails once the flush is no longer wanted.
 func (f *flush) pause() error {
-	f.job.Yield()
+	if !f.cfg.Shared.short(nearlyFull) {
+		f.job.Yield()
+	}
 	return f.cfg.Stopped()
 }
 

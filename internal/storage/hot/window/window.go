@@ -26,6 +26,7 @@ type Shared struct {
 	chunks    region.Pool  // for memtables
 	tables    atomic.Int64 // bytes in live tables
 	peak      atomic.Int64 // see LimitTables
+	memory    atomic.Int64 // see LimitMemory
 	unflushed atomic.Int64 // bytes in memtables
 	thinning  atomic.Bool  // a window holds two tables; only one may at a time
 }
@@ -38,6 +39,21 @@ func (s *Shared) Tables() int64 { return s.tables.Load() }
 
 // LimitTables sets how much the tables may take while one is thinned. With 0 there is no limit.
 func (s *Shared) LimitTables(bytes int64) { s.peak.Store(bytes) }
+
+// LimitMemory sets how much the tables and the memtables may take together. With 0 there is no limit.
+func (s *Shared) LimitMemory(bytes int64) { s.memory.Store(bytes) }
+
+// memtableRoom returns what the tables leave of that limit, and an eighth of it at least.
+func (s *Shared) memtableRoom() (bytes int64, limited bool) {
+	memory := s.memory.Load()
+	return max(memory-s.tables.Load(), memory/8), memory > 0
+}
+
+// short reports whether the memtables take over a part of their room.
+func (s *Shared) short(part float64) bool {
+	room, limited := s.memtableRoom()
+	return limited && float64(s.unflushed.Load()) > part*float64(room)
+}
 
 // fits reports whether a further table of the given size fits within the limit. A sixteenth of the limit always fits,
 // so that tables which have outgrown it can be thinned.
