@@ -40,11 +40,11 @@ func readJSON(r *http.Request, into any) error {
 
 // refuseBody is for a call that takes no body. It lets pass the empty values that some clients send for none.
 func refuseBody(r *http.Request) error {
-	body, err := readBody(r)
-	if err == nil && !slices.Contains([]string{"", "{}", "null"}, string(body)) {
+	body, err := io.ReadAll(io.LimitReader(r.Body, smallFormBytes))
+	if err == nil && (len(body) == smallFormBytes || !slices.Contains([]string{"", "{}", "null"}, string(bytes.TrimSpace(body)))) {
 		return rpc.Errorf(rpc.Invalid, "this call takes no body")
 	}
-	return err
+	return invalid(err)
 }
 
 func readBody(r *http.Request) ([]byte, error) {

@@ -2,10 +2,12 @@ package api
 
 import (
 	"cmp"
+	"io"
 	"net/http"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 const (
@@ -13,6 +15,8 @@ const (
 	maxJSONBytes = 4 << 20
 	// jsonTimeout bounds how long a client may take to send its request and read the answer.
 	jsonTimeout = time.Minute
+	// jsonWait is how long a large request waits for others of its kind.
+	jsonWait = 10 * time.Second
 )
 
 var statusOfCode = map[rpc.Code]int{
@@ -52,6 +56,7 @@ func withoutBody(call func(*http.Request) (any, error)) func(*http.Request) (any
 
 // answerLargeJSON is answerJSON for a request with a limit of its own.
 func answerLargeJSON(success int, limit int64, call func(*http.Request) (any, error)) http.HandlerFunc {
+	call = withRoomForBody(limit, call)
 	return func(w http.ResponseWriter, r *http.Request) {
 		// Setting a deadline fails only on a connection that is already closed.
 		connection, deadline := http.NewResponseController(w), time.Now().Add(jsonTimeout)
@@ -67,6 +72,29 @@ func answerLargeJSON(success int, limit int64, call func(*http.Request) (any, er
 			return
 		}
 		writeJSON(w, success, answer)
+	}
+}
+
+// withRoomForBody makes the bodies of all the requests that a call serves at once share maxJSONBytes, since decoding can take
+// a hundred times a body's size. Small ones never wait, and a larger one is served alone.
+func withRoomForBody(limit int64, call func(*http.Request) (any, error)) func(*http.Request) (any, error) {
+	room := sched.NewSemaphore(sched.Real{}, maxJSONBytes)
+	return func(r *http.Request) (_ any, err error) {
+		size := r.ContentLength
+		if size < 0 {
+			if size, err = sizeOfChunked(r, limit); err != nil {
+				return nil, invalid(err)
+			}
+		}
+		if size = min(size, maxJSONBytes); size > smallFormBytes {
+			if !room.Acquire(size, jsonWait) {
+				// A client that is still sending would see a broken connection, and not the refusal.
+				_, _ = io.Copy(io.Discard, r.Body)
+				return nil, rpc.Errorf(rpc.Overloaded, "this node holds as many large requests of this kind as its memory allows; ask again")
+			}
+			defer room.Release(size)
+		}
+		return call(r)
 	}
 }
 

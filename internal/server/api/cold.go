@@ -35,7 +35,7 @@ func ColdRoutes(groups Groups) []Route {
 	c := catalogs{groups}
 	return []Route{
 		{"GET /v1/cold", auth.Read, answerJSON(http.StatusOK, c.tier)},
-		{"GET /v1/cold/{group}", auth.Read, answerJSON(http.StatusOK, c.catalog)},
+		{"GET /v1/cold/{group}", auth.Read, inTurns(longListsAtOnce, answerJSON(http.StatusOK, c.catalog))},
 		{"POST /v1/cold/{group}/read-back", auth.Read, answerJSON(http.StatusOK, c.readBack)},
 	}
 }

@@ -39,9 +39,9 @@ type layout struct{ control Control }
 func LayoutRoutes(control Control) []Route {
 	l := layout{control}
 	return []Route{
-		{"GET /v1/schemes", auth.Read, answerJSON(http.StatusOK, l.schemes)},
+		{"GET /v1/schemes", auth.Read, inTurns(longListsAtOnce, answerJSON(http.StatusOK, l.schemes))},
 		{"POST /v1/schemes", auth.Admin, answerJSON(http.StatusOK, l.change)},
-		{"GET /v1/partitions", auth.Read, answerJSON(http.StatusOK, l.partitions)},
+		{"GET /v1/partitions", auth.Read, inTurns(longListsAtOnce, answerJSON(http.StatusOK, l.partitions))},
 		{"GET /v1/plan", auth.Admin, answerJSON(http.StatusOK, l.plan)},
 	}
 }

@@ -81,7 +81,7 @@ func (g formGate) parse(w http.ResponseWriter, r *http.Request) (held int64, err
 	r.Body = http.MaxBytesReader(w, r.Body, maxReadFormBytes)
 	if size < 0 {
 		allowBody(w, smallFormBytes)
-		size, err = sizeOfChunked(r)
+		size, err = sizeOfChunked(r, maxReadFormBytes)
 		if err != nil {
 			return 0, formError(err)
 		}
@@ -126,13 +126,13 @@ func allowBody(w http.ResponseWriter, size int64) {
 }
 
 // sizeOfChunked returns a positive bound on a body whose length is not given, by looking whether it is small.
-func sizeOfChunked(r *http.Request) (int64, error) {
+func sizeOfChunked(r *http.Request, limit int64) (int64, error) {
 	start, err := io.ReadAll(io.LimitReader(r.Body, smallFormBytes))
-	r.Body = http.MaxBytesReader(nil, io.NopCloser(io.MultiReader(bytes.NewReader(start), r.Body)), maxReadFormBytes)
+	r.Body = http.MaxBytesReader(nil, io.NopCloser(io.MultiReader(bytes.NewReader(start), r.Body)), limit)
 	if len(start) < smallFormBytes {
 		return int64(len(start)) + 1, err
 	}
-	return maxReadFormBytes, err
+	return limit, err
 }
 
 func formError(err error) error {

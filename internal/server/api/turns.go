@@ -9,6 +9,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
+// longListsAtOnce is for each call whose answer is built whole, and grows with the history of the cluster.
+const longListsAtOnce = 16
+
 // inTurns lets so many requests run at once, until their answers have been sent, and gives each token its share.
 func inTurns(atOnce int, handler http.HandlerFunc) http.HandlerFunc {
 	const patience = 2 * time.Second
