@@ -6,8 +6,8 @@
 
 **Cause.** The present was the time in the last view.
 
-**Fix.** The router counts on from that by its monotonic clock.
+**Fix.** The router counts on from that by its monotonic clock. The tester of that fix, a model, restarted the router during the outage, which lost the count. So it also goes by the stores' pledges, which keep up with the present.
 
-**Test.** `TestLabelsOfThePresentMoveOnWhileControlIsDown`, seen failing without the fix.
+**Test.** `TestLabelsOfThePresentMoveOnWhileControlIsDown` and `TestARouterThatStartedWithoutControlTakesThePresentFromThePledges`, seen failing without the fix.
 
 **Cost.** None.

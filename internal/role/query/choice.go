@@ -72,10 +72,15 @@ func (r *Reader) newSurvey(q Query, p plan, deadline sched.Deadline) (*survey, e
 	return s, err
 }
 
-// now returns the live time. The view's stands still while control is down.
+// now returns the live time. The view's stands still while control is down, and a router that has started since knows only from
+// the stores' pledges how long that has lasted.
 func (r *Reader) now() int64 {
-	clock := r.agent.View().Clock
+	view := r.agent.View()
+	clock := view.Clock
 	clock.Time = max(clock.Time, r.agent.Reckon())
+	if pledged := view.Horizon(); pledged > clock.Horizon {
+		return max(clock.Now(), pledged-int64(view.Settings.Reach()))
+	}
 	return clock.Now()
 }
 

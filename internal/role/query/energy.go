@@ -114,8 +114,8 @@ type energyBooks struct {
 	waitingBytes int
 	// passed counts the named meters that have had their turn.
 	passed int
-	// coldFailed is set once the cold store has failed to give the readings around a hot range.
-	coldFailed bool
+	// unanswered has the stretches around the range that could not be read.
+	unanswered []point.Span
 	// all has the breaks of the rows so far, and whether any is estimated.
 	all energy.Sum
 }

@@ -96,8 +96,10 @@ func (b *energyBooks) complete(side int) error {
 		}
 		if known, err := b.tryOutskirts(lacking, next); !known {
 			for _, c := range lacking {
-				for i := 0; side == earlierSide && i < min(2, len(c.runs)); i++ {
-					c.runs[i].FirstGuessed = true
+				if side == earlierSide && b.integrator.Leaps(c.runs, b.survey.span) {
+					for i := range c.runs {
+						c.runs[i].FirstGuessed = true
+					}
 				}
 			}
 			b.all.Estimated = true
@@ -106,17 +108,24 @@ func (b *energyBooks) complete(side int) error {
 	}
 }
 
-// tryOutskirts reports whether it has added all the runs of some time. Neither a known loss outside the range, nor the cold store
-// if the range is hot, fails the answer.
+// tryOutskirts reports whether it has added all the runs of some time. The meters may have had no reading then, so neither a known
+// loss, nor a group that is away, nor the cold store if the range is hot, fails the answer.
 func (b *energyBooks) tryOutskirts(accounts []*account, span point.Span) (known bool, _ error) {
-	a := b.answer
-	if !a.mayBeCold && span.From < a.edges.cold {
-		b.coldFailed = b.coldFailed || b.readOutskirts(accounts, span, min(coldPatience, a.deadline.Left()/2)) != nil
-		return !b.coldFailed, a.interrupted()
+	if slices.Contains(b.unanswered, span) {
+		return false, nil
 	}
-	err := b.readOutskirts(accounts, span, a.deadline.Left())
+	a, patience := b.answer, b.answer.deadline.Left()
+	onlyCold := !a.mayBeCold && span.From < a.edges.cold
+	if onlyCold {
+		patience = min(coldPatience, patience/2)
+	}
+	err := b.readOutskirts(accounts, span, patience)
 	if _, lost := errors.AsType[*LostError](err); lost {
 		return false, nil
+	}
+	if _, away := errors.AsType[groupAwayError](err); away || onlyCold && err != nil {
+		b.unanswered = append(b.unanswered, span)
+		return false, a.interrupted()
 	}
 	return err == nil, err
 }

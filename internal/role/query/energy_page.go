@@ -2,6 +2,7 @@ package query
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -178,22 +179,29 @@ func (e *energyPage) endMeter() {
 	}
 }
 
-// sendRuns writes a note with the meter's stays and its runs so far.
+// sendRuns writes notes with the meter's stays and its runs so far.
 func (e *energyPage) sendRuns() {
+	for runs := range slices.Chunk(e.runs, runsPerNote) {
+		e.noteRuns(runs)
+	}
+	e.runs = e.runs[:0]
+}
+
+func (e *energyPage) noteRuns(runs []energy.Run) {
 	note := appendInts(e.note[:0], int64(len(e.ledger.roll.stays)))
 	for _, stay := range e.ledger.roll.stays {
 		note = appendText(appendInts(note, stay.From, stay.To-stay.From), stay.key)
 	}
 	var last int64
-	for i := range e.runs {
-		run := &e.runs[i]
+	for i := range runs {
+		run := &runs[i]
 		note = append(note, byte(int64(run.Known-1)<<2|flag(run.FirstGuessed, 1)|flag(run.LastGuessed, 2)))
 		for _, reading := range run.Ends[:run.Known] {
 			note, last = appendValue(appendInts(note, reading.Time-last), reading.Value), reading.Time
 		}
 	}
 	e.addNote(noteOfRuns, e.id, note)
-	e.note, e.runs = note, e.runs[:0]
+	e.note = note
 }
 
 // stays and runs read the two parts of such a note.

@@ -20,29 +20,65 @@ import (
 	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
-// troubledRegister returns the readings of a register with gaps, runs of false zeros and resets, and what it truly counted. After a
+// The sorts of troubledRegister.
+const (
+	resetting = iota
+	wrapping
+	netMetered
+	garbling
+	sortsOfRegister
+)
+
+// troubledRegister returns the readings of a register with gaps and runs of false zeros, and what it truly counted. After a
 // reset it starts lower than it ever stood, since otherwise nothing could tell the two apart.
-func troubledRegister(rng *rand.Rand) (points []querytest.Point, truth float64) {
+func troubledRegister(rng *rand.Rand, sort uint64) (kind point.FieldKind, points []querytest.Point, truth float64) {
+	kind = point.FieldKind{Quantity: point.Register, Rate: 100, Slack: 1}
 	t, pace := longBegin+oneHour, []int64{40, 100, 900, 7200}[rng.IntN(4)]*second
-	register := []int64{100, 20_000, 1_500_000}[rng.IntN(3)]
+	register, direction := []int64{100, 20_000, 1_500_000}[rng.IntN(3)], int64(1)
+	switch sort {
+	case wrapping:
+		kind.Modulus, register, pace = 200, 20_000, max(pace, 900*second)
+	case netMetered:
+		register = -3000
+	case garbling:
+		// It is so slow that its whole count would be a plausible rise.
+		register, pace = 20_000, 7200*second
+	}
 	read := func(wh int64) {
 		v := point.FromDecimal(wh, 3)
 		points = append(points, querytest.Point{Meter: "a", Time: t, Values: []point.Value{v, v, v}})
 		t += pace + rng.Int64N(2)*second + rng.Int64N(200)/199*rng.Int64N(20*3600)*second
 	}
-	for read(register); t < longEnd-48*oneHour; read(register) {
+	for read(register); t < longEnd-48*oneHour || register == 0 || sort == netMetered && direction < 0; read(register) {
 		rise := 10 + rng.Int64N(30)
-		if register >= 10 && rng.IntN(12) == 0 {
+		switch troubled := (register >= 10 || sort != resetting) && rng.IntN(12) == 0; {
+		case troubled && sort == garbling:
+			for i := range 1 + rng.Int64N(5) {
+				read([]int64{0, 100, 100 + rng.Int64N(50), 4_294_967_295}[rng.Int64N(4-i%2)])
+			}
+		case troubled && (sort != netMetered || max(register, -register) > 1500):
 			for range 1 + rng.IntN(1<<rng.IntN(6)) {
 				read(0)
 			}
-			if rng.IntN(6) == 0 {
+			if rng.IntN(6) == 0 && sort == resetting {
 				register, rise = 0, 1+rng.Int64N(9)
 			}
 		}
+		switch sort {
+		case wrapping:
+			rise = 2000 * (1 + rng.Int64N(3))
+		case netMetered:
+			if register*direction > 3000 {
+				direction = -direction
+			}
+			rise = direction * 100 * (1 + rng.Int64N(5))
+		}
 		register, truth = register+rise, truth+float64(rise)/1000
+		if sort == wrapping {
+			register %= 200_000
+		}
 	}
-	return points, truth
+	return kind, points, truth
 }
 
 func energyCluster(kind point.FieldKind, line *timeline.Timeline, points []querytest.Point) *querytest.Cluster {
@@ -52,11 +88,14 @@ func energyCluster(kind point.FieldKind, line *timeline.Timeline, points []query
 }
 
 func TestAdjacentRangesAddUpToWhatARegisterTrulyCounted(t *testing.T) {
-	for seed := range uint64(48) {
+	for seed := range uint64(72) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			rng, kind := rand.New(rand.NewPCG(seed, 8)), point.FieldKind{Quantity: point.Register, Rate: 100, Slack: 1}
-			points, truth := troubledRegister(rng)
+			rng, sort := rand.New(rand.NewPCG(seed, 8)), uint64(resetting)
+			if seed >= 48 {
+				sort = 1 + seed%(sortsOfRegister-1)
+			}
+			kind, points, truth := troubledRegister(rng, sort)
 			var moves []int64
 			for range rng.IntN(4) {
 				at := points[rng.IntN(len(points))].Time
@@ -143,6 +182,18 @@ func TestLabelsOfThePresentMoveOnWhileControlIsDown(t *testing.T) {
 	c := energyCluster(point.FieldKind{}, alternating(t), steadyPoints("a", longBegin, longBegin+1, 1))
 	c.ImportLabels([]string{"feeder"}, []querytest.LabelRow{{Meter: "a", Values: []string{"F1"}}, {Meter: "a", From: longBegin + fiveMinutes, Values: []string{"F2"}}})
 	c.Current.Clock.Time, c.ViewAge = longBegin, time.Hour
+	q := query.Query{Selector: point.Selector{From: longBegin, To: longEnd}, Choice: query.Choice{Labels: []query.Label{{Name: "feeder", Value: "F2"}}}}
+	if rows, _ := whole(t)(query.NewReader(querytest.Unhurried{}, c).Latest(t.Context(), q)); len(rows) != 1 {
+		t.Errorf("the new feeder has %d meters", len(rows))
+	}
+}
+
+func TestARouterThatStartedWithoutControlTakesThePresentFromThePledges(t *testing.T) {
+	c := energyCluster(point.FieldKind{}, alternating(t), steadyPoints("a", longBegin, longBegin+1, 1))
+	c.ImportLabels([]string{"feeder"}, []querytest.LabelRow{{Meter: "a", Values: []string{"F1"}}, {Meter: "a", From: longBegin + fiveMinutes, Values: []string{"F2"}}})
+	c.Current.Clock.Time, c.Current.Clock.Horizon = longBegin, longBegin+second
+	c.Current.Groups = []cluster.Group{{}, {ID: 1, Members: []cluster.Member{{Node: "s"}}}}
+	c.Current = c.Current.WithPledges(map[string]cluster.Pledge{"s": {Below: longBegin + oneHour}})
 	q := query.Query{Selector: point.Selector{From: longBegin, To: longEnd}, Choice: query.Choice{Labels: []query.Label{{Name: "feeder", Value: "F2"}}}}
 	if rows, _ := whole(t)(query.NewReader(querytest.Unhurried{}, c).Latest(t.Context(), q)); len(rows) != 1 {
 		t.Errorf("the new feeder has %d meters", len(rows))
@@ -244,6 +295,27 @@ func TestHotEnergyIsAnEstimateIfTheColdReadingBeforeItCannotBeHad(t *testing.T) 
 		}
 		a.Close()
 	}
+}
+
+func TestANewMetersEnergyNeedsNoGroupThatItsRangeLeftLongAgo(t *testing.T) {
+	c := energyCluster(point.FieldKind{Quantity: point.Register}, alternating(t, longBegin), steadyPoints("d", longBegin+9*oneHour, longBegin+12*oneHour, fiveMinutes))
+	c.Current.Clock.Time = longBegin + 12*oneHour
+	c.BeforePage = func(id timeline.GroupID, _ *querytest.Tiers) error {
+		if id == 1 {
+			return rpc.Errorf(rpc.Unavailable, "it has no leader")
+		}
+		return nil
+	}
+	var q query.EnergyQuery
+	q.Meters, q.From, q.To = []string{"d"}, longBegin+8*oneHour, longBegin+10*oneHour
+	a, err := query.NewReader(querytest.Unhurried{}, c).Energy(t.Context(), q)
+	for rows := new(query.Rows); rows != nil && err == nil; {
+		rows, err = a.Next()
+	}
+	if err != nil || a.Figures.TotalValues[0] == point.Zero {
+		t.Fatalf("the answer should be an estimate: %v", err)
+	}
+	a.Close()
 }
 
 // coldless is a cluster that fails a page during which failed was set.

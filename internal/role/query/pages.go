@@ -70,12 +70,19 @@ func (p *pages) call(req request, priority priority) (next page, onLink time.Dur
 	if err == nil && priority.large && next.flags&flagLarge != 0 {
 		err = errMalformed
 	}
-	if err != nil && rpc.CodeOf(err) != rpc.Invalid {
-		err = rpc.Errorf(rpc.Unavailable, "replica group %d cannot be read: %v", p.group, err)
+	if code := rpc.CodeOf(err); err != nil && code != rpc.Invalid {
+		if err = rpc.Errorf(rpc.Unavailable, "replica group %d cannot be read: %v", p.group, err); code == rpc.Unavailable || code == rpc.NotLeader {
+			err = groupAwayError{err}
+		}
 	}
 	next.next = cmp.Or(next.next, unasked)
 	return next, took - next.took, err
 }
+
+// A groupAwayError is that of a group in which no leader answers.
+type groupAwayError struct{ error }
+
+func (e groupAwayError) Unwrap() error { return e.error }
 
 // follow moves the request past a page for which so many bytes were allowed.
 func (p *pages) follow(next fetched, allowed int, err error) {

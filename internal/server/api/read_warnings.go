@@ -63,6 +63,8 @@ func warnOfUnplaced(header http.Header, a *query.Answer) {
 		header.Add(name, unknown)
 	case totals[i] != point.Zero:
 		header.Add(name, fmt.Sprintf("the rows leave out %v of energy,%s", totals[i].Float(), cause))
+	case totals[slices.IndexFunc(a.Figures.Totals, func(f query.Figure) bool { return f.Name == "estimated" })] != point.Zero:
+		header.Add(name, "the answer is an estimate, and may leave out energy"+cause)
 	}
 }
 

@@ -39,6 +39,11 @@ func (a *Amount) join(other Amount) {
 	a.addUnits(other.units)
 }
 
+func (a Amount) minus(other Amount) Amount {
+	a.join(Amount{-other.units, -other.rest})
+	return a
+}
+
 // addUnits moves the units so far to the rest if their sum would overflow.
 func (a *Amount) addUnits(units int64) {
 	if sum := a.units + units; (sum^a.units)&(sum^units) >= 0 {

@@ -11,18 +11,29 @@ import (
 // as its readings only for a hold of at least that.
 const JoinedGap = 15 * time.Minute
 
-// Joinable reports whether one Flow may stand for two that follow each other. It must hide no long gap, nor the time at which a
-// register that has stood at 0 throughout the first leaves that.
+// Joinable reports whether one Flow may stand for two that follow each other. It must hide no long gap, no leap,
+// nor the time at which a register that has stood at 0 throughout the first leaves that.
 func Joinable(kind point.FieldKind, first, second *point.Flow) bool {
+	if near := second.Ends[0].Time-first.Last().Time <= int64(JoinedGap); !near || kind.Quantity != point.Register {
+		return near
+	}
+	r, both := rule(kind), *first
+	for _, next := range second.Ends[:min(2, second.Known)] {
+		if r.isLeap(r.judge(&both, next), next) {
+			return false
+		}
+		r.push(&both, next)
+	}
 	atZero := func(f *point.Flow) bool { return isZero(f.Ends[0]) && isZero(f.Ends[min(1, f.Known-1)]) }
-	return second.Ends[0].Time-first.Last().Time <= int64(JoinedGap) && (kind.Quantity != point.Register || !atZero(first) || atZero(second))
+	return !atZero(first) || atZero(second)
 }
 
 // FlowBuilder makes the Flow of one field's readings, which come in order of time.
 type FlowBuilder struct {
-	rule rule
-	flow point.Flow
-	sum  Sum
+	rule  rule
+	flow  point.Flow
+	sum   Sum
+	trail trail
 }
 
 // NewFlowBuilder returns an empty FlowBuilder.
@@ -93,7 +104,7 @@ func (b *FlowBuilder) add(next point.Reading) {
 		last := flow.Ends[flow.Known-1]
 		b.sum.hold(b.rule.held(last, next), next.Time-last.Time)
 	default:
-		o := b.rule.judge(flow, next)
+		o := b.trail.follow(&b.rule, flow, next)
 		if flow.Covered += next.Time - o.coveredSince; o.plausible {
 			b.sum.Gain.join(o.rise)
 		} else {

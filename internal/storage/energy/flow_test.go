@@ -21,6 +21,15 @@ func TestARegistersFalseReadingsAddNothing(t *testing.T) {
 		{"register", []float64{8000, 8004, 120, 123}, 7, 1},
 		{"register", []float64{8000, 8004, 9000, 9003}, 7, 1},
 		{"register", []float64{100, 102, 0, 3}, 5, 1},
+		{"register", []float64{5, 5.1, 0.1, 0.2, 5.4, 5.5}, 0.5, 1},
+		{"register", []float64{5, 5.1, 4294967.295, 0, 5.4}, 0.4, 2},
+		{"register", []float64{5, 0.1, 0.5, 1, 6}, 5.9, 1},
+		{"register", []float64{-4, -2, 0, 2}, 6, 1},
+		{"register", []float64{0.8, 0.3, -0.2, 0.3, 0.8}, 0, 1},
+		{"register", []float64{0.9, 0.4, 0.1, 0, -0.5, -1}, -1.9, 1},
+		{"register", []float64{0.9, 0.4, -0.1, -0.6}, -1.5, 1},
+		{"register", []float64{1, 0.5, 0, -0.5, -1}, -2, 1},
+		{"register:modulus=100000", []float64{99990, 99995, 0, 5}, 15, 1},
 	} {
 		// A Flow's gain begins with its third reading, so the first is given twice.
 		kind, err := point.ParseFieldKind(c.kind)

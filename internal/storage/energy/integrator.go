@@ -40,8 +40,9 @@ type Integrator struct {
 
 	place Place
 	run   Run
-	// zeros are those that came before any other reading. The last of them is also the run's first.
-	zeros Run
+	// cut has the runs before that one. A register's run ends before any step that is not plain, which leaves the step to Join.
+	cut   []Run
+	trail trail
 	// doubt is for how many more readings the result depends on a guessed one.
 	doubt int
 	// times and integers are room for the short decimals of a column that has other values too.
@@ -67,19 +68,24 @@ func Reach(kind point.FieldKind, hold time.Duration, of point.Span) point.Span {
 
 func later(t, by int64) int64 { return min(t, math.MaxInt64-by) + by }
 
-// EndRun appends the runs of any readings that were added since the last call. Zeros at their start make a run of their own.
+// EndRun appends the runs of any readings that were added since the last call.
 func (n *Integrator) EndRun(runs []Run) []Run {
-	n.run.LastGuessed = n.doubt > 0
-	for _, run := range [...]*Run{&n.zeros, &n.run} {
-		if run.Known > 0 {
-			runs = append(runs, *run)
-		}
-	}
+	n.cutRun()
+	runs = append(runs, n.cut...)
 	n.reset()
 	return runs
 }
 
-func (n *Integrator) reset() { n.run, n.zeros, n.place, n.doubt = Run{}, Run{}, Place{}, 0 }
+func (n *Integrator) cutRun() {
+	if n.run.LastGuessed = n.doubt > 0; n.run.Known > 0 {
+		n.cut = append(n.cut, n.run)
+	}
+	n.run = Run{}
+}
+
+func (n *Integrator) reset() {
+	n.run, n.cut, n.trail, n.place, n.doubt = Run{}, n.cut[:0], trail{}, Place{}, 0
+}
 
 // Lacks reports whether readings before and after a meter's runs, which are in order, could add anything to a range. Many registers
 // have always stood at 0, so what lies beyond runs of nothing but zeros is lacked only if thorough is set.
@@ -99,7 +105,26 @@ func (n *Integrator) Lacks(runs []Run, of point.Span, thorough bool) (earlier, l
 		earlier = all.Ends[0].Time >= of.From
 	}
 	before, doubted := n.rule.fallback(&all)
-	return earlier, all.Last().Time < of.To || doubted && before.Time < of.To
+	return earlier || n.Leaps(runs, of), all.Last().Time < of.To || doubted && before.Time < of.To
+}
+
+// Leaps reports whether a register's runs have a leap within a range that may be a return to a level from before them all.
+func (n *Integrator) Leaps(runs []Run, of point.Span) bool {
+	var all point.Flow
+	var t trail
+	for i := range runs {
+		for j, next := range runs[i].Ends[:runs[i].Known] {
+			if j < 2 && all.Known > 0 {
+				if o := n.rule.judge(&all, next); n.rule.isLeap(o, next) && dwarfs(next, t.counted) && o.since < of.To && next.Time > of.From {
+					return true
+				}
+				t.follow(&n.rule, &all, next)
+			}
+			n.rule.push(&all, next)
+		}
+		t.skip(&n.rule, &runs[i])
+	}
+	return false
 }
 
 // Join counts what the first readings of a run add. It must be given all of a meter's runs in order, and EndJoin must follow.
@@ -114,6 +139,7 @@ func (n *Integrator) Join(run *Run) {
 		n.count(next)
 		n.push(next)
 	}
+	n.trail.skip(&n.rule, run)
 	for _, next := range run.Ends[first:run.Known] {
 		n.suspect(run.LastGuessed)
 		n.push(point.Reading{Time: max(next.Time, n.last().Time), Value: next.Value})
@@ -148,12 +174,18 @@ func (n *Integrator) push(next point.Reading) {
 
 // add takes the next reading of a run.
 func (n *Integrator) add(next point.Reading) {
-	if n.zeros.Known == 0 && n.rule.onlyZeros(&n.run.Flow) && !isZero(next) {
-		n.zeros, n.run = n.run, Run{Flow: point.Flow{Ends: [4]point.Reading{n.last()}, Known: 1}}
-	}
-	if n.run.Known >= n.rule.lookBack() {
+	switch {
+	case n.run.Known < n.rule.lookBack():
+	case n.rule.Quantity != point.Register:
 		n.count(next)
-	} else {
+	default:
+		if o := n.rule.judge(&n.run.Flow, next); n.rule.isPlain(o, n.last(), next) && (isZero(next) || !n.rule.onlyZeros(&n.run.Flow)) {
+			n.countRise(o, next.Time)
+		} else {
+			n.cutRun()
+		}
+	}
+	if n.run.Known < n.rule.lookBack() {
 		n.run.FirstGuessed = n.doubt > 0
 	}
 	n.push(next)
@@ -174,13 +206,16 @@ func (n *Integrator) count(next point.Reading) {
 		n.spreadPower(last.Value, last.Time, min(next.Time, later(last.Time, n.hold)))
 		n.doubtRows(last.Time, min(next.Time, later(last.Time, n.hold+n.bucket)))
 	default:
-		n.countRise(n.rule.judge(&n.run.Flow, next), next.Time)
+		n.countRise(n.trail.follow(&n.rule, &n.run.Flow, next), next.Time)
 	}
 }
 
 func (n *Integrator) countRise(o outcome, t int64) {
 	if o.plausible {
-		n.spread(o.since, t, func(sum *Sum, part int64) { sum.Gain.join(o.rise.share(part, t-o.since)) })
+		n.spread(o.since, t, func(sum *Sum, part int64) {
+			sum.Gain.join(o.rise.share(part, t-o.since))
+			sum.Estimated = sum.Estimated || o.returned
+		})
 	} else if sum := n.at(t); sum != nil {
 		sum.Breaks++
 	}

@@ -182,7 +182,7 @@ func (n *Integrator) addUpRises(times []int64, values column.Scaled, end int64) 
 			steepest = int64(min(0.999*limit*float64(exactUnits[0]), mostGain))
 		}
 		next := integers[taken] * unit
-		if max(integers[taken], -integers[taken]) >= most || next == 0 || uint64(next-reached) > uint64(steepest) || next-first > mostGain {
+		if max(integers[taken], -integers[taken]) >= most || 2*(next-reached) >= max(next, -next) || uint64(next-reached) > uint64(steepest) || next-first > mostGain {
 			break
 		}
 		reached, t = next, times[taken]

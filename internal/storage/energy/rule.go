@@ -62,6 +62,8 @@ type outcome struct {
 	plausible bool
 	// coveredSince is the start of the time that the reading covers.
 	coveredSince int64
+	// returned is set if the rise is from before several false readings, so that some of it belongs before its time.
+	returned bool
 }
 
 // fallback returns the reading from which a rise is tried too, if the last of a Flow's Ends may be a false one.
@@ -76,10 +78,26 @@ func (r *rule) judge(flow *point.Flow, next point.Reading) outcome {
 	last := *flow.Last()
 	o := outcome{since: last.Time, coveredSince: next.Time}
 	o.rise, o.plausible = r.step(last, next)
-	if before, doubted := r.fallback(flow); doubted && !isZero(next) {
+	switch before, doubted := r.fallback(flow); {
+	case !doubted:
+	case r.isSmallReset(before, last) && o.plausible && o.rise.Float() < 0:
+		// The register runs backwards, so its last fall was no reset.
+		o.rise, o.since = difference(before.Value, next.Value, point.Zero, 0), before.Time
+	case r.isSmallReset(before, last) && r.isSmallReset(last, next):
+		// Likewise, but this fall awaits the next reading in its turn.
+		o.rise, o.since, o.plausible = difference(before.Value, last.Value, point.Zero, 0), before.Time, true
+	case !isZero(next):
 		other, ok := r.step(before, next)
-		restarted := o.plausible && other.Float() < 0 && math.Abs(next.Value.Float()) <= r.Slack
-		if ok && !restarted && (!o.plausible || other.Float() < o.rise.Float()) {
+		switch to := next.Value.Float(); {
+		case !ok || !o.plausible:
+		case other.Float() < 0 && 0 < to && to <= r.Slack:
+			// It has started again.
+			ok = false
+		default:
+			// A wrap, or a register below 0, can make the rise from a zero the lesser. Yet the zero is the one in doubt.
+			ok = isZero(last) || !isZero(before) && other.Float() < o.rise.Float()
+		}
+		if ok {
 			o.rise, o.since, o.plausible = other, before.Time, true
 		}
 	}
@@ -97,6 +115,10 @@ func (r *rule) judge(flow *point.Flow, next point.Reading) outcome {
 func isReset(from, to point.Reading) bool {
 	a, b := from.Value.Float(), to.Value.Float()
 	return b == 0 && a != 0 || 0 < b && b < a/2
+}
+
+func (r *rule) isSmallReset(from, to point.Reading) bool {
+	return isReset(from, to) && from.Value.Float() > 0 && from.Value.Float()-to.Value.Float() <= r.Slack
 }
 
 func (r *rule) step(from, to point.Reading) (rise Amount, plausible bool) {

@@ -29,6 +29,10 @@ func (n *Integrator) AddFlow(flow *point.Flow, from int64) {
 	if first == flow.Known {
 		return
 	}
+	if n.run.Known < first {
+		// The run began with the second reading. That stands twice, so that Join does not count the third.
+		n.push(n.last())
+	}
 	outdated := n.rule.outdated(flow)
 	n.suspect(outdated)
 	if sum := n.at(flow.Ends[0].Time); sum != nil {
@@ -42,6 +46,9 @@ func (n *Integrator) AddFlow(flow *point.Flow, from int64) {
 			sum.cover(flow.Ends[1].Time - flow.Ends[0].Time)
 		}
 	}
+	if flow.Breaks > 0 {
+		n.showLevel(flow)
+	}
 	for _, next := range flow.Ends[first:flow.Known] {
 		n.suspect(outdated)
 		n.push(next)
@@ -54,9 +61,10 @@ func (r *rule) outdated(flow *point.Flow) bool {
 	if r.Quantity != point.Register || r.onlyZeros(flow) && flow.Breaks == 0 {
 		return false
 	}
-	ends := &flow.Ends
+	ends, before := &flow.Ends, flow.Ends[flow.Known-2]
+	runsBackwards := flow.Last().Value.Float() < before.Value.Float() && !isReset(before, *flow.Last())
 	return isZero(ends[0]) && isZero(ends[1]) || flow.Known == 4 && isZero(ends[2]) && isZero(ends[3]) ||
-		flow.Breaks == 0 && flow.Gain.Float() < 0 && isReset(ends[0], *flow.Last()) && isReset(ends[1], *flow.Last())
+		flow.Breaks == 0 && flow.Gain.Float() < 0 && !runsBackwards && isReset(ends[0], *flow.Last()) && isReset(ends[1], *flow.Last())
 }
 
 // amountOf undoes Amount.value.

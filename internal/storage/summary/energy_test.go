@@ -65,7 +65,8 @@ func (e *byTheRules) read(next point.Reading) {
 	}
 	least, since := math.Inf(1), int64(0)
 	for _, start := range starts {
-		if d, plausible := e.rise(start, next); plausible && d < least && (since == 0 || d >= 0 || next.Value.Float() > e.kind.Slack) {
+		if d, plausible := e.rise(start, next); plausible && (since == 0 ||
+			(last.Value == point.Zero || d < least && start.Value != point.Zero) && (d >= 0 || next.Value.Float() > e.kind.Slack)) {
 			least, since = d, start.Time
 		}
 	}

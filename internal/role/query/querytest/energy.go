@@ -19,7 +19,10 @@ type EnergyRow struct {
 }
 
 // EnergySum is what such a row has. Seconds is the time that is covered.
-type EnergySum struct{ Value, Import, Seconds, Breaks float64 }
+type EnergySum struct {
+	Value, Import, Seconds, Breaks float64
+	Estimated                      bool
+}
 
 // EnergyOracle is a question about energy, and then its answer.
 type EnergyOracle struct {
@@ -33,9 +36,15 @@ type EnergyOracle struct {
 
 	Rows     map[EnergyRow]EnergySum
 	Unplaced float64
-	// heard has the meters with a reading other than 0 near the range. unsure is the size of what the others add to Unplaced.
-	heard  map[string]bool
-	unsure float64
+	// heard has the meters with a reading other than 0 near the range. unheard has the falls and the rises that the others add to
+	// Unplaced, which an answer may lack.
+	heard   map[string]bool
+	unheard [2]float64
+	// levels has the readings before the breaks of the meter in hand, and counted what it has added since each.
+	levels  []Point
+	counted []float64
+	// returning is set while a return to one of them is added.
+	returning bool
 }
 
 // Add adds one field of some points, which are sorted.
@@ -51,6 +60,9 @@ func (o *EnergyOracle) Add(points []Point, field int) {
 	for i, p := range points {
 		has := func(offset int) bool {
 			return i+offset >= 0 && i+offset < len(points) && points[i+offset].Meter == p.Meter
+		}
+		if !has(-1) {
+			o.levels, o.counted = nil, nil
 		}
 		from, to := p.Time, p.Time
 		switch {
@@ -97,10 +109,19 @@ func (o *EnergyOracle) rise(a, b Point, field int) float64 {
 func (o *EnergyOracle) addReading(a, b, c Point, field int) {
 	start, rise, value := b, o.rise(b, c, field), c.Values[field].Float()
 	other := o.rise(a, c, field)
-	restarted := !math.IsInf(rise, 1) && other < 0 && math.Abs(value) <= o.Kind.Slack
-	if math.IsInf(o.rise(a, b, field), 1) && value != 0 && other < rise && !restarted {
+	first, second, broken := a.Values[field].Float(), b.Values[field].Float(), math.IsInf(rise, 1)
+	switch {
+	case rise < 0 && 0 <= second && 2*second < first && first-second <= o.Kind.Slack:
+		start, rise = a, value-first
+	case 0 <= value && 2*value < second && 2*second < first && first-second <= o.Kind.Slack:
+		start, rise = a, second-first
+	case !math.IsInf(o.rise(a, b, field), 1) || value == 0 || math.IsInf(other, 1):
+	case !broken && other < 0 && 0 < value && value <= o.Kind.Slack:
+	case broken || second == 0 || first != 0 && other < rise:
 		start, rise = a, other
 	}
+	rise = o.afterLevels(b, c, rise, field)
+	defer func() { o.returning = false }()
 	covers := 1.0
 	if value == 0 || b.Values[field].Float() == 0 {
 		o.addRise(b, c, 0, 1)
@@ -113,6 +134,26 @@ func (o *EnergyOracle) addReading(a, b, c Point, field int) {
 		sum.Breaks++
 		o.Rows[row] = sum
 	}
+}
+
+// afterLevels returns what is left of the rise into c if that is a return to where the register stood before a break.
+func (o *EnergyOracle) afterLevels(b, c Point, rise float64, field int) float64 {
+	if math.IsInf(rise, 1) {
+		if b.Values[field].Float() != 0 {
+			o.levels, o.counted = append(o.levels, b), append(o.counted, 0)
+		}
+		return rise
+	}
+	leap, value := rise, c.Values[field].Float()
+	for i := max(0, len(o.levels)-64); i < len(o.levels) && leap > max(o.Kind.Slack, value/2); i++ {
+		if rest := o.rise(o.levels[i], c, field) - o.counted[i]; math.Abs(o.counted[i]) < value/10 && -value/10 < rest && rest < min(rise, 0.999*leap) {
+			rise, o.returning = rest, true
+		}
+	}
+	for i := max(0, len(o.levels)-64); i < len(o.levels); i++ {
+		o.counted[i] += rise
+	}
+	return rise
 }
 
 func (o *EnergyOracle) addRise(a, b Point, rise, covers float64) {
@@ -128,7 +169,7 @@ func (o *EnergyOracle) addRise(a, b Point, rise, covers float64) {
 	} else if ever {
 		share := rise * float64(to-from) / float64(b.Time-a.Time)
 		if o.Unplaced += share; !o.heard[b.Meter] {
-			o.unsure += math.Abs(share)
+			o.unheard = [2]float64{o.unheard[0] + min(0, share), o.unheard[1] + max(0, share)}
 		}
 	}
 }
@@ -139,6 +180,7 @@ func (o *EnergyOracle) spread(meter string, from, to int64, amount, covers float
 		if row, counts := o.RowOf(meter, t); counts {
 			sum, part := o.Rows[row], amount*float64(end-t)/float64(to-from)
 			sum.Value, sum.Import, sum.Seconds = sum.Value+part, sum.Import+max(0, part), sum.Seconds+covers*time.Duration(end-t).Seconds()
+			sum.Estimated = sum.Estimated || o.returning
 			o.Rows[row] = sum
 		}
 	}
@@ -158,7 +200,7 @@ func (o *EnergyOracle) Check(a *query.Answer) error {
 				got.Breaks, want.Import = figure(5), max(0, want.Value)
 			}
 			if !due || !near(got.Value, want.Value) || !near(got.Import, want.Import) || !near(figure(3), want.Import-want.Value) ||
-				!near(got.Seconds, want.Seconds) || got.Breaks != want.Breaks || figure(4) != 0 {
+				!near(got.Seconds, want.Seconds) || got.Breaks != want.Breaks || (figure(4) != 0) != want.Estimated {
 				return fmt.Errorf("the row of %q at %d is %+v, with estimated %v, and should be %+v", row.Key, t, got, figure(4), want)
 			}
 			if row.Key < last.Key || row.Key == last.Key && t <= last.Time {
@@ -173,8 +215,9 @@ func (o *EnergyOracle) Check(a *query.Answer) error {
 		return err
 	case len(o.Rows) > 0:
 		return fmt.Errorf("the answer lacks %.400s", fmt.Sprintf("%+v", o.Rows))
-	case !near(a.Figures.TotalValues[2].Float(), o.Unplaced) && math.Abs(a.Figures.TotalValues[2].Float()-o.Unplaced) > o.unsure+1e-7:
-		return fmt.Errorf("%v is unplaced, and %v should be", a.Figures.TotalValues[2].Float(), o.Unplaced)
+	}
+	if got := a.Figures.TotalValues[2].Float(); !near(got, min(max(got, o.Unplaced-o.unheard[1]), o.Unplaced-o.unheard[0])) {
+		return fmt.Errorf("%v is unplaced, and %v should be", got, o.Unplaced)
 	}
 	return nil
 }
