@@ -6,8 +6,8 @@
 
 **Cause.** Only the names of columns were judged, and any missing mark in `from` meant always.
 
-**Fix.** `labels import` judges the values too (`label_values.go`). `NA` and `none` stay text, since they name regions and tariffs. `POST /v1/labels` refuses more names, and still takes values as they are.
+**Fix.** `labels import` judges the values too (`label_values.go`). `NA` and `none` stay text, since they name regions and tariffs. `POST /v1/labels` refuses more names, and reads marks alike (`internal/data/marks`). It does not judge dates.
 
-**Test.** `TestALabelIsNeitherAMarkNorPartOfItsRowsTime`.
+**Test.** `TestALabelIsNeitherAMarkNorPartOfItsRowsTime` and `TestAMarkIsNoValueOfALabel`.
 
 **Cost.** A label that holds a date after its row's `from` may need "info" in its name.

@@ -6,8 +6,8 @@
 
 **Cause.** Each reader assumed the commonest form.
 
-**Fix.** An exact name wins. An unsupported compression is named. Zeros after a gzip member are passed over. A date loses its midnight before it is joined. A `from` before 1970 means always. The rows that end the repeated hour no longer count against the look ahead. That hour may still hold only 4 million rows in order of time.
+**Fix.** An exact name wins. An unsupported compression is named. Zeros after the last gzip member are passed over. A date loses its midnight before it is joined. A `from` before 1970 means always. The rows that end the repeated hour no longer count against the look ahead. Its rows beyond the usual look ahead wait in a temporary file, and a meter's are judged from a few counts, so the limit of 4 million is gone.
 
-**Test.** `TestFieldsThatDifferInCaseKeepTheirColumns`, and cases in the tests of times, labels, Parquet and gzip. The large fleet was checked by a script alone.
+**Test.** `TestFieldsThatDifferInCaseKeepTheirColumns`, and cases in the tests of times, labels, Parquet and gzip. `TestTheRowsOfARepeatedHourAreNotAllHeldInMemory` fails without the file. The large fleet was checked by a script alone.
 
-**Cost.** More rows are held in that hour.
+**Cost.** That hour needs room under `TMPDIR`.

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/marks"
 )
 
 // Other columns may speak of a row's time too: its date, its time of day, its half of the day or its offset. One that contradicts the
@@ -17,7 +19,11 @@ const wholeDay = 24 * time.Hour
 var (
 	atMidnight = regexp.MustCompile(`(?i)(^|[T, ]+)(0?0:00(:00([.,]0+)?)?|12:00(:00)?\pZ*am) ?(Z|UTC|[+-]\d\d(:?\d\d)?)?$`)
 	halfOfDay  = regexp.MustCompile(`(?i)^[ap]\.? ?m\.?$`)
-	offsetCell = regexp.MustCompile(`^(?:UTC|GMT|(?:UTC|GMT)?([+-]\d\d:\d\d|[+-][01]\d[03]0))$`)
+	offsetCell = regexp.MustCompile(`^(UTC|GMT|(UTC|GMT)[+-]\d\d?|(UTC|GMT)?([+-]\d\d?:\d\d|[+-][01]\d[03]0))$`)
+	// Whole hours could be any number, so they are an offset only under such a heading.
+	hoursCell     = regexp.MustCompile(`^[+-][01]\d$`)
+	offsetHeading = regexp.MustCompile(`(?i)^offset$|utc|gmt|zone|(^|[^a-z])tz`)
+	offsetParts   = regexp.MustCompile(`^(?:Z|UTC|GMT)?(?:([+-])(\d\d?):?(\d\d)?)?$`)
 )
 
 // withoutMidnight returns a date without the 00:00:00 that databases and spreadsheets add to it.
@@ -28,10 +34,34 @@ func withoutMidnight(date string) string {
 	return atMidnight.ReplaceAllString(date, "")
 }
 
+// statedOffset reads a text that has nothing but an offset.
+func statedOffset(text string) (ahead time.Duration, ok bool) {
+	m := offsetParts.FindStringSubmatch(text)
+	if m != nil && m[1] != "" {
+		ahead, _ = offset(m[1] + "0"[len(m[2])-1:] + m[2] + m[3])
+	}
+	return ahead, m != nil && text != ""
+}
+
+// sample returns the first row, in which each blank cell that is left out has been filled from the first row that has one.
+func (r *Reader) sample(first []string) []string {
+	first, blank := slices.Clone(first), r.header.spare(len(first))
+	for _, cells := range r.following(surveyWait) {
+		blank = slices.DeleteFunc(blank, func(column int) bool {
+			first[column] = cells[column]
+			return !marks.IsMissing(cells[column]) || r.isTyped(column)
+		})
+		if len(blank) == 0 {
+			break
+		}
+	}
+	return first
+}
+
 // witnesses are the columns that are left out, and say how a time is meant.
 type witnesses struct{ halves, offsets []int }
 
-// surveyTimes finds the witnesses in the first row. It fails if the times are all midnight, and another column has the time of day.
+// surveyTimes finds the witnesses in a sample. It fails if the times are all midnight, and another column has the time of day.
 func (r *Reader) surveyTimes(first []string) error {
 	h := &r.header
 	for _, column := range h.spare(len(first)) {
@@ -40,8 +70,8 @@ func (r *Reader) surveyTimes(first []string) error {
 			if r.holdsOnly(column, halfOfDay) {
 				r.witnesses.halves = append(r.witnesses.halves, column)
 			}
-		case offsetCell.MatchString(cell):
-			if !strings.Contains(strings.ToLower(r.times.column), "utc") && r.holdsOnly(column, offsetCell) {
+		case offsetCell.MatchString(cell) && r.holdsOnly(column, offsetCell), hoursCell.MatchString(cell) && offsetHeading.MatchString(h.names[column]):
+			if !strings.Contains(strings.ToLower(r.times.column), "utc") {
 				r.witnesses.offsets = append(r.witnesses.offsets, column)
 			}
 		case !r.times.stated && (clockAlone.MatchString(cell) || isNamed(h.names[column], clockNames)) && r.holdsTheClock(column, first):
@@ -56,7 +86,7 @@ func (r *Reader) holdsOnly(column int, pattern *regexp.Regexp) bool {
 	for i, cells := range r.following(surveyWait) {
 		if i >= surveyRows {
 			break
-		} else if !isMissingMark(cells[column]) && !pattern.MatchString(cells[column]) {
+		} else if !marks.IsMissing(cells[column]) && !pattern.MatchString(cells[column]) {
 			return false
 		}
 	}
@@ -80,11 +110,18 @@ func (r *Reader) holdsTheClock(column int, first []string) (holds bool) {
 type namedDays struct {
 	text string
 	days []time.Time
+	// zone is the offset of its midnight, if it has one.
+	zone string
 }
 
 func (d *namedDays) of(text string) []time.Time {
 	if text != d.text {
 		d.text, d.days = strings.Clone(text), d.days[:0]
+		if d.zone = ""; strings.Contains(text, ":") {
+			if m := atMidnight.FindStringSubmatch(d.text); m != nil {
+				d.zone = strings.ToUpper(m[len(m)-2])
+			}
+		}
 		for _, order := range []DateOrder{DayFirst, MonthFirst, YearFirst} {
 			reader := timeReader{zone: time.UTC, order: order, orderStated: true}
 			if s, err := reader.parseCivil(withoutMidnight(d.text)); err == nil && s.bareDate {
@@ -117,16 +154,24 @@ func (r *Reader) checkBeside(cells []string, at time.Time, local bool, dates *na
 		return fmt.Errorf("the time would be read as %s, but column %d, %q, has %s; put that in the time's cell, or remove the column",
 			at.Format("15:04 -07:00"), column+1, h.names[column], cells[column])
 	}
+	if local && min(h.date, h.time) >= 0 && strings.Contains(cells[h.date], ":") && isTimeOfDay(cells[h.time]) {
+		// The offset of a midnight need not be that of the whole day, so the zone is still needed.
+		days := dates.of(cells[h.date])
+		if stated, ok := statedOffset(dates.zone); ok && !slices.ContainsFunc(days, func(day time.Time) bool {
+			_, seconds := day.Add(-stated).In(at.Location()).Zone()
+			return time.Duration(seconds)*time.Second == stated
+		}) {
+			return fmt.Errorf("the date %q has an offset that is not that of %s; give its zone with --tz", cells[h.date], at.Location())
+		}
+	}
 	for _, column := range r.witnesses.halves {
 		if cell := cells[column]; local && halfOfDay.MatchString(cell) && (cell[0]|' ' == 'p') != (at.Hour() >= 12) {
 			return contradicts(column)
 		}
 	}
 	for _, column := range r.witnesses.offsets {
-		if m := offsetCell.FindStringSubmatch(cells[column]); local && m != nil {
-			if stated, _ := offset(cmp.Or(m[1], "+00")); stated != ahead {
-				return contradicts(column)
-			}
+		if stated, ok := statedOffset(cells[column]); local && ok && stated != ahead {
+			return contradicts(column)
 		}
 	}
 	return nil

@@ -24,8 +24,6 @@ type record struct {
 	// unended is set if the text ends within the row.
 	unended bool
 	err     error
-	// pass says which instant is meant by a time that came twice.
-	pass pass
 }
 
 // peekRecord cuts the row that starts at lines ahead into cells, and returns it with the number of

@@ -1,20 +1,26 @@
 package csvimport
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/veltra-grid/wattshed/internal/data/marks"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
 // A day's rows may run past midnight under that day's date, as when a spreadsheet shows 24:00 as 00:00. Only their order shows it.
-// That is a habit of a whole file, so it is enough to follow its first series, and any whose rows are adjacent.
+// That is a habit of a whole file, so it is enough to follow some hundreds of its series, and any whose rows are adjacent.
 
 // A trail is the last times of one series.
 type trail struct {
 	meter []byte
 	field point.FieldSet
+	// filled has the fields for which its rows have had values.
+	filled point.FieldSet
 	// times has the latest first, and known counts those that the series has had.
 	times [3]int64
 	known int
@@ -30,10 +36,11 @@ func (t *trail) follows(meter []byte, field point.FieldSet) bool {
 	return t.known > 0 && t.field == field && string(t.meter) == string(meter)
 }
 
-func (t *trail) add(meter []byte, field point.FieldSet, at int64) {
-	switch {
+func (t *trail) add(meter []byte, row *plainRow) {
+	field, at := row.named, row.time
+	switch t.filled |= row.fields; {
 	case !t.follows(meter, field):
-		t.meter, t.field, t.known, t.first, t.run = append(t.meter[:0], meter...), field, 0, at, 0
+		t.meter, t.field, t.known, t.first, t.run, t.filled = append(t.meter[:0], meter...), field, 0, at, 0, row.fields
 	case at == t.times[0]:
 		return
 	case at > t.times[0]:
@@ -54,57 +61,86 @@ func (t *trail) wrapped(at int64) bool {
 	return t.run == 1 && t.rises == 1 && t.times[1]+int64(wholeDay)-t.times[0] == t.times[0]-at && at > t.times[1] && (t.known == 2 || t.times[2] > t.times[0])
 }
 
-// trails are those of the file's first series and of its latest.
-type trails [2]trail
-
-// turning returns the trail that a time takes back by up to a day, after its rows were in order, or nil.
-func (ts *trails) turning(meter []byte, field point.FieldSet, at int64) *trail {
-	for i := range ts {
-		t := &ts[i]
-		if at < t.times[0] && t.times[0]-at < int64(wholeDay+time.Hour) && t.follows(meter, field) && (t.run >= orderlyRun || t.wraps(at) || t.wrapped(at)) {
-			return t
-		}
-	}
-	return nil
+// ends reports whether a time would soon follow the last of an orderly series, were it a day later. One that is merely late does not.
+func (t *trail) ends(at int64) bool {
+	const missedRows = 3
+	gap := at + int64(wholeDay) - t.times[0]
+	return t.run >= orderlyRun && gap != 0 && gap <= min(max(int64(2*time.Hour), (missedRows+1)*(t.times[0]-t.times[1])), int64(wholeDay/2))
 }
 
-func (ts *trails) add(meter []byte, field point.FieldSet, at int64) {
-	if ts[0].known == 0 || ts[0].follows(meter, field) {
-		ts[0].add(meter, field, at)
+// trails are those of the file's latest series, and of the first that came with each hash.
+type trails struct {
+	latest  trail
+	sampled [256]trail
+	// first is that of the file's first series. Among so many others, a few rows could fit by chance.
+	first *trail
+}
+
+// of returns the trails that may follow a series. The second is nil if another series has it.
+func (ts *trails) of(meter []byte, field point.FieldSet) [2]*trail {
+	if t := &ts.sampled[uint8(xxhash.Sum64(meter)+uint64(field))]; t.known == 0 || t.follows(meter, field) {
+		ts.first = cmp.Or(ts.first, t)
+		return [2]*trail{&ts.latest, t}
 	}
-	ts[1].add(meter, field, at)
+	return [2]*trail{&ts.latest}
+}
+
+// follow adds a row to its trails. If its time takes one back by up to a day, after its rows were in order, suspect may refuse that.
+func (ts *trails) follow(meter []byte, row *plainRow, suspect func(*trail) bool) (ok bool) {
+	at, own := row.time, ts.of(meter, row.named)
+	for _, t := range own {
+		if t != nil && at < t.times[0] && t.times[0]-at < int64(wholeDay+time.Hour) && t.filled&row.fields != 0 && t.follows(meter, row.named) &&
+			(t.ends(at) || (t.wraps(at) || t.wrapped(at)) && (t == ts.first || t == &ts.latest || t.known > orderlyRun)) && suspect(t) {
+			return false
+		}
+	}
+	for _, t := range own {
+		if t != nil {
+			t.add(meter, row)
+		}
+	}
+	return true
 }
 
 // passesPlainly follows a plain row, unless it needs checkDayEnd.
 func (r *Reader) passesPlainly(meter []byte, row *plainRow) bool {
-	if r.trails.turning(meter, row.named, row.time) != nil {
-		return false
-	}
-	r.trails.add(meter, row.named, row.time)
-	return true
+	return r.trails.follow(meter, row, func(*trail) bool { return true })
 }
 
 // checkDayEnd follows the current row, and fails if its series passes midnight and keeps its date.
 func (r *Reader) checkDayEnd(cells []string, at int64) error {
-	var field point.FieldSet
-	h, meter := &r.header, []byte(r.meterOf(cells))
-	if h.field >= 0 {
-		name, _ := r.fieldOf(h.fields[0], cells)
+	h, row := &r.header, plainRow{time: at}
+	for _, column := range h.fields {
+		name, _ := r.fieldOf(column, cells)
 		if name == "" {
 			return nil
 		}
-		field = field.With(slices.Index(r.options.Fields, name))
-	}
-	if t := r.trails.turning(meter, field, at); t != nil && (r.times.kind == dates || r.times.format.layout != nil) {
-		text := h.timeText(cells)
-		if t.wrapped(at) || t.wraps(at) && at < t.first && min(h.date, h.time) >= 0 ||
-			withoutMidnight(text) != text && t.times[0]-at != int64(wholeDay) && !r.startsOver(cells, at, t.times[0]) {
-			return fmt.Errorf("the meter's rows pass midnight near %q and keep their date, so some would be a day early; "+
-				"write a day's end as 24:00 or with the next date, or sort the rows if their dates are right", text)
+		field := point.FieldSet(0).With(slices.Index(r.options.Fields, name))
+		if h.field >= 0 {
+			row.named = field
+		}
+		if cell := cells[column.index]; !marks.IsMissing(cell) && !r.numbers.isGivenMark(cell) {
+			row.fields |= field
 		}
 	}
-	r.trails.add(meter, field, at)
-	return nil
+	if r.trails.follow([]byte(r.meterOf(cells)), &row, func(t *trail) bool { return r.passesMidnight(t, cells, at) }) {
+		return nil
+	}
+	remedy := "sort the rows"
+	if min(h.date, h.time) < 0 {
+		remedy = "give --column date=" + noColumn
+	}
+	return fmt.Errorf("the meter's rows pass midnight near %q and keep their date, so some would be a day early; "+
+		"write a day's end as 24:00 or with the next date, or %s if their dates are right", h.timeText(cells), remedy)
+}
+
+func (r *Reader) passesMidnight(t *trail, cells []string, at int64) bool {
+	if r.times.kind != dates && r.times.format.layout == nil || r.options.Columns["date"] == noColumn {
+		return false
+	}
+	text := r.header.timeText(cells)
+	return t.wrapped(at) || t.wraps(at) && at < t.first && min(r.header.date, r.header.time) >= 0 ||
+		withoutMidnight(text) != text && !r.startsOver(cells, at, t.times[0])
 }
 
 // startsOver reports whether the next time of the current row's series lies between two others, as where a day is in a file twice.

@@ -35,8 +35,10 @@ type division struct {
 	column int
 	// isChannel is set if the column's name says that it tells series apart.
 	isChannel bool
-	bySeries  map[string]*divided
-	series    []*divided
+	// mayMeasure is set if it could hold a measurement all the same.
+	mayMeasure bool
+	bySeries   map[string]*divided
+	series     []*divided
 }
 
 // divided is the rows of one meter.
@@ -47,6 +49,8 @@ type divided struct {
 	lastTime          int64
 	// restarts is set if the time has gone back at a turn, and rises if it has gone forward within a part.
 	restarts, rises bool
+	// ties is set if it has stood still at a turn, and strays unless the parts have taken strict turns.
+	ties, strays bool
 }
 
 type part struct {
@@ -78,15 +82,21 @@ func (d *division) add(r *Reader, cells []string) {
 		at, s.parts = len(s.parts), append(s.parts, part{cell: cell})
 	}
 	s.parts[at].values.add(value)
-	if at != s.last {
+	if s.strays = s.strays || s.rows > 0 && (at == s.last || at != (s.last+1)%len(s.parts)); at != s.last {
 		s.turns++
 	}
 	if when, err := r.times.read(r.header.timeText(cells)); err == nil {
 		now := when.at.UnixNano()
 		s.restarts, s.rises = s.restarts || at != s.last && now < s.lastTime, s.rises || s.rows > 0 && at == s.last && now > s.lastTime
-		s.lastTime = now
+		s.ties, s.lastTime = s.ties || at != s.last && now == s.lastTime && when.again.IsZero(), now
 	}
 	s.rows, s.last = s.rows+1, at
+}
+
+// overlaps reports whether the parts cover the same time, as channels do. The values of a measurement follow each other.
+func (s *divided) overlaps() bool {
+	const rounds = 3
+	return s.ties || s.rows >= rounds*len(s.parts) && (!s.strays || s.restarts && s.turns < len(s.parts))
 }
 
 // twoSeries returns two cells whose rows are separate series of one meter. Unless the column's name says so, those run side by side in
@@ -96,7 +106,7 @@ func (d *division) twoSeries() (a, b string, found bool) {
 	for _, s := range d.series {
 		if len(s.parts) < 2 || len(s.parts) > maxParts {
 			continue
-		} else if d.isChannel {
+		} else if d.isChannel && (!d.mayMeasure || s.overlaps()) {
 			return s.parts[0].cell, s.parts[1].cell, true
 		}
 		sideBySide := 3*s.turns >= 2*s.rows || s.restarts && s.rises

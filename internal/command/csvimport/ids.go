@@ -4,10 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/veltra-grid/wattshed/internal/data/marks"
 )
 
 // These are ids that a program has taken for numbers.
@@ -17,20 +18,6 @@ var (
 )
 
 func isRounded(id string) bool { return strings.ContainsAny(id, "+.,") && roundedID.MatchString(id) }
-
-// sheetError is what a spreadsheet shows for a formula that failed.
-var sheetError = regexp.MustCompile(`^#(N/?[ADV]|##+|[\p{Lu}/0¡¿]+[!?])$`)
-
-func isSheetError(cell string) bool {
-	return strings.HasPrefix(cell, "#") && sheetError.MatchString(cell)
-}
-
-// nullMarks are how databases and programs spell a cell that has no value.
-var nullMarks = []string{"null", `\N`, "NaN", "NaT", "<NA>", "(null)", "[null]", "<null>", "<nil>"}
-
-func isNull(cell string) bool {
-	return slices.ContainsFunc(nullMarks, func(mark string) bool { return strings.EqualFold(mark, cell) })
-}
 
 // isOwn reports whether the columns begin as those of Wattshed's own exports do.
 func (h *header) isOwn() bool { return h.meter == 0 && h.time == 1 && h.end == 2 }
@@ -64,7 +51,7 @@ func checkID(id string) error {
 	switch {
 	case id == "":
 		return errors.New("the meter id is empty")
-	case isMissingMark(id) || isNull(id) || isSheetError(id):
+	case marks.IsMissing(id) || marks.IsNull(id) || marks.IsSheetError(id):
 		return fmt.Errorf("the meter id is missing, and marked %s", id)
 	case HasQuotes(id):
 		return fmt.Errorf("the meter id %.140s begins or ends with a quote; remove it, or send line protocol if it is part of the id", id)

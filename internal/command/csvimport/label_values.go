@@ -10,26 +10,23 @@ import (
 
 // These tell by its name what a column of dates in a table of labels is.
 var (
-	endHeading   = regexp.MustCompile(`(?i:(^|[^a-z])(to|till|thru|through|bis|fin|end|ended|ende|stop)($|[^a-z]|dat|time)|until|expir)|[a-z](To|End)($|[^a-z])`)
+	endHeading = regexp.MustCompile(`(?i:(^|[^a-z])(to|till|thru|through|bis|fin|end|ended|ende|stop)($|[^a-z]|dat|time)|until|expir|` +
+		`(de|un)-?(install|commission)|last[ _-]?($|day|date|valid|activ))|[a-z](To|End)($|[^a-z])`)
 	startHeading = regexp.MustCompile(`(?i)from|since|start|begin|effective|(^|[^a-z])(ab|von)($|[^a-z])`)
-	factHeading  = regexp.MustCompile(`(?i)info|install|commission|inspect|calibrat|certif|built|manufact|creat|updat|modif|load|export|last|next|peak`)
+	// otherHeading is of something whose end is not that of the row, as a certificate's is not.
+	otherHeading = regexp.MustCompile(`(?i)info|inspect|calibrat|certif|warrant|peak|firmware|(^|[^a-z])ratio|(?-i:Ratio)`)
+	// eventHeading is of something that happened to the meter or its row, unless it names an end too.
+	eventHeading = regexp.MustCompile(`(?i)install|commission|built|manufact|creat|updat|modif|load|export|last|next|version`)
 )
 
-// labelOf returns the value that a cell gives its label. NA and none stay, since they also name regions and tariffs.
-func labelOf(cell string) string {
-	if isNull(cell) || isMissingMark(cell) && !strings.EqualFold(cell, "NA") && !strings.EqualFold(cell, "none") {
-		return ""
-	}
-	return cell
+func isFact(heading string) bool {
+	return otherHeading.MatchString(heading) || eventHeading.MatchString(heading) && !endHeading.MatchString(heading)
 }
 
-// checkValues fails at a label that is unknown, or that seems to say when its row holds. The row's from is in RFC 3339, or empty.
+// checkValues fails at a label that seems to say when its row holds. The row's from is in RFC 3339, or empty.
 func (c *labelCopy) checkValues(cells []string, from string) error {
 	for _, column := range c.header.Columns {
 		cell, name := cells[column], c.names[column]
-		if cell == "?" || isSheetError(cell) {
-			return fmt.Errorf("the %s is %s, which is no value; give one, or leave the cell empty to end the label", name, cell)
-		}
 		if len(cell) < len("1/1/27") && !isTimeOfDay(cell) || !isDigit(cell[0]) && monthNamed(cell[:min(len(cell), 3)]) == 0 {
 			continue
 		}
@@ -40,9 +37,9 @@ func (c *labelCopy) checkValues(cells []string, from string) error {
 		days := c.dates.of(date)
 		isLater := func(day time.Time) bool { return day.Add(-wholeDay).UTC().Format(time.RFC3339) >= from }
 		switch {
-		case from != "" && isTimeOfDay(cell) && !strings.Contains(cell, "-") && clockAlone.MatchString(cell) && !factHeading.MatchString(name):
+		case from != "" && isTimeOfDay(cell) && !strings.Contains(cell, "-") && clockAlone.MatchString(cell) && !isFact(name):
 			return fmt.Errorf("the time of day %s in the column %q would become a label; put it in the cell of the from, or add \"info\" to the column's name if it is one", cell, name)
-		case len(days) == 0 || factHeading.MatchString(name):
+		case len(days) == 0 || isFact(name):
 		case endHeading.MatchString(name) || from != "" && !looksLikeCode(cell) && slices.ContainsFunc(days, isLater):
 			return fmt.Errorf("the date %s in the column %q would become a label, and end nothing; to end a meter's labels, add a row with that from and empty cells, "+
 				"or add \"info\" to the column's name if it is a label", cell, name)

@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/veltra-grid/wattshed/internal/command/lines"
+	"github.com/veltra-grid/wattshed/internal/data/marks"
 	"github.com/veltra-grid/wattshed/internal/storage/labels"
 )
 
@@ -139,7 +140,7 @@ func (c *labelCopy) copy(row record, mayWait bool) {
 	}
 	c.plain = append(c.plain[:0], row.cells[c.header.Meter], from)
 	for _, column := range c.header.Columns {
-		c.plain = append(c.plain, labelOf(row.cells[column]))
+		c.plain = append(c.plain, labels.Value(row.cells[column]))
 	}
 	_ = c.out.Write(c.plain) // Error reports a failure.
 }
@@ -166,11 +167,11 @@ func (c *labelCopy) check(row record) error {
 	return cmp.Or(checkID(row.cells[c.header.Meter]), c.header.Check(row.cells))
 }
 
-// date returns a row's from in RFC 3339, or "" if it has none.
+// date returns a row's from in RFC 3339, or "" if it has none, as R and Python spell that too.
 func (c *labelCopy) date(text string) (string, error) {
-	if text == "" || isNull(text) {
+	if text == "" || text == "NA" || text == "None" || marks.IsNull(text) {
 		return "", nil
-	} else if isMissingMark(text) || isSheetError(text) {
+	} else if marks.IsMissing(text) || marks.IsSheetError(text) {
 		return "", fmt.Errorf("the from is %s, which is no date; give one, or leave the cell empty if the row has always held", text)
 	}
 	when, err := c.times.read(text)

@@ -36,6 +36,10 @@ func TestRowsThatPassMidnightUnderOneDateStopTheFile(t *testing.T) {
 	const head, stop = "meter,date,time,load", "pass midnight"
 	ended := func(i int) string { return quarter(i).Format(",2006-01-02,") + quarter(i+1).Format("15:04") + ",1" }
 	begun := func(i int) string { return quarter(i).Format(",2006-01-02,15:04") + ",1" }
+	lacking := func(i int) string { return fmt.Sprint("m", (i+i/285)%3, ended((i+i/285)/3)) }
+	late := func(i int) string { return "a" + begun(80+i+map[int]int{16: 1, 17: 1, 18: -2}[i]) }
+	loads := tableOf(head+",temperature", 96, func(i int) string { return "a" + begun(i) + "," })
+	checkFaults(t, map[string]string{tableOf(head, 287, lacking): stop, tableOf(head, 30, late): "EOF", loads + "a,2027-01-05,00:00,,4\n": "EOF"})
 	checkFaults(t, map[string]string{
 		tableOf(head, 96, func(i int) string { return "a" + ended(i) }):                                         stop,
 		tableOf(head, 192, func(i int) string { return "a" + ended(191-i) }):                                    stop,
@@ -143,16 +147,21 @@ func TestFieldsThatDifferInCaseKeepTheirColumns(t *testing.T) {
 
 func TestALabelIsNeitherAMarkNorPartOfItsRowsTime(t *testing.T) {
 	for text, want := range map[string]string{
-		"meter,from,feeder,region\na,NULL,NULL,NA":                                   "\na,,,NA\n",
-		"meter,from,feeder\na,1900-01-01,F1":                                         "\na,,F1\n",
-		"meter,from,feeder\na,#N/A,F1":                                               "is no date",
-		"meter,from,feeder\na,,#N/A":                                                 "is no value",
-		"meter,from,feeder,dbt_valid_to\na,2026-01-01,F1,":                           "end nothing",
-		"meter,from,feeder,hasta\na,2026-01-01,F1,2026-06-01 00:00:00":               "end nothing",
-		"meter,feeder,row_start\na,F1,2026-06-01":                                    "for all time",
-		"meter,from,time,feeder\na,2026-01-01,14:00,F1":                              "time of day",
-		"meter,from,Uhrzeit,feeder\na,2026-01-01,14:00,F1":                           "time of day",
-		"meter,from,fitted,firmware,connected_to\na,2026-01-01,2019-03-01,1.2.30,T1": ",2019-03-01,1.2.30,T1\n",
+		"meter,from,feeder,region\na,NULL,NULL,NA":                                            "\na,,,NA\n",
+		"meter,from,feeder,region\na,NA,NAT,Nan":                                              "\na,,NAT,Nan\n",
+		"meter,from,feeder,decommissioned\na,2026-01-01,F1,2026-06-01":                        "end nothing",
+		"meter,from,feeder,installed_until\na,2026-01-01,F1,2026-06-01":                       "end nothing",
+		"meter,from,feeder,last_day\na,2026-01-01,F1,2026-06-01":                              "end nothing",
+		"meter,from,ct_ratio,firmware,warranty_expiry\na,2026-01-01,1:40,2026.3.1,2030-01-01": ",1:40,2026.3.1,2030-01-01\n",
+		"meter,from,feeder\na,1900-01-01,F1":                                                  "\na,,F1\n",
+		"meter,from,feeder\na,#N/A,F1":                                                        "is no date",
+		"meter,from,feeder\na,,#N/A":                                                          "is no value",
+		"meter,from,feeder,dbt_valid_to\na,2026-01-01,F1,":                                    "end nothing",
+		"meter,from,feeder,hasta\na,2026-01-01,F1,2026-06-01 00:00:00":                        "end nothing",
+		"meter,feeder,row_start\na,F1,2026-06-01":                                             "for all time",
+		"meter,from,time,feeder\na,2026-01-01,14:00,F1":                                       "time of day",
+		"meter,from,Uhrzeit,feeder\na,2026-01-01,14:00,F1":                                    "time of day",
+		"meter,from,fitted,firmware,connected_to\na,2026-01-01,2019-03-01,1.2.30,T1":          ",2019-03-01,1.2.30,T1\n",
 	} {
 		var out strings.Builder
 		err := CopyLabels(&out, strings.NewReader(text), Options{Zone: time.UTC})
@@ -160,4 +169,53 @@ func TestALabelIsNeitherAMarkNorPartOfItsRowsTime(t *testing.T) {
 			t.Errorf("%q gave %q, want %q", text, got, want)
 		}
 	}
+}
+
+func TestAColumnIsCheckedThoughItsFirstCellIsBlank(t *testing.T) {
+	checkFaults(t, map[string]string{
+		"meter,time,half,load / a,2027-01-05 07:00,, / a,2027-01-05 09:00,PM,1":              "has PM",
+		"meter,time,load,in / a,1801483200,, / a,1801483201,1,kWh / a,1801483202,1000,Wh / ": "in Wh here",
+	})
+}
+
+func TestAnOffsetBesideTheTimeIsCheckedInAnySpelling(t *testing.T) {
+	checkFaults(t, map[string]string{
+		"meter,time,tz,load / a,2027-01-05 07:00,+01,1 / a,2027-01-05 08:00,+02,1 / ":    "has +02",
+		"meter,time,x,load / a,2027-01-05 07:00,UTC+1,1 / a,2027-01-05 08:00,-5:00,1 / ": "has -5:00",
+		"meter,time,outside,load / a,2027-01-05 07:00,-05,1":                             "EOF",
+		"meter,date,time,load / a,2027-01-05T00:00:00Z,08:00,1":                          "has an offset",
+		"meter,date,time,load / a,2027-03-28 00:00:00+01:00,08:00,1":                     "EOF",
+	})
+}
+
+func TestAHarmlessColumnStopsNothing(t *testing.T) {
+	with := func(heading string, cell func(meter, i int) string) string {
+		return tableOf("meter,time,voltage,load,"+heading, 12, func(i int) string { return fmt.Sprint("m", i/6, ",", 1801483200+i%6, ",230,1,", cell(i/6, i%6)) })
+	}
+	byMeter := func(cells ...string) func(int, int) string { return func(meter, _ int) string { return cells[meter] } }
+	byRow := func(cells ...string) func(int, int) string {
+		return func(_, i int) string { return cells[i%len(cells)] }
+	}
+	checkFaults(t, map[string]string{
+		with("state", byMeter("MA", "VA")):                    "EOF",
+		with("fw", byRow("3.8.1", "3.8.2")):                   "EOF",
+		with("type", byMeter("consumption", "generation")):    "EOF",
+		with("status", byRow("received", "exported")):         "EOF",
+		with("signal", byRow("3", "4", "4")):                  "EOF",
+		with("register", byRow("1", "2", "3", "4", "5", "6")): "EOF",
+		with("register", byRow("1", "2")):                     "several quantities",
+		with("direction", byRow("Bezug", "Abgabe")):           "several quantities",
+		with("type", byRow("consumption", "generation")):      "several quantities",
+	})
+}
+
+func TestFilesMustAgreeInTheUnitsOfTheirHeaders(t *testing.T) {
+	const row = " / a,1801483200,2"
+	shared := Options{Units: Units{}, Columns: map[string]string{"load": "3"}}
+	check(t, []sample{
+		{"meter,time,load / ,,kWh" + row, shared, "{load 2}"},
+		{"meter,time,Energy [kWh]" + row, shared, "{load 2}"},
+		{"meter,time,load / ,,Wh" + row, shared, "in Wh here"},
+		{"meter,time,Energy (MWh)" + row, shared, "in MWh here"},
+	})
 }

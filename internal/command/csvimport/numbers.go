@@ -8,9 +8,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-)
 
-var missingMarks = []string{"", "?", "-", "--", "–", "—", "NA", "N/A", "#N/A", "NaN", "<NA>", "null", "none", `\N`}
+	"github.com/veltra-grid/wattshed/internal/data/marks"
+)
 
 const groupMarks = `' \x{a0}\x{202f}\x{2019}`
 
@@ -47,10 +47,6 @@ func newNumberReader(o Options) numberReader {
 		}
 	}
 	return r
-}
-
-func isMissingMark(cell string) bool {
-	return len(cell) <= len("null") && slices.ContainsFunc(missingMarks, func(mark string) bool { return strings.EqualFold(mark, cell) })
 }
 
 func (r *numberReader) isGivenMark(cell string) bool {
@@ -93,7 +89,7 @@ func (r *numberReader) read(cell string, delimiter byte) (value float64, present
 		r.mark = '.'
 	}
 	value, err = r.parse(text)
-	if err != nil && isMissingMark(cell) {
+	if err != nil && marks.IsMissing(cell) {
 		return 0, false, nil
 	} else if err != nil {
 		return 0, false, fmt.Errorf("%.40q %w", cell, err)

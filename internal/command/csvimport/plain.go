@@ -40,7 +40,7 @@ type stretchReading struct {
 // ReadPlain gives take the points that Next would return, for as long as their rows are plain. It may wait for a megabyte of a stream.
 func (r *Reader) ReadPlain(take PlainRow) {
 	if !r.labelsChosen || !r.shape.surveyed || r.First.IsZero() || r.doubt != nil ||
-		len(r.ahead)+len(r.text.ahead) > 0 || r.text.awaited != nil || r.widths.short*shortShare >= r.widths.rows {
+		len(r.ahead)+len(r.spills)+len(r.text.ahead) > 0 || r.text.awaited != nil || r.widths.short*shortShare >= r.widths.rows {
 		return
 	}
 	if r.table != nil {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+
+	"github.com/veltra-grid/wattshed/internal/data/marks"
 )
 
 // Some files have a row for each field: one column holds the values, and another names their quantity. If only the
@@ -21,11 +23,15 @@ var (
 	// channelNames are also such names, but their cells are seldom the names of
 	// fields.
 	channelNames = []string{"channel", "register", "obis", "obis_code", "entity_id", "topic", "signal", "attribute", "property", "reading_type", "direction", "phase"}
+	// measuredNames are those among them that a measurement may have too, as a signal's strength or the wind's direction has.
+	measuredNames = []string{"register", "signal", "direction", "phase"}
 	// vagueNames are also used for what describes a meter.
 	vagueNames = []string{"key", "name", "type", "tag", "sensor"}
 
 	// flowWord is a direction of energy, or the OBIS code of a register.
-	flowWord     = regexp.MustCompile(`(?i)^((active|grid)[ _]?)?((im|ex)port(ed)?|delivered|received|consum(ed|ption)|generat(ed|ion)|feed[ _-]?in|bezug|einspeisung|(1-\d:)?\d\.8\.\d(\*255)?)$`)
+	flowWord = regexp.MustCompile(`(?i)^((active|grid)[ _]?)?((im|ex)port(ed)?|delivered|received|consum(ed|ption)|generat(ed|ion)|feed[ _-]?in|bezug|einspeisung|lieferung|(1-\d:\d\.8\.\d|[12]\.8\.0)(\*255)?)$`)
+	// stateHeading is that of a column whose words tell of a row or a meter, though they could be those of a flow.
+	stateHeading = regexp.MustCompile(`(?i)status|state|stage|firmware|version|(^|[^a-z])[fs]w($|[^a-z])`)
 	quantityWord = regexp.MustCompile(`(?i)volt|power|current|energy|temperat|humid|pressure|frequen|consum|generat|(^|[^a-z])(temp|import|export)($|[^a-z])|\d+[-:.]\d+\.\d+(\*255)?$`)
 )
 
@@ -148,10 +154,14 @@ func (r *Reader) surveyLabels(first []string) error {
 		case vague && (r.namesQuantities(column) || r.kindOf(cell) == word && !looksLikeTime(cell) && !clockAlone.MatchString(cell)):
 			r.labels = append(r.labels, label{column: column, seen: map[string]bool{}})
 			splits = append(splits, &division{column: column})
-		case h.field < 0 && flowWord.MatchString(cell):
-			r.labels = append(r.labels, label{column: column, seen: map[string]bool{}, flowOnly: true})
+		case h.field < 0 && flowWord.MatchString(cell) && !stateHeading.MatchString(h.names[column]):
+			if !r.describesMeters(column) {
+				r.labels = append(r.labels, label{column: column, seen: map[string]bool{}, flowOnly: true})
+			}
 		case isNamed(h.names[column], channelNames):
-			splits = append(splits, &division{column: column, isChannel: true})
+			_, isNumber := roughly(cell)
+			mayMeasure := isNumber && isNamed(h.names[column], measuredNames) || sameName(h.names[column], "signal")
+			splits = append(splits, &division{column: column, isChannel: true, mayMeasure: mayMeasure})
 		}
 	}
 	field, earlier := -1, map[[2]string][]string{}
@@ -184,6 +194,21 @@ func (r *Reader) surveyLabels(first []string) error {
 	return nil
 }
 
+// describesMeters reports whether a column's cells differ between the meters ahead, but not among the rows of any one.
+func (r *Reader) describesMeters(column int) bool {
+	cellOf, rows, differ, last := map[string]string{}, 0, false, ""
+	for _, cells := range r.following(surveyWait) {
+		meter, cell := r.meterOf(cells), cells[column]
+		if marks.IsMissing(cell) {
+			continue
+		} else if known, has := cellOf[meter]; has && known != cell {
+			return false
+		}
+		cellOf[meter], rows, differ, last = cell, rows+1, differ || rows > 0 && cell != last, cell
+	}
+	return differ && (rows >= 2*len(cellOf) || len(r.ahead) < maxLookAhead && !r.gaveUp)
+}
+
 func (r *Reader) namesQuantities(column int) bool {
 	return isNamed(r.header.names[column], quantityNames) || isNamed(r.header.names[column], channelNames)
 }
@@ -205,7 +230,7 @@ func (r *Reader) checkLabels(cells []string) error {
 		l.seen[cell] = true
 		field := r.fieldNamed(cell)
 		switch {
-		case l.flowOnly && !flowWord.MatchString(cell):
+		case l.flowOnly && !flowWord.MatchString(cell) && !r.namesQuantities(l.column):
 		case !l.flowOnly && field != "" && field != r.header.fields[0].field:
 			return r.mixed(l.column, fmt.Sprintf("%q", cell))
 		case field == "" && !r.standsForQuantity(l.column, cell):

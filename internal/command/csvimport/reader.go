@@ -3,6 +3,7 @@
 package csvimport
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -88,6 +89,8 @@ type Reader struct {
 	shape    shape
 	// ahead begins with the row that is being read.
 	ahead []record
+	// spills have the records that follow those, beginning with the last spill.
+	spills []*spill
 	// titles has the place of each line before the first row, by its key. begun is set at that row.
 	titles map[string]place
 	begun  bool
@@ -98,6 +101,8 @@ type Reader struct {
 	// namedFields holds the field for each text in the column that names it.
 	namedFields map[string]string
 	firstUnits  Units
+	// subheads are the header's further rows, and any annotations above it.
+	subheads [][]string
 	// unitColumns may hold units, besides the header's column of them.
 	unitColumns []int
 	witnesses   witnesses
@@ -116,6 +121,9 @@ type Reader struct {
 	times   timeReader
 	courses map[string]course
 	order   orderTally
+	// judged has the stretches of each series up to the line judgedThrough.
+	judged        map[string][]*stretch
+	judgedThrough int
 	// datesSuffice is set once the file has shown that its bare dates lack no time of day.
 	datesSuffice bool
 	numbers      numberReader
@@ -155,7 +163,7 @@ func newReader(text io.Reader, options Options) (*Reader, error) {
 	return &Reader{
 		options: options, text: source{lines: lines.NewReader(text), stream: options.Stream, checked: options.Checked}, courses: map[string]course{},
 		times: newTimeReader(options), numbers: newNumberReader(options),
-		titles: map[string]place{}, namedFields: map[string]string{}, firstUnits: options.Units,
+		judged: map[string][]*stretch{}, titles: map[string]place{}, namedFields: map[string]string{}, firstUnits: options.Units,
 	}, nil
 }
 
@@ -220,9 +228,9 @@ func (r *Reader) inspect() error {
 		return nil
 	}
 	if cells, err := r.fit(r.peek(0)); err == nil && r.hasTime(r.peek(0).cells) {
-		r.labelsChosen = true
+		r.labelsChosen, cells = true, r.sample(cells)
 		r.findUnitColumns(cells)
-		if err := r.surveyTimes(cells); err != nil {
+		if err := cmp.Or(r.checkHeadedUnits(), r.surveyTimes(cells)); err != nil {
 			return err
 		}
 		return r.surveyLabels(cells)
@@ -248,7 +256,7 @@ func (r *Reader) peek(i int) *record {
 // await reports whether there is a row to peek at, before the end and within the patience.
 func (r *Reader) await(i int, patience *time.Duration) bool {
 	for r.gaveUp = false; len(r.ahead) <= i; r.readRecord() {
-		if r.gaveUp = !r.text.await(patience); r.gaveUp {
+		if r.gaveUp = len(r.spills) == 0 && !r.text.await(patience); r.gaveUp {
 			return false
 		}
 	}
@@ -257,6 +265,12 @@ func (r *Reader) await(i int, patience *time.Duration) bool {
 
 // readRecord adds the next record to those ahead, unless it is empty or repeats the header.
 func (r *Reader) readRecord() {
+	if last := len(r.spills) - 1; last >= 0 {
+		if r.ahead = append(r.ahead, r.spills[last].take()); r.spills[last].left == 0 {
+			r.ahead, r.spills = append(r.ahead, r.spills[last].after...), r.spills[:last]
+		}
+		return
+	}
 	if r.table != nil {
 		r.readTableRow()
 		return

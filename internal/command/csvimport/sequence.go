@@ -64,24 +64,26 @@ func (r *Reader) instant(cells []string) (time.Time, error) {
 
 // choosePass returns the instant of the current row, which may be in doubt when the clocks go back.
 func (r *Reader) choosePass(cells []string, text string, s stamp) (time.Time, error) {
-	if s.again.IsZero() && r.peek(0).pass == unjudged {
+	judged := r.passOf(cells)
+	if s.again.IsZero() && judged == unjudged {
 		if s.nearChange {
 			series := r.seriesOf(cells)
 			r.courses[series] = r.courses[series].then(s.at)
 		}
 		return s.at, nil
 	}
-	if r.peek(0).pass == unjudged {
+	if judged == unjudged {
 		r.judgeRepeatedHour()
+		judged = r.passOf(cells)
 	}
-	switch r.peek(0).pass {
+	switch judged {
 	case firstPass:
 		return s.at, nil
 	case secondPass:
 		return s.again, nil
 	}
 	doubt := "the order of the meter's rows does not show which is meant;"
-	if r.peek(0).pass == tooFar {
+	if judged == tooFar {
 		doubt = "the rows that would show which is meant are too far ahead; export the rows by meter, or"
 	}
 	return s.at, fmt.Errorf("the time %q came twice in %s, when the clocks went back, and %s add its offset, such as %s",
@@ -119,25 +121,52 @@ func (r *Reader) checkBareDates() error {
 
 // stretch is one meter's consecutive rows in the hour that came twice.
 type stretch struct {
-	rows   []int // in Reader.ahead
-	times  []time.Time
-	course course
-	// end has the row after them, if its time is the very end of that hour and the meter then goes back into it. Rows that are stamped at the
+	series string
+	// first and last are the lines of its rows.
+	first, last, rows int
+	// course has the rows around them and the first of them. within has those before them, and all of them.
+	course, within course
+	// stalls has where the clock did not go forward, and where it did not go back.
+	stalls [2]stall
+	// end is the line after them, if its time is the very end of that hour and the meter then goes back into it. Rows that are stamped at the
 	// ends of their periods do that.
-	end []int
+	end int
+
+	// Once it is judged, passes are those of the rows before the line turn, of the others, and of the end.
+	turn   int
+	passes [3]pass
+}
+
+// A stall counts rows that do not go on from the one before. line is that of the last, and still is set if it has the very same time.
+type stall struct {
+	count, line int
+	still       bool
+}
+
+func (s *stretch) add(line int, at time.Time) {
+	if s.last, s.rows = line, s.rows+1; s.rows == 1 {
+		s.within = s.course
+		return
+	}
+	for way, goesOn := range [...]bool{at.After(s.within.last), at.Before(s.within.last)} {
+		if !goesOn {
+			s.stalls[way] = stall{s.stalls[way].count + 1, line, at.Equal(s.within.last)}
+		}
+	}
+	s.within = s.within.then(at)
 }
 
 // An exit is a row at the very end of the hour that came twice, after a stretch whose clock has not started over.
 type exit struct {
 	stretch *stretch
-	row     int
+	line    int
 	// change is when the clocks went back, and at is the later meaning of the row's time.
 	change, at time.Time
 }
 
 // isFirstPass reports whether the row lies just halfway between its neighbours, if it is read as the instant of the change.
 func (e exit) isFirstPass(next stamp) bool {
-	last := e.stretch.times[len(e.stretch.times)-1]
+	last := e.stretch.within.last
 	if e.stretch.course.backward {
 		return e.change.Sub(next.at) == last.Sub(e.change)+e.at.Sub(e.change)
 	}
@@ -146,16 +175,8 @@ func (e exit) isFirstPass(next stamp) bool {
 
 // runsOneWay reports whether the meter's clock has neither turned nor stood still so far.
 func (s *stretch) runsOneWay() bool {
-	c := s.course
-	for _, t := range s.times[1:] {
-		c = c.then(t)
-	}
-	return !c.doubled && (!c.forth || !c.backward)
+	return !s.within.doubled && (!s.within.forth || !s.within.backward)
 }
-
-// maxRepeatedRows bounds the rows of an hour that came twice which are held to judge them, besides maxLookAhead others. The first row of
-// each series after that hour is held too.
-const maxRepeatedRows = 4_000_000
 
 // orderTally counts a file's stretches that start over once in rows that run one way, and those in rows that run both ways.
 type orderTally struct{ oneWay, bothWays int }
@@ -165,33 +186,66 @@ type orderTally struct{ oneWay, bothWays int }
 func (r *Reader) judgeRepeatedHour() {
 	whole, cut := r.findStretches()
 	for _, s := range cut {
-		r.setPass(s.rows, tooFar)
+		s.passes = [3]pass{tooFar, tooFar}
 	}
-	restarts := make([]int, len(whole))
-	for i, s := range whole {
-		if restarts[i] = s.restart(); restarts[i] > 0 || s.end != nil {
+	for _, s := range whole {
+		if s.turn = s.restart(); s.turn > 0 || s.end > 0 {
 			r.order.oneWay++
 		} else if s.course.forth && s.course.backward {
 			r.order.bothWays++
 		}
 	}
-	for i, s := range whole {
-		// In a file that has no order, some meters' rows seem to have one by chance.
-		if restarts[i] == 0 || r.order.bothWays > r.order.oneWay {
-			r.setPass(s.rows, eitherPass)
-			if r.order.bothWays <= r.order.oneWay {
-				r.setPass(s.end, eitherPass)
-			}
-		} else {
-			r.setPass(s.rows[:restarts[i]], firstPass)
-			r.setPass(s.rows[restarts[i]:], secondPass)
+	for _, s := range whole {
+		switch {
+		case r.order.bothWays > r.order.oneWay:
+			// In a file that has no order, some meters' rows seem to have one by chance.
+			s.passes = [3]pass{eitherPass, eitherPass}
+		case s.turn == 0:
+			s.passes = [3]pass{eitherPass, eitherPass, eitherPass}
+		case s.course.backward:
+			s.passes = [3]pass{secondPass, firstPass}
+		default:
+			s.passes = [3]pass{firstPass, secondPass}
 		}
+	}
+	for _, s := range slices.Concat(whole, cut) {
+		r.judged[s.series], r.judgedThrough = append(r.judged[s.series], s), max(r.judgedThrough, s.last, s.end)
 	}
 }
 
-func (r *Reader) setPass(rows []int, p pass) {
-	for _, row := range rows {
-		r.peek(row).pass = p
+// passOf returns how the current row has been judged.
+func (r *Reader) passOf(cells []string) pass {
+	line := r.peek(0).line
+	if len(r.judged) == 0 || line > r.judgedThrough {
+		clear(r.judged)
+		return unjudged
+	}
+	for _, s := range r.judged[r.seriesOf(cells)] {
+		switch {
+		case line == s.end:
+			return s.passes[2]
+		case line < s.first || line > s.last:
+		case line < s.turn:
+			return s.passes[0]
+		default:
+			return s.passes[1]
+		}
+	}
+	return unjudged
+}
+
+// farAhead yields the current record and any number after it. Those beyond the usual look ahead wait in a spill.
+func (r *Reader) farAhead(yield func(int, *record) bool) {
+	far, held := new(spill), max(maxLookAhead, len(r.ahead))
+	for i, more, patience := 0, true, maxWait; more && r.await(min(i, held), &patience); i++ {
+		if more = yield(i, r.peek(min(i, held))); i >= held {
+			far.put(&r.ahead[held])
+			r.ahead = r.ahead[:held]
+		}
+	}
+	if far.left > 0 {
+		far.after = slices.Clone(r.ahead[held:])
+		r.ahead, r.spills = r.ahead[:held], append(r.spills, far)
 	}
 }
 
@@ -205,11 +259,11 @@ func (r *Reader) findStretches() (whole, cut []*stretch) {
 		}
 		return r.courses[meter]
 	}
-	for i, patience := 0, maxWait; r.await(i, &patience); i++ {
-		if exhausted = i >= maxLookAhead+min(repeated, maxRepeatedRows)+len(whole); exhausted {
+	for i, row := range r.farAhead {
+		if exhausted = i >= maxLookAhead+repeated+2*len(whole); exhausted {
 			break
 		}
-		cells, err := r.fit(r.peek(i))
+		cells, err := r.fit(row)
 		if err != nil {
 			continue
 		}
@@ -217,21 +271,21 @@ func (r *Reader) findStretches() (whole, cut []*stretch) {
 		meter := r.seriesOf(cells)
 		if e, ok := exits[meter]; ok && err == nil {
 			if delete(exits, meter); e.isFirstPass(s) {
-				e.stretch.end = []int{e.row}
+				e.stretch.end = e.line
 			}
 		}
 		switch current := open[meter]; {
 		case err != nil:
 		case !s.again.IsZero():
 			if current == nil {
-				current = &stretch{course: courseOf(meter).then(s.at)}
+				current = &stretch{series: meter, first: row.line, course: courseOf(meter).then(s.at)}
 				open[meter] = current
 			}
-			current.rows, current.times = append(current.rows, i), append(current.times, s.at)
+			current.add(row.line, s.at)
 			repeated++
 		case current != nil:
 			if change, ends := r.times.endsRepeatedHour(s); ends && current.runsOneWay() {
-				exits[meter] = exit{current, i, change, s.at}
+				exits[meter] = exit{current, row.line, change, s.at}
 			}
 			current.course, whole = current.course.then(s.at), append(whole, current)
 			delete(open, meter)
@@ -248,23 +302,16 @@ func (r *Reader) findStretches() (whole, cut []*stretch) {
 	return slices.AppendSeq(whole, maps.Values(open)), nil
 }
 
-// restart puts the earliest row first, and returns where the second pass begins. It returns 0 unless the meter's rows run one way, and
-// their clock starts over exactly once.
+// restart returns the line at which the other pass begins. It returns 0 unless the meter's rows run one way, and their clock starts
+// over exactly once.
 func (s *stretch) restart() int {
+	turns := s.stalls[0]
 	if s.course.backward {
-		slices.Reverse(s.rows)
-		slices.Reverse(s.times)
-	}
-	var restarts []int
-	for i := 1; i < len(s.times); i++ {
-		if !s.times[i].After(s.times[i-1]) {
-			restarts = append(restarts, i)
-		}
+		turns = s.stalls[1]
 	}
 	// Among more rows than two, or where other rows are doubled, one time twice in a row is more likely a row that was sent twice.
-	if s.course.forth != s.course.backward && len(restarts) == 1 &&
-		(len(s.times) == 2 && !s.course.doubled || !s.times[restarts[0]].Equal(s.times[restarts[0]-1])) {
-		return restarts[0]
+	if s.course.forth != s.course.backward && turns.count == 1 && (s.rows == 2 && !s.course.doubled || !turns.still) {
+		return turns.line
 	}
 	return 0
 }

@@ -61,3 +61,15 @@ func TestShuffledRowsOfARepeatedHourAreNotPlacedByChance(t *testing.T) {
 		t.Errorf("%d rows were read, and %d lie outside the repeated hour", placed, want)
 	}
 }
+
+func TestTheRowsOfARepeatedHourAreNotAllHeldInMemory(t *testing.T) {
+	rows := autumnRows(t, maxLookAhead/100, 61, time.Minute)
+	r, err := NewReader(strings.NewReader("meter,time,load\n"+strings.Join(rows[:len(rows)-1], "")), Options{Fields: []string{"load"}, Zone: paris(t)})
+	read := 0
+	for ; err == nil && len(r.ahead) <= maxLookAhead; read++ {
+		_, _, err = r.Next()
+	}
+	if !errors.Is(err, io.EOF) || read != len(rows) {
+		t.Errorf("it held %d rows after %d: %v", len(r.ahead), read, err)
+	}
+}

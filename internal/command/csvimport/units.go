@@ -39,7 +39,9 @@ type unitKey struct{ field, column string }
 var (
 	unitHeading = regexp.MustCompile(`(?i)unit|uom|einheit|unidad|eenheid|enhe[td]`)
 	// sureUnit matches the units that are hardly anything else, as a flat's letter or a reading's grade could be.
-	sureUnit = regexp.MustCompile(`(?i)^(([mkg]|milli|kilo|mega)?(wh|vah?|varh?|watts?([ -]?hours?)?|volts?)|[mkg][wvj]|ma|(?-i:[WV])|(°|deg) ?[cf]|celsius|fahrenheit|m3|m³)$`)
+	sureUnit = regexp.MustCompile(`(?i)^(([mkg]|milli|kilo|mega)?(wh|vah?|varh?|watts?([ -]?hours?)?|volts?)|[mkg][wvj]|(?-i:[WV]|m[Aa])|(°|deg) ?[cf]|celsius|fahrenheit|m3|m³)$`)
+	// scaledUnit finds a unit of power or energy among the words of a heading. Other units have too many spellings to be compared.
+	scaledUnit = regexp.MustCompile(`(?i)(?:^|[^a-z])([mkg]?(?:wh|vah|varh?)|[mkg](?:w|va)|(?-i:W|VA))(?:$|[^a-z])`)
 )
 
 // findUnitColumns takes the columns that are left out, and whose name or first cell speaks of units.
@@ -47,6 +49,26 @@ func (r *Reader) findUnitColumns(first []string) {
 	r.unitColumns = slices.DeleteFunc(r.header.spare(len(first)), func(i int) bool {
 		return i == r.header.unit || !unitHeading.MatchString(r.header.names[i]) && !sureUnit.MatchString(bareUnit(first[i]))
 	})
+}
+
+// checkHeadedUnits fails if the header gives a field another unit than an earlier file did.
+func (r *Reader) checkHeadedUnits() error {
+	h := &r.header
+	for _, c := range h.fields {
+		unit := ""
+		for _, cells := range append([][]string{h.names}, r.subheads...) {
+			if c.index >= len(cells) || h.field >= 0 || h.unit >= 0 {
+				continue
+			}
+			if m := scaledUnit.FindStringSubmatch(cells[c.index]); m != nil && cells[c.index] != c.field {
+				unit = m[1]
+			}
+		}
+		if err := r.firstUnits.check(unitKey{field: c.field}, c.field, unit); err != nil {
+			return fmt.Errorf("line %d: %w", r.peek(0).line, err)
+		}
+	}
+	return nil
 }
 
 // keepsUnits reports whether a row has just the units that a field has had.
@@ -82,7 +104,7 @@ func (u Units) check(key unitKey, subject, unit string) error {
 	case unit == first || !isUnit(unit):
 	case first == "":
 		u[key] = unit
-	case !strings.EqualFold(unit, first) || unit[0] != first[0] && strings.EqualFold(unit[:1], "m"):
+	case !strings.EqualFold(bareUnit(unit), bareUnit(first)) || unit[0] != first[0] && strings.EqualFold(unit[:1], "m"):
 		return fmt.Errorf("the %s is in %s here, but in %s above, and units are not converted; give it in one unit", subject, unit, first)
 	}
 	return nil

@@ -86,11 +86,13 @@ func (t *gzipText) Read(p []byte) (n int, _ error) {
 	return n, explain(t.err)
 }
 
-// nextMember passes over the zeros with which tapes and dd fill a block.
+// nextMember passes over the zeros with which tapes and dd fill a last block. Any others may stand for a member that is lost.
 func (t *gzipText) nextMember() error {
-	for {
+	for padded := false; ; padded = true {
 		if c, err := t.packed.ReadByte(); err != nil {
 			return err
+		} else if c != 0 && padded {
+			return gzip.ErrHeader
 		} else if c != 0 {
 			break
 		}

@@ -24,10 +24,10 @@ func NewBatch(header *Header) *Batch { return &Batch{header: header} }
 // Add takes a row that has passed the header's Check, and holds from a time on.
 func (b *Batch) Add(cells []string, from int64) {
 	b.rows = append(b.rows, batchRow{len(b.texts), max(0, from)})
-	put := func(column int) { b.texts = append(append(b.texts, byte(len(cells[column]))), cells[column]...) }
-	put(b.header.Meter)
+	put := func(text string) { b.texts = append(append(b.texts, byte(len(text))), text...) }
+	put(cells[b.header.Meter])
 	for _, column := range b.header.Columns {
-		put(column)
+		put(Value(cells[column]))
 	}
 }
 

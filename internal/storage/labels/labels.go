@@ -12,6 +12,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/veltra-grid/wattshed/internal/data/marks"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
@@ -107,11 +108,21 @@ func (h *Header) Check(cells []string) error {
 		case value == "" || i == h.Meter || i == h.From:
 		case !slices.Contains(h.Columns, i):
 			return fmt.Errorf("the value %.40q is in column %d, which has no name", value, i+1)
+		case value == "?" || marks.IsSheetError(value):
+			return fmt.Errorf("the %s is %.40s, which is no value; give one, or leave the cell empty to end the label", h.Names[slices.Index(h.Columns, i)], value)
 		case len(value) > MaxValueBytes || !isText(value):
 			return fmt.Errorf("the value %.40q must be at most %d bytes of UTF-8, on one line and with no control codes", value, MaxValueBytes)
 		}
 	}
 	return nil
+}
+
+// Value returns the value that a cell gives its label. A mark such as NULL gives none.
+func Value(cell string) string {
+	if marks.IsNoText(cell) {
+		return ""
+	}
+	return cell
 }
 
 func isText(text string) bool {

@@ -166,3 +166,13 @@ func FuzzFile(f *testing.F) {
 		}
 	})
 }
+
+func TestAMarkIsNoValueOfALabel(t *testing.T) {
+	marked, _ := imported(t, nil, []string{"feeder", "region"}, []tableRow{{0, []string{"a", "NULL", "NA"}}})
+	if blank, _ := imported(t, nil, []string{"feeder", "region"}, []tableRow{{0, []string{"a", "", "NA"}}}); !bytes.Equal(marked, blank) {
+		t.Error("NULL differs from an empty cell")
+	}
+	if header, _ := ParseHeader([]string{"meter", "feeder"}); header.Check([]string{"a", "#N/A"}) == nil {
+		t.Error("#N/A was taken")
+	}
+}
