@@ -11,7 +11,7 @@ A leader puts the cold store on its list only once that holds its record. Contro
 
 **Test.** `cold_witness_test.go` in the trials. The model has a witness that comes and goes, with an old disk or an old witness.
 
-**Cost.** While a member is down, elections need the cold store, and each group lists it every 5 s. If it fails then, an election in the next 10 s or so waits for it or for the member.
+**Cost.** While a member is down, each group lists the cold store every 5 s.
 
 **What is left.** A restart within about 4 s of the death still waits, and so does a power cut that kills one of three nodes, or any such restart with no cold store.
 If two nodes may go on without the third and tell nobody, then the third beside an old disk looks like a cluster that never went on. The model fails in just that way if one peer's answer is a proof.
@@ -19,3 +19,8 @@ A cold store that was always a witness would close this. But every failover woul
 
 **A bug of the first fix.** Its tester found that a slow or full cold store stayed the witness, so that an election stopped the two sound nodes. Repeated records only listed, and a late answer was no failure.
 Each store now rewrites one object every 4 to 5 s, and reports the cold store unless that takes under a second. A versioned bucket keeps an empty version of each.
+
+**A second one.** The tester with a record of requests, a model, stopped the cold store and stalled the two nodes in turn. They served nothing until it was back.
+It was the only witness, so every election needed it, and only an elected control could take it off.
+The members that are up are now witnesses beside it. The two are a write quorum, and each has a read quorum in the other and the cold store. No rule of the proofs changed.
+The model holds for such a list, also when it goes again (15 million states, run once). `TestTwoOfThreeBareNodesElectLeadersAsTheColdStoreFails` fails without the fix.

@@ -50,7 +50,10 @@ var scenarios = []struct {
 	{"a leader that syncs late", model{configs: witnessedBy(x), terms: 2, writes: 1, records: 1, oldMember: a | b, lateSyncs: true}, []weakening{sourceMayLag}},
 	{"a witness is replaced", model{configs: witnessedBy(x, y), terms: 2, writes: 1, records: 1, oldMember: a | b},
 		[]weakening{trustsOwnConfig, ignoresPendingList}},
-	{"the cold store becomes a witness", model{configs: witnessedBy(0, x, 0), terms: 2, writes: 1, records: 1, oldMember: a | b, oldWitness: x},
+	{"the cold store and two members become witnesses", model{
+		configs: witnessedBy(0, a|b|x), terms: 2, writes: 1, records: 1, oldMember: abc, oldWitness: x,
+	}, []weakening{ownRegisterCounts, fewWitnesses}},
+	{"a witness comes and goes", model{configs: witnessedBy(0, x, 0), terms: 2, writes: 1, records: 1, oldMember: a | b, oldWitness: x},
 		[]weakening{anyPeerIsSource}},
 	{"a witness goes and returns", model{configs: witnessedBy(x, 0, x), terms: 2, writes: 1, oldMember: a | b}, []weakening{anyListCounts}},
 	{"a member is replaced, with no witness", model{configs: exchange(0), terms: 3, oldMember: a | b | d},

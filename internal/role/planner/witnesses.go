@@ -37,7 +37,7 @@ type Able struct {
 // A group stops if a member fails together with most of its witnesses. So no two of them are in a member's zone, nor, where there is
 // a choice, in another group of a member's. Of two witnesses either may fail while the members run, but a proof needs both.
 // A node that is away is left out even if none can take its place, since a group does better with fewer witnesses than with dead ones.
-// A group with no other witness gets the cold store while a member is down. At other times, no failover should depend on that.
+// A group with no other witness gets the cold store and its other members while a member is down. No failover should depend on the cold store.
 func Witnesses(view *cluster.View, able Able) []WitnessChange {
 	return witnessChanges(view, able, true)
 }
@@ -72,7 +72,7 @@ func witnessChanges(view *cluster.View, able Able, improve bool) (changes []Witn
 		pool.book(g.Witnesses, -1)
 		chosen := pool.choose(g)
 		if len(chosen) == 0 && able.Cold != "" && needsColdWitness(view, g) {
-			chosen = []string{able.Cold}
+			chosen = withMembersUp(view, g, able.Cold)
 		}
 		pool.book(chosen, 1)
 		if !slices.Equal(chosen, g.Witnesses) {
@@ -86,6 +86,19 @@ func witnessChanges(view *cluster.View, able Able, improve bool) (changes []Witn
 func needsColdWitness(view *cluster.View, g *cluster.Group) bool {
 	return len(g.Staying()) >= 3 && slices.ContainsFunc(g.Members, func(m cluster.Member) bool { return view.Node(m.Node).Down }) &&
 		!slices.ContainsFunc(g.Members, func(m cluster.Member) bool { return !view.Node(m.Node).Has(cluster.Store) })
+}
+
+// withMembersUp returns a list of the cold store and the members that are up. Those are a write quorum of it, so only a replica that
+// starts needs the cold store, and no election does.
+func withMembersUp(view *cluster.View, g *cluster.Group, cold string) []string {
+	list := []string{cold}
+	for _, m := range g.Staying() {
+		if !view.Node(m.Node).Down {
+			list = append(list, m.Node)
+		}
+	}
+	slices.Sort(list)
+	return slices.Compact(list)
 }
 
 // witnessPool is the nodes that can be witnesses now.

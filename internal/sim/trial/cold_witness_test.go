@@ -80,6 +80,23 @@ func TestAColdStoreThatFailsHoldsUpNoTwoOfThreeBareNodes(test *testing.T) {
 	}
 }
 
+// Control has no time to take the cold store off the lists.
+func TestTwoOfThreeBareNodesElectLeadersAsTheColdStoreFails(test *testing.T) {
+	play(test, threeBareNodes, func(t *trial) {
+		t.requireNoRefusal(5 * time.Second)
+		t.lose(t.hosts[2])
+		t.awaitColdWitness(true)
+		t.requireNoRefusal(time.Second)
+		t.cold.Failure, t.cold.MaxDelay = 1, 10*time.Second
+		for _, h := range t.hosts[:2] {
+			h.process.Pause()
+			t.Sleep(3 * time.Second)
+			h.process.Resume()
+		}
+		t.await("electing again", 10*time.Second, t.writeEverywhere)
+	})
+}
+
 // The cold store's record is all that shows that the third node was away. A bucket that lacks it must not pass for one that has none.
 func TestTheColdStoreProvesNoOldDiskWhole(test *testing.T) {
 	for _, emptied := range []bool{false, true} {
