@@ -14,6 +14,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/sheet"
+	"github.com/veltra-grid/wattshed/internal/replication/acks"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
@@ -31,13 +32,16 @@ const (
 	postingTimeout = 4 * time.Second
 	// A posting is void only if something else changes closed time first, such as another leader or a block from the bucket.
 	postingAttempts = 3
+	// mostPostedBytes bounds the values of one posting, so that live points find room beside it among the leader's proposals.
+	mostPostedBytes = acks.MaxPendingBytes / 4
 	// The vacancies of all a store's groups may take vacancyShare of its memory. They are dropped once they have been unused, or full, for vacanciesLast.
 	vacancyShare, vacanciesLast = 0.05, 5 * time.Minute
 )
 
 var (
-	errLateBusy = rpc.Errorf(rpc.Overloaded, "the group has more late points than it can take now")
-	errVoid     = rpc.Errorf(rpc.Unavailable, "the group's closed time keeps changing")
+	errLateBusy  = rpc.Errorf(rpc.Overloaded, "the group has more late points than it can take now")
+	errVoid      = rpc.Errorf(rpc.Unavailable, "the group's closed time keeps changing")
+	errLeadMoved = rpc.Errorf(rpc.Unavailable, "the group's lead has moved during the call")
 )
 
 // A lateCall is a call with some points below the floor.
@@ -52,7 +56,9 @@ type lateCall struct {
 	// liveCredit is for its answer, unless it is 0. The router sends late points apart, and those calls get the poster's credit.
 	liveCredit int
 	queuedAt   time.Duration
-	attempts   int // the flights that it has been in
+	attempts   int // the flights of it that have failed
+	// The points before first have their outcomes. The batch that has the call goes from there up to next.
+	first, next int
 }
 
 // size returns about how many bytes the call's ids and values have.
@@ -180,18 +186,21 @@ func (m *machine) post(f *flight) error {
 	})
 }
 
-// answerFlights answers one flight after another, until there is none. The calls of a void one are queued again.
+// answerFlights answers one flight after another, until there is none. The calls of a void one are queued again, and so are those
+// that it had only a part of.
 func (m *machine) answerFlights() {
 	for more := true; more; {
 		var f *flight
 		var err error
 		if f, more, err = m.poster.land(); err == nil {
-			f.late.settle()
+			f.late.settle(f.calls)
 		}
 		lateBatches.Put(f.late)
 		m.answerLate(slices.DeleteFunc(f.calls, func(c *lateCall) bool {
-			c.attempts++
-			again := errors.Is(err, errVoid) && c.attempts < postingAttempts
+			if err != nil {
+				c.attempts++
+			}
+			again := err == nil && c.next < len(c.outcomes) || errors.Is(err, errVoid) && c.attempts < postingAttempts
 			if again {
 				m.queueLate(c)
 			}
@@ -201,7 +210,8 @@ func (m *machine) answerFlights() {
 }
 
 // answerLate gives each call its outcomes and its credit. After an error, one whose points were all late gets that error, so that its
-// router can turn to a new leader. Any other gets an outcome for a retry in place of each TooOld.
+// router can turn to a new leader. Any other may have stored some. So it ends as if unanswered if the lead has moved, and otherwise gets an
+// outcome for a retry in place of each TooOld.
 func (m *machine) answerLate(calls []*lateCall, err error) {
 	grants := m.poster.end(calls, err == nil, m.store.rt.Elapsed())
 	retry := point.Unavailable
@@ -216,6 +226,8 @@ func (m *machine) answerLate(calls []*lateCall, err error) {
 			c.answer(grants[i], c.outcomes, nil)
 		case bytes.Count(c.outcomes, late) == c.points:
 			c.answer(grants[i], nil, err)
+		case rpc.CodeOf(err) == rpc.NotLeader || rpc.CodeOf(err) == rpc.Unavailable && !m.Leading():
+			c.answer(grants[i], nil, errLeadMoved)
 		default:
 			c.answer(grants[i], bytes.ReplaceAll(c.outcomes, late, []byte{byte(retry)}), nil)
 		}
@@ -238,7 +250,7 @@ func (m *machine) compareLate(calls []*lateCall, late *lateBatch, ahead []*annex
 	defer job.End()
 	lacks := snap.Lacks(math.MinInt64, math.MaxInt64)
 	held := lacks || m.recovery.HoldsLate(snap)
-	late.reset()
+	late.reset(len(view.Settings.Fields))
 	for _, c := range calls {
 		from, waits := view.TooOldBelow(), held
 		if c.salvaged {
@@ -246,7 +258,7 @@ func (m *machine) compareLate(calls []*lateCall, late *lateBatch, ahead []*annex
 		} else if c.version.Edit() != 0 {
 			from = math.MinInt64
 		}
-		if err := late.add(c, from, waits); err != nil {
+		if err := late.add(c, from, waits, m.store.agent.Overdue()); err != nil {
 			return nil, err
 		}
 	}
@@ -282,27 +294,31 @@ type lateBatch struct {
 	outcomes []point.Outcome
 	// Each of the points has its place in its call's outcomes. So do those that have to wait, and are not compared.
 	places, waiting []*byte
+	mostPoints      int
 }
 
 var lateBatches = sync.Pool{New: func() any { return new(lateBatch) }}
 
-func (b *lateBatch) reset() {
+// reset empties the batch, for a cluster with so many fields. A posting holds each point whole, however few of its fields were sent.
+func (b *lateBatch) reset(fields int) {
+	const valueBytes = 12 // about the most that one takes there
+	b.mostPoints = mostPostedBytes / (valueBytes * max(1, fields))
 	b.points.Reset(0)
 	b.origins, b.outcomes, b.places, b.waiting = b.origins[:0], b.outcomes[:0], b.places[:0], b.waiting[:0]
 }
 
-// add takes a call's late points from some time on. The earlier ones stay TooOld.
-func (b *lateBatch) add(c *lateCall, from int64, waits bool) error {
+// add takes a call's late points from some time on, as far as they fit. The earlier ones stay TooOld, unless the limit may be outdated.
+func (b *lateBatch) add(c *lateCall, from int64, waits, outdated bool) error {
 	all := &b.scratch
 	if err := all.Read(c.bundles); err != nil {
 		return rpc.Errorf(rpc.Invalid, "the batch is malformed: %v", err)
 	}
 	b.points.Widen(all.Width())
 	values := make([]point.Value, b.points.Fields)
-	for i := range all.Len() {
-		switch {
-		case c.outcomes[i] != byte(point.TooOld) || all.Times[i] < from:
-		case waits:
+	for c.next = c.first; c.next < all.Len() && b.points.Len() < b.mostPoints; c.next++ {
+		switch i := c.next; {
+		case c.outcomes[i] != byte(point.TooOld) || all.Times[i] < from && !outdated:
+		case waits || all.Times[i] < from:
 			b.waiting = append(b.waiting, &c.outcomes[i])
 		default:
 			all.Values(values, i)
@@ -324,7 +340,10 @@ func (b *lateBatch) excuseShut(coldBelow int64) {
 }
 
 // settle gives the calls their outcomes.
-func (b *lateBatch) settle() {
+func (b *lateBatch) settle(calls []*lateCall) {
+	for _, c := range calls {
+		c.first = c.next
+	}
 	for i, place := range b.places {
 		*place = byte(b.outcomes[i])
 	}
