@@ -9,13 +9,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
-func (l *leader) configure(ticket cluster.Ticket, req cluster.ConfigureRequest) (none, error) {
-	settings := req.To
-	if err := settings.ValidateChange(&req.From); err != nil {
-		return none{}, rpc.Errorf(rpc.Invalid, "%v", err)
-	}
-	return none{}, l.obey(ticket, &none{}, func(d *draft) error {
-		allowed, req, settings := d.view.Settings, req, settings
+func (l *leader) changeSettings(ticket cluster.Ticket, req cluster.ConfigureRequest) error {
+	return l.obey(ticket, &none{}, func(d *draft) error {
+		allowed, req, settings := d.view.Settings, req, req.To
 		if !req.ChoosesSeries && reflect.DeepEqual(req.From.Series, settings.Series) {
 			// The request leaves the series rules alone, so names that routers have reported
 			// since it was made must not make it conflict.

@@ -47,3 +47,45 @@ func TestAnImportFixesTheFirstMeasurement(t *testing.T) {
 		}
 	})
 }
+
+func (p *poster) configure(change func(*cluster.Settings)) error {
+	h := p.hosts[0]
+	return p.ask(h, func() error {
+		from := h.node.Agent.View().Settings
+		to := from
+		change(&to)
+		return h.node.Agent.Configure(from, to)
+	})
+}
+
+func TestATagChoosesFieldsOnlyOnceTheStoresCanHearOfThat(t *testing.T) {
+	for _, cutFor := range []time.Duration{0, 5 * time.Second} {
+		inPoster(t, time.Hour, "", func(p *poster) {
+			byPhase := func(s *cluster.Settings) { s.FieldTags = cluster.Names{"phase"} }
+			p.live(3)
+			mend := (&trial{site: p.site}).sever(p.hosts[:1], p.hosts[1:])
+			p.Sleep(cutFor)
+			p.require(p.configure(byPhase) != nil, "the change succeeded, and no store knows of it")
+			p.require(cutFor == 0 || len(p.hosts[0].node.Agent.View().Settings.FieldTags) == 0, "the change was made though the stores were down")
+			p.must(p.configure(func(s *cluster.Settings) { s.IgnoreTags = cluster.Names{"host", "phase"} }))
+			mend()
+			p.await("changing the tags", time.Minute, func() error { return p.configure(byPhase) })
+		}, func(s *cluster.Settings) { s.IgnoreTags = cluster.Names{"phase"} })
+	}
+}
+
+func TestALeaderWithoutControlRefusesNothingForGoodByItsAgeLimit(t *testing.T) {
+	inPoster(t, time.Hour, "", func(p *poster) {
+		stores, router := p.hosts[1:4], p.addHost("", cluster.Router)
+		p.live(5)
+		(&trial{site: p.site}).sever(p.hosts[:1], stores)
+		p.Sleep(2 * time.Second)
+		p.must(p.configure(func(s *cluster.Settings) { s.MaxAge = 30 * time.Minute }))
+		p.Sleep(100 * time.Millisecond)
+		p.must(p.ask(router, func() error {
+			outcome := p.offer(router, p.stamp(10*time.Minute), loadField, 1)
+			p.require(outcome == point.Stored || outcome.Retryable(), "the point is %v", outcome)
+			return nil
+		}))
+	}, func(s *cluster.Settings) { s.MaxAge = time.Minute })
+}

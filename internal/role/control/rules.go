@@ -1,0 +1,68 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// A router that cannot reach control reads lines by the rules that the stores have. So a change that makes those rules wrong needs most
+// stores of each group, much as a scheme needs fences. A group that can take a point then has a store that knows better.
+
+// Twice rulesPatience is within one attempt of an order. Its sender makes more, for which the reports have time to come.
+const rulesPatience, rulesPoll = 800 * time.Millisecond, 50 * time.Millisecond
+
+func (l *leader) configure(ticket cluster.Ticket, req cluster.ConfigureRequest) (none, error) {
+	if err := req.To.ValidateChange(&req.From); err != nil {
+		return none{}, rpc.Errorf(rpc.Invalid, "%v", err)
+	}
+	// A request that chooses the rules in force may repeat one that the stores had not heard of.
+	if again := req.ChoosesSeries && req.From.SameRules(&req.To.Series); !again && readsAlike(&req.From.Series, &req.To.Series) {
+		return none{}, l.changeSettings(ticket, req)
+	}
+	if !l.view().Settings.SameRules(&req.To.Series) {
+		if group, heard := l.awaitStores(0); !heard {
+			return none{}, rpc.Errorf(rpc.Unavailable, "nothing was changed, since most stores of group %d cannot be reached, "+
+				"and might go on taking lines by the old tags and measurements", group)
+		}
+	}
+	if err := l.changeSettings(ticket, req); err != nil {
+		return none{}, err
+	}
+	if group, heard := l.awaitStores(l.view().Revision); !heard {
+		return none{}, rpc.Errorf(rpc.Unavailable, "the settings have changed, but most stores of group %d have not heard of that, "+
+			"and may still take lines by the old tags and measurements; repeat this until it succeeds", group)
+	}
+	return none{}, nil
+}
+
+// readsAlike reports whether the next rules store each line that the old ones take, and in the same fields.
+func readsAlike(old, next *cluster.Series) bool {
+	keeps := func(old, next cluster.Names) bool {
+		return slices.Contains(next, cluster.Every) || !slices.ContainsFunc(old, func(name string) bool { return !slices.Contains(next, name) })
+	}
+	return slices.Equal(old.FieldTags, next.FieldTags) && keeps(old.IgnoreTags, next.IgnoreTags) && keeps(old.Measurements, next.Measurements)
+}
+
+// awaitStores waits until most stores of each group with points report a view of some revision or later. Otherwise it returns a
+// group whose stores do not.
+func (l *leader) awaitStores(revision uint64) (_ timeline.GroupID, heard bool) {
+	for patience := sched.After(l.rt, rulesPatience); ; sched.Sleep(l.rt, rulesPoll) {
+		groups, reports := l.view().Groups, l.fresh(downAfter)
+		i := slices.IndexFunc(groups, func(g cluster.Group) bool {
+			informed := slices.DeleteFunc(g.Staying(), func(m cluster.Member) bool {
+				return reports[m.Node] == nil || reports[m.Node].Position.Revision < revision
+			})
+			return g.ID != cluster.ControlGroup && g.Live && 2*len(informed) < len(g.Staying())
+		})
+		if i < 0 {
+			return 0, true
+		} else if patience.Left() <= 0 {
+			return groups[i].ID, false
+		}
+	}
+}
