@@ -72,6 +72,9 @@ func (f fileSystem) Remove(name string) error {
 	if err != nil {
 		return err
 	}
+	if _, err := f.entry("list", name, true); err != nil {
+		return err // A folder must be read to be found empty.
+	}
 	if len(e.node.children) > 0 {
 		return &fs.PathError{Op: "remove", Path: name, Err: syscall.ENOTEMPTY}
 	}

@@ -28,6 +28,9 @@ func (h *Host) LoadNote(name string, value any) error {
 
 // recoverLog opens the write-ahead log, and rebuilds from it the replicas and the marks.
 func (h *Host) recoverLog() (err error) {
+	if _, err := durable.Groups(h.FS); err != nil {
+		return err // The log is checked against the lists in those folders.
+	}
 	streams := map[uint64]*raftLog{}
 	cfg := wal.Config{Runtime: h.Runtime, FS: h.FS, Dir: durable.LogDir, Fatal: h.Fatal, Linked: h.Quarantine.SharesSegments}
 	cfg.SyncDelay, cfg.Completed = h.Endpoint.Beat().SyncDelay, h.flush

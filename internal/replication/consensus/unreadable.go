@@ -30,6 +30,7 @@ const (
 )
 
 // leaveUnreadableLog tries for a while to open a log that the device refuses, and then starts a new one if the node's groups allow it.
+// It does the same for the folder of all replicas, which then copy their files again.
 func (h *Host) leaveUnreadableLog(err error) error {
 	for patience := sched.After(h.Runtime, unreadablePatience); patience.Left() > 0; {
 		sched.Sleep(h.Runtime, time.Second)
@@ -37,9 +38,12 @@ func (h *Host) leaveUnreadableLog(err error) error {
 			return err
 		}
 	}
-	view := h.NewestView()
-	if refusal := h.Quarantine.MoveUnreadable(durable.LogDir, view, h.Name, view.GroupsOf(h.Name)); refusal != nil {
-		return fmt.Errorf("%w; the node cannot start without that log, since %w", err, refusal)
+	view, dir := h.NewestView(), durable.LogDir
+	if _, err := durable.Groups(h.FS); disk.Unreadable(err) {
+		dir = durable.GroupsDir
+	}
+	if refusal := h.Quarantine.MoveUnreadable(dir, view, h.Name, view.GroupsOf(h.Name)); refusal != nil {
+		return fmt.Errorf("%w; the node cannot start without its folder %s, since %w", err, dir, refusal)
 	}
 	return h.recoverLog()
 }

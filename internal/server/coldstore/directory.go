@@ -12,6 +12,7 @@ import (
 	"syscall"
 
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
@@ -29,6 +30,8 @@ const largeSyncsAtOnce = 2
 // no name or symbolic link leads outside it.
 type directory struct {
 	root *os.Root
+	// uploads is uploadsDir, or a longer name if the disk cannot read that folder.
+	uploads string
 	// naming is held alone to remove empty folders or to take a name that must be new, and shared to put any other file.
 	naming  sync.RWMutex
 	folders folderCache
@@ -42,10 +45,14 @@ func openDirectory(dir string) (*directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := root.RemoveAll(uploadsDir); err != nil {
+	uploads := uploadsDir
+	for err = root.RemoveAll(uploads); disk.Unreadable(err); err = root.RemoveAll(uploads) {
+		uploads += "+"
+	}
+	if err != nil {
 		return nil, errors.Join(err, root.Close())
 	}
-	return &directory{root: root, largeSyncs: make(chan struct{}, largeSyncsAtOnce)}, nil
+	return &directory{root: root, uploads: uploads, largeSyncs: make(chan struct{}, largeSyncsAtOnce)}, nil
 }
 
 // isMissing also covers a path that leads through a file.
@@ -71,8 +78,8 @@ func (d *directory) checkBucket(bucket string) error {
 // put makes the object appear whole and durable, if its content reads to the end without an error. With onlyNew it
 // replaces no object.
 func (d *directory) put(name string, content io.Reader, onlyNew bool) error {
-	upload := path.Join(uploadsDir, rand.Text())
-	err := d.root.MkdirAll(uploadsDir, 0o700)
+	upload := path.Join(d.uploads, rand.Text())
+	err := d.root.MkdirAll(d.uploads, 0o700)
 	if err == nil {
 		err = d.writeSynced(upload, content)
 	}

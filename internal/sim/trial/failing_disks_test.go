@@ -12,6 +12,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/replication/transfer"
+	"github.com/veltra-grid/wattshed/internal/role/importer"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
@@ -33,6 +34,7 @@ var unreadables = map[string]func(*host) string{
 	"a group's folder":     func(*host) string { return "groups/1" },
 	"a segment of the log": func(h *host) string { return largestFile(h, "wal/0") },
 	"the log's folder":     func(*host) string { return "wal" },
+	"the groups' folder":   func(*host) string { return "groups" },
 }
 
 func (t *trial) awaitDeparture(h *host, limit time.Duration) {
@@ -279,5 +281,29 @@ func TestAReplicaThatLacksFilesWaitsForAnAbsentPeerBesideAnOldDisk(test *testing
 		if t.check("a router", t.readAll()); t.routersView().Groups[1].RebuiltAt != 0 {
 			test.Error("the group was rebuilt")
 		}
+	})
+}
+
+func TestAStoreTakesImportsBesideAStagingFolderThatItCannotRead(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		router, want := t.with(cluster.Router)[0], importedLoads{}
+		for round := range int64(3) {
+			piece := importedLoads{{round, t.Now() - int64(1000*time.Hour)}: 1}
+			t.importPiece(router, importer.PieceID{Edit: t.beginEdit(router, cluster.EditImport, fmt.Sprint(round)), Piece: 1}, piece.lines())
+			maps.Copy(want, piece)
+			for _, h := range t.with(cluster.Store) {
+				names, _ := h.process.FS().List(".")
+				t.alter(h, func(d *sim.Disk) {
+					for _, name := range names {
+						if strings.HasPrefix(name, "staging") {
+							d.Spoil(name, true)
+						}
+					}
+				})
+				t.Sleep(2 * time.Second)
+				t.await("becoming whole", recoveryLimit, t.whole)
+			}
+		}
+		t.check(router.Name, t.readImported(router, want))
 	})
 }

@@ -204,3 +204,30 @@ func TestControlHearsOfEveryDiskThatRefusesPoints(test *testing.T) {
 		}
 	})
 }
+
+// The backlog comes faster than checkpoints, so its points are only in the logs when the disks reach their reserve.
+func TestABacklogLeavesRoomForItsCheckpoints(test *testing.T) {
+	inWorld(test, func(w *sim.World) {
+		const capacity, meters = 8 << 20, 2000
+		t, stores := smallDisks(w, time.Hour, sixPartitions, capacity, capacity, capacity)
+		router := t.hosts[0]
+		for at, full := t.Now()-int64(30*time.Minute), false; !full; at += int64(time.Second) {
+			var body []byte
+			for i := range meters {
+				body = fmt.Appendf(body, "reading,meter=m%d voltage=%v,load=%v,temperature=%v %d\n", i, t.Random.Float64(), t.Random.Float64(), t.Random.Float64(), at)
+			}
+			t.check(router.Name, t.ask(router, func() error {
+				full = router.router.Write(body, time.Nanosecond).Accepted == 0
+				return nil
+			}))
+		}
+		for range 90 {
+			for _, h := range stores {
+				if free, total, _ := h.process.FS().Space(); free < (cluster.Usage{DiskTotal: total}).Reserve()/4 {
+					w.Fail(fmt.Errorf("%s has %d bytes free", h.Name, free))
+				}
+			}
+			w.Sleep(time.Second)
+		}
+	})
+}
