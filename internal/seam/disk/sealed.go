@@ -227,6 +227,11 @@ func ReadSealed(fsys FS, file string, w io.Writer) error {
 	return CopySealed(w, f, size, file)
 }
 
+// Pausing is a writer for a file that is read only to be checked. It drops its bytes, and calls the function after each write.
+type Pausing func() error
+
+func (pause Pausing) Write(p []byte) (int, error) { return len(p), pause() }
+
 // CopySealed is ReadSealed for the bytes of a sealed file that are open already, or kept elsewhere.
 func CopySealed(w io.Writer, f io.ReaderAt, size int64, file string) error {
 	hash, buffer := xxhash.New(), make([]byte, min(size+1, sealedReadBytes))

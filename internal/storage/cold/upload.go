@@ -59,6 +59,9 @@ func (k *Keeper) handOver() (bool, error) {
 			return true, k.edit(edit)
 		}
 		return true, k.addSegment(&edit, func(l *objstore.Labour, s *segment) (err error) {
+			if err := hot.Prove(s.From, s.To, l.Job); err != nil {
+				return err
+			}
 			if edit.Late, err = hot.CountLate(s.From, s.To, l.Job); err != nil {
 				return err
 			}

@@ -5,7 +5,9 @@ import (
 	"path"
 	"strings"
 
+	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/sealed"
@@ -39,6 +41,25 @@ func (s *Snapshot) CopyBlock(w io.Writer, name string) error {
 		}
 	}
 	return s.annexes.Copy(w, name)
+}
+
+// Prove checks each file with points in [from, to) against its name, as held.Prove does.
+func (s *Snapshot) Prove(from, to int64, job *sched.Job) error {
+	files, pause := s.open.Files(), disk.Pausing(func() error {
+		job.Yield()
+		return nil
+	})
+	for _, b := range s.version.Blocks {
+		if b.Info().From < to && b.Info().To > from {
+			files = append(files, b.File)
+		}
+	}
+	for _, f := range s.annexes.In(point.Selector{From: from, To: to}) {
+		if err := s.annexes.Copy(pause, f.Name); err != nil {
+			return err
+		}
+	}
+	return held.Prove(s.engine.cfg.Dir, pause, files...)
 }
 
 // StateOf returns the state from which Open makes an engine with a catalog's blocks and annexes, and an empty window. Those

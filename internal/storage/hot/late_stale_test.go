@@ -2,6 +2,7 @@ package hot
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -39,6 +40,51 @@ func TestAnAnnexWithTheBytesOfAnotherIsDamaged(t *testing.T) {
 		g.raiseFloor(10000e9)
 		if _, err := g.leader.MergeFreshAnnexes(); !errors.As(err, &damage) || len(g.leader.Catalog().Annexes) != 2 {
 			t.Errorf("with %d points, a merge gives %v", points, err)
+		}
+	}
+}
+
+// Every page of a twin's file passes its checksum in the place of the leader's own.
+func TestNoOutputReplacesAFileWithTheBytesOfAnother(t *testing.T) {
+	drain := func(step func() (bool, error)) (err error) {
+		for more := true; more && err == nil; {
+			more, err = step()
+		}
+		return err
+	}
+	for name, c := range map[string]struct {
+		files string
+		work  func(*member) error
+	}{
+		"a seal":  {"run*", func(m *member) error { return drain(m.Seal) }},
+		"a merge": {"block-*", func(m *member) error { return drain(m.Merge) }},
+		"a handover": {"block-*", func(m *member) error {
+			snapshot := m.SealedSnapshot()
+			defer snapshot.Release()
+			return snapshot.Prove(0, 30e9, nil)
+		}},
+	} {
+		var g *lateTrio
+		var files []string
+		for twin := range 2 {
+			g = newLateTrio(t)
+			var rows []row
+			for random, i := rand.New(rand.NewPCG(1, 1)), 0; i < 6000; i++ {
+				rows = append(rows, reading(fmt.Sprint("m", i%500), int64(1+i/500), float64(1<<22+twin+random.IntN(1<<16))))
+			}
+			g.send(rows)
+			g.raiseFloor(30e9)
+			if g.each((*member).save); c.files != "run*" {
+				check(drain(g.leader.Seal))
+			}
+			found, err := filepath.Glob(filepath.Join(g.leader.dir, c.files))
+			check(err)
+			files = append(files, found[0])
+		}
+		stale, err := os.ReadFile(files[0])
+		check(errors.Join(err, os.WriteFile(files[1], stale, 0o600)))
+		if damage, ok := errors.AsType[*disk.CorruptError](c.work(g.leader)); !ok || damage.Path != filepath.Base(files[1]) {
+			t.Errorf("%s finds %v", name, damage)
 		}
 	}
 }

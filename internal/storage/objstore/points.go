@@ -26,6 +26,8 @@ type Snapshot interface {
 	CountHidden(from, to int64, job *sched.Job) (int64, error)
 	// CopyBlock writes the bytes of one of the catalog's blocks or annexes, and then checks them.
 	CopyBlock(w io.Writer, name string) error
+	// Prove checks each file with points of some time against its name.
+	Prove(from, to int64, job *sched.Job) error
 	Release()
 }
 

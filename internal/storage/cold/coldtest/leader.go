@@ -91,6 +91,8 @@ func (snapshot) CopyBlock(io.Writer, string) error { return errors.ErrUnsupporte
 
 func (s snapshot) Fields() int { return len(s.Config.Fields) }
 
+func (snapshot) Prove(int64, int64, *sched.Job) error { return nil }
+
 func (snapshot) Release() {}
 
 func (s snapshot) Scan(sel point.Selector) point.Cursor[point.Series] {

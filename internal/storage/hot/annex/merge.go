@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
@@ -216,21 +217,19 @@ func (s *Set) make(a catalog.Annex, stopped func() error) (made catalog.Annex, d
 	s.mu.Unlock()
 	name, err := s.create(a.Label(), func(w io.Writer) (err error) {
 		pause := func() error {
-			job.Yield()
+			// Other groups end their periods at the same moment, and have counted on the same free space.
+			if job.Yield(); !s.fits(a.Bytes / 4) {
+				return catalog.ErrOvertaken
+			}
 			return stopped()
 		}
 		made, doubled, err = writeMerged(w, inputs, erasures, pause)
 		// Other replicas will drop their inputs for this output, so each of these must prove to be the file of its name.
 		for i := 0; i < len(inputs) && err == nil; i++ {
-			err = sources.Copy(pausing(pause), inputs[i].Name)
+			err = sources.Copy(disk.Pausing(pause), inputs[i].Name)
 		}
 		return err
 	})
 	made.Name, made.Level = name, a.Level
 	return made, doubled, err
 }
-
-// pausing is a writer that drops its bytes, and calls the function after each write.
-type pausing func() error
-
-func (pause pausing) Write(p []byte) (int, error) { return len(p), pause() }

@@ -39,6 +39,17 @@ type File struct {
 	Source disk.File
 }
 
+// Prove reads some files of a folder whole, and fails unless each is the file of its name. A page's checksum does not say whose page it
+// is, so work whose output will replace every replica's inputs calls this first.
+func Prove(dir string, pause disk.Pausing, files ...*File) error {
+	for _, f := range files {
+		if err := disk.CopySealed(pause, f.Source, f.Size, path.Join(dir, f.Name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Opener opens the sealed files of a folder, and holds them until it is released.
 type Opener struct {
 	FS   disk.FS

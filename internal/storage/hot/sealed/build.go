@@ -10,6 +10,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window"
 )
 
 // build is an edit that a leader has planned, with the sources of its block if it needs one. A block's bytes depend
@@ -24,6 +26,7 @@ type build struct {
 
 	feed    func(io.Writer) feed // nil if there is no block to make
 	release func()               // lets go of the sources
+	files   []*held.File         // of the sources
 }
 
 // feed writes a block a step at a time.
@@ -50,12 +53,18 @@ func scan[T point.Series | block.Columns](b *build, fields int, source func(poin
 	b.release = cursor.Close
 }
 
+// scanWindow has the block made of the points of its time that a snapshot of the open window has.
+func (b *build) scanWindow(points window.Snapshot) {
+	b.files = points.Files()
+	scan(b, max(1, points.Fields()), points.ScanColumns)
+}
+
 // compact has the block made of other blocks.
 func (b *build) compact(sources []*Block) {
 	var readers []*block.Reader[block.Columns]
 	for _, source := range sources {
 		source.Retain()
-		readers = append(readers, block.AsColumns(source.Reader))
+		readers, b.files = append(readers, block.AsColumns(source.Reader)), append(b.files, source.File)
 	}
 	b.feed = func(out io.Writer) feed {
 		w := block.NewWriter[block.Columns](out, block.MostFields(readers))
@@ -102,7 +111,14 @@ func (s *Shelf) fill(out io.Writer, b *build) (block.Info, error) {
 		case err != nil:
 			return block.Info{}, err
 		case done:
-			return feed.finish()
+			info, err := feed.finish()
+			if err == nil {
+				err = held.Prove(s.cfg.Dir, func() error {
+					job.Yield()
+					return s.cfg.Stopped()
+				}, b.files...)
+			}
+			return info, err
 		}
 		job.Yield()
 	}

@@ -52,7 +52,7 @@ func (s *Shelf) planClose(v *Version) *build {
 		}
 	}
 	if points.Oldest() < b.to {
-		scan(b, max(1, points.Fields()), points.ScanColumns)
+		b.scanWindow(points)
 	}
 	return b
 }
@@ -96,7 +96,7 @@ func (s *Shelf) scanOnTime(b *build) {
 	points, exact := s.cfg.Window.OnTime(b.from, b.to)
 	defer points.Release()
 	b.mixed = !exact
-	scan(b, max(1, points.Fields()), points.ScanColumns)
+	b.scanWindow(points)
 }
 
 // planMerge returns the build of the oldest aligned span that has several blocks, at the lowest level, or nil.

@@ -58,6 +58,19 @@ func (s Snapshot) Fields() (fields int) {
 	return fields
 }
 
+// Files returns the runs, rosters and blocks that it reads.
+func (s Snapshot) Files() (files []*held.File) {
+	for _, r := range s.version.runs {
+		if files = append(files, r.File); !slices.Contains(files, r.roster.File) {
+			files = append(files, r.roster.File)
+		}
+	}
+	for _, b := range s.version.blocks {
+		files = append(files, b.File)
+	}
+	return files
+}
+
 // Scan returns the selected points. A meter's series is cut wherever its partition changes.
 func (s Snapshot) Scan(sel point.Selector) point.Cursor[point.Series] {
 	sel = s.complete(sel)
