@@ -8,6 +8,8 @@
 
 **Fix.** A disk counts as full once its free space, less the entries that no checkpoint covers, is down to the reserve.
 
-**Test.** The tester's script on small real disks holds. There is no Go test yet.
+**A bug in the fix.** The tester of the record of clients' requests found groups that refused points as full, while control saw free bytes and moved nothing. A node that takes its disk for full now reports less than the reserve.
+
+**Test.** `TestABacklogLeavesRoomForItsCheckpoints`, `TestControlHearsOfEveryDiskThatRefusesPoints`.
 
 **Cost.** A store refuses points sooner, by the size of those entries.

@@ -6,8 +6,10 @@
 
 **Cause.** It went by the view on its disk until it asked for pledges. And any view could call a point too old, though the limit can rise.
 
-**Fix.** A router that control does not answer first takes the view of up to eight stores. Its `too_old` is final only once control has confirmed the limit. Still open: a router that is cut off together with the stores reads lines by the rules that they all last heard of, and a leader judges age by its own view.
+**Fix.** A router that control does not answer first takes the view of up to eight stores. Its `too_old` is final only once control has confirmed the limit.
 
-**Test.** `TestARouterThatStartsWithoutControlDecidesNothingByOldSettings`.
+That left a router which was cut off together with the stores. It cannot know of a change, and refusing every line with an ignored tag would stop Telegraf whenever control is away. So control narrows the rules only while most stores of each group report, and the command succeeds only once they have the change. A leader that has not heard from control asks for a retry of the points beyond its age limit.
 
-**Cost.** While control is away, a point that is too old gets a retryable refusal, and the first write after a rest can wait 0.4 s longer.
+**Tests.** `TestARouterThatStartsWithoutControlDecidesNothingByOldSettings`, `TestATagChoosesFieldsOnlyOnceTheStoresCanHearOfThat`, `TestALeaderWithoutControlRefusesNothingForGoodByItsAgeLimit`.
+
+**Cost.** While control is away, a point that is too old gets a retryable refusal, and the first write after a rest can wait 0.4 s longer. Narrowing the rules takes about a second, and fails while a group lacks its majority.

@@ -10,4 +10,8 @@
 
 **Tests.** `TestANarrowBatchKeepsTheFieldsOfWiderPostingsAhead`, and those in `internal/storage/hot/late_overlooked_test.go`.
 
+**On the release.** A group that `c330190e` had jammed was upgraded node by node. It showed `work_stuck` until the format rose, and then took late points, counted each once and had both fields on all replicas.
+
+Carrying a value over does not wait for format 4, since a merge without it would destroy the value. The file and the edit are those of format 3. With a new leader and old followers, all three replicas came to the same rows. A leader of `c330190e` that merges first still loses the value.
+
 **Cost.** One read of a group's annexes. A mended annex may span periods, and so stay longer.
