@@ -23,7 +23,9 @@ type Edit struct {
 	Meters []string  `json:"meters,omitempty"`
 	From   time.Time `json:"from,omitzero"`
 	To     time.Time `json:"to,omitzero"`
-	State  string    `json:"state"` // running, purging, done or failed
+	// Restores is set for a replace that may undo the deletes up to that number.
+	Restores uint64 `json:"restores,omitempty"`
+	State    string `json:"state"` // running, purging, done or failed
 	// Reason says why it is still purging, or why it has failed.
 	Reason string `json:"reason,omitempty"`
 	// KeptObjects names up to 1,000 objects of the cold store that hold deletes up until they expire. Only the oldest purging delete has them.

@@ -52,10 +52,24 @@ type RefusedSpan struct {
 // BeginImport puts an import on record, and returns its number. Its points may be of any retained age. If replace is set they also take
 // the place of stored values, and any unfinished replace ends. The same requestID gets the same edit, and an empty one a new edit.
 func (c *Client) BeginImport(ctx context.Context, requestID string, replace bool) (edit uint64, err error) {
-	request := map[string]string{"request_id": cmp.Or(requestID, rand.Text()), "kind": "import"}
 	if replace {
-		request["kind"] = "replace"
+		return c.BeginRestoring(ctx, requestID, 0)
 	}
+	return c.beginEdit(ctx, requestID, map[string]any{"kind": "import"})
+}
+
+// BeginRestoring begins a replace that may also store points in the time which deletes have erased, up to the edit of some number.
+// Any other edit's points are refused there.
+func (c *Client) BeginRestoring(ctx context.Context, requestID string, upTo uint64) (edit uint64, err error) {
+	request := map[string]any{"kind": "replace"}
+	if upTo > 0 {
+		request["restores"] = upTo
+	}
+	return c.beginEdit(ctx, requestID, request)
+}
+
+func (c *Client) beginEdit(ctx context.Context, requestID string, request map[string]any) (edit uint64, err error) {
+	request["request_id"] = cmp.Or(requestID, rand.Text())
 	var answer struct{ Edit uint64 }
 	err = c.Call(ctx, http.MethodPost, "/v1/edits", request, &answer)
 	return answer.Edit, err

@@ -8,8 +8,11 @@
 
 **Fix.** It counts the rows in erased time, names a meter, and asks a second question. Without that consent, or with `--keep-erased`, they are refused. The consent covers only the deletes that the command had seen.
 
-**What remains.** `--yes` answers both questions, and a program's replace restores whatever it sends, since a delete and a replace are the documented way to move a reading.
+**The API** then still restored whatever it was sent. From cluster format 4, a replace names the last delete that it may undo, and that consent is on its record. Routers refuse its points in the time of later ones, and count them.
+The trials' editors give that consent, since their model restores.
 
-**Tests.** `TestAReplaceRestoresErasedReadingsOnlyWithAConsentOfItsOwn` and `TestAReplaceUndoesNoDeleteThatItsSenderHadNotSeen`.
+**What remains.** `--yes` answers both questions.
+
+**Tests.** `TestAReplaceRestoresErasedReadingsOnlyWithAConsentOfItsOwn`, `TestAReplaceUndoesNoDeleteThatItsSenderHadNotSeen` and `TestAnEditDoesOnlyWhatItsTokenMay`.
 
 **Cost.** A replace lists the edits twice more.

@@ -56,7 +56,10 @@ type Sender struct {
 
 	edit  uint64
 	turns chan struct{}
-	// spared is the time that stays erased, though the cluster would let the edit restore it.
+	// tookUp is set if another run began the edit. foreign has those that this one may not go on with.
+	tookUp  bool
+	foreign []uint64
+	// spared is the time that stays erased, though a cluster below format 4 would let the edit restore it.
 	spared Erased
 	// hotFrom is about where hot time begins.
 	hotFrom int64
@@ -127,8 +130,11 @@ func (s *Sender) Send(ctx context.Context, spool *Spool) (*Result, error) {
 		if err == nil {
 			err = s.sendAll(ctx, all)
 		}
-		// Another run of the same import may have taken up the edit, and finished it.
-		if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Status != http.StatusConflict || s.Replace || attempt == editAttempts {
+		// Another run of the same import may have taken up the edit, and finished it. Or the edit is another token's.
+		refusal, ok := errors.AsType[*client.Error](err)
+		if ok && refusal.Status == http.StatusForbidden && s.tookUp {
+			s.foreign = append(s.foreign, s.edit)
+		} else if !ok || refusal.Status != http.StatusConflict || s.Replace || attempt >= editAttempts {
 			return &s.result, err
 		}
 		s.mu.Lock()
@@ -160,20 +166,28 @@ func (s *Sender) sendAll(ctx context.Context, all []slice) error {
 // begin takes up the unfinished import of the same rows, or else begins an edit. A replace always begins one, which ends the other.
 func (s *Sender) begin(ctx context.Context, digest uint64, sample []string) error {
 	prefix := fmt.Sprintf("rows-%016x-", digest)
-	id := prefix + crand.Text()
+	own := prefix + crand.Text()
+	id := own
+	s.tookUp = false
 	edits, err := s.API.Edits(ctx)
 	if err != nil {
 		return err
 	}
 	for _, e := range edits {
-		if !s.Replace && e.Kind == string(cluster.EditImport) && e.State == string(cluster.EditRunning) && strings.HasPrefix(e.RequestID, prefix) {
+		if !s.Replace && e.Kind == string(cluster.EditImport) && e.State == string(cluster.EditRunning) && strings.HasPrefix(e.RequestID, prefix) &&
+			!slices.Contains(s.foreign, e.Number) {
 			id = e.RequestID
 		}
 	}
-	if s.edit, err = s.API.BeginImport(ctx, id, s.Replace); err != nil {
+	if s.Replace {
+		s.edit, err = s.API.BeginRestoring(ctx, id, s.RestoreUpTo)
+	} else {
+		s.edit, err = s.API.BeginImport(ctx, id, false)
+	}
+	if err != nil {
 		return err
 	}
-	if s.Replace { // It outranks all the deletes before it, so only a listing from after its start has them all.
+	if s.tookUp = id != own; s.Replace { // It outranks all the deletes before it, so only a listing from after its start has them all.
 		if edits, err = s.API.Edits(ctx); err != nil {
 			return err
 		}

@@ -40,6 +40,9 @@ type EditRequest struct {
 	Meters []string `json:"meters,omitempty"`
 	From   int64    `json:"from,omitempty"`
 	To     int64    `json:"to,omitempty"`
+	// Restores is the number of the last delete whose time a replace may fill again. It counts from cluster format 4, and is lowered to
+	// the number of the edit before.
+	Restores uint64 `json:"restores,omitempty"`
 }
 
 // Edit is the record of an import, a replace or a delete. Its Meters are sorted and distinct.
@@ -90,6 +93,8 @@ type Edits struct {
 	// The records of the deletes up to DeletesDropped are gone, and those of the other edits up to OthersDropped.
 	DeletesDropped uint64 `json:"deletes_dropped,omitempty"`
 	OthersDropped  uint64 `json:"others_dropped,omitempty"`
+	// Spared lists, in order, the edits whose records stay all the same. It changes only with OthersDropped.
+	Spared []uint64 `json:"spared,omitempty"`
 }
 
 func (e *Edits) search(number uint64) (int, bool) {
@@ -121,7 +126,10 @@ func (e Edits) With(changes Edits) Edits {
 	next := Edits{
 		Records: e.Records, Last: max(e.Last, changes.Last), LastDelete: max(e.LastDelete, changes.LastDelete),
 		DeletesDropped: max(e.DeletesDropped, changes.DeletesDropped), OthersDropped: max(e.OthersDropped, changes.OthersDropped),
-		Incarnation: max(e.Incarnation, changes.Incarnation),
+		Incarnation: max(e.Incarnation, changes.Incarnation), Spared: e.Spared,
+	}
+	if changes.OthersDropped > e.OthersDropped {
+		next.Spared = changes.Spared
 	}
 	if len(changes.Records) == 0 && next.DeletesDropped == e.DeletesDropped && next.OthersDropped == e.OthersDropped {
 		return next
@@ -138,7 +146,8 @@ func (e Edits) With(changes Edits) Edits {
 		if r.Kind == EditDelete {
 			return r.Number <= next.DeletesDropped
 		}
-		return r.Number <= next.OthersDropped
+		_, spared := slices.BinarySearch(next.Spared, r.Number)
+		return r.Number <= next.OthersDropped && !spared
 	})
 	return next
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/role/control/editlog"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
 // reports holds when this router last told others that each edit or piece is getting calls. The zero reports is ready.
@@ -45,4 +46,16 @@ func (s *Service) running(number uint64) (*cluster.Edit, error) {
 		rt.Go(func() { _ = s.agent.As(s.token).ContinueEdit(number) }) // A later call sends another.
 	}
 	return edit, err
+}
+
+// CheckOwner fails if an edit is on record under another token than the one with some name.
+func (s *Service) CheckOwner(number uint64, name string) error {
+	edit, err := s.edits().Running(number)
+	switch {
+	case edit == nil:
+		return err
+	case edit.Token != name && edit.Token != "" && name != "":
+		return rpc.Errorf(rpc.Denied, "edit %d is on record under the token %q; begin one of your own, with another request_id", number, edit.Token)
+	}
+	return nil
 }

@@ -47,6 +47,7 @@ func (s *Staged) Retryable() bool {
 const (
 	noScheme    = "control no longer has the schemes of that time, so nothing can be placed there"
 	inTheFuture = "the timestamp is ahead of cluster time by more than max-future"
+	erased      = cold.ErasedCause + `, if it has consent (in the API, "restores")`
 	notYetSure  = "this router is not yet sure of the scheme at that timestamp"
 )
 
@@ -204,11 +205,19 @@ func (c *call) holds(calls int) bool {
 	return len(c.strips) >= calls*callBytes || c.hot >= calls*callHotPoints
 }
 
-// findErased looks up the erased spans in the time of the backdated scheme. Its groups lack the erasures that came before it.
+// findErased looks up the erased spans that no leader would keep the edit from filling. A replace outranks all earlier deletes, whether
+// or not it has consent to undo them. And the groups of the backdated scheme lack the erasures that came before it.
 func (d *dealer) findErased() {
 	d.erased = map[string][]point.Span{}
-	for e := range d.view.Edits.Deletes(d.edit.Version().Rank()) {
-		span := point.Span{From: e.From, To: e.To}.Within(d.sel.From, d.view.Timeline.Backdating().Until)
+	rank, undone := d.edit.Version().Rank(), d.edit.Restores
+	if d.view.Format < cluster.FormatAudited {
+		undone = rank
+	}
+	for e := range d.view.Edits.Deletes(undone) {
+		span := point.Span{From: max(e.From, d.sel.From), To: e.To}
+		if e.Number > rank {
+			span.To = min(span.To, d.view.Timeline.Backdating().Until)
+		}
 		first, _ := slices.BinarySearch(e.Meters, d.sel.Keys.Start)
 		for i := first; i < len(e.Meters) && e.Meters[i] < d.sel.Keys.End && !span.Empty(); i++ {
 			d.erased[e.Meters[i]] = point.JoinSpans(append(d.erased[e.Meters[i]], span))
@@ -234,7 +243,7 @@ func (d *dealer) fateOf(meter []byte, time int64) fate {
 	end := d.futureFrom
 	for _, span := range d.erased[string(meter)] {
 		if span.Contains(time) {
-			return fate{last: span.To - 1, reason: point.Conflict, cause: cold.ErasedCause}
+			return fate{last: span.To - 1, reason: point.Conflict, cause: erased}
 		} else if time < span.From {
 			end = min(end, span.From)
 		}

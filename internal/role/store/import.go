@@ -3,11 +3,8 @@ package store
 import (
 	"encoding/json"
 	"math"
-	"math/bits"
-	"slices"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
@@ -15,7 +12,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/role/control/editlog"
 	"github.com/veltra-grid/wattshed/internal/role/importer"
 	"github.com/veltra-grid/wattshed/internal/role/query"
-	"github.com/veltra-grid/wattshed/internal/role/store/recovery"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
@@ -125,10 +121,10 @@ func (i imports) serveStage(req *rpc.Request) ([]byte, error) {
 	if err := i.staging.add(m, call.PieceID, call.Part, d.cold, d.answer.Staged); err != nil {
 		return nil, err
 	}
-	if err := d.storeHot(m, edit); err != nil {
+	if err := d.storeHot(m, edit, call.Strips); err != nil {
 		return nil, err
 	}
-	if d.hot.Len() > 0 && view.Settings.ColdURL != "" && !view.Settings.KeepRaw {
+	if d.stored && view.Settings.ColdURL != "" && !view.Settings.KeepRaw {
 		i.staging.keepPosted(m, call.PieceID, d.posted(call.Strips))
 	}
 	d.answer.Stamp = m.replica.Stamp()
@@ -176,100 +172,6 @@ func (i imports) tiersOf(m *machine, times point.Span) (coldBelow, hotFrom int64
 		m.changed.Await(i.rt, coldWait, settled)
 	}
 	return coldBelow, hotFrom, nil
-}
-
-// A delivery is the points of one call, by tier.
-type delivery struct {
-	coldBelow, hotFrom int64
-
-	cold []byte // strips
-	hot  batch.Points
-	// count is the number of the call's points. places lists those that are hot, and waiting those whose time is just going cold.
-	count           int
-	places, waiting []int
-	answer          importer.StageAnswer
-
-	codec  strip.Codec
-	points block.Columns
-}
-
-func (d *delivery) add(s *strip.Strip) error {
-	first := d.count
-	if d.count += s.Points(); s.Last < d.coldBelow {
-		d.cold, d.answer.Staged = s.Append(d.cold), d.answer.Staged+int64(s.Points())
-		return nil
-	}
-	if err := d.codec.Decode(s, &d.points); err != nil {
-		return err
-	}
-	staged, waiting := strip.Between(d.points.Times, d.coldBelow, d.hotFrom)
-	d.cold, d.answer.Staged = d.codec.Append(d.cold, &d.points, 0, staged), d.answer.Staged+int64(staged)
-	for row := staged; row < waiting; row++ {
-		d.waiting = append(d.waiting, first+row)
-	}
-	d.hot.Widen(bits.Len64(uint64(s.Fields)))
-	values := slices.Repeat([]point.Value{point.Missing}, d.hot.Fields)
-	for row := waiting; row < len(d.points.Times); row++ {
-		columns := d.points.Columns
-		for field := range s.Fields.All() {
-			values[field], columns = columns[0].At(row), columns[1:]
-		}
-		d.hot.Add(s.Partition, s.Meter, d.points.Times[row], values)
-		d.places = append(d.places, first+row)
-	}
-	return nil
-}
-
-// storeHot stores the hot points, and completes the answer.
-func (d *delivery) storeHot(m *machine, edit *cluster.Edit) error {
-	if d.answer.Staged == int64(d.count) {
-		return nil
-	}
-	d.answer.Outcomes = make([]byte, d.count)
-	for _, place := range d.waiting {
-		d.answer.Outcomes[place] = byte(point.Unavailable)
-	}
-	if d.hot.Len() > 0 {
-		if !m.replica.HasRoom() {
-			return recovery.ErrNoRoom
-		}
-		outcomes, err := m.storeEdited(&d.hot, edit)
-		if err != nil {
-			return err
-		}
-		for i, outcome := range outcomes {
-			if outcome == point.TooOld { // Its time is going cold, so the next try will stage it.
-				outcome = point.Unavailable
-			}
-			d.answer.Outcomes[d.places[i]] = byte(outcome)
-		}
-	}
-	if allAccepted(d.answer.Outcomes) {
-		d.answer.Outcomes = nil
-	}
-	return nil
-}
-
-// posted returns the strips of those of the call's points that were accepted as hot.
-func (d *delivery) posted(call []byte) (strips []byte) {
-	if d.answer.Staged == 0 && d.answer.Outcomes == nil {
-		return call
-	}
-	place := 0
-	_ = strip.Each(call, func(s *strip.Strip) error { // They have been cut before, and the router has decoded them.
-		err, from := d.codec.Decode(s, &d.points), 0
-		if err != nil {
-			return err
-		}
-		for row, time := range d.points.Times {
-			if time < d.coldBelow || d.answer.Outcomes != nil && !point.Outcome(d.answer.Outcomes[place+row]).Accepted() {
-				strips, from = d.codec.Append(strips, &d.points, from, row), row+1
-			}
-		}
-		strips, place = d.codec.Append(strips, &d.points, from, s.Points()), place+s.Points()
-		return nil
-	})
-	return strips
 }
 
 // recall finds the points that an edit has posted since some time.

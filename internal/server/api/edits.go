@@ -18,6 +18,7 @@ type editBody struct {
 	Meters    []string         `json:"meters"`
 	From      *string          `json:"from"`
 	To        *string          `json:"to"`
+	Restores  uint64           `json:"restores"`
 }
 
 // listedEdit is one edit in the answer of GET /v1/edits.
@@ -30,6 +31,7 @@ type listedEdit struct {
 	Meters    []string          `json:"meters,omitempty"`
 	From      time.Time         `json:"from,omitzero"`
 	To        time.Time         `json:"to,omitzero"`
+	Restores  uint64            `json:"restores,omitempty"`
 	State     cluster.EditState `json:"state"`
 	Reason    string            `json:"reason,omitempty"`
 	Kept      []string          `json:"kept_objects,omitempty"`
@@ -64,7 +66,7 @@ func EditRoutes(service *edits.Service) []Route {
 }
 
 func (b *editBody) request(token string) (cluster.EditRequest, error) {
-	request := cluster.EditRequest{RequestID: b.RequestID, Kind: b.Kind, Token: token, Meters: b.Meters}
+	request := cluster.EditRequest{RequestID: b.RequestID, Kind: b.Kind, Token: token, Meters: b.Meters, Restores: b.Restores}
 	if b.Kind == cluster.EditDelete {
 		request.To = math.MaxInt64
 	}
@@ -84,6 +86,7 @@ func listEdit(e *cluster.Edit) listedEdit {
 	instant := func(t int64) time.Time { return time.Unix(0, t).UTC() }
 	listed := listedEdit{
 		Edit: e.Number, RequestID: e.RequestID, Kind: e.Kind, Time: instant(e.Time), Token: e.Token, State: e.State, Reason: e.Reason, Kept: e.Kept,
+		Restores: e.Restores,
 	}
 	if e.Kind == cluster.EditDelete {
 		listed.Meters, listed.From, listed.To = e.Meters, instant(e.From), instant(e.To)

@@ -40,12 +40,13 @@ func ImportRoutes(service *importer.Service) []Route {
 	}
 }
 
-func editOf(r *http.Request) (uint64, error) {
+// editOf returns the edit that a request names. Only the token that is on record for it may go on with it.
+func (i imports) editOf(r *http.Request) (uint64, error) {
 	number, err := strconv.ParseUint(r.PathValue("edit"), 10, 64)
 	if err != nil {
 		return 0, rpc.Errorf(rpc.NotFound, "%.40q is not the number of an edit", r.PathValue("edit"))
 	}
-	return number, nil
+	return number, i.service.CheckOwner(number, callerOf(r).Name)
 }
 
 // refusedJSON names either lines, or a span of one meter.
@@ -81,7 +82,7 @@ type stagedJSON struct {
 func (i imports) points(r *http.Request) (any, error) {
 	var id importer.PieceID
 	var err error
-	if id.Edit, err = editOf(r); err != nil {
+	if id.Edit, err = i.editOf(r); err != nil {
 		return nil, err
 	}
 	if id.Piece, err = strconv.ParseUint(r.URL.Query().Get("piece"), 10, 64); err != nil {
@@ -141,7 +142,7 @@ func (i imports) commit(r *http.Request) (any, error) {
 		Staged int64   `json:"staged"`
 		Last   bool    `json:"last"`
 	}
-	edit, err := editOf(r)
+	edit, err := i.editOf(r)
 	unit, unitErr := parsePrecision(r.URL.Query().Get("precision"))
 	if err = cmp.Or(err, invalid(unitErr), readJSON(r, &body)); err != nil {
 		return nil, err
@@ -168,7 +169,7 @@ func (i imports) prepare(r *http.Request) (any, error) {
 		Meters      []string `json:"meters"`
 		Measurement string   `json:"measurement"`
 	}
-	edit, err := editOf(r)
+	edit, err := i.editOf(r)
 	if err = cmp.Or(err, readJSON(r, &body)); err != nil {
 		return nil, err
 	} else if slices.ContainsFunc(body.Meters, func(id string) bool { return id == "" || len(id) > point.MaxMeterLen }) {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"encoding/csv"
 	"encoding/json"
 	"errors"
@@ -49,8 +50,11 @@ func LabelRoutes(agent *member.Agent) []Route {
 		case !turns.Acquire(1, labelPause):
 			err = fmt.Errorf("this node is importing %d other tables; send this one again", importsAtOnce)
 		default:
-			result, err = importLabels(agent, r, patientBody{r.Body, connection})
+			result, err = importLabels(agent, r, patientBody{r, connection})
 			turns.Release(1)
+			if rpc.CodeOf(err) == rpc.Invalid {
+				err = cmp.Or(context.Cause(r.Context()), err)
+			}
 		}
 		_ = connection.SetWriteDeadline(time.Now().Add(jsonTimeout)) // It fails only on a connection that is closed.
 		if err != nil {
@@ -68,16 +72,21 @@ func LabelRoutes(agent *member.Agent) []Route {
 	return []Route{{"POST /v1/labels", auth.Admin, post}, {"GET /v1/labels", auth.Read, inTurns(listingsAtOnce, get)}}
 }
 
-// patientBody lets a body take any time while it keeps coming.
+// patientBody lets a body take any time while it keeps coming, and its request is not stopped.
 type patientBody struct {
-	io.Reader
+	request    *http.Request
 	connection *http.ResponseController
 }
 
 func (b patientBody) Read(p []byte) (int, error) {
 	_ = b.connection.SetReadDeadline(time.Now().Add(labelPause)) // It fails only on a connection that is closed.
 	defer func() { _ = b.connection.SetReadDeadline(time.Time{}) }()
-	return b.Reader.Read(p)
+	ctx := b.request.Context()
+	if ctx.Err() != nil {
+		return 0, ctx.Err()
+	}
+	defer context.AfterFunc(ctx, func() { _ = b.connection.SetReadDeadline(time.Now()) })()
+	return b.request.Body.Read(p)
 }
 
 // importLabels makes a version of a table in CSV. One bad row refuses the whole table.

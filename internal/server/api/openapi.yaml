@@ -486,6 +486,7 @@ paths:
                 request_id: {type: string, maxLength: 128}
                 kind: {type: string, enum: [import, replace, delete]}
                 meters: {type: array, items: {type: string}, description: Of a delete}
+                restores: {type: integer, minimum: 0, description: "Of a replace. It may store points in the time of the deletes up to this number, and by default of none"}
                 from: {type: string, description: "Of a delete, in RFC 3339; by default 1970"}
                 to: {type: string, description: "Of a delete, in RFC 3339; by default and at most the horizon"}
             example: {request_id: ticket-1, kind: delete, meters: [north/gone]}
@@ -923,6 +924,7 @@ components:
               kind: {type: string, enum: [import, replace, delete]}
               time: {type: string}
               token: {type: string, description: The name of the token that asked}
+              restores: {type: integer}
               meters: {type: array, items: {type: string}}
               from: {type: string}
               to: {type: string}

@@ -149,8 +149,8 @@ func (p *process) nodeRoutes(n *node.Node, roles []cluster.Role, door *door) []a
 	ready := func() error { return cmp.Or(door.ready(), n.Ready()) }
 	routes := slices.Concat(api.ProcessRoutes(ready, p.registry),
 		api.StatusRoutes(n.Status, n.Agent.View), api.LayoutRoutes(n.Agent), api.TokenRoutes(n.Agent), api.UpkeepRoutes(n.Agent), api.ColdRoutes(n.Agent),
-		api.LoadRoutes(n.Agent.Load), api.ExportRoutes(n.Agent), api.LabelRoutes(n.Agent), api.TicketRoutes(n.Agent), api.EditRoutes(n.Edits),
-		api.BackupRoutes(n.Agent, n.Agent), api.ManageRoutes(n.Agent), api.QueryRoutes(n.Agent))
+		api.LoadRoutes(n.Agent.Load), api.ExportRoutes(n.Agent), p.queries.Track(api.LabelRoutes(n.Agent)), api.TicketRoutes(n.Agent),
+		api.EditRoutes(n.Edits), api.BackupRoutes(n.Agent, n.Agent), api.ManageRoutes(n.Agent), api.QueryRoutes(n.Agent))
 	if slices.Contains(roles, cluster.Control) {
 		p.collect(func(m metrics) { controlMetrics(m, n.Agent.View()) })
 	}

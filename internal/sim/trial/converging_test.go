@@ -85,7 +85,11 @@ func (f *fedSite) load(kind cluster.EditKind, fields string, points ...rowKey) {
 		f.edited[bucketOfRow(p)] = true
 	}
 	f.attempt(func(h *host) error {
-		number, err := f.begin(h, cluster.EditRequest{Kind: kind})
+		request := cluster.EditRequest{Kind: kind}
+		if kind == cluster.EditReplace {
+			request.Restores = point.MaxEdit
+		}
+		number, err := f.begin(h, request)
 		if err != nil {
 			return err
 		}

@@ -63,6 +63,9 @@ func (c *editedCluster) Write(body []byte) (editors.Reply, error) {
 func (c *editedCluster) Begin(requestID string, kind editors.Kind, erased editors.Span) (editors.Edit, error) {
 	return through(c, func(h *host) (editors.Edit, error) {
 		request := cluster.EditRequest{RequestID: requestID, Kind: cluster.EditKind(kind), Meters: erased.Meters, From: erased.From, To: erased.To}
+		if kind == editors.Replace {
+			request.Restores = point.MaxEdit
+		}
 		number, err := h.node.Edits.Begin(request)
 		edit := editors.Edit{Number: int(number), To: erased.To}
 		if record := h.node.Agent.View().Edits.Find(number); record != nil {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -133,6 +134,9 @@ func (c editedCluster) Begin(requestID string, kind editors.Kind, erased editors
 	request := map[string]any{"request_id": requestID, "kind": kind}
 	if kind == editors.Delete {
 		request["meters"], request["from"], request["to"] = erased.Meters, time.Unix(0, erased.From), time.Unix(0, erased.To)
+	}
+	if kind == editors.Replace {
+		request["restores"] = math.MaxInt32
 	}
 	var answer struct{ Edit int }
 	body, _ := json.Marshal(request) // Nothing in it can fail.

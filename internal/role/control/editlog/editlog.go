@@ -19,8 +19,10 @@ const (
 	// counts for recordBytes beside its texts, and a meter for meterBytes beside its id.
 	MaxDeleteBytes          = 2 << 20
 	recordBytes, meterBytes = 160, 3
-	// KeptOthers is how many of the newest imports and replaces stay on record.
+	// KeptOthers is how many of the newest imports and replaces stay on record. As many older ones may stay since they still run.
 	KeptOthers = 2048
+	// One of those that has ended stays until so many more have begun, since its sender may ask again.
+	lingering = 512
 
 	maxRequestID = 128
 	// incarnationStep keeps a rebuilt control from giving out a number that only its lost history had used.
@@ -42,6 +44,9 @@ func Begin(view *cluster.View, req cluster.EditRequest, coldBelow int64) (number
 		return records[i].Number, changes, checkRepeat(&records[i], &req)
 	}
 	req.To = min(req.To, view.Clock.Horizon)
+	if req.Restores = min(req.Restores, view.Edits.Last); view.Format < cluster.FormatAudited {
+		req.Restores = 0
+	}
 	edit := cluster.Edit{
 		EditRequest: req, Number: view.Edits.Last + 1,
 		Time: view.Clock.Now(), Horizon: view.Clock.Horizon, State: cluster.EditRunning,
@@ -57,8 +62,8 @@ func Begin(view *cluster.View, req cluster.EditRequest, coldBelow int64) (number
 			return 0, changes, err
 		}
 		edit.State, changes.LastDelete = cluster.EditPurging, edit.Number
-	} else {
-		changes = makeWay(records, &edit)
+	} else if changes = makeWay(view, &edit); len(changes.Spared) > KeptOthers {
+		return 0, cluster.Edits{}, rpc.Errorf(rpc.Overloaded, "over %d imports are unfinished; commit their last pieces, or wait an hour for them to fail", KeptOthers)
 	}
 	changes.Records, changes.Last, changes.Incarnation = append(changes.Records, edit), edit.Number, view.Incarnation
 	return edit.Number, changes, nil
@@ -73,6 +78,8 @@ func validate(req *cluster.EditRequest) error {
 		return rpc.Errorf(rpc.Invalid, "kind must be import, replace or delete")
 	case !deletes && (len(req.Meters) > 0 || req.From != 0 || req.To != 0):
 		return rpc.Errorf(rpc.Invalid, "only a delete takes meters, from and to")
+	case req.Kind != cluster.EditReplace && req.Restores != 0:
+		return rpc.Errorf(rpc.Invalid, "only a replace takes restores")
 	case deletes && len(req.Meters) == 0:
 		return rpc.Errorf(rpc.Invalid, "a delete needs at least one meter")
 	case deletes && (req.From < 0 || req.From >= req.To):
@@ -125,21 +132,28 @@ func bytesOf(edit *cluster.Edit) int {
 }
 
 // makeWay returns the changes that precede an import or a replace. Summaries keep no versions, so only one replace runs at a time.
-func makeWay(records []cluster.Edit, next *cluster.Edit) (changes cluster.Edits) {
-	others := 1
-	for _, e := range slices.Backward(records) {
+func makeWay(view *cluster.View, next *cluster.Edit) (changes cluster.Edits) {
+	others, recent := 1, uint64(0)
+	for _, e := range slices.Backward(view.Edits.Records) {
 		if e.Kind == cluster.EditDelete {
 			continue
 		}
-		if others++; others > KeptOthers {
-			changes.OthersDropped = e.Number
-			break
+		if others++; others <= lingering && (recent == 0 || e.Revision < recent) {
+			recent = e.Revision
+		}
+		if others > KeptOthers {
+			changes.OthersDropped = max(changes.OthersDropped, e.Number)
+			if view.Format < cluster.FormatAudited || e.State != cluster.EditRunning && (e.Revision <= recent || len(changes.Spared) >= lingering) {
+				continue
+			}
+			changes.Spared = append(changes.Spared, e.Number)
 		}
 		if e.Kind == cluster.EditReplace && next.Kind == cluster.EditReplace && e.State == cluster.EditRunning {
 			e.State, e.Reason = cluster.EditFailed, fmt.Sprintf("replace %d began before it had finished", next.Number)
 			changes.Records = append(changes.Records, e)
 		}
 	}
+	slices.Reverse(changes.Spared)
 	return changes
 }
 

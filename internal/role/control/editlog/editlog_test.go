@@ -139,3 +139,32 @@ func TestARebuiltControlUsesNoNumberAgain(t *testing.T) {
 		t.Errorf("edit %d follows the lost edit %d", next.Number, lost.Number)
 	}
 }
+
+func TestARunningImportStaysOnRecord(t *testing.T) {
+	r, follower := newRig(t), cluster.Edits{}
+	r.view.Format = cluster.FormatAudited
+	commit := func(changes cluster.Edits, err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		r.view.Revision++
+		changes.Records[0].Revision = r.view.Revision
+		r.view.Edits = r.view.Edits.With(changes)
+	}
+	others := func(count int) {
+		for range count {
+			commit(Finish(r.view, r.must(cluster.EditRequest{RequestID: fmt.Sprint(r.view.Edits.Last), Kind: cluster.EditImport}).Number))
+		}
+	}
+	long := r.must(cluster.EditRequest{RequestID: "long", Kind: cluster.EditImport}).Number
+	others(KeptOthers + 50)
+	follower = follower.With(r.view.Edits)
+	commit(Finish(r.view, long))
+	if others(50); r.view.Edits.Find(long) == nil || len(follower.Records) != KeptOthers+1 {
+		t.Fatalf("its sender cannot learn that it is done, or a follower has %d records", len(follower.Records))
+	}
+	others(KeptOthers / 2)
+	if follower = follower.With(r.view.Edits); len(r.view.Edits.Records) != KeptOthers || len(follower.Records) != KeptOthers {
+		t.Errorf("%d records stay, and %d on a follower", len(r.view.Edits.Records), len(follower.Records))
+	}
+}
