@@ -10,4 +10,4 @@
 
 **Test.** `TestOrdersThatARecoveryOfControlLostComeBackWithTheSilentNodes`, `TestNothingAgesByTheRetentionsThatARecoveryOfControlWentBackTo`, `TestABequestBringsAKnownLossBack`, `TestABequestOutlastsARestart`.
 
-**Cost, and what is left.** Ageing, edits and new fields wait for the silent nodes or for an operator. While those nodes are away, a revoked token works and erased readings can show. The orders in the bucket's manifests and in routers' views are not read, so they are lost if the other disks are. Other kinds of order are not merged. Nothing changes below cluster format 4.
+**Cost, and what is left.** Ageing, edits and new fields wait for the silent nodes or for an operator. While those nodes are away, a revoked token works and erased readings can show. The orders in the bucket's manifests and in routers' views are not read, so they are lost if the other disks are. Other kinds of order are not merged. Nothing changes below cluster format 4. [A later fix](bequests-leave-out-orders-or-undo-later-ones.md) closed some of these gaps.

@@ -58,6 +58,10 @@ type Node struct {
 	GivenUp uint64 `json:",omitempty"`
 	// Unheard is set if control was recovered without this node, and has yet to learn what it knows of the time after that moment.
 	Unheard Moment `json:",omitzero"`
+	// Overruled names the settings that have been ordered while it was Unheard, so that what it knows of them no longer counts.
+	Overruled []string `json:",omitempty"`
+	// LostDisk is the disk that is Unheard, if the node took part in the recovery on another.
+	LostDisk uint64 `json:",omitempty"`
 }
 
 // ControlGroup is the group of the control members. It carries no partition.
@@ -86,6 +90,9 @@ type Group struct {
 	RebuiltAt int64 `json:",omitempty"`
 	// EmptyAt is the RebuiltAt of the last rebuilding before the group was live, or 0. No replica from before that had a point.
 	EmptyAt int64 `json:",omitempty"`
+	// ClosedBelow is the least floor of a group that was rebuilt while cluster time may have been behind the lost control's. The
+	// change feed may have called earlier time final.
+	ClosedBelow int64 `json:",omitempty"`
 	// RebuiltFrom is a time below which no rebuilding has lost a point. Losses that were accepted
 	// before the last rebuilding do not count.
 	RebuiltFrom int64       `json:",omitempty"`

@@ -33,6 +33,7 @@ func (v *View) Portrait() *Portrait {
 		Revision: v.Revision, Settings: v.Settings, Schemes: v.Timeline.Schemes(), Groups: len(v.Groups),
 		Time: v.Clock.Now(), Horizon: v.Clock.Horizon, Revoked: v.Revoked, Edits: v.Edits, Orders: v.Orders.Count,
 	}
+	p.Edits.Last = v.SpentEdits()
 	if past := v.Timeline.Past(); past.Version > 0 {
 		p.Past = past
 	}

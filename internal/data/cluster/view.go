@@ -38,7 +38,7 @@ type View struct {
 	// BucketNonce is the nonce of the bucket's mark. It is 0 if an earlier release set the
 	// bucket up.
 	BucketNonce uint64
-	// Bequests are this node's own, oldest first. It has none unless some node is Unheard.
+	// Bequests are this node's own, oldest first.
 	Bequests []Bequest
 
 	extension *extension // this node's own, and nil unless control has fallen silent
@@ -201,7 +201,7 @@ func (v *View) withIncarnation(u *Update) (*View, error) {
 		return nil, ErrSuperseded
 	}
 	base := *v
-	base.Bequests = append(slices.Clip(v.Bequests), v.bequest())
+	base.Bequests = v.Bequeath()
 	if whole {
 		base.Nodes, base.Groups, base.Edits, base.Orders = nil, nil, Edits{}, Orders{}
 	}
@@ -248,9 +248,7 @@ func (v *View) withRevision(u *Update) (*View, error) {
 			return nil, fmt.Errorf("group %d does not take the next free id", id)
 		}
 	}
-	if left := slices.Concat(v.Bequests, u.Bequests); len(left) > 0 && len(next.Unheard()) > 0 {
-		next.Bequests = left
-	}
+	next.Bequests = next.stillWanted(slices.Concat(v.Bequests, u.Bequests))
 	return next.WithClock(v.Clock), nil
 }
 

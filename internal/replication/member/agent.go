@@ -61,6 +61,7 @@ type Agent struct {
 	transfer     transfer // guarded by transferTurn
 	pager        pager
 
+	bequestTurn *sched.Semaphore
 	pullTurn    *sched.Semaphore
 	answers     answerCache
 	pulling     atomic.Bool
@@ -92,6 +93,10 @@ func Start(cfg Config) (*Agent, error) {
 		return nil, err
 	}
 	a.transferTurn, a.pullTurn = sched.NewSemaphore(cfg.Runtime, 1), sched.NewSemaphore(cfg.Runtime, 1)
+	a.bequestTurn = sched.NewSemaphore(cfg.Runtime, 1)
+	if view.Cluster == "" {
+		view.Bequests = readBequests(cfg.FS)
+	}
 	a.findSite(view)
 	a.join(view)
 	a.view.Store(view)
@@ -194,13 +199,31 @@ func (a *Agent) install(view *cluster.View) {
 // Pull brings the view up to that of another node.
 func (a *Agent) Pull(addr string, timeout time.Duration) error { return a.poll(addr, 0, timeout) }
 
+// Consult is Pull, and also reports whether that node is Following.
+func (a *Agent) Consult(addr string, timeout time.Duration) (firstHand bool, _ error) {
+	view := a.View()
+	d, err := a.askView(view, addr, 0, timeout)
+	if err != nil {
+		return false, err
+	}
+	return d.Following, a.takeView(view, addr, d, 0, timeout)
+}
+
 func (a *Agent) poll(addr string, wait, timeout time.Duration) error {
 	view := a.View()
-	request := viewRequest{view.Position(), view.Clock.Horizon, wait, a.introduce(view, addr)}
-	d, err := rpc.CallJSON[Delivery](a.Endpoint, addr, rpc.KindView, timeout, request)
+	d, err := a.askView(view, addr, wait, timeout)
 	if err != nil {
 		return err
 	}
+	return a.takeView(view, addr, d, wait, timeout)
+}
+
+func (a *Agent) askView(view *cluster.View, addr string, wait, timeout time.Duration) (Delivery, error) {
+	request := viewRequest{view.Position(), view.Clock.Horizon, wait, a.introduce(view, addr)}
+	return rpc.CallJSON[Delivery](a.Endpoint, addr, rpc.KindView, timeout, request)
+}
+
+func (a *Agent) takeView(view *cluster.View, addr string, d Delivery, wait, timeout time.Duration) error {
 	if view.Cluster == "" && d.Cluster != "" && !d.Expected {
 		if err := a.checkOffer(addr, d.Cluster); err != nil {
 			return err
@@ -209,7 +232,7 @@ func (a *Agent) poll(addr string, wait, timeout time.Duration) error {
 	if view.Cluster == "" && d.Cluster != "" && d.Site != a.site() {
 		a.enterSite(d.Site)
 	}
-	err = a.receive(addr, d, timeout, wait > 0 && !d.Stored)
+	err := a.receive(addr, d, timeout, wait > 0 && !d.Stored)
 	a.stopIfOutcast(err)
 	return err
 }
@@ -232,7 +255,7 @@ func (a *Agent) serveView(r *rpc.Request) ([]byte, error) {
 	a.adoptMu.Lock()
 	stored := !a.pulsed
 	a.adoptMu.Unlock()
-	return a.answers.encode(view, answerKey{req.Have, a.site(), req.Have.Cluster == "" && a.expects(view, r.From, req.From), stored})
+	return a.answers.encode(view, answerKey{req.Have, a.site(), req.Have.Cluster == "" && a.expects(view, r.From, req.From), stored, a.Following()})
 }
 
 // followLoop keeps the view fresh. It polls the node's deputy, or else one control member for as

@@ -12,9 +12,9 @@ const maxCachedAnswers = 8
 
 // answerKey is all that the answer to a poll depends on, besides the view.
 type answerKey struct {
-	have             cluster.Position
-	site             uint64
-	expected, stored bool
+	have                        cluster.Position
+	site                        uint64
+	expected, stored, following bool
 }
 
 // answerCache encodes the answer to a poll once for all the nodes that ask from the same position, as those of a zone
@@ -35,7 +35,7 @@ func (c *answerCache) encode(view *cluster.View, key answerKey) ([]byte, error) 
 		c.view, c.answers = view, map[answerKey][]byte{}
 	}
 	d := Deliver(view, key.have)
-	d.Site, d.Expected, d.Stored = key.site, key.expected, key.stored
+	d.Site, d.Expected, d.Stored, d.Following = key.site, key.expected, key.stored, key.following
 	answer, err := json.Marshal(d)
 	c.answers[key] = answer
 	return answer, err

@@ -1,9 +1,49 @@
 package member
 
 import (
+	"encoding/json"
+	"io"
+	"math"
+	"slices"
+
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
+
+// bequestsFile has the bequests of a node that has stopped as forked, since the operator then removes its view file.
+const bequestsFile = "bequests"
+
+// leaveBequests writes that file.
+func (a *Agent) leaveBequests() {
+	view := a.View()
+	if view.Format < cluster.FormatAudited {
+		return
+	}
+	a.bequestTurn.Acquire(1, sched.Forever)
+	defer a.bequestTurn.Release(1)
+	text, err := json.Marshal(view.Bequeath())
+	if err == nil {
+		err = disk.WriteFile(a.FS, bequestsFile, text)
+	}
+	if err != nil {
+		a.Log.Warn("cannot store the orders that only this node may know", "error", err)
+	}
+}
+
+// readBequests returns what the file holds. If it cannot be read, the node is like any that has lost its view.
+func readBequests(fsys disk.FS) (left []cluster.Bequest) {
+	file, err := fsys.Open(bequestsFile)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	if json.NewDecoder(io.NewSectionReader(file, 0, math.MaxInt64)).Decode(&left) != nil {
+		return nil
+	}
+	return left
+}
 
 // ServeBequests lets a recovered control ask what this node knew before it joined.
 func (a *Agent) ServeBequests() {
@@ -14,4 +54,18 @@ func (a *Agent) ServeBequests() {
 		}
 		return view.Bequests, nil
 	})
+}
+
+// BequeathPortrait gives control the orders in a manifest's portrait, if a recovery may have lost them.
+func (a *Agent) BequeathPortrait(p *cluster.Portrait) error {
+	if !slices.ContainsFunc(a.View().Nodes, cluster.Node.IsUnheard) {
+		return nil
+	}
+	b := cluster.Bequest{Moment: cluster.Moment{Revision: p.Revision}, Settings: p.Settings, Revoked: p.Revoked, Edits: p.Edits}
+	b.Edits.Last = 0 // A portrait's also counts numbers that no edit is known to have had.
+	for _, e := range p.Edits.Records {
+		b.Edits.Last = e.Number
+	}
+	_, err := callControl[struct{}](a, rpc.KindPortrait, pullTimeout, b)
+	return err
 }

@@ -144,6 +144,7 @@ func (w *viewWriter) close() {
 
 func (a *Agent) saveLoop() {
 	var w viewWriter
+	tidied := readBequests(a.FS) == nil
 	// The first round writes the loaded view again, in this program's version.
 	for saved := uint64(0); ; {
 		view := a.Await(sched.Forever, func(v *cluster.View) bool { return v.Revision > saved })
@@ -154,5 +155,8 @@ func (a *Agent) saveLoop() {
 			continue
 		}
 		saved = view.Revision
+		if !tidied && a.Following() {
+			_, tidied = a.FS.Remove(bequestsFile), true // The view file has whatever of it is still wanted.
+		}
 	}
 }

@@ -85,9 +85,14 @@ func (a *Agent) checkOffer(addr, id string) error {
 // stopIfOutcast ends the node if err shows that it cannot serve its cluster: the program is too old, or control
 // has gone on without a part of the history that the node holds.
 func (a *Agent) stopIfOutcast(err error) {
-	for _, cause := range []error{cluster.ErrTooOld, cluster.ErrSuperseded} {
-		if errors.Is(err, cause) || rpc.CodeOf(err) == rpc.Conflict && err.Error() == cause.Error() {
-			a.Fatal(err)
-		}
+	is := func(cause error) bool {
+		return errors.Is(err, cause) || rpc.CodeOf(err) == rpc.Conflict && err.Error() == cause.Error()
+	}
+	switch {
+	case is(cluster.ErrSuperseded):
+		a.leaveBequests()
+		a.Fatal(err)
+	case is(cluster.ErrTooOld):
+		a.Fatal(err)
 	}
 }

@@ -34,6 +34,8 @@ type Delivery struct {
 	Site     uint64 `json:",omitempty"` // the sender's
 	// Stored means that the horizon may come from some node's disk, so it is no sign of a working control.
 	Stored bool `json:",omitempty"`
+	// Following means that the sender's process has seen control at work.
+	Following bool `json:",omitempty"`
 	// Present is set by control when it confirms the view.
 	Present int64 `json:",omitempty"`
 }

@@ -14,7 +14,7 @@ import (
 
 // AskOtherMembers brings the node's view up to those of all nodes that answer, and returns the addresses of control that are silent.
 func (s *Service) AskOtherMembers() (silent []string) {
-	missing := s.gatherViews()
+	missing, _ := s.gatherViews(nil)
 	view := s.agent.View()
 	vouched := storesVouch(view, s.host.Name, missing)
 	addrs := slices.DeleteFunc(slices.Clone(s.agent.Control), func(addr string) bool {

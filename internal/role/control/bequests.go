@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -18,13 +19,13 @@ const bequestTimeout = 10 * time.Second
 func (l *leader) bequestLoop() {
 	for ; l.leads(); sched.Sleep(l.rt, chorePause) {
 		view := l.view()
-		for _, name := range view.Unheard() {
-			if !l.hears(name) {
+		for _, n := range view.Nodes {
+			if !n.IsUnheard() || !l.hears(n.Name) {
 				continue
 			}
 			// The next round repeats whatever fails.
-			if left, err := rpc.CallJSON[[]cluster.Bequest](l.agent.Endpoint, view.Node(name).Addr, rpc.KindBequests, bequestTimeout, view.Incarnation); err == nil {
-				_ = l.amend(func(d *draft) error { return d.hear(*d.view.Node(name), left, l.declare) })
+			if left, err := rpc.CallJSON[[]cluster.Bequest](l.agent.Endpoint, n.Addr, rpc.KindBequests, bequestTimeout, view.Incarnation); err == nil {
+				_ = l.amend(func(d *draft) error { return d.hear(*d.view.Node(n.Name), left, l.declare) })
 			}
 		}
 	}
@@ -35,7 +36,7 @@ func (l *leader) bequestLoop() {
 func (d *draft) hear(n cluster.Node, left []cluster.Bequest, declare func(*cluster.Group, cluster.KnownLoss)) error {
 	known := n.Unheard
 	switch i := slices.IndexFunc(left, func(b cluster.Bequest) bool { return b.After(known) }); {
-	case known == cluster.Moment{}:
+	case !n.IsUnheard():
 	case i >= 0:
 		for _, other := range d.view.Nodes {
 			if other.Unheard == known { // An older bequest must not bring back a loss that has closed.
@@ -46,25 +47,29 @@ func (d *draft) hear(n cluster.Node, left []cluster.Bequest, declare func(*clust
 		d.inheritRevocations(&left[i])
 		d.inheritEdits(left[i].Edits)
 		d.inheritLosses(&left[i], declare)
-		return d.inheritSettings(&left[i].Settings)
-	case len(left) > 0 || !n.Has(cluster.Control):
-		n.Unheard = cluster.Moment{}
-		d.setNode(n)
+		d.inheritChoices(&left[i], n.Overruled)
+		return d.inheritSettings(&left[i].Settings, n.Overruled)
+	case len(left) > 0 && cmp.Or(n.LostDisk, n.Disk) == n.Disk || !n.Has(cluster.Control):
+		d.setNode(n.Heard())
 	}
 	return nil
 }
 
-// inheritSettings takes the added fields, and whichever retentions keep more.
-func (d *draft) inheritSettings(lost *cluster.Settings) error {
-	s := d.Settings
-	if lost.HasFields(s.Fields) {
-		s.Fields, s.FieldKinds = lost.Fields, lost.FieldKinds.With(s.FieldKinds)
-	}
-	if lost.AgeLimit() > s.AgeLimit() {
-		s.MaxAge = lost.MaxAge
-	}
-	s.HotRetention, s.ColdRetention = max(s.HotRetention, lost.HotRetention), max(s.ColdRetention, lost.ColdRetention)
-	return s.ValidateChange(&d.view.Settings)
+// takePortrait takes back the orders that a manifest shows. A node may yet bring an older bequest, so it takes only those that such a
+// bequest cannot undo.
+func (l *leader) takePortrait(b cluster.Bequest) (none, error) {
+	return none{}, l.amend(func(d *draft) error {
+		i := slices.IndexFunc(d.view.Nodes, func(n cluster.Node) bool {
+			return n.IsUnheard() && n.Unheard.Revision < b.Revision && b.Revision < n.Unheard.Revision+revisionLeap
+		})
+		if i < 0 {
+			return nil
+		}
+		d.revise()
+		d.Revoked = d.view.Revoked.With(b.Revoked)
+		d.inheritEdits(b.Edits)
+		return d.inheritSettings(&b.Settings, d.view.Nodes[i].Overruled)
+	})
 }
 
 // inheritRevocations ends each token that is older than the bequest and not in it. It grants none, since a later view may have revoked that.
@@ -78,10 +83,19 @@ func (d *draft) inheritRevocations(b *cluster.Bequest) {
 	}
 }
 
-// inheritEdits puts the lost edits on record under their own numbers. No edit has begun since, so every group still takes the deletes.
+// inheritEdits puts the lost edits on record under their own numbers, if no edit has begun since. Every group then still takes the deletes.
 func (d *draft) inheritEdits(lost cluster.Edits) {
 	changes := editlog.Restored(cluster.Edits{Records: lost.Records, Last: lost.Last, LastDelete: lost.LastDelete})
-	changes.Records = slices.DeleteFunc(changes.Records, func(e cluster.Edit) bool { return e.Number <= d.view.Edits.Last })
+	changes.Records = slices.DeleteFunc(changes.Records, func(e cluster.Edit) bool {
+		return e.Number <= d.view.Edits.Last && (e.Kind != cluster.EditDelete || e.Number <= d.view.Edits.DeletesDropped || d.view.Edits.Find(e.Number) != nil)
+	})
+	for i := range changes.Records {
+		// Summaries keep no numbers, so such a delete could erase what a later edit has stored.
+		if e := &changes.Records[i]; e.Number <= d.view.Edits.Last {
+			e.Reason = "a recovery of control lost it, and other edits began before it was found; repeat it for " + cluster.Named("meter", e.Meters)
+			e.State, e.Meters = cluster.EditFailed, nil
+		}
+	}
 	d.changeEdits(changes)
 }
 
@@ -114,6 +128,6 @@ func unheardProblems(view *cluster.View) []cluster.Problem {
 		return nil
 	}
 	return []cluster.Problem{cluster.Problemf("orders_in_doubt", "Control was recovered without %s, and may lack later deletes, revocations, fields, retentions and known losses. "+
-		"So nothing goes cold or expires, and no edit or field is added. Start what is missing on its own disk. "+
+		"So nothing goes cold or expires, no edit or field is added, and lines that the settings refuse get a 503. Start what is missing on its own disk. "+
 		"If that is lost, check the settings and tokens, and then retire it or run `wattshed recover --accept-loss`.", cluster.Named("node", unheard))}
 }

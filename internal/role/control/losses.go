@@ -266,8 +266,8 @@ func (l *leader) reviewLosses(d *draft, accept bool) (lost []cluster.Missing, as
 	}
 	for _, n := range d.view.Nodes {
 		if accept && (n.GivenUp != 0 || n.Unheard != cluster.Moment{}) {
-			n.GivenUp, n.Unheard = 0, cluster.Moment{}
-			d.setNode(n)
+			n.GivenUp = 0
+			d.setNode(n.Heard())
 		}
 	}
 	return lost, aside

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/role/planner"
@@ -313,6 +314,9 @@ func (l *leader) rebuild(d *draft, a assessment) error {
 	horizon := l.nextHorizon()
 	bound := max(horizon, d.view.Clock.Horizon)
 	g := a.successor(horizon)
+	if settings := &d.view.Settings; slices.ContainsFunc(d.view.Nodes, cluster.Node.IsUnheard) {
+		g.ClosedBelow = max(g.ClosedBelow, point.AlignDown(horizon-int64(settings.Reach()+settings.LateWindow), int64(settings.FloorStep())))
+	}
 	g = l.changed(d.view, g, planner.GroupChange{New: a.survivor.node == "", Add: []string{home}, Leader: home})
 	g.Members[0].Disk = a.reports[home].Disk // its record may not show a new identity yet
 	g.Members[0].Inherits, g.Members[0].FencesFrom = a.survivor.ID, horizon

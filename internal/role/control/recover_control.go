@@ -36,7 +36,7 @@ func (s *Service) recoverControl(ticket cluster.Ticket, req cluster.RecoverReque
 				"start the stores, on empty disks if theirs are lost, or ask at a node that reaches them", s.host.Name)
 		}
 		sched.Sleep(s.rt, 2*before.Settings.Pulse()+chorePause)
-		s.gatherViews()
+		s.gatherViews(nil)
 		if s.agent.View().Clock.Horizon > before.Clock.Horizon {
 			return false, rpc.Errorf(rpc.Conflict, "control still renews the horizon, so it needs no recovery; %s cannot reach its leader, "+
 				"so mend that link, or ask at another node", s.host.Name)
@@ -112,8 +112,9 @@ func (s *Service) restartControl(decide func(missing []string) (bool, error)) (l
 	if len(founders) == 0 || founders[0].Name != s.host.Name {
 		return loss, &rpc.Error{Code: rpc.NotLeader}
 	}
-	s.gatherViews() // the first round may bring word of more nodes
-	loss = cluster.GroupRecovery{Missing: s.gatherViews(), Survivor: s.host.Name}
+	s.gatherViews(founders) // the first round may bring word of more nodes
+	missing, witnessed := s.gatherViews(founders)
+	loss = cluster.GroupRecovery{Missing: missing, Survivor: s.host.Name}
 	awaited, _ := s.serveAwaited("", none{})
 	loss.AwaitingProof = len(awaited) > 0 && 2*len(founders) > len(s.agent.ControlAddrs())
 	if !s.agent.View().Formed() {
@@ -124,9 +125,16 @@ func (s *Service) restartControl(decide func(missing []string) (bool, error)) (l
 	}
 	view := s.agent.View()
 	loss.Effect = fmt.Sprintf("Control starts again from scheme %d, with %d of its members. No point is deleted. ", view.Timeline.Version(), len(founders))
-	if len(loss.Missing) == 0 {
+	var emptied []string
+	if !witnessed {
+		emptied = emptiedMajority(view, founders)
+	}
+	switch {
+	case len(loss.Missing)+len(emptied) == 0:
 		loss.Effect += "Every node was asked, so no scheme that is in use is missing."
-	} else {
+	case len(loss.Missing) == 0:
+		loss.Effect += fmt.Sprintf("The lost disks of %s may have held later schemes, deletes, revocations, settings and known losses.", cluster.Named("node", emptied))
+	default:
 		loss.Effect += "Make sure that the missing nodes have stopped. If they are only cut off, they may still serve, and reads on each side then lack the other's points. " +
 			"A later scheme that only the missing nodes know is lost, with the points written under it. Such a node stops as `forked` if it returns, and keeps its disk. " +
 			"Later deletes, revocations, fields, retentions and known losses are missing until those nodes return."
@@ -138,18 +146,40 @@ func (s *Service) restartControl(decide func(missing []string) (bool, error)) (l
 		return loss, nil
 	}
 	s.log.Warn("rebuilding the control group", "version", view.Timeline.Version(), "missing", loss.Missing)
-	return loss, s.agent.Adopt(s.nextIncarnation(view, founders, loss.Missing))
+	return loss, s.agent.Adopt(s.nextIncarnation(view, founders, loss.Missing, emptied))
+}
+
+// emptiedMajority returns the members of control that answer with nothing of their former disks, unless most members still have theirs.
+func emptiedMajority(view *cluster.View, founders []founder) (emptied []string) {
+	members, kept := view.Groups[cluster.ControlGroup].Staying(), 0
+	for _, m := range members {
+		switch i := slices.IndexFunc(founders, func(f founder) bool { return f.Name == m.Node }); {
+		case i < 0:
+		case founders[i].Disk == m.Disk || len(founders[i].Aside) > 0:
+			kept++
+		default:
+			emptied = append(emptied, m.Node)
+		}
+	}
+	if 2*kept > len(members) {
+		return nil
+	}
+	return emptied
 }
 
 // nextIncarnation returns the update that gives a view a new control group.
-func (s *Service) nextIncarnation(view *cluster.View, founders []founder, missing []string) *cluster.Update {
+func (s *Service) nextIncarnation(view *cluster.View, founders []founder, missing, emptied []string) *cluster.Update {
 	leap := *view
 	leap.Revision += revisionLeap
 	d := &draft{view.Since(view.Position()), &leap}
 	d.Incarnation = view.Incarnation.Next(s.rt.Rand())
 	group := planner.GroupChange{New: true, Leader: s.host.Name}
 	for _, f := range founders {
-		d.setNode(recordOf(&cluster.Report{Identity: f.Identity}, view.Node(f.Name)))
+		n := recordOf(&cluster.Report{Identity: f.Identity}, view.Node(f.Name))
+		if view.Format >= cluster.FormatAudited && slices.Contains(emptied, n.Name) {
+			n.Unheard, n.LostDisk = cmp.Or(n.Unheard, view.Moment()), cmp.Or(n.LostDisk, view.Node(n.Name).Disk)
+		}
+		d.setNode(n)
 		group.Add = append(group.Add, f.Name)
 	}
 	d.setGroup(withBoots(s.changed(&cluster.View{Nodes: d.Nodes, Revision: leap.Revision}, cluster.Group{}, group), group, marksOf(founders)))
@@ -173,19 +203,36 @@ func (s *Service) nextIncarnation(view *cluster.View, founders []founder, missin
 	return d.Update
 }
 
-// gatherViews brings this node's view up to every other's, and returns the nodes that did not answer.
-func (s *Service) gatherViews() (missing []string) {
+// gatherViews brings this node's view up to every other's, and returns the nodes that did not answer. It also reports whether the
+// view is witnessed as control's last: the stores and routers that have run since they saw control at work outnumber the other stores.
+func (s *Service) gatherViews(founders []founder) (missing []string, witnessed bool) {
 	view := s.agent.View()
-	failed := make([]bool, len(view.Nodes))
-	_ = sched.Parallel(s.rt, len(view.Nodes), gatherWidth, func(i int) error {
-		err := s.agent.Pull(view.Nodes[i].Addr, gatherTimeout)
+	// Only a working control could have recorded new addresses.
+	for _, id := range s.callers.identities(s.rt.Elapsed()) {
+		founders = append(slices.Clip(founders), founder{Identity: id})
+	}
+	moved := map[string]string{}
+	for _, n := range movedNodes(view, founders) {
+		moved[n.Name] = n.Addr
+	}
+	failed, firstHand := make([]bool, len(view.Nodes)), make([]bool, len(view.Nodes))
+	_ = sched.Parallel(s.rt, len(view.Nodes), gatherWidth, func(i int) (err error) {
+		n := &view.Nodes[i]
+		firstHand[i], err = s.agent.Consult(cmp.Or(moved[n.Name], n.Addr), gatherTimeout)
 		failed[i] = err != nil && rpc.CodeOf(err) != rpc.Denied // a router's view is not believed
 		return nil
 	})
+	lead := 0
 	for i, n := range view.Nodes {
 		if failed[i] && (!n.Retiring || view.HoldsReplica(n.Name)) {
 			missing = append(missing, n.Name)
 		}
+		switch {
+		case firstHand[i] && placesPoints(n.Identity):
+			lead++
+		case n.Has(cluster.Store) && !n.Retiring:
+			lead--
+		}
 	}
-	return missing
+	return missing, lead > 0
 }

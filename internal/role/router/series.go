@@ -189,7 +189,7 @@ func firstMeasurement(body []byte, unit time.Duration, view *cluster.View, fresh
 }
 
 // Confirm returns the final form of a Result that has Unconfirmed settings. If control does not confirm those settings,
-// the lines that are invalid or too old become retryable. It may wait for control.
+// or may have lost later ones in a recovery, the lines that are invalid or too old become retryable. It may wait for control.
 func (r *Router) Confirm(result Result) Result {
 	used := result.Unconfirmed
 	if used == nil || len(result.Refused[0].Lines) == 0 {
@@ -203,7 +203,8 @@ func (r *Router) Confirm(result Result) Result {
 			r.series.confirmedUntil.Store(int64(now + confirmedFor))
 		}
 	}
-	if err == nil && view.Settings.SameRules(&used.Series) && used.HasFields(view.Settings.Fields) && used.AgeLimit() >= view.Settings.AgeLimit() {
+	if err == nil && len(view.Unheard()) == 0 &&
+		view.Settings.SameRules(&used.Series) && used.HasFields(view.Settings.Fields) && used.AgeLimit() >= view.Settings.AgeLimit() {
 		return result
 	}
 	unsure, others := Refusal{Reason: point.SchemeUnsure, Detail: unconfirmed}, []Refusal(nil)

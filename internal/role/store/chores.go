@@ -89,7 +89,7 @@ func (m *machine) raiseFloor() error {
 
 // closeDue raises the floor to where cluster time has it. Only a leader can.
 func (m *machine) closeDue() (err error) {
-	if floor := m.store.agent.View().DueFloor(); floor > max(0, m.engine.Floor()) {
+	if floor := m.store.agent.View().DueFloorOf(m.replica.Group); floor > max(0, m.engine.Floor()) {
 		_, err = m.replica.Commit(entry.Floor{Time: floor}.Encode(), commitTimeout)
 	}
 	return err

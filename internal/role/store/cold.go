@@ -34,6 +34,9 @@ func (s *Store) startColdSide(openBucket func(url string) (bucket.Bucket, error)
 	s.tier.Cores = s.host.Scheduler.Cores()
 	s.tier.Former = func() string { return s.agent.View().FormerColdURL }
 	s.tier.Open, s.sourceTroubles.byGroup = openBucket, map[timeline.GroupID]sourceTrouble{}
+	moves := departure{s.agent, s.tier.Store}
+	s.tier.Left, s.tier.Bequeath = moves.found, s.agent.BequeathPortrait
+	s.rt.Go(moves.run)
 	s.succession.agent, s.succession.bucket = s.agent, current
 	s.rt.Go(s.succession.run)
 	if s.agent.Identity.Has(cluster.Control) {

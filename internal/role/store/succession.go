@@ -3,10 +3,11 @@ package store
 import (
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/replication/member"
@@ -65,16 +66,22 @@ func (s *succession) look(view *cluster.View) {
 	}
 	var newest cluster.Incarnation
 	for _, note := range notes {
-		if n := view.Node(note.store); n != nil && !n.Retiring && n.Name != s.agent.Identity.Name {
+		if n := view.Node(note.store); n != nil && !n.Retiring && n.Name != s.agent.Identity.Name && s.mayBeBy(note, n) {
 			newest = max(newest, note.incarnation)
 		}
 	}
 	s.newest.Store(uint64(newest))
 }
 
+// mayBeBy reports whether a note can be that of a store of this cluster. A drill may have used any site but the first before the
+// cluster moved there, so a store that control has not seen at the note's address there has only a namesake.
+func (s *succession) mayBeBy(note successionNote, n *cluster.Node) bool {
+	return s.agent.Site() == 0 || note.addr == xxhash.Sum64String(n.Addr)
+}
+
 // note puts this store's note once control has been rebuilt. It removes its higher ones, which are of a history that the store has left.
 func (s *succession) note(view *cluster.View) error {
-	own := successionNote{view.Incarnation, s.agent.Identity.Name}
+	own := successionNote{view.Incarnation, xxhash.Sum64String(s.agent.Identity.Addr), s.agent.Identity.Name}
 	notes, err := s.list(view)
 	if err == nil && own.incarnation != 0 && !slices.Contains(notes, own) {
 		if err = objstore.Recognize(s.bucket, view.Cluster, view.BucketNonce); err == nil {
@@ -91,6 +98,7 @@ func (s *succession) note(view *cluster.View) error {
 
 type successionNote struct {
 	incarnation cluster.Incarnation
+	addr        uint64 // a hash of the store's address
 	store       string
 }
 
@@ -100,15 +108,16 @@ func (s *succession) prefix(view *cluster.View) string {
 }
 
 func (s *succession) name(view *cluster.View, note successionNote) string {
-	return fmt.Sprintf("%s%x-%s", s.prefix(view), uint64(note.incarnation), note.store)
+	return fmt.Sprintf("%s%x.%x-%s", s.prefix(view), uint64(note.incarnation), note.addr, note.store)
 }
 
 func (s *succession) list(view *cluster.View) (notes []successionNote, err error) {
 	prefix := s.prefix(view)
 	err = s.bucket.List(prefix, func(name string, _ int64) error {
-		number, store, _ := strings.Cut(strings.TrimPrefix(name, prefix), "-")
-		if incarnation, err := strconv.ParseUint(number, 16, 64); err == nil {
-			notes = append(notes, successionNote{cluster.Incarnation(incarnation), store})
+		numbers, store, _ := strings.Cut(strings.TrimPrefix(name, prefix), "-")
+		note := successionNote{store: store}
+		if _, err := fmt.Sscanf(numbers, "%x.%x", &note.incarnation, &note.addr); err == nil {
+			notes = append(notes, note)
 		}
 		return nil
 	})

@@ -123,7 +123,7 @@ func (s *Store) conclude(w *write, err error) {
 // findLate takes a point for late if the floor has passed it or is due to, so a group whose floor lags closes that time first.
 func (w *write) findLate(view *cluster.View) {
 	if w.points.Len() > 0 && view.Settings.TakesLate() {
-		w.lateBelow = max(w.machine.engine.Floor(), view.DueFloor())
+		w.lateBelow = max(w.machine.engine.Floor(), view.DueFloorOf(w.machine.replica.Group))
 		w.someLate, w.allLate = w.points.Oldest < w.lateBelow, w.points.Newest < w.lateBelow
 	}
 }

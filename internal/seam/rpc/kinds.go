@@ -87,6 +87,7 @@ const (
 	KindContinueEdit // this import or replace is still getting calls
 	KindTicket       // what is the cluster like, for an order that is about to be given?
 	KindBequests     // what did your view hold before you joined this incarnation?
+	KindPortrait     // the cold store has this of a history that you may have lost
 	kindsEnd
 )
 

@@ -193,6 +193,9 @@ func (p *Plan) add(group timeline.GroupID, name string, m *catalog.Manifest) {
 		all.Horizon, all.Revoked = max(all.Horizon, m.Cluster.Horizon), all.Revoked.With(m.Cluster.Revoked)
 		// A group's log may have taken an edit that its leader's view lacked, and that number must not be given out again.
 		all.Edits.Last = max(all.Edits.Last, m.Cluster.Edits.Last, m.LastEdit, m.Erased, m.Replaced)
+		for _, s := range m.Segments {
+			all.Edits.Last = max(all.Edits.Last, s.Erased)
+		}
 		keepLonger(&all.Settings, &m.Cluster.Settings)
 		// Another group's manifest may be from after the points came back.
 		all.AddLosses(group, m.Cluster.Losses[group]...)

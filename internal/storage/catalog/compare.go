@@ -17,3 +17,15 @@ func (c *Catalog) Shares(other *Catalog) int64 {
 	}
 	return below
 }
+
+// HasImport reports whether this catalog's history has the last import into some time of another's, or has let that time expire.
+func (c *Catalog) HasImport(t RewrittenTime, other *Catalog) bool {
+	own, era := c.LastRewrite(t.From, t.To).Imported, other.eraOf(t.Revision)
+	switch {
+	case t.To <= c.RetainedFrom || own == t.Imported:
+		return true
+	case era == nil || c.Forgot(Stamp{t.Revision, era.Writer}):
+		return own > t.Imported
+	}
+	return c.Committed(Stamp{t.Revision, era.Writer})
+}

@@ -441,6 +441,7 @@ func (c *Catalog) resume(lost *Catalog, floor int64) error {
 	// The lost history may have deleted the survivor's copies.
 	c.Copies, c.Mirrored, c.AnnexCopies = nil, 0, nil
 	c.Notices, c.Rewrites = lost.Notices, lost.Rewrites
+	c.inheritErasures(lost)
 	c.strand(lost)
 	c.raiseBelow(lost.Below)
 	if !c.underFormat1() {

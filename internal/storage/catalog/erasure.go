@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"sort"
@@ -185,6 +186,23 @@ func erase(c *Catalog, e *Edit, floor int64) {
 	if c.Written != 0 {
 		c.Edition = c.Revision // so that a manifest follows at once
 	}
+}
+
+// inheritErasures takes the deletes of a lost history whose segments the catalog has taken. Their ranks count by those deletes, and
+// a merge would lower them to the catalog's own Erased.
+func (c *Catalog) inheritErasures(lost *Catalog) {
+	if c.Format < cluster.FormatAudited {
+		return
+	}
+	c.Erased, c.LastEdit = max(c.Erased, lost.Erased), max(c.LastEdit, lost.LastEdit)
+	all := slices.Concat(c.Erasures, lost.Erasures)
+	order := func(a, b Erasure) int { return cmp.Or(strings.Compare(a.Meter, b.Meter), cmp.Compare(a.Edit, b.Edit)) }
+	slices.SortStableFunc(all, order)
+	if all = slices.CompactFunc(all, func(a, b Erasure) bool { return order(a, b) == 0 }); len(all) == len(c.Erasures) {
+		return
+	}
+	c.Erasures, c.Bucket, c.EditedUntil = all, lost.Bucket, max(c.EditedUntil, lost.EditedUntil)
+	c.Postings++
 }
 
 // cutBy reports whether an erasure that a handover's snapshot lacked begins or ends within its time. A summary cannot be hidden in part.

@@ -1,10 +1,13 @@
 package cold
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 // resume lets a rebuilt group take up the manifest of its lost history, which may have merges and handovers that the surviving replica
@@ -22,7 +25,12 @@ func (k *Keeper) resume() error {
 	if _, err := k.recognize(); err != nil && !errors.Is(err, errUnmarked) {
 		return err
 	}
-	heads, err := k.laterHistories(*survived)
+	if k.tier.Left != nil {
+		if left, err := k.tier.Left(); left || err != nil {
+			return err
+		}
+	}
+	heads, portraits, err := k.laterHistories(*survived)
 	if err != nil {
 		return err
 	}
@@ -34,15 +42,45 @@ func (k *Keeper) resume() error {
 		k.group.Heed(resumed.Receipt.LastAck)
 		return catalog.ErrOvertaken
 	}
+	if p := portraits[resumed]; p != nil && k.tier.Bequeath != nil {
+		if err := k.tier.Bequeath(p); err != nil {
+			return catalog.ErrOvertaken // Control is busy just after a recovery, and the chore must not rest for that.
+		}
+	}
 	return k.edit(catalog.Edit{Kind: catalog.Resume, Lost: resumed})
 }
 
-// laterHistories returns the newest manifest of each history that goes on from a revision.
-func (k *Keeper) laterHistories(survived catalog.Stamp) (heads []*catalog.Catalog, _ error) {
+// manifestsWithFormer lists the group's manifests in order of revision, with the bucket to read each from. After a move, the last
+// ones may not have been copied yet. A former bucket that does not answer counts as given up.
+func (k *Keeper) manifestsWithFormer() ([]objstore.Object, map[string]*objstore.Store, error) {
 	manifests, err := k.tier.ListManifests(k.folder)
-	if err != nil {
-		return nil, err
+	homes := map[string]*objstore.Store{}
+	for _, o := range manifests {
+		homes[o.Name] = k.tier.Store
 	}
+	if err != nil || k.tier.Former == nil || k.tier.Former() == "" {
+		return manifests, homes, err
+	}
+	if b, gone := k.tier.OpenOther(k.tier.Former()); gone == nil {
+		former := objstore.New(k.tier.Runtime, b)
+		left, _ := former.ListManifests(k.folder)
+		for _, o := range left {
+			if homes[o.Name] == nil {
+				manifests, homes[o.Name] = append(manifests, o), former
+			}
+		}
+	}
+	slices.SortStableFunc(manifests, func(a, b objstore.Object) int { return cmp.Compare(a.Revision, b.Revision) })
+	return manifests, homes, nil
+}
+
+// laterHistories returns the catalog and the portrait of the newest manifest of each history that goes on from a revision.
+func (k *Keeper) laterHistories(survived catalog.Stamp) (heads []*catalog.Catalog, portraits map[*catalog.Catalog]*cluster.Portrait, _ error) {
+	manifests, homes, err := k.manifestsWithFormer()
+	if err != nil {
+		return nil, nil, err
+	}
+	portraits = map[*catalog.Catalog]*cluster.Portrait{}
 	var read []catalog.Stamp
 	site := k.group.Receipt().Site
 	for _, o := range slices.Backward(manifests) {
@@ -53,18 +91,18 @@ func (k *Keeper) laterHistories(survived catalog.Stamp) (heads []*catalog.Catalo
 			o.Writer != 0 && slices.ContainsFunc(read, func(s catalog.Stamp) bool { return s.Writer == o.Writer }) {
 			continue
 		}
-		later, err := k.tier.ReadManifest(o)
+		later, err := homes[o.Name].ReadManifest(o)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		read = append(read, o.Stamp)
 		// A manifest of this site stays a candidate even if a copy at another site has continued from it.
 		continued := slices.ContainsFunc(heads, func(c *catalog.Catalog) bool { return later.Receipt.Site != site && c.Committed(o.Stamp) })
 		if !continued && k.goesOnFrom(&later.Catalog, survived) {
-			heads = append(heads, &later.Catalog)
+			heads, portraits[&later.Catalog] = append(heads, &later.Catalog), later.Cluster
 		}
 	}
-	return heads, nil
+	return heads, portraits, nil
 }
 
 // goesOnFrom reports whether a later catalog continues from s, which is one of the Keeper's own revisions. If the later one has forgotten

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -40,6 +41,10 @@ type Tier struct {
 
 	// Former, if set, returns the URL that the bucket has moved from, or "".
 	Former func() string
+	// Left, if set, reports whether a lost history of control may have moved the cluster away from the bucket.
+	Left func() (bool, error)
+	// Bequeath, if set, returns once control has the orders in the portrait of a lost history.
+	Bequeath func(*cluster.Portrait) error
 	// Cores is how many the process has. Bulk scans may have more bytes on their way with each.
 	Cores int
 

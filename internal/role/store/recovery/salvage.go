@@ -76,6 +76,7 @@ type salvager struct {
 	leftover  quarantine.Leftover
 	group     timeline.GroupID // the copy's
 	rebuiltAt int64            // as the copy knew it
+	fields    int              // how many of its fields are the cluster's
 	floor     int64            // the group's, when the salvage began
 	damaged   []string         // the copy's files that the engine lacks
 	deferred  bool             // some have to be offered again
@@ -143,7 +144,10 @@ func (s *Service) salvageWithout(damaged []string, surplus quarantine.Surplus) (
 	settings := &s.agent.View().Settings
 	v := &salvager{
 		Service: s, group: surplus.Group, rebuiltAt: surplus.RebuiltAt, floor: surplus.Floor, waiting: map[destination]*batch.Points{},
-		erasures: erasuresOf(&s.agent.View().Edits),
+		erasures: erasuresOf(&s.agent.View().Edits), fields: s.agent.View().SharedFields(surplus.RebuiltAt),
+	}
+	if own := s.agent.View().Node(s.agent.Identity.Name); v.fields < point.MaxFields && own != nil && own.IsUnheard() {
+		return v.leftover, quarantine.NotYet(time.Second) // Control may yet take those fields back.
 	}
 	var err error
 	v.engine, err = s.store.OpenCopy(surplus, damaged)
@@ -165,6 +169,9 @@ func (s *Service) salvageWithout(damaged []string, surplus quarantine.Surplus) (
 	}
 	if err == nil {
 		err = v.compareCold()
+	}
+	if err == nil {
+		err = v.compareImports(surplus.Parting.Floor)
 	}
 	if err == nil && v.deferred {
 		err = quarantine.NotYet(settings.LateWindow / salvageRetries)
@@ -242,6 +249,30 @@ func (v *salvager) compareCold() error {
 	return nil
 }
 
+// compareImports adds to the leftover the cold time into which the copy's history has imported since some time, if the group was
+// rebuilt without that, and has not found it in the bucket.
+func (v *salvager) compareImports(since int64) error {
+	rebuiltAt := v.agent.View().Groups[v.group].RebuiltAt
+	imports := slices.DeleteFunc(slices.Clone(v.catalog.Rewritten), func(t catalog.RewrittenTime) bool { return t.Imported <= since })
+	if len(imports) == 0 || rebuiltAt == v.rebuiltAt {
+		return nil
+	}
+	theirs, err := v.groupsCatalog(v.group)
+	if err != nil {
+		return err
+	}
+	for _, t := range imports {
+		switch {
+		case theirs.HasImport(t, v.catalog):
+		case theirs.SurvivedAt(rebuiltAt) != nil:
+			v.deferred = true
+		default:
+			v.leftover.Cover(t.From, t.To)
+		}
+	}
+	return nil
+}
+
 // scanOnTime offers and sends the points of some time that came on time.
 func (v *salvager) scanOnTime(snap *hot.Snapshot, from, to int64) error {
 	offer := v.offerFrom(from)
@@ -297,6 +328,12 @@ func (v *salvager) offer(partition uint32, meter []byte, stamp int64, values []p
 	if v.erasures.Of(meter).Hide(stamp, version.Rank()) {
 		return nil
 	}
+	if len(values) > v.fields && slices.ContainsFunc(values[v.fields:], isPresent) {
+		v.leftover.Cover(stamp, stamp+1)
+		if values = values[:v.fields]; !slices.ContainsFunc(values, isPresent) {
+			return nil
+		}
+	}
 	view := v.agent.View()
 	// The point is placed afresh, since a copy that was cut off may have missed a scheme.
 	p := view.Timeline.Place(meter, stamp)
@@ -322,6 +359,8 @@ func (v *salvager) offer(partition uint32, meter []byte, stamp int64, values []p
 	}
 	return v.send(to)
 }
+
+func isPresent(value point.Value) bool { return value != point.Missing }
 
 // ownsFolded reports whether a point of time whose schemes are folded can keep the partition that the copy gave it. Reads must look for
 // it in the copy's group. And it must not be from after that group was rebuilt without the copy, which then heard of no more schemes.

@@ -1,0 +1,98 @@
+package control
+
+import (
+	"reflect"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/role/control/editlog"
+)
+
+// The settings of a bequest are later than those that control was recovered with, and earlier than any order since. Node.Overruled
+// has these names for the settings that such orders have changed.
+const (
+	hotRetentionSetting  = "hot-retention"
+	coldRetentionSetting = "cold-retention"
+	maxAgeSetting        = "max-age"
+)
+
+// choices copy the settings of which the latest value holds.
+var choices = []struct {
+	name string
+	copy func(to, from *cluster.Settings)
+}{
+	{"lead", func(to, from *cluster.Settings) { to.Lead = from.Lead }},
+	{"max-future", func(to, from *cluster.Settings) { to.MaxFuture = from.MaxFuture }},
+	{"autopilot", func(to, from *cluster.Settings) { to.Autopilot = from.Autopilot }},
+	{"cold-url", func(to, from *cluster.Settings) { to.ColdURL = from.ColdURL }},
+	{"series", func(to, from *cluster.Settings) {
+		claimed := to.Measurements
+		if to.Series = from.Series; to.Unclaimed() {
+			to.Measurements = claimed
+		}
+	}},
+}
+
+// overruleBequests drafts a note, for each unheard node, of the settings that the draft changes. A retention that it lengthens is no
+// consent to shorten a lost one.
+func (d *draft) overruleBequests() {
+	if d.Settings == nil {
+		return
+	}
+	var names []string
+	note := func(name string, changed bool) {
+		if changed {
+			names = append(names, name)
+		}
+	}
+	old := d.view.Settings
+	note(hotRetentionSetting, d.Settings.HotRetention < old.HotRetention)
+	note(coldRetentionSetting, d.Settings.ColdRetention < old.ColdRetention)
+	note(maxAgeSetting, d.Settings.AgeLimit() < old.AgeLimit())
+	for _, c := range choices {
+		next := old
+		c.copy(&next, d.Settings)
+		note(c.name, !reflect.DeepEqual(next, old))
+	}
+	for _, n := range d.view.Nodes {
+		if n.IsUnheard() && len(names) > 0 {
+			n.Overruled = slices.Compact(slices.Sorted(slices.Values(slices.Concat(n.Overruled, names))))
+			d.setNode(n)
+		}
+	}
+}
+
+// inheritChoices takes those of a bequest's choices that no later order has overruled.
+func (d *draft) inheritChoices(b *cluster.Bequest, overruled []string) {
+	for _, c := range choices {
+		if !slices.Contains(overruled, c.name) {
+			c.copy(d.Settings, &b.Settings)
+		}
+	}
+	if former := d.view.Settings.ColdURL; d.Settings.ColdURL != former {
+		d.FormerColdURL = former
+		d.recordMark(d.Settings.ColdURL, b.BucketNonce)
+		changes := d.Edits
+		changes.Records = append(editlog.Reopen(d.view).Records, changes.Records...)
+		d.changeEdits(changes)
+	}
+}
+
+// inheritSettings takes the added fields, and whichever retentions keep more, unless a later order has shortened them.
+func (d *draft) inheritSettings(lost *cluster.Settings, overruled []string) error {
+	s := d.Settings
+	if lost.HasFields(s.Fields) {
+		s.Fields, s.FieldKinds = lost.Fields, lost.FieldKinds.With(s.FieldKinds)
+	}
+	if lost.AgeLimit() > s.AgeLimit() && !slices.Contains(overruled, maxAgeSetting) {
+		s.MaxAge = lost.MaxAge
+	}
+	if !slices.Contains(overruled, coldRetentionSetting) {
+		s.ColdRetention = max(s.ColdRetention, lost.ColdRetention)
+	}
+	if !slices.Contains(overruled, hotRetentionSetting) {
+		s.HotRetention = max(s.HotRetention, lost.HotRetention)
+	}
+	s.SetHotRetention(min(s.HotRetention, s.ColdRetention))
+	return s.ValidateChange(&d.view.Settings)
+}
