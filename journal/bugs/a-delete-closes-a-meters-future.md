@@ -11,3 +11,7 @@
 **Test.** `TestADeleteUpToThePresentEndsThereOrIsRefusedWhateverTheClocksHaveShown` and `TestADeleteUpToThePresentLeavesLaterReadings`, which fail without the fix.
 
 **Cost.** A delete up to the present takes 4 s. Readings that are stamped further ahead need a `--to`. A delete that an earlier release recorded keeps its end, and only `import --replace` stores points before that.
+
+**What the first fix missed.** Its tester, a model, deleted while the clocks were still ahead. The end followed them, and so did the wait.
+A delete now waits by cluster time, for up to 14 s. An end further ahead is refused, unless most clocks show it and a stop of all nodes or an hour of steady clocks explains it.
+`TestADeleteUnderFastClocksRefusesNoLaterReading` fails without that. Most clocks that are far ahead after a stop, or for an hour, cannot be told from a long stop, and are still believed.

@@ -13,3 +13,6 @@
 **Cost.** If most nodes start with fast clocks, scheme changes now wait for that time, even if control's are right.
 
 **What is left.** If control's clocks and the count of time agree, and the others are over a minute ahead, those are likelier to be wrong. Points that bear their time get a 503 until one side is mended.
+
+**A bug of the fix.** Its tester, a model, made most nodes routers with fast clocks. They moved the bound for `future`, and waited for a horizon that rightly never followed them.
+The bound now needs the stores too, as the live time does. And a router is ready once an unbroken count of time bears control's clocks out. `TestFastClocksOutsideControlKeepNoRouterFromGettingReady` fails without that.

@@ -134,7 +134,7 @@ func (a *Agent) Live() bool {
 // ahead needs control to tell it.
 func (a *Agent) awaitPresent() {
 	for view := a.Await(sched.Forever, (*cluster.View).Formed); !a.Live(); {
-		if fresh, err := a.Fresh(freshTimeout); err == nil && fresh.Horizon() > fresh.Present {
+		if fresh, err := a.Fresh(freshTimeout); err == nil && (fresh.Horizon() > fresh.Present || a.Following() && vouched(fresh.Clock)) {
 			a.adoptMu.Lock()
 			a.current = true
 			a.adoptMu.Unlock()
@@ -143,3 +143,6 @@ func (a *Agent) awaitPresent() {
 		sched.Sleep(a.Runtime, view.Settings.Pulse())
 	}
 }
+
+// vouched reports whether an unbroken count of time bears control's clocks out, so that the horizon has no jump to follow.
+func vouched(c cluster.Clock) bool { return c.State() == cluster.ClocksInStep && !c.Resumed }

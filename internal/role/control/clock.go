@@ -206,11 +206,11 @@ func disputeProblems(view *cluster.View, reports map[string]*cluster.Report) []c
 		time.Unix(0, control[len(control)/2]).UTC().Format(time.RFC3339), time.Unix(0, all[(len(all)-1)/2]).UTC().Format(time.RFC3339))}
 }
 
-// wentBack reports whether no majority of clocks bears the live time out.
-func (l *leader) wentBack(view *cluster.View) bool {
+// doubtsPresent reports whether the time that readTime returns may be far in the future.
+func (l *leader) doubtsPresent(view *cluster.View) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return view.Clock.Followed-view.Clock.Jump > cluster.SmallJump && l.clock.AheadOfNodes() > cluster.SmallJump
+	return l.clock.MayBeAhead(&view.Settings)
 }
 
 func (l *leader) outvoted() bool {

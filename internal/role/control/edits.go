@@ -83,9 +83,9 @@ func (e editor) endOfDelete(view *cluster.View, ticket cluster.Ticket, to int64)
 	case live == 0 || view.Clock.Horizon < min(to, live):
 		// Pledges may have let points pass a horizon that is behind the present, and the delete would miss those.
 		return 0, errStaleHorizon
-	case e.wentBack(view):
-		return 0, rpc.Errorf(rpc.Conflict, "the clocks have gone back from %s, so the cluster cannot tell where the present is; "+
-			"give the delete an end, or run `wattshed accept-clocks` if they are right now", time.Unix(0, live).UTC().Format(time.RFC3339))
+	case e.doubtsPresent(view):
+		return 0, rpc.Errorf(rpc.Conflict, "the clocks have jumped or disagree, so the cluster cannot tell whether the present is %s; "+
+			"give the delete an end, mend the clocks, or run `wattshed accept-clocks` if they are right now", time.Unix(0, live).UTC().Format(time.RFC3339))
 	case end <= max(live, view.Clock.Now()):
 		return 0, stale("the meters may have sent more readings")
 	case to < math.MaxInt64:

@@ -61,7 +61,8 @@ func (s *Service) erase(number uint64) error {
 	if edit == nil {
 		return err // Without an error, its time has expired.
 	}
-	if ahead := time.Duration(edit.To-view.Clock.Time) - min(view.Clock.Followed, view.Clock.Jump); ahead > 0 && edit.To > edit.Time {
+	// Of cluster time and control's clocks, the earlier may be the right one.
+	if ahead := time.Duration(edit.To-view.Clock.Time) - min(0, view.Clock.Jump); ahead > 0 && edit.To > edit.Time {
 		passed := sched.After(s.agent.Runtime, min(ahead, cluster.DeleteReach+cluster.SmallJump))
 		defer func() { sched.Sleep(s.agent.Runtime, max(0, passed.Left())) }()
 	}

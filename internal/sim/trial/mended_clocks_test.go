@@ -55,18 +55,20 @@ func TestADeleteWithAFarEndCoversEveryTimeThatCanHavePoints(test *testing.T) {
 	}, func(s *cluster.Settings) { s.MaxFuture = ahead })
 }
 
+func (t *trial) deleteUpToThePresent(want rpc.Code) {
+	router := t.with(cluster.Router)[0]
+	err := t.ask(router, func() error {
+		_, err := router.node.Edits.Begin(cluster.EditRequest{Kind: cluster.EditDelete, Meters: []string{"unused"}, To: math.MaxInt64})
+		return err
+	})
+	if edits := t.routersView().Edits; rpc.CodeOf(err) != want || (want == 0 || edits.Last != 0) && edits.Find(edits.Last).To > t.Now() {
+		t.Fail(fmt.Errorf("at %d the edits are %+v: %w", t.Now(), edits, err))
+	}
+}
+
 func TestADeleteUpToThePresentEndsThereOrIsRefusedWhateverTheClocksHaveShown(test *testing.T) {
 	play(test, controlOnStores(3, 1), func(t *trial) {
-		router := t.with(cluster.Router)[0]
-		erase := func(want rpc.Code) {
-			err := t.ask(router, func() error {
-				_, err := router.node.Edits.Begin(cluster.EditRequest{Kind: cluster.EditDelete, Meters: []string{"unused"}, To: math.MaxInt64})
-				return err
-			})
-			if edits := t.routersView().Edits; rpc.CodeOf(err) != want || edits.Find(edits.Last).To > t.Now() {
-				t.Fail(fmt.Errorf("at %d the edits are %+v: %w", t.Now(), edits, err))
-			}
-		}
+		erase := t.deleteUpToThePresent
 		setClocks(t.hosts, -3*time.Second)
 		t.Sleep(15 * time.Second)
 		erase(0)
@@ -85,6 +87,55 @@ func TestADeleteUpToThePresentEndsThereOrIsRefusedWhateverTheClocksHaveShown(tes
 		t.acceptClocks()
 		erase(0)
 	})
+}
+
+func TestADeleteUnderFastClocksRefusesNoLaterReading(test *testing.T) {
+	for name, c := range map[string]struct {
+		nodes   shape
+		stopped bool
+		fast    int
+		by      time.Duration
+		want    rpc.Code
+	}{
+		"control is a little ahead": {nodes: controlApart(3), fast: 2, by: 9 * time.Second},
+		"all are a little ahead":    {nodes: controlOnStores(3, 1), fast: 4, by: 9 * time.Second},
+		"control is outvoted":       {nodes: controlApart(3), fast: 2, by: week},
+		"it is ahead after a stop":  {nodes: controlApart(3), stopped: true, fast: 2, by: week, want: rpc.Conflict},
+		"half are far ahead":        {nodes: controlOnStores(3, 1), fast: 2, by: week, want: rpc.Conflict},
+		"all are far ahead":         {nodes: controlOnStores(3, 1), fast: 4, by: week, want: rpc.Conflict},
+		"time only lags":            {nodes: controlOnStores(3, 1), stopped: true},
+	} {
+		test.Run(name, func(test *testing.T) {
+			play(test, c.nodes, func(t *trial) {
+				if t.Sleep(5 * time.Second); c.stopped {
+					t.restart(t.hosts, 20*time.Second)
+					t.awaitRestart()
+				}
+				setClocks(t.hosts[:c.fast], c.by)
+				t.Sleep(12 * time.Second)
+				t.deleteUpToThePresent(c.want)
+			})
+		})
+	}
+}
+
+func TestFastClocksOutsideControlKeepNoRouterFromGettingReady(test *testing.T) {
+	for _, firstFast := range []int{3, 6} { // with the stores, and the routers alone
+		play(test, append(controlApart(3), nodes(7, cluster.Router)...), func(t *trial) {
+			router := t.with(cluster.Router)[0]
+			t.Sleep(5 * time.Second)
+			setClocks(t.hosts[firstFast:], time.Hour)
+			t.restart([]*host{router}, 10*time.Second)
+			t.Sleep(10 * time.Second)
+			t.check("the router", t.ask(router, func() error {
+				view, err := router.node.Agent.Fresh(time.Second)
+				if live := router.node.Agent.Live(); err == nil && (!live || firstFast == 6 && view.Present > t.Now()+int64(time.Second)) {
+					err = fmt.Errorf("it is live: %v, and the present is %v ahead", live, time.Duration(view.Present-t.Now()))
+				}
+				return err
+			}))
+		})
+	}
 }
 
 // The trial fails any write whose live point is refused for good.

@@ -9,7 +9,7 @@
 //   - The live time, which the horizon follows, is never before cluster time. Nothing is deleted or refused as too old by it.
 //     It rises to what control's clocks show, if half of all nodes bear them out, and to what most nodes show. It falls
 //     reluctantly, and only with most nodes' clocks, since a time that is too early refuses live points.
-//   - No point is from the future at a time that control's clocks, or most nodes', have reached.
+//   - No point is from the future at a time that control's clocks, or most nodes', have reached. Routers alone prove nothing.
 //   - The horizon rises with every reading.
 package clock
 
@@ -54,6 +54,8 @@ type Keeper struct {
 	outvoted bool
 	// denied is set while most nodes, or most stores, deny a jump ahead, however new it is.
 	denied bool
+	// others is the othersJump of the last reading.
+	others time.Duration
 	// othersSince is the last moment at which the nodes at large were not far ahead of the live time.
 	othersSince time.Duration
 	// nodesOrigin is a time that most nodes' clocks had not passed at moment 0. They stand in for control's when those are wrong.
@@ -83,8 +85,15 @@ func (k *Keeper) Eager(now time.Duration) int64 {
 	return k.time(now) + int64(max(k.state.Followed, k.state.Jump))
 }
 
-// AheadOfNodes returns how far the live time was ahead of most nodes' clocks at the last reading.
-func (k *Keeper) AheadOfNodes() time.Duration { return time.Duration(k.Live(0) - k.reachedOrigin) }
+// MayBeAhead reports whether there is reason to think that Eager is over a SmallJump past the true time. That is so if most
+// nodes' clocks are that far behind it, and so are control's or cluster time. It is also so after a recent jump that no stop explains.
+func (k *Keeper) MayBeAhead(settings *cluster.Settings) bool {
+	s, lead := k.state, time.Duration(k.Eager(0)-k.origin)
+	if time.Duration(k.Eager(0)-k.reachedOrigin) > cluster.SmallJump {
+		return lead-min(s.Jump, 0) > cluster.SmallJump
+	}
+	return lead > cluster.SmallJump && !s.Resumed && s.JumpFor < settings.AgePatience()
+}
 
 // Started reports whether the Keeper has had a reading.
 func (k *Keeper) Started() bool { return k.started }
@@ -110,7 +119,7 @@ func (k *Keeper) Present(r Readings, now time.Duration) int64 {
 		shown = k.nodesOrigin + int64(now)
 	default:
 		// The live time may not have followed the last reading yet, and the clocks may have gone back since Advance last judged them.
-		shown = max(shown, k.time(now)+int64(k.state.Jump), k.reachedOrigin+int64(now))
+		shown = max(shown, k.time(now)+int64(max(k.state.Jump, k.others)))
 	}
 	return max(shown, k.Live(now), r.Counted+int64(k.state.Followed))
 }
@@ -206,12 +215,12 @@ func (k *Keeper) watch(settings *cluster.Settings, r Readings, now time.Duration
 	s.Jump, k.readAt = jump, now
 
 	// Even with no stop the count can lack time, as when nodes hear old clocks after a pause. Only a right clock would show that.
-	others := k.othersJump(r, now)
-	if others-s.Followed <= cluster.SmallJump {
+	k.others = k.othersJump(r, now)
+	if k.others-s.Followed <= cluster.SmallJump {
 		k.othersSince = now
 	}
-	slow := jump < -noise || others-max(jump, 0) > settings.FutureLimit()
-	s.Adrift = slow && (s.Resumed || others < -noise) || s.Adrift && k.Counting(now) // A new leader has yet to hear most nodes.
+	slow := jump < -noise || k.others-max(jump, 0) > settings.FutureLimit()
+	s.Adrift = slow && (s.Resumed || k.others < -noise) || s.Adrift && k.Counting(now) // A new leader has yet to hear most nodes.
 
 	live, shown := k.Live(now), k.time(now)+int64(jump)
 	mostDeny := !s.Resumed && r.Nodes.mostPrefer(live, shown)
@@ -249,7 +258,7 @@ func (k *Keeper) follow(r Readings, now time.Duration) {
 
 // followOthers raises the live time to the clocks of the nodes at large, if they are ahead of control's.
 func (k *Keeper) followOthers(r Readings, now time.Duration) {
-	s, others := &k.state, k.othersJump(r, now)
+	s, others := &k.state, k.others
 	lasted := s.Adrift && s.JumpFor >= cluster.HorizonPatience || now-k.othersSince >= cluster.HorizonPatience
 	switch {
 	case others-s.Jump <= noise, !s.Adrift && !r.Nodes.Quorate(), others-s.Followed > cluster.SmallJump && !lasted:
@@ -286,6 +295,6 @@ func (k *Keeper) settle(settings *cluster.Settings, r Readings, now time.Duratio
 
 // correct moves cluster time, and begins to watch the clocks anew.
 func (k *Keeper) correct(by time.Duration) {
-	k.origin += int64(by)
+	k.origin, k.others = k.origin+int64(by), k.others-by
 	k.state, k.inherited, k.outvoted = cluster.Clock{Jump: k.state.Jump - by}, 0, false
 }
