@@ -8,10 +8,11 @@
 
 **Fix.** A delete's range says `erased`, and is only dropped. All that is stored there later comes by the feed. `Follow` streams the rows before it learns the ranges, so it asks again for the batch's own rows in them.
 
-Dropping without a read needs exact ranges, which showed four more cases.
+Dropping without a read needs exact ranges, which showed five more cases.
 
 - Each group posts a delete's whole span at its own time, so the router cuts it to that group's partitions.
 - The folded timeline is not exact, so its old time is still read afresh.
+- So is time that a backdated scheme has dealt out since the position. My first fix missed that, and a consumer kept erased readings in 2 of some 500 seeds of a seeded check. `TestAConsumerHearsOfADeleteWhoseTimeHasPassedToOtherGroups` fails without it.
 - A cold bucket that a failed delete has cut stays whole, so it is read afresh.
 - So is a unit of a coarse `precision` that the delete has only a part of. If that has gone cold, the old fault remains for its bucket, so the manual asks for the default precision.
 

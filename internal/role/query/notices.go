@@ -63,11 +63,7 @@ func (a *Answer) gatherNotices(streams []*stream) error {
 		return nil
 	}
 	all := noticeSet{answer: a, grain: coldGrain(opReadings, &a.began.Settings)}
-	for _, p := range a.partitions {
-		if p.ID == 0 {
-			all.sharedBelow = max(all.sharedBelow, roundDown(min(p.Until, a.From-2*int64(a.began.Settings.HotRetention)), all.grain))
-		}
-	}
+	all.sharedBelow = roundDown(a.ownersInDoubtBelow(), all.grain)
 	for _, s := range streams {
 		if err := all.fetch(s); err != nil {
 			return err
@@ -78,12 +74,26 @@ func (a *Answer) gatherNotices(streams []*stream) error {
 	return nil
 }
 
+// ownersInDoubtBelow returns the end of the cold time in which the timeline may not say which group had a meter when it was erased.
+// Folded partitions are not exact, and a backdated scheme may since have dealt out the time that the delete had emptied.
+func (a *Answer) ownersInDoubtBelow() (below int64) {
+	for _, p := range a.partitions {
+		if p.ID == 0 {
+			below = max(below, min(p.Until, a.From-2*int64(a.began.Settings.HotRetention)))
+		}
+	}
+	if slices.ContainsFunc(a.line.Schemes(), func(s timeline.Scheme) bool { return s.Backdated != nil && s.Effective >= a.From }) {
+		below = max(below, a.line.Backdating().Until)
+	}
+	return below
+}
+
 // A noticeSet is an answer's notices so far.
 type noticeSet struct {
 	answer  *Answer
 	notices []catalog.Notice
 	grain   int64 // of a read of cold time
-	// sharedBelow ends the time that was long cold, and of which the folded timeline does not say exactly which group has a meter.
+	// sharedBelow is the answer's ownersInDoubtBelow.
 	sharedBelow int64
 	// joined is how many there were after the last join. They now take bytes, for which the answer has reserved.
 	joined, bytes, reserved int

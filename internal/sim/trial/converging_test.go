@@ -133,10 +133,7 @@ func (f *fedSite) sentIn(sel point.Selector) (points []rowKey) {
 
 func (f *fedSite) newConsumer(feed client.Feed, table rowTable) *tableConsumer {
 	mayDrop := func(r client.Range, row rowKey) bool {
-		if r.Erased {
-			return slices.ContainsFunc(f.deletes, func(sel point.Selector) bool { return selects(sel, row) })
-		}
-		return f.edited[bucketOfRow(row)]
+		return !r.Erased && f.edited[bucketOfRow(row)] || slices.ContainsFunc(f.deletes, func(sel point.Selector) bool { return selects(sel, row) })
 	}
 	return &tableConsumer{Feed: feed, table: table, at: client.Cursor{From: time.Unix(0, f.final())}, mayDrop: mayDrop}
 }
