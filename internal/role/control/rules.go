@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
-	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -25,19 +24,14 @@ func (l *leader) configure(ticket cluster.Ticket, req cluster.ConfigureRequest) 
 		return none{}, l.changeSettings(ticket, req)
 	}
 	if !l.view().Settings.SameRules(&req.To.Series) {
-		if group, heard := l.awaitStores(0); !heard {
-			return none{}, rpc.Errorf(rpc.Unavailable, "nothing was changed, since most stores of group %d cannot be reached, "+
-				"and might go on taking lines by the old tags and measurements", group)
+		if err := l.awaitStores(0, "nothing was changed, since"); err != nil {
+			return none{}, err
 		}
 	}
 	if err := l.changeSettings(ticket, req); err != nil {
 		return none{}, err
 	}
-	if group, heard := l.awaitStores(l.view().Revision); !heard {
-		return none{}, rpc.Errorf(rpc.Unavailable, "the settings have changed, but most stores of group %d have not heard of that, "+
-			"and may still take lines by the old tags and measurements; repeat this until it succeeds", group)
-	}
-	return none{}, nil
+	return none{}, l.awaitStores(l.view().Revision, "the settings have changed, but")
 }
 
 // readsAlike reports whether the next rules store each line that the old ones take, and in the same fields.
@@ -48,21 +42,31 @@ func readsAlike(old, next *cluster.Series) bool {
 	return slices.Equal(old.FieldTags, next.FieldTags) && keeps(old.IgnoreTags, next.IgnoreTags) && keeps(old.Measurements, next.Measurements)
 }
 
-// awaitStores waits until most stores of each group with points report a view of some revision or later. Otherwise it returns a
-// group whose stores do not.
-func (l *leader) awaitStores(revision uint64) (_ timeline.GroupID, heard bool) {
+// awaitStores waits until most stores of each group with points report a view of some revision or later. Its error begins with the
+// outcome. It has the sender make another attempt at once, unless those stores are silent.
+func (l *leader) awaitStores(revision uint64, outcome string) error {
 	for patience := sched.After(l.rt, rulesPatience); ; sched.Sleep(l.rt, rulesPoll) {
-		groups, reports := l.view().Groups, l.fresh(downAfter)
-		i := slices.IndexFunc(groups, func(g cluster.Group) bool {
-			informed := slices.DeleteFunc(g.Staying(), func(m cluster.Member) bool {
-				return reports[m.Node] == nil || reports[m.Node].Position.Revision < revision
-			})
-			return g.ID != cluster.ControlGroup && g.Live && 2*len(informed) < len(g.Staying())
-		})
-		if i < 0 {
-			return 0, true
-		} else if patience.Left() <= 0 {
-			return groups[i].ID, false
+		group, code := l.groupBehind(revision), rpc.Unavailable
+		switch {
+		case group < 0:
+			return nil
+		case patience.Left() > 0:
+			continue
+		case l.listened() >= downAfter && l.groupBehind(0) >= 0:
+			code = rpc.Failed
 		}
+		return rpc.Errorf(code, "%s most stores of group %d cannot be reached, and may go on taking lines by the old tags and measurements; "+
+			"repeat this when they are back", outcome, group)
 	}
+}
+
+// groupBehind returns a group with points of which most stores have not lately reported some revision, or -1.
+func (l *leader) groupBehind(revision uint64) int {
+	reports := l.fresh(downAfter)
+	return slices.IndexFunc(l.view().Groups, func(g cluster.Group) bool {
+		informed := slices.DeleteFunc(g.Staying(), func(m cluster.Member) bool {
+			return reports[m.Node] == nil || reports[m.Node].Position.Revision < revision
+		})
+		return g.ID != cluster.ControlGroup && g.Live && 2*len(informed) < len(g.Staying())
+	})
 }
