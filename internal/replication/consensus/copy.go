@@ -85,15 +85,15 @@ func (c *copier) copyOffered(o *offer) (durable.Checkpoint, error) {
 	r := c.r
 	cp, err := c.image(o.addr, imageRequest{r.Files.caller(), o.message.GetIndex(), true})
 	if err == nil {
-		err = r.Files.repair(cp, o.addr, wholeReserve)
+		err = r.Files.repair(cp, o.addr, transfer.Terms{KeepFree: wholeReserve, Optional: true})
 	}
 	if !errors.Is(err, transfer.ErrNoRoom) {
 		return cp, err
 	}
 	if !r.Files.heldElsewhere(cp.Conf) {
-		return cp, r.Files.repair(cp, o.addr, leastReserve)
+		return cp, r.Files.repair(cp, o.addr, transfer.Terms{KeepFree: leastReserve})
 	}
-	return cp, cmp.Or(c.dropOutdated(cp), r.Files.repair(cp, o.addr, leastReserve))
+	return cp, cmp.Or(c.dropOutdated(cp), r.Files.repair(cp, o.addr, transfer.Terms{KeepFree: leastReserve, Optional: true}))
 }
 
 // dropOutdated removes the files that cp does not name, unless that would add next to nothing to the disk's room.
@@ -137,7 +137,7 @@ func (c *copier) mend(cp durable.Checkpoint, attempt int) error {
 	}
 	r.host.mending.Add(1)
 	defer r.host.mending.Add(-1)
-	if r.Files.repair(cp, "", leastReserve) == nil {
+	if r.Files.repair(cp, "", transfer.Terms{KeepFree: leastReserve}) == nil {
 		r.logger.Info("mended files from a peer", "files", len(lacking))
 		return nil
 	}
@@ -153,7 +153,7 @@ func (c *copier) takePeers(addr string, index uint64) error {
 	r := c.r
 	theirs, err := c.image(addr, imageRequest{Caller: r.Files.caller(), MinIndex: index})
 	if err == nil {
-		err = r.Files.repair(theirs, addr, leastReserve)
+		err = r.Files.repair(theirs, addr, transfer.Terms{KeepFree: leastReserve})
 	}
 	if err != nil {
 		return err

@@ -77,14 +77,14 @@ func (f *Files) Obtain(name string, stopped func() error, others ...transfer.Sou
 
 // follow copies from the leader those of the named files that a resting replica lacks.
 func (f *Files) follow(names []string, leader string, needless func() bool) error {
-	return f.folder.Complete(names, transfer.Terms{KeepFree: leastReserve, Stopped: f.until(needless)}, f.peer(leader, transfer.Routine))
+	return f.folder.Complete(names, transfer.Terms{KeepFree: leastReserve, Optional: true, Stopped: f.until(needless)}, f.peer(leader, transfer.Routine))
 }
 
 // repair copies the files that a checkpoint lacks, for a replica that cannot serve without them. It takes them from the peer
 // that has the checkpoint, if there is one, and from all the other members and the cold store at the same time.
-func (f *Files) repair(cp durable.Checkpoint, owner string, keepFree float64) error {
+func (f *Files) repair(cp durable.Checkpoint, owner string, terms transfer.Terms) error {
 	r, h := f.r, f.r.host
-	terms := transfer.Terms{Priority: transfer.Urgent, KeepFree: keepFree, Stopped: f.until(func() bool { return r.stopped })}
+	terms.Priority, terms.Stopped = transfer.Urgent, f.until(func() bool { return r.stopped })
 	sources := f.peers(owner, transfer.Urgent, cp.Conf.Voting()...)
 	if cp.State != "" && h.Mirror != nil && r.Group != cluster.ControlGroup {
 		// The state says what the cold store has. Without it the peers have to do, and the second call reports the failure.
@@ -97,7 +97,7 @@ func (f *Files) repair(cp durable.Checkpoint, owner string, keepFree float64) er
 	}
 	err := f.folder.Complete(cp.Files, terms, sources...)
 	r.locked(func() {
-		f.copyRefused = errors.Is(err, transfer.ErrNoRoom) && (f.copyRefused || keepFree == leastReserve)
+		f.copyRefused = errors.Is(err, transfer.ErrNoRoom) && (f.copyRefused || terms.KeepFree == leastReserve)
 	})
 	return err
 }

@@ -19,7 +19,7 @@ type room uint64
 const (
 	roomy    room = iota
 	full          // only the reserve is free, beside what checkpoints are owed
-	overfull      // under half of the reserve is free
+	overfull      // under half of the reserve is free, beside that
 )
 
 // space returns the size of the node's disk, and what is free of it. Both are 0 if they are unknown.
@@ -36,9 +36,10 @@ func (h *Host) space() cluster.Usage {
 func (h *Host) spaceLoop() {
 	for ; ; sched.Sleep(h.Runtime, tickInterval) {
 		usage, left := h.space(), roomy
-		if usage.DiskFree < usage.Reserve()/2 {
+		net := cluster.Usage{DiskFree: max(0, usage.DiskFree-h.owed()), DiskTotal: usage.DiskTotal}
+		if net.DiskFree < net.Reserve()/2 {
 			left = overfull
-		} else if (cluster.Usage{DiskFree: max(0, usage.DiskFree-h.owed()), DiskTotal: usage.DiskTotal}).Full(h.full()) {
+		} else if net.Full(h.full()) {
 			left = full
 		}
 		h.free.Store(usage.DiskFree)

@@ -44,7 +44,13 @@ type Terms struct {
 	// KeepFree is the share of the disk's reserve that has to stay free. A copy that is smaller in all
 	// than that share is exempt.
 	KeepFree float64
+	// Optional says that the group does without the copy. The whole replica must then be tiny to be exempt, or the copies of one group
+	// and checkpoint after another would each take half of what is left.
+	Optional bool
 }
+
+// tinyShare is how many times its size a tiny replica leaves free.
+const tinyShare = 16
 
 // Fetcher copies files into one folder. Fetches that run at the same time must be for distinct files.
 type Fetcher struct {
@@ -196,7 +202,11 @@ func (c *copying) attempt(name string, feeds []*feed) (receipts []receipt, err e
 }
 
 func (c *copying) write(w *disk.SealedWriter, data []byte) error {
-	if !c.Fits(len(data), c.terms.KeepFree, c.taken.Add(int64(len(data)))) {
+	whole := c.taken.Add(int64(len(data)))
+	if c.terms.Optional {
+		whole *= tinyShare
+	}
+	if !c.Fits(len(data), c.terms.KeepFree, whole) {
 		return ErrNoRoom
 	}
 	if len(data) < ChunkBytes { // a checkpoint's many small files cost less than waiting for each would

@@ -93,6 +93,9 @@ func (f *Folder) Complete(names []string, terms Terms, sources ...Source) error 
 	c := f.begin(terms, sources)
 	if len(lacking) > 0 && f.Full() {
 		c.taken.Store(durable.SizeOf(f.FS, f.Dir, f.verified)) // in earlier attempts
+		if terms.Optional {
+			c.taken.Add(durable.SizeOf(f.FS, f.Dir, f.Live()))
+		}
 	}
 	errs := make([]error, len(lacking))
 	_ = sched.Parallel(f.Pace.Runtime, len(lacking), filesAtOnce, func(i int) error {

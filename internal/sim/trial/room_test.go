@@ -207,27 +207,31 @@ func TestControlHearsOfEveryDiskThatRefusesPoints(test *testing.T) {
 
 // The backlog comes faster than checkpoints, so its points are only in the logs when the disks reach their reserve.
 func TestABacklogLeavesRoomForItsCheckpoints(test *testing.T) {
-	inWorld(test, func(w *sim.World) {
-		const capacity, meters = 8 << 20, 2000
-		t, stores := smallDisks(w, time.Hour, sixPartitions, capacity, capacity, capacity)
-		router := t.hosts[0]
-		for at, full := t.Now()-int64(30*time.Minute), false; !full; at += int64(time.Second) {
-			var body []byte
-			for i := range meters {
-				body = fmt.Appendf(body, "reading,meter=m%d voltage=%v,load=%v,temperature=%v %d\n", i, t.Random.Float64(), t.Random.Float64(), t.Random.Float64(), at)
-			}
-			t.check(router.Name, t.ask(router, func() error {
-				full = router.router.Write(body, time.Nanosecond).Accepted == 0
-				return nil
-			}))
-		}
-		for range 90 {
-			for _, h := range stores {
-				if free, total, _ := h.process.FS().Space(); free < (cluster.Usage{DiskTotal: total}).Reserve()/4 {
-					w.Fail(fmt.Errorf("%s has %d bytes free", h.Name, free))
+	const small = 8 << 20
+	for _, others := range []int{small, 4 * small} {
+		inWorld(test, func(w *sim.World) {
+			const meters = 2000
+			t, stores := smallDisks(w, time.Hour, sixPartitions, small, others, others)
+			router := t.hosts[0]
+			for at, full := t.Now()-int64(30*time.Minute), false; !full; at += int64(time.Second) {
+				w.Sleep(20 * time.Millisecond) // That is a fifth of the reserve between two looks at a disk.
+				var body []byte
+				for i := range meters {
+					body = fmt.Appendf(body, "reading,meter=m%d voltage=%v,load=%v,temperature=%v %d\n", i, t.Random.Float64(), t.Random.Float64(), t.Random.Float64(), at)
 				}
+				t.check(router.Name, t.ask(router, func() error {
+					full = router.router.Write(body, time.Nanosecond).Accepted == 0
+					return nil
+				}))
 			}
-			w.Sleep(time.Second)
-		}
-	})
+			for range 90 {
+				for _, h := range stores {
+					if free, total, _ := h.process.FS().Space(); free < (cluster.Usage{DiskTotal: total}).Reserve()/8 { // Copies may leave only a quarter.
+						w.Fail(fmt.Errorf("%s has %d bytes free", h.Name, free))
+					}
+				}
+				w.Sleep(time.Second)
+			}
+		})
+	}
 }
