@@ -10,6 +10,8 @@
 
 **A bug in the fix.** The tester of the record of clients' requests found groups that refused points as full, while control saw free bytes and moved nothing. A node that takes its disk for full now reports less than the reserve.
 
+**It still showed** on the fullest of three unequal disks, for the same tester. The groups went on without it, and fed it until half of its reserve was gone, whatever was owed. Then each group's copy of a checkpoint counted as small until it had taken half of what was left. Now the second limit counts what is owed too, and a copy that the group can do without is small only if the whole replica is. A merge of annexes also stops if other merges have taken the room that it counted on; that has no test.
+
 **Test.** `TestABacklogLeavesRoomForItsCheckpoints`, `TestControlHearsOfEveryDiskThatRefusesPoints`.
 
 **Cost.** A store refuses points sooner, by the size of those entries.

@@ -146,6 +146,7 @@ func (g *agingGroup) Aged() int64                  { return g.Current.Clock.Time
 func (g *agingGroup) Leading() bool                { return true }
 func (g *agingGroup) Obtain(string) bool           { return false }
 func (g *agingGroup) HeldByMajority([]string) bool { return true }
+func (g *agingGroup) Alone() bool                  { return false }
 
 func (g *agingGroup) Portrait() *cluster.Portrait { return nil }
 

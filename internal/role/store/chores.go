@@ -110,6 +110,8 @@ func (m *machine) tieringLag(view *cluster.View) time.Duration {
 
 // The methods below make a machine a hot.Group.
 
+func (m *machine) Alone() bool { return m.replica.Alone() }
+
 func (m *machine) Fetch(name string) bool { return m.replica.Files.Fetch(name) }
 
 func (m *machine) Flushed(patience time.Duration) []byte {

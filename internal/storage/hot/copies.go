@@ -43,8 +43,11 @@ func (s *Snapshot) CopyBlock(w io.Writer, name string) error {
 	return s.annexes.Copy(w, name)
 }
 
-// Prove checks each file with points in [from, to) against its name, as held.Prove does.
+// Prove checks each file with points in [from, to) against its name, as held.Prove does, unless no other replica could mend it.
 func (s *Snapshot) Prove(from, to int64, job *sched.Job) error {
+	if group := s.engine.cfg.Log; group == nil || group.Alone() {
+		return nil
+	}
 	files, pause := s.open.Files(), disk.Pausing(func() error {
 		job.Yield()
 		return nil

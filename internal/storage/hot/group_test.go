@@ -55,6 +55,7 @@ func (g *trio) join(b *onDisk) {
 
 func (m *member) Leading() bool    { return m.trio.leader == m }
 func (m *member) RebuiltAt() int64 { return m.trio.rebuiltAt }
+func (m *member) Alone() bool      { return len(m.trio.members) == 1 }
 
 func (m *member) Format() cluster.Format { return cluster.NewestFormat }
 

@@ -112,7 +112,8 @@ func (s *Shelf) fill(out io.Writer, b *build) (block.Info, error) {
 			return block.Info{}, err
 		case done:
 			info, err := feed.finish()
-			if err == nil {
+			// A lone replica has no sounder copy to lose, and damage that the build has not met must not stop it for good.
+			if err == nil && !s.cfg.Group.Alone() {
 				err = held.Prove(s.cfg.Dir, func() error {
 					job.Yield()
 					return s.cfg.Stopped()

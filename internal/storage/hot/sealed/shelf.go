@@ -56,6 +56,8 @@ type Group interface {
 	// HeldByMajority reports whether a majority of the group, this replica included, has the files. It waits a
 	// moment for that.
 	HeldByMajority(names []string) bool
+	// Alone reports whether no other replica has the points.
+	Alone() bool
 }
 
 // State is what a checkpoint saves of a Shelf, beside the catalog.
@@ -202,6 +204,7 @@ func (alone) RebuiltAt() int64                     { return 0 }
 func (alone) Format() cluster.Format               { return cluster.NewestFormat }
 func (alone) Obtain(string) bool                   { return false }
 func (alone) HeldByMajority([]string) bool         { return true }
+func (alone) Alone() bool                          { return true }
 func (a alone) Commit(edit []byte) ([]byte, error) { return a.shelf.Edit(edit) }
 
 // Editor proposes this replica's edits, for the cold tier too.
