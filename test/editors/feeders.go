@@ -11,8 +11,9 @@ import (
 // Label is the name of the label that the clients give their meters.
 const Label = "feeder"
 
-// Kinds has the kind that the cluster must give each of Fields. The register's rate makes every rise plausible, and its slack no fall.
-var Kinds = [len(Fields)]string{"power", "register:rate=1e18,slack=0"}
+// Kinds has the kind that the cluster must give each of Fields. The register's rate makes every rise plausible, and its slack none a leap,
+// so that what a reading adds depends only on the two before it.
+var Kinds = [len(Fields)]string{"power", "register:rate=1e18,slack=1e12"}
 
 // Labelling is one attempt to give all the meters the value Before up to a time, and After from then on.
 type Labelling struct {
@@ -91,15 +92,22 @@ func powerStretches(readings []reading, hold int64) (all []stretch) {
 	return all
 }
 
-// registerStretches returns the rises that last at most the hold. After a fall, a rise from the reading before it is the lesser one.
+// registerStretches returns the changes that last at most the hold. A fall to under half is a reset, which adds nothing. It counts after
+// all if the register goes on falling, and is passed over if the register comes back.
 func registerStretches(readings []reading, hold int64) (all []stretch) {
+	isReset := func(i int) bool { return i > 0 && 2*readings[i].value < readings[i-1].value }
 	for i := 1; i < len(readings); i++ {
-		base, r := readings[i-1], readings[i]
-		if i > 1 && base.value < readings[i-2].value && readings[i-2].value <= r.value {
-			base = readings[i-2]
+		from, to := readings[i-1], readings[i]
+		switch {
+		case isReset(i-1) && isReset(i):
+			from, to.value = readings[i-2], from.value
+		case isReset(i):
+			continue
+		case isReset(i-1) && (to.value < from.value || to.value >= readings[i-2].value):
+			from = readings[i-2]
 		}
-		if base.value <= r.value && r.time-base.time <= hold {
-			all = append(all, stretch{base.time, r.time, r.value - base.value})
+		if to.time-from.time <= hold {
+			all = append(all, stretch{from.time, to.time, to.value - from.value})
 		}
 	}
 	return all
@@ -125,7 +133,7 @@ func (c *checker) checkEnergy(read Read) {
 			for _, s := range stretchesOf(readings, width) {
 				want += s.energy * float64(max(0, min(s.to, bucket+width)-max(s.from, bucket))) / float64(s.to-s.from)
 			}
-			if c.Seen["edits: amounts of energy"]++; math.Abs(got[bucket]-want) > 1e-9*want+1e-3 {
+			if c.Seen["edits: amounts of energy"]++; math.Abs(got[bucket]-want) > 1e-9*math.Abs(want)+1e-3 {
 				c.fail("changed: the energy of %s from %s by %s is %v, and should be %v by %v, in %v",
 					meter, clock(bucket), Fields[read.Asked.Field], got[bucket], want, readings, read)
 			}
