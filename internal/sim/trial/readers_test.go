@@ -80,7 +80,7 @@ func (t *trial) read(h *host, sel point.Selector, summed bool) (err error) {
 	}
 	t.counts["queries answered"]++
 	t.check(h.Name, t.judgeExtent(sel, answer.Extent))
-	t.check(h.Name, tally.finish(covers(sel, answer.Extent), t.disaster.owes))
+	t.check(h.Name, tally.finish(covers(sel, answer), t.owedBy(answer)))
 	return nil
 }
 

@@ -22,11 +22,19 @@ func (a amount) plus(e *entry) amount { return amount{a.points + 1, a.load + e.l
 func (a amount) below(b amount) bool { return a.points < b.points || a.load < b.load*(1-1e-12) }
 
 // covers returns whether a point is among those that an answer to a selector is about.
-func covers(sel point.Selector, extent query.Extent) func(*entry) bool {
+func covers(sel point.Selector, answer *query.Answer) func(*entry) bool {
 	return func(e *entry) bool {
 		chosen := slices.Contains(sel.Meters, e.meter) || len(sel.Meters) == 0 && within(sel.Keys, e.meter)
-		return chosen && e.time >= max(extent.From, extent.RetainedFrom) && e.time < extent.To
+		return chosen && e.time >= answer.Begins && e.time < answer.To
 	}
+}
+
+// owedBy returns whether an answer must have a point that it covers. Only some groups may still have one from before RetainedFrom.
+func (t *trial) owedBy(answer *query.Answer) func(*entry) bool {
+	if answer.Begins < answer.From || answer.Begins > max(answer.From, answer.RetainedFrom) {
+		t.Fail(fmt.Errorf("lost: an answer from %s begins at %s", clock(answer.From), clock(answer.Begins)))
+	}
+	return func(e *entry) bool { return e.time >= answer.RetainedFrom && t.disaster.owes(e) }
 }
 
 // readTotals asks for sums over all the chosen meters, which stores may take from stored totals. Each step must have
@@ -56,10 +64,10 @@ func (t *trial) readTotals(h *host, sel point.Selector, step time.Duration) {
 		return
 	}
 	t.counts["totals answered"]++
-	asked := covers(sel, answer.Extent)
+	asked, owed := covers(sel, answer), t.owedBy(answer)
 	for _, e := range t.ledger.all {
 		if at := e.time - e.time%int64(step); asked(e) && e.open[0]+e.open[1] > 0 {
-			if most[at] = most[at].plus(e); e.stored < began && t.disaster.owes(e) {
+			if most[at] = most[at].plus(e); e.stored < began && owed(e) {
 				least[at] = least[at].plus(e)
 			}
 		}
@@ -86,9 +94,9 @@ func (t *trial) readLatest(h *host, sel point.Selector) {
 		return
 	}
 	t.counts["latest answered"]++
-	last := map[string]int64{}
+	last, owed := map[string]int64{}, t.owedBy(answer)
 	for e := range tally.found {
 		last[e.meter] = max(last[e.meter], e.time)
 	}
-	t.check(h.Name, tally.finish(covers(sel, answer.Extent), func(e *entry) bool { return e.time > last[e.meter] && t.disaster.owes(e) }))
+	t.check(h.Name, tally.finish(covers(sel, answer), func(e *entry) bool { return e.time > last[e.meter] && owed(e) }))
 }
