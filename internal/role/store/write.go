@@ -198,13 +198,18 @@ func (m *machine) thenLate(c call, lateBelow int64) call {
 	first := c
 	first.reply = func(encoded []byte, err error) {
 		answer, _ := batch.ReadAnswer(encoded)
-		if err != nil || !slices.Contains(answer.Outcomes, byte(point.TooOld)) || !m.Settings().TakesLate() && m.Catalog().EditedUntil == 0 {
+		if err != nil || !slices.Contains(answer.Outcomes, byte(point.TooOld)) || !m.postsBelowFloor() {
 			c.reply(encoded, err)
 		} else {
 			m.offerLate(&lateCall{call: c, outcomes: answer.Outcomes, liveCredit: answer.Credit}, lateBelow-1)
 		}
 	}
 	return first
+}
+
+// postsBelowFloor reports whether a point that the window finds TooOld may yet be posted. Wrong clocks can leave a floor within the late window.
+func (m *machine) postsBelowFloor() bool {
+	return m.Settings().TakesLate() || m.Catalog().EditedUntil != 0 || m.engine.Floor() > m.store.agent.View().Oldest()
 }
 
 func (w *write) reply(answer []byte, err error) {

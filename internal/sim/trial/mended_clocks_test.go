@@ -149,7 +149,7 @@ func TestClocksThatWereBelievedFarAheadRefuseNoLivePointForGoodOnceMended(test *
 		t.Sleep(5 * time.Second)
 		_ = t.writeEverywhere()
 		t.acceptClocks()
-		_ = t.writeEverywhere()
+		t.await("storing live points", 20*time.Second, t.serveAll)
 	}, func(s *cluster.Settings) { s.MaxAge = s.LateWindow })
 }
 
