@@ -47,6 +47,8 @@ type Config struct {
 	Idle  func() time.Duration
 	// Used returns the processor time that the process has had so far. It may be nil.
 	Used func() time.Duration
+	// Boot may be left zero.
+	Boot control.Boot
 	// AwaitCallers, if set, returns once other nodes can call this one. Until then its replicas do not
 	// ask to lead, and it is not ready.
 	AwaitCallers func()
@@ -125,7 +127,7 @@ func (n *Node) startReplicas() (err error) {
 		n.peers = health.WatchPeers(n.Agent, n.replicates)
 	}
 	if cfg.Identity.Has(cluster.Control) {
-		n.control = control.New(n.Agent, n.Host, n.identity)
+		n.control = control.New(n.Agent, n.Host, n.identity, cfg.Boot)
 		n.control.Start()
 	}
 	cfg.Runtime.Go(n.followLoop)

@@ -6,10 +6,10 @@
 
 **Cause.** A new cluster has only its clocks to go by. Its groups raised their floors by them, and made the empty time before the hot retention cold. Neither bound falls.
 
-**Fix.** A group whose floor is ahead of cluster time asks for a retry, in place of `too_old`. And control's clocks alone no longer found a cluster in the future: most nodes and most stores overrule them.
+**Fix.** Empty time no longer goes cold, and points below such a floor are stored as late ones, whatever `--max-age` is. Where that fails, the group asks for a retry, in place of `too_old`. And control's clocks alone no longer found a cluster in the future: most nodes and most stores overrule them.
 
 **Test.** `TestClocksThatWereBelievedFarAheadRefuseNoLivePointForGoodOnceMended` and `TestControlAloneCannotFoundAClusterInTheFuture`, which fail without the fix.
 
 **Cost.** A store reads the head of each answer once more.
 
-**What is left.** If all clocks were ahead by more than the hot retention, live points get a 503 until the true time has left the time that was made cold. Such a cluster has to be formed again.
+**What is left.** If the clocks stayed ahead until some points had gone cold, live points get a 503 until the true time has left the time that was made cold. Such a cluster has to be formed again.

@@ -8,8 +8,10 @@
 
 **Fix.** The clock records what cluster time has `Gained`, and the limit is on that sum. It goes back only by as much, or by 2 s of drift, so slow clocks are no longer believed after an hour. Control's clocks take the live time at most 10 s past those of half of the nodes.
 
-**Test.** `TestSmallStepsDoNoMoreThanOneJumpOfTheirSum`, which fails without the fix, and `TestStepsThatPassForStopsAddUpTooUntilTheClocksAreAccepted`.
+**Test.** `TestSmallStepsDoNoMoreThanOneJumpOfTheirSum`, which fails without the fix, `TestAnyNumberOfShortStopsIsMadeUp`, and on real processes `TestStepsOfTheClocksDoNotPassForStopsOfAllNodes`.
 
-**Cost.** Once steps and stops of all nodes add up to half the late window, cluster time lags until `accept-clocks`. Clocks that go back by over 2 s need that command too.
+**Cost.** Once steps add up to half the late window, cluster time lags until `accept-clocks`. Clocks that go back by over 2 s need that command too.
 
-**A failed attempt.** The first fix left stops of all nodes out of the sum, so that power cuts would need no operator. On real processes cluster time still gained 40 s: a quick restart of every node looks like a stop, and a step that comes with it like a longer one.
+**Two failed attempts.** The first fix left stops of all nodes out of the sum, so that power cuts would need no operator. On real processes cluster time still gained 40 s: a quick restart of every node looks like a stop, and a step that comes with it like a longer one.
+The second counted stops too, so that a few short power cuts needed an operator. Now each member of control notes cluster time against its machine's uptime, and a stop counts for as long as that shows.
+If the machine was off, nothing but the wall clocks knows. Steps that each come with such a stop still add up.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A cluster is formed while the clocks are a month ahead. Once they are mended, every live point gets a 503 for weeks.
+"""A cluster is formed while the clocks are a month ahead, and its first points go cold. Once the clocks are mended, every live point gets a 503 for weeks.
 
-`accept-clocks` does not help. Cluster time came from the clocks, and the floors that followed it never fall.
+`accept-clocks` does not help. Cluster time came from the clocks, and cold time is never opened again.
 With TRIGGER=0 the clocks are right throughout.
 """
 from rig import *
@@ -12,9 +12,9 @@ def case() -> tuple[bool, str]:
     c.cold.start()
     for n in c.nodes:
         n.start("--clock-offset", "720h" if TRIGGER else "0s")
-    c.form()
+    c.form(SHORT)
     assert c.write(at=now() + 720 * 3600 * S * TRIGGER)[1] == 204
-    time.sleep(5)
+    time.sleep(30)
     for n in c.nodes:
         n.kill(signal.SIGTERM)
         n.start()

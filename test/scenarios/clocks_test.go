@@ -14,6 +14,7 @@ import (
 	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/command/local"
 	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
+	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
 // fate sends points stamped so far ahead, once, and returns why they were refused, or "".
@@ -130,4 +131,24 @@ func TestDataGoesColdInAClusterThatWasFormedADayBehind(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// The clocks show the same after a stop as after a step. Only the machine's own count of time tells them apart.
+func TestStepsOfTheClocksDoNotPassForStopsOfAllNodes(t *testing.T) {
+	breadth.FullOnly(t, "it waits for the clocks to be steady three times")
+	const step = 6 * time.Second // two are more than cluster time follows
+	r := start(t, local.Config{}, "--late-window=2s", "--hot-retention=4s", "--cold-bucket=1s")
+	ahead := func() time.Duration {
+		var status struct{ Time time.Time }
+		r.must(r.api.Call(r.Context(), "GET", "/v1/status", nil, &status))
+		return time.Until(status.Time)
+	}
+	for i := range time.Duration(3) {
+		r.Close()
+		r.config.ClockOffset = (i + 1) * step
+		r.resume()
+		if time.Sleep(10 * time.Second); ahead() > 11*time.Second {
+			t.Fatalf("after %d steps, cluster time is %v ahead", i+1, ahead())
+		}
+	}
 }

@@ -48,8 +48,9 @@ type Clock struct {
 	JumpFor time.Duration `json:",omitempty"`
 	// Followed is how far the live time is ahead of Time. It is never negative.
 	Followed time.Duration `json:",omitempty"`
-	// Gained is how far the wall clocks have moved Time ahead since they were last accepted. It is 0 below FormatAudited.
-	Gained time.Duration `json:",omitempty"`
+	// Gained is how far the wall clocks have moved Time ahead since they were last accepted, beside making up for stops of all nodes.
+	// Stopped is how long those may have lasted that it has yet to make up for. Both are 0 below FormatAudited.
+	Gained, Stopped time.Duration `json:",omitempty"`
 	// Resumed is set from a stop of all nodes until the clocks have been steady for the AgePatience,
 	// since only the wall clocks can tell how long the stop was.
 	Resumed bool `json:",omitempty"`
@@ -59,6 +60,11 @@ type Clock struct {
 
 // Now returns the live time. It may be far ahead of the true time, so nothing may be deleted or refused as too old by it.
 func (c Clock) Now() int64 { return c.Time + int64(c.Followed) }
+
+// NextCorrection returns how far cluster time may now follow the clocks ahead without an operator.
+func (c Clock) NextCorrection(s *Settings) time.Duration {
+	return s.MaxCorrection() - max(0, c.Gained-c.Stopped)
+}
 
 // ClockState says how control's wall clocks compare with cluster time and the live time. A difference of up to
 // SmallJump counts as none.
@@ -138,7 +144,7 @@ func (v *View) ClockProblems(shared bool) (problems []Problem) {
 		if shared {
 			kind = "time_lags"
 		}
-		if c.Jump+c.Gained <= v.Settings.MaxCorrection() {
+		if c.Jump <= c.NextCorrection(&v.Settings) {
 			effect = "It follows them in " + max(0, v.Settings.AgePatience()-c.JumpFor).Round(time.Second).String() + ", if half of all nodes' clocks agree."
 		}
 		report(kind, effect)

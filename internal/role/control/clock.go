@@ -34,7 +34,7 @@ func (l *leader) readControl(view *cluster.View, voters []uint64, now time.Durat
 		r.Control.Count++
 	}
 	if l.clock.Counting(now) {
-		r.Counted, r.Carried = l.agent.Reckon(), l.agent.Following()
+		r.Counted, r.Carried, r.Unstopped = l.agent.Reckon(), l.agent.Following(), l.stopwatch.read(now)
 		for _, h := range l.reports {
 			if h.Reckoned != 0 {
 				r.Counted, r.Carried = max(r.Counted, h.Reckoned+int64(now-h.at)), true
@@ -92,7 +92,7 @@ func (l *leader) advanceClock(d *draft) {
 		d.Clock = l.clock.Advance(d.Clock, settings, l.readClocks(d.view, voters, now), now)
 	}
 	if d.view.Format < cluster.FormatAudited {
-		d.Clock.Gained = 0
+		d.Clock.Gained, d.Clock.Stopped = 0, 0
 	}
 }
 

@@ -27,6 +27,7 @@ type Service struct {
 	agent      *member.Agent
 	host       *consensus.Host
 	identity   func() cluster.Identity
+	stopwatch  stopwatch
 	founding   *sched.Semaphore
 	leader     atomic.Pointer[leader] // nil unless this member leads
 	callers    callers
@@ -37,10 +38,10 @@ type Service struct {
 }
 
 // New returns the service. It answers requests from Start on.
-func New(agent *member.Agent, host *consensus.Host, identity func() cluster.Identity) *Service {
+func New(agent *member.Agent, host *consensus.Host, identity func() cluster.Identity, boot Boot) *Service {
 	return &Service{
 		rt: agent.Runtime, log: agent.Log, agent: agent, host: host, identity: identity,
-		founding: sched.NewSemaphore(agent.Runtime, 1),
+		founding: sched.NewSemaphore(agent.Runtime, 1), stopwatch: openStopwatch(agent.FS, boot),
 	}
 }
 
@@ -74,6 +75,9 @@ func (s *Service) Start() {
 	s.serveEdits()
 	s.rt.Go(s.standby)
 	s.rt.Go(s.watchControl)
+	if s.stopwatch.boot.ID != "" {
+		s.rt.Go(func() { s.stopwatch.keep(s.agent) })
+	}
 }
 
 // none is the request or the reply of a call that has none.

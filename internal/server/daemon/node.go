@@ -130,7 +130,7 @@ func (p *process) startNode(ctx context.Context, config NodeConfig) (*node.Node,
 		identity.Host = p.guard.Credentials.Holder().Host()
 	}
 	return node.Start(node.Config{
-		Identity: identity, Control: config.Control, Runtime: rt, FS: files,
+		Identity: identity, Control: config.Control, Runtime: rt, FS: files, Boot: machineBoot(rt.Elapsed()),
 		Endpoint: endpoint, Problems: p.problems, Log: p.Log, Usage: newUsageMeter(files).read,
 		Cores: cores, Idle: newIdleMeter(), Used: ownCPU, AwaitCallers: func() { network.AwaitName(nameCached, nameLimit) },
 		OpenBucket: func(url string) (bucket.Bucket, error) { return p.openBucket(url) },

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/role/control"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 )
 
@@ -97,4 +98,14 @@ func cpuSeconds() (idle, total float64) {
 		}
 	}
 	return idle, total
+}
+
+// machineBoot returns the machine's present boot, at an Elapsed time.
+func machineBoot(elapsed time.Duration) control.Boot {
+	var up unix.Timespec
+	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil || unix.ClockGettime(unix.CLOCK_BOOTTIME, &up) != nil {
+		return control.Boot{}
+	}
+	return control.Boot{ID: strings.TrimSpace(string(id)), Age: time.Duration(up.Nano()) - elapsed}
 }

@@ -4,7 +4,7 @@
 // It keeps two times, and these rules hold for any readings.
 //
 //   - Cluster time, by which data is closed, summarized and deleted, runs by monotonic clocks. Wall clocks that have been steady for
-//     Settings.AgePatience move it ahead by Settings.MaxCorrection in all, stops of all nodes included. They move
+//     Settings.AgePatience move it ahead by Settings.MaxCorrection in all, beside making up for short stops of all nodes. They move
 //     it back only by as much as they have moved it ahead, or by drift. Only Accept moves it further.
 //   - The live time, which the horizon follows, is never before cluster time. Nothing is deleted or refused as too old by it.
 //     It rises to what control's clocks show, if half of all nodes bear them out, and to what most nodes show. It falls
@@ -130,7 +130,7 @@ func (k *Keeper) Advance(c cluster.Clock, settings *cluster.Settings, r Readings
 	if !r.Control.Quorate() {
 		return c
 	}
-	k.count(r, now)
+	k.count(settings, r, now)
 	k.watch(settings, r, now)
 	k.follow(r, now)
 	k.settle(settings, r, now)
@@ -154,7 +154,7 @@ func (k *Keeper) Accept(r Readings, now time.Duration) time.Duration {
 }
 
 // count founds a new cluster's time, or adds the time that passed without a leader.
-func (k *Keeper) count(r Readings, now time.Duration) {
+func (k *Keeper) count(settings *cluster.Settings, r Readings, now time.Duration) {
 	s, stopped := &k.state, k.founded && !k.started && !r.Carried
 	if !k.founded {
 		k.origin, k.founded = r.Control.nearest(heard(r.Nodes.Shown).nearest(0))-int64(now), true
@@ -182,6 +182,8 @@ func (k *Keeper) count(r Readings, now time.Duration) {
 		s.Followed = max(s.Followed-missed, kept)
 	}
 	if stopped {
+		length := time.Duration(cmp.Or(r.Unstopped, never) - k.time(now))
+		s.Stopped = min(s.Stopped+max(length, 0)+noise, settings.MaxCorrection())
 		// The wait gives machines that booted with wrong clocks time to set them, so it runs from their start.
 		s.Resumed, s.Jump, s.JumpFor, k.readAt = true, k.Jump(r, now), min(r.Uptime, cluster.HorizonPatience), now
 	}
@@ -273,7 +275,7 @@ func (k *Keeper) followOthers(r Readings, now time.Duration) {
 // settle believes clocks that have long been steady. The live time then follows them back as well as ahead, and cluster time
 // joins it if it is near.
 func (k *Keeper) settle(settings *cluster.Settings, r Readings, now time.Duration) {
-	s, limit := &k.state, settings.MaxCorrection()-k.state.Gained
+	s, limit := &k.state, k.state.NextCorrection(settings)
 	if s.JumpFor < settings.AgePatience() || s.State() == cluster.ClocksJumped || s.Jump < -s.Gained-maxDrift {
 		return
 	}
@@ -287,7 +289,7 @@ func (k *Keeper) settle(settings *cluster.Settings, r Readings, now time.Duratio
 			// The live time gives up a small excess only slowly, and cluster time must not take that over.
 			believed = min(believed, max(s.Jump, 0))
 		}
-		gained := max(s.Gained+believed, 0)
+		gained := max(s.Gained+believed-min(max(believed, 0), s.Stopped), 0)
 		k.correct(believed)
 		s.Gained = gained
 	}

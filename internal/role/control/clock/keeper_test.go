@@ -30,6 +30,8 @@ type rig struct {
 	errs     errs
 	// counted is cluster time at moment 0 by the nodes' count, or 0 after a stop of all of them.
 	counted int64
+	// unstopped is the same by the count of the leader's machine, or 0 after a stop of that.
+	unstopped int64
 }
 
 func newRig(t *testing.T) *rig { return &rig{T: t, settings: cluster.DefaultSettings()} }
@@ -40,6 +42,9 @@ func (r *rig) readings() Readings {
 	read := Readings{Control: Clocks{Count: 3}, Nodes: Clocks{Count: len(r.errs)}}
 	if r.counted != 0 && r.keeper.Counting(r.elapsed) {
 		read.Counted, read.Carried = r.counted+int64(r.elapsed), true
+	}
+	if r.unstopped != 0 {
+		read.Unstopped = r.unstopped + int64(r.elapsed)
 	}
 	for i, e := range r.errs {
 		if e == silent {
@@ -94,7 +99,15 @@ func failover(length time.Duration) step {
 func stop(length time.Duration) step {
 	return func(r *rig) {
 		failover(length)(r)
-		r.counted = 0
+		r.counted, r.unstopped = 0, 0
+	}
+}
+
+// restart is a stop through which the machines run.
+func restart(length time.Duration) step {
+	return func(r *rig) {
+		failover(length)(r)
+		r.counted, r.unstopped = 0, r.counted
 	}
 }
 

@@ -67,19 +67,42 @@ func TestSmallStepsDoNoMoreThanOneJumpOfTheirSum(t *testing.T) {
 	}
 }
 
-func TestStepsThatPassForStopsAddUpTooUntilTheClocksAreAccepted(t *testing.T) {
+func TestAnyNumberOfShortStopsIsMadeUp(t *testing.T) {
+	r := briefRig(t)
+	for range 10 {
+		run(time.Minute, all(0))(r)
+		if r.clock.Time != r.now() {
+			t.Fatalf("cluster time is %v ahead", r.ahead(r.clock.Time))
+		}
+		stop(8 * time.Second)(r)
+	}
+}
+
+func TestStepsThatComeWithRestartsOfAllNodesAddUpButTheRestartsDoNot(t *testing.T) {
 	r := briefRig(t)
 	for step := range time.Duration(10) {
 		if run(time.Minute, all(step*8*time.Second))(r); r.ahead(r.clock.Time) > r.settings.MaxCorrection() {
 			t.Fatalf("cluster time is %v ahead", r.ahead(r.clock.Time))
 		}
-		stop(0)(r)
+		restart(0)(r)
 	}
-	for _, next := range []step{run(time.Second, all(0)), accept, stop(8 * time.Second), run(time.Minute, all(0))} {
-		next(r)
+	for range 10 {
+		if run(time.Minute, all(0))(r); r.clock.Time != r.now() {
+			t.Fatalf("with right clocks, cluster time is %v ahead", r.ahead(r.clock.Time))
+		}
+		restart(8 * time.Second)(r)
 	}
-	if r.clock.Time != r.now() {
-		t.Errorf("after a real stop, cluster time is %v ahead", r.ahead(r.clock.Time))
+}
+
+// Machines may set their clocks only after their nodes have started.
+func TestShortStopsAreMadeUpThoughTheClocksAreSetLate(t *testing.T) {
+	r := briefRig(t)
+	for range 10 {
+		if run(2*time.Minute, all(0))(r); r.clock.Time != r.now() {
+			t.Fatalf("cluster time is %v ahead", r.ahead(r.clock.Time))
+		}
+		stop(8 * time.Second)(r)
+		run(5*time.Second, all(-8*time.Second))(r)
 	}
 }
 
