@@ -252,6 +252,7 @@ func (t *trial) recover() {
 	t.await("taking writes", recoveryLimit, t.writeEverywhere)
 	t.counts[fmt.Sprintf("runs that took writes again within %2d s", 1<<bits.Len(uint((t.Elapsed()-start)/time.Second)))]++
 	t.await("becoming whole", recoveryLimit, t.whole)
+	t.giveUpUnheard()
 	t.quiet = true
 	routers, restored := t.with(cluster.Router), t.Elapsed()
 	t.restoreRetentions()

@@ -46,6 +46,20 @@ func (t *trial) endWaitForLostWitnesses() {
 	}
 }
 
+// giveUpUnheard is the operator's next step once control has been recovered without nodes that are lost.
+func (t *trial) giveUpUnheard() {
+	h := t.with(cluster.Router)[0]
+	if !slices.ContainsFunc(h.node.Agent.View().Unheard(), t.isLost) {
+		return
+	}
+	t.requireProblem("orders_in_doubt", "retire")
+	for _, name := range h.node.Agent.View().Unheard() {
+		if t.isLost(name) {
+			t.await("retiring "+name, recoveryLimit, func() error { return t.ask(h, func() error { return h.node.Agent.Retire(name) }) })
+		}
+	}
+}
+
 func TestControlThatRestartsAsItsLastWitnessIsLostSaysSoAndIsRecovered(test *testing.T) {
 	play(test, slices.Concat(nodes(3, cluster.Control, cluster.Store, cluster.Router), nodes(1, cluster.Store)), func(t *trial) {
 		if t.lacksWitnesses(t.routersView()) {
@@ -60,5 +74,15 @@ func TestControlThatRestartsAsItsLastWitnessIsLostSaysSoAndIsRecovered(test *tes
 		}
 		t.await("writing", 15*time.Second, t.writeEverywhere)
 		t.check("the first router", t.readAll())
+		h, wider := t.hosts[1], t.settings
+		wider.Fields = withExtras(wider.Fields, 4)
+		addField := func() error { return h.node.Agent.Configure(t.settings, wider) }
+		for range 40 { // The time of some runs out during a last attempt.
+			if err := t.ask(h, addField); err == nil || !strings.Contains(err.Error(), "recovered without") {
+				t.Fail(fmt.Errorf("adding a field gives %w", err))
+			}
+		}
+		t.giveUpUnheard()
+		t.check(h.Name, t.ask(h, addField))
 	})
 }
