@@ -198,7 +198,10 @@ func (c *Caller) search(group timeline.GroupID, timeout, attemptTime time.Durati
 			c.groups.confirm(group, addr, began, c.rt.Elapsed())
 			return nil
 		case code == rpc.Unavailable:
-			failure = err
+			// A last attempt that had too little time says less than an earlier answer.
+			if cutShort := deadline.Left() <= 0 && c.rt.Elapsed()-began < minAttempt; !cutShort || errors.Is(failure, errNoLeader) {
+				failure = err
+			}
 		case code != rpc.NotLeader:
 			return err // it may be this node's own, and so says nothing of who leads
 		}

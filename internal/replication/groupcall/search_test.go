@@ -2,6 +2,7 @@ package groupcall
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -38,6 +39,24 @@ func TestWithoutControlAMemberThatWasLastSeenDownIsStillTried(t *testing.T) {
 			}
 		}
 		w.Fail(errors.New("it was never called"))
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestALastAttemptWithNoTimeHidesNoRefusal(t *testing.T) {
+	err := sim.Run(1, func(w *sim.World) {
+		c := &Caller{rt: w, view: withoutControl{cluster.EmptyView()}}
+		err := c.CallLeader(cluster.ControlGroup, minAttempt, func(_ string, timeout time.Duration) error {
+			if w.Sleep(min(timeout, minAttempt/2)); timeout < minAttempt/2 {
+				return rpc.Errorf(rpc.Unavailable, "silent")
+			}
+			return rpc.Errorf(rpc.Unavailable, "the cause")
+		})
+		if !strings.Contains(err.Error(), "the cause") {
+			w.Fail(err)
+		}
 	})
 	if err != nil {
 		t.Fatal(err)

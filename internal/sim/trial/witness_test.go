@@ -77,10 +77,8 @@ func TestControlThatRestartsAsItsLastWitnessIsLostSaysSoAndIsRecovered(test *tes
 		h, wider := t.hosts[1], t.settings
 		wider.Fields = withExtras(wider.Fields, 4)
 		addField := func() error { return h.node.Agent.Configure(t.settings, wider) }
-		for range 40 { // The time of some runs out during a last attempt.
-			if err := t.ask(h, addField); err == nil || !strings.Contains(err.Error(), "recovered without") {
-				t.Fail(fmt.Errorf("adding a field gives %w", err))
-			}
+		if err := t.ask(h, addField); err == nil || !strings.Contains(err.Error(), "recovered without") {
+			t.Fail(fmt.Errorf("adding a field gives %w", err))
 		}
 		t.giveUpUnheard()
 		t.check(h.Name, t.ask(h, addField))
