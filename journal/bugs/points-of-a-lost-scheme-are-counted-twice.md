@@ -10,4 +10,4 @@
 
 **Test.** `TestPointsOfALostSchemeComeBackOnlyWhereTheTimelinePutsThem`.
 
-**Cost, and what is left.** Each replica reads such a block once more. Misplaced points are not passed to their owners, since two groups that absorb would wait for each other. Their loss is declared in the group that had the copy, not in the owner. Cold segments of a lost scheme are not checked, and points that are doubled already stay so.
+**Cost, and what is left.** Each replica reads such a block once more. Misplaced points are not passed to their owners, since two groups that absorb would wait for each other. Their loss is declared in the owner too, by the timeline in the manifest (`TestANarrowReadSaysThatItLacksColdPointsOfALostScheme`). Cold segments keep such rows, and points that are doubled already stay so.

@@ -4,9 +4,9 @@ import (
 	"encoding/json"
 	"io"
 	"math"
-	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -56,12 +56,9 @@ func (a *Agent) ServeBequests() {
 	})
 }
 
-// BequeathPortrait gives control the orders in a manifest's portrait, if a recovery may have lost them.
-func (a *Agent) BequeathPortrait(p *cluster.Portrait) error {
-	if !slices.ContainsFunc(a.View().Nodes, cluster.Node.IsUnheard) {
-		return nil
-	}
-	b := cluster.Bequest{Moment: cluster.Moment{Revision: p.Revision}, Settings: p.Settings, Revoked: p.Revoked, Edits: p.Edits}
+// BequeathPortrait gives control the orders in a manifest's portrait, and the losses that follow from it. Control takes them only if a recovery has lost them.
+func (a *Agent) BequeathPortrait(p *cluster.Portrait, losses map[timeline.GroupID][]cluster.KnownLoss) error {
+	b := cluster.Bequest{Moment: cluster.Moment{Revision: p.Revision}, Settings: p.Settings, Revoked: p.Revoked, Edits: p.Edits, Losses: losses}
 	b.Edits.Last = 0 // A portrait's also counts numbers that no edit is known to have had.
 	for _, e := range p.Edits.Records {
 		b.Edits.Last = e.Number

@@ -68,6 +68,7 @@ func (l *leader) takePortrait(b cluster.Bequest) (none, error) {
 		d.revise()
 		d.Revoked = d.view.Revoked.With(b.Revoked)
 		d.inheritEdits(b.Edits)
+		d.inheritLosses(&b, l.declare)
 		return d.inheritSettings(&b.Settings, d.view.Nodes[i].Overruled)
 	})
 }

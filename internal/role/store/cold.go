@@ -8,6 +8,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/role/store/recovery"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -35,7 +36,7 @@ func (s *Store) startColdSide(openBucket func(url string) (bucket.Bucket, error)
 	s.tier.Former = func() string { return s.agent.View().FormerColdURL }
 	s.tier.Open, s.sourceTroubles.byGroup = openBucket, map[timeline.GroupID]sourceTrouble{}
 	moves := departure{s.agent, s.tier.Store}
-	s.tier.Left, s.tier.Bequeath = moves.found, s.agent.BequeathPortrait
+	s.tier.Left, s.tier.Bequeath = moves.found, recovery.Bequeather(s.agent)
 	s.rt.Go(moves.run)
 	s.succession.agent, s.succession.bucket = s.agent, current
 	s.rt.Go(s.succession.run)

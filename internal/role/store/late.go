@@ -51,6 +51,7 @@ type lateCall struct {
 	outcomes []byte
 	// salvaged is set for salvaged points. Those are taken whatever their age, even while ordinary late points have to wait for the salvage.
 	salvaged bool
+	resumed  bool // as in annex.Origin
 	// version is that of an import or a replace, whose points are also taken whatever their age.
 	version point.Version
 	// liveCredit is for its answer, unless it is 0. The router sends late points apart, and those calls get the poster's credit.
@@ -98,8 +99,8 @@ func (m *machine) queueLate(c *lateCall) {
 
 // storeLate stores salvaged points, and returns their outcomes. One of an ordinary write that the open window would take is Unavailable.
 // Only a leader can.
-func (m *machine) storeLate(points *batch.Points, version point.Version) ([]point.Outcome, error) {
-	return m.storeAnyAge(points, &lateCall{version: version, salvaged: true})
+func (m *machine) storeLate(points *batch.Points, version point.Version, resumed bool) ([]point.Outcome, error) {
+	return m.storeAnyAge(points, &lateCall{version: version, salvaged: true, resumed: resumed})
 }
 
 // storeEdited stores points of an import or a replace that belong to the group, and returns their outcomes. One whose time is cold, or
@@ -323,7 +324,7 @@ func (b *lateBatch) add(c *lateCall, from int64, waits, outdated bool) error {
 		default:
 			all.Values(values, i)
 			b.points.Add(all.Partitions[i], all.Meter(i), all.Times[i], values)
-			b.places, b.origins = append(b.places, &c.outcomes[i]), append(b.origins, annex.Origin{Version: c.version, Salvaged: c.salvaged})
+			b.places, b.origins = append(b.places, &c.outcomes[i]), append(b.origins, annex.Origin{Version: c.version, Salvaged: c.salvaged, Resumed: c.resumed})
 		}
 	}
 	return nil

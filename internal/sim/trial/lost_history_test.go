@@ -340,3 +340,30 @@ func TestARecoveryFindsHistoryOnEitherSideOfAMoveOfTheBucket(test *testing.T) {
 		})
 	}
 }
+
+func TestANarrowReadSaysThatItLacksColdPointsOfALostScheme(test *testing.T) {
+	play(test, controlOnStores(3, 2), func(t *trial) {
+		var at int64
+		router, _ := t.recoverControlFromBefore(func(via *host) {
+			t.check(via.Name, t.move(via, "kept"))
+			t.Sleep(10 * time.Second)
+			at = t.Now()
+			t.writeKept(via, "load", at)
+			t.Sleep(90 * time.Second)
+		})
+		t.Sleep(time.Minute)
+		t.insist(router, "reading", func() error {
+			found := false
+			sel := point.Selector{Meters: []string{"kept"}, From: point.AlignDown(at, int64(time.Second))}
+			sel.To = sel.From + int64(time.Second)
+			answer, err := router.reader.Readings(context.Background(), query.Query{Selector: sel})
+			lost, err := rowsOf(answer, err, func(*query.Rows, int) { found = true })
+			if err == nil && !found && len(lost) == 0 {
+				test.Error("the answer is short, and passes for whole")
+			}
+			return err
+		})
+	}, func(s *cluster.Settings) {
+		s.LateWindow, s.HotRetention, s.ColdBucket, s.Autopilot = 6*time.Second, 30*time.Second, time.Second, false
+	})
+}

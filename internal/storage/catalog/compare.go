@@ -29,3 +29,21 @@ func (c *Catalog) HasImport(t RewrittenTime, other *Catalog) bool {
 	}
 	return c.Committed(Stamp{t.Revision, era.Writer})
 }
+
+// PartedAfter returns the last revision that this catalog's history is known to share with another's, or 0.
+func (c *Catalog) PartedAfter(other *Catalog) (shared uint64) {
+	for _, era := range c.Lineage {
+		if theirs := other.eraOf(era.First); theirs != nil && theirs.Writer == era.Writer {
+			shared = max(shared, min(era.Last, theirs.Last))
+		}
+	}
+	return shared
+}
+
+// Outdoes reports whether this catalog can take the place of another, whose history has parted from its own, and lose nothing that
+// the other has done since.
+func (c *Catalog) Outdoes(other *Catalog) bool {
+	shared, labels := c.PartedAfter(other), LabelsOf(other)
+	return shared > 0 && c.Below >= other.Below && c.RetainedFrom >= other.RetainedFrom && labels.Revision() <= shared &&
+		!slices.ContainsFunc(other.Rewritten, func(t RewrittenTime) bool { return t.Revision > shared && !c.HasImport(t, other) })
+}

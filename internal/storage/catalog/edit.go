@@ -427,7 +427,8 @@ func (c *Catalog) resume(lost *Catalog, floor int64) error {
 		return ErrOvertaken
 	case lost == nil:
 		return nil
-	case !lost.Continues(*survived) && (c.underFormat1() || !lost.Forgot(*survived)) || lost.Below < c.Below || lost.RetainedFrom < c.RetainedFrom:
+	case !lost.Continues(*survived) && (c.underFormat1() || !lost.Forgot(*survived)) && (c.Format < cluster.FormatAudited || !lost.Outdoes(c)) ||
+		lost.Below < c.Below || lost.RetainedFrom < c.RetainedFrom:
 		return errors.New("the manifest does not continue the survivor's catalog")
 	case floor < lost.Below:
 		return ErrOvertaken // The floor must first pass the time that is to be cold. It follows cluster time, so it soon will.

@@ -43,7 +43,7 @@ func (k *Keeper) resume() error {
 		return catalog.ErrOvertaken
 	}
 	if p := portraits[resumed]; p != nil && k.tier.Bequeath != nil {
-		if err := k.tier.Bequeath(p); err != nil {
+		if err := k.tier.Bequeath(k.folder, resumed, p); err != nil {
 			return catalog.ErrOvertaken // Control is busy just after a recovery, and the chore must not rest for that.
 		}
 	}
@@ -81,6 +81,7 @@ func (k *Keeper) laterHistories(survived catalog.Stamp) (heads []*catalog.Catalo
 		return nil, nil, err
 	}
 	portraits = map[*catalog.Catalog]*cluster.Portrait{}
+	var parted []*catalog.Catalog
 	var read []catalog.Stamp
 	site := k.group.Receipt().Site
 	for _, o := range slices.Backward(manifests) {
@@ -99,10 +100,25 @@ func (k *Keeper) laterHistories(survived catalog.Stamp) (heads []*catalog.Catalo
 		// A manifest of this site stays a candidate even if a copy at another site has continued from it.
 		continued := slices.ContainsFunc(heads, func(c *catalog.Catalog) bool { return later.Receipt.Site != site && c.Committed(o.Stamp) })
 		if !continued && k.goesOnFrom(&later.Catalog, survived) {
-			heads, portraits[&later.Catalog] = append(heads, &later.Catalog), later.Cluster
+			heads = append(heads, &later.Catalog)
+		} else if k.replacesTail(&later.Catalog, manifests) && !slices.ContainsFunc(parted, func(c *catalog.Catalog) bool { return c.Committed(o.Stamp) }) {
+			parted = append(parted, &later.Catalog)
 		}
+		portraits[&later.Catalog] = later.Cluster
+	}
+	if len(heads) == 0 {
+		heads = parted
 	}
 	return heads, portraits, nil
+}
+
+// replacesTail reports whether a later catalog goes on from the Keeper's, less some last edits that seem never to have been committed.
+// A leader that is cut off leaves such edits in its log, and a rebuilding from that log applies them. No manifest can show them.
+func (k *Keeper) replacesTail(later *catalog.Catalog, manifests []objstore.Object) bool {
+	c := k.catalog
+	shared := later.PartedAfter(c)
+	return k.editor.Format() >= cluster.FormatAudited && later.Receipt.Site == k.group.Receipt().Site && later.Written >= c.Written && later.Outdoes(c) &&
+		!slices.ContainsFunc(manifests, func(o objstore.Object) bool { return o.Revision > shared && c.Committed(o.Stamp) })
 }
 
 // goesOnFrom reports whether a later catalog continues from s, which is one of the Keeper's own revisions. If the later one has forgotten

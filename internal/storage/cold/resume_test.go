@@ -274,3 +274,21 @@ func TestAGroupWithNoPointsDoesNotTakeADrillThatItNeverSawForItsFuture(t *testin
 		t.Errorf("the drill has cost the original %v", r.Lacked)
 	}
 }
+
+func TestASurvivorWithEditsThatWereNeverCommittedTakesUpItsHistory(t *testing.T) {
+	t.Parallel()
+	for _, newLeadership := range []bool{false, true} {
+		r := steadyRig(t)
+		cutOff := r.Clone()
+		editor := catalog.NewEditor(cutOff.Lead(), r.Applied.Stamp().Writer)
+		if newLeadership {
+			editor.Writer += 2
+		}
+		if _, err := editor.Propose(catalog.Edit{Kind: catalog.Intend, Task: catalog.Uploading}); err != nil {
+			t.Fatal(err)
+		}
+		_, k := newLeader(r)
+		r.MustRun(k, 20*time.Second, time.Second)
+		requireResumed(r, cutOff.Applied)
+	}
+}

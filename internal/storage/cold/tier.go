@@ -43,8 +43,8 @@ type Tier struct {
 	Former func() string
 	// Left, if set, reports whether a lost history of control may have moved the cluster away from the bucket.
 	Left func() (bool, error)
-	// Bequeath, if set, returns once control has the orders in the portrait of a lost history.
-	Bequeath func(*cluster.Portrait) error
+	// Bequeath, if set, returns once control has the orders in the manifest of a group's lost history.
+	Bequeath func(folder string, _ *catalog.Catalog, _ *cluster.Portrait) error
 	// Cores is how many the process has. Bulk scans may have more bytes on their way with each.
 	Cores int
 

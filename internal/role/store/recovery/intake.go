@@ -144,7 +144,7 @@ func (in *intake) post(m *Replica, places []int) error {
 	for _, i := range places {
 		closed.Add(in.points.Partitions[i], in.points.Meter(i), in.points.Times[i], in.points.ValuesOf(i))
 	}
-	outcomes, err := m.storeLate(&closed, in.version)
+	outcomes, err := m.storeLate(&closed, in.version, false)
 	for n := 0; err == nil && n < len(places); n++ {
 		in.outcomes[places[n]] = outcomes[n]
 	}

@@ -23,7 +23,7 @@ type Replica struct {
 	*Service
 	replica   *consensus.Replica
 	engine    *hot.Engine
-	storeLate func(*batch.Points, point.Version) ([]point.Outcome, error)
+	storeLate func(_ *batch.Points, _ point.Version, resumed bool) ([]point.Outcome, error)
 
 	expected   expected
 	undeclared atomic.Pointer[cluster.KnownLoss] // what a stranded copy has left
@@ -31,7 +31,7 @@ type Replica struct {
 
 // NewReplica returns the Replica for a state machine that has opened an engine. storeLate has the group store points below its floor,
 // whatever their age, and returns their outcomes.
-func (s *Service) NewReplica(r *consensus.Replica, engine *hot.Engine, storeLate func(*batch.Points, point.Version) ([]point.Outcome, error)) *Replica {
+func (s *Service) NewReplica(r *consensus.Replica, engine *hot.Engine, storeLate func(_ *batch.Points, _ point.Version, resumed bool) ([]point.Outcome, error)) *Replica {
 	return &Replica{Service: s, replica: r, engine: engine, storeLate: storeLate}
 }
 

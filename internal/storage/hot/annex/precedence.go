@@ -14,6 +14,9 @@ type Origin struct {
 	Version point.Version
 	// Salvaged is set if the cluster has stored the point before. It is then a Repeat if a later edit has taken its place.
 	Salvaged bool
+	// Resumed is set if it is salvaged from a history that went on from the group's own. A row of a later replace then has all the
+	// stored row's corrections, or later ones.
+	Resumed bool
 }
 
 func (b *Batch) origin(i int) Origin {
@@ -150,7 +153,7 @@ func (s *editState) contest(row, values []point.Value, origin Origin) (taken poi
 		wins := rank > s.version.Rank() || rank == s.version.Rank() && !s.version.Sets(field)
 		if origin.Salvaged {
 			offered = origin.Version.RankOf(field)
-			wins = offered.Least > stored.Most
+			wins = offered.Least > stored.Most || origin.Resumed && rank > s.version.Rank() && offered.Most > stored.Least
 		}
 		switch {
 		case values[field] == row[field]:

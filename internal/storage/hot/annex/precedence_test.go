@@ -1,6 +1,7 @@
 package annex
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -53,5 +54,23 @@ func TestASupersededCorrectionIsNeverLost(t *testing.T) {
 				t.Skip("known issue: salvage would declare the second replace lost")
 			}
 		})
+	}
+}
+
+func TestTheRowOfAResumedHistoryBringsAllItsLaterCorrections(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	for range 2000 {
+		row, survivor := slices.Repeat([]point.Value{point.FromFloat(0)}, point.MaxFields), []point.Value(nil)
+		var s, survived editState
+		for i, parting := 0, rng.IntN(6); i < 7; i++ {
+			offered := slices.Repeat([]point.Value{point.Missing}, point.MaxFields)
+			offered[12+rng.IntN(6)] = point.FromFloat(float64(1 + i))
+			if s.take(row, offered, Origin{Version: point.ReplacedBy(uint64(10 + i))}); i == parting {
+				survived, survivor = s, slices.Clone(row)
+			}
+		}
+		if outcome := survived.take(survivor, row, Origin{Version: s.version, Salvaged: true, Resumed: true}); outcome != point.Stored || !slices.Equal(survivor, row) {
+			t.Fatalf("the row is %v, and leaves %v for %v", outcome, survivor[12:18], row[12:18])
+		}
 	}
 }
