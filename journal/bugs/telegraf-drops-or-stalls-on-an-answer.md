@@ -6,8 +6,8 @@
 
 **Cause.** Its InfluxDB output drops a batch on a 400 or a 405. The mark was dropped only at the start of a body. Its HTTP output never splits a batch, and 1,000 such messages are over 32 MiB.
 
-**Fix.** A TLS port answers plain HTTP with 403, and a write that a redirect made a GET gets 502. Any line may have the mark. The supplied batches have 30 messages. An output for each size of message would be faster, but could move Kafka's offset past messages that are not stored. A proxy's own 404 or 408 still makes the InfluxDB output drop a batch, and a run of messages over 1 MiB still stalls.
+**Fix.** A TLS port answers plain HTTP with 403, and a write that a redirect made a GET gets 502. Any line may have the mark. Batches of 30 messages ended the stall, but a tester found them ten times slower. Two outputs now send small messages by 1,000 and large ones by 30. A filter could move Kafka's offset past messages that are not stored, so both get every message, and their templates pass over the other's. A proxy's own 404 or 408 still makes the InfluxDB output drop a batch, and a run of messages over 1 MiB still stalls.
 
-**Test.** `TestAnyLineMayHaveAByteOrderMark` and `TestAMisdirectedWriteGetsAnAnswerThatTelegrafRetries`. The backlog was checked by a script alone.
+**Test.** `TestAnyLineMayHaveAByteOrderMark` and `TestAMisdirectedWriteGetsAnAnswerThatTelegrafRetries`. `TestTelegrafCarriesABacklogOfSmallAndLargeMessages` holds the backlog.
 
-**Cost.** One Telegraf took 16 s over a backlog of 30,000 one-line MQTT messages, and 2.3 s before, in one run each on a busy machine. Raising `metric_batch_size` gives that back.
+**Cost.** An empty request for every 30 small messages. One Telegraf drained about 5,500 one-line MQTT messages a second, against 10,000 with both batches at 1,000, in one run each on a busy machine. The tester measured 1,200 with one output of 30.

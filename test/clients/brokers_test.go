@@ -21,6 +21,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/command/local"
 	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
 	"github.com/veltra-grid/wattshed/internal/seam/ports"
+	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
 // A broker holds messages for Telegraf.
@@ -39,6 +40,25 @@ func TestTelegrafCarriesEveryMessageFromMQTTWhileEachPartIsKilled(t *testing.T) 
 
 func TestTelegrafCarriesEveryMessageFromKafkaWhileEachPartIsKilled(t *testing.T) {
 	carryThroughKills(t, "telegraf-kafka.conf", newKafka)
+}
+
+func TestTelegrafCarriesABacklogOfSmallAndLargeMessages(t *testing.T) {
+	t.Parallel()
+	need(t, "telegraf")
+	breadth.FullOnly(t, "it sends 40 MB")
+	b, cluster := newKafka(t), localtest.Start(t, local.Config{Settings: []string{"--autopilot=false"}})
+	var sent []reading
+	var messages []string
+	for i, now := 0, time.Now().UnixMilli(); i < 1000; i++ {
+		sent = append(sent, reading{Meter: fmt.Sprintf("m/%04d", i), Millis: now, Voltage: 1, Load: 1})
+		padding := strings.Repeat("\n# "+strings.Repeat("x", 1000), i%2*80)
+		messages = append(messages, fmt.Sprintf("r,meter=%s voltage=1,load=1 %d%s", sent[i].Meter, now, padding))
+	}
+	localtest.Must(t, b.publish(t.Context(), messages))
+	(&program{t: t, args: []string{"telegraf", "--config", "../../deploy/telegraf-kafka.conf"},
+		env: []string{b.setting(), "WATTSHED_URL=" + cluster.RouterURLs()[0], "READINGS_PRECISION=ms"}}).start()
+	reader := localtest.Client(t, cluster)
+	localtest.Eventually(t, func() error { return audit(t.Context(), reader, "m/", sent, time.Now()) })
 }
 
 func carryThroughKills(t *testing.T, file string, newBroker func(*testing.T) broker) {
