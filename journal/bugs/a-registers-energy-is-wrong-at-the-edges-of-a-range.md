@@ -9,8 +9,10 @@
 **Fix.** A store hands the router each meter whose energy may depend on readings further out. The router reads ever longer stretches on that side, for up to 4,096 meters at once and from whichever groups had them. A long rise across an end adds the range's share to `unplaced`.
 Reading a fixed longer margin was rejected: it makes every hour of the fleet cost a month. A search by the store alone would miss the meter's earlier groups.
 
-**Left.** A meter with no reading but 0 in or near the range is not seen, so its share of a rise across the whole range is in `unplaced` only if it is named with `meter`, without labels. The ranges that hold the rise's ends still tell of it.
+**Silent meters.** One with no reading but 0 in or near the range was at first seen only if the query named it. The router now first lists the chosen meters with a later reading, and treats those that are not at 0 as named. The tests' reference has lost its allowance for them.
+
+**Left.** That listing gives up beyond 4,096 meters, or if it is guessed to be bulk: for an hour of two years ago it would read every later file of the fleet. It goes by the labels at the range's end, and misses a register whose last reading is 0.
 
 **Test.** `TestAdjacentRangesAddUpToWhatARegisterTrulyCounted`, `TestHotEnergyIsAnEstimateIfTheColdReadingBeforeItCannotBeHad`, and new cases of `TestEnergyOfTroubledMetersIsTheSameHotColdAndAcrossMoves`, seen failing without the fix.
 
-**Cost.** Not timed. Meters that are new, silent at an end, or slower than `hold` cost up to six more reads on each side, and need the groups that had them then.
+**Cost.** Not timed. A past range costs one listing more. Meters that are new, silent at an end, or slower than `hold` cost up to six more reads on each side, and need the groups that had them then.

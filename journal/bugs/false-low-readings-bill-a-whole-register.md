@@ -8,9 +8,11 @@
 
 **Fix.** A trail remembers the readings before breaks, and a leap is tried from those too. A run ends before any step that is not plain, so that whoever joins the runs sees it. A rise across a zero is preferred to one from it. A small fall is no reset if the register goes on falling.
 
-**Rejected.** Spreading a return over the time of the false readings: every range would have to look for a later one, without bound. It counts in its last step, and the row says `estimated`. Ending a row of hours at every break made troubled registers read 7 to 11 rows an hour, where the tests allow 3. They end only before a leap.
+The tester with a record of clients' requests, a model, found that zeros and then a spike gave another energy in cold time. A rise was tried from the last zero, whose time a flow may not keep. It now has the time of the spike (`TestFlowsJoinAlikeWhereverTheyAreCutAndCoverNoTimeTwice`).
 
-**Left.** A return in the middle of a cold bucket, from false readings that began in an earlier one, still counts. It is at most what is plausible within a bucket. Cutting the summary there would mend that, and was not tried. Two equal readings that are far too high lose the rise across them, with breaks.
+**Rejected.** Keeping the old rule until cluster format 4, since buckets that went cold meanwhile would keep its errors. So during a rolling restart, a troubled register's energy may follow either rule in part. Spreading a return over the time of the false readings: every range would have to look for a later one, without bound. It counts in its last step, and the row says `estimated`. Ending a row of hours at every break made troubled registers read 7 to 11 rows an hour, where the tests allow 3. They end only before a leap.
+
+**Left.** A return in the middle of a cold bucket, from false readings that began in an earlier one, still counts. It is at most what is plausible within a bucket. Cutting the summary there would mend that, and was not tried. Two equal readings that are far too high lose the rise across them, with breaks. A register that alternates between two levels counts the rises on both, as the stated rule has it.
 
 **Test.** `TestAdjacentRangesAddUpToWhatARegisterTrulyCounted` now has wrapping, net and garbling registers, and compares with what they truly counted. It and new cases of `TestARegistersFalseReadingsAddNothing` fail without the fix.
 

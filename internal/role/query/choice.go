@@ -38,7 +38,7 @@ func (r *Reader) newSurvey(q Query, p plan, deadline sched.Deadline) (*survey, e
 		return nil, nil
 	}
 	s = new(*cmp.Or(s, &survey{}))
-	s.contains, s.atEnd, s.at = q.Contains, s.atEnd || p.op == opNewest, min(q.To-1, r.now())
+	s.contains, s.atEnd, s.at = q.Contains, s.atEnd || p.op == opNewest, min(cmp.Or(s.labelsBefore, q.To)-1, r.now())
 	if !named {
 		return s, nil
 	}

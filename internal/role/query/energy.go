@@ -44,8 +44,14 @@ func (r *Reader) Energy(ctx context.Context, q EnergyQuery) (*Answer, error) {
 	}
 	q.Skip = point.AllFields &^ (1 << q.Field)
 	s := &survey{report: reportOfEnergy, byMeter: q.ByMeter, kind: kind, perHour: q.PerHour, since: r.View().Horizon()}
-	s.named = kind.Quantity == point.Register && len(q.Meters) > 0 && len(q.Labels)+len(q.By) == 0 && q.Contains == ""
 	s.hold = time.Duration(roundUp(int64(cmp.Or(q.Hold, DefaultHold)), int64(settings.ColdBucket)))
+	if kind.Quantity == point.Register {
+		if len(q.Meters) > 0 && len(q.Labels)+len(q.By) == 0 && q.Contains == "" {
+			s.named = q.Meters
+		} else if err := r.nameLaterMeters(ctx, q.Query, s); err != nil {
+			return nil, err
+		}
+	}
 	return r.open(ctx, q.Query, plan{op: opSumByMeter, grouping: q.Grouping, survey: s})
 }
 
@@ -129,6 +135,7 @@ func (a *Answer) gatherEnergy(s *survey) {
 		a.Figures.Columns, a.Figures.Totals = append(a.Figures.Columns, breaks), append(a.Figures.Totals, breaks, Figure{Name: "unplaced"})
 	}
 	b := &energyBooks{survey: s, answer: a, ledger: ledger{cells: newGrid[energyCell](s, &a.steps, energyCellBytes), roll: &roll{survey: s}}}
+	b.all.Estimated = s.unlisted
 	b.grant = func() error { return a.gatherer.grant() }
 	b.integrator = energy.NewIntegrator(s.kind, s.hold, a.reader.View().Settings.ColdBucket, &b.ledger)
 	a.gatherer = &gatherer{

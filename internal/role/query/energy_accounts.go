@@ -55,7 +55,7 @@ func (b *energyBooks) endMeter(meter []byte) (cursor, error) {
 	case b.survey.outskirts != nil:
 		b.survey.outskirts(meter, c.runs)
 		return noRows, nil
-	case b.survey.lacks(b.integrator, c.runs) == [2]bool{} && (len(b.waiting) == 0 || !b.survey.byMeter):
+	case b.survey.lacks(b.integrator, c.meter, c.runs) == [2]bool{} && (len(b.waiting) == 0 || !b.survey.byMeter):
 		return b.join(&c)
 	}
 	b.waiting, b.waitingBytes = append(b.waiting, c), b.waitingBytes+c.bytes
@@ -68,8 +68,8 @@ func (b *energyBooks) endMeter(meter []byte) (cursor, error) {
 // awaitSilent opens an account for each named meter of which the groups have sent nothing, up to a meter or else to the end. Its
 // register may have risen across the whole range.
 func (b *energyBooks) awaitSilent(next []byte) {
-	s, meters := b.survey, b.answer.sel.Meters
-	for ; s.named && s.outskirts == nil && b.passed < len(meters) && (next == nil || meters[b.passed] <= string(next)); b.passed++ {
+	s, meters := b.survey, b.survey.named
+	for ; s.outskirts == nil && b.passed < len(meters) && (next == nil || meters[b.passed] <= string(next)); b.passed++ {
 		if id := meters[b.passed]; id != string(next) && s.span.From < s.span.To {
 			b.waiting = append(b.waiting, account{meter: []byte(id), stays: []stay{{Span: s.span}}})
 		}

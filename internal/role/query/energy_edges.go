@@ -37,8 +37,9 @@ func (s *survey) reach() point.Span {
 }
 
 // lacks reports for each side whether a meter needs readings from beyond its runs.
-func (s *survey) lacks(n *energy.Integrator, runs []energy.Run) [2]bool {
-	earlier, later := n.Lacks(runs, s.span, s.named)
+func (s *survey) lacks(n *energy.Integrator, meter []byte, runs []energy.Run) [2]bool {
+	_, named := slices.BinarySearch(s.named, string(meter))
+	earlier, later := n.Lacks(runs, s.span, named)
 	return [2]bool{earlierSide: earlier, laterSide: later && s.reach().To < s.since}
 }
 
@@ -87,7 +88,7 @@ func (b *energyBooks) complete(side int) error {
 		}
 		var lacking []*account
 		for i := range b.waiting {
-			if c := &b.waiting[i]; c.searched[side] < length && b.survey.lacks(b.integrator, c.runs)[side] {
+			if c := &b.waiting[i]; c.searched[side] < length && b.survey.lacks(b.integrator, c.meter, c.runs)[side] {
 				lacking, c.searched[side] = append(lacking, c), length
 			}
 		}
@@ -135,7 +136,7 @@ func (b *energyBooks) readOutskirts(accounts []*account, span point.Span, timeou
 	for _, c := range accounts {
 		q.Meters = append(q.Meters, string(c.meter))
 	}
-	s := &survey{report: reportOfEnergy, named: true, kind: b.survey.kind, hold: b.survey.hold, outskirts: func(meter []byte, runs []energy.Run) {
+	s := &survey{report: reportOfEnergy, named: q.Meters, kind: b.survey.kind, hold: b.survey.hold, outskirts: func(meter []byte, runs []energy.Run) {
 		if i, asked := slices.BinarySearch(q.Meters, string(meter)); asked {
 			accounts[i].addRuns(runs)
 		}

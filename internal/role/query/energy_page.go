@@ -159,7 +159,7 @@ func (e *energyPage) endRun() { e.runs = e.integrator.EndRun(e.runs) }
 func (e *energyPage) endMeter() {
 	switch e.endRun(); {
 	case len(e.runs) == 0:
-	case e.shared || e.req.survey.lacks(e.integrator, e.runs) != [2]bool{}:
+	case e.shared || e.req.survey.lacks(e.integrator, nil, e.runs) != [2]bool{}:
 		e.sendRuns()
 	default:
 		for i := range e.runs {

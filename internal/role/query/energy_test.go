@@ -109,7 +109,10 @@ func TestAdjacentRangesAddUpToWhatARegisterTrulyCounted(t *testing.T) {
 			for from := longBegin; from < last; {
 				q := query.EnergyQuery{Grouping: query.Grouping{Step: []time.Duration{1, 24}[rng.IntN(2)] * time.Hour}}
 				q.Meters, q.From, q.To = []string{"a", "b", "c", "d", "e"}, from, from+(1+rng.Int64N(2<<rng.IntN(11)))*fiveMinutes
-				want := querytest.EnergyOracle{Kind: kind, From: q.From, To: q.To, Hold: int64(query.DefaultHold), Grain: fiveMinutes, Named: true}
+				if seed%4 >= 2 {
+					q.Meters = nil
+				}
+				want := querytest.EnergyOracle{Kind: kind, From: q.From, To: q.To, Hold: int64(query.DefaultHold), Grain: fiveMinutes}
 				want.RowOf = func(_ string, at int64) (querytest.EnergyRow, bool) {
 					return querytest.EnergyRow{Time: at - at%int64(q.Step)}, true
 				}

@@ -41,8 +41,12 @@ type survey struct {
 	hourly bool
 	// perHour has the router divide the energy by each row's hours. It is not sent.
 	perHour bool
-	// named is set if the meters of a register's report are chosen by id alone. The router then joins them all. It is not sent.
-	named bool
+	// named has, in order, the meters that a register's report looks for though they have no reading near its range. If there are any,
+	// the router joins all meters. unlisted is set if they could not be found out. Neither is sent.
+	named    []string
+	unlisted bool
+	// labelsBefore, unless it is 0, is the end of the range in the meaning of atEnd. It is not sent.
+	labelsBefore int64
 	// outskirts takes each meter's runs in the place of any rows, if the report only serves another. It is not sent.
 	outskirts func(meter []byte, runs []energy.Run)
 
@@ -103,7 +107,7 @@ func (s *survey) forGroup(own, all []*timeline.Partition, exact []timeline.Span)
 			part.foreign = append(part.foreign, rectangle{p.Keys, point.Span{From: p.From, To: p.Until}})
 		}
 	}
-	if s.named {
+	if len(s.named) > 0 {
 		// A store sends the runs of each meter that was ever away.
 		part.foreign = append(part.foreign, rectangle{Span: point.Span{From: 0, To: 1}})
 	}

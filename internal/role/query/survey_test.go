@@ -223,7 +223,6 @@ func (n *network) checkEnergy(t *testing.T, q query.Query, by []string) {
 	}
 	defer a.Close()
 	want := querytest.EnergyOracle{Kind: n.Current.Settings.FieldKinds[a.Fields[0]], From: a.From, To: a.To, Hold: holds * bucket, Grain: second}
-	want.Named = len(q.Meters) > 0 && len(q.Labels)+len(by) == 0 && q.Contains == ""
 	want.RowOf = func(meter string, at int64) (querytest.EnergyRow, bool) {
 		key, chosen := n.keyOf(q, by, meter, at)
 		row := querytest.EnergyRow{Key: key, Time: a.From}

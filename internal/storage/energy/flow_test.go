@@ -45,3 +45,25 @@ func TestARegistersFalseReadingsAddNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestFlowsJoinAlikeWhereverTheyAreCutAndCoverNoTimeTwice(t *testing.T) {
+	kind := point.FieldKind{Quantity: point.Register, Rate: 100, Slack: 1}
+	for _, values := range [][]float64{{1, 1, 0, 0, 0, 0, 65535, 7, 7}, {9, 9, 0, 0, 65535, 2, 2}, {0.9, 0.9, 0.4, 0.1, 0.04, -0.3}} {
+		var whole point.Flow
+		for cut := range values {
+			joined, part := NewFlowBuilder(kind), NewFlowBuilder(kind)
+			for i, v := range values {
+				if part.add(point.Reading{Time: int64(i) * 60 * second, Value: point.FromFloat(v)}); i == cut || i == len(values)-1 {
+					joined.AddFlow(new(part.Take()))
+				}
+			}
+			got := joined.Take()
+			if cut == 0 {
+				whole = got
+			}
+			if got != whole || got.Covered > got.Last().Time-got.Ends[1].Time {
+				t.Errorf("%v, cut after %d, gives %+v, and else %+v", values, cut, got, whole)
+			}
+		}
+	}
+}

@@ -179,7 +179,7 @@ func (n *Integrator) add(next point.Reading) {
 	case n.rule.Quantity != point.Register:
 		n.count(next)
 	default:
-		if o := n.rule.judge(&n.run.Flow, next); n.rule.isPlain(o, n.last(), next) && (isZero(next) || !n.rule.onlyZeros(&n.run.Flow)) {
+		if o := n.rule.judge(&n.run.Flow, next); n.rule.isPlain(o, next) && (isZero(next) || !n.rule.onlyZeros(&n.run.Flow)) {
 			n.countRise(o, next.Time)
 		} else {
 			n.cutRun()

@@ -62,8 +62,14 @@ type outcome struct {
 	plausible bool
 	// coveredSince is the start of the time that the reading covers.
 	coveredSince int64
+	// fellBack is set if the rise is from the reading before the last.
+	fellBack bool
 	// returned is set if the rise is from before several false readings, so that some of it belongs before its time.
 	returned bool
+}
+
+func riseFrom(before point.Reading, rise Amount) outcome {
+	return outcome{rise: rise, since: before.Time, plausible: true, fellBack: true}
 }
 
 // fallback returns the reading from which a rise is tried too, if the last of a Flow's Ends may be a false one.
@@ -78,15 +84,20 @@ func (r *rule) judge(flow *point.Flow, next point.Reading) outcome {
 	last := *flow.Last()
 	o := outcome{since: last.Time, coveredSince: next.Time}
 	o.rise, o.plausible = r.step(last, next)
-	switch before, doubted := r.fallback(flow); {
+	before, doubted := r.fallback(flow)
+	switch {
 	case !doubted:
 	case r.isSmallReset(before, last) && o.plausible && o.rise.Float() < 0:
 		// The register runs backwards, so its last fall was no reset.
-		o.rise, o.since = difference(before.Value, next.Value, point.Zero, 0), before.Time
+		o = riseFrom(before, difference(before.Value, next.Value, point.Zero, 0))
 	case r.isSmallReset(before, last) && r.isSmallReset(last, next):
 		// Likewise, but this fall awaits the next reading in its turn.
-		o.rise, o.since, o.plausible = difference(before.Value, last.Value, point.Zero, 0), before.Time, true
+		o = riseFrom(before, difference(before.Value, last.Value, point.Zero, 0))
 	case !isZero(next):
+		if isZero(before) {
+			// A Flow may not know when the last of some zeros came, and the step from it has covered its time already.
+			before.Time = last.Time
+		}
 		other, ok := r.step(before, next)
 		switch to := next.Value.Float(); {
 		case !ok || !o.plausible:
@@ -98,12 +109,12 @@ func (r *rule) judge(flow *point.Flow, next point.Reading) outcome {
 			ok = isZero(last) || !isZero(before) && other.Float() < o.rise.Float()
 		}
 		if ok {
-			o.rise, o.since, o.plausible = other, before.Time, true
+			o = riseFrom(before, other)
 		}
 	}
 	switch {
-	case isZero(last) || isZero(next):
-		// Whether zeros are false shows only later, so each covers its own time, and a rise across them does not cover that again.
+	case isZero(last) || isZero(next) || r.isSmallReset(before, last) || r.isSmallReset(last, next):
+		// Whether these are false shows only later, so each covers its own time, and a rise across them does not cover that again.
 		o.coveredSince = last.Time
 	case o.plausible:
 		o.coveredSince = o.since

@@ -27,8 +27,8 @@ func (r *rule) isLeap(o outcome, next point.Reading) bool {
 }
 
 // isPlain reports whether an outcome is a rise from the last reading that no trail could change.
-func (r *rule) isPlain(o outcome, last, next point.Reading) bool {
-	return o.plausible && o.since == last.Time && !r.isLeap(o, next)
+func (r *rule) isPlain(o outcome, next point.Reading) bool {
+	return o.plausible && !o.fellBack && !r.isLeap(o, next)
 }
 
 // dwarfs reports whether an amount is under a tenth of a reading. A register that has counted more since a break was truly new.

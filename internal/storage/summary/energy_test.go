@@ -61,7 +61,9 @@ func (e *byTheRules) read(next point.Reading) {
 		before--
 	}
 	if _, plausible := e.rise(e.seen[before], last); !plausible && next.Value != point.Zero {
-		starts = append(starts, e.seen[before])
+		if starts = append(starts, e.seen[before]); starts[1].Value == point.Zero {
+			starts[1].Time = last.Time
+		}
 	}
 	least, since := math.Inf(1), int64(0)
 	for _, start := range starts {

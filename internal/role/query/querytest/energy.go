@@ -31,15 +31,9 @@ type EnergyOracle struct {
 	// RowOf returns the row in which a meter's time counts, and whether it counts. That may change only at multiples of Grain.
 	RowOf func(meter string, t int64) (EnergyRow, bool)
 	Grain int64
-	// Named is set if the meters are chosen by id alone, and not grouped by label.
-	Named bool
 
 	Rows     map[EnergyRow]EnergySum
 	Unplaced float64
-	// heard has the meters with a reading other than 0 near the range. unheard has the falls and the rises that the others add to
-	// Unplaced, which an answer may lack.
-	heard   map[string]bool
-	unheard [2]float64
 	// levels has the readings before the breaks of the meter in hand, and counted what it has added since each.
 	levels  []Point
 	counted []float64
@@ -51,12 +45,6 @@ type EnergyOracle struct {
 func (o *EnergyOracle) Add(points []Point, field int) {
 	o.Rows = map[EnergyRow]EnergySum{}
 	points = slices.DeleteFunc(slices.Clone(points), func(p Point) bool { return p.Values[field] == point.Missing })
-	o.heard = map[string]bool{}
-	for _, p := range points {
-		if o.Named || o.From-2*o.Hold <= p.Time && p.Time < o.To+o.Hold && p.Values[field].Float() != 0 {
-			o.heard[p.Meter] = true
-		}
-	}
 	for i, p := range points {
 		has := func(offset int) bool {
 			return i+offset >= 0 && i+offset < len(points) && points[i+offset].Meter == p.Meter
@@ -108,14 +96,19 @@ func (o *EnergyOracle) rise(a, b Point, field int) float64 {
 // addReading adds a register's reading c, which follows b. a is the one before b, or before all the zeros of which b is the last.
 func (o *EnergyOracle) addReading(a, b, c Point, field int) {
 	start, rise, value := b, o.rise(b, c, field), c.Values[field].Float()
+	doubted := math.IsInf(o.rise(a, b, field), 1)
+	if a.Values[field].Float() == 0 {
+		a.Time = b.Time
+	}
 	other := o.rise(a, c, field)
+	halves := func(from, to float64) bool { return 0 <= to && 2*to < from && from-to <= o.Kind.Slack }
 	first, second, broken := a.Values[field].Float(), b.Values[field].Float(), math.IsInf(rise, 1)
 	switch {
-	case rise < 0 && 0 <= second && 2*second < first && first-second <= o.Kind.Slack:
+	case rise < 0 && halves(first, second):
 		start, rise = a, value-first
-	case 0 <= value && 2*value < second && 2*second < first && first-second <= o.Kind.Slack:
+	case halves(first, second) && halves(second, value):
 		start, rise = a, second-first
-	case !math.IsInf(o.rise(a, b, field), 1) || value == 0 || math.IsInf(other, 1):
+	case !doubted || value == 0 || math.IsInf(other, 1):
 	case !broken && other < 0 && 0 < value && value <= o.Kind.Slack:
 	case broken || second == 0 || first != 0 && other < rise:
 		start, rise = a, other
@@ -123,7 +116,7 @@ func (o *EnergyOracle) addReading(a, b, c Point, field int) {
 	rise = o.afterLevels(b, c, rise, field)
 	defer func() { o.returning = false }()
 	covers := 1.0
-	if value == 0 || b.Values[field].Float() == 0 {
+	if value == 0 || second == 0 || halves(first, second) || halves(second, value) {
 		o.addRise(b, c, 0, 1)
 		covers = 0
 	}
@@ -167,10 +160,7 @@ func (o *EnergyOracle) addRise(a, b Point, rise, covers float64) {
 	if always || b.Time-a.Time <= o.Hold {
 		o.spread(b.Meter, a.Time, b.Time, rise, covers)
 	} else if ever {
-		share := rise * float64(to-from) / float64(b.Time-a.Time)
-		if o.Unplaced += share; !o.heard[b.Meter] {
-			o.unheard = [2]float64{o.unheard[0] + min(0, share), o.unheard[1] + max(0, share)}
-		}
+		o.Unplaced += rise * float64(to-from) / float64(b.Time-a.Time)
 	}
 }
 
@@ -215,9 +205,8 @@ func (o *EnergyOracle) Check(a *query.Answer) error {
 		return err
 	case len(o.Rows) > 0:
 		return fmt.Errorf("the answer lacks %.400s", fmt.Sprintf("%+v", o.Rows))
-	}
-	if got := a.Figures.TotalValues[2].Float(); !near(got, min(max(got, o.Unplaced-o.unheard[1]), o.Unplaced-o.unheard[0])) {
-		return fmt.Errorf("%v is unplaced, and %v should be", got, o.Unplaced)
+	case !near(a.Figures.TotalValues[2].Float(), o.Unplaced):
+		return fmt.Errorf("%v is unplaced, and %v should be", a.Figures.TotalValues[2].Float(), o.Unplaced)
 	}
 	return nil
 }
