@@ -46,18 +46,18 @@ func (t *trial) endWaitForLostWitnesses() {
 	}
 }
 
-// giveUpUnheard is the operator's next step once control has been recovered without nodes that are lost.
+// giveUpUnheard is the operator's next step once control has been recovered without nodes or disks that are lost.
 func (t *trial) giveUpUnheard() {
 	h := t.with(cluster.Router)[0]
-	if !slices.ContainsFunc(h.node.Agent.View().Unheard(), t.isLost) {
+	view := h.node.Agent.View()
+	if !slices.ContainsFunc(view.Unheard(), func(name string) bool { return t.isLost(name) || view.Node(name).LostDisk != 0 }) {
 		return
 	}
-	t.requireProblem("orders_in_doubt", "retire")
-	for _, name := range h.node.Agent.View().Unheard() {
-		if t.isLost(name) {
-			t.await("retiring "+name, recoveryLimit, func() error { return t.ask(h, func() error { return h.node.Agent.Retire(name) }) })
-		}
-	}
+	t.requireProblem("orders_in_doubt", "`wattshed recover --accept-loss`")
+	t.await("giving up lost disks", recoveryLimit, func() error {
+		t.check("every node", t.noLossDeclared())
+		return t.requestRecovery(h, cluster.RecoverRequest{AcceptLoss: true})
+	})
 }
 
 func TestControlThatRestartsAsItsLastWitnessIsLostSaysSoAndIsRecovered(test *testing.T) {
