@@ -21,6 +21,8 @@ import (
 const (
 	// claimPatience outlasts an election of the control leader.
 	claimPatience = 2 * time.Second
+	// After controlsTurn the stores are asked to name the first measurement, so that the write still has time to be stored.
+	controlsTurn = time.Second
 	// confirmPatience keeps an answer within the time that clients are promised.
 	confirmPatience = 400 * time.Millisecond
 	// confirmedFor is how long control's confirmation of the settings makes refusals final.
@@ -113,6 +115,7 @@ func (r *Router) askUnlessAway(view *cluster.View) {
 // the body's first valid line, if the cluster has none. It may wait for control. If it returns false the body must not be
 // started, and the Result is its answer.
 func (r *Router) Claim(body []byte, unit time.Duration) (Result, bool) {
+	alone := sched.After(r.rt, controlsTurn)
 	r.catchUp()
 	if r.claimed() {
 		return Result{}, true
@@ -121,15 +124,11 @@ func (r *Router) Claim(body []byte, unit time.Duration) (Result, bool) {
 	if name == "" {
 		return Result{}, true
 	}
-	deadline := r.rt.Elapsed() + claimPatience
-	view, err := r.agent.Fresh(claimPatience)
-	if err == nil && view.Settings.Unclaimed() {
-		name = firstMeasurement(body, unit, view, true)
-		if name == "" {
+	last := sched.After(r.rt, claimPatience)
+	view, err := r.claimAtControl(body, unit, alone)
+	if err == nil {
+		if name = firstMeasurement(body, unit, view, true); name == "" {
 			return Result{}, true
-		}
-		if r.agent.Learn(cluster.Sighting{Claim: name}, deadline-r.rt.Elapsed()) == nil {
-			_, _ = r.agent.Fresh(deadline - r.rt.Elapsed()) // the view may also come by itself
 		}
 	}
 	if !r.claimed() && err != nil {
@@ -141,13 +140,29 @@ func (r *Router) Claim(body []byte, unit time.Duration) (Result, bool) {
 	if !r.claimed() && name != "" {
 		r.claimAtStores(name)
 	}
+	if !r.claimed() && last.Left() > 0 {
+		if fresh, again := r.claimAtControl(body, unit, last); again == nil {
+			view, err, name = fresh, nil, firstMeasurement(body, unit, fresh, true)
+		}
+	}
 	switch {
-	case r.claimed():
+	case r.claimed(), err == nil && name == "":
 		return Result{}, true
 	case err != nil:
 		return r.Shed(point.SchemeUnsure, unclaimed), false
 	}
 	return r.refuseUnclaimed(body, unit, &view.Settings), false
+}
+
+// claimAtControl offers control a body's first measurement. It returns the view from before that, with an error unless control confirmed it.
+func (r *Router) claimAtControl(body []byte, unit time.Duration, deadline sched.Deadline) (*cluster.View, error) {
+	view, err := r.agent.Fresh(deadline.Left())
+	if err == nil && view.Settings.Unclaimed() {
+		if name := firstMeasurement(body, unit, view, true); name != "" && r.agent.Learn(cluster.Sighting{Claim: name}, deadline.Left()) == nil {
+			_, _ = r.agent.Fresh(deadline.Left()) // the view may also come by itself
+		}
+	}
+	return view, err
 }
 
 // refuseUnclaimed answers each line, by settings that control has just confirmed. Only the stores are lacking.

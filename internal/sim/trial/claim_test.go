@@ -25,13 +25,13 @@ func TestOneFirstMeasurementIsNamedWithOrWithoutControl(test *testing.T) {
 		cutOff int  // how many of the three routers do not reach control
 		wipe   bool // a store loses its disk before control hears of the name
 	}{"no router reaches control": {cutOff: 3}, "one does": {cutOff: 2}, "a store forgets": {cutOff: 3, wipe: true}} {
-		for seed := *firstSeed; seed < *firstSeed+3; seed++ {
+		for seed := *firstSeed; seed < *firstSeed+6; seed++ {
 			err := sim.Run(seed, func(w *sim.World) {
 				t := shapedTrial(w, nil, slices.Concat(controlApart(3), nodes(2, cluster.Router)))
 				routers := t.with(cluster.Router)
 				t.sever(routers[:c.cutOff], t.with(cluster.Control))
 				t.Sleep(5 * time.Second)
-				stored := t.raceForTheName(routers)
+				stored := t.raceForTheName(routers, time.Duration(2-(seed-*firstSeed)/3)*time.Second)
 				if len(stored) != 1 {
 					t.Fail(fmt.Errorf("the measurements %v were stored", stored))
 				}
@@ -90,12 +90,12 @@ func TestControlThatReachesTwoStoresTakesTheNameThatARouterHasUsed(test *testing
 	}
 }
 
-// raceForTheName has each router offer its own name, at about the moment when the others turn to the stores.
-func (t *trial) raceForTheName(routers []*host) (stored []string) {
+// raceForTheName has each router offer its own name. The last does so after about a delay, as the others turn to the stores or give up.
+func (t *trial) raceForTheName(routers []*host, delay time.Duration) (stored []string) {
 	for i, h := range routers {
 		t.Go(func() {
 			if i == len(routers)-1 {
-				t.Sleep(t.Between(1900*time.Millisecond, 2100*time.Millisecond))
+				t.Sleep(t.Between(delay-100*time.Millisecond, delay+100*time.Millisecond))
 			}
 			if t.offerName(h, h.Name) {
 				stored = append(stored, h.Name)
@@ -118,6 +118,22 @@ func TestWithoutControlALineFromTheFutureNamesNoMeasurement(test *testing.T) {
 		})
 		if !t.offerName(router, "live") {
 			t.Fail(errors.New("a line that was not stored has named the measurement"))
+		}
+	})
+	if err != nil {
+		test.Fatal(err)
+	}
+}
+
+func TestTheFirstWriteLeavesMostOfItsTimeToTheGroupsAsControlDies(test *testing.T) {
+	err := sim.Run(*firstSeed, func(w *sim.World) {
+		t := shapedTrial(w, nil, controlApart(3))
+		t.Sleep(5 * time.Second)
+		t.lose(t.with(cluster.Control)[:2]...)
+		began := t.Now()
+		stored := t.offerName(t.with(cluster.Router)[0], "first")
+		if took := time.Duration(t.Now() - began); !stored || took > 1500*time.Millisecond {
+			t.Fail(fmt.Errorf("after %v it is stored: %v", took, stored))
 		}
 	})
 	if err != nil {
