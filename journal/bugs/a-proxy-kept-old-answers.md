@@ -6,8 +6,8 @@
 
 **Cause.** No answer had `Cache-Control`.
 
-**Fix.** Every handler's answer says `no-store`, but for the console's files.
+**Fix.** Every answer says `no-store`, but for the console's files and those to a POST, which no proxy keeps unasked.
 
 **Test.** `TestNoProxyMayKeepAnAnswer`.
 
-**Cost.** 25 bytes an answer. The quick path of writes is unchanged, since no proxy keeps the answer to a POST.
+**Cost.** 25 bytes an answer, and nothing for writes.

@@ -50,14 +50,16 @@ func NewHandler(routes []Route, guard *auth.Guard, registry prometheus.Registere
 }
 
 // setCommonHeaders keeps a browser from guessing at an answer, and a proxy from giving it again.
-func setCommonHeaders(header http.Header) {
+func setCommonHeaders(header http.Header, r *http.Request) {
 	header.Set("X-Content-Type-Options", "nosniff")
-	header.Set("Cache-Control", "no-store")
+	if r.Method != http.MethodPost { // No proxy keeps that unasked.
+		header.Set("Cache-Control", "no-store")
+	}
 }
 
 func guarded(guard *auth.Guard, route Route) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		setCommonHeaders(w.Header())
+		setCommonHeaders(w.Header(), r)
 		caller, refusal := guard.Admit(r, route.Scope)
 		if refusal == nil && lacksLength(r) && strings.HasPrefix(r.Header.Get("Content-Type"), "application/x-www-form-urlencoded") {
 			// A form that is not read would leave the request with only the parameters of its URL.
@@ -87,7 +89,7 @@ func lacksLength(r *http.Request) bool {
 
 // explainNoRoute answers in JSON, because Telegraf retries a plain-text refusal for ever.
 func explainNoRoute(mux *http.ServeMux, w http.ResponseWriter, r *http.Request) {
-	setCommonHeaders(w.Header())
+	setCommonHeaders(w.Header(), r)
 	var allowed []string
 	for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete} {
 		if _, pattern := mux.Handler(&http.Request{Method: method, URL: r.URL, Host: r.Host}); pattern != "/" {

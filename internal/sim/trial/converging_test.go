@@ -271,7 +271,7 @@ func TestTheFeedGivesOnlyWhatAReplaceHasChanged(t *testing.T) {
 }
 
 func TestACorrectionMakesNoOtherReadingLate(t *testing.T) {
-	inFedSite(t, 1, func(*sim.World, *cluster.Settings) {}, func(f *fedSite) {
+	inFedSite(t, *firstSeed, func(*sim.World, *cluster.Settings) {}, func(f *fedSite) {
 		f.Sleep(5 * time.Second)
 		all, late := f.newConsumer(client.Feed{}, rowTable{}), f.newConsumer(client.Feed{LateOnly: true}, rowTable{})
 		punctual := rowKey{"a1", f.ago(2 * time.Second)}
