@@ -6,8 +6,16 @@
 
 **Cause.** Telegraf leaves its Kafka library at `read_uncommitted`.
 
-**Fix.** None. The Kafka input has no setting for it in the source of 1.38.4, nor of 1.41.0, the newest. The cluster cannot tell such a record from another. The supplied file and the manual warn of it.
+**Fix.** None. The supplied file and the manual warn of it.
 
-**Test.** None in Go.
+| Tried | Outcome |
+|---|---|
+| Its settings | The word "isolation" is nowhere in the source of its Kafka input, or of what its Kafka plugins share |
+| Its newest release, 1.41.0 | Its source lacks that too. It was not run, since it needs Go 1.27 |
+| The cluster's answer | An aborted record reaches it as the same bytes as a committed one. Letting the later value win would break the rule for conflicts, and still keep a record that is never redone |
+
+What remains is to change Telegraf, or to supply another consumer.
+
+**Test.** None in Go. Its script is in `test/known`.
 
 **Cost.** None.
