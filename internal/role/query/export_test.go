@@ -27,3 +27,6 @@ func SmallCall(id uint64) []byte {
 	e, _ := decodeEnvelope(LargeCall(id, 0))
 	return append(encodeEnvelope(id, priority{}), e.body...)
 }
+
+// PageWithMoreNotices is one that says that notices remain.
+var PageWithMoreNotices = (&page{flags: flagNotices}).encode()

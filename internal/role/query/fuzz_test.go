@@ -76,3 +76,12 @@ func FuzzMessages(f *testing.F) {
 		}
 	})
 }
+
+func TestNoticesThatNeverEndDoNotOutlastTheTimeout(t *testing.T) {
+	cluster := querytest.New(querytest.Settings(time.Duration(bucket)), querytest.Timeline(rand.New(rand.NewPCG(3, 3)), 1, ids), nil)
+	cluster.Current.Clock.Horizon = end
+	errs := askEverything(t.Context(), tapped{cluster, func([]byte) ([]byte, error) { return query.PageWithMoreNotices, nil }})
+	if errs[len(errs)-1] == nil {
+		t.Error("the feed was answered")
+	}
+}

@@ -118,7 +118,7 @@ func (n *noticeSet) fetch(s *stream) error {
 		more := g.flags&flagNotices != 0
 		lacking := max(0, n.bytes+int(flag(more, int64(req.pageBytes)))-n.reserved)
 		n.reserved += lacking
-		err := n.answer.Reserve(lacking)
+		err := cmp.Or(n.answer.Reserve(lacking), n.answer.interrupted())
 		if err != nil || !more {
 			return err
 		}
