@@ -85,6 +85,9 @@ type borrowedFile struct {
 	remote   io.ReaderAt
 }
 
+// Remote implements disk.Remote.
+func (*borrowedFile) Remote() {}
+
 func (f *borrowedFile) Size() (int64, error) { return f.block.Bytes, nil }
 
 func (f *borrowedFile) ReadAt(p []byte, offset int64) (int, error) {

@@ -168,15 +168,19 @@ func OpenPaged(fsys FS, file string) (File, error) {
 	if err != nil {
 		return nil, err
 	}
+	_, remote := f.(sealedFile).File.(Remote)
 	switch size, err := f.Size(); {
 	case err != nil:
 		_ = f.Close()
 		return nil, err
-	case size <= smallBytes:
+	case size <= smallBytes && !remote:
 		return smallFile{f, file, size}, nil
 	}
 	return f, nil
 }
+
+// Remote marks a File whose bytes come from a bucket, which has no stale sectors.
+type Remote interface{ Remote() }
 
 type smallFile struct {
 	File

@@ -88,3 +88,22 @@ func TestNoOutputReplacesAFileWithTheBytesOfAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestASmallBlockWithTheBytesOfAnotherIsNotRead(t *testing.T) {
+	g := newLateTrio(t)
+	g.send([]row{reading("a", 2, 202), reading("a", 3, 203)})
+	g.raiseFloor(4e9)
+	g.each((*member).save)
+	for len(g.leader.Catalog().Blocks) < 2 {
+		if worked, err := g.leader.Seal(); !worked {
+			t.Fatalf("nothing is sealed: %v", err)
+		}
+	}
+	blocks := g.leader.Catalog().Blocks
+	stale, err := os.ReadFile(filepath.Join(g.leader.dir, blocks[0].Name))
+	check(errors.Join(err, os.WriteFile(filepath.Join(g.leader.dir, blocks[1].Name), stale, 0o600)))
+	var damage *disk.CorruptError
+	if rows, err := g.leader.read(everything); !errors.As(err, &damage) {
+		t.Errorf("a scan gives %v and %v", rows, err)
+	}
+}

@@ -23,7 +23,7 @@ type leftOut struct {
 // Remains passes on what can still be read of the files that the engine was opened without, until visit fails. A point may come
 // more than once, and may have gone cold. It returns the blocks and annexes that gave as many points as the catalog says that they have.
 func (e *Engine) Remains(visit annex.Visit) (whole []string, _ error) {
-	files := held.Opener{FS: e.cfg.FS, Dir: e.cfg.Dir}
+	files := held.Opener{FS: e.cfg.FS, Dir: e.cfg.Dir, Damaged: true}
 	defer files.Release()
 	for _, name := range e.leftOut.blocks {
 		var points int64

@@ -52,9 +52,11 @@ func Prove(dir string, pause disk.Pausing, files ...*File) error {
 
 // Opener opens the sealed files of a folder, and holds them until it is released.
 type Opener struct {
-	FS   disk.FS
-	Dir  string
-	held []*File
+	FS  disk.FS
+	Dir string
+	// Damaged is set to get at the sound pages of files that may not match their names.
+	Damaged bool
+	held    []*File
 }
 
 // Release lets go of the files that were opened.
@@ -69,7 +71,11 @@ type Reader interface{ Memory() int64 }
 
 // Open opens a file, and reads none of it.
 func (o *Opener) Open(name string) (*File, error) {
-	source, err := disk.OpenSealed(o.FS, path.Join(o.Dir, name))
+	open := disk.OpenPaged
+	if o.Damaged {
+		open = disk.OpenSealed
+	}
+	source, err := open(o.FS, path.Join(o.Dir, name))
 	if err != nil {
 		return nil, err
 	}
