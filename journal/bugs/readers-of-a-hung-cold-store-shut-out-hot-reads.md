@@ -15,3 +15,4 @@ From format 4, hot pages that read labels are a class of their own on a store. A
 **Cost.** A healthy router runs a quarter fewer small cold queries at once, about 30% fewer cold bulk reads, and half as many cold PromQL queries. A store can make half as many more large pages at once.
 
 **What is left.** A query counts only its first 96 MiB against the cold share, so that it may still take its 240. One that has grown so far keeps that memory for the 8 s until it fails, as it would while running.
+A hot query of a register that looks into cold time for a neighbouring reading keeps its hot memory for those 3 s.

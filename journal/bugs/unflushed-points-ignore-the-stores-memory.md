@@ -8,7 +8,7 @@
 Woken spares also counted against the 45% that is meant for the other replicas.
 
 **Fix.** Memtables get what the meters leave of 84% of the memory beyond 128 MiB, with a third of the resting ones counted. At three quarters of that the larger ones are flushed early, and flushes no longer yield to other work.
-Beyond it, a replica that is flushing applies no more until it has finished. With three replicas, the limit on meters is 67% for all of a store's replicas, whichever rest. The stores then peaked at about 1,000 MiB, and refused no meter.
+Beyond it, a replica that is flushing applies no more until it has finished. With three replicas, the limit on meters is 67% for all of a store's replicas, whichever rest. With 86% the stores peaked at 1,011 to 1,023 MiB, and refused no meter. The host was short of processor time throughout, and the fleet had not caught up by the end.
 
 **Tests.** `TestMemtablesKeepToTheMemoryThatTheTablesLeave` and `TestWakingTheSparesRefusesNoMeterWithinTheLimit`. Both fail without the fix.
 
