@@ -15,7 +15,7 @@ import (
 
 // correct replaces the load of one point.
 func (p *poster) correct(at int64) {
-	values, request := p.want[at], cluster.EditRequest{RequestID: fmt.Sprint(p.Now()), Kind: cluster.EditReplace}
+	values, request := p.want[at], cluster.EditRequest{RequestID: fmt.Sprint(p.Now()), Kind: cluster.EditReplace, Restores: point.MaxEdit}
 	values[loadField] += 1000
 	p.run("replacing", func(h *host) error {
 		number, err := h.node.Edits.Begin(request)
