@@ -152,6 +152,18 @@ func (e Edits) With(changes Edits) Edits {
 	return next
 }
 
+// ChangesFrom returns the changes that make an earlier record into this one, and whether there are such. A rebuilt control may have lost some.
+func (e Edits) ChangesFrom(earlier *Edits) (changes Edits, ok bool) {
+	changes, changes.Records = e, nil
+	for i := range e.Records {
+		now, was := &e.Records[i], earlier.Find(e.Records[i].Number)
+		if was == nil || was.Revision != now.Revision || was.State != now.State || was.Time != now.Time || was.RequestID != now.RequestID {
+			changes.Records = append(changes.Records, *now)
+		}
+	}
+	return changes, e.Incarnation == earlier.Incarnation && len(earlier.With(changes).Records) == len(e.Records)
+}
+
 // since returns the changes after a revision of the view.
 func (e Edits) since(revision uint64) Edits {
 	all := e.Records

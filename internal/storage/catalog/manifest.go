@@ -31,9 +31,21 @@ func EncodeTimeline(p *cluster.Portrait) []byte {
 	return wrap(cluster.Piece{Past: p.Past, Schemes: p.Schemes})
 }
 
-// DecodeTimeline returns the timeline that was encoded.
-func DecodeTimeline(encoded []byte) (*cluster.Piece, error) {
-	return decodeBody[cluster.Piece](encoded)
+// Start is what a stored timeline holds.
+type Start struct {
+	cluster.Piece
+	// Edits is zero unless the record of edits is long. A manifest then has only the changes to it.
+	Edits cluster.Edits `json:"edits,omitzero"`
+}
+
+// EncodeWithEdits is EncodeTimeline with the portrait's edits too.
+func EncodeWithEdits(p *cluster.Portrait) []byte {
+	return wrap(Start{cluster.Piece{Past: p.Past, Schemes: p.Schemes}, p.Edits})
+}
+
+// DecodeTimeline returns what was encoded.
+func DecodeTimeline(encoded []byte) (*Start, error) {
+	return decodeBody[Start](encoded)
 }
 
 // Backup is what the manifest of a backup has beyond that of a cluster's own bucket.

@@ -3,6 +3,7 @@ package cold
 import (
 	"slices"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
@@ -11,12 +12,16 @@ import (
 // maxCarriedTimeline is the most bytes of the timeline that a manifest carries itself.
 const maxCarriedTimeline = 256 << 10
 
+// A record of more than maxCarriedEdits goes with the timeline, from cluster format 4 on.
+const maxCarriedEdits = 8192
+
 // keptTimeline is the last timeline that a Keeper has stored as an object of its own, with the version of its first scheme and the number
 // of its schemes.
 type keptTimeline struct {
 	*catalog.StoredTimeline // nil if there is none
 	first                   timeline.Version
 	schemes                 int
+	edits                   cluster.Edits // those that it has too
 }
 
 // manifestOf returns the manifest of a catalog, and first stores the timeline if the manifest would otherwise carry too much of it.
@@ -26,20 +31,28 @@ func (k *Keeper) manifestOf(state *catalog.Catalog) (*catalog.Manifest, error) {
 	if whole == nil || len(whole.Schemes) == 0 {
 		return m, nil
 	}
+	encode, edits := catalog.EncodeTimeline, cluster.Edits{}
+	if state.Format >= cluster.FormatAudited && len(whole.Edits.Records) > maxCarriedEdits {
+		encode, edits = catalog.EncodeWithEdits, whole.Edits
+	}
 	leaveOutKept := func() {
+		changes, follows := whole.Edits.ChangesFrom(&k.timeline.edits)
+		if !follows && len(k.timeline.edits.Records) > 0 {
+			return
+		}
 		m.Cluster, m.Timeline = new(*whole), k.timeline.StoredTimeline
-		m.Cluster.Past, m.Cluster.Schemes = nil, whole.Schemes[k.timeline.schemes:]
+		m.Cluster.Past, m.Cluster.Schemes, m.Cluster.Edits = nil, whole.Schemes[k.timeline.schemes:], changes
 	}
 	// A node's timeline only grows, until a fold changes its past and its first scheme.
 	first := whole.Schemes[0].Version
 	if kept := k.timeline; kept.StoredTimeline != nil && kept.first == first && kept.schemes <= len(whole.Schemes) && k.tier.HasTimeline(kept.StoredTimeline) {
 		leaveOutKept()
 	}
-	if len(catalog.EncodeTimeline(m.Cluster)) <= maxCarriedTimeline {
+	if len(encode(m.Cluster)) <= maxCarriedTimeline {
 		return m, nil
 	}
-	stored, err := k.tier.PutTimeline(k.folder, state.Stamp(), state.Below, catalog.EncodeTimeline(whole))
-	k.timeline = keptTimeline{stored, first, len(whole.Schemes)}
+	stored, err := k.tier.PutTimeline(k.folder, state.Stamp(), state.Below, encode(whole))
+	k.timeline = keptTimeline{stored, first, len(whole.Schemes), edits}
 	leaveOutKept()
 	return m, err
 }

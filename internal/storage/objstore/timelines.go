@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
@@ -61,11 +60,12 @@ func (t *Store) ReadWithTimeline(o Object) (*catalog.Manifest, error) {
 		return nil, fmt.Errorf("the timeline of %s: %w", o.Name, err)
 	}
 	m.Cluster.Past, m.Cluster.Schemes, m.Timeline = start.Past, append(start.Schemes, m.Cluster.Schemes...), nil
+	m.Cluster.Edits = start.Edits.With(m.Cluster.Edits)
 	return m, nil
 }
 
 // ReadTimeline returns ErrDamaged only if each copy is gone or corrupt.
-func (t *Store) ReadTimeline(stored *catalog.StoredTimeline) (start *cluster.Piece, err error) {
+func (t *Store) ReadTimeline(stored *catalog.StoredTimeline) (start *catalog.Start, err error) {
 	for _, suffix := range timelineCopies {
 		if start, err = ReadWhole(t, stored.Name+suffix, stored.Bytes, catalog.DecodeTimeline); !errors.Is(err, ErrDamaged) {
 			break

@@ -15,18 +15,17 @@ import (
 )
 
 const (
-	// MaxDeleteBytes bounds the records of deletes, which every node and every manifest holds until their time has expired. A record
-	// counts for recordBytes beside its texts, and a meter for meterBytes beside its id.
-	MaxDeleteBytes          = 2 << 20
-	recordBytes, meterBytes = 160, 3
+	// Every node holds the records of deletes until their time has expired, and the groups hold an erasure for each of their meters.
+	// MaxDeleteBytes bounds the meters, and maxRecordBytes the rest. Below cluster format 4 each manifest has all of it, and MaxDeleteBytes
+	// bounds the sum. A record counts for recordBytes beside its texts, and a meter for meterBytes beside its id.
+	MaxDeleteBytes, maxRecordBytes = 2 << 20, 8 << 20
+	recordBytes, meterBytes        = 160, 3
 	// KeptOthers is how many of the newest imports and replaces stay on record. As many older ones may stay since they still run.
 	KeptOthers = 2048
 	// One of those that has ended stays until so many more have begun, since its sender may ask again.
 	lingering = 512
 
 	maxRequestID = 128
-	// incarnationStep keeps a rebuilt control from giving out a number that only its lost history had used.
-	incarnationStep = 1000
 )
 
 // ErrFutureDelete refuses a delete that would cover no time.
@@ -48,11 +47,8 @@ func Begin(view *cluster.View, req cluster.EditRequest, coldBelow int64) (number
 		req.Restores = 0
 	}
 	edit := cluster.Edit{
-		EditRequest: req, Number: view.Edits.Last + 1,
+		EditRequest: req, Number: view.SpentEdits() + 1,
 		Time: view.Clock.Now(), Horizon: view.Clock.Horizon, State: cluster.EditRunning,
-	}
-	if view.Incarnation > view.Edits.Incarnation {
-		edit.Number += incarnationStep
 	}
 	if edit.Number > point.MaxEdit {
 		return 0, changes, rpc.Errorf(rpc.Conflict, "the cluster has used up its numbers for edits")
@@ -106,9 +102,13 @@ func checkDelete(view *cluster.View, edit *cluster.Edit, coldBelow int64) error 
 	if settings.ColdURL != "" {
 		coldBelow = max(coldBelow, view.Clock.Aged-int64(settings.HotRetention))
 	}
-	size := bytesOf(edit)
+	records, meters := bytesOf(edit)
 	for earlier := range view.Edits.Deletes(0) {
-		size += bytesOf(earlier)
+		record, own := bytesOf(earlier)
+		records, meters = records+record, meters+own
+	}
+	if view.Format < cluster.FormatAudited {
+		meters += records
 	}
 	switch {
 	case edit.From >= edit.To:
@@ -116,19 +116,18 @@ func checkDelete(view *cluster.View, edit *cluster.Edit, coldBelow int64) error 
 	case edit.CutsBucket(coldBelow, settings.ColdBucket):
 		return rpc.Errorf(rpc.Invalid, "time before %s may be cold, so from and to must be multiples of the cold bucket there, which is %v",
 			time.Unix(0, coldBelow).UTC().Format(time.RFC3339), settings.ColdBucket)
-	case size > MaxDeleteBytes:
-		return rpc.Errorf(rpc.Conflict, "the record of deletes would pass its limit of %d MiB; a record stays until its time has expired, "+
-			"and takes about 200 bytes beside its meters' ids, so delete many meters at once", MaxDeleteBytes>>20)
+	case meters > MaxDeleteBytes || records > maxRecordBytes:
+		return rpc.Errorf(rpc.Conflict, "the record of deletes would pass its limit of %d MiB of meter ids, or that on the number of deletes; "+
+			"a delete stays on it until its time has expired", MaxDeleteBytes>>20)
 	}
 	return nil
 }
 
-func bytesOf(edit *cluster.Edit) int {
-	size := recordBytes + len(edit.RequestID) + len(edit.Token)
+func bytesOf(edit *cluster.Edit) (record, meters int) {
 	for _, meter := range edit.Meters {
-		size += meterBytes + len(meter)
+		meters += meterBytes + len(meter)
 	}
-	return size
+	return recordBytes + len(edit.RequestID) + len(edit.Token), meters
 }
 
 // makeWay returns the changes that precede an import or a replace. Summaries keep no versions, so only one replace runs at a time.

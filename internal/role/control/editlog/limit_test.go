@@ -27,3 +27,13 @@ func TestDeletesThatAreDoneLeaveRoomForMore(t *testing.T) {
 	}
 	t.Error("the known issue is gone, so let this test require that")
 }
+
+func TestFortyThousandCustomersCanBeErasedOneByOne(t *testing.T) {
+	r := newRig(t)
+	r.view.Format, r.view.Edits.Last = cluster.FormatAudited, 40_000
+	for n := range r.view.Edits.Last {
+		id := fmt.Sprintf("%033d", n)
+		r.view.Edits.Records = append(r.view.Edits.Records, cluster.Edit{EditRequest: deletion(id, 0, hour, id), Number: n + 1})
+	}
+	r.must(deletion("next", 0, hour, "a"))
+}
