@@ -10,4 +10,4 @@
 
 **Test.** `TestPointsOfALostSchemeComeBackOnlyWhereTheTimelinePutsThem`.
 
-**Cost, and what is left.** Each replica reads such a block once more. Misplaced points are not passed to their owners, since two groups that absorb would wait for each other. Their loss is declared in the owner too, by the timeline in the manifest (`TestANarrowReadSaysThatItLacksColdPointsOfALostScheme`). Cold segments keep such rows, and points that are doubled already stay so.
+**Cost, and what is left.** Each replica reads such a block once more. Misplaced points are not passed to their owners, since two groups that absorb would wait for each other. Their loss is declared in the owner too, by the timeline in the manifest (`TestColdPointsOfALostSchemeAreDeclaredAndCountOnceAfterAnImport`). Cold segments keep such rows, which may be the only copy, until that loss is accepted. They are then rewritten without them, and reads that would meet them get a 503 meanwhile. A first version let those through, and a prompt import then counted twice. A second gave up if that import had backdated a scheme. Points that are doubled already stay so.

@@ -56,7 +56,7 @@ func (a *Agent) ServeBequests() {
 	})
 }
 
-// BequeathPortrait gives control the orders in a manifest's portrait, and the losses that follow from it. Control takes them only if a recovery has lost them.
+// BequeathPortrait gives control the orders in a manifest's portrait, and the losses that follow from it. Control takes the orders only if a recovery has lost them.
 func (a *Agent) BequeathPortrait(p *cluster.Portrait, losses map[timeline.GroupID][]cluster.KnownLoss) error {
 	b := cluster.Bequest{Moment: cluster.Moment{Revision: p.Revision}, Settings: p.Settings, Revoked: p.Revoked, Edits: p.Edits, Losses: losses}
 	b.Edits.Last = 0 // A portrait's also counts numbers that no edit is known to have had.

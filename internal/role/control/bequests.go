@@ -59,6 +59,7 @@ func (d *draft) hear(n cluster.Node, left []cluster.Bequest, declare func(*clust
 // bequest cannot undo.
 func (l *leader) takePortrait(b cluster.Bequest) (none, error) {
 	return none{}, l.amend(func(d *draft) error {
+		d.inheritLosses(&b, l.declare)
 		i := slices.IndexFunc(d.view.Nodes, func(n cluster.Node) bool {
 			return n.IsUnheard() && n.Unheard.Revision < b.Revision && b.Revision < n.Unheard.Revision+revisionLeap
 		})
@@ -68,7 +69,6 @@ func (l *leader) takePortrait(b cluster.Bequest) (none, error) {
 		d.revise()
 		d.Revoked = d.view.Revoked.With(b.Revoked)
 		d.inheritEdits(b.Edits)
-		d.inheritLosses(&b, l.declare)
 		return d.inheritSettings(&b.Settings, d.view.Nodes[i].Overruled)
 	})
 }

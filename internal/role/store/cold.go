@@ -36,7 +36,8 @@ func (s *Store) startColdSide(openBucket func(url string) (bucket.Bucket, error)
 	s.tier.Former = func() string { return s.agent.View().FormerColdURL }
 	s.tier.Open, s.sourceTroubles.byGroup = openBucket, map[timeline.GroupID]sourceTrouble{}
 	moves := departure{s.agent, s.tier.Store}
-	s.tier.Left, s.tier.Bequeath = moves.found, recovery.Bequeather(s.agent)
+	estate := recovery.Estate{Agent: s.agent}
+	s.tier.Left, s.tier.Bequeath, s.tier.GivenUp = moves.found, estate.Bequeath, estate.GivenUp
 	s.rt.Go(moves.run)
 	s.succession.agent, s.succession.bucket = s.agent, current
 	s.rt.Go(s.succession.run)

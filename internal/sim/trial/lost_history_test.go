@@ -341,7 +341,7 @@ func TestARecoveryFindsHistoryOnEitherSideOfAMoveOfTheBucket(test *testing.T) {
 	}
 }
 
-func TestANarrowReadSaysThatItLacksColdPointsOfALostScheme(test *testing.T) {
+func TestColdPointsOfALostSchemeAreDeclaredAndCountOnceAfterAnImport(test *testing.T) {
 	play(test, controlOnStores(3, 2), func(t *trial) {
 		var at int64
 		router, _ := t.recoverControlFromBefore(func(via *host) {
@@ -363,6 +363,21 @@ func TestANarrowReadSaysThatItLacksColdPointsOfALostScheme(test *testing.T) {
 			}
 			return err
 		})
+		count := func() (rows int) {
+			t.insist(router, "reading all meters", func() error {
+				rows = 0
+				answer, err := router.reader.Aggregate(context.Background(), query.Query{Selector: point.Selector{From: point.AlignDown(at, int64(time.Second)), To: t.Now()}}, query.Grouping{Step: time.Hour})
+				_, err = rowsOf(answer, err, func(r *query.Rows, i int) { rows += int(r.Counts[i]) })
+				return err
+			})
+			return rows
+		}
+		kept := count()
+		t.giveUp(router)
+		t.importKept(router, at)
+		if again := count(); kept != 1 || again != 1 {
+			test.Errorf("the point counts %d times before it is given up, and %d after the import", kept, again)
+		}
 	}, func(s *cluster.Settings) {
 		s.LateWindow, s.HotRetention, s.ColdBucket, s.Autopilot = 6*time.Second, 30*time.Second, time.Second, false
 	})

@@ -75,6 +75,8 @@ const (
 	TakeReplace Kind = "take_replace"
 	// Cede says that the backdated scheme has dealt out the time below To.
 	Cede Kind = "cede"
+	// Unstray says that no segment has a row of Strays.
+	Unstray Kind = "unstray"
 )
 
 // Edit is one change to a Catalog. It names the files that it was made from, and takes effect only if all of them are still live. So a
@@ -112,6 +114,8 @@ type Edit struct {
 	Bucket    int64      `json:"bucket,omitempty"`
 	Deletions []Deletion `json:"deletions,omitempty"`
 	Claims    Claims     `json:"claims,omitempty"`
+	// Strays, in a Resume, are those that the segments of Lost bring.
+	Strays []Stray `json:"strays,omitempty"`
 	// Swept says that the bucket holds nothing that is dead at this revision.
 	Swept uint64 `json:"swept,omitempty"`
 
@@ -218,12 +222,7 @@ func (c *Catalog) change(e *Edit, floor int64) error {
 	case Expire:
 		c.expire(e.To)
 	case Damaged, Sound:
-		c.mark(e.Inputs, e.Kind == Damaged)
-		c.unmirror(e.Inputs)
-		c.unmirrorAnnexes(e.Inputs)
-		if c.underFormat1() {
-			c.unstrand(e.Inputs)
-		}
+		c.judge(e.Inputs, e.Kind == Damaged)
 	case Absorb:
 		c.unstrand(e.Inputs)
 	case Erase:
@@ -243,7 +242,9 @@ func (c *Catalog) change(e *Edit, floor int64) error {
 	case Announce:
 		c.announce(e)
 	case Resume:
-		return c.resume(e.Lost, floor)
+		return c.resume(e, floor)
+	case Unstray:
+		c.Strays = slices.DeleteFunc(slices.Clone(c.Strays), func(s Stray) bool { return slices.Contains(e.Strays, s) })
 	default:
 		return fmt.Errorf("the catalog knows no edit of kind %q", e.Kind)
 	}
@@ -409,6 +410,16 @@ func (c *Catalog) expire(bound int64) {
 	}
 }
 
+// judge marks the named segments, and forgets the named copies.
+func (c *Catalog) judge(names []string, damaged bool) {
+	c.mark(names, damaged)
+	c.unmirror(names)
+	c.unmirrorAnnexes(names)
+	if c.underFormat1() {
+		c.unstrand(names)
+	}
+}
+
 // mark sets whether the named segments are damaged. It gives up an unfinished join if one of its segments is.
 func (c *Catalog) mark(names []string, damaged bool) {
 	changeFiles(c, names, func(s *Segment) { s.Damaged = damaged })
@@ -419,8 +430,8 @@ func (c *Catalog) mark(names []string, damaged bool) {
 
 // resume takes the cold tier and the lineage of a later catalog of the history that was lost. The blocks stay the
 // survivor's own, less what that history has made cold.
-func (c *Catalog) resume(lost *Catalog, floor int64) error {
-	survived := c.Survived
+func (c *Catalog) resume(e *Edit, floor int64) error {
+	lost, survived := e.Lost, c.Survived
 	c.Survived, c.LostAncestry = nil, nil
 	switch {
 	case survived == nil:
@@ -442,6 +453,7 @@ func (c *Catalog) resume(lost *Catalog, floor int64) error {
 	// The lost history may have deleted the survivor's copies.
 	c.Copies, c.Mirrored, c.AnnexCopies = nil, 0, nil
 	c.Notices, c.Rewrites = lost.Notices, lost.Rewrites
+	c.Strays = append(slices.Clip(c.Strays), e.Strays...)
 	c.inheritErasures(lost)
 	c.strand(lost)
 	c.raiseBelow(lost.Below)

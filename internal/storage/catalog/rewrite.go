@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
 // Cold time has no layers, so an import, a correction and a purge all make new segments in place of old ones.
@@ -16,6 +17,25 @@ type Rewrites struct {
 	Rewritten []RewrittenTime `json:"rewritten,omitempty"`
 	// Replaced is the number of the newest replace that cold time has taken. Summaries keep no numbers, so it takes no older one.
 	Replaced uint64 `json:"replaced,omitempty"`
+	// Strays are where the segments may have rows that only a lost scheme gave to the group.
+	Strays []Stray `json:"strays,omitempty"`
+}
+
+// Stray is some ids and whole cold buckets that belong to another group.
+type Stray struct {
+	Start  string           `json:"start,omitempty"`
+	End    string           `json:"end,omitempty"`
+	From   int64            `json:"from"`
+	To     int64            `json:"to"`
+	Holder timeline.GroupID `json:"holder"`
+	// Owner is the other group, and AcceptedAt its last acceptance of a loss before this one was declared.
+	Owner      timeline.GroupID `json:"owner"`
+	AcceptedAt int64            `json:"accepted_at,omitempty"`
+}
+
+// Selector selects the stray's rows.
+func (s Stray) Selector() point.Selector {
+	return point.Selector{Keys: point.KeyRange{Start: s.Start, End: s.End}, From: s.From, To: s.To}
 }
 
 // RewrittenTime is some time whose points last changed at a revision.

@@ -104,6 +104,7 @@ func (t *Tier) NewKeeper(g Group, editor *catalog.Editor, scheduler *sched.Sched
 		chore{name: "recovery", run: func() (bool, error) { return false, k.resume() }},
 		chore{name: "handover", run: k.handOverInTurn},
 		chore{name: "expiry", run: k.expire},
+		chore{name: "strays", run: (&evictor{keeper: k}).evictSome},
 		chore{name: "import", run: k.importer.importPieces, pressing: k.importer.Importing},
 		chore{name: "manifest", run: k.publish},
 		chore{name: "restore", run: k.bringHome},

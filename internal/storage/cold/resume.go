@@ -42,12 +42,13 @@ func (k *Keeper) resume() error {
 		k.group.Heed(resumed.Receipt.LastAck)
 		return catalog.ErrOvertaken
 	}
+	edit := catalog.Edit{Kind: catalog.Resume, Lost: resumed}
 	if p := portraits[resumed]; p != nil && k.tier.Bequeath != nil {
-		if err := k.tier.Bequeath(k.folder, resumed, p); err != nil {
+		if edit.Strays, err = k.tier.Bequeath(k.folder, resumed, p); err != nil {
 			return catalog.ErrOvertaken // Control is busy just after a recovery, and the chore must not rest for that.
 		}
 	}
-	return k.edit(catalog.Edit{Kind: catalog.Resume, Lost: resumed})
+	return k.edit(edit)
 }
 
 // manifestsWithFormer lists the group's manifests in order of revision, with the bucket to read each from. After a move, the last

@@ -29,6 +29,8 @@ type revision struct {
 	staged strip.Bounds
 	// narrowed is the segment that gives up the output's ids, with the bounds that it keeps. It is nil if there is none.
 	narrowed *segment
+	// evicted selects old rows that are left out though they are not erased.
+	evicted point.Selector
 	// enoughRows is as in summary.Revision.
 	enoughRows int64
 }
@@ -186,8 +188,11 @@ func scanWindows[T block.Piece](
 
 // erased returns the time in which a meter's old rows are hidden.
 func (r *revision) erased(meter []byte) (spans []point.Span) {
+	if e := &r.evicted; e.From < e.To && e.Keys.Contains(meter) {
+		spans = []point.Span{{From: e.From, To: e.To}}
+	}
 	if len(r.catalog.Erasures.Of(meter)) == 0 {
-		return nil
+		return spans
 	}
 	for _, s := range r.old {
 		for _, span := range r.catalog.Hidden(meter, s.Erased) {

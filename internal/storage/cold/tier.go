@@ -43,8 +43,10 @@ type Tier struct {
 	Former func() string
 	// Left, if set, reports whether a lost history of control may have moved the cluster away from the bucket.
 	Left func() (bool, error)
-	// Bequeath, if set, returns once control has the orders in the manifest of a group's lost history.
-	Bequeath func(folder string, _ *catalog.Catalog, _ *cluster.Portrait) error
+	// Bequeath, if set, returns once control has the orders in the manifest of a group's lost history, and has declared its strays lost.
+	// GivenUp then reports whether an operator has accepted that, and which rows are to go.
+	Bequeath func(folder string, _ *catalog.Catalog, _ *cluster.Portrait) ([]catalog.Stray, error)
+	GivenUp  func(catalog.Stray) (point.Selector, bool)
 	// Cores is how many the process has. Bulk scans may have more bytes on their way with each.
 	Cores int
 

@@ -1,18 +1,10 @@
 package recovery
 
 import (
-	"fmt"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/veltra-grid/wattshed/internal/data/batch"
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/data/timeline"
-	"github.com/veltra-grid/wattshed/internal/replication/member"
-	"github.com/veltra-grid/wattshed/internal/storage/catalog"
-	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 // A lost history may have placed points by a scheme that a recovery of control has lost too. They come back only where the present
@@ -50,50 +42,4 @@ func (m *Replica) StoreOwn(points *batch.Points, version point.Version) ([]point
 		outcomes[places[n]] = outcome
 	}
 	return outcomes, err
-}
-
-// Bequeather returns the cold.Tier's Bequeath. A segment comes back whole, so what it has of other groups' meters is declared lost in those.
-func Bequeather(agent *member.Agent) func(string, *catalog.Catalog, *cluster.Portrait) error {
-	return func(folder string, lost *catalog.Catalog, p *cluster.Portrait) error {
-		view := agent.View()
-		if !slices.ContainsFunc(view.Nodes, cluster.Node.IsUnheard) {
-			return nil
-		}
-		line, err := p.Timeline()
-		if err != nil {
-			return err
-		}
-		return agent.BequeathPortrait(p, misplaced(line, view.Timeline, func(group timeline.GroupID) int64 {
-			switch {
-			case objstore.Folder(view.Cluster, group) == folder:
-				return lost.PointsUntil()
-			case int(group) >= len(view.Groups): // No one searches its folder.
-				return lost.Below
-			}
-			return 0
-		}))
-	}
-}
-
-// misplaced returns a loss for each group that owns time which a lost timeline gave to another, as far as that one's points reach.
-func misplaced(lost, present *timeline.Timeline, reach func(timeline.GroupID) int64) map[timeline.GroupID][]cluster.KnownLoss {
-	losses := map[timeline.GroupID][]cluster.KnownLoss{}
-	for _, p := range lost.Partitions() {
-		if same := present.Partition(p.ID); same != nil && same.Group == p.Group && same.Keys == p.Keys && same.From == p.From {
-			continue
-		}
-		until := min(p.Until, reach(p.Group))
-		for _, owner := range present.Touching(point.Selector{Keys: p.Keys, From: p.From, To: until}) {
-			if owner.Group == p.Group || owner.ID == 0 {
-				continue
-			}
-			loss := cluster.KnownLoss{From: p.From, Until: until, Needed: 1}
-			for _, earlier := range losses[owner.Group] {
-				loss.From, loss.Until = min(loss.From, earlier.From), max(loss.Until, earlier.Until)
-			}
-			loss.ID = xxhash.Sum64String(fmt.Sprint(loss.From, loss.Until)) | 1
-			losses[owner.Group] = []cluster.KnownLoss{loss}
-		}
-	}
-	return losses
 }

@@ -57,7 +57,12 @@ func (m *Replica) Whole(snap *hot.Snapshot, sel point.Selector) error {
 	if m.Searching(c) && !slices.ContainsFunc(g.Losses, func(loss cluster.KnownLoss) bool { return loss.From <= max(0, sel.From) }) {
 		declared = false
 	}
-	if awaited && !declared {
+	// The owner of a stray may have stored its points again.
+	doubled := slices.ContainsFunc(c.Strays, func(s catalog.Stray) bool {
+		rows, due := givenUp(m.agent.View(), s)
+		return due && sel.From < rows.To && rows.From < sel.To && sel.Touches(rows.Keys)
+	})
+	if awaited && !declared || doubled {
 		return errReclaiming
 	}
 	return nil
