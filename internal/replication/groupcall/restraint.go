@@ -19,6 +19,8 @@ const (
 	searchRate = 150
 	// A router may send searchBurst at once, or its share of two seconds if that is more. That lasts for one election.
 	searchBurst = 8
+	// No client waits for a probe of health, so a router may send only its share of probeBurst at once.
+	probeBurst = time.Second
 	// With more than manyRouters, questions are twice as far apart, so that a burst lasts as long.
 	manyRouters = 16
 )
@@ -67,7 +69,11 @@ func (r *restraint) allows(view *cluster.View, addr string, kind probeKind, now 
 	if r.turns[addr] == nil {
 		r.turns[addr] = new([probeKinds]sched.Pacer)
 	}
-	_, booked := r.turns[addr][kind].Book(now, spacing, max(searchBurst*spacing, 2*time.Second))
+	burst := max(searchBurst*spacing, 2*time.Second)
+	if kind == blindProbe {
+		burst = probeBurst
+	}
+	_, booked := r.turns[addr][kind].Book(now, spacing, burst)
 	return booked
 }
 
