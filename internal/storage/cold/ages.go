@@ -26,6 +26,8 @@ type ages struct {
 	widths []int64
 	// grace is how long a reader can go on using a catalog that has been replaced.
 	grace time.Duration
+	// lag is how far data may outstay a retention. It outlasts the grace, and the delay of the change feed, whose position may then stand for the hot retention.
+	lag time.Duration
 	// sweep is how often to look for uploads that arrived after their intent was abandoned.
 	sweep time.Duration
 	// scrub is how long it takes to read everything back once.
@@ -46,6 +48,7 @@ func agesOf(s *cluster.Settings) ages {
 	widest := min(month, s.ColdRetention/10)
 	width := multipleWithin(s.ColdBucket, min(day, s.HotRetention/6, widest))
 	a := ages{grace: min(15*time.Minute, s.ColdRetention/32), scrub: min(month, s.ColdRetention)}
+	a.lag = max(a.grace, min(s.LateWindow+s.FloorStep()+s.Pulse(), s.ColdRetention/32))
 	a.sweep, a.retry = 8*a.grace, min(time.Minute, width/8)
 	a.beat, a.wait = objstore.Beat(s), objstore.RivalWait(s)
 	a.watch, a.late = min(a.beat, 10*time.Second), a.beat/2
@@ -73,13 +76,13 @@ func EmptyBelow(s *cluster.Settings, c *catalog.Catalog, aged int64) int64 {
 // ripe returns the end of the last whole handover width that is past a retention. It lags a little, so that a query planned on a
 // slightly older time finds its data in the tier that it expects.
 func (a ages) ripe(aged int64, retention time.Duration) int64 {
-	return point.AlignDown(aged-int64(retention+min(a.grace, retention/8)), a.widths[0])
+	return point.AlignDown(aged-int64(retention+min(a.lag, retention/8)), a.widths[0])
 }
 
 // Overstay returns how far past the cold retention a running cluster's oldest data may be.
 func Overstay(s *cluster.Settings) time.Duration {
 	a := agesOf(s)
-	return time.Duration(a.widths[0]) + a.grace
+	return time.Duration(a.widths[0]) + a.lag
 }
 
 // multipleWithin returns the largest multiple of base that is within limit, or else base.

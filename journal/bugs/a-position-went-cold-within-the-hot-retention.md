@@ -1,0 +1,16 @@
+# A consumer's position went cold within the hot retention
+
+**Found by** the tester of the path of a point, a model.
+
+**How it showed.** With a late window of 20 s and a hot retention of 40 s, a consumer that had been away for 36 s got a 410.
+
+**Cause.** The newest position is a late window old, but time went cold at most 15 minutes after the retention had passed.
+
+**Fix, in part.** That lag now covers the feed's delay, though still only up to an eighth of the hot retention and a 32nd of the cold one. So the promise holds for a late window of up to a ninth of the first, and a 34th of the second.
+
+**Tried.** Without those bounds the report's own settings hold too. But where the late window equals the hot retention, as in many tests, data then stays hot twice as long.
+Two tests require it to be cold sooner, and at least ten more failed, which seem to time their faults by it. That was undone, and `test/known` keeps the script.
+
+**Test.** `TestTheNewestPositionOfTheFeedStaysHotForTheHotRetention`.
+
+**Cost.** Data goes cold and expires 30 s later on the defaults.
