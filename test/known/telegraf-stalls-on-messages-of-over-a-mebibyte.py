@@ -57,13 +57,15 @@ def case() -> tuple[bool, str]:
     telegraf.wait()
     at, lines = now() - 60 * S, 22000 if TRIGGER else 20
     backlog = ["\n".join(f"r,meter=concentrator-0001/m{i:05} load=1.5 {at - j * 60 * S}" for i in range(lines)).encode() for j in range(35)]
+    backlog[0] += f"\n_,meter=first load=1 {at}".encode()
+    backlog[-1] += f"\n_,meter=final load=1 {at}".encode()
     publish([*backlog, f"_,meter=last load=1 {at}".encode()])
     c.r.kill()  # so that a whole batch gathers
     start_telegraf(c)
     time.sleep(5)
     c.r.start()
-    held = soon(lambda: has(c, "last"), 60)
-    return held, f"the reading after the backlog is stored: {held}; Telegraf has logged {log().count('status code: 413')} answers of 413"
+    held = soon(lambda: all(has(c, m) for m in ("first", "final", "last")), 60)
+    return held, f"the backlog and the reading after it are stored: {held}; Telegraf has logged {log().count('status code: 413')} answers of 413"
 
 
 run(case)
