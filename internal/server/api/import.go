@@ -40,13 +40,12 @@ func ImportRoutes(service *importer.Service) []Route {
 	}
 }
 
-// editOf returns the edit that a request names. Only the token that is on record for it may go on with it.
-func (i imports) editOf(r *http.Request) (uint64, error) {
+func editOf(r *http.Request) (uint64, error) {
 	number, err := strconv.ParseUint(r.PathValue("edit"), 10, 64)
 	if err != nil {
 		return 0, rpc.Errorf(rpc.NotFound, "%.40q is not the number of an edit", r.PathValue("edit"))
 	}
-	return number, i.service.CheckOwner(number, callerOf(r).Name)
+	return number, nil
 }
 
 // refusedJSON names either lines, or a span of one meter.
@@ -82,11 +81,14 @@ type stagedJSON struct {
 func (i imports) points(r *http.Request) (any, error) {
 	var id importer.PieceID
 	var err error
-	if id.Edit, err = i.editOf(r); err != nil {
+	if id.Edit, err = editOf(r); err != nil {
 		return nil, err
 	}
 	if id.Piece, err = strconv.ParseUint(r.URL.Query().Get("piece"), 10, 64); err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "piece must be a whole number, as in ?piece=1")
+	}
+	if err := i.service.CheckOwner(id.Edit, callerOf(r).Name); err != nil {
+		return nil, err
 	}
 	select {
 	case i.turns <- struct{}{}:
@@ -142,12 +144,15 @@ func (i imports) commit(r *http.Request) (any, error) {
 		Staged int64   `json:"staged"`
 		Last   bool    `json:"last"`
 	}
-	edit, err := i.editOf(r)
+	edit, err := editOf(r)
 	unit, unitErr := parsePrecision(r.URL.Query().Get("precision"))
 	if err = cmp.Or(err, invalid(unitErr), readJSON(r, &body)); err != nil {
 		return nil, err
 	} else if body.Piece == nil || body.Staged < 0 {
 		return nil, rpc.Errorf(rpc.Invalid, `the body must name a piece and count its staged points, as in {"piece":1,"staged":40}`)
+	}
+	if err := i.service.CheckOwner(edit, callerOf(r).Name); err != nil {
+		return nil, err
 	}
 	done, err := i.service.As(callerOf(r).Token).Commit(importer.PieceID{Edit: edit, Piece: *body.Piece}, body.Staged, body.Last)
 	if done.Lost {
@@ -169,11 +174,14 @@ func (i imports) prepare(r *http.Request) (any, error) {
 		Meters      []string `json:"meters"`
 		Measurement string   `json:"measurement"`
 	}
-	edit, err := i.editOf(r)
+	edit, err := editOf(r)
 	if err = cmp.Or(err, readJSON(r, &body)); err != nil {
 		return nil, err
 	} else if slices.ContainsFunc(body.Meters, func(id string) bool { return id == "" || len(id) > point.MaxMeterLen }) {
 		return nil, rpc.Errorf(rpc.Invalid, "a meter id must have from 1 to %d bytes", point.MaxMeterLen)
+	}
+	if err := i.service.CheckOwner(edit, callerOf(r).Name); err != nil {
+		return nil, err
 	}
 	service := i.service.As(callerOf(r).Token)
 	if body.Measurement != "" {
