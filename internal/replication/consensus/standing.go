@@ -66,6 +66,9 @@ func (r *Replica) standing() standing {
 		return unfit
 	case r.lags(r.applied) || r.health.condition != able || r.applier.dwelt >= dwellTicks:
 		return behind
+	case r.applied+caughtUpEntries < r.lineage.Newest().First:
+		// It would have to replay as a leader, even if it knows none of those entries to be committed.
+		return behind
 	}
 	return current
 }
