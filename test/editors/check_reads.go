@@ -41,7 +41,7 @@ func (read Read) String() string {
 
 // covered returns those points of a meter that an answer is about.
 func (c *checker) covered(read Read, meter string) []*point {
-	from := max(read.From, read.RetainedFrom)
+	from := max(read.From, read.RetainedFrom-read.Partial)
 	if i := slices.IndexFunc(read.Rows, func(row Row) bool { return row.Meter == meter }); i >= 0 && read.Asked.Call == Latest {
 		from = max(from, read.Rows[i].Time)
 	}
@@ -86,7 +86,9 @@ func (c *checker) checkPoints(read Read) {
 	for _, meter := range read.Asked.Meters {
 		for _, p := range c.covered(read, meter) {
 			for field := range fields {
-				c.observe(read, p, field, seen[p][field])
+				if p.time >= read.RetainedFrom || seen[p][field] != 0 {
+					c.observe(read, p, field, seen[p][field])
+				}
 			}
 			delete(seen, p)
 		}
@@ -156,7 +158,7 @@ func (c *checker) widen(b *bounds, read Read, p *point, field int) {
 		value := c.value(p.time, v.digit)
 		low, high, b.values = min(low, value), max(high, value), append(b.values, value)
 	}
-	if low > 0 {
+	if low > 0 && p.time >= read.RetainedFrom {
 		b.least = b.least.plus(low)
 	}
 	if high > 0 {

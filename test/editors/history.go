@@ -122,6 +122,8 @@ type Question struct {
 type Answer struct {
 	Rows                   []Row
 	From, To, RetainedFrom int64
+	// Partial is how long before RetainedFrom it may have the points of some groups, after a retention was lengthened.
+	Partial int64 `json:",omitempty"`
 }
 
 // Row is a summary, or a point as a summary of one.

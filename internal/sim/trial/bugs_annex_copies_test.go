@@ -36,7 +36,7 @@ var annexCopyBugs = []bug{
 		{"storage/cold/keeper.go", "l.Meanwhile = k.publishMeanwhile", ""},
 	}},
 	{"miss a lost copy of an annex", directed(trialFolder, "TestTheBucketKeepsNoMoreCopiesThanThereAreAnnexesAndReplacesLostOnes"), []edit{
-		{"storage/catalog/edit.go", "c.unmirrorAnnexes(e.Inputs)", ""},
+		{"storage/catalog/edit.go", "c.unmirrorAnnexes(names)", ""},
 	}},
 	{"keep the copies of merged annexes", directed(trialFolder, "TestTheBucketKeepsNoMoreCopiesThanThereAreAnnexesAndReplacesLostOnes"), []edit{
 		{"storage/cold/annexes.go", "return k.copyAnnexes((*catalog.Catalog).MergedSinceMirrored)", "return false, nil"},

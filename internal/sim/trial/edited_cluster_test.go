@@ -184,7 +184,8 @@ func collect(answer *query.Answer, call editors.Call) (editors.Answer, error) {
 	for {
 		rows, err := answer.Next()
 		if rows == nil {
-			return editors.Answer{Rows: all, From: answer.From, To: answer.To, RetainedFrom: answer.RetainedFrom}, err
+			partial := max(0, answer.RetainedFrom-answer.Begins)
+			return editors.Answer{Rows: all, From: answer.From, To: answer.To, RetainedFrom: answer.RetainedFrom, Partial: partial}, err
 		}
 		for i, at := range rows.Times {
 			switch {
