@@ -18,4 +18,7 @@ Dropping without a read needs exact ranges, which showed five more cases.
 
 **Test.** `TestAConsumerGetsReplacedReadingsOnceThoughTheyHaveGoneCold` runs the real `Follow` and the HTTP handlers against a simulated cluster. `TestAGroupTellsOnlyOfItsOwnPartOfADelete` and `TestAnErasedRangeHasNothingThatMayRemain` have the further cases, but for the folded timeline.
 
+`TestEveryConsumerEndsWithWhatAReadGives` draws writes, edits, moves, kills, page sizes and answers that break off, for consumers of prefixes and lists. It failed on each of 3 seeds before these fixes, and passed 2,040 after them, on two builds.
+It does not shrink the limits on notices, nor fold the timeline.
+
 **Cost.** One more request for each 1,000 erased meters, in a batch that also has rows of an edit. A program that ignores `erased` works as before, with the old fault.
