@@ -69,14 +69,19 @@ func Issue(dir string, names []string, roles ...string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if files[certificateFile], files[keyFile], err = certify(template, &authority); err != nil {
+	certificate, key, err := certify(template, &authority)
+	if err != nil {
 		return "", err
 	}
 	if !slices.Contains(roles, "store") && !slices.Contains(roles, ColdStoreRole) {
 		delete(files, ColdKeyFile)
 		err = os.RemoveAll(filepath.Join(hostDir, ColdKeyFile))
 	}
-	return hostDir, errors.Join(err, writeFiles(hostDir, files))
+	if err := errors.Join(err, writeFiles(hostDir, files)); err != nil {
+		return "", err
+	}
+	// The certificate comes last, so a running node that has taken it up knows the new tokens too.
+	return hostDir, writeFiles(hostDir, map[string][]byte{certificateFile: certificate, keyFile: key})
 }
 
 func rolesIn(hostDir string) []string {

@@ -110,3 +110,20 @@ func TestALeakedTokenEndsThoughTheNewCertificateDoesNotFit(t *testing.T) {
 		t.Error("the leaked token still works")
 	}
 }
+
+func TestANewCertificateNeverComesBeforeTheNewTokens(t *testing.T) {
+	dir := t.TempDir()
+	running := issueAndLoad(t, dir, "db1.example")
+	// A folder in the way of the tokens' draft stops Issue where a node may look in.
+	if err := os.MkdirAll(filepath.Join(running.dir, tokenHashesFile+".new", "obstacle"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	for range 30 {
+		if _, err := Issue(dir, []string{"db1.example"}, Roles...); err == nil {
+			t.Fatal("the tokens were written")
+		}
+		if changed, err := running.Reload(func(Holder) error { return nil }); changed || err != nil {
+			t.Fatalf("the certificate or its key changed before the tokens (%v)", err)
+		}
+	}
+}
