@@ -12,6 +12,7 @@ import (
 
 func TestEveryFlagObeysTheFileAndTheEnvironmentOrIsRefusedByName(t *testing.T) {
 	values := map[string]string{"bool": "true", "duration": "3s", "stringToString": "a=b"}
+	onlyNoted := map[string]bool{"write fields": true, "write meter": true, "import fields": true, "import meter": true}
 	var visit func(path []string, cmd *cobra.Command)
 	visit = func(path []string, cmd *cobra.Command) {
 		cmd.LocalNonPersistentFlags().VisitAll(func(f *pflag.Flag) {
@@ -30,7 +31,13 @@ func TestEveryFlagObeysTheFileAndTheEnvironmentOrIsRefusedByName(t *testing.T) {
 				fresh, _, _ := newRootCommand().Find(path)
 				said := new(strings.Builder)
 				fresh.SetErr(said)
-				if err := apply(fresh); !fresh.Flags().Changed(f.Name) && !strings.Contains(fmt.Sprint(err, said), f.Name) {
+				err := apply(fresh)
+				switch taken := fresh.Flags().Changed(f.Name); {
+				case onlyNoted[nameOf(cmd)+" "+f.Name]:
+					if taken || err != nil || !strings.Contains(said.String(), "--"+f.Name+" only from the command line") {
+						t.Errorf("%s does not just note --%s from the %s (%v): %s", cmd.CommandPath(), f.Name, source, err, said)
+					}
+				case !taken && (err == nil || !strings.Contains(err.Error(), f.Name)):
 					t.Errorf("%s ignores --%s from the %s (%v)", cmd.CommandPath(), f.Name, source, err)
 				}
 			}

@@ -20,3 +20,4 @@ Keeping room for all the resting meters made healthy stores at 95% of their limi
 **What is left.** With 84%, one run on that host still peaked at 1,034 of 1,024 MiB, and refused writes to its end. What took the excess was not found, so the issue stays open.
 If all of a store's spares wake at once while its memtables are full, it can pass its memory until the next flush ends.
 `TestWokenReplicasLeaveRoomForMetersThatMove` required that waking refuses even one new meter. It now requires that as many new meters as known ones are refused.
+That test no longer reaches an overcrowded store, which now needs under three replicas. `TestAnOvercrowdedStoreTakesMetersThatMoveAndNoNewOne` does, with the former checks.

@@ -13,9 +13,12 @@ import (
 	"github.com/veltra-grid/wattshed/internal/role/importer"
 )
 
-// correct replaces the load of one point.
+// correct replaces the load of one point. It consents to undoing a delete only if the point is erased.
 func (p *poster) correct(at int64) {
-	values, request := p.want[at], cluster.EditRequest{RequestID: fmt.Sprint(p.Now()), Kind: cluster.EditReplace, Restores: point.MaxEdit}
+	values, request := p.want[at], cluster.EditRequest{RequestID: fmt.Sprint(p.Now()), Kind: cluster.EditReplace}
+	if _, stands := p.want[at]; !stands {
+		request.Restores = point.MaxEdit
+	}
 	values[loadField] += 1000
 	p.run("replacing", func(h *host) error {
 		number, err := h.node.Edits.Begin(request)

@@ -3,6 +3,7 @@ package trial
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -68,6 +69,19 @@ func (t *trial) acceptCutOffs(target *site) {
 	target.acceptLoss()
 }
 
+// requireCutOff requires that a read of a meter calls lost just the time that is not cold by any manifest in the source.
+func (s *saver) requireCutOff(source *sim.Bucket, meter string) {
+	begin, to := s.Now()-int64(time.Hour), s.Now()+int64(time.Hour)
+	from := begin
+	for name, m := range contentsOf(source.Objects).manifests() {
+		if strings.Contains(name, map[string]string{"a": "/1/", "z": "/2/"}[meter]) {
+			from = max(from, m.Below)
+		}
+	}
+	_, lost := s.readUntil(meter, begin, to)
+	s.require(len(lost) == 1 && lost[0].From == from && lost[0].Until == to, "%s is cold below %d, and a read calls %v lost", meter, from, lost)
+}
+
 func TestARestoreFromTheColdStoreCallsItsShortEndLostAndStillGoesCold(t *testing.T) {
 	inSaver(t, 12*time.Second, func(s *saver) {
 		s.writeFor(30)
@@ -79,11 +93,17 @@ func TestARestoreFromTheColdStoreCallsItsShortEndLostAndStillGoesCold(t *testing
 				s.require(slices.Contains(stamps, at) || lost[0].From <= at && at < lost[0].Until, "a missing point is outside %v", lost)
 			}
 			s.require(lost[0].From > s.acked[0] && s.acked[len(stamps)] >= plan.Until, "%v is lost, and all before %d is claimed", lost, plan.Until)
+			s.require(slices.Equal(stamps, s.acked[:len(stamps)]), "meter %s lacks more than its last points", meter)
+			target.requireCutOff(s.cold, meter)
 		}
 		s.Sleep(10 * time.Second)
 		target.acked = nil
 		target.writeFor(3)
 		s.Sleep(40 * time.Second)
+		for _, meter := range []string{"a", "z"} {
+			stamps, _ := target.read(meter, target.acked[0])
+			s.require(slices.Equal(stamps, target.acked), "while the loss stands, meter %s has %d of %d new points", meter, len(stamps), len(target.acked))
+		}
 		cold := 0
 		for _, m := range contentsOf(target.cold.Objects).manifests() {
 			if m.Below > target.acked[0] {

@@ -142,6 +142,25 @@ func TestWokenReplicasLeaveRoomForMetersThatMove(test *testing.T) {
 	}, func(s *cluster.Settings) { s.Autopilot = false })
 }
 
+// Only with under three replicas is there a state between the end of the trickle and a full store.
+func TestAnOvercrowdedStoreTakesMetersThatMoveAndNoNewOne(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		via, send := t.fillWithMeters()
+		for _, h := range t.with(cluster.Store) {
+			h.memory = h.node.Store.Stats().Budget.Bytes * 5 / 2 // The meters then take 60% of the two thirds that count.
+		}
+		t.Sleep(12 * time.Second)
+		t.check(via.Name, t.move(via, "z"))
+		t.Sleep(15 * time.Second)
+		if send("z-invented-%d", 0, 1) {
+			t.Fail(errors.New("a new meter finds room, so no store is overcrowded"))
+		}
+		if !send("z-known-%d", 0, 300) {
+			t.Fail(errors.New("known meters are refused"))
+		}
+	}, func(s *cluster.Settings) { s.Autopilot, s.Replicas = false, 1 })
+}
+
 func TestWakingTheSparesRefusesNoMeterWithinTheLimit(test *testing.T) {
 	play(test, controlApart(3), func(t *trial) {
 		stores, via, invented := t.with(cluster.Store), t.with(cluster.Router)[0], 0

@@ -104,9 +104,14 @@ func TestAMissingBlockCostsOnlyItsOwnPointsAndReadsSaySo(t *testing.T) {
 			if !plan.FromBackup {
 				// Reads also call all hot time lost, for the late points that the cold store may lack.
 				s.require(len(lost) == 2, "reads call %v lost", lost)
+				target.requireCutOff(source, "a")
+				target.requireCutOff(source, "z")
 				lost = lostBesideCutOffs(target.hosts[0].node.Agent.View())
 			}
 			s.require(len(lost) == 1 && len(plan.Lacks) == 1, "reads call %v lost, and the plan lacks %v", lost, plan.Lacks)
+			s.require(len(lostOfA) == 1 && lostOfA[0].Keys == lost[0].Keys && lostOfA[0].From <= lost[0].From && lost[0].Until <= lostOfA[0].Until,
+				"the block had %v, and a read of its meter calls %v lost", lost, lostOfA)
+			s.require(slices.Equal(z, s.acked), "the other group's meter has %d of %d points", len(z), len(s.acked))
 			want := slices.DeleteFunc(slices.Clone(s.acked), func(at int64) bool { return lost[0].From <= at && at < lost[0].Until })
 			s.require(len(want) > 10 && slices.Equal(stamps, want), "%d points are outside the lost span, and %d were restored", len(want), len(stamps))
 			s.require(plan.FromBackup || plan.Until <= lost[0].From, "the stated time is after the missing points")

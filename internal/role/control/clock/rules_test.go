@@ -94,6 +94,20 @@ func TestStepsThatComeWithRestartsOfAllNodesAddUpButTheRestartsDoNot(t *testing.
 	}
 }
 
+func TestAShortStopIsMadeUpAfterStepsWereMendedAndTheClocksAccepted(t *testing.T) {
+	r := briefRig(t)
+	for step := range time.Duration(10) {
+		run(time.Minute, all(step*8*time.Second))(r)
+		restart(0)(r)
+	}
+	for _, next := range []step{run(time.Second, all(0)), accept, stop(8 * time.Second), run(time.Minute, all(0))} {
+		next(r)
+	}
+	if r.clock.Time != r.now() {
+		t.Errorf("cluster time is %v ahead", r.ahead(r.clock.Time))
+	}
+}
+
 // Machines may set their clocks only after their nodes have started.
 func TestShortStopsAreMadeUpThoughTheClocksAreSetLate(t *testing.T) {
 	r := briefRig(t)
