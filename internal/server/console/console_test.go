@@ -84,6 +84,27 @@ func (p page) run(expression string) string {
 	return text
 }
 
+// open goes to a view, and returns once the page has dropped what it showed of the one before.
+func (p page) open(view string) {
+	p.t.Helper()
+	p.run(fmt.Sprintf(`new Promise((done) => { addEventListener("hashchange", done, {once: true}); location.hash = %q; })`, view))
+}
+
+// step runs a subtest on the page.
+func (p page) step(name string, check func(p page)) {
+	p.t.Run(name, func(t *testing.T) { check(page{t, p.ctx}) })
+}
+
+// utc spells a time as the page does.
+func utc(at time.Time) string { return at.UTC().Format(time.DateTime) }
+
+func writeLines(t *testing.T, api *client.Client, lines []byte) {
+	t.Helper()
+	if result, err := api.WriteLines(t.Context(), lines, client.Nanoseconds); err != nil || len(result.Refused) > 0 {
+		t.Fatalf("writing: %.500s, %v", fmt.Sprint(result), err)
+	}
+}
+
 // picture saves a screenshot if -pictures names a folder.
 func (p page) picture(name string) {
 	if *pictures != "" {

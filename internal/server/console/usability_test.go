@@ -33,6 +33,8 @@ func TestThePageCanBeReadAndUsed(t *testing.T) {
 	step := func(name string, check func(p page)) { t.Run(name, func(t *testing.T) { check(page{t, p.ctx}) }) }
 	step("a meter is found by the end of its id", func(p page) {
 		p.run(`location.hash = "meter=m00345"`)
+		p.shows("#chart-note", "These contain it:north/f12/m00345")
+		p.run(`document.querySelector("#chart-note a").click()`)
 		p.expect("meter.value", "north/f12/m00345")
 	})
 	step("the latest value needs no pointer", func(p page) {
@@ -99,7 +101,7 @@ func TestSilentFeedersAndALoadCurve(t *testing.T) {
 	p.run(`outages.rows[1].querySelector("a").click()`)
 	p.shows("#curve-note", "--field-kind")
 	localtest.Must(t, api.Call(t.Context(), http.MethodPatch, "/v1/settings", map[string]any{"field_kinds": map[string]string{"voltage": "power"}}, nil))
-	p.shows("#curve-note", "The peak is 5, at "+earlier.UTC().Format(time.DateTime), "2 meters")
+	p.shows("#curve-note", "The peak is 5, the mean from "+earlier.UTC().Format(time.DateTime), "2 meters")
 	p.expect(`[curve.querySelectorAll("canvas").length, document.images.length]`, "1,1")
 	p.picture("feeders")
 	p.run(`location.hash = "label=region"`)

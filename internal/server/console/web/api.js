@@ -16,7 +16,7 @@ import { instant } from "./page.js";
  * @typedef {{cold_bucket: number, fields: string[], meter_tag: string, measurements?: string[] | null, field_kinds?: Record<string, string>}} Settings
  * @typedef {{count: number, min: number, max: number, sum: number}} Summary
  * @typedef {{meter: string, time: number, end?: number} & Record<string, unknown>} Row
- * @typedef {{rows: Row[], from: number, to: number, complete?: boolean}} Rows
+ * @typedef {{rows: Row[], from: number, to: number, next?: string, complete?: boolean}} Rows
  */
 
 export const nanosPerMilli = 1e6;

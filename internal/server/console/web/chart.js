@@ -1,7 +1,7 @@
 // The charts, and the series of one field of one meter.
 
 import { get, nanosPerMilli } from "./api.js";
-import { findGaps, stretch } from "./gaps.js";
+import { findGaps, findThin, measureIntervals, stretch } from "./gaps.js";
 import { byId, figure, instant } from "./page.js";
 
 /** @import {Partition, Row, Rows, Settings, Summary} from "./api.js" */
@@ -9,8 +9,8 @@ import { byId, figure, instant } from "./page.js";
 /** @typedef {{time: number, span: number, summary: boolean, mean: number, min: number, max: number, count: number}} Sample */
 /** @typedef {{time: number, sample: Sample | undefined}} ChartRow one with no sample is a gap */
 /**
- * @typedef {{field: string, samples: Sample[], before?: Sample[], after?: Sample[], cutovers: number[], from: number, to: number}} Series
- * before and after lie outside the range, and only help to judge its gaps
+ * @typedef {{field: string, samples: Sample[], before?: Sample[], after?: Sample[], gaps?: boolean[], cutovers: number[], from: number, to: number}} Series
+ * before and after lie outside the range, and only help to judge its gaps, unless gaps already says which samples follow one
  */
 
 // A range up to longestRaw is read point by point. A longer one is read in at most maxSteps steps.
@@ -44,9 +44,11 @@ export async function fetchSeries({ meter, field, from, to }, settings, signal) 
     get("v1/partitions", { meter, from, to }, signal).catch(() => ({ partitions: [] })),
   ]);
   const samplesIn = (/** @type {Rows} */ { rows }) => rows.flatMap((row) => samplesOf(row, field));
-  const samples = samplesIn(answer), margin = Math.min(marginFor(samples), Math.max(longestRaw, to - from));
+  const samples = samplesIn(answer), { long } = measureIntervals(samples), margin = Math.min(marginFor(samples, long), Math.max(longestRaw, to - from));
+  // A meter may have just gone back to a rate that it last had long before the range.
+  const lookBack = long.at(-1) ? Math.max(margin, longestRaw) : margin;
   // A failure beyond the range, such as a known loss, is no reason to hide the range.
-  const [before, after] = await Promise.all([[answer.from - margin, answer.from], [answer.to, answer.to + margin]]
+  const [before, after] = await Promise.all([[answer.from - lookBack, answer.from], [answer.to, answer.to + margin]]
     .map(([start, end]) => margin > 0 ? read(start, end).then(samplesIn, () => []) : []));
   return {
     field, samples, cutovers: partitions.map((p) => p.from).filter((time) => time > from), from: answer.from, to: answer.to,
@@ -58,11 +60,11 @@ export async function fetchSeries({ meter, field, from, to }, settings, signal) 
 /**
  * Returns how far to read beyond the range. What looks like a gap near an end may be a rate that the meter holds outside, and
  * what looks like the rate of a few samples may be outages.
- * @param {Sample[]} samples
+ * @param {Sample[]} samples @param {boolean[]} long whether the interval after each is
  */
-function marginFor(samples) {
-  const doubtful = findGaps(samples).flatMap((gap, i) =>
-    i > 0 && (samples.length <= stretch || gap && (i <= stretch || i >= samples.length - stretch)) ? [samples[i].time - samples[i - 1].time] : []);
+function marginFor(samples, long) {
+  const doubtful = long.flatMap((gap, i) =>
+    samples.length <= stretch || gap && (i < stretch || i >= long.length - stretch) ? [samples[i + 1].time - samples[i].time] : []);
   return Math.ceil((stretch + 1) * Math.max(0, ...doubtful));
 }
 
@@ -70,8 +72,8 @@ function marginFor(samples) {
  * Returns a row for each sample, and one in each gap.
  * @param {Series} series @returns {ChartRow[]}
  */
-function rowsOf({ samples, before = [], after = [] }) {
-  const gaps = findGaps([...before, ...samples, ...after]).slice(before.length);
+function rowsOf({ samples, before = [], after = [], gaps: given }) {
+  const gaps = given ?? findGaps([...before, ...samples, ...after]).slice(before.length);
   return samples.flatMap((sample, i) => {
     const row = { time: sample.time, sample };
     return i > 0 && gaps[i] ? [{ time: (samples[i - 1].time + sample.time) / 2, sample: undefined }, row] : [row];
@@ -107,7 +109,7 @@ function drawCutovers(plot, cutovers) {
 /** @param {Sample | undefined} sample */
 function spanOf(sample) {
   if (!sample) return "--";
-  return sample.summary ? `${instant(sample.time - sample.span / 2)} to ${instant(sample.time + sample.span / 2)}` : instant(sample.time);
+  return sample.span > 0 ? `${instant(sample.time - sample.span / 2)} to ${instant(sample.time + sample.span / 2)}` : instant(sample.time);
 }
 
 /** @param {number} value */
@@ -171,15 +173,16 @@ export function plot(series, box) {
  * @param {Series} series
  */
 export function drawChart(series) {
-  const { samples, cutovers } = series, gaps = plot(series, meterBox), last = samples[samples.length - 1];
+  const { samples, cutovers } = series, gaps = plot(series, meterBox), last = samples[samples.length - 1], thin = findThin(samples);
   const points = samples.reduce((total, s) => total + s.count, 0);
   const min = samples.reduce((least, s) => Math.min(least, s.min), Infinity), max = samples.reduce((most, s) => Math.max(most, s.max), -Infinity);
   return [
     `${figure(points)} ${points === 1 ? "point" : "points"} from ${min} to ${max}${gaps > 0 ? `, with ${gaps} ${gaps === 1 ? "gap" : "gaps"}` : ""}.`,
     `The latest ${last.summary ? "mean " : ""}is ${last.mean}, ${last.summary ? "from" : "at"} ${spanOf(last)} UTC.`,
+    thin.length > 0 ? `The meter was silent or slower within ${thin.length === 1 ? "the summary" : `${thin.length} summaries, the last`} from ${spanOf(thin.at(-1))} UTC.` : "",
     samples.some((s) => s.summary) ? "The band spans each summary's minimum and maximum." : "",
     cutovers.length > 0 ? "Dashed lines mark cutovers to a new partition." : "",
-  ].join(" ").trim();
+  ].filter(Boolean).join(" ");
 }
 
 const resizing = new ResizeObserver(() => requestAnimationFrame(() => shown.forEach((chart, box) => chart.plot.setSize({ width: box.clientWidth, height }))));

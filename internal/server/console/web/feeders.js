@@ -12,13 +12,15 @@ import { bind, link, view } from "./view.js";
 /** @typedef {{rows: Total[], from: number, to: number, estimated?: boolean, unplaced?: number}} Curve */
 
 const outagesListed = 50, maxSteps = 700;
+// The longest time for which one reading counts. The router rounds it up to cold buckets.
+const hold = 15 * 60e3;
 // These questions may read the whole fleet, so each rests restFactor times as long as it took.
 const leastPause = 5000, restFactor = 20, patience = 120_000;
 
 const box = byId("curve", HTMLElement), setControls = ["outage-choice", "curve-choice"].map((id) => bind(byId(id, HTMLFormElement)));
 
-/** @type {{label: string, value: string, kind: string, quiet: string, period: string, bucket: number}} */
-let chosen = { label: "", value: "", kind: "", quiet: "", period: "", bucket: 0 };
+/** @type {{label: string, value: string, kind: string, quiet: string, period: string, bucket: number, lag: number}} */
+let chosen = { label: "", value: "", kind: "", quiet: "", period: "", bucket: 0, lag: 0 };
 let now = Date.now;
 
 /**
@@ -42,14 +44,23 @@ const outages = costly((signal) => {
   return get("v1/silent", { prefix: "", by: chosen.label, since }, signal, patience).then((/** @type {{rows: Silence[]}} */ { rows }) => ({ rows, since }));
 }, showOutages);
 
-/** @type {Feed<Curve | undefined>} */
-const curve = costly((signal) => {
-  const { label, value, kind, period, bucket } = chosen;
-  if (!label || !value || !kind) return undefined;
-  // Only whole steps that have passed are shown, since a part of one would look like a fall in load.
-  const length = Number(period) * 1000, step = Math.ceil(length / maxSteps / bucket) * bucket, to = Math.floor(now() / step) * step;
-  return get("v1/total", { label: `${label}:${value}`, field: kind, step: `${step}ms`, from: to - Math.ceil(length / step) * step, to }, signal, patience);
-}, showCurve);
+/**
+ * Reads whole steps up to the last cold bucket that readings have had time to cover, since a part of one would look like a fall in load.
+ * The time after the last long step is read by the bucket, so that every range is as current.
+ * @param {AbortSignal} signal @returns {Promise<Curve>}
+ */
+async function fetchCurve(signal) {
+  const { label, value, kind, period, bucket, lag } = chosen;
+  /** @param {number} from @param {number} to @param {number} step @returns {Promise<Curve>} */
+  const read = (from, to, step) => get("v1/total", { label: `${label}:${value}`, field: kind, hold: `${hold}ms`, step: `${step}ms`, from, to }, signal, patience);
+  const length = Number(period) * 1000, step = Math.ceil(length / maxSteps / bucket) * bucket, to = Math.floor((now() - lag) / bucket) * bucket;
+  const seam = step === bucket ? to : Math.floor((to - bucket) / step) * step;
+  const [body, tail] = await Promise.all([read(seam - Math.ceil(length / step) * step, seam, step), seam < to ? read(seam, to, bucket) : undefined]);
+  if (!tail) return body;
+  return { rows: [...body.rows, ...tail.rows], from: body.from, to, estimated: body.estimated || tail.estimated, unplaced: (body.unplaced ?? 0) + (tail.unplaced ?? 0) };
+}
+
+const curve = costly((signal) => chosen.label && chosen.value && chosen.kind ? fetchCurve(signal) : undefined, showCurve);
 
 const outageOrder = steadyOrder("outages");
 
@@ -62,26 +73,33 @@ function showOutages() {
     [row.share > 0.99 && row.share < 1 ? ">99%" : `${figure(100 * row.share)}%`, row.share >= 0.5 ? "number down" : "number"],
   ])));
   if (!chosen.label) return;
-  show("outage-note", answer ? `${figure(hit)} of ${figure(rows.length)} have meters that have said nothing since ${instant(answer.since)} UTC.` : `Not known: ${outages.trouble}`);
+  const valued = rows.filter(valueOf);
+  show("outage-note", !answer ? `Not known: ${outages.trouble}`
+    : `${figure(valued.filter((row) => row.silent > 0).length)} of ${figure(valued.length)} have meters that have said nothing since ${instant(answer.since)} UTC.`,
+  rows.some((row) => !valueOf(row) && row.silent > 0) ? ` Some meters with no ${chosen.label} are silent.` : "");
 }
 
 function showCurve() {
   const answer = curve.current, { label, value, kind } = chosen;
   const rows = (answer?.rows ?? []).flatMap((row) => row.value !== null && row.meters > 0 ? [{ ...row, value: row.value }] : []);
+  const lacks = [
+    chosen.lag > 0 ? " Later time waits for each meter's next reading." : "",
+    answer?.unplaced ? ` The curve leaves out ${Number(answer.unplaced.toPrecision(6))} of energy, which registers rose over long gaps.` : "",
+  ].join("");
   if (!answer || rows.length === 0) {
     clearChart(box);
     show("curve-note", !label ? "" : !value ? `Give a value of ${label}.`
+      : !kind && view().kind ? `The cluster has no field ${JSON.stringify(view().kind)} that has a kind.`
       : !kind ? "No field has a kind yet. Declare one with: wattshed settings --field-kind load=power"
-      : answer ? "No meter with this label has a load in the range." : `Not known: ${curve.trouble}`);
+      : answer ? `No load is known for this label from ${instant(answer.from)} to ${instant(answer.to)} UTC.${lacks}` : `Not known: ${curve.trouble}`);
     return;
   }
-  const samples = rows.map((row) => ({ time: row.time, span: 0, summary: false, mean: row.value, min: row.value, max: row.value, count: 1 }));
-  plot({ field: kind, samples, cutovers: [], from: answer.from, to: answer.to }, box);
+  const samples = rows.map(({ time, end, value: mean }) => ({ time: (time + end) / 2, span: end - time, summary: false, mean, min: mean, max: mean, count: 1 }));
+  plot({ field: kind, samples, gaps: rows.map((row, i) => i > 0 && rows[i - 1].end < row.time), cutovers: [], from: answer.from, to: answer.to }, box);
   const peak = rows.reduce((most, row) => row.value > most.value ? row : most), last = rows[rows.length - 1];
-  const spell = (/** @type {typeof peak} */ row) => `${Number(row.value.toPrecision(6))}, at ${instant(row.time)} UTC, from ${figure(row.meters)} meters`;
-  show("curve-note", `The peak is ${spell(peak)}. The latest is ${spell(last)}.`,
-    answer.estimated ? " Some of it is estimated from old summaries." : "",
-    answer.unplaced ? ` It leaves out ${answer.unplaced} of energy, which registers rose over long gaps.` : "");
+  const spell = (/** @type {typeof peak} */ row) =>
+    `${Number(row.value.toPrecision(6))}, the mean from ${instant(row.time)} to ${instant(row.end)} UTC, with readings for ${figure(row.meters)} meters`;
+  show("curve-note", `The peak is ${spell(peak)}. The latest is ${spell(last)}.`, lacks, answer.estimated ? " Some of it is estimated from old summaries." : "");
 }
 
 /**
@@ -90,22 +108,30 @@ function showCurve() {
  */
 export function tendFeeders(names, settings, clock, trouble) {
   const given = view(), kinds = Object.keys(settings?.field_kinds ?? {}).sort(), earlier = chosen, known = settings ? names ?? [] : [];
-  const label = [given.label, "feeder"].map((wanted) => known.find((name) => name.toLowerCase() === wanted.toLowerCase())).find(Boolean) ?? known[0] ?? "";
+  const named = (/** @type {string} */ wanted) => known.includes(wanted) ? wanted : known.find((name) => name.toLowerCase() === wanted.toLowerCase());
+  const label = (given.label ? named(given.label) : named("feeder") ?? known[0]) ?? "", kind = kinds.find((name) => !given.kind || name === given.kind) ?? "";
+  const bucket = (settings?.cold_bucket ?? 0) / nanosPerMilli;
+  // Only a reading of power counts for the time after it. With other kinds, time is covered once the next reading has come.
+  const lag = !kind || settings?.field_kinds?.[kind] === "power" ? 0 : Math.ceil(hold / bucket) * bucket;
   now = clock;
-  chosen = { ...given, label, kind: kinds.includes(given.kind) ? given.kind : kinds[0] ?? "", bucket: (settings?.cold_bucket ?? 0) / nanosPerMilli };
+  chosen = { ...given, label, kind, bucket, lag };
   show("label", ...known.map((name) => new Option(name, name)));
   show("kind", ...kinds.map((name) => new Option(name)));
   for (const set of setControls) set({ ...given, label, kind: chosen.kind });
-  for (const id of ["curve-panel", "outage-controls", "outage-table"]) byId(id, HTMLElement).hidden = !label;
+  for (const id of ["curve-panel", "outage-table"]) byId(id, HTMLElement).hidden = !label;
+  byId("outage-controls", HTMLElement).hidden = known.length === 0;
   byId("outage-panel", HTMLElement).classList.toggle("wide", !label);
-  if (!label) show("outage-note", names && settings ? "To see outages and load by feeder, run: wattshed labels import FILE" : `Not known: ${trouble}`);
+  if (!label) {
+    show("outage-note", !names || !settings ? `Not known: ${trouble}`
+      : known.length > 0 ? `The cluster has no label ${JSON.stringify(given.label)}.` : "To see outages and load by feeder, run: wattshed labels import FILE");
+  }
   /** @param {...keyof typeof chosen} parts */
   const changed = (...parts) => parts.some((part) => chosen[part] !== earlier[part]);
   if (changed("label", "quiet")) {
     outages.restart();
     showOutages();
   }
-  if (changed("label", "value", "kind", "period")) {
+  if (changed("label", "value", "kind", "period", "lag")) {
     curve.restart();
     showCurve();
   }

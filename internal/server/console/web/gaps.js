@@ -2,32 +2,77 @@
 
 /** @import {Sample} from "./chart.js" */
 
-// A meter holds a rate if, of `stretch` intervals in a row, two thirds are at least that long. So up to seven long intervals in a
-// row are outages, and eight are a slower rate.
+// A meter holds a rate if, of `stretch` intervals in a row, two thirds are at least that long.
 export const stretch = 12;
 const heldShare = 2 / 3;
-// An interval is a gap if it is over gapFactor times the slowest rate that is held around it.
+// An interval is long if it is over gapFactor times the slowest rate that is held around it.
 const gapFactor = 2.5;
-// Intervals that differ by less than about this factor are the same rate.
-const sameRate = 1.05;
+// Intervals that differ by less than this factor are the same rate.
+const sameRate = 1.2;
+// So many like intervals in a row are a rate too. At an end of the readings, where no more can be seen, fewer are.
+const evenRun = 5, evenRunAtEnd = 3;
 
-/** @param {number} interval */
-const binOf = (interval) => Math.round(Math.log(interval) / Math.log(sameRate));
+/** @param {number} a @param {number} b */
+const alike = (a, b) => a < b * sameRate && b < a * sameRate;
 
 /**
- * Returns, for each sample, whether a gap comes before it.
+ * Tells whether two samples are too far apart for a rate.
+ * @param {Sample} a @param {Sample} b @param {number} rate
+ */
+function isLong(a, b, rate) {
+  const apart = b.time - a.time, empty = apart - (a.span + b.span) / 2;
+  return rate > 0 && (empty > gapFactor * rate || apart > gapFactor * Math.max(a.span, b.span, rate));
+}
+
+/**
+ * Measures the interval after each sample but the last. Between summaries, that is the mean interval of their readings.
+ * @param {Sample[]} samples
+ */
+export function measureIntervals(samples) {
+  const intervals = samples.slice(1).map((s, i) => 2 * (s.time - samples[i].time) / (s.count + samples[i].count)), length = Math.min(stretch, intervals.length);
+  // held[i] is the rate of the stretch that begins with interval i.
+  const held = intervals.slice(length - 1).map((_, i) => intervals.slice(i, i + length).sort((a, b) => b - a)[Math.ceil(length * heldShare) - 1]);
+  const usual = intervals.map((_, i) => Math.max(...held.slice(Math.max(0, i + 1 - length), i + 1)));
+  const long = usual.map((rate, i) => isLong(samples[i], samples[i + 1], rate));
+  return { intervals, held, usual, long };
+}
+
+/**
+ * Divides intervals into runs of like ones.
+ * @param {number[]} intervals
+ */
+function runsOf(intervals) {
+  /** @type {{first: number, length: number, rate: number}[]} */
+  const runs = [];
+  intervals.forEach((rate, first) => {
+    const run = runs.at(-1);
+    if (run && alike(run.rate, rate)) run.length++;
+    else runs.push({ first, length: 1, rate });
+  });
+  return runs.map((run, i) => ({ ...run, atEnd: i === 0 || i === runs.length - 1 }));
+}
+
+/**
+ * Returns, for each sample, whether a gap comes before it: a long interval that is no part of a brief spell at a slower rate.
  * @param {Sample[]} samples
  */
 export function findGaps(samples) {
-  const intervals = samples.slice(1).map((s, i) => s.time - samples[i].time), length = Math.min(stretch, intervals.length);
-  // held[i] is the rate of the stretch that begins with interval i.
-  const held = intervals.slice(length - 1).map((_, i) => intervals.slice(i, i + length).sort((a, b) => b - a)[Math.ceil(length * heldShare) - 1]);
-  const heldAnywhere = new Set(held.map(binOf));
-  return samples.map((sample, at) => {
-    if (at === 0) return false;
-    const interval = intervals[at - 1], usual = Math.max(samples[at - 1].span, sample.span, ...held.slice(Math.max(0, at - length), at));
-    // A meter that has only just gone back to an earlier rate does not hold it yet.
-    const familiar = [-1, 0, 1].some((beside) => heldAnywhere.has(binOf(interval) + beside));
-    return usual > 0 && interval > gapFactor * usual && !familiar;
-  });
+  const { intervals, held, long } = measureIntervals(samples), runs = runsOf(intervals), gaps = [...long];
+  const rates = [...new Set([...held, ...runs.filter((run) => run.length >= (run.atEnd ? evenRunAtEnd : evenRun)).map((run) => run.rate)])];
+  for (const { first, length, rate, atEnd } of runs) {
+    // One long interval between short ones is an outage, whatever rates the meter has had.
+    if (length === 1 && !atEnd || !rates.some((known) => alike(known, rate))) continue;
+    // The intervals on either side, in which the rate changes, are judged by the slower one too.
+    for (let i = first - 1; i <= first + length; i++) if (gaps[i]) gaps[i] = isLong(samples[i], samples[i + 1], rate);
+  }
+  return samples.map((_, at) => at > 0 && gaps[at - 1]);
+}
+
+/**
+ * Returns the summaries that have too few readings for the meter's rate, with no gap or end of the readings beside them to explain it.
+ * @param {Sample[]} samples
+ */
+export function findThin(samples) {
+  const { usual, long } = measureIntervals(samples);
+  return samples.filter((s, i) => long[i - 1] === false && long[i] === false && s.span > (s.count + gapFactor) * Math.max(usual[i - 1], usual[i]));
 }

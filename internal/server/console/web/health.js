@@ -5,9 +5,10 @@ import { byId, element, figure, instant, show, tableRow } from "./page.js";
 /** @import {Load, NodeStatus, Partition, Scheme, Status, Timeline} from "./api.js" */
 
 const schemesListed = 30;
+// A failure takes some seconds to be judged, so no verdict says that all is served.
 const verdicts = {
-  ok: "Healthy: all is served, at full redundancy",
-  degraded: "Degraded: all is served, but something needs attention",
+  ok: "Healthy: no fault is known",
+  degraded: "Degraded: something needs attention",
   failing: "Failing: some data cannot be written or read",
 };
 
@@ -48,6 +49,7 @@ function changeOf({ ends, begins }, known) {
 export function showFigures(timeline, partitions, control) {
   const ahead = control && (control.timeline.horizon - control.load.time) / 1000, latest = control?.load.latest;
   show("rate", latest ? figure(latest.stored) : "unknown");
+  show("rate-span", latest ? `, mean of the last ${Math.max(1, Math.round((latest.to - latest.from) / 1000))} s` : "");
   show("open", partitions ? figure(partitions.filter((p) => p.until === null).length) : "unknown");
   show("version", String(timeline?.schemes.at(-1)?.version ?? "unknown"));
   show("lead", ahead === undefined ? "unknown" : ahead > 0 ? `${ahead.toFixed(1)} s ahead` : "ran out");

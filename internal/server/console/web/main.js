@@ -7,6 +7,7 @@ import { showFigures, showHealth } from "./health.js";
 import { showMap } from "./map.js";
 import { tendMeter } from "./meter.js";
 import { byId, show } from "./page.js";
+import { isCutShort } from "./rise.js";
 import { bind, spans, view } from "./view.js";
 
 /** @import {Load, Partition, Settings, Status, Timeline} from "./api.js" */
@@ -42,7 +43,8 @@ const past = new Feed(async (signal) => {
   const steps = {};
   for (const span of Object.keys(spans)) steps[span] = (await get("v1/load", { span }, signal)).steps;
   const from = Math.min(now(), ...Object.values(steps).flat().map((step) => step.from));
-  return { steps, partitions: (await get("v1/partitions", { from }, signal)).partitions };
+  const [{ partitions }, cutShort] = await Promise.all([get("v1/partitions", { from }, signal), isCutShort(from, now(), signal)]);
+  return { steps, partitions, cutShort };
 }, refresh, 30 * second);
 /** @type {Feed<{names: string[]}>} */
 const labels = new Feed((signal) => get("v1/labels", { prefix: "", limit: 1 }, signal), refresh, 10 * second);

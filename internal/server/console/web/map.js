@@ -8,10 +8,12 @@ import { link, spans, view } from "./view.js";
 /** @import {Load, LoadStep, Partition} from "./api.js" */
 /** @import {Band, Cell, Keys} from "./bands.js" */
 /** @import {Baseline, History} from "./rise.js" */
-/** @typedef {{partitions: Partition[], steps: Record<string, LoadStep[]>}} Past the last day's partitions, and the steps of each span */
+/** @typedef {{partitions: Partition[], steps: Record<string, LoadStep[]>, cutShort?: boolean}} Past the last day's partitions, and the steps of each span */
 
 // A rise stands out from notableRise on, if it is clear of the scatter, and has the deepest colour at fullRise.
 const notableRise = 1.5, fullRise = 4, partitionsListed = 10;
+// Writes stall and then catch up around an election, so a base needs this much of a new leader's history.
+const settling = 30e3;
 
 /** @param {Keys} keys */
 const describe = ({ start, end }) => `${start ? JSON.stringify(start) : "the lowest id"} up to ${end ? JSON.stringify(end) : "the top"}`;
@@ -38,9 +40,9 @@ function nameOf(bands, i) {
 /**
  * @param {Band} band whose last cell is the latest load, and whose others go with the steps
  * @param {string} name @param {Baseline | undefined} baseline
- * @param {{steps: LoadStep[], x: (time: number) => number, heaviest: number, byRise: boolean}} scales
+ * @param {{steps: LoadStep[], x: (time: number) => number, heaviest: number, byRise: boolean, cutShort: boolean}} scales
  */
-function bandRow(band, name, baseline, { steps, x, heaviest, byRise }) {
+function bandRow(band, name, baseline, { steps, x, heaviest, byRise, cutShort }) {
   const latest = band.cells.at(steps.length), { base, scatter = 0 } = baseline ?? {};
   const heat = (/** @type {number} */ rate) => byRise ? Math.min(1, Math.max(0, (rate / (base ?? Infinity) - 1) / (fullRise - 1))) : rate / heaviest;
   const cells = steps.flatMap(({ from, to }, i) => {
@@ -53,6 +55,8 @@ function bandRow(band, name, baseline, { steps, x, heaviest, byRise }) {
   const cuts = [...new Set(band.changes.map(x))].filter((at) => at > 0 && at < 100).map((at) => element("i", { class: "cut", style: `left:${at}%` }));
   const rise = latest && !latest.partial && base ? latest.rate / base : undefined;
   const risen = (rise ?? 0) >= notableRise && (latest?.rate ?? 0) > (base ?? 0) + 2 * scatter;
+  // A history that was cut short may begin in a heatwave or a backlog, so it can show a further rise, but not that there is none.
+  const known = rise !== undefined && (risen || !cutShort);
   const divided = band.open.length > 1;
   return element("a", {
     class: "band",
@@ -64,8 +68,8 @@ function bandRow(band, name, baseline, { steps, x, heaviest, byRise }) {
   element("span", { class: "number" }, latest ? estimate(latest) : "unknown"),
   element("span", {
     class: `number${risen ? " risen" : ""}`,
-    ...baseline && { title: `Compared with ≈${figure(baseline.base)} points a second at ${instant(baseline.since)} UTC` },
-  }, rise === undefined ? "–" : `≈×${rise.toFixed(1)}${baseline?.shared ? "*" : ""}`));
+    ...baseline && known && { title: `Compared with ≈${figure(baseline.base)} points a second at ${instant(baseline.since)} UTC` },
+  }, !known ? "–" : `≈×${rise.toFixed(1)}${baseline?.shared ? "*" : ""}`));
 }
 
 /**
@@ -101,12 +105,13 @@ export function showMap(all, load, now, trouble, past) {
   const bands = all ? bandsOf(partitions, load?.latest ? [...steps, load.latest] : steps, chosen, from) : [];
   const heaviest = Math.max(0, ...bands.flatMap((band) => band.cells.map((cell) => cell?.rate ?? 0)));
   const x = (/** @type {number} */ time) => Math.round(Math.min(1, Math.max(0, (time - from) / span)) * 1000) / 10;
-  const history = past && all && load && historyOf(past, all, steps), bases = history ? bands.map(baselines(history)) : [];
-  const [earliest] = history?.steps ?? [];
-  show("rise-note", earliest ? `Rise: against each range's earliest load since ${instant(earliest.from)} UTC` : "");
+  const history = past && all && load && historyOf(past, all, steps), [earliest] = history?.steps ?? [], cutShort = past?.cutShort ?? false;
+  const bases = history && earliest && !(cutShort && now - earliest.from < settling) ? bands.map(baselines(history)) : [];
+  show("rise-note", earliest ? `Rise: against each range's earliest load since ${instant(earliest.from)} UTC` : "",
+    earliest && cutShort ? ". The load before that is not known, so only a later rise is shown" : "");
   byId("shared-note", HTMLElement).hidden = !bases.some((baseline) => baseline?.shared);
   byId("map", HTMLElement).style.setProperty("--share", String(1 / Math.max(1, bands.length)));
-  show("map", ...bands.map((band, i) => bandRow(band, nameOf(bands, i), bases[i], { steps, x, heaviest: heaviest || 1, byRise })));
+  show("map", ...bands.map((band, i) => bandRow(band, nameOf(bands, i), bases[i], { steps, x, heaviest: heaviest || 1, byRise, cutShort })));
   const clock = (/** @type {number} */ time) => instant(time).slice(...span > spans["1h"] ? [5, 16] : [11]);
   show("times", ...[clock(from), clock(from + span / 2), `${clock(now)} UTC`].map((text) => element("span", {}, text)));
   show("scale", byRise ? `×1 to ×${fullRise} of the range's earliest load` : `0 to ${figure(heaviest)} points stored a second`);

@@ -60,23 +60,38 @@ async function offerMeter(cluster, signal) {
   return [meter !== undefined ? "Loading…" : partition ? `Partition ${partition} has no meters.` : "There are no meters yet."];
 }
 
+/**
+ * Offers the ids that begin with a text or contain it, hot or cold. It opens none, since the text may be the whole id of a deleted meter.
+ * @param {string} text @param {AbortSignal} signal
+ */
+async function search(text, signal) {
+  /** @param {Record<string, string>} match @returns {Promise<Rows>} */
+  const list = (match) => get("v1/meters", { ...match, from: 0, limit: suggestions + 1 }, signal);
+  const first = await list({ prefix: text }), answers = first.rows.length > suggestions ? [first] : [first, await list({ contains: text })];
+  const found = [...new Set(answers.flatMap(({ rows }) => rows.map((row) => row.meter)))], ids = found.slice(0, suggestions);
+  /** @param {string} words @param {string[]} some */
+  const offer = (words, some) => some.length > 0 ? [words, ...some.map((id) => element("a", { href: link({ meter: id }) }, id))] : [];
+  const more = found.length > suggestions || answers.some((answer) => answer.next);
+  return { ids, note: [
+    ...offer(" These begin with it:", ids.filter((id) => id.startsWith(text))), ...offer(" These contain it:", ids.filter((id) => !id.startsWith(text))),
+    more ? " There are more: give more of the id." : ids.length === 0 ? " None contains it either." : "", " Upper and lower case differ.",
+  ] };
+}
+
 /** @param {string} meter @param {string} field @param {AbortSignal} signal */
 async function whyEmpty(meter, field, signal) {
   /** @type {Rows} */
   const { rows: [last] } = await get("v1/latest", { meter, from: 0 }, signal);
   if (last) {
     const [from, to] = [last.time - hour, (last.end ?? last.time) + 60e3].map((time) => instant(time).replace(" ", "T"));
-    return [`This meter has no ${field} in the range. It last reported at ${instant(last.time)} UTC.`,
+    const when = last.end === undefined ? `at ${instant(last.time)}` : `between ${instant(last.time)} and ${instant(last.end)}`;
+    return [`This meter has no ${field} in the range. It last reported ${when} UTC.`,
       element("a", { href: link({ last: "between", from, to }) }, "Show that hour")];
   }
-  const bare = meter.trim(), ids = await findMeters({ prefix: bare || meter, limit: 5 }, signal);
+  const bare = meter.trim(), { ids, note } = await search(bare || meter, signal);
   signal.throwIfAborted();
   if (bare !== meter && ids.includes(bare)) location.replace(link({ meter: bare }));
-  const holders = ids.length > 0 ? [] : await findMeters({ contains: bare || meter, limit: suggestions }, signal);
-  signal.throwIfAborted();
-  if (holders.length === 1) location.replace(link({ meter: holders[0] }));
-  const offer = ids.length > 0 ? " These begin with it:" : holders.length > 0 ? " These contain it:" : " None contains it either.";
-  return [`No meter has this id.${offer}`, ...[...ids, ...holders].map((id) => element("a", { href: link({ meter: id }) }, id))];
+  return ["No meter has this id.", ...note];
 }
 
 /** @param {Cluster} cluster @param {AbortSignal} signal @returns {Promise<{note: (Node | string)[], pause: number}>} */

@@ -1,5 +1,6 @@
 // Finds the load that a range's rise is measured from: its earliest in all that control remembers, whatever the map shows.
 
+import { get } from "./api.js";
 import { below, cellsOf, compareIds, overlap, ratesOf } from "./bands.js";
 
 /** @import {LoadStep, Partition} from "./api.js" */
@@ -18,6 +19,19 @@ import { below, cellsOf, compareIds, overlap, ratesOf } from "./bands.js";
 const earlyTime = 40e3, earlySteps = 3;
 // A wider range's load has changed if it is off its base by more than this share.
 const steadyShare = 0.2;
+// A full history is a day, less at most one of its steps. A new cluster's begins within firstReport of its first reading.
+const fullHistory = 23.5 * 3600e3, firstReport = 10e3;
+
+/**
+ * Tells whether control has forgotten load that a rise should be measured from, as a new leader has. It has if there are readings
+ * from before its history, and may have if that cannot be told.
+ * @param {number} from when the history begins @param {number} now @param {AbortSignal} signal @returns {Promise<boolean>}
+ */
+export async function isCutShort(from, now, signal) {
+  if (now - from >= fullHistory) return false;
+  const to = Math.floor(from - firstReport);
+  return get("v1/meters", { prefix: "", from: to - fullHistory, to, limit: 1 }, signal).then(({ rows }) => rows.length > 0, () => true);
+}
 
 /**
  * Joins histories of different lengths into one that has the finest steps for each time.

@@ -1,0 +1,76 @@
+package console_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/client"
+	"github.com/veltra-grid/wattshed/internal/command/local"
+	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
+)
+
+func TestAFeedersFiguresAreTrue(t *testing.T) {
+	needChromium(t)
+	c := localtest.Start(t, local.Config{Stores: 1, Settings: []string{"--late-window=6h", "--autopilot=false", "--fields=load,ended,register"}})
+	api, now := localtest.Client(t, c), time.Now()
+	kinds := map[string]string{"load": "power", "ended": "power_end", "register": "register"}
+	localtest.Must(t, api.Call(t.Context(), http.MethodPatch, "/v1/settings", map[string]any{"field_kinds": kinds}, nil))
+	var lines []byte
+	table := "meter,feeder,region\nloose,,north\n"
+	// F1 has a steady load of 60. Its meters report in turn every 15 minutes.
+	for m := range 30 {
+		table += fmt.Sprintf("a%d,F1,north\n", m)
+		for i := range 8 {
+			at := now.Add(-time.Duration(i)*15*time.Minute - time.Duration(m)*30*time.Second)
+			lines = fmt.Appendf(lines, "r,meter=a%d ended=2,register=%v %d\n", m, 1000-float64(i)/2, at.UnixNano())
+		}
+	}
+	// F2 has a load of 20, but of 50 for ten minutes. F3 has reported for only ten minutes.
+	spike := now.Add(-3 * time.Hour).Truncate(5 * time.Minute)
+	for m := range 10 {
+		table += fmt.Sprintf("b%d,F2,north\nc%[1]d,F3,north\n", m)
+		for at := spike.Add(-2 * time.Hour); at.Before(now); at = at.Add(5 * time.Minute) {
+			load := 2
+			if !at.Before(spike) && at.Sub(spike) < 10*time.Minute {
+				load = 5
+			}
+			lines = fmt.Appendf(lines, "r,meter=b%d load=%d %d\n", m, load, at.UnixNano())
+		}
+		lines = fmt.Appendf(lines, "r,meter=c%d load=3 %d\n", m, now.Add(-10*time.Minute).UnixNano())
+	}
+	writeLines(t, api, fmt.Appendf(lines, "r,meter=loose load=1 %d\n", spike.UnixNano()))
+	_, err := api.ImportLabels(t.Context(), strings.NewReader(table), int64(len(table)), client.LabelOptions{})
+	localtest.Must(t, err)
+
+	p := browse(t, c.RouterURLs()[0])
+	p.step("a steady load does not dive at the end", func(p page) {
+		for _, field := range []string{"register", "ended"} {
+			p.open("value=F1&kind=" + field)
+			p.shows("#curve-note", "The peak is 60,", "The latest is 60,")
+		}
+	})
+	p.step("a peak says what time it is the mean of", func(p page) {
+		p.open("value=F2&kind=load")
+		p.shows("#curve-note", "The peak is 50, the mean from "+utc(spike)+" to "+utc(spike.Add(5*time.Minute)))
+		p.open("value=F2&kind=load&period=2592000")
+		p.expect(`document.getElementById("curve-note").textContent.match(/peak is [\d.]+, the mean from (.*?) to (.*?) UTC/).slice(1)
+			.map((time) => Date.parse(time + "Z")).reduce((from, to) => (to - from) / 60e3) + " minutes"`, "65 minutes")
+	})
+	p.step("a long range is as current as a short one", func(p page) {
+		p.open("value=F3&kind=load&period=2592000")
+		p.shows("#curve-note", "The latest is 30,")
+	})
+	p.step("meters with no feeder are not a feeder", func(p page) {
+		p.shows("#outage-note", "0 of 3 have", "Some meters with no feeder are silent")
+	})
+	p.step("no other label or field stands in for an unknown one", func(p page) {
+		p.open("label=substation&value=F1")
+		p.shows("#outage-note", `no label "substation"`)
+		p.expect(`[curve.children.length, document.getElementById("outage-controls").hidden]`, "0,false")
+		p.open("value=F1&kind=gas")
+		p.shows("#curve-note", `no field "gas"`)
+	})
+}
