@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"io"
 	"net/http"
@@ -19,6 +20,8 @@ const (
 	jsonWait = 10 * time.Second
 )
 
+var errBodiesFull = rpc.Errorf(rpc.Overloaded, "this node holds as many large requests of this kind as its memory allows; ask again")
+
 var statusOfCode = map[rpc.Code]int{
 	rpc.Invalid:  http.StatusBadRequest,
 	rpc.NotFound: http.StatusNotFound,
@@ -30,11 +33,12 @@ var statusOfCode = map[rpc.Code]int{
 // answerJSON serves a call whose answer is one JSON value. An error's rpc code decides its status,
 // and one with no final code asks for a retry. A GET or DELETE must have no body.
 func answerJSON(success int, call func(*http.Request) (any, error)) http.HandlerFunc {
+	withBody := withRoomForBody(maxJSONBytes, call)
 	return answerLargeJSON(success, maxJSONBytes, func(r *http.Request) (any, error) {
 		if r.Method == http.MethodGet || r.Method == http.MethodDelete {
 			return withoutBody(call)(r)
 		}
-		return call(r)
+		return withBody(r)
 	})
 }
 
@@ -54,9 +58,8 @@ func withoutBody(call func(*http.Request) (any, error)) func(*http.Request) (any
 	}
 }
 
-// answerLargeJSON is answerJSON for a request with a limit of its own.
+// answerLargeJSON is answerJSON for a request with a limit of its own. The call must bound the memory of the bodies that it reads.
 func answerLargeJSON(success int, limit int64, call func(*http.Request) (any, error)) http.HandlerFunc {
-	call = withRoomForBody(limit, call)
 	return func(w http.ResponseWriter, r *http.Request) {
 		// Setting a deadline fails only on a connection that is already closed.
 		connection, deadline := http.NewResponseController(w), time.Now().Add(jsonTimeout)
@@ -75,10 +78,10 @@ func answerLargeJSON(success int, limit int64, call func(*http.Request) (any, er
 	}
 }
 
-// withRoomForBody makes the bodies of all the requests that a call serves at once share maxJSONBytes, since decoding can take
-// a hundred times a body's size. Small ones never wait, and a larger one is served alone.
+// withRoomForBody makes the JSON bodies that a call serves at once share maxJSONBytes, since decoding can take a hundred times
+// a body's size. A body takes its share only once it has arrived. Small ones never wait, and a larger one is served alone.
 func withRoomForBody(limit int64, call func(*http.Request) (any, error)) func(*http.Request) (any, error) {
-	room := sched.NewSemaphore(sched.Real{}, maxJSONBytes)
+	held, decoded := sched.NewSemaphore(sched.Real{}, 3*maxJSONBytes), sched.NewSemaphore(sched.Real{}, maxJSONBytes)
 	return func(r *http.Request) (_ any, err error) {
 		size := r.ContentLength
 		if size < 0 {
@@ -86,14 +89,25 @@ func withRoomForBody(limit int64, call func(*http.Request) (any, error)) func(*h
 				return nil, invalid(err)
 			}
 		}
-		if size = min(size, maxJSONBytes); size > smallFormBytes {
-			if !room.Acquire(size, jsonWait) {
-				// A client that is still sending would see a broken connection, and not the refusal.
-				_, _ = io.Copy(io.Discard, r.Body)
-				return nil, rpc.Errorf(rpc.Overloaded, "this node holds as many large requests of this kind as its memory allows; ask again")
-			}
-			defer room.Release(size)
+		if size = min(size, maxJSONBytes); size <= smallFormBytes {
+			return call(r)
 		}
+		// A body leaves as much free as it takes, so that large ones on slow links cannot shut out smaller ones.
+		if !held.AcquireLeaving(size, size, jsonWait) {
+			// A client that is still sending would see a broken connection, and not the refusal.
+			_, _ = io.Copy(io.Discard, r.Body)
+			return nil, errBodiesFull
+		}
+		defer held.Release(size)
+		body, err := readBody(r)
+		if err != nil {
+			return nil, err
+		}
+		r.Body, size = io.NopCloser(bytes.NewReader(body)), min(size, int64(len(body)))
+		if !decoded.Acquire(size, jsonWait) {
+			return nil, errBodiesFull
+		}
+		defer decoded.Release(size)
 		return call(r)
 	}
 }

@@ -18,7 +18,7 @@ type manager struct{ control Control }
 func ManageRoutes(control Control) []Route {
 	m := manager{control}
 	return []Route{
-		{"POST /v1/init", auth.Admin, answerLargeJSON(http.StatusOK, rpc.MaxBodyBytes, m.form)},
+		{"POST /v1/init", auth.Admin, answerLargeJSON(http.StatusOK, rpc.MaxBodyBytes, withRoomForBody(rpc.MaxBodyBytes, m.form))},
 		{"POST /v1/nodes/{name}/retire", auth.Admin, answerJSON(http.StatusAccepted, withoutBody(m.retire))},
 		{"POST /v1/nodes/{name}/reinstate", auth.Admin, answerJSON(http.StatusOK, withoutBody(m.reinstate))},
 		{"POST /v1/recover", auth.Admin, answerJSON(http.StatusOK, m.recover)},

@@ -13,10 +13,18 @@ import (
 const longListsAtOnce = 16
 
 // inTurns lets so many requests run at once, until their answers have been sent, and gives each token its share.
+// They take no body, and have arrived whole before they get a turn.
 func inTurns(atOnce int, handler http.HandlerFunc) http.HandlerFunc {
 	const patience = 2 * time.Second
 	turns := query.NewTurns(sched.Real{}, atOnce)
 	return func(w http.ResponseWriter, r *http.Request) {
+		if r.ContentLength != 0 {
+			allowBody(w, smallFormBytes)
+			if err := refuseBody(r); err != nil {
+				writeError(w, http.StatusBadRequest, err.Error())
+				return
+			}
+		}
 		ctx, cancel := context.WithTimeout(r.Context(), patience)
 		defer cancel()
 		if name := callerOf(r).Name; name != "" {
