@@ -113,3 +113,15 @@ func TestAFenceNeedsOneStoreThatMayStandAloneOrTwo(t *testing.T) {
 		}
 	}
 }
+
+// A member has been kept after all, and waits for the pledge of a dead one. Only the store of its dropped successor can replace that.
+func TestALeaverThatCanVouchForNobodyIsForgottenWhileAMemberWaits(t *testing.T) {
+	g := cluster.Group{Members: []cluster.Member{
+		{Node: "dead"}, {Node: "kept", Since: 5, FencesFrom: timeline.Open},
+		{Node: "dropped", Leaving: true, Since: 5, FencesFrom: timeline.Open}, {Node: "voucher", Leaving: true, Since: 5},
+	}}
+	left := func(m cluster.Member) bool { return m.Leaving }
+	if forgetLeavers(&g, left, vouch(&g, nil, left)); g.Has("dropped") || len(g.Members) != 3 {
+		t.Errorf("the members are %+v", g.Members)
+	}
+}

@@ -44,16 +44,19 @@ func (l *leader) recordGroups(d *draft) error {
 		left := func(m cluster.Member) bool {
 			return m.Leaving && leader.ConfRevision >= g.Revision && !slices.Contains(leader.Conf, m.Replica)
 		}
-		// A leaving member stays listed while a new one waits, since its pledge may be
-		// the only one that can bound the new member's fences.
-		if waiting := vouch(&g, reports, func(m cluster.Member) bool { return left(m) || !d.view.Intact(m) }); !waiting {
-			g.Members = slices.DeleteFunc(g.Members, left)
-		}
+		waiting := vouch(&g, reports, func(m cluster.Member) bool { return left(m) || !d.view.Intact(m) })
+		forgetLeavers(&g, left, waiting)
 		if g.Live != old.Live || !slices.Equal(g.Members, old.Members) {
 			d.setGroup(g)
 		}
 	}
 	return nil
+}
+
+// forgetLeavers drops the members that have left. While a new member waits, one stays listed if its pledge can bound the new one's
+// fences. Any other would only keep its store from replacing the silent member whose pledge is awaited.
+func forgetLeavers(g *cluster.Group, left func(cluster.Member) bool, waiting bool) {
+	g.Members = slices.DeleteFunc(g.Members, func(m cluster.Member) bool { return left(m) && (!waiting || m.FencesFrom == timeline.Open) })
 }
 
 // planGroups commits the planner's new groups and changes of membership.
