@@ -1,0 +1,9 @@
+# Reads hang when a store dies beside a full one
+
+**Found by** a tester of the fixes, a model. It is open.
+
+**How it shows.** A backlog fills one of three stores, and another is killed. A read gets no answer within 20 s, though a stuck group should fail it in 8.
+
+**Cause.** Not traced.
+
+**Test.** `test/known/reads-hang-when-a-store-dies-beside-a-full-one.py`, which is expected to fail.
