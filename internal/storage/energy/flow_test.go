@@ -67,3 +67,22 @@ func TestFlowsJoinAlikeWhereverTheyAreCutAndCoverNoTimeTwice(t *testing.T) {
 		}
 	}
 }
+
+func TestARegisterThatRunsBackThroughZeroCountsNoModulus(t *testing.T) {
+	const modulus, readings = 100_000_00, 12 // in hundredths
+	kind := point.FieldKind{Quantity: point.Register, Rate: 100, Slack: 1, Modulus: modulus / 100}
+	for _, interval := range []int64{15, 60, 900} {
+		for fall := 1; fall < 100; fall++ {
+			for start := 5 * fall; start < 6*fall; start++ {
+				b := NewFlowBuilder(kind)
+				for i := range readings {
+					shown := (start - i*fall + modulus) % modulus
+					b.add(point.Reading{Time: int64(i) * interval * second, Value: point.FromFloat(float64(shown) / 100)})
+				}
+				if got, want := b.Take().Gain.Float(), -float64((readings-2)*fall)/100; got != want {
+					t.Fatalf("falls of %d hundredths from %d, every %d s, give %v, want %v", fall, start, interval, got, want)
+				}
+			}
+		}
+	}
+}

@@ -89,7 +89,8 @@ func (r *rule) judge(flow *point.Flow, next point.Reading) outcome {
 	case !doubted:
 	case r.isSmallReset(before, last) && o.plausible && o.rise.Float() < 0:
 		// The register runs backwards, so its last fall was no reset.
-		o = riseFrom(before, difference(before.Value, next.Value, point.Zero, 0))
+		o.rise.join(difference(before.Value, last.Value, point.Zero, 0))
+		o = riseFrom(before, o.rise)
 	case r.isSmallReset(before, last) && r.isSmallReset(last, next):
 		// Likewise, but this fall awaits the next reading in its turn.
 		o = riseFrom(before, difference(before.Value, last.Value, point.Zero, 0))
