@@ -2,7 +2,7 @@
 
 **Found by** a tester of the fixes, a model. It is open.
 
-**How it shows.** A partition moved within a cold bucket. A meter is deleted while one of its two groups restarts, so the erased ranges come in different answers. Neither covers the whole row, and the consumer keeps it.
+**How it shows.** A partition moved within a cold bucket. A meter is deleted while one of its two groups restarts, so the erased ranges come in different answers. Neither covers the whole row, and the consumer keeps it. `c330190e` did not have this bug.
 
 **Cause.** By reading: `noticeSet.addOwned` cuts an erased range at the partitions' bounds, also within a cold bucket.
 

@@ -4,6 +4,6 @@
 
 **How it shows.** Control is recovered from a store that missed a change of `--measurements`. The operator sets `--ignore-tags`, and the other stores return. The lost setting is not taken back, and lines of the added measurement get a 422.
 
-**Cause.** Not traced.
+**Cause.** By reading: control notes one choice for all three settings of tags and measurements.
 
 **Test.** `test/known/one-tag-setting-after-recover-drops-the-other-lost-ones.py`, which is expected to fail.

@@ -41,10 +41,10 @@ def case() -> tuple[bool, str]:
     say(free_mb(s1), "MB free")
     if TRIGGER:
         s2.kill()
-    for _ in range(10):
+    for _ in range(13):
         time.sleep(3)
         problems = sorted({p["kind"] for p in c.status().get("problems", [])})
-        say(free_mb(s1), "MB free", problems)
+        say(os.statvfs(s1.dir).f_bavail * 4, "KB free", problems)
         if free_mb(s1) == 0 and {"log_stuck", "control_unreachable"} & set(problems):
             return False, f"s1 has no room left, and status says {problems}"
     return True, f"s1 has {free_mb(s1)} MB free"

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A router that was cut off reads an import's lines by old settings: it stores a phase under the wrong field, and refuses a new field for good.
+"""A router that was cut off reads an import's lines by old settings, and refuses a new field for good. It is a race.
 
 While r2 is cut off, `phase` becomes a field tag and fields are added. Three seconds later a running import sends two lines to r2, and the
 cut heals. With TRIGGER=0 it heals before they are sent.

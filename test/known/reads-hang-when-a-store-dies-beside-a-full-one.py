@@ -2,6 +2,8 @@
 """One store's disk is full, and another store dies. Reads then get no answer, though a stuck group should fail them in 8 s.
 
 A backlog fills s1, and its groups go on without it. s2 is killed. With TRIGGER=0 s1 has room, and the read is answered.
+
+Cause: the leader that cannot commit says that each page is pending before it fails it, and calls.attempt then begins its 8 s again.
 """
 import random
 from rig import *
