@@ -207,9 +207,10 @@ func (m *machine) thenLate(c call, lateBelow int64) call {
 	return first
 }
 
-// postsBelowFloor reports whether a point that the window finds TooOld may yet be posted. Wrong clocks can leave a floor within the late window.
+// postsBelowFloor reports whether a point that the window finds TooOld may yet be posted. Wrong clocks can leave a floor within the late window,
+// and settings that control has not confirmed may be outdated.
 func (m *machine) postsBelowFloor() bool {
-	return m.Settings().TakesLate() || m.Catalog().EditedUntil != 0 || m.engine.Floor() > m.store.agent.View().Oldest()
+	return m.Settings().TakesLate() || m.Catalog().EditedUntil != 0 || m.engine.Floor() > m.store.agent.View().Oldest() || m.store.agent.Overdue()
 }
 
 func (w *write) reply(answer []byte, err error) {

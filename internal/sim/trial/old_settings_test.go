@@ -75,6 +75,14 @@ func TestATagChoosesFieldsOnlyOnceTheStoresCanHearOfThat(t *testing.T) {
 }
 
 func TestALeaderWithoutControlRefusesNothingForGoodByItsAgeLimit(t *testing.T) {
+	raiseTheAgeLimitUnheard(t, func(s *cluster.Settings) { s.MaxAge = time.Minute })
+}
+
+func TestALeaderWithoutControlRefusesNothingForGoodByALimitAtTheLateWindow(t *testing.T) {
+	raiseTheAgeLimitUnheard(t, func(s *cluster.Settings) { s.MaxAge = s.LateWindow })
+}
+
+func raiseTheAgeLimitUnheard(t *testing.T, oldLimit func(*cluster.Settings)) {
 	inPoster(t, time.Hour, "", func(p *poster) {
 		stores, router := p.hosts[1:4], p.addHost("", cluster.Router)
 		p.live(5)
@@ -87,5 +95,5 @@ func TestALeaderWithoutControlRefusesNothingForGoodByItsAgeLimit(t *testing.T) {
 			p.require(outcome == point.Stored || outcome.Retryable(), "the point is %v", outcome)
 			return nil
 		}))
-	}, func(s *cluster.Settings) { s.MaxAge = time.Minute })
+	}, oldLimit)
 }
