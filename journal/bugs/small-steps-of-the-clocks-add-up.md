@@ -15,3 +15,6 @@
 **Two failed attempts.** The first fix left stops of all nodes out of the sum, so that power cuts would need no operator. On real processes cluster time still gained 40 s: a quick restart of every node looks like a stop, and a step that comes with it like a longer one.
 The second counted stops too, so that a few short power cuts needed an operator. Now each member of control notes cluster time against its machine's uptime, and a stop counts for as long as that shows.
 If the machine was off, nothing but the wall clocks knows. Steps that each come with such a stop still add up.
+
+**A flaw in that fix.** Each stop counted for a second more than the uptime showed, so each restart let a second of a step pass. That put the test on real processes at its very limit, and it failed in one of three full runs.
+The extra second is gone, and `TestARestartOfAllNodesExcusesNoPartOfAStep` fails with it. The note of uptime can be a quarter of a second off, so some 1,800 stops could at worst add up to the default limit.

@@ -183,7 +183,7 @@ func (k *Keeper) count(settings *cluster.Settings, r Readings, now time.Duration
 	}
 	if stopped {
 		length := time.Duration(cmp.Or(r.Unstopped, never) - k.time(now))
-		s.Stopped = min(s.Stopped+max(length, 0)+noise, settings.MaxCorrection())
+		s.Stopped = min(s.Stopped+max(length, 0), settings.MaxCorrection())
 		// The wait gives machines that booted with wrong clocks time to set them, so it runs from their start.
 		s.Resumed, s.Jump, s.JumpFor, k.readAt = true, k.Jump(r, now), min(r.Uptime, cluster.HorizonPatience), now
 	}

@@ -126,3 +126,13 @@ func TestControlAloneCannotFoundAClusterInTheFuture(t *testing.T) {
 		t.Errorf("it begins %v ahead", r.ahead(r.clock.Now()))
 	}
 }
+
+func TestARestartOfAllNodesExcusesNoPartOfAStep(t *testing.T) {
+	r := briefRig(t)
+	for i := range time.Duration(40) {
+		if run(time.Minute, all(i*900*time.Millisecond))(r); r.ahead(r.clock.Time) > r.settings.MaxCorrection() {
+			t.Fatalf("after %d steps, cluster time is %v ahead", i, r.ahead(r.clock.Time))
+		}
+		restart(time.Second)(r)
+	}
+}
