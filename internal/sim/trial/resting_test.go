@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -182,4 +183,34 @@ func (t *trial) watchRest() {
 			}
 		}
 	}
+}
+
+// Both points lie in one annex, so the first goes cold without freeing a file.
+func TestTheSpareLearnsOfAHandoverThatFreesNoFile(t *testing.T) {
+	inPoster(t, 6*time.Minute, posterURL, func(p *poster) {
+		p.live(1)
+		p.Sleep(2 * posterWindow)
+		p.run("posting", func(h *host) error {
+			body := fmt.Appendf(nil, "r,meter=a load=1 %d\nr,meter=a load=2 %d\n", p.stamp(5*time.Minute), p.stamp(time.Minute))
+			p.require(h.router.Write(body, time.Nanosecond).Accepted == 2, "the points are refused")
+			return nil
+		})
+		var longest, agreed time.Duration
+		for ; ; p.Sleep(time.Second) {
+			var lags []time.Duration
+			for _, h := range p.with(cluster.Store) {
+				p.must(p.ask(h, func() error {
+					lags = append(lags, h.node.Store.Stats().TieringLag)
+					return nil
+				}))
+			}
+			if slices.Max(lags)-slices.Min(lags) < 5*time.Second {
+				agreed = p.Elapsed()
+			}
+			p.require(p.Elapsed()-agreed < 5*time.Second && longest < 3*time.Minute, "the stores report tiering lags of %v", lags)
+			if longest = max(longest, slices.Max(lags)); slices.Max(lags) < longest-10*time.Second {
+				return
+			}
+		}
+	})
 }

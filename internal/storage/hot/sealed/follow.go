@@ -30,7 +30,7 @@ func (s *Shelf) follow(change func(*Version) (*catalog.Catalog, []*Block)) {
 		s.shed()
 	}
 	unstaged, finish := s.unstage(), s.cfg.Follow(c)
-	s.changed = s.changed || len(unstaged) > 0 || !slices.Equal(next.Blocks, old.Blocks)
+	s.changed = s.changed || len(unstaged) > 0 || !slices.Equal(next.Blocks, old.Blocks) || c.Below > old.Catalog.Below
 	s.mu.Unlock()
 	// Closing a removed file can take a while.
 	old.Release()

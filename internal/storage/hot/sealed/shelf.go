@@ -144,7 +144,7 @@ type Shelf struct {
 	owned     map[string]bool   // the files that Sweep may remove
 	claimed   map[string]bool   // the labels of the files that some task is making, offering or removing
 	surplus   error             // why some blocks here cannot give way to the catalog's
-	changed   bool              // files have come or gone since the last Freeze
+	changed   bool              // files have come or gone, or time has gone cold, since the last Freeze
 	durable   []string          // the blocks of the last checkpoint
 	unwritten map[string][]byte // the added layers that no checkpoint has
 	unsealed  int64
@@ -266,7 +266,7 @@ func (s *Shelf) Freeze(with func()) (State, *catalog.Catalog) {
 	return State{Sealed: s.current.Sealed, Early: s.current.Early, Blocks: namesOf(s.current.Blocks), UnsealedPoints: s.unsealed}, s.current.Catalog
 }
 
-// Changed reports whether a checkpoint would save a new block, or free an old one.
+// Changed reports whether a checkpoint would save a new block, free an old one, or tell a resting replica that time has gone cold.
 func (s *Shelf) Changed() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
