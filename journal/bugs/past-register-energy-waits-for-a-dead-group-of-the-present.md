@@ -1,9 +1,13 @@
-# A register's past energy waits for a dead group of the present
+# A register's past energy waited for a dead group of the present
 
-**Found by** a tester of the fixes, a model. It is open.
+**Found by** a tester of the fixes, a model. No release had it.
 
-**How it shows.** Meters move to another group, which dies. Their energy of an earlier day, which that group never held, then takes 8 s. `c330190e` did not wait.
+**How it showed.** Meters moved to another group, which died. Their energy of an earlier day, which that group never held, then took 8 s.
 
-**Cause.** By reading: `nameLaterMeters` lists the meters from the range's end to the horizon, with the query's full patience.
+**Cause.** The search for [silent registers](silent-register-among-thousands-is-not-unplaced.md) lists later time, and waited for an election as any query does. So did the search for readings beyond a range's ends.
 
-**Test.** `test/known/past-register-energy-waits-for-a-dead-group-of-the-present.py`, which is expected to fail.
+**Fix.** Such reads give a group half a second if control has lost most of its stores. The answer says `estimated`, since only that group could show a silent meter. A router that has stopped calling the group no longer fails the answer either.
+
+**Test.** `TestPastEnergyDoesNotWaitForALaterGroupThatIsDown`.
+
+**Cost.** Until control notices the death, which takes a few seconds, a query still waits.

@@ -15,6 +15,8 @@ import (
 const (
 	// pageTimeout is how long a group may be silent, which leaves room for an election. The time that pages spend on the link does not count.
 	pageTimeout = 8 * time.Second
+	// downTimeout takes its place if an answer is dispensable, and control has lost most of the group's stores.
+	downTimeout = 500 * time.Millisecond
 	// leastProgress is more than a busy router adds to a wait.
 	leastProgress = time.Second
 	// abandonTimeout is how long a router tries to tell a store that a page is not wanted.
@@ -26,6 +28,8 @@ type calls struct {
 	*Reader
 	// arrivals counts the pages that have come.
 	arrivals atomic.Int64
+	// dispensable is set if the answer only serves another, which can do without it.
+	dispensable bool
 
 	mu    sync.Mutex
 	open  []openCall
@@ -57,7 +61,7 @@ func (c *calls) page(group timeline.GroupID, s priority, request []byte, query s
 	}
 	for err = errFull; c.awaitGap(l, forPlace); {
 		taken = c.rt.Elapsed()
-		reply, err = c.attempt(call, [][]byte{encodeEnvelope(call.id, s), request}, min(pageTimeout, forPage.Left()), query)
+		reply, err = c.attempt(call, [][]byte{encodeEnvelope(call.id, s), request}, min(c.firstSilence(group), forPage.Left()), query)
 		if rpc.CodeOf(err) != rpc.Overloaded {
 			c.gaps.served(l)
 			return reply, c.rt.Elapsed() - taken, err
@@ -65,6 +69,23 @@ func (c *calls) page(group timeline.GroupID, s priority, request []byte, query s
 		c.gaps.refused(l, taken, c.rt.Elapsed())
 	}
 	return nil, 0, err
+}
+
+// firstSilence returns how long a group may take to show that it has a call.
+func (c *calls) firstSilence(group timeline.GroupID) time.Duration {
+	view, down := c.agent.View(), 0
+	if !c.dispensable || int(group) >= len(view.Groups) {
+		return pageTimeout
+	}
+	for _, m := range view.Groups[group].Members {
+		if n := view.Node(m.Node); n != nil && n.Down {
+			down++
+		}
+	}
+	if 2*down > len(view.Groups[group].Members) {
+		return downTimeout
+	}
+	return pageTimeout
 }
 
 // attempt repeats a call for as long as its store says that the page is pending, or a slow link explains the store's silence.

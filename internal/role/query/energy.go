@@ -48,8 +48,8 @@ func (r *Reader) Energy(ctx context.Context, q EnergyQuery) (*Answer, error) {
 	if kind.Quantity == point.Register {
 		if len(q.Meters) > 0 && len(q.Labels)+len(q.By) == 0 && q.Contains == "" {
 			s.named = q.Meters
-		} else if err := r.nameLaterMeters(ctx, q.Query, s); err != nil {
-			return nil, err
+		} else {
+			r.nameSilentMeters(ctx, q.Query, s)
 		}
 	}
 	return r.open(ctx, q.Query, plan{op: opSumByMeter, grouping: q.Grouping, survey: s})

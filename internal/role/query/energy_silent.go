@@ -1,53 +1,60 @@
 package query
 
 import (
+	"cmp"
 	"context"
-	"errors"
-
-	"github.com/veltra-grid/wattshed/internal/data/point"
+	"slices"
+	"unsafe"
 )
 
 // A register that is silent, or 0, through a whole range may have risen across it. Only its later readings show that it exists.
 
-// nameLaterMeters has a report of energy treat as named the chosen meters that stand at other than 0 at their last reading after
-// its range. It gives up at more than mostWaiting, since listing a fleet over years would cost far more than the report.
-func (r *Reader) nameLaterMeters(ctx context.Context, q Query, s *survey) error {
+// mostListed bounds the meters among which silent ones are sought, since listing a fleet over years would cost far more than the report.
+const mostListed = 1 << 17
+
+// mostSilent bounds those that are found. Each has an account, and a place in the requests.
+const mostSilent = 2 * mostWaiting
+
+// nameSilentMeters has a report of energy treat as named the chosen meters that may have risen across its range. If they cannot
+// all be found out, the answer is an estimate.
+func (r *Reader) nameSilentMeters(ctx context.Context, q Query, s *survey) {
 	if q.From >= q.To || q.To >= s.since-int64(s.hold) || q.NoMeters {
-		return nil
+		return
 	}
+	q.Wanted, q.Memory, q.Timeout = 0, 0, min(pageTimeout, cmp.Or(q.Timeout, DefaultTimeout))
 	listing := &survey{atEnd: true, labelsBefore: q.To}
-	q.From, q.To, q.RefuseBulk, q.Wanted, q.Memory = q.To, s.since, true, 0, 0
-	meters, err := r.metersOffZero(ctx, q, listing)
-	switch {
-	case isOutOfReach(err):
-		s.unlisted = true
-	case err != nil && !errors.Is(err, ErrBulk):
-		return err
-	case len(meters) <= mostWaiting:
-		s.named = meters
-	}
-	return nil
+	var heard []string
+	whole := r.eachOffZero(ctx, q, listing, func(meter string) bool {
+		heard, q.Memory = append(heard, meter), q.Memory+len(meter)+int(unsafe.Sizeof(meter))
+		return len(heard) < mostListed
+	})
+	q.From, q.To = q.To, s.since
+	s.namesSilent, s.unlisted = true, !whole || !r.eachOffZero(ctx, q, listing, func(meter string) bool {
+		if _, found := slices.BinarySearch(heard, meter); !found {
+			s.named = append(s.named, meter)
+		}
+		return len(s.named) < mostSilent
+	})
 }
 
-func (r *Reader) metersOffZero(ctx context.Context, q Query, s *survey) (meters []string, _ error) {
+// eachOffZero yields the meters whose last reading in a range is not 0, and reports whether it came to their end.
+func (r *Reader) eachOffZero(ctx context.Context, q Query, s *survey, yield func(meter string) bool) bool {
 	a, err := r.open(ctx, q, plan{op: opNewest, survey: s})
 	if err != nil {
-		return nil, err
+		return false
 	}
 	defer a.Close()
-	for len(meters) <= mostWaiting {
+	if a.Reserve(q.Memory) != nil {
+		return false
+	}
+	for {
 		last, err := a.Next()
 		if last == nil {
-			return meters, err
+			return err == nil
 		}
-		if last.Raw() && last.Values[0][0] != point.Zero || !last.Raw() && (last.Fields[0].Counts[0] == 0 || last.Fields[0].Max[0] != point.Zero) {
-			meters = append(meters, string(last.Meter))
+		offZero := last.Raw() && !last.Values[0][0].IsZero() || !last.Raw() && (last.Fields[0].Counts[0] == 0 || !last.Fields[0].Max[0].IsZero())
+		if offZero && !yield(string(last.Meter)) {
+			return false
 		}
 	}
-	return meters, nil
-}
-
-// isOutOfReach reports whether an error is that of a known loss, or of a group that is away.
-func isOutOfReach(err error) bool {
-	return errors.As(err, new(*LostError)) || errors.As(err, new(groupAwayError))
 }

@@ -321,6 +321,66 @@ func TestANewMetersEnergyNeedsNoGroupThatItsRangeLeftLongAgo(t *testing.T) {
 	a.Close()
 }
 
+// timed is a cluster whose group 2 is dead. It adds up how long its callers would wait for that.
+type timed struct {
+	*querytest.Cluster
+	waited atomic.Int64
+}
+
+func (c *timed) CallGroup(id timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	if id == 2 {
+		c.waited.Add(int64(timeout))
+		return nil, rpc.Errorf(rpc.Unavailable, "it has no leader")
+	}
+	return c.Cluster.CallGroup(id, kind, timeout, body...)
+}
+
+// totalsOf returns whether a register's answer is an estimate, and its unplaced energy.
+func totalsOf(t *testing.T, agent query.Agent, q query.EnergyQuery) (estimated bool, unplaced float64) {
+	t.Helper()
+	a, err := query.NewReader(querytest.Unhurried{}, agent).Energy(t.Context(), q)
+	for rows := new(query.Rows); rows != nil && err == nil; {
+		rows, err = a.Next()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer a.Close()
+	return a.Figures.TotalValues[0] != point.Zero, a.Figures.TotalValues[2].Float()
+}
+
+func TestPastEnergyDoesNotWaitForALaterGroupThatIsDown(t *testing.T) {
+	c := &timed{Cluster: energyCluster(point.FieldKind{Quantity: point.Register}, alternating(t, longBegin+10*oneHour), steadyPoints("d", longBegin, longBegin+9*oneHour, fiveMinutes))}
+	c.Current.Clock.Time, c.Current.Nodes = longBegin+12*oneHour, []cluster.Node{{Identity: cluster.Identity{Name: "s"}, Down: true}}
+	c.Current.Clock.Horizon, c.Current.Groups = c.Current.Clock.Time, []cluster.Group{{}, {ID: 1}, {ID: 2, Members: []cluster.Member{{Node: "s"}}}}
+	var q query.EnergyQuery
+	q.From, q.To = longBegin+oneHour, longBegin+2*oneHour
+	if estimated, _ := totalsOf(t, c, q); !estimated || c.waited.Load() > second {
+		t.Errorf("it waited %v, and estimated is %v", time.Duration(c.waited.Load()), estimated)
+	}
+}
+
+func TestSilentRegistersAmongThousandsAreUnplacedOrTheAnswerIsAnEstimate(t *testing.T) {
+	const meters = 9000
+	for _, silent := range []int{3, meters} {
+		var points []querytest.Point
+		for m := range meters {
+			for i := range int64(7) {
+				if v := float64(100 + i); m >= silent || i == 0 || i == 6 {
+					points = append(points, querytest.Point{Meter: fmt.Sprintf("%04d", m), Time: longBegin + i*oneHour, Values: querytest.Values(v, v, v)})
+				}
+			}
+		}
+		c := energyCluster(point.FieldKind{Quantity: point.Register, Rate: 100, Slack: 1}, alternating(t), points)
+		c.Current.Clock.Time = longBegin + 12*oneHour
+		var q query.EnergyQuery
+		q.From, q.To = longBegin+2*oneHour, longBegin+4*oneHour
+		if estimated, unplaced := totalsOf(t, c, q); estimated != (silent == meters) || !estimated && unplaced != float64(2*silent) {
+			t.Errorf("of %d silent meters, %v is unplaced, and estimated is %v", silent, unplaced, estimated)
+		}
+	}
+}
+
 // coldless is a cluster that fails a page during which failed was set.
 type coldless struct {
 	*querytest.Cluster

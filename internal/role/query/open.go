@@ -104,7 +104,7 @@ func (r *Reader) open(ctx context.Context, q Query, p plan) (*Answer, error) {
 		a.Begins = max(a.From, a.RetainedFrom)
 		a.Widened = a.From < q.From || a.To > q.To
 		a.begin()
-		a.mayBeCold = a.From < known.cold
+		a.mayBeCold, a.calls.dispensable = a.From < known.cold, p.survey.servesEnergy()
 		a.steps.width, a.steps.edged = int64(view.Settings.ColdBucket), q.Parts
 		q.Fields = len(view.Settings.Fields)
 		streams, err := a.start(request{op: p.op, sel: q.Selector, watchZeros: p.grouping.WatchZeros, ownStart: p.op != opChanges}, q)

@@ -87,7 +87,7 @@ func (a *Answer) awaitGroups(groups []timeline.GroupID) error {
 			return nil
 		}
 		if patience.Left() <= 0 {
-			return rpc.Errorf(rpc.Unavailable, "replica group %d cannot be read: it has stopped answering, or is full; ask again", groups[i])
+			return groupAwayError{rpc.Errorf(rpc.Unavailable, "replica group %d cannot be read: it has stopped answering, or is full; ask again", groups[i])}
 		}
 		if err := a.interrupted(); err != nil {
 			return err

@@ -41,10 +41,10 @@ type survey struct {
 	hourly bool
 	// perHour has the router divide the energy by each row's hours. It is not sent.
 	perHour bool
-	// named has, in order, the meters that a register's report looks for though they have no reading near its range. If there are any,
-	// the router joins all meters. unlisted is set if they could not be found out. Neither is sent.
-	named    []string
-	unlisted bool
+	// named has, in order, the meters that a register's report looks for though they have no reading near its range. The router joins
+	// those. They are all of the query's unless namesSilent is set, and unlisted is set if some may be missing. None of this is sent.
+	named                 []string
+	namesSilent, unlisted bool
 	// labelsBefore, unless it is 0, is the end of the range in the meaning of atEnd. It is not sent.
 	labelsBefore int64
 	// outskirts takes each meter's runs in the place of any rows, if the report only serves another. It is not sent.
@@ -80,6 +80,9 @@ const (
 
 func (s *survey) isReport() bool { return s != nil && s.report != noReport }
 
+// servesEnergy reports whether the survey reads around the range of a report of energy, which can do without it.
+func (s *survey) servesEnergy() bool { return s != nil && (s.outskirts != nil || s.labelsBefore != 0) }
+
 // keepsMetersWhole reports whether a page must not end within a meter.
 func (s *survey) keepsMetersWhole() bool {
 	return s != nil && (s.unheard || s.report == reportOfEnergy)
@@ -107,9 +110,15 @@ func (s *survey) forGroup(own, all []*timeline.Partition, exact []timeline.Span)
 			part.foreign = append(part.foreign, rectangle{p.Keys, point.Span{From: p.From, To: p.Until}})
 		}
 	}
-	if len(s.named) > 0 {
-		// A store sends the runs of each meter that was ever away.
-		part.foreign = append(part.foreign, rectangle{Span: point.Span{From: 0, To: 1}})
+	// A store sends the runs of each meter that was ever away.
+	if once := (point.Span{From: 0, To: 1}); s.namesSilent {
+		for _, id := range s.named {
+			if ahead := rangesFrom(part.owned, id); len(ahead) > 0 && ahead[0].Start <= id {
+				part.foreign = append(part.foreign, rectangle{point.KeyRange{Start: id, End: id + "\x00"}, once})
+			}
+		}
+	} else if len(s.named) > 0 {
+		part.foreign = append(part.foreign, rectangle{Span: once})
 	}
 	for _, p := range exact {
 		if p.Group == own[0].Group {
