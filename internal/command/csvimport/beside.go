@@ -19,11 +19,6 @@ const wholeDay = 24 * time.Hour
 var (
 	atMidnight = regexp.MustCompile(`(?i)(^|[T, ]+)(0?0:00(:00([.,]0+)?)?|12:00(:00)?\pZ*am) ?(Z|UTC|[+-]\d\d(:?\d\d)?)?$`)
 	halfOfDay  = regexp.MustCompile(`(?i)^[ap]\.? ?m\.?$`)
-	offsetCell = regexp.MustCompile(`^(UTC|GMT|(UTC|GMT)[+-]\d\d?|(UTC|GMT)?([+-]\d\d?:\d\d|[+-][01]\d[03]0))$`)
-	// Whole hours could be any number, so they are an offset only under such a heading.
-	hoursCell     = regexp.MustCompile(`^[+-][01]\d$`)
-	offsetHeading = regexp.MustCompile(`(?i)^offset$|utc|gmt|zone|(^|[^a-z])tz`)
-	offsetParts   = regexp.MustCompile(`^(?:Z|UTC|GMT)?(?:([+-])(\d\d?):?(\d\d)?)?$`)
 )
 
 // withoutMidnight returns a date without the 00:00:00 that databases and spreadsheets add to it.
@@ -32,15 +27,6 @@ func withoutMidnight(date string) string {
 		return date
 	}
 	return atMidnight.ReplaceAllString(date, "")
-}
-
-// statedOffset reads a text that has nothing but an offset.
-func statedOffset(text string) (ahead time.Duration, ok bool) {
-	m := offsetParts.FindStringSubmatch(text)
-	if m != nil && m[1] != "" {
-		ahead, _ = offset(m[1] + "0"[len(m[2])-1:] + m[2] + m[3])
-	}
-	return ahead, m != nil && text != ""
 }
 
 // sample returns the first row, in which each blank cell that is left out has been filled from the first row that has one.
@@ -67,13 +53,11 @@ func (r *Reader) surveyTimes(first []string) error {
 	for _, column := range h.spare(len(first)) {
 		switch cell := first[column]; {
 		case halfOfDay.MatchString(cell):
-			if r.holdsOnly(column, halfOfDay) {
+			if r.holdsOnly(column, halfOfDay.MatchString) {
 				r.witnesses.halves = append(r.witnesses.halves, column)
 			}
-		case offsetCell.MatchString(cell) && r.holdsOnly(column, offsetCell), hoursCell.MatchString(cell) && offsetHeading.MatchString(h.names[column]):
-			if !strings.Contains(strings.ToLower(r.times.column), "utc") {
-				r.witnesses.offsets = append(r.witnesses.offsets, column)
-			}
+		case r.holdsZones(column, cell):
+			r.witnesses.offsets = append(r.witnesses.offsets, column)
 		case !r.times.stated && (clockAlone.MatchString(cell) || isNamed(h.names[column], clockNames)) && r.holdsTheClock(column, first):
 			return fmt.Errorf("line %d: the times are all midnight, but column %d, %q, has %s; name that column with --column time=NAME,date=NAME, or give --time-format",
 				r.peek(0).line, column+1, h.names[column], cell)
@@ -82,11 +66,11 @@ func (r *Reader) surveyTimes(first []string) error {
 	return nil
 }
 
-func (r *Reader) holdsOnly(column int, pattern *regexp.Regexp) bool {
+func (r *Reader) holdsOnly(column int, fits func(cell string) bool) bool {
 	for i, cells := range r.following(surveyWait) {
 		if i >= surveyRows {
 			break
-		} else if !marks.IsMissing(cells[column]) && !pattern.MatchString(cells[column]) {
+		} else if !marks.IsMissing(cells[column]) && !fits(cells[column]) {
 			return false
 		}
 	}
@@ -112,6 +96,8 @@ type namedDays struct {
 	days []time.Time
 	// zone is the offset of its midnight, if it has one.
 	zone string
+	// zones has what the cells of other columns have said.
+	zones statedZones
 }
 
 func (d *namedDays) of(text string) []time.Time {
@@ -169,10 +155,8 @@ func (r *Reader) checkBeside(cells []string, at time.Time, local bool, dates *na
 			return contradicts(column)
 		}
 	}
-	for _, column := range r.witnesses.offsets {
-		if stated, ok := statedOffset(cells[column]); local && ok && stated != ahead {
-			return contradicts(column)
-		}
+	if !local {
+		return nil
 	}
-	return nil
+	return r.checkZones(cells, at, &dates.zones)
 }

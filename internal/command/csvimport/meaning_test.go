@@ -2,6 +2,7 @@ package csvimport
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -218,4 +219,60 @@ func TestFilesMustAgreeInTheUnitsOfTheirHeaders(t *testing.T) {
 		{"meter,time,load / ,,Wh" + row, shared, "in Wh here"},
 		{"meter,time,Energy (MWh)" + row, shared, "in MWh here"},
 	})
+}
+
+func TestAColumnOfZonesMustBearOutTheGivenOne(t *testing.T) {
+	for heading, cells := range map[string][2]string{
+		"utc_offset": {"2|+2|2.0|120|-120|7200|+0200|02:00|+02:00:00", "-5|+1|1|0|+0545|5.5|60|-18000|−5|01:00"},
+		"Time Zone":  {"CET|MESZ|cest|Europe/Paris|W. Europe Standard Time", "EST|ET|EET|BST|Z|Europe/London|Eastern Standard Time|(UTC-05:00) Bogota"},
+		"zone":       {"CET|CEST|3|WEST|CT|north", "EST|PDT|-5|UTC|America/New_York"},
+		"x":          {"EST|-5|CEST|Import/Export", "PST|Asia/Kathmandu|+0545"},
+	} {
+		for i, want := range []string{"EOF", "--column zone=none"} {
+			for cell := range strings.SplitSeq(cells[i], "|") {
+				checkFaults(t, map[string]string{"meter,time," + heading + ",load / a,2027-07-05 08:00," + cell + ",1 / ": want})
+			}
+		}
+	}
+	const text = "time,tz,load / 2027-01-05 08:00,Romance Standard Time,1"
+	check(t, []sample{{text, columns(), "has Romance"}, {text, columns("zone", "none"), "T08:00:00Z"}})
+}
+
+func TestSeriesOfOneMeterAreToldApartWhateverTheyAreCalled(t *testing.T) {
+	const several = "several quantities"
+	with := func(row func(i int) (seconds int, cell any)) string {
+		return tableOf("meter,time,x,load", 192, func(i int) string {
+			seconds, cell := row(i)
+			return fmt.Sprint("a,", 1801483200+seconds, ",", cell, ",", 1+i%7)
+		})
+	}
+	kinds, rng := []string{"czynna", "bierna", "pozorna"}, rand.New(rand.NewPCG(1, 1))
+	checkFaults(t, map[string]string{
+		with(func(i int) (int, any) { return i, kinds[i%2] }):                         several,
+		with(func(i int) (int, any) { return i / 3 * 900, kinds[i%3] }):               several,
+		with(func(i int) (int, any) { return i/2*86400 + i%2, kinds[i%2] }):           several,
+		with(func(i int) (int, any) { return i%96*900 + i/96*60, kinds[i/96] }):       several,
+		with(func(i int) (int, any) { return i/2*900 + i%2*20, i % 2 }):               several,
+		with(func(i int) (int, any) { return i * 900, fmt.Sprint("1.8.", 1+i/48%2) }): several,
+		with(func(i int) (int, any) { return i * 900, kinds[i/48%2] }):                "EOF",
+		with(func(i int) (int, any) { return i * 900, kinds[rng.IntN(2)] }):           "EOF",
+		with(func(i int) (int, any) { return i * 900, i % 4 * 15 }):                   "EOF",
+		with(func(i int) (int, any) { return i * 900, fmt.Sprint("Q", i%4) }):         "EOF",
+		with(func(i int) (int, any) { return i * 86400, time.Weekday(i % 7) }):        "EOF",
+		with(func(i int) (int, any) { return i/2*86400 + i%2*30000, kinds[i%2] }):     "EOF",
+		with(func(i int) (int, any) { return (i + 96) % 192 * 900, kinds[i/96] }):     "EOF",
+		with(func(i int) (int, any) { return (i - i/96*84) * 900, kinds[i/96] }):      "EOF",
+	})
+}
+
+func TestAShortRowAmongLikeValuesIsReadOnlyIfItsMeterHasNoLongerOne(t *testing.T) {
+	with := func(short string) string {
+		return tableOf("meter,time,voltage,load,temperature", 20, func(i int) string {
+			if i%4 == 1 {
+				return fmt.Sprint(short, ",", 1801483200+i, ",230.5,230")
+			}
+			return fmt.Sprint("a,", 1801483200+i, ",229.5,", 229.5+float64(i%2), ",", 229+i%3)
+		})
+	}
+	checkFaults(t, map[string]string{with("a"): "--short-rows", with("b"): "EOF"})
 }

@@ -294,6 +294,9 @@ func (p *plainReader) readRow(row *plainRow, cells []string) (ok bool) {
 	if (min(h.date, h.time) >= 0 || p.witnesses.halves != nil || p.witnesses.offsets != nil) && p.checkBeside(cells, time.Unix(0, row.time), true, &p.ownDates) != nil {
 		return false
 	}
+	if p.paces.wants(cells) {
+		return false
+	}
 	for i := range p.labels {
 		if l := &p.labels[i]; len(l.seen) < maxLabels && !l.seen[cells[l.column]] {
 			return false

@@ -29,9 +29,10 @@ var (
 	vagueNames = []string{"key", "name", "type", "tag", "sensor"}
 
 	// flowWord is a direction of energy, or the OBIS code of a register.
-	flowWord = regexp.MustCompile(`(?i)^((active|grid)[ _]?)?((im|ex)port(ed)?|delivered|received|consum(ed|ption)|generat(ed|ion)|feed[ _-]?in|bezug|einspeisung|lieferung|(1-\d:\d\.8\.\d|[12]\.8\.0)(\*255)?)$`)
+	flowWord = regexp.MustCompile(`(?i)^((active|grid)[ _]?)?((im|ex)port(ed)?|delivered|received|consum(ed|ption)|generat(ed|ion)|feed[ _-]?in|bezug|einspeisung|lieferung|` +
+		`(\d-\d+:\d+\.\d+\.\d+|(1\.\d\.)?\d\d?\.([4-9]|29)\.\d)([*.]255)?)$`)
 	// stateHeading is that of a column whose words tell of a row or a meter, though they could be those of a flow.
-	stateHeading = regexp.MustCompile(`(?i)status|state|stage|firmware|version|(^|[^a-z])[fs]w($|[^a-z])`)
+	stateHeading = regexp.MustCompile(`(?i)status|state|stage|quality|firmware|software|version|revision|release|build|(^|[^a-z])[fs]w($|[^a-z])`)
 	quantityWord = regexp.MustCompile(`(?i)volt|power|current|energy|temperat|humid|pressure|frequen|consum|generat|(^|[^a-z])(temp|import|export)($|[^a-z])|\d+[-:.]\d+\.\d+(\*255)?$`)
 )
 
@@ -274,7 +275,11 @@ func (r *Reader) mixed(column int, has string) error {
 	h := &r.header
 	value := h.fields[0]
 	if len(h.fields) > 1 || h.field >= 0 {
-		return fmt.Errorf("the rows seem to hold several quantities: the column %q has %s. Import each by itself, or remove that column if they are one", h.names[column], has)
+		remedy := "add --column field=" + noColumn
+		if h.field >= 0 {
+			remedy = "remove that column"
+		}
+		return fmt.Errorf("the rows seem to hold several quantities: the column %q has %s. Import each by itself, or %s if they are one", h.names[column], has, remedy)
 	}
 	return fmt.Errorf("the rows seem to hold several quantities: the column %q has %s. If it names each row's field, give --column field=%d,value=%d and %s=TEXT for what it calls the %[5]s. "+
 		"If all the values are of one field, add --column field=%s", h.names[column], has, column+1, value.index+1, value.field, noColumn)

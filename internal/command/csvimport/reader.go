@@ -98,6 +98,7 @@ type Reader struct {
 	// labels are watched from the first row that fits the header, after which labelsChosen is set.
 	labels       []label
 	labelsChosen bool
+	paces        paces
 	// namedFields holds the field for each text in the column that names it.
 	namedFields map[string]string
 	firstUnits  Units
@@ -152,8 +153,8 @@ func NewReader(text io.Reader, options Options) (*Reader, error) {
 }
 
 func newReader(text io.Reader, options Options) (*Reader, error) {
-	for role := range options.Columns {
-		if usualNames[role] == nil && !slices.Contains(options.Fields, role) {
+	for role, given := range options.Columns {
+		if usualNames[role] == nil && !slices.Contains(options.Fields, role) && (role != "zone" || given != noColumn) {
 			return nil, fmt.Errorf("--column %s is not meter, time, date, field, value or one of the fields %s", role, strings.Join(options.Fields, ","))
 		}
 	}
@@ -225,7 +226,7 @@ func (r *Reader) inspect() error {
 	}
 	r.surveyShortRows()
 	if r.labelsChosen {
-		return nil
+		return r.checkPaces()
 	}
 	if cells, err := r.fit(r.peek(0)); err == nil && r.hasTime(r.peek(0).cells) {
 		r.labelsChosen, cells = true, r.sample(cells)
@@ -233,7 +234,11 @@ func (r *Reader) inspect() error {
 		if err := cmp.Or(r.checkHeadedUnits(), r.surveyTimes(cells)); err != nil {
 			return err
 		}
-		return r.surveyLabels(cells)
+		if err := r.surveyLabels(cells); err != nil {
+			return err
+		}
+		r.watchPaces(cells)
+		return r.checkPaces()
 	}
 	return nil
 }
@@ -287,6 +292,7 @@ func (r *Reader) readRecord() {
 		r.weighGlued(row.line, row.cells)
 		r.weighWidth(row.cells, true)
 		r.widths.count(&row, r.width())
+		r.noteLength(row.cells)
 		r.header.keepOwnID(text, row.cells)
 		r.begun = true
 		if width := r.shape.rowNames + len(r.header.names); filled(row.cells) <= width {

@@ -3,6 +3,7 @@ package csvimport
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 )
@@ -24,6 +25,8 @@ type widths struct {
 	keepsEmpty bool
 	// numbers has the extent of each column in the first whole rows.
 	numbers []extent
+	// longest has the most cells in any row of each meter.
+	longest map[string]int
 }
 
 var errMayBeNarrower = errors.New("the row is short, and follows a line that could be the header of fewer columns; import the rest as a file of its own, or give --one-header")
@@ -53,6 +56,29 @@ func (w *widths) count(row *record, width int) {
 			}
 		}
 	}
+}
+
+func (r *Reader) noteLength(cells []string) {
+	w := &r.widths
+	if len(cells) <= r.shape.rowNames+r.header.meter || w.short == 0 && w.rows > surveyRows {
+		return
+	} else if w.longest == nil || len(w.longest) >= maxLookAhead {
+		w.longest = map[string]int{}
+	}
+	if meter := r.meterOf(cells[r.shape.rowNames:]); len(cells) > w.longest[meter] {
+		w.longest[strings.Clone(meter)] = len(cells)
+	}
+}
+
+// mayBeShifted reports whether a short row's last cell could as well be that of the next column, which its meter fills elsewhere.
+func (r *Reader) mayBeShifted(cells []string) bool {
+	w, next := &r.widths, len(cells)
+	v, ok := roughly(cells[next-1])
+	if !ok || next >= len(w.numbers) || w.longest[r.meterOf(cells[r.shape.rowNames:])] <= next {
+		return false
+	}
+	later := w.numbers[next]
+	return later.count > 0 && later.distance(v) <= max(later.high-later.low, math.Abs(v)/5)/10
 }
 
 // seemsShifted reports whether a short row's last cell is far from its column's numbers, and much nearer to those of a later column.
@@ -104,7 +130,7 @@ func (r *Reader) lengthen(row *record, cells []string) ([]string, error) {
 	remedy := ""
 	switch {
 	case len(cells) <= max(h.meter, h.time, h.date, h.field) || !r.hasTime(row.cells):
-	case !r.options.ShortRows && r.widths.seemsShifted(row.cells):
+	case !r.options.ShortRows && (r.widths.seemsShifted(row.cells) || r.mayBeShifted(row.cells)):
 		remedy = ", and its last value is like those of a later column; mend it, or give --short-rows if it lacks only empty cells at its end"
 	case r.options.ShortRows || r.widths.explains(row, r.lastUsed):
 		return append(cells, make([]string, width-len(cells))...), nil

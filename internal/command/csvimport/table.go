@@ -42,7 +42,10 @@ func NewTableReader(table Table, options Options) (*Reader, error) {
 	} else if h.problem != nil {
 		return nil, h.problem
 	}
-	telling := slices.DeleteFunc(h.unused(), func(i int) bool { return !isNamed(h.names[i], slices.Concat(quantityNames, channelNames, clockNames)) })
+	telling := slices.DeleteFunc(h.unused(), func(i int) bool {
+		name := h.names[i]
+		return !isNamed(name, slices.Concat(quantityNames, channelNames, vagueNames, clockNames)) && !zoneHeading.MatchString(name) && !vagueZoneHeading.MatchString(name)
+	})
 	table.Want(slices.Concat(h.used(), telling, []int{h.end}))
 	r.typedNumbers = r.numbers
 	r.typedNumbers.mark, r.typedNumbers.stated = '.', true
