@@ -11,7 +11,7 @@ import (
 const statusTimeout = 2 * time.Second
 
 // ErrNotFormed is the answer of a cluster that has no scheme yet.
-var ErrNotFormed = rpc.Errorf(rpc.Unavailable, "the cluster is not formed yet; run `wattshed init`")
+var ErrNotFormed = rpc.Errorf(rpc.Unavailable, "the cluster is not formed yet; `wattshed init` or `wattshed restore` forms it")
 
 // Learn tells control of the new names that a router has seen in points. This node's view may not show the result yet.
 func (a *Agent) Learn(seen cluster.Sighting, timeout time.Duration) error {
