@@ -134,16 +134,36 @@ func (n *noticeSet) fetch(s *stream) error {
 // addOwned adds the parts of a notice that lie in its group's partitions. Each group takes a delete at a time of its own, so a late one must
 // not speak for another, which may have given a correction since.
 func (n *noticeSet) addOwned(notice catalog.Notice, partitions []*timeline.Partition) {
-	if notice.Erased && notice.From < n.sharedBelow {
+	if below := n.readBelow(notice, partitions); notice.Erased && notice.From < below {
 		// The feed gives no rows of that time, so a read is right whenever it is made.
-		n.add(catalog.Notice{Start: notice.Start, End: notice.End, From: notice.From, To: min(notice.To, n.sharedBelow)})
-		notice.From = n.sharedBelow
+		n.add(catalog.Notice{Start: notice.Start, End: notice.End, From: notice.From, To: min(notice.To, below)})
+		notice.From = below
 	}
 	for _, p := range partitions {
 		part := within(notice, p.Keys)
 		part.From, part.To = max(part.From, p.From), min(part.To, p.Until)
 		n.add(part)
 	}
+}
+
+// readBelow returns the end of the time in which it will not do to drop a group's parts of an erasure. That has each cold bucket which the
+// group shares with another, since a consumer may hold it as one row.
+func (n *noticeSet) readBelow(erasure catalog.Notice, partitions []*timeline.Partition) int64 {
+	var owned []point.Span
+	for _, p := range partitions {
+		if erasure.Erased && p.Keys.Contains([]byte(erasure.Start)) {
+			owned = append(owned, point.Span{From: p.From, To: p.Until})
+		}
+	}
+	below, cold := n.sharedBelow, point.Span{From: erasure.From + 1, To: min(erasure.To, erasure.ColdBelow)}
+	for _, span := range point.JoinSpans(owned) {
+		for _, bound := range [...]int64{span.From, span.To} {
+			if cold.Contains(bound) && bound%n.grain != 0 {
+				below = max(below, roundUp(bound, n.grain))
+			}
+		}
+	}
+	return below
 }
 
 func within(n catalog.Notice, keys point.KeyRange) catalog.Notice {

@@ -276,6 +276,9 @@ func (g *page) encode() []byte {
 			n.End = n.Start
 		}
 		out = appendInts(appendText(appendText(out, n.Start), n.End), n.From, n.To)
+		if n.Erased {
+			out = appendInts(out, n.ColdBelow)
+		}
 	}
 	return append(out, g.body...)
 }
@@ -295,7 +298,7 @@ func decodePage(message []byte) (page, error) {
 	for range p.count() {
 		n := catalog.Notice{Start: string(p.text()), End: string(p.text()), From: p.Int(), To: p.Int()}
 		if n.Erased = n.Start != "" && n.End == n.Start; n.Erased {
-			n.End = point.MeterRange(n.Start).End
+			n.End, n.ColdBelow = point.MeterRange(n.Start).End, p.Int()
 		}
 		g.notices = append(g.notices, n)
 	}

@@ -135,7 +135,7 @@ func TestAnErasedRangeHasNothingThatMayRemain(t *testing.T) {
 	rig := newFeedRig(t)
 	rig.takeEverywhere(catalog.Edited{Erasures: catalog.Erasures{{Meter: "m", From: 610e9, To: 620.5e9, Posted: 710e9}}})
 	rig.requireReread("meter=m", meter+`"from":610,"to":620,"erased":true},`+meter+`"from":620,"to":621}`)
-	rig.takeEverywhere(catalog.Edited{Bucket: 60e9, Erasures: catalog.Erasures{{Meter: "m", From: 130e9, To: 550e9, Posted: 710e9, Cut: true, CutBelow: 480e9}}})
+	rig.takeEverywhere(catalog.Edited{Bucket: 60e9, Erasures: catalog.Erasures{{Meter: "m", From: 130e9, To: 550e9, Posted: 710e9, Cut: true, Below: 480e9}}})
 	rig.requireReread("meter=m", meter+`"from":130,"to":550,"erased":true},`+meter+`"from":120,"to":180}`)
 }
 
@@ -145,7 +145,7 @@ func TestAGroupTellsOnlyOfItsOwnPartOfADelete(t *testing.T) {
 	p := all[slices.IndexFunc(all, func(p *timeline.Partition) bool {
 		return p.Until < 700e9 && rig.Current.Timeline.Place([]byte(p.Keys.Start+"0"), p.Until).Group != p.Group
 	})]
-	erasure := catalog.Erasure{Meter: p.Keys.Start + "0", From: p.Until - 5e9, To: p.Until + 5e9, Posted: 710e9}
+	erasure := catalog.Erasure{Meter: p.Keys.Start + "0", From: p.Until - 5e9, To: p.Until + 5e9, Posted: 710e9, Below: 1}
 	rig.takeEverywhere(catalog.Edited{})
 	rig.Edited[p.Group] = catalog.Edited{Erasures: catalog.Erasures{erasure}}
 	rig.requireReread("prefix=", fmt.Sprintf(`{"start":%q,"end":"%[1]s\u0000","from":%d,"to":%d,"erased":true}`, erasure.Meter, erasure.From/1e9, p.Until/1e9))
@@ -172,4 +172,21 @@ func TestTheRangesOfALargeDeleteCountAgainstTheRoutersMemory(t *testing.T) {
 		t.Cleanup(answer.Close)
 	}
 	t.Error("the router holds more ranges than it has memory for")
+}
+
+func TestAGroupThatErasesAPartOfAColdBucketHasAllOfItReread(t *testing.T) {
+	rig := newFeedRig(t)
+	all := rig.Current.Timeline.Touching(point.Selector{To: math.MaxInt64})
+	p := all[slices.IndexFunc(all, func(p *timeline.Partition) bool {
+		return p.Until < 540e9 && p.Until%60e9 != 0 && rig.Current.Timeline.Place([]byte(p.Keys.Start+"0"), p.Until).Group != p.Group
+	})]
+	bucket := point.AlignDown(p.Until, 60e9)
+	erasure := catalog.Erasure{Meter: p.Keys.Start + "0", From: bucket, To: bucket + 60e9, Posted: 710e9}
+	for _, owner := range []timeline.GroupID{p.Group, rig.Current.Timeline.Place([]byte(erasure.Meter), p.Until).Group} {
+		rig.takeEverywhere(catalog.Edited{})
+		rig.Edited[owner] = catalog.Edited{Erasures: catalog.Erasures{erasure}}
+		if _, body, _ := rig.ask("/v1/changes?precision=s&from=700&prefix="); !strings.Contains(body, fmt.Sprintf(`"from":%d,"to":%d}`, erasure.From/1e9, erasure.To/1e9)) {
+			t.Errorf("no range of group %d has the whole bucket: %s", owner, body)
+		}
+	}
 }

@@ -38,8 +38,8 @@ type Erasure struct {
 	// Posted is when the group took it. Cut is set if a bound then lay inside a cold bucket, which stays as it is.
 	Posted int64 `json:"posted"`
 	Cut    bool  `json:"cut,omitempty"`
-	// CutBelow is where cold time ended then, if Cut is set and the catalog had cluster.FormatAudited.
-	CutBelow int64 `json:"cut_below,omitempty"`
+	// Below is where cold time ended then, and at least 1. It is 0 if the catalog lacked cluster.FormatAudited.
+	Below int64 `json:"below,omitempty"`
 }
 
 // Span returns the time that the erasure hides.
@@ -167,8 +167,8 @@ func erase(c *Catalog, e *Edit, floor int64) {
 	for _, d := range e.Deletions {
 		for i := 0; d.Edit > c.Erased && i < len(d.Meters); i++ {
 			taken := Erasure{Meter: d.Meters[i], Edit: d.Edit, From: d.From, To: d.To, Posted: date}
-			if taken.Cut = taken.cutsBucket(c, e.Bucket); taken.Cut && c.Format >= cluster.FormatAudited {
-				taken.CutBelow = c.Below
+			if taken.Cut = taken.cutsBucket(c, e.Bucket); c.Format >= cluster.FormatAudited {
+				taken.Below = max(1, c.Below)
 			}
 			c.Erasures, c.EditedUntil = append(c.Erasures, taken), max(c.EditedUntil, d.To)
 		}

@@ -18,6 +18,8 @@ type Notice struct {
 	Posted int64  `json:"posted"`
 	// Erased is set in that of an erasure, which needs no read. All that is stored there afterwards has a posting or a notice of its own.
 	Erased bool `json:"-"`
+	// ColdBelow is where the group's cold time ended when it took that erasure.
+	ColdBelow int64 `json:"-"`
 }
 
 // Keys returns the notice's ids.
@@ -87,10 +89,10 @@ func (c *Catalog) NoticesOf(sel point.Selector, posted point.Span) iter.Seq[Noti
 
 // tellOf yields the notices of an erasure, and reports whether more are wanted. A cold bucket that it cuts stays whole, so that calls for a read.
 func (c *Catalog) tellOf(e *Erasure, yield func(Notice) bool) bool {
-	n := Notice{Start: e.Meter, End: point.MeterRange(e.Meter).End, From: e.From, To: e.To, Erased: true}
+	n := Notice{Start: e.Meter, End: point.MeterRange(e.Meter).End, From: e.From, To: e.To, Erased: true, ColdBelow: cmp.Or(e.Below, c.Below)}
 	more := yield(n)
 	for _, bound := range [...]int64{e.From, e.To} {
-		if more && e.Cut && bound < cmp.Or(e.CutBelow, c.Below) && bound%c.Bucket != 0 {
+		if more && e.Cut && bound < n.ColdBelow && bound%c.Bucket != 0 {
 			n.From, n.Erased = point.AlignDown(bound, c.Bucket), false
 			n.To = n.From + c.Bucket
 			more = yield(n)
