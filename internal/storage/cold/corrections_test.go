@@ -42,8 +42,10 @@ func TestACorrectionDropsNoReadingThatItDoesNotName(t *testing.T) {
 		"one in the middle":       {[]int64{100, 200, 900}, []int64{100, 201, 900}, stamps},
 		"two that moved apart":    {[]int64{100, 300, 400, 900}, []int64{100, 200, 500, 900}, stamps},
 		"the middle, among more":  {[]int64{100, 200, 900}, []int64{100, 300, 400, 500, 900}, stamps},
-		"none":                    {[]int64{0, 100, 200, 900}, []int64{0, 100, 200, 900}, edges},
-		"none, with gaps to fill": {[]int64{100, 400, 600, 900}, []int64{0, 50, 100, 300, 400, 500, 600, 900, 950}, edges},
+		"none":                    {[]int64{0, 100, 200, 900}, []int64{0, 100, 200, 900}, stamps},
+		"none, at the edge":       {[]int64{0}, []int64{0, 100}, edges},
+		"none of two":             {[]int64{100, 900}, []int64{100, 200, 900}, flows},
+		"none, with gaps to fill": {[]int64{100, 400, 600, 900}, []int64{0, 50, 100, 300, 400, 500, 600, 900, 950}, stamps},
 	} {
 		for kept := range c.shownBy + 1 {
 			r := newEditRig(t, false)
@@ -58,11 +60,7 @@ func TestACorrectionDropsNoReadingThatItDoesNotName(t *testing.T) {
 				t.Fatalf("an import that lacks %s, by summary %d: %+v", name, kept, tally)
 			}
 			lacks := slices.ContainsFunc(c.stored, func(ms int64) bool { return !slices.Contains(c.sent, ms) })
-			load := 2
-			if !lacks && kept != stamps { // Only unchanged values show such a summary that these are its readings.
-				load = 1
-			}
-			if tally := r.commit(loadsAt(load, c.sent...), r.nextEdit()); (tally.Accepted == 0) != lacks {
+			if tally := r.commit(loadsAt(2, c.sent...), r.nextEdit()); (tally.Accepted == 0) != lacks {
 				t.Fatalf("a replace that lacks %s, by summary %d: %+v", name, kept, tally)
 			}
 			r.check()
@@ -150,10 +148,12 @@ func TestACorrectionNeedsEvidenceThatItNamesEachStoredValue(t *testing.T) {
 			"another reading":           {loadsAt(1, 7), loadsAt(2, 400), false},
 			"two other readings":        {loadsAt(1, 7, 9), loadsAt(2, 400, 500), false},
 			"a lone reading":            {loadsAt(1, 7), loadsAt(2, 7), stamped},
-			"a whole series":            {loadsAt(1, scattered...), loadsAt(2, series()...), true},
+			"a whole series":            {loadsAt(1, scattered...), loadsAt(2, series()...), stamped},
 			"one gap for another":       {loadsAt(1, series(10, 11, 12, 13, 14)...), loadsAt(2, series(3)...), false},
 			"many gaps for another":     {loadsAt(1, scattered...), loadsAt(2, series(3)...), false},
-			"the same, and more":        {loadsAt(1, scattered...), loadsAt(1, series(5)...), true},
+			"the same, and more":        {loadsAt(1, scattered...), loadsAt(1, series(5)...), stamped},
+			"an equal value elsewhere":  {loadsAt(1, 7), loadsAt(1, 400), false},
+			"a shifted series":          {loadsAt(1, 100, 350, 600, 850), loadsAt(2, 200, 450, 700, 950), false},
 			"one blank for another":     {withVoltage(loadsAt(1, 7, 9), 20, 7), withVoltage(loadsAt(1, 7, 9), 35, 9), false},
 			"a value beside its blanks": {withVoltage(loadsAt(1, 7, 9), 20, 7), withVoltage(loadsAt(1, 7, 9), 35, 7), stamped},
 		} {
@@ -179,6 +179,22 @@ func TestMarksThatMatchByChanceAreNoEvidence(t *testing.T) {
 	for lacked := 1; lacked < 12; lacked++ {
 		if tally := r.commit(loadsAt(2, slices.Delete(slices.Clone(all), lacked, lacked+1)...), r.nextEdit()); tally.Accepted > 0 {
 			t.Fatalf("a replace has dropped reading %d", lacked)
+		}
+	}
+}
+
+func TestFillingGapsDropsNoReadingOffTheBeat(t *testing.T) {
+	var regular []int64
+	for ms := int64(20); ms < 1000; ms += 50 {
+		regular = append(regular, ms)
+	}
+	for gap := 2; gap < 14; gap++ {
+		for _, extra := range [][]int64{nil, {290}} {
+			r := newEditRig(t, false)
+			r.commit(loadsAt(1, slices.Concat(regular[:6], extra, regular[6+gap:])...), 0)
+			if tally := r.commit(loadsAt(1, regular...), r.nextEdit()); (tally.Accepted > 0) != (extra == nil) {
+				t.Errorf("with a gap of %d, and readings off the beat at %v: %+v", gap, extra, tally)
+			}
 		}
 	}
 }

@@ -8,17 +8,17 @@ const maxChoices = 1 << 16
 // A gap is the indexes from from up to to.
 type gap struct{ from, to int }
 
-// choices yields up to maxChoices ways to leave out some of n points, each after its number. Those with the fewest gaps come first, since
+// choices yields up to maxChoices ways to leave out some of n points. Those with the fewest gaps come first, since
 // readings mostly go missing in runs.
-func choices(n, leftOut int) iter.Seq2[int, []gap] {
-	return func(yield func(int, []gap) bool) {
+func choices(n, leftOut int) iter.Seq[[]gap] {
+	return func(yield func([]gap) bool) {
 		tried := 0
 		var place func(gaps []gap, from, left int) bool
 		place = func(gaps []gap, from, left int) bool {
 			later := cap(gaps) - len(gaps) - 1
 			if later < 0 {
 				tried++
-				return yield(tried, gaps) && tried < maxChoices
+				return yield(gaps) && tried < maxChoices
 			}
 			for ; from+left+later <= n; from++ {
 				for size := left - later; size == left || later > 0 && size > 0; size-- {
@@ -42,13 +42,4 @@ func without(dst, times []int64, gaps []gap) []int64 {
 		dst, from = append(dst, times[from:g.from]...), g.to
 	}
 	return append(dst, times[from:]...)
-}
-
-// tooManyChoices reports whether there are over maxChoices ways to choose some of n points.
-func tooManyChoices(n, some int) bool {
-	ways := 1
-	for i := 0; i < min(some, n-some) && ways <= maxChoices; i++ {
-		ways = ways * (n - i) / (i + 1)
-	}
-	return ways > maxChoices
 }

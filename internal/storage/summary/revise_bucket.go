@@ -15,7 +15,7 @@ const (
 	omittedField = "the cold bucket has a field that these points lack, so they must be exactly as many as it has"
 	fewerValues  = "the cold bucket has more values of a field than these points; give all of them, or none"
 	otherTimes   = "the cold bucket has, or may have, a value at a timestamp at which these points have none, and a replacement would drop it; " +
-		"give that value too, or delete the bucket first"
+		"give that value too, or delete the bucket first, as you must if it went cold before cluster format 4 and so has no timestamps"
 )
 
 // judge holds the scratch space for deciding what becomes of an occupied bucket.
@@ -29,7 +29,7 @@ type judge struct {
 // decide returns the rows that a bucket has after its new points, or why those are refused.
 func (j *judge) decide(old, fresh rows, posted []int64) (_ rows, refusal string) {
 	given, aligned := fresh.valued(), sameParts(old, fresh)
-	named := j.names(old, given)
+	named := j.names(old, given) || j.hasOnly(old, posted)
 	if named && aligned && sameFigures(old, fresh, given, j.Replace) {
 		return old, ""
 	}
@@ -72,7 +72,7 @@ func (j *judge) hasSome(old rows) bool {
 			return false
 		}
 		from, to := j.within(old, row)
-		for _, times := range stamps.among(start, tickOf(j.Bucket), j.source.Times[from:to], int(old.counts[row])) {
+		for times := range stamps.among(start, tickOf(j.Bucket), j.source.Times[from:to], int(old.counts[row])) {
 			if found = j.hasOnly(rows{old.table, row, row + 1}, times); found {
 				break
 			}

@@ -1,7 +1,6 @@
 package summary
 
 import (
-	"math"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -10,13 +9,6 @@ import (
 )
 
 // A summary does not keep its points' timestamps. So new points may take its place only on evidence that they name them all.
-
-const (
-	// Matching marks suffice within so many choices, or as many as there are points. Among more they could match by chance.
-	plainChoices = 64
-	// So many choices are compared with a summary that has no stamps.
-	unstampedChoices = 512
-)
 
 // names reports whether the new points have the timestamp of each of a bucket's stored ones, and there each of some fields that it has.
 func (j *judge) names(old rows, given point.FieldSet) bool {
@@ -28,16 +20,16 @@ func (j *judge) names(old rows, given point.FieldSet) bool {
 		}
 		from, to := j.within(old, part.from)
 		fields, stamps := given&part.valued(), old.stampsAt(part.from)
-		if !j.shows(part, stamps, part.points(), fields, s.Times[from:to]) && !part.endsAmong(s.Times[from:to]) {
+		if !j.shows(part, stamps, part.points(), s.Times[from:to]) && !part.endsAmong(s.Times[from:to]) {
 			return false
 		}
 		for field := range fields.All() {
-			times, only, own := s.timesOf(field, from, to), point.FieldSet(0).With(field), stamps
+			times, own := s.timesOf(field, from, to), stamps
 			if old.isSparse(field, part.from) {
 				own.marks = old.fields[field].marksAt(part.from)
 			}
 			ends, found := part.ends(field, times)
-			if count := part.values(field); found < ends || len(times) < to-from && ends < count && !j.shows(part, own, count, only, times) {
+			if count := part.values(field); found < ends || len(times) < to-from && ends < count && !j.shows(part, own, count, times) {
 				return false
 			}
 		}
@@ -66,57 +58,24 @@ func (j *judge) within(old rows, row int) (from, to int) {
 	return j.source.between(span.From, span.To)
 }
 
-// shows reports whether so many stored points are among the new ones at some times, by their stamps or by the figures of some fields.
-func (j *judge) shows(old rows, stored stamps, count int64, fields point.FieldSet, times []int64) bool {
-	start, tick, stamped, spare := old.start(), tickOf(j.Bucket), stored.first != 0, len(times)-int(count)
-	step := steadyStep(times)
+// shows reports whether so many stored points are among the new ones at some times. Only stamps can show a replace that, since other
+// readings may have the same figures. An import changes no such row unless it has stored that row's points itself.
+func (j *judge) shows(old rows, stored stamps, count int64, times []int64) bool {
+	start, tick := old.start(), tickOf(j.Bucket)
 	switch {
-	case spare < 0:
+	case int64(len(times)) < count:
 		return false
-	case !stamped && old.isTimed(old.from):
-		return true
-	case !stamped && spare < int(count) && step >= max(times[0]-start, start+j.Bucket-times[len(times)-1]):
-		return true // They are a whole series, most of which was stored.
-	case stamped && count == old.points():
+	case stored.first == 0:
+		return old.isTimed(old.from) || !j.Replace
+	case count == old.points():
 		if all := (stamps{}).with(start, tick, times); all.first != stored.first || all.length != stored.length {
 			return false
 		}
 	}
-	for number, chosen := range stored.among(start, tick, times, int(count)) {
-		if !stamped && number > unstampedChoices {
-			break
-		} else if stamped && (step > 0 || number <= max(plainChoices, len(times))) || j.resembles(old, fields, chosen, stamped || spare == 0) {
-			return true
-		}
+	for range stored.among(start, tick, times, int(count)) {
+		return true
 	}
-	return stamped && step > 0 && spare < int(count) && tooManyChoices(len(times), spare)
-}
-
-// steadyStep returns the longest step between at least three timestamps that leave no gap, or else 0.
-func steadyStep(times []int64) (longest int64) {
-	shortest := int64(math.MaxInt64)
-	for i := 1; i < len(times); i++ {
-		shortest, longest = min(shortest, times[i]-times[i-1]), max(longest, times[i]-times[i-1])
-	}
-	if len(times) < 3 || longest-shortest > shortest/2 {
-		return 0
-	}
-	return longest
-}
-
-// resembles reports whether the new points at some times have the stored figures of all of some fields. If oneWillDo, so does a single
-// field whose values vary.
-func (j *judge) resembles(old rows, fields point.FieldSet, times []int64, oneWillDo bool) bool {
-	all := fields != 0
-	for field := range fields.All() {
-		switch stored := old.total(field); {
-		case j.source.totalAt(field, times) != stored:
-			all = false
-		case oneWillDo && stored.least != stored.greatest:
-			return true
-		}
-	}
-	return all
+	return false
 }
 
 // ends returns how many timestamps the flows of a field show, and how many of those are among some.

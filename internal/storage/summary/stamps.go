@@ -15,7 +15,7 @@ type stamps struct {
 	// first is the tick of the first point, counted from 1, and length how many ticks later the last lies.
 	first, length int64
 	// marks adds up those of all the points.
-	marks uint16
+	marks uint32
 }
 
 // tickOf returns the width of a bucket's ticks, which is a second by default. Exact times would cost a meter with jitter several bytes more.
@@ -27,10 +27,10 @@ func (s stamps) span(start, tick int64) point.Span {
 }
 
 // markOf returns the mark of a point that lies some time into its row's span. The rows of a steady meter thus have equal marks.
-func markOf(offset int64) uint16 {
+func markOf(offset int64) uint32 {
 	const odd = 0x9e3779b97f4a7c15
 	high, low := bits.Mul64(uint64(offset), odd)
-	return uint16((high ^ low) * odd >> 48)
+	return uint32((high ^ low) * odd >> 32)
 }
 
 // with returns the stamps after the next timestamps of a row.
@@ -48,22 +48,22 @@ func (s stamps) with(start, tick int64, times []int64) stamps {
 	return s
 }
 
-// among yields the choices of so many timestamps that have the stamps' marks, each after its number. The timestamps must lie in the
+// among yields the choices of so many timestamps that have the stamps' marks. The timestamps must lie in the
 // stamps' span. Without stamps, any choice will do.
-func (s stamps) among(start, tick int64, times []int64, count int) iter.Seq2[int, []int64] {
-	return func(yield func(int, []int64) bool) {
-		sums, from, chosen := make([]uint16, len(times)+1), s.span(start, tick).From, []int64(nil)
+func (s stamps) among(start, tick int64, times []int64, count int) iter.Seq[[]int64] {
+	return func(yield func([]int64) bool) {
+		sums, from, chosen := make([]uint32, len(times)+1), s.span(start, tick).From, []int64(nil)
 		for i, time := range times {
 			sums[i+1] = sums[i] + markOf(time-from)
 		}
-		for number, gaps := range choices(len(times), len(times)-count) {
+		for gaps := range choices(len(times), len(times)-count) {
 			marks := sums[len(times)]
 			for _, g := range gaps {
 				marks -= sums[g.to] - sums[g.from]
 			}
 			if s.first != 0 && marks != s.marks {
 				continue
-			} else if chosen = without(chosen[:0], times, gaps); !yield(number, chosen) {
+			} else if chosen = without(chosen[:0], times, gaps); !yield(chosen) {
 				return
 			}
 		}
@@ -71,7 +71,7 @@ func (s stamps) among(start, tick int64, times []int64, count int) iter.Seq2[int
 }
 
 // marksOfBlanks returns the marks of those of a row's points for which a column has no value.
-func (s stamps) marksOfBlanks(start, tick int64, times []int64, c *column.Scaled) (marks uint16) {
+func (s stamps) marksOfBlanks(start, tick int64, times []int64, c *column.Scaled) (marks uint32) {
 	for i := 0; i < len(times) && c.Scale == column.AsValues; i++ {
 		if c.Values()[i] == point.Missing {
 			marks += markOf(times[i] - s.span(start, tick).From)
@@ -86,7 +86,7 @@ func (t *table) isSparse(field, row int) bool {
 	return 0 < count && count < t.counts[row]
 }
 
-func (f *figures) marksAt(row int) uint16 {
+func (f *figures) marksAt(row int) uint32 {
 	if row < len(f.marks) {
 		return f.marks[row]
 	}
@@ -139,13 +139,13 @@ func (c *codec) readStamps(t *table, section []byte) bool {
 	t.stamps = column.Resized(t.stamps, len(t.times))
 	clear(t.stamps)
 	for i, row := range rows {
-		t.stamps[row] = stamps{c.scratch[0][i], c.scratch[1][i], uint16(c.scratch[2][i])}
+		t.stamps[row] = stamps{c.scratch[0][i], c.scratch[1][i], uint32(c.scratch[2][i])}
 	}
 	for f, rows := range c.sparse(t) {
 		c.lists.ReadLevel(c.scratch[0][:len(rows)])
 		f.marks = padded(f.marks[:0], len(t.times))
 		for i, row := range rows {
-			f.marks[row] = uint16(c.scratch[0][i])
+			f.marks[row] = uint32(c.scratch[0][i])
 		}
 	}
 	return c.lists.Close() == nil

@@ -36,7 +36,7 @@ type summarizer struct {
 	stamps   stamps
 	totalled point.FieldSet
 	totals   [point.MaxFields]block.Total
-	marks    [point.MaxFields]uint16
+	marks    [point.MaxFields]uint32
 	signed   point.FieldSet // the fields that have had a -0
 	// mixed is set if the bucket has run out of pieces, so that the row has points of several partitions. It then keeps no flows.
 	mixed bool

@@ -41,7 +41,7 @@ type figures struct {
 	columns [3][]int64
 	totals  []block.Total // in place of the counts and columns, if the scale is asTotals
 	flows   []point.Flow  // of the first rows; the others have none
-	marks   []uint16      // likewise; as in stamps, of a row's points that have the field, if others lack it
+	marks   []uint32      // likewise; as in stamps, of a row's points that have the field, if others lack it
 }
 
 func valuesOf(list []int64) []point.Value { return (&column.Scaled{Integers: list}).Values() }
