@@ -320,3 +320,26 @@ func TestADeleteIsProvedAgainInABucketThatWasCopiedBeforeItsPurge(t *testing.T) 
 		p.awaitPurged(func() { p.Sleep(time.Second) })
 	}, sweptSoon)
 }
+
+func TestARowThatIsStampedAheadHoldsUpNoPurge(t *testing.T) {
+	inPoster(t, 30*time.Second, posterURL, func(p *poster) {
+		piece, ahead := importer.PieceID{Edit: p.beginImport()}, p.stamp(-time.Hour)
+		p.run("importing", func(h *host) error {
+			lines := fmt.Appendf(nil, "r,meter=b load=1 %d\nr,meter=%s load=%d %d\n", ahead, secretMeter, int(secretLoad), p.stamp(0))
+			staged, err := h.importer.StageLines(piece, lines, time.Nanosecond)
+			p.require(err != nil || staged.Accepted == 2, "the import gets %+v", staged)
+			return err
+		})
+		for range 2 {
+			p.writeSecrets(20)
+			p.erase(secretMeter, 0, math.MaxInt64)
+			p.awaitPurged(func() { p.Sleep(time.Second) })
+		}
+		p.run("repeating the row", func(h *host) error {
+			other := h.router.Write(fmt.Appendf(nil, "r,meter=b load=0 %d\n", ahead), time.Nanosecond)
+			same := h.router.Write(fmt.Appendf(nil, "r,meter=b load=1 %d\n", ahead), time.Nanosecond)
+			p.require(other.Accepted == 0 && same.Accepted == 1, "another value gets %+v, and its own %+v", other, same)
+			return nil
+		})
+	}, sweptSoon, func(s *cluster.Settings) { s.MaxFuture = 2 * time.Hour })
+}

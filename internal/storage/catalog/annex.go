@@ -31,7 +31,8 @@ type Annex struct {
 	// Amends counts the other rows, which give more fields to a point of a block or of an earlier annex.
 	Amends int64 `json:"amends,omitempty"`
 	// Level is 0 for a single posting, and a merge adds one to the highest of its inputs.
-	Level int `json:"level,omitempty"`
+	Level  int    `json:"level,omitempty"`
+	Purged Purged `json:"purged,omitzero"`
 }
 
 // IsAnnex reports whether a file of a replica is an annex, by its name.
@@ -94,6 +95,7 @@ func Merged(inputs []Annex) Annex {
 	for _, a := range inputs {
 		merged.From, merged.To = min(merged.From, a.From), max(merged.To, a.To)
 		merged.Points, merged.Level = merged.Points+a.Points, max(merged.Level, a.Level+1)
+		merged.Purged = merged.Purged.With(a.Purged)
 	}
 	return merged
 }

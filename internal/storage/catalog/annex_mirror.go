@@ -55,7 +55,7 @@ func (c *Catalog) MergedSinceMirrored() []Annex {
 }
 
 func (c *Catalog) hasCopyOf(a Annex) bool {
-	return slices.ContainsFunc(c.AnnexCopies, func(copied AnnexCopy) bool { return copied.Covers(a) })
+	return slices.ContainsFunc(c.AnnexCopies, func(copied AnnexCopy) bool { return copied.Covers(a) && copied.Purged.With(a.Purged) == copied.Purged })
 }
 
 // mirrorAnnexes adds an edit's copies, each in place of the older copies that it covers. The edit is void if the copies of earlier

@@ -230,7 +230,7 @@ func settleEdited(c *Catalog) {
 // Residue says which of a catalog's files may still have values that the erasure hides. It is empty if none may.
 func (e Erasure) Residue(c *Catalog) string {
 	inBlock := func(b Block) bool { return b.overlaps(e.From, e.To) }
-	inAnnex := func(a Annex) bool { return inBlock(a.Block) && c.mayPredate(a, e) }
+	inAnnex := func(a Annex) bool { return c.mayHold(a, e) }
 	switch {
 	case e.To > c.Below:
 		return "hot time"

@@ -104,7 +104,7 @@ func (s *Set) check(editor *catalog.Editor) (worked bool, err error) {
 	if len(inputs) < 2 {
 		return false, nil // They are merged already, and the replica has yet to get that file.
 	}
-	return s.lead(inputs, editor)
+	return s.lead(inputs, catalog.Purged{}, editor)
 }
 
 // findOverlooked returns the range of the files that has every row which has overlooked another, and those others.

@@ -121,7 +121,9 @@ func (s *Set) Merge(kind MergeKind, editor *catalog.Editor) (worked bool, err er
 	}
 	if !worked && err == nil && editor.Leading() {
 		if inputs := s.cfg.Limits.plan(kind, c.Annexes, max(c.Posted, s.cfg.Floor())); inputs != nil {
-			worked, err = s.lead(inputs, editor)
+			worked, err = s.lead(inputs, catalog.Purged{}, editor)
+		} else if i := c.AnnexToPurge(s.cfg.Limits.Period); i >= 0 && kind == Older {
+			worked, err = s.lead(c.Annexes[i:i+1], catalog.Purged{Edit: c.Erased, Below: c.Below}, editor)
 		}
 	}
 	if errors.Is(err, catalog.ErrOvertaken) {
@@ -162,8 +164,9 @@ func (s *Set) rename(a catalog.Annex, editor *catalog.Editor) (worked bool, err 
 }
 
 // lead makes the annex that replaces the inputs, and commits it.
-func (s *Set) lead(inputs []catalog.Annex, editor *catalog.Editor) (worked bool, _ error) {
+func (s *Set) lead(inputs []catalog.Annex, purged catalog.Purged, editor *catalog.Editor) (worked bool, _ error) {
 	planned := catalog.Merged(inputs)
+	planned.Purged = planned.Purged.With(purged)
 	for _, a := range inputs {
 		planned.Bytes += a.Bytes
 	}
@@ -199,14 +202,14 @@ func (s *Set) fits(bytes int64) bool {
 }
 
 // make writes the annex of the same postings as a, from the replica's own files. It ends with the error of stopped. It fails with
-// catalog.ErrOvertaken if the replica has those postings in one file already, or has dropped some.
+// catalog.ErrOvertaken if the replica has those postings in one file already, purged as far, or has dropped some.
 func (s *Set) make(a catalog.Annex, stopped func() error) (made catalog.Annex, doubled int64, err error) {
 	v := s.Hold()
 	inputs := held.Keep(v.Files, func(f *File) bool { return a.Covers(f.Annex) })
 	sources := s.newVersion(inputs)
 	v.Release()
 	defer sources.Release()
-	if len(inputs) < 2 || catalog.Merged(annexesOf(inputs)).Label() != a.Label() {
+	if len(inputs) == 0 || len(inputs) == 1 && inputs[0].Purged.With(a.Purged) == inputs[0].Purged || catalog.Merged(annexesOf(inputs)).Label() != a.Label() {
 		return made, 0, catalog.ErrOvertaken
 	}
 	// Postings stop once too many wait for a merge, so it is overdue in about the time that its inputs took to come.
@@ -223,7 +226,7 @@ func (s *Set) make(a catalog.Annex, stopped func() error) (made catalog.Annex, d
 			}
 			return stopped()
 		}
-		made, doubled, err = writeMerged(w, inputs, erasures, pause)
+		made, doubled, err = writeMerged(w, inputs, a.Purged, erasures, pause)
 		// Other replicas will drop their inputs for this output, so each of these must prove to be the file of its name.
 		for i := 0; i < len(inputs) && err == nil; i++ {
 			err = sources.Copy(disk.Pausing(pause), inputs[i].Name)

@@ -110,7 +110,7 @@ func TestAnnexesOfAGrowingClusterAreReadAndMergedTogether(t *testing.T) {
 		// The first stays outside the first merge, whose result therefore has prior fields.
 		for _, kept := range []int{1, 0} {
 			var body bytes.Buffer
-			merged, _, err := writeMerged(&body, v.Files[kept:], nil, func() error { return nil })
+			merged, _, err := writeMerged(&body, v.Files[kept:], catalog.Purged{}, nil, func() error { return nil })
 			must(0, err)
 			v.Files = append(v.Files[:kept], must(Open(merged, bytes.NewReader(body.Bytes()), "merged", cache)))
 			requireHolds(t, v, want)

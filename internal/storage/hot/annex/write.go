@@ -139,9 +139,10 @@ func (w *rowWriter) close() (block.Info, error) {
 }
 
 // writeMerged writes the annex that replaces some neighbouring ones, and returns all of its description but the name. Its bytes
-// depend only on the postings, and not on how the inputs had grouped them. It calls pause now and then, and ends with its error.
-func writeMerged(out io.Writer, inputs []*File, erasures catalog.Erasures, pause func() error) (merged catalog.Annex, doubled int64, _ error) {
+// depend only on the postings and on how far they are purged, and not on how the inputs had grouped them. It calls pause now and then, and ends with its error.
+func writeMerged(out io.Writer, inputs []*File, purged catalog.Purged, erasures catalog.Erasures, pause func() error) (merged catalog.Annex, doubled int64, _ error) {
 	merged = catalog.Merged(annexesOf(inputs))
+	merged.Purged = merged.Purged.With(purged)
 	var cursors []point.Cursor[block.Columns]
 	var mostRows int64
 	for _, f := range inputs {
@@ -149,12 +150,36 @@ func writeMerged(out io.Writer, inputs []*File, erasures catalog.Erasures, pause
 	}
 	w := newRowWriter(out, mostFields(inputs), mostRows)
 	w.erasures = erasures
-	if err := eachPausing(block.Merge(cursors...), pause, w.add); err != nil {
+	add := func(in *block.Columns) {
+		if in.Times[0] < merged.Purged.Below {
+			clearErased(in, merged.Purged, erasures.Of(in.Meter))
+		}
+		w.add(in)
+	}
+	if err := eachPausing(block.Merge(cursors...), pause, add); err != nil {
 		return merged, 0, err
 	}
 	info, err := w.close()
 	merged.Points, merged.Amends, merged.Bytes = w.points, w.amends, info.Size
 	return merged, w.doubled, err
+}
+
+// clearErased gives zeros to the rows that are to be purged. They keep their fields, on which counts and later rows depend.
+func clearErased(rows *block.Columns, purged catalog.Purged, erasures catalog.Erasures) {
+	hidden := hiddenOf(rows)
+	for row, time := range rows.Times {
+		version := point.VersionOf(hidden[versionColumn].Integers[row], hidden[laterVersionColumn].Integers[row])
+		if !purged.Clears(erasures, time, version.Rank()) {
+			continue
+		}
+		for _, c := range rows.Columns[:len(rows.Columns)-mostHidden] {
+			if c.Scale != column.AsValues {
+				c.Integers[row] = 0
+			} else if c.At(row) != point.Missing {
+				c.Integers[row] = int64(point.Zero)
+			}
+		}
+	}
 }
 
 // eachPausing passes on a cursor's pieces. It calls pause now and then, and ends with its error.
