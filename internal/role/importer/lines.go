@@ -37,7 +37,12 @@ func (s *Service) StageLines(id PieceID, text []byte, unit time.Duration) (Stage
 	} else if bytes.Count(text, []byte{'\n'}) > MaxPoints {
 		return Staged{}, rpc.Errorf(rpc.Invalid, "a request may have at most %d lines; nothing was stored", MaxPoints)
 	}
-	lines, sorter, codec := Lines{Settings: s.agent.View().Settings, Unit: unit}, new(strip.Sorter), new(strip.Codec)
+	// Old settings would put values under the wrong fields, or refuse them for good.
+	view, err := s.agent.Fresh(viewTimeout)
+	if err != nil {
+		return Staged{}, err
+	}
+	lines, sorter, codec := Lines{Settings: view.Settings, Unit: unit}, new(strip.Sorter), new(strip.Codec)
 	if lines.Settings.Unclaimed() {
 		if lines.claim(text); !lines.Settings.Unclaimed() {
 			settings, err := s.claim(lines.Settings.Measurements[0])
@@ -48,6 +53,9 @@ func (s *Service) StageLines(id PieceID, text []byte, unit time.Duration) (Stage
 		}
 	}
 	lines.Read(text, sorter.Add, func(line int, cause func() string) { refuse(point.Invalid, line, cause) })
+	if invalid := &byReason[point.Invalid]; len(invalid.Lines) > 0 && len(view.Unheard()) > 0 {
+		return Staged{}, rpc.Errorf(rpc.Unavailable, "%s; control may have lost later settings in its recovery, so nothing was stored", invalid.Detail)
+	}
 	var strips []byte
 	sorter.Drain(func(points *block.Columns) { strips = codec.Append(strips, points, 0, len(points.Times)) }, func(line int) {
 		refuse(point.Conflict, line, func() string { return strip.Clash })

@@ -2,6 +2,7 @@ package trial
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -96,4 +97,22 @@ func raiseTheAgeLimitUnheard(t *testing.T, oldLimit func(*cluster.Settings)) {
 			return nil
 		}))
 	}, oldLimit)
+}
+
+func TestAnImportThroughARouterThatWasCutOffGoesByTheNewSettings(t *testing.T) {
+	inPoster(t, time.Hour, "", func(p *poster) {
+		router, piece := p.addHost("", cluster.Router), importer.PieceID{Edit: p.beginImport()}
+		p.live(5)
+		mend := (&trial{site: p.site}).sever([]*host{router}, p.hosts[:len(p.hosts)-1])
+		p.must(p.configure(func(s *cluster.Settings) { s.Fields = append(slices.Clone(s.Fields), "added") }))
+		p.Sleep(3 * time.Second)
+		mend()
+		p.await("importing", time.Minute, func() error {
+			return p.ask(router, func() error {
+				staged, err := router.importer.StageLines(piece, fmt.Appendf(nil, "r,meter=b added=1 %d\n", p.stamp(time.Minute)), time.Nanosecond)
+				p.require(err != nil || staged.Accepted == 1, "the line gets %+v", staged)
+				return err
+			})
+		})
+	})
 }
