@@ -92,7 +92,8 @@ func withRoomForBody(limit int64, call func(*http.Request) (any, error)) func(*h
 		if size = min(size, maxJSONBytes); size <= smallFormBytes {
 			return call(r)
 		}
-		// A body leaves as much free as it takes, so that large ones on slow links cannot shut out smaller ones.
+		defer awaitBody(r)()
+		// A body leaves as much free as it takes, so that large ones cannot shut out smaller ones.
 		if !held.AcquireLeaving(size, size, jsonWait) {
 			// A client that is still sending would see a broken connection, and not the refusal.
 			_, _ = io.Copy(io.Discard, r.Body)

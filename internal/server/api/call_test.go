@@ -35,7 +35,9 @@ func TestASlowSenderHoldsUpNoOtherRequest(t *testing.T) {
 				body := strings.Repeat(" ", c.size)
 				rest, sender := io.Pipe()
 				defer sender.Close()
-				go statusOfSending(c.handler, c.method, c.length, io.MultiReader(strings.NewReader(body[1:]), rest))
+				for range 8 {
+					go statusOfSending(c.handler, c.method, c.length, io.MultiReader(strings.NewReader(body[1:]), rest))
+				}
 				synctest.Wait()
 				began := time.Now()
 				if status := statusOfSending(c.handler, c.method, c.length, strings.NewReader(body)); status != http.StatusOK || time.Since(began) > 0 {
@@ -64,4 +66,18 @@ func TestTheLargestBodiesAreDecodedOneAtATime(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestABodyArrivesWholeWithOrWithoutRoomOnTheDisk(t *testing.T) {
+	body := strings.Repeat("0123456789", 20_000)
+	for _, dir := range []string{t.TempDir(), t.TempDir() + "/missing"} {
+		request, answer := httptest.NewRequestWithContext(WithSpoolDir(t.Context(), dir), http.MethodPost, "/", strings.NewReader(body)), httptest.NewRecorder()
+		answerJSON(http.StatusOK, func(r *http.Request) (any, error) {
+			got, err := io.ReadAll(r.Body)
+			return string(got) == body, err
+		})(answer, request)
+		if strings.TrimSpace(answer.Body.String()) != "true" {
+			t.Errorf("through %s: %s", dir, answer.Body)
+		}
+	}
 }

@@ -90,6 +90,7 @@ func (i imports) points(r *http.Request) (any, error) {
 	if err := i.service.CheckOwner(id.Edit, callerOf(r).Name); err != nil {
 		return nil, err
 	}
+	defer awaitBody(r)()
 	select {
 	case i.turns <- struct{}{}:
 		defer func() { <-i.turns }()
