@@ -37,8 +37,9 @@ func (s *Service) StageLines(id PieceID, text []byte, unit time.Duration) (Stage
 	} else if bytes.Count(text, []byte{'\n'}) > MaxPoints {
 		return Staged{}, rpc.Errorf(rpc.Invalid, "a request may have at most %d lines; nothing was stored", MaxPoints)
 	}
-	// Old settings would put values under the wrong fields, or refuse them for good.
-	view, err := s.agent.Fresh(viewTimeout)
+	// Old settings could put values under the wrong fields. A view that reaches past the horizon is as new as control's, or as the stores'.
+	horizon := s.agent.View().Horizon()
+	view, err := s.agent.Covering(point.Selector{From: horizon, To: horizon + 1}, viewTimeout)
 	if err != nil {
 		return Staged{}, err
 	}
@@ -53,8 +54,8 @@ func (s *Service) StageLines(id PieceID, text []byte, unit time.Duration) (Stage
 		}
 	}
 	lines.Read(text, sorter.Add, func(line int, cause func() string) { refuse(point.Invalid, line, cause) })
-	if invalid := &byReason[point.Invalid]; len(invalid.Lines) > 0 && len(view.Unheard()) > 0 {
-		return Staged{}, rpc.Errorf(rpc.Unavailable, "%s; control may have lost later settings in its recovery, so nothing was stored", invalid.Detail)
+	if invalid := &byReason[point.Invalid]; len(invalid.Lines) > 0 && !s.confirms(&lines.Settings) {
+		return Staged{}, rpc.Errorf(rpc.Unavailable, "%s; this router is not sure that it has the current settings, so nothing was stored", invalid.Detail)
 	}
 	var strips []byte
 	sorter.Drain(func(points *block.Columns) { strips = codec.Append(strips, points, 0, len(points.Times)) }, func(line int) {
@@ -77,6 +78,12 @@ func (s *Service) StageLines(id PieceID, text []byte, unit time.Duration) (Stage
 		}
 	}
 	return result, err
+}
+
+// confirms reports whether control has the settings by which some lines were read, and cannot have lost later ones in a recovery.
+func (s *Service) confirms(used *cluster.Settings) bool {
+	view, err := s.agent.Fresh(viewTimeout)
+	return err == nil && len(view.Unheard()) == 0 && view.Settings.SameRules(&used.Series) && used.HasFields(view.Settings.Fields)
 }
 
 // claim offers control a name for the cluster's first measurement, and returns the settings once they have one.
