@@ -13,8 +13,9 @@ Looking only at the bucket's edge would have passed the report, and still lost a
 A field with blanks now has its own marks, and a replace needs [evidence](../../docs/formats/summaries.md#stamps). Tests: `TestACorrectionNeedsEvidenceThatItNamesEachStoredValue` and `TestMarksThatMatchByChanceAreNoEvidence`.
 The first test had required a row with no stamps to take other values at irregular times, which it cannot tell from other readings. It now sends that row unchanged values.
 
-**What remains.** Evidence is not proof. A row with no stamps takes equal values at another time for its own, and takes a whole series that is shifted. Refusing those would refuse most corrections of older history.
-A correction of a lone older reading, off the bucket's edge and with no kind, now needs a delete first.
+**Third fix.** That evidence still had guesses, which [are gone](replace-that-fills-gaps-drops-a-cold-reading-off-the-beat.md).
+
+**What remains.** A plain import takes a row with no stamps and the same summary for a repeat. That drops nothing that is stored, and no fix can tell the two apart. A refusal would fail every repeated import of older history.
 
 **Test.** `TestACorrectionDropsNoReadingThatItDoesNotName`. A case of `TestAnOccupiedBucketIsJudgedWhole` had required the loss, and now requires the refusal.
 

@@ -14,4 +14,4 @@ I first meant to keep one number, and let annexes go out of order. That could no
 
 **Cost.** A new kind of entry, of 16 bytes more.
 
-**Still open.** The annexes that follow such a row stay until its timestamp is cold. They use disk meanwhile, and a delete of their time says `purging`.
+**What remains.** The annexes that follow such a row use disk until its timestamp is cold. They [hold up no delete](a-row-stamped-ahead-held-up-a-purge.md).

@@ -12,4 +12,4 @@
 
 **Cost.** A JSON body of over 8 KiB is copied once more.
 
-**What is left.** A body holds memory while it arrives. So four slow senders of points take all of a router's turns for imports, as in `c330190e`, and two of the largest JSON bodies hold up others of over 2 MiB to the same call.
+[Several slow senders](slow-senders-took-all-turns-of-imports.md) needed a second fix.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""c330190e stores a cold reading at 10:00:07. After a rolling upgrade, a replace adds one of the same value at 10:02, and exits 0.
+"""c330190e stores a cold reading at 10:00:07. After a rolling upgrade, an import adds one of the same value at 10:02, and exits 0.
 
 The bucket still counts one reading, since its summary has no timestamps. A refusal passes. With TRIGGER=0 the first is stored after the upgrade.
 """
@@ -12,8 +12,8 @@ OLD = os.environ["WATTSHED_RELEASES"] + "/c330190e/wattshed"
 def case() -> tuple[bool, str]:
     c, ten = Cluster(binary=OLD), (int(time.time()) // 86400 - 30) * 86400 + 36000
 
-    def load(meter: str, rows: dict, flags: str = "") -> int:
-        return c.cli(f"import - {flags}", stdin="".join(f"r,meter={meter} voltage={v} {(ten + t) * S}\n" for t, v in rows.items()))[0]
+    def load(meter: str, rows: dict) -> int:
+        return c.cli("import -", stdin="".join(f"r,meter={meter} voltage={v} {(ten + t) * S}\n" for t, v in rows.items()))[0]
 
     assert not TRIGGER or load("upgraded", {7: 150}) == 0
     for n in c.nodes:
@@ -24,9 +24,9 @@ def case() -> tuple[bool, str]:
         assert c.settle(60)
     time.sleep(10)
     assert TRIGGER or load("upgraded", {7: 150}) == 0
-    code = load("upgraded", {120: 150}, "--replace --yes")
+    code = load("upgraded", {120: 150})
     count = c.get("/v1/readings", meter="upgraded", from_=ten * S, to=(ten + 300) * S)[1]["rows"][0]["count"]
-    return code != 0 or count == 2, f"the replace exits {code}, and the bucket has {count} readings"
+    return code != 0 or count == 2, f"the import exits {code}, and the bucket has {count} readings"
 
 
 run(case)
