@@ -35,3 +35,4 @@
 | Label dates in DuckDB | The page now says to round them |
 | `max(load)` over a lake is a mean once cold | The recipe now takes `"load.max"` where there is one |
 | `restore` says "run `wattshed init`" while it waits | The message now names both commands |
+| A recorded delete gets a 400 when it is repeated after a restore | Its `to` cuts a bucket that is cold by then, and a summary cannot be cut. The page now says to widen it |
