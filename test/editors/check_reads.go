@@ -39,13 +39,24 @@ func (read Read) String() string {
 		read.Asked.Call, read.Asked.Meters, clock(read.From), clock(read.To), clock(read.Start), clock(read.End))
 }
 
+// retains reports whether the answer may have a point, by its age, and whether it must.
+func (read Read) retains(p *point) (may, must bool) {
+	if whole := p.time >= read.RetainedFrom; whole || read.Retains == nil {
+		return whole, whole
+	}
+	return read.Retains(p.meter, p.time)
+}
+
 // covered returns those points of a meter that an answer is about.
 func (c *checker) covered(read Read, meter string) []*point {
-	from := max(read.From, read.RetainedFrom-read.Partial)
+	from := read.From
 	if i := slices.IndexFunc(read.Rows, func(row Row) bool { return row.Meter == meter }); i >= 0 && read.Asked.Call == Latest {
 		from = max(from, read.Rows[i].Time)
 	}
-	return c.between(meter, from, read.To)
+	return slices.DeleteFunc(slices.Clone(c.between(meter, from, read.To)), func(p *point) bool {
+		may, _ := read.retains(p)
+		return !may
+	})
 }
 
 // decode finds the points in rows that each have one meter and bucket. Every number of a row has to follow from its sums.
@@ -86,14 +97,16 @@ func (c *checker) checkPoints(read Read) {
 	for _, meter := range read.Asked.Meters {
 		for _, p := range c.covered(read, meter) {
 			for field := range fields {
-				if p.time >= read.RetainedFrom || seen[p][field] != 0 {
+				if _, must := read.retains(p); must || seen[p][field] != 0 {
 					c.observe(read, p, field, seen[p][field])
 				}
 			}
 			delete(seen, p)
 		}
 	}
-	maps.DeleteFunc(seen, func(p *point, _ Digits) bool { return read.From <= p.time && p.time < read.RetainedFrom })
+	maps.DeleteFunc(seen, func(p *point, _ Digits) bool {
+		return read.Retains == nil && read.From <= p.time && p.time < read.RetainedFrom
+	})
 	if len(seen) > 0 {
 		c.fail("invented: %d points lie outside %v", len(seen), read)
 	}
@@ -158,7 +171,7 @@ func (c *checker) widen(b *bounds, read Read, p *point, field int) {
 		value := c.value(p.time, v.digit)
 		low, high, b.values = min(low, value), max(high, value), append(b.values, value)
 	}
-	if low > 0 && p.time >= read.RetainedFrom {
+	if _, must := read.retains(p); low > 0 && must {
 		b.least = b.least.plus(low)
 	}
 	if high > 0 {

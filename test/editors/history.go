@@ -122,8 +122,8 @@ type Question struct {
 type Answer struct {
 	Rows                   []Row
 	From, To, RetainedFrom int64
-	// Partial is how long before RetainedFrom it may have the points of some groups, after a retention was lengthened.
-	Partial int64 `json:",omitempty"`
+	// Retains, if set, says whether it may have a point from before RetainedFrom, and whether it must. Otherwise it may not.
+	Retains func(meter string, at int64) (may, must bool) `json:"-"`
 }
 
 // Row is a summary, or a point as a summary of one.
@@ -133,6 +133,7 @@ type Row struct {
 	Count        int
 	Fields       [len(Fields)]Summary
 	Energy       float64 `json:",omitempty"`
+	Estimated    bool    `json:",omitempty"`
 }
 
 // Summary describes the values of one field.

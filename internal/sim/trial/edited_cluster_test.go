@@ -121,7 +121,7 @@ func (c *editedCluster) isBlind() bool { return c.blind != nil && *c.blind }
 
 func (c *editedCluster) Read(asked editors.Question) (editors.Answer, error) {
 	return through(c, func(h *host) (editors.Answer, error) {
-		blind := c.isBlind()
+		blind, expired := c.isBlind(), c.observeCatalogs()
 		answer, err := putQuestion(h.reader, asked)
 		if err != nil {
 			return editors.Answer{}, err
@@ -130,6 +130,9 @@ func (c *editedCluster) Read(asked editors.Question) (editors.Answer, error) {
 		whole, err := collect(answer, asked.Call)
 		if blind || c.isBlind() {
 			return whole, errors.New("the answer may rightly be wrong")
+		}
+		if err == nil {
+			whole.Retains = c.retentionOf(answer, expired)
 		}
 		return whole, err
 	})
@@ -184,8 +187,7 @@ func collect(answer *query.Answer, call editors.Call) (editors.Answer, error) {
 	for {
 		rows, err := answer.Next()
 		if rows == nil {
-			partial := max(0, answer.RetainedFrom-answer.Begins)
-			return editors.Answer{Rows: all, From: answer.From, To: answer.To, RetainedFrom: answer.RetainedFrom, Partial: partial}, err
+			return editors.Answer{Rows: all, From: answer.From, To: answer.To, RetainedFrom: answer.RetainedFrom}, err
 		}
 		for i, at := range rows.Times {
 			switch {
@@ -194,8 +196,9 @@ func collect(answer *query.Answer, call editors.Call) (editors.Answer, error) {
 				row.Meter, row.Label = "", strings.TrimSuffix(row.Meter, "\x00")
 				all = append(all, row)
 			case len(rows.Meter) > 0 && !isEdited(rows.Meter):
-			case call == editors.Energy: // Its figures are the meters, the value and more.
-				all = append(all, editors.Row{Meter: string(rows.Meter), Time: at, Energy: rows.Values[1][i].Float()})
+			case call == editors.Energy: // Its figures are the meters, the value, its two parts and whether it is estimated.
+				energy, estimated := rows.Values[1][i].Float(), rows.Values[4][i] != point.Zero
+				all = append(all, editors.Row{Meter: string(rows.Meter), Time: at, Energy: energy, Estimated: estimated})
 			default:
 				all = append(all, editedRow(rows, i))
 			}

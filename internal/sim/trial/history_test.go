@@ -58,11 +58,11 @@ func (h *history) add(scheme timeline.Scheme) {
 		h.partitions[id-1].Until = scheme.Effective
 	}
 	for _, p := range scheme.Begins {
-		h.partitions = append(h.partitions, timeline.Partition{ID: p.ID, Keys: p.Keys, From: scheme.Effective, Until: timeline.Open})
+		h.partitions = append(h.partitions, timeline.Partition{ID: p.ID, Keys: p.Keys, Group: p.Group, From: scheme.Effective, Until: timeline.Open})
 	}
 	// Backdated partitions take the oldest time from those of the first scheme.
 	for _, p := range scheme.Backdated {
-		h.partitions = append(h.partitions, timeline.Partition{ID: p.ID, Keys: p.Keys, From: p.From, Until: p.Until})
+		h.partitions = append(h.partitions, timeline.Partition{ID: p.ID, Keys: p.Keys, Group: p.Group, From: p.From, Until: p.Until})
 		for i := range h.schemes[0].Begins {
 			h.partitions[i].From = max(h.partitions[i].From, p.Until)
 		}
@@ -121,6 +121,7 @@ func (t *trial) reconfigure() {
 	settings.ColdRetention *= pick[time.Duration](t.World, 1, 2, 100)
 	settings.ColdRetention = max(settings.ColdRetention, settings.HotRetention)
 	settings = t.longer(settings)
+	t.lengthened = t.lengthened || settings.ColdRetention > t.settings.ColdRetention
 	h.spawn(func() {
 		t.reconfiguringUntil = t.Elapsed() + requestLimit
 		_ = h.node.Agent.Configure(h.node.Agent.View().Settings, settings)
@@ -192,6 +193,7 @@ func (t *trial) keepObserving() {
 	for sent, looked := map[*sim.Process]int64{}, false; ; looked = true {
 		t.observeViews()
 		t.observeLags()
+		t.observeCatalogs()
 		t.check("every node", t.noLossDeclared())
 		for _, h := range t.where(func(h *host) bool { return h.process != nil }) {
 			total := h.process.Network().Stats().MessagesSent

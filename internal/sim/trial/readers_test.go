@@ -61,6 +61,7 @@ func (t *trial) read(h *host, sel point.Selector, summed bool) (err error) {
 	tally, q := t.ledger.newTally(t), query.Query{Selector: sel, Timeout: readTimeout}
 	tally.began = min(tally.began, t.disaster.owedBefore())
 	tally.optional = ^uint64(0) << t.fields // No client has sent these yet.
+	expired := t.observeCatalogs()
 	var answer *query.Answer
 	if summed {
 		answer, err = h.reader.Aggregate(context.Background(), q, query.Grouping{Step: t.settings.ColdBucket, ByMeter: true})
@@ -80,7 +81,7 @@ func (t *trial) read(h *host, sel point.Selector, summed bool) (err error) {
 	}
 	t.counts["queries answered"]++
 	t.check(h.Name, t.judgeExtent(sel, answer.Extent))
-	t.check(h.Name, tally.finish(covers(sel, answer), t.owedBy(answer)))
+	t.check(h.Name, tally.finish(t.scope(sel, answer, expired)))
 	return nil
 }
 

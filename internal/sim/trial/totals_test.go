@@ -21,26 +21,23 @@ func (a amount) plus(e *entry) amount { return amount{a.points + 1, a.load + e.l
 
 func (a amount) below(b amount) bool { return a.points < b.points || a.load < b.load*(1-1e-12) }
 
-// covers returns whether a point is among those that an answer to a selector is about.
-func covers(sel point.Selector, answer *query.Answer) func(*entry) bool {
-	return func(e *entry) bool {
-		chosen := slices.Contains(sel.Meters, e.meter) || len(sel.Meters) == 0 && within(sel.Keys, e.meter)
-		return chosen && e.time >= answer.Begins && e.time < answer.To
+// scope returns whether an answer to a selector may have a point, and whether it then must.
+func (t *trial) scope(sel point.Selector, answer *query.Answer, before expiries) (asked, owed func(*entry) bool) {
+	retains := t.retentionOf(answer, before)
+	asked = func(e *entry) bool {
+		may, _ := retains(e.meter, e.time)
+		return may && e.time < answer.To && (slices.Contains(sel.Meters, e.meter) || len(sel.Meters) == 0 && within(sel.Keys, e.meter))
 	}
-}
-
-// owedBy returns whether an answer must have a point that it covers. Only some groups may still have one from before RetainedFrom.
-func (t *trial) owedBy(answer *query.Answer) func(*entry) bool {
-	if answer.Begins < answer.From || answer.Begins > max(answer.From, answer.RetainedFrom) {
-		t.Fail(fmt.Errorf("lost: an answer from %s begins at %s", clock(answer.From), clock(answer.Begins)))
+	return asked, func(e *entry) bool {
+		_, must := retains(e.meter, e.time)
+		return must && t.disaster.owes(e)
 	}
-	return func(e *entry) bool { return e.time >= answer.RetainedFrom && t.disaster.owes(e) }
 }
 
 // readTotals asks for sums over all the chosen meters, which stores may take from stored totals. Each step must have
 // the points that were known to be stored, and at most those that may be.
 func (t *trial) readTotals(h *host, sel point.Selector, step time.Duration) {
-	began := min(t.Elapsed(), t.disaster.owedBefore())
+	began, expired := min(t.Elapsed(), t.disaster.owedBefore()), t.observeCatalogs()
 	answer, err := h.reader.Aggregate(context.Background(), query.Query{Selector: sel, Timeout: readTimeout}, query.Grouping{Step: step})
 	if err != nil {
 		return
@@ -64,7 +61,7 @@ func (t *trial) readTotals(h *host, sel point.Selector, step time.Duration) {
 		return
 	}
 	t.counts["totals answered"]++
-	asked, owed := covers(sel, answer), t.owedBy(answer)
+	asked, owed := t.scope(sel, answer, expired)
 	for _, e := range t.ledger.all {
 		if at := e.time - e.time%int64(step); asked(e) && e.open[0]+e.open[1] > 0 {
 			if most[at] = most[at].plus(e); e.stored < began && owed(e) {
@@ -83,7 +80,7 @@ func (t *trial) readTotals(h *host, sel point.Selector, step time.Duration) {
 
 // readLatest asks for each meter's last row, after which no point may be known to be stored.
 func (t *trial) readLatest(h *host, sel point.Selector) {
-	tally := t.ledger.newTally(t)
+	tally, expired := t.ledger.newTally(t), t.observeCatalogs()
 	tally.began = min(tally.began, t.disaster.owedBefore())
 	answer, err := h.reader.Latest(context.Background(), query.Query{Selector: sel, Timeout: readTimeout})
 	if err != nil {
@@ -94,9 +91,10 @@ func (t *trial) readLatest(h *host, sel point.Selector) {
 		return
 	}
 	t.counts["latest answered"]++
-	last, owed := map[string]int64{}, t.owedBy(answer)
+	last := map[string]int64{}
+	asked, owed := t.scope(sel, answer, expired)
 	for e := range tally.found {
 		last[e.meter] = max(last[e.meter], e.time)
 	}
-	t.check(h.Name, tally.finish(covers(sel, answer), func(e *entry) bool { return e.time > last[e.meter] && owed(e) }))
+	t.check(h.Name, tally.finish(asked, func(e *entry) bool { return e.time > last[e.meter] && owed(e) }))
 }

@@ -58,6 +58,10 @@ type trial struct {
 	counts   map[string]int
 	// reconfiguringUntil is when the operator's last change of the retentions can no longer be under way.
 	reconfiguringUntil time.Duration
+	// lengthened is set once the operator has asked for more than the least cold retention.
+	lengthened bool
+	watched    []watched
+	expired    expiries
 
 	// fickle are the control members whose clocks may be wrong, and sheltered the hosts that no fault may strike.
 	fickle, sheltered []*host

@@ -28,6 +28,7 @@ type editedAnswer struct {
 		Extra3, Extra4 record.Cell
 		Labels         map[string]string
 		Value          float64
+		Estimated      bool
 	}
 	Reread       []editors.Notice
 	From, To     int64
@@ -51,7 +52,8 @@ func (c editedCluster) readJSON(call string, form url.Values) (editors.Answer, [
 	for _, row := range got.Rows {
 		fields := [...]editors.Summary{summaryOf(row.Extra3), summaryOf(row.Extra4)}
 		answer.Rows = append(answer.Rows, editors.Row{
-			Meter: row.Meter, Label: row.Labels[editors.Label], Time: row.Time, Count: max(row.Count, 1), Fields: fields, Energy: row.Value,
+			Meter: row.Meter, Label: row.Labels[editors.Label], Time: row.Time, Count: max(row.Count, 1), Fields: fields,
+			Energy: row.Value, Estimated: row.Estimated,
 		})
 	}
 	return answer, got.Reread, nil
