@@ -46,17 +46,36 @@ func (t *trial) endWaitForLostWitnesses() {
 	}
 }
 
-// giveUpUnheard is the operator's next step once control has been recovered without nodes or disks that are lost.
+// giveUpUnheard is the operator's next step once control has been recovered without nodes or disks that are lost. The cluster must
+// first hear every other node and serve everything by itself, and the command may give up no point and no copy.
 func (t *trial) giveUpUnheard() {
 	h := t.with(cluster.Router)[0]
-	view := h.node.Agent.View()
-	if !slices.ContainsFunc(view.Unheard(), func(name string) bool { return t.isLost(name) || view.Node(name).LostDisk != 0 }) {
+	isLost := func(name string) bool { return t.isLost(name) || h.node.Agent.View().Node(name).LostDisk != 0 }
+	if !slices.ContainsFunc(h.node.Agent.View().Unheard(), isLost) {
 		return
 	}
+	waits := t.counts["waits for a lost witness that an operator ended"] + t.counts["waits for proof that an operator ended"]
+	if waits+t.counts["fault: lost majority"] == 0 {
+		t.Fail(errors.New("progress: orders are in doubt, though no operator has recovered control"))
+	}
+	t.await("hearing the nodes that are not lost", recoveryLimit, func() error {
+		if sound := slices.DeleteFunc(h.node.Agent.View().Unheard(), isLost); len(sound) > 0 {
+			return fmt.Errorf("%v are unheard", sound)
+		}
+		return nil
+	})
+	t.await("reading everything while orders are in doubt", recoveryLimit, t.readAll)
 	t.requireProblem("orders_in_doubt", "`wattshed recover --accept-loss`")
+	t.counts["doubts of orders that an operator ended"]++
 	t.await("giving up lost disks", recoveryLimit, func() error {
 		t.check("every node", t.noLossDeclared())
-		return t.requestRecovery(h, cluster.RecoverRequest{AcceptLoss: true})
+		return t.ask(h, func() error {
+			done, err := h.node.Agent.Recover(cluster.RecoverRequest{AcceptLoss: true})
+			if err == nil && (len(done.Lost)+len(done.Losses) > 0 || slices.ContainsFunc(done.SetAside, func(c cluster.SetAside) bool { return c.Released })) {
+				t.Fail(fmt.Errorf("lost: ending the doubt of orders has also given up %+v", done))
+			}
+			return err
+		})
 	})
 }
 
