@@ -264,6 +264,7 @@ func (t *trial) loseEverything() {
 			if !claims(e, e.warmed) {
 				e.warmed = never // A field that came late is owed no more than a late point.
 			}
+			e.gains = slices.DeleteFunc(e.gains, func(g gain) bool { return !claims(e, g.at) })
 		}
 		t.disaster.claimed = func(e *entry) bool { return claims(e, e.stored) }
 	}

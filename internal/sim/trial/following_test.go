@@ -17,10 +17,10 @@ import (
 // postingSlack allows for a posted time to be ahead of the true one, since each posting takes a millisecond of its own.
 const postingSlack = time.Second
 
-// consumer has what the change feed has given for the posted time [from, to): each point, and whether it had its temperature.
+// consumer has what the change feed has given for the posted time [from, to): each point, with its optional fields.
 type consumer struct {
 	from, to int64
-	given    map[*entry]bool
+	given    map[*entry]uint64
 }
 
 // keepFollowing reads the change feed through any router. It starts afresh if its position has gone cold.
@@ -29,7 +29,7 @@ func (t *trial) keepFollowing() {
 	for ; !t.quiet; t.Sleep(t.Between(0, 2*time.Second)) {
 		h := pick(t.World, t.with(cluster.Router)...)
 		// The call may outlast the wait for it, so it works on a copy.
-		next := consumer{c.from, c.to, map[*entry]bool{}}
+		next := consumer{c.from, c.to, map[*entry]uint64{}}
 		maps.Copy(next.given, c.given)
 		err := t.ask(h, func() error { return t.follow(h, &next) })
 		if _, cold := errors.AsType[*query.ColdError](err); cold {
@@ -68,25 +68,29 @@ func (t *trial) follow(h *host, c *consumer) error {
 			clear(tally.found)
 			e, err := tally.rawRow(identity{string(rows.Meter), at}, rows.Values, i)
 			t.check(h.Name, err)
-			wasWarm, again := c.given[e]
-			warm := rows.Values[temperatureField][i] != point.Missing
-			if again && (wasWarm || !warm) || rows.Posted[i] < c.to || rows.Posted[i] >= answer.To {
+			had, again := c.given[e]
+			has := fieldsOf(rows.Values, i)
+			if again && (had&^has != 0 || had == has) || rows.Posted[i] < c.to || rows.Posted[i] >= answer.To {
 				t.check(h.Name, fmt.Errorf("doubled: the feed from %s gives %v, posted at %s, again or out of turn",
 					clock(c.to), identity{string(rows.Meter), at}, clock(rows.Posted[i])))
 			}
-			c.given[e] = warm
+			c.given[e] = has
 			t.counts["rows of the feed"]++
 		}
 	}
 }
 
 // lacks returns an error for a point that is stamped in the consumer's time and was stored before its end, but has not come whole.
-// One that may yet gain its temperature is owed only with that, since the feed may skip an earlier version.
+// One that may have gained a field since is owed only with that, since the feed may skip an earlier version.
 func (c *consumer) lacks(l *ledger) error {
 	end := time.Duration(c.to-sim.Epoch.UnixNano()) - postingSlack
 	for _, e := range l.all {
-		if warm, given := c.given[e]; e.time >= c.from && e.time < c.to && (!given && !e.warmSent && e.stored < end || !warm && e.warmed < end) {
-			return fmt.Errorf("lost: the feed from %s to %s lacks %v, or its temperature", clock(c.from), clock(c.to), e.identity)
+		if e.time < c.from || e.time >= c.to || e.stored >= end {
+			continue
+		}
+		owed := e.knownBefore(end)
+		if has, given := c.given[e]; (!given || has != owed) && owed == e.offeredWithin(math.MaxUint64) {
+			return fmt.Errorf("lost: the feed from %s to %s lacks %v, or some of its fields %b", clock(c.from), clock(c.to), e.identity, owed)
 		}
 	}
 	return nil

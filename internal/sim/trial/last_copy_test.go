@@ -292,7 +292,7 @@ func TestSalvageGivesASealedPointTheFieldThatItLacks(test *testing.T) {
 		r.Sleep(4 * shortWindow)
 		// Once any replica has shown the field, all have to.
 		for _, l := range lines {
-			l.warmed = never
+			l.warmed, l.gains = never, nil
 		}
 		r.stores[2].machine.Disk.MaxSync = 400 * time.Millisecond
 		r.stores[0].keptDown--

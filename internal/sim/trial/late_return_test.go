@@ -39,7 +39,7 @@ func TestSalvageAddsClosedPointsToAnotherGroup(test *testing.T) {
 	stage(test, shortWindow, false, func(r *ruin) {
 		r.writeOnce()
 		e, h, owner := r.newPoint(r.meters[0], r.Now()-1), r.stores[0], r.firstGroup()
-		e.open[0]++
+		line{entry: e}.noteAttempt()
 		r.writeFor(4*shortWindow, 200*time.Millisecond)
 		points := batch.Points{Fields: len(r.settings.Fields)}
 		points.Add(0, []byte(e.meter), e.time, []point.Value{point.FromFloat(e.voltages[0]), point.FromFloat(e.load), point.Missing})

@@ -43,7 +43,10 @@ type entry struct {
 	identity
 	load     float64
 	voltages [2]float64
-	extras   uint64 // the fields from firstExtraField on that all its lines have
+	extras   uint64 // the fields from firstExtraField on that its lines have, unless they toggle some
+	// offered has the optional fields of each attempt that may be stored, and gains those that a client has learned to be stored.
+	offered []uint64
+	gains   []gain
 	// open counts, for each voltage, the attempts that may have stored it.
 	open [2]int
 	// stored is when a client first learned that the point is stored, and winner is then its voltage, if known.
@@ -51,7 +54,6 @@ type entry struct {
 	winner int
 	// warmed is when a client first learned that it has its temperature.
 	warmed    time.Duration
-	warmSent  bool
 	partition uint32 // where a replica was seen to hold it
 }
 
@@ -129,14 +131,14 @@ func (t *tally) rawRow(id identity, values [][]point.Value, i int) (*entry, erro
 	warm := values[temperatureField][i] != point.Missing
 	switch {
 	case values[voltageField][i].Float() != e.voltages[voltage] || values[loadField][i].Float() != e.load,
-		warm && (!e.warmSent || values[temperatureField][i].Float() != temperature):
+		warm && values[temperatureField][i].Float() != temperature:
 		return nil, fmt.Errorf("changed: %v has values that no one sent", id)
 	case !warm && e.warmed < t.began:
 		return nil, fmt.Errorf("lost: %v lacks the temperature that it had at %v", id, e.warmed)
 	case warm:
 		e.warmed = min(e.warmed, t.now())
 	}
-	return e, cmp.Or(e.checkExtras(values, i, t.optional), t.find(e, voltage))
+	return e, cmp.Or(t.find(e, voltage), t.checkFields(e, values, i))
 }
 
 // summaryRow checks a row that sums up some of one meter's points in one bucket.
@@ -167,7 +169,7 @@ func (t *tally) summaryRow(rows *query.Rows, i int) error {
 	if rows.Fields[temperatureField].Counts[i] < warm {
 		return fmt.Errorf("lost: the summary of %v has fewer than %d temperatures", id, warm)
 	}
-	return checkSummedExtras(rows, i, members, mask)
+	return t.checkSummedExtras(rows, i, members, mask)
 }
 
 // finish checks that the answer holds only points that were asked for, and each of those that is required and

@@ -111,7 +111,7 @@ func TestSalvageStoresNothingOfAVoidPosting(test *testing.T) {
 			r.check("an annex", err)
 			return posting.Encode()
 		}
-		e.open[0]++
+		line{entry: e}.noteAttempt()
 		entries := [][]byte{logentry.Floor{Time: e.time + 1}.Encode(), post(e.voltages[1], 7), post(e.voltages[0], 0)}
 		leftover := r.salvage(quarantine.Surplus{Group: r.firstGroup(), State: []byte(`{"Version":2}`)}, true, entries...)
 		if leftover.Until != 0 {
@@ -156,7 +156,7 @@ func TestAPointThatIsSalvagedAndSentLateAtOnceCountsOnce(test *testing.T) {
 			e := r.newPoint(r.meters[0], closed+int64(1+delay)*int64(300*time.Millisecond))
 			points := batch.Points{Fields: len(r.settings.Fields)}
 			points.Add(1, []byte(e.meter), e.time, []point.Value{point.FromFloat(e.voltages[0]), point.FromFloat(e.load), point.Missing})
-			e.open[0]++
+			line{entry: e}.noteAttempt()
 			r.writer.spawn(func() {
 				r.Sleep(time.Duration(delay) * 100 * time.Microsecond)
 				_ = r.write(r.writer, []line{{entry: e}})

@@ -8,7 +8,6 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/test/editors"
 )
 
@@ -71,7 +70,9 @@ func (t *trial) keepAddingFields() {
 		if err == nil {
 			t.counts["additions of fields"]++
 			t.Sleep(settingsLag)
+			added := uint64(1)<<len(fields) - 1<<t.fields
 			t.fields = len(fields)
+			t.sendLateBurst(added)
 		}
 	}
 }
@@ -98,53 +99,41 @@ func (t *trial) pointOf(meter int, at int64) *entry {
 		e.voltages = [2]float64{voltage, voltage + 1}
 	}
 	if meter%3 == 0 {
-		e.extras = pick(t.World, t.Random.Uint64(), math.MaxUint64, 1<<(t.fields-1)) & (1<<t.fields - 1) &^ (1<<t.firstOwnField() - 1)
+		e.extras = t.someExtras()
 	}
 	return e
 }
 
-// extra returns the point's value of a field from firstExtraField on.
-func (e *entry) extra(field int) point.Value {
-	if e.extras>>field&1 == 0 {
-		return point.Missing
-	}
-	return point.FromFloat(float64(e.time%100_000-int64(1000*field)) / 100)
+func (t *trial) someExtras() uint64 {
+	return pick(t.World, t.Random.Uint64(), math.MaxUint64, 1<<(t.fields-1)) & (1<<t.fields - 1) &^ (1<<t.firstOwnField() - 1)
 }
 
-func (e *entry) appendExtras(body []byte) []byte {
-	for field := firstExtraField; e.extras>>field != 0; field++ {
-		if value := e.extra(field); value != point.Missing {
-			body = fmt.Appendf(body, ",%s=%v", extraName(field), value.Float())
+// toggles draws the fields in which one sending of a point differs from the others.
+func (t *trial) toggles() uint64 {
+	if !t.varied || t.Chance(0.7) {
+		return 0
+	}
+	return t.someExtras()
+}
+
+// sendLateBurst gives some fields their first values in closed time, by requests that overlap. Some points are new, and some known.
+func (t *trial) sendLateBurst(fields uint64) {
+	var points []*entry
+	for range 8 {
+		age := t.Between(t.settings.LateWindow/2, t.ageLimit())
+		if e := t.pointOf(t.Random.IntN(len(t.meters)), t.Now()-int64(age)); e != nil {
+			points = append(points, e, pick(t.World, t.ledger.all[max(0, len(t.ledger.all)-600):]...))
 		}
 	}
-	return body
-}
-
-// checkExtras requires row i of some columns to have just the point's extra fields. Only the optional ones may have no column.
-func (e *entry) checkExtras(values [][]point.Value, i int, optional uint64) error {
-	if (e.extras&^optional)>>len(values) != 0 {
-		return fmt.Errorf("lost: %v has fields beyond the %d of its row", e.identity, len(values))
-	}
-	for field := firstExtraField; field < len(values); field++ {
-		if values[field][i] != e.extra(field) {
-			return fmt.Errorf("changed: %v has another %s than was sent", e.identity, extraName(field))
-		}
-	}
-	return nil
-}
-
-// checkSummedExtras requires summary i to have the extra fields of those members that a mask names.
-func checkSummedExtras(rows *query.Rows, i int, members []*entry, mask uint64) error {
-	for field := firstExtraField; field < len(rows.Fields); field++ {
-		count, sum, size := int64(0), 0.0, 0.0
-		for n, e := range members {
-			if value := e.extra(field); mask>>n&1 != 0 && value != point.Missing {
-				count, sum, size = count+1, sum+value.Float(), size+math.Abs(value.Float())
+	for requests := 0; requests < 6 && !t.resting && !t.quiet; requests++ {
+		var lines []line
+		for _, e := range points {
+			if t.Chance(0.5) {
+				lines = append(lines, line{entry: e, toggled: fields & pick(t.World, 0, math.MaxUint64, t.Random.Uint64())})
 			}
 		}
-		if got := &rows.Fields[field]; got.Counts[i] != count || count > 0 && math.Abs(got.Sum[i].Float()-sum) > size*1e-12 {
-			return fmt.Errorf("changed: the summary of %s at %s has the wrong %s", rows.Meter, clock(rows.Times[i]), extraName(field))
-		}
+		h := t.anyRouter()
+		h.spawn(func() { _ = t.write(h, lines) })
+		t.Sleep(t.Between(0, pick(t.World, time.Millisecond, 20*time.Millisecond)))
 	}
-	return nil
 }

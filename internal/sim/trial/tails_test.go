@@ -275,7 +275,7 @@ func TestALaterValueOfATailDoesNotOvertakeOneThatIsPutOff(test *testing.T) {
 		var entries [2]batch.Points
 		for i := range int64(8192) {
 			e := r.newPoint(fmt.Sprintf("a%04d", i), r.Now()-i*int64(2*shortWindow)/8192)
-			e.open[0]++
+			line{entry: e}.noteAttempt()
 			for j := range entries {
 				entries[j].Fields = len(r.settings.Fields)
 				entries[j].Add(0, []byte(e.meter), e.time, []point.Value{point.FromFloat(e.voltages[j]), point.FromFloat(e.load), point.Missing})

@@ -20,6 +20,12 @@ type line struct {
 	*entry
 	voltage int
 	warm    bool
+	toggled uint64 // the extra fields in which it differs from its point's usual ones
+}
+
+func (l line) noteAttempt() {
+	l.open[l.voltage]++
+	l.offered = append(l.offered, l.fields())
 }
 
 // keepWriting sends batches to any router, without waiting for the answers.
@@ -39,7 +45,7 @@ func (t *trial) sendBatch() {
 	var lines []line
 	for range 1 + t.Random.IntN(t.maxBatch) {
 		if e := t.nextPoint(); e != nil {
-			lines = append(lines, line{entry: e, warm: t.Chance(0.5)})
+			lines = append(lines, line{entry: e, warm: t.Chance(0.5), toggled: t.toggles()})
 			if t.Chance(0.03) {
 				lines[len(lines)-1].voltage = 1
 			}
@@ -96,9 +102,9 @@ func (t *trial) write(h *host, lines []line) (refused error) {
 	for _, l := range lines {
 		body = fmt.Appendf(body, "reading,meter=%s voltage=%v,load=%v", l.meter, l.voltages[l.voltage], l.load)
 		body = l.appendExtras(body)
-		l.open[l.voltage]++
+		l.noteAttempt()
 		if l.warm {
-			body, l.warmSent = fmt.Appendf(body, ",temperature=%v", temperature), true
+			body = fmt.Appendf(body, ",temperature=%v", temperature)
 		}
 		body = fmt.Appendf(body, " %d\n", l.time)
 	}
@@ -129,10 +135,13 @@ func (t *trial) judge(l line, outcome point.Outcome, sent int64) error {
 		if l.warm {
 			l.warmed = min(l.warmed, t.Elapsed())
 		}
+		l.gain(l.fields(), t.Elapsed())
 		return l.learn(l.voltage, t.Elapsed())
 	}
 	// Every other refusal says that this attempt stored nothing.
 	l.open[l.voltage]--
+	attempt := slices.Index(l.offered, l.fields())
+	l.offered = slices.Delete(l.offered, attempt, attempt+1)
 	if l.winner == l.voltage && l.open[l.voltage] == 0 {
 		return fmt.Errorf("invented: %v is stored, though its only attempt was refused as %v", l.identity, outcome)
 	}
