@@ -193,7 +193,7 @@ func (t *trial) keepObserving() {
 	for sent, looked := map[*sim.Process]int64{}, false; ; looked = true {
 		t.observeViews()
 		t.observeLags()
-		t.observeCatalogs()
+		t.auditCatalogs()
 		t.check("every node", t.noLossDeclared())
 		for _, h := range t.where(func(h *host) bool { return h.process != nil }) {
 			total := h.process.Network().Stats().MessagesSent

@@ -14,6 +14,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
 const (
@@ -62,6 +63,7 @@ type trial struct {
 	lengthened bool
 	watched    []watched
 	expired    expiries
+	audited    []*catalog.Catalog
 
 	// fickle are the control members whose clocks may be wrong, and sheltered the hosts that no fault may strike.
 	fickle, sheltered []*host
