@@ -47,7 +47,7 @@ func TestManyRoutersDoNotSwampAGroupThatHasNoLeader(test *testing.T) {
 		t.Sleep(1500 * time.Millisecond)
 		before := stores[1].process.Network().Stats().MessagesReceived
 		t.Sleep(time.Second)
-		if got := stores[1].process.Network().Stats().MessagesReceived - before; got > 750 { // 150 each of questions, calls, probes and scouts, and some slack
+		if got := stores[1].process.Network().Stats().MessagesReceived - before; got > 600 { // 150 each of questions, calls, probes and scouts
 			test.Errorf("the last member gets %d messages a second", got)
 		}
 	})
