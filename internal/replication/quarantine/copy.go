@@ -131,6 +131,9 @@ func (c *Copy) report() *cluster.AsideReport {
 		report.LastTerm, report.LastIndex, report.Commit, report.Floor = c.ReachTerm, c.Reach, min(c.Hard.Commit, c.Reach), c.Replica.Checkpoint.Floor
 		report.Final = c.Replica.Checkpoint.Final
 		report.Leadership, report.HoleEnd, report.End = c.Lineage.Stamp(c.Reach).Leadership, c.HoleEnd, c.End
+		if later := c.Lineage[len(c.Lineage.UpTo(c.Reach)):]; len(later) > 0 {
+			report.End = later[0].First - 1
+		}
 	}
 	return report
 }

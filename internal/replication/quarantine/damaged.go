@@ -97,9 +97,10 @@ func (f *fragment) record(note durable.Replica, hard durable.HardState, reason s
 	ended, voted := !f.cut && c.Hard.Commit <= c.End, slices.Contains(cp.Conf.Voters, note.ID)
 	c.Sound = ended && holeEnd == 0
 	c.Whole = c.Sound && voted
-	// Within one term no entry is replaced. So if the log is of one term from the hole on, the hole hides no replacement of an
+	// Within one term no entry is replaced. So if the log is of one term across the hole, the hole hides no replacement of an
 	// earlier entry, and other copies can fill it.
-	if ended && voted && f.slots[len(f.slots)-1].Term == c.ReachTerm {
+	otherTerm := func(s slot) bool { return s.Index > c.Reach && s.Index <= holeEnd+1 && s.Term != c.ReachTerm }
+	if ended && voted && !slices.ContainsFunc(f.slots, otherTerm) {
 		c.HoleEnd = holeEnd
 	}
 	return c

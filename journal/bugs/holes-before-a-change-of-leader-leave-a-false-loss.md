@@ -1,0 +1,15 @@
+# Holes before a change of leader left a false loss
+
+**Found by** `TestDamageNearTheEndOfEveryLogCostsNoPointThatAnotherHolds` on slow disks. It was then made to write under one leader.
+
+**How it showed.** Each of a group's logs had lost another write, and the lead had moved since. Every point was served again, but reads said `lost` until an operator accepted that.
+
+**Cause.** A hole could hide the replacement of earlier entries, so a copy counted only if its log had one term from the hole to its end. One term across the hole proves as much.
+
+**Fix.** A copy now needs only that. It tells control where that leadership ends, so that its later entries are not taken to fill another's hole.
+
+**Test.** `TestAHoleInEveryLogAndAChangeOfLeaderAreNoLoss`.
+
+**What is left.** A report names one leadership, so control cannot see that holes in different ones fill each other. `TestHolesInThreeLeadershipsCostNoPoint` shows that.
+
+**Cost.** None. A copy that an earlier release set aside keeps its old judgement.
