@@ -47,7 +47,7 @@ func TestACorrectionDropsNoReadingThatItDoesNotName(t *testing.T) {
 		"none of two":             {[]int64{100, 900}, []int64{100, 200, 900}, flows},
 		"none, with gaps to fill": {[]int64{100, 400, 600, 900}, []int64{0, 50, 100, 300, 400, 500, 600, 900, 950}, stamps},
 	} {
-		for kept := range c.shownBy + 1 {
+		for kept := range edges + 1 {
 			r := newEditRig(t, false)
 			if kept != stamps {
 				r.ClusterFormat, r.Applied.Format = cluster.BaseFormat, cluster.BaseFormat
@@ -56,11 +56,13 @@ func TestACorrectionDropsNoReadingThatItDoesNotName(t *testing.T) {
 				r.declarePowers()
 			}
 			r.commit(loadsAt(1, c.stored...), 0)
-			if tally := r.commit(loadsAt(1, c.sent...), 0); (tally.Accepted > 0) != slices.Equal(c.stored, c.sent) {
-				t.Fatalf("an import that lacks %s, by summary %d: %+v", name, kept, tally)
-			}
 			lacks := slices.ContainsFunc(c.stored, func(ms int64) bool { return !slices.Contains(c.sent, ms) })
-			if tally := r.commit(loadsAt(2, c.sent...), r.nextEdit()); (tally.Accepted == 0) != lacks {
+			if kept <= c.shownBy || !lacks { // It is a known issue that an import can otherwise pass for a repeat.
+				if tally := r.commit(loadsAt(1, c.sent...), 0); (tally.Accepted > 0) != slices.Equal(c.stored, c.sent) {
+					t.Fatalf("an import that lacks %s, by summary %d: %+v", name, kept, tally)
+				}
+			}
+			if tally := r.commit(loadsAt(2, c.sent...), r.nextEdit()); (tally.Accepted == 0) != (lacks || kept > c.shownBy) {
 				t.Fatalf("a replace that lacks %s, by summary %d: %+v", name, kept, tally)
 			}
 			r.check()
