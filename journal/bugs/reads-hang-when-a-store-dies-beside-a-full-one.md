@@ -1,9 +1,13 @@
-# Reads hang when a store dies beside a full one
+# Reads hung when a store died beside a full one
 
-**Found by** a tester of the fixes, a model. It is open.
+**Found by** a tester of the fixes, a model.
 
-**How it shows.** A backlog fills one of three stores, and another is killed. A read gets no answer within 20 s, though a stuck group should fail it in 8.
+**How it showed.** A backlog filled one of three stores, and another was killed. A read got no answer within 20 s, though a stuck group should fail it in 8.
 
-**Cause.** By reading: a leader that cannot commit probably calls each page pending before it fails it, and `calls.attempt` then begins its 8 s again.
+**Cause.** A new leader that could not commit admitted each page, called it pending after 0.75 s, and failed it after 1 s. Each pending page renewed the router's 8 s.
 
-**Test.** `test/known/reads-hang-when-a-store-dies-beside-a-full-one.py`, which is expected to fail.
+**Fix.** A leader that has not committed in its term, has no open machine, or has applied nothing since a read last gave up, waits for its group before it admits a page. Such pages also no longer hold the turns of other groups' large answers.
+
+**Test.** `TestAReadFailsInTimeIfItsGroupsNewLeaderCannotCommit`.
+
+**Cost.** Each page takes the replica's lock once more.

@@ -36,6 +36,7 @@ type copier struct {
 	offer      *offer
 	installing durable.Checkpoint // the copy that the library is being asked to restore
 	copying    bool               // files have been copied under the open machine, which must be opened again before it applies more
+	putOff     int                // the offers in a row that savesFirst has turned down
 }
 
 func (c *copier) stopped() bool { return c.r.stopped }
@@ -48,11 +49,25 @@ func (c *copier) takeOffer(m *pb.Message, addr string) bool {
 		m.Snapshot = snapshotOf(durable.Checkpoint{Index: m.GetIndex(), Term: m.GetLogTerm(), Conf: r.conf()})
 		return false
 	}
-	if m.GetTerm() >= r.hard.Term {
+	if m.GetTerm() >= r.hard.Term && !c.savesFirst() {
 		c.offer, r.leaderCommit = &offer{m, addr}, max(r.leaderCommit, m.GetIndex())
 		r.wake.Notify()
 	}
 	return true
+}
+
+// savesFirst reports whether an offer has to wait for the replica's own checkpoint, which it then asks for. On a full disk the copy may
+// never fit. Entries that no checkpoint covers would meanwhile keep the shared log from being released, until that took the last byte.
+func (c *copier) savesFirst() bool {
+	const patienceTicks = 200 // since that checkpoint may not fit either
+	r := c.r
+	if !r.host.full() || r.machine == nil || r.committed <= r.note.Checkpoint.Index {
+		c.putOff = 0
+		return false
+	}
+	r.checkpointer.want(r.committed)
+	c.putOff++
+	return c.putOff*offerTicks <= patienceTicks
 }
 
 // followOffer copies the leader's checkpoint, and restarts the log from it.

@@ -14,9 +14,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
-// These are the shares of the disk's reserve that a copy must leave free. Even the most urgent copy leaves leastReserve
-// for the log, or nothing could be written that frees space.
-const wholeReserve, leastReserve = 1, 0.25
+// These are the shares of the disk's reserve that a copy must leave free. Even the most urgent copy of a checkpoint leaves leastReserve,
+// or nothing could be written that frees space. The machine's own work leaves lastReserve for the log.
+const wholeReserve, leastReserve, lastReserve = 1, 0.25, 0.125
 
 var errNeedless = errors.New("the file is no longer needed")
 
@@ -43,7 +43,7 @@ func newFiles(r *Replica) *Files {
 
 // Fetcher returns a fetcher for a folder on the node's disk.
 func (h *Host) Fetcher(dir string) transfer.Fetcher {
-	return transfer.Fetcher{FS: h.FS, Dir: dir, Pace: h.fileServer.Pace, Fits: h.fits}
+	return transfer.Fetcher{FS: h.FS, Dir: dir, Pace: h.fileServer.Pace, Fits: h.grants}
 }
 
 // Dir returns the replica's folder.
@@ -62,7 +62,7 @@ func (f *Files) Fetch(name string) bool {
 // others. It gives up once stopped returns an error, or the machine is being closed.
 func (f *Files) Obtain(name string, stopped func() error, others ...transfer.Source) error {
 	var sources []transfer.Source
-	terms := transfer.Terms{Stopped: stopped}
+	terms := transfer.Terms{KeepFree: lastReserve, Stopped: stopped}
 	if f.r.Machine() != nil { // otherwise it is still being opened, or stopped will soon say so
 		sources = f.peers(rpc.LeaderOf(f.r.Redirect()), transfer.Routine)
 		closing := f.until(f.closed)

@@ -86,6 +86,7 @@ type Host struct {
 	carrying atomic.Bool
 	free     atomic.Int64 // bytes of the disk
 	reserve  atomic.Int64
+	owing    atomic.Int64  // what was owed at the last tick, and what entries and copies have been granted since
 	left     atomic.Uint64 // the disk's room
 	replays  atomic.Int64  // replicas that apply a backlog
 	mending  atomic.Int64

@@ -52,11 +52,22 @@ func (r *Replica) ReadAhead(timeout time.Duration) (machine Machine, confirm fun
 		}
 		return machine != nil || r.stopped
 	})
-	r.locked(func() { r.readers-- })
+	r.locked(func() {
+		if r.readers--; machine == nil {
+			r.stuckBefore = r.applied + 1
+		}
+	})
 	if machine == nil {
 		return nil, nil, errUnreadable(r.Group)
 	}
 	return machine, func() error { return r.confirm(round, term, deadline) }, nil
+}
+
+// Readable reports whether a leader can serve a read, or is applying what it needs for that.
+func (r *Replica) Readable() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.established() && r.machine != nil && (r.applied >= r.hard.Commit || r.applied+1 != r.stuckBefore)
 }
 
 // confirm waits for a round to show that the replica still led in a term. A term of 0 needs no proof.

@@ -74,6 +74,8 @@ type Replica struct {
 	applied uint64
 	tally   uint64 // the sum of the counts of all entries up to applied
 	readers int    // reads that wait for entries to be applied
+	// stuckBefore is the entry that was next to be applied when a read last gave up.
+	stuckBefore uint64
 
 	// These parts only decide. They take no lock, and never call the replica.
 	peers      peers
@@ -209,7 +211,7 @@ func (r *Replica) step(m *pb.Message, a remark, from string, age time.Duration) 
 		if m.GetType() == pb.MsgApp {
 			r.leaderCommit = max(r.leaderCommit, m.GetCommit())
 		}
-		if m.GetType() == pb.MsgSnap && r.copier.takeOffer(m, from) || r.peers.isOverfull(r.ID) && !r.host.takes(m) {
+		if m.GetType() == pb.MsgSnap && r.copier.takeOffer(m, from) || r.Group != cluster.ControlGroup && r.host.full() && !r.host.takes(m) {
 			return
 		}
 		r.recorder.hear(m, a.round)

@@ -6,6 +6,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
@@ -22,6 +23,9 @@ const (
 	overfull      // under half of the reserve is free, beside that
 )
 
+// tinyPart is how many times its size a tiny piece of work leaves free.
+const tinyPart = 8
+
 // space returns the size of the node's disk, and what is free of it. Both are 0 if they are unknown.
 func (h *Host) space() cluster.Usage {
 	free, total, err := h.FS.Space()
@@ -35,14 +39,15 @@ func (h *Host) space() cluster.Usage {
 // answer.
 func (h *Host) spaceLoop() {
 	for ; ; sched.Sleep(h.Runtime, tickInterval) {
-		usage, left := h.space(), roomy
-		net := cluster.Usage{DiskFree: max(0, usage.DiskFree-h.owed()), DiskTotal: usage.DiskTotal}
+		usage, owed, left := h.space(), h.owed(), roomy
+		net := cluster.Usage{DiskFree: max(0, usage.DiskFree-owed), DiskTotal: usage.DiskTotal}
 		if net.DiskFree < net.Reserve()/2 {
 			left = overfull
 		} else if net.Full(h.full()) {
 			left = full
 		}
 		h.free.Store(usage.DiskFree)
+		h.owing.Store(owed)
 		h.reserve.Store(usage.Reserve())
 		h.left.Store(uint64(left))
 	}
@@ -71,14 +76,47 @@ func (h *Host) ReportedFree(usage cluster.Usage) int64 {
 // reserve, or the size of the whole copy if that is less. So a disk that something else has filled still takes small copies.
 func (h *Host) fits(bytes int, keepFree float64, whole int64) bool {
 	usage := h.space()
-	return usage.DiskTotal == 0 || usage.DiskFree-int64(bytes) >= min(int64(keepFree*float64(usage.Reserve())), whole)
+	left := usage.DiskFree - int64(bytes)
+	return usage.DiskTotal == 0 || left >= min(int64(keepFree*float64(usage.Reserve())), whole) && (keepFree == 0 || h.leavesLogRoom(left, whole))
 }
 
-// takes reports whether an overfull disk has room for the entries of m, and for the estimated backlog behind them. A
+// grants is fits for bytes that are about to be written. Other copies cannot count on them meanwhile.
+func (h *Host) grants(bytes int, keepFree float64, whole int64) bool {
+	fits := h.fits(bytes, keepFree, whole)
+	if fits {
+		h.owing.Add(int64(bytes))
+	}
+	return fits
+}
+
+// leavesLogRoom reports whether a copy or a backlog of some size may leave so few bytes free. All of a node's groups need it at the same
+// moment when a peer dies. So only a tiny one may take of what checkpoints are owed, or of the last part of the reserve.
+func (h *Host) leavesLogRoom(left, size int64) bool {
+	return left >= min(h.kept(lastReserve), tinyPart*size)
+}
+
+// kept returns what checkpoints are owed, and a share of the reserve.
+func (h *Host) kept(share float64) int64 {
+	return h.owing.Load() + int64(share*float64(h.reserve.Load()))
+}
+
+// Sparing returns a view of the node's disk whose free space is only what work that can wait, such as a merge, may count on.
+func (h *Host) Sparing(fs disk.FS) disk.FS { return sparingFS{fs, h} }
+
+type sparingFS struct {
+	disk.FS
+	host *Host
+}
+
+func (s sparingFS) Space() (free, total int64, err error) {
+	free, total, err = s.FS.Space()
+	return max(free-s.host.kept(leastReserve), free/tinyPart), total, err
+}
+
+// takes reports whether a full disk has room for the entries of m, and for the estimated backlog behind them. A
 // group that needs such a member again sends it all that it has missed, and taking only a part of that would be
 // useless.
 func (h *Host) takes(m *pb.Message) bool {
-	const keptPart = 64 // of the reserve, unless the backlog is smaller
 	if m.GetType() != pb.MsgApp || len(m.Entries) == 0 {
 		return true
 	}
@@ -89,7 +127,12 @@ func (h *Host) takes(m *pb.Message) bool {
 	count := int64(len(m.Entries))
 	backlog := bytes * max(count, int64(m.GetCommit())-int64(m.GetIndex())) / count
 	queued, _ := h.wal.Backlog()
-	return h.free.Load()-queued-backlog >= min(h.reserve.Load()/keptPart, backlog)
+	const writes = 2 // in the log, and then in files
+	if !h.leavesLogRoom(h.free.Load()-queued-writes*backlog, backlog) {
+		return false
+	}
+	h.owing.Add(writes * bytes)
+	return true
 }
 
 // lacksRoom reports whether the replica cannot catch up, or be rid of a damaged file, on this disk. It needs the replica's lock.

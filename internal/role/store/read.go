@@ -97,7 +97,22 @@ func (s *Store) serveQuery(req *rpc.Request) {
 		req.Reply(nil, err)
 		return
 	}
-	if call := s.pages.Admit(request, req.Reply); call != nil {
+	if r.Readable() {
+		s.admitPage(r, request, req.Reply)
+		return
+	}
+	// An admitted page is soon called pending, which renews its router's patience. A group that is stuck must not do that.
+	s.rt.Go(func() {
+		if _, err := r.Read(readTimeout); err != nil {
+			req.Reply(nil, err)
+			return
+		}
+		s.admitPage(r, request, req.Reply)
+	})
+}
+
+func (s *Store) admitPage(r *consensus.Replica, request []byte, reply func([]byte, error)) {
+	if call := s.pages.Admit(request, reply); call != nil {
 		s.rt.Go(func() { call.Finish(s.readPage(r, call)) })
 	}
 }

@@ -206,23 +206,28 @@ func TestControlHearsOfEveryDiskThatRefusesPoints(test *testing.T) {
 }
 
 // The backlog comes faster than checkpoints, so its points are only in the logs when the disks reach their reserve.
+// sendBacklog writes a point of 2,000 meters, and reports whether any was accepted.
+func (t *trial) sendBacklog(at int64) (accepted bool) {
+	t.Sleep(20 * time.Millisecond) // That is a fifth of an 8 MiB disk's reserve between two looks at it.
+	var body []byte
+	for i := range 2000 {
+		body = fmt.Appendf(body, "reading,meter=m%d voltage=%v,load=%v,temperature=%v %d\n", i, t.Random.Float64(), t.Random.Float64(), t.Random.Float64(), at)
+	}
+	router := t.hosts[0]
+	t.check(router.Name, t.ask(router, func() error {
+		accepted = router.router.Write(body, time.Nanosecond).Accepted > 0
+		return nil
+	}))
+	return accepted
+}
+
 func TestABacklogLeavesRoomForItsCheckpoints(test *testing.T) {
 	const small = 8 << 20
 	for _, others := range []int{small, 4 * small} {
 		inWorld(test, func(w *sim.World) {
-			const meters = 2000
 			t, stores := smallDisks(w, time.Hour, sixPartitions, small, others, others)
-			router := t.hosts[0]
-			for at, full := t.Now()-int64(30*time.Minute), false; !full; at += int64(time.Second) {
-				w.Sleep(20 * time.Millisecond) // That is a fifth of the reserve between two looks at a disk.
-				var body []byte
-				for i := range meters {
-					body = fmt.Appendf(body, "reading,meter=m%d voltage=%v,load=%v,temperature=%v %d\n", i, t.Random.Float64(), t.Random.Float64(), t.Random.Float64(), at)
-				}
-				t.check(router.Name, t.ask(router, func() error {
-					full = router.router.Write(body, time.Nanosecond).Accepted == 0
-					return nil
-				}))
+			for at := t.Now() - int64(30*time.Minute); t.sendBacklog(at); {
+				at += int64(time.Second)
 			}
 			for range 90 {
 				for _, h := range stores {
