@@ -316,7 +316,7 @@ func FuzzRead(f *testing.F) {
 	r, _ := mustOpen(f, sound)
 	end, _ := parseTail(sound, int64(len(sound)))
 	root := end.root
-	pages := []span{root, {root.end(), int64(len(sound)-trailerBytes) - root.end()}}
+	pages := []span{root, {offset: root.end(), size: int64(len(sound)-trailerBytes) - root.end()}}
 	for parser := (pageParser{rest: r.root.payload}); len(parser.rest) > 0 && parser.advance(); {
 		pages = append(pages, r.root.child(parser.body))
 	}

@@ -122,7 +122,7 @@ func (s *chunkScan) turnPage() (err error) {
 	if s.done {
 		return err
 	}
-	payload, err := CheckedPayload(page, s.page.offset+s.file.salt)
+	payload, err := s.file.checked(page, s.page.span, s.file.salt)
 	if err != nil {
 		return s.damaged(err)
 	}

@@ -175,7 +175,7 @@ func (p *pageFetcher) tryReads(f *file) {
 	p.reads = slices.DeleteFunc(p.reads, func(read placed) bool { return disk.TryReadAt(f.source, p.bytesOf(read), read.offset) })
 	if !p.walk.done {
 		last := p.pages[len(p.pages)-1]
-		for at := range p.stream.follow(span{p.pages[0].offset, last.at + last.size}, p.end, len(p.reads) > 0) {
+		for at := range p.stream.follow(span{offset: p.pages[0].offset, size: last.at + last.size}, p.end, len(p.reads) > 0) {
 			disk.BeginReading(f.source, at, streamStep)
 		}
 	}

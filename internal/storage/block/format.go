@@ -12,6 +12,7 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
 )
 
@@ -20,6 +21,8 @@ const (
 	// Earlier versions are read as they are.
 	// From version 5 on, a chunk or a cell of totals may lack some of the file's fields, and a file may have guides.
 	wideVersion = 5
+	// From version 6 on, whatever points to a page has its checksum, and the footer has links.
+	linkedVersion = 6
 
 	checksumBytes = 4
 	// trailerBytes is the footer's length, the version and the magic.
@@ -52,6 +55,12 @@ type footer struct {
 	Roster, Lasts        guidePlace
 }
 
+// links end the footer. They have the checksums of the pages that it points to, and so tie every page to the file's name.
+type links struct {
+	Root, Totals, Roster, Lasts uint32
+	Anchor                      disk.Anchor // at the footer's start
+}
+
 // key is a place in the order of a file.
 type key struct {
 	meter []byte
@@ -68,7 +77,10 @@ func (k key) compare(other key) int {
 func (k *key) set(other key) { k.meter, k.time = append(k.meter[:0], other.meter...), other.time }
 
 // span is where a page lies, its checksum included.
-type span struct{ offset, size int64 }
+type span struct {
+	offset, size int64
+	sum          uint32 // that checksum, if the file has links
+}
 
 func (s span) end() int64 { return s.offset + s.size }
 
@@ -81,6 +93,7 @@ func Checksum(payload []byte, offset int64) uint32 {
 
 var (
 	errChecksum  = errors.New("a page fails its checksum")
+	errForeign   = errors.New("a page belongs to another file")
 	errMalformed = errors.New("a page is malformed")
 )
 
@@ -93,6 +106,15 @@ func CheckedPayload(page []byte, offset int64) ([]byte, error) {
 	return page[:size], nil
 }
 
+// checked returns a page without its checksum, if it is sound and is the one that the file has there.
+func (f *file) checked(page []byte, at span, salt int64) ([]byte, error) {
+	payload, err := CheckedPayload(page, at.offset+salt)
+	if err == nil && f.linked && binary.LittleEndian.Uint32(page[len(payload):]) != at.sum {
+		return nil, errForeign
+	}
+	return payload, err
+}
+
 func appendTrailer(dst []byte, footerBytes int, version uint16) []byte {
 	dst = binary.LittleEndian.AppendUint16(dst, uint16(footerBytes))
 	return append(binary.LittleEndian.AppendUint16(dst, version), magic...)
@@ -101,8 +123,10 @@ func appendTrailer(dst []byte, footerBytes int, version uint16) []byte {
 // tail is what the last bytes of a file say.
 type tail struct {
 	footer
-	version uint16
-	root    span
+	version       uint16
+	anchor        *disk.Anchor // nil in an earlier version
+	root, totals  span
+	roster, lasts guideRoot
 }
 
 // parseTail reads the last bytes of a file.
@@ -112,8 +136,8 @@ func parseTail(last []byte, fileSize int64) (t tail, err error) {
 		return t, errors.New("it does not end as a block does")
 	}
 	t.version = binary.LittleEndian.Uint16(last[end+2:])
-	if t.version < 1 || t.version > wideVersion {
-		return t, fmt.Errorf("it has format version %d, and this program reads versions 1 to %d", t.version, wideVersion)
+	if t.version < 1 || t.version > linkedVersion {
+		return t, fmt.Errorf("it has format version %d, and this program reads versions 1 to %d", t.version, linkedVersion)
 	}
 	start := end - int(binary.LittleEndian.Uint16(last[end:]))
 	if start < 0 {
@@ -134,6 +158,14 @@ func parseTail(last []byte, fileSize int64) (t tail, err error) {
 			return t, errMalformed
 		}
 	}
-	t.root = span{offset - int64(t.RootSize), int64(t.RootSize)}
+	var sums links
+	if rest := payload[min(len(payload), binary.Size(t.footer)):]; len(rest) > 0 || t.version >= linkedVersion {
+		if _, err := binary.Decode(rest, binary.LittleEndian, &sums); err != nil || t.version < linkedVersion {
+			return t, errMalformed
+		}
+		t.anchor = &sums.Anchor
+	}
+	t.root, t.totals = span{offset - int64(t.RootSize), int64(t.RootSize), sums.Root}, span{t.TotalsAt, t.TotalsSize, sums.Totals}
+	t.roster, t.lasts = t.Roster.root(sums.Roster), t.Lasts.root(sums.Lasts)
 	return t, nil
 }

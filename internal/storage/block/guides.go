@@ -33,6 +33,16 @@ type guidePlace struct {
 	Levels uint8
 }
 
+// guideRoot is a guidePlace as it is kept in memory.
+type guideRoot struct {
+	span
+	levels int
+}
+
+func (p guidePlace) root(sum uint32) guideRoot {
+	return guideRoot{span{p.At, int64(p.Size), sum}, int(p.Levels)}
+}
+
 // guidesBuilder writes the guides of a file as it is told of the chunks.
 type guidesBuilder struct {
 	sink          *pageSink
@@ -126,26 +136,27 @@ func (g *guidesBuilder) endMeter(final bool) {
 }
 
 // close writes the rest of the guides, and enters them in the footer.
-func (g *guidesBuilder) close(f *footer) {
+func (g *guidesBuilder) close(f *footer, sums *links) {
 	if g.endMeter(true); g.chosen {
-		f.Roster, f.Lasts = g.finish(g.roster), g.finish(g.lasts)
+		f.Roster, sums.Roster = g.finish(g.roster)
+		f.Lasts, sums.Lasts = g.finish(g.lasts)
 	}
 	f.Meters = g.meters
 }
 
-func (g *guidesBuilder) finish(guide *treeBuilder) guidePlace {
+func (g *guidesBuilder) finish(guide *treeBuilder) (_ guidePlace, sum uint32) {
 	if guide == nil {
-		return guidePlace{}
+		return guidePlace{}, 0
 	}
 	page, levels := guide.closeBelowRoot()
 	root := g.sink.writePage(page, 0)
-	return guidePlace{root.offset, uint32(root.size), levels}
+	return guidePlace{root.offset, uint32(root.size), levels}, root.sum
 }
 
 // guide returns a file whose chunks are the records of one of f's guides.
-func (f *file) guide(at guidePlace) *file {
+func (f *file) guide(at guideRoot) *file {
 	g := *f
-	g.root, g.rootAt, g.levels, g.salt = nil, span{at.At, int64(at.Size)}, int(at.Levels), guideSalt
+	g.root, g.rootAt, g.levels, g.salt = nil, at.span, at.levels, guideSalt
 	return &g
 }
 
@@ -153,8 +164,8 @@ func (f *file) guide(at guidePlace) *file {
 func (f *file) checkGuides() error {
 	var s chunkScan
 	defer s.pages.release()
-	for _, at := range []guidePlace{f.roster, f.lasts} {
-		if at.Size == 0 {
+	for _, at := range []guideRoot{f.roster, f.lasts} {
+		if at.size == 0 {
 			continue
 		}
 		for s.start(f.guide(at), point.Selector{From: math.MinInt64, To: math.MaxInt64}, f.ahead); !s.done; {

@@ -62,7 +62,7 @@ func TestGuidesFindTheNewestRowsOfMetersThatComeAndGo(t *testing.T) {
 	kinds := map[[2]bool]bool{}
 	for _, body := range bodies {
 		file := readerOf[point.Series](t, body)
-		files, kinds[[2]bool{file.roster.Size > 0, file.lasts.Size > 0}] = append(files, file), true
+		files, kinds[[2]bool{file.roster.size > 0, file.lasts.size > 0}] = append(files, file), true
 	}
 	if len(kinds) < 3 {
 		t.Fatalf("the files have only these guides: %v", kinds)
@@ -120,7 +120,7 @@ func TestGuidesAreTheSameAfterACompactionAreCheckedAndAreNotSalvaged(t *testing.
 	if err := r.CheckTotals(); err != nil {
 		t.Fatal(err)
 	}
-	for _, guide := range []guidePlace{r.roster, r.lasts} {
+	for _, guide := range []guideRoot{r.roster, r.lasts} {
 		page, err := new(indexSearch).locate(r.guide(guide), key{meter: []byte("m001400")}, 0)
 		if err != nil {
 			t.Fatal(err)

@@ -26,19 +26,23 @@ type mark struct {
 	rest           int // where the next entry starts
 }
 
-const markEvery, markBytes = 16, 40
+const markEvery, markBytes = 16, 48
 
-func appendSpan(dst []byte, s span) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(s.offset)), uint64(s.size))
+func appendSpan(dst []byte, s span, linked bool) []byte {
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(s.offset)), uint64(s.size))
+	if linked {
+		dst = binary.LittleEndian.AppendUint32(dst, s.sum)
+	}
+	return dst
 }
 
-// parseIndexPage checks the page at offset, and keeps it.
-func parseIndexPage(page []byte, offset int64) (*indexPage, error) {
-	payload, err := CheckedPayload(page, offset)
+// parseIndexPage checks a page, and keeps it.
+func (f *file) parseIndexPage(page []byte, at span) (*indexPage, error) {
+	payload, err := f.checked(page, at, 0)
 	if err != nil {
 		return nil, err
 	}
-	p, parser := &indexPage{offset: offset, payload: payload}, pageParser{rest: payload}
+	p, parser := &indexPage{offset: at.offset, payload: payload}, pageParser{rest: payload}
 	for i := 0; len(parser.rest) > 0; i++ {
 		if !parser.advance() {
 			return nil, errMalformed
@@ -59,7 +63,15 @@ func (p *indexPage) child(body []byte) span {
 	if n <= 0 || m <= 0 || size > maxPageBytes || at > uint64(p.offset) || at+size > uint64(p.offset) {
 		return span{}
 	}
-	return span{int64(at), int64(size)}
+	return span{int64(at), int64(size), sumIn(body[n+m:])}
+}
+
+// sumIn returns the checksum that ends a pointer, or 0 if there is none.
+func sumIn(end []byte) uint32 {
+	if len(end) != checksumBytes {
+		return 0
+	}
+	return binary.LittleEndian.Uint32(end)
 }
 
 func (p *indexPage) key(m *mark) key { return key{p.ids[m.idStart:m.idEnd], m.time} }

@@ -151,10 +151,10 @@ func (n *newest) successor(head int) (best *file) {
 		return nil
 	}
 	own := n.heads[head].file.chunks.file
-	for i := head - 1; i >= 0 && own.roster.Size > 0 && (best == nil || best.meters < own.meters*3/4); i-- {
+	for i := head - 1; i >= 0 && own.roster.size > 0 && (best == nil || best.meters < own.meters*3/4); i-- {
 		if other := n.heads[i].file; other != nil && !other.chunks.done {
 			f := other.chunks.file
-			if f.roster.Size > 0 && f.info.From >= own.info.To && f.info.To <= other.chunks.sel.To && (best == nil || f.meters > best.meters) {
+			if f.roster.size > 0 && f.info.From >= own.info.To && f.info.To <= other.chunks.sel.To && (best == nil || f.meters > best.meters) {
 				best = f
 			}
 		}

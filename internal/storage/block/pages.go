@@ -3,6 +3,8 @@ package block
 import (
 	"encoding/binary"
 	"io"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // pageSink writes the pages of a file. It keeps its first error.
@@ -10,20 +12,26 @@ type pageSink struct {
 	out  io.Writer
 	size int64
 	err  error
+	hash *xxhash.Digest // nil unless the file is to have links
 }
+
+func (s *pageSink) linked() bool { return s.hash != nil }
 
 // writePage writes a page with its checksum, and empties it.
 func (s *pageSink) writePage(page *pageBuilder, salt int64) span {
-	at := s.size
-	page.bytes = binary.LittleEndian.AppendUint32(page.bytes, Checksum(page.bytes, at+salt))
+	at, sum := s.size, Checksum(page.bytes, s.size+salt)
+	page.bytes = binary.LittleEndian.AppendUint32(page.bytes, sum)
 	s.write(page.bytes)
 	page.bytes = page.bytes[:0]
-	return span{at, s.size - at}
+	return span{at, s.size - at, sum}
 }
 
 func (s *pageSink) write(p []byte) {
 	if s.err == nil {
 		_, s.err = s.out.Write(p)
+	}
+	if s.linked() {
+		_, _ = s.hash.Write(p) // It cannot fail.
 	}
 	s.size += int64(len(p))
 }
@@ -62,8 +70,8 @@ func (t *treeBuilder) cutPage(level int) {
 		salt = t.salt
 	}
 	if len(page.bytes) > 0 {
-		var pointer [2 * binary.MaxVarintLen64]byte
-		t.add(level+1, &record{key: page.first, body: appendSpan(pointer[:0], t.sink.writePage(page, salt))})
+		var pointer [2*binary.MaxVarintLen64 + checksumBytes]byte
+		t.add(level+1, &record{key: page.first, body: appendSpan(pointer[:0], t.sink.writePage(page, salt), t.sink.linked())})
 	}
 }
 

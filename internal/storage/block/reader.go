@@ -24,12 +24,13 @@ type file struct {
 	// unsummed are the meters that sums leave out.
 	unsummed point.KeyRanges
 	version  uint16
+	linked   bool
 	// The root of a guide is nil, and is read like any other index page.
 	root          *indexPage
 	rootAt        span
 	salt          int64 // of the checksums of the pages of chunks
 	meters        int64 // 0 if not known
-	roster, lasts guidePlace
+	roster, lasts guideRoot
 	levels        int
 	totals        span // of their list; empty if the file keeps none
 	cache         *Cache
@@ -53,13 +54,18 @@ func Open[T Piece](source io.ReaderAt, size int64, name string, cache *Cache) (*
 		return nil, r.damaged(size, errors.New("it holds another kind of row"))
 	}
 	root := f.root
-	r.root, err = parseIndexPage(slices.Clone(tail[root.offset-start:][:root.size]), root.offset)
+	if r.linked = f.anchor != nil; r.linked {
+		if err := f.anchor.Prove(source, root.end(), tail[root.end()-start:]); err != nil {
+			return nil, err
+		}
+	}
+	r.root, err = r.parseIndexPage(slices.Clone(tail[root.offset-start:][:root.size]), root)
 	if err != nil {
 		return nil, r.damaged(root.offset, err)
 	}
 	r.info, r.levels = Info{size, int(f.Fields), f.Rows, f.From, f.To}, int(f.Levels)
-	r.totals, r.columns, r.version = span{f.TotalsAt, f.TotalsSize}, int(f.Fields), f.version
-	r.meters, r.roster, r.lasts = f.Meters, f.Roster, f.Lasts
+	r.totals, r.columns, r.version = f.totals, int(f.Fields), f.version
+	r.meters, r.roster, r.lasts = f.Meters, f.roster, f.lasts
 	return r, nil
 }
 
@@ -121,7 +127,7 @@ func (f *file) indexPage(at span, wait bool) (*indexPage, error) {
 		} else if !disk.TryReadAt(f.source, page, at.offset) {
 			return nil, 0, errNotYet
 		}
-		index, err := parseIndexPage(page, at.offset)
+		index, err := f.parseIndexPage(page, at)
 		if err != nil {
 			return nil, 0, f.damaged(at.offset, err)
 		}

@@ -75,7 +75,8 @@ func pageEnds(data []byte, offset int64) (ends []int) {
 func isIndex(payload []byte, offset int64) bool {
 	index := &indexPage{offset: offset}
 	for parser := (&pageParser{rest: payload}); len(parser.rest) > 0 && parser.advance(); {
-		if child := index.child(parser.body); parser.partition != 0 || child.size == 0 || len(appendSpan(nil, child)) != len(parser.body) {
+		child := index.child(parser.body)
+		if rest := len(parser.body) - len(appendSpan(nil, child, false)); parser.partition != 0 || child.size == 0 || rest != 0 && rest != checksumBytes {
 			return false
 		}
 	}

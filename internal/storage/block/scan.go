@@ -41,7 +41,7 @@ func newScan[T Piece](r *Reader[T], sel point.Selector) *scan[T] {
 	}
 	s.codec.fields, s.codec.hidden = r.info.Fields, r.columns > r.info.Fields
 	f := &r.file
-	if sel.Newest && f.lasts.Size > 0 && f.info.To <= sel.To {
+	if sel.Newest && f.lasts.size > 0 && f.info.To <= sel.To {
 		f = f.guide(f.lasts)
 	}
 	s.chunks.start(f, sel, r.ahead)

@@ -24,7 +24,7 @@ func TestOnlyALongScanThatMissesTheCacheFetchesAhead(t *testing.T) {
 		var fetched int64
 		end := int64(1 << 30)
 		for range 40 {
-			round := span{end + c.between, c.size}
+			round := span{offset: end + c.between, size: c.size}
 			end = round.end() + c.within
 			for at := range s.follow(round, end, !c.cached && end > fetched) {
 				if at != max(fetched, end) {
@@ -67,7 +67,7 @@ func TestSilentMetersAreFoundHoweverFarApart(t *testing.T) {
 			}
 			return nil
 		})
-		if err != nil || meter != meters || older.roster.Size == 0 || newer.roster.Size == 0 {
+		if err != nil || meter != meters || older.roster.size == 0 || newer.roster.size == 0 {
 			t.Errorf("with silent meters %d apart, %d rows came: %v", apart, meter, err)
 		}
 	}

@@ -201,7 +201,7 @@ func (b *totalsBuilder) addFile(f *file) error {
 }
 
 // write passes a page for each partition to writePage, and then their list, whose place it returns.
-func (b *totalsBuilder) write(writePage func(payload []byte) span) span {
+func (b *totalsBuilder) write(linked bool, writePage func(payload []byte) span) span {
 	var list []byte
 	b.pageAllBut(nil)
 	for _, id := range slices.Sorted(maps.Keys(b.partitions)) {
@@ -210,7 +210,7 @@ func (b *totalsBuilder) write(writePage func(payload []byte) span) span {
 		for _, meter := range [][]byte{p.first, p.last} {
 			list = append(binary.AppendUvarint(list, uint64(len(meter))), meter...)
 		}
-		list = appendSpan(list, writePage(p.page))
+		list = appendSpan(list, writePage(p.page), linked)
 	}
 	return writePage(list)
 }
@@ -266,7 +266,7 @@ func (f *file) payload(at span) ([]byte, error) {
 	if err := f.read(page, at.offset); err != nil {
 		return nil, err
 	}
-	payload, err := CheckedPayload(page, at.offset)
+	payload, err := f.checked(page, at, 0)
 	if err != nil {
 		return nil, f.damaged(at.offset, err)
 	}
@@ -292,7 +292,11 @@ func (f *file) partitions() (list []partition, _ error) {
 	payload, err := f.payload(f.totals)
 	r := varint.Reader{Rest: payload}
 	for len(r.Rest) > 0 {
-		list = append(list, partition{uint32(r.Uint()), string(r.Bytes()), string(r.Bytes()), span{int64(r.Uint()), int64(r.Uint())}})
+		p := partition{uint32(r.Uint()), string(r.Bytes()), string(r.Bytes()), span{offset: int64(r.Uint()), size: int64(r.Uint())}}
+		if f.linked {
+			p.page.sum = sumIn(r.Take(checksumBytes))
+		}
+		list = append(list, p)
 	}
 	if r.Bad {
 		return nil, f.damaged(f.totals.offset, errMalformed)

@@ -30,7 +30,7 @@ func TestAFullBlockKeepsTheTotalsOfAllFields(t *testing.T) {
 		}
 	}
 	var pages [][]byte
-	builder.write(func(page []byte) span {
+	builder.write(false, func(page []byte) span {
 		pages = append(pages, bytes.Clone(page))
 		return span{}
 	})

@@ -9,7 +9,11 @@ import (
 	"sort"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
 )
 
@@ -39,6 +43,14 @@ func NewWriter[T Raw](out io.Writer, fields int) *Writer[T] {
 	w.chunks, w.codec.fields = newTreeBuilder(&w.pageSink, dataPageBytes, 0), fields
 	w.totals, w.guides = newTotalsBuilder(), newGuidesBuilder(&w.pageSink, &w.codec.decoder)
 	return w
+}
+
+// Link makes every page prove that it belongs to this file, if the nodes of a cluster's format read that. A file needs it on a
+// disk, whose stale sectors may hold sound pages of another. It must be called before Add.
+func (w *Writer[T]) Link(format cluster.Format) {
+	if format >= cluster.FormatAudited {
+		w.hash = xxhash.New()
+	}
 }
 
 // WithoutGuides makes the file keep no guides. It must be called before Add.
@@ -201,16 +213,22 @@ func (w *Writer[T]) Close() (Info, error) {
 	w.cutChunk(nil, 0)
 	page, levels := w.chunks.closeBelowRoot()
 	f := footer{Kind: w.shape.kind(), Fields: uint8(w.info.Fields), Levels: levels, Rows: w.info.Rows, From: w.info.From, To: w.info.To}
+	var sums links
 	if w.guides != nil {
-		w.guides.close(&f)
+		w.guides.close(&f, &sums)
 	}
 	if w.keepsTotals() && w.info.Rows > int64(w.totals.cells())*rowsPerCell {
-		totals := w.totals.write(func(payload []byte) span { return w.writePage(&pageBuilder{bytes: payload}, 0) })
-		f.TotalsAt, f.TotalsSize = totals.offset, totals.size
+		totals := w.totals.write(w.linked(), func(payload []byte) span { return w.writePage(&pageBuilder{bytes: payload}, 0) })
+		f.TotalsAt, f.TotalsSize, sums.Totals = totals.offset, totals.size, totals.sum
 	}
-	f.RootSize = uint32(w.writePage(page, 0).size)
+	root, version := w.writePage(page, 0), uint16(wideVersion)
+	f.RootSize, sums.Root = uint32(root.size), root.sum
 	page.bytes, _ = binary.Append(page.bytes, binary.LittleEndian, f) // It fails only for types of no fixed size.
-	w.write(appendTrailer(nil, int(w.writePage(page, 0).size), wideVersion))
+	if w.linked() {
+		version, sums.Anchor = linkedVersion, disk.AnchorOf(w.hash)
+		page.bytes, _ = binary.Append(page.bytes, binary.LittleEndian, sums)
+	}
+	w.write(appendTrailer(nil, int(w.writePage(page, 0).size), version))
 	w.info.Size = w.size
 	return w.info, w.err
 }

@@ -33,7 +33,7 @@ func TestAnAnnexWithTheBytesOfAnotherIsDamaged(t *testing.T) {
 
 		var damage *disk.CorruptError
 		snapshot := g.leader.Snapshot()
-		if rows, err := readAll(snapshot.Scan(everything)); points == 1 && !errors.As(err, &damage) {
+		if rows, err := readAll(snapshot.Scan(everything)); !errors.As(err, &damage) {
 			t.Errorf("a scan gives %v and %v", rows, err)
 		}
 		snapshot.Release()
@@ -52,12 +52,18 @@ func TestNoOutputReplacesAFileWithTheBytesOfAnother(t *testing.T) {
 		}
 		return err
 	}
+	read := func(m *member) error {
+		_, err := m.read(everything)
+		return err
+	}
 	for name, c := range map[string]struct {
 		files string
 		work  func(*member) error
 	}{
-		"a seal":  {"run*", func(m *member) error { return drain(m.Seal) }},
-		"a merge": {"block-*", func(m *member) error { return drain(m.Merge) }},
+		"a read of a run":   {"run*", read},
+		"a read of a block": {"block-*", read},
+		"a seal":            {"run*", func(m *member) error { return drain(m.Seal) }},
+		"a merge":           {"block-*", func(m *member) error { return drain(m.Merge) }},
 		"a handover": {"block-*", func(m *member) error {
 			snapshot := m.SealedSnapshot()
 			defer snapshot.Release()

@@ -52,7 +52,7 @@ func TestTheFirstDateBringsBackWhatWasPostedAhead(t *testing.T) {
 			return
 		}
 		var body bytes.Buffer
-		merged, _, err := writeMerged(&body, g.Annexes.Files[kept:], catalog.Purged{}, nil, func() error { return nil })
+		merged, _, err := writeMerged(&body, cluster.NewestFormat, g.Annexes.Files[kept:], catalog.Purged{}, nil, func() error { return nil })
 		g.Annexes.Files = append(g.Annexes.Files[:kept], must(Open(must(merged, err), bytes.NewReader(body.Bytes()), "merged", cache)))
 	}
 }

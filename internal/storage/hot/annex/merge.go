@@ -226,7 +226,7 @@ func (s *Set) make(a catalog.Annex, stopped func() error) (made catalog.Annex, d
 			}
 			return stopped()
 		}
-		made, doubled, err = writeMerged(w, inputs, a.Purged, erasures, pause)
+		made, doubled, err = writeMerged(w, s.cfg.Format(), inputs, a.Purged, erasures, pause)
 		// Other replicas will drop their inputs for this output, so each of these must prove to be the file of its name.
 		for i := 0; i < len(inputs) && err == nil; i++ {
 			err = sources.Copy(disk.Pausing(pause), inputs[i].Name)

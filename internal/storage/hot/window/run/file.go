@@ -10,15 +10,19 @@ import (
 	"io"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/veltra-grid/wattshed/internal/data/bloom"
 	"github.com/veltra-grid/wattshed/internal/data/bulk"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 )
 
 const (
-	// formatVersion is what is written. Version 1, whose pages have no head, is also read.
-	formatVersion = 3
+	// The index of linkedVersion has a disk.Anchor and each page's checksum, which tie every page to the file's name.
+	// Version 1, whose pages have no head, is also read.
+	unlinkedVersion, linkedVersion = 3, 4
 	// A page begins with its size and the rank of its first meter, so that it can be found and used without the index.
 	headBytes     = 4 + 4
 	checksumBytes = 4
@@ -48,13 +52,25 @@ type fileWriter struct {
 	size  int64
 	pages uint64
 	head  [headBytes]byte
-	index []byte // each page's length and key
+	index []byte         // each page's length and key
+	hash  *xxhash.Digest // nil in unlinkedVersion
+	sums  []byte
 	err   error
+}
+
+func newFileWriter(out io.Writer, format cluster.Format) fileWriter {
+	if format < cluster.FormatAudited {
+		return fileWriter{out: out}
+	}
+	return fileWriter{out: out, hash: xxhash.New()}
 }
 
 func (w *fileWriter) write(data []byte) {
 	if w.err == nil {
 		_, w.err = w.out.Write(data)
+	}
+	if w.hash != nil {
+		_, _ = w.hash.Write(data) // It cannot fail.
 	}
 	w.size += int64(len(data))
 }
@@ -66,7 +82,7 @@ func (w *fileWriter) addPage(content []byte, firstRank uint32) {
 	sum := crc32.Update(checksum(w.size, head), castagnoli, content)
 	w.write(head)
 	w.write(binary.LittleEndian.AppendUint32(content, sum))
-	w.index = binary.AppendUvarint(w.index, uint64(size))
+	w.index, w.sums = binary.AppendUvarint(w.index, uint64(size)), binary.LittleEndian.AppendUint32(w.sums, sum)
 	w.pages++
 }
 
@@ -79,9 +95,14 @@ func (w *fileWriter) close(magic string, keys bloom.Filter, figures ...uint64) e
 	for _, figure := range figures {
 		index = binary.AppendUvarint(index, figure)
 	}
-	index = binary.LittleEndian.AppendUint32(index, checksum(w.size+indexSalt(formatVersion), index))
+	version := byte(unlinkedVersion)
+	if w.hash != nil {
+		anchor := disk.AnchorOf(w.hash)
+		version, index = linkedVersion, slices.Concat(index, w.sums, anchor[:])
+	}
+	index = binary.LittleEndian.AppendUint32(index, checksum(w.size+indexSalt(version), index))
 	index = binary.LittleEndian.AppendUint32(index, uint32(len(index)))
-	w.write(append(append(index, magic...), formatVersion))
+	w.write(append(append(index, magic...), version))
 	return w.err
 }
 
@@ -89,7 +110,8 @@ func (w *fileWriter) close(magic string, keys bloom.Filter, figures ...uint64) e
 type file struct {
 	source  io.ReaderAt
 	name    string
-	starts  []int64 // of each page, and of the index
+	starts  []int64  // of each page, and of the index
+	sums    []uint32 // of each page, in linkedVersion
 	keys    bloom.Filter
 	version byte
 	head    int // the bytes that each page has before its content
@@ -112,9 +134,13 @@ func (f *file) readAt(into []byte, offset int64) error {
 	return err
 }
 
-func (f *file) verify(offset int64, page []byte) error {
+func (f *file) verify(number int, page []byte) error {
+	offset := f.starts[number]
 	if len(page) < f.head+checksumBytes || !sound(offset, page) {
 		return f.corrupt(offset, "a checksum does not match")
+	}
+	if f.version == linkedVersion && binary.LittleEndian.Uint32(page[len(page)-checksumBytes:]) != f.sums[number] {
+		return f.corrupt(offset, "a page belongs to another file")
 	}
 	return nil
 }
@@ -129,10 +155,10 @@ func (f *file) readIndex(size int64, magic string) (index []byte, start int64, e
 	}
 	length := int64(binary.LittleEndian.Uint32(trailer[:]))
 	start = size - trailerBytes - length
-	if string(trailer[4:8]) != magic || trailer[8] != legacyVersion && trailer[8] != formatVersion || start < 0 {
+	if string(trailer[4:8]) != magic || !slices.Contains([]byte{legacyVersion, unlinkedVersion, linkedVersion}, trailer[8]) || start < 0 {
 		return nil, 0, f.corrupt(size-trailerBytes, "the trailer is damaged, or of an unknown version")
 	}
-	index = make([]byte, length)
+	index = make([]byte, length, length+trailerBytes)
 	if err := f.readAt(index, start); err != nil {
 		return nil, 0, err
 	}
@@ -142,7 +168,11 @@ func (f *file) readIndex(size int64, magic string) (index []byte, start int64, e
 	if !sound(start+indexSalt(f.version), index) {
 		return nil, 0, f.corrupt(start, "a checksum does not match")
 	}
-	return index[:length-checksumBytes], start, nil
+	end := len(index) - checksumBytes
+	if anchorAt := end - len(disk.Anchor{}); f.version == linkedVersion && anchorAt >= 0 {
+		return index[:anchorAt], start, disk.Anchor(index[anchorAt:end]).Prove(f.source, start, append(index, trailer[:]...))
+	}
+	return index[:end], start, nil
 }
 
 // open reads the index. It calls key to read each page's key, and figures to read and check what follows.
@@ -161,13 +191,20 @@ func (f *file) open(size int64, magic string, maxPage int, key func(*varint.Read
 		f.starts[page+1] = f.starts[page] + int64(d.Below(maxPage))
 		key(&d)
 	}
-	if !figures(&d) || d.Bad || f.starts[f.pages()] != start {
+	sensible := figures(&d)
+	if f.version == linkedVersion {
+		f.sums = make([]uint32, f.pages())
+		_, err = binary.Decode(d.Rest, binary.LittleEndian, f.sums)
+	}
+	if !sensible || err != nil || d.Bad || f.starts[f.pages()] != start {
 		return f.corrupt(start, "the index makes no sense")
 	}
 	return nil
 }
 
-func (f *file) memory() int64 { return 8 * int64(len(f.starts)+len(f.keys)) }
+func (f *file) memory() int64 {
+	return 8*int64(len(f.starts)+len(f.keys)) + checksumBytes*int64(len(f.sums))
+}
 
 // pageReader reads the pages of files, further and further ahead while they are asked for in sequence.
 type pageReader struct {
@@ -214,7 +251,7 @@ func (r *pageReader) read(f *file, page int) ([]byte, error) {
 	}
 	data := r.buffer[from-r.start : to-r.start]
 	if page != r.verified {
-		if err := f.verify(from, data); err != nil {
+		if err := f.verify(page, data); err != nil {
 			return nil, err
 		}
 		r.verified = page

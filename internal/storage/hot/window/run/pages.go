@@ -3,6 +3,7 @@ package run
 import (
 	"io"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 )
 
@@ -16,7 +17,9 @@ const (
 type PageWriter struct{ file fileWriter }
 
 // NewPageWriter starts such a file.
-func NewPageWriter(out io.Writer) *PageWriter { return &PageWriter{fileWriter{out: out}} }
+func NewPageWriter(out io.Writer, format cluster.Format) *PageWriter {
+	return &PageWriter{newFileWriter(out, format)}
+}
 
 // Add appends a page. It may write to the page's spare capacity.
 func (w *PageWriter) Add(page []byte) error {

@@ -41,7 +41,7 @@ func OpenDamaged(source io.ReaderAt, size int64, name string, roster *Roster) (*
 // reindex finds the sound pages by their heads, and gives each the rising number that place returns for its first rank. The numbers
 // that are skipped stand for the bytes between those pages, and fail their checksums when they are read.
 func (f *file) reindex(size int64, place func(rank uint32) int) error {
-	f.version, f.head, f.starts = formatVersion, headBytes, []int64{0}
+	f.version, f.head, f.starts = unlinkedVersion, headBytes, []int64{0}
 	return sift.Pages(f.source, size, maxPageBytes, matchPage, func(page []byte, offset int64) error {
 		for number := place(binary.LittleEndian.Uint32(page[4:])); f.pages() < number; {
 			f.starts = append(f.starts, offset)
