@@ -4,6 +4,13 @@ import "github.com/veltra-grid/wattshed/internal/seam/rpc"
 
 var errEntryGone = rpc.Errorf(rpc.Unavailable, "the log no longer has the entry")
 
+// RivalledFrom is durable.Lineage.RivalledFrom for the replica's log.
+func (r *Replica) RivalledFrom(known uint64) uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.lineage.RivalledFrom(known)
+}
+
 // EachCommitted passes on the machine's entries from an index up to the last that is committed by now, until visit fails.
 // It also fails if the log has dropped one of them.
 func (r *Replica) EachCommitted(from uint64, visit func(data []byte) error) (err error) {

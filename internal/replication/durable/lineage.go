@@ -108,6 +108,20 @@ func (l Lineage) Newest() Leadership {
 	return l[len(l)-1]
 }
 
+// RivalledFrom returns the first index at which another log may have put an entry in place of this one's, if its leader is no older
+// than that of the entry at known. A term that this lineage skips may have had a leader that lacked anything after known.
+func (l Lineage) RivalledFrom(known uint64) uint64 {
+	earlier := l.UpTo(known)
+	switch later := l[len(earlier):]; {
+	case len(earlier) == 0 || l.Forgot(known):
+	case len(later) == 0:
+		return math.MaxUint64
+	case l.Newest().Term == earlier.Newest().Term+uint64(len(later)):
+		return later[0].First
+	}
+	return known + 1
+}
+
 // Stamp names the log's entry at an index.
 func (l Lineage) Stamp(index uint64) cluster.Stamp {
 	return cluster.Stamp{Leadership: l.UpTo(index).Newest().ID, Index: index}

@@ -17,13 +17,15 @@ import (
 // An attempt that went unanswered may have stored its points, either in this log or in that of a former leader from which the group may
 // one day be rebuilt. So the retry may call a line a conflict only if the first attempt must have met the same cause: another value,
 // which is the line's rival, or an erasure. That holds if the cause was committed before the router's last acknowledgment.
+//
+// Only an edit changes a stored value. So without one, no attempt comes before the rival in this log, nor in any that is the same up to there.
 
 // vouchTime bounds the search of the log for rivals.
 const vouchTime = time.Second
 
 var errVouchTime = errors.New("the log has too many entries to search")
 
-// vouchForConflicts changes to Unavailable each Conflict of an encoded answer whose cause may be in the log from an index on.
+// vouchForConflicts changes to Unavailable each Conflict of an encoded answer whose cause may have come after an attempt. None lies before the index from.
 func (m *machine) vouchForConflicts(bundles, encoded []byte, from uint64) {
 	answer, _ := batch.ReadAnswer(encoded)
 	if !bytes.Contains(answer.Outcomes, []byte{byte(point.Conflict)}) {
@@ -31,37 +33,58 @@ func (m *machine) vouchForConflicts(bundles, encoded []byte, from uint64) {
 	}
 	job, deadline := m.store.host.Scheduler.Begin(sched.Query, vouchTime), sched.After(m.store.rt, vouchTime)
 	defer job.End()
-	doubted, err := newConflicts(bundles, answer.Outcomes)
-	if err == nil {
-		err = m.replica.EachCommitted(from, func(data []byte) error {
+	var call sheet.Call
+	if call.Read(bundles) != nil {
+		copy(answer.Outcomes, bytes.ReplaceAll(answer.Outcomes, []byte{byte(point.Conflict)}, []byte{byte(point.Unavailable)}))
+		return
+	}
+	search := func(doubted conflicts, from uint64) {
+		if len(doubted.byMeter) > 0 && m.replica.EachCommitted(from, func(data []byte) error {
 			if job.Yield(); deadline.Left() <= 0 {
 				return errVouchTime
 			}
 			return doubted.withdrawBy(data, m.engine)
-		})
+		}) != nil {
+			doubted.withdrawAll()
+		}
 	}
-	if err != nil {
-		copy(answer.Outcomes, bytes.ReplaceAll(answer.Outcomes, []byte{byte(point.Conflict)}, []byte{byte(point.Unavailable)}))
+	edited, others := conflictsOf(&call, answer.Outcomes, m.Catalog())
+	search(edited, from)
+	if len(m.group().Losses) == 0 { // Otherwise the acknowledgment may be of another history.
+		from = m.replica.RivalledFrom(from - 1)
 	}
+	search(others, from)
 }
 
-// conflicts holds the points of one call whose outcome is Conflict.
+// conflicts holds some points of one call whose outcome is Conflict.
 type conflicts struct {
-	call     sheet.Call
+	call     *sheet.Call
 	outcomes []byte
 	byMeter  map[string][]int // their places in the call
 }
 
-func newConflicts(bundles, outcomes []byte) (*conflicts, error) {
-	c := &conflicts{outcomes: outcomes, byMeter: map[string][]int{}}
-	err := c.call.Read(bundles)
-	for i := 0; err == nil && i < len(outcomes); i++ {
-		if outcomes[i] == byte(point.Conflict) {
-			meter := string(c.call.Meter(i))
-			c.byMeter[meter] = append(c.byMeter[meter], i)
+// conflictsOf parts those that an edit may have changed from the others.
+func conflictsOf(call *sheet.Call, outcomes []byte, c *catalog.Catalog) (edited, others conflicts) {
+	edited, others = conflicts{call, outcomes, map[string][]int{}}, conflicts{call, outcomes, map[string][]int{}}
+	for i, outcome := range outcomes {
+		if outcome != byte(point.Conflict) {
+			continue
+		}
+		meter, into := call.Meter(i), others.byMeter
+		if c.Closes(meter, call.Times[i]) {
+			into = edited.byMeter
+		}
+		into[string(meter)] = append(into[string(meter)], i)
+	}
+	return edited, others
+}
+
+func (c *conflicts) withdrawAll() {
+	for _, places := range c.byMeter {
+		for _, i := range places {
+			c.outcomes[i] = byte(point.Unavailable)
 		}
 	}
-	return c, err
 }
 
 // withdrawBy makes Unavailable each conflict that a log entry may have caused, whether or not the entry took effect.
