@@ -8,7 +8,7 @@
 
 **Fix.** The call ends as an unanswered one does, so the router repeats it at the new leader.
 
-**Still open.** After an unanswered attempt, a line is a final `conflict` only if its rival was committed before the router's last answer. The first attempt may be in a deposed leader's log that lacks the rival, and a rebuilding could bring that back. The new leader is not told which log got the attempt, so it cannot rule that out. The retry gets its `conflict`.
+A conflicting line's 503 [was taken up later](a-conflict-gets-a-503-as-a-leader-fails.md).
 
 **Test.** `TestARollingRestartRefusesNoCallOnBothSidesOfTheFloor`.
 
