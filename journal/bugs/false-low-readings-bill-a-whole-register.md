@@ -12,7 +12,9 @@ The tester with a record of clients' requests, a model, found that zeros and the
 
 **Rejected.** Keeping the old rule until cluster format 4, since buckets that went cold meanwhile would keep its errors. So during a rolling restart, a troubled register's energy may follow either rule in part. Spreading a return over the time of the false readings: every range would have to look for a later one, without bound. It counts in its last step, and the row says `estimated`. Ending a row of hours at every break made troubled registers read 7 to 11 rows an hour, where the tests allow 3. They end only before a leap.
 
-**Left.** A return in the middle of a cold bucket, from false readings that began in an earlier one, still counts. It is at most what is plausible within a bucket. Cutting the summary there would mend that, and was not tried. Two equal readings that are far too high lose the rise across them, with breaks. A register that alternates between two levels counts the rises on both, as the stated rule has it.
+A cluster of `c330190e` was later upgraded node by node, with imports of troubled registers at each stage. Repeats were taken as repeats, `check-cold` passed, and both programs read the other's flows. Sound registers were always right. An old router gives its own release's error for zeros in a row, and what new stores summarized meanwhile was right after the upgrade.
+
+**Left.** Two equal readings that are far too high lose the rise across them, with breaks. [Returns within a cold bucket](return-within-a-cold-bucket-counts-the-register-as-energy.md) and [alternating registers](register-that-alternates-covers-its-time-twice.md) were mended later.
 
 **Test.** `TestAdjacentRangesAddUpToWhatARegisterTrulyCounted` now has wrapping, net and garbling registers, and compares with what they truly counted. It and new cases of `TestARegistersFalseReadingsAddNothing` fail without the fix.
 

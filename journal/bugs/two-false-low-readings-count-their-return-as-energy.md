@@ -1,9 +1,15 @@
-# The return from two false low readings counts as energy
+# The return from two false low readings counted as energy
 
-**Found by** a tester of the fixes, a model. It is open.
+**Found by** a tester of the fixes, a model.
 
-**How it shows.** A register that is read daily gives 5,010, 3,020, 3,030 and 5,040. Its energy over six days is 2,050 kWh in place of 60, with one break, and is not marked as estimated.
+**How it showed.** A register that is read daily gave 5,010, 3,020, 3,030 and 5,040. Its energy over six days was 2,050 kWh in place of 60, unmarked.
 
-**Cause.** By reading: `isLeap` takes a rise for a return only if it doubles the level.
+**Cause.** A rise was tried as a return only if it doubled the register.
 
-**Test.** `test/known/two-false-low-readings-count-their-return-as-energy.py`, which is expected to fail.
+**Fix.** So is any large rise that doubles the last step. It returns only if under half of it has been counted since the break, which bounds how far back a range must look.
+
+**Tried first.** Taking every such rise over the slack for a leap. Each needs a cold row of its own, so the tests' noisy registers lost their hours: 15 rows an hour, where the tests allow 3. A rise must now be over ten times the slack, or a hundredth of the register. [Smaller returns](return-from-a-slight-fall-counts-as-energy.md) still count.
+
+**Test.** The sagging registers of `TestAdjacentRangesAddUpToWhatARegisterTrulyCounted`, and a case of `TestARegistersFalseReadingsAddNothing`.
+
+**Cost.** Not timed. A large meter whose load doubles near a range's start needs a read before it.

@@ -8,7 +8,7 @@
 
 **Fix.** Zeros in a row count as one, and a fall to 0 or over half of the way is a reset. A flow keeps its layout: one zero stands for those at either end. Since a later reading decides whether zeros were false, each step to or from a zero covers its own time.
 
-**Left.** Flows that were stored earlier cannot be worked out again. Those whose ends show the fault give `estimated` rows; one with the fault in its middle does not. A replace mends both. False readings that are not 0 have [their own fix](false-low-readings-bill-a-whole-register.md). If a bucket begins with zeros and then jumps, its `meters` can differ slightly between the tiers.
+**Left.** Flows that were stored earlier cannot be worked out again. They are [marked](false-zeros-that-went-cold-earlier-keep-a-wrong-energy.md). False readings that are not 0 have [their own fix](false-low-readings-bill-a-whole-register.md).
 
 **Test.** `TestAdjacentRangesAddUpToWhatARegisterTrulyCounted`, and new cases of `TestEnergyOfTroubledMetersIsTheSameHotColdAndAcrossMoves`, seen failing without the fix.
 

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -27,6 +28,9 @@ const (
 	netMetered
 	garbling
 	sortsOfRegister
+	// These count on while they are false: on a lower level for a while, or on a higher at every other reading.
+	sagging  = sortsOfRegister
+	flipping = sagging + 1
 )
 
 // troubledRegister returns the readings of a register with gaps and runs of false zeros, and what it truly counted. After a
@@ -43,6 +47,8 @@ func troubledRegister(rng *rand.Rand, sort uint64) (kind point.FieldKind, points
 	case garbling:
 		// It is so slow that its whole count would be a plausible rise.
 		register, pace = 20_000, 7200*second
+	case sagging, flipping:
+		kind.Rate, register = 2000, 1_500_000
 	}
 	read := func(wh int64) {
 		v := point.FromDecimal(wh, 3)
@@ -52,6 +58,17 @@ func troubledRegister(rng *rand.Rand, sort uint64) (kind point.FieldKind, points
 	for read(register); t < longEnd-48*oneHour || register == 0 || sort == netMetered && direction < 0; read(register) {
 		rise := 10 + rng.Int64N(30)
 		switch troubled := (register >= 10 || sort != resetting) && rng.IntN(12) == 0; {
+		case troubled && sort == sagging:
+			// Its return is plausible in one step.
+			for i, drop := rng.Int64N(12), 10_000+rng.Int64N(min(700_000, pace/second*200)); i >= 0; i-- {
+				register, truth = register+rise, truth+float64(rise)/1000
+				read(register - drop)
+			}
+		case troubled && sort == flipping:
+			for i := range 2 * (1 + rng.Int64N(5)) {
+				register, truth, t = register+rise, truth+float64(rise)/1000, points[len(points)-1].Time+pace
+				read(register + (1-i%2)<<30)
+			}
 		case troubled && sort == garbling:
 			for i := range 1 + rng.Int64N(5) {
 				read([]int64{0, 100, 100 + rng.Int64N(50), 4_294_967_295}[rng.Int64N(4-i%2)])
@@ -88,11 +105,13 @@ func energyCluster(kind point.FieldKind, line *timeline.Timeline, points []query
 }
 
 func TestAdjacentRangesAddUpToWhatARegisterTrulyCounted(t *testing.T) {
-	for seed := range uint64(72) {
+	for seed := range uint64(96) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			rng, sort := rand.New(rand.NewPCG(seed, 8)), uint64(resetting)
-			if seed >= 48 {
+			if seed >= 72 {
+				sort = sagging + seed%3/2
+			} else if seed >= 48 {
 				sort = 1 + seed%(sortsOfRegister-1)
 			}
 			kind, points, truth := troubledRegister(rng, sort)
@@ -393,4 +412,52 @@ func (c *coldless) CallGroup(id timeline.GroupID, kind rpc.Kind, timeout time.Du
 		return nil, rpc.Errorf(rpc.Invalid, "the cold store is away")
 	}
 	return page, err
+}
+
+// checkEveryRange holds a register's energy from each of its buckets on against the oracle, hot and cold.
+func checkEveryRange(t *testing.T, kind point.FieldKind, every int64, values ...float64) {
+	t.Helper()
+	var points []querytest.Point
+	for i, v := range values {
+		points = append(points, querytest.Point{Meter: "a", Time: longBegin + second + int64(i)*every, Values: querytest.Values(v, v, v)})
+	}
+	points = slices.DeleteFunc(points, func(p querytest.Point) bool { return p.Values[0].Float() < 0 })
+	for _, coldBelow := range []int64{longBegin, longEnd} {
+		c := energyCluster(kind, alternating(t), points)
+		c.Current.Clock.Time, c.Current.Settings.HotRetention = longEnd+oneHour, time.Duration(longEnd+oneHour-coldBelow)
+		c.SetTiers(querytest.Tiers{ColdBelow: coldBelow})
+		for from := longBegin; from < points[len(points)-1].Time; from += fiveMinutes {
+			q := query.EnergyQuery{Grouping: query.Grouping{Step: time.Duration(fiveMinutes)}}
+			q.Meters, q.From, q.To = []string{"a"}, from, longBegin+24*oneHour
+			want := querytest.EnergyOracle{Kind: kind, From: q.From, To: q.To, Hold: int64(query.DefaultHold), Grain: fiveMinutes}
+			want.RowOf = func(_ string, at int64) (querytest.EnergyRow, bool) {
+				return querytest.EnergyRow{Time: at - at%fiveMinutes}, true
+			}
+			want.Add(points, 0)
+			a, err := query.NewReader(querytest.Unhurried{}, c).Energy(t.Context(), q)
+			if err == nil {
+				err = want.Check(a)
+				a.Close()
+			}
+			if err != nil {
+				t.Errorf("%v every %d s, from minute %d, cold %v: %v", values, every/second, (from-longBegin)/second/60, coldBelow == longEnd, err)
+				return
+			}
+		}
+	}
+}
+
+func TestZerosAndThenAJumpCoverTheSameTimeHotAndCold(t *testing.T) {
+	// A negative value stands for no reading.
+	checkEveryRange(t, point.FieldKind{Quantity: point.Register, Rate: 100, Slack: 1}, 60*second, slices.Concat([]float64{90, 90}, slices.Repeat([]float64{-1}, 13), []float64{0, 0, 0, 0, 5, 5.1})...)
+}
+
+func TestALeapAfterAReturnAddsTheSameInEveryRange(t *testing.T) {
+	checkEveryRange(t, point.FieldKind{Quantity: point.Register, Rate: 1e9}, fiveMinutes, 16e6, 1, 65536, 1, 65536, 16e6, 1, 65536, 65537)
+}
+
+func TestAReturnFromSeveralFalseLevelsAddsTheSameInEveryRange(t *testing.T) {
+	kind := point.FieldKind{Quantity: point.Register, Rate: 1000, Slack: 1}
+	checkEveryRange(t, kind, 100*second, 7.3, 7.34, 7.36, 7.39, 7.41, 7.42, 0, 1e6, 0.1, 9, 0, 0.1, 9.06, 12.05)
+	checkEveryRange(t, kind, 400*second, 7.52, 7.68, 1.02, 1.03, 1.05, 1.07, 0, 1.13, 1.15, 1.15, 1.16, 1.16, 1.18, 7.86)
 }

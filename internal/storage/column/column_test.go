@@ -80,7 +80,7 @@ func roundTrip(t *testing.T, c *Codec, rng *rand.Rand) {
 	summaries, gotSummaries := awkwardSummaries(rng), &point.Summaries{Fields: make([]point.FieldSummaries, 1)}
 	chunk = c.AppendSummaries(chunk[:0], summaries)
 	if err := c.DecodeSummaries(gotSummaries, chunk, summaries.Times[0]); err != nil || !reflect.DeepEqual(gotSummaries, summaries) {
-		t.Fatalf("%x came back as %x, %v", summaries, gotSummaries, err)
+		t.Fatalf("%v came back as %v, %v", summaries, gotSummaries, err)
 	}
 }
 

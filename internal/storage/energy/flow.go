@@ -11,21 +11,53 @@ import (
 // as its readings only for a hold of at least that.
 const JoinedGap = 15 * time.Minute
 
-// Joinable reports whether one Flow may stand for two that follow each other. It must hide no long gap, no leap,
-// nor the time at which a register that has stood at 0 throughout the first leaves that.
-func Joinable(kind point.FieldKind, first, second *point.Flow) bool {
-	if near := second.Ends[0].Time-first.Last().Time <= int64(JoinedGap); !near || kind.Quantity != point.Register {
-		return near
-	}
-	r, both := rule(kind), *first
-	for _, next := range second.Ends[:min(2, second.Known)] {
-		if r.isLeap(r.judge(&both, next), next) {
-			return false
+// Unjoinable appends the indexes of those of a meter's Flows for which one cannot stand together with the one before, some maybe
+// twice. A joined Flow must hide no long gap, no leap, no skips in a row, no second shift, nor the time at which a register leaves 0.
+func Unjoinable(cuts []int, kind point.FieldKind, flows []point.Flow) []int {
+	// skippedIn is the Flow of the last reading if that may have skipped, or else -1.
+	r, all, wasAtZero, skippedIn := rule(kind), point.Flow{}, false, 0
+	shiftedIn := -1
+	cut := func(i int) {
+		if i > 0 {
+			cuts = append(cuts, i)
 		}
-		r.push(&both, next)
 	}
-	atZero := func(f *point.Flow) bool { return isZero(f.Ends[0]) && isZero(f.Ends[min(1, f.Known-1)]) }
-	return !atZero(first) || atZero(second)
+	for i := range flows {
+		flow := &flows[i]
+		if flow.Known == 0 {
+			continue
+		}
+		atZero := r.Quantity == point.Register && isZero(flow.Ends[0]) && isZero(flow.Ends[min(1, flow.Known-1)])
+		if all.Known > 0 && flow.Ends[0].Time-all.Last().Time > int64(JoinedGap) || wasAtZero && !atZero {
+			cut(i)
+		}
+		for j, next := range flow.Ends[:flow.Known] {
+			if r.Quantity != point.Register || j >= 2 {
+				skippedIn = -1
+			} else if all.Known >= 2 {
+				o := r.judge(&all, next)
+				if o.skipped && skippedIn >= 0 {
+					cut(skippedIn)
+					cut(i)
+				} else if r.isLeap(&all, o, next) {
+					cut(i)
+				}
+				if shifts(&all, o, next) {
+					if shiftedIn >= 0 && next.Time-flows[shiftedIn].Ends[0].Time < int64(JoinedGap) {
+						cut(i)
+					}
+					shiftedIn = i
+				}
+				if skippedIn = -1; o.skipped {
+					skippedIn = i
+				}
+			}
+			r.push(&all, next)
+		}
+		wasAtZero = atZero
+	}
+	cut(skippedIn)
+	return cuts
 }
 
 // FlowBuilder makes the Flow of one field's readings, which come in order of time.
@@ -49,6 +81,22 @@ func (b *FlowBuilder) Add(times []int64, c column.Scaled) {
 			return
 		}
 	}
+}
+
+// Room returns how many of a column's first readings the Flow can take, and still give the same energy whatever came before it.
+func (b *FlowBuilder) Room(times []int64, c column.Scaled) int {
+	flow := b.flow
+	for i := 0; i < len(times) && b.rule.Quantity == point.Register; i++ {
+		next := point.Reading{Time: times[i], Value: c.At(i)}
+		if next.Value == point.Missing {
+			continue
+		}
+		if flow.Known >= 2 && (b.rule.onlyZeros(&flow) && !isZero(next) || b.rule.needsTrail(&flow, next)) {
+			return i
+		}
+		b.rule.push(&flow, next)
+	}
+	return len(times)
 }
 
 // AddFlow adds the readings that a Flow of the same kind stands for.

@@ -98,7 +98,7 @@ func (n *Integrator) Lacks(runs []Run, of point.Span, thorough bool) (earlier, l
 	for i := range runs {
 		for _, next := range runs[i].Ends[:runs[i].Known] {
 			n.rule.push(&all, next)
-			earlier = earlier && (next.Time >= of.From || all.Known < 2 || n.rule.onlyZeros(&all))
+			earlier = earlier && (next.Time >= of.From || all.Known < 2 || n.rule.onlyZeros(&all) || n.rule.mayHaveSkipped(&all))
 		}
 	}
 	if !thorough && n.rule.onlyZeros(&all) {
@@ -108,15 +108,35 @@ func (n *Integrator) Lacks(runs []Run, of point.Span, thorough bool) (earlier, l
 	return earlier || n.Leaps(runs, of), all.Last().Time < of.To || doubted && before.Time < of.To
 }
 
-// Leaps reports whether a register's runs have a leap within a range that may be a return to a level from before them all.
+// mayHaveSkipped reports whether a Flow has just two readings, of which the first may be a false one.
+func (r *rule) mayHaveSkipped(flow *point.Flow) bool {
+	_, doubted := r.fallback(flow)
+	return flow.Known == 2 && doubted
+}
+
+// Leaps reports whether a register's runs have a leap within a range that depends on levels from before them all. It may return to
+// one, or follow a leap that does, which changes what has been counted since the other levels.
 func (n *Integrator) Leaps(runs []Run, of point.Span) bool {
 	var all point.Flow
 	var t trail
+	// returns adds up the leaps that may return, and unsure is set once a level lies before one.
+	returns, unsure := Amount{}, false
 	for i := range runs {
 		for j, next := range runs[i].Ends[:runs[i].Known] {
 			if j < 2 && all.Known > 0 {
-				if o := n.rule.judge(&all, next); n.rule.isLeap(o, next) && dwarfs(next, t.counted) && o.since < of.To && next.Time > of.From {
-					return true
+				if o := n.rule.judge(&all, next); n.rule.isLeap(&all, o, next) {
+					// A fall within the slack may have come just before the runs.
+					least := Amount{rest: max(0, t.counted.minus(returns).Float()-n.rule.Slack)}
+					mayReturn := dwarfs(o.rise, next, t.counted) || t.counted.Float() > 0 && dwarfs(o.rise, next, least)
+					if (mayReturn || unsure) && o.since < of.To && next.Time > of.From {
+						return true
+					} else if mayReturn {
+						returns.join(o.rise)
+						unsure = len(t.left) > 0
+					}
+				} else if o.plausible && (all.Known < 2 || n.rule.onlyZeros(&all)) {
+					// The first reading may be a false one.
+					returns.join(o.rise)
 				}
 				t.follow(&n.rule, &all, next)
 			}
@@ -179,7 +199,7 @@ func (n *Integrator) add(next point.Reading) {
 	case n.rule.Quantity != point.Register:
 		n.count(next)
 	default:
-		if o := n.rule.judge(&n.run.Flow, next); n.rule.isPlain(o, next) && (isZero(next) || !n.rule.onlyZeros(&n.run.Flow)) {
+		if o := n.rule.judge(&n.run.Flow, next); n.rule.isPlain(&n.run.Flow, o, next) && (isZero(next) || !n.rule.onlyZeros(&n.run.Flow)) {
 			n.countRise(o, next.Time)
 		} else {
 			n.cutRun()

@@ -1,6 +1,8 @@
 package energy
 
 import (
+	"math"
+
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
 )
@@ -163,12 +165,15 @@ func shortPower(v point.Value) (units int64, ok bool) {
 func (n *Integrator) addUpRises(times []int64, values column.Scaled, end int64) (taken int, gain int64) {
 	t := n.last().Time
 	first, ok := short(n.last().Value)
-	if _, sound := n.rule.step(n.run.Ends[n.run.Known-2], n.last()); !ok || !sound || first == 0 {
+	before, sound := n.rule.step(n.run.Ends[n.run.Known-2], n.last())
+	if !ok || !sound || first == 0 {
 		return 0, 0
 	}
 	const mostGain = 1 << 50
 	var gap, steepest int64
 	reached, unit := first, exactUnits[values.Scale]
+	// These are a little too small, so that no rounding hides a leap.
+	slack, step := int64(min(0.999*n.rule.Slack*float64(exactUnits[0]), mostGain)), int64(min(0.999*math.Abs(before.Float())*float64(exactUnits[0]), mostGain))
 	most := shortMantissa * point.Pow10[values.Scale]
 	for integers := values.Integers[:len(times)]; taken < len(times) && times[taken] <= end; taken++ {
 		if times[taken]-t != gap {
@@ -182,10 +187,11 @@ func (n *Integrator) addUpRises(times []int64, values column.Scaled, end int64) 
 			steepest = int64(min(0.999*limit*float64(exactUnits[0]), mostGain))
 		}
 		next := integers[taken] * unit
-		if max(integers[taken], -integers[taken]) >= most || 2*(next-reached) >= max(next, -next) || uint64(next-reached) > uint64(steepest) || next-first > mostGain {
+		if max(integers[taken], -integers[taken]) >= most || 2*(next-reached) >= max(next, -next) || uint64(next-reached) > uint64(steepest) || next-first > mostGain ||
+			next-reached > max(slack, 2*step) && next-reached >= min(largeSlacks*slack, max(next, -next)/largeShare) {
 			break
 		}
-		reached, t = next, times[taken]
+		step, reached, t = next-reached, next, times[taken]
 	}
 	return taken, (reached - first) * (second / millisecond)
 }

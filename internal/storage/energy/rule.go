@@ -64,7 +64,9 @@ type outcome struct {
 	coveredSince int64
 	// fellBack is set if the rise is from the reading before the last.
 	fellBack bool
-	// returned is set if the rise is from before several false readings, so that some of it belongs before its time.
+	// skipped is set if neither of those is 0.
+	skipped bool
+	// returned is set if the rise is what is left of one from an earlier level, so that some of it may belong to another time.
 	returned bool
 }
 
@@ -111,6 +113,7 @@ func (r *rule) judge(flow *point.Flow, next point.Reading) outcome {
 		}
 		if ok {
 			o = riseFrom(before, other)
+			o.skipped = !isZero(before) && !isZero(last)
 		}
 	}
 	switch {

@@ -1,6 +1,9 @@
 package energy
 
 import (
+	"cmp"
+	"math"
+
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
@@ -29,11 +32,12 @@ func (n *Integrator) AddFlow(flow *point.Flow, from int64) {
 	if first == flow.Known {
 		return
 	}
-	if n.run.Known < first {
+	twice := n.run.Known < first
+	if twice {
 		// The run began with the second reading. That stands twice, so that Join does not count the third.
 		n.push(n.last())
 	}
-	outdated := n.rule.outdated(flow)
+	outdated := flow.Doubted || n.rule.outdated(flow)
 	n.suspect(outdated)
 	if sum := n.at(flow.Ends[0].Time); sum != nil {
 		sum.Gain.join(amountOf(flow.Gain))
@@ -46,12 +50,14 @@ func (n *Integrator) AddFlow(flow *point.Flow, from int64) {
 			sum.cover(flow.Ends[1].Time - flow.Ends[0].Time)
 		}
 	}
-	if flow.Breaks > 0 {
-		n.showLevel(flow)
-	}
+	shown := flow.Breaks > 0 && n.showLevel(flow)
 	for _, next := range flow.Ends[first:flow.Known] {
 		n.suspect(outdated)
 		n.push(next)
+	}
+	if twice || shown {
+		// The trail could not tell what such a run goes on to count.
+		n.cutRun()
 	}
 }
 
@@ -65,6 +71,20 @@ func (r *rule) outdated(flow *point.Flow) bool {
 	runsBackwards := flow.Last().Value.Float() < before.Value.Float() && !isReset(before, *flow.Last())
 	return isZero(ends[0]) && isZero(ends[1]) || flow.Known == 4 && isZero(ends[2]) && isZero(ends[3]) ||
 		flow.Breaks == 0 && flow.Gain.Float() < 0 && !runsBackwards && isReset(ends[0], *flow.Last()) && isReset(ends[1], *flow.Last())
+}
+
+// MayBeWrong reports whether that rule may have gone wrong between the Ends of a Flow, whose least reading is given. Either the register
+// fell and came back, and did not gain just what it rose; or it was reset with no break.
+func MayBeWrong(flow *point.Flow, least point.Value) bool {
+	if flow.Known <= 2 {
+		return false
+	}
+	at := func(i int) float64 { return flow.Ends[i].Value.Float() }
+	from, to, low := cmp.Or(at(1), at(0)), cmp.Or(at(flow.Known-1), at(flow.Known-2)), least.Float()
+	if flow.Breaks == 0 {
+		return 0 <= low && low < to && 2*low < min(at(0), at(1))
+	}
+	return low < min(from, cmp.Or(at(0), from)) && from <= to && math.Abs(flow.Gain.Float()-(to-from)) > 1e-12*math.Abs(to)
 }
 
 // amountOf undoes Amount.value.

@@ -11,6 +11,9 @@ import (
 type trail struct {
 	counted Amount
 	left    []level
+	// skipped is that of the last outcome, and overlap the share of its rise that lies in its own step.
+	skipped bool
+	overlap Amount
 }
 
 // A level is the reading before a break, and what the trail had counted by then.
@@ -21,18 +24,41 @@ type level struct {
 
 const mostLevels = 64
 
-// isLeap reports whether a rise is over the slack, and over half of the reading to which it leads.
-func (r *rule) isLeap(o outcome, next point.Reading) bool {
-	return o.plausible && o.rise.Float() > max(r.Slack, math.Abs(next.Value.Float())/2)
+// A rise over the slack is large if it is over largeSlacks times that, or over one part in largeShare of the register. Each leap
+// takes a cold row of its own, and a load that is switched on must seldom make one.
+const largeSlacks, largeShare = 10, 100
+
+// isLeap reports whether a rise after a Flow's Ends is large, and doubles the register or its last step, or follows a break.
+func (r *rule) isLeap(flow *point.Flow, o outcome, next point.Reading) bool {
+	rise := o.rise.Float()
+	if !o.plausible || rise <= r.Slack || rise <= min(largeSlacks*r.Slack, math.Abs(next.Value.Float())/largeShare) {
+		return false
+	}
+	before, sound := r.step(beforeLast(flow), *flow.Last())
+	return !sound || rise > min(2*math.Abs(before.Float()), math.Abs(next.Value.Float())/2)
 }
 
 // isPlain reports whether an outcome is a rise from the last reading that no trail could change.
-func (r *rule) isPlain(o outcome, next point.Reading) bool {
-	return o.plausible && !o.fellBack && !r.isLeap(o, next)
+func (r *rule) isPlain(flow *point.Flow, o outcome, next point.Reading) bool {
+	return o.plausible && !o.fellBack && !r.isLeap(flow, o, next)
 }
 
-// dwarfs reports whether an amount is under a tenth of a reading. A register that has counted more since a break was truly new.
-func dwarfs(next point.Reading, a Amount) bool { return math.Abs(a.Float()) < next.Value.Float()/10 }
+// needsTrail reports whether a trail must see the reading after a Flow's Ends.
+func (r *rule) needsTrail(flow *point.Flow, next point.Reading) bool {
+	o := r.judge(flow, next)
+	return o.fellBack && (flow.Known == 2 || !isZero(*flow.Last())) || shifts(flow, o, next) || r.isLeap(flow, o, next)
+}
+
+// shifts reports whether a reading after a Flow's Ends puts the register on another level than 0, or its last.
+func shifts(flow *point.Flow, o outcome, next point.Reading) bool {
+	return !isZero(next) && (!o.plausible || isZero(*flow.Last()) && !o.fellBack)
+}
+
+// dwarfs reports whether an amount is under half of a leap, and under a tenth of the reading to which that leads. A register that
+// has counted more since a break was truly new.
+func dwarfs(leap Amount, next point.Reading, a Amount) bool {
+	return math.Abs(a.Float()) < min(leap.Float()/2, next.Value.Float()/10)
+}
 
 func (t *trail) leave(last point.Reading) {
 	if !isZero(last) {
@@ -42,24 +68,43 @@ func (t *trail) leave(last point.Reading) {
 
 // follow is rule.judge with a longer memory: a leap is also tried from each level, less what has been counted since.
 func (t *trail) follow(r *rule, flow *point.Flow, next point.Reading) outcome {
-	o := r.judge(flow, next)
-	if !o.plausible {
+	o, overlaps, overlap := r.judge(flow, next), t.skipped, t.overlap
+	if t.skipped = o.skipped; !o.plausible {
 		t.leave(*flow.Last())
 		return o
 	}
-	if len(t.left) > 0 && r.isLeap(o, next) {
-		// A level that the register is on already gives the same rise, but for rounding.
-		least := 0.999 * o.rise.Float()
-		for _, from := range t.left {
-			rise, plausible := r.step(from.Reading, next)
-			since := t.counted.minus(from.counted)
-			if rest := rise.minus(since); plausible && dwarfs(next, since) && rest.Float() < least && (rest.Float() >= 0 || dwarfs(next, rest)) {
-				o.rise, o.returned, least = rest, true, rest.Float()
-			}
+	if len(t.left) > 0 && r.isLeap(flow, o, next) {
+		t.tryLevels(r, &o, next)
+	}
+	if last := flow.Last().Time; o.skipped {
+		if t.overlap = o.rise.share(next.Time-last, next.Time-o.since); overlaps {
+			o.yield(last, overlap)
 		}
 	}
 	t.counted.join(o.rise)
 	return o
+}
+
+func (t *trail) tryLevels(r *rule, o *outcome, next point.Reading) {
+	// A level that the register is on already gives the same rise, but for rounding.
+	leap, least := o.rise, 0.999*o.rise.Float()
+	for _, from := range t.left {
+		rise, plausible := r.step(from.Reading, next)
+		since := t.counted.minus(from.counted)
+		if rest := rise.minus(since); plausible && dwarfs(leap, next, since) && rest.Float() < least && (rest.Float() >= 0 || dwarfs(leap, next, rest)) {
+			o.rise, o.returned, least = rest, true, rest.Float()
+		}
+	}
+}
+
+// yield leaves the time before the last reading to the rise on another level, which has counted an amount for it.
+func (o *outcome) yield(last int64, counted Amount) {
+	if o.coveredSince = last; o.returned || min(counted.Float(), o.rise.Float()) <= 0 {
+		return
+	}
+	if o.rise, o.since, o.returned = o.rise.minus(counted), last, true; o.rise.Float() < 0 {
+		o.rise = Amount{}
+	}
 }
 
 // skip follows the readings of a run from its second to its last. Only one that begins with a reading twice can hide a break.
@@ -67,7 +112,9 @@ func (t *trail) skip(r *rule, run *Run) {
 	if r.Quantity != point.Register || run.Known <= 2 {
 		return
 	}
-	if rise, plausible := r.step(run.Ends[1], *run.Last()); plausible || run.Ends[0] != run.Ends[1] {
+	t.skipped = false
+	// One that doubles from there began with a false reading.
+	if rise, plausible := r.step(run.Ends[1], *run.Last()); plausible && rise.Float() <= math.Abs(run.Ends[1].Value.Float()) || run.Ends[0] != run.Ends[1] {
 		t.counted.join(rise)
 		return
 	}
@@ -78,8 +125,8 @@ func (t *trail) skip(r *rule, run *Run) {
 }
 
 // showLevel is for a Flow whose first two readings have been added. If its breaks have left the register on another level, a run
-// begins with where it would stand without them, so that the trail of Join learns of that.
-func (n *Integrator) showLevel(flow *point.Flow) {
+// begins with where it would stand without them, so that the trail of Join learns of that. It reports whether one does.
+func (n *Integrator) showLevel(flow *point.Flow) bool {
 	from := flow.Ends[1]
 	if isZero(from) {
 		from = flow.Ends[0]
@@ -87,7 +134,8 @@ func (n *Integrator) showLevel(flow *point.Flow) {
 	unbroken := difference(point.Zero, from.Value, point.Zero, 0)
 	unbroken.join(amountOf(flow.Gain))
 	left := point.Reading{Time: flow.Ends[flow.Known-2].Time, Value: unbroken.value()}
-	if _, same := n.rule.step(left, *flow.Last()); !same {
+	_, same := n.rule.step(left, *flow.Last())
+	if !same {
 		n.rule.push(&n.run.Flow, left)
 		n.cutRun()
 		n.run.Ends, n.run.Known = [4]point.Reading{left, left}, 2
@@ -95,4 +143,5 @@ func (n *Integrator) showLevel(flow *point.Flow) {
 			n.rule.push(&n.run.Flow, flow.Ends[1])
 		}
 	}
+	return !same
 }

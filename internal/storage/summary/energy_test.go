@@ -191,3 +191,30 @@ func TestABucketWithMorePartitionsThanPiecesKeepsEveryPointAndNoWrongFlow(t *tes
 		t.Error("no bucket ran out of pieces")
 	}
 }
+
+func TestOnlyUnstampedFlowsThatFellAndCameBackAreDoubted(t *testing.T) {
+	s := point.Series{Meter: []byte("m"), Values: make([][]point.Value, 1)}
+	for i, v := range []int64{40, 40, 41, 0, 0, 42, 43} {
+		s.Times, s.Values[0] = append(s.Times, origin+int64(i+1)*5*minute), append(s.Values[0], point.FromDecimal(v, 1))
+	}
+	const rightGain, gainByTheEarlierRule = 3, 44
+	window := Window{origin, origin + day, hour}
+	for _, gain := range []int64{rightGain, gainByTheEarlierRule} {
+		for _, old := range []bool{false, true} {
+			file := written(window, tiny, func(w *Writer) error {
+				w.Kinds, w.Unstamped = testKinds[3:4], old
+				points := block.ColumnsOf(&pieces{series: []point.Series{s}, sel: point.Selector{From: window.From, To: window.To}})
+				return newSummarizer(hour, w.Kinds).summarize(points, func(meter []byte, buckets *table) error {
+					buckets.fields[0].flows[0].Gain = point.FromDecimal(gain, 1)
+					w.addTable(meter, buckets)
+					return w.err
+				})
+			})
+			for _, files := range [][][]byte{{file}, joined([][]byte{file}, window, tiny, 1000)} {
+				if flow := flowsOf([][][]byte{files})[0][0]; flow.Doubted != (old && gain != rightGain) {
+					t.Errorf("a gain of %d, unstamped %v, is doubted: %v", gain, old, flow.Doubted)
+				}
+			}
+		}
+	}
+}

@@ -25,6 +25,7 @@ type File struct {
 	name   string
 	size   int64
 	footer
+	unstamped bool
 	// These are lists of entries: that of the totals' root, and those of the leaves.
 	root, leaves []byte
 	// nearby has the leaves that came with the head, from the offset nearbyAt on. In a small file that is all of them.
@@ -63,7 +64,8 @@ func Open(source io.ReaderAt, size int64, name string, cache *Cache) (*File, err
 		return nil, f.damaged(size, errors.New("it does not end as a file of summaries does"))
 	}
 	trailer := tail[len(tail)-trailerBytes:]
-	if found := binary.LittleEndian.Uint16(trailer[4:]); found != version && found != unstampedVersion {
+	found := binary.LittleEndian.Uint16(trailer[4:])
+	if f.unstamped = found == unstampedVersion; found != version && !f.unstamped {
 		return nil, f.damaged(size, fmt.Errorf("it has format version %d, and this program reads up to version %d", found, version))
 	}
 	head := span{size: int64(binary.LittleEndian.Uint32(trailer))}

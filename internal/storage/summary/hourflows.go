@@ -28,19 +28,12 @@ func (f *figures) hasAllFlows() bool {
 	return true
 }
 
-// cutAtGaps divides the runs of rows that have the given ends, wherever two flows are not energy.Joinable.
+// cutAtGaps divides the runs of rows that have the given ends, before each flow that is energy.Unjoinable.
 func (t *table) cutAtGaps(ends []int, kinds []point.FieldKind) []int {
 	runs := len(ends)
 	for field := range t.has.All() {
-		flows, before := t.fields[field].flows, -1
-		for row := range flows {
-			if flows[row].Known == 0 {
-				continue
-			}
-			if before >= 0 && !energy.Joinable(kinds[field], &flows[before], &flows[row]) {
-				ends = append(ends, row)
-			}
-			before = row
+		if flows := t.fields[field].flows; len(flows) > 0 {
+			ends = energy.Unjoinable(ends, kinds[field], flows)
 		}
 	}
 	if len(ends) > runs {

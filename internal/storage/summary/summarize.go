@@ -119,7 +119,7 @@ func (s *summarizer) add(piece *block.Columns) error {
 		for end := s.start + width; to < len(p.Times) && p.Times[to] < end; {
 			to++
 		}
-		to = s.stopAtZero(p, from, to)
+		to = s.stopAtZero(p, from, s.stopAtLeap(p, from, to))
 		if s.addPoints(p, from, to, to < len(p.Times)); to < len(p.Times) {
 			s.endPiece()
 		}

@@ -61,7 +61,7 @@ func (w *tileWriter) add(meter, chunk []byte, t *table) {
 	}
 	w.slabs[w.reached].add(meter, chunk)
 	w.bytes, w.rows = w.bytes+len(chunk), w.rows+len(t.times)
-	if w.hourless {
+	if w.file.footer.Unjoined |= t.doubted(); w.hourless {
 		return
 	}
 	codec := &w.file.codec

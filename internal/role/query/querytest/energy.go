@@ -39,6 +39,9 @@ type EnergyOracle struct {
 	counted []float64
 	// returning is set while a return to one of them is added.
 	returning bool
+	// skipped is set if the last rise passed over a reading, and overlap is its share of the time since that one.
+	skipped bool
+	overlap float64
 }
 
 // Add adds one field of some points, which are sorted.
@@ -50,7 +53,7 @@ func (o *EnergyOracle) Add(points []Point, field int) {
 			return i+offset >= 0 && i+offset < len(points) && points[i+offset].Meter == p.Meter
 		}
 		if !has(-1) {
-			o.levels, o.counted = nil, nil
+			o.levels, o.counted, o.skipped = nil, nil, false
 		}
 		from, to := p.Time, p.Time
 		switch {
@@ -96,7 +99,11 @@ func (o *EnergyOracle) rise(a, b Point, field int) float64 {
 // addReading adds a register's reading c, which follows b. a is the one before b, or before all the zeros of which b is the last.
 func (o *EnergyOracle) addReading(a, b, c Point, field int) {
 	start, rise, value := b, o.rise(b, c, field), c.Values[field].Float()
-	doubted := math.IsInf(o.rise(a, b, field), 1)
+	step, overlaps, overlap := o.rise(a, b, field), o.skipped, o.overlap
+	doubted := math.IsInf(step, 1)
+	if o.skipped = false; doubted {
+		step = 0
+	}
 	if a.Values[field].Float() == 0 {
 		a.Time = b.Time
 	}
@@ -111,12 +118,18 @@ func (o *EnergyOracle) addReading(a, b, c Point, field int) {
 	case !doubted || value == 0 || math.IsInf(other, 1):
 	case !broken && other < 0 && 0 < value && value <= o.Kind.Slack:
 	case broken || second == 0 || first != 0 && other < rise:
-		start, rise = a, other
+		start, rise, o.skipped = a, other, first != 0 && second != 0
 	}
-	rise = o.afterLevels(b, c, rise, field)
+	rise, overlaps = o.afterLevels(b, c, rise, step, field), overlaps && o.skipped
+	if o.overlap = rise * float64(c.Time-b.Time) / float64(c.Time-start.Time); overlaps && !o.returning && min(rise, overlap) > 0 {
+		start, rise, o.returning = b, max(0, rise-overlap), true
+	}
+	for i := max(0, len(o.levels)-64); i < len(o.levels) && !math.IsInf(rise, 1); i++ {
+		o.counted[i] = math.Round((o.counted[i]+rise)*1e10) / 1e10
+	}
 	defer func() { o.returning = false }()
 	covers := 1.0
-	if value == 0 || second == 0 || halves(first, second) || halves(second, value) {
+	if overlaps || value == 0 || second == 0 || halves(first, second) || halves(second, value) {
 		o.addRise(b, c, 0, 1)
 		covers = 0
 	}
@@ -130,7 +143,7 @@ func (o *EnergyOracle) addReading(a, b, c Point, field int) {
 }
 
 // afterLevels returns what is left of the rise into c if that is a return to where the register stood before a break.
-func (o *EnergyOracle) afterLevels(b, c Point, rise float64, field int) float64 {
+func (o *EnergyOracle) afterLevels(b, c Point, rise, step float64, field int) float64 {
 	if math.IsInf(rise, 1) {
 		if b.Values[field].Float() != 0 {
 			o.levels, o.counted = append(o.levels, b), append(o.counted, 0)
@@ -138,13 +151,11 @@ func (o *EnergyOracle) afterLevels(b, c Point, rise float64, field int) float64 
 		return rise
 	}
 	leap, value := rise, c.Values[field].Float()
-	for i := max(0, len(o.levels)-64); i < len(o.levels) && leap > max(o.Kind.Slack, value/2); i++ {
-		if rest := o.rise(o.levels[i], c, field) - o.counted[i]; math.Abs(o.counted[i]) < value/10 && -value/10 < rest && rest < min(rise, 0.999*leap) {
+	little := min(leap/2, value/10)
+	for i := max(0, len(o.levels)-64); i < len(o.levels) && leap > max(o.Kind.Slack, min(10*o.Kind.Slack, value/100), min(value/2, 2*math.Abs(step))); i++ {
+		if rest := o.rise(o.levels[i], c, field) - o.counted[i]; math.Abs(o.counted[i]) < little && -little < rest && rest < min(rise, 0.999*leap) {
 			rise, o.returning = rest, true
 		}
-	}
-	for i := max(0, len(o.levels)-64); i < len(o.levels); i++ {
-		o.counted[i] += rise
 	}
 	return rise
 }
