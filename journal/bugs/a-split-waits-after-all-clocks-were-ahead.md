@@ -1,16 +1,19 @@
-# A split waits for as long as all clocks were ahead
+# A split waited for as long as all clocks had been ahead
 
-**Found by** the tester of what the journal admits, a model. **It is not fixed.**
+**Found by** the tester of what the journal admits, a model.
 
 **How it showed.** All clocks were a day ahead for 15 s, and were mended. A split then took effect a day later.
 
-**Cause.** The horizon follows a jump that all nodes show, and never falls.
+**Cause.** The horizon and the pledges followed a jump that all nodes showed, and never fall.
 
-**What was considered.** Neither of these was built.
+**Fix.** The live time still follows. But where monotonic clocks refute the jump, the horizon and the pledges go only as far as a point that waits at a router, or in an import. A router is ready if the horizon would follow, since it would otherwise get no point to ask with.
+The script at first still failed: an election in the cluster's first seconds passed for a stop that no machine had timed, because a member read only the stopwatch of its previous process.
 
-| Option | Why not |
-|---|---|
-| Lower the horizon to the newest acknowledged stamp | No scheme may appear below a horizon that a router has shown. A paused router or store still holds the old one, so every node and every pledge would have to be called back first |
-| Follow a jump only once points bear its time | It helps only if no collector shares the wrong time. A router is not ready until the horizon has reached its clocks, and gets no points until it is ready |
+**Not taken.** Lowering the horizon. No scheme may appear below one that a router has shown, so every node and every pledge would have to be called back first.
 
-No point is lost or misplaced meanwhile, and status names the wait.
+**Test.** `TestFastClocksPutOffSchemesOnlyAsFarAsPointsBoreTheirTime` and `TestPointsThatShareAJumpOfAllClocksAreStored`. `TestAJumpOfMostClocksCostsNoWriteAndAgesNothing` used to require the wait, and now forbids it.
+
+**Cost.** The first point that shares such a jump waits up to half a second more. In an import, or while control is away, it needs one retry.
+
+**What is left.** If all machines were off, nothing refutes the jump, and the horizon follows as before: `test/known/split-waits-a-day-after-a-reboot-with-fast-clocks.py`. So do the pledges of stores that start without control.
+Waiting for a point there too was not built. After every power cut, a scheme could then take effect in the past, below a horizon that control's old disks may have forgotten.

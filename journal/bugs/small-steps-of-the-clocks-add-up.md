@@ -6,15 +6,15 @@
 
 **Cause.** Each step was measured from a time that the last one had moved.
 
-**Fix.** The clock records what cluster time has `Gained`, and the limit is on that sum. It goes back only by as much, or by 2 s of drift, so slow clocks are no longer believed after an hour. Control's clocks take the live time at most 10 s past those of half of the nodes.
+**Fix.** The clock records the earliest that the true time can be by monotonic clocks, and the limit counts from there. It goes back only by as much, or by 2 s of drift, so slow clocks are no longer believed after an hour. Control's clocks take the live time at most 10 s past those of half of the nodes.
 
-**Test.** `TestSmallStepsDoNoMoreThanOneJumpOfTheirSum`, which fails without the fix, `TestAnyNumberOfShortStopsIsMadeUp`, and on real processes `TestStepsOfTheClocksDoNotPassForStopsOfAllNodes`.
+**Test.** `TestSmallStepsDoNoMoreThanOneJumpOfTheirSum`, which fails without the fix, `TestAnyNumberOfShortRestartsIsMadeUp`, and on real processes `TestStepsOfTheClocksDoNotPassForStopsOfAllNodes`.
 
 **Cost.** Once steps add up to half the late window, cluster time lags until `accept-clocks`. Clocks that go back by over 2 s need that command too.
 
 **Two failed attempts.** The first fix left stops of all nodes out of the sum, so that power cuts would need no operator. On real processes cluster time still gained 40 s: a quick restart of every node looks like a stop, and a step that comes with it like a longer one.
 The second counted stops too, so that a few short power cuts needed an operator. Now each member of control notes cluster time against its machine's uptime, and a stop counts for as long as that shows.
-If the machine was off, nothing but the wall clocks knows. Steps that each come with such a stop still add up.
+If the machine was off, nothing but the wall clocks knows. Such a stop first had the limit to itself, so steps that each came with a reboot still added up. It now counts toward the sum, which `TestStepsThatPassForStopsAddUpTooUntilTheClocksAreAccepted` requires. [No rule can spare real power cuts that](what-the-fixes-cost.md#waits).
 
 **A flaw in that fix.** Each stop counted for a second more than the uptime showed, so each restart let a second of a step pass. That put the test on real processes at its very limit, and it failed in one of three full runs.
 The extra second is gone, and `TestARestartOfAllNodesExcusesNoPartOfAStep` fails with it. The note of uptime can be a quarter of a second off, so some 1,800 stops could at worst add up to the default limit.

@@ -1,4 +1,6 @@
-# What the fixes since `c330190e` cost in speed
+# What the fixes since `c330190e` cost
+
+## Speed
 
 These are rows of `tools/traffic.sh`, on an idle machine with 32 CPUs. Each commit ran three times, in turn with `c330190e`. Every audit was clean.
 
@@ -11,3 +13,26 @@ These are rows of `tools/traffic.sh`, on an idle machine with 32 CPUs. Each comm
 
 `cold` gets 3 to 7% fewer points a CPU-second in each pair. The likely cause is that seals, merges and handovers now hash their inputs; that was not timed alone.
 The other ranges of throughput overlap. One run of `kill` missed the gate of 250 ms. Its CPUs waited 1.9 s for the host, against 0.1 to 0.6 s in the other five, which may or may not explain it.
+
+## Waits
+
+In each row, two histories leave every node that can be reached in the same state. Going on is right in the first, and destroys data in the second. So no rule can do without the wait.
+
+| What waits | The harmless history | The one that looks the same |
+|---|---|---|
+| `orders_in_doubt`: going cold and expiry | The silent nodes know no more than the recovered control | They committed a longer retention. Summarizing and expiring cannot be undone |
+| The same: imports, replaces and deletes | The same | They committed a delete. A new edit would take its number, and an import would refill its range. Summaries keep no numbers, so the delete could not be carried out afterwards |
+| The same: new fields | The same | They added another field. The new one would take its place, and serve its values |
+| The same: a final refusal by the settings | The same | They added that line's field or measurement, or raised `--max-age`. A collector would drop the line |
+| `bucket_rival`: deleting older objects | The cluster has moved | A drill runs on copies of its disks while it is stopped. Even an object that has expired for the drill may be needed, since the original may have lengthened its retention after the copy |
+| `time_lags`, once power cuts of all machines add up to half the late window | Each lasted as long as the clocks say | Each was brief, and came with a step of the clocks. Following them all would expire any amount of history early |
+| A delete with no `--to`, after all machines were off for over 10 s | The same | The clocks came back ahead. The delete would refuse the meter's readings until that time |
+| `future`, after such a stop, if the clocks then go back by half the late window | They came back fast, and were mended | They came back right, and are now slow. Every live point would be refused for good |
+
+The first four end by themselves when the nodes return, and the last three with `accept-clocks`. Writes of good lines, reads and scheme changes go on through all of them.
+
+Three shorter waits were considered, and none is safe:
+
+- Not waiting for silent stores, once most of control has been heard. An order is acknowledged when only the leader has applied it, and the leader's disk may be the old one.
+- Not waiting for a node that was down in the recovered view. It may have come up after that view.
+- Taking the bucket's word that no retention was lengthened. Manifests come minutes after an order.

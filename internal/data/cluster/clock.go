@@ -48,13 +48,16 @@ type Clock struct {
 	JumpFor time.Duration `json:",omitempty"`
 	// Followed is how far the live time is ahead of Time. It is never negative.
 	Followed time.Duration `json:",omitempty"`
-	// Gained is how far the wall clocks have moved Time ahead since they were last accepted, beside making up for stops of all nodes.
-	// Stopped is how long those may have lasted that it has yet to make up for. Both are 0 below FormatAudited.
-	Gained, Stopped time.Duration `json:",omitempty"`
+	// The true time is from Least to Most ahead of Time, if the clocks were right when they were last accepted. Least counts only
+	// what monotonic clocks have timed. Most also takes the wall clocks' word for each stop that none has, and rises while Untimed
+	// is set. Borne is how far ahead of Time points have been stamped. All four are zero below FormatAudited.
+	Least, Most, Borne time.Duration `json:",omitempty"`
+	Untimed            bool          `json:",omitempty"`
 	// Resumed is set from a stop of all nodes until the clocks have been steady for the AgePatience,
 	// since only the wall clocks can tell how long the stop was.
 	Resumed bool `json:",omitempty"`
 	// Adrift is set if most clocks are behind Time or, while Resumed is set, if control's are behind Time or most nodes' clocks.
+	// It is also set while they and the live time are far short of Most.
 	Adrift bool `json:",omitempty"`
 }
 
@@ -63,7 +66,21 @@ func (c Clock) Now() int64 { return c.Time + int64(c.Followed) }
 
 // NextCorrection returns how far cluster time may now follow the clocks ahead without an operator.
 func (c Clock) NextCorrection(s *Settings) time.Duration {
-	return s.MaxCorrection() - max(0, c.Gained-c.Stopped)
+	return s.MaxCorrection() + min(0, c.Least)
+}
+
+// Warranted returns how much of a lead over cluster time the horizon and the pledges may take. Neither can be taken back, so they
+// follow a large jump only as far as a stop explains it, or points bear its time.
+func (c Clock) Warranted(lead time.Duration) time.Duration {
+	if known := max(c.Most, c.Borne, 0); !c.Untimed && lead > known+SmallJump {
+		return known
+	}
+	return lead
+}
+
+// Withheld returns how much further the horizon would be, if points bore the live time.
+func (v *View) Withheld() time.Duration {
+	return max(0, time.Duration(v.Clock.Now()-v.Horizon())+v.Settings.Reach()-v.Settings.Pulse())
 }
 
 // ClockState says how control's wall clocks compare with cluster time and the live time. A difference of up to

@@ -73,6 +73,7 @@ type Agent struct {
 	fresh       rounds
 	fromStores  rounds
 	present     atomic.Int64 // control's Present, from the last round of Fresh
+	borne       atomic.Int64 // see Bear
 }
 
 // viewRequest asks for what a view has beyond a position and a horizon, and lets the answer wait for that.

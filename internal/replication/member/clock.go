@@ -70,6 +70,24 @@ func (a *Agent) horizons() (reckoned, byWall int64) {
 // depends on it, never safety.
 func (a *Agent) NextHorizon() int64 { return max(a.horizons()) }
 
+// Bear notes that a point waits for the horizon to pass its timestamp. Control hears of it with the next Fresh.
+func (a *Agent) Bear(stamp int64) {
+	a.adoptMu.Lock()
+	defer a.adoptMu.Unlock()
+	a.borne.Store(max(a.borne.Load(), stamp))
+}
+
+// wantedPledge is NextHorizon, without a jump that no point has asked for. Only an unbroken count of time can tell one from a stop.
+func (a *Agent) wantedPledge() int64 {
+	view, next := a.View(), a.NextHorizon()
+	if view.Format < cluster.FormatAudited || !a.Following() || a.pledgedNear(next) {
+		return next
+	}
+	c, counted, reach := view.Clock, a.Reckon(), view.Settings.Reach()
+	c.Borne = max(c.Borne, time.Duration(a.borne.Load()-counted))
+	return counted + int64(c.Warranted(time.Duration(next-counted)-reach)+reach)
+}
+
 // PledgeLimit is NextHorizon for a pledge, which cannot be taken back. Like the horizon, it follows
 // a large jump of the wall clock only once the jump has lasted. A store that has just started
 // cannot know that, so it also follows if another store has pledged that far.
@@ -125,7 +143,7 @@ func (a *Agent) Live() bool {
 	a.adoptMu.Lock()
 	defer a.adoptMu.Unlock()
 	view := a.View()
-	a.current = a.current || view.Horizon() > a.Runtime.Now()
+	a.current = a.current || view.Horizon()+int64(view.Withheld()) > a.Runtime.Now()
 	return a.current && a.extended != 0 && a.Runtime.Elapsed()-a.extended < view.Settings.Lead
 }
 
@@ -134,7 +152,7 @@ func (a *Agent) Live() bool {
 // ahead needs control to tell it.
 func (a *Agent) awaitPresent() {
 	for view := a.Await(sched.Forever, (*cluster.View).Formed); !a.Live(); {
-		if fresh, err := a.Fresh(freshTimeout); err == nil && (fresh.Horizon() > fresh.Present || a.Following() && vouched(fresh.Clock)) {
+		if fresh, err := a.Fresh(freshTimeout); err == nil && (fresh.Horizon()+int64(fresh.Withheld()) > fresh.Present || a.Following() && vouched(fresh.Clock)) {
 			a.adoptMu.Lock()
 			a.current = true
 			a.adoptMu.Unlock()

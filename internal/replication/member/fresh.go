@@ -99,13 +99,20 @@ func (a *Agent) viewAfter(err error) (*cluster.View, error) {
 	return &view, err
 }
 
+// FreshRequest asks control for what it has committed beyond a position.
+type FreshRequest struct {
+	cluster.Position
+	// Borne is the latest timestamp that has waited for the horizon at the caller.
+	Borne int64 `json:",omitempty"`
+}
+
 // confirm brings the view up to the control leader's.
 func (a *Agent) confirm() error {
 	have := a.View().Position()
 	if have.Cluster == "" {
 		return ErrNotFormed // only followLoop may choose the node's cluster
 	}
-	request, _ := json.Marshal(have) // it has only strings and numbers
+	request, _ := json.Marshal(FreshRequest{have, a.borne.Load()}) // it has only strings and numbers
 	reply, leader, err := a.AskControl(rpc.KindFreshView, freshTimeout, request)
 	if err != nil {
 		return err

@@ -49,7 +49,7 @@ func (a *Agent) sharers(view *cluster.View, stores int) (addrs []string, self in
 // gatherShared makes one round of asking, and returns the pledges that have come by the deadline. Those that
 // come later count for the next round, so a silent node holds nothing up.
 func (a *Agent) gatherShared(view *cluster.View, stores, routers []string, self int, deadline sched.Deadline) map[string]cluster.Pledge {
-	h, wanted := &a.pledgeCache, a.NextHorizon()
+	h, wanted := &a.pledgeCache, a.wantedPledge()
 	runsOut := wanted - int64(view.Settings.Reach()-lastPulses*view.Settings.Pulse())
 	for i, name := range stores {
 		own, addr := i%len(routers) == self, view.Node(name).Addr

@@ -78,7 +78,7 @@ func stayingStores(groups []cluster.Group) (names []string) {
 
 // gather asks the stores for their pledges. A group with a silent member simply gets no bound.
 func (a *Agent) gather(view *cluster.View, stores []string, timeout time.Duration, ask func(string, int64, time.Duration) cluster.Pledge) map[string]cluster.Pledge {
-	wanted := a.NextHorizon()
+	wanted := a.wantedPledge()
 	deadline, answers := sched.After(a.Runtime, timeout), make([]cluster.Pledge, len(stores))
 	_ = sched.Parallel(a.Runtime, len(stores), pledgeWidth, func(i int) error {
 		answers[i] = ask(view.Node(stores[i]).Addr, wanted, deadline.Left())

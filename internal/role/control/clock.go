@@ -1,6 +1,7 @@
 package control
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 type timekeeper struct {
 	clock.Keeper
 	stillUntil time.Duration // the clock is not advanced before this
+	borne      int64         // see clock.Readings
 }
 
 func newTimekeeper(last cluster.Clock, now time.Duration) timekeeper {
@@ -47,7 +49,10 @@ func (l *leader) readControl(view *cluster.View, voters []uint64, now time.Durat
 // readClocks is readControl with the clocks of all nodes that have lately reported.
 func (l *leader) readClocks(view *cluster.View, voters []uint64, now time.Duration) clock.Readings {
 	r := l.readControl(view, voters, now)
-	r.Nodes.Count = electorate(view)
+	r.Nodes.Count, r.Borne = electorate(view), l.clock.borne
+	if view.Format < cluster.FormatAudited {
+		r.Borne = math.MaxInt64 // Older routers do not say what their points bear.
+	}
 	for _, h := range l.reports {
 		if now-h.at >= downAfter {
 			continue
@@ -92,7 +97,7 @@ func (l *leader) advanceClock(d *draft) {
 		d.Clock = l.clock.Advance(d.Clock, settings, l.readClocks(d.view, voters, now), now)
 	}
 	if d.view.Format < cluster.FormatAudited {
-		d.Clock.Gained, d.Clock.Stopped = 0, 0
+		d.Clock.Least, d.Clock.Most, d.Clock.Borne, d.Clock.Untimed = 0, 0, 0, false
 	}
 }
 
@@ -167,6 +172,13 @@ func (l *leader) nextHorizon() int64 {
 	return floorMilli(l.clock.Eager(l.rt.Elapsed()) + int64(reach))
 }
 
+// bear takes a router's word that a point waits for the horizon to pass its timestamp.
+func (l *leader) bear(stamp int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.clock.borne = max(l.clock.borne, stamp)
+}
+
 // present returns a time that live points have not passed.
 func (l *leader) present(view *cluster.View) int64 {
 	voters := l.replica.Voters()
@@ -207,10 +219,10 @@ func disputeProblems(view *cluster.View, reports map[string]*cluster.Report) []c
 }
 
 // doubtsPresent reports whether the time that readTime returns may be far in the future.
-func (l *leader) doubtsPresent(view *cluster.View) bool {
+func (l *leader) doubtsPresent() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.clock.MayBeAhead(&view.Settings)
+	return l.clock.MayBeAhead()
 }
 
 func (l *leader) outvoted() bool {

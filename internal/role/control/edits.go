@@ -80,11 +80,11 @@ func (e editor) endOfDelete(view *cluster.View, ticket cluster.Ticket, to int64)
 	switch end := min(ticket.Live, live) + int64(cluster.DeleteReach); {
 	case to <= ticket.Horizon:
 		return to, nil
-	case live == 0 || view.Clock.Horizon < min(to, live):
+	case live == 0 || view.Clock.Horizon < min(to, live) && view.Withheld() == 0:
 		// Pledges may have let points pass a horizon that is behind the present, and the delete would miss those.
 		return 0, errStaleHorizon
-	case e.doubtsPresent(view):
-		return 0, rpc.Errorf(rpc.Conflict, "the clocks have jumped or disagree, so the cluster cannot tell whether the present is %s; "+
+	case e.doubtsPresent() || view.Withheld() > 0:
+		return 0, rpc.Errorf(rpc.Conflict, "the clocks have jumped or disagree, or all machines were off, so the cluster cannot tell whether the present is %s; "+
 			"give the delete an end, mend the clocks, or run `wattshed accept-clocks` if they are right now", time.Unix(0, live).UTC().Format(time.RFC3339))
 	case end <= max(live, view.Clock.Now()):
 		return 0, stale("the meters may have sent more readings")

@@ -27,7 +27,7 @@ type Service struct {
 	agent      *member.Agent
 	host       *consensus.Host
 	identity   func() cluster.Identity
-	stopwatch  stopwatch
+	stopwatch  *stopwatch
 	founding   *sched.Semaphore
 	leader     atomic.Pointer[leader] // nil unless this member leads
 	callers    callers
@@ -127,7 +127,7 @@ func (s *Service) publish(view *cluster.View) {
 	s.agent.ShareTimeline(view.Timeline)
 }
 
-func (s *Service) serveFreshView(_ string, have cluster.Position) (*member.Delivery, error) {
+func (s *Service) serveFreshView(_ string, req member.FreshRequest) (*member.Delivery, error) {
 	l, err := s.leading()
 	if err != nil {
 		return nil, err
@@ -140,7 +140,8 @@ func (s *Service) serveFreshView(_ string, have cluster.Position) (*member.Deliv
 		return nil, err
 	}
 	view := m.(*machine).view.Load()
-	confirmed := member.Deliver(view, have)
+	l.bear(req.Borne)
+	confirmed := member.Deliver(view, req.Position)
 	confirmed.Present = l.present(view)
 	return &confirmed, nil
 }

@@ -3,6 +3,7 @@ package control
 import (
 	"encoding/json"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -27,44 +28,46 @@ type Boot struct {
 // nodes from a step of the wall clocks that comes with their restart.
 type stopwatch struct {
 	boot  Boot
-	found stopwatchNote // as the last process left it
+	noted atomic.Pointer[stopwatchNote] // as the file has it
 }
 
 type stopwatchNote struct {
 	Boot   string
-	Origin int64 // cluster time when that boot began
+	Origin int64 // the earliest true time at which that boot began
 }
 
 // openStopwatch does without a file that it cannot read.
-func openStopwatch(fsys disk.FS, boot Boot) stopwatch {
-	w := stopwatch{boot: boot}
+func openStopwatch(fsys disk.FS, boot Boot) *stopwatch {
+	w := &stopwatch{boot: boot}
+	w.noted.Store(&stopwatchNote{})
 	if file, err := fsys.Open(stopwatchFile); err == nil {
-		_ = json.NewDecoder(io.NewSectionReader(file, 0, 1<<10)).Decode(&w.found)
+		_ = json.NewDecoder(io.NewSectionReader(file, 0, 1<<10)).Decode(w.noted.Load())
 		_ = file.Close()
 	}
 	return w
 }
 
-// read returns what cluster time would be if the last process had gone on, or 0 if the machine has started since.
-func (w stopwatch) read(now time.Duration) int64 {
-	if w.boot.ID == "" || w.found.Boot != w.boot.ID {
+// read returns the earliest true time, counted on from the last note, or 0 if the machine has started since.
+func (w *stopwatch) read(now time.Duration) int64 {
+	noted := w.noted.Load()
+	if w.boot.ID == "" || noted.Boot != w.boot.ID {
 		return 0
 	}
-	return w.found.Origin + int64(w.boot.Age+now)
+	return noted.Origin + int64(w.boot.Age+now)
 }
 
 // keep keeps the file in step with cluster time.
-func (w stopwatch) keep(agent *member.Agent) {
-	view, noted := agent.View(), w.found
+func (w *stopwatch) keep(agent *member.Agent) {
+	view := agent.View()
 	for replays := view.Formed(); ; {
-		last := view.Clock
+		last, noted := view.Clock, w.noted.Load()
 		view = agent.Await(sched.Forever, func(v *cluster.View) bool { return v.Clock != last })
-		note := stopwatchNote{w.boot.ID, agent.Reckon() - int64(w.boot.Age+agent.Runtime.Elapsed())}
+		note := stopwatchNote{w.boot.ID, agent.Reckon() + int64(view.Clock.Least-w.boot.Age-agent.Runtime.Elapsed())}
 		if replays && !agent.Following() || note.Boot == noted.Boot && time.Duration(note.Origin-noted.Origin).Abs() <= stopwatchSlack {
 			continue
 		}
 		if encoded, err := json.Marshal(note); err == nil && disk.WriteFile(agent.FS, stopwatchFile, encoded) == nil {
-			noted = note
+			w.noted.Store(&note)
 		}
 	}
 }

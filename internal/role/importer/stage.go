@@ -158,6 +158,7 @@ func (s *Service) chooseView(d *dealer, seen *contents) error {
 	d.view, d.futureFrom = s.agent.View(), math.MaxInt64
 	hasNewField := func() bool { return seen.fields&^point.FirstFields(len(d.view.Settings.Fields)) != 0 }
 	if seen.last >= d.view.Horizon() || seen.first < d.view.RetainedFrom() || hasNewField() {
+		s.agent.Bear(min(seen.last, d.view.Clock.Now()))
 		// Only a view that control has just confirmed may refuse a point for good.
 		view, err := s.agent.Fresh(viewTimeout)
 		if err != nil {

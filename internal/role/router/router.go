@@ -38,6 +38,8 @@ type Agent interface {
 	AskStores(timeout time.Duration)
 	// NextHorizon returns about where the horizon would be now if control were up.
 	NextHorizon() int64
+	// Bear notes that a point waits for the horizon to pass its timestamp. Control hears of it with the next Fresh.
+	Bear(stamp int64)
 	// CallGroup calls the group's leader, and retries across changes of leader until the timeout. It keeps
 	// no reference to the body.
 	CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error)

@@ -49,11 +49,23 @@ func (q *request) resolveUnsure() {
 		q.refuse(tooUnsure, held.lines)
 		return
 	}
+	q.askForHorizon()
 	fresh := q.renewView()
 	for view := q.retry(fresh); len(held.times) > 0 && slices.Min(held.times) < q.reach(view); view = q.retry(fresh) {
 		r.agent.Await(q.viewTime(), func(newer *cluster.View) bool { return newer != view })
 	}
 	q.refuse(whyUnsure(r.agent.View()), held.lines)
+}
+
+// askForHorizon names the latest held point that the clocks bear out.
+func (q *request) askForHorizon() {
+	latest, limit := int64(0), q.router.agent.NextHorizon()
+	for _, stamp := range q.unsure.times {
+		if stamp < limit {
+			latest = max(latest, stamp)
+		}
+	}
+	q.router.agent.Bear(latest)
 }
 
 // whyUnsure gives cluster time if a jump of the clocks that the horizon has yet to follow is the likely cause.
@@ -82,15 +94,15 @@ func (q *request) reach(view *cluster.View) int64 {
 	if c := view.Clock; c.State() == cluster.ClocksJumped && c.JumpFor < cluster.HorizonPatience && c.JumpFor+left > cluster.HorizonPatience {
 		left += c.Jump - c.Followed // The horizon is about to follow the clocks.
 	}
-	return view.Horizon() + int64(left)
+	return view.Horizon() + int64(left+view.Withheld())
 }
 
 // renewView asks control for its view if some held point is so far ahead that either this router's view is
-// stale or the point is from the future. It returns nil if there is no need, or no answer.
+// stale, the horizon is withheld, or the point is from the future. It returns nil if there is no need, or no answer.
 func (q *request) renewView() *cluster.View {
 	r := q.router
 	view, patience := r.agent.View(), freshPatience
-	if latest := slices.Max(q.unsure.times); latest <= view.Newest() && latest < q.reach(view) {
+	if latest := slices.Max(q.unsure.times); latest <= view.Newest() && latest < view.Horizon()+int64(q.viewTime()) && view.Withheld() == 0 {
 		return nil
 	}
 	if r.silentAt.Load() == view.Clock.Horizon {

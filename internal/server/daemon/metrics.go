@@ -65,7 +65,7 @@ func nodeMetrics(m metrics, n *node.Node) {
 	m.seconds("lead", "The cluster's lead setting.", view.Settings.Lead)
 	m.seconds("cold_bucket", "The cluster's cold-bucket setting.", view.Settings.ColdBucket)
 	m.seconds("hot_retention", "The cluster's hot-retention setting.", view.Settings.HotRetention)
-	m.seconds("horizon_remaining", "How far this node's horizon lies ahead of its own clock.", time.Duration(view.Horizon()-now))
+	m.seconds("horizon_remaining", "How far this node's horizon lies ahead of its own clock.", time.Duration(view.Horizon()-now)+view.Withheld())
 	m.seconds("clock_ahead", "How far this node's clock lies ahead of the last live time that it heard.", time.Duration(now-view.Clock.Now()))
 	m.seconds("time_lag", "How far cluster time, by which data ages, lies behind the live time.", view.Clock.Followed)
 }

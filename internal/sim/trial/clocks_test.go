@@ -85,7 +85,6 @@ func TestAJumpOfMostClocksCostsNoWriteAndAgesNothing(test *testing.T) {
 		by, length         time.Duration
 		restart, everyNode bool
 		controlAway        bool
-		delaysSchemes      bool
 	}{
 		"ahead for seconds":                                       {by: day, length: 6 * time.Second},
 		"ahead for seconds, on every node":                        {by: day, length: 6 * time.Second, everyNode: true},
@@ -95,7 +94,7 @@ func TestAJumpOfMostClocksCostsNoWriteAndAgesNothing(test *testing.T) {
 		"behind for minutes, from a restart":                      {by: -day, length: 2 * time.Minute, restart: true},
 		"ahead for minutes":                                       {by: day, length: 2 * time.Minute},
 		"ahead for minutes, from a restart":                       {by: day, length: 2 * time.Minute, restart: true},
-		"ahead for minutes, on every node":                        {by: day, length: 2 * time.Minute, everyNode: true, delaysSchemes: true},
+		"ahead for minutes, on every node":                        {by: day, length: 2 * time.Minute, everyNode: true},
 	} {
 		test.Run(name, func(test *testing.T) {
 			var longest time.Duration
@@ -128,7 +127,7 @@ func TestAJumpOfMostClocksCostsNoWriteAndAgesNothing(test *testing.T) {
 				}
 				w.Sleep(15 * time.Second)
 				t.requireRightTime(time.Second)
-				if ahead := time.Duration(t.routersView().Horizon() - w.Now()); (ahead > t.settings.Lead) != c.delaysSchemes {
+				if ahead := time.Duration(t.routersView().Horizon() - w.Now()); ahead > t.settings.Lead {
 					w.Fail(fmt.Errorf("the horizon is %v ahead", ahead))
 				}
 				if err := t.with(cluster.Router)[0].node.Ready(); err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/node"
+	"github.com/veltra-grid/wattshed/internal/role/control"
 	"github.com/veltra-grid/wattshed/internal/role/importer"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/router"
@@ -32,6 +33,8 @@ type site struct {
 	cold    *sim.Bucket
 	buckets map[string]*sim.Bucket // others than the cold one, by URL
 	log     *slog.Logger
+	// bootID, if set, has the machines count time through every restart of their nodes.
+	bootID string
 	// onEvent, if set, is called whenever a node logs.
 	onEvent func(*host)
 	// elected has the winner of each election, by group and term.
@@ -110,7 +113,7 @@ func (s *site) boot(h *host) {
 	p.Go(func() {
 		n, err := node.Start(node.Config{
 			Identity: h.Identity, Control: s.control, Runtime: p, FS: p.FS(), Endpoint: rpc.NewEndpoint(p, p.Network()),
-			Log: log, Fatal: exit, AwaitCallers: h.awaitCallers,
+			Log: log, Fatal: exit, AwaitCallers: h.awaitCallers, Boot: control.Boot{ID: s.bootID, Age: s.Elapsed() - p.Elapsed()},
 			OpenBucket: func(url string) (bucket.Bucket, error) { return cmp.Or(s.buckets[url], h.cold, s.cold), nil },
 			Usage: func() cluster.Usage {
 				free, total, _ := p.FS().Space()

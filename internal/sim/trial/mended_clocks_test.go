@@ -18,6 +18,63 @@ func (t *trial) requirePromptMove() {
 	}
 }
 
+// keepMachinesOn has the machines time all later stops.
+func (t *trial) keepMachinesOn() {
+	t.bootID = "first"
+	t.restart(t.hosts, 0)
+	t.awaitRestart()
+	t.acceptClocks()
+}
+
+func TestFastClocksPutOffSchemesOnlyAsFarAsPointsBoreTheirTime(test *testing.T) {
+	for name, meanwhile := range map[string]func(*trial){
+		"while running":     func(t *trial) { t.restart(t.with(cluster.Router), time.Second) },
+		"from a restart":    func(t *trial) { t.restart(t.hosts, time.Second) },
+		"with control away": func(t *trial) { t.restart(t.with(cluster.Control), 20*time.Second) },
+	} {
+		test.Run(name, func(test *testing.T) {
+			play(test, controlApart(3), func(t *trial) {
+				const borne = time.Minute
+				router := t.with(cluster.Router)[0]
+				t.keepMachinesOn()
+				setClocks(t.hosts, week)
+				meanwhile(t)
+				t.awaitRestart()
+				t.check("the router", t.ask(router, router.node.Ready))
+				t.check("the router", t.writeAhead(borne))
+				setClocks(t.hosts, 0)
+				t.Sleep(borne)
+				t.requirePromptMove()
+			})
+		})
+	}
+}
+
+func (t *trial) writeAhead(by time.Duration) error {
+	router := t.with(cluster.Router)[0]
+	return t.ask(router, func() error { return t.write(router, []line{{entry: t.newPoint(t.meters[0], t.Now()+int64(by))}}) })
+}
+
+func TestPointsThatShareAJumpOfAllClocksAreStored(test *testing.T) {
+	for _, patience := range []time.Duration{0, 2 * time.Second} { // with control, and without
+		play(test, controlApart(3), func(t *trial) {
+			if t.Sleep(5 * time.Second); patience > 0 {
+				t.lose(t.with(cluster.Control)...)
+			}
+			setClocks(t.hosts, week)
+			t.Sleep(10 * time.Second)
+			t.await("storing a point", patience, func() error { return t.writeAhead(week) })
+			for range 100 {
+				t.Sleep(300 * time.Millisecond)
+				began := t.Elapsed()
+				if t.check("the router", t.writeAhead(week)); t.Elapsed()-began > 200*time.Millisecond {
+					t.Fail(fmt.Errorf("a write took %v", t.Elapsed()-began))
+				}
+			}
+		})
+	}
+}
+
 func TestAGroupThatIsRebuiltUnderOutvotedClocksCanBeLeft(test *testing.T) {
 	play(test, append(controlApart(3), nodes(2, cluster.Router)...), func(t *trial) {
 		setClocks(t.with(cluster.Control)[:2], week)
@@ -91,11 +148,11 @@ func TestADeleteUpToThePresentEndsThereOrIsRefusedWhateverTheClocksHaveShown(tes
 
 func TestADeleteUnderFastClocksRefusesNoLaterReading(test *testing.T) {
 	for name, c := range map[string]struct {
-		nodes   shape
-		stopped bool
-		fast    int
-		by      time.Duration
-		want    rpc.Code
+		nodes          shape
+		stopped, timed bool
+		fast           int
+		by             time.Duration
+		want           rpc.Code
 	}{
 		"control is a little ahead": {nodes: controlApart(3), fast: 2, by: 9 * time.Second},
 		"all are a little ahead":    {nodes: controlOnStores(3, 1), fast: 4, by: 9 * time.Second},
@@ -103,10 +160,16 @@ func TestADeleteUnderFastClocksRefusesNoLaterReading(test *testing.T) {
 		"it is ahead after a stop":  {nodes: controlApart(3), stopped: true, fast: 2, by: week, want: rpc.Conflict},
 		"half are far ahead":        {nodes: controlOnStores(3, 1), fast: 2, by: week, want: rpc.Conflict},
 		"all are far ahead":         {nodes: controlOnStores(3, 1), fast: 4, by: week, want: rpc.Conflict},
-		"time only lags":            {nodes: controlOnStores(3, 1), stopped: true},
+		"time only lags":            {nodes: controlOnStores(3, 1), stopped: true, timed: true},
+		"all machines were off":     {nodes: controlOnStores(3, 1), stopped: true, want: rpc.Conflict},
+		"all are ahead after that":  {nodes: controlOnStores(3, 1), stopped: true, fast: 4, by: week, want: rpc.Conflict},
+		"or after a restart":        {nodes: controlOnStores(3, 1), stopped: true, timed: true, fast: 4, by: week, want: rpc.Conflict},
 	} {
 		test.Run(name, func(test *testing.T) {
 			play(test, c.nodes, func(t *trial) {
+				if c.timed {
+					t.keepMachinesOn()
+				}
 				if t.Sleep(5 * time.Second); c.stopped {
 					t.restart(t.hosts, 20*time.Second)
 					t.awaitRestart()

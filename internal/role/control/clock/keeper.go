@@ -1,16 +1,17 @@
 // Package clock decides what time it is. It does no I/O and reads no clock: the control leader gives it readings, and
 // publishes the cluster.Clock that it returns.
 //
-// It keeps two times, and these rules hold for any readings.
+// It keeps two times, and the range in which monotonic clocks put the true time. These rules hold for any readings.
 //
 //   - Cluster time, by which data is closed, summarized and deleted, runs by monotonic clocks. Wall clocks that have been steady for
-//     Settings.AgePatience move it ahead by Settings.MaxCorrection in all, beside making up for short stops of all nodes. They move
-//     it back only by as much as they have moved it ahead, or by drift. Only Accept moves it further.
+//     Settings.AgePatience move it ahead, to at most Settings.MaxCorrection past the start of that range. They move it back only to
+//     that start, or by drift. Only Accept moves it further.
 //   - The live time, which the horizon follows, is never before cluster time. Nothing is deleted or refused as too old by it.
 //     It rises to what control's clocks show, if half of all nodes bear them out, and to what most nodes show. It falls
 //     reluctantly, and only with most nodes' clocks, since a time that is too early refuses live points.
 //   - No point is from the future at a time that control's clocks, or most nodes', have reached. Routers alone prove nothing.
-//   - The horizon rises with every reading.
+//     Nor is any while the clocks are half the late window short of the range's end.
+//   - The horizon rises with every reading. It follows the live time far past the range's end only as far as points bear that time.
 package clock
 
 import (
@@ -86,13 +87,13 @@ func (k *Keeper) Eager(now time.Duration) int64 {
 }
 
 // MayBeAhead reports whether there is reason to think that Eager is over a SmallJump past the true time. That is so if most
-// nodes' clocks are that far behind it, and so are control's or cluster time. It is also so after a recent jump that no stop explains.
-func (k *Keeper) MayBeAhead(settings *cluster.Settings) bool {
+// nodes' clocks are that far behind it, and so are control's or cluster time. It is also so if no monotonic clock bears it out.
+func (k *Keeper) MayBeAhead() bool {
 	s, lead := k.state, time.Duration(k.Eager(0)-k.origin)
 	if time.Duration(k.Eager(0)-k.reachedOrigin) > cluster.SmallJump {
 		return lead-min(s.Jump, 0) > cluster.SmallJump
 	}
-	return lead > cluster.SmallJump && !s.Resumed && s.JumpFor < settings.AgePatience()
+	return lead-s.Least > cluster.SmallJump
 }
 
 // Started reports whether the Keeper has had a reading.
@@ -130,17 +131,19 @@ func (k *Keeper) Advance(c cluster.Clock, settings *cluster.Settings, r Readings
 	if !r.Control.Quorate() {
 		return c
 	}
-	k.count(settings, r, now)
+	k.count(r, now)
 	k.watch(settings, r, now)
 	k.follow(r, now)
+	k.widen(r, now)
 	k.settle(settings, r, now)
+	k.state.Adrift = k.state.Adrift || k.farShort(settings)
 
 	next := k.state
 	reached, _ := r.Control.middle()
 	next.Version, next.Hash = c.Version, c.Hash
 	next.Time = point.AlignDown(k.time(now), tick)
 	next.Aged = min(next.Time, point.AlignDown(reached, tick))
-	next.Horizon = max(c.Horizon+tick, point.AlignDown(next.Now()+int64(settings.Reach()), tick))
+	next.Horizon = max(c.Horizon+tick, point.AlignDown(next.Time+int64(next.Warranted(next.Followed)+settings.Reach()), tick))
 	return next
 }
 
@@ -149,12 +152,12 @@ func (k *Keeper) Advance(c cluster.Clock, settings *cluster.Settings, r Readings
 func (k *Keeper) Accept(r Readings, now time.Duration) time.Duration {
 	jump := k.Jump(r, now)
 	k.correct(jump)
-	k.state.Jump, k.started, k.countUntil = 0, true, now
+	k.state, k.started, k.countUntil = cluster.Clock{}, true, now
 	return jump
 }
 
 // count founds a new cluster's time, or adds the time that passed without a leader.
-func (k *Keeper) count(settings *cluster.Settings, r Readings, now time.Duration) {
+func (k *Keeper) count(r Readings, now time.Duration) {
 	s, stopped := &k.state, k.founded && !k.started && !r.Carried
 	if !k.founded {
 		k.origin, k.founded = r.Control.nearest(heard(r.Nodes.Shown).nearest(0))-int64(now), true
@@ -180,10 +183,13 @@ func (k *Keeper) count(settings *cluster.Settings, r Readings, now time.Duration
 			kept = min(kept, max(jump, time.Duration(nodes-k.time(now)), 0))
 		}
 		s.Followed = max(s.Followed-missed, kept)
+		if twice := min(missed, s.Least-time.Duration(r.Unstopped-k.time(now))); s.Resumed && r.Unstopped != 0 && twice > noise {
+			s.Least, s.Most = s.Least-twice, s.Most-twice // It was taken for a stop.
+		}
 	}
 	if stopped {
-		length := time.Duration(cmp.Or(r.Unstopped, never) - k.time(now))
-		s.Stopped = min(s.Stopped+max(length, 0), settings.MaxCorrection())
+		timed := max(0, time.Duration(r.Unstopped-k.time(now))-s.Least)
+		s.Least, s.Most, s.Untimed = s.Least+timed, s.Most+timed, s.Untimed || r.Unstopped == 0
 		// The wait gives machines that booted with wrong clocks time to set them, so it runs from their start.
 		s.Resumed, s.Jump, s.JumpFor, k.readAt = true, k.Jump(r, now), min(r.Uptime, cluster.HorizonPatience), now
 	}
@@ -272,31 +278,44 @@ func (k *Keeper) followOthers(r Readings, now time.Duration) {
 	}
 }
 
+// widen notes how late the true time may be, and how late points have been stamped.
+func (k *Keeper) widen(r Readings, now time.Duration) {
+	s := &k.state
+	if s.Untimed && !k.Counting(now) {
+		s.Most = max(s.Most, min(s.Followed, time.Duration(r.Nodes.halfReached()-k.time(now))))
+	}
+	stillShown := min(s.Borne, max(s.Jump, k.others))
+	s.Borne = min(s.Followed, max(stillShown, time.Duration(r.Borne-k.time(now))))
+}
+
+// farShort reports whether the clocks may be slow by too much to pass for drift, and by enough to put live points in the future.
+func (k *Keeper) farShort(settings *cluster.Settings) bool {
+	return k.state.Most-max(k.state.Followed, k.state.Jump) >= max(settings.LateWindow/2, settings.FutureLimit())
+}
+
 // settle believes clocks that have long been steady. The live time then follows them back as well as ahead, and cluster time
 // joins it if it is near.
 func (k *Keeper) settle(settings *cluster.Settings, r Readings, now time.Duration) {
 	s, limit := &k.state, k.state.NextCorrection(settings)
-	if s.JumpFor < settings.AgePatience() || s.State() == cluster.ClocksJumped || s.Jump < -s.Gained-maxDrift {
+	if s.JumpFor < settings.AgePatience() || s.State() == cluster.ClocksJumped || s.Jump < min(s.Least, 0)-maxDrift {
 		return
 	}
 	believed := s.Followed
 	if s.Jump < believed-noise && r.Nodes.mostPrefer(k.time(now)+int64(s.Jump), k.Live(now)) {
 		believed = s.Jump
 	}
-	s.Followed, s.Resumed, s.Adrift = max(believed, 0), false, false
+	s.Followed, s.Resumed, s.Untimed, s.Adrift = max(believed, 0), false, false, false
 	if believed <= limit && r.Nodes.halfPrefer(k.time(now)+int64(believed), k.time(now)) {
 		if believed-s.Jump <= noise {
 			// The live time gives up a small excess only slowly, and cluster time must not take that over.
 			believed = min(believed, max(s.Jump, 0))
 		}
-		gained := max(s.Gained+believed-min(max(believed, 0), s.Stopped), 0)
 		k.correct(believed)
-		s.Gained = gained
 	}
 }
 
 // correct moves cluster time, and begins to watch the clocks anew.
 func (k *Keeper) correct(by time.Duration) {
 	k.origin, k.others = k.origin+int64(by), k.others-by
-	k.state, k.inherited, k.outvoted = cluster.Clock{Jump: k.state.Jump - by}, 0, false
+	k.state, k.inherited, k.outvoted = cluster.Clock{Jump: k.state.Jump - by, Least: k.state.Least - by, Most: k.state.Most - by}, 0, false
 }

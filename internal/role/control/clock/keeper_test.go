@@ -30,8 +30,10 @@ type rig struct {
 	errs     errs
 	// counted is cluster time at moment 0 by the nodes' count, or 0 after a stop of all of them.
 	counted int64
-	// unstopped is the same by the count of the leader's machine, or 0 after a stop of that.
+	// unstopped is the earliest true time then by the count of the leader's machine, or 0 after a stop of that.
 	unstopped int64
+	// rightMeters makes points bear the true time. Otherwise they bear whatever the live time is.
+	rightMeters bool
 }
 
 func newRig(t *testing.T) *rig { return &rig{T: t, settings: cluster.DefaultSettings()} }
@@ -39,7 +41,10 @@ func newRig(t *testing.T) *rig { return &rig{T: t, settings: cluster.DefaultSett
 func (r *rig) now() int64 { return int64(10_000*day + r.elapsed) }
 
 func (r *rig) readings() Readings {
-	read := Readings{Control: Clocks{Count: 3}, Nodes: Clocks{Count: len(r.errs)}}
+	read := Readings{Control: Clocks{Count: 3}, Nodes: Clocks{Count: len(r.errs)}, Borne: never}
+	if r.rightMeters {
+		read.Borne = r.now()
+	}
 	if r.counted != 0 && r.keeper.Counting(r.elapsed) {
 		read.Counted, read.Carried = r.counted+int64(r.elapsed), true
 	}
@@ -74,7 +79,7 @@ func run(length time.Duration, e errs) step {
 			r.elapsed += r.settings.Pulse()
 			before := r.clock
 			c := r.keeper.Advance(before, &r.settings, r.readings(), r.elapsed)
-			if c != before && (c.Horizon <= before.Horizon || c.Horizon <= c.Now() || c.Followed < 0 || c.Aged > c.Time) {
+			if c != before && (c.Horizon <= before.Horizon || c.Horizon <= min(c.Now(), r.readings().Borne) || c.Followed < 0 || c.Aged > c.Time) {
 				r.Fatalf("the clock changed from %+v to %+v", before, c)
 			}
 			if r.clock = c; c != before {
@@ -107,7 +112,7 @@ func stop(length time.Duration) step {
 func restart(length time.Duration) step {
 	return func(r *rig) {
 		failover(length)(r)
-		r.counted, r.unstopped = 0, r.counted
+		r.counted, r.unstopped = 0, r.counted+int64(r.clock.Least)
 	}
 }
 
@@ -174,7 +179,9 @@ func TestTheTimesThatFollowFromTheClocks(t *testing.T) {
 		"until it is accepted":                   {steps: []step{stop(week), run(second, right), accept}},
 		"a lag makes no jump seem to last":       {steps: []step{stop(week), run(2*hour, right), run(7*second, all(day))}, aged: -week, present: day, state: cluster.ClocksJumped},
 		"all start a day ahead":                  {steps: []step{stop(minute), run(3*hour, all(day))}, aged: -minute, live: day, present: day, state: cluster.ClocksAhead},
-		"and are mended after a stop":            {steps: []step{stop(minute), run(3*hour, all(day)), stop(minute), run(61*minute, right)}},
+		"and are mended after a stop":            {steps: []step{stop(minute), run(3*hour, all(day)), stop(minute), run(61*minute, right)}, present: unknown, state: cluster.ClocksAdrift},
+		"which looks just like slow ones":        {steps: []step{stop(day + minute), run(3*hour, right), stop(minute), run(61*minute, all(-day))}, aged: -day, live: -day, present: unknown, state: cluster.ClocksAdrift},
+		"unless the machines ran on":             {steps: []step{restart(minute), run(3*hour, all(day)), restart(minute), run(61*minute, right)}},
 		"all start slow":                         {steps: []step{stop(minute), run(3*hour, all(-day))}, aged: -day, live: -minute, present: unknown, state: cluster.ClocksAdrift},
 		"control alone starts slow":              {steps: []step{stop(minute), run(minute, control(-day))}, aged: -day, present: unknown, state: cluster.ClocksAdrift},
 		"all go back within a stop":              {steps: []step{stop(day), run(minute, right), run(59*minute, all(-hour))}, aged: -day, state: cluster.ClocksBehind},

@@ -26,8 +26,10 @@ type Readings struct {
 	Counted int64
 	// Carried is set if some node has run since it saw control at work, so that Counted leaves no time out.
 	Carried bool
-	// Unstopped is what cluster time would be with no stop of all nodes, or 0 if the leader's machine has not run throughout.
+	// Unstopped is the earliest true time by the count of the leader's machine, or 0 if that has not run throughout.
 	Unstopped int64
+	// Borne is the latest timestamp for which a router has asked for the horizon.
+	Borne int64
 	// Uptime is how long the member of control that started last has run.
 	Uptime time.Duration
 }

@@ -67,14 +67,31 @@ func TestSmallStepsDoNoMoreThanOneJumpOfTheirSum(t *testing.T) {
 	}
 }
 
-func TestAnyNumberOfShortStopsIsMadeUp(t *testing.T) {
+// If all machines were off, the readings after a step are just those after a stop.
+func TestStepsThatPassForStopsAddUpTooUntilTheClocksAreAccepted(t *testing.T) {
+	r := briefRig(t)
+	for step := range time.Duration(10) {
+		if run(time.Minute, all(step*8*time.Second))(r); r.ahead(r.clock.Time) > r.settings.MaxCorrection() {
+			t.Fatalf("cluster time is %v ahead", r.ahead(r.clock.Time))
+		}
+		stop(0)(r)
+	}
+	for _, next := range []step{run(time.Second, all(0)), accept, stop(8 * time.Second), run(time.Minute, all(0))} {
+		next(r)
+	}
+	if r.clock.Time != r.now() {
+		t.Errorf("after a real stop, cluster time is %v ahead", r.ahead(r.clock.Time))
+	}
+}
+
+func TestAnyNumberOfShortRestartsIsMadeUp(t *testing.T) {
 	r := briefRig(t)
 	for range 10 {
 		run(time.Minute, all(0))(r)
 		if r.clock.Time != r.now() {
 			t.Fatalf("cluster time is %v ahead", r.ahead(r.clock.Time))
 		}
-		stop(8 * time.Second)(r)
+		restart(8 * time.Second)(r)
 	}
 }
 
@@ -111,11 +128,11 @@ func TestAShortStopIsMadeUpAfterStepsWereMendedAndTheClocksAccepted(t *testing.T
 // Machines may set their clocks only after their nodes have started.
 func TestShortStopsAreMadeUpThoughTheClocksAreSetLate(t *testing.T) {
 	r := briefRig(t)
-	for range 10 {
+	for i := range 10 {
 		if run(2*time.Minute, all(0))(r); r.clock.Time != r.now() {
 			t.Fatalf("cluster time is %v ahead", r.ahead(r.clock.Time))
 		}
-		stop(8 * time.Second)(r)
+		[]step{stop(8 * time.Second), restart(8 * time.Second)}[min(i, 1)](r)
 		run(5*time.Second, all(-8*time.Second))(r)
 	}
 }
@@ -134,5 +151,44 @@ func TestARestartOfAllNodesExcusesNoPartOfAStep(t *testing.T) {
 			t.Fatalf("after %d steps, cluster time is %v ahead", i, r.ahead(r.clock.Time))
 		}
 		restart(time.Second)(r)
+	}
+}
+
+// All clocks drift and step either way, among stops, restarts and elections. They are right for a while after each stop of all
+// machines, since nothing else can tell how long that was.
+func TestTheRulesHoldWhateverAllClocksDo(t *testing.T) {
+	for seed := range breadth.Of[uint64](100, 2000) {
+		random, r := rand.New(rand.NewPCG(seed, 0)), briefRig(t)
+		r.rightMeters = true
+		run(time.Second, all(0))(r)
+		var wrong time.Duration
+		for i := range 30 {
+			length := oneOf(random, time.Second, 8*time.Second, time.Minute, day)
+			events := []step{show(r.errs), show(r.errs), failover(length), restart(length)}
+			if seed%2 == 1 {
+				events = append(events, func(r *rig) {
+					stop(length)(r)
+					run(9*time.Second, all(max(wrong, 0)))(r)
+				})
+			}
+			oneOf(random, events...)(r)
+			if wrong -= 1500 * time.Millisecond; seed%5 != 0 {
+				wrong = oneOf(random, 0, wrong, wrong+8*time.Second, wrong-8*time.Second, -time.Minute, -length, day)
+			}
+			run(oneOf(random, 9*time.Second, time.Minute), all(wrong))(r)
+			broken := func(rule string) {
+				t.Fatalf("seed %d, step %d, clocks wrong by %v: %s: %+v", seed, i, wrong, rule, r.clock)
+			}
+			switch {
+			case r.ahead(r.clock.Time) > r.settings.MaxCorrection():
+				broken("data ages too early")
+			case r.ahead(r.keeper.Present(r.readings(), r.elapsed)) <= -r.settings.LateWindow/2:
+				broken("live points are from the future by more than drift")
+			case r.ahead(r.keeper.Eager(r.elapsed)) > cluster.SmallJump && !r.keeper.MayBeAhead():
+				broken("a delete would take the future for the present")
+			case seed%2 == 0 && r.ahead(r.clock.Horizon) > r.settings.MaxCorrection()+cluster.SmallJump+r.settings.Reach():
+				broken("scheme changes wait for a time that no point bears")
+			}
+		}
 	}
 }

@@ -119,6 +119,9 @@ func (c *Cluster) Pledge(groups ...timeline.GroupID) {
 // NextHorizon implements router.Agent.
 func (c *Cluster) NextHorizon() int64 { return c.rt.Now() + int64(c.View().Settings.Reach()) }
 
+// Bear implements router.Agent. This cluster withholds no horizon.
+func (c *Cluster) Bear(int64) {}
+
 // Fold folds the oldest schemes.
 func (c *Cluster) Fold() (err error) {
 	view := *c.truth.Load()

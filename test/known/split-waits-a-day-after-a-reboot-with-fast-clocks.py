@@ -1,9 +1,11 @@
 #!/usr/bin/env python3
-"""All clocks are a day ahead for 15 s, and are then mended. A split takes effect only a day later.
+"""All machines reboot with clocks that are a day ahead for 15 s, and are then mended. A split takes effect only a day later.
 
 Promise: a scheme change is in force within seconds. The horizon has followed the clocks, and never falls.
+A reboot breaks the count of time that control keeps in its file `stopwatch`, so the script removes that.
 TRIGGER=0 restarts the nodes as often, with right clocks.
 """
+import pathlib
 from rig import *
 
 
@@ -16,7 +18,12 @@ def set_clocks(c: Cluster, offset: str) -> None:
 
 def case() -> tuple[bool, str]:
     c = Cluster()
-    set_clocks(c, "24h" if TRIGGER else "0s")
+    for n in c.nodes:
+        n.kill()
+    for stopwatch in list(pathlib.Path(c.dir).rglob("stopwatch")):
+        stopwatch.unlink()
+    for n in c.nodes:
+        n.start("--clock-offset", "24h" if TRIGGER else "0s")
     time.sleep(15)
     set_clocks(c, "0s")
     assert soon(lambda: c.cli("accept-clocks")[0] == 0, 30)
