@@ -47,6 +47,8 @@ var scenarios = []struct {
 	{"three witnesses", model{configs: witnessedBy(x | y | z), terms: 2, writes: 1, records: 1, oldMember: a | b, oldWitness: x}, nil},
 	{"a witness on a member's disk", model{configs: witnessedBy(b | x | y), terms: 2, writes: 1, records: 1, oldMember: a | b}, []weakening{ownRegisterCounts}},
 	{"two witnesses on members' disks", model{configs: witnessedBy(b | c | x), terms: 2, writes: 1, records: 1, oldMember: a | b}, nil},
+	{"two witnesses, the cold store and a member", model{configs: witnessedBy(b | x | y | z), terms: 2, writes: 1, records: 1, oldMember: b},
+		[]weakening{ownRegisterCounts, fewWitnesses}},
 	{"a leader that syncs late", model{configs: witnessedBy(x), terms: 2, writes: 1, records: 1, oldMember: a | b, lateSyncs: true}, []weakening{sourceMayLag}},
 	{"a witness is replaced", model{configs: witnessedBy(x, y), terms: 2, writes: 1, records: 1, oldMember: a | b},
 		[]weakening{trustsOwnConfig, ignoresPendingList}},
