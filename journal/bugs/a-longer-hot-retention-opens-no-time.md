@@ -10,6 +10,10 @@
 
 **Still open.** One bound parts cold time from hot, so empty time stays cold once older history has been imported, or a later point has gone cold. Lowering that bound was considered and not built: known losses, the comparison of histories, the change feed and the backdated scheme all rely on its rising.
 
+**A failed attempt at that.** An import made time cold only up to the end of the widest window of its rows. The known script then held, and so did the trials of imports.
+But the backdated scheme is made once, and only for time that is cold. Twelve monthly files, oldest first, put 93% of their points into one of six groups, where each gets a sixth today. That is worse than a refusal that says why, so it was undone.
+A fix must let backdated time be hot. A restore's losses, a rebuilt group's strays and the survey before the scheme all take such time to have only imported points.
+
 **Tests.** `TestALongerHotRetentionOpensTimeThatNeverHadAPoint`, `TestALongerHotRetentionCallsOffAHandover`.
 
 **Cost.** A group with no cold time that loses its majority declares the loss from the epoch, as in a cluster with no cold store. `import` asks for the status once.

@@ -1,15 +1,11 @@
 #!/usr/bin/env python3
 """After a power cut one zone of three stays dark. Every group keeps a majority, but those with two witnesses wait for an operator.
 
-Promise: "The loss of a zone never waits for proof if it leaves each group a majority." The table of waits names only a member
-that fails with MOST of its witnesses, and here it is one of two. docs/deployment.md advises this very layout ("or run two in
-different zones"), and deploy/kubernetes.yaml has it.
+Promise: "The loss of a zone never waits for proof if it leaves each group a majority."
 Steps: s1, s2 and s3 are in zones a, b and c, and the routers r1 and r2 in a and b. The cluster is settled. All nodes lose power.
-Zones b and c come back. STORES=6 does the same with two stores in each zone, where only some groups get two witnesses.
+Zones b and c come back. STORES=4 and 5 show it too. With 6, each zone has a witness, and it holds.
 Expected: reads and writes go on. Got: `awaiting_proof` with no end. With TRIGGER=0 only s1 stays dead.
-Cause: a list of two witnesses has a write quorum of 1 and a read quorum of 2 (internal/replication/insync/insync.go), so a
-proof needs both. The planner takes two for enough, "since either may fail" (internal/role/planner/witnesses.go), and puts
-them in members' zones. It stops at two even where a third node is free (witnesses.go).
+Cause: either of two witnesses can store a record, so a proof needs both. model/insync/survivors_test.go shows that no other proof is safe.
 """
 from rig import *
 
