@@ -11,9 +11,8 @@ import (
 // Label is the name of the label that the clients give their meters.
 const Label = "feeder"
 
-// Kinds has the kind that the cluster must give each of Fields. The register's rate makes every rise plausible, and its slack none a leap,
-// so that what a reading adds depends only on the two before it.
-var Kinds = [len(Fields)]string{"power", "register:rate=1e18,slack=1e12"}
+// Kinds has the kind that the cluster must give each of Fields. The register's rate makes every rise plausible, and its slack no fall.
+var Kinds = [len(Fields)]string{"power", "register:rate=1e18,slack=0"}
 
 // Labelling is one attempt to give all the meters the value Before up to a time, and After from then on.
 type Labelling struct {
@@ -92,50 +91,40 @@ func powerStretches(readings []reading, hold int64) (all []stretch) {
 	return all
 }
 
-// registerStretches returns the changes that last at most the hold. A fall to under half is a reset, which adds nothing. It counts after
-// all if the register goes on falling, and is passed over if the register comes back.
-func registerStretches(readings []reading, hold int64) (all []stretch) {
-	isReset := func(i int) bool { return i > 0 && 2*readings[i].value < readings[i-1].value }
-	for i := 1; i < len(readings); i++ {
-		from, to := readings[i-1], readings[i]
-		switch {
-		case isReset(i-1) && isReset(i):
-			from, to.value = readings[i-2], from.value
-		case isReset(i):
-			continue
-		case isReset(i-1) && (to.value < from.value || to.value >= readings[i-2].value):
-			from = readings[i-2]
-		}
-		if to.time-from.time <= hold {
-			all = append(all, stretch{from.time, to.time, to.value - from.value})
-		}
-	}
-	return all
+// share returns the part of the energy that lies in [from, to).
+func (s stretch) share(from, to int64) float64 {
+	return s.energy * float64(max(0, min(s.to, to)-max(s.from, from))) / float64(s.to-s.from)
 }
+
+func near(got, want float64) bool { return math.Abs(got-want) <= 1e-9*math.Abs(want)+1e-3 }
 
 // checkEnergy computes each meter's energy in each bucket that depends on no change in doubt.
 func (c *checker) checkEnergy(read Read) {
 	width, stretchesOf := int64(c.ColdBucket), [...]func([]reading, int64) []stretch{powerStretches, registerStretches}[read.Asked.Field]
 	for _, meter := range read.Asked.Meters {
-		got := map[int64]float64{}
+		got, estimated := map[int64]float64{}, map[int64]bool{}
 		for _, row := range read.Rows {
 			if row.Meter == meter {
 				got[row.Time] += row.Energy
+				estimated[row.Time] = estimated[row.Time] || row.Estimated
 			}
 		}
+		leaps := c.leaps(read, meter)
 		for bucket := read.From; bucket < read.To; bucket += width {
 			readings, sure := c.settled(read, meter, max(bucket-3*width, read.From-2*width), bucket+2*width)
 			// A register's first rise into the bucket may depend on a reading of any age.
-			if !sure || read.Asked.Field == 1 && (len(readings) < 2 || readings[1].time > bucket) {
+			if !sure || read.Asked.Field == registerField && (len(readings) < 2 || readings[1].time > bucket) {
 				continue
 			}
-			want := 0.0
-			for _, s := range stretchesOf(readings, width) {
-				want += s.energy * float64(max(0, min(s.to, bucket+width)-max(s.from, bucket))) / float64(s.to-s.from)
+			want := leaps.amounts(stretchesOf(readings, width), bucket, bucket+width, estimated[bucket])
+			var less float64
+			if c.Seen["edits: amounts of energy"]++; estimated[bucket] {
+				less = leaps.unfollowed(readings, width, bucket, bucket+width)
+				c.Seen[fmt.Sprint("edits: estimated amounts of energy, exact: ", less == 0)]++
 			}
-			if c.Seen["edits: amounts of energy"]++; math.Abs(got[bucket]-want) > 1e-9*math.Abs(want)+1e-3 {
-				c.fail("changed: the energy of %s from %s by %s is %v, and should be %v by %v, in %v",
-					meter, clock(bucket), Fields[read.Asked.Field], got[bucket], want, readings, read)
+			if !slices.ContainsFunc(want, func(amount float64) bool { return near(got[bucket], min(amount, max(got[bucket], amount-less))) }) {
+				c.fail("changed: the energy of %s from %s by %s is %v, with estimated %v, and should be one of %v by %v, in %v",
+					meter, clock(bucket), Fields[read.Asked.Field], got[bucket], estimated[bucket], want, readings, read)
 			}
 		}
 	}

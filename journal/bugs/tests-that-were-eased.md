@@ -1,0 +1,46 @@
+# Tests that were eased
+
+A reader of the history, a model, listed the tests that had been eased or removed, or that fail by chance. Another, who wrote none of those changes, judged them.
+"Right" means that the old test was wrong, or that another is as strict. "Hides a fault" means that the old test fails today, for a reason that is still open.
+
+## Up to `c330190e`
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| `dcab84a0` removed one test of a last write, and eased another | **Hides a fault** | Both old tests were run again, and no loss is declared. Three fixes [have failed](two-old-disks-drop-a-last-write.md). The README lists it, with a script |
+| `9a3026cf` moved known issues out of the README | Undone | They are listed again |
+| `d3694276` makes the holes in all logs under one leader | **Hid a fault, which is partly fixed** | [Two simulated tests](holes-before-a-change-of-leader-leave-a-false-loss.md) now move the lead on purpose. One move is no loss. Two can still leave a false one, so the test of real processes stays as it is |
+| `4aa6246c` removed the test of control's restart beside dead stores | Right | It required a timer to end a wait for proof. `TestControlThatWasPutBackWithItsRoutersWaitsForTheLastStore` shows why none may. It fails today, since its store dies in the cluster's first seconds. `TestAPowerCutThatKillsOneStoreNeedsNoOperator` has that fault 6 s later, with a tighter limit |
+| `4aa6246c` removed the test of a store's restart without control | Right on safety, but **hides a refusal** | It required a pledge on the word of any peer, which misplaces points after one old disk. Under its timing, writes are refused today, as the README says. `TestStoresRestartInTurnWithoutControlAndRefuseNothing` covers later restarts |
+| `37891b6b` removed the test of a restore's merges | Right | With a loan, the old test finds that the source deletes nothing. `TestASourceThatRunsAgainKeepsWhatARestoredClusterHasYetToCopy` has the merges. A waived loan is a known issue |
+| `b759fe17` removed the tests of a rolling upgrade | Undone | `TestAReleaseUpgradesByRollingRestartUnderLoad` and `TestTheFormatWaitsForEveryNodeThatIsNotRetired` |
+| `44a43951` gave three tests of control milder faults | Right, at a cost in service | All three old tests were run again, and fail by a refusal. Each takes a member away together with most witnesses, which looks just like one old disk. That is a [wait for proof](../../docs/promises.md#waits-for-proof) |
+| `c531db65` and `b3bd46e8` run `accept-clocks` | Right | By reading: a mended clock looks like a jump ahead, and no clock alone may age data |
+| `6da73823`, `08dfa0d8` and `dcbceda5` act as an operator | Right | By reading: the first acts only if status names lost nodes and no witnesses vouch. The second comes after a `recover`, and any declared loss fails the trial. The third ends only imports that their own editor gave up |
+| `49184c95` and `c04f723a` excuse some health during refusals | Right | By reading: they apply only if every line that was put off is stamped ahead. Health must then not be `ok`, unless the router has since refused such a line for good |
+| `9ecf0151` and `c84ef5d8` allow points further ahead | Right | By reading: only around faults of control or clocks, and by at most 2 s beyond the clocks' own error. The manual lets such a line wait for its time |
+| `34f26ec1` excuses a drill's false loss | **Hides a fault** | It excuses only the drill's own entries. The README lists it, with a script |
+| `a98f00ef`, `4eed9dc3` and `8cf893de` excuse a new field, missing labels and expired points | Right | By reading: only a field that no client could send before the read, a lack that the backup declares, and a point past the cold retention |
+| `eff95c77` lets the feed skip a version | Right, but was too wide | The manual allows it. The trial also excused a point whose later line had been refused for good, and no longer does |
+| `667cdd01` allows a purge 12 minutes | Right | By reading: a fault lengthens the hot retention, and a purge waits for that |
+| Random trials do not look for erased values in hot files, edit wide rows, or check outcomes in disasters | **A gap** | Only directed tests do. The bucket is now checked after a move or a drill too |
+| `05e0e4de` and `557ac22a` turned late points off | Undone | [Both run on the defaults](a-restore-from-the-cold-store-declares-too-little.md) |
+| `fa005184` repeats an audit's read for 5 minutes | Right | By reading: only after a 503 from one replica, which may be replaying. What it must hold is unchanged |
+| `04ecb2b2` raised a limit on messages from 600 to 750 | **Hid a fault, which is fixed** | [Probes came in bursts](probes-of-health-swamp-a-group-with-no-leader.md). The limit is 600 again |
+| `66ea1b59` and `9f3e1f5d` give the race detector fewer seeds | **A gap** | CI has no time for more. All seeds still run without it. The watchdog counts real time, and no limit of a trial depends on it |
+| No long check ran on the last commit, nor any of 1,000 nodes, Grafana, systemd, containers or real arm64. The models leave rules out | **Gaps** | No test was eased, so there is none to restore. [Testing](../../docs/testing.md#what-is-not-checked) lists most |
+| 14 scripts of old bugs were restaged | Not confirmed | [Each has its reason](../check-final.md#the-scripts-of-old-bugs), but they were not run again for this table. One stall that it reports has no known cause |
+| `9f3e1f5d`, `6b9745ed` and `00e83099` shield tests from a busy machine | Right | By reading: no check of an answer changed, and the simulator tests the time limits |
+| `56e2ab36` and `0f8fd3c4` wait for a settled cluster | Right | By reading: the tests kill more than a group can lose until the router is its witness. The status that said `settled` too early was fixed, with a test |
+| A large split got 503s on two cores | Not reproduced | No test was changed. It passed 3 times of 3 on two busy cores, in 7 to 10 s |
+| The tests of a planned stop and of a slow store may pass by luck | They do not | 60 seeds of the first waited at most 23 ms, of 100. 30 seeds of the second all passed |
+| The tests of kept raw points and of a runaway meter failed when starved | Not reproduced | They passed 6 and 2 times on four busy cores. The causes are still unproved |
+
+## Since then
+
+| Change | Verdict | Now |
+|---|---|---|
+| `833e97b0` and `0dd0e839` run `accept-loss` after a recovery of control | Too wide | The wait is the price of [a fix](a-recovery-of-control-forgets-orders.md), so the command stays. But every sound node must first be heard and every point read, and it may give up no point, copy or group |
+| `3c4deda1` and `7383e2d5` allow any point before `retained_from` | Too wide | [Each such point is required or forbidden](two-checks-of-the-simulator-lag-behind-fixes.md) |
+| `623265a0` gives the editors' register no leaps | Too wide | [Its slack is 0 again](two-checks-of-the-simulator-lag-behind-fixes.md) |
+| `1aeef886` and `af995bec` spare older summaries some cases of `TestACorrectionDropsNoReadingThatItDoesNotName` | Too wide | Each replace has new values, meets each kind of summary, and has one right outcome. Where a summary cannot show its times, that is a refusal: other readings give the same summary, so the first version required a guess |
