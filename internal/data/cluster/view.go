@@ -28,6 +28,7 @@ type View struct {
 	Timeline    *timeline.Timeline
 	Edits       Edits
 	Orders      Orders
+	Lulls       Lulls
 	Clock       Clock
 	// Present is set in a view that control has just confirmed. It is a time that live
 	// points had not passed then. The Clock cannot give that bound, since it stands still
@@ -128,6 +129,7 @@ type Update struct {
 	Schemes     []timeline.Scheme `json:",omitempty"`
 	Edits       Edits             `json:",omitzero"`
 	Orders      Orders            `json:",omitzero"`
+	Lulls       Lulls             `json:",omitempty"`
 	// Folded is the last folded scheme. Past is set for a holder that lacks some of those.
 	Folded timeline.Version `json:",omitempty"`
 	Past   *timeline.Past   `json:",omitempty"`
@@ -150,7 +152,7 @@ func (v *View) Since(have Position) *Update {
 	u.Settings, u.Tokens, u.Revoked, u.Bucket, u.FormerColdURL = &v.Settings, v.Tokens, v.Revoked, v.Bucket, v.FormerColdURL
 	u.BucketNonce, u.Edits = v.BucketNonce, v.Edits.since(have.Revision)
 	u.Orders = Orders{v.Orders.Count, v.Orders.After(have.Revision)}
-	u.Schemes = v.Timeline.After(have.Version)
+	u.Schemes, u.Lulls = v.Timeline.After(have.Version), v.Lulls.since(have.Revision)
 	if have.Version < u.Folded {
 		u.Past = v.Timeline.Past()
 	}
@@ -203,7 +205,7 @@ func (v *View) withIncarnation(u *Update) (*View, error) {
 	base := *v
 	base.Bequests = v.Bequeath()
 	if whole {
-		base.Nodes, base.Groups, base.Edits, base.Orders = nil, nil, Edits{}, Orders{}
+		base.Nodes, base.Groups, base.Edits, base.Orders, base.Lulls = nil, nil, Edits{}, Orders{}, nil
 	}
 	next, err := base.withRevision(u)
 	if errors.Is(err, ErrForked) {
@@ -228,7 +230,7 @@ func (v *View) withRevision(u *Update) (*View, error) {
 		Cluster: u.Cluster, Revision: u.Revision, Settings: *u.Settings, Tokens: u.Tokens, Revoked: u.Revoked, Timeline: line, Clock: u.Clock,
 		Nodes: slices.Clone(v.Nodes), Groups: slices.Clone(v.Groups), Bucket: max(v.Bucket, u.Bucket),
 		FormerColdURL: cmp.Or(u.FormerColdURL, v.FormerColdURL), BucketNonce: cmp.Or(u.BucketNonce, v.BucketNonce),
-		Edits: v.Edits.With(u.Edits), Orders: v.Orders.With(u.Orders),
+		Edits: v.Edits.With(u.Edits), Orders: v.Orders.With(u.Orders), Lulls: v.Lulls.with(u.Lulls),
 	}
 	next.Settings.Series = next.Settings.upgraded()
 	for _, n := range u.Nodes {

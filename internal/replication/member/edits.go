@@ -33,3 +33,9 @@ func (a *Agent) WithEdit(number uint64, timeout time.Duration) (*cluster.View, e
 func (a *Agent) Purging() (cluster.PurgeReport, error) {
 	return callControl[cluster.PurgeReport](a, rpc.KindPurging, statusTimeout, struct{}{})
 }
+
+// RecordLull has control publish a group's lull.
+func (a *Agent) RecordLull(lull cluster.Lull) error {
+	_, err := callControl[struct{}](a, rpc.KindLull, statusTimeout, lull)
+	return err
+}

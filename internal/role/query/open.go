@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -194,6 +195,10 @@ func (a *Answer) start(req request, q Query) ([]*stream, error) {
 	a.line, a.sel, a.partitions = view.Timeline, req.sel, view.Timeline.Touching(req.sel)
 	a.began = view
 	groups := groupsOf(a.partitions)
+	if a.IsFeed() {
+		partitions := byGroup(a.partitions)
+		groups = slices.DeleteFunc(groups, func(g timeline.GroupID) bool { return view.PostsNothing(partitions[g], req.sel, req.posted) })
+	}
 	if len(groups) == 0 {
 		return nil, nil
 	}
@@ -244,7 +249,7 @@ func (a *Answer) firstPages(req request, groups []timeline.GroupID) ([]*stream, 
 		streams[i] = &stream{pages: pages{answer: a, group: group, partitions: a.partitions, req: req, cold: a.mayBeCold, allowance: req.pageBytes}}
 		first[i] = &streams[i].pages
 	}
-	if len(groups) > 1 {
+	if len(groups) > 1 || a.IsFeed() {
 		partitions := byGroup(a.partitions)
 		for _, s := range streams {
 			s.partitions = partitions[s.group]

@@ -88,6 +88,7 @@ const (
 	KindTicket       // what is the cluster like, for an order that is about to be given?
 	KindBequests     // what did your view hold before you joined this incarnation?
 	KindPortrait     // the cold store has this of a history that you may have lost
+	KindLull         // my group's old time has nothing more for the change feed
 	kindsEnd
 )
 

@@ -85,6 +85,7 @@ var rules = [1 << 8]rule{
 	KindQuery:        {callers: Router | Store, answerers: Store}, // a store reads what it exports
 	KindNarrowQuery:  {callers: Router, answerers: Store},
 	KindPortrait:     {callers: Store, answerers: Control},
+	KindLull:         {callers: Store, answerers: Control},
 	KindLearn:        {callers: Router, answerers: Control},
 	KindClaim:        {callers: Router | Control, answerers: Store},
 	KindRelay:        {callers: Router, answerers: Router},
