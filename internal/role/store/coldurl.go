@@ -68,6 +68,10 @@ func (c *currentBucket) Unanswered() []bucket.Upload {
 	return bucket.Unanswered(b)
 }
 
+func (c *currentBucket) VoidUploads(folder string) error {
+	return c.call(func(b bucket.Bucket) error { return bucket.VoidUploads(b, folder) })
+}
+
 func (c *currentBucket) KeepsVersions() bool {
 	b, _ := c.current() // One that does not open keeps none.
 	versioned, ok := b.(bucket.Versioned)

@@ -56,6 +56,7 @@ type S3 struct {
 	patience   time.Duration // callTimeout, which tests lower
 	pacer      pacer
 	doubts     Doubts
+	epoch      *atomic.Pointer[string] // the last that the service gave, if it is a cold-store
 }
 
 // OpenS3 prepares a client for http[s]://HOST[:PORT]/BUCKET[/PREFIX] without contacting it. HTTPS trusts
@@ -87,17 +88,18 @@ func OpenVetted(address string, roots *x509.CertPool, vet Vet) (*S3, error) {
 	if roots, err = withBundle(roots); err != nil {
 		return nil, err
 	}
+	epoch := new(atomic.Pointer[string])
 	core, err := minio.NewCore(u.Host, &minio.Options{
 		Creds:      keyChain(),
 		Secure:     u.Scheme == "https",
 		Region:     cmp.Or(s3utils.GetRegionFromURL(*u), os.Getenv("AWS_REGION"), "us-east-1"),
 		MaxRetries: maxAttempts,
-		Transport:  &yielding{RoundTripper: checkedListings{withRequired{withDoubts{vetted{newTransport(roots), vet}}}}},
+		Transport:  &yielding{RoundTripper: checkedListings{withRequired{withDoubts{withEpochs{vetted{newTransport(roots), vet}, epoch}}}}},
 	})
 	if err != nil {
 		return nil, fmt.Errorf("cold URL %s: %w", address, err)
 	}
-	s := &S3{core: core, bucket: name, folder: folder, patience: callTimeout}
+	s := &S3{core: core, bucket: name, folder: folder, patience: callTimeout, epoch: epoch}
 	s.pacer.ping = s.ping
 	return s, nil
 }

@@ -91,6 +91,7 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) error {
 	if s.config.Admitted != nil {
 		s.config.Admitted(r)
 	}
+	s.tellEpoch(w)
 	s.allowTime(w, min(r.ContentLength, maxObjectBytes))
 	bucket, key, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
 	if s3utils.CheckValidBucketNameStrict(bucket) != nil {
@@ -106,11 +107,34 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) error {
 	case key != "":
 		return s.serveObject(w, r, bucket, key)
 	case r.Method == http.MethodHead:
-		return nil
+		return s.voidUploads(w, r, bucket)
 	case r.Method == http.MethodGet && r.URL.Query().Get("list-type") == "2":
 		return s.list(w, r.URL.Query(), bucket)
 	}
 	return errUnsupported
+}
+
+func (s *Server) tellEpoch(w http.ResponseWriter) {
+	w.Header().Set(bucket.EpochHeader, s.dir.epochs.current())
+}
+
+// voidUploads does what a request's bucket.VoidHeader asks, if it has one.
+func (s *Server) voidUploads(w http.ResponseWriter, r *http.Request, bucketName string) error {
+	folder, err := keyIn(r, bucket.VoidHeader)
+	if folder != "" {
+		s.dir.voidUploads(bucketName + "/" + folder)
+		s.tellEpoch(w)
+	}
+	return err
+}
+
+// keyIn returns the key that a header names, or "".
+func keyIn(r *http.Request, header string) (string, error) {
+	key, err := url.QueryUnescape(r.Header.Get(header))
+	if err != nil || key != "" && !validKey(key) {
+		return "", errKey
+	}
+	return key, nil
 }
 
 func validKey(key string) bool {
@@ -147,12 +171,9 @@ func (s *Server) serveObject(w http.ResponseWriter, r *http.Request, bucket, key
 // checkRequired refuses a deletion if the bucket lacks the object that the request requires. So a deletion that was
 // delayed cannot hit an older copy of the bucket that has been put back meanwhile.
 func (s *Server) checkRequired(r *http.Request, bucketName string) error {
-	key, err := url.QueryUnescape(r.Header.Get(bucket.RequiredHeader))
-	switch {
-	case err == nil && key == "":
-		return nil
-	case err != nil || !validKey(key):
-		return errKey
+	key, err := keyIn(r, bucket.RequiredHeader)
+	if key == "" {
+		return err
 	}
 	file, _, err := s.dir.open(bucketName + "/" + key)
 	if errors.Is(err, errNoSuchKey) {
@@ -197,7 +218,8 @@ func (s *Server) put(w http.ResponseWriter, r *http.Request, name string) error 
 	}
 	defer leave()
 	body := &checkedBody{body: s.whileMoving(w, placed, r.ContentLength), sum: md5.New(), want: digest}
-	if err := s.dir.put(name, body, condition == "*"); err != nil {
+	err = s.dir.put(name, body, condition == "*", r.Header.Get(bucket.EpochHeader))
+	if s.tellEpoch(w); err != nil {
 		return err
 	}
 	w.Header().Set("ETag", strconv.Quote(hex.EncodeToString(digest)))

@@ -98,6 +98,9 @@ func (t *Tier) Expected(folder string, before time.Duration, s *cluster.Settings
 	return ""
 }
 
+// VoidUploads cancels the requests that are on their way to a folder, whoever sent them, if the service can.
+func (t *Tier) VoidUploads(folder string) error { return bucket.VoidUploads(t.Bucket.Bucket, folder) }
+
 // stragglers looks for the objects of unanswered uploads, in case the service carries one out later than it should.
 type stragglers struct {
 	keeper *Keeper

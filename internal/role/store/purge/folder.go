@@ -27,6 +27,7 @@ type folderProof struct {
 	pending       []uint64
 	began, rested time.Duration
 	revision      uint64
+	voided        bool          // whether the uploads of those chores have been
 	residue       string        // that the last listing has found
 	kept          []string      // likewise
 	due           time.Duration // of the next listing; sched.Forever during one
@@ -50,7 +51,7 @@ func (f *folderProof) advance(p *Prover, s subject, deletes []uint64, report *cl
 		return
 	}
 	if len(f.pending) == 0 && f.due != sched.Forever {
-		f.pending, f.began, f.rested = rest, p.agent.Runtime.Elapsed(), 0
+		f.pending, f.began, f.rested, f.voided = rest, p.agent.Runtime.Elapsed(), 0, false
 		f.residue = fmt.Sprintf("the folder of group %d", s.group)
 	}
 	residue := f.step(p, s)
@@ -75,12 +76,12 @@ func (f *folderProof) step(p *Prover, s subject) string {
 	if name := p.tier.Expected(folder, f.rested, &view.Settings); name != "" {
 		return fmt.Sprintf("an object named %s*, whose upload got no answer and may yet arrive", name)
 	}
-	switch revision := f.revision; {
+	switch revision, voided := f.revision, f.voided; {
 	case s.current == nil && revision == 0:
 		f.prove()
 	case rt.Elapsed() >= f.due && len(f.pending) > 0:
 		f.due = sched.Forever
-		rt.Go(func() { f.list(p, s, folder, revision) })
+		rt.Go(func() { f.list(p, s, folder, revision, voided) })
 	}
 	return f.residue
 }
@@ -96,15 +97,18 @@ func heldBy(c *catalog.Catalog, deletes []uint64) (held []uint64) {
 	return held
 }
 
-func (f *folderProof) list(p *Prover, s subject, folder string, revision uint64) {
+func (f *folderProof) list(p *Prover, s subject, folder string, revision uint64, voided bool) {
 	var residue string
 	var kept []string
 	var err error
 	rt := p.agent.Runtime
 	began := rt.Elapsed()
-	if s.current != nil {
+	if !voided {
+		err = p.tier.VoidUploads(folder)
+	}
+	if voided = err == nil; voided && s.current != nil {
 		residue, kept, err = p.tier.Leftover(folder, revision, s.current)
-	} else {
+	} else if voided {
 		residue, err = p.tier.OwnLeftover(folder, revision, s.saved)
 	}
 	if err != nil {
@@ -112,6 +116,7 @@ func (f *folderProof) list(p *Prover, s subject, folder string, revision uint64)
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.voided = voided
 	if f.residue, f.kept, f.due = residue, kept, rt.Elapsed()+listingRest*(rt.Elapsed()-began); residue == "" {
 		f.prove()
 	}
