@@ -134,7 +134,7 @@ func (e Edits) With(changes Edits) Edits {
 	if len(changes.Records) == 0 && next.DeletesDropped == e.DeletesDropped && next.OthersDropped == e.OthersDropped {
 		return next
 	}
-	next.Records = slices.Clone(e.Records)
+	next.Records = append(make([]Edit, 0, len(e.Records)+len(changes.Records)), e.Records...)
 	for _, record := range changes.Records {
 		if i, found := next.search(record.Number); found {
 			next.Records[i] = record
@@ -142,13 +142,15 @@ func (e Edits) With(changes Edits) Edits {
 			next.Records = slices.Insert(next.Records, i, record)
 		}
 	}
-	next.Records = slices.DeleteFunc(next.Records, func(r Edit) bool {
+	old, _ := next.search(max(next.DeletesDropped, next.OthersDropped) + 1)
+	kept := slices.DeleteFunc(next.Records[:old], func(r Edit) bool {
 		if r.Kind == EditDelete {
 			return r.Number <= next.DeletesDropped
 		}
 		_, spared := slices.BinarySearch(next.Spared, r.Number)
 		return r.Number <= next.OthersDropped && !spared
 	})
+	next.Records = slices.Delete(next.Records, len(kept), old)
 	return next
 }
 

@@ -228,3 +228,25 @@ func TestABucketThatExpiresBetweenTwoRequestsIsTooOld(test *testing.T) {
 		s.LateWindow, s.HotRetention, s.ColdRetention, s.ColdBucket, s.KeepRaw = 3*time.Second, 24*time.Second, time.Minute, time.Second, false
 	})
 }
+
+// This is expected to fail. Only the leader knew that the piece has the repeated point, since no annex has that.
+func TestABucketThatBeganWithARepeatIsCompletedUnderANewLeader(test *testing.T) {
+	var end importer.Committed
+	play(test, controlApart(3), func(t *trial) {
+		router := t.with(cluster.Router)[0]
+		at := point.AlignDown(t.routersView().Clock.Time, int64(time.Second)) - int64(20*time.Second) + 1
+		other, id := importer.PieceID{Edit: t.beginEdit(router, cluster.EditImport, "a")}, importer.PieceID{Edit: t.beginEdit(router, cluster.EditImport, "b")}
+		t.importPiece(router, other, importedLoads{{0, at}: 1}.lines())
+		t.importPiece(router, id, importedLoads{{0, at}: 1}.lines())
+		t.restart(t.with(cluster.Store), time.Second)
+		t.Sleep(20 * time.Second)
+		t.stage(router, id, importedLoads{{0, at + 1}: 2})
+		end = t.commit(router, id, 1)
+	}, func(s *cluster.Settings) {
+		s.LateWindow, s.HotRetention, s.ColdBucket, s.KeepRaw, s.Autopilot = 3*time.Second, 24*time.Second, time.Second, false, false
+	})
+	if len(end.Refused) == 1 && end.Refused[0].Reason == point.Conflict {
+		test.Skipf("a known issue: %+v", end.Refused)
+	}
+	test.Errorf("the commit gets %+v; if the known issue is gone, let this test require that", end)
+}
