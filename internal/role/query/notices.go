@@ -79,7 +79,7 @@ func (a *Answer) gatherNotices(streams []*stream) error {
 func (a *Answer) ownersInDoubtBelow() (below int64) {
 	for _, p := range a.partitions {
 		if p.ID == 0 {
-			below = max(below, min(p.Until, a.From-2*int64(a.began.Settings.HotRetention)))
+			below = max(below, min(p.Until, a.From-int64(2*a.began.Settings.HotRetention+a.began.Settings.FeedLag())))
 		}
 	}
 	if slices.ContainsFunc(a.line.Schemes(), func(s timeline.Scheme) bool { return s.Backdated != nil && s.Effective >= a.From }) {

@@ -101,7 +101,7 @@ func (m *machine) tieringLag(view *cluster.View) time.Duration {
 		return 0
 	}
 	defer snap.Release()
-	due := view.Clock.Aged - int64(view.Settings.HotRetention)
+	due := view.Clock.Aged - int64(view.Settings.HotRetention+view.Settings.FeedLag())
 	if oldest := max(snap.oldest(), snap.ColdBelow()); view.Settings.ColdURL != "" && oldest < due {
 		return time.Duration(due - oldest)
 	}

@@ -3,7 +3,7 @@ package trial
 // coldBugs break the rules of the cold tier and of backups.
 var coldBugs = []bug{
 	{"hand over time that is still open", ordinary, []edit{
-		{"storage/cold/upload.go", "k.ripe(k.settings.HotRetention, min(c.Sealed, k.group.AwaitedFrom()))", "k.ripe(k.settings.HotRetention/2, 1<<62)"},
+		{"storage/cold/upload.go", "min(DueBelow(k.settings, k.group.Aged()), c.Sealed, k.group.AwaitedFrom())", "k.ripe(k.settings.HotRetention/2, 1<<62)"},
 		{"storage/catalog/edit.go", "c.Blocks, c.Below = slices.Concat(cut,", "c.Sealed = max(c.Sealed, e.To)\nc.Blocks, c.Below = slices.Concat(cut,"},
 	}},
 	{"sweep an upload in progress", ordinary, []edit{

@@ -25,7 +25,7 @@ func TestABurstOfColdQueriesWaitsItsTurn(test *testing.T) {
 		t.await("taking writes", recoveryLimit, t.writeEverywhere)
 		t.settings.HotRetention = t.settings.LateWindow
 		t.restoreRetentions()
-		w.Sleep(t.settings.LateWindow + 3*t.settings.ColdBucket)
+		w.Sleep(t.settings.HotRetention + t.settings.FeedLag() + 3*t.settings.ColdBucket)
 
 		q := query.Query{Selector: point.Selector{Meters: t.meters[:1], From: old - int64(time.Hour), To: w.Now()}}
 		read := func(h *host) error {

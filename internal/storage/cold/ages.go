@@ -43,7 +43,7 @@ type ages struct {
 }
 
 // agesOf derives the ages from the settings. They keep data for at most a sixth beyond the hot retention and a fifth beyond the cold one,
-// unless a single cold bucket is wider than that allows.
+// unless a single cold bucket, or the late window, is wider than that allows.
 func agesOf(s *cluster.Settings) ages {
 	widest := min(month, s.ColdRetention/10)
 	width := multipleWithin(s.ColdBucket, min(day, s.HotRetention/6, widest))
@@ -66,7 +66,10 @@ func (a ages) widest() int64 { return a.widths[len(a.widths)-1] }
 func WindowWidth(s *cluster.Settings) int64 { return agesOf(s).widest() }
 
 // DueBelow returns the time below which all is due to be cold, when retention is judged by the time aged.
-func DueBelow(s *cluster.Settings, aged int64) int64 { return agesOf(s).ripe(aged, s.HotRetention) }
+func DueBelow(s *cluster.Settings, aged int64) int64 {
+	a := agesOf(s)
+	return min(a.ripe(aged, s.HotRetention), point.AlignDown(aged-int64(s.HotRetention+s.FeedLag()), a.widths[0]))
+}
 
 // EmptyBelow returns the time below which a group has no hot point, and which it can therefore make cold at once.
 func EmptyBelow(s *cluster.Settings, c *catalog.Catalog, aged int64) int64 {
@@ -82,7 +85,7 @@ func (a ages) ripe(aged int64, retention time.Duration) int64 {
 // Overstay returns how far past the cold retention a running cluster's oldest data may be.
 func Overstay(s *cluster.Settings) time.Duration {
 	a := agesOf(s)
-	return time.Duration(a.widths[0]) + a.lag
+	return time.Duration(a.widths[0]) + max(a.lag, s.HotRetention+s.FeedLag()-s.ColdRetention)
 }
 
 // multipleWithin returns the largest multiple of base that is within limit, or else base.

@@ -27,7 +27,7 @@ func TestDefaultsGoColdByTheDayAndMergeByTheMonth(t *testing.T) {
 
 func TestTheNewestPositionOfTheFeedStaysHotForTheHotRetention(t *testing.T) {
 	view := cluster.EmptyView()
-	for _, view.Settings.LateWindow = range []time.Duration{15 * time.Minute, time.Hour, 12 * time.Hour} {
+	for _, view.Settings.LateWindow = range []time.Duration{15 * time.Minute, time.Hour, 12 * time.Hour, 2 * day, view.Settings.HotRetention} {
 		for now := coldtest.Origin; now < coldtest.Origin+int64(day); now += int64(7 * time.Second) {
 			if view.Clock.Time = now; view.DueFloor() < DueBelow(&view.Settings, now+int64(view.Settings.HotRetention)) {
 				t.Fatalf("with a late window of %v, the position %d goes cold", view.Settings.LateWindow, view.DueFloor())

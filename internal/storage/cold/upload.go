@@ -116,7 +116,8 @@ func (k *Keeper) retainsHot(bound int64) bool {
 // dueBelow returns the end of the whole widths that may go cold now.
 func (k *Keeper) dueBelow() int64 {
 	c := k.catalog
-	return min(k.ripe(k.settings.HotRetention, min(c.Sealed, k.group.AwaitedFrom())), point.AlignDown(c.StrandedFrom(), k.ages.widths[0]))
+	due := min(DueBelow(k.settings, k.group.Aged()), c.Sealed, k.group.AwaitedFrom())
+	return point.AlignDown(min(due, c.StrandedFrom()), k.ages.widths[0])
 }
 
 // skipEmpty returns the planned handover if the snapshot has a point in its width. Otherwise it returns a handover with no segment, for
