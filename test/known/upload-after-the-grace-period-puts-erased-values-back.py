@@ -3,6 +3,7 @@
 
 A gateway keeps the first upload of an imported segment, and the store sends it again. The meter is deleted, and the delete is `done`.
 The gateway then passes its request on, and the object is in the bucket until the next sweep.
+It hides the epochs of `cold-store`, and so stands for any other service.
 The cold retention is 8 minutes, so that the grace period is 15 s and not 15 minutes. TRIGGER=0 has the gateway drop the request.
 """
 from rig import *
@@ -17,7 +18,8 @@ def case() -> tuple[bool, str]:
         if method == "PUT" and ".sum." in path and not kept:
             kept.append((path, send))
             return None
-        return send()
+        answer = send()
+        return answer and (answer[0], [h for h in answer[1] if h[0] != "X-Wattshed-Epoch"], answer[2])
 
     front.judge = judge
     for n in [c.cold] + c.nodes:
@@ -39,7 +41,7 @@ def case() -> tuple[bool, str]:
 
     assert soon(done, 120) and not in_bucket()
     if TRIGGER:
-        assert send()[0] in (200, 408)
+        assert send()[0] == 200
     stays = in_bucket() and done()
     return not stays, f"the delete is done, health is {c.status().get('health')}, and {path} is {'' if stays else 'not '}in the bucket"
 
