@@ -200,3 +200,33 @@ func TestFillingGapsDropsNoReadingOffTheBeat(t *testing.T) {
 		}
 	}
 }
+
+func TestASummaryWithNoStampsKnowsItsReadingsByAnUnchangedField(t *testing.T) {
+	series := func(loadStep, voltageStep int) readings {
+		all := readings{}
+		for i := range 4 {
+			for at := range loadsAt(0, int64(100+200*i)) {
+				all[at] = [2]point.Value{number(i * loadStep), number(i * voltageStep)}
+			}
+		}
+		return all
+	}
+	for name, c := range map[string]struct {
+		stored, sent readings
+		taken        bool
+	}{
+		"the same rows":                 {series(1, 1), series(1, 1), true},
+		"the same zeros":                {series(0, 0), series(0, 0), true},
+		"one field changed":             {series(1, 1), series(2, 1), true},
+		"both fields changed":           {series(1, 1), series(2, 2), false},
+		"only a steady field unchanged": {series(1, 0), series(2, 0), false},
+	} {
+		r := newEditRig(t, false)
+		r.ClusterFormat, r.Applied.Format = cluster.BaseFormat, cluster.BaseFormat
+		r.commit(c.stored, 0)
+		if tally := r.commit(c.sent, r.nextEdit()); (tally.Accepted > 0) != c.taken {
+			t.Errorf("a replace with %s: %+v", name, tally)
+		}
+		r.check()
+	}
+}

@@ -15,7 +15,7 @@ const (
 	omittedField = "the cold bucket has a field that these points lack, so they must be exactly as many as it has"
 	fewerValues  = "the cold bucket has more values of a field than these points; give all of them, or none"
 	otherTimes   = "the cold bucket has, or may have, a value at a timestamp at which these points have none, and a replacement would drop it; " +
-		"give that value too, or delete the bucket first, as you must if it went cold before cluster format 4 and so has no timestamps"
+		"give that value too, or delete the bucket first; one that went cold before cluster format 4 has no timestamps to go by"
 )
 
 // judge holds the scratch space for deciding what becomes of an occupied bucket.

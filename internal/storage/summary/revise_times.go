@@ -20,16 +20,16 @@ func (j *judge) names(old rows, given point.FieldSet) bool {
 		}
 		from, to := j.within(old, part.from)
 		fields, stamps := given&part.valued(), old.stampsAt(part.from)
-		if !j.shows(part, stamps, part.points(), s.Times[from:to]) && !part.endsAmong(s.Times[from:to]) {
+		if !j.shows(part, stamps, part.points(), fields, s.Times[from:to]) && !part.endsAmong(s.Times[from:to]) {
 			return false
 		}
 		for field := range fields.All() {
-			times, own := s.timesOf(field, from, to), stamps
+			times, only, own := s.timesOf(field, from, to), point.FieldSet(0).With(field), stamps
 			if old.isSparse(field, part.from) {
 				own.marks = old.fields[field].marksAt(part.from)
 			}
 			ends, found := part.ends(field, times)
-			if count := part.values(field); found < ends || len(times) < to-from && ends < count && !j.shows(part, own, count, times) {
+			if count := part.values(field); found < ends || len(times) < to-from && ends < count && !j.shows(part, own, count, only, times) {
 				return false
 			}
 		}
@@ -58,15 +58,15 @@ func (j *judge) within(old rows, row int) (from, to int) {
 	return j.source.between(span.From, span.To)
 }
 
-// shows reports whether so many stored points are among the new ones at some times. Only stamps can show a replace that, since other
-// readings may have the same figures. An import changes no such row unless it has stored that row's points itself.
-func (j *judge) shows(old rows, stored stamps, count int64, times []int64) bool {
+// shows reports whether so many stored points are among the new ones at some times: by their stamps or, lacking those, by the figures
+// of some fields. An import has its figures compared in any case.
+func (j *judge) shows(old rows, stored stamps, count int64, fields point.FieldSet, times []int64) bool {
 	start, tick := old.start(), tickOf(j.Bucket)
 	switch {
 	case int64(len(times)) < count:
 		return false
 	case stored.first == 0:
-		return old.isTimed(old.from) || !j.Replace
+		return old.isTimed(old.from) || !j.Replace || int64(len(times)) == count && j.resembles(old, fields, times)
 	case count == old.points():
 		if all := (stamps{}).with(start, tick, times); all.first != stored.first || all.length != stored.length {
 			return false
@@ -76,6 +76,21 @@ func (j *judge) shows(old rows, stored stamps, count int64, times []int64) bool 
 		return true
 	}
 	return false
+}
+
+// resembles reports whether the new points at some times have the stored figures of a field whose values vary, or of all the fields in a series.
+func (j *judge) resembles(old rows, fields point.FieldSet, times []int64) bool {
+	const series = 3
+	all := fields != 0 && len(times) >= series
+	for field := range fields.All() {
+		switch stored := old.total(field); {
+		case j.source.totalAt(field, times) != stored:
+			all = false
+		case stored.least != stored.greatest:
+			return true
+		}
+	}
+	return all
 }
 
 // ends returns how many timestamps the flows of a field show, and how many of those are among some.
