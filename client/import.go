@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 )
 
@@ -65,7 +66,12 @@ func (c *Client) BeginRestoring(ctx context.Context, requestID string, upTo uint
 	if upTo > 0 {
 		request["restores"] = upTo
 	}
-	return c.beginEdit(ctx, requestID, request)
+	edit, err = c.beginEdit(ctx, requestID, request)
+	// A router that has yet to be upgraded lacks that key, and its cluster needs no consent.
+	if refusal, ok := errors.AsType[*Error](err); ok && upTo > 0 && strings.Contains(refusal.Message, `unknown field "restores"`) {
+		return c.BeginRestoring(ctx, requestID, 0)
+	}
+	return edit, err
 }
 
 func (c *Client) beginEdit(ctx context.Context, requestID string, request map[string]any) (edit uint64, err error) {

@@ -56,6 +56,8 @@ type Edit struct {
 	// Ended is the horizon at which an import or a replace became done, so all its points were stamped and stored before then. It is 0
 	// if that was before cluster format 4.
 	Ended int64 `json:"ended,omitempty"`
+	// Guarded is set for a replace that began from cluster format 4 on. An earlier one may undo any delete before it.
+	Guarded bool `json:"guarded,omitempty"`
 	// Reason says why it has failed or, in a listing, why it is still purging.
 	Reason   string `json:"reason,omitempty"`
 	Revision uint64 `json:"revision"` // of the view in which the record last changed

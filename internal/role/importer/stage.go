@@ -211,7 +211,7 @@ func (c *call) holds(calls int) bool {
 func (d *dealer) findErased() {
 	d.erased = map[string][]point.Span{}
 	rank, undone := d.edit.Version().Rank(), d.edit.Restores
-	if d.view.Format < cluster.FormatAudited {
+	if !d.edit.Guarded {
 		undone = rank
 	}
 	for e := range d.view.Edits.Deletes(undone) {

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/role/control/editlog"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
 	"github.com/veltra-grid/wattshed/internal/storage/strip"
@@ -35,5 +37,25 @@ func TestNoCallEndsWithinAMetersBucket(t *testing.T) {
 	}
 	if dealt != points || len(d.calls) != 5 {
 		t.Errorf("%d calls have %d points", len(d.calls), dealt)
+	}
+}
+
+func TestAReplaceNeedsConsentOnlyIfItDidWhenItBegan(t *testing.T) {
+	for _, format := range []cluster.Format{cluster.BaseFormat, cluster.FormatAudited} {
+		view := cluster.EmptyView()
+		view.Format, view.Clock.Horizon = format, 9
+		for _, req := range []cluster.EditRequest{
+			{RequestID: "a", Kind: cluster.EditDelete, Meters: []string{"m"}, To: 9}, {RequestID: "b", Kind: cluster.EditReplace},
+		} {
+			_, changes, err := editlog.Begin(view, req, 0)
+			if view.Edits = view.Edits.With(changes); err != nil {
+				t.Fatal(err)
+			}
+		}
+		view.Format = cluster.FormatAudited
+		d := &dealer{view: view, edit: view.Edits.Find(2), sel: point.Selector{Keys: point.MeterRange("m")}}
+		if d.findErased(); (len(d.erased) > 0) != (format == cluster.FormatAudited) {
+			t.Errorf("one that began in format %d is refused in %v", format, d.erased)
+		}
 	}
 }

@@ -49,6 +49,7 @@ func Begin(view *cluster.View, req cluster.EditRequest, coldBelow int64) (number
 	edit := cluster.Edit{
 		EditRequest: req, Number: view.SpentEdits() + 1,
 		Time: view.Clock.Now(), Horizon: view.Clock.Horizon, State: cluster.EditRunning,
+		Guarded: req.Kind == cluster.EditReplace && view.Format >= cluster.FormatAudited,
 	}
 	if edit.Number > point.MaxEdit {
 		return 0, changes, rpc.Errorf(rpc.Conflict, "the cluster has used up its numbers for edits")
