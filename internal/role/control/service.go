@@ -122,6 +122,9 @@ func (s *Service) standby() {
 
 // publish makes a committed view this node's own.
 func (s *Service) publish(view *cluster.View) {
+	if own := s.agent.View(); own.Cluster == "" && len(own.Bequests) > 0 {
+		return // The node was forked and has lost its view for that. Its log would bring the same history back.
+	}
 	if err := s.agent.Adopt(view.Since(s.agent.View().Position())); err != nil {
 		s.log.Error("the committed view does not continue this node's copy", "error", err)
 	}
