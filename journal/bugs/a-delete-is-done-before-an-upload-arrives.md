@@ -9,11 +9,13 @@
 **Fix.** Each store [first waits](../../docs/formats/edits.md#proof-of-a-purge) for the chores that began before the delete, and for a grace period after any attempt that went unanswered or that a dead leader left. Former leaders list the folder too.
 A leader keeps looking for the objects of such attempts, and sweeps if one arrives.
 
-**What remains.** S3 has no call that cancels a request. If a service carries one out after the grace period, `done` is untrue until the leader sees it: it checks one such name every 10 s.
+**Second fix.** `cold-store` can now cancel uploads, and each proof has it do so before the listing. That needs no names and no clock, so it covers a dead leader's requests and a body that trickles in.
+`TestAVoidedUploadStoresNothingHoweverLateItArrives` and `TestAPutOutlastsTheVoidingOfItsRequest` show it. An upload that is under way then, or follows a restart of `cold-store`, may be sent twice.
+
+**What remains.** S3 itself has no call that cancels a request. If another service carries one out after the grace period, `done` is untrue until the leader sees it: it checks one such name every 10 s.
 If the present leader does not know of the attempt, that lasts until the next whole sweep, within about 2 hours. A leader that has just restarted deletes no other process's object for a day, as a first test of a dead leader's upload showed. A service that checks signatures refuses so old a request, with the default settings.
 
-**Weighed since, and not built.** `cold-store` refuses a signature after 15 minutes, so there the gap takes a cold retention of under 8 hours, which shortens the grace period, or a body that stalls for that long.
-Always waiting 15 minutes closes only the first. An empty object under the name, with conditional uploads, would close both, but a dead leader's names are not all known. Multipart uploads can be aborted, but triple the requests, and `cold-store` lacks them.
+**Weighed for those, and not built.** An empty object under the name would stop a conditional upload, but a dead leader's names are not all known. Multipart uploads can be aborted, but triple the requests.
 
 **Tests.** `TestADeleteWaitsForAnUploadThatBeganBeforeIt`, `TestAnUploadThatGotNoAnswerLeavesNoErasedValue`, `TestADeleteWaitsForTheUploadOfALeaderThatDied`, `TestAnUploadThatALeaderLeftIsExpectedForAGracePeriod` and `TestAPutThatSucceedsRemembersItsUnansweredAttempts`.
 

@@ -11,6 +11,9 @@
 **Tried.** Without those bounds the report's own settings hold too. But where the late window equals the hot retention, as in many tests, data then stays hot twice as long.
 Two tests require it to be cold sooner, and at least ten more failed, which seem to time their faults by it. That was undone, and `test/known` keeps the script.
 
+**Second fix.** With a late window of a minute or more, the lag has no such bounds, and the metric of tiering lag leaves it out. Lifting them for shorter windows was tried again: the script held, but at least
+seven tests failed, among them fault tests that time their faults by it. So the bug remains there.
+
 **Test.** `TestTheNewestPositionOfTheFeedStaysHotForTheHotRetention`.
 
-**Cost.** Data goes cold and expires 30 s later on the defaults.
+**Cost.** Data goes cold and expires 30 s later on the defaults. A long late window keeps data hot for as much longer.

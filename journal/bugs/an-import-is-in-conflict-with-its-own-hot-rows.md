@@ -17,6 +17,7 @@ It then found that a bucket which expired between two requests was called a `con
 and would still refuse a repeated correction.
 
 **What remains.** If a program cuts a bucket, the leader changes, and the first part was a repeat or is older than the hot retention, the rest is a `conflict`. Nothing is lost.
+`TestABucketThatBeganWithARepeatIsCompletedUnderANewLeader` shows it, and is expected to fail.
 
 **Tests.** `TestAnEditIsNeverInConflictWithWhatItStoredAsHot`, `TestHotPiecesLeaveRoomForColdOnes`, `TestABucketThatExpiresBetweenTwoRequestsIsTooOld`.
 

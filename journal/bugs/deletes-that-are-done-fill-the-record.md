@@ -20,4 +20,7 @@
 With 44,000 single deletes, made by a patched build, a router joined in 3 s, a backup took 7 s, and a restore had them all. The stores still took 2 cores, with all of those purging at once.
 On four overloaded cores their proofs often passed control's 5 s, and only 6,800 were done after five minutes. The cost still grows with the deletes, and the limit remains.
 
+**Measured.** The report's script times out for another reason: a delete with no end waits 4 s, so its 48 senders need 15 minutes. With an end, 11,000 deletes took 113 s on four busy cores.
+Each took 5 ms at first and 16 ms at last. A third of the processor time went into copying and sifting the record for each change. It is now copied once, and only its oldest part is sifted. That was not timed again.
+
 **Test.** `TestFortyThousandCustomersCanBeErasedOneByOne` and `TestManifestsStaySmallAndRestoreAllOfALongRecordOfEdits` cover that. As for the limit, `TestDeletesThatAreDoneLeaveRoomForMore` shows it, and is expected to fail.

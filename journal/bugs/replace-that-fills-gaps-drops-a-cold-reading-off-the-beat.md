@@ -7,8 +7,10 @@
 **Cause.** A row's marks had 16 bits, and up to 65,536 choices of the new points are tried, so one mostly matched by chance. Guesses from a steady pace or from like values made up for that, and also stood in for stamps in older rows.
 
 **Fix.** The marks have 32 bits, and the guesses are gone. A replace needs matching stamps, an edge, flows that show every timestamp, or the edit's own hot rows. Otherwise it is refused, and told to delete the bucket first.
-That also ends the case in which a replace took equal values, or a shifted series, for the readings of a bucket from before cluster format 4.
+That also ends the case in which a replace took a lone equal value, or a shifted series of other values, for the readings of a bucket from before cluster format 4.
+
+That first refused a daily file which only overlaps older history. So an older row is also known by just as many points with an unchanged field that varies, or by an unchanged series: `TestASummaryWithNoStampsKnowsItsReadingsByAnUnchangedField`.
 
 **Test.** `TestFillingGapsDropsNoReadingOffTheBeat`. Cases of `TestACorrectionNeedsEvidenceThatItNamesEachStoredValue` and `TestACorrectionDropsNoReadingThatItDoesNotName` had required the guesses for older rows, and now require the refusal.
 
-**Cost.** Two more bytes in a row whose timestamps jitter. Most corrections of time that went cold before format 4 need a delete first, and so does one that fills very many scattered gaps.
+**Cost.** Two more bytes in a row whose timestamps jitter. In time that went cold before format 4, a correction that adds rows or changes every field needs a delete first. So does any that fills very many scattered gaps.

@@ -10,10 +10,8 @@ Promise: "to a consumer that is away for less than the hot retention". No fault.
 With TRIGGER=0 the consumer stays away for 10 s.
 The script also passes if `init` refuses these settings.
 
-Cause: the newest position is a late window and up to a floor step old (internal/data/cluster/floor.go). Time goes cold after the
-hot retention plus min(15 minutes, hot retention / 8, cold retention / 32) (internal/storage/cold/ages.go), whatever the late window.
-So the time that a consumer may stay away is short by the difference. That is up to 30 s on the defaults, about 8 minutes with
---hot-retention 1h, and 47 minutes with --late-window 1h. If the late window equals the hot retention, even a consumer that never leaves gets 410s.
+Cause: the newest position is a late window and up to a floor step old (internal/data/cluster/floor.go). Time stays hot for that much
+longer only if the late window is a minute or more, or under a ninth of the hot retention (internal/storage/cold/ages.go).
 """
 from rig import *
 
