@@ -47,7 +47,7 @@ func (r *Reader) watchPaces(sample []string) {
 
 // wants reports whether checkPaces must see a row.
 func (p *paces) wants(cells []string) bool {
-	return p.watched != nil && (p.kept < firstPaced || p.isNew(cells))
+	return len(p.watched) > 0 && (p.kept < firstPaced || p.isNew(cells))
 }
 
 func (p *paces) isNew(cells []string) bool {
@@ -57,18 +57,18 @@ func (p *paces) isNew(cells []string) bool {
 // checkPaces fails if the current row is the first to show that a column tells series apart.
 func (r *Reader) checkPaces() error {
 	p, line := &r.paces, r.peek(0).line
-	if p.watched == nil || p.line == line {
+	if len(p.watched) == 0 || p.line == line {
 		return nil
 	}
 	if cells, _ := r.fit(r.peek(0)); cells == nil || !r.hasTime(r.peek(0).cells) || !p.wants(cells) {
 		return nil
 	} else if !p.isNew(cells) {
-		p.add(r, slices.Clone(cells))
+		p.add(r, cells)
 		p.kept, p.line = p.kept+1, line
 		return nil
 	}
-	for _, cells := range r.following(surveyWait) {
-		p.add(r, cells)
+	if !r.gatherPaces() {
+		return nil
 	}
 	p.sort(&r.header)
 	for _, column := range p.watched {
@@ -78,6 +78,25 @@ func (r *Reader) checkPaces() error {
 	}
 	*p = paces{}
 	return nil
+}
+
+// gatherPaces adds the rows ahead, and reports whether they are to be judged. It stops if the only columns that vary have too many cells.
+func (r *Reader) gatherPaces() bool {
+	p, varies, due := &r.paces, map[int]bool{}, 2*maxParts
+	for i, cells := range r.following(surveyWait) {
+		for _, column := range p.watched {
+			varies[column] = varies[column] || cells[column] != p.sample[column]
+		}
+		if p.add(r, cells); i < due || len(p.series) == 0 {
+			continue
+		}
+		due, p.kept = 2*due, firstPaced
+		p.watched = slices.DeleteFunc(p.watched, func(column int) bool { return len(p.series[0]) > 0 && partsOf(p.series[0], column) == nil })
+		if !slices.ContainsFunc(p.watched, func(column int) bool { return varies[column] }) {
+			return false
+		}
+	}
+	return true
 }
 
 func (p *paces) add(r *Reader, cells []string) {
@@ -90,7 +109,7 @@ func (p *paces) add(r *Reader, cells []string) {
 		p.index[key], p.series = i, append(p.series, nil)
 	}
 	if when, err := r.times.read(r.header.timeText(cells)); err == nil && when.again.IsZero() {
-		p.series[i] = append(p.series[i], timedRow{time.Duration(when.at.UnixNano()), cells})
+		p.series[i] = append(p.series[i], timedRow{time.Duration(when.at.UnixNano()), slices.Clone(cells)})
 	}
 }
 
