@@ -55,7 +55,7 @@ type Extent struct {
 	// Cluster is the cluster's id, in an answer of the change feed.
 	Cluster string
 	// In an answer of Energy or Total, Unplaced is a register's energy that no row has, since it rose over a long gap. Breaks adds up
-	// those of the rows, and Estimated is set if any row is.
+	// those of the rows, and Estimated is set if any row is, or time around the range could not be searched.
 	Unplaced  float64
 	Breaks    int64
 	Estimated bool

@@ -1,7 +1,10 @@
 package energy
 
 import (
+	"math"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
@@ -87,5 +90,48 @@ func TestARegisterThatRunsBackThroughZeroCountsNoModulus(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestANewMeterIsNoWrap(t *testing.T) {
+	const quarter, day = 900 * second, 86400 * second
+	for _, c := range []struct {
+		every    int64
+		readings []float64
+		gain     float64
+	}{
+		{quarter, slices.Concat([]float64{99928, 99929, 99930}, make([]float64, 48), []float64{1, 2}), 3},
+		{day, []float64{97980, 97990, 98000, 4, 14}, 20},
+		{day, []float64{97980, 97990, 98000, 0, 4, 14}, 24},
+		{day, []float64{99975, 99985, 99995, 5, 15}, 30},
+		{day, []float64{96000, 97500, 99000, 500, 2000}, 4500},
+	} {
+		b := NewFlowBuilder(point.FieldKind{Quantity: point.Register, Rate: 100, Slack: 1, Modulus: 100_000})
+		for i, v := range c.readings {
+			b.add(point.Reading{Time: int64(i) * c.every, Value: point.FromFloat(v)})
+		}
+		if got := b.Take().Gain.Float(); got != c.gain {
+			t.Errorf("%v gives %v, want %v", c.readings, got, c.gain)
+		}
+	}
+}
+
+// oneRow has all time.
+type oneRow struct{ Sum }
+
+func (r *oneRow) At(int64) Place { return Place{point.Span{To: math.MaxInt64}, &r.Sum} }
+
+func (r *oneRow) Unplaced(point.Span) (*Sum, int64) { return nil, 0 }
+
+func TestAnEarlierReleasesRunThatEndsInZerosIsNotCountedAgain(t *testing.T) {
+	at := func(hour int64, v float64) point.Reading {
+		return point.Reading{Time: hour * 3600 * second, Value: point.FromFloat(v)}
+	}
+	var row oneRow
+	n := NewIntegrator(point.FieldKind{Quantity: point.Register, Rate: 100, Slack: 1}, time.Hour, time.Hour, &row)
+	n.Join(&Run{Flow: point.Flow{Ends: [4]point.Reading{at(0, 5000), at(1, 5001), at(23, 0), at(24, 0)}, Known: 4}})
+	n.Join(&Run{Flow: point.Flow{Ends: [4]point.Reading{at(25, 5025)}, Known: 1}})
+	if n.EndJoin(); row.Gain.Float() != 1 || !row.Estimated {
+		t.Errorf("joining adds %v, and estimated is %v", row.Gain.Float(), row.Estimated)
 	}
 }

@@ -164,6 +164,10 @@ func (n *Integrator) Join(run *Run) {
 		n.suspect(run.LastGuessed)
 		n.push(point.Reading{Time: max(next.Time, n.last().Time), Value: next.Value})
 	}
+	if endsInTwoZeros(&run.Flow) {
+		n.run.Flow = point.Flow{Ends: [4]point.Reading{n.last(), n.last()}, Known: 2}
+		n.suspect(true)
+	}
 }
 
 // EndJoin counts what follows a meter's last reading.

@@ -87,6 +87,11 @@ func (r *rule) judge(flow *point.Flow, next point.Reading) outcome {
 	o := outcome{since: last.Time, coveredSince: next.Time}
 	o.rise, o.plausible = r.step(last, next)
 	before, doubted := r.fallback(flow)
+	if o.plausible && r.wrapsWidely(last, next, o.rise, int64(time.Hour)) {
+		// Only the meter's own pace tells that from a new meter.
+		step, _ := r.step(before, last)
+		o.plausible = !doubted && !isZero(before) && o.rise.Float()*float64(last.Time-before.Time) < wrapPaces*step.Float()*float64(next.Time-last.Time)
+	}
 	switch {
 	case !doubted:
 	case r.isSmallReset(before, last) && o.plausible && o.rise.Float() < 0:
@@ -102,6 +107,11 @@ func (r *rule) judge(flow *point.Flow, next point.Reading) outcome {
 			before.Time = last.Time
 		}
 		other, ok := r.step(before, next)
+		if isZero(last) {
+			// A new meter may rest at 0 for any time, so the zeros count as one step.
+			ok = ok && !r.wrapsWidely(before, next, other, 2*(next.Time-last.Time))
+		}
+		ok = ok && !r.wrapsWidely(before, next, other, int64(time.Hour))
 		switch to := next.Value.Float(); {
 		case !ok || !o.plausible:
 		case other.Float() < 0 && 0 < to && to <= r.Slack:
@@ -124,6 +134,14 @@ func (r *rule) judge(flow *point.Flow, next point.Reading) outcome {
 		o.coveredSince = o.since
 	}
 	return o
+}
+
+// wrapPaces is how many times as fast as its last step a register may be as it wraps widely.
+const wrapPaces = 4
+
+// wrapsWidely reports whether a rise wraps, and is more than is plausible in so many nanoseconds.
+func (r *rule) wrapsWidely(from, to point.Reading, rise Amount, gap int64) bool {
+	return r.Modulus > 0 && to.Value.Float() < from.Value.Float() && rise.Float() > r.steepest(gap)
 }
 
 // isReset reports whether a register has gone to 0, or over half of the way down to it.

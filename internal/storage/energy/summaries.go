@@ -55,7 +55,10 @@ func (n *Integrator) AddFlow(flow *point.Flow, from int64) {
 		n.suspect(outdated)
 		n.push(next)
 	}
-	if twice || shown {
+	if endsInTwoZeros(flow) {
+		n.run.Ends[2], n.run.Ends[3], n.run.Known = flow.Ends[2], flow.Ends[3], 4
+		n.cutRun()
+	} else if twice || shown {
 		// The trail could not tell what such a run goes on to count.
 		n.cutRun()
 	}
@@ -69,7 +72,7 @@ func (r *rule) outdated(flow *point.Flow) bool {
 	}
 	ends, before := &flow.Ends, flow.Ends[flow.Known-2]
 	runsBackwards := flow.Last().Value.Float() < before.Value.Float() && !isReset(before, *flow.Last())
-	return isZero(ends[0]) && isZero(ends[1]) || flow.Known == 4 && isZero(ends[2]) && isZero(ends[3]) ||
+	return isZero(ends[0]) && isZero(ends[1]) || endsInTwoZeros(flow) ||
 		flow.Breaks == 0 && flow.Gain.Float() < 0 && !runsBackwards && isReset(ends[0], *flow.Last()) && isReset(ends[1], *flow.Last())
 }
 

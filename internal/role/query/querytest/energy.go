@@ -107,7 +107,16 @@ func (o *EnergyOracle) addReading(a, b, c Point, field int) {
 	if a.Values[field].Float() == 0 {
 		a.Time = b.Time
 	}
-	other := o.rise(a, c, field)
+	other, hours := o.rise(a, c, field), 1.0
+	if b.Values[field].Float() == 0 {
+		hours = min(1, 2*time.Duration(c.Time-b.Time).Hours())
+	}
+	if value < a.Values[field].Float() && other > o.Kind.Slack+o.Kind.Rate*hours {
+		other = math.Inf(1)
+	}
+	if value < b.Values[field].Float() && rise > o.Kind.Slack+o.Kind.Rate && (a.Time == b.Time || rise/float64(c.Time-b.Time) >= 4*step/float64(b.Time-a.Time)) {
+		rise = math.Inf(1)
+	}
 	halves := func(from, to float64) bool { return 0 <= to && 2*to < from && from-to <= o.Kind.Slack }
 	first, second, broken := a.Values[field].Float(), b.Values[field].Float(), math.IsInf(rise, 1)
 	switch {
