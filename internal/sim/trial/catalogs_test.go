@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -36,7 +37,7 @@ type expiries map[timeline.GroupID]int64
 // observeCatalogs returns the expiries so far.
 func (t *trial) observeCatalogs() expiries {
 	var running []watched
-	for _, h := range t.where(func(h *host) bool { return h.Has(cluster.Store) && h.up() }) {
+	for _, h := range cmp.Or(t.heir, t.site).where(func(h *host) bool { return h.Has(cluster.Store) && h.up() }) {
 		for _, r := range h.node.Host.Replicas() {
 			if m, ok := r.Machine().(cataloguer); ok {
 				running = append(running, watched{m, h, r.Group})
@@ -57,7 +58,7 @@ func (t *trial) auditCatalogs() {
 	var led []*catalog.Catalog
 	t.observeCatalogs()
 	for _, w := range t.watched {
-		if c := w.Catalog(); w.Leading() {
+		if c := w.Catalog(); w.Leading() && t.heir == nil { // An heir has a timeline of its own.
 			if led = append(led, c); !slices.Contains(t.audited, c) {
 				w.host.spawn(func() { t.check(w.host.Name, t.auditCatalog(w)) })
 			}

@@ -277,6 +277,7 @@ func (t *trial) loseEverything() {
 
 // readRestored reads everything from a restored cluster, first with its source and then without.
 func (t *trial) readRestored(target *site, plan *backup.Plan, source *sim.Bucket) {
+	t.heir, t.watched, t.expired = target, nil, nil // It may have what its source expired later.
 	read := func(summed bool) {
 		t.await("reading the restored cluster", recoveryLimit, func() error {
 			t.check("the restored cluster", target.noLossDeclared())

@@ -118,6 +118,9 @@ func (t *trial) toggles() uint64 {
 
 // sendLateBurst gives some fields their first values in closed time, by requests that overlap. Some points are new, and some known.
 func (t *trial) sendLateBurst(fields uint64) {
+	if t.quiet {
+		return
+	}
 	var points []*entry
 	for range 8 {
 		age := t.Between(t.settings.LateWindow/2, t.ageLimit())

@@ -64,6 +64,8 @@ type trial struct {
 	watched    []watched
 	expired    expiries
 	audited    []*catalog.Catalog
+	// heir is the restored cluster, once that is read in place of the original.
+	heir *site
 
 	// fickle are the control members whose clocks may be wrong, and sheltered the hosts that no fault may strike.
 	fickle, sheltered []*host
