@@ -276,3 +276,18 @@ func TestAShortRowAmongLikeValuesIsReadOnlyIfItsMeterHasNoLongerOne(t *testing.T
 	}
 	checkFaults(t, map[string]string{with("a"): "--short-rows", with("b"): "EOF"})
 }
+
+func TestEveryFormOfTimeMayBeginAPeriod(t *testing.T) {
+	from := time.Date(2027, 1, 15, 13, 0, 15, 0, time.UTC)
+	to := from.Add(15 * time.Minute)
+	ends := map[string]string{fmt.Sprint(from.Unix()): fmt.Sprint(to.Unix())}
+	for _, layout := range []string{time.RFC3339, time.ANSIC, time.UnixDate, time.RubyDate, "20060102T150405", "20060102T150405Z", "2.1.2006 15:04:05", "2 Jan 2006 3:04:05 PM"} {
+		ends[from.Format(layout)] = to.Format(layout)
+	}
+	for start, end := range ends {
+		for _, rest := range []string{"/" + end, " to " + end, "/PT15M"} {
+			row := " / " + start + rest + ",1"
+			check(t, []sample{{"time,load" + row + row, columns(), "2027-01-15T13:00:15Z / 2027-01-15T13:00:15Z"}})
+		}
+	}
+}

@@ -47,9 +47,11 @@ const (
 )
 
 var (
-	civilTime  = regexp.MustCompile(`(?i)^` + datePattern + `(?:[T, ]+` + clockPattern + `)?(?:` + endPattern + `)?$`)
-	basicTime  = regexp.MustCompile(`^(\d{8}T\d\d)(\d\d)(\d\d)`)
-	clockAlone = regexp.MustCompile(`(?i)^` + clockPattern + `(?:` + endPattern + `)?$`)
+	civilTime   = regexp.MustCompile(`(?i)^` + datePattern + `(?:[T, ]+` + clockPattern + `)?(?:` + endPattern + `)?$`)
+	basicTime   = regexp.MustCompile(`^\d{8}T\d{6}`)
+	basicParts  = regexp.MustCompile(`(\d{8}T\d\d)(\d\d)(\d\d)`)
+	epochPeriod = regexp.MustCompile(`^(\d{10}[\d.]*) *(?:[-–—/~]|--|to|bis) *(?:\d{10}[\d.]*|P[\dT][\dA-Z]+)$`)
+	clockAlone  = regexp.MustCompile(`(?i)^` + clockPattern + `(?:` + endPattern + `)?$`)
 )
 
 // isTimeOfDay reports whether a text starts with an hour and a colon.
@@ -57,7 +59,7 @@ func isTimeOfDay(text string) bool { return strings.Contains(text[:min(len(text)
 
 func looksLikeTime(text string) bool {
 	text, _ = plainTime(text)
-	return epochTime.MatchString(text) || civilTime.MatchString(text) || basicTime.MatchString(text) || dashedTime.MatchString(text)
+	return epochTime.MatchString(text) || epochPeriod.MatchString(text) || civilTime.MatchString(text) || basicTime.MatchString(text) || dashedTime.MatchString(text)
 }
 
 // recognises reports whether a text has the form of one of the file's times. It learns nothing from it.
@@ -172,7 +174,11 @@ func (r *timeReader) parse(text string) (stamp, error) {
 		return r.parseFormatted(text)
 	}
 	if !isNumber {
-		return r.parseCivil(text)
+		s, err := r.parseCivil(text)
+		if err != nil && epochPeriod.MatchString(text) {
+			return r.parse(epochPeriod.ReplaceAllString(text, "$1"))
+		}
+		return s, err
 	}
 	m := r.epoch.match(epochTime, text)
 	if len(m) == 0 || text[0] == '0' || r.kind == dates && compactLayouts[1].fits(text) {
@@ -185,7 +191,7 @@ func (r *timeReader) parse(text string) (stamp, error) {
 func (r *timeReader) parseCivil(text string) (s stamp, err error) {
 	text, weekday := plainTime(text)
 	if len(text) > 11 && text[8] == 'T' && text[11] != ':' {
-		text = basicTime.ReplaceAllString(text, "$1:$2:$3")
+		text = basicParts.ReplaceAllString(text, "$1:$2:$3")
 	}
 	text, err = r.readDash(text)
 	if err != nil {

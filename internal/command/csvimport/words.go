@@ -5,13 +5,14 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 )
 
 // This file takes the words out of a time, so that one pattern reads what is left.
 
 var (
-	// yearLast is the order of C's ctime and of the date command.
-	yearLast = regexp.MustCompile(`(?i)^([a-z]{3,9} +\d\d?|\d\d? +[a-z]{3,9}),? +(\d\d?:\d\d.*) (\d{4})$`)
+	// yearLast is the order of C's ctime and of the date command, in a time or at either end of a period.
+	yearLast = regexp.MustCompile(`(?i)(^|(?:[-–—/~]|to|bis) *)([a-z]{3,9} +\d\d?|\d\d? +[a-z]{3,9}),? +(\d\d?:\d\d.*?) (\d{4})\b`)
 	// zoneInFull is how JavaScript names the zone after its offset.
 	zoneInFull = regexp.MustCompile(`(GMT[-+]\d{4}) \([^()]*\)$`)
 	ordinals   = []string{"st", "nd", "rd", "th"}
@@ -64,8 +65,8 @@ func plainTime(text string) (plain string, weekday time.Weekday) {
 			}
 		}
 	}
-	if n := len(text); n > len(" 2027") && text[n-len(" 2027")] == ' ' {
-		text = yearLast.ReplaceAllString(text, "$1 $3 $2")
+	if strings.Contains(text[:min(len(text), len("September 30, 12:"))], ":") && strings.ContainsFunc(text[:min(len(text), len("30  S"))], unicode.IsLetter) {
+		text = yearLast.ReplaceAllString(text, "$1$2 $4 $3")
 	}
 	return text, weekday
 }
