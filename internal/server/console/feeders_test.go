@@ -74,3 +74,25 @@ func TestAFeedersFiguresAreTrue(t *testing.T) {
 		p.shows("#curve-note", `no field "gas"`)
 	})
 }
+
+func TestSlowMetersCountInFullInALoadCurve(t *testing.T) {
+	needChromium(t)
+	c := localtest.Start(t, local.Config{Stores: 1, Settings: []string{"--autopilot=false"}})
+	api, now, table, lines := localtest.Client(t, c), time.Now(), "meter,feeder\n", []byte{}
+	localtest.Must(t, api.Call(t.Context(), http.MethodPatch, "/v1/settings", map[string]any{"field_kinds": map[string]string{"load": "power", "voltage": "register"}}, nil))
+	for m := range 10 {
+		table += fmt.Sprintf("a%d,F1\n", m)
+		for i := range 60 {
+			at := now.Add(-time.Duration(30*i+3*m) * time.Minute)
+			lines = fmt.Appendf(lines, "r,meter=a%d load=2,voltage=%d %d\n", m, 1000-i, at.UnixNano())
+		}
+	}
+	writeLines(t, api, lines)
+	_, err := api.ImportLabels(t.Context(), strings.NewReader(table), int64(len(table)), client.LabelOptions{})
+	localtest.Must(t, err)
+	p := browse(t, c.RouterURLs()[0])
+	for _, field := range []string{"load", "voltage"} {
+		p.open("value=F1&kind=" + field)
+		p.shows("#curve-note", "The peak is 20,", "The latest is 20,", "up to 35 minutes")
+	}
+}

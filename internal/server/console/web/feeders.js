@@ -9,18 +9,22 @@ import { bind, link, view } from "./view.js";
 /** @import {Settings} from "./api.js" */
 /** @typedef {{labels: Record<string, string>, meters: number, silent: number, share: number}} Silence */
 /** @typedef {{time: number, end: number, meters: number, value: number | null}} Total */
-/** @typedef {{rows: Total[], from: number, to: number, estimated?: boolean, unplaced?: number}} Curve */
+/** @typedef {{rows: Total[], from: number, to: number, estimated?: boolean, unplaced?: number, hold: number}} Curve */
 
 const outagesListed = 50, maxSteps = 700;
-// The longest time for which one reading counts. The router rounds it up to cold buckets.
-const hold = 15 * 60e3;
+// The longest time for which one reading counts is one of these. The router rounds it up to cold buckets.
+const holds = [15, 20, 35, 65].map((minutes) => minutes * 60e3);
+// It is judged by the last day, if that has readings in leastHours, and again after holdsLast.
+const hour = 3600e3, leastHours = 3, holdsLast = 600e3;
 // These questions may read the whole fleet, so each rests restFactor times as long as it took.
 const leastPause = 5000, restFactor = 20, patience = 120_000;
 
 const box = byId("curve", HTMLElement), setControls = ["outage-choice", "curve-choice"].map((id) => bind(byId(id, HTMLFormElement)));
 
-/** @type {{label: string, value: string, kind: string, quiet: string, period: string, bucket: number, lag: number}} */
-let chosen = { label: "", value: "", kind: "", quiet: "", period: "", bucket: 0, lag: 0 };
+/** @type {{label: string, value: string, kind: string, quiet: string, period: string, bucket: number, lags: boolean}} */
+let chosen = { label: "", value: "", kind: "", quiet: "", period: "", bucket: 0, lags: false };
+/** @type {{hold: number, at: number} | undefined} */
+let judged;
 let now = Date.now;
 
 /**
@@ -45,19 +49,37 @@ const outages = costly((signal) => {
 }, showOutages);
 
 /**
+ * Returns the shortest hold that covers a usual hour as well as the longest does. A longer one would hide outages.
+ * @param {(from: number, to: number, step: number, hold: number) => Promise<Curve>} read @param {number} bucket
+ */
+async function findHold(read, bucket) {
+  const step = Math.ceil(hour / bucket) * bucket, to = Math.floor(now() / step) * step, longest = holds[holds.length - 1];
+  const hours = async (/** @type {number} */ hold) => (await read(to - 24 * step, to, step, hold)).rows;
+  const most = await hours(longest);
+  if (most.length <= leastHours) return holds[0];
+  for (const hold of holds.slice(0, -1)) {
+    const rows = await hours(hold), covered = most.filter((full) => rows.some((row) => row.time === full.time && row.meters >= 0.995 * full.meters));
+    if (2 * covered.length >= most.length) return hold;
+  }
+  return longest;
+}
+
+/**
  * Reads whole steps up to the last cold bucket that readings have had time to cover, since a part of one would look like a fall in load.
  * The time after the last long step is read by the bucket, so that every range is as current.
  * @param {AbortSignal} signal @returns {Promise<Curve>}
  */
 async function fetchCurve(signal) {
-  const { label, value, kind, period, bucket, lag } = chosen;
-  /** @param {number} from @param {number} to @param {number} step @returns {Promise<Curve>} */
-  const read = (from, to, step) => get("v1/total", { label: `${label}:${value}`, field: kind, hold: `${hold}ms`, step: `${step}ms`, from, to }, signal, patience);
+  const { label, value, kind, period, bucket, lags } = chosen;
+  /** @param {number} from @param {number} to @param {number} step @param {number} hold @returns {Promise<Curve>} */
+  const read = (from, to, step, hold) => get("v1/total", { label: `${label}:${value}`, field: kind, hold: `${hold}ms`, step: `${step}ms`, from, to }, signal, patience);
+  if (!judged || Date.now() - judged.at > holdsLast) judged = { hold: await findHold(read, bucket), at: Date.now() };
+  const { hold } = judged, lag = lags ? Math.ceil(hold / bucket) * bucket : 0;
   const length = Number(period) * 1000, step = Math.ceil(length / maxSteps / bucket) * bucket, to = Math.floor((now() - lag) / bucket) * bucket;
   const seam = step === bucket ? to : Math.floor((to - bucket) / step) * step;
-  const [body, tail] = await Promise.all([read(seam - Math.ceil(length / step) * step, seam, step), seam < to ? read(seam, to, bucket) : undefined]);
-  if (!tail) return body;
-  return { rows: [...body.rows, ...tail.rows], from: body.from, to, estimated: body.estimated || tail.estimated, unplaced: (body.unplaced ?? 0) + (tail.unplaced ?? 0) };
+  const [body, tail] = await Promise.all([read(seam - Math.ceil(length / step) * step, seam, step, hold), seam < to ? read(seam, to, bucket, hold) : undefined]);
+  if (!tail) return { ...body, hold };
+  return { rows: [...body.rows, ...tail.rows], from: body.from, to, hold, estimated: body.estimated || tail.estimated, unplaced: (body.unplaced ?? 0) + (tail.unplaced ?? 0) };
 }
 
 const curve = costly((signal) => chosen.label && chosen.value && chosen.kind ? fetchCurve(signal) : undefined, showCurve);
@@ -83,7 +105,8 @@ function showCurve() {
   const answer = curve.current, { label, value, kind } = chosen;
   const rows = (answer?.rows ?? []).flatMap((row) => row.value !== null && row.meters > 0 ? [{ ...row, value: row.value }] : []);
   const lacks = [
-    chosen.lag > 0 ? " Later time waits for each meter's next reading." : "",
+    answer ? ` A reading counts for up to ${Math.ceil(answer.hold / chosen.bucket) * chosen.bucket / 60e3} minutes, so meters that report less often count only in part.` : "",
+    chosen.lags ? " Later time waits for each meter's next reading." : "",
     answer?.unplaced ? ` The curve leaves out ${Number(answer.unplaced.toPrecision(6))} of energy, which registers rose over long gaps.` : "",
   ].join("");
   if (!answer || rows.length === 0) {
@@ -99,7 +122,7 @@ function showCurve() {
   const peak = rows.reduce((most, row) => row.value > most.value ? row : most), last = rows[rows.length - 1];
   const spell = (/** @type {typeof peak} */ row) =>
     `${Number(row.value.toPrecision(6))}, the mean from ${instant(row.time)} to ${instant(row.end)} UTC, with readings for ${figure(row.meters)} meters`;
-  show("curve-note", `The peak is ${spell(peak)}. The latest is ${spell(last)}.`, lacks, answer.estimated ? " Some of it is estimated from old summaries." : "");
+  show("curve-note", `The peak is ${spell(peak)}. The latest is ${spell(last)}.`, lacks, answer.estimated ? " Some of it is estimated." : "");
 }
 
 /**
@@ -112,9 +135,9 @@ export function tendFeeders(names, settings, clock, trouble) {
   const label = (given.label ? named(given.label) : named("feeder") ?? known[0]) ?? "", kind = kinds.find((name) => !given.kind || name === given.kind) ?? "";
   const bucket = (settings?.cold_bucket ?? 0) / nanosPerMilli;
   // Only a reading of power counts for the time after it. With other kinds, time is covered once the next reading has come.
-  const lag = !kind || settings?.field_kinds?.[kind] === "power" ? 0 : Math.ceil(hold / bucket) * bucket;
+  const lags = kind !== "" && settings?.field_kinds?.[kind] !== "power";
   now = clock;
-  chosen = { ...given, label, kind, bucket, lag };
+  chosen = { ...given, label, kind, bucket, lags };
   show("label", ...known.map((name) => new Option(name, name)));
   show("kind", ...kinds.map((name) => new Option(name)));
   for (const set of setControls) set({ ...given, label, kind: chosen.kind });
@@ -131,7 +154,8 @@ export function tendFeeders(names, settings, clock, trouble) {
     outages.restart();
     showOutages();
   }
-  if (changed("label", "value", "kind", "period", "lag")) {
+  if (changed("label", "value", "kind", "period", "lags")) {
+    judged = undefined;
     curve.restart();
     showCurve();
   }
