@@ -23,7 +23,7 @@ Telegraf's JSON parser makes a float64 of every number. Its socket input acknowl
 ## Cost
 
 Senders must POST an object or an array, in place of lines over TCP. Telegraf answers 204 before the last hundred or so readings are on disk, so a SIGKILL or a power cut of Telegraf can still lose those.
-The tester of the clients, a model, measured 297 of 900 lost over three kills: `test/known/killed-telegraf-drops-readings-that-it-confirmed.py`. This is open. The listener has no setting that holds its answer until a reading is buffered.
+That is [still open](killed-telegraf-drops-readings-that-it-confirmed.md).
 
 ## Tried or considered first
 

@@ -17,6 +17,7 @@ It is in Telegraf. A write that finds no room leaves half an entry in its log, l
 - The buffer in memory has a limit and cannot be damaged, but loses all that it holds at any restart, which is the more common event.
 - A second look found no later release. In 1.41.0 the new `buffer_strategy_keep` is only for the buffer in memory, and a failed write still leaves its half entry.
 - Inputs with `max_undelivered_messages` or the like do stop when too much waits, which would bound the buffer. But the disk buffer skips such an input's readings after a restart, and expects their source to send them again. A meter that has its 204 does not.
+- The HTTP output, in place of the InfluxDB one, was run on a full disk and panics likewise. The panic comes as the buffer is read, before any request, so no answer of the cluster's can help.
 
 The supplied file says to give the folder ample room, and how to recover.
 

@@ -6,7 +6,8 @@
 
 **Cause.** A router makes a table whole before it answers in HTTP/1.0, where a closed connection is the end. Here that hop lies between the proxies, and the request shows no sign of it.
 
-**Not fixed.** Two ways were weighed, and neither was built. Making every table whole first would end streaming, and refuse any over 1 GiB. Doing so only after a `Via` header would cost that behind every such proxy, and miss those that send none.
+**Not fixed.** Making a table whole first after a `Via` or `X-Forwarded-For` header was built and run. Through nginx and Varnish, `curl` then failed as it should. Through two nginx, of which the inner speaks HTTP/1.1, it still exited 0 with 41,679 of 2 million rows, since that request has no such header.
+It was not kept. Behind any single load balancer it would end streaming and refuse tables of over 1 GiB, and it leaves the bug. Only making every table whole first would cover all proxies.
 JSON and Parquet show their own end. So does CSV with `end_mark`, which the Go client and the command line always give.
 
 **Test.** `test/known/cut-csv-looks-whole-behind-two-proxies.py`.

@@ -45,13 +45,16 @@ func TestTelegrafCarriesEveryMessageFromKafkaWhileEachPartIsKilled(t *testing.T)
 func TestTelegrafCarriesABacklogOfSmallAndLargeMessages(t *testing.T) {
 	t.Parallel()
 	need(t, "telegraf")
-	breadth.FullOnly(t, "it sends 40 MB")
+	breadth.FullOnly(t, "it sends 90 MB")
 	b, cluster := newKafka(t), localtest.Start(t, local.Config{Settings: []string{"--autopilot=false"}})
 	var sent []reading
 	var messages []string
 	for i, now := 0, time.Now().UnixMilli(); i < 1000; i++ {
 		sent = append(sent, reading{Meter: fmt.Sprintf("m/%04d", i), Millis: now, Voltage: 1, Load: 1})
 		padding := strings.Repeat("\n# "+strings.Repeat("x", 1000), i%2*80)
+		if i < 35 {
+			padding = strings.Repeat("\n# "+strings.Repeat("x", 1000), 1300) + "\n" + strings.Repeat("x", 100_000)
+		}
 		messages = append(messages, fmt.Sprintf("r,meter=%s voltage=1,load=1 %d%s", sent[i].Meter, now, padding))
 	}
 	localtest.Must(t, b.publish(t.Context(), messages))
@@ -270,7 +273,7 @@ func newKafka(t *testing.T) broker {
 	t.Cleanup(func() { k.cluster.Close() })
 	var err error
 	k.client, err = kgo.NewClient(kgo.SeedBrokers(k.cluster.ListenAddrs()...), kgo.DefaultProduceTopic("meters"),
-		kgo.RecordPartitioner(kgo.RoundRobinPartitioner()), kgo.MetadataMinAge(period))
+		kgo.RecordPartitioner(kgo.RoundRobinPartitioner()), kgo.MetadataMinAge(period), kgo.ProducerBatchMaxBytes(2<<20))
 	localtest.Must(t, err)
 	t.Cleanup(k.client.Close)
 	return k

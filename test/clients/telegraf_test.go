@@ -10,11 +10,14 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -237,4 +240,23 @@ func TestASenderGoesOnAfterTelegrafHasReloaded(t *testing.T) {
 		return g.post(roundOf("m", 1))
 	})
 	localtest.Eventually(t, func() error { return router.has(1, "meter=m") })
+}
+
+func TestTelegrafKeepsWhatAProxyRefuses(t *testing.T) {
+	t.Parallel()
+	g, router := newTelegraf(t), newRecorder(t, "t")
+	target, err := url.Parse(router.url)
+	localtest.Must(t, err)
+	var calls atomic.Int64
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		if n := calls.Add(1); n <= 2 {
+			w.WriteHeader([]int{http.StatusNotFound, http.StatusRequestTimeout}[n-1])
+			return
+		}
+		httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, req)
+	}))
+	t.Cleanup(proxy.Close)
+	g.start(proxy.URL, "t")
+	localtest.Must(t, errors.Join(g.post(roundOf(strings.Repeat("long", 100), 1)), g.post(roundOf("kept", 20))))
+	localtest.Eventually(t, func() error { return errors.Join(router.has(20, "kept"), router.has(0, "long")) })
 }
