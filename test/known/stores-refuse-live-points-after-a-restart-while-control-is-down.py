@@ -5,7 +5,8 @@ Promise: writes and reads go on with all of control down. The release d5497f8 we
 Steps: default settings, and control on nodes of its own. Kill control, and every other node at that instant (the trigger).
 Start all but control on their own disks.
 Expected: live points are stored within a minute. Got: 503.
-Cause: no store has a peer that can vouch for its pledge. See journal/restarts-without-control.md, "What is left".
+Cause: no store has a peer that can vouch for its pledge.
+See journal/bugs/stores-refuse-live-points-after-a-power-cut-without-control.md.
 """
 from rig import *
 

@@ -226,3 +226,11 @@ func TestASchemeChangesWhileAllStoresSyncSlowly(test *testing.T) {
 		t.check("a router", t.move(t.with(cluster.Router)[0], t.meters[0]))
 	})
 }
+
+func TestARangeLeavesAGroupWithoutAMajorityWhileTheColdStoreIsAway(test *testing.T) {
+	playApart(test, func(a *apart) {
+		a.cold.Failure = 1
+		a.cutOff(a.group[1:]...)
+		a.await("moving by one fence", 20*time.Second, func() error { return a.move(a.back, a.meter) })
+	})
+}
