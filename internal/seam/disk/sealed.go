@@ -179,7 +179,7 @@ func OpenPaged(fsys FS, file string) (File, error) {
 	return f, nil
 }
 
-// Remote marks a File whose bytes come from a bucket, which has no stale sectors.
+// Remote marks a File whose bytes come from a bucket.
 type Remote interface{ Remote() }
 
 type smallFile struct {

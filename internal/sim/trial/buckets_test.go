@@ -134,7 +134,7 @@ func (c contents) summaries(chosen func(object string) bool) (rows []identity) {
 // eachSummary decodes every object that holds summaries.
 func (c contents) eachSummary(visit func(object string, rows *point.Summaries)) {
 	for _, name := range slices.Sorted(maps.Keys(c)) {
-		r, err := summary.Open(bytes.NewReader(c[name]), int64(len(c[name])), name, summary.NewCache(1<<20))
+		r, err := summary.Open(salted(c[name]), int64(len(c[name])), name, summary.NewCache(1<<20))
 		if err != nil || !strings.Contains(name, ".sum.") {
 			continue
 		}

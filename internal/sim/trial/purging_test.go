@@ -57,9 +57,13 @@ func (p *poster) search() traces {
 		p.searchDisk(found, h.Name, copied)
 	}
 	for name, data := range contentsOf(p.cold.Objects) {
-		source, size := bytes.NewReader(data), int64(len(data))
+		source, size := salted(data), int64(len(data))
 		switch kind := path.Ext(strings.TrimSuffix(name, ".000000")); kind {
-		case ".block", ".raw":
+		case ".raw":
+			points, err := block.Open[point.Series](source, size, name, block.NewCache(0))
+			p.must(err)
+			p.must(block.Each(points.Scan(point.Selector{To: math.MaxInt64, Fields: 3}), found.inSeries(kind, name)))
+		case ".block":
 			p.must(block.Remains(source, size, 3, found.inSeries(kind, name)))
 		case ".sum":
 			file := func() (*summary.File, error) { return summary.Open(source, size, name, summary.NewCache(0)) }

@@ -314,7 +314,7 @@ func FuzzRead(f *testing.F) {
 	rng := rand.New(rand.NewPCG(6, 6))
 	sound := encodeRows(f, randomRows(rng, 100, 40), rng)
 	r, _ := mustOpen(f, sound)
-	end, _ := parseTail(sound, int64(len(sound)))
+	end, _ := parseTail(sound, int64(len(sound)), 0)
 	root := end.root
 	pages := []span{root, {offset: root.end(), size: int64(len(sound)-trailerBytes) - root.end()}}
 	for parser := (pageParser{rest: r.root.payload}); len(parser.rest) > 0 && parser.advance(); {

@@ -91,6 +91,18 @@ func Checksum(payload []byte, offset int64) uint32 {
 	return crc32.Update(uint32(offset)+1, castagnoli, payload)
 }
 
+// A Salted source or destination has a number of its own, which counts as part of each page's offset in its checksum. A sound page of another
+// file then fails too. That suits a file which only one node writes, and whose number is kept with its name.
+type Salted interface{ Salt() int64 }
+
+// SaltOf returns that number, or 0.
+func SaltOf(file any) int64 {
+	if salted, ok := file.(Salted); ok {
+		return salted.Salt()
+	}
+	return 0
+}
+
 var (
 	errChecksum  = errors.New("a page fails its checksum")
 	errForeign   = errors.New("a page belongs to another file")
@@ -108,7 +120,7 @@ func CheckedPayload(page []byte, offset int64) ([]byte, error) {
 
 // checked returns a page without its checksum, if it is sound and is the one that the file has there.
 func (f *file) checked(page []byte, at span, salt int64) ([]byte, error) {
-	payload, err := CheckedPayload(page, at.offset+salt)
+	payload, err := CheckedPayload(page, at.offset+salt+f.ownSalt)
 	if err == nil && f.linked && binary.LittleEndian.Uint32(page[len(payload):]) != at.sum {
 		return nil, errForeign
 	}
@@ -130,7 +142,7 @@ type tail struct {
 }
 
 // parseTail reads the last bytes of a file.
-func parseTail(last []byte, fileSize int64) (t tail, err error) {
+func parseTail(last []byte, fileSize, salt int64) (t tail, err error) {
 	end := len(last) - trailerBytes
 	if end < 0 || !bytes.HasSuffix(last, []byte(magic)) {
 		return t, errors.New("it does not end as a block does")
@@ -144,7 +156,7 @@ func parseTail(last []byte, fileSize int64) (t tail, err error) {
 		return t, errMalformed
 	}
 	offset := fileSize - int64(len(last)-start)
-	payload, err := CheckedPayload(last[start:end], offset)
+	payload, err := CheckedPayload(last[start:end], offset+salt)
 	if err != nil {
 		return t, err
 	}

@@ -11,6 +11,7 @@ import (
 type pageSink struct {
 	out  io.Writer
 	size int64
+	salt int64 // see Salted
 	err  error
 	hash *xxhash.Digest // nil unless the file is to have links
 }
@@ -19,7 +20,7 @@ func (s *pageSink) linked() bool { return s.hash != nil }
 
 // writePage writes a page with its checksum, and empties it.
 func (s *pageSink) writePage(page *pageBuilder, salt int64) span {
-	at, sum := s.size, Checksum(page.bytes, s.size+salt)
+	at, sum := s.size, Checksum(page.bytes, s.size+s.salt+salt)
 	page.bytes = binary.LittleEndian.AppendUint32(page.bytes, sum)
 	s.write(page.bytes)
 	page.bytes = page.bytes[:0]

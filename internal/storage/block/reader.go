@@ -29,6 +29,7 @@ type file struct {
 	root          *indexPage
 	rootAt        span
 	salt          int64 // of the checksums of the pages of chunks
+	ownSalt       int64 // of all checksums; see Salted
 	meters        int64 // 0 if not known
 	roster, lasts guideRoot
 	levels        int
@@ -40,13 +41,13 @@ type file struct {
 
 // Open reads the end of a file of the given size, in one read. The name is for errors.
 func Open[T Piece](source io.ReaderAt, size int64, name string, cache *Cache) (*Reader[T], error) {
-	r := &Reader[T]{file{source: source, name: name, cache: cache, id: cache.files.Add(1), ahead: diskReadAhead}}
+	r := &Reader[T]{file{source: source, name: name, cache: cache, id: cache.files.Add(1), ahead: diskReadAhead, ownSalt: SaltOf(source)}}
 	tail := make([]byte, min(size, tailBytes))
 	start := size - int64(len(tail))
 	if err := r.read(tail, start); err != nil {
 		return nil, err
 	}
-	f, err := parseTail(tail, size)
+	f, err := parseTail(tail, size, r.ownSalt)
 	if err != nil {
 		return nil, r.damaged(size, err)
 	}

@@ -39,7 +39,7 @@ type Writer[T Raw] struct {
 
 // NewWriter starts a file whose pieces have the given number of fields. It writes a page at a time.
 func NewWriter[T Raw](out io.Writer, fields int) *Writer[T] {
-	w := &Writer[T]{pageSink: pageSink{out: out}, shape: shapeOf[T]().(rawShape[T]), info: Info{Fields: fields}, mostRows: math.MaxInt64}
+	w := &Writer[T]{pageSink: pageSink{out: out, salt: SaltOf(out)}, shape: shapeOf[T]().(rawShape[T]), info: Info{Fields: fields}, mostRows: math.MaxInt64}
 	w.chunks, w.codec.fields = newTreeBuilder(&w.pageSink, dataPageBytes, 0), fields
 	w.totals, w.guides = newTotalsBuilder(), newGuidesBuilder(&w.pageSink, &w.codec.decoder)
 	return w

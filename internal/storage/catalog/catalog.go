@@ -141,6 +141,8 @@ type Segment struct {
 	RawBytes     int64  `json:"raw_bytes,omitempty"`
 	// Tiled is set if its summaries are a file of package summary. Releases before cluster format 3 wrote a block file.
 	Tiled bool `json:"tiled,omitempty"`
+	// Salt is in every checksum of its summaries and raw points, so that no page of another segment passes for one of these. A copy keeps it.
+	Salt uint32 `json:"salt,omitempty"`
 	// Erased is a number such that no delete up to it hides any of the segment's rows.
 	Erased uint64 `json:"erased,omitempty"`
 	// LabelVersion is set if it holds that version of the labels in the place of summaries.

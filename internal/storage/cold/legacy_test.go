@@ -27,11 +27,20 @@ func untile(r *coldtest.Rig) {
 			if s.From == old.Segments[0].From {
 				summarize = blocktest.Summarize
 			}
+			points, _ := objstore.OpenFile[point.Series](r.Objects, *s, block.NewCache(1<<20))
+			s.Salt = 0
 			err := l.PutFile(objstore.FileOf[point.Summaries](*s), func() error { return nil }, func(out io.Writer) error {
 				info, err := blocktest.WriteLegacy(out, summarize(r.Written(s.From, s.To), int64(r.Config.ColdBucket)), s.Keys())
 				s.Tiled, s.Rows, s.SummaryBytes = false, info.Rows, info.Size
 				return err
 			})
+			if err == nil && s.RawBytes > 0 {
+				err = l.PutFile(objstore.FileOf[point.Series](*s), func() error { return nil }, func(out io.Writer) error {
+					info, err := objstore.WriteAll(points.Scan(everything), points.Info().Fields)(out)
+					s.RawBytes = info.Size
+					return err
+				})
+			}
 			if err != nil {
 				r.T.Fatal(err)
 			}

@@ -3,6 +3,7 @@ package cold
 import (
 	"cmp"
 	"errors"
+	"hash/crc32"
 	"io"
 	"math"
 	"slices"
@@ -172,9 +173,13 @@ func (k *Keeper) uploadHot(l *objstore.Labour, s *segment, hot objstore.Snapshot
 
 // uploadSummaries stores the rows that fill adds as the segment's summaries, and notes what they are.
 func (k *Keeper) uploadSummaries(l *objstore.Labour, s *segment, fill func(*summary.Writer) error) error {
+	older := max(k.editor.Format(), k.catalog.Format) < cluster.FormatAudited
+	if s.Salt = 0; !older {
+		s.Salt = crc32.ChecksumIEEE([]byte(s.Name))
+	}
 	return k.upload(l, objstore.FileOf[point.Summaries](*s), func(out io.Writer) (int64, error) {
 		w := summary.NewWriter(out, summary.Window{From: s.From, To: s.To, Bucket: int64(k.settings.ColdBucket)})
-		w.Kinds, w.Unstamped = k.fieldKinds(), max(k.editor.Format(), k.catalog.Format) < cluster.FormatAudited
+		w.Kinds, w.Unstamped = k.fieldKinds(), older
 		if err := fill(w); err != nil {
 			return 0, err
 		}

@@ -43,6 +43,7 @@ type File struct {
 	Name string
 	Size int64
 	rows int64
+	salt uint32
 }
 
 // Stripe names one of the objects into which the file is cut.
@@ -51,12 +52,12 @@ func (f File) Stripe(index int64) string { return fmt.Sprintf("%s.%06d", f.Name,
 // FileOf returns the segment's file of summaries or of raw points. That of labels counts as one of summaries.
 func FileOf[T block.Piece](s catalog.Segment) File {
 	if _, raw := any((*T)(nil)).(*point.Series); raw {
-		return File{s.Name + ".raw", s.RawBytes, s.Points}
+		return File{s.Name + ".raw", s.RawBytes, s.Points, s.Salt}
 	}
 	if s.LabelVersion > 0 {
 		return File{Name: s.Name + LabelsSuffix, Size: s.SummaryBytes}
 	}
-	return File{s.Name + ".sum", s.SummaryBytes, s.Rows}
+	return File{s.Name + ".sum", s.SummaryBytes, s.Rows, s.Salt}
 }
 
 // LastObjectOf names the object of a segment that is uploaded last.
@@ -124,6 +125,9 @@ type stripeReader struct {
 	file   File
 }
 
+// Salt implements block.Salted.
+func (r stripeReader) Salt() int64 { return int64(r.file.salt) }
+
 func (r stripeReader) ReadAt(p []byte, offset int64) (int, error) {
 	for done := 0; done < len(p); {
 		at := offset + int64(done)
@@ -144,6 +148,9 @@ type stripeWriter struct {
 	stripes int64
 	pending []byte
 }
+
+// Salt implements block.Salted.
+func (w *stripeWriter) Salt() int64 { return int64(w.file.salt) }
 
 func (w *stripeWriter) Write(p []byte) (int, error) {
 	w.labour.Job.Yield()

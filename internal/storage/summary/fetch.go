@@ -180,7 +180,7 @@ func (l *load) read(visit func(page wantedPage, payload []byte) bool) error {
 		return err
 	}
 	for _, page := range l.pages {
-		payload, err := block.CheckedPayload((*l.buffer)[page.offset-l.offset:][:page.size], page.offset)
+		payload, err := block.CheckedPayload((*l.buffer)[page.offset-l.offset:][:page.size], page.offset+l.file.salt)
 		if err == nil && !visit(page, payload) {
 			err = errMalformed
 		}

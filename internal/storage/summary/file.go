@@ -34,6 +34,7 @@ type File struct {
 
 	cache *Cache
 	id    uint64
+	salt  int64 // see block.Salted
 }
 
 // Source opens a file. It may be called from any task.
@@ -55,7 +56,7 @@ func NewCache(bytes int64) *Cache { return &Cache{lists: block.NewLRU[pageID, []
 
 // Open reads the end of a file of the given size. The name is for errors.
 func Open(source io.ReaderAt, size int64, name string, cache *Cache) (*File, error) {
-	f := &File{source: source, name: name, size: size, cache: cache, id: cache.files.Add(1)}
+	f := &File{source: source, name: name, size: size, cache: cache, id: cache.files.Add(1), salt: block.SaltOf(source)}
 	tail, err := f.readTail(min(size, tailBytes))
 	if err != nil {
 		return nil, err
@@ -87,7 +88,7 @@ func (f *File) readTail(size int64) ([]byte, error) {
 
 func (f *File) parseHead(tail []byte, head span) error {
 	tailAt := f.size - int64(len(tail))
-	payload, err := block.CheckedPayload(tail[head.offset-tailAt:][:head.size], head.offset)
+	payload, err := block.CheckedPayload(tail[head.offset-tailAt:][:head.size], head.offset+f.salt)
 	if err != nil {
 		return f.damaged(head.offset, err)
 	}
@@ -125,7 +126,7 @@ var errNotKept = errors.New("the list is not in the cache")
 func (f *File) keptList(at span) []byte {
 	if at.offset >= f.nearbyAt && at.end() <= f.nearbyAt+int64(len(f.nearby)) {
 		// One that was garbled on its way is read again.
-		if list, err := block.CheckedPayload(f.nearby[at.offset-f.nearbyAt:][:at.size], at.offset); err == nil {
+		if list, err := block.CheckedPayload(f.nearby[at.offset-f.nearbyAt:][:at.size], at.offset+f.salt); err == nil {
 			return list
 		}
 	}

@@ -61,6 +61,7 @@ type Writer struct {
 // pageWriter adds pages to a file.
 type pageWriter struct {
 	out  io.Writer
+	salt int64 // see block.Salted
 	size int64
 	err  error
 }
@@ -69,7 +70,7 @@ type pageWriter struct {
 func (w *pageWriter) writePage(payload []byte) span {
 	at := w.size
 	if len(payload) > 0 {
-		w.write(binary.LittleEndian.AppendUint32(payload, block.Checksum(payload, at)))
+		w.write(binary.LittleEndian.AppendUint32(payload, block.Checksum(payload, at+w.salt)))
 	}
 	return span{at, w.size - at}
 }
@@ -84,7 +85,7 @@ func (w *pageWriter) write(p []byte) {
 func NewWriter(out io.Writer, window Window) *Writer {
 	w := &Writer{
 		Sizes:      Sizes{PageBytes: pageBytes, TileMeters: 16, MaxTileBytes: 4 << 20, LeafBytes: 4 << 10, IndexBytes: 1 << 20, BandRows: bandRows, FanOut: fanOut},
-		pageWriter: pageWriter{out: out}, window: window,
+		pageWriter: pageWriter{out: out, salt: block.SaltOf(out)}, window: window,
 		footer: footer{Window: window, Slab: window.slab(), Hourly: window.hourly(), Cell: window.cell()},
 	}
 	w.tiles.file, w.totals.file = w, w
