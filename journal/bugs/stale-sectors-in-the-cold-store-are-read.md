@@ -6,10 +6,10 @@
 
 **Cause.** A page's checksum covered its offset, but not its object. That server keeps no checksums of its own.
 
-**Fix.** From cluster format 4, each segment has a salt in the catalog, which is part of every checksum of its summaries and raw points. It comes from the segment's first name, and copies keep it. Only one node writes a segment, so it needs none of a hot file's links.
+**Fix.** From cluster format 4, each segment has a salt in the catalog, which is part of every checksum of its summaries and raw points. A file of labels, which could give way to an older version, has one too. It comes from the segment's first name, and copies keep it. Only one node writes a segment, so it needs none of a hot file's links.
 
-**Test.** `TestAnObjectWithTheBytesOfAnotherIsDamaged`.
+**Test.** `TestAnObjectWithTheBytesOfAnotherIsDamaged`, `TestLabelsWithTheBytesOfAnEarlierVersionAreDamaged`.
 
 **Cost.** About 18 bytes of the catalog for each segment.
 
-**What is left.** A segment from before format 4 has no salt until a merge or an edit rewrites it. Files of labels have none.
+**What is left.** A segment from before format 4 has no salt until a merge or an edit rewrites it. Nor have labels until their next import.

@@ -79,7 +79,7 @@ func (s *Service) List(leader Leader, body []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	listing := Listing{Version: labels.Version{Number: current.LabelVersion, Object: current.Name, Bytes: current.SummaryBytes, Source: current.Source}}
+	listing := Listing{Version: labels.Version{Number: current.LabelVersion, Object: current.Name, Bytes: current.SummaryBytes, Salt: current.Salt, Source: current.Source}}
 	if listing.Number > 0 && !asked.NumberOnly {
 		if err := s.fill(&listing, asked); err != nil {
 			return nil, rpc.Errorf(rpc.Failed, "the labels cannot be read from the cold store: %.300v", err)

@@ -160,6 +160,9 @@ func (s *survey) append(dst []byte) []byte {
 			dst = appendInts(appendText(appendText(dst, r.Start), r.End), r.From, r.To)
 		}
 	}
+	if s.labels.Salt != 0 { // It is 0 below cluster format 4.
+		dst = appendInts(dst, int64(s.labels.Salt))
+	}
 	return dst
 }
 
@@ -190,6 +193,9 @@ func (p *parser) survey() *survey {
 		for range p.count() {
 			*list = append(*list, rectangle{keys(), point.Span{From: p.Int(), To: p.Int()}})
 		}
+	}
+	if len(p.Rest) > 0 {
+		s.labels.Salt = uint32(p.Int())
 	}
 	return s
 }

@@ -141,7 +141,7 @@ type Segment struct {
 	RawBytes     int64  `json:"raw_bytes,omitempty"`
 	// Tiled is set if its summaries are a file of package summary. Releases before cluster format 3 wrote a block file.
 	Tiled bool `json:"tiled,omitempty"`
-	// Salt is in every checksum of its summaries and raw points, so that no page of another segment passes for one of these. A copy keeps it.
+	// Salt is in the checksums of its files, so that no page of another segment passes for one of theirs. A copy keeps it.
 	Salt uint32 `json:"salt,omitempty"`
 	// Erased is a number such that no delete up to it hides any of the segment's rows.
 	Erased uint64 `json:"erased,omitempty"`

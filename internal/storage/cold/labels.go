@@ -13,7 +13,7 @@ import (
 
 // Labels returns the open file of a version, as queries read it.
 func (t *Tier) Labels(v labels.Version) (*labels.File, error) {
-	s := segment{Name: v.Object, SummaryBytes: v.Bytes, Source: v.Source, LabelVersion: max(1, v.Number)}
+	s := segment{Name: v.Object, SummaryBytes: v.Bytes, Salt: v.Salt, Source: v.Source, LabelVersion: max(1, v.Number)}
 	return cached[point.Summaries](t, s, func(b bucket.Bucket) (*labels.File, error) { return objstore.OpenLabels(impatient{b, t}, s) })
 }
 
@@ -48,6 +48,7 @@ func (t *Tier) Relabel(g Group, editor *catalog.Editor, scheduler *sched.Schedul
 		l.Job = scheduler.BeginScan(0)
 		defer l.Job.End()
 		next.Name, work.Bucket, work.Run = name, int64(k.settings.ColdBucket), l.ReadAhead(0).Run
+		next.Salt = k.saltOf(name)
 		work.Pause = func() error {
 			l.Job.Yield()
 			return k.intentStands()

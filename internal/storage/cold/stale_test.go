@@ -8,7 +8,9 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block/blocktest"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/cold/coldtest"
+	"github.com/veltra-grid/wattshed/internal/storage/labels"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
@@ -35,5 +37,24 @@ func TestAnObjectWithTheBytesOfAnotherIsDamaged(t *testing.T) {
 		if err := errors.Join(summaries, points); !errors.Is(err, objstore.ErrDamaged) {
 			t.Errorf("a read of stale %s gives %v", kind, err)
 		}
+	}
+}
+
+func TestLabelsWithTheBytesOfAnEarlierVersionAreDamaged(t *testing.T) {
+	r := newEditRig(t, false)
+	relabel := func() objstore.File {
+		if _, _, err := r.keeper.tier.Relabel(r.keeper.group, r.keeper.editor, nil, labels.Import{Batches: []*labels.File{oneLabel(t)}}, false); err != nil {
+			t.Fatal(err)
+		}
+		return objstore.FileOf[point.Summaries](catalog.LabelsOf(r.Applied))
+	}
+	earlier := relabel()
+	stale := make([]byte, earlier.Size)
+	if err := r.Objects.ReadAt(earlier.Stripe(0), stale, 0); err != nil {
+		t.Fatal(err)
+	}
+	r.PutObject(relabel().Stripe(0), stale)
+	if _, err := objstore.OpenLabels(r.Objects, catalog.LabelsOf(r.Applied)); !errors.Is(err, objstore.ErrDamaged) {
+		t.Errorf("opening them gives %v", err)
 	}
 }

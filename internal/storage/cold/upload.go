@@ -171,15 +171,24 @@ func (k *Keeper) uploadHot(l *objstore.Labour, s *segment, hot objstore.Snapshot
 	return err
 }
 
+func (k *Keeper) hasOlderReaders() bool {
+	return max(k.editor.Format(), k.catalog.Format) < cluster.FormatAudited
+}
+
+// saltOf returns the Salt of a new segment.
+func (k *Keeper) saltOf(name string) uint32 {
+	if k.hasOlderReaders() {
+		return 0
+	}
+	return crc32.ChecksumIEEE([]byte(name))
+}
+
 // uploadSummaries stores the rows that fill adds as the segment's summaries, and notes what they are.
 func (k *Keeper) uploadSummaries(l *objstore.Labour, s *segment, fill func(*summary.Writer) error) error {
-	older := max(k.editor.Format(), k.catalog.Format) < cluster.FormatAudited
-	if s.Salt = 0; !older {
-		s.Salt = crc32.ChecksumIEEE([]byte(s.Name))
-	}
+	s.Salt = k.saltOf(s.Name)
 	return k.upload(l, objstore.FileOf[point.Summaries](*s), func(out io.Writer) (int64, error) {
 		w := summary.NewWriter(out, summary.Window{From: s.From, To: s.To, Bucket: int64(k.settings.ColdBucket)})
-		w.Kinds, w.Unstamped = k.fieldKinds(), older
+		w.Kinds, w.Unstamped = k.fieldKinds(), k.hasOlderReaders()
 		if err := fill(w); err != nil {
 			return 0, err
 		}

@@ -74,10 +74,15 @@ func Open(source io.ReaderAt, size int64, name string) (*File, error) {
 	if _, err := source.ReadAt(index, end); err != nil {
 		return nil, err
 	}
-	if xxhash.Sum64(index) != binary.LittleEndian.Uint64(footer[8:]) || !f.parseIndex(index, end) {
+	if indexHash(index, source) != binary.LittleEndian.Uint64(footer[8:]) || !f.parseIndex(index, end) {
 		return nil, f.damaged(end, "its index is corrupt")
 	}
 	return f, nil
+}
+
+// indexHash includes the salt of the file's source or destination. See block.Salted.
+func indexHash(index []byte, file any) uint64 {
+	return xxhash.Sum64(index) + uint64(block.SaltOf(file))
 }
 
 // parseIndex reports whether the index is well formed, and its blocks end at an offset.

@@ -133,9 +133,10 @@ func isText(text string) bool {
 type Version struct {
 	Number uint64   `json:"number"`
 	Names  []string `json:"names"`
-	// Object and Bytes are those of its file. Source is the URL of the bucket that has it, unless that is the cluster's own.
+	// Object, Bytes and Salt are those of its file. Source is the URL of the bucket that has it, unless that is the cluster's own.
 	Object string `json:"object"`
 	Bytes  int64  `json:"bytes"`
+	Salt   uint32 `json:"salt,omitempty"`
 	Source string `json:"source"`
 }
 

@@ -126,7 +126,7 @@ func (w *Writer) Close() error {
 		index = appendText(index, name)
 	}
 	index = append(index, w.index...)
-	footer := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, uint64(len(index))), xxhash.Sum64(index))
+	footer := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, uint64(len(index))), indexHash(index, w.out))
 	return w.write(slices.Concat(index, footer, []byte(magic), []byte{formatVersion}))
 }
 

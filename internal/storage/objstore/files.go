@@ -55,7 +55,7 @@ func FileOf[T block.Piece](s catalog.Segment) File {
 		return File{s.Name + ".raw", s.RawBytes, s.Points, s.Salt}
 	}
 	if s.LabelVersion > 0 {
-		return File{Name: s.Name + LabelsSuffix, Size: s.SummaryBytes}
+		return File{Name: s.Name + LabelsSuffix, Size: s.SummaryBytes, salt: s.Salt}
 	}
 	return File{s.Name + ".sum", s.SummaryBytes, s.Rows, s.Salt}
 }
