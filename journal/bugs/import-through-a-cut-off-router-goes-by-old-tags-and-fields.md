@@ -7,7 +7,8 @@
 **Cause.** `Service.StageLines` parsed by whatever view the router had.
 
 **Fix.** It parses by a view that control, or else the stores, have confirmed since the request came. An invalid line is final only once control has confirmed those settings, as in a write.
-Always asking control was tried first, and stopped imports while that was away.
+Always asking control was tried first, and stopped imports while that was away. Asking for pledges then needed every store, as a tester of the fixes found.
+Most stores of any one group are enough: `TestAnImportGoesOnWithoutControlAndAnotherGroupsStore`.
 
 **Test.** `TestAnImportThroughARouterThatWasCutOffGoesByTheNewSettings`.
 

@@ -116,3 +116,25 @@ func TestAnImportThroughARouterThatWasCutOffGoesByTheNewSettings(t *testing.T) {
 		})
 	})
 }
+
+func TestAnImportGoesOnWithoutControlAndAnotherGroupsStore(test *testing.T) {
+	play(test, controlApart(6), func(t *trial) {
+		router, view := t.with(cluster.Router)[0], t.routersView()
+		id, at := importer.PieceID{Edit: t.beginEdit(router, cluster.EditImport, "a")}, view.Clock.Time-int64(time.Hour)
+		t.importPiece(router, id, importedLoads{{0, at}: 1}.lines())
+		own := view.Groups[view.Timeline.Place([]byte(importedPrefix+"0"), at).Group].Members
+		for _, h := range t.hosts {
+			if h != router && !slices.ContainsFunc(own, func(m cluster.Member) bool { return m.Node == h.Name }) {
+				t.takeDown(h, true)
+			}
+		}
+		t.Sleep(10 * time.Second)
+		t.check(router.Name, t.ask(router, func() error {
+			staged, err := router.importer.StageLines(id, importedLoads{{0, at + 1}: 1}.lines(), time.Nanosecond)
+			if err == nil && staged.Accepted != 1 {
+				err = fmt.Errorf("the line gets %+v", staged)
+			}
+			return err
+		}))
+	})
+}
