@@ -82,7 +82,8 @@ func (r *timeReader) place(c clock) (stamp, error) {
 		}
 		return stamp{at: wall.Add(-ahead)}, nil
 	case c.bareDate && r.zone != nil:
-		return stamp{at: query.DayStart(c.year, time.Month(c.month), c.day, r.zone), bareDate: true}, nil
+		start := query.DayStart(c.year, time.Month(c.month), c.day, r.zone)
+		return stamp{at: start, bareDate: true}, r.checkHeading(start)
 	}
 	return r.inZone(wall, c.zone)
 }
@@ -114,7 +115,10 @@ func (r *timeReader) inZone(wall time.Time, abbreviation string) (s stamp, err e
 	} else if s.at.IsZero() {
 		return s, fmt.Errorf("was skipped in %s, when the clocks went forward; is that the file's zone?", r.zone)
 	}
-	return s, nil
+	if abbreviation == "" {
+		err = r.checkHeading(s.at)
+	}
+	return s, err
 }
 
 // endsRepeatedHour reports whether a local time is the one at which the clocks were put back, and when that was.

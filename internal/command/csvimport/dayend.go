@@ -3,6 +3,7 @@ package csvimport
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -51,25 +52,36 @@ func (t *trail) add(meter []byte, row *plainRow) {
 	t.times, t.known = [3]int64{at, t.times[0], t.times[1]}, t.known+1
 }
 
+// daysLater returns a time a day later: as it is under a fixed offset, and on the zone's clocks, whose days may have 23 or 25 hours.
+func daysLater(at int64, zone *time.Location) []int64 {
+	return []int64{at + int64(wholeDay), time.Unix(0, at).In(cmp.Or(zone, time.UTC)).AddDate(0, 0, 1).UnixNano()}
+}
+
 // wraps reports whether a time would be the very next of a rising series, were it a day later.
-func (t *trail) wraps(at int64) bool {
-	return t.run > 0 && t.falls == 0 && at+int64(wholeDay)-t.times[0] == t.times[0]-t.times[1]
+func (t *trail) wraps(at int64, zone *time.Location) bool {
+	return t.run > 0 && t.falls == 0 && slices.Contains(daysLater(at, zone), 2*t.times[0]-t.times[1])
 }
 
 // wrapped reports whether the time before the last would fit a falling series, were it a day later.
-func (t *trail) wrapped(at int64) bool {
-	return t.run == 1 && t.rises == 1 && t.times[1]+int64(wholeDay)-t.times[0] == t.times[0]-at && at > t.times[1] && (t.known == 2 || t.times[2] > t.times[0])
+func (t *trail) wrapped(at int64, zone *time.Location) bool {
+	return t.run == 1 && t.rises == 1 && at > t.times[1] && (t.known == 2 || t.times[2] > t.times[0]) && slices.Contains(daysLater(t.times[1], zone), 2*t.times[0]-at)
 }
 
 // ends reports whether a time would soon follow the last of an orderly series, were it a day later. One that is merely late does not.
-func (t *trail) ends(at int64) bool {
+func (t *trail) ends(at int64, zone *time.Location) bool {
 	const missedRows = 3
-	gap := at + int64(wholeDay) - t.times[0]
-	return t.run >= orderlyRun && gap != 0 && gap <= min(max(int64(2*time.Hour), (missedRows+1)*(t.times[0]-t.times[1])), int64(wholeDay/2))
+	reach := min(max(int64(2*time.Hour), (missedRows+1)*(t.times[0]-t.times[1])), int64(wholeDay/2))
+	return t.run >= orderlyRun && slices.ContainsFunc(daysLater(at, zone), func(next int64) bool { return next != t.times[0] && next-t.times[0] <= reach })
+}
+
+// closes reports whether a time would come within an hour of the last of a series that has never gone back, were it a day later.
+func (t *trail) closes(at int64, zone *time.Location) bool {
+	return t.falls == 0 && slices.ContainsFunc(daysLater(at, zone), func(next int64) bool { return next > t.times[0] && next-t.times[0] <= int64(time.Hour) })
 }
 
 // trails are those of the file's latest series, and of the first that came with each hash.
 type trails struct {
+	zone    *time.Location
 	latest  trail
 	sampled [256]trail
 	// first is that of the file's first series. Among so many others, a few rows could fit by chance.
@@ -90,7 +102,8 @@ func (ts *trails) follow(meter []byte, row *plainRow, suspect func(*trail) bool)
 	at, own := row.time, ts.of(meter, row.named)
 	for _, t := range own {
 		if t != nil && at < t.times[0] && t.times[0]-at < int64(wholeDay+time.Hour) && t.filled&row.fields != 0 && t.follows(meter, row.named) &&
-			(t.ends(at) || (t.wraps(at) || t.wrapped(at)) && (t == ts.first || t == &ts.latest || t.known > orderlyRun)) && suspect(t) {
+			(t.ends(at, ts.zone) || t == ts.first && t.closes(at, ts.zone) ||
+				(t.wraps(at, ts.zone) || t.wrapped(at, ts.zone)) && (t == ts.first || t == &ts.latest || t.known > orderlyRun)) && suspect(t) {
 			return false
 		}
 	}
@@ -138,21 +151,45 @@ func (r *Reader) passesMidnight(t *trail, cells []string, at int64) bool {
 	if r.times.kind != dates && r.times.format.layout == nil || r.options.Columns["date"] == noColumn {
 		return false
 	}
-	text := r.header.timeText(cells)
-	return t.wrapped(at) || t.wraps(at) && at < t.first && min(r.header.date, r.header.time) >= 0 ||
-		withoutMidnight(text) != text && !r.startsOver(cells, at, t.times[0])
+	text, zone := r.header.timeText(cells), r.trails.zone
+	switch wraps := t.wraps(at, zone); {
+	case t.wrapped(at, zone), wraps && at < t.first && min(r.header.date, r.header.time) >= 0:
+		return true
+	case withoutMidnight(text) == text:
+		return false
+	case wraps, t.ends(at, zone):
+		return !r.startsOver(cells, at, t.times[0])
+	}
+	// So few rows may be in order by chance. Any later one that goes back shows that.
+	for next := range r.timesAhead(cells) {
+		if next != at && next <= t.times[0] {
+			return false
+		}
+	}
+	return true
 }
 
 // startsOver reports whether the next time of the current row's series lies between two others, as where a day is in a file twice.
 func (r *Reader) startsOver(current []string, from, to int64) bool {
-	series := r.seriesOf(current)
-	for _, cells := range r.following(maxWait) {
-		if r.seriesOf(cells) != series {
-			continue
-		}
-		if s, err := r.times.read(r.header.timeText(cells)); err == nil && s.at.UnixNano() != from {
-			return s.at.UnixNano() > from && s.at.UnixNano() <= to
+	for next := range r.timesAhead(current) {
+		if next != from {
+			return next > from && next <= to
 		}
 	}
 	return false
+}
+
+// timesAhead yields the coming times of the current row's series.
+func (r *Reader) timesAhead(current []string) iter.Seq[int64] {
+	series := r.seriesOf(current)
+	return func(yield func(int64) bool) {
+		for _, cells := range r.following(maxWait) {
+			if r.seriesOf(cells) != series {
+				continue
+			}
+			if s, err := r.times.read(r.header.timeText(cells)); err == nil && !yield(s.at.UnixNano()) {
+				return
+			}
+		}
+	}
 }

@@ -39,13 +39,16 @@ type labelCopy struct {
 }
 
 // CopyLabels reads a table of labels as people save it, and writes it as the plain CSV that a router takes. Of the options it uses
-// those for times, and the Columns "meter" and "from". Its error names the first rows that it cannot read.
+// those for times, and the Columns "meter", "from" and "zone". Its error names the first rows that it cannot read.
 func CopyLabels(out io.Writer, text io.Reader, options Options) error {
 	c := &labelCopy{
 		text: source{lines: lines.NewReader(text), stream: options.Stream, checked: options.Checked}, times: newTimeReader(options), out: csv.NewWriter(out),
 	}
 	if err := c.findHeader(options.Columns); err != nil {
 		return err
+	}
+	if c.header.From >= 0 {
+		c.times.head(c.names[c.header.From], options.Columns)
 	}
 	_ = c.out.Write(append([]string{"meter", "from"}, c.header.Names...)) // Error reports a failure.
 	for row, n := c.peek(0, nil); !errors.Is(row.err, io.EOF) && len(c.faults) < shownFaults; row, n = c.peek(0, row.cells[:0]) {
@@ -73,7 +76,9 @@ func (c *labelCopy) peek(at int, cells []string) (record, int) {
 func (c *labelCopy) findHeader(given map[string]string) (err error) {
 	roles := map[string][]string{"meter": usualNames["meter"], "from": {"from", "valid_from"}}
 	for role, name := range given {
-		if roles[role] == nil {
+		if role == "zone" && name == noColumn {
+			continue
+		} else if roles[role] == nil {
 			return fmt.Errorf("--column %s is not meter or from", role)
 		}
 		roles[role] = []string{name}

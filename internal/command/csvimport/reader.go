@@ -148,7 +148,7 @@ func NewReader(text io.Reader, options Options) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.times.column = r.header.timeText(r.header.names)
+	r.times.head(r.header.timeText(r.header.names), options.Columns)
 	return r, nil
 }
 
@@ -163,7 +163,7 @@ func newReader(text io.Reader, options Options) (*Reader, error) {
 	}
 	return &Reader{
 		options: options, text: source{lines: lines.NewReader(text), stream: options.Stream, checked: options.Checked}, courses: map[string]course{},
-		times: newTimeReader(options), numbers: newNumberReader(options),
+		times: newTimeReader(options), numbers: newNumberReader(options), trails: trails{zone: options.Zone},
 		judged: map[string][]*stretch{}, titles: map[string]place{}, namedFields: map[string]string{}, firstUnits: options.Units,
 	}, nil
 }

@@ -49,7 +49,8 @@ func NewTableReader(table Table, options Options) (*Reader, error) {
 	table.Want(slices.Concat(h.used(), telling, []int{h.end}))
 	r.typedNumbers = r.numbers
 	r.typedNumbers.mark, r.typedNumbers.stated = '.', true
-	r.table, r.header, r.lastUsed, r.shape.surveyed, r.times.column = table, h, slices.Max(h.used()), true, h.timeText(h.names)
+	r.table, r.header, r.lastUsed, r.shape.surveyed = table, h, slices.Max(h.used()), true
+	r.times.head(h.timeText(h.names), r.options.Columns)
 	return r, nil
 }
 

@@ -86,8 +86,9 @@ const (
 // timeReader reads the times of one file, which are all spelt alike.
 type timeReader struct {
 	zone *time.Location
-	// column is the name over the times.
+	// column is the name over the times, and headed has the zones that it names.
 	column   string
+	headed   []statedZone
 	relative bool
 	kind     kind
 	// The format and the order are stated, or else learnt.

@@ -84,7 +84,7 @@ func readZone(cell string) (z statedZone) {
 // holdsZones reports whether a column that is left out has zones. The less its heading says so, the more its cells must.
 func (r *Reader) holdsZones(column int, first string) bool {
 	heading := r.header.names[column]
-	if r.options.Columns["zone"] == noColumn || strings.Contains(strings.ToLower(r.times.column), "utc") {
+	if r.options.Columns["zone"] == noColumn || headedOffset.MatchString(spaced(r.times.column)) {
 		return false
 	} else if zoneHeading.MatchString(heading) {
 		isTime := looksLikeTime(first) || clockAlone.MatchString(first) && len(heading) == len("utc")
@@ -115,15 +115,19 @@ func (s *statedZones) allow(cell string, at time.Time) bool {
 		}
 		(*s)[strings.Clone(cell)] = z
 	}
+	if !z.known() {
+		return seconds != 0 || name != "UTC" || strings.Contains(strings.ToUpper(cell), "UTC") || strings.Contains(cell, "Universal")
+	}
+	return z.bearsOut(at)
+}
+
+func (z statedZone) bearsOut(at time.Time) bool {
 	hoursAt := func(t time.Time) float64 {
 		_, seconds := t.Zone()
 		return float64(seconds) / 3600
 	}
-	switch {
-	case z.place != nil:
+	if z.place != nil {
 		return hoursAt(at.In(z.place)) == hoursAt(at)
-	case !z.known():
-		return seconds != 0 || name != "UTC" || strings.Contains(strings.ToUpper(cell), "UTC") || strings.Contains(cell, "Universal")
 	}
 	return slices.Contains(z.now, hoursAt(at)) || slices.Contains(z.standard, min(hoursAt(at), hoursAt(at.AddDate(0, 4, 0)), hoursAt(at.AddDate(0, 8, 0))))
 }

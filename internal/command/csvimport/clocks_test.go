@@ -1,0 +1,51 @@
+package csvimport
+
+import (
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestADayOfAnyLengthThatEndsUnderItsOwnDateStopsTheFile(t *testing.T) {
+	zone := berlinOptions(t).Zone
+	for _, day := range []time.Time{time.Date(2026, 10, 25, 0, 0, 0, 0, zone), time.Date(2026, 3, 29, 0, 0, 0, 0, zone), time.Date(2026, 5, 5, 0, 0, 0, 0, zone)} {
+		var kept, right []string
+		for at := day.Add(time.Hour); !at.After(day.AddDate(0, 0, 1)); at = at.Add(time.Hour) {
+			kept, right = append(kept, day.Format("a,2006-01-02,")+at.Format("15:04")+",1"), append(right, at.Format("a,2006-01-02,15:04")+",1")
+		}
+		for want, rows := range map[string][]string{"pass midnight": kept, "EOF": right} {
+			falling, n := slices.Clone(rows), len(rows)
+			slices.Reverse(falling)
+			for _, some := range [][]string{rows, falling, rows[n-3:], rows[n-2:], {rows[n-4], rows[n-2], rows[n-1]}} {
+				checkFaults(t, map[string]string{"meter,date,time,load\n" + strings.Join(some, "\n") + "\n": want})
+			}
+		}
+	}
+	checkFaults(t, map[string]string{"meter,time,load / a,2027-01-05 23:45,1 / a,2027-01-05 00:00,1 / a,2027-01-06 07:00,1 / a,2027-01-04 12:00,1 / ": "EOF"})
+}
+
+func TestAHeadingThatNamesAnotherZoneStopsTheFile(t *testing.T) {
+	for headings, stops := range map[string]bool{
+		"timestamp_utc|UTC|DateTimeUtc|utctime|DATETIMEUTC|Time (GMT)|Time GMT-05:00|Zeit (UTC+1)|time_est|Time [EET/EEST]|Time (Europe/London)": true,
+		"outcome_time|mgmt_time|Date et heure|Zeit (UTC+2)|MTU (CET/CEST)|Zeit MEZ|Time (Europe/Paris)|Date/Time|time_5":                         false,
+	} {
+		for heading := range strings.SplitSeq(headings, "|") {
+			for cell, local := range map[string]bool{"2026-07-01 12:00:00": true, "2026-07-01": true, "2026-07-01T12:00:00Z": false, "1782900001": false} {
+				for _, waived := range []bool{false, true} {
+					readings, labels, text := berlinOptions(t), berlinOptions(t), "meter,"+heading+",load\na,"+cell+",1\n"
+					readings.Columns, labels.Columns = map[string]string{"time": heading}, map[string]string{"from": heading}
+					if waived {
+						readings.Columns["zone"], labels.Columns["zone"] = noColumn, noColumn
+					}
+					events, _ := transcript(text, readings, true)
+					err, want := CopyLabels(io.Discard, strings.NewReader(text), labels), stops && local && !waived
+					if got := strings.Join(events, "|"); strings.Contains(got, "its heading") != want || strings.Contains(got, "line ") != want || (err != nil) != want {
+						t.Errorf("%q, waived %t: the readings gave %q, and the labels %v", text, waived, events, err)
+					}
+				}
+			}
+		}
+	}
+}
