@@ -164,7 +164,8 @@ func (a Admin) Maintain(req cluster.MaintenanceRequest) ([]string, error) {
 	if len(req.Nodes) == 0 {
 		req.Nodes = []string{a.agent.Identity.Name}
 	}
-	return req.Nodes, decree(a, rpc.KindMaintain, req)
+	err := decree(a, rpc.KindMaintain, req)
+	return FirstAnswer(a, a.agent.View(), req.Nodes), err
 }
 
 // AcceptClocks has cluster time follow a jump of the clocks now.

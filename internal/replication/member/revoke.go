@@ -24,7 +24,8 @@ type shutOut struct {
 
 // Revoke shuts out hosts and tokens.
 func (a Admin) Revoke(req cluster.RevokeRequest) (cluster.Revoked, error) {
-	if err := CheckRemainder(a.agent.View(), req.Hosts); err != nil {
+	view := a.agent.View()
+	if err := CheckRemainder(view, req.Hosts); err != nil && !a.Late(view) {
 		return cluster.Revoked{}, err
 	}
 	a.avoided = req.Hosts

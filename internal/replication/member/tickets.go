@@ -2,6 +2,7 @@ package member
 
 import (
 	"encoding/json"
+	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -108,6 +109,25 @@ func (s Sender) Give(rt sched.Runtime, renew func(stale cluster.Ticket) (cluster
 func (a Admin) For(sender Sender) Admin {
 	a.sender = sender
 	return a
+}
+
+// Late reports whether a view shows that the sender's order has been carried out or overtaken. Control then answers it by its
+// ticket alone, so the present state is no ground to refuse it.
+func (a Admin) Late(view *cluster.View) bool {
+	ticket := a.sender.Ticket
+	return ticket.ID != 0 && ticket.Incarnation == view.Incarnation &&
+		slices.ContainsFunc(view.Orders.Receipts, func(r cluster.Receipt) bool { return r.ID == ticket.ID || r.Revision > ticket.Revision })
+}
+
+// FirstAnswer returns what a view has kept of the answer to the sender's order, or otherwise the given one.
+func FirstAnswer[Answer any](a Admin, view *cluster.View, otherwise Answer) Answer {
+	for _, r := range view.Orders.Receipts {
+		var kept *Answer
+		if r.ID != 0 && r.ID == a.sender.Ticket.ID && json.Unmarshal(r.Answer, &kept) == nil && kept != nil {
+			return *kept
+		}
+	}
+	return otherwise
 }
 
 func (a Admin) give(attempt func(cluster.Ticket) error) error {

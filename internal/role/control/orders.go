@@ -96,6 +96,16 @@ func (l *leader) obey(ticket cluster.Ticket, answer any, fill func(*draft) error
 	return cmp.Or(err, absent)
 }
 
+// keepsake is obey's answer for an order that a router answers, from a value that only its first attempt knows. One that is too long
+// is not kept, so that a repeat still succeeds.
+func keepsake(value any) *json.RawMessage {
+	text, err := json.Marshal(value)
+	if err != nil || len(text) > maxKeptAnswer {
+		text = nil
+	}
+	return (*json.RawMessage)(&text)
+}
+
 // countOrder drafts the record of one order, with its receipt if it has one.
 func (d *draft) countOrder(receipt ...cluster.Receipt) {
 	if !d.view.TakesTickets() {

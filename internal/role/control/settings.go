@@ -10,7 +10,7 @@ import (
 )
 
 func (l *leader) changeSettings(ticket cluster.Ticket, req cluster.ConfigureRequest) error {
-	return l.obey(ticket, &none{}, func(d *draft) error {
+	return l.obey(ticket, keepsake(req.To), func(d *draft) error {
 		allowed, req, settings := d.view.Settings, req, req.To
 		if !req.ChoosesSeries && reflect.DeepEqual(req.From.Series, settings.Series) {
 			// The request leaves the series rules alone, so names that routers have reported

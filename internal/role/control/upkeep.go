@@ -20,7 +20,7 @@ func (l *leader) maintain(ticket cluster.Ticket, req cluster.MaintenanceRequest)
 	if req.For < 0 || req.For > maxMaintenance {
 		return none{}, rpc.Errorf(rpc.Invalid, "maintenance lasts from 0 to 7 days")
 	}
-	return none{}, l.obey(ticket, &none{}, func(d *draft) error {
+	return none{}, l.obey(ticket, keepsake(req.Nodes), func(d *draft) error {
 		for _, name := range slices.Compact(slices.Sorted(slices.Values(req.Nodes))) {
 			old := d.view.Node(name)
 			if old == nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
 )
@@ -181,6 +182,11 @@ func (m manager) configure(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Unavailable, "nothing was changed, since control cannot be reached: %v", err)
 	}
+	admin, choosesSeries := adminOf(m.control, r), cmp.Or(change.IgnoreTags, change.FieldTags, change.Measurements) != nil
+	if admin.Late(view) {
+		err := admin.Reconfigure(cluster.ConfigureRequest{From: view.Settings, To: view.Settings, ChoosesSeries: choosesSeries})
+		return shown(member.FirstAnswer(admin, view, view.Settings)), err
+	}
 	next := change.Apply(view.Settings)
 	if err := next.ValidateChange(&view.Settings); err != nil {
 		return nil, invalid(err)
@@ -188,7 +194,5 @@ func (m manager) configure(r *http.Request) (any, error) {
 	if losses := change.Losses(view.Settings, time.Unix(0, view.Clock.Time)); len(losses) > 0 && !change.AllowLoss {
 		return nil, rpc.Errorf(rpc.Conflict, `%s To go ahead, add "allow_loss":true.`, strings.Join(losses, " "))
 	}
-	return shown(next), adminOf(m.control, r).Reconfigure(cluster.ConfigureRequest{
-		From: view.Settings, To: next, ChoosesSeries: cmp.Or(change.IgnoreTags, change.FieldTags, change.Measurements) != nil,
-	})
+	return shown(next), admin.Reconfigure(cluster.ConfigureRequest{From: view.Settings, To: next, ChoosesSeries: choosesSeries})
 }

@@ -251,3 +251,31 @@ func TestADeleteUpToThePresentLeavesLaterReadings(t *testing.T) {
 		t.Errorf("the readings are %s", got)
 	}
 }
+
+func TestALateOrderIsJudgedByItsTicketAndNotByThePresent(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Config{Stores: 1, Routers: 2})
+	ticket := func() string {
+		var got struct{ Ticket string }
+		must(t, localtest.Client(t, c).Call(t.Context(), "GET", "/v1/ticket", nil, &got))
+		return got.Ticket
+	}
+	for _, o := range []struct{ method, path, own, later string }{
+		{"PATCH", "/v1/settings", `{"hot_retention":1209600000000000}`, `{"hot_retention":2592000000000000}`},
+		{"PATCH", "/v1/settings", `{"fields":["voltage","load","temperature","a"]}`, `{"fields":["voltage","load","temperature","a","b"]}`},
+		{"PATCH", "/v1/settings", `{"ignore_tags":["host"]}`, `{"hot_retention":2692000000000000}`},
+		{"POST", "/v1/maintenance", `{"for":60000000000}`, `{"for":0}`},
+	} {
+		give := func(router int, body, ticket string) answer {
+			return send(t, c, o.method, c.RouterURLs()[router]+o.path, body, "Wattshed-Ticket", ticket)
+		}
+		held, kept := ticket(), ticket()
+		first, later := give(0, o.own, kept), give(0, o.later, ticket())
+		if again := give(1, o.own, kept); first.status != http.StatusOK || later.status != http.StatusOK || again.body != first.body {
+			t.Errorf("%s got %s, and after a change that got %d it got %s", o.own, first.body, later.status, again.body)
+		}
+		if late := give(1, o.own, held); late.status != http.StatusPreconditionFailed {
+			t.Errorf("%s was overtaken, and got %d %s", o.own, late.status, late.body)
+		}
+	}
+}
