@@ -12,7 +12,7 @@
 |---|---|
 | The HTTP output, in place of the InfluxDB one | 601 of 900 were stored |
 | Batches of one, a flush every 10 ms, and no syncs | 716 of 900 were stored |
-| Its newest release, 1.41.0 | In its source the listener still has no setting that holds the answer. It was not run, since it needs Go 1.27, and neither that nor a build of it was to be had |
+| Its newest release, 1.41.0 | Built with Go 1.27.3 and run: 602 of 900 were stored. Its listener still has no setting that holds the answer |
 | The cluster's answer | The 204 is sent before any request to the cluster |
 
 **Test.** `test/known/killed-telegraf-drops-readings-that-it-confirmed.py`, which is expected to fail.

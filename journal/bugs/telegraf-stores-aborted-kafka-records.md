@@ -11,7 +11,7 @@
 | Tried | Outcome |
 |---|---|
 | Its settings | The word "isolation" is nowhere in the source of its Kafka input, or of what its Kafka plugins share. With `isolation_level = "read_committed"`, 1.38.4 refuses to start |
-| Its newest release, 1.41.0 | Its source lacks that too. It was not run, since it needs Go 1.27, and neither that nor a build of it was to be had |
+| Its newest release, 1.41.0 | Its source lacks that too. Built with Go 1.27.3 and run, it passed on the aborted record likewise |
 | The cluster's answer | An aborted record reaches it as the same bytes as a committed one. Letting the later value win would break the rule for conflicts, and still keep a record that is never redone |
 
 What remains is to change Telegraf, or to supply another consumer.
