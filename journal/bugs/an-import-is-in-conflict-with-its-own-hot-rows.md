@@ -13,6 +13,9 @@ whose summary is that of some of its points. Copies give way to whatever needs r
 
 It then found that a bucket which expired between two requests was called a `conflict`. That is now `too_old`.
 
+**Second fix.** Seeds 10500000013 and 10250000009 showed two more ways. A commit looked only at postings since the edit's live time, but they are dated by cluster time, which lags after a stop. It now looks at all.
+And once the annexes had gone, a refusal spanned the bucket, with the rows that the piece had stored. It now names each refused point alone. `TestNoRefusalCoversAHotRowOfItsOwnPiece` has both.
+
 **Rejected.** Letting every import complete a bucket would change the rule that another summary is a conflict. Asking for the piece again after a change of leader needs a log entry for each piece,
 and would still refuse a repeated correction.
 
@@ -21,4 +24,4 @@ and would still refuse a repeated correction.
 
 **Tests.** `TestAnEditIsNeverInConflictWithWhatItStoredAsHot`, `TestHotPiecesLeaveRoomForColdOnes`, `TestABucketThatExpiresBetweenTwoRequestsIsTooOld`.
 
-**Cost.** A commit scans those annexes that were posted since its edit began and have some of its time. Mostly there is none.
+**Cost.** A commit scans those annexes that have some of its time. Mostly there is none.

@@ -174,12 +174,12 @@ func (i imports) tiersOf(m *machine, times point.Span) (coldBelow, hotFrom int64
 	return coldBelow, hotFrom, nil
 }
 
-// recall finds the points that an edit has posted since some time.
-func (m *machine) recall(edit uint64, since int64) cold.Recall {
+// recall finds the points that an edit has posted.
+func (m *machine) recall(edit uint64) cold.Recall {
 	return func(sel point.Selector, job *sched.Job, visit func(*block.Columns) error) error {
 		snapshot := m.engine.Snapshot()
 		defer snapshot.Release()
-		err := snapshot.EachPostedBy(edit, since, sel, job, visit)
+		err := snapshot.EachPostedBy(edit, sel, job, visit)
 		m.damage(err)
 		return err
 	}

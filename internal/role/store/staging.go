@@ -297,8 +297,10 @@ func (g *staging) submit(m *machine, call *importer.PieceCall) {
 	if edit := g.store.agent.View().Edits.Find(call.Edit); edit != nil {
 		work.Replace = edit.Version().Rank()
 		if settings := m.Settings(); !settings.KeepRaw {
-			work.PostedFrom = edit.Time - int64(settings.LateWindow)
-			work.Recall = m.recall(edit.Number, work.PostedFrom)
+			// The edit has the live time, and its postings have cluster time, which may lag.
+			clock := m.store.agent.View().Clock
+			work.PostedFrom = edit.Time - int64(settings.LateWindow) - max(0, clock.Now()-clock.Time)
+			work.Recall = m.recall(edit.Number)
 		}
 	}
 	for _, part := range was.parts {

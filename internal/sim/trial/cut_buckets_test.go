@@ -144,7 +144,7 @@ func TestABucketThatGoesColdBetweenTwoRequestsIsJudgedWhole(test *testing.T) {
 				maps.Copy(want, cold)
 			}
 			t.stage(router, id, loads(2, 2, 3))
-			if end := t.commit(router, id, 7); end.Accepted != 5 || len(end.Refused) != 1 || end.Refused[0].Points != 2 {
+			if end := t.commit(router, id, 7); end.Accepted != 5 || len(end.Refused) != 2 || end.Refused[0].Points != 1 || end.Refused[1].Points != 1 {
 				t.Fail(fmt.Errorf("the commit of the %s gets %+v", kind, end))
 			}
 			t.check(router.Name, t.readImported(router, want))
@@ -249,4 +249,33 @@ func TestABucketThatBeganWithARepeatIsCompletedUnderANewLeader(test *testing.T) 
 		test.Skipf("a known issue: %+v", end.Refused)
 	}
 	test.Errorf("the commit gets %+v; if the known issue is gone, let this test require that", end)
+}
+
+func TestNoRefusalCoversAHotRowOfItsOwnPiece(test *testing.T) {
+	// A long stop makes cluster time lag. A long pause outlasts the annexes.
+	for _, c := range []struct{ stop, pause time.Duration }{{15 * time.Second, 20 * time.Second}, {time.Second, 50 * time.Second}} {
+		play(test, controlApart(3), func(t *trial) {
+			t.restart(t.hosts, c.stop)
+			t.Sleep(30 * time.Second)
+			router := t.with(cluster.Router)[0]
+			at := point.AlignDown(t.routersView().Clock.Time, int64(time.Second)) - int64(20*time.Second) + 1
+			other, id := importer.PieceID{Edit: t.beginEdit(router, cluster.EditImport, "a")}, importer.PieceID{Edit: t.beginEdit(router, cluster.EditImport, "b")}
+			t.importPiece(router, other, importedLoads{{0, at}: 1}.lines())
+			t.importPiece(router, id, importedLoads{{0, at + 2}: 1}.lines())
+			t.restart(t.with(cluster.Store), time.Second)
+			t.Sleep(c.pause)
+			t.stage(router, id, importedLoads{{0, at + 1}: 2, {0, at + 3}: 2})
+			end, refused := t.commit(router, id, 2), int64(0)
+			for _, r := range end.Refused {
+				if refused += r.Points; r.Contains(at + 2) {
+					test.Errorf("with %+v, the stored row is in %+v", c, r)
+				}
+			}
+			if refused != 2 {
+				test.Errorf("with %+v, the commit gets %+v", c, end)
+			}
+		}, func(s *cluster.Settings) {
+			s.LateWindow, s.HotRetention, s.ColdBucket, s.KeepRaw, s.Autopilot = 3*time.Second, 24*time.Second, time.Second, false, false
+		})
+	}
 }

@@ -44,8 +44,6 @@ type rejoined struct {
 	// So many of them, added, were not staged too. standing has those, and the ones that were staged again with no other value.
 	all, added, standing timestamps
 	count                int64
-	// staged has the staged points of their buckets.
-	staged timestamps
 	// forgetful is set if the edit is so old that the annexes may lack some of its postings.
 	forgetful bool
 }
@@ -75,7 +73,7 @@ func (im *Importer) rejoin(l *objstore.Labour, p *Piece) error {
 	if err != nil {
 		return err
 	}
-	found := rejoined{all: timestamps{}, added: timestamps{}, standing: timestamps{}, staged: timestamps{}}
+	found := rejoined{all: timestamps{}, added: timestamps{}, standing: timestamps{}}
 	found.forgetful, strips = p.PostedFrom < k.editor.Catalog().Below, nil
 	if err := block.Each(scan(append(slices.Clip(p.Posted), recalled)...), p.beside(scan(p.Parts...), im.bucket(),
 		func(posted *block.Columns, row int, staged *block.Columns) {
@@ -143,9 +141,7 @@ func (r *reading) upTo(meter []byte, start, end int64, into *block.Columns) erro
 // take adds the next posted point, given the staged ones of its bucket. It reports whether those lack it.
 func (r *rejoined) take(posted *block.Columns, row int, staged *block.Columns) (added bool) {
 	meter, time := posted.Meter, posted.Times[row]
-	if r.all.add(meter, time); len(staged.Times) > 0 && !r.staged.has(meter, staged.Times[0]) {
-		r.staged.add(meter, staged.Times...)
-	}
+	r.all.add(meter, time)
 	at, again := slices.BinarySearch(staged.Times, time)
 	if again {
 		for field := range staged.Fields.All() {
@@ -177,14 +173,16 @@ func (found *outcome) refuseAt(meter []byte, times []int64, spared timestamps, r
 }
 
 // refuseBucket refuses the new points of a bucket, but for those that stand.
-func (r *revision) refuseBucket(found *outcome, meter []byte, bucket point.Span, points int64, cause string) {
-	posted, erasures := &r.piece.rejoined, r.catalog.Erasures.Of(meter)
-	if len(posted.standing.within(meter, bucket)) == 0 {
-		found.refusals.Refuse(strip.Refusal{Reason: point.Conflict, Cause: cause, Meter: string(meter), Span: bucket, Points: points})
-		return
+func (r *revision) refuseBucket(found *outcome, meter []byte, bucket point.Span, times []int64, cause string) {
+	switch posted := &r.piece.rejoined; {
+	case posted.forgetful:
+		// A wider span might have a point that the piece has stored as hot.
+		for one := range slices.Chunk(times, 1) {
+			found.refuseAt(meter, one, posted.standing, point.Conflict, cause)
+		}
+	case len(posted.standing.within(meter, bucket)) > 0:
+		found.refuseAt(meter, times, posted.standing, point.Conflict, cause)
+	default:
+		found.refusals.Refuse(strip.Refusal{Reason: point.Conflict, Cause: cause, Meter: string(meter), Span: bucket, Points: int64(len(times))})
 	}
-	times := slices.Concat(posted.staged.within(meter, bucket), posted.added.within(meter, bucket))
-	times = slices.DeleteFunc(times, func(time int64) bool { return erasures.Hide(time, r.piece.Replace) }) // Those are refused already.
-	slices.Sort(times)
-	found.refuseAt(meter, times, posted.standing, point.Conflict, cause)
 }

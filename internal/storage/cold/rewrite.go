@@ -147,14 +147,14 @@ func (k *Keeper) fieldKinds() []point.FieldKind { return k.settings.FieldKinds.O
 
 // reviseSummaries adds the result to w, which may be nil.
 func (r *revision) reviseSummaries(l *objstore.Labour, w *summary.Writer, sel point.Selector, found *outcome) error {
-	rules := r.rules(l, func(meter []byte, bucket point.Span, points int64, cause string) {
-		r.refuseBucket(found, meter, bucket, points, cause)
+	rules := r.rules(l, func(meter []byte, bucket point.Span, times []int64, cause string) {
+		r.refuseBucket(found, meter, bucket, times, cause)
 	})
 	rules.Note = found.changes.note
 	return rules.Apply(w, r.keeper.storedIn(l, r.old, sel), r.newPoints(l, found), &found.Tally)
 }
 
-func (r *revision) rules(l *objstore.Labour, refuse func(meter []byte, bucket point.Span, points int64, cause string)) *summary.Revision {
+func (r *revision) rules(l *objstore.Labour, refuse func(meter []byte, bucket point.Span, times []int64, cause string)) *summary.Revision {
 	k := r.keeper
 	return &summary.Revision{
 		Bucket: int64(k.settings.ColdBucket), Kinds: k.fieldKinds(), Replace: r.piece.Replace != 0, Erased: r.erased, Pause: l.Job.Yield,

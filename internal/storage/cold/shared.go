@@ -57,7 +57,7 @@ func (im *Importer) reviewSome(p *Piece) error {
 	}
 	var vetoes point.KeyRanges
 	err := k.labour(k.uploadPatience(), func(l *objstore.Labour) error {
-		return r.rules(l, func(meter []byte, _ point.Span, _ int64, _ string) {
+		return r.rules(l, func(meter []byte, _ point.Span, _ []int64, _ string) {
 			keys := point.MeterRange(string(meter))
 			switch _, shared := slices.BinarySearch(sel.Meters, keys.Start); {
 			case !shared:

@@ -10,9 +10,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot/annex"
 )
 
-// EachPostedBy visits, in order, the selected points that an import or a replace has been the last to post since some time. That includes
+// EachPostedBy visits, in order, the selected points that an import or a replace has been the last to post. That includes
 // those which have gone cold, as long as their posted time has not. Of a replace it gives only the values that it has set.
-func (s *Snapshot) EachPostedBy(edit uint64, since int64, sel point.Selector, job *sched.Job, visit func(*block.Columns) error) error {
+func (s *Snapshot) EachPostedBy(edit uint64, sel point.Selector, job *sched.Job, visit func(*block.Columns) error) error {
 	var points block.Columns
 	sel = s.withFields(sel)
 	own := func(run *point.Series, version point.Version) error {
@@ -28,7 +28,7 @@ func (s *Snapshot) EachPostedBy(edit uint64, since int64, sel point.Selector, jo
 		points.SetSeries(run)
 		return visit(&points)
 	}
-	return block.Each(s.Changes(sel, point.Span{From: since, To: math.MaxInt64}, true), func(rows *point.Series) error {
+	return block.Each(s.Changes(sel, point.Span{To: math.MaxInt64}, true), func(rows *point.Series) error {
 		job.Yield()
 		return annex.ByVersion(rows, sel.Fields, sel.Fields, own)
 	})

@@ -23,8 +23,8 @@ type Revision struct {
 	Posted func(meter []byte, bucket point.Span) []int64
 	// Forgetful is set if Posted may lack some. Any stored points that are among the new ones then count as the sender's.
 	Forgetful bool
-	// Refuse is told of each bucket whose new points are left out.
-	Refuse func(meter []byte, bucket point.Span, points int64, cause string)
+	// Refuse is told of each bucket whose new points are left out, with their timestamps.
+	Refuse func(meter []byte, bucket point.Span, times []int64, cause string)
 	// Note, if set, is told of the result's rows in order, and whether they differ from the stored ones.
 	Note func(meter []byte, times []int64, changed bool)
 	// Pause is called after each stored chunk.
@@ -215,7 +215,7 @@ func (v *reviser) keepBefore(meter []byte, time int64) error {
 		switch {
 		case v.reviewing:
 			kept = kept.firstBucket()
-			v.Refuse(v.meter, point.Span{From: kept.start(), To: kept.start() + v.Bucket}, 0, fewerPoints)
+			v.Refuse(v.meter, point.Span{From: kept.start(), To: kept.start() + v.Bucket}, nil, fewerPoints)
 		case v.chunk != nil && kept.to-kept.from == len(kept.times):
 			v.writer.copyChunk(v.meter, v.chunk, kept.table)
 		default:
@@ -277,7 +277,8 @@ func (v *reviser) resolve(meter []byte, old, fresh rows) rows {
 	bucket := point.Span{From: old.start(), To: old.start() + v.Bucket}
 	result, refusal := v.judge.decide(old, fresh, v.Posted(meter, bucket))
 	if refusal != "" {
-		v.Refuse(meter, bucket, fresh.points(), refusal)
+		from, to := v.judge.source.between(bucket.From, bucket.To)
+		v.Refuse(meter, bucket, v.judge.source.Times[from:to], refusal)
 		return old
 	}
 	v.Accepted, v.Gained, v.Changed = v.Accepted+fresh.points(), v.Gained+result.points()-old.points(), v.Changed || result != old
