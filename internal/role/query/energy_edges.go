@@ -97,7 +97,8 @@ func (b *energyBooks) complete(side int) error {
 		}
 		if known, err := b.tryOutskirts(lacking, next); !known {
 			for _, c := range lacking {
-				if side == earlierSide && b.integrator.Leaps(c.runs, b.survey.span) {
+				// Lesser leaps are mostly true, so the answer's own mark is enough for them.
+				if side == earlierSide && b.integrator.Leaps(c.runs, b.survey.span, 0.5) {
 					for i := range c.runs {
 						c.runs[i].FirstGuessed = true
 					}

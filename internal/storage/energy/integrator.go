@@ -105,7 +105,7 @@ func (n *Integrator) Lacks(runs []Run, of point.Span, thorough bool) (earlier, l
 		earlier = all.Ends[0].Time >= of.From
 	}
 	before, doubted := n.rule.fallback(&all)
-	return earlier || n.Leaps(runs, of), all.Last().Time < of.To || doubted && before.Time < of.To
+	return earlier || n.Leaps(runs, of, 0), all.Last().Time < of.To || doubted && before.Time < of.To
 }
 
 // mayHaveSkipped reports whether a Flow has just two readings, of which the first may be a false one.
@@ -115,8 +115,9 @@ func (r *rule) mayHaveSkipped(flow *point.Flow) bool {
 }
 
 // Leaps reports whether a register's runs have a leap within a range that depends on levels from before them all. It may return to
-// one, or follow a leap that does, which changes what has been counted since the other levels.
-func (n *Integrator) Leaps(runs []Run, of point.Span) bool {
+// one, or follow a leap that does, which changes what has been counted since the other levels. It counts only if it is over some
+// share of its register.
+func (n *Integrator) Leaps(runs []Run, of point.Span, share float64) bool {
 	var all point.Flow
 	var t trail
 	// returns adds up the leaps that may return, and unsure is set once a level lies before one.
@@ -128,7 +129,7 @@ func (n *Integrator) Leaps(runs []Run, of point.Span) bool {
 					// A fall within the slack may have come just before the runs.
 					least := Amount{rest: max(0, t.counted.minus(returns).Float()-n.rule.Slack)}
 					mayReturn := dwarfs(o.rise, next, t.counted) || t.counted.Float() > 0 && dwarfs(o.rise, next, least)
-					if (mayReturn || unsure) && o.since < of.To && next.Time > of.From {
+					if (mayReturn || unsure) && o.since < of.To && next.Time > of.From && o.rise.Float() > share*next.Value.Float() {
 						return true
 					} else if mayReturn {
 						returns.join(o.rise)
