@@ -84,12 +84,14 @@ func TestAJumpOfMostClocksCostsNoWriteAndAgesNothing(test *testing.T) {
 	for name, c := range map[string]struct {
 		by, length         time.Duration
 		restart, everyNode bool
-		controlAway        bool
+		controlAway, borne bool
 	}{
 		"ahead for seconds":                                       {by: day, length: 6 * time.Second},
 		"ahead for seconds, on every node":                        {by: day, length: 6 * time.Second, everyNode: true},
 		"ahead for seconds, from a restart":                       {by: day, length: 6 * time.Second, restart: true},
 		"ahead for seconds, on every node, while control is away": {by: day, length: 6 * time.Second, everyNode: true, controlAway: true},
+		"ahead for seconds, with a meter":                         {by: day, length: 6 * time.Second, everyNode: true, borne: true},
+		"ahead for seconds, with a meter, while control is away":  {by: day, length: 6 * time.Second, everyNode: true, borne: true, controlAway: true},
 		"behind for seconds":                                      {by: -day, length: 6 * time.Second},
 		"behind for minutes, from a restart":                      {by: -day, length: 2 * time.Minute, restart: true},
 		"ahead for minutes":                                       {by: day, length: 2 * time.Minute},
@@ -113,6 +115,9 @@ func TestAJumpOfMostClocksCostsNoWriteAndAgesNothing(test *testing.T) {
 				setClocks(struck, c.by)
 				if c.controlAway {
 					w.Go(func() { t.restart(t.with(cluster.Control), c.length) })
+				}
+				if c.borne {
+					w.Go(func() { _ = t.writeAhead(c.by) })
 				}
 				w.Sleep(c.length)
 				if t.routersView().Clock.Aged > w.Now() {
