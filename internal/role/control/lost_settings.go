@@ -25,10 +25,15 @@ var choices = []struct {
 	{"max-future", func(to, from *cluster.Settings) { to.MaxFuture = from.MaxFuture }},
 	{"autopilot", func(to, from *cluster.Settings) { to.Autopilot = from.Autopilot }},
 	{"cold-url", func(to, from *cluster.Settings) { to.ColdURL = from.ColdURL }},
-	{"series", func(to, from *cluster.Settings) {
-		claimed := to.Measurements
-		if to.Series = from.Series; to.Unclaimed() {
-			to.Measurements = claimed
+	{"field-tags", func(to, from *cluster.Settings) { to.FieldTags = from.FieldTags }},
+	{"ignore-tags", func(to, from *cluster.Settings) {
+		if _, unchosen := from.Dropping[cluster.DroppedTags]; !unchosen {
+			to.Series = to.Choose(&from.IgnoreTags, nil, nil)
+		}
+	}},
+	{"measurements", func(to, from *cluster.Settings) {
+		if _, unchosen := from.Dropping[cluster.DroppedMeasurements]; !unchosen && !from.Unclaimed() {
+			to.Series = to.Choose(nil, nil, &from.Measurements)
 		}
 	}},
 }

@@ -124,6 +124,19 @@ func TestABequestUndoesNoLaterOrder(test *testing.T) {
 	})
 }
 
+func TestAnOrderOfOneListOfTagsLeavesTheOthersToABequest(test *testing.T) {
+	play(test, controlOnStores(3, 2), func(t *trial) {
+		router, lost := t.recoverControlFromBefore(func(via *host) {
+			t.orderSettings(via, func(s *cluster.Settings) { s.Measurements = append(slices.Clone(s.Measurements), "solar") })
+		})
+		t.orderSettings(router, func(s *cluster.Settings) { s.IgnoreTags = append(slices.Clone(s.IgnoreTags), "rack") })
+		t.bringBack(router, lost)
+		if s := router.node.Agent.View().Settings; !slices.Contains(s.Measurements, "solar") || !slices.Contains(s.IgnoreTags, "rack") {
+			test.Errorf("the settings are %+v", s)
+		}
+	})
+}
+
 func TestALineWithALostFieldIsNotRefusedForGood(test *testing.T) {
 	play(test, controlOnStores(3, 2), func(t *trial) {
 		router, _ := t.recoverControlFromBefore(func(via *host) { t.orderSettings(via, withField("kwh")) })
@@ -180,6 +193,25 @@ func TestARetiredNodeThatReturnsIsHeard(test *testing.T) {
 			}
 		}, func(s *cluster.Settings) { s.ColdURL = "" })
 	}
+}
+
+func TestALostDeleteIsCarriedOutAfterNewerEdits(test *testing.T) {
+	var found cluster.Edit
+	play(test, controlOnStores(3, 2), func(t *trial) {
+		router, lost := t.recoverControlFromBefore(func(via *host) { t.eraseMeter(via, "kept") })
+		for _, h := range lost[:2] {
+			t.addHost("", cluster.Control, cluster.Store)
+			t.Sleep(10 * time.Second)
+			t.insist(router, "retiring", func() error { return router.node.Agent.Retire(h.Name) })
+		}
+		t.eraseMeter(router, "other")
+		t.bringBack(router, lost)
+		found = *router.node.Agent.View().Edits.Find(1)
+	}, func(s *cluster.Settings) { s.ColdURL = "" })
+	if found.State == cluster.EditFailed {
+		test.Skipf("a known issue: %s", found.Reason)
+	}
+	test.Error("the known issue is gone, so let this test require that")
 }
 
 func TestValuesOfAFieldThatWasGivenUpAreNotSalvagedAsAnothers(test *testing.T) {
