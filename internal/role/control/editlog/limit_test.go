@@ -37,3 +37,16 @@ func TestFortyThousandCustomersCanBeErasedOneByOne(t *testing.T) {
 	}
 	r.must(deletion("next", 0, hour, "a"))
 }
+
+// This is expected to fail. The numbers that a recovery skips depend only on how many recoveries its view has had.
+func TestTwoRecoveriesFromOneViewGiveOutDifferentNumbers(t *testing.T) {
+	first := func(random uint64) uint64 {
+		r := newRig(t)
+		r.view.Format, r.view.Incarnation = cluster.FormatAudited, r.view.Incarnation.Next(random)
+		return r.must(deletion("a", 0, hour, "m")).Number
+	}
+	if number := first(1 << 40); number == first(1<<50) {
+		t.Skipf("a known issue: both give out %d", number)
+	}
+	t.Error("the known issue is gone, so let this test require that")
+}
