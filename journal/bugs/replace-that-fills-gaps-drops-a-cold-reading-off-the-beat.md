@@ -9,7 +9,8 @@
 **Fix.** The marks have 32 bits, and the guesses are gone. A replace needs matching stamps, an edge, flows that show every timestamp, or the edit's own hot rows. Otherwise it is refused, and told to delete the bucket first.
 That also ends the case in which a replace took a lone equal value, or a shifted series of other values, for the readings of a bucket from before cluster format 4.
 
-That first refused a daily file which only overlaps older history. So an older row is also known by just as many points with an unchanged field that varies, or by an unchanged series: `TestASummaryWithNoStampsKnowsItsReadingsByAnUnchangedField`.
+That first refused a daily file which only overlaps older history. So an older row takes a repeat: `TestASummaryWithNoStampsTakesOnlyARepeat`.
+Letting one unchanged field vouch for a change of the others was tried. A tester of the fixes lost a reading that way, with a field that varies slowly.
 
 **Test.** `TestFillingGapsDropsNoReadingOffTheBeat`. Cases of `TestACorrectionNeedsEvidenceThatItNamesEachStoredValue` and `TestACorrectionDropsNoReadingThatItDoesNotName` had required the guesses for older rows, and now require the refusal.
 

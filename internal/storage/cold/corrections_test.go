@@ -201,7 +201,7 @@ func TestFillingGapsDropsNoReadingOffTheBeat(t *testing.T) {
 	}
 }
 
-func TestASummaryWithNoStampsKnowsItsReadingsByAnUnchangedField(t *testing.T) {
+func TestASummaryWithNoStampsTakesOnlyARepeat(t *testing.T) {
 	series := func(loadStep, voltageStep int) readings {
 		all := readings{}
 		for i := range 4 {
@@ -217,7 +217,7 @@ func TestASummaryWithNoStampsKnowsItsReadingsByAnUnchangedField(t *testing.T) {
 	}{
 		"the same rows":                 {series(1, 1), series(1, 1), true},
 		"the same zeros":                {series(0, 0), series(0, 0), true},
-		"one field changed":             {series(1, 1), series(2, 1), true},
+		"one field changed":             {series(1, 1), series(2, 1), false},
 		"both fields changed":           {series(1, 1), series(2, 2), false},
 		"only a steady field unchanged": {series(1, 0), series(2, 0), false},
 	} {

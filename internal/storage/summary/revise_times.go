@@ -78,19 +78,18 @@ func (j *judge) shows(old rows, stored stamps, count int64, fields point.FieldSe
 	return false
 }
 
-// resembles reports whether the new points at some times have the stored figures of a field whose values vary, or of all the fields in a series.
-func (j *judge) resembles(old rows, fields point.FieldSet, times []int64) bool {
+// resembles reports whether the new points at some times have the stored figures of all of some fields, and are a series or vary.
+// One field alone shows nothing, since it may have the same values in other readings.
+func (j *judge) resembles(old rows, fields point.FieldSet, times []int64) (telling bool) {
 	const series = 3
-	all := fields != 0 && len(times) >= series
 	for field := range fields.All() {
-		switch stored := old.total(field); {
-		case j.source.totalAt(field, times) != stored:
-			all = false
-		case stored.least != stored.greatest:
-			return true
+		stored := old.total(field)
+		if j.source.totalAt(field, times) != stored {
+			return false
 		}
+		telling = telling || len(times) >= series || stored.least != stored.greatest
 	}
-	return all
+	return telling
 }
 
 // ends returns how many timestamps the flows of a field show, and how many of those are among some.
