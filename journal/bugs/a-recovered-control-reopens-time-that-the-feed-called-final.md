@@ -6,7 +6,7 @@
 
 **Cause.** Cluster time goes on from the survivor's, and floors follow cluster time. So the rebuilt groups dated changes in time that their lost histories had closed.
 
-**Fix.** A group that is rebuilt while a node is unheard closes all time up to a late window before the present, by the clocks that the horizon follows. Cluster time itself was left alone, since it would expire data on the clocks' word.
+**Fix.** A group that is rebuilt while a node is unheard closes all time up to a late window before the present, by the clocks. Cluster time itself was left alone, since it would expire data on the clocks' word.
 
 **Test.** `TestTheFeedGivesReadingsThatComeWhileARecoveredControlsTimeLags`.
 

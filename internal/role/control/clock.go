@@ -172,6 +172,13 @@ func (l *leader) nextHorizon() int64 {
 	return floorMilli(l.clock.Eager(l.rt.Elapsed()) + int64(reach))
 }
 
+// shownTime returns the present by the clocks. A jump that has been mended does not count, though the horizon keeps it.
+func (l *leader) shownTime() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.clock.Shown(l.rt.Elapsed())
+}
+
 // bear takes a router's word that a point waits for the horizon to pass its timestamp.
 func (l *leader) bear(stamp int64) {
 	l.mu.Lock()

@@ -315,7 +315,7 @@ func (l *leader) rebuild(d *draft, a assessment) error {
 	bound := max(horizon, d.view.Clock.Horizon)
 	g := a.successor(horizon)
 	if settings := &d.view.Settings; slices.ContainsFunc(d.view.Nodes, cluster.Node.IsUnheard) {
-		g.ClosedBelow = max(g.ClosedBelow, point.AlignDown(horizon-int64(settings.Reach()+settings.LateWindow), int64(settings.FloorStep())))
+		g.ClosedBelow = max(g.ClosedBelow, point.AlignDown(l.shownTime()-int64(settings.LateWindow), int64(settings.FloorStep())))
 	}
 	g = l.changed(d.view, g, planner.GroupChange{New: a.survivor.node == "", Add: []string{home}, Leader: home})
 	g.Members[0].Disk = a.reports[home].Disk // its record may not show a new identity yet

@@ -1,10 +1,13 @@
 package trial
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/query"
 )
 
 func TestTheHorizonIgnoresABriefJumpAsControlResumesLate(test *testing.T) {
@@ -22,4 +25,27 @@ func TestTheHorizonIgnoresABriefJumpAsControlResumesLate(test *testing.T) {
 			test.Errorf("the horizon is %v ahead", ahead)
 		}
 	})
+}
+
+func TestTheFeedGoesOnAfterARecoveryThatFollowsAMendedJump(test *testing.T) {
+	play(test, controlOnStores(3, 2), func(t *trial) {
+		setClocks(t.hosts, time.Hour)
+		t.restart(t.hosts, time.Second)
+		t.Sleep(2 * cluster.HorizonPatience)
+		setClocks(t.hosts, 0)
+		t.Sleep(2 * cluster.HorizonPatience)
+		router, lost := t.recoverControlFromBefore(func(*host) {})
+		t.bringBack(router, lost[:2])
+		at := t.Now()
+		t.writeKept(router, "load", at)
+		t.Sleep(2 * time.Minute)
+		t.insist(router, "following the feed", func() error {
+			given := false
+			answer, err := router.reader.Changes(context.Background(), query.Query{Selector: point.Selector{From: at, To: t.Now()}}, query.Feed{UpToFinal: true})
+			if _, err = rowsOf(answer, err, func(rows *query.Rows, i int) { given = given || rows.Times[i] == at }); err == nil && !given {
+				test.Errorf("the feed up to %s skips the point of %s", clock(answer.To), clock(at))
+			}
+			return err
+		})
+	}, func(s *cluster.Settings) { s.LateWindow = 6 * time.Second })
 }

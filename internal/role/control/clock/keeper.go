@@ -86,6 +86,11 @@ func (k *Keeper) Eager(now time.Duration) int64 {
 	return k.time(now) + int64(max(k.state.Followed, k.state.Jump))
 }
 
+// Shown is Eager without a jump that the clocks no longer show.
+func (k *Keeper) Shown(now time.Duration) int64 {
+	return min(k.Eager(now), k.time(now)+int64(max(k.state.Jump, k.others, 0)))
+}
+
 // MayBeAhead reports whether there is reason to think that Eager is over a SmallJump past the true time. That is so if most
 // nodes' clocks are that far behind it, and so are control's or cluster time. It is also so if no monotonic clock bears it out.
 func (k *Keeper) MayBeAhead() bool {
