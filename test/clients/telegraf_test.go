@@ -183,6 +183,14 @@ func TestTelegrafPassesOnAnIdExactlyOrNotAtAll(t *testing.T) {
 	})
 }
 
+func TestTelegrafPassesOnAReadingThatHasALongTextInAnotherField(t *testing.T) {
+	t.Parallel()
+	g, router := newTelegraf(t), newRecorder(t, "t")
+	g.start(router.url, "t")
+	localtest.Must(t, g.post(`{"meter":"a","time":1798761600001,"voltage":230.1,"frame":"`+strings.Repeat("ab", 200)+`"}`))
+	localtest.Eventually(t, func() error { return router.has(1, "meter=a voltage=230.1 1798761600001000000\n") })
+}
+
 func TestWhatTelegrafHasTakenSurvivesARestartWithANewTokenAndURL(t *testing.T) {
 	t.Parallel()
 	const readings = 1000

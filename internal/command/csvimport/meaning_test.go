@@ -223,10 +223,14 @@ func TestFilesMustAgreeInTheUnitsOfTheirHeaders(t *testing.T) {
 
 func TestAColumnOfZonesMustBearOutTheGivenOne(t *testing.T) {
 	for heading, cells := range map[string][2]string{
-		"utc_offset": {"2|+2|2.0|120|-120|7200|+0200|02:00|+02:00:00", "-5|+1|1|0|+0545|5.5|60|-18000|−5|01:00"},
-		"Time Zone":  {"CET|MESZ|cest|Europe/Paris|W. Europe Standard Time", "EST|ET|EET|BST|Z|Europe/London|Eastern Standard Time|(UTC-05:00) Bogota"},
-		"zone":       {"CET|CEST|3|WEST|CT|north", "EST|PDT|-5|UTC|America/New_York"},
-		"x":          {"EST|-5|CEST|Import/Export", "PST|Asia/Kathmandu|+0545"},
+		"utc_offset":     {"2|+2|2.0|120|-120|7200|+0200|02:00|+02:00:00", "-5|+1|1|0|+0545|5.5|60|-18000|−5|01:00"},
+		"Time Zone":      {"CET|MESZ|cest|Europe/Paris|W. Europe Standard Time", "EST|ET|EET|BST|Z|Europe/London|Eastern Standard Time|(UTC-05:00) Bogota"},
+		"zone":           {"CET|CEST|3|WEST|CT|north", "EST|PDT|-5|UTC|America/New_York"},
+		"x":              {"EST|-5|CEST|Import/Export", "PST|Asia/Kathmandu|+0545"},
+		"region":         {"Central|Eastern|MOUNTAIN|Pacific", "Central Time|Pacific Standard Time"},
+		"timezone":       {"(UTC+01:00) Amsterdam", "Central|(UTC+02:00) Athens|UTC+01:00"},
+		"zone_temp":      {"-5|-5.5", "UTC-5"},
+		"zone_temp_diff": {"0.5|1", "+05:30"},
 	} {
 		for i, want := range []string{"EOF", "--column zone=none"} {
 			for cell := range strings.SplitSeq(cells[i], "|") {

@@ -16,9 +16,9 @@ import (
 
 var (
 	// zoneHeading is that of a column of zones, whatever its cells. One with a vagueZoneHeading may hold regions, or positions in a log.
-	zoneHeading = regexp.MustCompile(`(?i)(utc|gmt|tz|zone).*(offset|diff|versatz)|offset.*(utc|gmt)|^(utc|gmt)$|` +
+	zoneHeading = regexp.MustCompile(`(?i)((utc|gmt|tz|time.?zone).*|zonen?.?)(offset|diff|versatz)|offset.*(utc|gmt)|^(utc|gmt)$|` +
 		`(time.?zone|(^|[^a-z])tz|zeitzone|tijdzone|tidszon|fuseau|fuso|zona.horaria)(.?(name|abbr[a-z]*|code|info|horaire|h?orario))?$`)
-	vagueZoneHeading = regexp.MustCompile(`(?i)^offset(.?(h|hours?|min|minutes))?$|utc|gmt|zone|(^|[^a-z])tz`)
+	vagueZoneHeading = regexp.MustCompile(`(?i)^offset(.?(h|hours?|min|minutes))?$|utc|gmt|zone[^a-z]*(h|hours?|min|minutes|id|code|name)?[^a-z]*$|(^|[^a-z])tz`)
 
 	offsetCell  = regexp.MustCompile(`^(UTC|GMT|(UTC|GMT) ?[+-]\d\d?|((UTC|GMT) ?)?([+-]\d\d?:\d\d(:00)?|[+-][01]\d([03]0|45)))$`)
 	offsetParts = regexp.MustCompile(`^\(?(?:Z|UTC|GMT)? ?(?:([+-])(\d\d?):?(\d\d)?(?::00)?)?(?:\).*)?$`)
@@ -38,7 +38,7 @@ var (
 		"ADT": {-3}, "EDT": {-4}, "CDT": {-5}, "MDT": {-6}, "PDT": {-7}, "AKDT": {-8},
 	}
 	// otherWords are the abbreviations that also stand for an estimate, a region or the like.
-	otherWords = []string{"EST", "WEST", "WET", "MET", "WAT", "EAT", "ART", "GST", "HST", "ET", "CT", "MT", "PT"}
+	otherWords = []string{"EST", "WEST", "WET", "MET", "WAT", "EAT", "ART", "GST", "HST", "ET", "CT", "MT", "PT", "EASTERN", "CENTRAL", "MOUNTAIN", "PACIFIC"}
 	// americanZone matches the names whose initials are among the abbreviations.
 	americanZone = regexp.MustCompile(`^(?:(E)ASTERN|(C)ENTRAL|(M)OUNTAIN|(P)ACIFIC)(?: STANDARD| (D)AYLIGHT)?(?: TIME.*)?$`)
 )
@@ -64,7 +64,9 @@ func statedOffset(text string) (ahead time.Duration, ok bool) {
 func readZone(cell string) (z statedZone) {
 	text := americanZone.ReplaceAllString(strings.ToUpper(strings.ReplaceAll(cell, "−", "-")), "$1$2$3$4${5}T")
 	z.now, z.standard = slices.Clone(summerHours[text]), standardHours[text]
-	if ahead, ok := statedOffset(text); ok {
+	if ahead, ok := statedOffset(text); ok && strings.Contains(text, ") ") {
+		z.standard = []float64{ahead.Hours()} // Windows names a zone by its offset in winter, and its cities.
+	} else if ok {
 		z.now = append(z.now, ahead.Hours())
 	}
 	if n, ok := roughly(strings.TrimPrefix(strings.Replace(text, ":", "", 1), "+")); ok {
