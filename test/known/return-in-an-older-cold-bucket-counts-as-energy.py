@@ -1,0 +1,27 @@
+#!/usr/bin/env python3
+"""A register sends false low readings other than 0, and returns in the middle of the next bucket. The release c330190e summarized both.
+After the upgrade, the return still counts as energy, and the row does not say `estimated`.
+
+Promise: false low readings add nothing. With TRIGGER=0 this program makes the summaries. Needs $WATTSHED_RELEASES.
+"""
+from rig import *
+
+VALUES = [2, 2.01, 2.02, 0.1, 0.1, 0.1, 0.1, 0.1, 2.08, 2.09]
+
+
+def case() -> tuple[bool, str]:
+    c = Cluster(flags="--fields kwh", binary=os.environ["WATTSHED_RELEASES"] + "/c330190e/wattshed" if TRIGGER else BIN)
+    start = (now() // S // 86400 - 40) * 86400
+    assert c.cli("settings --field-kind kwh=register")[0] == 0
+    code, out = c.cli("import -", stdin="".join(f"r,meter=a kwh={v} {(start + 60 * i) * S}\n" for i, v in enumerate(VALUES)))
+    assert code == 0, out
+    for n in c.nodes:
+        n.kill(signal.SIGTERM)
+        n.binary = c.binary = BIN
+        n.start()
+    assert soon(lambda: c.read()[0] == len(VALUES), 60)
+    [row] = c.get("/v1/energy", meter="a", field="kwh", from_=start * S, to=(start + 3600) * S)[1]["rows"]
+    return row["value"] < 0.1 or bool(row.get("estimated")), f"want 0.09 kWh, got {row}"
+
+
+run(case)
