@@ -134,15 +134,18 @@ func (c contents) summaries(chosen func(object string) bool) (rows []identity) {
 // eachSummary decodes every object that holds summaries.
 func (c contents) eachSummary(visit func(object string, rows *point.Summaries)) {
 	for _, name := range slices.Sorted(maps.Keys(c)) {
-		r, err := summary.Open(salted(c[name]), int64(len(c[name])), name, summary.NewCache(1<<20))
-		if err != nil || !strings.Contains(name, ".sum.") {
+		if !strings.Contains(name, ".sum.") {
 			continue
 		}
-		file, inTurn := func() (*summary.File, error) { return r, nil }, func(n int, read func(int) error) error { return sched.Parallel(sched.Real{}, n, 1, read) }
-		_ = block.Each(summary.Scan([][]summary.Source{{file}}, point.Selector{To: math.MaxInt64}, summary.OnDemand(block.ReadAhead{Run: inTurn})), func(s *point.Summaries) error {
+		r, opening := summary.Open(salted(c[name]), int64(len(c[name])), name, summary.NewCache(1<<20))
+		file, inTurn := func() (*summary.File, error) { return r, opening }, func(n int, read func(int) error) error { return sched.Parallel(sched.Real{}, n, 1, read) }
+		err := block.Each(summary.Scan([][]summary.Source{{file}}, point.Selector{To: math.MaxInt64}, summary.OnDemand(block.ReadAhead{Run: inTurn})), func(s *point.Summaries) error {
 			visit(name, s)
 			return nil
 		})
+		if err != nil {
+			panic(fmt.Errorf("no check can see the rows of %s: %w", name, err))
+		}
 	}
 }
 

@@ -88,7 +88,7 @@ func (c *consumer) lacks(l *ledger) error {
 		if e.time < c.from || e.time >= c.to || e.stored >= end {
 			continue
 		}
-		owed := e.knownBefore(end)
+		owed := e.owed(end)
 		if has, given := c.given[e]; (!given || has != owed) && owed == e.offeredWithin(math.MaxUint64) {
 			return fmt.Errorf("lost: the feed from %s to %s lacks %v, or some of its fields %b", clock(c.from), clock(c.to), e.identity, owed)
 		}
