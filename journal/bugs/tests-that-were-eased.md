@@ -44,3 +44,35 @@ A reader of the history, a model, listed the tests that had been eased or remove
 | `3c4deda1` and `7383e2d5` allow any point before `retained_from` | Too wide | [Each such point is required or forbidden](two-checks-of-the-simulator-lag-behind-fixes.md) |
 | `623265a0` gives the editors' register no leaps | Too wide | [Its slack is 0 again](two-checks-of-the-simulator-lag-behind-fixes.md) |
 | `1aeef886` and `af995bec` spare older summaries some cases of `TestACorrectionDropsNoReadingThatItDoesNotName` | Too wide | Each replace has new values, meets each kind of summary, and has one right outcome. Where a summary cannot show its times, that is a refusal: other readings give the same summary, so the first version required a guess |
+
+## A second check, up to `55400342`
+
+A checker of tests, a model that wrote none of these changes, judged them. A verdict is by reading, unless it names a run.
+
+| Change | Verdict | Reason, or what could go unseen |
+|---|---|---|
+| The clock's case "and are mended after a stop" | **Weaker** than `c330190e` | It no longer requires `future` to resume without an operator. A new case shows that slow clocks look the same, and another keeps the old outcome for machines that ran on |
+| `TestAnyNumberOfShortRestartsIsMadeUp`, `TestShortStopsAreMadeUpThoughTheClocksAreSetLate` | **Weaker**; neither was in `c330190e` | Time may lag after several short power cuts. The old form contradicts the test of steps that pass for stops: [a cost](what-the-fixes-cost.md#waits) |
+| The trial's case "time only lags" | **Weaker**; not in `c330190e` | A delete with no end must succeed only after a timed stop. The old fault stays, and must be refused: the same cost |
+| `TestAJumpOfMostClocksCostsNoWriteAndAgesNothing`, and the keeper's check of the horizon | As strict | The first now forbids the wait. The second changes only for a new test |
+| `TestAConflictIsFinalThoughTheLeaderFails` | As strict | Each case has one outcome. New ones forbid a conflict that is unproved |
+| `purging_test.go`, `salted_test.go` | As strict | A file that does not open fails the search, which must first find the values in all seven kinds |
+| `buckets_test.go` | Was weaker; mended | It skipped a summary that did not open, so a wrongly derived salt would hide erased values. That now fails the trial |
+| `following_test.go` | Was weaker; mended | The feed could lack a point with extra fields that was known only from a summary or a conflict. It is owed again. With both mends, 104 seeds passed |
+| `corrections_test.go` | **Weaker** in what it must accept; not in `c330190e` | A replace that names every reading of an older summary must now be refused if that cannot show their times. On dropped readings it is stricter. The imports that it skips were never run, and are a known issue |
+| `TestABurstOfColdQueriesWaitsItsTurn` | As strict | Only its set-up waits longer. Each query must still get a summary |
+| `TestABucketThatGoesColdBetweenTwoRequestsIsJudgedWhole` | As strict | Two points are refused in two spans, and the same rows are read |
+| The known scripts of an equal value, a register's return and a split under fast clocks | As strict | Run: each old script holds, and each new one breaks on what is left |
+| The known script of a late upload | As strict | Run: it still breaks, for a service that cannot cancel uploads |
+| The tester's script of that bug allows a 408 | As strict | Run: it breaks on `c330190e` and holds today. Without its trigger it holds on both |
+| Four planted bugs with new quotes, two of them in `bugs_annex_copies_test.go` | As strict | Run: each is caught |
+| `querytest/energy.go` | As strict | It follows the manual's new rules with the same tolerance, and fixes `estimated` for each row. It cannot see a wrong rule. The test against a register's true count can, and keeps its seeds |
+| The other tests of energy and CSV | As strict | They only gain cases |
+| `0a7af910`, `2cf19cdc`, `totals_test.go` | As strict as `c330190e` | From `retained_from` on, all is owed. Earlier points are forbidden unless the retention was lengthened. Then only one that expires during the read, or whose time was backdated, may go either way |
+| `fd902603` | As strict on data; **weaker** on progress | `c330190e` needed no `accept-loss` after control was recovered |
+| `5585df8e` | **Weaker** than `c330190e` | Past 256 possible histories of a meter, an estimated row may be too low. That was 27 of 11,985 amounts in 16 seeds. A row may also match any history that older changes in doubt allow |
+| `memory_test.go` | As strict | Known meters must still be stored. The eased line checks only the set-up, and its old form has a test of its own, with one replica |
+| `disaster_test.go` | Stricter | It lost an excuse for wrong clocks, and gained audits and resending |
+| `sim/bucket.go` | As strict | Its faults and draws are unchanged. It reports unanswered uploads, as the S3 client does |
+| `links_test.go`, `releases_test.go` | Stricter | The README itself must link each script. The three older releases keep every test |
+| The console's `usability_test.go` | As strict | It requires the offer of a meter, and after a click the same id. The peak's value and time are unchanged |
