@@ -8,6 +8,8 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -110,18 +112,27 @@ func askedForBody(conn net.Conn) bool {
 	return strings.Contains(status, " 100 ")
 }
 
-// admitted returns how many such requests the server begins to read at once. It looks no further than most.
-func admitted(t *testing.T, method string, target *url.URL, in bulkyInput, most int) int {
+// admitted returns how many such requests the server reads into memory at once. It looks no further than most. A body may wait in
+// the server's folder before it is granted memory, so that is taken away meanwhile.
+func admitted(t *testing.T, dir, method string, target *url.URL, in bulkyInput, most int) int {
+	must(t, os.Rename(dir, dir+".away"))
+	defer func() { must(t, os.Rename(dir+".away", dir)) }()
+	// This is more than the sockets and a spool's first chunk hold.
+	const begun = 512 << 10
 	var asked atomic.Int64
 	var all sync.WaitGroup
 	// A request that has waited for 2 s may be read in order to be refused.
-	deadline := time.Now().Add(300 * time.Millisecond)
+	deadline := time.Now().Add(time.Second)
 	for range most {
 		conn := offer(t, method, target, in)
 		defer conn.Close()
 		must(t, conn.SetDeadline(deadline))
+		must(t, conn.(*net.TCPConn).SetWriteBuffer(64<<10))
 		all.Go(func() {
-			if askedForBody(conn) {
+			if !askedForBody(conn) {
+				return
+			}
+			if _, err := io.WriteString(conn, in.body[:begun]); err == nil {
 				asked.Add(1)
 			}
 		})
@@ -135,7 +146,8 @@ func TestNoRouteAdmitsMoreOfItsLargestInputThanFitsInMemory(t *testing.T) {
 	breadth.FullOnly(t, "it sends a gigabyte")
 	// A router allocates up to noise beside any request.
 	const memory, noise = 2 << 30, 6 << 20
-	c := localtest.Start(t, local.Config{Stores: 1})
+	dir := t.TempDir()
+	c := localtest.Start(t, local.Config{Dir: dir, Stores: 1, Routers: 1})
 	send(t, c, "POST", c.RouterURLs()[0]+"/v1/edits", `{"request_id":"first","kind":"import"}`)
 	total := regexp.MustCompile(`(?m)^go_memstats_alloc_bytes_total (.*)$`)
 	allocated := func(host string) int {
@@ -155,7 +167,7 @@ func TestNoRouteAdmitsMoreOfItsLargestInputThanFitsInMemory(t *testing.T) {
 			_, _ = io.Copy(io.Discard, conn)
 			conn.Close()
 			if cost := allocated(target.Host) - before; cost > noise {
-				n := admitted(t, o.Method, target, in, memory/cost+1)
+				n := admitted(t, filepath.Join(dir, "r1"), o.Method, target, in, memory/cost+1)
 				if t.Logf("%v %.40q: %d MiB, %d at once", o, in.body, cost>>20, n); n*cost > memory {
 					t.Errorf("%v allocates %d MiB for %.40q, and reads %d or more such requests at once", o, cost>>20, in.body, n)
 				}
