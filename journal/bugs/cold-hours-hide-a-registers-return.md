@@ -7,3 +7,4 @@
 **Cause.** A row of hours keeps only its ends, so the trail lacks the single false readings within it. The step at which it goes wrong has not been traced.
 
 **Test.** `TestAReturnAddsTheSameFromHoursAsFromBuckets`, which is expected to fail. It joins flows as a file does. Of 40,000 random registers with a low spell and one more false reading, 764 were right by bucket and wrong by hour.
+Imports into a real cluster did not show it. Whether their files had hours was not checked.

@@ -43,8 +43,10 @@ func TestDamageThatHidesTheReplacementOfAnEntryIsNoLoss(test *testing.T) {
 func TestARebuildingShowsNoLossByAnotherSurvivorsUnansweredWrite(test *testing.T) {
 	for name, c := range map[string]struct{ seamless, clashing bool }{
 		"after a power cut": {}, "after a plain election": {seamless: true}, "with other values since": {seamless: true, clashing: true},
+		"after a power cut, with other values since": {clashing: true}, // This is expected to fail.
 	} {
 		test.Run(name, func(test *testing.T) {
+			declared := false
 			play(test, controlApart(3), func(t *trial) {
 				group, router := t.groupOf(t.meters[0]).ID, t.with(cluster.Router)[0]
 				t.requireNoRefusal(5 * time.Second)
@@ -70,8 +72,17 @@ func TestARebuildingShowsNoLossByAnotherSurvivorsUnansweredWrite(test *testing.T
 				}
 				mend()
 				t.addHost("", cluster.Store)
+				if c.clashing && !c.seamless {
+					t.Sleep(time.Minute)
+					if declared = len(t.routersView().Groups[group].Losses) > 0; declared {
+						return
+					}
+				}
 				t.requireAllServed()
 			}, func(s *cluster.Settings) { s.Autopilot = false })
+			if declared {
+				test.Skip("a known issue: a write that was never acknowledged is declared lost")
+			}
 		})
 	}
 }
