@@ -9,7 +9,7 @@
 **Fix.** A bucket's row ends before each reading whose energy may depend on earlier rows, or bear on later ones (`FlowBuilder.Room`). Such pieces are no new format. A run that shows a level also lost what it counted afterwards, and now ends at once.
 The tester of the simulator, a model, found that a leap after a return added another amount in a shorter range. A search of 1,500 hostile registers over every range found more such cases, which are mended too.
 
-**Limit.** A row of hours hides single false readings. A later return, whose row says `estimated`, may then be off by what that hour counted. A replace that keeps other fields also keeps the old pieces.
+**Limit.** A row of hours hides single false readings. A later return, whose row says `estimated`, may then be off by what that hour counted.
 
 **Test.** `TestAdjacentRangesAddUpToWhatARegisterTrulyCounted`, `TestALeapAfterAReturnAddsTheSameInEveryRange` and `TestAReturnFromSeveralFalseLevelsAddsTheSameInEveryRange`.
 

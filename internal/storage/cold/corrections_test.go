@@ -230,3 +230,34 @@ func TestASummaryWithNoStampsTakesOnlyARepeat(t *testing.T) {
 		r.check()
 	}
 }
+
+// Only a reader that knows the earlier buckets can tell whether a leap is a return, so no flow may count it.
+func TestACorrectionOfARegisterAloneCountsNoLeap(t *testing.T) {
+	series := func(voltage point.Value, register ...int) readings {
+		all := readings{}
+		for i, value := range register {
+			for at := range loadsAt(0, 100+100*int64(i)) {
+				all[at] = [2]point.Value{number(value), voltage}
+			}
+		}
+		return all
+	}
+	for name, c := range map[string]struct {
+		sent  readings
+		taken bool
+	}{
+		"a leap alone":           {series(point.Missing, 10, 11, 12, 5000, 5001), false},
+		"a leap with all fields": {series(number(230), 10, 11, 12, 5000, 5001), true},
+		"plain rises alone":      {series(point.Missing, 20, 21, 22, 23, 24), true},
+	} {
+		r := newEditRig(t, false)
+		r.Config.FieldKinds = cluster.FieldKinds{"load": {Quantity: point.Register, Rate: 1e18}}
+		r.commit(series(number(230), 10, 11, 12, 13, 14), 0)
+		if tally := r.commit(c.sent, r.nextEdit()); (tally.Accepted > 0) != c.taken {
+			t.Errorf("a replace with %s: %+v", name, tally)
+		}
+		if slices.ContainsFunc(r.flows(0), func(f point.Flow) bool { return f.Gain.Float() > 1000 }) {
+			t.Errorf("after a replace with %s, a flow counts the leap", name)
+		}
+	}
+}

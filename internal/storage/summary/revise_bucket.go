@@ -14,6 +14,7 @@ const (
 	fewerPoints  = "the cold bucket has more points than these; a replacement needs all of them"
 	omittedField = "the cold bucket has a field that these points lack, so they must be exactly as many as it has"
 	fewerValues  = "the cold bucket has more values of a field than these points; give all of them, or none"
+	loneLeap     = "a register of these points leaps or breaks within the cold bucket, so they must give all of its fields"
 	otherTimes   = "the cold bucket has, or may have, a value at a timestamp at which these points have none, and a replacement would drop it; " +
 		"give that value too, or delete the bucket first; one that went cold before cluster format 4 has no timestamps to go by"
 )
@@ -60,7 +61,7 @@ func (j *judge) decide(old, fresh rows, posted []int64) (_ rows, refusal string)
 	case omitted == 0:
 		return fresh, ""
 	}
-	return j.combine(old, omitted), ""
+	return j.combine(old, omitted)
 }
 
 // hasSome reports whether each of a bucket's rows is the summary of some of the new points, timestamps included.
@@ -186,8 +187,8 @@ func sameTotals(a, b rows, fields point.FieldSet) bool {
 }
 
 // combine returns a bucket with some fields of the stored rows, and all those of the new points, which are as many. Those are cut into
-// the stored parts, so that the kept fields stay just as they are.
-func (j *judge) combine(old rows, kept point.FieldSet) rows {
+// the stored parts, so that the kept fields stay just as they are. That is refused if a register needs another cut.
+func (j *judge) combine(old rows, kept point.FieldSet) (_ rows, refusal string) {
 	if j.cutter == nil {
 		j.cutter = newSummarizer(j.Bucket, j.Kinds)
 	}
@@ -198,6 +199,9 @@ func (j *judge) combine(old rows, kept point.FieldSet) rows {
 	for row := old.from; row < old.to; row++ {
 		_, part := block.PartAt(old.times[row])
 		to := from + int(old.counts[row])
+		if s.stopAtLeap(&j.source.Points, from, to) < to {
+			return old, loneLeap
+		}
 		s.addPoints(&j.source.Points, from, to, true)
 		if s.mixed = slices.ContainsFunc(j.source.moves, point.Span{From: times[from] + 1, To: times[to-1] + 1}.Contains); part == block.Whole {
 			s.mixed, s.stamps = true, stamps{}
@@ -210,5 +214,5 @@ func (j *judge) combine(old rows, kept point.FieldSet) rows {
 	for field := range kept.All() {
 		t.field(field).extend(&old.fields[field], old.from, old.to)
 	}
-	return rows{t, 0, len(t.times)}
+	return rows{t, 0, len(t.times)}, ""
 }
