@@ -30,7 +30,7 @@ type Annex struct {
 	Dates
 	// Amends counts the other rows, which give more fields to a point of a block or of an earlier annex.
 	Amends int64 `json:"amends,omitempty"`
-	// Level is 0 for a single posting, and a merge adds one to the highest of its inputs.
+	// Level is 0 for a single posting, and a merge of several adds one to the highest of its inputs.
 	Level  int    `json:"level,omitempty"`
 	Purged Purged `json:"purged,omitzero"`
 }
@@ -96,6 +96,10 @@ func Merged(inputs []Annex) Annex {
 		merged.From, merged.To = min(merged.From, a.From), max(merged.To, a.To)
 		merged.Points, merged.Level = merged.Points+a.Points, max(merged.Level, a.Level+1)
 		merged.Purged = merged.Purged.With(a.Purged)
+	}
+	if len(inputs) == 1 {
+		// Only neighbours of one level are merged, so a purged annex stays on theirs.
+		merged.Level = inputs[0].Level
 	}
 	return merged
 }

@@ -28,3 +28,15 @@ func TestOnlyLargeSparsePostingsWaitForAWideMerge(t *testing.T) {
 		}
 	}
 }
+
+func TestAPurgeKeepsNoNeighboursFromTheirMerge(t *testing.T) {
+	limits := Limits{FanIn: 16, Period: 1000}
+	var annexes []catalog.Annex
+	for at := range int64(limits.FanIn) {
+		annexes = append(annexes, catalog.Annex{PostedFrom: at, PostedTo: at + 1})
+	}
+	annexes[8] = catalog.Merged(annexes[8:9])
+	if inputs := limits.plan(Fresh, annexes, 0); len(inputs) != len(annexes) {
+		t.Errorf("%d of %d annexes are merged", len(inputs), len(annexes))
+	}
+}
