@@ -57,13 +57,13 @@ type refusedJSON struct {
 	Meter     string          `json:"meter,omitempty"`
 	Time      json.RawMessage `json:"time,omitempty"`
 	End       json.RawMessage `json:"end,omitempty"`
-	Points    int64           `json:"points,omitempty"`
+	Points    *int64          `json:"points,omitempty"`
 }
 
 func (p precision) refusedSpans(refused []strip.Refusal) []refusedJSON {
 	listed := make([]refusedJSON, len(refused))
 	for i, r := range refused {
-		listed[i] = refusedJSON{Reason: r.Reason.String(), Retryable: r.Reason.Retryable(), Detail: r.Cause, Meter: r.Meter, Points: r.Points}
+		listed[i] = refusedJSON{Reason: r.Reason.String(), Retryable: r.Reason.Retryable(), Detail: r.Cause, Meter: r.Meter, Points: &r.Points}
 		if r.Meter != "" {
 			listed[i].Time, listed[i].End = p.appendTime(nil, r.From), p.appendTime(nil, r.To)
 		}
