@@ -4,7 +4,7 @@ One entry for each bug that was fixed or tried: who found it, how it showed, its
 Those with numbers are from the list that testers made of the second release, `0e7b62a`. Those named in words were found later: in the fixes, or in the third and fourth releases, `d5497f8` and `c330190e`.
 `git diff --name-only --diff-filter=A c330190e -- journal/bugs` lists the entries since the fourth.
 
-The [README](../../README.md#known-issues) lists the bugs that are open, many of which have had no attempt and so have no entry. An entry tells of its own time, so a script that it names may have left `test/known` since.
+The [README](../../README.md#known-issues) lists the bugs that are open. An entry tells of its own time, so a script that it names may have left `test/known` since.
 
 ## What the fixes of the second release's bugs cost in speed
 

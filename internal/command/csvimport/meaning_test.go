@@ -229,6 +229,7 @@ func TestAColumnOfZonesMustBearOutTheGivenOne(t *testing.T) {
 		"x":              {"EST|-5|CEST|Import/Export", "PST|Asia/Kathmandu|+0545"},
 		"region":         {"Central|Eastern|MOUNTAIN|Pacific", "Central Time|Pacific Standard Time"},
 		"timezone":       {"(UTC+01:00) Amsterdam", "Central|(UTC+02:00) Athens|UTC+01:00"},
+		"tou_time_zone":  {"peak|HT|CEST", "EST|Europe/London"},
 		"zone_temp":      {"-5|-5.5", "UTC-5"},
 		"zone_temp_diff": {"0.5|1", "+05:30"},
 	} {
@@ -238,6 +239,7 @@ func TestAColumnOfZonesMustBearOutTheGivenOne(t *testing.T) {
 			}
 		}
 	}
+	check(t, []sample{{"time,tariff_time_zone,load / 2027-01-05 08:00,peak,1", columns(), "T08:00:00Z"}})
 	const text = "time,tz,load / 2027-01-05 08:00,Romance Standard Time,1"
 	check(t, []sample{{text, columns(), "has Romance"}, {text, columns("zone", "none"), "T08:00:00Z"}})
 }
@@ -267,6 +269,23 @@ func TestSeriesOfOneMeterAreToldApartWhateverTheyAreCalled(t *testing.T) {
 		with(func(i int) (int, any) { return (i + 96) % 192 * 900, kinds[i/96] }):     "EOF",
 		with(func(i int) (int, any) { return (i - i/96*84) * 900, kinds[i/96] }):      "EOF",
 	})
+}
+
+func TestGatewaysMayTakeTurnsInOneSeries(t *testing.T) {
+	with := func(heading string, step int, cells ...string) string {
+		return tableOf("meter,time,load,"+heading, 192, func(i int) string {
+			return fmt.Sprint("a,", 1801483200+i/2*1800+i%2*step, ",", 1+i%7, ",", cells[i%len(cells)])
+		})
+	}
+	for _, heading := range []string{"collector", "Gateway ID", "gw", "data_concentrator", "received_by", "host", "Konzentrator"} {
+		checkFaults(t, map[string]string{
+			with(heading, 900, "gw-a", "gw-b"):             "EOF",
+			with(heading, 900, "north", "south", "centre"): "EOF",
+			with(heading, 0, "gw-a", "gw-b"):               "several quantities",
+			with(heading, 300, "gw-a", "gw-b"):             "several quantities",
+		})
+	}
+	checkFaults(t, map[string]string{with("ghost", 900, "czynna", "bierna"): "several quantities"})
 }
 
 func TestAShortRowAmongLikeValuesIsReadOnlyIfItsMeterHasNoLongerOne(t *testing.T) {

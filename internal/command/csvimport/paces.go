@@ -3,6 +3,7 @@ package csvimport
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"time"
 )
@@ -12,6 +13,10 @@ import (
 
 // The rows of pacedMeters are looked at for that: the file's firstPaced, and those ahead when a second cell first comes.
 const pacedMeters, firstPaced = 64, 24
+
+// routeHeading is that of a column which says how a reading came. Its cells may take turns in one series.
+var routeHeading = regexp.MustCompile(`(?i)gateway|collector|[ck]on[cz]entrat|head.?end|receiver|received.?by|repeater|relay|router|antenna|modem|broker|server|` +
+	`(^|[^a-z])(gw|dcu?|hes|host|hostname|node|via|route)($|[^a-z])`)
 
 // paces has the rows of the first series.
 type paces struct {
@@ -182,6 +187,9 @@ func (r *Reader) areSeries(rows []timedRow, parts [][]timedRow, column int) bool
 	if gaps := gapsOf(rows); gaps[len(b)/2] < min(pace/(4*maxParts), time.Minute) {
 		// They are read together.
 		return true
+	}
+	if paceOf(rows) > 0 && routeHeading.MatchString(r.header.names[column]) {
+		return false
 	}
 	// The cells of one series may come round with the calendar, or count its rows.
 	isWord := func(part []timedRow) bool { return r.kindOf(part[0].cells[column]) == word }

@@ -19,6 +19,8 @@ var (
 	zoneHeading = regexp.MustCompile(`(?i)((utc|gmt|tz|time.?zone).*|zonen?.?)(offset|diff|versatz)|offset.*(utc|gmt)|^(utc|gmt)$|` +
 		`(time.?zone|(^|[^a-z])tz|zeitzone|tijdzone|tidszon|fuseau|fuso|zona.horaria)(.?(name|abbr[a-z]*|code|info|horaire|h?orario))?$`)
 	vagueZoneHeading = regexp.MustCompile(`(?i)^offset(.?(h|hours?|min|minutes))?$|utc|gmt|zone[^a-z]*(h|hours?|min|minutes|id|code|name)?[^a-z]*$|(^|[^a-z])tz`)
+	// tariffHeading is that of a column whose zones may be parts of the day.
+	tariffHeading = regexp.MustCompile(`(?i)tarif|(^|[^a-z])(tou|rate)($|[^a-z])`)
 
 	offsetCell  = regexp.MustCompile(`^(UTC|GMT|(UTC|GMT) ?[+-]\d\d?|((UTC|GMT) ?)?([+-]\d\d?:\d\d(:00)?|[+-][01]\d([03]0|45)))$`)
 	offsetParts = regexp.MustCompile(`^\(?(?:Z|UTC|GMT)? ?(?:([+-])(\d\d?):?(\d\d)?(?::00)?)?(?:\).*)?$`)
@@ -90,7 +92,7 @@ func (r *Reader) holdsZones(column int, first string) bool {
 		return false
 	} else if zoneHeading.MatchString(heading) {
 		isTime := looksLikeTime(first) || clockAlone.MatchString(first) && len(heading) == len("utc")
-		return !isTime && (readZone(first).known() || r.kindOf(first) == word && len(heading) != len("utc"))
+		return !isTime && (readZone(first).known() || r.kindOf(first) == word && len(heading) != len("utc") && !tariffHeading.MatchString(heading))
 	}
 	vague := vagueZoneHeading.MatchString(heading)
 	isZone := func(cell string) bool {
