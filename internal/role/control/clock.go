@@ -52,6 +52,7 @@ func (l *leader) readClocks(view *cluster.View, voters []uint64, now time.Durati
 	r.Nodes.Count, r.Borne = electorate(view), l.clock.borne
 	if view.Format < cluster.FormatAudited {
 		r.Borne = math.MaxInt64 // Older routers do not say what their points bear.
+		r.Unranged = l.stopwatch.boot.Age + now
 	}
 	for _, h := range l.reports {
 		if now-h.at >= downAfter {

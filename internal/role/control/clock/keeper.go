@@ -139,7 +139,7 @@ func (k *Keeper) Advance(c cluster.Clock, settings *cluster.Settings, r Readings
 	k.count(r, now)
 	k.watch(settings, r, now)
 	k.follow(r, now)
-	k.widen(r, now)
+	k.widen(settings, r, now)
 	k.settle(settings, r, now)
 	k.state.Adrift = k.state.Adrift || k.farShort(settings)
 
@@ -287,8 +287,12 @@ func (k *Keeper) followOthers(r Readings, now time.Duration) {
 }
 
 // widen notes how late the true time may be, and how late points have been stamped.
-func (k *Keeper) widen(r Readings, now time.Duration) {
+func (k *Keeper) widen(settings *cluster.Settings, r Readings, now time.Duration) {
 	s := &k.state
+	if s.Resumed && s.Jump > 0 && s.Jump <= min(r.Unranged, settings.MaxCorrection()) {
+		// Older formats time no stop. The range begins after one that they would make up, unless the machine may have been off.
+		s.Least, s.Most = s.Jump, max(s.Most, s.Jump)
+	}
 	if s.Untimed && !k.Counting(now) {
 		s.Most = max(s.Most, min(s.Followed, time.Duration(r.Nodes.halfReached()-k.time(now))))
 	}

@@ -192,3 +192,31 @@ func TestTheRulesHoldWhateverAllClocksDo(t *testing.T) {
 		}
 	}
 }
+
+func TestAShortStopForAnUpgradeLeavesNoDoubtOfThePresent(t *testing.T) {
+	for _, c := range []struct {
+		stop, wrong, uptime time.Duration
+		doubts              bool
+	}{
+		{stop: 15 * time.Second, uptime: day},
+		{stop: 7 * time.Minute, uptime: day},
+		{stop: 7 * time.Minute, uptime: time.Minute, doubts: true},
+		{stop: 15 * time.Second, wrong: time.Hour, uptime: day, doubts: true},
+	} {
+		r := newRig(t)
+		run(time.Second, all(0))(r)
+		stop(c.stop)(r)
+		r.unranged = c.uptime
+		run(time.Second, all(c.wrong))(r)
+		r.unranged = 0
+		for _, length := range []time.Duration{time.Minute, 2 * time.Hour} {
+			failover(time.Second)(r)
+			if run(length, all(c.wrong))(r); r.keeper.MayBeAhead() != c.doubts {
+				t.Errorf("%+v: after %v the clock is %+v", c, length, r.clock)
+			}
+		}
+		if run(time.Minute, all(c.wrong+time.Minute))(r); !r.keeper.MayBeAhead() {
+			t.Errorf("%+v: a jump after the upgrade is believed: %+v", c, r.clock)
+		}
+	}
+}
