@@ -8,6 +8,7 @@
 
 **Fix.** Where its view shows that an order was carried out or overtaken, a router leaves the verdict to control (`Admin.Late`). For settings it then sends a request that changes nothing. The same skips a revocation's check of control's majority. Receipts keep the settings, and the nodes of a maintenance.
 
-**Test.** `TestALateOrderIsJudgedByItsTicketAndNotByThePresent` fails without it. The revocation's case has no test of its own.
+**Test.** `TestALateOrderIsJudgedByItsTicketAndNotByThePresent` fails without it. So does `TestALateRevocationIsJudgedByItsTicketAndNotByWhatIsLeftOfControl`.
+That test also found a case that the first fix had missed. If the revoked host had come to lead control, the member that was asked judged by the present, and shut the host out again or gave a 409. It now looks for the receipt first.
 
 **Cost.** Each of the last 256 receipts may hold a copy of the settings. Settings or lists of nodes of over 8 KiB are not kept, so such a repeat succeeds with the present ones.

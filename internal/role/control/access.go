@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -78,8 +79,14 @@ func (s *Service) serveRevoke(_ string, order member.Ticketed[cluster.RevokeRequ
 	if !slices.ContainsFunc(view.Nodes, func(n cluster.Node) bool { return n.Addr == rpc.LeaderOf(err) && slices.Contains(req.Hosts, n.Host) }) {
 		return done, err
 	}
-	if err := member.CheckRemainder(view, req.Hosts); err != nil {
+	// The host could overtake every ticket, so only the order's own receipt spares it.
+	earlier, late := admit(view, order.Ticket)
+	if earlier != nil {
+		err := keptAnswer(earlier, &done)
 		return done, err
+	}
+	if err := member.CheckRemainder(view, req.Hosts); err != nil {
+		return done, cmp.Or(late, err)
 	}
 	s.log.Warn("control's leader is on a host that an admin revokes, so this member shuts it out", "hosts", req.Hosts)
 	s.agent.ShutOut(req)

@@ -71,10 +71,8 @@ func (l *leader) obey(ticket cluster.Ticket, answer any, fill func(*draft) error
 		switch earlier, err := admit(d.view, ticket); {
 		case err != nil:
 			return err
-		case earlier != nil && earlier.Answer == nil:
-			return rpc.Errorf(rpc.Conflict, "this request has been carried out already, and its answer was too long to keep")
 		case earlier != nil:
-			return json.Unmarshal(earlier.Answer, answer)
+			return keptAnswer(earlier, answer)
 		}
 		untouched := *d.Update
 		switch err := fill(d); {
@@ -94,6 +92,14 @@ func (l *leader) obey(ticket cluster.Ticket, answer any, fill func(*draft) error
 		return err
 	})
 	return cmp.Or(err, absent)
+}
+
+// keptAnswer gives the answer that an order first had.
+func keptAnswer(receipt *cluster.Receipt, answer any) error {
+	if receipt.Answer == nil {
+		return rpc.Errorf(rpc.Conflict, "this request has been carried out already, and its answer was too long to keep")
+	}
+	return json.Unmarshal(receipt.Answer, answer)
 }
 
 // keepsake is obey's answer for an order that a router answers, from a value that only its first attempt knows. One that is too long

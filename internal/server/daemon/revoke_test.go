@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -61,6 +62,47 @@ func TestRevokingRetiresNoStoreWhoseGroupHasNoMajorityLeft(t *testing.T) {
 	must(t, localtest.Contains(said, "The certificates of mistyped are revoked, but no node has joined with one"))
 	for _, host := range hosts {
 		must(t, localtest.Contains(said, fmt.Sprintf("Node %s is cut off. Keep its folder", host)))
+	}
+}
+
+func TestALateRevocationIsJudgedByItsTicketAndNotByWhatIsLeftOfControl(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Config{Controls: 3, Stores: 1, Routers: 1, Secure: true})
+	api := localtest.Client(t, c)
+	localtest.AwaitAllUp(t, c)
+	ticket := func() string {
+		var got struct{ Ticket string }
+		must(t, api.Call(t.Context(), "GET", "/v1/ticket", nil, &got))
+		return got.Ticket
+	}
+	// The hosts' present certificates stay good.
+	revoke := func(host, ticket string) answer {
+		return send(t, c, "POST", c.RouterURLs()[0]+"/v1/revoke", `{"hosts":["`+host+`"],"issued_before":"2001-01-01T00:00:00Z"}`,
+			"Wattshed-Ticket", ticket, "Authorization", "Bearer "+c.ClientConfig().Token)
+	}
+	held, kept, first := ticket(), map[string]string{}, map[string]string{}
+	status, err := api.Status(t.Context())
+	must(t, err)
+	leader := status.Nodes[slices.IndexFunc(status.Nodes, func(n client.NodeStatus) bool { return n.ControlLeader })].Name
+	others := slices.DeleteFunc([]string{"c1", "c2", "c3"}, func(host string) bool { return host == leader })
+	for _, host := range others {
+		localtest.Eventually(t, func() error {
+			kept[host] = ticket()
+			first[host] = revoke(host, kept[host]).body
+			return localtest.Contains(first[host], `"nodes":["`+host)
+		})
+		must(t, api.Reinstate(t.Context(), host))
+	}
+	// One of the others now leads control, and is not asked about its own revocation.
+	c.Process(leader).Kill()
+	localtest.AwaitStates(t, api, "down", leader)
+	must(t, api.Reinstate(t.Context(), "s1")) // It brings the router's view up to date.
+	expectStatus(t, "a new revocation", revoke(others[0], ticket()), http.StatusConflict)
+	for host, ticket := range kept {
+		if again := revoke(host, ticket); again.body != first[host] {
+			t.Errorf("revoking %s got %s, and its repeat %s", host, first[host], again.body)
+		}
+		expectStatus(t, "an overtaken revocation of "+host, revoke(host, held), http.StatusPreconditionFailed)
 	}
 }
 
