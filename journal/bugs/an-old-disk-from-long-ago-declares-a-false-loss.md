@@ -15,4 +15,4 @@
 **What is left.** A sound store that was away for 1,024 leaders has been compared with nobody. It is salvaged, and points that have gone cold meanwhile are still declared, for an operator to judge.
 
 Three ways to end that were weighed, and none was built. A longer or thinned lineage only moves the limit. Keeping the copy with no loss declared would let reads say `complete` after a real fork.
-An exact answer needs the forgotten leaderships in a file that checkpoints carry, which is a new format.
+An exact answer needs the forgotten leaderships in a file that checkpoints carry, which is a new format. [That was built later](a-sound-store-from-long-ago-declares-a-false-loss.md).

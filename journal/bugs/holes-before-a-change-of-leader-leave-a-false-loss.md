@@ -10,6 +10,8 @@
 
 **Test.** `TestAHoleInEveryLogAndAChangeOfLeaderAreNoLoss`.
 
-**What is left.** A report names one leadership, so control cannot see that holes in different ones fill each other. `TestHolesInThreeLeadershipsCostNoPoint` shows that.
+**Holes in different leaderships.** A report names only one, so control now leaves those to salvage. A copy whose hole stays open declares its own loss. `TestHolesInThreeLeadershipsAreNoLoss` covers holes that are filled.
+
+**What is left.** By the code, a false loss still stands if the lead moved within the holes. It has no test.
 
 **Cost.** None. A copy that an earlier release set aside keeps its old judgement.

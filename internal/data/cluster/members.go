@@ -88,6 +88,8 @@ type Group struct {
 
 	// RebuiltAt is when the group was last made again, from one copy or from none, or 0.
 	RebuiltAt int64 `json:",omitempty"`
+	// RebuiltBefore has the earlier values of RebuiltAt, oldest first. Rebuildings below FormatAudited added nothing to it.
+	RebuiltBefore []int64 `json:",omitempty"`
 	// EmptyAt is the RebuiltAt of the last rebuilding before the group was live, or 0. No replica from before that had a point.
 	EmptyAt int64 `json:",omitempty"`
 	// ClosedBelow is the least floor of a group that was rebuilt while cluster time may have been behind the lost control's. The
@@ -105,6 +107,16 @@ type Group struct {
 	// declared or accepted.
 	LossChangedAt int64 `json:"ReckonedAt,omitempty"`
 	AcceptedAt    int64 `json:",omitempty"`
+}
+
+// RebuiltAfter returns when the group was first rebuilt after the rebuilding at a time, or timeline.Open.
+func (g *Group) RebuiltAfter(rebuiltAt int64) int64 {
+	for _, at := range append(slices.Clip(g.RebuiltBefore), g.RebuiltAt) {
+		if at > rebuiltAt || at == g.RebuiltAt && at != rebuiltAt { // A recovered control may have forgotten the one at rebuiltAt.
+			return at
+		}
+	}
+	return timeline.Open
 }
 
 // Member is one replica of a group.

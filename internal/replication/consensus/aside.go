@@ -80,14 +80,23 @@ func (h *Host) serveAccount(_ string, req quarantine.AccountRequest) (a quaranti
 	}
 	floor, group := floorsOf(machine).Floor, cmp.Or(h.group(req.Group), &cluster.Group{})
 	r.mu.Lock()
-	defer r.mu.Unlock()
+	saved := r.note.Checkpoint
 	a = quarantine.Account{Lineage: r.lineage, Commit: r.hard.Commit, Floor: floor, Voters: 1, Revision: group.Revision}
 	for _, p := range r.followers() {
 		if !p.IsLearner && keepsUp(p, r.hard.Commit) {
 			a.Voters++
 		}
 	}
-	return a, nil
+	r.mu.Unlock()
+	if req.End == 0 || !a.Lineage.Forgot(req.Saved) {
+		return a, nil
+	}
+	whole, err := saved.WholeLineage(h.FS, r.dir, a.Lineage)
+	if r.Files.Damage(err) && r.Alone() {
+		return a, nil // No peer can mend the file.
+	}
+	a.Lineage = whole.Around(req.End)
+	return a, err
 }
 
 // restore makes a copy the only voter of a rebuilt group. The copy itself stays as it is.

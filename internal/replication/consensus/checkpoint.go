@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -22,6 +23,8 @@ const (
 	quietBytes = 1 << 20
 	// checkpointsHeld is how many checkpoints back a leader keeps its log for a follower that lags.
 	checkpointsHeld = 3
+	// A checkpoint is also taken after this many leaderships, so that it has each before the lineage drops it.
+	checkpointLeaderships = 32
 )
 
 // checkpointer decides when the machine's state is saved, and removes the files that the checkpoint does not name. The
@@ -54,7 +57,8 @@ func (c *checkpointer) beginIfDue() {
 	saved, saving := r.note.Checkpoint.Index, c.saving
 	age := r.ticks - c.savedAt
 	tight := age >= tightTicks && c.unsavedBytes < quietBytes && r.host.full()
-	due := r.applied > saved && (age >= checkpointTicks || tight || c.unsavedBytes >= checkpointBytes ||
+	churned := len(r.lineage.UpTo(r.applied))-len(r.lineage.UpTo(saved)) >= checkpointLeaderships
+	due := r.applied > saved && (age >= checkpointTicks || tight || churned || c.unsavedBytes >= checkpointBytes ||
 		saved < c.wantedIndex && r.applied >= c.wantedIndex)
 	r.mu.Unlock()
 	if saving || !due && !r.machine.WantsCheckpoint() {
@@ -82,8 +86,12 @@ func (c *checkpointer) save(cp durable.Checkpoint, frozen Frozen) {
 		if err == nil {
 			cp.State, err = durable.WriteSealed(r.host.FS, r.dir, durable.StateLabel, state)
 		}
+		var forebears []string
 		if err == nil {
-			cp.Files = append([]string{cp.State}, files...)
+			forebears, err = c.saveForebears(cp.Lineage)
+		}
+		if err == nil {
+			cp.Files = slices.Concat([]string{cp.State}, files, forebears)
 			break
 		}
 		if !r.Files.Damage(err) && attempt%50 == 0 {
@@ -95,9 +103,30 @@ func (c *checkpointer) save(cp durable.Checkpoint, frozen Frozen) {
 	}
 	previous := c.adopt(cp)
 	frozen.Commit()
-	if previous.State != "" && previous.State != cp.State {
-		_ = r.host.FS.Remove(path.Join(r.dir, previous.State)) // else the next opening removes it
+	for _, name := range []string{previous.State, previous.ForebearsFile()} {
+		if name != "" && !slices.Contains(cp.Files, name) {
+			_ = r.host.FS.Remove(path.Join(r.dir, name)) // else the next opening removes it
+		}
 	}
+}
+
+// saveForebears returns the file, if any, of the leaderships that the next checkpoint's lineage has dropped. Control's copies show no
+// loss, so it keeps none.
+func (c *checkpointer) saveForebears(lineage durable.Lineage) ([]string, error) {
+	r := c.r
+	var saved durable.Checkpoint
+	r.locked(func() { saved = r.note.Checkpoint })
+	if r.Group == cluster.ControlGroup || saved.ForebearsFile() == "" && r.host.view.Load().Format < cluster.FormatAudited {
+		return nil, nil
+	}
+	name, err := saved.SaveForebears(r.host.FS, r.dir, lineage)
+	if durable.IsDamage(err) && r.Alone() {
+		return nil, nil // No peer can mend the file, and the replica can do without it.
+	}
+	if name == "" {
+		return nil, err
+	}
+	return []string{name}, err
 }
 
 // saveList writes the replica's record beside its files, so that the log is not the only record of which files are live. It must

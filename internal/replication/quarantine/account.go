@@ -20,6 +20,8 @@ const AccountTimeout = time.Second
 type AccountRequest struct {
 	Group   timeline.GroupID
 	Replica uint64 // the member that is asked, so that no replica from before a rebuilding answers
+	// Saved and End are the indexes of the copy's checkpoint and last entry. The answer lists their leaderships, however old.
+	Saved, End uint64
 }
 
 // Account describes the log of a leader that a majority has just confirmed.
@@ -36,11 +38,12 @@ type Account struct {
 func (a Account) holds(s cluster.Stamp) bool { return s.Index <= a.Commit && a.Lineage.Allows(s) }
 
 // askAccount tries the members of a group until one answers as its leader.
-func (k *Keeper) askAccount(view *cluster.View, group *cluster.Group) (a Account, err error) {
+func (k *Keeper) askAccount(view *cluster.View, group *cluster.Group, r *Record) (a Account, err error) {
 	err = errors.New("no member of the group is up")
 	for _, m := range group.Members {
 		if node := view.Node(m.Node); err != nil && !node.Down && view.Intact(m) {
-			a, err = rpc.CallJSON[Account](k.Endpoint, node.Addr, rpc.KindLineage, AccountTimeout, AccountRequest{group.ID, m.Replica})
+			req := AccountRequest{group.ID, m.Replica, r.Replica.Checkpoint.Index, r.End}
+			a, err = rpc.CallJSON[Account](k.Endpoint, node.Addr, rpc.KindLineage, AccountTimeout, req)
 		}
 	}
 	if err == nil && a.Revision > group.Revision {

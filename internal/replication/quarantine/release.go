@@ -25,7 +25,7 @@ func (k *Keeper) Superfluous(record Record, view *cluster.View) bool {
 	if group == nil || len(group.Losses) > 0 || group.RebuiltAt != record.Replica.RebuiltAt {
 		return false
 	}
-	a, err := k.askAccount(view, group)
+	a, err := k.askAccount(view, group, &record)
 	return err == nil && record.quiet(group, a) && (group.ID == cluster.ControlGroup || a.Lineage.Allows(record.last()))
 }
 
@@ -56,7 +56,7 @@ func (k *Keeper) Run() {
 // review compares the copy with its group's leader, starts a salvage if one is due, and reports whether the copy may go.
 func (c *Copy) review(view *cluster.View, group *cluster.Group) bool {
 	k := c.keeper
-	a, err := k.askAccount(view, group)
+	a, err := k.askAccount(view, group, &c.Record)
 	if err != nil {
 		return false
 	}

@@ -23,7 +23,7 @@ func (k *Keeper) MoveUnreadable(dir string, view *cluster.View, node string, gro
 		return err
 	}
 	for _, group := range groups {
-		if _, err := k.askAccount(view, &group); err != nil {
+		if _, err := k.askAccount(view, &group, &Record{}); err != nil {
 			return fmt.Errorf("%s has no leader without it: %w", group.Name(), err)
 		}
 	}

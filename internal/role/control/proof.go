@@ -66,7 +66,8 @@ func (a assessment) half() int {
 	return half
 }
 
-// holesAreFilled reports whether half the members have copies that are whole, or lack only entries that another has.
+// holesAreFilled reports whether half the members have copies that are whole, or lack only entries that another may have.
+// A copy whose hole is not filled after all declares a loss of its own before it counts as salvaged.
 func (a assessment) holesAreFilled() bool {
 	all, whole := slices.Concat(a.running, a.aside), map[uint64]bool{}
 	for _, r := range all {
@@ -83,8 +84,12 @@ func (a assessment) holesAreFilled() bool {
 	return filled >= a.half()
 }
 
-// filledBy reports whether other has all the entries of r's hole.
+// filledBy reports whether other may have all the entries of r's hole. A report describes one leadership, so if the two are of
+// different terms only salvage can tell.
 func (r replicaData) filledBy(other replicaData) bool {
+	if r.LastTerm != other.LastTerm {
+		return r.HoleEnd != 0 && r.Leadership != 0 && (other.HoleEnd != 0 || r.HoleEnd <= other.LastIndex)
+	}
 	before := r.HoleEnd <= other.LastIndex
 	after := other.HoleEnd != 0 && other.HoleEnd <= r.LastIndex && r.HoleEnd <= other.End
 	return r.HoleEnd != 0 && r.Leadership != 0 && r.Leadership == other.Leadership && (before || after)

@@ -190,6 +190,7 @@ func (r replicaData) partsFrom(other replicaData) bool {
 // assessment lists the replicas and copies that remain of a group that may need rebuilding.
 type assessment struct {
 	group          cluster.Group
+	format         cluster.Format
 	reports        map[string]*cluster.Report
 	running, aside []replicaData
 	live           []cluster.ReplicaReport // the reports of the running replicas
@@ -199,7 +200,7 @@ type assessment struct {
 }
 
 func assess(view *cluster.View, g cluster.Group, reports map[string]*cluster.Report) assessment {
-	a := assessment{group: g, reports: reports}
+	a := assessment{group: g, format: view.Format, reports: reports}
 	for _, m := range g.Members {
 		r := replicaOf(reports[m.Node], m)
 		copies := copiesOf(reports[m.Node], g.ID)
@@ -359,6 +360,9 @@ func (a assessment) successor(horizon int64) cluster.Group {
 	}
 	if old.RebuiltAt > old.AcceptedAt {
 		g.RebuiltFrom = min(g.RebuiltFrom, old.RebuiltFrom)
+	}
+	if old.Live && old.RebuiltAt != 0 && a.format >= cluster.FormatAudited {
+		g.RebuiltBefore = append(slices.Clip(old.RebuiltBefore), old.RebuiltAt)
 	}
 	if !old.Live {
 		g.EmptyAt = g.RebuiltAt

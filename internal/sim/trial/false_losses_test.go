@@ -11,6 +11,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
 func TestDamageThatHidesTheReplacementOfAnEntryIsNoLoss(test *testing.T) {
@@ -85,4 +86,24 @@ func TestARebuildingShowsNoLossByAnotherSurvivorsUnansweredWrite(test *testing.T
 			}
 		})
 	}
+}
+
+func TestAStoreThatMissedMoreLeadersThanALineageListsShowsNoLoss(test *testing.T) {
+	breadth.FullOnly(test, "a few minutes")
+	stage(test, shortWindow, true, func(r *ruin) {
+		r.changeSettings(func(s *cluster.Settings) { s.HotRetention = 2 * shortWindow })
+		r.writeFor(time.Second, 200*time.Millisecond)
+		away := r.stores[2]
+		r.takeDown(away, true)
+		for r.leaderOf(r.firstGroup()).node.Host.Replica(r.firstGroup()).Lineage()[0].First != 0 {
+			r.changeLeaders(100)
+			r.Sleep(witnessTime)
+		}
+		away.keptDown--
+		r.Sleep(4 * witnessTime)
+		if r.routersView().LossChangedAt(r.firstGroup()) != 0 {
+			r.Fail(errors.New("a loss was declared"))
+		}
+		r.await("letting the copy go", recoveryLimit, r.nothingAside)
+	})
 }

@@ -45,18 +45,10 @@ func TestAHoleInEveryLogAndAChangeOfLeaderAreNoLoss(test *testing.T) {
 	}
 }
 
-func TestHolesInThreeLeadershipsCostNoPoint(test *testing.T) {
-	declared := false
+func TestHolesInThreeLeadershipsAreNoLoss(test *testing.T) {
 	stage(test, salvageWindow, false, func(r *ruin) {
 		r.holeEveryLog(0, 1)
-		r.Sleep(recoveryLimit)
-		r.awaitSurvey("serving everything", func(missing, lost int) bool {
-			declared = lost > 0
-			return missing == 0
-		})
+		r.awaitSurvey("serving everything", nothingLost)
+		r.await("letting the copies go", recoveryLimit, r.nothingAside)
 	})
-	if declared {
-		test.Skip("a known issue: a false loss stands")
-	}
-	test.Error("the known issue is gone, so let this test require that")
 }

@@ -172,3 +172,26 @@ func TestSalvageLeavesOverAPointWhoseTimeHasGoneCold(test *testing.T) {
 		}
 	})
 }
+
+func TestAFoldedPointFromBetweenTwoRebuildingsIsLeftOver(test *testing.T) {
+	stage(test, shortWindow, false, func(r *ruin) {
+		r.changeSettings(func(s *cluster.Settings) { s.HotRetention = 2 * shortWindow })
+		r.loseFrom(r.writeOnce)
+		r.Sleep(2 * r.settings.Lead)
+		at := r.Now()
+		surplus, log := r.copyWithPoint(at)
+		r.Sleep(4 * witnessTime)
+		for _, h := range r.spares {
+			r.takeDown(h, true)
+			h.machine.Disk.Wipe()
+		}
+		if r.rebuild(); r.routersView().Groups[surplus.Group].RebuiltAt < at {
+			test.Error("the group was not rebuilt again")
+		}
+		r.foldSchemes()
+		r.Sleep(witnessTime)
+		if leftover := r.salvage(surplus, false, log); leftover.From != at || leftover.Until != at+1 {
+			test.Errorf("%+v is left over of a point at %d", leftover, at)
+		}
+	})
+}

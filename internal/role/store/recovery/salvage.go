@@ -365,7 +365,7 @@ func isPresent(value point.Value) bool { return value != point.Missing }
 // ownsFolded reports whether a point of time whose schemes are folded can keep the partition that the copy gave it. Reads must look for
 // it in the copy's group. And it must not be from after that group was rebuilt without the copy, which then heard of no more schemes.
 func (v *salvager) ownsFolded(view *cluster.View, meter []byte, stamp int64) bool {
-	if rebuiltAt := view.Groups[v.group].RebuiltAt; rebuiltAt != v.rebuiltAt && stamp >= rebuiltAt {
+	if stamp >= view.Groups[v.group].RebuiltAfter(v.rebuiltAt) {
 		return false
 	}
 	return slices.ContainsFunc(view.Timeline.Past().Coarse, func(s timeline.Span) bool {
