@@ -92,7 +92,7 @@ func (h *Host) serveAccount(_ string, req quarantine.AccountRequest) (a quaranti
 		return a, nil
 	}
 	whole, err := saved.WholeLineage(h.FS, r.dir, a.Lineage)
-	if r.Files.Damage(err) && r.Alone() {
+	if r.Files.Damage(err); durable.IsDamage(err) && r.Alone() {
 		return a, nil // No peer can mend the file.
 	}
 	a.Lineage = whole.Around(req.End)
