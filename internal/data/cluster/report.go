@@ -43,8 +43,8 @@ type AsideReport struct {
 	Sound, Whole                bool
 	LastTerm, LastIndex, Commit uint64
 	Leadership                  uint64 `json:"Reign"` // the id of the leadership that made the entry at LastIndex
-	// HoleEnd is set if the copy would be whole but for a hole: entries of that leadership above
-	// LastIndex and up to HoleEnd. It has that leadership's entries after the hole, up to End.
+	// HoleEnd is set if the copy would be whole but for a hole: entries above LastIndex and up to HoleEnd.
+	// It has that leadership's entries after the hole up to End, which is at most HoleEnd if the lead moved within the hole.
 	HoleEnd, End uint64
 	// Floor and Final are as in a ReplicaReport, at the copy's checkpoint.
 	Floor, Final int64

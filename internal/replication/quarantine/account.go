@@ -98,7 +98,7 @@ func (r *Record) hidesReplacement(a Account) bool {
 	replaced, replacing := r.Lineage.UpTo(parting+1).Newest(), a.Lineage.UpTo(parting+1).Newest()
 	heard := replaced.Term < replacing.Term && replacing.Term <= r.Hard.Term && r.ReachTerm < replacing.Term
 	strange := slices.ContainsFunc(r.Lineage, func(l durable.Leadership) bool {
-		return l.First > r.Reach && l.First <= r.Hard.Commit && !a.Lineage.Lists(l.ID)
+		return l.First > r.Reach && l.First <= r.Hard.Commit && !l.Hidden() && !a.Lineage.Lists(l.ID)
 	})
 	return !r.Sound && parting >= r.Replica.Checkpoint.Index && parting < r.committed().Index && heard && !strange && r.Hard.Commit <= a.Commit
 }

@@ -82,7 +82,7 @@ func (f *fragment) record(note durable.Replica, hard durable.HardState, reason s
 	if f == nil {
 		return c
 	}
-	var holeEnd uint64
+	holeEnd, endTerm := uint64(0), cp.Term
 	for i, index := range f.indexes {
 		if index == c.Reach+1 {
 			c.Reach, c.ReachTerm = index, f.slots[i].Term
@@ -91,16 +91,13 @@ func (f *fragment) record(note durable.Replica, hard durable.HardState, reason s
 			holeEnd = index - 1
 		}
 		if index > cp.Index {
-			c.End, c.Lineage = index, c.Lineage.Put(f.slots[i].Entry)
+			c.End, endTerm, c.Lineage = index, f.slots[i].Term, c.Lineage.PutPast(c.End, endTerm, f.slots[i].Entry)
 		}
 	}
 	ended, voted := !f.cut && c.Hard.Commit <= c.End, slices.Contains(cp.Conf.Voters, note.ID)
 	c.Sound = ended && holeEnd == 0
 	c.Whole = c.Sound && voted
-	// Within one term no entry is replaced. So if the log is of one term across the hole, the hole hides no replacement of an
-	// earlier entry, and other copies can fill it.
-	otherTerm := func(s slot) bool { return s.Index > c.Reach && s.Index <= holeEnd+1 && s.Term != c.ReachTerm }
-	if ended && voted && !slices.ContainsFunc(f.slots, otherTerm) {
+	if ended && voted {
 		c.HoleEnd = holeEnd
 	}
 	return c

@@ -2,6 +2,7 @@ package quarantine
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -31,6 +32,20 @@ type holeRequest struct {
 	Group timeline.GroupID
 	After cluster.Stamp
 	Last  uint64
+	// Term is that of After, and may be set from cluster.FormatAudited. Only copies with this RebuiltAt then answer, and the term
+	// does for an id that either side's hole hides.
+	Term      uint64 `json:",omitempty"`
+	RebuiltAt int64  `json:",omitempty"`
+}
+
+// continuedBy reports whether a copy has entries that follow the request's.
+func (req holeRequest) continuedBy(c *Copy) bool {
+	if c.Replica.Group != req.Group || c.End <= req.After.Index || req.Term != 0 && c.Replica.RebuiltAt != req.RebuiltAt {
+		return false
+	}
+	own := c.Lineage.UpTo(req.After.Index).Newest()
+	hidden := own.Hidden() || durable.Leadership{ID: req.After.Leadership, Term: req.Term}.Hidden()
+	return c.Lineage.Allows(req.After) || hidden && own.Term == req.Term
 }
 
 var errEnough = errors.New("no more entries are needed")
@@ -39,7 +54,7 @@ var errEnough = errors.New("no more entries are needed")
 func (k *Keeper) serveHole(_ string, req holeRequest) (runs [][]wal.Entry, _ error) {
 	size := 0
 	for _, c := range k.copies() {
-		if c.Replica.Group != req.Group || c.End <= req.After.Index || !c.Lineage.Allows(req.After) {
+		if !req.continuedBy(c) {
 			continue
 		}
 		var run []wal.Entry
@@ -83,9 +98,7 @@ func (k *Keeper) askHole(req holeRequest) [][]wal.Entry {
 // does a run of that term if next has the same term, since no entry is replaced within a term.
 func between(term uint64, next wal.Entry, runs [][]wal.Entry) (longest []wal.Entry) {
 	for _, run := range runs {
-		n := slices.IndexFunc(run, func(e wal.Entry) bool {
-			return e.Index == next.Index && e.Term == next.Term && e.Type == next.Type && bytes.Equal(e.Data, next.Data)
-		})
+		n := slices.IndexFunc(run, func(e wal.Entry) bool { return same(e, next) })
 		if n >= 0 {
 			return run[:n]
 		}
@@ -98,6 +111,39 @@ func between(term uint64, next wal.Entry, runs [][]wal.Entry) (longest []wal.Ent
 		}
 	}
 	return longest
+}
+
+// bridge returns entries that belong in a hole across which the lead has moved. It strings runs together until one reaches the term
+// of next, which shows that next's leader had them all. The hole follows an entry of a lineage, with some index and term.
+func (c *Copy) bridge(lineage durable.Lineage, index, term uint64, next wal.Entry) (found []wal.Entry) {
+	for c.keeper.View().Format >= cluster.FormatAudited {
+		var best []wal.Entry
+		for _, run := range c.keeper.askHole(holeRequest{c.Replica.Group, lineage.Stamp(index), next.Index, term, c.Replica.RebuiltAt}) {
+			run = slices.DeleteFunc(run, func(e wal.Entry) bool { return e.Term > next.Term }) // Those have replaced next.
+			if len(run) == 0 {
+				continue
+			}
+			end := run[len(run)-1]
+			rival := end.Index == next.Index && !same(end, next)
+			if !rival && (best == nil || cmp.Or(cmp.Compare(end.Term, best[len(best)-1].Term), len(run)-len(best)) > 0) {
+				best = run
+			}
+		}
+		if best == nil {
+			break
+		}
+		for _, e := range best {
+			index, term, lineage = e.Index, e.Term, lineage.Put(e)
+		}
+		if found = append(found, best...); term == next.Term {
+			return slices.DeleteFunc(found, func(e wal.Entry) bool { return e.Index == next.Index })
+		}
+	}
+	return nil
+}
+
+func same(a, b wal.Entry) bool {
+	return a.Index == b.Index && a.Term == b.Term && a.Type == b.Type && bytes.Equal(a.Data, b.Data)
 }
 
 // Refusals collects the lines that a log's later entries list as refused, and removes them from its earlier entries.
@@ -132,12 +178,15 @@ func (c *Copy) filledEntries(visit func(wal.Entry) error) error {
 	cp := c.Replica.Checkpoint
 	index, term, lineage := cp.Index, cp.Term, cp.Lineage
 	take := func(e wal.Entry) error {
-		index, term, lineage = e.Index, e.Term, lineage.Put(e)
+		index, term, lineage = e.Index, e.Term, lineage.PutPast(index, term, e)
 		return visit(e)
 	}
 	return c.entries(cp.Index, func(next wal.Entry) error {
 		for index+1 < next.Index {
-			found := between(term, next, c.keeper.askHole(holeRequest{c.Replica.Group, lineage.Stamp(index), next.Index}))
+			found := between(term, next, c.keeper.askHole(holeRequest{Group: c.Replica.Group, After: lineage.Stamp(index), Last: next.Index}))
+			if len(found) == 0 {
+				found = c.bridge(lineage, index, term, next)
+			}
 			if len(found) == 0 {
 				break
 			}

@@ -60,10 +60,12 @@ func (c *Copy) review(view *cluster.View, group *cluster.Group) bool {
 	if err != nil {
 		return false
 	}
+	record := c.Record
+	record.Lineage = record.Lineage.Reveal(a.Lineage)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.verdict, c.salvaging = Review(Case{
-		Record: &c.Record, Group: group, Account: a, Replicas: view.Settings.Replicas,
+		Record: &record, Group: group, Account: a, Replicas: view.Settings.Replicas,
 		DiskFull: k.Full(), CanSalvage: k.Salvage != nil, Salvaging: c.salvaging,
 		GivenUp: slices.ContainsFunc(view.Nodes, func(n cluster.Node) bool { return n.GivenUp != 0 && n.GivenUp == c.Disk }),
 	})

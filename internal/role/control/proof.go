@@ -85,10 +85,10 @@ func (a assessment) holesAreFilled() bool {
 }
 
 // filledBy reports whether other may have all the entries of r's hole. A report describes one leadership, so if the two are of
-// different terms only salvage can tell.
+// different terms, or the lead has moved within a hole, only salvage can tell.
 func (r replicaData) filledBy(other replicaData) bool {
-	if r.LastTerm != other.LastTerm {
-		return r.HoleEnd != 0 && r.Leadership != 0 && (other.HoleEnd != 0 || r.HoleEnd <= other.LastIndex)
+	if r.LastTerm != other.LastTerm || r.End <= r.HoleEnd || other.HoleEnd != 0 && other.End <= other.HoleEnd {
+		return r.HoleEnd != 0 && r.Replica != other.Replica && (other.HoleEnd != 0 || r.HoleEnd <= other.LastIndex)
 	}
 	before := r.HoleEnd <= other.LastIndex
 	after := other.HoleEnd != 0 && other.HoleEnd <= r.LastIndex && r.HoleEnd <= other.End
