@@ -8,7 +8,7 @@
 
 **Fix.** From cluster format 4, a data group's checkpoint keeps the dropped leaderships in a file. The leader answers a copy with those around its last entry.
 
-**Tests.** `TestAStoreThatMissedMoreLeadersThanALineageListsShowsNoLoss` and `TestCheckpointsKeepTheLeadershipsThatALineageDrops`.
+**Tests.** `TestAStoreThatMissedMoreLeadersThanALineageListsShowsNoLoss` and `TestCheckpointsKeepTheLeadershipsThatALineageDrops`. The first fails without the fix.
 
 **Cost.** About 100 bytes for each dropped leadership, and a checkpoint at least every 32 leaderships.
 

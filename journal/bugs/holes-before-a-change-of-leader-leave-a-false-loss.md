@@ -12,6 +12,6 @@
 
 **Holes in different leaderships.** A report names only one, so control now leaves those to salvage. A copy whose hole stays open declares its own loss. `TestHolesInThreeLeadershipsAreNoLoss` covers holes that are filled.
 
-**What is left.** By the code, a false loss still stands if the lead moved within the holes. It has no test.
+**What is left.** [A hole within which the lead moved](holes-that-hide-a-change-of-leader-leave-a-false-loss.md) needed more.
 
 **Cost.** None. A copy that an earlier release set aside keeps its old judgement.
