@@ -12,4 +12,14 @@
 
 **Cost.** None.
 
-**What is left.** If the election followed a restart, and salvage cannot add the entry's points, they are still declared. The copy cannot show that the write was never acknowledged.
+## If the election followed a restart
+
+Such an election is not seamless, so the entry's points were still declared if salvage could not add them.
+
+**Fix.** The deposed leader knows what it has answered, as long as it runs. From cluster format 4 its copy records the index from which it answered nothing. Those entries are no loss, unless one has been declared since the rebuilding.
+A later leader could have answered a retry of them. But in a group of three that took the survivor, which then has them.
+
+**Test.** The case "after a power cut, with other values since", which fails without the fix.
+
+**What is left.** The deposed leader restarts too, before its copy is made. The last case of the test shows that, and is expected to fail.
+Its disk is then the same as if it had answered, and the other two had gone back: `model/answers.pml` fails with `ANSWER_AT_COMMIT`. To stay silent would widen [that silent loss](two-old-disks-drop-a-last-write.md) to rebuilt groups. So the error stays on the safe side, until that bug has a fix.

@@ -65,7 +65,7 @@ func (r *Replica) record(why quarantine.Doubt) quarantine.Record {
 	term, _ := r.log.term(last)
 	return quarantine.Record{
 		Doubt: why, Disk: r.host.marks.disk(), Replica: r.note, Hard: r.hard, Lineage: r.lineage, Reach: last, ReachTerm: term, End: last,
-		Whole: why.Sound && r.isVoter(r.ID),
+		Whole: why.Sound && r.isVoter(r.ID), Unanswered: r.unanswered(),
 	}
 }
 

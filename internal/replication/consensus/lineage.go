@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
 	"github.com/veltra-grid/wattshed/internal/storage/wal"
@@ -24,6 +25,17 @@ func (r *Replica) beginLeadership(ready raft.Ready) {
 	e.Type, e.Data = pb.EntryType(durable.EntryLeadership).Enum(), durable.LeadershipID(r.host.Runtime.Rand(), r.election.unwatched != term && r.lineage.Lists(r.following))
 	r.lineage = r.lineage.Put(wal.Entry{Index: e.GetIndex(), Term: e.GetTerm(), Type: durable.EntryLeadership, Data: e.Data})
 	r.following = r.lineage.Newest().ID
+	r.held = r.following
+}
+
+// unanswered returns quarantine.Record's Unanswered for the present log. The commit index on a disk may be behind the answers, so only
+// a leader that has run on knows it.
+func (r *Replica) unanswered() uint64 {
+	own := r.lineage.Newest()
+	if r.held == 0 || own.ID != r.held || r.host.view.Load().Format < cluster.FormatAudited {
+		return 0
+	}
+	return max(own.First, r.hard.Commit+1, r.committed+1)
 }
 
 func fromLeader(m *pb.Message) bool {

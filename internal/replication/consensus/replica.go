@@ -58,6 +58,7 @@ type Replica struct {
 	log         *raftLog
 	lineage     durable.Lineage // of the log
 	following   uint64          // the id of the last leadership that the replica held or vetted
+	held        uint64          // the id of the last one that it held since it started
 	keepingTail bool            // it follows no new leader until its tail has been set aside
 	hard        durable.HardState
 	note        durable.Replica

@@ -42,7 +42,7 @@ func (r *Replica) mustKeepTail(m *pb.Message, leader durable.Lineage) bool {
 	// The entries that it shares with this leader may yet be replaced by another, so they must not pass for committed ones.
 	record := quarantine.Record{
 		Doubt: quarantine.Doubt{Reason: "a new leader has replaced these last entries"}, Disk: h.marks.disk(), Lineage: r.lineage,
-		Replica: r.note, Hard: durable.HardState{Commit: r.hard.Commit}, Reach: last.Index, End: last.Index,
+		Replica: r.note, Hard: durable.HardState{Commit: r.hard.Commit}, Reach: last.Index, End: last.Index, Unanswered: r.unanswered(),
 	}
 	record.Replica.ID = 0 // control must not take it for the member
 	r.keepingTail, tail = true, slices.Clone(r.log.slots[r.hard.Commit-r.log.base:])

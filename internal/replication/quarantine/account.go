@@ -87,8 +87,14 @@ func (r *Record) quiet(group *cluster.Group, a Account) bool {
 		return loss.Shown.Index != 0 && r.Lineage.Allows(loss.Shown) && !a.holds(loss.Shown)
 	}
 	// A rebuilding does not make a loss of entries that an election had already shown to be uncommitted.
-	ordinary := group.RebuiltAt == r.Replica.RebuiltAt || a.Lineage.Disowns(r.Lineage, r.parting(a))
+	ordinary := group.RebuiltAt == r.Replica.RebuiltAt || a.Lineage.Disowns(r.Lineage, r.parting(a)) || r.neverAnswered(group, a)
 	return ordinary && !slices.ContainsFunc(group.Losses, concerns) && (replaced || a.holds(r.committed()))
+}
+
+// neverAnswered reports whether the group lacks only entries that their own leader did not answer. A later leader might have, but its
+// majority then had the member that the group went on from, unless the rebuilding itself was a loss.
+func (r *Record) neverAnswered(group *cluster.Group, a Account) bool {
+	return (r.Sound || r.Tail != nil) && r.Unanswered != 0 && r.parting(a)+1 >= r.Unanswered && group.LossChangedAt < group.RebuiltAfter(r.Replica.RebuiltAt)
 }
 
 // hidesReplacement reports whether the copy only seems to know that entries are committed which its group lacks. Its replica had

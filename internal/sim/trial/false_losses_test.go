@@ -42,9 +42,10 @@ func TestDamageThatHidesTheReplacementOfAnEntryIsNoLoss(test *testing.T) {
 // A deposed leader has a write that no other log got. It has not heard its successor when the third store is lost,
 // and the group is rebuilt.
 func TestARebuildingShowsNoLossByAnotherSurvivorsUnansweredWrite(test *testing.T) {
-	for name, c := range map[string]struct{ seamless, clashing bool }{
+	for name, c := range map[string]struct{ seamless, clashing, forgets bool }{
 		"after a power cut": {}, "after a plain election": {seamless: true}, "with other values since": {seamless: true, clashing: true},
-		"after a power cut, with other values since": {clashing: true}, // This is expected to fail.
+		"after a power cut, with other values since": {clashing: true},
+		"the same, if its leader has restarted too":  {clashing: true, forgets: true}, // This is expected to fail.
 	} {
 		test.Run(name, func(test *testing.T) {
 			declared := false
@@ -58,6 +59,9 @@ func TestARebuildingShowsNoLossByAnotherSurvivorsUnansweredWrite(test *testing.T
 				t.Sleep(100 * time.Millisecond)
 				if t.restart([]*host{router}, 0); !c.seamless {
 					t.restart(others, time.Second)
+				}
+				if c.forgets {
+					t.restart([]*host{deposed}, 0)
 				}
 				later := t.liveLines()[:1]
 				if c.clashing {
@@ -73,7 +77,7 @@ func TestARebuildingShowsNoLossByAnotherSurvivorsUnansweredWrite(test *testing.T
 				}
 				mend()
 				t.addHost("", cluster.Store)
-				if c.clashing && !c.seamless {
+				if c.forgets {
 					t.Sleep(time.Minute)
 					if declared = len(t.routersView().Groups[group].Losses) > 0; declared {
 						return
