@@ -12,5 +12,4 @@
 
 **Cost.** If all machines boot with fast clocks that are then mended, status shows `clock` until `accept-clocks`. It used to end after an hour.
 
-**What is left.** If all machines come back slow from a power cut, no clock has ever shown the true time. After an hour live points are `future`: `test/known/reboot-with-slow-clocks-refuses-live-points-after-an-hour.py`.
-The nodes see the same after a shorter cut with fast meters, whose points a healthy cluster must refuse for good.
+**What was left.** If all machines come back slow from a power cut, [no node's clock has ever shown the true time](slow-clocks-after-a-power-cut-refuse-live-points.md).

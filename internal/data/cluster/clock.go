@@ -53,6 +53,9 @@ type Clock struct {
 	// is set. Borne is how far ahead of Time points have been stamped. All four are zero below FormatAudited.
 	Least, Most, Borne time.Duration `json:",omitempty"`
 	Untimed            bool          `json:",omitempty"`
+	// Guessed is set from a stop that no machine has timed until the clocks are accepted, since they may have been slow ever since.
+	// It is never set below FormatAudited.
+	Guessed bool `json:",omitempty"`
 	// Resumed is set from a stop of all nodes until the clocks have been steady for the AgePatience,
 	// since only the wall clocks can tell how long the stop was.
 	Resumed bool `json:",omitempty"`

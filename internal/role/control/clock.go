@@ -98,7 +98,7 @@ func (l *leader) advanceClock(d *draft) {
 		d.Clock = l.clock.Advance(d.Clock, settings, l.readClocks(d.view, voters, now), now)
 	}
 	if d.view.Format < cluster.FormatAudited {
-		d.Clock.Least, d.Clock.Most, d.Clock.Borne, d.Clock.Untimed = 0, 0, 0, false
+		d.Clock.Least, d.Clock.Most, d.Clock.Borne, d.Clock.Untimed, d.Clock.Guessed = 0, 0, 0, false, false
 	}
 }
 

@@ -14,6 +14,8 @@ const (
 	// A collector retries such a point until its time has come, and its later points might become too old meanwhile. So
 	// a point that is ahead by more than 1/doubtShare of the age limit is still refused for good, as from the future.
 	doubtShare = 4
+	// If most meters are ahead, it is the cluster that may be slow, by up to the length of an outage.
+	longestOutage = 7 * 24 * time.Hour
 	// Status names the doubt for doubtShownFor after the last such point, which outlasts a collector's pause between two tries.
 	doubtShownFor = 30 * time.Second
 )
@@ -23,9 +25,24 @@ var aheadInDoubt = &failure{point.SchemeUnsure, "a timestamp is ahead of cluster
 
 func mayBeSlow(c cluster.Clock) bool { return c.Resumed || c.State() == cluster.ClocksJumped }
 
+// doubtedUpTo returns the latest timestamp that may be a live one, given a view that control has just confirmed.
+func (r *Router) doubtedUpTo(held heldPoints, fresh *cluster.View) int64 {
+	now, newest, doubt := r.rt.Elapsed(), fresh.Newest(), time.Duration(0)
+	if mayBeSlow(fresh.Clock) {
+		doubt = fresh.Settings.AgeLimit() / doubtShare
+	}
+	if fresh.Clock.Guessed {
+		r.meters.meetAhead(held, newest, newest+int64(longestOutage), now, fresh.Settings.AgePatience())
+		if r.meters.mostAhead(now) {
+			doubt = max(doubt, longestOutage)
+		}
+	}
+	return newest + int64(doubt)
+}
+
 // refuseAhead refuses a line whose timestamp is beyond what a view allows that control has just confirmed.
-func (q *request) refuseAhead(line uint32, stamp int64, fresh *cluster.View) {
-	if !mayBeSlow(fresh.Clock) || stamp > fresh.Newest()+int64(fresh.Settings.AgeLimit()/doubtShare) {
+func (q *request) refuseAhead(line uint32, stamp, doubted int64, fresh *cluster.View) {
+	if stamp > doubted {
 		q.refuseTime(point.Future, line, stamp, fresh)
 		return
 	}
@@ -35,7 +52,8 @@ func (q *request) refuseAhead(line uint32, stamp int64, fresh *cluster.View) {
 
 // Problems returns a problem if points have lately been refused because cluster time is in doubt.
 func (r *Router) Problems() []cluster.Problem {
-	if int64(r.rt.Elapsed()) >= r.doubtedUntil.Load() || !mayBeSlow(r.agent.View().Clock) {
+	now, c := r.rt.Elapsed(), r.agent.View().Clock
+	if doubts := mayBeSlow(c) || c.Guessed && r.meters.mostAhead(now); !doubts || int64(now) >= r.doubtedUntil.Load() {
 		return nil
 	}
 	return []cluster.Problem{cluster.Problemf("clock", "Points are refused as scheme_unsure, since %s.", aheadInDoubt.text)}

@@ -1,9 +1,12 @@
 package router
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
@@ -31,5 +34,37 @@ func TestALongLeadStoresNoPointBeyondMaxFutureWhileControlIsAway(t *testing.T) {
 		r.Sleep(5 * time.Second)
 		ahead := func(by time.Duration) string { return line("a", r.Now()+int64(by), 1) }
 		r.expect(ahead(0)+ahead(3*time.Second)+ahead(12*time.Second), "2 scheme_unsure[3]", 2*time.Second)
+	})
+}
+
+func TestAfterAPowerCutOnlyMostMetersPutTheClocksInDoubt(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		batch := func(from, to int, ahead time.Duration) string {
+			var body strings.Builder
+			for i := from; i < to; i++ {
+				body.WriteString(line(fmt.Sprint("m", i), r.Now()+int64(ahead), 1))
+			}
+			return body.String()
+		}
+		expect := func(body string, want point.Outcome) {
+			t.Helper()
+			result, _ := r.write(body)
+			if len(result.Refused) == 0 || result.Refused[0].Reason != want || want == point.SchemeUnsure && len(r.Problems()) == 0 {
+				t.Errorf("want %v; %d were accepted, the problems are %v, and it refused %.80s", want, result.Accepted, r.Problems(), fmt.Sprint(result.Refused))
+			}
+		}
+		expect(batch(0, 100, time.Minute), point.Future)
+		r.cluster.Clock().Guessed = true
+		expect(batch(0, 1, time.Minute), point.Future)
+		expect(batch(0, 100, 365*24*time.Hour), point.Future)
+		r.write(batch(0, 5000, 0))
+		for range 20 {
+			expect(batch(0, 1500, time.Minute), point.Future)
+		}
+		expect(batch(1500, 3500, time.Minute), point.SchemeUnsure)
+		r.Sleep(time.Minute)
+		expect(batch(0, 4990, -time.Second)+batch(4990, 5000, time.Minute), point.SchemeUnsure)
+		r.Sleep(time.Hour)
+		expect(batch(0, 4990, 0)+batch(4990, 5000, time.Minute), point.Future)
 	})
 }

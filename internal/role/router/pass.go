@@ -79,6 +79,9 @@ func (p *pass) flush() {
 	if stage.Len() == 0 {
 		return
 	}
+	if r := p.request.router; p.view.Clock.Guessed {
+		r.meters.meet(stage, r.rt.Elapsed(), p.view.Settings.AgePatience())
+	}
 	p.layout.ranges.findAll(&p.search, stage)
 	oldest, horizon := max(p.oldest(), p.view.Oldest()), p.view.Horizon()-p.doubt
 	for i := p.placeUsual(0, oldest, horizon); i < stage.Len(); i = p.placeUsual(i+1, oldest, horizon) {

@@ -61,6 +61,7 @@ type Router struct {
 	cores   int
 	rhythm  rhythm
 	senders senders
+	meters  witnesses
 	relays  relays
 	series  seriesState
 

@@ -195,6 +195,7 @@ func (k *Keeper) count(r Readings, now time.Duration) {
 	if stopped {
 		timed := max(0, time.Duration(r.Unstopped-k.time(now))-s.Least)
 		s.Least, s.Most, s.Untimed = s.Least+timed, s.Most+timed, s.Untimed || r.Unstopped == 0
+		s.Guessed = s.Guessed || r.Unstopped == 0
 		// The wait gives machines that booted with wrong clocks time to set them, so it runs from their start.
 		s.Resumed, s.Jump, s.JumpFor, k.readAt = true, k.Jump(r, now), min(r.Uptime, cluster.HorizonPatience), now
 		if r.Nodes.mostPrefer(k.Live(now), k.time(now)+int64(s.Jump)) && s.Jump-s.Followed > cluster.SmallJump {
@@ -291,7 +292,7 @@ func (k *Keeper) widen(settings *cluster.Settings, r Readings, now time.Duration
 	s := &k.state
 	if s.Resumed && s.Jump > 0 && s.Jump <= min(r.Unranged, settings.MaxCorrection()) {
 		// Older formats time no stop. The range begins after one that they would make up, unless the machine may have been off.
-		s.Least, s.Most = s.Jump, max(s.Most, s.Jump)
+		s.Least, s.Most, s.Guessed = s.Jump, max(s.Most, s.Jump), false
 	}
 	if s.Untimed && !k.Counting(now) {
 		s.Most = max(s.Most, min(s.Followed, time.Duration(r.Nodes.halfReached()-k.time(now))))
@@ -329,5 +330,6 @@ func (k *Keeper) settle(settings *cluster.Settings, r Readings, now time.Duratio
 // correct moves cluster time, and begins to watch the clocks anew.
 func (k *Keeper) correct(by time.Duration) {
 	k.origin, k.others = k.origin+int64(by), k.others-by
-	k.state, k.inherited, k.outvoted = cluster.Clock{Jump: k.state.Jump - by, Least: k.state.Least - by, Most: k.state.Most - by}, 0, false
+	s := k.state
+	k.state, k.inherited, k.outvoted = cluster.Clock{Jump: s.Jump - by, Least: s.Least - by, Most: s.Most - by, Guessed: s.Guessed}, 0, false
 }

@@ -93,6 +93,9 @@ func (c *Cluster) Pulse() {
 // Settings returns the settings, for the caller to change before the next Pulse.
 func (c *Cluster) Settings() *cluster.Settings { return &c.truth.Load().Settings }
 
+// Clock is Settings for the clock.
+func (c *Cluster) Clock() *cluster.Clock { return &c.truth.Load().Clock }
+
 // SetRouters names the cluster's routers by their addresses.
 func (c *Cluster) SetRouters(addrs ...string) {
 	view := *c.truth.Load()

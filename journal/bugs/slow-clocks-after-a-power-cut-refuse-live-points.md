@@ -1,0 +1,18 @@
+# Slow clocks after a power cut refused live points for good
+
+**Found by** a review of the fixes to clocks, a model. **It is only partly fixed.**
+
+**How it showed.** All machines were off, and came back slow by less than the outage. After an hour every live point was `future`, so collectors dropped it. A point that was ahead by over a quarter of `--max-age` was so at once.
+
+**Cause.** No node can tell that from a shorter outage, and an hour of steady clocks was taken for proof.
+
+**Fix.** The meters can tell. From a stop that no machine has timed until `accept-clocks`, each router keeps a sample of up to 512 of its meters. While most of them, and at least two, have been ahead within the hour, a point up to a week ahead gets a 503, and status names the doubt.
+It counts meters and not lines, so that neither retries nor one busy sender decide.
+
+**Test.** `TestClocksThatStaySlowAfterAPowerCutRefuseNoLivePointForGood`, which fails without the fix, and `TestAfterAPowerCutOnlyMostMetersPutTheClocksInDoubt`. The script that showed the bug holds.
+
+**Cost.** In that state a router hashes each point's meter. `BenchmarkWrite/scattered` took 138 to 153 ns a point, against 125 to 148, on a busy machine.
+If most of a router's meters really are fast, their points wait for their time or for `accept-clocks`, in place of being refused.
+
+**What is left.** While half of a router's meters have sent only old readings, the others' live points are `future`: `test/known/slow-clocks-after-a-reboot-refuse-live-points-beside-a-backlog.py`. So are those of a lone meter.
+The router gets the very same requests if the clocks are right, and a minority of meters is fast. A healthy cluster must refuse those for good, or they hold up their collectors.
