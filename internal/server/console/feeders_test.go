@@ -77,13 +77,18 @@ func TestAFeedersFiguresAreTrue(t *testing.T) {
 
 func TestSlowMetersCountInFullInALoadCurve(t *testing.T) {
 	needChromium(t)
+	t.Run("in turn", func(t *testing.T) { checkHalfHourlyMeters(t, time.Now(), 3*time.Minute) })
+	t.Run("on the hour", func(t *testing.T) { checkHalfHourlyMeters(t, time.Now().Truncate(30*time.Minute), 0) })
+}
+
+func checkHalfHourlyMeters(t *testing.T, last time.Time, apart time.Duration) {
 	c := localtest.Start(t, local.Config{Stores: 1, Settings: []string{"--autopilot=false"}})
-	api, now, table, lines := localtest.Client(t, c), time.Now(), "meter,feeder\n", []byte{}
+	api, table, lines := localtest.Client(t, c), "meter,feeder\n", []byte{}
 	localtest.Must(t, api.Call(t.Context(), http.MethodPatch, "/v1/settings", map[string]any{"field_kinds": map[string]string{"load": "power", "voltage": "register"}}, nil))
 	for m := range 10 {
 		table += fmt.Sprintf("a%d,F1\n", m)
 		for i := range 60 {
-			at := now.Add(-time.Duration(30*i+3*m) * time.Minute)
+			at := last.Add(-time.Duration(i)*30*time.Minute - time.Duration(m)*apart)
 			lines = fmt.Appendf(lines, "r,meter=a%d load=2,voltage=%d %d\n", m, 1000-i, at.UnixNano())
 		}
 	}

@@ -50,16 +50,26 @@ const outages = costly((signal) => {
 
 /**
  * Returns the shortest hold that covers a usual hour as well as the longest does. A longer one would hide outages.
+ * It reads steps as short as any hold, since a register's rise counts in a step that contains it, however long it is.
  * @param {(from: number, to: number, step: number, hold: number) => Promise<Curve>} read @param {number} bucket
  */
 async function findHold(read, bucket) {
-  const step = Math.ceil(hour / bucket) * bucket, to = Math.floor(now() / step) * step, longest = holds[holds.length - 1];
-  const hours = async (/** @type {number} */ hold) => (await read(to - 24 * step, to, step, hold)).rows;
+  const step = Math.ceil(holds[0] / bucket) * bucket, span = Math.ceil(hour / step) * step;
+  const to = Math.floor(now() / span) * span, longest = holds[holds.length - 1];
+  const hours = async (/** @type {number} */ hold) => {
+    /** @type {Map<number, number>} */
+    const meters = new Map();
+    for (const row of (await read(to - 24 * span, to, step, hold)).rows) {
+      const time = Math.floor(row.time / span);
+      meters.set(time, (meters.get(time) ?? 0) + row.meters);
+    }
+    return meters;
+  };
   const most = await hours(longest);
-  if (most.length <= leastHours) return holds[0];
+  if (most.size <= leastHours) return holds[0];
   for (const hold of holds.slice(0, -1)) {
-    const rows = await hours(hold), covered = most.filter((full) => rows.some((row) => row.time === full.time && row.meters >= 0.995 * full.meters));
-    if (2 * covered.length >= most.length) return hold;
+    const meters = await hours(hold), covered = [...most].filter(([time, full]) => (meters.get(time) ?? 0) >= 0.995 * full);
+    if (2 * covered.length >= most.size) return hold;
   }
   return longest;
 }
