@@ -26,10 +26,34 @@ func TestADayOfAnyLengthThatEndsUnderItsOwnDateStopsTheFile(t *testing.T) {
 	checkFaults(t, map[string]string{"meter,time,load / a,2027-01-05 23:45,1 / a,2027-01-05 00:00,1 / a,2027-01-06 07:00,1 / a,2027-01-04 12:00,1 / ": "EOF"})
 }
 
+func TestAZoneInAHeadersSecondRowIsChecked(t *testing.T) {
+	const row = " / a,2026-12-05 12:00,1"
+	checkFaults(t, map[string]string{
+		"meter,time,load / ,UTC,kW" + row:                                  "its heading",
+		"meter,time,load / ,(EST),(kW)" + row:                              "its heading",
+		"meter,time,load / ,CET,kW" + row:                                  "EOF",
+		"# exported at 09:00 UTC / time,meter,load / 2026-12-05 12:00,a,1": "EOF",
+		"meter,time,load / ,yyyy-mm-dd hh:mm,kW" + row:                     "EOF",
+		"meter,time,load / ,UTC,kW / a,2026-12-05T12:00:00Z,1":             "EOF",
+	})
+}
+
+func TestDailyReadsKeepTheTimeThatStandsBesideTheirDate(t *testing.T) {
+	with := func(heading, cell string) string {
+		return "meter,date," + heading + ",load / a,2026-12-10," + cell + ",1"
+	}
+	for _, cell := range []string{"2026-12-10 23:30:00", "2026-12-10T23:30:00Z", "11 PM", "23.30", "2330"} {
+		checkFaults(t, map[string]string{with("read_time", cell): "has no time of day", with("ReadingTime", cell): "has no time of day", with("updated_at", cell): "EOF"})
+	}
+	checkFaults(t, map[string]string{with("read_time", "2026-12-10 00:00:00"): "EOF", with("read_time", "0000"): "EOF", with("read_time", ""): "EOF", with("run_time", "2330"): "EOF"})
+}
+
 func TestAHeadingThatNamesAnotherZoneStopsTheFile(t *testing.T) {
 	for headings, stops := range map[string]bool{
 		"timestamp_utc|UTC|DateTimeUtc|utctime|DATETIMEUTC|Time (GMT)|Time GMT-05:00|Zeit (UTC+1)|time_est|Time [EET/EEST]|Time (Europe/London)": true,
-		"outcome_time|mgmt_time|Date et heure|Zeit (UTC+2)|MTU (CET/CEST)|Zeit MEZ|Time (Europe/Paris)|Date/Time|time_5":                         false,
+		"Time (Eastern Standard Time)|Time (US/Pacific)|timestamp_central":                                                                       true,
+		"Time (Central European Time)": false,
+		"outcome_time|mgmt_time|Date et heure|Zeit (UTC+2)|MTU (CET/CEST)|Zeit MEZ|Time (Europe/Paris)|Date/Time|time_5": false,
 	} {
 		for heading := range strings.SplitSeq(headings, "|") {
 			for cell, local := range map[string]bool{"2026-07-01 12:00:00": true, "2026-07-01": true, "2026-07-01T12:00:00Z": false, "1782900001": false} {

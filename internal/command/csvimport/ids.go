@@ -14,7 +14,7 @@ import (
 // These are ids that a program has taken for numbers.
 var (
 	roundedID = regexp.MustCompile(`^\d([Ee]\+\d{1,3}|[.,]\d+[Ee]\+?\d{1,3})$`)
-	alteredID = regexp.MustCompile(`^\d{4,}[.,]0+$`)
+	alteredID = regexp.MustCompile(`^(\d{4,}[.,]0+|[1-9]\d{0,2}(,\d{3})+(\.0+)?)$`)
 )
 
 func isRounded(id string) bool { return strings.ContainsAny(id, "+.,") && roundedID.MatchString(id) }
@@ -57,7 +57,7 @@ func checkID(id string) error {
 		return fmt.Errorf("the meter id %.140s begins or ends with a quote; remove it, or send line protocol if it is part of the id", id)
 	case isRounded(id):
 		return fmt.Errorf("the meter id %s has been rounded by a spreadsheet; save that column as text", id)
-	case id[len(id)-1] == '0' && strings.ContainsAny(id, ".,") && alteredID.MatchString(id):
+	case (id[len(id)-1] == '0' && strings.Contains(id, ".") || strings.Contains(id, ",")) && alteredID.MatchString(id):
 		return fmt.Errorf("the meter id %s seems to have been changed by a spreadsheet; save that column as plain text", id)
 	}
 	for _, c := range id {

@@ -131,7 +131,7 @@ func TestARowThatLostAMiddleCellIsRefusedAmongShortOnes(t *testing.T) {
 
 func TestIDsAreNeverChangedInSilence(t *testing.T) {
 	const own, rest = "meter,time,end,count,load / ", ",2027-01-05T00:00:00Z,,1,2"
-	for _, id := range []string{"1.2345678E7", "#REF!", "#DIV/0!", "<NA>", "(null)"} {
+	for _, id := range []string{"1.2345678E7", "#REF!", "#DIV/0!", "<NA>", "(null)", `"12,345,678"`, `"12,345.00"`} {
 		checkFaults(t, map[string]string{"meter,time,load / #12,1801483200,1 / 1E7,1801483200,1 / " + id + ",1801483200,1 / ": "line 4: the meter id"})
 	}
 	checkFaults(t, map[string]string{own + "4711" + rest + " / 4711  " + rest + " / ": "EOF"})
@@ -228,8 +228,10 @@ func TestAColumnOfZonesMustBearOutTheGivenOne(t *testing.T) {
 		"zone":           {"CET|CEST|3|WEST|CT|north", "EST|PDT|-5|UTC|America/New_York"},
 		"x":              {"EST|-5|CEST|Import/Export", "PST|Asia/Kathmandu|+0545"},
 		"region":         {"Central|Eastern|MOUNTAIN|Pacific", "Central Time|Pacific Standard Time"},
-		"timezone":       {"(UTC+01:00) Amsterdam", "Central|(UTC+02:00) Athens|UTC+01:00"},
+		"timezone":       {"(UTC+01:00) Amsterdam|(GMT+02:00) Central European Summer Time|(GMT+02:00) Paris (Europe/Paris)", "(GMT+01:00) British Summer Time|(GMT+01:00) Europe/London|Central|(UTC+02:00) Athens|UTC+01:00"},
 		"tou_time_zone":  {"peak|HT|CEST", "EST|Europe/London"},
+		"timezone_hrs":   {"+2|2", "-5|1"},
+		"TimeZoneId":     {"1|35|Europe/Paris", "Eastern|America/New_York"},
 		"zone_temp":      {"-5|-5.5", "UTC-5"},
 		"zone_temp_diff": {"0.5|1", "+05:30"},
 	} {

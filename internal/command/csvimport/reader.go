@@ -148,7 +148,7 @@ func NewReader(text io.Reader, options Options) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.times.head(r.header.timeText(r.header.names), options.Columns)
+	r.times.head(r.headingOfTimes(), options.Columns)
 	return r, nil
 }
 

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 )
 
 // This file reads the times whose meaning lies in the rows around them.
@@ -93,6 +95,17 @@ func (r *Reader) choosePass(cells []string, text string, s stamp) (time.Time, er
 // clockNames are those of a column that counts a day's parts.
 var clockNames = []string{"hour", "hour_ending", "minute"}
 
+// readTimeHeading is that of a column which says when a reading was taken, in whatever form.
+var readTimeHeading = regexp.MustCompile(`(?i)^(read(ing)?|measure(d|ment)?|sample|meter|local|able?se)[ _-]?(date[ _]?)?(time(stamp)?|at|zeit)$`)
+
+// isPastMidnight reports whether a cell with a time of day, or with a whole time, has more than a date.
+func isPastMidnight(cell string) bool {
+	if looksLikeTime(cell) && len(cell) >= len("2006-01-02") {
+		return strings.Contains(withoutMidnight(cell), ":") || !strings.ContainsFunc(cell, func(c rune) bool { return !unicode.IsDigit(c) })
+	}
+	return strings.ContainsAny(cell, "123456789")
+}
+
 // checkBareDates looks for signs that a column which is left out holds the time of day.
 func (r *Reader) checkBareDates() error {
 	seen, unused := map[[2]string][]string{}, r.header.spare(r.width())
@@ -103,7 +116,8 @@ func (r *Reader) checkBareDates() error {
 			return nil
 		}
 		for _, column := range unused {
-			if isTimeOfDay(cells[column]) && clockAlone.MatchString(cells[column]) || i == 0 && isNamed(r.header.names[column], clockNames) {
+			if isTimeOfDay(cells[column]) && clockAlone.MatchString(cells[column]) || i == 0 && isNamed(r.header.names[column], clockNames) ||
+				readTimeHeading.MatchString(r.header.names[column]) && isPastMidnight(cells[column]) {
 				return fmt.Errorf("the column %q has %s", r.header.names[column], cells[column])
 			}
 		}

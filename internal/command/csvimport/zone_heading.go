@@ -14,6 +14,8 @@ var (
 	wordJoint    = regexp.MustCompile(`([a-z])([A-Z])`)
 	headedOffset = regexp.MustCompile(`(?i)(?:^|[^a-z]|time|stamp|date)((?:utc|gmt)(?: ?[+-]\d\d?(?::?\d\d)?)?)`)
 	headedName   = regexp.MustCompile(`[A-Z][a-z]+(/[A-Z][a-z][\w-]*)+|\pL+`)
+	// otherContinent shows that a word such as Central names no American zone.
+	otherContinent = regexp.MustCompile(`(?i)europ|afric|austral|asia`)
 )
 
 // spaced parts the words of a heading such as createdAtUtc.
@@ -30,11 +32,27 @@ func (r *timeReader) head(heading string, given map[string]string) {
 	}
 	for _, name := range headedName.FindAllString(spaced(heading), -1) {
 		word := strings.ToUpper(name)
-		if z := readZone(name); z.known() && len(word) > 1 && !headedOffset.MatchString(word) && (word == "EST" || !slices.Contains(otherWords, word)) {
+		if z := readZone(name); z.known() && len(word) > 1 && !headedOffset.MatchString(word) && mayNameZone(word, heading) {
 			r.headed = append(r.headed, z)
 		}
 	}
 	clear(r.known)
+}
+
+// mayNameZone reports whether a word in a heading of times is free of other meanings.
+func mayNameZone(word, heading string) bool {
+	return word == "EST" || americanZone.MatchString(word) && !otherContinent.MatchString(heading) || !slices.Contains(otherWords, word)
+}
+
+// headingOfTimes returns all that stands over the times, in each row of the header.
+func (r *Reader) headingOfTimes() string {
+	heading := r.header.timeText(r.header.names)
+	for _, cells := range r.subheads {
+		if max(r.header.time, r.header.date) < len(cells) && !strings.HasPrefix(cells[0], "#") {
+			heading = strings.TrimSpace(heading + " " + r.header.timeText(cells))
+		}
+	}
+	return heading
 }
 
 // checkHeading fails if the heading contradicts the zone in which a time was read.

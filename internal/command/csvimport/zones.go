@@ -17,14 +17,18 @@ import (
 var (
 	// zoneHeading is that of a column of zones, whatever its cells. One with a vagueZoneHeading may hold regions, or positions in a log.
 	zoneHeading = regexp.MustCompile(`(?i)((utc|gmt|tz|time.?zone).*|zonen?.?)(offset|diff|versatz)|offset.*(utc|gmt)|^(utc|gmt)$|` +
-		`(time.?zone|(^|[^a-z])tz|zeitzone|tijdzone|tidszon|fuseau|fuso|zona.horaria)(.?(name|abbr[a-z]*|code|info|horaire|h?orario))?$`)
+		`(time.?zone|(^|[^a-z])tz|zeitzone|tijdzone|tidszon|fuseau|fuso|zona.horaria)(.?(name|abbr[a-z]*|code|info|horaire|h?orario|h|hrs?|hours?|min|mins|minutes|s|secs?|seconds))?$`)
 	vagueZoneHeading = regexp.MustCompile(`(?i)^offset(.?(h|hours?|min|minutes))?$|utc|gmt|zone[^a-z]*(h|hours?|min|minutes|id|code|name)?[^a-z]*$|(^|[^a-z])tz`)
+	// zoneIDHeading is that of a column whose words name zones, though its numbers need be no offsets.
+	zoneIDHeading = regexp.MustCompile(`(?i)time.?zone.?id$`)
 	// tariffHeading is that of a column whose zones may be parts of the day.
 	tariffHeading = regexp.MustCompile(`(?i)tarif|(^|[^a-z])(tou|rate)($|[^a-z])`)
 
 	offsetCell  = regexp.MustCompile(`^(UTC|GMT|(UTC|GMT) ?[+-]\d\d?|((UTC|GMT) ?)?([+-]\d\d?:\d\d(:00)?|[+-][01]\d([03]0|45)))$`)
 	offsetParts = regexp.MustCompile(`^\(?(?:Z|UTC|GMT)? ?(?:([+-])(\d\d?):?(\d\d)?(?::00)?)?(?:\).*)?$`)
-	zoneName    = regexp.MustCompile(`^[A-Z][A-Za-z]+/[A-Z][\w/+-]+$`)
+	// zoneName finds the name of a zone, alone or after an offset and other words.
+	zoneName   = regexp.MustCompile(`^(?:\(.*[ (])?([A-Z][A-Za-z]+/[A-Z][\w/+-]+)\)?$`)
+	summerWord = regexp.MustCompile(`DAYLIGHT|SUMMER|SOMMER`)
 )
 
 // standardHours has the offsets of the abbreviations that may stand for a zone all year, and summerHours those of the others.
@@ -66,7 +70,7 @@ func statedOffset(text string) (ahead time.Duration, ok bool) {
 func readZone(cell string) (z statedZone) {
 	text := americanZone.ReplaceAllString(strings.ToUpper(strings.ReplaceAll(cell, "−", "-")), "$1$2$3$4${5}T")
 	z.now, z.standard = slices.Clone(summerHours[text]), standardHours[text]
-	if ahead, ok := statedOffset(text); ok && strings.Contains(text, ") ") {
+	if ahead, ok := statedOffset(text); ok && strings.Contains(text, ") ") && !summerWord.MatchString(text) {
 		z.standard = []float64{ahead.Hours()} // Windows names a zone by its offset in winter, and its cities.
 	} else if ok {
 		z.now = append(z.now, ahead.Hours())
@@ -79,8 +83,8 @@ func readZone(cell string) (z statedZone) {
 			}
 		}
 	}
-	if zoneName.MatchString(cell) {
-		z.place, _ = time.LoadLocation(cell) // Any other text is no name of a zone.
+	if m := zoneName.FindStringSubmatch(cell); m != nil {
+		z.place, _ = time.LoadLocation(m[1]) // Any other text is no name of a zone.
 	}
 	return z
 }
@@ -90,7 +94,7 @@ func (r *Reader) holdsZones(column int, first string) bool {
 	heading := r.header.names[column]
 	if r.options.Columns["zone"] == noColumn || headedOffset.MatchString(spaced(r.times.column)) {
 		return false
-	} else if zoneHeading.MatchString(heading) {
+	} else if zoneHeading.MatchString(heading) || zoneIDHeading.MatchString(heading) && r.kindOf(first) == word {
 		isTime := looksLikeTime(first) || clockAlone.MatchString(first) && len(heading) == len("utc")
 		return !isTime && (readZone(first).known() || r.kindOf(first) == word && len(heading) != len("utc") && !tariffHeading.MatchString(heading))
 	}
