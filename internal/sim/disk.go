@@ -149,6 +149,9 @@ func (d *Disk) Stall(length time.Duration) {
 	d.world.after(length, d.stallChanged.Changed)
 }
 
+// StallAtLeast is Stall, but shortens no earlier stall.
+func (d *Disk) StallAtLeast(length time.Duration) { d.Stall(max(length, d.stalledUntil-d.world.now)) }
+
 // awaitStoring waits for as long as BytesPerSecond makes some writes take.
 func (d *Disk) awaitStoring(writes []write) {
 	if d.BytesPerSecond == 0 {

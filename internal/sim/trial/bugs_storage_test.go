@@ -27,6 +27,9 @@ var storageBugs = []bug{
 	{"a run goes while it has late points", ordinary, []edit{
 		{"storage/hot/window/early.go", " || c.sealed < r.lateBelow && r.Overlaps(c.sealed, r.lateBelow)", ""},
 	}},
+	{"compare late points without the added fields of the postings ahead", ordinary, []edit{
+		{"storage/hot/annex/compare.go", ", mostFields(files))", ")"},
+	}},
 	{"a repeat is not looked for in early blocks", ordinary, []edit{
 		{"storage/hot/window/search.go", "if len(sel.Meters) > 0 {", "if false {"},
 	}},

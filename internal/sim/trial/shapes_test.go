@@ -3,6 +3,7 @@ package trial
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	longestID   = 128
 	// settingsLag is how soon a change of the settings must hold on every router.
 	settingsLag = 2 * time.Second
+	// slowPosting is longer than a leader lets late points wait for the postings ahead of them.
+	slowPosting = 300 * time.Millisecond
 )
 
 func extraName(field int) string { return fmt.Sprint("extra", field) }
@@ -117,26 +120,44 @@ func (t *trial) toggles() uint64 {
 }
 
 // sendLateBurst gives some fields their first values in closed time, by requests that overlap. Some points are new, and some known.
+// It then reads them, before a merge can mend what one request has overlooked of another.
 func (t *trial) sendLateBurst(fields uint64) {
 	if t.quiet {
 		return
 	}
 	var points []*entry
-	for range 8 {
+	for range 16 {
 		age := t.Between(t.settings.LateWindow/2, t.ageLimit())
 		if e := t.pointOf(t.Random.IntN(len(t.meters)), t.Now()-int64(age)); e != nil {
 			points = append(points, e, pick(t.World, t.ledger.all[max(0, len(t.ledger.all)-600):]...))
 		}
 	}
-	for requests := 0; requests < 6 && !t.resting && !t.quiet; requests++ {
+	// In a narrowing burst only the first request has the fields. It has no point of the open window, which would widen a group at once.
+	narrowing, closed := t.Chance(0.6), t.Now()-int64(t.settings.LateWindow)
+	oldest := closed - int64(t.ageLimit())
+	points = slices.DeleteFunc(points, func(e *entry) bool { return narrowing && e.time >= closed })
+	if !t.calm && !t.resting && t.Chance(0.7) {
+		for _, h := range t.some(1) {
+			h.machine.Disk.StallAtLeast(slowPosting)
+		}
+	}
+	for request := 0; request < 6 && !t.resting && !t.quiet; request++ {
 		var lines []line
 		for _, e := range points {
-			if t.Chance(0.5) {
+			switch {
+			case narrowing && request == 0:
+				lines = append(lines, line{entry: e, toggled: fields &^ e.extras})
+			case narrowing && t.Chance(0.3):
+				lines = append(lines, line{entry: e, toggled: fields & e.extras, warm: true})
+			case !narrowing && t.Chance(0.5):
 				lines = append(lines, line{entry: e, toggled: fields & pick(t.World, 0, math.MaxUint64, t.Random.Uint64())})
 			}
 		}
 		h := t.anyRouter()
-		h.spawn(func() { _ = t.write(h, lines) })
-		t.Sleep(t.Between(0, pick(t.World, time.Millisecond, 20*time.Millisecond)))
+		h.spawn(func() {
+			_ = t.write(h, lines)
+			_ = t.read(h, point.Selector{From: oldest, To: closed}, false)
+		})
+		t.Sleep(t.Between(0, pick(t.World, time.Millisecond, 20*time.Millisecond, slowPosting/2)))
 	}
 }
