@@ -22,7 +22,7 @@ const importPatience = 45 * time.Second
 
 var (
 	// ErrPieceLost means that the leaders do not have the points that were staged, as after a change of leader. Some may be stored.
-	// Stage the whole piece again.
+	// Stage the whole piece again, in the same requests or under a new Number.
 	ErrPieceLost = errors.New("the piece has to be sent again")
 	// ErrPieceTooLarge means that a store has no room for more staged points. Drop the piece, and send it as smaller ones.
 	ErrPieceTooLarge = errors.New("a store has no room for the piece")

@@ -41,9 +41,11 @@ func (e *Editor) Edit(random *rand.Rand, kind Kind, patience time.Duration) erro
 	edit, err := e.begin(kind, Span{})
 	pieces := e.anyPieces(random, kind)
 	for i := 0; i < len(pieces) && err == nil; i++ {
+		// Each attempt sends the same requests. Others would be staged beside them, and count toward the piece.
+		cut := pick(random, 0, 0, random.IntN(len(pieces[i])))
 		err = e.retry(func() (err error) {
 			e.attempt(Change{Kind: kind, Edit: edit.Number, Turn: e.turn, Lines: pieces[i]}, func(change *Change) {
-				err = e.sendPiece(random, change, i+1, i == len(pieces)-1)
+				err = e.sendPiece(random, change, i+1, cut, i == len(pieces)-1)
 			})
 			return err
 		})
@@ -80,8 +82,7 @@ func (e *Editor) erase(span Span) (err error) {
 }
 
 // sendPiece sends and commits the lines of a change. An error that is of no special kind means that they must be sent again.
-func (e *Editor) sendPiece(random *rand.Rand, change *Change, piece int, last bool) error {
-	cut := pick(random, 0, 0, random.IntN(len(change.Lines)))
+func (e *Editor) sendPiece(random *rand.Rand, change *Change, piece, cut int, last bool) error {
 	sent, err := e.sendCut(change, piece, cut, time.Duration(random.Int64N(2*int64(e.ColdBucket))))
 	if err != nil {
 		return err
