@@ -102,19 +102,24 @@ func near(got, want float64) bool { return math.Abs(got-want) <= 1e-9*math.Abs(w
 func (c *checker) checkEnergy(read Read) {
 	width, stretchesOf := int64(c.ColdBucket), [...]func([]reading, int64) []stretch{powerStretches, registerStretches}[read.Asked.Field]
 	for _, meter := range read.Asked.Meters {
-		got, estimated := map[int64]float64{}, map[int64]bool{}
+		got, estimated, lastEstimated := map[int64]float64{}, map[int64]bool{}, int64(0)
 		for _, row := range read.Rows {
 			if row.Meter == meter {
 				got[row.Time] += row.Energy
-				estimated[row.Time] = estimated[row.Time] || row.Estimated
+				if row.Estimated {
+					estimated[row.Time], lastEstimated = true, max(lastEstimated, row.Time)
+				}
 			}
 		}
-		leaps := c.leaps(read, meter)
+		leaps, hurried := c.leaps(read, meter, never, usualCourses), true
 		for bucket := read.From; bucket < read.To; bucket += width {
 			readings, sure := c.settled(read, meter, max(bucket-3*width, read.From-2*width), bucket+2*width)
 			// A register's first rise into the bucket may depend on a reading of any age.
 			if !sure || read.Asked.Field == registerField && (len(readings) < 2 || readings[1].time > bucket) {
 				continue
+			}
+			if hurried && estimated[bucket] && leaps.unfollowed(readings, width, bucket, bucket+width) > 0 {
+				leaps, hurried = c.leaps(read, meter, lastEstimated+2*width, utmostCourses), false
 			}
 			want := leaps.amounts(stretchesOf(readings, width), bucket, bucket+width, estimated[bucket])
 			var less float64

@@ -1,8 +1,10 @@
 package editors
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
+	"strconv"
 )
 
 // This file works out a register's energy from the words of the manual.
@@ -11,8 +13,8 @@ const (
 	registerField = 1
 	// mostLevels is for how many breaks a level is remembered.
 	mostLevels = 64
-	// mostCourses bounds the work on a meter with many changes in doubt.
-	mostCourses = 256
+	// These bound the work on a meter with many changes in doubt. The second is for an estimated row that the first does not reach.
+	usualCourses, utmostCourses = 1 << 8, 1 << 16
 )
 
 // baseOf returns the reading from which the next one rises. After a fall, a rise from the reading before it is the lesser one.
@@ -48,8 +50,19 @@ type course struct {
 	cut bool
 }
 
-func (c course) equal(other course) bool {
-	return c.before == other.before && c.last == other.last && c.cut == other.cut && slices.Equal(c.levels, other.levels)
+// key is the same for equal courses only.
+func (c course) key() string {
+	var key []byte
+	put := func(numbers ...float64) {
+		for _, n := range numbers {
+			key = binary.LittleEndian.AppendUint64(key, math.Float64bits(n))
+		}
+	}
+	put(c.before.value, c.last.value)
+	for _, l := range c.levels {
+		put(l.value, l.counted, float64(l.laterBreaks))
+	}
+	return string(strconv.AppendBool(key, c.cut))
 }
 
 // rises returns what a reading adds if it is no return, and what it does add. The first is negative for a break.
@@ -98,8 +111,8 @@ type gain struct {
 // leaps has what each reading may add, by its time, until there are too many courses. It is nil for a power.
 type leaps map[int64][]gain
 
-// leaps follows every course that a read may have seen, since a leap may be a return to a level of any age.
-func (c *checker) leaps(read Read, meter string) leaps {
+// leaps follows every course that a read may have seen up to a time, since a leap may be a return to a level of any age.
+func (c *checker) leaps(read Read, meter string, until int64, mostCourses int) leaps {
 	if read.Asked.Field != registerField {
 		return nil
 	}
@@ -112,9 +125,10 @@ func (c *checker) leaps(read Read, meter string) leaps {
 	}
 	for _, p := range points {
 		var next []course
+		seen := map[string]bool{}
 		add := func(one course) {
-			if !slices.ContainsFunc(next, one.equal) {
-				next = append(next, one)
+			if key := one.key(); !seen[key] {
+				next, seen[key] = append(next, one), true
 			}
 		}
 		for _, v := range p.fields[registerField].possible(read.Start, read.End) {
@@ -134,7 +148,7 @@ func (c *checker) leaps(read Read, meter string) leaps {
 		if expired := c.mayBeAsOld(p.time, c.ColdRetention, read.End); c.slotOf(p.time) == slots-1 && (expired || p.time < read.From) {
 			add(course{cut: !expired})
 		}
-		if courses = next; len(courses) > mostCourses {
+		if courses = next; len(courses) > mostCourses || p.time >= until {
 			break
 		}
 	}
