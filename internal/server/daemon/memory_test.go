@@ -113,13 +113,13 @@ func askedForBody(conn net.Conn) bool {
 }
 
 // admitted returns how many such requests the server reads into memory at once. It looks no further than most. A body may wait in
-// the server's folder before it is granted memory, so that is taken away meanwhile.
-func admitted(t *testing.T, dir, method string, target *url.URL, in bulkyInput, most int) int {
+// the server's folder before it is granted memory, so that is taken away meanwhile. If others have begun to arrive and must wait, so must
+// one that arrives whole once the folder is back, for at least the patience.
+func admitted(t *testing.T, dir, method string, target *url.URL, in bulkyInput, most int, patience time.Duration) int {
 	must(t, os.Rename(dir, dir+".away"))
-	defer func() { must(t, os.Rename(dir+".away", dir)) }()
 	// This is more than the sockets and a spool's first chunk hold.
 	const begun = 512 << 10
-	var asked atomic.Int64
+	var asked, waiting atomic.Int64
 	var all sync.WaitGroup
 	// A request that has waited for 2 s may be read in order to be refused.
 	deadline := time.Now().Add(time.Second)
@@ -134,11 +134,33 @@ func admitted(t *testing.T, dir, method string, target *url.URL, in bulkyInput, 
 			}
 			if _, err := io.WriteString(conn, in.body[:begun]); err == nil {
 				asked.Add(1)
+			} else {
+				waiting.Add(1)
 			}
 		})
 	}
 	all.Wait()
+	must(t, os.Rename(dir+".away", dir))
+	if asked.Load() > 0 && waiting.Load() > 0 && servedWithin(t, offer(t, method, target, in), in, patience) {
+		t.Errorf("%s %s serves a whole body beside %d that hold all its memory", method, target.Path, asked.Load())
+	}
 	return int(asked.Load())
+}
+
+// servedWithin sends an offered body if it is asked for, and reports whether the answer is any other than to ask again.
+func servedWithin(t *testing.T, conn net.Conn, in bulkyInput, patience time.Duration) bool {
+	defer conn.Close()
+	must(t, conn.SetDeadline(time.Now().Add(patience)))
+	if !askedForBody(conn) {
+		return false
+	}
+	_, _ = io.WriteString(conn, in.body) // It may be refused half-way.
+	answer, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	if err != nil {
+		return false
+	}
+	defer answer.Body.Close()
+	return answer.StatusCode != http.StatusServiceUnavailable && answer.StatusCode != http.StatusTooManyRequests
 }
 
 // What one request allocates, garbage included, times those that are granted memory at once, must fit in a router.
@@ -160,14 +182,14 @@ func TestNoRouteAdmitsMoreOfItsLargestInputThanFitsInMemory(t *testing.T) {
 		target, err := url.Parse(example)
 		must(t, err)
 		for _, in := range o.largestInputs(t) {
-			before, conn := allocated(target.Host), offer(t, o.Method, target, in)
+			before, began, conn := allocated(target.Host), time.Now(), offer(t, o.Method, target, in)
 			if askedForBody(conn) {
 				_, _ = io.WriteString(conn, in.body) // It may be refused half-way.
 			}
 			_, _ = io.Copy(io.Discard, conn)
 			conn.Close()
 			if cost := allocated(target.Host) - before; cost > noise {
-				n := admitted(t, filepath.Join(dir, "r1"), o.Method, target, in, memory/cost+1)
+				n := admitted(t, filepath.Join(dir, "r1"), o.Method, target, in, memory/cost+1, min(2*time.Since(began), time.Second))
 				if t.Logf("%v %.40q: %d MiB, %d at once", o, in.body, cost>>20, n); n*cost > memory {
 					t.Errorf("%v allocates %d MiB for %.40q, and reads %d or more such requests at once", o, cost>>20, in.body, n)
 				}
