@@ -10,6 +10,9 @@
 
 **Tests.** `TestANarrowBatchKeepsTheFieldsOfWiderPostingsAhead`, and those in `internal/storage/hot/late_overlooked_test.go`.
 
+The trials now catch it as a planted bug: 4 of 30 even seeds failed with it. Their late bursts had missed it, since a leader holds late points back for 0.1 s while a posting is under way, and the simulated disks were quicker.
+A burst now mostly stalls the disks for 0.3 s, and is read at once. Often only its first request has the new fields. Narrower requests and reads alone caught nothing in 30 seeds.
+
 **On the release.** A group that `c330190e` had jammed was upgraded node by node. It showed `work_stuck` until the format rose, and then took late points, counted each once and had both fields on all replicas.
 
 Carrying a value over does not wait for format 4, since a merge without it would destroy the value. The file and the edit are those of format 3. With a new leader and old followers, all three replicas came to the same rows. A leader of `c330190e` that merges first still loses the value.

@@ -76,3 +76,20 @@ A checker of tests, a model that wrote none of these changes, judged them. A ver
 | `sim/bucket.go` | As strict | Its faults and draws are unchanged. It reports unanswered uploads, as the S3 client does |
 | `links_test.go`, `releases_test.go` | Stricter | The README itself must link each script. The three older releases keep every test |
 | The console's `usability_test.go` | As strict | It requires the offer of a meter, and after a click the same id. The peak's value and time are unchanged |
+
+## A third check, up to `92b87c6e`
+
+Another model, which wrote none of these changes, judged those that had no verdict, and tried to restore the weaker ones. A verdict is by reading, unless it names a run.
+
+| Change | Verdict | Reason, or what could go unseen |
+|---|---|---|
+| `b2e57313`, the daemon's `memory_test.go`; not in `c330190e` | Was weaker; mended | It counted requests only with the spool's folder taken away. Run: it passed a router that grants spooled bodies no memory at all. Such a body must now wait too, and that router fails |
+| `shapes_test.go`, `ledger_test.go` | Stricter | The checks moved to `fields_test.go`. A point whose lines all have the same fields must still have just those, in rows and in summaries. A temperature that only a refused line had is now forbidden too |
+| `claim_test.go` | As strict | The three old seeds keep their timing and checks. Three more aim at the new moment |
+| `edited_cluster_test.go` | As strict | Its replaces consent to undo deletes, as all did on `c330190e`. Only directed tests meet a replace without consent |
+| `loans_test.go` | Stricter on data; **weaker** on service | The loss must begin exactly where cold time ends, and wrong clocks excuse no point. It has no end, so new points are read as `lost` until the operator accepts it. The old end [hid lost points](a-restore-from-the-cold-store-declares-too-little.md), so it cannot come back |
+| The editors' `ledger.go` | Stricter | A replace may no longer drop a reading that it does not name |
+| The editors' `check_reads.go` | Stricter | From `retained_from` on nothing changed. Earlier points were ignored. In the simulator each is now required or forbidden, unless it expires during the read |
+| `5585df8e` | Mostly mended; still **weaker** | An estimated row is now followed through 65,536 histories. Run: in 20 seeds the rows with only a bound fell from 199 to 14, of 16,549. That costs 3% more time. Doing so for every read cost 29%, at a quarter of that depth |
+| The clock's case "and are mended after a stop" | Stays **weaker** | The case after it gives the keeper the same readings, from clocks that are a day slow. The old outcome would refuse its live points for good |
+| `fd902603` | Stays **weaker** on progress | A lost disk may have been the only one with an order, and nothing else shows that it had none. Only the operator can [give it up](a-recovery-of-control-forgets-orders.md) |
