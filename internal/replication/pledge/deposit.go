@@ -122,7 +122,9 @@ func (k *Keeper) wanted(view *cluster.View) depositState {
 func (k *Keeper) visit(view *cluster.View, m cluster.Member) (again bool) {
 	account, wanted := k.peers.get(m.Disk), k.wanted(view)
 	request := depositRequest{From: k.host.Disk(), Name: k.agent.Identity.Name, To: m.Disk}
-	if wanted != unread && !account.is(wanted, k.upAt(view)) && account.state != unread {
+	// A peer must answer before it is offered a deposit. An offer to one that has died could never be withdrawn, and the store could not fence alone.
+	onlyReads := account.state == unread || account.state == withdrawn && wanted == deposited
+	if wanted != unread && !account.is(wanted, k.upAt(view)) && !onlyReads {
 		request.Version, account.state = account.version, uncertain
 		k.peers.set(m.Disk, account)
 	}
@@ -143,7 +145,7 @@ func (k *Keeper) visit(view *cluster.View, m cluster.Member) (again bool) {
 		account.state, account.pledgedBelow, account.withdrawnAt = withdrawn, answer.Used, answer.Revision
 	case answer.Changed:
 		account.state = deposited
-	case account.state == unread || answer.Version != account.version:
+	case onlyReads || answer.Version != account.version:
 		account.state, again = uncertain, true
 	}
 	account.version = answer.Version

@@ -234,3 +234,11 @@ func TestARangeLeavesAGroupWithoutAMajorityWhileTheColdStoreIsAway(test *testing
 		a.await("moving by one fence", 20*time.Second, func() error { return a.move(a.back, a.meter) })
 	})
 }
+
+func TestAStoreFencesAloneIfItsPeersDiedBeforeControlFellSilent(test *testing.T) {
+	playApart(test, func(a *apart) {
+		a.lose(a.group[1:]...)
+		a.withoutControl(func() {})
+		a.await("moving by one fence", 20*time.Second, func() error { return a.move(a.back, a.meter) })
+	})
+}
