@@ -75,7 +75,11 @@ func (c Clock) NextCorrection(s *Settings) time.Duration {
 // Warranted returns how much of a lead over cluster time the horizon and the pledges may take. Neither can be taken back, so they
 // follow a large jump only as far as a stop explains it, or points bear its time.
 func (c Clock) Warranted(lead time.Duration) time.Duration {
-	if known := max(c.Most, c.Borne, 0); !c.Untimed && lead > known+SmallJump {
+	known := max(c.Most, c.Borne, 0)
+	if c.Untimed {
+		known = max(known, c.Jump)
+	}
+	if lead > known+SmallJump {
 		return known
 	}
 	return lead

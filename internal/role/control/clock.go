@@ -226,11 +226,17 @@ func disputeProblems(view *cluster.View, reports map[string]*cluster.Report) []c
 		time.Unix(0, control[len(control)/2]).UTC().Format(time.RFC3339), time.Unix(0, all[(len(all)-1)/2]).UTC().Format(time.RFC3339))}
 }
 
-// doubtsPresent reports whether the time that readTime returns may be far in the future.
-func (l *leader) doubtsPresent() bool {
+// doubtsPresent reports whether the time that readTime returns may be far from the true one.
+func (l *leader) doubtsPresent(view *cluster.View) bool {
+	limit := l.nextHorizon() + int64(cluster.DeleteReach)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.clock.MayBeAhead()
+	for _, h := range l.reports {
+		if view.Clock.Guessed && h.Pledge.Below > limit {
+			return true // The stores went on without control, and saw a later time before all machines were off.
+		}
+	}
+	return l.clock.MayBeAhead() || l.clock.MayBeBehind()
 }
 
 func (l *leader) outvoted() bool {

@@ -83,7 +83,7 @@ func (e editor) endOfDelete(view *cluster.View, ticket cluster.Ticket, to int64)
 	case live == 0 || view.Clock.Horizon < min(to, live) && view.Withheld() == 0:
 		// Pledges may have let points pass a horizon that is behind the present, and the delete would miss those.
 		return 0, errStaleHorizon
-	case e.doubtsPresent() || view.Withheld() > 0:
+	case e.doubtsPresent(view) || view.Withheld() > 0:
 		return 0, rpc.Errorf(rpc.Conflict, "the clocks have jumped or disagree, or all machines were off, so the cluster cannot tell whether the present is %s; "+
 			"give the delete an end, mend the clocks, or run `wattshed accept-clocks` if they are right now", time.Unix(0, live).UTC().Format(time.RFC3339))
 	case end <= max(live, view.Clock.Now()):

@@ -61,8 +61,8 @@ func (s *Service) erase(number uint64) error {
 	if edit == nil {
 		return err // Without an error, its time has expired.
 	}
-	// Of cluster time and control's clocks, the earlier may be the right one.
-	if ahead := time.Duration(edit.To-view.Clock.Time) - min(0, view.Clock.Jump); ahead > 0 && edit.To > edit.Time {
+	// Of cluster time, control's clocks and the monotonic ones, the earliest may be right.
+	if ahead := time.Duration(edit.To-view.Clock.Time) - min(0, view.Clock.Jump, view.Clock.Least); ahead > 0 && edit.To > edit.Time {
 		passed := sched.After(s.agent.Runtime, min(ahead, cluster.DeleteReach+cluster.SmallJump))
 		defer func() { sched.Sleep(s.agent.Runtime, max(0, passed.Left())) }()
 	}

@@ -8,7 +8,7 @@
 //     that start, or by drift. Only Accept moves it further.
 //   - The live time, which the horizon follows, is never before cluster time. Nothing is deleted or refused as too old by it.
 //     It rises to what control's clocks show, if half of all nodes bear them out, and to what most nodes show. It falls
-//     reluctantly, and only with most nodes' clocks, since a time that is too early refuses live points.
+//     reluctantly, only with most nodes' clocks, and below the range only by drift, since a time that is too early refuses live points.
 //   - No point is from the future at a time that control's clocks, or most nodes', have reached. Routers alone prove nothing.
 //     Nor is any while the clocks are half the late window short of the range's end.
 //   - The horizon rises with every reading. It follows the live time far past the range's end only as far as points bear that time.
@@ -99,6 +99,12 @@ func (k *Keeper) MayBeAhead() bool {
 		return lead-min(s.Jump, 0) > cluster.SmallJump
 	}
 	return lead-s.Least > cluster.SmallJump
+}
+
+// MayBeBehind reports whether there is reason to think that the true time is over a DeleteReach past Eager.
+func (k *Keeper) MayBeBehind() bool {
+	s := k.state
+	return s.Most-time.Duration(k.Eager(0)-k.origin) > cluster.DeleteReach || s.Adrift && s.Untimed
 }
 
 // Started reports whether the Keeper has had a reading.
@@ -266,7 +272,7 @@ func (k *Keeper) follow(r Readings, now time.Duration) {
 		}
 		// A reading that is a little early comes of a late report, or of drift.
 		s.Followed = max(allowed, min(s.Followed, s.Jump), s.Followed-time.Millisecond, 0)
-	case lasted && !s.Resumed && s.Jump.Abs() <= noise && r.Nodes.mostPrefer(shown, live):
+	case lasted && !s.Resumed && s.Jump.Abs() <= noise && !k.refuted() && r.Nodes.mostPrefer(shown, live):
 		// Clocks that return to cluster time have been mended. Any other step back waits for settle.
 		s.Followed = max(s.Jump, 0)
 	}
@@ -306,11 +312,14 @@ func (k *Keeper) farShort(settings *cluster.Settings) bool {
 	return k.state.Most-max(k.state.Followed, k.state.Jump) >= max(settings.LateWindow/2, settings.FutureLimit())
 }
 
+// refuted reports whether the clocks have gone back, by more than drift, to before the start of the range.
+func (k *Keeper) refuted() bool { return k.state.Jump < min(k.state.Least, k.state.Followed)-maxDrift }
+
 // settle believes clocks that have long been steady. The live time then follows them back as well as ahead, and cluster time
 // joins it if it is near.
 func (k *Keeper) settle(settings *cluster.Settings, r Readings, now time.Duration) {
 	s, limit := &k.state, k.state.NextCorrection(settings)
-	if s.JumpFor < settings.AgePatience() || s.State() == cluster.ClocksJumped || s.Jump < min(s.Least, 0)-maxDrift {
+	if s.JumpFor < settings.AgePatience() || s.State() == cluster.ClocksJumped || k.refuted() {
 		return
 	}
 	believed := s.Followed

@@ -186,6 +186,8 @@ func TestTheRulesHoldWhateverAllClocksDo(t *testing.T) {
 				broken("live points are from the future by more than drift")
 			case r.ahead(r.keeper.Eager(r.elapsed)) > cluster.SmallJump && !r.keeper.MayBeAhead():
 				broken("a delete would take the future for the present")
+			case r.ahead(r.keeper.Eager(r.elapsed)) < -cluster.DeleteReach && !r.keeper.MayBeBehind():
+				broken("a delete would take the past for the present")
 			case seed%2 == 0 && r.ahead(r.clock.Horizon) > r.settings.MaxCorrection()+cluster.SmallJump+r.settings.Reach():
 				broken("scheme changes wait for a time that no point bears")
 			}
@@ -218,5 +220,28 @@ func TestAShortStopForAnUpgradeLeavesNoDoubtOfThePresent(t *testing.T) {
 		if run(time.Minute, all(c.wrong+time.Minute))(r); !r.keeper.MayBeAhead() {
 			t.Errorf("%+v: a jump after the upgrade is believed: %+v", c, r.clock)
 		}
+	}
+}
+
+func TestTheLiveTimeGivesUpNoPartOfATimedStop(t *testing.T) {
+	for _, wrong := range []time.Duration{-20 * time.Second, -45 * time.Second} {
+		r := briefRig(t)
+		for _, next := range []step{run(time.Second, all(0)), restart(45 * time.Second), run(time.Minute, all(0)), run(2*time.Minute, all(wrong))} {
+			next(r)
+		}
+		if r.clock.Now() != r.now() {
+			t.Errorf("with clocks wrong by %v, the live time is %v ahead", wrong, r.ahead(r.clock.Now()))
+		}
+	}
+}
+
+func TestAPowerCutExplainsNoJumpThatCameBeforeIt(t *testing.T) {
+	r := newRig(t)
+	r.rightMeters = true
+	for _, next := range []step{run(time.Second, all(0)), run(time.Minute, all(day)), stop(time.Minute), run(time.Minute, all(0))} {
+		next(r)
+	}
+	if ahead := r.ahead(r.clock.Horizon); ahead != r.settings.Reach() {
+		t.Errorf("the horizon is %v ahead", ahead)
 	}
 }
