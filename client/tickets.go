@@ -13,6 +13,7 @@ import (
 // ticketedCalls are the admin's requests that would do harm if they arrived late. One that ends in a slash stands for all below it.
 var ticketedCalls = []string{
 	"/v1/settings", "/v1/tokens/", "/v1/revoke", "/v1/nodes/", "/v1/maintenance", "/v1/recover", "/v1/clocks/accept", "/v1/edits", "/v1/labels",
+	"/v1/backup", "/v1/export",
 }
 
 const labelsTicket = "/v1/ticket?for=labels"

@@ -34,7 +34,11 @@ func TestABackupThatLacksTheLabelsNamesNoLostPoints(t *testing.T) {
 func TestABackupGivesUpOnlyWhenFailuresGoOn(t *testing.T) {
 	for every, status := range map[int64]int{3: 1, 100: 0} {
 		var rounds atomic.Int64
-		router := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		router := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != "/v1/backup" {
+				http.NotFound(w, r)
+				return
+			}
 			var run backup.Run
 			round := rounds.Add(1)
 			if run.ID, run.Whole = "id", round == 12; round%every == 1 {

@@ -15,4 +15,4 @@ For a caller that sends no ticket, the router takes one, and only then asks the 
 
 **Not done.** A deadline fails if the router pauses just after it has looked. A final refusal of every overtaken order would fail parallel commands, so a sender that still waits renews its ticket.
 
-**What is left.** A request with no ticket that a proxy delivers again looks like a new one. Backups, exports and scheme changes take no ticket, and are only dropped if their caller has left.
+**What is left.** A request with no ticket that a proxy delivers again [looks like a new one](a-request-without-a-ticket-is-carried-out-again.md). A scheme change needs none, since it names partitions that any later change of them ends.

@@ -119,6 +119,27 @@ func (a Admin) Late(view *cluster.View) bool {
 		slices.ContainsFunc(view.Orders.Receipts, func(r cluster.Receipt) bool { return r.ID == ticket.ID || r.Revision > ticket.Revision })
 }
 
+// AdmitRound refuses one round of a backup or an export, if its caller has left or a view shows that its ticket is stale.
+// A round is harmless to repeat until the work ends or other work begins, and Overtake marks those moments.
+func (a Admin) AdmitRound(view *cluster.View) error {
+	switch ticket := a.sender.Ticket; {
+	case ticket.ID != 0 && ticket.Cluster != view.Cluster:
+		return rpc.Errorf(rpc.Conflict, "the ticket is another cluster's")
+	case ticket.ID != 0 && ticket.Incarnation != view.Incarnation, a.Late(view):
+		return rpc.Errorf(rpc.Stale, "nothing was done, because an admin has made a change, a backup or an export since this request's ticket was taken")
+	case a.sender.Left != nil && a.sender.Left():
+		return ErrAbandoned
+	}
+	return nil
+}
+
+// Overtake makes all earlier tickets stale, if control can be reached. The work that it marks must not fail for want of that.
+func (a Admin) Overtake() {
+	if a.agent.View().TakesTickets() {
+		_, _ = send[struct{}](a, rpc.KindOvertake, ticketTimeout, struct{}{})
+	}
+}
+
 // FirstAnswer returns what a view has kept of the answer to the sender's order, or otherwise the given one.
 func FirstAnswer[Answer any](a Admin, view *cluster.View, otherwise Answer) Answer {
 	for _, r := range view.Orders.Receipts {

@@ -112,6 +112,15 @@ func keepsake(value any) *json.RawMessage {
 	return (*json.RawMessage)(&text)
 }
 
+// overtake makes all earlier tickets stale. It changes nothing that a recovery could lose, so it does not count as an order.
+func (l *leader) overtake(none) (none, error) {
+	return none{}, l.amend(func(d *draft) error {
+		d.countOrder(cluster.Receipt{})
+		d.Orders.Count = d.view.Orders.Count
+		return nil
+	})
+}
+
 // countOrder drafts the record of one order, with its receipt if it has one.
 func (d *draft) countOrder(receipt ...cluster.Receipt) {
 	if !d.view.TakesTickets() {

@@ -89,6 +89,7 @@ const (
 	KindBequests     // what did your view hold before you joined this incarnation?
 	KindPortrait     // the cold store has this of a history that you may have lost
 	KindLull         // my group's old time has nothing more for the change feed
+	KindOvertake     // a backup or an export has begun or ended, so earlier tickets are stale
 	kindsEnd
 )
 

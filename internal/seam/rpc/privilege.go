@@ -122,6 +122,7 @@ var rules = [1 << 8]rule{
 	KindRevoke:       {callers: anyNode, answerers: Control, order: true},
 	KindMaintain:     {callers: anyNode, answerers: Control, order: true},
 	KindAcceptClocks: {callers: anyNode, answerers: Control, order: true},
+	KindOvertake:     {callers: anyNode, answerers: Control, order: true},
 	KindBeginEdit:    {callers: anyNode, answerers: Control, order: true},
 	KindContinueEdit: {callers: anyNode, answerers: Control, order: true},
 	KindFinishEdit:   {callers: anyNode, answerers: Control, order: true},

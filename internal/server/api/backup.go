@@ -53,15 +53,20 @@ func (s backups) advance(r *http.Request) (any, error) {
 		return nil, err
 	}
 	view, err := s.groups.Fresh(catalogTimeout)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
+	}
+	admin := adminOf(s.control, r)
+	switch err := admin.AdmitRound(view); {
 	case !view.Formed():
 		return nil, rpc.Errorf(rpc.Unavailable, "the cluster has not formed yet")
+	case err != nil:
+		return nil, err
 	case b.ID == "":
-		if _, err := adminOf(s.control, r).PrepareBucket(cluster.BucketRequest{URL: b.URL, Backup: true}); err != nil {
+		if _, err := admin.PrepareBucket(cluster.BucketRequest{URL: b.URL, Backup: true}); err != nil {
 			return nil, err
 		}
+		admin.Overtake()
 		b.ID, b.Began, b.Groups = rand.Text(), view.Clock.Now(), liveGroups(view)
 		b.Pending = slices.Clone(b.Groups)
 	case len(b.Groups) == 0 || slices.ContainsFunc(slices.Concat(b.Groups, b.Pending), func(g timeline.GroupID) bool { return !slices.Contains(liveGroups(view), g) }):
@@ -70,6 +75,9 @@ func (s backups) advance(r *http.Request) (any, error) {
 	b.Advance(sched.Real{}, func(group timeline.GroupID, request []byte) ([]byte, error) {
 		return s.groups.CallGroup(group, rpc.KindBackup, catalogTimeout, request, rpc.Signature(callerOf(r).Token))
 	})
+	if b.Whole {
+		admin.Overtake()
+	}
 	return b, nil
 }
 

@@ -10,6 +10,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/server/bulkexport"
 )
 
+// exportPatience is how long a round of an export waits for control.
+const exportPatience = time.Second
+
 // exportBody has the parameters of a read, and the URL to which its rows go.
 type exportBody struct {
 	URL    string   `json:"url"`
@@ -36,7 +39,16 @@ func ExportRoutes(agent *member.Agent) []Route {
 		if err != nil {
 			return nil, err
 		}
-		return bulkexport.Advance(agent, body.URL, request, callerOf(r).Token)
+		admin := adminOf(agent, r)
+		view, _ = agent.Fresh(exportPatience) // An export goes on without control, by the view that this node has.
+		if err := admin.AdmitRound(view); err != nil {
+			return nil, err
+		}
+		progress, err := bulkexport.Advance(agent, body.URL, request, callerOf(r).Token)
+		if progress.Whole {
+			admin.Overtake()
+		}
+		return progress, err
 	})}}
 }
 

@@ -511,7 +511,8 @@ paths:
   /v1/ticket:
     get:
       summary: >
-        A ticket for the Wattshed-Ticket header of one change of the settings, tokens, nodes, clocks, edits or labels, or of a recovery.
+        A ticket for the Wattshed-Ticket header of one change of the settings, tokens, nodes, clocks, edits or labels, of a recovery,
+        or of one round of a backup or an export.
         That request then takes effect at most once. It is a 412, and does nothing, if a later change has overtaken it
       x-scope: admin
       parameters:

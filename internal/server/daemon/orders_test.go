@@ -11,6 +11,8 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -21,6 +23,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
 	"github.com/veltra-grid/wattshed/internal/server/api"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
+	"github.com/veltra-grid/wattshed/internal/storage/backup"
 )
 
 // harmlessWhenLate says why a copy of each of the other admin's requests needs no ticket.
@@ -29,8 +32,8 @@ var harmlessWhenLate = map[string]string{
 	"POST /v1/init":                 "a cluster is formed once",
 	"POST /v1/init/begin":           "a cluster is formed once",
 	"POST /v1/histories":            "it names the history, and a group takes up only one",
-	"POST /v1/backup":               "it only copies",
-	"POST /v1/export":               "it only copies",
+	"POST /v1/backup":               "it has a test of its own",
+	"POST /v1/export":               "it has a test of its own",
 	"DELETE /v1/queries/{id}":       "it names the query",
 	"POST /v1/edits/{edit}/points":  "it names an edit, which takes nothing once it has ended",
 	"POST /v1/edits/{edit}/prepare": "it names an edit, which takes nothing once it has ended",
@@ -278,4 +281,43 @@ func TestALateOrderIsJudgedByItsTicketAndNotByThePresent(t *testing.T) {
 			t.Errorf("%s was overtaken, and got %d %s", o.own, late.status, late.body)
 		}
 	}
+}
+
+func TestALateRoundOfABackupOrAnExportDoesNothing(t *testing.T) {
+	t.Parallel()
+	c, proxy := localtest.Start(t, local.Config{Controls: 1, Stores: 1, Routers: 1}), new(lateProxy)
+	admin, cold := proxy.start(t, c), c.Process(local.ColdStore)
+	expectStatus(t, "a write", send(t, c, "POST", c.RouterURLs()[0]+"/write", fmt.Sprint("r,meter=m load=1 ", time.Now().UnixNano())), http.StatusNoContent)
+	expectUndone := func(what string, deliver func() answer, bucket string) {
+		t.Helper()
+		expectStatus(t, what, deliver(), http.StatusPreconditionFailed)
+		if _, err := os.Stat(filepath.Join(cold.Dir(), bucket)); err == nil {
+			t.Errorf("%s has made the bucket %s", what, bucket)
+		}
+	}
+	var run backup.Run
+	round := func() error { return admin.Call(t.Context(), "POST", "/v1/backup", &run, &run) }
+	run.URL, run.Keep = cold.URL()+"/abandoned", time.Nanosecond
+	held := proxy.record(t, true, round)
+	run.URL = cold.URL() + "/backups"
+	rounds := []func() answer{proxy.record(t, false, round)}
+	expectUndone("an overtaken backup", held, "abandoned")
+	for !run.Whole {
+		rounds = append(rounds, proxy.record(t, false, round))
+	}
+	must(t, os.RemoveAll(filepath.Join(cold.Dir(), "backups")))
+	for _, again := range rounds {
+		expectUndone("a round of a whole backup", again, "backups")
+	}
+
+	export := func() error {
+		q := client.Query{From: time.Now().Add(-time.Hour), To: time.Now()}
+		_, err := admin.ExportTo(t.Context(), cold.URL()+"/lake", q, client.ExportOptions{})
+		return err
+	}
+	again := proxy.record(t, false, export)
+	must(t, os.Rename(filepath.Join(cold.Dir(), "lake"), filepath.Join(t.TempDir(), "loaded")))
+	expectUndone("a round of a whole export", again, "lake")
+	c.Process("c1").Kill()
+	must(t, export())
 }

@@ -153,7 +153,7 @@ func checkOrdersNeedTokens(s secured) {
 	for _, token := range []string{"", "wst_wrong", string(hash), grant(s.T, s.Cluster, "reader", auth.Read)} {
 		for kind, addr := range map[rpc.Kind]string{
 			rpc.KindToken: control, rpc.KindConfigure: control, rpc.KindChange: control, rpc.KindRetire: control, rpc.KindRecover: control,
-			rpc.KindInit: control, rpc.KindRevoke: control, rpc.KindMaintain: control, rpc.KindAcceptClocks: control,
+			rpc.KindInit: control, rpc.KindRevoke: control, rpc.KindMaintain: control, rpc.KindAcceptClocks: control, rpc.KindOvertake: control,
 			rpc.KindBucket: s.Process("s1").Listen, rpc.KindBackup: s.Process("s1").Listen, rpc.KindColdHistory: s.Process("s1").Listen,
 			rpc.KindExport: s.Process("s1").Listen,
 		} {
