@@ -3,8 +3,13 @@ package query
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"unsafe"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/energy"
 )
 
 // A register that is silent, or 0, through a whole range may have risen across it. Only its later readings show that it exists.
@@ -23,23 +28,59 @@ func (r *Reader) nameSilentMeters(ctx context.Context, q Query, s *survey) {
 	}
 	q.Wanted, q.Memory, q.Timeout = 0, 0, min(pageTimeout, cmp.Or(q.Timeout, DefaultTimeout))
 	listing := &survey{atEnd: true, labelsBefore: q.To}
-	var heard []string
-	whole := r.eachOffZero(ctx, q, listing, func(meter string) bool {
-		heard, q.Memory = append(heard, meter), q.Memory+len(meter)+int(unsafe.Sizeof(meter))
-		return len(heard) < mostListed
-	})
-	q.From, q.To = q.To, s.since
-	s.namesSilent, s.unlisted = true, !whole || !r.eachOffZero(ctx, q, listing, func(meter string) bool {
-		if _, found := slices.BinarySearch(heard, meter); !found {
-			s.named = append(s.named, meter)
+	// The report finds a meter by any reading in its reach.
+	near, bucket := energy.Reach(s.kind, s.hold, point.Span{From: q.From, To: q.To}), int64(r.View().Settings.ColdBucket)
+	heard, whole := r.offZero(ctx, q, listing, point.Span{From: roundUp(near.From, bucket), To: roundDown(near.To, bucket)}, nil, mostListed)
+	if s.namesSilent = true; whole {
+		for _, meter := range heard {
+			q.Memory += len(meter) + int(unsafe.Sizeof(meter))
 		}
-		return len(s.named) < mostSilent
-	})
+		q.From, q.To = q.To, s.since
+		s.named, whole = r.offZero(ctx, q, listing, point.Span{From: q.From, To: q.To}, heard, mostSilent)
+	}
+	s.unlisted = !whole
 }
 
-// eachOffZero yields the meters whose last reading in a range is not 0, and reports whether it came to their end.
-func (r *Reader) eachOffZero(ctx context.Context, q Query, s *survey, yield func(meter string) bool) bool {
-	a, err := r.open(ctx, q, plan{op: opNewest, survey: s})
+// offZero returns, in order, the meters whose last reading in a query's range is not 0, but for some. If a meter's last row lacks the
+// field, any such reading within a span will do. It reports whether those are all, which they are not if there are most.
+func (r *Reader) offZero(ctx context.Context, q Query, s *survey, within point.Span, except []string, most int) (meters []string, whole bool) {
+	deadline := sched.After(r.rt, q.Timeout)
+	var lacking []string
+	whole = r.eachRow(ctx, q, plan{op: opNewest, survey: s}, func(last *Rows) bool {
+		switch _, excepted := slices.BinarySearch(except, string(last.Meter)); {
+		case excepted:
+		case last.Raw() && last.Values[0][0] == point.Missing || !last.Raw() && last.Fields[0].Counts[0] == 0:
+			lacking = append(lacking, string(last.Meter))
+		case last.Raw() && !last.Values[0][0].IsZero() || !last.Raw() && !last.Fields[0].Max[0].IsZero():
+			meters = append(meters, string(last.Meter))
+		}
+		return len(meters) < most && len(meters)+len(lacking) < mostListed
+	})
+	// Most have sent the field not long before their last row, so time is read backwards, in ever longer stretches.
+	bucket := int64(r.View().Settings.ColdBucket)
+	for length, to := firstOutskirts, within.To; whole && len(lacking) > 0 && to > within.From; length = min(length, math.MaxInt64/outskirtsGrowth) * outskirtsGrowth {
+		from, known := max(within.From, roundDown(max(0, to-length), bucket)), len(meters)
+		for some := range slices.Chunk(lacking, mostWaiting) {
+			sums := Query{Selector: point.Selector{Meters: some, From: from, To: to, Skip: q.Skip}, Memory: q.Memory, Timeout: max(1, deadline.Left())}
+			whole = whole && r.eachRow(ctx, sums, plan{op: opSumByMeter, survey: s}, func(sum *Rows) bool {
+				if f := &sum.Fields[0]; f.Counts[0] > 0 && !(f.Min[0].IsZero() && f.Max[0].IsZero()) {
+					meters = append(meters, string(sum.Meter))
+				}
+				return len(meters) < most
+			})
+		}
+		lacking, to = slices.DeleteFunc(lacking, func(meter string) bool {
+			_, found := slices.BinarySearch(meters[known:], meter)
+			return found
+		}), from
+	}
+	slices.Sort(meters)
+	return meters, whole
+}
+
+// eachRow yields the only row of each meter in an answer, and reports whether it came to their end.
+func (r *Reader) eachRow(ctx context.Context, q Query, p plan, yield func(*Rows) bool) bool {
+	a, err := r.open(ctx, q, p)
 	if err != nil {
 		return false
 	}
@@ -48,12 +89,11 @@ func (r *Reader) eachOffZero(ctx context.Context, q Query, s *survey, yield func
 		return false
 	}
 	for {
-		last, err := a.Next()
-		if last == nil {
+		row, err := a.Next()
+		if row == nil {
 			return err == nil
 		}
-		offZero := last.Raw() && !last.Values[0][0].IsZero() || !last.Raw() && (last.Fields[0].Counts[0] == 0 || !last.Fields[0].Max[0].IsZero())
-		if offZero && !yield(string(last.Meter)) {
+		if !yield(row) {
 			return false
 		}
 	}
