@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""A register at 5,000 that rises by 1 kWh a day twice reads 5 kWh low. Its return counts as energy, in a row that shows only a break.
+"""A register at 5,000 that rises by 1 kWh a day twice reads 5 kWh low. The fall is marked `estimated`.
+Its return counts as energy, with no mark in a range that begins after the fall.
 
 Promise: false low readings add nothing. With TRIGGER=0 there is only one.
 """
@@ -13,8 +14,8 @@ def case() -> tuple[bool, str]:
     start = now() - 13 * day // 2
     assert c.cli("settings --field-kind kwh=register")[0] == 0
     assert c.send("".join(f"r,meter=a kwh={v} {start + i * day}\n" for i, v in enumerate(VALUES)))[0] == 204
-    [row] = c.get("/v1/energy", meter="a", field="kwh", from_=start, to=now())[1]["rows"]
-    return row["value"] <= 6 or bool(row.get("estimated")), f"want 6 kWh, got {row}"
+    [row] = c.get("/v1/energy", meter="a", field="kwh", from_=start + 4 * day, to=now())[1]["rows"]
+    return row["value"] <= 2 or bool(row.get("estimated")), f"want 2 kWh, got {row}"
 
 
 run(case)

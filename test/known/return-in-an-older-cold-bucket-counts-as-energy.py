@@ -1,19 +1,19 @@
 #!/usr/bin/env python3
-"""A register sends false low readings other than 0, and returns in the middle of the next bucket. The release c330190e summarized both.
-After the upgrade, the return still counts as energy, and the row does not say `estimated`.
+"""A register sends false low readings other than 0, and returns in the middle of the next bucket, which has a spike too.
+The release c330190e summarized both. After the upgrade, the return still counts as energy, and the row does not say `estimated`.
 
 Promise: false low readings add nothing. With TRIGGER=0 this program makes the summaries. Needs $WATTSHED_RELEASES.
 """
 from rig import *
 
-VALUES = [2, 2.01, 2.02, 0.1, 0.1, 0.1, 0.1, 0.1, 2.08, 2.09]
+VALUES = [2, 2.01, *[0.1] * 11, 9999, 0.1, 0.1, 2.08, 2.09]
 
 
 def case() -> tuple[bool, str]:
     c = Cluster(flags="--fields kwh", binary=os.environ["WATTSHED_RELEASES"] + "/c330190e/wattshed" if TRIGGER else BIN)
     start = (now() // S // 86400 - 40) * 86400
-    assert c.cli("settings --field-kind kwh=register")[0] == 0
-    code, out = c.cli("import -", stdin="".join(f"r,meter=a kwh={v} {(start + 60 * i) * S}\n" for i, v in enumerate(VALUES)))
+    assert c.cli("settings --field-kind kwh=register:rate=200")[0] == 0
+    code, out = c.cli("import -", stdin="".join(f"r,meter=a kwh={v} {(start + 30 * i) * S}\n" for i, v in enumerate(VALUES)))
     assert code == 0, out
     for n in c.nodes:
         n.kill(signal.SIGTERM)

@@ -99,8 +99,8 @@ type Flow struct {
 	Gain, Loss Value
 	// Covered adds up the nanoseconds over which those rises are spread. Breaks counts those readings that have no plausible rise.
 	Covered, Breaks int64
-	// Doubted is set as a Flow is read, if an earlier release may have made it wrongly.
-	Doubted bool
+	// These are set as a Flow is read, if an earlier release may have made it wrongly, or have hidden a leap between its Ends.
+	Doubted, Abrupt bool
 }
 
 // Last returns the last of the Ends.

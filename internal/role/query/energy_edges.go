@@ -47,7 +47,7 @@ func (s *survey) lacks(n *energy.Integrator, meter []byte, runs []energy.Run) [2
 func (b *energyBooks) settle() (_ cursor, err error) {
 	b.answer.Aside(func() {
 		// What is found on one side of some zeros can call for more on the other.
-		for _, side := range [...]int{laterSide, earlierSide, laterSide} {
+		for _, side := range [...]int{laterSide, earlierSide, laterSide, earlierSide} {
 			if err == nil {
 				err = b.complete(side)
 			}

@@ -452,6 +452,25 @@ func TestZerosAndThenAJumpCoverTheSameTimeHotAndCold(t *testing.T) {
 	checkEveryRange(t, point.FieldKind{Quantity: point.Register, Rate: 100, Slack: 1}, 60*second, slices.Concat([]float64{90, 90}, slices.Repeat([]float64{-1}, 13), []float64{0, 0, 0, 0, 5, 5.1})...)
 }
 
+func TestAWrapInDoubtIsAnEstimateInEveryRange(t *testing.T) {
+	kind := point.FieldKind{Quantity: point.Register, Rate: 100, Slack: 1, Modulus: 100_000}
+	checkEveryRange(t, kind, 4*oneHour, 99620, 99860, 99900, 140, 380)
+	checkEveryRange(t, kind, 4*oneHour, 99660, 99680, 99700, 4, 14)
+	checkEveryRange(t, kind, 4*oneHour, 99420, 99660, 99900, 0, 380)
+	checkEveryRange(t, kind, 100*second, slices.Concat([]float64{99978, 99979, 99980}, make([]float64, 20), []float64{1, 2})...)
+}
+
+func TestSmallSessionsAddTheSameInEveryRange(t *testing.T) {
+	kind := point.FieldKind{Quantity: point.Register, Rate: 100, Slack: 1}
+	for _, every := range []int64{100 * second, 900 * second, oneHour} {
+		checkEveryRange(t, kind, every, 0, 2, 4, 6, 0, 0, 0, 2.5, 0, 0, 0, 0, 0, 0, 2.75, 5.5, 0, 0, 1, 0, 0, 2.75, 5.5)
+	}
+}
+
+func TestASlightFallIsAnEstimateInEveryRange(t *testing.T) {
+	checkEveryRange(t, point.FieldKind{Quantity: point.Register, Rate: 100, Slack: 1}, 100*second, 5000, 5000.1, 5000.2, 4998.3, 4998.4, 5000.5, 5000.6)
+}
+
 func TestALeapAfterAReturnAddsTheSameInEveryRange(t *testing.T) {
 	checkEveryRange(t, point.FieldKind{Quantity: point.Register, Rate: 1e9}, fiveMinutes, 16e6, 1, 65536, 1, 65536, 16e6, 1, 65536, 65537)
 }

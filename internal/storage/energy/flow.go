@@ -12,7 +12,7 @@ import (
 const JoinedGap = 15 * time.Minute
 
 // Unjoinable appends the indexes of those of a meter's Flows for which one cannot stand together with the one before, some maybe
-// twice. A joined Flow must hide no long gap, no leap, no skips in a row, no second shift, nor the time at which a register leaves 0.
+// twice. A joined Flow must hide no long gap, no leap, no doubt, no skips in a row, no second shift, nor a rise from 0.
 func Unjoinable(cuts []int, kind point.FieldKind, flows []point.Flow) []int {
 	// skippedIn is the Flow of the last reading if that may have skipped, or else -1.
 	r, all, wasAtZero, skippedIn := rule(kind), point.Flow{}, false, 0
@@ -39,7 +39,7 @@ func Unjoinable(cuts []int, kind point.FieldKind, flows []point.Flow) []int {
 				if o.skipped && skippedIn >= 0 {
 					cut(skippedIn)
 					cut(i)
-				} else if r.isLeap(&all, o, next) {
+				} else if o.isTelling() || r.isLeap(&all, o, next) {
 					cut(i)
 				}
 				if shifts(&all, o, next) {

@@ -30,6 +30,8 @@ func TestARegistersFalseReadingsAddNothing(t *testing.T) {
 		{"register", []float64{510, 510.1, 504.2, 504.3, 510.4, 510.5}, 0.5, 1},
 		{"register", []float64{500, 500.1, 7.2, 500.3, 7.4, 7.5}, 0.5, 1},
 		{"register", []float64{500, 500.1, 9999, 500.3, 9999, 500.5}, 0.5, 1},
+		{"register", []float64{8, 4, 4, 0, 4.1, 8.2}, 0.2, 2},
+		{"register", []float64{2, 4, 6, 0, 0, 0, 2.5, 0, 0, 0, 2.75, 5.5, 0, 0, 1, 0, 0, 2.75, 5.5}, 18.5, 4},
 		{"register", []float64{-4, -2, 0, 2}, 6, 1},
 		{"register", []float64{0.8, 0.3, -0.2, 0.3, 0.8}, 0, 1},
 		{"register", []float64{0.9, 0.4, 0.1, 0, -0.5, -1}, -1.9, 1},
@@ -105,6 +107,9 @@ func TestANewMeterIsNoWrap(t *testing.T) {
 		{day, []float64{97980, 97990, 98000, 0, 4, 14}, 24},
 		{day, []float64{99975, 99985, 99995, 5, 15}, 30},
 		{day, []float64{96000, 97500, 99000, 500, 2000}, 4500},
+		{day, []float64{99620, 99860, 99900, 140, 380}, 520},
+		{day, []float64{99420, 99660, 99900, 0, 380}, 720},
+		{day, []float64{99180, 99420, 0, 99900, 140}, 720},
 	} {
 		b := NewFlowBuilder(point.FieldKind{Quantity: point.Register, Rate: 100, Slack: 1, Modulus: 100_000})
 		for i, v := range c.readings {
@@ -133,5 +138,37 @@ func TestAnEarlierReleasesRunThatEndsInZerosIsNotCountedAgain(t *testing.T) {
 	n.Join(&Run{Flow: point.Flow{Ends: [4]point.Reading{at(25, 5025)}, Known: 1}})
 	if n.EndJoin(); row.Gain.Float() != 1 || !row.Estimated {
 		t.Errorf("joining adds %v, and estimated is %v", row.Gain.Float(), row.Estimated)
+	}
+}
+
+func TestAReturnWithinAnEarlierReleasesFlowAddsNothing(t *testing.T) {
+	flowOf := func(minute int64, gain float64, values ...float64) point.Flow {
+		flow := point.Flow{Known: len(values), Gain: point.FromFloat(gain)}
+		for i, v := range values {
+			flow.Ends[i] = point.Reading{Time: (minute + int64(i)) * 60 * second, Value: point.FromFloat(v)}
+		}
+		flow.Abrupt = IsAbrupt(&flow)
+		return flow
+	}
+	kind := point.FieldKind{Quantity: point.Register, Rate: 100, Slack: 1}
+	abrupt := flowOf(5, 1.99, 0.1, 0.1, 2.08, 2.09)
+	if sum := sumOfFlows(kind, []point.Flow{flowOf(1, 0, 2, 2.01), flowOf(3, 0, 0.1, 0.1), abrupt}); sum.Gain.Float() != 0.09 || !sum.Estimated {
+		t.Errorf("after a fall it gives %+v", sum)
+	}
+	if sum := sumOfFlows(kind, []point.Flow{flowOf(3, 0, 0.1, 0.1), abrupt}); sum.Gain.Float() != 1.99 || sum.Estimated {
+		t.Errorf("with no fall it gives %+v", sum)
+	}
+}
+
+func TestAZeroMayBeginARunAfterAnEarlierReleasesFlow(t *testing.T) {
+	at := func(minute int64, v float64) point.Reading {
+		return point.Reading{Time: minute * 60 * second, Value: point.FromFloat(v)}
+	}
+	sum := sumOfFlows(point.FieldKind{Quantity: point.Register, Rate: 100, Slack: 1}, []point.Flow{
+		{Ends: [4]point.Reading{at(1, 500), at(2, 501), at(3, 502)}, Known: 3, Gain: point.FromFloat(1), Doubted: true},
+		{Ends: [4]point.Reading{at(5, 503), at(6, 0)}, Known: 2},
+	})
+	if sum.Gain.Float() != 3 {
+		t.Errorf("it gives %+v", sum)
 	}
 }

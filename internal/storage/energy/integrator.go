@@ -116,7 +116,7 @@ func (r *rule) mayHaveSkipped(flow *point.Flow) bool {
 
 // Leaps reports whether a register's runs have a leap within a range that depends on levels from before them all. It may return to
 // one, or follow a leap that does, which changes what has been counted since the other levels. It counts only if it is over some
-// share of its register.
+// share of its register. Zeros that may end a session which began before the runs count too.
 func (n *Integrator) Leaps(runs []Run, of point.Span, share float64) bool {
 	var all point.Flow
 	var t trail
@@ -124,8 +124,16 @@ func (n *Integrator) Leaps(runs []Run, of point.Span, share float64) bool {
 	returns, unsure := Amount{}, false
 	for i := range runs {
 		for j, next := range runs[i].Ends[:runs[i].Known] {
-			if j < 2 && all.Known > 0 {
-				if o := n.rule.judge(&all, next); n.rule.isLeap(&all, o, next) {
+			if all.Known == 0 {
+				t.session = session{first: next, followsOne: true, assumed: true}
+			} else if j < 2 {
+				o := n.rule.judge(&all, next)
+				if t.session.assumed && t.session.doubts(&all, o) {
+					if unsure = true; o.since < of.To && next.Time > of.From {
+						return true
+					}
+				}
+				if n.rule.isLeap(&all, o, next) {
 					// A fall within the slack may have come just before the runs.
 					least := Amount{rest: max(0, t.counted.minus(returns).Float()-n.rule.Slack)}
 					mayReturn := dwarfs(o.rise, next, t.counted) || t.counted.Float() > 0 && dwarfs(o.rise, next, least)
@@ -133,7 +141,7 @@ func (n *Integrator) Leaps(runs []Run, of point.Span, share float64) bool {
 						return true
 					} else if mayReturn {
 						returns.join(o.rise)
-						unsure = len(t.left) > 0
+						unsure = unsure || len(t.left) > 0
 					}
 				} else if o.plausible && (all.Known < 2 || n.rule.onlyZeros(&all)) {
 					// The first reading may be a false one.
@@ -191,7 +199,7 @@ func (n *Integrator) suspect(guessed bool) {
 }
 
 func (n *Integrator) push(next point.Reading) {
-	repeat := n.doubt == 1 && n.rule.Quantity == point.Register && isZero(next) && isZero(n.last())
+	repeat := n.doubt == 1 && n.rule.Quantity == point.Register && isZero(next) && (n.run.Known == 0 || isZero(n.last()))
 	if n.rule.push(&n.run.Flow, next); !repeat {
 		n.doubt = max(0, n.doubt-1)
 	}
@@ -204,7 +212,9 @@ func (n *Integrator) add(next point.Reading) {
 	case n.rule.Quantity != point.Register:
 		n.count(next)
 	default:
-		if o := n.rule.judge(&n.run.Flow, next); n.rule.isPlain(&n.run.Flow, o, next) && (isZero(next) || !n.rule.onlyZeros(&n.run.Flow)) {
+		// The trail could not tell from which of its first readings a run has gone on, if they may be false.
+		flow := &n.run.Flow
+		if o := n.rule.judge(flow, next); n.rule.isPlain(flow, o, next) && (isZero(next) || !n.rule.onlyZeros(flow) && !n.rule.mayHaveSkipped(flow)) {
 			n.countRise(o, next.Time)
 		} else {
 			n.cutRun()
@@ -243,6 +253,9 @@ func (n *Integrator) countRise(o outcome, t int64) {
 		})
 	} else if sum := n.at(t); sum != nil {
 		sum.Breaks++
+	}
+	if o.unsure {
+		n.spread(o.since, t, func(sum *Sum, _ int64) { sum.Estimated = true })
 	}
 	if o.coveredSince < t {
 		n.spread(o.coveredSince, t, (*Sum).cover)

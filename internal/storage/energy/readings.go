@@ -1,8 +1,6 @@
 package energy
 
 import (
-	"math"
-
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
 )
@@ -165,7 +163,7 @@ func shortPower(v point.Value) (units int64, ok bool) {
 func (n *Integrator) addUpRises(times []int64, values column.Scaled, end int64) (taken int, gain int64) {
 	t := n.last().Time
 	first, ok := short(n.last().Value)
-	before, sound := n.rule.step(n.run.Ends[n.run.Known-2], n.last())
+	before, sound := n.rule.pace(&n.run.Flow)
 	if !ok || !sound || first == 0 {
 		return 0, 0
 	}
@@ -173,7 +171,7 @@ func (n *Integrator) addUpRises(times []int64, values column.Scaled, end int64) 
 	var gap, steepest int64
 	reached, unit := first, exactUnits[values.Scale]
 	// These are a little too small, so that no rounding hides a leap.
-	slack, step := int64(min(0.999*n.rule.Slack*float64(exactUnits[0]), mostGain)), int64(min(0.999*math.Abs(before.Float())*float64(exactUnits[0]), mostGain))
+	slack, step := int64(min(0.999*n.rule.Slack*float64(exactUnits[0]), mostGain)), int64(min(0.999*before*float64(exactUnits[0]), mostGain))
 	most := shortMantissa * point.Pow10[values.Scale]
 	for integers := values.Integers[:len(times)]; taken < len(times) && times[taken] <= end; taken++ {
 		if times[taken]-t != gap {

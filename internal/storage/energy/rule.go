@@ -68,6 +68,10 @@ type outcome struct {
 	skipped bool
 	// returned is set if the rise is what is left of one from an earlier level, so that some of it may belong to another time.
 	returned bool
+	// unsure is set if the readings fit another story too, which gives another energy. No Flow can keep that.
+	unsure bool
+	// opens is set if the rise is from a zero. mayOpen is set if it is across zeros, though the register is so small that it could be.
+	opens, mayOpen bool
 }
 
 func riseFrom(before point.Reading, rise Amount) outcome {
@@ -89,8 +93,11 @@ func (r *rule) judge(flow *point.Flow, next point.Reading) outcome {
 	before, doubted := r.fallback(flow)
 	if o.plausible && r.wrapsWidely(last, next, o.rise, int64(time.Hour)) {
 		// Only the meter's own pace tells that from a new meter.
-		step, _ := r.step(before, last)
-		o.plausible = !doubted && !isZero(before) && o.rise.Float()*float64(last.Time-before.Time) < wrapPaces*step.Float()*float64(next.Time-last.Time)
+		var paced float64
+		if step, _ := r.step(before, last); !doubted && !isZero(before) && before.Time < last.Time {
+			paced = step.Float() * float64(next.Time-last.Time) / float64(last.Time-before.Time)
+		}
+		o.plausible, o.unsure = likelyWraps(next, o.rise, paced), o.rise.Float() >= surePaces*paced
 	}
 	switch {
 	case !doubted:
@@ -107,11 +114,14 @@ func (r *rule) judge(flow *point.Flow, next point.Reading) outcome {
 			before.Time = last.Time
 		}
 		other, ok := r.step(before, next)
+		gap, unsure := int64(time.Hour), o.unsure
 		if isZero(last) {
 			// A new meter may rest at 0 for any time, so the zeros count as one step.
-			ok = ok && !r.wrapsWidely(before, next, other, 2*(next.Time-last.Time))
+			gap = min(gap, 2*(next.Time-last.Time))
 		}
-		ok = ok && !r.wrapsWidely(before, next, other, int64(time.Hour))
+		if ok && r.wrapsWidely(before, next, other, gap) {
+			ok, unsure = likelyWraps(next, other, 0) && (next.Time-before.Time)/restSteps < next.Time-last.Time, true
+		}
 		switch to := next.Value.Float(); {
 		case !ok || !o.plausible:
 		case other.Float() < 0 && 0 < to && to <= r.Slack:
@@ -125,6 +135,12 @@ func (r *rule) judge(flow *point.Flow, next point.Reading) outcome {
 			o = riseFrom(before, other)
 			o.skipped = !isZero(before) && !isZero(last)
 		}
+		// The return from a slight fall is no leap, so it would pass for a load that was switched on.
+		o.unsure = unsure || o.plausible && !o.fellBack && next != last && r.fellSlightly(before, last)
+	}
+	if isZero(last) && o.plausible && next.Value.Float() > 0 {
+		_, fromZero := r.step(last, next)
+		o.opens, o.mayOpen = !o.fellBack, o.fellBack && fromZero && r.isSmall(before) && r.isSmall(next) && next.Value.Float() != before.Value.Float()
 	}
 	switch {
 	case isZero(last) || isZero(next) || r.isSmallReset(before, last) || r.isSmallReset(last, next):
@@ -136,12 +152,28 @@ func (r *rule) judge(flow *point.Flow, next point.Reading) outcome {
 	return o
 }
 
-// wrapPaces is how many times as fast as its last step a register may be as it wraps widely.
-const wrapPaces = 4
+// A wide wrap is sure if it is under surePaces times as fast as the step before it. Zeros for restSteps are likely a new meter's.
+const surePaces, likelyPaces, restSteps = 4, 10, 5
+
+// likelyWraps reports whether the part of a wide wrap below the modulus is in keeping with the meter's use. That shows in the part
+// above, which a new meter has counted too, and in what the pace of the step before would give.
+func likelyWraps(to point.Reading, rise Amount, paced float64) bool {
+	return rise.Float()-to.Value.Float() <= likelyPaces*max(to.Value.Float(), paced)
+}
 
 // wrapsWidely reports whether a rise wraps, and is more than is plausible in so many nanoseconds.
 func (r *rule) wrapsWidely(from, to point.Reading, rise Amount, gap int64) bool {
 	return r.Modulus > 0 && to.Value.Float() < from.Value.Float() && rise.Float() > r.steepest(gap)
+}
+
+// isSmall reports whether a reading is above 0, by no more than is plausible in an hour.
+func (r *rule) isSmall(at point.Reading) bool {
+	return 0 < at.Value.Float() && at.Value.Float() <= r.steepest(int64(time.Hour))
+}
+
+func (r *rule) fellSlightly(from, to point.Reading) bool {
+	fall := from.Value.Float() - to.Value.Float()
+	return 0 < fall && fall <= r.large(from)
 }
 
 // isReset reports whether a register has gone to 0, or over half of the way down to it.

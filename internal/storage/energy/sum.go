@@ -16,7 +16,7 @@ type Sum struct {
 	Covered Amount
 	// Breaks counts the readings of a register that had no plausible rise.
 	Breaks int64
-	// Estimated is set if some of it comes from summaries that have no Flow.
+	// Estimated is set if some of it comes from summaries that have no Flow, or from readings that are in doubt.
 	Estimated bool
 }
 

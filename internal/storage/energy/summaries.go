@@ -29,7 +29,7 @@ func (n *Integrator) AddFlow(flow *point.Flow, from int64) {
 	for _, next := range flow.Ends[:first] {
 		n.add(next)
 	}
-	if first == flow.Known {
+	if first == flow.Known || flow.Abrupt && !flow.Doubted && n.addAbrupt(flow) {
 		return
 	}
 	twice := n.run.Known < first

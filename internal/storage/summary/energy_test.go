@@ -202,7 +202,8 @@ func TestOnlyUnstampedFlowsThatFellAndCameBackAreDoubted(t *testing.T) {
 	for _, gain := range []int64{rightGain, gainByTheEarlierRule} {
 		for _, old := range []bool{false, true} {
 			file := written(window, tiny, func(w *Writer) error {
-				w.Kinds, w.Unstamped = testKinds[3:4], old
+				// At this rate the zeros end no session, so the bucket stays in one row, as an earlier release kept it.
+				w.Kinds, w.Unstamped = []point.FieldKind{{Quantity: point.Register, Rate: 1, Slack: 1}}, old
 				points := block.ColumnsOf(&pieces{series: []point.Series{s}, sel: point.Selector{From: window.From, To: window.To}})
 				return newSummarizer(hour, w.Kinds).summarize(points, func(meter []byte, buckets *table) error {
 					buckets.fields[0].flows[0].Gain = point.FromDecimal(gain, 1)

@@ -21,14 +21,19 @@ func (s *summarizer) stopAtLeap(p *column.Points, from, to int) int {
 	return to
 }
 
-// doubtFlows marks the flows that energy.MayBeWrong, unless their rows have stamps in a section, and so were made by this release.
+// doubtFlows marks the flows that energy.MayBeWrong or IsAbrupt, unless their rows have stamps in a section, and so were made by this release.
 func (c *codec) doubtFlows(t *table, section []byte) {
 	var firsts []int64
 	for field := range t.has.All() {
 		f := &t.fields[field]
 		lows := column.Scaled{Integers: f.columns[least], Scale: f.scale}
 		for i, row := range c.halves[0] {
-			if row >= len(f.flows) || !energy.MayBeWrong(&f.flows[row], lows.At(row)) {
+			if row >= len(f.flows) {
+				continue
+			}
+			flow := &f.flows[row]
+			wrong, abrupt := energy.MayBeWrong(flow, lows.At(row)), energy.IsAbrupt(flow)
+			if !wrong && !abrupt {
 				continue
 			}
 			if section != nil && firsts == nil {
@@ -36,15 +41,17 @@ func (c *codec) doubtFlows(t *table, section []byte) {
 				c.lists.Open(section)
 				c.lists.ReadLevel(firsts)
 			}
-			f.flows[row].Doubted = section == nil || firsts[i] == 0
+			if section == nil || firsts[i] == 0 {
+				flow.Doubted, flow.Abrupt = wrong, abrupt
+			}
 		}
 	}
 }
 
-// doubted returns the fields that have a doubted flow. Hours could not show that.
+// doubted returns the fields that have a flow with such a mark. Hours could not show that.
 func (t *table) doubted() (fields point.FieldSet) {
 	for field := range t.has.All() {
-		if slices.ContainsFunc(t.fields[field].flows, func(flow point.Flow) bool { return flow.Doubted }) {
+		if slices.ContainsFunc(t.fields[field].flows, func(flow point.Flow) bool { return flow.Doubted || flow.Abrupt }) {
 			fields = fields.With(field)
 		}
 	}

@@ -167,11 +167,12 @@ func sameRow(f *figures, i int, g *figures, j int) bool {
 	return true
 }
 
-// flowAt returns a row's Flow, without what lies beyond its known ends.
+// flowAt returns a row's Flow, without what lies beyond its known ends, or a mark that says nothing against it.
 func flowAt(f *figures, row int) (flow point.Flow) {
 	if row < len(f.flows) {
 		flow = f.flows[row]
 		clear(flow.Ends[flow.Known:])
+		flow.Abrupt = false
 	}
 	return flow
 }

@@ -42,6 +42,9 @@ type EnergyOracle struct {
 	// skipped is set if the last rise passed over a reading, and overlap is its share of the time since that one.
 	skipped bool
 	overlap float64
+	// opening is the first reading of a session, and rested is set if the counter had rested at 0 after another.
+	opening point.Reading
+	rested  bool
 }
 
 // Add adds one field of some points, which are sorted.
@@ -53,7 +56,7 @@ func (o *EnergyOracle) Add(points []Point, field int) {
 			return i+offset >= 0 && i+offset < len(points) && points[i+offset].Meter == p.Meter
 		}
 		if !has(-1) {
-			o.levels, o.counted, o.skipped = nil, nil, false
+			o.levels, o.counted, o.skipped, o.opening = nil, nil, false, point.Reading{}
 		}
 		from, to := p.Time, p.Time
 		switch {
@@ -111,11 +114,18 @@ func (o *EnergyOracle) addReading(a, b, c Point, field int) {
 	if b.Values[field].Float() == 0 {
 		hours = min(1, 2*time.Duration(c.Time-b.Time).Hours())
 	}
-	if value < a.Values[field].Float() && other > o.Kind.Slack+o.Kind.Rate*hours {
+	wideOther := value < a.Values[field].Float() && other > o.Kind.Slack+o.Kind.Rate*hours && !math.IsInf(other, 1)
+	if wideOther && (other > 11*value || c.Time-a.Time >= 5*(c.Time-b.Time)) {
 		other = math.Inf(1)
 	}
-	if value < b.Values[field].Float() && rise > o.Kind.Slack+o.Kind.Rate && (a.Time == b.Time || rise/float64(c.Time-b.Time) >= 4*step/float64(b.Time-a.Time)) {
-		rise = math.Inf(1)
+	unsure, paced := false, 0.0
+	if a.Time < b.Time {
+		paced = step * float64(c.Time-b.Time) / float64(b.Time-a.Time)
+	}
+	if value < b.Values[field].Float() && rise > o.Kind.Slack+o.Kind.Rate && !math.IsInf(rise, 1) && rise >= 4*paced {
+		if unsure = true; rise-value > 10*max(value, paced) {
+			rise = math.Inf(1)
+		}
 	}
 	halves := func(from, to float64) bool { return 0 <= to && 2*to < from && from-to <= o.Kind.Slack }
 	first, second, broken := a.Values[field].Float(), b.Values[field].Float(), math.IsInf(rise, 1)
@@ -129,7 +139,27 @@ func (o *EnergyOracle) addReading(a, b, c Point, field int) {
 	case broken || second == 0 || first != 0 && other < rise:
 		start, rise, o.skipped = a, other, first != 0 && second != 0
 	}
-	rise, overlaps = o.afterLevels(b, c, rise, step, field), overlaps && o.skipped
+	if 2*math.Abs(step) > math.Abs(second) {
+		step = 0
+	}
+	unsure = unsure || doubted && !broken && start.Time == b.Time && value != 0 && 0 < first-second && first-second <= min(10*o.Kind.Slack, math.Abs(first)/100)
+	small := func(v float64) bool { return 0 < v && v <= o.Kind.Slack+o.Kind.Rate }
+	reopened := false
+	switch opened := o.opening.Value.Float(); {
+	case second != 0 || value <= 0 || math.IsInf(rise, 1):
+	case start.Time == b.Time:
+		o.opening, o.rested = point.Reading{}, small(first) && 2*(c.Time-a.Time) > 5*(c.Time-b.Time)
+		if first == 0 || small(first) {
+			o.opening = point.Reading{Time: c.Time, Value: c.Values[field]}
+		}
+	case !broken && small(first) && small(value) && value != first && o.opening.Time != 0 && a.Time-o.opening.Time <= int64(24*time.Hour) && (o.rested || first == opened):
+		if unsure, reopened = true, o.rested && first == opened; reopened {
+			start, rise, o.opening = b, value, point.Reading{Time: c.Time, Value: c.Values[field]}
+		}
+	}
+	if overlaps = overlaps && o.skipped; !reopened {
+		rise = o.afterLevels(b, c, rise, step, field)
+	}
 	if o.overlap = rise * float64(c.Time-b.Time) / float64(c.Time-start.Time); overlaps && !o.returning && min(rise, overlap) > 0 {
 		start, rise, o.returning = b, max(0, rise-overlap), true
 	}
@@ -137,6 +167,9 @@ func (o *EnergyOracle) addReading(a, b, c Point, field int) {
 		o.counted[i] = math.Round((o.counted[i]+rise)*1e10) / 1e10
 	}
 	defer func() { o.returning = false }()
+	if unsure || wideOther && doubted && value != 0 {
+		o.doubt(start, c)
+	}
 	covers := 1.0
 	if overlaps || value == 0 || second == 0 || halves(first, second) || halves(second, value) {
 		o.addRise(b, c, 0, 1)
@@ -149,6 +182,14 @@ func (o *EnergyOracle) addReading(a, b, c Point, field int) {
 		sum.Breaks++
 		o.Rows[row] = sum
 	}
+}
+
+// doubt marks the rows that a rise between two readings counts in.
+func (o *EnergyOracle) doubt(a, b Point) {
+	returning := o.returning
+	o.returning = true
+	o.addRise(a, b, 0, 0)
+	o.returning = returning
 }
 
 // afterLevels returns what is left of the rise into c if that is a return to where the register stood before a break.
