@@ -39,7 +39,7 @@ type Energy struct {
 	Value, Import, Export float64
 	// Breaks counts the readings of a register that had no plausible rise.
 	Breaks int64
-	// Estimated is set if some readings went cold before the field had a kind, or a register had false ones.
+	// Estimated is set if some readings went cold before the field had a kind, or a register had false or doubtful ones.
 	Estimated bool
 }
 

@@ -86,6 +86,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [cold-rewrites](cold-rewrites.md) | Changing cold time by rewriting it |
 | [edits](edits.md) | Corrections and erasure |
 | [energy](energy.md) | Energy that is the same hot, cold and across a cutover |
+| [register-rule](register-rule.md) | The rule for registers, on a million meters |
 | [import-speed](import-speed.md) | What an imported row costs |
 | [labels](labels.md) | Labels with dates |
 | [reads-under-edits](reads-under-edits.md) | Reads beside many edited meters |

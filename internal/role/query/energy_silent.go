@@ -63,7 +63,7 @@ func (r *Reader) offZero(ctx context.Context, q Query, s *survey, within point.S
 		for some := range slices.Chunk(lacking, mostWaiting) {
 			sums := Query{Selector: point.Selector{Meters: some, From: from, To: to, Skip: q.Skip}, Memory: q.Memory, Timeout: max(1, deadline.Left())}
 			whole = whole && r.eachRow(ctx, sums, plan{op: opSumByMeter, survey: s}, func(sum *Rows) bool {
-				if f := &sum.Fields[0]; f.Counts[0] > 0 && !(f.Min[0].IsZero() && f.Max[0].IsZero()) {
+				if f := &sum.Fields[0]; f.Counts[0] > 0 && (!f.Min[0].IsZero() || !f.Max[0].IsZero()) {
 					meters = append(meters, string(sum.Meter))
 				}
 				return len(meters) < most

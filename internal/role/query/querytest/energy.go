@@ -143,18 +143,11 @@ func (o *EnergyOracle) addReading(a, b, c Point, field int) {
 		step = 0
 	}
 	unsure = unsure || doubted && !broken && start.Time == b.Time && value != 0 && 0 < first-second && first-second <= min(10*o.Kind.Slack, math.Abs(first)/100)
-	small := func(v float64) bool { return 0 < v && v <= o.Kind.Slack+o.Kind.Rate }
 	reopened := false
-	switch opened := o.opening.Value.Float(); {
-	case second != 0 || value <= 0 || math.IsInf(rise, 1):
-	case start.Time == b.Time:
-		o.opening, o.rested = point.Reading{}, small(first) && 2*(c.Time-a.Time) > 5*(c.Time-b.Time)
-		if first == 0 || small(first) {
-			o.opening = point.Reading{Time: c.Time, Value: c.Values[field]}
-		}
-	case !broken && small(first) && small(value) && value != first && o.opening.Time != 0 && a.Time-o.opening.Time <= int64(24*time.Hour) && (o.rested || first == opened):
-		if unsure, reopened = true, o.rested && first == opened; reopened {
-			start, rise, o.opening = b, value, point.Reading{Time: c.Time, Value: c.Values[field]}
+	if second == 0 && value > 0 && !math.IsInf(rise, 1) && (start.Time == b.Time || !broken) {
+		inDoubt, ended := o.leaveZero(a, b, c, field, start.Time == b.Time)
+		if unsure, reopened = unsure || inDoubt, ended; reopened {
+			start, rise = b, value
 		}
 	}
 	if overlaps = overlaps && o.skipped; !reopened {
@@ -175,6 +168,10 @@ func (o *EnergyOracle) addReading(a, b, c Point, field int) {
 		o.addRise(b, c, 0, 1)
 		covers = 0
 	}
+	o.addRiseOrBreak(start, c, rise, covers)
+}
+
+func (o *EnergyOracle) addRiseOrBreak(start, c Point, rise, covers float64) {
 	if !math.IsInf(rise, 1) {
 		o.addRise(start, c, rise, covers)
 	} else if row, counts := o.RowOf(c.Meter, c.Time); counts && o.From <= c.Time && c.Time < o.To {
@@ -182,6 +179,22 @@ func (o *EnergyOracle) addReading(a, b, c Point, field int) {
 		sum.Breaks++
 		o.Rows[row] = sum
 	}
+}
+
+// leaveZero follows a counter's sessions. Unless the rise into c is from the zero b, it reports whether the zeros may have ended one,
+// and whether they count as its end.
+func (o *EnergyOracle) leaveZero(a, b, c Point, field int, fromZero bool) (inDoubt, ended bool) {
+	small := func(v float64) bool { return 0 < v && v <= o.Kind.Slack+o.Kind.Rate }
+	first, value, opened := a.Values[field].Float(), c.Values[field].Float(), o.opening.Value.Float()
+	if fromZero {
+		o.opening, o.rested = point.Reading{}, small(first) && 2*(c.Time-a.Time) > 5*(c.Time-b.Time)
+	} else if small(first) && small(value) && value != first && o.opening.Time != 0 && a.Time-o.opening.Time <= int64(24*time.Hour) {
+		inDoubt, ended = o.rested || first == opened, o.rested && first == opened
+	}
+	if ended || fromZero && (first == 0 || small(first)) {
+		o.opening = point.Reading{Time: c.Time, Value: c.Values[field]}
+	}
+	return inDoubt, ended
 }
 
 // doubt marks the rows that a rise between two readings counts in.
