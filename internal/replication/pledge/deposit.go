@@ -110,7 +110,7 @@ func (k *Keeper) upAt(view *cluster.View) uint64 { return view.Node(k.agent.Iden
 func (k *Keeper) wanted(view *cluster.View) depositState {
 	_, proven := k.proven(view)
 	switch silent := k.agent.Overdue(); {
-	case silent && proven:
+	case silent && proven && view.Formed(): // Control renews no horizon before that.
 		return deposited
 	case !silent && k.confirmed.Load():
 		return withdrawn
