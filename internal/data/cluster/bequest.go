@@ -35,6 +35,8 @@ type Bequest struct {
 	BucketNonce uint64                           `json:",omitempty"`
 	// Horizon is the view's, or its last rebuilding of a group if that is later.
 	Horizon int64
+	// Fork is set if the node stopped as forked while it held the view.
+	Fork *Fork `json:",omitempty"`
 }
 
 // IsUnheard reports whether the node may know of orders which a recovery of control has lost.

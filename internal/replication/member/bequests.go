@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"io"
 	"math"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
@@ -15,7 +16,10 @@ import (
 // bequestsFile has the bequests of a node that has stopped as forked, since the operator then removes its view file.
 const bequestsFile = "bequests"
 
-// leaveBequests writes that file.
+// forkTimeout bounds how long a forked node runs on to tell control.
+const forkTimeout = 2 * time.Second
+
+// leaveBequests writes that file, and gives control the same.
 func (a *Agent) leaveBequests() {
 	view := a.View()
 	if view.Format < cluster.FormatAudited {
@@ -23,12 +27,17 @@ func (a *Agent) leaveBequests() {
 	}
 	a.bequestTurn.Acquire(1, sched.Forever)
 	defer a.bequestTurn.Release(1)
-	text, err := json.Marshal(view.Bequeath())
+	left := view.Bequeath()
+	left[len(left)-1].Fork = view.Fork(a.Identity.Name)
+	text, err := json.Marshal(left)
 	if err == nil {
 		err = disk.WriteFile(a.FS, bequestsFile, text)
 	}
 	if err != nil {
 		a.Log.Warn("cannot store the orders that only this node may know", "error", err)
+	}
+	if _, err := callControl[struct{}](a, rpc.KindFork, forkTimeout, left); err != nil && rpc.CodeOf(err) != rpc.Denied {
+		a.Log.Warn("cannot tell control what only this node may know; start the node again to repeat that", "error", err)
 	}
 }
 

@@ -25,34 +25,50 @@ func (l *leader) bequestLoop() {
 			}
 			// The next round repeats whatever fails.
 			if left, err := rpc.CallJSON[[]cluster.Bequest](l.agent.Endpoint, n.Addr, rpc.KindBequests, bequestTimeout, view.Incarnation); err == nil {
-				_ = l.amend(func(d *draft) error { return d.hear(*d.view.Node(n.Name), left, l.declare) })
+				_ = l.takeBequests(n.Name, left)
 			}
 		}
 	}
 }
 
+func (l *leader) takeBequests(node string, left []cluster.Bequest) error {
+	for _, b := range left {
+		if b.Fork == nil {
+			continue
+		}
+		if err := l.amend(func(d *draft) error { return l.declareFork(d, b.Fork, false) }); err != nil {
+			return err
+		}
+	}
+	return l.amend(func(d *draft) error { return d.hear(*d.view.Node(node), left, l.declare) })
+}
+
 // hear drafts the taking of a node's next bequest or, if it has nothing more to tell, the end of the wait for it. A member of control
 // that has lost its view proves nothing, so only an operator ends that wait.
 func (d *draft) hear(n cluster.Node, left []cluster.Bequest, declare func(*cluster.Group, cluster.KnownLoss)) error {
-	known := n.Unheard
-	switch i := slices.IndexFunc(left, func(b cluster.Bequest) bool { return b.After(known) }); {
+	switch i := slices.IndexFunc(left, func(b cluster.Bequest) bool { return b.After(n.Unheard) }); {
 	case !n.IsUnheard():
 	case i >= 0:
-		for _, other := range d.view.Nodes {
-			if other.Unheard == known { // An older bequest must not bring back a loss that has closed.
-				other.Unheard = left[i].Moment
-				d.setNode(other)
-			}
-		}
-		d.inheritRevocations(&left[i])
-		d.inheritEdits(left[i].Edits)
-		d.inheritLosses(&left[i], declare)
-		d.inheritChoices(&left[i], n.Overruled)
-		return d.inheritSettings(&left[i].Settings, n.Overruled)
+		return d.inherit(n, &left[i], declare)
 	case len(left) > 0 && cmp.Or(n.LostDisk, n.Disk) == n.Disk || !n.Has(cluster.Control):
 		d.setNode(n.Heard())
 	}
 	return nil
+}
+
+// inherit drafts the taking of a bequest that is later than all which control has had from the node's history.
+func (d *draft) inherit(n cluster.Node, b *cluster.Bequest, declare func(*cluster.Group, cluster.KnownLoss)) error {
+	for _, other := range d.view.Nodes {
+		if other.Unheard == n.Unheard { // An older bequest must not bring back a loss that has closed.
+			other.Unheard = b.Moment
+			d.setNode(other)
+		}
+	}
+	d.inheritRevocations(b)
+	d.inheritEdits(b.Edits)
+	d.inheritLosses(b, declare)
+	d.inheritChoices(b, n.Overruled)
+	return d.inheritSettings(&b.Settings, n.Overruled)
 }
 
 // takePortrait takes back the orders that a manifest shows. A node may yet bring an older bequest, so it takes only those that such a

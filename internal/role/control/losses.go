@@ -92,6 +92,7 @@ func (l *leader) recordCopies(d *draft) error {
 			unbind(&g, c, d.view)
 			closeLosses(&g, c)
 		}
+		closeShares(&g, d.view)
 		if i := slices.IndexFunc(g.Losses, func(loss cluster.KnownLoss) bool { return loss.ID == leaders[g.ID].Disproves }); i >= 0 {
 			noteClosed(&g, g.Losses[i].ID)
 			g.Losses = slices.Delete(g.Losses, i, i+1)

@@ -71,6 +71,7 @@ func (s *Service) Start() {
 	handleOrder(s, rpc.KindConfigure, (*leader).configure)
 	handle(s, rpc.KindHistory, (*leader).history)
 	handle(s, rpc.KindPortrait, (*leader).takePortrait)
+	handle(s, rpc.KindFork, (*leader).takeFork)
 	handle(s, rpc.KindLull, (*leader).recordLull)
 	handle(s, rpc.KindLearn, (*leader).learn)
 	handleOrder(s, rpc.KindToken, (*leader).token)

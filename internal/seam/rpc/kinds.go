@@ -90,6 +90,7 @@ const (
 	KindPortrait     // the cold store has this of a history that you may have lost
 	KindLull         // my group's old time has nothing more for the change feed
 	KindOvertake     // a backup or an export has begun or ended, so earlier tickets are stale
+	KindFork         // I am about to stop as forked, and this is what my history knows
 	kindsEnd
 )
 

@@ -73,6 +73,7 @@ var rules = [1 << 8]rule{
 	KindView:       {callers: anyNode, answerers: replicas},
 	KindTimeline:   {callers: anyNode, answerers: replicas},
 	KindBequests:   {callers: Control, answerers: replicas},
+	KindFork:       {callers: replicas, answerers: Control},
 	KindSite:       {callers: anyNode, answerers: Control},
 	KindFreshView:  {callers: anyNode, answerers: Control},
 	KindPledge:     {callers: anyNode, answerers: Store},

@@ -252,6 +252,50 @@ func TestAForkedNodeKeepsItsOrdersThroughTheCure(test *testing.T) {
 	}, func(s *cluster.Settings) { s.ColdURL, s.Autopilot = "", false })
 }
 
+func TestThePointsOfAForkedStoreAreDeclaredUntilItIsCured(test *testing.T) {
+	for _, toNewGroup := range []bool{true, false} {
+		play(test, controlOnStores(3, 2), func(t *trial) {
+			var at int64
+			var added []*host
+			router, lost := t.recoverControlFromBefore(func(via *host) {
+				change := cluster.Change{Move: via.node.Agent.View().Timeline.Place([]byte("kept"), t.Now()).ID}
+				if toNewGroup {
+					added = append(added, t.addHost("", cluster.Store))
+					t.Sleep(5 * time.Second)
+					change.To = added[0].Name
+				}
+				t.insist(via, "moving", func() error {
+					_, err := via.node.Agent.Change(cluster.ChangeRequest{Changes: []cluster.Change{change}})
+					return err
+				})
+				t.Sleep(10 * time.Second)
+				at = t.Now()
+				t.writeKept(via, "load", at)
+				for _, h := range added {
+					t.takeDown(h, true)
+				}
+			})
+			forked := slices.Concat(lost[:2], added)
+			for _, h := range forked {
+				h.keptDown = 0
+			}
+			t.Sleep(10 * time.Second)
+			if values, declared := t.readKept(router, at, loadField); values == 0 && !declared {
+				test.Errorf("the answer is short, and passes for whole; the group is new: %v", toNewGroup)
+			}
+			for _, h := range forked {
+				t.takeDown(h, false)
+				h.machine.Disk.FlipBit("view", 0)
+			}
+			t.bringBack(router, forked)
+			t.Sleep(time.Minute)
+			if values, declared := t.readKept(router, at, loadField); values != 1 || declared {
+				test.Errorf("%d values are read, and a loss is declared: %v; the group is new: %v", values, declared, toNewGroup)
+			}
+		}, func(s *cluster.Settings) { s.ColdURL, s.Autopilot = "", false })
+	}
+}
+
 func TestMembersOnEmptyDisksVouchForNoOrder(test *testing.T) {
 	play(test, controlOnStores(3, 1), func(t *trial) {
 		router := t.with(cluster.Router)[0]
