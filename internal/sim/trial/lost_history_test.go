@@ -292,7 +292,7 @@ func TestThePointsOfAForkedStoreAreDeclaredUntilItIsCured(test *testing.T) {
 			if values, declared := t.readKept(router, at, loadField); values != 1 || declared {
 				test.Errorf("%d values are read, and a loss is declared: %v; the group is new: %v", values, declared, toNewGroup)
 			}
-		}, func(s *cluster.Settings) { s.ColdURL, s.Autopilot = "", false })
+		}, func(s *cluster.Settings) { s.Autopilot = false })
 	}
 }
 
