@@ -65,7 +65,7 @@ func (d *draft) inherit(n cluster.Node, b *cluster.Bequest, declare func(*cluste
 		}
 	}
 	d.inheritRevocations(b)
-	d.inheritEdits(b.Edits)
+	d.changeEdits(editlog.Inherit(d.view, b.Edits))
 	d.inheritLosses(b, declare)
 	d.inheritChoices(b, n.Overruled)
 	return d.inheritSettings(&b.Settings, n.Overruled)
@@ -84,7 +84,7 @@ func (l *leader) takePortrait(b cluster.Bequest) (none, error) {
 		}
 		d.revise()
 		d.Revoked = d.view.Revoked.With(b.Revoked)
-		d.inheritEdits(b.Edits)
+		d.changeEdits(editlog.Inherit(d.view, b.Edits))
 		return d.inheritSettings(&b.Settings, d.view.Nodes[i].Overruled)
 	})
 }
@@ -98,22 +98,6 @@ func (d *draft) inheritRevocations(b *cluster.Bequest) {
 	for _, host := range slices.Sorted(maps.Keys(b.Revoked)) {
 		d.Revoked[host] = max(d.Revoked[host], b.Revoked[host])
 	}
-}
-
-// inheritEdits puts the lost edits on record under their own numbers, if no edit has begun since. Every group then still takes the deletes.
-func (d *draft) inheritEdits(lost cluster.Edits) {
-	changes := editlog.Restored(cluster.Edits{Records: lost.Records, Last: lost.Last, LastDelete: lost.LastDelete})
-	changes.Records = slices.DeleteFunc(changes.Records, func(e cluster.Edit) bool {
-		return e.Number <= d.view.Edits.Last && (e.Kind != cluster.EditDelete || e.Number <= d.view.Edits.DeletesDropped || d.view.Edits.Find(e.Number) != nil)
-	})
-	for i := range changes.Records {
-		// Summaries keep no numbers, so such a delete could erase what a later edit has stored.
-		if e := &changes.Records[i]; e.Number <= d.view.Edits.Last {
-			e.Reason = "a recovery of control lost it, and other edits began before it was found; repeat it for " + cluster.Named("meter", e.Meters)
-			e.State, e.Meters = cluster.EditFailed, nil
-		}
-	}
-	d.changeEdits(changes)
 }
 
 func (d *draft) inheritLosses(b *cluster.Bequest, declare func(*cluster.Group, cluster.KnownLoss)) {

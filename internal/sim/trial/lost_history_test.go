@@ -188,7 +188,7 @@ func TestARetiredNodeThatReturnsIsHeard(test *testing.T) {
 			}
 			t.bringBack(router, lost)
 			v := router.node.Agent.View()
-			if e := v.Edits.Find(1); e == nil || (e.State == cluster.EditFailed) != editedSince || !slices.Contains(v.Settings.Fields, "kwh") {
+			if e := v.Edits.Find(1); e == nil || e.State == cluster.EditFailed || (e.Successor != 0) != editedSince || !slices.Contains(v.Settings.Fields, "kwh") {
 				test.Errorf("the fields are %v, and the edits %+v", v.Settings.Fields, v.Edits)
 			}
 		}, func(s *cluster.Settings) { s.ColdURL = "" })
@@ -196,8 +196,9 @@ func TestARetiredNodeThatReturnsIsHeard(test *testing.T) {
 }
 
 func TestALostDeleteIsCarriedOutAfterNewerEdits(test *testing.T) {
-	var found cluster.Edit
 	play(test, controlOnStores(3, 2), func(t *trial) {
+		at := t.Now()
+		t.writeKept(t.with(cluster.Router)[0], "load", at)
 		router, lost := t.recoverControlFromBefore(func(via *host) { t.eraseMeter(via, "kept") })
 		for _, h := range lost[:2] {
 			t.addHost("", cluster.Control, cluster.Store)
@@ -205,13 +206,13 @@ func TestALostDeleteIsCarriedOutAfterNewerEdits(test *testing.T) {
 			t.insist(router, "retiring", func() error { return router.node.Agent.Retire(h.Name) })
 		}
 		t.eraseMeter(router, "other")
+		before, _ := t.readKept(router, at, loadField)
 		t.bringBack(router, lost)
-		found = *router.node.Agent.View().Edits.Find(1)
+		after, _ := t.readKept(router, at, loadField)
+		if found := router.node.Agent.View().Edits.Find(1); found.State == cluster.EditFailed || before != 1 || after != 0 {
+			test.Errorf("%d values are read before the delete is found, and %d after; its record is %+v", before, after, found)
+		}
 	}, func(s *cluster.Settings) { s.ColdURL = "" })
-	if found.State == cluster.EditFailed {
-		test.Skipf("a known issue: %s", found.Reason)
-	}
-	test.Error("the known issue is gone, so let this test require that")
 }
 
 func TestValuesOfAFieldThatWasGivenUpAreNotSalvagedAsAnothers(test *testing.T) {
