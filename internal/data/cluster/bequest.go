@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -42,9 +43,15 @@ type Bequest struct {
 // IsUnheard reports whether the node may know of orders which a recovery of control has lost.
 func (n Node) IsUnheard() bool { return n.Unheard != Moment{} }
 
+// Told returns the moment up to which control has what the node knows, if it may know more.
+func (n Node) Told() Moment { return cmp.Or(n.Unheard, n.Waived) }
+
+// MayKnowMore reports whether control would still take a bequest of the node's.
+func (n Node) MayKnowMore() bool { return n.Told() != Moment{} }
+
 // Heard returns the record of the node once nothing more is expected of it.
 func (n Node) Heard() Node {
-	n.Unheard, n.Overruled, n.LostDisk = Moment{}, nil, 0
+	n.Unheard, n.Waived, n.Overruled, n.LostDisk = Moment{}, Moment{}, nil, 0
 	return n
 }
 
@@ -70,13 +77,16 @@ func (v *View) Bequeath() []Bequest {
 	return append(slices.Clip(v.Bequests), b)
 }
 
-// stillWanted returns what a node keeps of its bequests. Once no node is unheard, that is only the lists of fields that the view lacks.
+// stillWanted returns what a node keeps of its bequests. Once no node is unheard, that is only those that control may yet take, and
+// the lists of fields that the view lacks.
 func (v *View) stillWanted(left []Bequest) (kept []Bequest) {
 	if len(left) > 0 && slices.ContainsFunc(v.Nodes, Node.IsUnheard) {
 		return left
 	}
 	for _, b := range left {
-		if !v.Settings.HasFields(b.Settings.Fields) {
+		if slices.ContainsFunc(v.Nodes, func(n Node) bool { return n.MayKnowMore() && b.After(n.Told()) }) {
+			kept = append(kept, b)
+		} else if !v.Settings.HasFields(b.Settings.Fields) {
 			kept = append(kept, Bequest{Horizon: b.Horizon, Settings: Settings{Fields: b.Settings.Fields}})
 		}
 	}

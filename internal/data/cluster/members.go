@@ -58,7 +58,9 @@ type Node struct {
 	GivenUp uint64 `json:",omitempty"`
 	// Unheard is set if control was recovered without this node, and has yet to learn what it knows of the time after that moment.
 	Unheard Moment `json:",omitzero"`
-	// Overruled names the settings that have been ordered while it was Unheard, so that what it knows of them no longer counts.
+	// Waived takes the place of Unheard if nothing waits for the node: it is a router, or an operator has accepted the loss.
+	Waived Moment `json:",omitzero"`
+	// Overruled names the settings that have been ordered while it was either, so that what it knows of them no longer counts.
 	Overruled []string `json:",omitempty"`
 	// LostDisk is the disk that is Unheard, if the node took part in the recovery on another.
 	LostDisk uint64 `json:",omitempty"`

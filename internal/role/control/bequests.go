@@ -20,7 +20,7 @@ func (l *leader) bequestLoop() {
 	for ; l.leads(); sched.Sleep(l.rt, chorePause) {
 		view := l.view()
 		for _, n := range view.Nodes {
-			if !n.IsUnheard() || !l.hears(n.Name) {
+			if !n.MayKnowMore() || !l.hears(n.Name) {
 				continue
 			}
 			// The next round repeats whatever fails.
@@ -46,11 +46,11 @@ func (l *leader) takeBequests(node string, left []cluster.Bequest) error {
 // hear drafts the taking of a node's next bequest or, if it has nothing more to tell, the end of the wait for it. A member of control
 // that has lost its view proves nothing, so only an operator ends that wait.
 func (d *draft) hear(n cluster.Node, left []cluster.Bequest, declare func(*cluster.Group, cluster.KnownLoss)) error {
-	switch i := slices.IndexFunc(left, func(b cluster.Bequest) bool { return b.After(n.Unheard) }); {
-	case !n.IsUnheard():
+	switch i := slices.IndexFunc(left, func(b cluster.Bequest) bool { return b.After(n.Told()) }); {
+	case !n.MayKnowMore():
 	case i >= 0:
 		return d.inherit(n, &left[i], declare)
-	case len(left) > 0 && cmp.Or(n.LostDisk, n.Disk) == n.Disk || !n.Has(cluster.Control):
+	case len(left) > 0 && cmp.Or(n.LostDisk, n.Disk) == n.Disk || !n.Has(cluster.Control) || !n.IsUnheard():
 		d.setNode(n.Heard())
 	}
 	return nil
@@ -59,10 +59,15 @@ func (d *draft) hear(n cluster.Node, left []cluster.Bequest, declare func(*clust
 // inherit drafts the taking of a bequest that is later than all which control has had from the node's history.
 func (d *draft) inherit(n cluster.Node, b *cluster.Bequest, declare func(*cluster.Group, cluster.KnownLoss)) error {
 	for _, other := range d.view.Nodes {
-		if other.Unheard == n.Unheard { // An older bequest must not bring back a loss that has closed.
+		switch n.Told() { // An older bequest must not bring back a loss that has closed.
+		case other.Unheard:
 			other.Unheard = b.Moment
-			d.setNode(other)
+		case other.Waived:
+			other.Waived = b.Moment
+		default:
+			continue
 		}
+		d.setNode(other)
 	}
 	d.inheritRevocations(b)
 	d.changeEdits(editlog.Inherit(d.view, b.Edits))
@@ -77,7 +82,7 @@ func (l *leader) takePortrait(b cluster.Bequest) (none, error) {
 	return none{}, l.amend(func(d *draft) error {
 		d.inheritLosses(&b, l.declare)
 		i := slices.IndexFunc(d.view.Nodes, func(n cluster.Node) bool {
-			return n.IsUnheard() && n.Unheard.Revision < b.Revision && b.Revision < n.Unheard.Revision+revisionLeap
+			return n.MayKnowMore() && n.Told().Revision < b.Revision && b.Revision < n.Told().Revision+revisionLeap
 		})
 		if i < 0 {
 			return nil

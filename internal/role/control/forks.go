@@ -29,7 +29,7 @@ func (l *leader) takeFork(left []cluster.Bequest) (none, error) {
 	err := l.amend(func(d *draft) error { return l.declareFork(d, fork, true) })
 	for i := 0; i < len(left) && err == nil; i++ {
 		err = l.amend(func(d *draft) error {
-			if n := d.view.Node(fork.Node); n != nil && n.IsUnheard() && left[i].After(n.Unheard) {
+			if n := d.view.Node(fork.Node); n != nil && n.MayKnowMore() && left[i].After(n.Told()) {
 				return d.inherit(*n, &left[i], l.declare)
 			}
 			return nil

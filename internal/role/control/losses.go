@@ -266,9 +266,8 @@ func (l *leader) reviewLosses(d *draft, accept bool) (lost []cluster.Missing, as
 		}
 	}
 	for _, n := range d.view.Nodes {
-		if accept && (n.GivenUp != 0 || n.Unheard != cluster.Moment{}) {
-			n.GivenUp = 0
-			d.setNode(n.Heard())
+		if next := waived(n); accept && !reflect.DeepEqual(next, n) {
+			d.setNode(next)
 		}
 	}
 	return lost, aside

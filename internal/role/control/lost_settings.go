@@ -14,6 +14,7 @@ const (
 	hotRetentionSetting  = "hot-retention"
 	coldRetentionSetting = "cold-retention"
 	maxAgeSetting        = "max-age"
+	coldURLSetting       = "cold-url"
 )
 
 // choices copy the settings of which the latest value holds.
@@ -24,7 +25,7 @@ var choices = []struct {
 	{"lead", func(to, from *cluster.Settings) { to.Lead = from.Lead }},
 	{"max-future", func(to, from *cluster.Settings) { to.MaxFuture = from.MaxFuture }},
 	{"autopilot", func(to, from *cluster.Settings) { to.Autopilot = from.Autopilot }},
-	{"cold-url", func(to, from *cluster.Settings) { to.ColdURL = from.ColdURL }},
+	{coldURLSetting, func(to, from *cluster.Settings) { to.ColdURL = from.ColdURL }},
 	{"field-tags", func(to, from *cluster.Settings) { to.FieldTags = from.FieldTags }},
 	{"ignore-tags", func(to, from *cluster.Settings) {
 		if _, unchosen := from.Dropping[cluster.DroppedTags]; !unchosen {
@@ -60,11 +61,25 @@ func (d *draft) overruleBequests() {
 		note(c.name, !reflect.DeepEqual(next, old))
 	}
 	for _, n := range d.view.Nodes {
-		if n.IsUnheard() && len(names) > 0 {
-			n.Overruled = slices.Compact(slices.Sorted(slices.Values(slices.Concat(n.Overruled, names))))
-			d.setNode(n)
+		if n.MayKnowMore() && len(names) > 0 {
+			d.setNode(overruled(n, names...))
 		}
 	}
+}
+
+func overruled(n cluster.Node, names ...string) cluster.Node {
+	n.Overruled = slices.Compact(slices.Sorted(slices.Values(slices.Concat(n.Overruled, names))))
+	return n
+}
+
+// waived returns a node's record once an operator has accepted the loss of all that it has. Its orders still count if it returns,
+// but for a move of the cold store, since data goes cold in the present one from now on.
+func waived(n cluster.Node) cluster.Node {
+	if n.GivenUp = 0; n.MayKnowMore() {
+		n.Unheard, n.Waived = cluster.Moment{}, n.Told()
+		n = overruled(n, coldURLSetting)
+	}
+	return n
 }
 
 // inheritChoices takes those of a bequest's choices that no later order has overruled.

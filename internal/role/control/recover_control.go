@@ -177,7 +177,8 @@ func (s *Service) nextIncarnation(view *cluster.View, founders []founder, missin
 	for _, f := range founders {
 		n := recordOf(&cluster.Report{Identity: f.Identity}, view.Node(f.Name))
 		if view.Format >= cluster.FormatAudited && slices.Contains(emptied, n.Name) {
-			n.Unheard, n.LostDisk = cmp.Or(n.Unheard, view.Moment()), cmp.Or(n.LostDisk, view.Node(n.Name).Disk)
+			n.Unheard, n.Waived = cmp.Or(n.Told(), view.Moment()), cluster.Moment{}
+			n.LostDisk = cmp.Or(n.LostDisk, view.Node(n.Name).Disk)
 		}
 		d.setNode(n)
 		group.Add = append(group.Add, f.Name)
@@ -187,8 +188,12 @@ func (s *Service) nextIncarnation(view *cluster.View, founders []founder, missin
 		// The new leader must neither wait for these, nor take them for members.
 		if slices.Contains(missing, n.Name) && !slices.Contains(group.Add, n.Name) {
 			n.Down = true
-			if view.Format >= cluster.FormatAudited && (n.Has(cluster.Control) || n.Has(cluster.Store)) {
-				n.Unheard = cmp.Or(n.Unheard, view.Moment())
+			switch told := cmp.Or(n.Told(), view.Moment()); {
+			case view.Format < cluster.FormatAudited:
+			case n.Has(cluster.Control) || n.Has(cluster.Store):
+				n.Unheard, n.Waived = told, cluster.Moment{}
+			case n.Host == "": // A router's certificate does not let it vouch for an order.
+				n.Waived = told
 			}
 			d.setNode(n)
 		}

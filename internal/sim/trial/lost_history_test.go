@@ -215,6 +215,38 @@ func TestALostDeleteIsCarriedOutAfterNewerEdits(test *testing.T) {
 	}, func(s *cluster.Settings) { s.ColdURL = "" })
 }
 
+func TestLostOrdersComeBackFromARouterAndAfterTheLossIsAccepted(test *testing.T) {
+	for _, c := range []struct {
+		returns  int
+		accepted bool
+	}{{2, false}, {2, true}, {0, true}} {
+		play(test, controlOnStores(3, 2), func(t *trial) {
+			at := t.Now()
+			t.writeKept(t.with(cluster.Router)[0], "load", at)
+			router, lost := t.recoverControlFromBefore(func(via *host) {
+				t.orderSettings(via, withField("kwh"))
+				t.orderSettings(via, func(s *cluster.Settings) { s.ColdRetention, s.Lead = 2*s.ColdRetention, 5*time.Second })
+				t.eraseMeter(via, "kept")
+			})
+			if c.accepted {
+				t.giveUp(router)
+				t.eraseMeter(router, "other")
+			}
+			t.orderSettings(router, func(s *cluster.Settings) { s.Lead = 6 * time.Second })
+			lost[c.returns].keptDown = 0
+			t.Sleep(20 * time.Second)
+			values, _ := t.readKept(router, at, loadField)
+			v := router.node.Agent.View()
+			if s := v.Settings; values > 0 || !slices.Contains(s.Fields, "kwh") || s.ColdRetention == t.settings.ColdRetention || s.Lead != 6*time.Second {
+				test.Errorf("%+v: %d erased values are read, and the settings are %+v", c, values, s)
+			}
+			if v.Node(lost[c.returns].Name).MayKnowMore() || c.accepted != (len(v.Unheard()) == 0) {
+				test.Errorf("%+v: the nodes are %+v", c, v.Nodes)
+			}
+		}, func(s *cluster.Settings) { s.ColdURL = "" })
+	}
+}
+
 func TestValuesOfAFieldThatWasGivenUpAreNotSalvagedAsAnothers(test *testing.T) {
 	play(test, controlOnStores(3, 2), func(t *trial) {
 		var at int64

@@ -45,7 +45,7 @@ func (e Estate) Bequeath(folder string, lost *catalog.Catalog, p *cluster.Portra
 			}
 		}
 	}
-	if len(losses) == 0 && !slices.ContainsFunc(view.Nodes, cluster.Node.IsUnheard) {
+	if len(losses) == 0 && !slices.ContainsFunc(view.Nodes, cluster.Node.MayKnowMore) {
 		return nil, nil
 	}
 	return strays, e.Agent.BequeathPortrait(p, losses)

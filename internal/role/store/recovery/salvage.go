@@ -146,7 +146,7 @@ func (s *Service) salvageWithout(damaged []string, surplus quarantine.Surplus) (
 		Service: s, group: surplus.Group, rebuiltAt: surplus.RebuiltAt, floor: surplus.Floor, waiting: map[destination]*batch.Points{},
 		erasures: erasuresOf(&s.agent.View().Edits), fields: s.agent.View().SharedFields(surplus.RebuiltAt),
 	}
-	if own := s.agent.View().Node(s.agent.Identity.Name); v.fields < point.MaxFields && own != nil && own.IsUnheard() {
+	if own := s.agent.View().Node(s.agent.Identity.Name); v.fields < point.MaxFields && own != nil && own.MayKnowMore() {
 		return v.leftover, quarantine.NotYet(time.Second) // Control may yet take those fields back.
 	}
 	var err error
