@@ -297,6 +297,24 @@ func TestLostOrdersComeBackFromARouterAndAfterTheLossIsAccepted(test *testing.T)
 	}
 }
 
+// This is expected to fail. Control believes no order on the word of a router's certificate.
+func TestAnOrderThatOnlyARouterWithACertificateKnowsComesBack(test *testing.T) {
+	var fields []string
+	play(test, controlOnStores(3, 2), func(t *trial) {
+		certified := t.with(cluster.Router)[0]
+		certified.Host = certified.Name
+		t.restart([]*host{certified}, time.Second)
+		router, _ := t.recoverControlFromBefore(func(via *host) { t.orderSettings(via, withField("kwh")) })
+		certified.keptDown = 0
+		t.Sleep(20 * time.Second)
+		fields = router.node.Agent.View().Settings.Fields
+	})
+	if !slices.Contains(fields, "kwh") {
+		test.Skipf("a known issue: the fields are %v", fields)
+	}
+	test.Error("the known issue is gone, so let this test require that")
+}
+
 func TestValuesOfAFieldThatWasGivenUpAreNotSalvagedAsAnothers(test *testing.T) {
 	play(test, controlOnStores(3, 2), func(t *trial) {
 		var at int64

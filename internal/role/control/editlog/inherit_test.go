@@ -69,3 +69,16 @@ func TestALostDeleteIsDoneOnlyWithItsSuccessor(t *testing.T) {
 		}
 	}
 }
+
+// This is expected to fail. Nothing shows which meters a replace has set, so it may have stored values that the delete must spare.
+func TestALostDeleteIsCarriedOutAfterAReplace(t *testing.T) {
+	r := newRig(t)
+	r.must(deletion("lost", 0, hour, "a"))
+	lost := r.view.Edits
+	r.view.Edits, r.view.Incarnation = cluster.Edits{}, r.view.Incarnation.Next(0)
+	r.must(cluster.EditRequest{RequestID: "r", Kind: cluster.EditReplace})
+	if found := Inherit(r.view, lost).Records[0]; found.State == cluster.EditFailed {
+		t.Skipf("a known issue: %s", found.Reason)
+	}
+	t.Error("the known issue is gone, so let this test require that")
+}
