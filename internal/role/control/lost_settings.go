@@ -14,7 +14,6 @@ const (
 	hotRetentionSetting  = "hot-retention"
 	coldRetentionSetting = "cold-retention"
 	maxAgeSetting        = "max-age"
-	coldURLSetting       = "cold-url"
 )
 
 // choices copy the settings of which the latest value holds.
@@ -22,29 +21,26 @@ var choices = []struct {
 	name string
 	copy func(to, from *cluster.Settings)
 }{
-	{"lead", func(to, from *cluster.Settings) { to.Lead = from.Lead }},
-	{"max-future", func(to, from *cluster.Settings) { to.MaxFuture = from.MaxFuture }},
-	{"autopilot", func(to, from *cluster.Settings) { to.Autopilot = from.Autopilot }},
-	{coldURLSetting, func(to, from *cluster.Settings) { to.ColdURL = from.ColdURL }},
-	{"field-tags", func(to, from *cluster.Settings) { to.FieldTags = from.FieldTags }},
-	{"ignore-tags", func(to, from *cluster.Settings) {
+	{cluster.LeadSetting, func(to, from *cluster.Settings) { to.Lead = from.Lead }},
+	{cluster.MaxFutureSetting, func(to, from *cluster.Settings) { to.MaxFuture = from.MaxFuture }},
+	{cluster.AutopilotSetting, func(to, from *cluster.Settings) { to.Autopilot = from.Autopilot }},
+	{cluster.ColdURLSetting, func(to, from *cluster.Settings) { to.ColdURL = from.ColdURL }},
+	{cluster.FieldTagsSetting, func(to, from *cluster.Settings) { to.FieldTags = from.FieldTags }},
+	{cluster.IgnoreTagsSetting, func(to, from *cluster.Settings) {
 		if _, unchosen := from.Dropping[cluster.DroppedTags]; !unchosen {
 			to.Series = to.Choose(&from.IgnoreTags, nil, nil)
 		}
 	}},
-	{"measurements", func(to, from *cluster.Settings) {
+	{cluster.MeasurementsSetting, func(to, from *cluster.Settings) {
 		if _, unchosen := from.Dropping[cluster.DroppedMeasurements]; !unchosen && !from.Unclaimed() {
 			to.Series = to.Choose(nil, nil, &from.Measurements)
 		}
 	}},
 }
 
-// overruleBequests drafts a note, for each unheard node, of the settings that the draft changes. A retention that it lengthens is no
-// consent to shorten a lost one.
-func (d *draft) overruleBequests() {
-	if d.Settings == nil {
-		return
-	}
+// overruleBequests drafts a note, for each unheard node, of the settings that an order changes or names. A retention that it does
+// not shorten is no consent to shorten a lost one.
+func (d *draft) overruleBequests(to *cluster.Settings, named []string) {
 	var names []string
 	note := func(name string, changed bool) {
 		if changed {
@@ -52,13 +48,13 @@ func (d *draft) overruleBequests() {
 		}
 	}
 	old := d.view.Settings
-	note(hotRetentionSetting, d.Settings.HotRetention < old.HotRetention)
-	note(coldRetentionSetting, d.Settings.ColdRetention < old.ColdRetention)
-	note(maxAgeSetting, d.Settings.AgeLimit() < old.AgeLimit())
+	note(hotRetentionSetting, to.HotRetention < old.HotRetention)
+	note(coldRetentionSetting, to.ColdRetention < old.ColdRetention)
+	note(maxAgeSetting, to.AgeLimit() < old.AgeLimit())
 	for _, c := range choices {
 		next := old
-		c.copy(&next, d.Settings)
-		note(c.name, !reflect.DeepEqual(next, old))
+		c.copy(&next, to)
+		note(c.name, slices.Contains(named, c.name) || !reflect.DeepEqual(next, old))
 	}
 	for _, n := range d.view.Nodes {
 		if n.MayKnowMore() && len(names) > 0 {
@@ -77,7 +73,7 @@ func overruled(n cluster.Node, names ...string) cluster.Node {
 func waived(n cluster.Node) cluster.Node {
 	if n.GivenUp = 0; n.MayKnowMore() {
 		n.Unheard, n.Waived = cluster.Moment{}, n.Told()
-		n = overruled(n, coldURLSetting)
+		n = overruled(n, cluster.ColdURLSetting)
 	}
 	return n
 }

@@ -83,7 +83,6 @@ func (l *leader) obey(ticket cluster.Ticket, answer any, fill func(*draft) error
 		case err != nil:
 			return err
 		}
-		d.overruleBequests()
 		text, err := json.Marshal(answer)
 		if len(text) > maxKeptAnswer {
 			text = nil

@@ -17,6 +17,7 @@ func (l *leader) changeSettings(ticket cluster.Ticket, req cluster.ConfigureRequ
 			// since it was made must not make it conflict.
 			req.From.Series, settings.Series = allowed.Series, allowed.Series
 		}
+		d.overruleBequests(&settings, req.Named)
 		if reflect.DeepEqual(allowed, settings) {
 			return nil
 		}

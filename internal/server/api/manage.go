@@ -149,6 +149,23 @@ func (c SettingsChange) Apply(s cluster.Settings) cluster.Settings {
 	return s
 }
 
+// named returns the Named of the change's request.
+func (c SettingsChange) named() (names []string) {
+	note := func(name string, given bool) {
+		if given {
+			names = append(names, name)
+		}
+	}
+	note(cluster.LeadSetting, c.Lead != nil)
+	note(cluster.MaxFutureSetting, c.MaxFuture != nil)
+	note(cluster.AutopilotSetting, c.Autopilot != nil)
+	note(cluster.ColdURLSetting, c.ColdURL != nil)
+	note(cluster.FieldTagsSetting, c.FieldTags != nil)
+	note(cluster.IgnoreTagsSetting, c.IgnoreTags != nil)
+	note(cluster.MeasurementsSetting, c.Measurements != nil)
+	return names
+}
+
 // Losses says, a sentence each, what making the change at this time would destroy.
 func (c SettingsChange) Losses(old cluster.Settings, now time.Time) []string {
 	next := c.Apply(old)
@@ -194,5 +211,5 @@ func (m manager) configure(r *http.Request) (any, error) {
 	if losses := change.Losses(view.Settings, time.Unix(0, view.Clock.Time)); len(losses) > 0 && !change.AllowLoss {
 		return nil, rpc.Errorf(rpc.Conflict, `%s To go ahead, add "allow_loss":true.`, strings.Join(losses, " "))
 	}
-	return shown(next), admin.Reconfigure(cluster.ConfigureRequest{From: view.Settings, To: next, ChoosesSeries: choosesSeries})
+	return shown(next), admin.Reconfigure(cluster.ConfigureRequest{From: view.Settings, To: next, ChoosesSeries: choosesSeries, Named: change.named()})
 }

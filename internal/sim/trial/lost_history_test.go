@@ -124,6 +124,22 @@ func TestABequestUndoesNoLaterOrder(test *testing.T) {
 	})
 }
 
+func TestABequestUndoesNoLaterOrderThatChangedNothing(test *testing.T) {
+	play(test, controlOnStores(3, 2), func(t *trial) {
+		router, lost := t.recoverControlFromBefore(func(via *host) {
+			t.orderSettings(via, func(s *cluster.Settings) { s.Lead, s.Autopilot = 5*time.Second, false })
+		})
+		t.insist(router, "keeping the autopilot", func() error {
+			s := router.node.Agent.View().Settings
+			return router.node.Agent.Reconfigure(cluster.ConfigureRequest{From: s, To: s, Named: []string{cluster.AutopilotSetting}})
+		})
+		t.bringBack(router, lost)
+		if s := router.node.Agent.View().Settings; !s.Autopilot || s.Lead != 5*time.Second {
+			test.Errorf("the settings are %+v", s)
+		}
+	})
+}
+
 func TestAnOrderOfOneListOfTagsLeavesTheOthersToABequest(test *testing.T) {
 	play(test, controlOnStores(3, 2), func(t *trial) {
 		router, lost := t.recoverControlFromBefore(func(via *host) {
