@@ -28,3 +28,11 @@ A silent control's record of who is down no longer counts (`TestWithoutControlAM
 A member that is cut off with a store and a router gets the same messages, and the same silence, as one whose peers are dead. So any rule that refuses the one refuses the other, which is the case that the command is for.
 Asking for most of the stores would shut out the last of three nodes. The bucket shows the other side only minutes later, and only if this side reaches it.
 If the other side has made a scheme by the time that the cut heals, its stores stop as `forked`, with all their points. `test/known/recover-control-beyond-a-cut-stops-the-other-side.py` shows it.
+
+## An attempt to let the other side go on
+
+A forked node took the newer incarnation's whole view in place of its own, with no stop. No store stopped then, so the script held.
+But in a second run the larger side moved a partition and acknowledged a point before the cut healed. For the 30 s that were watched, a read of that point was empty and `complete`. That run was not traced further.
+The change would also let a mistaken `recover` discard the history of most stores, which an operator can now choose to keep. It was left out.
+
+A node that stops now [has its points declared as lost](read-is-short-after-recover-loses-a-new-group.md) until it is cured.

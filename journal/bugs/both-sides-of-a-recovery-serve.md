@@ -11,3 +11,13 @@
 **Test.** `TestStoresThatARecoveryGaveUpBeyondACutServeNothing`.
 
 **Cost, and what is left.** One listing at each start, and one every 5 s from each store while another store or control is away. Both sides still serve for about 10 s, and for good if one lacks the bucket or only groups were recovered. Closing that would make every write wait for the bucket.
+
+## Why the rest stays open
+
+**One side lacks the cold store.** No fix is possible. That side sees one silent store and an absent bucket, which are ordinary faults, so it must serve. No message of the other side can reach it. The recovering side sees just what it would after a true loss, which the command is for.
+
+**The first 10 s.** The side that was given up must serve between two looks at the bucket, or every request would wait for it. The recovering side could sleep through that time, but a paused store or a slow listing would outlast any such wait. This was not tried.
+
+**Only groups were recovered.** An attempt had the stores put a note for each store that was given up, which then refused all calls while it missed control.
+`TestAGroupThatWasGivenUpAndOnlyCutOffLosesNothing` requires such a store to take writes while the recovering side is dead. It passed six times, and failed with `no replica group answers` once two pauses of 6 s gave the note time to be written and found.
+So the note would make a fault test depend on a race, and end service where no other side is alive. It was left out.
