@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"slices"
+
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
@@ -32,4 +34,11 @@ func (v *View) Fork(node string) *Fork {
 		f.Groups[p.Group].Spans = append(f.Groups[p.Group].Spans, LostSpan{p.Keys, p.From, p.Until})
 	}
 	return f
+}
+
+// hasLeft reports whether an update is of a history on which this node has forked. Nodes that have yet to be cured still offer it.
+func (v *View) hasLeft(u *Update) bool {
+	return slices.ContainsFunc(v.Bequests, func(b Bequest) bool {
+		return b.Fork != nil && b.Incarnation == u.Incarnation && b.Fork.Hash == u.Clock.Hash
+	})
 }

@@ -184,7 +184,7 @@ func (v *View) With(u *Update) (*View, error) {
 		return nil, ErrForeign
 	case u.Format > NewestFormat:
 		return nil, ErrTooOld
-	case u.Incarnation < v.Incarnation:
+	case u.Incarnation < v.Incarnation || v.Cluster == "" && v.hasLeft(u):
 		return v, nil
 	case u.Incarnation > v.Incarnation && v.Cluster != "":
 		return v.withIncarnation(u)
