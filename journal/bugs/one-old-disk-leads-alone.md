@@ -21,7 +21,7 @@ A lone voter's vote for itself also passed by the proof's check of its log.
 its disk is the same as an old copy of it would be, after they have been replaced.
 
 **What is left.** With `--replicas 1` a group still starts on its own word. It bears no old disk anyway, and must start while control is down.
-A lone control that is given only its own address cannot know that it grew, if half of the stores of that time answer and no node that it reaches has heard of the growth. Nothing then differs from a restart before it grew.
+A lone control that is given only its own address cannot know that it grew, if half of the stores of that time answer and no node that it reaches has heard of the growth. [The cold store now tells it](an-old-lone-control-is-told-by-the-cold-store.md), if its stores reach that.
 The same holds after a recovery, if the replacements have the lost members' addresses and no store of that time has heard of them.
 
 **Wrong guesses.** We meant to go by the committed membership alone. The model shows that a voter whose peer's removal is only in its log can have been alone too.

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Control grows from one node to three while the first stores are down. Its first node returns with them on an old disk, beyond a cut, and makes a second control.
 
-That node's --control still names only itself, so nothing that it reaches knows of the growth. With TRIGGER=0 the flag names all three.
+That node's --control still names only itself, and the cold store is beyond the cut too. So nothing that it reaches knows of the growth.
+With TRIGGER=0 the flag names all three.
 """
 from rig import *
 
@@ -22,7 +23,7 @@ def case() -> tuple[bool, str]:
     time.sleep(25)
     c1.kill()
     assert soon(lambda: c.cli("settings --add-fields current", r2)[0] == 0, 30), "control did not grow"
-    cut([c1, *old], new)
+    cut([c1, *old], [*new, c.cold])
     c.control = [c1] if TRIGGER else control
     c1.put_back()
     for n in [c1, *old]:

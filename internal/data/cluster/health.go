@@ -41,6 +41,7 @@ var Kinds = map[string]Health{
 	"wrong_bucket":        Failing,
 	"reclaiming":          Failing,
 	"control_waits":       Degraded,
+	"control_outgrown":    Degraded,
 	"orders_in_doubt":     Degraded,
 	"forked":              Degraded,
 	"log_stuck":           Degraded,

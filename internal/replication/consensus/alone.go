@@ -38,6 +38,14 @@ func (r *Replica) Unheard() []string {
 	return slices.Clone(r.prover.unheard)
 }
 
+// ControlPeer returns the address of the last member of control that has sent this node a message of that group, or "".
+func (h *Host) ControlPeer() string {
+	if addr := h.controlPeer.Load(); addr != nil {
+		return *addr
+	}
+	return ""
+}
+
 // Outgrown sets aside a replica that has led alone, though its group had grown.
 func (r *Replica) Outgrown() {
 	r.standAside(quarantine.Doubt{Reason: "it is an old copy, from before its group grew"})

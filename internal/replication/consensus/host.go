@@ -98,6 +98,8 @@ type Host struct {
 	revision uint64                      // the newest view that the roster has followed
 	barred   map[timeline.GroupID]uint64 // the last replica of each group that stood aside by itself
 
+	controlPeer atomic.Pointer[string] // see ControlPeer
+
 	learnedMu sync.Mutex
 	learned   map[uint64]string // addresses of replicas that the view does not name
 

@@ -208,6 +208,9 @@ func (h *Host) flush() {
 func (h *Host) receive(req *rpc.Request) {
 	age := req.Age()
 	err := readFrame(req.Body, h.NoteMark, func(group timeline.GroupID, m *pb.Message, a remark) {
+		if group == cluster.ControlGroup && req.Sender().Has(rpc.Control) {
+			h.controlPeer.Store(new(req.From))
+		}
 		if r := h.Replica(group); r != nil && r.ID == m.GetTo() && req.Sender().Has(roleIn(group)) {
 			if a.queued > 0 {
 				h.uplink.NoteQueue(a.queued)

@@ -35,6 +35,16 @@ func (s *Service) AskOtherMembers() (silent []string) {
 	return silent
 }
 
+// hearUnknownMember takes the view of a member that has called a lone one, though it is no node of the lone one's view. It
+// fails if there is such a member, and it does not answer.
+func (s *Service) hearUnknownMember() error {
+	view, addr := s.agent.View(), s.host.ControlPeer()
+	if addr == "" || !view.Formed() || len(view.Groups[cluster.ControlGroup].Members) != 1 || nodeAt(view, addr) != "" {
+		return nil
+	}
+	return s.agent.Pull(addr, gatherTimeout)
+}
+
 // storesVouch reports whether other stores are in service, and all of them have given their views. They would have heard of new members.
 func storesVouch(view *cluster.View, self string, missing []string) bool {
 	stores := slices.DeleteFunc(slices.Clone(view.Nodes), func(n cluster.Node) bool { return n.Name == self || !n.Has(cluster.Store) || !isAwaited(view, n) })

@@ -20,6 +20,7 @@ func (s *Service) watchControl() {
 		s.host.Relocate(moved)
 	}
 	for patience := sched.After(s.rt, electionPatience); ; sched.Sleep(s.rt, chorePause) {
+		unheard := s.hearUnknownMember() // To rebuild control without it would stop a sound majority.
 		view := s.agent.View()
 		// A follower needs those addresses too, or it could not take over the lead.
 		for _, id := range s.callers.identities(s.rt.Elapsed()) {
@@ -33,7 +34,7 @@ func (s *Service) watchControl() {
 		}
 		founders, _ := s.founders()
 		relocate(view, founders)
-		if len(founders) > 0 && founders[0].Name == s.host.Name && stranded(view.Groups[cluster.ControlGroup], founders) {
+		if unheard == nil && len(founders) > 0 && founders[0].Name == s.host.Name && stranded(view.Groups[cluster.ControlGroup], founders) {
 			s.rebuildControl()
 			patience = sched.After(s.rt, electionPatience)
 		}

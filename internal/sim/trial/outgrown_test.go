@@ -172,3 +172,46 @@ func TestTheOnlySurvivorOfControlRestartsOnTheWordOfAllStores(test *testing.T) {
 		t.await("moving a range", 15*time.Second, func() error { return t.move(router, t.meters[0]) })
 	})
 }
+
+// The first stores are down while control grows, so only the cold store can tell them.
+func TestAnOldDiskOfALoneControlWaitsIfTheColdStoreShowsThatItGrew(test *testing.T) {
+	for name, othersLost := range map[string]bool{"until the cut heals": false, "until an operator gives up the others": true} {
+		test.Run(name, func(test *testing.T) {
+			play(test, slices.Concat(nodes(1, cluster.Control), nodes(3, cluster.Store), nodes(1, cluster.Router)), func(t *trial) {
+				first, router, incarnation := t.hosts[0], t.with(cluster.Router)[0], t.routersView().Incarnation
+				image, side := first.machine.Disk.Copy(), slices.Clone(t.hosts)
+				for _, h := range side[1:] {
+					t.takeDown(h, true)
+				}
+				added := []*host{t.addHost("", cluster.Control), t.addHost("", cluster.Control), t.addHost("", cluster.Store)}
+				t.Sleep(30 * time.Second)
+				if len(first.node.Host.Replica(cluster.ControlGroup).Voters()) != 3 {
+					t.Fail(errors.New("control has not grown"))
+				}
+				t.takeDown(first, true)
+				mend := t.sever(side, added)
+				first.machine.Disk.Restore(image)
+				t.onEvent = func(*host) { clear(t.elected) } // It wins a term that another has won, though it then issues nothing.
+				for _, h := range side {
+					h.keptDown--
+				}
+				t.Sleep(5 * time.Second)
+				horizon := router.node.Agent.View().Clock.Horizon
+				if t.Sleep(20 * time.Second); router.node.Agent.View().Clock.Horizon != horizon {
+					t.Fail(errors.New("the old disk runs a second control"))
+				}
+				if othersLost {
+					t.lose(added...)
+					for _, name := range named(t.cold.Objects, "wattshed-control-") {
+						t.check("the operator", t.cold.Objects.Delete(name))
+					}
+				}
+				mend()
+				t.await("serving everything", recoveryLimit, func() error { return errors.Join(t.writeEverywhere(), t.readAll()) })
+				if t.routersView().Incarnation != incarnation {
+					t.Fail(errors.New("control has begun another incarnation"))
+				}
+			})
+		})
+	}
+}
