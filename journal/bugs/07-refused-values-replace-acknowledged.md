@@ -35,3 +35,7 @@ which is a second round for all of them, and the same cut would then have to wit
 
 **A regression.** The tester of this fix (a model) saw a call with a conflict take a second longer after a leader had fallen silent. The new leader sent its list like any call, first to the leader that it knew, which was the old one.
 It now commits the list itself, and calls another only if that fails. `TestAConflictIsAnsweredWithoutWaitingForAFormerLeader` took 1 s before.
+
+**A failed attempt at two holes.** A later fixer (a model) had restoring and salvage withhold the points between the first unfilled hole and the last. The script then served no refused value.
+But it lacked 500 of 1,500 other acknowledged points, all of which are served today. The log does not show how far back a lost list reached, so no smaller range is safe.
+That trades a certain loss for a rare wrong value within declared time, and was not kept. [Judging lines before they are logged](../no-fix.md) would end the bug. It changes the path of every point, and was not tried.

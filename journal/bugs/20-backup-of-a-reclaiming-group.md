@@ -13,3 +13,6 @@
 **Open: that whole backup.** The tester of the operator's tools, a model, showed the cost on real processes: every point is served, and reads say `lost`. The release cleared the stranded copies and `mirrored` from its manifest, so a whole one and a short one differ only in their blocks.
 Declaring only the times with no block was considered. The time before the first block is always such a time, as is each pause of the meters, so a read of everything would still say `lost`. The time since the rebuilding proves nothing, since reclaiming waits for the cold store. Nothing was changed.
 `test/known/whole-old-backup-after-a-rebuild-is-called-short.py` is expected to fail.
+
+A later fixer read that release again for a trace of the search, since a group that resumed no history has no stranded copies. There is none: a resumed catalog takes the lost one's lineage, and goes on at the next revision as after any election.
+So take a survivor that was behind, and whose later blocks are still stranded. Its backup is the same as that of a whole survivor whose meters paused at that moment. No rule can declare the first and not the second.

@@ -20,6 +20,12 @@ With either limit, the two trials in `tails_test.go` that declare a last write p
 
 **Cost of the last attempt.** Two pairs of runs with a million meters, on four cores of a shared machine: 191 and 142 thousand points a CPU-second before, and 154 and 128 after. The p99 wait rose by 15 ms.
 
-**Left to try.** A leader behind slow links could give way sooner. The commit index could also go out by itself, in place of a whole entry.
+**The commit index by itself.** A later fixer tried the cheapest form: each member syncs a new commit index at once, and the leader holds an answer only for its own sync. That is still too weak to be a fix.
+The tests of slow links and of a backlog passed. But `TestSlowSyncsAndADeadStoreRefuseNoWrite` had 8,000 of 8,064 points `unavailable`.
+
+**Why any fix needs two syncs in a row.** One disk is the first to have a write. A power cut just then is an ordinary fault, and must declare no loss.
+So that disk can show a later rollback of the others only if it syncs again, after another has the write and before the answer. On slow disks that doubles the wait, and breaks the promise that one failed node refuses no write.
+
+**What remains possible.** A hold with a time limit would end the bug on fast disks only, for about a sixth of the throughput as measured above. It was not built with the commit index by itself.
 
 **Test.** `test/known/last-write-gives-way-after-an-unseen-rollback.py` shows the bug.

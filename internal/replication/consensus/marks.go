@@ -38,6 +38,8 @@ type marks struct {
 	earlier []cluster.Mark // where this disk's earlier boots ended
 	own     cluster.Mark   // zero until the disk is cleared
 	seen    map[uint64]cluster.Mark
+	// before has the mark that each disk had here until one of a later boot came.
+	before  map[uint64]cluster.Mark
 	unsaved map[uint64]bool
 	leaving uint64 // the disk that is being given up
 }
@@ -46,7 +48,7 @@ func (m *marks) load(n *durable.Notes, self durable.Identity, synced uint64) {
 	if m.earlier = self.Boots; len(m.earlier) > 0 {
 		m.earlier[len(m.earlier)-1].Synced = synced
 	}
-	m.seen, m.unsaved = map[uint64]cluster.Mark{}, map[uint64]bool{}
+	m.seen, m.before, m.unsaved = map[uint64]cluster.Mark{}, map[uint64]cluster.Mark{}, map[uint64]bool{}
 	for _, key := range n.Keys(markKey) {
 		var mark cluster.Mark
 		n.Read(key, &mark)
@@ -84,6 +86,9 @@ func (h *Host) NoteMark(mark cluster.Mark) {
 	defer m.mu.Unlock()
 	// Two boots with one number are two copies of one disk. The first seen stays, to expose the other.
 	old := m.seen[mark.Disk]
+	if old.Disk != 0 && mark.Boot > old.Boot {
+		m.before[mark.Disk] = old
+	}
 	if mark.Disk != 0 && (mark.Boot > old.Boot || mark.Nonce == old.Nonce && mark.Synced > old.Synced) {
 		m.seen[mark.Disk], m.unsaved[mark.Disk] = mark, true
 	}
@@ -117,10 +122,23 @@ func (m *marks) takeUnsaved() (notes []wal.Note) {
 	return notes
 }
 
-func (h *Host) serveMark(_ string, id uint64) (cluster.Mark, error) {
+// markAnswer is what an observer has seen of a disk.
+type markAnswer struct {
+	cluster.Mark
+	// Before is the mark of an earlier boot, from cluster.FormatAudited. A node that has started without this observer's answer may
+	// send it a new mark before it asks again.
+	Before cluster.Mark `json:",omitzero"`
+}
+
+func (h *Host) serveMark(_ string, id uint64) (markAnswer, error) {
+	view := h.view.Load()
 	h.marks.mu.Lock()
 	defer h.marks.mu.Unlock()
-	return h.marks.seen[id], nil
+	answer := markAnswer{Mark: h.marks.seen[id]}
+	if view != nil && view.Format >= cluster.FormatAudited {
+		answer.Before = h.marks.before[id]
+	}
+	return answer, nil
 }
 
 // remembers reports whether the disk still holds all that it held when a peer recorded the mark seen.
@@ -222,9 +240,13 @@ func (h *Host) observers(view *cluster.View, control []string) []string {
 // askMark asks one observer until it answers or leaves the cluster's service.
 func (h *Host) askMark(addr string, id uint64) cluster.Mark {
 	for pause := markAskPause; ; sched.Sleep(h.Runtime, pause) {
-		seen, err := rpc.CallJSON[cluster.Mark](h.Endpoint, addr, rpc.KindMark, markAskTimeout, id)
+		seen, err := rpc.CallJSON[markAnswer](h.Endpoint, addr, rpc.KindMark, markAskTimeout, id)
+		// A fellow member's own log shows what this disk lacks, and salvage then mends that with no rebuilding.
+		if err == nil && h.Disk() != 0 && seen.Nonce == h.Mark().Nonce && !slices.Contains(h.observers(h.view.Load(), nil), addr) {
+			return seen.Before
+		}
 		if err == nil {
-			return seen
+			return seen.Mark
 		}
 		if h.Disk() != 0 {
 			pause = lateAskPause

@@ -57,3 +57,65 @@ func TestAnOldDiskThatOnlyControlHasSeenIsExposedWhenControlReturns(test *testin
 		}
 	})
 }
+
+// This is expected to fail. The first old disk has long caught up when control exposes it, but its replicas are set aside as unsound.
+func TestAnOldDiskThatIsExposedLateAndASecondOneAreNoLoss(test *testing.T) {
+	declared := false
+	play(test, controlApart(3), func(t *trial) {
+		stores, router := t.with(cluster.Store), t.with(cluster.Router)[0]
+		image := stores[0].machine.Disk.Copy()
+		mend := t.sever(stores[:1], stores[1:])
+		stores[0].process.Kill()
+		t.Sleep(2 * witnessTime)
+		mendControl := t.isolate(t.with(cluster.Control))
+		t.alter(stores[0], func(d *sim.Disk) { d.Restore(image) })
+		mend()
+		t.Sleep(2 * witnessTime)
+		image = stores[1].machine.Disk.Copy()
+		t.await("a write", recoveryLimit, t.writeEverywhere)
+		t.Sleep(2 * witnessTime)
+		t.alter(stores[1], func(d *sim.Disk) { d.Restore(image) })
+		t.onEvent = func(*host) { clear(t.elected) } // A rebuilt group counts its terms anew.
+		mendControl()
+		t.Sleep(recoveryLimit)
+		if declared = len(t.routersView().Groups[t.groupOf(t.meters[0]).ID].Losses) > 0; declared {
+			t.check(router.Name, t.requestRecovery(router, cluster.RecoverRequest{AcceptLoss: true}))
+		}
+		t.await("serving everything", recoveryLimit, t.readAll)
+	})
+	if declared {
+		test.Skip("a known issue: a loss is declared, though no point is missing")
+	}
+}
+
+// The nodes report their new boots to control before they ask it again how far it had seen their disks get.
+func TestTwoOldDisksThatOnlyControlHasSeenShowALossWhenControlReturns(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		stores, router := t.with(cluster.Store), t.with(cluster.Router)[0]
+		t.await("a first write", recoveryLimit, t.writeEverywhere)
+		t.cold.Failure = 1                           // so that no manifest tells of the next
+		old := []*host{stores[0], stores[1], router} // The router is the groups' witness.
+		var images []sim.Image
+		for _, h := range old {
+			images = append(images, h.machine.Disk.Copy())
+		}
+		t.takeDown(stores[2], true)
+		t.Sleep(3 * time.Second)
+		t.await("a write", recoveryLimit, t.writeEverywhere)
+		t.Sleep(2 * witnessTime)
+		mend := t.isolate(t.with(cluster.Control))
+		t.onEvent = func(*host) { clear(t.elected) } // The old disks count their terms anew.
+		for i, h := range old {
+			t.takeDown(h, true)
+			h.machine.Disk.Restore(images[i])
+		}
+		for _, h := range append(old, stores[2]) {
+			h.keptDown--
+		}
+		t.Sleep(4 * witnessTime)
+		mend()
+		if t.Sleep(6 * witnessTime); len(t.routersView().Groups[t.groupOf(t.meters[0]).ID].Losses) == 0 {
+			test.Error("no loss is declared")
+		}
+	})
+}

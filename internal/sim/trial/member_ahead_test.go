@@ -172,3 +172,44 @@ func (t *trial) replaceUnevenly(place, writes int) {
 	t.loseUnsynced(others)
 	t.requireRetirement(leaver)
 }
+
+// Both voters go back to before a write, which only a learner still has. No proof asks for its log, but it exposes their disks.
+func TestAWriteThatOnlyALearnerStillHasIsServedAgain(test *testing.T) {
+	for _, away := range []time.Duration{0, 4 * witnessTime} {
+		stage(test, salvageWindow, false, func(r *ruin) {
+			r.writeOnce()
+			learner, voters, group := r.stores[0], r.stores[1:], r.firstGroup()
+			r.takeDown(learner, true)
+			learner.machine.Disk.Wipe()
+			mendLearner := r.sever(r.stores[:1], voters)
+			learner.keptDown--
+			r.Sleep(3 * witnessTime)
+			mendControl := r.isolate(r.with(cluster.Control))
+			images := []sim.Image{voters[0].machine.Disk.Copy(), voters[1].machine.Disk.Copy()}
+			r.writeOnce()
+			commit := r.leaderOf(group).node.Host.Replica(group).Report().Commit
+			mendLearner()
+			for r.awaitCopy(learner, group); learner.node.Host.Replica(group).Report().LastIndex < commit; {
+				r.Sleep(100 * time.Microsecond)
+			}
+			mendLearner = r.sever(r.stores[:1], voters)
+			if r.Sleep(100 * time.Millisecond); learner.node.Host.Replica(group).Report().Votes {
+				r.Fail(errors.New("the learner has its promotion"))
+			}
+			for i, h := range voters {
+				r.takeDown(h, true)
+				h.machine.Disk.Restore(images[i])
+				h.keptDown--
+			}
+			r.forgetLastAcks()
+			mendControl()
+			r.Sleep(away)
+			mendLearner()
+			r.rebuild()
+			r.awaitSurvey("serving the write", func(int, int) bool {
+				missing, _, err := r.survey()
+				return err == nil && !slices.ContainsFunc(missing, func(e *entry) bool { return r.groupOf(e.meter).ID == group })
+			})
+		})
+	}
+}
