@@ -45,14 +45,31 @@ func (a assessment) knownLoss() cluster.KnownLoss {
 // That one has logged every entry that the two committed.
 func (a assessment) onlyPeerOfSurvivor(r replicaData) bool {
 	s := a.survivor
-	ranOn := len(a.group.Members) == 2 && len(a.running) == 1 && a.running[0].ID == s.ID && s.Whole && len(a.live[0].Voters) == 2
-	return ranOn && r.Commit <= s.LastIndex && !r.partsFrom(s) && !s.partsFrom(r)
+	return a.oneOfTwoRanOn() && r.Commit <= s.LastIndex && !r.partsFrom(s) && !s.partsFrom(r)
+}
+
+// oneOfTwoRanOn reports whether the survivor runs, and is one of two voters. Any further member must run too, as its learner.
+// No promotion is committed before both voters have logged it.
+func (a assessment) oneOfTwoRanOn() bool {
+	i := slices.IndexFunc(a.running, func(r replicaData) bool { return r.ID == a.survivor.ID })
+	if i < 0 || !a.survivor.Whole || len(a.live[i].Voters) != 2 || len(a.live[i].Outgoing) > 0 {
+		return false
+	}
+	isThird := func(replica uint64) bool { return !slices.Contains(a.live[i].Voters, replica) }
+	return !slices.ContainsFunc(a.absent, func(m cluster.Member) bool { return isThird(m.Replica) }) &&
+		!slices.ContainsFunc(a.aside, func(r replicaData) bool { return isThird(r.Replica) }) &&
+		!slices.ContainsFunc(a.running, func(r replicaData) bool {
+			return r.ID != a.survivor.ID && (r.Whole || !slices.Contains(a.live[i].Learners, r.Replica))
+		})
 }
 
 // half returns how many whole copies it takes to hold all that was acknowledged. Once a successor
 // has voted, a majority may have formed without both it and the member that it replaces, so each
 // such pair needs one more copy.
 func (a assessment) half() int {
+	if a.oneOfTwoRanOn() {
+		return 1
+	}
 	half, all := (len(a.group.Staying())+1)/2, slices.Concat(a.running, a.aside)
 	voted := func(m cluster.Member) bool {
 		return slices.ContainsFunc(all, func(r replicaData) bool { return r.Replica == m.Replica && r.Whole }) ||

@@ -16,6 +16,7 @@ func TestAGapClosesByItselfOnlyIfTheCopiesHoldEverythingBetweenThem(t *testing.T
 	voter := cluster.ReplicaReport{Replica: 1, LastIndex: 50, Votes: true, Voters: []uint64{1, 3}, Learners: []uint64{2}}
 	learner, stale := cluster.ReplicaReport{Replica: 2, LastIndex: 49}, voter
 	stale.Learners = []uint64{9}
+	promoting := cluster.ReplicaReport{Replica: 1, LastIndex: 50, Votes: true, Voters: []uint64{1, 2, 3}}
 	learner1 := cluster.ReplicaReport{Replica: 1, LastIndex: 48}
 	for name, c := range map[string]struct {
 		running []cluster.ReplicaReport
@@ -27,7 +28,7 @@ func TestAGapClosesByItselfOnlyIfTheCopiesHoldEverythingBetweenThem(t *testing.T
 		"one entry in every hole":               {nil, copies{holed(10, 21), holed(20, 21), holed(20, 31)}, false},
 		"one log whose end is known":            {nil, copies{holed(10, 12), cut, cut}, false},
 		"holes in two histories":                {nil, copies{holed(10, 12), forked, {Leadership: 7, LastIndex: 5}}, false},
-		"a learner, and one old disk":           {[]cluster.ReplicaReport{voter, learner}, copies{cut}, true},
+		"a learner, and one old disk":           {[]cluster.ReplicaReport{promoting, learner}, copies{cut}, true},
 		"the same, and a former learner":        {[]cluster.ReplicaReport{stale, learner}, copies{cut}, false},
 		"two learners, and their only voter":    {[]cluster.ReplicaReport{learner1, learner}, copies{{Sound: true, Whole: true}}, true},
 		"the same, if that has forgotten":       {[]cluster.ReplicaReport{learner1, learner}, copies{{}}, false},
@@ -118,6 +119,28 @@ func TestOneOfTwoVotersThatRanOnNeedsNoOtherCopy(t *testing.T) {
 		}
 		if loss := assess(&cluster.View{}, group, reports).knownLoss(); loss.Needed != want {
 			t.Errorf("beside a copy of leadership %d, the loss needs %d copies", leadership, loss.Needed)
+		}
+	}
+}
+
+func TestOneOfTwoVotersThatRanOnBesideALearnerNeedsNoOtherCopy(t *testing.T) {
+	for name, c := range map[string]struct {
+		third  *cluster.Report
+		needed int64
+	}{
+		"a learner":         {&cluster.Report{Replicas: []cluster.ReplicaReport{{Group: 1, Replica: 3, LastIndex: 49}}}, 0},
+		"one that may vote": {&cluster.Report{Replicas: []cluster.ReplicaReport{{Group: 1, Replica: 3, LastIndex: 49, Votes: true}}}, 1},
+		"one that is away":  {nil, 1},
+		"another old disk":  {&cluster.Report{Aside: []cluster.AsideReport{{ID: 103, Group: 1, Replica: 3, LastIndex: 9}}}, 1},
+	} {
+		group := cluster.Group{ID: 1, Members: []cluster.Member{{Node: "a", Replica: 1}, {Node: "b", Replica: 2}, {Node: "c", Replica: 3}}}
+		reports := map[string]*cluster.Report{
+			"a": {Replicas: []cluster.ReplicaReport{{Group: 1, Replica: 1, LastIndex: 50, Votes: true, Voters: []uint64{1, 2}, Learners: []uint64{3}}}},
+			"b": {Aside: []cluster.AsideReport{{ID: 102, Group: 1, Replica: 2, LastIndex: 40}}},
+			"c": c.third,
+		}
+		if loss := assess(&cluster.View{}, group, reports).knownLoss(); loss.Needed != c.needed {
+			t.Errorf("beside %s, the loss needs %d copies", name, loss.Needed)
 		}
 	}
 }
