@@ -139,11 +139,23 @@ func (l *leader) rebuildStranded(d *draft, reports map[string]*cluster.Report) (
 			continue
 		}
 		a := assess(d.view, g, reports)
-		if len(a.absent) == a.forgotten && len(a.aside)+a.forgotten > 0 && cannotElect(a.live) || !g.Live && len(stalledOn(&g, reports)) > 0 {
+		stranded := len(a.absent) == a.forgotten && len(a.aside)+a.forgotten > 0 || a.peerIsEmptied(d.view)
+		if stranded && cannotElect(a.live) || !g.Live && len(stalledOn(&g, reports)) > 0 {
 			err = cmp.Or(err, l.rebuild(d, a))
 		}
 	}
 	return err
+}
+
+// peerIsEmptied reports whether one of two replicas runs, and the other's store has joined again on an empty disk. The first has every
+// committed entry, unless its disk has gone back as well.
+func (a assessment) peerIsEmptied(view *cluster.View) bool {
+	if view.Settings.Replicas != 2 || len(a.absent) != 1 || !a.oneOfTwoRanOn() {
+		return false
+	}
+	m := a.absent[0]
+	report := a.reports[m.Node]
+	return report != nil && report.Disk != m.Disk && report.Disk == view.Node(m.Node).Disk
 }
 
 // cannotElect reports whether the running replicas are too few to elect a leader. It takes the

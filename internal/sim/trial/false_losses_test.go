@@ -11,6 +11,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/sim"
 	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
@@ -110,4 +111,13 @@ func TestAStoreThatMissedMoreLeadersThanALineageListsShowsNoLoss(test *testing.T
 		}
 		r.await("letting the copy go", recoveryLimit, r.nothingAside)
 	})
+}
+
+func TestAnEmptyDiskAmongTwoReplicasNeedsNoOperator(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		t.await("a write", recoveryLimit, t.writeEverywhere)
+		t.onEvent = func(*host) { clear(t.elected) } // A rebuilt group counts its terms anew.
+		t.alter(t.leading(t.groupOf(t.meters[0]).ID), (*sim.Disk).Wipe)
+		t.requireAllServed()
+	}, func(s *cluster.Settings) { s.Replicas = 2 })
 }
