@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -63,6 +64,7 @@ func TestAnOldDiskThatIsExposedLateAndASecondOneAreNoLoss(test *testing.T) {
 	declared := false
 	play(test, controlApart(3), func(t *trial) {
 		stores, router := t.with(cluster.Store), t.with(cluster.Router)[0]
+		t.await("a write", recoveryLimit, t.writeEverywhere)
 		image := stores[0].machine.Disk.Copy()
 		mend := t.sever(stores[:1], stores[1:])
 		stores[0].process.Kill()
@@ -72,13 +74,13 @@ func TestAnOldDiskThatIsExposedLateAndASecondOneAreNoLoss(test *testing.T) {
 		mend()
 		t.Sleep(2 * witnessTime)
 		image = stores[1].machine.Disk.Copy()
-		t.await("a write", recoveryLimit, t.writeEverywhere)
+		t.restart(stores[1:2], 0) // so that its peers see it get further
 		t.Sleep(2 * witnessTime)
 		t.alter(stores[1], func(d *sim.Disk) { d.Restore(image) })
 		t.onEvent = func(*host) { clear(t.elected) } // A rebuilt group counts its terms anew.
 		mendControl()
 		t.Sleep(recoveryLimit)
-		if declared = len(t.routersView().Groups[t.groupOf(t.meters[0]).ID].Losses) > 0; declared {
+		if declared = slices.ContainsFunc(t.routersView().Groups, func(g cluster.Group) bool { return len(g.Losses) > 0 }); declared {
 			t.check(router.Name, t.requestRecovery(router, cluster.RecoverRequest{AcceptLoss: true}))
 		}
 		t.await("serving everything", recoveryLimit, t.readAll)
