@@ -16,4 +16,6 @@ The script at first still failed: an election in the cluster's first seconds pas
 **Cost.** The first point that shares such a jump waits up to half a second more. In an import, or while control is away, it needs one retry.
 
 **What is left.** If all machines were off, nothing refutes the jump, and the horizon follows as before: `test/known/split-waits-a-day-after-a-reboot-with-fast-clocks.py`. So do the pledges of stores that start without control.
-Waiting for a point there too was not built. After every power cut, a scheme could then take effect in the past, below a horizon that control's old disks may have forgotten.
+
+**An attempt at that.** The horizon waited for a point after a power cut too, and control raised it itself before a scheme. The script held, as did the trials of clocks, stops and restarts.
+But on a cluster with right clocks and no traffic, the horizon then stayed at the cut. A delete with a `--to` of five seconds ago got a 409, which it does not get now. Edits, losses and the feed also go by the horizon, so the change was not kept.

@@ -18,3 +18,7 @@ If the machine was off, nothing but the wall clocks knows. Such a stop first had
 
 **A flaw in that fix.** Each stop counted for a second more than the uptime showed, so each restart let a second of a step pass. That put the test on real processes at its very limit, and it failed in one of three full runs.
 The extra second is gone, and `TestARestartOfAllNodesExcusesNoPartOfAStep` fails with it. The note of uptime can be a quarter of a second off, so some 1,800 stops could at worst add up to the default limit.
+
+**An attempt to give back the promise of `c330190e`,** that only one large stop or jump causes `time_lags`. The keeper took every stop within half the late window as timed. Ten power cuts of 8 s were then made up, where now the second is not.
+But `TestStepsThatPassForStopsAddUpTooUntilTheClocksAreAccepted` and two other tests failed: with a limit of 10 s, cluster time was 16 s ahead after two steps. A brief cut with a step gives the very readings of a longer cut, so one of the two promises must go, and this one costs only time.
+The meters' timestamps could tell the two apart, but not in an idle cluster, or if the meters share the step.

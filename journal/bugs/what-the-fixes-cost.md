@@ -35,7 +35,7 @@ In each row, two histories leave every node that can be reached in the same stat
 | `time_lags`, once power cuts of all machines add up to half the late window | Each lasted as long as the clocks say | Each was brief, and came with a step of the clocks. Following them all would expire any amount of history early |
 | A delete with no `--to`, after all machines were off for over 10 s | The same | The clocks came back ahead. The delete would refuse the meter's readings until that time |
 | `future`, after such a stop, if the clocks then go back by half the late window | They came back fast, and were mended | They came back right, and are now slow. Every live point would be refused for good |
-| `future`, after such a stop, while most of a router's meters are ahead | Those meters are fast | The nodes came back slow. Every live point would be refused for good |
+| `future`, after such a stop, while most of a router's meters are ahead and have not yet borne the clocks out | Those meters are fast | The nodes came back slow. Every live point would be refused for good |
 
 The first four end by themselves when the nodes return, and the last four with `accept-clocks`. Writes of good lines, reads and scheme changes go on through all of them.
 

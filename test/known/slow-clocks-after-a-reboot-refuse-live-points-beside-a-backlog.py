@@ -22,6 +22,7 @@ def case() -> tuple[bool, str]:
     if TRIGGER:
         c.write(meters=c.meters[10:], at=now() - 19 * S)
     _, code, answer = c.write(meters=c.meters[:10])
+    assert code in (204, 422, 503), answer
     return code != 422, f"a live write gets {code} {[r['reason'] for r in answer.get('refused', [])]}"
 
 

@@ -56,6 +56,9 @@ type Clock struct {
 	// Guessed is set from a stop that no machine has timed until the clocks are accepted, since they may have been slow ever since.
 	// It is never set below FormatAudited.
 	Guessed bool `json:",omitempty"`
+	// Outwaited is how much longer a delete may wait for its end to pass, after a stop below FormatAudited, which nothing has timed.
+	// It too lasts until the clocks are accepted.
+	Outwaited time.Duration `json:",omitempty"`
 	// Resumed is set from a stop of all nodes until the clocks have been steady for the AgePatience,
 	// since only the wall clocks can tell how long the stop was.
 	Resumed bool `json:",omitempty"`

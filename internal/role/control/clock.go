@@ -52,7 +52,7 @@ func (l *leader) readClocks(view *cluster.View, voters []uint64, now time.Durati
 	r.Nodes.Count, r.Borne = electorate(view), l.clock.borne
 	if view.Format < cluster.FormatAudited {
 		r.Borne = math.MaxInt64 // Older routers do not say what their points bear.
-		r.Unranged = l.stopwatch.boot.Age + now
+		r.Unranged = true
 	}
 	for _, h := range l.reports {
 		if now-h.at >= downAfter {
@@ -98,7 +98,7 @@ func (l *leader) advanceClock(d *draft) {
 		d.Clock = l.clock.Advance(d.Clock, settings, l.readClocks(d.view, voters, now), now)
 	}
 	if d.view.Format < cluster.FormatAudited {
-		d.Clock.Least, d.Clock.Most, d.Clock.Borne, d.Clock.Untimed, d.Clock.Guessed = 0, 0, 0, false, false
+		d.Clock.Least, d.Clock.Most, d.Clock.Borne, d.Clock.Outwaited, d.Clock.Untimed, d.Clock.Guessed = 0, 0, 0, 0, false, false
 	}
 }
 

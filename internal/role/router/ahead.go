@@ -14,8 +14,8 @@ const (
 	// A collector retries such a point until its time has come, and its later points might become too old meanwhile. So
 	// a point that is ahead by more than 1/doubtShare of the age limit is still refused for good, as from the future.
 	doubtShare = 4
-	// If most meters are ahead, it is the cluster that may be slow, by up to the length of an outage.
-	longestOutage = 7 * 24 * time.Hour
+	// If most meters are ahead, it is the cluster that may be slow. The doubt then reaches at least this far.
+	leastSharedDoubt = time.Hour
 	// Status names the doubt for doubtShownFor after the last such point, which outlasts a collector's pause between two tries.
 	doubtShownFor = 30 * time.Second
 )
@@ -27,17 +27,17 @@ func mayBeSlow(c cluster.Clock) bool { return c.Resumed || c.State() == cluster.
 
 // doubtedUpTo returns the latest timestamp that may be a live one, given a view that control has just confirmed.
 func (r *Router) doubtedUpTo(held heldPoints, fresh *cluster.View) int64 {
-	now, newest, doubt := r.rt.Elapsed(), fresh.Newest(), time.Duration(0)
-	if mayBeSlow(fresh.Clock) {
-		doubt = fresh.Settings.AgeLimit() / doubtShare
-	}
-	if fresh.Clock.Guessed {
-		r.meters.meetAhead(held, newest, newest+int64(longestOutage), now, fresh.Settings.AgePatience())
-		if r.meters.mostAhead(now) {
-			doubt = max(doubt, longestOutage)
+	now, newest, doubt := r.rt.Elapsed(), fresh.Newest(), fresh.Settings.AgeLimit()/doubtShare
+	if r.meters.needed(&fresh.Clock) {
+		shared := newest + int64(max(doubt, leastSharedDoubt))
+		if r.meters.meetAhead(held, newest, shared, now, fresh.Settings.AgePatience()); r.meters.mostAhead(now) {
+			return shared
 		}
 	}
-	return newest + int64(doubt)
+	if mayBeSlow(fresh.Clock) {
+		return newest + int64(doubt)
+	}
+	return newest
 }
 
 // refuseAhead refuses a line whose timestamp is beyond what a view allows that control has just confirmed.
@@ -53,7 +53,7 @@ func (q *request) refuseAhead(line uint32, stamp, doubted int64, fresh *cluster.
 // Problems returns a problem if points have lately been refused because cluster time is in doubt.
 func (r *Router) Problems() []cluster.Problem {
 	now, c := r.rt.Elapsed(), r.agent.View().Clock
-	if doubts := mayBeSlow(c) || c.Guessed && r.meters.mostAhead(now); !doubts || int64(now) >= r.doubtedUntil.Load() {
+	if doubts := mayBeSlow(c) || r.meters.needed(&c) && r.meters.mostAhead(now); !doubts || int64(now) >= r.doubtedUntil.Load() {
 		return nil
 	}
 	return []cluster.Problem{cluster.Problemf("clock", "Points are refused as scheme_unsure, since %s.", aheadInDoubt.text)}

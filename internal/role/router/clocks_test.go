@@ -55,8 +55,8 @@ func TestAfterAPowerCutOnlyMostMetersPutTheClocksInDoubt(t *testing.T) {
 		}
 		expect(batch(0, 100, time.Minute), point.Future)
 		r.cluster.Clock().Guessed = true
-		expect(batch(0, 1, time.Minute), point.Future)
-		expect(batch(0, 100, 365*24*time.Hour), point.Future)
+		expect(batch(0, 1, time.Minute), point.SchemeUnsure)
+		expect(batch(0, 100, 5*24*time.Hour), point.Future)
 		r.write(batch(0, 5000, 0))
 		for range 20 {
 			expect(batch(0, 1500, time.Minute), point.Future)
@@ -66,5 +66,7 @@ func TestAfterAPowerCutOnlyMostMetersPutTheClocksInDoubt(t *testing.T) {
 		expect(batch(0, 4990, -time.Second)+batch(4990, 5000, time.Minute), point.SchemeUnsure)
 		r.Sleep(time.Hour)
 		expect(batch(0, 4990, 0)+batch(4990, 5000, time.Minute), point.Future)
+		r.Sleep(2 * time.Second)
+		expect(batch(0, 5000, time.Minute), point.Future) // They have borne the clocks out for good.
 	})
 }

@@ -79,8 +79,8 @@ func (p *pass) flush() {
 	if stage.Len() == 0 {
 		return
 	}
-	if r := p.request.router; p.view.Clock.Guessed {
-		r.meters.meet(stage, r.rt.Elapsed(), p.view.Settings.AgePatience())
+	if r := p.request.router; r.meters.needed(&p.view.Clock) {
+		r.meters.meet(stage, p.view, r.rt.Elapsed())
 	}
 	p.layout.ranges.findAll(&p.search, stage)
 	oldest, horizon := max(p.oldest(), p.view.Oldest()), p.view.Horizon()-p.doubt

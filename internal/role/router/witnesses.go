@@ -2,34 +2,63 @@ package router
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+)
+
+const (
+	// A point that is older than timelyFor may be part of a backlog, and says nothing of the present.
+	timelyFor = time.Minute
+	// The meters bear the clocks out if most are timely, and under one in fastShare is ahead.
+	fastShare = 8
 )
 
 // witnesses is a sample of the meters that have lately sent points, however often each did. After all machines were off, only the
 // meters' clocks can show that the nodes' are slow.
 type witnesses struct {
-	mu sync.Mutex
+	// vouched is set for good once the meters have long borne the clocks out.
+	vouched atomic.Bool
+
+	mu      sync.Mutex
+	judgeAt time.Duration // when the meters may next do so; 0 until the first has been met
 	// Each seat goes to the lowest hash that maps to it.
 	seats [512]witness
 }
 
-// A witness keeps its seat until one Elapsed time, and counts as ahead of the cluster until another.
+// A witness keeps its seat, counts as timely, and counts as ahead of the cluster, each until an Elapsed time.
 type witness struct {
-	hash              uint64
-	until, aheadUntil time.Duration
+	hash                           uint64
+	until, timelyUntil, aheadUntil time.Duration
 }
 
+// needed reports whether the clocks still need witnesses.
+func (w *witnesses) needed(c *cluster.Clock) bool { return c.Guessed && !w.vouched.Load() }
+
 // meet notes the meters of the staged points for a while.
-func (w *witnesses) meet(stage *batch.Stage, now, keep time.Duration) {
+func (w *witnesses) meet(stage *batch.Stage, view *cluster.View, now time.Duration) {
+	keep, from, upTo := view.Settings.AgePatience(), view.Clock.Now()-int64(min(timelyFor, view.Settings.LateWindow)), view.Newest()
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if w.judgeAt == 0 {
+		w.judgeAt = now + keep
+	} else if now >= w.judgeAt {
+		met, timely, ahead := w.count(now)
+		w.judgeAt = now + time.Second
+		if timely > met/2 && ahead*fastShare < met {
+			w.vouched.Store(true)
+		}
+	}
 	for i := range stage.Len() {
-		if seat := w.seat(stage.At(i), now); seat != nil {
-			seat.until = now + keep
+		record := stage.At(i)
+		if seat := w.seat(record, now); seat != nil {
+			if seat.until = now + keep; record.Time() >= from && record.Time() <= upTo {
+				seat.timelyUntil = seat.until
+			}
 		}
 	}
 }
@@ -62,18 +91,25 @@ func (w *witnesses) seat(record batch.Record, now time.Duration) *witness {
 	return seat
 }
 
-// mostAhead reports whether most of the meters have been ahead. One alone proves nothing.
+// mostAhead reports whether most of the meters have been ahead.
 func (w *witnesses) mostAhead(now time.Duration) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	met, ahead := 0, 0
-	for i := range w.seats {
-		if w.seats[i].until > now {
+	met, _, ahead := w.count(now)
+	return ahead > met/2
+}
+
+func (w *witnesses) count(now time.Duration) (met, timely, ahead int) {
+	for _, seat := range &w.seats {
+		if seat.until > now {
 			met++
 		}
-		if w.seats[i].aheadUntil > now {
+		if seat.timelyUntil > now {
+			timely++
+		}
+		if seat.aheadUntil > now {
 			ahead++
 		}
 	}
-	return ahead > max(1, met/2)
+	return met, timely, ahead
 }

@@ -29,6 +29,8 @@ const (
 	maxDrift = 2 * time.Second
 	// maxOverruling is how far the other nodes' clocks may take the live time past control's, if the count of time bears those out.
 	maxOverruling = time.Minute
+	// maxOutwaited keeps a delete within the minute that proxies allow.
+	maxOutwaited = 30 * time.Second
 	// noise is how far two readings of right clocks may differ, because reports are late.
 	noise = time.Second
 	// A jump is still the same one while it varies by less than one part in driftShare of what is yet to be followed.
@@ -91,14 +93,14 @@ func (k *Keeper) Shown(now time.Duration) int64 {
 	return min(k.Eager(now), k.time(now)+int64(max(k.state.Jump, k.others, 0)))
 }
 
-// MayBeAhead reports whether there is reason to think that Eager is over a SmallJump past the true time. That is so if most
-// nodes' clocks are that far behind it, and so are control's or cluster time. It is also so if no monotonic clock bears it out.
+// MayBeAhead reports whether there is reason to think that Eager is further past the true time than a delete waits. That is so if most
+// nodes' clocks are a SmallJump behind it, and so are control's or cluster time. It is also so if no monotonic clock bears it out.
 func (k *Keeper) MayBeAhead() bool {
 	s, lead := k.state, time.Duration(k.Eager(0)-k.origin)
 	if time.Duration(k.Eager(0)-k.reachedOrigin) > cluster.SmallJump {
 		return lead-min(s.Jump, 0) > cluster.SmallJump
 	}
-	return lead-s.Least > cluster.SmallJump
+	return lead-s.Least > cluster.SmallJump+s.Outwaited
 }
 
 // MayBeBehind reports whether there is reason to think that the true time is over a DeleteReach past Eager.
@@ -145,7 +147,7 @@ func (k *Keeper) Advance(c cluster.Clock, settings *cluster.Settings, r Readings
 	k.count(r, now)
 	k.watch(settings, r, now)
 	k.follow(r, now)
-	k.widen(settings, r, now)
+	k.widen(r, now)
 	k.settle(settings, r, now)
 	k.state.Adrift = k.state.Adrift || k.farShort(settings)
 
@@ -294,11 +296,10 @@ func (k *Keeper) followOthers(r Readings, now time.Duration) {
 }
 
 // widen notes how late the true time may be, and how late points have been stamped.
-func (k *Keeper) widen(settings *cluster.Settings, r Readings, now time.Duration) {
+func (k *Keeper) widen(r Readings, now time.Duration) {
 	s := &k.state
-	if s.Resumed && s.Jump > 0 && s.Jump <= min(r.Unranged, settings.MaxCorrection()) {
-		// Older formats time no stop. The range begins after one that they would make up, unless the machine may have been off.
-		s.Least, s.Most, s.Guessed = s.Jump, max(s.Most, s.Jump), false
+	if r.Unranged && s.Resumed {
+		s.Outwaited = maxOutwaited
 	}
 	if s.Untimed && !k.Counting(now) {
 		s.Most = max(s.Most, min(s.Followed, time.Duration(r.Nodes.halfReached()-k.time(now))))
@@ -340,5 +341,6 @@ func (k *Keeper) settle(settings *cluster.Settings, r Readings, now time.Duratio
 func (k *Keeper) correct(by time.Duration) {
 	k.origin, k.others = k.origin+int64(by), k.others-by
 	s := k.state
-	k.state, k.inherited, k.outvoted = cluster.Clock{Jump: s.Jump - by, Least: s.Least - by, Most: s.Most - by, Guessed: s.Guessed}, 0, false
+	k.state = cluster.Clock{Jump: s.Jump - by, Least: s.Least - by, Most: s.Most - by, Guessed: s.Guessed, Outwaited: s.Outwaited}
+	k.inherited, k.outvoted = 0, false
 }

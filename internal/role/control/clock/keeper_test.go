@@ -35,7 +35,7 @@ type rig struct {
 	// rightMeters makes points bear the true time. Otherwise they bear whatever the live time is.
 	rightMeters bool
 	// unranged is that of the readings.
-	unranged time.Duration
+	unranged bool
 }
 
 func newRig(t *testing.T) *rig { return &rig{T: t, settings: cluster.DefaultSettings()} }

@@ -195,25 +195,24 @@ func TestTheRulesHoldWhateverAllClocksDo(t *testing.T) {
 	}
 }
 
-func TestAShortStopForAnUpgradeLeavesNoDoubtOfThePresent(t *testing.T) {
+func TestADeleteMayOutwaitAShortStopForAnUpgrade(t *testing.T) {
 	for _, c := range []struct {
-		stop, wrong, uptime time.Duration
-		doubts              bool
+		stop, wrong time.Duration
+		doubts      bool
 	}{
-		{stop: 15 * time.Second, uptime: day},
-		{stop: 7 * time.Minute, uptime: day},
-		{stop: 7 * time.Minute, uptime: time.Minute, doubts: true},
-		{stop: 15 * time.Second, wrong: time.Hour, uptime: day, doubts: true},
+		{stop: 15 * time.Second},
+		{stop: 35 * time.Second},
+		{stop: time.Second, wrong: 5 * time.Minute, doubts: true},
 	} {
 		r := newRig(t)
 		run(time.Second, all(0))(r)
 		stop(c.stop)(r)
-		r.unranged = c.uptime
+		r.unranged = true
 		run(time.Second, all(c.wrong))(r)
-		r.unranged = 0
+		r.unranged = false
 		for _, length := range []time.Duration{time.Minute, 2 * time.Hour} {
 			failover(time.Second)(r)
-			if run(length, all(c.wrong))(r); r.keeper.MayBeAhead() != c.doubts {
+			if run(length, all(c.wrong))(r); r.keeper.MayBeAhead() != c.doubts || r.ahead(r.clock.Time+int64(r.clock.Least)) > 0 {
 				t.Errorf("%+v: after %v the clock is %+v", c, length, r.clock)
 			}
 		}
