@@ -12,17 +12,22 @@ import (
 // Unlimited uploads fill every buffer on the way to the service, and all its readers' requests then
 // wait behind them. So a client sends one window of bytes at a time. It then times a request that
 // queues behind those bytes, and sizes the next window by how much longer than usual that took. On
-// a link with room, this costs one round trip for each maxWindow.
+// a link with room, this costs one round trip for each maxWindow or longestRound.
 
 const (
 	// queueTarget is the wait that uploads may cause. A cold read takes several round trips, and has seconds for them.
 	queueTarget                       = 400 * time.Millisecond
 	minWindow, firstWindow, maxWindow = 32 << 10, 64 << 10, 64 << 20
 	maxGrowth                         = 4
+	// A window is at most what has been seen to pass in longestRound. One that was sent with pauses leaves no queue even on a slow link.
+	longestRound = 2 * queueTarget
+	// A ping passes the bytes that are still in a socket, so it gives them shortestRound to reach the queue.
+	shortestRound = 30 * time.Millisecond
 	// After a pause of restartAfter, others may have taken the room that the window stood for.
 	restartAfter = 10 * time.Second
-	// A wait that outlasts stubbornRounds of the smallest window is the service's own, and sending less would not end it.
-	stubbornRounds = 3
+	// A wait that outlasts stubbornRounds and the smallest window is the service's own, and sending less would not end it. Fewer rounds
+	// would take other clients' bytes for that, and each client would then allow for the others' queue and add its own.
+	stubbornRounds = 10
 	pingTimeout    = 5 * time.Second
 	// The last try of a ping is early enough to let the window grow.
 	pingTries, pingAgain = 4, 75 * time.Millisecond
@@ -35,9 +40,10 @@ type pacer struct {
 	mu           sync.Mutex
 	usual        time.Duration // the quickest ping; 0 until there has been one
 	window, sent int
-	stubborn     int  // rounds in a row
-	slow         bool // the last round waited longer than the target
-	last         time.Time
+	stubborn     int           // the slow rounds in a row
+	least        time.Duration // the shortest wait of those
+	slow         bool          // the last round waited longer than the target
+	began, last  time.Time     // of the round, and of its last bytes
 }
 
 // admit returns once some more bytes may be sent.
@@ -45,13 +51,18 @@ func (p *pacer) admit(bytes int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if time.Since(p.last) > restartAfter {
-		p.window, p.sent, p.stubborn = firstWindow, 0, 0
+		p.window, p.sent = firstWindow, 0
 		p.queued()
 	}
 	if p.sent >= p.window {
-		p.resize(p.queued())
+		time.Sleep(shortestRound - time.Since(p.began))
+		sending := time.Since(p.began)
+		p.resize(sending, p.queued())
 	}
-	p.sent, p.last = p.sent+bytes, time.Now()
+	if p.last = time.Now(); p.sent == 0 {
+		p.began = p.last
+	}
+	p.sent += bytes
 }
 
 // queued returns how much longer than usual a request takes now.
@@ -61,13 +72,17 @@ func (p *pacer) queued() time.Duration {
 	return took - p.usual
 }
 
-func (p *pacer) resize(queued time.Duration) {
-	if p.stubborn++; p.window > minWindow || queued <= queueTarget {
+func (p *pacer) resize(sending, queued time.Duration) {
+	if p.stubborn++; queued <= queueTarget {
 		p.stubborn = 0
-	} else if p.stubborn == stubbornRounds {
-		p.usual, p.stubborn = p.usual+queued, 0
+	} else if p.stubborn == 1 || queued < p.least {
+		p.least = queued
+	}
+	if p.stubborn >= stubbornRounds && p.window == minWindow {
+		p.usual, p.stubborn = p.usual+p.least, 0
 	}
 	growth := float64(queueTarget) / float64(max(queued, queueTarget/maxGrowth))
+	growth = min(growth, float64(longestRound)/float64(sending+queued))
 	// One slow answer may be the service's own fault. It shrinks the window by at most half, so such
 	// answers alone cannot keep the window small.
 	if !p.slow {

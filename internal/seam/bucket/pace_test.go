@@ -3,10 +3,13 @@ package bucket
 import (
 	"bytes"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -55,6 +58,66 @@ func TestUploadsUseMostOfALinkAndKeepItsQueueShort(t *testing.T) {
 		if longest > 3*queueTarget || rate < c.share*float64(c.way.rate) {
 			t.Errorf("%s: requests waited up to %v behind %.0f bytes a second", c.name, longest, rate)
 		}
+	}
+}
+
+// sharedLink carries the bytes of several clients in order, at 2 Mbit/s. It needs a synctest bubble.
+type sharedLink struct {
+	mu      sync.Mutex
+	drained time.Time
+	longest time.Duration
+}
+
+// queue adds some bytes, and returns how long they take to arrive.
+func (l *sharedLink) queue(bytes int) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	wait := max(time.Until(l.drained), 0) + time.Duration(bytes)*time.Second/250_000
+	l.drained, l.longest = time.Now().Add(wait), max(l.longest, wait)
+	return wait
+}
+
+func (l *sharedLink) request() time.Duration {
+	took := l.queue(1000)
+	time.Sleep(took)
+	return took
+}
+
+// uploadWithPauses has a client send objects from two tasks, for five minutes.
+func (l *sharedLink) uploadWithPauses(tasks *sync.WaitGroup, seed uint64) {
+	p, turn := &pacer{ping: l.request}, make(chan struct{}, 1) // A bubble's clock stands while a task waits for a mutex.
+	for task := range uint64(2) {
+		tasks.Go(func() {
+			random := rand.New(rand.NewPCG(seed, task))
+			for end := time.Now().Add(5 * time.Minute); time.Now().Before(end); l.request() {
+				time.Sleep(time.Duration(random.IntN(8000)) * time.Millisecond)
+				l.request()
+				lag := time.Duration(random.IntN(25_000)) * time.Microsecond // For so long the bytes stay in the socket, and pings pass them.
+				for range 2 + random.IntN(20) {
+					turn <- struct{}{}
+					p.admit(stepBytes)
+					<-turn
+					time.AfterFunc(lag, func() { l.queue(stepBytes) })
+				}
+				time.Sleep(lag + time.Microsecond)
+			}
+		})
+	}
+}
+
+func TestClientsThatUploadWithPausesKeepASharedQueueShort(t *testing.T) {
+	const takenForHung = 4 * time.Second
+	for seed := range uint64(100) {
+		synctest.Test(t, func(t *testing.T) {
+			var link sharedLink
+			var tasks sync.WaitGroup
+			for client := range uint64(3) {
+				link.uploadWithPauses(&tasks, 3*seed+client)
+			}
+			if tasks.Wait(); link.longest >= takenForHung {
+				t.Errorf("with seed %d, a request waited for %v", seed, link.longest)
+			}
+		})
 	}
 }
 
