@@ -9,3 +9,5 @@
 **Fix.** So does any time other than midnight, under a heading that says when the reading was taken. A column such as `updated_at` stops nothing, since daily totals often have one.
 
 **Test.** `TestDailyReadsKeepTheTimeThatStandsBesideTheirDate`.
+
+**A regression.** A tester of this fix, a model, had a file refused whose `read_at` only repeated the date, as `20261210`. A cell that reads as a date now stops nothing. The same test covers it.

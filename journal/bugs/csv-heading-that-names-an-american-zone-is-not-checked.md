@@ -9,3 +9,5 @@
 **Fix.** In a heading of times they name a zone, unless it also names another continent. Those two kinds of column are checked again. `Time (PT)` is still not, since two letters have many meanings.
 
 **Test.** `TestAHeadingThatNamesAnotherZoneStopsTheFile` and `TestAColumnOfZonesMustBearOutTheGivenOne`.
+
+**A regression.** A tester of this fix, a model, had files from Australia and Chile refused under their true zones, and one with the German `Ist-Zeit`. Those are read again: `TestAustraliaHasAnEasternTimeToo`, and cases of the first test.

@@ -12,3 +12,5 @@ Under a heading that says nothing, the file is still refused. The message names 
 **Not taken.** Dropping the rule for all rows that together keep one pace. A poller that reads two registers in turn gives such a file, and its values would land in one field in silence.
 
 **Test.** `TestGatewaysMayTakeTurnsInOneSeries`.
+
+**A regression.** At first any part of a heading counted. A tester of this fix, a model, had two directions under `gateway_channel` stored as one series. The whole heading must now name the way. The same test covers it.

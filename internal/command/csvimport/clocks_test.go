@@ -38,6 +38,14 @@ func TestAZoneInAHeadersSecondRowIsChecked(t *testing.T) {
 	})
 }
 
+func TestAustraliaHasAnEasternTimeToo(t *testing.T) {
+	brisbane, err := time.LoadLocation("Australia/Brisbane")
+	if err != nil {
+		t.Fatal(err)
+	}
+	check(t, []sample{{"Eastern Time,load / 2026-12-10 10:00,1", Options{Zone: brisbane, Columns: map[string]string{"time": "1"}}, "12-10T00:00:00Z"}})
+}
+
 func TestDailyReadsKeepTheTimeThatStandsBesideTheirDate(t *testing.T) {
 	with := func(heading, cell string) string {
 		return "meter,date," + heading + ",load / a,2026-12-10," + cell + ",1"
@@ -46,14 +54,15 @@ func TestDailyReadsKeepTheTimeThatStandsBesideTheirDate(t *testing.T) {
 		checkFaults(t, map[string]string{with("read_time", cell): "has no time of day", with("ReadingTime", cell): "has no time of day", with("updated_at", cell): "EOF"})
 	}
 	checkFaults(t, map[string]string{with("read_time", "2026-12-10 00:00:00"): "EOF", with("read_time", "0000"): "EOF", with("read_time", ""): "EOF", with("run_time", "2330"): "EOF"})
+	checkFaults(t, map[string]string{with("read_at", "10-DEC-26"): "EOF", with("read_at", "20261210"): "EOF", with("read_at", "1796945400"): "has no time of day"})
 }
 
 func TestAHeadingThatNamesAnotherZoneStopsTheFile(t *testing.T) {
 	for headings, stops := range map[string]bool{
 		"timestamp_utc|UTC|DateTimeUtc|utctime|DATETIMEUTC|Time (GMT)|Time GMT-05:00|Zeit (UTC+1)|time_est|Time [EET/EEST]|Time (Europe/London)": true,
 		"Time (Eastern Standard Time)|Time (US/Pacific)|timestamp_central":                                                                       true,
-		"Time (Central European Time)": false,
-		"outcome_time|mgmt_time|Date et heure|Zeit (UTC+2)|MTU (CET/CEST)|Zeit MEZ|Time (Europe/Paris)|Date/Time|time_5": false,
+		"Time (Central European Time)|Time (AUS Eastern Standard Time)|Time (Pacific SA Standard Time)|Ist-Zeit":                                 false,
+		"outcome_time|mgmt_time|Date et heure|Zeit (UTC+2)|MTU (CET/CEST)|Zeit MEZ|Time (Europe/Paris)|Date/Time|time_5":                         false,
 	} {
 		for heading := range strings.SplitSeq(headings, "|") {
 			for cell, local := range map[string]bool{"2026-07-01 12:00:00": true, "2026-07-01": true, "2026-07-01T12:00:00Z": false, "1782900001": false} {

@@ -287,7 +287,9 @@ func TestGatewaysMayTakeTurnsInOneSeries(t *testing.T) {
 			with(heading, 300, "gw-a", "gw-b"):             "several quantities",
 		})
 	}
-	checkFaults(t, map[string]string{with("ghost", 900, "czynna", "bierna"): "several quantities"})
+	for _, heading := range []string{"ghost", "gateway_channel", "gateway_phase", "relay_register", "concentration_of"} {
+		checkFaults(t, map[string]string{with(heading, 900, "czynna", "bierna"): "several quantities"})
+	}
 }
 
 func TestAShortRowAmongLikeValuesIsReadOnlyIfItsMeterHasNoLongerOne(t *testing.T) {

@@ -15,8 +15,8 @@ import (
 const pacedMeters, firstPaced = 64, 24
 
 // routeHeading is that of a column which says how a reading came. Its cells may take turns in one series.
-var routeHeading = regexp.MustCompile(`(?i)gateway|collector|[ck]on[cz]entrat|head.?end|receiver|received.?by|repeater|relay|router|antenna|modem|broker|server|` +
-	`(^|[^a-z])(gw|dcu?|hes|host|hostname|node|via|route)($|[^a-z])`)
+var routeHeading = regexp.MustCompile(`(?i)^((data|source|src)[ _-]?)?(gateway|gw|collector|[ck]on[cz]entrator|dcu?|head.?end|hes|receiver|received.?by|` +
+	`repeater|router|antenna|modem|broker|server|host|node|via|route)([ _-]?(id|name|no|nr|number|serial))?$`)
 
 // paces has the rows of the first series.
 type paces struct {

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unicode"
 )
 
 // This file reads the times whose meaning lies in the rows around them.
@@ -100,10 +99,7 @@ var readTimeHeading = regexp.MustCompile(`(?i)^(read(ing)?|measure(d|ment)?|samp
 
 // isPastMidnight reports whether a cell with a time of day, or with a whole time, has more than a date.
 func isPastMidnight(cell string) bool {
-	if looksLikeTime(cell) && len(cell) >= len("2006-01-02") {
-		return strings.Contains(withoutMidnight(cell), ":") || !strings.ContainsFunc(cell, func(c rune) bool { return !unicode.IsDigit(c) })
-	}
-	return strings.ContainsAny(cell, "123456789")
+	return len(new(namedDays).of(cell)) == 0 && strings.ContainsAny(withoutMidnight(cell), "123456789")
 }
 
 // checkBareDates looks for signs that a column which is left out holds the time of day.

@@ -15,7 +15,7 @@ var (
 	headedOffset = regexp.MustCompile(`(?i)(?:^|[^a-z]|time|stamp|date)((?:utc|gmt)(?: ?[+-]\d\d?(?::?\d\d)?)?)`)
 	headedName   = regexp.MustCompile(`[A-Z][a-z]+(/[A-Z][a-z][\w-]*)+|\pL+`)
 	// otherContinent shows that a word such as Central names no American zone.
-	otherContinent = regexp.MustCompile(`(?i)europ|afric|austral|asia`)
+	otherContinent = regexp.MustCompile(`(?i)europ|afric|austral|asia|\b(aus|sa)\b`)
 )
 
 // spaced parts the words of a heading such as createdAtUtc.
@@ -32,16 +32,17 @@ func (r *timeReader) head(heading string, given map[string]string) {
 	}
 	for _, name := range headedName.FindAllString(spaced(heading), -1) {
 		word := strings.ToUpper(name)
-		if z := readZone(name); z.known() && len(word) > 1 && !headedOffset.MatchString(word) && mayNameZone(word, heading) {
+		if z := readZone(name); z.known() && len(word) > 1 && !headedOffset.MatchString(word) && mayNameZone(name, heading) {
 			r.headed = append(r.headed, z)
 		}
 	}
 	clear(r.known)
 }
 
-// mayNameZone reports whether a word in a heading of times is free of other meanings.
-func mayNameZone(word, heading string) bool {
-	return word == "EST" || americanZone.MatchString(word) && !otherContinent.MatchString(heading) || !slices.Contains(otherWords, word)
+// mayNameZone reports whether a word in a heading of times is free of other meanings, such as German's "Ist".
+func mayNameZone(name, heading string) bool {
+	word := strings.ToUpper(name)
+	return word == "EST" || americanZone.MatchString(word) && !otherContinent.MatchString(heading) || !slices.Contains(otherWords, word) && name != "Ist"
 }
 
 // headingOfTimes returns all that stands over the times, in each row of the header.
