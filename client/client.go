@@ -163,7 +163,9 @@ type request struct {
 	method, path string
 	contentType  string
 	ticket       string
-	retried      func(error) // if set, hears of each failure that another attempt follows
+	retried      func(error)   // if set, hears of each failure that another attempt follows
+	asked        func(*router) // if set, hears where each attempt goes
+	first        *router       // if set, gets the first attempt
 	gzipped      bool
 	body         []byte
 	// file, if set, takes the place of body.
@@ -216,8 +218,13 @@ func (c *Client) send(ctx context.Context, router *router, r request) (*http.Res
 // open retries a request until its answer begins.
 func (c *Client) open(ctx context.Context, r request) (*http.Response, error) {
 	pause := newBackoff(c.retryFor())
-	for tried := tour(nil); ; {
-		to := c.routers.pick(&tried)
+	for tried, to := tour(nil), r.first; ; to = nil {
+		if to == nil {
+			to = c.routers.pick(&tried)
+		}
+		if r.asked != nil {
+			r.asked(to)
+		}
 		resp, err := c.send(ctx, to, r)
 		if err == nil || !retryable(err) || !pause.wait(ctx) {
 			return resp, err

@@ -50,6 +50,8 @@ func (c *Client) ExportTo(ctx context.Context, url string, q Query, options Expo
 		switch refusal, answered := errors.AsType[*Error](err); {
 		case err == nil:
 			progress = next
+		case hasStatus(err, http.StatusPreconditionFailed):
+			progress.Trouble = err.Error()
 		case ctx.Err() != nil || answered && refusal.Status < http.StatusInternalServerError || !answered && progress.Parts == 0:
 			return progress, err
 		default:

@@ -42,9 +42,12 @@ func (c *Client) openOnce(ctx context.Context, r request) (*http.Response, error
 	}
 	var unanswered error
 	r.retried = func(err error) { unanswered = err }
+	// Another router than the one that found a ticket stale may be cut off, and know no newer one.
+	var refuser *router
+	r.asked = func(to *router) { refuser = to }
 	for pause, again := newBackoff(max(c.retryFor(), DefaultRetryFor)), true; ; again = pause.wait(ctx) {
 		var taken struct{ Ticket string }
-		err := c.Call(ctx, http.MethodGet, source+"&renew="+url.QueryEscape(r.ticket), nil, &taken)
+		err := c.exchange(ctx, request{method: http.MethodGet, path: source + "&renew=" + url.QueryEscape(r.ticket), first: refuser}, &taken)
 		// A router of an earlier release gives no tickets.
 		if err != nil && (r.ticket != "" || !hasStatus(err, http.StatusNotFound)) {
 			return nil, err

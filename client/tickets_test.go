@@ -1,11 +1,14 @@
 package client
 
 import (
+	"cmp"
+	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 func TestAnImportOfLabelsWhoseAnswerWasLostIsNotMadeAgain(t *testing.T) {
@@ -25,6 +28,28 @@ func TestAnImportOfLabelsWhoseAnswerWasLostIsNotMadeAgain(t *testing.T) {
 		}
 		if err := c.Call(t.Context(), http.MethodPost, "/v1/labels", nil, nil); (err == nil) != wanted || (attempts.Load() == 3) != wanted {
 			t.Errorf("after a %d, %d attempts gave %v", first, attempts.Load(), err)
+		}
+	}
+}
+
+func TestATicketIsRenewedAtTheRouterThatFoundItStale(t *testing.T) {
+	router := func(knows string) string {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPost && r.Header.Get("Wattshed-Ticket") < knows {
+				w.WriteHeader(http.StatusPreconditionFailed)
+			}
+			_, _ = io.WriteString(w, `{"ticket":"`+knows+`"}`)
+		}))
+		t.Cleanup(server.Close)
+		return server.URL
+	}
+	c := mustNew(t, Config{URLs: []string{router("1"), router("2")}})
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	for range 2 {
+		// The other call moves the turn on, so that either router gives the first ticket once.
+		if err := cmp.Or(c.Call(ctx, "POST", "/v1/export", nil, nil), c.Call(ctx, "GET", "/v1/status", nil, nil)); err != nil {
+			t.Fatal(err)
 		}
 	}
 }

@@ -101,7 +101,7 @@ func backUp(ctx context.Context, c *client.Client, b *backup.Run, patience time.
 		switch {
 		case err == nil:
 			*b = next
-		case b.ID == "" || ctx.Err() != nil || answered && refusal.Status != http.StatusServiceUnavailable:
+		case b.ID == "" || ctx.Err() != nil || answered && refusal.Status != http.StatusServiceUnavailable && refusal.Status != http.StatusPreconditionFailed:
 			return err
 		default:
 			b.Trouble = err.Error()

@@ -10,6 +10,9 @@
 
 **Test.** `TestALateRoundOfABackupOrAnExportDoesNothing`, which fails without the fix.
 
+**A flaw in that fix,** found by a tester of the fixes. With two routers, renewals went to one and rounds to the other. If the first was cut off from control, a backup failed with a 412, as other orders could.
+A ticket is now renewed at the router that found it stale, and a lasting 412 counts against the patience. `TestATicketIsRenewedAtTheRouterThatFoundItStale` fails without that.
+
 **Cost.** One more round trip for each round, and a receipt makes other admins renew their tickets. While control is away, a round of an export takes up to 3 s more.
 The work does not wait for its receipt, so an export that ends while control is away leaves none. Neither does one that was given up, until the next order.
 
