@@ -10,4 +10,4 @@
 
 **Test.** `TestOrdersThatARecoveryOfControlLostComeBackWithTheSilentNodes`, `TestNothingAgesByTheRetentionsThatARecoveryOfControlWentBackTo`, `TestABequestBringsAKnownLossBack`, `TestABequestOutlastsARestart`.
 
-**Cost, and what is left.** Ageing, edits and new fields wait for the silent nodes or for an operator. While those nodes are away, a revoked token works and erased readings can show. The orders in the bucket's manifests and in routers' views are not read, so they are lost if the other disks are. Other kinds of order are not merged. Nothing changes below cluster format 4. Later fixes bring back [the orders in the bucket](orders-that-only-the-bucket-knows-are-forgotten.md) and [all settings](a-line-with-a-lost-field-is-refused-for-good.md). Others bring back [those of a router or after `--accept-loss`](orders-of-a-router-or-after-accept-loss-are-forgotten.md), and [note the orders in the cold store](erased-readings-show-after-recover.md).
+**Cost, and what is left.** Ageing, edits and new fields wait for the silent nodes or for an operator. While those nodes are away, a revoked token works and erased readings can show. The orders in the bucket's manifests and in routers' views are not read, so they are lost if the other disks are. Other kinds of order are not merged. Nothing changes below cluster format 4. Later fixes bring back [the orders in the bucket](orders-that-only-the-bucket-knows-are-forgotten.md) and [all settings](a-line-with-a-lost-field-is-refused-for-good.md). Another brings back [those of a router or after `--accept-loss`](orders-of-a-router-or-after-accept-loss-are-forgotten.md). [Notes of the orders in the cold store](erased-readings-show-after-recover.md) were tried and undone.

@@ -6,16 +6,17 @@
 
 **Cause.** Outside the nodes, only manifests had orders. They have no tokens, a group with nothing in the bucket writes none, and only a rebuilt group reads one.
 
-**Fix.** The first store that is up puts the settings, tokens, revoked hosts and edits in the cold store, about a second after each order. A control whose orders are in doubt asks for those notes, and does so before it rebuilds a group or accepts a loss.
+**It is open.** `test/known/recovered-control-shows-erased-readings-until-a-node-returns.py` is expected to fail.
+
+## An attempt that was undone
+
+The first store that was up put the settings, tokens, revoked hosts and edits in the cold store, about a second after each order. A control whose orders were in doubt took them from those notes. The script and a new trial held.
 A first version had the store send them. `recover --accept-loss` and a delete then overtook them in some seeds.
 
-**Test.** `TestADeleteAndARevocationHoldThoughAllWhoKnewThemAreLost`. The script that first showed it holds. The older tests of lost orders now remove the notes, so that they still need the nodes and the manifests.
+The tester of the fix ran a drill on copies of the disks, at the cluster's addresses and on its bucket, and deleted a meter there. The real disks came back, but for two of control's. `recover` took the drill's note, and erased the real readings for good, though all three stores held them.
+Such a drill has the cluster's id, site and incarnation, and a later revision. So its note is the very object that the lost members would have left, and no rule that reads it can tell the two apart.
+The old bug destroys nothing, so the notes were taken out, with their call and the tokens' hashes in the bucket. No release wrote any.
 
-**Cost.** A listing, a read of the mark, an upload and a deletion for each order, at most once a second. A note has the whole record of edits, so its writer rests ten times as long as it took. The cold store holds the tokens' hashes. `recover` waits up to 5 s for a silent cold store.
+Hiding a noted delete's readings until a node or an operator confirms it would be safe. That takes a new state of an edit, and was not built. It would not help where the order has yet to reach the cold store, since the survivors are then just as they would be had it never been given.
 
-## Why the rest stays open
-
-If the order has not reached the cold store, the survivors are just as they would be had it never been given. A rule that hides the readings in the one case hides them in the other, so it would refuse all reads and all tokens after every recovery.
-Waiting for the note before the answer would let an absent bucket put off a revocation. `test/known/recovered-control-shows-erased-readings-until-a-node-returns.py` now stops the cold store for the delete, and is expected to fail.
-
-A cluster that has moved keeps no notes. A drill may have used its new addresses before, and the drill's deletes would then be carried out.
+**Test.** `TestARecoveryOfControlDoesNotCarryOutADrillsDelete` fails with the notes.

@@ -15,4 +15,4 @@
 ## Why the rest stays open
 
 A router's certificate does not allow it to give orders, and views are not signed. So control cannot tell a lost delete from one that a hostile router has made up, and asks no router that has a certificate.
-[The notes in the cold store](erased-readings-show-after-recover.md) cover most such orders. Signed views would cover the rest, and were not tried. `TestAnOrderThatOnlyARouterWithACertificateKnowsComesBack` is expected to fail.
+[Notes in the cold store](erased-readings-show-after-recover.md) covered most such orders, but were undone. Signed views would cover all, and were not tried. `TestAnOrderThatOnlyARouterWithACertificateKnowsComesBack` is expected to fail.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Control is recovered from a store that missed a delete, as did the cold store. While the nodes that know of it are away, reads give the erased readings.
+"""Control is recovered from a store that missed a delete. While the nodes that know of it are away, reads give the erased readings.
 
 TRIGGER=0 stops that store after the delete.
 """
@@ -20,7 +20,6 @@ def case() -> tuple[bool, str]:
     before = c.read(prefix="a00")[0]
     assert before, "a00 has no readings"
 
-    c.cold.kill()
     if TRIGGER:
         s1.kill()
         time.sleep(2)
@@ -33,7 +32,6 @@ def case() -> tuple[bool, str]:
 
     for n in [s2, s3, old_router]:
         n.kill()
-    c.cold.start()
     s1.start()
     new_router.start()
     c.r = new_router

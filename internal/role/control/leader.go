@@ -40,7 +40,6 @@ type leader struct {
 	// purging says why each delete was still purging in the last round.
 	purging      atomic.Pointer[cluster.PurgeReport]
 	editActivity editlog.Activity
-	notesTaken   atomic.Bool // see takeNotes
 
 	mu      sync.Mutex
 	reports map[string]heard
@@ -88,7 +87,6 @@ func (l *leader) run() {
 	l.rt.Go(l.seekLoop)
 	l.rt.Go(l.yieldLoop)
 	l.rt.Go(l.bequestLoop)
-	l.rt.Go(l.noteLoop)
 	l.rt.Go(editor{l}.purgeLoop)
 	for l.leads() {
 		view := l.view()

@@ -46,9 +46,6 @@ func (s *Service) serveRecover(_ string, order member.Ticketed[cluster.RecoverRe
 	if l.listened() < downAfter {
 		return plan, rpc.Errorf(rpc.Unavailable, "the new control leader has not heard from every node yet")
 	}
-	if !req.OnlyAsks() {
-		_ = l.takeNotes() // The cold store may be lost too.
-	}
 	if len(req.Groups)+len(req.Without) > 0 {
 		l.awaitReports()
 	}

@@ -41,9 +41,6 @@ func (s *Store) startColdSide(openBucket func(url string) (bucket.Bucket, error)
 	s.rt.Go(moves.run)
 	s.succession.agent, s.succession.bucket = s.agent, current
 	s.rt.Go(s.succession.run)
-	orders := orderNotes{s.agent, current}
-	s.rt.Go(orders.run)
-	rpc.HandleJSON(s.agent.Endpoint, rpc.KindNotedOrders, orders.serve)
 	if s.agent.Identity.Has(cluster.Control) {
 		s.schemeNote.agent, s.schemeNote.bucket = s.agent, current
 		s.rt.Go(s.schemeNote.run)

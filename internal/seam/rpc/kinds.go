@@ -91,7 +91,6 @@ const (
 	KindLull         // my group's old time has nothing more for the change feed
 	KindOvertake     // a backup or an export has begun or ended, so earlier tickets are stale
 	KindFork         // I am about to stop as forked, and this is what my history knows
-	KindNotedOrders  // which orders of earlier incarnations does the cold store have?
 	kindsEnd
 )
 

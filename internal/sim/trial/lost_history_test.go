@@ -187,56 +187,6 @@ func TestOrdersThatOnlyTheBucketKnowsComeBack(test *testing.T) {
 	})
 }
 
-func TestADeleteAndARevocationHoldThoughAllWhoKnewThemAreLost(test *testing.T) {
-	play(test, controlOnStores(3, 2), func(t *trial) {
-		grant := func(via *host, name string, revoke bool) {
-			token := cluster.Token{Name: name, Scope: "read", Hash: [32]byte{name[0]}}
-			t.insist(via, "granting", func() error { return via.node.Agent.Token(cluster.TokenRequest{Token: token, Revoke: revoke}) })
-		}
-		at, first := t.Now(), t.with(cluster.Router)[0]
-		t.writeKept(first, "load", at)
-		grant(first, "leaked", false)
-		grant(first, "sound", false)
-		router, _ := t.recoverControlAfter(func(via *host) {
-			grant(via, "leaked", true)
-			t.eraseMeter(via, "kept")
-		}, func() {})
-		values, _ := t.readKept(router, at, loadField)
-		if tokens := router.node.Agent.View().Tokens; values > 0 || len(tokens) != 1 || tokens[0].Name != "sound" {
-			test.Errorf("%d erased values are read, and the tokens are %v", values, tokens)
-		}
-	})
-}
-
-func TestASecondRecoveryFromOneViewGoesOnFromTheEditsOfTheFirst(test *testing.T) {
-	for first := range 4 { // Either incarnation may be the higher one.
-		play(test, controlOnStores(3, 2), func(t *trial) {
-			t.Sleep(time.Duration(5+first) * time.Second)
-			survivor, router, images := t.hosts[0], t.with(cluster.Router)[0], map[*host]sim.Image{}
-			for _, h := range t.hosts {
-				t.takeDown(h, true)
-				images[h] = h.machine.Disk.Copy()
-			}
-			for _, meter := range []string{"one", "other"} {
-				for _, h := range []*host{survivor, router} {
-					h.machine.Disk.Restore(images[h])
-					h.keptDown = 0
-				}
-				t.Sleep(10 * time.Second)
-				t.check("the recovery", t.goOnWithout(router, t.hosts[1].Name, t.hosts[2].Name))
-				t.giveUp(router)
-				t.eraseMeter(router, meter)
-				t.Sleep(5 * time.Second)
-				if edits := router.node.Agent.View().Edits.Records; edits[0].RequestID != "one" || edits[len(edits)-1].RequestID != meter {
-					test.Errorf("the edits are %+v", edits)
-				}
-				t.takeDown(survivor, true)
-				t.takeDown(router, true)
-			}
-		})
-	}
-}
-
 func TestARetiredNodeThatReturnsIsHeard(test *testing.T) {
 	for _, editedSince := range []bool{false, true} {
 		play(test, controlOnStores(3, 2), func(t *trial) {
@@ -309,7 +259,7 @@ func TestLostOrdersComeBackFromARouterAndAfterTheLossIsAccepted(test *testing.T)
 			if v.Node(lost[c.returns].Name).MayKnowMore() || c.accepted != (len(v.Unheard()) == 0) {
 				test.Errorf("%+v: the nodes are %+v", c, v.Nodes)
 			}
-		})
+		}, func(s *cluster.Settings) { s.ColdURL = "" })
 	}
 }
 
@@ -470,6 +420,34 @@ func TestADrillsRecoveryDoesNotStopTheClusterThatMovesToItsSite(test *testing.T)
 		}
 		t.Sleep(30 * time.Second)
 		t.writeKept(router, "load", t.Now())
+	})
+}
+
+func TestARecoveryOfControlDoesNotCarryOutADrillsDelete(test *testing.T) {
+	play(test, slices.Concat(nodes(3, cluster.Control), nodes(3, cluster.Store), nodes(1, cluster.Router)), func(t *trial) {
+		at, router, images := t.Now(), t.with(cluster.Router)[0], map[*host]sim.Image{}
+		t.writeKept(router, "load", at)
+		t.Sleep(5 * time.Second)
+		for _, h := range t.hosts {
+			t.takeDown(h, true)
+			images[h], h.keptDown = h.machine.Disk.Copy(), 0
+		}
+		t.Sleep(20 * time.Second)
+		t.eraseMeter(router, "kept")
+		t.Sleep(5 * time.Second)
+		for i, h := range t.hosts {
+			t.takeDown(h, true)
+			if h.machine.Disk.Restore(images[h]); i != 1 && i != 2 {
+				h.keptDown = 0
+			}
+		}
+		clear(t.elected) // The real disks have yet to use the drill's terms.
+		t.Sleep(10 * time.Second)
+		t.check("the recovery", t.goOnWithout(router, t.hosts[1].Name, t.hosts[2].Name))
+		t.Sleep(20 * time.Second)
+		if values, _ := t.readKept(router, at, loadField); values != 1 {
+			test.Errorf("%d values are read, and the edits are %+v", values, router.node.Agent.View().Edits)
+		}
 	})
 }
 

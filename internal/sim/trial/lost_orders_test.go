@@ -3,7 +3,6 @@ package trial
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -13,17 +12,7 @@ import (
 )
 
 // recoverControlFromBefore keeps the first of three members down while something happens, and then recovers control from it alone.
-// The cold store loses its notes of orders, which would otherwise bring most of them back at once.
 func (t *trial) recoverControlFromBefore(missed func(router *host)) (router *host, lost []*host) {
-	return t.recoverControlAfter(missed, func() {
-		for _, b := range append(slices.Collect(maps.Values(t.buckets)), t.cold) {
-			t.check("the cold store", b.Objects.List("wattshed-orders-", func(name string, _ int64) error { return b.Objects.Delete(name) }))
-		}
-	})
-}
-
-// recoverControlAfter calls meanwhile when all nodes are down.
-func (t *trial) recoverControlAfter(missed func(router *host), meanwhile func()) (router *host, lost []*host) {
 	survivor, routers := t.hosts[0], t.with(cluster.Router)
 	t.Sleep(5 * time.Second)
 	t.takeDown(survivor, true)
@@ -35,7 +24,6 @@ func (t *trial) recoverControlAfter(missed func(router *host), meanwhile func())
 	for _, h := range lost {
 		t.takeDown(h, true)
 	}
-	meanwhile()
 	survivor.keptDown, routers[1].keptDown = 0, 0
 	t.Sleep(10 * time.Second)
 	t.check("the recovery", t.goOnWithout(routers[1], lost[0].Name, lost[1].Name))

@@ -75,10 +75,10 @@ func (l *orderLedger) give(via *host, deletes, fields bool) {
 }
 
 // recoverAndAudit has a recovery of control lose orders, and sometimes a scheme. Each must hold again once any node that knew it is
-// back, and the cold store's notes bring back all but the lead. Until then the orders must be in doubt, unless the loss is accepted.
+// back. Until then the orders must be in doubt, unless the loss is accepted.
 func (l *orderLedger) recoverAndAudit() {
 	first, draw := l.with(cluster.Router)[0], func() bool { return l.Random.IntN(2) == 0 }
-	noted, forks, accepted := draw(), draw(), draw()
+	forks, accepted := draw(), draw()
 	l.unerased, l.tokens = slices.Clone(l.meters), []string{"a", "b", "c", "d"}
 	l.check(first.Name, l.send(first, l.liveLines()))
 	for _, name := range l.tokens {
@@ -93,20 +93,17 @@ func (l *orderLedger) recoverAndAudit() {
 			l.check(via.Name, l.move(via, l.meters[len(l.meters)-1]))
 		}
 	}
-	recoverControl := l.recoverControlFromBefore
-	if noted {
-		recoverControl = func(missed func(*host)) (*host, []*host) { return l.recoverControlAfter(missed, func() {}) }
-	}
-	router, lost := recoverControl(missed)
-	audit := func(when string, must func(order string) bool) {
+	router, lost := l.recoverControlFromBefore(missed)
+	audit := func(when string) {
 		for _, order := range slices.Sorted(maps.Keys(l.holds)) {
-			if must(order) && !l.holds[order](router) {
-				l.Fail(fmt.Errorf("%s, the %s does not hold; noted %v, forks %v, accepted %v", when, order, noted, forks, accepted))
+			if !l.holds[order](router) {
+				l.Fail(fmt.Errorf("%s, the %s does not hold; forks %v, accepted %v", when, order, forks, accepted))
 			}
 		}
 	}
-	inDoubt := len(router.node.Agent.View().Unheard()) > 0
-	audit("after the recovery", func(order string) bool { return !inDoubt || noted && order != "lead" })
+	if len(router.node.Agent.View().Unheard()) == 0 {
+		audit("after the recovery")
+	}
 	if accepted {
 		l.giveUp(router)
 	}
@@ -118,7 +115,7 @@ func (l *orderLedger) recoverAndAudit() {
 	for _, h := range lost {
 		h.keptDown = 0
 		l.Sleep(10 * time.Second)
-		audit("once "+h.Name+" is back", func(string) bool { return true })
+		audit("once " + h.Name + " is back")
 		if forks {
 			l.takeDown(h, false)
 			h.machine.Disk.FlipBit("view", 0)
@@ -126,7 +123,7 @@ func (l *orderLedger) recoverAndAudit() {
 		}
 	}
 	l.Sleep(30 * time.Second)
-	audit("in the end", func(string) bool { return true })
+	audit("in the end")
 	for _, meter := range l.unerased {
 		if found, declared := l.hasPoint(router, meter); !found || declared {
 			l.Fail(fmt.Errorf("the point of %s is read: %v, and a loss is declared: %v", meter, found, declared))

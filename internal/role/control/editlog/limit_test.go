@@ -38,7 +38,7 @@ func TestFortyThousandCustomersCanBeErasedOneByOne(t *testing.T) {
 	r.must(deletion("next", 0, hour, "a"))
 }
 
-// This is expected to fail. With no note in the cold store, the numbers that a recovery skips depend only on how many recoveries its view has had.
+// This is expected to fail. The numbers that a recovery skips depend only on how many recoveries its view has had.
 func TestTwoRecoveriesFromOneViewGiveOutDifferentNumbers(t *testing.T) {
 	first := func(random uint64) uint64 {
 		r := newRig(t)
