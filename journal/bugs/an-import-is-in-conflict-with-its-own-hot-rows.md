@@ -20,7 +20,7 @@ And once the annexes had gone, a refusal spanned the bucket, with the rows that 
 and would still refuse a repeated correction.
 
 **What remains.** If a program cuts a bucket, the leader changes, and the first part was a repeat or is older than the hot retention, the rest is a `conflict`. Nothing is lost.
-`TestABucketThatBeganWithARepeatIsCompletedUnderANewLeader` shows it, and is expected to fail.
+`TestABucketThatBeganWithARepeatIsCompletedUnderANewLeader` and `TestAReplaceThatOutlastsTheHotRetentionIsCompletedUnderANewLeader` show it, and are expected to fail.
 
 **Failed attempt at that.** A repeat writes nothing to the log, so a new leader cannot tell this piece from one that sent only the rest, which must be refused. An import therefore posted its repeats too, under its own number.
 That test's commit was then accepted. But an annex keeps one edit's number for a point, so the repeat took the point from the import that had stored it. In a new trial that first import then got the `conflict`, which it does not get today.

@@ -61,6 +61,7 @@ type stagedPiece struct {
 	begun, touched time.Duration
 	work           *cold.Piece // during its review and its commit
 	vetoes         cold.Vetoes // nil unless all that it has has been reviewed
+	review         *cold.Piece // that which gave the vetoes
 	tally          strip.Tally
 	failure        error
 }
@@ -175,7 +176,7 @@ func (g *staging) extend(m *machine, id importer.PieceID, has, fits func(*staged
 			return err
 		}
 	}
-	g.locked(func() { p.vetoes = nil })
+	g.locked(func() { p.vetoes, p.review = nil, nil })
 	return add(p)
 }
 
@@ -288,7 +289,7 @@ func (g *staging) submit(m *machine, call *importer.PieceCall) {
 	work := &cold.Piece{Posted: was.posted, File: was.strips, Shared: was.shared(), Vetoes: call.Vetoes}
 	work.Ended = func(tally strip.Tally, failure error) {
 		if unreviewed && failure == nil {
-			g.locked(func() { p.stage, p.work, p.vetoes = pieceOpen, nil, work.Vetoes })
+			g.locked(func() { p.stage, p.work, p.vetoes, p.review = pieceOpen, nil, work.Vetoes, work })
 			g.changed.Changed()
 		} else {
 			g.store.rt.Go(func() { g.end(p, tally, failure) })
@@ -309,6 +310,8 @@ func (g *staging) submit(m *machine, call *importer.PieceCall) {
 	stage, queue := pieceCommitting, m.keeper.Importer().Import
 	if unreviewed {
 		stage, queue = pieceReviewing, m.keeper.Importer().Review
+	} else if was.review != nil {
+		work.Follow(was.review)
 	}
 	g.locked(func() { p.stage, p.work = stage, work })
 	queue(work)
@@ -322,7 +325,7 @@ func (g *staging) end(p *stagedPiece, tally strip.Tally, failure error) {
 	g.locked(func() {
 		p.stage, p.tally, p.failure = pieceEnded, tally, failure
 		p.parts, p.work = []stagedPart{{points: p.points()}}, nil
-		p.shares, p.posted = slices.Clone(p.shares), nil
+		p.shares, p.posted, p.review = slices.Clone(p.shares), nil, nil
 		for i, share := range p.shares {
 			p.shares[i] = sharedBuckets{id: share.id}
 		}

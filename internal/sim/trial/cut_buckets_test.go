@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/importer"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/storage/cold"
 	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
@@ -242,6 +243,57 @@ func TestABucketThatBeganWithARepeatIsCompletedUnderANewLeader(test *testing.T) 
 		t.Sleep(20 * time.Second)
 		t.stage(router, id, importedLoads{{0, at + 1}: 2})
 		end = t.commit(router, id, 1)
+	}, func(s *cluster.Settings) {
+		s.LateWindow, s.HotRetention, s.ColdBucket, s.KeepRaw, s.Autopilot = 3*time.Second, 24*time.Second, time.Second, false, false
+	})
+	if len(end.Refused) == 1 && end.Refused[0].Reason == point.Conflict {
+		test.Skipf("a known issue: %+v", end.Refused)
+	}
+	test.Errorf("the commit gets %+v; if the known issue is gone, let this test require that", end)
+}
+
+func TestACommitHasTheHotPointsThatItsReviewHad(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		router, meter := t.with(cluster.Router)[0], importedPrefix+"0"
+		start := point.AlignDown(t.routersView().Clock.Time, int64(time.Second)) - int64(20*time.Second)
+		id := importer.PieceID{Edit: t.beginEdit(router, cluster.EditReplace, "a")}
+		t.importPiece(router, id, importedLoads{{0, start + 1}: 1}.lines())
+		t.restart(t.with(cluster.Store), time.Second)
+		t.Sleep(15 * time.Second)
+		t.stage(router, id, importedLoads{{0, start + 2}: 2})
+		for _, verb := range []importer.PieceCall{{Verb: importer.Share, Shared: cold.Shared{start: {meter}}}, {Verb: importer.Review, Staged: 1}} {
+			verb.PieceID = id
+			t.check(router.Name, t.ask(router, func() error {
+				call, _ := json.Marshal(verb)
+				_, err := router.node.Agent.CallGroup(t.routersView().Timeline.Place([]byte(meter), start).Group, rpc.KindPiece, readTimeout, call, rpc.Signature(""))
+				return err
+			}))
+		}
+		t.Sleep(40 * time.Second)
+		if end := t.commit(router, id, 1); end.Accepted != 1 || len(end.Refused) > 0 {
+			t.Fail(fmt.Errorf("the commit gets %+v", end))
+		}
+		t.check(router.Name, t.readImported(router, importedLoads{{0, start + 1}: 1, {0, start + 2}: 2}))
+	}, func(s *cluster.Settings) {
+		s.LateWindow, s.HotRetention, s.ColdBucket, s.KeepRaw, s.Autopilot = 3*time.Second, 24*time.Second, time.Second, false, false
+	})
+}
+
+// This is expected to fail. The annex that had the first part has gone, and a replace may drop no reading that it does not name.
+func TestAReplaceThatOutlastsTheHotRetentionIsCompletedUnderANewLeader(test *testing.T) {
+	var end importer.Committed
+	play(test, controlApart(3), func(t *trial) {
+		router := t.with(cluster.Router)[0]
+		at := point.AlignDown(t.routersView().Clock.Time, int64(time.Second)) - int64(20*time.Second) + 1
+		id := importer.PieceID{Edit: t.beginEdit(router, cluster.EditReplace, "a")}
+		t.importPiece(router, id, importedLoads{{0, at}: 1}.lines())
+		t.restart(t.with(cluster.Store), time.Second)
+		t.Sleep(50 * time.Second)
+		t.stage(router, id, importedLoads{{0, at + 1}: 2})
+		end = t.commit(router, id, 1)
+		if len(end.Refused) > 0 {
+			t.check(router.Name, t.readImported(router, importedLoads{{0, at}: 1}))
+		}
 	}, func(s *cluster.Settings) {
 		s.LateWindow, s.HotRetention, s.ColdBucket, s.KeepRaw, s.Autopilot = 3*time.Second, 24*time.Second, time.Second, false, false
 	})

@@ -47,6 +47,9 @@ type Piece struct {
 	rejoined  rejoined // zero until the posted points have been looked for
 }
 
+// Follow gives a piece the points of its review. Those have the posted ones, which the annexes may have lost since.
+func (p *Piece) Follow(review *Piece) { p.Parts, p.rejoined = review.Parts, review.rejoined }
+
 // Importer is a Keeper's queue of pieces, and the chore that stores them. Its exported methods may be called from any task.
 type Importer struct {
 	keeper *Keeper
