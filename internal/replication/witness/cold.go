@@ -44,11 +44,11 @@ type Cold struct {
 	Site    func() uint64
 	Open    func(url string) (bucket.Bucket, error)
 
-	mu       sync.Mutex
-	openedAt string
-	opened   bucket.Bucket
-	calls    int
-	kept     states // as last listed
+	latest bucket.Latest
+
+	mu    sync.Mutex
+	calls int
+	kept  states // as last listed
 	// err is set from the Elapsed time checkedAt, when the last check began, until that has succeeded.
 	err       error
 	checkedAt time.Duration
@@ -120,18 +120,7 @@ func (c *Cold) Problems() []cluster.Problem {
 	return []cluster.Problem{cluster.Problemf("cold_store_failing", "Store %s cannot use the cold store as a witness: %v", c.Node, c.err)}
 }
 
-func (c *Cold) bucketAt(url string) (bucket.Bucket, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.opened == nil || url != c.openedAt {
-		opened, err := c.Open(url)
-		if err != nil {
-			return nil, err
-		}
-		c.opened, c.openedAt = opened, url
-	}
-	return c.opened, nil
-}
+func (c *Cold) bucketAt(url string) (bucket.Bucket, error) { return c.latest.At(url, c.Open) }
 
 func (c *Cold) exchange(name string, group timeline.GroupID, offer State, rewrite bool) (State, error) {
 	view := c.View()

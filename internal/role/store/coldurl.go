@@ -2,7 +2,6 @@ package store
 
 import (
 	"io"
-	"sync"
 
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 )
@@ -12,24 +11,10 @@ type currentBucket struct {
 	url  func() string
 	open func(url string) (bucket.Bucket, error)
 
-	mu       sync.Mutex
-	openedAt string
-	opened   bucket.Bucket
+	latest bucket.Latest
 }
 
-func (c *currentBucket) current() (bucket.Bucket, error) {
-	url := c.url()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.opened == nil || url != c.openedAt {
-		b, err := c.open(url)
-		if err != nil {
-			return nil, err
-		}
-		c.opened, c.openedAt = b, url
-	}
-	return c.opened, nil
-}
+func (c *currentBucket) current() (bucket.Bucket, error) { return c.latest.At(c.url(), c.open) }
 
 func (c *currentBucket) call(use func(bucket.Bucket) error) error {
 	b, err := c.current()
