@@ -12,7 +12,7 @@
 
 **Cost.** A store reads the head of each answer once more.
 
-**What is left.** If the clocks stayed ahead until some points had gone cold, live points get a 503 until the true time has left the time that was made cold. Such a cluster has to be formed again.
+**What is left.** If the clocks stayed ahead until some points had gone cold, live points get a 503 until the true time has left the time that was made cold. Such a cluster has to be formed again. `test/known/cluster-formed-under-fast-clocks-puts-off-live-points.py` shows that, and is expected to fail.
 
 **An attempt at that.** Stores judged ages by the `Date` of the cold store's last answer, plus 15 minutes, if that was before cluster time. Nothing then went cold, and the script held in its one run.
 It is unfinished, and was not kept. A slow clock on the cold store would stop going cold and expiry with no word in status, and nothing for an operator to overrule it with. Nor does it help if the cold store shares the wrong time.

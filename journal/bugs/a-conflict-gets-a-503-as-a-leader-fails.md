@@ -16,4 +16,4 @@ Had the attempt come before it, the line would now be a repeat, unless an edit h
 **Cost.** None.
 
 **What is left.** A router that has had no answer from the failed leader cannot tell it from an earlier one that was cut off and lacked the value. A skipped term may have had such a leader too.
-A leader could refuse each call that does not name its leadership. That would cost every router a second round at every failover, to spare a rare retry, and was not built.
+A leader could refuse each call that does not name its leadership. That would cost every router a second round at every failover, to spare a rare retry, and was not built. `test/known/routers-first-conflict-gets-a-503-as-a-leader-fails.py` is expected to fail.

@@ -14,6 +14,7 @@ A leader keeps looking for the objects of such attempts, and sweeps if one arriv
 
 **What remains.** S3 itself has no call that cancels a request. If another service carries one out after the grace period, `done` is untrue until the leader sees it: it checks one such name every 10 s.
 If the present leader does not know of the attempt, that lasts until the next whole sweep, within about 2 hours. A leader that has just restarted deletes no other process's object for a day, as a first test of a dead leader's upload showed. A service that checks signatures refuses so old a request, with the default settings.
+`test/known/upload-after-the-grace-period-puts-erased-values-back.py` shows the late upload, and is expected to fail.
 
 **Weighed for those, and not built.** An empty object under the name would stop a conditional upload, but a dead leader's names are not all known. Multipart uploads can be aborted, but triple the requests.
 

@@ -14,6 +14,6 @@
 But the backdated scheme is made once, and only for time that is cold. Twelve monthly files, oldest first, put 93% of their points into one of six groups, where each gets a sixth today. That is worse than a refusal that says why, so it was undone.
 A fix must let backdated time be hot. A restore's losses, a rebuilt group's strays and the survey before the scheme all take such time to have only imported points.
 
-**Tests.** `TestALongerHotRetentionOpensTimeThatNeverHadAPoint`, `TestALongerHotRetentionCallsOffAHandover`.
+**Tests.** `TestALongerHotRetentionOpensTimeThatNeverHadAPoint`, `TestALongerHotRetentionCallsOffAHandover`. `test/known/empty-time-after-an-import-stays-cold.py` shows what is open, and is expected to fail.
 
 **Cost.** A group with no cold time that loses its majority declares the loss from the epoch, as in a cluster with no cold store. `import` asks for the status once.

@@ -9,10 +9,10 @@
 **Fix, in part.** That lag now covers the feed's delay, though still only up to an eighth of the hot retention and a 32nd of the cold one. So the promise holds for a late window of up to a ninth of the first, and a 34th of the second.
 
 **Tried.** Without those bounds the report's own settings hold too. But where the late window equals the hot retention, as in many tests, data then stays hot twice as long.
-Two tests require it to be cold sooner, and at least ten more failed, which seem to time their faults by it. That was undone, and `test/known` keeps the script.
+Two tests require it to be cold sooner, and at least ten more failed, which seem to time their faults by it. That was undone.
 
 **Second fix.** With a late window of a minute or more, the lag has no such bounds, and the metric of tiering lag leaves it out. Lifting them for shorter windows was tried again: the script held, but at least
-seven tests failed, among them fault tests that time their faults by it. So the bug remains there.
+seven tests failed, among them fault tests that time their faults by it. So the bug remains there: `test/known/feed-consumer-away-under-the-hot-retention-gets-410.py` is expected to fail.
 
 **Test.** `TestTheNewestPositionOfTheFeedStaysHotForTheHotRetention`.
 

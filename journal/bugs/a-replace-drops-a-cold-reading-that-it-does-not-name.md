@@ -16,6 +16,7 @@ The first test had required a row with no stamps to take other values at irregul
 **Third fix.** That evidence still had guesses, which [are gone](replace-that-fills-gaps-drops-a-cold-reading-off-the-beat.md).
 
 **What remains.** A plain import takes a row with no stamps and the same summary for a repeat. That drops nothing that is stored, and no fix can tell the two apart. A refusal would fail every repeated import of older history.
+`test/known/import-takes-an-equal-value-for-an-older-cold-reading.py` shows it, and is expected to fail.
 
 **Test.** `TestACorrectionDropsNoReadingThatItDoesNotName`. A case of `TestAnOccupiedBucketIsJudgedWhole` had required the loss, and now requires the refusal.
 

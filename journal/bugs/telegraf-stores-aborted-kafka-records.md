@@ -16,6 +16,6 @@
 
 What remains is to change Telegraf, or to supply another consumer.
 
-**Test.** None in Go. Its script is in `test/known`.
+**Test.** `test/known/kafka-aborted-record-is-stored-and-the-committed-one-refused.py`, which is expected to fail.
 
 **Cost.** None.
