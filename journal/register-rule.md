@@ -29,6 +29,7 @@ The table has 50,000 of each, by the rule of `92b87c6e` and by the one after the
 | low, much garbage | 864 → 0 | 4,803 → 0 | 867 → 3 | 4,941 → 6 | 49,135 → 49,999 |
 
 No family has more hot answers that are wrong with no mark. From hours, `set back` has one more. Two families have more wrong values, and the added ones are marked: `modulus, exchange` and `daily reset, false zeros`. Their readings can be those of a true wrap and of a true session, so a rule that counts those must miscount these.
+A later mend for equal, long and large sessions was run on 10,000 of each family. It made no further value wrong, and left 165 sessions unmarked for 253. It marks far more small registers that send false zeros in a row: 5,644 new ones for 147, and 5,203 that are reset daily for 1,052.
 Most of the errors in `set back` are falls within the slack, which count as negative energy by design.
 
 Another 16,000 troubled registers were each asked for 24 random ranges, hot and cold, and held against the tests' oracle. Seven differed before and two after, in cold rows that say `estimated`.

@@ -172,3 +172,29 @@ func TestAZeroMayBeginARunAfterAnEarlierReleasesFlow(t *testing.T) {
 		t.Errorf("it gives %+v", sum)
 	}
 }
+
+func TestACounterThatRestsAtZeroLosesNoSessionUnmarked(t *testing.T) {
+	for _, c := range []struct {
+		sessions [][]int64
+		exact    bool
+	}{
+		{[][]int64{{2, 8, 14}, {11}, {11}, {11}}, true},
+		{[][]int64{{2, 4, 6}, {11}, {11}, {11}}, false},
+		{[][]int64{{50, 100, 150}, {10, 30}, {45, 90}}, false},
+		{[][]int64{{2, 4, 6}, append([]int64{1}, slices.Repeat([]int64{2}, 100)...), {3, 6}}, false},
+	} {
+		m := meter{kind: point.FieldKind{Quantity: point.Register, Rate: 100, Slack: 1}}
+		for _, session := range c.sessions {
+			for _, kwh := range append([]int64{0, 0, 0}, session...) {
+				m.now += 3600
+				m.show(1000 * kwh)
+			}
+			m.used += 1000 * session[len(session)-1]
+		}
+		for tier, sum := range m.sums() {
+			if !sum.Estimated || c.exact && !m.isRight(sum) {
+				t.Errorf("%v give %+v in tier %d", c.sessions, sum, tier)
+			}
+		}
+	}
+}

@@ -125,10 +125,10 @@ func (n *Integrator) Leaps(runs []Run, of point.Span, share float64) bool {
 	for i := range runs {
 		for j, next := range runs[i].Ends[:runs[i].Known] {
 			if all.Known == 0 {
-				t.session = session{first: next, followsOne: true, assumed: true}
+				t.session = session{first: next, followsOne: true, followsSmall: true, assumed: true}
 			} else if j < 2 {
 				o := n.rule.judge(&all, next)
-				if t.session.assumed && t.session.doubts(&all, o) {
+				if t.session.assumed && t.session.doubts(&all, o, next) {
 					if unsure = true; o.since < of.To && next.Time > of.From {
 						return true
 					}

@@ -140,7 +140,7 @@ func (r *rule) judge(flow *point.Flow, next point.Reading) outcome {
 	}
 	if isZero(last) && o.plausible && next.Value.Float() > 0 {
 		_, fromZero := r.step(last, next)
-		o.opens, o.mayOpen = !o.fellBack, o.fellBack && fromZero && r.isSmall(before) && r.isSmall(next) && next.Value.Float() != before.Value.Float()
+		o.opens, o.mayOpen = !o.fellBack, o.fellBack && fromZero && r.isSmall(before) && r.isSmall(next)
 	}
 	switch {
 	case isZero(last) || isZero(next) || r.isSmallReset(before, last) || r.isSmallReset(last, next):

@@ -45,6 +45,8 @@ type EnergyOracle struct {
 	// opening is the first reading of a session, and rested is set if the counter had rested at 0 after another.
 	opening point.Reading
 	rested  bool
+	// fellLittle is set if that one was small, and isFirst if there was none.
+	fellLittle, isFirst bool
 }
 
 // Add adds one field of some points, which are sorted.
@@ -186,12 +188,16 @@ func (o *EnergyOracle) addRiseOrBreak(start, c Point, rise, covers float64) {
 func (o *EnergyOracle) leaveZero(a, b, c Point, field int, fromZero bool) (inDoubt, ended bool) {
 	small := func(v float64) bool { return 0 < v && v <= o.Kind.Slack+o.Kind.Rate }
 	first, value, opened := a.Values[field].Float(), c.Values[field].Float(), o.opening.Value.Float()
+	session, rests := 0 < first && first <= o.Kind.Slack+24*o.Kind.Rate, 2*(c.Time-a.Time) > 5*(c.Time-b.Time)
 	if fromZero {
-		o.opening, o.rested = point.Reading{}, small(first) && 2*(c.Time-a.Time) > 5*(c.Time-b.Time)
-	} else if small(first) && small(value) && value != first && o.opening.Time != 0 && a.Time-o.opening.Time <= int64(24*time.Hour) {
-		inDoubt, ended = o.rested || first == opened, o.rested && first == opened
+		o.opening, o.rested, o.fellLittle, o.isFirst = point.Reading{}, session && rests, small(first), first == 0
+	} else if small(first) && small(value) && o.opening.Time != 0 && a.Time-o.opening.Time <= int64(14*24*time.Hour) {
+		inDoubt, ended = o.rested || first == opened || o.isFirst && rests, o.rested && o.fellLittle && first == opened && (rests || value != first)
 	}
-	if ended || fromZero && (first == 0 || small(first)) {
+	if inDoubt && rests && value <= first {
+		o.opening.Time = c.Time
+	}
+	if ended || fromZero && (first == 0 || session) {
 		o.opening = point.Reading{Time: c.Time, Value: c.Values[field]}
 	}
 	return inDoubt, ended
