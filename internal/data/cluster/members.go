@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 
@@ -87,6 +88,8 @@ type Group struct {
 	// the Origin, and cleared once the Loans are released.
 	Lenders []Lender `json:",omitempty"`
 	Loans   Loans    `json:",omitempty"`
+	// FirstLabels is the Labels of the Restore, from FormatAudited. It outlasts the Origin.
+	FirstLabels json.RawMessage `json:",omitempty"`
 
 	// RebuiltAt is when the group was last made again, from one copy or from none, or 0.
 	RebuiltAt int64 `json:",omitempty"`

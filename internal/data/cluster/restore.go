@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"encoding/json"
 	"maps"
 	"slices"
 
@@ -150,6 +151,8 @@ type Restore struct {
 	Portrait *Portrait `json:"portrait"`
 	// Origins lacks the groups that begin empty.
 	Origins map[timeline.GroupID]*Origin `json:"origins"`
+	// Labels has, for the group that keeps labels, the catalog's record of their file in the source.
+	Labels map[timeline.GroupID]json.RawMessage `json:"labels,omitempty"`
 	// CutOffs has, for a restore from a cluster's own bucket, the time from which each group may lack points that had not
 	// reached the bucket. All from then until the new cluster forms is declared as a known loss.
 	CutOffs map[timeline.GroupID]int64 `json:"cut_offs,omitempty"`
@@ -187,7 +190,7 @@ func (r *Restore) Steps(folded []timeline.Scheme) ([]*Restore, error) {
 	bare.Past, bare.Schemes = nil, nil
 	var steps []*Restore
 	add := func(piece *Piece) {
-		steps = append(steps, &Restore{Portrait: &bare, Origins: r.Origins, CutOffs: r.CutOffs, Room: r.Room, Piece: piece, Version: line.Version(), Hash: line.Hash()})
+		steps = append(steps, &Restore{Portrait: &bare, Origins: r.Origins, Labels: r.Labels, CutOffs: r.CutOffs, Room: r.Room, Piece: piece, Version: line.Version(), Hash: line.Hash()})
 	}
 	if len(folded) == 0 && r.Portrait.Past != nil {
 		add(&Piece{Past: r.Portrait.Past})

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/json"
 	"errors"
 	"slices"
 
@@ -34,11 +35,28 @@ func (s *Store) startLabels() {
 
 // openLabels opens the version that a router names. A router may not send the store to a bucket that the cluster does not read from.
 func (s *Store) openLabels(v labels.Version) (*labels.File, error) {
-	origin := s.agent.View().Groups[labels.Group].Origin
-	if v.Source != "" && (origin == nil || !slices.ContainsFunc(origin.Lenders, func(l cluster.Lender) bool { return l.URL == v.Source })) {
+	g := &s.agent.View().Groups[labels.Group]
+	lenders := g.Lenders
+	if g.Origin != nil {
+		lenders = g.Origin.Lenders
+	}
+	if v.Source != "" && !slices.ContainsFunc(lenders, func(l cluster.Lender) bool { return l.URL == v.Source }) {
 		return nil, errors.New("the cluster was not restored from the bucket that is said to have them")
 	}
 	return s.tier.Labels(v)
+}
+
+// FirstLabels implements cold.Group. A group that has given up its loans had copied the file, and may have replaced it since. So it then
+// counts as missing from the cluster's own bucket.
+func (m *machine) FirstLabels() (file *catalog.Segment, err error) {
+	g := m.group()
+	if g.FirstLabels == nil {
+		return nil, nil
+	}
+	if err = json.Unmarshal(g.FirstLabels, &file); err == nil && file != nil && g.Loans != cluster.LoansNeeded {
+		file.Source, file.Damaged = "", true
+	}
+	return file, err
 }
 
 // labelLeader implements labelling.Leader.

@@ -206,3 +206,72 @@ func TestLabelsOutliveSweepsExpiryAndRestores(t *testing.T) {
 		g.check()
 	}, withKinds, func(s *cluster.Settings) { s.ColdRetention = time.Minute })
 }
+
+func TestARestoredGroupWithNoDiskAndNoManifestKeepsItsLabelsOrSaysSo(t *testing.T) {
+	for _, copied := range []bool{false, true} {
+		inSaver(t, time.Minute, func(s *saver) {
+			g := newGrid(s)
+			list := func(h *host) (labelling.Listing, error) {
+				return labelling.List(h.node.Agent, point.Selector{}, len(g.meters))
+			}
+			listed := func(of *saver) (listing labelling.Listing) {
+				of.run("listing the labels", func(h *host) (err error) { listing, err = list(h); return err })
+				return listing
+			}
+			g.relabel()
+			want := listed(s).Rows
+			s.backUp(0)
+			var own *guarded
+			heir, _ := s.restored(s.buckets[backupURL], func(target *saver) {
+				for _, h := range target.hosts[:3] {
+					h.Roles = []cluster.Role{cluster.Control, cluster.Router}
+					target.addHost("", cluster.Store)
+				}
+				own = guard(target.cold)
+				own.refuses = func(name string) bool {
+					return !copied && (strings.Contains(name, "manifest") || strings.Contains(name, ".labels."))
+				}
+			})
+			heir.Sleep(20 * time.Second)
+			s.require(copied == (listed(heir).Source == ""), "the labels are read from %q", listed(heir).Source)
+			for _, h := range heir.with(cluster.Store) {
+				h.machine.CutPower()
+				h.machine.Disk.Wipe()
+			}
+			heir.Sleep(20 * time.Second) // Uploads may still be on their way.
+			for _, name := range slices.Concat(named(own, "manifest"), named(own, ".labels.")) {
+				s.must(own.Delete(name))
+			}
+			own.refuses = func(string) bool { return false }
+			heir.run("recovering", func(h *host) error {
+				_, err := h.node.Agent.Recover(cluster.RecoverRequest{Groups: []timeline.GroupID{labels.Group}})
+				return err
+			})
+			heir.Sleep(time.Minute)
+			if !copied {
+				got := listed(heir)
+				s.require(reflect.DeepEqual(got.Rows, want) && got.Source == "", "the labels were %v, and are %+v", want, got)
+				return
+			}
+			heir.run("missing the labels", func(h *host) error {
+				if got, err := list(h); err == nil {
+					return fmt.Errorf("the labels are %+v", got)
+				}
+				status, err := h.node.Agent.Status()
+				if err == nil && !strings.Contains(fmt.Sprint(status.Problems), "labels import --replace") {
+					err = fmt.Errorf("the problems are %v", status.Problems)
+				}
+				return err
+			})
+			heir.run("replacing the labels", func(h *host) error {
+				header, _ := labels.ParseHeader([]string{"meter", "feeder"})
+				job := labelling.NewImport(h.node.Agent, h.node.Agent.Runtime.Rand(), "", &header)
+				defer job.Close()
+				s.must(job.Add([]string{"a", "F"}, 0))
+				_, err := job.Commit(true)
+				return err
+			})
+			s.require(len(listed(heir).Rows) == 1, "the new labels are %+v", listed(heir))
+		}, withKinds)
+	}
+}

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -256,7 +257,11 @@ func (p *Plan) addSegments(group timeline.GroupID, origin *cluster.Origin, m *ca
 		}
 		if s.LabelVersion == 0 {
 			p.Oldest = min(p.Oldest, max(s.From, m.RetainedFrom))
+			continue
 		}
+		s.Source = cmp.Or(s.Source, p.url)
+		record, _ := json.Marshal(s) // It came from JSON.
+		p.Labels = map[timeline.GroupID]json.RawMessage{group: record}
 	}
 }
 

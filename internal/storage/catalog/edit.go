@@ -437,6 +437,9 @@ func (c *Catalog) resume(e *Edit, floor int64) error {
 	case survived == nil:
 		return ErrOvertaken
 	case lost == nil:
+		if e.Segment != nil && len(c.Labels) == 0 && c.Format >= cluster.FormatAudited {
+			c.Labels = []Segment{*e.Segment}
+		}
 		return nil
 	case !lost.Continues(*survived) && (c.underFormat1() || !lost.Forgot(*survived)) && (c.Format < cluster.FormatAudited || !lost.Outdoes(c)) ||
 		lost.Below < c.Below || lost.RetainedFrom < c.RetainedFrom:

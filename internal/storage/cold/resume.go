@@ -43,6 +43,11 @@ func (k *Keeper) resume() error {
 		return catalog.ErrOvertaken
 	}
 	edit := catalog.Edit{Kind: catalog.Resume, Lost: resumed}
+	if resumed == nil {
+		if edit.Segment, err = k.group.FirstLabels(); err != nil {
+			return err
+		}
+	}
 	if p := portraits[resumed]; p != nil && k.tier.Bequeath != nil {
 		if edit.Strays, err = k.tier.Bequeath(k.folder, resumed, p); err != nil {
 			return catalog.ErrOvertaken // Control is busy just after a recovery, and the chore must not rest for that.

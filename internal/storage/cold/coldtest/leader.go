@@ -69,6 +69,9 @@ func (l *Leader) Accounts(lastAck cluster.LastAck) bool {
 
 func (l *Leader) Heed(lastAck cluster.LastAck) { l.Lacked = lastAck.Stamp }
 
+// FirstLabels implements cold.Group.
+func (l *Leader) FirstLabels() (*catalog.Segment, error) { return nil, nil }
+
 func (l *Leader) Portrait() *cluster.Portrait {
 	p := l.View
 	p.Settings, p.Time, p.Groups = l.Config, l.Clock, max(p.Groups, 2)
