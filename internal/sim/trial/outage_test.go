@@ -77,6 +77,7 @@ func plainTrial(w *sim.World, log io.Writer) *trial { return shapedTrial(w, log,
 
 func shapedTrial(w *sim.World, log io.Writer, layout shape, changes ...func(*cluster.Settings)) *trial {
 	t := &trial{site: newSite(w, log), counts: map[string]int{}, settings: cluster.DefaultSettings()}
+	t.settings.ColdURL = "simulated"
 	for _, change := range changes {
 		change(&t.settings)
 	}
@@ -88,7 +89,7 @@ func shapedTrial(w *sim.World, log io.Writer, layout shape, changes ...func(*clu
 	for i := range 12 {
 		t.meters = append(t.meters, fmt.Sprintf("m%02d", i))
 	}
-	t.settings.ColdURL, t.ledger = "simulated", newLedger(time.Second)
+	t.ledger = newLedger(time.Second)
 	t.form(t.settings, t.meters[1:], formLimit)
 	t.await("becoming whole", formLimit, t.whole)
 	return t
