@@ -8,7 +8,7 @@
 
 **Partial fix.** A lost delete is told by what it asks, so one whose number is taken gets [a new one](a-lost-delete-fails-after-newer-edits.md).
 
-**Test.** `TestALostDeleteIsCarriedOutOnceUnlessAReplaceFollowedIt`.
+**Test.** `TestALostDeleteIsCarriedOutOnceUnlessValuesMayHaveFollowedIt`.
 
 **Cost.** None of its own.
 

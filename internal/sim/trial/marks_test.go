@@ -88,6 +88,7 @@ func TestAnOldDiskThatIsExposedLateAndASecondOneAreNoLoss(test *testing.T) {
 	if declared {
 		test.Skip("a known issue: a loss is declared, though no point is missing")
 	}
+	test.Error("the known issue is gone, so let this test require that")
 }
 
 // The nodes report their new boots to control before they ask it again how far it had seen their disks get.

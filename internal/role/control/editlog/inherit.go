@@ -9,7 +9,7 @@ import (
 )
 
 // Inherit returns the changes that put the edits of a lost history on record. Groups take deletes in order of number, so one that
-// other edits have overtaken gets a successor, with a new number. That has the same effect unless a replace lies between the two.
+// other edits have overtaken gets a successor, with a new number. That has the same effect unless an import or a replace lies between the two.
 func Inherit(view *cluster.View, lost cluster.Edits) cluster.Edits {
 	own := &view.Edits
 	changes := cluster.Edits{Last: lost.Last, LastDelete: lost.LastDelete}
@@ -23,8 +23,8 @@ func Inherit(view *cluster.View, lost cluster.Edits) cluster.Edits {
 			next := e
 			next.Number = max(view.SpentEdits(), changes.Last) + 1
 			next.Time, next.Horizon, next.State, next.Reason = view.Clock.Now(), max(e.Horizon, view.Clock.Horizon), cluster.EditPurging, ""
-			if mayUndoReplace(&e, own, &lost) || next.Number > point.MaxEdit {
-				e.Reason = "a recovery of control lost it, and it could now erase what a later replace has stored; repeat it for " + cluster.Named("meter", e.Meters)
+			if mayEraseLater(&e, own, &lost) || next.Number > point.MaxEdit {
+				e.Reason = "a recovery of control lost it, and it could now erase what a later import or replace has stored; repeat it for " + cluster.Named("meter", e.Meters)
 				e.State, e.Meters = cluster.EditFailed, nil
 				next.State, next.Meters, next.Reason = e.State, nil, e.Reason
 			} else {
@@ -55,13 +55,13 @@ func hasDelete(edits *cluster.Edits, e *cluster.Edit) bool {
 	return slices.ContainsFunc(edits.Records, same)
 }
 
-// mayUndoReplace reports whether either history may have a replace that came after a lost delete. Summaries do not show which
-// replace stored a value, so a successor could not spare those.
-func mayUndoReplace(e *cluster.Edit, own, lost *cluster.Edits) bool {
+// mayEraseLater reports whether either history may have an import or a replace that began or went on after a lost delete.
+// Summaries do not show which edit stored a value, so a successor could not spare those.
+func mayEraseLater(e *cluster.Edit, own, lost *cluster.Edits) bool {
 	later := func(r cluster.Edit) bool {
 		known := lost.Find(r.Number)
 		unknown := r.Number > lost.OthersDropped && (known == nil || known.RequestID != r.RequestID)
-		return r.Kind == cluster.EditReplace && (r.Number > e.Number || unknown)
+		return r.Kind != cluster.EditDelete && (r.Number > e.Number || unknown || r.State == cluster.EditRunning)
 	}
 	return max(own.OthersDropped, lost.OthersDropped) > e.Number || slices.ContainsFunc(own.Records, later) || slices.ContainsFunc(lost.Records, later)
 }

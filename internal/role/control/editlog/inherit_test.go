@@ -7,15 +7,17 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
 
-func TestALostDeleteIsCarriedOutOnceUnlessAReplaceFollowedIt(t *testing.T) {
+func TestALostDeleteIsCarriedOutOnceUnlessValuesMayHaveFollowedIt(t *testing.T) {
 	other := deletion("other", 0, hour, "b")
 	imported, replaced := cluster.EditRequest{RequestID: "i", Kind: cluster.EditImport}, cluster.EditRequest{RequestID: "r", Kind: cluster.EditReplace}
 	for name, c := range map[string]struct {
 		before, lostAfter, since []cluster.EditRequest
-		fails                    bool
+		runs, fails              bool
 	}{
 		"a delete since":         {since: []cluster.EditRequest{other}},
-		"an import since":        {since: []cluster.EditRequest{imported}},
+		"an import since":        {since: []cluster.EditRequest{imported}, fails: true},
+		"an import that ran on":  {before: []cluster.EditRequest{imported}, since: []cluster.EditRequest{other}, runs: true, fails: true},
+		"an import before":       {before: []cluster.EditRequest{imported}, since: []cluster.EditRequest{other}},
 		"a replace before":       {before: []cluster.EditRequest{replaced}, since: []cluster.EditRequest{other}},
 		"a replace since":        {since: []cluster.EditRequest{replaced}, fails: true},
 		"a lost replace after":   {lostAfter: []cluster.EditRequest{replaced}, since: []cluster.EditRequest{other}, fails: true},
@@ -29,6 +31,9 @@ func TestALostDeleteIsCarriedOutOnceUnlessAReplaceFollowedIt(t *testing.T) {
 				}
 			}
 			begin(c.before...)
+			if len(c.before) > 0 && !c.runs {
+				r.view.Edits.Records[0].State = cluster.EditDone
+			}
 			old := r.view.Edits
 			if sameNumber {
 				r.view.Incarnation = cluster.Incarnation(0).Next(0)
