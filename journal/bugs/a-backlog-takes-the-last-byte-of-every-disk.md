@@ -12,6 +12,11 @@
 
 **It still showed** on the fullest of three unequal disks, for the same tester. The groups went on without it, and fed it until half of its reserve was gone, whatever was owed. Then each group's copy of a checkpoint counted as small until it had taken half of what was left. Now the second limit counts what is owed too, and a copy that the group can do without is small only if the whole replica is. A merge of annexes also stops if other merges have taken the room that it counted on; that has no test.
 
+**Still open.** A model that ran the directed tests on new seeds found that the smallest of three disks still fills, on 4 of 45 seeds. That backlog fills the 2 MiB reserve in 0.6 s. Two ways were traced.
+Small backlogs of several groups each count as tiny, and together take what is owed. And a full store logs its own proposals for up to 0.3 s, until its leads have moved.
+An attempt let only backlogs of under 2 KiB take what is owed, while the disk has room for that. One seed of the 45 still failed, by the second way.
+It was left out, since it might refuse a full member the entry that frees its space, and that was not tested. `TestNoBacklogFillsTheSmallestDisk` is expected to fail.
+
 **Test.** `TestABacklogLeavesRoomForItsCheckpoints`, `TestControlHearsOfEveryDiskThatRefusesPoints`.
 
 **Cost.** A store refuses points sooner, by the size of those entries.
