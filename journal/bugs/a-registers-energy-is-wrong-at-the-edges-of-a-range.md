@@ -11,7 +11,7 @@ Reading a fixed longer margin was rejected: it makes every hour of the fleet cos
 
 **Silent meters.** One with no reading but 0 in or near the range was at first seen only if the query named it. The router now first lists the chosen meters with a later reading, and treats those that are not at 0 as named. The tests' reference has lost its allowance for them.
 
-**Left.** That listing [has limits](silent-register-among-thousands-is-not-unplaced.md): for an hour of two years ago it would read every later file of the fleet. It goes by the labels at the range's end, and misses a register whose last reading is 0.
+**Left.** That listing [has limits](silent-register-among-thousands-is-not-unplaced.md): for an hour of two years ago it would read every later file of the fleet. It goes by the labels at the range's end. A register whose last reading is 0 [needed another fix](silent-register-that-ends-at-zero-is-not-unplaced.md).
 
 **Test.** `TestAdjacentRangesAddUpToWhatARegisterTrulyCounted`, `TestHotEnergyIsAnEstimateIfTheColdReadingBeforeItCannotBeHad`, and new cases of `TestEnergyOfTroubledMetersIsTheSameHotColdAndAcrossMoves`, seen failing without the fix.
 

@@ -41,17 +41,18 @@ func (r *Reader) nameSilentMeters(ctx context.Context, q Query, s *survey) {
 	s.unlisted = !whole
 }
 
-// offZero returns, in order, the meters whose last reading in a query's range is not 0, but for some. If a meter's last row lacks the
-// field, any such reading within a span will do. It reports whether those are all, which they are not if there are most.
+// offZero returns, in order, the meters whose last reading in a query's range is not 0, but for some. If a meter's last row has 0 or lacks
+// the field, any such reading within a span will do. It reports whether those are all, which they are not if there are most.
 func (r *Reader) offZero(ctx context.Context, q Query, s *survey, within point.Span, except []string, most int) (meters []string, whole bool) {
 	deadline := sched.After(r.rt, q.Timeout)
 	var lacking []string
 	whole = r.eachRow(ctx, q, plan{op: opNewest, survey: s}, func(last *Rows) bool {
 		switch _, excepted := slices.BinarySearch(except, string(last.Meter)); {
 		case excepted:
-		case last.Raw() && last.Values[0][0] == point.Missing || !last.Raw() && last.Fields[0].Counts[0] == 0:
+		case last.Raw() && last.Values[0][0] == point.Missing || !last.Raw() && last.Fields[0].Counts[0] == 0,
+			last.Raw() && last.Values[0][0].IsZero() || !last.Raw() && last.Fields[0].Max[0].IsZero():
 			lacking = append(lacking, string(last.Meter))
-		case last.Raw() && !last.Values[0][0].IsZero() || !last.Raw() && !last.Fields[0].Max[0].IsZero():
+		default:
 			meters = append(meters, string(last.Meter))
 		}
 		return len(meters) < most && len(meters)+len(lacking) < mostListed

@@ -11,6 +11,15 @@ import (
 )
 
 func TestARegisterIsSilentThoughItsMeterSendsOtherFields(t *testing.T) {
+	findSilentRegisters(t, point.Missing)
+}
+
+func TestASilentRegisterIsFoundThoughItsLastReadingIsZero(t *testing.T) {
+	findSilentRegisters(t, point.Zero)
+}
+
+// findSilentRegisters has meters whose points show another value in place of the register, as all their last ones do.
+func findSilentRegisters(t *testing.T, other point.Value) {
 	// Half of the meters send it every hour, half never, and three only at the ends. Neither half may count as silent.
 	const meters = 2*9000 + 3
 	var points []querytest.Point
@@ -18,7 +27,7 @@ func TestARegisterIsSilentThoughItsMeterSendsOtherFields(t *testing.T) {
 		for i := range int64(14) {
 			p := querytest.Point{Meter: fmt.Sprintf("%05d", m), Time: longBegin + i*oneHour/2, Values: querytest.Values(float64(100+i), 230, 1)}
 			if i%2 == 1 || m < 3 && i%12 != 0 || m >= 3 && m%2 == 0 {
-				p.Values[0] = point.Missing
+				p.Values[0] = other
 			}
 			points = append(points, p)
 		}
