@@ -67,6 +67,11 @@ func TestAfterAPowerCutOnlyMostMetersPutTheClocksInDoubt(t *testing.T) {
 		r.Sleep(time.Hour)
 		expect(batch(0, 4990, 0)+batch(4990, 5000, time.Minute), point.Future)
 		r.Sleep(2 * time.Second)
+		expect(batch(0, 5000, time.Minute), point.SchemeUnsure) // A replayed backlog is timely for a moment too.
+		for range 10 {
+			r.Sleep(15 * time.Minute)
+			r.write(batch(0, 5000, 0))
+		}
 		expect(batch(0, 5000, time.Minute), point.Future) // They have borne the clocks out for good.
 	})
 }

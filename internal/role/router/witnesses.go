@@ -24,8 +24,9 @@ type witnesses struct {
 	// vouched is set for good once the meters have long borne the clocks out.
 	vouched atomic.Bool
 
-	mu      sync.Mutex
-	judgeAt time.Duration // when the meters may next do so; 0 until the first has been met
+	mu sync.Mutex
+	// judgeAt is when the meters are next judged. They vouch at vouchAt if they pass until then, since a replayed backlog passes briefly.
+	judgeAt, vouchAt time.Duration
 	// Each seat goes to the lowest hash that maps to it.
 	seats [512]witness
 }
@@ -44,12 +45,12 @@ func (w *witnesses) meet(stage *batch.Stage, view *cluster.View, now time.Durati
 	keep, from, upTo := view.Settings.AgePatience(), view.Clock.Now()-int64(min(timelyFor, view.Settings.LateWindow)), view.Newest()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.judgeAt == 0 {
-		w.judgeAt = now + keep
-	} else if now >= w.judgeAt {
+	if now >= w.judgeAt {
 		met, timely, ahead := w.count(now)
 		w.judgeAt = now + time.Second
-		if timely > met/2 && ahead*fastShare < met {
+		if timely <= met/2 || ahead*fastShare >= met {
+			w.vouchAt = now + keep
+		} else if now >= w.vouchAt {
 			w.vouched.Store(true)
 		}
 	}
