@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""A register that is 20 kWh below its modulus sends one false reading of 0.1. That counts as a wrap, with a break and no `estimated`.
+"""A register that is 20 kWh below its modulus sends one false reading of 0.1. That counts as a wrap.
+Only the next step says `estimated`, so a range that ends at the false reading has no mark.
 
 Promise: false low readings add nothing. With TRIGGER=0 the false reading is 0.
 """
@@ -12,8 +13,8 @@ def case() -> tuple[bool, str]:
     c, start = Cluster(flags="--fields kwh"), now() - 86400 * S
     assert c.cli("settings --field-kind kwh=register:modulus=100000")[0] == 0
     assert c.send("".join(f"r,meter=a kwh={v} {start + i * 900 * S}\n" for i, v in enumerate(VALUES)))[0] == 204
-    [row] = c.get("/v1/energy", meter="a", field="kwh", from_=start, to=now())[1]["rows"]
-    return row["value"] == 5 or bool(row.get("estimated")), f"want 5 kWh, got {row}"
+    [row] = c.get("/v1/energy", meter="a", field="kwh", from_=start, to=start + 3 * 900 * S)[1]["rows"]
+    return row["value"] <= 3 or bool(row.get("estimated")), f"want 3 kWh, got {row}"
 
 
 run(case)

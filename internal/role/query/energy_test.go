@@ -471,6 +471,11 @@ func TestASlightFallIsAnEstimateInEveryRange(t *testing.T) {
 	checkEveryRange(t, point.FieldKind{Quantity: point.Register, Rate: 100, Slack: 1}, 100*second, 5000, 5000.1, 5000.2, 4998.3, 4998.4, 5000.5, 5000.6)
 }
 
+func TestABreakAfterAPlausibleFallIsAnEstimateInEveryRange(t *testing.T) {
+	checkEveryRange(t, point.FieldKind{Quantity: point.Register, Rate: 100, Slack: 1}, 100*second, 1.8, 1.4, 0.9, 0.3, 0.5, 0.7)
+	checkEveryRange(t, point.FieldKind{Quantity: point.Register, Rate: 100, Slack: 1, Modulus: 100_000}, 900*second, 99978, 99979, 99980, 0.1, 99982, 99983)
+}
+
 func TestALeapAfterAReturnAddsTheSameInEveryRange(t *testing.T) {
 	checkEveryRange(t, point.FieldKind{Quantity: point.Register, Rate: 1e9}, fiveMinutes, 16e6, 1, 65536, 1, 65536, 16e6, 1, 65536, 65537)
 }

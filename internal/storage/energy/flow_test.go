@@ -198,3 +198,16 @@ func TestACounterThatRestsAtZeroLosesNoSessionUnmarked(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEarlierReleasesWrapIsNotDoubted(t *testing.T) {
+	// With a negative gain, a small reset was taken for a fall.
+	for gain, values := range map[float64][4]float64{0.3: {99999.8, 99999.9, 0.1, 0.2}, -0.7: {0.8, 0.9, 0.1, 0.2}} {
+		flow := point.Flow{Known: 4, Gain: point.FromFloat(gain)}
+		for i, v := range values {
+			flow.Ends[i] = point.Reading{Time: int64(i) * second, Value: point.FromFloat(v)}
+		}
+		if doubted := MayBeWrong(&flow, flow.Ends[2].Value); doubted != (gain < 0) {
+			t.Errorf("%v is doubted: %v", values, doubted)
+		}
+	}
+}

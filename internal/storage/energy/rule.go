@@ -101,6 +101,7 @@ func (r *rule) judge(flow *point.Flow, next point.Reading) outcome {
 	}
 	switch {
 	case !doubted:
+		o.unsure = o.unsure || !o.plausible && r.beliesBreak(before, last, next)
 	case r.isSmallReset(before, last) && o.plausible && o.rise.Float() < 0:
 		// The register runs backwards, so its last fall was no reset.
 		o.rise.join(difference(before.Value, last.Value, point.Zero, 0))
@@ -164,6 +165,17 @@ func likelyWraps(to point.Reading, rise Amount, paced float64) bool {
 // wrapsWidely reports whether a rise wraps, and is more than is plausible in so many nanoseconds.
 func (r *rule) wrapsWidely(from, to point.Reading, rise Amount, gap int64) bool {
 	return r.Modulus > 0 && to.Value.Float() < from.Value.Float() && rise.Float() > r.steepest(gap)
+}
+
+// beliesBreak reports whether a break follows a plausible fall, and may be no reset or new level. Either the register was running
+// backwards already, or it has come back from what passed for a wrap.
+func (r *rule) beliesBreak(before, last, next point.Reading) bool {
+	fall := before.Value.Float() - last.Value.Float()
+	if fall <= r.Slack {
+		return fall > 0 && r.isSmallReset(last, next)
+	}
+	_, back := r.step(before, next)
+	return back && next.Value.Float() >= before.Value.Float()
 }
 
 // isSmall reports whether a reading is above 0, by no more than is plausible in an hour.

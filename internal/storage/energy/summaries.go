@@ -85,7 +85,8 @@ func MayBeWrong(flow *point.Flow, least point.Value) bool {
 	at := func(i int) float64 { return flow.Ends[i].Value.Float() }
 	from, to, low := cmp.Or(at(1), at(0)), cmp.Or(at(flow.Known-1), at(flow.Known-2)), least.Float()
 	if flow.Breaks == 0 {
-		return 0 <= low && low < to && 2*low < min(at(0), at(1))
+		wrapped := low > 0 && to < from && flow.Gain.Float() > 0
+		return 0 <= low && low < to && 2*low < min(at(0), at(1)) && !wrapped
 	}
 	return low < min(from, cmp.Or(at(0), from)) && from <= to && math.Abs(flow.Gain.Float()-(to-from)) > 1e-12*math.Abs(to)
 }

@@ -145,6 +145,8 @@ func (o *EnergyOracle) addReading(a, b, c Point, field int) {
 		step = 0
 	}
 	unsure = unsure || doubted && !broken && start.Time == b.Time && value != 0 && 0 < first-second && first-second <= min(10*o.Kind.Slack, math.Abs(first)/100)
+	unsure = unsure || !doubted && broken && (0 < first-second && first-second <= o.Kind.Slack && halves(second, value) ||
+		first-second > o.Kind.Slack && value >= first && !math.IsInf(o.rise(a, c, field), 1))
 	reopened := false
 	if second == 0 && value > 0 && !math.IsInf(rise, 1) && (start.Time == b.Time || !broken) {
 		inDoubt, ended := o.leaveZero(a, b, c, field, start.Time == b.Time)
