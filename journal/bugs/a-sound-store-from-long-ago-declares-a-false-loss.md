@@ -8,7 +8,7 @@
 
 **Fix.** From cluster format 4, a data group's checkpoint keeps the dropped leaderships in a file. The leader answers a copy with those around its last entry.
 
-**Tests.** `TestAStoreThatMissedMoreLeadersThanALineageListsShowsNoLoss` and `TestCheckpointsKeepTheLeadershipsThatALineageDrops`. The first fails without the fix.
+**Tests.** `TestAStoreThatMissedMoreLeadersThanALineageListsShowsNoLoss` and `TestCheckpointsKeepTheLeadershipsThatALineageDrops`. The first fails without the fix. The script on real processes was too slow to rerun. A variant with five replicas, which moved the lead by `maintenance`, held after 1,030 changes; its one run without the fix failed in its set-up.
 
 **Cost.** About 100 bytes for each dropped leadership, and a checkpoint at least every 32 leaderships.
 

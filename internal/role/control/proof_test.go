@@ -144,3 +144,17 @@ func TestOneOfTwoVotersThatRanOnBesideALearnerNeedsNoOtherCopy(t *testing.T) {
 		}
 	}
 }
+
+func TestAGroupIsOutdatedThoughOneOfItsOldDisksHasItsProof(t *testing.T) {
+	group := &cluster.Group{ID: 1, Members: []cluster.Member{{Node: "a", Replica: 1}, {Node: "b", Replica: 2}, {Node: "c", Replica: 4}}}
+	for third, want := range map[uint64]bool{3: true, 4: false} {
+		reports := map[string]*cluster.Report{
+			"a": {Replicas: []cluster.ReplicaReport{{Group: 1, Replica: 1, LastIndex: 50, Voters: []uint64{1, 2, third}}}},
+			"b": {Replicas: []cluster.ReplicaReport{{Group: 1, Replica: 2, LastIndex: 50, Voters: []uint64{1, 2, 3}, Awaits: []uint64{3}}}},
+			"c": {},
+		}
+		if outdated(group, reports) != want {
+			t.Errorf("outdated is %v if the proven replica takes %d for a voter", !want, third)
+		}
+	}
+}

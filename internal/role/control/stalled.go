@@ -25,17 +25,26 @@ func stalledOn(g *cluster.Group, reports map[string]*cluster.Report) (silent []s
 	return slices.Compact(silent)
 }
 
-// outdated reports whether every replica of a group that has a log waits for a member which the group has since removed. That takes
-// several old disks, and no silent node's return can end it.
+// outdated reports whether every replica of a group that has a log waits for a member which the group has since removed, but for
+// too few to elect a leader, which had their proofs before they heard of that. It takes several old disks, and no silent node's
+// return can end it.
 func outdated(g *cluster.Group, reports map[string]*cluster.Report) (waits bool) {
+	namesRemoved := func(replicas []uint64) bool { return len(g.NodesOf(replicas)) < len(replicas) }
+	var proven []cluster.ReplicaReport
 	for _, m := range g.Members {
-		r := replicaOf(reports[m.Node], m)
-		if r.LastIndex > 0 && len(g.NodesOf(r.Awaits)) == len(r.Awaits) || reports[m.Node] == nil {
+		switch r := replicaOf(reports[m.Node], m); {
+		case reports[m.Node] == nil:
+			return false
+		case r.LastIndex == 0:
+		case namesRemoved(r.Awaits):
+			waits = true
+		case len(r.Awaits) == 0 && namesRemoved(r.Voters):
+			proven = append(proven, r)
+		default:
 			return false
 		}
-		waits = waits || r.LastIndex > 0
 	}
-	return waits
+	return waits && (len(proven) == 0 || cannotElect(proven))
 }
 
 // stallProblems names the stalled data groups, and the command that goes on without the nodes that they wait for.
