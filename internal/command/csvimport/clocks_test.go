@@ -50,11 +50,27 @@ func TestDailyReadsKeepTheTimeThatStandsBesideTheirDate(t *testing.T) {
 	with := func(heading, cell string) string {
 		return "meter,date," + heading + ",load / a,2026-12-10," + cell + ",1"
 	}
-	for _, cell := range []string{"2026-12-10 23:30:00", "2026-12-10T23:30:00Z", "11 PM", "23.30", "2330"} {
+	for _, cell := range []string{"2026-12-10 23:30:00", "2026-12-10T23:30:00Z", "11 PM", "23.30", "2330", "10.12.15", "9.05.30", "10-12-15"} {
 		checkFaults(t, map[string]string{with("read_time", cell): "has no time of day", with("ReadingTime", cell): "has no time of day", with("updated_at", cell): "EOF"})
 	}
 	checkFaults(t, map[string]string{with("read_time", "2026-12-10 00:00:00"): "EOF", with("read_time", "0000"): "EOF", with("read_time", ""): "EOF", with("run_time", "2330"): "EOF"})
 	checkFaults(t, map[string]string{with("read_at", "10-DEC-26"): "EOF", with("read_at", "20261210"): "EOF", with("read_at", "1796945400"): "has no time of day"})
+	checkFaults(t, map[string]string{with("read_at", "10.12.26"): "EOF", with("read_at", "2026-12-11"): "EOF"})
+
+	timed := with("read_time", "10.12.15")
+	given := func(format string, columns map[string]string) Options {
+		options := Options{Zone: time.UTC, Columns: columns}
+		if format != "" {
+			options.TimeFormat = mustLayout(format)
+		}
+		return options
+	}
+	check(t, []sample{
+		{timed, given("", map[string]string{"time": "date"}), "12-10T00:00:00Z"},
+		{timed, given("%Y-%m-%d", nil), "12-10T00:00:00Z"},
+		{timed, given("%Y-%m-%d %H.%M.%S", map[string]string{"time": "read_time", "date": "date"}), "12-10T10:12:15Z"},
+		{strings.Replace(timed, "date", "Datum", 1), given("", map[string]string{"time": "Datum"}), "has no time of day"},
+	})
 }
 
 func TestAHeadingThatNamesAnotherZoneStopsTheFile(t *testing.T) {

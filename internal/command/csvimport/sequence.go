@@ -20,7 +20,7 @@ func (r *Reader) instant(cells []string) (time.Time, error) {
 	}
 	if s.bareDate && !r.datesSuffice {
 		if err := r.checkBareDates(); err != nil {
-			return s.at, undecided{error: fmt.Errorf("the date %q has no time of day, but %w; name that column with --column time=NAME,date=NAME, or give --time-format", text, err)}
+			return s.at, undecided{error: fmt.Errorf("the date %q has no time of day, but %w; name that column with --column time=NAME,date=NAME, or give the dates' own --time-format to store them at midnight", text, err)}
 		}
 		r.datesSuffice = true
 	}
@@ -40,14 +40,25 @@ var clockNames = []string{"hour", "hour_ending", "minute"}
 // readTimeHeading is that of a column which says when a reading was taken, in whatever form.
 var readTimeHeading = regexp.MustCompile(`(?i)^(read(ing)?|measure(d|ment)?|sample|meter|local|able?se)[ _-]?(date[ _]?)?(time(stamp)?|at|zeit)$`)
 
-// isPastMidnight reports whether a cell with a time of day, or with a whole time, has more than a date.
-func isPastMidnight(cell string) bool {
-	return len(new(namedDays).of(cell)) == 0 && strings.ContainsAny(withoutMidnight(cell), "123456789")
+// clockOrDate matches what may be either, such as 10.12.15.
+var clockOrDate = regexp.MustCompile(`^([01]?\d|2[0-4])[-. ][0-5]?\d[-. ][0-5]?\d$`)
+
+// isPastMidnight reports whether a cell with a time of day, or with a whole time, has more than a date. One that may be either
+// is a date only if it repeats the row's own.
+func isPastMidnight(cell, date string) bool {
+	days := new(namedDays).of(cell)
+	if clockOrDate.MatchString(cell) {
+		own := new(namedDays).of(date)
+		days = slices.DeleteFunc(days, func(day time.Time) bool { return !slices.ContainsFunc(own, day.Equal) })
+	}
+	return len(days) == 0 && strings.ContainsAny(withoutMidnight(cell), "123456789")
 }
 
 // checkBareDates looks for signs that a column which is left out holds the time of day.
 func (r *Reader) checkBareDates() error {
 	seen, unused := map[[2]string][]string{}, r.header.spare(r.width())
+	// A column called date is found unasked, so --column time=date can only mean that it has the whole time. Any other has to be named.
+	chosen := r.header.time >= 0 && isNamed(r.header.names[r.header.time], usualNames["date"])
 	for i, cells := range r.following(maxWait) {
 		text := r.header.timeText(cells)
 		if strings.Contains(text, ":") {
@@ -56,7 +67,7 @@ func (r *Reader) checkBareDates() error {
 		}
 		for _, column := range unused {
 			if isTimeOfDay(cells[column]) && clockAlone.MatchString(cells[column]) || i == 0 && isNamed(r.header.names[column], clockNames) ||
-				readTimeHeading.MatchString(r.header.names[column]) && isPastMidnight(cells[column]) {
+				!chosen && readTimeHeading.MatchString(r.header.names[column]) && isPastMidnight(cells[column], text) {
 				return fmt.Errorf("the column %q has %s", r.header.names[column], cells[column])
 			}
 		}
