@@ -11,4 +11,4 @@
 **Test.** `TestALateOrderIsJudgedByItsTicketAndNotByThePresent` fails without it. So does `TestALateRevocationIsJudgedByItsTicketAndNotByWhatIsLeftOfControl`.
 That test also found a case that the first fix had missed. If the revoked host had come to lead control, the member that was asked judged by the present, and shut the host out again or gave a 409. It now looks for the receipt first.
 
-**Cost.** Each of the last 256 receipts may hold a copy of the settings. Settings or lists of nodes of over 8 KiB are not kept, so such a repeat succeeds with the present ones.
+**Cost.** Each of the last 256 receipts may hold a copy of the settings. Of settings or lists of nodes of over 8 KiB it holds [only a digest](a-repeated-change-of-long-settings-gets-later-ones.md).

@@ -14,7 +14,9 @@ type Ticket struct {
 	// Request is a digest of the order, so that a ticket which is used for another does not get the first one's answer.
 	Request uint64 `json:",omitempty"`
 	// Confirmed is set if control's leader gave the ticket. Any other is good only for recovering control.
-	Confirmed   bool `json:",omitempty"`
+	Confirmed bool `json:",omitempty"`
+	// Renewed is set if the sender has learnt that an earlier ticket was stale, and still wanted the order.
+	Renewed     bool `json:",omitempty"`
 	Cluster     string
 	Incarnation Incarnation `json:",omitempty"`
 	Revision    uint64

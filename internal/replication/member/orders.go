@@ -165,7 +165,8 @@ func (a Admin) Maintain(req cluster.MaintenanceRequest) ([]string, error) {
 		req.Nodes = []string{a.agent.Identity.Name}
 	}
 	err := decree(a, rpc.KindMaintain, req)
-	return FirstAnswer(a, a.agent.View(), req.Nodes), err
+	nodes, notKept := FirstAnswer(a, a.agent.View(), req.Nodes)
+	return nodes, cmp.Or(err, notKept)
 }
 
 // AcceptClocks has cluster time follow a jump of the clocks now.

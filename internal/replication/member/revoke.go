@@ -1,6 +1,7 @@
 package member
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -20,6 +21,8 @@ type shutOut struct {
 	mu      sync.Mutex
 	request cluster.RevokeRequest
 	until   time.Duration
+	// revision is that of the node's view at the time.
+	revision uint64
 }
 
 // Revoke shuts out hosts and tokens.
@@ -47,21 +50,22 @@ func CheckRemainder(view *cluster.View, hosts []string) error {
 	return nil
 }
 
-// ShutOut makes RevokedBefore apply a request for a while, before control has
-// committed it.
+// ShutOut makes RevokedBefore refuse every certificate of a request's hosts for a while, or until control has committed it.
+// A leader whose certificate is newer than the request says must give way too, since the order never goes to it.
 func (a *Agent) ShutOut(req cluster.RevokeRequest) {
 	a.shutOut.mu.Lock()
 	defer a.shutOut.mu.Unlock()
-	a.shutOut.request, a.shutOut.until = req, a.Runtime.Elapsed()+shutOutFor
+	a.shutOut.request, a.shutOut.until, a.shutOut.revision = req, a.Runtime.Elapsed()+shutOutFor, a.View().Revision
 }
 
 // RevokedBefore returns the time before which a host's certificates count as revoked.
 func (a *Agent) RevokedBefore(host string) int64 {
-	s, before := &a.shutOut, a.View().Revoked[host]
+	s, view := &a.shutOut, a.View()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if a.Runtime.Elapsed() < s.until && slices.Contains(s.request.Hosts, host) {
-		return max(before, s.request.IssuedBefore.UnixNano())
+	if a.Runtime.Elapsed() < s.until && slices.Contains(s.request.Hosts, host) &&
+		(view.Revision <= s.revision || view.Revoked[host] < s.request.IssuedBefore.UnixNano()) {
+		return math.MaxInt64
 	}
-	return before
+	return view.Revoked[host]
 }

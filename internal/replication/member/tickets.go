@@ -1,7 +1,10 @@
 package member
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"time"
 
@@ -18,6 +21,9 @@ const (
 
 // ErrAbandoned is the outcome of an order whose sender no longer waits for it.
 var ErrAbandoned = rpc.Errorf(rpc.Unavailable, "nothing was done, since the caller has left")
+
+// ErrAnswerNotKept is the outcome of a repeated order whose first answer cannot be given again.
+var ErrAnswerNotKept = rpc.Errorf(rpc.Conflict, "this request has been carried out already, and its answer was too long to keep")
 
 // Ticketed is an order as it travels: a JSON list of the ticket and the request, or only the request if it has no ticket.
 type Ticketed[Request any] struct {
@@ -61,6 +67,12 @@ func (a *Agent) Ticket(stale cluster.Ticket) cluster.Ticket {
 	if ticket.ID == 0 {
 		return ticket
 	}
+	ticket = a.confirmTicket(ticket, stale)
+	ticket.Renewed = stale.ID != 0
+	return ticket
+}
+
+func (a *Agent) confirmTicket(ticket, stale cluster.Ticket) cluster.Ticket {
 	confirmed, err := callControl[cluster.Ticket](a, rpc.KindTicket, ticketTimeout, struct{}{})
 	switch confirmed.ID = ticket.ID; {
 	case err != nil && stale.Confirmed:
@@ -140,15 +152,25 @@ func (a Admin) Overtake() {
 	}
 }
 
-// FirstAnswer returns what a view has kept of the answer to the sender's order, or otherwise the given one.
-func FirstAnswer[Answer any](a Admin, view *cluster.View, otherwise Answer) Answer {
+// AnswerDigest is what a receipt keeps of a router's answer that is too long: a JSON string.
+func AnswerDigest(text []byte) []byte { return fmt.Appendf(nil, `"%x"`, sha256.Sum256(text)) }
+
+// FirstAnswer returns what a view has kept of the answer to the sender's order, or otherwise the given one. It fails if a digest
+// shows that the first answer was another.
+func FirstAnswer[Answer any](a Admin, view *cluster.View, otherwise Answer) (Answer, error) {
 	for _, r := range view.Orders.Receipts {
 		var kept *Answer
-		if r.ID != 0 && r.ID == a.sender.Ticket.ID && json.Unmarshal(r.Answer, &kept) == nil && kept != nil {
-			return *kept
+		switch {
+		case r.ID == 0 || r.ID != a.sender.Ticket.ID:
+		case bytes.HasPrefix(r.Answer, []byte(`"`)):
+			if text, err := json.Marshal(otherwise); err != nil || !bytes.Equal(AnswerDigest(text), r.Answer) {
+				return otherwise, ErrAnswerNotKept
+			}
+		case json.Unmarshal(r.Answer, &kept) == nil && kept != nil:
+			return *kept, nil
 		}
 	}
-	return otherwise
+	return otherwise, nil
 }
 
 func (a Admin) give(attempt func(cluster.Ticket) error) error {

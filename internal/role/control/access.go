@@ -79,11 +79,14 @@ func (s *Service) serveRevoke(_ string, order member.Ticketed[cluster.RevokeRequ
 	if !slices.ContainsFunc(view.Nodes, func(n cluster.Node) bool { return n.Addr == rpc.LeaderOf(err) && slices.Contains(req.Hosts, n.Host) }) {
 		return done, err
 	}
-	// The host could overtake every ticket, so only the order's own receipt spares it.
 	earlier, late := admit(view, order.Ticket)
 	if earlier != nil {
 		err := keptAnswer(earlier, &done)
 		return done, err
+	}
+	// The host could overtake every ticket, so a renewed one that is stale does not spare it.
+	if late != nil && !order.Ticket.Renewed {
+		return done, late
 	}
 	if err := member.CheckRemainder(view, req.Hosts); err != nil {
 		return done, cmp.Or(late, err)

@@ -96,17 +96,17 @@ func (l *leader) obey(ticket cluster.Ticket, answer any, fill func(*draft) error
 // keptAnswer gives the answer that an order first had.
 func keptAnswer(receipt *cluster.Receipt, answer any) error {
 	if receipt.Answer == nil {
-		return rpc.Errorf(rpc.Conflict, "this request has been carried out already, and its answer was too long to keep")
+		return member.ErrAnswerNotKept
 	}
 	return json.Unmarshal(receipt.Answer, answer)
 }
 
-// keepsake is obey's answer for an order that a router answers, from a value that only its first attempt knows. One that is too long
-// is not kept, so that a repeat still succeeds.
+// keepsake is obey's answer for an order that a router answers, from a value that only its first attempt knows. Of one that is too long
+// it keeps a digest, so that a repeat still succeeds while the router would give the same answer.
 func keepsake(value any) *json.RawMessage {
 	text, err := json.Marshal(value)
 	if err != nil || len(text) > maxKeptAnswer {
-		text = nil
+		text = member.AnswerDigest(text)
 	}
 	return (*json.RawMessage)(&text)
 }

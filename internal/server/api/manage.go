@@ -202,7 +202,8 @@ func (m manager) configure(r *http.Request) (any, error) {
 	admin, choosesSeries := adminOf(m.control, r), cmp.Or(change.IgnoreTags, change.FieldTags, change.Measurements) != nil
 	if admin.Late(view) {
 		err := admin.Reconfigure(cluster.ConfigureRequest{From: view.Settings, To: view.Settings, ChoosesSeries: choosesSeries})
-		return shown(member.FirstAnswer(admin, view, view.Settings)), err
+		first, notKept := member.FirstAnswer(admin, view, view.Settings)
+		return shown(first), cmp.Or(err, notKept)
 	}
 	next := change.Apply(view.Settings)
 	if err := next.ValidateChange(&view.Settings); err != nil {

@@ -321,3 +321,27 @@ func TestALateRoundOfABackupOrAnExportDoesNothing(t *testing.T) {
 	c.Process("c1").Kill()
 	must(t, export())
 }
+
+func TestARepeatedOrderWhoseAnswerWasTooLongToKeepGetsNoOtherAnswer(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Config{Stores: 1, Routers: 1})
+	var held struct{ Ticket string }
+	must(t, localtest.Client(t, c).Call(t.Context(), "GET", "/v1/ticket", nil, &held))
+	var tags []string
+	for i := range 50 {
+		tags = append(tags, fmt.Sprintf(`"t%0200d"`, i))
+	}
+	url := c.RouterURLs()[0] + "/v1/settings"
+	give := func() answer {
+		return send(t, c, "PATCH", url, `{"ignore_tags":[`+strings.Join(tags, ",")+`]}`, "Wattshed-Ticket", held.Ticket)
+	}
+	first := give()
+	expectStatus(t, "the order", first, http.StatusOK)
+	if again := give(); again.body != first.body {
+		t.Errorf("its repeat got %d %.200s", again.status, again.body)
+	}
+	expectStatus(t, "a later order", send(t, c, "PATCH", url, `{"hot_retention":2592000000000000}`), http.StatusOK)
+	if again := give(); again.status != http.StatusConflict || !strings.Contains(again.body, "carried out already") {
+		t.Errorf("its repeat after a later order got %d %.200s", again.status, again.body)
+	}
+}

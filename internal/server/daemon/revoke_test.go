@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/command/local"
@@ -137,4 +138,66 @@ func TestStoresSendNothingToARevokedColdStore(t *testing.T) {
 	awaitStatus("the certificate of cold is revoked")
 	s.run("credentials", "--out", s.CredentialsDir(), local.ColdStore+",localhost,127.0.0.1")
 	awaitStatus(`"ok"`)
+}
+
+func TestOnlyARevocationThatIsStillWantedUnseatsControlsLeader(t *testing.T) {
+	t.Parallel()
+	for name, issuedBefore := range map[string]string{"present certificate": "", "older certificates": `,"issued_before":"2001-01-01T00:00:00Z"`} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := localtest.Start(t, local.Config{Controls: 3, Stores: 1, Routers: 1, Secure: true})
+			api := localtest.Client(t, c)
+			localtest.AwaitAllUp(t, c)
+			ticket := func(query string) string {
+				var got struct{ Ticket string }
+				must(t, api.Call(t.Context(), "GET", "/v1/ticket"+query, nil, &got))
+				return got.Ticket
+			}
+			status, err := api.Status(t.Context())
+			must(t, err)
+			leader := status.Nodes[slices.IndexFunc(status.Nodes, func(n client.NodeStatus) bool { return n.ControlLeader })].Name
+			revoke := func(ticket string) answer {
+				return send(t, c, "POST", c.RouterURLs()[0]+"/v1/revoke", `{"hosts":["`+leader+`"]`+issuedBefore+`}`,
+					"Wattshed-Ticket", ticket, "Authorization", "Bearer "+c.ClientConfig().Token)
+			}
+			overtake := func() {
+				must(t, api.Reinstate(t.Context(), "s1"))
+				time.Sleep(2 * time.Second) // The other members learn of it.
+			}
+			shutOut := func() bool {
+				return slices.ContainsFunc(c.Processes(), func(p *local.Process) bool {
+					log, err := os.ReadFile(p.LogFile())
+					must(t, err)
+					return strings.Contains(string(log), "shuts it out")
+				})
+			}
+
+			held := ticket("")
+			overtake()
+			expectStatus(t, "an overtaken revocation", revoke(held), http.StatusPreconditionFailed)
+			if shutOut() {
+				t.Error("an overtaken revocation has shut out the leader's host")
+			}
+
+			// A leader that overtakes every ticket does not stay.
+			held = ticket("?renew=" + held)
+			overtake()
+			if got := revoke(held); got.status == http.StatusOK || !shutOut() {
+				t.Errorf("the leader overtook a renewed ticket and stayed: %d %s", got.status, got.body)
+			}
+			localtest.Eventually(t, func() error {
+				held = ticket("?renew=" + held)
+				return localtest.Contains(revoke(held).body, `"nodes":["`+leader)
+			})
+			if issuedBefore != "" {
+				// Its certificate is still good, so it returns once the order is committed.
+				began := time.Now()
+				must(t, api.Reinstate(t.Context(), leader))
+				localtest.AwaitAllUp(t, c)
+				if took := time.Since(began); took > 20*time.Second {
+					t.Errorf("the host stayed out for %v", took)
+				}
+			}
+		})
+	}
 }
