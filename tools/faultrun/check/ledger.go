@@ -92,7 +92,7 @@ func (p *point) learn(field int, value float64, when int64) bool {
 // mustShow reports whether the read has to show the field. A replica cannot say what its group has lost.
 func (p *point) mustShow(field int, read *record.Read) bool {
 	excused := p.doubted && (p.givenUp != 0 && p.givenUp < read.End || read.Asked.Partition != 0 || p.within(read.Lost))
-	return p.known[field] != 0 && p.since[field] < read.Start && (!excused && !p.clashed || p.owed(field, read) != 0)
+	return p.time >= read.RetainedFrom && p.known[field] != 0 && p.since[field] < read.Start && (!excused && !p.clashed || p.owed(field, read) != 0)
 }
 
 // mustExist reports whether the read has to show the point. Every line has the mark.

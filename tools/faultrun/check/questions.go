@@ -69,7 +69,7 @@ func (c *checker) mayHaveExpired(read *record.Read) bool {
 
 // checkListed returns the points that a row of /v1/meters answers for.
 func (c *checker) checkListed(read *record.Read, row record.Row) []*point {
-	points := c.ledger.between(row.Meter, max(read.From, read.RetainedFrom), read.To)
+	points := c.ledger.between(row.Meter, c.earliest(read), read.To)
 	if !anyMayShow(read, points) {
 		c.fail(OnlySent, "%s has no point in the range of %s", row.Meter, about(read))
 	}

@@ -110,6 +110,14 @@ func (c *checker) owedByRouter(read *record.Read) []*point {
 	return c.pointsOf(read.Asked.Prefix, max(read.From, read.RetainedFrom), read.To)
 }
 
+// earliest returns the time before which an answer may have no point.
+func (c *checker) earliest(read *record.Read) int64 {
+	if slices.ContainsFunc(c.Faults, func(f record.Fault) bool { return f.Lengthened && f.Start < read.End }) {
+		return read.From
+	}
+	return max(read.From, read.RetainedFrom)
+}
+
 // owedByReplica returns the partition's points that are too young to have gone cold.
 func (c *checker) owedByReplica(read *record.Read) []*point {
 	c.Seen["replicas audited"]++
@@ -136,7 +144,7 @@ func (c *checker) checkRow(read *record.Read, row record.Row) []*point {
 	case record.Prometheus:
 		return c.checkMarkSum(read, row)
 	}
-	from, to := max(row.Time, read.From, read.RetainedFrom), min(max(row.End, row.Time+1), read.To)
+	from, to := max(row.Time, c.earliest(read)), min(max(row.End, row.Time+1), read.To)
 	if id := read.Asked.Partition; id != 0 {
 		if from, to = row.Time, row.Time+1; !c.partitions[id].Holds(row.Meter, row.Time) {
 			c.fail(Placed, "%s at %s is under %+v on %s", row.Meter, clock(row.Time), c.partitions[id], describe(read.Call))

@@ -29,6 +29,7 @@ func (b *breaker) changeRetention() string {
 	if turn := b.retentions % (len(longRetentions) + 1); turn < len(longRetentions) {
 		hot = max(hot, longRetentions[turn]*s.LateWindow)
 	}
+	b.fault.Lengthened = hot > s.ColdRetention
 	if b.changeSettings(api.SettingsChange{HotRetention: &hot, ColdRetention: new(max(hot, s.ColdRetention)), AllowLoss: true}) != nil {
 		return missed
 	}

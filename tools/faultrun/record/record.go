@@ -306,6 +306,8 @@ type Fault struct {
 	Control bool `json:",omitzero"`
 	// Lead, if set, is the cluster's lead from then on.
 	Lead time.Duration `json:",omitempty"`
+	// Lengthened means that the cold retention may have grown. Later answers may then have rows before their retained_from.
+	Lengthened bool `json:",omitzero"`
 	// Ahead, if set, is how far all clocks were ahead.
 	Ahead time.Duration `json:",omitempty"`
 	// Down, if set, is the time from which a node was killed or paused until the End.
