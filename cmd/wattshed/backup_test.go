@@ -109,3 +109,22 @@ func TestABucketThatCannotKeepItsObjectsIsRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestACommandOutwaitsARouterThatIsSlowToRefuse(t *testing.T) {
+	var asked atomic.Bool
+	handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.URL.Path != "/v1/backup":
+			http.NotFound(w, r)
+		case !asked.Swap(true):
+			time.Sleep(manageRetry)
+			w.WriteHeader(http.StatusServiceUnavailable)
+		default:
+			_, _ = w.Write([]byte(`{"id":"id","whole":true}`))
+		}
+	})
+	first, second := httptest.NewServer(handler), httptest.NewServer(handler)
+	defer first.Close()
+	defer second.Close()
+	expect(t, "backup --to http://bucket/backups --url "+first.URL+","+second.URL, "", 0)
+}

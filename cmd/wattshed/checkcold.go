@@ -14,7 +14,6 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/server/api"
@@ -98,7 +97,7 @@ func (c *coldCheck) againstManifests(context.Context) ([]backup.GroupReport, err
 }
 
 func (c *coldCheck) againstCluster(ctx context.Context) ([]backup.GroupReport, error) {
-	router, err := c.conn.open(client.Config{RetryFor: manageRetry})
+	router, err := c.conn.openToManage()
 	if err != nil {
 		return nil, err
 	}

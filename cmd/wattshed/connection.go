@@ -17,6 +17,8 @@ const (
 	defaultRouter = "127.0.0.1:8086"
 	// manageRetry rides out an election, and still tells a person soon that nothing is there.
 	manageRetry = 5 * time.Second
+	// patientRouters bounds that wait where many are listed.
+	patientRouters = 6
 )
 
 // connection holds the flags that say how to reach a cluster over HTTP.
@@ -41,6 +43,11 @@ func (c *connection) configure(config *client.Config) error {
 	return err
 }
 
+// openToManage returns a client that has manageRetry for each router, since one without control takes that long to refuse.
+func (c *connection) openToManage() (*client.Client, error) {
+	return c.open(client.Config{RetryFor: manageRetry * time.Duration(max(1, min(len(c.urls), patientRouters)))})
+}
+
 // open returns a client for the flags, with the rest of its configuration from config.
 func (c *connection) open(config client.Config) (*client.Client, error) {
 	if err := c.configure(&config); err != nil {
@@ -57,7 +64,7 @@ func (c *connection) open(config client.Config) (*client.Client, error) {
 func withClient(cmd *cobra.Command, run func(cmd *cobra.Command, api *client.Client, args []string) error) *cobra.Command {
 	conn := addConnectionFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		api, err := conn.open(client.Config{RetryFor: manageRetry})
+		api, err := conn.openToManage()
 		if err != nil {
 			return err
 		}
