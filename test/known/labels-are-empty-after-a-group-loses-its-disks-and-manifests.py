@@ -1,0 +1,33 @@
+#!/usr/bin/env python3
+"""All stores lose their disks, and the bucket loses the first group's manifests. After `recover`, the labels are empty and `complete`.
+
+Promise: an answer is whole or says that it is not. With TRIGGER=0 the manifests stay.
+"""
+import glob
+
+from rig import *
+
+
+def case() -> tuple[bool, str]:
+    c = Cluster(apart=True)
+    c.load(2)
+    assert call(c.r.url + "/v1/labels", "meter,feeder\na00,F1\n", timeout=60)[0] == 200
+    time.sleep(5)
+    for n in c.stores:
+        n.wipe()
+    time.sleep(1)
+    manifests = glob.glob(c.cold.dir + "/wattshed/*/1/manifest-*")
+    assert manifests
+    for path in manifests if TRIGGER else []:
+        os.remove(path)
+    for n in c.stores:
+        n.start()
+    time.sleep(8)
+    code, out = c.cli("recover --group 1,2,3,4,5,6")
+    assert code == 0, out
+    soon(lambda: c.get("/v1/labels", meter="a00")[0] == 200, 20)
+    code, answer = c.get("/v1/labels", meter="a00")
+    return not answer.get("complete") or [row["labels"] for row in answer["rows"]] == [{"feeder": "F1"}], f"the labels get {code} {answer}"
+
+
+run(case)
