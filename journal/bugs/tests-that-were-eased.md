@@ -93,3 +93,21 @@ Another model, which wrote none of these changes, judged those that had no verdi
 | `5585df8e` | Mostly mended; still **weaker** | An estimated row is now followed through 65,536 histories. Run: in 20 seeds the rows with only a bound fell from 199 to 14, of 16,549. That costs 3% more time. Doing so for every read cost 29%, at a quarter of that depth |
 | The clock's case "and are mended after a stop" | Stays **weaker** | The case after it gives the keeper the same readings, from clocks that are a day slow. The old outcome would refuse its live points for good |
 | `fd902603` | Stays **weaker** on progress | A lost disk may have been the only one with an order, and nothing else shows that it had none. Only the operator can [give it up](a-recovery-of-control-forgets-orders.md) |
+
+## A last check, up to `61478db5`
+
+A tester of the fixes, a model that wrote none of these changes, judged them. A verdict is by reading, unless it names a run.
+
+| Change | Verdict | Reason, or what could go unseen |
+|---|---|---|
+| `f3d4a3c1`, the fault run's checker | **Weaker** before `retained_from`; as strict from there on | Once the cold retention has been lengthened, any sent point before that time is allowed, and none is required. Run on seed 41's record: an answer passes without its 179 earlier rows, and with a row that had expired long before. A repeated row, doubled counts and a missing later row still fail. The simulator requires or forbids each such point |
+| The same: should the system have changed? | No | The manual allows those rows. Beginning at `retained_from` [hid imported history](imported-history-is-hidden-after-a-longer-retention.md), so the checker was wrong. That record still fails, for one write that was answered in 4.07 s |
+| `querytest/energy.go`, from `af8a86d1` to `d8842823` | As strict | Its comparison and tolerance are unchanged, and it fixes `estimated` for each row. It follows the code's rules, so it cannot see a wrong one, or a needless mark. The new test against true counts allows each family a number of wrong answers with no mark, up to 169 of 1,000 |
+| `hours_test.go` | Stricter | A skipped known issue is now required, in 33 cases and three tiers. Only its run with no false reading is gone |
+| `TestOnlyUnstampedFlowsThatFellAndCameBackAreDoubted` | As strict | A lower `rate` keeps its bucket in one row, as an earlier release did. Its checks are unchanged |
+| `d18adcc8` removed two trials, and the notes from the ledger of orders | **Weaker**; none of these was in `92b87c6e` | They tested a fix that [was undone](erased-readings-show-after-recover.md). An order that only lost nodes knew may again be missing until one returns. Both bugs keep a test that is expected to fail, and a new trial forbids a drill's delete. Run: the known script breaks, now with the cold store up |
+| `6fc08d8f`, `inherit_test.go` and `marks_test.go` | Stricter on data; **weaker** on erasure | A lost delete must now fail after an import, where it had to be carried out. No case has a replace that ran on, or a late write. Run: a lost delete still erases an acknowledged late write. `marks_test.go` now fails if its known issue is gone |
+| `abc70faf` | As strict | No check changed. Six trials asked for no cold store and got one, and now run only without. Run: all six also pass with one |
+| `a4977259`, `clocks_test.go` | Stricter on refusals; **weaker** on progress | A point from the future must stay retryable until the meters have agreed for an hour, where one judgement was enough. It must still be refused for good in the end. The test allows two and a half hours for that |
+| The known scripts of a lone control (`ea02cf70`) and of a false low reading (`d8842823`) | As strict | Run: each old script holds, and each new one breaks on what is left. A trial requires the first old case, and a test of every range the second |
+| The editors' `editor.go`, `feeders.go` and `register.go`; `holes_test.go`, `false_losses_test.go`, `shapes_test.go`, `lost_orders_test.go`, `lost_history_test.go` and `proof_test.go`; the mock in `TestABackupGivesUpOnlyWhenFailuresGoOn` | As strict | Earlier testers of the same session, all models, found so by reading |
