@@ -72,7 +72,7 @@ func (c course) rises(next reading) (plain, rise float64) {
 	}
 	plain = next.value - baseOf(c.before, c.last, next).value
 	rise = plain
-	isLeap := c.before == reading{} || plain > min(next.value/2, 2*(c.last.value-c.before.value))
+	isLeap := c.before == reading{} || c.last.value > 2*c.before.value || plain > min(next.value/2, 2*(c.last.value-c.before.value))
 	for _, l := range c.levels {
 		rest, little := next.value-l.value-l.counted, min(plain/2, next.value/10)
 		if isLeap && l.value <= next.value && math.Abs(l.counted) < little && -little < rest && rest < min(rise, 0.999*plain) {

@@ -20,6 +20,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 	"github.com/veltra-grid/wattshed/internal/storage/summary"
+	"github.com/veltra-grid/wattshed/test/editors"
 )
 
 // bucketFaults are lasting faults that put another bucket behind the cluster, or another cluster in front of the bucket.
@@ -87,11 +88,19 @@ func (t *trial) rollBackBucket(*host) {
 	t.Sleep(t.Between(0, 25*time.Second))
 	left := contentsOf(t.cold.Objects).summaries(func(string) bool { return true })
 	for _, id := range image.summaries(image.listed()) {
-		if id.time >= t.ago(t.settings.ColdRetention) && !slices.Contains(left, id) {
+		if id.time >= t.ago(t.settings.ColdRetention) && !slices.Contains(left, id) && !t.askedToErase(id) {
 			t.Fail(fmt.Errorf("lost: the restored bucket's last summary of %v was deleted", id))
 		}
 	}
 	newer.putInto(t.cold.Objects)
+}
+
+// askedToErase reports whether a delete has named a summary's meter and time. Its purge must then take that out of any bucket.
+func (t *trial) askedToErase(row identity) bool {
+	return t.edits != nil && slices.ContainsFunc(t.edits.History().Changes, func(c editors.Change) bool {
+		named := slices.ContainsFunc(c.Erased.Meters, func(meter string) bool { return strings.HasSuffix(row.meter, "/"+meter) })
+		return named && c.Erased.From <= row.time && row.time < c.Erased.To
+	})
 }
 
 // manifests returns the sound ones, by name.
