@@ -11,3 +11,5 @@
 **Test.** `TestDailyReadsKeepTheTimeThatStandsBesideTheirDate` fails without it, and tries each remedy.
 
 **Cost.** A file with another day under `read_time`, spelt as `11.12.26`, needs one of those flags.
+
+**Other headings.** A tester of this fix, a model, had such a clock dropped under `time_of_day`, `clock` and `Uhrzeit`. Those count too: `TestADottedClockIsNoticedUnderAnyHeadingOfClocks`.

@@ -13,12 +13,15 @@ These are rows of `tools/traffic.sh`, on an idle machine with 32 CPUs. Each comm
 | `kill`, with a backlog and an added field | 16 | `1b59280e` | 1,194, 1,518, 1,517 | 1,447, 1,356, 1,390 | 559, 386, 365 | 178, 484, 364 |
 | `backlog`, beside `cold` | 8 | `4e18f4c0` | 913, 969, 977 | 961, 919, 982 | 82, 66, 59 | 72, 62, 64 |
 | `cold`, beside `backlog` | 8 | `4e18f4c0` | 514, 488, 538 | 488, 481, 514 | 68, 69, 67 | 67, 74, 65 |
+| `kill`, with a backlog and an added field | 16 | `92b87c6e` | 1,188, 1,425, 1,428 | 1,435, 1,366, 1,268 | Not kept | All under 250 |
+| `kill`, with a backlog and an added field | 16 | `61478db5` | 1,274, 1,455, 1,417 | 1,453, 1,454, 1,518 | 154, 341, 677 | **1,793**, 329, 458 |
 
 `cold` gets 1 to 7% fewer points a CPU-second in each pair. The likely cause is that seals, merges and handovers now hash their inputs; that was not timed alone.
 The other ranges of throughput overlap. One run of `kill` missed the gate of 250 ms. Its CPUs waited 1.9 s for the host, against 0.1 to 0.6 s in the other five, which may or may not explain it.
 
 The second `kill` is the main job: 40 million meters, a heatwave and a killed store, with `--backlog 2m --backlog-at 35s --audit-share 0.001`, and `settings --add-fields` at 40 s. No meter sent the new field.
 Its median is 8% below the release's, and five of its six runs missed the gate. `4e18f4c0` ties pages to their files and salts cold checksums, which added no cost that these rows can show.
+At `61478db5`, the last commit that changed a point's path, the main job's throughput is within the release's range or above it. All three runs missed the gate, as two of the release's did. The cause of the one wait of 1.8 s is not known, and the host took no CPU in that run.
 No row has registers or CSV files, so the fixes to those are not timed.
 
 ## Waits

@@ -38,6 +38,12 @@ func TestAZoneInAHeadersSecondRowIsChecked(t *testing.T) {
 	})
 }
 
+func TestADottedClockIsNoticedUnderAnyHeadingOfClocks(t *testing.T) {
+	for _, heading := range []string{"time_of_day", "Clock", "Uhrzeit"} {
+		checkFaults(t, map[string]string{"meter;date;" + heading + ";load / a;2026-12-10;23.30.15;1": "has no time of day"})
+	}
+}
+
 func TestAustraliaHasAnEasternTimeToo(t *testing.T) {
 	brisbane, err := time.LoadLocation("Australia/Brisbane")
 	if err != nil {

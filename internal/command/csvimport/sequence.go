@@ -38,7 +38,8 @@ func (r *Reader) instant(cells []string) (time.Time, error) {
 var clockNames = []string{"hour", "hour_ending", "minute"}
 
 // readTimeHeading is that of a column which says when a reading was taken, in whatever form.
-var readTimeHeading = regexp.MustCompile(`(?i)^(read(ing)?|measure(d|ment)?|sample|meter|local|able?se)[ _-]?(date[ _]?)?(time(stamp)?|at|zeit)$`)
+var readTimeHeading = regexp.MustCompile(`(?i)^(read(ing)?|measure(d|ment)?|sample|meter|local|able?se)[ _-]?(date[ _]?)?(time(stamp)?|at|zeit)$|` +
+	`^(time.?of.?day|clock(.?time)?|uhrzeit)$`)
 
 // clockOrDate matches what may be either, such as 10.12.15.
 var clockOrDate = regexp.MustCompile(`^([01]?\d|2[0-4])[-. ][0-5]?\d[-. ][0-5]?\d$`)
