@@ -94,7 +94,7 @@ Another model, which wrote none of these changes, judged those that had no verdi
 | The clock's case "and are mended after a stop" | Stays **weaker** | The case after it gives the keeper the same readings, from clocks that are a day slow. The old outcome would refuse its live points for good |
 | `fd902603` | Stays **weaker** on progress | A lost disk may have been the only one with an order, and nothing else shows that it had none. Only the operator can [give it up](a-recovery-of-control-forgets-orders.md) |
 
-## A last check, up to `61478db5`
+## A last check, up to `4c44b4c3`
 
 A tester of the fixes, a model that wrote none of these changes, judged them. A verdict is by reading, unless it names a run.
 
@@ -110,4 +110,6 @@ A tester of the fixes, a model that wrote none of these changes, judged them. A 
 | `abc70faf` | As strict | No check changed. Six trials asked for no cold store and got one, and now run only without. Run: all six also pass with one |
 | `a4977259`, `clocks_test.go` | Stricter on refusals; **weaker** on progress | A point from the future must stay retryable until the meters have agreed for an hour, where one judgement was enough. It must still be refused for good in the end. The test allows two and a half hours for that |
 | The known scripts of a lone control (`ea02cf70`) and of a false low reading (`d8842823`) | As strict | Run: each old script holds, and each new one breaks on what is left. A trial requires the first old case, and a test of every range the second |
+| `4c44b4c3`, the editors' `register.go` | As strict | It has the manual's rule that a rise after a doubling is a leap, and still fixes one outcome |
+| `4c44b4c3`, `buckets_test.go` | Right, but **weaker** than it need be | A purge must take erased rows out of a bucket that was put back, so the old check was wrong. The new one also excuses a row that only a refused delete named, or that a later replace stored. Meters that no delete named are checked as before |
 | The editors' `editor.go`, `feeders.go` and `register.go`; `holes_test.go`, `false_losses_test.go`, `shapes_test.go`, `lost_orders_test.go`, `lost_history_test.go` and `proof_test.go`; the mock in `TestABackupGivesUpOnlyWhenFailuresGoOn` | As strict | Earlier testers of the same session, all models, found so by reading |
