@@ -11,4 +11,4 @@ Once the loan has ended, the labels may have changed. The file then counts as mi
 
 **Test.** `TestARestoredGroupWithNoDiskAndNoManifestKeepsItsLabelsOrSaysSo`. Its first form passed without the fix, since uploads that were on their way put manifests after the disks were lost.
 
-**Cost, and what is left.** About 200 bytes in the view, from cluster format 4. A cluster that an earlier release restored has no such record, nor has one whose labels were only imported. Their labels are still empty if the group's disks and all its manifests are lost together.
+**Cost, and what is left.** About 200 bytes in the view, from cluster format 4. A cluster that an earlier release restored has no such record, nor has one whose labels were only imported. If the group's disks and all its manifests are lost together, [a later fix](labels-are-empty-after-a-group-loses-its-disks-and-manifests.md) declares their labels lost, as long as the bucket has a file of them.

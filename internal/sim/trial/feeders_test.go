@@ -275,3 +275,65 @@ func TestARestoredGroupWithNoDiskAndNoManifestKeepsItsLabelsOrSaysSo(t *testing.
 		}, withKinds)
 	}
 }
+
+func TestAGroupWithNoDiskAndNoManifestDeclaresItsLabelsLostIfItHadAny(t *testing.T) {
+	for _, labelled := range []bool{true, false} {
+		inSaver(t, time.Minute, func(source *saver) {
+			// Only a restore makes a saver whose control and stores are apart. Its source has no labels.
+			source.backUp(0)
+			s, _ := source.restored(source.buckets[backupURL], func(target *saver) {
+				for _, h := range target.hosts[:3] {
+					h.Roles = []cluster.Role{cluster.Control, cluster.Router}
+					target.addHost("", cluster.Store)
+				}
+			})
+			g := newGrid(s)
+			g.report()
+			if labelled {
+				g.relabel()
+			}
+			s.Sleep(20 * time.Second)
+			for _, h := range s.with(cluster.Store) {
+				h.machine.CutPower()
+				h.machine.Disk.Wipe()
+			}
+			s.Sleep(20 * time.Second) // Uploads may still be on their way.
+			for _, name := range named(s.cold, "/1/manifest") {
+				s.must(s.cold.Delete(name))
+			}
+			s.run("recovering", func(h *host) error {
+				var all []timeline.GroupID
+				for _, g := range h.node.Agent.View().Groups[labels.Group:] {
+					all = append(all, g.ID)
+				}
+				_, err := h.node.Agent.Recover(cluster.RecoverRequest{Groups: all})
+				return err
+			})
+			s.Sleep(time.Minute)
+			expect := func(lost bool, rows int) {
+				s.run("checking the labels", func(h *host) error {
+					if got, err := labelling.List(h.node.Agent, point.Selector{}, len(g.meters)); lost != (err != nil) || len(got.Rows) != rows {
+						return errors.Join(fmt.Errorf("the labels are %+v", got), err)
+					}
+					status, err := h.node.Agent.Status()
+					if err == nil && lost != strings.Contains(fmt.Sprint(status.Problems), "labels import --replace") {
+						err = fmt.Errorf("the problems are %v", status.Problems)
+					}
+					return err
+				})
+			}
+			expect(labelled, 0)
+			s.buckets[backupURL] = s.NewBucket()
+			s.backUp(0)
+			s.run("replacing the labels", func(h *host) error {
+				header, _ := labels.ParseHeader([]string{"meter", "feeder"})
+				job := labelling.NewImport(h.node.Agent, h.node.Agent.Runtime.Rand(), "", &header)
+				defer job.Close()
+				s.must(job.Add([]string{"a", "F"}, 0))
+				_, err := job.Commit(true)
+				return err
+			})
+			expect(false, 1)
+		}, withKinds)
+	}
+}

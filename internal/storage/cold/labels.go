@@ -1,7 +1,9 @@
 package cold
 
 import (
+	"fmt"
 	"io"
+	"strings"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
@@ -87,4 +89,20 @@ func (k *Keeper) publishLabels() (err error) {
 		}
 	}
 	return err
+}
+
+// lostLabels serves a rebuilt group that finds no manifest later than its own catalog. If it has no labels, but the lost history uploaded
+// some, it returns a damaged file that names no object. Only a manifest could tell which upload, if any, was committed last.
+func (k *Keeper) lostLabels(survived catalog.Stamp) (lost *segment, _ error) {
+	if k.folder != objstore.Folder(k.clusterID, uint32(labels.Group)) || len(k.catalog.Labels) > 0 {
+		return nil, nil
+	}
+	name := objstore.SegmentName(k.folder, catalog.Stamp{}, catalog.LabelsUntil)
+	err := k.tier.ListAfter(k.folder+"/", fmt.Sprintf("%s/%012d", k.folder, survived.Revision+1), func(o objstore.Object) error {
+		if strings.HasPrefix(o.Name, o.Owner+objstore.LabelsSuffix) {
+			lost = &segment{Name: name, To: catalog.LabelsUntil, LabelVersion: 1, SummaryBytes: o.Size, Damaged: true}
+		}
+		return nil
+	})
+	return lost, err
 }

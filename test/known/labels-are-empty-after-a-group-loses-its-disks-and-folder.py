@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""All stores lose their disks, and the bucket loses the first group's manifests. After `recover`, the labels are empty and `complete`.
+"""All stores lose their disks, and the bucket loses all of the first group's objects. After `recover`, the labels are empty and `complete`.
 
-Promise: an answer is whole or says that it is not. With TRIGGER=0 the manifests stay.
+Promise: an answer is whole or says that it is not. With TRIGGER=0 the objects stay.
 """
 import glob
 
@@ -16,9 +16,9 @@ def case() -> tuple[bool, str]:
     for n in c.stores:
         n.wipe()
     time.sleep(1)
-    manifests = glob.glob(c.cold.dir + "/wattshed/*/1/manifest-*")
-    assert manifests
-    for path in manifests if TRIGGER else []:
+    objects = glob.glob(c.cold.dir + "/wattshed/*/1/*")
+    assert objects
+    for path in objects if TRIGGER else []:
         os.remove(path)
     for n in c.stores:
         n.start()
