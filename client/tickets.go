@@ -42,7 +42,7 @@ func (c *Client) openOnce(ctx context.Context, r request) (*http.Response, error
 	}
 	var unanswered error
 	r.retried = func(err error) { unanswered = err }
-	// Another router than the one that found a ticket stale may be cut off, and know no newer one.
+	// Another router than the one that found a ticket stale may be cut off, and know no newer one, or hold the order until it is stale again.
 	var refuser *router
 	r.asked = func(to *router) { refuser = to }
 	for pause, again := newBackoff(max(c.retryFor(), DefaultRetryFor)), true; ; again = pause.wait(ctx) {
@@ -52,7 +52,7 @@ func (c *Client) openOnce(ctx context.Context, r request) (*http.Response, error
 		if err != nil && (r.ticket != "" || !hasStatus(err, http.StatusNotFound)) {
 			return nil, err
 		}
-		r.ticket = taken.Ticket
+		r.ticket, r.first = taken.Ticket, refuser
 		resp, err := c.open(ctx, r)
 		// Labels keep no receipts, so the import that has overtaken this attempt may be an earlier attempt.
 		if source == labelsTicket && unanswered != nil && hasStatus(err, http.StatusPreconditionFailed) {

@@ -53,3 +53,24 @@ func TestATicketIsRenewedAtTheRouterThatFoundItStale(t *testing.T) {
 		}
 	}
 }
+
+func TestARenewedTicketIsNotTakenToARouterThatWouldLetItAge(t *testing.T) {
+	var aged atomic.Bool
+	cutOff := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		aged.Store(true)
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	defer cutOff.Close()
+	sound := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if stale := aged.Swap(false); stale && r.Method == http.MethodPost {
+			w.WriteHeader(http.StatusPreconditionFailed)
+		}
+		_, _ = io.WriteString(w, `{"ticket":"1"}`)
+	}))
+	defer sound.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	if err := mustNew(t, Config{URLs: []string{cutOff.URL, sound.URL}}).Call(ctx, "POST", "/v1/edits", nil, nil); err != nil {
+		t.Fatal(err)
+	}
+}
