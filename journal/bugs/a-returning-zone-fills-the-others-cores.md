@@ -10,7 +10,9 @@
 
 **Tests.** `TestANodeWithNoRoomFeedsOneReturningFollowerAtATime`, which fails without the fix, and `TestNoGroupWaitsForItsTurnToFeedWithoutEnd`.
 
-**Not yet confirmed on real processes.** The host took up to 45% of each core. At the load at which the old program failed, the new one refused writes too, in a run that lacked slack before the cut. At a lower load both held. So `test/known/long/returning-zone-makes-the-others-refuse-writes.py` stays.
+**The first runs on real processes showed nothing.** The host took up to 45% of each core. At the load at which the old program failed, the new one refused writes too, in a run that lacked slack before the cut. At a lower load both held. So `test/known/long/returning-zone-makes-the-others-refuse-writes.py` stays.
+
+**On quiet cores** the script held once, with stores 62% busy, and failed once, at 70%.
 
 **Cost.** On a full store, a group that waits has only two current replicas for longer: by its wait of up to a minute, and by as much again to make that up.
 

@@ -11,8 +11,10 @@ Under load a call takes that long whatever it holds. So the limit could lie belo
 
 **Test.** `TestSendersThatAreBehindCatchUp`. Without the fix, a lag of 20 s grows to 69.
 
-**Not yet confirmed on real processes.** The host took up to 45% of each core, so the original case had no slack, and failed with this fix and with the tester's own proof. With stores a quarter busy, senders caught up with and without the fix.
+**The first runs on real processes showed nothing.** The host took up to 45% of each core, so the original case had no slack, and failed with this fix and with the tester's own proof. With stores a quarter busy, senders caught up with and without the fix.
 On the full cores, 30% of the stores' time went to looking in files for points that came out of order or again. That cost is unchanged. So `test/known/long/overload-lasts-after-all-nodes-restart.py` stays.
+
+**The fix is not enough.** On quiet cores, with stores about 60% busy, the script still failed in two runs of two. The senders were 20 and 21 s behind, and 23 and 22 s behind 35 s later. So the lag hardly grows, but does not shrink.
 
 **Cost.** While a backlog within the late window lasts over 4 s, live writes can wait about 200 ms longer. On a busy host, the longest of a small sender in each 5 s rose from about 0.3 s to 0.6. Shorter bursts are served as before, and points older than the late window already had a lane of their own.
 
