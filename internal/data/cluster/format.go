@@ -19,8 +19,29 @@ const BaseFormat Format = 3
 // apply differently is written only once the view has it. docs/formats/README.md lists what it adds.
 const FormatAudited Format = 4
 
+// These name what format 5 adds. A program of format 4 would refuse, misread or drop each, so none is written or sent
+// before the view has that format. docs/formats/README.md describes them.
+const (
+	// FormatSteps has summaries that keep the readings beside a register's breaks, and the newer kinds of field.
+	FormatSteps Format = 5
+	// FormatFacts has exchanges, and the facts in a file of labels.
+	FormatFacts Format = 5
+	// FormatOrders has the record of orders in the bucket.
+	FormatOrders Format = 5
+	// FormatFencing has the claims by which a recovery stops its other side.
+	FormatFencing Format = 5
+	// FormatBucketWitness has the bucket as a standing witness, and its notes of lone fences.
+	FormatBucketWitness Format = 5
+	// FormatDoubts has doubts, disputed values, and whether a loss is proven.
+	FormatDoubts Format = 5
+	// FormatBackupLock has control's record of a running backup.
+	FormatBackupLock Format = 5
+	// FormatNamedUploads has intents that name the objects which an upload may still create.
+	FormatNamedUploads Format = 5
+)
+
 // NewestFormat is the highest format that this program supports.
-const NewestFormat Format = 4
+const NewestFormat Format = 5
 
 // ErrTooOld marks data of a format above NewestFormat.
 var ErrTooOld = errors.New("this program is too old for the cluster's format; upgrade it")
