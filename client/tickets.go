@@ -48,8 +48,7 @@ func (c *Client) openOnce(ctx context.Context, r request) (*http.Response, error
 	for pause, again := newBackoff(max(c.retryFor(), DefaultRetryFor)), true; ; again = pause.wait(ctx) {
 		var taken struct{ Ticket string }
 		err := c.exchange(ctx, request{method: http.MethodGet, path: source + "&renew=" + url.QueryEscape(r.ticket), first: refuser}, &taken)
-		// A router of an earlier release gives no tickets.
-		if err != nil && (r.ticket != "" || !hasStatus(err, http.StatusNotFound)) {
+		if err != nil {
 			return nil, err
 		}
 		r.ticket, r.first = taken.Ticket, refuser

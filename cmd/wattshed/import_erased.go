@@ -28,7 +28,7 @@ type restoration struct {
 
 func (r *restoration) lookUp(ctx context.Context, api *client.Client) error {
 	edits, err := api.Edits(ctx)
-	if r.erased, r.meters = bulkimport.ErasedAfter(0, edits), map[string]bool{}; len(edits) > 0 {
+	if r.erased, r.meters = bulkimport.ErasedBy(edits), map[string]bool{}; len(edits) > 0 {
 		r.seen = edits[len(edits)-1].Number
 	}
 	return err

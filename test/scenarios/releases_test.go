@@ -17,10 +17,10 @@ import (
 )
 
 // releases are the commits whose clusters, buckets and backups must open whole, oldest first.
-var releases = []string{"af08deb", "0e7b62a", "d5497f8", "c330190e"}
+var releases = []string{"af08deb", "0e7b62a", "d5497f8", "c330190e", "4c6f07b7"}
 
-// firstRolling is the place of the first release that can run beside this program.
-const firstRolling = 3
+// The places of the first release that has this program's wire version, and of the first that can run beside it.
+const firstOfThisWire, firstRolling = 3, 4
 
 // withEach runs a test with the program of each of these releases, which is $WATTSHED_RELEASES/COMMIT/wattshed.
 func withEach(t *testing.T, commits []string, test func(t *testing.T, release string)) {
@@ -38,7 +38,7 @@ func withEach(t *testing.T, commits []string, test func(t *testing.T, release st
 }
 
 func TestAReleaseAndThisProgramRefuseEachOther(t *testing.T) {
-	withEach(t, releases[:firstRolling], func(t *testing.T, release string) {
+	withEach(t, releases[:firstOfThisWire], func(t *testing.T, release string) {
 		r := startAs(t, release)
 		r.write(spread(time.Now()))
 
@@ -68,6 +68,26 @@ func TestAReleaseAndThisProgramRefuseEachOther(t *testing.T) {
 			r.awaitRefusal("r2")
 		}
 		r.restartAs(localtest.Binary(t), "s3", "r2")
+		r.audit()
+	})
+}
+
+func TestThisProgramDoesNotStartBesideAReleaseThatWouldMisreadIt(t *testing.T) {
+	withEach(t, releases[firstOfThisWire:firstRolling], func(t *testing.T, release string) {
+		r := startAs(t, release)
+		r.write(spread(time.Now()))
+		r.install(localtest.Binary(t))
+		r.Process("r2").Stop()
+		r.must(os.RemoveAll(r.Process("r2").Dir())) // One node knows its peers, and the other has yet to learn them.
+		for _, name := range []string{"s1", "r2"} {
+			r.Process(name).Stop()
+			r.must(r.Process(name).Start())
+			r.awaitExit(name)
+			r.awaitRefusal(name)
+		}
+		r.write(spread(time.Now()))
+
+		r.restartAs(release, "s1", "r2") // Their folders are as they were.
 		r.audit()
 	})
 }

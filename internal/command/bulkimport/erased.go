@@ -10,16 +10,16 @@ import (
 // Erased has the time that some deletes have erased of each meter, in order.
 type Erased map[string][]point.Span
 
-// ErasedAfter returns that of the deletes whose numbers are above one.
-func ErasedAfter(number uint64, edits []client.Edit) Erased {
+// ErasedBy returns that of the deletes among some edits.
+func ErasedBy(edits []client.Edit) Erased {
 	erased := Erased{}
 	for _, e := range edits {
 		span := point.Span{To: e.To.UnixNano()}
 		if !e.From.IsZero() {
 			span.From = e.From.UnixNano()
 		}
-		for i := 0; i < len(e.Meters) && e.Number > number; i++ {
-			erased[e.Meters[i]] = point.JoinSpans(append(erased[e.Meters[i]], span))
+		for _, meter := range e.Meters {
+			erased[meter] = point.JoinSpans(append(erased[meter], span))
 		}
 	}
 	return erased

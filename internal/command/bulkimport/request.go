@@ -25,8 +25,6 @@ const (
 	tailBytes, tailPoints = 1 << 20, 1 << 20
 )
 
-const sparedCause = "a delete has erased that time of the meter, and this replace has no consent to restore it"
-
 var errBodyTooLarge = errors.New("the request is too large for a proxy")
 
 // bodySize follows what the link and the proxies to the cluster let through. The zero bodySize is ready, and safe for concurrent use.
@@ -90,29 +88,11 @@ func (t *sliceTry) stage(ctx context.Context, s slice) error {
 	clash := func(meter []byte, time int64) {
 		t.outcome.refuse(strip.RefusalAt(meter, []int64{time}, point.Conflict, strip.Clash))
 	}
-	err := strip.MergeStrips(s.parts, s.keys, clash, func(next *strip.Strip) error { return t.addUnspared(ctx, next) })
+	err := strip.MergeStrips(s.parts, s.keys, clash, func(next *strip.Strip) error { return t.add(ctx, next) })
 	if err != nil || len(t.body) == 0 {
 		return err
 	}
 	return t.flush(ctx)
-}
-
-// addUnspared adds a strip's points, but refuses those whose time is to stay erased.
-func (t *sliceTry) addUnspared(ctx context.Context, next *strip.Strip) error {
-	spared := t.spared[string(next.Meter)]
-	if len(spared) == 0 {
-		return t.add(ctx, next)
-	} else if err := t.codec.Decode(next, &t.decoded); err != nil {
-		return err
-	}
-	kept, times, done := []byte(nil), t.decoded.Times, 0
-	for _, span := range spared {
-		if from, to := strip.Between(times, span.From, span.To); from < to {
-			kept, done = t.codec.Append(kept, &t.decoded, done, from), to
-			t.outcome.refuse(strip.RefusalAt(next.Meter, times[from:to], point.Conflict, sparedCause))
-		}
-	}
-	return strip.Each(t.codec.Append(kept, &t.decoded, done, len(times)), func(s *strip.Strip) error { return t.add(ctx, s) })
 }
 
 func (t *sliceTry) add(ctx context.Context, next *strip.Strip) (err error) {

@@ -24,7 +24,6 @@ const dayMeters, dayPoints = 20, 5760
 // is deleted just before the edit begins.
 func sendDay(t *testing.T, sender *Sender, take func(body []byte) int) (*Result, error) {
 	var mu sync.Mutex
-	deletes := ""
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		mu.Lock()
@@ -36,10 +35,8 @@ func sendDay(t *testing.T, sender *Sender, take func(body []byte) int) (*Result,
 				points += s.Points()
 				return nil
 			})
-		} else if r.Method == http.MethodPost {
-			deletes = `{"edit":1,"kind":"delete","meters":["7"],"to":"2030-01-01T00:00:00Z"}`
 		}
-		fmt.Fprintf(w, `{"edit":2,"edits":[%s],"done":true,"accepted":%d,"refused":[]}`, deletes, points)
+		fmt.Fprintf(w, `{"edit":2,"edits":[],"done":true,"accepted":%d,"refused":[]}`, points)
 	}))
 	defer server.Close()
 	sender.API, _ = client.New(client.Config{URLs: []string{server.URL}})
@@ -101,15 +98,6 @@ func TestARequestTakesSecondsOnALinkOfAnySpeed(t *testing.T) {
 			if size.note(full, took); took > 2*bodyTime || request > 3 && took < bodyTime/2 && full < mostBodyBytes {
 				t.Errorf("at %d bytes a second, request %d has %d", perSecond, request, full)
 			}
-		}
-	}
-}
-
-func TestAReplaceUndoesNoDeleteThatItsSenderHadNotSeen(t *testing.T) {
-	for seen, spared := range []int64{dayPoints, 0} {
-		result, err := sendDay(t, &Sender{BatchPoints: DefaultBatchPoints, Replace: true, RestoreUpTo: uint64(seen)}, func([]byte) int { return http.StatusOK })
-		if err != nil || result.Refused != spared || result.Accepted != dayMeters*dayPoints-spared {
-			t.Errorf("after delete %d it gave %+v and %v", seen, result, err)
 		}
 	}
 }

@@ -49,7 +49,7 @@ type Sender struct {
 	Replace  bool
 	// Measurement is that of the rows, if the Settings name none yet.
 	Measurement string
-	// RestoreUpTo is the number of the last delete that a replace may undo. It leaves out the points that later ones have erased.
+	// RestoreUpTo is the number of the last delete that a replace may undo. The cluster refuses the points that later ones have erased.
 	RestoreUpTo uint64
 	// BatchPoints bounds a request, and Parallel those in flight.
 	BatchPoints, Parallel int
@@ -59,8 +59,6 @@ type Sender struct {
 	// tookUp is set if another run began the edit. foreign has those that this one may not go on with.
 	tookUp  bool
 	foreign []uint64
-	// spared is the time that stays erased, though a cluster below format 4 would let the edit restore it.
-	spared Erased
 	// hotFrom is about where hot time begins.
 	hotFrom int64
 	sent    atomic.Int64
@@ -187,12 +185,7 @@ func (s *Sender) begin(ctx context.Context, digest uint64, sample []string) erro
 	if err != nil {
 		return err
 	}
-	if s.tookUp = id != own; s.Replace { // It outranks all the deletes before it, so only a listing from after its start has them all.
-		if edits, err = s.API.Edits(ctx); err != nil {
-			return err
-		}
-		s.spared = ErasedAfter(s.RestoreUpTo, edits)
-	}
+	s.tookUp = id != own
 	if s.Measurement != "" {
 		if err := s.API.Call(ctx, http.MethodPost, fmt.Sprintf("/v1/edits/%d/prepare", s.edit), map[string]string{"measurement": s.Measurement}, nil); err != nil {
 			return err

@@ -12,7 +12,7 @@ type Token struct {
 	Created     int64 `json:",omitempty"`
 	// Expires is when control removes it, or 0 for never.
 	Expires int64 `json:",omitempty"`
-	// Revision is that of the view which granted it, or 0 if that was below FormatAudited.
+	// Revision is that of the view which granted it, or 0 if that was before cluster format 4.
 	Revision uint64 `json:",omitempty"`
 }
 

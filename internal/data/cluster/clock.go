@@ -50,15 +50,11 @@ type Clock struct {
 	Followed time.Duration `json:",omitempty"`
 	// The true time is from Least to Most ahead of Time, if the clocks were right when they were last accepted. Least counts only
 	// what monotonic clocks have timed. Most also takes the wall clocks' word for each stop that none has, and rises while Untimed
-	// is set. Borne is how far ahead of Time points have been stamped. All four are zero below FormatAudited.
+	// is set. Borne is how far ahead of Time points have been stamped.
 	Least, Most, Borne time.Duration `json:",omitempty"`
 	Untimed            bool          `json:",omitempty"`
 	// Guessed is set from a stop that no machine has timed until the clocks are accepted, since they may have been slow ever since.
-	// It is never set below FormatAudited.
 	Guessed bool `json:",omitempty"`
-	// Outwaited is how much longer a delete may wait for its end to pass, after a stop below FormatAudited, which nothing has timed.
-	// It too lasts until the clocks are accepted.
-	Outwaited time.Duration `json:",omitempty"`
 	// Resumed is set from a stop of all nodes until the clocks have been steady for the AgePatience,
 	// since only the wall clocks can tell how long the stop was.
 	Resumed bool `json:",omitempty"`

@@ -7,17 +7,17 @@ import "errors"
 // older one cannot read, so a cluster can be upgraded one node at a time.
 type Format uint32
 
-// Format2 is the format from which the catalog applies edits by its present rules. Only code that replays or reads
-// what earlier releases stored may compare with it.
-const Format2 Format = 2
+// Only code that replays or reads what earlier releases stored may compare with these. A catalog applies each edit by the rules of
+// the format under which it was made.
+const (
+	Format2 Format = 2
+	Format3 Format = 3
+	Format4 Format = 4
+)
 
-// BaseFormat is the lowest format in which this program runs. It refuses to talk to programs of a lower one, so it
+// BaseFormat is the lowest format in which this program runs. It does not run beside programs of a lower one, so it
 // takes a stored view of a lower format to have this one, and need not wait for control to raise it.
-const BaseFormat Format = 3
-
-// FormatAudited is the first format that programs of BaseFormat cannot read. Whatever they would refuse, misread or
-// apply differently is written only once the view has it. docs/formats/README.md lists what it adds.
-const FormatAudited Format = 4
+const BaseFormat = Format4
 
 // These name what format 5 adds. A program of format 4 would refuse, misread or drop each, so none is written or sent
 // before the view has that format. docs/formats/README.md describes them.

@@ -88,12 +88,12 @@ type Group struct {
 	// the Origin, and cleared once the Loans are released.
 	Lenders []Lender `json:",omitempty"`
 	Loans   Loans    `json:",omitempty"`
-	// FirstLabels is the Labels of the Restore, from FormatAudited. It outlasts the Origin.
+	// FirstLabels is the Labels of the Restore. It outlasts the Origin.
 	FirstLabels json.RawMessage `json:",omitempty"`
 
 	// RebuiltAt is when the group was last made again, from one copy or from none, or 0.
 	RebuiltAt int64 `json:",omitempty"`
-	// RebuiltBefore has the earlier values of RebuiltAt, oldest first. Rebuildings below FormatAudited added nothing to it.
+	// RebuiltBefore has the earlier values of RebuiltAt, oldest first. Rebuildings before cluster format 4 added nothing to it.
 	RebuiltBefore []int64 `json:",omitempty"`
 	// EmptyAt is the RebuiltAt of the last rebuilding before the group was live, or 0. No replica from before that had a point.
 	EmptyAt int64 `json:",omitempty"`

@@ -40,9 +40,6 @@ func (v *View) Ticket() Ticket {
 	}
 }
 
-// TakesTickets reports whether every node knows what a Ticket is.
-func (v *View) TakesTickets() bool { return v.Formed() && v.Format >= FormatAudited }
-
 // LossMark returns a number that changes whenever a group is rebuilt, or a loss is declared or accepted. It is never 0.
 func (v *View) LossMark() (mark uint64) {
 	for i := range v.Groups {
@@ -57,7 +54,7 @@ const DeleteReach = 4 * time.Second
 // KeptReceipts is how many of the newest receipts a view has.
 const KeptReceipts = 256
 
-// Orders is control's record of what admins have decided, apart from schemes. It is empty below FormatAudited.
+// Orders is control's record of what admins have decided, apart from schemes.
 // In an Update it has only the new receipts.
 type Orders struct {
 	// Count rises with each order that control carries out, edits included.

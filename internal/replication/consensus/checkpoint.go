@@ -116,7 +116,7 @@ func (c *checkpointer) saveForebears(lineage durable.Lineage) ([]string, error) 
 	r := c.r
 	var saved durable.Checkpoint
 	r.locked(func() { saved = r.note.Checkpoint })
-	if r.Group == cluster.ControlGroup || saved.ForebearsFile() == "" && r.host.view.Load().Format < cluster.FormatAudited {
+	if r.Group == cluster.ControlGroup {
 		return nil, nil
 	}
 	name, err := saved.SaveForebears(r.host.FS, r.dir, lineage)

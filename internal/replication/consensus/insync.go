@@ -29,7 +29,7 @@ func (r *Replica) caller() insync.Caller {
 	h := r.host
 	return insync.Caller{
 		Runtime: h.Runtime, Endpoint: h.Endpoint, Node: h.Name, Group: r.Group, Replica: r.ID, Listed: r.prover.listed,
-		Cold: h.ColdWitness, PatientExchanges: h.view.Load().Format >= cluster.FormatAudited,
+		Cold: h.ColdWitness,
 	}
 }
 

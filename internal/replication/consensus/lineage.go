@@ -6,7 +6,6 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
 	"github.com/veltra-grid/wattshed/internal/storage/wal"
@@ -32,7 +31,7 @@ func (r *Replica) beginLeadership(ready raft.Ready) {
 // a leader that has run on knows it.
 func (r *Replica) unanswered() uint64 {
 	own := r.lineage.Newest()
-	if r.held == 0 || own.ID != r.held || r.host.view.Load().Format < cluster.FormatAudited {
+	if r.held == 0 || own.ID != r.held {
 		return 0
 	}
 	return max(own.First, r.hard.Commit+1, r.committed+1)

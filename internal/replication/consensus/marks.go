@@ -125,20 +125,15 @@ func (m *marks) takeUnsaved() (notes []wal.Note) {
 // markAnswer is what an observer has seen of a disk.
 type markAnswer struct {
 	cluster.Mark
-	// Before is the mark of an earlier boot, from cluster.FormatAudited. A node that has started without this observer's answer may
+	// Before is the mark of an earlier boot. A node that has started without this observer's answer may
 	// send it a new mark before it asks again.
 	Before cluster.Mark `json:",omitzero"`
 }
 
 func (h *Host) serveMark(_ string, id uint64) (markAnswer, error) {
-	view := h.view.Load()
 	h.marks.mu.Lock()
 	defer h.marks.mu.Unlock()
-	answer := markAnswer{Mark: h.marks.seen[id]}
-	if view != nil && view.Format >= cluster.FormatAudited {
-		answer.Before = h.marks.before[id]
-	}
-	return answer, nil
+	return markAnswer{Mark: h.marks.seen[id], Before: h.marks.before[id]}, nil
 }
 
 // remembers reports whether the disk still holds all that it held when a peer recorded the mark seen.

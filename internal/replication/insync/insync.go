@@ -78,8 +78,6 @@ type Caller struct {
 	Group    timeline.GroupID
 	Replica  uint64
 	Cold     *witness.Cold
-	// PatientExchanges says that every leader heeds Gate.MayEndExchange, as those of earlier releases do not.
-	PatientExchanges bool
 	// Listed returns every member that may have had a vote when it was called, unless nothing beyond the replica's own disk confirms that.
 	Listed func() (members []Place, confirmed bool)
 }

@@ -275,7 +275,7 @@ func covers(kept map[string]witness.State, members Memberships) bool {
 func (c Caller) vouches(record witness.Record, peer, self uint64, members Memberships) bool {
 	return members.all(func(m durable.Membership) bool {
 		electors := m
-		if c.PatientExchanges && slices.Contains(m.Outgoing, self) {
+		if slices.Contains(m.Outgoing, self) {
 			electors = durable.Membership{Voters: m.Outgoing}
 		}
 		others := electors.Majority(func(id uint64) bool { return id != self && slices.Contains(record.InSync, id) })

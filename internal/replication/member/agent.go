@@ -100,6 +100,9 @@ func Start(cfg Config) (*Agent, error) {
 	}
 	a.findSite(view)
 	a.join(view)
+	if err := a.refuseOlderPeers(view); err != nil {
+		return nil, err
+	}
 	a.view.Store(view)
 	a.Caller = groupcall.New(cfg.Runtime, cfg.Endpoint, a)
 	rpc.HandleJSON(cfg.Endpoint, rpc.KindSite, a.serveSite)
@@ -225,6 +228,10 @@ func (a *Agent) askView(view *cluster.View, addr string, wait, timeout time.Dura
 }
 
 func (a *Agent) takeView(view *cluster.View, addr string, d Delivery, wait, timeout time.Duration) error {
+	if d.fromOlderCluster() {
+		a.Fatal(errOlderCluster(addr))
+		return errOlderCluster(addr)
+	}
 	if view.Cluster == "" && d.Cluster != "" && !d.Expected {
 		if err := a.checkOffer(addr, d.Cluster); err != nil {
 			return err

@@ -22,9 +22,6 @@ const forkTimeout = 2 * time.Second
 // leaveBequests writes that file, and gives control the same.
 func (a *Agent) leaveBequests() {
 	view := a.View()
-	if view.Format < cluster.FormatAudited {
-		return
-	}
 	a.bequestTurn.Acquire(1, sched.Forever)
 	defer a.bequestTurn.Release(1)
 	left := view.Bequeath()

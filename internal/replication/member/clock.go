@@ -80,7 +80,7 @@ func (a *Agent) Bear(stamp int64) {
 // wantedPledge is NextHorizon, without a jump that no point has asked for. Only an unbroken count of time can tell one from a stop.
 func (a *Agent) wantedPledge() int64 {
 	view, next := a.View(), a.NextHorizon()
-	if view.Format < cluster.FormatAudited || !a.Following() || a.pledgedNear(next) {
+	if !a.Following() || a.pledgedNear(next) {
 		return next
 	}
 	c, counted, reach := view.Clock, a.Reckon(), view.Settings.Reach()

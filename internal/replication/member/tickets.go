@@ -48,10 +48,10 @@ func (t *Ticketed[Request]) UnmarshalJSON(text []byte) error {
 }
 
 // NewTicket returns an unconfirmed ticket with the id of a stale one, or with a new id if that is zero. The ticket is zero
-// if the cluster takes none.
+// if the cluster has not formed.
 func (a *Agent) NewTicket(stale cluster.Ticket) cluster.Ticket {
 	view := a.View()
-	if stale.ID == 0 && !view.TakesTickets() {
+	if stale.ID == 0 && !view.Formed() {
 		return cluster.Ticket{}
 	}
 	ticket := view.Ticket()
@@ -147,7 +147,7 @@ func (a Admin) AdmitRound(view *cluster.View) error {
 
 // Overtake makes all earlier tickets stale, if control can be reached. The work that it marks must not fail for want of that.
 func (a Admin) Overtake() {
-	if a.agent.View().TakesTickets() {
+	if a.agent.View().Formed() {
 		_, _ = send[struct{}](a, rpc.KindOvertake, ticketTimeout, struct{}{})
 	}
 }

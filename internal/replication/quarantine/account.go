@@ -21,7 +21,6 @@ type AccountRequest struct {
 	Group   timeline.GroupID
 	Replica uint64 // the member that is asked, so that no replica from before a rebuilding answers
 	// Saved and End are the indexes of the copy's checkpoint and last entry. The answer lists their leaderships, however old.
-	// They are sent from cluster.FormatAudited.
 	Saved, End uint64 `json:",omitempty"`
 }
 
@@ -40,10 +39,7 @@ func (a Account) holds(s cluster.Stamp) bool { return s.Index <= a.Commit && a.L
 
 // askAccount tries the members of a group until one answers as its leader.
 func (k *Keeper) askAccount(view *cluster.View, group *cluster.Group, r *Record) (a Account, err error) {
-	req := AccountRequest{Group: group.ID}
-	if view.Format >= cluster.FormatAudited {
-		req.Saved, req.End = r.Replica.Checkpoint.Index, r.End
-	}
+	req := AccountRequest{Group: group.ID, Saved: r.Replica.Checkpoint.Index, End: r.End}
 	err = errors.New("no member of the group is up")
 	for _, m := range group.Members {
 		if node := view.Node(m.Node); err != nil && !node.Down && view.Intact(m) {

@@ -41,7 +41,7 @@ type Record struct {
 	Whole                 bool   // the replica is Sound, and was a voter
 	HoleEnd               uint64 // as in cluster.AsideReport
 	// Unanswered is the index from which the replica made all its entries itself, as the leader, and answered none. It is 0 if that is not
-	// known, and below cluster.FormatAudited.
+	// known.
 	Unanswered uint64 `json:",omitempty"`
 	// Tail is set if the replica was not set aside, and only had its last entries replaced by a new leader. The record holds those
 	// entries, all above Hard.Commit, because the log that the copy links to no longer does.

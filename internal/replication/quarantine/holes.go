@@ -32,7 +32,7 @@ type holeRequest struct {
 	Group timeline.GroupID
 	After cluster.Stamp
 	Last  uint64
-	// Term is that of After, and may be set from cluster.FormatAudited. Only copies with this RebuiltAt then answer, and the term
+	// Term is that of After, if it is set. Only copies with this RebuiltAt then answer, and the term
 	// does for an id that either side's hole hides.
 	Term      uint64 `json:",omitempty"`
 	RebuiltAt int64  `json:",omitempty"`
@@ -116,7 +116,7 @@ func between(term uint64, next wal.Entry, runs [][]wal.Entry) (longest []wal.Ent
 // bridge returns entries that belong in a hole across which the lead has moved. It strings runs together until one reaches the term
 // of next, which shows that next's leader had them all. The hole follows an entry of a lineage, with some index and term.
 func (c *Copy) bridge(lineage durable.Lineage, index, term uint64, next wal.Entry) (found []wal.Entry) {
-	for c.keeper.View().Format >= cluster.FormatAudited {
+	for {
 		var best []wal.Entry
 		for _, run := range c.keeper.askHole(holeRequest{c.Replica.Group, lineage.Stamp(index), next.Index, term, c.Replica.RebuiltAt}) {
 			run = slices.DeleteFunc(run, func(e wal.Entry) bool { return e.Term > next.Term }) // Those have replaced next.

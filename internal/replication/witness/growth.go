@@ -60,7 +60,7 @@ func (g *Growth) run() {
 	for noted := ""; ; sched.Sleep(g.Cold.Runtime, growthPause) {
 		view := g.Cold.View()
 		switch {
-		case !view.Formed() || view.Settings.ColdURL == "" || view.Format < cluster.FormatAudited:
+		case !view.Formed() || view.Settings.ColdURL == "":
 		case isLone(view):
 			if !g.Following() || g.Overdue() || g.Problems() != nil {
 				g.look(view)

@@ -33,9 +33,7 @@ func (l *leader) token(ticket cluster.Ticket, req cluster.TokenRequest) (none, e
 			return rpc.Errorf(rpc.Invalid, "the token would have expired already")
 		default:
 			token.Created = max(l.rt.Now(), now) // a token that seemed older would escape a revocation by age
-			if token.Revision = 0; d.view.Format >= cluster.FormatAudited {
-				token.Revision = d.view.Revision + 1
-			}
+			token.Revision = d.view.Revision + 1
 			tokens = append(slices.Clip(tokens), token)
 		}
 		d.revise()

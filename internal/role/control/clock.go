@@ -1,7 +1,6 @@
 package control
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -50,10 +49,6 @@ func (l *leader) readControl(view *cluster.View, voters []uint64, now time.Durat
 func (l *leader) readClocks(view *cluster.View, voters []uint64, now time.Duration) clock.Readings {
 	r := l.readControl(view, voters, now)
 	r.Nodes.Count, r.Borne = electorate(view), l.clock.borne
-	if view.Format < cluster.FormatAudited {
-		r.Borne = math.MaxInt64 // Older routers do not say what their points bear.
-		r.Unranged = true
-	}
 	for _, h := range l.reports {
 		if now-h.at >= downAfter {
 			continue
@@ -96,9 +91,6 @@ func (l *leader) advanceClock(d *draft) {
 	}
 	if now >= l.clock.stillUntil {
 		d.Clock = l.clock.Advance(d.Clock, settings, l.readClocks(d.view, voters, now), now)
-	}
-	if d.view.Format < cluster.FormatAudited {
-		d.Clock.Least, d.Clock.Most, d.Clock.Borne, d.Clock.Outwaited, d.Clock.Untimed, d.Clock.Guessed = 0, 0, 0, 0, false, false
 	}
 }
 

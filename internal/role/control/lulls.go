@@ -8,7 +8,7 @@ import (
 // recordLull takes a lull in any order, since an earlier one stays true.
 func (l *leader) recordLull(lull cluster.Lull) (none, error) {
 	return none{}, l.amend(func(d *draft) error {
-		if d.view.Format < cluster.FormatAudited || int(lull.Group) >= len(d.view.Groups) {
+		if int(lull.Group) >= len(d.view.Groups) {
 			return rpc.Errorf(rpc.Conflict, "control keeps no lull of group %d", lull.Group)
 		}
 		d.revise()

@@ -122,7 +122,7 @@ func (l *leader) overtake(none) (none, error) {
 
 // countOrder drafts the record of one order, with its receipt if it has one.
 func (d *draft) countOrder(receipt ...cluster.Receipt) {
-	if !d.view.TakesTickets() {
+	if !d.view.Formed() {
 		return
 	}
 	d.revise()

@@ -70,7 +70,7 @@ func (s *Service) serveRecover(_ string, order member.Ticketed[cluster.RecoverRe
 			return err
 		}
 		plan.Lost, plan.SetAside = l.reviewLosses(d, req.AcceptLoss)
-		if d.view.TakesTickets() {
+		if d.view.Formed() {
 			plan.Listing = d.view.LossMark()
 		}
 		if req.OnlyAsks() {
@@ -202,7 +202,6 @@ func (r replicaData) partsFrom(other replicaData) bool {
 // assessment lists the replicas and copies that remain of a group that may need rebuilding.
 type assessment struct {
 	group          cluster.Group
-	format         cluster.Format
 	reports        map[string]*cluster.Report
 	running, aside []replicaData
 	live           []cluster.ReplicaReport // the reports of the running replicas
@@ -212,7 +211,7 @@ type assessment struct {
 }
 
 func assess(view *cluster.View, g cluster.Group, reports map[string]*cluster.Report) assessment {
-	a := assessment{group: g, format: view.Format, reports: reports}
+	a := assessment{group: g, reports: reports}
 	for _, m := range g.Members {
 		r := replicaOf(reports[m.Node], m)
 		copies := copiesOf(reports[m.Node], g.ID)
@@ -373,7 +372,7 @@ func (a assessment) successor(horizon int64) cluster.Group {
 	if old.RebuiltAt > old.AcceptedAt {
 		g.RebuiltFrom = min(g.RebuiltFrom, old.RebuiltFrom)
 	}
-	if old.Live && old.RebuiltAt != 0 && a.format >= cluster.FormatAudited {
+	if old.Live && old.RebuiltAt != 0 {
 		g.RebuiltBefore = append(slices.Clip(old.RebuiltBefore), old.RebuiltAt)
 	}
 	if !old.Live {

@@ -176,7 +176,7 @@ func (s *Service) nextIncarnation(view *cluster.View, founders []founder, missin
 	group := planner.GroupChange{New: true, Leader: s.host.Name}
 	for _, f := range founders {
 		n := recordOf(&cluster.Report{Identity: f.Identity}, view.Node(f.Name))
-		if view.Format >= cluster.FormatAudited && slices.Contains(emptied, n.Name) {
+		if slices.Contains(emptied, n.Name) {
 			n.Unheard, n.Waived = cmp.Or(n.Told(), view.Moment()), cluster.Moment{}
 			n.LostDisk = cmp.Or(n.LostDisk, view.Node(n.Name).Disk)
 		}
@@ -189,7 +189,6 @@ func (s *Service) nextIncarnation(view *cluster.View, founders []founder, missin
 		if slices.Contains(missing, n.Name) && !slices.Contains(group.Add, n.Name) {
 			n.Down = true
 			switch told := cmp.Or(n.Told(), view.Moment()); {
-			case view.Format < cluster.FormatAudited:
 			case n.Has(cluster.Control) || n.Has(cluster.Store):
 				n.Unheard, n.Waived = told, cluster.Moment{}
 			case n.Host == "": // A router's certificate does not let it vouch for an order.

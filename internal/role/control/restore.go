@@ -69,9 +69,7 @@ func (l *leader) foundGroups(d *draft, restore *cluster.Restore) error {
 		if g.Origin != nil && len(g.Origin.Lenders) > 0 {
 			g.Lenders, g.Loans = g.Origin.Lenders, cluster.LoansNeeded
 		}
-		if d.view.CommonFormat() >= cluster.FormatAudited {
-			g.FirstLabels = restore.Labels[id]
-		}
+		g.FirstLabels = restore.Labels[id]
 		d.setGroup(withBoots(l.changed(d.view, g, change), change, l.markOf))
 	}
 	return nil

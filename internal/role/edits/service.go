@@ -63,7 +63,7 @@ func (s *Service) erase(number uint64) error {
 	}
 	// Of cluster time, control's clocks and the monotonic ones, the earliest may be right.
 	if ahead := time.Duration(edit.To-view.Clock.Time) - min(0, view.Clock.Jump, view.Clock.Least); ahead > 0 && edit.To > edit.Time {
-		passed := sched.After(s.agent.Runtime, min(ahead, cluster.DeleteReach+cluster.SmallJump+view.Clock.Outwaited))
+		passed := sched.After(s.agent.Runtime, min(ahead, cluster.DeleteReach+cluster.SmallJump))
 		defer func() { sched.Sleep(s.agent.Runtime, max(0, passed.Left())) }()
 	}
 	var groups []timeline.GroupID

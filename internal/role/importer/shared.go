@@ -8,7 +8,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -26,7 +25,7 @@ type sharedBucket struct {
 
 // noteShared adds those of a meter's points that run from first to last within one partition.
 func (d *dealer) noteShared(c *call, meter []byte, p *timeline.Span, first, last int64) {
-	if d.view.Format < cluster.FormatAudited || d.view.Settings.KeepRaw {
+	if d.view.Settings.KeepRaw {
 		return
 	}
 	for _, start := range slices.Compact([]int64{point.AlignDown(first, d.bucket), point.AlignDown(last, d.bucket)}) {

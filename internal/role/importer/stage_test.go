@@ -41,9 +41,9 @@ func TestNoCallEndsWithinAMetersBucket(t *testing.T) {
 }
 
 func TestAReplaceNeedsConsentOnlyIfItDidWhenItBegan(t *testing.T) {
-	for _, format := range []cluster.Format{cluster.BaseFormat, cluster.FormatAudited} {
+	for _, guarded := range []bool{false, true} {
 		view := cluster.EmptyView()
-		view.Format, view.Clock.Horizon = format, 9
+		view.Clock.Horizon = 9
 		for _, req := range []cluster.EditRequest{
 			{RequestID: "a", Kind: cluster.EditDelete, Meters: []string{"m"}, To: 9}, {RequestID: "b", Kind: cluster.EditReplace},
 		} {
@@ -52,10 +52,10 @@ func TestAReplaceNeedsConsentOnlyIfItDidWhenItBegan(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		view.Format = cluster.FormatAudited
+		view.Edits.Find(2).Guarded = guarded // One from before cluster format 4 is not.
 		d := &dealer{view: view, edit: view.Edits.Find(2), sel: point.Selector{Keys: point.MeterRange("m")}}
-		if d.findErased(); (len(d.erased) > 0) != (format == cluster.FormatAudited) {
-			t.Errorf("one that began in format %d is refused in %v", format, d.erased)
+		if d.findErased(); (len(d.erased) > 0) != guarded {
+			t.Errorf("one that is guarded (%v) is refused in %v", guarded, d.erased)
 		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -171,7 +170,7 @@ func (f *fetcher) refund(p *pages, r room) {
 func (f *fetcher) start(p *pages, r room) {
 	req, priority := p.req, f.priority
 	req.pageBytes, priority.cold = r.bytes, p.cold
-	priority.labelled = !p.cold && f.answer.readsLabels() && f.answer.began.Format >= cluster.FormatAudited
+	priority.labelled = !p.cold && f.answer.readsLabels()
 	if priority.spent > 0 && priority.large {
 		p.req.work = min(pageGrowth*p.req.work, f.answer.reader.pageWork)
 		req.work = p.req.work

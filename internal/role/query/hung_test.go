@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
@@ -25,7 +24,7 @@ func TestABurstOfReadsThatWaitForTheColdStoreLeavesHotReads(t *testing.T) {
 	} {
 		for token, ctx := range map[string]context.Context{"no token": t.Context(), "one token": query.WithOwner(t.Context(), "grafana")} {
 			c, _ := moved(t, somePoints)
-			c.Current.Format, c.Current.Clock.Time = cluster.FormatAudited, hotFrom+int64(c.Current.Settings.HotRetention)
+			c.Current.Clock.Time = hotFrom + int64(c.Current.Settings.HotRetention)
 			c.SetTiers(querytest.Tiers{ColdBelow: hotFrom})
 			simulated(t, c, func(w *sim.World, reader *query.Reader) {
 				c.ImportLabels([]string{"feeder"}, []querytest.LabelRow{{Meter: ids[0], Values: []string{"F1"}}})

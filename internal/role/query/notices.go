@@ -46,14 +46,9 @@ func (r *request) announceNotices(g *page, src Source) {
 	if r.op != opChanges || r.resume != (position{}) {
 		return
 	}
-	for n := range src.Notices(r.sel, r.posted) {
-		if r.noticesApart {
-			g.flags |= flagNotices
-			return
-		}
-		// Before cluster.FormatAudited, that page has them all, and each calls for a read.
-		n.Erased = false
-		g.notices = append(g.notices, n)
+	for range src.Notices(r.sel, r.posted) {
+		g.flags |= flagNotices
+		return
 	}
 }
 
@@ -103,7 +98,7 @@ type noticeSet struct {
 func (n *noticeSet) fetch(s *stream) error {
 	req, g := s.req, s.page.page
 	req.onlyNotices, req.resume, req.pageBytes = true, position{}, min(n.answer.reader.pageBytes, noticePageBytes)
-	if listed := req.sel.Meters; len(listed) > maxListed && req.noticesApart {
+	if listed := req.sel.Meters; len(listed) > maxListed {
 		// The first page was for only a part of the list.
 		req.sel.Meters, req.sel.Keys = nil, point.KeyRange{Start: listed[0], End: point.MeterRange(listed[len(listed)-1]).End}
 		g.flags |= flagNotices

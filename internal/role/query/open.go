@@ -168,7 +168,6 @@ func (a *Answer) start(req request, q Query) ([]*stream, error) {
 	req.sel.From, req.sel.To = a.Begins, a.To
 	if a.IsFeed() {
 		req.posted, req.lateOnly = point.Span{From: a.From, To: a.To}, feed.LateOnly
-		req.noticesApart = a.reader.View().Format >= cluster.FormatAudited
 		stamps := feed.stamps(a.Extent)
 		req.sel.From, req.sel.To = stamps.From, stamps.To
 	}

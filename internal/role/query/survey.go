@@ -160,7 +160,7 @@ func (s *survey) append(dst []byte) []byte {
 			dst = appendInts(appendText(appendText(dst, r.Start), r.End), r.From, r.To)
 		}
 	}
-	if s.labels.Salt != 0 { // It is 0 below cluster format 4.
+	if s.labels.Salt != 0 { // It is 0 in a file from before cluster format 4.
 		dst = appendInts(dst, int64(s.labels.Salt))
 	}
 	return dst

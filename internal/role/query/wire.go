@@ -111,9 +111,9 @@ type request struct {
 	// A request for changes chooses points by when they were posted, too. With lateOnly it leaves out those that came on time.
 	posted   point.Span
 	lateOnly bool
-	// With noticesApart its first page only says whether there are notices. With onlyNotices it is for a page of those.
-	noticesApart, onlyNotices bool
-	survey                    *survey
+	// Its first page only says whether there are notices. With onlyNotices it is for a page of those.
+	onlyNotices bool
+	survey      *survey
 }
 
 // The flags of a page.
@@ -132,7 +132,7 @@ const (
 	flagScreen       // the request's screen, or what the page suggests for it
 	flagBackdated    // the router has the backdated scheme, or the page is shifted because it lacks that
 	flagByBucket     // it is a report of energy that has given up the hours
-	flagNotices      // the request has noticesApart, or notices remain to be fetched after the page
+	flagNotices      // the request is for changes, or notices remain to be fetched after the page
 	flagOnlyNotices  // the request has onlyNotices
 	flagOwnStart     // the request may begin at a bound that the group has from a shorter retention, or the page's retainedFrom is such a bound
 )
@@ -198,7 +198,7 @@ func (p *parser) text() []byte { return p.Take(p.count()) }
 
 func (r *request) encode() []byte {
 	flags := flag(r.inOrder, flagInOrder) | flag(r.sel.Parts, flagParts) | flag(r.watchZeros, flagNegativeZero) | flag(r.lateOnly, flagLateOnly) |
-		flag(r.screen, flagScreen) | flag(r.sel.Backdated, flagBackdated) | flag(r.ownStart, flagOwnStart) | flag(r.noticesApart, flagNotices) | flag(r.onlyNotices, flagOnlyNotices)
+		flag(r.screen, flagScreen) | flag(r.sel.Backdated, flagBackdated) | flag(r.ownStart, flagOwnStart) | flag(r.op == opChanges, flagNotices) | flag(r.onlyNotices, flagOnlyNotices)
 	out := appendInts(make([]byte, 0, 256), int64(r.op), int64(r.pageBytes), flags, int64(r.sel.Skip), r.sel.From, r.sel.To, r.resume.time)
 	out = appendInts(out, r.posted.From, r.posted.To, int64(r.work), int64(r.farBytes))
 	out = appendInts(r.sieve.append(appendText(out, r.farFrom)), int64(r.sel.Fields), int64(len(r.shared)))
@@ -225,7 +225,7 @@ func decodeRequest(body []byte) (*request, error) {
 	r.inOrder, r.sel.Skip = flags&flagInOrder != 0, point.FieldSet(p.Int())
 	r.sel.From, r.sel.To, r.resume.time = p.Int(), p.Int(), p.Int()
 	r.posted.From, r.posted.To, r.lateOnly = p.Int(), p.Int(), flags&flagLateOnly != 0
-	r.noticesApart, r.onlyNotices = flags&flagNotices != 0, flags&flagOnlyNotices != 0
+	r.onlyNotices = flags&flagOnlyNotices != 0
 	r.work, r.farBytes, r.farFrom = int(min(p.Int(), largeWork)), int(p.Int()), string(p.text())
 	r.sieve, r.screen, r.sel.Fields = p.sieve(), flags&flagScreen != 0, int(p.Int())
 	for range p.count() {

@@ -47,7 +47,7 @@ func (d departure) run() {
 	for view := d.agent.Await(sched.Forever, (*cluster.View).Formed); ; {
 		left := view.Settings.ColdURL
 		view = d.agent.Await(sched.Forever, func(v *cluster.View) bool { return v.Settings.ColdURL != left })
-		if left == "" || view.FormerColdURL != left || view.Format < cluster.FormatAudited {
+		if left == "" || view.FormerColdURL != left {
 			continue
 		}
 		for try := 0; try < departureTries && d.note(view) != nil; try++ {

@@ -21,7 +21,7 @@ type lullTeller struct {
 func (t *lullTeller) step() (more bool, _ error) {
 	view, group := t.store.agent.View(), t.replica.Group
 	now, before, ended := t.store.rt.Elapsed(), t.lookedAt, t.ended
-	if !t.Leading() || view.Format < cluster.FormatAudited || now < before+view.Settings.LateWindow {
+	if !t.Leading() || now < before+view.Settings.LateWindow {
 		return false, nil
 	}
 	t.lookedAt, t.ended = now, endedEdits(view)

@@ -46,7 +46,7 @@ func (s *succession) run() {
 	var noted cluster.Incarnation
 	for started := false; ; sched.Sleep(s.agent.Runtime, successionPause) {
 		view := s.agent.Await(sched.Forever, func(v *cluster.View) bool {
-			return v.Formed() && v.Settings.ColdURL != "" && v.Format >= cluster.FormatAudited
+			return v.Formed() && v.Settings.ColdURL != ""
 		})
 		if (!started || noted != view.Incarnation) && s.agent.Following() && s.note(view) == nil {
 			started, noted = true, view.Incarnation

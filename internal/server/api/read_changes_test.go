@@ -115,10 +115,8 @@ func (r *readRig) requireReread(form, want string) {
 func TestRereadRangesHaveOnlyTheConsumersMeters(t *testing.T) {
 	rig := newFeedRig(t)
 	rig.takeEverywhere(catalog.Edited{Notices: []catalog.Notice{{Start: "m", End: "\U0010ffff", To: 60e9, Posted: 710e9}}})
-	for _, rig.Current.Format = range []cluster.Format{cluster.BaseFormat, cluster.NewestFormat} {
-		rig.requireReread("prefix=п", `{"start":"п","end":"р","from":0,"to":60}`)
-		rig.requireReread("meter=a&meter=n&meter=p", `{"start":"n","end":"n\u0000","from":0,"to":60},{"start":"p","end":"p\u0000","from":0,"to":60}`)
-	}
+	rig.requireReread("prefix=п", `{"start":"п","end":"р","from":0,"to":60}`)
+	rig.requireReread("meter=a&meter=n&meter=p", `{"start":"n","end":"n\u0000","from":0,"to":60},{"start":"p","end":"p\u0000","from":0,"to":60}`)
 }
 
 func TestTheFeedOfALongListTellsOfEveryDelete(t *testing.T) {

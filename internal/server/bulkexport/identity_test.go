@@ -91,9 +91,12 @@ func TestAnExportIsWholeOnlyWithJustItsFiles(t *testing.T) {
 }
 
 func TestABadBitInAFooterFailsOnlyTheExport(t *testing.T) {
-	for _, format := range []cluster.Format{cluster.BaseFormat, cluster.NewestFormat} {
-		l := newLake(t, format)
+	for _, sealed := range []bool{false, true} {
+		l := newLake(t, cluster.NewestFormat)
 		p := l.plan()
+		if !sealed {
+			p.ID = "" // as before cluster format 4
+		}
 		file := must(l.write(p, fileBytes)).Files[0]
 		sound, c := make([]byte, file.Bytes), chain{part: part{Export: p.ID}, folder: l.folder}
 		must(0, l.ReadAt(file.Path, sound, 0))
@@ -108,7 +111,7 @@ func TestABadBitInAFooterFailsOnlyTheExport(t *testing.T) {
 		}
 		// A file without a seal shows only some damage.
 		if refused == 0 || p.ID != "" && refused < len(sound)-footer {
-			t.Errorf("format %d: %d of %d bad bits were refused", format, refused, len(sound)-footer)
+			t.Errorf("sealed %v: %d of %d bad bits were refused", sealed, refused, len(sound)-footer)
 		}
 	}
 }

@@ -65,7 +65,7 @@ func (r Request) grouping(bucket time.Duration) (g query.Grouping, aggregated bo
 type identity struct {
 	Cluster string  `json:"cluster"`
 	Request Request `json:"request"`
-	// ID is drawn with the plan, and seals each file. A plan from before cluster.FormatAudited has none.
+	// ID is drawn with the plan, and seals each file. A plan from before cluster format 4 has none.
 	ID string `json:"id,omitempty"`
 }
 
@@ -100,10 +100,7 @@ func newPlan(r Request, view *cluster.View, retainedFrom int64) (*plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &plan{identity: identity{Cluster: view.Cluster, Request: r}, Fields: r.Fields}
-	if view.Format >= cluster.FormatAudited {
-		p.ID = rand.Text()
-	}
+	p := &plan{identity: identity{Cluster: view.Cluster, Request: r, ID: rand.Text()}, Fields: r.Fields}
 	for i := range view.Groups {
 		p.Losses = append(p.Losses, view.Groups[i].LossChangedAt)
 	}

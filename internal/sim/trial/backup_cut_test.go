@@ -74,7 +74,7 @@ func (s *saver) backUpAround(meanwhile func()) {
 // inEitherBackup restores a backup during which change ran. It does so again with the parts describing the view from before that, as
 // those of cluster format 3 do.
 func inEitherBackup(t *testing.T, change, check func(*saver), prepare ...func(*saver)) {
-	for _, format := range []cluster.Format{3, cluster.FormatAudited} {
+	for _, format := range []cluster.Format{3, cluster.Format4} {
 		t.Run(fmt.Sprint("format ", format), func(t *testing.T) {
 			inSaver(t, time.Hour, func(s *saver) {
 				s.writeFor(1)

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 )
@@ -31,7 +30,7 @@ func twinPages(t *testing.T, twin int) (pages pageLog, rows []row) {
 		rows = append(rows, row{fmt.Sprintf("m%04d", i/200), int64(1+i%200) * 1e9, 1, [2]point.Value{value, value}})
 	}
 	w := NewWriter[point.Series](&pages, 2)
-	w.Link(cluster.NewestFormat)
+	w.Link()
 	err := w.AddAll(&pieces{rows, rng})
 	if _, closing := w.Close(); err != nil || closing != nil {
 		t.Fatal(err, closing)

@@ -11,7 +11,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
@@ -45,13 +44,9 @@ func NewWriter[T Raw](out io.Writer, fields int) *Writer[T] {
 	return w
 }
 
-// Link makes every page prove that it belongs to this file, if the nodes of a cluster's format read that. A file needs it on a
+// Link makes every page prove that it belongs to this file. A file needs it on a
 // disk, whose stale sectors may hold sound pages of another. It must be called before Add.
-func (w *Writer[T]) Link(format cluster.Format) {
-	if format >= cluster.FormatAudited {
-		w.hash = xxhash.New()
-	}
-}
+func (w *Writer[T]) Link() { w.hash = xxhash.New() }
 
 // WithoutGuides makes the file keep no guides. It must be called before Add.
 func (w *Writer[T]) WithoutGuides() {

@@ -111,7 +111,7 @@ func (c *Catalog) mergeAnnexes(e *Edit) error {
 		return ErrOvertaken
 	}
 	var doubled int64
-	if c.Format >= cluster.FormatAudited {
+	if c.Format >= cluster.Format4 {
 		doubled = max(0, e.Doubled)
 	}
 	switch want := Merged(c.Annexes[first:end]); {
@@ -132,8 +132,8 @@ func (c *Catalog) mergeAnnexes(e *Edit) error {
 }
 
 // AwaitsAnnexCheck reports whether the leader should look for rows that an earlier release has posted without seeing another's fields.
-func (c *Catalog) AwaitsAnnexCheck(format cluster.Format) bool {
-	return format >= cluster.FormatAudited && !c.AnnexesChecked && len(c.Annexes) > 1
+func (c *Catalog) AwaitsAnnexCheck() bool {
+	return !c.AnnexesChecked && len(c.Annexes) > 1
 }
 
 // MayLackLate reports whether a handover may lack late points of its time. It has them all if that time was shut in its snapshot, and

@@ -32,7 +32,7 @@ func (c *Edited) mayHold(a Annex, e Erasure) bool {
 // AnnexToPurge returns the index of an annex that has outlasted one of its erasures by more than a period of postings, or -1.
 func (c *Catalog) AnnexToPurge(period int64) int {
 	return slices.IndexFunc(c.Annexes, func(a Annex) bool {
-		return c.Format >= cluster.FormatAudited && a.FirstDate+period < c.Below &&
+		return c.Format >= cluster.Format4 && a.FirstDate+period < c.Below &&
 			slices.ContainsFunc(c.Erasures, func(e Erasure) bool { return max(e.To, e.Posted+period) < c.Below && c.mayHold(a, e) })
 	})
 }

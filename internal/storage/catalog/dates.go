@@ -8,7 +8,7 @@ import (
 // The time of a posting orders annexes and says how long they stay. So it lies above the last one and above its rows' timestamps, and one
 // row that is stamped ahead carries it along. The change feed goes by dates instead, which follow cluster time.
 
-// Dates bound those of an annex's postings. They are zero if all those were made before cluster.FormatAudited.
+// Dates bound those of an annex's postings. They are zero if all those were made before cluster.Format4.
 type Dates struct {
 	FirstDate int64 `json:"first_date,omitempty"`
 	LastDate  int64 `json:"last_date,omitempty"`

@@ -186,7 +186,7 @@ func (c *Catalog) change(e *Edit, floor int64) error {
 	case Intend:
 		c.end(e.Task)
 		c.Intents = append(c.Intents, Intent{Task: e.Task, Revision: c.Revision, Blocks: e.Blocks, Until: e.To})
-		if e.Task == Uploading && e.To > c.Below && c.Format >= cluster.BaseFormat {
+		if e.Task == Uploading && e.To > c.Below && c.Format >= cluster.Format3 {
 			c.Handover = Attempt{e.Writer, e.To}
 		}
 	case Abandon:
@@ -437,11 +437,11 @@ func (c *Catalog) resume(e *Edit, floor int64) error {
 	case survived == nil:
 		return ErrOvertaken
 	case lost == nil:
-		if e.Segment != nil && len(c.Labels) == 0 && c.Format >= cluster.FormatAudited {
+		if e.Segment != nil && len(c.Labels) == 0 && c.Format >= cluster.Format4 {
 			c.Labels = []Segment{*e.Segment}
 		}
 		return nil
-	case !lost.Continues(*survived) && (c.underFormat1() || !lost.Forgot(*survived)) && (c.Format < cluster.FormatAudited || !lost.Outdoes(c)) ||
+	case !lost.Continues(*survived) && (c.underFormat1() || !lost.Forgot(*survived)) && (c.Format < cluster.Format4 || !lost.Outdoes(c)) ||
 		lost.Below < c.Below || lost.RetainedFrom < c.RetainedFrom:
 		return errors.New("the manifest does not continue the survivor's catalog")
 	case floor < lost.Below:

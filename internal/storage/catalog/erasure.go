@@ -38,7 +38,7 @@ type Erasure struct {
 	// Posted is when the group took it. Cut is set if a bound then lay inside a cold bucket, which stays as it is.
 	Posted int64 `json:"posted"`
 	Cut    bool  `json:"cut,omitempty"`
-	// Below is where cold time ended then, and at least 1. It is 0 if the catalog lacked cluster.FormatAudited.
+	// Below is where cold time ended then, and at least 1. It is 0 if the catalog lacked cluster.Format4.
 	Below int64 `json:"below,omitempty"`
 }
 
@@ -167,7 +167,7 @@ func erase(c *Catalog, e *Edit, floor int64) {
 	for _, d := range e.Deletions {
 		for i := 0; d.Edit > c.Erased && i < len(d.Meters); i++ {
 			taken := Erasure{Meter: d.Meters[i], Edit: d.Edit, From: d.From, To: d.To, Posted: date}
-			if taken.Cut = taken.cutsBucket(c, e.Bucket); c.Format >= cluster.FormatAudited {
+			if taken.Cut = taken.cutsBucket(c, e.Bucket); c.Format >= cluster.Format4 {
 				taken.Below = max(1, c.Below)
 			}
 			c.Erasures, c.EditedUntil = append(c.Erasures, taken), max(c.EditedUntil, d.To)
@@ -191,7 +191,7 @@ func erase(c *Catalog, e *Edit, floor int64) {
 // inheritErasures takes the deletes of a lost history whose segments the catalog has taken. Their ranks count by those deletes, and
 // a merge would lower them to the catalog's own Erased.
 func (c *Catalog) inheritErasures(lost *Catalog) {
-	if c.Format < cluster.FormatAudited {
+	if c.Format < cluster.Format4 {
 		return
 	}
 	c.Erased, c.LastEdit = max(c.Erased, lost.Erased), max(c.LastEdit, lost.LastEdit)

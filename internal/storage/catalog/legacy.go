@@ -84,7 +84,7 @@ func (c *Catalog) afterOpOfRelease(body []byte) (*Catalog, error) {
 	return next, next.check()
 }
 
-// noteImport is notify for an edit from before cluster.FormatAudited, which has one notice.
+// noteImport is notify for an edit from before cluster.Format4, which has one notice.
 func (c *Edited) noteImport(n Notice, now, floor int64) {
 	const exactNotices = 256
 	n.Posted = max(now, floor)

@@ -69,7 +69,7 @@ type Rewriting struct {
 	Gained int64 `json:"gained,omitempty"`
 	// Imported bounds the new points, if there are any. Its Posted is not set.
 	Imported *Notice `json:"imported,omitempty"`
-	// Changed has the buckets that those have changed. Before cluster.FormatAudited it is nil, and Imported stands for it.
+	// Changed has the buckets that those have changed. Before cluster.Format4 it is nil, and Imported stands for it.
 	Changed []Notice `json:"changed,omitzero"`
 }
 

@@ -15,7 +15,7 @@ import (
 func (c *Catalog) strand(lost *Catalog) {
 	c.Stranded = slices.Concat(lost.OwnCopies(), lost.Stranded)
 	sortCopies(c.Stranded)
-	if c.Format < cluster.FormatAudited {
+	if c.Format < cluster.Format4 {
 		return
 	}
 	// Late points that have gone cold come back in the segments, where the change feed does not look.

@@ -50,7 +50,7 @@ func TestACorrectionDropsNoReadingThatItDoesNotName(t *testing.T) {
 		for kept := range edges + 1 {
 			r := newEditRig(t, false)
 			if kept != stamps {
-				r.ClusterFormat, r.Applied.Format = cluster.BaseFormat, cluster.BaseFormat
+				r.keeper.tier.unstamped = true
 			}
 			if kept == flows {
 				r.declarePowers()
@@ -141,8 +141,7 @@ func TestACorrectionNeedsEvidenceThatItNamesEachStoredValue(t *testing.T) {
 		return all
 	}
 	scattered := series(2, 5, 8, 11, 13, 16)
-	for _, format := range []cluster.Format{cluster.BaseFormat, cluster.FormatAudited} {
-		stamped := format == cluster.FormatAudited
+	for _, stamped := range []bool{false, true} {
 		for name, c := range map[string]struct {
 			stored, sent readings
 			taken        bool
@@ -160,11 +159,11 @@ func TestACorrectionNeedsEvidenceThatItNamesEachStoredValue(t *testing.T) {
 			"a value beside its blanks": {withVoltage(loadsAt(1, 7, 9), 20, 7), withVoltage(loadsAt(1, 7, 9), 35, 7), stamped},
 		} {
 			r := newEditRig(t, false)
-			r.ClusterFormat, r.Applied.Format = format, format
+			r.keeper.tier.unstamped = !stamped
 			r.commit(c.stored, 0)
 			r.commit(grid(r.Rng, 0, 1, 101, 99), 0) // The stored row passes through another file.
 			if tally := r.commit(c.sent, r.nextEdit()); (tally.Accepted > 0) != c.taken {
-				t.Errorf("a replace with %s, in format %d: %+v", name, format, tally)
+				t.Errorf("a replace with %s, stamped %v: %+v", name, stamped, tally)
 			} else {
 				r.check()
 			}
@@ -222,7 +221,7 @@ func TestASummaryWithNoStampsTakesOnlyARepeat(t *testing.T) {
 		"only a steady field unchanged": {series(1, 0), series(2, 0), false},
 	} {
 		r := newEditRig(t, false)
-		r.ClusterFormat, r.Applied.Format = cluster.BaseFormat, cluster.BaseFormat
+		r.keeper.tier.unstamped = true
 		r.commit(c.stored, 0)
 		if tally := r.commit(c.sent, r.nextEdit()); (tally.Accepted > 0) != c.taken {
 			t.Errorf("a replace with %s: %+v", name, tally)

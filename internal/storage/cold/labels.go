@@ -50,7 +50,7 @@ func (t *Tier) Relabel(g Group, editor *catalog.Editor, scheduler *sched.Schedul
 		l.Job = scheduler.BeginScan(0)
 		defer l.Job.End()
 		next.Name, work.Bucket, work.Run = name, int64(k.settings.ColdBucket), l.ReadAhead(0).Run
-		next.Salt = k.saltOf(name)
+		next.Salt = saltOf(name)
 		work.Pause = func() error {
 			l.Job.Yield()
 			return k.intentStands()

@@ -126,7 +126,7 @@ func (k *Keeper) laterHistories(survived catalog.Stamp) (heads []*catalog.Catalo
 func (k *Keeper) replacesTail(later *catalog.Catalog, manifests []objstore.Object) bool {
 	c := k.catalog
 	shared := later.PartedAfter(c)
-	return k.editor.Format() >= cluster.FormatAudited && later.Receipt.Site == k.group.Receipt().Site && later.Written >= c.Written && later.Outdoes(c) &&
+	return later.Receipt.Site == k.group.Receipt().Site && later.Written >= c.Written && later.Outdoes(c) &&
 		!slices.ContainsFunc(manifests, func(o objstore.Object) bool { return o.Revision > shared && c.Committed(o.Stamp) })
 }
 

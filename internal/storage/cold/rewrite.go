@@ -3,7 +3,6 @@ package cold
 import (
 	"slices"
 
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
@@ -98,7 +97,7 @@ func (r *revision) commit() (found outcome, err error) {
 	err = k.rewrite(edit, func(l *objstore.Labour, s *segment) error {
 		found.changes.bucket = int64(k.settings.ColdBucket)
 		err := r.upload(l, s, &found)
-		if edit.Rewriting.Gained = found.Gained; r.staged.Points > 0 && k.editor.Format() >= cluster.FormatAudited {
+		if edit.Rewriting.Gained = found.Gained; r.staged.Points > 0 {
 			edit.Rewriting.Changed = found.changes.all()
 		}
 		return err

@@ -59,6 +59,7 @@ type Tier struct {
 	suspected map[string]bool // the copies whose download has found damage
 
 	minMergeRows, minBesideRows int64 // the constants, which tests lower
+	unstamped                   bool  // set by tests, to make the summaries of cluster format 3
 }
 
 // NewTier returns a Tier whose caches of indexes hold about cacheBytes at most.

@@ -12,7 +12,7 @@ import (
 // maxCarriedTimeline is the most bytes of the timeline that a manifest carries itself.
 const maxCarriedTimeline = 256 << 10
 
-// A record of more than maxCarriedEdits goes with the timeline, from cluster format 4 on.
+// A record of more than maxCarriedEdits goes with the timeline.
 const maxCarriedEdits = 8192
 
 // keptTimeline is the last timeline that a Keeper has stored as an object of its own, with the version of its first scheme and the number
@@ -32,7 +32,7 @@ func (k *Keeper) manifestOf(state *catalog.Catalog) (*catalog.Manifest, error) {
 		return m, nil
 	}
 	encode, edits := catalog.EncodeTimeline, cluster.Edits{}
-	if state.Format >= cluster.FormatAudited && len(whole.Edits.Records) > maxCarriedEdits {
+	if len(whole.Edits.Records) > maxCarriedEdits {
 		encode, edits = catalog.EncodeWithEdits, whole.Edits
 	}
 	leaveOutKept := func() {

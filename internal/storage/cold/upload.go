@@ -10,7 +10,6 @@ import (
 	"sort"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
@@ -103,7 +102,7 @@ func (k *Keeper) WantCold() { k.coldWanted.Store(true) }
 
 // reopen opens the time that was shut for a handover which a longer retention has put off.
 func (k *Keeper) reopen() (bool, error) {
-	if c := k.catalog; c.Shut <= c.Below || !k.retainsHot(c.Shut) || k.editor.Format() < cluster.FormatAudited {
+	if c := k.catalog; c.Shut <= c.Below || !k.retainsHot(c.Shut) {
 		return false, nil
 	}
 	return true, k.edit(catalog.Edit{Kind: catalog.Reopen, To: max(0, DueBelow(k.settings, k.group.Aged()))})
@@ -171,24 +170,15 @@ func (k *Keeper) uploadHot(l *objstore.Labour, s *segment, hot objstore.Snapshot
 	return err
 }
 
-func (k *Keeper) hasOlderReaders() bool {
-	return max(k.editor.Format(), k.catalog.Format) < cluster.FormatAudited
-}
-
 // saltOf returns the Salt of a new segment.
-func (k *Keeper) saltOf(name string) uint32 {
-	if k.hasOlderReaders() {
-		return 0
-	}
-	return crc32.ChecksumIEEE([]byte(name))
-}
+func saltOf(name string) uint32 { return crc32.ChecksumIEEE([]byte(name)) }
 
 // uploadSummaries stores the rows that fill adds as the segment's summaries, and notes what they are.
 func (k *Keeper) uploadSummaries(l *objstore.Labour, s *segment, fill func(*summary.Writer) error) error {
-	s.Salt = k.saltOf(s.Name)
+	s.Salt = saltOf(s.Name)
 	return k.upload(l, objstore.FileOf[point.Summaries](*s), func(out io.Writer) (int64, error) {
 		w := summary.NewWriter(out, summary.Window{From: s.From, To: s.To, Bucket: int64(k.settings.ColdBucket)})
-		w.Kinds, w.Unstamped = k.fieldKinds(), k.hasOlderReaders()
+		w.Kinds, w.Unstamped = k.fieldKinds(), k.tier.unstamped
 		if err := fill(w); err != nil {
 			return 0, err
 		}

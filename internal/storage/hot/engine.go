@@ -20,7 +20,6 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/sheet"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
@@ -130,14 +129,14 @@ func open(cfg Config, limits limits, state []byte) (*Engine, error) {
 	e := &Engine{cfg: cfg, leftOut: out}
 	e.window, err = window.Open(window.Config{
 		Runtime: cfg.Runtime, Scheduler: cfg.Scheduler, FS: cfg.FS, Dir: cfg.Dir, LateWindow: cfg.LateWindow,
-		Limits: limits.window, Shared: &cfg.Shared.windows, Group: cfg.Group, Turn: cfg.Turn, Format: e.format, Stopped: e.stopped,
+		Limits: limits.window, Shared: &cfg.Shared.windows, Group: cfg.Group, Turn: cfg.Turn, Stopped: e.stopped,
 	}, saved.openState, saved.Sealed)
 	if err != nil {
 		return nil, err
 	}
 	e.annexes, err = annex.OpenSet(annex.Config{
 		Runtime: cfg.Runtime, Scheduler: cfg.Scheduler, FS: cfg.FS, Dir: cfg.Dir, Cache: cfg.Shared.cache, Limits: limits.annex,
-		Obtain: func(name string) bool { return cfg.Log != nil && cfg.Log.Obtain(name) }, Floor: e.window.Floor, Format: e.format, Stopped: e.stopped,
+		Obtain: func(name string) bool { return cfg.Log != nil && cfg.Log.Obtain(name) }, Floor: e.window.Floor, Stopped: e.stopped,
 	}, saved.annexState)
 	if err != nil {
 		e.window.Close()
@@ -153,13 +152,6 @@ func open(cfg Config, limits limits, state []byte) (*Engine, error) {
 		return nil, err
 	}
 	return e, nil
-}
-
-func (e *Engine) format() cluster.Format {
-	if e.cfg.Log == nil {
-		return 0 // It does not know who will read its files.
-	}
-	return e.cfg.Log.Format()
 }
 
 func (e *Engine) stopped() error {

@@ -94,7 +94,7 @@ func (s *Snapshot) closed() annex.Closed {
 	for _, b := range v.Closed {
 		onTime = append(onTime, annex.SourceOf(b.Reader))
 	}
-	return annex.Closed{Catalog: v.Catalog, Floor: s.floor, Format: s.engine.format(), Fields: s.Fields(), OnTime: onTime, Annexes: s.annexes}
+	return annex.Closed{Catalog: v.Catalog, Floor: s.floor, Fields: s.Fields(), OnTime: onTime, Annexes: s.annexes}
 }
 
 // Recognize compares the salvaged points whose outcome is TooOld with all of hot time, and stores none. An outcome becomes Repeat if the

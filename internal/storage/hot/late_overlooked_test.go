@@ -72,7 +72,7 @@ func TestAnOverlookedValueStaysErased(t *testing.T) {
 // format3 is the log of a cluster that is being upgraded.
 type format3 struct{ catalog.Log }
 
-func (format3) Format() cluster.Format { return cluster.FormatAudited - 1 }
+func (format3) Format() cluster.Format { return cluster.Format4 - 1 }
 
 func TestAGroupWithDoubledPointsIsStuckOnlyUntilItsFormatRises(t *testing.T) {
 	g := overlook(t, catalog.PostedUnit)

@@ -39,7 +39,7 @@ type Writer struct {
 	Sizes Sizes
 	// Kinds are those of the first fields, and may be set before the first row. New buckets and all hours keep the flows of those.
 	Kinds []point.FieldKind
-	// Unstamped may be set before the first row, for a file that programs of cluster format 3 must read.
+	// Unstamped makes a file as cluster format 3 had them, so that tests can read one. It is set before the first row.
 	Unstamped bool
 
 	pageWriter

@@ -29,8 +29,6 @@ const (
 	maxDrift = 2 * time.Second
 	// maxOverruling is how far the other nodes' clocks may take the live time past control's, if the count of time bears those out.
 	maxOverruling = time.Minute
-	// maxOutwaited keeps a delete within the minute that proxies allow.
-	maxOutwaited = 30 * time.Second
 	// noise is how far two readings of right clocks may differ, because reports are late.
 	noise = time.Second
 	// A jump is still the same one while it varies by less than one part in driftShare of what is yet to be followed.
@@ -100,7 +98,7 @@ func (k *Keeper) MayBeAhead() bool {
 	if time.Duration(k.Eager(0)-k.reachedOrigin) > cluster.SmallJump {
 		return lead-min(s.Jump, 0) > cluster.SmallJump
 	}
-	return lead-s.Least > cluster.SmallJump+s.Outwaited
+	return lead-s.Least > cluster.SmallJump
 }
 
 // MayBeBehind reports whether there is reason to think that the true time is over a DeleteReach past Eager.
@@ -298,9 +296,6 @@ func (k *Keeper) followOthers(r Readings, now time.Duration) {
 // widen notes how late the true time may be, and how late points have been stamped.
 func (k *Keeper) widen(r Readings, now time.Duration) {
 	s := &k.state
-	if r.Unranged && s.Resumed {
-		s.Outwaited = maxOutwaited
-	}
 	if s.Untimed && !k.Counting(now) {
 		s.Most = max(s.Most, min(s.Followed, time.Duration(r.Nodes.halfReached()-k.time(now))))
 	}
@@ -341,6 +336,6 @@ func (k *Keeper) settle(settings *cluster.Settings, r Readings, now time.Duratio
 func (k *Keeper) correct(by time.Duration) {
 	k.origin, k.others = k.origin+int64(by), k.others-by
 	s := k.state
-	k.state = cluster.Clock{Jump: s.Jump - by, Least: s.Least - by, Most: s.Most - by, Guessed: s.Guessed, Outwaited: s.Outwaited}
+	k.state = cluster.Clock{Jump: s.Jump - by, Least: s.Least - by, Most: s.Most - by, Guessed: s.Guessed}
 	k.inherited, k.outvoted = 0, false
 }

@@ -28,8 +28,6 @@ type Readings struct {
 	Carried bool
 	// Unstopped is the earliest true time by the count of the leader's machine, or 0 if that has not run throughout.
 	Unstopped int64
-	// Unranged is set if the cluster's format keeps no range of the true time.
-	Unranged bool
 	// Borne is the latest timestamp for which a router has asked for the horizon.
 	Borne int64
 	// Uptime is how long the member of control that started last has run.

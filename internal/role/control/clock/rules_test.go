@@ -195,33 +195,6 @@ func TestTheRulesHoldWhateverAllClocksDo(t *testing.T) {
 	}
 }
 
-func TestADeleteMayOutwaitAShortStopForAnUpgrade(t *testing.T) {
-	for _, c := range []struct {
-		stop, wrong time.Duration
-		doubts      bool
-	}{
-		{stop: 15 * time.Second},
-		{stop: 35 * time.Second},
-		{stop: time.Second, wrong: 5 * time.Minute, doubts: true},
-	} {
-		r := newRig(t)
-		run(time.Second, all(0))(r)
-		stop(c.stop)(r)
-		r.unranged = true
-		run(time.Second, all(c.wrong))(r)
-		r.unranged = false
-		for _, length := range []time.Duration{time.Minute, 2 * time.Hour} {
-			failover(time.Second)(r)
-			if run(length, all(c.wrong))(r); r.keeper.MayBeAhead() != c.doubts || r.ahead(r.clock.Time+int64(r.clock.Least)) > 0 {
-				t.Errorf("%+v: after %v the clock is %+v", c, length, r.clock)
-			}
-		}
-		if run(time.Minute, all(c.wrong+time.Minute))(r); !r.keeper.MayBeAhead() {
-			t.Errorf("%+v: a jump after the upgrade is believed: %+v", c, r.clock)
-		}
-	}
-}
-
 func TestTheLiveTimeGivesUpNoPartOfATimedStop(t *testing.T) {
 	for _, wrong := range []time.Duration{-20 * time.Second, -45 * time.Second} {
 		r := briefRig(t)

@@ -16,8 +16,8 @@ import (
 
 const (
 	// Every node holds the records of deletes until their time has expired, and the groups hold an erasure for each of their meters.
-	// MaxDeleteBytes bounds the meters, and maxRecordBytes the rest. Below cluster format 4 each manifest has all of it, and MaxDeleteBytes
-	// bounds the sum. A record counts for recordBytes beside its texts, and a meter for meterBytes beside its id.
+	// MaxDeleteBytes bounds the meters, and maxRecordBytes the rest.
+	// A record counts for recordBytes beside its texts, and a meter for meterBytes beside its id.
 	MaxDeleteBytes, maxRecordBytes = 2 << 20, 8 << 20
 	recordBytes, meterBytes        = 160, 3
 	// KeptOthers is how many of the newest imports and replaces stay on record. As many older ones may stay since they still run.
@@ -43,13 +43,11 @@ func Begin(view *cluster.View, req cluster.EditRequest, coldBelow int64) (number
 		return records[i].Number, changes, checkRepeat(&records[i], &req)
 	}
 	req.To = min(req.To, view.Clock.Horizon)
-	if req.Restores = min(req.Restores, view.Edits.Last); view.Format < cluster.FormatAudited {
-		req.Restores = 0
-	}
+	req.Restores = min(req.Restores, view.Edits.Last)
 	edit := cluster.Edit{
 		EditRequest: req, Number: view.SpentEdits() + 1,
 		Time: view.Clock.Now(), Horizon: view.Clock.Horizon, State: cluster.EditRunning,
-		Guarded: req.Kind == cluster.EditReplace && view.Format >= cluster.FormatAudited,
+		Guarded: req.Kind == cluster.EditReplace,
 	}
 	if edit.Number > point.MaxEdit {
 		return 0, changes, rpc.Errorf(rpc.Conflict, "the cluster has used up its numbers for edits")
@@ -108,9 +106,6 @@ func checkDelete(view *cluster.View, edit *cluster.Edit, coldBelow int64) error 
 		record, own := bytesOf(earlier)
 		records, meters = records+record, meters+own
 	}
-	if view.Format < cluster.FormatAudited {
-		meters += records
-	}
 	switch {
 	case edit.From >= edit.To:
 		return ErrFutureDelete
@@ -143,7 +138,7 @@ func makeWay(view *cluster.View, next *cluster.Edit) (changes cluster.Edits) {
 		}
 		if others > KeptOthers {
 			changes.OthersDropped = max(changes.OthersDropped, e.Number)
-			if view.Format < cluster.FormatAudited || e.State != cluster.EditRunning && (e.Revision <= recent || len(changes.Spared) >= lingering) {
+			if e.State != cluster.EditRunning && (e.Revision <= recent || len(changes.Spared) >= lingering) {
 				continue
 			}
 			changes.Spared = append(changes.Spared, e.Number)
@@ -180,9 +175,7 @@ func Finish(view *cluster.View, number uint64) (changes cluster.Edits, _ error) 
 	default:
 		changes.Records = []cluster.Edit{*edit}
 		changes.Records[0].State = cluster.EditDone
-		if view.Format >= cluster.FormatAudited {
-			changes.Records[0].Ended = view.Clock.Horizon
-		}
+		changes.Records[0].Ended = view.Clock.Horizon
 	}
 	return changes, nil
 }

@@ -142,7 +142,6 @@ func TestARebuiltControlUsesNoNumberAgain(t *testing.T) {
 
 func TestARunningImportStaysOnRecord(t *testing.T) {
 	r, follower := newRig(t), cluster.Edits{}
-	r.view.Format = cluster.FormatAudited
 	commit := func(changes cluster.Edits, err error) {
 		if err != nil {
 			t.Fatal(err)

@@ -30,7 +30,7 @@ func TestDeletesThatAreDoneLeaveRoomForMore(t *testing.T) {
 
 func TestFortyThousandCustomersCanBeErasedOneByOne(t *testing.T) {
 	r := newRig(t)
-	r.view.Format, r.view.Edits.Last = cluster.FormatAudited, 40_000
+	r.view.Edits.Last = 40_000
 	for n := range r.view.Edits.Last {
 		id := fmt.Sprintf("%033d", n)
 		r.view.Edits.Records = append(r.view.Edits.Records, cluster.Edit{EditRequest: deletion(id, 0, hour, id), Number: n + 1})
@@ -42,7 +42,7 @@ func TestFortyThousandCustomersCanBeErasedOneByOne(t *testing.T) {
 func TestTwoRecoveriesFromOneViewGiveOutDifferentNumbers(t *testing.T) {
 	first := func(random uint64) uint64 {
 		r := newRig(t)
-		r.view.Format, r.view.Incarnation = cluster.FormatAudited, r.view.Incarnation.Next(random)
+		r.view.Incarnation = r.view.Incarnation.Next(random)
 		return r.must(deletion("a", 0, hour, "m")).Number
 	}
 	if number := first(1 << 40); number == first(1<<50) {

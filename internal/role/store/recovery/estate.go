@@ -20,7 +20,7 @@ type Estate struct{ Agent *member.Agent }
 // Bequeath is that of a cold.Tier. What the history has of other groups' meters is declared lost in those.
 func (e Estate) Bequeath(folder string, lost *catalog.Catalog, p *cluster.Portrait) (strays []catalog.Stray, _ error) {
 	view := e.Agent.View()
-	if view.Incarnation == 0 || view.Format < cluster.FormatAudited {
+	if view.Incarnation == 0 {
 		return nil, nil
 	}
 	line, err := p.Timeline()

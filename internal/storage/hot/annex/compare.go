@@ -8,7 +8,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -23,7 +22,6 @@ const pauseRows, pieceWork = 1 << 10, 16
 type Closed struct {
 	Catalog *catalog.Catalog
 	Floor   int64
-	Format  cluster.Format
 	// Fields is at least as many as any of its points has.
 	Fields  int
 	OnTime  []Source
@@ -80,7 +78,7 @@ func (g Closed) Compare(b Batch) (*entry.Posting, error) {
 	if err != nil {
 		return nil, err
 	}
-	posting, body, err := c.decide(&b, edited, g.dating(&b, expected), g.Format)
+	posting, body, err := c.decide(&b, edited, g.dating(&b, expected))
 	if posting != nil {
 		posting.After = expected.Postings
 		posting.Posted = justAfter(max(b.Now-1, g.Floor-1, posting.Date-1, body.To-1, expected.Posted))
@@ -168,10 +166,10 @@ func (c *comparison) row(n int) []point.Value { return c.stored[n*c.fields:][:c.
 func (c *comparison) timesOf(m int) []int64 { return c.times[c.starts[m]:c.starts[m+1]] }
 
 // decide sets the outcomes, and returns a posting of the rows that they change, or nil. It also describes the posting's body.
-func (c *comparison) decide(b *Batch, edited []editState, dates dating, format cluster.Format) (*entry.Posting, block.Info, error) {
+func (c *comparison) decide(b *Batch, edited []editState, dates dating) (*entry.Posting, block.Info, error) {
 	var body bytes.Buffer
 	w := newRowWriter(&body, c.fields, int64(len(c.times)))
-	w.file.Link(format)
+	w.file.Link()
 	w.file.WithoutGuides() // A posting is small, and is soon merged.
 	origins := make([]Origin, len(c.places))
 	for at, i := range c.places {

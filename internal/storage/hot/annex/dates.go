@@ -30,7 +30,7 @@ type dating struct {
 
 // dating returns that of the posting which follows a catalog's.
 func (g Closed) dating(b *Batch, c *catalog.Catalog) dating {
-	if c.Format < cluster.FormatAudited && c.Dated == 0 {
+	if c.Format < cluster.Format4 && c.Dated == 0 {
 		return dating{}
 	}
 	d := dating{date: justAfter(max(b.Now, g.Floor, c.Dated) - 1), onTimeFrom: max(g.Floor, 1)}

@@ -29,7 +29,7 @@ func TestTheFirstDateBringsBackWhatWasPostedAhead(t *testing.T) {
 	post("a", ahead, 10e9)
 	post("b", 1e9, 11e9)
 	g.Catalog.Erasures = catalog.Erasures{{Meter: "d", Edit: 1, To: 2e9, Posted: g.Catalog.Posted}}
-	g.Catalog.Format = cluster.FormatAudited
+	g.Catalog.Format = cluster.Format4
 	post("c", 1e9, 20e9)
 
 	if span := (point.Span{From: 20e9, To: 21e9}); len(slices.Collect(g.Catalog.NoticesOf(point.Selector{}, span))) != 1 {
@@ -52,7 +52,7 @@ func TestTheFirstDateBringsBackWhatWasPostedAhead(t *testing.T) {
 			return
 		}
 		var body bytes.Buffer
-		merged, _, err := writeMerged(&body, cluster.NewestFormat, g.Annexes.Files[kept:], catalog.Purged{}, nil, func() error { return nil })
+		merged, _, err := writeMerged(&body, g.Annexes.Files[kept:], catalog.Purged{}, nil, func() error { return nil })
 		g.Annexes.Files = append(g.Annexes.Files[:kept], must(Open(must(merged, err), bytes.NewReader(body.Bytes()), "merged", cache)))
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/column"
 )
 
-// Before cluster.FormatAudited, a posting could overlook a newly added field in the point's previous row. Its row then hides that value,
+// Before cluster.Format4, a posting could overlook a newly added field in the point's previous row. Its row then hides that value,
 // and is counted as a new point if the other had no further field. It is known by its prior fields, which lack the overlooked one.
 // A merge of the two rows makes the point whole.
 

@@ -116,7 +116,7 @@ func (s *Set) Merge(kind MergeKind, editor *catalog.Editor) (worked bool, err er
 			}
 		}
 	}
-	if !worked && err == nil && editor.Leading() && kind == Older && c.AwaitsAnnexCheck(editor.Format()) {
+	if !worked && err == nil && editor.Leading() && kind == Older && c.AwaitsAnnexCheck() {
 		worked, err = s.check(editor)
 	}
 	if !worked && err == nil && editor.Leading() {
@@ -226,7 +226,7 @@ func (s *Set) make(a catalog.Annex, stopped func() error) (made catalog.Annex, d
 			}
 			return stopped()
 		}
-		made, doubled, err = writeMerged(w, s.cfg.Format(), inputs, a.Purged, erasures, pause)
+		made, doubled, err = writeMerged(w, inputs, a.Purged, erasures, pause)
 		// Other replicas will drop their inputs for this output, so each of these must prove to be the file of its name.
 		for i := 0; i < len(inputs) && err == nil; i++ {
 			err = sources.Copy(disk.Pausing(pause), inputs[i].Name)

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
@@ -30,8 +29,6 @@ type Config struct {
 	Obtain func(name string) bool
 	// Floor returns the time below which nothing more can be posted.
 	Floor func() int64
-	// Format returns the cluster's, which says how files may be written.
-	Format func() cluster.Format
 	// Stopped is asked now and then during long work, which ends with its error.
 	Stopped func() error
 }

@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
@@ -111,7 +110,7 @@ func TestAnnexesOfAGrowingClusterAreReadAndMergedTogether(t *testing.T) {
 		// The first stays outside the first merge, whose result therefore has prior fields.
 		for _, kept := range []int{1, 0} {
 			var body bytes.Buffer
-			merged, _, err := writeMerged(&body, cluster.NewestFormat, v.Files[kept:], catalog.Purged{}, nil, func() error { return nil })
+			merged, _, err := writeMerged(&body, v.Files[kept:], catalog.Purged{}, nil, func() error { return nil })
 			must(0, err)
 			v.Files = append(v.Files[:kept], must(Open(merged, bytes.NewReader(body.Bytes()), "merged", cache)))
 			requireHolds(t, v, want)

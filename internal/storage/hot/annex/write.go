@@ -5,7 +5,6 @@ import (
 	"io"
 	"slices"
 
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
@@ -141,7 +140,7 @@ func (w *rowWriter) close() (block.Info, error) {
 
 // writeMerged writes the annex that replaces some neighbouring ones, and returns all of its description but the name. Its bytes
 // depend only on the postings and on how far they are purged, and not on how the inputs had grouped them. It calls pause now and then, and ends with its error.
-func writeMerged(out io.Writer, format cluster.Format, inputs []*File, purged catalog.Purged, erasures catalog.Erasures, pause func() error) (merged catalog.Annex, doubled int64, _ error) {
+func writeMerged(out io.Writer, inputs []*File, purged catalog.Purged, erasures catalog.Erasures, pause func() error) (merged catalog.Annex, doubled int64, _ error) {
 	merged = catalog.Merged(annexesOf(inputs))
 	merged.Purged = merged.Purged.With(purged)
 	var cursors []point.Cursor[block.Columns]
@@ -150,7 +149,7 @@ func writeMerged(out io.Writer, format cluster.Format, inputs []*File, purged ca
 		cursors, mostRows = append(cursors, f.reposted(merged.Origin(), latestDate(f, inputs))), mostRows+f.whole.Info().Rows
 	}
 	w := newRowWriter(out, mostFields(inputs), mostRows)
-	w.file.Link(format)
+	w.file.Link()
 	w.erasures = erasures
 	add := func(in *block.Columns) {
 		if in.Times[0] < merged.Purged.Below {

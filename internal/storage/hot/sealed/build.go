@@ -5,7 +5,6 @@ import (
 	"io"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -25,9 +24,9 @@ type build struct {
 	mixed    bool          // see catalog.Block
 	within   time.Duration // when it is overdue
 
-	feed    func(io.Writer, cluster.Format) feed // nil if there is no block to make
-	release func()                               // lets go of the sources
-	files   []*held.File                         // of the sources
+	feed    func(io.Writer) feed // nil if there is no block to make
+	release func()               // lets go of the sources
+	files   []*held.File         // of the sources
 }
 
 // feed writes a block a step at a time.
@@ -47,9 +46,9 @@ func (b *build) label() string {
 // scan has the block made of the points of its time, which have at most so many fields.
 func scan[T point.Series | block.Columns](b *build, fields int, source func(point.Selector) point.Cursor[T]) {
 	cursor := source(point.Selector{From: b.from, To: b.to, Fields: fields})
-	b.feed = func(out io.Writer, format cluster.Format) feed {
+	b.feed = func(out io.Writer) feed {
 		w := block.NewWriter[T](out, fields)
-		w.Link(format)
+		w.Link()
 		return feed{func(rows int64) (bool, error) { return w.AddSome(cursor, rows) }, w.Close, func() {}}
 	}
 	b.release = cursor.Close
@@ -68,9 +67,9 @@ func (b *build) compact(sources []*Block) {
 		source.Retain()
 		readers, b.files = append(readers, block.AsColumns(source.Reader)), append(b.files, source.File)
 	}
-	b.feed = func(out io.Writer, format cluster.Format) feed {
+	b.feed = func(out io.Writer) feed {
 		w := block.NewWriter[block.Columns](out, block.MostFields(readers))
-		w.Link(format)
+		w.Link()
 		c := block.NewCompaction(w, readers)
 		return feed{c.Step, w.Close, c.Close}
 	}
@@ -101,7 +100,7 @@ func (s *Shelf) write(b *build) (made []catalog.Block, err error) {
 func (s *Shelf) fill(out io.Writer, b *build) (block.Info, error) {
 	job := s.cfg.Scheduler.Begin(sched.Upkeep, b.within)
 	defer job.End()
-	feed := b.feed(out, s.cfg.Group.Format())
+	feed := b.feed(out)
 	defer feed.close()
 	for {
 		if err := s.cfg.Stopped(); err != nil {

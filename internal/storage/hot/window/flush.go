@@ -152,7 +152,7 @@ func (f *flush) writeLists(c *Cohort, list []uint32, first int, withRoster bool)
 		return err
 	}
 	c.Dictionary, err = f.create("dictionary", func(out io.Writer) error {
-		w := run.NewPageWriter(out, f.cfg.Format())
+		w := run.NewPageWriter(out)
 		err := f.meters.WriteDictionary(list, first, func(page []byte) error { return cmp.Or(w.Add(page), f.pause()) })
 		return cmp.Or(err, w.Close())
 	})
@@ -163,7 +163,7 @@ func (f *flush) writeRoster(out io.Writer, list []uint32) error {
 	var buffer [meters.Group][]byte
 	var ids [][]byte
 	var stopped error
-	err := run.WriteRoster(out, f.cfg.Format(), func() (id []byte) {
+	err := run.WriteRoster(out, func() (id []byte) {
 		if len(ids) == 0 {
 			count := min(len(list), meters.Group)
 			ids, list, stopped = f.meters.IDs(buffer[:], list[:count]), list[count:], f.pause()
@@ -179,7 +179,7 @@ func (f *flush) writeRoster(out io.Writer, list []uint32) error {
 // writeHistory saves what the table knows of the frozen meters' times. Apply continues meanwhile, so the file may cover
 // some later points too, which a replay then has to look up. A flush writes it first to keep those few.
 func (f *flush) writeHistory(out io.Writer) error {
-	m, count, w := f.frozen.live(), f.meters.Len(), run.NewPageWriter(out, f.cfg.Format())
+	m, count, w := f.frozen.live(), f.meters.Len(), run.NewPageWriter(out)
 	until := max(f.frozen.filesBelow, m.last.Load()+1)
 	var page []byte
 	for from := 0; from < count; from += meters.PageMeters {
@@ -282,7 +282,7 @@ func (p *runPair) add(rank, partition uint32, f word.Frame, rows []uint64) {
 func (p *runPair) open(out *runOutput) bool {
 	if out.file == nil && p.err == nil {
 		out.file, p.err = disk.CreateSealed(p.cfg.FS, p.cfg.Dir, out.label)
-		out.writer = run.NewWriter(out.file, p.cfg.Format(), p.meters)
+		out.writer = run.NewWriter(out.file, p.meters)
 	}
 	return p.err == nil
 }

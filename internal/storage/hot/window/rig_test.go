@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/sheet"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
@@ -27,7 +26,7 @@ func check(err error) {
 func testConfig(rt sched.Runtime, fsys disk.FS, lateWindow time.Duration) Config {
 	return Config{
 		Runtime: rt, FS: fsys, Dir: ".", LateWindow: lateWindow, Limits: DefaultLimits(lateWindow),
-		Shared: new(Shared), Stopped: func() error { return nil }, Format: func() cluster.Format { return cluster.NewestFormat },
+		Shared: new(Shared), Stopped: func() error { return nil },
 	}
 }
 

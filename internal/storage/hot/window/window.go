@@ -14,7 +14,6 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
@@ -103,8 +102,6 @@ type Config struct {
 	Group      Group
 	// Turn sets the moments at which flushes are due. Windows with neighbouring turns flush well apart.
 	Turn uint64
-	// Format returns the cluster's, which says how files may be written.
-	Format func() cluster.Format
 	// Stopped is asked now and then during long work, which ends with its error.
 	Stopped func() error
 }

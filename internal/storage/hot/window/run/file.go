@@ -14,14 +14,13 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/bloom"
 	"github.com/veltra-grid/wattshed/internal/data/bulk"
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 )
 
 const (
 	// The index of linkedVersion has a disk.Anchor and each page's checksum, which tie every page to the file's name.
-	// Version 1, whose pages have no head, is also read.
+	// Version 3, which lacks those, and version 1, whose pages have no head, are also read.
 	unlinkedVersion, linkedVersion = 3, 4
 	// A page begins with its size and the rank of its first meter, so that it can be found and used without the index.
 	headBytes     = 4 + 4
@@ -52,26 +51,19 @@ type fileWriter struct {
 	size  int64
 	pages uint64
 	head  [headBytes]byte
-	index []byte         // each page's length and key
-	hash  *xxhash.Digest // nil in unlinkedVersion
+	index []byte // each page's length and key
+	hash  *xxhash.Digest
 	sums  []byte
 	err   error
 }
 
-func newFileWriter(out io.Writer, format cluster.Format) fileWriter {
-	if format < cluster.FormatAudited {
-		return fileWriter{out: out}
-	}
-	return fileWriter{out: out, hash: xxhash.New()}
-}
+func newFileWriter(out io.Writer) fileWriter { return fileWriter{out: out, hash: xxhash.New()} }
 
 func (w *fileWriter) write(data []byte) {
 	if w.err == nil {
 		_, w.err = w.out.Write(data)
 	}
-	if w.hash != nil {
-		_, _ = w.hash.Write(data) // It cannot fail.
-	}
+	_, _ = w.hash.Write(data) // It cannot fail.
 	w.size += int64(len(data))
 }
 
@@ -95,14 +87,11 @@ func (w *fileWriter) close(magic string, keys bloom.Filter, figures ...uint64) e
 	for _, figure := range figures {
 		index = binary.AppendUvarint(index, figure)
 	}
-	version := byte(unlinkedVersion)
-	if w.hash != nil {
-		anchor := disk.AnchorOf(w.hash)
-		version, index = linkedVersion, slices.Concat(index, w.sums, anchor[:])
-	}
-	index = binary.LittleEndian.AppendUint32(index, checksum(w.size+indexSalt(version), index))
+	anchor := disk.AnchorOf(w.hash)
+	index = slices.Concat(index, w.sums, anchor[:])
+	index = binary.LittleEndian.AppendUint32(index, checksum(w.size+indexSalt(linkedVersion), index))
 	index = binary.LittleEndian.AppendUint32(index, uint32(len(index)))
-	w.write(append(append(index, magic...), version))
+	w.write(append(append(index, magic...), linkedVersion))
 	return w.err
 }
 

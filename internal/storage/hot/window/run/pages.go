@@ -3,7 +3,6 @@ package run
 import (
 	"io"
 
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 )
 
@@ -17,8 +16,8 @@ const (
 type PageWriter struct{ file fileWriter }
 
 // NewPageWriter starts such a file.
-func NewPageWriter(out io.Writer, format cluster.Format) *PageWriter {
-	return &PageWriter{newFileWriter(out, format)}
+func NewPageWriter(out io.Writer) *PageWriter {
+	return &PageWriter{newFileWriter(out)}
 }
 
 // Add appends a page. It may write to the page's spare capacity.

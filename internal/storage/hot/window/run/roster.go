@@ -8,7 +8,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/veltra-grid/wattshed/internal/data/bloom"
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 )
@@ -24,8 +23,8 @@ const (
 const End = math.MaxUint32
 
 // WriteRoster writes the ids that next yields, in rising order, up to a nil one.
-func WriteRoster(out io.Writer, format cluster.Format, next func() []byte) error {
-	w := newFileWriter(out, format)
+func WriteRoster(out io.Writer, next func() []byte) error {
+	w := newFileWriter(out)
 	var hashes []uint64
 	count, page := 0, make([]byte, 0, rosterPageIDs*16)
 	for id := next(); id != nil && w.err == nil; page = page[:0] {

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/bloom"
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/word"
@@ -34,8 +33,8 @@ type Writer struct {
 }
 
 // NewWriter starts a run for a roster of the given length.
-func NewWriter(out io.Writer, format cluster.Format, rosterLen int) *Writer {
-	return &Writer{file: newFileWriter(out, format), maxFiltered: rosterLen / sparseShare, rank: End, first: math.MaxInt64}
+func NewWriter(out io.Writer, rosterLen int) *Writer {
+	return &Writer{file: newFileWriter(out), maxFiltered: rosterLen / sparseShare, rank: End, first: math.MaxInt64}
 }
 
 // Add appends some rows, at least one, whose times rise. Ranks must not fall, and no point may come twice.

@@ -11,7 +11,6 @@ import (
 	"sort"
 	"testing"
 
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/word"
@@ -99,7 +98,7 @@ func (s *source) write(w *Writer, rank uint32) (rows []reading) {
 func drawSample(t testing.TB, seed uint64, meters int) sample {
 	from, s := newSource(seed), sample{rows: map[string][]reading{}}
 	var roster, run bytes.Buffer
-	w, share := NewWriter(&run, cluster.NewestFormat, meters), 1+from.IntN(8)
+	w, share := NewWriter(&run, meters), 1+from.IntN(8)
 	for rank := range meters {
 		id := fmt.Sprintf("%06d%0*d", 2*rank, from.IntN(point.MaxMeterLen-5), 0)
 		if s.ids = append(s.ids, id); rank == 0 || from.IntN(share) == 0 {
@@ -107,7 +106,7 @@ func drawSample(t testing.TB, seed uint64, meters int) sample {
 		}
 	}
 	left := s.ids
-	err := WriteRoster(&roster, cluster.NewestFormat, func() (id []byte) {
+	err := WriteRoster(&roster, func() (id []byte) {
 		if len(left) > 0 {
 			id, left = []byte(left[0]), left[1:]
 		}

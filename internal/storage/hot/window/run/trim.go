@@ -5,11 +5,10 @@ import (
 	"io"
 	"slices"
 
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/word"
 )
 
-// WriteFrom writes a run of the same roster and version with the rows that are stamped from some time on. There must be some.
+// WriteFrom writes a run of the same roster with the rows that are stamped from some time on. There must be some.
 func (r *Run) WriteFrom(out io.Writer, from int64) error {
 	type place struct {
 		rank           uint32
@@ -17,11 +16,7 @@ func (r *Run) WriteFrom(out io.Writer, from int64) error {
 	}
 	var places []place
 	var rows word.Batch
-	var format cluster.Format
-	if r.version == linkedVersion {
-		format = cluster.FormatAudited
-	}
-	w, c := NewWriter(out, format, r.Roster.Len()), &cursor{scratch: new(scratch)}
+	w, c := NewWriter(out, r.Roster.Len()), &cursor{scratch: new(scratch)}
 	for index := range r.pages() {
 		if err := c.load(r, index, End); err != nil {
 			return err
