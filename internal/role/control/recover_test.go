@@ -44,6 +44,7 @@ func TestARebuiltGroupKeepsAllOfItsRecordButItsMembers(t *testing.T) {
 	}
 	want := old
 	want.Members, want.Founders, want.Witnesses, want.RebuiltAt, want.RebuiltFrom = nil, nil, nil, 20, 15
+	want.RebuiltBefore = []int64{3, 4}
 	w := assessment{group: old, survivor: replicaData{cluster.AsideReport{Floor: 18, Final: 15}, "s1"}}
 	if got := w.successor(20); !reflect.DeepEqual(got, want) {
 		t.Errorf("the record is %+v, want %+v", got, want)

@@ -114,6 +114,7 @@ func TestTheRecordIsBounded(t *testing.T) {
 	}
 	for i := range KeptOthers + 5 {
 		r.must(cluster.EditRequest{RequestID: fmt.Sprint(i), Kind: cluster.EditImport})
+		r.view.Edits.Records[len(r.view.Edits.Records)-1].State = cluster.EditDone
 	}
 	if edits := r.view.Edits; len(edits.Records) != 2+KeptOthers || edits.Find(1) == nil || edits.Find(7) != nil || edits.Find(8) == nil {
 		t.Errorf("there are %d records", len(edits.Records))

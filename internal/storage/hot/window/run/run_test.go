@@ -247,7 +247,7 @@ func TestAllDamageIsReported(t *testing.T) {
 // wrap makes a file with sound checksums around any page, key and figures.
 func wrap(magic string, page, key []byte, figures ...uint64) []byte {
 	var out bytes.Buffer
-	w := fileWriter{out: &out}
+	w := newFileWriter(&out)
 	w.addPage(slices.Clone(page), 0)
 	w.index = append(w.index, key...)
 	_ = w.close(magic, nil, figures...)
