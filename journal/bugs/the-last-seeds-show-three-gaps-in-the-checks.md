@@ -10,4 +10,4 @@ The check now leaves out the rows whose meter and time a delete has named.
 **Energy after a known loss. This gap is open.** In seed 13070000062 a lost majority undid a correction, and the loss was declared. An energy query of later time looked back over that span, found a return there, and said `estimated`, as the manual has it.
 The checker still reckons with the corrected values, so a rare ruinous seed with edits fails. That seed also fails with the energy code of `92b87c6e`.
 
-Seeds 10311000117 and 11070000249 end with a `conflict` that is [a known issue](an-import-is-in-conflict-with-its-own-hot-rows.md). The first was traced. The second has the same signs: a split bucket, a change of leader, and an edit of twice the hot retention.
+Seeds 10311000117 and 11070000249 end with a `conflict` that is [a known issue](an-import-is-in-conflict-with-its-own-hot-rows.md). The first was traced then, and the second [later](five-seeds-and-one-value-too-many.md#the-conflict).

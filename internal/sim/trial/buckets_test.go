@@ -204,7 +204,7 @@ func (t *trial) drill(*host) {
 		h.gone = true
 		h.machine.CutPower()
 	}
-	t.disaster.drilled = t.Elapsed()
+	t.disaster.drilled, t.disaster.drilledManifests = t.Elapsed(), contentsOf(t.cold.Objects).manifests()
 	maps.DeleteFunc(unseen, func(name string, _ *catalog.Manifest) bool { return before[name] != nil })
 	if !t.moving {
 		t.acceptAsRollback(unseen)

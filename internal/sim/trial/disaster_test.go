@@ -40,6 +40,8 @@ type disaster struct {
 	backedUp time.Duration
 	// drilled is when the last drill ended, or 0.
 	drilled time.Duration
+	// drilledManifests are those that the bucket had then.
+	drilledManifests map[string]*catalog.Manifest
 	// rivalled is set once a drill at other addresses has been sent points, or has announced some as its own.
 	rivalled bool
 	lags     []lag
@@ -56,6 +58,17 @@ func (d *disaster) owedBefore() time.Duration {
 }
 
 func (d *disaster) owes(e *entry) bool { return d.claimed == nil || d.claimed(e) }
+
+// outlastsDrill reports whether a plan rests on a manifest from after the last drill, and so restores the original. The times in
+// manifests cannot tell that, since the clocks of either history may have been wrong.
+func (d *disaster) outlastsDrill(plan *backup.Plan) bool {
+	for _, origin := range plan.Origins {
+		if d.drilledManifests[origin.Manifest] == nil {
+			return true
+		}
+	}
+	return false
+}
 
 func (t *trial) foreseeDisaster() {
 	t.disaster.kind = pick(t.World, noDisaster, noDisaster, noDisaster, noDisaster, keptBucket, keptBackup)
@@ -332,11 +345,10 @@ func (t *trial) planRestore(source *sim.Bucket, site uint64) *backup.Plan {
 	// leaves points that no one owes. The operator knows that the cluster itself ran until now.
 	if doubt, ok := errors.AsType[*backup.ChoiceError](err); ok && doubt.AsOf != nil && (t.disaster.kind == keptBackup && t.hadWrongClocks() || drilled && !t.moving) {
 		t.counts["restores of a chosen time"]++
-		asOf := doubt.AsOf[0]
-		if off := func(i int) time.Duration { return time.Duration(doubt.AsOf[i] - t.Now()).Abs() }; t.disaster.kind == keptBucket && off(1) < off(0) {
-			asOf = doubt.AsOf[1] // The drill's clocks were ahead.
+		plan, err = tier.PlanRestore(sourceURL, "", doubt.AsOf[0])
+		if err == nil && t.disaster.kind == keptBucket && !t.disaster.outlastsDrill(plan) {
+			plan, err = tier.PlanRestore(sourceURL, "", doubt.AsOf[1]) // The drill's clocks were ahead.
 		}
-		plan, err = tier.PlanRestore(sourceURL, "", asOf)
 	}
 	if lately && !t.moving && err != nil && strings.Contains(err.Error(), "two copies of the cluster") {
 		return nil
