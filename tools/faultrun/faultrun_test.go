@@ -232,6 +232,24 @@ var plants = []struct {
 		read.Complete, read.Lost = false, []record.Span{{Until: read.Rows[i].Time}}
 		read.Rows = slices.Delete(read.Rows, i, i+1)
 	}},
+	{"a doubt before any fault", check.NoFalseDoubt, func(r *record.Record) {
+		r.Reads[0].Doubts, r.Faults = []record.Doubt{{Kind: record.Unverified}}, nil
+	}},
+	{"a doubt that outlasts the faults", check.NoFalseDoubt, func(r *record.Record) {
+		for i := range r.Reads {
+			r.Reads[i].Doubts = []record.Doubt{{Kind: record.Unverified}}
+		}
+		r.Faults = append(r.Faults, record.Fault{End: lastWrite(r).End})
+	}},
+	{"a dispute about an answered line", check.NoFalseDoubt, func(r *record.Record) {
+		read, _ := lastRow(r, false, raw)
+		line := lastWrite(r).Lines[0]
+		read.Doubts = []record.Doubt{{Kind: record.Disputed, Start: line.Meter, End: line.Meter + "\x00", From: line.Time, To: line.Time + 1}}
+	}},
+	{"a lost point that is only doubted", check.Durable, func(r *record.Record) {
+		read, i := lastRow(r, false, raw)
+		read.Doubts, read.Rows = []record.Doubt{{Kind: record.Unverified}}, slices.Delete(read.Rows, i, i+1)
+	}},
 	{"a program that miscounts", check.WellFormed, func(r *record.Record) {
 		w := lastWrite(r)
 		w.Via, w.Status, w.Refused = "a program", 0, []record.Refusal{{Reason: "unavailable", Lines: []int{1}}}

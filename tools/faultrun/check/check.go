@@ -31,6 +31,7 @@ const (
 	Horizon      Promise = "no scheme appears below a published horizon"
 	Honest       Promise = "health shows a failure within 15 s and pages for an outage, and is ok within a minute of the cure"
 	NoFalseLoss  Promise = "a loss is declared only after a majority has been harmed"
+	NoFalseDoubt Promise = "a doubt has its cause, and a healthy cluster has none"
 	Heals        Promise = "processes keep running, and the cluster heals by itself"
 )
 
@@ -68,6 +69,7 @@ func Check(r *record.Record) Report {
 	c.checkLayout()
 	c.checkWrites()
 	c.checkReads()
+	c.checkDoubts()
 	c.checkFeed()
 	c.checkEdits()
 	c.checkHealth()

@@ -13,8 +13,7 @@ func (c *checker) checkLosses() {
 	declared := map[record.Span]bool{}
 	for i := range c.Reads {
 		read := &c.Reads[i]
-		ruined := func(f record.Fault) bool { return f.Ruinous && f.Start < read.End }
-		if len(read.Lost) > 0 && c.Supervised && !slices.ContainsFunc(c.Faults, ruined) {
+		if len(read.Lost) > 0 && c.Supervised && !c.ruinedBefore(read) {
 			c.fail(NoFalseLoss, "%+v in %s", read.Lost, about(read))
 		}
 		for _, span := range read.Lost {
@@ -34,6 +33,10 @@ func (c *checker) checkLosses() {
 			p.doubted, p.ruins = p.givenUp != 0 || p.within(spans), ruins
 		}
 	}
+}
+
+func (c *checker) ruinedBefore(read *record.Read) bool {
+	return slices.ContainsFunc(c.Faults, func(f record.Fault) bool { return f.Ruinous && f.Start < read.End })
 }
 
 // owed returns the field's value that was acknowledged before the read, and after every disaster that could have cost it, or 0.

@@ -216,7 +216,21 @@ type Answer struct {
 	From, To     int64
 	RetainedFrom int64 `json:"retained_from,omitempty"`
 	Complete     bool
-	Lost         []Span `json:",omitempty"`
+	Lost         []Span  `json:",omitempty"`
+	Doubts       []Doubt `json:",omitempty"`
+}
+
+// The kinds of Doubt.
+const (
+	Unverified = "unverified"
+	Disputed   = "disputed"
+)
+
+// Doubt is the meters in [Start, End) over the time [From, To), of which an answer may be short or have the wrong one of two values.
+type Doubt struct {
+	Kind       string
+	Start, End string
+	From, To   int64
 }
 
 // Span is the meters in [Start, End) over the time [From, Until). An End of "" and an Until of 0 are open.
