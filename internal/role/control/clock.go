@@ -165,6 +165,19 @@ func (l *leader) nextHorizon() int64 {
 	return floorMilli(l.clock.Eager(l.rt.Elapsed()) + int64(reach))
 }
 
+// reachedHorizon is nextHorizon for a time that goes on record. A jump that has been mended counts only as far as control or a store
+// has acted on it, since a group would otherwise wait for a time that no point has borne.
+func (l *leader) reachedHorizon() int64 {
+	view := l.view()
+	reached := max(view.Clock.Horizon, floorMilli(l.shownTime()+int64(view.Settings.Reach())))
+	l.mu.Lock()
+	for _, h := range l.reports {
+		reached = max(reached, h.Horizon, h.Pledge.Below)
+	}
+	l.mu.Unlock()
+	return min(reached, l.nextHorizon())
+}
+
 // shownTime returns the present by the clocks. A jump that has been mended does not count, though the horizon keeps it.
 func (l *leader) shownTime() int64 {
 	l.mu.Lock()

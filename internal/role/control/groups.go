@@ -39,7 +39,10 @@ func (l *leader) recordGroups(d *draft) error {
 		g, leader := old, leaders[old.ID]
 		// A group gets no points before it has its witnesses. Without them, a restart beside a dead member stalls it, and
 		// only a group with no points can then be rebuilt without an operator.
-		g.Live = g.Live || leader.Leads && (len(leader.Witnesses) > 0 || len(g.Witnesses) == 0 && allChosen())
+		witnessed := func() bool { return len(leader.Witnesses) > 0 || len(g.Witnesses) == 0 && allChosen() }
+		// Such a rebuilding leaves one member, whose disk alone would decide what the group holds.
+		replicated := func() bool { return g.EmptyAt == 0 || 2*countVoters(&g, reports) > d.view.Settings.Replicas }
+		g.Live = g.Live || leader.Leads && replicated() && witnessed()
 		g.Members = slices.Clone(g.Members)
 		left := func(m cluster.Member) bool {
 			return m.Leaving && leader.ConfRevision >= g.Revision && !slices.Contains(leader.Conf, m.Replica)
@@ -51,6 +54,16 @@ func (l *leader) recordGroups(d *draft) error {
 		}
 	}
 	return nil
+}
+
+// countVoters returns how many of a group's members report that they have a vote.
+func countVoters(g *cluster.Group, reports map[string]*cluster.Report) (voters int) {
+	for _, m := range g.Members {
+		if replicaOf(reports[m.Node], m).Votes {
+			voters++
+		}
+	}
+	return voters
 }
 
 // forgetLeavers drops the members that have left. While a new member waits, one stays listed if its pledge can bound the new one's

@@ -149,7 +149,7 @@ func unbind(g *cluster.Group, c replicaData, view *cluster.View) {
 // pointsBelow returns a time above every point that a group can have taken so far. The published horizon is the later one
 // after the lead or --max-future has been lowered.
 func (l *leader) pointsBelow(view *cluster.View) int64 {
-	return max(l.nextHorizon(), view.Clock.Horizon)
+	return max(l.reachedHorizon(), view.Clock.Horizon)
 }
 
 // declareLosses declares the losses that are new, and gives an end time to those that
@@ -194,7 +194,7 @@ func narrowLoss(g *cluster.Group, raised cluster.Reclaimed, f *findings) {
 func (l *leader) declare(g *cluster.Group, loss cluster.KnownLoss) {
 	l.log.Warn("a group is known to lack points", "group", g.ID, "from", time.Unix(0, loss.From).UTC())
 	g.Losses = slices.Concat(g.Losses, []cluster.KnownLoss{loss})
-	g.LossChangedAt = max(l.nextHorizon(), g.LossChangedAt+1)
+	g.LossChangedAt = max(l.reachedHorizon(), g.LossChangedAt+1)
 }
 
 // closeLosses counts a fully salvaged copy toward each known loss that it names, and closes
@@ -260,7 +260,7 @@ func (l *leader) reviewLosses(d *draft, accept bool) (lost []cluster.Missing, as
 			for _, loss := range losses {
 				noteClosed(&g, loss.ID)
 			}
-			g.Losses, g.AcceptedAt = nil, max(l.nextHorizon(), g.AcceptedAt+1, g.LossChangedAt+1)
+			g.Losses, g.AcceptedAt = nil, max(l.reachedHorizon(), g.AcceptedAt+1, g.LossChangedAt+1)
 			g.LossChangedAt = g.AcceptedAt
 			d.setGroup(g)
 		}

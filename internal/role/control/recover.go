@@ -323,7 +323,7 @@ func (l *leader) rebuild(d *draft, a assessment) error {
 		return rpc.Errorf(rpc.Conflict, "no store is up to take group %d, so nothing was recovered; start one on an empty disk", a.group.ID)
 	}
 	l.log.Warn("rebuilding a group", "group", a.group.ID, "survivor", a.survivor.node)
-	horizon := l.nextHorizon()
+	horizon := l.reachedHorizon()
 	bound := max(horizon, d.view.Clock.Horizon)
 	g := a.successor(horizon)
 	if settings := &d.view.Settings; slices.ContainsFunc(d.view.Nodes, cluster.Node.IsUnheard) {
