@@ -44,7 +44,7 @@ func (r *Reader) Changes(ctx context.Context, q Query, feed Feed) (*Answer, erro
 	}
 	a, err := r.open(ctx, q, plan{op: opChanges, feed: feed})
 	if err == nil {
-		a.setRows(withPosted(a.rows))
+		a.setRows(a.withSharedBuckets(withPosted(a.rows)))
 	}
 	return a, err
 }

@@ -188,3 +188,20 @@ func TestAGroupThatErasesAPartOfAColdBucketHasAllOfItReread(t *testing.T) {
 		}
 	}
 }
+
+func TestALateRowOfABucketThatAnotherGroupHasMadeColdCallsForARead(t *testing.T) {
+	line := newFeedRig(t).Current.Timeline
+	all := line.Touching(point.Selector{To: math.MaxInt64})
+	ended := all[slices.IndexFunc(all, func(p *timeline.Partition) bool {
+		return p.Until < 540e9 && p.Until%60e9 != 0 && line.Place([]byte(p.Keys.Start+"0"), p.Until).Group != p.Group
+	})]
+	meter, start := ended.Keys.Start+"0", ended.Until/60e9*60
+	rig := newReadRig(t, []querytest.Point{{Meter: meter, Time: ended.Until, Values: report(meter, 0, 1, 2, 3).Values}})
+	rig.PostedAt = func(querytest.Point) int64 { return 710e9 }
+	rig.Current.Clock.Time, rig.Current.Clock.Horizon, rig.Current.Edits.Last = 720e9+int64(rig.Current.Settings.LateWindow), 800e9, 1
+
+	rig.SetTiers(querytest.Tiers{ColdBelow: start * 1e9, Floor: 720e9})
+	rig.requireReread("meter="+meter, "")
+	rig.SetTiers(querytest.Tiers{ColdBelow: 600e9, Floor: 720e9})
+	rig.requireReread("meter="+meter, fmt.Sprintf(`{"start":%q,"end":"%s\u0000","from":%d,"to":%d}`, meter, meter, start, start+60))
+}
