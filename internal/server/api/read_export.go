@@ -17,11 +17,7 @@ func setExtentHeaders(header http.Header, form *readForm, answer *query.Answer) 
 	set("Wattshed-To", answer.To)
 	if answer.IsFeed() {
 		header.Set("Wattshed-Cluster", answer.Cluster())
-		ranges := 0
-		for range rereadsIn(answer, form.precision) {
-			ranges++
-		}
-		header.Set("Wattshed-Reread", strconv.Itoa(ranges))
+		countRereads(header, form, answer)
 	}
 	if answer.RetainedFrom != 0 {
 		set("Wattshed-Retained-From", answer.RetainedFrom)
@@ -29,6 +25,15 @@ func setExtentHeaders(header http.Header, form *readForm, answer *query.Answer) 
 	for _, warning := range form.warnings(answer) {
 		header.Add("Wattshed-Warning", warning)
 	}
+}
+
+// countRereads sets the number of ranges that a consumer of the feed must read afresh. The rows may add to them.
+func countRereads(header http.Header, form *readForm, answer *query.Answer) {
+	ranges := 0
+	for range rereadsIn(answer, form.precision) {
+		ranges++
+	}
+	header.Set("Wattshed-Reread", strconv.Itoa(ranges))
 }
 
 // markedFormat follows an answer with the caller's mark and a JSON answer that has no rows. That is proof of its end,

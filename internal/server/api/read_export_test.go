@@ -83,12 +83,15 @@ func failingAfter(t *testing.T, points []querytest.Point, pages int) *readRig {
 
 func TestACutTableDoesNotPassForAWholeOne(t *testing.T) {
 	points := longHistory()
-	_, body, _ := failingAfter(t, points, 1).ask(longQuestion + "&format=csv")
-	if _, err := csv.NewReader(strings.NewReader(body)).ReadAll(); !errors.Is(err, csv.ErrQuote) || len(body) < sendBytes {
-		t.Errorf("reading the %d bytes of a cut CSV gave %v", len(body), err)
+	if status, body, _ := failingAfter(t, points, 1).ask(longQuestion + "&format=csv"); status != http.StatusServiceUnavailable {
+		t.Errorf("a CSV that failed late has the status %d and %d bytes", status, len(body))
 	}
 	_, body, err := failingAfter(t, points, 1).ask(longQuestion + "&format=csv&end_mark=END")
-	if _, ending, _ := strings.Cut(body, "END"); err != nil || !strings.Contains(ending, "no leader") || strings.Contains(ending, `"complete":true`) {
+	table, ending, _ := strings.Cut(body, "END")
+	if _, err := csv.NewReader(strings.NewReader(table)).ReadAll(); !errors.Is(err, csv.ErrQuote) || len(table) < sendBytes {
+		t.Errorf("reading the %d bytes of a cut CSV gave %v", len(table), err)
+	}
+	if err != nil || !strings.Contains(ending, "no leader") || strings.Contains(ending, `"complete":true`) {
 		t.Errorf("the mark is followed by %q (%v)", ending, err)
 	}
 }

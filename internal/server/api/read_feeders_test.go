@@ -164,7 +164,8 @@ func TestATableOfEnergyWarnsOfWhatIsUnplaced(t *testing.T) {
 	r := newFeederRig(t, 0, "register", series("a", monday.Add(6*time.Hour), 24*time.Hour, 500, 502, 504, 506))
 	for target, want := range map[string]string{
 		"format=csv&step=day": "leave out 6 of", "format=parquet&step=day": "leave out 6 of", "format=csv&step=day&by=meter": "leave out 6 of",
-		"format=csv&step=day&by=meter&hold=1d": "", "format=csv&step=10s&by=meter&hold=1d": "may leave out",
+		"format=csv&step=day&by=meter&hold=1d": "", "format=csv&step=10s&by=meter&hold=1d": "",
+		"format=csv&step=10s&by=meter&hold=1d&end_mark=END": "may leave out",
 	} {
 		answer := httptest.NewRecorder()
 		r.mux.ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "/v1/energy?prefix=&field=load&from=2027-01-04T00:00:00Z&to=2027-01-11T00:00:00Z&"+target, nil))

@@ -54,7 +54,7 @@ func (f *readForm) send(w http.ResponseWriter, answer *query.Answer) {
 	table := f.format != "json" && f.endMark == ""
 	out := newSender(f.ctx, w)
 	defer out.release()
-	if table && f.unframed {
+	if table && f.needsLength(answer) {
 		out.spool, out.spooling = newSpool(f.ctx), true
 	}
 	out.bytes = format.begin(out.bytes, w.Header())
@@ -87,6 +87,9 @@ func (f *readForm) send(w http.ResponseWriter, answer *query.Answer) {
 		return
 	}
 	warn()
+	if answer.IsFeed() && f.format != "json" && !out.begun {
+		countRereads(w.Header(), f, answer)
+	}
 	f.spill = func(ending []byte) []byte {
 		if unsent != nil {
 			return ending[:0]

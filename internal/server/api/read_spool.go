@@ -7,12 +7,20 @@ import (
 	"sync/atomic"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
-// In HTTP/1.0, which nginx speaks to its upstream by default, an answer of unknown length ends when its connection
-// does, and no way of ending that passes through every proxy as a failure. So a table is made whole in a file first.
+// CSV has no end of its own. In HTTP/1.0, which nginx speaks to its upstream by default, an answer of unknown length ends when its
+// connection does, and such a hop may lie between two proxies, where no request shows it. Only a length passes through them all.
+// So a table with no end_mark is made whole in a file first.
+
+// needsLength reports whether a table with no end_mark is made whole first. Parquet shows a cut by its missing footer, but in HTTP/1.0
+// a download of one would not fail, and the feed's headers depend on all its rows.
+func (f *readForm) needsLength(answer *query.Answer) bool {
+	return f.format == "csv" || f.unframed || answer.IsFeed()
+}
 
 // maxSpooled bounds all the files of a process together.
 const maxSpooled = 1 << 30
@@ -40,14 +48,17 @@ type spool struct {
 }
 
 func (s *spool) write(p []byte) (err error) {
-	const remedy = "ask in HTTP/1.1 (in nginx, set proxy_http_version 1.1), or for less"
+	const rule, remedy = "a table with no end_mark must be whole before it is sent", "give end_mark, use `wattshed export`, or ask for less"
 	s.size += int64(len(p))
-	if spooled.Add(int64(len(p))) > maxSpooled {
-		return rpc.Errorf(rpc.Overloaded, "in HTTP/1.0 a table must be whole before it is sent, and this node keeps at most %d MiB of those; %s", maxSpooled>>20, remedy)
+	switch all := spooled.Add(int64(len(p))); {
+	case s.size > maxSpooled:
+		return rpc.Errorf(rpc.Invalid, "%s, and this one is over %d MiB; %s", rule, maxSpooled>>20, remedy)
+	case all > maxSpooled:
+		return rpc.Errorf(rpc.Overloaded, "%s, and this node keeps at most %d MiB of those; %s", rule, maxSpooled>>20, remedy)
 	}
 	// A store on the same disk refuses points once that is down to its reserve.
 	if free, total, err := s.space(); err == nil && free-int64(len(p)) < 2*(cluster.Usage{DiskTotal: total}).Reserve() {
-		return rpc.Errorf(rpc.Overloaded, "in HTTP/1.0 a table must be whole before it is sent, and this node's disk has no room to spare for it; %s", remedy)
+		return rpc.Errorf(rpc.Overloaded, "%s, and this node's disk has no room to spare for it; %s", rule, remedy)
 	}
 	if s.file == nil {
 		if s.file, err = os.CreateTemp(s.dir, "wattshed-answer"); err == nil {
@@ -58,7 +69,7 @@ func (s *spool) write(p []byte) (err error) {
 		_, err = s.file.Write(p)
 	}
 	if err != nil {
-		return rpc.Errorf(rpc.Unavailable, "in HTTP/1.0 a table must be whole before it is sent, and this node cannot keep it: %v; %s", err, remedy)
+		return rpc.Errorf(rpc.Unavailable, "%s, and this node cannot keep it: %v; %s", rule, err, remedy)
 	}
 	return nil
 }

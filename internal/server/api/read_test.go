@@ -218,8 +218,8 @@ func TestAFailedReadNeverLooksWhole(t *testing.T) {
 	if err := json.Unmarshal([]byte(body), &answer); err != nil || len(answer.Rows) == 0 || answer.Complete != nil || answer.Error == "" {
 		t.Errorf("an answer that broke off ends with %s: %v", body[len(body)-200:], err)
 	}
-	if _, _, err := failAfter(1, target+"&format=csv"); !errors.Is(err, io.ErrUnexpectedEOF) {
-		t.Errorf("CSV that broke off ended with %v", err)
+	if status, _, _ := failAfter(1, target+"&format=csv"); status != http.StatusServiceUnavailable {
+		t.Errorf("CSV that failed late has the status %d", status)
 	}
 }
 
