@@ -20,6 +20,8 @@ The loss would still have stopped its going cold until an operator accepted it.
 
 `TestAGroupThatStallsWhileItIsFoundedIsNotLiveOnOneDisk` shows it in 0.2 s.
 
+**Fix.** Such a group becomes live only once most of its replicas report a vote. Two first tries kept clusters from forming: a leader's report has its voters only while it is behind, and control, which is a group too, may have one member.
+
 ## A mended jump dates a rebuilding three years ahead
 
 All clocks were three years ahead for 42 s. Control's live time followed them, but its horizon did not, since no point bore that time. The clocks were mended, and all nodes stopped 8 s later, just before control would have believed the mend.
@@ -31,6 +33,8 @@ So no partition of those groups could end for three years, and no command lowers
 The first guess was a pledge that had followed the jump, which is a documented wait. The trial looks for that, and had found none.
 
 `TestAGroupThatIsRebuiltAfterAMendedJumpCanChangeItsScheme` shows it in 0.8 s.
+
+**Fix.** The times of a rebuilding, of a loss and of its acceptance count a mended jump only as far as control's horizon, or a node's horizon or pledge, has gone. Control takes those from the reports.
 
 ## The trial's operator restored a drill
 

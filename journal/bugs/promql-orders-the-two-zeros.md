@@ -33,6 +33,8 @@ Summarizing took 14.6 to 16.9 ns a point, and takes 16.2 to 20.4. The worst case
 
 ## What remains
 
-A bucket that went cold under an earlier format has lost the order for good: 0 then -0, and -0 then 0, give the same count, extremes and sum, so no reader can be right for both (`test/known/promql-swaps-the-two-zeros-of-an-old-cold-bucket.py`). So has one in which the meter left a group and came back, since that group's summary covers both stays. Where several groups share a bucket, their order comes from the timeline, which is only coarse for folded schemes. In all three cases the answer is a zero that was in the window.
+A bucket that went cold under an earlier format has lost the order for good: 0 then -0, and -0 then 0, give the same count, extremes and sum, so no reader can be right for both (`test/fixed/promql-swaps-the-two-zeros-of-an-old-cold-bucket.py`). So has one in which the meter left a group and came back, since that group's summary covers both stays. Where several groups share a bucket, their order comes from the timeline, which is only coarse for folded schemes. In all three cases the answer is a zero that was in the window, and it warns.
+
+Merges rewrite old summaries in the present layout, so no file shows its age. Warning of every summary whose bounds leave room for both zeros would flag each meter that exports and rests at 0, on any cluster. Stamps mark newer rows, but hours and totals have none, and decoding them would cost every read. So a catalog notes where cold time ended when it reached format 5, and only earlier time warns. A cluster that began with format 3 or 4 thus warns of some zeros that are right.
 
 **Tests.** `TestAnExtremeOfZeroHasTheSignThatPrometheusGivesIt` fails without each of the second read, its series, the cut, the fold's fix and the order of groups. `TestMetersThatRestAtAPlainZeroAreReadOnce` and `TestStoredBucketsKeepBothTheirOrderedExtremesAndTheirFirstZeros` hold the rest, and `TestPromQLGivesTheFirstOfTwoZerosInBothTiers` shows it on real processes.

@@ -32,6 +32,8 @@ const (
 	FormatFencing Format = 5
 	// FormatBucketWitness has the bucket as a standing witness, and its notes of lone fences.
 	FormatBucketWitness Format = 5
+	// FormatUpgradeBound has, in a catalog, the end of the time that went cold under earlier formats.
+	FormatUpgradeBound Format = 5
 	// FormatDoubts has doubts, disputed values, and whether a loss is proven.
 	FormatDoubts Format = 5
 	// FormatBackupLock has control's record of a running backup.

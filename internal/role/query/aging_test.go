@@ -167,6 +167,7 @@ type bothTiers struct {
 
 func (b bothTiers) Whole(point.Selector) error  { return nil }
 func (b bothTiers) HasCold(point.Selector) bool { return true }
+func (b bothTiers) OlderBelow() int64           { return b.Catalog().OlderBelow() }
 func (b bothTiers) ColdBelow() int64            { return b.Catalog().Below }
 func (b bothTiers) RetainedFrom() int64         { return b.Catalog().RetainedFrom }
 func (bothTiers) ExpiredEarly() bool            { return false }

@@ -53,6 +53,7 @@ type Answer struct {
 	calls    calls
 	fetcher  fetcher
 	gatherer *gatherer // set only for a report
+	zeros    *firstZeros
 	// notices are those of the change feed. One may have meters that a list leaves out.
 	notices []catalog.Notice
 	// plain is the merger behind rows, for as long as no stage has been added that drops or changes rows. It lets

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -42,12 +43,9 @@ func (r *Reader) newSurvey(q Query, p plan, deadline sched.Deadline) (*survey, e
 	if !named {
 		return s, nil
 	}
-	reply, err := r.agent.CallGroup(labels.Group, rpc.KindLabels, min(pageTimeout, deadline.Left()))
-	if err == nil {
-		err = json.Unmarshal(reply, &s.labels)
-	}
-	if err != nil {
-		return nil, rpc.Errorf(rpc.Unavailable, "the labels cannot be read from replica group %d: %v", labels.Group, err)
+	var err error
+	if s.labels, err = r.currentLabels(min(pageTimeout, deadline.Left())); err != nil {
+		return nil, err
 	}
 	place := func(name string) int {
 		i := labels.Index(s.labels.Names, name)
@@ -70,6 +68,23 @@ func (r *Reader) newSurvey(q Query, p plan, deadline sched.Deadline) (*survey, e
 		s.by = append(s.by, place(name))
 	}
 	return s, err
+}
+
+func (r *Reader) currentLabels(timeout time.Duration) (version labels.Version, _ error) {
+	reply, err := r.agent.CallGroup(labels.Group, rpc.KindLabels, timeout)
+	if err == nil {
+		err = json.Unmarshal(reply, &version)
+	}
+	if err != nil {
+		return version, rpc.Errorf(rpc.Unavailable, "the labels cannot be read from replica group %d: %v", labels.Group, err)
+	}
+	return version, nil
+}
+
+// LabelNames returns the names of the cluster's labels.
+func (r *Reader) LabelNames() ([]string, error) {
+	version, err := r.currentLabels(pageTimeout)
+	return version.Names, err
 }
 
 // now returns the live time. The view's stands still while control is down, and a router that has started since knows only from

@@ -296,11 +296,10 @@ func (a *Answer) combine(op operation, streams []*stream) error {
 	if op == opSumOverall {
 		a.rows = sumOverall(inTurn(streams), &a.steps, fields, func() error { return a.Reserve(stepBytes(fields)) })
 	} else {
-		var zeros *firstZeros
 		if op == opReadings && a.sel.Parts {
-			zeros = &firstZeros{partitions: a.partitions, fields: make([][]groupZero, fields)}
+			a.zeros = &firstZeros{partitions: a.partitions, width: a.grain, fields: make([][]groupZero, fields)}
 		}
-		m := newMerger(streams, &a.steps, fields, zeros)
+		m := newMerger(streams, &a.steps, fields, a.zeros)
 		if a.rows, a.plain = m.next, m; op == opNewest {
 			a.rows = m.newest
 		}

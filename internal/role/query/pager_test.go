@@ -20,6 +20,7 @@ type tardyMeter struct {
 
 func (m *tardyMeter) Elapsed() time.Duration    { return m.elapsed }
 func (*tardyMeter) Settings() *cluster.Settings { return &cluster.Settings{ColdBucket: 10} }
+func (*tardyMeter) OlderBelow() int64           { return 0 }
 func (*tardyMeter) ColdBelow() int64            { return 0 }
 func (*tardyMeter) RetainedFrom() int64         { return 0 }
 func (*tardyMeter) ExpiredEarly() bool          { return false }

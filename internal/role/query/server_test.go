@@ -29,6 +29,7 @@ type barren struct {
 func (*barren) Whole(point.Selector) error { return nil }
 
 func (b *barren) Settings() *cluster.Settings { return b.settings }
+func (*barren) OlderBelow() int64             { return 0 }
 func (*barren) ColdBelow() int64              { return 0 }
 func (*barren) RetainedFrom() int64           { return 0 }
 func (*barren) ExpiredEarly() bool            { return false }

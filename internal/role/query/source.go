@@ -18,6 +18,8 @@ type Source interface {
 	Settings() *cluster.Settings
 	// ColdBelow is a multiple of the bucket. Earlier times are cold, and the rest are hot.
 	ColdBelow() int64
+	// OlderBelow is the end of the cold time that an earlier release may have summarized.
+	OlderBelow() int64
 	// RetainedFrom is a multiple of the bucket. Earlier points may have been dropped.
 	RetainedFrom() int64
 	// ExpiredEarly reports whether RetainedFrom is within the cold retention, which has been lengthened. Other groups may have older points.

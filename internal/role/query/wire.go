@@ -135,6 +135,7 @@ const (
 	flagNotices      // the request is for changes, or notices remain to be fetched after the page
 	flagOnlyNotices  // the request has onlyNotices
 	flagOwnStart     // the request may begin at a bound that the group has from a shorter retention, or the page's retainedFrom is such a bound
+	flagOlder        // the request is for parts, and reaches into time that an earlier release may have summarized
 )
 
 // page is a store's answer to a request.

@@ -13,11 +13,17 @@ import (
 // of block.WholeRests. Groups count in the order in which they first owned the meter in that bucket. A nil *firstZeros does
 // nothing.
 type firstZeros struct {
-	partitions []*timeline.Partition
-	start      int64 // of the bucket
+	partitions   []*timeline.Partition
+	start, width int64 // of the bucket
 	// fields has, for each field, the first zero of each run of rows.
 	fields [][]groupZero
+	// guessed is set once the groups' order has not settled which zero came first.
+	guessed bool
 }
+
+// GuessedAZero reports whether an extreme so far may be the wrong one of 0 and -0, since its meter left a group and came back within a
+// cold bucket, or the schemes of that time are folded.
+func (a *Answer) GuessedAZero() bool { return a.zeros != nil && a.zeros.guessed }
 
 type groupZero struct {
 	group timeline.GroupID
@@ -55,6 +61,26 @@ func (z *firstZeros) firstOwned(group timeline.GroupID, meter []byte) int64 {
 	return first
 }
 
+// ownedInTurn reports whether each group is known to have owned the meter for one unbroken part of the bucket.
+func (z *firstZeros) ownedInTurn(meter []byte) bool {
+	var stays []*timeline.Partition
+	for _, p := range z.partitions {
+		if p.Until > z.start && p.From < z.start+z.width && p.Keys.Contains(meter) {
+			stays = append(stays, p)
+		}
+	}
+	slices.SortFunc(stays, func(a, b *timeline.Partition) int { return cmp.Compare(a.From, b.From) })
+	var groups []timeline.GroupID
+	for _, p := range stays {
+		if folded := p.ID == 0; folded {
+			return false
+		}
+		groups = append(groups, p.Group)
+	}
+	groups = slices.Compact(groups)
+	return len(groups) == len(slices.Compact(slices.Sorted(slices.Values(groups))))
+}
+
 // setExtremes puts the first zeros in the place of the row's extremes that are zero.
 func (z *firstZeros) setExtremes(row *Rows) {
 	for f := 0; z != nil && f < len(z.fields); f++ {
@@ -67,6 +93,7 @@ func (z *firstZeros) setExtremes(row *Rows) {
 			first = slices.MinFunc(zeros, func(a, b groupZero) int {
 				return cmp.Compare(z.firstOwned(a.group, row.Meter), z.firstOwned(b.group, row.Meter))
 			})
+			z.guessed = z.guessed || !z.ownedInTurn(row.Meter)
 		}
 		for _, extreme := range []*point.Value{&row.Fields[f].Min[0], &row.Fields[f].Max[0]} {
 			if extreme.IsZero() {

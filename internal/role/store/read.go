@@ -54,6 +54,8 @@ func (s *snapshot) Settings() *cluster.Settings { return s.settings }
 
 func (s *snapshot) ColdBelow() int64 { return s.catalog.Below }
 
+func (s *snapshot) OlderBelow() int64 { return s.catalog.OlderBelow() }
+
 func (s *snapshot) RetainedFrom() int64 { return s.catalog.RetainedFrom }
 
 func (s *snapshot) Hot(sel point.Selector) point.Cursor[point.Series] { return s.Scan(sel) }

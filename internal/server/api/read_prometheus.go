@@ -216,6 +216,9 @@ func (p *promAPI) labelValues(w http.ResponseWriter, r *http.Request, f *readFor
 	case model.MetricNameLabel:
 		return sendListing(p, w, f, false, p.engine.Fields)
 	}
+	if _, err := p.engine.CheckNames(r.PathValue("name")); err != nil {
+		return err
+	}
 	return sendListing(p, w, f, false, constantList())
 }
 

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"strings"
 	"time"
 
@@ -83,8 +84,16 @@ type ExecutionError struct{ error }
 func (e *Engine) Evaluate(ctx context.Context, r Request, use func(parser.Value, Notes)) error {
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
+	warnings, err := e.checkExpr(ctx, r.Expr)
+	if err != nil {
+		return err
+	}
+	useWarned := func(result parser.Value, notes Notes) {
+		notes.Warnings = slices.Concat(warnings, notes.Warnings)
+		use(result, notes)
+	}
 	for {
-		switch err := e.evaluateInTurn(ctx, r, use); {
+		switch err := e.evaluateInTurn(ctx, r, useWarned); {
 		case errors.Is(err, errCold):
 			r.cold = true
 		case errors.Is(err, query.ErrBulk):
@@ -93,6 +102,19 @@ func (e *Engine) Evaluate(ctx context.Context, r Request, use func(parser.Value,
 			return err
 		}
 	}
+}
+
+// checkExpr parses in a turn, since that may take much memory, and holds none while it asks for the labels.
+func (e *Engine) checkExpr(ctx context.Context, text string) (warnings []string, _ error) {
+	if err := e.turns.Take(ctx); err != nil {
+		return nil, err
+	}
+	expr, err := e.parser.ParseExpr(text)
+	e.turns.Give(ctx)
+	if err != nil {
+		return nil, rpc.Errorf(rpc.Invalid, "%v", err)
+	}
+	return e.CheckNames(namesIn(expr)...)
 }
 
 // takeTurns waits for a query's turns, and returns what ends them. No query waits for a cold turn with another in hand.

@@ -44,6 +44,9 @@ func (e *Engine) choices(selectors []string) (choices []choice, _ error) {
 	if len(sets) == 0 {
 		sets = [][]*labels.Matcher{nil}
 	}
+	if _, err := e.CheckNames(namesOf(slices.Concat(sets...))...); err != nil {
+		return nil, err
+	}
 	for _, matchers := range sets {
 		choices = append(choices, choose(e.reader.View().Settings.Fields, matchers))
 	}

@@ -136,6 +136,7 @@ func (l *loader) loadPlace(ctx context.Context, place point.Selector) error {
 	if edged && (l.need == needFigures || !l.warnedOfMeans) {
 		addOnce(&l.notes.Warnings, edgesWarning)
 	}
+	l.warnOfZeros()
 	l.notes.add(l.answer)
 	return l.settleZeros(ctx, place)
 }
@@ -278,8 +279,8 @@ func (l *loader) addRows(rows *query.Rows, field int) error {
 		if count == 0 {
 			continue
 		}
-		if value == 0 && l.reduced && (l.statistic == query.Min || l.statistic == query.Max) {
-			l.noteZero(cellID{string(rows.Meter), field, t}, series, rows.Fields[field].Min[i])
+		if value == 0 && !rows.Raw() && l.isExtreme() {
+			l.noteZero(cellID{string(rows.Meter), field, t}, series, &rows.Fields[field], i)
 		}
 		if l.statistic == query.Sum && l.sumsMeans {
 			if l.magnitude += math.Abs(value); !(l.magnitude <= math.MaxFloat64) {
@@ -360,8 +361,10 @@ func (l *loader) sample(rows *query.Rows, field, i int) (t int64, value float64,
 	return (rows.Times[i] + millisecond - 1) / millisecond, value, 1
 }
 
+func (l *loader) isExtreme() bool { return l.statistic == query.Min || l.statistic == query.Max }
+
 func (l *loader) fold(earlier, later float64) float64 {
-	if earlier == later && (l.statistic == query.Min || l.statistic == query.Max) {
+	if earlier == later && l.isExtreme() {
 		return earlier // Prometheus keeps the first of 0 and -0
 	}
 	switch l.statistic {

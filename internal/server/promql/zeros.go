@@ -37,11 +37,28 @@ type zeroCells struct {
 	series map[cellID]int
 	// doubtful is set if the sign of any of them may be wrong.
 	doubtful bool
+	// straddled is set if the bounds of any summary whose extreme is zero leave room for both zeros.
+	straddled bool
 }
 
-// noteZero takes note of a cell that the stores have reduced to an extreme of zero. Least is the cell's minimum.
-func (l *loader) noteZero(id cellID, series int, least point.Value) {
-	z := &l.zeros
+const zerosWarning = "an extreme of zero may be 0 where it was -0, or the reverse, since a cold bucket does not show which came first; " +
+	"that is so if it went cold before the upgrade to cluster format 3, or if its meter left a group and came back within it"
+
+// warnOfZeros is for the answer that has just been read.
+func (l *loader) warnOfZeros() {
+	older := l.zeros.straddled && l.answer.MayHaveOlderBuckets() && !l.settings.KeepRaw
+	if older || l.isExtreme() && l.answer.GuessedAZero() {
+		addOnce(&l.notes.Warnings, zerosWarning)
+	}
+}
+
+// noteZero takes note of a cold bucket, or a cell that the stores have reduced, whose extreme is zero.
+func (l *loader) noteZero(id cellID, series int, summaries *point.FieldSummaries, row int) {
+	z, least, greatest := &l.zeros, summaries.Min[row], summaries.Max[row]
+	z.straddled = z.straddled || math.Signbit(least.Float()) && !math.Signbit(greatest.Float())
+	if !l.reduced {
+		return
+	}
 	doubtful := math.Signbit(least.Float()) && (l.statistic == query.Min || l.answer.MayHoldNegativeZero())
 	// A window of pooled cells takes its zero from the lowest meter in any of them, so a cell with a sure sign counts too.
 	if doubtful || z.pooled {
@@ -83,6 +100,7 @@ func (l *loader) settleZeros(ctx context.Context, place point.Selector) error {
 // settleZerosSoFar is settleZeros for the meters of an answer that has more to come. Its cells must not be pooled.
 func (l *loader) settleZerosSoFar(ctx context.Context) error {
 	answer := l.answer
+	l.warnOfZeros()
 	err := l.settleZeros(ctx, l.place)
 	l.answer, l.zeros = answer, zeroCells{}
 	return err
@@ -98,6 +116,7 @@ func (l *loader) findZeros(ctx context.Context, place point.Selector, found func
 		return err
 	}
 	defer l.answer.Close()
+	defer l.warnOfZeros()
 	for len(wanted) > 0 {
 		rows, err := l.answer.Next()
 		if _, lost := errors.AsType[*query.LostError](err); rows == nil && (lost || err == nil) {

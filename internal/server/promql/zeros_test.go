@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -101,6 +102,34 @@ func BenchmarkExtremesOfZero(b *testing.B) {
 					}
 				}
 			})
+		}
+	}
+}
+
+func TestAZeroWhoseSignIsUnknownGetsAWarning(t *testing.T) {
+	points := restingMeters(rand.New(rand.NewPCG(1, 9)), 2, 0, math.Copysign(0, -1))
+	var returns []int64 // Meters change groups twice in each bucket.
+	for at := int64(15e9); at < hour; at += 60e9 {
+		returns = append(returns, at, at+20e9)
+	}
+	for name, c := range map[string]struct {
+		thresholds []int64
+		olderBelow int64
+		warns      bool
+	}{
+		"in this release's buckets":         {},
+		"in older buckets":                  {olderBelow: hour, warns: true},
+		"after older buckets":               {olderBelow: hour / 60},
+		"of meters that left and came back": {thresholds: returns, warns: true},
+	} {
+		line := querytest.Timeline(rand.New(rand.NewPCG(1, 1)), 2, meters, c.thresholds...)
+		cluster := querytest.New(querytest.Settings(time.Minute), line, points)
+		cluster.SetTiers(querytest.Tiers{ColdBelow: hour, OlderBelow: c.olderBelow})
+		engine := NewEngine(query.NewReader(sched.Real{}, cluster))
+		for _, expr := range []string{`min_over_time(voltage[1m])`, `max(max_over_time(load[1m]))`} {
+			if got := outcome(t, engine, every(time.Minute, 600, 3600), expr); strings.Contains(got, zerosWarning) != c.warns {
+				t.Errorf("%s %s was %s", expr, name, got)
+			}
 		}
 	}
 }

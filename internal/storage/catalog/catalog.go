@@ -30,6 +30,8 @@ type Catalog struct {
 	Sealed       int64 `json:"sealed"`
 	// From Sealed up to Early, if that is later, Blocks hold the points that came on time. That time may still be open.
 	Early int64 `json:"early,omitempty"`
+	// ColdAtUpgrade is what Below was when the catalog reached cluster.FormatUpgradeBound. See OlderBelow.
+	ColdAtUpgrade int64 `json:"cold_at_upgrade,omitempty"`
 
 	Segments []Segment `json:"segments"`          // disjoint, in order of time and then of id
 	Blocks   []Block   `json:"blocks,omitempty"`  // in order of From

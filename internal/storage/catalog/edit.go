@@ -143,6 +143,9 @@ var ErrOvertaken = errors.New("the catalog has changed meanwhile")
 func (c *Catalog) after(e *Edit, floor int64) (*Catalog, error) {
 	next := *c
 	next.Revision, next.Format = c.Revision+1, max(c.Format, e.Format)
+	if next.Format >= cluster.FormatUpgradeBound {
+		next.ColdAtUpgrade = c.OlderBelow()
+	}
 	if e.Writer != c.Stamp().Writer {
 		next.Intents = nil
 	}
@@ -452,6 +455,9 @@ func (c *Catalog) resume(e *Edit, floor int64) error {
 	c.Receipt.Site, c.Receipt.Moves, c.Receipt.Announced = lost.Receipt.Site, lost.Receipt.Moves, lost.Receipt.Announced
 	c.Segments, c.Merging, c.RetainedFrom, c.Inherited = lost.Segments, lost.Merging, lost.RetainedFrom, lost.Inherited
 	c.Labels = lost.Labels
+	if c.Format >= cluster.FormatUpgradeBound {
+		c.ColdAtUpgrade = max(c.ColdAtUpgrade, lost.OlderBelow())
+	}
 	c.Receipt.StoredAt, c.InheritedUntil, c.LostAncestry = lost.Receipt.StoredAt, lost.InheritedUntil, lost.Receipt.Ancestry
 	// The lost history may have deleted the survivor's copies.
 	c.Copies, c.Mirrored, c.AnnexCopies = nil, 0, nil

@@ -94,3 +94,12 @@ func (c *Edited) noteImport(n Notice, now, floor int64) {
 	}
 	c.Notices = append(slices.Clip(c.Notices), n)
 }
+
+// OlderBelow returns the end of the cold time that an earlier release may have summarized. Merges rewrite such summaries in the present
+// layout, so no file shows that, but they cannot add what the release left out.
+func (c *Catalog) OlderBelow() int64 {
+	if c.Format < cluster.FormatUpgradeBound {
+		return c.Below
+	}
+	return c.ColdAtUpgrade
+}

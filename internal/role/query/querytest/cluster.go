@@ -31,6 +31,8 @@ type Point struct {
 
 // Tiers says where a group's tiers meet.
 type Tiers struct {
+	// OlderBelow is that of a query.Source.
+	OlderBelow              int64
 	ColdBelow, RetainedFrom int64
 	ExpiredEarly            bool
 	// Floor is the time below which the group posts nothing more. Zero stands for all time.
@@ -216,6 +218,7 @@ func Serve(server *query.Server, src query.Source, message []byte) (page []byte,
 }
 
 func (g *group) Settings() *cluster.Settings { return g.settings }
+func (g *group) OlderBelow() int64           { return g.Tiers.OlderBelow }
 func (g *group) ColdBelow() int64            { return g.Tiers.ColdBelow }
 func (g *group) RetainedFrom() int64         { return g.Tiers.RetainedFrom }
 func (g *group) ExpiredEarly() bool          { return g.Tiers.ExpiredEarly }

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""A bucket has 0 and then -0, and goes cold before cluster format 3. Its min_over_time was 0, as in Prometheus, and is then -0.
+"""A bucket has 0 and then -0, and goes cold before cluster format 3. Its min_over_time was 0, as in Prometheus, and the summary
+no longer shows that. The answer must say so.
 
-With TRIGGER=0 this release makes it cold. Needs WATTSHED_RELEASES, as .ci/releases fills it.
+With TRIGGER=0 this release makes it cold, and the answer must be exact, with no warning. Needs WATTSHED_RELEASES, as .ci/releases fills it.
 """
 from rig import *
 
@@ -20,7 +21,8 @@ def case() -> tuple[bool, str]:
         c.settle(10)
     answer = call(f"{c.r.url}/api/v1/query?" + urllib.parse.urlencode({"query": "min_over_time(voltage[2s])", "time": end // S}))[1]
     least = answer["data"]["result"][0]["value"][1]
-    return least == "0", f"the minimum is {least}"
+    warned = any("extreme of zero" in warning for warning in answer.get("warnings", []))
+    return float(least) == 0 and warned if TRIGGER else least == "0" and not warned, f"the minimum is {least}, and warned is {warned}"
 
 
 run(case)
