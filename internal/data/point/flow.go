@@ -16,16 +16,36 @@ const (
 	// Power holds from a reading until the next one, and PowerEnd back to the one before.
 	Power Quantity = iota + 1
 	PowerEnd
-	// Register counts energy since some time in the past.
+	// Register is a total that only rises.
 	Register
+	// Energy is that of the interval which a reading begins, and EnergyEnd that of the one which it ends.
+	Energy
+	EnergyEnd
+	// Net is a total that may rise or fall, and Counter one that starts again.
+	Net
+	Counter
 )
 
-var quantityNames = []string{Power: "power", PowerEnd: "power_end", Register: "register"}
+var quantityNames = []string{
+	Power: "power", PowerEnd: "power_end", Register: "register", Energy: "energy", EnergyEnd: "energy_end", Net: "net", Counter: "counter",
+}
+
+// IsPower reports whether energy is a reading times the time for which it holds.
+func (q Quantity) IsPower() bool { return q == Power || q == PowerEnd }
+
+// IsInterval reports whether each reading is an energy of its own.
+func (q Quantity) IsInterval() bool { return q == Energy || q == EnergyEnd }
+
+// IsTotal reports whether energy is the step from one reading to the next.
+func (q Quantity) IsTotal() bool { return q == Register || q == Net || q == Counter }
+
+// IsNew reports whether programs before cluster format 5 do not know the quantity.
+func (q Quantity) IsNew() bool { return q > Register }
 
 // FieldKind says how energy follows from a field's readings.
 type FieldKind struct {
 	Quantity Quantity
-	// A Register's rise is plausible from -Slack up to Slack plus Rate for each hour. It wraps around at Modulus, unless that is 0.
+	// A total's step may be as large as Slack plus Rate for each hour. A Register wraps around at Modulus, unless that is 0.
 	Rate, Slack, Modulus float64
 }
 
@@ -33,7 +53,7 @@ type FieldKind struct {
 func (k FieldKind) String() string {
 	number := func(n float64) string { return strconv.FormatFloat(n, 'f', -1, 64) }
 	text := quantityNames[k.Quantity]
-	if k.Quantity == Register {
+	if k.Quantity.IsTotal() {
 		text += ":rate=" + number(k.Rate) + ",slack=" + number(k.Slack)
 	}
 	if k.Modulus != 0 {
@@ -42,15 +62,16 @@ func (k FieldKind) String() string {
 	return text
 }
 
-// ParseFieldKind reads power, power_end, or register with any of its options, as in register:rate=100,slack=1,modulus=100000.
+// ParseFieldKind reads the name of a quantity, and for a total any of its options, as in register:rate=100,slack=1,modulus=100000.
 func ParseFieldKind(text string) (FieldKind, error) {
 	const defaultRate, defaultSlack, limit = 100, 1, 1e20
 	name, options, hasOptions := strings.Cut(text, ":")
 	k := FieldKind{Quantity: Quantity(max(0, slices.Index(quantityNames, name)))}
 	switch {
-	case k.Quantity == 0 || k.Quantity != Register && hasOptions:
-		return FieldKind{}, fmt.Errorf("the kind %q must be power, power_end or register[:rate=R,slack=S,modulus=M]", text)
-	case k.Quantity == Register:
+	case k.Quantity == 0 || !k.Quantity.IsTotal() && hasOptions:
+		return FieldKind{}, fmt.Errorf("the kind %q must be power, power_end, energy, energy_end, register[:rate=R,slack=S,modulus=M], "+
+			"net[:rate=R,slack=S] or counter[:rate=R,slack=S]", text)
+	case k.Quantity.IsTotal():
 		k.Rate, k.Slack = defaultRate, defaultSlack
 	}
 	if !hasOptions {
@@ -65,6 +86,9 @@ func ParseFieldKind(text string) (FieldKind, error) {
 		}
 		*unset[key] = n
 		delete(unset, key)
+	}
+	if unset["modulus"] == nil && k.Quantity != Register {
+		return FieldKind{}, fmt.Errorf("the kind %q cannot have a modulus, since only a register wraps", text)
 	}
 	if unset["modulus"] == nil && k.Modulus <= 2*k.Slack {
 		return FieldKind{}, fmt.Errorf("in the kind %q, the modulus must be over twice the slack", text)

@@ -16,6 +16,8 @@ type Rows struct {
 	// In an answer of Changes, Posted has when each row was posted, and Edits the number of the edit that made it, or 0.
 	Posted, Edits []int64
 
+	// ends has where each row ends, if those are breaks.
+	ends []int64
 	// mixed marks a summary into which the router folded raw points.
 	mixed bool
 	// scales is set only for points on their way to a sum or a report. Each of the Values is then the memory of a column.Scaled.
@@ -85,6 +87,7 @@ func (r *Rows) OwnFields() (own point.FieldSet) {
 // view makes r share the rows of src from index from up to to, and returns it.
 func (r *Rows) view(src *Rows, from, to int) *Rows {
 	r.Meter, r.Times, r.mixed, r.scales = src.Meter, src.Times[from:to], src.mixed, src.scales
+	r.ends = src.ends[min(from, len(src.ends)):min(to, len(src.ends))]
 	r.Values = column.Resized(r.Values, len(src.Values))
 	for f, values := range src.Values {
 		r.Values[f] = values[from:to]
