@@ -73,6 +73,8 @@ type Feed struct {
 	// Forget must drop all that the consumer holds of a range, which a delete or an import has changed. Store then gets what belongs there.
 	// After an import into cold time that is summaries, without Posted. If Forget is nil, Follow returns an error at such a range.
 	Forget func(Range) error
+	// Doubt, if set, hears of each doubt of a batch before its Commit. A reading that then turns up, or is settled otherwise, comes in a later batch.
+	Doubt func(Doubt) error
 	// Commit must make the batch's readings durable together with the cursor, or else before it.
 	Commit func(Cursor) error
 	// Rollback, if set, hears why a batch was given up. Its readings will come again, so it must discard them unless
@@ -174,6 +176,11 @@ func (b *feedBatch) drain(rows *Rows, wanted func(*Row) bool) (final bool, err e
 		if row := rows.Row(); wanted(row) {
 			b.rows, b.edited = b.rows+1, b.edited || row.Edit != 0
 			err = b.feed.Store(row)
+		}
+	}
+	for _, d := range rows.Extent().Doubts() {
+		if err == nil && b.feed.Doubt != nil {
+			err = b.feed.Doubt(d)
 		}
 	}
 	return err != nil, cmp.Or(err, rows.Err())

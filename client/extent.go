@@ -13,28 +13,34 @@ import (
 // The rows that came are right, but others are missing.
 var ErrIncomplete = errors.New("the answer is incomplete")
 
-// LostSpan is known to lack points of the meters in [Start, End) over the time [From, Until).
+// LostSpan lacks, or may lack, points of the meters in [Start, End) over the time [From, Until).
 type LostSpan struct {
 	// End is empty at the top of the key space.
 	Start, End  string
 	From, Until time.Time
+	// Proven is set if the cluster has seen evidence of a missing point. Otherwise it only cannot rule one out.
+	Proven bool
 }
 
 // LossError is the ErrIncomplete of an answer that has all the rows that the cluster holds, but touches a known loss.
-type LossError struct{ Spans []LostSpan }
+type LossError struct {
+	Spans []LostSpan
+	// Extent is what the answer says of the rows that it has.
+	Extent Extent
+}
 
 func (e *LossError) Unwrap() error { return ErrIncomplete }
 
 func (e *LossError) Error() string {
-	text := ErrIncomplete.Error() + ": points are known to be lost; see `wattshed recover --dry-run`"
+	how, spans := "may be missing, though none is known to be lost", ""
 	for _, span := range e.Spans {
-		end := "top"
-		if span.End != "" {
-			end = strconv.Quote(span.End)
+		if spans += "\n  " + describeSpan(span.Start, span.End, span.From, span.Until); span.Proven {
+			how = "are known to be lost"
+		} else {
+			spans += " (not proven)"
 		}
-		text += fmt.Sprintf("\n  meters [%q, %s) from %s until %s", span.Start, end, span.From.UTC().Format(time.RFC3339Nano), span.Until.UTC().Format(time.RFC3339Nano))
 	}
-	return text
+	return fmt.Sprintf("%v: points %s; see `wattshed recover --dry-run`%s", ErrIncomplete, how, spans)
 }
 
 // Extent is what a complete answer says about itself.
@@ -60,7 +66,10 @@ type Extent struct {
 	Breaks    int64
 	Estimated bool
 
-	reread *[]Range // a pointer keeps Extents comparable
+	// Pointers keep Extents comparable.
+	reread            *[]Range
+	doubts            *[]Doubt
+	warnings, remarks sentences
 }
 
 // Reread returns the ranges that a reader of the change feed must drop. It does so before it stores the answer's rows if they
@@ -82,7 +91,13 @@ func readEnding(in io.Reader, unit Precision) (Extent, error) {
 		Lost            []struct {
 			Start, End  string
 			From, Until json.RawMessage
+			Proven      bool
 		}
+		Doubts []struct {
+			Kind, Start, End string
+			From, To         json.RawMessage
+		}
+		Warnings, Remarks    []string
 		Unplaced             float64
 		Breaks               int64
 		Estimated            bool
@@ -97,23 +112,27 @@ func readEnding(in io.Reader, unit Precision) (Extent, error) {
 	if err := json.NewDecoder(in).Decode(&end); err != nil {
 		return Extent{}, fmt.Errorf("%w: it breaks off after its rows: %w", ErrIncomplete, err)
 	}
-	if len(end.Lost) > 0 {
-		loss := new(LossError)
-		for _, span := range end.Lost {
-			loss.Spans = append(loss.Spans, LostSpan{span.Start, span.End, unit.instant(span.From), unit.instant(span.Until)})
-		}
-		return Extent{}, loss
-	}
-	if !end.Complete {
+	if !end.Complete && len(end.Lost) == 0 {
 		return Extent{}, fmt.Errorf("%w: %s", ErrIncomplete, end.Error)
 	}
 	extent := Extent{
 		From: unit.instant(end.From), To: unit.instant(end.To), RetainedFrom: unit.instant(end.RetainedFrom),
 		Since: unit.instant(end.Since), LookedBackTo: unit.instant(end.LookedBackTo), FirstStep: unit.instant(end.FirstStep), Next: end.Next,
 		Unplaced: end.Unplaced, Breaks: end.Breaks, Estimated: end.Estimated, Cluster: end.Cluster,
+		warnings: joinSentences(end.Warnings), remarks: joinSentences(end.Remarks),
 	}
 	for _, r := range end.Reread {
 		extent.reread = new(append(extent.Reread(), Range{r.Start, r.End, unit.instant(r.From), unit.instant(r.To), r.Erased}))
+	}
+	for _, d := range end.Doubts {
+		extent.doubts = new(append(extent.Doubts(), Doubt{d.Kind, d.Start, d.End, unit.instant(d.From), unit.instant(d.To)}))
+	}
+	if len(end.Lost) > 0 {
+		loss := &LossError{Extent: extent}
+		for _, span := range end.Lost {
+			loss.Spans = append(loss.Spans, LostSpan{span.Start, span.End, unit.instant(span.From), unit.instant(span.Until), span.Proven})
+		}
+		return Extent{}, loss
 	}
 	return extent, nil
 }

@@ -71,9 +71,13 @@ func (r *queryRequest) answer(cmd *cobra.Command, router *client.Client, out io.
 		write = r.spell
 	}
 	extent, err := write(cmd.Context(), router, out)
+	if lost, ok := errors.AsType[*client.LossError](err); ok {
+		r.warn(cmd, lost.Extent)
+	}
 	if err != nil {
 		return err
 	}
+	r.warn(cmd, extent)
 	local := func(t time.Time) string { return t.In(r.zone).Format(instantLayout) }
 	if from, to := r.times["from"], r.times["to"]; extent.From.Before(from) || !to.IsZero() && extent.To.After(to) {
 		cmd.PrintErrf("The answer covers %s to %s, which is more than was asked: old data comes in whole buckets.\n", local(extent.From), local(extent.To))
@@ -115,6 +119,21 @@ func (r *queryRequest) answer(cmd *cobra.Command, router *client.Client, out io.
 		cmd.PrintErrf("There are more meters; continue with --after %q.\n", extent.Next)
 	}
 	return nil
+}
+
+// warn prints an answer's doubts, and the warnings for which the command has no words of its own.
+func (r *queryRequest) warn(cmd *cobra.Command, extent client.Extent) {
+	for _, remark := range extent.Remarks() {
+		cmd.PrintErrln("Warning:", remark)
+	}
+	for _, d := range extent.Doubts() {
+		effect := "may lack acknowledged points; see `wattshed status`"
+		if d.Kind == client.Disputed {
+			effect = "may have the wrong one of two values; see `wattshed disputes`"
+		}
+		cmd.PrintErrf("Warning: %s: the meters %s from %s to %s %s\n",
+			d.Kind, formatKeys(d.Start, d.End), d.From.In(r.zone).Format(time.RFC3339Nano), d.To.In(r.zone).Format(time.RFC3339Nano), effect)
+	}
 }
 
 // export copies a format that the router spells.

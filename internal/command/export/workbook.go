@@ -262,6 +262,9 @@ func (b *book) describe(extent client.Extent) {
 			b.textRow(fact...)
 		}
 	}
+	for _, warning := range extent.Warnings() {
+		b.textRow("warning", warning)
+	}
 	if extent.Unplaced != 0 {
 		b.textRow("energy that no row has", strconv.FormatFloat(extent.Unplaced, 'g', -1, 64))
 	}

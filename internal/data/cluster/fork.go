@@ -31,7 +31,7 @@ func (v *View) Fork(node string) *Fork {
 		f.Groups = append(f.Groups, ForkedGroup{Members: g.Members, Founders: g.Founders, RebuiltAt: g.RebuiltAt})
 	}
 	for _, p := range v.Timeline.Touching(point.Selector{To: timeline.Open}) {
-		f.Groups[p.Group].Spans = append(f.Groups[p.Group].Spans, LostSpan{p.Keys, p.From, p.Until})
+		f.Groups[p.Group].Spans = append(f.Groups[p.Group].Spans, LostSpan{Keys: p.Keys, From: p.From, Until: p.Until})
 	}
 	return f
 }

@@ -136,6 +136,9 @@ type KnownLoss struct {
 	CutOff bool `json:",omitempty"`
 }
 
+// Proven reports whether the cluster has seen evidence of a point that the group lacks. Otherwise it only cannot rule one out.
+func (g *KnownLoss) Proven() bool { return g.Shown.Index != 0 || g.Strayed }
+
 // Awaited returns where in g.Awaits a copy stands, or -1.
 func (g *KnownLoss) Awaited(c *AsideReport) int {
 	return slices.IndexFunc(g.Awaits, func(id uint64) bool { return id == c.ID || id == c.Replica && c.Sound })
@@ -145,6 +148,16 @@ func (g *KnownLoss) Awaited(c *AsideReport) int {
 type LostSpan struct {
 	Keys        point.KeyRange
 	From, Until int64
+	// Proven is that of its KnownLoss.
+	Proven bool `json:",omitempty"`
+}
+
+// HowMissing returns a predicate for points that says whether any of their spans is proven.
+func HowMissing(spans []LostSpan) string {
+	if slices.ContainsFunc(spans, func(s LostSpan) bool { return s.Proven }) {
+		return "are known to be missing"
+	}
+	return "may be missing"
 }
 
 // Lost returns the spans of known loss that a read touches, cut to its range of time, in order of
@@ -177,7 +190,7 @@ func (v *View) LostBy(g *Group, sel point.Selector) (spans []LostSpan) {
 		}
 		reach.To = max(within.To, reach.From+1)
 		for _, p := range v.Timeline.Touching(reach) {
-			span := LostSpan{p.Keys, max(p.From, within.From), min(p.Until, within.To)}
+			span := LostSpan{p.Keys, max(p.From, within.From), min(p.Until, within.To), loss.Proven()}
 			if p.From <= g.RebuiltAt && g.RebuiltAt < p.Until && loss.From <= g.RebuiltAt || loss.Strayed && p.Until >= loss.From || loss.CutOff {
 				span.Until = within.To
 			}
@@ -195,7 +208,7 @@ func joinSpans(spans []LostSpan) (joined []LostSpan) {
 		return cmp.Or(cmp.Compare(a.Keys.Start, b.Keys.Start), cmp.Compare(a.Keys.End, b.Keys.End), cmp.Compare(a.From, b.From))
 	})
 	for _, s := range spans {
-		if last := len(joined) - 1; last >= 0 && joined[last].Keys == s.Keys && s.From <= joined[last].Until {
+		if last := len(joined) - 1; last >= 0 && joined[last].Keys == s.Keys && joined[last].Proven == s.Proven && s.From <= joined[last].Until {
 			joined[last].Until = max(joined[last].Until, s.Until)
 		} else {
 			joined = append(joined, s)

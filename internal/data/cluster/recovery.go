@@ -50,7 +50,8 @@ type Missing struct {
 	Start    string           `json:"start"`
 	End      string           `json:"end"` // empty at the top of the key space
 	From     time.Time        `json:"from"`
-	Until    *time.Time       `json:"until"`    // nil while members that were given up may still be taking points
+	Until    *time.Time       `json:"until"` // nil while members that were given up may still be taking points
+	Proven   bool             `json:"proven"`
 	Accepted bool             `json:"accepted"` // by this request
 }
 

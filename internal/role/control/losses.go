@@ -275,7 +275,7 @@ func (l *leader) reviewLosses(d *draft, accept bool) (lost []cluster.Missing, as
 
 func missingOf(view *cluster.View, g *cluster.Group, accepted bool) (lost []cluster.Missing) {
 	for _, s := range view.LostBy(g, point.Selector{To: math.MaxInt64}) {
-		m := cluster.Missing{Group: g.ID, Start: s.Keys.Start, End: s.Keys.End, From: time.Unix(0, s.From).UTC(), Accepted: accepted}
+		m := cluster.Missing{Group: g.ID, Start: s.Keys.Start, End: s.Keys.End, From: time.Unix(0, s.From).UTC(), Proven: s.Proven, Accepted: accepted}
 		if s.Until != timeline.Open {
 			m.Until = new(time.Unix(0, s.Until).UTC())
 		}

@@ -165,12 +165,13 @@ type bothTiers struct {
 	*agingGroup
 }
 
-func (b bothTiers) Whole(point.Selector) error  { return nil }
-func (b bothTiers) HasCold(point.Selector) bool { return true }
-func (b bothTiers) OlderBelow() int64           { return b.Catalog().OlderBelow() }
-func (b bothTiers) ColdBelow() int64            { return b.Catalog().Below }
-func (b bothTiers) RetainedFrom() int64         { return b.Catalog().RetainedFrom }
-func (bothTiers) ExpiredEarly() bool            { return false }
+func (b bothTiers) Doubts(point.Selector) []cluster.Doubt { return nil }
+func (b bothTiers) Whole(point.Selector) error            { return nil }
+func (b bothTiers) HasCold(point.Selector) bool           { return true }
+func (b bothTiers) OlderBelow() int64                     { return b.Catalog().OlderBelow() }
+func (b bothTiers) ColdBelow() int64                      { return b.Catalog().Below }
+func (b bothTiers) RetainedFrom() int64                   { return b.Catalog().RetainedFrom }
+func (bothTiers) ExpiredEarly() bool                      { return false }
 
 func (b bothTiers) FinalBelow(int64) (int64, error) { return b.Floor(), nil }
 

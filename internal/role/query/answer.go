@@ -54,6 +54,8 @@ type Answer struct {
 	fetcher  fetcher
 	gatherer *gatherer // set only for a report
 	zeros    *firstZeros
+	doubts   []cluster.Doubt
+	remarks  []string
 	// notices are those of the change feed. One may have meters that a list leaves out.
 	notices []catalog.Notice
 	// plain is the merger behind rows, for as long as no stage has been added that drops or changes rows. It lets
@@ -107,11 +109,11 @@ func (a *Answer) setRows(rows cursor) { a.rows, a.plain = rows, nil }
 // Pages returns how many pages have come from the stores so far. Next waits for nothing else.
 func (a *Answer) Pages() int64 { return a.cost.pages }
 
-// LostError ends an answer that has given all the rows there are, but whose range is known to lack some.
+// LostError ends an answer that has given all the rows there are, but whose range touches a known loss.
 type LostError struct{ Spans []cluster.LostSpan }
 
-func (*LostError) Error() string {
-	return "points of this range are known to be missing; see `wattshed recover --dry-run`"
+func (e *LostError) Error() string {
+	return "points of this range " + cluster.HowMissing(e.Spans) + "; see `wattshed recover --dry-run`"
 }
 
 // Losses returns a LostError if the range touched a known loss when the reading began, since a page may have come

@@ -147,6 +147,7 @@ func (b *energyBooks) readOutskirts(accounts []*account, span point.Span, timeou
 		return err
 	}
 	defer a.Close()
+	defer b.answer.dependOn(a)
 	for {
 		if rows, err := a.Next(); rows == nil {
 			return err

@@ -108,7 +108,7 @@ func (r *Reader) open(ctx context.Context, q Query, p plan) (*Answer, error) {
 		a.mayBeCold, a.calls.dispensable = a.From < known.cold, p.survey.servesEnergy()
 		a.steps.width, a.steps.edged = int64(view.Settings.ColdBucket), q.Parts
 		q.Fields = len(view.Settings.Fields)
-		streams, err := a.start(request{op: p.op, sel: q.Selector, watchZeros: p.grouping.WatchZeros, ownStart: p.op != opChanges}, q)
+		streams, err := a.start(request{op: p.op, sel: q.Selector, watchZeros: p.grouping.WatchZeros, ownStart: p.op != opChanges, wantsDoubts: true}, q)
 		if err == nil && a.cost.flags&flagShifted == 0 {
 			a.coldBelow = known.cold
 			for _, s := range streams {
@@ -194,6 +194,9 @@ func (a *Answer) start(req request, q Query) ([]*stream, error) {
 	a.line, a.sel, a.partitions = view.Timeline, req.sel, view.Timeline.Touching(req.sel)
 	a.began = view
 	groups := groupsOf(a.partitions)
+	for _, group := range groups {
+		a.doubt(group, view.Doubts(group))
+	}
 	if a.IsFeed() {
 		partitions := byGroup(a.partitions)
 		groups = slices.DeleteFunc(groups, func(g timeline.GroupID) bool { return view.PostsNothing(partitions[g], req.sel, req.posted) })

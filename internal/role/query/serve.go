@@ -88,6 +88,7 @@ func (c *Call) Serve(src Source) ([]byte, error) {
 	g.coldBelow, g.retainedFrom, g.finalBelow, g.fields = src.ColdBelow(), src.RetainedFrom(), finalBelow, int64(len(src.Settings().Fields))
 	g.flags |= flag(req.ownStart && src.ExpiredEarly(), flagOwnStart)
 	g.flags |= flag(req.sel.Parts && max(req.sel.From, 0) < src.OlderBelow(), flagOlder)
+	g.doubts = req.doubtsOf(src)
 	g.cores, g.took = int64(c.scheduler.Cores()), c.rt.Elapsed()-c.admitted
 	return g.encode(), nil
 }

@@ -26,6 +26,8 @@ type barren struct {
 	ended    chan error
 }
 
+func (*barren) Doubts(point.Selector) []cluster.Doubt { return nil }
+
 func (*barren) Whole(point.Selector) error { return nil }
 
 func (b *barren) Settings() *cluster.Settings { return b.settings }

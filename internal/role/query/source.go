@@ -26,6 +26,8 @@ type Source interface {
 	ExpiredEarly() bool
 	// Whole fails if selected points may be missing, and the answer would not say so.
 	Whole(point.Selector) error
+	// Doubts returns a new slice of the group's doubts that may touch the selection. The router cuts them to the group's partitions.
+	Doubts(point.Selector) []cluster.Doubt
 	Hot(point.Selector) point.Cursor[point.Series]
 	// ScanColumns gives the same points as Hot, as integers.
 	ScanColumns(point.Selector) point.Cursor[block.Columns]

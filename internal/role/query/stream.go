@@ -41,6 +41,7 @@ func (s *stream) receive() (some bool, err error) {
 		return false, err
 	}
 	s.answer.cost.add(&s.page.page)
+	s.answer.doubt(s.group, s.page.doubts)
 	return true, s.nextRun()
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -106,6 +107,8 @@ type request struct {
 	ownStart bool
 	// large is copied from the envelope.
 	large bool
+	// wantsDoubts is sent as flagDoubts. A router of format 4 could not read them.
+	wantsDoubts bool
 	// watchZeros asks for flagNegativeZero.
 	watchZeros bool
 	// A request for changes chooses points by when they were posted, too. With lateOnly it leaves out those that came on time.
@@ -136,6 +139,7 @@ const (
 	flagOnlyNotices  // the request has onlyNotices
 	flagOwnStart     // the request may begin at a bound that the group has from a shorter retention, or the page's retainedFrom is such a bound
 	flagOlder        // the request is for parts, and reaches into time that an earlier release may have summarized
+	flagDoubts       // the request has wantsDoubts, or the page has doubts
 )
 
 // page is a store's answer to a request.
@@ -152,8 +156,9 @@ type page struct {
 	next                    position         // zero after the last page
 	cuts                    []int64          // if any, the page has no rows, and the times between them are to be asked for apart
 	notices                 []catalog.Notice // without Posted
-	body                    []byte           // runs of rows, as appendRows writes them
-	kept                    int64            // about how many runs the body has; it is not sent
+	doubts                  []cluster.Doubt
+	body                    []byte // runs of rows, as appendRows writes them
+	kept                    int64  // about how many runs the body has; it is not sent
 }
 
 // last reports whether no page follows.
@@ -200,6 +205,7 @@ func (p *parser) text() []byte { return p.Take(p.count()) }
 func (r *request) encode() []byte {
 	flags := flag(r.inOrder, flagInOrder) | flag(r.sel.Parts, flagParts) | flag(r.watchZeros, flagNegativeZero) | flag(r.lateOnly, flagLateOnly) |
 		flag(r.screen, flagScreen) | flag(r.sel.Backdated, flagBackdated) | flag(r.ownStart, flagOwnStart) | flag(r.op == opChanges, flagNotices) | flag(r.onlyNotices, flagOnlyNotices)
+	flags |= flag(r.wantsDoubts, flagDoubts)
 	out := appendInts(make([]byte, 0, 256), int64(r.op), int64(r.pageBytes), flags, int64(r.sel.Skip), r.sel.From, r.sel.To, r.resume.time)
 	out = appendInts(out, r.posted.From, r.posted.To, int64(r.work), int64(r.farBytes))
 	out = appendInts(r.sieve.append(appendText(out, r.farFrom)), int64(r.sel.Fields), int64(len(r.shared)))
@@ -226,7 +232,7 @@ func decodeRequest(body []byte) (*request, error) {
 	r.inOrder, r.sel.Skip = flags&flagInOrder != 0, point.FieldSet(p.Int())
 	r.sel.From, r.sel.To, r.resume.time = p.Int(), p.Int(), p.Int()
 	r.posted.From, r.posted.To, r.lateOnly = p.Int(), p.Int(), flags&flagLateOnly != 0
-	r.onlyNotices = flags&flagOnlyNotices != 0
+	r.onlyNotices, r.wantsDoubts = flags&flagOnlyNotices != 0, flags&flagDoubts != 0
 	r.work, r.farBytes, r.farFrom = int(min(p.Int(), largeWork)), int(p.Int()), string(p.text())
 	r.sieve, r.screen, r.sel.Fields = p.sieve(), flags&flagScreen != 0, int(p.Int())
 	for range p.count() {
@@ -268,7 +274,7 @@ func (r *request) valid() bool {
 
 func (g *page) encode() []byte {
 	out := append(make([]byte, 0, len(g.next.meter)+len(g.body)+128), wireVersion)
-	out = appendInts(out, g.flags, g.coldBelow, g.retainedFrom, g.finalBelow, g.scanned, g.meters, g.earliest, g.latest, g.next.time)
+	out = appendInts(out, g.flags|flag(len(g.doubts) > 0, flagDoubts), g.coldBelow, g.retainedFrom, g.finalBelow, g.scanned, g.meters, g.earliest, g.latest, g.next.time)
 	out = appendInts(out, g.work, g.cores, int64(g.took), g.fields, g.from)
 	out = appendInts(appendInts(appendText(out, g.next.meter), int64(len(g.cuts))), g.cuts...)
 	out = appendInts(out, int64(len(g.notices)))
@@ -280,6 +286,9 @@ func (g *page) encode() []byte {
 		if n.Erased {
 			out = appendInts(out, n.ColdBelow)
 		}
+	}
+	if len(g.doubts) > 0 {
+		out = appendDoubts(out, g.doubts)
 	}
 	return append(out, g.body...)
 }
@@ -302,6 +311,9 @@ func decodePage(message []byte) (page, error) {
 			n.End, n.ColdBelow = point.MeterRange(n.Start).End, p.Int()
 		}
 		g.notices = append(g.notices, n)
+	}
+	if g.flags&flagDoubts != 0 {
+		g.doubts, g.flags = p.doubts(), g.flags&^flagDoubts
 	}
 	g.body = p.Rest
 	if p.Bad {

@@ -663,12 +663,17 @@ components:
         next: *text
         explain: {type: object}
         warnings: {type: array, items: *text}
+        remarks: {type: array, items: *text, description: The warnings that no other key implies}
+        doubts:
+          type: array
+          description: The spans in which the answer may be short (unverified), or have the wrong one of two values (disputed)
+          items: {type: object, properties: {kind: {type: string, enum: [unverified, disputed]}, start: *text, end: *text, from: *time, to: *time}}
         error: *text
         message: *text
         lost:
           type: array
-          description: The spans of the range that are known to lack points
-          items: {type: object, properties: {start: *text, end: *text, from: *time, until: *time}}
+          description: The spans of the range that lack points or, unless they are proven, may
+          items: {type: object, properties: {start: *text, end: *text, from: *time, until: *time, proven: *flag}}
         complete: *flag
     Row:
       type: object

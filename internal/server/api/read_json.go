@@ -161,10 +161,29 @@ func (j *jsonFormat) end(dst []byte, err error) []byte {
 	if warnings := j.form.warnings(a); len(warnings) > 0 {
 		dst = appendJSON(append(dst, `,"warnings":`...), warnings)
 	}
+	if remarks := a.Remarks(); len(remarks) > 0 {
+		dst = appendJSON(append(dst, `,"remarks":`...), remarks)
+	}
+	dst = j.appendDoubts(dst)
 	if lost != nil {
 		return append(j.appendLost(dst, lost), `,"complete":false}`+"\n"...)
 	}
 	return append(dst, `,"complete":true}`+"\n"...)
+}
+
+func (j *jsonFormat) appendDoubts(dst []byte) []byte {
+	if len(j.answer.Doubts()) == 0 {
+		return dst
+	}
+	dst = append(dst, `,"doubts":[`...)
+	for _, d := range j.answer.Doubts() {
+		dst = appendJSON(append(dst, `{"kind":`...), d.Kind.String())
+		dst = appendJSON(append(dst, `,"start":`...), d.Keys.Start)
+		dst = appendJSON(append(dst, `,"end":`...), d.Keys.End)
+		dst = j.form.precision.appendTime(append(dst, `,"from":`...), d.From)
+		dst = append(j.form.precision.appendTime(append(dst, `,"to":`...), d.To), "},"...)
+	}
+	return append(dst[:len(dst)-1], ']')
 }
 
 func (j *jsonFormat) appendLost(dst []byte, lost *query.LostError) []byte {
@@ -173,7 +192,8 @@ func (j *jsonFormat) appendLost(dst []byte, lost *query.LostError) []byte {
 		dst = appendJSON(append(dst, `{"start":`...), span.Keys.Start)
 		dst = appendJSON(append(dst, `,"end":`...), span.Keys.End)
 		dst = j.form.precision.appendTime(append(dst, `,"from":`...), span.From)
-		dst = append(j.form.precision.appendTime(append(dst, `,"until":`...), span.Until), "},"...)
+		dst = j.form.precision.appendTime(append(dst, `,"until":`...), span.Until)
+		dst = append(appendJSON(append(dst, `,"proven":`...), span.Proven), "},"...)
 	}
 	return append(dst[:len(dst)-1], ']')
 }

@@ -35,11 +35,6 @@ func newParquetFormat(form *readForm, answer *query.Answer) *parquetFormat {
 		Labelled: !answer.HasMeters(), Labels: answer.KeyNames(), Figures: answer.Figures,
 		Fields: answer.Fields, IDsOnly: form.idsOnly, Posted: answer.IsFeed(),
 	})
-	extent := http.Header{}
-	setExtentHeaders(extent, form, answer)
-	for _, name := range slices.Sorted(maps.Keys(extent)) {
-		p.writer.SetMetadata(name, strings.Join(extent[name], " "))
-	}
 	p.reserve()
 	return p
 }
@@ -74,6 +69,11 @@ func (p *parquetFormat) appendRows(dst []byte, r *query.Rows) []byte {
 
 func (p *parquetFormat) end(dst []byte, err error) []byte {
 	p.out = dst
+	extent := http.Header{}
+	setExtentHeaders(extent, p.form, p.answer)
+	for _, name := range slices.Sorted(maps.Keys(extent)) {
+		p.writer.SetMetadata(name, strings.Join(extent[name], " "))
+	}
 	if err == nil && p.writer.Close() != nil {
 		panic(http.ErrAbortHandler)
 	}

@@ -177,10 +177,11 @@ func sendListing[T any](p *promAPI, w http.ResponseWriter, f *readForm, ofMeters
 	if f.err != nil {
 		return f.err
 	}
+	listing.Notes = new(promql.Notes)
 	items, err := list(f.ctx, listing)
-	answer := promAnswer{Status: "success", Data: items}
+	answer := promAnswer{Status: "success", Data: items, Warnings: listing.Notes.Warnings}
 	if lost, ok := errors.AsType[*query.LostError](err); ok {
-		answer.Warnings = []string{promql.LostWarning(lost)}
+		answer.Warnings = append(answer.Warnings, promql.LostWarning(lost))
 	} else if err != nil {
 		return err
 	}

@@ -58,6 +58,7 @@ func (f *readForm) send(w http.ResponseWriter, answer *query.Answer) {
 		out.spool, out.spooling = newSpool(f.ctx), true
 	}
 	out.bytes = format.begin(out.bytes, w.Header())
+	late := lateWarnings{answer: answer, header: w.Header(), given: answer.Warnings()}
 	printer := printer{format: format, answer: answer, out: out, idle: f.printers}
 	defer printer.close()
 	var unsent error
@@ -87,6 +88,11 @@ func (f *readForm) send(w http.ResponseWriter, answer *query.Answer) {
 		return
 	}
 	warn()
+	if f.format != "json" {
+		if unwarned := late.update(out.begun); table {
+			err = cmp.Or(err, unwarned)
+		}
+	}
 	if answer.IsFeed() && f.format != "json" && !out.begun {
 		countRereads(w.Header(), f, answer)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
 // longStep is the width from which a step is easily taken for one of the calendar.
@@ -48,7 +49,30 @@ func (f *readForm) warnings(a *query.Answer) (warnings []string) {
 			"steps of %v are counted from the Unix epoch, so the first begins on %s %s; step=week begins on Monday, month on the 1st, and year on 1 January",
 			model.Duration(f.step), time.Unix(0, start).UTC().Weekday(), spellTime(start)))
 	}
-	return warnings
+	return append(warnings, a.Warnings()...)
+}
+
+// lateWarnings keeps a table's warnings up to date, since any page may add one.
+type lateWarnings struct {
+	answer *query.Answer
+	header http.Header
+	given  []string // the answer's own Warnings that the header has
+}
+
+var errLateWarning = rpc.Errorf(rpc.Unavailable, "the answer needs a warning that its headers lacked; ask again, or give end_mark")
+
+// update fails if the answer has gained a warning, and the headers have been sent.
+func (l *lateWarnings) update(sent bool) error {
+	const name = "Wattshed-Warning"
+	now := l.answer.Warnings()
+	if sent && len(now) > len(l.given) {
+		return errLateWarning
+	}
+	if !sent && !slices.Equal(now, l.given) {
+		others := slices.DeleteFunc(l.header[name], func(warning string) bool { return slices.Contains(l.given, warning) })
+		l.header[name], l.given = append(others, now...), now
+	}
+	return nil
 }
 
 // warnOfUnplaced keeps a table's headers up to date on the energy that its rows lack. A long answer sends them before that is known.

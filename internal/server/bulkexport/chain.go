@@ -34,6 +34,8 @@ type position struct {
 type link struct {
 	position
 	Expired bool `json:"expired,omitempty"`
+	// Warnings are those of the answers that the file was made from.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // partState says how far a part is.
@@ -42,6 +44,7 @@ type partState struct {
 	Rows  int64 // in those, and in the one that is being written
 	// Expired is set if some of the part's time was past the retention.
 	Expired, Whole bool
+	Warnings       []string `json:",omitempty"`
 	// Trouble is why the lake has not taken the last file yet.
 	Trouble string
 }
@@ -73,6 +76,7 @@ func (c *chain) write(ctx context.Context) error {
 		}
 		at, rows = next.position, rows+file.Rows
 		c.job.update(func(s *partState) {
+			s.Warnings = withWarnings(s.Warnings, next.Warnings...)
 			if s.Rows, s.Expired, s.Trouble = rows, s.Expired || next.Expired, ""; file.Path != "" {
 				s.Files = append(s.Files, file)
 			}
@@ -80,6 +84,16 @@ func (c *chain) write(ctx context.Context) error {
 	}
 	c.job.update(func(s *partState) { s.Whole = true })
 	return nil
+}
+
+// withWarnings returns a list with the warnings that it lacked.
+func withWarnings(list []string, warnings ...string) []string {
+	for _, warning := range warnings {
+		if !slices.Contains(list, warning) {
+			list = append(slices.Clip(list), warning)
+		}
+	}
+	return list
 }
 
 func finalIfLost(err error) error {
@@ -121,9 +135,9 @@ func (c *chain) create(ctx context.Context, name string, at position) (File, lin
 		}
 	}
 	if err != nil || d.rows == 0 && at == (position{}) {
-		return File{}, link{Expired: d.expired}, err
+		return File{}, link{Expired: d.expired, Warnings: d.warnings}, err
 	}
-	next := link{d.next, d.expired}
+	next := link{d.next, d.expired, d.warnings}
 	d.writer.SetMetadata(nextKey, string(encode(next)))
 	d.writer.Seal(c.owner(name))
 	if err := errors.Join(d.writer.Close(), ctx.Err()); err != nil {
@@ -137,13 +151,14 @@ func (c *chain) create(ctx context.Context, name string, at position) (File, lin
 // draft is a file that is being written.
 type draft struct {
 	*chain
-	steps   query.Grouping
-	at      position // where it begins
-	writer  *parquetfile.Writer
-	text    bytes.Buffer
-	rows    int64
-	overrun int // the rows since it was full
-	expired bool
+	steps    query.Grouping
+	at       position // where it begins
+	writer   *parquetfile.Writer
+	text     bytes.Buffer
+	rows     int64
+	overrun  int // the rows since it was full
+	expired  bool
+	warnings []string
 	// meter and last are those of the last row, and next is set once the file is full.
 	meter []byte
 	last  int64
@@ -157,6 +172,7 @@ func (d *draft) fill(ctx context.Context, sel point.Selector) error {
 		return err
 	}
 	defer answer.Close()
+	defer func() { d.warnings = withWarnings(d.warnings, answer.Warnings()...) }()
 	if d.writer == nil {
 		d.writer = parquetfile.NewWriter(&d.text, parquetfile.Columns{Fields: answer.Fields})
 	}

@@ -151,8 +151,8 @@ func (c *coordinator) writeParts(ctx context.Context, p *plan, warnings []string
 	end := &success{identity: p.identity, Warnings: warnings, Files: []File{}}
 	for _, s := range states {
 		end.Files, end.Rows = append(end.Files, s.Files...), end.Rows+s.Rows
-		if s.Expired && !slices.Contains(end.Warnings, expiredWarning) {
-			end.Warnings = append(end.Warnings, expiredWarning)
+		if end.Warnings = withWarnings(end.Warnings, s.Warnings...); s.Expired {
+			end.Warnings = withWarnings(end.Warnings, expiredWarning)
 		}
 	}
 	return end, context.Cause(ctx)

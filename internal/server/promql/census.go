@@ -22,12 +22,13 @@ type census struct {
 }
 
 // scanMeters calls more with each chosen meter and those of the chosen fields that it has, if any, until that returns false.
-func (e *Engine) scanMeters(ctx context.Context, q query.Query, c choice, more func(meter string, fields []int) bool) error {
+func (e *Engine) scanMeters(ctx context.Context, q query.Query, c choice, notes *Notes, more func(meter string, fields []int) bool) error {
 	answer, err := e.reader.Latest(ctx, q)
 	if err != nil {
 		return err
 	}
 	defer answer.Close()
+	defer notes.add(answer)
 	for ended := false; !ended; {
 		found := census{has: map[string]point.FieldSet{}}
 		for !ended && len(found.meters) < min(censusMeters, q.Wanted) {

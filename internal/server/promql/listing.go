@@ -22,6 +22,8 @@ type Listing struct {
 	From, To  int64
 	// Limit is how many are wanted. A listing returns one more if there are more, and stops reading there.
 	Limit int
+	// Notes, if set, is told how the listing is not exact.
+	Notes *Notes
 }
 
 // Series names one field of one meter.
@@ -117,7 +119,7 @@ func (e *Engine) eachMeter(ctx context.Context, l Listing, visit func(meter stri
 		for i := 0; i < len(c.places) && wanted > 0 && err == nil; i++ {
 			q := query.Query{Selector: c.places[i], Timeout: Timeout, Wanted: wanted}
 			q.From, q.To = l.From, l.To
-			err = e.scanMeters(ctx, q, c, func(meter string, fields []int) bool {
+			err = e.scanMeters(ctx, q, c, cmp.Or(l.Notes, new(Notes)), func(meter string, fields []int) bool {
 				visit(meter, fields)
 				wanted--
 				return wanted > 0

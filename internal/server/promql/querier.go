@@ -30,6 +30,7 @@ func addOnce(notes *[]string, note string) {
 
 // add notes what an answer that has been read lacks.
 func (n *Notes) add(answer *query.Answer) {
+	n.join(Notes{Warnings: answer.Warnings()})
 	if answer.RetainedFrom != 0 {
 		addOnce(&n.Infos, "points from before "+spellTime(answer.RetainedFrom/millisecond)+" have expired")
 	}
@@ -44,19 +45,8 @@ func (n *Notes) join(other Notes) {
 	}
 }
 
-// LostWarning names the first spans that are known to lack points.
-func LostWarning(lost *query.LostError) string {
-	const named = 3
-	text := lost.Error()
-	for _, span := range lost.Spans[:min(named, len(lost.Spans))] {
-		text += fmt.Sprintf("; ids from %q up to %q, from %s until %s",
-			span.Keys.Start, span.Keys.End, spellTime(span.From/millisecond), spellTime(span.Until/millisecond))
-	}
-	if len(lost.Spans) > named {
-		text += fmt.Sprintf("; and %d more spans", len(lost.Spans)-named)
-	}
-	return text
-}
+// LostWarning names the first spans of a known loss.
+func LostWarning(lost *query.LostError) string { return lost.Error() + query.NameSpans(lost.Spans) }
 
 // querier loads the series of one query.
 type querier struct {

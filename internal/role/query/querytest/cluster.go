@@ -43,6 +43,8 @@ type Tiers struct {
 
 // Cluster implements query.Agent.
 type Cluster struct {
+	// Doubts, if set, gives those of each page.
+	Doubts func(timeline.GroupID) []cluster.Doubt
 	// ViewAge is how long ago control published the view.
 	ViewAge time.Duration
 	// Current is the router's view. A test may change its clock between queries.
@@ -240,6 +242,13 @@ func (g *group) Hot(sel point.Selector) point.Cursor[point.Series] {
 
 func (g *group) ScanColumns(sel point.Selector) point.Cursor[block.Columns] {
 	return block.ColumnsOf(g.Hot(sel))
+}
+
+func (g *group) Doubts(point.Selector) []cluster.Doubt {
+	if g.cluster.Doubts == nil {
+		return nil
+	}
+	return g.cluster.Doubts(g.id)
 }
 
 func (g *group) Whole(point.Selector) error {

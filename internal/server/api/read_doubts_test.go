@@ -1,0 +1,113 @@
+package api
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"net/url"
+	"regexp"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/parquet-go/parquet-go"
+
+	"github.com/veltra-grid/wattshed/client"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+)
+
+func disputeOfC(timeline.GroupID) []cluster.Doubt {
+	return []cluster.Doubt{{Kind: cluster.Disputed, Keys: point.MeterRange("c"), From: 650e9, To: 651e9}}
+}
+
+func TestADoubtShowsInEveryAnswerThatItTouches(t *testing.T) {
+	rig := newReadRig(t, fewReports())
+	rig.Doubts = disputeOfC
+	rig.Current.Clock.Horizon = 9999e9
+	const listed = `"warnings":.*disputed.*"doubts":\[{"kind":"disputed","start":"c","end":"c\\u0000","from":650,"to":651}\],"complete":true`
+	for target, want := range map[string]string{
+		"/v1/readings?meter=c&from=600&to=700":          listed,
+		"/v1/aggregate?prefix=&from=600&to=700":         listed,
+		"/v1/top?prefix=&field=voltage&from=600&to=700": listed,
+		"/v1/changes?prefix=&from=600&to=660":           listed,
+		"/v1/latest?meter=c":                            listed,
+		"/api/v1/query?query=voltage&time=660":          `"242".*"warnings":\["disputed`,
+		"/api/v1/label/meter/values?start=600":          `"c".*"warnings":\["disputed`,
+		"/v1/readings?meter=c&from=600&to=650":          `"to":650,"complete":true`,
+		"/v1/readings?meter=b&meter=d&from=600&to=700":  `"to":700,"complete":true`,
+	} {
+		if status, body, err := rig.ask(target + "&precision=s"); status != http.StatusOK || !regexp.MustCompile("(?s)"+want).MatchString(body) {
+			t.Errorf("%s: %d %s, %v", target, status, body, err)
+		}
+	}
+}
+
+func TestADoubtShowsInTheHeadersOfATable(t *testing.T) {
+	rig := newReadRig(t, fewReports())
+	rig.Doubts = disputeOfC
+	for _, format := range []string{"csv", "parquet"} {
+		response, err := http.Get(rig.url + "/v1/readings?meter=c&from=600&to=700&precision=s&format=" + format)
+		if err != nil {
+			t.Fatal(err)
+		}
+		body, err := io.ReadAll(response.Body)
+		response.Body.Close()
+		warnings := response.Header.Values("Wattshed-Warning")
+		if err != nil || len(warnings) != 1 || !strings.HasPrefix(warnings[0], "disputed") {
+			t.Fatalf("%s has the warnings %q: %v", format, warnings, err)
+		}
+		if format == "parquet" {
+			if kept, _ := parquet.NewReader(bytes.NewReader(body)).File().Lookup("Wattshed-Warning"); kept != warnings[0] {
+				t.Errorf("the file has the warning %q", kept)
+			}
+		}
+	}
+}
+
+func TestADoubtThatArisesDuringAnAnswerIsNotDropped(t *testing.T) {
+	for format, want := range map[string]string{"json": "listed", "csv": "warned", "parquet": "cut"} {
+		rig, pages := newReadRig(t, longHistory()), new(atomic.Int64)
+		ask := func() (*http.Response, []byte, error) {
+			pages.Store(0)
+			response, err := http.Get(rig.url + longQuestion + "&format=" + format)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer response.Body.Close()
+			body, err := io.ReadAll(response.Body)
+			return response, body, err
+		}
+		var lastPage atomic.Int64
+		rig.Doubts = func(timeline.GroupID) []cluster.Doubt {
+			if pages.Add(1) != lastPage.Load() {
+				return nil
+			}
+			return []cluster.Doubt{{Kind: cluster.Unverified, To: timeline.Open}}
+		}
+		if _, _, err := ask(); err != nil || pages.Load() < 4 {
+			t.Fatalf("%d pages: %v", pages.Load(), err)
+		}
+		lastPage.Store(pages.Load() - 1)
+		response, body, err := ask()
+		warned := strings.HasPrefix(response.Header.Get("Wattshed-Warning"), "unverified")
+		got := map[string]bool{"listed": bytes.Contains(body, []byte(`"kind":"unverified"`)), "warned": warned, "cut": err != nil || warned}
+		if !got[want] {
+			t.Errorf("%s is not %s", format, want)
+		}
+	}
+}
+
+func TestTheClientHasAnAnswersDoubts(t *testing.T) {
+	rig := newReadRig(t, fewReports())
+	rig.Doubts = disputeOfC
+	c, err := client.New(client.Config{URLs: []string{rig.url}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	extent, err := c.ExportWithExtent(t.Context(), io.Discard, "readings", url.Values{"prefix": {""}, "from": {"600"}, "to": {"700"}, "precision": {"s"}})
+	if doubts := extent.Doubts(); err != nil || len(doubts) != 1 || doubts[0].Kind != client.Disputed || doubts[0].From.Unix() != 650 || len(extent.Warnings()) != 1 {
+		t.Errorf("got %+v and %q: %v", doubts, extent.Warnings(), err)
+	}
+}
