@@ -39,19 +39,39 @@ func NewImport(caller Caller, id uint64, token string, header *labels.Header) *I
 	return &Import{BatchBytes: batchBytes, caller: caller, token: token, next: step{Import: id}, batch: labels.NewBatch(header)}
 }
 
+// NewExchangeImport is NewImport for a table of exchanges.
+func NewExchangeImport(caller Caller, id uint64, token string) *Import {
+	return &Import{BatchBytes: batchBytes, caller: caller, token: token, next: step{Import: id, Exchanges: true}, batch: labels.NewExchangeBatch()}
+}
+
+// DeclaresFacts reports whether the table needs cluster.FormatFacts.
+func (i *Import) DeclaresFacts() bool { return i.next.Exchanges || i.batch.HasFacts() }
+
+// AddExchange takes a row of a table of exchanges.
+func (i *Import) AddExchange(e labels.Exchange) error {
+	err := i.makeRoom()
+	i.batch.AddExchange(e)
+	return err
+}
+
 // Add takes a row that has passed the header's Check, and holds from a time on.
-func (i *Import) Add(cells []string, from int64) (err error) {
-	if i.batch.Bytes() >= i.BatchBytes {
-		err = i.sendBatch()
-	}
+func (i *Import) Add(cells []string, from int64) error {
+	err := i.makeRoom()
 	i.batch.Add(cells, from)
 	return err
+}
+
+func (i *Import) makeRoom() error {
+	if i.batch.Bytes() < i.BatchBytes {
+		return nil
+	}
+	return i.sendBatch()
 }
 
 func (i *Import) sendBatch() error {
 	batch, err := i.batch.Take()
 	if err != nil {
-		return rpc.Errorf(rpc.Invalid, "%v", err)
+		return i.next.refuse(err)
 	}
 	_, err = i.call(i.next, batch, stepTimeout)
 	i.next.Batches++

@@ -7,6 +7,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/labels"
 )
 
@@ -19,12 +20,23 @@ const (
 // Listing is the rows of some meters.
 type Listing struct {
 	labels.Version
-	Rows []Row `json:"rows,omitempty"`
+	// Current describes both files, whichever is listed.
+	Current Current `json:"current,omitzero"`
+	Rows    []Row   `json:"rows,omitempty"`
 	// More is set if meters may follow the last.
 	More bool `json:"more,omitempty"`
 }
 
-// Row is a meter's labels from a time on, in the order of the version's Names.
+// Current is what the group has at one moment.
+type Current struct {
+	// Last is the later version of the labels' and the exchanges'.
+	Last uint64 `json:"last"`
+	// Facts is the file of labels if that has any facts, and Exchanges the file of those. Neither has its Layout.
+	Facts     labels.Version `json:"facts,omitzero"`
+	Exchanges labels.Version `json:"exchanges,omitzero"`
+}
+
+// Row is a meter's labels from a time on, or one of its exchanges, in the order of the version's Columns.
 type Row struct {
 	Meter  string   `json:"meter"`
 	From   int64    `json:"from"`
@@ -40,29 +52,44 @@ type question struct {
 	Limit int
 	// NumberOnly asks for the number of the version, which is known even if its file cannot be read.
 	NumberOnly bool `json:",omitempty"`
+	// Exchanges asks for those in the place of the labels.
+	Exchanges bool `json:",omitempty"`
 }
 
 // NextVersion returns the number of the version that the next import will make.
 func NextVersion(caller Caller) (uint64, error) {
-	listing, err := ask(caller, question{NumberOnly: true})
-	return listing.Number + 1, err
+	listing, err := ask(caller, question{NumberOnly: true}, listTimeout)
+	return max(listing.Number, listing.Current.Last) + 1, err // A leader from before cluster format 5 gives only the first.
+}
+
+// Describe returns a Listing with no rows. The labels' file is opened only for their names, which it lacks otherwise.
+func Describe(caller Caller, names bool, timeout time.Duration) (Listing, error) {
+	return ask(caller, question{NumberOnly: !names}, timeout)
 }
 
 // List returns the rows of the first of the selected meters, and of at most limit.
 func List(caller Caller, sel point.Selector, limit int) (Listing, error) {
-	var keys []keyRange
+	return ask(caller, question{Keys: keysOf(sel), Limit: limit}, listTimeout)
+}
+
+// ListExchanges is List for the exchanges. The cluster must have cluster.FormatFacts.
+func ListExchanges(caller Caller, sel point.Selector, limit int) (Listing, error) {
+	return ask(caller, question{Keys: keysOf(sel), Limit: limit, Exchanges: true}, listTimeout)
+}
+
+func keysOf(sel point.Selector) (keys []keyRange) {
 	for _, meter := range sel.Meters {
 		keys = append(keys, keyRange{[]byte(meter), []byte(meter + "\x00")})
 	}
 	if len(keys) == 0 {
 		keys = []keyRange{{[]byte(sel.Keys.Start), []byte(sel.Keys.End)}}
 	}
-	return ask(caller, question{Keys: keys, Limit: limit})
+	return keys
 }
 
-func ask(caller Caller, asked question) (listing Listing, _ error) {
+func ask(caller Caller, asked question, timeout time.Duration) (listing Listing, _ error) {
 	body, _ := json.Marshal(asked) // It cannot fail on bytes.
-	reply, err := caller.CallGroup(labels.Group, rpc.KindLabels, listTimeout, body)
+	reply, err := caller.CallGroup(labels.Group, rpc.KindLabels, timeout, body)
 	if err == nil {
 		err = json.Unmarshal(reply, &listing)
 	}
@@ -75,17 +102,28 @@ func (s *Service) List(leader Leader, body []byte) ([]byte, error) {
 	if err := json.Unmarshal(body, &asked); err != nil && len(body) > 0 {
 		return nil, rpc.Errorf(rpc.Invalid, "the question is malformed: %v", err)
 	}
-	current, err := leader.Labels()
+	c, err := leader.Catalog()
 	if err != nil {
 		return nil, err
 	}
-	listing := Listing{Version: labels.Version{Number: current.LabelVersion, Object: current.Name, Bytes: current.SummaryBytes, Salt: current.Salt, Source: current.Source}}
+	listing := Listing{Version: versionOf(catalog.TableOf(c, asked.Exchanges))}
+	listing.Current = Current{Last: catalog.LastLabelled(c).LabelVersion, Exchanges: versionOf(catalog.TableOf(c, true))}
+	if file := catalog.LabelsOf(c); file.Facts {
+		listing.Current.Facts = versionOf(file)
+	}
 	if listing.Number > 0 && !asked.NumberOnly {
 		if err := s.fill(&listing, asked); err != nil {
-			return nil, rpc.Errorf(rpc.Failed, "the labels cannot be read from the cold store: %.300v", err)
+			return nil, rpc.Errorf(rpc.Failed, "the %s cannot be read from the cold store: %.300v", tableName(asked.Exchanges), err)
 		}
 	}
 	return json.Marshal(listing)
+}
+
+func versionOf(file catalog.Segment) labels.Version {
+	return labels.Version{
+		Number: file.LabelVersion, Object: file.Name, Bytes: file.SummaryBytes, Salt: file.Salt, Source: file.Source,
+		Exchanges: file.Exchanges, LongestInterval: time.Duration(file.LongestInterval),
+	}
 }
 
 func (s *Service) fill(listing *Listing, asked question) error {
@@ -93,20 +131,20 @@ func (s *Service) fill(listing *Listing, asked question) error {
 	if err != nil {
 		return err
 	}
-	scan := labels.Scan{Labels: file.AllLabels()}
+	scan := labels.Scan{Labels: file.Places()}
 	for _, k := range asked.Keys {
 		scan.Keys = append(scan.Keys, point.KeyRange{Start: string(k.Start), End: string(k.End)})
 	}
 	// Scattered meters cost a read each.
 	meters, due := file.Scan(scan), sched.After(s.rt, commitWait)
-	for listing.Names = file.Names; meters.Next(); asked.Limit-- {
+	for listing.Layout = file.Layout; meters.Next(); asked.Limit-- {
 		if listing.More = asked.Limit <= 0 || len(listing.Rows) >= listedRows || len(listing.Rows) > 0 && due.Left() <= 0; listing.More {
 			break
 		}
 		for _, row := range meters.Rows {
-			values := make([]string, len(file.Names))
-			for i := range values {
-				values[i] = string(row.Values[i])
+			values := make([]string, len(scan.Labels))
+			for i, place := range scan.Labels {
+				values[i] = string(row.Values[place])
 			}
 			listing.Rows = append(listing.Rows, Row{string(meters.Meter), row.From, values})
 		}

@@ -1,4 +1,4 @@
-// Package labelling imports labels and reads them back. A router sorts a table in batches, and sends those to the leader of
+// Package labelling imports labels and exchanges, and reads them back. A router sorts a table in batches, and sends those to the leader of
 // labels.Group. That store keeps them on its disk, and then merges them with the present version into the next.
 package labelling
 
@@ -31,10 +31,10 @@ const (
 
 // Leader is the replica that leads labels.Group.
 type Leader interface {
-	// Labels returns the file that is current, which is zero if there is none.
-	Labels() (catalog.Segment, error)
+	// Catalog returns the group's, with all that is committed.
+	Catalog() (*catalog.Catalog, error)
 	// Relabel is cold.Tier.Relabel for its group.
-	Relabel(work labels.Import, replace bool) (version uint64, meters int64, _ error)
+	Relabel(work labels.Import, replace bool) (version uint64, _ labels.Tally, _ error)
 }
 
 // Service is a store's part in imports and in reading labels back.
@@ -59,17 +59,30 @@ type step struct {
 	Batches int  `json:"batches"`
 	Commit  bool `json:"commit,omitempty"`
 	Replace bool `json:"replace,omitempty"`
+	// Exchanges says that the table is of those, and not of labels.
+	Exchanges bool `json:"exchanges,omitempty"`
 	// Version, if set, is the only one that the commit may make. After rpc.Stale, the commit may be repeated with another.
 	Version uint64 `json:"version,omitempty"`
 	// Forget ends the import, unless its version is being made.
 	Forget bool `json:"forget,omitempty"`
 }
 
+func tableName(exchanges bool) string {
+	if exchanges {
+		return "exchanges"
+	}
+	return "labels"
+}
+
+// refuse returns the error of a table that is at fault.
+func (s step) refuse(cause error) error {
+	return rpc.Errorf(rpc.Invalid, "the %s were not imported: %v", tableName(s.Exchanges), cause)
+}
+
 // Result describes the version that an import made. Its Version is 0 while that is pending.
 type Result struct {
 	Version uint64 `json:"version"`
-	// Meters is how many the table had.
-	Meters int64 `json:"meters"`
+	labels.Tally
 }
 
 // staging is what a store has of one import.
@@ -86,7 +99,7 @@ type staging struct {
 }
 
 // ErrStale refuses an import whose ticket is for another version.
-var ErrStale = rpc.Errorf(rpc.Stale, "nothing was done, because labels have been imported since this request's ticket was taken")
+var ErrStale = rpc.Errorf(rpc.Stale, "nothing was done, because labels or exchanges have been imported since this request's ticket was taken")
 
 var errLost = rpc.Errorf(rpc.Failed, "the store that had the first rows has restarted, given up or lost the lead; send the file again")
 
@@ -129,7 +142,7 @@ func (s *Service) advance(leader Leader, next step, batch []byte) (staged *stagi
 		return nil, errLost
 	case next.Commit && staged.making == nil:
 		staged.making, staged.version = sched.NewSemaphore(s.rt, 0), next.Version
-		s.rt.Go(func() { s.make(leader, staged, next.Replace) })
+		s.rt.Go(func() { s.make(leader, staged, next) })
 	case next.Commit && next.Version > staged.version:
 		if !staged.making.Acquire(1, 0) {
 			return nil, rpc.Errorf(rpc.Unavailable, "the import is still being committed")
@@ -139,7 +152,7 @@ func (s *Service) advance(leader Leader, next step, batch []byte) (staged *stagi
 			break
 		}
 		staged.version, staged.err = next.Version, nil
-		s.rt.Go(func() { s.make(leader, staged, next.Replace) })
+		s.rt.Go(func() { s.make(leader, staged, next) })
 	case next.Forget:
 		s.forget(next.Import)
 	case staged.making == nil && next.Batches == len(staged.batches):
@@ -210,20 +223,20 @@ func (s *Service) keep(staged *staging, batch []byte) error {
 	return nil
 }
 
-func (s *Service) make(leader Leader, staged *staging, replace bool) {
+func (s *Service) make(leader Leader, staged *staging, commit step) {
 	s.merging.Acquire(1, sched.Forever)
-	version, meters, err := leader.Relabel(labels.Import{Batches: staged.batches, Version: staged.version}, replace)
+	version, tally, err := leader.Relabel(labels.Import{Exchanges: commit.Exchanges, Batches: staged.batches, Version: staged.version}, commit.Replace)
 	s.merging.Release(1)
 	switch {
 	case errors.Is(err, labels.ErrOvertaken):
 		staged.err = ErrStale
-	case errors.Is(err, labels.ErrInvalid):
-		staged.err = rpc.Errorf(rpc.Invalid, "%v", err)
+	case errors.As(err, new(labels.Refusal)):
+		staged.err = commit.refuse(err)
 	case errors.Is(err, objstore.ErrDamaged):
-		staged.err = rpc.Errorf(rpc.Failed, "%.400v; if that lasts, import all the labels again with --replace", err)
+		staged.err = rpc.Errorf(rpc.Failed, "%.400v; if that lasts, import all the %s again with --replace", err, tableName(commit.Exchanges))
 	case err != nil:
 		staged.err = rpc.Errorf(rpc.Failed, "the new version may not have been made: %.400v; send the file again", err)
 	}
-	staged.result = Result{version, meters}
+	staged.result = Result{version, tally}
 	staged.making.Release(1)
 }

@@ -3,13 +3,14 @@ package query
 import (
 	"bytes"
 	"cmp"
-	"encoding/json"
 	"iter"
+	"math/bits"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/labelling"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/labels"
@@ -40,13 +41,22 @@ func (r *Reader) newSurvey(q Query, p plan, deadline sched.Deadline) (*survey, e
 	}
 	s = new(*cmp.Or(s, &survey{}))
 	s.contains, s.atEnd, s.at = q.Contains, s.atEnd || p.op == opNewest, min(cmp.Or(s.labelsBefore, q.To)-1, r.now())
+	settings := &r.agent.View().Settings
+	usesFacts := s.report == reportOfEnergy && settings.ColdURL != ""
+	if !named && !usesFacts {
+		return s, nil
+	}
+	current, err := r.currentLabels(named, min(pageTimeout, deadline.Left()))
+	if err != nil {
+		return nil, err
+	}
+	if usesFacts {
+		s.facts = factSourcesOf(current.Current, s.kind, settings.Fields[bits.TrailingZeros64(uint64(^q.Skip))])
+	}
 	if !named {
 		return s, nil
 	}
-	var err error
-	if s.labels, err = r.currentLabels(min(pageTimeout, deadline.Left())); err != nil {
-		return nil, err
-	}
+	s.labels = current.Version
 	place := func(name string) int {
 		i := labels.Index(s.labels.Names, name)
 		if i < 0 && err == nil {
@@ -70,20 +80,17 @@ func (r *Reader) newSurvey(q Query, p plan, deadline sched.Deadline) (*survey, e
 	return s, err
 }
 
-func (r *Reader) currentLabels(timeout time.Duration) (version labels.Version, _ error) {
-	reply, err := r.agent.CallGroup(labels.Group, rpc.KindLabels, timeout)
-	if err == nil {
-		err = json.Unmarshal(reply, &version)
-	}
+func (r *Reader) currentLabels(names bool, timeout time.Duration) (labelling.Listing, error) {
+	current, err := labelling.Describe(r.agent, names, timeout)
 	if err != nil {
-		return version, rpc.Errorf(rpc.Unavailable, "the labels cannot be read from replica group %d: %v", labels.Group, err)
+		return current, rpc.Errorf(rpc.Unavailable, "the labels and exchanges cannot be read from replica group %d: %v", labels.Group, err)
 	}
-	return version, nil
+	return current, nil
 }
 
 // LabelNames returns the names of the cluster's labels.
 func (r *Reader) LabelNames() ([]string, error) {
-	version, err := r.currentLabels(pageTimeout)
+	version, err := r.currentLabels(true, pageTimeout)
 	return version.Names, err
 }
 

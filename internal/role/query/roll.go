@@ -54,6 +54,7 @@ type roll struct {
 	keys  []byte
 	// labelled says whether it has any label, if the survey is atEnd.
 	labelled bool
+	finder   factFinder
 }
 
 // openRoll returns a roll of the request's ids from its position on.
@@ -77,7 +78,8 @@ func (p *pager) openRoll() (*roll, error) {
 	if s.narrows() {
 		scan.Hint = s.match
 	}
-	return &roll{Scanner: file.Scan(scan), survey: s}, nil
+	finder, err := p.openFacts(scan.Keys)
+	return &roll{Scanner: file.Scan(scan), survey: s, finder: finder}, err
 }
 
 // blameLabels keeps a failure of the labels from being taken for damage to the replica's own files.

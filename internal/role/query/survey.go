@@ -18,6 +18,8 @@ type survey struct {
 	// labels is the version that the whole answer uses.
 	labels labels.Version
 	match  labels.Match
+	// facts are those of the same moment, in a report of energy.
+	facts factSources
 	// If atEnd is set, each meter counts throughout with the labels that it has at the time in the field at.
 	atEnd bool
 	at    int64
@@ -160,8 +162,11 @@ func (s *survey) append(dst []byte) []byte {
 			dst = appendInts(appendText(appendText(dst, r.Start), r.End), r.From, r.To)
 		}
 	}
-	if s.labels.Salt != 0 { // It is 0 in a file from before cluster format 4.
+	if s.labels.Salt != 0 || s.facts.any() { // It is 0 in a file from before cluster format 4.
 		dst = appendInts(dst, int64(s.labels.Salt))
+	}
+	if s.facts.any() { // There are none before cluster format 5.
+		dst = s.facts.append(dst)
 	}
 	return dst
 }
@@ -196,6 +201,9 @@ func (p *parser) survey() *survey {
 	}
 	if len(p.Rest) > 0 {
 		s.labels.Salt = uint32(p.Int())
+	}
+	if len(p.Rest) > 0 {
+		s.facts = p.factSources()
 	}
 	return s
 }

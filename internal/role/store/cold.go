@@ -180,9 +180,9 @@ func (m *machine) describeCold(report *cluster.Report, replica *cluster.ReplicaR
 		problems = append(problems, cluster.Problemf("reclaiming", "A group that was rebuilt or restored is taking its data back from a bucket. Until this ends, reads of that time fail or say what they lack."))
 	}
 	// This is not reported during a restore, which control would end for it although the rest can be restored.
-	if formed := m.store.agent.View().Formed(); formed && usage.Damaged == 1 && catalog.LabelsOf(m.Catalog()).Damaged {
-		problems = append(problems, cluster.Problemf("cold_damaged", "The bucket lacks the file of labels, or it is corrupt, so reads by label fail. "+
-			"Put it back, or run `wattshed labels import --replace`."))
+	tables := damagedTables(m.Catalog())
+	if formed := m.store.agent.View().Formed(); formed && len(tables) > 0 && usage.Damaged == int64(len(tables)) {
+		problems = append(problems, tables...)
 	} else if formed && usage.Damaged > 0 {
 		problems = append(problems, cluster.Problemf("cold_damaged",
 			"The bucket lacks cold segments of group %d, or they are corrupt, so reads of their time fail. It may be an old copy. "+

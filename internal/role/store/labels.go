@@ -46,17 +46,36 @@ func (s *Store) openLabels(v labels.Version) (*labels.File, error) {
 	return s.tier.Labels(v)
 }
 
-// FirstLabels implements cold.Group. A group that has given up its loans had copied the file, and may have replaced it since. So it then
-// counts as missing from the cluster's own bucket.
-func (m *machine) FirstLabels() (file *catalog.Segment, err error) {
+// FirstLabels implements cold.Group. A group that has given up its loans had copied the files, and may have replaced them since. So they then
+// count as missing from the cluster's own bucket.
+func (m *machine) FirstLabels() (files catalog.FirstTables, err error) {
 	g := m.group()
 	if g.FirstLabels == nil {
-		return nil, nil
+		return files, nil
 	}
-	if err = json.Unmarshal(g.FirstLabels, &file); err == nil && file != nil && g.Loans != cluster.LoansNeeded {
-		file.Source, file.Damaged = "", true
+	if err = json.Unmarshal(g.FirstLabels, &files); err == nil && g.Loans != cluster.LoansNeeded {
+		files.Source, files.Damaged = "", true
+		files.OfExchanges.Source, files.OfExchanges.Damaged = "", true
 	}
-	return file, err
+	return files, err
+}
+
+// damagedTables returns a problem for each of the files of labels and of exchanges that is damaged.
+func damagedTables(c *catalog.Catalog) (problems []cluster.Problem) {
+	for _, file := range c.Labels {
+		table, reads := "labels", "by label"
+		switch {
+		case !file.Damaged:
+			continue
+		case file.Exchanges:
+			table, reads = "exchanges", "of a total's energy"
+		case file.Facts:
+			reads = "by label, and of energy,"
+		}
+		problems = append(problems, cluster.Problemf("cold_damaged", "The bucket lacks the file of %[1]s, or it is corrupt, so reads %[2]s fail. "+
+			"Put it back, or run `wattshed %[1]s import --replace`.", table, reads))
+	}
+	return problems
 }
 
 // labelLeader implements labelling.Leader.
@@ -79,18 +98,18 @@ func (l labelLeader) machine() (*machine, error) {
 	return m, doubtOfReads(m)
 }
 
-func (l labelLeader) Labels() (catalog.Segment, error) {
+func (l labelLeader) Catalog() (*catalog.Catalog, error) {
 	m, err := l.machine()
 	if err != nil {
-		return catalog.Segment{}, err
+		return nil, err
 	}
-	return catalog.LabelsOf(m.Catalog()), nil
+	return m.Catalog(), nil
 }
 
-func (l labelLeader) Relabel(work labels.Import, replace bool) (version uint64, meters int64, _ error) {
+func (l labelLeader) Relabel(work labels.Import, replace bool) (version uint64, tally labels.Tally, _ error) {
 	m, err := l.machine()
 	if err != nil {
-		return 0, 0, err
+		return 0, tally, err
 	}
 	return l.store.tier.Relabel(coldGroup{m, m.recovery}, m.engine.Editor(), l.store.host.Scheduler, work, replace)
 }

@@ -106,6 +106,9 @@ func importLabels(agent *member.Agent, r *http.Request, body io.Reader) (result 
 	}
 	job := labelling.NewImport(agent, rand.Uint64(), callerOf(r).Token, &table.header)
 	defer job.Close()
+	if err := admitFacts(agent, job); err != nil {
+		return result, err
+	}
 	for {
 		switch cells, from, err := table.next(); {
 		case errors.Is(err, io.EOF):
@@ -118,6 +121,14 @@ func importLabels(agent *member.Agent, r *http.Request, body io.Reader) (result 
 			}
 		}
 	}
+}
+
+// admitFacts refuses a table that some of the cluster's programs could not read.
+func admitFacts(agent *member.Agent, job *labelling.Import) error {
+	if job.DeclaresFacts() && agent.View().Format < cluster.FormatFacts {
+		return rpc.Errorf(rpc.Unavailable, "exchanges, _rate and _interval need cluster format %d; send the file again once every node is upgraded", cluster.FormatFacts)
+	}
+	return nil
 }
 
 func commitLabels(agent *member.Agent, sender member.Sender, job *labelling.Import, replace bool) (result labelling.Result, _ error) {
@@ -215,14 +226,14 @@ func listLabels(groups labelling.Caller, f *readForm) (any, error) {
 		Version  uint64     `json:"version"`
 		Next     string     `json:"next,omitempty"`
 		Complete bool       `json:"complete"`
-	}{Rows: []labelRow{}, Names: append([]string{}, listing.Names...), Version: listing.Number, Complete: true}
+	}{Rows: []labelRow{}, Names: append([]string{}, listing.Columns()...), Version: listing.Number, Complete: true}
 	for _, row := range listing.Rows {
 		shown := labelRow{Meter: row.Meter, Labels: map[string]string{}}
 		if row.From > 0 {
 			shown.From = f.precision.appendTime(nil, row.From)
 		}
 		for i, value := range row.Values {
-			shown.Labels[listing.Names[i]] = value
+			shown.Labels[answer.Names[i]] = value
 		}
 		if answer.Rows = append(answer.Rows, shown); listing.More {
 			answer.Next = row.Meter

@@ -232,7 +232,7 @@ func (p *Plan) add(group timeline.GroupID, name string, m *catalog.Manifest) {
 
 // addSegments adds a manifest's segments to the plan. It declares no known loss for one that is missing: its reads fail until an operator puts it back.
 func (p *Plan) addSegments(group timeline.GroupID, origin *cluster.Origin, m *catalog.Manifest) {
-	sources := lenders{}
+	sources, tables := lenders{}, catalog.FirstTables{}
 	for _, s := range catalog.FilesOf(&m.Catalog) {
 		err := p.unreachable[s.Source]
 		if err == nil {
@@ -244,7 +244,9 @@ func (p *Plan) addSegments(group timeline.GroupID, origin *cluster.Origin, m *ca
 		if err != nil && s.Source != "" && !errors.Is(err, objstore.ErrDamaged) {
 			p.unreachable[s.Source] = err
 		}
-		if err != nil && s.LabelVersion > 0 {
+		if err != nil && s.Exchanges {
+			p.Lacks = append(p.Lacks, "the exchanges must be imported again, since "+err.Error())
+		} else if err != nil && s.LabelVersion > 0 {
 			p.Lacks = append(p.Lacks, "the labels must be imported again, since "+err.Error())
 		} else if err != nil {
 			p.Lacks, p.Unreadable[group] = append(p.Lacks, err.Error()), append(p.Unreadable[group], point.Span{From: s.From, To: s.To})
@@ -259,8 +261,12 @@ func (p *Plan) addSegments(group timeline.GroupID, origin *cluster.Origin, m *ca
 			p.Oldest = min(p.Oldest, max(s.From, m.RetainedFrom))
 			continue
 		}
-		s.Source = cmp.Or(s.Source, p.url)
-		record, _ := json.Marshal(s) // It came from JSON.
+		if s.Source = cmp.Or(s.Source, p.url); s.Exchanges {
+			tables.OfExchanges = s
+		} else {
+			tables.Segment = s
+		}
+		record, _ := json.Marshal(tables) // It came from JSON.
 		p.Labels = map[timeline.GroupID]json.RawMessage{group: record}
 	}
 }

@@ -149,6 +149,11 @@ type Segment struct {
 	Erased uint64 `json:"erased,omitempty"`
 	// LabelVersion is set if it holds that version of the labels in the place of summaries.
 	LabelVersion uint64 `json:"label_version,omitempty"`
+	// Of such a file, Exchanges is set if it holds the exchanges, and Facts if it has a column of facts.
+	Exchanges bool `json:"exchanges,omitempty"`
+	Facts     bool `json:"facts,omitempty"`
+	// LongestInterval is the longest that its facts declare, in nanoseconds.
+	LongestInterval int64 `json:"longest_interval,omitempty"`
 	// Purged counts the erased points that the join which made it has left out.
 	Purged int64 `json:"purged,omitempty"`
 	// Source is the URL of the bucket that a restored group borrows it from, until it has a copy in its own.

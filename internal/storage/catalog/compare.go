@@ -43,7 +43,8 @@ func (c *Catalog) PartedAfter(other *Catalog) (shared uint64) {
 // Outdoes reports whether this catalog can take the place of another, whose history has parted from its own, and lose nothing that
 // the other has done since.
 func (c *Catalog) Outdoes(other *Catalog) bool {
-	shared, labels := c.PartedAfter(other), LabelsOf(other)
-	return shared > 0 && c.Below >= other.Below && c.RetainedFrom >= other.RetainedFrom && labels.Revision() <= shared &&
+	shared, labels := c.PartedAfter(other), other.Labels
+	return shared > 0 && c.Below >= other.Below && c.RetainedFrom >= other.RetainedFrom &&
+		!slices.ContainsFunc(labels, func(s Segment) bool { return s.Revision() > shared }) &&
 		!slices.ContainsFunc(other.Rewritten, func(t RewrittenTime) bool { return t.Revision > shared && !c.HasImport(t, other) })
 }

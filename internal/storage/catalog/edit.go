@@ -116,6 +116,8 @@ type Edit struct {
 	Claims    Claims     `json:"claims,omitempty"`
 	// Strays, in a Resume, are those that the segments of Lost bring.
 	Strays []Stray `json:"strays,omitempty"`
+	// Exchanges, in a Resume with no Lost, is to the exchanges what Segment is to the labels.
+	Exchanges *Segment `json:"exchanges,omitempty"`
 	// Swept says that the bucket holds nothing that is dead at this revision.
 	Swept uint64 `json:"swept,omitempty"`
 
@@ -440,8 +442,10 @@ func (c *Catalog) resume(e *Edit, floor int64) error {
 	case survived == nil:
 		return ErrOvertaken
 	case lost == nil:
-		if e.Segment != nil && len(c.Labels) == 0 && c.Format >= cluster.Format4 {
-			c.Labels = []Segment{*e.Segment}
+		for _, file := range []*Segment{e.Segment, e.Exchanges} {
+			if file != nil && TableOf(c, file.Exchanges).Name == "" && c.Format >= cluster.Format4 {
+				AddFile(c, *file)
+			}
 		}
 		return nil
 	case !lost.Continues(*survived) && (c.underFormat1() || !lost.Forgot(*survived)) && (c.Format < cluster.Format4 || !lost.Outdoes(c)) ||

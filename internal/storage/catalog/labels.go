@@ -5,10 +5,10 @@ import (
 	"slices"
 )
 
-// One group's catalog also names the file of the cluster's labels. That has the form of a Segment, so it is backed up, restored,
+// One group's catalog also names the file of the cluster's labels, and that of its exchanges. Each has the form of a Segment, so it is backed up, restored,
 // scrubbed and kept from the sweep as segments are.
 const (
-	// Relabel makes Segment the file of the labels. It must be the next version.
+	// Relabel makes Segment the file of the labels or of the exchanges. The two share one series of versions, and it must be the next.
 	Relabel Kind = "relabel"
 	// Labelling is the task that uploads such a file.
 	Labelling Task = "label"
@@ -16,21 +16,34 @@ const (
 	LabelsUntil = math.MaxInt64 - 1
 )
 
-// FilesOf returns the catalog's live segments, and then the file of its labels.
+// FilesOf returns the catalog's live segments, and then the files of its labels and exchanges.
 func FilesOf(c *Catalog) []Segment { return append(slices.Clip(c.Segments), c.Labels...) }
 
 // LabelsOf returns the file of the catalog's labels, which is zero if there is none.
-func LabelsOf(c *Catalog) Segment {
-	if len(c.Labels) == 0 {
-		return Segment{}
+func LabelsOf(c *Catalog) Segment { return TableOf(c, false) }
+
+// TableOf returns the file of the catalog's exchanges, or else that of its labels. It is zero if there is none.
+func TableOf(c *Catalog, exchanges bool) Segment {
+	if i := slices.IndexFunc(c.Labels, func(s Segment) bool { return s.Exchanges == exchanges }); i >= 0 {
+		return c.Labels[i]
 	}
-	return c.Labels[0]
+	return Segment{}
+}
+
+// LastLabelled returns whichever of those files has the later version.
+func LastLabelled(c *Catalog) (last Segment) {
+	for _, s := range c.Labels {
+		if s.LabelVersion > last.LabelVersion {
+			last = s
+		}
+	}
+	return last
 }
 
 // AddFile appends one of another catalog's files to a catalog that is being made.
 func AddFile(c *Catalog, s Segment) {
 	if s.LabelVersion > 0 {
-		c.Labels = []Segment{s}
+		c.Labels = append(slices.DeleteFunc(slices.Clone(c.Labels), func(old Segment) bool { return old.Exchanges == s.Exchanges }), s)
 	} else {
 		c.Segments = append(c.Segments, s)
 	}
@@ -51,9 +64,16 @@ func changeFiles(c *Catalog, names []string, change func(*Segment)) (found bool)
 }
 
 func relabel(c *Catalog, e *Edit) error {
-	if !c.fulfil(Labelling, e) || e.Segment == nil || e.Segment.LabelVersion != LabelsOf(c).LabelVersion+1 {
+	if !c.fulfil(Labelling, e) || e.Segment == nil || e.Segment.LabelVersion != LastLabelled(c).LabelVersion+1 {
 		return ErrOvertaken
 	}
 	AddFile(c, *e.Segment)
 	return nil
+}
+
+// FirstTables are the files of labels and of exchanges with which a group was restored. Either may be zero. As JSON, the first is at
+// the top, where programs before cluster format 5 have it alone.
+type FirstTables struct {
+	Segment
+	OfExchanges Segment `json:"of_exchanges,omitzero"`
 }

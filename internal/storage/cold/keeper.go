@@ -45,8 +45,8 @@ type Group interface {
 	Receipt() catalog.Receipt
 	Accounts(cluster.LastAck) bool
 	Heed(cluster.LastAck)
-	// FirstLabels returns the file of labels with which the group was restored, or nil.
-	FirstLabels() (*catalog.Segment, error)
+	// FirstLabels returns the files with which the group was restored.
+	FirstLabels() (catalog.FirstTables, error)
 }
 
 // Keeper does the chores of one group's cold tier. Any number of Keepers may run for a group at once without harm, however stale they

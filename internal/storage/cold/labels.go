@@ -5,6 +5,7 @@ import (
 	"io"
 	"strings"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -15,7 +16,7 @@ import (
 
 // Labels returns the open file of a version, as queries read it.
 func (t *Tier) Labels(v labels.Version) (*labels.File, error) {
-	s := segment{Name: v.Object, SummaryBytes: v.Bytes, Salt: v.Salt, Source: v.Source, LabelVersion: max(1, v.Number)}
+	s := segment{Name: v.Object, SummaryBytes: v.Bytes, Salt: v.Salt, Source: v.Source, LabelVersion: max(1, v.Number), Exchanges: v.Exchanges}
 	return cached[point.Summaries](t, s, func(b bucket.Bucket) (*labels.File, error) { return objstore.OpenLabels(impatient{b, t}, s) })
 }
 
@@ -32,18 +33,18 @@ func (b impatient) ReadAt(name string, p []byte, offset int64) error {
 	return b.Bucket.ReadAt(name, p, offset)
 }
 
-// Relabel uploads the next version of the labels, reads it back and commits it. The new version is the present one plus the import's
+// Relabel uploads the next version of the labels or the exchanges, reads it back and commits it. The new version is the present one plus the import's
 // batches, or only those batches if replace is set. A group must run only one Relabel at a time.
-func (t *Tier) Relabel(g Group, editor *catalog.Editor, scheduler *sched.Scheduler, work labels.Import, replace bool) (version uint64, meters int64, err error) {
+func (t *Tier) Relabel(g Group, editor *catalog.Editor, scheduler *sched.Scheduler, work labels.Import, replace bool) (version uint64, tally labels.Tally, err error) {
 	k := t.newKeeper(g, editor, nil, catalog.Labelling)
 	k.settings, k.catalog, k.ages = g.Settings(), editor.Catalog(), agesOf(g.Settings())
 	if err := k.publishEmpty(); err != nil {
-		return 0, 0, err
+		return 0, tally, err
 	}
-	old := catalog.LabelsOf(k.catalog)
-	next := &segment{To: catalog.LabelsUntil, LabelVersion: old.LabelVersion + 1}
+	old := catalog.TableOf(k.catalog, work.Exchanges)
+	next := &segment{To: catalog.LabelsUntil, LabelVersion: catalog.LastLabelled(k.catalog).LabelVersion + 1, Exchanges: work.Exchanges}
 	if work.Version != 0 && work.Version != next.LabelVersion {
-		return 0, 0, labels.ErrOvertaken
+		return 0, tally, labels.ErrOvertaken
 	}
 	err = k.withIntent(&catalog.Edit{Kind: catalog.Relabel, Segment: next}, next.To, func(l *objstore.Labour, name string) (err error) {
 		// Someone waits for it, so it takes turns with large queries, and does not queue behind hours of upkeep.
@@ -62,15 +63,16 @@ func (t *Tier) Relabel(g Group, editor *catalog.Editor, scheduler *sched.Schedul
 		}
 		return l.PutFile(objstore.FileOf[point.Summaries](*next), k.beforePut, func(out io.Writer) error {
 			outcome, err := work.Write(out)
-			meters, next.SummaryBytes = outcome.Imported, outcome.Bytes
+			tally, next.SummaryBytes = outcome.Tally, outcome.Bytes
+			next.Facts, next.LongestInterval = len(outcome.Facts) > 0, int64(outcome.LongestInterval)
 			return objstore.BlameBucket(err)
 		})
 	})
 	if err != nil {
 		_ = editor.Tidy(k.task) // Failing that, the intent falls with the next import or leader.
-		return 0, 0, err
+		return 0, tally, err
 	}
-	return next.LabelVersion, meters, k.publishLabels()
+	return next.LabelVersion, tally, k.publishLabels()
 }
 
 // publishLabels puts a manifest that names the new labels, since a rebuilt group gets them back in no other way.
@@ -91,16 +93,38 @@ func (k *Keeper) publishLabels() (err error) {
 	return err
 }
 
-// lostLabels serves a rebuilt group that finds no manifest later than its own catalog. If it has no labels, but the lost history uploaded
-// some, it returns a damaged file that names no object. Only a manifest could tell which upload, if any, was committed last.
-func (k *Keeper) lostLabels(survived catalog.Stamp) (lost *segment, _ error) {
-	if k.folder != objstore.Folder(k.clusterID, uint32(labels.Group)) || len(k.catalog.Labels) > 0 {
+// resumeLabels serves a rebuilt group that resumes no manifest. It gives the edit the files with which the group was restored.
+func (k *Keeper) resumeLabels(edit *catalog.Edit, survived catalog.Stamp, foundManifests bool) (err error) {
+	first, err := k.group.FirstLabels()
+	choose := func(restored segment, exchanges bool) (file *segment) {
+		switch {
+		case restored.Name != "":
+			file = &restored
+		case err == nil && !foundManifests:
+			file, err = k.lostTable(survived, exchanges)
+		}
+		return file
+	}
+	edit.Segment, edit.Exchanges = choose(first.Segment, false), choose(first.OfExchanges, true)
+	return err
+}
+
+// lostTable serves a rebuilt group that finds no manifest later than its own catalog. If it has no labels, or no exchanges, but the lost
+// history uploaded some, it returns a damaged file that names no object. Only a manifest could tell which upload, if any, was committed last.
+func (k *Keeper) lostTable(survived catalog.Stamp, exchanges bool) (lost *segment, _ error) {
+	if k.folder != objstore.Folder(k.clusterID, uint32(labels.Group)) || catalog.TableOf(k.catalog, exchanges).Name != "" {
 		return nil, nil
 	}
-	name := objstore.SegmentName(k.folder, catalog.Stamp{}, catalog.LabelsUntil)
+	file := segment{Name: objstore.SegmentName(k.folder, catalog.Stamp{}, catalog.LabelsUntil), To: catalog.LabelsUntil, LabelVersion: 1, Damaged: true}
+	suffix := objstore.LabelsSuffix
+	if exchanges {
+		file.Name, file.Exchanges, suffix = objstore.SegmentName(k.folder, catalog.Stamp{Writer: 1}, catalog.LabelsUntil), true, objstore.ExchangesSuffix
+	} else {
+		file.Facts = k.catalog.Format >= cluster.FormatFacts // It may have had some.
+	}
 	err := k.tier.ListAfter(k.folder+"/", fmt.Sprintf("%s/%012d", k.folder, survived.Revision+1), func(o objstore.Object) error {
-		if strings.HasPrefix(o.Name, o.Owner+objstore.LabelsSuffix) {
-			lost = &segment{Name: name, To: catalog.LabelsUntil, LabelVersion: 1, SummaryBytes: o.Size, Damaged: true}
+		if strings.HasPrefix(o.Name, o.Owner+suffix) {
+			file.SummaryBytes, lost = o.Size, &file
 		}
 		return nil
 	})

@@ -28,7 +28,7 @@ func (t *Tier) OwnLeftover(folder string, revision uint64, c *catalog.Catalog) (
 }
 
 func hasPoints(o objstore.Object) bool {
-	return !o.Manifest && !strings.Contains(o.Name, objstore.LabelsSuffix)
+	return !o.Manifest && !strings.Contains(o.Name, objstore.LabelsSuffix) && !strings.Contains(o.Name, objstore.ExchangesSuffix)
 }
 
 func (t *Tier) findLeft(folder string, left, stays func(objstore.Object) bool) (found string, kept []string, err error) {

@@ -44,10 +44,7 @@ func (k *Keeper) resume() error {
 	}
 	edit := catalog.Edit{Kind: catalog.Resume, Lost: resumed}
 	if resumed == nil {
-		if edit.Segment, err = k.group.FirstLabels(); err == nil && edit.Segment == nil && len(portraits) == 0 {
-			edit.Segment, err = k.lostLabels(*survived)
-		}
-		if err != nil {
+		if err := k.resumeLabels(&edit, *survived, len(portraits) > 0); err != nil {
 			return err
 		}
 	}

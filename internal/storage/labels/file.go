@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/klauspost/compress/zstd"
@@ -17,18 +18,20 @@ import (
 )
 
 const (
-	magic, formatVersion = "WSLABEL", 1
+	magic = "WSLABEL"
+	// A file with no facts has the version that programs before cluster format 5 read.
+	plainVersion, factsVersion = 1, 2
 	// A file ends with the size and the hash of its index, the magic and the version.
 	footerBytes = 8 + 8 + len(magic) + 1
-	// A block's chunks are the meters, the dates, and then each label's values.
+	// A block's chunks are the meters, the dates, and then the values of each label and fact.
 	meterChunk, dateChunk, firstLabelChunk = 0, 1, 2
-	maxChunks                              = firstLabelChunk + MaxLabels
+	maxChunks                              = firstLabelChunk + maxColumns
 	maxChunkBytes                          = (maxBlockRows + MaxRows) * (1 + max(MaxValueBytes, point.MaxMeterLen))
 )
 
 // File is an open file of labels. It is safe for concurrent use.
 type File struct {
-	Names []string
+	Layout
 
 	name   string
 	source io.ReaderAt
@@ -41,6 +44,8 @@ type blockRef struct {
 	rows   int
 	offset int64
 	chunks []chunkRef
+	// longest is the longest interval that its rows declare.
+	longest time.Duration
 }
 
 type chunkRef struct {
@@ -66,15 +71,16 @@ func Open(source io.ReaderAt, size int64, name string) (*File, error) {
 	if string(footer[16:footerBytes-1]) != magic || indexBytes > uint64(end) {
 		return nil, f.damaged(end, "it does not end as a file of labels")
 	}
-	if version := footer[footerBytes-1]; version != formatVersion {
-		return nil, f.damaged(end, fmt.Sprintf("it has format version %d, and this program reads only %d", version, formatVersion))
+	version := footer[footerBytes-1]
+	if version != plainVersion && version != factsVersion {
+		return nil, f.damaged(end, fmt.Sprintf("it has format version %d, and this program reads only %d and %d", version, plainVersion, factsVersion))
 	}
 	index := make([]byte, indexBytes)
 	end -= int64(indexBytes)
 	if _, err := source.ReadAt(index, end); err != nil {
 		return nil, err
 	}
-	if indexHash(index, source) != binary.LittleEndian.Uint64(footer[8:]) || !f.parseIndex(index, end) {
+	if indexHash(index, source) != binary.LittleEndian.Uint64(footer[8:]) || !f.parseIndex(index, version, end) {
 		return nil, f.damaged(end, "its index is corrupt")
 	}
 	return f, nil
@@ -86,14 +92,26 @@ func indexHash(index []byte, file any) uint64 {
 }
 
 // parseIndex reports whether the index is well formed, and its blocks end at an offset.
-func (f *File) parseIndex(index []byte, end int64) bool {
+func (f *File) parseIndex(index []byte, version byte, end int64) bool {
 	r, offset := varint.Reader{Rest: index}, int64(0)
 	for range r.Below(MaxLabels + 1) {
 		f.Names = append(f.Names, string(r.Bytes()))
 	}
+	if version == factsVersion {
+		for range r.Below(len(factNames) + 1) {
+			name := string(r.Bytes())
+			if !slices.Contains(factNames, name) || slices.Contains(f.Facts, name) {
+				return false
+			}
+			f.Facts = append(f.Facts, name)
+		}
+	}
 	for len(r.Rest) > 0 {
 		b := blockRef{first: string(r.Bytes()), rows: r.Below(maxBlockRows + MaxRows), offset: offset}
-		for range firstLabelChunk + len(f.Names) {
+		if len(f.Facts) > 0 {
+			b.longest = time.Duration(r.Uint())
+		}
+		for range f.chunks() {
 			chunk := chunkRef{r.Below(2 * maxChunkBytes), r.Uint()}
 			b.chunks, offset = append(b.chunks, chunk), offset+int64(chunk.size)
 		}
@@ -104,36 +122,71 @@ func (f *File) parseIndex(index []byte, end int64) bool {
 
 // Memory returns about how many bytes the open file takes.
 func (f *File) Memory() int64 {
-	return int64(256 + len(f.blocks)*(96+16*(firstLabelChunk+len(f.Names))))
+	return int64(256 + len(f.blocks)*(96+16*f.chunks()))
 }
 
-// read returns a block's chunks as they are stored.
-func (f *File) read(b *blockRef) (chunks [][]byte, _ error) {
-	size := 0
+// chunks returns how many each block has.
+func (l Layout) chunks() int { return firstLabelChunk + len(l.Names) + len(l.Facts) }
+
+func (b *blockRef) end() int64 {
+	end := b.offset
 	for _, chunk := range b.chunks {
-		size += chunk.size
+		end += int64(chunk.size)
 	}
-	data := make([]byte, size)
-	if _, err := f.source.ReadAt(data, b.offset); err != nil {
+	return end
+}
+
+// read returns the chunks of some blocks that follow each other, as they are stored.
+func (f *File) read(blocks []blockRef) (stored [][][]byte, _ error) {
+	data := make([]byte, blocks[len(blocks)-1].end()-blocks[0].offset)
+	if _, err := f.source.ReadAt(data, blocks[0].offset); err != nil {
 		return nil, err
 	}
-	for _, chunk := range b.chunks {
-		if xxhash.Sum64(data[:chunk.size]) != chunk.hash {
-			return nil, f.damaged(b.offset, "a block fails its checksum")
+	stored = make([][][]byte, len(blocks))
+	for i, b := range blocks {
+		for _, chunk := range b.chunks {
+			if xxhash.Sum64(data[:chunk.size]) != chunk.hash {
+				return nil, f.damaged(b.offset, "a block fails its checksum")
+			}
+			stored[i], data = append(stored[i], data[:chunk.size]), data[chunk.size:]
 		}
-		chunks, data = append(chunks, data[:chunk.size]), data[chunk.size:]
 	}
-	return chunks, nil
+	return stored, nil
+}
+
+// stretchBytes is about how much one read of a whole file's blocks fetches. A bucket takes as long for much less.
+const stretchBytes = 512 << 10
+
+// readAll visits every block in order.
+func (f *File) readAll(run Runner, visit func(index int, stored [][]byte) error) error {
+	var stretches [][]blockRef
+	for first, next := 0, 1; first < len(f.blocks); next++ {
+		if next == len(f.blocks) || f.blocks[next].offset-f.blocks[first].offset >= stretchBytes {
+			stretches, first = append(stretches, f.blocks[first:next]), next
+		}
+	}
+	index := 0
+	for some := range slices.Chunk(stretches, blocksAtOnce) {
+		fetched := make([][][][]byte, len(some))
+		if err := run(len(some), func(i int) (err error) {
+			fetched[i], err = f.read(some[i])
+			return err
+		}); err != nil {
+			return err
+		}
+		for _, stored := range slices.Concat(fetched...) {
+			if err := visit(index, stored); err != nil {
+				return err
+			}
+			index++
+		}
+	}
+	return nil
 }
 
 // Check reads the whole file, and holds it against its checksums.
 func (f *File) Check(run Runner) error {
-	for blocks := range slices.Chunk(f.blocks, blocksAtOnce) {
-		if err := run(len(blocks), func(i int) error { _, err := f.read(&blocks[i]); return err }); err != nil {
-			return err
-		}
-	}
-	return nil
+	return f.readAll(run, func(int, [][]byte) error { return nil })
 }
 
 // A Runner makes so many reads, side by side if it likes.

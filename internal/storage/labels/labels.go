@@ -1,5 +1,5 @@
 // Package labels stores what each meter belongs to, such as its feeder, and since when. One file holds one version of all the
-// labels, in order of meter. docs/formats/labels.md describes it.
+// labels and facts, in order of meter, and another holds the exchanges of meters. docs/formats/labels.md describes it.
 package labels
 
 import (
@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -29,9 +30,9 @@ const (
 type Row struct {
 	// From is 0 for labels that have always held.
 	From int64
-	// Values are in the order of a file's Names. An empty one stands for none.
-	Values [MaxLabels][]byte
-	// Blank is set by a Scanner if all of them are empty, those that it does not read included.
+	// Values are at the Places of a file's Layout. An empty one stands for none.
+	Values [maxColumns][]byte
+	// Blank is set by a Scanner if all the labels are empty, those that it does not read included.
 	Blank bool
 }
 
@@ -39,12 +40,19 @@ func (r *Row) sameValues(other *Row) bool {
 	return slices.EqualFunc(r.Values[:], other.Values[:], bytes.Equal)
 }
 
+func (r *Row) hasLabels() bool {
+	return slices.ContainsFunc(r.Values[:MaxLabels], func(value []byte) bool { return len(value) > 0 })
+}
+
 // ErrInvalid marks an error that blames the labels that were given.
 var ErrInvalid = errors.New("the labels were not imported")
 
-func invalidf(format string, args ...any) error {
-	return fmt.Errorf("%w: %s", ErrInvalid, fmt.Sprintf(format, args...))
-}
+// A Refusal blames the rows that were given, whether of labels or of exchanges.
+type Refusal string
+
+func (r Refusal) Error() string { return string(r) }
+
+func invalidf(format string, args ...any) error { return Refusal(fmt.Sprintf(format, args...)) }
 
 // Index returns the place of a label among some names, whatever its case, or -1.
 func Index(names []string, name string) int {
@@ -55,7 +63,7 @@ func Index(names []string, name string) int {
 type Header struct {
 	// Meter and From are the places of those columns. From is -1 if there is none.
 	Meter, From int
-	// Names are those of the labels, and Columns their places.
+	// Names are those of the labels and facts, and Columns their places.
 	Names   []string
 	Columns []int
 }
@@ -85,10 +93,12 @@ func ParseHeader(cells []string) (Header, error) {
 			return h, fmt.Errorf("the column %q would become a label, and each row would hold for all time; name it from if it says since when", name)
 		case Index([]string{"time", "hour"}, name) >= 0 && h.From >= 0:
 			return h, fmt.Errorf("the column %q would become a label; put the time of day in the cell of the from", name)
+		case Index(factNames, name) >= 0:
+			h.Names, h.Columns = append(h.Names, strings.ToLower(name)), append(h.Columns, i)
 		case i != h.Meter && i != h.From:
 			h.Names, h.Columns = append(h.Names, name), append(h.Columns, i)
 		}
-		if len(h.Names) > MaxLabels {
+		if len(layoutOf(h.Names).Names) > MaxLabels {
 			return h, fmt.Errorf("the header has more than the limit of %d labels", MaxLabels)
 		}
 	}
@@ -100,8 +110,8 @@ func ParseHeader(cells []string) (Header, error) {
 
 // Check returns what is wrong with a row's meter or values. The row must have as many cells as the header, or more.
 func (h *Header) Check(cells []string) error {
-	if meter := cells[h.Meter]; meter == "" || len(meter) > point.MaxMeterLen || !utf8.ValidString(meter) {
-		return fmt.Errorf("the meter id %.40q is not 1 to %d bytes of UTF-8", meter, point.MaxMeterLen)
+	if err := checkMeter(cells[h.Meter]); err != nil {
+		return err
 	}
 	for i, value := range cells {
 		switch {
@@ -112,7 +122,18 @@ func (h *Header) Check(cells []string) error {
 			return fmt.Errorf("the %s is %.40s, which is no value; give one, or leave the cell empty to end the label", h.Names[slices.Index(h.Columns, i)], value)
 		case len(value) > MaxValueBytes || !isText(value):
 			return fmt.Errorf("the value %.40q must be at most %d bytes of UTF-8, on one line and with no control codes", value, MaxValueBytes)
+		case Value(value) != "":
+			if err := checkFact(h.Names[slices.Index(h.Columns, i)], value); err != nil {
+				return err
+			}
 		}
+	}
+	return nil
+}
+
+func checkMeter(meter string) error {
+	if meter == "" || len(meter) > point.MaxMeterLen || !utf8.ValidString(meter) {
+		return fmt.Errorf("the meter id %.40q is not 1 to %d bytes of UTF-8", meter, point.MaxMeterLen)
 	}
 	return nil
 }
@@ -131,13 +152,17 @@ func isText(text string) bool {
 
 // Version says where one version of the labels lies. The zero Version is that of a cluster with none.
 type Version struct {
-	Number uint64   `json:"number"`
-	Names  []string `json:"names"`
+	Number uint64 `json:"number"`
+	Layout
 	// Object, Bytes and Salt are those of its file. Source is the URL of the bucket that has it, unless that is the cluster's own.
 	Object string `json:"object"`
 	Bytes  int64  `json:"bytes"`
 	Salt   uint32 `json:"salt,omitempty"`
 	Source string `json:"source"`
+	// LongestInterval is the longest that any row declares, or 0.
+	LongestInterval time.Duration `json:"longest_interval,omitempty"`
+	// Exchanges is set if the file is the one of exchanges.
+	Exchanges bool `json:"exchanges,omitempty"`
 }
 
 // Group is the replica group whose catalog names the file.

@@ -114,7 +114,7 @@ func TestATableThatCannotBeTakenIsRefused(t *testing.T) {
 		"limit of 10000 rows":     {nil, long},
 		"there would be 9 labels": {full, long[:1]},
 	} {
-		if _, err := imported(t, c.old, []string{"feeder"}, c.rows); !errors.Is(err, ErrInvalid) || !strings.Contains(err.Error(), advice) {
+		if _, err := imported(t, c.old, []string{"feeder"}, c.rows); !errors.As(err, new(Refusal)) || !strings.Contains(err.Error(), advice) {
 			t.Errorf("got %v, want %q", err, advice)
 		}
 	}
@@ -159,7 +159,7 @@ func FuzzFile(f *testing.F) {
 	f.Add([]byte("\x01a\x01b"), []byte("\x00\x01\x02"), []byte{}, 2)
 	f.Fuzz(func(_ *testing.T, meters, dates, index []byte, rows int) {
 		var out bytes.Buffer
-		w := NewWriter(&out, []string{"feeder"})
+		w := NewWriter(&out, Layout{Names: []string{"feeder"}})
 		w.chunks, w.rows, w.index = [][]byte{meters, dates, meters}, rows, index
 		if w.Close() == nil {
 			_ = readAll(out.Bytes())

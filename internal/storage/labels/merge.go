@@ -7,15 +7,15 @@ import (
 	"errors"
 	"io"
 	"math"
-	"slices"
 	"sort"
-	"strings"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
-// Import makes a new version of the labels.
+// Import makes a new version of the labels, or of the exchanges.
 type Import struct {
+	Exchanges bool
 	// Old is the version before, or nil. Run makes the reads of its blocks.
 	Old *File
 	Run Runner
@@ -23,7 +23,7 @@ type Import struct {
 	Batches []*File
 	// Version, unless it is 0, is the only version that the import may make.
 	Version uint64
-	// Bucket is the width to whose multiples the dates are rounded up.
+	// Bucket is the width to whose multiples the dates of labels are rounded up.
 	Bucket int64
 	// Pause is called now and then, and ends the import if it fails.
 	Pause func() error
@@ -37,11 +37,22 @@ var ErrOvertaken = errors.New("the labels have changed")
 
 // Outcome describes a new version.
 type Outcome struct {
-	Names []string
-	// Imported is how many meters the table had.
-	Imported int64
+	Layout
+	Tally
 	// Bytes is the size of the file.
 	Bytes int64
+	// LongestInterval is as in a Version.
+	LongestInterval time.Duration
+}
+
+// Tally counts what a table had.
+type Tally struct {
+	Meters int64 `json:"meters"`
+	// Of a table of exchanges, Declared counts those that it gave, Withdrawn those that it removed, and Unmatched the rows with
+	// neither number that found none.
+	Declared  int64 `json:"declared,omitempty"`
+	Withdrawn int64 `json:"withdrawn,omitempty"`
+	Unmatched int64 `json:"unmatched,omitempty"`
 }
 
 // merger is the state of an Import.
@@ -50,8 +61,8 @@ type merger struct {
 	Outcome
 	out     *Writer
 	batches batchHeap
-	// places has where each of the table's labels lies among the version's.
-	places         []int
+	// from has the place of each of the table's columns, and to its place in the version.
+	from, to       []int
 	meter          []byte
 	given, history []Row
 }
@@ -71,19 +82,15 @@ func (h *batchHeap) Pop() any {
 // Write writes the new version. It holds one block of each batch in memory.
 func (i Import) Write(out io.Writer) (Outcome, error) {
 	i.Old = cmp.Or(i.Old, new(File))
-	m := &merger{Import: i, Outcome: Outcome{Names: slices.Clone(i.Old.Names)}}
-	for _, name := range i.Batches[0].Names {
-		if Index(m.Names, name) < 0 {
-			m.Names = append(m.Names, name)
-		}
-		m.places = append(m.places, Index(m.Names, name))
+	layout, err := i.Old.with(i.Batches[0].Layout)
+	if err != nil {
+		return Outcome{}, err
 	}
-	if len(m.Names) > MaxLabels {
-		return Outcome{}, invalidf("there would be %d labels, %s, and the limit is %d; to drop some, import all that should stay with --replace",
-			len(m.Names), strings.Join(m.Names, ", "), MaxLabels)
+	m := &merger{Import: i, Outcome: Outcome{Layout: layout}, out: NewWriter(out, layout)}
+	m.from, m.to = i.Batches[0].Places(), layout.placesOf(i.Batches[0].Columns())
+	if m.out.blockRows = cmp.Or(i.BlockRows, usualBlockRows); i.Exchanges {
+		m.out.blockRows = cmp.Or(i.BlockRows, exchangeBlockRows)
 	}
-	m.out = NewWriter(out, m.Names)
-	m.out.blockRows = cmp.Or(i.BlockRows, usualBlockRows)
 	for _, batch := range i.Batches {
 		if s := batch.ScanAll(); s.Next() {
 			heap.Push(&m.batches, s)
@@ -91,30 +98,15 @@ func (i Import) Write(out io.Writer) (Outcome, error) {
 			return Outcome{}, s.Err
 		}
 	}
-	for first := 0; first < len(i.Old.blocks); first += blocksAtOnce {
-		if err := m.passBlocks(first, min(blocksAtOnce, len(i.Old.blocks)-first)); err != nil {
-			return Outcome{}, err
-		}
+	if err := i.Old.readAll(i.Run, func(index int, stored [][]byte) error { return cmp.Or(m.passBlock(index, stored), m.Pause()) }); err != nil {
+		return Outcome{}, err
 	}
 	if err := m.addNewMeters(nil); err != nil {
 		return Outcome{}, err
 	}
-	err := m.out.Close()
-	m.Bytes = m.out.size
+	err = m.out.Close()
+	m.Bytes, m.LongestInterval = m.out.size, m.out.longest
 	return m.Outcome, err
-}
-
-// passBlocks writes n blocks of the old version, with the table's rows up to the last of their meters.
-func (m *merger) passBlocks(first, n int) error {
-	stored := make([][][]byte, n)
-	err := m.Run(n, func(i int) (err error) {
-		stored[i], err = m.Old.read(&m.Old.blocks[first+i])
-		return err
-	})
-	for i := 0; i < n && err == nil; i++ {
-		err = cmp.Or(m.passBlock(first+i, stored[i]), m.Pause())
-	}
-	return err
 }
 
 // passBlock copies a block as it is, unless it changes or has to be joined to the rows before it.
@@ -123,10 +115,10 @@ func (m *merger) passBlock(index int, stored [][]byte) error {
 	if err := cmp.Or(m.addNewMeters([]byte(ref.first)), m.out.cutBefore([]byte(ref.first))); err != nil {
 		return err
 	}
-	if m.out.rows == 0 && len(m.Names) == len(m.Old.Names) && (len(m.batches) == 0 || m.Old.endsBefore(index, m.batches[0].Meter)) {
-		return m.out.writeBlock(ref.first, ref.rows, stored)
+	if m.out.rows == 0 && m.chunks() == m.Old.chunks() && (len(m.batches) == 0 || m.Old.endsBefore(index, m.batches[0].Meter)) {
+		return m.out.writeBlock(ref, stored)
 	}
-	old := m.Old.Scan(Scan{Labels: m.Old.AllLabels()})
+	old := m.Old.Scan(Scan{Labels: m.Old.Places()})
 	b := &openBlock{index: index, rows: ref.rows}
 	err := old.load(b, stored)
 	for err == nil && old.row < b.rows {
@@ -169,15 +161,27 @@ func (m *merger) addNext(old []Row) error {
 			heap.Pop(&m.batches)
 		}
 	}
-	if err := m.sortGiven(); err != nil {
+	amend := m.amendLabels
+	if m.Exchanges {
+		amend = m.amendExchanges
+	}
+	history, err := amend(old)
+	if err != nil {
 		return err
 	}
-	if m.Imported++; m.Imported%metersPerPause == 0 {
+	if m.Meters++; m.Meters%metersPerPause == 0 {
 		if err := m.Pause(); err != nil {
 			return err
 		}
 	}
-	return m.out.Add(m.meter, m.overlay(old, m.given))
+	return m.out.Add(m.meter, history)
+}
+
+func (m *merger) amendLabels(old []Row) ([]Row, error) {
+	if err := m.sortGiven(); err != nil {
+		return nil, err
+	}
+	return m.overlay(old, m.given), nil
 }
 
 // sortGiven puts the meter's new rows in order, and rounds their dates.
@@ -217,8 +221,8 @@ func (m *merger) overlay(old, given []Row) []Row {
 		if kept != nil {
 			row.Values = kept.Values
 		}
-		for label := 0; replacing != nil && label < len(m.places); label++ {
-			row.Values[m.places[label]] = replacing.Values[label]
+		for column := 0; replacing != nil && column < len(m.to); column++ {
+			row.Values[m.to[column]] = replacing.Values[m.from[column]]
 		}
 		if n := len(m.history); n == 0 || !row.sameValues(&m.history[n-1]) {
 			m.history = append(m.history, row)

@@ -17,7 +17,7 @@ const blocksAtOnce = 32
 type Scan struct {
 	// Keys are disjoint, and in order.
 	Keys []point.KeyRange
-	// Labels are the places of those that are wanted. The others are empty in each Row.
+	// Labels are the places of the labels and facts that are wanted. The others are empty in each Row.
 	Labels []int
 	// Hint lets Next leave out the meters that it never matches. Its labels must be among those that are wanted.
 	Hint Match
@@ -35,6 +35,8 @@ type Scanner struct {
 
 	file *File
 	scan Scan
+	// places are those of the file's columns.
+	places []int
 	// unread are the blocks that follow those of the window, whose first is the one in hand.
 	unread []int
 	window []openBlock
@@ -49,12 +51,13 @@ type Scanner struct {
 
 type openBlock struct {
 	index, rows int
-	chunks      [maxChunks]chunkCursor
+	// chunks has a label or fact at firstLabelChunk plus its place.
+	chunks [maxChunks]chunkCursor
 }
 
 // Scan returns a Scanner that stands before its first meter.
 func (f *File) Scan(scan Scan) *Scanner {
-	s, next := &Scanner{file: f, scan: scan}, 0
+	s, next := &Scanner{file: f, scan: scan, places: f.Places()}, 0
 	for _, keys := range scan.Keys {
 		for next = max(next, f.blockOf(keys.Start)); next < len(f.blocks) && (keys.End == "" || f.blocks[next].first < keys.End); next++ {
 			s.unread = append(s.unread, next)
@@ -65,15 +68,7 @@ func (f *File) Scan(scan Scan) *Scanner {
 
 // ScanAll is Scan for every meter and label.
 func (f *File) ScanAll() *Scanner {
-	return f.Scan(Scan{Keys: []point.KeyRange{{}}, Labels: f.AllLabels()})
-}
-
-// AllLabels returns the place of each of the file's labels.
-func (f *File) AllLabels() (all []int) {
-	for label := range f.Names {
-		all = append(all, label)
-	}
-	return all
+	return f.Scan(Scan{Keys: []point.KeyRange{{}}, Labels: f.Places()})
 }
 
 // blockOf returns the only block that can have a meter.
@@ -220,11 +215,11 @@ func (s *Scanner) fill() error {
 		return nil
 	}
 	return run(len(missing), func(i int) error {
-		stored, err := s.file.read(&s.file.blocks[missing[i].index])
+		stored, err := s.file.read(s.file.blocks[missing[i].index:][:1])
 		if err != nil {
 			return err
 		}
-		return s.load(missing[i], stored)
+		return s.load(missing[i], stored[0])
 	})
 }
 
@@ -232,7 +227,10 @@ func (s *Scanner) fill() error {
 func (s *Scanner) load(b *openBlock, stored [][]byte) (err error) {
 	ref := &s.file.blocks[b.index]
 	for i := 0; i < len(ref.chunks) && err == nil; i++ {
-		isLabel := i >= firstLabelChunk
+		isLabel, slot := i >= firstLabelChunk, i
+		if isLabel {
+			slot = firstLabelChunk + s.places[i-firstLabelChunk]
+		}
 		decode := func() (*chunk, int64, error) {
 			if stored == nil {
 				return nil, 0, errNotCached
@@ -244,11 +242,11 @@ func (s *Scanner) load(b *openBlock, stored [][]byte) (err error) {
 			return c, int64(entryBytes + cap(c.texts) + 4*cap(c.marks) + cap(c.tags)), nil
 		}
 		switch {
-		case isLabel && !slices.Contains(s.scan.Labels, i-firstLabelChunk):
+		case isLabel && !slices.Contains(s.scan.Labels, slot-firstLabelChunk):
 		case s.scan.Cache == nil:
-			b.chunks[i].chunk, _, err = decode()
+			b.chunks[slot].chunk, _, err = decode()
 		default:
-			b.chunks[i].chunk, err = s.scan.Cache.chunks.Get(ref.keyOf(i), decode)
+			b.chunks[slot].chunk, err = s.scan.Cache.chunks.Get(ref.keyOf(i), decode)
 		}
 	}
 	if err == nil && s.sifts {

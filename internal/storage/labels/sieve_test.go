@@ -10,9 +10,9 @@ import (
 func TestARareValueIsFoundInFewReadsThoughTheCacheIsSmall(t *testing.T) {
 	const meters, feeders = 400_000, 100_000
 	var out bytes.Buffer
-	w := NewWriter(&out, []string{"feeder"})
+	w := NewWriter(&out, Layout{Names: []string{"feeder"}})
 	for n := range meters {
-		row := Row{Values: [MaxLabels][]byte{fmt.Append(nil, "F", n%feeders)}}
+		row := Row{Values: [maxColumns][]byte{fmt.Append(nil, "F", n%feeders)}}
 		if err := w.Add(fmt.Appendf(nil, "%014d", n), []Row{row}); err != nil {
 			t.Fatal(err)
 		}

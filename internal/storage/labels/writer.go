@@ -1,11 +1,13 @@
 package labels
 
 import (
+	"bytes"
 	"encoding/binary"
 	"io"
 	"math/bits"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/klauspost/compress/zstd"
@@ -20,10 +22,14 @@ const maxBlockBytes = 1 << 20
 
 // Writer writes a file.
 type Writer struct {
-	out   io.Writer
-	names []string
-	size  int64
-	index []byte
+	out    io.Writer
+	layout Layout
+	places []int
+	size   int64
+	index  []byte
+	// longest is the longest interval of the blocks so far, and blockLongest that of the open one. lastInterval is the cell that was read last.
+	longest, blockLongest time.Duration
+	lastInterval          []byte
 
 	first  []byte
 	rows   int
@@ -34,10 +40,12 @@ type Writer struct {
 	blockRows int
 }
 
-// NewWriter returns a Writer of the named labels.
-func NewWriter(out io.Writer, names []string) *Writer {
-	chunks := firstLabelChunk + len(names)
-	return &Writer{out: out, names: names, chunks: make([][]byte, chunks), stored: make([][]byte, chunks), blockRows: usualBlockRows}
+// NewWriter returns a Writer of the layout's columns.
+func NewWriter(out io.Writer, layout Layout) *Writer {
+	return &Writer{
+		out: out, layout: layout, places: layout.Places(), blockRows: usualBlockRows,
+		chunks: make([][]byte, layout.chunks()), stored: make([][]byte, layout.chunks()),
+	}
 }
 
 // The options are valid, so it cannot fail.
@@ -63,14 +71,21 @@ func (w *Writer) Add(meter []byte, rows []Row) error {
 	for i := range rows {
 		var date [8]byte
 		dated := uint64(rows[i].From) << 1
-		if rows[i].sameValues(new(Row)) {
+		if !rows[i].hasLabels() {
 			dated |= 1
 		}
 		binary.LittleEndian.PutUint64(date[:], dated)
+		if cell := rows[i].Values[IntervalFact]; len(cell) > 0 && !bytes.Equal(cell, w.lastInterval) {
+			interval, err := ParseInterval(string(cell))
+			if err != nil {
+				return Refusal(err.Error())
+			}
+			w.blockLongest, w.lastInterval = max(w.blockLongest, interval), append(w.lastInterval[:0], cell...)
+		}
 		put(meterChunk, meter)
 		put(dateChunk, date[:(bits.Len64(dated)+7)/8])
-		for label := range w.names {
-			put(firstLabelChunk+label, rows[i].Values[label])
+		for column, place := range w.places {
+			put(firstLabelChunk+column, rows[i].Values[place])
 		}
 	}
 	w.rows += len(rows)
@@ -96,17 +111,28 @@ func (w *Writer) cut() error {
 	for i, texts := range w.chunks {
 		w.stored[i], w.chunks[i] = encoder().EncodeAll(texts, w.stored[i][:0]), texts[:0]
 	}
-	rows := w.rows
-	w.rows, w.bytes = 0, 0
-	return w.writeBlock(string(w.first), rows, w.stored)
+	ref := blockRef{first: string(w.first), rows: w.rows, longest: w.blockLongest}
+	w.rows, w.bytes, w.blockLongest, w.lastInterval = 0, 0, 0, w.lastInterval[:0]
+	return w.writeBlock(&ref, w.stored)
 }
 
 func appendText(dst []byte, text string) []byte {
 	return append(binary.AppendUvarint(dst, uint64(len(text))), text...)
 }
 
-func (w *Writer) writeBlock(first string, rows int, chunks [][]byte) error {
-	w.index = binary.AppendUvarint(appendText(w.index, first), uint64(rows))
+func appendNames(dst []byte, names []string) []byte {
+	dst = append(dst, byte(len(names)))
+	for _, name := range names {
+		dst = appendText(dst, name)
+	}
+	return dst
+}
+
+func (w *Writer) writeBlock(ref *blockRef, chunks [][]byte) error {
+	w.index = binary.AppendUvarint(appendText(w.index, ref.first), uint64(ref.rows))
+	if len(w.layout.Facts) > 0 {
+		w.index, w.longest = binary.AppendUvarint(w.index, uint64(ref.longest)), max(w.longest, ref.longest)
+	}
 	for _, chunk := range chunks {
 		w.index = binary.AppendUvarint(binary.AppendUvarint(w.index, uint64(len(chunk))), xxhash.Sum64(chunk))
 		if err := w.write(chunk); err != nil {
@@ -121,13 +147,13 @@ func (w *Writer) Close() error {
 	if err := w.cut(); err != nil {
 		return err
 	}
-	index := []byte{byte(len(w.names))}
-	for _, name := range w.names {
-		index = appendText(index, name)
+	index, version := appendNames(nil, w.layout.Names), byte(plainVersion)
+	if len(w.layout.Facts) > 0 {
+		index, version = appendNames(index, w.layout.Facts), factsVersion
 	}
 	index = append(index, w.index...)
 	footer := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, uint64(len(index))), indexHash(index, w.out))
-	return w.write(slices.Concat(index, footer, []byte(magic), []byte{formatVersion}))
+	return w.write(slices.Concat(index, footer, []byte(magic), []byte{version}))
 }
 
 func (w *Writer) write(data []byte) error {

@@ -54,6 +54,9 @@ func FileOf[T block.Piece](s catalog.Segment) File {
 	if _, raw := any((*T)(nil)).(*point.Series); raw {
 		return File{s.Name + ".raw", s.RawBytes, s.Points, s.Salt}
 	}
+	if s.Exchanges {
+		return File{Name: s.Name + ExchangesSuffix, Size: s.SummaryBytes, salt: s.Salt}
+	}
 	if s.LabelVersion > 0 {
 		return File{Name: s.Name + LabelsSuffix, Size: s.SummaryBytes, salt: s.Salt}
 	}
@@ -213,5 +216,5 @@ func (f fetched) ReadAt(_ string, p []byte, offset int64) error {
 	return err
 }
 
-// LabelsSuffix marks a file of labels, which has no points.
-const LabelsSuffix = ".labels"
+// These mark the files of labels and of exchanges, which have no points.
+const LabelsSuffix, ExchangesSuffix = ".labels", ".exchanges"

@@ -3,8 +3,10 @@ package querytest
 import (
 	"bytes"
 	"encoding/json"
+	"slices"
 	"strconv"
 
+	"github.com/veltra-grid/wattshed/internal/role/labelling"
 	"github.com/veltra-grid/wattshed/internal/storage/labels"
 )
 
@@ -15,20 +17,33 @@ type LabelRow struct {
 	Values []string
 }
 
-// ImportLabels makes the next version of the labels, in tiny blocks. It must come after any change of Stores.
+// ImportLabels makes the next version of the labels, in tiny blocks. The names may be those of facts. It must come after any change of Stores.
 func (c *Cluster) ImportLabels(names []string, rows []LabelRow) {
-	open := func(data []byte) *labels.File {
-		return must(labels.Open(bytes.NewReader(data), int64(len(data)), "test"))
-	}
 	batch := labels.NewBatch(new(must(labels.ParseHeader(append([]string{"meter"}, names...)))))
 	for _, row := range rows {
 		batch.Add(append([]string{row.Meter}, row.Values...), row.From)
 	}
+	c.importTable(batch, false)
+}
+
+// ImportExchanges is ImportLabels for exchanges.
+func (c *Cluster) ImportExchanges(exchanges ...labels.Exchange) {
+	batch := labels.NewExchangeBatch()
+	for _, e := range exchanges {
+		batch.AddExchange(e)
+	}
+	c.importTable(batch, true)
+}
+
+func (c *Cluster) importTable(batch *labels.Batch, exchanges bool) {
+	open := func(data []byte) *labels.File {
+		return must(labels.Open(bytes.NewReader(data), int64(len(data)), "test"))
+	}
 	work := labels.Import{
-		Batches: []*labels.File{open(must(batch.Take()))}, Bucket: int64(c.Current.Settings.ColdBucket),
+		Exchanges: exchanges, Batches: []*labels.File{open(must(batch.Take()))}, Bucket: int64(c.Current.Settings.ColdBucket),
 		Run: labels.InTurn, Pause: func() error { return nil }, BlockRows: 2,
 	}
-	if n := len(c.labelFiles); n > 0 {
+	if n := c.lastTable(exchanges).Number; n > 0 {
 		work.Old = c.labelFiles[n-1]
 	}
 	var file bytes.Buffer
@@ -37,12 +52,29 @@ func (c *Cluster) ImportLabels(names []string, rows []LabelRow) {
 	c.Stores.OpenLabels = func(v labels.Version) (*labels.File, error) { return c.labelFiles[must(strconv.Atoi(v.Object))-1], nil }
 }
 
-func (c *Cluster) labelVersion() ([]byte, error) {
-	var v labels.Version
-	if n := len(c.labelFiles); n > 0 {
-		v = labels.Version{Number: uint64(n), Names: c.labelFiles[n-1].Names, Object: strconv.Itoa(n)}
+// lastTable tells the files of exchanges by their columns.
+func (c *Cluster) lastTable(exchanges bool) (last labels.Version) {
+	for i, file := range c.labelFiles {
+		if slices.Equal(file.Names, []string{"field", "final", "initial"}) == exchanges {
+			last = labels.Version{Number: uint64(i + 1), Layout: file.Layout, Object: strconv.Itoa(i + 1), Exchanges: exchanges}
+		}
 	}
-	return json.Marshal(v)
+	return last
+}
+
+func (c *Cluster) labelVersion() ([]byte, error) {
+	listing := labelling.Listing{Version: c.lastTable(false)}
+	listing.Current = labelling.Current{Last: uint64(len(c.labelFiles)), Exchanges: c.lastTable(true)}
+	if len(listing.Facts) > 0 {
+		for all := c.labelFiles[listing.Number-1].ScanAll(); all.Next(); {
+			for _, row := range all.Rows {
+				interval, _ := labels.ParseInterval(string(row.Values[labels.IntervalFact])) // An empty cell gives 0.
+				listing.LongestInterval = max(listing.LongestInterval, interval)
+			}
+		}
+		listing.Current.Facts = listing.Version
+	}
+	return json.Marshal(listing)
 }
 
 // LabelsAt returns a meter's values at a time, by rows that are in order of time and begin at whole buckets. It is nil before the first.

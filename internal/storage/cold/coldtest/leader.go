@@ -70,7 +70,7 @@ func (l *Leader) Accounts(lastAck cluster.LastAck) bool {
 func (l *Leader) Heed(lastAck cluster.LastAck) { l.Lacked = lastAck.Stamp }
 
 // FirstLabels implements cold.Group.
-func (l *Leader) FirstLabels() (*catalog.Segment, error) { return nil, nil }
+func (l *Leader) FirstLabels() (catalog.FirstTables, error) { return catalog.FirstTables{}, nil }
 
 func (l *Leader) Portrait() *cluster.Portrait {
 	p := l.View
