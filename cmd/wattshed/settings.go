@@ -38,7 +38,8 @@ func newSettingsCommand() *cobra.Command {
 	autopilot := flags.Bool("autopilot", false, "split, merge and move partitions as load shifts")
 	addFields := flags.StringSlice("add-fields", nil, "names of more values that a meter may report; a field can never be removed")
 	kinds := cluster.FieldKinds{}
-	flags.Var(kindsFlag{kinds}, "field-kind", "declare for good what a field measures: `FIELD=KIND`, with power, power_end or register[:rate=100,slack=1,modulus=M]; may be repeated")
+	flags.Var(kindsFlag{kinds}, "field-kind", "declare or change what a field measures: `FIELD=KIND`, with power, power_end, energy, energy_end, "+
+		"register[:rate=100,slack=1,modulus=M], net[:rate=100,slack=1] or counter[:rate=100,slack=1]; may be repeated")
 	var series cluster.Series
 	addSeriesFlags(flags, &series)
 	yes := flags.Bool("yes", false, "shorten a retention without asking")

@@ -26,6 +26,7 @@ type Settings struct {
 	ColdURL       string        `json:"cold_url"`
 	Fields        []string      `json:"fields"`
 	FieldKinds    FieldKinds    `json:"field_kinds,omitempty"`
+	FirstKinds    FieldKinds    `json:"first_kinds,omitempty"` // see SetKinds
 	MeterTag      string        `json:"meter_tag"`
 	Autopilot     bool          `json:"autopilot"`
 	Series
@@ -89,7 +90,7 @@ func (s *Settings) ValidateChange(old *Settings) error {
 	if !s.HasFields(old.Fields) {
 		return fmt.Errorf("fields can only be added, so the list must begin with %s", strings.Join(old.Fields, ", "))
 	}
-	return cmp.Or(s.Validate(), s.FieldKinds.Keeps(old.FieldKinds))
+	return cmp.Or(s.Validate(), s.validateKindsAfter(old))
 }
 
 // Validate names the first setting that a cluster cannot run with.
@@ -118,7 +119,7 @@ func (s *Settings) Validate() error {
 	case s.MeterTag == "":
 		return errors.New("meter-tag must not be empty")
 	}
-	return cmp.Or(validateFields(s.Fields), s.FieldKinds.validate(s.Fields), s.validate(s.MeterTag))
+	return cmp.Or(validateFields(s.Fields), s.FieldKinds.validate(s.Fields), s.FirstKinds.validate(s.Fields), s.validate(s.MeterTag))
 }
 
 func validateFields(fields []string) error {

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 	"slices"
@@ -145,7 +146,7 @@ func (s *Service) found(settings cluster.Settings) error {
 // form drafts scheme 1 once the stores and their groups are there.
 func (l *leader) form(d *draft, req cluster.InitRequest) error {
 	view := d.view
-	if err := checkRestore(view, req.Restore); err != nil {
+	if err := cmp.Or(checkRestore(view, req.Restore), checkKinds(view, &req.Settings)); err != nil {
 		return err
 	}
 	if view.Formed() {
@@ -153,8 +154,8 @@ func (l *leader) form(d *draft, req cluster.InitRequest) error {
 		if view.Settings.HasFields(req.Settings.Fields) {
 			req.Settings.Fields = view.Settings.Fields
 		}
-		if view.Settings.FieldKinds.Keeps(req.Settings.FieldKinds) == nil {
-			req.Settings.FieldKinds = view.Settings.FieldKinds
+		if view.Settings.HasHadKinds(req.Settings.FieldKinds) {
+			req.Settings.FieldKinds, req.Settings.FirstKinds = view.Settings.FieldKinds, view.Settings.FirstKinds
 		}
 		// Settings are shown with the limit that the default of max-age stands for, and may come back so.
 		if req.Settings.HotRetention == view.Settings.HotRetention && req.Settings.AgeLimit() == view.Settings.AgeLimit() {

@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"maps"
 	"reflect"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -28,11 +29,14 @@ func (l *leader) changeSettings(ticket cluster.Ticket, req cluster.ConfigureRequ
 		allowed.HotRetention, allowed.ColdRetention, allowed.Autopilot = settings.HotRetention, settings.ColdRetention, settings.Autopilot
 		allowed.Series, allowed.ColdURL = settings.Series, cmp.Or(settings.ColdURL, allowed.ColdURL)
 		allowed.Lead, allowed.MaxFuture, allowed.MaxAge, allowed.Fields = settings.Lead, settings.MaxFuture, settings.MaxAge, settings.Fields
-		allowed.FieldKinds = settings.FieldKinds
+		allowed.FieldKinds, allowed.FirstKinds = settings.FieldKinds, settings.FirstKinds
 		if !reflect.DeepEqual(allowed, settings) {
 			return rpc.Errorf(rpc.Invalid, "only lead, max-future, max-age, hot-retention, cold-retention, cold-url, autopilot, fields, field kinds, ignore-tags, field-tags and measurements can change on a running cluster")
 		}
-		if len(settings.Fields) > len(req.From.Fields) || len(settings.FieldKinds) > len(req.From.FieldKinds) {
+		if err := checkKinds(d.view, &settings); err != nil {
+			return err
+		}
+		if len(settings.Fields) > len(req.From.Fields) || !maps.Equal(settings.FieldKinds, req.From.FieldKinds) {
 			if err := checkHeard(d.view); err != nil {
 				return err
 			}
@@ -46,6 +50,15 @@ func (l *leader) changeSettings(ticket cluster.Ticket, req cluster.ConfigureRequ
 		}
 		return nil
 	})
+}
+
+// checkKinds refuses kinds that some of the cluster's programs would misread.
+func checkKinds(view *cluster.View, settings *cluster.Settings) error {
+	if settings.NeedsFormatSteps() && view.Format < cluster.FormatSteps {
+		return rpc.Errorf(rpc.Unavailable, "the kinds energy, energy_end, net and counter, and a change of kind, need cluster format %d; "+
+			"ask again once every node is upgraded", cluster.FormatSteps)
+	}
+	return nil
 }
 
 // learn records the names that a router has seen. If two routers offer a first

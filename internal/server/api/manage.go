@@ -144,7 +144,7 @@ func (c SettingsChange) Apply(s cluster.Settings) cluster.Settings {
 	s.ColdURL = *cmp.Or(c.ColdURL, &s.ColdURL)
 	s.Autopilot = *cmp.Or(c.Autopilot, &s.Autopilot)
 	s.Fields = *cmp.Or(c.Fields, &s.Fields)
-	s.FieldKinds = s.FieldKinds.With(*cmp.Or(c.FieldKinds, new(cluster.FieldKinds)))
+	s.SetKinds(*cmp.Or(c.FieldKinds, new(cluster.FieldKinds)))
 	s.Series = s.Choose(c.IgnoreTags, c.FieldTags, c.Measurements)
 	return s
 }
