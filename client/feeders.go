@@ -37,10 +37,12 @@ type Energy struct {
 	Meters float64
 	// Value is Import less Export. A number too large for a float64 is NaN.
 	Value, Import, Export float64
-	// Breaks counts the readings of a register that had no plausible rise.
+	// Breaks counts the steps of a total that its kind does not allow. Client.Breaks lists them.
 	Breaks int64
-	// Estimated is set if some readings went cold before the field had a kind, or a register had false or doubtful ones.
+	// Estimated is set if some readings went cold before the field had a kind, or a total has an unsettled break nearby.
 	Estimated bool
+	// EstimatedPart is how much of a total's Import plus Export is then in doubt.
+	EstimatedPart float64
 }
 
 // Energy returns the energy of the query's one field, which must have a kind.
@@ -58,7 +60,7 @@ func (c *Client) energy(ctx context.Context, question string, q Query) (Report[E
 	return Report[Energy]{rows, func(r *Rows) Energy {
 		return Energy{
 			r.row.Meter, r.row.Labels, r.row.Time, r.row.End, r.figure("meters"),
-			r.figure("value"), r.figure("import"), r.figure("export"), int64(r.figure("breaks")), r.estimated,
+			r.figure("value"), r.figure("import"), r.figure("export"), int64(r.figure("breaks")), r.estimated, r.figure("estimated_part"),
 		}
 	}}, err
 }

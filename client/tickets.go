@@ -13,7 +13,7 @@ import (
 // ticketedCalls are the admin's requests that would do harm if they arrived late. One that ends in a slash stands for all below it.
 var ticketedCalls = []string{
 	"/v1/settings", "/v1/tokens/", "/v1/revoke", "/v1/nodes/", "/v1/maintenance", "/v1/recover", "/v1/clocks/accept", "/v1/edits", "/v1/labels",
-	"/v1/backup", "/v1/export",
+	"/v1/exchanges", "/v1/backup", "/v1/export",
 }
 
 const labelsTicket = "/v1/ticket?for=labels"
@@ -27,7 +27,7 @@ func (r *request) ticketPath() string {
 	switch {
 	case r.method == http.MethodGet || !slices.ContainsFunc(ticketedCalls, covers):
 		return ""
-	case path == "/v1/labels":
+	case path == "/v1/labels" || path == "/v1/exchanges":
 		return labelsTicket
 	}
 	return "/v1/ticket?for=control"
@@ -55,7 +55,7 @@ func (c *Client) openOnce(ctx context.Context, r request) (*http.Response, error
 		resp, err := c.open(ctx, r)
 		// Labels keep no receipts, so the import that has overtaken this attempt may be an earlier attempt.
 		if source == labelsTicket && unanswered != nil && hasStatus(err, http.StatusPreconditionFailed) {
-			return nil, fmt.Errorf("the labels have changed, perhaps by an attempt whose answer was lost; look at them before you import again: %w", unanswered)
+			return nil, fmt.Errorf("the labels or exchanges have changed, perhaps by an attempt whose answer was lost; look at them before you import again: %w", unanswered)
 		}
 		if !again || !hasStatus(err, http.StatusPreconditionFailed) {
 			return resp, err

@@ -42,7 +42,7 @@ func newDeleteCommand() *cobra.Command {
 			return usageError{err}
 		}
 		warning := fmt.Sprintf("This erases the readings of %s.", describeDeletion(d))
-		if err := confirm(cmd, warning+noteOnEmptyMeters(cmd.Context(), c, d), *yes); err != nil {
+		if err := confirm(cmd, warning+noteOnEmptyMeters(cmd.Context(), c, d)+noteOnExchanges(cmd.Context(), c, d), *yes); err != nil {
 			return err
 		}
 		number, err := c.Delete(cmd.Context(), d)

@@ -1,20 +1,15 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
 	"io"
-	"os"
-	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
-	"github.com/klauspost/compress/gzip"
 	"github.com/spf13/cobra"
 
 	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/command/csvimport"
-	"github.com/veltra-grid/wattshed/internal/server/api"
 )
 
 func newLabelsCommand() *cobra.Command {
@@ -32,38 +27,15 @@ func newLabelsImportCommand() *cobra.Command {
 		Use:   "import FILE",
 		Short: "Import labels from CSV with a header such as meter,from,feeder,region",
 		Long: "Each row gives a meter's labels from a time on, or for all time if its from is empty. A meter's rows replace\n" +
-			"its history from the earliest of them. Either all the rows take effect, or none does. - reads standard input.",
-		Args: func(_ *cobra.Command, args []string) error {
-			if len(args) != 1 {
-				return usagef("give one file, or - for standard input")
-			}
-			return nil
-		},
+			"its history from the earliest of them. Either all the rows take effect, or none does. - reads standard input.\n" +
+			"The columns _interval, such as 30m, and _rate are facts, which say how the meter's energy is counted.",
 		Example: "  wattshed labels import network.csv --tz Europe/Berlin",
 	}
-	input := upload{csv: new(csvFlags)}
-	var zone string
-	options, table, flags := client.LabelOptions{Gzipped: true}, &input.csv.options, cmd.Flags()
-	flags.StringVar(&zone, "tz", "", "`zone` of times that have no offset, such as UTC or Europe/Paris")
-	flags.StringVar((*string)(&table.DateOrder), "date-order", "", "dmy, mdy or ymd, if no date in the file shows which")
-	flags.Var(&table.TimeFormat, "time-format", "a layout such as %Y%m%d%H, or what the times count: unix, excel and so on")
-	flags.StringToStringVar(&table.Columns, "column", nil, "other names of the columns meter and from, as `meter=Serial,from=Since`")
-	flags.StringVar(&input.encoding, "encoding", "utf-8", "`name` of the file's encoding, such as windows-1252 or utf-16le")
-	flags.BoolVar(&options.Replace, "replace", false, "drop all present labels and their history, so that only the file's remain")
+	file := addTableFlags(cmd, "other names of the columns meter and from, as `meter=Serial,from=Since`",
+		"drop all present labels and facts with their history, so that only the file's remain; exchanges stay")
 	show := addJSONFlag(cmd)
-	return withClient(cmd, func(cmd *cobra.Command, router *client.Client, args []string) (err error) {
-		if zone != "" {
-			if table.Zone, err = time.LoadLocation(zone); err != nil {
-				return usagef("--tz: %v; want a name such as UTC or Europe/Paris", err)
-			}
-		}
-		if !slices.Contains([]csvimport.DateOrder{"", csvimport.DayFirst, csvimport.MonthFirst, csvimport.YearFirst}, table.DateOrder) {
-			return usagef("--date-order %q is not dmy, mdy or ymd", table.DateOrder)
-		}
-		if err := input.chooseDecoder(); err != nil {
-			return usageError{err}
-		}
-		version, err := importLabels(cmd, router, &input, args[0], options)
+	return withClient(cmd, func(cmd *cobra.Command, router *client.Client, args []string) error {
+		version, err := sendTable(cmd, file, args[0], csvimport.CopyLabels, router.ImportLabels)
 		if err != nil {
 			return err
 		}
@@ -73,64 +45,20 @@ func newLabelsImportCommand() *cobra.Command {
 	})
 }
 
-// importLabels checks the whole file first, and keeps it as plain CSV in a temporary file, which can be sent more than once.
-func importLabels(cmd *cobra.Command, router *client.Client, input *upload, path string, options client.LabelOptions) (v client.LabelVersion, _ error) {
-	in := cmd.InOrStdin()
-	if path != "-" {
-		file, err := os.Open(path)
-		if err != nil {
-			return v, err
-		}
-		defer file.Close()
-		in = file
-	}
-	spool, err := os.CreateTemp("", "wattshed-labels-")
-	if err != nil {
-		return v, err
-	}
-	defer spool.Close()
-	if err := os.Remove(spool.Name()); err != nil {
-		return v, err
-	}
-	packed, _ := gzip.NewWriterLevel(spool, gzip.BestSpeed) // The level is valid.
-	input.csv.options.Stream = isStream(in)
-	raw, err := input.unpack(&stoppableReader{cmd.Context(), in})
-	if err == nil {
-		err = csvimport.CopyLabels(packed, input.decode(raw), input.csv.options)
-	}
-	if err = cmp.Or(err, packed.Close()); err != nil {
-		return v, fmt.Errorf("%s: %w", path, err)
-	}
-	size, err := spool.Seek(0, io.SeekCurrent)
-	if err != nil {
-		return v, err
-	}
-	return router.ImportLabels(cmd.Context(), spool, size, options)
-}
-
 func newLabelsShowCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "show", Short: "Print meters' labels and their dates, as CSV that can be imported again", Args: noArguments,
 		Example: "  wattshed labels show --meter 3002",
 	}
-	var q client.Query
-	cmd.Flags().StringArrayVar(&q.Meters, "meter", nil, "`id` of a meter; may be repeated")
-	cmd.Flags().StringVar(&q.Prefix, "prefix", "", "choose the meters whose ids start with this `text` (default all)")
-	cmd.MarkFlagsMutuallyExclusive("meter", "prefix")
+	q := addMeterFlags(cmd)
 	return withClient(cmd, func(cmd *cobra.Command, router *client.Client, _ []string) error {
 		var text []byte
-		line := func(cells ...string) {
-			for _, cell := range cells {
-				text = append(api.AppendCSVText(text, []byte(cell), false), ',')
-			}
-			text[len(text)-1] = '\n'
-		}
-		for page, err := range router.Labels(cmd.Context(), q) {
+		for page, err := range router.Labels(cmd.Context(), *q) {
 			if err != nil {
 				return err
 			}
 			if text == nil {
-				line(append([]string{"meter", "from"}, page.Names...)...)
+				text = appendCSVLine(text, append([]string{"meter", "from"}, page.Names...)...)
 			}
 			for _, row := range page.Rows {
 				cells := []string{row.Meter, ""}
@@ -140,7 +68,7 @@ func newLabelsShowCommand() *cobra.Command {
 				for _, name := range page.Names {
 					cells = append(cells, row.Labels[name])
 				}
-				line(cells...)
+				text = appendCSVLine(text, cells...)
 			}
 			if _, err := cmd.OutOrStdout().Write(text); err != nil {
 				return err

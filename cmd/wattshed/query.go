@@ -46,7 +46,7 @@ var parameterHelp = map[string]string{
 	"step":     "one row for each `step`: a duration such as 15m, or the local day, week, month or year",
 	"tz":       "time `zone` of dates and local steps, and of the times in a table or workbook, such as Europe/Berlin",
 	"by":       "`name` of a label whose values are kept apart, or meter; may be repeated",
-	"hold":     "longest `duration` for which one reading counts (default 15m)",
+	"hold":     "longest `duration` for which one reading counts (default 15m, or 1.5 times a meter's _interval)",
 	"nominal":  "nominal `voltage` (default 230)",
 	"contains": "choose the meters whose ids have this `text`",
 	"limit":    "most meters to print, a `number`",

@@ -179,10 +179,10 @@ func (r *queryRequest) report(ctx context.Context, router *client.Client) (expor
 		maps.Copy(r.parameters, url.Values{"format": {"csv"}, "ids": {"exact"}, "precision": {"ns"}})
 		return router.ExportWithExtent(ctx, out, r.question, r.parameters)
 	}}
-	if r.question == "voltage" {
+	if r.question == "voltage" || r.question == "breaks" {
 		report.Keys = 1
 	}
-	return report, slices.Contains([]string{"energy", "total", "voltage"}, r.question) || len(by) > 0 && by[0] != "meter"
+	return report, slices.Contains([]string{"energy", "total", "breaks", "voltage"}, r.question) || len(by) > 0 && by[0] != "meter"
 }
 
 // columns returns the fields that the answer has, which is none in a listing of ids.

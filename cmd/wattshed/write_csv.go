@@ -54,20 +54,11 @@ func (f *csvFlags) given() (given bool) {
 	return given
 }
 
-func (f *csvFlags) check() (err error) {
+// checkSpelling reads the flags that say how any table spells its times and numbers.
+func (f *csvFlags) checkSpelling() (err error) {
 	switch order := f.options.DateOrder; {
 	case order != "" && order != csvimport.DayFirst && order != csvimport.MonthFirst && order != csvimport.YearFirst:
 		return fmt.Errorf("--date-order %q is not one of dmy, mdy and ymd", order)
-	case !slices.Contains([]csvimport.Dash{"", csvimport.PeriodEnd, csvimport.UTCOffset}, f.options.Dash):
-		return fmt.Errorf("--dash %q is neither period nor offset", f.options.Dash)
-	case f.options.Meter != "" && strings.ContainsFunc(f.options.Meter, func(c rune) bool { return !unicode.IsPrint(c) }):
-		return fmt.Errorf("--meter %q holds a character that does not show", f.options.Meter)
-	case csvimport.HasQuotes(f.options.Meter):
-		return fmt.Errorf("--meter %s begins or ends with a quote; leave that out", f.options.Meter)
-	case len(f.options.Fields) == 0:
-		return errors.New("--fields is empty")
-	case !(f.replay.Speed > 0) || f.replay.Speed != 1 && f.shiftTo == "":
-		return errors.New("--speed must be above 0, and needs --shift-to")
 	case f.decimal == "." || f.decimal == ",":
 		f.options.Decimal = f.decimal[0]
 	case f.decimal != "":
@@ -80,11 +71,30 @@ func (f *csvFlags) check() (err error) {
 	if f.zone != "" {
 		f.options.Zone = zone
 	}
+	return nil
+}
+
+func (f *csvFlags) check() (err error) {
+	switch {
+	case !slices.Contains([]csvimport.Dash{"", csvimport.PeriodEnd, csvimport.UTCOffset}, f.options.Dash):
+		return fmt.Errorf("--dash %q is neither period nor offset", f.options.Dash)
+	case f.options.Meter != "" && strings.ContainsFunc(f.options.Meter, func(c rune) bool { return !unicode.IsPrint(c) }):
+		return fmt.Errorf("--meter %q holds a character that does not show", f.options.Meter)
+	case csvimport.HasQuotes(f.options.Meter):
+		return fmt.Errorf("--meter %s begins or ends with a quote; leave that out", f.options.Meter)
+	case len(f.options.Fields) == 0:
+		return errors.New("--fields is empty")
+	case !(f.replay.Speed > 0) || f.replay.Speed != 1 && f.shiftTo == "":
+		return errors.New("--speed must be above 0, and needs --shift-to")
+	}
+	if err := f.checkSpelling(); err != nil {
+		return err
+	}
 	f.options.Relative, f.options.Units = f.shiftTo != "", csvimport.Units{}
 	if !f.options.Relative {
 		return nil
 	}
-	if err := f.parseShift(zone); err != nil {
+	if err := f.parseShift(cmp.Or(f.options.Zone, time.UTC)); err != nil {
 		return fmt.Errorf("--shift-to: %w", err)
 	}
 	return nil

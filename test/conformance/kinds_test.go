@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-func TestAFieldsKindIsSetOnce(t *testing.T) {
+func TestAFieldsKindIsSetAndChanged(t *testing.T) {
 	s := newSite(t)
 	n := s.single("")
 	patch := func(kinds string) answer {
@@ -19,7 +19,11 @@ func TestAFieldsKindIsSetOnce(t *testing.T) {
 	}
 	patch(``).is(200, `{"field_kinds":"-"}`)
 	patch(`"load":"power"`).is(200, `{"field_kinds":{"load":"power"}}`)
-	patch(`"load":"power_end"`).is(400, errorShape)
+	patch(`"load":"net:modulus=5"`).is(400, errorShape)
+	patch(`"load":"power"`).is(200, `{"first_kinds":"-"}`)
+	patch(`"load":"power_end"`).is(200, `{"field_kinds":{"load":"power_end"},"first_kinds":{"load":"power"}}`)
+	patch(`"load":"counter:rate=7"`).is(200, `{"field_kinds":{"load":"counter:rate=7,slack=1"},"first_kinds":{"load":"power"}}`)
+	n.send(http.MethodPatch, "/v1/settings", `{"first_kinds":{"load":"net"}}`).is(400, errorShape)
 	// Scripts that are run again must do no harm.
 	for range 2 {
 		s.run("settings --url http://%s --add-fields kwh --field-kind load=power --field-kind kwh=register:modulus=1e5,slack=0.5", n.http)

@@ -72,9 +72,13 @@ func List(caller Caller, sel point.Selector, limit int) (Listing, error) {
 	return ask(caller, question{Keys: keysOf(sel), Limit: limit}, listTimeout)
 }
 
-// ListExchanges is List for the exchanges. The cluster must have cluster.FormatFacts.
+// ListExchanges is List for the exchanges.
 func ListExchanges(caller Caller, sel point.Selector, limit int) (Listing, error) {
-	return ask(caller, question{Keys: keysOf(sel), Limit: limit, Exchanges: true}, listTimeout)
+	listing, err := ask(caller, question{Keys: keysOf(sel), Limit: limit, Exchanges: true}, listTimeout)
+	if !listing.Exchanges { // There are none. A leader from before cluster format 5 lists the labels.
+		return Listing{}, err
+	}
+	return listing, err
 }
 
 func keysOf(sel point.Selector) (keys []keyRange) {

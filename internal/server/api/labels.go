@@ -1,27 +1,14 @@
 package api
 
 import (
-	"cmp"
-	"context"
-	"encoding/csv"
 	"encoding/json"
-	"errors"
-	"fmt"
-	"io"
 	"math/rand/v2"
 	"net/http"
-	"strings"
 	"time"
 
-	"github.com/klauspost/compress/gzip"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
-	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/role/labelling"
-	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
@@ -37,98 +24,42 @@ const (
 	maxLabelLine, labelPause = 64 << 10, time.Minute
 )
 
-// LabelRoutes import labels, and read them back.
+// LabelRoutes import labels and exchanges, and read them back.
 func LabelRoutes(agent *member.Agent) []Route {
 	turns := sched.NewSemaphore(sched.Real{}, importsAtOnce)
-	post := func(w http.ResponseWriter, r *http.Request) {
-		connection, result := http.NewResponseController(w), labelling.Result{}
-		current, err := formed(agent.View())
-		switch {
-		case err != nil:
-		case current.Settings.ColdURL == "":
-			err = rpc.Errorf(rpc.Invalid, "labels are kept in the cold store, and this cluster has none; add one with `wattshed settings --cold-url`")
-		case !turns.Acquire(1, labelPause):
-			err = fmt.Errorf("this node is importing %d other tables; send this one again", importsAtOnce)
-		default:
-			result, err = importLabels(agent, r, patientBody{r, connection})
-			turns.Release(1)
-			if rpc.CodeOf(err) == rpc.Invalid {
-				err = cmp.Or(context.Cause(r.Context()), err)
+	lister := func(list func(*member.Agent, *readForm) (any, error)) http.HandlerFunc {
+		return inTurns(listingsAtOnce, answerJSON(http.StatusOK, func(r *http.Request) (any, error) {
+			if _, err := formed(agent.View()); err != nil {
+				return nil, err
 			}
-		}
-		_ = connection.SetWriteDeadline(time.Now().Add(jsonTimeout)) // It fails only on a connection that is closed.
-		if err != nil {
-			writeReadError(w, err)
-			return
-		}
-		writeJSON(w, http.StatusOK, result)
+			return list(agent, &readForm{values: r.URL.Query()})
+		}))
 	}
-	get := answerJSON(http.StatusOK, func(r *http.Request) (any, error) {
-		if _, err := formed(agent.View()); err != nil {
-			return nil, err
-		}
-		return listLabels(agent, &readForm{values: r.URL.Query()})
-	})
-	return []Route{{"POST /v1/labels", auth.Admin, post}, {"GET /v1/labels", auth.Read, inTurns(listingsAtOnce, get)}}
+	return []Route{
+		{"POST /v1/labels", auth.Admin, labelsTable.serve(agent, turns)}, {"GET /v1/labels", auth.Read, lister(listLabels)},
+		{"POST /v1/exchanges", auth.Admin, exchangesTable.serve(agent, turns)}, {"GET /v1/exchanges", auth.Read, lister(listExchanges)},
+	}
 }
 
-// patientBody lets a body take any time while it keeps coming, and its request is not stopped.
-type patientBody struct {
-	request    *http.Request
-	connection *http.ResponseController
-}
+var labelsTable = tableKind{"labels", "meter,from,feeder,region", beginLabels}
 
-func (b patientBody) Read(p []byte) (int, error) {
-	_ = b.connection.SetReadDeadline(time.Now().Add(labelPause)) // It fails only on a connection that is closed.
-	defer func() { _ = b.connection.SetReadDeadline(time.Time{}) }()
-	ctx := b.request.Context()
-	if ctx.Err() != nil {
-		return 0, ctx.Err()
-	}
-	defer context.AfterFunc(ctx, func() { _ = b.connection.SetReadDeadline(time.Now()) })()
-	return b.request.Body.Read(p)
-}
-
-// importLabels makes a version of a table in CSV. One bad row refuses the whole table.
-func importLabels(agent *member.Agent, r *http.Request, body io.Reader) (result labelling.Result, err error) {
-	f := &readForm{values: r.URL.Query()}
-	replace := f.choice("replace", "false", "true") == "true"
-	f.precision, _ = parsePrecision(f.text("precision")) // The route has checked it.
-	if r.Header.Get("Content-Encoding") == "gzip" {
-		body, err = gzip.NewReader(body)
-	}
-	if err = cmp.Or(f.err, invalid(err)); err != nil {
-		return result, err
-	}
-	table, err := openLabelTable(body, f.precision)
+func beginLabels(agent *member.Agent, token string, names []string, p precision) (*tableImport, error) {
+	header, err := labels.ParseHeader(names)
 	if err != nil {
-		return result, invalid(err)
+		return nil, err
 	}
-	job := labelling.NewImport(agent, rand.Uint64(), callerOf(r).Token, &table.header)
-	defer job.Close()
-	if err := admitFacts(agent, job); err != nil {
-		return result, err
-	}
-	for {
-		switch cells, from, err := table.next(); {
-		case errors.Is(err, io.EOF):
-			return commitLabels(agent, senderOf(r), job, replace)
-		case err != nil:
-			return result, invalid(fmt.Errorf("%w: %w", labels.ErrInvalid, err))
-		default:
-			if err := job.Add(cells, from); err != nil {
-				return result, err
-			}
+	var row []string
+	var from int64
+	job := &tableImport{Import: labelling.NewImport(agent, rand.Uint64(), token, &header)}
+	job.add = func() error { return job.Add(row, from) }
+	job.read = func(cells []string) error {
+		err := header.Check(cells)
+		if row, from = cells, 0; err == nil && header.From >= 0 && cells[header.From] != "" {
+			from, err = p.parseTime("from", cells[header.From])
 		}
+		return err
 	}
-}
-
-// admitFacts refuses a table that some of the cluster's programs could not read.
-func admitFacts(agent *member.Agent, job *labelling.Import) error {
-	if job.DeclaresFacts() && agent.View().Format < cluster.FormatFacts {
-		return rpc.Errorf(rpc.Unavailable, "exchanges, _rate and _interval need cluster format %d; send the file again once every node is upgraded", cluster.FormatFacts)
-	}
-	return nil
+	return job, nil
 }
 
 func commitLabels(agent *member.Agent, sender member.Sender, job *labelling.Import, replace bool) (result labelling.Result, _ error) {
@@ -144,61 +75,6 @@ func commitLabels(agent *member.Agent, sender member.Sender, job *labelling.Impo
 	return result, err
 }
 
-// labelTable reads a table of labels.
-type labelTable struct {
-	header    labels.Header
-	rows      *csv.Reader
-	room      *io.LimitedReader // bounds each row
-	precision precision
-}
-
-func openLabelTable(body io.Reader, p precision) (t *labelTable, err error) {
-	t = &labelTable{room: &io.LimitedReader{R: transform.NewReader(body, unicode.BOMOverride(transform.Nop))}, precision: p}
-	t.rows = csv.NewReader(t.room)
-	t.rows.ReuseRecord, t.rows.TrimLeadingSpace = true, true
-	cells, err := t.read()
-	if errors.Is(err, io.EOF) {
-		return nil, errors.New("the body is empty; it should be CSV with a header such as meter,from,feeder,region")
-	}
-	if err == nil {
-		t.header, err = labels.ParseHeader(cells)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%w; this call takes plain CSV with commas, and `wattshed labels import` reads other forms", err)
-	}
-	return t, nil
-}
-
-// read returns the trimmed cells of the next row that has any.
-func (t *labelTable) read() (cells []string, err error) {
-	for filled := false; !filled && err == nil; {
-		t.room.N = maxLabelLine
-		if cells, err = t.rows.Read(); t.room.N <= 0 {
-			return nil, fmt.Errorf("a row has over %d KiB, or a quote is never closed", maxLabelLine>>10)
-		}
-		for i, cell := range cells {
-			cells[i] = strings.TrimSpace(cell)
-			filled = filled || cells[i] != ""
-		}
-	}
-	return cells, err
-}
-
-// next returns a row, and the time from which it holds.
-func (t *labelTable) next() (cells []string, from int64, err error) {
-	if cells, err = t.read(); err != nil {
-		return nil, 0, err
-	}
-	if err = t.header.Check(cells); err == nil && t.header.From >= 0 && cells[t.header.From] != "" {
-		from, err = t.precision.parseTime("from", cells[t.header.From])
-	}
-	if err != nil {
-		line, _ := t.rows.FieldPos(0)
-		err = fmt.Errorf("line %d: %w", line, err)
-	}
-	return cells, from, err
-}
-
 // labelRow is a meter's labels from a time on. That is left out if they have always held.
 type labelRow struct {
 	Meter  string            `json:"meter"`
@@ -206,20 +82,12 @@ type labelRow struct {
 	Labels map[string]string `json:"labels"`
 }
 
-func listLabels(groups labelling.Caller, f *readForm) (any, error) {
-	f.precision, _ = parsePrecision(f.text("precision")) // The route has checked it.
-	q, limit := f.query(0, 0), f.count("limit", maxMeterPage, maxMeterPage)
-	sel, some := q.Selector, true
-	if after := f.text("after"); after != "" {
-		sel, some = query.StartingAt(sel, after+"\x00")
-	}
+func listLabels(agent *member.Agent, f *readForm) (any, error) {
+	sel, limit := f.tablePage()
 	if f.err != nil {
 		return nil, f.err
 	}
-	if !some {
-		sel = point.Selector{Keys: point.KeyRange{End: "\x00"}}
-	}
-	listing, err := labelling.List(groups, sel, limit)
+	listing, err := labelling.List(agent, sel, limit)
 	answer := struct {
 		Rows     []labelRow `json:"rows"`
 		Names    []string   `json:"names"`

@@ -96,12 +96,12 @@ paths:
   /v1/energy:
     parameters: &energy [*meter, *prefix, *label, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain, *step, *tz, *by,
       {name: field, in: query, required: true, description: A field that has a kind, schema: {type: string}, example: load},
-      {name: hold, in: query, description: The longest time for which one reading counts, schema: {type: string, default: 15m}}]
+      {name: hold, in: query, description: "The longest time for which one reading counts. By default 15m, or one and a half times a meter's `_interval` if that is longer", schema: {type: string}}]
     get: &getEnergy
       tags: [router]
       summary: The energy of each step
       x-scope: read
-      description: Rows have `meters`, `value`, `import` and `export`, and for a register `breaks`
+      description: Rows have `meters`, `value`, `import` and `export`, and for a total `breaks`. One that is `estimated` says how much in `estimated_part`
       responses: *rows
     post: *getEnergy
   /v1/total:
@@ -165,7 +165,7 @@ paths:
                 required: [rows, names, version]
                 properties:
                   rows: {type: array, items: {type: object, required: [meter, labels], properties: {meter: {type: string}, from: {$ref: "#/components/schemas/Time"}, labels: {type: object}}}}
-                  names: {type: array, items: {type: string}}
+                  names: {type: array, items: {type: string}, description: "The labels, and then any of the facts `_rate` and `_interval`"}
                   version: {type: integer}
                   next: {type: string}
         default: *error
@@ -179,6 +179,45 @@ paths:
         "200":
           description: The new version, and how many meters the table had
           content: {application/json: {schema: {type: object, required: [version, meters], properties: {version: {type: integer}, meters: {type: integer}}}}}
+        default: *error
+  /v1/exchanges:
+    get:
+      summary: The declared exchanges of meters
+      x-scope: read
+      parameters: [*meter, *prefix, *limit, *after, *precision]
+      responses:
+        "200":
+          description: Rows in order of meter and time. If there is `next`, pass it as `after`
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rows, version]
+                properties:
+                  rows:
+                    type: array
+                    items:
+                      type: object
+                      required: [meter, field, at, final, initial]
+                      properties: {meter: {type: string}, field: {type: string}, at: {$ref: "#/components/schemas/Time"}, final: {type: number}, initial: {type: number}}
+                  version: {type: integer}
+                  next: {type: string}
+        default: *error
+    post:
+      summary: Import exchanges. Either all the rows take effect, or none does. A row with neither number withdraws one
+      x-scope: admin
+      parameters: [*precision, {name: replace, in: query, description: Drop all present exchanges, schema: {type: boolean, default: false}}]
+      requestBody:
+        content: {text/csv: {schema: {type: string}, example: "meter,field,at,final,initial\na,kwh,2027-01-05T10:02:10Z,8005,118\n"}}
+      responses:
+        "200":
+          description: The new version, and what the table had. `unmatched` counts the withdrawals that found nothing. A count of 0 is left out
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version, meters]
+                properties: {version: {type: integer}, meters: {type: integer}, declared: {type: integer}, withdrawn: {type: integer}, unmatched: {type: integer}}
         default: *error
   /v1/changes:
     parameters: [*meter, *prefix, *precision, *format, *ids, *end_mark, *timeout, *explain,
@@ -869,6 +908,7 @@ components:
         ignore_tags: *texts
         field_tags: *texts
         field_kinds: &kinds {type: object, additionalProperties: *text}
+        first_kinds: {type: object, additionalProperties: *text, description: The first kind of each field whose kind has changed}
         measurements: *texts
         dropping: &dropping {$ref: "#/components/schemas/Dropping"}
     Dropping:

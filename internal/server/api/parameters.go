@@ -57,6 +57,8 @@ var urlParameters = map[string]parameters{
 	"GET /v1/partitions": takes("from to meter"),
 	"GET /v1/labels":     takes("meter... prefix", ofPages),
 	"POST /v1/labels":    takes("replace"),
+	"GET /v1/exchanges":  takes("meter... prefix", ofPages),
+	"POST /v1/exchanges": takes("replace"),
 	"GET /v1/ticket":     takes("for renew"),
 	"GET /v1/load":       takes("span"),
 	pointsPattern:        takes("piece"),

@@ -44,7 +44,7 @@ func (f *figureFormat) appendRows(dst []byte, r *query.Rows) []byte {
 	f.head = appendCSVKey(f.head[:0], f.form, f.answer, r.Meter)
 	for i, t := range r.Times {
 		if dst = append(dst, f.head...); figures.Timed {
-			dst = append(f.times.append(append(f.times.append(dst, t), ','), f.answer.End(t)), ',')
+			dst = append(f.times.append(append(f.times.append(dst, t), ','), f.answer.EndOf(r, i)), ',')
 		}
 		for c := range figures.Columns {
 			dst = append(appendFigure(dst, &figures.Columns[c], r.Values[c][i], "", ""), ',')
@@ -66,7 +66,7 @@ func (f *figureFormat) appendJSONRows(dst []byte, r *query.Rows) []byte {
 		}
 		if dst, f.rows = append(dst, f.head...), true; figures.Timed {
 			dst = append(f.times.append(append(append(dst, `"time":`...), quote...), t), quote...)
-			dst = append(append(f.times.append(append(append(dst, `,"end":`...), quote...), f.answer.End(t)), quote...), ',')
+			dst = append(append(f.times.append(append(append(dst, `,"end":`...), quote...), f.answer.EndOf(r, i)), quote...), ',')
 		}
 		for c := range figures.Columns {
 			dst = appendMember(dst, &figures.Columns[c], r.Values[c][i])

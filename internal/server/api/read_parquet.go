@@ -62,7 +62,7 @@ func (*parquetFormat) fork() rowFormat { return nil }
 
 func (p *parquetFormat) appendRows(dst []byte, r *query.Rows) []byte {
 	p.out = dst
-	p.err = p.writer.Add(r, len(r.Times), p.answer.End)
+	p.err = p.writer.Add(r, len(r.Times), p.answer.EndOf)
 	p.reserve()
 	return p.out
 }

@@ -188,7 +188,7 @@ func (d *draft) fill(ctx context.Context, sel point.Selector) error {
 			continue
 		}
 		n := d.room(rows)
-		if err := d.writer.Add(rows, n, answer.End); err != nil {
+		if err := d.writer.Add(rows, n, answer.EndOf); err != nil {
 			return err
 		}
 		d.meter, d.last, d.rows = append(d.meter[:0], rows.Meter...), rows.Times[max(0, n-1)], d.rows+int64(n)

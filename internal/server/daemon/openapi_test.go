@@ -138,7 +138,7 @@ func TestTheDescriptionHasEveryRouteAndNoOther(t *testing.T) {
 func TestEveryAnswerMatchesTheDescription(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, local.Config{Stores: 1, Routers: 2})
-	send(t, c, "PATCH", c.RouterURLs()[0]+"/v1/settings", `{"field_kinds":{"load":"power"}}`)
+	send(t, c, "PATCH", c.RouterURLs()[0]+"/v1/settings", `{"field_kinds":{"load":"power","temperature":"register"}}`)
 	send(t, c, "POST", c.RouterURLs()[0]+"/v1/edits", `{"request_id":"first","kind":"import"}`)
 	good := fmt.Sprintf("r,meter=a voltage=199.5,load=1 %[1]d\nr,meter=b voltage=230 %[1]d\n", time.Now().UnixNano())
 	if got := send(t, c, "POST", c.RouterURLs()[0]+"/write", good); got.status != http.StatusNoContent {
@@ -162,6 +162,8 @@ func TestEveryAnswerMatchesTheDescription(t *testing.T) {
 			body = `{"url":"` + c.Process(local.ColdStore).URL() + `/lake","from":"2027-01-01T00:00:00Z","to":"2027-01-02T00:00:00Z"}`
 		case o.String() == "POST /v1/labels":
 			body = "meter,from,feeder\na,,F1\n"
+		case o.String() == "POST /v1/exchanges":
+			body = "meter,field,at,final,initial\na,temperature,2027-01-05T10:02:10Z,8005,118\n"
 		case o.Path == "/v1/queries/{id}":
 			status = http.StatusNotFound
 		case o.Path == "/v1/init":

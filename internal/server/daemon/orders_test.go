@@ -114,6 +114,13 @@ func lateCases(t *testing.T, admin *client.Client) map[string]lateCase {
 			return err
 		}
 	}
+	exchange := func(readings string) func() error {
+		return func() error {
+			table := strings.NewReader("meter,field,at,final,initial\nm,load,2027-01-05T10:00:00Z," + readings)
+			_, err := admin.ImportExchanges(t.Context(), table, table.Size(), client.LabelOptions{})
+			return err
+		}
+	}
 	keep := func(d time.Duration) func() error {
 		return call("PATCH", "/v1/settings", object{"hot_retention": d, "allow_loss": true})
 	}
@@ -128,6 +135,7 @@ func lateCases(t *testing.T, admin *client.Client) map[string]lateCase {
 		"DELETE /v1/tokens/{name}":        {both(grant("b"), revoke("b")), both(revoke("b"), grant("b")), "/v1/tokens"},
 		"POST /v1/revoke":                 {call("POST", "/v1/revoke", object{"tokens_since": time.Unix(1, 0)}), both(revoke("c"), grant("c")), "/v1/tokens"},
 		"POST /v1/labels":                 {label("F1"), label("F2"), "/v1/labels?prefix="},
+		"POST /v1/exchanges":              {exchange("8005,118"), exchange(","), "/v1/exchanges?prefix="},
 		"POST /v1/nodes/{name}/retire":    {retire, reinstate, ""},
 		"POST /v1/nodes/{name}/reinstate": {reinstate, retire, ""},
 		"POST /v1/maintenance":            {maintain(time.Hour), maintain(0), ""},
@@ -161,7 +169,7 @@ func TestAnOrderThatArrivesAfterALaterOneDoesNothing(t *testing.T) {
 			again := proxy.record(t, held, late.first)
 			must(t, late.contrary())
 			before, got, want := state(late.listing), again(), "its first answer"
-			refused := held || o.Path == "/v1/labels"
+			refused := held || o.Path == "/v1/labels" || o.Path == "/v1/exchanges"
 			if refused {
 				want = "a 412"
 			}

@@ -9,7 +9,7 @@ import (
 )
 
 // addRows gives every column its cells of the first n rows of a run.
-func (w *Writer) addRows(r *query.Rows, n int, end func(start int64) int64) {
+func (w *Writer) addRows(r *query.Rows, n int, end rowEnd) {
 	keys := len(w.layout.keys())
 	switch {
 	case w.layout.Labelled:
@@ -23,7 +23,7 @@ func (w *Writer) addRows(r *query.Rows, n int, end func(start int64) int64) {
 	case w.layout.IDsOnly:
 	case figures != nil:
 		if figures.Timed {
-			addSpans(rest, r.Times[:n], end)
+			addSpans(rest, r, n, end)
 			rest = rest[endColumn+1:]
 		}
 		for i, figure := range figures.Columns {
@@ -47,11 +47,12 @@ func (w *Writer) addRows(r *query.Rows, n int, end func(start int64) int64) {
 	}
 }
 
-func addSpans(columns []column, starts []int64, end func(start int64) int64) {
+func addSpans(columns []column, r *query.Rows, n int, end rowEnd) {
+	starts := r.Times[:n]
 	addWords(&columns[timeColumn], starts)
 	ends := columns[endColumn].extend(len(starts))
-	for i, start := range starts {
-		ends[i] = uint64(end(start))
+	for i := range starts {
+		ends[i] = uint64(end(r, i))
 	}
 }
 
@@ -63,8 +64,8 @@ func addPoints(columns []column, r *query.Rows, n int) {
 	}
 }
 
-func (w *Writer) addSummaries(columns []column, r *query.Rows, n int, end func(start int64) int64) {
-	addSpans(columns, r.Times[:n], end)
+func (w *Writer) addSummaries(columns []column, r *query.Rows, n int, end rowEnd) {
+	addSpans(columns, r, n, end)
 	addWords(&columns[countColumn], r.Counts[:n])
 	w.means = slices.Grow(w.means[:0], n)[:n]
 	for f := range r.Fields {

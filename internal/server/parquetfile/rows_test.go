@@ -107,7 +107,7 @@ func TestEveryCellComesBack(t *testing.T) {
 		for run := range size.runs {
 			r, rows := drawRun(rng, run%3 == 1)
 			taken := len(rows) - run%2
-			if want = append(want, rows[:taken]...); w.Add(r, taken, minuteAfter) != nil {
+			if want = append(want, rows[:taken]...); w.Add(r, taken, func(r *query.Rows, i int) int64 { return minuteAfter(r.Times[i]) }) != nil {
 				break
 			}
 		}

@@ -74,8 +74,11 @@ func (w *Writer) Memory() int {
 	return UsualMemory + len(w.footer.RowGroups)*len(w.columns)*footerBytes
 }
 
-// Add writes the first n rows of a run. End returns where the summary that starts at a time ends.
-func (w *Writer) Add(r *query.Rows, n int, end func(start int64) int64) error {
+// A rowEnd returns where one of a run's summaries or figures ends.
+type rowEnd = func(r *query.Rows, row int) int64
+
+// Add writes the first n rows of a run.
+func (w *Writer) Add(r *query.Rows, n int, end rowEnd) error {
 	if n > 0 {
 		w.addRows(r, n, end)
 	}

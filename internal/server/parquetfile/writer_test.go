@@ -26,7 +26,7 @@ func BenchmarkQuarterHours(b *testing.B) {
 	}
 	w, rows := NewWriter(io.Discard, Columns{Fields: []string{"a", "b", "c"}}), 0
 	for ; b.Loop(); rows += 96 {
-		if err := w.Add(&days[rows/96%len(days)], 96, func(start int64) int64 { return start + step }); err != nil {
+		if err := w.Add(&days[rows/96%len(days)], 96, func(r *query.Rows, i int) int64 { return r.Times[i] + step }); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -3,11 +3,13 @@ package labels
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -38,6 +40,23 @@ type Exchange struct {
 
 // ExchangeColumns are the columns that a table of exchanges must have.
 var ExchangeColumns = []string{"meter", "field", "at", "final", "initial"}
+
+// ExchangeHeader has the places of those columns in a table.
+type ExchangeHeader struct{ Meter, Field, At, Final, Initial int }
+
+// ParseExchangeHeader reads the first row of a table, which may have other columns too.
+func ParseExchangeHeader(cells []string) (h ExchangeHeader, _ error) {
+	for i, place := range []*int{&h.Meter, &h.Field, &h.At, &h.Final, &h.Initial} {
+		name := ExchangeColumns[i]
+		if *place = Index(cells, name); *place < 0 {
+			return h, fmt.Errorf("the header has no column %s; it should have %s, and is %.40q", name, strings.Join(ExchangeColumns, ","), cells[:min(len(cells), 12)])
+		}
+		if Index(cells[*place+1:], name) >= 0 {
+			return h, fmt.Errorf("the header has the column %s twice", name)
+		}
+	}
+	return h, nil
+}
 
 // ParseExchange reads the cells of a row, less its time.
 func ParseExchange(meter, field, final, initial string) (Exchange, error) {
@@ -80,9 +99,15 @@ func (b *Batch) AddExchange(e Exchange) {
 		if e.Withdrawn {
 			b.put("")
 		} else {
-			b.put(strconv.FormatFloat(reading+0, 'g', -1, 64)) // Adding 0 gives -0 the spelling of 0.
+			text, _ := json.Marshal(reading) // It is finite.
+			b.put(string(text))
 		}
 	}
+}
+
+// ExchangeCells names the values of a row of a file of exchanges. The numbers are spelled as JSON may spell them.
+func ExchangeCells(values []string) (field, final, initial string) {
+	return values[exchangeField], values[exchangeFinal], values[exchangeInitial]
 }
 
 // ExchangeField returns the field of a row of a file of exchanges.

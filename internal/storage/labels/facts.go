@@ -18,8 +18,11 @@ const (
 	maxColumns
 )
 
+// The names of the facts' columns.
+const RateName, IntervalName = "_rate", "_interval"
+
 // factNames are in order of place.
-var factNames = []string{"_rate", "_interval"}
+var factNames = []string{RateName, IntervalName}
 
 // Limits on facts. One and a half of the longest interval is within the longest hold of a query.
 const (

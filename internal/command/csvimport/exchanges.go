@@ -1,0 +1,79 @@
+package csvimport
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/veltra-grid/wattshed/internal/data/marks"
+	"github.com/veltra-grid/wattshed/internal/storage/labels"
+)
+
+// exchangeCopy is the state of CopyExchanges.
+type exchangeCopy struct {
+	*tableCopy
+	header labels.ExchangeHeader
+}
+
+// CopyExchanges is CopyLabels for a table of exchanges. Columns may name any of its five. It leaves out all others.
+func CopyExchanges(out io.Writer, text io.Reader, options Options) error {
+	c := &exchangeCopy{tableCopy: newTableCopy(out, text, options)}
+	roles := map[string][]string{
+		"meter": usualNames["meter"], "field": usualNames["field"], "at": slices.Concat([]string{"at"}, usualNames["time"], usualNames["date"]),
+		"final": {"final", "final_reading"}, "initial": {"initial", "initial_reading"},
+	}
+	if err := c.findHeader(roles, options.Columns, strings.Join(labels.ExchangeColumns, ","), c.parseHeader); err != nil {
+		return err
+	}
+	c.times.head(c.names[c.header.At], options.Columns)
+	return c.copyRows(labels.ExchangeColumns, c.convert, labels.ErrInvalidExchanges)
+}
+
+func (c *exchangeCopy) parseHeader(names []string) (err error) {
+	if c.header, err = labels.ParseExchangeHeader(names); err != nil {
+		return fmt.Errorf("%w; --column gives a column's name, as in --column at=Date", err)
+	}
+	return nil
+}
+
+func (c *exchangeCopy) convert(cells []string) ([]string, error) {
+	h := &c.header
+	meter, field := cells[h.Meter], cells[h.Field]
+	if slices.Contains(cells, c.names[h.Meter]) && slices.Contains(cells, c.names[h.Final]) {
+		return nil, errors.New("this is a header, and differs from the first; import each table by itself")
+	}
+	at, badTime := c.time(cells)
+	final, badFinal := c.reading("final", cells[h.Final])
+	initial, badInitial := c.reading("initial", cells[h.Initial])
+	if err := cmp.Or(checkText(meter), checkID(meter), badTime, badFinal, badInitial); err != nil {
+		return nil, err
+	}
+	_, err := labels.ParseExchange(meter, field, final, initial)
+	return []string{meter, field, at, final, initial}, err
+}
+
+// time refuses a date whose time of day is in another column, since midnight would name the wrong step.
+func (c *exchangeCopy) time(cells []string) (string, error) {
+	text, clock := cells[c.header.At], slices.IndexFunc(cells, func(cell string) bool { return isTimeOfDay(cell) && clockAlone.MatchString(cell) })
+	switch {
+	case text == "":
+		return "", errors.New("the row does not say at what time the meter was exchanged")
+	case clock == c.header.At || clock >= 0 && !strings.Contains(text, ":"):
+		return "", fmt.Errorf("the time of day %s stands alone in the column %q; put it in one cell with its date", cells[clock], c.names[clock])
+	}
+	return c.instant(text)
+}
+
+// reading takes a database's NULL for an empty cell. Any other mark may mean that the meter could not be read, and withdraws nothing.
+func (c *exchangeCopy) reading(column, cell string) (string, error) {
+	if cell == "" || marks.IsNull(cell) {
+		return "", nil
+	}
+	if err := checkText(cell); err != nil {
+		return "", err
+	}
+	return c.number(column, cell)
+}
