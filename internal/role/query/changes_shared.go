@@ -1,6 +1,8 @@
 package query
 
 import (
+	"slices"
+
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
@@ -22,7 +24,7 @@ func (a *Answer) withSharedBuckets(source cursor) cursor {
 		rows, err := source()
 		if rows == nil {
 			if len(added) > 0 {
-				all.notices, added = append(a.notices, added...), nil
+				all.notices, added = slices.Concat(a.notices, added), nil
 				all.join()
 				a.notices = all.notices
 			}

@@ -65,11 +65,25 @@ func (r *Router) Prospect() (reason point.Outcome, detail string) {
 	return reason, detail
 }
 
+// Unformed is the Detail of a request that comes before the cluster has formed.
+const Unformed = "this router has no scheme yet; the cluster may still need `wattshed init`"
+
+// MeterTag returns the cluster's, or "" until the cluster has formed.
+func (r *Router) MeterTag() string {
+	if view := r.agent.View(); view.Formed() {
+		return view.Settings.MeterTag
+	}
+	return ""
+}
+
+// CountInvalid counts lines that were refused before they reached the router.
+func (r *Router) CountInvalid(lines int) { r.refused[point.Invalid].Add(int64(lines)) }
+
 // obstacle returns why Submit refuses a request whole, or Stored.
 func (r *Router) obstacle() (reason point.Outcome, detail string) {
 	switch view, layout := r.current(); {
 	case !view.Formed():
-		return point.SchemeUnsure, "this router has no scheme yet; the cluster may still need `wattshed init`"
+		return point.SchemeUnsure, Unformed
 	case r.parcelBytes.Load() > maxParcelBytes:
 		return point.Overloaded, "this router holds as many unanswered points as it may"
 	case !layout.answers() || r.CutOffFor != nil && r.CutOffFor() >= AnswerWithin:

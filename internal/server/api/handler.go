@@ -101,7 +101,7 @@ func explainNoRoute(mux *http.ServeMux, w http.ResponseWriter, r *http.Request) 
 			"this process has no %.100q; writes and queries go to a node with the router role, and /openapi.yaml lists the endpoints", r.URL.Path))
 		return
 	}
-	if r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, "/write") && r.Referer() != "" {
+	if r.Method == http.MethodGet && writePaths[r.URL.Path] != nil && r.Referer() != "" {
 		// Telegraf would drop its batch on a 405.
 		writeError(w, http.StatusBadGateway, "a redirect has turned this write into a GET, and lost its points; use the final URL, or redirect with 307 or 308")
 		return

@@ -39,6 +39,19 @@ paths:
         - {name: precision, in: query, description: Unit of the timestamps. With auto each line's is judged by its size, schema: {type: string, default: auto, enum: [auto, second, millisecond, microsecond, nanosecond]}}
       requestBody: *lines
       responses: *written
+  /v1/write/json:
+    post:
+      tags: [router]
+      summary: Write readings in JSON, singly, in arrays or one after another. An answer's lines count the readings
+      x-scope: write
+      parameters:
+        - {name: precision, in: query, description: Unit of a time that is a number, schema: {type: string, default: ms, enum: [ns, us, ms, s]}}
+      requestBody:
+        content:
+          application/json:
+            schema: {oneOf: [{type: object}, {type: array, items: {type: object}}]}
+            example: {meter: north/f12/m00345, time: 1798761600000, voltage: 230.1, load: 1.25}
+      responses: *written
   /v1/admit:
     post:
       tags: [router]

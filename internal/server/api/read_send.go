@@ -34,9 +34,9 @@ type rowFormat interface {
 	end(dst []byte, err error) []byte
 }
 
-// send streams the answer to the client.
-func (f *readForm) send(w http.ResponseWriter, answer *query.Answer) {
-	format, next := newJSONFormat(f, answer), answer.Next
+// spelling returns the format that the form asks for, and the source of its rows.
+func (f *readForm) spelling(answer *query.Answer) (format rowFormat, next func() (*query.Rows, error)) {
+	format, next = newJSONFormat(f, answer), answer.Next
 	switch f.format {
 	case "csv":
 		format = &csvFormat{form: f, answer: answer}
@@ -50,6 +50,12 @@ func (f *readForm) send(w http.ResponseWriter, answer *query.Answer) {
 	if f.endMark != "" {
 		format = &markedFormat{rowFormat: format, ending: jsonFormat{form: f, answer: answer}}
 	}
+	return format, next
+}
+
+// send streams the answer to the client.
+func (f *readForm) send(w http.ResponseWriter, answer *query.Answer) {
+	format, next := f.spelling(answer)
 	// JSON, and an answer with a mark, say themselves whether they are whole.
 	table := f.format != "json" && f.endMark == ""
 	out := newSender(f.ctx, w)

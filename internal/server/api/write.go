@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -17,11 +18,14 @@ import (
 	"github.com/veltra-grid/wattshed/internal/server/intake"
 )
 
-// writePaths has the paths that take line protocol, and how each names the unit of its timestamps.
+const jsonWritePath = "/v1/write/json"
+
+// writePaths has the paths that take points, and how each names the unit of its timestamps.
 var writePaths = map[string]func(url.Values) (time.Duration, error){
 	"/write":           unitOf,
 	"/api/v2/write":    unitOf,
 	"/api/v3/write_lp": unitOfVersion3,
+	jsonWritePath:      unitOfJSON,
 }
 
 // WriteRoutes returns the endpoints that InfluxDB's clients write through. They need a front.Server.
@@ -94,12 +98,22 @@ func formatOf(r *http.Request, path string) (intake.Format, *intake.Fault) {
 	case encoding != intake.Identity && encoding != intake.Gzip && encoding != intake.Zstd:
 		return intake.Format{}, &intake.Fault{Status: http.StatusUnsupportedMediaType, Message: "Content-Encoding must be gzip, zstd or identity"}
 	}
-	return intake.Format{Unit: unit, Encoding: encoding}, nil
+	return intake.Format{Unit: unit, Encoding: encoding, JSON: path == jsonWritePath}, nil
 }
 
 func unitOf(query url.Values) (time.Duration, error) {
 	unit, err := parsePrecision(query.Get("precision"))
 	return cmp.Or(time.Duration(unit), time.Nanosecond), err
+}
+
+func unitOfJSON(query url.Values) (time.Duration, error) {
+	for name := range query {
+		if name != "precision" {
+			return 0, fmt.Errorf("there is no parameter %.40q; this call takes only precision", name)
+		}
+	}
+	unit, err := parsePrecision(query.Get("precision"))
+	return cmp.Or(time.Duration(unit), time.Millisecond), err
 }
 
 var unitsOfVersion3 = map[string]time.Duration{

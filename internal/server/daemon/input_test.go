@@ -47,8 +47,8 @@ func TestNoCallIgnoresAParameterOrAPartOfItsBody(t *testing.T) {
 	for _, o := range operationsOfVersion1(t) {
 		target, body := o.example(t, c)
 		refused(o.Method, target+"&dry_run=true", body, `no parameter "dry_run"`)
-		// The body that a sender asks about at /v1/admit has yet to be sent. That of an import is refused line by line.
-		if o.Path != "/v1/admit" && o.Path != "/v1/edits/{edit}/points" {
+		// The body that a sender asks about at /v1/admit has yet to be sent. That of an import or a write is refused line by line.
+		if !slices.Contains([]string{"/v1/admit", "/v1/edits/{edit}/points", "/v1/write/json"}, o.Path) {
 			refused(o.Method, target, `{"dry_run":true}`, "")
 		}
 	}

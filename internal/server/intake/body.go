@@ -42,6 +42,8 @@ const (
 type Format struct {
 	Unit     time.Duration // of the timestamps
 	Encoding Encoding
+	// JSON is set if the body has readings in JSON, and not line protocol.
+	JSON bool
 }
 
 // A Fault is a flaw in a request that no retry will mend.

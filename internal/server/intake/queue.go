@@ -27,6 +27,8 @@ const (
 	requestCost = 4 << 10
 	// lineCost is the least that a line costs, in the same unit.
 	lineCost = 16
+	// jsonCost is what a byte of JSON costs, likewise.
+	jsonCost = 2
 	// A write whose text costs misjudged times its guess, and more than workerShare, gets a new turn before it is parsed.
 	misjudged = 4
 	// usageHalfLife is how quickly the queue forgets what a sender has used.
@@ -55,6 +57,8 @@ type Router interface {
 	Shed(reason point.Outcome, detail string) router.Result
 	Claim(body []byte, unit time.Duration) (router.Result, bool)
 	Confirm(router.Result) router.Result
+	MeterTag() string
+	CountInvalid(lines int)
 }
 
 // A Sender is one source of writes, such as a connection.
@@ -89,6 +93,8 @@ type Write struct {
 	weighed bool          // the body has been decompressed, and its cost measured
 	cost    int64
 	turn    int64 // the lowest goes first
+	// unconverted has the readings of a body of JSON that could not be made lines.
+	unconverted router.Refusal
 }
 
 // Queue hands writes to a router as fast as its processors and its credit allow.
@@ -140,6 +146,7 @@ func (q *Queue) Offer(writes ...*Write) {
 	for _, w := range writes {
 		q.pace.arrive(len(w.Bytes))
 		w.arrived, w.worked, w.sent, w.weighed, w.cost = now, 0, len(w.Bytes), false, int64(len(w.Bytes))
+		w.unconverted = router.Refusal{}
 		if w.Encoding != Identity {
 			w.cost *= usualRatio
 		}
@@ -287,10 +294,16 @@ func (q *Queue) serve(which int, w *Write) {
 	}
 	// Done may run before Submit returns, and its caller may then use the Write again.
 	body, arrived, sent, done := w.Body, w.arrived, w.sent, w.Done
+	unconverted := w.unconverted
+	if n := len(unconverted.Lines); n > 0 {
+		q.router.CountInvalid(n)
+	}
 	w.Body = Body{}
 	q.router.Submit(router.Submission{
-		Body: body.Bytes, Unit: w.Unit, Timeout: router.AnswerWithin - (elapsed() - arrived), Sender: w.Sender.ID,
-		Done: func(result router.Result) { done(Outcome{Result: result, arrived: arrived, bytes: sent}) },
+		Body: body.Bytes, Unit: w.lineUnit(), Timeout: router.AnswerWithin - (elapsed() - arrived), Sender: w.Sender.ID,
+		Done: func(result router.Result) {
+			done(Outcome{Result: withUnconverted(result, unconverted), arrived: arrived, bytes: sent})
+		},
 	})
 	body.Release()
 }
@@ -299,7 +312,7 @@ func (q *Queue) claim(w *Write) (refusal router.Result, claimed bool) {
 	began := elapsed()
 	q.claiming.Add(1)
 	defer q.claiming.Add(-1)
-	refusal, claimed = q.router.Claim(w.Bytes, w.Unit)
+	refusal, claimed = q.router.Claim(w.Bytes, w.lineUnit())
 	if now := elapsed(); claimed && now-began > claimStall {
 		q.mu.Lock()
 		q.resumedAt = now
@@ -330,6 +343,15 @@ func (q *Queue) weigh(which int, w *Write) bool {
 		}
 		w.Release()
 		w.Body = text
+	}
+	if w.JSON && fault == nil {
+		tag := q.router.MeterTag()
+		if tag == "" {
+			w.finish(Outcome{Result: q.router.Shed(point.SchemeUnsure, router.Unformed)})
+			return false
+		}
+		cost = jsonCost * int64(len(w.Bytes))
+		fault = w.convert(tag)
 	}
 	cost = max(cost, int64(len(w.Bytes)), lineCost*int64(bytes.Count(w.Bytes, []byte{'\n'})))
 	again := fault == nil && cost > max(misjudged*w.cost, workerShare)

@@ -27,6 +27,8 @@ func (r *slowRouter) Submit(s router.Submission) {
 	s.Done(router.Result{Accepted: 1})
 }
 
+func (r *slowRouter) MeterTag() string                                  { return "meter" }
+func (r *slowRouter) CountInvalid(int)                                  {}
 func (r *slowRouter) Room() bool                                        { return !r.full.Load() }
 func (r *slowRouter) Prospect() (point.Outcome, string)                 { return point.Stored, "" }
 func (r *slowRouter) NextSending() (until, step time.Duration)          { return 0, 0 }

@@ -1,0 +1,196 @@
+// Package jsonreading turns readings in JSON into line protocol, so that one parser judges both. A reading is an object such as
+//
+//	{"meter":"north/f12/m00345","time":1798761600000,"voltage":230.1,"load":1.25}
+//
+// and a text holds any number of readings and arrays of them. Numbers pass through as text, so no id or value is rounded on the way.
+package jsonreading
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// The causes for which a reading is refused before it becomes a line.
+var (
+	errNoObject = errors.New("a reading must be an object")
+	errMeter    = errors.New(`a reading needs one "meter", which is a string or a number`)
+	errID       = errors.New("a meter id must be UTF-8 with no line break, and cannot end in a backslash")
+	errNoTime   = errors.New(`a reading needs one "time"`)
+	errTime     = errors.New(`"time" must be a number of whole nanoseconds after 1970, counted in the unit of precision, or an RFC 3339 string`)
+	errName     = errors.New("a field's name must be UTF-8 with no line break, and cannot be empty or end in a backslash")
+	errValue    = errors.New("a value must be a number, or null for none")
+	errNoValue  = errors.New("the reading has no value")
+)
+
+// A flaw in one reading must not cost the others, so the decoder leaves these to the Converter and the line parser.
+var lenient = []jsontext.Options{jsontext.AllowInvalidUTF8(true), jsontext.AllowDuplicateNames(true)}
+
+// A Converter keeps its buffers from one text to the next.
+type Converter struct {
+	MeterTag string
+	// Unit is that of a time which is a number. The lines are stamped in nanoseconds.
+	Unit time.Duration
+
+	source  bytes.Buffer
+	decoder jsontext.Decoder
+	// These are the parts of the present reading, as a line has them.
+	meter, stamp, fields []byte
+	name, text           []byte
+}
+
+// Append appends one line for each reading of the text. One that cannot be a line gets an empty line, and is passed to refuse with its
+// number from 1. If the text is not JSON, Append fails, and the caller drops what it has been told.
+func (c *Converter) Append(dst, text []byte, refuse func(reading int, cause error)) ([]byte, error) {
+	number := 0
+	err := c.each(text, func() error {
+		number++
+		cause, err := c.read()
+		if cause != nil {
+			refuse(number, cause)
+		} else {
+			dst = c.appendLine(dst)
+		}
+		dst = append(dst, '\n')
+		return err
+	})
+	return dst, err
+}
+
+// Split returns the text of each reading, up to any fault in the JSON.
+func (c *Converter) Split(text []byte) (readings [][]byte) {
+	_ = c.each(text, func() error {
+		reading, err := c.decoder.ReadValue()
+		if err == nil {
+			readings = append(readings, bytes.Clone(reading))
+		}
+		return err
+	})
+	return readings
+}
+
+// each calls consume whenever the decoder stands before a reading.
+func (c *Converter) each(text []byte, consume func() error) (err error) {
+	c.source = *bytes.NewBuffer(bytes.TrimPrefix(text, []byte("\ufeff")))
+	c.decoder.Reset(&c.source, lenient...)
+	for err == nil {
+		switch kind := c.decoder.PeekKind(); {
+		case kind == 0, kind == ']', kind == '[' && c.decoder.StackDepth() == 0:
+			_, err = c.decoder.ReadToken()
+		default:
+			err = consume()
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+// read takes in one reading. It returns the first cause to refuse that, and any fault in the JSON itself.
+func (c *Converter) read() (cause, err error) {
+	if c.decoder.PeekKind() != '{' {
+		return errNoObject, c.decoder.SkipValue()
+	}
+	c.meter, c.stamp, c.fields = c.meter[:0], c.stamp[:0], c.fields[:0]
+	_, err = c.decoder.ReadToken()
+	for err == nil && c.decoder.PeekKind() != '}' {
+		var flaw error
+		flaw, err = c.readMember()
+		cause = cmp.Or(cause, flaw)
+	}
+	if err == nil {
+		_, err = c.decoder.ReadToken()
+	}
+	return cmp.Or(cause, c.lack()), err
+}
+
+func (c *Converter) lack() error {
+	switch {
+	case len(c.meter) == 0:
+		return errMeter
+	case len(c.stamp) == 0:
+		return errNoTime
+	case len(c.fields) == 0:
+		return errNoValue
+	}
+	return nil
+}
+
+func (c *Converter) readMember() (cause, _ error) {
+	quoted, err := c.decoder.ReadValue()
+	if err != nil {
+		return nil, err
+	}
+	var badName error
+	c.name, badName = jsontext.AppendUnquote(c.name[:0], quoted)
+	value, err := c.decoder.ReadValue()
+	switch {
+	case err != nil:
+		return nil, err
+	case badName != nil:
+		return errName, nil
+	case string(c.name) == "meter":
+		return c.setMeter(value), nil
+	case string(c.name) == "time":
+		return c.setTime(value), nil
+	}
+	return c.addField(value), nil
+}
+
+func (c *Converter) setMeter(value jsontext.Value) (err error) {
+	id := []byte(value)
+	switch kind := value.Kind(); {
+	case len(c.meter) > 0, kind != '"' && kind != '0':
+		return errMeter
+	case kind == '"':
+		c.text, err = jsontext.AppendUnquote(c.text[:0], value)
+		id = c.text
+	}
+	if err != nil || !fitsALine(id) {
+		return errID
+	}
+	c.meter = appendEscaped(c.meter, id)
+	return nil
+}
+
+func (c *Converter) addField(value jsontext.Value) error {
+	switch kind := value.Kind(); {
+	case kind == 'n':
+		return nil
+	case kind != '0':
+		return errValue
+	case len(c.name) == 0 || !fitsALine(c.name):
+		return errName
+	}
+	c.fields = appendEscaped(append(c.fields, ','), c.name)
+	c.fields = append(append(c.fields, '='), value...)
+	return nil
+}
+
+// appendLine uses the measurement that every cluster takes.
+func (c *Converter) appendLine(dst []byte) []byte {
+	dst = appendEscaped(append(dst, "_,"...), c.MeterTag)
+	dst = append(append(dst, '='), c.meter...)
+	dst = append(append(dst, ' '), c.fields[len(","):]...)
+	return append(append(dst, ' '), c.stamp...)
+}
+
+// fitsALine reports whether a name can be escaped. A line break would end the line, and a last backslash would escape what follows.
+func fitsALine(name []byte) bool {
+	return bytes.IndexByte(name, '\n') < 0 && bytes.IndexByte(name, '\r') < 0 && !bytes.HasSuffix(name, []byte(`\`))
+}
+
+func appendEscaped[Text string | []byte](dst []byte, name Text) []byte {
+	for i := range len(name) {
+		if c := name[i]; c == ',' || c == ' ' || c == '=' {
+			dst = append(dst, '\\')
+		}
+		dst = append(dst, name[i])
+	}
+	return dst
+}

@@ -1,0 +1,68 @@
+package jsonreading
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+	"time"
+)
+
+// convert gives each line, or the cause of its refusal.
+func convert(text string) (outcomes []string, _ error) {
+	causes := map[int]error{}
+	c := Converter{MeterTag: "meter", Unit: time.Millisecond}
+	lines, err := c.Append(nil, []byte(text), func(reading int, cause error) { causes[reading] = cause })
+	for line := range strings.Lines(string(lines)) {
+		if cause := causes[len(outcomes)+1]; cause != nil {
+			line = strings.TrimSpace(line) + cause.Error()
+		}
+		outcomes = append(outcomes, strings.TrimSuffix(line, "\n"))
+	}
+	return outcomes, err
+}
+
+func TestEachReadingBecomesALineOrIsRefusedByItself(t *testing.T) {
+	const sound, soundLine = `{"meter":"z","time":1,"load":1}`, "_,meter=z load=1 1000000"
+	for reading, want := range map[string]string{
+		`{"meter":"a","time":1798761600001,"voltage":230.10,"load":-2e-3}`: "_,meter=a voltage=230.10,load=-2e-3 1798761600001000000",
+		`{"load":1, "gone":null, "time":"1798761600001", "meter":"007"}`:   "_,meter=007 load=1 1798761600001000000",
+		`{"meter":541448800000000001,"time":1798761600001.25,"load":1}`:    "_,meter=541448800000000001 load=1 1798761600001250000",
+		`{"meter":"a b,c=\u00e9","time":1.7987616E12,"l d":1}`:             `_,meter=a\ b\,c\=é l\ d=1 1798761600000000000`,
+		`{"meter":"a","time":"2027-01-01T01:00:00.5+01:00","load":1}`:      "_,meter=a load=1 1798761600500000000",
+
+		`7`: errNoObject.Error(), `[` + sound + `]`: errNoObject.Error(),
+		`{"time":1,"load":1}`: errMeter.Error(), `{"meter":"","time":1,"load":1}`: errMeter.Error(),
+		`{"meter":"a","meter":"b","time":1,"load":1}`: errMeter.Error(), `{"meter":null,"time":1,"load":1}`: errMeter.Error(),
+		`{"meter":"a\\","time":1,"load":1}`: errID.Error(), `{"meter":"a\n_,meter=b","time":1,"load":1}`: errID.Error(),
+		"{\"meter\":\"M\xfc\",\"time\":1,\"load\":1}": errID.Error(), `{"meter":"\ud800","time":1,"load":1}`: errID.Error(),
+		`{"meter":"a","load":1}`: errNoTime.Error(), `{"meter":"a","time":1,"time":2,"load":1}`: errNoTime.Error(),
+		`{"meter":"a","time":1798761600001000000,"load":1}`: errTime.Error(), `{"meter":"a","time":1.0000001,"load":1}`: errTime.Error(),
+		`{"meter":"a","time":1e999999,"load":1}`: errTime.Error(), `{"meter":"a","time":"2027-01-01 01:00","load":1}`: errTime.Error(),
+		`{"meter":"a","time":1,"load":"1"}`: errValue.Error(), `{"meter":"a","time":1,"load":{"L1":1}}`: errValue.Error(),
+		`{"meter":"a","time":1,"a\nb":1}`: errName.Error(), `{"meter":"a","time":1,"load":null}`: errNoValue.Error(),
+	} {
+		got, err := convert("\ufeff[" + sound + "," + reading + "]\r\n" + sound)
+		if err != nil || strings.Join(got, "|") != soundLine+"|"+want+"|"+soundLine {
+			t.Errorf("%s gave %q, %v; want %s", reading, got, err, want)
+		}
+	}
+}
+
+func TestWhatIsNotWholeJSONFails(t *testing.T) {
+	for _, text := range []string{"junk", `{"meter":"a"`, `[{"meter":"a","time":1,"load":1}`, `[{"load":NaN}]`, `]`, `[{},]`, "r,meter=a load=1 1"} {
+		if got, err := convert(text); err == nil {
+			t.Errorf("%s gave %q", text, got)
+		}
+	}
+}
+
+func FuzzThereIsOneLineForEachReading(f *testing.F) {
+	f.Add([]byte(`[{"meter":"a\n","time":1,"load":1},3] {"meter":1,"time":"1e3","x":2}`))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		c := Converter{MeterTag: "meter", Unit: time.Second}
+		lines, err := c.Append(nil, text, func(int, error) {})
+		if got, want := bytes.Count(lines, []byte("\n")), len(c.Split(text)); err == nil && got != want {
+			t.Errorf("%d readings gave %d lines", want, got)
+		}
+	})
+}

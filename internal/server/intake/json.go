@@ -1,0 +1,73 @@
+package intake
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/jsonreading"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/router"
+)
+
+var converters = sync.Pool{New: func() any { return new(jsonreading.Converter) }}
+
+// convert replaces a body of JSON by line protocol, with a line for each reading. So the numbers in an answer are those of the readings.
+func (w *Write) convert(meterTag string) *Fault {
+	c := converters.Get().(*jsonreading.Converter)
+	defer converters.Put(c)
+	c.MeterTag, c.Unit = meterTag, w.Unit
+	var lines Body
+	var causes []error
+	var err error
+	lines.grow(len(w.Bytes))
+	lines.Bytes, err = c.Append(lines.Bytes, w.Bytes, func(reading int, cause error) {
+		w.unconverted.Lines = append(w.unconverted.Lines, uint32(reading))
+		if !slices.Contains(causes, cause) {
+			causes = append(causes, cause)
+			w.unconverted.Detail = joinDetails(w.unconverted.Detail, fmt.Sprintf("line %d: %v", reading, cause))
+		}
+	})
+	w.Release()
+	w.Body = lines
+	if err != nil {
+		return &Fault{http.StatusBadRequest, fmt.Sprintf("the body is not JSON: %.200v", err)}
+	}
+	return nil
+}
+
+// lineUnit returns that of the timestamps in the write's lines.
+func (w *Write) lineUnit() time.Duration {
+	if w.JSON {
+		return time.Nanosecond
+	}
+	return w.Unit
+}
+
+// withUnconverted adds to a result the readings that could not be made lines, which the router has taken for blank ones.
+func withUnconverted(result router.Result, unconverted router.Refusal) router.Result {
+	isWhole := func(r router.Refusal) bool { return r.Lines == nil }
+	if len(unconverted.Lines) == 0 || slices.ContainsFunc(result.Refused, isWhole) {
+		return result
+	}
+	unconverted.Reason = point.Invalid
+	i := slices.IndexFunc(result.Refused, func(r router.Refusal) bool { return r.Reason == point.Invalid })
+	if i < 0 {
+		result.Refused = append(result.Refused, unconverted)
+		return result
+	}
+	invalid := &result.Refused[i]
+	invalid.Lines = append(invalid.Lines, unconverted.Lines...)
+	invalid.Detail = joinDetails(invalid.Detail, unconverted.Detail)
+	slices.Sort(invalid.Lines)
+	return result
+}
+
+func joinDetails(first, second string) string {
+	if first == "" {
+		return second
+	}
+	return first + ". " + second
+}
