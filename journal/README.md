@@ -27,6 +27,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [late-points](late-points.md) | Where does a point go that is days late, and what does it cost? |
 | [annexes-in-the-bucket](annexes-in-the-bucket.md) | How do late points reach the bucket and backups, and come back? |
 | [change-feed](change-feed.md) | How does a consumer get every reading once? |
+| [kafka](kafka.md) | How are Kafka and JSON taken without Telegraf? |
 | [brokers](brokers.md) | How is a message from MQTT or Kafka confirmed only once it is stored? |
 | [deep-backlog](deep-backlog.md) | A deep backlog |
 | [postings-in-flight](postings-in-flight.md) | Late points under slow syncs, and conflicts as a leader fails |

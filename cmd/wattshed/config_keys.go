@@ -30,6 +30,7 @@ var keysOf = map[string]string{
 	"bench":         keysOfSettings + " routers secure",
 	"write":         keysOfInput,
 	"import":        keysOfInput,
+	"consume":       "brokers topic group dead-letter format precision metrics log-format log-level kafka-tls kafka-ca kafka-cert kafka-key sasl sasl-user sasl-password",
 	"labels import": keysOfText,
 	"query":         "format exact-ids",
 	"check-cold":    "cold-url deep",

@@ -64,7 +64,7 @@ func newRootCommand() *cobra.Command {
 		newCredentialsCommand(),
 		newBenchCommand(),
 
-		newWriteCommand(), newImportCommand(),
+		newWriteCommand(), newImportCommand(), newConsumeCommand(),
 		newQueryCommand(),
 		newExportCommand(),
 		newLabelsCommand(),

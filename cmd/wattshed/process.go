@@ -16,24 +16,17 @@ import (
 // addProcessFlags adds the flags that every server has. The function that it returns reads them.
 func addProcessFlags(cmd *cobra.Command) func() (daemon.Options, error) {
 	options := daemon.Options{Version: version()}
-	var level slog.Level
 	flags := cmd.Flags()
 	flags.StringVar(&options.Dir, "dir", "", "`folder` of this process's data (required)")
 	flags.StringVar(&options.CredentialsDir, "credentials", "", "this host's `folder` from \"wattshed credentials\"; turns on TLS and tokens")
 	flags.BoolVar(&options.Insecure, "insecure", false, "listen beyond loopback without credentials, and let anyone in")
 	flags.StringSliceVar(&options.BrowserHosts, "browser-host", nil, "with --insecure, the domain `names`, with no port, under which a browser may open this process")
-	flags.TextVar(&level, "log-level", slog.LevelInfo, "least `level` to log: debug, info, warn or error")
-	format := flags.String("log-format", "text", "text (key=value) or json")
+	logFormat := addLogFlags(cmd)
 	cmd.MarkFlagsMutuallyExclusive("credentials", "insecure")
 	return func() (daemon.Options, error) {
-		var handler func(io.Writer) slog.Handler
-		switch handling := (&slog.HandlerOptions{Level: level}); *format {
-		case "text":
-			handler = func(out io.Writer) slog.Handler { return slog.NewTextHandler(out, handling) }
-		case "json":
-			handler = func(out io.Writer) slog.Handler { return slog.NewJSONHandler(out, handling) }
-		default:
-			return options, usagef("--log-format %q is neither text nor json", *format)
+		handler, err := logFormat()
+		if err != nil {
+			return options, err
 		}
 		if options.Dir == "" {
 			return options, usagef("--dir is missing")
@@ -44,6 +37,22 @@ func addProcessFlags(cmd *cobra.Command) func() (daemon.Options, error) {
 		slog.SetDefault(options.Log)
 		cmd.Root().SetErr(options.LogEnd)
 		return options, nil
+	}
+}
+
+// addLogFlags returns what makes a log's handler once the flags are parsed.
+func addLogFlags(cmd *cobra.Command) func() (func(io.Writer) slog.Handler, error) {
+	var level slog.Level
+	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "least `level` to log: debug, info, warn or error")
+	format := cmd.Flags().String("log-format", "text", "text (key=value) or json")
+	return func() (func(io.Writer) slog.Handler, error) {
+		switch handling := (&slog.HandlerOptions{Level: level}); *format {
+		case "text":
+			return func(out io.Writer) slog.Handler { return slog.NewTextHandler(out, handling) }, nil
+		case "json":
+			return func(out io.Writer) slog.Handler { return slog.NewJSONHandler(out, handling) }, nil
+		}
+		return nil, usagef("--log-format %q is neither text nor json", *format)
 	}
 }
 

@@ -33,4 +33,4 @@ An older test caught the first version counting a bucket in the next step for a 
 `check-cold` and `rows_scanned` count both rows. The mean that a plain selector shows leaves out the edge.
 
 **Open.** What went cold under format 1 has no record of its edges. Points at 0 s and 1 s give the same summary as points at 1 s and 2 s, so no reader can be exact, and refusing would put all that history out of PromQL's reach.
-Such an answer still warns, and `test/known/promql-window-changes-its-answer-when-it-goes-cold.py` shows it. So does one with `offset 1ms`, which is kept for that history, and is exact only for stamps in whole milliseconds.
+Such an answer still warns, and `test/fixed/promql-window-changes-its-answer-when-it-goes-cold.py` shows it. So does one with `offset 1ms`, which is kept for that history, and is exact only for stamps in whole milliseconds.

@@ -24,3 +24,5 @@ The supplied file says to give the folder ample room, and how to recover.
 ## Tests
 
 `TestTelegrafOutlivesAFullDisk` in `test/clients` shows the panic with a limit on the size of files. It is expected to fail, and skips with that cause when it does. `test/known/once-full-disk-makes-telegraf-panic-at-every-start.py` fills a real disk.
+
+**Closed** by [withdrawing that file](../kafka.md). The test named above is in `4c6f07b7`.

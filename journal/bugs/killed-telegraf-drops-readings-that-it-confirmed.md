@@ -18,3 +18,5 @@
 **Test.** `test/known/killed-telegraf-drops-readings-that-it-confirmed.py`, which is expected to fail.
 
 **Cost.** None.
+
+**Closed** by [withdrawing that file](../kafka.md). The test named above is in `4c6f07b7`.

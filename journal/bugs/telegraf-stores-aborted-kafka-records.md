@@ -19,3 +19,5 @@ What remains is to change Telegraf, or to supply another consumer.
 **Test.** `test/known/kafka-aborted-record-is-stored-and-the-committed-one-refused.py`, which is expected to fail.
 
 **Cost.** None.
+
+**Closed** by [withdrawing that file](../kafka.md). The test named above is in `4c6f07b7`.

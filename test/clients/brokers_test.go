@@ -24,10 +24,10 @@ import (
 	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
-// A broker holds messages for Telegraf.
+// A broker holds messages for a program that carries them to a cluster.
 type broker interface {
-	// setting is the variable that points the supplied file at this broker.
-	setting() string
+	// carrier returns that program, not yet started.
+	carrier(url string) *program
 	// publish returns nil once the broker has confirmed all the messages.
 	publish(ctx context.Context, messages []string) error
 	// crash ends the broker and starts it again. It returns for how long before that confirmed messages may be lost.
@@ -35,18 +35,35 @@ type broker interface {
 }
 
 func TestTelegrafCarriesEveryMessageFromMQTTWhileEachPartIsKilled(t *testing.T) {
-	carryThroughKills(t, "telegraf-mqtt.conf", newMosquitto)
+	carryThroughKills(t, newMosquitto)
 }
 
-func TestTelegrafCarriesEveryMessageFromKafkaWhileEachPartIsKilled(t *testing.T) {
-	carryThroughKills(t, "telegraf-kafka.conf", newKafka)
+func TestConsumeCarriesEveryMessageFromKafkaWhileEachPartIsKilled(t *testing.T) {
+	carryThroughKills(t, func(t *testing.T) broker { return newKafka(t) })
 }
 
-func TestTelegrafCarriesABacklogOfSmallAndLargeMessages(t *testing.T) {
+func TestABacklogOfSmallAndLargeMessagesIsCarried(t *testing.T) {
 	t.Parallel()
-	need(t, "telegraf")
+	t.Run("mqtt", func(t *testing.T) { carryBacklog(t, newMosquitto(t)) })
+	t.Run("kafka", func(t *testing.T) { carryBacklog(t, newKafka(t)) })
+}
+
+// subscribe starts a carrier, and waits until it works. An MQTT broker keeps nothing for a subscriber that it has never seen.
+func subscribe(t *testing.T, b broker, cluster *local.Cluster) *program {
+	carrier, reader := b.carrier(cluster.RouterURLs()[0]), localtest.Client(t, cluster)
+	carrier.start()
+	first := []reading{{Meter: "first", Millis: time.Now().UnixMilli(), Voltage: 1, Load: 1}}
+	localtest.Eventually(t, func() error {
+		return errors.Join(b.publish(t.Context(), inMessages(first)), audit(t.Context(), reader, "first", first, time.Now()))
+	})
+	return carrier
+}
+
+func carryBacklog(t *testing.T, b broker) {
 	breadth.FullOnly(t, "it sends 90 MB")
-	b, cluster := newKafka(t), localtest.Start(t, local.Config{Settings: []string{"--autopilot=false"}})
+	cluster := localtest.Start(t, local.Config{Settings: []string{"--autopilot=false"}})
+	carrier := subscribe(t, b, cluster)
+	carrier.kill()
 	var sent []reading
 	var messages []string
 	for i, now := 0, time.Now().UnixMilli(); i < 1000; i++ {
@@ -58,27 +75,18 @@ func TestTelegrafCarriesABacklogOfSmallAndLargeMessages(t *testing.T) {
 		messages = append(messages, fmt.Sprintf("r,meter=%s voltage=1,load=1 %d%s", sent[i].Meter, now, padding))
 	}
 	localtest.Must(t, b.publish(t.Context(), messages))
-	(&program{t: t, args: []string{"telegraf", "--config", "../../deploy/telegraf-kafka.conf"},
-		env: []string{b.setting(), "WATTSHED_URL=" + cluster.RouterURLs()[0], "READINGS_PRECISION=ms"}}).start()
+	carrier.start()
 	reader := localtest.Client(t, cluster)
 	localtest.Eventually(t, func() error { return audit(t.Context(), reader, "m/", sent, time.Now()) })
 }
 
-func carryThroughKills(t *testing.T, file string, newBroker func(*testing.T) broker) {
+func carryThroughKills(t *testing.T, newBroker func(*testing.T) broker) {
 	t.Parallel()
-	need(t, "telegraf")
 	b := newBroker(t)
 	cluster := localtest.Start(t, local.Config{Settings: []string{"--autopilot=false"}})
 	reader := localtest.Client(t, cluster)
-	carrier := &program{t: t, args: []string{"telegraf", "--config", "../../deploy/" + file},
-		env: []string{b.setting(), "WATTSHED_URL=" + cluster.RouterURLs()[0], "READINGS_PRECISION=ms"}}
-	carrier.start()
+	carrier := subscribe(t, b, cluster)
 	p := &publisher{broker: b}
-	// An MQTT broker keeps nothing for a subscriber that it has never seen.
-	first := []reading{{Meter: "first", Millis: time.Now().UnixMilli(), Voltage: 1, Load: 1}}
-	localtest.Eventually(t, func() error {
-		return errors.Join(b.publish(t.Context(), inMessages(first)), audit(t.Context(), reader, "first", first, time.Now()))
-	})
 
 	stop := p.start(t.Context())
 	defer stop()
@@ -223,6 +231,7 @@ type mosquitto struct {
 
 func newMosquitto(t *testing.T) broker {
 	need(t, "mosquitto")
+	need(t, "telegraf")
 	supplied, err := os.ReadFile("../../deploy/mosquitto.conf")
 	localtest.Must(t, err)
 	dir, port := t.TempDir(), freePort(t)
@@ -236,7 +245,10 @@ func newMosquitto(t *testing.T) broker {
 	return m
 }
 
-func (m *mosquitto) setting() string { return "MQTT_SERVER=" + m.url }
+func (m *mosquitto) carrier(url string) *program {
+	return &program{t: m.t, args: []string{"telegraf", "--config", "../../deploy/telegraf-mqtt.conf"},
+		env: []string{"MQTT_SERVER=" + m.url, "WATTSHED_URL=" + url, "READINGS_PRECISION=ms"}}
+}
 
 func (m *mosquitto) publish(_ context.Context, messages []string) error {
 	if !m.client.IsConnectionOpen() {
@@ -267,8 +279,8 @@ type kafka struct {
 	client  *kgo.Client
 }
 
-func newKafka(t *testing.T) broker {
-	k := &kafka{t: t, options: []kfake.Opt{kfake.Ports(freePort(t)), kfake.SeedTopics(3, "meters"), kfake.DataDir(t.TempDir())}}
+func newKafka(t *testing.T) *kafka {
+	k := &kafka{t: t, options: []kfake.Opt{kfake.Ports(freePort(t)), kfake.SeedTopics(3, "meters", "refused"), kfake.DataDir(t.TempDir())}}
 	k.start()
 	t.Cleanup(func() { k.cluster.Close() })
 	var err error
@@ -285,7 +297,11 @@ func (k *kafka) start() {
 	localtest.Must(k.t, err)
 }
 
-func (k *kafka) setting() string { return "KAFKA_BROKER=" + k.cluster.ListenAddrs()[0] }
+func (k *kafka) carrier(url string) *program { return k.consumer(url, "--precision=ms") }
+
+func (k *kafka) consumer(url string, flags ...string) *program {
+	return &program{t: k.t, args: append([]string{localtest.Binary(k.t), "consume", "--url", url, "--brokers", k.cluster.ListenAddrs()[0], "--topic=meters"}, flags...)}
+}
 
 func (k *kafka) publish(ctx context.Context, messages []string) error {
 	var records []*kgo.Record

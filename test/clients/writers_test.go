@@ -2,21 +2,29 @@ package clients
 
 import (
 	"encoding/json"
+	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	influx2 "github.com/influxdata/influxdb-client-go/v2"
 	influx1 "github.com/influxdata/influxdb1-client/v2"
+
+	"github.com/veltra-grid/wattshed/client"
+	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
 )
 
 // Each writer starts a client, which sends the rounds to the router at url until the test ends. Only the
 // clients' intervals and batch sizes are scaled down from their defaults, to keep the test short.
 var writers = map[string]func(t *testing.T, url string, rounds <-chan []reading){
 	"go1": startGo1, "go2": startGo2, "javascript": startJavaScript,
-	"telegraf1": telegrafWith("outputs.influxdb_v2", "outputs.influxdb", "token =", "password =", "organization =", "username =", "bucket =", "database ="),
-	"telegraf2": telegrafWith(),
+	"telegraf1": telegrafWith("influxdb"),
+	"telegraf2": telegrafWith("influxdb_v2"),
+	"json":      postJSON,
 }
 
 // consume passes the rounds to write, until the test ends.
@@ -101,12 +109,53 @@ func startJavaScript(t *testing.T, url string, rounds <-chan []reading) {
 	consume(t, rounds, func(round []reading) { _ = json.NewEncoder(input).Encode(round) })
 }
 
-// telegrafWith runs Telegraf on the example configuration, in which each old text is replaced by the new one after it.
-func telegrafWith(oldNew ...string) func(*testing.T, string, <-chan []reading) {
+// telegrafWith runs Telegraf with one of its outputs for InfluxDB.
+func telegrafWith(output string) func(*testing.T, string, <-chan []reading) {
+	const config = `
+[agent]
+  flush_interval = "1s"
+  metric_buffer_limit = 1000000
+  precision = "1ns"
+[[inputs.http_listener_v2]]
+  service_address = "tcp://127.0.0.1:%d"
+  name_override = "_"
+  data_format = "json"
+  tag_keys = ["meter"]
+  json_time_key = "time"
+  json_time_format = "unix_ms"
+[[outputs.%s]]
+  urls = [%q]
+`
 	return func(t *testing.T, url string, rounds <-chan []reading) {
-		g := newTelegraf(t, oldNew...)
-		g.start(url, "none")
+		need(t, "telegraf")
+		port, file := freePort(t), filepath.Join(t.TempDir(), "conf")
+		localtest.Must(t, os.WriteFile(file, fmt.Appendf(nil, config, port, output, url), 0o600))
+		(&program{t: t, args: []string{"telegraf", "--config", file}}).start()
+		post := func(body string) error {
+			answer, err := http.Post(fmt.Sprintf("http://127.0.0.1:%d/telegraf", port), "application/json", strings.NewReader(body))
+			if err == nil {
+				answer.Body.Close()
+			}
+			return err
+		}
+		localtest.Eventually(t, func() error { return post("[]") })
 		// If the program has ended, the audit says so.
-		consume(t, rounds, func(round []reading) { _ = g.post(inJSON(round)) })
+		consume(t, rounds, func(round []reading) { _ = post(inJSON(round)) })
 	}
+}
+
+func postJSON(t *testing.T, url string, rounds <-chan []reading) {
+	api, err := client.New(client.Config{URLs: []string{url}, Gzip: true, RetryFor: time.Hour})
+	localtest.Must(t, err)
+	// The audit says if one was not stored.
+	consume(t, rounds, func(round []reading) { _, _ = api.WriteJSON(t.Context(), []byte(inJSON(round)), client.Milliseconds) })
+}
+
+func inJSON(round []reading) string {
+	objects := make([]map[string]any, len(round))
+	for i, r := range round {
+		objects[i] = map[string]any{"meter": r.Meter, "time": r.Millis, "voltage": r.Voltage, "load": r.Load}
+	}
+	text, _ := json.Marshal(objects)
+	return string(text)
 }

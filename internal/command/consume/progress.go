@@ -1,0 +1,103 @@
+package consume
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/veltra-grid/wattshed/client"
+)
+
+const reportEvery = 10 * time.Second
+
+// progress counts what a consumer has done since it started.
+type progress struct {
+	stored, refused atomic.Int64
+	byReason        *prometheus.CounterVec
+	lag             prometheus.Gauge
+}
+
+func newProgress(registry prometheus.Registerer) *progress {
+	p, metrics := new(progress), promauto.With(registry)
+	metrics.NewCounterFunc(prometheus.CounterOpts{Name: "wattshed_consume_stored_total", Help: "Points that the cluster has accepted, repeats included."},
+		func() float64 { return float64(p.stored.Load()) })
+	p.byReason = metrics.NewCounterVec(prometheus.CounterOpts{Name: "wattshed_consume_refused_total", Help: "Lines that were refused for good."}, []string{"reason"})
+	p.lag = metrics.NewGauge(prometheus.GaugeOpts{Name: "wattshed_consume_lag_records", Help: "Records of the topic beyond the group's committed offsets, or NaN if the brokers do not say."})
+	p.lag.Set(math.NaN())
+	return p
+}
+
+func (p *progress) countRefused(reason client.Reason) {
+	p.refused.Add(1)
+	p.byReason.WithLabelValues(string(reason)).Inc()
+}
+
+func (p *progress) logTotals(log *slog.Logger, message string) {
+	log.Info(message, "stored", p.stored.Load(), "refused", p.refused.Load())
+}
+
+// report asks the brokers for the lag, since a consumer that waits for the cluster fetches nothing that would show it.
+func (c *consumer) report(ctx context.Context) {
+	for admin, due := kadm.NewClient(c.kafka), time.Tick(reportEvery); ctx.Err() == nil; {
+		if lag, err := c.askLag(ctx, admin); err == nil {
+			c.lag.Set(float64(lag))
+			c.logTotals(c.Log.With("lag", lag), "progress")
+		} else if ctx.Err() == nil {
+			c.lag.Set(math.NaN())
+			c.Log.Warn("the brokers do not say how far the group lags", "error", err)
+		}
+		select {
+		case <-due:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (c *consumer) askLag(ctx context.Context, admin *kadm.Client) (lag int64, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	starts, committed, err := c.askStarts(ctx, admin)
+	if err != nil {
+		return 0, err
+	}
+	ends, err := admin.ListCommittedOffsets(ctx, c.Topic)
+	if err != nil {
+		return 0, err
+	}
+	for partition, end := range ends[c.Topic] {
+		lag += max(0, end.Offset-max(starts[partition].Offset, committed[partition].At))
+	}
+	return lag, ends.Error()
+}
+
+// askStarts returns, by partition, the topic's oldest offsets and those that the group has committed.
+func (c *consumer) askStarts(ctx context.Context, admin *kadm.Client) (map[int32]kadm.ListedOffset, map[int32]kadm.OffsetResponse, error) {
+	starts, err := admin.ListStartOffsets(ctx, c.Topic)
+	if err != nil {
+		return nil, nil, err
+	}
+	committed, err := admin.FetchOffsets(ctx, c.Group)
+	if errors.Is(err, kerr.GroupIDNotFound) {
+		err = nil // It has yet to commit any.
+	}
+	return starts[c.Topic], committed[c.Topic], errors.Join(err, starts.Error())
+}
+
+// warnOfUnknownStarts is for a group that is new, or whose offsets the brokers have forgotten. Nothing tells those two apart.
+func (c *consumer) warnOfUnknownStarts(ctx context.Context, admin *kadm.Client) {
+	starts, committed, err := c.askStarts(ctx, admin)
+	for partition, start := range starts {
+		if offset, known := committed[partition]; err == nil && start.Offset > 0 && (!known || offset.At < 0) {
+			c.Log.Warn("the group has no offset, and earlier records have left the topic; if it is not new, they may have gone unread",
+				"partition", partition, "oldest", start.Offset)
+		}
+	}
+}

@@ -1,0 +1,40 @@
+# Reading Kafka, and taking JSON, without Telegraf
+
+**The problem.** Three of the README's losses lay in Telegraf. It reads the records of aborted transactions, so an aborted value was stored for good and the committed one refused. Its disk buffer confirms about 100 readings before they are on disk, and fails for good once that disk has filled. No setting or release mends any of them.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Keep the supplied files, and warn | The right answer can be had, so a warning is no fix |
+| A consumer inside the routers, on their queue of writes | Saves one hop, but puts a broker's client and its credentials in every router, and ties a rebalance to a router's restart |
+| A command on franz-go and the public client | Chosen. It scales by its group, and can do nothing that another writer cannot |
+| A second parser for JSON in the router | Two places would judge ids, fields and times |
+| Turn JSON into line protocol, with a line for each reading | Chosen. One parser judges both, and an answer's line numbers are the readings' |
+
+One partition's requests go one at a time, so the first value of a point stands. A line that needs a retry holds up its lane. Passing it would need a window of unsettled offsets, and would let a later value win.
+
+A partition may be taken away while its records are on their way. That needs no care: an offset is marked only when all before it are settled, so any commit is true, and at worst records come again.
+
+## Wrong guesses
+
+- franz-go's `NoResetOffset` is described as starting at the beginning. In 1.22.3 a group with no offset then started at the **end**, and skipped every record that was there. Six tests failed at once. The start is now given.
+- The lag was first to come from fetches. A consumer that waits for the cluster fetches nothing, so it would stand still just when it matters. It is asked of the brokers.
+- A transaction ends in a control record. Unless those are kept and passed, the offset stays one short, and the lag never reaches 0.
+- `kfake` with a data folder refused SCRAM users that were added at a restart, which looked like a fault of the consumer.
+
+## Speed
+
+`BenchmarkConsume -cpu 1`, three runs, on a busy machine. The one core also runs the broker and a router that drops what it gets, and the records are compressed with Snappy. The goal is a million points a second.
+
+| Records | Million points a second |
+|---|---|
+| One line each | 1.09, 1.11, 1.28 |
+| 100 lines each | 3.5, 3.7, 3.9 |
+| One reading in JSON each | 0.41, 0.42, 0.42 |
+| 100 readings in JSON each | 0.57, 0.58, 0.62 |
+
+## Tests that went
+
+Those of `deploy/telegraf.conf` tested its buffer. What they demanded of the chain is now demanded of its successors: exact ids (`TestAReadingInJSONIsStoredExactlyOrRefusedByItself`), nothing dropped for a wrong token or a proxy's answer (`TestNoOffsetIsCommittedForWhatIsNotStored`), kills of each part (`TestConsumeCarriesEveryMessageFromKafkaWhileEachPartIsKilled`), and a long stop (`TestConsumeRidesOutAnOutageOfTheWholeClusterThatOutlastsTheLateWindow`).
+The two writers called `telegraf1` and `telegraf2` had come to use Telegraf's plain HTTP output. They use its two outputs for InfluxDB again.
