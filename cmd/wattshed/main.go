@@ -68,6 +68,7 @@ func newRootCommand() *cobra.Command {
 		newQueryCommand(),
 		newExportCommand(),
 		newLabelsCommand(),
+		newExchangesCommand(),
 		newDeleteCommand(),
 		newEditsCommand(),
 
