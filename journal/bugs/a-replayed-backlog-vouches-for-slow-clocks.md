@@ -6,8 +6,10 @@
 
 **Cause.** One judgement, an hour after a router's first point, ended its doubt. A replay passes through the slow clocks' present, where all its meters are timely and none is ahead.
 
-**Fix.** The meters must pass each judgement for a whole hour.
+**First fix.** The meters had to pass each judgement for a whole hour. That left a loss: while half of a router's meters had sent only old points, the others' live points were `future`.
 
-**Test.** `TestAfterAPowerCutOnlyMostMetersPutTheClocksInDoubt`.
+**Fix.** The sample of meters is gone. After a stop that no machine timed, no point is `future` until `accept-clocks`. A bound on that doubt, such as a quarter of `--max-age`, would be another guess: clocks that resume where they stopped are slow by the whole outage.
 
-**Cost.** While the doubt lasts, a router counts its 512 witnesses once a second.
+**Tests.** `TestAfterAnUntimedStopNoPointIsFromTheFutureUntilTheClocksAreAccepted`, and `test/fixed/slow-clocks-after-a-reboot-refuse-live-points-beside-a-backlog.py`.
+
+**Cost.** Until the operator's word, one fast meter holds up a collector that resends whole batches. Status says so.

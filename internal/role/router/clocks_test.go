@@ -37,7 +37,7 @@ func TestALongLeadStoresNoPointBeyondMaxFutureWhileControlIsAway(t *testing.T) {
 	})
 }
 
-func TestAfterAPowerCutOnlyMostMetersPutTheClocksInDoubt(t *testing.T) {
+func TestAfterAnUntimedStopNoPointIsFromTheFutureUntilTheClocksAreAccepted(t *testing.T) {
 	simulate(t, 1, func(r *rig) {
 		batch := func(from, to int, ahead time.Duration) string {
 			var body strings.Builder
@@ -56,22 +56,16 @@ func TestAfterAPowerCutOnlyMostMetersPutTheClocksInDoubt(t *testing.T) {
 		expect(batch(0, 100, time.Minute), point.Future)
 		r.cluster.Clock().Guessed = true
 		expect(batch(0, 1, time.Minute), point.SchemeUnsure)
-		expect(batch(0, 100, 5*24*time.Hour), point.Future)
-		r.write(batch(0, 5000, 0))
-		for range 20 {
-			expect(batch(0, 1500, time.Minute), point.Future)
-		}
-		expect(batch(1500, 3500, time.Minute), point.SchemeUnsure)
-		r.Sleep(time.Minute)
-		expect(batch(0, 4990, -time.Second)+batch(4990, 5000, time.Minute), point.SchemeUnsure)
-		r.Sleep(time.Hour)
-		expect(batch(0, 4990, 0)+batch(4990, 5000, time.Minute), point.Future)
-		r.Sleep(2 * time.Second)
-		expect(batch(0, 5000, time.Minute), point.SchemeUnsure) // A replayed backlog is timely for a moment too.
-		for range 10 {
+		expect(batch(0, 100, 5*24*time.Hour), point.SchemeUnsure)
+		for range 10 { // A backlog can look like timely points for any length of time.
 			r.Sleep(15 * time.Minute)
 			r.write(batch(0, 5000, 0))
+			expect(batch(0, 1, time.Minute), point.SchemeUnsure)
 		}
-		expect(batch(0, 5000, time.Minute), point.Future) // They have borne the clocks out for good.
+		r.cluster.Clock().Guessed = false
+		expect(batch(0, 1, time.Minute), point.Future)
+		if problems := r.Problems(); len(problems) > 0 {
+			t.Errorf("the doubt outlasts the operator's word: %v", problems)
+		}
 	})
 }

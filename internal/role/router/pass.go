@@ -79,9 +79,6 @@ func (p *pass) flush() {
 	if stage.Len() == 0 {
 		return
 	}
-	if r := p.request.router; r.meters.needed(&p.view.Clock) {
-		r.meters.meet(stage, p.view, r.rt.Elapsed())
-	}
 	p.layout.ranges.findAll(&p.search, stage)
 	oldest, horizon := max(p.oldest(), p.view.Oldest()), p.view.Horizon()-p.doubt
 	for i := p.placeUsual(0, oldest, horizon); i < stage.Len(); i = p.placeUsual(i+1, oldest, horizon) {

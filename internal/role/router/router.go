@@ -61,7 +61,6 @@ type Router struct {
 	cores   int
 	rhythm  rhythm
 	senders senders
-	meters  witnesses
 	relays  relays
 	series  seriesState
 

@@ -124,17 +124,13 @@ func (q *request) retry(fresh *cluster.View) *cluster.View {
 	// Without control's word, a point may be as far ahead as the horizon or this node's own count of the time allows.
 	settings := &view.Settings
 	allowed := max(view.Horizon()-p.doubt, q.router.agent.NextHorizon()+int64(settings.Pulse()+settings.FutureLimit()-settings.Reach()))
-	var doubted int64
-	if fresh != nil {
-		doubted = q.router.doubtedUpTo(held, fresh)
-	}
 	q.unsure, p.doubt = heldPoints{}, 0
 	for i, time := range held.times {
 		record := batch.First(held.records)
 		held.records = held.records[len(record):]
 		switch {
 		case fresh != nil && time > fresh.Newest():
-			q.refuseAhead(held.lines[i], time, doubted, fresh)
+			q.refuseAhead(held.lines[i], time, fresh)
 		case fresh == nil && time > allowed+int64(max(0, q.viewTime())):
 			q.refuse(whyUnsure(view), held.lines[i:i+1])
 		case fresh == nil && time > allowed:

@@ -174,15 +174,31 @@ func (t *trial) refusedAhead(router *host, ahead time.Duration) bool {
 	return t.counts["points future"] > before
 }
 
-func TestAfterAStopOfAllNodesAFastMeterIsRefusedForGoodOnlyIfFarAheadOrIfTheClocksAreAccepted(test *testing.T) {
+func TestAfterATimedStopAFastMeterIsRefusedForGoodOnlyIfFarAheadOrIfTheClocksAreAccepted(test *testing.T) {
 	play(test, controlOnStores(3, 1), func(t *trial) {
 		router, far := t.with(cluster.Router)[0], t.settings.AgeLimit()/4+time.Minute
+		t.keepMachinesOn()
 		t.restart(t.hosts, 30*time.Second)
 		t.Sleep(20 * time.Second)
 		if !t.refusedAhead(router, far) || cluster.HealthOf(router.router.Problems()) != cluster.OK {
 			t.Fail(errors.New("a point for which no collector can wait puts the clocks in doubt"))
 		}
 		if t.refusedAhead(router, time.Minute) || t.refusedAhead(router, time.Hour) || cluster.HealthOf(router.router.Problems()) == cluster.OK {
+			t.Fail(errors.New("a point that may be live is refused for good, or the router names no problem"))
+		}
+		t.check(router.Name, t.ask(router, router.node.Agent.AcceptClocks))
+		if !t.refusedAhead(router, time.Minute) || cluster.HealthOf(router.router.Problems()) != cluster.OK {
+			t.Fail(errors.New("the doubt outlasts accept-clocks"))
+		}
+	})
+}
+
+func TestAfterAPowerCutNoPointIsFromTheFutureUntilTheClocksAreAccepted(test *testing.T) {
+	play(test, controlOnStores(3, 1), func(t *trial) {
+		router := t.with(cluster.Router)[0]
+		t.restart(t.hosts, 30*time.Second)
+		t.Sleep(20 * time.Second)
+		if t.refusedAhead(router, 2*t.settings.AgeLimit()) || cluster.HealthOf(router.router.Problems()) == cluster.OK {
 			t.Fail(errors.New("a point that may be live is refused for good, or the router names no problem"))
 		}
 		t.check(router.Name, t.ask(router, router.node.Agent.AcceptClocks))
