@@ -115,7 +115,7 @@ func TestACommandOutwaitsARouterThatIsSlowToRefuse(t *testing.T) {
 	handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case r.URL.Path != "/v1/backup":
-			http.NotFound(w, r)
+			_, _ = w.Write([]byte(`{"ticket":"t"}`))
 		case !asked.Swap(true):
 			time.Sleep(manageRetry)
 			w.WriteHeader(http.StatusServiceUnavailable)
