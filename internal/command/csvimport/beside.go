@@ -31,7 +31,7 @@ func withoutMidnight(date string) string {
 
 // sample returns the first row, in which each blank cell that is left out has been filled from the first row that has one.
 func (r *Reader) sample(first []string) []string {
-	first, blank := slices.Clone(first), r.header.spare(len(first))
+	first, blank := slices.Clone(first), r.header.unexplained(len(first))
 	for _, cells := range r.following(surveyWait) {
 		blank = slices.DeleteFunc(blank, func(column int) bool {
 			first[column] = cells[column]
@@ -50,7 +50,7 @@ type witnesses struct{ halves, offsets []int }
 // surveyTimes finds the witnesses in a sample. It fails if the times are all midnight, and another column has the time of day.
 func (r *Reader) surveyTimes(first []string) error {
 	h := &r.header
-	for _, column := range h.spare(len(first)) {
+	for _, column := range h.unexplained(len(first)) {
 		switch cell := first[column]; {
 		case halfOfDay.MatchString(cell):
 			if r.holdsOnly(column, halfOfDay.MatchString) {

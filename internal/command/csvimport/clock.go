@@ -30,10 +30,12 @@ type stamp struct {
 	local bool
 }
 
-var errBefore1970 = errors.New("is before 1970")
+var (
+	errBefore1970 = errors.New("is before 1970")
+	errNoZone     = undecided{error: errors.New("has no zone or offset; give one with --tz, such as UTC or Europe/Paris")}
+)
 
-// wall returns the time as though it were UTC. A day may end at 24:00.
-func (c clock) wall() (time.Time, error) {
+func (c clock) sinceMidnight() time.Duration {
 	hour := c.hour
 	if c.half != "" {
 		hour %= 12
@@ -41,8 +43,13 @@ func (c clock) wall() (time.Time, error) {
 			hour += 12
 		}
 	}
+	return time.Duration((hour*60+c.minute)*60+c.second)*time.Second + time.Duration(c.nanosecond)
+}
+
+// wall returns the time as though it were UTC. A day may end at 24:00.
+func (c clock) wall() (time.Time, error) {
 	midnight := time.Date(c.year, time.Month(c.month), c.day, 0, 0, 0, 0, time.UTC)
-	sinceMidnight := time.Duration((hour*60+c.minute)*60+c.second)*time.Second + time.Duration(c.nanosecond)
+	sinceMidnight := c.sinceMidnight()
 	switch _, month, day := midnight.Date(); {
 	case int(month) != c.month || day != c.day:
 		return midnight, fmt.Errorf("does not exist, read as day %d of month %d", c.day, c.month)
@@ -72,6 +79,9 @@ func (r *timeReader) place(c clock) (stamp, error) {
 	wall, err := c.wall()
 	switch {
 	case err != nil:
+		if ofFile := r.checkLongDay(c); ofFile != nil {
+			return stamp{}, ofFile
+		}
 		return stamp{}, err
 	case c.zone == "Z" || c.zone == "z" || strings.EqualFold(c.zone, "UTC") || strings.EqualFold(c.zone, "GMT"):
 		return stamp{at: wall}, nil
@@ -91,7 +101,7 @@ func (r *timeReader) place(c clock) (stamp, error) {
 // inZone finds the instants at which the zone's clocks showed a time, under the abbreviation if one is given.
 func (r *timeReader) inZone(wall time.Time, abbreviation string) (s stamp, err error) {
 	if r.zone == nil {
-		return s, undecided{error: errors.New("has no zone or offset; give one with --tz, such as UTC or Europe/Paris")}
+		return s, errNoZone
 	}
 	_, before := wall.Add(-24 * time.Hour).In(r.zone).Zone()
 	_, after := wall.Add(24 * time.Hour).In(r.zone).Zone()
@@ -113,7 +123,9 @@ func (r *timeReader) inZone(wall time.Time, abbreviation string) (s stamp, err e
 	if s.at.IsZero() && abbreviation != "" {
 		return s, fmt.Errorf("is not one that %s had under the name %s; is that the file's zone?", r.zone, abbreviation)
 	} else if s.at.IsZero() {
-		return s, fmt.Errorf("was skipped in %s, when the clocks went forward; is that the file's zone?", r.zone)
+		byOldClock := wall.Add(-time.Duration(before) * time.Second).In(r.zone)
+		change, _ := byOldClock.ZoneBounds()
+		return s, skippedTime{change, change.Equal(byOldClock)}
 	}
 	if abbreviation == "" {
 		err = r.checkHeading(s.at)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/veltra-grid/wattshed/internal/data/marks"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
@@ -132,7 +131,7 @@ func (r *Reader) checkDayEnd(cells []string, at int64) error {
 		if h.field >= 0 {
 			row.named = field
 		}
-		if cell := cells[column.index]; !marks.IsMissing(cell) && !r.numbers.isGivenMark(cell) {
+		if !r.numbers.isMissing(cells[column.index]) {
 			row.fields |= field
 		}
 	}

@@ -94,7 +94,7 @@ func TestALineThatCanMisleadNoRowCostsOnlyItself(t *testing.T) {
 		{first + " / Meter,E123,Interval,15 / time,voltage,load" + row, Options{}, goesOn},
 		{first + " / offline,no link,no link" + row, Options{Missing: []string{"no link"}}, goesOn},
 		{"time,1001,1002 / 1801483200,230,1 / ERR,230.5,1.5" + row, Options{Columns: map[string]string{"load": "1002"}}, goesOn},
-		{"time,load,note / 1801483200,1,time / 1801483200,1,a,b,c,d / 1801483201,2,", Options{}, goesOn},
+		{"time,load,note / 1801483200,1,time / 1801483200,1,a,b,c,d / 1801483201,2,", ignoring(Options{}, "note"), goesOn},
 	}
 	for _, line := range []string{
 		"Total,230,1", "offline,,", "ERR,ERR,ERR", "ERR,NA,-", "logger restarted", "# restart, by hand", "2027-02-3x,ERR,1",
@@ -175,7 +175,7 @@ func TestWhatFollowsAHeaderIsToldFromAnother(t *testing.T) {
 		{"time,1001,1002 / time,1002,1001" + row, Options{Columns: map[string]string{"load": "1001"}}, "stop: line 2"},
 		{",load / 1801483200,1.5 / ,voltage / 1801483201,230", Options{Columns: map[string]string{"time": "1"}}, "{load 1.5} / refused: line 3 / stop: line 4"},
 		{",load,kvar" + row + " / ,kvar,load" + row, Options{Columns: map[string]string{"time": "1"}}, "{load 1} / refused: line 3 / stop: line 4"},
-		{"time,type,load" + row + " / ,TS,2 / ERR,TS,2 / ,TS," + row, Options{}, "{load 2} / refused / refused / refused / {load 2}"},
+		{"time,type,load" + row + " / ,TS,2 / ERR,TS,2 / ,TS," + row, Options{}, "{load 2} / refused / refused / {load 2}"},
 	})
 }
 
@@ -192,7 +192,7 @@ func TestALineThatIsAHeaderOrSomethingElseStopsUntilAFlagSaysWhich(t *testing.T)
 	for _, second := range []string{" / Zeit,Last,Spannung", " / Zeit,kW,V", " / s,V,kW / Zeit,Last,Spannung"} {
 		check(t, []sample{{head + second + row, Options{}, "refused / --one-header"}, {head + second + row, Options{OneHeader: true}, "{load 230}"}})
 	}
-	serials := Options{Columns: map[string]string{"load": "1801234568"}}
+	serials := Options{Columns: map[string]string{"load": "1801234568"}, Ignore: []string{"1801234567"}}
 	for _, s := range []sample{
 		{head + " / 1801483200,230,1,Last,Spannung" + row, Options{}, "refused"},
 		{noted + "Zeit,Last,Spannung,Zustand" + notedRow, Options{}, "refused"},

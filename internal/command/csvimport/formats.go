@@ -29,11 +29,11 @@ var units = map[string]time.Duration{
 	"nanoseconds": time.Nanosecond, "minutes": time.Minute, "hours": time.Hour, "excel": spreadsheetUnit,
 }
 
-// directives are strftime's. One that sits beside another takes its full width.
+// directives are strftime's, and N for the hours since midnight. One that sits beside another takes its full width.
 var directives = map[byte]string{
 	'Y': `\d{4}`, 'y': `\d\d`, 'm': `\d\d?`, 'b': `[a-z]{3,9}`, 'd': `\d\d?`, 'H': `\d\d?`, 'I': `\d\d?`, 'M': `\d\d`, 'S': `\d\d`,
 	'f': `\d{1,9}`, 'p': `[ap]m`, 'z': `Z|[+-]\d\d(?::?\d\d)?`,
-	'a': `\pL+`, 'A': `\pL+`, 'B': `[a-z]{3,9}`, 'e': `\d\d?`, 'Z': `[a-z]{3,5}`,
+	'a': `\pL+`, 'A': `\pL+`, 'B': `[a-z]{3,9}`, 'e': `\d\d?`, 'Z': `[a-z]{3,5}`, 'N': `\d\d?`,
 }
 
 func (f *TimeFormat) String() string { return f.name }
@@ -56,7 +56,7 @@ func (f *TimeFormat) Set(text string) error {
 		}
 		i++
 		if i == len(text) || directives[text[i]] == "" || strings.Contains(seen, text[i:i+1]) {
-			return errors.New("a layout takes each of %Y %y %m %b %B %d %e %a %A %H %I %M %S %f %p %z %Z at most once")
+			return errors.New("a layout takes each of %Y %y %m %b %B %d %e %a %A %H %N %I %M %S %f %p %z %Z at most once")
 		}
 		group := directives[text[i]]
 		if i >= 3 && text[i-3] == '%' || strings.HasPrefix(text[i+1:], "%") {
@@ -68,6 +68,9 @@ func (f *TimeFormat) Set(text string) error {
 	if !has("Yy") || !has("mbB") || !has("de") || has("I") != has("p") {
 		return errors.New("want a layout with a year, a month and a day, such as %Y%m%d%H, and with %p if it has %I; " +
 			"or one of unix, seconds, milliseconds, microseconds, nanoseconds, minutes, hours and excel")
+	}
+	if has("N") && has("HIzZ") {
+		return errors.New("%N counts the hours since midnight in the zone of --tz, so it goes with none of %H, %I, %z and %Z")
 	}
 	var err error
 	f.layout, err = regexp.Compile("(?i)^" + pattern + "$")
@@ -94,7 +97,7 @@ func (f *TimeFormat) clock(groups []string) (c clock) {
 			c.month = max(number(text), monthNamed(text))
 		case "d", "e":
 			c.day = number(text)
-		case "H", "I":
+		case "H", "I", "N":
 			c.hour = number(text)
 		case "M":
 			c.minute = number(text)
@@ -179,8 +182,13 @@ func (r *timeReader) parseFormatted(text string) (stamp, error) {
 	if len(groups) == 0 {
 		return stamp{}, fmt.Errorf("does not have the file's format, %s", r.format.name)
 	}
+	if strings.Contains(r.format.name, "%N") {
+		return r.countFromMidnight(r.format.clock(groups))
+	}
 	if r.format.layout != nil {
 		s, err := r.place(r.format.clock(groups))
+		_, _, isOfChange := r.hourOfChange(text)
+		s.nearChange = s.nearChange || isOfChange
 		s.bareDate = !r.stated && !strings.Contains(r.format.name, "%H")
 		return s, err
 	}

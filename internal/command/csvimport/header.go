@@ -44,6 +44,8 @@ type header struct {
 	unit int
 	// end is the column that marks a summary in Wattshed's own CSV.
 	end int
+	// ignored are the columns that the options leave out.
+	ignored []int
 	// problem is what is wrong with a line that has a time and a value.
 	problem error
 }
@@ -79,6 +81,9 @@ func (o *Options) timeByPosition() bool {
 
 func matchHeader(names []string, delimiter byte, options Options) header {
 	h := header{names: names, delimiter: delimiter, field: -1, unit: -1}
+	for _, name := range options.Ignore {
+		h.ignored = append(h.ignored, h.named(name, options)...)
+	}
 	h.meter, h.time, h.date = h.find("meter", options), h.find("time", options), h.find("date", options)
 	h.end = slices.Index(h.names, "end")
 	if !slices.Contains(h.names, "count") {
@@ -98,6 +103,9 @@ func matchHeader(names []string, delimiter byte, options Options) header {
 		h.note("none of the columns %.40q is called meter; give --meter ID, or --column meter=NAME or its position", h.names)
 	}
 	used := slices.Sorted(slices.Values(h.used()))
+	if i := slices.IndexFunc(used, h.ignores); i >= 0 {
+		h.note("the column %q is in both --column and --ignore", h.names[used[i]])
+	}
 	for i := 1; i < len(used); i++ {
 		if used[i] == used[i-1] {
 			if len(options.Columns) == 0 {
@@ -162,9 +170,16 @@ func (h *header) find(role string, options Options) int {
 		for _, name := range wanted {
 			columns = append(columns, h.named(name, options)...)
 		}
+		columns = slices.DeleteFunc(columns, h.ignores)
 		if usualNames[role] == nil {
+			// A field that is called Ts does not take the only column of times, ts.
+			columns = slices.DeleteFunc(columns, func(i int) bool { return h.names[i] != role && slices.Contains([]int{h.meter, h.time, h.date}, i) })
 			// Fields may differ only in case, and a column with the very name of one is not another's.
 			columns = slices.DeleteFunc(columns, func(i int) bool { return h.names[i] != role && slices.Contains(options.Fields, h.names[i]) })
+		}
+		if usualNames[role] != nil && len(columns) > 1 {
+			// Nor does the role take that field's own column.
+			columns = slices.DeleteFunc(columns, func(i int) bool { return slices.Contains(options.Fields, h.names[i]) })
 		}
 		for otherRole, other := range options.Columns {
 			if h.field >= 0 && usualNames[otherRole] == nil {
@@ -212,6 +227,11 @@ func (h *header) used() []int {
 func (h *header) unused() []int {
 	return slices.DeleteFunc(h.spare(len(h.names)), func(i int) bool { return h.names[i] == "" })
 }
+
+func (h *header) ignores(column int) bool { return slices.Contains(h.ignored, column) }
+
+// unexplained lists the spare columns that are not ignored.
+func (h *header) unexplained(width int) []int { return slices.DeleteFunc(h.spare(width), h.ignores) }
 
 // spare lists the columns of a row of some width that are not imported.
 func (h *header) spare(width int) (columns []int) {

@@ -6,8 +6,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-
-	"github.com/veltra-grid/wattshed/internal/data/marks"
 )
 
 // Files that are joined end to end have a header each, and those may use any names. So no row is
@@ -155,7 +153,7 @@ var obisCode = regexp.MustCompile(`^(?:\d{1,3}\.){2}(?:\d\d?|(?:\d{1,3}\.){3}255
 
 func (r *Reader) kindOf(cell string) cellKind {
 	switch {
-	case marks.IsMissing(cell) || r.numbers.isGivenMark(cell):
+	case r.numbers.isMissing(cell):
 		return missing
 	case strings.Trim(cell, "0123456789") == "":
 		return wholeNumber

@@ -135,7 +135,7 @@ func TestABrokenRowCostsOnlyItself(t *testing.T) {
 		{"time,load, / " + at + ",8,5 / " + at + ",8,fine", Options{}, "refused / {load 8}"},
 		{"meter,time,load / \"a," + at + ",1 / b," + at + ",2 / \"c\"," + at + ",3", Options{}, "refused: line 2: a quote / b 2 / c 2"},
 		{"time,load,note / " + at + ",1,\"a / " + at + ",2,b\" / " + at + ",3,\"c", Options{}, "refused: line 2 / {load 2} / refused: line 4"},
-		{"time,\"long / note\",load / " + at + ",\"two, / lines\",1 / " + at + ",1/2\" pipe,2 / " + at + ",\"big\" one,3 / x,,4", Options{},
+		{"time,\"long / note\",load / " + at + ",\"two, / lines\",1 / " + at + ",1/2\" pipe,2 / " + at + ",\"big\" one,3 / x,,4", ignoring(Options{}, "long note"),
 			"{load 1} / {load 2} / {load 3} / refused: line 7"},
 		{at + ",\"seal / broken\",1234567890,1 / " + at + ",ok,1234567891,2", Options{Columns: map[string]string{"time": "1", "meter": "3", "load": "4"}},
 			"refused: line 1: a quote / 1234567891"},
@@ -181,7 +181,7 @@ func TestColumnsByPosition(t *testing.T) {
 	all := by("time", "1", "meter", "2", "load", "3")
 	check(t, []sample{
 		{"1801483200,3,2 / 1801483201,3,1", all, "3 2027-02-01T12:00:00Z [{load 2}] / {load 1}"},
-		{"1801483200;a;2,5;1,5;0,5 / 1801483201;a;1;1;1", all, "{load 2.5} / {load 1}"},
+		{"1801483200;a;2,5;1,5;0,5 / 1801483201;a;1;1;1", ignoring(all, "4", "5"), "{load 2.5} / {load 1}"},
 		{"when,who,what / 1801483200,a,2", all, "{load 2}"},
 		{"broken,a,2 / 1801483200,a,3", all, "refused: line 1 / {load 3}"},
 		{"1801483200,a,2 / 1801483201,a,3", Options{}, "--column time=1"},

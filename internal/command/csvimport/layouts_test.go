@@ -120,6 +120,7 @@ func newLayout(seed uint64) *layout {
 	l.roles = []string{"meter", "time", "voltage", "load"}
 	l.rng.Shuffle(len(l.roles), func(i, j int) { l.roles[i], l.roles[j] = l.roles[j], l.roles[i] })
 	l.roles = append(l.roles, "note")
+	l.options.Ignore = append(l.options.Ignore, strconv.Itoa(len(l.roles)))
 	l.chooseTimes()
 	headed, byPosition := l.sometimes(2), l.sometimes(3)
 	if byPosition || !headed {

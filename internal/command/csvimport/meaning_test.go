@@ -2,7 +2,6 @@ package csvimport
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -23,8 +22,9 @@ func checkFaults(t *testing.T, cases map[string]string) {
 	t.Helper()
 	for text, want := range cases {
 		text = strings.ReplaceAll(text, " / ", "\n")
-		sameBothWays(t, text, berlinOptions(t))
-		events, _ := transcript(text, berlinOptions(t), true)
+		options := ignoring(berlinOptions(t), "temperature")
+		sameBothWays(t, text, options)
+		events, _ := transcript(text, options, true)
 		if got := events[slices.IndexFunc(events, func(e string) bool { return !isDigit(e[0]) })]; !strings.Contains(got, want) {
 			t.Errorf("%.150q gave %q, want %q", text, got, want)
 		}
@@ -67,20 +67,13 @@ func TestAColumnThatContradictsTheTimeStopsTheFile(t *testing.T) {
 		"meter,time,state,load / a,2027-01-05 14:00,AM,1 / b,2027-01-05 14:00,SP,1":                         "EOF",
 		"meter,time,offset,load / a,2027-01-05 11:00,+01:00,1 / a,2027-07-05 11:00,+01:00,1 / ":             "has +01:00",
 		"meter,date,read time,load / a,2027-01-05 00:00:00,07:15,1 / b,2027-01-05 00:00:00,08:15,1":         "all midnight",
-		"meter,time,until,load / a,2027-01-05 00:00:00,00:15,1 / a,2027-01-05 00:15:00,00:30,1":             "EOF",
+		"meter,time,until,load / a,2027-01-05 00:00:00,00:15,1 / a,2027-01-05 00:15:00,00:30,1":             "[--ignore until]",
 		"meter,date,,load / a,2027-01-05,07:15,1":                                                           "has no time of day",
 	})
 	check(t, []sample{
 		{"date,time,load / 2027-01-05T00:00:00,10:00,1 / 1/13/2027 12:00:00 AM,10:15,1", Options{Zone: time.UTC}, "01-05T10:00:00Z / 01-13T10:15:00Z"},
 		{"date,time,load / 2027-02-01,2027-01-06 10:00,1", Options{Zone: time.UTC, Columns: map[string]string{"date": "none"}}, "01-06T10:00:00Z"},
 	})
-}
-
-func TestTheEndOfTheRepeatedHourIsInDoubtWithIt(t *testing.T) {
-	check(t, []sample{{
-		"time,load / 2026-10-25 01:00,1 / 2026-10-25 02:00,2 / 2026-10-25 03:00,3 / 2026-10-25 03:00,4", Options{Zone: paris(t)},
-		"{load 1} / refused: line 3 / refused: line 4 / T02:00:00Z [{load 4}",
-	}})
 }
 
 func TestOtherUnitsAndQuantitiesNeverShareAField(t *testing.T) {
@@ -92,26 +85,26 @@ func TestOtherUnitsAndQuantitiesNeverShareAField(t *testing.T) {
 		"meter,time,load,unit_of_measurement" + a + "2,kW" + b + "2000,W / ":              "in W here",
 		"meter,time,load,unit,voltage" + a + "2,kW,230" + b + "2000,W,230 / ":             "in W here",
 		"meter,time,load,jednostka" + a + "2,kWh" + b + "2000,Wh / ":                      "in Wh here",
-		"meter,time,load,unit,voltage" + a + "2,A,230" + b + "2,C,230 / ":                 "EOF",
+		"meter,time,load,unit,voltage" + a + "2,A,230" + b + "2,C,230 / ":                 "in C here",
 		"meter,time,load / #units,,kW" + a + "2 / meter,time,load / #units,,kW" + b + "2": "EOF",
 		"meter,time,flow,load" + a + "import,1" + b + "export,5":                          several,
-		"meter,time,flow,load" + a + "import,1" + b + "export,-5":                         "EOF",
+		"meter,time,flow,load" + a + "import,1" + b + "export,-5":                         several,
 		"meter,time,phase,load,voltage" + a + "L1,1,230" + b + "L2,5,230":                 several,
 		"meter,time,phase,load" + a + "L1,1 / b,1801483200,L2,5":                          "EOF",
 		"meter,time,Load+,Load-" + a + "1,5":                                              "--column",
 		"meter,time,field,value" + a + "load,1" + b + "load-,5":                           "none of the fields",
 	})
-	shared := Options{Units: Units{}}
+	shared := Options{Spare: new(Spare)}
 	check(t, []sample{
 		{"meter,time,load / #units,,kW" + a + "2 / meter,time,load / #units,,W" + b + "2000", Options{}, "{load 2} / refused / another header"},
 		{"meter,time,load,unit" + a + "2,kW", shared, "{load 2}"},
-		{"meter,time,load,unit" + b + "2000,W", shared, "refused"},
+		{"meter,time,load,unit" + b + "2000,W", shared, "stop: line 2: the load is in W here"},
 	})
 	options := Options{Columns: map[string]string{"load": "value"}}
 	if got := readAll(logged(func(i int) string { return []string{"Leistung,1.5", "Spannung,230.5"}[i%2] }), options); !strings.Contains(got, several) {
 		t.Errorf("two quantities gave %.200s", got)
 	}
-	if got := readAll(logged(func(i int) string { return []string{"Nacht,1.5", "Tag,230.5"}[i/10%2] }), options); strings.Count(got, "{load") != 30 {
+	if got := readAll(logged(func(i int) string { return []string{"Nacht,1.5", "Tag,230.5"}[i/10%2] }), ignoring(options, "Art")); strings.Count(got, "{load") != 30 {
 		t.Errorf("two tariffs gave %.200s", got)
 	}
 }
@@ -189,36 +182,16 @@ func TestAnOffsetBesideTheTimeIsCheckedInAnySpelling(t *testing.T) {
 	})
 }
 
-func TestAHarmlessColumnStopsNothing(t *testing.T) {
-	with := func(heading string, cell func(meter, i int) string) string {
-		return tableOf("meter,time,voltage,load,"+heading, 12, func(i int) string { return fmt.Sprint("m", i/6, ",", 1801483200+i%6, ",230,1,", cell(i/6, i%6)) })
-	}
-	byMeter := func(cells ...string) func(int, int) string { return func(meter, _ int) string { return cells[meter] } }
-	byRow := func(cells ...string) func(int, int) string {
-		return func(_, i int) string { return cells[i%len(cells)] }
-	}
-	checkFaults(t, map[string]string{
-		with("state", byMeter("MA", "VA")):                    "EOF",
-		with("fw", byRow("3.8.1", "3.8.2")):                   "EOF",
-		with("type", byMeter("consumption", "generation")):    "EOF",
-		with("status", byRow("received", "exported")):         "EOF",
-		with("signal", byRow("3", "4", "4")):                  "EOF",
-		with("register", byRow("1", "2", "3", "4", "5", "6")): "EOF",
-		with("register", byRow("1", "2")):                     "several quantities",
-		with("direction", byRow("Bezug", "Abgabe")):           "several quantities",
-		with("type", byRow("consumption", "generation")):      "several quantities",
-	})
-}
-
 func TestFilesMustAgreeInTheUnitsOfTheirHeaders(t *testing.T) {
 	const row = " / a,1801483200,2"
-	shared := Options{Units: Units{}, Columns: map[string]string{"load": "3"}}
+	shared := Options{Spare: new(Spare), Columns: map[string]string{"load": "3"}}
 	check(t, []sample{
 		{"meter,time,load / ,,kWh" + row, shared, "{load 2}"},
 		{"meter,time,Energy [kWh]" + row, shared, "{load 2}"},
 		{"meter,time,load / ,,Wh" + row, shared, "in Wh here"},
-		{"meter,time,Energy (MWh)" + row, shared, "in MWh here"},
 	})
+	shared.Spare = new(Spare)
+	check(t, []sample{{"meter,time,Energy [mWh]" + row, shared, "{load 2}"}, {"meter,time,Energy (MWh)" + row, shared, "in MWh here"}})
 }
 
 func TestAColumnOfZonesMustBearOutTheGivenOne(t *testing.T) {
@@ -244,52 +217,6 @@ func TestAColumnOfZonesMustBearOutTheGivenOne(t *testing.T) {
 	check(t, []sample{{"time,tariff_time_zone,load / 2027-01-05 08:00,peak,1", columns(), "T08:00:00Z"}})
 	const text = "time,tz,load / 2027-01-05 08:00,Romance Standard Time,1"
 	check(t, []sample{{text, columns(), "has Romance"}, {text, columns("zone", "none"), "T08:00:00Z"}})
-}
-
-func TestSeriesOfOneMeterAreToldApartWhateverTheyAreCalled(t *testing.T) {
-	const several = "several quantities"
-	with := func(row func(i int) (seconds int, cell any)) string {
-		return tableOf("meter,time,x,load", 192, func(i int) string {
-			seconds, cell := row(i)
-			return fmt.Sprint("a,", 1801483200+seconds, ",", cell, ",", 1+i%7)
-		})
-	}
-	kinds, rng := []string{"czynna", "bierna", "pozorna"}, rand.New(rand.NewPCG(1, 1))
-	checkFaults(t, map[string]string{
-		with(func(i int) (int, any) { return i, kinds[i%2] }):                         several,
-		with(func(i int) (int, any) { return i / 3 * 900, kinds[i%3] }):               several,
-		with(func(i int) (int, any) { return i/2*86400 + i%2, kinds[i%2] }):           several,
-		with(func(i int) (int, any) { return i%96*900 + i/96*60, kinds[i/96] }):       several,
-		with(func(i int) (int, any) { return i/2*900 + i%2*20, i % 2 }):               several,
-		with(func(i int) (int, any) { return i * 900, fmt.Sprint("1.8.", 1+i/48%2) }): several,
-		with(func(i int) (int, any) { return i * 900, kinds[i/48%2] }):                "EOF",
-		with(func(i int) (int, any) { return i * 900, kinds[rng.IntN(2)] }):           "EOF",
-		with(func(i int) (int, any) { return i * 900, i % 4 * 15 }):                   "EOF",
-		with(func(i int) (int, any) { return i * 900, fmt.Sprint("Q", i%4) }):         "EOF",
-		with(func(i int) (int, any) { return i * 86400, time.Weekday(i % 7) }):        "EOF",
-		with(func(i int) (int, any) { return i/2*86400 + i%2*30000, kinds[i%2] }):     "EOF",
-		with(func(i int) (int, any) { return (i + 96) % 192 * 900, kinds[i/96] }):     "EOF",
-		with(func(i int) (int, any) { return (i - i/96*84) * 900, kinds[i/96] }):      "EOF",
-	})
-}
-
-func TestGatewaysMayTakeTurnsInOneSeries(t *testing.T) {
-	with := func(heading string, step int, cells ...string) string {
-		return tableOf("meter,time,load,"+heading, 192, func(i int) string {
-			return fmt.Sprint("a,", 1801483200+i/2*1800+i%2*step, ",", 1+i%7, ",", cells[i%len(cells)])
-		})
-	}
-	for _, heading := range []string{"collector", "Gateway ID", "gw", "data_concentrator", "received_by", "host", "Konzentrator"} {
-		checkFaults(t, map[string]string{
-			with(heading, 900, "gw-a", "gw-b"):             "EOF",
-			with(heading, 900, "north", "south", "centre"): "EOF",
-			with(heading, 0, "gw-a", "gw-b"):               "several quantities",
-			with(heading, 300, "gw-a", "gw-b"):             "several quantities",
-		})
-	}
-	for _, heading := range []string{"ghost", "gateway_channel", "gateway_phase", "relay_register", "concentration_of"} {
-		checkFaults(t, map[string]string{with(heading, 900, "czynna", "bierna"): "several quantities"})
-	}
 }
 
 func TestAShortRowAmongLikeValuesIsReadOnlyIfItsMeterHasNoLongerOne(t *testing.T) {

@@ -53,6 +53,10 @@ func (r *numberReader) isGivenMark(cell string) bool {
 	return slices.ContainsFunc(r.missing, func(mark string) bool { return strings.EqualFold(mark, cell) })
 }
 
+func (r *numberReader) isMissing(cell string) bool {
+	return marks.IsMissing(cell) || r.isGivenMark(cell)
+}
+
 var anyNumber = regexp.MustCompile(`^[-+−]?[\d.,` + groupMarks + `]*\d(?:[eE][-+]?\d+)?$`)
 
 func looksLikeNumber(cell string) bool { return anyNumber.MatchString(cell) }

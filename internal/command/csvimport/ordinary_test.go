@@ -120,26 +120,30 @@ func TestAColumnMayNameEachRowsField(t *testing.T) {
 		{"time,field,value" + at + "humidity,40" + rows, Options{}, "refused: line 2: \"humidity\" in the column field is none of the fields / " + both},
 		{"time,field,load" + at + "north,1.5", Options{}, "{load 1.5}"},
 		{"time,quantity,load" + rows, Options{}, both},
-		{"time,field,value,unit" + at + "load,1.5,kW" + at + "voltage,230,V" + at + "load,1500,W" + at + "load,2,KW", Options{}, "{load 1.5} / {voltage 230} / refused: line 4: the load is in W here / {load 2}"},
+		{"time,field,value,unit" + at + "load,1.5,kW" + at + "voltage,230,V" + at + "load,1500,W" + at + "load,2,KW", Options{}, "stop: line 4: the load is in W here"},
+		{"time,field,value,unit" + at + "load,1.5,kW" + at + "voltage,230,V" + at + "load,2,KW", Options{}, "{load 1.5} / {voltage 230} / {load 2}"},
 		{"time,what,load" + rows, columns("value", "what"), "stop: line 1: --column value=what needs"},
 		{repeated, Options{Zone: paris(t)}, "T23:00 / T23:00 / T00:00 / T00:00 / T01:00 / T01:00 / T02:00 / T02:00"},
 	})
 }
 
 func TestSeveralQuantitiesAreNeverStoredAsOne(t *testing.T) {
-	const first, second, mixed = " / 1801483200,", " / 1801483201,", "the rows seem to hold several quantities"
+	const first, second, mixed = " / 1801483200,", " / 1801483201,", "several quantities"
 	asLoad := columns("load", "x")
 	check(t, []sample{
 		{"time,what,x" + first + "load,1.5" + second + "voltage,230", asLoad, mixed},
 		{"time,what,x" + first + "voltage,230", asLoad, mixed},
 		{"time,what,x" + first + "Active Power,1.5" + second + "L1 Volts,230", asLoad, mixed},
-		{"time,what,x" + first + "kW,1.5" + second + "V,230", asLoad, mixed},
+		{"time,what,x" + first + "kW,1.5" + second + "V,230", asLoad, "in V here"},
 		{"time,what,x" + first + "1-0:1.7.0,1.5" + second + "1-0:32.7.0,230", asLoad, mixed},
 		{"time,channel,x" + first + "1,1.5" + second + "2,230", asLoad, mixed},
-		{"time,Art,x" + first + "Leistung,1.5" + first + "Spannung,230", asLoad, "--column field=2,value=3 and load=TEXT"},
-		{"time,channel,x" + first + "1,1.5" + second + "2,2", columns("load", "x", "field", "none"), "{load 1.5} / {load 2}"},
+		{"time,Art,x" + first + "Leistung,1.5" + first + "Spannung,230", asLoad, "[--ignore Art]"},
+		{"time,channel,x" + first + "1,1.5" + second + "2,2", ignoring(asLoad, "channel"), "{load 1.5} / {load 2}"},
 		{"time,field,x" + first + "power,1.5" + second + "power,2", asLoad, "{load 1.5} / {load 2}"},
-		{"time,quality,x" + first + "A,1.5" + second + "F,2", asLoad, "{load 1.5} / {load 2}"},
+		{"time,quality,x" + first + "A,1.5" + second + "F,2", asLoad, "[--ignore quality]"},
+		{"time,meter,what,x" + first + "a,Active Power,1.5" + first + "b,L1 Volts,230", asLoad, mixed},
+		{"time,meter,flow,x" + first + "a,delivered,1.5" + first + "b,received,2", asLoad, mixed},
+		{"time,meter,channel,x" + first + "a,1,1.5" + first + "b,2,230", asLoad, mixed},
 		{"time,meter,type,x" + first + "a,house,1.5" + first + "b,shop,2", asLoad, "{load 1.5} / {load 2}"},
 	})
 }

@@ -11,6 +11,8 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/veltra-grid/wattshed/internal/command/lines"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
@@ -39,7 +41,7 @@ type stretchReading struct {
 
 // ReadPlain gives take the points that Next would return, for as long as their rows are plain. It may wait for a megabyte of a stream.
 func (r *Reader) ReadPlain(take PlainRow) {
-	if !r.labelsChosen || !r.shape.surveyed || r.First.IsZero() || r.doubt != nil ||
+	if !r.checkedSpare || !r.shape.surveyed || r.First.IsZero() || r.doubt != nil ||
 		len(r.ahead)+len(r.spills)+len(r.text.ahead) > 0 || r.text.awaited != nil || r.widths.short*shortShare >= r.widths.rows {
 		return
 	}
@@ -55,7 +57,7 @@ func (r *Reader) ReadPlain(take PlainRow) {
 		}
 		end := first
 		for ; end < len(p.rows)-1 && p.rows[end].plain; end++ {
-			if row := &p.rows[end]; !r.passesPlainly(p.meters[row.meterFrom:row.meterTo], row) {
+			if row := &p.rows[end]; !p.passes(row, p.linesBefore+end+1) {
 				break
 			} else if row.fields == 0 {
 				r.Blank++
@@ -106,6 +108,8 @@ type plainReader struct {
 	rows   []plainRow
 	meters []byte
 	values []point.Value
+	// hashes has those of each row's watched cells.
+	hashes []uint32
 
 	*Reader
 	cells []string
@@ -130,12 +134,24 @@ type plainRow struct {
 	named point.FieldSet
 	// These are where it begins in the share, where its id is, and where its values begin.
 	at, meterFrom, meterTo, value int32
-	plain                         bool
+	// series is the hash of that, and hash is where the hashes of its watched cells begin, if any are watched.
+	series uint64
+	hash   int32
+	plain  bool
+}
+
+// passes compares a plain row with those before it, in their order, and reports whether it still is plain.
+func (p *plainReader) passes(row *plainRow, line int) bool {
+	if len(p.watches) > 0 && row.fields != 0 && !p.agreesPlainly(row.series, p.hashes[row.hash:][:len(p.watches)], line) {
+		return false
+	}
+	return p.passesPlainly(p.meters[row.meterFrom:row.meterTo], row)
 }
 
 func (p *plainReader) read(r *Reader, share []byte) {
 	p.learnFrom(r)
 	p.rows, p.values, p.meters, p.lastMeter = p.rows[:0], p.values[:0], append(p.meters[:0], r.options.Meter...), 0
+	p.hashes = p.hashes[:0]
 	// No string of the share outlasts this call, unless it is copied.
 	text := unsafe.String(unsafe.SliceData(share), len(share))
 	for at := 0; at < len(text); {
@@ -294,12 +310,10 @@ func (p *plainReader) readRow(row *plainRow, cells []string) (ok bool) {
 	if (min(h.date, h.time) >= 0 || p.witnesses.halves != nil || p.witnesses.offsets != nil) && p.checkBeside(cells, time.Unix(0, row.time), true, &p.ownDates) != nil {
 		return false
 	}
-	if p.paces.wants(cells) {
-		return false
-	}
-	for i := range p.labels {
-		if l := &p.labels[i]; len(l.seen) < maxLabels && !l.seen[cells[l.column]] {
-			return false
+	if len(p.watches) > 0 {
+		row.series, row.hash = xxhash.Sum64String(p.seriesOf(cells)), int32(len(p.hashes))
+		for i := range p.watches {
+			p.hashes = append(p.hashes, p.watches[i].hash(cells[p.watches[i].index]))
 		}
 	}
 	for i, column := range h.fields {
@@ -313,7 +327,7 @@ func (p *plainReader) readRow(row *plainRow, cells []string) (ok bool) {
 		if value == 0 {
 			value, ok = p.value(cells[column.index], column.index)
 		}
-		if !ok || name == "" || h.unit >= 0 && cells[h.unit] != p.firstUnits[unitKey{field: name}] || value != point.Missing && !p.keepsUnits(name, cells) {
+		if !ok || name == "" || h.unit >= 0 && cells[h.unit] != p.spare.units[name] {
 			return false
 		} else if value != point.Missing {
 			row.fields, p.values = row.fields|field, append(p.values, value)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -41,12 +42,17 @@ func transcript(text string, options Options, plainly bool) (events []string, pl
 			events = append(events, fmt.Sprint(r.Blank, r.Titles))
 		}
 	}
-	return append(events, err.Error()), plain
+	if errors.Is(err, io.EOF) && options.Spare != nil {
+		err = cmp.Or(options.Spare.Err(), err)
+	}
+	return append(events, spellError(err)), plain
 }
 
 func sameBothWays(t *testing.T, text string, options Options) (plain int) {
 	t.Helper()
+	options.Spare = &Spare{Deferred: true}
 	want, _ := transcript(text, options, false)
+	options.Spare = &Spare{Deferred: true}
 	got, plain := transcript(text, options, true)
 	for i := range want {
 		if i >= len(got) || got[i] != want[i] {
@@ -112,6 +118,9 @@ func TestPlainRowsAreReadAsNextReadsThem(t *testing.T) {
 		}
 		if seed%25 == 1 {
 			rows = 20_000 // That takes several cores, and passes the end of summer time.
+		}
+		if seed%2 == 0 {
+			options.Ignore = []string{"number"}
 		}
 		oddShare := []float64{0, 0.001, 0.02}[seed%3]
 		text := someText(rng, rows, oddShare)

@@ -6,9 +6,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"unicode"
-
-	"github.com/veltra-grid/wattshed/internal/data/marks"
 )
 
 // Some files have a row for each field: one column holds the values, and another names their quantity. If only the
@@ -23,17 +20,11 @@ var (
 	// channelNames are also such names, but their cells are seldom the names of
 	// fields.
 	channelNames = []string{"channel", "register", "obis", "obis_code", "entity_id", "topic", "signal", "attribute", "property", "reading_type", "direction", "phase"}
-	// measuredNames are those among them that a measurement may have too, as a signal's strength or the wind's direction has.
-	measuredNames = []string{"register", "signal", "direction", "phase"}
 	// vagueNames are also used for what describes a meter.
 	vagueNames = []string{"key", "name", "type", "tag", "sensor"}
 
-	// flowWord is a direction of energy, or the OBIS code of a register.
-	flowWord = regexp.MustCompile(`(?i)^((active|grid)[ _]?)?((im|ex)port(ed)?|delivered|received|consum(ed|ption)|generat(ed|ion)|feed[ _-]?in|bezug|einspeisung|lieferung|` +
-		`(\d-\d+:\d+\.\d+\.\d+|(1\.\d\.)?\d\d?\.([4-9]|29)\.\d)([*.]255)?)$`)
-	// stateHeading is that of a column whose words tell of a row or a meter, though they could be those of a flow.
-	stateHeading = regexp.MustCompile(`(?i)status|state|stage|quality|firmware|software|version|revision|release|build|(^|[^a-z])[fs]w($|[^a-z])`)
-	quantityWord = regexp.MustCompile(`(?i)volt|power|current|energy|temperat|humid|pressure|frequen|consum|generat|(^|[^a-z])(temp|import|export)($|[^a-z])|\d+[-:.]\d+\.\d+(\*255)?$`)
+	quantityWord = regexp.MustCompile(`(?i)volt|power|current|energy|temperat|humid|pressure|frequen|consum|generat|(^|[^a-z])(temp|(im|ex)port(ed)?)($|[^a-z])|` +
+		`^(delivered|received|feed[ _-]?in|bezug|einspeisung|lieferung)$|\d+[-:.]\d+\.\d+(\*255)?$`)
 )
 
 // nameRows makes the header that of a file with a row for each field.
@@ -75,7 +66,7 @@ func (o *Options) fieldColumn() string {
 
 // firstNamed returns the unused column that has the earliest of the names, or -1.
 func (h *header) firstNamed(names []string) int {
-	unused := h.unused()
+	unused := h.unexplained(len(h.names))
 	for _, name := range names {
 		if i := slices.IndexFunc(unused, func(column int) bool { return sameName(h.names[column], name) }); i >= 0 {
 			return unused[i]
@@ -113,7 +104,7 @@ func (r *Reader) fieldOf(column fieldColumn, cells []string) (string, error) {
 	field, known := r.namedFields[cell]
 	if !known {
 		field = r.fieldNamed(cell)
-		if len(r.namedFields) < maxLabels {
+		if len(r.namedFields) < maxNames {
 			r.namedFields[cell] = field
 		}
 	}
@@ -124,175 +115,54 @@ func (r *Reader) fieldOf(column fieldColumn, cells []string) (string, error) {
 	return field, nil
 }
 
-// maxLabels is the most texts that a column of quantities is taken to have.
-const maxLabels = 1000
+// maxNames is how many different cells of a column of fields or zones are remembered.
+const maxNames = 1000
 
-// A label is a column that is left out, and may tell one quantity from another.
-type label struct {
-	column int
-	seen   map[string]bool
-	last   string
-	// quantity is the first cell that named a quantity.
-	quantity string
-	// flowOnly is set if the values' own columns name their quantities, so that only a direction can differ.
-	flowOnly bool
-}
-
-// surveyLabels looks for a column that names each row's field, if only one column of values is imported.
-// It takes that column where both its name and a cell show what it is, and fails on other signs of several quantities.
-func (r *Reader) surveyLabels(first []string) error {
+// takeFieldColumn takes a column as the one that names each row's field, if both its name and one of its cells show that.
+func (r *Reader) takeFieldColumn() {
 	h := &r.header
-	if r.options.fieldColumn() == noColumn {
-		return nil
+	column := h.firstNamed(quantityNames)
+	if column < 0 || h.field >= 0 || len(h.fields) > 1 || r.options.fieldColumn() == noColumn {
+		return
 	}
-	// A column under its field's own name says what it measures, but not in which direction or on which channel.
-	name, single := h.names[h.fields[0].index], len(h.fields) == 1 && h.field < 0
-	vague := single && (!sameName(name, h.fields[0].field) || sameName(name, "value"))
-	var splits []*division
-	for _, column := range h.spare(len(first)) {
-		cell := first[column]
-		switch {
-		case vague && (r.namesQuantities(column) || r.kindOf(cell) == word && !looksLikeTime(cell) && !clockAlone.MatchString(cell)):
-			r.labels = append(r.labels, label{column: column, seen: map[string]bool{}})
-			splits = append(splits, &division{column: column})
-		case h.field < 0 && flowWord.MatchString(cell) && !stateHeading.MatchString(h.names[column]):
-			if !r.describesMeters(column) {
-				r.labels = append(r.labels, label{column: column, seen: map[string]bool{}, flowOnly: true})
-			}
-		case isNamed(h.names[column], channelNames):
-			_, isNumber := roughly(cell)
-			mayMeasure := isNumber && isNamed(h.names[column], measuredNames) || sameName(h.names[column], "signal")
-			splits = append(splits, &division{column: column, isChannel: true, mayMeasure: mayMeasure})
-		}
-	}
-	field, earlier := -1, map[[2]string][]string{}
-	if single {
-		field = h.firstNamed(quantityNames)
-	}
-	if field < 0 && r.labels == nil && splits == nil {
-		return nil
-	}
-	for i, cells := range r.following(surveyWait) {
-		if field >= 0 && r.fieldNamed(cells[field]) != "" {
-			h.nameRows(field, h.fields[0].index)
-			r.labels = nil
-			return r.surveyLabels(first)
-		}
-		key := [2]string{r.seriesOf(cells), h.timeText(cells)}
-		if err := cmp.Or(r.checkLabels(cells), r.checkTwins(earlier[key], cells)); err != nil {
-			return fmt.Errorf("line %d: %w", r.peek(i).line, err)
-		}
-		earlier[key] = cells
-		for _, d := range splits {
-			d.add(r, cells)
-		}
-	}
-	for _, d := range splits {
-		if a, b, found := d.twoSeries(); found {
-			return fmt.Errorf("line %d: %w", r.peek(0).line, r.mixed(d.column, fmt.Sprintf("both %.60q and %.60q for one meter", a, b)))
-		}
-	}
-	return nil
-}
-
-// describesMeters reports whether a column's cells differ between the meters ahead, but not among the rows of any one.
-func (r *Reader) describesMeters(column int) bool {
-	cellOf, rows, differ, last := map[string]string{}, 0, false, ""
 	for _, cells := range r.following(surveyWait) {
-		meter, cell := r.meterOf(cells), cells[column]
-		if marks.IsMissing(cell) {
-			continue
-		} else if known, has := cellOf[meter]; has && known != cell {
-			return false
-		}
-		cellOf[meter], rows, differ, last = cell, rows+1, differ || rows > 0 && cell != last, cell
-	}
-	return differ && (rows >= 2*len(cellOf) || len(r.ahead) < maxLookAhead && !r.gaveUp)
-}
-
-func (r *Reader) namesQuantities(column int) bool {
-	return isNamed(r.header.names[column], quantityNames) || isNamed(r.header.names[column], channelNames)
-}
-
-// checkLabels fails if a row names a second quantity, or a field other than the one that its value would go to.
-func (r *Reader) checkLabels(cells []string) error {
-	for i := range r.labels {
-		l := &r.labels[i]
-		cell := cells[l.column]
-		if cell == l.last || len(l.seen) >= maxLabels {
-			continue
-		}
-		if l.flowOnly && r.hasSignOrNothing(cells) {
-			continue
-		}
-		if l.last = cell; l.seen[cell] {
-			continue
-		}
-		l.seen[cell] = true
-		field := r.fieldNamed(cell)
-		switch {
-		case l.flowOnly && !flowWord.MatchString(cell) && !r.namesQuantities(l.column):
-		case !l.flowOnly && field != "" && field != r.header.fields[0].field:
-			return r.mixed(l.column, fmt.Sprintf("%q", cell))
-		case field == "" && !r.standsForQuantity(l.column, cell):
-		case l.quantity == "":
-			l.quantity = cell
-		case !sameName(l.quantity, cell):
-			return r.mixed(l.column, fmt.Sprintf("both %.60q and %.60q", l.quantity, cell))
+		if r.fieldNamed(cells[column]) != "" {
+			h.nameRows(column, h.fields[0].index)
+			return
 		}
 	}
-	return nil
 }
 
-// standsForQuantity reports whether a cell of a column names a quantity or a unit. Outside a column
-// of units, it takes no single letter but V and W for one, since such letters also grade a reading.
-func (r *Reader) standsForQuantity(column int, cell string) bool {
-	if r.kindOf(cell) == missing {
+// noteMeasure takes a cell that is new for its meter. One that says what the values measure has to be the same for all meters, and not
+// only for its own. It returns a doubt if the cell names a second quantity, and notes a second unit as a mismatch.
+func (r *Reader) noteMeasure(w *watch, cells []string, line int) (doubt string) {
+	cell := cells[w.index]
+	isUnit := namesUnit(w.name, cell)
+	if r.numbers.isMissing(cell) || !isUnit && !r.namesQuantity(w.name, cell) {
+		return ""
+	}
+	for _, field := range r.fieldsWithValues(cells) {
+		first := cmp.Or(w.measures[field], strings.Clone(cell))
+		w.measures[field] = first
+		switch named := r.fieldNamed(cell); {
+		case isUnit && namesUnit(w.name, first):
+			r.spare.compareUnits(field, first, cell, w.name, line)
+		case named != "" && named != field:
+			return fmt.Sprintf("has %.60q beside a %s", cell, field)
+		case !sameName(first, cell):
+			return fmt.Sprintf("has both %.60q and %.60q beside the %s", first, cell, field)
+		}
+	}
+	return ""
+}
+
+// namesQuantity reports whether a cell says what the values are, where their own column does not.
+func (r *Reader) namesQuantity(heading, cell string) bool {
+	h := &r.header
+	values := h.names[h.fields[0].index]
+	saysSo := sameName(values, h.fields[0].field) && !sameName(values, "value")
+	if saysSo || len(h.fields) > 1 || h.field >= 0 || r.options.fieldColumn() == noColumn {
 		return false
 	}
-	mayBeUnit := !strings.ContainsFunc(cell, unicode.IsDigit) && len(cell) <= len("fahrenheit") &&
-		(len(cell) > 1 || cell == "V" || cell == "W" || isNamed(r.header.names[column], unitNames))
-	return r.namesQuantities(column) || quantityWord.MatchString(cell) || flowWord.MatchString(cell) || mayBeUnit && isUnit(cell)
-}
-
-// checkTwins fails if two rows of one meter and time have different values, and a label tells them apart.
-func (r *Reader) checkTwins(a, b []string) error {
-	if value := r.header.fields[0].index; a == nil || a[value] == b[value] {
-		return nil
-	}
-	if s, err := r.times.read(r.header.timeText(a)); err == nil && !s.again.IsZero() {
-		return nil
-	}
-	for _, l := range r.labels {
-		if a[l.column] != b[l.column] {
-			return r.mixed(l.column, fmt.Sprintf("both %.60q and %.60q for one meter and time", a[l.column], b[l.column]))
-		}
-	}
-	return nil
-}
-
-func (r *Reader) mixed(column int, has string) error {
-	h := &r.header
-	value := h.fields[0]
-	if len(h.fields) > 1 || h.field >= 0 {
-		remedy := "add --column field=" + noColumn
-		if h.field >= 0 {
-			remedy = "remove that column"
-		}
-		return fmt.Errorf("the rows seem to hold several quantities: the column %q has %s. Import each by itself, or %s if they are one", h.names[column], has, remedy)
-	}
-	return fmt.Errorf("the rows seem to hold several quantities: the column %q has %s. If it names each row's field, give --column field=%d,value=%d and %s=TEXT for what it calls the %[5]s. "+
-		"If all the values are of one field, add --column field=%s", h.names[column], has, column+1, value.index+1, value.field, noColumn)
-}
-
-// hasSignOrNothing reports whether a row's values need no word for their direction, since one is negative or all are zero.
-func (r *Reader) hasSignOrNothing(cells []string) bool {
-	nothing := true
-	for _, c := range r.header.fields {
-		if strings.HasPrefix(cells[c.index], "-") {
-			return true
-		}
-		nothing = nothing && strings.Trim(cells[c.index], "0.,") == ""
-	}
-	return nothing
+	return isNamed(heading, quantityNames) || isNamed(heading, channelNames) || quantityWord.MatchString(cell) || r.fieldNamed(cell) != ""
 }

@@ -52,8 +52,10 @@ type Options struct {
 	// Checked means that the reader returns an error if the text is cut short, so a stream's last line
 	// needs no line end.
 	Checked bool
-	// Units is shared by the files of one command, which must agree in their units. It may be nil.
-	Units Units
+	// Ignore has the names or positions of columns that are left out, whatever they hold.
+	Ignore []string
+	// Spare is shared by the inputs of one command. It may be nil.
+	Spare *Spare
 }
 
 // RowError is a row that cannot be read. The rows after it still can.
@@ -95,20 +97,18 @@ type Reader struct {
 	titles map[string]place
 	begun  bool
 	widths widths
-	// labels are watched from the first row that fits the header, after which labelsChosen is set.
-	labels       []label
-	labelsChosen bool
-	paces        paces
+	// watches are chosen at the first row that fits the header, after which watching is set.
+	watches      []watch
+	watching     bool
+	spare        *Spare
+	checkedSpare bool
 	// namedFields holds the field for each text in the column that names it.
 	namedFields map[string]string
-	firstUnits  Units
 	// subheads are the header's further rows, and any annotations above it.
-	subheads [][]string
-	// unitColumns may hold units, besides the header's column of them.
-	unitColumns []int
-	witnesses   witnesses
-	dates       namedDays
-	trails      trails
+	subheads  [][]string
+	witnesses witnesses
+	dates     namedDays
+	trails    trails
 	// padded is set if the last row that fitted the header ended in spare separators.
 	padded bool
 	// doubt is set while the next row may be under another header.
@@ -122,6 +122,9 @@ type Reader struct {
 	times   timeReader
 	courses map[string]course
 	order   orderTally
+	// numberedDays are the days of change, by their starts. endsByOldClock is by the instant at which the clocks went forward.
+	numberedDays   map[int64]numberedDay
+	endsByOldClock map[int64]bool
 	// judged has the stretches of each series up to the line judgedThrough.
 	judged        map[string][]*stretch
 	judgedThrough int
@@ -158,25 +161,20 @@ func newReader(text io.Reader, options Options) (*Reader, error) {
 			return nil, fmt.Errorf("--column %s is not meter, time, date, field, value or one of the fields %s", role, strings.Join(options.Fields, ","))
 		}
 	}
-	if options.Units == nil {
-		options.Units = Units{}
-	}
 	return &Reader{
 		options: options, text: source{lines: lines.NewReader(text), stream: options.Stream, checked: options.Checked}, courses: map[string]course{},
 		times: newTimeReader(options), numbers: newNumberReader(options), trails: trails{zone: options.Zone},
-		judged: map[string][]*stretch{}, titles: map[string]place{}, namedFields: map[string]string{}, firstUnits: options.Units,
+		numberedDays: map[int64]numberedDay{}, endsByOldClock: map[int64]bool{},
+		judged: map[string][]*stretch{}, titles: map[string]place{}, namedFields: map[string]string{}, spare: cmp.Or(options.Spare, new(Spare)),
 	}, nil
 }
 
-// Unused lists the columns that are not imported.
+// Unused lists the columns that are neither imported nor ignored.
 func (r *Reader) Unused() (names []string) {
-	for _, i := range r.header.unused() {
+	for _, i := range slices.DeleteFunc(r.header.unused(), r.header.ignores) {
 		names = append(names, r.header.names[i])
 	}
-	if r.table != nil {
-		return append(names, r.table.Nested()...)
-	}
-	return names
+	return append(names, r.nested()...)
 }
 
 // Next returns the next point, whose Values are valid until the next call, and
@@ -203,6 +201,11 @@ func (r *Reader) Next() (client.Point, int, error) {
 				err = fmt.Errorf("%w. The row %s", err, notUTF8)
 			}
 			err = &RowError{line, err}
+		} else if len(p.Values) > 0 {
+			cells, _ := r.fit(r.peek(0)) // It has fitted once.
+			if err := r.checkSpare(cells); err != nil {
+				return client.Point{}, line, err
+			}
 		}
 		if len(r.ahead) == 1 {
 			r.cells, r.ahead = r.ahead[0].cells[:0], r.ahead[:0]
@@ -225,21 +228,19 @@ func (r *Reader) inspect() error {
 		}
 	}
 	r.surveyShortRows()
-	if r.labelsChosen {
-		return r.checkPaces()
+	if r.watching {
+		return nil
 	}
-	if cells, err := r.fit(r.peek(0)); err == nil && r.hasTime(r.peek(0).cells) {
-		r.labelsChosen, cells = true, r.sample(cells)
-		r.findUnitColumns(cells)
-		if err := cmp.Or(r.checkHeadedUnits(), r.surveyTimes(cells)); err != nil {
-			return err
-		}
-		if err := r.surveyLabels(cells); err != nil {
-			return err
-		}
-		r.watchPaces(cells)
-		return r.checkPaces()
+	cells, unfit := r.fit(r.peek(0))
+	if unfit != nil || !r.hasTime(r.peek(0).cells) {
+		return nil //nolint:nilerr // The row is refused when it is read.
 	}
+	r.watching, cells = true, r.sample(cells)
+	r.takeFieldColumn()
+	if err := cmp.Or(r.checkHeadedUnits(), r.surveyTimes(cells)); err != nil {
+		return err
+	}
+	r.watchSpare(len(cells))
 	return nil
 }
 
@@ -387,6 +388,16 @@ func (r *Reader) seriesOf(cells []string) string {
 	return r.meterOf(cells) + "\x00" + cells[r.header.field]
 }
 
+// isBlankRow reports whether a row has no value, and a time or nothing in the time's place. Such a row loses nothing if it is skipped.
+func (r *Reader) isBlankRow(cells []string) bool {
+	h := &r.header
+	if slices.ContainsFunc(h.fields, func(c fieldColumn) bool { return !r.numbers.isMissing(cells[c.index]) }) {
+		return false
+	}
+	when := strings.TrimSpace(h.timeText(cells))
+	return r.numbers.isMissing(when) || r.times.recognises(when)
+}
+
 func (r *Reader) point() (p client.Point, err error) {
 	cells, err := r.fit(r.peek(0))
 	if err != nil {
@@ -396,12 +407,16 @@ func (r *Reader) point() (p client.Point, err error) {
 		return p, errors.New("the row has an end and a count, so it is a summary and not a reading")
 	}
 	p.Meter = r.meterOf(cells)
+	isBlank := r.isBlankRow(cells)
 	p.Time, err = r.instant(cells)
-	if err != nil {
+	if _, ofFile := errors.AsType[undecided](err); err != nil && (ofFile || !isBlank) {
 		return p, err
 	}
-	if r.First.IsZero() {
+	if r.First.IsZero() && err == nil {
 		r.First = p.Time
+	}
+	if isBlank {
+		return p, nil
 	}
 	if r.header.meter >= 0 {
 		if slices.Contains(r.peek(0).garbled, r.shape.rowNames+r.header.meter) {
@@ -414,9 +429,6 @@ func (r *Reader) point() (p client.Point, err error) {
 			r.goodID = p.Meter
 		}
 	}
-	if err := r.checkLabels(cells); err != nil {
-		return p, undecided{error: err}
-	}
 	r.values = r.values[:0]
 	for _, column := range r.header.fields {
 		field, err := r.fieldOf(column, cells)
@@ -428,9 +440,6 @@ func (r *Reader) point() (p client.Point, err error) {
 			return p, fmt.Errorf("column %s: %w", r.header.names[column.index], err)
 		}
 		if present {
-			if err := r.checkUnit(field, cells); err != nil {
-				return p, err
-			}
 			r.values = append(r.values, client.Value{Field: field, Value: value})
 		}
 	}

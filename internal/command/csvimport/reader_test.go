@@ -25,11 +25,27 @@ func readAll(text string, options Options) string {
 		case errors.As(err, new(*RowError)):
 			fmt.Fprintln(&out, "refused:", err)
 		case err != nil:
-			return out.String() + "stop: " + err.Error()
+			return out.String() + "stop: " + spellError(err)
 		default:
 			fmt.Fprintln(&out, p.Meter, p.Time.UTC().Format(time.RFC3339Nano), p.Values)
 		}
 	}
+}
+
+// spellError puts an error on one line, and a Question's answers after it.
+func spellError(err error) string {
+	text := strings.ReplaceAll(err.Error(), "\n", " ")
+	if question, ok := errors.AsType[*Question](err); ok {
+		for _, answer := range question.Answers {
+			text += " [" + strings.Join(answer.Arguments, " ") + "]"
+		}
+	}
+	return text
+}
+
+func ignoring(o Options, names ...string) Options {
+	o.Ignore = names
+	return o
 }
 
 func paris(t *testing.T) *time.Location {
@@ -52,7 +68,7 @@ func TestEverySpellingGivesTheSamePoints(t *testing.T) {
 		"spaces and month names":   "meter , time , voltage , load\n007 , 1 Feb 2027 13:00 , 230.125 , +1.25\n007 , \"February 14, 2027 0:30:15\", , -1250.5 \n",
 		"two exports, end to end ": "meter,time,voltage,load\n\"=\"\"007\"\"\",2027-02-01T12:00:00Z,230.125,1.25\nmeter,time,voltage,load\n007,2027-02-13T23:30:15Z,,-1250.5\n",
 	} {
-		if got := readAll(text, Options{Zone: paris(t)}); got != want {
+		if got := readAll(text, Options{Zone: paris(t), Ignore: []string{"note"}}); got != want {
 			t.Errorf("%s gave\n%s", name, got)
 		}
 	}

@@ -18,6 +18,8 @@ const (
 	firstPass
 	secondPass
 	eitherPass
+	// atChange means the instant at which the clocks went back, as the old clock showed it.
+	atChange
 	// tooFar means that the look ahead ended before the meter had left that hour.
 	tooFar
 )
@@ -38,6 +40,16 @@ func (c course) then(t time.Time) course {
 	return c
 }
 
+// earlierPass returns the pass whose rows come first in the file.
+func (c course) earlierPass() pass {
+	if c.backward {
+		return secondPass
+	}
+	return firstPass
+}
+
+func (c course) laterPass() pass { return firstPass + secondPass - c.earlierPass() }
+
 // choosePass returns the instant of the current row, which may be in doubt when the clocks go back.
 func (r *Reader) choosePass(cells []string, text string, s stamp) (time.Time, error) {
 	judged := r.passOf(cells)
@@ -57,6 +69,9 @@ func (r *Reader) choosePass(cells []string, text string, s stamp) (time.Time, er
 		return s.at, nil
 	case secondPass:
 		return s.again, nil
+	case atChange:
+		change, _ := r.times.endsRepeatedHour(s)
+		return change, nil
 	}
 	doubt := "the order of the meter's rows does not show which is meant;"
 	if judged == tooFar {
@@ -78,6 +93,10 @@ type stretch struct {
 	// end is the line after them, if its time is the very end of that hour and the meter then goes back into it. Rows that are stamped at the
 	// ends of their periods do that.
 	end int
+	// endRepeats is set if the meter's next row has the very same cells, and so may be that row sent twice.
+	endRepeats bool
+	// before is the stretch whose end these rows follow.
+	before *stretch
 
 	// Once it is judged, passes are those of the rows before the line turn, of the others, and of the end.
 	turn   int
@@ -109,12 +128,15 @@ type exit struct {
 	line    int
 	// change is when the clocks went back, and at is the later meaning of the row's time.
 	change, at time.Time
+	cells      []string
+	// course is the stretch's without this row.
+	course course
 }
 
 // isFirstPass reports whether the row lies just halfway between its neighbours, if it is read as the instant of the change.
 func (e exit) isFirstPass(next stamp) bool {
 	last := e.stretch.within.last
-	if e.stretch.course.backward {
+	if e.course.backward {
 		return e.change.Sub(next.at) == last.Sub(e.change)+e.at.Sub(e.change)
 	}
 	return cmp.Or(next.again, next.at).Sub(e.change) == e.change.Sub(last)
@@ -126,7 +148,8 @@ func (s *stretch) runsOneWay() bool {
 }
 
 // orderTally counts a file's stretches that start over once in rows that run one way, and those in rows that run both ways.
-type orderTally struct{ oneWay, bothWays int }
+// It also counts those that surely have an end.
+type orderTally struct{ oneWay, bothWays, ended int }
 
 // judgeRepeatedHour decides which instant the current row means, in an hour that came twice. It
 // does the same for the following rows, until each of their meters has left that hour.
@@ -136,6 +159,12 @@ func (r *Reader) judgeRepeatedHour() {
 		s.passes = [3]pass{tooFar, tooFar}
 	}
 	for _, s := range whole {
+		if s.end > 0 && !s.endRepeats {
+			r.order.ended++
+		}
+		if s.before != nil {
+			continue
+		}
 		if s.turn = s.restart(); s.turn > 0 || s.end > 0 {
 			r.order.oneWay++
 		} else if s.course.forth && s.course.backward {
@@ -146,7 +175,11 @@ func (r *Reader) judgeRepeatedHour() {
 		switch {
 		case r.order.bothWays > r.order.oneWay:
 			// In a file that has no order, some meters' rows seem to have one by chance.
-			s.passes = [3]pass{eitherPass, eitherPass}
+			s.passes = [3]pass{eitherPass, eitherPass, eitherPass}
+		case s.end > 0 && (!s.endRepeats || r.order.ended > 0):
+			s.passes = [3]pass{1: s.course.earlierPass(), 2: atChange}
+		case s.before != nil && s.runsOneWay() && s.before.passes[2] == atChange:
+			s.passes = [3]pass{1: s.course.laterPass()}
 		case s.turn == 0:
 			s.passes = [3]pass{eitherPass, eitherPass, eitherPass}
 		case s.course.backward:
@@ -216,23 +249,28 @@ func (r *Reader) findStretches() (whole, cut []*stretch) {
 		}
 		s, err := r.times.read(r.header.timeText(cells))
 		meter := r.seriesOf(cells)
+		var ended *stretch
 		if e, ok := exits[meter]; ok && err == nil {
 			if delete(exits, meter); e.isFirstPass(s) {
-				e.stretch.end = e.line
+				ended = e.stretch
+				ended.end, ended.endRepeats, ended.course = e.line, slices.Equal(cells, e.cells), e.course
 			}
 		}
 		switch current := open[meter]; {
 		case err != nil:
 		case !s.again.IsZero():
 			if current == nil {
-				current = &stretch{series: meter, first: row.line, course: courseOf(meter).then(s.at)}
+				current = &stretch{series: meter, first: row.line, course: courseOf(meter).then(s.at), before: ended}
+				if ended != nil {
+					current.course = course{forth: !ended.course.backward, backward: ended.course.backward, last: s.at}
+				}
 				open[meter] = current
 			}
 			current.add(row.line, s.at)
 			repeated++
 		case current != nil:
-			if change, ends := r.times.endsRepeatedHour(s); ends && current.runsOneWay() {
-				exits[meter] = exit{current, row.line, change, s.at}
+			if change, ends := r.times.endsRepeatedHour(s); ends && current.runsOneWay() && current.before == nil {
+				exits[meter] = exit{current, row.line, change, s.at, slices.Clone(cells), current.course}
 			}
 			current.course, whole = current.course.then(s.at), append(whole, current)
 			delete(open, meter)

@@ -14,7 +14,7 @@ import (
 // instant reads the time of the current row.
 func (r *Reader) instant(cells []string) (time.Time, error) {
 	text := r.header.timeText(cells)
-	s, err := r.times.read(text)
+	s, err := r.readStamp(cells, text)
 	if err != nil {
 		return s.at, err
 	}
@@ -32,6 +32,21 @@ func (r *Reader) instant(cells []string) (time.Time, error) {
 		return at, undecided{error: err}
 	}
 	return at, nil
+}
+
+// readStamp reads the current row's time, with what the rows around it show of a change of the clocks.
+func (r *Reader) readStamp(cells []string, text string) (stamp, error) {
+	if s, is, err := r.readHourNumber(cells, text); is {
+		return s, err
+	}
+	s, err := r.times.read(text)
+	if err != nil {
+		return r.readSkipped(cells, err)
+	}
+	if s.nearChange && !r.isBlankRow(cells) {
+		r.noteNewClock(s)
+	}
+	return s, nil
 }
 
 // clockNames are those of a column that counts a day's parts.
@@ -57,7 +72,7 @@ func isPastMidnight(cell, date string) bool {
 
 // checkBareDates looks for signs that a column which is left out holds the time of day.
 func (r *Reader) checkBareDates() error {
-	seen, unused := map[[2]string][]string{}, r.header.spare(r.width())
+	seen, unused := map[[2]string][]string{}, r.header.unexplained(r.width())
 	// A column called date is found unasked, so --column time=date can only mean that it has the whole time. Any other has to be named.
 	chosen := r.header.time >= 0 && isNamed(r.header.names[r.header.time], usualNames["date"])
 	for i, cells := range r.following(maxWait) {

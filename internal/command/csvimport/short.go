@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -27,6 +28,30 @@ type widths struct {
 	numbers []extent
 	// longest has the most cells in any row of each meter.
 	longest map[string]int
+}
+
+// An extent is the least and the greatest of some numbers.
+type extent struct {
+	low, high float64
+	count     int
+}
+
+func (e *extent) add(v float64) {
+	if e.count++; e.count == 1 {
+		e.low, e.high = v, v
+	}
+	e.low, e.high = min(e.low, v), max(e.high, v)
+}
+
+func (e *extent) distance(v float64) float64 { return max(e.low-v, v-e.high, 0) }
+
+// roughly reads a number with either decimal mark, well enough to compare it with its neighbours.
+func roughly(cell string) (float64, bool) {
+	if !startsLikeNumber(cell) {
+		return 0, false
+	}
+	v, err := strconv.ParseFloat(strings.Replace(cell, ",", ".", 1), 64)
+	return v, err == nil
 }
 
 var errMayBeNarrower = errors.New("the row is short, and follows a line that could be the header of fewer columns; import the rest as a file of its own, or give --one-header")

@@ -108,6 +108,8 @@ func (r *Reader) startOfRows(ways []start, line int) (start, error) {
 		above := start{header: matchHeader(row.cells, found.delimiter, r.options), at: at, length: n}
 		covers := len(row.cells) > slices.Max(found.used())
 		switch {
+		case found.isRow && found.isTitle(row.cells) && !isNamed(row.cells[min(len(row.cells)-1, max(found.time, found.date))], timeNames):
+			return found, nil
 		case filled(row.cells) == 0, found.isRow && covers && found.holdsValue(row.cells):
 		case covers && above.hasTimeAndValue() && (found.isRow || filled(row.cells) == filled(found.names)) && !r.holdsTime(row.cells) && !found.holdsValue(row.cells):
 			// Of a row of names and one of units, the header is the first.
@@ -158,9 +160,23 @@ func (r *Reader) begin(s start) error {
 	return nil
 }
 
+// timeNames are the usual ones of a time and of a date.
+var timeNames = slices.Concat(usualNames["time"], usualNames["date"])
+
+// isTitle reports whether a line above the first row is neither its header nor a damaged row. Such a line is a comment, a name with a
+// colon, or words in fewer cells than the row has. Commas may have cut the row's numbers, so their count shows nothing.
+func (s *start) isTitle(cells []string) bool {
+	if filled(cells) == 0 {
+		return false
+	}
+	isRemark := strings.HasPrefix(cells[0], "# ") || strings.HasSuffix(cells[0], ":")
+	isNarrower := len(cells) < filled(s.names) && s.delimiter != ','
+	return isRemark || isNarrower && !isNumeric(cells[min(len(cells)-1, max(s.time, s.date))])
+}
+
 // isEarlyRow reports whether a line before the start holds a reading, and so is no title.
 func (r *Reader) isEarlyRow(s start, cells []string) bool {
-	if len(cells) <= max(s.time, s.date) {
+	if len(cells) <= max(s.time, s.date) || s.isRow && s.isTitle(cells) {
 		return false
 	}
 	when := s.timeText(cells)

@@ -16,7 +16,7 @@ type Table interface {
 	Nested() []string
 	// IsText reports whether a column holds text, in which a number may be spelt in any way.
 	IsText(column int) bool
-	// Want is called before the first row. The cells of other columns may then be left empty, if they are numbers.
+	// Want is called before the first row. The cells of other columns may then be left empty.
 	Want(columns []int)
 	// Next appends the cells of a row, or returns io.EOF. Numbers have a decimal point, and times are spelt as in ISO 8601.
 	Next(cells []string) ([]string, error)
@@ -42,16 +42,20 @@ func NewTableReader(table Table, options Options) (*Reader, error) {
 	} else if h.problem != nil {
 		return nil, h.problem
 	}
-	telling := slices.DeleteFunc(h.unused(), func(i int) bool {
-		name := h.names[i]
-		return !isNamed(name, slices.Concat(quantityNames, channelNames, vagueNames, clockNames)) && !zoneHeading.MatchString(name) && !vagueZoneHeading.MatchString(name)
-	})
-	table.Want(slices.Concat(h.used(), telling, []int{h.end}))
+	table.Want(slices.Concat(h.used(), h.unexplained(len(h.names))))
 	r.typedNumbers = r.numbers
 	r.typedNumbers.mark, r.typedNumbers.stated = '.', true
 	r.table, r.header, r.lastUsed, r.shape.surveyed = table, h, slices.Max(h.used()), true
 	r.times.head(h.timeText(h.names), r.options.Columns)
 	return r, nil
+}
+
+// nested returns the names of a Table's columns of lists and groups, unless they are ignored.
+func (r *Reader) nested() []string {
+	if r.table == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(r.table.Nested()), func(name string) bool { return isNamed(name, r.options.Ignore) })
 }
 
 // readTableRow is readRecord for a Table.
@@ -69,8 +73,9 @@ func (r *Reader) readPlainTable(take PlainRow) {
 	p := r.stretch.readers[0]
 	for p.learnFrom(r); r.table.Peek(p.cells, p.isValue, p.cellValues); r.table.Skip() {
 		var row plainRow
+		p.hashes = p.hashes[:0]
 		p.values, p.meters, p.lastMeter = p.values[:0], append(p.meters[:0], r.options.Meter...), 0
-		if !p.readRow(&row, p.cells) || !r.passesPlainly(p.meters[row.meterFrom:row.meterTo], &row) {
+		if !p.readRow(&row, p.cells) || !p.passes(&row, r.widths.rows+1) {
 			return
 		}
 		if r.widths.rows++; row.fields == 0 {

@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/veltra-grid/wattshed/internal/data/marks"
 )
 
 // Loggers write the units of their columns under the header, or how each is sampled, or its type.
@@ -27,28 +29,19 @@ var (
 		`(float|u?int)(8|16|32|64)?|double|real|integer|long|decimal|number|numeric)$`)
 )
 
-// unitNames are those of a column that gives each row's unit.
-var unitNames = []string{"unit", "units", "uom"}
-
-// Units holds the unit in which each field first came.
-type Units map[unitKey]string
-
-// A unitKey has the name of a column that may be of the field's units, or none for the one that surely is.
-type unitKey struct{ field, column string }
+// unitNames are those of a column that gives each row's unit, whatever its cells are.
+var unitNames = []string{"unit", "units", "uom", "unit_of_measure", "unit_of_measurement", "einheit", "unité", "unidad", "unità", "eenheid"}
 
 var (
-	unitHeading = regexp.MustCompile(`(?i)unit|uom|einheit|unidad|eenheid|enhe[td]`)
 	// sureUnit matches the units that are hardly anything else, as a flat's letter or a reading's grade could be.
-	sureUnit = regexp.MustCompile(`(?i)^(([mkg]|milli|kilo|mega)?(wh|vah?|varh?|watts?([ -]?hours?)?|volts?)|[mkg][wvj]|(?-i:[WV]|m[Aa])|(°|deg) ?[cf]|celsius|fahrenheit|m3|m³)$`)
+	sureUnit = regexp.MustCompile(`(?i)^(([mkg]|milli|kilo|mega)?(wh|vah?|varh?|watts?([ -]?hours?)?|volts?)|[mkg][wvj]|(?-i:[WV]|m[Aa])|` +
+		`(°|deg) ?[cf]|celsius|fahrenheit|m3|m³|therms?|[cm]cf|(k|mm)?btu|gallons?)$`)
 	// scaledUnit finds a unit of power or energy among the words of a heading. Other units have too many spellings to be compared.
 	scaledUnit = regexp.MustCompile(`(?i)(?:^|[^a-z])([mkg]?(?:wh|vah|varh?)|[mkg](?:w|va)|(?-i:W|VA))(?:$|[^a-z])`)
 )
 
-// findUnitColumns takes the columns that are left out, and whose name or first cell speaks of units.
-func (r *Reader) findUnitColumns(first []string) {
-	r.unitColumns = slices.DeleteFunc(r.header.spare(len(first)), func(i int) bool {
-		return i == r.header.unit || !unitHeading.MatchString(r.header.names[i]) && !sureUnit.MatchString(bareUnit(first[i]))
-	})
+func namesUnit(heading, cell string) bool {
+	return isNamed(heading, unitNames) || sureUnit.MatchString(bareUnit(cell))
 }
 
 // checkHeadedUnits fails if the header gives a field another unit than an earlier file did.
@@ -64,50 +57,34 @@ func (r *Reader) checkHeadedUnits() error {
 				unit = m[1]
 			}
 		}
-		if err := r.firstUnits.check(unitKey{field: c.field}, c.field, unit); err != nil {
-			return fmt.Errorf("line %d: %w", r.peek(0).line, err)
-		}
+		r.spare.noteUnit(c.field, unit, "", r.peek(0).line)
 	}
-	return nil
+	return r.spare.mismatch
 }
 
-// keepsUnits reports whether a row has just the units that a field has had.
-func (r *Reader) keepsUnits(field string, cells []string) bool {
-	for _, column := range r.unitColumns {
-		if cells[column] != r.firstUnits[unitKey{field, r.header.names[column]}] && sureUnit.MatchString(bareUnit(cells[column])) {
-			return false
-		}
+// noteUnit takes a field's unit, from the given column or else from a header.
+func (s *Spare) noteUnit(field, unit, column string, line int) {
+	switch first, known := s.units[field]; {
+	case unit == first || marks.IsMissing(unit):
+	case known:
+		s.compareUnits(field, first, unit, column, line)
+	case s.units == nil:
+		s.units = map[string]string{field: strings.Clone(unit)}
+	default:
+		s.units[field] = strings.Clone(unit)
 	}
-	return true
 }
 
-// checkUnit fails if a row gives a value in another unit than the field's first row did.
-func (r *Reader) checkUnit(field string, cells []string) error {
-	for _, column := range r.unitColumns {
-		key, unit := unitKey{field, r.header.names[column]}, cells[column]
-		// V and W alone may be grades, or phases.
-		if first := r.firstUnits[key]; unit == first || !sureUnit.MatchString(bareUnit(unit)) || len(unit) == 1 && len(first) == 1 && !unitHeading.MatchString(key.column) {
-			continue
-		}
-		if err := r.firstUnits.check(key, fmt.Sprintf("column %q", key.column), unit); err != nil {
-			return err
-		}
+// compareUnits ignores case, but for the difference between milli and mega.
+func (s *Spare) compareUnits(field, first, unit, column string, line int) {
+	a, b := bareUnit(first), bareUnit(unit)
+	if s.mismatch != nil || strings.EqualFold(a, b) && strings.HasPrefix(a, "m") == strings.HasPrefix(b, "m") {
+		return
 	}
-	if r.header.unit < 0 {
-		return nil
+	s.mismatch = fmt.Errorf("line %d: the %s is in %.40s here, but in %.40s before, and units are not converted; import each unit by itself, into a field of its own", line, field, unit, first)
+	if column != "" {
+		s.mismatch = fmt.Errorf("%w, or give --ignore %q if that column has no units", s.mismatch, column)
 	}
-	return r.firstUnits.check(unitKey{field: field}, field, cells[r.header.unit])
-}
-
-func (u Units) check(key unitKey, subject, unit string) error {
-	switch first := u[key]; {
-	case unit == first || !isUnit(unit):
-	case first == "":
-		u[key] = unit
-	case !strings.EqualFold(bareUnit(unit), bareUnit(first)) || unit[0] != first[0] && strings.EqualFold(unit[:1], "m"):
-		return fmt.Errorf("the %s is in %s here, but in %s above, and units are not converted; give it in one unit", subject, unit, first)
-	}
-	return nil
 }
 
 // givesUnits reports whether a line has a unit or nothing under each value, and no unit that

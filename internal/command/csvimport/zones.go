@@ -118,7 +118,7 @@ func (s *statedZones) allow(cell string, at time.Time) bool {
 	}
 	z, seen := (*s)[cell]
 	if !seen {
-		if z = readZone(cell); *s == nil || len(*s) >= maxLabels {
+		if z = readZone(cell); *s == nil || len(*s) >= maxNames {
 			*s = statedZones{}
 		}
 		(*s)[strings.Clone(cell)] = z

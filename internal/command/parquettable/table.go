@@ -111,7 +111,7 @@ func (t *Table) IsText(column int) bool { return t.columns[column].isText }
 // Want implements csvimport.Table.
 func (t *Table) Want(columns []int) {
 	for i, c := range t.columns {
-		if c.number == nil || slices.Contains(columns, i) {
+		if slices.Contains(columns, i) {
 			t.wanted = append(t.wanted, c)
 		}
 	}

@@ -41,7 +41,7 @@ func readAll(file []byte, zone *time.Location) (points []string, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	rows, err := csvimport.NewTableReader(table, csvimport.Options{Fields: []string{"voltage", "load", "energy", "pulses"}, Zone: zone})
+	rows, err := csvimport.NewTableReader(table, csvimport.Options{Fields: []string{"voltage", "load", "energy", "pulses"}, Zone: zone, Ignore: []string{"notes"}})
 	for err == nil {
 		var p client.Point
 		var row int
