@@ -90,6 +90,7 @@ func (r *importRun) run(paths []string) (err error) {
 			return err
 		}
 	}
+	r.csv.options.Spare.Deferred = true
 	if err := r.sortAll(ctx); err != nil {
 		return fmt.Errorf("%w; nothing was imported", err)
 	}
@@ -129,6 +130,9 @@ func (r *importRun) sortAll(ctx context.Context) error {
 		}
 	}
 	if err := r.readAll(early.counting(r.restoration.counting(r.spool.Add))); err != nil {
+		return err
+	}
+	if err := r.csv.options.Spare.Err(); err != nil {
 		return err
 	}
 	early.tellOfRows(r.cmd)

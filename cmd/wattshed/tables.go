@@ -74,7 +74,7 @@ func sendTable[Version any](
 		err = copyPlain(packed, f.decode(raw), f.csv.options)
 	}
 	if err = cmp.Or(err, packed.Close()); err != nil {
-		return v, fmt.Errorf("%s: %w", path, err)
+		return v, withAnswers(cmd, fmt.Errorf("%s: %w", path, err))
 	}
 	size, err := spool.Seek(0, io.SeekCurrent)
 	if err != nil {

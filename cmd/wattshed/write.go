@@ -58,6 +58,8 @@ type upload struct {
 	askedFields bool
 	// collector, if set, takes the points in place of the cluster.
 	collector *rowSink
+	// onlyColumns is set while tables are read just to check their columns.
+	onlyColumns bool
 }
 
 // sink takes the points of one file, each with its line number.
@@ -126,7 +128,10 @@ func (u *upload) runWith(send func(paths []string) error) {
 		}
 		err = send(paths)
 		stopTelling()
-		err = errors.Join(err, u.summary.finish())
+		err = errors.Join(withAnswers(cmd, err), u.summary.finish())
+		if u.csv.options.Spare.Err() != nil && u.summary.Stored == 0 && u.refusedFile != "" {
+			err = errors.Join(err, os.Remove(u.refusedFile)) // The next run needs that name.
+		}
 		if u.dryRun {
 			u.summary.describeRefusals(cmd.ErrOrStderr())
 		} else if err == nil || u.summary.Stored+u.summary.refused() > 0 {
@@ -169,8 +174,8 @@ func (u *upload) chooseDecoder() error {
 }
 
 func (u *upload) sendAll(paths []string) error {
-	if len(paths) == 0 {
-		paths = []string{standardInput}
+	if err := u.checkColumns(paths); err != nil {
+		return err
 	}
 	for i, path := range paths {
 		err := u.send(path)
@@ -204,18 +209,18 @@ func (u *upload) send(path string) error {
 		}
 		in = file
 	}
-	u.csv.options.Stream = isStream(in)
+	u.csv.options.Stream, u.csv.options.Spare.Input = isStream(in), inputName(path)
 	file, _ := in.(*os.File)
 	if u.csv.options.Stream {
 		file = nil
 	}
 	// An import sends nothing before the end, so it finds damage in time.
-	if file != nil && u.collector == nil {
+	if file != nil && u.collector == nil && !u.onlyColumns {
 		if err := checkGzip(u.cmd.Context(), file); err != nil {
 			return err
 		}
 	}
-	if term.IsTerminal(int(os.Stderr.Fd())) && !u.dryRun {
+	if term.IsTerminal(int(os.Stderr.Fd())) && !u.dryRun && !u.onlyColumns {
 		bar := progressbar.DefaultBytes(size, inputName(path))
 		defer bar.Exit() //nolint:errcheck // The bar is only decoration.
 		in = io.TeeReader(in, bar)
@@ -239,6 +244,9 @@ func (u *upload) sendText(path string, in io.Reader, file *os.File) error {
 	config := u.batches
 	read, err := u.readerOf(reading, path, &stoppableReader{ctx: reading, in: in}, file, &config)
 	if err != nil {
+		return err
+	} else if u.onlyColumns {
+		_, err := read(nil)
 		return err
 	} else if u.collector != nil {
 		_, err := read(u.collector)
@@ -299,6 +307,9 @@ func (u *upload) readerOf(ctx context.Context, path string, in io.Reader, file *
 }
 
 func (u *upload) readLines(name string, text io.Reader, out sink) (int, error) {
+	if u.onlyColumns {
+		return 0, nil
+	}
 	for in := lines.NewReader(text); ; {
 		line, err := in.Next()
 		switch {

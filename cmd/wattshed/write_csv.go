@@ -33,6 +33,7 @@ func addCSVFlags(cmd *cobra.Command) *csvFlags {
 	o := &f.options
 	f.set.StringVar(&o.Meter, "meter", "", "CSV: the `id` of every row, if no column has it")
 	f.set.StringToStringVar(&o.Columns, "column", nil, "CSV: `role=NAME` pairs that give the column of meter, time, date or a field, by name or by position from 1; or of field and value, if each row names its field")
+	f.set.StringSliceVar(&o.Ignore, "ignore", nil, "CSV: `names` or positions of columns to leave out; any other must be imported, or constant for each meter")
 	f.set.StringVar(&f.zone, "tz", "", "CSV: `zone` of times that have no offset, such as UTC or Europe/Paris")
 	f.set.StringVar((*string)(&o.DateOrder), "date-order", "", "CSV: dmy, mdy or ymd, if no date in the file shows which")
 	f.set.Var(&o.TimeFormat, "time-format", "CSV: a layout such as %Y%m%d%H, or what the times count: unix, seconds, milliseconds, minutes, excel and so on")
@@ -90,7 +91,7 @@ func (f *csvFlags) check() (err error) {
 	if err := f.checkSpelling(); err != nil {
 		return err
 	}
-	f.options.Relative, f.options.Units = f.shiftTo != "", csvimport.Units{}
+	f.options.Relative, f.options.Spare = f.shiftTo != "", new(csvimport.Spare)
 	if !f.options.Relative {
 		return nil
 	}
@@ -100,6 +101,8 @@ func (f *csvFlags) check() (err error) {
 	return nil
 }
 
+var errNoFields = errors.New("asking for the cluster's fields, which --fields can give instead")
+
 // learnFields asks the cluster what it calls its fields and its meter tag, unless the flags say so.
 func (u *upload) learnFields(ctx context.Context) error {
 	flags := u.cmd.Flags()
@@ -108,7 +111,7 @@ func (u *upload) learnFields(ctx context.Context) error {
 	}
 	var names api.FieldNames
 	if err := u.api.Call(ctx, http.MethodGet, "/v1/fields", nil, &names); err != nil {
-		return fmt.Errorf("asking for the cluster's fields, which --fields can give instead: %w", err)
+		return fmt.Errorf("%w: %w", errNoFields, err)
 	} else if len(names.Fields) == 0 {
 		return errors.New("the answer to /v1/fields names no field; check the URL, or give --fields")
 	}
@@ -150,6 +153,9 @@ func (u *upload) anchorShift(name string, first time.Time) {
 }
 
 func (u *upload) readRows(ctx context.Context, name string, rows *csvimport.Reader, out sink) (taken int, _ error) {
+	if u.onlyColumns {
+		return 0, skimRows(rows)
+	}
 	defer func() { u.summary.Blank, u.summary.Titles = u.summary.Blank+rows.Blank, u.summary.Titles+rows.Titles }()
 	for anchored, first := u.csv.shiftTo == "", true; ; first = false {
 		if u.collector != nil && u.csv.shiftTo == "" {

@@ -5,53 +5,87 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/marks"
+	"github.com/veltra-grid/wattshed/internal/storage/labels"
 )
 
-// These tell by its name what a column of dates in a table of labels is.
+// A column of dates may say since or until when its row holds. As a label it would put energy on the wrong feeder, and no list of
+// names tells the two apart. So it is a label only if the user names it as one.
+
 var (
-	endHeading = regexp.MustCompile(`(?i:(^|[^a-z])(to|till|thru|through|bis|fin|end|ended|ende|stop)($|[^a-z]|dat|time)|until|expir|` +
-		`(de|un)-?(install|commission)|last[ _-]?($|day|date|valid|activ))|[a-z](To|End)($|[^a-z])`)
-	startHeading = regexp.MustCompile(`(?i)from|since|start|begin|effective|(^|[^a-z])(ab|von)($|[^a-z])`)
-	// otherHeading is of something whose end is not that of the row, as a certificate's is not.
-	otherHeading = regexp.MustCompile(`(?i)info|inspect|calibrat|certif|warrant|peak|firmware|(^|[^a-z])ratio|(?-i:Ratio)`)
-	// eventHeading is of something that happened to the meter or its row, unless it names an end too.
-	eventHeading = regexp.MustCompile(`(?i)install|commission|built|manufact|creat|updat|modif|load|export|last|next|version`)
+	spelledYear = regexp.MustCompile(`^(19|2\d|99)\d\d\D|\D(19|2\d|99)\d\d($|\D)`)
+	// recentEpoch is a Unix time of 2014 to 2033, in seconds or less.
+	recentEpoch = regexp.MustCompile(`^1[4-9]\d{8}(\d{3}){0,3}$`)
 )
 
-func isFact(heading string) bool {
-	return otherHeading.MatchString(heading) || eventHeading.MatchString(heading) && !endHeading.MatchString(heading)
+// A labelColumn is what the cells of a label have looked like.
+type labelColumn struct {
+	// example is the first cell that could be a date or a time of day, and sure is set once one could be nothing else.
+	example string
+	sure    bool
+	// other is set once a cell was neither, so that those which could be are serial numbers or versions.
+	other bool
 }
 
-// checkValues fails at a label that seems to say when its row holds. The row's from is in RFC 3339, or empty.
-func (c *labelCopy) checkValues(cells []string, from string) error {
-	for _, column := range c.header.Columns {
-		cell, name := cells[column], c.names[column]
-		if len(cell) < len("1/1/27") && !isTimeOfDay(cell) || !isDigit(cell[0]) && monthNamed(cell[:min(len(cell), 3)]) == 0 {
+// noteDates looks at a row's labels.
+func (c *labelCopy) noteDates(cells []string) {
+	for i, column := range c.header.Columns {
+		cell, seen := cells[column], &c.seen[i]
+		if seen.sure || marks.IsMissing(cell) || labels.Value(cell) == "" {
 			continue
 		}
-		date, _, _ := strings.Cut(cell, ":")
-		if date != cell {
-			date = strings.TrimRight(strings.TrimRight(date, "0123456789"), "T, ")
+		isClock := c.header.From >= 0 && isTimeOfDay(cell) && !strings.Contains(cell, "-") && clockAlone.MatchString(cell)
+		if !isClock && !c.mayBeDate(cell) {
+			seen.other = true
+			continue
 		}
-		days := c.dates.of(date)
-		isLater := func(day time.Time) bool { return day.Add(-wholeDay).UTC().Format(time.RFC3339) >= from }
-		switch {
-		case from != "" && isTimeOfDay(cell) && !strings.Contains(cell, "-") && clockAlone.MatchString(cell) && !isFact(name):
-			return fmt.Errorf("the time of day %s in the column %q would become a label; put it in the cell of the from, or add \"info\" to the column's name if it is one", cell, name)
-		case len(days) == 0 || isFact(name):
-		case endHeading.MatchString(name) || from != "" && !looksLikeCode(cell) && slices.ContainsFunc(days, isLater):
-			return fmt.Errorf("the date %s in the column %q would become a label, and end nothing; to end a meter's labels, add a row with that from and empty cells, "+
-				"or add \"info\" to the column's name if it is a label", cell, name)
-		case c.header.From < 0 && startHeading.MatchString(name):
-			return fmt.Errorf("the date %s in the column %q would become a label, and the row would hold for all time; give --column from=%[2]q, "+
-				"or add \"info\" to the column's name if it is a label", cell, name)
+		if seen.sure = isClock || spelledYear.MatchString(cell); seen.sure || seen.example == "" {
+			seen.example = strings.Clone(cell)
 		}
 	}
-	return nil
 }
 
-var spelledYear = regexp.MustCompile(`^(19|2\d|99)\d\d\D|\D(19|2\d|99)\d\d($|\D)`)
+func (c *labelCopy) mayBeDate(cell string) bool {
+	if layout := c.times.format.layout; layout != nil && layout.MatchString(cell) || c.times.format.unit != 0 && countTime.MatchString(cell) {
+		return true
+	}
+	if len(cell) < len("1/1/27") || !strings.ContainsAny(cell, "0123456789") {
+		return false
+	}
+	text, _ := plainTime(cell)
+	if hasClock := strings.Contains(text, ":") || basicTime.MatchString(text); hasClock {
+		return looksLikeTime(text)
+	}
+	return recentEpoch.MatchString(text) || looksLikeTime(text) && len(c.dates.of(text)) > 0
+}
 
-// looksLikeCode reports whether what could be a date is as likely a serial number or a version.
-func looksLikeCode(cell string) bool { return !spelledYear.MatchString(cell) }
+// askAboutDates returns a *Question if a column of dates is not named as a label, by the options or with "info" in its heading.
+func (c *labelCopy) askAboutDates(named []string) error {
+	var doubts, names []string
+	for i, seen := range c.seen {
+		name := c.names[c.header.Columns[i]]
+		isNamed := indexOfName([]string{name}, named) >= 0 || strings.Contains(strings.ToLower(name), "info") || slices.Contains([]string{labels.RateName, labels.IntervalName}, c.header.Names[i])
+		if (seen.sure || seen.example != "" && !seen.other) && !isNamed {
+			doubts, names = append(doubts, fmt.Sprintf("the column %q has %s", name, seen.example)), append(names, name)
+		}
+	}
+	if names == nil {
+		return nil
+	}
+	q := &Question{Doubt: strings.Join(doubts, ", and ") + ". As a label, a date or a time of day would begin and end nothing."}
+	if c.header.From >= 0 {
+		q.Doubt += " Put a time of day in the cell of the from. To end a meter's labels, add a row with that from and empty cells."
+	} else {
+		q.Doubt += " Each row would hold for all time."
+		for _, name := range names {
+			q.Answers = append(q.Answers, Answer{fmt.Sprintf("%q says since when its row holds", name), []string{"--column", "from=" + name}})
+			if others := slices.DeleteFunc(slices.Clone(names), func(other string) bool { return other == name }); len(others) > 0 {
+				last := &q.Answers[len(q.Answers)-1]
+				last.If, last.Arguments = last.If+", and the rest are labels", append(last.Arguments, "--label", asList(others))
+			}
+		}
+	}
+	q.Answers = append(q.Answers, Answer{"they are labels", []string{"--label", asList(names)}}, Answer{"they do not matter", []string{"--ignore", asList(names)}})
+	return q
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 
 	"github.com/veltra-grid/wattshed/internal/data/marks"
 	"github.com/veltra-grid/wattshed/internal/storage/labels"
@@ -16,31 +17,50 @@ type labelCopy struct {
 	*tableCopy
 	dates  namedDays
 	header labels.Header
-	plain  []string
+	// seen is in the order of the header's Columns.
+	seen []labelColumn
+	// ignored are the places of the columns that are left out.
+	ignored []int
+	plain   []string
 }
 
 // CopyLabels reads a table of labels as people save it, and writes it as the plain CSV that a router takes. Of the options it uses
-// those for times, Decimal, and the Columns "meter", "from" and "zone". Its error names the first rows that it cannot read.
+// those for times, Decimal, Ignore, Labels, and the Columns "meter", "from" and "zone". Its error names the first rows that it cannot read.
 func CopyLabels(out io.Writer, text io.Reader, options Options) error {
 	c := &labelCopy{tableCopy: newTableCopy(out, text, options)}
 	roles := map[string][]string{"meter": usualNames["meter"], "from": {"from", "valid_from"}}
-	if err := c.findHeader(roles, options.Columns, "meter,from,feeder,region", c.parseHeader); err != nil {
+	parse := func(names []string) error { return c.parseHeader(names, options.Ignore) }
+	if err := c.findHeader(roles, options.Columns, "meter,from,feeder,region", parse); err != nil {
 		return err
 	}
 	if c.header.From >= 0 {
 		c.times.head(c.names[c.header.From], options.Columns)
 	}
-	return c.copyRows(append([]string{"meter", "from"}, c.header.Names...), c.convert, labels.ErrInvalid)
+	if err := c.copyRows(append([]string{"meter", "from"}, c.header.Names...), c.convert, labels.ErrInvalid); err != nil {
+		return err
+	}
+	return c.askAboutDates(options.Labels)
 }
 
-func (c *labelCopy) parseHeader(names []string) (err error) {
+func (c *labelCopy) parseHeader(names, ignore []string) (err error) {
+	for i, name := range names {
+		if indexOfName([]string{name}, ignore) >= 0 || slices.Contains(ignore, strconv.Itoa(i+1)) {
+			names[i], c.ignored = "", append(c.ignored, i)
+		}
+	}
 	c.header, err = labels.ParseHeader(names)
+	c.seen = make([]labelColumn, len(c.header.Columns))
 	return err
 }
 
 func (c *labelCopy) convert(cells []string) (_ []string, err error) {
 	if slices.Contains(cells, c.names[c.header.Meter]) && slices.Contains(cells, c.names[c.header.Columns[0]]) {
 		return nil, errors.New("this is a header, and differs from the first; import each table by itself")
+	}
+	for _, column := range c.ignored {
+		if column < len(cells) {
+			cells[column] = ""
+		}
 	}
 	for _, cell := range cells {
 		if err := checkText(cell); err != nil {
@@ -55,7 +75,7 @@ func (c *labelCopy) convert(cells []string) (_ []string, err error) {
 		from, err = c.date(cells[c.header.From])
 	}
 	if err == nil {
-		err = c.checkValues(cells, from)
+		c.noteDates(cells)
 	}
 	c.plain = append(c.plain[:0], cells[c.header.Meter], from)
 	for _, column := range c.header.Columns {

@@ -146,7 +146,12 @@ func TestALabelIsNeitherAMarkNorPartOfItsRowsTime(t *testing.T) {
 		"meter,from,feeder,decommissioned\na,2026-01-01,F1,2026-06-01":                        "end nothing",
 		"meter,from,feeder,installed_until\na,2026-01-01,F1,2026-06-01":                       "end nothing",
 		"meter,from,feeder,last_day\na,2026-01-01,F1,2026-06-01":                              "end nothing",
-		"meter,from,ct_ratio,firmware,warranty_expiry\na,2026-01-01,1:40,2026.3.1,2030-01-01": ",1:40,2026.3.1,2030-01-01\n",
+		"meter,from,ct_ratio,firmware,warranty_expiry\na,2026-01-01,1:40,2026.3.1,2030-01-01": "[--label ct_ratio,firmware,warranty_expiry]",
+		"meter,feeder,changed_at\na,F1,2026-06-01 00:00:00":                                   "[--column from=changed_at] [--label changed_at] [--ignore changed_at]",
+		"meter,feeder,x,y\na,F1,open,\nb,F1,Mon 1 Jun 2026,1782900000":                        "[--column from=x --label y] [--column from=y --label x]",
+		"meter,feeder,x\na,F1,01.06.26\nb,F1,20260601":                                        "[--label x]",
+		"meter,serial,firmware\na,20260601,1.2.30\nb,71828182,1.40.2":                         "b,,71828182,1.40.2\n<nil>",
+		"meter,Built,fitted_info,Updated\na,2019-03-01,2020-03-01,2026-06-01":                 "a,,2019-03-01,2020-03-01\n<nil>",
 		"meter,from,feeder\na,1900-01-01,F1":                                                  "\na,,F1\n",
 		"meter,from,feeder\na,#N/A,F1":                                                        "is no date",
 		"meter,from,feeder\na,,#N/A":                                                          "is no value",
@@ -155,11 +160,15 @@ func TestALabelIsNeitherAMarkNorPartOfItsRowsTime(t *testing.T) {
 		"meter,feeder,row_start\na,F1,2026-06-01":                                             "for all time",
 		"meter,from,time,feeder\na,2026-01-01,14:00,F1":                                       "time of day",
 		"meter,from,Uhrzeit,feeder\na,2026-01-01,14:00,F1":                                    "time of day",
-		"meter,from,fitted,firmware,connected_to\na,2026-01-01,2019-03-01,1.2.30,T1":          ",2019-03-01,1.2.30,T1\n",
+		"meter,from,fitted,firmware,connected_to\na,2026-01-01,2019-03-01,1.2.30,T1":          "[--label fitted,firmware]",
 	} {
 		var out strings.Builder
-		err := CopyLabels(&out, strings.NewReader(text), Options{Zone: time.UTC})
-		if got := fmt.Sprint(out.String(), err); !strings.Contains(got, want) {
+		err := CopyLabels(&out, strings.NewReader(text), Options{Zone: time.UTC, Labels: []string{"built"}, Ignore: []string{"updated"}})
+		got := out.String() + "<nil>"
+		if err != nil {
+			got = spellError(err)
+		}
+		if !strings.Contains(got, want) {
 			t.Errorf("%q gave %q, want %q", text, got, want)
 		}
 	}

@@ -84,8 +84,8 @@ func TestShortRowsAreReadWhereTheyAreTheFilesHabit(t *testing.T) {
 	const full, both = at + "230,1.5", "[{voltage 230} {load 1.5}]"
 	check(t, []sample{
 		{head + ",note" + full + full, Options{}, both + " / " + both},
-		{head + ",note" + full + ",ok" + full + full + ",ok", Options{}, both + " / " + both + " / " + both},
-		{head + ",note" + at + "231" + full + full + ",ok" + at + "232 / ", Options{}, "[{voltage 231}] / " + both + " / " + both + " / [{voltage 232}]"},
+		{head + ",note" + full + ",ok" + full + full + ",ok", ignoring(Options{}, "note"), both + " / " + both + " / " + both},
+		{head + ",note" + at + "231" + full + full + ",ok" + at + "232 / ", ignoring(Options{}, "note"), "[{voltage 231}] / " + both + " / " + both + " / [{voltage 232}]"},
 		{head + at + "23" + full, Options{}, "refused: line 2: the row has 2 cells separated by ',', but the header has 3; if it lacks only empty cells at its end, give --short-rows / " + both},
 		{head + at + "231" + full, Options{ShortRows: true}, "[{voltage 231}] / " + both},
 		{head + ",pf" + at + "1.5,0.9" + full + ",0.9", Options{}, "refused / " + both},

@@ -54,6 +54,8 @@ type Options struct {
 	Checked bool
 	// Ignore has the names or positions of columns that are left out, whatever they hold.
 	Ignore []string
+	// Labels has the names of columns that are labels, although they hold dates.
+	Labels []string
 	// Spare is shared by the inputs of one command. It may be nil.
 	Spare *Spare
 }

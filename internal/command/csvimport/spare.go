@@ -182,7 +182,8 @@ func (r *Reader) checkSpare(cells []string) error {
 }
 
 func (r *Reader) holdsReading(cells []string) bool {
-	return r.times.recognises(r.header.timeText(cells)) && len(r.fieldsWithValues(cells)) > 0
+	isWord := func(c fieldColumn) bool { return r.kindOf(cells[c.index]) == word }
+	return r.times.recognises(r.header.timeText(cells)) && !slices.ContainsFunc(r.header.fields, isWord) && len(r.fieldsWithValues(cells)) > 0
 }
 
 // fieldsWithValues returns the fields for which a row has more than a mark of a missing value.
