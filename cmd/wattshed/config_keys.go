@@ -15,26 +15,27 @@ const (
 	keysOfSettings = "stores replicas partitions sample-meters lead late-window max-age max-future hot-retention cold-retention cold-bucket cold-url " +
 		"keep-raw autopilot fields meter-tag field-tags ignore-tags measurements"
 	keysOfServers = "dir listen credentials insecure browser-host log-format log-level"
-	keysOfText    = "date-order encoding time-format"
-	keysOfInput   = keysOfText + " format precision decimal dash missing column meter-tag refused"
+	keysOfText    = "date-order encoding time-format decimal"
+	keysOfInput   = keysOfText + " format precision dash missing column meter-tag refused"
 )
 
 // keysOf has, by command, what it takes beside keysOfAll.
 var keysOf = map[string]string{
-	"node":          keysOfServers + " name roles zone advertise control http clock-offset reserve-memory",
-	"cold-store":    keysOfServers + " delay",
-	"credentials":   "out roles",
-	"init":          keysOfSettings,
-	"restore":       keysOfSettings,
-	"up":            keysOfSettings + " routers secure dir http",
-	"bench":         keysOfSettings + " routers secure",
-	"write":         keysOfInput,
-	"import":        keysOfInput,
-	"consume":       "brokers topic group dead-letter format precision metrics log-format log-level kafka-tls kafka-ca kafka-cert kafka-key sasl sasl-user sasl-password",
-	"labels import": keysOfText,
-	"query":         "format exact-ids",
-	"check-cold":    "cold-url deep",
-	"sites":         "cold-url",
+	"node":             keysOfServers + " name roles zone advertise control http clock-offset reserve-memory",
+	"cold-store":       keysOfServers + " delay",
+	"credentials":      "out roles",
+	"init":             keysOfSettings,
+	"restore":          keysOfSettings,
+	"up":               keysOfSettings + " routers secure dir http",
+	"bench":            keysOfSettings + " routers secure",
+	"write":            keysOfInput,
+	"import":           keysOfInput,
+	"consume":          "brokers topic group dead-letter format precision metrics log-format log-level kafka-tls kafka-ca kafka-cert kafka-key sasl sasl-user sasl-password",
+	"labels import":    keysOfText,
+	"exchanges import": keysOfText,
+	"query":            "format exact-ids",
+	"check-cold":       "cold-url deep",
+	"sites":            "cold-url",
 }
 
 func nameOf(cmd *cobra.Command) string {
@@ -54,9 +55,11 @@ func mayFill(cmd *cobra.Command, flag string) bool {
 	return false
 }
 
-// maySkip reports whether a command can go on without a flag that it may not fill. Input is then stored whole, or refused.
+// skippedBy has, by command, the flags that it may not fill but can go on without. Input is then stored whole, or refused.
+var skippedBy = map[string]string{"write": "fields meter", "import": "fields meter", "labels import": "column", "exchanges import": "column"}
+
 func maySkip(cmd *cobra.Command, flag string) bool {
-	return keysOf[nameOf(cmd)] == keysOfInput && (flag == "fields" || flag == "meter")
+	return slices.Contains(strings.Fields(skippedBy[nameOf(cmd)]), flag)
 }
 
 // isKey reports whether a command, or any below it, takes a flag from the settings file.

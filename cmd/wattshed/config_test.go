@@ -2,17 +2,25 @@ package main
 
 import (
 	"fmt"
+	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/veltra-grid/wattshed/internal/command/local"
+	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
 )
 
 func TestEveryFlagObeysTheFileAndTheEnvironmentOrIsRefusedByName(t *testing.T) {
 	values := map[string]string{"bool": "true", "duration": "3s", "stringToString": "a=b"}
-	onlyNoted := map[string]bool{"write fields": true, "write meter": true, "import fields": true, "import meter": true}
+	onlyNoted := map[string]bool{
+		"write fields": true, "write meter": true, "import fields": true, "import meter": true,
+		"labels import column": true, "exchanges import column": true,
+	}
 	var visit func(path []string, cmd *cobra.Command)
 	visit = func(path []string, cmd *cobra.Command) {
 		cmd.LocalNonPersistentFlags().VisitAll(func(f *pflag.Flag) {
@@ -64,7 +72,30 @@ func TestNoSettingChoosesWhatACommandSelectsReplacesOrSkips(t *testing.T) {
 			}
 		}
 	}
-	expect(t, "delete --meter a --to 2027-01-01 --yes --config "+tempFile(t, "tz: Asia/Tokyo"), "", exitUsage, "add --tz Asia/Tokyo")
+}
+
+func TestAFileOfSpellingsStopsNoCommand(t *testing.T) {
+	file := tempFile(t, "tz: Asia/Tokyo\ndecimal: ','\ndate-order: dmy\nencoding: utf-8\ntime-format: unix\ndash: period\nmissing: -9999\n"+
+		"precision: s\ncolumn: {load: P}\nmeter-tag: id\nformat: csv\njson: true\ntoken: t\nretry-for: 5s\n")
+	for commands := newRootCommand().Commands(); len(commands) > 0; commands = slices.Concat(commands[1:], commands[0].Commands()) {
+		commands[0].SetErr(io.Discard)
+		if err := applyFile(commands[0], file); err != nil {
+			t.Errorf("%s: %v", commands[0].CommandPath(), err)
+		}
+	}
+}
+
+func TestDeleteErasesTheDaysThatQueryShowsUnderOneSettingsFile(t *testing.T) {
+	t.Parallel()
+	zone, _ := time.LoadLocation("Asia/Tokyo")
+	year, month, day := time.Now().In(zone).AddDate(0, 0, -1).Date()
+	midnight := time.Date(year, month, day, 0, 0, 0, 0, zone)
+	at := " --url " + localtest.Start(t, local.Config{Stores: 1}).RouterURLs()[0] + " --config " + tempFile(t, "tz: Asia/Tokyo")
+	expect(t, "write --precision s"+at, fmt.Sprintf("r,meter=a load=111 %d\nr,meter=a load=222 %d\n", midnight.Unix()-1, midnight.Unix()), 0)
+	expect(t, "delete --meter a --yes --from "+midnight.Format(time.DateOnly)+at, "", 0)
+	if left := expect(t, "query --meter a --from 3d --format csv"+at, "", 0, ",111"); strings.Contains(left, ",222") {
+		t.Errorf("the delete left %s", left)
+	}
 }
 
 func TestSettingsForCSVApplyToCSVAlone(t *testing.T) {

@@ -35,9 +35,6 @@ func newDeleteCommand() *cobra.Command {
 	cobra.CheckErr(cmd.MarkFlagRequired("meter"))
 	return withClient(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) (err error) {
 		d := client.Deletion{RequestID: *requestID, Meters: *meters}
-		if zone := cmd.Flag("tz"); zone.Changed && !onCommandLine(zone) && (flags.Changed("from") || flags.Changed("to")) {
-			return usagef("`%s` takes the zone of --from and --to only from the command line; add --tz %s if that is meant", cmd.CommandPath(), zone.Value)
-		}
 		if d.From, d.To, err = rangeOf(cmd); err != nil {
 			return usageError{err}
 		}

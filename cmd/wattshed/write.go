@@ -243,12 +243,13 @@ func (u *upload) sendText(path string, in io.Reader, file *os.File) error {
 
 	config := u.batches
 	read, err := u.readerOf(reading, path, &stoppableReader{ctx: reading, in: in}, file, &config)
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
-	} else if u.onlyColumns {
+	case u.onlyColumns:
 		_, err := read(nil)
 		return err
-	} else if u.collector != nil {
+	case u.collector != nil:
 		_, err := read(u.collector)
 		return cmp.Or(err, u.collector.Close())
 	}

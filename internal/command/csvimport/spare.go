@@ -144,7 +144,7 @@ func (r *Reader) watchSpare(width int) {
 				twin++
 			}
 		}
-		numbersRows := index == 0 && h.names[0] == "" || name == "Unnamed: 0" || name == "__index_level_0__"
+		numbersRows := index == 0 && h.names[0] == "" || slices.Contains([]string{"Unnamed: 0", "__index_level_0__", "index"}, name)
 		r.watches = append(r.watches, watch{spareColumn: r.spare.column(name, twin), index: index, numbersRows: numbersRows})
 	}
 	for _, name := range r.nested() {

@@ -40,3 +40,18 @@ func holdsInstants(f *parquet.File, name string) bool {
 			entry.Key == "pandas" && json.Unmarshal([]byte(entry.Value), &frame) == nil && slices.Contains(frame.Columns, pandasColumn{name, "datetimetz"})
 	})
 }
+
+// holdsHalves reports whether a column has floats of 16 bits. The library gives those as plain bytes, which could pass for digits.
+func holdsHalves(f *parquet.File, name string) bool {
+	return slices.ContainsFunc(f.Metadata().Schema, func(element format.SchemaElement) bool {
+		_, isHalf := element.LogicalType.Value.(*format.Float16Type)
+		return element.Name == name && isHalf
+	})
+}
+
+// hasNulls reports whether the footer counts nulls in a column. If its schema allows none, its values would be read into the wrong rows.
+func hasNulls(f *parquet.File, column int) bool {
+	return slices.ContainsFunc(f.Metadata().RowGroups, func(group format.RowGroup) bool {
+		return group.Columns[column].MetaData.Statistics.NullCount > 0
+	})
+}

@@ -3,6 +3,7 @@ package parquettable
 import (
 	"bytes"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -77,5 +78,19 @@ func TestANestedColumnIsListedAsLeftOut(t *testing.T) {
 	}
 	if got := fmt.Sprint(rows.Unused()); got != "[notes]" {
 		t.Errorf("the columns left out are %s", got)
+	}
+}
+
+// fastparquet 2025.12.0 and pyarrow wrote these files. Each has the rows a, b and c, with a missing meter between the first two.
+func TestFilesOfOtherWriters(t *testing.T) {
+	const rows = `"a" 2026-07-01T10:00:00Z [{load 1.5}] line 2: the meter id is empty "b" 2026-07-01T10:00:02Z [{load -0.25}] "c" 2026-07-01T10:00:03Z [{load 2048}]`
+	for name, want := range map[string]string{"padded": rows, "halves": rows, "nulls-in-a-required-column": "may have no nulls"} {
+		file, err := os.ReadFile("testdata/" + name + ".parquet")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := fmt.Sprint(readAll(file, time.UTC)); !strings.Contains(got, want) {
+			t.Errorf("%s gave %s", name, got)
+		}
 	}
 }

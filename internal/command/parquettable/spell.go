@@ -2,6 +2,7 @@ package parquettable
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"math/big"
@@ -66,8 +67,6 @@ func logicalSpeller(logical *format.LogicalType) speller {
 			return timeSpeller(unitOf(t.Unit), time.RFC3339Nano)
 		}
 		return timeSpeller(unitOf(t.Unit), localLayout)
-	case *format.Float16Type: // Its bytes could pass for digits.
-		return func(dst []byte, _ parquet.Value) []byte { return append(dst, "a 16-bit float"...) }
 	case *format.TimeType:
 		return timeSpeller(unitOf(t.Unit), "15:04:05.999999999")
 	case *format.DateType:
@@ -164,6 +163,25 @@ func appendDecimal(dst []byte, v parquet.Value, scale int32) []byte {
 	}
 	dst = slices.Insert(dst, len(dst)-int(scale), '.')
 	return bytes.TrimSuffix(bytes.TrimRight(dst, "0"), []byte("."))
+}
+
+// appendHalf spells a float of 16 bits: a sign, 5 bits of exponent and 10 of fraction.
+func appendHalf(dst []byte, v parquet.Value) []byte {
+	bits := binary.LittleEndian.Uint16(v.ByteArray())
+	exponent, fraction := int(bits>>10&31), float64(bits&1023)
+	f := math.Ldexp(1024+fraction, exponent-25)
+	switch {
+	case exponent == 0:
+		f = math.Ldexp(fraction, -24)
+	case exponent == 31 && fraction == 0:
+		f = math.Inf(1)
+	case exponent == 31:
+		f = math.NaN()
+	}
+	if bits>>15 == 1 {
+		f = -f
+	}
+	return appendFloat(dst, f, 1<<11, 64)
 }
 
 // appendFloat spells a float with an exponent only beyond the whole numbers that it holds exactly. An id that was rounded then shows that.

@@ -26,6 +26,7 @@ const textBytes = 4 << 10
 
 // Table has the file's columns that hold one value in each row.
 type Table struct {
+	file    *parquet.File
 	columns []*column
 	nested  []string
 	// groups are the row groups that have not begun, and left counts the rows of the present one that are not ready yet.
@@ -43,15 +44,18 @@ type Table struct {
 }
 
 type column struct {
-	name   string
-	index  int
-	spell  speller
-	number numberer // nil unless it has numbers
-	isText bool
+	name     string
+	index    int
+	spell    speller
+	number   numberer // nil unless it has numbers
+	isText   bool
+	optional bool
 	// place is its index among the Table's columns, and cell the last text that it gave.
 	place int
 	cell  string
 
+	// padded takes the place of pages, if it is set.
+	padded *paddedChunk
 	pages  parquet.Pages
 	page   parquet.Page
 	reader parquet.ValueReader
@@ -79,16 +83,22 @@ func Open(ctx context.Context, file io.ReaderAt, size int64) (_ *Table, err erro
 	if err := checkCodecs(f); err != nil {
 		return nil, err
 	}
-	t := &Table{stopped: func() error { return context.Cause(ctx) }, groups: f.RowGroups()}
+	t := &Table{file: f, stopped: func() error { return context.Cause(ctx) }, groups: f.RowGroups()}
 	for _, c := range f.Root().Columns() {
 		if !c.Leaf() || c.Repeated() {
 			t.nested = append(t.nested, c.Name())
 		} else {
+			if !c.Optional() && hasNulls(f, c.Index()) {
+				return nil, fmt.Errorf("the column %s may have no nulls, but has some, as fastparquet writes with has_nulls=\"infer\"", c.Name())
+			}
 			spell, isText := spellerOf(c.Type())
+			if holdsHalves(f, c.Name()) {
+				spell, isText = appendHalf, false
+			}
 			if c.Type().Kind() == parquet.Int96 && holdsInstants(f, c.Name()) {
 				spell = inUTC(spell)
 			}
-			t.columns = append(t.columns, &column{name: c.Name(), index: c.Index(), spell: spell, number: numbererOf(c.Type()), isText: isText, place: len(t.columns)})
+			t.columns = append(t.columns, &column{name: c.Name(), index: c.Index(), spell: spell, number: numbererOf(c.Type()), isText: isText, optional: c.Optional(), place: len(t.columns)})
 		}
 	}
 	return t, nil
@@ -195,6 +205,8 @@ func (t *Table) decode() (err error) {
 		t.left = t.groups[0].NumRows()
 		for _, c := range t.wanted {
 			c.begin(t.groups[0].ColumnChunks()[c.index])
+			all := t.file.Metadata().RowGroups
+			c.padded = openPadded(t.file, &all[len(all)-len(t.groups)].Columns[c.index].MetaData, c.optional)
 		}
 	}
 	t.row, t.ready = 0, int(min(t.left, batchValues))
@@ -220,6 +232,12 @@ func (c *column) begin(chunk parquet.ColumnChunk) {
 // fill makes sure that the column has a value to take.
 func (c *column) fill() (err error) {
 	for len(c.values) == 0 {
+		if c.padded != nil {
+			if c.values, err = c.padded.readPage(); err != nil {
+				return err
+			}
+			continue
+		}
 		if c.reader == nil {
 			parquet.Release(c.page)
 			if c.page, err = c.pages.ReadPage(); err != nil {
