@@ -182,6 +182,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [credentials](credentials.md) | Where do tokens live, and what may a stale router say of one? |
 | [privilege](privilege.md) | What may each host do, and how does a leak end? |
 | [csv-import](csv-import.md) | How is a CSV file read without guessing? |
+| [columns-left-out](columns-left-out.md) | When may a column of a file be left out? |
 | [edge-losses](edge-losses.md) | What does a Writer do in an outage, and how does a cut export show through a proxy? |
 | [health](health.md) | How does the cluster know what its callers meet? |
 | [console](console.md) | How is load shown, and where does its history come from? |

@@ -81,9 +81,9 @@ func TestANestedColumnIsListedAsLeftOut(t *testing.T) {
 	}
 }
 
-// fastparquet 2025.12.0 and pyarrow wrote these files. Each has the rows a, b and c, with a missing meter between the first two.
+// fastparquet 2025.12.0 and pyarrow wrote these files. Each has rows of the meters a, b and c, and one whose meter is null.
 func TestFilesOfOtherWriters(t *testing.T) {
-	const rows = `"a" 2026-07-01T10:00:00Z [{load 1.5}] line 2: the meter id is empty "b" 2026-07-01T10:00:02Z [{load -0.25}] "c" 2026-07-01T10:00:03Z [{load 2048}]`
+	const rows = `[{load 1.5}] 2 "b" 2026-07-01T10:00:01Z [{load -0.25}] 3 "c" 2026-07-01T10:00:02Z [{load 2048}]] line 4: the meter id is empty`
 	for name, want := range map[string]string{"padded": rows, "halves": rows, "nulls-in-a-required-column": "may have no nulls"} {
 		file, err := os.ReadFile("testdata/" + name + ".parquet")
 		if err != nil {
