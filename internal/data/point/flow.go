@@ -112,19 +112,24 @@ type Reading struct {
 }
 
 // Flow is what a summary keeps of a field that has a kind. With the Flows of its neighbours it gives the same energy as the readings
-// would, for any hold of whole buckets. The zero Flow is that of a summary that was made before the kind was declared.
+// would. The zero Flow is that of a summary that was made before the kind was declared.
 type Flow struct {
-	// Ends has the first and the last reading of a power, and the first two and the last two of a register. They are in order of
-	// time, and none is there twice, so only the first Known count. One of a register's zeros may stand for several in a row.
+	// Ends has the first and the last reading, and of a total the first two and the last two. They are in order of time, and none is
+	// there twice, so only the first Known count.
 	Ends  [4]Reading
 	Known int
-	// For a power, Gain and Loss are the areas above and below zero between the first and the last reading, as value times seconds.
-	// Loss is not positive. For a register, Gain adds up the rises of the third and all later readings, and Loss is zero.
+	// Quantity is that of the kind by which it was made. It is 0 in a bare Flow, which was made by the field's first kind, before
+	// cluster format 5.
+	Quantity Quantity
+	// Gain and Loss are the parts above and below zero of what the readings add, but for the first, and for a total's second.
+	// A power adds its value times seconds.
 	Gain, Loss Value
-	// Covered adds up the nanoseconds over which those rises are spread. Breaks counts those readings that have no plausible rise.
-	Covered, Breaks int64
-	// These are set as a Flow is read, if an earlier release may have made it wrongly, or have hidden a leap between its Ends.
-	Doubted, Abrupt bool
+	// Breaks counts those of a total's later steps that are not plain. A row ends before such a step if it can.
+	Breaks int64
+	// Unless the Flow is bare, none of those steps is larger than Largest, or takes less than ShortestGap seconds. The total had
+	// stood at its last value for Still nanoseconds.
+	Largest            Value
+	ShortestGap, Still int64
 }
 
 // Last returns the last of the Ends.

@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/storage/column"
+	"github.com/veltra-grid/wattshed/internal/storage/energy"
 )
 
 // BreaksQuery asks for the unsettled breaks of one field.
@@ -14,8 +16,36 @@ type BreaksQuery struct {
 
 // Breaks returns a row for each unsettled break whose step overlaps the range, by meter and then by time.
 // Its Figures are ByMeter and Timed, with the Numbers "before" and "after". Answer.EndOf gives the end of a row's step.
-func (*Reader) Breaks(context.Context, BreaksQuery) (*Answer, error) {
-	return nil, rpc.Errorf(rpc.Unavailable, "this program cannot list breaks")
+// The answer is "estimated" if some time around the range could not be read, so that it may lack a break.
+func (r *Reader) Breaks(ctx context.Context, q BreaksQuery) (*Answer, error) {
+	s, err := r.energySurvey(q.Field, 0)
+	if err != nil {
+		return nil, err
+	}
+	if !s.terms.Kind.Quantity.IsTotal() {
+		return nil, rpc.Errorf(rpc.Invalid, "the field has the kind %v, and only a register, a net or a counter has breaks", s.terms.Kind)
+	}
+	s.byMeter, s.terms.OnlyBreaks = true, true
+	return r.openEnergy(ctx, q.Query, q.Field, Grouping{ByMeter: true}, s)
+}
+
+// listBreaks returns the rows of those of a meter's breaks whose steps overlap a time in which it is chosen.
+func (b *energyBooks) listBreaks(meter []byte, breaks []energy.Break) cursor {
+	return func() (*Rows, error) {
+		out := &b.listed
+		out.beginFigures(meter)
+		for out.ends = out.ends[:0]; len(breaks) > 0 && len(out.Times) < column.MaxRows; breaks = breaks[1:] {
+			before, after := breaks[0].Before, breaks[0].After
+			if stay := b.roll.stayAfter(before.Time); stay != nil && stay.From < after.Time {
+				out.appendFigures(before.Time, before.Value, after.Value)
+				out.ends = append(out.ends, after.Time)
+			}
+		}
+		if len(out.Times) == 0 {
+			return nil, nil
+		}
+		return out, nil
+	}
 }
 
 // EndOf returns where row i of some Timed Figures ends.

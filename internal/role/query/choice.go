@@ -51,7 +51,7 @@ func (r *Reader) newSurvey(q Query, p plan, deadline sched.Deadline) (*survey, e
 		return nil, err
 	}
 	if usesFacts {
-		s.facts = factSourcesOf(current.Current, s.kind, settings.Fields[bits.TrailingZeros64(uint64(^q.Skip))])
+		s.facts = factSourcesOf(current.Current, s.terms.Kind, settings.Fields[bits.TrailingZeros64(uint64(^q.Skip))])
 	}
 	if !named {
 		return s, nil
@@ -122,11 +122,7 @@ func (a *Answer) fitSurvey(req *request) {
 		}
 		a.gatherCensus(&s)
 	case reportOfEnergy:
-		if reach := s.reach(); s.span.From < s.span.To {
-			req.sel.From, req.sel.To = max(roundDown(reach.From, a.grain), a.edges.retained), roundUp(reach.To, a.grain)
-			a.mayBeCold = req.sel.From < a.edges.cold
-			req.readHours(a.edges, a.grain)
-		}
+		a.fitEnergy(req)
 		a.gatherEnergy(&s)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/storage/energy"
@@ -20,39 +21,71 @@ type EnergyQuery struct {
 	Query
 	Grouping
 	Field int
-	// Hold is the longest that a power lasts, and the longest rise that is spread over several rows. It is rounded up to cold buckets.
+	// Hold is the longest that a power lasts, and the longest step that is spread over several rows. If it is 0, each meter has its own.
 	Hold time.Duration
 	// PerHour divides each row by its hours, which gives its mean load.
 	PerHour bool
 }
 
+var (
+	errOlderTotals = rpc.Errorf(rpc.Unavailable, "a register's energy, and a hold under a cold bucket, need cluster format 5; ask again once every node is upgraded")
+	errManyBreaks  = rpc.Errorf(rpc.Invalid, "a meter has more breaks than fit in a query's memory; choose a shorter range, or correct its kind or its rate")
+)
+
+func errShortHold(bucket int64) error {
+	return rpc.Errorf(rpc.Invalid, "the range holds cold data, which cannot show a gap within a cold bucket; give hold=%v or more", time.Duration(bucket))
+}
+
+// uncoveredWarning is for an answer that leaves out time between two readings.
+const uncoveredWarning = "some readings of a meter lie further apart than its hold, so the rows leave out time between them; " +
+	"give a longer hold, or declare the meter's _interval"
+
 // Energy returns a row of Figures for each step that has any energy. docs/feeders.md has the rules.
 func (r *Reader) Energy(ctx context.Context, q EnergyQuery) (*Answer, error) {
-	settings := &r.agent.View().Settings
-	var kind point.FieldKind
-	if kinds := settings.FieldKinds.Of(settings.Fields); q.Field < len(kinds) {
-		kind = kinds[q.Field]
+	s, err := r.energySurvey(q.Field, q.Hold)
+	if err != nil {
+		return nil, err
 	}
-	switch {
-	case q.Field >= len(settings.Fields):
+	s.byMeter, s.perHour = q.ByMeter, q.PerHour
+	return r.openEnergy(ctx, q.Query, q.Field, q.Grouping, s)
+}
+
+// energySurvey returns the survey of a field's energy, with a hold that may be 0.
+func (r *Reader) energySurvey(field int, hold time.Duration) (*survey, error) {
+	view := r.View()
+	settings := &view.Settings
+	if field >= len(settings.Fields) {
 		return nil, errOldView
-	case kind.Quantity == 0:
-		return nil, rpc.Errorf(rpc.Invalid, "the field %[1]s has no kind, so its energy is not defined; declare one with "+
-			"`wattshed settings --field-kind %[1]s=power`, or power_end or register", settings.Fields[q.Field])
-	case q.Hold > MaxHold:
-		return nil, rpc.Errorf(rpc.Invalid, "hold is over the limit of %d days", int64(MaxHold)/day)
 	}
-	q.Skip = point.AllFields &^ (1 << q.Field)
-	s := &survey{report: reportOfEnergy, byMeter: q.ByMeter, kind: kind, perHour: q.PerHour, since: r.View().Horizon()}
-	s.hold = time.Duration(roundUp(int64(cmp.Or(q.Hold, DefaultHold)), int64(settings.ColdBucket)))
-	if kind.Quantity == point.Register {
-		if len(q.Meters) > 0 && len(q.Labels)+len(q.By) == 0 && q.Contains == "" {
+	name := settings.Fields[field]
+	s := &survey{report: reportOfEnergy, since: view.Horizon(), older: view.Format < cluster.FormatSteps}
+	s.terms = energy.Terms{
+		Kind: settings.FieldKinds[name], First: cmp.Or(settings.FirstKinds[name], settings.FieldKinds[name]),
+		Hold: cmp.Or(hold, max(DefaultHold, settings.ColdBucket)), Bucket: settings.ColdBucket, OwnHolds: hold == 0,
+	}
+	switch q := s.terms.Kind.Quantity; {
+	case q == 0:
+		return nil, rpc.Errorf(rpc.Invalid, "the field %[1]s has no kind, so its energy is not defined; declare one with "+
+			"`wattshed settings --field-kind %[1]s=power`, or power_end, energy, energy_end, register, net or counter", name)
+	case hold > MaxHold:
+		return nil, rpc.Errorf(rpc.Invalid, "hold is over the limit of %d days", int64(MaxHold)/day)
+	case s.older && (!q.IsPower() || s.terms.Hold < settings.ColdBucket):
+		return nil, errOlderTotals
+	}
+	return s, nil
+}
+
+func (r *Reader) openEnergy(ctx context.Context, q Query, field int, grouping Grouping, s *survey) (*Answer, error) {
+	q.Skip = point.AllFields &^ (1 << field)
+	if s.terms.Kind.Quantity.IsTotal() {
+		s.margins = r.marginsOf(q, s)
+		if len(q.Meters) > 0 && len(q.Labels)+len(grouping.By) == 0 && q.Contains == "" {
 			s.named = q.Meters
 		} else {
-			r.nameSilentMeters(ctx, q.Query, s)
+			r.nameSilentMeters(ctx, q, s)
 		}
 	}
-	return r.open(ctx, q.Query, plan{op: opSumByMeter, grouping: q.Grouping, survey: s})
+	return r.open(ctx, q, plan{op: opSumByMeter, grouping: grouping, survey: s})
 }
 
 // CutBy reports whether a range has only a part of its first or last step, whose mean load is then lower in proportion.
@@ -112,7 +145,7 @@ func (l *ledger) Unplaced(rise point.Span) (*energy.Sum, int64) {
 type energyBooks struct {
 	ledger
 	survey     *survey
-	integrator *energy.Integrator
+	integrator energy.Integrator
 	answer     *Answer
 	// inHand has the notes of the meter in hand, and waiting those of the meters before it that are yet to be joined.
 	inHand       account
@@ -124,6 +157,8 @@ type energyBooks struct {
 	unanswered []point.Span
 	// all has the breaks of the rows so far, and whether any is estimated.
 	all energy.Sum
+	// listed has the rows of some breaks.
+	listed Rows
 }
 
 // gatherEnergy prepares the answer for a report of energy.
@@ -131,13 +166,17 @@ func (a *Answer) gatherEnergy(s *survey) {
 	breaks, estimated := Figure{Name: "breaks", Kind: Integer}, Figure{Name: "estimated", Kind: Flag}
 	a.Figures = &Figures{ByMeter: s.byMeter, Timed: true, Totals: []Figure{estimated}}
 	a.Figures.Columns = []Figure{{Name: "meters"}, {Name: "value"}, {Name: "import"}, {Name: "export"}, estimated}
-	if s.kind.Quantity == point.Register {
-		a.Figures.Columns, a.Figures.Totals = append(a.Figures.Columns, breaks), append(a.Figures.Totals, breaks, Figure{Name: "unplaced"})
+	switch {
+	case s.terms.OnlyBreaks:
+		a.Figures.Columns = []Figure{{Name: "before"}, {Name: "after"}}
+	case s.terms.Kind.Quantity.IsTotal():
+		a.Figures.Columns = append(a.Figures.Columns, breaks, Figure{Name: "estimated_part"})
+		a.Figures.Totals = append(a.Figures.Totals, breaks, Figure{Name: "unplaced"})
 	}
 	b := &energyBooks{survey: s, answer: a, ledger: ledger{cells: newGrid[energyCell](s, &a.steps, energyCellBytes), roll: &roll{survey: s}}}
 	b.all.Estimated = s.unlisted
 	b.grant = func() error { return a.gatherer.grant() }
-	b.integrator = energy.NewIntegrator(s.kind, s.hold, a.reader.View().Settings.ColdBucket, &b.ledger)
+	b.integrator = energy.NewIntegrator(s.terms, &b.ledger)
 	a.gatherer = &gatherer{
 		answer: a, addNote: b.addNote, endMeter: b.endMeter,
 		memory: func() int { return b.cells.memory + b.inHand.bytes + b.waitingBytes },
@@ -173,10 +212,18 @@ func chain(opens ...func() (cursor, error)) cursor {
 
 func (b *energyBooks) lastRows() (cursor, error) {
 	rows := b.rows(nil)
+	b.warn()
 	b.answer.Figures.TotalValues = []point.Value{
-		integer(flag(b.all.Estimated || b.unplaced.Estimated, 1)), integer(b.all.Breaks), figure(b.unplaced.Gain.Float()),
+		integer(flag(b.all.Estimated || b.unplaced.Estimated, 1)), integer(b.all.Breaks), figure(b.unplaced.Net().Scaled(1, float64(time.Second))),
 	}
 	return rows, nil
+}
+
+// warn gives the answer its warning as soon as that is known to be due.
+func (b *energyBooks) warn() {
+	if b.unplaced.Breaks > 0 || b.unplaced.Covered != (energy.Amount{}) {
+		b.answer.Warn(uncoveredWarning)
+	}
 }
 
 // rows takes the cells out of the grid. Their key is the meter, unless that is nil.
@@ -194,27 +241,22 @@ func (b *energyBooks) rows(meter []byte) cursor {
 }
 
 func (b *energyBooks) appendRow(r *Rows, sum *energyCell, step point.Span) {
-	// An amount of a power is in value-seconds, and one of a register in the register's own unit.
-	length, register := float64(uint64(step.To-step.From)), b.survey.kind.Quantity == point.Register
+	// An amount of a power is in value-seconds, and any other in the field's own unit.
+	length, power := float64(uint64(step.To-step.From)), b.survey.terms.Kind.Quantity.IsPower()
 	times, per := 1.0, float64(time.Hour)
 	switch {
-	case register && b.survey.perHour:
+	case !power && b.survey.perHour:
 		times, per = time.Hour.Seconds(), length
-	case register:
+	case !power:
 		per = float64(time.Second)
 	case b.survey.perHour:
 		per = length
 	}
-	net := (*energy.Sum)(sum).Net().Scaled(times, per)
 	figures := [...]point.Value{
-		figure(sum.Covered.Scaled(1, length)), figure(net), figure(max(net, 0)), figure(max(-net, 0)), integer(flag(sum.Estimated, 1)), integer(sum.Breaks),
+		figure(sum.Covered.Scaled(1, length)), figure(sum.Net().Scaled(times, per)), figure(sum.Gain.Scaled(times, per)), figure(-sum.Loss.Scaled(times, per)),
+		integer(flag(sum.Estimated, 1)), integer(sum.Breaks), figure(sum.InDoubt.Scaled(times, per)),
 	}
-	if register {
-		r.appendFigures(step.From, figures[:]...)
-		return
-	}
-	figures[2], figures[3] = figure(sum.Gain.Scaled(times, per)), figure(-sum.Loss.Scaled(times, per))
-	r.appendFigures(step.From, figures[:5]...)
+	r.appendFigures(step.From, figures[:len(b.answer.Figures.Columns)]...)
 }
 
 // figure returns the Value of a Number.

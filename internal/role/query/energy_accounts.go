@@ -6,6 +6,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 	"github.com/veltra-grid/wattshed/internal/storage/energy"
 )
@@ -15,18 +16,10 @@ type account struct {
 	meter []byte
 	tiles [][]byte
 	stays []stay
-	runs  []energy.Run
+	rest  energy.Remainder
 	bytes int
-	// searched has the length of the last stretch of the outskirts that was read on each side.
-	searched [2]int64
-}
-
-func (c *account) addRuns(runs []energy.Run) {
-	c.runs = append(c.runs, runs...)
-	// Only guessed readings can tie.
-	slices.SortStableFunc(c.runs, func(x, y energy.Run) int {
-		return cmp.Or(cmp.Compare(x.Ends[0].Time, y.Ends[0].Time), cmp.Compare(x.Ends[0].Value.Float(), y.Ends[0].Value.Float()))
-	})
+	// read is the time of which it has all the readings.
+	read point.Span
 }
 
 func (b *energyBooks) addNote(kind byte, note *parser) error {
@@ -36,13 +29,13 @@ func (b *energyBooks) addNote(kind byte, note *parser) error {
 		c.tiles = append(c.tiles, note.Rest)
 		return nil
 	}
-	c.stays = note.stays(nil)
-	runs := note.runs(nil)
+	var rest energy.Remainder
+	c.stays, rest = note.remainder(b.survey)
 	if note.Bad || slices.ContainsFunc(c.stays, func(s stay) bool { return s.From < b.survey.span.From || s.To > b.survey.span.To }) {
 		return errMalformed
 	}
-	c.addRuns(runs)
-	c.bytes += len(runs)*int(unsafe.Sizeof(energy.Run{})) + len(c.stays)*int(unsafe.Sizeof(stay{}))
+	c.rest.Merge(&rest)
+	c.bytes += rest.Bytes() + len(c.stays)*int(unsafe.Sizeof(stay{}))
 	return nil
 }
 
@@ -50,12 +43,12 @@ func (b *energyBooks) addNote(kind byte, note *parser) error {
 // does any whose rows must follow its own.
 func (b *energyBooks) endMeter(meter []byte) (cursor, error) {
 	c := b.inHand
-	c.meter, b.inHand = bytes.Clone(meter), account{}
+	c.meter, c.read, b.inHand = bytes.Clone(meter), b.survey.read, account{}
 	switch b.awaitSilent(meter); {
 	case b.survey.outskirts != nil:
-		b.survey.outskirts(meter, c.runs)
+		b.survey.outskirts(meter, &c.rest)
 		return noRows, nil
-	case b.survey.lacks(b.integrator, c.meter, c.runs) == [2]bool{} && (len(b.waiting) == 0 || !b.survey.byMeter):
+	case b.lacks(&c) == [2]bool{} && (len(b.waiting) == 0 || !b.survey.byMeter):
 		return b.join(&c)
 	}
 	b.waiting, b.waitingBytes = append(b.waiting, c), b.waitingBytes+c.bytes
@@ -71,7 +64,7 @@ func (b *energyBooks) awaitSilent(next []byte) {
 	s, meters := b.survey, b.survey.named
 	for ; s.outskirts == nil && b.passed < len(meters) && (next == nil || meters[b.passed] <= string(next)); b.passed++ {
 		if id := meters[b.passed]; id != string(next) && s.span.From < s.span.To {
-			b.waiting = append(b.waiting, account{meter: []byte(id), stays: []stay{{Span: s.span}}})
+			b.waiting = append(b.waiting, account{meter: []byte(id), stays: []stay{{Span: s.span}}, read: s.read})
 		}
 	}
 }
@@ -84,11 +77,20 @@ func (b *energyBooks) join(c *account) (cursor, error) {
 		}
 	}
 	b.roll.stays = c.stays
-	for i := range c.runs {
-		b.integrator.Join(&c.runs[i])
+	breaks := b.integrator.Finish(&c.rest)
+	switch b.warn(); {
+	case b.refusal != nil || !b.survey.byMeter:
+		return noRows, b.refusal
+	case b.survey.terms.OnlyBreaks:
+		return b.listBreaks(c.meter, breaks), nil
 	}
-	if b.integrator.EndJoin(); b.refusal == nil && b.survey.byMeter {
-		return b.rows(c.meter), nil
+	return b.rows(c.meter), nil
+}
+
+// lacks is survey.lacks for an account. One that has only cells was finished by its store.
+func (b *energyBooks) lacks(c *account) [2]bool {
+	if c.stays == nil {
+		return [2]bool{}
 	}
-	return noRows, b.refusal
+	return b.survey.lacks(b.integrator, &c.rest, c.read)
 }

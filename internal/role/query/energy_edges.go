@@ -10,14 +10,16 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/energy"
 )
 
-// A register's energy in a range depends on its nearest readings outside, however far away and in whichever group. Most meters have
-// those within the hold. For the rest, the router reads the range's outskirts, ever further out, and many meters at once.
+// A total's energy in a range depends on its readings outside, however far away and in whichever group. Most meters have those within
+// the margins. For the rest, the router reads the range's outskirts, ever further out, and many meters at once.
 
 const (
 	// These bound the accounts that wait for their outskirts.
-	mostWaiting, mostWaitingBytes = 4096, 4 << 20
+	mostWaiting, mostWaitingBytes = 4096, 16 << 20
 	// Each stretch of the outskirts is outskirtsGrowth times as long as the last.
-	firstOutskirts, outskirtsGrowth = 2 * hour, 16
+	firstOutskirts, outskirtsGrowth = 26 * hour, 8
+	// The margins suit meters that report at one of these intervals, or more often.
+	frequentReports, usualReports = 18 * time.Second, 15 * time.Minute
 	// coldPatience is how long an answer of hot time waits for outskirts that are cold.
 	coldPatience = 3 * time.Second
 )
@@ -28,25 +30,72 @@ const (
 	laterSide
 )
 
-// reach returns the time that a report of energy reads of every meter.
-func (s *survey) reach() point.Span {
-	if s.outskirts != nil {
-		return s.span
+// marginsOf returns how far around a range all the meters of a total are best read. That is less than most need if it would otherwise
+// take a group, a lost span or a tier that the range can do without.
+func (r *Reader) marginsOf(q Query, s *survey) (margins [2]int64) {
+	view, hold := r.View(), int64(s.terms.Hold)
+	if s.terms.OnlyBreaks || q.From >= q.To || !view.Formed() {
+		return margins
 	}
-	return energy.Reach(s.kind, s.hold, s.span)
+	// Time that is cold, or short beside the range, costs little to read.
+	cold, interval := edgesOf(view).cold, frequentReports
+	if q.From < cold || q.To-q.From >= 2*day || listsFew(q.Selector) {
+		interval = usualReports
+	}
+	before, after := energy.Margins(interval)
+	if near := q.From - hold; near >= cold {
+		before = min(before, q.From-roundUp(max(0, cold), int64(s.terms.Bucket)))
+	}
+	within := func(before, after int64) point.Selector {
+		sel := q.Selector
+		sel.From, sel.To = around(point.Span{From: q.From, To: q.To}, max(hold, before), max(hold, after))
+		return sel
+	}
+	groups := len(groupsOf(view.Timeline.Touching(within(0, 0))))
+	isFree := func(sel point.Selector) bool {
+		return len(groupsOf(view.Timeline.Touching(sel))) == groups && len(view.Lost(sel)) == 0
+	}
+	return [2]int64{earlierSide: flag(isFree(within(before, 0)), before), laterSide: flag(isFree(within(0, after)), after)}
 }
 
-// lacks reports for each side whether a meter needs readings from beyond its runs.
-func (s *survey) lacks(n *energy.Integrator, meter []byte, runs []energy.Run) [2]bool {
-	_, named := slices.BinarySearch(s.named, string(meter))
-	earlier, later := n.Lacks(runs, s.span, named)
-	return [2]bool{earlierSide: earlier, laterSide: later && s.reach().To < s.since}
+// around returns the bounds of a span with some time before and after it.
+func around(span point.Span, before, after int64) (from, to int64) {
+	return max(span.From, before) - before, min(span.To, math.MaxInt64-after) + after
+}
+
+// fitEnergy gives a request of energy the time that it reads of every meter.
+func (a *Answer) fitEnergy(req *request) {
+	s := req.survey
+	if s.span.From >= s.span.To {
+		return
+	}
+	if s.since < a.edges.cold {
+		s.since = roundUp(s.since, a.grain)
+	}
+	hold := int64(s.terms.Hold)
+	if s.outskirts != nil {
+		hold = 0
+	} else if !s.terms.Kind.Quantity.IsTotal() {
+		hold = int64(s.terms.HoldFor(s.facts.dated.LongestInterval))
+	}
+	_, near := around(s.span, 0, hold)
+	from, far := around(s.span, max(hold, s.margins[earlierSide]), s.margins[laterSide])
+	req.sel.From, req.sel.To = max(roundDown(from, a.grain), a.edges.retained), max(roundUp(near, a.grain), min(roundUp(far, a.grain), s.since))
+	a.mayBeCold = req.sel.From < a.edges.cold
+	req.readHours(a.edges, a.grain)
+	s.read = point.Span{From: req.sel.From, To: req.sel.To}
+}
+
+// lacks reports for each side whether a meter needs readings from beyond the time that has been read.
+func (s *survey) lacks(n energy.Integrator, rest *energy.Remainder, read point.Span) [2]bool {
+	earlier, later := n.Lacks(rest, s.span, read)
+	return [2]bool{earlierSide: earlier, laterSide: later && read.To < s.since}
 }
 
 // settle completes the accounts that wait, and returns their rows. The gatherer's mutex must not be held.
 func (b *energyBooks) settle() (_ cursor, err error) {
 	b.answer.Aside(func() {
-		// What is found on one side of some zeros can call for more on the other.
+		// What is found on one side can call for more on the other.
 		for _, side := range [...]int{laterSide, earlierSide, laterSide, earlierSide} {
 			if err == nil {
 				err = b.complete(side)
@@ -88,29 +137,21 @@ func (b *energyBooks) complete(side int) error {
 		}
 		var lacking []*account
 		for i := range b.waiting {
-			if c := &b.waiting[i]; c.searched[side] < length && b.survey.lacks(b.integrator, c.meter, c.runs)[side] {
-				lacking, c.searched[side] = append(lacking, c), length
+			if c := &b.waiting[i]; !c.read.Contains(next.From) && b.lacks(c)[side] {
+				lacking, c.read = append(lacking, c), point.Span{From: min(c.read.From, next.From), To: max(c.read.To, next.To)}
 			}
 		}
 		if len(lacking) == 0 {
 			continue
 		}
 		if known, err := b.tryOutskirts(lacking, next); !known {
-			for _, c := range lacking {
-				// Lesser leaps are mostly true, so the answer's own mark is enough for them.
-				if side == earlierSide && b.integrator.Leaps(c.runs, b.survey.span, 0.5) {
-					for i := range c.runs {
-						c.runs[i].FirstGuessed = true
-					}
-				}
-			}
 			b.all.Estimated = true
 			return err
 		}
 	}
 }
 
-// tryOutskirts reports whether it has added all the runs of some time. The meters may have had no reading then, so neither a known
+// tryOutskirts reports whether it has added all the readings of some time. The meters may have had no reading then, so neither a known
 // loss, nor a group that is away, nor the cold store if the range is hot, fails the answer.
 func (b *energyBooks) tryOutskirts(accounts []*account, span point.Span) (known bool, _ error) {
 	if slices.Contains(b.unanswered, span) {
@@ -137,9 +178,9 @@ func (b *energyBooks) readOutskirts(accounts []*account, span point.Span, timeou
 	for _, c := range accounts {
 		q.Meters = append(q.Meters, string(c.meter))
 	}
-	s := &survey{report: reportOfEnergy, named: q.Meters, kind: b.survey.kind, hold: b.survey.hold, outskirts: func(meter []byte, runs []energy.Run) {
+	s := &survey{report: reportOfEnergy, named: q.Meters, terms: b.survey.terms, outskirts: func(meter []byte, rest *energy.Remainder) {
 		if i, asked := slices.BinarySearch(q.Meters, string(meter)); asked {
-			accounts[i].addRuns(runs)
+			accounts[i].rest.Merge(rest)
 		}
 	}}
 	a, err := b.answer.reader.open(b.answer.ctx, q, plan{op: opSumByMeter, survey: s})

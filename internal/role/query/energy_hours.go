@@ -11,8 +11,8 @@ import (
 )
 
 // A long report of energy reads the cold tier's hours, which have a twelfth of its rows. An hour's flow cannot be used if the meter's
-// labels change within it, or if another group may have some of its readings. The page checks each flow for that, and reads such an
-// hour again by bucket. See journal/energy.md.
+// labels change within it, if another group may have some of its readings, or if it leaves a step in doubt. The page checks each flow
+// for that, and reads such an hour again by bucket. See journal/energy.md.
 
 const (
 	hour = int64(time.Hour)
@@ -29,7 +29,7 @@ var errManyRereads = errors.New("the hours cost more than the buckets")
 // a file's hours serve only a range that cuts none of them. The further readings change no answer.
 func (r *request) readHours(known edges, bucket int64) {
 	s, sel := r.survey, &r.sel
-	s.hourly = s.hold >= energy.JoinedGap && hour%bucket == 0 && min(sel.To, known.cold)-sel.From >= leastHourlySpan && !listsFew(*sel) &&
+	s.hourly = s.terms.Hold >= energy.JoinedGap && hour%bucket == 0 && min(sel.To, known.cold)-sel.From >= leastHourlySpan && !listsFew(*sel) &&
 		(s.outskirts == nil || sel.From%hour == 0 && sel.To%hour == 0)
 	if !s.hourly {
 		return
@@ -65,14 +65,20 @@ func (s surveySource) stepOrRest(t int64) (start, end int64) {
 	return max(start, span.From), min(end, span.To)
 }
 
-// addFlow adds the readings of a cold row of the meter in hand.
-func (e *energyPage) addFlow(flow *point.Flow) error {
-	first, last := flow.Ends[0].Time, flow.Last().Time
-	if e.arrive(first); e.req.survey.hourly && (!e.staysThrough(last) || !e.integrator.Fits(flow)) && first != last {
+// addRow adds the readings of a cold row of the meter in hand.
+func (e *energyPage) addRow(row *energy.Row) error {
+	first, last := row.Flow.Ends[0].Time, row.Flow.Last().Time
+	e.arrive(first)
+	if e.req.survey.hourly && first != last && (!e.staysThrough(last) || last >= roundDown(first, e.bucket)+e.bucket && !e.integrator.Suits(row)) {
 		return e.reread(first, last)
 	}
-	e.integrator.AddFlow(flow, e.usedFrom)
+	e.integrator.AddRow(row)
 	return nil
+}
+
+// rowOf returns a row that has a Flow.
+func rowOf(f *point.FieldSummaries, i int) energy.Row {
+	return energy.Row{Flow: &f.Flows[i], Count: f.Counts[i], Least: f.Min[i], Greatest: f.Max[i], Sum: f.Sum[i]}
 }
 
 // reread adds the meter's readings from the time first through the time last, from their buckets.
@@ -86,10 +92,12 @@ func (e *energyPage) reread(first, last int64) error {
 	}
 	sel.Meters, sel.Parts, sel.From, sel.To = []string{string(e.id)}, true, roundDown(first, e.bucket), roundUp(last+1, e.bucket)
 	return block.Each(e.src.ColdSummaries(sel), func(buckets *point.Summaries) error {
-		for _, flow := range buckets.Fields[field].Flows {
-			if t := flow.Ends[0].Time; flow.Known > 0 && first <= t && t <= last {
+		f := &buckets.Fields[field]
+		for i := range f.Flows {
+			if t := f.Flows[i].Ends[0].Time; f.Flows[i].Known > 0 && first <= t && t <= last {
 				e.arrive(t)
-				e.integrator.AddFlow(&flow, e.usedFrom)
+				e.row = rowOf(f, i)
+				e.integrator.AddRow(&e.row)
 			}
 		}
 		return nil

@@ -31,9 +31,9 @@ func longPoints(rng *rand.Rand, ids []string) (points []querytest.Point) {
 		register, jitter := int64(990_000), []int64{0, 1e6, 1}[rng.IntN(3)]
 		var lackingUntil [3]int64
 		for t := longBegin; t < longEnd; t += 100*second + jitter*rng.Int64N(400) + rng.Int64N(300)/299*rng.Int64N(12)*fiveMinutes {
-			register += rng.Int64N(300) - 10 + rng.Int64N(60)/59*rng.Int64N(900_000)
+			register += rng.Int64N(300) - rng.Int64N(600)/599*200 + rng.Int64N(900)/899*rng.Int64N(900_000)
 			values := []point.Value{
-				point.FromDecimal(rng.Int64N(9000)-2000, 3), point.FromDecimal(rng.Int64N(900)-200, 1), point.FromDecimal(register%1e6*min(1, rng.Int64N(15)), 3),
+				point.FromDecimal(rng.Int64N(9000)-2000, 3), point.FromDecimal(rng.Int64N(900)-200, 1), point.FromDecimal(register%1e6*min(1, rng.Int64N(600)), 3),
 			}
 			if rng.IntN(300) == 0 {
 				lackingUntil[rng.IntN(3)] = t + rng.Int64N(oneHour)
@@ -63,7 +63,7 @@ func newLongNetwork(seed uint64, groups, changes int) *network {
 	settings := querytest.Settings(time.Duration(fiveMinutes))
 	settings.HotRetention, settings.FieldKinds = time.Hour, cluster.FieldKinds{
 		settings.Fields[0]: {Quantity: point.Power}, settings.Fields[1]: {Quantity: point.PowerEnd},
-		settings.Fields[2]: {Quantity: point.Register, Rate: 50, Slack: 0.0505, Modulus: float64(1000 * rng.IntN(2))},
+		settings.Fields[2]: {Quantity: point.Register, Rate: 50, Slack: 0.3505, Modulus: float64(1000 * rng.IntN(2))},
 	}
 	n.world = &world{Cluster: querytest.New(settings, querytest.Timeline(rng, groups, n.ids, thresholds...), n.points), rng: rng}
 	n.reader, n.Current.Clock.Time = query.NewReader(sched.Real{}, n.world), longEnd+oneHour
@@ -86,7 +86,7 @@ func (n *network) checkLongEnergy(t *testing.T, asked query.EnergyQuery) float64
 		t.Fatal(err)
 	}
 	defer a.Close()
-	want := querytest.EnergyOracle{Kind: n.Current.Settings.FieldKinds[a.Fields[0]], From: a.From, To: a.To, Hold: int64(asked.Hold), Grain: fiveMinutes}
+	want := querytest.EnergyOracle{Kind: n.Current.Settings.FieldKinds[a.Fields[0]], From: a.From, To: a.To, Hold: int64(asked.Hold), Grain: fiveMinutes, ColdBelow: longEnd}
 	want.RowOf = func(meter string, at int64) (querytest.EnergyRow, bool) {
 		key, chosen := n.keyOf(asked.Query, asked.By, meter, at)
 		return querytest.EnergyRow{Key: key, Time: at - at%int64(asked.Step)}, chosen

@@ -2,7 +2,7 @@ package query
 
 import (
 	"bytes"
-	"slices"
+	"cmp"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -10,30 +10,28 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/energy"
 )
 
-// runsPerNote keeps a note within the size of a run's frame.
-const runsPerNote = 4096
-
 // energyPage makes one page of a report of energy. It finishes each meter of which it has all the readings that matter. For any other
-// it counts what lies within each of the meter's runs, and leaves their ends for the router to join.
+// it counts what it can, and leaves the remainder to the router.
 type energyPage struct {
 	*pager
 	ledger          ledger
 	grid            *pageGrid[energyCell, *energyCell]
-	integrator      *energy.Integrator
+	integrator      energy.Integrator
 	absences, homes meterSpans
-	// usedFrom is the time of the first reading that may count.
-	usedFrom, bucket int64
+	bucket          int64
 	// cutsBuckets is set if a step begins within a cold bucket.
 	cutsBuckets bool
 	// rereads counts the hours that were read again by bucket.
 	rereads int64
+	// held is the memory that has been taken for the Integrator.
+	held int
+	row  energy.Row
 
 	// These describe the meter in hand. away has its absences that end after its last reading.
 	id     []byte
 	chosen bool
 	shared bool
 	away   []point.Span
-	runs   []energy.Run
 	note   []byte
 	// It is known to have been in this group at the times of home, and from its last reading up to homeUntil.
 	home      []point.Span
@@ -41,6 +39,9 @@ type energyPage struct {
 }
 
 func (p *pager) fillEnergy() error {
+	if p.req.survey.older && !p.req.survey.terms.Kind.Quantity.IsPower() {
+		return errOlderTotals
+	}
 	roll, err := p.openRoll()
 	if err != nil {
 		return err
@@ -48,17 +49,16 @@ func (p *pager) fillEnergy() error {
 	s, rowSteps := p.req.survey, p.req.steps
 	e := &energyPage{pager: p, grid: newPageGrid[energyCell](p, &rowSteps, energyCellBytes), absences: meterSpans{ahead: s.foreign}, homes: meterSpans{ahead: s.home}}
 	e.ledger, e.bucket = ledger{cells: e.grid.grid, roll: roll, grant: e.grid.grant}, int64(p.src.Settings().ColdBucket)
-	e.integrator = energy.NewIntegrator(s.kind, s.hold, time.Duration(e.bucket), &e.ledger)
-	if s.kind.Quantity != point.Register {
-		e.usedFrom = s.reach().From
-	}
+	terms := s.terms
+	terms.Bucket = time.Duration(e.bucket)
+	e.integrator = energy.NewIntegrator(terms, &e.ledger)
 	e.cutsBuckets = !rowSteps.fits(e.bucket, s.span.From, min(s.span.To, p.src.ColdBelow()))
 	// The time around the range may be cold whatever the steps, so the tiers are read by bucket.
 	p.req.steps = steps{width: e.bucket}
 	for {
 		rows, err := p.nextRows()
 		if err == nil && rows != nil {
-			err = e.add(rows)
+			err = cmp.Or(e.add(rows), e.grant())
 		} else if err == nil {
 			e.endMeter()
 		}
@@ -79,7 +79,10 @@ func (e *energyPage) add(rows *Rows) error {
 		e.endMeter()
 		e.id, e.away = append(e.id[:0], rows.Meter...), e.absences.of(rows.Meter)
 		e.home, e.homeUntil = e.homes.of(rows.Meter), 0
-		if e.chosen, e.shared = roll.call(e.id, roll.Find(e.id)), len(e.away) > 0; roll.Err != nil {
+		if e.chosen, e.shared = roll.call(e.id, roll.Find(e.id)), len(e.away) > 0; e.chosen {
+			e.integrator.Begin(*roll.facts(e.id))
+		}
+		if roll.Err != nil {
 			return blameLabels(roll.Err)
 		}
 	}
@@ -93,12 +96,22 @@ func (e *energyPage) add(rows *Rows) error {
 	return nil
 }
 
-func (e *energyPage) addPoints(rows *Rows) {
-	from := 0
-	if rows.Times[0] < e.usedFrom {
-		from = rows.reach(0, e.usedFrom)
+// grant takes the memory by which the Integrator has grown. The page cannot end within a meter.
+func (e *energyPage) grant() error {
+	switch size := e.integrator.Bytes(); {
+	case size > maxGridBytes:
+		return errManyBreaks
+	case size > e.held+ownStepMemory:
+		if !e.hold(size - e.held) {
+			return errFull
+		}
+		e.held = size
 	}
-	for to := from; to < len(rows.Times); from = to {
+	return nil
+}
+
+func (e *energyPage) addPoints(rows *Rows) {
+	for from, to := 0, 0; to < len(rows.Times); from = to {
 		if e.arrive(rows.Times[from]); len(e.away) == 0 {
 			to = len(rows.Times)
 		} else {
@@ -112,25 +125,35 @@ func (e *energyPage) addSummaries(rows *Rows) error {
 	f, span := &rows.Fields[0], e.req.survey.span
 	hasFlow := func(i int) bool { return i < len(f.Flows) && f.Flows[i].Known > 0 }
 	for i := 0; i < len(rows.Times); i++ {
+		inRange := span.Contains(rows.Times[i])
 		switch {
 		case f.Counts[i] == 0:
-		case e.cutsBuckets && span.From <= rows.Times[i] && rows.Times[i] < span.To:
+		case e.cutsBuckets && inRange:
 			return errCutBuckets(e.bucket)
 		case hasFlow(i):
-			if err := e.addFlow(&f.Flows[i]); err != nil {
+			if e.row = rowOf(f, i); inRange && e.mayHideGap(&e.row) {
+				return errShortHold(e.bucket)
+			}
+			if err := e.addRow(&e.row); err != nil {
 				return err
 			}
-		case rows.Times[i] >= roundDown(e.usedFrom, e.bucket):
+		default:
 			start, _ := block.PartAt(rows.Times[i])
 			first := i
 			for i+1 < len(rows.Times) && rows.Times[i+1] < start+e.bucket && !hasFlow(i+1) {
 				i++
 			}
 			e.arrive(start)
-			e.integrator.Guess(f, first, i+1, point.Span{From: start, To: start + e.bucket})
+			e.integrator.Guess(f, first, rows.Times[first:i+1])
 		}
 	}
 	return nil
+}
+
+// mayHideGap reports whether two readings of a power within a row may lie further apart than the hold.
+func (e *energyPage) mayHideGap(row *energy.Row) bool {
+	terms := &e.req.survey.terms
+	return int64(terms.Hold) < e.bucket && terms.Kind.Quantity.IsPower() && row.Hides() && row.Flow.Last().Time-row.Flow.Ends[0].Time > int64(terms.Hold)
 }
 
 // staysThrough reports whether the meter is known to have been in this group from its last reading through a time.
@@ -149,24 +172,12 @@ func (e *energyPage) arrive(t int64) {
 	for ; len(e.home) > 0 && e.home[0].From <= t; e.home = e.home[1:] {
 		e.homeUntil = e.home[0].To
 	}
-	if e.endRun(); len(e.runs) >= runsPerNote {
-		e.sendRuns()
-	}
+	e.integrator.Interrupt()
 }
 
-func (e *energyPage) endRun() { e.runs = e.integrator.EndRun(e.runs) }
-
 func (e *energyPage) endMeter() {
-	switch e.endRun(); {
-	case len(e.runs) == 0:
-	case e.shared || e.req.survey.lacks(e.integrator, nil, e.runs) != [2]bool{}:
-		e.sendRuns()
-	default:
-		for i := range e.runs {
-			e.integrator.Join(&e.runs[i])
-		}
-		e.integrator.EndJoin()
-		e.runs = e.runs[:0]
+	if e.chosen {
+		e.finish(e.integrator.End())
 	}
 	if e.grid.account(); e.req.survey.byMeter {
 		for _, name := range e.grid.names {
@@ -179,49 +190,22 @@ func (e *energyPage) endMeter() {
 	}
 }
 
-// sendRuns writes notes with the meter's stays and its runs so far.
-func (e *energyPage) sendRuns() {
-	for runs := range slices.Chunk(e.runs, runsPerNote) {
-		e.noteRuns(runs)
+// finish counts what is left of the meter in hand, or else sends that to the router, which also lists any breaks.
+func (e *energyPage) finish(rest *energy.Remainder) {
+	s := e.req.survey
+	switch {
+	case rest.IsEmpty():
+		return
+	case e.shared || s.lacks(e.integrator, rest, s.read) != [2]bool{}:
+	case !s.terms.OnlyBreaks:
+		e.integrator.Finish(rest)
+		return
+	case !rest.HasBreak():
+		return
 	}
-	e.runs = e.runs[:0]
-}
-
-func (e *energyPage) noteRuns(runs []energy.Run) {
-	note := appendInts(e.note[:0], int64(len(e.ledger.roll.stays)))
-	for _, stay := range e.ledger.roll.stays {
-		note = appendText(appendInts(note, stay.From, stay.To-stay.From), stay.key)
+	e.integrator.Compact(rest)
+	for part := range partsOf(rest) {
+		e.note = s.appendRemainder(e.note[:0], e.ledger.roll.stays, part)
+		e.addNote(noteOfRemainder, e.id, e.note)
 	}
-	var last int64
-	for i := range runs {
-		run := &runs[i]
-		note = append(note, byte(int64(run.Known-1)<<2|flag(run.FirstGuessed, 1)|flag(run.LastGuessed, 2)))
-		for _, reading := range run.Ends[:run.Known] {
-			note, last = appendValue(appendInts(note, reading.Time-last), reading.Value), reading.Time
-		}
-	}
-	e.addNote(noteOfRuns, e.id, note)
-	e.note = note
-}
-
-// stays and runs read the two parts of such a note.
-func (p *parser) stays(stays []stay) []stay {
-	for range p.count() {
-		from := p.Int()
-		stays = append(stays, stay{point.Span{From: from, To: from + p.Int()}, p.text()})
-	}
-	return stays
-}
-
-func (p *parser) runs(runs []energy.Run) []energy.Run {
-	for last := int64(0); len(p.Rest) > 0; {
-		head := p.Below(16)
-		run := energy.Run{Flow: point.Flow{Known: head>>2 + 1}, FirstGuessed: head&1 != 0, LastGuessed: head&2 != 0}
-		for i := range run.Known {
-			last += p.Int()
-			run.Ends[i] = point.Reading{Time: last, Value: p.value()}
-		}
-		runs = append(runs, run)
-	}
-	return runs
 }

@@ -9,10 +9,9 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
-	"github.com/veltra-grid/wattshed/internal/storage/energy"
 )
 
-// A register that is silent, or 0, through a whole range may have risen across it. Only its later readings show that it exists.
+// A total that is silent through a whole range may have risen across it. Only its later readings show that it exists.
 
 // mostListed bounds the meters among which silent ones are sought, since listing a fleet over years would cost far more than the report.
 const mostListed = 1 << 17
@@ -23,34 +22,34 @@ const mostSilent = 2 * mostWaiting
 // nameSilentMeters has a report of energy treat as named the chosen meters that may have risen across its range. If they cannot
 // all be found out, the answer is an estimate.
 func (r *Reader) nameSilentMeters(ctx context.Context, q Query, s *survey) {
-	if q.From >= q.To || q.To >= s.since-int64(s.hold) || q.NoMeters {
+	if q.From >= q.To || q.To >= s.since-max(int64(s.terms.Hold), s.margins[laterSide]) || q.NoMeters {
 		return
 	}
 	q.Wanted, q.Memory, q.Timeout = 0, 0, min(pageTimeout, cmp.Or(q.Timeout, DefaultTimeout))
 	listing := &survey{atEnd: true, labelsBefore: q.To}
 	// The report finds a meter by any reading in its reach.
-	near, bucket := energy.Reach(s.kind, s.hold, point.Span{From: q.From, To: q.To}), int64(r.View().Settings.ColdBucket)
-	heard, whole := r.offZero(ctx, q, listing, point.Span{From: roundUp(near.From, bucket), To: roundDown(near.To, bucket)}, nil, mostListed)
+	from, to := around(point.Span{From: q.From, To: q.To}, int64(s.terms.Hold), int64(s.terms.Hold))
+	bucket := int64(s.terms.Bucket)
+	heard, whole := r.reporting(ctx, q, listing, point.Span{From: roundUp(from, bucket), To: roundDown(to, bucket)}, nil, mostListed)
 	if s.namesSilent = true; whole {
 		for _, meter := range heard {
 			q.Memory += len(meter) + int(unsafe.Sizeof(meter))
 		}
 		q.From, q.To = q.To, s.since
-		s.named, whole = r.offZero(ctx, q, listing, point.Span{From: q.From, To: q.To}, heard, mostSilent)
+		s.named, whole = r.reporting(ctx, q, listing, point.Span{From: q.From, To: q.To}, heard, mostSilent)
 	}
 	s.unlisted = !whole
 }
 
-// offZero returns, in order, the meters whose last reading in a query's range is not 0, but for some. If a meter's last row has 0 or lacks
-// the field, any such reading within a span will do. It reports whether those are all, which they are not if there are most.
-func (r *Reader) offZero(ctx context.Context, q Query, s *survey, within point.Span, except []string, most int) (meters []string, whole bool) {
+// reporting returns, in order, the meters that have a reading in a query's range, but for some. If a meter's last row lacks
+// the field, any reading within a span will do. It reports whether those are all, which they are not if there are most.
+func (r *Reader) reporting(ctx context.Context, q Query, s *survey, within point.Span, except []string, most int) (meters []string, whole bool) {
 	deadline := sched.After(r.rt, q.Timeout)
 	var lacking []string
 	whole = r.eachRow(ctx, q, plan{op: opNewest, survey: s}, func(last *Rows) bool {
 		switch _, excepted := slices.BinarySearch(except, string(last.Meter)); {
 		case excepted:
-		case last.Raw() && last.Values[0][0] == point.Missing || !last.Raw() && last.Fields[0].Counts[0] == 0,
-			last.Raw() && last.Values[0][0].IsZero() || !last.Raw() && last.Fields[0].Max[0].IsZero():
+		case last.Raw() && last.Values[0][0] == point.Missing || !last.Raw() && last.Fields[0].Counts[0] == 0:
 			lacking = append(lacking, string(last.Meter))
 		default:
 			meters = append(meters, string(last.Meter))
@@ -59,12 +58,12 @@ func (r *Reader) offZero(ctx context.Context, q Query, s *survey, within point.S
 	})
 	// Most have sent the field not long before their last row, so time is read backwards, in ever longer stretches.
 	bucket := int64(r.View().Settings.ColdBucket)
-	for length, to := firstOutskirts, within.To; whole && len(lacking) > 0 && to > within.From; length = min(length, math.MaxInt64/outskirtsGrowth) * outskirtsGrowth {
+	for length, to := 2*hour, within.To; whole && len(lacking) > 0 && to > within.From; length = min(length, math.MaxInt64/outskirtsGrowth) * outskirtsGrowth {
 		from, known := max(within.From, roundDown(max(0, to-length), bucket)), len(meters)
 		for some := range slices.Chunk(lacking, mostWaiting) {
 			sums := Query{Selector: point.Selector{Meters: some, From: from, To: to, Skip: q.Skip}, Memory: q.Memory, Timeout: max(1, deadline.Left())}
 			whole = whole && r.eachRow(ctx, sums, plan{op: opSumByMeter, survey: s}, func(sum *Rows) bool {
-				if f := &sum.Fields[0]; f.Counts[0] > 0 && (!f.Min[0].IsZero() || !f.Max[0].IsZero()) {
+				if sum.Fields[0].Counts[0] > 0 {
 					meters = append(meters, string(sum.Meter))
 				}
 				return len(meters) < most

@@ -27,8 +27,6 @@ func factSourcesOf(current labelling.Current, kind point.FieldKind, field string
 	return sources
 }
 
-func (s *factSources) any() bool { return s.dated.Object != "" || s.exchanges.Object != "" }
-
 func (s *factSources) append(dst []byte) []byte {
 	for _, v := range []*labels.Version{&s.dated, &s.exchanges} {
 		dst = appendInts(appendText(appendText(dst, v.Object), v.Source), v.Bytes, int64(v.Salt))

@@ -25,7 +25,7 @@ const (
 // The kinds of note.
 const (
 	noteOfCells = iota
-	noteOfRuns
+	noteOfRemainder
 	noteOfSilence
 )
 

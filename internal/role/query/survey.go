@@ -32,13 +32,16 @@ type survey struct {
 	// A report's rows are grouped by the labels with the indexes in by, or by meter if byMeter is set.
 	by      []int
 	byMeter bool
-	// span is the time that the survey counts. A report of energy reads more time than that.
-	span point.Span
-	// A report of energy has a kind and a hold, and a census a time since which a silent meter has had no point.
+	// span is the time that the survey counts. A report of energy reads more time than that, in all its groups.
+	span, read point.Span
+	// A report of energy has terms, and a census a time since which a silent meter has had no point.
 	// For energy, since is a time from which there are no readings yet.
-	kind  point.FieldKind
-	hold  time.Duration
+	terms energy.Terms
 	since int64
+	// older is set if a report of energy is in the form of cluster format 4, which only serves a power.
+	older bool
+	// margins are how far before and after its span a report of energy reads every meter. They are not sent.
+	margins [2]int64
 	// hourly lets a report of energy read the cold tier's hours.
 	hourly bool
 	// perHour has the router divide the energy by each row's hours. It is not sent.
@@ -49,8 +52,8 @@ type survey struct {
 	namesSilent, unlisted bool
 	// labelsBefore, unless it is 0, is the end of the range in the meaning of atEnd. It is not sent.
 	labelsBefore int64
-	// outskirts takes each meter's runs in the place of any rows, if the report only serves another. It is not sent.
-	outskirts func(meter []byte, runs []energy.Run)
+	// outskirts takes what is left of each meter in the place of any rows, if the report only serves another. It is not sent.
+	outskirts func(meter []byte, rest *energy.Remainder)
 
 	// owned are the ranges of ids of the group's partitions. foreign are the other groups' partitions that overlap
 	// those ranges, in order of first id.
@@ -112,7 +115,7 @@ func (s *survey) forGroup(own, all []*timeline.Partition, exact []timeline.Span)
 			part.foreign = append(part.foreign, rectangle{p.Keys, point.Span{From: p.From, To: p.Until}})
 		}
 	}
-	// A store sends the runs of each meter that was ever away.
+	// A store leaves each meter that was ever away to the router.
 	if once := (point.Span{From: 0, To: 1}); s.namesSilent {
 		for _, id := range s.named {
 			if ahead := rangesFrom(part.owned, id); len(ahead) > 0 && ahead[0].Start <= id {
@@ -138,8 +141,8 @@ func (s *survey) append(dst []byte) []byte {
 		return dst
 	}
 	dst = appendInts(dst, int64(s.report), flag(s.atEnd, 1), flag(s.unheard, 1), flag(s.byMeter, 1), flag(s.hourly, 1))
-	dst = appendInts(dst, s.at, s.span.From, s.span.To, int64(s.hold), s.since, s.labels.Bytes)
-	dst = appendText(appendText(appendText(appendText(dst, s.labels.Object), s.labels.Source), s.contains), s.kind.String())
+	dst = appendInts(dst, s.at, s.span.From, s.span.To, int64(s.terms.Hold), s.since, s.labels.Bytes)
+	dst = appendText(appendText(appendText(appendText(dst, s.labels.Object), s.labels.Source), s.contains), s.terms.Kind.String())
 	for _, values := range s.match {
 		dst = appendInts(dst, int64(len(values)))
 		for _, value := range values {
@@ -162,11 +165,13 @@ func (s *survey) append(dst []byte) []byte {
 			dst = appendInts(appendText(appendText(dst, r.Start), r.End), r.From, r.To)
 		}
 	}
-	if s.labels.Salt != 0 || s.facts.any() { // It is 0 in a file from before cluster format 4.
+	hasTerms := s.report == reportOfEnergy && !s.older
+	if s.labels.Salt != 0 || hasTerms { // It is 0 in a file from before cluster format 4.
 		dst = appendInts(dst, int64(s.labels.Salt))
 	}
-	if s.facts.any() { // There are none before cluster format 5.
-		dst = s.facts.append(dst)
+	if hasTerms {
+		dst = appendText(s.facts.append(dst), s.terms.First.String())
+		dst = appendInts(dst, flag(s.terms.OwnHolds, 1), flag(s.terms.OnlyBreaks, 1), s.read.From, s.read.To)
 	}
 	return dst
 }
@@ -177,9 +182,9 @@ func (p *parser) survey() *survey {
 		return nil
 	}
 	s := &survey{report: report(p.Int()), atEnd: p.Int() != 0, unheard: p.Int() != 0, byMeter: p.Int() != 0, hourly: p.Int() != 0}
-	s.at, s.span.From, s.span.To, s.hold, s.since, s.labels.Bytes = p.Int(), p.Int(), p.Int(), time.Duration(p.Int()), p.Int(), p.Int()
+	s.at, s.span.From, s.span.To, s.terms.Hold, s.since, s.labels.Bytes = p.Int(), p.Int(), p.Int(), time.Duration(p.Int()), p.Int(), p.Int()
 	s.labels.Object, s.labels.Source, s.contains = string(p.text()), string(p.text()), string(p.text())
-	s.kind, _ = point.ParseFieldKind(string(p.text())) // suits refuses a report of energy with none.
+	s.terms.Kind, _ = point.ParseFieldKind(string(p.text())) // suits refuses a report of energy with none.
 	for label := range s.match {
 		for range p.count() {
 			s.match[label] = append(s.match[label], string(p.text()))
@@ -202,8 +207,10 @@ func (p *parser) survey() *survey {
 	if len(p.Rest) > 0 {
 		s.labels.Salt = uint32(p.Int())
 	}
-	if len(p.Rest) > 0 {
+	if s.terms.First, s.older = s.terms.Kind, len(p.Rest) == 0; !s.older {
 		s.facts = p.factSources()
+		s.terms.First, _ = point.ParseFieldKind(string(p.text()))
+		s.terms.OwnHolds, s.terms.OnlyBreaks, s.read = p.Int() != 0, p.Int() != 0, point.Span{From: p.Int(), To: p.Int()}
 	}
 	return s
 }
@@ -227,5 +234,5 @@ func (r *request) stepsAndSurveyFit() bool {
 	case s.report == reportOfSums:
 		return covered && s.span.From <= r.sel.From
 	}
-	return s.kind.Quantity != 0 && 0 < s.hold && s.hold <= 2*MaxHold
+	return s.terms.Kind.Quantity != 0 && 0 < s.terms.Hold && s.terms.Hold <= 2*MaxHold
 }

@@ -215,14 +215,14 @@ func (n *network) checkEnergy(t *testing.T, q query.Query, by []string) {
 	if n.rng.IntN(3) == 0 && q.From >= n.Current.Clock.Time-5*bucket {
 		step = 3 * second
 	}
-	asked := query.EnergyQuery{Query: q, Field: n.rng.IntN(3), Hold: time.Duration(holds*bucket - n.rng.Int64N(bucket))}
+	asked := query.EnergyQuery{Query: q, Field: n.rng.IntN(3), Hold: time.Duration(holds*bucket + n.rng.Int64N(2)*n.rng.Int64N(bucket))}
 	asked.Grouping = query.Grouping{Step: time.Duration(step), By: by, ByMeter: by == nil && n.rng.IntN(2) == 0}
 	a, err := n.reader.Energy(t.Context(), asked)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer a.Close()
-	want := querytest.EnergyOracle{Kind: n.Current.Settings.FieldKinds[a.Fields[0]], From: a.From, To: a.To, Hold: holds * bucket, Grain: second}
+	want := querytest.EnergyOracle{Kind: n.Current.Settings.FieldKinds[a.Fields[0]], From: a.From, To: a.To, Hold: int64(asked.Hold), Grain: second, ColdBelow: end}
 	want.RowOf = func(meter string, at int64) (querytest.EnergyRow, bool) {
 		key, chosen := n.keyOf(q, by, meter, at)
 		row := querytest.EnergyRow{Key: key, Time: a.From}

@@ -3,6 +3,7 @@ package cold
 import (
 	"slices"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
@@ -144,6 +145,18 @@ func (r *revision) upload(l *objstore.Labour, s *segment, found *outcome) error 
 
 func (k *Keeper) fieldKinds() []point.FieldKind { return k.settings.FieldKinds.Of(k.settings.Fields) }
 
+func (k *Keeper) makesBareFlows() bool { return k.editor.Format() < cluster.FormatSteps }
+
+// changedKinds returns the fields that have had another kind.
+func (k *Keeper) changedKinds() (changed point.FieldSet) {
+	for field, first := range k.settings.FirstKinds.Of(k.settings.Fields) {
+		if first.Quantity != 0 {
+			changed = changed.With(field)
+		}
+	}
+	return changed
+}
+
 // reviseSummaries adds the result to w, which may be nil.
 func (r *revision) reviseSummaries(l *objstore.Labour, w *summary.Writer, sel point.Selector, found *outcome) error {
 	rules := r.rules(l, func(meter []byte, bucket point.Span, times []int64, cause string) {
@@ -156,7 +169,7 @@ func (r *revision) reviseSummaries(l *objstore.Labour, w *summary.Writer, sel po
 func (r *revision) rules(l *objstore.Labour, refuse func(meter []byte, bucket point.Span, times []int64, cause string)) *summary.Revision {
 	k := r.keeper
 	return &summary.Revision{
-		Bucket: int64(k.settings.ColdBucket), Kinds: k.fieldKinds(), Replace: r.piece.Replace != 0, Erased: r.erased, Pause: l.Job.Yield,
+		Bucket: int64(k.settings.ColdBucket), Kinds: k.fieldKinds(), Bare: k.makesBareFlows(), Replace: r.piece.Replace != 0, Erased: r.erased, Pause: l.Job.Yield,
 		EnoughRows: r.enoughRows, Posted: r.piece.rejoined.all.within, Forgetful: r.piece.rejoined.forgetful, Refuse: refuse,
 	}
 }

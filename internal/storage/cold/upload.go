@@ -178,7 +178,7 @@ func (k *Keeper) uploadSummaries(l *objstore.Labour, s *segment, fill func(*summ
 	s.Salt = saltOf(s.Name)
 	return k.upload(l, objstore.FileOf[point.Summaries](*s), func(out io.Writer) (int64, error) {
 		w := summary.NewWriter(out, summary.Window{From: s.From, To: s.To, Bucket: int64(k.settings.ColdBucket)})
-		w.Kinds, w.Unstamped = k.fieldKinds(), k.tier.unstamped
+		w.Kinds, w.Bare, w.Changed, w.Unstamped = k.fieldKinds(), k.makesBareFlows(), k.changedKinds(), k.tier.unstamped
 		if err := fill(w); err != nil {
 			return 0, err
 		}

@@ -1,5 +1,5 @@
-// Package energy holds the rules by which readings of a power or a register give energy. A FlowBuilder applies them when readings go
-// cold, and an Integrator when they are queried. docs/feeders.md states the rules.
+// Package energy holds the rules by which readings give energy. A FlowBuilder keeps what those need of readings that go cold, and an
+// Integrator applies them when a range is queried. docs/feeders.md states the rules.
 package energy
 
 import (
@@ -38,6 +38,8 @@ func (a *Amount) join(other Amount) {
 	a.rest += other.rest
 	a.addUnits(other.units)
 }
+
+func (a Amount) isNegative() bool { return a.rest == 0 && a.units < 0 || a.rest != 0 && a.Float() < 0 }
 
 func (a Amount) minus(other Amount) Amount {
 	a.join(Amount{-other.units, -other.rest})
@@ -81,7 +83,8 @@ func (a Amount) share(part, whole int64) Amount {
 	return Amount{sign * int64(size), (Amount{units: sign * int64(left)}.Float() + float64(a.rest*float64(part))) / float64(whole)}
 }
 
-func (a Amount) value() point.Value {
+// Value returns the amount, which is exact if a decimal Value can be.
+func (a Amount) Value() point.Value {
 	mantissa, scale := a.units, point.MaxScale
 	for ; scale > 0 && mantissa%10 == 0; scale-- {
 		mantissa /= 10
@@ -91,3 +94,66 @@ func (a Amount) value() point.Value {
 	}
 	return point.FromReduced(mantissa, scale)
 }
+
+// AmountOf undoes Amount.Value.
+func AmountOf(v point.Value) Amount {
+	if units, whole := v.Integer(point.MaxScale); whole {
+		return Amount{units: units}
+	}
+	return Amount{rest: v.Float()}
+}
+
+// difference returns the rise from one value to another, plus a modulus. Short decimals are subtracted before they become an Amount,
+// since a total may be far too large for an exact one while its rise is not.
+func difference(from, to, modulus point.Value) Amount {
+	const unit, mostUnits = second / millisecond, 1 << 62 / (second / millisecond)
+	a, shortFrom := short(from)
+	b, shortTo := short(to)
+	if shortFrom && shortTo && modulus == point.Zero && max(b-a, a-b) < mostUnits {
+		return Amount{units: (b - a) * unit}
+	}
+	_, fromScale := from.Parts()
+	_, toScale := to.Parts()
+	_, modulusScale := modulus.Parts()
+	scale := int(min(max(fromScale, toScale, modulusScale), point.MaxScale))
+	a, shortFrom = from.Integer(scale)
+	b, shortTo = to.Integer(scale)
+	if m, shortModulus := modulus.Integer(scale); shortFrom && shortTo && shortModulus && bitsOf(b-a) <= 62 {
+		return decimal(b-a+m, scale)
+	}
+	return Amount{rest: to.Float() - from.Float() + modulus.Float()}
+}
+
+func decimal(mantissa int64, scale int) Amount {
+	if unit := point.Pow10[point.MaxScale-scale]; bitsOf(mantissa)+bitsOf(unit) <= 62 {
+		return Amount{units: mantissa * unit}
+	}
+	return Amount{rest: float64(mantissa) / float64(point.Pow10[scale])}
+}
+
+// Parts are the parts of some energy above and below zero. Loss is not positive.
+type Parts struct{ Gain, Loss Amount }
+
+func (p *Parts) take(a Amount) {
+	if a.isNegative() {
+		p.Loss.join(a)
+	} else {
+		p.Gain.join(a)
+	}
+}
+
+func (p *Parts) add(other Parts) {
+	p.Gain.join(other.Gain)
+	p.Loss.join(other.Loss)
+}
+
+// Net returns the gain and the loss together.
+func (p Parts) Net() Amount {
+	p.Gain.join(p.Loss)
+	return p.Gain
+}
+
+// gross returns import plus export.
+func (p Parts) gross() Amount { return p.Gain.minus(p.Loss) }
+
+func partsOf(flow *point.Flow) Parts { return Parts{AmountOf(flow.Gain), AmountOf(flow.Loss)} }

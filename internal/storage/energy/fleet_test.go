@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
@@ -26,6 +25,13 @@ type meter struct {
 	times, shown  []int64
 	// No reading shows the part of used that is unseen, as between an old meter's last reading and a new one's first.
 	used, unseen int64
+	truths       []truth
+}
+
+// A truth is what a meter knew as it gave a reading.
+type truth struct {
+	used, unseen int64
+	isTrue       bool
 }
 
 func (m *meter) oneOf(choices ...int64) int64 { return choices[m.IntN(len(choices))] }
@@ -50,6 +56,7 @@ func (m *meter) add(wh int64) int64 {
 }
 
 func (m *meter) show(wh int64) {
+	m.truths = append(m.truths, truth{m.used, m.unseen, wh == m.register})
 	if m.kind.Modulus > 0 {
 		wh %= int64(m.kind.Modulus) * 1000
 	}
@@ -136,40 +143,38 @@ func (m *meter) garble() {
 // A family is a sort of meter.
 type family struct {
 	name string
-	// Fewer than so many in a thousand are wrong with no mark, since their readings fit a commoner story. With 0, none is even marked.
-	silent int
-	live   func(m *meter)
+	live func(m *meter)
 }
 
 var families = []family{
-	{"sound", 0, func(m *meter) { m.beginAnywhere(); m.run(40, 0) }},
-	{"new", 0, func(m *meter) { m.begin(0); m.run(40, 0) }},
-	{"false zeros", 0, func(m *meter) { m.beginAnywhere(); m.run(40, 8) }},
-	{"new, false zeros", 2, func(m *meter) { m.begin(0); m.run(40, 8) }},
-	{"exchange", 0, func(m *meter) { m.beginAnywhere(); m.run(9, 0); m.exchange(m.IntN(3)); m.run(20, 0) }},
-	{"exchange, false zeros", 1, func(m *meter) { m.beginAnywhere(); m.run(9, 8); m.exchange(m.IntN(3)); m.run(30, 8) }},
-	{"wrap", 0, func(m *meter) { m.quiet = 100; m.beginBelowModulus(20 * m.perStep()); m.run(30, 0) }},
-	{"wrap, quiet days", 1, func(m *meter) { m.beginBelowModulus(20 * m.perStep()); m.run(30, 0) }},
-	{"wrap, false zeros", 3, func(m *meter) { m.beginBelowModulus(20 * m.perStep()); m.run(30, 8) }},
-	{"wrap, garbage", 80, func(m *meter) { m.beginBelowModulus(9 * m.perStep()); m.run(3, 0); m.garble(); m.run(9, 0) }},
-	{"modulus, garbage", 8, func(m *meter) { m.beginBelowModulus(1 << 50); m.run(3, 0); m.garble(); m.run(9, 0) }},
-	{"modulus, exchange", 8, func(m *meter) { m.beginBelowModulus(1 << 50); m.run(9, 0); m.exchange(0); m.run(9, 0) }},
-	{"modulus, exchange, rest", 3, func(m *meter) { m.beginBelowModulus(1 << 50); m.run(9, 0); m.exchange(1 + m.IntN(60)); m.run(9, 0) }},
-	{"sessions", 40, func(m *meter) { m.sessions(0) }},
-	{"sessions, false zeros", 25, func(m *meter) { m.sessions(20) }},
-	{"daily reset", 6, func(m *meter) { m.resetDaily(0) }},
-	{"daily reset, false zeros", 20, func(m *meter) { m.resetDaily(20) }},
-	{"set back", 170, func(m *meter) {
+	{"sound", func(m *meter) { m.beginAnywhere(); m.run(40, 0) }},
+	{"new", func(m *meter) { m.begin(0); m.run(40, 0) }},
+	{"false zeros", func(m *meter) { m.beginAnywhere(); m.run(40, 8) }},
+	{"new, false zeros", func(m *meter) { m.begin(0); m.run(40, 8) }},
+	{"exchange", func(m *meter) { m.beginAnywhere(); m.run(9, 0); m.exchange(m.IntN(3)); m.run(20, 0) }},
+	{"exchange, false zeros", func(m *meter) { m.beginAnywhere(); m.run(9, 8); m.exchange(m.IntN(3)); m.run(30, 8) }},
+	{"wrap", func(m *meter) { m.quiet = 100; m.beginBelowModulus(20 * m.perStep()); m.run(30, 0) }},
+	{"wrap, quiet days", func(m *meter) { m.beginBelowModulus(20 * m.perStep()); m.run(30, 0) }},
+	{"wrap, false zeros", func(m *meter) { m.beginBelowModulus(20 * m.perStep()); m.run(30, 8) }},
+	{"wrap, garbage", func(m *meter) { m.beginBelowModulus(9 * m.perStep()); m.run(3, 0); m.garble(); m.run(9, 0) }},
+	{"modulus, garbage", func(m *meter) { m.beginBelowModulus(1 << 50); m.run(3, 0); m.garble(); m.run(9, 0) }},
+	{"modulus, exchange", func(m *meter) { m.beginBelowModulus(1 << 50); m.run(9, 0); m.exchange(0); m.run(9, 0) }},
+	{"modulus, exchange, rest", func(m *meter) { m.beginBelowModulus(1 << 50); m.run(9, 0); m.exchange(1 + m.IntN(60)); m.run(9, 0) }},
+	{"sessions", func(m *meter) { m.sessions(0) }},
+	{"sessions, false zeros", func(m *meter) { m.sessions(20) }},
+	{"daily reset", func(m *meter) { m.resetDaily(0) }},
+	{"daily reset, false zeros", func(m *meter) { m.resetDaily(20) }},
+	{"set back", func(m *meter) {
 		m.beginAnywhere()
 		m.register -= min(m.register, m.Int64N(10_000))
 		m.unseen += m.use()
 		m.show(m.register)
 		m.run(30, 0)
 	}},
-	{"slightly low", 10, func(m *meter) { m.begin(1e6 + m.Int64N(9e6)); m.spell(2+m.IntN(5), -m.Int64N(10_000)); m.run(9, 0) }},
-	{"low", 1, func(m *meter) { m.lowSpell(0) }},
-	{"low, garbage", 1, func(m *meter) { m.lowSpell(1) }},
-	{"low, much garbage", 1, func(m *meter) { m.lowSpell(3) }},
+	{"slightly low", func(m *meter) { m.begin(1e6 + m.Int64N(9e6)); m.spell(2+m.IntN(5), -m.Int64N(10_000)); m.run(9, 0) }},
+	{"low", func(m *meter) { m.lowSpell(0) }},
+	{"low, garbage", func(m *meter) { m.lowSpell(1) }},
+	{"low, much garbage", func(m *meter) { m.lowSpell(3) }},
 }
 
 func (m *meter) resetDaily(zerosIn int) {
@@ -206,75 +211,88 @@ func (f family) meter(seed uint64) *meter {
 	return m
 }
 
-// isRight reports whether a Sum has what the meter counted.
-func (m *meter) isRight(sum Sum) bool {
-	wh := int64(math.Round(1000 * sum.Gain.Float()))
-	return m.used-m.unseen <= wh && wh <= m.used
+// miss returns by how many Wh some energy misses what the meter counted from one reading to another.
+func (m *meter) miss(kwh float64, from, to int) int64 {
+	wh, used := int64(math.Round(1000*kwh)), m.truths[to].used-m.truths[from].used
+	return max(0, wh-used, used-(m.truths[to].unseen-m.truths[from].unseen)-wh)
 }
 
-// coldFlows returns the Flows of some readings by bucket, and by hour, as a file has them.
-func coldFlows(kind point.FieldKind, times, wh []int64) (buckets, hours []point.Flow) {
-	b := NewFlowBuilder(kind)
-	for from, to := 0, 0; from < len(times); from = to {
-		to, _ = slices.BinarySearch(times, point.AlignDown(times[from], 300*second)+300*second)
-		to = from + b.Room(times[from:to], column.Scaled{Integers: wh[from:to], Scale: 3})
-		b.Add(times[from:to], column.Scaled{Integers: wh[from:to], Scale: 3})
-		buckets = append(buckets, b.Take())
+// stepRows has a row for each step between some times.
+type stepRows struct {
+	times []int64
+	sums  []Sum
+}
+
+func (r *stepRows) At(t int64) Place {
+	i, _ := slices.BinarySearch(r.times, t+1)
+	if i == len(r.times) {
+		return Place{Span: point.Span{From: t, To: math.MaxInt64}}
 	}
-	cuts, hourOf := append(Unjoinable(nil, kind, buckets), len(buckets)), func(i int) int64 { return buckets[i].Ends[0].Time / int64(time.Hour) }
-	for i := range buckets {
-		if b.AddFlow(&buckets[i]); slices.Contains(cuts, i+1) || hourOf(i) != hourOf(i+1) {
-			hours = append(hours, b.Take())
+	return Place{point.Span{From: r.times[i-1], To: r.times[i]}, &r.sums[i]}
+}
+
+func (*stepRows) Unplaced(point.Span) (*Sum, int64) { panic("a step lies in no row") }
+
+// hasSilentStep reports whether the energy between two true readings is wrong with no mark, or any unmarked step is more than that.
+func (m *meter) hasSilentStep() bool {
+	rows := &stepRows{m.times, make([]Sum, len(m.times))}
+	integrate(termsOf(m.kind), Facts{}, rows, m.feed)
+	var all Sum
+	for from, to := 0, 1; to < len(m.times); to++ {
+		if all.Join(&rows.sums[to]); !m.truths[to].isTrue && to+1 < len(m.times) {
+			continue
 		}
-	}
-	return buckets, hours
-}
-
-// sumOf returns the energy of all that feed adds.
-func sumOf(kind point.FieldKind, feed func(*Integrator)) Sum {
-	var row oneRow
-	n := NewIntegrator(kind, time.Hour, 5*time.Minute, &row)
-	feed(n)
-	for _, run := range n.EndRun(nil) {
-		n.Join(&run)
-	}
-	n.EndJoin()
-	return row.Sum
-}
-
-func sumOfFlows(kind point.FieldKind, flows []point.Flow) Sum {
-	return sumOf(kind, func(n *Integrator) {
-		for i := range flows {
-			n.AddFlow(&flows[i], 0)
+		used := float64(m.truths[to].used-m.truths[from].used+1) / 1000
+		if !all.Estimated && m.miss(all.Gain.Float(), from, to) > 0 ||
+			slices.ContainsFunc(rows.sums[from+1:to+1], func(s Sum) bool { return !s.Estimated && s.Gain.Float() > used }) {
+			return true
 		}
-	})
+		from, all = to, Sum{}
+	}
+	return false
 }
+
+func (m *meter) feed(n Integrator) { n.AddPoints(m.times, column.Scaled{Integers: m.shown, Scale: 3}) }
 
 // sums returns the meter's energy from its readings, its buckets and its hours.
 func (m *meter) sums() [3]Sum {
-	buckets, hours := coldFlows(m.kind, m.times, m.shown)
-	hot := sumOf(m.kind, func(n *Integrator) { n.AddPoints(m.times, column.Scaled{Integers: m.shown, Scale: 3}) })
-	return [3]Sum{hot, sumOfFlows(m.kind, buckets), sumOfFlows(m.kind, hours)}
+	return tiersOf(m.kind, false, termsOf(m.kind), Facts{}, m.times, column.Scaled{Integers: m.shown, Scale: 3})
 }
 
-func TestRealisticMetersAreRightOrSayThatTheyAreEstimated(t *testing.T) {
+func TestTroubledMetersAreMarkedAndTheirEstimatesStayUseful(t *testing.T) {
+	const mostMissed = 100e6 // Wh
+	var missed int64
 	for _, f := range families {
-		var silent [3]int
+		before := missed
 		for seed := range uint64(1000) {
 			m := f.meter(seed)
-			sums := m.sums()
-			for tier, sum := range sums {
-				if !m.isRight(sum) && !sum.Estimated {
-					silent[tier]++
-				}
-				differs := math.Abs(sum.Gain.Float()-sums[0].Gain.Float()) > 1e-6 && !sum.Estimated && !sums[0].Estimated
-				if differs || f.silent == 0 && (sum.Estimated || !m.isRight(sum)) {
+			sums, sound := m.sums(), f.name == "sound" || f.name == "new"
+			for _, sum := range sums {
+				if !alike(sum, sums[0]) || sound && sum.Estimated {
 					t.Fatalf("%s, seed %d: %v count %d Wh, and give %+v", f.name, seed, m.shown, m.used, sums)
 				}
 			}
+			if missed += m.miss(sums[0].Gain.Float(), 0, len(m.times)-1); m.hasSilentStep() {
+				t.Errorf("%s, seed %d: %v are wrong with no mark", f.name, seed, m.shown)
+			}
 		}
-		if slices.Max(silent[:]) >= max(1, f.silent) {
-			t.Errorf("%s: %v are wrong with no mark, hot, by bucket and by hour", f.name, silent)
+		t.Logf("%s: %.1f MWh", f.name, float64(missed-before)/1e6)
+	}
+	if t.Logf("%.1f MWh in all", float64(missed)/1e6); missed >= mostMissed {
+		t.Fail()
+	}
+}
+
+func TestTotalsThatStartAgainAreExactAsCounters(t *testing.T) {
+	for _, f := range families {
+		for seed := uint64(0); seed < 1000 && (f.name == "sessions" || f.name == "daily reset"); seed++ {
+			m := f.meter(seed)
+			m.kind.Quantity = point.Counter
+			for _, sum := range m.sums() {
+				if sum.Estimated || m.miss(sum.Gain.Float(), 0, len(m.times)-1) > 0 {
+					t.Fatalf("%s, seed %d: %v count %d Wh, and give %+v", f.name, seed, m.shown, m.used, sum)
+				}
+			}
 		}
 	}
 }

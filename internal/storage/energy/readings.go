@@ -6,7 +6,7 @@ import (
 )
 
 // Nearly all readings are short decimals, lie whole milliseconds apart, and count in the same row as the one before. The loops in
-// this file take stretches of those in plain integers, and leave any other reading to Integrator.add.
+// this file take stretches of those in plain integers, and leave any other reading to add.
 
 // exactUnits converts a mantissa, by its scale, to units of 10^-exactPlaces.
 var exactUnits = [exactPlaces + 1]int64{1e6, 1e5, 1e4, 1e3, 1e2, 1e1, 1}
@@ -14,33 +14,45 @@ var exactUnits = [exactPlaces + 1]int64{1e6, 1e5, 1e4, 1e3, 1e2, 1e1, 1}
 // A stretch lasts at most longestStretch, and its powers have a size under a million, so that its area fits an int64.
 const longestStretch = (1<<22 - 1) * millisecond
 
-// AddPoints adds readings to the run. Missing values are skipped.
-func (n *Integrator) AddPoints(times []int64, values column.Scaled) {
+// A taker takes readings one at a time, or as a column with a Scale from 0 to exactPlaces.
+type taker interface {
+	add(point.Reading)
+	addDecimals(times []int64, values column.Scaled)
+}
+
+// shortener has room for the short decimals of a column that has other values too.
+type shortener struct{ times, integers []int64 }
+
+// feed gives a taker the readings of a column, less the missing ones.
+func (s *shortener) feed(to taker, times []int64, values column.Scaled) {
 	if 0 <= values.Scale && values.Scale <= exactPlaces {
-		n.addDecimals(times, values)
+		to.addDecimals(times, values)
 		return
 	}
 	for i := 0; i < len(times); i++ {
-		n.times, n.integers = n.times[:0], n.integers[:0]
+		s.times, s.integers = s.times[:0], s.integers[:0]
 		for ; i < len(times); i++ {
 			v := values.At(i)
 			if units, ok := short(v); ok {
-				n.times, n.integers = append(n.times, times[i]), append(n.integers, units)
+				s.times, s.integers = append(s.times, times[i]), append(s.integers, units)
 			} else if v != point.Missing {
 				break
 			}
 		}
-		if n.addDecimals(n.times, column.Scaled{Integers: n.integers, Scale: exactPlaces}); i < len(times) {
-			n.add(point.Reading{Time: times[i], Value: values.At(i)})
+		if to.addDecimals(s.times, column.Scaled{Integers: s.integers, Scale: exactPlaces}); i < len(times) {
+			to.add(point.Reading{Time: times[i], Value: values.At(i)})
 		}
 	}
 }
 
-// addDecimals is AddPoints for a Scale from 0 to exactPlaces.
-func (n *Integrator) addDecimals(times []int64, values column.Scaled) {
+// AddPoints implements Integrator.
+func (n *holder) AddPoints(times []int64, values column.Scaled) { n.feed(n, times, values) }
+
+func (n *holder) addDecimals(times []int64, values column.Scaled) {
 	for i := 0; i < len(times); i++ {
-		if n.run.Known >= n.rule.lookBack() && n.doubt == 0 {
-			if i += n.addStretch(times[i:], column.Scaled{Integers: values.Integers[i:], Scale: values.Scale}); i == len(times) {
+		if n.run.Known > 0 && n.doubt == 0 && n.Kind.Quantity.IsPower() {
+			i += n.addPowers(times[i:], column.Scaled{Integers: values.Integers[i:], Scale: values.Scale})
+			if n.push(point.Reading{Time: times[i-1], Value: values.At(i - 1)}); i == len(times) {
 				return
 			}
 		}
@@ -48,27 +60,14 @@ func (n *Integrator) addDecimals(times []int64, values column.Scaled) {
 	}
 }
 
-// addStretch returns how many of the first readings it has added.
-func (n *Integrator) addStretch(times []int64, values column.Scaled) (taken int) {
-	if n.rule.Quantity == point.Register {
-		taken = n.addRises(times, values)
-	} else {
-		taken = n.addPowers(times, values)
-	}
-	for i := max(0, taken-n.rule.lookBack()); i < taken; i++ {
-		n.push(point.Reading{Time: times[i], Value: values.At(i)})
-	}
-	return taken
-}
-
 // stretchEnd moves to the Place of a time, and returns how far a stretch from then may go.
-func (n *Integrator) stretchEnd(t int64) int64 {
+func (n *holder) stretchEnd(t int64) int64 {
 	n.moveTo(t)
 	return min(n.place.To, later(t, longestStretch))
 }
 
 // book adds a stretch to its Place.
-func (n *Integrator) book(gain, loss, nanoseconds int64) {
+func (n *holder) book(gain, loss, nanoseconds int64) {
 	if sum := n.place.Sum; sum != nil {
 		sum.Gain.addUnits(gain)
 		sum.Loss.addUnits(loss)
@@ -76,31 +75,22 @@ func (n *Integrator) book(gain, loss, nanoseconds int64) {
 	}
 }
 
-func (n *Integrator) addRises(times []int64, values column.Scaled) int {
-	from := n.last().Time
-	taken, gain := n.addUpRises(times, values, n.stretchEnd(from))
-	if taken > 0 {
-		n.book(gain, 0, times[taken-1]-from)
-	}
-	return taken
-}
-
 // addPowers takes at least one reading of a power, and goes on over any number of rows until one follows a gap longer than the hold.
-func (n *Integrator) addPowers(times []int64, values column.Scaled) (taken int) {
+func (n *holder) addPowers(times []int64, values column.Scaled) (taken int) {
 	n.count(point.Reading{Time: times[0], Value: values.At(0)})
 	// held has the power between each reading and the next.
 	held, unit := values.Integers, exactUnits[values.Scale]
-	if n.rule.Quantity == point.PowerEnd {
+	if n.Kind.Quantity == point.PowerEnd {
 		held = held[1:]
 	}
-	t, most := times[0], mostMantissas[values.Scale]
-	for taken = 1; taken < len(times) && times[taken]-t <= n.hold; {
-		count, reached, net, loss := n.addUpAreas(t, n.stretchEnd(t), times[taken:], held[taken-1:], most)
+	t, most, hold := times[0], mostMantissas[values.Scale], n.leastHold(times[0], times[len(times)-1])
+	for taken = 1; taken < len(times) && times[taken]-t <= hold; {
+		count, reached, net, loss := addUpAreas(t, n.stretchEnd(t), hold, times[taken:], held[taken-1:], most)
 		if reached > t {
 			n.book((net-loss)*unit, loss*unit, reached-t)
 		} else {
 			count, reached = 1, times[taken]
-			n.spreadPower(point.FromDecimal(held[taken-1], values.Scale), t, reached)
+			n.spread(point.Reading{Value: point.FromDecimal(held[taken-1], values.Scale)}, t, reached)
 		}
 		taken, t = taken+count, reached
 	}
@@ -122,10 +112,10 @@ func short(v point.Value) (units int64, ok bool) {
 // addUpAreas adds up powers times milliseconds from the time t to at most the end. Each power lasts until the time of its index.
 // It stops before a power whose size is most or more, or that lasts longer than the hold or not for whole milliseconds. It returns
 // how many of the times it has reached, where it has stopped, the area, and the negative part of that.
-func (n *Integrator) addUpAreas(t, end int64, times, powers []int64, most int64) (count int, reached, net, loss int64) {
+func addUpAreas(t, end, hold int64, times, powers []int64, most int64) (count int, reached, net, loss int64) {
 	for powers = powers[:len(times)]; count < len(times) && t < end; {
 		gap := min(times[count], end) - t
-		if times[count]-t > n.hold || gap%millisecond != 0 || max(powers[count], -powers[count]) >= most {
+		if times[count]-t > hold || gap%millisecond != 0 || max(powers[count], -powers[count]) >= most {
 			break
 		}
 		sum, negative := powers[count], min(powers[count], 0)
@@ -159,37 +149,67 @@ func shortPower(v point.Value) (units int64, ok bool) {
 	return mantissa * exactUnits[scale], mantissa^mantissa>>63 < mostMantissas[scale]
 }
 
-// addUpRises takes readings of a register up to a time, while they rise by clearly less than is plausible.
-func (n *Integrator) addUpRises(times []int64, values column.Scaled, end int64) (taken int, gain int64) {
-	t := n.last().Time
-	first, ok := short(n.last().Value)
-	before, sound := n.rule.pace(&n.run.Flow)
-	if !ok || !sound || first == 0 {
-		return 0, 0
-	}
-	const mostGain = 1 << 50
-	var gap, steepest int64
-	reached, unit := first, exactUnits[values.Scale]
-	// These are a little too small, so that no rounding hides a leap.
-	slack, step := int64(min(0.999*n.rule.Slack*float64(exactUnits[0]), mostGain)), int64(min(0.999*before*float64(exactUnits[0]), mostGain))
-	most := shortMantissa * point.Pow10[values.Scale]
-	for integers := values.Integers[:len(times)]; taken < len(times) && times[taken] <= end; taken++ {
-		if times[taken]-t != gap {
-			if gap = times[taken] - t; gap > n.hold {
-				break
-			}
-			limit := n.rule.steepest(gap)
-			if n.rule.Modulus > 0 {
-				limit = min(limit, n.rule.Modulus-n.rule.Slack)
-			}
-			steepest = int64(min(0.999*limit*float64(exactUnits[0]), mostGain))
+// AddPoints implements Integrator.
+func (n *chain) AddPoints(times []int64, values column.Scaled) { n.feed(n, times, values) }
+
+// addDecimals makes one Link of all the plain steps that follow a reading within its Place.
+func (n *chain) addDecimals(times []int64, values column.Scaled) {
+	for i := 0; i < len(times); i++ {
+		n.add(point.Reading{Time: times[i], Value: point.FromDecimal(values.Integers[i], values.Scale)})
+		n.moveTo(times[i])
+		if i+1 == len(times) || times[i+1] > n.place.To {
+			continue
 		}
-		next := integers[taken] * unit
-		if max(integers[taken], -integers[taken]) >= most || 2*(next-reached) >= max(next, -next) || uint64(next-reached) > uint64(steepest) || next-first > mostGain ||
-			next-reached > max(slack, 2*step) && next-reached >= min(largeSlacks*slack, max(next, -next)/largeShare) {
-			break
+		end := min(n.place.To, n.facts.nextChange(times[i])-1)
+		if steps := n.plainSteps(times[i:], column.Scaled{Integers: values.Integers[i:], Scale: values.Scale}, end); steps > 0 {
+			n.addSpan(times[i:][:steps+1], column.Scaled{Integers: values.Integers[i:][:steps+1], Scale: values.Scale})
+			i += steps
 		}
-		step, reached, t = next-reached, next, times[taken]
 	}
-	return taken, (reached - first) * (second / millisecond)
+	n.bound()
+}
+
+// plainSteps counts the steps from a column's first reading up to a time, while they are clearly plain.
+func (n *chain) plainSteps(times []int64, values column.Scaled, end int64) int {
+	// The limit is a little too small, so that no rounding hides a break. A column of the largest steps adds up within an int64.
+	const margin, largest = 0.999, 1 << 44
+	rate, integers := n.rateAt(times[0]), values.Integers[:len(times)]
+	var gap, fall, width int64
+	for i := 1; i < len(times); i++ {
+		if times[i] > end {
+			return i - 1
+		}
+		// A longer gap only allows more, and most differ by a little jitter.
+		step := integers[i] - integers[i-1]
+		if times[i]-times[i-1] >= gap && uint64(step+fall) <= uint64(width) {
+			continue
+		}
+		gap = times[i] - times[i-1]
+		width = int64(min(margin*n.limit(rate, gap)*float64(point.Pow10[values.Scale]), largest))
+		if n.Kind.Quantity == point.Net {
+			fall, width = width, 2*width
+		}
+		if uint64(step+fall) > uint64(width) {
+			return i - 1
+		}
+	}
+	return len(times) - 1
+}
+
+// linkOf returns the Link of some plain steps, which lead from a column's first reading to its last.
+func linkOf(times []int64, values column.Scaled, mayFall bool) Link {
+	integers, last := values.Integers, len(times)-1
+	var loss int64
+	for i := 1; mayFall && i <= last; i++ {
+		loss += min(0, integers[i]-integers[i-1])
+	}
+	still := last
+	for still > 0 && integers[still-1] == integers[last] {
+		still--
+	}
+	return Link{
+		Reading: point.Reading{Time: times[last], Value: point.FromDecimal(integers[last], values.Scale)},
+		Steps:   int64(last), Verdict: Sound, StillSince: times[still],
+		Parts: Parts{decimal(integers[last]-integers[0]-loss, values.Scale), decimal(loss, values.Scale)},
+	}
 }

@@ -26,7 +26,7 @@ func (r evenRows) sum(row int64) *Sum {
 func (r evenRows) Unplaced(rise point.Span) (*Sum, int64) { return r.sum(-1), rise.To - rise.From }
 
 func (r evenRows) At(t int64) Place {
-	row := t / r.width
+	row := point.AlignDown(t, r.width) / r.width
 	place := Place{Span: point.Span{From: row * r.width, To: (row + 1) * r.width}}
 	if row%7 != 6 {
 		place.Sum = r.sum(row)
@@ -56,44 +56,36 @@ func randomColumn(rng *rand.Rand, t int64) (times []int64, c column.Scaled) {
 	return times, c
 }
 
-func TestAFlowOfAnEarlierRuleGivesAnEstimate(t *testing.T) {
-	for _, values := range [][4]float64{{0, 0, 20, 20.1}, {20, 20.1, 0, 0}, {0.6, 0.7, 0, 0.1}} {
-		flow, rows := point.Flow{Known: 4, Gain: point.FromFloat(values[3] - values[1])}, evenRows{60 * second, map[int64]*Sum{}}
-		for i, v := range values {
-			flow.Ends[i] = point.Reading{Time: int64(i) * second, Value: point.FromFloat(v)}
-		}
-		if NewIntegrator(point.FieldKind{Quantity: point.Register, Rate: 100, Slack: 1}, time.Hour, time.Minute, rows).AddFlow(&flow, 0); !rows.sum(0).Estimated {
-			t.Errorf("the ends %v pass for exact", values)
-		}
-	}
-}
-
 func TestColumnsGiveTheEnergyOfTheirReadingsOneByOne(t *testing.T) {
 	kinds := []point.FieldKind{
 		{Quantity: point.Power}, {Quantity: point.PowerEnd},
 		{Quantity: point.Register, Rate: 100, Slack: 1}, {Quantity: point.Register, Rate: 1e15, Slack: 1}, {Quantity: point.Register, Rate: 1e4, Slack: 1, Modulus: 5},
+		{Quantity: point.Net, Rate: 100, Slack: 1}, {Quantity: point.Counter, Rate: 1e15, Slack: 1},
 	}
 	for seed := range uint64(2000) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		kind, hold := kinds[rng.IntN(len(kinds))], []time.Duration{15 * time.Minute, 24 * time.Hour}[rng.IntN(2)]
 		width := []int64{300 * second, 300*second + 1, 86400 * second}[rng.IntN(3)]
 		got, want := evenRows{width, map[int64]*Sum{}}, evenRows{width, map[int64]*Sum{}}
-		quick, plain, last := NewIntegrator(kind, hold, time.Minute, got), NewIntegrator(kind, hold, time.Minute, want), int64(hold)
+		terms := Terms{Kind: kind, First: kind, Hold: hold, Bucket: time.Minute}
+		quick, plain, last := NewIntegrator(terms, got), NewIntegrator(terms, want), int64(hold)
+		quick.Begin(Facts{})
+		plain.Begin(Facts{})
 		for range 4 {
 			times, values := randomColumn(rng, last)
 			quick.AddPoints(times, values)
 			for i := range times {
 				if last = times[i]; values.At(i) != point.Missing {
-					plain.add(point.Reading{Time: last, Value: values.At(i)})
+					plain.(taker).add(point.Reading{Time: last, Value: values.At(i)})
 				}
 			}
 		}
-		if quick.run != plain.run {
-			t.Fatalf("seed %d: the run is %+v, not %+v", seed, quick.run, plain.run)
-		}
+		quick.Finish(quick.End())
+		plain.Finish(plain.End())
 		near := func(a, b Amount) bool { return math.Abs(a.Float()-b.Float()) <= 1e-12*(1+math.Abs(b.Float())) }
 		for row := int64(-1); row <= last/width; row++ {
-			if a, b := got.sum(row), want.sum(row); !near(a.Gain, b.Gain) || !near(a.Loss, b.Loss) || a.Covered != b.Covered || a.Breaks != b.Breaks {
+			if a, b := got.sum(row), want.sum(row); !near(a.Gain, b.Gain) || !near(a.Loss, b.Loss) || a.Covered != b.Covered || a.Breaks != b.Breaks ||
+				a.Estimated != b.Estimated || !near(a.InDoubt, b.InDoubt) {
 				t.Fatalf("seed %d, %+v: row %d has %+v, not %+v", seed, kind, row, a, b)
 			}
 		}

@@ -10,14 +10,14 @@ import (
 
 // Sum is the energy of some meters over some time. The zero Sum is empty.
 type Sum struct {
-	// Gain and Loss are as in a point.Flow.
-	Gain, Loss Amount
+	Parts
 	// Covered adds up the seconds over which they are spread.
 	Covered Amount
-	// Breaks counts the readings of a register that had no plausible rise.
+	// Breaks counts a total's breaks. In the Sum of what is unplaced, it counts the gaps that other kinds leave uncovered.
 	Breaks int64
-	// Estimated is set if some of it comes from summaries that have no Flow, or from readings that are in doubt.
+	// Estimated is set if some of it is in doubt. For a total, InDoubt is how much of the import plus export that is.
 	Estimated bool
+	InDoubt   Amount
 }
 
 // hold adds a power that lasts so many nanoseconds.
@@ -40,17 +40,10 @@ func (s *Sum) hold(power point.Value, nanoseconds int64) {
 
 func (s *Sum) cover(nanoseconds int64) { s.Covered.addUnits(nanoseconds) }
 
-// Net returns the gain and the loss together.
-func (s *Sum) Net() Amount {
-	net := s.Gain
-	net.join(s.Loss)
-	return net
-}
-
 // Join adds another Sum.
 func (s *Sum) Join(other *Sum) {
-	s.Gain.join(other.Gain)
-	s.Loss.join(other.Loss)
+	s.add(other.Parts)
+	s.InDoubt.join(other.InDoubt)
 	s.Covered.join(other.Covered)
 	s.Breaks, s.Estimated = s.Breaks+other.Breaks, s.Estimated || other.Estimated
 }
@@ -60,7 +53,14 @@ const (
 	flagEstimated = 1 << iota
 	flagInexact
 	flagBits = iota
+	// flagInDoubt lies above the breaks.
+	flagInDoubt = 1 << 62
 )
+
+// amounts returns those that are encoded after a head.
+func (s *Sum) amounts(head uint64) ([4]*Amount, int) {
+	return [...]*Amount{&s.Gain, &s.Loss, &s.Covered, &s.InDoubt}, 3 + int(head/flagInDoubt&1)
+}
 
 // Append appends the bytes that ReadSum takes.
 func (s *Sum) Append(dst []byte) []byte {
@@ -68,11 +68,15 @@ func (s *Sum) Append(dst []byte) []byte {
 	if s.Estimated {
 		head |= flagEstimated
 	}
-	if s.Gain.rest != 0 || s.Loss.rest != 0 || s.Covered.rest != 0 {
+	if s.Gain.rest != 0 || s.Loss.rest != 0 || s.Covered.rest != 0 || s.InDoubt.rest != 0 {
 		head |= flagInexact
 	}
+	if s.InDoubt != (Amount{}) {
+		head |= flagInDoubt
+	}
 	dst = binary.AppendUvarint(dst, head)
-	for _, a := range [...]*Amount{&s.Gain, &s.Loss, &s.Covered} {
+	amounts, n := s.amounts(head)
+	for _, a := range amounts[:n] {
 		if dst = binary.AppendVarint(dst, a.units); head&flagInexact != 0 {
 			dst = binary.AppendUvarint(dst, math.Float64bits(a.rest))
 		}
@@ -83,8 +87,9 @@ func (s *Sum) Append(dst []byte) []byte {
 // ReadSum returns a Sum that Append wrote.
 func ReadSum(r *varint.Reader) Sum {
 	head := r.Uint()
-	s := Sum{Breaks: int64(head >> flagBits), Estimated: head&flagEstimated != 0}
-	for _, a := range [...]*Amount{&s.Gain, &s.Loss, &s.Covered} {
+	s := Sum{Breaks: int64(head % flagInDoubt >> flagBits), Estimated: head&flagEstimated != 0}
+	amounts, n := s.amounts(head)
+	for _, a := range amounts[:n] {
 		if a.units = r.Int(); head&flagInexact != 0 {
 			a.rest = math.Float64frombits(r.Uint())
 		}

@@ -194,9 +194,8 @@ func startOf(chunk []byte) int64 {
 }
 
 // decode returns those of a chunk's rows that lie in the selected time, without the fields that the selector skips. They have
-// their stamps only if it asks for flows and skips nothing. The table is valid until the next call. If dated is set, only the rows of
-// earlier releases lack stamps.
-func (c *codec) decode(chunk []byte, sel *point.Selector, dated bool) (*table, error) {
+// their stamps only if it asks for flows and skips nothing. The table is valid until the next call.
+func (c *codec) decode(chunk []byte, sel *point.Selector) (*table, error) {
 	r, t := varint.Reader{Rest: chunk}, &c.table
 	start, rests, edges := r.Int()*millisecond, r.Below(column.MaxRows+1), r.Below(column.MaxRows+1)
 	has, flowing := point.FieldSet(r.Uint()), point.FieldSet(r.Uint())
@@ -225,17 +224,13 @@ func (c *codec) decode(chunk []byte, sel *point.Selector, dated bool) (*table, e
 			return nil, column.ErrMalformed
 		}
 	}
-	var stamped []byte
 	if len(r.Rest) > 0 {
-		if stamped = section(); sel.Flows && sel.Skip == 0 && !c.readStamps(t, stamped) {
+		if stamped := section(); sel.Flows && sel.Skip == 0 && !c.readStamps(t, stamped) {
 			return nil, column.ErrMalformed
 		}
 	}
 	if r.Bad || len(r.Rest) > 0 {
 		return nil, column.ErrMalformed
-	}
-	if sel.Flows && dated {
-		c.doubtFlows(t, stamped)
 	}
 	t.keep(from, to)
 	return t, nil

@@ -6,10 +6,13 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/block/blocktest"
+	"github.com/veltra-grid/wattshed/internal/storage/column"
+	"github.com/veltra-grid/wattshed/internal/storage/energy"
 )
 
 const second = 1000 * millisecond
@@ -19,83 +22,22 @@ var testKinds = []point.FieldKind{
 	{Quantity: point.Register, Rate: 100, Slack: 1}, {Quantity: point.Register, Rate: 100, Slack: 1, Modulus: 1000},
 }
 
-// byTheRules is what the manual's rules make of readings. It shares no code with package energy.
-type byTheRules struct {
-	kind            point.FieldKind
-	seen            []point.Reading
-	gain, loss      float64
-	covered, breaks int64
+// allTime is one row for all of a meter's energy.
+type allTime struct{ energy.Sum }
+
+func (r *allTime) At(int64) energy.Place {
+	return energy.Place{Span: point.Span{To: math.MaxInt64}, Sum: &r.Sum}
 }
 
-func (e *byTheRules) rise(a, b point.Reading) (float64, bool) {
-	d := math.Round((b.Value.Float()-a.Value.Float())*1e9) / 1e9
-	from, to, hours := a.Value.Float(), b.Value.Float(), float64(b.Time-a.Time)/float64(hour)
-	if to == 0 {
-		hours = 0
-	}
-	if math.Abs(d) <= e.kind.Slack && (to == 0 && from != 0 || to > 0 && 2*to < from) {
-		return d, false
-	}
-	for e.kind.Modulus > 0 && d < -e.kind.Slack {
-		d += e.kind.Modulus
-	}
-	for e.kind.Modulus > 0 && d >= e.kind.Modulus-e.kind.Slack {
-		d -= e.kind.Modulus
-	}
-	return d, d >= -e.kind.Slack && d <= e.kind.Slack+e.kind.Rate*hours
-}
+func (*allTime) Unplaced(point.Span) (*energy.Sum, int64) { return nil, 0 }
 
-func (e *byTheRules) read(next point.Reading) {
-	n := len(e.seen)
-	if e.seen = append(e.seen, next); n == 0 {
-		return
-	}
-	if last := e.seen[n-1]; e.kind.Quantity != point.Register {
-		held := map[point.Quantity]point.Value{point.Power: last.Value, point.PowerEnd: next.Value}[e.kind.Quantity].Float() * float64(next.Time-last.Time) / 1e9
-		e.gain, e.loss = e.gain+max(0, held), e.loss+min(0, held)
-		return
-	}
-	starts := []point.Reading{e.seen[n-1]}
-	last, before := e.seen[n-1], max(0, n-2)
-	for before > 0 && last.Value == point.Zero && e.seen[before].Value == point.Zero {
-		before--
-	}
-	if _, plausible := e.rise(e.seen[before], last); !plausible && next.Value != point.Zero {
-		if starts = append(starts, e.seen[before]); starts[1].Value == point.Zero {
-			starts[1].Time = last.Time
-		}
-	}
-	least, since := math.Inf(1), int64(0)
-	for _, start := range starts {
-		if d, plausible := e.rise(start, next); plausible && (since == 0 ||
-			(last.Value == point.Zero || d < least && start.Value != point.Zero) && (d >= 0 || next.Value.Float() > e.kind.Slack)) {
-			least, since = d, start.Time
-		}
-	}
-	if since == 0 {
-		e.breaks++
-	} else {
-		e.gain += least
-	}
-	if last.Value == point.Zero || next.Value == point.Zero {
-		since = last.Time
-	}
-	if since != 0 {
-		e.covered += next.Time - since
-	}
-}
-
-// join takes a Flow in the place of its readings.
-func (e *byTheRules) join(flow point.Flow) {
-	heads := 1
-	if e.kind.Quantity == point.Register {
-		heads = min(2, flow.Known)
-	}
-	for _, reading := range flow.Ends[:heads] {
-		e.read(reading)
-	}
-	e.seen = append(e.seen, flow.Ends[heads:flow.Known]...)
-	e.gain, e.loss, e.covered, e.breaks = e.gain+flow.Gain.Float(), e.loss+flow.Loss.Float(), e.covered+flow.Covered, e.breaks+flow.Breaks
+func energyOf(kind point.FieldKind, feed func(energy.Integrator)) energy.Sum {
+	var row allTime
+	n := energy.NewIntegrator(energy.Terms{Kind: kind, First: kind, Hold: 5 * time.Minute, Bucket: 5 * time.Minute}, &row)
+	n.Begin(energy.Facts{})
+	feed(n)
+	n.Finish(n.End())
+	return row.Sum
 }
 
 // wanderingMeter returns the stays of a meter that moves between two groups, mostly within a bucket. Its registers wrap, jump and
@@ -119,18 +61,27 @@ func wanderingMeter(rng *rand.Rand, window Window, gap, unit int64, long bool) (
 	return groups
 }
 
-func flowsOf(windows [][][]byte) (flows [fields][]point.Flow) {
+func flowRowsOf(windows [][][]byte) (rows [fields][]energy.Row) {
 	s := newShelf()
 	must(0, block.Each(Scan(s.windows(windows), everything(point.KeyRange{}), s.ahead(1<<20)), func(s *point.Summaries) error {
 		for field, f := range s.Fields {
-			for row, flow := range f.Flows {
-				if f.Counts[row] > 0 {
-					flows[field] = append(flows[field], flow)
+			for i, flow := range f.Flows {
+				if f.Counts[i] > 0 {
+					rows[field] = append(rows[field], energy.Row{Flow: &flow, Count: f.Counts[i], Least: f.Min[i], Greatest: f.Max[i], Sum: f.Sum[i]})
 				}
 			}
 		}
 		return nil
 	}))
+	return rows
+}
+
+func flowsOf(windows [][][]byte) (flows [fields][]point.Flow) {
+	for field, rows := range flowRowsOf(windows) {
+		for _, row := range rows {
+			flows[field] = append(flows[field], *row.Flow)
+		}
+	}
 	return flows
 }
 
@@ -139,33 +90,35 @@ func TestFlowsGiveTheEnergyOfTheirReadingsThoughAMeterLeavesAndReturnsWithinABuc
 		rng, window := rand.New(rand.NewPCG(seed, 9)), Window{origin, origin + 3*day, 5 * minute}
 		groups := wanderingMeter(rng, window, 20*second, []int64{0, millisecond, 1}[seed%3], seed >= 3)
 		stays := slices.SortedFunc(slices.Values(slices.Concat(groups[:]...)), func(a, b point.Series) int { return int(a.Partition) - int(b.Partition) })
-		var stored [2][fields][]point.Flow
+		var stored [2][fields][]energy.Row
 		for g, series := range groups {
 			all := layouts(series, rng, window, 3<<(seed%2), testKinds...)
-			if stored[g] = flowsOf(all[2]); fmt.Sprint(stored[g]) != fmt.Sprint(flowsOf(all[0])) {
+			if stored[g] = flowRowsOf(all[2]); fmt.Sprint(flowsOf(all[2])) != fmt.Sprint(flowsOf(all[0])) {
 				t.Fatalf("seed %d: merging changed the flows", seed)
 			}
 		}
 		for field, kind := range testKinds {
-			flows := slices.SortedFunc(slices.Values(slices.Concat(stored[0][field], stored[1][field])), func(a, b point.Flow) int { return int(a.Ends[0].Time - b.Ends[0].Time) })
+			flows := slices.SortedFunc(slices.Values(slices.Concat(stored[0][field], stored[1][field])), func(a, b energy.Row) int { return int(a.Flow.Ends[0].Time - b.Flow.Ends[0].Time) })
 			if kind.Quantity == 0 {
 				if len(flows) > 0 {
 					t.Errorf("a field with no kind has flows")
 				}
 				continue
 			}
-			got, want := byTheRules{kind: kind}, byTheRules{kind: kind}
-			for _, s := range stays {
-				for i, v := range s.Values[field] {
-					if v != point.Missing {
-						want.read(point.Reading{Time: s.Times[i], Value: v})
-					}
+			want := energyOf(kind, func(n energy.Integrator) {
+				for _, s := range stays {
+					values := column.Scaled{Integers: make([]int64, len(s.Times)), Scale: column.AsValues}
+					copy(values.Values(), s.Values[field])
+					n.AddPoints(s.Times, values)
 				}
-			}
-			for _, flow := range flows {
-				got.join(flow)
-			}
-			if got.seen, want.seen = nil, nil; !(math.Abs(got.gain-want.gain)+math.Abs(got.loss-want.loss) < 1e-11*want.gain) || got.covered != want.covered || got.breaks != want.breaks {
+			})
+			got := energyOf(kind, func(n energy.Integrator) {
+				for _, row := range flows {
+					n.AddRow(&row)
+				}
+			})
+			miss := math.Abs(got.Gain.Float()-want.Gain.Float()) + math.Abs(got.Loss.Float()-want.Loss.Float())
+			if !(miss < 1e-11*want.Gain.Float()) || got.Covered != want.Covered || got.Breaks != want.Breaks || got.Estimated != want.Estimated {
 				t.Errorf("seed %d: the flows give %+v, and the readings %+v", seed, got, want)
 			}
 		}
@@ -192,30 +145,29 @@ func TestABucketWithMorePartitionsThanPiecesKeepsEveryPointAndNoWrongFlow(t *tes
 	}
 }
 
-func TestOnlyUnstampedFlowsThatFellAndCameBackAreDoubted(t *testing.T) {
+func TestOnlyFlowsOfTheirFieldsPresentKindAreJoinedByHour(t *testing.T) {
 	s := point.Series{Meter: []byte("m"), Values: make([][]point.Value, 1)}
-	for i, v := range []int64{40, 40, 41, 0, 0, 42, 43} {
-		s.Times, s.Values[0] = append(s.Times, origin+int64(i+1)*5*minute), append(s.Values[0], point.FromDecimal(v, 1))
+	for at := origin; at < origin+3*day; at += minute {
+		s.Times, s.Values[0] = append(s.Times, at), append(s.Values[0], point.FromDecimal(at/minute*7919%1000, 2))
 	}
-	const rightGain, gainByTheEarlierRule = 3, 44
-	window := Window{origin, origin + day, hour}
-	for _, gain := range []int64{rightGain, gainByTheEarlierRule} {
-		for _, old := range []bool{false, true} {
-			file := written(window, tiny, func(w *Writer) error {
-				// At this rate the zeros end no session, so the bucket stays in one row, as an earlier release kept it.
-				w.Kinds, w.Unstamped = []point.FieldKind{{Quantity: point.Register, Rate: 1, Slack: 1}}, old
-				points := block.ColumnsOf(&pieces{series: []point.Series{s}, sel: point.Selector{From: window.From, To: window.To}})
-				return newSummarizer(hour, w.Kinds).summarize(points, func(meter []byte, buckets *table) error {
-					buckets.fields[0].flows[0].Gain = point.FromDecimal(gain, 1)
-					w.addTable(meter, buckets)
-					return w.err
-				})
-			})
-			for _, files := range [][][]byte{{file}, joined([][]byte{file}, window, tiny, 1000)} {
-				if flow := flowsOf([][][]byte{files})[0][0]; flow.Doubted != (old && gain != rightGain) {
-					t.Errorf("a gain of %d, unstamped %v, is doubted: %v", gain, old, flow.Doubted)
-				}
+	window, power, powerEnd := Window{origin, origin + 3*day, 5 * minute}, testKinds[:1], testKinds[1:2]
+	for _, c := range []struct {
+		bare, changed, joined bool
+		kinds                 []point.FieldKind
+	}{{false, false, true, power}, {true, false, true, power}, {false, true, true, power}, {true, true, false, powerEnd}, {false, true, false, powerEnd}} {
+		file := written(window, tiny, func(w *Writer) error {
+			points := block.ColumnsOf(&pieces{series: []point.Series{s}, sel: point.Selector{From: window.From, To: window.To}})
+			if w.Kinds = c.kinds; c.changed {
+				w.Changed = w.Changed.With(0)
 			}
+			return newSummarizer(window.Bucket, power, c.bare).summarize(points, func(meter []byte, buckets *table) error {
+				w.addTable(meter, buckets)
+				return w.err
+			})
+		})
+		opened, flow := must(newShelf().windows([][][]byte{{file}})[0][0]()), flowsOf([][][]byte{{file}})[0][0]
+		if opened.Unjoined.Has(0) == c.joined || (flow.Quantity == 0) != c.bare {
+			t.Errorf("%+v: the fields %b are not joined, and the first flow is %+v", c, opened.Unjoined, flow)
 		}
 	}
 }

@@ -25,7 +25,6 @@ type File struct {
 	name   string
 	size   int64
 	footer
-	unstamped bool
 	// These are lists of entries: that of the totals' root, and those of the leaves.
 	root, leaves []byte
 	// nearby has the leaves that came with the head, from the offset nearbyAt on. In a small file that is all of them.
@@ -66,7 +65,7 @@ func Open(source io.ReaderAt, size int64, name string, cache *Cache) (*File, err
 	}
 	trailer := tail[len(tail)-trailerBytes:]
 	found := binary.LittleEndian.Uint16(trailer[4:])
-	if f.unstamped = found == unstampedVersion; found != version && !f.unstamped {
+	if found != version && found != unstampedVersion {
 		return nil, f.damaged(size, fmt.Errorf("it has format version %d, and this program reads up to version %d", found, version))
 	}
 	head := span{size: int64(binary.LittleEndian.Uint32(trailer))}

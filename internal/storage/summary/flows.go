@@ -31,6 +31,12 @@ var (
 			return (f.integer(flow.Last().Value) - f.integer(flow.Ends[min(1, flow.Known-1)].Value)) * point.Pow10[amountPlaces]
 		},
 	}
+	stepGuesses = []guess{
+		func(*figures, int) int64 { return 0 },
+		func(f *figures, row int) int64 {
+			return (f.columns[greatest][row] - f.columns[least][row]) / max(1, f.counts[row]-1)
+		},
+	}
 )
 
 const amountPlaces = 3
@@ -54,7 +60,7 @@ type flowCoder interface {
 	values(rows []int, place func(row int) *point.Value, guesses []guess, scale int)
 }
 
-// walkFlows codes all of the flows but how many ends each has.
+// walkFlows codes all of the flows but their heads.
 func (c *codec) walkFlows(t *table, f *figures, coder flowCoder) {
 	bucketOf := func(row int) int64 { return point.AlignDown(t.times[row], millisecond) }
 	for half := range c.eachHalf {
@@ -71,21 +77,44 @@ func (c *codec) walkFlows(t *table, f *figures, coder flowCoder) {
 		rows := c.subset(1, half, func(row int) bool { return f.flows[row].Known > 0 })
 		coder.values(rows, func(row int) *point.Value { return &f.flows[row].Gain }, amountGuesses, f.scale+amountPlaces)
 		coder.values(rows, func(row int) *point.Value { return &f.flows[row].Loss }, amountGuesses, f.scale+amountPlaces)
-		// Only a register has more than two ends, and only its third reading can have a rise or a break.
-		rows = c.subset(2, rows, func(row int) bool { return f.flows[row].Known > 2 })
-		coder.numbers(rows, func(row int) (*int64, int64) { return &f.flows[row].Breaks, 0 })
-		coder.numbers(rows, func(row int) (*int64, int64) {
-			return &f.flows[row].Covered, f.flows[row].Last().Time - f.flows[row].Ends[1].Time
-		})
+		c.walkSteps(f, rows, coder)
 	}
 }
+
+// walkSteps codes what the flows of totals keep of their later steps. Only those have more than two ends.
+func (c *codec) walkSteps(f *figures, rows []int, coder flowCoder) {
+	rows = c.subset(2, rows, func(row int) bool { return f.flows[row].Known > 2 })
+	coder.numbers(rows, func(row int) (*int64, int64) { return &f.flows[row].Breaks, 0 })
+	// Earlier releases keep the time that is not covered here, in bare flows.
+	var unused int64
+	coder.numbers(rows, func(row int) (*int64, int64) {
+		if unused = 0; f.flows[row].Quantity == 0 {
+			return &unused, 0
+		}
+		return &f.flows[row].ShortestGap, 0
+	})
+	if rows = c.subset(0, rows, func(row int) bool { return f.flows[row].Quantity != 0 }); len(rows) == 0 {
+		return
+	}
+	coder.values(rows, func(row int) *point.Value { return &f.flows[row].Largest }, stepGuesses, f.scale)
+	coder.numbers(rows, func(row int) (*int64, int64) {
+		flow := &f.flows[row]
+		if f.columns[least][row] == f.columns[greatest][row] {
+			return &flow.Still, flow.Last().Time - flow.Ends[0].Time
+		}
+		return &flow.Still, 0
+	})
+}
+
+// A flow's head has how many ends it has, and its quantity above these bits.
+const knownBits = 3
 
 func (c *codec) writeFlows(t *table, f *figures) {
 	f.flows = padded(f.flows, len(t.times))
 	for rows := range c.eachHalf {
 		known := c.scratch[0][:len(rows)]
 		for i, row := range rows {
-			known[i] = int64(f.flows[row].Known)
+			known[i] = int64(f.flows[row].Known) | int64(f.flows[row].Quantity)<<knownBits
 		}
 		c.lists.WriteLevel(known)
 	}
@@ -99,9 +128,11 @@ func (c *codec) readFlows(t *table, f *figures, section []byte) bool {
 		known := c.scratch[0][:len(rows)]
 		c.lists.ReadLevel(known)
 		for i, row := range rows {
-			if f.flows[row].Known = int(known[i]); uint64(known[i]) > uint64(len(point.Flow{}.Ends)) {
+			ends, quantity := known[i]&(1<<knownBits-1), uint64(known[i])>>knownBits
+			if ends > int64(len(point.Flow{}.Ends)) || quantity > uint64(point.Counter) {
 				return false
 			}
+			f.flows[row].Known, f.flows[row].Quantity = int(ends), point.Quantity(quantity)
 		}
 	}
 	reader := flowReader{codec: c, figures: f}

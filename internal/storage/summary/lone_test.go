@@ -51,7 +51,7 @@ func TestLonePointsGetTheSameRowsByColumnAsOneByOne(t *testing.T) {
 			}
 		}
 		rowsOf := func(length int) (rows []string) {
-			_ = newSummarizer(bucket, kinds).summarize(block.ColumnsOf(&cutPoints{all: all, length: length}), func(_ []byte, buckets *table) error {
+			_ = newSummarizer(bucket, kinds, false).summarize(block.ColumnsOf(&cutPoints{all: all, length: length}), func(_ []byte, buckets *table) error {
 				var s point.Summaries
 				buckets.show(&s, 3)
 				for row, time := range s.Times {

@@ -14,7 +14,9 @@ import (
 // be taken apart.
 type Revision struct {
 	Bucket int64
-	Kinds  []point.FieldKind
+	// Kinds and Bare are as in a Writer.
+	Kinds []point.FieldKind
+	Bare  bool
 	// Replace lets the new points of a bucket take the place of its stored ones.
 	Replace bool
 	// Erased returns the spans, in order and of whole buckets, in which a meter's stored rows are dropped.
@@ -102,7 +104,7 @@ func (r *Revision) Review(stored Stored, points point.Cursor[block.Columns]) err
 
 func (v *reviser) run(points point.Cursor[block.Columns]) error {
 	defer v.stored.close()
-	s := newSummarizer(v.Bucket, v.Kinds)
+	s := newSummarizer(v.Bucket, v.Kinds, v.Bare)
 	v.judge.Revision, s.source = v.Revision, &v.judge.source
 	err := s.summarize(points, v.add)
 	if err == nil {

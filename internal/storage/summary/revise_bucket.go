@@ -167,12 +167,11 @@ func sameRow(f *figures, i int, g *figures, j int) bool {
 	return true
 }
 
-// flowAt returns a row's Flow, without what lies beyond its known ends, or a mark that says nothing against it.
+// flowAt returns a row's Flow, without what lies beyond its known ends.
 func flowAt(f *figures, row int) (flow point.Flow) {
 	if row < len(f.flows) {
 		flow = f.flows[row]
 		clear(flow.Ends[flow.Known:])
-		flow.Abrupt = false
 	}
 	return flow
 }
@@ -191,7 +190,7 @@ func sameTotals(a, b rows, fields point.FieldSet) bool {
 // the stored parts, so that the kept fields stay just as they are. That is refused if a register needs another cut.
 func (j *judge) combine(old rows, kept point.FieldSet) (_ rows, refusal string) {
 	if j.cutter == nil {
-		j.cutter = newSummarizer(j.Bucket, j.Kinds)
+		j.cutter = newSummarizer(j.Bucket, j.Kinds, j.Bare)
 	}
 	s, t, times := j.cutter, &j.cutter.rows, j.source.Times
 	t.reset()
@@ -200,7 +199,7 @@ func (j *judge) combine(old rows, kept point.FieldSet) (_ rows, refusal string) 
 	for row := old.from; row < old.to; row++ {
 		_, part := block.PartAt(old.times[row])
 		to := from + int(old.counts[row])
-		if s.stopAtLeap(&j.source.Points, from, to) < to {
+		if s.stopAtStep(&j.source.Points, from, to) < to {
 			return old, loneLeap
 		}
 		s.addPoints(&j.source.Points, from, to, true)

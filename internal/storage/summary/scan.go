@@ -71,7 +71,7 @@ func (s *scan) superseded(r *record, l *load) bool {
 }
 
 func (l *load) decode(c *codec, r *record) (*table, error) {
-	t, err := c.decode(r.chunk, l.sel, l.file.unstamped || !l.hourly)
+	t, err := c.decode(r.chunk, l.sel)
 	if err != nil {
 		return nil, l.file.damaged(l.offset, err)
 	}

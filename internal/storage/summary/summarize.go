@@ -57,16 +57,16 @@ const sourcePoints = 64 << 10
 
 // AddPoints summarizes all that a cursor yields, and closes it. It keeps the Flow of each field that has one of the Writer's Kinds.
 func (w *Writer) AddPoints(points point.Cursor[block.Columns]) error {
-	return newSummarizer(w.window.Bucket, w.Kinds).summarize(points, func(meter []byte, buckets *table) error {
+	return newSummarizer(w.window.Bucket, w.Kinds, w.Bare).summarize(points, func(meter []byte, buckets *table) error {
 		w.addTable(meter, buckets)
 		return w.err
 	})
 }
 
-func newSummarizer(bucket int64, kinds []point.FieldKind) *summarizer {
+func newSummarizer(bucket int64, kinds []point.FieldKind, bare bool) *summarizer {
 	s := &summarizer{bucket: bucket}
 	for field, kind := range kinds {
-		if s.flows[field] = energy.NewFlowBuilder(kind); kind.Quantity != 0 {
+		if s.flows[field] = energy.NewFlowBuilder(kind, bare); kind.Quantity != 0 {
 			s.declared = s.declared.With(field)
 		}
 	}
@@ -119,7 +119,7 @@ func (s *summarizer) add(piece *block.Columns) error {
 		for end := s.start + width; to < len(p.Times) && p.Times[to] < end; {
 			to++
 		}
-		to = s.stopAtZero(p, from, s.stopAtLeap(p, from, to))
+		to = s.stopAtZero(p, from, s.stopAtStep(p, from, to))
 		if s.addPoints(p, from, to, to < len(p.Times)); to < len(p.Times) {
 			s.endPiece()
 		}
@@ -195,6 +195,18 @@ func (s *summarizer) appendWhole(field int, c column.Scaled) bool {
 func (f *figures) appendRow(count, low, high, total int64) {
 	f.counts, f.columns[sum] = append(f.counts, count), append(f.columns[sum], total)
 	f.columns[least], f.columns[greatest] = append(f.columns[least], low), append(f.columns[greatest], high)
+}
+
+// stopAtStep returns up to which index, at most to, the open row's flows have room. Half of a bucket's pieces are kept for other needs.
+func (s *summarizer) stopAtStep(p *column.Points, from, to int) int {
+	columns := p.Columns
+	for field := range p.Fields.All() {
+		if c := columns[0]; s.declared.Has(field) && 2*s.pieces < block.LastPiece-block.FirstPiece {
+			to = from + s.flows[field].Room(p.Times[from:to], column.Scaled{Integers: c.Integers[from:to], Scale: c.Scale})
+		}
+		columns = columns[1:]
+	}
+	return to
 }
 
 // stopAtZero returns up to which index, at most to, points can be added with no zero taking the other zero's place as an extreme.

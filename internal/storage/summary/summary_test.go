@@ -225,7 +225,7 @@ func FuzzChunk(f *testing.F) {
 	}))
 	c := new(codec)
 	f.Fuzz(func(_ *testing.T, chunk []byte) {
-		if t, err := c.decode(chunk, new(everything(point.KeyRange{})), true); err == nil {
+		if t, err := c.decode(chunk, new(everything(point.KeyRange{}))); err == nil {
 			w := NewWriter(io.Discard, Window{origin, origin + 12*second, second})
 			w.addTable([]byte("m"), t)
 			_, _ = w.Close() // It may refuse the rows.

@@ -61,12 +61,12 @@ func (w *tileWriter) add(meter, chunk []byte, t *table) {
 	}
 	w.slabs[w.reached].add(meter, chunk)
 	w.bytes, w.rows = w.bytes+len(chunk), w.rows+len(t.times)
-	if w.file.footer.Unjoined |= t.doubted(); w.hourless {
+	if w.hourless {
 		return
 	}
 	codec := &w.file.codec
 	t.stamps = t.stamps[:0]
-	unjoined := t.dropUnjoinable(w.file.Kinds)
+	unjoined := t.dropUnjoinable(w.file.Kinds, w.file.Changed)
 	if w.file.footer.Unjoined |= unjoined; unjoined != t.has {
 		w.share = flowingShare
 	}

@@ -39,6 +39,9 @@ type Writer struct {
 	Sizes Sizes
 	// Kinds are those of the first fields, and may be set before the first row. New buckets and all hours keep the flows of those.
 	Kinds []point.FieldKind
+	// Bare is set if new flows must be bare. Changed has the fields whose bare flows were made by another kind.
+	Bare    bool
+	Changed point.FieldSet
 	// Unstamped makes a file as cluster format 3 had them, so that tests can read one. It is set before the first row.
 	Unstamped bool
 

@@ -84,7 +84,7 @@ type group struct {
 
 // New returns a cluster in which each point lies hot in the group that the timeline names.
 func New(settings cluster.Settings, line *timeline.Timeline, points []Point) *Cluster {
-	c := &Cluster{Current: &cluster.View{Settings: settings, Timeline: line}, Stores: query.NewServer(Unhurried{}, nil), groups: map[timeline.GroupID]*group{}}
+	c := &Cluster{Current: &cluster.View{Settings: settings, Timeline: line, Format: cluster.NewestFormat}, Stores: query.NewServer(Unhurried{}, nil), groups: map[timeline.GroupID]*group{}}
 	c.PostedAt = func(Point) int64 { return 0 }
 	owned := map[timeline.GroupID][]Point{}
 	for _, p := range points {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
@@ -54,7 +55,7 @@ func (g *group) summarize(window summary.Window) *summary.File {
 	if g.Unparted {
 		must(0, block.Each(blocktest.Summarize(points, window.Bucket), w.Add))
 	} else {
-		w.Kinds = g.settings.FieldKinds.Of(g.settings.Fields)
+		w.Kinds, w.Bare = g.settings.FieldKinds.Of(g.settings.Fields), g.cluster.Current.Format < cluster.FormatSteps
 		must(0, w.AddPoints(block.ColumnsOf(points)))
 	}
 	size := must(w.Close()).Size

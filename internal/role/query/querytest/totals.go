@@ -1,0 +1,187 @@
+package querytest
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/energy"
+)
+
+const guard, day = 96, int64(24 * time.Hour)
+
+type reading struct {
+	time  int64
+	value float64
+}
+
+// A total is all the readings of one meter. Step i leads to reading i.
+type total struct {
+	point.FieldKind
+	facts    energy.Facts
+	readings []reading
+	adds     []float64
+	broken   []bool
+}
+
+// between returns what one step from a reading to a later one would add, and whether it would be sound.
+func (m *total) between(i, j int) (adds float64, sound bool) {
+	a, b := m.readings[i], m.readings[j]
+	for i > 0 && m.stoodStill(i) && a.time-m.readings[i].time < int64(2*time.Hour) {
+		i--
+	}
+	rate := cmp.Or(factAt(m.facts.Rates, b.time), m.Rate)
+	most := m.Slack + rate*(time.Duration(b.time-a.time)+min(time.Duration(a.time-m.readings[i].time), 2*time.Hour)).Hours()
+	rise, exchanged := b.value-a.value, false
+	for _, e := range m.facts.Exchanges {
+		if a.time < e.At && e.At <= b.time {
+			rise, exchanged = rise+e.Final.Float()-e.Initial.Float(), true
+		}
+	}
+	rounded := func(x float64) float64 { return math.Round(x*1e7) / 1e7 }
+	switch rise, wrap := rounded(rise), rounded(rise+m.Modulus); {
+	case math.Abs(rise) <= most && (rise >= 0 || m.Quantity == point.Net):
+		return rise, true
+	case rise < 0 && m.Quantity == point.Counter && !exchanged && 0 <= b.value && b.value <= most:
+		return b.value, true
+	case rise < 0 && 0 <= wrap && wrap <= most:
+		return wrap, wrap <= m.Slack+rate/4
+	}
+	return 0, false
+}
+
+// stoodStill reports whether a step adds nothing, and is neither a break nor a new start from 0.
+func (m *total) stoodStill(i int) bool {
+	return !m.broken[i] && m.adds[i] == 0 && (m.readings[i].value != 0 || m.size(i) == 0)
+}
+
+func (m *total) size(i int) float64 { return m.readings[i].value - m.readings[i-1].value }
+
+// leadsBack reports whether the steps from first through last end where the total could have gone without them.
+func (m *total) leadsBack(first, last int) bool {
+	adds, sound := m.between(first-1, last)
+	return sound || adds > 0
+}
+
+// isDetour reports whether step j can be the other end of a detour from the break i.
+func (m *total) isDetour(i, j int) bool {
+	const margin = 1e-7
+	first, last := min(i, j), max(i, j)
+	rise, _ := m.between(first-1, last)
+	size := math.Abs(m.adds[j]) - margin
+	if m.broken[j] {
+		size = math.Abs(m.size(j)) - margin
+	}
+	if m.readings[first-1].value == 0 || m.readings[last].value == 0 || !m.leadsBack(first, last) || size <= math.Abs(rise) || !m.broken[j] && last > first+1 && m.readings[j-1].value != 0 && size <= m.Slack {
+		return false
+	}
+	for k := first + 1; k < last; k++ {
+		if !m.broken[k] {
+			size -= 4 * math.Abs(m.adds[k])
+		}
+	}
+	return size > 0
+}
+
+// wayBack returns the first step that ends a detour from a break, or 0.
+func (m *total) wayBack(i int) int {
+	for j, tried := i+1, 0; j < len(m.readings); j++ {
+		if m.broken[j] {
+			tried++
+		}
+		if j > i+guard && (tried > 64 || m.readings[j].time-m.readings[i].time > day) {
+			break
+		}
+		if (j <= i+guard || m.broken[j]) && m.isDetour(i, j) {
+			return j
+		}
+	}
+	return 0
+}
+
+// detour returns the steps of the detour that a break begins or ends, of which the last is 0 if there is none. It has none before free.
+func (m *total) detour(i, free int) (first, last int) {
+	if last = m.wayBack(i); m.broken[last] && m.wayBack(last) > 0 {
+		other := m.wayBack(last)
+		stuck, otherStuck := m.readings[i-1].value == m.readings[last].value, m.readings[last-1].value == m.readings[other].value
+		if stuck && !otherStuck || stuck == otherStuck && other-last < last-i {
+			last = 0
+		}
+	}
+	for d := 1; d <= guard && i-d >= free && (last == 0 || d < last-i); d++ {
+		if m.isDetour(i, i-d) {
+			return i - d, i
+		}
+	}
+	return i, last
+}
+
+// estimate returns what each step adds, and whether that is in doubt.
+func (m *total) estimate() (adds []float64, doubted []bool) {
+	adds, doubted = append(adds, m.adds...), make([]bool, len(m.adds))
+	mark := func(first, last int) {
+		for k := max(1, first); k <= last && k < len(doubted); k++ {
+			doubted[k] = true
+		}
+	}
+	var open []int
+	for i, free, short := 1, 1, false; i < len(adds); i++ {
+		if !m.broken[i] {
+			continue
+		}
+		if mark(i-guard, i+guard); i >= free {
+			first, last := m.detour(i, free)
+			if short = false; last > 0 {
+				rise, _ := m.between(first-1, last)
+				for k := first; k <= last; k++ {
+					adds[k] = rise * float64(m.readings[k].time-m.readings[k-1].time) / float64(m.readings[last].time-m.readings[first-1].time)
+				}
+				mark(first, last)
+				free, short = last+1, last-first <= guard && 2*math.Abs(rise) < math.Abs(m.size(i))
+			}
+		}
+		if !short {
+			open = append(open, i)
+		}
+	}
+	for n, i := range open {
+		for _, j := range open[n+1:] {
+			if m.readings[j].time-m.readings[i].time > day {
+				break
+			}
+			wrapped := m.Modulus > 0 && m.readings[j].value < m.readings[i-1].value
+			if (wrapped || m.size(i)*m.size(j) < 0) && m.leadsBack(i, j) {
+				mark(i, j)
+			}
+		}
+	}
+	return adds, doubted
+}
+
+// addTotal adds all the readings of a register, a net or a counter.
+func (o *EnergyOracle) addTotal(meter string, readings []reading) {
+	m := total{o.Kind, o.Facts[meter], readings, make([]float64, len(readings)), make([]bool, len(readings))}
+	for i := 1; i < len(readings); i++ {
+		adds, sound := m.between(i-1, i)
+		m.adds[i], m.broken[i] = adds, !sound
+	}
+	adds, doubted := m.estimate()
+	for i := 1; i < len(readings); i++ {
+		a, b := readings[i-1], readings[i]
+		if b.time < o.From || a.time >= o.To {
+			continue
+		}
+		if o.addStep(stretch{meter, a.time, b.time, adds[i], doubted[i]}); !m.broken[i] {
+			continue
+		}
+		if row, counts := o.rowAt(meter, b.time); counts {
+			sum := o.Rows[row]
+			sum.Breaks, sum.Estimated = sum.Breaks+1, true
+			o.Rows[row] = sum
+		}
+		if o.isChosen(meter, a.time, b.time) {
+			o.Breaks = append(o.Breaks, Break{meter, a.time, b.time, a.value, b.value})
+		}
+	}
+}

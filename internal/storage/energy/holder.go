@@ -1,0 +1,276 @@
+package energy
+
+import (
+	"unsafe"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+)
+
+// A Run stands for some consecutive readings of a power or of intervals. All that lies between them has been counted.
+type Run struct {
+	// Ends has the first reading, and the last if Known is 2.
+	Ends  [2]point.Reading
+	Known int
+	// These say whether those were guessed from summaries that have no Flow.
+	FirstGuessed, LastGuessed bool
+}
+
+// holder is the Integrator of the kinds whose readings each cover the time up to a neighbour, for at most the hold.
+type holder struct {
+	books
+	run  Run
+	rest Remainder
+	// doubt is for how many more readings the result depends on a guessed one.
+	doubt int
+}
+
+// Begin implements Integrator.
+func (n *holder) Begin(facts Facts) {
+	n.begin(facts)
+	n.run, n.rest, n.doubt = Run{}, Remainder{Facts: facts, Runs: n.rest.Runs[:0]}, 0
+}
+
+// Interrupt implements Integrator.
+func (n *holder) Interrupt() {
+	if n.run.LastGuessed = n.doubt > 0; n.run.Known > 0 {
+		n.rest.Runs = append(n.rest.Runs, n.run)
+	}
+	n.run, n.doubt = Run{}, 0
+}
+
+// Bytes implements Integrator.
+func (n *holder) Bytes() int { return len(n.rest.Runs) * int(unsafe.Sizeof(Run{})) }
+
+// End implements Integrator.
+func (n *holder) End() *Remainder {
+	n.Interrupt()
+	return &n.rest
+}
+
+// Compact implements Integrator.
+func (*holder) Compact(*Remainder) {}
+
+// Lacks implements Integrator.
+func (*holder) Lacks(*Remainder, point.Span, point.Span) (earlier, later bool) { return false, false }
+
+// Finish implements Integrator.
+func (n *holder) Finish(r *Remainder) []Break {
+	n.begin(r.Facts)
+	n.run, n.doubt = Run{}, 0
+	for _, run := range r.Runs {
+		first := run.Ends[0]
+		if n.suspect(run.FirstGuessed); n.run.Known > 0 {
+			// The readings that two groups have guessed for one bucket may overlap.
+			first.Time = max(first.Time, n.last().Time)
+		}
+		n.count(first)
+		if n.push(first); run.Known > 1 {
+			n.suspect(run.LastGuessed)
+			n.push(point.Reading{Time: max(run.Ends[1].Time, first.Time), Value: run.Ends[1].Value})
+		}
+	}
+	if n.run.Known > 0 && !n.holdsBack() {
+		last := n.last()
+		n.holdFrom(last, later(last.Time, n.holdAt(last.Time)+int64(n.terms.Bucket)))
+	}
+	return nil
+}
+
+func (n *holder) last() point.Reading { return n.run.Ends[n.run.Known-1] }
+
+// holdsBack reports whether a reading stands for the time before it.
+func (n *holder) holdsBack() bool {
+	return n.Kind.Quantity == point.PowerEnd || n.Kind.Quantity == point.EnergyEnd
+}
+
+// suspect notes whether the next reading is a guessed one.
+func (n *holder) suspect(guessed bool) {
+	if guessed {
+		n.doubt = 2
+	}
+}
+
+func (n *holder) push(next point.Reading) {
+	n.run.Known = min(n.run.Known+1, len(n.run.Ends))
+	n.run.Ends[n.run.Known-1], n.doubt = next, max(0, n.doubt-1)
+}
+
+// add takes the next reading of a run.
+func (n *holder) add(next point.Reading) {
+	if n.Kind.Quantity.IsInterval() {
+		if sum := n.at(n.stampOf(next.Time)); sum != nil {
+			sum.take(AmountOf(next.Value))
+		}
+	}
+	if n.run.Known > 0 {
+		n.count(next)
+	} else {
+		n.run.FirstGuessed = n.doubt > 0
+	}
+	n.push(next)
+}
+
+// stampOf returns the time whose row has the energy of an interval.
+func (n *holder) stampOf(t int64) int64 {
+	if n.holdsBack() {
+		return t - 1
+	}
+	return t
+}
+
+// count puts the time between the last reading and the next into the rows.
+func (n *holder) count(next point.Reading) {
+	switch {
+	case n.run.Known == 0 && n.holdsBack():
+		n.holdUntil(next, next.Time-n.holdAt(next.Time-1)-int64(n.terms.Bucket))
+	case n.run.Known == 0:
+	case n.holdsBack():
+		n.leave(n.last().Time, n.holdUntil(next, n.last().Time))
+	default:
+		n.leave(n.holdFrom(n.last(), next.Time), next.Time)
+	}
+}
+
+// holdFrom lets a reading last up to a time at most, and returns where it ends.
+func (n *holder) holdFrom(r point.Reading, limit int64) int64 {
+	hold := n.holdAt(r.Time)
+	end := min(limit, later(r.Time, hold))
+	n.spread(r, r.Time, end)
+	n.doubtRows(r.Time, min(limit, later(end, int64(n.terms.Bucket))))
+	return end
+}
+
+// holdUntil lets a reading last back to a time at most, and returns where it begins.
+func (n *holder) holdUntil(r point.Reading, limit int64) int64 {
+	start := max(limit, r.Time-n.holdAt(r.Time-1))
+	n.spread(r, start, r.Time)
+	n.doubtRows(max(limit, start-int64(n.terms.Bucket)), r.Time)
+	return start
+}
+
+// leave notes the time between two readings that neither covers. An interval may be of any length, unless it has been declared.
+func (n *holder) leave(from, to int64) {
+	if from >= to || n.doubt > 0 || n.Kind.Quantity.IsInterval() && n.terms.OwnHolds && n.facts.IntervalAt(from) == 0 {
+		return
+	}
+	if sum, _ := n.rows.Unplaced(point.Span{From: from, To: to}); sum != nil {
+		sum.Breaks++
+	}
+}
+
+// spread puts the time for which a reading holds into the rows. An interval covers time only in its own row.
+func (n *holder) spread(r point.Reading, from, to int64) {
+	if n.Kind.Quantity.IsInterval() {
+		if sum := n.at(n.stampOf(r.Time)); sum != nil {
+			sum.cover(min(to, n.place.To) - max(from, n.place.From))
+		}
+		return
+	}
+	for ; from < to; from = n.place.To {
+		if sum := n.at(from); sum != nil {
+			sum.hold(r.Value, min(to, n.place.To)-from)
+		}
+	}
+}
+
+// doubtRows marks the rows of some time if the reading in hand depends on a guess, whose true time may be anywhere in its bucket.
+func (n *holder) doubtRows(from, to int64) {
+	for ; n.doubt > 0 && from < to; from = n.place.To {
+		n.at(from)
+	}
+}
+
+// at returns the Sum to which something of a time is to be added, or nil.
+func (n *holder) at(t int64) *Sum {
+	if n.moveTo(t); n.place.Sum != nil && n.doubt > 0 {
+		n.place.Sum.Estimated = true
+	}
+	return n.place.Sum
+}
+
+// Suits implements Integrator.
+func (n *holder) Suits(row *Row) bool { return n.liesInOnePlace(row.Flow) }
+
+// AddRow implements Integrator.
+func (n *holder) AddRow(row *Row) {
+	flow := row.Flow
+	if !row.Hides() {
+		for _, next := range flow.Ends[:flow.Known] {
+			n.add(next)
+		}
+		return
+	}
+	first, last := flow.Ends[0], *flow.Last()
+	n.add(first)
+	if sum := n.at(first.Time); sum != nil {
+		switch length := last.Time - first.Time; {
+		case n.madeAs(flow) == n.Kind.Quantity:
+			sum.add(partsOf(flow))
+			sum.cover(length)
+		case n.Kind.Quantity.IsInterval():
+			row.addSum(sum, first.Value)
+			sum.cover(length)
+		default:
+			sum.hold(row.mean(), length)
+			sum.Estimated = sum.Estimated || !equal(row.Least, row.Greatest)
+		}
+	}
+	n.push(last)
+}
+
+func (r *Row) mean() point.Value {
+	if r.Least == r.Greatest {
+		return r.Least
+	}
+	return point.FromFloat(min(max(r.Sum.Float()/float64(r.Count), r.Least.Float()), r.Greatest.Float()))
+}
+
+// addSum adds the energy of a row of intervals, but for one. If they have both signs, import and export are not known.
+func (r *Row) addSum(to *Sum, but point.Value) {
+	to.take(difference(but, r.Sum, point.Zero))
+	to.Estimated = to.Estimated || r.Least.Float() < 0 && r.Greatest.Float() > 0
+}
+
+// Guess implements Integrator. A power is taken to be its mean throughout.
+func (n *holder) Guess(f *point.FieldSummaries, from int, stored []int64) {
+	if n.Kind.Quantity.IsInterval() {
+		for i := range stored {
+			n.addIntervals(f, from+i, stored[i:i+1])
+		}
+		return
+	}
+	row, bucket := n.bucketOf(f, from, stored)
+	n.suspect(true)
+	n.add(n.within(bucket, row.mean()))
+}
+
+// within returns a reading that stands for a whole bucket.
+func (n *holder) within(bucket point.Span, v point.Value) point.Reading {
+	t := bucket.From
+	if n.holdsBack() {
+		t = bucket.To
+	}
+	if n.run.Known > 0 {
+		t = max(t, n.last().Time)
+	}
+	return point.Reading{Time: t, Value: v}
+}
+
+// addIntervals adds one part of a bucket. Its sum is the energy, so only the time that it covers is a guess.
+func (n *holder) addIntervals(f *point.FieldSummaries, i int, stored []int64) {
+	row, bucket := n.bucketOf(f, i, stored)
+	switch _, part := block.PartAt(stored[0]); {
+	case row.Count == 0:
+	case part == block.Edge:
+		n.add(point.Reading{Time: bucket.From, Value: row.Sum})
+	default:
+		// A whole bucket may have a point at its start, which belongs to the row before.
+		n.suspect(part == block.Whole && n.holdsBack())
+		n.doubtRows(bucket.From-1, bucket.From)
+		n.add(n.within(bucket, point.Zero))
+		if sum := n.at(bucket.From); sum != nil {
+			row.addSum(sum, point.Zero)
+		}
+	}
+}
