@@ -11,8 +11,9 @@ import (
 // Label is the name of the label that the clients give their meters.
 const Label = "feeder"
 
-// Kinds has the kind that the cluster must give each of Fields. The register's rate makes every rise plausible, and its slack no fall.
-var Kinds = [len(Fields)]string{"power", "register:rate=1e18,slack=0"}
+// Kinds has the kind that the cluster must give each of Fields. The values rise within a bucket and then start again, and the
+// counter's rate makes every such step sound. So each amount is exact.
+var Kinds = [len(Fields)]string{"power", "counter:rate=1e18,slack=0"}
 
 // Labelling is one attempt to give all the meters the value Before up to a time, and After from then on.
 type Labelling struct {
@@ -91,6 +92,20 @@ func powerStretches(readings []reading, hold int64) (all []stretch) {
 	return all
 }
 
+// counterStretches returns the steps that last at most the hold. After a fall, the new reading is the rise.
+func counterStretches(readings []reading, hold int64) (all []stretch) {
+	for i := 1; i < len(readings); i++ {
+		last, r := readings[i-1], readings[i]
+		if r.value >= last.value {
+			r.value -= last.value
+		}
+		if r.time-last.time <= hold {
+			all = append(all, stretch{last.time, r.time, r.value})
+		}
+	}
+	return all
+}
+
 // share returns the part of the energy that lies in [from, to).
 func (s stretch) share(from, to int64) float64 {
 	return s.energy * float64(max(0, min(s.to, to)-max(s.from, from))) / float64(s.to-s.from)
@@ -100,36 +115,28 @@ func near(got, want float64) bool { return math.Abs(got-want) <= 1e-9*math.Abs(w
 
 // checkEnergy computes each meter's energy in each bucket that depends on no change in doubt.
 func (c *checker) checkEnergy(read Read) {
-	width, stretchesOf := int64(c.ColdBucket), [...]func([]reading, int64) []stretch{powerStretches, registerStretches}[read.Asked.Field]
+	width, stretchesOf := int64(c.ColdBucket), [...]func([]reading, int64) []stretch{powerStretches, counterStretches}[read.Asked.Field]
 	for _, meter := range read.Asked.Meters {
-		got, estimated, lastEstimated := map[int64]float64{}, map[int64]bool{}, int64(0)
+		got := map[int64]float64{}
 		for _, row := range read.Rows {
 			if row.Meter == meter {
-				got[row.Time] += row.Energy
-				if row.Estimated {
-					estimated[row.Time], lastEstimated = true, max(lastEstimated, row.Time)
+				if got[row.Time] += row.Energy; row.Estimated {
+					c.fail("changed: the energy of %s from %s by %s is marked, in %v", meter, clock(row.Time), Fields[read.Asked.Field], read)
 				}
 			}
 		}
-		leaps, hurried := c.leaps(read, meter, never, usualCourses), true
 		for bucket := read.From; bucket < read.To; bucket += width {
-			readings, sure := c.settled(read, meter, max(bucket-3*width, read.From-2*width), bucket+2*width)
-			// A register's first rise into the bucket may depend on a reading of any age.
-			if !sure || read.Asked.Field == registerField && (len(readings) < 2 || readings[1].time > bucket) {
+			readings, sure := c.settled(read, meter, bucket-width, bucket+2*width)
+			if !sure {
 				continue
 			}
-			if hurried && estimated[bucket] && leaps.unfollowed(readings, width, bucket, bucket+width) > 0 {
-				leaps, hurried = c.leaps(read, meter, lastEstimated+2*width, utmostCourses), false
+			var want float64
+			for _, s := range stretchesOf(readings, width) {
+				want += s.share(bucket, bucket+width)
 			}
-			want := leaps.amounts(stretchesOf(readings, width), bucket, bucket+width, estimated[bucket])
-			var less float64
-			if c.Seen["edits: amounts of energy"]++; estimated[bucket] {
-				less = leaps.unfollowed(readings, width, bucket, bucket+width)
-				c.Seen[fmt.Sprint("edits: estimated amounts of energy, exact: ", less == 0)]++
-			}
-			if !slices.ContainsFunc(want, func(amount float64) bool { return near(got[bucket], min(amount, max(got[bucket], amount-less))) }) {
-				c.fail("changed: the energy of %s from %s by %s is %v, with estimated %v, and should be one of %v by %v, in %v",
-					meter, clock(bucket), Fields[read.Asked.Field], got[bucket], estimated[bucket], want, readings, read)
+			if c.Seen["edits: amounts of energy"]++; !near(got[bucket], want) {
+				c.fail("changed: the energy of %s from %s by %s is %v, and should be %v by %v, in %v",
+					meter, clock(bucket), Fields[read.Asked.Field], got[bucket], want, readings, read)
 			}
 		}
 	}

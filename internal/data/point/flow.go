@@ -126,8 +126,8 @@ type Flow struct {
 	Gain, Loss Value
 	// Breaks counts those of a total's later steps that are not plain. A row ends before such a step if it can.
 	Breaks int64
-	// Unless the Flow is bare, none of those steps is larger than Largest, or takes less than ShortestGap seconds. The total had
-	// stood at its last value for Still nanoseconds.
+	// Unless the Flow is bare, none of those steps is larger than Largest, or takes less than ShortestGap nanoseconds. The total had
+	// stood at its last value for Still.
 	Largest            Value
 	ShortestGap, Still int64
 }

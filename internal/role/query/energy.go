@@ -170,7 +170,7 @@ func (a *Answer) gatherEnergy(s *survey) {
 	case s.terms.OnlyBreaks:
 		a.Figures.Columns = []Figure{{Name: "before"}, {Name: "after"}}
 	case s.terms.Kind.Quantity.IsTotal():
-		a.Figures.Columns = append(a.Figures.Columns, breaks, Figure{Name: "estimated_part"})
+		a.Figures.Columns = append(a.Figures.Columns, breaks, Figure{Name: "estimated_part", Flagged: true})
 		a.Figures.Totals = append(a.Figures.Totals, breaks, Figure{Name: "unplaced"})
 	}
 	b := &energyBooks{survey: s, answer: a, ledger: ledger{cells: newGrid[energyCell](s, &a.steps, energyCellBytes), roll: &roll{survey: s}}}

@@ -31,6 +31,8 @@ type Figure struct {
 	Kind FigureKind
 	// Words are what the numbers of a Word stand for.
 	Words []string
+	// Flagged is set if the figure means nothing in a row whose Flag is not set.
+	Flagged bool
 }
 
 // FigureKind says how a figure is spelled.

@@ -99,21 +99,21 @@ func TestEnergyOfTroubledMetersIsTheSameHotColdAndAcrossMoves(t *testing.T) {
 		rows       int
 		parts      []string
 	}{
-		{"a false zero", "register", series("a", monday, five, 500, 500.2, 0, 500.5), "energy?", 1, []string{`"value":0.5,`, `"breaks":1}`}},
-		{"a reset", "register", series("a", monday, five, 500, 500.2, 0, 0.3), "energy?", 1, []string{`"value":0.5,`, `"breaks":1}`}},
-		{"two false zeros", "register", series("a", monday, quarter, 20, 20.1, 0, 0, 20.4, 20.5), "energy?", 1, []string{`"value":0.5,`, `"breaks":1}`}},
-		{"false zeros over buckets", "register", series("a", monday, time.Minute, slices.Concat([]float64{2, 2.1}, steady(0, 16), []float64{2.4, 2.5})...), "energy?", 1, []string{`"value":0.5,`}},
-		{"small resets", "register", series("a", monday, time.Minute, 0.3, 0.6, 0, 0.1, 0.7, 0, 0, 0.4), "energy?", 1, []string{`"value":1.4,`, `"breaks":2}`}},
-		{"a false zero at the start", "register", series("a", monday.Add(-day), day, 1500, 0, 1520, 1530), "energy?", 1, []string{`"value":10,`, `"breaks":1}`, `"unplaced":10,`}},
+		{"a false zero", "register", series("a", monday, five, 500, 500.2, 0, 500.5), "energy?", 1, []string{`"value":0.5,`, `"estimated":true,"breaks":2,"estimated_part":0.5}`}},
+		{"a reset", "register", series("a", monday, five, 500, 500.2, 0, 0.3), "energy?", 1, []string{`"value":0.5,`, `"estimated":true,"breaks":1,"estimated_part":0.5}`}},
+		{"two false zeros", "register", series("a", monday, quarter, 20, 20.1, 0, 0, 20.4, 20.5), "energy?", 1, []string{`"value":0.5,`, `"estimated":true,"breaks":1,"estimated_part":0.5}`}},
+		{"false zeros over buckets", "register", series("a", monday, time.Minute, slices.Concat([]float64{2, 2.1}, steady(0, 16), []float64{2.4, 2.5})...), "energy?", 1, []string{`"value":0.5,`, `"estimated":true,"breaks":1,"estimated_part":0.5}`}},
+		{"small resets", "register", series("a", monday, time.Minute, 0.3, 0.6, 0, 0.1, 0.7, 0, 0, 0.4), "energy?", 1, []string{`"value":1.4,`, `"estimated":true,"breaks":2,"estimated_part":1.4}`}},
+		{"a false zero at the start", "register", series("a", monday.Add(-day), day, 1500, 0, 1520, 1530), "energy?", 1, []string{`"value":20,`, `"estimated":true,"breaks":1,"estimated_part":20}`, `"unplaced":0,`}},
 		{"gaps over both ends", "register", series("a", monday.Add(-38*day), 40*day, 100, 140, 180), "energy?", 0, []string{`"unplaced":7,`}},
 		{"long decimals", "register", series("a", monday, time.Minute, 1e6, 1e6+0x1p-20, 1e6+0.25, 1e6+0.25+0x1p-20, 1e6+0.5, 1e6+0.5+0x1p-20, 1e6+0.75), "energy?", 1, []string{`"value":0.75,`}},
-		{"a step back", "register", series("a", monday, five, 215.6, 215.7, 215.6, 215.8), "energy?", 1, []string{`"value":0.2,`, `"breaks":0}`}},
+		{"a step back", "register", series("a", monday, five, 215.6, 215.7, 215.6, 215.8), "energy?", 1, []string{`"value":0.2,`, `"estimated":true,"breaks":1,"estimated_part":0.2}`}},
 		{"a wrap", "register:modulus=100000", series("a", monday, five, 99998, 99999, 2), "energy?", 1, []string{`"value":4,`}},
 		{"a large register", "register", series("a", monday, time.Minute, 8e9+0.1, 8e9+0.2, 8e9+0.4, 8e9+0.7), "energy?", 1, []string{`"value":0.6,`}},
 		{"a large wrap", "register:modulus=10000000000", series("a", monday, five, 1e10-0.3, 1e10-0.2, 0.4), "energy?", 1, []string{`"value":0.7,`}},
-		{"a lower new meter", "register", series("a", monday, five, 8000, 8004, 120, 123), "energy?", 1, []string{`"value":7,`, `"breaks":1}`}},
-		{"a higher new meter", "register", series("a", monday, five, 8000, 8004, 9000, 9003), "energy?", 1, []string{`"value":7,`, `"breaks":1}`}},
-		{"a reset in a bucket", "register", series("a", monday, 90*time.Second, 100, 102, 0, 3), "energy?step=5m", 1, []string{`"value":5,`}},
+		{"a lower new meter", "register", series("a", monday, five, 8000, 8004, 120, 123), "energy?", 1, []string{`"value":7,`, `"estimated":true,"breaks":1,"estimated_part":7}`}},
+		{"a higher new meter", "register", series("a", monday, five, 8000, 8004, 9000, 9003), "energy?", 1, []string{`"value":7,`, `"estimated":true,"breaks":1,"estimated_part":7}`}},
+		{"a reset in a bucket", "register", series("a", monday, 90*time.Second, 100, 102, 0, 3), "energy?step=5m", 1, []string{`"value":5,`, `"estimated":true,"breaks":1,"estimated_part":5}`}},
 		{"a gap in a week", "register", series("a", monday, 3*day, 100, 130), "energy?step=week", 1, []string{`"value":30,`, `"unplaced":0,`}},
 		{"a gap over days", "register", series("a", monday, 3*day, 100, 130), "energy?step=day", 0, []string{`"unplaced":30,`}},
 		{"a register's load", "register", series("a", monday, quarter, 1, 2), "total?step=5m", 3, []string{`"meters":1,"value":4,`, `"value":4,`, `"value":4,`}},
@@ -131,10 +131,11 @@ func TestEnergyOfTroubledMetersIsTheSameHotColdAndAcrossMoves(t *testing.T) {
 		{"an overflow", "power", series("a", monday, five, 1.7e308, 1.7e308), "energy?", 1, []string{`"value":null,`}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
+			marked := strings.Contains(strings.Join(c.parts, ""), "estimated")
 			for seed := range uint64(8) {
 				got := newFeederRig(t, seed, c.kind, c.points).expect(t, c.target+"&prefix=&field=load", append(c.parts, `"complete":true`)...)
-				if strings.Count(got, `"value"`) != c.rows || strings.Contains(got, "estimated") || !json.Valid([]byte(got)) {
-					t.Fatalf("seed %d should have %d exact rows: %s", seed, c.rows, got)
+				if strings.Count(got, `"value"`) != c.rows || strings.Contains(got, "estimated") != marked || !json.Valid([]byte(got)) {
+					t.Fatalf("seed %d should have %d rows: %s", seed, c.rows, got)
 				}
 			}
 		})

@@ -68,8 +68,11 @@ func (f *figureFormat) appendJSONRows(dst []byte, r *query.Rows) []byte {
 			dst = append(f.times.append(append(append(dst, `"time":`...), quote...), t), quote...)
 			dst = append(append(f.times.append(append(append(dst, `,"end":`...), quote...), f.answer.EndOf(r, i)), quote...), ',')
 		}
+		flagged := false
 		for c := range figures.Columns {
-			dst = appendMember(dst, &figures.Columns[c], r.Values[c][i])
+			if figure, v := &figures.Columns[c], r.Values[c][i]; flagged || !figure.Flagged {
+				dst, flagged = appendMember(dst, figure, v), flagged || figure.Kind == query.Flag && v != point.Zero
+			}
 		}
 		dst[len(dst)-1] = '}'
 	}

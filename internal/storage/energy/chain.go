@@ -223,11 +223,11 @@ func (n *chain) judgeHidden(row *Row, l *Link, rate float64, length int64) (_ Ve
 		return Sound, false
 	case flow.Breaks > 0, !mayFall && (l.Loss != Amount{} || l.Gain.isNegative()):
 		return Broken, false
-	case flow.Quantity.IsTotal() && size <= n.Kind.Slack, flow.Quantity.IsTotal() && flow.Largest.Float() <= n.limit(rate, flow.ShortestGap*second):
+	case flow.Quantity.IsTotal() && size <= n.Kind.Slack, flow.Quantity.IsTotal() && flow.Largest.Float() <= n.limit(rate, flow.ShortestGap):
 		return Sound, false
 	case math.Abs(size)/float64(l.Steps) > n.limit(rate, length/l.Steps):
 		return Broken, false
-	case flow.Quantity.IsTotal() && flow.Largest.Float() > n.limit(rate, length-(l.Steps-1)*flow.ShortestGap*second):
+	case flow.Quantity.IsTotal() && flow.Largest.Float() > n.limit(rate, length-(l.Steps-1)*flow.ShortestGap):
 		return Broken, false
 	case flow.Quantity.IsTotal():
 		return Sound, true

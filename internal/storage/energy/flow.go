@@ -74,6 +74,15 @@ func (b *FlowBuilder) Room(times []int64, c column.Scaled) int {
 	return len(times)
 }
 
+// roundGap rounds some nanoseconds down to whole seconds, or to one digit if they are less, since jitter would take room.
+func roundGap(gap int64) int64 {
+	unit := second
+	for unit > max(1, gap) {
+		unit /= 10
+	}
+	return gap - gap%unit
+}
+
 // An edge is what decides whether a total's row may have another reading.
 type edge struct {
 	last point.Reading
@@ -82,7 +91,7 @@ type edge struct {
 	known int
 	// These are the row's Largest and ShortestGap, once it has three.
 	largest float64
-	seconds int64
+	gap     int64
 }
 
 func edgeOf(flow *point.Flow, largest float64) edge {
@@ -95,19 +104,19 @@ func (e *edge) advance(r *rule, next point.Reading) bool {
 	admitted := e.known == 0 || plain
 	if e.known >= 2 {
 		leavesZero := e.last.Value.IsZero() && !next.Value.IsZero()
-		admitted = admitted && !leavesZero && !r.standsOut(e.step, step) && e.measure(r, math.Abs(step.Float()), (next.Time-e.last.Time)/second)
+		admitted = admitted && !leavesZero && !r.standsOut(e.step, step) && e.measure(r, math.Abs(step.Float()), roundGap(next.Time-e.last.Time))
 	}
 	e.last, e.step, e.known = next, step, e.known+1
 	return admitted
 }
 
 // measure notes more steps, and reports whether the row would still show that all its steps are sound.
-func (e *edge) measure(r *rule, largest float64, seconds int64) bool {
+func (e *edge) measure(r *rule, largest float64, gap int64) bool {
 	if e.known == 2 {
-		e.seconds = seconds
+		e.gap = gap
 	}
-	e.largest, e.seconds = max(e.largest, largest), min(e.seconds, seconds)
-	return e.largest <= r.limit(r.Kind.Rate, e.seconds*second)
+	e.largest, e.gap = max(e.largest, largest), min(e.gap, gap)
+	return e.largest <= r.limit(r.Kind.Rate, e.gap)
 }
 
 // Joiner finds where one Flow cannot stand for several consecutive rows of a meter.
@@ -135,7 +144,7 @@ func (j *Joiner) Joins(row Row) bool {
 	}
 	own := edgeOf(flow, flow.Largest.Float())
 	if flow.Known > 2 {
-		joins = joins && (flow.Quantity == 0 || j.edge.measure(&j.rule, own.largest, own.seconds))
+		joins = joins && (flow.Quantity == 0 || j.edge.measure(&j.rule, own.largest, own.gap))
 		j.edge.last, j.edge.step, j.edge.known = own.last, own.step, own.known
 	}
 	if !joins {
@@ -226,22 +235,22 @@ func (b *FlowBuilder) addStep(last, next point.Reading) {
 	case b.flow.Known < 2:
 	case plain:
 		b.sum.take(rise)
-		b.measure(rise, (next.Time-last.Time)/second)
+		b.measure(rise, roundGap(next.Time-last.Time))
 	default:
 		b.flow.Breaks++
 	}
 }
 
-// measure notes the size and the seconds of one of a total's later steps.
-func (b *FlowBuilder) measure(step Amount, seconds int64) {
+// measure notes the size and the gap of one of a total's later steps.
+func (b *FlowBuilder) measure(step Amount, gap int64) {
 	if step.isNegative() {
 		step = Amount{}.minus(step)
 	}
 	if b.largest.minus(step).isNegative() {
 		b.largest = step
 	}
-	if b.flow.Known == 2 || seconds < b.flow.ShortestGap {
-		b.flow.ShortestGap = seconds
+	if b.flow.Known == 2 || gap < b.flow.ShortestGap {
+		b.flow.ShortestGap = gap
 	}
 }
 
