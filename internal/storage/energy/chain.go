@@ -98,10 +98,7 @@ func (n *chain) End() *Remainder { return &n.rest }
 func (n *chain) Compact(*Remainder) { n.Interrupt() }
 
 func (n *chain) add(next point.Reading) {
-	links := append(n.rest.Links, Link{Reading: next, Steps: 1, StillSince: next.Time})
-	if n.rest.Links = links; len(links) > n.run+1 {
-		n.judge(&links[len(links)-2], &links[len(links)-1])
-	}
+	n.addLink(Link{Reading: next, Steps: 1, StillSince: next.Time})
 }
 
 // judge makes an Open Link Sound if its step is.
@@ -116,11 +113,11 @@ func (n *chain) judge(before, l *Link) {
 	l.follow(before)
 }
 
-// addLink adds one that follows a reading of the run.
 func (n *chain) addLink(l Link) {
-	links := append(n.rest.Links, l)
-	n.rest.Links = links
-	n.judge(&links[len(links)-2], &links[len(links)-1])
+	n.rest.Links = append(n.rest.Links, l)
+	if last := len(n.rest.Links) - 1; last > n.run {
+		n.judge(&n.rest.Links[last-1], &n.rest.Links[last])
+	}
 }
 
 // addSpan adds the plain steps from the last reading, which is the column's first.

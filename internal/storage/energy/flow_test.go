@@ -194,7 +194,7 @@ func TestSummariesFollowALaterKindOrAreMarked(t *testing.T) {
 		bare := !madeBy.Quantity.IsNew() && rng.IntN(3) == 0
 		sums := tiersOf(madeBy, bare, terms, facts, times, values)
 		for tier, sum := range sums {
-			switch same := terms.Kind == madeBy && facts.Rates == nil && !(bare && sums[0].Estimated); {
+			switch same := terms.Kind == madeBy && facts.Rates == nil && (!bare || !sums[0].Estimated); {
 			case alike(sum, sums[0]):
 				exact++
 			case sum.Estimated && !same:

@@ -89,8 +89,8 @@ func (n *chain) bookMiddle() bool {
 	if from >= to {
 		return false
 	}
-	judged := append(n.copied[:0], run...)
-	n.copied, n.breaks = judged, n.breaks[:0]
+	n.copied, n.breaks = append(n.copied[:0], run...), n.breaks[:0]
+	judged := n.copied
 	n.estimate(judged)
 	for i := from; i < to; i++ {
 		n.book(&judged[i-1], &judged[i])
