@@ -23,8 +23,8 @@ const (
 	overfull      // under half of the reserve is free, beside that
 )
 
-// A tiny piece of work leaves tinyPart times its size free, and a mere entry mereEntryPart times.
-const tinyPart, mereEntryPart = 8, 512
+// tinyPart is how many times its size a tiny piece of work leaves free.
+const tinyPart = 8
 
 // space returns the size of the node's disk, and what is free of it. Both are 0 if they are unknown.
 func (h *Host) space() cluster.Usage {
@@ -128,11 +128,7 @@ func (h *Host) takes(m *pb.Message) bool {
 	backlog := bytes * max(count, int64(m.GetCommit())-int64(m.GetIndex())) / count
 	queued, _ := h.wal.Backlog()
 	const writes = 2 // in the log, and then in files
-	left := h.free.Load() - queued - writes*backlog
-	// Each of a node's groups may send a tiny backlog again and again, and together those must not take what checkpoints are owed.
-	// A mere entry or two may, since the edits that free space are among them.
-	sparesCheckpoints := left >= h.owing.Load() || left >= mereEntryPart*backlog
-	if !h.leavesLogRoom(left, backlog) || !sparesCheckpoints {
+	if !h.leavesLogRoom(h.free.Load()-queued-writes*backlog, backlog) {
 		return false
 	}
 	h.owing.Add(writes * bytes)
