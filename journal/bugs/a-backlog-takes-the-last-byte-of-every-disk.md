@@ -20,3 +20,15 @@ It was left out, since it might refuse a full member the entry that frees its sp
 **Test.** `TestABacklogLeavesRoomForItsCheckpoints`, `TestControlHearsOfEveryDiskThatRefusesPoints`.
 
 **Cost.** A store refuses points sooner, by the size of those entries.
+
+## A later attempt
+
+On `4c6f07b7`, 5 of 60 seeds fill an 8 MiB disk beside two of 32. The store already leads nothing. Each of its groups then sends a backlog of 100 to 160 KiB, which passes for tiny, and the next checkpoint takes the last byte.
+
+| Rule for a backlog on a full disk | Seeds that fail, of 60 |
+|---|---|
+| It leaves 8 times its size free, as now | 5 |
+| It leaves 512 times its size | 0, but a store that its group needs then refuses a backlog that fits |
+| It leaves 8 times, and what checkpoints are owed unless it leaves 512 times (`a6c105b8`) | 1 |
+
+The last was undone, since it adds a number and leaves the bug. Size is a guess at whether the group needs this member. Its leader knows, and should say.
