@@ -54,6 +54,11 @@ const (
 	Seconds      Precision = "s"
 )
 
+// Unit returns the length of one count, or 0 for a precision that is none of those.
+func (p Precision) Unit() time.Duration { return precisionUnits[p] }
+
+var precisionUnits = map[Precision]time.Duration{Nanoseconds: time.Nanosecond, Microseconds: time.Microsecond, Milliseconds: time.Millisecond, Seconds: time.Second}
+
 // Refusal is a set of points that were not acknowledged, for one reason.
 type Refusal struct {
 	Reason    Reason `json:"reason"`

@@ -94,7 +94,7 @@ func completeConsumer(config *consume.Config, format string) error {
 	switch {
 	case format != "line" && format != "json":
 		return fmt.Errorf("--format %q is neither line nor json", format)
-	case !consume.IsPrecision(config.Precision):
+	case config.Precision.Unit() == 0:
 		return fmt.Errorf("--precision %q is not one of ns, us, ms and s", config.Precision)
 	case config.Parallel < 1:
 		return errors.New("--parallel must be at least 1")

@@ -94,8 +94,8 @@ func newWriteCommand() *cobra.Command {
 // newUpload adds the flags that `write` and `import` share.
 func newUpload(cmd *cobra.Command) *upload {
 	u, flags := &upload{cmd: cmd}, cmd.Flags()
-	flags.StringVar(&u.format, "format", "", "lines, csv or parquet (default parquet if it is that, csv for *.csv and *.tsv or with any flag for CSV, else lines)")
-	flags.StringVar((*string)(&u.batches.Precision), "precision", "ns", "`unit` of the timestamps in line protocol: ns, us, ms or s")
+	flags.StringVar(&u.format, "format", "", "lines, json, csv or parquet (default parquet if it is that, csv for *.csv and *.tsv or with any flag for CSV, else lines)")
+	flags.StringVar((*string)(&u.batches.Precision), "precision", "ns", "`unit` of the timestamps in line protocol, or in JSON, whose default is ms: ns, us, ms or s")
 	flags.StringVar(&u.encoding, "encoding", "utf-8", "`name` of the input's encoding, such as windows-1252 or utf-16le")
 	flags.StringVar(&u.access.MeterTag, "meter-tag", client.DefaultMeterTag, "the cluster's --meter-tag, for CSV with --fields or --dry-run")
 	flags.BoolVar(&u.dryRun, "dry-run", false, "print the line protocol instead of sending it")
@@ -144,10 +144,10 @@ func (u *upload) runWith(send func(paths []string) error) {
 func (u *upload) check() error {
 	precisions := []client.Precision{client.Nanoseconds, client.Microseconds, client.Milliseconds, client.Seconds}
 	switch {
-	case !slices.Contains([]string{"", "lines", "csv", "parquet"}, u.format):
-		return fmt.Errorf("--format %q is not one of lines, csv and parquet", u.format)
-	case u.format == "lines" && u.csv.given():
-		return errors.New("--format lines does not go with the flags for CSV")
+	case !slices.Contains([]string{"", "lines", "json", "csv", "parquet"}, u.format):
+		return fmt.Errorf("--format %q is not one of lines, json, csv and parquet", u.format)
+	case (u.format == "lines" || u.format == "json") && u.csv.given():
+		return fmt.Errorf("--format %s does not go with the flags for CSV", u.format)
 	case !slices.Contains(precisions, u.batches.Precision):
 		return fmt.Errorf("--precision %q is not one of %s", u.batches.Precision, precisions)
 	case u.batches.BatchLines < 1 || u.batches.Parallel < 1:
@@ -291,6 +291,10 @@ func (u *upload) readerOf(ctx context.Context, path string, in io.Reader, file *
 	}
 	start, _ := raw.Peek(len(parquettable.Signature)) // An error comes again with the next read.
 	name, isParquet := inputName(path), u.format == "parquet" || string(start) == parquettable.Signature
+	if !isParquet && u.format == "json" {
+		config.Precision = client.Nanoseconds
+		return func(out sink) (int, error) { return u.readJSON(name, u.decode(raw), out) }, u.learnFields(ctx)
+	}
 	if !isParquet && (u.format == "lines" || u.format == "" && !u.csv.given() && !isNamedCSV(path)) {
 		return func(out sink) (int, error) { return u.readLines(name, u.decode(raw), out) }, nil
 	}
@@ -322,7 +326,7 @@ func (u *upload) readLines(name string, text io.Reader, out sink) (int, error) {
 		case err != nil:
 			return in.Number, err
 		case u.converts && bytes.Contains(line, []byte("\ufffd")) && !bytes.HasPrefix(line, []byte("#")):
-			u.summary.add(name, invalidLine(in.Number, errors.New("it has bytes that are no text in the input's encoding; check --encoding")))
+			u.summary.add(name, invalidLine(in.Number, errNotInEncoding))
 			continue
 		case in.Number == 1 && !bytes.ContainsAny(line, "=#") && bytes.ContainsAny(line, ",;\t|"):
 			u.cmd.PrintErrf("%s: this looks like CSV, which needs --format csv unless it is named *.csv\n", name)

@@ -2,6 +2,7 @@ package clients
 
 import (
 	"fmt"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -36,4 +37,20 @@ func TestAReadingInJSONIsStoredExactlyOrRefusedByItself(t *testing.T) {
 	localtest.Must(t, localtest.Contains(refused[0].Detail, "line 2: a meter id must", "no such field"))
 	want := []reading{{"007", now, 230.1, 1}, {"541448800000000001", now, 230.1, 1}, {"541448800000000002.0", now, 230.1, 1}}
 	localtest.Must(t, audit(t.Context(), api, "", want, time.Now()))
+}
+
+func TestTheCommandsWriteAndImportJSON(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, local.Config{Settings: []string{"--meter-tag=device"}})
+	now := time.Now().UnixMilli() - 1
+	for _, verb := range []string{"write", "import"} {
+		want := []reading{{verb + "/a", now, 230.1, 1}, {verb + "/b", now, 230.2, 2}}
+		command := exec.Command(localtest.Binary(t), verb, "--format=json", "--url", cluster.RouterURLs()[0])
+		command.Stdin = strings.NewReader("\ufeff" + inJSON(want[:1]) + "\r\n{}\r\n" + inJSON(want[1:]))
+		said, err := command.CombinedOutput()
+		if err == nil || !strings.Contains(string(said), `line 2: a reading needs one "meter"`) {
+			t.Errorf("%s ended with %v: %s", verb, err, said)
+		}
+		localtest.Must(t, audit(t.Context(), localtest.Client(t, cluster), verb, want, time.Now()))
+	}
 }

@@ -23,19 +23,12 @@ const (
 	loggedLetters = 3
 )
 
-var units = map[client.Precision]time.Duration{
-	client.Nanoseconds: time.Nanosecond, client.Microseconds: time.Microsecond, client.Milliseconds: time.Millisecond, client.Seconds: time.Second,
-}
-
-// IsPrecision reports whether a Config may have it.
-func IsPrecision(p client.Precision) bool { return units[p] != 0 }
-
 // carry settles a lane's records in order, until it fails or the context ends.
 func (c *consumer) carry(ctx context.Context, lane <-chan []*kgo.Record) error {
 	var b batch
 	precision := c.Precision
 	if c.JSON {
-		b.json = &jsonreading.Converter{MeterTag: c.meterTag, Unit: units[c.Precision]}
+		b.json = &jsonreading.Converter{MeterTag: c.meterTag, Unit: c.Precision.Unit()}
 		precision = client.Nanoseconds
 	}
 	for {

@@ -47,7 +47,7 @@ type Converter struct {
 // number from 1. If the text is not JSON, Append fails, and the caller drops what it has been told.
 func (c *Converter) Append(dst, text []byte, refuse func(reading int, cause error)) ([]byte, error) {
 	number := 0
-	err := c.each(text, func() error {
+	err := c.each(c.sourceOf(text), func() error {
 		number++
 		cause, err := c.read()
 		if cause != nil {
@@ -63,7 +63,7 @@ func (c *Converter) Append(dst, text []byte, refuse func(reading int, cause erro
 
 // Split returns the text of each reading, up to any fault in the JSON.
 func (c *Converter) Split(text []byte) (readings [][]byte) {
-	_ = c.each(text, func() error {
+	_ = c.each(c.sourceOf(text), func() error {
 		reading, err := c.decoder.ReadValue()
 		if err == nil {
 			readings = append(readings, bytes.Clone(reading))
@@ -73,10 +73,30 @@ func (c *Converter) Split(text []byte) (readings [][]byte) {
 	return readings
 }
 
-// each calls consume whenever the decoder stands before a reading.
-func (c *Converter) each(text []byte, consume func() error) (err error) {
+// Stream passes each reading's line, or the cause to refuse it, to take as soon as that reading is whole. It ends with take's error.
+func (c *Converter) Stream(text io.Reader, take func(line []byte, cause error) error) error {
+	var line []byte
+	return c.each(text, func() error {
+		cause, err := c.read()
+		if err != nil {
+			return err
+		}
+		if line = line[:0]; cause == nil {
+			line = c.appendLine(line)
+		}
+		return take(line, cause)
+	})
+}
+
+// sourceOf returns a reader that the decoder uses in place, with no copy.
+func (c *Converter) sourceOf(text []byte) *bytes.Buffer {
 	c.source = *bytes.NewBuffer(bytes.TrimPrefix(text, []byte("\ufeff")))
-	c.decoder.Reset(&c.source, lenient...)
+	return &c.source
+}
+
+// each calls consume whenever the decoder stands before a reading.
+func (c *Converter) each(text io.Reader, consume func() error) (err error) {
+	c.decoder.Reset(text, lenient...)
 	for err == nil {
 		switch kind := c.decoder.PeekKind(); {
 		case kind == 0, kind == ']', kind == '[' && c.decoder.StackDepth() == 0:
