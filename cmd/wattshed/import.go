@@ -142,7 +142,11 @@ func (r *importRun) sortAll(ctx context.Context) error {
 
 // readAll gives the rows of all the inputs to take, each with its tag.
 func (r *importRun) readAll(take importer.Row) error {
-	unit, _ := time.ParseDuration("1" + string(r.batches.Precision)) // It has been checked.
+	unit := r.batches.Precision.Unit()
+	if r.format == "json" {
+		// Its readings come as lines that are stamped in nanoseconds, and have the cluster's tag.
+		unit, r.access.MeterTag = time.Nanosecond, r.settings.MeterTag
+	}
 	rows := &rowSink{lines: importer.Lines{Settings: r.settings, Unit: unit}, chosen: r.csv.options.Fields, take: take, failure: r.spool.Err}
 	r.collector = rows
 	defer tellProgress(r.cmd, func() string { return fmt.Sprintf("So far %s rows read.", humanize.Comma(rows.counted.Load())) })()

@@ -45,7 +45,7 @@ func TestTheCommandsWriteAndImportJSON(t *testing.T) {
 	now := time.Now().UnixMilli() - 1
 	for _, verb := range []string{"write", "import"} {
 		want := []reading{{verb + "/a", now, 230.1, 1}, {verb + "/b", now, 230.2, 2}}
-		command := exec.Command(localtest.Binary(t), verb, "--format=json", "--url", cluster.RouterURLs()[0])
+		command := exec.Command(localtest.Binary(t), verb, "--format=json", "--precision=ms", "--url", cluster.RouterURLs()[0])
 		command.Stdin = strings.NewReader("\ufeff" + inJSON(want[:1]) + "\r\n{}\r\n" + inJSON(want[1:]))
 		said, err := command.CombinedOutput()
 		if err == nil || !strings.Contains(string(said), `line 2: a reading needs one "meter"`) {
