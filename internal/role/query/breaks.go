@@ -25,6 +25,9 @@ func (r *Reader) Breaks(ctx context.Context, q BreaksQuery) (*Answer, error) {
 	if !s.terms.Kind.Quantity.IsTotal() {
 		return nil, rpc.Errorf(rpc.Invalid, "the field has the kind %v, and only a register, a net or a counter has breaks", s.terms.Kind)
 	}
+	if s.older {
+		return nil, errOlderFormat
+	}
 	s.byMeter, s.terms.OnlyBreaks = true, true
 	return r.openEnergy(ctx, q.Query, q.Field, Grouping{ByMeter: true}, s)
 }

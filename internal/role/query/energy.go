@@ -28,7 +28,7 @@ type EnergyQuery struct {
 }
 
 var (
-	errOlderTotals = rpc.Errorf(rpc.Unavailable, "a register's energy, and a hold under a cold bucket, need cluster format 5; ask again once every node is upgraded")
+	errOlderFormat = rpc.Errorf(rpc.Unavailable, "a list of breaks, and a hold under a cold bucket, need cluster format 5; ask again once every node is upgraded")
 	errManyBreaks  = rpc.Errorf(rpc.Invalid, "a meter has more breaks than fit in a query's memory; choose a shorter range, or correct its kind or its rate")
 )
 
@@ -63,14 +63,14 @@ func (r *Reader) energySurvey(field int, hold time.Duration) (*survey, error) {
 		Kind: settings.FieldKinds[name], First: cmp.Or(settings.FirstKinds[name], settings.FieldKinds[name]),
 		Hold: cmp.Or(hold, max(DefaultHold, settings.ColdBucket)), Bucket: settings.ColdBucket, OwnHolds: hold == 0,
 	}
-	switch q := s.terms.Kind.Quantity; {
-	case q == 0:
+	switch {
+	case s.terms.Kind.Quantity == 0:
 		return nil, rpc.Errorf(rpc.Invalid, "the field %[1]s has no kind, so its energy is not defined; declare one with "+
 			"`wattshed settings --field-kind %[1]s=power`, or power_end, energy, energy_end, register, net or counter", name)
 	case hold > MaxHold:
 		return nil, rpc.Errorf(rpc.Invalid, "hold is over the limit of %d days", int64(MaxHold)/day)
-	case s.older && (!q.IsPower() || s.terms.Hold < settings.ColdBucket):
-		return nil, errOlderTotals
+	case s.older && s.terms.Hold < settings.ColdBucket:
+		return nil, errOlderFormat
 	}
 	return s, nil
 }
@@ -251,6 +251,9 @@ func (b *energyBooks) appendRow(r *Rows, sum *energyCell, step point.Span) {
 		per = float64(time.Second)
 	case b.survey.perHour:
 		per = length
+	}
+	if b.survey.older && sum.Estimated {
+		sum.InDoubt = sum.Gross()
 	}
 	figures := [...]point.Value{
 		figure(sum.Covered.Scaled(1, length)), figure(sum.Net().Scaled(times, per)), figure(sum.Gain.Scaled(times, per)), figure(-sum.Loss.Scaled(times, per)),

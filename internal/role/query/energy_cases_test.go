@@ -152,15 +152,26 @@ func TestAHoldIsHonouredExactlyOrRefused(t *testing.T) {
 	}
 }
 
-func TestOnlyAPowersEnergyIsServedBeforeTheClusterHasFormat5(t *testing.T) {
-	for kind, code := range map[string]rpc.Code{"power": 0, "register": rpc.Unavailable} {
-		c := energyCluster(kindOf(t, kind), alternating(t, longBegin+oneHour/2), readingsOf(longBegin, 60*second, slices.Repeat([]float64{6}, 60)...))
-		c.Current.Format = cluster.FormatSteps - 1
-		coolBelow(c, longEnd)
-		var q query.EnergyQuery
-		q.From, q.To = longBegin, longBegin+oneHour
-		if rows, err := energyRows(t, c, q); code == 0 && rows[longBegin].value != 6 || code != 0 && rpc.CodeOf(err) != code {
-			t.Errorf("a %s gives %+v: %v", kind, rows, err)
+func TestEnergyIsServedBeforeTheClusterHasFormat5(t *testing.T) {
+	rising := seriesOf(600, func(i int) float64 { return float64(100 + i) })
+	for _, c := range []struct {
+		kind   string
+		values []float64
+		want   energyRow
+	}{
+		{"power", slices.Repeat([]float64{6}, 600), energyRow{value: 54, imported: 54}},
+		{"register", rising, energyRow{value: 540, imported: 540}},
+		{"register", slices.Concat(rising[:297], []float64{0}, rising[298:]), energyRow{540, 540, 0, 2, 540, true, false}},
+	} {
+		for _, coldBelow := range []int64{longBegin, longEnd} {
+			old := energyCluster(kindOf(t, c.kind), alternating(t, longBegin+5*oneHour), readingsOf(longBegin, 60*second, c.values...))
+			old.Current.Format = cluster.FormatSteps - 1
+			coolBelow(old, coldBelow)
+			var q query.EnergyQuery
+			q.From, q.To = longBegin, longBegin+9*oneHour
+			if rows, err := energyRows(t, old, q); rows[longBegin] != c.want {
+				t.Errorf("a %s gives %+v, want %+v: %v", c.kind, rows, c.want, err)
+			}
 		}
 	}
 }

@@ -1,9 +1,7 @@
 package query
 
 import (
-	"iter"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -15,12 +13,11 @@ import (
 // piecesPerNote keeps a note within the size of a run's frame.
 const piecesPerNote = 4096
 
-// The head of a run has these flags.
+// The head of a run has these flags, and above them how many readings follow its first.
 const (
 	runFirstGuessed = 1 << iota
 	runLastGuessed
-	runHasLast
-	runHeads
+	runFlagBits = iota
 )
 
 // The head of a link has these flags, and its verdict above them. The router judges a single step again, so that needs no figures.
@@ -31,31 +28,27 @@ const (
 	linkFlagBits = iota
 )
 
-// partsOf yields a remainder in parts that each fit a note.
-func partsOf(rest *energy.Remainder) iter.Seq[energy.Remainder] {
-	return func(yield func(energy.Remainder) bool) {
-		for runs := range slices.Chunk(rest.Runs, piecesPerNote) {
-			if !yield(energy.Remainder{Facts: rest.Facts, Runs: runs}) {
-				return
-			}
+// send writes the notes of what is left of the meter in hand.
+func (e *energyPage) send(rest *energy.Remainder) {
+	older, stays := e.req.survey.older, e.ledger.roll.stays
+	for from, pieces := 0, len(rest.Runs)+len(rest.Links); from < pieces; from += piecesPerNote {
+		note := appendInts(e.note[:0], int64(len(stays)))
+		for _, stay := range stays {
+			note = appendText(appendInts(note, stay.From, stay.To-stay.From), stay.key)
 		}
-		for links := range slices.Chunk(rest.Links, piecesPerNote) {
-			if !yield(energy.Remainder{Facts: rest.Facts, Links: links}) {
-				return
-			}
+		if !older {
+			note = appendFacts(note, &rest.Facts)
 		}
+		switch to := min(pieces, from+piecesPerNote); {
+		case len(rest.Runs) > 0:
+			e.note = appendRuns(note, rest.Runs[from:to])
+		case older:
+			e.note = e.appendOlderRuns(note, rest.Links, from, to)
+		default:
+			e.note = appendLinks(note, rest.Links[from:to])
+		}
+		e.addNote(noteOfRemainder, e.id, e.note)
 	}
-}
-
-func (s *survey) appendRemainder(note []byte, stays []stay, rest energy.Remainder) []byte {
-	note = appendInts(note, int64(len(stays)))
-	for _, stay := range stays {
-		note = appendText(appendInts(note, stay.From, stay.To-stay.From), stay.key)
-	}
-	if !s.older {
-		note = appendFacts(note, &rest.Facts)
-	}
-	return appendLinks(appendRuns(note, rest.Runs), rest.Links)
 }
 
 func (p *parser) remainder(s *survey) (stays []stay, rest energy.Remainder) {
@@ -66,10 +59,13 @@ func (p *parser) remainder(s *survey) (stays []stay, rest energy.Remainder) {
 	if !s.older {
 		rest.Facts = p.facts()
 	}
-	if s.terms.Kind.Quantity.IsTotal() {
-		rest.Links = p.links()
-	} else {
+	switch {
+	case !s.terms.Kind.Quantity.IsTotal():
 		rest.Runs = p.runs()
+	case s.older:
+		rest.Links = p.olderLinks()
+	default:
+		rest.Links = p.links()
 	}
 	return stays, rest
 }
@@ -113,26 +109,40 @@ func (p *parser) number() point.Value {
 	return v
 }
 
+// appendRun appends a run whose times follow the last, and returns its own last time.
+func appendRun(note []byte, last int64, ends []point.Reading, firstGuessed, lastGuessed bool) ([]byte, int64) {
+	note = append(note, byte(int64(len(ends)-1)<<runFlagBits|flag(firstGuessed, runFirstGuessed)|flag(lastGuessed, runLastGuessed)))
+	for _, end := range ends {
+		note, last = appendValue(appendInts(note, end.Time-last), end.Value), end.Time
+	}
+	return note, last
+}
+
+// run reads the readings of a run into some room, and moves the last time on.
+func (p *parser) run(last *int64, room []point.Reading) (ends []point.Reading, firstGuessed, lastGuessed bool) {
+	head := p.Below(len(room) << runFlagBits)
+	ends = room[:1+head>>runFlagBits]
+	for i := range ends {
+		*last += p.Int()
+		ends[i] = point.Reading{Time: *last, Value: p.number()}
+	}
+	return ends, head&runFirstGuessed != 0, head&runLastGuessed != 0
+}
+
 func appendRuns(note []byte, runs []energy.Run) []byte {
 	var last int64
 	for i := range runs {
 		run := &runs[i]
-		note = append(note, byte(flag(run.FirstGuessed, runFirstGuessed)|flag(run.LastGuessed, runLastGuessed)|flag(run.Known > 1, runHasLast)))
-		for _, reading := range run.Ends[:run.Known] {
-			note, last = appendValue(appendInts(note, reading.Time-last), reading.Value), reading.Time
-		}
+		note, last = appendRun(note, last, run.Ends[:run.Known], run.FirstGuessed, run.LastGuessed)
 	}
 	return note
 }
 
 func (p *parser) runs() (runs []energy.Run) {
 	for last := int64(0); len(p.Rest) > 0; {
-		head := p.Below(runHeads)
-		run := energy.Run{Known: 1 + head/runHasLast, FirstGuessed: head&runFirstGuessed != 0, LastGuessed: head&runLastGuessed != 0}
-		for i := range run.Known {
-			last += p.Int()
-			run.Ends[i] = point.Reading{Time: last, Value: p.number()}
-		}
+		var run energy.Run
+		ends, firstGuessed, lastGuessed := p.run(&last, run.Ends[:])
+		run.Known, run.FirstGuessed, run.LastGuessed = len(ends), firstGuessed, lastGuessed
 		runs = append(runs, run)
 	}
 	return runs

@@ -39,9 +39,6 @@ type energyPage struct {
 }
 
 func (p *pager) fillEnergy() error {
-	if p.req.survey.older && !p.req.survey.terms.Kind.Quantity.IsPower() {
-		return errOlderTotals
-	}
 	roll, err := p.openRoll()
 	if err != nil {
 		return err
@@ -50,7 +47,9 @@ func (p *pager) fillEnergy() error {
 	e := &energyPage{pager: p, grid: newPageGrid[energyCell](p, &rowSteps, energyCellBytes), absences: meterSpans{ahead: s.foreign}, homes: meterSpans{ahead: s.home}}
 	e.ledger, e.bucket = ledger{cells: e.grid.grid, roll: roll, grant: e.grid.grant}, int64(p.src.Settings().ColdBucket)
 	terms := s.terms
-	terms.Bucket = time.Duration(e.bucket)
+	if terms.Bucket, terms.NoParts = time.Duration(e.bucket), s.older; s.older {
+		s.read = point.Span{From: p.req.sel.From, To: p.req.sel.To}
+	}
 	e.integrator = energy.NewIntegrator(terms, &e.ledger)
 	e.cutsBuckets = !rowSteps.fits(e.bucket, s.span.From, min(s.span.To, p.src.ColdBelow()))
 	// The time around the range may be cold whatever the steps, so the tiers are read by bucket.
@@ -204,8 +203,5 @@ func (e *energyPage) finish(rest *energy.Remainder) {
 		return
 	}
 	e.integrator.Compact(rest)
-	for part := range partsOf(rest) {
-		e.note = s.appendRemainder(e.note[:0], e.ledger.roll.stays, part)
-		e.addNote(noteOfRemainder, e.id, e.note)
-	}
+	e.send(rest)
 }

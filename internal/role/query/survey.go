@@ -38,7 +38,7 @@ type survey struct {
 	// For energy, since is a time from which there are no readings yet.
 	terms energy.Terms
 	since int64
-	// older is set if a report of energy is in the form of cluster format 4, which only serves a power.
+	// older is set if a report of energy is in the form of cluster format 4.
 	older bool
 	// margins are how far before and after its span a report of energy reads every meter. They are not sent.
 	margins [2]int64

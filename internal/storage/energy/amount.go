@@ -153,7 +153,7 @@ func (p Parts) Net() Amount {
 	return p.Gain
 }
 
-// gross returns import plus export.
-func (p Parts) gross() Amount { return p.Gain.minus(p.Loss) }
+// Gross returns import plus export.
+func (p Parts) Gross() Amount { return p.Gain.minus(p.Loss) }
 
 func partsOf(flow *point.Flow) Parts { return Parts{AmountOf(flow.Gain), AmountOf(flow.Loss)} }

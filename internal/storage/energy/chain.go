@@ -191,7 +191,7 @@ func (n *chain) hidden(row *Row) Link {
 		offset.join(difference(e.Initial, e.Final, point.Zero))
 	}
 	if len(exchanges) > 0 && l.Verdict == Sound {
-		most := n.limit(rate, to.Time-from.Time+longestStill) + l.gross().Float()
+		most := n.limit(rate, to.Time-from.Time+longestStill) + l.Gross().Float()
 		if offset.isNegative() && n.Kind.Quantity != point.Net {
 			l.Gain.join(offset)
 		} else {
@@ -214,7 +214,7 @@ func (n *chain) hidden(row *Row) Link {
 // judgeHidden says what a row shows of its hidden steps, which have a Link and last so many nanoseconds, at a rate.
 func (n *chain) judgeHidden(row *Row, l *Link, rate float64, length int64) (_ Verdict, guessed bool) {
 	flow, first, mayFall := row.Flow, n.terms.First, n.Kind.Quantity == point.Net
-	size := l.gross().Float()
+	size := l.Gross().Float()
 	switch {
 	case equal(row.Least, row.Greatest):
 		return Sound, false
@@ -328,9 +328,9 @@ func (n *chain) book(before, l *Link) {
 			parts = Parts{l.Gain.share(part, to-from), l.Loss.share(part, to-from)}
 		}
 		sum.add(parts)
-		if sum.cover(part); doubted {
-			sum.Estimated = true
-			sum.InDoubt.join(parts.gross())
+		sum.cover(part)
+		if sum.Estimated = sum.Estimated || doubted; doubted && !n.terms.NoParts {
+			sum.InDoubt.join(parts.Gross())
 		}
 	}
 	switch n.moveTo(from); {

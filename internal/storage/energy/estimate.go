@@ -56,7 +56,7 @@ func (n *chain) survey(links []Link) {
 		before, l := &links[i-1], &links[i]
 		switch l.Verdict {
 		case Sound:
-			counted.join(l.gross())
+			counted.join(l.Gross())
 		case Open:
 			wrap, _ := n.step(before.Reading, l.Reading, before.StillSince)
 			l.take(wrap)

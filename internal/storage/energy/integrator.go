@@ -36,6 +36,8 @@ type Terms struct {
 	OwnHolds bool
 	// OnlyBreaks is set if the caller wants those, and no energy.
 	OnlyBreaks bool
+	// NoParts leaves each Sum's InDoubt at 0.
+	NoParts bool
 }
 
 // HoldFor returns the hold of a meter that reports at an interval.
