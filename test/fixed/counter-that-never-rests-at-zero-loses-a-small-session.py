@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
-"""A counter shows a single 0 between sessions. One of two readings ends below the first of the next, and is lost with no `estimated`.
-A register that is reset by the clock, and then sends a false zero, gives the same readings.
+"""A counter that is declared as a register shows a single 0 between sessions. One of two readings ends below the first of the next.
 
-Promise: a reset cancels nothing. With TRIGGER=0 the counter rests at 0 before that session, and the row says `estimated`.
+Promise: energy is exact or marked. With TRIGGER=0 the counter rests at 0 before that session.
 """
 from rig import *
 

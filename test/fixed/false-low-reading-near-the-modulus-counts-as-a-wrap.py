@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
-"""A register that is 20 kWh below its modulus sends one false reading of 0.1. That counts as a wrap.
-Only the next step says `estimated`, so a range that ends at the false reading has no mark.
+"""A register that is 20 kWh below its modulus sends one false reading of 0.1, which passes for a wrap. The range ends at that reading.
 
-Promise: false low readings add nothing. With TRIGGER=0 the false reading is 0.
+Promise: energy near a break is marked in every range. With TRIGGER=0 the false reading is 0.
 """
 from rig import *
 

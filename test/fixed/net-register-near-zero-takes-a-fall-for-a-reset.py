@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
-"""A net register that stands under 1 kWh falls by over half in one step, and rises again. The fall is dropped as a reset, with no `estimated`.
-A plug's register that is reset daily gives the same readings. The release c330190e counts the fall, and so cancels that plug's day.
+"""A net total that is declared as a register stands under 1 kWh, falls by over half in one step, and rises again.
 
-Promise: a fall within `slack` is negative energy. With TRIGGER=0 the register falls by less than half.
+Promise: energy is exact or marked. With TRIGGER=0 it falls by less than half.
 """
 from rig import *
 

@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
-"""A register at 5,000 that rises by 1 kWh a day twice reads 5 kWh low. The fall is marked `estimated`.
-Its return counts as energy, with no mark in a range that begins after the fall.
+"""A register at 5,000 that rises by 1 kWh a day twice reads 5 kWh low. The range begins after the fall, and has the return.
 
-Promise: false low readings add nothing. With TRIGGER=0 there is only one.
+Promise: energy near a break is marked in every range. With TRIGGER=0 there is only one false reading.
 """
 from rig import *
 

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """A register sends false low readings other than 0, and returns in the middle of the next bucket, which has a spike too.
-The release c330190e summarized both. After the upgrade, the return still counts as energy, and the row does not say `estimated`.
+The release c330190e summarizes both, and the cluster is then upgraded.
 
-Promise: false low readings add nothing. With TRIGGER=0 this program makes the summaries. Needs $WATTSHED_RELEASES.
+Promise: older summaries are marked where they cannot be judged. With TRIGGER=0 this program makes the summaries. Needs $WATTSHED_RELEASES.
 """
 from rig import *
 

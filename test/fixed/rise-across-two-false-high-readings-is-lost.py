@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A register sends the same far too high reading twice in a row. Its true rise across them is lost, with breaks and no `estimated`.
+"""A register sends the same far too high reading twice in a row.
 
-Promise: energy is exact, or says how it is not. With TRIGGER=0 there is only one false reading.
+Promise: energy is exact or marked. With TRIGGER=0 there is only one false reading.
 """
 from rig import *
 
