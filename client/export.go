@@ -25,6 +25,8 @@ type ExportProgress struct {
 type ExportOptions struct {
 	// Patience is how long the export may fail without progress before it is given up. The default is a minute.
 	Patience time.Duration
+	// Precision is the unit of the files' times: Nanoseconds, which is the default, or Microseconds, which Spark needs.
+	Precision Precision
 	// Progress, if set, is called every few seconds.
 	Progress func(ExportProgress)
 }
@@ -43,6 +45,9 @@ func (c *Client) ExportTo(ctx context.Context, url string, q Query, options Expo
 	body := map[string]any{
 		"url": url, "from": q.From.UTC(), "to": q.To.UTC(), "prefix": q.Prefix,
 		"step": q.Values().Get("step"), "tz": q.Zone, "fields": append([]string{}, q.Fields...),
+	}
+	if options.Precision != "" && options.Precision != Nanoseconds {
+		body["precision"] = options.Precision
 	}
 	for sound := time.Now(); ; time.Sleep(pause) {
 		var next ExportProgress

@@ -55,8 +55,10 @@ func mayFill(cmd *cobra.Command, flag string) bool {
 	return false
 }
 
-// skippedBy has, by command, the flags that it may not fill but can go on without. Input is then stored whole, or refused.
-var skippedBy = map[string]string{"write": "fields meter", "import": "fields meter", "labels import": "column", "exchanges import": "column"}
+// skippedBy has, by command, the flags that it may not fill but can go on without. Data is then handled whole, or refused.
+var skippedBy = map[string]string{
+	"write": "fields meter", "import": "fields meter", "labels import": "column", "exchanges import": "column", "export": "precision",
+}
 
 func maySkip(cmd *cobra.Command, flag string) bool {
 	return slices.Contains(strings.Fields(skippedBy[nameOf(cmd)]), flag)

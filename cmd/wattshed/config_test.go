@@ -19,7 +19,7 @@ func TestEveryFlagObeysTheFileAndTheEnvironmentOrIsRefusedByName(t *testing.T) {
 	values := map[string]string{"bool": "true", "duration": "3s", "stringToString": "a=b"}
 	onlyNoted := map[string]bool{
 		"write fields": true, "write meter": true, "import fields": true, "import meter": true,
-		"labels import column": true, "exchanges import column": true,
+		"labels import column": true, "exchanges import column": true, "export precision": true,
 	}
 	var visit func(path []string, cmd *cobra.Command)
 	visit = func(path []string, cmd *cobra.Command) {

@@ -38,6 +38,7 @@ func newExportCommand() *cobra.Command {
 		flags.Var(new(singleValue), name, help)
 	}
 	flags.StringSlice("field", nil, "`name` of a field to export; may be repeated (default all)")
+	precision := flags.String("precision", "ns", "`unit` of the files' times: ns, or us for microseconds, which Spark needs")
 	patience := flags.Duration("patience", time.Minute, "give up once it has failed for this long without progress")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("from"), cmd.MarkFlagRequired("to")))
 	return withClient(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
@@ -47,12 +48,13 @@ func newExportCommand() *cobra.Command {
 		}
 		notices, shown := cmd.ErrOrStderr(), time.Now()
 		fmt.Fprintf(notices, "Exporting --from %s --to %s.\n", q.From.UTC().Format(time.RFC3339Nano), q.To.UTC().Format(time.RFC3339Nano))
-		end, err := c.ExportTo(cmd.Context(), args[0], q, client.ExportOptions{Patience: *patience, Progress: func(p client.ExportProgress) {
+		options := client.ExportOptions{Patience: *patience, Precision: client.Precision(*precision), Progress: func(p client.ExportProgress) {
 			if time.Since(shown) > progressEvery {
 				shown = time.Now()
 				fmt.Fprintf(notices, "%d of %d parts are done, with %s rows so far. %s\n", p.PartsDone, p.Parts, humanize.Comma(p.Rows), p.Trouble)
 			}
-		}})
+		}}
+		end, err := c.ExportTo(cmd.Context(), args[0], q, options)
 		if err != nil {
 			return err
 		}

@@ -38,6 +38,8 @@ const (
 	FormatDoubts Format = 5
 	// FormatBackupLock has control's record of a running backup.
 	FormatBackupLock Format = 5
+	// FormatMicroseconds has exports whose times count microseconds.
+	FormatMicroseconds Format = 5
 	// FormatNamedUploads has intents that name the objects which an upload may still create.
 	FormatNamedUploads Format = 5
 )

@@ -99,6 +99,7 @@ func OpenVetted(address string, roots *x509.CertPool, vet Vet) (*S3, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cold URL %s: %w", address, err)
 	}
+	core.SetS3EnableDualstack(strings.Contains(u.Host, ".dualstack.")) // The library would swap Amazon's host for one that a firewall may not know.
 	s := &S3{core: core, bucket: name, folder: folder, patience: callTimeout, epoch: epoch}
 	s.pacer.ping = s.ping
 	return s, nil
@@ -123,11 +124,18 @@ func callContext() (context.Context, context.CancelFunc) {
 }
 
 // Create makes the bucket if it is missing. It asks first, since credentials that may use a bucket
-// often may not create one.
+// often may not create one. Those for one prefix may not even ask, but may list that prefix.
 func (s *S3) Create() error {
 	ctx, cancel := callContext()
 	defer cancel()
 	exists, err := s.core.BucketExists(ctx, s.bucket)
+	if s.folder != "" && minio.ToErrorResponse(err).StatusCode == http.StatusForbidden {
+		exists, err = true, nil
+		for object := range s.core.Client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.folder, MaxKeys: 1}) {
+			err = object.Err
+			break
+		}
+	}
 	if err == nil && !exists {
 		err = s.core.MakeBucket(ctx, s.bucket, minio.MakeBucketOptions{})
 	}

@@ -5,7 +5,9 @@ import (
 	"net/url"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/replication/member"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
 	"github.com/veltra-grid/wattshed/internal/server/bulkexport"
 )
@@ -15,13 +17,14 @@ const exportPatience = time.Second
 
 // exportBody has the parameters of a read, and the URL to which its rows go.
 type exportBody struct {
-	URL    string   `json:"url"`
-	From   string   `json:"from"`
-	To     string   `json:"to"`
-	Prefix string   `json:"prefix"`
-	Step   string   `json:"step"`
-	Zone   string   `json:"tz"`
-	Fields []string `json:"fields"`
+	URL       string   `json:"url"`
+	From      string   `json:"from"`
+	To        string   `json:"to"`
+	Prefix    string   `json:"prefix"`
+	Step      string   `json:"step"`
+	Zone      string   `json:"tz"`
+	Fields    []string `json:"fields"`
+	Precision string   `json:"precision"`
 }
 
 // ExportRoutes have the stores write a range to a bucket.
@@ -38,6 +41,9 @@ func ExportRoutes(agent *member.Agent) []Route {
 		request, err := body.request(view.Settings.Fields)
 		if err != nil {
 			return nil, err
+		}
+		if request.Microseconds && view.Format < cluster.FormatMicroseconds {
+			return nil, rpc.Errorf(rpc.Unavailable, "an export in microseconds needs cluster format %d, which begins once every node is upgraded", cluster.FormatMicroseconds)
 		}
 		admin := adminOf(agent, r)
 		view, _ = agent.Fresh(exportPatience) // An export goes on without control, by the view that this node has.
@@ -62,6 +68,9 @@ func (b *exportBody) request(fields []string) (bulkexport.Request, error) {
 		f.fail("from must not be after to")
 	}
 	r := bulkexport.Request{From: time.Unix(0, q.From).UTC(), To: time.Unix(0, q.To).UTC(), Prefix: b.Prefix, Step: g.Step, Zone: b.Zone, Fields: b.Fields}
+	if r.Microseconds = b.Precision == "us"; !r.Microseconds && b.Precision != "" && b.Precision != "ns" {
+		f.fail("precision must be ns or us")
+	}
 	if g.Period != 0 {
 		r.Period = b.Step
 	}

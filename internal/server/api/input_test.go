@@ -80,7 +80,7 @@ func TestAQuestionAboutLastRowsSaysHowFarBackItLookedInEveryFormat(t *testing.T)
 	}
 }
 
-func TestInfluxQLIsRefusedUnlessAllOfItCreatesDatabases(t *testing.T) {
+func TestInfluxQLIsRefusedUnlessAllOfItCreatesOrListsDatabases(t *testing.T) {
 	ask := func(inURL, contentType, body string) *httptest.ResponseRecorder {
 		request, answer := httptest.NewRequest(http.MethodPost, "/query?db=d&epoch=ms&"+inURL, strings.NewReader(body)), httptest.NewRecorder()
 		request.Header.Set("Content-Type", contentType)
@@ -91,9 +91,10 @@ func TestInfluxQLIsRefusedUnlessAllOfItCreatesDatabases(t *testing.T) {
 	for statements, results := range map[string]int{
 		`CREATE DATABASE "telegraf"`: 1, " create\ndatabase my_db ;\n": 1, `CREATE DATABASE IF NOT EXISTS x`: 1,
 		`CREATE DATABASE "a\"; DROP DATABASE b"`: 1, `CREATE DATABASE a; CREATE DATABASE "b"`: 2,
-		``: 0, `;`: 0, `CREATE DATABASE`: 0, `CREATE DATABASE "a`: 0, `SHOW DATABASES`: 0, `DROP SERIES WHERE meter='a'`: 0,
+		``: 0, `;`: 0, `CREATE DATABASE`: 0, `CREATE DATABASE "a`: 0, `SHOW DATABASES`: 1, `SHOW DATABASES x`: 0, `DROP SERIES WHERE meter='a'`: 0,
 		`CREATE DATABASE x;DROP SERIES WHERE meter='a'`: 0, "CREATE DATABASE x\nDELETE FROM reading": 0,
 		`CREATE DATABASE "a\\"; DROP DATABASE "b"`: 0, `CREATE DATABASE x WITH DURATION 30d`: 0,
+		`show databases;CREATE DATABASE x WITH REPLICATION 1`: 2, `CREATE DATABASE x WITH REPLICATION 1 SHARD DURATION 1h`: 0,
 	} {
 		answer := ask("", form, "q="+url.QueryEscape(statements))
 		if strings.Count(answer.Body.String(), "statement_id") != results || (answer.Code == http.StatusOK) != (results > 0) {

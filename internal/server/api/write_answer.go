@@ -12,6 +12,10 @@ import (
 	"github.com/veltra-grid/wattshed/internal/server/intake"
 )
 
+// finalForInflux ends the error of a 422. InfluxDB's Java client goes by such words and not by the status, and without them would send
+// the batch again and again, while later ones wait.
+const finalForInflux = "; unable to parse or store those lines, so do not send them again"
+
 // ExplainWrite returns the status and the JSON for a write that was not stored whole.
 func ExplainWrite(outcome intake.Outcome) (status int, body func(*bufio.Writer)) {
 	if fault := outcome.Fault; fault != nil {
@@ -28,6 +32,9 @@ func ExplainWrite(outcome intake.Outcome) (status int, body func(*bufio.Writer))
 		summaries[i] = summarizeRefusal(refusal)
 	}
 	head := newErrorBody(status, strings.Join(summaries, "; "))
+	if !outcome.Retryable() {
+		head.Error += finalForInflux
+	}
 	return status, func(out *bufio.Writer) { writeRefusals(out, head, outcome.Result) }
 }
 

@@ -31,11 +31,17 @@ func influxHealth(ready func() error) http.HandlerFunc {
 	}
 }
 
-// createDatabase matches one whole CREATE DATABASE statement, with no options, at the start of a text.
-var createDatabase = regexp.MustCompile(`(?i)^CREATE\s+DATABASE\s+(IF\s+NOT\s+EXISTS\s+)?("([^"\\]|\\.)*"|[^\s;"']+)\s*(;|$)`)
+// These match one whole statement at the start of a text. The only option is a count of replicas, which the cluster's own overrides.
+var (
+	createDatabase = regexp.MustCompile(`(?i)^CREATE\s+DATABASE\s+(IF\s+NOT\s+EXISTS\s+)?("([^"\\]|\\.)*"|[^\s;"']+)(\s+WITH\s+REPLICATION\s+\d+)?\s*(;|$)`)
+	showDatabases  = regexp.MustCompile(`(?i)^SHOW\s+DATABASES\s*(;|$)`)
+)
 
-// influxQuery lets CREATE DATABASE succeed, since a cluster has one set of meters and ignores database names. It refuses a
-// request that asks for anything else, even beside that.
+// noDatabases is a list with none. A loader that found its own there would drop it first, and be refused.
+var noDatabases = []map[string]any{{"name": "databases", "columns": []string{"name"}, "values": []any{}}}
+
+// influxQuery lets CREATE DATABASE and SHOW DATABASES succeed, since a cluster has one set of meters and ignores database names. It
+// refuses a request that asks for anything else, even beside those.
 func influxQuery(w http.ResponseWriter, r *http.Request) {
 	const separators = "; \t\r\n"
 	statements, err := influxStatements(w, r)
@@ -43,15 +49,21 @@ func influxQuery(w http.ResponseWriter, r *http.Request) {
 		writeError(w, http.StatusBadRequest, err.Error())
 		return
 	}
-	var results []map[string]int
+	var results []map[string]any
 	for rest := strings.TrimLeft(statements, separators); rest != "" || len(results) == 0; {
-		statement := createDatabase.FindString(rest)
+		result := map[string]any{"statement_id": len(results)}
+		statement := showDatabases.FindString(rest)
+		if statement != "" {
+			result["series"] = noDatabases
+		} else {
+			statement = createDatabase.FindString(rest)
+		}
 		if statement == "" {
-			writeError(w, http.StatusBadRequest, fmt.Sprintf("%.80q was not run: CREATE DATABASE, with no options, is the only InfluxQL that Wattshed takes; "+
+			writeError(w, http.StatusBadRequest, fmt.Sprintf("%.80q was not run: SHOW DATABASES, and CREATE DATABASE with no retention, are the only InfluxQL that Wattshed takes; "+
 				"read through /v1/readings and /v1/aggregate, and set retentions with `wattshed settings`", rest))
 			return
 		}
-		results = append(results, map[string]int{"statement_id": len(results)})
+		results = append(results, result)
 		rest = strings.TrimLeft(rest[len(statement):], separators)
 	}
 	writeJSON(w, http.StatusOK, map[string]any{"results": results})

@@ -67,6 +67,7 @@ func TestWriteListsRefusedLines(t *testing.T) {
 		w.post("", "", body, http.StatusUnprocessableEntity, `"accepted":2,"refused":[{"reason":"invalid","retryable":false,`)
 		w.post("", "", strings.Repeat("x\n", 1_000_000), http.StatusUnprocessableEntity, `,999999,1000000]}]}`)
 		w.post("", "", body, http.StatusUnprocessableEntity, `"lines":[1,5]}]}`)
+		w.post("", "", body, http.StatusUnprocessableEntity, `unable to parse`)
 		full.Store(true)
 		header, text := r.connect().post("", "", body, http.StatusServiceUnavailable, `the disk is full","lines":[4]}]}`)
 		if strings.Contains(text, "unable") || header.Get("Retry-After") != "" {

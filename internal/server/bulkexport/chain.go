@@ -137,6 +137,9 @@ func (c *chain) create(ctx context.Context, name string, at position) (File, lin
 	if err != nil || d.rows == 0 && at == (position{}) {
 		return File{}, link{Expired: d.expired, Warnings: d.warnings}, err
 	}
+	if d.writer.Rounded {
+		d.warnings = withWarnings(d.warnings, "some times were rounded down to the microsecond, so two readings of a meter may have the same one")
+	}
 	next := link{d.next, d.expired, d.warnings}
 	d.writer.SetMetadata(nextKey, string(encode(next)))
 	d.writer.Seal(c.owner(name))
@@ -174,7 +177,7 @@ func (d *draft) fill(ctx context.Context, sel point.Selector) error {
 	defer answer.Close()
 	defer func() { d.warnings = withWarnings(d.warnings, answer.Warnings()...) }()
 	if d.writer == nil {
-		d.writer = parquetfile.NewWriter(&d.text, parquetfile.Columns{Fields: answer.Fields})
+		d.writer = parquetfile.NewWriter(&d.text, parquetfile.Columns{Fields: answer.Fields, Microseconds: d.Request.Microseconds})
 	}
 	d.expired = d.expired || answer.RetainedFrom != 0
 	for d.next == (position{}) {

@@ -39,6 +39,8 @@ type Request struct {
 	Zone   string        `json:"tz,omitempty"`
 	// Fields is empty for all that the cluster has.
 	Fields []string `json:"fields,omitempty"`
+	// Microseconds is set if the files' times count those. A store knows it from cluster format 5 on.
+	Microseconds bool `json:"microseconds,omitempty"`
 }
 
 func (r Request) String() string {

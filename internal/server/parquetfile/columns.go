@@ -19,7 +19,7 @@ const (
 )
 
 var (
-	textType, timeType = parquet.String().Type(), parquet.Timestamp(parquet.Nanosecond).Type()
+	textType = parquet.String().Type()
 
 	figureTypes = [...]parquet.Type{query.Number: parquet.DoubleType, query.Integer: parquet.Int(64).Type(), query.Flag: parquet.BooleanType, query.Word: textType}
 )
@@ -29,6 +29,8 @@ type Columns struct {
 	Fields []string
 	// IDsOnly leaves only the meter, and Posted adds that time.
 	IDsOnly, Posted bool
+	// Microseconds is set if the times are to count those, as Spark needs.
+	Microseconds bool
 	// If Labelled is set, Labels take the place of the meter. Figures, if set, take that of the fields.
 	Labelled bool
 	Labels   []string
@@ -50,6 +52,10 @@ func (c Columns) empty() (all []column) {
 		}
 	}
 	number, integer := figureTypes[query.Number], figureTypes[query.Integer]
+	timeType := parquet.Timestamp(parquet.Nanosecond).Type()
+	if c.Microseconds {
+		timeType = parquet.Timestamp(parquet.Microsecond).Type()
+	}
 	add(textType, c.keys()...)
 	if !c.IDsOnly && (c.Figures == nil || c.Figures.Timed) {
 		add(timeType, "time", "end")

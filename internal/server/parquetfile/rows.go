@@ -23,7 +23,7 @@ func (w *Writer) addRows(r *query.Rows, n int, end rowEnd) {
 	case w.layout.IDsOnly:
 	case figures != nil:
 		if figures.Timed {
-			addSpans(rest, r, n, end)
+			w.addSpans(rest, r, n, end)
 			rest = rest[endColumn+1:]
 		}
 		for i, figure := range figures.Columns {
@@ -33,12 +33,12 @@ func (w *Writer) addRows(r *query.Rows, n int, end rowEnd) {
 		rest[countColumn].repeat(0, n)
 	default:
 		if r.Raw() {
-			addPoints(rest, r, n)
+			w.addPoints(rest, r, n)
 		} else {
 			w.addSummaries(rest, r, n, end)
 		}
 		if r.Posted != nil {
-			addWords(&rest[len(rest)-1], r.Posted[:n])
+			w.addTimes(&rest[len(rest)-1], r.Posted[:n])
 		}
 	}
 	w.grouped += n
@@ -47,17 +47,36 @@ func (w *Writer) addRows(r *query.Rows, n int, end rowEnd) {
 	}
 }
 
-func addSpans(columns []column, r *query.Rows, n int, end rowEnd) {
-	starts := r.Times[:n]
-	addWords(&columns[timeColumn], starts)
-	ends := columns[endColumn].extend(len(starts))
-	for i := range starts {
-		ends[i] = uint64(end(r, i))
+// addTimes rounds down to the file's unit.
+func (w *Writer) addTimes(c *column, times []int64) {
+	if !w.layout.Microseconds {
+		addWords(c, times)
+		return
+	}
+	words := c.extend(len(times))
+	for i, time := range times {
+		whole := point.AlignDown(time, microsecond)
+		words[i], w.Rounded = uint64(whole/microsecond), w.Rounded || whole != time
 	}
 }
 
-func addPoints(columns []column, r *query.Rows, n int) {
-	addWords(&columns[timeColumn], r.Times[:n])
+const microsecond = 1000
+
+func (w *Writer) addSpans(columns []column, r *query.Rows, n int, end rowEnd) {
+	starts := r.Times[:n]
+	w.addTimes(&columns[timeColumn], starts)
+	ends := columns[endColumn].extend(len(starts))
+	for i := range starts {
+		last := end(r, i) - 1
+		if w.layout.Microseconds {
+			last = point.AlignDown(last, microsecond) / microsecond
+		}
+		ends[i] = uint64(last + 1)
+	}
+}
+
+func (w *Writer) addPoints(columns []column, r *query.Rows, n int) {
+	w.addTimes(&columns[timeColumn], r.Times[:n])
 	columns[countColumn].repeat(1, n)
 	for f, values := range r.Values {
 		columns[firstMeanColumn+f].addNumbers(values[:n])
@@ -65,7 +84,7 @@ func addPoints(columns []column, r *query.Rows, n int) {
 }
 
 func (w *Writer) addSummaries(columns []column, r *query.Rows, n int, end rowEnd) {
-	addSpans(columns, r, n, end)
+	w.addSpans(columns, r, n, end)
 	addWords(&columns[countColumn], r.Counts[:n])
 	w.means = slices.Grow(w.means[:0], n)[:n]
 	for f := range r.Fields {

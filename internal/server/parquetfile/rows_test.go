@@ -2,6 +2,7 @@ package parquetfile
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -161,5 +162,26 @@ func TestMetersWithDifferentFieldsDoNotAddUpInMemory(t *testing.T) {
 	}
 	if held > w.Memory() {
 		t.Errorf("the columns hold %d bytes, and the Writer claims %d", held, w.Memory())
+	}
+}
+
+func TestMicrosecondsRoundTimesDownAndEndsUp(t *testing.T) {
+	for _, c := range []struct {
+		time, end int64
+		want      string
+	}{{5000, 8000, "5 8 false"}, {5000, 5001, "5 6 false"}, {5999, 8001, "5 9 true"}} {
+		var text bytes.Buffer
+		w := NewWriter(&text, Columns{Microseconds: true})
+		rows := &query.Rows{Summaries: point.Summaries{Meter: []byte("a"), Times: []int64{c.time}, Counts: []int64{1}}}
+		if err := errors.Join(w.Add(rows, 1, func(*query.Rows, int) int64 { return c.end }), w.Close()); err != nil {
+			t.Fatal(err)
+		}
+		read, row := parquet.NewReader(bytes.NewReader(text.Bytes())), make([]parquet.Row, 1)
+		if n, err := read.ReadRows(row); n != 1 {
+			t.Fatal(err)
+		}
+		if got := fmt.Sprint(row[0][1].Int64(), row[0][2].Int64(), w.Rounded); got != c.want || !strings.Contains(read.Schema().String(), "MICROS") {
+			t.Errorf("%+v gave %s in %v", c, got, read.Schema())
+		}
 	}
 }

@@ -27,6 +27,9 @@ const (
 
 // Writer writes one file. Until Close that has no footer, so no reader takes it.
 type Writer struct {
+	// Rounded is set once a time has lost some nanoseconds.
+	Rounded bool
+
 	out    io.Writer
 	size   int64
 	err    error

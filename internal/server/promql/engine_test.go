@@ -226,7 +226,7 @@ func TestAnAnswerOverSummariesIsExactOrWarnsOrIsRefused(t *testing.T) {
 		`rate(load[5m])`:                       `"rate" would`, `voltage * load`: `"*" would`, `1 / load`: `"/" would`, `abs(load)`: `"abs" would`,
 		`count(voltage < 207)`: `use min_over_time`, `min_over_time(voltage[5m:1m])`: `use min_over_time(voltage[1m])`,
 		`timestamp(load)`: `"timestamp" would`, `stddev(load)`: `"stddev" would`,
-		`count_over_time(voltage[20s])`: `use voltage[1m]`, `avg_over_time(load[90s])`: `use load[2m]`,
+		`count_over_time(voltage[140s])`: `use voltage[3m]`, `avg_over_time(load[150s])`: `use load[3m]`,
 		`sum(sum_over_time(load[5m] offset 7s))`: `cuts the cold bucket`, `max_over_time(max_over_time(load[1m])[5m:30s])`: `cuts the cold bucket`,
 	} {
 		for _, r := range []Request{every(0, 0, 900), every(2*time.Minute, 600, 3000)} {
@@ -236,6 +236,11 @@ func TestAnAnswerOverSummariesIsExactOrWarnsOrIsRefused(t *testing.T) {
 		}
 		if got := outcome(t, engine, every(time.Minute, 2700, 3500), expr); got != exact {
 			t.Errorf("%s on hot data: %s", expr, got)
+		}
+	}
+	for expr, want := range map[string]string{`count_over_time(voltage[20s])`: `use voltage[1m]`, `avg_over_time(load[90s])`: `use load[2m]`, `min_over_time(load[90s])`: `use load[2m]`} {
+		if got := outcome(t, engine, every(0, 0, 900), expr); !strings.Contains(got, want) {
+			t.Errorf("%s at an instant: %s\nwant %s", expr, got, want)
 		}
 	}
 	// A summary that lies within the lookback does no harm if a point follows it, and neither does an edge in an empty bucket.

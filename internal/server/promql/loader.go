@@ -57,6 +57,9 @@ type loader struct {
 	// meanAt holds, for each field of the current meter, the evaluation that will show a bucket's mean unless a point
 	// comes before it.
 	meanAt []int64
+	// widened holds, for each field of the current meter, the last bucket that a window has cut.
+	widened          []bucket
+	warnedOfWidening bool
 	// magnitude is above any sum of the current meter's values.
 	magnitude float64
 }
@@ -213,6 +216,7 @@ func (l *loader) addAnswer(place point.Selector) error {
 }
 
 func (l *loader) beginMeter(meter string) {
+	l.widened = append(l.widened[:0], make([]bucket, len(l.answer.Fields))...)
 	for _, name := range l.answer.Fields {
 		if l.whole != nil {
 			// This reuses the memory of the last meter's samples.
@@ -287,6 +291,10 @@ func (l *loader) addRows(rows *query.Rows, field int) error {
 				return errHuge
 			}
 		}
+		if cut := l.widened[field]; t <= cut.last && cut.last > 0 {
+			// The rest of that bucket is hot, and its points would come after the samples that stand for it.
+			return l.cutError(l.grid.reach, cut, l.settings.ColdBucket)
+		}
 		var err error
 		// The summary of a bucket's first nanosecond is the point itself.
 		if coldRows && l.answer.End(rows.Times[i]) > rows.Times[i]+1 {
@@ -297,15 +305,32 @@ func (l *loader) addRows(rows *query.Rows, field int) error {
 		if err != nil {
 			return err
 		}
-		if pending.count > 0 && t <= pending.end {
-			pending.T, pending.F, pending.count = t, l.fold(pending.F, value), pending.count+count
-		} else {
-			l.addCell(series, pending)
-			pending = cell{prom.FPoint{T: t, F: value}, count, l.cellEnd(t)}
+		if cut := l.widened[field]; cut.last == t {
+			for end := range l.grid.endsWithin(cut) {
+				l.addSample(series, &pending, prom.FPoint{T: end, F: value}, count)
+			}
 		}
+		l.addSample(series, &pending, prom.FPoint{T: t, F: value}, count)
 	}
 	l.addCell(series, pending)
 	return nil
+}
+
+// addSample folds a sample into the pending cell, or else adds that cell to its series and begins the next.
+func (l *loader) addSample(series int, pending *cell, sample prom.FPoint, count int64) {
+	if pending.count > 0 && sample.T <= pending.end {
+		pending.T, pending.F, pending.count = sample.T, l.fold(pending.F, sample.F), pending.count+count
+		return
+	}
+	l.addCell(series, *pending)
+	*pending = cell{sample, count, l.cellEnd(sample.T)}
+}
+
+// mayWiden reports whether a window that cuts a bucket can take all of it. A chart's steps are not the user's choice, so that is better
+// than a refusal. The summary is then a sample at the end of each such window too, and a sum must not meet it twice.
+func (l *loader) mayWiden() bool {
+	isChart := l.grid.step > 0 && !l.inSubquery
+	return isChart && (l.isExtreme() || l.grid.reach <= l.grid.step)
 }
 
 // checkBucket fails if a summary of the bucket would make the answer false.
@@ -320,6 +345,11 @@ func (l *loader) checkBucket(field int, b bucket) error {
 		return l.replaceMean(field, b.first+1, at)
 	case l.need == needPoints:
 		return l.showMean()
+	case l.grid.cuts(b) && l.mayWiden():
+		if l.widened[field] = b; !l.warnedOfWidening {
+			l.warnedOfWidening = true
+			addOnce(&l.notes.Warnings, wideningWarning(l.settings.ColdBucket))
+		}
 	case l.grid.cuts(b):
 		return l.cutError(l.grid.reach, b, l.settings.ColdBucket)
 	}

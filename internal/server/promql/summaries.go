@@ -2,6 +2,7 @@ package promql
 
 import (
 	"fmt"
+	"iter"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -48,6 +49,15 @@ func (g grid) cuts(b bucket) bool {
 	return ends && end < b.last || begins && laterEnd-g.reach < b.last
 }
 
+// endsWithin yields the ends of the windows that have only the start of the bucket, or its middle.
+func (g grid) endsWithin(b bucket) iter.Seq[int64] {
+	return func(yield func(int64) bool) {
+		for end, some := g.after(b.first); some && end < b.last && yield(end); {
+			end, some = g.after(end)
+		}
+	}
+}
+
 // endsAt reports whether a window ends at the millisecond.
 func (g grid) endsAt(edge int64) bool {
 	t, some := g.after(edge - 1)
@@ -59,6 +69,11 @@ func (g grid) beginsAt(edge int64) bool { return g.endsAt(edge + g.reach) }
 func meansWarning(width time.Duration) string {
 	return fmt.Sprintf("cold data is shown as the mean of each %v bucket, which hides dips and peaks; "+
 		"min_over_time, max_over_time, avg_over_time, sum_over_time and count_over_time of whole buckets are exact", model.Duration(width))
+}
+
+func wideningWarning(width time.Duration) string {
+	return fmt.Sprintf("windows that cut a cold bucket were widened to whole buckets of %[1]v, so neighbouring steps share readings, "+
+		"and sums and counts are too high; a window, start and step that are multiples of %[1]v are exact", model.Duration(width))
 }
 
 const edgesWarning = "a point within a millisecond of a window's edge may count on its other side, unlike a hot one, " +
@@ -78,7 +93,7 @@ func (u *use) over(window time.Duration) string {
 func (u *use) cutError(window int64, b bucket, width time.Duration) error {
 	whole := (time.Duration(window)*time.Millisecond + width - 1).Truncate(width)
 	return ExecutionError{fmt.Errorf("a window cuts the cold bucket from %s to %s, whose summary cannot be divided; "+
-		"use %s, and make the time, start, step and any offset multiples of %v, as Grafana does with that as its Min interval",
+		"use %s, and make the time, start, step and any offset multiples of %v",
 		spellTime(b.first), spellTime(b.last+1), u.over(whole), model.Duration(width))}
 }
 
