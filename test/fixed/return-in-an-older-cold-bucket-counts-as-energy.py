@@ -17,6 +17,7 @@ def case() -> tuple[bool, str]:
     assert code == 0, out
     for n in c.nodes:
         n.kill(signal.SIGTERM)
+    for n in c.nodes:
         n.binary = c.binary = BIN
         n.start()
     assert soon(lambda: c.read()[0] == len(VALUES), 60)
