@@ -57,7 +57,9 @@ func (c *Client) openOnce(ctx context.Context, r request) (*http.Response, error
 		if source == labelsTicket && unanswered != nil && hasStatus(err, http.StatusPreconditionFailed) {
 			return nil, fmt.Errorf("the labels or exchanges have changed, perhaps by an attempt whose answer was lost; look at them before you import again: %w", unanswered)
 		}
-		if !again || !hasStatus(err, http.StatusPreconditionFailed) {
+		// A router that has yet to hear of the cluster gives an empty ticket, which another may then refuse.
+		lacked := hasStatus(err, http.StatusPreconditionRequired)
+		if !again || !lacked && !hasStatus(err, http.StatusPreconditionFailed) {
 			return resp, err
 		}
 	}

@@ -16,6 +16,7 @@ var errorCodes = map[int]string{
 	http.StatusLengthRequired:        "invalid",
 	http.StatusConflict:              "conflict",
 	http.StatusPreconditionFailed:    "conflict",
+	http.StatusPreconditionRequired:  "invalid",
 	http.StatusGone:                  "gone",
 	http.StatusRequestEntityTooLarge: "request too large",
 	http.StatusUnsupportedMediaType:  "unsupported media type",

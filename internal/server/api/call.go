@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"io"
 	"net/http"
 	"time"
@@ -28,6 +29,13 @@ var statusOfCode = map[rpc.Code]int{
 	rpc.Conflict: http.StatusConflict,
 	rpc.Denied:   http.StatusForbidden,
 	rpc.Stale:    http.StatusPreconditionFailed,
+}
+
+func statusOfCall(err error) int {
+	if errors.Is(err, errNoTicket) {
+		return http.StatusPreconditionRequired
+	}
+	return cmp.Or(statusOfCode[rpc.CodeOf(err)], http.StatusServiceUnavailable)
 }
 
 // answerJSON serves a call whose answer is one JSON value. An error's rpc code decides its status,
@@ -67,7 +75,7 @@ func answerLargeJSON(success int, limit int64, call func(*http.Request) (any, er
 		r.Body = http.MaxBytesReader(w, r.Body, limit)
 		answer, err := call(r)
 		if err != nil {
-			writeError(w, cmp.Or(statusOfCode[rpc.CodeOf(err)], http.StatusServiceUnavailable), err.Error())
+			writeError(w, statusOfCall(err), err.Error())
 			return
 		}
 		if other, ok := answer.(withStatus); ok {

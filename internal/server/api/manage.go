@@ -20,8 +20,8 @@ func ManageRoutes(control Control) []Route {
 	m := manager{control}
 	return []Route{
 		{"POST /v1/init", auth.Admin, answerLargeJSON(http.StatusOK, rpc.MaxBodyBytes, withRoomForBody(rpc.MaxBodyBytes, m.form))},
-		{"POST /v1/nodes/{name}/retire", auth.Admin, answerJSON(http.StatusAccepted, withoutBody(m.retire))},
-		{"POST /v1/nodes/{name}/reinstate", auth.Admin, answerJSON(http.StatusOK, withoutBody(m.reinstate))},
+		{"POST /v1/nodes/{name}/retire", auth.Admin, answerJSON(http.StatusAccepted, withTicket(control, m.retire))},
+		{"POST /v1/nodes/{name}/reinstate", auth.Admin, answerJSON(http.StatusOK, withTicket(control, m.reinstate))},
 		{"POST /v1/recover", auth.Admin, answerJSON(http.StatusOK, m.recover)},
 		{"GET /v1/fields", auth.Write, answerJSON(http.StatusOK, m.fields)},
 		{"GET /v1/settings", auth.Read, answerJSON(http.StatusOK, m.settings)},
@@ -69,6 +69,11 @@ func (m manager) recover(r *http.Request) (any, error) {
 	var request cluster.RecoverRequest
 	if err := readJSON(r, &request); err != nil {
 		return nil, err
+	}
+	if !request.OnlyAsks() {
+		if err := requireTicket(m.control, r); err != nil {
+			return nil, err
+		}
 	}
 	plan, err := adminOf(m.control, r).Recover(request)
 	// An empty list is not null.
@@ -193,6 +198,12 @@ func (m manager) configure(r *http.Request) (any, error) {
 	_, err := m.formedView()
 	if err = cmp.Or(readJSON(r, &change), err); err != nil {
 		return nil, err
+	}
+	// No order can take a field away, so a change that only adds some is harmless to repeat.
+	if change != (SettingsChange{Fields: change.Fields, AllowLoss: change.AllowLoss}) {
+		if err := requireTicket(m.control, r); err != nil {
+			return nil, err
+		}
 	}
 	// What the change amounts to, and what it destroys, depends on the settings that are in force.
 	view, err := m.control.Fresh(patience)

@@ -4,9 +4,11 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -108,6 +110,38 @@ func ordered(route Route) Route {
 		}
 	}
 	return route
+}
+
+// errNoTicket is the one error that gets a 428.
+var errNoTicket = errors.New("nothing was done, since a repeat of this request could do harm; " +
+	"take a ticket from GET /v1/ticket, and send it in the header " + ticketHeader + " of every attempt")
+
+func hasTicket(r *http.Request) bool { return r.Context().Value(orderKey{}) != nil }
+
+// requireTicket refuses a request with no ticket. It is for those whose repeat could destroy data, undo a later order or bring back
+// access, since a proxy may deliver a request again. A cluster that has not formed gives no tickets, and so needs none.
+func requireTicket(control Control, r *http.Request) error {
+	const patience = time.Second
+	if hasTicket(r) {
+		return nil
+	}
+	if !control.View().Formed() {
+		_, _ = control.Fresh(patience) // This node may only have started. With no control, it may be needed for a recovery.
+	}
+	if control.View().Formed() {
+		return errNoTicket
+	}
+	return nil
+}
+
+// withTicket makes a call that takes no body refuse a request with no ticket.
+func withTicket(control Control, call func(*http.Request) (any, error)) func(*http.Request) (any, error) {
+	return withoutBody(func(r *http.Request) (any, error) {
+		if err := requireTicket(control, r); err != nil {
+			return nil, err
+		}
+		return call(r)
+	})
 }
 
 // senderOf returns the sender of a request whose body has been read.

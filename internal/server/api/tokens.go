@@ -53,7 +53,7 @@ func TokenRoutes(control Control) []Route {
 	return []Route{
 		{"GET /v1/tokens", auth.Admin, answerJSON(http.StatusOK, t.list)},
 		{"PUT /v1/tokens/{name}", auth.Admin, answerJSON(http.StatusOK, t.grant)},
-		{"DELETE /v1/tokens/{name}", auth.Admin, answerJSON(http.StatusOK, t.revoke)},
+		{"DELETE /v1/tokens/{name}", auth.Admin, answerJSON(http.StatusOK, withTicket(control, t.revoke))},
 		{"POST /v1/revoke", auth.Admin, answerJSON(http.StatusOK, t.shutOut)},
 	}
 }
@@ -85,6 +85,9 @@ func (t tokens) grant(r *http.Request) (any, error) {
 	case !grant.Expires.IsZero() && !fitsNanoseconds(grant.Expires):
 		return nil, rpc.Errorf(rpc.Invalid, "expires must lie between 1970 and 2262")
 	}
+	if err := requireTicket(t.control, r); err != nil {
+		return nil, err
+	}
 	token := cluster.Token{Name: name, Scope: string(grant.Scope), Hash: grant.SHA256}
 	if !grant.Expires.IsZero() {
 		token.Expires = grant.Expires.UnixNano()
@@ -102,7 +105,8 @@ func fitsNanoseconds(t time.Time) bool { return t.Unix() > 0 && time.Unix(0, t.U
 func (t tokens) shutOut(r *http.Request) (any, error) {
 	// A revocation cannot be undone, and one dated far ahead would keep a host out for that long.
 	const skew = time.Hour
-	request := cluster.RevokeRequest{IssuedBefore: time.Now()}
+	now := time.Now()
+	request := cluster.RevokeRequest{IssuedBefore: now}
 	switch err := readJSON(r, &request); {
 	case err != nil:
 		return nil, err
@@ -112,6 +116,12 @@ func (t tokens) shutOut(r *http.Request) (any, error) {
 		return nil, rpc.Errorf(rpc.Invalid, "a host is one name or address, with no port: the first that its certificate was issued for")
 	case !fitsNanoseconds(request.IssuedBefore) || time.Until(request.IssuedBefore) > skew:
 		return nil, rpc.Errorf(rpc.Invalid, "issued_before lies before 1970, or over an hour ahead of this node's clock")
+	}
+	// A repeat would also revoke the tokens that were made since, or the certificates, unless the request gives their date.
+	if dated := !request.IssuedBefore.Equal(now); !dated || !request.TokensSince.IsZero() {
+		if err := requireTicket(t.control, r); err != nil {
+			return nil, err
+		}
 	}
 	return adminOf(t.control, r).Revoke(request)
 }

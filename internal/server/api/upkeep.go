@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -11,7 +12,7 @@ import (
 func UpkeepRoutes(control Control) []Route {
 	maintain := func(r *http.Request) (any, error) {
 		var request cluster.MaintenanceRequest
-		if err := readJSON(r, &request); err != nil {
+		if err := cmp.Or(readJSON(r, &request), requireTicket(control, r)); err != nil {
 			return nil, err
 		}
 		nodes, err := adminOf(control, r).Maintain(request)
@@ -20,6 +21,6 @@ func UpkeepRoutes(control Control) []Route {
 	accept := func(r *http.Request) (any, error) { return struct{}{}, adminOf(control, r).AcceptClocks() }
 	return []Route{
 		{"POST /v1/maintenance", auth.Admin, answerJSON(http.StatusOK, maintain)},
-		{"POST /v1/clocks/accept", auth.Admin, answerJSON(http.StatusOK, withoutBody(accept))},
+		{"POST /v1/clocks/accept", auth.Admin, answerJSON(http.StatusOK, withTicket(control, accept))},
 	}
 }

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""An admin's request with no ticket arrives a second time, as from a proxy that retries. It undoes the change that was made in between.
+"""An admin's request with no ticket arrives a second time, as from a proxy that retries. It must not undo the change that was made in between,
+so both copies get a 428.
 
-With TRIGGER=0 the request has a ticket.
+With TRIGGER=0 the request has a ticket, and is carried out once.
 """
 from rig import *
 
@@ -12,7 +13,8 @@ def case() -> tuple[bool, str]:
     headers = {} if TRIGGER else {"Wattshed-Ticket": call(c.r.url + "/v1/ticket")[1]["ticket"]}
     shorten = {"cold_retention": 30 * 86400 * S, "allow_loss": True}
     code, answer = call(url, shorten, method="PATCH", headers=headers)
-    assert code == 200, answer
+    if code != (428 if TRIGGER else 200):
+        return False, f"the request gets {code} {answer}"
     assert c.cli("settings --cold-retention 1000d")[0] == 0
     time.sleep(2)
     wanted = call(url)[1]["cold_retention"]
