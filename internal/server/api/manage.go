@@ -212,9 +212,7 @@ func (m manager) configure(r *http.Request) (any, error) {
 	}
 	admin, choosesSeries := adminOf(m.control, r), cmp.Or(change.IgnoreTags, change.FieldTags, change.Measurements) != nil
 	if admin.Late(view) {
-		err := admin.Reconfigure(cluster.ConfigureRequest{From: view.Settings, To: view.Settings, ChoosesSeries: choosesSeries})
-		first, notKept := member.FirstAnswer(admin, view, view.Settings)
-		return shown(first), cmp.Or(err, notKept)
+		return m.reconfigure(admin, r, cluster.ConfigureRequest{From: view.Settings, To: view.Settings, ChoosesSeries: choosesSeries})
 	}
 	next := change.Apply(view.Settings)
 	if err := next.ValidateChange(&view.Settings); err != nil {
@@ -223,5 +221,18 @@ func (m manager) configure(r *http.Request) (any, error) {
 	if losses := change.Losses(view.Settings, time.Unix(0, view.Clock.Time)); len(losses) > 0 && !change.AllowLoss {
 		return nil, rpc.Errorf(rpc.Conflict, `%s To go ahead, add "allow_loss":true.`, strings.Join(losses, " "))
 	}
-	return shown(next), admin.Reconfigure(cluster.ConfigureRequest{From: view.Settings, To: next, ChoosesSeries: choosesSeries, Named: change.named()})
+	return m.reconfigure(admin, r, cluster.ConfigureRequest{From: view.Settings, To: next, ChoosesSeries: choosesSeries, Named: change.named()})
+}
+
+// reconfigure answers with the settings in the order's receipt, since control may have taken this attempt for a repeat.
+func (m manager) reconfigure(admin member.Admin, r *http.Request, request cluster.ConfigureRequest) (any, error) {
+	if err := admin.Reconfigure(request); err != nil {
+		return nil, err
+	}
+	view := m.control.View()
+	if hasTicket(r) && !admin.Late(view) {
+		return nil, rpc.Errorf(rpc.Unavailable, "the settings have changed, but this node has yet to hear how; ask again with the same ticket")
+	}
+	first, notKept := member.FirstAnswer(admin, view, request.To)
+	return shown(first), notKept
 }
