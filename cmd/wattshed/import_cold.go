@@ -53,16 +53,20 @@ func (e *earlyCold) tellOfRows(cmd *cobra.Command) {
 	}
 }
 
-// tellOfEarlyCold says how much of a hot retention that has just been lengthened is cold already.
+// tellOfEarlyCold says from when the cluster takes writes, if some of its hot retention is cold already. Settings are shown
+// without control too, so it does not wait long for that.
 func tellOfEarlyCold(cmd *cobra.Command, c *client.Client, settings *cluster.Settings) {
+	const patience = 2 * time.Second
 	effect := "Writes there are too_old, and an import keeps only summaries."
 	if settings.KeepRaw {
 		effect = "Writes there are too_old, so import those points."
 	}
+	ctx, cancel := context.WithTimeout(cmd.Context(), patience)
+	defer cancel()
 	var e earlyCold
-	if err := e.lookUp(cmd.Context(), c, settings); err != nil {
+	if err := e.lookUp(ctx, c, settings); err != nil {
 		cmd.PrintErrln("Any time that is cold already stays so.", effect)
 	} else if !e.Empty() {
-		cmd.PrintErrf("Time before %s is cold already, and stays so. %s\n", e.end(), effect)
+		cmd.PrintErrf("The cluster takes no writes before %s. That time is cold already, and stays so. %s\n", e.end(), effect)
 	}
 }

@@ -42,7 +42,7 @@ func newSettingsCommand() *cobra.Command {
 		"register[:rate=100,slack=1,modulus=M], net[:rate=100,slack=1] or counter[:rate=100,slack=1]; may be repeated")
 	var series cluster.Series
 	addSeriesFlags(flags, &series)
-	yes := flags.Bool("yes", false, "shorten a retention without asking")
+	yes := flags.Bool("yes", false, "shorten a retention without asking, and take a --max-age that reaches into cold time")
 	show := addJSONFlag(cmd)
 	return withClient(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
 		change := api.SettingsChange{
@@ -63,16 +63,16 @@ func newSettingsCommand() *cobra.Command {
 		change.Fields = ifGiven(cmd, "add-fields", new(withAdded(settings.Fields, *addFields)))
 		if err == nil && change != (api.SettingsChange{}) {
 			change.AllowLoss, err = approve(cmd, change, settings, *yes)
-			lengthens := hot > settings.HotRetention && settings.ColdURL != ""
+			change.AllowCold = *yes && change.MaxAge != nil
 			if err == nil {
 				err = c.Call(cmd.Context(), http.MethodPatch, "/v1/settings", change, &settings)
-			}
-			if err == nil && lengthens {
-				tellOfEarlyCold(cmd, c, &settings)
 			}
 		}
 		if err != nil {
 			return err
+		}
+		if settings.ColdURL != "" {
+			tellOfEarlyCold(cmd, c, &settings)
 		}
 		return show(settings, func(out io.Writer) { describeSettings(out, settings) })
 	})

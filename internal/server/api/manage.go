@@ -137,6 +137,8 @@ type SettingsChange struct {
 	Measurements  *cluster.Names      `json:"measurements,omitempty"`
 	// AllowLoss must be set for a change that has Losses.
 	AllowLoss bool `json:"allow_loss,omitempty"`
+	// AllowCold must be set for a MaxAge that reaches into cold time.
+	AllowCold bool `json:"allow_cold,omitempty"`
 }
 
 // Apply returns the settings with the change made.
@@ -192,6 +194,30 @@ func (c SettingsChange) Losses(old cluster.Settings, now time.Time) []string {
 	return losses
 }
 
+// checkMaxAge refuses a new max-age that reaches into cold time, since it would promise writes that the cluster cannot take.
+func (m manager) checkMaxAge(change SettingsChange, view *cluster.View) error {
+	if change.MaxAge == nil || *change.MaxAge == view.Settings.MaxAge || change.AllowCold || view.Settings.ColdURL == "" {
+		return nil
+	}
+	// Control learns only from the stores' next reports that an import has just made the time before the hot retention cold.
+	const twoReports = 2 * time.Second
+	if *change.MaxAge > view.Settings.HotRetention {
+		time.Sleep(twoReports)
+	}
+	status, err := m.control.Status()
+	if err != nil {
+		return err
+	}
+	next := change.Apply(view.Settings)
+	reach := max(0, view.Clock.Time-int64(next.AgeLimit()))
+	if status.ColdBelow <= reach {
+		return nil
+	}
+	instant := func(t int64) string { return time.Unix(0, t).UTC().Format(time.RFC3339) }
+	return rpc.Errorf(rpc.Conflict, `That max-age reaches back to %s, but the cluster takes writes only from %s on. Earlier time is cold, and writes there `+
+		`stay too_old. To go ahead, give --yes, or "allow_cold":true in a request.`, instant(reach), instant(status.ColdBelow))
+}
+
 func (m manager) configure(r *http.Request) (any, error) {
 	const patience = 4 * time.Second // It outlasts an election.
 	var change SettingsChange
@@ -220,6 +246,9 @@ func (m manager) configure(r *http.Request) (any, error) {
 	}
 	if losses := change.Losses(view.Settings, time.Unix(0, view.Clock.Time)); len(losses) > 0 && !change.AllowLoss {
 		return nil, rpc.Errorf(rpc.Conflict, `%s To go ahead, add "allow_loss":true.`, strings.Join(losses, " "))
+	}
+	if err := m.checkMaxAge(change, view); err != nil {
+		return nil, err
 	}
 	return m.reconfigure(admin, r, cluster.ConfigureRequest{From: view.Settings, To: next, ChoosesSeries: choosesSeries, Named: change.named()})
 }
