@@ -9,7 +9,7 @@ func TestAFieldsKindIsSetAndChanged(t *testing.T) {
 	s := newSite(t)
 	n := s.single("")
 	patch := func(kinds string) answer {
-		return n.send(http.MethodPatch, "/v1/settings", `{"field_kinds":{`+kinds+`}}`)
+		return n.order(http.MethodPatch, "/v1/settings", `{"field_kinds":{`+kinds+`}}`)
 	}
 	for _, bad := range []string{
 		`"current":"power"`, `"load":""`, `"load":null`, `"load":1`, `"load":"Power"`, `"load":"power:rate=1"`, `"load":"register:"`, `"load":"register:speed=1"`,
@@ -23,7 +23,7 @@ func TestAFieldsKindIsSetAndChanged(t *testing.T) {
 	patch(`"load":"power"`).is(200, `{"first_kinds":"-"}`)
 	patch(`"load":"power_end"`).is(200, `{"field_kinds":{"load":"power_end"},"first_kinds":{"load":"power"}}`)
 	patch(`"load":"counter:rate=7"`).is(200, `{"field_kinds":{"load":"counter:rate=7,slack=1"},"first_kinds":{"load":"power"}}`)
-	n.send(http.MethodPatch, "/v1/settings", `{"first_kinds":{"load":"net"}}`).is(400, errorShape)
+	n.order(http.MethodPatch, "/v1/settings", `{"first_kinds":{"load":"net"}}`).is(400, errorShape)
 	// Scripts that are run again must do no harm.
 	for range 2 {
 		s.run("settings --url http://%s --add-fields kwh --field-kind load=power --field-kind kwh=register:modulus=1e5,slack=0.5", n.http)

@@ -102,8 +102,8 @@ func TestAnyMixOfRolesZonesJoiningAndRetiring(t *testing.T) {
 		t.Errorf("after the move there is %v", moved)
 	}
 
-	router.send(http.MethodPost, "/v1/nodes/nobody/retire", "").is(404, errorShape)
-	router.send(http.MethodPost, "/v1/nodes/n5/retire", "").is(202, "")
+	router.order(http.MethodPost, "/v1/nodes/nobody/retire", "").is(404, errorShape)
+	router.order(http.MethodPost, "/v1/nodes/n5/retire", "").is(202, "")
 	router.await("/v1/status", `{"settled":true,"nodes":[{"name":"late","state":"up"},"*","*","*","*",{"name":"n5","state":"retired"},"*"]}`)
 	nodes[4].kill()
 	late.get("/v1/replicas/%v/readings?precision=ns", old).is(200, `{"rows":[{"meter":"a","time":%d,"load":1}],"complete":true}`, now)

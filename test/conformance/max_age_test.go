@@ -41,7 +41,7 @@ func TestMaxAgeChangesOnEveryRouterAndFallsWithTheHotRetention(t *testing.T) {
 	first, other := nodes[0], nodes[1]
 	s.run("init --url http://%s --stores 1 --replicas 1 --max-age 3d", first.http)
 	other.awaitReady()
-	patch := func(body string) answer { return first.send(http.MethodPatch, "/v1/settings", body) }
+	patch := func(body string) answer { return first.order(http.MethodPatch, "/v1/settings", body) }
 	// The promise is two seconds.
 	holds := func(hours int64) {
 		t.Helper()

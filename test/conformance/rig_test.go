@@ -172,6 +172,12 @@ func (n *node) send(method, path, body string, headers ...string) answer {
 	return a
 }
 
+// order is send with a new ticket.
+func (n *node) order(method, path, body string) answer {
+	ticket, _ := n.get("/v1/ticket").body["ticket"].(string)
+	return n.send(method, path, body, "Wattshed-Ticket", ticket)
+}
+
 func (n *node) get(format string, args ...any) answer {
 	return n.send(http.MethodGet, fmt.Sprintf(format, args...), "")
 }

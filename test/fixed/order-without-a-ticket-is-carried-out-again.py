@@ -15,7 +15,7 @@ def case() -> tuple[bool, str]:
     code, answer = call(url, shorten, method="PATCH", headers=headers)
     if code != (428 if TRIGGER else 200):
         return False, f"the request gets {code} {answer}"
-    assert c.cli("settings --cold-retention 1000d")[0] == 0
+    assert c.cli("settings --cold-retention 1000d --yes")[0] == 0
     time.sleep(2)
     wanted = call(url)[1]["cold_retention"]
     call(url, shorten, method="PATCH", headers=headers)

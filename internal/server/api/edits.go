@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"net/http"
 	"time"
@@ -47,6 +48,9 @@ func EditRoutes(service *edits.Service) []Route {
 		request, err := body.request(callerOf(r).Name)
 		if err != nil {
 			return nil, err
+		}
+		if body.Kind == cluster.EditDelete && body.RequestID == "" && !hasTicket(r) {
+			return nil, fmt.Errorf("%w, or give the delete a request_id", errNoTicket)
 		}
 		number, err := service.As(callerOf(r).Token).For(senderOf(r)).Begin(request)
 		return map[string]uint64{"edit": number}, err

@@ -35,7 +35,7 @@ func TestMistakenRequestsNameTheirCause(t *testing.T) {
 		{"PUT", "/v1/tokens/a", `{"scope":"public"}`, 400, "scope must be"},
 		{"PUT", "/v1/tokens/a%0Ab", `{"scope":"read"}`, 400, "name"},
 	} {
-		got := send(t, c, mistake.method, c.RouterURLs()[0]+mistake.path, mistake.body)
+		got := sendOrder(t, c, mistake.method, c.RouterURLs()[0]+mistake.path, mistake.body)
 		if err := localtest.Contains(got.body, mistake.says); err != nil || got.status != mistake.status {
 			t.Errorf("%+v: got %d %s", mistake, got.status, got.body)
 		}

@@ -138,7 +138,7 @@ func TestTheDescriptionHasEveryRouteAndNoOther(t *testing.T) {
 func TestEveryAnswerMatchesTheDescription(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, local.Config{Stores: 1, Routers: 2})
-	send(t, c, "PATCH", c.RouterURLs()[0]+"/v1/settings", `{"field_kinds":{"load":"power","temperature":"register"}}`)
+	sendOrder(t, c, "PATCH", c.RouterURLs()[0]+"/v1/settings", `{"field_kinds":{"load":"power","temperature":"register"}}`)
 	send(t, c, "POST", c.RouterURLs()[0]+"/v1/edits", `{"request_id":"first","kind":"import"}`)
 	good := fmt.Sprintf("r,meter=a voltage=199.5,load=1 %[1]d\nr,meter=b voltage=230 %[1]d\n", time.Now().UnixNano())
 	if got := send(t, c, "POST", c.RouterURLs()[0]+"/write", good); got.status != http.StatusNoContent {
@@ -169,6 +169,11 @@ func TestEveryAnswerMatchesTheDescription(t *testing.T) {
 		case o.Path == "/v1/init":
 			body = `{"stores":1,"settings":` + send(t, c, "GET", c.RouterURLs()[0]+"/v1/settings", "").body + "}"
 		}
-		o.check(t, send(t, c, o.Method, target, body), status)
+		got := send(t, c, o.Method, target, body)
+		if got.status == http.StatusPreconditionRequired {
+			o.check(t, got, got.status)
+			got = sendOrder(t, c, o.Method, target, body)
+		}
+		o.check(t, got, status)
 	}
 }

@@ -184,11 +184,12 @@ func TestAPausedRouterDropsOnlyTheOrdersWhoseCallersHaveLeft(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, local.Config{Stores: 1})
 	router := c.Process("r1")
+	tickets := map[string]string{"abandoned": ticketFrom(t, c), "awaited": ticketFrom(t, c)}
 	grant := func(name string) *net.TCPConn {
 		host, body := strings.TrimPrefix(router.URL(), "http://"), fmt.Sprintf(`{"scope":"read","sha256":"%064x"}`, name)
 		conn, err := net.Dial("tcp", host)
 		must(t, err)
-		_, err = fmt.Fprintf(conn, "PUT /v1/tokens/%s HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n\r\n%s", name, host, len(body), body)
+		_, err = fmt.Fprintf(conn, "PUT /v1/tokens/%s HTTP/1.1\r\nHost: %s\r\nWattshed-Ticket: %s\r\nContent-Length: %d\r\n\r\n%s", name, host, tickets[name], len(body), body)
 		must(t, err)
 		return conn.(*net.TCPConn)
 	}
@@ -230,12 +231,12 @@ func TestOrdersThatAreGivenAtOnceAllTakeEffect(t *testing.T) {
 		})
 		orders.Go(func() {
 			send(t, c, "POST", router+"/v1/labels", fmt.Sprintf("meter,feeder\nplain%d,F", i))
-			send(t, c, "PUT", fmt.Sprint(router, "/v1/tokens/plain", i), fmt.Sprintf(`{"scope":"read","sha256":"%064x"}`, i+1))
+			expectStatus(t, "a dated revocation", send(t, c, "POST", router+"/v1/revoke", fmt.Sprintf(`{"hosts":["h%d"],"issued_before":"2001-01-01T00:00:00Z"}`, i)), http.StatusOK)
 		})
 	}
 	orders.Wait()
-	for _, listing := range []string{"/v1/tokens", "/v1/labels?prefix="} {
-		if got := send(t, c, "GET", router+listing, "").body; strings.Count(got, "ticketed") != each || strings.Count(got, "plain") != each {
+	for listing, plain := range map[string]int{"/v1/tokens": 0, "/v1/labels?prefix=": each} {
+		if got := send(t, c, "GET", router+listing, "").body; strings.Count(got, "ticketed") != each || strings.Count(got, "plain") != plain {
 			t.Errorf("%s lists %s", listing, got)
 		}
 	}
@@ -266,11 +267,7 @@ func TestADeleteUpToThePresentLeavesLaterReadings(t *testing.T) {
 func TestALateOrderIsJudgedByItsTicketAndNotByThePresent(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, local.Config{Stores: 1, Routers: 2})
-	ticket := func() string {
-		var got struct{ Ticket string }
-		must(t, localtest.Client(t, c).Call(t.Context(), "GET", "/v1/ticket", nil, &got))
-		return got.Ticket
-	}
+	ticket := func() string { return ticketFrom(t, c) }
 	for _, o := range []struct{ method, path, own, later string }{
 		{"PATCH", "/v1/settings", `{"hot_retention":1209600000000000}`, `{"hot_retention":2592000000000000}`},
 		{"PATCH", "/v1/settings", `{"fields":["voltage","load","temperature","a"]}`, `{"fields":["voltage","load","temperature","a","b"]}`},
@@ -348,7 +345,7 @@ func TestARepeatedOrderWhoseAnswerWasTooLongToKeepGetsNoOtherAnswer(t *testing.T
 	if again := give(); again.body != first.body {
 		t.Errorf("its repeat got %d %.200s", again.status, again.body)
 	}
-	expectStatus(t, "a later order", send(t, c, "PATCH", url, `{"hot_retention":2592000000000000}`), http.StatusOK)
+	expectStatus(t, "a later order", sendOrder(t, c, "PATCH", url, `{"hot_retention":2592000000000000}`), http.StatusOK)
 	if again := give(); again.status != http.StatusConflict || !strings.Contains(again.body, "carried out already") {
 		t.Errorf("its repeat after a later order got %d %.200s", again.status, again.body)
 	}
