@@ -31,25 +31,50 @@ func newBackupCommand() *cobra.Command {
 		Short: "Copy everything to another bucket",
 		Long: "Backup has the stores copy all that was acknowledged before it began. It copies only what the bucket\n" +
 			"lacks, so running it again resumes or renews it. Once it is whole, it deletes what only\n" +
-			"backups older than --keep need.",
+			"backups older than --keep need. Deletes and shorter retentions are refused while it runs.",
 		GroupID: groupManage,
 		Args:    noArguments,
 		Example: "  wattshed backup --to https://s3.example.net/backups/grid",
 	}
-	to := cmd.Flags().String("to", "", "`URL` of the bucket, with a prefix if it is shared (required)")
+	to := cmd.Flags().String("to", "", "`URL` of the bucket, with a prefix if it is shared")
+	abandon := cmd.Flags().String("abandon", "", "in place of a backup, give up the running one with this `id`, which the refusal of a delete names")
 	patience := cmd.Flags().Duration("patience", time.Minute, "give up once it has failed for this long without progress")
 	keep := duration(7 * 24 * time.Hour)
 	cmd.Flags().Var(&keep, "keep", "keep an earlier backup for this long after the next one began; 0 keeps all")
-	cobra.CheckErr(cmd.MarkFlagRequired("to"))
 	return withClient(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
+		switch {
+		case (*to == "") == (*abandon == ""):
+			return usagef("give either --to or --abandon")
+		case *abandon != "":
+			return abandonBackup(cmd, c, *abandon)
+		}
 		var b backup.Run
 		b.URL, b.Keep = *to, time.Duration(keep)
 		if err := backUp(cmd.Context(), c, &b, *patience, cmd.ErrOrStderr()); err != nil {
+			leaveBackup(cmd.Context(), c, &b)
 			return err
 		}
 		describeBackup(cmd.OutOrStdout(), &b)
 		return nil
 	})
+}
+
+func abandonBackup(cmd *cobra.Command, c *client.Client, id string) error {
+	err := c.AbandonBackup(cmd.Context(), id)
+	if err == nil {
+		fmt.Fprintf(cmd.OutOrStdout(), "Backup %s no longer holds up deletes. Unless it was whole already, it has failed.\n", id)
+	}
+	return err
+}
+
+// leaveBackup lets deletes go on at once after a failure or a signal. Otherwise they wait until control's lock lapses.
+func leaveBackup(ctx context.Context, c *client.Client, b *backup.Run) {
+	const patience = 2 * time.Second
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
+	defer cancel()
+	if b.ID != "" {
+		_ = c.AbandonBackup(ctx, b.ID)
+	}
 }
 
 func describeBackup(out io.Writer, b *backup.Run) {

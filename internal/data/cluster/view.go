@@ -29,6 +29,7 @@ type View struct {
 	Edits       Edits
 	Orders      Orders
 	Lulls       Lulls
+	Backups     []BackupLock // oldest first
 	Clock       Clock
 	// Present is set in a view that control has just confirmed. It is a time that live
 	// points had not passed then. The Clock cannot give that bound, since it stands still
@@ -130,6 +131,7 @@ type Update struct {
 	Edits       Edits             `json:",omitzero"`
 	Orders      Orders            `json:",omitzero"`
 	Lulls       Lulls             `json:",omitempty"`
+	Backups     []BackupLock      `json:",omitempty"`
 	// Folded is the last folded scheme. Past is set for a holder that lacks some of those.
 	Folded timeline.Version `json:",omitempty"`
 	Past   *timeline.Past   `json:",omitempty"`
@@ -150,7 +152,7 @@ func (v *View) Since(have Position) *Update {
 		return u
 	}
 	u.Settings, u.Tokens, u.Revoked, u.Bucket, u.FormerColdURL = &v.Settings, v.Tokens, v.Revoked, v.Bucket, v.FormerColdURL
-	u.BucketNonce, u.Edits = v.BucketNonce, v.Edits.since(have.Revision)
+	u.BucketNonce, u.Edits, u.Backups = v.BucketNonce, v.Edits.since(have.Revision), v.Backups
 	u.Orders = Orders{v.Orders.Count, v.Orders.After(have.Revision)}
 	u.Schemes, u.Lulls = v.Timeline.After(have.Version), v.Lulls.since(have.Revision)
 	if have.Version < u.Folded {
@@ -230,7 +232,7 @@ func (v *View) withRevision(u *Update) (*View, error) {
 		Cluster: u.Cluster, Revision: u.Revision, Settings: *u.Settings, Tokens: u.Tokens, Revoked: u.Revoked, Timeline: line, Clock: u.Clock,
 		Nodes: slices.Clone(v.Nodes), Groups: slices.Clone(v.Groups), Bucket: max(v.Bucket, u.Bucket),
 		FormerColdURL: cmp.Or(u.FormerColdURL, v.FormerColdURL), BucketNonce: cmp.Or(u.BucketNonce, v.BucketNonce),
-		Edits: v.Edits.With(u.Edits), Orders: v.Orders.With(u.Orders), Lulls: v.Lulls.with(u.Lulls),
+		Edits: v.Edits.With(u.Edits), Orders: v.Orders.With(u.Orders), Lulls: v.Lulls.with(u.Lulls), Backups: u.Backups,
 	}
 	next.Settings.Series = next.Settings.upgraded()
 	for _, n := range u.Nodes {

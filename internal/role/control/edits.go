@@ -41,6 +41,9 @@ func (e editor) begin(ticket cluster.Ticket, req cluster.EditRequest) (number ui
 				return err
 			}
 			if req.Kind == cluster.EditDelete && req.From < req.To {
+				if err := e.checkNoBackup(d.view); err != nil {
+					return err
+				}
 				if req.To, err = e.endOfDelete(d.view, ticket, req.To); err != nil {
 					return err
 				}

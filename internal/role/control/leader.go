@@ -40,6 +40,7 @@ type leader struct {
 	// purging says why each delete was still purging in the last round.
 	purging      atomic.Pointer[cluster.PurgeReport]
 	editActivity editlog.Activity
+	backupRounds *backupRounds
 
 	mu      sync.Mutex
 	reports map[string]heard
@@ -61,7 +62,7 @@ func (s *Service) newLeader(r *consensus.Replica) *leader {
 	now := s.rt.Elapsed()
 	l := &leader{
 		Service: s, replica: r, machine: m, term: term, listeningSince: now, lastHeard: now,
-		turn: sched.NewSemaphore(s.rt, 1), reports: map[string]heard{}, planner: planner.New(),
+		turn: sched.NewSemaphore(s.rt, 1), reports: map[string]heard{}, planner: planner.New(), backupRounds: newBackupRounds(now),
 	}
 	if l.view().Cluster == "" {
 		_ = l.commit(s.agent.View().Since(cluster.Position{}))
@@ -122,6 +123,7 @@ type draft struct {
 func (d *draft) revise() {
 	if d.Settings == nil {
 		d.Revision, d.Settings, d.Tokens, d.Revoked = d.view.Revision+1, new(d.view.Settings), d.view.Tokens, d.view.Revoked
+		d.Backups = d.view.Backups
 	}
 }
 
@@ -179,6 +181,7 @@ func (l *leader) editInTurn(fill func(*draft) error) error {
 	if err := fill(d); err != nil {
 		return err
 	}
+	d.strikeSpoiltBackups()
 	if d.Clock.Version > 0 {
 		l.advanceClock(d)
 	}

@@ -41,6 +41,11 @@ func (l *leader) changeSettings(ticket cluster.Ticket, req cluster.ConfigureRequ
 				return err
 			}
 		}
+		if settings.Shortens(&d.view.Settings) {
+			if err := l.checkNoBackup(d.view); err != nil {
+				return err
+			}
+		}
 		d.revise()
 		d.Settings = &settings
 		if settings.ColdURL != d.view.Settings.ColdURL {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/backup"
@@ -129,6 +130,7 @@ func (m *machine) backUp(request cluster.BackupRequest) *backupWork {
 		b = &backupWork{running: true}
 		b.Request, b.GroupID, b.Group, b.Editor, b.Scheduler = request, m.replica.Group, m, m.engine.Editor(), m.store.host.Scheduler
 		b.Own, b.Snapshot, b.Portrait, b.Stopped = m.store.tier.Store, m.trustedSnapshot, m.freshPortrait, func() error { return m.backupStopped(b) }
+		b.Unspoilt = func() error { return m.checkUnspoilt(request.ID) }
 		if i := slices.IndexFunc(all.latest, func(other *backupWork) bool { return !other.running }); i >= 0 && len(all.latest) >= backupsKept {
 			all.latest = slices.Delete(all.latest, i, i+1)
 		}
@@ -197,6 +199,14 @@ func (m *machine) trustedSnapshot() (objstore.Snapshot, error) {
 		return nil, err
 	}
 	return m.wholeSnapshot()
+}
+
+func (m *machine) checkUnspoilt(backupID string) error {
+	view, err := m.store.agent.Fresh(commitTimeout)
+	if err == nil && view.Spoils(backupID) {
+		return member.ErrSpoilt
+	}
+	return err
 }
 
 func (m *machine) freshPortrait() (*cluster.Portrait, error) {

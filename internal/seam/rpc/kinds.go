@@ -91,6 +91,7 @@ const (
 	KindLull         // my group's old time has nothing more for the change feed
 	KindOvertake     // a backup or an export has begun or ended, so earlier tickets are stale
 	KindFork         // I am about to stop as forked, and this is what my history knows
+	KindBackupNews   // a backup begins, goes on or ends, so keep deletes off it or let them go on
 	kindsEnd
 )
 

@@ -123,6 +123,7 @@ var rules = [1 << 8]rule{
 	KindRevoke:       {callers: anyNode, answerers: Control, order: true},
 	KindMaintain:     {callers: anyNode, answerers: Control, order: true},
 	KindAcceptClocks: {callers: anyNode, answerers: Control, order: true},
+	KindBackupNews:   {callers: anyNode, answerers: Control, order: true},
 	KindOvertake:     {callers: anyNode, answerers: Control, order: true},
 	KindBeginEdit:    {callers: anyNode, answerers: Control, order: true},
 	KindContinueEdit: {callers: anyNode, answerers: Control, order: true},

@@ -27,6 +27,7 @@ func BackupRoutes(groups Groups, control Control) []Route {
 	s := backups{groups, control}
 	return []Route{
 		{"POST /v1/backup", auth.Admin, answerJSON(http.StatusOK, s.advance)},
+		{"DELETE /v1/backup/{id}", auth.Admin, answerJSON(http.StatusOK, s.abandon)},
 		{"POST /v1/histories", auth.Admin, answerJSON(http.StatusOK, s.histories)},
 		{"POST /v1/init/begin", auth.Admin, answerJSON(http.StatusOK, withoutBody(s.begin))},
 	}
@@ -67,18 +68,37 @@ func (s backups) advance(r *http.Request) (any, error) {
 			return nil, err
 		}
 		admin.Overtake()
-		b.ID, b.Began, b.Groups = rand.Text(), view.Clock.Now(), liveGroups(view)
+		b.ID = rand.Text()
+		if view, err = admin.BeginBackup(b.ID, catalogTimeout); err != nil {
+			return nil, err
+		}
+		b.Began, b.Groups = view.Clock.Now(), liveGroups(view)
 		b.Pending = slices.Clone(b.Groups)
 	case len(b.Groups) == 0 || slices.ContainsFunc(slices.Concat(b.Groups, b.Pending), func(g timeline.GroupID) bool { return !slices.Contains(liveGroups(view), g) }):
 		return nil, rpc.Errorf(rpc.Invalid, "the cluster has no such group of stores")
+	case !b.Recorded:
+		if err := admin.ContinueBackup(b.ID, view); err != nil {
+			return nil, err
+		}
 	}
 	b.Advance(sched.Real{}, func(group timeline.GroupID, request []byte) ([]byte, error) {
 		return s.groups.CallGroup(group, rpc.KindBackup, catalogTimeout, request, rpc.Signature(callerOf(r).Token))
 	})
+	if b.Recorded {
+		admin.EndBackup(b.ID)
+	}
 	if b.Whole {
 		admin.Overtake()
 	}
 	return b, nil
+}
+
+func (s backups) abandon(r *http.Request) (any, error) {
+	id := r.PathValue("id")
+	if s.control.View().Format < cluster.FormatBackupLock {
+		return nil, rpc.Errorf(rpc.Unavailable, "a backup can be abandoned only once all nodes have been upgraded")
+	}
+	return map[string]string{"id": id}, adminOf(s.control, r).AbandonBackup(id)
 }
 
 // histories passes an operator's choices to the rebuilt groups, and lists those that have yet to take one up.

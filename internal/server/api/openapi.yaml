@@ -383,7 +383,7 @@ paths:
   /v1/settings:
     get: {summary: The cluster's settings, x-scope: read, responses: *settings}
     patch:
-      summary: Change some settings. Shortening a retention is a 409 without allow_loss
+      summary: Change some settings. Shortening a retention is a 409 without allow_loss, and a max_age that reaches into cold time without allow_cold
       x-scope: admin
       requestBody:
         content:
@@ -401,6 +401,15 @@ paths:
             schema: {$ref: "#/components/schemas/Backup"}
       responses:
         "200": {description: How far the backup is, content: {application/json: {schema: {$ref: "#/components/schemas/Backup"}}}}
+        default: *error
+  /v1/backup/{id}:
+    delete:
+      summary: Abandon a running backup. Until it ends, a delete or a shorter retention gets a 409 that names its id
+      x-scope: admin
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}, example: unknown}
+      responses:
+        "200": {description: It holds nothing up any more, content: {application/json: {schema: {type: object, required: [id], properties: {id: {type: string}}}}}}
         default: *error
   /v1/export:
     post:
@@ -463,8 +472,12 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [cluster, cold_url, groups]
-                properties: {cluster: {type: string}, cold_url: {type: string}, groups: {type: array, items: {type: integer}}}
+                required: [cluster, cold_url, groups, borrowing]
+                properties:
+                  cluster: {type: string}
+                  cold_url: {type: string}
+                  groups: {type: array, items: {type: integer}}
+                  borrowing: {type: array, items: {type: integer}, description: The groups of a restored cluster that may still need its source}
         default: *error
   /v1/cold/{group}:
     get:
@@ -565,13 +578,14 @@ paths:
       summary: >
         A ticket for the Wattshed-Ticket header of one change of the settings, tokens, nodes, clocks, edits or labels, of a recovery,
         or of one round of a backup or an export.
-        That request then takes effect at most once. It is a 412, and does nothing, if a later change has overtaken it
+        That request then takes effect at most once. It is a 412, and does nothing, if a later change has overtaken it.
+        A request with no ticket is a 428 if its repeat could destroy data, undo a later order or bring back access
       x-scope: admin
       parameters:
         - {name: for, in: query, schema: {type: string, default: control, enum: [control, labels]}}
         - {name: renew, in: query, description: A ticket that has got a 412, schema: {type: string}}
       responses:
-        "200": {description: "The ticket, which is empty until all nodes have this release", content: {application/json: {schema: {type: object, required: [ticket], properties: {ticket: {type: string}}}}}}
+        "200": {description: "The ticket, which is empty until the cluster has formed", content: {application/json: {schema: {type: object, required: [ticket], properties: {ticket: {type: string}}}}}}
         default: *error
   /v1/tokens:
     get:
@@ -932,7 +946,7 @@ components:
     SettingsChange:
       type: object
       additionalProperties: false
-      properties: {lead: *duration, max_future: *duration, max_age: *duration, hot_retention: *duration, cold_retention: *duration, cold_url: *text, autopilot: *flag, fields: *texts, field_kinds: *kinds, ignore_tags: *texts, field_tags: *texts, measurements: *texts, allow_loss: *flag}
+      properties: {lead: *duration, max_future: *duration, max_age: *duration, hot_retention: *duration, cold_retention: *duration, cold_url: *text, autopilot: *flag, fields: *texts, field_kinds: *kinds, ignore_tags: *texts, field_tags: *texts, measurements: *texts, allow_loss: *flag, allow_cold: *flag}
     Status:
       type: object
       additionalProperties: false

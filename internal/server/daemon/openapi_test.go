@@ -164,7 +164,7 @@ func TestEveryAnswerMatchesTheDescription(t *testing.T) {
 			body = "meter,from,feeder\na,,F1\n"
 		case o.String() == "POST /v1/exchanges":
 			body = "meter,field,at,final,initial\na,temperature,2027-01-05T10:02:10Z,8005,118\n"
-		case o.Path == "/v1/queries/{id}":
+		case o.Path == "/v1/queries/{id}" || o.Path == "/v1/backup/{id}":
 			status = http.StatusNotFound
 		case o.Path == "/v1/init":
 			body = `{"stores":1,"settings":` + send(t, c, "GET", c.RouterURLs()[0]+"/v1/settings", "").body + "}"

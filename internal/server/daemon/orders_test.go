@@ -33,6 +33,7 @@ var harmlessWhenLate = map[string]string{
 	"POST /v1/init/begin":           "a cluster is formed once",
 	"POST /v1/histories":            "it names the history, and a group takes up only one",
 	"POST /v1/backup":               "it has a test of its own",
+	"DELETE /v1/backup/{id}":        "it names the backup",
 	"POST /v1/export":               "it has a test of its own",
 	"DELETE /v1/queries/{id}":       "it names the query",
 	"POST /v1/edits/{edit}/points":  "it names an edit, which takes nothing once it has ended",

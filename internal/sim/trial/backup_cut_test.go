@@ -256,37 +256,26 @@ func TestARestoreAsksBeforeItTakesTheBackupOfADrillAtTheSameAddresses(t *testing
 	})
 }
 
-func TestWhatIsGivenUpAfterABackupsSnapshotsIsStillRestored(t *testing.T) {
+// A backup from before cluster format 5 could take a delete in. The test makes one, by having control list it again after the delete.
+func TestARestoreNamesADeleteThatPartOfAnOlderBackupHasTakenIn(t *testing.T) {
 	inSaver(t, time.Hour, func(s *saver) {
 		s.writeFor(1)
-		s.backUpAround(func() {
-			(&poster{saver: s}).erase("a", 0, math.MaxInt64)
-			s.run("shortening the retentions", func(h *host) error {
-				from := h.node.Agent.View().Settings
-				to := from
-				to.HotRetention, to.ColdRetention = 40*time.Minute, time.Hour
-				return h.node.Agent.Configure(from, to)
-			})
-		})
-		target, plan := s.restored(s.buckets[backupURL])
-		target.holdsAll(0)
-		kept := plan.Portrait.Settings
-		s.require(kept.HotRetention == time.Hour && kept.ColdRetention > time.Hour, "the retentions are %v and %v", kept.HotRetention, kept.ColdRetention)
-	})
-}
-
-func TestARestoreNamesADeleteThatPartOfItsBackupHasTakenIn(t *testing.T) {
-	inSaver(t, time.Hour, func(s *saver) {
-		s.writeFor(1)
-		erased := false
+		run, erased := &backup.Run{}, false
 		s.buckets[backupURL].Objects = delaying{s.vault, func(name string) {
 			if !erased && strings.Contains(name, "/2/") {
 				s.Sleep(2 * time.Second)
+				s.run("abandoning", func(h *host) error { return h.node.Agent.As("").AbandonBackup(run.ID) })
 				(&poster{saver: s}).erase("z", 0, math.MaxInt64)
+				s.run("listing the backup again", func(h *host) error {
+					_, err := h.node.Agent.As("").BeginBackup(run.ID, time.Second)
+					return err
+				})
 				erased = true
 			}
 		}}
-		s.backUp(0)
+		for !run.Whole {
+			s.run("backing up", func(h *host) error { return s.advanceBackup(h, run, 0) })
+		}
 		later := s.plan(s.buckets[backupURL]).LaterDeletes
 		s.require(slices.Equal(later, []uint64{1}), "a restore names the deletes %v", later)
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
@@ -93,6 +94,8 @@ func (t *trial) backUp(patience time.Duration) error {
 	if err == nil {
 		t.disaster.backedUp = max(t.disaster.backedUp, began)
 		t.counts["backups made"]++
+	} else if errors.Is(err, member.ErrSpoilt) {
+		t.counts["backups spoilt"]++
 	}
 	return err
 }
@@ -134,8 +137,11 @@ func (s *site) runBackup(keep, patience time.Duration) (*backup.Run, error) {
 		}
 		h, next := pick(s.World, routers...), *run
 		next.Parts = maps.Clone(run.Parts)
-		if s.ask(h, func() error { return s.advanceBackup(h, &next, keep) }) == nil {
+		switch err := s.ask(h, func() error { return s.advanceBackup(h, &next, keep) }); {
+		case err == nil:
 			run = &next
+		case errors.Is(err, member.ErrSpoilt):
+			return run, err
 		}
 	}
 	return run, nil
@@ -147,8 +153,18 @@ func (s *site) advanceBackup(h *host, run *backup.Run, keep time.Duration) error
 	if err != nil || !view.Formed() {
 		return errors.Join(err, errors.New("the cluster cannot be backed up"))
 	}
+	admin := h.node.Agent.As("")
+	if run.ID != "" && !run.Recorded {
+		if err := admin.ContinueBackup(run.ID, view); err != nil {
+			return err
+		}
+	}
 	if run.ID == "" {
-		run.BackupRequest = cluster.BackupRequest{URL: cmp.Or(run.URL, backupURL), ID: fmt.Sprint(s.Rand()), Began: view.Clock.Now(), Keep: keep}
+		id := fmt.Sprint(s.Rand())
+		if view, err = admin.BeginBackup(id, time.Second); err != nil {
+			return err
+		}
+		run.BackupRequest = cluster.BackupRequest{URL: cmp.Or(run.URL, backupURL), ID: id, Began: view.Clock.Now(), Keep: keep}
 		for _, g := range view.Groups[1:] {
 			if g.Live {
 				run.Groups = append(run.Groups, g.ID)
@@ -159,6 +175,9 @@ func (s *site) advanceBackup(h *host, run *backup.Run, keep time.Duration) error
 	run.Advance(h.process, func(group timeline.GroupID, request []byte) ([]byte, error) {
 		return h.node.Agent.CallGroup(group, rpc.KindBackup, time.Second, request)
 	})
+	if run.Recorded {
+		admin.EndBackup(run.ID)
+	}
 	return nil
 }
 

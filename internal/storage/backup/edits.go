@@ -55,8 +55,8 @@ func (p *Plan) judgeEdits() error {
 	return nil
 }
 
-// judgeDeletes leaves out the deletes that came after the snapshot of every group that they concern. Any other delete stands in all
-// groups, since some of its points may be gone.
+// judgeDeletes is for backups from before cluster format 5, during which deletes could come. It leaves out the deletes that came after the snapshot of every group
+// that they concern. Any other delete stands in all groups, since some of its points may be gone.
 func (p *Plan) judgeDeletes() {
 	edits := &p.Portrait.Edits
 	edits.Records = slices.DeleteFunc(edits.Records, func(e cluster.Edit) bool {

@@ -36,6 +36,8 @@ type Job struct {
 	// Snapshot returns a snapshot with all of the group's points, and Portrait describes a view that control has just confirmed.
 	Snapshot func() (objstore.Snapshot, error)
 	Portrait func() (*cluster.Portrait, error)
+	// Unspoilt asks control whether any order has destroyed data since the backup began, and fails if so.
+	Unspoilt func() error
 	// Stopped is asked before each object, and ends the work with its error.
 	Stopped func() error
 
@@ -53,7 +55,6 @@ type Job struct {
 	lost              map[string]bool // the segments that neither bucket has whole
 	deleted           map[string]bool // the objects that pruning has deleted
 	madeRoom          bool
-	retentions        cluster.Settings // has only the longest that any attempt began under
 	// firstSize is that of the files at the first attempt, and grown is how much larger they are at this one.
 	firstSize *int64
 	grown     int64
@@ -72,7 +73,6 @@ func (b *Job) Copy() error {
 	if err := b.reach(); err != nil {
 		return err
 	}
-	keepLonger(&b.retentions, b.Group.Settings())
 	err := b.putDraft()
 	if err == nil {
 		if err = b.copyPart(); err != nil {
@@ -216,7 +216,6 @@ func (b *Job) finish(hot objstore.Snapshot, earlier *cluster.Portrait) error {
 		return err
 	}
 	portrait.AddLosses(b.GroupID, slices.Concat(earlier.Losses[b.GroupID], atSnapshot.Losses[b.GroupID])...)
-	keepLonger(&portrait.Settings, &b.retentions)
 	portrait.Edits = unfinish(portrait.Edits, endedIn(&earlier.Edits))
 	m.Cluster, m.Backup = portrait, &catalog.Backup{
 		ID: b.Request.ID, Number: b.Part.Number, Draft: b.Part.Draft,
@@ -230,11 +229,6 @@ func (b *Job) finish(hot objstore.Snapshot, earlier *cluster.Portrait) error {
 		b.DoneBytes.Store(b.Part.Bytes)
 	}
 	return err
-}
-
-// keepLonger raises some retentions to others. One that is shortened while a backup runs must not expire what that holds.
-func keepLonger(s, other *cluster.Settings) {
-	s.HotRetention, s.ColdRetention = max(s.HotRetention, other.HotRetention), max(s.ColdRetention, other.ColdRetention)
 }
 
 func (b *Job) put(name string, data []byte) error {

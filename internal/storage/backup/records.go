@@ -92,6 +92,9 @@ func (b *Job) Record() error {
 	if there, err := objstore.Has(b.to.Bucket, name); there || err != nil {
 		return err
 	}
+	if err := b.Unspoilt(); err != nil {
+		return err
+	}
 	volumes, _, err := listVolumes(b.to.Bucket, b.clusterID)
 	if err != nil {
 		return err

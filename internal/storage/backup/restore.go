@@ -422,3 +422,8 @@ func (t *Archive) CheckStill(p *Plan) error {
 	}
 	return nil
 }
+
+// keepLonger raises some retentions to others. The manifests of one source may differ in them, and none may expire what another holds.
+func keepLonger(s, other *cluster.Settings) {
+	s.HotRetention, s.ColdRetention = max(s.HotRetention, other.HotRetention), max(s.ColdRetention, other.ColdRetention)
+}
