@@ -90,7 +90,7 @@ func describeBackup(out io.Writer, b *backup.Run) {
 	}
 	fmt.Fprintf(out, "The backup is whole. It holds all that was acknowledged before %s%s%s", instant(b.Began), butFor(lacks), labels)
 	for _, id := range b.Borrowers {
-		fmt.Fprintf(out, "A loan keeps the backup from which cluster %s is restored. If that is gone, run `wattshed loans --from %s --release %[1]s`.\n", id, b.URL)
+		fmt.Fprintf(out, "A loan keeps the backup from which cluster %s is restored. If that is gone, run `wattshed loans --from %s --abandon %[1]s`.\n", id, b.URL)
 	}
 }
 

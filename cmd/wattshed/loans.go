@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"net/url"
@@ -17,16 +18,17 @@ func newLoansCommand() *cobra.Command {
 		Use:   "loans",
 		Short: "List or release the loans that restores have left in a bucket",
 		Long: "A restore leaves a loan in its source, which keeps what the new cluster has yet to copy from being deleted.\n" +
-			"That cluster releases it once it has copied all. Release it here only if the cluster is gone, or no longer\n" +
-			"has the problem `restoring`. This needs no running cluster.",
+			"That cluster releases it once it has copied all. If its key may not, --release does so, after asking the\n" +
+			"cluster at --url. --abandon ends a loan that may still be needed, and is for a cluster that is gone.",
 		GroupID: groupManage,
 		Args:    noArguments,
 		Example: "  wattshed loans --from https://s3.example.net/backups/grid\n" +
-			"  wattshed loans --from https://s3.example.net/backups/grid --release 5c1e0a9d27b3f864",
+			"  wattshed loans --from https://s3.example.net/backups/grid --abandon 5c1e0a9d27b3f864",
 	}
 	conn := addConnectionFlags(cmd)
 	from := cmd.Flags().String("from", "", "`URL` of the backups, or a cluster's cold URL (required)")
-	release := cmd.Flags().StringSlice("release", nil, "`ids` of the restored clusters whose loans are to end")
+	release := cmd.Flags().String("release", "", "`id` of the restored cluster at --url, whose loan is to end if it has copied all")
+	abandon := cmd.Flags().StringSlice("abandon", nil, "`ids` of restored clusters whose loans are to end, though they may then lose what they have yet to copy")
 	show := addJSONFlag(cmd)
 	cobra.CheckErr(cmd.MarkFlagRequired("from"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -35,8 +37,15 @@ func newLoansCommand() *cobra.Command {
 			return err
 		}
 		borrowers, err := source.Borrowers()
+		ids := *abandon
+		if *release != "" {
+			ids = append(ids, *release)
+		}
+		if err == nil && slices.ContainsFunc(borrowers, func(b backup.Borrower) bool { return b.Cluster == *release }) {
+			err = checkCopied(cmd.Context(), conn, *release)
+		}
 		if err == nil {
-			borrowers, err = releaseLoans(source, borrowers, *release)
+			borrowers, err = releaseLoans(source, borrowers, ids)
 		}
 		if err != nil {
 			return err
@@ -46,13 +55,35 @@ func newLoansCommand() *cobra.Command {
 	return cmd
 }
 
+// checkCopied fails unless a restored cluster itself says that it no longer needs its loans.
+func checkCopied(ctx context.Context, conn *connection, id string) error {
+	c, err := conn.openToManage()
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	tier, err := coldTierOf(ctx, c)
+	var doubt string
+	switch {
+	case err != nil:
+		doubt = fmt.Sprintf("no cluster at --url says that it has copied all (%v)", err)
+	case tier.Cluster != id:
+		doubt = "the cluster at --url is another"
+	case len(tier.Groups) == 0 || len(tier.Borrowing) > 0:
+		doubt = "the cluster has not copied all yet"
+	default:
+		return nil
+	}
+	return fmt.Errorf("nothing was released, since %s\nIf cluster %s is gone, or may lose what it has yet to copy, give --abandon %[2]s in place of --release", doubt, id)
+}
+
 // releaseLoans returns the borrowers that are left. It releases nothing if one of the ids has no loan.
 func releaseLoans(source *backup.Archive, borrowers []backup.Borrower, ids []string) ([]backup.Borrower, error) {
 	var loans []string
 	for _, id := range ids {
 		i := slices.IndexFunc(borrowers, func(b backup.Borrower) bool { return b.Cluster == id })
 		if i < 0 {
-			return nil, fmt.Errorf("the bucket has no loan to %q; without --release, the command lists those that it has", id)
+			return nil, fmt.Errorf("the bucket has no loan to %q; with only --from, the command lists those that it has", id)
 		}
 		loans = append(loans, borrowers[i].Loans...)
 	}

@@ -25,7 +25,7 @@ import (
 // reprieve is how long a restored cluster keeps history that its source's retention would expire at once.
 const reprieve = 7 * 24 * time.Hour
 
-const withoutLoanHelp = "write nothing to the source, and accept that its cluster may delete history which is not copied yet"
+const withoutLoanHelp = "write nothing to the source, and succeed only once all is copied, since its cluster may delete history meanwhile"
 
 type restoreFlags struct {
 	from, cluster, coldURL string
@@ -126,8 +126,16 @@ func (f *restoreFlags) restore(cmd *cobra.Command, conn *connection, source *bac
 	if err == nil && errors.Is(source.CheckStill(plan), backup.ErrSourceRuns) {
 		err = fmt.Errorf("the new cluster has formed, but %w", backup.ErrSourceRuns)
 	}
+	lent := borrows
+	if err == nil && !borrows && !f.withoutLoan {
+		lent, err = hasLoan(source, target.Cluster)
+	}
+	if err == nil && !lent {
+		err = awaitCopy(cmd, conn, end)
+	}
 	if err == nil {
 		describeRestored(cmd.OutOrStdout(), plan)
+		describeSource(cmd.OutOrStdout(), lent)
 	}
 	if borrows {
 		f.describeLoan(cmd.OutOrStdout(), target.Cluster)
@@ -137,7 +145,7 @@ func (f *restoreFlags) restore(cmd *cobra.Command, conn *connection, source *bac
 
 func (f *restoreFlags) describeLoan(out io.Writer, borrower string) {
 	fmt.Fprintf(out, "A loan keeps the source's objects until the new cluster has copied them. If you discard that cluster first, run\n"+
-		"  wattshed loans --from %s --release %s\n", f.from, borrower)
+		"  wattshed loans --from %s --abandon %s\n", f.from, borrower)
 }
 
 // dropFilledRetentions leaves it to the command line to override a retention. A settings file has those with which the source
@@ -280,5 +288,12 @@ func describeRestored(out io.Writer, plan *backup.Plan) {
 	for _, url := range plan.Borrows {
 		fmt.Fprintf(out, "The source had not finished its own restore, so %s is a source too. It may have hot points that this one lacks.\n", url)
 	}
-	fmt.Fprintln(out, "Keep the source until `wattshed status` no longer says that the cluster reads from it, and its health is ok.")
+}
+
+func describeSource(out io.Writer, lent bool) {
+	if lent {
+		fmt.Fprintln(out, "Keep the source until `wattshed status` no longer says that the cluster reads from it, and its health is ok.")
+	} else {
+		fmt.Fprintln(out, "All is copied, and the cluster no longer needs the source.")
+	}
 }

@@ -26,6 +26,8 @@ type ColdTier struct {
 	Cluster string             `json:"cluster"`
 	URL     string             `json:"cold_url"`
 	Groups  []timeline.GroupID `json:"groups"`
+	// Borrowing are the groups of a restored cluster that may still need its source.
+	Borrowing []timeline.GroupID `json:"borrowing"`
 }
 
 type catalogs struct{ groups Groups }
@@ -45,7 +47,13 @@ func (c catalogs) tier(*http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return ColdTier{Cluster: view.Cluster, URL: view.Settings.ColdURL, Groups: liveGroups(view)}, nil
+	tier := ColdTier{Cluster: view.Cluster, URL: view.Settings.ColdURL, Groups: liveGroups(view), Borrowing: []timeline.GroupID{}}
+	for _, g := range view.Groups {
+		if g.Loans == cluster.LoansNeeded {
+			tier.Borrowing = append(tier.Borrowing, g.ID)
+		}
+	}
+	return tier, nil
 }
 
 // liveGroups returns the groups that may hold points.

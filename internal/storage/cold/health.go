@@ -75,7 +75,7 @@ func (h Health) Problems() (problems []cluster.Problem) {
 	}
 	if h.borrowers != "" {
 		add("bucket_rival", "Loans keep old objects in the bucket for %s, which was restored from it. All is served. A loan ends once "+
-			"its cluster has copied all. If that cluster is gone, end it with `wattshed loans --release`.", h.borrowers)
+			"its cluster has copied all. If that cluster is gone, end it with `wattshed loans --abandon`.", h.borrowers)
 	}
 	if h.purging != nil {
 		add("versions_kept", "The bucket may keep versions of expired data: %v", h.purging)
