@@ -112,7 +112,8 @@ func (l *leader) listBackup(d *draft, id string) error {
 		}
 		backups = slices.Delete(backups, over, over+1)
 	}
+	backups = append(backups, cluster.BackupLock{ID: id, Incarnation: d.view.Incarnation})
 	d.revise()
-	d.Backups = append(backups, cluster.BackupLock{ID: id, Incarnation: d.view.Incarnation})
+	d.Backups = backups
 	return nil
 }
