@@ -14,7 +14,7 @@ type LoadHistory struct {
 // LoadStep is the mean load over a stretch of cluster time.
 type LoadStep struct {
 	From, To int64
-	Stored   float64 // as the routers acknowledged it
+	Stored   float64 // by the Groups, which count a point once however often it is sent
 	// Rates[i] is that of Partitions[i]. What a group stored is shared among its partitions by what each was offered.
 	Partitions []timeline.PartitionID
 	Rates      []float64

@@ -38,7 +38,6 @@ type loadLog struct {
 // time that its own reports cover, so a rate does not depend on how many of them fell into the slot.
 type loadSlot struct {
 	from, to   int64
-	routers    map[string]flow
 	groups     map[timeline.GroupID]flow
 	partitions map[timeline.PartitionID]offer
 }
@@ -59,7 +58,7 @@ type offer struct {
 }
 
 func newLoadSlot(from, to int64) *loadSlot {
-	return &loadSlot{from, to, map[string]flow{}, map[timeline.GroupID]flow{}, map[timeline.PartitionID]offer{}}
+	return &loadSlot{from, to, map[timeline.GroupID]flow{}, map[timeline.PartitionID]offer{}}
 }
 
 // note takes in a report, given the node's report before it, which may be nil.
@@ -101,9 +100,6 @@ func (s *loadSlot) count(report, before *cluster.Report) {
 	if period <= 0 || period >= downAfter {
 		return
 	}
-	if slices.Contains(report.Roles, cluster.Router) {
-		s.routers[report.Name] = s.routers[report.Name].plus(flow{report.Lines.Stored - before.Lines.Stored, period})
-	}
 	for i := range report.Replicas {
 		r := &report.Replicas[i]
 		if !r.Leads || r.Load == nil {
@@ -124,9 +120,6 @@ func (s *loadSlot) count(report, before *cluster.Report) {
 func joined(slots []*loadSlot) *loadSlot {
 	sum := newLoadSlot(slots[0].from, slots[len(slots)-1].to)
 	for _, s := range slots {
-		for name, f := range s.routers {
-			sum.routers[name] = sum.routers[name].plus(f)
-		}
 		for id, f := range s.groups {
 			sum.groups[id] = sum.groups[id].plus(f)
 		}
@@ -137,14 +130,14 @@ func joined(slots []*loadSlot) *loadSlot {
 	return sum
 }
 
-// step returns nil if no router said what was stored.
+// step returns nil if no group said what it stored.
 func (s *loadSlot) step() *cluster.LoadStep {
-	if len(s.routers) == 0 {
+	if len(s.groups) == 0 {
 		return nil
 	}
 	step := &cluster.LoadStep{From: s.from, To: s.to, Groups: slices.Sorted(maps.Keys(s.groups)), Partitions: slices.Sorted(maps.Keys(s.partitions))}
-	for _, name := range slices.Sorted(maps.Keys(s.routers)) {
-		step.Stored += s.routers[name].rate()
+	for _, id := range step.Groups {
+		step.Stored += s.groups[id].rate()
 	}
 	offered := map[timeline.GroupID]int64{}
 	for _, o := range s.partitions {

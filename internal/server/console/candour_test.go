@@ -37,6 +37,25 @@ func TestThePageShowsNothingStaleInventedOrEstimatedAsFact(t *testing.T) {
 	step("the legend is exact", checkTheLegend)
 	step("a date can be typed over", checkTypingADate)
 	step("counts and estimates say what they are", checkEstimates)
+	step("a brief step does not set the map's scale", checkABriefStep)
+	step("a point that is sent again counts once", func(p page) {
+		at := time.Now()
+		for range 20 {
+			write(p.t, api, "again", at, make([]float64, 1000)...)
+		}
+		p.expect(`fetch("v1/load?precision=ms").then((r) => r.json()).then(({steps}) => {
+			const points = steps.reduce((sum, step) => sum + step.stored * (step.to - step.from) / 1000, 0);
+			return steps.at(-1).stored === 0 && points > 250 && points < 4000 || points;
+		})`, "true")
+	})
+	step("doubts and warnings are shown", func(p page) {
+		p.run(`(() => {
+			const real = fetch, cautions = {remarks: ["a <b>remark</b>"], doubts: [{kind: "unverified", start: "", end: "", from: 0, to: 60e3}]};
+			window.fetch = async (url, init) => url.startsWith("v1/readings") ? Response.json({...await (await real(url, init)).json(), ...cautions}) : real(url, init);
+		})()`)
+		p.open("meter=007")
+		p.shows("#chart-cautions", "Readings may be missing from 1970-01-01 00:00:00 to 1970-01-01 00:01:00 UTC (unverified).", "A <b>remark</b>.")
+	})
 	step("the chart goes with its router", func(p page) {
 		p.run(`location.hash = "meter=007"`)
 		p.shows("#chart-note", "2 points")
@@ -89,6 +108,16 @@ func checkTypingADate(p page) {
 	// The first part is the month or the day, by the browser's language.
 	p.expect(`/^2020-(06-15|03-06)T10:00/.test(document.querySelector("[name=from]").value)`, "true")
 	p.shows("#chart-note", "2 points")
+}
+
+// After an election, a step of 6 ms has all the writes that had waited.
+func checkABriefStep(p page) {
+	p.expect(`import("./console/map.js").then(({showMap}) => {
+		const step = (from, to, rate) => ({from, to, stored: rate, partitions: [1], rates: [rate], groups: [1]});
+		const steps = [step(0, 2000, 900), step(3994, 4000, 346670), step(4000, 6000, 300)];
+		showMap([{id: 1, start: "", end: "", from: 0, until: null, group: 1, replicas: []}], {time: 6000, steps, latest: steps[2]}, 6000, "", undefined);
+		return scale.textContent;
+	})`, "0 to 900 points")
 }
 
 // A steady partition's sampled rate swings between 0 and 4.8, and is at its highest now.

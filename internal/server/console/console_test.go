@@ -105,6 +105,12 @@ func writeLines(t *testing.T, api *client.Client, lines []byte) {
 	}
 }
 
+func importLabels(t *testing.T, api *client.Client, table string) {
+	t.Helper()
+	_, err := api.ImportLabels(t.Context(), strings.NewReader(table), int64(len(table)), client.LabelOptions{})
+	localtest.Must(t, err)
+}
+
 // picture saves a screenshot if -pictures names a folder.
 func (p page) picture(name string) {
 	if *pictures != "" {

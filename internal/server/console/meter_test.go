@@ -33,6 +33,8 @@ func TestOutagesAreToldFromRatesInEveryRange(t *testing.T) {
 		{"a change of rate among steps", week, "", [][2]int{{1000, 15}, {3000, 5}, {1000, 15}}},
 		{"brief spells at a slower rate", between(0, time.Hour), "", [][2]int{{4, 15}, {60, 5}, {6, 15}}},
 		{"a lull in a heatwave", between(0, time.Hour), "", [][2]int{{60, 5}, {1, 13}, {6, 16}, {60, 5}}},
+		{"an empty step of a half-hourly meter", month, "1 gap", [][2]int{{25, 1800}, {1, 7200}, {25, 1800}}},
+		{"back at a rate from a day before", between(20*time.Hour, 26*time.Hour), "", [][2]int{{16, 900}, {252, 300}, {2, 900}}},
 		{"back at a rate from before the range", between(30*time.Minute, time.Hour), "", [][2]int{{40, 15}, {400, 5}, {2, 15}}},
 	} {
 		p.step(each.name, func(p page) {
@@ -51,6 +53,29 @@ func TestOutagesAreToldFromRatesInEveryRange(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestADeclaredIntervalDecidesWhatIsAGap(t *testing.T) {
+	needChromium(t)
+	c := localtest.Start(t, local.Config{Stores: 1, Settings: []string{"--autopilot=false"}})
+	api, start := localtest.Client(t, c), time.Now().Add(-5*time.Hour).Truncate(5*time.Minute)
+	var lines []byte
+	// Meter a misses one reading. Meter b has been quick, and then keeps its interval. Meter c is a's twin, of which nothing is declared.
+	for meter, minutes := range map[string][]int{"a": {0, 15, 30, 60, 75, 90}, "b": {0, 1, 2, 3, 4, 5, 6, 21, 22, 23, 24, 25}, "c": {0, 15, 30, 60, 75, 90}} {
+		for _, minute := range minutes {
+			lines = fmt.Appendf(lines, "r,meter=%s voltage=228.%d %d\n", meter, minute%7, start.Add(time.Duration(minute)*time.Minute).UnixNano())
+		}
+	}
+	writeLines(t, api, lines)
+	importLabels(t, api, "meter,_interval\na,15m\nb,15m\n")
+	p := browse(t, c.RouterURLs()[0])
+	for meter, want := range map[string]string{"a": "6 points,1 gap", "b": "12 points", "c": "6 points,guessed"} {
+		p.open("last=21600&meter=" + meter)
+		p.expect(`"[" + document.getElementById("chart-note").textContent.match(/\d+ (points|gaps?)|guessed/g) + "]"`, "["+want+"]")
+	}
+	p.shows("#outage-note", "wattshed labels import") // A fact is no label.
+	p.open("last=94694400&meter=b")
+	p.expect(`/mean is 228\.\d{1,10},/.test(document.getElementById("chart-note").textContent)`, "true")
 }
 
 func TestASearchOffersEveryMatchAndOpensNone(t *testing.T) {

@@ -3,7 +3,6 @@ package console_test
 import (
 	"fmt"
 	"net/http"
-	"strings"
 	"testing"
 	"time"
 
@@ -58,6 +57,17 @@ func TestThePageCanBeReadAndUsed(t *testing.T) {
 		p.expect(mapOf(`["", ..."12".split("").map((n) => "urn:meter:example-grid:north-western-region:" + n)]`, "[1, 1, 1]")+
 			`.then(() => [...map.children].map(({firstChild: id}) => id.scrollWidth > id.clientWidth ? "cut" : id.textContent.slice(-2)))`, "id,:1,:2")
 	})
+	step("a row's name shows its region", func(p page) {
+		p.do(chromedp.EmulateViewport(1280, 800))
+		p.expect(mapOf(`["", "region03/feeder07/meter001344", "region03/feeder07/meter001399"]`, "[1, 1, 1]")+
+			`.then(() => [...map.children].map(({firstChild: id}) => id.scrollWidth > id.clientWidth ? "cut" : id.textContent))`, ",region03/feeder07/meter001344,")
+	})
+	step("a zoom keeps the focus on the map", func(p page) {
+		got := p.run(mapOf(`["", "g", "m"]`, "[1, 1, 1]") + `.then(() => map.lastChild.focus()).then(() => ` + mapOf(`[""]`, "[1]") + `).then(() => map.contains(document.activeElement))`)
+		if p.run("document.activeElement.blur()"); got != "true" {
+			p.t.Error("the focus has left the map")
+		}
+	})
 	step("a scheme says what it split", func(p page) {
 		var cuts []string
 		for i := range 60 {
@@ -95,9 +105,9 @@ func TestSilentFeedersAndALoadCurve(t *testing.T) {
 	write(t, api, "b", time.Now().Add(time.Second), 0)
 	write(t, api, "c", time.Now(), 1)
 	table := "meter,region,feeder\na,north," + markup + "\nb,north," + markup + "\nc,north,F2\nnever,south,F3\n"
-	_, err := api.ImportLabels(t.Context(), strings.NewReader(table), int64(len(table)), client.LabelOptions{})
-	localtest.Must(t, err)
+	importLabels(t, api, table)
 	p.expect(`[...outages.rows].map((row) => [...row.cells].map((cell) => cell.textContent)).join(";") + "."`, "F3,1,1,100%;"+markup+",1,2,50%.")
+	p.expect(`[...values.options].map((option) => option.value)`, "F2") // It has no silent meter.
 	p.run(`outages.rows[1].querySelector("a").click()`)
 	p.shows("#curve-note", "--field-kind")
 	localtest.Must(t, api.Call(t.Context(), http.MethodPatch, "/v1/settings", map[string]any{"field_kinds": map[string]string{"voltage": "power"}}, nil))

@@ -16,7 +16,9 @@ import { instant } from "./page.js";
  * @typedef {{cold_bucket: number, fields: string[], meter_tag: string, measurements?: string[] | null, field_kinds?: Record<string, string>}} Settings
  * @typedef {{count: number, min: number, max: number, sum: number}} Summary
  * @typedef {{meter: string, time: number, end?: number} & Record<string, unknown>} Row
- * @typedef {{rows: Row[], from: number, to: number, next?: string, complete?: boolean}} Rows
+ * @typedef {{kind: string, from: number, to: number}} Doubt
+ * @typedef {{remarks?: string[], doubts?: Doubt[]}} Cautioned
+ * @typedef {Cautioned & {rows: Row[], from: number, to: number, next?: string, complete?: boolean}} Rows
  */
 
 export const nanosPerMilli = 1e6;
@@ -28,6 +30,22 @@ let answeredAt = Date.now();
 export function silence() {
   const brief = 3000;
   return Date.now() - answeredAt < brief ? `waiting for the router at ${location.host}` : `the router at ${location.host} has not answered since ${instant(answeredAt)} UTC`;
+}
+
+/** @type {Record<string, string>} */
+const doubtEffects = { unverified: "Readings may be missing", disputed: "A value may be the wrong one of two" };
+
+/**
+ * Returns a sentence for each way in which an answer may be short or wrong. Its other warnings concern a range that the page has chosen.
+ * @param {Cautioned | undefined} answer
+ */
+export function cautionsOf(answer) {
+  const doubts = [...new Set(answer?.doubts?.map((doubt) => doubt.kind))].map((kind) => {
+    const all = answer?.doubts?.filter((doubt) => doubt.kind === kind) ?? [];
+    const from = all.reduce((least, doubt) => Math.min(least, doubt.from), Infinity), to = all.reduce((most, doubt) => Math.max(most, doubt.to), 0);
+    return `${doubtEffects[kind] ?? "There is doubt"} from ${instant(from)} to ${instant(to)} UTC (${kind}).`;
+  });
+  return [...doubts, ...[...new Set(answer?.remarks)].map((remark) => `${remark[0].toUpperCase()}${remark.slice(1)}.`)];
 }
 
 /** The router wants a token, or a stronger one. */
@@ -59,6 +77,6 @@ export async function get(path, parameters = {}, signal = undefined, timeout = r
     throw response.status === 401 || response.status === 403 ? new Unauthorized(message) : new Error(message);
   }
   const answer = await response.json();
-  if (answer.rows && !answer.complete) throw new Error(answer.error ?? "the answer broke off before its end");
+  if (answer.rows && !answer.complete) throw new Error(answer.message ?? answer.error ?? "the answer broke off before its end");
   return answer;
 }

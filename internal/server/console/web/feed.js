@@ -4,6 +4,9 @@ import { messageOf, silence, Unauthorized } from "./api.js";
 const currentFor = 6000;
 // A question that was not answered is asked again at least this soon.
 const retryPause = 2000;
+// A costly question may read the whole fleet, so it rests restFactor times as long as it took.
+const leastPause = 5000, restFactor = 20;
+export const patience = 120_000;
 
 /**
  * A question that is asked again and again. Each has its own loop, so a slow one holds up no other.
@@ -61,4 +64,19 @@ export class Feed {
     this.#timer = setTimeout(() => this.#poll(signal), fresh ? this.pause : Math.min(this.pause, retryPause));
     this.changed();
   }
+}
+
+/**
+ * Returns a Feed of a costly question, which is not asked while `ask` gives nothing.
+ * @template T
+ * @param {(signal: AbortSignal) => Promise<T> | undefined} ask @param {() => void} changed
+ */
+export function costly(ask, changed) {
+  /** @type {Feed<T | undefined>} */
+  const feed = new Feed(async (signal) => {
+    const began = Date.now(), answer = await ask(signal);
+    feed.pause = Math.max(leastPause, restFactor * (Date.now() - began));
+    return answer;
+  }, changed, leastPause);
+  return feed;
 }

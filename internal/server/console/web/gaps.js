@@ -1,7 +1,10 @@
-// Tells a meter's outages from its changes of rate.
+// Finds a meter's outages by its declared interval. Where it has none, it tells them from its changes of rate.
 
 /** @import {Sample} from "./chart.js" */
+/** @typedef {{from: number, interval: number}} Declared an interval of 0 is none */
 
+// A reading is overdue after so many declared intervals, as it is for energy.
+const overdue = 1.5;
 // A meter holds a rate if, of `stretch` intervals in a row, two thirds are at least that long.
 export const stretch = 12;
 const heldShare = 2 / 3;
@@ -21,7 +24,9 @@ const alike = (a, b) => a < b * sameRate && b < a * sameRate;
  */
 function isLong(a, b, rate) {
   const apart = b.time - a.time, empty = apart - (a.span + b.span) / 2;
-  return rate > 0 && (empty > gapFactor * rate || apart > gapFactor * Math.max(a.span, b.span, rate));
+  // Each step that is longer than the rate has a reading, so even one empty step is an outage.
+  const skipsStep = empty > 0 && Math.min(a.span, b.span, empty) > sameRate * rate;
+  return rate > 0 && (skipsStep || empty > gapFactor * rate || apart > gapFactor * Math.max(a.span, b.span, rate));
 }
 
 /**
@@ -52,13 +57,29 @@ function runsOf(intervals) {
   return runs.map((run, i) => ({ ...run, atEnd: i === 0 || i === runs.length - 1 }));
 }
 
+/** @param {Declared[]} declared @param {number} time */
+export const intervalAt = (declared, time) => declared.findLast(({ from }) => from <= time)?.interval ?? 0;
+
 /**
- * Returns, for each sample, whether a gap comes before it: a long interval that is no part of a brief spell at a slower rate.
- * @param {Sample[]} samples
+ * Returns, for each sample, whether a gap comes before it.
+ * @param {Sample[]} samples @param {Declared[]} declared @param {Sample[]} past earlier summaries, which show the rates that the meter has had
  */
-export function findGaps(samples) {
+export function findGaps(samples, declared, past) {
+  return guessGaps(samples, past).map((guessed, i) => {
+    const a = samples[i - 1], b = samples[i], interval = a ? intervalAt(declared, a.time) : 0;
+    if (interval === 0) return guessed;
+    // A summary's readings may lie anywhere in it, so only the empty time between two is known.
+    return b.time - a.time - (a.span + b.span) / 2 > (a.summary || b.summary ? interval : overdue * interval);
+  });
+}
+
+/**
+ * Takes for a gap each long interval that is no part of a brief spell at a slower rate.
+ * @param {Sample[]} samples @param {Sample[]} past
+ */
+function guessGaps(samples, past) {
   const { intervals, held, long } = measureIntervals(samples), runs = runsOf(intervals), gaps = [...long];
-  const rates = [...new Set([...held, ...runs.filter((run) => run.length >= (run.atEnd ? evenRunAtEnd : evenRun)).map((run) => run.rate)])];
+  const rates = [...new Set([...held, ...measureIntervals(past).held, ...runs.filter((run) => run.length >= (run.atEnd ? evenRunAtEnd : evenRun)).map((run) => run.rate)])];
   for (const { first, length, rate, atEnd } of runs) {
     // One long interval between short ones is an outage, whatever rates the meter has had.
     if (length === 1 && !atEnd || !rates.some((known) => alike(known, rate))) continue;
@@ -70,9 +91,12 @@ export function findGaps(samples) {
 
 /**
  * Returns the summaries that have too few readings for the meter's rate, with no gap or end of the readings beside them to explain it.
- * @param {Sample[]} samples
+ * @param {Sample[]} samples @param {Declared[]} declared @param {boolean[]} gaps whether one comes before each
  */
-export function findThin(samples) {
-  const { usual, long } = measureIntervals(samples);
-  return samples.filter((s, i) => long[i - 1] === false && long[i] === false && s.span > (s.count + gapFactor) * Math.max(usual[i - 1], usual[i]));
+export function findThin(samples, declared, gaps) {
+  const { usual } = measureIntervals(samples);
+  return samples.filter((s, i) => {
+    const interval = intervalAt(declared, s.time - s.span / 2), explained = i === 0 || gaps[i] || (gaps[i + 1] ?? true);
+    return !explained && s.span > (interval > 0 ? (s.count + overdue) * interval : (s.count + gapFactor) * Math.max(usual[i - 1], usual[i]));
+  });
 }

@@ -34,7 +34,7 @@ function changeOf({ ends, begins }, known) {
   const listed = 3, some = (/** @type {string[]} */ items) => items.slice(0, listed).join(", ") + (items.length > listed ? ", …" : "");
   const old = some((ends ?? []).map((id) => `p${id}`)), made = begins.flatMap((id) => known.get(id) ?? []);
   const whole = made.length === begins.length, starts = new Set((ends ?? []).map((id) => known.get(id)?.start));
-  if (!old) return `Began with ${begins.length}`;
+  if (!old) return begins.length > 0 ? `Began with ${begins.length}` : "Changed no open partition";
   if (begins.length < ends.length) return `Merged ${old} into ${begins.length}`;
   if (begins.length === ends.length) return `Moved ${old}${whole ? ` to group ${some(made.map((p) => String(p.group)))}` : ""}`;
   const cuts = made.slice(1).filter((p) => !starts.has(p.start)).map((p) => JSON.stringify(p.start));
@@ -48,12 +48,15 @@ function changeOf({ ends, begins }, known) {
  */
 export function showFigures(timeline, partitions, control) {
   const ahead = control && (control.timeline.horizon - control.load.time) / 1000, latest = control?.load.latest;
-  show("rate", latest ? figure(latest.stored) : "unknown");
+  const unheard = latest && partitions?.some((p) => p.until === null && p.from <= latest.from && !latest.groups.includes(p.group));
+  show("rate", latest ? `${unheard ? "≳" : ""}${figure(latest.stored)}` : "unknown");
   show("rate-span", latest ? `, mean of the last ${Math.max(1, Math.round((latest.to - latest.from) / 1000))} s` : "");
   show("open", partitions ? figure(partitions.filter((p) => p.until === null).length) : "unknown");
   show("version", String(timeline?.schemes.at(-1)?.version ?? "unknown"));
   show("lead", ahead === undefined ? "unknown" : ahead > 0 ? `${ahead.toFixed(1)} s ahead` : "ran out");
   const known = new Map((partitions ?? []).map((p) => [p.id, p]));
-  show("schemes", ...(timeline?.schemes ?? []).slice(-schemesListed).reverse().map((s) =>
+  const listed = (timeline?.schemes ?? []).slice(-schemesListed), first = listed[0]?.version ?? 1;
+  show("scheme-note", first > 1 ? `wattshed schemes lists those before version ${first}.` : "");
+  show("schemes", ...listed.reverse().map((s) =>
     tableRow([[String(s.version), "number"], [s.version === 1 ? "start" : instant(s.effective).slice(5)], [changeOf(s, known)], [s.reason ?? ""]])));
 }

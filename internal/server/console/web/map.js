@@ -14,6 +14,8 @@ import { link, spans, view } from "./view.js";
 const notableRise = 1.5, fullRise = 4, partitionsListed = 10;
 // Writes stall and then catch up around an election, so a base needs this much of a new leader's history.
 const settling = 30e3;
+// Control divides each span into so many steps.
+const stepsInSpan = 60;
 
 /** @param {Keys} keys */
 const describe = ({ start, end }) => `${start ? JSON.stringify(start) : "the lowest id"} up to ${end ? JSON.stringify(end) : "the top"}`;
@@ -25,16 +27,16 @@ const chartLink = (p) => link({ meter: "", partition: String(p.id) });
 const busiestOrder = steadyOrder("busiest");
 
 /**
- * Returns a band's first id. Of a long one it leaves out the middle, up to just before it differs from its neighbours'.
+ * Returns a band's first id. Of one that is too long for its column it leaves out the middle, up to just before it differs from its neighbours'.
  * @param {Band[]} bands @param {number} i
  */
 function nameOf(bands, i) {
-  const head = 5, context = 5, id = [...bands[i].start];
+  const fitting = 32, head = 12, context = 5, id = [...bands[i].start];
   const shared = Math.max(...[bands[i - 1], bands[i + 1]].map((other) => {
     const beside = [...other?.start ?? ""];
     return [...id, undefined].findIndex((c, at) => c === undefined || c !== beside[at]);
   }));
-  return (shared > head + context + 2 ? [...id.slice(0, head), "…", ...id.slice(shared - context)] : id).join("");
+  return (id.length > fitting && shared > head + context + 2 ? [...id.slice(0, head), "…", ...id.slice(shared - context)] : id).join("");
 }
 
 /**
@@ -44,7 +46,7 @@ function nameOf(bands, i) {
  */
 function bandRow(band, name, baseline, { steps, x, heaviest, byRise, cutShort }) {
   const latest = band.cells.at(steps.length), { base, scatter = 0 } = baseline ?? {};
-  const heat = (/** @type {number} */ rate) => byRise ? Math.min(1, Math.max(0, (rate / (base ?? Infinity) - 1) / (fullRise - 1))) : rate / heaviest;
+  const heat = (/** @type {number} */ rate) => byRise ? Math.min(1, Math.max(0, (rate / (base ?? Infinity) - 1) / (fullRise - 1))) : Math.min(1, rate / heaviest);
   const cells = steps.flatMap(({ from, to }, i) => {
     const cell = band.cells[i];
     return cell ? [element("i", {
@@ -103,7 +105,9 @@ export function showMap(all, load, now, trouble, past) {
   const chosen = view(), span = spans[chosen.span], from = now - span, byRise = chosen.colour === "rise";
   const partitions = (all ?? []).filter((p) => overlap(p, chosen)), steps = load?.steps ?? [];
   const bands = all ? bandsOf(partitions, load?.latest ? [...steps, load.latest] : steps, chosen, from) : [];
-  const heaviest = Math.max(0, ...bands.flatMap((band) => band.cells.map((cell) => cell?.rate ?? 0)));
+  // A step that an election has cut short may hold all the writes that had waited for it, so it does not set the scale.
+  const isBrief = (/** @type {LoadStep | undefined} */ step) => step !== undefined && step.to - step.from < span / stepsInSpan / 2;
+  const heaviest = Math.max(0, ...bands.flatMap((band) => band.cells.map((cell, i) => isBrief(steps[i]) ? 0 : cell?.rate ?? 0)));
   const x = (/** @type {number} */ time) => Math.round(Math.min(1, Math.max(0, (time - from) / span)) * 1000) / 10;
   const history = past && all && load && historyOf(past, all, steps), [earliest] = history?.steps ?? [], cutShort = past?.cutShort ?? false;
   const bases = history && earliest && !(cutShort && now - earliest.from < settling) ? bands.map(baselines(history)) : [];
@@ -111,7 +115,10 @@ export function showMap(all, load, now, trouble, past) {
     earliest && cutShort ? ". The load before that is not known, so only a later rise is shown" : "");
   byId("shared-note", HTMLElement).hidden = !bases.some((baseline) => baseline?.shared);
   byId("map", HTMLElement).style.setProperty("--share", String(1 / Math.max(1, bands.length)));
+  const rows = byId("map", HTMLElement), hadFocus = rows.contains(document.activeElement);
   show("map", ...bands.map((band, i) => bandRow(band, nameOf(bands, i), bases[i], { steps, x, heaviest: heaviest || 1, byRise, cutShort })));
+  // A zoom may leave fewer rows.
+  if (hadFocus && !rows.contains(document.activeElement)) rows.querySelector("a")?.focus({ preventScroll: true });
   const clock = (/** @type {number} */ time) => instant(time).slice(...span > spans["1h"] ? [5, 16] : [11]);
   show("times", ...[clock(from), clock(from + span / 2), `${clock(now)} UTC`].map((text) => element("span", {}, text)));
   show("scale", byRise ? `×1 to ×${fullRise} of the range's earliest load` : `0 to ${figure(heaviest)} points stored a second`);

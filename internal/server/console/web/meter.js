@@ -94,7 +94,7 @@ async function whyEmpty(meter, field, signal) {
   return ["No meter has this id.", ...note];
 }
 
-/** @param {Cluster} cluster @param {AbortSignal} signal @returns {Promise<{note: (Node | string)[], pause: number}>} */
+/** @param {Cluster} cluster @param {AbortSignal} signal @returns {Promise<{note: (Node | string)[], pause: number, cautions?: string[]}>} */
 async function read(cluster, signal) {
   const { meter, last, ...given } = view(), field = given.field || cluster.settings.fields[0];
   if (!meter) return { note: await offerMeter(cluster, signal), pause: retryPause };
@@ -104,11 +104,12 @@ async function read(cluster, signal) {
   const series = await fetchSeries({ meter, field, from, to }, cluster.settings, signal);
   signal.throwIfAborted();
   const pause = Math.min(Math.max(retryPause, (to - from) * staleShare), longestPause);
-  if (series.samples.length > 0) return { note: [drawChart(series), pause > retryPause ? ` As of ${instant(cluster.now)} UTC.` : ""], pause };
+  const { cautions } = series;
+  if (series.samples.length > 0) return { note: [drawChart(series), pause > retryPause ? ` As of ${instant(cluster.now)} UTC.` : ""], pause, cautions };
   clearChart();
   // A search for a part of an id reads every id, so it is repeated seldom.
   const began = Date.now(), note = await whyEmpty(meter, field, signal);
-  return { note, pause: Math.max(pause, 20 * (Date.now() - began)) };
+  return { note, cautions, pause: Math.max(pause, 20 * (Date.now() - began)) };
 }
 
 /** @param {string} cause */
@@ -125,6 +126,7 @@ export async function tendMeter(cluster, trouble) {
     [chosen, due, reading] = [choice, 0, new AbortController()];
     clearChart();
     show("chart-note", "Loading…");
+    show("chart-cautions");
     if (partition && cluster) byId("choice", HTMLElement).scrollIntoView({ block: "nearest" });
     if (meter) byId("welcome", HTMLElement).hidden = true;
   }
@@ -132,12 +134,13 @@ export async function tendMeter(cluster, trouble) {
   if (!cluster || Date.now() < due) return;
   due = Infinity;
   const { signal } = reading;
-  const { note, pause } = await read(cluster, signal).catch((error) => {
+  const { note, pause, cautions = [] } = await read(cluster, signal).catch((error) => {
     if (!signal.aborted) clearChart();
-    return { note: [failure(messageOf(error))], pause: retryPause };
+    return { note: [failure(messageOf(error))], pause: retryPause, cautions: [] };
   });
   if (signal.aborted) return;
   show("chart-note", ...note);
+  show("chart-cautions", ...cautions.map((text) => element("li", {}, text)));
   due = Date.now() + pause;
 }
 

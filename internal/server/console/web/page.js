@@ -87,3 +87,9 @@ export function instant(time) {
 export function figure(value) {
   return value.toLocaleString("en", value < 10 ? { maximumSignificantDigits: 2 } : { maximumFractionDigits: 0 });
 }
+
+/**
+ * Drops the digits that arithmetic has added to a mean.
+ * @param {number} value
+ */
+export const rounded = (value, digits = 13) => Number(value.toPrecision(digits));
