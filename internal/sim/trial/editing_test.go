@@ -49,7 +49,7 @@ type editing struct {
 	busy     int // the clients, until they have stopped
 }
 
-// startEditing runs two editors, a writer, a labeller, readers and a consumer of the feed until the trial is quiet.
+// startEditing runs two editors, a writer, a labeller, an exchanger, readers and a consumer of the feed until the trial is quiet.
 func (t *trial) startEditing(c *editedCluster) {
 	var meters []string
 	for i := range editedMeters {
@@ -87,6 +87,7 @@ func (t *trial) startEditing(c *editedCluster) {
 	if c.blind == nil {
 		e.calls = append(e.calls, editors.ByLabel)
 		repeat(10*time.Second, func() { clients.Relabel(t.Random) })
+		repeat(10*time.Second, (&exchanger{editedCluster: c, meters: meters}).step)
 	}
 }
 
