@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"net/url"
 	"strconv"
 	"time"
 )
@@ -94,10 +95,20 @@ type Silence struct {
 
 // SilentBy counts the meters that have had no reading from a time on, for each combination of the query's By labels.
 func (c *Client) SilentBy(ctx context.Context, q Query, since time.Time) (Report[Silence], error) {
+	return c.census(ctx, q, since, q.Values())
+}
+
+// OverdueBy is SilentBy, but a meter that has an _interval must also have been silent for one and a half of those.
+func (c *Client) OverdueBy(ctx context.Context, q Query, since time.Time) (Report[Silence], error) {
+	values := q.Values()
+	values.Set("overdue", "true")
+	return c.census(ctx, q, since, values)
+}
+
+func (c *Client) census(ctx context.Context, q Query, since time.Time, values url.Values) (Report[Silence], error) {
 	if len(q.By) == 0 {
 		return Report[Silence]{}, errors.New("the query names no label in By")
 	}
-	values := q.Values()
 	values.Set("since", strconv.FormatInt(since.UnixNano(), 10))
 	rows, err := c.Ask(ctx, "silent", values)
 	return Report[Silence]{rows, func(r *Rows) Silence {

@@ -62,7 +62,7 @@ func TestTheManualsBillIsRight(t *testing.T) {
 	for range 2 {
 		expect(t, "exchanges import -"+at, exchanges, 0, "Declared: 1.")
 		requireBill(2, false)
-		expect(t, listBreaks+" --format json"+at, "", 0, `"rows":[]`)
+		expect(t, listBreaks+" --format json"+at, "", 0, "[\n]")
 	}
 	expect(t, "labels import - --replace"+at, "meter,feeder\na,F1\n", 0)
 	expect(t, "exchanges show"+at, "", 0, exchanges)
@@ -103,7 +103,7 @@ func TestAFileOfExchangesTakesEffectWholeOrNotAtAll(t *testing.T) {
 		"only one of final and initial":     "b,kwh,2020-01-05T10:00:00Z,1,",
 		`the final \"Inf\" is not a number`: "b,kwh,2020-01-05T10:00:00Z,Inf,0",
 		"before 1970":                       "b,kwh,1969-01-05T10:00:00Z,1,0",
-		"line 3: at=":                       "b,kwh,,1,0",
+		"line 3: at is missing":             "b,kwh,,1,0",
 		"wrong number of fields":            "b,kwh,2020-01-05T10:00:00Z",
 		"two different rows":                "=a,kwh,2020-01-05T11:02:10.5+01:00,1,0",
 	} {
@@ -126,4 +126,30 @@ func TestAFileOfExchangesTakesEffectWholeOrNotAtAll(t *testing.T) {
 	if again := expect(t, "exchanges show"+at, "", 0); again != shown {
 		t.Errorf("the exchanges were\n%sand are\n%s", shown, again)
 	}
+}
+
+func TestASlowMeterIsOverdueOnlyAfterItsIntervalThoughItHasMoved(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Config{Stores: 2, Settings: []string{"--replicas=1", "--lead=1s", "--autopilot=false"}})
+	api, at, now := localtest.Client(t, c), " --url "+c.RouterURLs()[0], time.Now()
+	for meter, age := range map[string]time.Duration{"due": 80 * time.Minute, "overdue": 100 * time.Minute, "undeclared": 80 * time.Minute} {
+		expect(t, "write"+at, fmt.Sprintf("r,meter=%s load=1 %d\n", meter, now.Add(-age).UnixNano()), 0)
+	}
+	expect(t, "labels import -"+at, "meter,feeder,_interval\ndue,1,1h\noverdue,2,1h\nundeclared,3,\nnever,4,1h\nmonthly,5,31d\n", 0)
+	moved, err := api.Change(t.Context(), "", client.Change{Move: 1})
+	localtest.Must(t, err)
+	time.Sleep(time.Until(moved.Effective.Add(time.Second)))
+	silent := func(report client.Report[client.Silence], err error) (counts []int64) {
+		rows, err := rowsOfReport(report, err)
+		localtest.Must(t, err)
+		for _, row := range rows {
+			counts = append(counts, row.Silent)
+		}
+		return counts
+	}
+	q, since := client.Query{By: []string{"feeder"}}, moved.Effective.Add(time.Millisecond)
+	if got := fmt.Sprint(silent(api.SilentBy(t.Context(), q, since)), silent(api.OverdueBy(t.Context(), q, since))); got != "[1 1 1 1 1] [0 1 1 1 0]" {
+		t.Errorf("the silent and the overdue meters are %s", got)
+	}
+	expect(t, "query silent --prefix= --since 1m --overdue true"+at, "", exitFailure, "needs by")
 }

@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"math"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
@@ -22,10 +23,11 @@ func (r *Reader) Silent(ctx context.Context, q Query, since int64) (*Answer, err
 }
 
 // Census counts, for each combination of the labels in by, all meters and those that are silent. A meter counts if it
-// has a label or a point.
-func (r *Reader) Census(ctx context.Context, q Query, since int64, by []string) (*Answer, error) {
+// has a label or a point. With overdue, one that has an interval is silent only once its next reading is overdue.
+func (r *Reader) Census(ctx context.Context, q Query, since int64, by []string, overdue bool) (*Answer, error) {
 	q.Skip = point.AllFields &^ 1
-	return r.open(ctx, q, plan{op: opNewest, grouping: Grouping{By: by}, survey: &survey{report: reportOfSilence, unheard: true, since: since}})
+	s := &survey{report: reportOfSilence, unheard: true, since: since, overdue: overdue}
+	return r.open(ctx, q, plan{op: opNewest, grouping: Grouping{By: by}, survey: s})
 }
 
 // headcount is a cell of a census.
@@ -41,14 +43,41 @@ func (h *headcount) appendTo(dst []byte) []byte { return appendInts(dst, h.meter
 func (h *headcount) addFrom(p *parser)          { h.meters, h.silent = h.meters+p.Int(), h.silent+p.Int() }
 func (h *headcount) count(silent bool)          { h.meters, h.silent = h.meters+1, h.silent+flag(silent, 1) }
 
-// pivot returns the time from which a point shows that its meter is not silent, or the nearest time that the census covers.
-func (s *survey) pivot() int64 { return min(max(s.since, s.span.From), s.span.To-1) }
+// pivot returns the earliest time from which a point may show that its meter is not silent, or the nearest time that the census covers.
+func (s *survey) pivot() int64 {
+	return min(max(min(s.since, s.dueFrom(s.facts.dated.LongestInterval)), s.span.From), s.span.To-1)
+}
+
+// dueFrom returns the time from which a meter that reports at an interval should have a reading. With none, that is any time.
+func (s *survey) dueFrom(interval time.Duration) int64 {
+	if interval == 0 {
+		return math.MaxInt64
+	}
+	return s.at - int64(interval+interval/2)
+}
+
+// isSilent judges a meter by its last row, and by any interval that it has. A summary's reading may lie at the end of its bucket.
+func (s *survey) isSilent(last *Rows, interval time.Duration, bucket int64) bool {
+	latest := last.Times[0]
+	switch {
+	case last.Unheard():
+		latest = s.span.From - 1
+	case !last.Raw():
+		latest = roundDown(latest, bucket) + bucket - 1
+	}
+	return last.Times[0] < max(0, s.since) && latest < s.dueFrom(interval)
+}
 
 // fillCensus counts the meters that no other group can know of or have heard lately. Every group knows of a meter that has labels, so
 // such a one is left to those that have had it since the pivot. If several groups have a say, each sends a note.
 func (p *pager) fillCensus() error {
 	s, rows := p.req.survey, p.withUnheard(newest(p.nextRows))
+	bucket := int64(p.src.Settings().ColdBucket)
 	cells, away := newPageGrid[headcount](p, &allTime, headcountBytes), meterSpans{ahead: s.foreign}
+	finder, err := p.openFacts(p.req.labelledKeys())
+	if err != nil {
+		return err
+	}
 	var note []byte
 	for recent := s.recent; ; {
 		row, err := rows()
@@ -56,7 +85,10 @@ func (p *pager) fillCensus() error {
 			cells.finish(nil)
 			return err
 		}
-		silent, elsewhere := row.Times[0] < max(0, s.since), away.of(row.Meter)
+		if err := finder.findDated(row.Meter); err != nil {
+			return blameFacts(err)
+		}
+		silent, elsewhere := s.isSilent(row, finder.found.IntervalAt(s.at), bucket), away.of(row.Meter)
 		for len(recent) > 0 && recent[0].End != "" && recent[0].End <= string(row.Meter) {
 			recent = recent[1:]
 		}

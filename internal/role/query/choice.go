@@ -42,7 +42,7 @@ func (r *Reader) newSurvey(q Query, p plan, deadline sched.Deadline) (*survey, e
 	s = new(*cmp.Or(s, &survey{}))
 	s.contains, s.atEnd, s.at = q.Contains, s.atEnd || p.op == opNewest, min(cmp.Or(s.labelsBefore, q.To)-1, r.now())
 	settings := &r.agent.View().Settings
-	usesFacts := s.report == reportOfEnergy && settings.ColdURL != ""
+	usesFacts := (s.report == reportOfEnergy || s.overdue) && settings.ColdURL != ""
 	if !named && !usesFacts {
 		return s, nil
 	}

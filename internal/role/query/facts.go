@@ -31,7 +31,7 @@ func (s *factSources) append(dst []byte) []byte {
 	for _, v := range []*labels.Version{&s.dated, &s.exchanges} {
 		dst = appendInts(appendText(appendText(dst, v.Object), v.Source), v.Bytes, int64(v.Salt))
 	}
-	return appendText(dst, s.field)
+	return appendInts(appendText(dst, s.field), int64(s.dated.LongestInterval))
 }
 
 func (p *parser) factSources() (s factSources) {
@@ -39,6 +39,7 @@ func (p *parser) factSources() (s factSources) {
 		v.Object, v.Source, v.Bytes, v.Salt = string(p.text()), string(p.text()), p.Int(), uint32(p.Int())
 	}
 	s.exchanges.Exchanges, s.field = true, string(p.text())
+	s.dated.LongestInterval = time.Duration(p.Int())
 	return s
 }
 

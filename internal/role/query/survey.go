@@ -18,8 +18,9 @@ type survey struct {
 	// labels is the version that the whole answer uses.
 	labels labels.Version
 	match  labels.Match
-	// facts are those of the same moment, in a report of energy.
-	facts factSources
+	// facts are those of the same moment, in a report of energy or in a census that has overdue set. That is not sent.
+	facts   factSources
+	overdue bool
 	// If atEnd is set, each meter counts throughout with the labels that it has at the time in the field at.
 	atEnd bool
 	at    int64
@@ -165,7 +166,7 @@ func (s *survey) append(dst []byte) []byte {
 			dst = appendInts(appendText(appendText(dst, r.Start), r.End), r.From, r.To)
 		}
 	}
-	hasTerms := s.report == reportOfEnergy && !s.older
+	hasTerms := s.report == reportOfEnergy && !s.older || s.facts.dated.Object != ""
 	if s.labels.Salt != 0 || hasTerms { // It is 0 in a file from before cluster format 4.
 		dst = appendInts(dst, int64(s.labels.Salt))
 	}

@@ -286,7 +286,7 @@ func (n *network) checkSilence(t *testing.T, q query.Query, by []string) {
 	if by == nil {
 		a, err = n.reader.Silent(t.Context(), q, since)
 	} else {
-		a, err = n.reader.Census(t.Context(), q, since, by)
+		a, err = n.reader.Census(t.Context(), q, since, by, false)
 	}
 	if err != nil {
 		t.Fatal(err)

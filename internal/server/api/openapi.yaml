@@ -121,6 +121,16 @@ paths:
     parameters: *energy
     get: &total {tags: [router], summary: "The energy of each step divided by its hours, which is the mean load", x-scope: read, responses: *rows}
     post: *total
+  /v1/breaks:
+    parameters: [*meter, *prefix, *label, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain,
+      {name: field, in: query, required: true, description: "A field of the kind register, net or counter", schema: {type: string}, example: temperature}]
+    get: &breaks
+      tags: [router]
+      summary: The steps of a total that its kind does not allow, and that nothing has settled
+      x-scope: read
+      description: Each row has the reading `before`, which is that at `time`, and the reading `after`, which is that at `end`
+      responses: *rows
+    post: *breaks
   /v1/voltage:
     parameters: [*meter, *prefix, *label, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain,
       {name: field, in: query, schema: {type: string, default: voltage}},
@@ -155,6 +165,7 @@ paths:
   /v1/silent:
     parameters: [*meter, *prefix, *label, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain, *limit, *after,
       {name: since, in: query, required: true, schema: {type: string}, example: "2100-01-01T00:00:00Z"},
+      {name: overdue, in: query, description: "With `by`, a meter that has an `_interval` must also have been silent for one and a half of those", schema: {type: boolean, default: false}},
       {name: by, in: query, description: "Labels. Each row then has `meters`, `silent` and `share`", explode: true, schema: {type: array, items: {type: string}}}]
     get: &silent {tags: [router], summary: The last row of each meter that has none since a time, x-scope: read, responses: *rows}
     post: *silent
@@ -835,7 +846,7 @@ components:
       properties:
         from: *time
         to: *time
-        stored: {type: number, description: Points a second that the routers acknowledged}
+        stored: {type: number, description: "Points a second that the `groups` stored, each once however often it was sent"}
         partitions: *integers
         rates: {type: array, items: {type: number}, description: "For each of `partitions`, the points a second that it stored. A group's exact count is shared among its partitions by a sample"}
         groups: {type: array, items: *integer, description: The groups whose leaders reported. The load of any other is unknown}

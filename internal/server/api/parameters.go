@@ -40,11 +40,12 @@ var formParameters = map[string]parameters{
 	"/v1/aggregate": takes(ofEveryRead, ofSteps, "field... by..."),
 	"/v1/energy":    takes(ofEveryRead, ofSteps, "field by... hold"),
 	"/v1/total":     takes(ofEveryRead, ofSteps, "field by... hold"),
+	"/v1/breaks":    takes(ofEveryRead, "field"),
 	"/v1/voltage":   takes(ofEveryRead, "field nominal"),
 	"/v1/band":      takes(ofEveryRead, ofSteps, "field min max"),
 	"/v1/top":       takes(ofEveryRead, ofSteps, "field n rank order"),
 	"/v1/latest":    takes(ofEveryRead, ofPages),
-	"/v1/silent":    takes(ofEveryRead, ofPages, "since by..."),
+	"/v1/silent":    takes(ofEveryRead, ofPages, "since by... overdue"),
 	"/v1/meters":    takes(ofEveryRead, ofPages, "contains"),
 	"/v1/changes":   takes(ofTheFeed, "cluster late span"),
 

@@ -37,7 +37,7 @@ func ReadRoutes(reader *query.Reader) []Route {
 	for path, ask := range map[string]question{
 		"/v1/readings": askReadings, "/v1/aggregate": askAggregate, "/v1/latest": askLatest,
 		"/v1/silent": askSilent, "/v1/meters": askMeters, "/v1/band": askBand, "/v1/top": askTop, "/v1/changes": askChanges,
-		"/v1/energy": askEnergy(false), "/v1/total": askEnergy(true), "/v1/voltage": askVoltage,
+		"/v1/energy": askEnergy(false), "/v1/total": askEnergy(true), "/v1/breaks": askBreaks, "/v1/voltage": askVoltage,
 	} {
 		routes = append(routes, forms.routes(path, writeReadError, func(w http.ResponseWriter, r *http.Request) {
 			form := newReadForm(r, reader.View().Settings.Fields)
@@ -140,9 +140,13 @@ func askSilent(reader *query.Reader, f *readForm) (*query.Answer, error) {
 	if len(by) > 0 && f.text("limit")+f.text("after") != "" {
 		f.fail("limit and after apply to meters, so they cannot go with by")
 	}
+	overdue := f.choice("overdue", "false", "true") == "true"
+	if overdue && len(by) == 0 {
+		f.fail("overdue applies to counts of silent meters, so it needs by")
+	}
 	return latest(reader, f, math.MaxInt, func(ctx context.Context, q query.Query) (*query.Answer, error) {
 		if q.Wanted = 0; len(by) > 0 {
-			return reader.Census(ctx, q, since, by)
+			return reader.Census(ctx, q, since, by, overdue)
 		}
 		return reader.Silent(ctx, q, since)
 	})

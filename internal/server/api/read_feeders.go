@@ -55,6 +55,14 @@ func askEnergy(perHour bool) question {
 	}
 }
 
+func askBreaks(reader *query.Reader, f *readForm) (*query.Answer, error) {
+	q := query.BreaksQuery{Query: f.query(f.time("from"), f.time("to")), Field: f.field(f.text("field"))}
+	if f.err != nil {
+		return nil, f.err
+	}
+	return reader.Breaks(f.ctx, q)
+}
+
 func askVoltage(reader *query.Reader, f *readForm) (*query.Answer, error) {
 	const usualNominal, mostNominal = 230, 1e9
 	q, field, nominal := f.query(f.time("from"), f.time("to")), f.field(cmp.Or(f.text("field"), "voltage")), f.number("nominal", usualNominal)
