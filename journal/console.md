@@ -25,3 +25,12 @@ Sending only the new steps would cut that by far, and is not built.
 control leader's time, because a router's copy of cluster time stops when control does.
 
 **The chart** is uPlot 1.6.32 (51 kB, MIT), embedded unchanged from `third_party`. It needs no exception to the content security policy. The map is plain links, which gives it the keyboard, the address and the back button.
+
+## Facts in the place of a guessed hold
+
+The load curve once chose one `hold` for a feeder from its last day. That drew half the load of meters that had since sped up or fallen silent, and gave every meter the slowest one's hold, which hid an outage. Each mend had added a case.
+It now gives no `hold`, so each meter has its own by its `_interval`. A meter with none is drawn short, but never silently: a step is shaded by the share of the feeder's meters that it lacks.
+Breaking the line below some share would have been one more threshold, and one dead meter would have hidden a whole curve.
+
+A meter's chart still guesses gaps where no interval is declared, since a chart with no gaps would hide every outage. Its note says so.
+Outages could not be mended in the page, since it gets only counts. So a census takes `overdue`, and its pivot moves back by the longest interval, or a meter that has just changed its group would count as silent.

@@ -38,6 +38,7 @@ type loadLog struct {
 // time that its own reports cover, so a rate does not depend on how many of them fell into the slot.
 type loadSlot struct {
 	from, to   int64
+	heard      bool
 	groups     map[timeline.GroupID]flow
 	partitions map[timeline.PartitionID]offer
 }
@@ -58,7 +59,7 @@ type offer struct {
 }
 
 func newLoadSlot(from, to int64) *loadSlot {
-	return &loadSlot{from, to, map[timeline.GroupID]flow{}, map[timeline.PartitionID]offer{}}
+	return &loadSlot{from, to, false, map[timeline.GroupID]flow{}, map[timeline.PartitionID]offer{}}
 }
 
 // note takes in a report, given the node's report before it, which may be nil.
@@ -100,6 +101,7 @@ func (s *loadSlot) count(report, before *cluster.Report) {
 	if period <= 0 || period >= downAfter {
 		return
 	}
+	s.heard = true
 	for i := range report.Replicas {
 		r := &report.Replicas[i]
 		if !r.Leads || r.Load == nil {
@@ -120,6 +122,7 @@ func (s *loadSlot) count(report, before *cluster.Report) {
 func joined(slots []*loadSlot) *loadSlot {
 	sum := newLoadSlot(slots[0].from, slots[len(slots)-1].to)
 	for _, s := range slots {
+		sum.heard = sum.heard || s.heard
 		for id, f := range s.groups {
 			sum.groups[id] = sum.groups[id].plus(f)
 		}
@@ -130,9 +133,9 @@ func joined(slots []*loadSlot) *loadSlot {
 	return sum
 }
 
-// step returns nil if no group said what it stored.
+// step returns nil if no node's reports covered any time.
 func (s *loadSlot) step() *cluster.LoadStep {
-	if len(s.groups) == 0 {
+	if !s.heard {
 		return nil
 	}
 	step := &cluster.LoadStep{From: s.from, To: s.to, Groups: slices.Sorted(maps.Keys(s.groups)), Partitions: slices.Sorted(maps.Keys(s.partitions))}

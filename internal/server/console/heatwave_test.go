@@ -83,7 +83,7 @@ func TestAHeatwaveAndThenAnOutageAtTwoThousandPartitions(t *testing.T) {
 
 	c.Process("s1").Kill()
 	p.shows("#health.failing", "Failing", "group_down")
-	p.expect(`rate.textContent === "0"`, "true")
+	p.expect(`rate.textContent === "≳0"`, "true") // A group that control does not hear may still store.
 	p.picture("outage")
 	c.Process("c1").Kill()
 	p.shows("#problems", "control_unreachable")

@@ -34,7 +34,7 @@ func TestOutagesAreToldFromRatesInEveryRange(t *testing.T) {
 		{"brief spells at a slower rate", between(0, time.Hour), "", [][2]int{{4, 15}, {60, 5}, {6, 15}}},
 		{"a lull in a heatwave", between(0, time.Hour), "", [][2]int{{60, 5}, {1, 13}, {6, 16}, {60, 5}}},
 		{"an empty step of a half-hourly meter", month, "1 gap", [][2]int{{25, 1800}, {1, 7200}, {25, 1800}}},
-		{"back at a rate from a day before", between(20*time.Hour, 26*time.Hour), "", [][2]int{{16, 900}, {252, 300}, {2, 900}}},
+		{"back at a rate from a day before", between(20*time.Hour, 26*time.Hour), "", [][2]int{{48, 900}, {156, 300}, {2, 900}}},
 		{"back at a rate from before the range", between(30*time.Minute, time.Hour), "", [][2]int{{40, 15}, {400, 5}, {2, 15}}},
 	} {
 		p.step(each.name, func(p page) {
