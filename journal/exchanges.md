@@ -28,7 +28,7 @@ A store must find a meter's exchanges in its scan even where the readings show n
 | The first `_rate`, which adds a column to every block of the labels | 19 | 249 |
 
 A day's rows are scattered, so with the labels' blocks of 8,192 rows they would touch 98% of the blocks. With 512 they touch 23%, and the others are copied as they are.
-Small blocks would have made a read of the bucket for each, twice, so a pass over a whole file now reads 512 KiB at a time.
+Small blocks would have made a read of the bucket for each, twice, so a pass over a whole file now reads 512 KiB at a time, and a scan joins its reads of neighbours.
 The cost still grows with the file, since that is uploaded and read back whole. A small overlay that is merged in now and then would end that, for a third file in every scan.
 
 ## A delete keeps exchanges

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/veltra-grid/wattshed/internal/data/marks"
@@ -72,8 +73,15 @@ func (c *exchangeCopy) reading(column, cell string) (string, error) {
 	if cell == "" || marks.IsNull(cell) {
 		return "", nil
 	}
-	if err := checkText(cell); err != nil {
-		return "", err
+	if isRounded(cell) && lacksWholeDigits(cell) {
+		return "", fmt.Errorf("the %s %s has been rounded by a spreadsheet; widen that column, or format it as a number", column, cell)
 	}
 	return c.number(column, cell)
+}
+
+// lacksWholeDigits reports whether a number such as 1.23E+08 has fewer decimals than its exponent.
+func lacksWholeDigits(cell string) bool {
+	mantissa, exponent, _ := strings.Cut(strings.ToUpper(cell), "E")
+	power, _ := strconv.Atoi(exponent)
+	return len(mantissa)-len("1.") < power
 }

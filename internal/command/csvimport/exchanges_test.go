@@ -18,6 +18,7 @@ func TestExchangesAreReadAsPeopleSaveThem(t *testing.T) {
 		"in another order":   {text: "Note,Initial,Final,Timestamp,Field,Meter ID\nnew seal,118,8005.125,2027-01-05 11:02:10+01:00,kwh,007\n", want: row},
 		"with other names":   {"Serial,field,When,Old,New\n" + row, Options{Columns: map[string]string{"meter": "Serial", "at": "When", "final": "Old", "initial": "New"}}, row},
 		"thousands in quote": {text: header + `007,kwh,2027-01-05T10:02:10Z,"8,005.125",118` + "\n", want: row},
+		"with an exponent":   {text: header + "007,kwh,2027-01-05T10:02:10Z,8.005125E+03,1.18E+02\n", want: row},
 		"withdrawn":          {text: header + "a,kwh,2027-01-05T10:00:00Z,,\nb,kwh,2027-01-05T10:00:00Z,NULL,NULL\n", want: "a,kwh,2027-01-05T10:00:00Z,,\nb,kwh,2027-01-05T10:00:00Z,,\n"},
 		"a later row shows the mark": {
 			"Wechsel;;;;\r\n\r\nmeter;field;at;final;initial\r\na;kwh;05.01.2027 11:00;8,005;0\r\nb;kwh;13.01.2027 11:00;12,5;0\r\n;;;;\r\n", Options{Zone: berlin},
@@ -37,6 +38,7 @@ func TestExchangesAreReadAsPeopleSaveThem(t *testing.T) {
 		"has 3 cells":              header + "a,kwh,2027-01-05T10:00:00Z\n",
 		"at what time":             header + "a,kwh,,1,0\n",
 		"rounded by a spreadsheet": header + "8.71687E+17,kwh,2027-01-05T10:00:00Z,1,0\n",
+		"widen that column":        header + "a,kwh,2027-01-05T10:00:00Z,1.23E+08,0\n",
 		"no column initial":        "meter,field,at,final\n",
 		"column final twice":       "meter,field,at,final,initial,final\n",
 		"stands alone":             "meter,field,at,hour,final,initial\na,kwh,2027-01-05,10:02,1,0\n",

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
 // exchanged returns the version after a table, which it sorts a few rows at a time.
@@ -100,5 +102,37 @@ func TestTwoRowsOfOneExchangeMustAgree(t *testing.T) {
 		if _, _, err := exchanged(t, nil, []Exchange{declared, other}); !errors.As(err, new(Refusal)) || !strings.Contains(err.Error(), "two different rows") {
 			t.Errorf("%+v gives %v", other, err)
 		}
+	}
+}
+
+type countingReader struct {
+	*bytes.Reader
+	reads int
+}
+
+func (r *countingReader) ReadAt(p []byte, offset int64) (int, error) {
+	r.reads++
+	return r.Reader.ReadAt(p, offset)
+}
+
+func TestSmallBlocksShareTheirReads(t *testing.T) {
+	var rows []Exchange
+	for i := range 3000 {
+		rows = append(rows, Exchange{Meter: fmt.Sprintf("%04d", i), Field: "kwh"})
+	}
+	data, _, _ := exchanged(t, nil, rows)
+	source := &countingReader{Reader: bytes.NewReader(data)}
+	f, err := Open(source, int64(len(data)), "test")
+	if err != nil {
+		t.Fatal(err)
+	}
+	finder := f.Scan(Scan{Keys: []point.KeyRange{{End: "1000"}, {Start: "2000"}}, Labels: f.Places(), Run: InTurn})
+	for _, row := range slices.Concat(rows[:1000], rows[2000:]) {
+		if found := finder.Find([]byte(row.Meter)); len(found) != 1 || string(found[0].ExchangeField()) != "kwh" {
+			t.Fatalf("%s has %v: %v", row.Meter, found, finder.Err)
+		}
+	}
+	if err := f.Check(InTurn); err != nil || len(f.blocks) < 300 || source.reads > 6 {
+		t.Errorf("%d blocks took %d reads: %v", len(f.blocks), source.reads, err)
 	}
 }

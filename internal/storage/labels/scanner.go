@@ -10,8 +10,12 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
-// blocksAtOnce is how many blocks a scan of a bucket reads side by side.
-const blocksAtOnce = 32
+const (
+	// blocksAtOnce is how many reads a scan of a bucket makes side by side. Its window has about as many rows as so many blocks of labels.
+	blocksAtOnce = 32
+	// Blocks share a read of up to sharedReadBytes.
+	sharedReadBytes = 128 << 10
+)
 
 // Scan says what a Scanner reads.
 type Scan struct {
@@ -192,35 +196,50 @@ func (s *Scanner) open() bool {
 
 var errNotCached = errors.New("the chunk is not in the cache")
 
-// fill makes the next blocks the window.
+// fill makes the next blocks the window. Those that are not cached and follow each other share a read, since the blocks of exchanges
+// are small.
 func (s *Scanner) fill() error {
 	run, width := s.scan.Run, blocksAtOnce
 	if run == nil {
 		run, width = InTurn, 1
 	}
+	// Each read is of the window's blocks from first up to end.
+	type read struct{ first, end int }
+	var reads []read
 	s.window = make([]openBlock, 0, min(width, len(s.unread)))
-	var missing []*openBlock
-	for ; len(s.unread) > 0 && len(s.window) < width; s.unread = s.unread[1:] {
-		ref := &s.file.blocks[s.unread[0]]
+	for rows := 0; len(s.unread) > 0 && len(reads) < width && rows < width*2*usualBlockRows; s.unread = s.unread[1:] {
+		ref, at := &s.file.blocks[s.unread[0]], len(s.window)
 		if s.sifts && s.scan.Cache.rulesOut(&s.scan.Hint, ref) {
 			s.passed += ref.rows
 			continue
 		}
-		s.window = append(s.window, openBlock{index: s.unread[0], rows: ref.rows})
-		if b := &s.window[len(s.window)-1]; s.load(b, nil) != nil {
-			missing = append(missing, b)
+		s.window, rows = append(s.window, openBlock{index: s.unread[0], rows: ref.rows}), rows+ref.rows
+		if s.load(&s.window[at], nil) == nil {
+			continue
+		}
+		if n := len(reads) - 1; n >= 0 && reads[n].end == at && s.joins(reads[n].first, at) {
+			reads[n].end++
+		} else {
+			reads = append(reads, read{at, at + 1})
 		}
 	}
-	if len(missing) == 0 {
+	if len(reads) == 0 {
 		return nil
 	}
-	return run(len(missing), func(i int) error {
-		stored, err := s.file.read(s.file.blocks[missing[i].index:][:1])
-		if err != nil {
-			return err
+	return run(len(reads), func(i int) error {
+		blocks := s.window[reads[i].first:reads[i].end]
+		stored, err := s.file.read(s.file.blocks[blocks[0].index:][:len(blocks)])
+		for j := 0; j < len(blocks) && err == nil; j++ {
+			err = s.load(&blocks[j], stored[j])
 		}
-		return s.load(missing[i], stored[0])
+		return err
 	})
+}
+
+// joins reports whether one read may have the window's blocks from first through last.
+func (s *Scanner) joins(first, last int) bool {
+	from, to := s.window[first].index, s.window[last].index
+	return to-from == last-first && s.file.blocks[to].end()-s.file.blocks[from].offset <= sharedReadBytes
 }
 
 // load gives a block the chunks that are wanted, from the cache or else from their stored bytes, which may be nil.
