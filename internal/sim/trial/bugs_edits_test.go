@@ -11,6 +11,12 @@ var editBugs = []bug{
 	{"a restore forgets the claims", directed(trialFolder, "TestEditsOutlastARestore"), []edit{
 		{"storage/catalog/manifest.go", "m.Posted, m.Edited", "m.Posted, Edited{}"},
 	}},
+	{"an import of labels drops the exchanges", directed(trialFolder, "TestExchangesAndFactsOutliveSweepsAndRestores"), []edit{
+		{"storage/catalog/labels.go", "return old.Exchanges == s.Exchanges", "return old.Name != \"\""},
+	}},
+	{"a scan passes over the exchanges", directed(trialFolder, "TestBillsAreExactOrMarkedThroughExchangesEditsAndFaults"), []edit{
+		{"role/query/facts.go", "sources.exchanges = current.Exchanges", ""},
+	}},
 	{"salvage drops versions", directed(trialFolder, "TestSalvageNeitherUndoesNorLosesAnEdit"), []edit{
 		{"role/store/recovery/salvage.go", "destination{p.Group, version}", "destination{group: p.Group}"},
 	}},
