@@ -244,11 +244,13 @@ func (p *Plan) addSegments(group timeline.GroupID, origin *cluster.Origin, m *ca
 		if err != nil && s.Source != "" && !errors.Is(err, objstore.ErrDamaged) {
 			p.unreachable[s.Source] = err
 		}
-		if err != nil && s.Exchanges {
+		switch {
+		case err == nil:
+		case s.Exchanges:
 			p.Lacks = append(p.Lacks, "the exchanges must be imported again, since "+err.Error())
-		} else if err != nil && s.LabelVersion > 0 {
+		case s.LabelVersion > 0:
 			p.Lacks = append(p.Lacks, "the labels must be imported again, since "+err.Error())
-		} else if err != nil {
+		default:
 			p.Lacks, p.Unreadable[group] = append(p.Lacks, err.Error()), append(p.Unreadable[group], point.Span{From: s.From, To: s.To})
 		}
 		if p.unreachable[s.Source] == nil {
