@@ -78,7 +78,7 @@ func (r *Reader) energySurvey(field int, hold time.Duration) (*survey, error) {
 func (r *Reader) openEnergy(ctx context.Context, q Query, field int, grouping Grouping, s *survey) (*Answer, error) {
 	q.Skip = point.AllFields &^ (1 << field)
 	if s.terms.Kind.Quantity.IsTotal() {
-		s.margins = r.marginsOf(q, s)
+		s.margins = r.marginsOf(ctx, q, s)
 		if len(q.Meters) > 0 && len(q.Labels)+len(grouping.By) == 0 && q.Contains == "" {
 			s.named = q.Meters
 		} else {

@@ -48,7 +48,7 @@ func (b *energyBooks) endMeter(meter []byte) (cursor, error) {
 	case b.survey.outskirts != nil:
 		b.survey.outskirts(meter, &c.rest)
 		return noRows, nil
-	case b.lacks(&c) == [2]bool{} && (len(b.waiting) == 0 || !b.survey.byMeter):
+	case b.accountLacks(&c) == [2]bool{} && (len(b.waiting) == 0 || !b.survey.byMeter):
 		return b.join(&c)
 	}
 	b.waiting, b.waitingBytes = append(b.waiting, c), b.waitingBytes+c.bytes
@@ -87,10 +87,10 @@ func (b *energyBooks) join(c *account) (cursor, error) {
 	return b.rows(c.meter), nil
 }
 
-// lacks is survey.lacks for an account. One that has only cells was finished by its store.
-func (b *energyBooks) lacks(c *account) [2]bool {
+// accountLacks is lacks for an account. One that has only cells was finished by its store.
+func (b *energyBooks) accountLacks(c *account) [2]bool {
 	if c.stays == nil {
 		return [2]bool{}
 	}
-	return b.survey.lacks(b.integrator, &c.rest, c.read)
+	return b.lacks(b.integrator, &c.rest, c.read)
 }

@@ -1,6 +1,8 @@
 package query
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"math"
 	"slices"
@@ -32,17 +34,17 @@ const (
 
 // marginsOf returns how far around a range all the meters of a total are best read. That is less than most need if it would otherwise
 // take a group, a lost span or a tier that the range can do without.
-func (r *Reader) marginsOf(q Query, s *survey) (margins [2]int64) {
+func (r *Reader) marginsOf(ctx context.Context, q Query, s *survey) (margins [2]int64) {
 	view, hold := r.View(), int64(s.terms.Hold)
 	if s.terms.OnlyBreaks || q.From >= q.To || !view.Formed() {
 		return margins
 	}
-	// Time that is cold, or short beside the range, costs little to read.
-	cold, interval := edgesOf(view).cold, frequentReports
-	if q.From < cold || q.To-q.From >= 2*day || listsFew(q.Selector) {
-		interval = usualReports
+	// A day more costs little if it is cold, or of a few meters.
+	cold := edgesOf(view).cold
+	before, after := energy.Margins(usualReports)
+	if short, _ := energy.Margins(frequentReports); q.From-short >= max(0, cold) && !listsFew(q.Selector) && r.reportsOften(ctx, q, short) {
+		before = short
 	}
-	before, after := energy.Margins(interval)
 	if near := q.From - hold; near >= cold {
 		before = min(before, q.From-roundUp(max(0, cold), int64(s.terms.Bucket)))
 	}
@@ -56,6 +58,20 @@ func (r *Reader) marginsOf(q Query, s *survey) (margins [2]int64) {
 		return len(groupsOf(view.Timeline.Touching(sel))) == groups && len(view.Lost(sel)) == 0
 	}
 	return [2]int64{earlierSide: flag(isFree(within(before, 0)), before), laterSide: flag(isFree(within(0, after)), after)}
+}
+
+// reportsOften reports whether most of a query's first few meters have enough readings in so much time before its range.
+func (r *Reader) reportsOften(ctx context.Context, q Query, margin int64) bool {
+	const sample = 8
+	var often, all int
+	q.From, q.To, q.Wanted, q.Memory, q.Timeout = q.From-margin, q.From, sample, 0, min(downTimeout, cmp.Or(q.Timeout, DefaultTimeout))
+	r.eachRow(ctx, q, plan{op: opSumByMeter, survey: &survey{atEnd: true, labelsBefore: q.To}}, func(sum *Rows) bool {
+		if all++; sum.Fields[0].Counts[0] > energy.Guard {
+			often++
+		}
+		return all < sample
+	})
+	return 2*often > all
 }
 
 // around returns the bounds of a span with some time before and after it.
@@ -72,22 +88,36 @@ func (a *Answer) fitEnergy(req *request) {
 	if s.since < a.edges.cold {
 		s.since = roundUp(s.since, a.grain)
 	}
-	hold := int64(s.terms.Hold)
-	if s.outskirts != nil {
-		hold = 0
-	} else if !s.terms.Kind.Quantity.IsTotal() {
-		hold = int64(s.terms.HoldFor(s.facts.dated.LongestInterval))
-	}
-	_, near := around(s.span, 0, hold)
-	from, far := around(s.span, max(hold, s.margins[earlierSide]), s.margins[laterSide])
+	before, after := s.reach()
+	_, near := around(s.span, 0, after)
+	from, far := around(s.span, max(before, s.margins[earlierSide]), s.margins[laterSide])
 	req.sel.From, req.sel.To = max(roundDown(from, a.grain), a.edges.retained), max(roundUp(near, a.grain), min(roundUp(far, a.grain), s.since))
 	a.mayBeCold = req.sel.From < a.edges.cold
 	req.readHours(a.edges, a.grain)
 	s.read = point.Span{From: req.sel.From, To: req.sel.To}
 }
 
-// lacks reports for each side whether a meter needs readings from beyond the time that has been read.
-func (s *survey) lacks(n energy.Integrator, rest *energy.Remainder, read point.Span) [2]bool {
+// reach returns how far before and after its span a report of energy must read every meter.
+func (s *survey) reach() (before, after int64) {
+	hold, longest := int64(s.terms.Hold), int64(s.terms.HoldFor(s.facts.dated.LongestInterval))
+	switch q := s.terms.Kind.Quantity; {
+	case s.outskirts != nil:
+		return 0, 0
+	case q.IsTotal():
+		return hold, hold
+	case q == point.Power || q == point.Energy:
+		return longest, 0
+	}
+	return 0, longest
+}
+
+// lacks reports for each side whether a meter needs readings from beyond the time that has been read. Unless it is a total, those
+// could only show a gap, and one is enough for the answer's warning.
+func (l *ledger) lacks(n energy.Integrator, rest *energy.Remainder, read point.Span) [2]bool {
+	s := l.roll.survey
+	if !s.terms.Kind.Quantity.IsTotal() && (s.older || l.unplaced.Breaks > 0) {
+		return [2]bool{}
+	}
 	earlier, later := n.Lacks(rest, s.span, read)
 	return [2]bool{earlierSide: earlier, laterSide: later && read.To < s.since}
 }
@@ -137,7 +167,7 @@ func (b *energyBooks) complete(side int) error {
 		}
 		var lacking []*account
 		for i := range b.waiting {
-			if c := &b.waiting[i]; !c.read.Contains(next.From) && b.lacks(c)[side] {
+			if c := &b.waiting[i]; !c.read.Contains(next.From) && b.accountLacks(c)[side] {
 				lacking, c.read = append(lacking, c), point.Span{From: min(c.read.From, next.From), To: max(c.read.To, next.To)}
 			}
 		}
@@ -145,7 +175,7 @@ func (b *energyBooks) complete(side int) error {
 			continue
 		}
 		if known, err := b.tryOutskirts(lacking, next); !known {
-			b.all.Estimated = true
+			b.all.Estimated = b.all.Estimated || b.survey.terms.Kind.Quantity.IsTotal()
 			return err
 		}
 	}

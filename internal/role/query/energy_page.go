@@ -195,7 +195,7 @@ func (e *energyPage) finish(rest *energy.Remainder) {
 	switch {
 	case rest.IsEmpty():
 		return
-	case e.shared || s.lacks(e.integrator, rest, s.read) != [2]bool{}:
+	case e.shared || e.ledger.lacks(e.integrator, rest, s.read) != [2]bool{}:
 	case !s.terms.OnlyBreaks:
 		e.integrator.Finish(rest)
 		return

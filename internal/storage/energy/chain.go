@@ -70,7 +70,7 @@ type chain struct {
 const (
 	fewLinks, mostKept = 1 << 12, 1 << 18
 	// A meter that has a break is read so far around a range, since an estimate may depend on those before and after it.
-	contextSteps, contextTime = 4 * guard, 2 * longestSpell
+	contextSteps, contextTime = 4 * Guard, 2 * longestSpell
 )
 
 // Begin implements Integrator.
@@ -265,7 +265,7 @@ func (n *chain) resolve(links []Link) (broken bool) {
 // Margins returns how far before and after a range the readings of a total are needed, if it has no break and reports at an interval.
 // A false spell in the range would end with a break within a day, so only later time must be searched for one.
 func Margins(interval time.Duration) (before, after int64) {
-	steps := (guard + 2) * int64(interval)
+	steps := (Guard + 2) * int64(interval)
 	return steps, max(steps, longestSpell)
 }
 
@@ -276,7 +276,7 @@ func (n *chain) Lacks(r *Remainder, of, read point.Span) (_, _ bool) {
 		return true, true
 	}
 	n.facts = r.Facts
-	steps, sides := int64(guard), point.Span{From: of.From, To: later(of.To, longestSpell)}
+	steps, sides := int64(Guard), point.Span{From: of.From, To: later(of.To, longestSpell)}
 	switch broken := n.resolve(links); {
 	case n.terms.OnlyBreaks && broken:
 		steps, sides = 1, point.Span{From: earlier(of.From, longestStill), To: of.To}

@@ -36,7 +36,7 @@ func (n *chain) estimate(links []Link) {
 		explained := false
 		if found {
 			rise := n.bridge(links, first, last)
-			explained = n.positions[last]-n.positions[first] <= guard && 2*math.Abs(rise.Float()) < math.Abs(rawSize(links, i))
+			explained = n.positions[last]-n.positions[first] <= Guard && 2*math.Abs(rise.Float()) < math.Abs(rawSize(links, i))
 			free = last + 1
 		}
 		for ; b < len(n.broken) && n.broken[b] <= max(i, last); b++ {
@@ -75,8 +75,8 @@ func rawSize(links []Link, i int) float64 { return links[i].Value.Float() - link
 func (n *chain) markGuards(links []Link) {
 	next := 1
 	for _, b := range n.broken {
-		near, _ := slices.BinarySearch(n.positions, n.positions[b-1]+1-guard)
-		for next = max(next, near); next < len(links) && n.positions[next-1] < n.positions[b]+guard; next++ {
+		near, _ := slices.BinarySearch(n.positions, n.positions[b-1]+1-Guard)
+		for next = max(next, near); next < len(links) && n.positions[next-1] < n.positions[b]+Guard; next++ {
 			links[next].doubted = true
 		}
 	}
@@ -92,7 +92,7 @@ func (n *chain) detour(links []Link, b, free int) (first, last int, found bool) 
 			last, ahead = 0, math.MaxInt64
 		}
 	}
-	for j := i - 1; j >= free && n.positions[i]-n.positions[j] < min(ahead, guard+1); j-- {
+	for j := i - 1; j >= free && n.positions[i]-n.positions[j] < min(ahead, Guard+1); j-- {
 		if n.isDetour(links, i, j) {
 			return j, i, true
 		}
@@ -113,7 +113,7 @@ func (n *chain) isLikelier(links []Link, i, j, k int) bool {
 // Beyond the guard, only a break within a day will do.
 func (n *chain) wayBack(links []Link, b int) (last int, steps int64) {
 	i := n.broken[b]
-	for j := i + 1; j < len(links) && n.positions[j]-n.positions[i] <= guard; j++ {
+	for j := i + 1; j < len(links) && n.positions[j]-n.positions[i] <= Guard; j++ {
 		if n.isDetour(links, i, j) {
 			return j, n.positions[j] - n.positions[i]
 		}
@@ -180,7 +180,7 @@ func (n *chain) bridge(links []Link, first, last int) Amount {
 func (n *chain) markSpells(links []Link) {
 	for u := 1; u < len(n.unanswered); u++ {
 		from, to := n.unanswered[u-1], n.unanswered[u]
-		if n.positions[to-1]-n.positions[from] > 2*guard && n.isSpell(links, n.unanswered[:u], n.unanswered[u:]) {
+		if n.positions[to-1]-n.positions[from] > 2*Guard && n.isSpell(links, n.unanswered[:u], n.unanswered[u:]) {
 			for i := from; i < to; i++ {
 				links[i].doubted = true
 			}

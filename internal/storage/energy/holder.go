@@ -1,6 +1,7 @@
 package energy
 
 import (
+	"time"
 	"unsafe"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -51,8 +52,30 @@ func (n *holder) End() *Remainder {
 // Compact implements Integrator.
 func (*holder) Compact(*Remainder) {}
 
-// Lacks implements Integrator.
-func (*holder) Lacks(*Remainder, point.Span, point.Span) (earlier, later bool) { return false, false }
+// Lacks implements Integrator. Readings beyond the hold add no energy, but show that an uncovered end of the range is a gap.
+// They are sought for a day.
+func (n *holder) Lacks(r *Remainder, of, read point.Span) (_, _ bool) {
+	if len(r.Runs) == 0 {
+		return false, false
+	}
+	n.facts = r.Facts
+	lastRun := &r.Runs[len(r.Runs)-1]
+	from, to := r.Runs[0].Ends[0].Time, lastRun.Ends[lastRun.Known-1].Time
+	if n.holdsBack() {
+		from -= n.holdAt(from - 1)
+	} else {
+		to = later(to, n.holdAt(to))
+	}
+	return from > of.From && read.From > earlier(of.From, farthestGap) && n.knowsGaps(from),
+		to < of.To && read.To < later(of.To, farthestGap) && n.knowsGaps(to)
+}
+
+const farthestGap = int64(24 * time.Hour)
+
+// knowsGaps reports whether time that no reading covers is missing. An interval may be of any length, unless it has been declared.
+func (n *holder) knowsGaps(t int64) bool {
+	return n.Kind.Quantity.IsPower() || !n.terms.OwnHolds || n.facts.IntervalAt(t) != 0
+}
 
 // Finish implements Integrator.
 func (n *holder) Finish(r *Remainder) []Break {
@@ -149,9 +172,9 @@ func (n *holder) holdUntil(r point.Reading, limit int64) int64 {
 	return start
 }
 
-// leave notes the time between two readings that neither covers. An interval may be of any length, unless it has been declared.
+// leave notes the time between two readings that neither covers.
 func (n *holder) leave(from, to int64) {
-	if from >= to || n.doubt > 0 || n.Kind.Quantity.IsInterval() && n.terms.OwnHolds && n.facts.IntervalAt(from) == 0 {
+	if from >= to || n.doubt > 0 || !n.knowsGaps(from) {
 		return
 	}
 	if sum, _ := n.rows.Unplaced(point.Span{From: from, To: to}); sum != nil {

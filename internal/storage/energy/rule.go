@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// guard is how many steps on each side of a break are in doubt.
-	guard = 96
+	// Guard is how many steps on each side of a break are in doubt.
+	Guard = 96
 	// longestSpell is how long after a break another may undo it.
 	longestSpell = int64(24 * time.Hour)
 	// longestStill bounds the time before a step that counts as its own, because the total stood still.

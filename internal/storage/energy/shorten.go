@@ -35,7 +35,7 @@ func (n *chain) refine() {
 			out, behind, mayJoin = append(out, *l), 0, false
 			continue
 		}
-		head, tail := max(0, guard-behind), max(0, guard-ahead[i])
+		head, tail := max(0, Guard-behind), max(0, Guard-ahead[i])
 		far := head+tail == 0 && (l.Booked || !l.Guessed && !run[i-1].Guessed)
 		switch {
 		case far && mayJoin && n.join(&out[len(out)-2], &out[len(out)-1], l):

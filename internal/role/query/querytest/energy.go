@@ -152,12 +152,13 @@ func (o *EnergyOracle) isChosen(meter string, from, to int64) bool {
 	return false
 }
 
-// leave notes some time that is left uncovered between two readings. The answer must know of that if they lie within a hold of its range.
+// leave notes some time that is left uncovered between two readings. The answer must know of that if one lies in its range,
+// and the other within a day of that.
 func (o *EnergyOracle) leave(meter string, a, b reading, from, to int64) {
 	undeclared := o.Kind.Quantity.IsInterval() && o.Hold == 0 && factAt(o.Facts[meter].Intervals, from) == 0
 	if from < to && !undeclared && o.isChosen(meter, from, to) {
-		hold := o.holdAt(meter, a.time)
-		o.mayBeUncovered, o.Uncovered = true, o.Uncovered || o.From-hold <= a.time && b.time < o.To+hold
+		heard := o.From <= a.time && a.time < o.To || o.From < b.time && b.time < o.To
+		o.mayBeUncovered, o.Uncovered = true, o.Uncovered || heard && o.From-day <= a.time && b.time < o.To+day
 	}
 }
 
