@@ -167,6 +167,7 @@ type request struct {
 	asked        func(*router) // if set, hears where each attempt goes
 	first        *router       // if set, gets the first attempt
 	gzipped      bool
+	wholeBuckets bool
 	body         []byte
 	// file, if set, takes the place of body.
 	file *io.SectionReader
@@ -184,6 +185,9 @@ func (c *Client) send(ctx context.Context, router *router, r request) (*http.Res
 		req.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(io.NewSectionReader(r.file.Outer())), nil }
 		req.Body, _ = req.GetBody()
 		req.ContentLength = r.file.Size()
+	}
+	if r.wholeBuckets {
+		req.Header.Set("Wattshed-Whole-Buckets", "true")
 	}
 	if r.contentType != "" {
 		req.Header.Set("Content-Type", r.contentType)

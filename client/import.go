@@ -30,7 +30,15 @@ var (
 
 // Piece names some points of an import that are committed together. Give each piece of an edit its own Number. All the points of one
 // meter's cold bucket must be in one piece.
-type Piece struct{ Edit, Number uint64 }
+type Piece struct {
+	Edit, Number uint64
+	// AssumeRepeats takes its points for repeats where a bucket has their summary, but went cold before cluster format 4 and has no
+	// timestamps. Without it they are a conflict, since they may be other readings of equal value.
+	AssumeRepeats bool
+	// WholeBuckets says that all the points of a meter's cold bucket are in one request. A new leader then need not ask for the piece
+	// again before it refuses a bucket.
+	WholeBuckets bool
+}
 
 // Imported says what has become of some points of an import.
 type Imported struct {
@@ -83,6 +91,7 @@ func (c *Client) beginEdit(ctx context.Context, requestID string, request map[st
 
 // ImportLines stores one body of line protocol as a piece, and sends it again if a leader loses it. With last set, the edit is then done.
 func (c *Client) ImportLines(ctx context.Context, piece Piece, lines []byte, precision Precision, last bool) (Imported, error) {
+	piece.WholeBuckets = true
 	for pause := newBackoff(c.retryFor()); ; {
 		staged, err := c.StageLines(ctx, piece, lines, precision)
 		if err != nil {
@@ -117,9 +126,15 @@ func (c *Client) stage(ctx context.Context, piece Piece, query, contentType stri
 // CommitPiece makes a piece's staged points durable, however long that takes. Staged is the sum of what its requests were told. With last
 // set, the edit is then done.
 func (c *Client) CommitPiece(ctx context.Context, piece Piece, staged int64, last bool) (Imported, error) {
-	body := fmt.Appendf(nil, `{"piece":%d,"staged":%d,"last":%t}`, piece.Number, staged, last)
+	body, _ := json.Marshal(struct { // It has only numbers and flags.
+		Piece         uint64 `json:"piece"`
+		Staged        int64  `json:"staged"`
+		Last          bool   `json:"last"`
+		AssumeRepeats bool   `json:"assume_repeats,omitempty"`
+	}{piece.Number, staged, last, piece.AssumeRepeats})
+	r := request{path: fmt.Sprintf("/v1/edits/%d/commit", piece.Edit), contentType: "application/json", body: body, wholeBuckets: piece.WholeBuckets}
 	for {
-		answer, err := c.askImport(ctx, request{path: fmt.Sprintf("/v1/edits/%d/commit", piece.Edit), contentType: "application/json", body: body})
+		answer, err := c.askImport(ctx, r)
 		var advice struct{ Resend bool }
 		if refusal, ok := errors.AsType[*Error](err); ok && json.Unmarshal(refusal.body, &advice) == nil && advice.Resend {
 			err = fmt.Errorf("%w: %w", ErrPieceLost, err)

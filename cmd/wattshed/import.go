@@ -28,12 +28,13 @@ const lineBits = 40
 // importRun is one run of `wattshed import`.
 type importRun struct {
 	*upload
-	replace, yes bool
-	paths        []string
-	settings     cluster.Settings
-	measurement  string // that of the rows, if the settings name none yet
-	spool        *bulkimport.Spool
-	restoration  restoration
+	replace, yes  bool
+	assumeRepeats bool
+	paths         []string
+	settings      cluster.Settings
+	measurement   string // that of the rows, if the settings name none yet
+	spool         *bulkimport.Spool
+	restoration   restoration
 
 	// clashes counts the rows that the sorting has left out, and clashed has the tags of the first.
 	clashing sync.Mutex
@@ -58,6 +59,7 @@ func newImportCommand() *cobra.Command {
 	flags.BoolVar(&r.replace, "replace", false, "let the files' values take the place of stored or erased ones")
 	flags.BoolVar(&r.yes, "yes", false, "with --replace, do not ask first, nor before restoring erased readings")
 	flags.BoolVar(&r.restoration.declined, "keep-erased", false, "with --replace, leave out the rows whose time a delete has erased")
+	flags.BoolVar(&r.assumeRepeats, "assume-repeats", false, "take rows for repeats where a bucket has their summary, but went cold before cluster format 4 and has no timestamps")
 	flags.IntVar(&r.batches.BatchLines, "batch", bulkimport.DefaultBatchPoints, "about how many points a request has at most")
 	flags.IntVar(&r.batches.Parallel, "parallel", bulkimport.DefaultParallel, "requests in flight")
 	flags.Var((*duration)(&r.access.RetryFor), "retry-for", "stop when a request has failed for this long (default 2m)")
@@ -178,7 +180,7 @@ func (r *importRun) sendSpool(ctx context.Context) error {
 	defer patient.Close()
 	sender := bulkimport.Sender{
 		API: patient, Settings: &r.settings, Replace: r.replace, Parallel: r.batches.Parallel, BatchPoints: min(r.batches.BatchLines, importer.MaxPoints/2),
-		RestoreUpTo: r.restoration.consent, Measurement: r.measurement,
+		RestoreUpTo: r.restoration.consent, Measurement: r.measurement, AssumeRepeats: r.assumeRepeats,
 	}
 	stop := tellProgress(r.cmd, func() string {
 		sent, committed := sender.Progress()

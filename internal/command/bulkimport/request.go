@@ -69,6 +69,8 @@ type sliceTry struct {
 	piece          client.Piece
 	outcome        Result
 	points, staged int64
+	// splitBucket is set once a request has had to end within a bucket.
+	splitBucket bool
 
 	// The next request has so many strips in its body, and its points weigh so much.
 	body           []byte
@@ -99,6 +101,7 @@ func (t *sliceTry) add(ctx context.Context, next *strip.Strip) (err error) {
 	switch size := len(t.body) + len(next.Chunk); {
 	case t.strips == 0 || size <= t.full && t.weight < t.BatchPoints:
 	case !t.tail.Has(next.Meter, next.First) || size > t.most || t.weight > t.BatchPoints+tailPoints:
+		t.splitBucket = t.splitBucket || t.tail.Has(next.Meter, next.First)
 		err = t.flush(ctx)
 	case next.Last > t.tail.Last:
 		if err := t.codec.Decode(next, &t.decoded); err != nil {

@@ -47,6 +47,8 @@ type Sender struct {
 	API      *client.Client
 	Settings *cluster.Settings
 	Replace  bool
+	// AssumeRepeats is as in a client.Piece.
+	AssumeRepeats bool
 	// Measurement is that of the rows, if the Settings name none yet.
 	Measurement string
 	// RestoreUpTo is the number of the last delete that a replace may undo. The cluster refuses the points that later ones have erased.
@@ -225,7 +227,7 @@ func nextPiece(all []slice) []slice {
 func (s *Sender) sendPiece(ctx context.Context, piece []slice) (failure error) {
 	for attempt := 1; attempt <= pieceAttempts; attempt++ {
 		// Nothing that an earlier attempt or process has staged counts toward a new number.
-		id := client.Piece{Edit: s.edit, Number: 1 + rand.Uint64N(1<<52)}
+		id := client.Piece{Edit: s.edit, Number: 1 + rand.Uint64N(1<<52), AssumeRepeats: s.AssumeRepeats}
 		result, err := s.tryPiece(ctx, id, piece)
 		switch {
 		case err == nil:
@@ -286,6 +288,7 @@ func (s *Sender) tryPiece(ctx context.Context, id client.Piece, piece []slice) (
 	if staged == 0 {
 		return result, nil
 	}
+	id.WholeBuckets = !slices.ContainsFunc(tries, func(try sliceTry) bool { return try.splitBucket })
 	committed, err := s.API.CommitPiece(ctx, id, staged, false)
 	result.take(committed.Accepted, committed.Refused)
 	return result, err

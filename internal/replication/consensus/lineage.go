@@ -25,6 +25,7 @@ func (r *Replica) beginLeadership(ready raft.Ready) {
 	r.lineage = r.lineage.Put(wal.Entry{Index: e.GetIndex(), Term: e.GetTerm(), Type: durable.EntryLeadership, Data: e.Data})
 	r.following = r.lineage.Newest().ID
 	r.held = r.following
+	r.ledSince = r.host.Runtime.Elapsed()
 }
 
 // unanswered returns quarantine.Record's Unanswered for the present log. The commit index on a disk may be behind the answers, so only

@@ -65,7 +65,8 @@ type Replica struct {
 	confs       confHistory
 	leader      uint64
 	leading     bool
-	termStart   uint64 // while leading, the index of this term's first entry
+	ledSince    time.Duration // the elapsed time at which it last began to lead
+	termStart   uint64        // while leading, the index of this term's first entry
 
 	committed    uint64 // committed, and durable here
 	leaderCommit uint64 // the highest commit index in a leader's append

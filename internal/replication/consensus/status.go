@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"time"
+
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -17,6 +19,13 @@ func (r *Replica) Leads() (term uint64) {
 		return r.hard.Term
 	}
 	return 0
+}
+
+// TookOverWithin reports whether the replica's last leadership began less than some time ago, and after another.
+func (r *Replica) TookOverWithin(past time.Duration) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.lineage) > 1 && r.host.Runtime.Elapsed()-r.ledSince < past
 }
 
 // AwaitLead blocks until Leads would return a term, or reports false once the replica has stopped.

@@ -103,6 +103,7 @@ func (s *Service) callEach(groups []holder, call PieceCall) []error {
 	before := slices.Clone(groups)
 	_ = sched.Parallel(s.agent.Runtime, len(groups), callsAtOnce, func(i int) error {
 		own := call
+		own.Assurances = s.assurances
 		if own.Staged = groups[i].Staged; call.Verb == Commit {
 			own.Vetoes = vetoesFor(&before[i], before)
 		}

@@ -32,7 +32,8 @@ const (
 // Service keeps nothing that an import needs, so each request may go to another router.
 type Service struct {
 	*shared
-	token string
+	token      string
+	assurances Assurances
 }
 
 // shared is what the Services of one node have in common.
@@ -51,7 +52,10 @@ func New(agent *member.Agent) *Service {
 }
 
 // As returns a Service whose calls bear an admin's token.
-func (s *Service) As(token string) *Service { return &Service{s.shared, token} }
+func (s *Service) As(token string) *Service { return &Service{shared: s.shared, token: token} }
+
+// With returns a Service whose commits pass on some assurances.
+func (s *Service) With(a Assurances) *Service { return &Service{s.shared, s.token, a} }
 
 func (s *Service) edits() *edits.Service { return edits.New(s.agent).As(s.token) }
 

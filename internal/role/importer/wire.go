@@ -83,6 +83,15 @@ type PieceCall struct {
 	ShareID uint64      `json:",omitempty"`
 	// Vetoes are the other groups', for a Commit.
 	Vetoes cold.Vetoes `json:",omitempty"`
+	Assurances
+}
+
+// Assurances are what a piece's sender says of it, for a Review or a Commit. A leader of the last release takes both for granted.
+type Assurances struct {
+	// AssumeRepeats takes its points for repeats in a bucket that has their summary and no timestamps.
+	AssumeRepeats bool `json:",omitempty"`
+	// WholeBuckets means that all the points of a meter's bucket came in one request.
+	WholeBuckets bool `json:",omitempty"`
 }
 
 // PieceState is what one leader has of a piece. Its Tally counts once it is Done.

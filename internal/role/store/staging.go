@@ -94,6 +94,7 @@ type staging struct {
 
 	mu        sync.Mutex // guards the lists, and each piece's parts and what follows those
 	pieces    []*stagedPiece
+	records   []*copyRecord
 	leftovers []string // the files that could not be removed
 }
 
@@ -199,11 +200,14 @@ func (g *staging) keepPosted(m *machine, id importer.PieceID, strips []byte) {
 		few := p.machine != nil || len(g.sparesBut(nil)) < maxPieces/2
 		return few && len(p.posted) < maxParts && g.hasRoom(m, int(g.size())+2*len(strips))
 	}
-	_ = g.extend(m, id, func(*stagedPiece) bool { return false }, fits, func(p *stagedPiece) error {
+	err := g.extend(m, id, func(*stagedPiece) bool { return false }, fits, func(p *stagedPiece) error {
 		written, err := p.strips.Write(strips)
 		g.locked(func() { p.posted = append(p.posted, written) })
 		return err
 	})
+	if err != nil {
+		g.noteDroppedCopies(m, m.replica.Leads(), id)
+	}
 }
 
 // sparesBut returns the other pieces that have only such copies, oldest first. They give way to whatever lacks room.
@@ -286,8 +290,15 @@ func (g *staging) submit(m *machine, call *importer.PieceCall) {
 	if p == nil || was.stage != pieceOpen || was.points() != call.Staged || unreviewed != (call.Verb == importer.Review) {
 		return
 	}
-	work := &cold.Piece{Posted: was.posted, File: was.strips, Shared: was.shared(), Vetoes: call.Vetoes}
+	work := &cold.Piece{Posted: was.posted, File: was.strips, Shared: was.shared(), Vetoes: call.Vetoes, AssumeRepeats: call.AssumeRepeats}
 	work.Ended = func(tally strip.Tally, failure error) {
+		if work.MayLackPosted && failure == nil {
+			var own cold.Vetoes
+			if unreviewed {
+				own = work.Vetoes
+			}
+			failure = g.question(p, tally, own)
+		}
 		if unreviewed && failure == nil {
 			g.locked(func() { p.stage, p.work, p.vetoes, p.review = pieceOpen, nil, work.Vetoes, work })
 			g.changed.Changed()
@@ -301,7 +312,7 @@ func (g *staging) submit(m *machine, call *importer.PieceCall) {
 			// The edit has the live time, and its postings have cluster time, which may lag.
 			clock := m.store.agent.View().Clock
 			work.PostedFrom = edit.Time - int64(settings.LateWindow) - max(0, clock.Now()-clock.Time)
-			work.Recall = m.recall(edit.Number)
+			work.Recall, work.MayLackPosted = m.recall(edit.Number), !call.WholeBuckets && g.mayLackCopies(p, edit)
 		}
 	}
 	for _, part := range was.parts {
@@ -370,6 +381,10 @@ func (g *staging) remove(unwanted func(*stagedPiece) bool) {
 	g.locked(func() { all = slices.Clone(g.pieces) })
 	for _, p := range all {
 		if unwanted(p) {
+			var hadCopies bool
+			if g.locked(func() { hadCopies = len(p.posted) > 0 }); hadCopies {
+				g.noteDroppedCopies(p.machine, p.term, p.id)
+			}
 			g.locked(func() { p.machine.keeper.Importer().Withdraw(p.work) })
 			g.discard(p)
 			g.locked(func() { g.pieces = slices.DeleteFunc(g.pieces, func(other *stagedPiece) bool { return other == p }) })

@@ -141,9 +141,10 @@ func explainStaged(staged *importer.Staged, compact bool) withStatus {
 
 func (i imports) commit(r *http.Request) (any, error) {
 	var body struct {
-		Piece  *uint64 `json:"piece"`
-		Staged int64   `json:"staged"`
-		Last   bool    `json:"last"`
+		Piece         *uint64 `json:"piece"`
+		Staged        int64   `json:"staged"`
+		Last          bool    `json:"last"`
+		AssumeRepeats bool    `json:"assume_repeats"`
 	}
 	edit, err := editOf(r)
 	unit, unitErr := parsePrecision(r.URL.Query().Get("precision"))
@@ -155,7 +156,9 @@ func (i imports) commit(r *http.Request) (any, error) {
 	if err := i.service.CheckOwner(edit, callerOf(r).Name); err != nil {
 		return nil, err
 	}
-	done, err := i.service.As(callerOf(r).Token).Commit(importer.PieceID{Edit: edit, Piece: *body.Piece}, body.Staged, body.Last)
+	assurances := importer.Assurances{AssumeRepeats: body.AssumeRepeats, WholeBuckets: r.Header.Get("Wattshed-Whole-Buckets") == "true"}
+	service := i.service.As(callerOf(r).Token).With(assurances)
+	done, err := service.Commit(importer.PieceID{Edit: edit, Piece: *body.Piece}, body.Staged, body.Last)
 	if done.Lost {
 		lost := newErrorBody(http.StatusConflict, err.Error())
 		return withStatus{http.StatusConflict, struct {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/role/importer"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
+	"github.com/veltra-grid/wattshed/internal/storage/strip"
 	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
@@ -73,16 +75,36 @@ func (t *trial) stage(via *host, id importer.PieceID, loads importedLoads) {
 	})
 }
 
-func (t *trial) commit(via *host, id importer.PieceID, staged int64) (end importer.Committed) {
+func (t *trial) commit(via *host, id importer.PieceID, staged int64) importer.Committed {
+	return t.commitWith(importer.Assurances{}, via, id, staged)
+}
+
+// wholeBuckets spares a piece the second try, so that its commit shows what a new leader knows by itself.
+var wholeBuckets = importer.Assurances{WholeBuckets: true}
+
+func (t *trial) commitWith(a importer.Assurances, via *host, id importer.PieceID, staged int64) (end importer.Committed) {
 	t.await("a commit", time.Minute, func() error {
 		return t.ask(via, func() (err error) {
-			if end, err = via.importer.Commit(id, staged, false); end.Done || end.Lost {
+			if end, err = via.importer.With(a).Commit(id, staged, false); end.Done || end.Lost {
 				return nil
 			}
 			return errors.Join(errors.New("it has not ended"), err)
 		})
 	})
 	return end
+}
+
+// commitOrResend commits a piece. If it is asked to, it sends the piece's requests once more, all of which must be cold by then.
+func (t *trial) commitOrResend(via *host, id importer.PieceID, staged int64, requests ...importedLoads) importer.Committed {
+	if end := t.commit(via, id, staged); !end.Lost {
+		return end
+	}
+	staged = 0
+	for _, loads := range requests {
+		t.stage(via, id, loads)
+		staged += int64(len(loads))
+	}
+	return t.commit(via, id, staged)
 }
 
 func TestAPieceIsSentAgainIfAGroupForgetsThatItSharesABucket(test *testing.T) {
@@ -177,7 +199,7 @@ func TestAnEditIsNeverInConflictWithWhatItStoredAsHot(test *testing.T) {
 			}
 			t.stage(router, id, cold)
 			t.stage(router, id, refused)
-			end := t.commit(router, id, int64(len(cold)+1))
+			end := t.commitWith(wholeBuckets, router, id, int64(len(cold)+1))
 			if end.Accepted != int64(len(cold)) || len(end.Refused) != 1 || end.Refused[0].Points != 1 || !c.outlasted && end.Refused[0].Contains(at+1) {
 				t.Fail(fmt.Errorf("the commit of %+v gets %+v", c, end))
 			}
@@ -230,28 +252,6 @@ func TestABucketThatExpiresBetweenTwoRequestsIsTooOld(test *testing.T) {
 	})
 }
 
-// This is expected to fail. Only the leader knew that the piece has the repeated point, since no annex has that.
-func TestABucketThatBeganWithARepeatIsCompletedUnderANewLeader(test *testing.T) {
-	var end importer.Committed
-	play(test, controlApart(3), func(t *trial) {
-		router := t.with(cluster.Router)[0]
-		at := point.AlignDown(t.routersView().Clock.Time, int64(time.Second)) - int64(20*time.Second) + 1
-		other, id := importer.PieceID{Edit: t.beginEdit(router, cluster.EditImport, "a")}, importer.PieceID{Edit: t.beginEdit(router, cluster.EditImport, "b")}
-		t.importPiece(router, other, importedLoads{{0, at}: 1}.lines())
-		t.importPiece(router, id, importedLoads{{0, at}: 1}.lines())
-		t.restart(t.with(cluster.Store), time.Second)
-		t.Sleep(20 * time.Second)
-		t.stage(router, id, importedLoads{{0, at + 1}: 2})
-		end = t.commit(router, id, 1)
-	}, func(s *cluster.Settings) {
-		s.LateWindow, s.HotRetention, s.ColdBucket, s.KeepRaw, s.Autopilot = 3*time.Second, 24*time.Second, time.Second, false, false
-	})
-	if len(end.Refused) == 1 && end.Refused[0].Reason == point.Conflict {
-		test.Skipf("a known issue: %+v", end.Refused)
-	}
-	test.Errorf("the commit gets %+v; if the known issue is gone, let this test require that", end)
-}
-
 func TestACommitHasTheHotPointsThatItsReviewHad(test *testing.T) {
 	play(test, controlApart(3), func(t *trial) {
 		router, meter := t.with(cluster.Router)[0], importedPrefix+"0"
@@ -279,30 +279,6 @@ func TestACommitHasTheHotPointsThatItsReviewHad(test *testing.T) {
 	})
 }
 
-// This is expected to fail. The annex that had the first part has gone, and a replace may drop no reading that it does not name.
-func TestAReplaceThatOutlastsTheHotRetentionIsCompletedUnderANewLeader(test *testing.T) {
-	var end importer.Committed
-	play(test, controlApart(3), func(t *trial) {
-		router := t.with(cluster.Router)[0]
-		at := point.AlignDown(t.routersView().Clock.Time, int64(time.Second)) - int64(20*time.Second) + 1
-		id := importer.PieceID{Edit: t.beginEdit(router, cluster.EditReplace, "a")}
-		t.importPiece(router, id, importedLoads{{0, at}: 1}.lines())
-		t.restart(t.with(cluster.Store), time.Second)
-		t.Sleep(50 * time.Second)
-		t.stage(router, id, importedLoads{{0, at + 1}: 2})
-		end = t.commit(router, id, 1)
-		if len(end.Refused) > 0 {
-			t.check(router.Name, t.readImported(router, importedLoads{{0, at}: 1}))
-		}
-	}, func(s *cluster.Settings) {
-		s.LateWindow, s.HotRetention, s.ColdBucket, s.KeepRaw, s.Autopilot = 3*time.Second, 24*time.Second, time.Second, false, false
-	})
-	if len(end.Refused) == 1 && end.Refused[0].Reason == point.Conflict {
-		test.Skipf("a known issue: %+v", end.Refused)
-	}
-	test.Errorf("the commit gets %+v; if the known issue is gone, let this test require that", end)
-}
-
 func TestNoRefusalCoversAHotRowOfItsOwnPiece(test *testing.T) {
 	// A long stop makes cluster time lag. A long pause outlasts the annexes.
 	for _, c := range []struct{ stop, pause time.Duration }{{15 * time.Second, 20 * time.Second}, {time.Second, 50 * time.Second}} {
@@ -317,7 +293,7 @@ func TestNoRefusalCoversAHotRowOfItsOwnPiece(test *testing.T) {
 			t.restart(t.with(cluster.Store), time.Second)
 			t.Sleep(c.pause)
 			t.stage(router, id, importedLoads{{0, at + 1}: 2, {0, at + 3}: 2})
-			end, refused := t.commit(router, id, 2), int64(0)
+			end, refused := t.commitWith(wholeBuckets, router, id, 2), int64(0)
 			for _, r := range end.Refused {
 				if refused += r.Points; r.Contains(at + 2) {
 					test.Errorf("with %+v, the stored row is in %+v", c, r)
@@ -330,4 +306,58 @@ func TestNoRefusalCoversAHotRowOfItsOwnPiece(test *testing.T) {
 			s.LateWindow, s.HotRetention, s.ColdBucket, s.KeepRaw, s.Autopilot = 3*time.Second, 24*time.Second, time.Second, false, false
 		})
 	}
+}
+
+// splitAcrossLeaders has an edit store a point as hot beside another edit's, restarts the stores, and commits a second point once their
+// bucket is cold. The points are by their places in that bucket. It checks that all but refused ones can be read.
+func splitAcrossLeaders(test *testing.T, kind cluster.EditKind, pause time.Duration, others []int64) (end importer.Committed, first int64) {
+	play(test, controlApart(3), func(t *trial) {
+		router := t.with(cluster.Router)[0]
+		first = point.AlignDown(t.routersView().Clock.Time, int64(time.Second)) - int64(20*time.Second) + 1
+		hot, cold, want := importedLoads{{0, first}: 1}, importedLoads{{0, first + 1}: 2}, importedLoads{{0, first}: 1}
+		other := importer.PieceID{Edit: t.beginEdit(router, cluster.EditImport, "a")}
+		for _, place := range others {
+			want[[2]int64{0, first + place}] = 1
+			t.importPiece(router, other, importedLoads{{0, first + place}: 1}.lines())
+		}
+		id := importer.PieceID{Edit: t.beginEdit(router, kind, "b")}
+		t.importPiece(router, id, hot.lines())
+		t.restart(t.with(cluster.Store), time.Second)
+		t.Sleep(pause)
+		t.stage(router, id, cold)
+		if end = t.commitOrResend(router, id, 1, hot, cold); len(end.Refused) == 0 {
+			maps.Copy(want, cold)
+		}
+		t.check(router.Name, t.readImported(router, want))
+	}, func(s *cluster.Settings) {
+		s.LateWindow, s.HotRetention, s.ColdBucket, s.KeepRaw, s.Autopilot = 3*time.Second, 24*time.Second, time.Second, false, false
+	})
+	return end, first
+}
+
+// No annex has a repeat, and a long pause outlasts the annexes. Only the old leader knew that the piece has its first point.
+func TestASplitBucketIsCompletedUnderANewLeader(test *testing.T) {
+	for _, kind := range []cluster.EditKind{cluster.EditImport, cluster.EditReplace} {
+		for pause, others := range map[time.Duration][]int64{20 * time.Second: {0}, 50 * time.Second: nil} {
+			if end, _ := splitAcrossLeaders(test, kind, pause, others); !end.Done || len(end.Refused) > 0 {
+				test.Errorf("after %v, the commit of the %s gets %+v", pause, kind, end)
+			}
+		}
+	}
+}
+
+func TestATrueConflictStandsOnceThePieceHasBeenSentAgain(test *testing.T) {
+	end, first := splitAcrossLeaders(test, cluster.EditImport, 20*time.Second, []int64{5})
+	if !end.Done || len(end.Refused) != 1 || end.Refused[0].Reason != point.Conflict || end.Refused[0].Contains(first) {
+		test.Errorf("the commit gets %+v", end)
+	}
+}
+
+// This is expected to fail. The bucket has a reading that the piece lacks, and its summary does not show the piece's stored point.
+func TestAPieceThatIsSentAgainLateIsNotRefusedItsStoredPoint(test *testing.T) {
+	end, first := splitAcrossLeaders(test, cluster.EditImport, 50*time.Second, []int64{5})
+	if slices.ContainsFunc(end.Refused, func(r strip.Refusal) bool { return r.Contains(first) }) {
+		test.Skipf("a known issue: %+v", end.Refused)
+	}
+	test.Errorf("the commit gets %+v; if the known issue is gone, let this test require that", end)
 }

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -57,11 +58,14 @@ func TestACorrectionDropsNoReadingThatItDoesNotName(t *testing.T) {
 			}
 			r.commit(loadsAt(1, c.stored...), 0)
 			lacks := slices.ContainsFunc(c.stored, func(ms int64) bool { return !slices.Contains(c.sent, ms) })
-			if kept <= c.shownBy || !lacks { // It is a known issue that an import can otherwise pass for a repeat.
-				if tally := r.commit(loadsAt(1, c.sent...), 0); (tally.Accepted > 0) != slices.Equal(c.stored, c.sent) {
-					t.Fatalf("an import that lacks %s, by summary %d: %+v", name, kept, tally)
-				}
+			isRepeat := slices.Equal(c.stored, c.sent)
+			if tally := r.commit(loadsAt(1, c.sent...), 0); (tally.Accepted > 0) != (isRepeat && kept <= c.shownBy) {
+				t.Fatalf("an import that lacks %s, by summary %d: %+v", name, kept, tally)
 			}
+			if r.assumeRepeats = true; isRepeat && r.commit(loadsAt(1, c.sent...), 0).Accepted == 0 {
+				t.Fatalf("a repeat is refused by summary %d, although it is assumed", kept)
+			}
+			r.assumeRepeats = false
 			if tally := r.commit(loadsAt(2, c.sent...), r.nextEdit()); (tally.Accepted == 0) != (lacks || kept > c.shownBy) {
 				t.Fatalf("a replace that lacks %s, by summary %d: %+v", name, kept, tally)
 			}
@@ -200,7 +204,7 @@ func TestFillingGapsDropsNoReadingOffTheBeat(t *testing.T) {
 	}
 }
 
-func TestASummaryWithNoStampsTakesOnlyARepeat(t *testing.T) {
+func TestASummaryWithNoStampsTakesOnlyARepeatThatIsAssumed(t *testing.T) {
 	series := func(loadStep, voltageStep int) readings {
 		all := readings{}
 		for i := range 4 {
@@ -223,6 +227,11 @@ func TestASummaryWithNoStampsTakesOnlyARepeat(t *testing.T) {
 		r := newEditRig(t, false)
 		r.keeper.tier.unstamped = true
 		r.commit(c.stored, 0)
+		unasked := r.commit(c.sent, r.nextEdit())
+		if unasked.Accepted > 0 || strings.Contains(unasked.Refused[0].Cause, "--assume-repeats") != c.taken {
+			t.Errorf("a replace with %s, which assumes nothing: %+v", name, unasked)
+		}
+		r.assumeRepeats = true
 		if tally := r.commit(c.sent, r.nextEdit()); (tally.Accepted > 0) != c.taken {
 			t.Errorf("a replace with %s: %+v", name, tally)
 		}

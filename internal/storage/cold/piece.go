@@ -27,6 +27,10 @@ type Piece struct {
 	Recall     Recall
 	PostedFrom int64
 	File       *strip.File
+	// MayLackPosted is set if Posted may not have them all.
+	MayLackPosted bool
+	// AssumeRepeats is as in a summary.Revision.
+	AssumeRepeats bool
 	// Replace is the number of the replace that sent the points, or 0 for an import.
 	Replace uint64
 	// Shared has the buckets of the whole piece in which the group has a part beside others. Its points are refused in those of Vetoes.

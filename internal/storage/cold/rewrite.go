@@ -170,7 +170,8 @@ func (r *revision) rules(l *objstore.Labour, refuse func(meter []byte, bucket po
 	k := r.keeper
 	return &summary.Revision{
 		Bucket: int64(k.settings.ColdBucket), Kinds: k.fieldKinds(), Bare: k.makesBareFlows(), Replace: r.piece.Replace != 0, Erased: r.erased, Pause: l.Job.Yield,
-		EnoughRows: r.enoughRows, Posted: r.piece.rejoined.all.within, Forgetful: r.piece.rejoined.forgetful, Refuse: refuse,
+		EnoughRows: r.enoughRows, Posted: r.piece.rejoined.all.within, Refuse: refuse,
+		Forgetful: r.piece.rejoined.forgetful || r.piece.MayLackPosted, AssumeRepeats: r.piece.AssumeRepeats,
 	}
 }
 

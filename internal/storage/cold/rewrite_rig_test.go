@@ -90,6 +90,7 @@ func (all readings) figures() figuresOf {
 
 // editRig is a group whose cold time is edited, with what that should hold.
 type editRig struct {
+	assumeRepeats bool
 	*coldtest.Rig
 	leader *coldtest.Leader
 	keeper *Keeper
@@ -133,7 +134,7 @@ func (r *editRig) nextEdit() uint64 {
 
 // try gives a piece some steps, and reports whether it ended.
 func (r *editRig) try(points readings, replace uint64, steps int) (tally strip.Tally, ended bool, failure error) {
-	piece := &Piece{Parts: points.parts(), Replace: replace, Ended: func(t strip.Tally, err error) { tally, ended, failure = t, true, err }}
+	piece := &Piece{Parts: points.parts(), Replace: replace, AssumeRepeats: r.assumeRepeats, Ended: func(t strip.Tally, err error) { tally, ended, failure = t, true, err }}
 	r.keeper.Importer().Import(piece)
 	defer r.keeper.Importer().Withdraw(piece)
 	for ; steps > 0 && !ended; steps-- {

@@ -25,6 +25,8 @@ type Revision struct {
 	Posted func(meter []byte, bucket point.Span) []int64
 	// Forgetful is set if Posted may lack some. Any stored points that are among the new ones then count as the sender's.
 	Forgetful bool
+	// AssumeRepeats lets equal figures stand in for the timestamps of a bucket that has none.
+	AssumeRepeats bool
 	// Refuse is told of each bucket whose new points are left out, with their timestamps.
 	Refuse func(meter []byte, bucket point.Span, times []int64, cause string)
 	// Note, if set, is told of the result's rows in order, and whether they differ from the stored ones.

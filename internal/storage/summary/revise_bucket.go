@@ -15,7 +15,9 @@ const (
 	omittedField = "the cold bucket has a field that these points lack, so they must be exactly as many as it has"
 	fewerValues  = "the cold bucket has more values of a field than these points; give all of them, or none"
 	loneLeap     = "a register of these points leaps or breaks within the cold bucket, so they must give all of its fields"
-	otherTimes   = "the cold bucket has, or may have, a value at a timestamp at which these points have none, and a replacement would drop it; " +
+	mayRepeat    = "the cold bucket has the summary of these points, but went cold before cluster format 4 and has no timestamps; " +
+		"give --assume-repeats if they are its readings, and not others of equal value"
+	otherTimes = "the cold bucket has, or may have, a value at a timestamp at which these points have none, and a replacement would drop it; " +
 		"give that value too, or delete the bucket first; one that went cold before cluster format 4 has no timestamps to go by"
 )
 
@@ -25,10 +27,26 @@ type judge struct {
 	// source has the new points of the bucket, among others.
 	source source
 	cutter *summarizer
+	// assuming is set while equal figures stand in for timestamps, and assumed once that was needed.
+	assuming, assumed bool
 }
 
 // decide returns the rows that a bucket has after its new points, or why those are refused.
-func (j *judge) decide(old, fresh rows, posted []int64) (_ rows, refusal string) {
+func (j *judge) decide(old, fresh rows, posted []int64) (result rows, refusal string) {
+	j.assuming, j.assumed = true, false
+	result, refusal = j.compare(old, fresh, posted)
+	if refusal != "" || !j.assumed || j.AssumeRepeats {
+		return result, refusal
+	}
+	// Its edge, its flows or its sender may show the timestamps all the same.
+	j.assuming = false
+	if result, refusal = j.compare(old, fresh, posted); refusal != "" {
+		refusal = mayRepeat
+	}
+	return result, refusal
+}
+
+func (j *judge) compare(old, fresh rows, posted []int64) (_ rows, refusal string) {
 	given, aligned := fresh.valued(), sameParts(old, fresh)
 	named := j.names(old, given) || j.hasOnly(old, posted)
 	if named && aligned && sameFigures(old, fresh, given, j.Replace) {

@@ -65,8 +65,11 @@ func (j *judge) shows(old rows, stored stamps, count int64, fields point.FieldSe
 	switch {
 	case int64(len(times)) < count:
 		return false
+	case stored.first == 0 && old.isTimed(old.from):
+		return true
 	case stored.first == 0:
-		return old.isTimed(old.from) || !j.Replace || int64(len(times)) == count && j.resembles(old, fields, times)
+		j.assumed = true
+		return j.assuming && (!j.Replace || int64(len(times)) == count && j.resembles(old, fields, times))
 	case count == old.points():
 		if all := (stamps{}).with(start, tick, times); all.first != stored.first || all.length != stored.length {
 			return false
