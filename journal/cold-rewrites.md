@@ -50,3 +50,19 @@ These are bytes uploaded, against one import of the same rows.
 - **Rollbacks.** A group that fell back to an older manifest knew which hot time it had lost, and not that an import had changed cold time. It now declares that too.
 - **Expiry of nothing.** A group raised `retained_from` from its first point on. A user whose old files were refused could not lengthen the retention and try again. I found it by loading real files under their own dates.
 - The model test also found purged rows counted twice, and a merge that the catalog refused because a purge had emptied a range of ids.
+
+## A bucket that a new leader knows only in part
+
+A bucket can go cold between two requests of a piece. The annexes lack the first request's repeats, and last for one hot retention, so only the leader's own copy had them all. A new leader refused the rest as a `conflict`, and it was never stored.
+
+| Option | Why not, or why |
+|---|---|
+| Post repeats too | The feed would give them again |
+| Keep a bucket hot while an edit runs | A long import would hold up going cold |
+| Ask for every refused piece again | Each import with one conflict would take twice as long |
+| **A leader that took over during the edit asks for the piece again, once for each bucket** | Chosen. Programs already obey that answer, and the leader then has the whole bucket |
+
+My first version had the command resend too. That only did harm: it never splits a bucket, and a stored row that comes again in a cold bucket with other readings is called a `conflict`. So a sender can say that its buckets are whole.
+That false name remains for a program's piece that is sent again after the annexes have gone. The summary cannot show whether the row was stored or refused.
+
+**Buckets with no timestamps.** An import took any rows with the same summary for a repeat, and dropped a reading of equal value at another time. Nothing stored can tell them apart, so it now refuses, unless told `--assume-repeats`.

@@ -71,7 +71,7 @@ paths:
   /query:
     get: &influxQuery
       tags: [router]
-      summary: Accept the CREATE DATABASE that InfluxDB's collectors send, and do nothing. Any other statement, or an option such as a retention, is a 400
+      summary: Accept the CREATE DATABASE that InfluxDB's collectors send, and do nothing. SHOW DATABASES lists none. Any other statement, or an option such as a retention, is a 400
       x-scope: write
       parameters: [{name: q, in: query, schema: {type: string}, example: CREATE DATABASE telegraf}]
       responses: *object
@@ -346,7 +346,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, additionalProperties: false, required: [piece], properties: {piece: {type: integer}, staged: {type: integer}, last: {type: boolean}}}
+            schema: {type: object, additionalProperties: false, required: [piece], properties: {piece: {type: integer}, staged: {type: integer}, last: {type: boolean}, assume_repeats: {type: boolean}}}
             example: {piece: 1, staged: 0}
       responses: {"200": *imported, default: *error}
   /v1/plan:
@@ -440,6 +440,7 @@ paths:
                 step: {type: string, description: "As in an aggregate. Without it, the rows are readings"}
                 tz: {type: string}
                 fields: {type: array, items: {type: string}}
+                precision: {enum: [ns, us], default: ns, description: "The unit of the files' times. Spark needs us"}
       responses:
         "200":
           description: How far the export is

@@ -2,6 +2,9 @@ package trial
 
 // editBugs break the rules by which deletes and replaces hold, and by which a purge is proved.
 var editBugs = []bug{
+	{"trust a new leader to know a piece's hot points", directed(trialFolder, "TestASplitBucketIsCompletedUnderANewLeader"), []edit{
+		{"role/store/staging_copies.go", "return may || p.machine.replica.TookOverWithin(age)", "return may && p.machine.replica.TookOverWithin(age)"},
+	}},
 	{"the open window takes an edited point", directed(trialFolder, "TestEditsOutlastARestore"), []edit{
 		{"storage/hot/engine.go", "c.EditedUntil > e.Floor()", "c.EditedUntil < 0"},
 	}},
