@@ -20,6 +20,8 @@ type LostSpan struct {
 	From, Until time.Time
 	// Proven is set if the cluster has seen evidence of a missing point. Otherwise it only cannot rule one out.
 	Proven bool
+	// MayHoldRefused is set if it may also have values whose lines were refused.
+	MayHoldRefused bool
 }
 
 // LossError is the ErrIncomplete of an answer that has all the rows that the cluster holds, but touches a known loss.
@@ -38,6 +40,9 @@ func (e *LossError) Error() string {
 			how = "are known to be lost"
 		} else {
 			spans += " (not proven)"
+		}
+		if span.MayHoldRefused {
+			spans += " (may hold values that were refused)"
 		}
 	}
 	return fmt.Sprintf("%v: points %s; see `wattshed recover --dry-run`%s", ErrIncomplete, how, spans)
@@ -89,9 +94,10 @@ func readEnding(in io.Reader, unit Precision) (Extent, error) {
 		LookedBackTo    json.RawMessage `json:"looked_back_to"`
 		FirstStep       json.RawMessage `json:"first_step"`
 		Lost            []struct {
-			Start, End  string
-			From, Until json.RawMessage
-			Proven      bool
+			Start, End     string
+			From, Until    json.RawMessage
+			Proven         bool
+			MayHoldRefused bool `json:"may_hold_refused"`
 		}
 		Doubts []struct {
 			Kind, Start, End string
@@ -130,7 +136,7 @@ func readEnding(in io.Reader, unit Precision) (Extent, error) {
 	if len(end.Lost) > 0 {
 		loss := &LossError{Extent: extent}
 		for _, span := range end.Lost {
-			loss.Spans = append(loss.Spans, LostSpan{span.Start, span.End, unit.instant(span.From), unit.instant(span.Until), span.Proven})
+			loss.Spans = append(loss.Spans, LostSpan{span.Start, span.End, unit.instant(span.From), unit.instant(span.Until), span.Proven, span.MayHoldRefused})
 		}
 		return Extent{}, loss
 	}

@@ -74,5 +74,5 @@ func TestAKnownLossComesAfterTheRowsThatRemain(t *testing.T) {
 	if len(all) != 1 || !ok || !errors.Is(loss, ErrIncomplete) {
 		t.Fatalf("got %d rows and %v", len(all), rows.Err())
 	}
-	assertEqual(t, loss.Spans, []LostSpan{{"a", "", time.Unix(0, 5), time.Unix(0, 9), false}})
+	assertEqual(t, loss.Spans, []LostSpan{{"a", "", time.Unix(0, 5), time.Unix(0, 9), false, false}})
 }

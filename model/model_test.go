@@ -16,6 +16,7 @@ import (
 var sizes = map[string][]string{
 	"horizon.pml":     {""},
 	"answers.pml":     {""},
+	"doubts.pml":      {""},
 	"clocks.pml":      {""},
 	"rollback.pml":    {""},
 	"floor.pml":       {""},

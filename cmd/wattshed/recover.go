@@ -71,15 +71,22 @@ func describeMissing(out io.Writer, lost []cluster.Missing, accepted bool) {
 	case accepted:
 		fmt.Fprintln(out, "\nThe loss is accepted. Reads of these spans now count as complete:")
 	default:
-		fmt.Fprintln(out, "\nThese spans are known to lack points. Reads of them say so until `wattshed recover --accept-loss`:")
+		fmt.Fprintln(out, "\nThese spans are known to lack points, if that is proven, and otherwise may. Reads of them say so until `wattshed recover --accept-loss`:")
 	}
-	fmt.Fprintln(out, "  GROUP\tSTART\tEND\tFROM\tUNTIL")
+	fmt.Fprintln(out, "  GROUP\tSTART\tEND\tFROM\tUNTIL\tPROVEN")
 	for _, m := range lost {
 		until := "open"
 		if m.Until != nil {
 			until = m.Until.Format(time.RFC3339)
 		}
-		fmt.Fprintf(out, "  %d\t%s\t%s\t%s\t%s\n", m.Group, cmp.Or(m.Start, "-"), cmp.Or(m.End, "-"), m.From.Format(time.RFC3339), until)
+		proven := "no"
+		if m.Proven {
+			proven = "yes"
+		}
+		if m.MayHoldRefused {
+			proven += "; it may hold values that were refused"
+		}
+		fmt.Fprintf(out, "  %d\t%s\t%s\t%s\t%s\t%s\n", m.Group, cmp.Or(m.Start, "-"), cmp.Or(m.End, "-"), m.From.Format(time.RFC3339), until, proven)
 	}
 }
 

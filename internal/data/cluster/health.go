@@ -43,6 +43,8 @@ var Kinds = map[string]Health{
 	"control_waits":       Degraded,
 	"control_outgrown":    Degraded,
 	"orders_in_doubt":     Degraded,
+	"unverified":          Degraded,
+	"disputed":            Degraded,
 	"forked":              Degraded,
 	"log_stuck":           Degraded,
 	DiskFailing:           Degraded,

@@ -134,10 +134,12 @@ type KnownLoss struct {
 	// CutOff is set if the loss covers the time after the newest point that a restore found in its
 	// source. No copy has those points, so the cold tier does not wait for them.
 	CutOff bool `json:",omitempty"`
+	// Proven is set if a router was told of an entry that the group lacks, or a copy knows one to be committed. Otherwise the cluster only
+	// cannot rule a loss out. A manifest proves nothing, since a drill may have written it.
+	Proven bool `json:",omitempty"`
+	// MayHoldRefused is set if a log is salvaged past a hole, which may have had the record that some lines were refused.
+	MayHoldRefused bool `json:",omitempty"`
 }
-
-// Proven reports whether the cluster has seen evidence of a point that the group lacks. Otherwise it only cannot rule one out.
-func (g *KnownLoss) Proven() bool { return g.Shown.Index != 0 || g.Strayed }
 
 // Awaited returns where in g.Awaits a copy stands, or -1.
 func (g *KnownLoss) Awaited(c *AsideReport) int {
@@ -148,8 +150,8 @@ func (g *KnownLoss) Awaited(c *AsideReport) int {
 type LostSpan struct {
 	Keys        point.KeyRange
 	From, Until int64
-	// Proven is that of its KnownLoss.
-	Proven bool `json:",omitempty"`
+	// These are as in a KnownLoss.
+	Proven, MayHoldRefused bool `json:",omitempty"`
 }
 
 // HowMissing returns a predicate for points that says whether any of their spans is proven.
@@ -190,7 +192,7 @@ func (v *View) LostBy(g *Group, sel point.Selector) (spans []LostSpan) {
 		}
 		reach.To = max(within.To, reach.From+1)
 		for _, p := range v.Timeline.Touching(reach) {
-			span := LostSpan{p.Keys, max(p.From, within.From), min(p.Until, within.To), loss.Proven()}
+			span := LostSpan{p.Keys, max(p.From, within.From), min(p.Until, within.To), loss.Proven || loss.Strayed, loss.MayHoldRefused}
 			if p.From <= g.RebuiltAt && g.RebuiltAt < p.Until && loss.From <= g.RebuiltAt || loss.Strayed && p.Until >= loss.From || loss.CutOff {
 				span.Until = within.To
 			}
@@ -202,14 +204,15 @@ func (v *View) LostBy(g *Group, sel point.Selector) (spans []LostSpan) {
 	return joinSpans(spans)
 }
 
-// joinSpans sorts spans, and makes one of those with the same meters whose times meet.
+// joinSpans sorts spans, and makes one of those with the same meters whose times meet. That is proven if any part is.
 func joinSpans(spans []LostSpan) (joined []LostSpan) {
 	slices.SortFunc(spans, func(a, b LostSpan) int {
 		return cmp.Or(cmp.Compare(a.Keys.Start, b.Keys.Start), cmp.Compare(a.Keys.End, b.Keys.End), cmp.Compare(a.From, b.From))
 	})
 	for _, s := range spans {
-		if last := len(joined) - 1; last >= 0 && joined[last].Keys == s.Keys && joined[last].Proven == s.Proven && s.From <= joined[last].Until {
-			joined[last].Until = max(joined[last].Until, s.Until)
+		if last := len(joined) - 1; last >= 0 && joined[last].Keys == s.Keys && s.From <= joined[last].Until {
+			j := &joined[last]
+			j.Until, j.Proven, j.MayHoldRefused = max(j.Until, s.Until), j.Proven || s.Proven, j.MayHoldRefused || s.MayHoldRefused
 		} else {
 			joined = append(joined, s)
 		}

@@ -34,8 +34,22 @@ func (g *KnownLoss) code(c *coder) {
 		numbers(c, &g.Shown.Leadership, &g.Shown.Index)
 		list(c, &g.GivenUp, func(id *uint64) { numbers(c, id) })
 		list(c, &g.Awaits, func(id *uint64) { numbers(c, id) })
-		c.flag(&g.Strayed)
+		c.flags(&g.Strayed, &g.Proven, &g.MayHoldRefused)
 		c.flag(&g.CutOff)
+	}
+}
+
+// flags has a bit for each value, from the lowest on.
+func (c *coder) flags(values ...*bool) {
+	var bits uint64
+	for i, value := range values {
+		if *value {
+			bits |= 1 << i
+		}
+	}
+	numbers(c, &bits)
+	for i, value := range values {
+		*value = bits>>i&1 != 0
 	}
 }
 

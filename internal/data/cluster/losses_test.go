@@ -23,12 +23,12 @@ func TestOnlyReadsThatTouchAGapAreToldOfIt(t *testing.T) {
 		sel       point.Selector
 		want      []LostSpan
 	}{
-		"everything":                       {0, point.Selector{To: 1000e6}, []LostSpan{{low, 50e6, 100e6, false}}},
-		"part of the time":                 {0, point.Selector{Meters: []string{"a"}, From: 65e6, To: 80e6}, []LostSpan{{low, 65e6, 80e6, false}}},
+		"everything":                       {0, point.Selector{To: 1000e6}, []LostSpan{{low, 50e6, 100e6, false, false}}},
+		"part of the time":                 {0, point.Selector{Meters: []string{"a"}, From: 65e6, To: 80e6}, []LostSpan{{low, 65e6, 80e6, false, false}}},
 		"another meter":                    {0, point.Selector{Meters: []string{"z"}, To: 1000e6}, nil},
 		"up to the gap":                    {0, point.Selector{To: 50e6}, nil},
 		"after the range moved":            {0, point.Selector{From: 100e6, To: 1000e6}, nil},
-		"a move that the lost side missed": {90e6, point.Selector{From: 120e6, To: 1000e6}, []LostSpan{{low, 120e6, 150e6, false}}},
+		"a move that the lost side missed": {90e6, point.Selector{From: 120e6, To: 1000e6}, []LostSpan{{low, 120e6, 150e6, false, false}}},
 	} {
 		view := &View{Timeline: line, Groups: []Group{{}, {ID: 1, Losses: losses, RebuiltAt: c.rebuiltAt}, {ID: 2}}}
 		if got := view.Lost(c.sel); !slices.Equal(got, c.want) {

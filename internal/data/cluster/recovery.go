@@ -46,13 +46,14 @@ type GroupRecovery struct {
 
 // Missing is a LostSpan as an operator sees it.
 type Missing struct {
-	Group    timeline.GroupID `json:"group"`
-	Start    string           `json:"start"`
-	End      string           `json:"end"` // empty at the top of the key space
-	From     time.Time        `json:"from"`
-	Until    *time.Time       `json:"until"` // nil while members that were given up may still be taking points
-	Proven   bool             `json:"proven"`
-	Accepted bool             `json:"accepted"` // by this request
+	Group          timeline.GroupID `json:"group"`
+	Start          string           `json:"start"`
+	End            string           `json:"end"` // empty at the top of the key space
+	From           time.Time        `json:"from"`
+	Until          *time.Time       `json:"until"` // nil while members that were given up may still be taking points
+	Proven         bool             `json:"proven"`
+	MayHoldRefused bool             `json:"may_hold_refused,omitempty"`
+	Accepted       bool             `json:"accepted"` // by this request
 }
 
 // SetAside is a copy of a replica that a node keeps and does not run.

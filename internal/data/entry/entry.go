@@ -10,6 +10,7 @@ import (
 	"fmt"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/doubt"
 	"github.com/veltra-grid/wattshed/internal/data/sheet"
 )
 
@@ -23,12 +24,13 @@ const (
 	kindPosting
 	kindPoints
 	kindDatedPosting
+	kindDoubts
 )
 
 // HeadBytes is the length of what precedes the body of an entry.
 const HeadBytes = 1
 
-// An Entry is one of Points, Floor, Edit, Flush, Refusals and Posting.
+// An Entry is one of Points, Floor, Edit, Flush, Refusals, Posting and Doubts.
 type Entry interface {
 	// Encode returns the entry as the log holds it.
 	Encode() []byte
@@ -44,6 +46,7 @@ type Handler interface {
 	Flush(Flush) error
 	Refusals(Refusals) error
 	Posting(Posting) error
+	Doubts(Doubts) error
 }
 
 // Decode returns the entry that data holds, which may share data's memory. It fails for an unknown kind or a malformed body.
@@ -67,6 +70,9 @@ func Decode(data []byte) (Entry, error) {
 		return decodeRefusals(body)
 	case kindPosting, kindDatedPosting:
 		return decodePosting(kind, body)
+	case kindDoubts:
+		change, err := doubt.DecodeChange(body)
+		return Doubts{change}, err
 	default:
 		return nil, fmt.Errorf("an entry has the unknown kind %d", kind)
 	}
@@ -126,6 +132,15 @@ func (e Edit) Encode() []byte { return append([]byte{kindEdit}, e.Encoded...) }
 
 // Visit implements Entry.
 func (e Edit) Visit(h Handler) error { return h.Edit(e) }
+
+// Doubts changes the group's record of what it cannot know.
+type Doubts struct{ Change doubt.Change }
+
+// Encode implements Entry.
+func (d Doubts) Encode() []byte { return append([]byte{kindDoubts}, d.Change.Encode()...) }
+
+// Visit implements Entry.
+func (d Doubts) Visit(h Handler) error { return h.Doubts(d) }
 
 // Flush asks every replica for a checkpoint at this place in the log.
 type Flush struct {

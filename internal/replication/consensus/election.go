@@ -22,6 +22,8 @@ type election struct {
 	candidacies int  // how often it has been a candidate since it last knew a leader
 	// unwatched is the last term in which the replica had the vote of a member that may have forgotten entries.
 	unwatched uint64
+	// watched is the last term in which it had the vote of one that cannot have.
+	watched uint64
 }
 
 // clockRuns reports whether the library should count a tick.

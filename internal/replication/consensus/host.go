@@ -139,6 +139,7 @@ func Open(cfg Config) (*Host, error) {
 	rpc.HandleJSON(h.Endpoint, rpc.KindProof, h.serveProof)
 	rpc.HandleJSON(h.Endpoint, rpc.KindErrand, h.serveErrand)
 	rpc.HandleJSON(h.Endpoint, rpc.KindLineage, h.serveAccount)
+	rpc.HandleJSON(h.Endpoint, rpc.KindSurplus, h.serveSurplus)
 	rpc.HandleJSON(h.Endpoint, rpc.KindInventory, h.serveInventory)
 	return h, nil
 }

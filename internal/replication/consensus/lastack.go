@@ -41,6 +41,13 @@ func (r *Replica) Lineage() durable.Lineage {
 // does. If lastAck shows that the log has lost acknowledged entries, a leader refuses all calls until control has
 // declared the known loss. It refuses a read until the router has heard of that loss too.
 func (r *Replica) Admit(lastAck cluster.LastAck, read bool) error {
+	return r.admit(lastAck, read, true)
+}
+
+// Heed has a loss declared if the log lacks the entry of an acknowledgment that the cold store shows.
+func (r *Replica) Heed(lastAck cluster.LastAck) { _ = r.admit(lastAck, false, false) }
+
+func (r *Replica) admit(lastAck cluster.LastAck, read, fromRouter bool) error {
 	group := r.host.group(r.Group)
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -54,7 +61,7 @@ func (r *Replica) Admit(lastAck cluster.LastAck, read bool) error {
 		return nil
 	}
 	r.lastAcks.doubted, r.lastAcks.lacks = lastAck, cluster.KnownLoss{}
-	r.host.Runtime.Go(func() { r.lastAcks.judge(lastAck) })
+	r.host.Runtime.Go(func() { r.lastAcks.judge(lastAck, fromRouter) })
 	return &rpc.Error{Code: rpc.NotLeader}
 }
 
@@ -79,7 +86,7 @@ func (a *lastAcks) holds(s cluster.Stamp) bool {
 
 // judge decides whether a doubted acknowledgment shows a loss, or came from a newer leader that this one has yet to
 // hear of.
-func (a *lastAcks) judge(lastAck cluster.LastAck) {
+func (a *lastAcks) judge(lastAck cluster.LastAck, fromRouter bool) {
 	r := a.r
 	_, err := r.Read(quarantine.AccountTimeout)
 	group := r.host.group(r.Group)
@@ -97,6 +104,7 @@ func (a *lastAcks) judge(lastAck cluster.LastAck) {
 			from = r.lineage[min(i+1, len(r.lineage)-1)].Final
 		}
 		a.lacks = cluster.KnownLoss{ID: r.host.Runtime.Rand() | 1, From: from, Shown: lastAck.Stamp}
+		a.lacks.Proven = fromRouter && r.host.view.Load().Format >= cluster.FormatDoubts
 		r.logger.Error("a router was told of entries that the log does not hold", "index", lastAck.Index)
 	}
 }

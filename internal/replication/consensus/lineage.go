@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
 	"github.com/veltra-grid/wattshed/internal/storage/wal"
@@ -21,11 +22,21 @@ const silentTicks = 2
 func (r *Replica) beginLeadership(ready raft.Ready) {
 	term := ready.Entries[len(ready.Entries)-1].GetTerm()
 	e := ready.Entries[slices.IndexFunc(ready.Entries, func(e *pb.Entry) bool { return e.GetTerm() == term })]
-	e.Type, e.Data = pb.EntryType(durable.EntryLeadership).Enum(), durable.LeadershipID(r.host.Runtime.Rand(), r.election.unwatched != term && r.lineage.Lists(r.following))
+	e.Type, e.Data = pb.EntryType(durable.EntryLeadership).Enum(), r.leadershipID(term, e.GetIndex())
 	r.lineage = r.lineage.Put(wal.Entry{Index: e.GetIndex(), Term: e.GetTerm(), Type: durable.EntryLeadership, Data: e.Data})
 	r.following = r.lineage.Newest().ID
 	r.held = r.following
 	r.ledSince = r.host.Runtime.Elapsed()
+}
+
+// leadershipID draws the id of a leadership that begins at an index, and notes in it what its voters can have forgotten.
+func (r *Replica) leadershipID(term, first uint64) []byte {
+	random, ranOn := r.host.Runtime.Rand(), r.lineage.Lists(r.following)
+	const veryFirst = 2
+	if !ranOn && r.election.watched != term && first > veryFirst && r.host.view.Load().Format >= cluster.FormatDoubts {
+		return durable.BlindLeadershipID(random)
+	}
+	return durable.LeadershipID(random, ranOn && r.election.unwatched != term)
 }
 
 // unanswered returns quarantine.Record's Unanswered for the present log. The commit index on a disk may be behind the answers, so only
@@ -55,7 +66,9 @@ func (r *Replica) lineageFor(m *pb.Message) durable.Lineage {
 // vet reports whether a message may be taken. A replica follows a leader only once it has seen that the leader's
 // log continues its own, and stands aside if it does not, or if that can no longer be told.
 func (r *Replica) vet(m *pb.Message, leader remark) bool {
-	if m.GetType() == pb.MsgVoteResp && !m.GetReject() && !r.lineage.Lists(leader.following) {
+	if granted := m.GetType() == pb.MsgVoteResp && !m.GetReject(); granted && r.lineage.Lists(leader.following) {
+		r.election.watched = max(r.election.watched, m.GetTerm())
+	} else if granted {
 		r.election.unwatched = max(r.election.unwatched, m.GetTerm())
 	}
 	switch {

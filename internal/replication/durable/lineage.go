@@ -63,6 +63,18 @@ func LeadershipID(random uint64, seamless bool) []byte {
 	return binary.LittleEndian.AppendUint64(nil, id)
 }
 
+// A leadership is blind if the low bits of its id are these. Programs before cluster.FormatDoubts never drew such an id.
+const blindMask, blindBits = 14, 8
+
+// BlindLeadershipID is LeadershipID for a leadership that is Blind.
+func BlindLeadershipID(random uint64) []byte {
+	return binary.LittleEndian.AppendUint64(nil, random&^blindMask|blindBits)
+}
+
+// Blind reports whether none who elected the leader had followed a leader of its lineage since they started. If all their disks are old
+// copies, only the other members know what the group had acknowledged.
+func (l Leadership) Blind() bool { return l.ID&blindMask == blindBits }
+
 // Seamless reports whether all who elected the leader had followed a leader of its lineage since they started. A member can
 // forget only while it is stopped, so the entries that such a leadership replaces were never committed.
 func (l Leadership) Seamless() bool { return l.ID&seamBits == seamlessBits }

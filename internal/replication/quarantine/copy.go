@@ -59,6 +59,7 @@ type Copy struct {
 
 	mu        sync.Mutex
 	verdict   Verdict // of the last review
+	judgedBy  uint64  // the leadership whose Account that had
 	salvaging Salvaging
 }
 

@@ -29,6 +29,17 @@ func (k *Keeper) Superfluous(record Record, view *cluster.View) bool {
 	return err == nil && record.quiet(group, a) && (group.ID == cluster.ControlGroup || a.Lineage.Allows(record.last()))
 }
 
+// AccountedFor reports whether each of the node's copies of a group has been compared with the log of a leadership, and all that
+// the log lacks has been salvaged or declared.
+func (k *Keeper) AccountedFor(group *cluster.Group, leadership uint64) bool {
+	return !slices.ContainsFunc(k.copies(), func(c *Copy) bool {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		undeclared := c.verdict.State == Quiet || c.verdict.State == Lacking && !group.Knows(c.ID)
+		return c.Replica.Group == group.ID && (c.judgedBy != leadership || undeclared)
+	})
+}
+
 // Run reviews the copies for as long as the node runs.
 func (k *Keeper) Run() {
 	for round := 1; ; round++ {
@@ -66,11 +77,13 @@ func (c *Copy) review(view *cluster.View, group *cluster.Group) bool {
 	defer c.mu.Unlock()
 	c.verdict, c.salvaging = Review(Case{
 		Record: &record, Group: group, Account: a, Replicas: view.Settings.Replicas,
+		Doubts:   view.Format >= cluster.FormatDoubts,
 		DiskFull: k.Full(), CanSalvage: k.Salvage != nil, Salvaging: c.salvaging,
 		GivenUp: slices.ContainsFunc(view.Nodes, func(n cluster.Node) bool { return n.GivenUp != 0 && n.GivenUp == c.Disk }),
 	})
-	if quiet := c.salvaging.quiet; c.verdict.Salvage {
-		k.Runtime.Go(func() { c.salvage(a, quiet) })
+	c.judgedBy = a.Lineage.Newest().ID
+	if how := c.salvaging; c.verdict.Salvage {
+		k.Runtime.Go(func() { c.salvage(a, how) })
 	}
 	return c.verdict.MayGo
 }

@@ -22,7 +22,7 @@ const (
 	// Lacking means that the group may lack acknowledged points of the copy. Control declares that as a known loss.
 	Lacking State = iota
 	// Quiet means that the group lacks only last entries, and nothing shows that they were committed. By the in-sync rule they were
-	// not, unless several disks have gone back at once. They are salvaged as far as they can be, with no loss declared.
+	// not, unless several disks have gone back at once. They are salvaged or disputed, with no loss declared.
 	Quiet
 	// Unsettled means that a Quiet copy has been salvaged whole, but a router's last acknowledgment may
 	// still name one of its entries. Control has to record the salvage, or that acknowledgment would
@@ -45,6 +45,7 @@ type Case struct {
 	DiskFull   bool
 	CanSalvage bool // the node is a store
 	GivenUp    bool // an operator has had groups rebuilt without this node
+	Doubts     bool // the cluster has cluster.FormatDoubts
 	Salvaging  Salvaging
 }
 
@@ -65,9 +66,12 @@ func Review(c Case) (Verdict, Salvaging) {
 	if s.state != beingSalvaged && (s.into != c.Group.RebuiltAt || s.quiet && !quiet) {
 		*s = Salvaging{into: c.Group.RebuiltAt}
 	}
+	// A quiet salvage cannot tell a line that was refused from one that has met another value since. A replay of the copy's own state can.
+	if s.state == salvaged && s.quiet && s.leftover.Until != 0 && c.mayBeAcknowledged() {
+		*s = Salvaging{into: s.into, secondLook: true}
+	}
 	inLog := c.inLog(quiet)
-	// A thorough salvage runs only after something has shown a loss, so what it leaves over remains
-	// a loss.
+	// A thorough salvage has disputed what it could, so what it leaves over is a loss.
 	if s.state == salvaged && !s.quiet && s.leftover.Until != 0 {
 		quiet = false
 	}
@@ -76,7 +80,7 @@ func Review(c Case) (Verdict, Salvaging) {
 		v.State = c.state(quiet)
 	}
 	if v.Salvage = v.State != Held && c.salvageDue(); v.Salvage {
-		s.state, s.quiet = beingSalvaged, quiet
+		s.state, s.quiet = beingSalvaged, quiet && !s.secondLook
 	}
 	switch v.State {
 	case Lacking:
@@ -95,6 +99,12 @@ func Review(c Case) (Verdict, Salvaging) {
 		v.MayGo = s.state != beingSalvaged && (idleTail || c.needless())
 	}
 	return v, *s
+}
+
+// mayBeAcknowledged reports whether nothing rules out that a Quiet copy's last entries were acknowledged. One with a hole is left
+// alone, since a replay past that might store a line that was refused.
+func (c *Case) mayBeAcknowledged() bool {
+	return c.Doubts && c.Reach == c.End && c.suspect(c.Group, c.Account) && !c.neverAnswered(c.Group, c.Account)
 }
 
 // inLog reports whether the group needs no salvage to have all that it needs of the copy.
@@ -164,6 +174,9 @@ func (c *Case) salvageDue() bool {
 // loss returns the time in which the group may lack points of the copy. It has no end until salvage has shown one.
 func (c *Case) loss() cluster.KnownLoss {
 	s, loss := &c.Salvaging, cluster.KnownLoss{ID: c.ID, From: c.partingFloors(c.Account).Final, Shown: c.last()}
+	if c.Doubts {
+		loss.Proven, loss.MayHoldRefused = !c.Account.holds(c.committed()), c.Reach < c.End
+	}
 	switch {
 	case s.state != salvaged || s.leftover.Until == 0:
 	case s.reach >= c.End:

@@ -31,6 +31,8 @@ type Surplus struct {
 	InCheckpoint bool
 	Parting      durable.Floors // floors that hold for all of the surplus
 	Floor        int64          // the group's, below which its log takes no point
+	// These say which points the group is to keep as disputes: those that meet another value, and those whose time is cold.
+	DisputeClashes, DisputeCold bool
 	// LeaveOut is told of each damaged file that the salvage does without.
 	LeaveOut func(*disk.CorruptError)
 	// Replay passes on the entries after the checkpoint until apply fails, and says of each whether it
@@ -60,13 +62,15 @@ func (NotYet) Error() string {
 
 // Salvaging is how far the salvage of a copy has come.
 type Salvaging struct {
-	state    salvageState
-	into     int64 // the RebuiltAt of the group that took the points
-	quiet    bool  // the copy was quiet, so only its last entries were offered
-	failed   bool  // some attempt has failed
-	putOff   bool  // it has failed through no fault of the copy, so more of it may be taken later
-	leftover Leftover
-	reach    uint64 // the group has been offered every entry of the copy's history up to here
+	state salvageState
+	into  int64 // the RebuiltAt of the group that took the points
+	quiet bool  // the copy was quiet, so only its last entries were offered
+	// secondLook is set if a quiet salvage has left points over, which are now to be disputed.
+	secondLook bool
+	failed     bool // some attempt has failed
+	putOff     bool // it has failed through no fault of the copy, so more of it may be taken later
+	leftover   Leftover
+	reach      uint64 // the group has been offered every entry of the copy's history up to here
 	// unread lists the files and log segments that gave a read error, which may be
 	// temporary.
 	unread []string
@@ -82,10 +86,10 @@ const (
 )
 
 // salvage offers the copy's surplus to its group. Copies take turns, since each may need as much memory as a replica.
-func (c *Copy) salvage(a Account, quiet bool) {
+func (c *Copy) salvage(a Account, how Salvaging) {
 	k := c.keeper
 	k.salvageTurn.Acquire(1, sched.Forever)
-	leftover, reach, err := c.offer(a, quiet)
+	leftover, reach, err := c.offer(a, how)
 	k.removeGently(workDir)
 	k.salvageTurn.Release(1)
 	state := salvaged
@@ -144,9 +148,10 @@ func (c *Copy) reread() bool {
 // offer passes the copy's surplus to Salvage. It returns what the group could not take, and the index up to which the surplus
 // had no hole. A quiet offer does not replay the copy's own state, and leaves it to the group to refuse the lines that were
 // refused before.
-func (c *Copy) offer(a Account, quiet bool) (leftover Leftover, reach uint64, err error) {
-	k, cp, parting := c.keeper, c.Replica.Checkpoint, c.parting(a)
+func (c *Copy) offer(a Account, how Salvaging) (leftover Leftover, reach uint64, err error) {
+	k, cp, parting, quiet := c.keeper, c.Replica.Checkpoint, c.parting(a), how.quiet
 	surplus := Surplus{Group: c.Replica.Group, RebuiltAt: c.Replica.RebuiltAt, Dir: workDir, Parting: c.partingFloors(a), Floor: a.Floor, LeaveOut: c.leaveOut}
+	surplus.DisputeClashes, surplus.DisputeCold = !quiet, how.secondLook
 	entries := func(visit func(wal.Entry) error) error { return c.entries(parting, visit) }
 	reach, err = parting, errors.Join(k.FS.RemoveAll(workDir), k.FS.MakeDir(workDir))
 	var replayed uint64 // the index up to which the machine has had every entry, or 0

@@ -192,7 +192,7 @@ func narrowLoss(g *cluster.Group, raised cluster.Reclaimed, f *findings) {
 }
 
 func (l *leader) declare(g *cluster.Group, loss cluster.KnownLoss) {
-	l.log.Warn("a group is known to lack points", "group", g.ID, "from", time.Unix(0, loss.From).UTC())
+	l.log.Warn("a group has a known loss", "group", g.ID, "proven", loss.Proven, "from", time.Unix(0, loss.From).UTC())
 	g.Losses = slices.Concat(g.Losses, []cluster.KnownLoss{loss})
 	g.LossChangedAt = max(l.reachedHorizon(), g.LossChangedAt+1)
 }
@@ -275,7 +275,8 @@ func (l *leader) reviewLosses(d *draft, accept bool) (lost []cluster.Missing, as
 
 func missingOf(view *cluster.View, g *cluster.Group, accepted bool) (lost []cluster.Missing) {
 	for _, s := range view.LostBy(g, point.Selector{To: math.MaxInt64}) {
-		m := cluster.Missing{Group: g.ID, Start: s.Keys.Start, End: s.Keys.End, From: time.Unix(0, s.From).UTC(), Proven: s.Proven, Accepted: accepted}
+		m := cluster.Missing{Group: g.ID, Start: s.Keys.Start, End: s.Keys.End, From: time.Unix(0, s.From).UTC(), Accepted: accepted}
+		m.Proven, m.MayHoldRefused = s.Proven, s.MayHoldRefused
 		if s.Until != timeline.Open {
 			m.Until = new(time.Unix(0, s.Until).UTC())
 		}
@@ -291,6 +292,6 @@ func lossProblems(view *cluster.View) []cluster.Problem {
 	if len(lost) == 0 {
 		return nil
 	}
-	message := fmt.Sprintf("Points are known to be missing from %d spans, and reads that touch one say so. `wattshed recover --dry-run` lists them.", len(lost))
+	message := fmt.Sprintf("Points %s from %d spans, and reads that touch one say so. `wattshed recover --dry-run` lists them.", cluster.HowMissing(lost), len(lost))
 	return []cluster.Problem{{Kind: "points_lost", Message: message}}
 }

@@ -115,6 +115,7 @@ func (m *machine) applyEdit(edit []byte) (answer []byte, err error) {
 		m.mu.Unlock()
 	}
 	if err == nil && m.engine.Catalog() != before {
+		m.keepDoubts(m.doubts.Load())
 		err = m.coverAdded(edit)
 	}
 	m.changed.Changed()

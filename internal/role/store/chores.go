@@ -24,6 +24,7 @@ func (m *machine) startChores() {
 		{"maintain the open window", m.engine.Maintain}, {"seal a block", m.engine.Seal}, {"merge blocks", m.engine.Merge},
 		{"merge fresh annexes", m.engine.MergeFreshAnnexes}, {"merge annexes", m.engine.MergeOlderAnnexes},
 		{"mend a block", m.mendFromBucket}, {"commit a delete", m.keepErasures}, {"tell control of a lull", (&lullTeller{machine: m}).step},
+		{"check the log with the other members", m.check},
 	} {
 		rt.Go(func() { m.repeat(chore.what, m.unlessResting(chore.step), func() time.Duration { return pause }) })
 	}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/doubt"
 	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/sheet"
@@ -28,7 +29,8 @@ type state struct {
 	Cold    []byte `json:",omitempty"` // the catalog, in version 1; it is now part of Hot
 	Extents []extent
 	// Borrowed are the blocks that Hot names and the checkpoint's files lack.
-	Borrowed borrowing `json:",omitzero"`
+	Borrowed borrowing    `json:",omitzero"`
+	Doubts   doubt.Record `json:",omitzero"`
 }
 
 // machine is the state machine of one data replica. What it holds depends on the log alone.
@@ -55,6 +57,9 @@ type machine struct {
 
 	mu      sync.Mutex // guards extents
 	extents extents
+
+	doubts  atomic.Pointer[doubt.Record]
+	checker checker
 
 	closed  atomic.Bool
 	awaited atomic.Pointer[comparison]
@@ -102,6 +107,7 @@ func (s *Store) OpenMachine(r *consensus.Replica, dir string, encoded []byte) (c
 	m.gatherer.propose = func(data []byte, done func([]byte, error)) error { return r.Propose(data, failingUnfit(done)) }
 	m.load.since = s.rt.Elapsed()
 	m.extents.restore(saved.Extents)
+	m.doubts.Store(&saved.Doubts)
 	m.engine, err = m.openEngine(hot.Config{
 		Runtime: s.rt, FS: s.host.Sparing(m.borrower), Dir: dir, Fields: len(settings.Fields), Shared: s.shared, Group: m, Turn: uint64(r.Group),
 		LateWindow: settings.LateWindow, HotRetention: settings.HotRetention, Scheduler: s.host.Scheduler, Log: m, ColdCatalog: saved.Cold,
@@ -112,7 +118,7 @@ func (s *Store) OpenMachine(r *consensus.Replica, dir string, encoded []byte) (c
 	if err != nil {
 		return nil, err
 	}
-	m.recovery = s.Recovery.NewReplica(r, m.engine, m.storeLate)
+	m.recovery = s.Recovery.NewReplica(r, m.engine, m.storeLate, m.doubts.Load)
 	s.noteSource(r.Group, nil)
 	m.startChores()
 	return m, nil
@@ -154,7 +160,7 @@ func (m *machine) Crowded() bool { return m.engine.Crowded() }
 
 func (m *machine) Freeze() consensus.Frozen {
 	m.atFlush, m.unsaved = false, false
-	return &frozen{m.engine.Freeze(), m.extents.list(), m.borrower, borrowing{}}
+	return &frozen{m.engine.Freeze(), m.extents.list(), m.doubts.Load(), m.borrower, borrowing{}}
 }
 
 func (m *machine) Close() {
@@ -168,6 +174,7 @@ func (m *machine) Close() {
 type frozen struct {
 	*hot.Checkpoint
 	extents  []extent
+	doubts   *doubt.Record
 	borrower *borrower
 	borrowed borrowing
 }
@@ -178,7 +185,7 @@ func (f *frozen) Write() (encoded []byte, files []string, err error) {
 		return nil, nil, err
 	}
 	files, f.borrowed = f.borrower.split(files)
-	encoded, err = json.Marshal(state{Version: stateVersion, Hot: hotState, Extents: f.extents, Borrowed: f.borrowed})
+	encoded, err = json.Marshal(state{Version: stateVersion, Hot: hotState, Extents: f.extents, Borrowed: f.borrowed, Doubts: *f.doubts})
 	return encoded, files, err
 }
 

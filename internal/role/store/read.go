@@ -121,6 +121,9 @@ func (s *Store) admitPage(r *consensus.Replica, request []byte, reply func([]byt
 
 // readPage serves one page of a query. It fails as Unavailable only where another replica could do better.
 func (s *Store) readPage(r *consensus.Replica, call *query.Call) ([]byte, error) {
+	if m, ok := r.Machine().(*machine); ok {
+		m.awaitCheck()
+	}
 	if err := call.AwaitTurn(); err != nil {
 		return nil, err
 	}
@@ -132,11 +135,12 @@ func (s *Store) readPage(r *consensus.Replica, call *query.Call) ([]byte, error)
 	if err := m.takeErasures(); err != nil {
 		return nil, err
 	}
+	doubts := m.doubts.Load()
 	snap, err := m.snapshot()
 	if err != nil {
 		return nil, err
 	}
-	source := &pageSource{machine: m, snapshot: snap}
+	source := &pageSource{machine: m, snapshot: snap, doubts: doubts}
 	page, err := call.Serve(source)
 	source.Release()
 	err = m.borrower.blame(err)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/doubt"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
@@ -40,18 +41,19 @@ func (s recoveryStore) Current(r *consensus.Replica, timeout time.Duration) (*re
 	return m.recovery, snap.Snapshot, nil
 }
 
-func (s recoveryStore) OpenCopy(surplus quarantine.Surplus, without []string) (*hot.Engine, error) {
+func (s recoveryStore) OpenCopy(surplus quarantine.Surplus, without []string) (*hot.Engine, *doubt.Record, error) {
 	var saved state
 	if len(surplus.State) > 0 {
 		if err := json.Unmarshal(surplus.State, &saved); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	settings := &s.agent.View().Settings
-	return hot.Open(hot.Config{
+	engine, err := hot.Open(hot.Config{
 		Runtime: s.rt, FS: s.newBorrower(saved.Borrowed), Dir: surplus.Dir, Fields: len(settings.Fields), Shared: hot.NewShared(),
 		LateWindow: settings.LateWindow, HotRetention: settings.HotRetention, ColdCatalog: saved.Cold, Without: without,
 	}, saved.Hot)
+	return engine, &saved.Doubts, err
 }
 
 func (recoveryStore) CatalogOfCopy(surplus quarantine.Surplus) (*catalog.Catalog, error) {

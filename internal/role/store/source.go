@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 
+	"github.com/veltra-grid/wattshed/internal/data/doubt"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -20,6 +21,8 @@ var errColdHangs = rpc.Errorf(rpc.Failed, "%v", cold.ErrHangs)
 type pageSource struct {
 	*snapshot
 	machine *machine
+	// doubts were taken before the snapshot, so none has ended for points that it lacks.
+	doubts *doubt.Record
 	// planned is the catalog by which a cold sum was planned. Its stand-ins may have changed since.
 	planned *catalog.Catalog
 }

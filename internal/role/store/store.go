@@ -65,6 +65,8 @@ func New(agent *member.Agent, host *consensus.Host, openBucket func(url string) 
 	s.Recovery = recovery.Start(recoveryStore{s}, agent, host, s.tier)
 	purge.Start(provenStore{s}, agent, host, s.tier)
 	agent.Endpoint.HandleBlocking(rpc.KindErase, s.serveErase)
+	agent.Endpoint.HandleBlocking(rpc.KindDisputes, s.serveDisputes)
+	agent.Endpoint.HandleBlocking(rpc.KindSettle, s.serveSettle)
 	agent.Endpoint.Handle(rpc.KindWrite, s.serveWrite)
 	agent.Endpoint.Handle(rpc.KindStrangers, s.serveStrangers)
 	agent.Endpoint.Handle(rpc.KindProbe, s.serveProbe)
@@ -135,6 +137,7 @@ func (s *Store) Describe(report *cluster.Report) {
 				m.describeCold(report, r)
 				m.describeStrays(r)
 				report.Problems = append(report.Problems, m.stuckWork()...)
+				report.Problems = append(report.Problems, m.doubtProblems()...)
 			}
 		}
 	}

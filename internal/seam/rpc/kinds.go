@@ -92,6 +92,9 @@ const (
 	KindOvertake     // a backup or an export has begun or ended, so earlier tickets are stale
 	KindFork         // I am about to stop as forked, and this is what my history knows
 	KindBackupNews   // a backup begins, goes on or ends, so keep deletes off it or let them go on
+	KindSurplus      // have you entries of this group that I have not accounted for?
+	KindDisputes     // which values does your group dispute?
+	KindSettle       // end these disputes
 	kindsEnd
 )
 

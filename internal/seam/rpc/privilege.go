@@ -58,6 +58,7 @@ var rules = [1 << 8]rule{
 	KindProof:     {callers: replicas, answerers: replicas},
 	KindErrand:    {callers: replicas, answerers: replicas},
 	KindLineage:   {callers: replicas, answerers: replicas},
+	KindSurplus:   {callers: Store, answerers: Store},
 	KindHolding:   {callers: Store, answerers: Store},
 	KindHole:      {callers: Store, answerers: Store},
 	KindInventory: {callers: Store, answerers: Store},
@@ -106,6 +107,7 @@ var rules = [1 << 8]rule{
 	KindLabels:   {callers: anyNode, answerers: Store},
 	KindCatalog:  {callers: anyNode, answerers: Store},
 	KindErase:    {callers: anyNode, answerers: Store}, // It only hastens what control has recorded.
+	KindDisputes: {callers: anyNode, answerers: Store},
 	KindReadBack: {callers: anyNode, answerers: Store},
 	KindLeader:   {callers: anyNode, answerers: replicas},
 	// This is not an order, since an order would show the admin's token to every
@@ -129,6 +131,7 @@ var rules = [1 << 8]rule{
 	KindContinueEdit: {callers: anyNode, answerers: Control, order: true},
 	KindFinishEdit:   {callers: anyNode, answerers: Control, order: true},
 	KindBucket:       {callers: anyNode, answerers: Store, order: true},
+	KindSettle:       {callers: anyNode, answerers: Store, order: true},
 	KindColdHistory:  {callers: anyNode, answerers: Store, order: true},
 	KindRelabel:      {callers: anyNode, answerers: Store, order: true},
 	KindExport:       {callers: anyNode, answerers: Store, order: true},

@@ -38,7 +38,7 @@ type listedEdit struct {
 	Kept      []string          `json:"kept_objects,omitempty"`
 }
 
-// EditRoutes begin and list imports, replaces and deletes.
+// EditRoutes begin and list imports, replaces and deletes, and list and settle disputes.
 func EditRoutes(service *edits.Service) []Route {
 	begin := func(r *http.Request) (any, error) {
 		var body editBody
@@ -63,10 +63,10 @@ func EditRoutes(service *edits.Service) []Route {
 		}
 		return map[string][]listedEdit{"edits": listed}, err
 	}
-	return []Route{
-		{"POST /v1/edits", auth.Admin, answerJSON(http.StatusOK, begin)},
-		{"GET /v1/edits", auth.Admin, answerJSON(http.StatusOK, list)},
-	}
+	return append(disputeRoutes(service),
+		Route{"POST /v1/edits", auth.Admin, answerJSON(http.StatusOK, begin)},
+		Route{"GET /v1/edits", auth.Admin, answerJSON(http.StatusOK, list)},
+	)
 }
 
 func (b *editBody) request(token string) (cluster.EditRequest, error) {

@@ -193,7 +193,10 @@ func (j *jsonFormat) appendLost(dst []byte, lost *query.LostError) []byte {
 		dst = appendJSON(append(dst, `,"end":`...), span.Keys.End)
 		dst = j.form.precision.appendTime(append(dst, `,"from":`...), span.From)
 		dst = j.form.precision.appendTime(append(dst, `,"until":`...), span.Until)
-		dst = append(appendJSON(append(dst, `,"proven":`...), span.Proven), "},"...)
+		if dst = appendJSON(append(dst, `,"proven":`...), span.Proven); span.MayHoldRefused {
+			dst = append(dst, `,"may_hold_refused":true`...)
+		}
+		dst = append(dst, "},"...)
 	}
 	return append(dst[:len(dst)-1], ']')
 }

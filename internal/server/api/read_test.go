@@ -266,7 +266,7 @@ func TestAListingInCSVIsNotCutUnasked(t *testing.T) {
 func TestAnAnswerThatTouchesAKnownLossHasItsRowsAndSaysSo(t *testing.T) {
 	rig := newReadRig(t, fewReports())
 	group := rig.Current.Timeline.Place([]byte("c"), 640e9).Group
-	rig.Current.Groups = []cluster.Group{{ID: group, Losses: []cluster.KnownLoss{{From: 640e9, Until: 645e9, Shown: cluster.Stamp{Index: 1}}}}}
+	rig.Current.Groups = []cluster.Group{{ID: group, Losses: []cluster.KnownLoss{{From: 640e9, Until: 645e9, Proven: true}}}}
 	for target, want := range map[string]string{
 		"/v1/readings?meter=c&from=600&to=640":            `"voltage":240,.*"complete":true`,
 		"/v1/readings?meter=c&from=600&to=700":            `"voltage":242.*"error":"lost".*"from":640,"until":645,"proven":true}],"complete":false`,

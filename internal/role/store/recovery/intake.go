@@ -34,8 +34,11 @@ func (s *Service) serveSalvage(req *rpc.Request) ([]byte, error) {
 	if offered, ok := e.(entry.Points); !ok || offered.Spread(&in.points) != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "the salvaged batch is malformed")
 	}
-	in.committed, in.outcomes = source == fromCheckpoint, slices.Repeat([]point.Outcome{point.TooOld}, in.points.Len())
+	in.committed, in.outcomes = source&fromCheckpoint != 0, slices.Repeat([]point.Outcome{point.TooOld}, in.points.Len())
 	if err := in.take(); err != nil {
+		return nil, err
+	}
+	if err := in.dispute(source); err != nil {
 		return nil, err
 	}
 	answer := make([]byte, len(in.outcomes))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/doubt"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -25,14 +26,18 @@ type Replica struct {
 	engine    *hot.Engine
 	storeLate func(_ *batch.Points, _ point.Version, resumed bool) ([]point.Outcome, error)
 
+	doubts func() *doubt.Record
+
 	expected   expected
 	undeclared atomic.Pointer[cluster.KnownLoss] // what a stranded copy has left
 }
 
 // NewReplica returns the Replica for a state machine that has opened an engine. storeLate has the group store points below its floor,
 // whatever their age, and returns their outcomes.
-func (s *Service) NewReplica(r *consensus.Replica, engine *hot.Engine, storeLate func(_ *batch.Points, _ point.Version, resumed bool) ([]point.Outcome, error)) *Replica {
-	return &Replica{Service: s, replica: r, engine: engine, storeLate: storeLate}
+func (s *Service) NewReplica(
+	r *consensus.Replica, engine *hot.Engine, storeLate func(_ *batch.Points, _ point.Version, resumed bool) ([]point.Outcome, error), doubts func() *doubt.Record,
+) *Replica {
+	return &Replica{Service: s, replica: r, engine: engine, storeLate: storeLate, doubts: doubts}
 }
 
 func (m *Replica) group() *cluster.Group { return &m.agent.View().Groups[m.replica.Group] }
@@ -71,8 +76,8 @@ func (m *Replica) Whole(snap *hot.Snapshot, sel point.Selector) error {
 // Accounts implements cold.Group.
 func (m *Replica) Accounts(lastAck cluster.LastAck) bool { return m.replica.Accounts(lastAck) }
 
-// Heed implements cold.Group. The replica's refusal has the loss declared.
-func (m *Replica) Heed(lastAck cluster.LastAck) { _ = m.replica.Admit(lastAck, false) }
+// Heed implements cold.Group.
+func (m *Replica) Heed(lastAck cluster.LastAck) { m.replica.Heed(lastAck) }
 
 // Declare implements cold.Group. The node's reports take the known loss to control.
 func (m *Replica) Declare(loss cluster.KnownLoss) bool {

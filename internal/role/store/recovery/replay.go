@@ -109,6 +109,14 @@ func (r *replayer) offerAll(points *batch.Points) (err error) {
 	return err
 }
 
+// Doubts follows the disputes that the group may lack.
+func (r *replayer) Doubts(e entry.Doubts) error {
+	if r.surplus {
+		r.disputes, _ = r.disputes.With(e.Change) // What does not fit did not at the time.
+	}
+	return nil
+}
+
 // Flush does nothing. Its cut decides only which file a point goes to, and salvage makes no files.
 func (r *replayer) Flush(entry.Flush) error { return nil }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/doubt"
 	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
@@ -29,8 +30,8 @@ import (
 )
 
 // Salvage writes again the points that a copy holds and its group lacks. They take the ways of ordinary live and late writes,
-// so a repeat stores nothing and the first value stands. A point that is cold, or whose value clashes, stays in the copy, and its
-// time stays declared.
+// so a repeat stores nothing and the first value stands. A point whose value clashes becomes a dispute. One that is cold stays in
+// the copy, and its time stays declared.
 
 const (
 	// A batch that ends in closed time is larger, since it is not compared within Apply and becomes a file.
@@ -42,10 +43,12 @@ const (
 	salvageRetries = 10
 )
 
-// A request of salvage says where its entry is from.
+// A request of salvage has flags that say where its entry is from, and what is to be disputed.
 const (
-	fromLog uint64 = iota // its points may never have been committed
-	fromCheckpoint
+	fromLog        uint64 = 0 // its points may never have been committed
+	fromCheckpoint uint64 = 1
+	disputeClashes uint64 = 2
+	disputeCold    uint64 = 4
 )
 
 // salvageRequest returns the request that offers an entry, whose points have some version.
@@ -80,6 +83,9 @@ type salvager struct {
 	floor     int64            // the group's, when the salvage began
 	damaged   []string         // the copy's files that the engine lacks
 	deferred  bool             // some have to be offered again
+	disputing uint64           // the flags for that, of each request
+	// disputes are the copy's own that the group may lack.
+	disputes *doubt.Record
 	// committed is set while the points that wait are the checkpoint's.
 	committed bool
 }
@@ -150,7 +156,8 @@ func (s *Service) salvageWithout(damaged []string, surplus quarantine.Surplus) (
 		return v.leftover, quarantine.NotYet(time.Second) // Control may yet take those fields back.
 	}
 	var err error
-	v.engine, err = s.store.OpenCopy(surplus, damaged)
+	v.disputing = disputeFlags(surplus, s.agent.View())
+	v.engine, v.disputes, err = s.store.OpenCopy(surplus, damaged)
 	if err != nil {
 		return v.leftover, err
 	}
@@ -160,12 +167,17 @@ func (s *Service) salvageWithout(damaged []string, surplus quarantine.Surplus) (
 	defer v.job.End()
 	if surplus.InCheckpoint {
 		err = v.offerCheckpoint(surplus.Parting)
+	} else {
+		v.disputes = new(doubt.Record)
 	}
 	if err == nil {
 		err = v.replay(surplus)
 	}
 	if err == nil {
 		err = v.sendAll()
+	}
+	if err == nil {
+		err = v.offerDisputes()
 	}
 	if err == nil {
 		err = v.compareCold()
@@ -397,7 +409,7 @@ func (v *salvager) send(to destination) (err error) {
 	}
 	var outcomes []byte
 	v.job.Aside(func() {
-		outcomes, err = v.callSalvage(to.group, salvageTimeout, salvageRequest(source, to.version, encoded))
+		outcomes, err = v.callSalvage(to.group, salvageTimeout, salvageRequest(source|v.disputing, to.version, encoded))
 	})
 	for i, outcome := range outcomes {
 		switch point.Outcome(outcome) {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/doubt"
 	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/replication/member"
@@ -31,7 +32,7 @@ type Store interface {
 	// Current returns a snapshot that holds all that the group had acknowledged when the call began, and the Replica that it is of.
 	Current(r *consensus.Replica, timeout time.Duration) (*Replica, *hot.Snapshot, error)
 	// OpenCopy opens the checkpoint of a copy, and leaves out some of its files.
-	OpenCopy(surplus quarantine.Surplus, without []string) (*hot.Engine, error)
+	OpenCopy(surplus quarantine.Surplus, without []string) (*hot.Engine, *doubt.Record, error)
 	// CatalogOfCopy returns the catalog in that checkpoint, and opens none of its files.
 	CatalogOfCopy(quarantine.Surplus) (*catalog.Catalog, error)
 }
