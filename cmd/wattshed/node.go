@@ -41,6 +41,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&config.HTTP, "http", "", "`HOST:PORT` for clients, health checks and metrics (required)")
 	flags.StringSliceVar(&config.Control, "control", nil, "node-to-node addresses of the control members (required)")
 	flags.DurationVar(&config.ClockOffset, "clock-offset", 0, "shift this process's wall clock, for fault tests")
+	flags.StringVar(&config.Drill, "drill", "", "run copies of a cluster's disks as the drill of this `name`, which changes buckets only under drills/NAME")
 	reserve := flags.String("reserve-memory", "0", "`size` of the memory that a store allocates at its start for new meters, such as 2GiB")
 	for _, name := range []string{"name", "roles", "listen", "http", "control"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
@@ -51,13 +52,23 @@ func newNodeCommand() *cobra.Command {
 		config.Roles, rolesErr = parseRoles(*roles)
 		config.ReserveBytes, reserveErr = parseReserve(*reserve)
 		config.Advertise = cmp.Or(config.Advertise, reachable(config.Listen))
-		if err = cmp.Or(err, rolesErr, reserveErr, checkNode(&config)); err != nil {
+		if err = cmp.Or(err, rolesErr, reserveErr, checkDrill(cmd, config.Drill), checkNode(&config)); err != nil {
 			return err
 		}
 		defer config.LogEnd.Flush()
 		return daemon.RunNode(cmd.Context(), config)
 	}
 	return cmd
+}
+
+var drillName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,63}$`)
+
+// checkDrill refuses an empty name too, since an unset variable would otherwise let a drill loose on the bucket.
+func checkDrill(cmd *cobra.Command, name string) error {
+	if cmd.Flags().Changed("drill") && !drillName.MatchString(name) {
+		return usagef("--drill needs a name of up to 64 letters, digits, hyphens and underscores")
+	}
+	return nil
 }
 
 // reachable puts the machine's name in place of a wildcard host. checkNode refuses what it cannot mend.

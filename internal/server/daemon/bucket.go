@@ -22,7 +22,22 @@ const (
 	trialPause, retrialPause = 3 * time.Minute, 10 * time.Second
 )
 
-func (p *process) openBucket(url string) (*bucket.S3, error) {
+// service is a bucket that can be made and tried.
+type service interface {
+	bucket.Bucket
+	Create() error
+	Prove(caller string) error
+	ProveConditional() error
+}
+
+func (p *process) openBucket(url string) (service, error) {
+	if p.drill != "" {
+		return p.openForDrill(url)
+	}
+	return p.openS3(url)
+}
+
+func (p *process) openS3(url string) (*bucket.S3, error) {
 	if p.guard.Credentials == nil {
 		return bucket.OpenS3(url, nil)
 	}
@@ -93,7 +108,7 @@ func final(err error) error {
 	return err
 }
 
-func (p *process) recognizeBucket(view *cluster.View, objects *bucket.S3) error {
+func (p *process) recognizeBucket(view *cluster.View, objects service) error {
 	own, err := objstore.Holds(objects, view.Cluster)
 	switch {
 	case err != nil:
@@ -110,7 +125,7 @@ func (p *process) recognizeBucket(view *cluster.View, objects *bucket.S3) error 
 
 // requireFree creates the bucket if need be, and fails if another cluster uses it, the key lacks a right, or the service
 // could not keep two clusters from claiming it.
-func (p *process) requireFree(view *cluster.View, objects *bucket.S3, url string) error {
+func (p *process) requireFree(view *cluster.View, objects service, url string) error {
 	if err := objects.Create(); err != nil {
 		return err
 	}
@@ -134,7 +149,7 @@ func (p *process) requireFree(view *cluster.View, objects *bucket.S3, url string
 	return objects.ProveConditional()
 }
 
-func (p *process) prove(objects *bucket.S3) error {
+func (p *process) prove(objects service) error {
 	p.proving.Lock()
 	defer p.proving.Unlock()
 	return objects.Prove(p.agent.Identity.Name)

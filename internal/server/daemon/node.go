@@ -39,6 +39,8 @@ type NodeConfig struct {
 	ClockOffset             time.Duration
 	// ReserveBytes is how much memory a store touches ahead of its use.
 	ReserveBytes int64
+	// Drill names the drill that the node is part of, or is empty.
+	Drill string
 }
 
 // IsWildcard reports whether a host to listen on stands for every address of the machine.
@@ -67,6 +69,10 @@ func RunNode(ctx context.Context, config NodeConfig) error {
 	}
 	p, err := openProcess(config.Options, config.Listen, config.HTTP)
 	if err != nil {
+		return err
+	}
+	p.drill = config.Drill
+	if err := markDrill(config.Dir, config.Drill); err != nil {
 		return err
 	}
 	n, err := p.startNode(ctx, config)

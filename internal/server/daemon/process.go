@@ -53,6 +53,7 @@ type Options struct {
 
 type process struct {
 	Options
+	drill    string // see NodeConfig
 	guard    auth.Guard
 	registry *prometheus.Registry
 	lock     io.Closer

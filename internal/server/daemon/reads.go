@@ -26,9 +26,9 @@ func newReader(n *node.Node, writer *router.Router, cores int) *query.Reader {
 // serveExports makes a store do its share of exports.
 func (p *process) serveExports(n *node.Node) {
 	const keptClients = 8
-	clients := block.NewLRU[string, *bucket.S3](keptClients)
+	clients := block.NewLRU[string, service](keptClients)
 	open := func(url string, create bool) (bucket.Bucket, error) {
-		objects, err := clients.Get(url, func() (*bucket.S3, int64, error) {
+		objects, err := clients.Get(url, func() (service, int64, error) {
 			objects, err := p.openBucket(url)
 			return objects, 1, err
 		})

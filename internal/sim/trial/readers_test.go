@@ -80,6 +80,7 @@ func (t *trial) read(h *host, sel point.Selector, summed bool) (err error) {
 		return err
 	}
 	t.counts["queries answered"]++
+	t.counts["answers with doubts"] += min(1, len(answer.Doubts()))
 	t.check(h.Name, t.judgeExtent(sel, answer.Extent))
 	t.check(h.Name, tally.finish(t.scope(sel, answer, expired)))
 	return nil

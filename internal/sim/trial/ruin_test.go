@@ -46,6 +46,8 @@ type ruin struct {
 	forked bool
 	// blind is set while no one who could be asked can know of the loss.
 	blind bool
+	// suspects is set if the cluster can still know that it may have a loss. A read must then have a doubt in its place.
+	suspects bool
 	// owed is how many points had been sent when a loss was first declared, or else when the ruin was over, or 0 until then.
 	// No loss excuses a later one.
 	owed int
@@ -188,15 +190,17 @@ func (r *ruin) keepWriting() {
 
 func (r *ruin) keepSurveying() {
 	for ; !r.quiet; r.Sleep(r.Between(0, 2*time.Second)) {
-		if !r.blind {
+		if !r.excused() {
 			r.writer.spawn(func() { _, _, _ = r.survey() })
 		}
 	}
 }
 
-// survey reads everything. A point that is missing fails the run unless its span is declared, or the cluster is blind.
+func (r *ruin) excused() bool { return r.blind && !r.suspects }
+
+// survey reads everything. A point that is missing fails the run unless its span is declared or doubted, or the cluster is excused.
 func (r *ruin) survey() (missing []*entry, lost []cluster.LostSpan, err error) {
-	tally, blind := r.ledger.newTally(r), r.blind
+	tally, blind := r.ledger.newTally(r), r.excused()
 	answer, err := r.writer.reader.Readings(context.Background(), query.Query{Selector: everything(), Timeout: readTimeout})
 	if err != nil {
 		return nil, nil, err
@@ -210,7 +214,7 @@ func (r *ruin) survey() (missing []*entry, lost []cluster.LostSpan, err error) {
 	}
 	r.check(r.writer.Name, tally.finish(func(*entry) bool { return true }, func(e *entry) bool {
 		missing = append(missing, e)
-		return !blind && !r.blind && !slices.ContainsFunc(lost, func(s cluster.LostSpan) bool {
+		return !blind && !r.excused() && !doubted(answer.Doubts(), e.identity) && !slices.ContainsFunc(lost, func(s cluster.LostSpan) bool {
 			return within(s.Keys, e.meter) && e.time >= s.From && e.time < s.Until
 		})
 	}))
@@ -301,7 +305,7 @@ func (r *ruin) forkFor(stayAway func(mend func())) {
 	whole, old := r.stores[order[0]], []*host{r.stores[order[1]], r.stores[order[2]]}
 	images := []sim.Image{old[0].machine.Disk.Copy(), old[1].machine.Disk.Copy()}
 	r.Sleep(r.Between(2*time.Second, 6*time.Second))
-	if r.Chance(0.5) {
+	if r.suspects = true; r.Chance(0.5) {
 		r.forgetLastAcks()
 	}
 	// Control would tell the old copies what they are.
@@ -411,6 +415,7 @@ func (r *ruin) settle() {
 		_, err := r.recover(cluster.RecoverRequest{AcceptLoss: true})
 		return errors.Join(err, r.nothingAside(), r.whole())
 	})
+	r.endDoubts(r.writer)
 	r.await("reading everything", recoveryLimit, func() error {
 		return r.ask(r.writer, func() error { return r.read(r.writer, everything(), false) })
 	})

@@ -272,6 +272,7 @@ func (t *trial) recover() {
 		return err
 	})
 	t.await("moving old data to the cold tier", recoveryLimit, t.tiered)
+	t.endDoubts(routers[0])
 	t.await("auditing the replicas", recoveryLimit, t.auditReplicas)
 	for i, h := range routers[:2] {
 		t.await("reading everything", recoveryLimit, func() error {

@@ -1,0 +1,271 @@
+package trial
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/edits"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+)
+
+func doubted(doubts []cluster.Doubt, id identity) bool {
+	return slices.ContainsFunc(doubts, func(d cluster.Doubt) bool { return within(d.Keys, id.meter) && d.From <= id.time && id.time < d.To })
+}
+
+// doubts returns those of a read of everything.
+func (t *trial) doubts(router *host) (doubts []cluster.Doubt, err error) {
+	err = t.ask(router, func() error {
+		answer, err := router.reader.Readings(context.Background(), query.Query{Selector: everything(), Timeout: readTimeout})
+		if err == nil {
+			doubts = answer.Doubts()
+			answer.Close()
+		}
+		return err
+	})
+	return doubts, err
+}
+
+// awaitDoubts waits until a read of everything has doubts of just some kinds, in order.
+func (t *trial) awaitDoubts(router *host, kinds ...cluster.DoubtKind) (doubts []cluster.Doubt) {
+	t.await(fmt.Sprint("having doubts of the kinds ", kinds), recoveryLimit, func() (err error) {
+		doubts, err = t.doubts(router)
+		var found []cluster.DoubtKind
+		for _, d := range doubts {
+			found = append(found, d.Kind)
+		}
+		if err == nil && !slices.Equal(slices.Compact(found), kinds) {
+			return fmt.Errorf("a read has the doubts %v", doubts)
+		}
+		return err
+	})
+	return doubts
+}
+
+func (t *trial) disputes(router *host) (listed []edits.Dispute) {
+	t.await("listing the disputes", recoveryLimit, func() error {
+		return t.ask(router, func() (err error) {
+			listed, _, _, err = router.node.Edits.Disputes(nil)
+			return err
+		})
+	})
+	return listed
+}
+
+// choose settles some disputes, and returns the names of those that stay since their time is cold.
+func (t *trial) choose(router *host, disputes []edits.Dispute, takeOthers bool) (cold []string) {
+	var names []string
+	for _, d := range disputes {
+		names = append(names, d.Name)
+	}
+	t.await("settling the disputes", recoveryLimit, func() error {
+		return t.ask(router, func() error {
+			settled, err := router.node.Edits.Settle(names, takeOthers, "")
+			cold = settled.Cold
+			return err
+		})
+	})
+	return cold
+}
+
+// endDoubts requires a healed cluster to have no doubts but disputes, and none once an operator has settled those.
+func (t *trial) endDoubts(router *host) {
+	t.await("ending the doubts", recoveryLimit, func() error {
+		disputes := t.disputes(router)
+		for _, d := range disputes {
+			t.check(router.Name, t.judgeDispute(d))
+			t.counts["disputes settled"]++
+		}
+		t.choose(router, disputes, false)
+		doubts, err := t.doubts(router)
+		if len(doubts) > 0 {
+			return fmt.Errorf("a read has the doubts %v", doubts)
+		}
+		return err
+	})
+}
+
+// judgeDispute requires the other value to be of an attempt that was not refused, and to differ from what is stored.
+func (t *trial) judgeDispute(d edits.Dispute) error {
+	if isEdited([]byte(d.Meter)) {
+		return nil
+	}
+	id := identity{d.Meter, d.Time}
+	e, voltage := t.ledger.byID[id], -1
+	if e != nil {
+		voltage = slices.Index(e.voltages[:], d.Other[voltageField].Float())
+	}
+	switch {
+	case voltage < 0 || e.open[voltage] == 0:
+		return fmt.Errorf("invented: %v is disputed for a value that no one sent, or that was refused", id)
+	case len(d.Stored) > 0 && d.Stored[voltageField] == d.Other[voltageField]:
+		return fmt.Errorf("invented: %v is disputed between equal values", id)
+	}
+	return nil
+}
+
+// forgetUnseen has two stores forget an acknowledged write that the third, which stays away, does not know to be committed.
+func (r *ruin) forgetUnseen() (whole *host, lines []line) {
+	r.writeOnce()
+	r.cold.Failure = 1 // so that no manifest tells of the write
+	whole = r.forgetLastWrite(func() {
+		lines = r.liveLines()
+		r.check("the writer", r.ask(r.writer, func() error { return r.write(r.writer, lines) }))
+	})
+	r.cold.Failure = 0
+	r.writer.process.Kill()
+	return whole, lines
+}
+
+// sendOthers has other values acknowledged for some lines that the cluster has forgotten.
+func (r *ruin) sendOthers(lines []line) {
+	for i := range lines {
+		lines[i].stored, lines[i].winner, lines[i].voltage = never, unknown, 1
+	}
+	r.await("taking other values", recoveryLimit, func() error { return r.ask(r.writer, func() error { return r.write(r.writer, lines) }) })
+}
+
+// requireDoubted requires each line to be doubted, unless a heartbeat had told of its commit and its loss is proven.
+func (r *ruin) requireDoubted(lines []line, kinds ...cluster.DoubtKind) {
+	doubts := r.awaitDoubts(r.writer, kinds...)
+	for _, l := range lines {
+		lost := r.routersView().Lost(point.Selector{Meters: []string{l.meter}, From: l.time, To: l.time + 1})
+		if !doubted(doubts, l.identity) && !slices.ContainsFunc(lost, func(s cluster.LostSpan) bool { return s.Proven }) {
+			r.Fail(fmt.Errorf("%v is not within %v", l.identity, doubts))
+		}
+	}
+}
+
+func TestTwoOldDisksLeaveAWriteUnverifiedUntilTheThirdHasBroughtItBack(test *testing.T) {
+	stage(test, salvageWindow, false, func(r *ruin) {
+		whole, lines := r.forgetUnseen()
+		r.Go(r.keepSurveying)
+		r.requireDoubted(lines, cluster.Unverified)
+		// The doubt outlasts the next leader, and another restart of both.
+		r.restart(r.stores[1:2], time.Second)
+		r.requireDoubted(lines, cluster.Unverified)
+		r.restart(r.stores[1:], time.Second)
+		r.requireDoubted(lines, cluster.Unverified)
+		r.Sleep(time.Minute)
+		later := r.liveLines()[0].identity
+		if doubts := r.awaitDoubts(r.writer, cluster.Unverified); doubted(doubts, later) {
+			test.Errorf("%v reach the present", doubts)
+		}
+		whole.keptDown--
+		r.await("ending the doubt", recoveryLimit, func() error {
+			for r.ask(r.writer, func() error { _, _, err := r.survey(); return err }) != nil {
+			}
+			doubts, err := r.doubts(r.writer)
+			if len(doubts) > 0 {
+				return errors.New("a read has doubts")
+			}
+			return err
+		})
+		r.awaitSurvey("serving everything", nothingLost)
+	})
+}
+
+func TestADoubtEndsWhenTheMissingStoreIsReplaced(test *testing.T) {
+	stage(test, salvageWindow, false, func(r *ruin) {
+		r.writeOnce()
+		r.lose(r.stores[0])
+		r.restart(r.stores[1:], time.Second)
+		r.awaitDoubts(r.writer, cluster.Unverified)
+		r.spares[0].keptDown--
+		r.Sleep(15 * time.Minute)
+		r.awaitDoubts(r.writer)
+	})
+}
+
+func TestNoDoubtShowsWhileAMemberRunsOnOrAllComeBack(test *testing.T) {
+	stage(test, salvageWindow, false, func(r *ruin) {
+		r.Go(r.keepWriting)
+		r.Go(func() {
+			for ; ; r.Sleep(10 * time.Millisecond) {
+				if doubts, _ := r.doubts(r.writer); len(doubts) > 0 {
+					r.Fail(fmt.Errorf("a read has the doubts %v", doubts))
+				}
+			}
+		})
+		for range 5 {
+			r.Sleep(2 * witnessTime)
+			r.restart(r.stores, time.Second)
+		}
+		r.Sleep(2 * witnessTime)
+		r.takeDown(r.stores[0], true)
+		for _, h := range r.stores[1:] {
+			r.Sleep(2 * witnessTime)
+			r.restart([]*host{h}, time.Second)
+		}
+		r.Sleep(2 * witnessTime)
+		r.awaitSurvey("serving everything", nothingLost)
+	})
+}
+
+func TestAWriteThatTwoOldDisksGaveAwayIsDisputedUntilAnOperatorChooses(test *testing.T) {
+	stage(test, salvageWindow, false, func(r *ruin) {
+		whole, lines := r.forgetUnseen()
+		r.sendOthers(lines)
+		whole.keptDown--
+		r.requireDoubted(lines, cluster.Disputed)
+		r.await("letting the copies go", recoveryLimit, r.nothingAside)
+		r.Sleep(checkpointLimit)
+		r.restart(r.stores, time.Second)
+		disputes := r.disputes(r.writer)
+		if len(disputes) != len(lines) {
+			r.Fail(fmt.Errorf("%d of %d lines are disputed", len(disputes), len(lines)))
+		}
+		for _, d := range disputes {
+			e := r.ledger.byID[identity{d.Meter, d.Time}]
+			if d.Other[voltageField] != point.FromFloat(e.voltages[0]) || d.Stored[voltageField] != point.FromFloat(e.voltages[1]) {
+				test.Errorf("%v is disputed between %v and %v", e.identity, d.Stored, d.Other)
+			}
+		}
+		for _, d := range disputes[:2] {
+			r.ledger.byID[identity{d.Meter, d.Time}].winner = 0
+		}
+		r.choose(r.writer, disputes[:2], true)
+		r.choose(r.writer, disputes[2:], false)
+		r.choose(r.writer, disputes, true) // A late repeat changes nothing.
+		r.awaitDoubts(r.writer)
+		r.awaitSurvey("serving the chosen values", nothingLost)
+	})
+}
+
+func TestADeleteTakesTheDisputedValuesToo(test *testing.T) {
+	stage(test, salvageWindow, false, func(r *ruin) {
+		whole, lines := r.forgetUnseen()
+		r.sendOthers(lines)
+		whole.keptDown--
+		r.requireDoubted(lines, cluster.Disputed)
+		r.check("the console", r.ask(r.console, func() error {
+			_, err := r.console.node.Edits.Begin(cluster.EditRequest{RequestID: "a", Kind: cluster.EditDelete, Meters: []string{lines[0].meter}, To: r.Now()})
+			return err
+		}))
+		if left := r.disputes(r.writer); len(left) != len(lines)-1 {
+			test.Errorf("%d of %d disputes are left", len(left), len(lines))
+		}
+	})
+}
+
+func TestAWriteThatTwoOldDisksLetGoColdIsDisputed(test *testing.T) {
+	stage(test, shortWindow, true, func(r *ruin) {
+		whole, lines := r.forgetUnseen()
+		r.Sleep(2 * witnessTime)
+		r.writeFor(24*shortWindow, time.Second)
+		r.requireDoubted(lines, cluster.Unverified)
+		whole.keptDown--
+		r.requireDoubted(lines, cluster.Disputed)
+		disputes := r.disputes(r.writer)
+		if cold := r.choose(r.writer, disputes, true); len(cold) != len(disputes) {
+			test.Errorf("%d of %d values are refused for cold time", len(cold), len(disputes))
+		}
+		r.requireDoubted(lines, cluster.Disputed)
+		r.endDoubts(r.writer)
+	})
+}
