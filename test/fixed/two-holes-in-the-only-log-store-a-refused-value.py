@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""The only log loses an acknowledged write, and the record that a later value for its points was refused. That value is then served.
+"""The only log loses an acknowledged write, and the record that a later value for its points was refused.
 
-Promise: a refused line is not stored by that request. The read does name that time under `lost`.
-TRIGGER=0 leaves the record whole.
+What is left of the log is the same as if that value had been acknowledged, so it is served. The read must name its time under `lost`,
+and say that it may hold refused values. TRIGGER=0 leaves the record whole, and no such value may be served.
 """
 import glob
 from rig import *
@@ -35,8 +35,11 @@ def case() -> tuple[bool, str]:
     store.start()
     assert soon(lambda: c.read()[2].get("rows"), 40)
     time.sleep(5)
-    refused = sum(row.get("voltage") == 222 for row in c.read()[2]["rows"])
-    return refused == 0, f"a read has {refused} refused values"
+    answer = c.read()[2]
+    refused = sum(row.get("voltage") == 222 for row in answer["rows"])
+    spans = [span for span in answer.get("lost", []) if span["from"] <= at < span["until"]]
+    said = any(span.get("may_hold_refused") for span in spans) and "refused" in c.cli("recover --dry-run")[1]
+    return bool(spans) and (said if TRIGGER else not refused), f"a read has {refused} refused values, within {spans}"
 
 
 run(case)

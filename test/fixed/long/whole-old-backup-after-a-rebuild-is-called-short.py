@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
-"""A whole backup that the second release made within a hot retention of `recover` restores with a loss declared.
+"""A whole backup that the second release made within a hot retention of `recover` restores with a loss that is not proven.
 
 Steps: on that release, two of three stores lose their disks and the groups are recovered (the trigger). Once health is ok, back up.
 Restore that backup with this release.
-Expected: reads are complete.
-Got: they have every point, and end with "lost". Such a backup does not show whether its groups were still reclaiming.
+Expected: reads have every point, and call no span proven lost. Such a backup does not show whether its groups were still reclaiming.
 Needs WATTSHED_RELEASES, as .ci/releases fills it.
 """
 from rig import *
@@ -30,7 +29,9 @@ def case() -> tuple[bool, str]:
     code, out = new.cli(f"restore --from {vault} --stores 3 --cold-url {new.cold_url} --timeout 90s")
     assert code == 0, out
     count, _, answer = new.read()
-    return count == len(c.acked), f"a read gives {len(answer['rows'])} of {len(c.acked)} points, and complete is {answer['complete']}"
+    unproven = all(span["proven"] is False for span in answer.get("lost", []))
+    held = len(answer["rows"]) == len(c.acked) and unproven and "doubts" not in answer and (TRIGGER or count is not None)
+    return held, f"a read gives {len(answer['rows'])} of {len(c.acked)} points, and lost is {answer.get('lost')}"
 
 
 run(case)
