@@ -570,6 +570,53 @@ paths:
       responses:
         "200": {description: Its number, content: {application/json: {schema: {type: object, required: [edit], properties: {edit: {type: integer}}}}}}
         default: *error
+  /v1/disputes:
+    get:
+      summary: The first 10,000 points that have a second value, which may have been acknowledged and could not be stored
+      x-scope: read
+      parameters: [{name: meter, in: query, schema: {type: array, items: {type: string}}}]
+      responses:
+        "200":
+          description: The disputes in order of meter and time, and how many there are
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [disputes, count]
+                properties:
+                  count: {type: integer}
+                  disputes:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, meter, time, other]
+                      properties:
+                        id: {type: string}
+                        meter: {type: string}
+                        time: {type: string}
+                        stored: {type: object, description: "Each field's value when the dispute arose. It is absent if that time was cold"}
+                        other: {type: object}
+        default: *error
+  /v1/disputes/settle:
+    post:
+      summary: End some disputes. Their other values are dropped, or stored by a replace. An id of no open dispute is passed over
+      x-scope: admin
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [keep, ids]
+              properties:
+                keep: {type: string, enum: [stored, other]}
+                ids: {type: array, minItems: 1, maxItems: 10000, items: {type: string}}
+            example: {keep: stored, ids: [1-00c0ffee00c0ffee]}
+      responses:
+        "200":
+          description: The ids that were settled, and those that stay open since their time is cold
+          content: {application/json: {schema: {type: object, required: [settled, cold], properties: {settled: {type: array, items: {type: string}}, cold: {type: array, items: {type: string}}}}}}
+        default: *error
   /v1/maintenance:
     post:
       summary: Excuse nodes, or with none the node that is asked, for a time; 0 ends it. A 409 if a group would lose its majority
@@ -751,7 +798,7 @@ components:
         lost:
           type: array
           description: The spans of the range that lack points or, unless they are proven, may
-          items: {type: object, properties: {start: *text, end: *text, from: *time, until: *time, proven: *flag}}
+          items: {type: object, properties: {start: *text, end: *text, from: *time, until: *time, proven: *flag, may_hold_refused: *flag}}
         complete: *flag
     Row:
       type: object

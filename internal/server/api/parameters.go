@@ -60,6 +60,7 @@ var urlParameters = map[string]parameters{
 	"POST /v1/labels":    takes("replace"),
 	"GET /v1/exchanges":  takes("meter... prefix", ofPages),
 	"POST /v1/exchanges": takes("replace"),
+	"GET /v1/disputes":   takes("meter..."),
 	"GET /v1/ticket":     takes("for renew"),
 	"GET /v1/load":       takes("span"),
 	pointsPattern:        takes("piece"),

@@ -36,6 +36,7 @@ var harmlessWhenLate = map[string]string{
 	"DELETE /v1/backup/{id}":        "it names the backup",
 	"POST /v1/export":               "it has a test of its own",
 	"DELETE /v1/queries/{id}":       "it names the query",
+	"POST /v1/disputes/settle":      "it names disputes by their values, and passes over those that have ended",
 	"POST /v1/edits/{edit}/points":  "it names an edit, which takes nothing once it has ended",
 	"POST /v1/edits/{edit}/prepare": "it names an edit, which takes nothing once it has ended",
 	"POST /v1/edits/{edit}/commit":  "it names an edit, which takes nothing once it has ended",
