@@ -71,6 +71,7 @@ func newRootCommand() *cobra.Command {
 		newExchangesCommand(),
 		newDeleteCommand(),
 		newEditsCommand(),
+		newDisputesCommand(),
 
 		newStatusCommand(),
 		newBackupCommand(),

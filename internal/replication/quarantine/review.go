@@ -135,6 +135,8 @@ func (c *Case) state(quiet bool) State {
 	switch {
 	case whole && declared:
 		return Held
+	case whole && quiet && s.secondLook:
+		return Held // Disputed entries are not settled, so a router that cites one still proves its loss.
 	case whole && quiet && c.suspect(c.Group, c.Account):
 		return Unsettled
 	case whole && c.unconfirmed() && !c.Group.HasSettled(c.last()):

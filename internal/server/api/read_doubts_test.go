@@ -69,7 +69,7 @@ func TestADoubtShowsInTheHeadersOfATable(t *testing.T) {
 func TestADoubtThatArisesDuringAnAnswerIsNotDropped(t *testing.T) {
 	for format, want := range map[string]string{"json": "listed", "csv": "warned", "parquet": "cut"} {
 		rig, pages := newReadRig(t, longHistory()), new(atomic.Int64)
-		ask := func() (*http.Response, []byte, error) {
+		ask := func() (http.Header, []byte, error) {
 			pages.Store(0)
 			response, err := http.Get(rig.url + longQuestion + "&format=" + format)
 			if err != nil {
@@ -77,7 +77,7 @@ func TestADoubtThatArisesDuringAnAnswerIsNotDropped(t *testing.T) {
 			}
 			defer response.Body.Close()
 			body, err := io.ReadAll(response.Body)
-			return response, body, err
+			return response.Header, body, err
 		}
 		var lastPage atomic.Int64
 		rig.Doubts = func(timeline.GroupID) []cluster.Doubt {
@@ -90,8 +90,8 @@ func TestADoubtThatArisesDuringAnAnswerIsNotDropped(t *testing.T) {
 			t.Fatalf("%d pages: %v", pages.Load(), err)
 		}
 		lastPage.Store(pages.Load() - 1)
-		response, body, err := ask()
-		warned := strings.HasPrefix(response.Header.Get("Wattshed-Warning"), "unverified")
+		header, body, err := ask()
+		warned := strings.HasPrefix(header.Get("Wattshed-Warning"), "unverified")
 		got := map[string]bool{"listed": bytes.Contains(body, []byte(`"kind":"unverified"`)), "warned": warned, "cut": err != nil || warned}
 		if !got[want] {
 			t.Errorf("%s is not %s", format, want)

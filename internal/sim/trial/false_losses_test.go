@@ -46,10 +46,9 @@ func TestARebuildingShowsNoLossByAnotherSurvivorsUnansweredWrite(test *testing.T
 	for name, c := range map[string]struct{ seamless, clashing, forgets bool }{
 		"after a power cut": {}, "after a plain election": {seamless: true}, "with other values since": {seamless: true, clashing: true},
 		"after a power cut, with other values since": {clashing: true},
-		"the same, if its leader has restarted too":  {clashing: true, forgets: true}, // This is expected to fail.
+		"the same, if its leader has restarted too":  {clashing: true, forgets: true},
 	} {
 		test.Run(name, func(test *testing.T) {
-			declared := false
 			play(test, controlApart(3), func(t *trial) {
 				group, router := t.groupOf(t.meters[0]).ID, t.with(cluster.Router)[0]
 				t.requireNoRefusal(5 * time.Second)
@@ -78,17 +77,14 @@ func TestARebuildingShowsNoLossByAnotherSurvivorsUnansweredWrite(test *testing.T
 				}
 				mend()
 				t.addHost("", cluster.Store)
-				if c.forgets {
-					t.Sleep(time.Minute)
-					if declared = len(t.routersView().Groups[group].Losses) > 0; declared {
-						return
-					}
+				t.Sleep(time.Minute)
+				if c.forgets { // Its disk is then the same as if it had answered.
+					t.awaitDoubts(router, cluster.Disputed)
+					t.choose(router, t.disputes(router), false)
 				}
+				t.awaitDoubts(router)
 				t.requireAllServed()
 			}, func(s *cluster.Settings) { s.Autopilot = false })
-			if declared {
-				test.Skip("a known issue: a write that was never acknowledged is declared lost")
-			}
 		})
 	}
 }

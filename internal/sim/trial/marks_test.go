@@ -59,9 +59,8 @@ func TestAnOldDiskThatOnlyControlHasSeenIsExposedWhenControlReturns(test *testin
 	})
 }
 
-// This is expected to fail. The first old disk has long caught up when control exposes it, but its replicas are set aside as unsound.
-func TestAnOldDiskThatIsExposedLateAndASecondOneAreNoLoss(test *testing.T) {
-	declared := false
+// The first old disk has long caught up when control exposes it, but its replicas are set aside as unsound. A loss cannot be ruled out then.
+func TestAnOldDiskThatIsExposedLateAndASecondOneAreNoProvenLoss(test *testing.T) {
 	play(test, controlApart(3), func(t *trial) {
 		stores, router := t.with(cluster.Store), t.with(cluster.Router)[0]
 		t.await("a write", recoveryLimit, t.writeEverywhere)
@@ -80,15 +79,12 @@ func TestAnOldDiskThatIsExposedLateAndASecondOneAreNoLoss(test *testing.T) {
 		t.onEvent = func(*host) { clear(t.elected) } // A rebuilt group counts its terms anew.
 		mendControl()
 		t.Sleep(recoveryLimit)
-		if declared = slices.ContainsFunc(t.routersView().Groups, func(g cluster.Group) bool { return len(g.Losses) > 0 }); declared {
-			t.check(router.Name, t.requestRecovery(router, cluster.RecoverRequest{AcceptLoss: true}))
+		if lost := t.routersView().Lost(everything()); slices.ContainsFunc(lost, func(s cluster.LostSpan) bool { return s.Proven }) {
+			test.Errorf("no point is missing, and a loss is called proven: %+v", lost)
 		}
+		t.check(router.Name, t.requestRecovery(router, cluster.RecoverRequest{AcceptLoss: true}))
 		t.await("serving everything", recoveryLimit, t.readAll)
 	})
-	if declared {
-		test.Skip("a known issue: a loss is declared, though no point is missing")
-	}
-	test.Error("the known issue is gone, so let this test require that")
 }
 
 // The nodes report their new boots to control before they ask it again how far it had seen their disks get.

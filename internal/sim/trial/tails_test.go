@@ -82,7 +82,7 @@ func TestALastWriteThatCannotBeServedIsDeclaredAndKept(test *testing.T) {
 	})
 }
 
-func TestAnAcknowledgedWriteThatClashesAfterARollbackIsDeclaredAndKept(test *testing.T) {
+func TestAnAcknowledgedWriteThatClashesAfterARollbackIsDisputedAndKept(test *testing.T) {
 	stage(test, salvageWindow, false, func(r *ruin) {
 		var lines []line
 		write := func() error { return r.ask(r.writer, func() error { return r.write(r.writer, lines) }) }
@@ -100,10 +100,12 @@ func TestAnAcknowledgedWriteThatClashesAfterARollbackIsDeclaredAndKept(test *tes
 		r.await("taking other values", recoveryLimit, write)
 		whole.keptDown--
 		r.Sleep(4 * witnessTime)
-		r.requireDeclared(lines)
-		if r.nothingAside() == nil {
-			test.Error("the copy is gone")
+		r.requireDoubted(lines, cluster.Disputed)
+		for i := range lines {
+			lines[i].winner = 0
 		}
+		r.choose(r.writer, r.disputes(r.writer), true)
+		r.awaitSurvey("serving the first values", nothingLost)
 	})
 }
 
@@ -130,6 +132,7 @@ func TestAnUnansweredWriteThatClashesIsNoLossAfterAPowerCut(test *testing.T) {
 		r.Sleep(4 * witnessTime)
 		r.awaitSurvey("serving everything", nothingLost)
 		r.await("letting the copies go", recoveryLimit, r.nothingAside)
+		r.requireDoubted(lines, cluster.Disputed)
 		// An echo of that write would show that it was acknowledged, so it must not be excused.
 		if g := r.routersView().Groups[group]; g.LossChangedAt != 0 || len(g.Settled) > 0 {
 			test.Errorf("a gap was declared, or the tail was settled: %+v", g)

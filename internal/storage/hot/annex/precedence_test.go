@@ -31,9 +31,9 @@ func TestSalvageKeepsTheCorrectionsOfAnyTwoFields(t *testing.T) {
 	}
 }
 
-// This is expected to fail. A version has no room for the rank of each of many fields, so salvage cannot always tell that a correction
-// has been superseded, and then reports a conflict. The stored values must be right all the same.
-func TestASupersededCorrectionIsNeverLost(t *testing.T) {
+// A version has no room for the rank of each of many fields, so salvage cannot always tell that a correction has been superseded.
+// It must then change no value, and report the conflict that becomes a dispute.
+func TestASupersededCorrectionThatCannotBeRankedIsAConflict(t *testing.T) {
 	for name, fields := range map[string][]int{"four replaces": {0, 1, 1, 2, 3}, "a field beyond the 16th": {16, 0, 0}} {
 		t.Run(name, func(t *testing.T) {
 			row := slices.Repeat([]point.Value{point.FromFloat(0)}, point.MaxFields)
@@ -50,8 +50,8 @@ func TestASupersededCorrectionIsNeverLost(t *testing.T) {
 			switch outcome := s.take(row, afterSecond, Origin{Version: second.version, Salvaged: true}); {
 			case !slices.Equal(row, want):
 				t.Errorf("salvaging the second replace is %v, and changes a value", outcome)
-			case outcome == point.Conflict:
-				t.Skip("known issue: salvage would declare the second replace lost")
+			case outcome != point.Conflict:
+				t.Errorf("salvaging the second replace is %v, though no rank shows that it was superseded", outcome)
 			}
 		})
 	}
