@@ -4,6 +4,7 @@ import (
 	"errors"
 	"path"
 	"slices"
+	"sync/atomic"
 	"strings"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -41,6 +42,8 @@ type checkpointer struct {
 	earlier      []uint64 // the indexes of the last few checkpoints, oldest first
 	list         string   // the file that lists the checkpoint's files, or ""
 	listed       uint64   // the index of that checkpoint
+	// stateBytes is the size of the last state that was written. The next is written beside it.
+	stateBytes atomic.Int64
 }
 
 // want has a checkpoint taken once the machine has reached an index. It needs the lock.
@@ -84,6 +87,7 @@ func (c *checkpointer) save(cp durable.Checkpoint, frozen Frozen) {
 	for attempt := 0; ; attempt++ {
 		state, files, err := frozen.Write()
 		if err == nil {
+			c.stateBytes.Store(int64(len(state)))
 			cp.State, err = durable.WriteSealed(r.host.FS, r.dir, durable.StateLabel, state)
 		}
 		var forebears []string

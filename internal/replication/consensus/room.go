@@ -26,6 +26,9 @@ const (
 // tinyPart is how many times its size a tiny piece of work leaves free.
 const tinyPart = 8
 
+// A backlog is slight if the reserve is slightPart times its size.
+const slightPart = 256
+
 // space returns the size of the node's disk, and what is free of it. Both are 0 if they are unknown.
 func (h *Host) space() cluster.Usage {
 	free, total, err := h.FS.Space()
@@ -58,7 +61,7 @@ func (h *Host) spaceLoop() {
 func (h *Host) owed() (bytes int64) {
 	for _, r := range h.Replicas() {
 		_, uncovered := r.storage.logBytes()
-		bytes += uncovered
+		bytes += uncovered + r.checkpointer.stateBytes.Load()
 	}
 	return bytes
 }
@@ -128,7 +131,10 @@ func (h *Host) takes(m *pb.Message) bool {
 	backlog := bytes * max(count, int64(m.GetCommit())-int64(m.GetIndex())) / count
 	queued, _ := h.wal.Backlog()
 	const writes = 2 // in the log, and then in files
-	if !h.leavesLogRoom(h.free.Load()-queued-writes*backlog, backlog) {
+	left := h.free.Load() - queued - writes*backlog
+	// A stream of appends that are each small beside what is free would use up what checkpoints are owed.
+	slight := backlog <= h.reserve.Load()/slightPart
+	if !h.leavesLogRoom(left, backlog) || !slight && left < h.kept(0) {
 		return false
 	}
 	h.owing.Add(writes * bytes)
