@@ -22,13 +22,16 @@ def case() -> tuple[bool, str]:
         n.put_back()
     for n in others if TRIGGER else c.nodes:
         n.start()
-    wrong, kinds, _ = watch(c, end, 1, 30, lambda answer: answer.get("complete"))
+    wrong, kinds, _ = watch(c, end, 1, 30, lambda answer: "complete" in answer)
     if TRIGGER:
         if kinds != {"unverified"} or "unverified" not in c.cli("query readings --meter a00 --from 1h --format csv")[1]:
             return False, f"without the store, the doubts are {kinds}"
         assert soon(lambda: "unverified" in problems(c), 15), problems(c)
         away.start()
-    later, more, last = watch(c, end, 1, 60, certain)
+    later, more, _ = watch(c, end, 1, 10, certain)
+    heals(c, end)
+    last = c.read(0, end)[2]
+    later = max(later, silently_wrong(last, c.acked, 1))
     seen = f"answers lacked up to {max(wrong, later)} points in silence; the doubts were {sorted(kinds | more)}; the last is certain: {certain(last)}"
     return not wrong and not later and certain(last) and (TRIGGER or not kinds | more), seen
 

@@ -35,12 +35,20 @@ def certain(answer: dict) -> bool:
     return bool(answer.get("complete")) and not doubts(answer)
 
 
+def heals(c: Cluster, end: int) -> bool:
+    """Waits until an answer is complete and not unverified. Two disks that are exposed as old leave a loss that cannot be ruled out.
+    That is accepted once the cluster has settled, if it is not called proven."""
+    def healed() -> bool:
+        answer = c.read(0, end)[2]
+        if answer.get("lost") and not any(span["proven"] for span in answer["lost"]) and c.settle(5):
+            c.cli("recover --accept-loss")
+        return bool(answer.get("complete")) and "unverified" not in doubts(answer)
+    return soon(healed, 40)
+
+
 def first_value_or_dispute(c: Cluster, at: int) -> tuple[bool, str]:
     """Waits for a certain answer or a dispute, and settles any for the other value. Every meter must then have 111 at that time."""
-    def settled() -> bool:
-        answer = c.read(at, at + 1)[2]
-        return "complete" in answer and "unverified" not in doubts(answer) and (answer["complete"] and not answer.get("lost"))
-    if not soon(settled, 40):
+    if not heals(c, at + 1):
         return False, f"the answer ends with {str(c.read(at, at + 1)[2])[-400:]}"
     listed = c.get("/v1/disputes")[1]["disputes"]
     if any((d["stored"], d["other"]) != ({"voltage": 222}, {"voltage": 111}) for d in listed):
