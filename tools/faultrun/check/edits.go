@@ -15,6 +15,12 @@ func (c *checker) checkEdits() {
 		return slices.ContainsFunc(c.Faults, func(f record.Fault) bool { return f.Ruinous && f.Start < read.End && read.Start < f.End }) ||
 			slices.ContainsFunc(c.Losses, func(loss record.Loss) bool { return loss.Start < read.End && len(loss.Spans) > 0 })
 	})
+	for i := range history.Reads {
+		if read := &history.Reads[i]; c.lengthenedBefore(read.End) {
+			// Each group has expired as far as it had got, which no client can see.
+			read.Retains = func(string, int64) (may, must bool) { return true, false }
+		}
+	}
 	verdict := editors.Check(history)
 	maps.Copy(c.Seen, verdict.Seen)
 	for _, breach := range verdict.Broken {

@@ -112,10 +112,15 @@ func (c *checker) owedByRouter(read *record.Read) []*point {
 
 // earliest returns the time before which an answer may have no point.
 func (c *checker) earliest(read *record.Read) int64 {
-	if slices.ContainsFunc(c.Faults, func(f record.Fault) bool { return f.Lengthened && f.Start < read.End }) {
+	if c.lengthenedBefore(read.End) {
 		return read.From
 	}
 	return max(read.From, read.RetainedFrom)
+}
+
+// lengthenedBefore reports whether the cold retention may have grown by some time.
+func (c *checker) lengthenedBefore(at int64) bool {
+	return slices.ContainsFunc(c.Faults, func(f record.Fault) bool { return f.Lengthened && f.Start < at })
 }
 
 // owedByReplica returns the partition's points that are too young to have gone cold.
