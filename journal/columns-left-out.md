@@ -21,6 +21,8 @@ So does the rule that a unit, or the name of a quantity, is the same for all met
 
 **Memory.** A meter costs an entry in a table of hashes, and 4 bytes for each column. Keeping the texts would have cost their length, so only the first 65,536 of a column are kept, for the message.
 
+**Cost.** A repeat of 6 million rows of 500,000 meters, with a column of feeders, took 7.6 to 9.0 s where it had taken 5.5 to 7.2, in three runs each on three cores shared with the cluster. The command took 80 MB more.
+
 **A blank is a value.** Taking it for "the same as before" would spare files that give an address once. But a blank beside `export` is two quantities.
 
 ## Hours at a change of the clocks

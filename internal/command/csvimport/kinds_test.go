@@ -152,6 +152,7 @@ func TestAFirstCellIsARowsNameOnlyAsRWritesIt(t *testing.T) {
 		{"meter,time,load / north,m1," + at + ",1", Options{}, "refused: line 2"},
 		{"time;meter;load;voltage / 0;1234567890;5;230;", Options{}, "refused: line 2"},
 		{"meter,load,time / 1,1,25," + at, Options{Decimal: '.'}, "1 2027-02-01T12:00:00Z [{load 25}]"},
+		{"meter,time,load, / 1,a," + at + ",1,", Options{}, "a 2027-02-01T12:00:00Z [{load 1}]"},
 		{"meter,time,load / 1,a," + at + ",1", Options{}, "a 2027-02-01T12:00:00Z [{load 1}]"},
 		{"\"meter\",\"load\",\"time\" / \"x\",1,25," + at, Options{}, "refused: line 2"},
 		{"\"meter\",\"load\",\"time\" / \"x\",\"a\",25," + at, Options{}, "a 2027-02-01T12:00:00Z [{load 25}]"},

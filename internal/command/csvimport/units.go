@@ -81,7 +81,9 @@ func (s *Spare) compareUnits(field, first, unit, column string, line int) {
 	if s.mismatch != nil || strings.EqualFold(a, b) && strings.HasPrefix(a, "m") == strings.HasPrefix(b, "m") {
 		return
 	}
-	s.mismatch = fmt.Errorf("line %d: the %s is in %.40s here, but in %.40s before, and units are not converted; import each unit by itself, into a field of its own", line, field, unit, first)
+	shown := func(text string) string { return strings.Trim(fmt.Sprintf("%.40q", text), `"`) }
+	s.mismatch = fmt.Errorf("line %d: the %s is in %s here, but in %s before, and units are not converted; import each unit by itself, into a field of its own",
+		line, field, shown(unit), shown(first))
 	if column != "" {
 		s.mismatch = fmt.Errorf("%w, or give --ignore %q if that column has no units", s.mismatch, column)
 	}

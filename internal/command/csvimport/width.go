@@ -60,7 +60,7 @@ func (r *Reader) survey() error {
 func (r *Reader) beginsWithRowName(row record) bool {
 	h, cells := &r.header, row.cells
 	cut := h.delimiter == ',' && h.mayBeCut(cells[:max(h.time, h.date)+1]) && r.numbers.mark != '.'
-	numbered := cells[0] == "1" && filled(cells) > len(h.names)
+	numbered := cells[0] == "1" && filled(cells) > filled(h.names)
 	return h.timeIsLate(cells) && !cut && (row.opensQuoted && h.opensQuoted || numbered)
 }
 
