@@ -29,6 +29,7 @@ func followScript(t *testing.T, storeErr error, answers ...string) (asked, seen 
 			note("%s %d %d %v", r.Meter, r.Time.UnixNano(), r.Posted.UnixNano(), r.Fields)
 			return storeErr
 		},
+		Doubt:    func(d Doubt) error { note("%s %s", d.Kind, d.Start); return nil },
 		Commit:   func(c Cursor) error { note("commit %d %s", c.From.UnixNano(), c.Cluster); return nil },
 		Rollback: func(error) error { note("rollback"); return nil },
 	})
@@ -52,6 +53,12 @@ func TestFollowCommitsOnlyCompleteAnswers(t *testing.T) {
 	if refusal, _ := errors.AsType[*Error](err); refusal == nil || refusal.Status != http.StatusGone {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestFollowTellsOfADoubtAndGoesOn(t *testing.T) {
+	t.Parallel()
+	_, seen, _ := followScript(t, nil, changedRow+`,"cluster":"c","from":1,"to":9,"doubts":[{"kind":"unverified","start":"a","from":1,"to":6}],"complete":true}`)
+	assertEqual(t, seen[1:], []string{"unverified a", "commit 9 c", "rollback"})
 }
 
 func TestFollowStopsWhereItWouldSkipSomething(t *testing.T) {

@@ -14,3 +14,5 @@ In 100,000 random pairs of histories with eight replaces of six fields, it ended
 **Left to try.** A column of ranks for each field would be exact. That is a new format for annexes, their merges and the call of salvage, and was not built.
 
 **Test.** `TestASupersededCorrectionIsNeverLost` is expected to fail.
+
+**Since then.** The cluster still cannot know, but [its answers now say so](../doubts.md), and the tests demand that.

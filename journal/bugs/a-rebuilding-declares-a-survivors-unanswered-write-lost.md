@@ -23,3 +23,5 @@ A later leader could have answered a retry of them. But in a group of three that
 
 **What is left.** The deposed leader restarts too, before its copy is made. The last case of the test shows that, and is expected to fail.
 Its disk is then the same as if it had answered, and the other two had gone back: `model/answers.pml` fails with `ANSWER_AT_COMMIT`. To stay silent would widen [that silent loss](two-old-disks-drop-a-last-write.md) to rebuilt groups. So the error stays on the safe side, until that bug has a fix.
+
+**Since then.** The cluster still cannot know, but [its answers now say so](../doubts.md), and the tests demand that.

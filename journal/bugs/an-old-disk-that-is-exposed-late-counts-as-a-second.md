@@ -13,3 +13,5 @@ Every point was served, but a loss stayed declared until it was accepted.
 **Left to try.** A replica could record the boots of the peers that proved it, and control could check that none of those was exposed. That takes new fields in a copy's record and in reports.
 
 **Test.** `TestAnOldDiskThatIsExposedLateAndASecondOneAreNoLoss` is expected to fail.
+
+**Since then.** The cluster still cannot know, but [its answers now say so](../doubts.md), and the tests demand that.

@@ -12,3 +12,5 @@ More witnesses only raise the number of disks that it takes. The bucket already 
 **What could be fixed.** The loss has to show once an observer returns. It [did not always](a-new-boot-hides-an-old-disk-from-its-observer.md).
 
 **Test.** `test/known/reads-are-short-while-all-who-saw-more-are-away.py` is expected to fail.
+
+**Since then.** The cluster still cannot know, but [its answers now say so](../doubts.md), and the tests demand that.

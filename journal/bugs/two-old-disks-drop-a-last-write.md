@@ -29,3 +29,5 @@ So that disk can show a later rollback of the others only if it syncs again, aft
 **What remains possible.** A hold with a time limit would end the bug on fast disks only, for about a sixth of the throughput as measured above. It was not built with the commit index by itself.
 
 **Test.** `test/known/last-write-gives-way-after-an-unseen-rollback.py` shows the bug with the third store away, and `test/known/long/two-old-disks-drop-a-last-write-while-the-third-is-up.py` with it up. Both are expected to fail.
+
+**Since then.** The cluster still cannot know, but [its answers now say so](../doubts.md), and the tests demand that.

@@ -8,8 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/doubt"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
 	"github.com/veltra-grid/wattshed/internal/role/edits"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 )
@@ -267,5 +270,36 @@ func TestAWriteThatTwoOldDisksLetGoColdIsDisputed(test *testing.T) {
 		}
 		r.requireDoubted(lines, cluster.Disputed)
 		r.endDoubts(r.writer)
+	})
+}
+
+func TestValuesThatAGroupHasNoRoomToDisputeAreLeftOver(test *testing.T) {
+	stage(test, salvageWindow, false, func(r *ruin) {
+		r.writeOnce()
+		first, store := r.Now()-int64(time.Second), r.stores[0]
+		salvage := func(voltage float64) (leftover quarantine.Leftover) {
+			points := batch.Points{Fields: len(r.settings.Fields)}
+			for i := range int64(doubt.MaxDisputes + 5) {
+				points.Add(0, []byte("a1"), first+i, []point.Value{point.FromFloat(voltage), point.Missing, point.Missing})
+			}
+			replay := func(apply func([]byte, bool, bool) error) error { return apply(entryOf(&points), true, true) }
+			r.check(store.Name, r.ask(store, func() (err error) {
+				leftover, err = store.node.Store.Recovery.Salvage(quarantine.Surplus{Group: r.firstGroup(), Dir: "aside", DisputeClashes: true, Replay: replay})
+				return err
+			}))
+			return leftover
+		}
+		salvage(1)
+		for range 2 {
+			if left := salvage(2); left != (quarantine.Leftover{From: first + doubt.MaxDisputes, Until: first + doubt.MaxDisputes + 5}) {
+				test.Errorf("of the points from %d, %+v are left over", first, left)
+			}
+		}
+		doubts, disputes := r.awaitDoubts(r.writer, cluster.Disputed), r.disputes(r.writer)
+		if len(disputes) != doubt.MaxDisputes || slices.ContainsFunc(disputes, func(d edits.Dispute) bool { return !doubted(doubts, identity{d.Meter, d.Time}) }) {
+			test.Errorf("%d points are disputed, and a read has %v", len(disputes), doubts)
+		}
+		r.choose(r.writer, disputes, true)
+		r.awaitDoubts(r.writer)
 	})
 }

@@ -1,0 +1,63 @@
+# Answers have a third state
+
+## The problem
+
+An answer was complete, or it touched a known loss. Eight open bugs fitted neither. Each had a proof in `bugs/` that the cluster cannot know the answer, and so had been left as it was.
+
+- Two old disks, with the third store away, gave complete answers that lacked 1,500 of 2,500 acknowledged points.
+- If the third came back after those points had got other values, its copy was dropped with no word.
+- Other cases declared points "known to be missing" that were all there, or that no client had been told of.
+
+The proofs show that the cluster must serve, since a plain power cut leaves the same disks. They do not show that it must call its answer exact.
+
+## When is a read unverified?
+
+| Option | Outcome |
+|---|---|
+| Hold each write's answer until its commit is on every disk | [Built earlier](bugs/two-old-disks-drop-a-last-write.md). It cost a sixth of the throughput, and refused writes on slow disks |
+| Doubt after every leadership that is not seamless | Not built. It needs no new bit, but with one store dead, each restart of another would raise a doubt, though the third has run on and knows the answer |
+| Doubt after a **blind** leadership, none of whose voters had run on | Taken. The bit is in the leadership's id, so the lineage carries it to every later leader |
+
+The last leaves one case: a member and the witnesses go back together, and the member that runs on was out of sync. The promises list it.
+
+`model/doubts.pml` has 8,086 states. It fails if the doubt ends when the third member is heard and not when its tail is salvaged, if the next leader forgets it, if a clash is dropped, or if a page takes its points before its doubts.
+
+The outcome of the check is in the group's log. In control's view it could not have been written while control is down, and in a note on each disk it would have needed its own gossip.
+
+A plain restart of all nodes is blind too, and must show no doubt. So reads wait up to 3 s for nodes that are not known to be down. A restart with a dead store waits only if control has yet to miss it.
+
+## Where do disputed values live?
+
+| Option | Why not, or why |
+|---|---|
+| In the copy that was set aside | One disk has them. The copy pins the node's whole log, and keeps every delete `purging` |
+| In the catalog | Backups would have them, but so would old manifests, which no delete purges |
+| In the group's state, up to 10,000 | Taken. Three disks have them, a delete removes them, and the copy can go. A restore has only the stored values |
+
+A tail is offered without the copy's state, so a line that had been refused looks like one that has met another value since. Disputing at once would have flagged a point whose answer is known.
+So a tail that leaves something over is salvaged a second time, from its checkpoint. That costs a replay, and only after a clash.
+
+**A wrong turn.** At first a disputed tail was recorded as settled, like a salvaged one. `TestAnUnansweredWriteThatClashesIsNoLossAfterAPowerCut` failed: a router that cites such an entry proves that it was acknowledged, and must not be excused.
+
+**Cost.** A power cut during a write can now leave a dispute for an operator, if the retry had another value or the store stayed away until that time was cold. A clash with a committed entry used to make reads incomplete, and now only gives them a doubt.
+
+## Which losses are proven?
+
+The first rule was that a loss which names an entry is proven. But a drill's manifest names one too. So a loss is proven only by a router's acknowledgment, or by a copy that knows the entry to be committed.
+
+## Drills
+
+Nothing tells a drill at the cluster's addresses from the cluster, so the operator says it. `--drill` lays a prefix over each bucket: reads fall through, and a deletion leaves a marker. It is one type behind the bucket's interface, so no other code knows of drills.
+A read of an inherited object takes three requests. Refusing a drill's deletions would have been shorter, but its expiry and purges would then never end.
+
+## A full disk, on the way
+
+The new chore shifted the simulator's schedules, and `TestAFullStoreThatIsNeededLeavesRoomForItsLog` then failed on its seed.
+
+| Change | Seeds that fail |
+|---|--:|
+| None | 4 of 16 |
+| Only an append below 1/256 of the reserve may take of what checkpoints are owed | 1 of 24 |
+| Checkpoints are also owed the size of their last state file | 1 of 40 |
+
+Seed 7 of that test still leaves 29 kB, where it demands 32.
