@@ -3,6 +3,7 @@ package bulkexport
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -21,6 +22,7 @@ import (
 type lake struct {
 	*testing.T
 	folder
+	stores *querytest.Cluster
 	view   *cluster.View
 	reader *query.Reader
 }
@@ -29,7 +31,7 @@ func newLake(t *testing.T, format cluster.Format) *lake {
 	ids, rng := []string{"a", "b", "c"}, rand.New(rand.NewPCG(1, 1))
 	c := querytest.New(querytest.Settings(5*time.Minute), querytest.Timeline(rng, 3, ids), querytest.Points(rng, ids, 10*day, 11*day, time.Hour))
 	c.Current.Cluster, c.Current.Clock.Horizon, c.Current.Format = "c", 11*day, format
-	return &lake{t, folder{membucket.New()}, c.Current, query.NewReader(sched.Real{}, c)}
+	return &lake{t, folder{membucket.New()}, c, c.Current, query.NewReader(sched.Real{}, c)}
 }
 
 func (l *lake) plan() *plan {
@@ -46,6 +48,7 @@ func (l *lake) write(p *plan, fileBytes int64) (end *success, failure error) {
 			failure = err
 		}
 		end.Files = append(end.Files, j.state.Files...)
+		end.Warnings = withWarnings(end.Warnings, j.state.Warnings...)
 	}
 	return end, failure
 }
@@ -128,6 +131,19 @@ func TestAFullFileIsNotPutOverAKnownLoss(t *testing.T) {
 	}
 	if before.checkLosses(l.view) == nil || l.plan().checkLosses(l.view) != nil {
 		t.Error("only a plan from before the loss should be refused")
+	}
+}
+
+func TestAnExportKeepsTheDoubtsOfItsFilesWhenItIsResumed(t *testing.T) {
+	l := newLake(t, cluster.NewestFormat)
+	p := l.plan()
+	l.stores.Doubts = func(timeline.GroupID) []cluster.Doubt {
+		return []cluster.Doubt{{Kind: cluster.Unverified, To: 11 * day}}
+	}
+	first := must(l.write(p, 1))
+	l.stores.Doubts = nil
+	if resumed := must(l.write(p, 1)); len(first.Warnings) == 0 || !slices.Equal(resumed.Warnings, first.Warnings) {
+		t.Errorf("the warnings are %q, and then %q", first.Warnings, resumed.Warnings)
 	}
 }
 

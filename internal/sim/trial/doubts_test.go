@@ -17,6 +17,49 @@ import (
 	"github.com/veltra-grid/wattshed/internal/role/query"
 )
 
+// From firstClashingSeed on, two disks go back, and the points that they have forgotten get other values before the third returns.
+const firstClashingSeed = 6_000_000_001
+
+func TestNoAcknowledgedValueGivesWayInSilence(t *testing.T) {
+	requirePromises(t, firstClashingSeed-1+*firstSeed, 1+*seedCount/8)
+}
+
+func (r *ruin) clash() {
+	r.forkFor(func(func()) {
+		r.forgetLastAcks()
+		r.Sleep(r.Between(2*witnessTime, 4*witnessTime))
+		var forgotten []*entry
+		_ = r.ask(r.writer, func() (err error) { // The stores may have noticed, and wait for the third.
+			forgotten, _, err = r.survey()
+			return err
+		})
+		for _, e := range forgotten[max(0, len(forgotten)-1-r.Random.IntN(20)):] {
+			e.contested, e.winner, e.gains = true, unknown, nil
+			if r.ask(r.writer, func() error { return r.write(r.writer, []line{{entry: e, voltage: 1}}) }) == nil {
+				r.clashed = append(r.clashed, e)
+			}
+		}
+	})
+}
+
+// requireClashesKnown requires a dispute or a known loss for each point that has had two values acknowledged.
+func (r *ruin) requireClashesKnown() {
+	r.counts["points with two acknowledged values"] += len(r.clashed)
+	if len(r.clashed) == 0 {
+		return
+	}
+	r.await("telling of each clash", recoveryLimit, func() error {
+		disputes := r.disputes(r.writer)
+		for _, e := range r.clashed {
+			lost := r.writer.node.Agent.View().Lost(point.Selector{Meters: []string{e.meter}, From: e.time, To: e.time + 1})
+			if len(lost) == 0 && !slices.ContainsFunc(disputes, func(d edits.Dispute) bool { return identity{d.Meter, d.Time} == e.identity }) {
+				return fmt.Errorf("lost: %v has had two values acknowledged, and is neither disputed nor declared", e.identity)
+			}
+		}
+		return nil
+	})
+}
+
 func doubted(doubts []cluster.Doubt, id identity) bool {
 	return slices.ContainsFunc(doubts, func(d cluster.Doubt) bool { return within(d.Keys, id.meter) && d.From <= id.time && id.time < d.To })
 }

@@ -53,7 +53,9 @@ type entry struct {
 	stored time.Duration
 	winner int
 	// warmed is when a client first learned that it has its temperature.
-	warmed    time.Duration
+	warmed time.Duration
+	// contested is set once a client has sent the other voltage to a cluster that had forgotten the first. Either may then stand.
+	contested bool
 	partition uint32 // where a replica was seen to hold it
 }
 
@@ -89,6 +91,7 @@ func (e *entry) learn(voltage int, now time.Duration) error {
 	switch {
 	case voltage == unknown && e.open[0]+e.open[1] == 0 || voltage != unknown && e.open[voltage] == 0:
 		return fmt.Errorf("invented: %v is stored, though every attempt was refused", e.identity)
+	case e.contested:
 	case voltage != unknown && e.winner != unknown && e.winner != voltage:
 		return fmt.Errorf("changed: %v has had two voltages", e.identity)
 	case voltage != unknown:

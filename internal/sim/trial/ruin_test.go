@@ -48,6 +48,8 @@ type ruin struct {
 	blind bool
 	// suspects is set if the cluster can still know that it may have a loss. A read must then have a doubt in its place.
 	suspects bool
+	// clashed are the points that have had both voltages acknowledged.
+	clashed []*entry
 	// owed is how many points had been sent when a loss was first declared, or else when the ruin was over, or 0 until then.
 	// No loss excuses a later one.
 	owed int
@@ -110,6 +112,9 @@ func (t *trial) runRuin(seed uint64) {
 	r, kind := &ruin{trial: t, keptBefore: never}, kinds[seed%uint64(len(kinds))]
 	if seed >= firstLateSeed && seed < firstBacklogSeed || seed >= firstBacklogSeed && t.Chance(0.25) {
 		kind = ruinKind{lateReturn, (*ruin).returnLate}
+	}
+	if seed >= firstClashingSeed {
+		kind = ruinKind{"forgotten points sent anew", (*ruin).clash}
 	}
 	t.counts["ruin: "+kind.name]++
 	lateWindow := pick(t.World, salvageWindow, salvageWindow, shortWindow)
@@ -212,6 +217,7 @@ func (r *ruin) survey() (missing []*entry, lost []cluster.LostSpan, err error) {
 	} else if err != nil {
 		return nil, nil, err
 	}
+	r.counts["answers with doubts"] += min(1, len(answer.Doubts()))
 	r.check(r.writer.Name, tally.finish(func(*entry) bool { return true }, func(e *entry) bool {
 		missing = append(missing, e)
 		return !blind && !r.excused() && !doubted(answer.Doubts(), e.identity) && !slices.ContainsFunc(lost, func(s cluster.LostSpan) bool {
@@ -407,6 +413,7 @@ func (r *ruin) settle() {
 	if r.editing {
 		r.surveyEdits()
 	}
+	r.requireClashesKnown()
 	r.counts["points lost and declared"] += len(missing)
 	for _, e := range missing {
 		e.stored = never
