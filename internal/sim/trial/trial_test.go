@@ -314,8 +314,9 @@ func (t *trial) emptied() error {
 		}
 	}
 	return t.cold.Objects.List(t.with(cluster.Store)[0].node.Agent.View().Cluster+"/", func(name string, _ int64) error {
-		if t.editing && (strings.Contains(name, ".labels.") || strings.Contains(name, "/1/manifest-")) {
-			return nil // Labels never expire, and the first group's manifests name them.
+		isTable := strings.Contains(name, ".labels.") || strings.Contains(name, ".exchanges.")
+		if t.editing && (isTable || strings.Contains(name, "/1/manifest-")) {
+			return nil // Labels and exchanges never expire, and the first group's manifests name them.
 		}
 		return fmt.Errorf("the bucket still has %s", name)
 	})
