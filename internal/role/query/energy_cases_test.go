@@ -135,6 +135,29 @@ func TestTheManualsCasesOfEnergy(t *testing.T) {
 	}
 }
 
+// The register is so small that its return is sound after so long a standstill.
+func TestHoursOfFalseZerosAreMarkedInEveryRangeThoughTheirEndIsNoBreak(t *testing.T) {
+	const perHour = 240
+	points := readingsOf(longBegin, 15*second, seriesOf(40*perHour, func(i int) float64 {
+		if 2*perHour < i && i < 9*perHour-5 {
+			return 0
+		}
+		return float64(150_000+i*5) / 1000
+	})...)
+	c := energyCluster(kindOf(t, "register"), alternating(t, longBegin+4*oneHour), points)
+	for _, coldBelow := range []int64{longBegin - oneDay, longEnd} {
+		coolBelow(c, coldBelow)
+		for hour := range int64(12) {
+			q := query.EnergyQuery{Grouping: query.Grouping{Step: time.Hour}}
+			q.From, q.To = longBegin+hour*oneHour, longBegin+(hour+1)*oneHour
+			if rows, err := energyRows(t, c, q); math.Abs(rows[q.From].value-1.2) > 1e-9 || rows[q.From].estimated != (1 <= hour && hour < 9) {
+				t.Errorf("hour %d gives %+v: %v", hour, rows, err)
+			}
+			checkAgainstOracle(t, c, q, points, energy.Facts{}, coldBelow)
+		}
+	}
+}
+
 func TestAHoldIsHonouredExactlyOrRefused(t *testing.T) {
 	c := energyCluster(kindOf(t, "power"), alternating(t), readingsOf(longBegin+second, 15*second, slices.Repeat([]float64{3600}, 9)...))
 	q := query.EnergyQuery{Hold: 31 * time.Second}

@@ -66,9 +66,8 @@ func (r *Reader) reportsOften(ctx context.Context, q Query, margin int64) bool {
 	var often, all int
 	q.From, q.To, q.Wanted, q.Memory, q.Timeout = q.From-margin, q.From, sample, 0, min(downTimeout, cmp.Or(q.Timeout, DefaultTimeout))
 	r.eachRow(ctx, q, plan{op: opSumByMeter, survey: &survey{atEnd: true, labelsBefore: q.To}}, func(sum *Rows) bool {
-		if all++; sum.Fields[0].Counts[0] > energy.Guard {
-			often++
-		}
+		f := &sum.Fields[0]
+		often, all = often+int(flag(f.Counts[0] > energy.Guard, 1)), all+1
 		return all < sample
 	})
 	return 2*often > all

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
@@ -75,6 +77,55 @@ func FuzzMessages(f *testing.F) {
 			t.Fatal("a message of an unknown version was accepted")
 		}
 	})
+}
+
+// FuzzEnergyMessages is FuzzMessages for reports of energy, in either form. A named meter's readings all reach the router as notes.
+func FuzzEnergyMessages(f *testing.F) {
+	rng := rand.New(rand.NewPCG(3, 3))
+	c := querytest.New(querytest.Settings(time.Duration(bucket)), querytest.Timeline(rng, 1, ids), meterPoints(rng, ids[:2], false))
+	c.SetTiers(querytest.Tiers{ColdBelow: begin + 10*bucket})
+	fields := c.Current.Settings.Fields
+	c.Current.Settings.FieldKinds = cluster.FieldKinds{fields[0]: {Quantity: point.Power}, fields[2]: {Quantity: point.Register, Rate: 500, Slack: 1}}
+	ask := func(ctx context.Context, call func([]byte) ([]byte, error)) {
+		for _, c.Current.Format = range []cluster.Format{cluster.FormatSteps - 1, cluster.FormatSteps} {
+			for field := 0; field <= 2; field += 2 {
+				q := query.EnergyQuery{Field: field, Grouping: query.Grouping{Step: time.Duration(bucket)}}
+				q.Meters, q.From, q.To, q.Timeout = slices.Sorted(slices.Values(ids[:2])), begin, end, 20*time.Millisecond
+				if a, err := query.NewReader(sched.Real{}, pagesTapped{tapped{c, call}}).Energy(ctx, q); err == nil {
+					for rows, _ := a.Next(); rows != nil; rows, _ = a.Next() {
+						continue
+					}
+					a.Close()
+				}
+			}
+		}
+	}
+	var seeds [][]byte
+	var adding sync.Mutex
+	ask(f.Context(), func(request []byte) ([]byte, error) {
+		page, err := c.CallGroup(1, rpc.KindQuery, 0, request)
+		adding.Lock()
+		defer adding.Unlock()
+		seeds = append(seeds, request, page)
+		return page, err
+	})
+	for _, seed := range seeds {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, message []byte) {
+		_, _ = c.CallGroup(1, rpc.KindQuery, 0, message) // It may refuse it.
+		ask(t.Context(), func([]byte) ([]byte, error) { return message, nil })
+	})
+}
+
+// pagesTapped is a tapped cluster that answers for its labels itself.
+type pagesTapped struct{ tapped }
+
+func (c pagesTapped) CallGroup(id timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	if kind == rpc.KindLabels {
+		return c.Cluster.CallGroup(id, kind, timeout, body...)
+	}
+	return c.tapped.CallGroup(id, kind, timeout, body...)
 }
 
 func TestNoticesThatNeverEndDoNotOutlastTheTimeout(t *testing.T) {

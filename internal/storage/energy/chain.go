@@ -3,6 +3,7 @@ package energy
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 	"unsafe"
 
@@ -26,6 +27,8 @@ type Link struct {
 	Guessed, Booked bool
 
 	doubted bool
+	// catchesUp is set if its step is sound only because the total had stood still. It may be the end of a false standstill.
+	catchesUp bool
 	// kept, unless it is 0, is where the chain's kept readings of this Link end. They have this scale.
 	kept  int32
 	scale int8
@@ -107,6 +110,7 @@ func (n *chain) judge(before, l *Link) {
 	if l.Verdict == Open {
 		if adds, sound := n.step(before.Reading, l.Reading, min(before.StillSince, before.Time)); sound {
 			l.Verdict = Sound
+			l.catchesUp = before.StillSince < before.Time && math.Abs(adds.Float()) > n.limit(n.rateAt(l.Time), l.Time-before.Time)
 			l.take(adds)
 		}
 	}
@@ -284,6 +288,10 @@ func (n *chain) Lacks(r *Remainder, of, read point.Span) (_, _ bool) {
 		steps, sides = 0, of
 	case broken:
 		steps, sides = contextSteps, point.Span{From: earlier(of.From, contextTime), To: later(of.To, contextTime)}
+	}
+	// A standstill that ends by catching up may have begun with a break.
+	if i := slices.IndexFunc(links, func(l Link) bool { return l.Parts != Parts{} }); i > 0 && links[i].catchesUp && links[i].Time > of.From {
+		sides.From = min(sides.From, earlier(links[i].Time, longestSpell+1))
 	}
 	var before, after int64
 	for i := 1; i < len(links) && links[i].Time <= of.From && before < steps; i++ {

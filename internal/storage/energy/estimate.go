@@ -3,6 +3,7 @@ package energy
 import (
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
@@ -19,6 +20,8 @@ type verdicts struct {
 	breaks []Break
 	// broken has the index of each break's Link, and unanswered of those that no short detour explains.
 	broken, unanswered []int
+	// ends is room for the Links that may end a long detour.
+	ends []int
 	// positions has the number of steps up to the end of each Link, and counted the import plus export of the sound ones.
 	positions []int64
 	counted   []Amount
@@ -110,7 +113,7 @@ func (n *chain) isLikelier(links []Link, i, j, k int) bool {
 }
 
 // wayBack returns the first Link that ends a detour from the break with an index, and after how many steps, or else 0 and no end of those.
-// Beyond the guard, only a break within a day will do.
+// Beyond the guard, it must come within a day, and be a break or catch up after a standstill that lasted since this one.
 func (n *chain) wayBack(links []Link, b int) (last int, steps int64) {
 	i := n.broken[b]
 	for j := i + 1; j < len(links) && n.positions[j]-n.positions[i] <= Guard; j++ {
@@ -118,7 +121,12 @@ func (n *chain) wayBack(links []Link, b int) (last int, steps int64) {
 			return j, n.positions[j] - n.positions[i]
 		}
 	}
-	for _, j := range n.broken[b+1 : min(len(n.broken), b+1+mostAhead)] {
+	n.ends = append(n.ends[:0], n.broken[b+1:min(len(n.broken), b+1+mostAhead)]...)
+	moves := i + sort.Search(len(links)-i, func(d int) bool { return n.counted[i+d] != n.counted[i] })
+	if at, _ := slices.BinarySearch(n.ends, moves); moves < len(links) && links[moves].catchesUp {
+		n.ends = slices.Insert(n.ends, at, moves)
+	}
+	for _, j := range n.ends {
 		if links[j].Time-links[i].Time > longestSpell {
 			break
 		}

@@ -228,7 +228,7 @@ func (n *holder) AddRow(row *Row) {
 	n.add(first)
 	if sum := n.at(first.Time); sum != nil {
 		switch length := last.Time - first.Time; {
-		case n.madeAs(flow) == n.Kind.Quantity:
+		case n.madeAs(flow) == n.Kind.Quantity, n.madeAs(flow).IsInterval() && n.Kind.Quantity.IsInterval():
 			sum.add(partsOf(flow))
 			sum.cover(length)
 		case n.Kind.Quantity.IsInterval():

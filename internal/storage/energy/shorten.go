@@ -36,7 +36,7 @@ func (n *chain) refine() {
 			continue
 		}
 		head, tail := max(0, Guard-behind), max(0, Guard-ahead[i])
-		far := head+tail == 0 && (l.Booked || !l.Guessed && !run[i-1].Guessed)
+		far := head+tail == 0 && (l.Booked || !l.Guessed && !run[i-1].Guessed && !l.catchesUp)
 		switch {
 		case far && mayJoin && n.join(&out[len(out)-2], &out[len(out)-1], l):
 		case far || l.kept == 0:

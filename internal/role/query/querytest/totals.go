@@ -86,14 +86,13 @@ func (m *total) isDetour(i, j int) bool {
 
 // wayBack returns the first step that ends a detour from a break, or 0.
 func (m *total) wayBack(i int) int {
-	for j, tried := i+1, 0; j < len(m.readings); j++ {
-		if m.broken[j] {
-			tried++
+	for j, tried, still := i+1, 0, true; j < len(m.readings) && (j <= i+guard || m.readings[j].time-m.readings[i].time <= day); j++ {
+		a, b := m.readings[j-1], m.readings[j]
+		catchesUp := still && math.Abs(m.adds[j]) > m.Slack+cmp.Or(factAt(m.facts.Rates, b.time), m.Rate)*time.Duration(b.time-a.time).Hours()
+		if still = still && (m.broken[j] || m.adds[j] == 0); m.broken[j] {
+			tried, catchesUp = tried+1, false
 		}
-		if j > i+guard && (tried > 64 || m.readings[j].time-m.readings[i].time > day) {
-			break
-		}
-		if (j <= i+guard || m.broken[j]) && m.isDetour(i, j) {
+		if (j <= i+guard || m.broken[j] && tried <= 64 || catchesUp) && m.isDetour(i, j) {
 			return j
 		}
 	}
