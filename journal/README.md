@@ -13,6 +13,8 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [in-sync](in-sync.md) | How is one old disk made harmless, and when must a group wait? |
 | [pledges-on-proof](pledges-on-proof.md) | How do pledges, and control's start, do without timers? |
 | [wrong-clocks](wrong-clocks.md) | How is data kept from ageing by a wrong clock, however long that lasts? |
+| [late-uploads](late-uploads.md) | How does a late upload bring back no erased value? |
+| [ask-first](ask-first.md) | Where does an order ask, in place of guessing: backups and deletes, tickets, loans and `--max-age`? |
 | [commands-refuse](commands-refuse.md) | What do `restore`, `recover` and `init` do where they used to guess? |
 | [repair-reads-what-survives](repair-reads-what-survives.md) | How does repair do without one fragile record? |
 | [retired-names](retired-names.md), [folded-request-ids](folded-request-ids.md) | How are a retirement, and a request's answer, kept for good? |

@@ -34,8 +34,9 @@ type Bucket struct {
 	// follows. It may carry the first out at any time.
 	Gateway func(name string, put func() error) (kept bool)
 
-	world  *World
-	doubts bucket.Doubts
+	world *World
+	// stragglers has the conditional uploads that their senders have had no answer to, or have yet to have one to.
+	stragglers []*func() error
 }
 
 // NewBucket returns an empty, healthy cold store.
@@ -64,30 +65,45 @@ func (b *Bucket) Put(name string, data io.Reader, size int64) error {
 	if _, err := io.ReadFull(data, object); err != nil {
 		return err
 	}
-	return b.upload(name, func() error { return b.Objects.Put(name, bytes.NewReader(object), size) })
+	_, err := b.upload(name, func() error { return b.Objects.Put(name, bytes.NewReader(object), size) })
+	return err
 }
 
 // PutNew implements bucket.Bucket.
 func (b *Bucket) PutNew(name string, data []byte) error {
-	object := slices.Clone(data)
-	return b.upload(name, func() error { return b.Objects.PutNew(name, object) })
-}
-
-// upload is a request that may still arrive long after it has failed.
-func (b *Bucket) upload(name string, put func() error) error {
-	kept := b.Gateway != nil && b.Gateway(name, put)
-	err := b.request(put)
-	if kept || err != nil {
-		b.doubts.Note(name, Epoch.Add(b.world.Elapsed()))
-	}
-	if w := b.world; err != nil && w.Chance(0.3) {
-		w.after(w.Between(0, maxLatePut), func() { _ = put() })
-	}
+	_, err := b.PutNewTracked(name, data)
 	return err
 }
 
-// Unanswered implements bucket.Doubting.
-func (b *Bucket) Unanswered() []bucket.Upload { return b.doubts.At(Epoch.Add(b.world.Elapsed())) }
+// PutNewTracked implements bucket.Tracking.
+func (b *Bucket) PutNewTracked(name string, data []byte) (unanswered bool, _ error) {
+	object := slices.Clone(data)
+	put := func() error { return b.Objects.PutNew(name, object) }
+	b.stragglers = append(b.stragglers, &put)
+	unanswered, err := b.upload(name, put)
+	if !unanswered {
+		b.stragglers = slices.DeleteFunc(b.stragglers, func(other *func() error) bool { return other == &put })
+	}
+	return unanswered, err
+}
+
+// DeliverStragglers carries out each conditional upload that has gone unanswered so far, also if its sender has died. It returns their number.
+func (b *Bucket) DeliverStragglers() int {
+	for _, put := range b.stragglers {
+		_ = (*put)() // It is for the caller to see what came of it.
+	}
+	return len(b.stragglers)
+}
+
+// upload is a request that may still arrive long after it has failed.
+func (b *Bucket) upload(name string, put func() error) (unanswered bool, _ error) {
+	kept := b.Gateway != nil && b.Gateway(name, put)
+	err := b.request(put)
+	if w := b.world; err != nil && w.Chance(0.3) {
+		w.after(w.Between(0, maxLatePut), func() { _ = put() })
+	}
+	return kept || err != nil, err
+}
 
 // ReadAt implements bucket.Bucket.
 func (b *Bucket) ReadAt(name string, p []byte, off int64) error {

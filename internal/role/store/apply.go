@@ -9,7 +9,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
-	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 // Apply applies one entry of the log, also during a replica's replay, and returns how many points it stored. For an entry of points, the
@@ -108,7 +107,6 @@ const voidPosting = "void"
 func (m *machine) applyEdit(edit []byte) (answer []byte, err error) {
 	before := m.engine.Catalog()
 	answer, err = m.engine.Edit(edit)
-	m.store.tier.NoteEdit(objstore.Folder(m.store.agent.View().Cluster, m.replica.Group), before, m.engine.Catalog())
 	if below := m.engine.Catalog().Below; below > before.Below {
 		m.mu.Lock()
 		m.extents.dropBelow(below)

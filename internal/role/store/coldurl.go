@@ -48,13 +48,16 @@ func (c *currentBucket) List(prefix string, visit func(name string, size int64) 
 	return c.call(func(b bucket.Bucket) error { return b.List(prefix, visit) })
 }
 
-func (c *currentBucket) Unanswered() []bucket.Upload {
-	b, _ := c.current() // One that does not open has had no upload.
-	return bucket.Unanswered(b)
+func (c *currentBucket) BlankBeside(name, required string) error {
+	return c.call(func(b bucket.Bucket) error { return bucket.BlankBeside(b, name, required) })
 }
 
-func (c *currentBucket) VoidUploads(folder string) error {
-	return c.call(func(b bucket.Bucket) error { return bucket.VoidUploads(b, folder) })
+func (c *currentBucket) PutNewTracked(name string, data []byte) (bool, error) {
+	b, err := c.current()
+	if err != nil {
+		return false, err
+	}
+	return bucket.PutNewTracked(b, name, data)
 }
 
 func (c *currentBucket) KeepsVersions() bool {

@@ -2,6 +2,7 @@
 package bucket
 
 import (
+	"bytes"
 	"errors"
 	"io"
 )
@@ -36,6 +37,8 @@ type Bucket interface {
 type Conditional interface {
 	// DeleteBeside is Delete, but such a service refuses it unless the object required exists when the request arrives.
 	DeleteBeside(name, required string) error
+	// BlankBeside is Blank, under the same condition.
+	BlankBeside(name, required string) error
 }
 
 // DeleteBeside uses that method of a bucket that has it, and otherwise Delete.
@@ -44,6 +47,17 @@ func DeleteBeside(b Bucket, name, required string) error {
 		return conditional.DeleteBeside(name, required)
 	}
 	return b.Delete(name)
+}
+
+// Blank replaces an object by an empty one. Unlike a deletion, that keeps a late PutNew from bringing its bytes back.
+func Blank(b Bucket, name string) error { return b.Put(name, bytes.NewReader(nil), 0) }
+
+// BlankBeside uses that method of a bucket that has it, and otherwise Blank.
+func BlankBeside(b Bucket, name, required string) error {
+	if conditional, ok := b.(Conditional); ok {
+		return conditional.BlankBeside(name, required)
+	}
+	return Blank(b, name)
 }
 
 // Seeking is a Bucket that can begin a listing at any name.

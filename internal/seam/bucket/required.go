@@ -1,12 +1,15 @@
 package bucket
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"net/url"
+
+	"github.com/minio/minio-go/v7"
 )
 
-// RequiredHeader names, escaped as in a query, the key of an object without which a cold-store refuses a DELETE. S3 has no
+// RequiredHeader names, escaped as in a query, the key of an object without which a cold-store refuses a DELETE or a PUT. S3 has no
 // condition on another object, and other services ignore it.
 const RequiredHeader = "X-Wattshed-Witness"
 
@@ -17,6 +20,12 @@ func (s *S3) DeleteBeside(name, required string) error {
 	ctx, cancel := callContext()
 	defer cancel()
 	return s.describe("delete", name, s.removeWithin(context.WithValue(ctx, requiredKey{}, s.folder+required), name, ""))
+}
+
+// BlankBeside implements Conditional.
+func (s *S3) BlankBeside(name, required string) error {
+	ctx := context.WithValue(context.Background(), requiredKey{}, s.folder+required)
+	return s.put(ctx, name, bytes.NewReader(nil), 0, minio.PutObjectOptions{}, func(error) {})
 }
 
 // withRequired adds RequiredHeader, since the library has no option for it.

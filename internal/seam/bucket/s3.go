@@ -55,8 +55,6 @@ type S3 struct {
 	versioning atomic.Bool
 	patience   time.Duration // callTimeout, which tests lower
 	pacer      pacer
-	doubts     Doubts
-	epoch      *atomic.Pointer[string] // the last that the service gave, if it is a cold-store
 }
 
 // OpenS3 prepares a client for http[s]://HOST[:PORT]/BUCKET[/PREFIX] without contacting it. HTTPS trusts
@@ -88,19 +86,18 @@ func OpenVetted(address string, roots *x509.CertPool, vet Vet) (*S3, error) {
 	if roots, err = withBundle(roots); err != nil {
 		return nil, err
 	}
-	epoch := new(atomic.Pointer[string])
 	core, err := minio.NewCore(u.Host, &minio.Options{
 		Creds:      keyChain(),
 		Secure:     u.Scheme == "https",
 		Region:     cmp.Or(s3utils.GetRegionFromURL(*u), os.Getenv("AWS_REGION"), "us-east-1"),
 		MaxRetries: maxAttempts,
-		Transport:  &yielding{RoundTripper: checkedListings{withRequired{withDoubts{withEpochs{vetted{newTransport(roots), vet}, epoch}}}}},
+		Transport:  &yielding{RoundTripper: checkedListings{withRequired{withTracking{vetted{newTransport(roots), vet}}}}},
 	})
 	if err != nil {
 		return nil, fmt.Errorf("cold URL %s: %w", address, err)
 	}
 	core.SetS3EnableDualstack(strings.Contains(u.Host, ".dualstack.")) // The library would swap Amazon's host for one that a firewall may not know.
-	s := &S3{core: core, bucket: name, folder: folder, patience: callTimeout, epoch: epoch}
+	s := &S3{core: core, bucket: name, folder: folder, patience: callTimeout}
 	s.pacer.ping = s.ping
 	return s, nil
 }
@@ -131,7 +128,7 @@ func (s *S3) Create() error {
 	exists, err := s.core.BucketExists(ctx, s.bucket)
 	if s.folder != "" && minio.ToErrorResponse(err).StatusCode == http.StatusForbidden {
 		exists, err = true, nil
-		for object := range s.core.Client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.folder, MaxKeys: 1}) {
+		for object := range s.core.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.folder, MaxKeys: 1}) {
 			err = object.Err
 			break
 		}
@@ -184,7 +181,7 @@ func (s *S3) put(wanted context.Context, name string, data io.Reader, size int64
 		if size >= PlacedUpload && time.Since(began) < uploadPatience {
 			ctx.stalled.Reset(s.patience + (maxAttempts+1)*longestPause) // Its pauses are no stall.
 		}
-		info, err := s.core.Client.PutObject(s.doubting(ctx, name), s.bucket, s.folder+name, io.NewSectionReader(source, start, size), size, options)
+		info, err := s.core.Client.PutObject(withValues{ctx, wanted}, s.bucket, s.folder+name, io.NewSectionReader(source, start, size), size, options)
 		if info.VersionID != "" {
 			s.versioning.Store(true)
 		}

@@ -5,85 +5,57 @@ import (
 	"errors"
 	"net"
 	"net/http"
-	"slices"
-	"sync"
-	"time"
+	"sync/atomic"
 )
 
-// Doubting is a Bucket that remembers the uploads which its service may still carry out. A Put that has succeeded can have left some, in
-// its earlier attempts.
-type Doubting interface {
-	// Unanswered returns those of the newest MaxUnanswered names, the oldest first.
-	Unanswered() []Upload
+// Tracking is a Bucket that makes several attempts at an upload, and so can succeed while an earlier one is still on its way.
+type Tracking interface {
+	// PutNewTracked is PutNew that also reports whether any attempt got no answer from the service itself. That one may yet arrive.
+	PutNewTracked(name string, data []byte) (unanswered bool, _ error)
 }
 
-// MaxUnanswered bounds the memory of a Doubting bucket.
-const MaxUnanswered = 4096
-
-// Upload is the last attempt to put an object that got no answer from the service itself. Age is how long ago it ended.
-type Upload struct {
-	Name string
-	Age  time.Duration
-}
-
-// Unanswered uses that method of a bucket that has it.
-func Unanswered(b Bucket) []Upload {
-	if doubting, ok := b.(Doubting); ok {
-		return doubting.Unanswered()
+// PutNewTracked uses that method of a bucket that has it. In any other, each failure counts as unanswered.
+func PutNewTracked(b Bucket, name string, data []byte) (unanswered bool, _ error) {
+	if tracking, ok := b.(Tracking); ok {
+		return tracking.PutNewTracked(name, data)
 	}
-	return nil
+	err := b.PutNew(name, data)
+	return err != nil, err
 }
 
-// Doubts is the memory of a Doubting bucket. The zero Doubts is ready, and safe for concurrent use.
-type Doubts struct {
-	mu  sync.Mutex
-	all []doubt
+type unansweredKey struct{}
+
+// PutNewTracked implements Tracking.
+func (s *S3) PutNewTracked(name string, data []byte) (bool, error) {
+	unanswered := new(atomic.Bool)
+	err := s.PutNewWhile(context.WithValue(context.Background(), unansweredKey{}, unanswered), name, data, func(error) {})
+	return unanswered.Load(), err
 }
 
-type doubt struct {
-	name  string
-	ended time.Time
-}
+// withTracking sees each attempt, since the library repeats them without a word.
+type withTracking struct{ http.RoundTripper }
 
-// Note adds an attempt that has just ended.
-func (d *Doubts) Note(name string, now time.Time) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.all = append(slices.DeleteFunc(d.all, func(old doubt) bool { return old.name == name }), doubt{name, now})
-	d.all = d.all[max(0, len(d.all)-MaxUnanswered):]
-}
-
-// At returns what Unanswered gives at some time.
-func (d *Doubts) At(now time.Time) (uploads []Upload) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for _, one := range d.all {
-		uploads = append(uploads, Upload{one.name, now.Sub(one.ended)})
-	}
-	return uploads
-}
-
-// Unanswered implements Doubting.
-func (s *S3) Unanswered() []Upload { return s.doubts.At(time.Now()) }
-
-type doubtKey struct{}
-
-// doubting returns the context for the attempts to put an object.
-func (s *S3) doubting(ctx context.Context, name string) context.Context {
-	return context.WithValue(ctx, doubtKey{}, func() { s.doubts.Note(name, time.Now()) })
-}
-
-// withDoubts sees each attempt, since the library repeats them without a word.
-type withDoubts struct{ http.RoundTripper }
-
-func (w withDoubts) RoundTrip(r *http.Request) (*http.Response, error) {
+func (w withTracking) RoundTrip(r *http.Request) (*http.Response, error) {
 	answer, err := w.RoundTripper.RoundTrip(r)
-	note, upload := r.Context().Value(doubtKey{}).(func())
-	if failure, ok := errors.AsType[*net.OpError](err); !upload || ok && failure.Op == "dial" {
+	unanswered, tracked := r.Context().Value(unansweredKey{}).(*atomic.Bool)
+	if failure, ok := errors.AsType[*net.OpError](err); !tracked || ok && failure.Op == "dial" {
 		return answer, err
 	}
 	if err != nil || answer.StatusCode == http.StatusBadGateway || answer.StatusCode == http.StatusGatewayTimeout {
-		note()
+		unanswered.Store(true)
 	}
 	return answer, err
+}
+
+// withValues is a context that also has the values of another.
+type withValues struct {
+	context.Context
+	other context.Context
+}
+
+func (c withValues) Value(key any) any {
+	if value := c.Context.Value(key); value != nil {
+		return value
+	}
+	return context.WithoutCancel(c.other).Value(key)
 }

@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-func TestAPutThatSucceedsRemembersItsUnansweredAttempts(t *testing.T) {
+func TestAnUploadThatSucceedsTellsOfItsUnansweredAttempts(t *testing.T) {
 	var tried sync.Map
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_, _ = io.Copy(io.Discard, r.Body)
@@ -26,12 +26,12 @@ func TestAPutThatSucceedsRemembersItsUnansweredAttempts(t *testing.T) {
 	}))
 	defer server.Close()
 	s, err := OpenS3(server.URL+"/bucket/folder", nil)
-	for _, name := range []string{"plain", "cut", "refused", "gateway"} {
-		if err == nil {
-			err = s.Put(name, strings.NewReader("x"), 1)
-		}
+	if err != nil {
+		t.Fatal(err)
 	}
-	if got := s.Unanswered(); err != nil || len(got) != 2 || got[0].Name != "cut" || got[1].Name != "gateway" {
-		t.Errorf("it remembers %v: %v", got, err)
+	for name, want := range map[string]bool{"plain": false, "cut": true, "refused": false, "gateway": true} {
+		if unanswered, err := s.PutNewTracked(name, []byte("x")); err != nil || unanswered != want {
+			t.Errorf("%s: unanswered is %t, and the error %v", name, unanswered, err)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package coldstore
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"io"
@@ -29,8 +30,7 @@ const largeSyncsAtOnce = 2
 // directory keeps each object as the file BUCKET/KEY. It reaches files only through an os.Root, so
 // no name or symbolic link leads outside it.
 type directory struct {
-	epochs *epochs
-	root   *os.Root
+	root *os.Root
 	// uploads is uploadsDir, or a longer name if the disk cannot read that folder.
 	uploads string
 	// naming is held alone to remove empty folders or to take a name that must be new, and shared to put any other file.
@@ -53,7 +53,7 @@ func openDirectory(dir string) (*directory, error) {
 	if err != nil {
 		return nil, errors.Join(err, root.Close())
 	}
-	return &directory{epochs: newEpochs(), root: root, uploads: uploads, largeSyncs: make(chan struct{}, largeSyncsAtOnce)}, nil
+	return &directory{root: root, uploads: uploads, largeSyncs: make(chan struct{}, largeSyncsAtOnce)}, nil
 }
 
 // isMissing also covers a path that leads through a file.
@@ -78,14 +78,14 @@ func (d *directory) checkBucket(bucket string) error {
 
 // put makes the object appear whole and durable, if its content reads to the end without an error. With onlyNew it
 // replaces no object.
-func (d *directory) put(name string, content io.Reader, onlyNew bool, epoch string) error {
+func (d *directory) put(name string, content io.Reader, onlyNew bool) error {
 	upload := path.Join(d.uploads, rand.Text())
 	err := d.root.MkdirAll(d.uploads, 0o700)
 	if err == nil {
 		err = d.writeSynced(upload, content)
 	}
 	if err == nil {
-		err = d.publish(upload, name, onlyNew, epoch)
+		err = d.publish(upload, name, onlyNew)
 	}
 	if err != nil {
 		// An upload that stays behind goes at the next start.
@@ -111,7 +111,17 @@ func (d *directory) writeSynced(name string, content io.Reader) error {
 	return file.Sync()
 }
 
-func (d *directory) publish(upload, name string, onlyNew bool, epoch string) error {
+// publish syncs outside the lock, since nearly every upload must be new. A name that is taken is synced too, because the refused
+// sender may find its own bytes there, and take them to be durable.
+func (d *directory) publish(upload, name string, onlyNew bool) error {
+	err := d.rename(upload, name, onlyNew)
+	if err != nil && !errors.Is(err, errExists) {
+		return err
+	}
+	return cmp.Or(d.syncParents(name), err)
+}
+
+func (d *directory) rename(upload, name string, onlyNew bool) error {
 	if onlyNew {
 		d.naming.Lock()
 		defer d.naming.Unlock()
@@ -124,9 +134,6 @@ func (d *directory) publish(upload, name string, onlyNew bool, epoch string) err
 		d.naming.RLock()
 		defer d.naming.RUnlock()
 	}
-	if !d.epochs.admits(name, epoch) {
-		return errVoided
-	}
 	err := d.root.MkdirAll(path.Dir(name), 0o700)
 	if err == nil {
 		err = d.root.Rename(upload, name)
@@ -134,17 +141,7 @@ func (d *directory) publish(upload, name string, onlyNew bool, epoch string) err
 	if errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.EISDIR) || errors.Is(err, fs.ErrExist) {
 		return errKeyClash
 	}
-	if err != nil {
-		return err
-	}
-	return d.syncParents(name)
-}
-
-// voidUploads returns once no upload of an earlier epoch can appear in a folder.
-func (d *directory) voidUploads(folder string) {
-	d.naming.Lock()
-	defer d.naming.Unlock()
-	d.epochs.void(folder)
+	return err
 }
 
 // syncParents syncs every folder above the name. One that existed already needs it too, because a

@@ -36,7 +36,6 @@ var (
 	errTooLarge     = refusal(http.StatusBadRequest, "EntityTooLarge", "an object holds at most 5 GiB")
 	errSignature    = refusal(http.StatusForbidden, "AccessDenied", "the request is not signed with the cold store's AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	errSkewed       = refusal(http.StatusForbidden, "RequestTimeTooSkewed", "the request's time is more than 15 minutes from the cold store's")
-	errVoided       = refusal(http.StatusRequestTimeout, "RequestTimeout", "the upload began before the cold store restarted, or its folder was checked for erased values; send it again")
 	errUnsupported  = refusal(http.StatusNotImplemented, "NotImplemented", "cold-store supports creating a bucket, whole uploads with no condition but If-None-Match: *, reads, deletes and ListObjectsV2 without a delimiter")
 )
 

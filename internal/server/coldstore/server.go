@@ -91,7 +91,6 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) error {
 	if s.config.Admitted != nil {
 		s.config.Admitted(r)
 	}
-	s.tellEpoch(w)
 	s.allowTime(w, min(r.ContentLength, maxObjectBytes))
 	bucket, key, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
 	if s3utils.CheckValidBucketNameStrict(bucket) != nil {
@@ -107,25 +106,11 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) error {
 	case key != "":
 		return s.serveObject(w, r, bucket, key)
 	case r.Method == http.MethodHead:
-		return s.voidUploads(w, r, bucket)
+		return nil
 	case r.Method == http.MethodGet && r.URL.Query().Get("list-type") == "2":
 		return s.list(w, r.URL.Query(), bucket)
 	}
 	return errUnsupported
-}
-
-func (s *Server) tellEpoch(w http.ResponseWriter) {
-	w.Header().Set(bucket.EpochHeader, s.dir.epochs.current())
-}
-
-// voidUploads does what a request's bucket.VoidHeader asks, if it has one.
-func (s *Server) voidUploads(w http.ResponseWriter, r *http.Request, bucketName string) error {
-	folder, err := keyIn(r, bucket.VoidHeader)
-	if folder != "" {
-		s.dir.voidUploads(bucketName + "/" + folder)
-		s.tellEpoch(w)
-	}
-	return err
 }
 
 // keyIn returns the key that a header names, or "".
@@ -154,6 +139,9 @@ func (s *Server) serveObject(w http.ResponseWriter, r *http.Request, bucket, key
 	case r.Method == http.MethodGet || r.Method == http.MethodHead:
 		return s.get(w, r, name)
 	case r.Method == http.MethodPut:
+		if err := s.checkRequired(r, bucket); err != nil {
+			return err
+		}
 		return s.put(w, r, name)
 	case r.Method == http.MethodDelete:
 		if err := s.checkRequired(r, bucket); err != nil {
@@ -168,7 +156,7 @@ func (s *Server) serveObject(w http.ResponseWriter, r *http.Request, bucket, key
 	return errUnsupported
 }
 
-// checkRequired refuses a deletion if the bucket lacks the object that the request requires. So a deletion that was
+// checkRequired refuses a request if the bucket lacks the object that it requires. So a deletion or a blanking that was
 // delayed cannot hit an older copy of the bucket that has been put back meanwhile.
 func (s *Server) checkRequired(r *http.Request, bucketName string) error {
 	key, err := keyIn(r, bucket.RequiredHeader)
@@ -218,8 +206,7 @@ func (s *Server) put(w http.ResponseWriter, r *http.Request, name string) error 
 	}
 	defer leave()
 	body := &checkedBody{body: s.whileMoving(w, placed, r.ContentLength), sum: md5.New(), want: digest}
-	err = s.dir.put(name, body, condition == "*", r.Header.Get(bucket.EpochHeader))
-	if s.tellEpoch(w); err != nil {
+	if err := s.dir.put(name, body, condition == "*"); err != nil {
 		return err
 	}
 	w.Header().Set("ETag", strconv.Quote(hex.EncodeToString(digest)))

@@ -31,6 +31,11 @@ func (d delaying) Put(name string, data io.Reader, size int64) error {
 	return d.Bucket.Put(name, data, size)
 }
 
+func (d delaying) PutNew(name string, data []byte) error {
+	d.before(name)
+	return d.Bucket.PutNew(name, data)
+}
+
 // writeAt has both meters report some fields.
 func (s *saver) writeAt(at int64, more string) {
 	s.run("writing", func(h *host) error {

@@ -31,12 +31,15 @@ var bucketFaults = []fault{
 	{"drill on copied disks", (*trial).drill},
 }
 
-// contents is a copy of a bucket's objects, by name.
+// contents is a copy of a bucket's objects, by name. It lacks the cold tier's blanks, which hold nothing.
 type contents map[string][]byte
 
 func contentsOf(b bucket.Bucket) contents {
 	c := contents{}
 	_ = b.List("", func(name string, size int64) error { // A bucket in memory does not fail.
+		if o, ofTier := objstore.ParseName(name); ofTier && !o.Manifest && size == 0 {
+			return nil
+		}
 		c[name] = make([]byte, size)
 		return b.ReadAt(name, c[name], 0)
 	})

@@ -53,6 +53,8 @@ type takingNoObject struct{ bucket.Bucket }
 
 func (takingNoObject) Put(string, io.Reader, int64) error { return errors.New("the bucket is full") }
 
+func (takingNoObject) PutNew(string, []byte) error { return errors.New("the bucket is full") }
+
 func TestAColdStoreThatFailsHoldsUpNoTwoOfThreeBareNodes(test *testing.T) {
 	for name, fail := range map[string]func(*trial){
 		"it refuses":  func(t *trial) { t.cold.Failure = 1 },

@@ -150,6 +150,10 @@ func (t *trial) awaitPurge() {
 		}
 		return err
 	})
+	// A bucket that was put back has lost the blanks that keep those out, and a lost history's intents are lost with it.
+	if t.counts["fault: old copy of the bucket"] == 0 && !t.hasOtherHistory() {
+		t.counts["uploads that arrived after a purge"] += t.cold.DeliverStragglers()
+	}
 	remains := editors.Read{Start: t.Now(), End: t.Now(), Asked: editors.Question{Call: editors.Remains}}
 	contentsOf(t.cold.Objects).eachSummary(func(_ string, s *point.Summaries) {
 		for i := range s.Times {
@@ -161,10 +165,15 @@ func (t *trial) awaitPurge() {
 	t.checkEdits(remains)
 }
 
+// hasOtherHistory reports whether a drill, a move or a lost history may have written to the bucket.
+func (t *trial) hasOtherHistory() bool {
+	rebuilt := slices.ContainsFunc(t.anyRouter().node.Agent.View().Groups, func(g cluster.Group) bool { return g.RebuiltAt != 0 })
+	return rebuilt || t.disaster.drilled > 0 || t.counts["fault: move"] > 0
+}
+
 // removeKeptObject takes the manual's step for an object that a drill, a move or a lost history has left.
 func (t *trial) removeKeptObject(name string) {
-	rebuilt := slices.ContainsFunc(t.anyRouter().node.Agent.View().Groups, func(g cluster.Group) bool { return g.RebuiltAt != 0 })
-	if rebuilt || t.disaster.drilled > 0 || t.counts["fault: move"] > 0 {
+	if t.hasOtherHistory() {
 		t.check("removing a kept object", t.cold.Objects.Delete(name))
 		t.counts["edits: purges that needed an operator"] = 1
 	}

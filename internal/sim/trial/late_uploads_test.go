@@ -1,13 +1,17 @@
 package trial
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/importer"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 // eraseDuringUpload imports a secret reading of cold time. It deletes that as soon as the upload of its summary has reached a gateway.
@@ -64,27 +68,48 @@ func TestAnUploadThatGotNoAnswerLeavesNoErasedValue(t *testing.T) {
 			arrive = put
 			return true
 		})
-		p.requireSweptAfter(arrive)
-	}, sweptSoon)
+		p.requireRefused(arrive)
+		p.requireNoBlankAfter(10 * time.Minute)
+	}, expiredSoon)
 }
 
-func TestADeleteWaitsForTheUploadOfALeaderThatDied(t *testing.T) {
-	inPoster(t, 30*time.Second, posterURL, func(p *poster) {
-		p.eraseDuringUpload(func(func() error) bool {
-			p.Sleep(time.Hour)
-			return false
-		}).machine.CutPower()
-		p.Sleep(50 * time.Second) // nearly a grace period
-		p.requirePurging("may yet arrive")
-		p.awaitPurged(func() { p.Sleep(time.Second) })
-	}, sweptSoon)
+func TestTheUploadOfALeaderThatDiedLeavesNoErasedValue(t *testing.T) {
+	for _, arrived := range []bool{false, true} {
+		t.Run(fmt.Sprint("arrived once ", arrived), func(t *testing.T) {
+			inPoster(t, 30*time.Second, posterURL, func(p *poster) {
+				var arrive func() error
+				p.eraseDuringUpload(func(put func() error) bool {
+					if arrive = put; arrived {
+						p.must(put())
+					}
+					p.Sleep(time.Hour)
+					return false
+				}).machine.CutPower()
+				p.requireRefused(arrive)
+			}, expiredSoon)
+		})
+	}
 }
 
-// requireSweptAfter lets an upload arrive once the last delete is done, and requires it to go again at once.
-func (p *poster) requireSweptAfter(arrive func() error) {
+// expiredSoon has the secret reading expire about 5 minutes after its import.
+func expiredSoon(s *cluster.Settings) { s.ColdRetention = 10 * time.Minute }
+
+// requireRefused lets an upload arrive as soon as the last delete is done, and again after more sweeps.
+func (p *poster) requireRefused(arrive func() error) {
 	p.awaitPurged(func() { p.Sleep(time.Second) })
-	p.must(arrive())
-	p.require(len(p.search()) > 0, "the late upload has no erased value")
-	p.Sleep(10 * time.Second)
-	p.awaitPurged(nil)
+	for _, later := range []time.Duration{0, time.Minute} {
+		p.Sleep(later)
+		err := arrive()
+		p.require(errors.Is(err, bucket.ErrExists) && len(p.search()) == 0, "the late upload got %v, and erased values are in %v", err, p.search())
+	}
+}
+
+func (p *poster) requireNoBlankAfter(wait time.Duration) {
+	p.Sleep(wait)
+	p.must(p.cold.Objects.List("", func(name string, size int64) error {
+		if _, ofTier := objstore.ParseName(name); ofTier && size == 0 {
+			return fmt.Errorf("the blank %s outlasts its time", name)
+		}
+		return nil
+	}))
 }

@@ -43,6 +43,14 @@ func (g *guarded) Put(name string, data io.Reader, size int64) error {
 	return g.Bucket.Put(name, data, size)
 }
 
+func (g *guarded) PutNew(name string, data []byte) error {
+	if g.refuses(name) {
+		return errors.New("the bucket refuses the object")
+	}
+	defer g.changed()
+	return g.Bucket.PutNew(name, data)
+}
+
 func (g *guarded) ReadAt(name string, p []byte, offset int64) error {
 	if g.hides(name) {
 		return errors.New("the bucket does not answer")

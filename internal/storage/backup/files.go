@@ -42,7 +42,7 @@ func (b *Job) copyFiles(hot objstore.Snapshot) (*catalog.Manifest, error) {
 	c := hot.Catalog()
 	m := &catalog.Manifest{Catalog: *c}
 	m.Segments, m.Merging, m.Intents, m.Copies, m.AnnexCopies, m.Mirrored = nil, nil, nil, nil, nil, c.Sealed
-	m.Labels = nil
+	m.Labels, m.Unsettled = nil, nil
 	m.Blocks, m.Early = c.Closed(), 0 // the tail has the points of the early blocks
 	b.addCopied(-b.copied)
 	b.TotalBytes.Store(sizeOf(c))

@@ -60,6 +60,8 @@ type Catalog struct {
 	// Merging holds the segments that an unfinished join has made. Nothing reads them until the last is added.
 	Merging []Segment `json:"merging,omitempty"`
 	Intents []Intent  `json:"intents,omitempty"` // at most one for each Task
+	// Unsettled are the fallen intents whose uploads may still arrive, oldest first.
+	Unsettled []Unsettled `json:"unsettled,omitempty"`
 	// Handover is the last handover that was begun. It outlasts its intent, so that a new leader can try a smaller one if it did not finish.
 	Handover Attempt `json:"handover,omitzero"`
 
@@ -184,6 +186,8 @@ type Intent struct {
 	Blocks []Block `json:"blocks,omitempty"`
 	// Until keeps merges off the blocks that are being handed over.
 	Until int64 `json:"until,omitempty"`
+	// Uploads is empty before cluster.FormatNamedUploads, and once the intent is settled.
+	Uploads []Upload `json:"uploads,omitempty"`
 }
 
 // Intent returns the standing intent of a task, or nil.

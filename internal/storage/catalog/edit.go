@@ -118,6 +118,10 @@ type Edit struct {
 	Strays []Stray `json:"strays,omitempty"`
 	// Exchanges, in a Resume with no Lost, is to the exchanges what Segment is to the labels.
 	Exchanges *Segment `json:"exchanges,omitempty"`
+	// Uploads, in an Intend, are the files with points that may be put under it.
+	Uploads []Upload `json:"uploads,omitempty"`
+	// Settled, in any edit, is the revision of an intent of whose uploads none can still arrive at a free name.
+	Settled uint64 `json:"settled,omitempty"`
 	// Swept says that the bucket holds nothing that is dead at this revision.
 	Swept uint64 `json:"swept,omitempty"`
 
@@ -148,8 +152,9 @@ func (c *Catalog) after(e *Edit, floor int64) (*Catalog, error) {
 	if next.Format >= cluster.FormatUpgradeBound {
 		next.ColdAtUpgrade = c.OlderBelow()
 	}
+	next.settle(e.Settled)
 	if e.Writer != c.Stamp().Writer {
-		next.Intents = nil
+		next.endAll()
 	}
 	if survived := c.SurvivedAt(e.RebuiltAt); survived != nil {
 		next.RebuiltAt, next.Survived = max(c.RebuiltAt, e.RebuiltAt), survived
@@ -190,7 +195,7 @@ func (c *Catalog) change(e *Edit, floor int64) error {
 	switch e.Kind {
 	case Intend:
 		c.end(e.Task)
-		c.Intents = append(c.Intents, Intent{Task: e.Task, Revision: c.Revision, Blocks: e.Blocks, Until: e.To})
+		c.Intents = append(c.Intents, Intent{Task: e.Task, Revision: c.Revision, Blocks: e.Blocks, Until: e.To, Uploads: e.Uploads})
 		if e.Task == Uploading && e.To > c.Below && c.Format >= cluster.Format3 {
 			c.Handover = Attempt{e.Writer, e.To}
 		}
@@ -276,10 +281,6 @@ func (c *Catalog) announce(e *Edit) {
 		c.Receipt = e.Receipt
 		c.Receipt.LastAck.Stamp, c.Receipt.StoredAt, c.Receipt.Moves, c.Receipt.Announced = stored, storedAt, moves, Stamp{c.Revision, e.Writer}
 	}
-}
-
-func (c *Catalog) end(task Task) {
-	c.Intents = slices.DeleteFunc(slices.Clone(c.Intents), func(in Intent) bool { return in.Task == task })
 }
 
 // fulfil ends a task's intent, and reports whether the edit may take effect. An edit with new files may only if its intent still stood,
@@ -454,8 +455,9 @@ func (c *Catalog) resume(e *Edit, floor int64) error {
 	case floor < lost.Below:
 		return ErrOvertaken // The floor must first pass the time that is to be cold. It follows cluster time, so it soon will.
 	}
+	c.endAll()
 	c.Revision = max(c.Revision, lost.Revision+1)
-	c.Edition, c.Intents, c.Lineage, c.Unsigned = c.Revision, nil, lost.Lineage, lost.Unsigned
+	c.Edition, c.Lineage, c.Unsigned = c.Revision, lost.Lineage, lost.Unsigned
 	c.Receipt.Site, c.Receipt.Moves, c.Receipt.Announced = lost.Receipt.Site, lost.Receipt.Moves, lost.Receipt.Announced
 	c.Segments, c.Merging, c.RetainedFrom, c.Inherited = lost.Segments, lost.Merging, lost.RetainedFrom, lost.Inherited
 	c.Labels = lost.Labels

@@ -91,10 +91,16 @@ func (c *Catalog) sign(writer uint64) {
 	}
 	current := &c.Lineage[len(c.Lineage)-1]
 	current.Last, current.Used = c.Revision, c.Revision
-	for _, name := range c.objects() {
-		if era := c.eraOf(revisionOf(name)); era != nil {
+	use := func(revision uint64) {
+		if era := c.eraOf(revision); era != nil {
 			era.Used = c.Revision
 		}
+	}
+	for _, name := range c.objects() {
+		use(revisionOf(name))
+	}
+	for _, u := range c.Unsettled {
+		use(u.Revision)
 	}
 }
 

@@ -59,14 +59,17 @@ func (k *Keeper) copyAnnexes(choose func(*catalog.Catalog) []catalog.Annex) (boo
 	}
 	last := annexes[len(annexes)-1]
 	edit := catalog.Edit{Kind: catalog.MirrorAnnexes, Task: k.task, From: min(hot.Catalog().AnnexesMirrored(), last.PostedFrom)}
+	for _, a := range annexes {
+		edit.AnnexCopies = append(edit.AnnexCopies, catalog.AnnexCopy{Annex: a})
+	}
 	return true, k.withIntent(&edit, last.PostedTo, func(l *objstore.Labour, _ string) error {
-		for _, a := range annexes {
+		for i := range edit.AnnexCopies {
+			copied := &edit.AnnexCopies[i]
 			// The names of one intent differ in their last part, since annexes are disjoint in posted time.
-			copied := catalog.AnnexCopy{Annex: a, Object: objstore.SegmentName(k.folder, catalog.Stamp{Revision: edit.Intent, Writer: k.editor.Writer}, a.PostedTo)}
+			copied.Object = k.nameOf(edit.Intent, copied.PostedTo)
 			if err := k.putCopy(l, hot, copied.File()); err != nil {
 				return err
 			}
-			edit.AnnexCopies = append(edit.AnnexCopies, copied)
 		}
 		return nil
 	})

@@ -24,8 +24,22 @@ type deletion struct {
 	newest objstore.Object
 }
 
-// deleteDead deletes an object whose time has not expired, if the bucket still has its newest segment.
-func (s *sweeper) deleteDead(o, newest objstore.Object) error {
+// remove takes a dead object's bytes out of the bucket. A flagged one is blanked, so that its name stays taken.
+func (s *sweeper) remove(o objstore.Object, v *verdict) error {
+	b, newest := s.keeper.tier.Bucket.Bucket, v.held.newest
+	switch expired, flagged := o.Until <= v.by.RetainedFrom, v.held.flagged[o.Name]; {
+	case expired, newest.Name == "" && !flagged:
+		return b.Delete(o.Name)
+	case newest.Name == "":
+		return objstore.NotPut(bucket.Blank(b, o.Name))
+	case flagged:
+		return s.deleteDead(o, newest, func() error { return objstore.NotPut(bucket.BlankBeside(b, o.Name, newest.Name)) })
+	}
+	return s.deleteDead(o, newest, func() error { return bucket.DeleteBeside(b, o.Name, newest.Name) })
+}
+
+// deleteDead removes an object whose time has not expired, if the bucket still has its newest segment.
+func (s *sweeper) deleteDead(o, newest objstore.Object, remove func() error) error {
 	b := s.keeper.tier.Bucket
 	if err := s.confirmDeletion(); err != nil {
 		return err
@@ -45,10 +59,10 @@ func (s *sweeper) deleteDead(o, newest objstore.Object) error {
 		return err
 	}
 	if data == nil {
-		return bucket.DeleteBeside(b.Bucket, o.Name, newest.Name)
+		return remove()
 	}
 	s.unconfirmed = &deletion{o.Name, data, newest}
-	if err := bucket.DeleteBeside(b.Bucket, o.Name, newest.Name); err != nil {
+	if err := remove(); err != nil {
 		return err // It may still take effect, so it is confirmed after the chore's rest.
 	}
 	if versioned, ok := b.Bucket.(bucket.Versioned); ok && versioned.KeepsVersions() {
@@ -75,9 +89,9 @@ func (s *sweeper) confirmDeletion() error {
 		return nil
 	}
 	if err = k.claim(); err == nil {
-		found, err = objstore.Has(b, d.name)
+		err = objstore.BlameBucket(b.ReadAt(d.name, make([]byte, 1), 0))
 	}
-	if err == nil && !found {
+	if errors.Is(err, objstore.ErrDamaged) { // It is gone, or blank.
 		err = b.Put(d.name, bytes.NewReader(d.data), int64(len(d.data)))
 	}
 	if err == nil {

@@ -56,6 +56,13 @@ type conditional struct {
 
 func (w conditional) Delete(name string) error { return w.DeleteBeside(name, name) }
 
+func (w conditional) BlankBeside(name, required string) error {
+	if err := w.DeleteBeside(name, required); err != nil {
+		return err
+	}
+	return bucket.Blank(w.Objects, name)
+}
+
 func (w conditional) DeleteBeside(name, required string) error {
 	w.arriving(name)
 	if err := w.Objects.ReadAt(required, make([]byte, 1), 0); err != nil {

@@ -1,6 +1,7 @@
 package cold
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -71,6 +72,7 @@ type Keeper struct {
 	// handoverEnded is when the handovers last ended their turn.
 	handoverEnded time.Duration
 	uploading     uint64 // the intent of the upload under way
+	answered      uint64 // the last intent that left no request on its way
 	copied        bool   // whether all of that upload's summaries were copied from other files
 	// firstLook holds the manifests that a new leader listed first. Its first manifest uses that listing instead of another, which helps a
 	// leader that does not last. It is dropped at the end of the same Step.
@@ -114,7 +116,6 @@ func (t *Tier) NewKeeper(g Group, editor *catalog.Editor, scheduler *sched.Sched
 		chore{name: "merge", run: k.merger.merge},
 		chore{name: "gathering", run: k.gather},
 		chore{name: "purge", run: purge.purgeSome},
-		chore{name: "late upload", run: (&stragglers{keeper: k, swept: map[string]bool{}}).look},
 		chore{name: "sweep", run: k.sweeper.sweep},
 		chore{name: "scrub", run: scrub.scrubSome},
 		chore{name: "scrub of the mirror", run: scrub.scrubCopy},
@@ -169,7 +170,7 @@ func (k *Keeper) commit(e catalog.Edit) (revision uint64, err error) {
 		return 0, catalog.ErrOvertaken // The log would refuse it too.
 	}
 	k.tier.enrol(k.editor.Writer)
-	e.Swept = k.sweeper.swept
+	e.Swept, e.Settled = k.sweeper.swept, cmp.Or(e.Settled, k.answered)
 	revision, err = k.editor.Propose(e)
 	if k.catalog = k.editor.Catalog(); e.Kind == catalog.Intend {
 		k.noteIntent(revision)

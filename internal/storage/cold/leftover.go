@@ -13,6 +13,10 @@ import (
 // revision of its catalog. It returns "" if there is none. Such an object is not live, and is from before then or of another history.
 // If the first is one that only an operator can remove, kept names up to cluster.MaxKeptObjects of those.
 func (t *Tier) Leftover(folder string, revision uint64, current func() *catalog.Catalog) (found string, kept []string, err error) {
+	// Once those names are settled, nothing can arrive behind the listing.
+	if current().MayStillUpload(revision) {
+		return "an upload that was cut short, and may yet arrive", nil, nil
+	}
 	return t.findLeft(folder, func(o objstore.Object) bool {
 		c := current()
 		return hasPoints(o) && (o.Revision <= revision || !c.Committed(o.Stamp)) && !c.InBucket(o.Owner)
@@ -68,5 +72,5 @@ func (t *Tier) findLeft(folder string, left, stays func(objstore.Object) bool) (
 // isKept reports whether a sweep keeps an object that is not live until it expires, because a drill or a lost history may need it. It
 // is false for a revision that the catalog has not reached, so a stale leader never reports an object of its successor.
 func isKept(o objstore.Object, c *catalog.Catalog) bool {
-	return o.Revision <= c.Revision && !c.Uploads(o.Revision) && !c.InBucket(o.Owner) && !isDead(o, c)
+	return o.Revision <= c.Revision && !c.Uploads(o.Revision) && !c.Unsettles(o.Revision) && !c.InBucket(o.Owner) && !isDead(o, c)
 }

@@ -19,6 +19,9 @@ type listing struct {
 	timelines []objstore.Object
 	// dead are the objects that the sweep's catalog will never need, in the order of their names.
 	dead []objstore.Object
+	// flagged has the names of the objects whose upload may arrive again.
+	flagged       map[string]bool
+	expiredBlanks []objstore.Object
 	// newest is the last object that was uploaded for any live segment. An older copy of the bucket that lacks part of a dead object's
 	// replacement lacks this object too.
 	newest objstore.Object
@@ -48,9 +51,12 @@ func (l *listing) nextFrom(by *catalog.Catalog) uint64 {
 // live segment.
 func (s *sweeper) list(by *catalog.Catalog, last *listing) (*listing, error) {
 	k := s.keeper
-	l := &listing{Inventory: objstore.NewInventory(), open: k.catalog.Revision + 1}
+	l := &listing{Inventory: objstore.NewInventory(), flagged: map[string]bool{}, open: k.catalog.Revision + 1}
 	for _, intent := range k.catalog.Intents {
 		l.open = min(l.open, intent.Revision)
+	}
+	for _, fallen := range k.catalog.Unsettled {
+		l.open = min(l.open, fallen.Revision)
 	}
 	if last != nil {
 		l.from = last.nextFrom(by)
@@ -60,10 +66,16 @@ func (s *sweeper) list(by *catalog.Catalog, last *listing) (*listing, error) {
 	for _, live := range catalog.FilesOf(k.catalog) {
 		lastObjects[objstore.LastObjectOf(live)] = !live.Damaged
 	}
+	// A group that is left with no points never raises its RetainedFrom.
+	expired := max(by.RetainedFrom, k.ripe(k.settings.ColdRetention, by.Below))
 	var owner string
 	var dead bool
 	var strays []objstore.Object
 	err := k.tier.ListFrom(k.folder, l.from, func(o objstore.Object) {
+		if o.IsBlank() {
+			l.addBlank(o, expired)
+			return
+		}
 		if l.Add(o); o.Owner != owner {
 			if owner, dead = o.Owner, isDead(o, by); !o.Manifest {
 				l.owners = append(l.owners, o)
@@ -87,6 +99,15 @@ func (s *sweeper) list(by *catalog.Catalog, last *listing) (*listing, error) {
 	l.alone = !slices.ContainsFunc(l.Manifests, func(m objstore.Object) bool { return !k.catalog.Committed(m.Stamp) })
 	l.dead = append(slices.DeleteFunc(strays, func(o objstore.Object) bool { return !l.isStray(o, by) }), l.dead...)
 	return l, err
+}
+
+func (l *listing) addBlank(o objstore.Object, expired int64) {
+	if name, ok := o.Flags(); ok {
+		l.flagged[name] = true
+	}
+	if o.Until <= expired {
+		l.expiredBlanks = append(l.expiredBlanks, o)
+	}
 }
 
 // isStray reports whether an object is one that was swept before its writer was forgotten, and that a copy of the bucket has brought

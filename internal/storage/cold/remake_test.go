@@ -36,6 +36,8 @@ func (c cramped) Put(name string, data io.Reader, size int64) error {
 	return c.Leader.Put(name, data, size)
 }
 
+func (cramped) PutNew(string, []byte) error { return errors.New("no space left") }
+
 func TestABucketThatTakesOnlyManifestsIsAProblem(t *testing.T) {
 	r := coldtest.NewMerging(t)
 	l, k := newLeader(r)

@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"io"
 	"maps"
 	"math/rand/v2"
-	"strings"
 	"testing"
 	"time"
 
@@ -114,11 +112,9 @@ type countingBucket struct {
 	bytes *int64
 }
 
-func (b countingBucket) Put(name string, data io.Reader, size int64) error {
-	if !strings.Contains(name, objstore.ManifestPrefix) {
-		*b.bytes += size
-	}
-	return b.Leader.Put(name, data, size)
+func (b countingBucket) PutNew(name string, data []byte) error {
+	*b.bytes += int64(len(data))
+	return b.Leader.PutNew(name, data)
 }
 
 func (r *editRig) lead() {

@@ -308,3 +308,8 @@ func (b checkedPuts) Put(name string, data io.Reader, size int64) error {
 	defer b.after(name)
 	return b.Leader.Put(name, data, size)
 }
+
+func (b checkedPuts) PutNew(name string, data []byte) error {
+	defer b.after(name)
+	return b.Leader.PutNew(name, data)
+}

@@ -88,7 +88,7 @@ func isDead(o objstore.Object, c *catalog.Catalog) bool {
 	if !c.Committed(o.Stamp) {
 		return o.Until < c.RetainedFrom
 	}
-	return !c.Uploads(o.Revision) && !c.InBucket(o.Owner)
+	return !c.Uploads(o.Revision) && !c.InBucket(o.Owner) && (!c.Unsettles(o.Revision) || o.Until <= c.RetainedFrom)
 }
 
 // deletes reports whether an object may go now.
@@ -154,23 +154,20 @@ func (s *sweeper) sweepBy(earlier *catalog.Catalog) (finished bool, err error) {
 		if k.tier.Runtime.Elapsed() > pauseAt {
 			return false, cmp.Or(s.noteMissing(held), errPaused)
 		}
-		if held.newest.Name != "" && o.Until > earlier.RetainedFrom {
-			err = s.deleteDead(o, held.newest)
-		} else {
-			err = k.tier.Bucket.Delete(o.Name)
-		}
-		if err != nil {
+		if err := s.remove(o, v); errors.Is(err, objstore.ErrNotPut) {
+			finished = false // Deleting the others may make room for its blank.
+			continue
+		} else if err != nil {
 			return false, err
 		}
 		if !o.Manifest {
 			remaining--
 		}
 	}
-	for _, o := range held.timelines {
-		if v.deletesTimeline(o) {
-			if err := k.tier.Bucket.Delete(o.Name); err != nil {
-				return false, err
-			}
+	timelines := slices.DeleteFunc(held.timelines, func(o objstore.Object) bool { return !v.deletesTimeline(o) })
+	for _, o := range slices.Concat(timelines, slices.DeleteFunc(held.expiredBlanks, v.waits)) {
+		if err := k.tier.Bucket.Delete(o.Name); err != nil {
+			return false, err
 		}
 	}
 	purged := s.purgeVersions(v)

@@ -157,8 +157,6 @@ func (k *Keeper) endOfPiece(start, first int64) int64 {
 	return min(start+k.ages.widths[0], first+max(bucket, point.AlignDown(length, bucket)))
 }
 
-func (k *Keeper) tidy() (bool, error) { return false, k.editor.Tidy(k.task) }
-
 func (k *Keeper) uploadHot(l *objstore.Labour, s *segment, hot objstore.Snapshot) error {
 	sel := point.Selector{From: s.From, To: s.To, Fields: hot.Fields()}
 	err := k.uploadSummaries(l, s, func(w *summary.Writer) error {
@@ -217,7 +215,10 @@ func (k *Keeper) withIntent(edit *catalog.Edit, until int64, upload func(l *objs
 			return err
 		}
 	}
-	if edit.Intent, err = k.commit(catalog.Edit{Kind: catalog.Intend, Task: k.task, To: edit.To}); err != nil {
+	if err := k.settleFallen(); err != nil {
+		return err
+	}
+	if edit.Intent, err = k.commit(k.intend(edit, until)); err != nil {
 		return err
 	}
 	k.uploading = edit.Intent
@@ -227,7 +228,14 @@ func (k *Keeper) withIntent(edit *catalog.Edit, until int64, upload func(l *objs
 			return err
 		}
 	}
-	err = k.labour(k.uploadPatience(), func(l *objstore.Labour) error { return upload(l, k.nameOf(edit.Intent, until)) })
+	names := new(objstore.NewNames)
+	err = k.labour(k.uploadPatience(), func(l *objstore.Labour) error {
+		l.New = names
+		return upload(l, k.nameOf(edit.Intent, until))
+	})
+	if names.Settled() {
+		k.answered = edit.Intent
+	}
 	// Once the intent has fallen, the new leader may have swept the upload away.
 	if err := errors.Join(err, k.intentStands()); err != nil {
 		return err

@@ -98,7 +98,7 @@ func (c *copying) send(data []byte, fill func() error) error {
 			put.err = fill()
 		}
 		if put.err == nil {
-			put.err = c.labour.putObject(name, data)
+			put.err = c.labour.putStripe(name, data)
 		}
 	})
 	return c.await(copiesAtOnce - 1)

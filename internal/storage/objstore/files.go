@@ -19,8 +19,8 @@ import (
 // memory of an upload, and keeps the catalog's size independent of the number of meters.
 const StripeBytes = 8 << 20
 
-// CopySuffix follows the name of a block's copy.
-const CopySuffix = ".block"
+// These follow the name of a block's copy, and that of a segment in its two files.
+const CopySuffix, SummarySuffix, RawSuffix = ".block", ".sum", ".raw"
 
 // ErrDamaged marks a cold object that is missing, cut short or corrupt. Such errors are never a
 // *disk.CorruptError, since no replica's own files are at fault.
@@ -52,7 +52,7 @@ func (f File) Stripe(index int64) string { return fmt.Sprintf("%s.%06d", f.Name,
 // FileOf returns the segment's file of summaries or of raw points. That of labels counts as one of summaries.
 func FileOf[T block.Piece](s catalog.Segment) File {
 	if _, raw := any((*T)(nil)).(*point.Series); raw {
-		return File{s.Name + ".raw", s.RawBytes, s.Points, s.Salt}
+		return File{s.Name + RawSuffix, s.RawBytes, s.Points, s.Salt}
 	}
 	if s.Exchanges {
 		return File{Name: s.Name + ExchangesSuffix, Size: s.SummaryBytes, salt: s.Salt}
@@ -60,7 +60,7 @@ func FileOf[T block.Piece](s catalog.Segment) File {
 	if s.LabelVersion > 0 {
 		return File{Name: s.Name + LabelsSuffix, Size: s.SummaryBytes, salt: s.Salt}
 	}
-	return File{s.Name + ".sum", s.SummaryBytes, s.Rows, s.Salt}
+	return File{s.Name + SummarySuffix, s.SummaryBytes, s.Rows, s.Salt}
 }
 
 // LastObjectOf names the object of a segment that is uploaded last.
@@ -185,7 +185,7 @@ func (w *stripeWriter) flush() error {
 		if err := w.proceed(); err != nil {
 			return err
 		}
-		return w.labour.putObject(w.file.Stripe(w.stripes), w.pending)
+		return w.labour.putStripe(w.file.Stripe(w.stripes), w.pending)
 	})
 	w.stripes, w.pending = w.stripes+1, w.pending[:0]
 	return err

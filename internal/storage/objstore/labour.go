@@ -19,6 +19,8 @@ type Labour struct {
 	Job *sched.Job // nil lets it run at once
 	// Meanwhile, if set, is called after each wait, and outside the slices too. It is for a duty of the task that long work would put off.
 	Meanwhile func()
+	// New, if set, keeps its uploads from replacing any object.
+	New *NewNames
 	// waiting is set while the task is outside its slices. Only then do other tasks read for it.
 	waiting bool
 }
@@ -57,12 +59,25 @@ func (l *Labour) PutFile(f File, proceed func() error, write func(io.Writer) err
 	return out.flush()
 }
 
+// putStripe is putObject for an object of one of the labour's files.
+func (l *Labour) putStripe(name string, data []byte) error {
+	if l.New != nil {
+		return l.New.put(l.Store, name, data)
+	}
+	return l.putObject(name, data)
+}
+
 // putObject fails with an ErrNotPut.
 func (t *Store) putObject(name string, data []byte) error {
-	if err := t.Bucket.Put(name, bytes.NewReader(data), int64(len(data))); err != nil {
-		return fmt.Errorf("%w: %w", ErrNotPut, err)
+	return NotPut(t.Bucket.Put(name, bytes.NewReader(data), int64(len(data))))
+}
+
+// NotPut marks the error of an upload as an ErrNotPut. It keeps nil as nil.
+func NotPut(err error) error {
+	if err == nil {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("%w: %w", ErrNotPut, err)
 }
 
 type labourReader struct {

@@ -62,7 +62,7 @@ func ParseName(name string) (o Object, ok bool) {
 	return o, err == nil && len(parts[0]) >= 12 && len(parts) <= 3 && strings.Count(dir, "/") <= 2
 }
 
-// List visits the cold tier's objects whose names start with prefix. Those of one kind in one folder come in
+// List visits the cold tier's objects whose names start with prefix, less the blanks. Those of one kind in one folder come in
 // order of revision.
 func (t *Store) List(prefix string, visit func(Object) error) error {
 	return t.ListAfter(prefix, "", visit)
@@ -72,15 +72,14 @@ func (t *Store) List(prefix string, visit func(Object) error) error {
 func (t *Store) ListAfter(prefix, after string, visit func(Object) error) error {
 	return bucket.ListAfter(t.Bucket.Bucket, prefix, after, func(name string, size int64) error {
 		o, ok := ParseName(name)
-		if !ok {
+		if o.Size = size; !ok || o.IsBlank() {
 			return nil
 		}
-		o.Size = size
 		return visit(o)
 	})
 }
 
-// ListFrom visits a folder's segments and copies from a revision on, then all its manifests, and then all its timelines.
+// ListFrom visits a folder's segments, copies and blanks from a revision on, then all its manifests, and then all its timelines.
 func (t *Store) ListFrom(folder string, revision uint64, visit, visitTimeline func(Object)) error {
 	return bucket.ListAfter(t.Bucket.Bucket, folder+"/", fmt.Sprintf("%s/%012d", folder, revision), func(name string, size int64) error {
 		if o, ok := ParseName(name); ok {

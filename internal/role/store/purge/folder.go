@@ -16,8 +16,8 @@ import (
 // listingRest is the pause between two listings of a group's folder, as a multiple of the time that the first took. A full folder has a million objects.
 const listingRest = 20
 
-// folderProof is a replica's proof for its group's folder of the bucket. It waits until nothing that the store read before a delete can
-// still arrive there, and then lists the folder in the background. A leader answers for all objects. Any other replica answers for those
+// folderProof is a replica's proof for its group's folder of the bucket. It waits until the store no longer uploads what it read before
+// a delete, and then lists the folder in the background. A leader answers for all objects. Any other replica answers for those
 // that it put while it led, since they may have arrived after the leader's listing.
 type folderProof struct {
 	mu     sync.Mutex
@@ -27,7 +27,6 @@ type folderProof struct {
 	pending       []uint64
 	began, rested time.Duration
 	revision      uint64
-	voided        bool          // whether the uploads of those chores have been
 	residue       string        // that the last listing has found
 	kept          []string      // likewise
 	due           time.Duration // of the next listing; sched.Forever during one
@@ -51,7 +50,7 @@ func (f *folderProof) advance(p *Prover, s subject, deletes []uint64, report *cl
 		return
 	}
 	if len(f.pending) == 0 && f.due != sched.Forever {
-		f.pending, f.began, f.rested, f.voided = rest, p.agent.Runtime.Elapsed(), 0, false
+		f.pending, f.began, f.rested = rest, p.agent.Runtime.Elapsed(), 0
 		f.residue = fmt.Sprintf("the folder of group %d", s.group)
 	}
 	residue := f.step(p, s)
@@ -63,6 +62,9 @@ func (f *folderProof) advance(p *Prover, s subject, deletes []uint64, report *cl
 func (f *folderProof) step(p *Prover, s subject) string {
 	rt, view := p.agent.Runtime, p.agent.View()
 	folder := objstore.Folder(view.Cluster, s.group)
+	if view.Format < cluster.FormatNamedUploads {
+		return "an upload that is on its way, which can be ruled out only once all nodes have been upgraded"
+	}
 	if f.rested == 0 {
 		if p.tier.Busy(folder, f.began) {
 			return fmt.Sprintf("what store %s is uploading", p.host.Name)
@@ -73,15 +75,12 @@ func (f *folderProof) step(p *Prover, s subject) string {
 			f.revision, f.pending = c.Revision, difference(f.pending, heldBy(c, f.pending))
 		}
 	}
-	if name := p.tier.Expected(folder, f.rested, &view.Settings); name != "" {
-		return fmt.Sprintf("an object named %s*, whose upload got no answer and may yet arrive", name)
-	}
-	switch revision, voided := f.revision, f.voided; {
+	switch revision := f.revision; {
 	case s.current == nil && revision == 0:
 		f.prove()
 	case rt.Elapsed() >= f.due && len(f.pending) > 0:
 		f.due = sched.Forever
-		rt.Go(func() { f.list(p, s, folder, revision, voided) })
+		rt.Go(func() { f.list(p, s, folder, revision) })
 	}
 	return f.residue
 }
@@ -97,18 +96,15 @@ func heldBy(c *catalog.Catalog, deletes []uint64) (held []uint64) {
 	return held
 }
 
-func (f *folderProof) list(p *Prover, s subject, folder string, revision uint64, voided bool) {
+func (f *folderProof) list(p *Prover, s subject, folder string, revision uint64) {
 	var residue string
 	var kept []string
 	var err error
 	rt := p.agent.Runtime
 	began := rt.Elapsed()
-	if !voided {
-		err = p.tier.VoidUploads(folder)
-	}
-	if voided = err == nil; voided && s.current != nil {
+	if s.current != nil {
 		residue, kept, err = p.tier.Leftover(folder, revision, s.current)
-	} else if voided {
+	} else {
 		residue, err = p.tier.OwnLeftover(folder, revision, s.saved)
 	}
 	if err != nil {
@@ -116,7 +112,6 @@ func (f *folderProof) list(p *Prover, s subject, folder string, revision uint64,
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.voided = voided
 	if f.residue, f.kept, f.due = residue, kept, rt.Elapsed()+listingRest*(rt.Elapsed()-began); residue == "" {
 		f.prove()
 	}

@@ -131,6 +131,9 @@ func (l *Leader) Put(name string, data io.Reader, size int64) error {
 }
 
 func (l *Leader) PutNew(name string, data []byte) error {
+	if l.Full {
+		return errors.New("the bucket is full")
+	}
 	return errors.Join(l.Before("put"), l.Objects.PutNew(name, data))
 }
 

@@ -130,9 +130,12 @@ func (r *Rig) MustRun(k Stepper, d, tick time.Duration) {
 	}
 }
 
+// Names returns those of the bucket's objects that are not blank.
 func (r *Rig) Names() (names []string) {
-	_ = r.Objects.List(ClusterID, func(name string, _ int64) error {
-		names = append(names, name)
+	_ = r.Objects.List(ClusterID, func(name string, size int64) error {
+		if _, ofTier := objstore.ParseName(name); size > 0 || !ofTier {
+			names = append(names, name)
+		}
 		return nil
 	})
 	return names
