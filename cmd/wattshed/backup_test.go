@@ -36,7 +36,7 @@ func TestABackupGivesUpOnlyWhenFailuresGoOn(t *testing.T) {
 		var rounds atomic.Int64
 		router := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Path != "/v1/backup" {
-				http.NotFound(w, r)
+				_, _ = w.Write([]byte(`{"ticket":"t"}`))
 				return
 			}
 			var run backup.Run

@@ -33,9 +33,11 @@ type BackupNews struct {
 }
 
 // Spoils reports whether a backup may lack data because of an order. Only a view that control has just confirmed can deny that.
-func (v *View) Spoils(backupID string) bool {
-	listed := func(b BackupLock) bool { return b.ID == backupID && b.Incarnation == v.Incarnation }
-	return v.Format >= FormatBackupLock && !slices.ContainsFunc(v.Backups, listed)
+func (v *View) Spoils(backup *BackupRequest) bool {
+	if v.Format < FormatBackupLock { // Nothing lists backups yet, but each delete is on record with its time.
+		return slices.ContainsFunc(v.Edits.Records, func(e Edit) bool { return e.Kind == EditDelete && e.Time >= backup.Began })
+	}
+	return !slices.ContainsFunc(v.Backups, func(b BackupLock) bool { return b.ID == backup.ID && b.Incarnation == v.Incarnation })
 }
 
 // Shortens reports whether the settings keep less than earlier ones. Nothing is dropped without a cold store.

@@ -8,7 +8,7 @@ import (
 )
 
 // ErrSpoilt ends a backup that control no longer lists.
-var ErrSpoilt = rpc.Errorf(rpc.Conflict, "the backup was abandoned, or a delete, a shorter retention or a recovery came while it was interrupted; "+
+var ErrSpoilt = rpc.Errorf(rpc.Conflict, "the backup was abandoned, or a delete, a shorter retention or a recovery came while it ran; "+
 	"it is not whole, so begin it again, which keeps what is copied")
 
 // BeginBackup has control keep deletes off a backup, and returns the view with which that begins.
@@ -20,11 +20,11 @@ func (a Admin) BeginBackup(id string, timeout time.Duration) (*cluster.View, err
 }
 
 // ContinueBackup is called for each later round until the backup has its record, with a view that control has just confirmed.
-func (a Admin) ContinueBackup(id string, view *cluster.View) error {
-	if view.Spoils(id) {
+func (a Admin) ContinueBackup(backup *cluster.BackupRequest, view *cluster.View) error {
+	if view.Spoils(backup) {
 		return ErrSpoilt
 	}
-	return a.tellOfBackup(id, cluster.BackupGoesOn)
+	return a.tellOfBackup(backup.ID, cluster.BackupGoesOn)
 }
 
 // EndBackup lets deletes go on, once a backup has its record. If it fails, they wait until control's lock lapses.

@@ -57,7 +57,7 @@ func (r *backupRounds) running(b cluster.BackupLock, now time.Duration) error {
 // checkNoBackup refuses an order that destroys data while a backup runs.
 func (l *leader) checkNoBackup(view *cluster.View) error {
 	for _, b := range slices.Backward(view.Backups) {
-		if err := l.backupRounds.running(b, l.rt.Elapsed()); err != nil && !view.Spoils(b.ID) {
+		if err := l.backupRounds.running(b, l.rt.Elapsed()); err != nil && b.Incarnation == view.Incarnation {
 			return err
 		}
 	}

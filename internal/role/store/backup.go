@@ -130,7 +130,7 @@ func (m *machine) backUp(request cluster.BackupRequest) *backupWork {
 		b = &backupWork{running: true}
 		b.Request, b.GroupID, b.Group, b.Editor, b.Scheduler = request, m.replica.Group, m, m.engine.Editor(), m.store.host.Scheduler
 		b.Own, b.Snapshot, b.Portrait, b.Stopped = m.store.tier.Store, m.trustedSnapshot, m.freshPortrait, func() error { return m.backupStopped(b) }
-		b.Unspoilt = func() error { return m.checkUnspoilt(request.ID) }
+		b.Unspoilt = func() error { return m.checkUnspoilt(&request) }
 		if i := slices.IndexFunc(all.latest, func(other *backupWork) bool { return !other.running }); i >= 0 && len(all.latest) >= backupsKept {
 			all.latest = slices.Delete(all.latest, i, i+1)
 		}
@@ -201,9 +201,9 @@ func (m *machine) trustedSnapshot() (objstore.Snapshot, error) {
 	return m.wholeSnapshot()
 }
 
-func (m *machine) checkUnspoilt(backupID string) error {
+func (m *machine) checkUnspoilt(request *cluster.BackupRequest) error {
 	view, err := m.store.agent.Fresh(commitTimeout)
-	if err == nil && view.Spoils(backupID) {
+	if err == nil && view.Spoils(request) {
 		return member.ErrSpoilt
 	}
 	return err

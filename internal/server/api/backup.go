@@ -77,7 +77,7 @@ func (s backups) advance(r *http.Request) (any, error) {
 	case len(b.Groups) == 0 || slices.ContainsFunc(slices.Concat(b.Groups, b.Pending), func(g timeline.GroupID) bool { return !slices.Contains(liveGroups(view), g) }):
 		return nil, rpc.Errorf(rpc.Invalid, "the cluster has no such group of stores")
 	case !b.Recorded:
-		if err := admin.ContinueBackup(b.ID, view); err != nil {
+		if err := admin.ContinueBackup(&b.BackupRequest, view); err != nil {
 			return nil, err
 		}
 	}

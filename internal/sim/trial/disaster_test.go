@@ -155,7 +155,7 @@ func (s *site) advanceBackup(h *host, run *backup.Run, keep time.Duration) error
 	}
 	admin := h.node.Agent.As("")
 	if run.ID != "" && !run.Recorded {
-		if err := admin.ContinueBackup(run.ID, view); err != nil {
+		if err := admin.ContinueBackup(&run.BackupRequest, view); err != nil {
 			return err
 		}
 	}
