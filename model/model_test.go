@@ -19,6 +19,7 @@ var sizes = map[string][]string{
 	"doubts.pml":      {""},
 	"clocks.pml":      {""},
 	"rollback.pml":    {""},
+	"orders.pml":      {""},
 	"floor.pml":       {""},
 	"handover.pml":    {""},
 	"catalog.pml":     {""},

@@ -21,11 +21,12 @@ func newRecoverCommand() *cobra.Command {
 		Short: "Rebuild a replica group, or control, that cannot go on without lost nodes, or accept a loss",
 		Long: "Recover gives up on the missing members, and with them on any point that only they had.\n" +
 			"If they can still come back, start them instead. --dry-run says what would be lost.\n\n" +
+			"It also lists the orders that control lacks, such as deletes and revocations. Each needs --take or --drop.\n\n" +
 			"Reads that touch points which are known to be missing say so, until --accept-loss.\n" +
 			"That also removes the copies that were kept for those points.",
 		GroupID: groupManage,
 		Args:    noArguments,
-		Example: "  wattshed recover --dry-run\n  wattshed recover --without s3\n  wattshed recover --group 3,4\n  wattshed recover --control\n  wattshed recover --accept-loss",
+		Example: "  wattshed recover --dry-run\n  wattshed recover --without s3\n  wattshed recover --without s2,s3 --take 5be1c07a\n  wattshed recover --group 3,4\n  wattshed recover --control\n  wattshed recover --accept-loss",
 	}
 	dryRun := cmd.Flags().Bool("dry-run", false, "list the groups that cannot go on and the known losses, and change nothing")
 	control := cmd.Flags().Bool("control", false, "rebuild the control group")
@@ -33,10 +34,13 @@ func newRecoverCommand() *cobra.Command {
 	without := cmd.Flags().StringSlice("without", nil, "rebuild control and every group that waits only for these lost `nodes`")
 	accept := cmd.Flags().Bool("accept-loss", false, "give up on the spans that are known to lack points")
 	listing := cmd.Flags().Uint64("listing", 0, "do nothing if the known losses have changed since the --dry-run that printed this `number`")
-	cmd.MarkFlagsOneRequired("dry-run", "control", "group", "without", "accept-loss")
+	take := cmd.Flags().StringSlice("take", nil, "carry out these `orders`, which control lacks")
+	drop := cmd.Flags().StringSlice("drop", nil, "do not carry out these `orders`, such as those of a drill")
+	cmd.MarkFlagsOneRequired("dry-run", "control", "group", "without", "accept-loss", "take", "drop")
 	show := addJSONFlag(cmd)
 	return withClient(cmd, func(cmd *cobra.Command, api *client.Client, _ []string) error {
 		request := cluster.RecoverRequest{Groups: []timeline.GroupID{}, Without: *without, AcceptLoss: *accept, Listing: *listing}
+		request.Take, request.Drop = *take, *drop
 		for _, id := range *groups {
 			request.Groups = append(request.Groups, timeline.GroupID(id))
 		}
@@ -52,6 +56,7 @@ func newRecoverCommand() *cobra.Command {
 		}
 		return show(plan, func(out io.Writer) {
 			describeLosses(out, plan.Losses)
+			describeOrders(out, plan.Orders, len(request.Take)+len(request.Drop) > 0)
 			describeMissing(out, plan.Lost, request.AcceptLoss)
 			describeCopies(out, plan.SetAside)
 			if len(plan.Lost) > 0 && plan.Listing != 0 && !request.AcceptLoss {
@@ -59,6 +64,23 @@ func newRecoverCommand() *cobra.Command {
 			}
 		})
 	})
+}
+
+func describeOrders(out io.Writer, orders []cluster.LackedOrder, named bool) {
+	if len(orders) == 0 {
+		if named {
+			fmt.Fprintln(out, "Control knows of no order that it lacks, so none was taken or dropped.")
+		}
+		return
+	}
+	fmt.Fprintln(out, "\nOrders that control lacked. Each is yours to --take, or a drill's to --drop:\n  NAME\tGIVEN\tOUTCOME\tORDER")
+	for _, o := range orders {
+		given := "-"
+		if !o.Time.IsZero() {
+			given = o.Time.Format(time.RFC3339)
+		}
+		fmt.Fprintf(out, "  %s\t%s\t%s\t%s\n", o.Name, given, cmp.Or(o.Outcome, "open"), o.Effect)
+	}
 }
 
 func describeMissing(out io.Writer, lost []cluster.Missing, accepted bool) {

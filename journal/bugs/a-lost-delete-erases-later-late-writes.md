@@ -9,4 +9,4 @@
 **No code was tried.** Listing every delete as failed once the loss is accepted would keep those readings, but not the ones that were written during the wait before. It would also undo that fix. The fix stays, since without it every such recovery serves erased readings for good, while this bug needs a write into the erased range too.
 A whole fix would erase only the rows that were posted before the recovery. Hot annexes have such dates, and summaries do not.
 
-**Test.** `test/known/lost-delete-erases-later-acknowledged-late-writes.py`, which is expected to fail.
+**Test.** `test/fixed/lost-delete-erases-later-acknowledged-late-writes.py`, which holds since [the record of orders](../record-of-orders.md).

@@ -6,7 +6,7 @@
 
 **Cause.** The group takes the drill's manifest for its own lost history, and [gives control its orders](orders-that-only-the-bucket-knows-are-forgotten.md). That manifest is just what the lost members would have left after a real delete.
 
-**It is open.** In one attempt control took no edits from a manifest. The script then read 14 of 15 readings, and `TestOrdersThatOnlyTheBucketKnowsComeBack` failed, since a real delete is lost in the same way. It was undone.
+**It stayed open** until [the record of orders](../record-of-orders.md). In one attempt control took no edits from a manifest. The script then read 14 of 15 readings, and `TestOrdersThatOnlyTheBucketKnowsComeBack` failed, since a real delete is lost in the same way. It was undone.
 Also dropping the manifest's deletes would bring back [segments without their deletes](a-rebuilt-group-takes-segments-without-their-deletes.md). A safe fix needs the operator's consent, or a delete that hides readings and does not yet purge them.
 
-**Test.** `test/known/rebuilt-group-carries-out-a-drills-delete.py` is expected to fail.
+**Test.** `test/fixed/rebuilt-group-carries-out-a-drills-delete.py`.

@@ -6,7 +6,7 @@
 
 **Cause.** Outside the nodes, only manifests had orders. They have no tokens, a group with nothing in the bucket writes none, and only a rebuilt group reads one.
 
-**It is open.** `test/known/recovered-control-shows-erased-readings-until-a-node-returns.py` is expected to fail.
+**Fix.** [The record of orders](../record-of-orders.md). `test/fixed/recovered-control-shows-erased-readings-until-a-node-returns.py` holds.
 
 ## An attempt that was undone
 

@@ -9,4 +9,4 @@ A collector that repeats whole batches is held up by one such line.
 
 **Why it stays.** A final refusal would make a collector drop a line that the cluster should take, and [the two histories look the same](what-the-fixes-cost.md#waits). The fault run's check is unchanged.
 
-**Test.** `test/known/too-old-line-gets-a-503-while-orders-are-in-doubt.py`, which is expected to fail.
+**Test.** `test/fixed/too-old-line-gets-a-503-while-orders-are-in-doubt.py`, which holds since [the record of orders](../record-of-orders.md).

@@ -25,7 +25,7 @@ func (m Moment) After(other Moment) bool {
 	return m.Incarnation > other.Incarnation || m.Incarnation == other.Incarnation && m.Revision > other.Revision
 }
 
-// A Bequest is the part of a view that must outlast a recovery of control.
+// A Bequest is the part of a view that must outlast a recovery of control. Its orders are only evidence for an operator.
 type Bequest struct {
 	Moment
 	Settings    Settings
@@ -34,6 +34,8 @@ type Bequest struct {
 	Edits       Edits                            `json:",omitzero"`
 	Losses      map[timeline.GroupID][]KnownLoss `json:",omitempty"`
 	BucketNonce uint64                           `json:",omitempty"`
+	// Ordered is at least the revision of the last order that is no edit. It is 0 if a program of cluster format 4 left the bequest.
+	Ordered uint64 `json:",omitempty"`
 	// Horizon is the view's, or its last rebuilding of a group if that is later.
 	Horizon int64
 	// Fork is set if the node stopped as forked while it held the view.
@@ -51,7 +53,7 @@ func (n Node) MayKnowMore() bool { return n.Told() != Moment{} }
 
 // Heard returns the record of the node once nothing more is expected of it.
 func (n Node) Heard() Node {
-	n.Unheard, n.Waived, n.Overruled, n.LostDisk = Moment{}, Moment{}, nil, 0
+	n.Unheard, n.Waived, n.LostDisk = Moment{}, Moment{}, 0
 	return n
 }
 
@@ -68,6 +70,10 @@ func (v *View) Unheard() (names []string) {
 // Bequeath returns the bequests of a node that gives up the view.
 func (v *View) Bequeath() []Bequest {
 	b := Bequest{Moment: v.Moment(), Settings: v.Settings, Tokens: v.Tokens, Revoked: v.Revoked, Edits: v.Edits, Losses: map[timeline.GroupID][]KnownLoss{}, BucketNonce: v.BucketNonce}
+	b.Ordered = 1
+	for _, r := range v.Orders.Receipts {
+		b.Ordered = r.Revision
+	}
 	for _, g := range v.Groups {
 		b.Horizon = max(b.Horizon, v.Clock.Horizon, g.RebuiltAt)
 		if len(g.Losses) > 0 {

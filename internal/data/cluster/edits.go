@@ -58,8 +58,6 @@ type Edit struct {
 	Ended int64 `json:"ended,omitempty"`
 	// Guarded is set for a replace that began from cluster format 4 on. An earlier one may undo any delete before it.
 	Guarded bool `json:"guarded,omitempty"`
-	// Successor is the number under which a delete is carried out, if a recovery of control lost it and other edits have overtaken it.
-	Successor uint64 `json:"successor,omitempty"`
 	// Reason says why it has failed or, in a listing, why it is still purging.
 	Reason   string `json:"reason,omitempty"`
 	Revision uint64 `json:"revision"` // of the view in which the record last changed

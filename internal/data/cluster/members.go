@@ -61,8 +61,6 @@ type Node struct {
 	Unheard Moment `json:",omitzero"`
 	// Waived takes the place of Unheard if nothing waits for the node: it is a router, or an operator has accepted the loss.
 	Waived Moment `json:",omitzero"`
-	// Overruled names the settings that have been ordered while it was either, so that what it knows of them no longer counts.
-	Overruled []string `json:",omitempty"`
 	// LostDisk is the disk that is Unheard, if the node took part in the recovery on another.
 	LostDisk uint64 `json:",omitempty"`
 }

@@ -15,16 +15,28 @@ type RecoverRequest struct {
 	AcceptLoss bool     `json:"accept_loss,omitempty"`
 	// Listing, if set, is that of an earlier Recovery. Nothing is done if the known losses have changed since.
 	Listing uint64 `json:"listing,omitempty,string"`
+	OrderChoice
 }
 
 // OnlyAsks reports whether the request changes nothing.
-func (r *RecoverRequest) OnlyAsks() bool { return !r.AcceptLoss && len(r.Groups)+len(r.Without) == 0 }
+func (r *RecoverRequest) OnlyAsks() bool {
+	return !r.AcceptLoss && len(r.Groups)+len(r.Without)+len(r.Take)+len(r.Drop) == 0
+}
+
+// Choice returns the choice among lacked orders, or nil if the request only asks.
+func (r *RecoverRequest) Choice() *OrderChoice {
+	if r.OnlyAsks() {
+		return nil
+	}
+	return &r.OrderChoice
+}
 
 // Recovery is the answer to a RecoverRequest.
 type Recovery struct {
 	Losses   []GroupRecovery `json:"losses"`
 	Lost     []Missing       `json:"lost"`
 	SetAside []SetAside      `json:"set_aside"`
+	Orders   []LackedOrder   `json:"orders"`
 	// Listing is the LossMark of the view from which Lost was listed.
 	Listing uint64 `json:"listing,omitempty,string"`
 }

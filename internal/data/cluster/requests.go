@@ -107,8 +107,6 @@ type ConfigureRequest struct {
 	From, To Settings
 	// ChoosesSeries is set if the operator has given one of the lists of the Series, even as it is in From.
 	ChoosesSeries bool `json:",omitempty"`
-	// Named lists the settings that the operator has given, even as they are in From. It has only those of the Setting constants.
-	Named []string `json:",omitempty"`
 	// BucketNonce is as in an InitRequest.
 	BucketNonce uint64 `json:",omitempty"`
 }
@@ -125,14 +123,3 @@ type BackdateRequest struct {
 	// Sample has some of the ids that are to be imported, in order.
 	Sample []string
 }
-
-// These name the settings of which the latest order holds, even against one that a recovery of control has lost.
-const (
-	LeadSetting         = "lead"
-	MaxFutureSetting    = "max-future"
-	AutopilotSetting    = "autopilot"
-	ColdURLSetting      = "cold-url"
-	FieldTagsSetting    = "field-tags"
-	IgnoreTagsSetting   = "ignore-tags"
-	MeasurementsSetting = "measurements"
-)

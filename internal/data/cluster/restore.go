@@ -26,13 +26,15 @@ type Portrait struct {
 	Edits   Edits       `json:"edits,omitzero"`
 	// Orders is the view's Orders.Count.
 	Orders uint64 `json:"orders,omitempty"`
+	// Slot is the last of the record of orders that control had dealt with.
+	Slot uint64 `json:"slot,omitempty"`
 }
 
 // Portrait returns the portrait of a formed cluster.
 func (v *View) Portrait() *Portrait {
 	p := &Portrait{
 		Revision: v.Revision, Settings: v.Settings, Schemes: v.Timeline.Schemes(), Groups: len(v.Groups),
-		Time: v.Clock.Now(), Horizon: v.Clock.Horizon, Revoked: v.Revoked, Edits: v.Edits, Orders: v.Orders.Count,
+		Time: v.Clock.Now(), Horizon: v.Clock.Horizon, Revoked: v.Revoked, Edits: v.Edits, Orders: v.Orders.Count, Slot: v.Record.Last,
 	}
 	p.Edits.Last = v.SpentEdits()
 	if past := v.Timeline.Past(); past.Version > 0 {

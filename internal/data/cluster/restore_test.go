@@ -32,7 +32,7 @@ func TestEachFieldOfTheViewIsRestoredOrLeftForAReason(t *testing.T) {
 	const own = "the new cluster has its own"
 	left := map[string]string{
 		"Cluster": own, "Incarnation": own, "Bequests": own, "Format": own, "Bucket": own, "BucketNonce": own, "FormerColdURL": own, "Nodes": own, "Present": own,
-		"Lulls": own, "Tokens": "a bucket holds no credentials",
+		"Record": own, "Backups": own, "Lulls": own, "Tokens": "a bucket holds no credentials",
 	}
 	portrayed := map[string]string{"Timeline": "Schemes", "Clock": "Horizon"}
 	for field := range reflect.TypeFor[View]().Fields() {

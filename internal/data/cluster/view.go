@@ -28,6 +28,7 @@ type View struct {
 	Timeline    *timeline.Timeline
 	Edits       Edits
 	Orders      Orders
+	Record      Record
 	Lulls       Lulls
 	Backups     []BackupLock // oldest first
 	Clock       Clock
@@ -130,6 +131,7 @@ type Update struct {
 	Schemes     []timeline.Scheme `json:",omitempty"`
 	Edits       Edits             `json:",omitzero"`
 	Orders      Orders            `json:",omitzero"`
+	Record      Record            `json:",omitzero"`
 	Lulls       Lulls             `json:",omitempty"`
 	Backups     []BackupLock      `json:",omitempty"`
 	// Folded is the last folded scheme. Past is set for a holder that lacks some of those.
@@ -154,6 +156,7 @@ func (v *View) Since(have Position) *Update {
 	u.Settings, u.Tokens, u.Revoked, u.Bucket, u.FormerColdURL = &v.Settings, v.Tokens, v.Revoked, v.Bucket, v.FormerColdURL
 	u.BucketNonce, u.Edits, u.Backups = v.BucketNonce, v.Edits.since(have.Revision), v.Backups
 	u.Orders = Orders{v.Orders.Count, v.Orders.After(have.Revision)}
+	u.Record = v.Record
 	u.Schemes, u.Lulls = v.Timeline.After(have.Version), v.Lulls.since(have.Revision)
 	if have.Version < u.Folded {
 		u.Past = v.Timeline.Past()
@@ -232,7 +235,7 @@ func (v *View) withRevision(u *Update) (*View, error) {
 		Cluster: u.Cluster, Revision: u.Revision, Settings: *u.Settings, Tokens: u.Tokens, Revoked: u.Revoked, Timeline: line, Clock: u.Clock,
 		Nodes: slices.Clone(v.Nodes), Groups: slices.Clone(v.Groups), Bucket: max(v.Bucket, u.Bucket),
 		FormerColdURL: cmp.Or(u.FormerColdURL, v.FormerColdURL), BucketNonce: cmp.Or(u.BucketNonce, v.BucketNonce),
-		Edits: v.Edits.With(u.Edits), Orders: v.Orders.With(u.Orders), Lulls: v.Lulls.with(u.Lulls), Backups: u.Backups,
+		Edits: v.Edits.With(u.Edits), Orders: v.Orders.With(u.Orders), Lulls: v.Lulls.with(u.Lulls), Backups: u.Backups, Record: u.Record,
 	}
 	next.Settings.Series = next.Settings.upgraded()
 	for _, n := range u.Nodes {

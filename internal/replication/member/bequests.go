@@ -62,13 +62,8 @@ func (a *Agent) ServeBequests() {
 	})
 }
 
-// BequeathPortrait gives control the orders in a manifest's portrait, and the losses that follow from it. Control takes the orders only if a recovery has lost them.
-func (a *Agent) BequeathPortrait(p *cluster.Portrait, losses map[timeline.GroupID][]cluster.KnownLoss) error {
-	b := cluster.Bequest{Moment: cluster.Moment{Revision: p.Revision}, Settings: p.Settings, Revoked: p.Revoked, Edits: p.Edits, Losses: losses}
-	b.Edits.Last = 0 // A portrait's also counts numbers that no edit is known to have had.
-	for _, e := range p.Edits.Records {
-		b.Edits.Last = e.Number
-	}
-	_, err := callControl[struct{}](a, rpc.KindPortrait, pullTimeout, b)
+// DeclareLosses gives control the losses that follow from the manifest of a lost history.
+func (a *Agent) DeclareLosses(losses map[timeline.GroupID][]cluster.KnownLoss) error {
+	_, err := callControl[struct{}](a, rpc.KindPortrait, pullTimeout, cluster.Bequest{Losses: losses})
 	return err
 }

@@ -34,6 +34,12 @@ func (a *Agent) Purging() (cluster.PurgeReport, error) {
 	return callControl[cluster.PurgeReport](a, rpc.KindPurging, statusTimeout, struct{}{})
 }
 
+// RecordTables tells control of the versions of the labels and the exchanges.
+func (a *Agent) RecordTables(tables cluster.Tables) error {
+	_, err := callControl[struct{}](a, rpc.KindTables, statusTimeout, tables)
+	return err
+}
+
 // RecordLull has control publish a group's lull.
 func (a *Agent) RecordLull(lull cluster.Lull) error {
 	_, err := callControl[struct{}](a, rpc.KindLull, statusTimeout, lull)

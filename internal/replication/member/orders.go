@@ -133,7 +133,10 @@ func (a Admin) Recover(req cluster.RecoverRequest) (plan cluster.Recovery, _ err
 		return err
 	})
 	if err == nil && len(req.Without) > 0 && len(plan.Losses) == 1 && plan.Losses[0].Group == cluster.ControlGroup {
-		return a.recoverAfterControl(req, plan.Losses[0])
+		taken := plan.Orders
+		plan, err = a.recoverAfterControl(req, plan.Losses[0])
+		plan.Orders = append(taken, plan.Orders...)
+		return plan, err
 	}
 	if err == nil {
 		_, _ = a.agent.Fresh(statusTimeout) // so that this node's next read shows it

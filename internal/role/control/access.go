@@ -15,7 +15,7 @@ import (
 const maxTokens, maxRevocations = 1000, 10_000
 
 func (l *leader) token(ticket cluster.Ticket, req cluster.TokenRequest) (none, error) {
-	return none{}, l.obey(ticket, &none{}, func(d *draft) error {
+	err := l.obey(ticket, &none{}, func(d *draft) error {
 		tokens, token, now := d.view.Tokens, req.Token, d.view.Clock.Now()
 		i := slices.IndexFunc(tokens, func(t cluster.Token) bool { return t.Name == token.Name })
 		switch {
@@ -40,6 +40,10 @@ func (l *leader) token(ticket cluster.Ticket, req cluster.TokenRequest) (none, e
 		d.Tokens = tokens
 		return nil
 	})
+	if req.Revoke {
+		err = cmp.Or(l.awaitRecord(), err)
+	}
+	return none{}, err
 }
 
 // dropTokens drafts the removal of the chosen tokens, and returns their names.
@@ -120,6 +124,9 @@ func (l *leader) revoke(ticket cluster.Ticket, req cluster.RevokeRequest) (done 
 		}
 		return member.CheckRemainder(l.asHeard(d.view), req.Hosts)
 	})
+	if err == nil {
+		err = l.awaitRecord()
+	}
 	return done, err
 }
 

@@ -2,31 +2,41 @@ package control
 
 import (
 	"cmp"
-	"maps"
+	"encoding/json"
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
-	"github.com/veltra-grid/wattshed/internal/role/control/editlog"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
+// A node that was silent at a recovery of control brings known losses and forks, which control takes unasked. Where no record in the
+// bucket covers the recovery, its view is also the only evidence of lost orders. It then stays unheard until an operator has chosen.
+
 // bequestTimeout allows for a full record of edits.
 const bequestTimeout = 10 * time.Second
 
-// bequestLoop takes back the orders that a recovery of control has lost, as the nodes that were silent then return.
 func (l *leader) bequestLoop() {
 	for ; l.leads(); sched.Sleep(l.rt, chorePause) {
-		view := l.view()
-		for _, n := range view.Nodes {
-			if !n.MayKnowMore() || !l.hears(n.Name) {
-				continue
-			}
-			// The next round repeats whatever fails.
-			if left, err := rpc.CallJSON[[]cluster.Bequest](l.agent.Endpoint, n.Addr, rpc.KindBequests, bequestTimeout, view.Incarnation); err == nil {
-				_ = l.takeBequests(n.Name, left)
-			}
+		l.askForBequests(func(node string, left []cluster.Bequest) {
+			_ = l.takeBequests(node, left) // The next round repeats whatever fails.
+		})
+	}
+}
+
+// askForBequests visits those of each node that is up, and may know more than control.
+func (l *leader) askForBequests(visit func(node string, left []cluster.Bequest)) {
+	view := l.view()
+	for _, n := range view.Nodes {
+		if !n.MayKnowMore() || !l.hears(n.Name) {
+			continue
+		}
+		if left, err := rpc.CallJSON[[]cluster.Bequest](l.agent.Endpoint, n.Addr, rpc.KindBequests, bequestTimeout, view.Incarnation); err == nil {
+			visit(n.Name, left)
 		}
 	}
 }
@@ -40,69 +50,84 @@ func (l *leader) takeBequests(node string, left []cluster.Bequest) error {
 			return err
 		}
 	}
-	return l.amend(func(d *draft) error { return d.hear(*d.view.Node(node), left, l.declare) })
+	return l.amend(func(d *draft) error { d.hear(*d.view.Node(node), left, l.declare); return nil })
 }
 
 // hear drafts the taking of a node's next bequest or, if it has nothing more to tell, the end of the wait for it. A member of control
 // that has lost its view proves nothing, so only an operator ends that wait.
-func (d *draft) hear(n cluster.Node, left []cluster.Bequest, declare func(*cluster.Group, cluster.KnownLoss)) error {
+func (d *draft) hear(n cluster.Node, left []cluster.Bequest, declare func(*cluster.Group, cluster.KnownLoss)) {
 	switch i := slices.IndexFunc(left, func(b cluster.Bequest) bool { return b.After(n.Told()) }); {
 	case !n.MayKnowMore():
 	case i >= 0:
-		return d.inherit(n, &left[i], declare)
+		d.inherit(n, &left[i], declare)
 	case len(left) > 0 && cmp.Or(n.LostDisk, n.Disk) == n.Disk || !n.Has(cluster.Control) || !n.IsUnheard():
 		d.setNode(n.Heard())
 	}
-	return nil
 }
 
 // inherit drafts the taking of a bequest that is later than all which control has had from the node's history.
-func (d *draft) inherit(n cluster.Node, b *cluster.Bequest, declare func(*cluster.Group, cluster.KnownLoss)) error {
+func (d *draft) inherit(n cluster.Node, b *cluster.Bequest, declare func(*cluster.Group, cluster.KnownLoss)) {
+	d.inheritLosses(b, declare)
+	if len(ordersIn(d.view, n, b)) == 0 {
+		d.tell(n, b.Moment)
+	}
+}
+
+// tell drafts that control has a node's history up to a moment. An older bequest must not bring back a loss that has closed.
+func (d *draft) tell(n cluster.Node, until cluster.Moment) {
 	for _, other := range d.view.Nodes {
-		switch n.Told() { // An older bequest must not bring back a loss that has closed.
+		switch n.Told() {
 		case other.Unheard:
-			other.Unheard = b.Moment
+			other.Unheard = until
 		case other.Waived:
-			other.Waived = b.Moment
+			other.Waived = until
 		default:
 			continue
 		}
 		d.setNode(other)
 	}
-	d.inheritRevocations(b)
-	d.changeEdits(editlog.Inherit(d.view, b.Edits))
-	d.inheritLosses(b, declare)
-	d.inheritChoices(b, n.Overruled)
-	return d.inheritSettings(&b.Settings, n.Overruled)
 }
 
-// takePortrait takes back the orders that a manifest shows. A node may yet bring an older bequest, so it takes only those that such a
-// bequest cannot undo.
-func (l *leader) takePortrait(b cluster.Bequest) (none, error) {
-	return none{}, l.amend(func(d *draft) error {
-		d.inheritLosses(&b, l.declare)
-		i := slices.IndexFunc(d.view.Nodes, func(n cluster.Node) bool {
-			return n.MayKnowMore() && n.Told().Revision < b.Revision && b.Revision < n.Told().Revision+revisionLeap
-		})
-		if i < 0 {
-			return nil
-		}
-		d.revise()
-		d.Revoked = d.view.Revoked.With(b.Revoked)
-		d.changeEdits(editlog.Inherit(d.view, b.Edits))
-		return d.inheritSettings(&b.Settings, d.view.Nodes[i].Overruled)
-	})
-}
-
-// inheritRevocations ends each token that is older than the bequest and not in it. It grants none, since a later view may have revoked that.
-func (d *draft) inheritRevocations(b *cluster.Bequest) {
-	d.dropTokens(func(t cluster.Token) bool {
-		return t.Revision <= b.Revision && !slices.ContainsFunc(b.Tokens, func(kept cluster.Token) bool { return kept.Hash == t.Hash && kept.Scope == t.Scope })
-	})
-	d.Revoked = maps.Collect(maps.All(d.view.Revoked))
-	for _, host := range slices.Sorted(maps.Keys(b.Revoked)) {
-		d.Revoked[host] = max(d.Revoked[host], b.Revoked[host])
+// ordersIn returns the orders that only a node's bequest shows. Once the cluster has ceased to wait for its history, none counts.
+func ordersIn(view *cluster.View, n cluster.Node, b *cluster.Bequest) []cluster.Order {
+	awaited := func(other cluster.Node) bool { return other.Unheard == n.Told() && !other.Retiring }
+	if view.Record.Covers || !slices.ContainsFunc(view.Nodes, awaited) {
+		return nil
 	}
+	orders, rest := view.OrdersTo(b)
+	for i := range orders {
+		orders[i].ID = xxhash.Sum64String(fmt.Sprint(orders[i].Edit.Number, orders[i].Edit.RequestID))
+	}
+	if mayHaveOrdered := b.Ordered == 0 || b.Ordered > n.Told().Revision; mayHaveOrdered && !rest.Blank() {
+		text, _ := json.Marshal(rest) // It was made from JSON.
+		rest.ID = xxhash.Sum64(text)
+		orders = append(orders, rest)
+	}
+	return orders
+}
+
+// bequeathedOrders returns the orders in the latest bequest that has any, and what drafts that they are settled.
+func (l *leader) bequeathedOrders() (orders []cluster.Order, heard func(*draft)) {
+	var latest cluster.Moment
+	l.askForBequests(func(node string, left []cluster.Bequest) {
+		view := l.view()
+		n := *view.Node(node)
+		for _, b := range left {
+			if found := ordersIn(view, n, &b); len(found) > 0 && b.After(n.Told()) && b.After(latest) {
+				latest, orders = b.Moment, found
+				heard = func(d *draft) {
+					d.inheritLosses(&b, l.declare)
+					d.tell(n, b.Moment)
+				}
+			}
+		}
+	})
+	return orders, heard
+}
+
+// takePortrait declares the losses that a rebuilt group has found in a manifest.
+func (l *leader) takePortrait(b cluster.Bequest) (none, error) {
+	return none{}, l.amend(func(d *draft) error { d.inheritLosses(&b, l.declare); return nil })
 }
 
 func (d *draft) inheritLosses(b *cluster.Bequest, declare func(*cluster.Group, cluster.KnownLoss)) {
@@ -119,21 +144,9 @@ func (d *draft) inheritLosses(b *cluster.Bequest, declare func(*cluster.Group, c
 	}
 }
 
-// checkHeard refuses an order that could clash with a lost one.
-func checkHeard(view *cluster.View) error {
-	if unheard := view.Unheard(); len(unheard) > 0 {
-		return rpc.Errorf(rpc.Unavailable, "control was recovered without %s, and may lack later edits and fields; "+
-			"start what is missing, or give up on it with `wattshed recover --accept-loss`", cluster.Named("node", unheard))
-	}
-	return nil
-}
-
-func unheardProblems(view *cluster.View) []cluster.Problem {
-	unheard := view.Unheard()
-	if len(unheard) == 0 {
-		return nil
-	}
-	return []cluster.Problem{cluster.Problemf("orders_in_doubt", "Control was recovered without %s, and may lack later deletes, revocations, fields, retentions and known losses. "+
-		"So nothing goes cold or expires, no edit or field is added, and lines that the settings refuse get a 503. Start what is missing on its own disk. "+
-		"If that is lost, check the settings and tokens, and then retire it or run `wattshed recover --accept-loss`.", cluster.Named("node", unheard))}
+// waived returns a node's record once an operator has accepted the loss of all that it has.
+func waived(n cluster.Node) cluster.Node {
+	n.GivenUp = 0
+	n.Unheard, n.Waived = cluster.Moment{}, n.Told()
+	return n
 }

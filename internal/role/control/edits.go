@@ -32,12 +32,12 @@ func (s *Service) serveEdits() {
 var errStaleHorizon = rpc.Errorf(rpc.Unavailable, "control has not renewed the horizon yet")
 
 func (e editor) begin(ticket cluster.Ticket, req cluster.EditRequest) (number uint64, _ error) {
-	err := e.amend(func(d *draft) (err error) {
+	err := e.enact(func(d *draft) (err error) {
 		if !d.view.Formed() {
 			return errNotFormed
 		}
 		if !slices.ContainsFunc(d.view.Edits.Records, func(earlier cluster.Edit) bool { return earlier.RequestID == req.RequestID }) {
-			if err := cmp.Or(admitEdit(d.view, ticket, req.Kind), checkHeard(d.view)); err != nil {
+			if err := cmp.Or(admitEdit(d.view, ticket, req.Kind), checkOrdersKnown(d.view)); err != nil {
 				return err
 			}
 			if req.Kind == cluster.EditDelete && req.From < req.To {
@@ -55,6 +55,9 @@ func (e editor) begin(ticket cluster.Ticket, req cluster.EditRequest) (number ui
 		}
 		var changes cluster.Edits
 		number, changes, err = editlog.Begin(d.view, req, e.coldBelow())
+		if err == nil && changes.LastDelete != 0 {
+			req.To = changes.Records[0].To // It must not grow while it is being recorded.
+		}
 		d.changeEdits(changes)
 		return err
 	})
@@ -147,7 +150,7 @@ func (e editor) failAbandoned(d *draft) error {
 }
 
 func expireEdits(d *draft) error {
-	if len(d.view.Unheard()) == 0 {
+	if !d.view.OrdersInDoubt() {
 		d.changeEdits(editlog.Expire(d.view))
 	}
 	return nil

@@ -30,7 +30,7 @@ func (l *leader) takeFork(left []cluster.Bequest) (none, error) {
 	for i := 0; i < len(left) && err == nil; i++ {
 		err = l.amend(func(d *draft) error {
 			if n := d.view.Node(fork.Node); n != nil && n.MayKnowMore() && left[i].After(n.Told()) {
-				return d.inherit(*n, &left[i], l.declare)
+				d.inherit(*n, &left[i], l.declare)
 			}
 			return nil
 		})

@@ -40,6 +40,7 @@ type leader struct {
 	// purging says why each delete was still purging in the last round.
 	purging      atomic.Pointer[cluster.PurgeReport]
 	editActivity editlog.Activity
+	scribe       scribe
 	backupRounds *backupRounds
 
 	mu      sync.Mutex
@@ -63,6 +64,7 @@ func (s *Service) newLeader(r *consensus.Replica) *leader {
 	l := &leader{
 		Service: s, replica: r, machine: m, term: term, listeningSince: now, lastHeard: now,
 		turn: sched.NewSemaphore(s.rt, 1), reports: map[string]heard{}, planner: planner.New(), backupRounds: newBackupRounds(now),
+		scribe: scribe{turn: sched.NewSemaphore(s.rt, 1)},
 	}
 	if l.view().Cluster == "" {
 		_ = l.commit(s.agent.View().Since(cluster.Position{}))
@@ -88,6 +90,7 @@ func (l *leader) run() {
 	l.rt.Go(l.seekLoop)
 	l.rt.Go(l.yieldLoop)
 	l.rt.Go(l.bequestLoop)
+	l.rt.Go(l.recordLoop)
 	l.rt.Go(editor{l}.purgeLoop)
 	for l.leads() {
 		view := l.view()
@@ -123,7 +126,7 @@ type draft struct {
 func (d *draft) revise() {
 	if d.Settings == nil {
 		d.Revision, d.Settings, d.Tokens, d.Revoked = d.view.Revision+1, new(d.view.Settings), d.view.Tokens, d.view.Revoked
-		d.Backups = d.view.Backups
+		d.Backups, d.Record = d.view.Backups, d.view.Record
 	}
 }
 

@@ -270,6 +270,10 @@ func (l *leader) reviewLosses(d *draft, accept bool) (lost []cluster.Missing, as
 			d.setNode(next)
 		}
 	}
+	if accept && d.view.Record.Unread && !d.view.Record.Foreign {
+		d.revise()
+		d.Record.Unread = false
+	}
 	return lost, aside
 }
 

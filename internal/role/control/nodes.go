@@ -73,7 +73,7 @@ func recordOf(report *cluster.Report, old *cluster.Node) cluster.Node {
 	})
 	if old != nil {
 		n.MaintenanceUntil, n.GivenUp, n.UpAt, n.Unheard = old.MaintenanceUntil, old.GivenUp, old.UpAt, old.Unheard
-		n.Waived, n.Overruled, n.LostDisk = old.Waived, old.Overruled, old.LostDisk
+		n.Waived, n.LostDisk = old.Waived, old.LostDisk
 		n.Retiring, n.Retired = old.Retiring, old.Retired // on any disk, until an operator reinstates it
 	}
 	return n

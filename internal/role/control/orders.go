@@ -63,11 +63,11 @@ func admit(view *cluster.View, ticket cluster.Ticket) (*cluster.Receipt, error) 
 	return nil, checkIssuer(view, ticket)
 }
 
-// obey is amend for an admin's order, whose answer fill leaves in the value that answer points to. An order that has been
+// obey is enact for an admin's order, whose answer fill leaves in the value that answer points to. An order that has been
 // carried out gets its first answer instead. One that finds nothing to change is recorded too, since it overrules those before it.
 func (l *leader) obey(ticket cluster.Ticket, answer any, fill func(*draft) error) error {
 	var absent error
-	err := l.amend(func(d *draft) error {
+	err := l.enact(func(d *draft) error {
 		switch earlier, err := admit(d.view, ticket); {
 		case err != nil:
 			return err

@@ -30,14 +30,14 @@ func (s *Service) serveRecover(_ string, order member.Ticketed[cluster.RecoverRe
 		return plan, rpc.Errorf(rpc.NotFound, "the cluster has no node named %.140q, so nothing was recovered", req.Without[i])
 	}
 	if _, err := s.agent.Fresh(electionPatience); err != nil {
-		loss, err := s.recoverControl(ticket, req)
+		loss, orders, err := s.recoverControl(ticket, req)
 		if err == nil && req.AcceptLoss && !loss.Recovered {
 			err = rpc.Errorf(rpc.Conflict, "control has no majority, so no loss was accepted; see `wattshed recover --dry-run`")
 		}
 		if err == nil && slices.ContainsFunc(req.Groups, func(id timeline.GroupID) bool { return id != cluster.ControlGroup }) {
 			err = errControlFirst(loss.Recovered)
 		}
-		return cluster.Recovery{Losses: []cluster.GroupRecovery{loss}}, err
+		return cluster.Recovery{Losses: []cluster.GroupRecovery{loss}, Orders: orders}, err
 	}
 	l, err := s.leading()
 	if err != nil {
@@ -45,6 +45,13 @@ func (s *Service) serveRecover(_ string, order member.Ticketed[cluster.RecoverRe
 	}
 	if l.listened() < downAfter {
 		return plan, rpc.Errorf(rpc.Unavailable, "the new control leader has not heard from every node yet")
+	}
+	if earlier, err := admit(l.view(), ticket); err != nil {
+		return plan, err
+	} else if earlier == nil {
+		if plan.Orders, err = l.reviewOrders(req); err != nil {
+			return plan, err
+		}
 	}
 	if len(req.Groups)+len(req.Without) > 0 {
 		l.awaitReports()

@@ -23,10 +23,10 @@ const (
 
 // recoverControl describes a recovery of control, and makes it if asked to. It refuses while the other nodes show that
 // this member is merely cut off from the rest.
-func (s *Service) recoverControl(ticket cluster.Ticket, req cluster.RecoverRequest) (cluster.GroupRecovery, error) {
+func (s *Service) recoverControl(ticket cluster.Ticket, req cluster.RecoverRequest) (cluster.GroupRecovery, []cluster.LackedOrder, error) {
 	// A member on an empty disk knows no other node until one has called it.
 	s.agent.Await(offerWait, (*cluster.View).Formed)
-	return s.restartControl(func(missing []string) (bool, error) {
+	return s.restartControl(&req, func(missing []string) (bool, error) {
 		before := s.agent.View()
 		answered := func(n cluster.Node) bool {
 			return n.Has(cluster.Store) && !n.Retiring && !slices.Contains(missing, n.Name)
@@ -104,13 +104,13 @@ func (s *Service) mostMembersSilent(view *cluster.View) bool {
 
 // restartControl starts a new control group, of the members that answer, from the newest view that
 // any node has. It first calls decide with the nodes that did not answer, and changes nothing
-// unless that returns true.
-func (s *Service) restartControl(decide func(missing []string) (bool, error)) (loss cluster.GroupRecovery, err error) {
+// unless that returns true. With an operator's request it also lists the recorded orders that the view lacks, and seals the choice.
+func (s *Service) restartControl(req *cluster.RecoverRequest, decide func(missing []string) (bool, error)) (loss cluster.GroupRecovery, orders []cluster.LackedOrder, err error) {
 	s.founding.Acquire(1, sched.Forever)
 	defer s.founding.Release(1)
 	founders, _ := s.founders()
 	if len(founders) == 0 || founders[0].Name != s.host.Name {
-		return loss, &rpc.Error{Code: rpc.NotLeader}
+		return loss, nil, &rpc.Error{Code: rpc.NotLeader}
 	}
 	s.gatherViews(founders) // the first round may bring word of more nodes
 	missing, witnessed := s.gatherViews(founders)
@@ -118,12 +118,16 @@ func (s *Service) restartControl(decide func(missing []string) (bool, error)) (l
 	awaited, _ := s.serveAwaited("", none{})
 	loss.AwaitingProof = len(awaited) > 0 && 2*len(founders) > len(s.agent.ControlAddrs())
 	if !s.agent.View().Formed() {
-		return loss, rpc.Errorf(rpc.Conflict, "no node that can be reached has a timeline to recover from")
+		return loss, nil, rpc.Errorf(rpc.Conflict, "no node that can be reached has a timeline to recover from")
 	}
 	if loss.Recovered, err = decide(loss.Missing); err != nil {
-		return loss, err
+		return loss, nil, err
 	}
 	view := s.agent.View()
+	review, err := s.reviewRecord(view, missing, req, loss.Recovered)
+	if err != nil {
+		return cluster.GroupRecovery{}, nil, err
+	}
 	loss.Effect = fmt.Sprintf("Control starts again from scheme %d, with %d of its members. No point is deleted. ", view.Timeline.Version(), len(founders))
 	var emptied []string
 	if !witnessed {
@@ -133,20 +137,27 @@ func (s *Service) restartControl(decide func(missing []string) (bool, error)) (l
 	case len(loss.Missing)+len(emptied) == 0:
 		loss.Effect += "Every node was asked, so no scheme that is in use is missing."
 	case len(loss.Missing) == 0:
-		loss.Effect += fmt.Sprintf("The lost disks of %s may have held later schemes, deletes, revocations, settings and known losses.", cluster.Named("node", emptied))
+		loss.Effect += fmt.Sprintf("The lost disks of %s may have held later schemes and known losses.", cluster.Named("node", emptied))
 	default:
 		loss.Effect += "Make sure that the missing nodes have stopped. If they are only cut off, they may still serve, and reads on each side then lack the other's points. " +
 			"A later scheme that only the missing nodes know is lost, with the points written under it. Such a node stops as `forked` if it returns, and keeps its disk. " +
-			"Later deletes, revocations, fields, retentions and known losses are missing until those nodes return."
+			"Later known losses are missing until those nodes return."
+	}
+	if covered := review.read && view.Record.Covers; !covered && len(missing)+len(emptied) > 0 {
+		loss.Effect += " No record in the cold store shows whether later deletes, revocations, fields or retentions are missing, so orders stay in doubt."
 	}
 	if folded := view.Timeline.Past().Version; folded > 0 {
 		loss.Effect += fmt.Sprintf(" Schemes up to %d are no longer listed; their points can still be read.", folded)
 	}
 	if !loss.Recovered {
-		return loss, nil
+		return loss, review.listed, nil
+	}
+	next := s.nextIncarnation(view, founders, loss.Missing, emptied)
+	if err := s.sealRecord(next, review, missing, emptied); err != nil {
+		return cluster.GroupRecovery{}, nil, err
 	}
 	s.log.Warn("rebuilding the control group", "version", view.Timeline.Version(), "missing", loss.Missing)
-	return loss, s.agent.Adopt(s.nextIncarnation(view, founders, loss.Missing, emptied))
+	return loss, review.listed, s.agent.Adopt(next.Update)
 }
 
 // emptiedMajority returns the members of control that answer with nothing of their former disks, unless most members still have theirs.
@@ -167,8 +178,8 @@ func emptiedMajority(view *cluster.View, founders []founder) (emptied []string) 
 	return emptied
 }
 
-// nextIncarnation returns the update that gives a view a new control group.
-func (s *Service) nextIncarnation(view *cluster.View, founders []founder, missing, emptied []string) *cluster.Update {
+// nextIncarnation returns the draft that gives a view a new control group.
+func (s *Service) nextIncarnation(view *cluster.View, founders []founder, missing, emptied []string) *draft {
 	leap := *view
 	leap.Revision += revisionLeap
 	d := &draft{view.Since(view.Position()), &leap}
@@ -204,7 +215,7 @@ func (s *Service) nextIncarnation(view *cluster.View, founders []founder, missin
 	}
 	// The old group may have published a horizon that none of these nodes saw.
 	d.Clock.Horizon = max(d.Clock.Horizon, floorMilli(s.agent.SecondedHorizon()))
-	return d.Update
+	return d
 }
 
 // gatherViews brings this node's view up to every other's, and returns the nodes that did not answer. It also reports whether the

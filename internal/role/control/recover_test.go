@@ -129,15 +129,15 @@ func TestABequestBringsAKnownLossBack(t *testing.T) {
 	view := &cluster.View{Settings: cluster.DefaultSettings(), Nodes: []cluster.Node{silent}, Groups: []cluster.Group{{}, {ID: 1, Closed: []uint64{7}}}}
 	for revision, want := range map[uint64][]cluster.KnownLoss{5: nil, 6: {{ID: 8}}} {
 		d := &draft{&cluster.Update{}, view}
-		err := d.hear(silent, []cluster.Bequest{{
+		d.hear(silent, []cluster.Bequest{{
 			Moment: cluster.Moment{Revision: revision}, Settings: view.Settings, Losses: map[timeline.GroupID][]cluster.KnownLoss{1: {{ID: 7}, {ID: 8}}},
 		}}, func(g *cluster.Group, loss cluster.KnownLoss) { g.Losses = append(g.Losses, loss) })
 		var got []cluster.KnownLoss
 		for _, g := range d.Groups {
 			got = append(got, g.Losses...)
 		}
-		if err != nil || !reflect.DeepEqual(got, want) {
-			t.Errorf("a bequest of revision %d declares %v, want %v (%v)", revision, got, want, err)
+		if !reflect.DeepEqual(got, want) {
+			t.Errorf("a bequest of revision %d declares %v, want %v", revision, got, want)
 		}
 	}
 }

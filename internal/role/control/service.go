@@ -35,6 +35,8 @@ type Service struct {
 	// yieldedAt is the elapsed time at which this member last gave up the lead because some nodes could not reach it,
 	// or 0.
 	yieldedAt atomic.Int64
+	// recordStore counts through the stores, to the one that is asked first about the record of orders.
+	recordStore atomic.Int64
 }
 
 // New returns the service. It answers requests from Start on.
@@ -73,6 +75,7 @@ func (s *Service) Start() {
 	handle(s, rpc.KindHistory, (*leader).history)
 	handle(s, rpc.KindPortrait, (*leader).takePortrait)
 	handle(s, rpc.KindFork, (*leader).takeFork)
+	handle(s, rpc.KindTables, (*leader).recordTables)
 	handle(s, rpc.KindLull, (*leader).recordLull)
 	handle(s, rpc.KindLearn, (*leader).learn)
 	handleOrder(s, rpc.KindToken, (*leader).token)

@@ -6,7 +6,6 @@ import (
 	"reflect"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
-	"github.com/veltra-grid/wattshed/internal/role/control/editlog"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
@@ -18,7 +17,6 @@ func (l *leader) changeSettings(ticket cluster.Ticket, req cluster.ConfigureRequ
 			// since it was made must not make it conflict.
 			req.From.Series, settings.Series = allowed.Series, allowed.Series
 		}
-		d.overruleBequests(&settings, req.Named)
 		if reflect.DeepEqual(allowed, settings) {
 			return nil
 		}
@@ -37,7 +35,7 @@ func (l *leader) changeSettings(ticket cluster.Ticket, req cluster.ConfigureRequ
 			return err
 		}
 		if len(settings.Fields) > len(req.From.Fields) || !maps.Equal(settings.FieldKinds, req.From.FieldKinds) {
-			if err := checkHeard(d.view); err != nil {
+			if err := checkOrdersKnown(d.view); err != nil {
 				return err
 			}
 		}
@@ -48,11 +46,7 @@ func (l *leader) changeSettings(ticket cluster.Ticket, req cluster.ConfigureRequ
 		}
 		d.revise()
 		d.Settings = &settings
-		if settings.ColdURL != d.view.Settings.ColdURL {
-			d.FormerColdURL = d.view.Settings.ColdURL
-			d.recordMark(settings.ColdURL, req.BucketNonce)
-			d.changeEdits(editlog.Reopen(d.view))
-		}
+		d.changeEdits(cluster.Edits{Records: d.moveBucket(req.BucketNonce)})
 		return nil
 	})
 }

@@ -90,7 +90,7 @@ func stranded(g cluster.Group, founders []founder) bool {
 // rebuildControl recovers control as an operator would, unless a node that could hold a newer
 // scheme does not answer.
 func (s *Service) rebuildControl() {
-	if _, err := s.restartControl(func(missing []string) (bool, error) { return len(missing) == 0, nil }); err != nil {
+	if _, _, err := s.restartControl(nil, func(missing []string) (bool, error) { return len(missing) == 0, nil }); err != nil {
 		s.log.Error("cannot rebuild the control group", "error", err)
 	}
 }

@@ -110,7 +110,7 @@ func (s *Service) withCurrentRules() (*cluster.View, error) {
 // confirms reports whether control has the settings by which some lines were read, and cannot have lost later ones in a recovery.
 func (s *Service) confirms(used *cluster.Settings) bool {
 	view, err := s.agent.Fresh(viewTimeout)
-	return err == nil && len(view.Unheard()) == 0 && view.Settings.SameRules(&used.Series) && used.HasFields(view.Settings.Fields)
+	return err == nil && !view.OrdersInDoubt() && view.Settings.SameRules(&used.Series) && used.HasFields(view.Settings.Fields)
 }
 
 // claim offers control a name for the cluster's first measurement, and returns the settings once they have one.

@@ -218,7 +218,7 @@ func (r *Router) Confirm(result Result) Result {
 			r.series.confirmedUntil.Store(int64(now + confirmedFor))
 		}
 	}
-	if err == nil && len(view.Unheard()) == 0 &&
+	if err == nil && !view.OrdersInDoubt() &&
 		view.Settings.SameRules(&used.Series) && used.HasFields(view.Settings.Fields) && used.AgeLimit() >= view.Settings.AgeLimit() {
 		return result
 	}

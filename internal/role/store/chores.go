@@ -25,6 +25,7 @@ func (m *machine) startChores() {
 		{"merge fresh annexes", m.engine.MergeFreshAnnexes}, {"merge annexes", m.engine.MergeOlderAnnexes},
 		{"mend a block", m.mendFromBucket}, {"commit a delete", m.keepErasures}, {"tell control of a lull", (&lullTeller{machine: m}).step},
 		{"check the log with the other members", m.check},
+		{"tell control of labels", m.keepTables},
 	} {
 		rt.Go(func() { m.repeat(chore.what, m.unlessResting(chore.step), func() time.Duration { return pause }) })
 	}

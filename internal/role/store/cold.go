@@ -35,10 +35,10 @@ func (s *Store) startColdSide(openBucket func(url string) (bucket.Bucket, error)
 	s.tier.Cores = s.host.Scheduler.Cores()
 	s.tier.Former = func() string { return s.agent.View().FormerColdURL }
 	s.tier.Open, s.sourceTroubles.byGroup = openBucket, map[timeline.GroupID]sourceTrouble{}
-	moves := departure{s.agent, s.tier.Store}
 	estate := recovery.Estate{Agent: s.agent}
-	s.tier.Left, s.tier.Bequeath, s.tier.GivenUp = moves.found, estate.Bequeath, estate.GivenUp
-	s.rt.Go(moves.run)
+	s.tier.Bequeath, s.tier.GivenUp = estate.Bequeath, estate.GivenUp
+	s.tier.Record = func() cluster.Record { return s.agent.View().Record }
+	rpc.HandleJSON(s.agent.Endpoint, rpc.KindRecord, s.serveRecord)
 	s.succession.agent, s.succession.bucket = s.agent, current
 	s.rt.Go(s.succession.run)
 	if s.agent.Identity.Has(cluster.Control) {

@@ -111,5 +111,7 @@ func (l labelLeader) Relabel(work labels.Import, replace bool) (version uint64, 
 	if err != nil {
 		return 0, tally, err
 	}
-	return l.store.tier.Relabel(coldGroup{m, m.recovery}, m.engine.Editor(), l.store.host.Scheduler, work, replace)
+	version, tally, err = l.store.tier.Relabel(coldGroup{m, m.recovery}, m.engine.Editor(), l.store.host.Scheduler, work, replace)
+	_, _ = m.keepTables() // An import does not need control, and a chore repeats this.
+	return version, tally, err
 }

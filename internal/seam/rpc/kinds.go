@@ -95,6 +95,8 @@ const (
 	KindSurplus      // have you entries of this group that I have not accounted for?
 	KindDisputes     // which values does your group dispute?
 	KindSettle       // end these disputes
+	KindRecord       // what does the record of orders have after this slot? Fill the next one
+	KindTables       // the labels and the exchanges have these versions
 	kindsEnd
 )
 

@@ -68,6 +68,8 @@ var rules = [1 << 8]rule{
 	KindDeposit:   {callers: Store, answerers: Store},
 	KindConfirm:   {callers: Store, answerers: Store},
 	KindPurged:    {callers: Control, answerers: Store},
+	KindRecord:    {callers: Control, answerers: Store},
+	KindTables:    {callers: Store, answerers: Control},
 	KindFence:     {callers: Control, answerers: Store},
 
 	// A view holds the tokens, the settings and the voters, so none is taken from a router.

@@ -79,7 +79,7 @@ func (m manager) recover(r *http.Request) (any, error) {
 	// An empty list is not null.
 	return cluster.Recovery{
 		Losses: append([]cluster.GroupRecovery{}, plan.Losses...), Lost: append([]cluster.Missing{}, plan.Lost...),
-		SetAside: append([]cluster.SetAside{}, plan.SetAside...), Listing: plan.Listing,
+		SetAside: append([]cluster.SetAside{}, plan.SetAside...), Orders: append([]cluster.LackedOrder{}, plan.Orders...), Listing: plan.Listing,
 	}, err
 }
 
@@ -154,23 +154,6 @@ func (c SettingsChange) Apply(s cluster.Settings) cluster.Settings {
 	s.SetKinds(*cmp.Or(c.FieldKinds, new(cluster.FieldKinds)))
 	s.Series = s.Choose(c.IgnoreTags, c.FieldTags, c.Measurements)
 	return s
-}
-
-// named returns the Named of the change's request.
-func (c SettingsChange) named() (names []string) {
-	note := func(name string, given bool) {
-		if given {
-			names = append(names, name)
-		}
-	}
-	note(cluster.LeadSetting, c.Lead != nil)
-	note(cluster.MaxFutureSetting, c.MaxFuture != nil)
-	note(cluster.AutopilotSetting, c.Autopilot != nil)
-	note(cluster.ColdURLSetting, c.ColdURL != nil)
-	note(cluster.FieldTagsSetting, c.FieldTags != nil)
-	note(cluster.IgnoreTagsSetting, c.IgnoreTags != nil)
-	note(cluster.MeasurementsSetting, c.Measurements != nil)
-	return names
 }
 
 // Losses says, a sentence each, what making the change at this time would destroy.
@@ -250,7 +233,7 @@ func (m manager) configure(r *http.Request) (any, error) {
 	if err := m.checkMaxAge(change, view); err != nil {
 		return nil, err
 	}
-	return m.reconfigure(admin, r, cluster.ConfigureRequest{From: view.Settings, To: next, ChoosesSeries: choosesSeries, Named: change.named()})
+	return m.reconfigure(admin, r, cluster.ConfigureRequest{From: view.Settings, To: next, ChoosesSeries: choosesSeries})
 }
 
 // reconfigure answers with the settings in the order's receipt, since control may have taken this attempt for a repeat.

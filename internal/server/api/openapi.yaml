@@ -379,12 +379,12 @@ paths:
         default: *error
   /v1/recover:
     post:
-      summary: Rebuild the named groups (0 is control) without their missing members. With without, rebuild control and every group that waits only for those nodes. With accept_loss, give up on the spans that are known to lack points. With none, only list what that would cost
+      summary: Rebuild the named groups (0 is control) without their missing members. With without, rebuild control and every group that waits only for those nodes. With accept_loss, give up on the spans that are known to lack points. Each order that control lacks must be named in take or drop, or the request is a 409. With none, only list what that would cost
       x-scope: admin
       requestBody:
         content:
           application/json:
-            schema: {type: object, properties: {groups: {type: array, items: {type: integer}}, without: {type: array, items: {type: string}}, accept_loss: {type: boolean}, listing: {type: string, description: "That of an earlier answer. The request is a 409 if the known losses have changed since"}}}
+            schema: {type: object, properties: {groups: {type: array, items: {type: integer}}, without: {type: array, items: {type: string}}, accept_loss: {type: boolean}, take: {type: array, items: {type: string}}, drop: {type: array, items: {type: string}}, listing: {type: string, description: "That of an earlier answer. The request is a 409 if the known losses have changed since"}}}
             example: {groups: []}
       responses:
         "200": {description: "The groups without a majority, the known losses and the copies that are set aside", content: {application/json: {schema: {$ref: "#/components/schemas/Losses"}}}}
@@ -908,8 +908,18 @@ components:
         begins: {type: array, items: {type: object, properties: {start: *text, end: *text, replicas: *texts}}}
     Losses:
       type: object
-      required: [losses, lost, set_aside]
+      required: [losses, lost, set_aside, orders]
       properties:
+        orders:
+          type: array
+          description: Those that control lacks
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              time: {type: string, format: date-time}
+              effect: {type: string}
+              outcome: {type: string, enum: [taken, dropped]}
         listing: {type: string}
         losses:
           type: array

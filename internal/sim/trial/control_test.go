@@ -77,7 +77,7 @@ func (t *trial) awaitRecovery(via *host, groups ...timeline.GroupID) error {
 func (t *trial) requestRecovery(via *host, request cluster.RecoverRequest) error {
 	err, done := errors.New("no answer"), t.NewSignal()
 	via.spawn(func() {
-		_, err = via.node.Agent.Recover(request)
+		_, err = t.recoverChoosing(via, request)
 		done.Notify()
 	})
 	done.Wait(time.Minute)

@@ -55,12 +55,13 @@ func (t *trial) importKept(via *host, at int64) {
 			return err
 		}
 		piece := importer.PieceID{Edit: number, Piece: 1}
-		if _, err = via.importer.StageLines(piece, keptLine(via, "load", at), time.Nanosecond); err != nil {
-			return err
+		staged, err := via.importer.StageLines(piece, keptLine(via, "load", at), time.Nanosecond)
+		if err != nil || staged.Accepted+staged.Staged != 1 {
+			return errors.Join(err, fmt.Errorf("the line gets %+v", staged))
 		}
-		committed, err := via.importer.Commit(piece, 1, true)
+		committed, err := via.importer.Commit(piece, staged.Staged, true)
 		for err == nil && !committed.Done {
-			committed, err = via.importer.Commit(piece, 1, true)
+			committed, err = via.importer.Commit(piece, staged.Staged, true)
 		}
 		return err
 	})
@@ -68,7 +69,7 @@ func (t *trial) importKept(via *host, at int64) {
 
 func (t *trial) eraseMeter(via *host, meter string) {
 	t.insist(via, "deleting", func() error {
-		_, err := via.node.Edits.Begin(cluster.EditRequest{RequestID: meter, Kind: cluster.EditDelete, Meters: []string{meter}, To: t.Now()})
+		_, err := via.node.Edits.Begin(deleteOf(meter, t.Now()))
 		return err
 	})
 }
@@ -95,6 +96,9 @@ func (t *trial) bringBack(router *host, lost []*host) {
 	}
 	t.await("hearing the nodes", time.Minute, func() error {
 		if slices.ContainsFunc(router.node.Agent.View().Nodes, func(n cluster.Node) bool { return n.Unheard != cluster.Moment{} }) {
+			if router.node.Agent.View().OrdersInDoubt() {
+				_ = t.ask(router, func() error { _, err := t.chooseOrders(router, cluster.RecoverRequest{}); return err })
+			}
 			return errors.New("some are unheard")
 		}
 		return nil
@@ -103,53 +107,8 @@ func (t *trial) bringBack(router *host, lost []*host) {
 
 func (t *trial) giveUp(router *host) {
 	t.insist(router, "accepting the loss", func() error {
-		_, err := router.node.Agent.Recover(cluster.RecoverRequest{AcceptLoss: true})
+		_, err := t.recoverChoosing(router, cluster.RecoverRequest{AcceptLoss: true})
 		return err
-	})
-}
-
-func TestABequestUndoesNoLaterOrder(test *testing.T) {
-	play(test, controlOnStores(3, 2), func(t *trial) {
-		router, lost := t.recoverControlFromBefore(func(via *host) {
-			t.orderSettings(via, func(s *cluster.Settings) { s.Lead, s.IgnoreTags = 5*time.Second, cluster.Names{"rack"} })
-		})
-		t.orderSettings(router, func(s *cluster.Settings) {
-			s.Lead, s.MaxAge, s.HotRetention, s.ColdRetention = 6*time.Second, time.Hour, 2*time.Hour, 3*time.Hour
-		})
-		t.bringBack(router, lost)
-		if s := router.node.Agent.View().Settings; s.Lead != 6*time.Second || s.MaxAge != time.Hour || s.HotRetention != 2*time.Hour ||
-			s.ColdRetention != 3*time.Hour || !slices.Contains(s.IgnoreTags, "rack") {
-			test.Errorf("the settings are %+v", s)
-		}
-	})
-}
-
-func TestABequestUndoesNoLaterOrderThatChangedNothing(test *testing.T) {
-	play(test, controlOnStores(3, 2), func(t *trial) {
-		router, lost := t.recoverControlFromBefore(func(via *host) {
-			t.orderSettings(via, func(s *cluster.Settings) { s.Lead, s.Autopilot = 5*time.Second, false })
-		})
-		t.insist(router, "keeping the autopilot", func() error {
-			s := router.node.Agent.View().Settings
-			return router.node.Agent.Reconfigure(cluster.ConfigureRequest{From: s, To: s, Named: []string{cluster.AutopilotSetting}})
-		})
-		t.bringBack(router, lost)
-		if s := router.node.Agent.View().Settings; !s.Autopilot || s.Lead != 5*time.Second {
-			test.Errorf("the settings are %+v", s)
-		}
-	})
-}
-
-func TestAnOrderOfOneListOfTagsLeavesTheOthersToABequest(test *testing.T) {
-	play(test, controlOnStores(3, 2), func(t *trial) {
-		router, lost := t.recoverControlFromBefore(func(via *host) {
-			t.orderSettings(via, func(s *cluster.Settings) { s.Measurements = append(slices.Clone(s.Measurements), "solar") })
-		})
-		t.orderSettings(router, func(s *cluster.Settings) { s.IgnoreTags = append(slices.Clone(s.IgnoreTags), "rack") })
-		t.bringBack(router, lost)
-		if s := router.node.Agent.View().Settings; !slices.Contains(s.Measurements, "solar") || !slices.Contains(s.IgnoreTags, "rack") {
-			test.Errorf("the settings are %+v", s)
-		}
 	})
 }
 
@@ -187,83 +146,6 @@ func TestOrdersThatOnlyTheBucketKnowsComeBack(test *testing.T) {
 	})
 }
 
-func TestARetiredNodeThatReturnsIsHeard(test *testing.T) {
-	for _, editedSince := range []bool{false, true} {
-		play(test, controlOnStores(3, 2), func(t *trial) {
-			router, lost := t.recoverControlFromBefore(func(via *host) {
-				t.orderSettings(via, withField("kwh"))
-				t.eraseMeter(via, "kept")
-			})
-			for _, h := range lost[:2] {
-				t.addHost("", cluster.Control, cluster.Store)
-				t.Sleep(10 * time.Second)
-				t.insist(router, "retiring", func() error { return router.node.Agent.Retire(h.Name) })
-			}
-			if editedSince {
-				t.eraseMeter(router, "other")
-			}
-			t.bringBack(router, lost)
-			v := router.node.Agent.View()
-			if e := v.Edits.Find(1); e == nil || e.State == cluster.EditFailed || (e.Successor != 0) != editedSince || !slices.Contains(v.Settings.Fields, "kwh") {
-				test.Errorf("the fields are %v, and the edits %+v", v.Settings.Fields, v.Edits)
-			}
-		}, func(s *cluster.Settings) { s.ColdURL = "" })
-	}
-}
-
-func TestALostDeleteIsCarriedOutAfterNewerEdits(test *testing.T) {
-	play(test, controlOnStores(3, 2), func(t *trial) {
-		at := t.Now()
-		t.writeKept(t.with(cluster.Router)[0], "load", at)
-		router, lost := t.recoverControlFromBefore(func(via *host) { t.eraseMeter(via, "kept") })
-		for _, h := range lost[:2] {
-			t.addHost("", cluster.Control, cluster.Store)
-			t.Sleep(10 * time.Second)
-			t.insist(router, "retiring", func() error { return router.node.Agent.Retire(h.Name) })
-		}
-		t.eraseMeter(router, "other")
-		before, _ := t.readKept(router, at, loadField)
-		t.bringBack(router, lost)
-		after, _ := t.readKept(router, at, loadField)
-		if found := router.node.Agent.View().Edits.Find(1); found.State == cluster.EditFailed || before != 1 || after != 0 {
-			test.Errorf("%d values are read before the delete is found, and %d after; its record is %+v", before, after, found)
-		}
-	}, func(s *cluster.Settings) { s.ColdURL = "" })
-}
-
-func TestLostOrdersComeBackFromARouterAndAfterTheLossIsAccepted(test *testing.T) {
-	for _, c := range []struct {
-		returns  int
-		accepted bool
-	}{{2, false}, {2, true}, {0, true}} {
-		play(test, controlOnStores(3, 2), func(t *trial) {
-			at := t.Now()
-			t.writeKept(t.with(cluster.Router)[0], "load", at)
-			router, lost := t.recoverControlFromBefore(func(via *host) {
-				t.orderSettings(via, withField("kwh"))
-				t.orderSettings(via, func(s *cluster.Settings) { s.ColdRetention, s.Lead = 2*s.ColdRetention, 5*time.Second })
-				t.eraseMeter(via, "kept")
-			})
-			if c.accepted {
-				t.giveUp(router)
-				t.eraseMeter(router, "other")
-			}
-			t.orderSettings(router, func(s *cluster.Settings) { s.Lead = 6 * time.Second })
-			lost[c.returns].keptDown = 0
-			t.Sleep(20 * time.Second)
-			values, _ := t.readKept(router, at, loadField)
-			v := router.node.Agent.View()
-			if s := v.Settings; values > 0 || !slices.Contains(s.Fields, "kwh") || s.ColdRetention == t.settings.ColdRetention || s.Lead != 6*time.Second {
-				test.Errorf("%+v: %d erased values are read, and the settings are %+v", c, values, s)
-			}
-			if v.Node(lost[c.returns].Name).MayKnowMore() || c.accepted != (len(v.Unheard()) == 0) {
-				test.Errorf("%+v: the nodes are %+v", c, v.Nodes)
-			}
-		}, func(s *cluster.Settings) { s.ColdURL = "" })
-	}
-}
-
-// This is expected to fail. Control believes no order on the word of a router's certificate.
 func TestAnOrderThatOnlyARouterWithACertificateKnowsComesBack(test *testing.T) {
 	var fields []string
 	play(test, controlOnStores(3, 2), func(t *trial) {
@@ -271,14 +153,11 @@ func TestAnOrderThatOnlyARouterWithACertificateKnowsComesBack(test *testing.T) {
 		certified.Host = certified.Name
 		t.restart([]*host{certified}, time.Second)
 		router, _ := t.recoverControlFromBefore(func(via *host) { t.orderSettings(via, withField("kwh")) })
-		certified.keptDown = 0
-		t.Sleep(20 * time.Second)
 		fields = router.node.Agent.View().Settings.Fields
 	})
 	if !slices.Contains(fields, "kwh") {
-		test.Skipf("a known issue: the fields are %v", fields)
+		test.Errorf("the fields are %v", fields)
 	}
-	test.Error("the known issue is gone, so let this test require that")
 }
 
 func TestValuesOfAFieldThatWasGivenUpAreNotSalvagedAsAnothers(test *testing.T) {
@@ -425,24 +304,14 @@ func TestADrillsRecoveryDoesNotStopTheClusterThatMovesToItsSite(test *testing.T)
 
 func TestARecoveryOfControlDoesNotCarryOutADrillsDelete(test *testing.T) {
 	play(test, slices.Concat(nodes(3, cluster.Control), nodes(3, cluster.Store), nodes(1, cluster.Router)), func(t *trial) {
-		at, router, images := t.Now(), t.with(cluster.Router)[0], map[*host]sim.Image{}
+		at, router := t.Now(), t.with(cluster.Router)[0]
 		t.writeKept(router, "load", at)
 		t.Sleep(5 * time.Second)
-		for _, h := range t.hosts {
-			t.takeDown(h, true)
-			images[h], h.keptDown = h.machine.Disk.Copy(), 0
-		}
-		t.Sleep(20 * time.Second)
+		putBack := t.copyDisks()
 		t.eraseMeter(router, "kept")
 		t.Sleep(5 * time.Second)
-		for i, h := range t.hosts {
-			t.takeDown(h, true)
-			if h.machine.Disk.Restore(images[h]); i != 1 && i != 2 {
-				h.keptDown = 0
-			}
-		}
-		clear(t.elected) // The real disks have yet to use the drill's terms.
-		t.Sleep(10 * time.Second)
+		putBack(t.hosts[1], t.hosts[2])
+		t.dropsOrder = func(cluster.LackedOrder) bool { return true }
 		t.check("the recovery", t.goOnWithout(router, t.hosts[1].Name, t.hosts[2].Name))
 		t.Sleep(20 * time.Second)
 		if values, _ := t.readKept(router, at, loadField); values != 1 {

@@ -30,7 +30,7 @@ func (t *trial) recoverControlFromBefore(missed func(router *host)) (router *hos
 	return routers[1], lost
 }
 
-func TestOrdersThatARecoveryOfControlLostComeBackWithTheSilentNodes(test *testing.T) {
+func TestWithNoBucketLostOrdersAreTakenFromTheSilentNodes(test *testing.T) {
 	play(test, controlOnStores(3, 2), func(t *trial) {
 		order := func(via *host, give func() error) { t.check(via.Name, t.ask(via, give)) }
 		grant := func(via *host, name string, revoke bool) {
@@ -62,6 +62,11 @@ func TestOrdersThatARecoveryOfControlLostComeBackWithTheSilentNodes(test *testin
 		for _, h := range lost {
 			h.keptDown = 0
 		}
+		t.Sleep(20 * time.Second)
+		if v := router.node.Agent.View(); v.Edits.Last > 0 || !v.OrdersInDoubt() {
+			test.Errorf("with no choice made, the edits are %+v, and orders are in doubt: %v", v.Edits, v.OrdersInDoubt())
+		}
+		t.bringBack(router, lost)
 		t.await("taking the orders back", time.Minute, func() error {
 			v := router.node.Agent.View()
 			deletes := slices.Collect(v.Edits.Deletes(0))
@@ -75,7 +80,7 @@ func TestOrdersThatARecoveryOfControlLostComeBackWithTheSilentNodes(test *testin
 			}
 			return t.ask(router, func() error { return addField(router, "current", 0) })
 		})
-	})
+	}, func(s *cluster.Settings) { s.ColdURL = "" })
 }
 
 func TestNothingAgesByTheRetentionsThatARecoveryOfControlWentBackTo(test *testing.T) {

@@ -2,8 +2,11 @@ package trial
 
 import (
 	"context"
+	"errors"
+	"flag"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -42,17 +45,17 @@ func (l *orderLedger) token(via *host, name string, revoke bool) {
 	}
 }
 
-// give gives one order. Only a control that is not in doubt takes deletes, and a new field would take the place of a lost one.
-func (l *orderLedger) give(via *host, deletes, fields bool) {
+// give gives one order.
+func (l *orderLedger) give(via *host) {
 	l.given++
 	settings := func(via *host) *cluster.Settings { return &via.node.Agent.View().Settings }
 	switch kind := l.Random.IntN(5); {
-	case kind == 0 && deletes && len(l.unerased) > 0:
+	case kind == 0 && len(l.unerased) > 0:
 		meter := l.unerased[0]
 		l.unerased = l.unerased[1:]
 		l.eraseMeter(via, meter)
 		l.holds["delete "+meter] = func(via *host) bool { found, _ := l.hasPoint(via, meter); return !found }
-	case kind == 1 && fields:
+	case kind == 1:
 		name := fmt.Sprint("f", l.given)
 		l.orderSettings(via, withField(name))
 		l.holds["field "+name] = func(via *host) bool { return slices.Contains(settings(via).Fields, name) }
@@ -65,57 +68,66 @@ func (l *orderLedger) give(via *host, deletes, fields bool) {
 		l.holds["retention"] = func(via *host) bool { return settings(via).ColdRetention == retention }
 	default:
 		lead := pick(l.World, 5*time.Second, 6*time.Second)
-		l.insist(via, "ordering the lead", func() error {
-			from, to := *settings(via), *settings(via)
-			to.Lead = lead
-			return via.node.Agent.Reconfigure(cluster.ConfigureRequest{From: from, To: to, Named: []string{cluster.LeadSetting}})
-		})
+		l.orderSettings(via, func(s *cluster.Settings) { s.Lead = lead })
 		l.holds["lead"] = func(via *host) bool { return settings(via).Lead == lead }
 	}
 }
 
-// recoverAndAudit has a recovery of control lose orders, and sometimes a scheme. Each must hold again once any node that knew it is
-// back. Until then the orders must be in doubt, unless the loss is accepted.
-func (l *orderLedger) recoverAndAudit() {
-	first, draw := l.with(cluster.Router)[0], func() bool { return l.Random.IntN(2) == 0 }
-	forks, accepted := draw(), draw()
+func (l *orderLedger) giveSome(via *host, orders int) {
+	for range orders {
+		l.give(via)
+	}
+}
+
+// begin stores a point of each meter, and gives a first order.
+func (l *orderLedger) begin() {
+	first := l.with(cluster.Router)[0]
 	l.unerased, l.tokens = slices.Clone(l.meters), []string{"a", "b", "c", "d"}
 	l.check(first.Name, l.send(first, l.liveLines()))
 	for _, name := range l.tokens {
 		l.token(first, name, false)
 	}
-	l.give(first, true, true)
-	missed := func(via *host) {
-		for range 6 {
-			l.give(via, true, true)
+	l.give(first)
+}
+
+func (l *orderLedger) audit(via *host, when string) {
+	for _, order := range slices.Sorted(maps.Keys(l.holds)) {
+		if !l.holds[order](via) {
+			l.Fail(fmt.Errorf("%s, the %s does not hold", when, order))
 		}
+	}
+	if view := via.node.Agent.View(); view.OrdersInDoubt() {
+		l.Fail(fmt.Errorf("%s, orders are in doubt: %+v", when, view.Record))
+	}
+}
+
+func (l *orderLedger) auditPoints(via *host) {
+	for _, meter := range l.unerased {
+		if found, declared := l.hasPoint(via, meter); !found || declared {
+			l.Fail(fmt.Errorf("the point of %s is read: %v, and a loss is declared: %v", meter, found, declared))
+		}
+	}
+}
+
+// recoverAndAudit has a recovery of control lack orders, and sometimes a scheme. Each order must hold as soon as the operator has taken
+// it, and no node that returns may change that.
+func (l *orderLedger) recoverAndAudit() {
+	forks := l.Random.IntN(2) == 0
+	l.begin()
+	router, lost := l.recoverControlFromBefore(func(via *host) {
+		l.giveSome(via, 6)
 		if forks {
 			l.check(via.Name, l.move(via, l.meters[len(l.meters)-1]))
 		}
-	}
-	router, lost := l.recoverControlFromBefore(missed)
-	audit := func(when string) {
-		for _, order := range slices.Sorted(maps.Keys(l.holds)) {
-			if !l.holds[order](router) {
-				l.Fail(fmt.Errorf("%s, the %s does not hold; forks %v, accepted %v", when, order, forks, accepted))
-			}
-		}
-	}
-	if len(router.node.Agent.View().Unheard()) == 0 {
-		audit("after the recovery")
-	}
-	if accepted {
-		l.giveUp(router)
-	}
+	})
+	l.audit(router, "after the recovery")
 	l.token(router, "new", false)
-	for range 3 {
-		l.give(router, accepted, false)
-	}
+	l.giveSome(router, 3)
 	l.Random.Shuffle(len(lost), func(i, j int) { lost[i], lost[j] = lost[j], lost[i] })
 	for _, h := range lost {
 		h.keptDown = 0
 		l.Sleep(10 * time.Second)
-		audit("once " + h.Name + " is back")
+		l.audit(router, "once "+h.Name+" is back")
 		if forks {
 			l.takeDown(h, false)
 			h.machine.Disk.FlipBit("view", 0)
@@ -123,22 +135,66 @@ func (l *orderLedger) recoverAndAudit() {
 		}
 	}
 	l.Sleep(30 * time.Second)
-	audit("in the end")
-	for _, meter := range l.unerased {
-		if found, declared := l.hasPoint(router, meter); !found || declared {
-			l.Fail(fmt.Errorf("the point of %s is read: %v, and a loss is declared: %v", meter, found, declared))
-		}
-	}
+	l.audit(router, "in the end")
+	l.auditPoints(router)
 }
 
-func TestAfterARecoveryOfControlEachOrderHoldsOrIsInDoubt(test *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+4; seed++ {
+// goBackAndAudit gives orders on copies of all disks, at the cluster's addresses, and then restores the disks. The operator takes the
+// orders if that was a rollback, and drops them if it was a drill. Sometimes most disks are lost too.
+func (l *orderLedger) goBackAndAudit() {
+	drill, recovers := l.Random.IntN(2) == 0, l.Random.IntN(2) == 0
+	router := l.with(cluster.Router)[0]
+	l.begin()
+	l.Sleep(5 * time.Second)
+	putBack, before := l.copyDisks(), *l
+	before.holds = maps.Clone(l.holds)
+	settings := router.node.Agent.View().Settings
+	l.orderSettings(router, withField("other"))
+	l.giveSome(router, 6)
+	l.Sleep(5 * time.Second)
+	if drill {
+		*l = before
+		l.dropsOrder = func(cluster.LackedOrder) bool { return true }
+	}
+	if recovers {
+		putBack(l.hosts[1], l.hosts[2])
+		l.check("the recovery", l.goOnWithout(router, l.hosts[1].Name, l.hosts[2].Name))
+	} else {
+		putBack()
+		l.requireProblem("orders_in_doubt", "records orders that control lacks")
+		if l.ask(router, func() error { _, err := router.node.Edits.Begin(deleteOf("early", l.Now())); return err }) == nil {
+			l.Fail(errors.New("a control that lacks orders takes a delete"))
+		}
+		l.giveUp(router)
+	}
+	if now := router.node.Agent.View().Settings; drill && !reflect.DeepEqual(now, settings) {
+		l.Fail(fmt.Errorf("a drill has changed the settings to %+v", now))
+	}
+	l.audit(router, "after the choice")
+	l.giveSome(router, 3)
+	l.Sleep(30 * time.Second)
+	l.audit(router, "in the end")
+	l.auditPoints(router)
+}
+
+func runLedger(test *testing.T, seeds uint64, run func(*orderLedger)) {
+	for seed := *firstSeed; seed < *firstSeed+max(seeds, uint64(*ledgerSeeds)); seed++ {
 		err := sim.Run(seed, func(w *sim.World) {
 			t := shapedTrial(w, nil, controlOnStores(3, 2), func(s *cluster.Settings) { s.Autopilot = false })
-			(&orderLedger{trial: t, holds: map[string]func(*host) bool{}}).recoverAndAudit()
+			run(&orderLedger{trial: t, holds: map[string]func(*host) bool{}})
 		})
 		if err != nil {
 			test.Errorf("seed %d: %v", seed, err)
 		}
 	}
+}
+
+var ledgerSeeds = flag.Int("ledgers", 0, "run at least this many seeds of each ledger of orders")
+
+func TestAfterARecoveryOfControlEachOrderHolds(test *testing.T) {
+	runLedger(test, 4, (*orderLedger).recoverAndAudit)
+}
+
+func TestAfterARollbackEachOrderHoldsAndNoneOfADrill(test *testing.T) {
+	runLedger(test, 6, (*orderLedger).goBackAndAudit)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"strings"
 	"testing"
 	"time"
 
@@ -77,8 +78,17 @@ func TestALongerHotRetentionCallsOffAHandover(t *testing.T) {
 					spoil(p)
 					p.retainHot(6 * time.Minute)
 					p.awaitCatalog("shutting", func(c *catalog.Catalog) bool { return c.Shut > at })
-					p.retainHot(time.Hour)
+					// The order needs the bucket, so from here on only the groups' uploads are held up.
+					held := true
+					p.cold.Gateway = func(name string, _ func() error) bool {
+						for held && !strings.HasPrefix(name, "wattshed-orders-") {
+							p.Sleep(100 * time.Millisecond)
+						}
+						return false
+					}
 					p.cold.Failure, p.cold.MaxDelay = 0, delay
+					p.retainHot(time.Hour)
+					held = false
 					p.putWithinAge(at + 1 + round)
 					p.Sleep(time.Minute)
 					p.holds()

@@ -33,6 +33,8 @@ const (
 
 // trial is one seed's run.
 type trial struct {
+	// dropsOrder, if set, chooses the lacked orders that the operator does not take.
+	dropsOrder func(cluster.LackedOrder) bool
 	*site
 	settings    cluster.Settings
 	meters      []string
@@ -239,7 +241,7 @@ func (t *trial) storm() {
 	} else if t.forgetful {
 		lasting = t.keepForgetting
 	}
-	for _, task := range []func(){t.keepWriting, t.keepReading, t.keepFollowing, t.keepChanging, lasting} {
+	for _, task := range []func(){t.keepWriting, t.keepReading, t.keepFollowing, t.keepChanging, t.dropDrillsOrders, lasting} {
 		t.Go(task)
 	}
 	t.foreseeDisaster()

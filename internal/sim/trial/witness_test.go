@@ -51,7 +51,7 @@ func (t *trial) endWaitForLostWitnesses() {
 func (t *trial) giveUpUnheard() {
 	h := t.with(cluster.Router)[0]
 	isLost := func(name string) bool { return t.isLost(name) || h.node.Agent.View().Node(name).LostDisk != 0 }
-	if !slices.ContainsFunc(h.node.Agent.View().Unheard(), isLost) {
+	if view := h.node.Agent.View(); view.Record.Covers || !slices.ContainsFunc(view.Unheard(), isLost) {
 		return
 	}
 	waits := t.counts["waits for a lost witness that an operator ended"] + t.counts["waits for proof that an operator ended"]
@@ -84,6 +84,7 @@ func TestControlThatRestartsAsItsLastWitnessIsLostSaysSoAndIsRecovered(test *tes
 		if t.lacksWitnesses(t.routersView()) {
 			t.Fail(errors.New("a store that runs is taken for lost"))
 		}
+		t.Sleep(2 * time.Second)
 		t.cold.Failure = 1
 		t.loseStore(t.hosts[3])
 		t.restart(t.hosts[:3], time.Second)
@@ -96,10 +97,10 @@ func TestControlThatRestartsAsItsLastWitnessIsLostSaysSoAndIsRecovered(test *tes
 		h, wider := t.hosts[1], t.settings
 		wider.Fields = withExtras(wider.Fields, 4)
 		addField := func() error { return h.node.Agent.Configure(t.settings, wider) }
-		if err := t.ask(h, addField); err == nil || !strings.Contains(err.Error(), "recovered without") {
+		if err := t.ask(h, addField); err == nil || !strings.Contains(err.Error(), "recovered without the cold store") {
 			t.Fail(fmt.Errorf("adding a field gives %w", err))
 		}
-		t.giveUpUnheard()
-		t.check(h.Name, t.ask(h, addField))
+		t.cold.Failure = 0
+		t.await("adding the field", 30*time.Second, func() error { return t.ask(h, addField) })
 	})
 }

@@ -3,6 +3,8 @@ package catalog
 import (
 	"math"
 	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
 
 // One group's catalog also names the file of the cluster's labels, and that of its exchanges. Each has the form of a Segment, so it is backed up, restored,
@@ -69,6 +71,15 @@ func relabel(c *Catalog, e *Edit) error {
 	}
 	AddFile(c, *e.Segment)
 	return nil
+}
+
+// takeTables adds the files of labels and exchanges that an edit of the kind Resume brings, if they are later than the catalog's.
+func (c *Catalog) takeTables(e *Edit) {
+	for _, file := range []*Segment{e.Segment, e.Exchanges} {
+		if file != nil && file.LabelVersion > TableOf(c, file.Exchanges).LabelVersion && c.Format >= cluster.Format4 {
+			AddFile(c, *file)
+		}
+	}
 }
 
 // FirstTables are the files of labels and of exchanges with which a group was restored. Either may be zero. As JSON, the first is at

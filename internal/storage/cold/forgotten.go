@@ -88,7 +88,9 @@ func lostImports(ours, theirs *catalog.Catalog) cluster.KnownLoss {
 		return loss
 	}
 	for _, t := range theirs.Rewritten {
-		if t.Imported >= max(ours.Written, 1) && t.Revision > ours.Receipt.Announced.Revision && !slices.Contains(ours.Rewritten, t) {
+		later := t.Imported >= max(ours.Written, 1) && t.Revision > ours.Receipt.Announced.Revision
+		// A purge rewrites a time too, and keeps the date of its last import.
+		if later && t.Imported != ours.LastRewrite(t.From, t.To).Imported {
 			loss.ID, loss.From, loss.Until = xxhash.Sum64String(idOf(theirs.Stamp()))|1, min(loss.From, t.From), max(loss.Until, t.To)
 		}
 	}

@@ -1,6 +1,7 @@
 package cold
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -109,18 +110,45 @@ func (k *Keeper) resumeLabels(edit *catalog.Edit, survived catalog.Stamp, foundM
 	return err
 }
 
+// missingTable returns a damaged file of labels or of exchanges that names no object.
+func (k *Keeper) missingTable(exchanges bool, version uint64) segment {
+	file := segment{To: catalog.LabelsUntil, LabelVersion: version, Exchanges: exchanges, Damaged: true}
+	var stamp catalog.Stamp
+	if exchanges {
+		stamp.Writer = 1
+	} else {
+		file.Facts = k.catalog.Format >= cluster.FormatFacts // It may have had some.
+	}
+	file.Name = objstore.SegmentName(k.folder, stamp, catalog.LabelsUntil)
+	return file
+}
+
+// markLostTables gives the edit of a rebuilt group a missing file for each table of which control knows a later version.
+func (k *Keeper) markLostTables(edit *catalog.Edit, known cluster.Tables) {
+	mark := func(given **segment, exchanges bool, version uint64) {
+		found := catalog.TableOf(cmp.Or(edit.Lost, k.catalog), exchanges).LabelVersion
+		if *given != nil {
+			found = max(found, (*given).LabelVersion)
+		}
+		if found < version {
+			*given = new(k.missingTable(exchanges, version))
+		}
+	}
+	if k.folder == objstore.Folder(k.clusterID, uint32(labels.Group)) {
+		mark(&edit.Segment, false, known.Labels)
+		mark(&edit.Exchanges, true, known.Exchanges)
+	}
+}
+
 // lostTable serves a rebuilt group that finds no manifest later than its own catalog. If it has no labels, or no exchanges, but the lost
 // history uploaded some, it returns a damaged file that names no object. Only a manifest could tell which upload, if any, was committed last.
 func (k *Keeper) lostTable(survived catalog.Stamp, exchanges bool) (lost *segment, _ error) {
 	if k.folder != objstore.Folder(k.clusterID, uint32(labels.Group)) || catalog.TableOf(k.catalog, exchanges).Name != "" {
 		return nil, nil
 	}
-	file := segment{Name: objstore.SegmentName(k.folder, catalog.Stamp{}, catalog.LabelsUntil), To: catalog.LabelsUntil, LabelVersion: 1, Damaged: true}
-	suffix := objstore.LabelsSuffix
+	file, suffix := k.missingTable(exchanges, 1), objstore.LabelsSuffix
 	if exchanges {
-		file.Name, file.Exchanges, suffix = objstore.SegmentName(k.folder, catalog.Stamp{Writer: 1}, catalog.LabelsUntil), true, objstore.ExchangesSuffix
-	} else {
-		file.Facts = k.catalog.Format >= cluster.FormatFacts // It may have had some.
+		suffix = objstore.ExchangesSuffix
 	}
 	err := k.tier.ListAfter(k.folder+"/", fmt.Sprintf("%s/%012d", k.folder, survived.Revision+1), func(o objstore.Object) error {
 		if strings.HasPrefix(o.Name, o.Owner+suffix) {

@@ -25,12 +25,11 @@ func (k *Keeper) resume() error {
 	if _, err := k.recognize(); err != nil && !errors.Is(err, errUnmarked) {
 		return err
 	}
-	if k.tier.Left != nil {
-		if left, err := k.tier.Left(); left || err != nil {
-			return err
-		}
+	record := k.tier.record()
+	if record.Unsettled() {
+		return nil
 	}
-	heads, portraits, err := k.laterHistories(*survived)
+	heads, portraits, err := k.laterHistories(*survived, &record)
 	if err != nil {
 		return err
 	}
@@ -42,12 +41,16 @@ func (k *Keeper) resume() error {
 		k.group.Heed(resumed.Receipt.LastAck)
 		return catalog.ErrOvertaken
 	}
+	if !k.accountsForDropped(cmp.Or(resumed, k.catalog), portraits, &record) {
+		return catalog.ErrOvertaken
+	}
 	edit := catalog.Edit{Kind: catalog.Resume, Lost: resumed}
 	if resumed == nil {
 		if err := k.resumeLabels(&edit, *survived, len(portraits) > 0); err != nil {
 			return err
 		}
 	}
+	k.markLostTables(&edit, record.Tables)
 	if p := portraits[resumed]; p != nil && k.tier.Bequeath != nil {
 		if edit.Strays, err = k.tier.Bequeath(k.folder, resumed, p); err != nil {
 			return catalog.ErrOvertaken // Control is busy just after a recovery, and the chore must not rest for that.
@@ -81,7 +84,8 @@ func (k *Keeper) manifestsWithFormer() ([]objstore.Object, map[string]*objstore.
 }
 
 // laterHistories returns the catalog and the portrait of the newest manifest of each history that goes on from a revision.
-func (k *Keeper) laterHistories(survived catalog.Stamp) (heads []*catalog.Catalog, portraits map[*catalog.Catalog]*cluster.Portrait, _ error) {
+// One that may show a dropped order has only its portrait there.
+func (k *Keeper) laterHistories(survived catalog.Stamp, record *cluster.Record) (heads []*catalog.Catalog, portraits map[*catalog.Catalog]*cluster.Portrait, _ error) {
 	manifests, homes, err := k.manifestsWithFormer()
 	if err != nil {
 		return nil, nil, err
@@ -102,6 +106,10 @@ func (k *Keeper) laterHistories(survived catalog.Stamp) (heads []*catalog.Catalo
 		if err != nil {
 			return nil, nil, err
 		}
+		portraits[&later.Catalog] = later.Cluster
+		if ruledOut(record, &later.Catalog, later.Cluster) {
+			continue
+		}
 		read = append(read, o.Stamp)
 		// A manifest of this site stays a candidate even if a copy at another site has continued from it.
 		continued := slices.ContainsFunc(heads, func(c *catalog.Catalog) bool { return later.Receipt.Site != site && c.Committed(o.Stamp) })
@@ -110,7 +118,6 @@ func (k *Keeper) laterHistories(survived catalog.Stamp) (heads []*catalog.Catalo
 		} else if k.replacesTail(&later.Catalog, manifests) && !slices.ContainsFunc(parted, func(c *catalog.Catalog) bool { return c.Committed(o.Stamp) }) {
 			parted = append(parted, &later.Catalog)
 		}
-		portraits[&later.Catalog] = later.Cluster
 	}
 	if len(heads) == 0 {
 		heads = parted

@@ -41,9 +41,9 @@ type Tier struct {
 
 	// Former, if set, returns the URL that the bucket has moved from, or "".
 	Former func() string
-	// Left, if set, reports whether a lost history of control may have moved the cluster away from the bucket.
-	Left func() (bool, error)
-	// Bequeath, if set, returns once control has the orders in the manifest of a group's lost history, and has declared its strays lost.
+	// Record, if set, returns what control knows of the record of orders.
+	Record func() cluster.Record
+	// Bequeath, if set, returns once control has declared lost the strays in the manifest of a group's lost history.
 	// GivenUp then reports whether an operator has accepted that, and which rows are to go.
 	Bequeath func(folder string, _ *catalog.Catalog, _ *cluster.Portrait) ([]catalog.Stray, error)
 	GivenUp  func(catalog.Stray) (point.Selector, bool)

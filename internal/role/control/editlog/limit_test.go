@@ -38,15 +38,18 @@ func TestFortyThousandCustomersCanBeErasedOneByOne(t *testing.T) {
 	r.must(deletion("next", 0, hour, "a"))
 }
 
-// This is expected to fail. The numbers that a recovery skips depend only on how many recoveries its view has had.
-func TestTwoRecoveriesFromOneViewGiveOutDifferentNumbers(t *testing.T) {
-	first := func(random uint64) uint64 {
-		r := newRig(t)
-		r.view.Incarnation = r.view.Incarnation.Next(random)
-		return r.must(deletion("a", 0, hour, "m")).Number
+func TestATakenDeleteKeepsItsNumberAndADroppedOneSpendsIt(t *testing.T) {
+	r := newRig(t)
+	lost := cluster.Edit{EditRequest: deletion("a", 0, hour, "m"), Number: 5, State: cluster.EditDone}
+	changes, err := Take(r.view, []cluster.Edit{lost}, 6)
+	r.view.Edits = r.view.Edits.With(changes)
+	if taken := r.view.Edits.Find(5); err != nil || taken.State != cluster.EditPurging || r.view.Edits.LastDelete != 5 {
+		t.Fatalf("the edits are %+v, %v", r.view.Edits, err)
 	}
-	if number := first(1 << 40); number == first(1<<50) {
-		t.Skipf("a known issue: both give out %d", number)
+	if next := r.must(deletion("b", 0, hour, "m")).Number; next != 7 {
+		t.Errorf("the next edit is %d", next)
 	}
-	t.Error("the known issue is gone, so let this test require that")
+	if _, err := Take(r.view, []cluster.Edit{lost}, 5); err == nil {
+		t.Error("a delete is taken after a later one")
+	}
 }

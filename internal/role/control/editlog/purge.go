@@ -24,8 +24,6 @@ func NewRound(view *cluster.View, coldBelow int64) *Round {
 	for edit := range view.Edits.Deletes(0) {
 		switch reason := Unripe(view, edit, coldBelow); {
 		case edit.State != cluster.EditPurging:
-		case edit.Successor != 0:
-			r.found.Hold(fmt.Sprintf("a recovery of control lost it, so it is carried out as edit %d", edit.Successor), edit.Number)
 		case reason != "":
 			r.found.Hold(reason, edit.Number)
 		default:
@@ -55,7 +53,7 @@ func Unripe(view *cluster.View, edit *cluster.Edit, coldBelow int64) string {
 // Conclude takes the answer of each of the Stores, which is nil if it gave none. It returns the changes to the record, and why each
 // of the other deletes is still purging.
 func (r *Round) Conclude(answers []*cluster.PurgeReport) (changes cluster.Edits, found *cluster.PurgeReport) {
-	found, changes.Records = &r.found, followSuccessors(&r.view.Edits)
+	found = &r.found
 	if i := slices.Index(answers, nil); i >= 0 {
 		found.Hold(fmt.Sprintf("store %s is away or did not answer; if it is gone for good, retire it and wipe its disk", r.Stores[i].Name), r.Asked...)
 		return changes, found

@@ -45,10 +45,10 @@ func (e Estate) Bequeath(folder string, lost *catalog.Catalog, p *cluster.Portra
 			}
 		}
 	}
-	if len(losses) == 0 && !slices.ContainsFunc(view.Nodes, cluster.Node.MayKnowMore) {
+	if len(losses) == 0 {
 		return nil, nil
 	}
-	return strays, e.Agent.BequeathPortrait(p, losses)
+	return strays, e.Agent.DeclareLosses(losses)
 }
 
 // GivenUp is that of a cold.Tier.

@@ -32,7 +32,7 @@ func (m *Replica) expect(from int64, patience time.Duration) {
 }
 
 // RetentionsInDoubt reports whether a recovery of control may have lost a longer retention.
-func (m *Replica) RetentionsInDoubt() bool { return len(m.agent.View().Unheard()) > 0 }
+func (m *Replica) RetentionsInDoubt() bool { return m.agent.View().OrdersInDoubt() }
 
 // AwaitedFrom implements cold.Group.
 func (m *Replica) AwaitedFrom() int64 {

@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""Control is recovered from a store that missed a delete. While the nodes that know of it are away, reads give the erased readings.
+"""Control is recovered from a store that missed a delete. `recover` must ask about it, and no read may then give the erased readings.
 
-TRIGGER=0 stops that store after the delete.
+TRIGGER=0 stops that store after the delete, so nothing is asked.
 """
 import time
 from rig import TRIGGER, Cluster, run, say
-from _recovery import problems, recover_without
+from _recovery import asked, flagged, problems, recover_without
 
 
 def case() -> tuple[bool, str]:
@@ -39,10 +39,12 @@ def case() -> tuple[bool, str]:
     recovered, out = recover_without(c, "s2,s3")
     say("recover:", out.splitlines()[:2])
     assert recovered, out
+    assert asked(out) == TRIGGER, out
     time.sleep(5)
+    assert not flagged(c.read(prefix="a00")[2]) and "orders_in_doubt" not in problems(c)
     count = c.read(prefix="a00")[0]
     rows = c.read(prefix="a00")[2].get("rows", [])
-    return not rows, f"a read gives {len(rows)} of {before} erased readings, complete: {count is not None}; problems: {sorted(problems(c))}"
+    return not rows and "rows" in c.read(prefix="a00")[2], f"a read gives {len(rows)} of {before} erased readings, complete: {count is not None}; problems: {sorted(problems(c))}"
 
 
 run(case)

@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
 """A drill at the cluster's addresses and on its bucket deletes a meter. One real store comes back, and `recover` rebuilds control and
-the groups from it. They take the drill's manifests for their own lost history, and erase the real readings.
+the groups from it. It must refuse until the delete is named, and once that is dropped every reading must stay.
 
 With TRIGGER=0 the drill deletes nothing.
 """
 from rig import *
-from _recovery import problems, recover_without
+from _recovery import asked, flagged, problems, recover_without
 
 
 def case() -> tuple[bool, str]:
@@ -32,12 +32,12 @@ def case() -> tuple[bool, str]:
         if n.name not in ("s2", "s3"):
             n.start()
     time.sleep(5)
-    recovered, out = recover_without(c, "s2,s3")
-    assert recovered, out
+    recovered, out = recover_without(c, "s2,s3", orders="drop")
+    assert recovered and asked(out) == TRIGGER, out
     time.sleep(10)
-    assert soon(lambda: c.read(prefix="a00")[0] is not None, 20)
+    assert soon(lambda: c.read(prefix="a00")[0] is not None, 20), (c.read(prefix="a00")[1:], c.status().get("problems"))
     after = c.read(prefix="a00")[0]
-    return after == before, f"a complete read has {after} of {before} readings; problems: {sorted(problems(c))}"
+    return after == before and not flagged(c.read(prefix="a00")[2]), f"a complete read has {after} of {before} readings; problems: {sorted(problems(c))}"
 
 
 run(case)

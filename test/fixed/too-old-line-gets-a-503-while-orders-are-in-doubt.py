@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""Control is recovered without two of its members. A line that is far too old then gets a 503, until they return or the loss is accepted.
+"""Control is recovered without two of its members. A line that is far too old must then be refused for good,
+as `faultrun run -lasting` requires.
 
-It should be refused for good, as `faultrun run -lasting` requires. With TRIGGER=0 the loss is accepted first.
+With TRIGGER=0 the loss is accepted first.
 """
 from rig import *
 from _recovery import recover_without

@@ -1,0 +1,94 @@
+package cluster
+
+import (
+	"math"
+	"slices"
+)
+
+// Control's state may be lost, or go back. An order that is forgotten then undoes a promise, and one that turns up later erases what
+// was written meanwhile. So each order has a numbered slot in the bucket, which only one copy of the cluster can fill. A drill's entry
+// looks just like a lost one, so an entry is only evidence: an operator takes or drops it.
+
+// Record is what control knows of the record of orders in the bucket.
+type Record struct {
+	// Last is the slot up to which control has dealt with every entry, and Site the one at which it filled that.
+	Last uint64 `json:",omitempty"`
+	Site uint64 `json:",omitempty"`
+	// Pending are for the next slots. Each has taken effect, or is blank: it then holds the place of an order that waits for the bucket.
+	Pending []Order `json:",omitempty"`
+	// Void is set if the order in the last slot never took effect.
+	Void bool `json:",omitempty"`
+	// Covers is set once the record has every order that a recovery could lose.
+	Covers bool `json:",omitempty"`
+	// Unread is set if control was recovered without some nodes, and has yet to see the record.
+	Unread bool `json:",omitempty"`
+	// Foreign is set if the record has entries that control lacks.
+	Foreign bool      `json:",omitempty"`
+	Tables  Tables    `json:",omitzero"`
+	Dropped []Dropped `json:",omitempty"`
+}
+
+// Tables has the latest versions of the labels and of the exchanges. The two share one series.
+type Tables struct {
+	Labels    uint64 `json:",omitempty"`
+	Exchanges uint64 `json:",omitempty"`
+}
+
+// With returns the later version of each.
+func (t Tables) With(other Tables) Tables {
+	return Tables{max(t.Labels, other.Labels), max(t.Exchanges, other.Exchanges)}
+}
+
+// Dropped describes the manifests that may show orders which an operator has dropped.
+type Dropped struct {
+	// From is the slot of the first such edit or field, and Until that of the seal.
+	From, Until uint64
+	// Table is the first such version of the labels or exchanges, or 0.
+	Table uint64 `json:",omitempty"`
+}
+
+// RulesOut reports whether a manifest may show a dropped order. It names a last slot and a latest version of a table.
+func (r *Record) RulesOut(slot, table uint64) bool {
+	return slices.ContainsFunc(r.Dropped, func(d Dropped) bool {
+		hasTable := d.Table != 0 && table >= d.Table
+		return slot < d.Until && (slot >= d.From || hasTable)
+	})
+}
+
+// Unsettled reports whether the record may have orders that control has neither taken nor dropped.
+func (r *Record) Unsettled() bool { return r.Unread || r.Foreign }
+
+// RecordsOrders reports whether the cluster keeps the record.
+func (v *View) RecordsOrders() bool {
+	return v.Format >= FormatOrders && v.Formed() && v.Settings.ColdURL != "" && v.Bucket == BucketMarked
+}
+
+// OrdersInDoubt reports whether control may lack orders that were acknowledged.
+func (v *View) OrdersInDoubt() bool {
+	return v.Record.Unsettled() || !v.Record.Covers && len(v.Unheard()) > 0
+}
+
+// doubtOfOrders covers all points, since a lost delete or replace may concern any.
+func (v *View) doubtOfOrders() []Doubt {
+	if !v.OrdersInDoubt() {
+		return nil
+	}
+	return []Doubt{{Kind: Unverified, To: math.MaxInt64}}
+}
+
+// RecordRequest asks a store for the entries after a slot. If it has an entry to Put into the next slot, it asks only for that slot.
+type RecordRequest struct {
+	URL, Cluster string
+	Nonce, Site  uint64
+	After        uint64
+	Put          *Order `json:",omitempty"`
+	// Former is a bucket that the cluster has left by that entry, and that is to get it too.
+	Former string `json:",omitempty"`
+}
+
+// RecordPage is the answer to a RecordRequest.
+type RecordPage struct {
+	Entries []Order `json:",omitempty"`
+	// More is set if later entries were left out, and Reached if the slot After is filled.
+	More, Reached bool `json:",omitempty"`
+}

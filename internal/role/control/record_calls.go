@@ -1,0 +1,101 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// mostStoresAsked bounds the stores that one request about the record goes to.
+const mostStoresAsked = 8
+
+func (s *Service) recordRequest(view *cluster.View) cluster.RecordRequest {
+	return cluster.RecordRequest{URL: view.Settings.ColdURL, Cluster: view.Cluster, Nonce: view.BucketNonce, Site: s.agent.Site(), After: view.Record.Last}
+}
+
+// askStores returns the first answer to a request about the record. A store may be dead or cut off from the bucket, so the next is
+// asked as soon as one fails or is slow. It begins with the one that answered last.
+func (s *Service) askStores(view *cluster.View, req cluster.RecordRequest) (cluster.RecordPage, error) {
+	stores := slices.DeleteFunc(slices.Clone(view.Nodes), func(n cluster.Node) bool { return !n.Has(cluster.Store) || n.Retired })
+	if up := slices.DeleteFunc(slices.Clone(stores), func(n cluster.Node) bool { return n.Down }); len(up) > 0 {
+		stores = up
+	}
+	var page atomic.Pointer[cluster.RecordPage]
+	var failure atomic.Pointer[error]
+	var running atomic.Int64
+	var ended sched.Watch
+	done := func() bool { return page.Load() != nil || running.Load() == 0 }
+	deadline, first := sched.After(s.rt, recordTimeout), s.recordStore.Load()
+	for i := first; i < first+int64(min(len(stores), mostStoresAsked)) && page.Load() == nil && deadline.Left() > 0; i++ {
+		running.Add(1)
+		s.recordStore.Store(i + 1)
+		s.rt.Go(func() {
+			answer, err := rpc.CallJSON[cluster.RecordPage](s.agent.Endpoint, stores[i%int64(len(stores))].Addr, rpc.KindRecord, deadline.Left(), req)
+			if err != nil {
+				failure.Store(&err)
+			} else if page.CompareAndSwap(nil, &answer) {
+				s.recordStore.Store(i)
+			}
+			running.Add(-1)
+			ended.Changed()
+		})
+		ended.Await(s.rt, nextStorePause, done)
+	}
+	ended.Await(s.rt, sched.Forever, done)
+	if answer := page.Load(); answer != nil {
+		return *answer, nil
+	}
+	cause := cmp.Or(failure.Load(), new(error(errNotFormed)))
+	return cluster.RecordPage{}, rpc.Errorf(rpc.Unavailable, "no store reaches the record of orders in the cold store (%.300v)", *cause)
+}
+
+// putEntry fills an entry's slot, and returns errForeign if another has it.
+func (s *Service) putEntry(view *cluster.View, o cluster.Order) error {
+	req := s.recordRequest(view)
+	o.Incarnation = view.Incarnation
+	req.After, req.Put = o.Slot-1, &o
+	if o.MovesTo() != "" {
+		req.Former = view.FormerColdURL
+	}
+	page, err := s.askStores(view, req)
+	if err == nil && (len(page.Entries) == 0 || page.Entries[0].ID != o.ID) {
+		return errForeign
+	}
+	return err
+}
+
+// readRecord returns the entries after the view's last slot, in order, and reports whether that slot is filled. A recovery also reads
+// the record of the site that the view comes from. Anyone else may be a copy, to which its original's orders are nothing.
+func (s *Service) readRecord(view *cluster.View, recovers bool) (entries []cluster.Order, reached bool, _ error) {
+	own := s.recordRequest(view)
+	places := []cluster.RecordRequest{own}
+	if own.Site = view.Record.Site; recovers && own != places[0] {
+		places = append(places, own)
+	}
+	for i, required := 0, len(places); i < len(places); i++ {
+		for req, more := places[i], true; more; {
+			page, err := s.askStores(view, req)
+			if err != nil && i < required { // A move may be a drill's, to a bucket that is gone.
+				return nil, false, err
+			}
+			reached = reached || page.Reached
+			for _, o := range page.Entries {
+				if req.After = o.Slot; slices.ContainsFunc(entries, func(known cluster.Order) bool { return known.ID == o.ID }) {
+					continue
+				}
+				entries = append(entries, o)
+				if moved := places[i]; o.MovesTo() != "" {
+					moved.URL, moved.Nonce = o.MovesTo(), o.BucketNonce
+					places = append(places, moved)
+				}
+			}
+			more = page.More
+		}
+	}
+	slices.SortStableFunc(entries, func(a, b cluster.Order) int { return cmp.Compare(a.Slot, b.Slot) })
+	return entries, reached, nil
+}

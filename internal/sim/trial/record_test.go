@@ -1,0 +1,240 @@
+package trial
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/sim"
+)
+
+func deleteOf(meter string, to int64) cluster.EditRequest {
+	return cluster.EditRequest{RequestID: meter, Kind: cluster.EditDelete, Meters: []string{meter}, To: to}
+}
+
+// recoverChoosing is an operator who, if a request is refused, looks for lacked orders and names them. It runs on the host.
+func (t *trial) recoverChoosing(via *host, request cluster.RecoverRequest) (cluster.Recovery, error) {
+	plan, err := via.node.Agent.Recover(request)
+	if rpc.CodeOf(err) == rpc.Conflict && strings.Contains(err.Error(), "--take") {
+		return t.chooseOrders(via, request)
+	}
+	return plan, err
+}
+
+func (t *trial) chooseOrders(via *host, request cluster.RecoverRequest) (cluster.Recovery, error) {
+	plan, err := via.node.Agent.Recover(cluster.RecoverRequest{})
+	if err != nil {
+		return plan, err
+	}
+	for _, o := range plan.Orders {
+		t.counts["lacked orders that an operator named"]++
+		if t.dropsOrder != nil && t.dropsOrder(o) {
+			request.Drop = append(request.Drop, o.Name)
+		} else {
+			request.Take = append(request.Take, o.Name)
+		}
+	}
+	return via.node.Agent.Recover(request)
+}
+
+// dropDrillsOrders is the operator of a cluster that has had a drill at its own addresses. Such a drill only shortens retentions, so
+// any other order that control lacks is its own, and fails the trial.
+func (t *trial) dropDrillsOrders() {
+	for ; ; t.Sleep(time.Second) {
+		drilled := !t.moving && t.counts["fault: drill on copied disks"] > 0
+		told := t.where(func(h *host) bool { return h.up() && h.Has(cluster.Router) && h.node.Agent.View().Record.Foreign })
+		if !drilled || len(told) == 0 {
+			continue
+		}
+		h := told[0]
+		_ = t.ask(h, func() error { // The next round repeats it.
+			plan, err := h.node.Agent.Recover(cluster.RecoverRequest{})
+			var request cluster.RecoverRequest
+			for _, o := range plan.Orders {
+				if !strings.Contains(o.Effect, "-retention") && !strings.Contains(o.Effect, "the bucket has lost") {
+					t.Fail(fmt.Errorf("progress: control lacks an order that no drill gave: %s", o.Effect))
+				}
+				t.counts["orders of drills that an operator dropped"]++
+				request.Drop = append(request.Drop, o.Name)
+			}
+			if err == nil {
+				_, err = h.node.Agent.Recover(request)
+			}
+			return err
+		})
+	}
+}
+
+// copyDisks restarts all hosts on copies of their disks. putBack restarts them on the originals, but for the lost ones.
+func (t *trial) copyDisks() (putBack func(lost ...*host)) {
+	images := map[*host]sim.Image{}
+	for _, h := range t.hosts {
+		t.takeDown(h, true)
+		images[h], h.keptDown = h.machine.Disk.Copy(), 0
+	}
+	t.Sleep(20 * time.Second)
+	return func(lost ...*host) {
+		for _, h := range t.hosts {
+			t.takeDown(h, true)
+			if h.machine.Disk.Restore(images[h]); !slices.Contains(lost, h) {
+				h.keptDown = 0
+			}
+		}
+		clear(t.elected) // The originals have yet to use the copies' terms.
+		t.Sleep(15 * time.Second)
+	}
+}
+
+// readsAreFlagged reports whether a read of the meter "kept" has a doubt.
+func (t *trial) readsAreFlagged(via *host, at int64) (flagged bool) {
+	t.insist(via, "reading", func() error {
+		answer, err := via.reader.Readings(context.Background(), query.Query{Selector: point.Selector{Meters: []string{"kept"}, From: at, To: at + 1}})
+		if _, err = rowsOf(answer, err, func(*query.Rows, int) {}); err == nil {
+			flagged = len(answer.Doubts()) > 0
+		}
+		return err
+	})
+	return flagged
+}
+
+func TestOnlyCuresActWhileTheBucketIsAway(test *testing.T) {
+	play(test, controlOnStores(3, 1), func(t *trial) {
+		router, at := t.with(cluster.Router)[0], t.Now()
+		agent, token := router.node.Agent, cluster.Token{Name: "leaked", Scope: "read"}
+		t.writeKept(router, "load", at)
+		t.check("a grant", t.ask(router, func() error { return agent.Token(cluster.TokenRequest{Token: token}) }))
+		t.Sleep(2 * time.Second)
+		t.cold.Failure = 1
+		configure := func(change func(*cluster.Settings)) error {
+			from, to := agent.View().Settings, agent.View().Settings
+			change(&to)
+			return t.ask(router, func() error { return agent.Configure(from, to) })
+		}
+		for _, err := range []error{
+			t.ask(router, func() error { _, err := agent.BeginEdit(deleteOf("kept", t.Now())); return err }),
+			configure(withField("kwh")),
+			configure(func(s *cluster.Settings) { s.ColdRetention *= 2 }),
+			t.ask(router, func() error { return agent.Token(cluster.TokenRequest{Token: token, Revoke: true}) }),
+			t.ask(router, func() error { return agent.Token(cluster.TokenRequest{Token: token, Revoke: true}) }),
+		} {
+			if err == nil || rpc.CodeOf(err) != rpc.Unavailable {
+				test.Errorf("an order that is not on record gets %v", err)
+			}
+		}
+		t.check("a shorter retention", configure(func(s *cluster.Settings) { s.ColdRetention /= 2 }))
+		t.check("a scheme", t.move(router, "kept"))
+		t.requireNoRefusal(2 * time.Second)
+		if len(agent.View().Tokens) > 0 || t.readsAreFlagged(router, at) {
+			test.Errorf("reads are flagged, or the tokens are %v", agent.View().Tokens)
+		}
+		t.cold.Failure = 0
+		t.Sleep(20 * time.Second)
+		if v := agent.View(); len(v.Record.Pending) > 0 || v.OrdersInDoubt() || v.Edits.Last > 0 || len(v.Settings.Fields) > len(t.settings.Fields) {
+			test.Errorf("the record is %+v, the edits %+v and the fields %v", v.Record, v.Edits, v.Settings.Fields)
+		}
+		t.eraseMeter(router, "kept")
+	})
+}
+
+func TestALeaderThatDiesWithinAnOrderNeedsNoOperator(test *testing.T) {
+	play(test, controlOnStores(3, 1), func(t *trial) {
+		router := t.with(cluster.Router)[0]
+		for round := range 12 {
+			t.Sleep(10 * time.Second)
+			router.spawn(func() { _, _ = router.node.Agent.BeginEdit(deleteOf(fmt.Sprint("m", round), t.Now())) })
+			t.await("logging the order", 5*time.Second, func() error {
+				for range 2000 {
+					if t.Sleep(time.Millisecond); len(t.hosts[0].node.Agent.View().Record.Pending) > 0 {
+						return nil
+					}
+				}
+				return errors.New("no blank was seen")
+			})
+			t.Sleep(time.Duration(round*round) * time.Millisecond)
+			t.restart(t.hosts[:3], time.Second)
+			t.eraseMeter(router, fmt.Sprint("other", round))
+		}
+	})
+}
+
+// The delete is carried out before the cluster serves again, or never.
+func TestALostDeleteErasesNoLaterValue(test *testing.T) {
+	for _, c := range []struct{ bucket, drops bool }{{true, false}, {true, true}, {false, false}} {
+		play(test, controlOnStores(3, 2), func(t *trial) {
+			at := t.Now()
+			t.writeKept(t.with(cluster.Router)[0], "load", at)
+			t.dropsOrder = func(cluster.LackedOrder) bool { return c.drops }
+			router, lost := t.recoverControlFromBefore(func(via *host) { t.eraseMeter(via, "kept") })
+			if flagged := t.readsAreFlagged(router, at); flagged == c.bucket {
+				test.Errorf("%+v: reads are flagged: %v", c, flagged)
+			}
+			t.giveUp(router)
+			want := 0
+			if c.drops || !c.bucket {
+				want = 2
+				t.writeKept(router, "load", at+1)
+			}
+			t.importKept(router, t.Now()-int64(time.Second))
+			t.bringBack(router, lost)
+			t.Sleep(20 * time.Second)
+			values := 0
+			t.insist(router, "reading", func() error {
+				values = 0
+				answer, err := router.reader.Readings(context.Background(), query.Query{Selector: point.Selector{Meters: []string{"kept"}, To: t.Now()}})
+				_, err = rowsOf(answer, err, func(*query.Rows, int) { values++ })
+				return err
+			})
+			if values != want+1 || t.readsAreFlagged(router, at) {
+				test.Errorf("%+v: %d values are read, want %d with no flag", c, values, want+1)
+			}
+		}, func(s *cluster.Settings) {
+			if !c.bucket {
+				s.ColdURL = ""
+			}
+		})
+	}
+}
+
+func TestARebuiltGroupResumesNoManifestWithADroppedDelete(test *testing.T) {
+	play(test, controlOnStores(3, 1), func(t *trial) {
+		router, at := t.with(cluster.Router)[0], t.daysAgo(30)
+		t.importKept(router, at)
+		t.Sleep(5 * time.Second)
+		putBack := t.copyDisks()
+		t.eraseMeter(router, "kept")
+		t.Sleep(10 * time.Second)
+		putBack(t.hosts[1], t.hosts[2])
+		t.dropsOrder = func(cluster.LackedOrder) bool { return true }
+		t.check("the recovery", t.goOnWithout(router, t.hosts[1].Name, t.hosts[2].Name))
+		t.Sleep(20 * time.Second)
+		if values, declared := t.readKept(router, at, loadField); values != 1 || declared {
+			test.Errorf("%d values are read, and a loss is declared: %v", values, declared)
+		}
+	})
+}
+
+func TestTwoRecoveriesFromOneViewGiveOutDifferentNumbers(test *testing.T) {
+	play(test, controlOnStores(3, 1), func(t *trial) {
+		router := t.with(cluster.Router)[0]
+		t.Sleep(5 * time.Second)
+		putBack := t.copyDisks()
+		var numbers []uint64
+		for _, meter := range []string{"first", "second"} {
+			putBack(t.hosts[1], t.hosts[2])
+			t.check("the recovery", t.goOnWithout(router, t.hosts[1].Name, t.hosts[2].Name))
+			t.eraseMeter(router, meter)
+			numbers = append(numbers, router.node.Agent.View().Edits.LastDelete)
+		}
+		if edits := router.node.Agent.View().Edits; numbers[1] <= numbers[0] || len(edits.Records) != 2 {
+			test.Errorf("the deletes got the numbers %v, and the edits are %+v", numbers, edits)
+		}
+	})
+}

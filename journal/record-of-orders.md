@@ -1,0 +1,40 @@
+# The record of orders
+
+## The problem
+
+After `recover` of control, orders that only the lost nodes knew were missing until one of those returned, and were then carried out unasked. Scripts showed erased readings, a revoked token that worked,
+a lost delete that erased later writes, and a drill's delete carried out on the real readings. Each fix had added a rule: renumbered deletes, settings that overrule a bequest, orders from manifests.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Bequests, as in `4c6f07b7` | An order can turn up at any time. Eight known issues had no fix within it |
+| Notes after the answer, obeyed by `recover` | [Built and undone](bugs/erased-readings-show-after-recover.md). A drill's note is the very object that the lost members would have left |
+| Record first, and finish every logged intent | Not built. A delete that got a 503 would take effect hours later, when the bucket returned, past any check of tickets or backups |
+| Slots with gaps, and a listing after each put | Not built. It needs no conditional write, but a late upload can appear after a seal, and so turn up later |
+| **Record first, void on any failure, and ask** | Chosen |
+
+`model/orders.pml` holds in 12,559 states. It fails if the answer comes first, with a plain put, with no seal, or if the blank is only in memory.
+
+## Choices within it
+
+- The order is drafted twice, before the put and after, by the same function. So tickets and a backup's lock are checked at the moment at which it takes effect, and nothing is rebased.
+- A working control uses the same choice as a recovery, since all disks may have gone back. It only flags reads until then.
+- `recover` does not need the bucket, because live points may be waiting for it. Orders then stay in doubt until the record has been read.
+- With no bucket, or from a view of format 4, a returning node's bequest is listed through the same choice. That took 45 lines, where only listing would have left the operator to retype deletes.
+- Labels are recorded after their commit. Recording first would make a failed import look like lost labels.
+
+## Costs, and a goal that was missed
+
+An edit costs one more commit and two requests to the bucket, and edits begin one at a time. The record is never pruned.
+The aim was less code. It is more: bequests still carry losses and forks, and a cluster with no bucket needs their orders as evidence.
+
+## What is left
+
+- If every disk goes back to the few milliseconds between an order's blank and its commit, the order passes for void. That state is the same as after a crash.
+- A move of the cold store is lost in silence if the former bucket was away for a minute then, answers again, and the survivors are older than the move.
+
+## A wrong guess
+
+The first version let any returning node advance the moment that all were heard up to. A router that came back first then hid the stores' orders, in a cluster with no bucket. `TestWithNoBucketLostOrdersAreTakenFromTheSilentNodes` found it.
