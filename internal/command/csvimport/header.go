@@ -44,7 +44,7 @@ type header struct {
 	unit int
 	// end is the column that marks a summary in Wattshed's own CSV.
 	end int
-	// ignored are the columns that the options leave out.
+	// ignored are the columns that the options leave out, unless they have a role.
 	ignored []int
 	// problem is what is wrong with a line that has a time and a value.
 	problem error
@@ -81,8 +81,10 @@ func (o *Options) timeByPosition() bool {
 
 func matchHeader(names []string, delimiter byte, options Options) header {
 	h := header{names: names, delimiter: delimiter, field: -1, unit: -1}
-	for _, name := range options.Ignore {
-		h.ignored = append(h.ignored, h.named(name, options)...)
+	for i, name := range names {
+		if isNamed(name, options.Ignore) || slices.Contains(options.Ignore, strconv.Itoa(i+1)) {
+			h.ignored = append(h.ignored, i)
+		}
 	}
 	h.meter, h.time, h.date = h.find("meter", options), h.find("time", options), h.find("date", options)
 	h.end = slices.Index(h.names, "end")
@@ -103,9 +105,6 @@ func matchHeader(names []string, delimiter byte, options Options) header {
 		h.note("none of the columns %.40q is called meter; give --meter ID, or --column meter=NAME or its position", h.names)
 	}
 	used := slices.Sorted(slices.Values(h.used()))
-	if i := slices.IndexFunc(used, h.ignores); i >= 0 {
-		h.note("the column %q is in both --column and --ignore", h.names[used[i]])
-	}
 	for i := 1; i < len(used); i++ {
 		if used[i] == used[i-1] {
 			if len(options.Columns) == 0 {
@@ -170,7 +169,8 @@ func (h *header) find(role string, options Options) int {
 		for _, name := range wanted {
 			columns = append(columns, h.named(name, options)...)
 		}
-		columns = slices.DeleteFunc(columns, h.ignores)
+		// A position may have been meant for another file of the command, so only a name takes a column from its role.
+		columns = slices.DeleteFunc(columns, func(i int) bool { return isNamed(h.names[i], options.Ignore) })
 		if usualNames[role] == nil {
 			// A field that is called Ts does not take the only column of times, ts.
 			columns = slices.DeleteFunc(columns, func(i int) bool { return h.names[i] != role && slices.Contains([]int{h.meter, h.time, h.date}, i) })

@@ -99,7 +99,9 @@ func TestAnIgnoredColumnIsNotLookedAt(t *testing.T) {
 		{"time,voltage,load / 1801483200,x,1", ignoring(utc, "voltage"), "[{load 1}]"},
 		{"time,load,unit / 1801483200,1,4B / 1801483201,2,5C", ignoring(utc, "unit"), "{load 1} / {load 2}"},
 		{"time,tz,load / 2027-01-05 08:00,CET,1", ignoring(utc, "tz", "absent"), "T08:00:00Z"},
-		{"time,P / 1801483200,1", ignoring(columns("load", "P"), "P"), "both --column and --ignore"},
+		{"time,[Wh],[Wh] / 1801483200,1,5 / 1801483201,2,6", ignoring(columns("load", "2"), "[Wh]"), "{load 1} / {load 2}"},
+		{"time,load,7 / 1801483200,1,5 / 1801483201,2,6", ignoring(columns("time", "1"), "7"), "{load 1} / {load 2}"},
+		{"time,voltage,load / 1801483200,230,1", ignoring(utc, "2"), "[{voltage 230} {load 1}]"},
 		{"date,Uhrzeit,load / 2027-01-05,08:00,1 / 2027-01-05,09:00,1", utc, "has no time of day"},
 	})
 }
