@@ -12,7 +12,7 @@ type Dispute struct {
 	ID    string    `json:"id"`
 	Meter string    `json:"meter"`
 	Time  time.Time `json:"time"`
-	// Stored has the value of each field when the dispute arose. It is nil if that time was cold.
+	// Stored has the value of each field, as far as a hot point has shown it. It is nil if the time was cold when the dispute arose.
 	Stored map[string]float64 `json:"stored,omitempty"`
 	Other  map[string]float64 `json:"other"`
 }

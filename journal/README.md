@@ -138,6 +138,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [replica-host](replica-host.md) | How does a node host its Raft groups, and survive an empty, old or damaged disk? |
 | [resting-replica](resting-replica.md) | How many replicas should apply the log? |
 | [last-copies](last-copies.md) | What happens to a replica that is in doubt, and when is a loss known? |
+| [doubts](doubts.md) | What does an answer say where the cluster cannot know whether it is right? |
 | [write-ahead-log](write-ahead-log.md) | Which of four ways to write a log costs least, and how is a torn tail told from damage? |
 | [open-window](open-window.md) | Are the last 15 minutes kept in memory, or in sorted runs on disk? |
 | [hot-path](hot-path.md) | Where do a point's nanoseconds go in the hot tier? |

@@ -32,12 +32,14 @@ A plain restart of all nodes is blind too, and must show no doubt. So reads wait
 |---|---|
 | In the copy that was set aside | One disk has them. The copy pins the node's whole log, and keeps every delete `purging` |
 | In the catalog | Backups would have them, but so would old manifests, which no delete purges |
-| In the group's state, up to 10,000 | Taken. Three disks have them, a delete removes them, and the copy can go. A restore has only the stored values |
+| In the group's state, up to 10,000 | Taken. Three disks have them, a delete removes them, and the copy can go. A backup copies them into its manifest |
 
 A tail is offered without the copy's state, so a line that had been refused looks like one that has met another value since. Disputing at once would have flagged a point whose answer is known.
 So a tail that leaves something over is salvaged a second time, from its checkpoint. That costs a replay, and only after a clash.
 
 **A wrong turn.** At first a disputed tail was recorded as settled, like a salvaged one. `TestAnUnansweredWriteThatClashesIsNoLossAfterAPowerCut` failed: a router that cites such an entry proves that it was acknowledged, and must not be excused.
+
+**Found by the check,** a model. A backup first had only the stored values, so a restore dropped the others in silence. And a replace of a disputed point left its dispute open with the old value on show, so choosing the other undid the correction. `TestADisputeOutlivesARestoreAndEndsWithAReplace` covers both.
 
 **Cost.** A power cut during a write can now leave a dispute for an operator, if the retry had another value or the store stayed away until that time was cold. A clash with a committed entry used to make reads incomplete, and now only gives them a doubt.
 

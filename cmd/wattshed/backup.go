@@ -79,7 +79,9 @@ func leaveBackup(ctx context.Context, c *client.Client, b *backup.Run) {
 
 func describeBackup(out io.Writer, b *backup.Run) {
 	lacks, labels := map[timeline.GroupID][]point.Span{}, ""
+	disputes, unverified := 0, false
 	for group, part := range b.Parts {
+		disputes, unverified = disputes+part.Disputes, unverified || part.Unverified
 		for _, lack := range part.Lacks {
 			if lack.Until == catalog.LabelsUntil {
 				labels = "It lacks the labels, since their file in the cold store is missing or corrupt. Run `wattshed labels import --replace`, and back up again.\n"
@@ -89,6 +91,12 @@ func describeBackup(out io.Writer, b *backup.Run) {
 		}
 	}
 	fmt.Fprintf(out, "The backup is whole. It holds all that was acknowledged before %s%s%s", instant(b.Began), butFor(lacks), labels)
+	if unverified {
+		fmt.Fprintln(out, "That is unverified: some groups have restarted without a store, which may have more. A restored cluster will not say so. Back up again once `wattshed status` no longer does.")
+	}
+	if disputes > 0 {
+		fmt.Fprintf(out, "It also has the other values of the points that are disputed (%d), and a restored cluster lists those under `wattshed disputes`.\n", disputes)
+	}
 	for _, id := range b.Borrowers {
 		fmt.Fprintf(out, "A loan keeps the backup from which cluster %s is restored. If that is gone, run `wattshed loans --from %s --abandon %[1]s`.\n", id, b.URL)
 	}

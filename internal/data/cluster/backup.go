@@ -37,6 +37,9 @@ type BackupPart struct {
 	Follows []int64 `json:"follows,omitempty"`
 	Bytes   int64   `json:"bytes"`
 	Lacks   []Lack  `json:"lacks,omitempty"`
+	// Disputes counts those that the part holds. Unverified is set if reads of the group said that.
+	Disputes   int  `json:"disputes,omitempty"`
+	Unverified bool `json:"unverified,omitempty"`
 }
 
 // Lack is a known loss as a backup records it. It keeps its ID when its bounds change.

@@ -39,6 +39,8 @@ type Dispute struct {
 	Time      int64
 	Partition uint32
 	Version   [2]int64 `json:",omitzero"` // the halves of Other's
+	// LastEdit is the number of the cluster's last edit when the dispute arose.
+	LastEdit uint64 `json:",omitempty"`
 	// Other has the copy's value of each field, and Stored the group's at that moment. Stored is empty if the time was cold.
 	Other  []point.Value
 	Stored []point.Value `json:",omitempty"`
@@ -46,6 +48,17 @@ type Dispute struct {
 
 // OtherVersion returns the version that the copy gave the point.
 func (d *Dispute) OtherVersion() point.Version { return point.VersionOf(d.Version[0], d.Version[1]) }
+
+// SettledBy reports whether a row of its point shows that a later replace has set every field that is in dispute.
+func (d *Dispute) SettledBy(row point.Version) bool {
+	for field, value := range d.Other {
+		agreed := value == point.Missing || field < len(d.Stored) && d.Stored[field] == value
+		if !agreed && row.RankOf(field).Least <= d.LastEdit {
+			return false
+		}
+	}
+	return true
+}
 
 // ID names the dispute within its group, the same each time that a copy raises it.
 func (d *Dispute) ID() string {

@@ -95,6 +95,7 @@ func (a *applier) Posting(e entry.Posting) error {
 		return a.refuse(err)
 	case taken:
 		a.stored = int(e.Points + e.Amends)
+		return a.m.settleReplaced(e)
 	default:
 		a.result = []byte(voidPosting)
 	}

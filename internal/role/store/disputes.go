@@ -6,8 +6,10 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/doubt"
+	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/control/editlog"
+	"github.com/veltra-grid/wattshed/internal/role/store/recovery"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
@@ -26,10 +28,25 @@ func (s *Store) disputesFor(req *rpc.Request) (*machine, []doubt.Dispute, []byte
 	return m, m.doubts.Load().Disputes, body, err
 }
 
+// serveDisputes lists each with the values that are stored now, as far as those are hot.
 func (s *Store) serveDisputes(req *rpc.Request) ([]byte, error) {
-	_, disputes, _, err := s.disputesFor(req)
+	m, disputes, _, err := s.disputesFor(req)
 	if err != nil {
 		return nil, err
+	}
+	snap, err := m.snapshot()
+	if err != nil {
+		return nil, err
+	}
+	defer snap.Release()
+	disputes = slices.Clone(disputes)
+	for i, d := range disputes {
+		if row, err := recovery.StoredRow(snap.Snapshot, d.Meter, d.Time); err != nil {
+			m.damage(err)
+			return nil, err
+		} else if row != nil {
+			disputes[i].Stored = row
+		}
 	}
 	return json.Marshal(disputes)
 }
@@ -91,4 +108,34 @@ func (m *machine) storeOthers(disputes []doubt.Dispute, replace uint64) ([]point
 		points.Add(d.Partition, []byte(d.Meter), d.Time, row)
 	}
 	return m.storeEdited(&points, edit)
+}
+
+// settleReplaced ends the disputes whose values a posting has replaced, since an operator has then chosen. Only Apply may call it.
+func (m *machine) settleReplaced(e entry.Posting) error {
+	record := m.doubts.Load()
+	if len(record.Disputes) == 0 {
+		return nil
+	}
+	posted, err := m.engine.AnnexOf(e)
+	if err != nil {
+		return err
+	}
+	type place struct {
+		meter string
+		time  int64
+	}
+	replaced := map[place]point.Version{}
+	err = posted.Each(0, func(rows *point.Series, version point.Version) error {
+		for i := 0; version.Replaces() && i < len(rows.Times); i++ {
+			replaced[place{string(rows.Meter), rows.Times[i]}] = version
+		}
+		return nil
+	})
+	if err == nil && len(replaced) > 0 {
+		m.doubts.Store(record.Without(func(d doubt.Dispute) bool {
+			version, found := replaced[place{d.Meter, d.Time}]
+			return found && d.SettledBy(version)
+		}))
+	}
+	return err
 }

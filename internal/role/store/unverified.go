@@ -140,3 +140,11 @@ func (m *machine) askMembers(nodes []string, leadership uint64) (awaited []strin
 	}
 	return awaited, allAway
 }
+
+// OpenDoubts implements backup.Group.
+func (m *machine) OpenDoubts() doubt.Record {
+	m.awaitCheck()
+	record := *m.doubts.Load()
+	record.Unverified = m.unverified(&record)
+	return record
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -138,7 +139,7 @@ func (t *trial) endDoubts(router *host) {
 
 // judgeDispute requires the other value to be of an attempt that was not refused, and to differ from what is stored.
 func (t *trial) judgeDispute(d edits.Dispute) error {
-	if isEdited([]byte(d.Meter)) {
+	if strings.HasSuffix(d.Meter, editedSuffix) {
 		return nil
 	}
 	id := identity{d.Meter, d.Time}
@@ -344,5 +345,34 @@ func TestValuesThatAGroupHasNoRoomToDisputeAreLeftOver(test *testing.T) {
 		}
 		r.choose(r.writer, disputes, true)
 		r.awaitDoubts(r.writer)
+	})
+}
+
+func TestADisputeOutlivesARestoreAndEndsWithAReplace(t *testing.T) {
+	inPoster(t, time.Hour, "", func(p *poster) {
+		stamps := p.live(3)
+		points := batch.Points{Fields: len(p.hosts[0].node.Agent.View().Settings.Fields)}
+		for _, at := range stamps[:2] {
+			points.Add(0, []byte("a"), at, []point.Value{point.Missing, point.FromFloat(-1), point.Missing})
+		}
+		store := p.with(cluster.Store)[0]
+		p.must(p.ask(store, func() error {
+			replay := func(apply func([]byte, bool, bool) error) error { return apply(entryOf(&points), true, true) }
+			_, err := store.node.Store.Recovery.Salvage(quarantine.Surplus{Group: 1, Dir: "aside", DisputeClashes: true, Replay: replay})
+			return err
+		}))
+		requireOpen := func(p *poster, want ...int64) {
+			p.run("listing", func(h *host) error {
+				listed, _, _, err := h.node.Edits.Disputes(nil)
+				p.require(err != nil || slices.EqualFunc(listed, want, func(d edits.Dispute, at int64) bool { return d.Time == at }), "the disputes are %v", listed)
+				return err
+			})
+		}
+		p.backUp(0)
+		target, _ := p.restoreFrom(p.buckets[backupURL])
+		requireOpen(target, stamps[:2]...)
+		target.correct(stamps[0])
+		requireOpen(target, stamps[1])
+		target.holds()
 	})
 }

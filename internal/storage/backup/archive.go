@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/doubt"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
@@ -44,6 +45,8 @@ type Group interface {
 	Aged() int64
 	// SealedSnapshot captures the applied state at one position in the log. It may lack the time that is not sealed.
 	SealedSnapshot() (objstore.Snapshot, error)
+	// OpenDoubts returns the group's disputes, and all its time that is unverified.
+	OpenDoubts() doubt.Record
 	// Receipt says at which site the group runs, and what its clock shows.
 	Receipt() catalog.Receipt
 }

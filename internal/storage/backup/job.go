@@ -15,6 +15,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/doubt"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -105,7 +106,8 @@ func (b *Job) copyPart() error {
 	if err := b.catchUp(); err != nil {
 		return err
 	}
-	return b.withSnapshot(b.Snapshot, func(hot objstore.Snapshot) error { return b.finish(hot, earlier) })
+	doubts := b.Group.OpenDoubts()
+	return b.withSnapshot(b.Snapshot, func(hot objstore.Snapshot) error { return b.finish(hot, earlier, doubts) })
 }
 
 // catchUp returns once the replica has applied all that its group had committed at the call. Its edit changes only the revision.
@@ -197,7 +199,7 @@ func (b *Job) namesOf(c *catalog.Catalog) map[string]bool {
 	return names
 }
 
-func (b *Job) finish(hot objstore.Snapshot, earlier *cluster.Portrait) error {
+func (b *Job) finish(hot objstore.Snapshot, earlier *cluster.Portrait, doubts doubt.Record) error {
 	atSnapshot, err := b.Portrait()
 	if err != nil {
 		return err
@@ -219,8 +221,9 @@ func (b *Job) finish(hot objstore.Snapshot, earlier *cluster.Portrait) error {
 	portrait.Edits = unfinish(portrait.Edits, endedIn(&earlier.Edits))
 	m.Cluster, m.Backup = portrait, &catalog.Backup{
 		ID: b.Request.ID, Number: b.Part.Number, Draft: b.Part.Draft,
-		First: b.first, Began: b.Request.Began, Groups: b.Request.Groups, Tail: tail,
+		First: b.first, Began: b.Request.Began, Groups: b.Request.Groups, Tail: tail, Disputes: doubts.Disputes,
 	}
+	b.Part.Disputes, b.Part.Unverified = len(doubts.Disputes), !doubts.Unverified.Empty()
 	if err := b.storePast(m); err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/doubt"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
@@ -62,6 +63,8 @@ type Backup struct {
 	Groups []timeline.GroupID `json:"groups"`
 	// Tail holds the points of the open window, if it had any.
 	Tail *Copy `json:"tail,omitempty"`
+	// Disputes are those that were open. A restored group begins with them.
+	Disputes []doubt.Dispute `json:"disputes,omitempty"`
 }
 
 // Encode returns the bytes that DecodeManifest reads.

@@ -63,11 +63,12 @@ func (in *intake) dispute(flags uint64) error {
 		}
 		d := doubt.Dispute{Meter: string(in.points.Meter(i)), Time: in.points.Times[i], Partition: in.points.Partitions[i], Other: in.points.ValuesOf(i)}
 		d.Version[0], d.Version[1] = in.version.Halves()
+		d.LastEdit = in.agent.View().Edits.Last
 		if !record.Has(d) {
 			if len(record.Disputes)+len(change.Add) >= doubt.MaxDisputes {
 				continue
 			}
-			if d.Stored, err = storedRow(snap, d.Meter, d.Time); err != nil {
+			if d.Stored, err = StoredRow(snap, d.Meter, d.Time); err != nil {
 				in.replica.Files.Damage(err)
 				return err
 			}
@@ -85,8 +86,8 @@ func (in *intake) dispute(flags uint64) error {
 	return err
 }
 
-// storedRow returns the values of a hot point, or nil.
-func storedRow(snap *hot.Snapshot, meter string, time int64) (values []point.Value, err error) {
+// StoredRow returns the values of a hot point, or nil.
+func StoredRow(snap *hot.Snapshot, meter string, time int64) (values []point.Value, err error) {
 	if time < snap.Catalog().Below {
 		return nil, nil
 	}

@@ -1,0 +1,6 @@
+package coldtest
+
+import "github.com/veltra-grid/wattshed/internal/data/doubt"
+
+// OpenDoubts implements backup.Group.
+func (*Leader) OpenDoubts() doubt.Record { return doubt.Record{} }
