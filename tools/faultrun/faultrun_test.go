@@ -232,6 +232,15 @@ var plants = []struct {
 		read.Complete, read.Lost = false, []record.Span{{Until: read.Rows[i].Time}}
 		read.Rows = slices.Delete(read.Rows, i, i+1)
 	}},
+	{"a proven loss after a disaster that spared the stores", check.NoFalseLoss, func(r *record.Record) {
+		read, _ := lastRow(r, false, raw)
+		read.Complete, read.Lost = false, []record.Span{{Proven: true}}
+		r.Faults = append(r.Faults, record.Fault{Ruinous: true})
+	}},
+	{"an acknowledged point that a choice drops after ordinary faults", check.Durable, func(r *record.Record) {
+		dropRow(raw)(r)
+		r.Choices = []record.Loss{{Call: record.Call{Start: 1, End: lastWrite(r).End}, Spans: []record.Span{{}}}}
+	}},
 	{"a doubt before any fault", check.NoFalseDoubt, func(r *record.Record) {
 		r.Reads[0].Doubts, r.Faults = []record.Doubt{{Kind: record.Unverified}}, nil
 	}},

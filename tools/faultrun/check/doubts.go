@@ -6,8 +6,7 @@ import (
 	"github.com/veltra-grid/wattshed/tools/faultrun/record"
 )
 
-// checkDoubts requires a cause for each doubt that an answer lists. A doubt excuses no missing point here, since a fault run brings
-// every node back, and the cluster then knows.
+// checkDoubts requires a cause for each doubt that an answer lists. Only after a disaster does a doubt excuse anything.
 func (c *checker) checkDoubts() {
 	var last *record.Read
 	for _, reads := range [][]record.Read{c.Reads, c.Feed} {
@@ -51,13 +50,12 @@ func (c *checker) mayBeDisputed(read *record.Read, doubt record.Doubt) bool {
 	if c.ruinedBefore(read) {
 		return true
 	}
-	span := record.Span{Start: doubt.Start, End: doubt.End, From: doubt.From, Until: doubt.To}
 	isOpen := func(a attempt) bool {
 		return a.Start < read.End && (a.retried || a.outcome != record.Acknowledged && a.mayBeStored())
 	}
 	for _, meter := range c.ledger.meters {
 		for _, p := range c.ledger.points[meter] {
-			if span.Holds(p.meter, p.time) && slices.ContainsFunc(p.attempts, isOpen) {
+			if doubt.Span().Holds(p.meter, p.time) && slices.ContainsFunc(p.attempts, isOpen) {
 				return true
 			}
 		}

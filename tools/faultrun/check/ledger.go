@@ -23,7 +23,7 @@ type point struct {
 	// known has the values that an acknowledgment or a read has shown, and since has when each was first shown.
 	known record.Values
 	since [len(record.Fields)]int64
-	// doubted means that the cluster declared a loss that covers the point, and givenUp is when an operator accepted it.
+	// doubted means that the cluster declared a loss, or a doubt after a disaster, that covers the point, and givenUp is when an operator accepted it.
 	doubted, clashed bool
 	givenUp          int64
 	ruins            []record.Fault // the run's disasters
@@ -91,8 +91,15 @@ func (p *point) learn(field int, value float64, when int64) bool {
 
 // mustShow reports whether the read has to show the field. A replica cannot say what its group has lost.
 func (p *point) mustShow(field int, read *record.Read) bool {
-	excused := p.doubted && (p.givenUp != 0 && p.givenUp < read.End || read.Asked.Partition != 0 || p.within(read.Lost))
+	excused := p.doubted && (p.givenUp != 0 && p.givenUp < read.End || read.Asked.Partition != 0 || p.isDeclaredBy(read))
 	return p.time >= read.RetainedFrom && p.known[field] != 0 && p.since[field] < read.Start && (!excused && !p.clashed || p.owed(field, read) != 0)
+}
+
+// isDeclaredBy reports whether the read calls the point's span lost, or doubts it after a disaster.
+func (p *point) isDeclaredBy(read *record.Read) bool {
+	ruined := slices.ContainsFunc(p.ruins, func(f record.Fault) bool { return f.Start < read.End })
+	doubts := func(d record.Doubt) bool { return d.Span().Holds(p.meter, p.time) }
+	return p.within(read.Lost) || ruined && slices.ContainsFunc(read.Doubts, doubts)
 }
 
 // mustExist reports whether the read has to show the point. Every line has the mark.

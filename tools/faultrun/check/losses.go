@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -18,13 +19,26 @@ func (c *checker) checkLosses() {
 		}
 		for _, span := range read.Lost {
 			declared[span] = true
+			c.checkProof(read, span)
+		}
+		for _, doubt := range read.Doubts {
+			if c.ruinedBefore(read) {
+				declared[doubt.Span()] = true
+			}
+		}
+	}
+	givenUp := slices.Clone(c.Losses)
+	for _, choice := range c.Choices {
+		// After ordinary faults no acknowledged value may be the one that is dropped, so such a choice excuses nothing.
+		if c.Seen["disputes settled"] += len(choice.Spans); c.ruinedBefore(&record.Read{Call: choice.Call}) {
+			givenUp = append(givenUp, choice)
 		}
 	}
 	spans := slices.Collect(maps.Keys(declared))
 	ruins := slices.DeleteFunc(slices.Clone(c.Faults), func(f record.Fault) bool { return !f.Ruinous })
 	for _, points := range c.ledger.points {
 		for _, p := range points {
-			for _, loss := range c.Losses {
+			for _, loss := range givenUp {
 				if p.givenUp == 0 && p.within(loss.Spans) && p.attempts[0].Start < loss.End {
 					p.givenUp = loss.Start
 					c.Seen["points in spans that were given up"]++
@@ -32,6 +46,15 @@ func (c *checker) checkLosses() {
 			}
 			p.doubted, p.ruins = p.givenUp != 0 || p.within(spans), ruins
 		}
+	}
+}
+
+// checkProof allows a proven loss only after a disaster that harmed the stores' own disks.
+func (c *checker) checkProof(read *record.Read, lost record.Span) {
+	c.Seen[fmt.Sprint("spans called lost, proven: ", lost.Proven)]++
+	forgot := func(f record.Fault) bool { return f.Ruinous && f.Forgetful && f.Start < read.End }
+	if lost.Proven && c.Supervised && !slices.ContainsFunc(c.Faults, forgot) {
+		c.fail(NoFalseLoss, "%+v is called proven, though no store has forgotten a write, in %s", lost, about(read))
 	}
 }
 

@@ -59,8 +59,14 @@ func (b *breaker) await(limit time.Duration, check func() error) error {
 	return err
 }
 
+// noteForgetting notes whether harm to the disks of some nodes can take a write from a group.
+func (b *breaker) noteForgetting(nodes []*local.Process) {
+	b.fault.Forgetful = b.fault.Forgetful || slices.ContainsFunc(nodes, func(p *local.Process) bool { return p.Has(cluster.Store) })
+}
+
 // damageLogs flips a bit near the end of each node's newest log file.
 func (b *breaker) damageLogs(nodes []*local.Process) string {
+	b.noteForgetting(nodes)
 	b.kill(nodes...)
 	for _, p := range nodes {
 		files, _ := filepath.Glob(filepath.Join(p.Dir(), "wal", "*.log"))

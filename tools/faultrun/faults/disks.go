@@ -55,6 +55,7 @@ func (b *breaker) restore() string { return b.rollBack(b.victim()) }
 
 // rollBack copies the processes' folders, lets them run on, and puts the copies back.
 func (b *breaker) rollBack(processes ...*local.Process) string {
+	b.noteForgetting(processes)
 	b.kill(processes...)
 	for _, p := range processes {
 		b.copyAside(p)

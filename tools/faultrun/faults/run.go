@@ -122,7 +122,12 @@ func Run(ctx context.Context, config Config) (*record.Record, error) {
 	if config.Load.Fleet > 0 {
 		fleet.Go(func() { b.must(b.runFleet(ctx)) })
 	}
+	var operator sync.WaitGroup
+	settling, stopSettling := context.WithCancel(context.Background())
+	operator.Go(func() { b.keepSettlingDisputes(settling) })
 	r := b.clients.Run(loading)
+	stopSettling()
+	operator.Wait()
 	fleet.Wait()
 	b.noteExits()
 	return r, nil

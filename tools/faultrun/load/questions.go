@@ -51,6 +51,11 @@ func (c *Clients) sumOverTime(router, selector string, q record.Question) record
 	}
 	read := record.Read{Asked: q}
 	read.Call, _ = c.call(router, "/api/v1/query?"+form.Encode(), "", &answer)
+	for _, kind := range []string{record.Unverified, record.Disputed} {
+		if slices.ContainsFunc(answer.Warnings, func(warning string) bool { return strings.HasPrefix(warning, kind) }) {
+			read.Doubts = append(read.Doubts, record.Doubt{Kind: kind, From: q.From, To: q.To})
+		}
+	}
 	read.From, read.To, read.Complete = q.From, q.To, answer.Status == "success" && !slices.ContainsFunc(answer.Warnings, warnsOfLoss)
 	for _, series := range answer.Data.Result {
 		// What is no number becomes 0, which the checker takes for a wrong sum.

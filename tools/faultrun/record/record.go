@@ -50,6 +50,8 @@ type Record struct {
 	Scrapes  []Scrape
 	Faults   []Fault
 	Losses   []Loss
+	// Choices are the calls that settled disputes for the stored value. Each span is one point.
+	Choices []Loss
 	// Edits has all that concerns the edited meters, whose ids do not begin with Prefix.
 	Edits editors.History
 	// Stalls are the times in which the program that made the load did not run, and so could read no answer.
@@ -233,10 +235,15 @@ type Doubt struct {
 	From, To   int64
 }
 
+// Span returns what is in doubt.
+func (d Doubt) Span() Span { return Span{Start: d.Start, End: d.End, From: d.From, Until: d.To} }
+
 // Span is the meters in [Start, End) over the time [From, Until). An End of "" and an Until of 0 are open.
 type Span struct {
 	Start, End  string
 	From, Until int64
+	// Proven goes with a span that an answer calls lost.
+	Proven bool `json:",omitzero"`
 }
 
 // Holds reports whether the point lies in the span.
@@ -332,4 +339,6 @@ type Fault struct {
 	Harmed int64 `json:",omitempty"`
 	// Ruinous means that a majority may have forgotten points, so that the cluster may declare a loss.
 	Ruinous bool `json:",omitzero"`
+	// Forgetful means that a store's disk was put back or damaged.
+	Forgetful bool `json:",omitzero"`
 }
