@@ -15,6 +15,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [wrong-clocks](wrong-clocks.md) | How is data kept from ageing by a wrong clock, however long that lasts? |
 | [late-uploads](late-uploads.md) | How does a late upload bring back no erased value? |
 | [ask-first](ask-first.md) | Where does an order ask, in place of guessing: backups and deletes, tickets, loans and `--max-age`? |
+| [record-of-orders](record-of-orders.md) | How does `recover` neither forget an order nor obey a drill's? |
 | [commands-refuse](commands-refuse.md) | What do `restore`, `recover` and `init` do where they used to guess? |
 | [repair-reads-what-survives](repair-reads-what-survives.md) | How does repair do without one fragile record? |
 | [retired-names](retired-names.md), [folded-request-ids](folded-request-ids.md) | How are a retirement, and a request's answer, kept for good? |

@@ -20,7 +20,11 @@ import (
 func lackedOf(view *cluster.View, entries []cluster.Order, recovers bool) (lacked []cluster.Order) {
 	last := view.Record.Last
 	for _, o := range entries {
-		if gap := o.Slot - 1; gap > last && !o.VoidsLast {
+		gap := o.Slot - 1
+		if o.VoidsLast {
+			gap--
+		}
+		if gap > last {
 			lacked = append(lacked, cluster.Order{ID: gap, Slot: gap, Unknown: true})
 		}
 		last = o.Slot

@@ -122,7 +122,7 @@ func (l *leader) recordAndCommit(fill func(*draft) error) error {
 	if err != nil || order.Blank() {
 		return err
 	}
-	if err := l.fillSlot(order); err != nil {
+	if err := l.fillSlot(l.view(), order); err != nil {
 		return withOutcome("nothing was done", err)
 	}
 	return l.amend(func(d *draft) error {
@@ -159,8 +159,7 @@ func (l *leader) awaitRecord() error {
 }
 
 // fillSlot puts the first pending entry. It fails if another history has the slot.
-func (l *leader) fillSlot(o cluster.Order) error {
-	view := l.view()
+func (l *leader) fillSlot(view *cluster.View, o cluster.Order) error {
 	o.Slot, o.VoidsLast = view.Record.Last+1, view.Record.Void
 	err := l.putEntry(view, o)
 	if errors.Is(err, errForeign) {
@@ -189,9 +188,9 @@ func (l *leader) flush() error {
 			return err
 		}
 	}
-	for pending := l.view().Record.Pending; len(pending) > 0; pending = l.view().Record.Pending {
-		first := pending[0]
-		if err := l.fillSlot(first); err != nil {
+	for view := l.view(); len(view.Record.Pending) > 0; view = l.view() {
+		first := view.Record.Pending[0]
+		if err := l.fillSlot(view, first); err != nil {
 			return err
 		}
 		if err := l.amend(func(d *draft) error { return l.passSlot(d, first.ID, first.Blank()) }); err != nil {
@@ -213,12 +212,14 @@ func (l *leader) look() error {
 		return o.Slot == view.Record.Last+1 && len(view.Record.Pending) > 0 && o.ID == view.Record.Pending[0].ID
 	}
 	lacked := lackedOf(view, entries, view.Record.Unread)
-	switch ordinary := len(entries) == 0 || len(entries) == 1 && own(entries[0]); {
-	case ordinary && !view.Record.Unsettled() && (reached || len(view.Record.Pending) > 0):
-		return nil
-	case ordinary && !view.Record.Unsettled():
-		// The record is new, or the bucket has gone back. An entry after the gap shows a later recovery that something is missing.
+	onlyOwn := len(entries) == 0 || len(entries) == 1 && own(entries[0])
+	// If the bucket has gone back, an entry after the gap shows a later recovery that something is missing.
+	needsEntry := !reached || !view.Record.Covers && len(view.Unheard()) == 0
+	switch settled := onlyOwn && !view.Record.Unsettled(); {
+	case settled && needsEntry && len(view.Record.Pending) == 0:
 		return l.amend(func(d *draft) error { l.addPending(d, cluster.Order{}); return nil })
+	case settled:
+		return nil
 	case len(lacked) == 0:
 		return l.settle(view, entries, nil, cluster.OrderChoice{}, nil)
 	case view.Record.Foreign:

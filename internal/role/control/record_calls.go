@@ -62,10 +62,15 @@ func (s *Service) putEntry(view *cluster.View, o cluster.Order) error {
 		req.Former = view.FormerColdURL
 	}
 	page, err := s.askStores(view, req)
-	if err == nil && (len(page.Entries) == 0 || page.Entries[0].ID != o.ID) {
+	switch {
+	case err != nil:
+		return err
+	case len(page.Entries) == 0 || page.Entries[0].ID != o.ID:
 		return errForeign
+	case page.Entries[0].Blank() && !o.Blank():
+		return rpc.Errorf(rpc.Unavailable, "a later leader or a copy of the cluster has voided the order")
 	}
-	return err
+	return nil
 }
 
 // readRecord returns the entries after the view's last slot, in order, and reports whether that slot is filled. A recovery also reads

@@ -443,11 +443,7 @@ func (c *Catalog) resume(e *Edit, floor int64) error {
 	case survived == nil:
 		return ErrOvertaken
 	case lost == nil:
-		for _, file := range []*Segment{e.Segment, e.Exchanges} {
-			if file != nil && TableOf(c, file.Exchanges).Name == "" && c.Format >= cluster.Format4 {
-				AddFile(c, *file)
-			}
-		}
+		c.takeTables(e)
 		return nil
 	case !lost.Continues(*survived) && (c.underFormat1() || !lost.Forgot(*survived)) && (c.Format < cluster.Format4 || !lost.Outdoes(c)) ||
 		lost.Below < c.Below || lost.RetainedFrom < c.RetainedFrom:
@@ -461,6 +457,7 @@ func (c *Catalog) resume(e *Edit, floor int64) error {
 	c.Receipt.Site, c.Receipt.Moves, c.Receipt.Announced = lost.Receipt.Site, lost.Receipt.Moves, lost.Receipt.Announced
 	c.Segments, c.Merging, c.RetainedFrom, c.Inherited = lost.Segments, lost.Merging, lost.RetainedFrom, lost.Inherited
 	c.Labels = lost.Labels
+	c.takeTables(e)
 	if c.Format >= cluster.FormatUpgradeBound {
 		c.ColdAtUpgrade = max(c.ColdAtUpgrade, lost.OlderBelow())
 	}

@@ -1,7 +1,6 @@
 package faults
 
 import (
-	"net/http"
 	"slices"
 	"time"
 
@@ -30,6 +29,6 @@ func (b *breaker) recoverControlAfter(lose func([]*local.Process) string) string
 	members := b.any(cluster.Control, b.Cluster.Controls)
 	lost := lose(members[:len(members)/2+1])
 	request := cluster.RecoverRequest{Groups: []timeline.GroupID{cluster.ControlGroup}}
-	b.must(b.await(time.Minute, func() error { return b.manage(http.MethodPost, "/v1/recover", request, new(cluster.Recovery)) }))
+	b.must(b.await(time.Minute, func() error { return b.recoverTaking(request, new(cluster.Recovery)) }))
 	return lost + ", and then " + b.kill(b.any(cluster.Store, 1)...)
 }

@@ -117,6 +117,18 @@ func addMissing(to, from string) error {
 	})
 }
 
+// recoverTaking makes a request to recover that takes every order which control lacks, since no drill has given any.
+func (b *breaker) recoverTaking(request cluster.RecoverRequest, done *cluster.Recovery) error {
+	var plan cluster.Recovery
+	if err := b.manage(http.MethodPost, "/v1/recover", cluster.RecoverRequest{}, &plan); err != nil {
+		return err
+	}
+	for _, order := range plan.Orders {
+		request.Take = append(request.Take, order.Name)
+	}
+	return b.manage(http.MethodPost, "/v1/recover", request, done)
+}
+
 // settleLosses is the operator after a disaster: wait for the groups and for salvage, read what is left, and give up on the rest.
 func (b *breaker) settleLosses() {
 	if err := b.await(rebuildWait, b.clients.Settled); err != nil {
@@ -138,7 +150,7 @@ func (b *breaker) settleLosses() {
 	_ = b.clients.ReadAll(router)
 	var done cluster.Recovery
 	loss := record.Loss{Call: record.Call{URL: router, Start: time.Now().UnixNano()}}
-	b.must(b.manage(http.MethodPost, "/v1/recover", cluster.RecoverRequest{AcceptLoss: true}, &done))
+	b.must(b.recoverTaking(cluster.RecoverRequest{AcceptLoss: true}, &done))
 	loss.End = time.Now().UnixNano()
 	for _, m := range done.Lost {
 		span := record.Span{Start: m.Start, End: m.End, From: m.From.UnixNano()}

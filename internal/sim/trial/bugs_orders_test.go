@@ -1,0 +1,14 @@
+package trial
+
+// orderBugs break the record of orders.
+var orderBugs = []bug{
+	{"an edit takes effect before it is on record", directed(trialFolder, "TestOnlyCuresActWhileTheBucketIsAway"), []edit{
+		{"role/control/record.go", "return o.Edit != nil || keepsMore", "return keepsMore"},
+	}},
+	{"a leader takes its predecessor's entry for a copy's", directed(trialFolder, "TestALeaderThatDiesWithinAnOrderNeedsNoOperator"), []edit{
+		{"role/control/record.go", "len(entries) == 1 && own(entries[0])", "len(entries) == 1 && own(entries[0]) && entries[0].Blank()"},
+	}},
+	{"a rebuilt group resumes a manifest with a dropped delete", directed(trialFolder, "TestARebuiltGroupResumesNoManifestWithADroppedDelete"), []edit{
+		{"storage/cold/dropped.go", "return p != nil && record", "return false && record"},
+	}},
+}
