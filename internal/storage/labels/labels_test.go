@@ -156,11 +156,15 @@ func TestEveryDamagedByteIsNoticed(t *testing.T) {
 
 // The checksums are made to fit, so that the parsers see the fuzzer's bytes.
 func FuzzFile(f *testing.F) {
-	f.Add([]byte("\x01a\x01b"), []byte("\x00\x01\x02"), []byte{}, 2)
-	f.Fuzz(func(_ *testing.T, meters, dates, index []byte, rows int) {
+	f.Add([]byte("\x01a\x01b"), []byte("\x00\x01\x02"), []byte{}, 2, "")
+	f.Add([]byte("\x01a\x01b"), []byte("\x00\x01\x02"), []byte{}, 2, IntervalName)
+	f.Fuzz(func(_ *testing.T, meters, dates, index []byte, rows int, facts string) {
 		var out bytes.Buffer
-		w := NewWriter(&out, Layout{Names: []string{"feeder"}})
-		w.chunks, w.rows, w.index = [][]byte{meters, dates, meters}, rows, index
+		w := NewWriter(&out, Layout{Names: []string{"feeder"}, Facts: strings.Fields(facts)})
+		for i := range w.chunks {
+			w.chunks[i] = slices.Clone(meters)
+		}
+		w.chunks[dateChunk], w.rows, w.index = dates, rows, index
 		if w.Close() == nil {
 			_ = readAll(out.Bytes())
 		}
