@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"maps"
+	"net/url"
 	"slices"
 	"time"
 
@@ -124,7 +125,9 @@ func (l *leader) revoke(ticket cluster.Ticket, req cluster.RevokeRequest) (done 
 		}
 		return member.CheckRemainder(l.asHeard(d.view), req.Hosts)
 	})
-	if err == nil {
+	// No store reaches a cold store whose certificate is revoked, so that revocation goes on record only once it has a new one.
+	cold, _ := url.Parse(l.view().Settings.ColdURL)
+	if shutsOutBucket := cold != nil && slices.Contains(req.Hosts, cold.Hostname()); err == nil && !shutsOutBucket {
 		err = l.awaitRecord()
 	}
 	return done, err
