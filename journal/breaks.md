@@ -1,0 +1,68 @@
+# Breaks: one rule, and declared facts in place of guesses
+
+## The problem
+
+The [earlier rule](register-rule.md) guessed what each fall of a register meant: a false reading, a reset, a wrap, a session's end or a new meter. Each fix added a guess, until the manual needed 380 words for it.
+Of the 22,000 troubled meters of `fleet_test.go`, 1,158 still had a wrong step with no mark. Sound meters were wrong too: one that updates hourly was billed 3.2 kWh for 13.3, and a depot 360 for 1,260.
+Summaries kept the rule's verdicts, so no fix reached cold time, and a kind could never change.
+
+Now a step is sound or a break, all near a break is marked, and an operator settles it. That left three things to design.
+
+## The estimate
+
+It must be local, so that adjacent ranges add up, and summaries must give the same as readings. "The rise between the two ends of a marked stretch" is neither: a stretch of chained breaks has no bound. It was not built.
+These are the MWh by which the 22,000 totals miss. The earlier rule missed by 28, and the goal was 100. No step was wrong with no mark in any row.
+
+| Estimate, each on top of the one before | MWh | Where |
+|---|--:|---|
+| A break adds nothing, and zeros are skipped (the prototype) | 624 | |
+| The rise across a **detour** counts: from a break to a step that jumps back, by over twice what was counted meanwhile | 2,119 | 1,963 from new meters that rest at 0 for weeks. By then, a wrap across the zeros is sound |
+| The jump must also be over the rise across, and of two overlapping detours the shorter wins | 936 | Where false zeros are dense, the true readings between them are the shorter "detour" |
+| A detour does not end at 0, and one whose ends are equal loses | 172 | 47 from a new meter that catches up with the old one, across false zeros |
+| Four times what was counted, not twice | 119 | 52 from wraps beside false zeros |
+| A detour does not begin from 0 either | **90** | 47 are exchanges that pass for wide wraps, which the rule says to count |
+
+"The shorter wins" was added for another reason. Pairing breaks in order of time has a parity: a range whose context begins within a glitch paired each return with the next fall, and gave a meter 13% of its energy.
+
+Summaries hide the steps between their ends. So a row ends beside any step that is over `slack` and twice its neighbour, or leaves 0, and a lesser step ends a detour only next to its break. Hot and cold estimates are then equal on all 22,000.
+
+## What summaries keep
+
+The four ends of a flow stay, so that a program of format 4 reads what is written beside it. A row ends at every step that is not plain, and from format 5 it also keeps its kind, its largest step, its shortest gap and how long it stood still.
+On the steady fleets of `tools/energycost.py` the files grew by 0.1%. Uneven loads will cost more, and that was not measured. A register that breaks all the time has a row for each reading, and its tile loses its hours.
+
+Older flows do not say which kind made them, and a `power` read as a `power_end` would be wrong with no sign. So settings keep each field's first kind.
+The shortest gap was first kept in whole seconds. That is 0 at ten readings a second, which ended a row at every third. It now keeps one digit.
+
+## How far to read
+
+A range in the middle of a false spell has no sign of it. The spell ends within a day, so a query reads a day ahead, and 96 readings back. Only a meter that has a break there is read two days each way.
+A store keeps the readings of a meter as links: single steps near a break or an end, and one link for each row elsewhere. It books what lies deep in a run, so a meter with a break every ten readings stays under 8 MiB.
+
+96 readings are 24 minutes of one fleet and a day of another. With a fixed 30 minutes, every 15-minute meter went through the router's search, and a hot hour of 4,000 took 689 ms against 23. A query now samples eight meters to choose, and it takes 60.
+Reading a `hold` beyond both ends of a power's range, to find gaps for the warning, added a day's slab to each cold day: 183 ms against 118. Now only a meter that leaves an end uncovered is followed further, until one gap is found.
+
+These are milliseconds from `tools/energycost.py`, in three alternating runs on four cores, built without the profile. A feeder has 100 meters.
+
+| Register | `c330190e`, feeder | Now | `c330190e`, fleet | Now |
+|---|--:|--:|--:|--:|
+| 400 meters every 15 s: the last hours | 3.8 to 5.2 | 4.7 to 6.5 | 14 to 16 | 15 to 17 |
+| An hour, two days ago | 3.6 to 4.3 | **22 to 25** | 12 to 14 | **66 to 73** |
+| A hot day | 18 to 22 | **28 to 36** | 62 to 66 | **112 to 117** |
+| A cold day | 15 to 18 | 13 | 72 to 92 | 24 to 29 |
+| 4,000 every 15 minutes: the last hours | 1.5 to 2.0 | **3.6 to 4.4** | 11 to 15 | **32 to 36** |
+| An hour, two days ago | 1.6 to 2.0 | **5.3 to 6.5** | 13 | **46 to 54** |
+| A hot day | 2.1 to 2.2 | **5.6 to 7.3** | 28 to 31 | **72 to 83** |
+| A cold day | 10 to 11 | **26 to 29** | 148 to 177 | **303 to 352** |
+| 27 cold days | 51 to 58 | **86 to 102** | 1,112 to 1,250 | **1,409 to 1,659** |
+
+**The goal of being no slower is missed.** A hot fleet's power is within the old range. Its cold month takes 983 to 1,076 ms against 798 to 884, and the 400 meters' cold day 33 to 41 against 27 to 30.
+In profiles, 55 to 83% of a store's time goes to reading the tiers. Leaving out the search for silent meters, which was the first suspect, changed nothing that could be told from the noise.
+What would remove the cost is not built: each block could list the meters that have a fall or a steep step, so that the day ahead need not be decoded.
+
+## Wrong guesses
+
+- A false spell was thought to end with a break. But two hours at a false 0 make a return of 200 kWh sound, by the allowance for standing still. Such a step now ends a detour too. A return of one sound step after over 96 moving readings is still unmarked.
+- Any two opposite breaks within a day were first taken for a spell, which would mark the hours between two unrelated false zeros. Breaks that a short detour explains pair no further.
+- An exchange restarted the time for which a total had stood still, so a meter that updates hourly got a break at its next update. The test against true counts found it.
+- Registers were first refused until the cluster had format 5. The check of a rolling upgrade bills throughout, so both sides still speak the older form of note until then.
