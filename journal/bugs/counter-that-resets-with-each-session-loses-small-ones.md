@@ -15,7 +15,7 @@ A tester of the fixes, a model, then found sessions that were still lost with no
 Equal ones now count once the counter has shown a reset, and the others are marked (`TestACounterThatRestsAtZeroLosesNoSessionUnmarked`). `c330190e` gives all three exactly, since it takes any two zeros for true ones. Counting those after a large session too made 5 of 10,000 exchanged meters with false zeros wrong.
 
 **Left.** A lost session of several readings is only marked. If the counter shows a single 0 between sessions, or has shown no reset for two weeks, it is not even that, and no rule can mend it: 6, 0, 1, 2.5, 0, 2.75 is also a register that is reset at midnight and then sends a false zero.
-`test/known/counter-that-never-rests-at-zero-loses-a-small-session.py` is expected to fail.
+`test/fixed/counter-that-never-rests-at-zero-loses-a-small-session.py` failed until [breaks were marked](../breaks.md).
 
 **Test.** A case of `TestARegistersFalseReadingsAddNothing`, `TestSmallSessionsAddTheSameInEveryRange`, and [a million meters](../register-rule.md).
 

@@ -9,4 +9,4 @@
 **Fix in part.** The break that comes back from the wrap is `estimated`. Of 10,000 wrapping registers with one reading of garbage, 259 are wrong with no mark, where 627 were.
 The value stays, since those readings are also a true wrap and then one stale reading. Up to the false reading, they are just a true wrap.
 
-**Test.** `TestABreakAfterAPlausibleFallIsAnEstimateInEveryRange`. `test/known/false-low-reading-near-the-modulus-counts-as-a-wrap.py`, which is expected to fail.
+**Test.** `TestABreakAfterAPlausibleFallIsAnEstimateInEveryRange`. `test/fixed/false-low-reading-near-the-modulus-counts-as-a-wrap.py` failed until [breaks were marked](../breaks.md).

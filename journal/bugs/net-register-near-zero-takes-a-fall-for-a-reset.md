@@ -10,6 +10,6 @@
 
 **No rule can mend the rest.** 0.5, 0.9, 0.3, 0.6 is a net register that gave 0.6 kWh back, and also a plug's that was reset. Counting the fall cancels the plug's day, as that release did. Marking it marks every such plug each day.
 
-**Test.** `TestABreakAfterAPlausibleFallIsAnEstimateInEveryRange`. `test/known/net-register-near-zero-takes-a-fall-for-a-reset.py` is expected to fail.
+**Test.** `TestABreakAfterAPlausibleFallIsAnEstimateInEveryRange`. `test/fixed/net-register-near-zero-takes-a-fall-for-a-reset.py` failed until [breaks were marked](../breaks.md).
 
 **Cost.** A register that runs backwards through 0 has an `estimated` row there.

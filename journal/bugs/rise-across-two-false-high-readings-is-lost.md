@@ -12,4 +12,4 @@ So their energy changed with no mark as it went cold, which breaks a promise tha
 
 **What a fix needs.** By reading, a row of hours must end before such a fall, as it does before a leap. The tests' two references for energy need the rule too.
 
-**Test.** `test/known/rise-across-two-false-high-readings-is-lost.py`, which is expected to fail.
+**Test.** `test/fixed/rise-across-two-false-high-readings-is-lost.py` failed until [breaks were marked](../breaks.md).
