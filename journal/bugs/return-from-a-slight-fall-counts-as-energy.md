@@ -13,4 +13,4 @@ The value stays, since 5,002, 4,998, 4,999, 5,005 is also a register that was se
 
 **Rejected, and not built.** Dropping it only for slow meters: every load that is switched on near a range's start would need a read before the range. Counting the fall as negative: a register that was set back would lose it.
 
-**Test.** `TestASlightFallIsAnEstimateInEveryRange`. `test/known/return-from-a-slight-fall-counts-as-energy.py` asks for the return alone, and is expected to fail.
+**Test.** `TestASlightFallIsAnEstimateInEveryRange`. `test/fixed/return-from-a-slight-fall-counts-as-energy.py` asks for the return alone, and failed until [breaks were marked](../breaks.md).

@@ -11,6 +11,6 @@ Of 10,000 registers with a low spell, summarized by that release's code, 1,151 w
 
 **Left.** With one more false reading in the spell, 50 remain by bucket and 1,822 by hour, of 1,102 and 5,699. A flow with a break does not say which of its steps were counted.
 
-**Test.** `TestAReturnWithinAnEarlierReleasesFlowAddsNothing`. `test/known/return-in-an-older-cold-bucket-counts-as-energy.py` now has a spike too, and is expected to fail.
+**Test.** `TestAReturnWithinAnEarlierReleasesFlowAddsNothing`. `test/fixed/return-in-an-older-cold-bucket-counts-as-energy.py` now has a spike too, and failed until [breaks were marked](../breaks.md).
 
 **Cost.** Hours cannot keep the mark, so a file that is merged from such rows gives that field's energy by bucket.
