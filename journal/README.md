@@ -91,6 +91,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [edits](edits.md) | Corrections and erasure |
 | [energy](energy.md) | Energy that is the same hot, cold and across a cutover |
 | [register-rule](register-rule.md) | The rule for registers, on a million meters |
+| [breaks](breaks.md) | Breaks: one rule, and declared facts in place of guesses |
 | [import-speed](import-speed.md) | What an imported row costs |
 | [labels](labels.md) | Labels with dates |
 | [exchanges](exchanges.md) | Where exchanges and facts are kept |
