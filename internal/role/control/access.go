@@ -3,7 +3,6 @@ package control
 import (
 	"cmp"
 	"maps"
-	"net/url"
 	"slices"
 	"time"
 
@@ -125,9 +124,8 @@ func (l *leader) revoke(ticket cluster.Ticket, req cluster.RevokeRequest) (done 
 		}
 		return member.CheckRemainder(l.asHeard(d.view), req.Hosts)
 	})
-	// No store reaches a cold store whose certificate is revoked, so that revocation goes on record only once it has a new one.
-	cold, _ := url.Parse(l.view().Settings.ColdURL)
-	if shutsOutBucket := cold != nil && slices.Contains(req.Hosts, cold.Hostname()); err == nil && !shutsOutBucket {
+	// A host with no node may be the cold store, which no store reaches again until it has a new certificate.
+	if err == nil && len(done.Unmatched) == 0 {
 		err = l.awaitRecord()
 	}
 	return done, err
