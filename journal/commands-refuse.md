@@ -27,7 +27,7 @@ My first plan let a group's leader release the loan once it had all itself. A fo
 
 The word `for` stands where the date was. The last release reads a name with no number there as a loan that never lapses, and a restore from its bucket is the likeliest time for it to run again.
 
-**Cost.** A discarded drill pins its objects until someone runs `wattshed loans --release`. `restore`, `backup` and status each print that command.
+**Cost.** A discarded drill pins its objects until someone runs `wattshed loans --abandon`. `restore`, `backup` and status each print that command.
 
 ## The cut-off
 

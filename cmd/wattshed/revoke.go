@@ -1,10 +1,13 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
 	"net/http"
+	"net/url"
 	"slices"
 	"time"
 
@@ -27,7 +30,8 @@ func newRevokeCommand() *cobra.Command {
 	}
 	since := cmd.Flags().String("tokens-since", "", "also revoke the tokens created since this `time`, date or age")
 	show := addJSONFlag(cmd)
-	return withClient(cmd, func(cmd *cobra.Command, c *client.Client, hosts []string) (err error) {
+	conn := addConnectionFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, hosts []string) (err error) {
 		request := cluster.RevokeRequest{Hosts: hosts, IssuedBefore: time.Now()}
 		if *since != "" {
 			request.TokensSince, err = parseWhen(*since, time.Now(), time.UTC)
@@ -37,12 +41,58 @@ func newRevokeCommand() *cobra.Command {
 		} else if len(hosts) == 0 {
 			return usagef("name a host, or give --tokens-since")
 		}
-		var done cluster.Revoked
-		if err := c.Call(cmd.Context(), http.MethodPost, "/v1/revoke", request, &done); err != nil {
+		done, err := revoke(cmd.Context(), *conn, request)
+		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusConflict {
+			// A node cannot carry out the revocation of a host that it shares with control's leader.
+			if conn.urls = otherControlURLs(cmd.Context(), *conn, hosts); len(conn.urls) > 0 {
+				if done, err = revoke(cmd.Context(), *conn, request); err != nil {
+					err = fmt.Errorf("%w\nThe other members of control did not do it either: %w", refusal, err)
+				}
+			}
+		}
+		if err != nil {
 			return err
 		}
 		return show(done, func(out io.Writer) { describeRevoked(out, request, done) })
-	})
+	}
+	return cmd
+}
+
+func revoke(ctx context.Context, conn connection, request cluster.RevokeRequest) (done cluster.Revoked, _ error) {
+	c, err := conn.openToManage()
+	if err != nil {
+		return done, err
+	}
+	defer c.Close()
+	err = c.Call(ctx, http.MethodPost, "/v1/revoke", request, &done)
+	return done, err
+}
+
+// otherControlURLs returns those of control's followers whose addresses name none of some hosts, if the connection names one.
+func otherControlURLs(ctx context.Context, conn connection, hosts []string) (urls []string) {
+	named := func(address string) bool {
+		u, err := url.Parse(address)
+		return err == nil && slices.Contains(hosts, u.Hostname())
+	}
+	if !slices.ContainsFunc(conn.urls, named) {
+		return nil
+	}
+	c, err := conn.openToManage()
+	if err != nil {
+		return nil
+	}
+	defer c.Close()
+	status, err := c.Status(ctx)
+	if err != nil {
+		return nil
+	}
+	for _, n := range status.Nodes {
+		// Hosts have names only with credentials, and so with TLS.
+		if address := "https://" + n.HTTP; slices.Contains(n.Roles, string(cluster.Control)) && !n.ControlLeader && !named(address) {
+			urls = append(urls, address)
+		}
+	}
+	return urls
 }
 
 func describeRevoked(out io.Writer, request cluster.RevokeRequest, done cluster.Revoked) {

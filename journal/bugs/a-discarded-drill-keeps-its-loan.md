@@ -2,7 +2,7 @@
 
 **Open.** It is the price of [loans](69-restore-from-a-running-cluster.md) that never lapse.
 
-**How it shows.** A drill is thrown away half restored. Its loan stays in the source until an operator releases it, and so do the objects that it names. That costs room, and no point.
+**How it shows.** A drill is thrown away half restored. Its loan stays in the source until an operator abandons it, and so do the objects that it names. That costs room, and no point.
 
 **Cause.** Only the borrower or an operator ends a loan.
 

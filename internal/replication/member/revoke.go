@@ -31,8 +31,22 @@ func (a Admin) Revoke(req cluster.RevokeRequest) (cluster.Revoked, error) {
 	if err := CheckRemainder(view, req.Hosts); err != nil && !a.Late(view) {
 		return cluster.Revoked{}, err
 	}
+	if a.wouldBeShutOut(view, req.Hosts) && !a.Late(view) {
+		return cluster.Revoked{}, rpc.Errorf(rpc.Conflict, "nothing was done, since this node is on a host that the request revokes, as is control's leader; "+
+			"send it to a node on another host")
+	}
 	a.avoided = req.Hosts
 	return decide[cluster.Revoked](a, rpc.KindRevoke, req)
+}
+
+// wouldBeShutOut reports whether control's members would shut this node out together with their leader, before it could give the
+// order to the next one.
+func (a Admin) wouldBeShutOut(view *cluster.View, hosts []string) bool {
+	revoked := func(addr string) bool {
+		return slices.ContainsFunc(view.Nodes, func(n cluster.Node) bool { return n.Addr == addr && slices.Contains(hosts, n.Host) })
+	}
+	own, leader := a.agent.Endpoint.Addr(), a.agent.LeaderAddr(cluster.ControlGroup)
+	return own != leader && revoked(own) && revoked(leader)
 }
 
 // avoids reports whether an order must not go to addr. An address that the view does not know may be another name of

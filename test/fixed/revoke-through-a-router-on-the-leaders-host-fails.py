@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""`revoke HOST` goes through a router on that host, which also has control's leader. It fails with a 503 for 30 s, though the host is shut out meanwhile.
+"""`revoke HOST` goes through a router on that host, which also has control's leader. The command must succeed.
 
-Promise: docs/security.md, "if it leads control, the other members elect a new leader". That page advises another way in, and the failure is plain.
-Cause: control/access.go, serveRevoke: the members shut out the whole host, and so the router that has yet to repeat the order to the new leader.
+The members shut out the whole host, and so would cut off the router before it could repeat the order to their new leader.
+That router refuses, and the command turns to the other members.
 With TRIGGER=0 the router is on another host.
 """
 from rig import *
