@@ -20,6 +20,7 @@ var sizes = map[string][]string{
 	"clocks.pml":      {""},
 	"rollback.pml":    {""},
 	"orders.pml":      {""},
+	"rollcall.pml":    {""},
 	"floor.pml":       {""},
 	"handover.pml":    {""},
 	"catalog.pml":     {""},

@@ -20,7 +20,8 @@ func newRecoverCommand() *cobra.Command {
 		Use:   "recover",
 		Short: "Rebuild a replica group, or control, that cannot go on without lost nodes, or accept a loss",
 		Long: "Recover gives up on the missing members, and with them on any point that only they had.\n" +
-			"If they can still come back, start them instead. --dry-run says what would be lost.\n\n" +
+			"If they can still come back, start them instead. --dry-run says what would be lost.\n" +
+			"It first asks those stores through the cold store, for 12 s, and refuses if one still works.\n\n" +
 			"It also lists the orders that control lacks, such as deletes and revocations. Each needs --take or --drop.\n\n" +
 			"Reads that touch points which are known to be missing say so, until --accept-loss.\n" +
 			"That also removes the copies that were kept for those points.",
@@ -33,13 +34,14 @@ func newRecoverCommand() *cobra.Command {
 	groups := cmd.Flags().UintSlice("group", nil, "rebuild these replica `groups`")
 	without := cmd.Flags().StringSlice("without", nil, "rebuild control and every group that waits only for these lost `nodes`")
 	accept := cmd.Flags().Bool("accept-loss", false, "give up on the spans that are known to lack points")
+	stopped := cmd.Flags().Bool("stopped", false, "you have made sure that the missing stores are stopped; needed if the cold store cannot be asked")
 	listing := cmd.Flags().Uint64("listing", 0, "do nothing if the known losses have changed since the --dry-run that printed this `number`")
 	take := cmd.Flags().StringSlice("take", nil, "carry out these `orders`, which control lacks")
 	drop := cmd.Flags().StringSlice("drop", nil, "do not carry out these `orders`, such as those of a drill")
 	cmd.MarkFlagsOneRequired("dry-run", "control", "group", "without", "accept-loss", "take", "drop")
 	show := addJSONFlag(cmd)
 	return withClient(cmd, func(cmd *cobra.Command, api *client.Client, _ []string) error {
-		request := cluster.RecoverRequest{Groups: []timeline.GroupID{}, Without: *without, AcceptLoss: *accept, Listing: *listing}
+		request := cluster.RecoverRequest{Groups: []timeline.GroupID{}, Without: *without, AcceptLoss: *accept, Stopped: *stopped, Listing: *listing}
 		request.Take, request.Drop = *take, *drop
 		for _, id := range *groups {
 			request.Groups = append(request.Groups, timeline.GroupID(id))

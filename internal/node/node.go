@@ -67,8 +67,7 @@ type Node struct {
 	cfg     Config
 	control *control.Service
 	witness *witness.Register
-	peers   *health.Peers   // nil on a node that is no store
-	growth  *witness.Growth // likewise
+	peers   *health.Peers // nil on a node that is no store
 	gauges  gauges
 }
 
@@ -126,8 +125,6 @@ func (n *Node) startReplicas() (err error) {
 			return err
 		}
 		n.peers = health.WatchPeers(n.Agent, n.replicates)
-		n.growth = &witness.Growth{Cold: n.Host.ColdWitness, Following: n.Agent.Following, Overdue: n.Agent.Overdue}
-		n.growth.Start()
 	}
 	if cfg.Identity.Has(cluster.Control) {
 		n.control = control.New(n.Agent, n.Host, n.identity, cfg.Boot)
@@ -203,7 +200,7 @@ func (n *Node) report() *cluster.Report {
 		Usage:    n.cfg.Usage(), Ready: n.Ready() == nil,
 	}
 	if n.Host != nil {
-		if report.Disk == 0 || !n.Host.Started() || n.growth.Looking() {
+		if report.Disk == 0 || !n.Host.Started() {
 			return nil
 		}
 		// The replicas are read before the copies, so that a replica which is being set
@@ -218,7 +215,7 @@ func (n *Node) report() *cluster.Report {
 		n.Store.Describe(report)
 	}
 	n.measure(report)
-	report.Problems = slices.Concat(report.Problems, n.Probe.Problems(), n.peers.Problems(), n.witness.Problems(), n.growth.Problems())
+	report.Problems = slices.Concat(report.Problems, n.Probe.Problems(), n.peers.Problems(), n.witness.Problems())
 	if n.cfg.Problems != nil {
 		report.Problems = append(report.Problems, n.cfg.Problems()...)
 	}

@@ -27,7 +27,7 @@ A silent control's record of who is down no longer counts (`TestWithoutControlAM
 
 A member that is cut off with a store and a router gets the same messages, and the same silence, as one whose peers are dead. So any rule that refuses the one refuses the other, which is the case that the command is for.
 Asking for most of the stores would shut out the last of three nodes. The bucket shows the other side only minutes later, and only if this side reaches it.
-If the other side has made a scheme by the time that the cut heals, its stores stop as `forked`, with all their points. `test/known/recover-control-beyond-a-cut-stops-the-other-side.py` shows it.
+If the other side has made a scheme by the time that the cut heals, its stores stop as `forked`, with all their points. [A roll call](../roll-call.md) has since let the bucket show that side in time.
 
 ## An attempt to let the other side go on
 

@@ -18,4 +18,4 @@ A lone member now takes the view of any unknown member that calls it, and rebuil
 If all disks are put back to before the growth and the bucket is not, an operator has to remove the note.
 
 **What is left, and why it has no fix.** The old side reaches no cold store within that second, or the cluster has none. Its disks, flags and messages are then exactly those of a restart before the growth, with the cold store down.
-That restart must go on, since the cold store may be away for any time. `test/known/old-disk-of-a-lone-control-leads-beside-the-grown-one.py` now cuts off the cold store too. Naming all members in `--control` prevents it.
+That restart must go on, since the cold store may be away for any time. Naming all members in `--control` prevents it, which has since [become the rule](../roll-call.md), in place of the note.

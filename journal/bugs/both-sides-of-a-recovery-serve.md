@@ -15,7 +15,7 @@
 ## Why the rest stays open
 
 **One side lacks the cold store.** No fix is possible. That side sees one silent store and an absent bucket, which are ordinary faults, so it must serve. No message of the other side can reach it. The recovering side sees just what it would after a true loss, which the command is for.
-`test/known/both-sides-of-a-recovery-serve-if-one-lacks-the-cold-store.py` shows it, and is expected to fail.
+Both sides have since come to flag their answers, and [a roll call](../roll-call.md) has replaced the notes.
 
 **The first 10 s.** The side that was given up must serve between two looks at the bucket, or every request would wait for it. The recovering side could sleep through that time, but a paused store or a slow listing would outlast any such wait. This was not tried.
 

@@ -360,6 +360,7 @@ func TestAGroupThatWasGivenUpAndOnlyCutOffLosesNothing(t *testing.T) {
 	})
 	localtest.Eventually(t, func() error { return r.send(r.via("r1"), spread(time.Now())) })
 	r.awaitSurvey(func(missing int, _ []lostSpan) bool { return missing > 0 })
+	others = append(others, local.ColdStore) // It would tell the store that it is dismissed.
 	r.kill(others...)
 	for _, name := range cutOff {
 		r.Process(name).Resume()

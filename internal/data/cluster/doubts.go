@@ -82,4 +82,6 @@ func joinNeighbours(doubts []Doubt, joins func(last, next Doubt, at int) bool) [
 }
 
 // Doubts returns those that the view itself raises about a group's points. A reader cuts them to the group's partitions.
-func (v *View) Doubts(timeline.GroupID) []Doubt { return v.doubtOfOrders() }
+func (v *View) Doubts(timeline.GroupID) []Doubt {
+	return append(v.doubtOfOrders(), v.doubtOfOtherSide()...)
+}

@@ -41,7 +41,7 @@ var Kinds = map[string]Health{
 	"wrong_bucket":        Failing,
 	"reclaiming":          Failing,
 	"control_waits":       Degraded,
-	"control_outgrown":    Degraded,
+	"control_unnamed":     Degraded,
 	"orders_in_doubt":     Degraded,
 	"unverified":          Degraded,
 	"disputed":            Degraded,

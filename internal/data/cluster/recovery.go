@@ -13,6 +13,8 @@ type RecoverRequest struct {
 	// Without names nodes that are lost for good. Control and every group that waits only for those go on without them.
 	Without    []string `json:"without,omitempty"`
 	AcceptLoss bool     `json:"accept_loss,omitempty"`
+	// Stopped is an operator's word that the missing stores have stopped. It is needed if the cold store cannot be asked.
+	Stopped bool `json:"stopped,omitempty"`
 	// Listing, if set, is that of an earlier Recovery. Nothing is done if the known losses have changed since.
 	Listing uint64 `json:"listing,omitempty,string"`
 	OrderChoice

@@ -11,8 +11,11 @@ import (
 )
 
 const (
-	adminTimeout   = 6 * time.Second
-	recoverTimeout = 30 * time.Second
+	adminTimeout = 6 * time.Second
+	// One member gets a third of recoverTimeout, which has to cover a roll call.
+	recoverTimeout = 105 * time.Second
+	// restartPatience is how long a control that has just been rebuilt may take to start work.
+	restartPatience = 30 * time.Second
 	// signOfLife is how long a running member may take over a question that needs no work.
 	signOfLife = 2 * time.Second
 	// bucketTimeout outlasts a call to a bucket that does not answer.
@@ -147,7 +150,7 @@ func (a Admin) Recover(req cluster.RecoverRequest) (plan cluster.Recovery, _ err
 // recoverAfterControl repeats a request for the data groups, once the control that it has just rebuilt is at work. That is
 // another order, to a control that takes no earlier ticket, so it is given only if the sender still waits.
 func (a Admin) recoverAfterControl(req cluster.RecoverRequest, control cluster.GroupRecovery) (plan cluster.Recovery, err error) {
-	deadline := sched.After(a.agent.Runtime, recoverTimeout)
+	deadline := sched.After(a.agent.Runtime, restartPatience)
 	for _, err = a.agent.Fresh(freshTimeout); err != nil && deadline.Left() > 0; _, err = a.agent.Fresh(freshTimeout) {
 		sched.Sleep(a.agent.Runtime, failurePause)
 	}

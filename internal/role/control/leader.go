@@ -66,6 +66,7 @@ func (s *Service) newLeader(r *consensus.Replica) *leader {
 		turn: sched.NewSemaphore(s.rt, 1), reports: map[string]heard{}, planner: planner.New(), backupRounds: newBackupRounds(now),
 		scribe: scribe{turn: sched.NewSemaphore(s.rt, 1)},
 	}
+	l.planner.Control = s.agent.Control
 	if l.view().Cluster == "" {
 		_ = l.commit(s.agent.View().Since(cluster.Position{}))
 		return nil

@@ -26,6 +26,10 @@ const reportPoll = 50 * time.Millisecond
 
 func (s *Service) serveRecover(_ string, order member.Ticketed[cluster.RecoverRequest]) (plan cluster.Recovery, err error) {
 	ticket, req := order.Ticket, order.Request
+	if !req.OnlyAsks() {
+		s.recoveries.Add(1)
+		defer s.recoveries.Add(-1)
+	}
 	if i := slices.IndexFunc(req.Without, func(name string) bool { return s.agent.View().Node(name) == nil }); i >= 0 && s.agent.View().Formed() {
 		return plan, rpc.Errorf(rpc.NotFound, "the cluster has no node named %.140q, so nothing was recovered", req.Without[i])
 	}
@@ -56,15 +60,15 @@ func (s *Service) serveRecover(_ string, order member.Ticketed[cluster.RecoverRe
 	if len(req.Groups)+len(req.Without) > 0 {
 		l.awaitReports()
 	}
-	err = l.amend(func(d *draft) (err error) {
+	err = l.amendAfterRollCall(req.Stopped, func(d *draft, dismissed cluster.RollCall) (err error) {
 		if earlier, err := admit(d.view, ticket); earlier != nil || err != nil {
 			return err
 		}
 		if err := checkLossConsent(d.view, ticket, req); err != nil {
 			return err
 		}
-		plan.Losses, err = l.recoverGroups(d, ticket, req.Groups, req.Without)
-		if after, invalid := d.view.With(d.Update); invalid == nil {
+		plan.Losses, err = l.recoverGroups(d, ticket, req.Groups, req.Without, dismissed)
+		if after, invalid := d.view.With(d.Update); err == nil && invalid == nil {
 			ticket.Losses, req.Listing = after.LossMark(), 0 // The consent covers what this very request gives up.
 		}
 		return err
@@ -106,7 +110,9 @@ func (l *leader) awaitReports() {
 
 // recoverGroups describes every data group that has lost its majority or is stalled. It drafts the
 // recovery of the chosen groups, and of those whose silent members are all on the lost nodes.
-func (l *leader) recoverGroups(d *draft, ticket cluster.Ticket, chosen []timeline.GroupID, lost []string) (losses []cluster.GroupRecovery, err error) {
+func (l *leader) recoverGroups(d *draft, ticket cluster.Ticket, chosen []timeline.GroupID, lost []string, dismissed cluster.RollCall) (losses []cluster.GroupRecovery, err error) {
+	var rebuilt []assessment
+	var silent []string
 	reports := l.fresh(downAfter)
 	leaders := leadersOf(reports)
 	for _, g := range d.view.Groups[1:] {
@@ -121,7 +127,7 @@ func (l *leader) recoverGroups(d *draft, ticket cluster.Ticket, chosen []timelin
 				if err := checkOutageConsent(d.view, ticket, a); err != nil {
 					return nil, err
 				}
-				err = cmp.Or(err, l.rebuild(d, a))
+				rebuilt, silent = append(rebuilt, a), append(silent, a.silentStores()...)
 			}
 		case wanted && g.RebuiltAt != 0:
 			losses = append(losses, cluster.GroupRecovery{Group: g.ID, Effect: "It has been rebuilt already.", Recovered: true})
@@ -131,6 +137,12 @@ func (l *leader) recoverGroups(d *draft, ticket cluster.Ticket, chosen []timelin
 		if !slices.ContainsFunc(losses, func(loss cluster.GroupRecovery) bool { return loss.Group == id }) {
 			return nil, rpc.Errorf(rpc.Conflict, "group %d has not lost its majority, so nothing was recovered", id)
 		}
+	}
+	if err := l.checkDismissed(d.view, silent, dismissed); err != nil {
+		return nil, err
+	}
+	for _, a := range rebuilt {
+		err = cmp.Or(err, l.rebuild(d, a))
 	}
 	return losses, err
 }

@@ -48,10 +48,20 @@ func (s *Service) recoverControl(ticket cluster.Ticket, req cluster.RecoverReque
 		if err := checkControlConsent(s.agent.View(), ticket); err != nil {
 			return false, err
 		}
-		if asked := slices.Contains(req.Groups, cluster.ControlGroup); asked || len(req.Without) == 0 {
-			return asked, nil
+		if !slices.Contains(req.Groups, cluster.ControlGroup) {
+			if len(req.Without) == 0 {
+				return false, nil
+			}
+			if err := checkWithout(before, missing, req.Without); err != nil {
+				return false, err
+			}
 		}
-		return true, checkWithout(before, missing, req.Without)
+		// No store is dismissed for a request that has yet to take or drop some order.
+		if _, err := s.reviewRecord(s.agent.View(), missing, &req, true); err != nil {
+			return false, err
+		}
+		err := s.dismissMissing(missing, req.Stopped)
+		return err == nil, err
 	})
 }
 
@@ -139,7 +149,7 @@ func (s *Service) restartControl(req *cluster.RecoverRequest, decide func(missin
 	case len(loss.Missing) == 0:
 		loss.Effect += fmt.Sprintf("The lost disks of %s may have held later schemes and known losses.", cluster.Named("node", emptied))
 	default:
-		loss.Effect += "Make sure that the missing nodes have stopped. If they are only cut off, they may still serve, and reads on each side then lack the other's points. " +
+		loss.Effect += "Missing stores that are cut off from the cold store too may still serve, and reads on each side are then `unverified`. " +
 			"A later scheme that only the missing nodes know is lost, with the points written under it. Such a node stops as `forked` if it returns, and keeps its disk. " +
 			"Later known losses are missing until those nodes return."
 	}

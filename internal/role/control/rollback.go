@@ -152,15 +152,7 @@ func (l *leader) heardEnough() bool {
 	view, reports := l.view(), l.fresh(downAfter)
 	_, quorate := quorumOf(view, reports)
 	someSilent := slices.ContainsFunc(view.Nodes, func(n cluster.Node) bool { return reports[n.Name] == nil && isAwaited(view, n) })
-	return quorate && !outgrown(view, reports) && (!someSilent || l.listened() >= currentFor)
-}
-
-// outgrown reports whether control has one member, and some store has seen in the cold store that it gained others later.
-func outgrown(view *cluster.View, reports map[string]*cluster.Report) bool {
-	return slices.ContainsFunc(view.Nodes, func(n cluster.Node) bool {
-		r := reports[n.Name]
-		return r != nil && slices.ContainsFunc(r.Problems, func(p cluster.Problem) bool { return p.Kind == "control_outgrown" })
-	}) && len(view.Groups[cluster.ControlGroup].Members) == 1
+	return quorate && (!someSilent || l.listened() >= currentFor)
 }
 
 // pulse renews the horizon, once the log is known to hold the newest view.

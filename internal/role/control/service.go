@@ -37,6 +37,8 @@ type Service struct {
 	yieldedAt atomic.Int64
 	// recordStore counts through the stores, to the one that is asked first about the record of orders.
 	recordStore atomic.Int64
+	// recoveries counts the operators' recoveries that are under way here.
+	recoveries atomic.Int32
 }
 
 // New returns the service. It answers requests from Start on.
@@ -55,6 +57,7 @@ func (s *Service) Start() {
 	rpc.HandleJSON(endpoint, rpc.KindInit, s.serveInit)
 	rpc.HandleJSON(endpoint, rpc.KindFreshView, s.serveFreshView)
 	rpc.HandleJSON(endpoint, rpc.KindRecover, s.serveRecover)
+	rpc.HandleJSON(endpoint, rpc.KindRecovering, s.serveRecovering)
 	rpc.HandleJSON(endpoint, rpc.KindAwaited, s.serveAwaited)
 	rpc.HandleJSON(endpoint, rpc.KindRevoke, s.serveRevoke)
 	endpoint.HandleBlocking(rpc.KindReport, s.serveReport)

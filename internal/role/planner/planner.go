@@ -14,6 +14,9 @@ import (
 // Planner holds what the nodes have lately reported. All of it can be learnt again, so a new control leader
 // starts with a new one. It is not safe for concurrent use. Every now is read from one monotonic clock.
 type Planner struct {
+	// Control has the addresses in the --control of the node that plans.
+	Control []string
+
 	improveAt time.Duration // when lists of witnesses that work may next be improved
 
 	now      time.Duration

@@ -262,6 +262,12 @@ func (p *Planner) controlChange(view *cluster.View) GroupChange {
 		if m := g.On(n.Disk); !n.Has(cluster.Control) || n.Retiring || n.Down || m != nil && !m.Leaving {
 			continue
 		}
+		// A lone member could return on a disk from before it had company. Only its flag, which is not on that disk, would then make it ask.
+		if len(staying) == 1 && staying[0].Node != n.Name && !slices.Contains(p.Control, n.Addr) {
+			p.problems = append(p.problems, cluster.Problemf("control_unnamed",
+				"Node %s cannot join control, whose only member does not name it. Restart %s with %s in its --control.", n.Name, staying[0].Node, n.Addr))
+			continue
+		}
 		change := GroupChange{Add: []string{n.Name}, Reason: fmt.Sprintf("node %s has the control role", n.Name)}
 		if old := slices.IndexFunc(staying, func(m cluster.Member) bool { return m.Node == n.Name }); old >= 0 {
 			change.Remove, change.Reason = []uint64{staying[old].Replica}, fmt.Sprintf("control member %s lost its disk", n.Name)

@@ -9,6 +9,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/store/recovery"
+	"github.com/veltra-grid/wattshed/internal/role/store/rollcall"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -26,7 +27,7 @@ type coldSide struct {
 	tier           *cold.Tier
 	sourceTroubles sourceTroubles
 	schemeNote     schemeNote
-	succession     succession
+	rollCalls      *rollcall.Store
 }
 
 func (s *Store) startColdSide(openBucket func(url string) (bucket.Bucket, error)) {
@@ -39,8 +40,7 @@ func (s *Store) startColdSide(openBucket func(url string) (bucket.Bucket, error)
 	s.tier.Bequeath, s.tier.GivenUp = estate.Bequeath, estate.GivenUp
 	s.tier.Record = func() cluster.Record { return s.agent.View().Record }
 	rpc.HandleJSON(s.agent.Endpoint, rpc.KindRecord, s.serveRecord)
-	s.succession.agent, s.succession.bucket = s.agent, current
-	s.rt.Go(s.succession.run)
+	s.rollCalls = rollcall.Start(s.agent, current)
 	if s.agent.Identity.Has(cluster.Control) {
 		s.schemeNote.agent, s.schemeNote.bucket = s.agent, current
 		s.rt.Go(s.schemeNote.run)

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/doubt"
 	"github.com/veltra-grid/wattshed/internal/data/entry"
@@ -9,7 +11,7 @@ import (
 
 // Doubts implements query.Source. Each cause of doubt that a store can see adds its own here.
 func (p *pageSource) Doubts(sel point.Selector) []cluster.Doubt {
-	doubts := p.doubts.Doubts(sel)
+	doubts := slices.Concat(p.doubts.Doubts(sel), p.machine.store.rollCalls.Doubts())
 	if span := p.machine.unverified(p.doubts); !span.Empty() {
 		doubts = append(doubts, cluster.Doubt{Kind: cluster.Unverified, From: span.From, To: span.To})
 	}

@@ -94,7 +94,7 @@ func (s *Store) admit(req *rpc.Request, read bool) (*consensus.Replica, []byte, 
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := s.succession.check(); err != nil {
+	if err := s.rollCalls.Check(); err != nil {
 		return nil, nil, err
 	}
 	r := s.host.Replica(group)
@@ -119,10 +119,7 @@ func (s *Store) Describe(report *cluster.Report) {
 	report.Problems = append(report.Problems, s.overdueWork()...)
 	s.describeBudget(report)
 	s.describeReach(report)
-	if s.succession.check() != nil {
-		report.Problems = append(report.Problems, cluster.Problemf("forked", "Store %s serves nothing, since the cold store shows that control was recovered without it. "+
-			"Mend the network. If the stores on the other side are lost for good, retire them.", s.host.Name))
-	}
+	report.Problems = append(report.Problems, s.rollCalls.Problems()...)
 	for i := range report.Replicas {
 		r := &report.Replicas[i]
 		s.describeSource(report, r.Group)

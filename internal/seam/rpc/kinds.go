@@ -97,6 +97,8 @@ const (
 	KindSettle       // end these disputes
 	KindRecord       // what does the record of orders have after this slot? Fill the next one
 	KindTables       // the labels and the exchanges have these versions
+	KindRollCall     // ask through the cold store whether these stores work, and dismiss them if none does
+	KindRecovering   // are you still at a recovery?
 	kindsEnd
 )
 

@@ -72,6 +72,9 @@ var rules = [1 << 8]rule{
 	KindTables:    {callers: Store, answerers: Control},
 	KindFence:     {callers: Control, answerers: Store},
 
+	KindRollCall:   {callers: Control, answerers: Store},
+	KindRecovering: {callers: Store, answerers: Control},
+
 	// A view holds the tokens, the settings and the voters, so none is taken from a router.
 	KindView:       {callers: anyNode, answerers: replicas},
 	KindTimeline:   {callers: anyNode, answerers: replicas},

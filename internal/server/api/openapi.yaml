@@ -384,7 +384,7 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, properties: {groups: {type: array, items: {type: integer}}, without: {type: array, items: {type: string}}, accept_loss: {type: boolean}, take: {type: array, items: {type: string}}, drop: {type: array, items: {type: string}}, listing: {type: string, description: "That of an earlier answer. The request is a 409 if the known losses have changed since"}}}
+            schema: {type: object, properties: {groups: {type: array, items: {type: integer}}, without: {type: array, items: {type: string}}, accept_loss: {type: boolean}, stopped: {type: boolean, description: "The missing stores are known to have stopped. It is needed only if the cold store cannot be asked"}, take: {type: array, items: {type: string}}, drop: {type: array, items: {type: string}}, listing: {type: string, description: "That of an earlier answer. The request is a 409 if the known losses have changed since"}}}
             example: {groups: []}
       responses:
         "200": {description: "The groups without a majority, the known losses and the copies that are set aside", content: {application/json: {schema: {$ref: "#/components/schemas/Losses"}}}}

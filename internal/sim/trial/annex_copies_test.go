@@ -253,7 +253,7 @@ func (p *poster) recoverGroups() {
 	p.onEvent = func(*host) { clear(p.elected) } // Terms recur once a majority has forgotten them.
 	p.Sleep(witnessTime)
 	p.run("recovering", func(h *host) error {
-		var request cluster.RecoverRequest
+		request := cluster.RecoverRequest{Stopped: true}
 		plan, err := h.node.Agent.Recover(request)
 		for _, loss := range plan.Losses {
 			request.Groups = append(request.Groups, loss.Group)

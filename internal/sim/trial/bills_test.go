@@ -417,7 +417,7 @@ func TestRebuiltGroupsKeepTheExchangesOrSaySo(t *testing.T) {
 				for _, g := range h.node.Agent.View().Groups[labels.Group:] {
 					all = append(all, g.ID)
 				}
-				_, err := h.node.Agent.Recover(cluster.RecoverRequest{Groups: all})
+				_, err := h.node.Agent.Recover(cluster.RecoverRequest{Groups: all, Stopped: true})
 				return err
 			})
 			if s.Sleep(time.Minute); !manifests {

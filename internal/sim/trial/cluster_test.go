@@ -57,10 +57,11 @@ type host struct {
 	reader   *query.Reader
 	importer *importer.Service
 	// The supervisor starts nothing while keptDown is above zero, and never again once the host is gone.
-	keptDown int
-	gone     bool
-	cpu      float64
-	memory   int64 // its limit, unless that is the usual one
+	keptDown    int
+	gone        bool
+	cutFromCold bool
+	cpu         float64
+	memory      int64 // its limit, unless that is the usual one
 	// cold, if set, is the cold store as this host reaches it, and awaitCallers is its node.Config's.
 	cold         *sim.Bucket
 	awaitCallers func()
@@ -114,7 +115,9 @@ func (s *site) boot(h *host) {
 		n, err := node.Start(node.Config{
 			Identity: h.Identity, Control: s.control, Runtime: p, FS: p.FS(), Endpoint: rpc.NewEndpoint(p, p.Network()),
 			Log: log, Fatal: exit, AwaitCallers: h.awaitCallers, Boot: control.Boot{ID: s.bootID, Age: s.Elapsed() - p.Elapsed()},
-			OpenBucket: func(url string) (bucket.Bucket, error) { return cmp.Or(s.buckets[url], h.cold, s.cold), nil },
+			OpenBucket: func(url string) (bucket.Bucket, error) {
+				return hostBucket{cmp.Or(s.buckets[url], h.cold, s.cold), h}, nil
+			},
 			Usage: func() cluster.Usage {
 				free, total, _ := p.FS().Space()
 				return cluster.Usage{CPU: h.cpu, MemoryBytes: 1 << 30, MemoryLimit: cmp.Or(h.memory, 4<<30), DiskFree: free, DiskTotal: total}
@@ -143,14 +146,21 @@ func (h *host) spawn(job func()) {
 }
 
 // ask runs job on the host's node and waits for it, as a client with a generous timeout would.
-func (s *site) ask(h *host, job func() error) error {
+func (s *site) ask(h *host, job func() error) error { return s.askWithin(15*time.Second, h, job) }
+
+// askRollCall is ask for a recovery, which may call the roll first.
+func (s *site) askRollCall(h *host, job func() error) error {
+	return s.askWithin(15*time.Second+cluster.RollCallWait, h, job)
+}
+
+func (s *site) askWithin(limit time.Duration, h *host, job func() error) error {
 	err, done := errors.New(h.Name+" did not answer"), s.NewSignal()
 	if h.up() {
 		h.spawn(func() {
 			err = job()
 			done.Notify()
 		})
-		done.Wait(15 * time.Second)
+		done.Wait(limit)
 	}
 	return err
 }

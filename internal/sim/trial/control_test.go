@@ -67,11 +67,11 @@ func (t *trial) askRecovery(via *host, groups ...timeline.GroupID) error {
 // goOnWithout has an operator give up on some nodes.
 func (t *trial) goOnWithout(via *host, lost ...string) error {
 	t.onEvent = func(*host) { clear(t.elected) } // A rebuilt group counts its terms anew.
-	return t.requestRecovery(via, cluster.RecoverRequest{Without: lost})
+	return t.requestRecovery(via, cluster.RecoverRequest{Without: lost, Stopped: true})
 }
 
 func (t *trial) awaitRecovery(via *host, groups ...timeline.GroupID) error {
-	return t.requestRecovery(via, cluster.RecoverRequest{Groups: groups})
+	return t.requestRecovery(via, cluster.RecoverRequest{Groups: groups, Stopped: true})
 }
 
 func (t *trial) requestRecovery(via *host, request cluster.RecoverRequest) error {
@@ -80,7 +80,7 @@ func (t *trial) requestRecovery(via *host, request cluster.RecoverRequest) error
 		_, err = t.recoverChoosing(via, request)
 		done.Notify()
 	})
-	done.Wait(time.Minute)
+	done.Wait(time.Minute + 2*cluster.RollCallWait)
 	return err
 }
 
@@ -185,9 +185,11 @@ func TestTwoControlsBecomeOneWhenTheCutHeals(test *testing.T) {
 				mend := t.sever(near, t.where(func(h *host) bool { return !slices.Contains(near, h) }))
 				near[0].keptDown--
 				t.Sleep(8 * time.Second)
+				mendCold := cutFromCold(t.where(func(h *host) bool { return !slices.Contains(near, h) }))
 				t.check(near[1].Name, t.askRecovery(near[1], cluster.ControlGroup))
 				t.Sleep(length)
 				mend()
+				mendCold()
 				t.Sleep(10 * time.Second)
 				for _, h := range t.hosts {
 					if !h.up() || h.node.Agent.View().Incarnation == 0 {

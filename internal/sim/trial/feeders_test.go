@@ -245,7 +245,7 @@ func TestARestoredGroupWithNoDiskAndNoManifestKeepsItsLabelsOrSaysSo(t *testing.
 			}
 			own.refuses = func(string) bool { return false }
 			heir.run("recovering", func(h *host) error {
-				_, err := h.node.Agent.Recover(cluster.RecoverRequest{Groups: []timeline.GroupID{labels.Group}})
+				_, err := h.node.Agent.Recover(cluster.RecoverRequest{Groups: []timeline.GroupID{labels.Group}, Stopped: true})
 				return err
 			})
 			heir.Sleep(time.Minute)
@@ -307,7 +307,7 @@ func TestAGroupWithNoDiskAndNoManifestDeclaresItsLabelsLostIfItHadAny(t *testing
 				for _, g := range h.node.Agent.View().Groups[labels.Group:] {
 					all = append(all, g.ID)
 				}
-				_, err := h.node.Agent.Recover(cluster.RecoverRequest{Groups: all})
+				_, err := h.node.Agent.Recover(cluster.RecoverRequest{Groups: all, Stopped: true})
 				return err
 			})
 			s.Sleep(time.Minute)

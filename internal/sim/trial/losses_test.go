@@ -151,8 +151,8 @@ func (t *trial) loseMajority(h *host) {
 	t.Sleep(witnessTime)
 	t.await("recovering", recoveryLimit, func() error {
 		via := pick(t.World, t.with(cluster.Router)...)
-		err := t.ask(via, func() error {
-			var request cluster.RecoverRequest
+		err := t.askRollCall(via, func() error {
+			request := cluster.RecoverRequest{Stopped: true}
 			plan, err := via.node.Agent.Recover(request)
 			for _, loss := range plan.Losses {
 				request.Groups = append(request.Groups, loss.Group)

@@ -179,7 +179,9 @@ func TestStoresThatARecoveryGaveUpBeyondACutServeNothing(test *testing.T) {
 		t.sever([]*host{t.hosts[0], routers[0]}, []*host{t.hosts[1], t.hosts[2], routers[1]})
 		t.Sleep(10 * time.Second)
 		t.check("the larger side", t.send(routers[1], t.liveLines()))
+		mendCold := cutFromCold(t.hosts[1:3])
 		t.check("the recovery", t.goOnWithout(routers[0], t.hosts[1].Name, t.hosts[2].Name))
+		mendCold()
 		t.Sleep(15 * time.Second)
 		t.check("the recovered side", t.send(routers[0], t.liveLines()))
 		if t.send(routers[1], t.liveLines()) == nil || t.ask(routers[1], func() error { _, err := tiersOf(routers[1]); return err }) == nil {

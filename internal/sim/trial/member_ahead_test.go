@@ -69,6 +69,10 @@ func TestALearnerThatIsAheadOfTheVotersStopsNoElection(test *testing.T) {
 func (t *trial) replaceLastHost() (leaver, newcomer *host) {
 	leaver = t.hosts[len(t.hosts)-1]
 	newcomer = t.addHost("", leaver.Roles...)
+	if leaver.Has(cluster.Control) && len(t.control) == 1 { // A lone member adds only those that its flag names.
+		t.control = []string{leaver.Name, newcomer.Name}
+		t.restart([]*host{leaver}, time.Second)
+	}
 	t.await("retiring a store", formLimit, func() error {
 		return t.ask(leaver, func() error { return leaver.node.Agent.Retire(leaver.Name) })
 	})

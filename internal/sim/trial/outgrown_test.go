@@ -115,10 +115,12 @@ func TestAnOldDiskOfAControlThatGrewMakesNoSecondControl(test *testing.T) {
 				first, incarnation := t.hosts[0], t.routersView().Incarnation
 				image, side := first.machine.Disk.Copy(), slices.Clone(t.hosts)
 				added := []*host{t.addHost("", cluster.Control), t.addHost("", cluster.Control)}
+				t.control = []string{first.Name, added[0].Name, added[1].Name}
+				t.restart(side[:1], time.Second)
 				t.Sleep(10 * time.Second)
 				t.await("growing", recoveryLimit, t.whole)
-				if c.told {
-					t.control = []string{first.Name, added[0].Name, added[1].Name}
+				if !c.told { // The flag is put back with the disk.
+					t.control = t.control[:1]
 				}
 				t.takeDown(first, true)
 				t.Sleep(3 * time.Second)
@@ -173,45 +175,46 @@ func TestTheOnlySurvivorOfControlRestartsOnTheWordOfAllStores(test *testing.T) {
 	})
 }
 
-// The first stores are down while control grows, so only the cold store can tell them.
-func TestAnOldDiskOfALoneControlWaitsIfTheColdStoreShowsThatItGrew(test *testing.T) {
-	for name, othersLost := range map[string]bool{"until the cut heals": false, "until an operator gives up the others": true} {
-		test.Run(name, func(test *testing.T) {
-			play(test, slices.Concat(nodes(1, cluster.Control), nodes(3, cluster.Store), nodes(1, cluster.Router)), func(t *trial) {
-				first, router, incarnation := t.hosts[0], t.with(cluster.Router)[0], t.routersView().Incarnation
-				image, side := first.machine.Disk.Copy(), slices.Clone(t.hosts)
-				for _, h := range side[1:] {
-					t.takeDown(h, true)
-				}
-				added := []*host{t.addHost("", cluster.Control), t.addHost("", cluster.Control), t.addHost("", cluster.Store)}
-				t.Sleep(30 * time.Second)
-				if len(first.node.Host.Replica(cluster.ControlGroup).Voters()) != 3 {
-					t.Fail(errors.New("control has not grown"))
-				}
-				t.takeDown(first, true)
-				mend := t.sever(side, added)
-				first.machine.Disk.Restore(image)
-				t.onEvent = func(*host) { clear(t.elected) } // It wins a term that another has won, though it then issues nothing.
-				for _, h := range side {
-					h.keptDown--
-				}
-				t.Sleep(5 * time.Second)
-				horizon := router.node.Agent.View().Clock.Horizon
-				if t.Sleep(20 * time.Second); router.node.Agent.View().Clock.Horizon != horizon {
-					t.Fail(errors.New("the old disk runs a second control"))
-				}
-				if othersLost {
-					t.lose(added...)
-					for _, name := range named(t.cold.Objects, "wattshed-control-") {
-						t.check("the operator", t.cold.Objects.Delete(name))
-					}
-				}
-				mend()
-				t.await("serving everything", recoveryLimit, func() error { return errors.Join(t.writeEverywhere(), t.readAll()) })
-				if t.routersView().Incarnation != incarnation {
-					t.Fail(errors.New("control has begun another incarnation"))
-				}
-			})
-		})
-	}
+// The first stores could be down while control grows. Nothing but the flag would then tell an old disk of it.
+func TestALoneControlGainsOnlyMembersThatItsFlagNames(test *testing.T) {
+	play(test, slices.Concat(nodes(1, cluster.Control), nodes(3, cluster.Store), nodes(1, cluster.Router)), func(t *trial) {
+		first, router, incarnation := t.hosts[0], t.with(cluster.Router)[0], t.routersView().Incarnation
+		voters := func() int { return len(first.node.Host.Replica(cluster.ControlGroup).Voters()) }
+		image, side := first.machine.Disk.Copy(), slices.Clone(t.hosts)
+		added := []*host{t.addHost("", cluster.Control), t.addHost("", cluster.Control), t.addHost("", cluster.Store)}
+		if t.Sleep(15 * time.Second); voters() != 1 {
+			t.Fail(errors.New("control has members that its flag does not name"))
+		}
+		t.requireProblem("control_unnamed", "Restart "+first.Name)
+		for _, h := range side[1:] {
+			t.takeDown(h, true)
+		}
+		t.control = []string{first.Name, added[0].Name, added[1].Name}
+		t.restart(side[:1], time.Second)
+		for _, h := range side[1:3] { // A control that has restarted waits for half of the stores.
+			h.keptDown--
+		}
+		if t.Sleep(30 * time.Second); voters() != 3 {
+			t.Fail(errors.New("control has not grown"))
+		}
+		t.takeDown(first, true)
+		for _, h := range side[1:3] {
+			t.takeDown(h, true)
+		}
+		mend := t.sever(side, added)
+		first.machine.Disk.Restore(image)
+		for _, h := range side {
+			h.keptDown--
+		}
+		for range 25 {
+			if t.Sleep(time.Second); first.up() && first.node.Host.Replica(cluster.ControlGroup) != nil && first.node.Host.Replica(cluster.ControlGroup).Leads() != 0 {
+				t.Fail(errors.New("the old disk runs a second control"))
+			}
+		}
+		mend()
+		t.await("serving everything", recoveryLimit, t.serveAll)
+		if router.node.Agent.View().Incarnation != incarnation {
+			t.Fail(errors.New("control has begun another incarnation"))
+		}
+	})
 }

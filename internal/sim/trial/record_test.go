@@ -173,10 +173,13 @@ func TestALostDeleteErasesNoLaterValue(test *testing.T) {
 			t.writeKept(t.with(cluster.Router)[0], "load", at)
 			t.dropsOrder = func(cluster.LackedOrder) bool { return c.drops }
 			router, lost := t.recoverControlFromBefore(func(via *host) { t.eraseMeter(via, "kept") })
-			if flagged := t.readsAreFlagged(router, at); flagged == c.bucket {
-				test.Errorf("%+v: reads are flagged: %v", c, flagged)
+			// Reads are flagged either way, since the lost stores and their router could still be at work.
+			if doubts := router.node.Agent.View().OrdersInDoubt(); doubts == c.bucket || !t.readsAreFlagged(router, at) {
+				test.Errorf("%+v: reads have no flag, or orders are in doubt: %v", c, doubts)
 			}
-			t.giveUp(router)
+			if t.giveUp(router); t.readsAreFlagged(router, at) {
+				test.Errorf("%+v: reads are flagged once the nodes are given up", c)
+			}
 			want := 0
 			if c.drops || !c.bucket {
 				want = 2

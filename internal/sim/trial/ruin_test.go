@@ -338,14 +338,21 @@ func (r *ruin) abandon() {
 	mend := r.cutWhere(func(from, to *host) bool { return slices.Contains(side, from) != slices.Contains(side, to) })
 	r.blind = true
 	r.Sleep(witnessTime)
+	if r.settings.ColdURL != "" && r.Chance(0.5) && r.recoverAll() == nil && r.anyRebuilt() {
+		r.Fail(errors.New("diverged: a group was rebuilt though its stores work and reach the cold store"))
+	}
+	mendCold := cutFromCold(side)
 	r.await("recovering", recoveryLimit, r.recoverAll)
 	r.Sleep(r.Between(0, 20*time.Second))
+	mendCold()
+	r.Sleep(pick(r.World, 0, 5*time.Second))
 	mend()
 	r.heals = true
 }
 
 func (r *ruin) recover(request cluster.RecoverRequest) (plan cluster.Recovery, err error) {
-	err = r.ask(r.console, func() (err error) {
+	request.Stopped = true // The operator may be wrong, which only the cold store can show.
+	err = r.askRollCall(r.console, func() (err error) {
 		plan, err = r.console.node.Agent.Recover(request)
 		return err
 	})

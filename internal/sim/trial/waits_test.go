@@ -59,8 +59,8 @@ func (t *trial) endWaitForProof() bool {
 		maps.DeleteFunc(t.elected, func(key [2]string, _ string) bool { return key[0] == fmt.Sprint(cluster.ControlGroup) })
 	}
 	t.await("recovering", recoveryLimit/2, func() error {
-		return t.ask(via, func() error {
-			_, err := via.node.Agent.Recover(cluster.RecoverRequest{Without: silent})
+		return t.askRollCall(via, func() error {
+			_, err := via.node.Agent.Recover(cluster.RecoverRequest{Without: silent, Stopped: true})
 			return err
 		})
 	})
