@@ -17,6 +17,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [ask-first](ask-first.md) | Where does an order ask, in place of guessing: backups and deletes, tickets, loans and `--max-age`? |
 | [record-of-orders](record-of-orders.md) | How does `recover` neither forget an order nor obey a drill's? |
 | [commands-refuse](commands-refuse.md) | What do `restore`, `recover` and `init` do where they used to guess? |
+| [roll-call](roll-call.md) | How is the other side of a recovery fenced? |
 | [repair-reads-what-survives](repair-reads-what-survives.md) | How does repair do without one fragile record? |
 | [retired-names](retired-names.md), [folded-request-ids](folded-request-ids.md) | How are a retirement, and a request's answer, kept for good? |
 | [ordinary-files](ordinary-files.md) | Which ordinary files were misread, and what rule reads each kind? |
