@@ -292,6 +292,9 @@ func (b *billing) checkBills() {
 // listExchanges returns those that the cluster has.
 func (b *billing) listExchanges(h *host) (map[string]labels.Exchange, error) {
 	listing, err := labelling.ListExchanges(h.node.Agent, point.Selector{}, len(b.meters))
+	if listing.More {
+		return nil, errors.New("a slow bucket has ended the page early")
+	}
 	found := map[string]labels.Exchange{}
 	for _, row := range listing.Rows {
 		field, final, initial := labels.ExchangeCells(row.Values)

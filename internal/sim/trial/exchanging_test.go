@@ -44,6 +44,9 @@ func (e *exchanger) step() {
 	for i, row := range listing.Rows {
 		_, shown[i], _ = labels.ExchangeCells(row.Values)
 	}
+	if listing.More { // A slow bucket ends a page early.
+		shown = shown[:len(listing.Rows)]
+	}
 	if isWhole := len(slices.Compact(slices.Clone(shown))) == 1; !isWhole || shown[0] != e.acknowledged && !slices.Contains(e.unanswered, shown[0]) {
 		e.Fail(fmt.Errorf("changed: the exchanges are %q, after %q was acknowledged and %q had no answer", shown, e.acknowledged, e.unanswered))
 	}
