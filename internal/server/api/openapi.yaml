@@ -43,6 +43,7 @@ paths:
     post:
       tags: [router]
       summary: Write readings in JSON, singly, in arrays or one after another. An answer's lines count the readings
+      description: 'A reading is such as {"meter":"north/f12/m00345","time":1798761600000,"voltage":230.1,"load":1.25}'
       x-scope: write
       parameters:
         - {name: precision, in: query, description: Unit of a time that is a number, schema: {type: string, default: ms, enum: [ns, us, ms, s]}}
@@ -50,7 +51,7 @@ paths:
         content:
           application/json:
             schema: {oneOf: [{type: object}, {type: array, items: {type: object}}]}
-            example: {meter: north/f12/m00345, time: 1798761600000, voltage: 230.1, load: 1.25}
+            example: []
       responses: *written
   /v1/admit:
     post:
