@@ -122,7 +122,11 @@ spec:
           resources: {limits: {cpu: 2, memory: 4Gi}}
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           volumeMounts: [{name: data, mountPath: /data}, {name: credentials, mountPath: /credentials, readOnly: true}]
-      volumes: [{name: data, emptyDir: {}}, {name: credentials, secret: {secretName: router, defaultMode: 0440}}]
+      volumes: [{name: credentials, secret: {secretName: router, defaultMode: 0440}}]
+  # The routers are the stores' witnesses, so their folders must outlast their pods.
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 4Gi}}}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget

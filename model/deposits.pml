@@ -15,6 +15,7 @@
 mtype = {
 	PLEDGE_UNPROVEN,     /* a store that has just started pledges at once */
 	CONFIRM_AT_ONCE,     /* it takes control's view as proof while control may still use one of its fences */
+	ALONE_UNNOTED,       /* a store gives a fence alone before the cold store has its note */
 	ALWAYS_ALONE,        /* one fence is always enough */
 	ALONE_AFTER_START,   /* a store that has just started takes its deposits for withdrawn */
 	DEPOSIT_IS_EMPTY,    /* a deposit proves a store, and gives it back no fence */
@@ -50,6 +51,9 @@ bool confirmed = true, withdrawn[STORES]; /* and the peer had used no pledge pas
  */
 byte boxed[STORES];
 
+/* The cold store has a note that the old store may have fenced alone. Since its start, that store has looked and found none. */
+bool noted, foundNone;
+
 /* The observer. */
 byte view, leader;
 bool supported[STORES], acted;
@@ -63,8 +67,8 @@ hidden byte i, missing;
 #define bit(s) (1 << (s))
 #define several(bits) (((bits) & ((bits) - 1)) != 0)
 #define vouchedBy(s) (boxed[s] > (held[old] >= addedAt) && staying(s, held[old]))
-#define scope (confirmed || held[old] > 0 || weak(STALE_PROOF) -> 2 : 1)
-#define proven (confirmed || vouchedBy(0) || vouchedBy(1) || vouchedBy(2) || vouchedBy(3) || weak(PLEDGE_UNPROVEN))
+#define scope (confirmed || foundNone || held[old] > 0 || weak(STALE_PROOF) -> 2 : 1)
+#define proven (confirmed || foundNone || vouchedBy(0) || vouchedBy(1) || vouchedBy(2) || vouchedBy(3) || weak(PLEDGE_UNPROVEN))
 #define allows(s) ((s) == old || !listed(s) || weak(IGNORE_LEAVER) && !staying(s, revision) || withdrawn[s])
 #define mayFenceAlone(s) ((s) != old || weak(ALWAYS_ALONE) || allows(0) && allows(1) && allows(2) && allows(3))
 
@@ -77,7 +81,7 @@ inline pledge(s) {
 }
 
 inline goBack() {
-	high[old] = false; fenced[old] = false; held[old] = 0; confirmed = false;
+	high[old] = false; fenced[old] = false; held[old] = 0; confirmed = false; foundNone = false;
 	for (i : 0 .. STORES - 1) {
 		supported[i] = supported[i] && old != leader;
 		withdrawn[i] = weak(ALONE_AFTER_START)
@@ -116,7 +120,8 @@ inline store(s) {
 	:: asked(s) -> pledge(s)
 	/* A fence from any other store that the observer asks would only hold that back. */
 	:: undecided && !high[s] && staying(s, revision) && (s == old || !asked(s)) && (s != JOINER || joinerMayFence) ->
-		fenced[s] = (s == old); fences = fences | bit(s); alone = alone || mayFenceAlone(s)
+		fenced[s] = (s == old); fences = fences | bit(s); alone = alone || mayFenceAlone(s);
+		noted = noted || s == old && mayFenceAlone(s) && !weak(ALONE_UNNOTED)
 	:: held[s] == 0 && addedAt != NEVER -> held[s] = 1
 	/* A report of a pledge past T leaves the joiner unable to fence at T. */
 	:: undecided && s != JOINER && held[s] >= addedAt && !joinerMayFence && !high[s] ->
@@ -154,6 +159,7 @@ active proctype world() {
 			:: else
 			fi
 		:: goBack()
+		:: !confirmed && !noted -> foundNone = true
 		:: fences == 0 -> markDown()
 		:: !confirmed && (fences == 0 || weak(CONFIRM_AT_ONCE)) -> confirmed = true; held[old] = revision
 		:: fences != 0 -> fences = 0; alone = false

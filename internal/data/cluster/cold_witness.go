@@ -2,6 +2,8 @@ package cluster
 
 import (
 	"fmt"
+	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -20,3 +22,21 @@ func (v *View) ColdWitness(site uint64) string {
 
 // IsColdWitness reports whether a witness is a cold store, and no node.
 func IsColdWitness(name string) bool { return strings.HasPrefix(name, coldWitnessPrefix) }
+
+// FenceNotes returns the name of the cold store that must have a note of a fence before that stands alone, or "" if none must.
+// With one replica every fence stands alone, and a store that starts needs no proof.
+func (v *View) FenceNotes(site uint64) string {
+	if v.Format < FormatBucketWitness || v.Settings.Replicas == 1 {
+		return ""
+	}
+	return v.ColdWitness(site)
+}
+
+// ColdStoreFailsWith reports whether the cold store is known to run on a node's machine, or in its zone.
+func (v *View) ColdStoreFailsWith(n *Node) bool {
+	address, err := url.Parse(v.Settings.ColdURL)
+	return err == nil && slices.ContainsFunc(v.Nodes, func(other Node) bool {
+		hostsIt := (&url.URL{Host: other.Addr}).Hostname() == address.Hostname()
+		return hostsIt && (other.Name == n.Name || n.Zone != "" && other.Zone == n.Zone)
+	})
+}

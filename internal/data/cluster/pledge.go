@@ -52,6 +52,10 @@ type FenceRequest struct {
 	Peers []uint64 // the disks of the group's other members
 	// UpAt is the store's Node.UpAt or, if the store is down, a revision that no view has yet.
 	UpAt uint64 `json:",omitempty"`
+	// NoteIn is the FenceNotes of the view with that Revision. AwaitNote is set if control may need this fence to stand alone.
+	NoteIn    string `json:",omitempty"`
+	Revision  uint64 `json:",omitempty"`
+	AwaitNote bool   `json:",omitempty"`
 }
 
 // FenceAnswer is the store's pledge, which lists the fence if it was given.
@@ -59,6 +63,8 @@ type FenceAnswer struct {
 	Pledge
 	// Alone is set if the fence holds even if this store forgets it. Otherwise control needs it from a second store.
 	Alone bool
+	// Noted is set if the cold store that the request named has a note of the fence.
+	Noted bool `json:",omitempty"`
 }
 
 // Lists reports whether the pledge holds a fence.

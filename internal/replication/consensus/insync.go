@@ -230,10 +230,18 @@ func (c *recorder) announce(term uint64, then func()) {
 	r := c.r
 	members := r.memberships()
 	places := r.places(members.Witnesses())
+	// The cold store may take longer than a follower waits for its turn, and two candidates would split the vote. So the first attempt
+	// counts as a vote on its way to the disk. A candidate that cannot reach its witnesses must let another try.
+	ballots := 0
+	if slices.ContainsFunc(members.Witnesses(), cluster.IsColdWitness) {
+		ballots = 1
+	}
+	r.election.ballots += ballots
 	r.host.Runtime.Go(func() {
 		for failures, campaigning := 0, true; campaigning; failures++ {
 			outcome := r.caller().Store(members, places, witness.State{Term: term}, insync.Timeout(failures+1))
 			r.locked(func() {
+				r.election.ballots, ballots = r.election.ballots-ballots, 0
 				c.silent, c.silentTerm = outcome.Silent, term
 				campaigning = !r.stopped && r.hard.Term == term && r.leader == 0
 			})

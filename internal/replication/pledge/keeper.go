@@ -6,9 +6,9 @@
 // leaves with its peers when control falls silent and withdraws when control is back. A store that
 // control has marked down must withdraw again too, so a peer that sees it down can show a deposit in its name.
 //
-// So a store that has just started has two ways to learn all the fences that it gave alone: control
-// confirms its view, or its peers in each of its groups show it a deposit. Until then its pledge counts for
-// nothing.
+// So a store that has just started has three ways to learn all the fences that it gave alone: control
+// confirms its view, its peers in each of its groups show it a deposit, or its notes in the cold store have
+// lapsed. Until then its pledge counts for nothing.
 package pledge
 
 import (
@@ -45,14 +45,16 @@ type Keeper struct {
 	// confirmed is set once the view has every scheme that rests on a fence from before this process.
 	confirmed    atomic.Bool
 	peers        peers
+	notes        notes
 	vault        vault
 	vaultChanged sched.Signal
 }
 
 // Start loads the store's pledge, and answers requests for pledges and fences from then on.
-func Start(agent *member.Agent, host *consensus.Host, mayBeOld func() bool) (*Keeper, error) {
+func Start(agent *member.Agent, host *consensus.Host, mayBeOld func() bool, cold Bucket) (*Keeper, error) {
 	k := &Keeper{agent: agent, host: host, mayBeOld: mayBeOld, turn: sched.NewSemaphore(agent.Runtime, 1)}
 	k.peers.byDisk, k.vaultChanged = map[uint64]peer{}, agent.Runtime.NewSignal()
+	k.notes.agent, k.notes.Bucket = agent, cold
 	k.saved.Store(&cluster.Pledge{})
 	var deposits map[uint64]*cluster.Pledge
 	if err := errors.Join(host.LoadNote(pledgeNote, k.saved.Load()), host.LoadNote(depositsNote, &deposits)); err != nil {
@@ -65,6 +67,7 @@ func Start(agent *member.Agent, host *consensus.Host, mayBeOld func() bool) (*Ke
 	rpc.HandleJSON(agent.Endpoint, rpc.KindConfirm, k.serveConfirm)
 	agent.Runtime.Go(k.followLoop)
 	agent.Runtime.Go(k.confirm)
+	agent.Runtime.Go(func() { k.notes.lookWhile(func() bool { return !k.confirmed.Load() && host.Mark().Boot != 1 }) })
 	agent.Runtime.Go(k.depositLoop)
 	agent.Runtime.Go(k.saveVaultLoop)
 	return k, nil
@@ -137,6 +140,9 @@ func (k *Keeper) serveFence(_ string, req cluster.FenceRequest) (answer cluster.
 		p.Fences = append(p.Fences, req.Fence)
 		return true
 	})
+	if err == nil && req.NoteIn != "" && answer.Lists(req.Fence) {
+		answer.Noted = k.notes.add(&req)
+	}
 	return answer, err
 }
 

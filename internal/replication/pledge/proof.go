@@ -17,7 +17,8 @@ const (
 // proven reports whether the store knows of every fence that it has given alone. If only deposits show that, vouchedAt is the view's revision.
 func (k *Keeper) proven(view *cluster.View) (vouchedAt uint64, ok bool) {
 	mark := k.host.Mark()
-	if k.confirmed.Load() || mark.Boot == 1 { // a disk in its first boot has no past to forget
+	hasNoPast := mark.Boot == 1
+	if k.confirmed.Load() || hasNoPast || k.notes.lapsed(view) {
 		return 0, true
 	}
 	groups := groupsOf(view, mark.Disk)

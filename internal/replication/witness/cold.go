@@ -22,8 +22,9 @@ import (
 const (
 	// ColdPrefix begins the names of those objects.
 	ColdPrefix = "wattshed-witness-"
-	// ColdTimeout is the least time that an exchange with the cold store is given, since it takes several requests.
-	ColdTimeout = time.Second
+	// ColdTimeout is the least time that an exchange with the cold store is given, since it takes up to three requests in a row.
+	// A slower cold store is no witness: a failover makes two exchanges, and routers hold its writes for 3.5 s.
+	ColdTimeout = 1300 * time.Millisecond
 	// An object is removed once coldCover others cover it. A listing need not be atomic, and must not miss both it and what replaces it.
 	coldCover = 8
 	// maxColdCalls bounds the calls that a cold store which hangs can hold.
@@ -132,20 +133,27 @@ func (c *Cold) exchange(name string, group timeline.GroupID, offer State, rewrit
 		return State{}, err
 	}
 	f := folder{b, fmt.Sprintf("%s%s-%x/%d/", ColdPrefix, view.Cluster, c.Site(), group)}
-	state, _, err := f.read()
+	// The read comes before any write, so that a rival's record of the same number stands. Only a write needs the bucket recognized,
+	// since another has no record for the group's list. If a write is likely, the two requests go side by side.
+	var state State
+	var foreign error
+	recognize := func() { foreign = objstore.Recognize(b, view.Cluster, view.BucketNonce) }
+	likelyWrite := rewrite || !c.Kept(group).covers(offer)
+	err = sched.Parallel(c.Runtime, 2, 2, func(request int) (err error) {
+		if request == 0 {
+			state, _, err = f.read()
+		} else if likelyWrite {
+			recognize()
+		}
+		return err
+	})
 	if err == nil && (rewrite || !state.covers(offer)) {
-		var spent []State
-		// A read needs no such check, since another bucket has no record for the group's list.
-		if err = objstore.Recognize(b, view.Cluster, view.BucketNonce); err == nil {
-			err = f.add(state.Merge(offer))
+		if !likelyWrite {
+			recognize()
 		}
-		if err == nil {
-			state, spent, err = f.read()
+		if err = foreign; err == nil {
+			state, err = c.write(f, state.Merge(offer))
 		}
-		if err == nil && !state.covers(offer) {
-			err = errors.New("its listing lacks an object that it has just stored")
-		}
-		c.Runtime.Go(func() { f.remove(spent) })
 	}
 	if err != nil {
 		return State{}, err
@@ -157,6 +165,19 @@ func (c *Cold) exchange(name string, group timeline.GroupID, offer State, rewrit
 	}
 	c.kept[group] = state
 	return state, nil
+}
+
+// write adds a state to a register, and returns all that this then holds.
+func (c *Cold) write(f folder, state State) (State, error) {
+	if err := f.add(state); err != nil {
+		return State{}, err
+	}
+	merged, spent, err := f.read()
+	if err == nil && !merged.covers(state) {
+		err = errors.New("its listing lacks an object that it has just stored")
+	}
+	c.Runtime.Go(func() { f.remove(spent) })
+	return merged, err
 }
 
 // folder is one group's register in a bucket.

@@ -25,7 +25,7 @@ func (l *leader) fence(view *cluster.View, ends []timeline.PartitionID, earliest
 		group := view.Timeline.Partition(id).Group
 		byGroup[group] = append(byGroup[group], id)
 	}
-	f := fencer{l.rt, l.agent.Endpoint, l.hears, view, byGroup}
+	f := fencer{l.rt, l.agent.Endpoint, l.hears, view, byGroup, view.FenceNotes(l.agent.Site())}
 	lacking, needed := f.gather(earliest)
 	if needed == earliest {
 		return earliest, nil
@@ -108,6 +108,8 @@ type fencer struct {
 	hears    func(node string) bool
 	view     *cluster.View
 	ends     map[timeline.GroupID][]timeline.PartitionID
+	// notes is the view's FenceNotes.
+	notes string
 }
 
 // gather asks all the stores at once. needed is the threshold itself if every group is fenced.
@@ -150,19 +152,33 @@ func (f fencer) ask(g *cluster.Group, m cluster.Member, fence cluster.Fence) con
 	for _, peer := range f.view.Peers(g, m.Disk) {
 		request.Peers = append(request.Peers, peer.Disk)
 	}
+	if f.notes != "" {
+		request.NoteIn, request.Revision, request.AwaitNote = f.notes, f.view.Revision, f.lacksTwoFences(g, fence.Threshold)
+	}
 	timeout := fenceTimeout
-	if !node.Serves() {
+	if !node.Serves() && !request.AwaitNote {
 		timeout = hastyFenceTimeout
 	}
 	answer, err := rpc.CallJSON[cluster.FenceAnswer](f.endpoint, node.Addr, rpc.KindFence, timeout, request)
 	if err != nil || answer.Disk != m.Disk {
 		return consent{from: never}
 	}
-	c := consent{from: fence.Threshold, alone: answer.Alone}
+	c := consent{from: fence.Threshold, alone: answer.Alone && (f.notes == "" || answer.Noted || !answer.Lists(fence))}
 	if !answer.Lists(fence) {
 		c.from = max(answer.Below, fence.Threshold+1)
 	}
 	return c
+}
+
+// lacksTwoFences reports whether fewer than two of a group's stores can be expected to fence. Only then does a scheme need the cold store.
+func (f fencer) lacksTwoFences(g *cluster.Group, threshold int64) bool {
+	able := 0
+	for _, m := range g.Staying() {
+		if m.FencesFrom <= threshold && f.view.Node(m.Node).Serves() && f.view.Intact(m) {
+			able++
+		}
+	}
+	return able < 2
 }
 
 // vouch sets the threshold from which each new member of a group may fence. It is a bound on the

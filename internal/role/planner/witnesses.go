@@ -37,7 +37,10 @@ type Able struct {
 // A group stops if a member fails together with most of its witnesses. So no two of them are in a member's zone, nor, where there is
 // a choice, in another group of a member's. Of two witnesses either may fail while the members run, but a proof needs both.
 // A node that is away is left out even if none can take its place, since a group does better with fewer witnesses than with dead ones.
-// A group with no other witness gets the cold store and its other members while a member is down. No failover should depend on the cold store.
+//
+// Where the nodes outside a group could prove nothing after a power cut that a member or its zone does not survive, the cold store stands
+// in: as a third witness beside two, and otherwise alone. A failover may then wait for it, so it does so only while it works. A group with
+// no other witness gets the cold store and its other members while a member is down, and then only a replica that starts needs it.
 func Witnesses(view *cluster.View, able Able) []WitnessChange {
 	return witnessChanges(view, able, true)
 }
@@ -73,6 +76,8 @@ func witnessChanges(view *cluster.View, able Able, improve bool) (changes []Witn
 		chosen := pool.choose(g)
 		if len(chosen) == 0 && able.Cold != "" && needsColdWitness(view, g) {
 			chosen = withMembersUp(view, g, able.Cold)
+		} else if able.Cold != "" && pool.lacksProof(g, chosen) && mayLeanOnColdStore(view, g) {
+			chosen = withColdStore(g, chosen, able.Cold)
 		}
 		pool.book(chosen, 1)
 		if !slices.Equal(chosen, g.Witnesses) {
@@ -82,10 +87,42 @@ func witnessChanges(view *cluster.View, able Able, improve bool) (changes []Witn
 	return changes
 }
 
-// needsColdWitness reports whether a group goes on without a member. Only stores have the cold store's key.
+// needsColdWitness reports whether a group goes on without a member.
 func needsColdWitness(view *cluster.View, g *cluster.Group) bool {
-	return len(g.Staying()) >= 3 && slices.ContainsFunc(g.Members, func(m cluster.Member) bool { return view.Node(m.Node).Down }) &&
-		!slices.ContainsFunc(g.Members, func(m cluster.Member) bool { return !view.Node(m.Node).Has(cluster.Store) })
+	return len(g.Staying()) >= 3 && slices.ContainsFunc(g.Members, func(m cluster.Member) bool { return view.Node(m.Node).Down }) && allAreStores(view, g)
+}
+
+// allAreStores reports whether each member has the cold store's key.
+func allAreStores(view *cluster.View, g *cluster.Group) bool {
+	return !slices.ContainsFunc(g.Members, func(m cluster.Member) bool { return !view.Node(m.Node).Has(cluster.Store) })
+}
+
+// mayLeanOnColdStore reports whether the cold store can be a group's witness while all its members are up.
+func mayLeanOnColdStore(view *cluster.View, g *cluster.Group) bool {
+	failsWithIt := func(m cluster.Member) bool { return view.ColdStoreFailsWith(view.Node(m.Node)) }
+	return view.Format >= cluster.FormatBucketWitness && allAreStores(view, g) && !slices.ContainsFunc(g.Members, failsWithIt)
+}
+
+// lacksProof reports whether a group of three, on some witnesses, would wait after a power cut that leaves it a majority.
+// Of one or two witnesses a proof needs all.
+func (p *witnessPool) lacksProof(g *cluster.Group, witnesses []string) bool {
+	outside := outsiders(g, witnesses)
+	mayGoDark := func(name string) bool { return p.outlivesZone(g, p.byName[name].Zone) }
+	return len(g.Staying()) == 3 && (len(outside) == 0 || len(outside) < witnessesPerGroup && slices.ContainsFunc(outside, mayGoDark))
+}
+
+func outsiders(g *cluster.Group, witnesses []string) []string {
+	return slices.DeleteFunc(slices.Clone(witnesses), func(name string) bool { return isMember(g, name) })
+}
+
+// withColdStore returns the list for a group that lacksProof. A lone node is left out, since a proof would need it too.
+func withColdStore(g *cluster.Group, witnesses []string, cold string) []string {
+	list := []string{cold}
+	if outside := outsiders(g, witnesses); len(outside) == 2 {
+		list = append(list, outside...)
+	}
+	slices.Sort(list)
+	return list
 }
 
 // withMembersUp returns a list of the cold store and the members that are up. Those are a write quorum of it, so only a replica that

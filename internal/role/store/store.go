@@ -48,7 +48,8 @@ type Store struct {
 
 // New returns a Store, which serves requests as soon as the host runs its replicas.
 func New(agent *member.Agent, host *consensus.Host, openBucket func(url string) (bucket.Bucket, error)) (*Store, error) {
-	pledges, err := pledge.Start(agent, host, func() bool { return mayBeOld(host) })
+	leftMark := func(view *cluster.View) string { return departure{agent: agent}.name(view, view.Settings.ColdURL) }
+	pledges, err := pledge.Start(agent, host, func() bool { return mayBeOld(host) }, pledge.Bucket{Open: openBucket, LeftMark: leftMark})
 	if err != nil {
 		return nil, err
 	}

@@ -17,7 +17,13 @@ var timelineBugs = []bug{
 		{"data/cluster/pledge.go", "pledge.Revision > v.Revision {\n\t\t\treturn", "pledge.Revision > v.Revision {\n\t\t\tcontinue"},
 	}},
 	{"pledge without proof after a start", directed(trialFolder, "TestOneOldDiskCannotForgetAFenceThatItGaveAlone"), []edit{
-		{"replication/pledge/proof.go", "k.confirmed.Load() || mark.Boot == 1 {", "mark.Disk != 0 {"},
+		{"replication/pledge/proof.go", "hasNoPast := mark.Boot == 1", "hasNoPast := mark.Disk != 0"},
+	}},
+	{"pledge past the note of a fence", directed(trialFolder, "TestOneOldDiskCannotForgetAFenceThatItGaveAlone"), []edit{
+		{"replication/pledge/notes.go", " && view.Revision >= lapseAt", " && view.Formed()"},
+	}},
+	{"fence alone with no note", directed(trialFolder, "TestOnlyAFenceThatStandsAloneWaitsForTheColdStore"), []edit{
+		{"role/control/fence.go", `f.notes == "" || answer.Noted`, `f.notes != "-" || answer.Noted`},
 	}},
 	{"fence alone beside a deposit", directed(trialFolder, "TestAStoreDoesNotFenceAloneWhileItsPeersHoldItsDeposit"), []edit{
 		{"replication/pledge/deposit.go", "!account.is(withdrawn, upAt) || ", ""},

@@ -18,9 +18,13 @@ var threeBareNodes = slices.Concat(nodes(1, cluster.Control, cluster.Store, clus
 
 // awaitColdWitness waits until the cold store is a witness in the log of every group, or of none.
 func (t *trial) awaitColdWitness(wanted bool) {
+	t.awaitWitnesses(func(list []string) bool { return slices.ContainsFunc(list, cluster.IsColdWitness) == wanted })
+}
+
+func (t *trial) awaitWitnesses(wanted func(list []string) bool) {
 	t.await("changing the witnesses", 30*time.Second, func() error {
 		for _, g := range t.routersView().Groups {
-			if h := t.leading(g.ID); h == nil || slices.ContainsFunc(h.node.Host.Replica(g.ID).Report().Witnesses, cluster.IsColdWitness) != wanted {
+			if h := t.leading(g.ID); h == nil || !wanted(h.node.Host.Replica(g.ID).Report().Witnesses) {
 				return fmt.Errorf("%s has %v", g.Name(), g.Witnesses)
 			}
 		}
@@ -44,7 +48,7 @@ func TestTwoOfThreeBareNodesRestartByTheWordOfTheColdStore(test *testing.T) {
 			t.Fail(fmt.Errorf("%d groups keep %d objects", groups, objects))
 		}
 		t.hosts[2].keptDown--
-		t.awaitColdWitness(false)
+		t.awaitWitnesses(func(list []string) bool { return len(list) == 1 })
 		t.requireAllServed()
 	})
 }
@@ -63,13 +67,19 @@ func TestAColdStoreThatFailsHoldsUpNoTwoOfThreeBareNodes(test *testing.T) {
 		"it is full":  func(t *trial) { t.cold.Objects = takingNoObject{t.cold.Objects} },
 		"it is empty": func(t *trial) { t.cold.Objects = membucket.New() },
 	} {
-		for _, after := range []time.Duration{0, 10 * time.Second} {
-			test.Run(fmt.Sprint(name, " after ", after), func(test *testing.T) {
+		for _, first := range []bool{false, true} {
+			test.Run(fmt.Sprint(name, ", first: ", first), func(test *testing.T) {
 				play(test, threeBareNodes, func(t *trial) {
 					t.requireNoRefusal(5 * time.Second)
+					if first {
+						fail(t)
+						t.requireNoRefusal(20 * time.Second)
+					}
 					t.lose(t.hosts[2])
-					t.requireNoRefusal(after)
-					fail(t)
+					if !first {
+						t.requireNoRefusal(10 * time.Second)
+						fail(t)
+					}
 					t.requireNoRefusal(20 * time.Second)
 					t.awaitColdWitness(false)
 					t.hosts[1].process.Pause()
@@ -87,7 +97,7 @@ func TestTwoOfThreeBareNodesElectLeadersAsTheColdStoreFails(test *testing.T) {
 	play(test, threeBareNodes, func(t *trial) {
 		t.requireNoRefusal(5 * time.Second)
 		t.lose(t.hosts[2])
-		t.awaitColdWitness(true)
+		t.awaitWitnesses(func(list []string) bool { return len(list) == 3 })
 		t.requireNoRefusal(time.Second)
 		t.cold.Failure, t.cold.MaxDelay = 1, 10*time.Second
 		for _, h := range t.hosts[:2] {
@@ -106,7 +116,7 @@ func TestTheColdStoreProvesNoOldDiskWhole(test *testing.T) {
 			old, whole, away := t.hosts[0], t.hosts[1], t.hosts[2]
 			t.requireNoRefusal(5 * time.Second)
 			t.takeDown(away, true)
-			t.awaitColdWitness(true)
+			t.awaitWitnesses(func(list []string) bool { return len(list) == 3 })
 			t.requireNoRefusal(time.Second)
 			image, objects := old.machine.Disk.Copy(), t.cold.Objects
 			t.requireNoRefusal(time.Second)

@@ -227,12 +227,41 @@ func TestASchemeChangesWhileAllStoresSyncSlowly(test *testing.T) {
 	})
 }
 
-func TestARangeLeavesAGroupWithoutAMajorityWhileTheColdStoreIsAway(test *testing.T) {
+func TestOnlyAFenceThatStandsAloneWaitsForTheColdStore(test *testing.T) {
 	playApart(test, func(a *apart) {
+		move := func() error { return a.move(a.back, a.meter) }
 		a.cold.Failure = 1
-		a.cutOff(a.group[1:]...)
-		a.await("moving by one fence", 20*time.Second, func() error { return a.move(a.back, a.meter) })
+		mend := a.cutOff(a.group[1:]...)
+		for range 10 {
+			if a.Sleep(time.Second); move() == nil {
+				a.Fail(errors.New("the partition has ended by one fence, of which there is no note"))
+			}
+		}
+		a.cold.Failure = 0
+		a.await("moving by one fence", 20*time.Second, move)
+		mend()
+		a.await("becoming whole", recoveryLimit, a.whole)
+		a.cold.Failure = 1
+		a.takeDown(a.membersOf(a.groupOf(a.meter))[0], true)
+		a.await("moving by two fences", 20*time.Second, move)
 	})
+}
+
+func TestStoresTakeLivePointsAfterAPowerCutThatControlDoesNotSurvive(test *testing.T) {
+	for _, fencedAlone := range []bool{false, true} {
+		playApart(test, func(a *apart) {
+			if fencedAlone { // The note has lapsed by the time of the cut.
+				mend := a.cutOff(a.group[1:]...)
+				a.await("moving by one fence", 20*time.Second, func() error { return a.move(a.back, a.meter) })
+				mend()
+				a.Sleep(20 * time.Second)
+			}
+			a.lose(a.with(cluster.Control)...)
+			a.restart(slices.Concat(a.with(cluster.Store), a.with(cluster.Router)), time.Second)
+			a.Sleep(2 * a.settings.Reach())
+			a.await("serving", 20*time.Second, a.serveAll)
+		})
+	}
 }
 
 func TestAStoreFencesAloneIfItsPeersDiedBeforeControlFellSilent(test *testing.T) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/replication/witness"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 )
 
 // The operator of this file gives the command that status names for a wait for proof. That is safe only if the silent nodes are lost
@@ -72,7 +73,7 @@ func (t *trial) witnessesVouch(via *host, g *cluster.Group) bool {
 	var records []witness.Record
 	err := t.ask(via, func() error {
 		for _, name := range g.Witnesses {
-			state, err := witness.Exchange(via.node.Agent.Endpoint, via.node.Agent.View().Node(name).Addr, name, g.ID, witness.State{}, time.Second)
+			state, err := t.readWitness(via, name, g)
 			if err != nil {
 				return err
 			}
@@ -87,15 +88,23 @@ func (t *trial) witnessesVouch(via *host, g *cluster.Group) bool {
 	return len(living) > len(g.Members)/2
 }
 
-// killInPowerCut cuts the power of a healthy cluster, and one store never starts again. If any node lies outside a group, the
-// group must go on by itself. Otherwise it must wait, and one command must end that. Nothing may be lost either way. If all
-// the outside nodes are in a member's zone, the other members are witnesses too, and the group may wait for one of those.
+// readWitness reaches the cold store with a key of its own.
+func (t *trial) readWitness(via *host, name string, g *cluster.Group) (witness.State, error) {
+	agent := via.node.Agent
+	if !cluster.IsColdWitness(name) {
+		return witness.Exchange(agent.Endpoint, agent.View().Node(name).Addr, name, g.ID, witness.State{}, time.Second)
+	}
+	cold := witness.Cold{Runtime: agent.Runtime, View: agent.View, Site: agent.Site, Open: func(string) (bucket.Bucket, error) { return t.cold.Objects, nil }}
+	return cold.Exchange(name, g.ID, witness.State{}, time.Second)
+}
+
+// killInPowerCut cuts the power of a healthy cluster, and one store never starts again. Each group must go on by itself, and
+// nothing may be lost. Only a group that has the dead member as a witness too may wait, and one command must end that.
 func (t *trial) killInPowerCut() {
 	t.shelterAll()
 	t.awaitRecords()
 	// Nodes find the cluster by the control members that they were given, so one of those must stay.
 	dead := pick(t.World, t.where(func(h *host) bool { return h.Has(cluster.Store) && h.Name != t.control[len(t.control)-1] })...)
-	bare := len(t.where(func(*host) bool { return true })) == 3
 	ownWitness := slices.ContainsFunc(t.routersView().Groups, func(g cluster.Group) bool {
 		return len(g.Members) == 3 && t.shared(&g, []*host{dead}) == 1 && slices.Contains(g.Witnesses, dead.Name)
 	})
@@ -103,10 +112,7 @@ func (t *trial) killInPowerCut() {
 	t.log.Warn("FAULT power cut that kills a store", "host", dead.Name)
 	t.lose(dead)
 	t.restart(t.where(func(*host) bool { return true }), t.Between(0, 2*time.Second))
-	gaveUp := (bare || ownWitness) && t.endWaitForProof()
-	if bare && !gaveUp {
-		t.Fail(fmt.Errorf("lost: nothing can prove that two of three nodes are whole, and status does not say to go on without %s", dead.Name))
-	}
+	gaveUp := ownWitness && t.endWaitForProof()
 	t.await("going on without "+dead.Name, recoveryLimit, t.writeEverywhere)
 	if gaveUp { // A store that was given up is not retired until the operator lets go of its disk.
 		via := t.with(cluster.Router)[0]
