@@ -267,7 +267,7 @@ type unread struct {
 }
 
 func (s secured) ask(router, token string) unread {
-	target := s.Process(router).URL() + "/v1/readings?prefix=&from=2000-01-01T00:00:00Z&to=2100-01-01T00:00:00Z&format=csv&p=" + token
+	target := s.Process(router).URL() + "/v1/readings?prefix=&from=2000-01-01T00:00:00Z&to=2100-01-01T00:00:00Z&format=csv&end_mark=END&p=" + token
 	request, err := http.NewRequestWithContext(s.Context(), http.MethodGet, target, nil)
 	must(s.T, err)
 	response, err := (&http.Transport{TLSClientConfig: s.ClientConfig().TLS}).RoundTrip(request)
