@@ -11,6 +11,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [backlog-and-the-disk](backlog-and-the-disk.md) | A backlog that did not give way on the disk |
 | [backlog-at-full-size](backlog-at-full-size.md) | What limits a backlog of 4 million meters, and a cheaper comparison |
 | [in-sync](in-sync.md) | How is one old disk made harmless, and when must a group wait? |
+| [a-live-majority](a-live-majority.md) | How does a live majority go on after a power cut? |
 | [pledges-on-proof](pledges-on-proof.md) | How do pledges, and control's start, do without timers? |
 | [wrong-clocks](wrong-clocks.md) | How is data kept from ageing by a wrong clock, however long that lasts? |
 | [late-uploads](late-uploads.md) | How does a late upload bring back no erased value? |

@@ -15,6 +15,8 @@
 **What is left.** Three stores in zones a, b and c, with other nodes only in a and b, still wait. Let zone b be cut off, and a and c go on. Then let zone a go dark, and the store in c return on an old disk.
 No living node differs from a cluster that never went on. So either the loss of b waits, or this does. The model fails in that way if one of two witnesses is read, or if a member counts its own node.
 `TestWhichSurvivorsOfAPowerCutCanRuleOutALostWrite` has the model reach a state with a committed write in which every survivor is as it was at the start, so no other rule can help. It does so too if the third zone's member is a witness, with or without the cold store.
-Control waits in the same way with four or five stores, since one zone then has a single node. With six it does not. `test/known/power-cut-that-takes-one-zone-stops-groups-with-two-witnesses.py` shows the wait, and is expected to fail.
+Control waits in the same way with four or five stores, since one zone then has a single node. With six it does not. `test/fixed/power-cut-that-takes-one-zone-stops-groups-with-two-witnesses.py` shows the wait, and is expected to fail.
 
 The cold store could be the third witness, and the model then finds no such state. But the plain loss of a zone would then stop the cluster if the cold store was in it. That is the likelier fault, and it stops nothing today.
+
+**Since fixed,** by [a trade with the cold store](../a-live-majority.md).

@@ -16,4 +16,6 @@ The script then held, as did the tests of forgotten fences. But a range could no
 
 Without control and the new stores, A, B, C, the routers and the cold store hold the same bytes in both. Taking points in the first therefore misplaces them in the second. One of three must go: that move, safety with one old disk, or these writes.
 
-**Test.** `test/known/stores-refuse-live-points-after-a-restart-while-control-is-down.py`, which is expected to fail.
+**Test.** `test/fixed/stores-refuse-live-points-after-a-restart-while-control-is-down.py`, which is expected to fail.
+
+**Since fixed,** by [a trade with the cold store](../a-live-majority.md).

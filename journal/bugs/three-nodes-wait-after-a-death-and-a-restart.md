@@ -17,7 +17,7 @@ A leader puts the cold store on its list only once that holds its record. Contro
 If two nodes may go on without the third and tell nobody, then the third beside an old disk looks like a cluster that never went on. The model fails in just that way if one peer's answer is a proof.
 No other rule can help: in `TestWhichSurvivorsOfAPowerCutCanRuleOutALostWrite` the model commits a write, and then has both survivors and the cold store just as they were at the start.
 A cold store that was always a witness would close this. But every failover would then wait for it, and it often runs on one of the three.
-`test/known/power-cut-that-kills-one-of-three-nodes-needs-an-operator.py` shows the wait, and is expected to fail.
+`test/fixed/power-cut-that-kills-one-of-three-nodes-needs-an-operator.py` shows the wait, and is expected to fail.
 
 **A bug of the first fix.** Its tester found that a slow or full cold store stayed the witness, so that an election stopped the two sound nodes. Repeated records only listed, and a late answer was no failure.
 Each store now rewrites one object every 4 to 5 s, and reports the cold store unless that takes under a second. A versioned bucket keeps an empty version of each.
@@ -26,3 +26,5 @@ Each store now rewrites one object every 4 to 5 s, and reports the cold store un
 It was the only witness, so every election needed it, and only an elected control could take it off.
 The members that are up are now witnesses beside it. The two are a write quorum, and each has a read quorum in the other and the cold store. No rule of the proofs changed.
 The model holds for such a list, also when it goes again (15 million states, run once). `TestTwoOfThreeBareNodesElectLeadersAsTheColdStoreFails` fails without the fix.
+
+**Since fixed,** by [a trade with the cold store](../a-live-majority.md).

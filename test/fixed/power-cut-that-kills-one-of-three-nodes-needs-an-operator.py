@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A cluster of three nodes loses power, and one does not return. The two sound ones serve nothing until an operator acts.
+"""A cluster of three nodes loses power, and one does not return. The two sound ones must go on by themselves.
 
-A replica that starts needs both peers or a witness, and the cold store becomes a witness only once a member is down.
+A replica that starts needs both peers or a witness, which here is the cold store.
 With TRIGGER=0 all three return.
 """
 from rig import *

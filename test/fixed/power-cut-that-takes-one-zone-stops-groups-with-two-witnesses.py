@@ -1,11 +1,10 @@
 #!/usr/bin/env python3
-"""After a power cut one zone of three stays dark. Every group keeps a majority, but those with two witnesses wait for an operator.
+"""After a power cut one zone of three stays dark. Every group keeps a majority, and must go on, though only two zones have nodes to be its witnesses.
 
 Promise: "The loss of a zone never waits for proof if it leaves each group a majority."
 Steps: s1, s2 and s3 are in zones a, b and c, and the routers r1 and r2 in a and b. The cluster is settled. All nodes lose power.
-Zones b and c come back. STORES=4 and 5 show it too. With 6, each zone has a witness, and it holds.
-Expected: reads and writes go on. Got: `awaiting_proof` with no end. With TRIGGER=0 only s1 stays dead.
-Cause: either of two witnesses can store a record, so a proof needs both. model/insync/survivors_test.go shows that no other proof is safe.
+Zones b and c come back. STORES gives another number of stores.
+Expected: reads and writes go on. With TRIGGER=0 only s1 stays dead.
 """
 from rig import *
 

@@ -1,12 +1,10 @@
 #!/usr/bin/env python3
-"""After a power cut, all stores and the router return, but control does not. They refuse every live point until it does.
+"""After a power cut, all stores and the router return, but control does not. They must take live points.
 
-Promise: writes and reads go on with all of control down. The release d5497f8 went on.
+Promise: writes and reads go on with all of control down.
 Steps: default settings, and control on nodes of its own. Kill control, and every other node at that instant (the trigger).
 Start all but control on their own disks.
-Expected: live points are stored within a minute. Got: 503.
-Cause: no store has a peer that can vouch for its pledge.
-See journal/bugs/stores-refuse-live-points-after-a-power-cut-without-control.md.
+Expected: live points are stored within a minute.
 """
 from rig import *
 
