@@ -20,6 +20,7 @@ An exchange was four requests in a row, and had to end within 1 s. At 0.27 s a r
 
 - Leaving out the first listing also makes three. But it is what shows a leader that a rival's record of the same number is there, so it goes beside the check of the bucket's mark instead.
 - With requests of up to 0.3 s, a failover refused writes after 3.4 s. The second follower's turn came while the first was still storing its term, and they split the vote. A candidate now answers no pre-vote during its first attempt at the cold store.
+- The next schedule failed likewise. Routers' calls were all waiting, so the new leader got none, took itself for unreachable and gave way. It no longer does while its record is on the way to the cold store.
 - `deploy/kubernetes.yaml` lost all three witnesses with its routers' pods. Only a list with no router in it survives that, and then each failover of the usual small cluster would depend on the cold store. The routers have volume claims instead.
 
 ## Notes of fences
@@ -34,7 +35,7 @@ A fence stands alone only once the cold store has a note of it, and a store whos
 | Name it by the revision of control's view | Chosen. The next revision has the scheme, or none does |
 
 Control asks for the wait only if fewer than two of the group's stores are up. Just after a second store fails, a change is therefore refused until control has noticed, about 3 s later.
-A store whose view names a bucket that the cluster has left finds that bucket's mark, and waits. That mark is written on a best effort.
+When the cluster moves to another bucket, each store leaves a note in the former one, so that an old disk which looks there waits. It tries for a minute, since that bucket may be gone.
 
 ## Tests whose demand changed
 

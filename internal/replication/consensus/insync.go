@@ -255,6 +255,13 @@ func (c *recorder) announce(term uint64, then func()) {
 	})
 }
 
+// awaitsColdStore reports whether a leader's commits wait for a record that is on its way there. Callers then wait and seek another
+// leader, though they reach this one, and a successor would only begin that wait again.
+func (c *recorder) awaitsColdStore() bool {
+	conf := c.r.conf()
+	return c.gate != nil && c.gate.Failures() == 0 && c.gate.HoldsBack(conf) && slices.ContainsFunc(conf.Witnesses, cluster.IsColdWitness)
+}
+
 // stranded reports whether a leader has failed to store its record, through its followers too. A successor could then hardly store its term.
 func (c *recorder) stranded() bool { return c.gate != nil && c.gate.Failures() > 1 }
 

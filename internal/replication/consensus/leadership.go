@@ -74,7 +74,7 @@ func (p *placer) situation(group *cluster.Group) leadSituation {
 	in.leaving = r.standing() == unfit || members.VotesOut(r.ID) || describes(group, members) && !staying(group, r.ID)
 	in.replaying, in.delay, in.patient = r.replaying(), max(r.delay, r.health.delay), r.Group == cluster.ControlGroup
 	in.ledFor, in.stalled, in.overloaded = r.ticks-r.changes.ledAt, r.health.condition == stalled, r.health.overloaded
-	in.missed = r.health.uncalled >= uncalledTicks && slices.ContainsFunc(members.Voting(), r.peers.sought)
+	in.missed = r.health.uncalled >= uncalledTicks && slices.ContainsFunc(members.Voting(), r.peers.sought) && !r.recorder.awaitsColdStore()
 	in.ease, in.queries, in.choked = r.health.ease, r.health.queries, r.health.choked
 	in.heirs = func() []heir { return p.heirs(group) }
 	return in

@@ -20,6 +20,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/replication/member"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -51,10 +52,10 @@ type Keeper struct {
 }
 
 // Start loads the store's pledge, and answers requests for pledges and fences from then on.
-func Start(agent *member.Agent, host *consensus.Host, mayBeOld func() bool, cold Bucket) (*Keeper, error) {
+func Start(agent *member.Agent, host *consensus.Host, mayBeOld func() bool, openBucket func(url string) (bucket.Bucket, error)) (*Keeper, error) {
 	k := &Keeper{agent: agent, host: host, mayBeOld: mayBeOld, turn: sched.NewSemaphore(agent.Runtime, 1)}
 	k.peers.byDisk, k.vaultChanged = map[uint64]peer{}, agent.Runtime.NewSignal()
-	k.notes.agent, k.notes.Bucket = agent, cold
+	k.notes.agent, k.notes.openBucket = agent, openBucket
 	k.saved.Store(&cluster.Pledge{})
 	var deposits map[uint64]*cluster.Pledge
 	if err := errors.Join(host.LoadNote(pledgeNote, k.saved.Load()), host.LoadNote(depositsNote, &deposits)); err != nil {
@@ -68,6 +69,7 @@ func Start(agent *member.Agent, host *consensus.Host, mayBeOld func() bool, cold
 	agent.Runtime.Go(k.followLoop)
 	agent.Runtime.Go(k.confirm)
 	agent.Runtime.Go(func() { k.notes.lookWhile(func() bool { return !k.confirmed.Load() && host.Mark().Boot != 1 }) })
+	agent.Runtime.Go(k.notes.markDepartures)
 	agent.Runtime.Go(k.depositLoop)
 	agent.Runtime.Go(k.saveVaultLoop)
 	return k, nil

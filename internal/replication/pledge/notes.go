@@ -1,7 +1,6 @@
 package pledge
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -29,19 +28,14 @@ const (
 	// noteTimeout leaves time for the answer within control's wait for a fence.
 	noteTimeout = time.Second
 	lookPause   = time.Second
+	// A bucket that the cluster has left may be gone for good.
+	departureTries, departurePause = 12, 5 * time.Second
 )
 
-// Bucket is a store's way to the cold store.
-type Bucket struct {
-	Open func(url string) (bucket.Bucket, error)
-	// LeftMark names the object by which a bucket shows that the cluster has moved to another, which has any later notes.
-	LeftMark func(*cluster.View) string
-}
-
 type notes struct {
-	Bucket
-	agent  *member.Agent
-	latest bucket.Latest
+	openBucket func(url string) (bucket.Bucket, error)
+	agent      *member.Agent
+	latest     bucket.Latest
 	// lapseAt is the revision from which all of the store's notes have lapsed, or 0 until it has looked.
 	lapseAt atomic.Uint64
 }
@@ -51,7 +45,7 @@ func (n *notes) folder(view *cluster.View) string {
 }
 
 func (n *notes) open(view *cluster.View) (bucket.Bucket, error) {
-	b, err := n.latest.At(view.Settings.ColdURL, n.Open)
+	b, err := n.latest.At(view.Settings.ColdURL, n.openBucket)
 	if err == nil {
 		err = objstore.Recognize(b, view.Cluster, view.BucketNonce)
 	}
@@ -66,10 +60,7 @@ func (n *notes) add(req *cluster.FenceRequest) bool {
 	}
 	noted, done := new(atomic.Bool), rt.NewSignal()
 	rt.Go(func() {
-		b, err := n.open(view)
-		if err == nil {
-			err = b.Put(n.folder(view)+strconv.FormatUint(req.Revision, 10), strings.NewReader(""), 0)
-		}
+		b, err := n.put(view, req.Revision)
 		noted.Store(err == nil)
 		if done.Notify(); err == nil {
 			n.dropBelow(b, view, req.Revision)
@@ -79,6 +70,28 @@ func (n *notes) add(req *cluster.FenceRequest) bool {
 		done.Wait(noteTimeout)
 	}
 	return noted.Load()
+}
+
+func (n *notes) put(view *cluster.View, revision uint64) (bucket.Bucket, error) {
+	b, err := n.open(view)
+	if err == nil {
+		err = b.Put(n.folder(view)+strconv.FormatUint(revision, 10), strings.NewReader(""), 0)
+	}
+	return b, err
+}
+
+// markDepartures leaves a note in each bucket that the cluster moves away from. An old disk would look there, and miss the later notes.
+func (n *notes) markDepartures() {
+	for view := n.agent.Await(sched.Forever, (*cluster.View).Formed); ; {
+		before := view
+		view = n.agent.Await(sched.Forever, func(v *cluster.View) bool { return v.Settings.ColdURL != before.Settings.ColdURL })
+		for try := 0; try < departureTries && before.FenceNotes(n.agent.Site()) != ""; try++ {
+			if _, err := n.put(before, view.Revision-1); err == nil {
+				break
+			}
+			sched.Sleep(n.agent.Runtime, departurePause)
+		}
+	}
 }
 
 // dropBelow removes the notes that a later one stands for. That one stays even when it has lapsed, since an old disk has an old view.
@@ -108,11 +121,8 @@ func (n *notes) look(view *cluster.View) error {
 		return err
 	}
 	revisions, err := n.list(b, view)
-	left, leftErr := objstore.Has(b, n.LeftMark(view))
-	if err := errors.Join(err, leftErr); err != nil {
+	if err != nil {
 		return err
-	} else if left {
-		return errors.New("the cluster has left this cold store")
 	}
 	n.lapseAt.Store(slices.Max(append(revisions, 0)) + 1)
 	return nil

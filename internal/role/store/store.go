@@ -48,8 +48,7 @@ type Store struct {
 
 // New returns a Store, which serves requests as soon as the host runs its replicas.
 func New(agent *member.Agent, host *consensus.Host, openBucket func(url string) (bucket.Bucket, error)) (*Store, error) {
-	leftMark := func(view *cluster.View) string { return departure{agent: agent}.name(view, view.Settings.ColdURL) }
-	pledges, err := pledge.Start(agent, host, func() bool { return mayBeOld(host) }, pledge.Bucket{Open: openBucket, LeftMark: leftMark})
+	pledges, err := pledge.Start(agent, host, func() bool { return mayBeOld(host) }, openBucket)
 	if err != nil {
 		return nil, err
 	}
