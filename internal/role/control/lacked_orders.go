@@ -192,7 +192,7 @@ func (l *leader) reviewOrders(req cluster.RecoverRequest) (listed []cluster.Lack
 				return err
 			}
 		}
-		lacked := append(bequeathed, lackedOf(view, entries, view.Record.Unread)...)
+		lacked := slices.Concat(bequeathed, lackedOf(view, entries, view.Record.Unread))
 		if listed, err = listOrders(lacked, req.Choice()); err != nil || req.OnlyAsks() || len(lacked) == 0 {
 			return err
 		}
@@ -217,6 +217,9 @@ func (s *Service) reviewRecord(view *cluster.View, missing []string, req *cluste
 		return r, nil
 	}
 	if r.entries, _, err = s.readRecord(asAnswering(view, missing), true); err != nil {
+		if len(req.Take)+len(req.Drop) > 0 {
+			return r, withOutcome("no order was taken or dropped, and nothing was recovered", err)
+		}
 		s.log.Warn("cannot read the record of orders", "error", err)
 		return r, nil
 	}

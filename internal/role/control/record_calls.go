@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"sync/atomic"
 
@@ -49,7 +50,7 @@ func (s *Service) askStores(view *cluster.View, req cluster.RecordRequest) (clus
 	if answer := page.Load(); answer != nil {
 		return *answer, nil
 	}
-	cause := cmp.Or(failure.Load(), new(error(errNotFormed)))
+	cause := cmp.Or(failure.Load(), new(errors.New("there is none")))
 	return cluster.RecordPage{}, rpc.Errorf(rpc.Unavailable, "no store reaches the record of orders in the cold store (%.300v)", *cause)
 }
 
