@@ -2,7 +2,6 @@ package trial
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -145,24 +144,34 @@ func TestOnlyCuresActWhileTheBucketIsAway(test *testing.T) {
 }
 
 func TestALeaderThatDiesWithinAnOrderNeedsNoOperator(test *testing.T) {
-	play(test, controlOnStores(3, 1), func(t *trial) {
-		router := t.with(cluster.Router)[0]
-		for round := range 12 {
-			t.Sleep(10 * time.Second)
-			router.spawn(func() { _, _ = router.node.Agent.BeginEdit(deleteOf(fmt.Sprint("m", round), t.Now())) })
-			t.await("logging the order", 5*time.Second, func() error {
-				for range 2000 {
-					if t.Sleep(time.Millisecond); len(t.hosts[0].node.Agent.View().Record.Pending) > 0 {
-						return nil
-					}
+	for _, lands := range []bool{true, false} {
+		play(test, controlApart(3), func(t *trial) {
+			router, at := t.with(cluster.Router)[0], t.Now()
+			t.writeKept(router, "load", at)
+			t.Sleep(5 * time.Second)
+			var upload func() error
+			t.cold.Gateway = func(name string, put func() error) bool {
+				if upload == nil && strings.HasPrefix(name, "wattshed-orders-") {
+					upload = put
+					t.Sleep(time.Minute)
 				}
-				return errors.New("no blank was seen")
-			})
-			t.Sleep(time.Duration(round*round) * time.Millisecond)
-			t.restart(t.hosts[:3], time.Second)
-			t.eraseMeter(router, fmt.Sprint("other", round))
-		}
-	})
+				return false
+			}
+			router.spawn(func() { _, _ = router.node.Agent.BeginEdit(deleteOf("kept", t.Now())) })
+			for upload == nil {
+				t.Sleep(time.Millisecond)
+			}
+			if lands {
+				t.check("the upload", upload())
+			}
+			t.restart(append(t.with(cluster.Control), router), time.Second)
+			t.Sleep(70 * time.Second)
+			t.eraseMeter(router, "other")
+			if values, _ := t.readKept(router, at, loadField); values != 1 || t.readsAreFlagged(router, at) {
+				test.Errorf("%d values are read, and the record is %+v", values, router.node.Agent.View().Record)
+			}
+		})
+	}
 }
 
 // The delete is carried out before the cluster serves again, or never.
