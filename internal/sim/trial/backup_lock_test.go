@@ -108,7 +108,7 @@ func TestABackupThatIsCalledWholeHasWhatOrdersDestroyedMeanwhile(t *testing.T) {
 				run, release := s.beginHeldBackup()
 				order, over := pick(s.World, destroyingOrders...), false
 				s.Go(func() {
-					s.Sleep(s.Between(0, 40*time.Second))
+					s.Sleep(s.Between(20*time.Second, 80*time.Second))
 					release()
 				})
 				s.Go(func() {
@@ -123,6 +123,7 @@ func TestABackupThatIsCalledWholeHasWhatOrdersDestroyedMeanwhile(t *testing.T) {
 						}
 					}
 				})
+				s.Sleep(s.Between(0, time.Minute)) // The lock may lapse.
 				var err error
 				for ; !run.Whole && !errors.Is(err, member.ErrSpoilt); s.Sleep(200 * time.Millisecond) {
 					if s.Chance(0.01) {
