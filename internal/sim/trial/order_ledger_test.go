@@ -177,6 +177,30 @@ func (l *orderLedger) goBackAndAudit() {
 	l.auditPoints(router)
 }
 
+// restoreAndAudit gives orders, and restores a backup. Its orders must hold in the heir, whose own record begins with no doubt.
+func (l *orderLedger) restoreAndAudit() {
+	l.begin()
+	l.giveSome(l.with(cluster.Router)[0], 6)
+	l.buckets[backupURL] = l.NewBucket()
+	source := &saver{site: l.site, vault: guard(l.buckets[backupURL])}
+	source.backUp(0)
+	heir, _ := source.restored(l.buckets[backupURL])
+	l.trial = &trial{site: heir.site, counts: l.counts, settings: l.settings, meters: l.meters}
+	for _, name := range l.tokens { // A backup has no credentials.
+		delete(l.holds, "token "+name)
+	}
+	l.tokens = nil
+	router := l.with(cluster.Router)[0]
+	l.audit(router, "after the restore")
+	l.giveSome(router, 4)
+	l.Sleep(15 * time.Second)
+	l.audit(router, "in the end")
+	l.auditPoints(router)
+	if record := router.node.Agent.View().Record; !record.Covers {
+		l.Fail(fmt.Errorf("the heir keeps no record: %+v", record))
+	}
+}
+
 func runLedger(test *testing.T, seeds uint64, run func(*orderLedger)) {
 	for seed := *firstSeed; seed < *firstSeed+max(seeds, uint64(*ledgerSeeds)); seed++ {
 		err := sim.Run(seed, func(w *sim.World) {
@@ -193,6 +217,10 @@ var ledgerSeeds = flag.Int("ledgers", 0, "run at least this many seeds of each l
 
 func TestAfterARecoveryOfControlEachOrderHolds(test *testing.T) {
 	runLedger(test, 4, (*orderLedger).recoverAndAudit)
+}
+
+func TestAfterARestoreEachOrderHolds(test *testing.T) {
+	runLedger(test, 2, (*orderLedger).restoreAndAudit)
 }
 
 func TestAfterARollbackEachOrderHoldsAndNoneOfADrill(test *testing.T) {
