@@ -34,7 +34,14 @@ The aim was less code. It is more: bequests still carry losses and forks, and a 
 
 - If every disk goes back to the few milliseconds between an order's blank and its commit, the order passes for void. That state is the same as after a crash.
 - A move of the cold store is lost in silence if the former bucket was away for a minute then, answers again, and the survivors are older than the move.
+- A recovery from a view of format 4 no longer takes fields and deletes from manifests. If the nodes never return, the operator must repeat them.
 
-## A wrong guess
+## Wrong guesses
+
+A longer hot retention was assumed to be needed only with the bucket up. A trial lengthened it during an outage, to call off a handover, and now holds up only the groups' uploads.
+
+Every revocation at first waited for its entry. One of the cold store's own certificate could then never succeed.
+
+A rebuilt group that skipped a drill's manifest still took the drill's purge for a lost import, and refused reads for up to a late window. A purge keeps the date of the last import, which now tells them apart.
 
 The first version let any returning node advance the moment that all were heard up to. A router that came back first then hid the stores' orders, in a cluster with no bucket. `TestWithNoBucketLostOrdersAreTakenFromTheSilentNodes` found it.
