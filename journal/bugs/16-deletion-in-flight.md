@@ -42,3 +42,5 @@ The bytes are only in memory. If the store died while its DELETE was on the way,
 | Copy an empty object over it, and delete it only when it expires | A copy does depend on its source. But every dead object would stay in the listing for three years |
 
 `test/known/delete-that-outlives-its-store-empties-a-restored-bucket.py` is expected to fail.
+
+**Closed since.** A copy is now put back [under a new prefix](../late-uploads.md), and the script is in `test/fixed`, where it must hold.

@@ -17,3 +17,5 @@ A fix must let backdated time be hot. A restore's losses, a rebuilt group's stra
 **Tests.** `TestALongerHotRetentionOpensTimeThatNeverHadAPoint`, `TestALongerHotRetentionCallsOffAHandover`. `test/known/empty-time-after-an-import-stays-cold.py` shows what is open, and is expected to fail.
 
 **Cost.** A group with no cold time that loses its majority declares the loss from the epoch, as in a cluster with no cold store. `import` asks for the status once.
+
+**Closed since.** `settings` now [refuses such a max-age](../ask-first.md), and the script is in `test/fixed`, where it must hold.

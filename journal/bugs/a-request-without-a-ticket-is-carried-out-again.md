@@ -25,3 +25,5 @@ The router receives the same bytes at the same moments in both, on a connection 
 Refusing all requests with no ticket would end the bug, and break every program that follows the released manual.
 
 `test/known/order-without-a-ticket-is-carried-out-again.py` shows it, and is expected to fail.
+
+**Closed since.** Such a request now [gets a 428](../ask-first.md), and the script is in `test/fixed`, where it must hold.

@@ -12,3 +12,5 @@
 A `restore` that returned only once all was copied would pass the script, which starts the old cluster afterwards. It would not help if that starts sooner.
 
 **Test.** `test/known/long/restore-without-a-loan-loses-what-its-source-expires.py` is expected to fail. It holds with `TRIGGER=0`, which takes a loan.
+
+**Closed since.** Such a restore now [waits until all is copied](../ask-first.md), and the script is in `test/fixed`, where it must hold.

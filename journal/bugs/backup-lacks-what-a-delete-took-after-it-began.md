@@ -12,3 +12,5 @@ By reading, it would not have been a whole fix either. A snapshot holds hot file
 **What a fix needs.** A hold in the group's log that stops purges, expiry and sweeps until the backup ends or is given up. An erasure would then wait for the backup, and a stalled backup would fill the disks.
 
 **Test.** `test/known/backup-lacks-what-a-delete-took-after-it-began.py`, which is expected to fail.
+
+**Closed since.** Control now [keeps such orders off a backup](../ask-first.md), and the script is in `test/fixed`, where it must hold.

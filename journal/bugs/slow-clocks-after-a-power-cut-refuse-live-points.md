@@ -19,3 +19,5 @@ If most of a router's meters really are fast, their points wait for their time o
 
 **What is left.** While half of a router's meters have sent only old readings, the others' live points are `future`: `test/known/slow-clocks-after-a-reboot-refuse-live-points-beside-a-backlog.py`.
 The router gets the very same requests if the clocks are right, and a minority of meters is fast. A healthy cluster must refuse those for good, or they hold up their collectors.
+
+**Closed since.** The doubt now [lasts until the clocks are accepted](a-replayed-backlog-vouches-for-slow-clocks.md), and the script is in `test/fixed`, where it must hold.

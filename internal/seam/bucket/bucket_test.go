@@ -149,6 +149,25 @@ func TestAColdStoreDeletesOnlyBesideTheRequiredObject(t *testing.T) {
 	}
 }
 
+func TestABlankTakesTheBytesAwayAndKeepsTheName(t *testing.T) {
+	for name, open := range buckets {
+		t.Run(name, func(t *testing.T) {
+			b := open(t)
+			must(t, errors.Join(b.PutNew("dead", []byte("x")), b.PutNew("never sent", nil)))
+			if err := bucket.BlankBeside(b, "dead", "required"); name == "cold-store" && (err == nil || b.ReadAt("dead", make([]byte, 1), 0) != nil) {
+				t.Errorf("blanking without the required object gave %v", err)
+			}
+			must(t, errors.Join(b.PutNew("required", []byte("x")), bucket.BlankBeside(b, "dead", "required")))
+			for _, blank := range []string{"dead", "never sent"} {
+				late, read := b.PutNew(blank, []byte("x")), b.ReadAt(blank, make([]byte, 1), 0)
+				if !errors.Is(late, bucket.ErrExists) || !errors.Is(read, io.ErrUnexpectedEOF) {
+					t.Errorf("%s: a late upload gave %v, and a read then %v", blank, late, read)
+				}
+			}
+		})
+	}
+}
+
 func TestRetriesRideOutAFailureAndAreBounded(t *testing.T) {
 	var failures atomic.Int64
 	b := coldStoreBehind(t, func(store http.Handler, w http.ResponseWriter, r *http.Request) {
