@@ -13,7 +13,7 @@ One wait is enough, since a store that has seen a call trusts itself again only 
 
 **Who looks.** A recovery needs a member of control that has lost the store. So a store looks only while control is silent or one of its members is down, and for 4 s after. Looking at all times would be simpler to prove, and the model does not cover this saving. But it would cost 43,200 listings a day for each store.
 
-**The recovered side** cannot tell either, if the other lacks the bucket. An open-ended known loss would make every answer incomplete, and stop data going cold. A doubt says the same and holds up nothing. It shows only if a router and most of a group's worth of stores are silent, since fewer can take no write.
+**The recovered side** cannot tell either, if the other lacks the bucket. An open-ended known loss would make every answer incomplete, and stop data going cold. A doubt says the same and holds up nothing. It shows only if a router and most of a group's worth of stores are silent, since fewer can take no write. At first it also showed after the processes had merely been killed, which a script of lost orders called a false flag. So control now keeps calling those machines, and a store does not count while its machine has refused every connection. One that ran only while control had no leader would be missed.
 
 **A recovery that dies after its roll call** leaves stores dismissed, and no view will ever readmit them. We first meant to end a dismissal once control has the recovering member as up. But a new leader beyond the cut has it as up for 3 s. So the store asks that member itself.
 

@@ -57,6 +57,8 @@ type Node struct {
 	// GivenUp is the disk that this store had when a group was rebuilt in its absence. It is 0 again once the groups have all
 	// that was on that disk, or an operator has accepted a loss.
 	GivenUp uint64 `json:",omitempty"`
+	// Halted is set if this store's machine has refused connections ever since a recovery gave it up, so that it cannot be at work.
+	Halted bool `json:",omitempty"`
 	// Unheard is set if control was recovered without this node, and has yet to learn what it knows of the time after that moment.
 	Unheard Moment `json:",omitzero"`
 	// Waived takes the place of Unheard if nothing waits for the node: it is a router, or an operator has accepted the loss.

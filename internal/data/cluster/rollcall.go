@@ -32,14 +32,18 @@ func (v *View) Readmits(store string, o Occasion) bool {
 // DoubtOfAll is the doubt of a side that may be missing the points of another, whatever their meters and times.
 var DoubtOfAll = Doubt{Kind: Unverified, To: math.MaxInt64}
 
+// IsLeftBehind reports whether a recovery has given up this store, and it is neither back nor retiring.
+func (n *Node) IsLeftBehind() bool {
+	givenUp := n.GivenUp != 0 || n.Unheard != Moment{}
+	return givenUp && n.Down && !n.Retiring && n.Has(Store)
+}
+
 // doubtOfOtherSide has one if the nodes that recoveries gave up are enough to take writes: most stores of a group, and a router.
 // If they lack the cold store, nothing has told them to stop.
 func (v *View) doubtOfOtherSide() []Doubt {
 	stores := 0
 	for i := range v.Nodes {
-		n := &v.Nodes[i]
-		givenUp := n.GivenUp != 0 || n.Unheard != Moment{}
-		if givenUp && n.Down && !n.Retiring && n.Has(Store) {
+		if n := &v.Nodes[i]; n.IsLeftBehind() && !n.Halted {
 			stores++
 		}
 	}

@@ -89,6 +89,7 @@ func (l *leader) leads() bool {
 func (l *leader) run() {
 	l.rt.Go(l.choreLoop)
 	l.rt.Go(l.seekLoop)
+	l.rt.Go(l.watchHalted)
 	l.rt.Go(l.yieldLoop)
 	l.rt.Go(l.bequestLoop)
 	l.rt.Go(l.recordLoop)

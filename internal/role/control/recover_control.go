@@ -163,6 +163,7 @@ func (s *Service) restartControl(req *cluster.RecoverRequest, decide func(missin
 		return loss, review.listed, nil
 	}
 	next := s.nextIncarnation(view, founders, loss.Missing, emptied)
+	next.markHalted(s.refusing(view, missing))
 	if err := s.sealRecord(next, review, missing, emptied); err != nil {
 		return cluster.GroupRecovery{}, nil, err
 	}

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -34,7 +33,7 @@ func (s *Service) dismiss(view *cluster.View, call cluster.RollCall, stopped boo
 	case len(working) > 0:
 		return rpc.Errorf(rpc.Conflict, "the cold store shows %s still at work beyond a network cut, so nothing was recovered; "+
 			"mend the network, or stop that side first", cluster.Named("store", working))
-	case err == nil || stopped || s.noneListens(view, call.Stores):
+	case err == nil || stopped || len(s.refusing(view, call.Stores)) == len(call.Stores):
 		return nil
 	}
 	return rpc.Errorf(rpc.Conflict, "%s may still be at work beyond a network cut, so nothing was recovered; make sure of the opposite, "+
@@ -64,16 +63,6 @@ func (s *Service) callRoll(view *cluster.View, call cluster.RollCall) (working [
 		}
 	}
 	return working, err
-}
-
-// noneListens reports whether the machines of some nodes all refuse connections, which shows that the nodes do not run.
-func (s *Service) noneListens(view *cluster.View, nodes []string) bool {
-	return sched.Parallel(s.rt, len(nodes), gatherWidth, func(i int) error {
-		if err := s.agent.Pull(view.Node(nodes[i]).Addr, gatherTimeout); !rpc.NoListener(err) {
-			return cmp.Or(err, errors.New("it answers"))
-		}
-		return nil
-	}) == nil
 }
 
 // serveRecovering tells a dismissed store whether this member may yet act on a roll call.
@@ -124,7 +113,11 @@ func (l *leader) amendAfterRollCall(stopped bool, fill func(d *draft, done clust
 	if err := l.dismiss(l.view(), needed.RollCall, stopped); err != nil {
 		return err
 	}
-	err = l.amend(func(d *draft) error { return fill(d, needed.RollCall) })
+	refusing := l.refusing(l.view(), needed.Stores)
+	err = l.amend(func(d *draft) error {
+		defer d.markHalted(refusing)
+		return fill(d, needed.RollCall)
+	})
 	if _, ok := errors.AsType[undismissedError](err); ok {
 		return stale("stores have come or gone")
 	}

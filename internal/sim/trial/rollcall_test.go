@@ -209,3 +209,26 @@ func TestAnAbsentColdStoreAloneBringsNoDoubtAndStopsNoMajority(test *testing.T) 
 		t.requireDoubts(router, false, 15*time.Second)
 	})
 }
+
+func TestStoresWhoseMachinesRefuseConnectionsBringNoDoubtUntilTheyFallSilent(test *testing.T) {
+	for name, layout := range recoveredLayouts {
+		test.Run(name, func(test *testing.T) {
+			play(test, layout, func(t *trial) {
+				stores, routers := t.with(cluster.Store), t.with(cluster.Router)
+				t.requireNoRefusal(calmStart)
+				far := []*host{stores[1], stores[2], routers[1]}
+				for _, h := range far {
+					t.takeDown(h, false)
+				}
+				t.Sleep(6 * time.Second)
+				t.check("the operator", t.goOnWithout(routers[0], stores[1].Name, stores[2].Name))
+				t.requireDoubts(routers[0], false, 20*time.Second)
+				mend := t.sever(far, t.where(func(h *host) bool { return !slices.Contains(far, h) }))
+				t.requireDoubts(routers[0], true, 10*time.Second)
+				mend()
+				t.Sleep(5 * time.Second)
+				t.requireDoubts(routers[0], true, 0)
+			})
+		})
+	}
+}
