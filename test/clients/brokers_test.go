@@ -72,7 +72,7 @@ func carryBacklog(t *testing.T, b broker) {
 		if i < 35 {
 			padding = strings.Repeat("\n# "+strings.Repeat("x", 1000), 1300) + "\n" + strings.Repeat("x", 100_000)
 		}
-		messages = append(messages, fmt.Sprintf("r,meter=%s voltage=1,load=1 %d%s", sent[i].Meter, now, padding))
+		messages = append(messages, fmt.Sprintf("reading,meter=%s voltage=1,load=1 %d%s", sent[i].Meter, now, padding))
 	}
 	localtest.Must(t, b.publish(t.Context(), messages))
 	carrier.start()

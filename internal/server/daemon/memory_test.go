@@ -80,6 +80,9 @@ func (o operation) largestInputs(t *testing.T) (inputs []bulkyInput) {
 		return []bulkyInput{manyKeys}
 	}
 	for kind, content := range o.Operation.RequestBody.Value.Content {
+		if o.Path == "/v1/write/json" {
+			kind = "text/plain" // It arrives through the same queue as line protocol.
+		}
 		switch kind {
 		case "application/json":
 			inputs = append(append(inputs, manyKeys), bulkyJSON(content.Schema.Value, "", "")...)

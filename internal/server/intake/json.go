@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"slices"
@@ -21,10 +22,11 @@ func (w *Write) convert(meterTag string) *Fault {
 	c.MeterTag, c.Unit = meterTag, w.Unit
 	var lines Body
 	var causes []error
+	var refused int
 	var err error
 	lines.grow(len(w.Bytes))
 	lines.Bytes, err = c.Append(lines.Bytes, w.Bytes, func(reading int, cause error) {
-		w.unconverted.Lines = append(w.unconverted.Lines, uint32(reading))
+		refused++
 		if !slices.Contains(causes, cause) {
 			causes = append(causes, cause)
 			w.unconverted.Detail = joinDetails(w.unconverted.Detail, fmt.Sprintf("line %d: %v", reading, cause))
@@ -35,7 +37,22 @@ func (w *Write) convert(meterTag string) *Fault {
 	if err != nil {
 		return &Fault{http.StatusBadRequest, fmt.Sprintf("the body is not JSON: %.200v", err)}
 	}
+	w.unconverted.Lines = emptyLines(w.Bytes, refused)
 	return nil
+}
+
+// emptyLines returns the numbers of so many. A body may have millions, so the list is made once, at its size.
+func emptyLines(text []byte, count int) []uint32 {
+	numbers, number := make([]uint32, 0, count), uint32(0)
+	for line := range bytes.Lines(text) {
+		if len(numbers) == count {
+			break
+		}
+		if number++; len(line) == len("\n") {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers
 }
 
 // lineUnit returns that of the timestamps in the write's lines.
