@@ -595,7 +595,7 @@ paths:
                         id: {type: string}
                         meter: {type: string}
                         time: {type: string}
-                        stored: {type: object, description: "Each field's value when the dispute arose. It is absent if that time was cold"}
+                        stored: {type: object, description: "Each field's value. It is absent if the time was cold when the dispute arose"}
                         other: {type: object}
         default: *error
   /v1/disputes/settle:
