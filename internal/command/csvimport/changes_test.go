@@ -112,3 +112,25 @@ func TestWhatNoHabitExplainsAtAChangeIsStillRefused(t *testing.T) {
 		{"time,load" + autumn + "01:00,1" + autumn + "02:00,2" + autumn + "03:00,3" + autumn + "03:00,3", local, "{load 1} / refused: line 3 / refused: line 4 / T02:00:00Z [{load 3}"},
 	})
 }
+
+func TestPeriodsThatEndTogetherAreNotTakenForOffsets(t *testing.T) {
+	for _, eve := range daysOfChange(t) {
+		// The file begins at each of the first hours of the day of change.
+		for skipped := range 4 {
+			var spelt []string
+			var instants []time.Time
+			for hour := skipped; hour < 12; hour++ {
+				at := eve.Add(time.Duration(24+hour) * time.Hour)
+				spelt, instants = append(spelt, at.Format("2006-01-02 15:04-")+at.Add(time.Hour).Format("15:04")), append(instants, at)
+			}
+			if instants[0].IsDST() && eve.IsDST() {
+				checkInstants(t, Options{Zone: eve.Location()}, spelt, instants, false)
+			}
+		}
+	}
+	text := "meter,time,load\na,2027-01-05 04:00-05:00,1\nb,2027-01-05 04:30-05:00,2\nb,2027-01-05 05:00-05:30,3\n"
+	const want = "a 2027-01-05T04:00:00Z [{load 1}]\nb 2027-01-05T04:30:00Z [{load 2}]\nb 2027-01-05T05:00:00Z [{load 3}]"
+	if got := readAll(text, Options{Zone: time.UTC, Fields: []string{"load"}}); !strings.HasPrefix(got, want) {
+		t.Errorf("periods of two lengths gave\n%s", got)
+	}
+}

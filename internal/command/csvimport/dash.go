@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 )
@@ -94,7 +95,9 @@ func (r *timeReader) meaningOf(d *dashed) (Dash, error) {
 		// The clocks have gone back, or the meters are in several zones.
 		r.dash = cmp.Or(r.dash, UTCOffset)
 	}
-	r.learnDash(spans, used)
+	if unlike || !r.mayEndByNewClock(d) {
+		r.learnDash(spans, used)
+	}
 	question := undecided{error: fmt.Errorf("could be a period, or end in the offset %s; give --dash period or --dash offset", d.offset())}
 	switch length := (spans[1] - spans[0] + 24*time.Hour) % (24 * time.Hour); {
 	case likeOffset && r.dash == PeriodEnd:
@@ -110,6 +113,24 @@ func (r *timeReader) meaningOf(d *dashed) (Dash, error) {
 	return "", question
 }
 
+// mayEndByNewClock reports whether a time such as 01:00-01:00 may be the hour at whose end the clocks go back.
+// It ends as the hour before it does, which is no sign of an offset.
+func (r *timeReader) mayEndByNewClock(d *dashed) bool {
+	if spans := d.spans(); spans[0] != spans[1] {
+		return false
+	}
+	return r.zone == nil || slices.ContainsFunc([]DateOrder{DayFirst, MonthFirst, YearFirst}, func(order DateOrder) bool {
+		reader := timeReader{zone: r.zone, order: order, orderStated: true}
+		start, err := reader.parseCivil(d.start)
+		return err == nil && !start.again.IsZero()
+	})
+}
+
+// isUsualPeriod reports whether a start and an end are those of a meter's interval. Two of different lengths may end together.
+func isUsualPeriod(spans [2]time.Duration) bool {
+	return spans[0] < spans[1] && spans[1] <= spans[0]+time.Hour
+}
+
 // learnDash compares a time with the file's first. What follows the dash is an offset if it stays
 // the same as the time moves, and a period's end if it moves along.
 func (r *timeReader) learnDash(this [2]time.Duration, usedOffset bool) {
@@ -119,7 +140,7 @@ func (r *timeReader) learnDash(this [2]time.Duration, usedOffset bool) {
 		r.dash = PeriodEnd
 	case first == nil:
 		r.firstDash = &this
-	case this[0] != first[0] && this[1] == first[1]:
+	case this[0] != first[0] && this[1] == first[1] && (!isUsualPeriod(this) || !isUsualPeriod(*first)):
 		r.dash = UTCOffset
 	case this[0] != first[0] && (this[1]-this[0]-first[1]+first[0])%(24*time.Hour) == 0:
 		r.dash = PeriodEnd
