@@ -107,10 +107,12 @@ type Reader struct {
 	// namedFields holds the field for each text in the column that names it.
 	namedFields map[string]string
 	// subheads are the header's further rows, and any annotations above it.
-	subheads  [][]string
-	witnesses witnesses
-	dates     namedDays
-	trails    trails
+	subheads [][]string
+	// titledUnit is the unit that a title gives the values.
+	titledUnit string
+	witnesses  witnesses
+	dates      namedDays
+	trails     trails
 	// padded is set if the last row that fitted the header ended in spare separators.
 	padded bool
 	// doubt is set while the next row may be under another header.

@@ -73,11 +73,36 @@ func TestTheInputsOfOneCommandAreComparedAndAllTheirColumnsNamed(t *testing.T) {
 		{"meter,time,load,uom" + a + "1,72", "meter,time,load,uom / b,1801483200,2,169", "in 169 here, but in 72"},
 		{"meter,time,load,jednostka" + a + "1,CCF", "meter,time,load,jednostka / b,1801483200,2,kWh", "in kWh here, but in CCF"},
 		{"meter,time,load / ,,kWh" + a + "1", "meter,time,load,Einheit" + b + "2,Wh", "in Wh here, but in kWh"},
+		{"Unit: kWh / meter,time,load" + a + "1", "Einheit:,Wh, / meter,time,load" + b + "2", "in Wh here, but in kWh"},
+		{"# unit,kWh / meter,time,load" + a + "1", "meter,time,load,unit" + b + "2,therms", "in therms here, but in kWh"},
 	} {
 		if _, err := readInputs(t, Options{}, c.first, c.second); err == nil || !strings.Contains(spellError(err), c.want) {
 			t.Errorf("%q and %q gave %v, want %s", c.first, c.second, err, c.want)
 		} else if _, asks := errors.AsType[*Question](err); asks == strings.Contains(c.want, "here") {
 			t.Errorf("only a difference of units has no answer, but %q gave %T", c.second, err)
+		}
+	}
+}
+
+func TestAUnitMustNotContradictTheNameOfItsField(t *testing.T) {
+	for _, c := range []struct {
+		text, ignored string
+		stops         bool
+	}{
+		{"time,kwh,unit\n1801483200,1000,Wh\n", "", true},
+		{"time,field,value,unit\n1801483200,import_kwh,1,MWh\n", "", true},
+		{"time,kwh,unit\n1801483200,1,Wh\n", "unit", false},
+		{"time,kwh,unit\n1801483200,1,KWH\n", "", false},
+		{"time,kwh,unit\n1801483200,1,kW h\n", "", false},
+		{"time,load,unit\n1801483200,1,W\n", "", false},
+	} {
+		options := Options{Meter: "a", Fields: []string{"load", "kwh", "import_kwh"}}
+		if c.ignored != "" {
+			options = ignoring(options, c.ignored)
+		}
+		events, _ := transcript(c.text, options, false)
+		if got := strings.Join(events, "\n"); strings.Contains(got, "not converted") != c.stops || strings.Contains(got, "a1801483200") == c.stops {
+			t.Errorf("%q gave %s", c.text, got)
 		}
 	}
 }

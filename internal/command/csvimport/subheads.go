@@ -121,6 +121,7 @@ func titleKey(cells []string) string {
 func (r *Reader) addTitle(cells []string, at place) {
 	if filled(cells) > 0 {
 		r.Titles, r.titles[titleKey(cells)] = r.Titles+1, at
+		r.titledUnit = cmp.Or(r.titledUnit, unitInTitle(cells))
 		if at == belowHeader || strings.HasPrefix(cells[0], "#") {
 			r.subheads = append(r.subheads, cells)
 		}

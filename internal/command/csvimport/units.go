@@ -44,11 +44,24 @@ func namesUnit(heading, cell string) bool {
 	return isNamed(heading, unitNames) || sureUnit.MatchString(bareUnit(cell))
 }
 
-// checkHeadedUnits fails if the header gives a field another unit than an earlier file did.
+// unitInTitle returns the unit of a line such as "Unit: kWh", in one cell or two, or else "".
+func unitInTitle(cells []string) string {
+	name, unit, _ := strings.Cut(strings.Join(cells[:filled(cells)], ":"), ":")
+	unit = bareUnit(strings.TrimLeft(unit, ": "))
+	if !isNamed(strings.Trim(name, "# "), unitNames) || !sureUnit.MatchString(unit) {
+		return ""
+	}
+	return unit
+}
+
+// checkHeadedUnits fails if the header or a title gives a field another unit than an earlier file did.
 func (r *Reader) checkHeadedUnits() error {
 	h := &r.header
 	for _, c := range h.fields {
 		unit := ""
+		if len(h.fields) == 1 && h.field < 0 && h.unit < 0 {
+			unit = r.titledUnit
+		}
 		for _, cells := range append([][]string{h.names}, r.subheads...) {
 			if c.index >= len(cells) || h.field >= 0 || h.unit >= 0 {
 				continue
@@ -68,11 +81,20 @@ func (s *Spare) noteUnit(field, unit, column string, line int) {
 	case unit == first || marks.IsMissing(unit):
 	case known:
 		s.compareUnits(field, first, unit, column, line)
+	case column != "" && contradictsName(field, unit):
+		s.mismatch = fmt.Errorf("line %d: the %s is in %s here, and units are not converted; import it into a field of that unit, or give --ignore %q if that column is wrong",
+			line, field, bareUnit(unit), column)
 	case s.units == nil:
 		s.units = map[string]string{field: strings.Clone(unit)}
 	default:
 		s.units[field] = strings.Clone(unit)
 	}
+}
+
+// contradictsName reports whether a field is named for one unit of power or energy, as kwh is, and a cell has just another.
+func contradictsName(field, cell string) bool {
+	named, stated := scaledUnit.FindStringSubmatch(field), scaledUnit.FindStringSubmatch(cell)
+	return named != nil && stated != nil && stated[1] == bareUnit(cell) && !strings.EqualFold(named[1], stated[1])
 }
 
 // compareUnits ignores case, but for the difference between milli and mega.
