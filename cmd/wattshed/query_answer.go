@@ -113,7 +113,7 @@ func (r *queryRequest) answer(cmd *cobra.Command, router *client.Client, out io.
 		cmd.PrintErrln("The range has only a part of its first or last step, so that step's load and meters are lower in proportion.")
 	}
 	if extent.Estimated {
-		cmd.PrintErrln("Some of this is estimated, since it went cold before the field had a kind, a register had false or doubtful readings, or time around the range could not be searched.")
+		cmd.PrintErrln("Some of this is estimated, since a total has a break, cold summaries cannot follow the field's kind or facts, or time around the range could not be searched. `wattshed query breaks` lists any breaks to settle.")
 	}
 	if extent.Next != "" {
 		cmd.PrintErrf("There are more meters; continue with --after %q.\n", extent.Next)

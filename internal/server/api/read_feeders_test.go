@@ -176,6 +176,16 @@ func TestATableOfEnergyWarnsOfWhatIsUnplaced(t *testing.T) {
 	}
 }
 
+func TestATableOfEnergyWarnsOfAnEstimateThatNoRowShows(t *testing.T) {
+	r := newFeederRig(t, 0, "register", series("a", monday.Add(6*time.Hour), 24*time.Hour, 500, 502, 4, 6))
+	answer := httptest.NewRecorder()
+	r.mux.ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "/v1/energy?prefix=&field=load&from=2027-01-04T00:00:00Z&to=2027-01-11T00:00:00Z&format=csv&step=day", nil))
+	got := strings.Join(answer.Header().Values("Wattshed-Warning"), "\n")
+	if !strings.Contains(got, "leave out 4 of") || strings.Count(got, "is an estimate") != 1 {
+		t.Errorf("%q has the warnings\n%s", answer.Body, got)
+	}
+}
+
 func TestATotalMayEndAtTheLeastTime(t *testing.T) {
 	newFeederRig(t, 0, "power", nil).expect(t, "total?prefix=&field=load&step=day&precision=ns&from=-9223372036854775808&to=-9223372036854775808", `"complete":true`)
 }

@@ -79,16 +79,23 @@ func (l *lateWarnings) update(sent bool) error {
 func warnOfUnplaced(header http.Header, a *query.Answer) {
 	const name, cause = "Wattshed-Warning", " by which registers rose over gaps longer than hold; raise hold to include it"
 	const unknown = "the rows may leave out energy, which a JSON answer gives as unplaced," + cause
+	// No row need be marked, since the doubt may lie in what the rows leave out.
+	const estimate = "the answer is an estimate, in the rows that say so or in energy that no row has; /v1/breaks lists any breaks to settle"
 	i := slices.IndexFunc(a.Figures.Totals, func(f query.Figure) bool { return f.Name == "unplaced" })
-	header[name] = slices.DeleteFunc(header[name], func(warning string) bool { return strings.HasSuffix(warning, cause) })
-	switch totals := a.Figures.TotalValues; {
-	case i < 0:
-	case totals == nil:
+	header[name] = slices.DeleteFunc(header[name], func(warning string) bool { return strings.HasSuffix(warning, cause) || warning == estimate })
+	if i < 0 {
+		return
+	}
+	totals := a.Figures.TotalValues
+	if totals == nil {
 		header.Add(name, unknown)
-	case totals[i] != point.Zero:
+		return
+	}
+	if totals[i] != point.Zero {
 		header.Add(name, fmt.Sprintf("the rows leave out %v of energy,%s", totals[i].Float(), cause))
-	case totals[slices.IndexFunc(a.Figures.Totals, func(f query.Figure) bool { return f.Name == "estimated" })] != point.Zero:
-		header.Add(name, "the answer is an estimate, and may leave out energy"+cause)
+	}
+	if totals[slices.IndexFunc(a.Figures.Totals, func(f query.Figure) bool { return f.Name == "estimated" })] != point.Zero {
+		header.Add(name, estimate)
 	}
 }
 
