@@ -25,7 +25,8 @@ func TestExpiredDataGoesFromAVersionedBucketOrStatusSaysWhatKeepsIt(t *testing.T
 	versions := func() (found []minio.ObjectInfo) {
 		for v := range server.Client.ListObjectsIter(t.Context(), "cold", minio.ListObjectsOptions{Recursive: true, WithVersions: true}) {
 			r.must(v.Err)
-			if !strings.HasPrefix(v.Key, "wattshed-cluster-") && v.Key != "wattshed-claim" && !strings.HasPrefix(v.Key, "wattshed-scheme-") {
+			liveOrder := strings.HasPrefix(v.Key, "wattshed-orders-") && v.IsLatest
+			if !liveOrder && !strings.HasPrefix(v.Key, "wattshed-cluster-") && v.Key != "wattshed-claim" && !strings.HasPrefix(v.Key, "wattshed-scheme-") {
 				found = append(found, v)
 			}
 		}

@@ -26,6 +26,8 @@ type Record struct {
 	Foreign bool      `json:",omitempty"`
 	Tables  Tables    `json:",omitzero"`
 	Dropped []Dropped `json:",omitempty"`
+	// DroppedEdits are the numbers of the imports and replaces that an operator has dropped.
+	DroppedEdits []uint64 `json:",omitempty"`
 }
 
 // Tables has the latest versions of the labels and of the exchanges. The two share one series.

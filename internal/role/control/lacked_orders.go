@@ -77,6 +77,9 @@ func (d *draft) carryOut(lacked []cluster.Order, choice cluster.OrderChoice) err
 			spent = max(spent, o.Edit.Number)
 		}
 		if !slices.Contains(choice.Take, o.Name()) {
+			if storesValues := o.Edit != nil && o.Edit.Kind != cluster.EditDelete; storesValues && d.view.Format >= cluster.FormatOrders {
+				d.Record.DroppedEdits = append(slices.Clip(d.Record.DroppedEdits), o.Edit.Number)
+			}
 			continue
 		}
 		if o.Edit != nil {

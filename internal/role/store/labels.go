@@ -95,7 +95,10 @@ func (l labelLeader) machine() (*machine, error) {
 	if m.recovery.Searching(m.Catalog()) {
 		return nil, rpc.Errorf(rpc.Unavailable, "group %d is still searching the cold store", l.replica.Group)
 	}
-	return m, doubtOfReads(m)
+	if err := doubtOfReads(m); err != nil {
+		return nil, err
+	}
+	return m, m.markLostTables()
 }
 
 func (l labelLeader) Catalog() (*catalog.Catalog, error) {

@@ -6,6 +6,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/cold"
+	"github.com/veltra-grid/wattshed/internal/storage/labels"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
@@ -44,12 +46,25 @@ func (s *Store) sayFarewell(req cluster.RecordRequest) {
 	}
 }
 
-// keepTables tells control of the labels and exchanges that it has not heard of, so that their loss with the group would be noticed.
+// keepTables compares the group's labels and exchanges with the versions that control knows of, and brings either side up to date.
 func (m *machine) keepTables() (more bool, _ error) {
 	view, c := m.store.agent.View(), m.Catalog()
-	tables := cluster.Tables{Labels: catalog.TableOf(c, false).LabelVersion, Exchanges: catalog.TableOf(c, true).LabelVersion}
-	if !m.Leading() || !view.RecordsOrders() || view.Record.Tables.With(tables) == view.Record.Tables {
+	if m.replica.Group != labels.Group || !m.Leading() || !view.RecordsOrders() || m.recovery.Searching(c) {
 		return false, nil
 	}
+	tables := cluster.Tables{Labels: catalog.TableOf(c, false).LabelVersion, Exchanges: catalog.TableOf(c, true).LabelVersion}
+	if err := m.markLostTables(); err != nil || view.Record.Tables.With(tables) == view.Record.Tables {
+		return false, err
+	}
 	return false, m.store.agent.RecordTables(tables)
+}
+
+// markLostTables commits that the group lacks a table, as after it was rebuilt or its disks went back. Control hears only of committed
+// versions, so the edit does nothing if the leader merely lags.
+func (m *machine) markLostTables() (err error) {
+	_, folder := m.ID()
+	if edit, found := cold.LostTables(folder, m.Catalog(), m.store.agent.View().Record.Tables); found {
+		_, err = m.engine.Editor().Propose(edit)
+	}
+	return err
 }

@@ -13,29 +13,50 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/labels"
 )
 
+func (t *trial) labelA(via *host, feeder string) {
+	t.insist(via, "labelling", func() error {
+		header, _ := labels.ParseHeader([]string{"meter", "feeder"})
+		job := labelling.NewImport(via.node.Agent, t.Rand(), "", &header)
+		defer job.Close()
+		t.check("a row", job.Add([]string{"a", feeder}, 0))
+		_, err := job.Commit(true)
+		return err
+	})
+}
+
+func (t *trial) listLabels(via *host) error {
+	return t.ask(via, func() error { _, err := labelling.List(via.node.Agent, point.Selector{}, 1); return err })
+}
+
+func TestOlderLabelsAreRefusedOnceARolledBackImportIsTaken(test *testing.T) {
+	play(test, controlOnStores(3, 1), func(t *trial) {
+		router := t.with(cluster.Router)[0]
+		t.labelA(router, "old")
+		t.Sleep(5 * time.Second)
+		putBack := t.copyDisks()
+		t.labelA(router, "new")
+		t.Sleep(5 * time.Second)
+		putBack()
+		t.giveUp(router)
+		t.requireProblem("cold_damaged", "labels import --replace")
+		if t.listLabels(router) == nil {
+			test.Error("the older labels are listed")
+		}
+		t.labelA(router, "again")
+		t.check("the new labels", t.listLabels(router))
+	})
+}
+
 func TestLabelsThatOnlyControlRemembersAreRefused(test *testing.T) {
 	for _, olderSurvives := range []bool{false, true} {
 		play(test, controlApart(3), func(t *trial) {
 			router := t.with(cluster.Router)[0]
-			relabel := func(feeder string) {
-				t.insist(router, "labelling", func() error {
-					header, _ := labels.ParseHeader([]string{"meter", "feeder"})
-					job := labelling.NewImport(router.node.Agent, t.Rand(), "", &header)
-					defer job.Close()
-					t.check("a row", job.Add([]string{"a", feeder}, 0))
-					_, err := job.Commit(true)
-					return err
-				})
-			}
-			list := func() error {
-				return t.ask(router, func() error { _, err := labelling.List(router.node.Agent, point.Selector{}, 1); return err })
-			}
 			if olderSurvives {
-				relabel("old")
+				t.labelA(router, "old")
 			}
 			t.Sleep(5 * time.Second)
 			image := contentsOf(t.cold.Objects)
-			relabel("new")
+			t.labelA(router, "new")
 			for _, h := range t.with(cluster.Store) {
 				h.machine.CutPower()
 				h.machine.Disk.Wipe()
@@ -44,11 +65,11 @@ func TestLabelsThatOnlyControlRemembersAreRefused(test *testing.T) {
 			t.Sleep(20 * time.Second)
 			t.check("the recovery", t.askRecovery(router, labels.Group))
 			t.Sleep(30 * time.Second)
-			if err := list(); err == nil || strings.Contains(err.Error(), "searching") {
+			if err := t.listLabels(router); err == nil || strings.Contains(err.Error(), "searching") {
 				t.Fail(fmt.Errorf("a listing gets %w; an older version survives: %v", err, olderSurvives))
 			}
-			relabel("again")
-			t.check("the new labels", list())
+			t.labelA(router, "again")
+			t.check("the new labels", t.listLabels(router))
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/importer"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/sim"
@@ -231,6 +233,35 @@ func TestARebuiltGroupResumesNoManifestWithADroppedDelete(test *testing.T) {
 			test.Errorf("%d values are read, and a loss is declared: %v", values, declared)
 		}
 	})
+}
+
+func TestSalvageCarriesOutAReplaceOnlyIfItWasTaken(test *testing.T) {
+	for _, c := range []struct{ bucket, drops bool }{{true, false}, {true, true}, {false, true}} {
+		play(test, controlOnStores(3, 2), func(t *trial) {
+			at := t.Now()
+			t.writeKept(t.with(cluster.Router)[0], "load", at)
+			t.dropsOrder = func(cluster.LackedOrder) bool { return c.drops }
+			router, lost := t.recoverControlFromBefore(func(via *host) {
+				piece := importer.PieceID{Edit: t.beginEdit(via, cluster.EditReplace, "correction"), Piece: 1}
+				t.importPiece(via, piece, bytes.Replace(keptLine(via, "load", at), []byte("=1 "), []byte("=2 "), 1))
+			})
+			t.bringBack(router, lost)
+			t.Sleep(time.Minute)
+			t.insist(router, "reading", func() error {
+				var loads []float64
+				answer, err := router.reader.Readings(context.Background(), query.Query{Selector: point.Selector{Meters: []string{"kept"}, From: at, To: at + 1}})
+				_, err = rowsOf(answer, err, func(rows *query.Rows, i int) { loads = append(loads, rows.Values[loadField][i].Float()) })
+				if err == nil && (len(loads) != 1 || c.drops != (loads[0] == 1)) {
+					test.Errorf("%+v: the loads are %v", c, loads)
+				}
+				return err
+			})
+		}, func(s *cluster.Settings) {
+			if !c.bucket {
+				s.ColdURL = ""
+			}
+		})
+	}
 }
 
 func TestTwoRecoveriesFromOneViewGiveOutDifferentNumbers(test *testing.T) {

@@ -229,6 +229,8 @@ func (c *Catalog) change(e *Edit, floor int64) error {
 		return c.bringHome(e)
 	case Relabel:
 		return relabel(c, e)
+	case LoseTables:
+		c.takeTables(e)
 	case Expire:
 		c.expire(e.To)
 	case Damaged, Sound:
@@ -457,7 +459,6 @@ func (c *Catalog) resume(e *Edit, floor int64) error {
 	c.Receipt.Site, c.Receipt.Moves, c.Receipt.Announced = lost.Receipt.Site, lost.Receipt.Moves, lost.Receipt.Announced
 	c.Segments, c.Merging, c.RetainedFrom, c.Inherited = lost.Segments, lost.Merging, lost.RetainedFrom, lost.Inherited
 	c.Labels = lost.Labels
-	c.takeTables(e)
 	if c.Format >= cluster.FormatUpgradeBound {
 		c.ColdAtUpgrade = max(c.ColdAtUpgrade, lost.OlderBelow())
 	}

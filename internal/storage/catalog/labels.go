@@ -12,6 +12,8 @@ import (
 const (
 	// Relabel makes Segment the file of the labels or of the exchanges. The two share one series of versions, and it must be the next.
 	Relabel Kind = "relabel"
+	// LoseTables gives the group a damaged Segment or Exchanges, of a version that control knows of and the group lacks.
+	LoseTables Kind = "lose_tables"
 	// Labelling is the task that uploads such a file.
 	Labelling Task = "label"
 	// LabelsUntil is the To of such a file, which never expires.
@@ -73,7 +75,7 @@ func relabel(c *Catalog, e *Edit) error {
 	return nil
 }
 
-// takeTables adds the files of labels and exchanges that an edit of the kind Resume brings, if they are later than the catalog's.
+// takeTables adds the files of labels and exchanges that an edit brings, if they are later than the catalog's.
 func (c *Catalog) takeTables(e *Edit) {
 	for _, file := range []*Segment{e.Segment, e.Exchanges} {
 		if file != nil && file.LabelVersion > TableOf(c, file.Exchanges).LabelVersion && c.Format >= cluster.Format4 {

@@ -1,7 +1,6 @@
 package cold
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -111,33 +110,29 @@ func (k *Keeper) resumeLabels(edit *catalog.Edit, survived catalog.Stamp, foundM
 }
 
 // missingTable returns a damaged file of labels or of exchanges that names no object.
-func (k *Keeper) missingTable(exchanges bool, version uint64) segment {
+func missingTable(folder string, c *catalog.Catalog, exchanges bool, version uint64) segment {
 	file := segment{To: catalog.LabelsUntil, LabelVersion: version, Exchanges: exchanges, Damaged: true}
 	var stamp catalog.Stamp
 	if exchanges {
 		stamp.Writer = 1
 	} else {
-		file.Facts = k.catalog.Format >= cluster.FormatFacts // It may have had some.
+		file.Facts = c.Format >= cluster.FormatFacts // It may have had some.
 	}
-	file.Name = objstore.SegmentName(k.folder, stamp, catalog.LabelsUntil)
+	file.Name = objstore.SegmentName(folder, stamp, catalog.LabelsUntil)
 	return file
 }
 
-// markLostTables gives the edit of a rebuilt group a missing file for each table of which control knows a later version.
-func (k *Keeper) markLostTables(edit *catalog.Edit, known cluster.Tables) {
-	mark := func(given **segment, exchanges bool, version uint64) {
-		found := catalog.TableOf(cmp.Or(edit.Lost, k.catalog), exchanges).LabelVersion
-		if *given != nil {
-			found = max(found, (*given).LabelVersion)
+// LostTables returns the edit that marks as missing each table of which control knows a later version than a catalog has. It reports
+// false if there is none.
+func LostTables(folder string, c *catalog.Catalog, known cluster.Tables) (edit catalog.Edit, found bool) {
+	missing := func(exchanges bool, version uint64) *segment {
+		if catalog.TableOf(c, exchanges).LabelVersion >= version {
+			return nil
 		}
-		if found < version {
-			*given = new(k.missingTable(exchanges, version))
-		}
+		return new(missingTable(folder, c, exchanges, version))
 	}
-	if k.folder == objstore.Folder(k.clusterID, uint32(labels.Group)) {
-		mark(&edit.Segment, false, known.Labels)
-		mark(&edit.Exchanges, true, known.Exchanges)
-	}
+	edit = catalog.Edit{Kind: catalog.LoseTables, Segment: missing(false, known.Labels), Exchanges: missing(true, known.Exchanges)}
+	return edit, edit.Segment != nil || edit.Exchanges != nil
 }
 
 // lostTable serves a rebuilt group that finds no manifest later than its own catalog. If it has no labels, or no exchanges, but the lost
@@ -146,7 +141,7 @@ func (k *Keeper) lostTable(survived catalog.Stamp, exchanges bool) (lost *segmen
 	if k.folder != objstore.Folder(k.clusterID, uint32(labels.Group)) || catalog.TableOf(k.catalog, exchanges).Name != "" {
 		return nil, nil
 	}
-	file, suffix := k.missingTable(exchanges, 1), objstore.LabelsSuffix
+	file, suffix := missingTable(k.folder, k.catalog, exchanges, 1), objstore.LabelsSuffix
 	if exchanges {
 		suffix = objstore.ExchangesSuffix
 	}

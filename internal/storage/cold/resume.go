@@ -50,7 +50,6 @@ func (k *Keeper) resume() error {
 			return err
 		}
 	}
-	k.markLostTables(&edit, record.Tables)
 	if p := portraits[resumed]; p != nil && k.tier.Bequeath != nil {
 		if edit.Strays, err = k.tier.Bequeath(k.folder, resumed, p); err != nil {
 			return catalog.ErrOvertaken // Control is busy just after a recovery, and the chore must not rest for that.

@@ -337,6 +337,17 @@ func erasuresOf(edits *cluster.Edits) (all catalog.Erasures) {
 // offer sends a point, which the copy had under some partition, to the group that owns it. One that has been erased is not lost,
 // whatever has become of its time.
 func (v *salvager) offer(partition uint32, meter []byte, stamp int64, values []point.Value, version point.Version) error {
+	view := v.agent.View()
+	switch edit := version.Edit(); {
+	case edit > view.Edits.Last && view.OrdersInDoubt():
+		return errUnsure // An operator has yet to take or drop that edit.
+	case !slices.Contains(view.Record.DroppedEdits, edit):
+	case version.Replaces():
+		// The copy may have no other trace of the point. With no rank, the value replaces none, and is disputed if the group has another.
+		version = point.Version{}
+	default:
+		return nil
+	}
 	if v.erasures.Of(meter).Hide(stamp, version.Rank()) {
 		return nil
 	}
@@ -346,7 +357,6 @@ func (v *salvager) offer(partition uint32, meter []byte, stamp int64, values []p
 			return nil
 		}
 	}
-	view := v.agent.View()
 	// The point is placed afresh, since a copy that was cut off may have missed a scheme.
 	p := view.Timeline.Place(meter, stamp)
 	if p != nil && stamp >= view.Sure(p) {
