@@ -4,23 +4,25 @@
 Promise: `recover` carries out no order unless you take it, and none turns up later. With TRIGGER=0 the replace is taken, and its value is owed.
 """
 from rig import *
-from _recovery import recover_without
+from _recovery import asked, recover_without
 
 
 def case() -> tuple[bool, str]:
-    c, at = Cluster(flags="--late-window 4s"), now() - 3000 * S
+    c, at = Cluster(routers=2, flags="--late-window 4s"), now() - 3000 * S
     s1, s2, s3 = c.stores
     assert soon(lambda: c.send(f"r,meter=a00 load=1 {at}\n")[0] == 204, 20)
     time.sleep(3)
-    s1.kill()
+    old_router, new_router = c.routers
+    s1.kill(), new_router.kill()
     time.sleep(2)
     code, out = c.cli("import --replace --yes -", stdin=f"r,meter=a00 load=2 {at}\n")
     assert code == 0, out
-    s2.kill(), s3.kill()
-    s1.start()
+    s2.kill(), s3.kill(), old_router.kill()
+    s1.start(), new_router.start()
+    c.r = new_router
     time.sleep(3)
     recovered, out = recover_without(c, "s2,s3", orders="drop" if TRIGGER else "take")
-    assert recovered, out
+    assert recovered and asked(out), out
     s2.start(), s3.start()
 
     def values() -> list[float]:

@@ -236,9 +236,12 @@ func TestARebuiltGroupResumesNoManifestWithADroppedDelete(test *testing.T) {
 }
 
 func TestSalvageCarriesOutAReplaceOnlyIfItWasTaken(test *testing.T) {
-	for _, c := range []struct{ bucket, drops bool }{{true, false}, {true, true}, {false, true}} {
+	for _, c := range []struct {
+		bucket, drops bool
+		age           time.Duration
+	}{{true, false, 0}, {true, true, 0}, {true, true, time.Hour}, {false, true, 0}} {
 		play(test, controlOnStores(3, 2), func(t *trial) {
-			at := t.Now()
+			at := t.Now() - int64(c.age)
 			t.writeKept(t.with(cluster.Router)[0], "load", at)
 			t.dropsOrder = func(cluster.LackedOrder) bool { return c.drops }
 			router, lost := t.recoverControlFromBefore(func(via *host) {
