@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """`recover` gives up nodes that work on beyond a cut, where they cannot reach the cold store. Both sides must call their answers unverified.
 
-Every point must be served with no doubt when the cut has healed.
+Every point must be served with no doubt when the cut has healed, but for those that got a value on each side, which are disputed.
 With TRIGGER=0 the cut heals and nobody recovers, so no answer may have a doubt.
 """
 from _proof import *
@@ -28,10 +28,12 @@ def case() -> tuple[bool, str]:
     assert soon(lambda: c.write(r2)[1] == 204, 20), "the far side takes no write"
     end = now()
     during = [doubts(c, end, r) for r in (c.routers if TRIGGER else [r2])]
+    clash = TRIGGER and [send(c, end, 111, r2), send(c, end, 222, r1)] == [204, 204]
     heal()
     whole = soon(lambda: missing(c, end) == 0 and doubts(c, end, r1) == set(), 60)
-    held = all(kinds == ({"unverified"} if TRIGGER else set()) for kinds in during) and whole
-    return held, f"the doubts were {during}; all is served in the end: {whole}"
+    disputed = soon(lambda: doubts(c, end + 1, r1) == {"disputed"}, 30 * TRIGGER)
+    held = disputed == clash == TRIGGER and all(kinds == ({"unverified"} if TRIGGER else set()) for kinds in during) and whole
+    return held, f"the doubts were {during}; all is served in the end: {whole}; two values were taken: {clash}, and are disputed: {disputed}"
 
 
 run(case)
