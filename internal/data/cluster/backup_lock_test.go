@@ -22,3 +22,28 @@ func TestABackupIsSpoiltUnlessThisControlListsItOrBeforeFormat5ByALaterDelete(t 
 		}
 	}
 }
+
+func TestBeforeFormat5ABackupIsSpoiltByALaterOrder(t *testing.T) {
+	order := func(revision uint64) Receipt { return Receipt{Revision: revision, Answer: []byte("{}")} }
+	many := make([]Receipt, KeptReceipts)
+	for i := range many {
+		many[i].Revision = 20 + uint64(i)
+	}
+	id := (&View{Format: Format4, Revision: 10}).BackupID("b")
+	for name, c := range map[string]struct {
+		id       string
+		receipts []Receipt
+		spoilt   bool
+	}{
+		"an earlier order":           {id, []Receipt{order(10)}, false},
+		"an order meanwhile":         {id, []Receipt{order(10), order(11)}, true},
+		"only tickets became stale":  {id, []Receipt{{Revision: 11}}, false},
+		"receipts have been dropped": {id, many, true},
+		"an older router began it":   {"b", []Receipt{order(10)}, false},
+	} {
+		view := View{Format: Format4, Orders: Orders{Receipts: c.receipts}}
+		if got := view.Spoils(&BackupRequest{ID: c.id}); got != c.spoilt {
+			t.Errorf("%s: spoilt is %t", name, got)
+		}
+	}
+}

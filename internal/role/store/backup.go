@@ -129,7 +129,8 @@ func (m *machine) backUp(request cluster.BackupRequest) *backupWork {
 		all.latest = slices.DeleteFunc(all.latest, func(other *backupWork) bool { return other == b || rival(other) })
 		b = &backupWork{running: true}
 		b.Request, b.GroupID, b.Group, b.Editor, b.Scheduler = request, m.replica.Group, m, m.engine.Editor(), m.store.host.Scheduler
-		b.Own, b.Snapshot, b.Portrait, b.Stopped = m.store.tier.Store, m.trustedSnapshot, m.freshPortrait, func() error { return m.backupStopped(b) }
+		b.Own, b.Snapshot, b.Stopped = m.store.tier.Store, m.trustedSnapshot, func() error { return m.backupStopped(b) }
+		b.Portrait = func() (*cluster.Portrait, error) { return m.unspoiltPortrait(&request) }
 		b.Unspoilt = func() error { return m.checkUnspoilt(&request) }
 		if i := slices.IndexFunc(all.latest, func(other *backupWork) bool { return !other.running }); i >= 0 && len(all.latest) >= backupsKept {
 			all.latest = slices.Delete(all.latest, i, i+1)
@@ -209,10 +210,14 @@ func (m *machine) checkUnspoilt(request *cluster.BackupRequest) error {
 	return err
 }
 
-func (m *machine) freshPortrait() (*cluster.Portrait, error) {
+// unspoiltPortrait keeps a spoilt backup from getting this group's manifest. A restore would take one that has them all, even with no record.
+func (m *machine) unspoiltPortrait(request *cluster.BackupRequest) (*cluster.Portrait, error) {
 	view, err := m.store.agent.Fresh(commitTimeout)
 	if err != nil {
 		return nil, err
+	}
+	if view.Spoils(request) {
+		return nil, member.ErrSpoilt
 	}
 	return view.Portrait(), nil
 }

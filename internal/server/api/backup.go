@@ -72,7 +72,7 @@ func (s backups) advance(r *http.Request) (any, error) {
 		if view, err = admin.BeginBackup(b.ID, catalogTimeout); err != nil {
 			return nil, err
 		}
-		b.Began, b.Groups = view.Clock.Now(), liveGroups(view)
+		b.ID, b.Began, b.Groups = view.BackupID(b.ID), view.Clock.Now(), liveGroups(view)
 		b.Pending = slices.Clone(b.Groups)
 	case len(b.Groups) == 0 || slices.ContainsFunc(slices.Concat(b.Groups, b.Pending), func(g timeline.GroupID) bool { return !slices.Contains(liveGroups(view), g) }):
 		return nil, rpc.Errorf(rpc.Invalid, "the cluster has no such group of stores")

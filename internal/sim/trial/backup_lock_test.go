@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -69,28 +70,56 @@ func TestAnOrderThatDestroysDataWaitsForABackup(t *testing.T) {
 	}
 }
 
-// The rounds here go straight to the groups, as those of a router that was paused after it had asked control.
+// advanceUnasked makes rounds that go straight to the groups, as those of a router that was paused after it had asked control.
+// Unless mayClose is set, the requests for the record are lost.
+func (s *saver) advanceUnasked(run *backup.Run, mayClose bool) {
+	h := s.hosts[0]
+	for range 50 {
+		s.must(s.ask(h, func() error {
+			run.Advance(h.process, func(group timeline.GroupID, request []byte) ([]byte, error) {
+				if !mayClose && bytes.Contains(request, []byte(`"parts"`)) {
+					return nil, errors.New("the request is lost")
+				}
+				return h.node.Agent.CallGroup(group, rpc.KindBackup, time.Second, request)
+			})
+			return nil
+		}))
+	}
+}
+
 func TestABackupThatAnOrderHasSpoiltGetsNoRecord(t *testing.T) {
 	for _, order := range destroyingOrders {
 		t.Run(order.name, func(t *testing.T) {
 			inSaver(t, time.Hour, func(s *saver) {
 				s.writeFor(1)
 				run, release := s.beginHeldBackup()
-				s.run("outwaiting the lock", order.give)
 				release()
-				h := s.hosts[0]
-				for range 50 {
-					s.must(s.ask(h, func() error {
-						run.Advance(h.process, func(group timeline.GroupID, request []byte) ([]byte, error) {
-							return h.node.Agent.CallGroup(group, rpc.KindBackup, time.Second, request)
-						})
-						return nil
-					}))
-				}
+				s.advanceUnasked(run, false)
+				s.run("outwaiting the lock", order.give)
+				s.advanceUnasked(run, true)
 				records := named(s.vault, "/backup-")
 				s.require(len(run.Parts) == len(run.Groups) && !run.Recorded && len(records) == 0, "the backup is %+v, with the records %v", run, records)
+				h := s.hosts[0]
 				err := s.ask(h, func() error { return s.advanceBackup(h, run, 0) })
 				s.require(errors.Is(err, member.ErrSpoilt), "its next round got %v", err)
+			})
+		})
+	}
+}
+
+func TestARestoreTakesNoBackupWhoseSnapshotCameAfterSuchAnOrder(t *testing.T) {
+	for _, order := range destroyingOrders {
+		t.Run(order.name, func(t *testing.T) {
+			inSaver(t, time.Hour, func(s *saver) {
+				s.writeFor(1)
+				earlier := s.backUp(0)
+				s.writeFor(2)
+				run, release := s.beginHeldBackup()
+				s.run("outwaiting the lock", order.give)
+				release()
+				s.advanceUnasked(run, true)
+				until := s.plan(s.buckets[backupURL]).Until
+				s.require(!run.Recorded && until == earlier.Began, "a restore takes the backup of %d, and the spoilt one is %+v", until, run)
 			})
 		})
 	}

@@ -5,6 +5,9 @@ var askingBugs = []bug{
 	{"a backup gets its record without control's word", directed(trialFolder, "TestABackupThatAnOrderHasSpoiltGetsNoRecord"), []edit{
 		{"role/store/backup.go", "err == nil && view.Spoils(request)", "err == nil && view.Spoils(request) && false"},
 	}},
+	{"a spoilt backup gets its last manifest", directed(trialFolder, "TestARestoreTakesNoBackupWhoseSnapshotCameAfterSuchAnOrder"), []edit{
+		{"role/store/backup.go", "if view.Spoils(request) {", "if view.Spoils(request) && false {"},
+	}},
 	{"an order leaves a backup listed", directed(trialFolder, "TestABackupThatIsCalledWholeHasWhatOrdersDestroyedMeanwhile"), []edit{
 		{"role/control/backups.go", "if deletes || shortens {", "if deletes && shortens {"},
 	}},
