@@ -15,6 +15,11 @@ A group takes its snapshot once it has copied most files, which can take days. A
 | **A list of backups in the view, which such an order strikes** | Chosen. The record needs a fresh view that still lists the backup, so the lock may lapse |
 
 Striking happens where any draft is committed, so an order that takes effect by another way, as in a recovery, spoils no backup unseen. A new leader cannot tell a dead backup from a slow one, and gives a 503 for up to 20 s.
+**Found later, by reading.** Withholding the record was not enough, since a restore takes a backup that has all its manifests. So a group now asks before its manifest too, with the view that it fetches anyway.
+
+At format 4 control lists nothing. Refusing a shorter retention until format 5 would leave a full bucket with no cure, and an older leader would not refuse. Comparing the retentions at the end misses one that was put back.
+So the backup's id bears the revision at its start, and the receipt of any later order fails it. Older routers refuse a new key, which is why it is in the id. The cost is that a new token fails such a backup too.
+
 Abandoning is a call of its own, which names the backup. As a parameter it would have had to go into each order that destroys data.
 
 ## A repeat of a request with no ticket

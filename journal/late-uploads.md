@@ -23,6 +23,6 @@ Settling only adds empty objects. Overwriting there would let a drill on copied 
 
 **Cost.** Blanks stay until their time expires: one or two for each file that a change of leader cuts short, and two for each unanswered attempt. `cold-store` synced its folders under one lock for a conditional upload, which would have put all uploads in a queue; it now syncs outside it. The wait, the epochs of `cold-store` and the search for stragglers went.
 
-**What remains.** A proxy that delivers a request again after it has passed on the service's answer looks like a new sender. So does an upload of a drill or a lost history. The next whole sweep removes either. A copy of the bucket must keep its empty objects.
+**What remains.** A proxy that delivers a request again after it has passed on the service's answer looks like a new sender. The next whole sweep removes that. Blanking every dead object would close it, but would keep a name in each listing for every object that was ever merged. A drill or a lost history uploads under names of its own, which sweeps keep until they expire. Both have a script in `test/known`. A copy of the bucket must keep its empty objects.
 
 **Deletions that arrive late** have no such condition in S3. So the manual has a copy put back under a new prefix, which no old request names. In place, reads of what was deleted fail.
