@@ -34,7 +34,9 @@ def case() -> tuple[bool, str]:
         assert code == 0, out
     backup.send_signal(signal.SIGCONT)
     ordered.set()
-    first, said = backup.wait(60), open(DIR + "/backup.log").read()
+    first = backup.wait(60)
+    with open(DIR + "/backup.log") as log:
+        said = log.read()
     second = spawn(command, DIR + "/second.log").wait(60)
     return (first, "a shorter retention" in said, second) == (int(TRIGGER), TRIGGER, 0), f"the backups end with {first} and {second}: {said}"
 
