@@ -17,10 +17,10 @@ func (s *saver) requireDeclared(at int64) {
 	}
 }
 
-// restoredWithout restores the cluster from a cold store that took nothing while unseen ran. The loss that this declares stands.
+// restoredWithout restores the cluster from a cold store that took only the record of orders while unseen ran. The loss that this declares stands.
 func (s *saver) restoredWithout(unseen func()) *saver {
 	own := guard(s.cold)
-	own.refuses = func(string) bool { return true }
+	own.refuses = func(name string) bool { return !strings.HasPrefix(name, "wattshed-orders-") }
 	unseen()
 	target, _ := s.restored(s.cold, func(target *saver) { target.keepsCutOffs, own.refuses = true, func(string) bool { return false } })
 	return target
