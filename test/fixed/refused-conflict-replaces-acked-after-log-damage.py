@@ -15,17 +15,17 @@ from rig import *
 N = 2000
 
 
-def log_ends(store):
+def log_ends(store: Node) -> dict[str, int]:
     return {f: len(open(f, "rb").read().rstrip(b"\0")) for f in glob.glob(store.dir + "/wal/*.log")}
 
 
-def middle_of_growth(before, after):
+def middle_of_growth(before: dict[str, int], after: dict[str, int]) -> tuple[str, int]:
     file = max(after, key=lambda f: after[f] - before.get(f, 0))
     assert after[file] - before.get(file, 0) > N, (before, after)
     return file, (before.get(file, 0) + after[file]) // 2
 
 
-def case():
+def case() -> tuple[bool, str]:
     c = Cluster(stores=3, apart=True, flags="--autopilot=false --late-window 5m")
     assert soon(lambda: c.write()[1] == 204, 30)
     # A checkpoint would make the damage harmless, so all of this follows one directly.
@@ -36,7 +36,7 @@ def case():
     # The first write may fall in the range that is read, if the checkpoint came soon after it.
     owed = {at: 1 for meter, at in c.acked if meter == "a00" and began - 4 * S <= at <= began - S}
 
-    def batch(number, low):
+    def batch(number: int, low: int) -> tuple[tuple[int, dict], list[tuple[str, int]]]:
         """Sends a meter's points, and returns the answer and the middle of what that added to each log."""
         before = [log_ends(s) for s in c.stores]
         points = {began - number * S - i: low + random.random() for i in range(N)}
@@ -67,7 +67,7 @@ def case():
     for s in c.stores:
         s.start()
 
-    def shown():
+    def shown() -> tuple[list[tuple[int, float]], bool | None]:
         a = c.get("/v1/readings", meter="a00", from_=began - 4 * S, to=began - S + 1)[1]
         return [(r["time"], r["voltage"]) for r in a.get("rows", [])], a.get("complete")
 
