@@ -289,6 +289,7 @@ func TestADeposedLeadersSweepSparesAnUploadInProgress(t *testing.T) {
 		if _, deposed := newLeader(r); call == "commit" && r.Applied.Intent(catalog.Uploading) != nil {
 			swept++
 			deposed.catalog, deposed.ages, deposed.tier.started = r.Applied, k.ages, -day
+			deposed.settings = k.settings
 			_, err = deposed.sweeper.sweepBy(r.Applied)
 		}
 		return err

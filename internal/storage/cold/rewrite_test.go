@@ -219,9 +219,11 @@ func TestSegmentsOfEarlierReleasesTakeEdits(t *testing.T) {
 		untile(r.Rig)
 		r.lead()
 		r.keeper.merger.rewriteDue = sched.Forever
+		r.assumeRepeats = true // Such summaries have no timestamps.
 		if tally := r.commit(maps.Clone(r.want), 0); len(tally.Refused) > 0 || slices.ContainsFunc(r.Applied.Segments, tiled) {
 			r.T.Fatalf("a repeat gave %+v", tally)
 		}
+		r.assumeRepeats = false
 		r.commit(grid(r.Rng, 2, 2, 0, -3), r.nextEdit())
 		r.erase("m0001", 0, coldtest.Origin+5*second)
 		r.MustRun(r.keeper, time.Second, time.Second)
