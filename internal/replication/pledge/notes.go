@@ -1,6 +1,7 @@
 package pledge
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -60,7 +61,15 @@ func (n *notes) add(req *cluster.FenceRequest) bool {
 	}
 	noted, done := new(atomic.Bool), rt.NewSignal()
 	rt.Go(func() {
-		b, err := n.put(view, req.Revision)
+		var b bucket.Bucket
+		err := sched.Parallel(rt, 2, 2, func(which int) (err error) {
+			if which == 0 {
+				b, err = n.put(view, req.Revision)
+			} else if req.AwaitNote {
+				err = n.putInFormer(view, req.Revision)
+			}
+			return err
+		})
 		noted.Store(err == nil)
 		if done.Notify(); err == nil {
 			n.dropBelow(b, view, req.Revision)
@@ -80,7 +89,21 @@ func (n *notes) put(view *cluster.View, revision uint64) (bucket.Bucket, error) 
 	return b, err
 }
 
-// markDepartures leaves a note in each bucket that the cluster moves away from. An old disk would look there, and miss the later notes.
+// putInFormer notes a fence where a disk from before the cluster's last move would look. A bucket that is silent may answer that disk
+// later, so only one that is no longer the cluster's needs no note.
+func (n *notes) putInFormer(view *cluster.View, revision uint64) error {
+	if view.FormerColdURL == "" {
+		return nil
+	}
+	before := *view
+	before.Settings.ColdURL, before.BucketNonce = view.FormerColdURL, 0
+	if _, err := n.put(&before, revision); !errors.Is(err, objstore.ErrWrongBucket) {
+		return err
+	}
+	return nil
+}
+
+// markDepartures leaves a note in each bucket that the cluster moves away from, for a disk that is older than the next move too.
 func (n *notes) markDepartures() {
 	for view := n.agent.Await(sched.Forever, (*cluster.View).Formed); ; {
 		before := view
