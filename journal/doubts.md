@@ -24,6 +24,9 @@ The last leaves one case: a member and the witnesses go back together, and the m
 
 The outcome of the check is in the group's log. In control's view it could not have been written while control is down, and in a note on each disk it would have needed its own gossip.
 
+**Found by** ruinous seed 3000400073 at `dd25cba0`. A page was admitted, and waited for the check. Control declared the loss meanwhile, which ended the doubt, and the router had not heard of it. So the answer had neither.
+A page is now admitted again once it has taken its doubts. For the same reason a check counts only for a leader whose view has the losses that it rested on. The model has no views, so it missed this.
+
 A plain restart of all nodes is blind too, and must show no doubt. So reads wait up to 3 s for nodes that are not known to be down. A restart with a dead store waits only if control has yet to miss it.
 
 ## Where do disputed values live?

@@ -21,8 +21,9 @@ def case() -> tuple[bool, str]:
     def send(value: int) -> int:
         return c.send("".join(f"r,meter={m} voltage={value} {at}\n" for m in METERS))[0]
 
+    before = end()
     assert send(111) == 204
-    holes = [end() - 200]
+    holes = list(range(before + 16, end() - 16, 64))  # all that was logged meanwhile, since another record may follow the write
     c.load(1)
     assert send(222) == 422
     holes += [end() - 100] * TRIGGER
@@ -39,7 +40,7 @@ def case() -> tuple[bool, str]:
     refused = sum(row.get("voltage") == 222 for row in answer["rows"])
     spans = [span for span in answer.get("lost", []) if span["from"] <= at < span["until"]]
     said = any(span.get("may_hold_refused") for span in spans) and "refused" in c.cli("recover --dry-run")[1]
-    return bool(spans) and (said if TRIGGER else not refused), f"a read has {refused} refused values, within {spans}"
+    return bool(spans) and (said if TRIGGER else not refused), f"a read has {refused} refused values, within {spans}; it has {len(answer['rows'])} rows"
 
 
 run(case)

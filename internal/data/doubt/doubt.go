@@ -31,6 +31,8 @@ type Check struct {
 	Leadership uint64 `json:",omitempty"`
 	// Unverified is the time that may lack points. It is empty if all have answered.
 	Unverified point.Span `json:",omitzero"`
+	// LossChangedAt is the group's. A known loss may stand for what a member had, so the check holds only for a leader that has heard as much.
+	LossChangedAt int64 `json:",omitempty"`
 }
 
 // Dispute is a point that a copy had, which may have been acknowledged, and which its group could not store.

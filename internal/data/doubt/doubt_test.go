@@ -35,7 +35,7 @@ func TestAChangeThatDoesNotFitChangesNothing(t *testing.T) {
 }
 
 func FuzzDecodeChange(f *testing.F) {
-	f.Add(Change{Check: &Check{8, point.Span{From: 1, To: 2}}, Add: []Dispute{disputeAt(1, point.Zero)}, Settle: []string{"a"}}.Encode())
+	f.Add(Change{Check: &Check{8, point.Span{From: 1, To: 2}, 3}, Add: []Dispute{disputeAt(1, point.Zero)}, Settle: []string{"a"}}.Encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		change, err := DecodeChange(encoded)
 		if err != nil {

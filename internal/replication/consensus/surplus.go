@@ -32,6 +32,9 @@ func (r *Replica) LacksNothingOf(node *cluster.Node, leadership uint64) (bool, e
 	return a.None && a.Revision <= h.group(r.Group).Revision, err
 }
 
+// LossChangedAt returns that of the group's record by which Admit goes.
+func (r *Replica) LossChangedAt() int64 { return r.host.view.Load().LossChangedAt(r.Group) }
+
 func (h *Host) serveSurplus(_ string, q surplusQuestion) (surplusAnswer, error) {
 	// With the roster, no replica is on its way to becoming a copy.
 	if !h.Started() || !h.roster.Acquire(1, tickInterval) {

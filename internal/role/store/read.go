@@ -11,6 +11,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+	"github.com/veltra-grid/wattshed/internal/replication/groupcall"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -99,8 +100,9 @@ func (s *Store) serveQuery(req *rpc.Request) {
 		req.Reply(nil, err)
 		return
 	}
+	_, lastAck, _, _ := groupcall.Open(req.Body) // leaderFor has checked it.
 	if r.Readable() {
-		s.admitPage(r, request, req.Reply)
+		s.admitPage(r, lastAck, request, req.Reply)
 		return
 	}
 	// An admitted page is soon called pending, which renews its router's patience. A group that is stuck must not do that.
@@ -109,18 +111,18 @@ func (s *Store) serveQuery(req *rpc.Request) {
 			req.Reply(nil, err)
 			return
 		}
-		s.admitPage(r, request, req.Reply)
+		s.admitPage(r, lastAck, request, req.Reply)
 	})
 }
 
-func (s *Store) admitPage(r *consensus.Replica, request []byte, reply func([]byte, error)) {
+func (s *Store) admitPage(r *consensus.Replica, lastAck cluster.LastAck, request []byte, reply func([]byte, error)) {
 	if call := s.pages.Admit(request, reply); call != nil {
-		s.rt.Go(func() { call.Finish(s.readPage(r, call)) })
+		s.rt.Go(func() { call.Finish(s.readPage(r, lastAck, call)) })
 	}
 }
 
 // readPage serves one page of a query. It fails as Unavailable only where another replica could do better.
-func (s *Store) readPage(r *consensus.Replica, call *query.Call) ([]byte, error) {
+func (s *Store) readPage(r *consensus.Replica, lastAck cluster.LastAck, call *query.Call) ([]byte, error) {
 	if m, ok := r.Machine().(*machine); ok {
 		m.awaitCheck()
 	}
@@ -136,6 +138,10 @@ func (s *Store) readPage(r *consensus.Replica, call *query.Call) ([]byte, error)
 		return nil, err
 	}
 	doubts := m.doubts.Load()
+	// While the page waited, a doubt may have given way to a known loss that its router has yet to hear of.
+	if err := r.Admit(lastAck, true); err != nil {
+		return nil, err
+	}
 	snap, err := m.snapshot()
 	if err != nil {
 		return nil, err

@@ -57,7 +57,11 @@ func (c *checker) lastAwaited() []string {
 }
 
 // unchecked returns where cold time ended when the first blind leadership began that a record does not cover, and whether there is one.
+// A record that rests on a loss which this node has not heard of covers none.
 func (m *machine) unchecked(record *doubt.Record) (from int64, found bool) {
+	if record.LossChangedAt > m.replica.LossChangedAt() {
+		return 0, true
+	}
 	for _, l := range slices.Backward(m.replica.Lineage()) {
 		if l.ID == record.Leadership {
 			break
@@ -109,6 +113,7 @@ func (m *machine) check() (more bool, _ error) {
 	awaited, patience := m.checker.progress(m, outcome.Leadership)
 	awaited, allAway := m.askMembers(awaited, outcome.Leadership)
 	m.checker.note(outcome.Leadership, awaited)
+	outcome.LossChangedAt = m.replica.LossChangedAt()
 	_, unlogged := m.unchecked(record)
 	switch {
 	case len(awaited) == 0:

@@ -19,6 +19,9 @@ var doubtBugs = []bug{
 	{"a checkpoint has no disputes", disputedWrite, []edit{
 		{"role/store/machine.go", ", Doubts: *f.doubts}", "}"},
 	}},
+	{"admit a page only before it waits", directed(trialFolder, "TestADoubtDoesNotGiveWayToALossThatTheReaderHasNotHeardOf"), []edit{
+		{"role/store/read.go", "r.Admit(lastAck, true); err != nil", "r.Admit(lastAck, true); false"},
+	}},
 	{"doubt a plain restart", directed(trialFolder, "TestNoDoubtShowsWhileAMemberRunsOnOrAllComeBack"), []edit{
 		{"role/store/read.go", "\t\tm.awaitCheck()\n", "_ = m\n"},
 	}},

@@ -217,6 +217,52 @@ func TestTwoOldDisksLeaveAWriteUnverifiedUntilTheThirdHasBroughtItBack(test *tes
 	})
 }
 
+// requireNotCertain fails the run if a read is complete and has no doubt.
+func (r *ruin) requireNotCertain(sel point.Selector) {
+	answer, err := r.writer.reader.Readings(context.Background(), query.Query{Selector: sel, Timeout: readTimeout})
+	if lost, err := rowsOf(answer, err, func(*query.Rows, int) {}); err == nil && len(lost)+len(answer.Doubts()) == 0 {
+		r.Fail(fmt.Errorf("lost: a read of %v has neither a loss nor a doubt", sel.Meters))
+	}
+}
+
+// The stores hear of the loss while a page waits for the check, and the router does not.
+func TestADoubtDoesNotGiveWayToALossThatTheReaderHasNotHeardOf(test *testing.T) {
+	for _, hears := range []time.Duration{800 * time.Millisecond, 1400 * time.Millisecond, 2000 * time.Millisecond, 2400 * time.Millisecond} {
+		stage(test, shortWindow, true, func(r *ruin) {
+			r.writeOnce()
+			r.cold.Failure = 1 // so that no manifest tells of the writes
+			var forgotten point.Span
+			whole := r.forgetLastWrite(func() {
+				forgotten.From = r.Now() + int64(time.Second)
+				r.writeFor(4*time.Second, 200*time.Millisecond)
+				forgotten.To = r.Now()
+			})
+			r.cold.Failure = 0
+			r.writer.process.Kill()
+			r.Sleep(2 * witnessTime)
+			r.writeFor(12*shortWindow, time.Second) // Salvage cannot add to cold time.
+			r.restart(r.stores[1:], 0)
+			whole.keptDown--
+			for !slices.ContainsFunc(r.stores, func(h *host) bool { return h.up() && h.node.Store.Stats().Leading > 0 }) {
+				r.Sleep(10 * time.Millisecond)
+			}
+			r.Go(func() {
+				r.Sleep(hears)
+				r.sever(r.with(cluster.Control), []*host{r.writer})
+			})
+			for range 40 {
+				for _, meter := range r.meters {
+					r.writer.spawn(func() {
+						r.requireNotCertain(point.Selector{Meters: []string{meter}, From: forgotten.From, To: forgotten.To})
+					})
+				}
+				r.Sleep(100 * time.Millisecond)
+			}
+			r.awaitSurvey("declaring the loss", func(missing, lost int) bool { return missing > 0 && lost > 0 })
+		})
+	}
+}
+
 func TestADoubtEndsWhenTheMissingStoreIsReplaced(test *testing.T) {
 	stage(test, salvageWindow, false, func(r *ruin) {
 		r.writeOnce()
