@@ -80,7 +80,7 @@ func (t *trial) doubts(router *host) (doubts []cluster.Doubt, err error) {
 
 // awaitDoubts waits until a read of everything has doubts of just some kinds, in order.
 func (t *trial) awaitDoubts(router *host, kinds ...cluster.DoubtKind) (doubts []cluster.Doubt) {
-	t.await(fmt.Sprint("having doubts of the kinds ", kinds), recoveryLimit, func() (err error) {
+	t.await(fmt.Sprintf("having doubts of the kinds %v", kinds), recoveryLimit, func() (err error) {
 		doubts, err = t.doubts(router)
 		var found []cluster.DoubtKind
 		for _, d := range doubts {
