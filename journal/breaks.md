@@ -66,3 +66,6 @@ What would remove the cost is not built: each block could list the meters that h
 - Any two opposite breaks within a day were first taken for a spell, which would mark the hours between two unrelated false zeros. Breaks that a short detour explains pair no further.
 - An exchange restarted the time for which a total had stood still, so a meter that updates hourly got a break at its next update. The test against true counts found it.
 - Registers were first refused until the cluster had format 5. The check of a rolling upgrade bills throughout, so both sides still speak the older form of note until then.
+- A step that catches up was flagged only as it was first judged, and was joined to others once booked. So a six-day range lost 13 of 173 kWh, where a false standstill crossed from the part that a store books to the part that the router does. Comparing narrow ranges with wide ones found it.
+- An exchange within a summary was taken for sound if the whole bucket and two hours allowed it, which billed a mistyped 5 kWh with no mark. It is now held against the largest step and the shortest gap.
+- `unplaced` took the range's share of a step, so both feeders of a switched meter had all of it. The oracle had the same mistake.

@@ -133,12 +133,12 @@ func (l *ledger) At(t int64) energy.Place {
 	return energy.Place{Span: point.Span{From: max(step.From, stay.From), To: min(step.To, stay.To)}, Sum: (*energy.Sum)(sum)}
 }
 
-// Unplaced implements energy.Rows. The part of a rise that lies within the range counts, if its meter is chosen for some of that.
-func (l *ledger) Unplaced(rise point.Span) (*energy.Sum, int64) {
-	if span, stay := l.roll.survey.span, l.roll.stayAfter(rise.From); stay != nil && stay.From < rise.To {
-		return &l.unplaced, min(rise.To, span.To) - max(rise.From, span.From)
+// Unplaced implements energy.Rows. A rise counts for the time in which its meter is chosen.
+func (l *ledger) Unplaced(rise point.Span) (sum *energy.Sum, part int64) {
+	for stay := l.roll.stayAfter(rise.From); stay != nil && stay.From < rise.To; stay = l.roll.stayAfter(stay.To) {
+		sum, part = &l.unplaced, part+min(rise.To, stay.To)-max(rise.From, stay.From)
 	}
-	return nil, 0
+	return sum, part
 }
 
 // energyBooks is a router's state while it gathers a report of energy.

@@ -158,6 +158,61 @@ func TestHoursOfFalseZerosAreMarkedInEveryRangeThoughTheirEndIsNoBreak(t *testin
 	}
 }
 
+// A store books the middle of a long range by itself, and leaves its ends to the router. The false zeros cross from one to the other.
+func TestALongRangeKeepsTheEnergyOfAFalseStandstillWhereverItLies(t *testing.T) {
+	const hours, perHour = 144, 60
+	for first := 13; first < hours-36; first += 12 {
+		points := readingsOf(longBegin, oneHour/perHour, seriesOf(hours*perHour+1, func(i int) float64 {
+			if first*perHour <= i && i < (first+23)*perHour {
+				return 0
+			}
+			return float64(1000+i) / 50
+		})...)
+		c := energyCluster(kindOf(t, "register"), alternating(t), points)
+		for _, coldBelow := range []int64{longBegin - oneDay, longBegin + 7*oneDay} {
+			coolBelow(c, coldBelow)
+			q := query.EnergyQuery{Grouping: query.Grouping{Step: time.Hour}}
+			q.From, q.To = longBegin, longBegin+hours*oneHour
+			rows, err := energyRows(t, c, q)
+			for hour := first; hour < first+23; hour++ {
+				if row := rows[longBegin+int64(hour)*oneHour]; math.Abs(row.value-1.2) > 1e-9 || !row.estimated {
+					t.Fatalf("with zeros from hour %d, hour %d gives %+v: %v", first, hour, row, err)
+				}
+			}
+		}
+	}
+}
+
+func TestAnExchangeThatASummaryHidesIsExactOrMarked(t *testing.T) {
+	points := readingsOf(longBegin, 15*second, seriesOf(400, func(i int) float64 { return float64(10_000+i) / 100 })...)
+	for _, c := range []struct {
+		kind   string
+		final  float64
+		marked bool
+	}{
+		{"register", 100.7, false}, {"register", 101.2, false}, {"register", 100.695, false},
+		{"register", 105.7, true}, {"register", 100.6, true}, {"net", 100.7, false}, {"net", 100.65, true},
+	} {
+		var tiers []energyRow
+		for _, coldBelow := range []int64{longBegin - oneDay, longEnd} {
+			cluster := energyCluster(kindOf(t, c.kind), alternating(t), points)
+			coolBelow(cluster, coldBelow)
+			exchange := energy.Exchange{At: longBegin + 70*15*second + 1, Final: point.FromFloat(c.final), Initial: point.FromFloat(100.7)}
+			declare(cluster, energy.Facts{Exchanges: []energy.Exchange{exchange}})
+			var q query.EnergyQuery
+			q.From, q.To = longBegin, longBegin+oneDay
+			rows, err := energyRows(t, cluster, q)
+			if err != nil {
+				t.Fatal(err)
+			}
+			tiers = append(tiers, rows[longBegin])
+		}
+		if hot, cold := tiers[0], tiers[1]; cold.estimated != c.marked || !cold.estimated && cold != hot {
+			t.Errorf("a %s that ends at %v gives %+v hot, and %+v cold", c.kind, c.final, hot, cold)
+		}
+	}
+}
+
 func TestAHoldIsHonouredExactlyOrRefused(t *testing.T) {
 	c := energyCluster(kindOf(t, "power"), alternating(t), readingsOf(longBegin+second, 15*second, slices.Repeat([]float64{3600}, 9)...))
 	q := query.EnergyQuery{Hold: 31 * time.Second}

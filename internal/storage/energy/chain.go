@@ -110,9 +110,12 @@ func (n *chain) judge(before, l *Link) {
 	if l.Verdict == Open {
 		if adds, sound := n.step(before.Reading, l.Reading, min(before.StillSince, before.Time)); sound {
 			l.Verdict = Sound
-			l.catchesUp = before.StillSince < before.Time && math.Abs(adds.Float()) > n.limit(n.rateAt(l.Time), l.Time-before.Time)
 			l.take(adds)
 		}
+	}
+	// A note does not carry this, so it is worked out for a step that comes with its verdict too.
+	if l.Verdict == Sound && l.Steps == 1 && before.StillSince < before.Time {
+		l.catchesUp = l.Gross().Float() > n.limit(n.rateAt(l.Time), l.Time-before.Time)
 	}
 	l.follow(before)
 }
@@ -188,20 +191,28 @@ func (n *chain) hidden(row *Row) Link {
 	rate := least(n.facts.Rates, from.Time, to.Time, n.Kind.Rate)
 	l.Verdict, l.Guessed = n.judgeHidden(row, &l, rate, to.Time-from.Time)
 
-	// Which of the steps an exchange covers is not known. It rose by no more than all of them.
+	// Which of the steps an exchange covers is not known. It rose by no more than the largest.
 	var offset Amount
 	exchanges := n.facts.exchangesIn(from.Time, to.Time)
 	for _, e := range exchanges {
 		offset.join(difference(e.Initial, e.Final, point.Zero))
 	}
 	if len(exchanges) > 0 && l.Verdict == Sound {
-		most := n.limit(rate, to.Time-from.Time+longestStill) + l.Gross().Float()
-		if offset.isNegative() && n.Kind.Quantity != point.Net {
+		size, largest, mayFall := offset.Float(), l.Gross().Float(), n.Kind.Quantity == point.Net
+		if flow.Quantity.IsTotal() {
+			largest = min(largest, flow.Largest.Float())
+		}
+		mayBreak := (size > 0 || mayFall) && math.Abs(size)+largest > n.limit(rate, flow.ShortestGap)
+		// How much of a net total's offset is import depends on its step.
+		mayTurn := mayFall && size != 0 && largest > 0
+		l.Guessed = l.Guessed || mayBreak || mayTurn
+		if offset.isNegative() && !mayFall {
 			l.Gain.join(offset)
 		} else {
 			l.take(offset)
 		}
-		if l.Gain.isNegative() || math.Abs(offset.Float()) > most {
+		mustFall := !mayFall && (l.Gain.isNegative() || size < -largest)
+		if mustFall || math.Abs(size) > n.limit(rate, to.Time-from.Time+longestStill)+largest {
 			l.Verdict = Broken
 		}
 	}

@@ -36,7 +36,8 @@ func (n *chain) refine() {
 			continue
 		}
 		head, tail := max(0, Guard-behind), max(0, Guard-ahead[i])
-		far := head+tail == 0 && (l.Booked || !l.Guessed && !run[i-1].Guessed && !l.catchesUp)
+		// A step that catches up stays even once it is booked, since the standstill before it may not be.
+		far := head+tail == 0 && !l.catchesUp && (l.Booked || !l.Guessed && !run[i-1].Guessed)
 		switch {
 		case far && mayJoin && n.join(&out[len(out)-2], &out[len(out)-1], l):
 		case far || l.kept == 0:

@@ -173,10 +173,16 @@ func (o *EnergyOracle) addStep(s stretch) {
 	}
 	if contained || !long {
 		o.spread(s)
-	} else if o.isChosen(s.meter, from, to) {
-		o.Unplaced += s.amount * float64(to-from) / float64(s.to-s.from)
-		o.Uncovered, o.mayBeUncovered = true, true
+		return
 	}
+	var chosen int64
+	for t := from; t < to; t += o.Grain - t%o.Grain {
+		if _, counts := o.RowOf(s.meter, t); counts {
+			chosen += min(to-t, o.Grain-t%o.Grain)
+			o.Uncovered, o.mayBeUncovered = true, true
+		}
+	}
+	o.Unplaced += s.amount * float64(chosen) / float64(s.to-s.from)
 }
 
 func (o *EnergyOracle) spread(s stretch) {
