@@ -69,3 +69,4 @@ What would remove the cost is not built: each block could list the meters that h
 - A step that catches up was flagged only as it was first judged, and was joined to others once booked. So a six-day range lost 13 of 173 kWh, where a false standstill crossed from the part that a store books to the part that the router does. Comparing narrow ranges with wide ones found it.
 - An exchange within a summary was taken for sound if the whole bucket and two hours allowed it, which billed a mistyped 5 kWh with no mark. It is now held against the largest step and the shortest gap.
 - `unplaced` took the range's share of a step, so both feeders of a switched meter had all of it. The oracle had the same mistake.
+- A meter with no reading near the range was chosen by its labels at the range's end, and counted in a row with none. So monthly meters had no feeder. The router now reads their labels itself.

@@ -83,9 +83,13 @@ func (r *Reader) newSurvey(q Query, p plan, deadline sched.Deadline) (*survey, e
 func (r *Reader) currentLabels(names bool, timeout time.Duration) (labelling.Listing, error) {
 	current, err := labelling.Describe(r.agent, names, timeout)
 	if err != nil {
-		return current, rpc.Errorf(rpc.Unavailable, "the labels and exchanges cannot be read from replica group %d: %v", labels.Group, err)
+		return current, errLabelsUnread(err)
 	}
 	return current, nil
+}
+
+func errLabelsUnread(cause error) error {
+	return rpc.Errorf(rpc.Unavailable, "the labels and exchanges cannot be read from replica group %d: %v", labels.Group, cause)
 }
 
 // LabelNames returns the names of the cluster's labels.

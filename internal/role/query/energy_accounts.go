@@ -20,6 +20,8 @@ type account struct {
 	bytes int
 	// read is the time of which it has all the readings.
 	read point.Span
+	// silent is set if the groups have sent nothing of it. Its stays are the whole range until its labels have been read.
+	silent bool
 }
 
 func (b *energyBooks) addNote(kind byte, note *parser) error {
@@ -64,7 +66,7 @@ func (b *energyBooks) awaitSilent(next []byte) {
 	s, meters := b.survey, b.survey.named
 	for ; s.outskirts == nil && b.passed < len(meters) && (next == nil || meters[b.passed] <= string(next)); b.passed++ {
 		if id := meters[b.passed]; id != string(next) && s.span.From < s.span.To {
-			b.waiting = append(b.waiting, account{meter: []byte(id), stays: []stay{{Span: s.span}}, read: s.read})
+			b.waiting = append(b.waiting, account{meter: []byte(id), stays: []stay{{Span: s.span}}, read: s.read, silent: true})
 		}
 	}
 }

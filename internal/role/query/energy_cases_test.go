@@ -213,6 +213,32 @@ func TestAnExchangeThatASummaryHidesIsExactOrMarked(t *testing.T) {
 	}
 }
 
+func TestAMeterWithNoReadingNearTheRangeCountsForTheFeedersOfItsTime(t *testing.T) {
+	const day = longBegin + 10*oneDay
+	var points []querytest.Point
+	for _, meter := range []string{"a", "b", "c", "d"} {
+		for _, p := range readingsOf(longBegin, 30*oneDay, 100, 820) {
+			p.Meter = meter
+			points = append(points, p)
+		}
+	}
+	c := energyCluster(kindOf(t, "register"), alternating(t), points)
+	c.Current.Clock.Time, c.Current.Clock.Horizon = longBegin+31*oneDay, longBegin+31*oneDay
+	c.ImportLabels([]string{"feeder"}, []querytest.LabelRow{
+		{Meter: "a", Values: []string{"F1"}}, {Meter: "a", From: day + 6*oneHour, Values: []string{"F2"}}, {Meter: "a", From: day + 8*oneHour, Values: []string{"F3"}},
+		{Meter: "c", Values: []string{"F3"}},
+	})
+	want := map[string]float64{"F1": 6, "F2": 2, "F3": 40, "": 48}
+	var q query.EnergyQuery
+	q.From, q.To = day, day+oneDay
+	for feeder, share := range want {
+		q.Labels = []query.Label{{Name: "feeder", Value: feeder}}
+		if estimated, unplaced := totalsOf(t, c, q); estimated || unplaced != share {
+			t.Errorf("the feeder %q has %v unplaced, want %v, and estimated is %v", feeder, unplaced, share, estimated)
+		}
+	}
+}
+
 func TestAHoldIsHonouredExactlyOrRefused(t *testing.T) {
 	c := energyCluster(kindOf(t, "power"), alternating(t), readingsOf(longBegin+second, 15*second, slices.Repeat([]float64{3600}, 9)...))
 	q := query.EnergyQuery{Hold: 31 * time.Second}

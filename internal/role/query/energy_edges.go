@@ -130,6 +130,9 @@ func (b *energyBooks) settle() (_ cursor, err error) {
 				err = b.complete(side)
 			}
 		}
+		if err == nil {
+			err = b.labelSilent()
+		}
 	})
 	var joins []func() (cursor, error)
 	for _, c := range b.waiting {

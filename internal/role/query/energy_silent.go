@@ -8,7 +8,10 @@ import (
 	"unsafe"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/labelling"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/labels"
 )
 
 // A total that is silent through a whole range may have risen across it. Only its later readings show that it exists.
@@ -26,7 +29,7 @@ func (r *Reader) nameSilentMeters(ctx context.Context, q Query, s *survey) {
 		return
 	}
 	q.Wanted, q.Memory, q.Timeout = 0, 0, min(pageTimeout, cmp.Or(q.Timeout, DefaultTimeout))
-	listing := &survey{atEnd: true, labelsBefore: q.To}
+	listing := &survey{atEnd: true, throughRange: true, since: max(0, q.From), labelsBefore: q.To}
 	// The report finds a meter by any reading in its reach.
 	from, to := around(point.Span{From: q.From, To: q.To}, int64(s.terms.Hold), int64(s.terms.Hold))
 	bucket := int64(s.terms.Bucket)
@@ -39,6 +42,48 @@ func (r *Reader) nameSilentMeters(ctx context.Context, q Query, s *survey) {
 		s.named, whole = r.reporting(ctx, q, listing, point.Span{From: q.From, To: q.To}, heard, mostSilent)
 	}
 	s.unlisted = !whole
+}
+
+var errLabelsChanged = rpc.Errorf(rpc.Unavailable, "the labels were imported anew during the query; ask again")
+
+// labelSilent gives the silent meters that wait the stays of their labels, since no store has sent those.
+func (b *energyBooks) labelSilent() error {
+	var silent []*account
+	for i := range b.waiting {
+		if c := &b.waiting[i]; c.silent && !c.rest.IsEmpty() && b.survey.labels.Object != "" {
+			silent = append(silent, c)
+		}
+	}
+	for len(silent) > 0 {
+		var sel point.Selector
+		for _, c := range silent {
+			sel.Meters = append(sel.Meters, string(c.meter))
+		}
+		listing, err := labelling.List(b.answer.reader.agent, sel, len(silent))
+		if err != nil {
+			return errLabelsUnread(err)
+		}
+		if listing.Object != b.survey.labels.Object {
+			return errLabelsChanged
+		}
+		for rows := listing.Rows; len(silent) > 0 && (len(rows) > 0 || !listing.More); silent = silent[1:] {
+			var history []labels.Row
+			for ; len(rows) > 0 && rows[0].Meter == string(silent[0].meter); rows = rows[1:] {
+				row := labels.Row{From: rows[0].From}
+				for label, value := range rows[0].Values[:len(listing.Names)] {
+					row.Values[label] = []byte(value)
+				}
+				history = append(history, row)
+			}
+			own := roll{survey: b.survey}
+			own.call(silent[0].meter, history)
+			silent[0].stays = own.stays
+		}
+		if err := b.answer.interrupted(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // reporting returns, in order, the meters that have a reading in a query's range, but for some. If a meter's last row lacks

@@ -129,6 +129,11 @@ func (r *roll) call(meter []byte, history []labels.Row) bool {
 		row := rowAt(history, s.at)
 		r.labelled = !row.Blank
 		r.addStay(row, s.span.From, s.span.To)
+		for i := len(history) - 1; i >= 0 && s.throughRange && len(r.stays) == 0; i-- {
+			if change := history[i].From; s.since < change && change <= s.at {
+				r.addStay(rowAt(history[:i], change), s.span.From, s.span.To)
+			}
+		}
 		return len(r.stays) > 0
 	}
 	row, from := &unlabelled, s.span.From

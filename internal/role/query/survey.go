@@ -24,6 +24,8 @@ type survey struct {
 	// If atEnd is set, each meter counts throughout with the labels that it has at the time in the field at.
 	atEnd bool
 	at    int64
+	// If throughRange is set too, a meter is chosen by any labels that it has had from since up to then.
+	throughRange bool
 	// contains is a text that the ids must have.
 	contains string
 	// unheard asks for a row at the time Never for each chosen meter that has labels, and no point.
@@ -137,11 +139,14 @@ func (s *survey) forGroup(own, all []*timeline.Partition, exact []timeline.Span)
 	return &part
 }
 
+// labelsThroughRange is sent as a bit beside atEnd, so a store of cluster format 4 takes the labels at the end.
+const labelsThroughRange = 2
+
 func (s *survey) append(dst []byte) []byte {
 	if s == nil {
 		return dst
 	}
-	dst = appendInts(dst, int64(s.report), flag(s.atEnd, 1), flag(s.unheard, 1), flag(s.byMeter, 1), flag(s.hourly, 1))
+	dst = appendInts(dst, int64(s.report), flag(s.atEnd, 1)|flag(s.throughRange, labelsThroughRange), flag(s.unheard, 1), flag(s.byMeter, 1), flag(s.hourly, 1))
 	dst = appendInts(dst, s.at, s.span.From, s.span.To, int64(s.terms.Hold), s.since, s.labels.Bytes)
 	dst = appendText(appendText(appendText(appendText(dst, s.labels.Object), s.labels.Source), s.contains), s.terms.Kind.String())
 	for _, values := range s.match {
@@ -182,7 +187,10 @@ func (p *parser) survey() *survey {
 	if len(p.Rest) == 0 {
 		return nil
 	}
-	s := &survey{report: report(p.Int()), atEnd: p.Int() != 0, unheard: p.Int() != 0, byMeter: p.Int() != 0, hourly: p.Int() != 0}
+	s := &survey{report: report(p.Int())}
+	when := p.Int()
+	s.atEnd, s.throughRange = when != 0, when&labelsThroughRange != 0
+	s.unheard, s.byMeter, s.hourly = p.Int() != 0, p.Int() != 0, p.Int() != 0
 	s.at, s.span.From, s.span.To, s.terms.Hold, s.since, s.labels.Bytes = p.Int(), p.Int(), p.Int(), time.Duration(p.Int()), p.Int(), p.Int()
 	s.labels.Object, s.labels.Source, s.contains = string(p.text()), string(p.text()), string(p.text())
 	s.terms.Kind, _ = point.ParseFieldKind(string(p.text())) // suits refuses a report of energy with none.

@@ -169,7 +169,7 @@ func (c *Cluster) Reckon() int64 { return c.View().Clock.Time + int64(c.ViewAge)
 // CallGroup implements query.Agent.
 func (c *Cluster) CallGroup(id timeline.GroupID, kind rpc.Kind, _ time.Duration, body ...[]byte) (_ []byte, err error) {
 	if kind == rpc.KindLabels {
-		return c.labelVersion()
+		return c.listLabels(slices.Concat(body...))
 	}
 	c.mu.Lock()
 	if c.BeforePage != nil {

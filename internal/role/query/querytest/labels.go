@@ -62,7 +62,8 @@ func (c *Cluster) lastTable(exchanges bool) (last labels.Version) {
 	return last
 }
 
-func (c *Cluster) labelVersion() ([]byte, error) {
+// listLabels lists one meter at a time, as a slow leader may.
+func (c *Cluster) listLabels(question []byte) ([]byte, error) {
 	listing := labelling.Listing{Version: c.lastTable(false)}
 	listing.Current = labelling.Current{Last: uint64(len(c.labelFiles)), Exchanges: c.lastTable(true)}
 	if len(listing.Facts) > 0 {
@@ -73,6 +74,26 @@ func (c *Cluster) labelVersion() ([]byte, error) {
 			}
 		}
 		listing.Current.Facts = listing.Version
+	}
+	var asked struct{ Keys []struct{ Start []byte } }
+	if err := json.Unmarshal(question, &asked); err != nil {
+		return nil, err
+	}
+	if len(asked.Keys) == 0 {
+		return json.Marshal(listing)
+	}
+	file := c.labelFiles[listing.Number-1]
+	for all := file.ScanAll(); all.Next() && !listing.More; {
+		if !slices.ContainsFunc(asked.Keys, func(k struct{ Start []byte }) bool { return bytes.Equal(k.Start, all.Meter) }) {
+			continue
+		}
+		for _, row := range all.Rows {
+			listed := labelling.Row{Meter: string(all.Meter), From: row.From}
+			for _, place := range file.Places() {
+				listed.Values = append(listed.Values, string(row.Values[place]))
+			}
+			listing.Rows, listing.More = append(listing.Rows, listed), true
+		}
 	}
 	return json.Marshal(listing)
 }
