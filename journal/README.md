@@ -100,6 +100,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [reads-under-edits](reads-under-edits.md) | Reads beside many edited meters |
 | [check-edits](check-edits.md) | Checking imports, corrections, erasure and labels |
 | [check-final](check-final.md) | What did the last check of the finished code run, and find? |
+| [check-format-5](check-format-5.md) | What broke where doubts, orders, backups and exchanges meet, and are the changed tests as strict? |
 
 ## Structure
 
