@@ -18,7 +18,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-// lake is a folder, and a cluster of some format with a day of three meters.
+// lake is a folder, and a cluster with a day of three meters.
 type lake struct {
 	*testing.T
 	folder
@@ -27,10 +27,10 @@ type lake struct {
 	reader *query.Reader
 }
 
-func newLake(t *testing.T, format cluster.Format) *lake {
+func newLake(t *testing.T) *lake {
 	ids, rng := []string{"a", "b", "c"}, rand.New(rand.NewPCG(1, 1))
 	c := querytest.New(querytest.Settings(5*time.Minute), querytest.Timeline(rng, 3, ids), querytest.Points(rng, ids, 10*day, 11*day, time.Hour))
-	c.Current.Cluster, c.Current.Clock.Horizon, c.Current.Format = "c", 11*day, format
+	c.Current.Cluster, c.Current.Clock.Horizon, c.Current.Format = "c", 11*day, cluster.NewestFormat
 	return &lake{t, folder{membucket.New()}, c, c.Current, query.NewReader(sched.Real{}, c)}
 }
 
@@ -64,7 +64,7 @@ func (l *lake) replace(name string, data []byte) {
 }
 
 func TestAnExportAdoptsOnlyItsOwnFiles(t *testing.T) {
-	l := newLake(t, cluster.NewestFormat)
+	l := newLake(t)
 	first := l.plan()
 	must(l.write(first, fileBytes))
 	must(l.write(first, fileBytes))
@@ -82,7 +82,7 @@ func TestAnExportIsWholeOnlyWithJustItsFiles(t *testing.T) {
 		"a new plan":      func(l *lake, _ File) { l.replace(planName, encode(l.plan())) },
 		"another's end":   func(l *lake, _ File) { l.replace(successName, encode(success{identity: l.plan().identity})) },
 	} {
-		l := newLake(t, cluster.NewestFormat)
+		l := newLake(t)
 		p, _, err := l.claim(l.plan())
 		end := must(l.write(must(p, err), fileBytes))
 		change(l, end.Files[0])
@@ -95,7 +95,7 @@ func TestAnExportIsWholeOnlyWithJustItsFiles(t *testing.T) {
 
 func TestABadBitInAFooterFailsOnlyTheExport(t *testing.T) {
 	for _, sealed := range []bool{false, true} {
-		l := newLake(t, cluster.NewestFormat)
+		l := newLake(t)
 		p := l.plan()
 		if !sealed {
 			p.ID = "" // as before cluster format 4
@@ -120,7 +120,7 @@ func TestABadBitInAFooterFailsOnlyTheExport(t *testing.T) {
 }
 
 func TestAFullFileIsNotPutOverAKnownLoss(t *testing.T) {
-	l := newLake(t, cluster.NewestFormat)
+	l := newLake(t)
 	before := l.plan()
 	l.view.Groups = []cluster.Group{{}}
 	for id := range timeline.GroupID(3) {
@@ -135,7 +135,7 @@ func TestAFullFileIsNotPutOverAKnownLoss(t *testing.T) {
 }
 
 func TestAnExportKeepsTheDoubtsOfItsFilesWhenItIsResumed(t *testing.T) {
-	l := newLake(t, cluster.NewestFormat)
+	l := newLake(t)
 	p := l.plan()
 	l.stores.Doubts = func(timeline.GroupID) []cluster.Doubt {
 		return []cluster.Doubt{{Kind: cluster.Unverified, To: 11 * day}}
@@ -148,7 +148,7 @@ func TestAnExportKeepsTheDoubtsOfItsFilesWhenItIsResumed(t *testing.T) {
 }
 
 func TestTheFoldersKeyIsNoFieldsName(t *testing.T) {
-	l := newLake(t, cluster.NewestFormat)
+	l := newLake(t)
 	l.view.Settings.Fields = []string{"Day", "night", "utc_day"}
 	if path := must(l.write(l.plan(), fileBytes)).Files[0].Path; !strings.HasPrefix(path, "utc_utc_day=") || !fileName.MatchString(path) {
 		t.Errorf("a file is %s", path)
