@@ -133,9 +133,22 @@ func (f *fedSite) sentIn(sel point.Selector) (points []rowKey) {
 
 func (f *fedSite) newConsumer(feed client.Feed, table rowTable) *tableConsumer {
 	mayDrop := func(r client.Range, row rowKey) bool {
-		return !r.Erased && f.edited[bucketOfRow(row)] || slices.ContainsFunc(f.deletes, func(sel point.Selector) bool { return selects(sel, row) })
+		return !r.Erased && (f.edited[bucketOfRow(row)] || f.isShared(row)) ||
+			slices.ContainsFunc(f.deletes, func(sel point.Selector) bool { return selects(sel, row) })
 	}
 	return &tableConsumer{Feed: feed, table: table, at: client.Cursor{From: time.Unix(0, f.final())}, mayDrop: mayDrop}
+}
+
+// isShared reports whether a move has divided a row's bucket between two groups. A late row has a consumer read such a bucket afresh.
+func (f *fedSite) isShared(row rowKey) bool {
+	line, meter, start := f.hosts[0].node.Agent.View().Timeline, []byte(row.meter), bucketOfRow(row).time
+	last := line.Place(meter, start+fedBucket-1)
+	for p := last; p != nil && p.Group == last.Group; p = line.Place(meter, p.From-1) {
+		if p.From <= start {
+			return false
+		}
+	}
+	return true
 }
 
 func (f *fedSite) ago(age time.Duration) int64 { return f.Now() - int64(age) }

@@ -17,11 +17,13 @@ var stalls = map[string]struct {
 	strike func(t *trial) *host
 }{
 	"a power cut kills one of three bare nodes": {nodes(3, cluster.Control, cluster.Store, cluster.Router), func(t *trial) *host {
+		t.loseColdWitness()
 		t.lose(t.hosts[2])
 		t.restart(t.hosts[:2], time.Second)
 		return t.hosts[2]
 	}},
 	"one of three bare nodes restarts beside a dead one": {nodes(3, cluster.Control, cluster.Store, cluster.Router), func(t *trial) *host {
+		t.loseColdWitness()
 		t.lose(t.hosts[0])
 		t.requireNoRefusal(3 * time.Second)
 		t.restart(t.hosts[2:], time.Second)
@@ -33,6 +35,13 @@ var stalls = map[string]struct {
 		t.addHost("", cluster.Router)
 		return t.hosts[1]
 	}},
+}
+
+// loseColdWitness takes the cold store away, and waits until no group counts on it.
+func (t *trial) loseColdWitness() {
+	t.cold.Failure = 1
+	t.awaitColdWitness(false)
+	t.requireNoRefusal(5 * time.Second)
 }
 
 func TestStatusNamesTheOneCommandThatEndsAWaitForProof(test *testing.T) {
@@ -51,6 +60,7 @@ func TestStatusNamesTheOneCommandThatEndsAWaitForProof(test *testing.T) {
 					}
 				}
 				t.check(via.Name, t.goOnWithout(via, lost.Name))
+				t.cold.Failure = 0
 				t.await("writing", 20*time.Second, t.writeEverywhere)
 				t.await("reading", 20*time.Second, t.readAll)
 				t.check(via.Name, t.goOnWithout(via, lost.Name)) // a repeat does no harm
@@ -66,12 +76,14 @@ func TestStatusNamesTheOneCommandThatEndsAWaitForProof(test *testing.T) {
 func TestAWaitForProofEndsWhenTheSilentNodeReturns(test *testing.T) {
 	play(test, nodes(3, cluster.Control, cluster.Store, cluster.Router), func(t *trial) {
 		t.requireNoRefusal(5 * time.Second)
+		t.loseColdWitness()
 		t.takeDown(t.hosts[2], true)
 		t.restart(t.hosts[:2], time.Second)
 		t.Sleep(10 * time.Second)
 		t.requireProblem("awaiting_proof", t.hosts[2].Name)
 		t.hosts[2].keptDown--
 		t.await("writing", 20*time.Second, t.writeEverywhere)
+		t.cold.Failure = 0
 		t.await("reading", 20*time.Second, t.readAll)
 	})
 }
