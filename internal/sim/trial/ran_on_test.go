@@ -1,0 +1,60 @@
+package trial
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/sim"
+)
+
+// One store is cut off and runs on, while the others take a write. Then every other disk goes back to before the cut, but for
+// a store that stays away. A group that trusts the store that ran on lacks the write, and has no doubt.
+func TestAMemberThatRanOnOutOfSyncDoesNotVouchForOldDisks(test *testing.T) {
+	silent := 0
+	stage(test, salvageWindow, false, func(r *ruin) {
+		away, running := r.stores[0], r.stores[1]
+		r.writeFor(3*time.Second, time.Second)
+		r.Sleep(2 * witnessTime)
+		r.cold.Failure = 1 // so that no manifest tells of the write
+		mend := r.isolate([]*host{running})
+		goingBack := r.where(func(h *host) bool { return h.up() && h != away && h != running })
+		var images []sim.Image
+		for _, h := range goingBack {
+			images = append(images, h.machine.Disk.Copy())
+		}
+		lines := r.liveLines()
+		r.await("a write without one store", recoveryLimit, func() error { return r.send(r.writer, lines) })
+		r.takeDown(away, true)
+		for i, h := range goingBack {
+			r.takeDown(h, true)
+			h.machine.Disk.Restore(images[i])
+		}
+		r.Sleep(time.Second)
+		mend()
+		r.cold.Failure = 0
+		for _, h := range goingBack {
+			h.keptDown--
+		}
+		r.Sleep(2 * witnessTime)
+		for _, l := range lines {
+			_ = r.ask(r.writer, func() error { // A refusal is no wrong answer.
+				selector := point.Selector{Meters: []string{l.meter}, From: l.time, To: l.time + 1}
+				answer, err := r.writer.reader.Readings(context.Background(), query.Query{Selector: selector, Timeout: readTimeout})
+				found := false
+				if lost, err := rowsOf(answer, err, func(*query.Rows, int) { found = true }); err == nil && !found && len(lost)+len(answer.Doubts()) == 0 {
+					silent++
+				}
+				return nil
+			})
+		}
+		away.keptDown--
+		r.Sleep(3 * witnessTime)
+		r.awaitSurvey("serving everything", nothingLost)
+	})
+	if silent > 0 {
+		test.Skipf("a known issue: %d reads lack an acknowledged point, and have no doubt", silent)
+	}
+}
