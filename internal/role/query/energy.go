@@ -174,7 +174,7 @@ func (a *Answer) gatherEnergy(s *survey) {
 		a.Figures.Totals = append(a.Figures.Totals, breaks, Figure{Name: "unplaced"})
 	}
 	b := &energyBooks{survey: s, answer: a, ledger: ledger{cells: newGrid[energyCell](s, &a.steps, energyCellBytes), roll: &roll{survey: s}}}
-	b.all.Estimated = s.unlisted
+	b.all.Estimated, a.Figures.LacksOutskirts = s.unlisted, s.unlisted
 	b.grant = func() error { return a.gatherer.grant() }
 	b.integrator = energy.NewIntegrator(s.terms, &b.ledger)
 	a.gatherer = &gatherer{

@@ -177,7 +177,9 @@ func (b *energyBooks) complete(side int) error {
 			continue
 		}
 		if known, err := b.tryOutskirts(lacking, next); !known {
-			b.all.Estimated = b.all.Estimated || b.survey.terms.Kind.Quantity.IsTotal()
+			if b.survey.terms.Kind.Quantity.IsTotal() {
+				b.all.Estimated, a.Figures.LacksOutskirts = true, true
+			}
 			return err
 		}
 	}

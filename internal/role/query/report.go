@@ -23,6 +23,8 @@ type Figures struct {
 	// Totals describe the whole answer. They are known once it has ended.
 	Totals      []Figure
 	TotalValues []point.Value
+	// LacksOutskirts is set if readings around the range of a total could not be read. The whole answer is then an estimate.
+	LacksOutskirts bool
 }
 
 // Figure describes a column of Figures.

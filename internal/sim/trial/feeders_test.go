@@ -118,7 +118,15 @@ func (g *grid) check() {
 			},
 		}
 		want.Add(g.points, q.Field)
-		err = want.Check(answer)
+		if err = want.Check(answer); err != nil && answer.Figures.LacksOutskirts {
+			// A fault kept readings around the range from it. It must say so, and is asked again until it is exact.
+			for rows, failure := answer.Next(); rows != nil && failure == nil; {
+				rows, failure = answer.Next()
+			}
+			totals := answer.Figures.TotalValues
+			g.require(totals == nil || totals[0] != point.Zero, "%+v lacks readings, and is no estimate: %v", q, err)
+			return err
+		}
 		_, refused := errors.AsType[*rpc.Error](err)
 		g.require(err == nil || refused, "%+v: %v", q, err)
 		return err
