@@ -184,6 +184,11 @@ func TestSalvageNeitherUndoesNorLosesAnEdit(t *testing.T) {
 					p.Sleep(checkpointed)
 				}, func() { old = p.editEveryKind(onTime, late) })
 				p.keepsEdits(old)
+				p.run("listing the disputes", func(h *host) error {
+					listed, _, _, err := h.node.Edits.Disputes(nil)
+					p.require(len(listed) == 0, "values that were corrected are disputed: %v", listed)
+					return err
+				})
 			})
 		})
 	}
