@@ -21,6 +21,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/role/edits"
 	"github.com/veltra-grid/wattshed/internal/role/health"
 	"github.com/veltra-grid/wattshed/internal/role/store"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -41,12 +42,8 @@ type Config struct {
 	Usage      func() cluster.Usage
 	// Problems, if set, returns those that the process has found by itself.
 	Problems func() []cluster.Problem
-	// Cores and Idle describe the machine to the scheduler, as in sched.Machine. Zero Cores counts as
-	// one.
-	Cores int
-	Idle  func() time.Duration
-	// Used returns the processor time that the process has had so far. It may be nil.
-	Used func() time.Duration
+	// Machine may be left zero.
+	Machine admit.Machine
 	// Boot may be left zero.
 	Boot control.Boot
 	// AwaitCallers, if set, returns once other nodes can call this one. Until then its replicas do not
@@ -77,14 +74,18 @@ func Start(cfg Config) (*Node, error) {
 		return nil, errors.New("a node needs the addresses of the control members")
 	}
 	cfg.Identity.Format = cluster.NewestFormat
+	n := &Node{cfg: cfg}
+	cfg.Machine.Writes = n.writes
 	agent, err := member.Start(member.Config{
 		Identity: cfg.Identity, Runtime: cfg.Runtime, FS: cfg.FS, Endpoint: cfg.Endpoint, Log: cfg.Log, Control: cfg.Control,
-		Fatal: cfg.Fatal,
+		Fatal: cfg.Fatal, Scheduler: admit.NewScheduler(cfg.Runtime, cfg.Machine),
+		Memory: admit.NewMemory(cfg.Runtime, cfg.Machine.Memory, cfg.Identity.Has(cluster.Store), cfg.Identity.Has(cluster.Router)),
 	})
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{Agent: agent, Edits: edits.New(agent), cfg: cfg, witness: witness.Serve(cfg.Runtime, cfg.FS, cfg.Endpoint, cfg.Identity.Name)}
+	n.Agent, n.Edits = agent, edits.New(agent)
+	n.witness = witness.Serve(cfg.Runtime, cfg.FS, cfg.Endpoint, cfg.Identity.Name)
 	if cfg.Identity.Has(cluster.Control) || cfg.Identity.Has(cluster.Store) {
 		if err := n.startReplicas(); err != nil {
 			return nil, err
@@ -100,12 +101,11 @@ func Start(cfg Config) (*Node, error) {
 
 func (n *Node) startReplicas() (err error) {
 	cfg := n.cfg
-	machine := sched.Machine{Cores: max(cfg.Cores, 1), Idle: cfg.Idle, Writes: func() int64 { return n.Host.Tally() }}
 	// A backlog keeps every replica writing annexes at once. Other large files are spread out by the clock.
 	files := disk.TakingTurns(cfg.Runtime, cfg.FS, func(name string) bool { return catalog.IsAnnex(strings.TrimPrefix(name, durable.StrayPrefix)) })
 	n.Host, err = consensus.Open(consensus.Config{
 		Name: cfg.Identity.Name, Runtime: cfg.Runtime, FS: files, Endpoint: cfg.Endpoint, Log: cfg.Log, Fatal: cfg.Fatal,
-		Scheduler: sched.NewScheduler(cfg.Runtime, machine), OpenMachine: n.openMachine, Used: cfg.Used, Mirror: n.mirror, NewestView: n.Agent.View,
+		Scheduler: n.Agent.Scheduler, OpenMachine: n.openMachine, Used: cfg.Machine.Used, Mirror: n.mirror, NewestView: n.Agent.View,
 		ListMembers: n.listMembers,
 		ColdWitness: &witness.Cold{Runtime: cfg.Runtime, Node: cfg.Identity.Name, View: n.Agent.View, Site: n.Agent.Site, Open: cfg.OpenBucket},
 	})

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 )
 
 // gauges is what a node measures for the autopilot, beyond the use of its machine.
@@ -24,6 +24,17 @@ type Router interface {
 // ReportOn has the node report its router's lines and problems.
 func (n *Node) ReportOn(router Router) { n.gauges.router.Store(&router) }
 
+// writes returns a count that grows while the node takes live writes.
+func (n *Node) writes() int64 {
+	if n.Store != nil {
+		return n.Host.Tally()
+	}
+	if router := n.gauges.router.Load(); router != nil {
+		return (*router).Lines().Stored
+	}
+	return 0
+}
+
 // measure adds the gauges to a report.
 func (n *Node) measure(report *cluster.Report) {
 	g, now := &n.gauges, n.cfg.Runtime.Elapsed()
@@ -37,7 +48,7 @@ func (n *Node) measure(report *cluster.Report) {
 		return
 	}
 	stats := n.Host.Scheduler.Stats()
-	used := stats[sched.Flush].Used + stats[sched.CatchUp].Used + stats[sched.Upkeep].Used
-	report.Usage.Background = float64(used-g.background) / float64(now-g.reported) / float64(max(1, n.cfg.Cores))
+	used := stats[admit.Flush].Used + stats[admit.CatchUp].Used + stats[admit.Upkeep].Used
+	report.Usage.Background = float64(used-g.background) / float64(now-g.reported) / float64(n.Agent.Scheduler.Cores())
 	g.background, g.reported = used, now
 }

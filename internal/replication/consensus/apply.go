@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
@@ -136,14 +137,14 @@ func (a *applier) awaited() bool {
 type replayJob struct {
 	host    *Host
 	running bool
-	job     *sched.Job
+	job     *admit.Job
 }
 
 func (j *replayJob) set(running bool) {
 	switch {
 	case running && !j.running:
 		j.host.replays.Add(1)
-		j.job = j.host.Scheduler.Begin(sched.CatchUp, catchUpTime)
+		j.job = j.host.Scheduler.Begin(admit.CatchUp, catchUpTime)
 	case j.running && !running:
 		j.host.replays.Add(-1)
 		j.job.End()

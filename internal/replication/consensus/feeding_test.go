@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 )
 
 func TestANodeWithNoRoomFeedsOneReturningFollowerAtATime(t *testing.T) {
@@ -23,7 +23,7 @@ func TestANodeWithNoRoomFeedsOneReturningFollowerAtATime(t *testing.T) {
 		}
 		g.w.Sleep(2 * time.Second)
 		var rounds int64
-		leader.Scheduler = sched.NewScheduler(leader.Runtime, sched.Machine{Cores: 1, Idle: func() time.Duration { return 0 }, Writes: func() int64 { return rounds }})
+		leader.Scheduler = admit.NewScheduler(leader.Runtime, admit.Machine{Cores: 1, Idle: func() time.Duration { return 0 }, Writes: func() int64 { return rounds }})
 		write := func(n int) {
 			for range n {
 				next := g.w.Elapsed() + 30*time.Millisecond

@@ -22,6 +22,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
 	"github.com/veltra-grid/wattshed/internal/replication/transfer"
 	"github.com/veltra-grid/wattshed/internal/replication/witness"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -44,7 +45,7 @@ type Config struct {
 	Log      *slog.Logger
 	Fatal    func(error)
 	// Scheduler grants processor time to all that is not a live write.
-	Scheduler *sched.Scheduler
+	Scheduler *admit.Scheduler
 	// Used returns the processor time that the process has had so far. It is nil where computing takes no time.
 	Used func() time.Duration
 	// OpenMachine opens a replica's state machine. Its files are in dir; state is nil for an empty one.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -74,7 +75,7 @@ func TestALeaderWithNoRoomLetsAFollowerGainSlowly(t *testing.T) {
 	runTrio(t, 1, func(g *trio) {
 		var writes int64
 		leader := g.hosts[0]
-		leader.Scheduler = sched.NewScheduler(leader.Runtime, sched.Machine{
+		leader.Scheduler = admit.NewScheduler(leader.Runtime, admit.Machine{
 			Cores: 1, Idle: func() time.Duration { return 0 }, Writes: func() int64 { return writes },
 		})
 		write := func() {

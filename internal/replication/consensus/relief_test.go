@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 )
 
 func TestALeaderWhoseQueriesStarveRousesASpareThatIsAtEase(t *testing.T) {
@@ -19,8 +19,8 @@ func TestALeaderWhoseQueriesStarveRousesASpareThatIsAtEase(t *testing.T) {
 				t.Error("a full processor that no caller notices has moved the lead, or roused the spare")
 			}
 			leader := g.hosts[0]
-			leader.Scheduler = sched.NewScheduler(leader.Runtime, sched.Machine{Cores: 1, Idle: g.w.Elapsed, Writes: leader.Tally})
-			g.processes[0].Go(func() { leader.Scheduler.Begin(sched.Query, 0) })
+			leader.Scheduler = admit.NewScheduler(leader.Runtime, admit.Machine{Cores: 1, Idle: g.w.Elapsed, Writes: leader.Tally})
+			g.processes[0].Go(func() { leader.Scheduler.Begin(admit.Query, 0) })
 			if wait := g.write(5 * time.Second); g.replica(want).Leads() == 0 || wait > 250*time.Millisecond {
 				t.Errorf("with the spare %v busy, member %d should lead; writes waited %v", sparesShare, want, wait)
 			}

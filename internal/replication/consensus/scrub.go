@@ -3,6 +3,7 @@ package consensus
 import (
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
@@ -18,7 +19,7 @@ const (
 func (h *Host) scrubLoop() {
 	for {
 		sched.Sleep(h.Runtime, scrubPause)
-		job := h.Scheduler.Begin(sched.Upkeep, scrubDue)
+		job := h.Scheduler.Begin(admit.Upkeep, scrubDue)
 		for _, r := range h.Replicas() {
 			for _, name := range r.Files.live() {
 				r.Files.check(name, pacer{h.Runtime, job})
@@ -31,7 +32,7 @@ func (h *Host) scrubLoop() {
 // pacer is a writer that discards data at scrubBytesPerSecond, and waits for its job's next slice after each write.
 type pacer struct {
 	rt  sched.Runtime
-	job *sched.Job
+	job *admit.Job
 }
 
 func (p pacer) Write(data []byte) (int, error) {

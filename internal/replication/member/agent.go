@@ -14,6 +14,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/groupcall"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -36,6 +37,9 @@ type Config struct {
 	Log      *slog.Logger
 	Control  []string    // the addresses of the control members, as given to the node
 	Fatal    func(error) // ends the process
+	// These grant the process's processor time and memory to all of its roles.
+	Scheduler *admit.Scheduler
+	Memory    *admit.Memory
 }
 
 // Agent holds one node's copy of the view.

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -20,13 +21,13 @@ const (
 // priorityRules has the speeds of each Priority, in bytes a second. A copy uses the processor time that live writes leave
 // over, up to its ceiling. Once it is more than grace behind its floor, it competes with live writes too.
 var priorityRules = [...]struct {
-	class          sched.Class
+	class          admit.Class
 	floor, ceiling float64
 	grace          time.Duration
 }{
-	Routine:  {sched.CatchUp, 16e6, 128e6, 30 * time.Second},
-	Flushing: {sched.Flush, 16e6, 128e6, 30 * time.Second},
-	Urgent:   {sched.CatchUp, 120e6, 500e6, 0},
+	Routine:  {admit.CatchUp, 16e6, 128e6, 30 * time.Second},
+	Flushing: {admit.Flush, 16e6, 128e6, 30 * time.Second},
+	Urgent:   {admit.CatchUp, 120e6, 500e6, 0},
 }
 
 const (
@@ -52,7 +53,7 @@ func timeFor(bytes int64, perSecond float64) time.Duration {
 // Pace shares one node's processor, disk and link between its live writes and all the copies that it makes or serves.
 type Pace struct {
 	Runtime   sched.Runtime
-	Scheduler *sched.Scheduler
+	Scheduler *admit.Scheduler
 	// Strained reports whether a live write has been waiting at the node ever since the last call.
 	Strained func() bool
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
@@ -12,8 +13,8 @@ func TestWhatANodeWithNoIdleTimeStillSends(t *testing.T) {
 	for strained, want := range map[bool][2]float64{false: {leastSending, urgentSending}, true: {leastSending, leastSending}} {
 		err := sim.Run(1, func(w *sim.World) {
 			const length = 20 * time.Second
-			machine := sched.Machine{Cores: 1, Idle: func() time.Duration { return 0 }, Writes: func() int64 { return int64(w.Elapsed()) }}
-			p := &Pace{Runtime: w, Scheduler: sched.NewScheduler(w, machine), Strained: func() bool { return strained }}
+			machine := admit.Machine{Cores: 1, Idle: func() time.Duration { return 0 }, Writes: func() int64 { return int64(w.Elapsed()) }}
+			p := &Pace{Runtime: w, Scheduler: admit.NewScheduler(w, machine), Strained: func() bool { return strained }}
 			w.Sleep(time.Second)
 			var sent [2]float64
 			end := sched.After(w, length)

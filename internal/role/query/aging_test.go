@@ -15,9 +15,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket/membucket"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
@@ -61,7 +61,7 @@ func newAgingWorld(s *sim.World, seed uint64) *agingWorld {
 	w.Current.Settings.HotRetention = s.Between(10*time.Second, 150*time.Second)
 	w.Current.Settings.ColdRetention = s.Between(600*time.Second, 1500*time.Second)
 	w.reader = query.NewReader(s, w)
-	w.Stores = query.NewServer(s, sched.NewScheduler(s, sched.Machine{Cores: 3}))
+	w.Stores = query.NewServer(s, admit.NewScheduler(s, admit.Machine{Cores: 3}))
 	w.Stores.LimitStretches(1<<w.rng.IntN(16), 1<<w.rng.IntN(4))
 	w.reader.LimitPages(16 << w.rng.IntN(10))
 	for _, p := range w.Current.Timeline.Partitions() {

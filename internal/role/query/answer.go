@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
@@ -72,7 +73,7 @@ type Answer struct {
 	unfinished int // how many streams had more to fetch after their first pages
 	held       memory
 	// job is set while a large answer is read, and work counts the rows since it last yielded.
-	job  *sched.Job
+	job  *admit.Job
 	work int
 
 	// These say what is read: the partitions of the timeline that the selector touches.

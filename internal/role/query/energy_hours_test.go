@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
@@ -174,7 +175,7 @@ func TestAllGroupsWorkAtOnceOnAReportOfSmallPages(t *testing.T) {
 	q.Labels = []query.Label{{Name: "feeder", Value: "F0"}}
 	err = sim.Run(1, func(w *sim.World) {
 		rt, openLabels := w.NewMachine("router").Boot(), c.Stores.OpenLabels
-		c.Stores = query.NewServer(rt, sched.NewScheduler(rt, sched.Machine{Cores: groups}))
+		c.Stores = query.NewServer(rt, admit.NewScheduler(rt, admit.Machine{Cores: groups}))
 		c.Stores.OpenLabels, c.DuringPage = openLabels, func(timeline.GroupID) { sched.Sleep(rt, 100*time.Millisecond) }
 		c.Stores.LimitChosen(1)
 		rt.Go(func() {

@@ -11,6 +11,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
@@ -41,7 +42,7 @@ func newWorld(seed uint64, points []querytest.Point) *world {
 	}
 	w := &world{Cluster: querytest.New(settings, querytest.Timeline(rng, 1+rng.IntN(5), ids, thresholds...), points), rng: rng}
 	w.reader = query.NewReader(querytest.Unhurried{}, w)
-	w.Stores = query.NewServer(querytest.Unhurried{}, sched.NewScheduler(sched.Real{}, sched.Machine{Cores: 3}))
+	w.Stores = query.NewServer(querytest.Unhurried{}, admit.NewScheduler(sched.Real{}, admit.Machine{Cores: 3}))
 	w.Stores.LimitStretches(1<<rng.IntN(16), 1<<rng.IntN(4))
 	w.reader.LimitPages(1 << rng.IntN(14))
 	return w

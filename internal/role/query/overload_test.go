@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
@@ -13,12 +14,12 @@ import (
 func TestAStoreRefusesSmallCallsOnlyWhileThoseWaitLongForTheProcessor(t *testing.T) {
 	err := sim.Run(1, func(w *sim.World) {
 		var writes int64
-		fullCore := sched.NewScheduler(w, sched.Machine{Cores: 1, Idle: func() time.Duration { return 0 }, Writes: func() int64 { writes++; return writes }})
+		fullCore := admit.NewScheduler(w, admit.Machine{Cores: 1, Idle: func() time.Duration { return 0 }, Writes: func() int64 { writes++; return writes }})
 		server := query.NewServer(w, fullCore)
 		w.Sleep(time.Second)
 		for range 500 { // These have half of the core, and so take over a second.
 			w.Go(func() {
-				defer fullCore.Begin(sched.Query, time.Second).End()
+				defer fullCore.Begin(admit.Query, time.Second).End()
 				w.Sleep(time.Millisecond)
 			})
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -39,7 +40,7 @@ type Reader struct {
 	agent        Agent
 	small, large *pool
 	loans        loans
-	scheduler    *sched.Scheduler
+	scheduler    *admit.Scheduler
 	gaps         gaps
 	silences     *silences
 	// coldSmall and coldLarge count what the queries that need the cold store hold of small and large.
@@ -59,7 +60,7 @@ func NewReader(rt sched.Runtime, agent Agent) *Reader {
 
 // Schedule makes large answers give way to live writes: their rows are read and used in the scheduler's slices. It must be
 // called before the first query.
-func (r *Reader) Schedule(s *sched.Scheduler) { r.scheduler = s }
+func (r *Reader) Schedule(s *admit.Scheduler) { r.scheduler = s }
 
 // Cores returns how many cores can work on answers.
 func (r *Reader) Cores() int { return r.scheduler.Cores() }

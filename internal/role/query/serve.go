@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
@@ -44,7 +44,7 @@ var pageScratches = sync.Pool{New: func() any { return new(pageScratch) }}
 type pageMaker struct {
 	*Call
 	*pageScratch
-	job   *sched.Job
+	job   *admit.Job
 	src   Source
 	floor int64 // for changes
 	// unlimited is set if the scan must not end early.
@@ -144,11 +144,11 @@ func (m pageMaker) make(req *request, until position) (page, error) {
 }
 
 // beginJob waits for a slice.
-func (c *Call) beginJob(req *request) *sched.Job {
+func (c *Call) beginJob(req *request) *admit.Job {
 	if req.large {
 		return c.scheduler.BeginScan(time.Duration(min(c.envelope.spent, oldWork)) * workTime / overtakers)
 	}
-	return c.scheduler.Begin(sched.Query, maxPageTime)
+	return c.scheduler.Begin(admit.Query, maxPageTime)
 }
 
 // remainder returns selectors for all that lies at or after the request's position, in order. If until cuts the last listed meter,

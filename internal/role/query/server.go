@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -41,7 +42,7 @@ type Server struct {
 	labelStore
 
 	rt        sched.Runtime
-	scheduler *sched.Scheduler
+	scheduler *admit.Scheduler
 	memory    *sched.Semaphore
 	coldScans coldScans
 	// These are apart, since the cold store may hang.
@@ -59,7 +60,7 @@ type Server struct {
 }
 
 // NewServer returns a Server whose pages run in the scheduler's slices.
-func NewServer(rt sched.Runtime, scheduler *sched.Scheduler) *Server {
+func NewServer(rt sched.Runtime, scheduler *admit.Scheduler) *Server {
 	pages := largePages * max(2, scheduler.Cores())
 	return &Server{
 		BucketProgress: func() int64 { return 0 },

@@ -13,6 +13,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
 	"github.com/veltra-grid/wattshed/test/breadth"
@@ -38,7 +39,7 @@ func TestWhatStoresSiftOutChangesNoAnswer(t *testing.T) {
 				thresholds = append(thresholds, begin+rng.Int64N(end-begin)/second*second)
 			}
 			w := &world{Cluster: querytest.New(querytest.Settings(time.Duration(bucket)), querytest.Timeline(rng, 1+rng.IntN(4), meters, thresholds...), points), rng: rng}
-			w.Stores = query.NewServer(querytest.Unhurried{}, sched.NewScheduler(sched.Real{}, sched.Machine{Cores: 1 + rng.IntN(3)}))
+			w.Stores = query.NewServer(querytest.Unhurried{}, admit.NewScheduler(sched.Real{}, admit.Machine{Cores: 1 + rng.IntN(3)}))
 			w.reader = query.NewReader(querytest.Unhurried{}, w)
 			w.reader.LimitPages(1 << rng.IntN(10))
 			w.reader.LimitWork(1 << (4 + rng.IntN(10)))

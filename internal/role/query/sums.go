@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
@@ -156,7 +157,7 @@ func (p *pager) runSum(tasks []sumTask) (*block.Sums, error) {
 	due, workers := sched.After(p.rt, maxSumTime), make([]*block.Sums, max(1, min(len(tasks), p.cores())))
 	errs := make([]error, len(workers))
 	var taken atomic.Int64
-	work := func(i int, job *sched.Job) {
+	work := func(i int, job *admit.Job) {
 		workers[i] = p.newWorker(job, due)
 		for next := taken.Add(1); next <= int64(len(tasks)); next = taken.Add(1) {
 			errs[i] = tasks[next-1](workers[i])
@@ -189,7 +190,7 @@ func (p *pager) runSum(tasks []sumTask) (*block.Sums, error) {
 }
 
 // newWorker returns Sums whose work pauses for others, and ends if it is not wanted, late or too large.
-func (p *pager) newWorker(job *sched.Job, due sched.Deadline) *block.Sums {
+func (p *pager) newWorker(job *admit.Job, due sched.Deadline) *block.Sums {
 	var sums *block.Sums
 	fields, work, done, steps := p.req.sel.Fields, 0, 0, 0
 	sums = block.NewSums(fields, p.req.sel.Skip, p.req.steps.span, func(rows int) error {

@@ -17,6 +17,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -153,7 +154,7 @@ func TestAPageThatIsSlowToBeginStillMovesOn(t *testing.T) {
 	}
 	c := querytest.New(querytest.Settings(time.Duration(bucket)), querytest.Timeline(rand.New(rand.NewPCG(1, 1)), 1, ids), points)
 	c.SetTiers(querytest.Tiers{ColdBelow: begin + bucket})
-	c.Stores = query.NewServer(querytest.Unhurried{}, sched.NewScheduler(sched.Real{}, sched.Machine{Cores: 3}))
+	c.Stores = query.NewServer(querytest.Unhurried{}, admit.NewScheduler(sched.Real{}, admit.Machine{Cores: 3}))
 	c.FirstMilestone = func() { time.Sleep(20 * time.Millisecond) }
 	reader := query.NewReader(querytest.Unhurried{}, c)
 	reader.LimitWork(16)

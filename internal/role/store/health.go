@@ -5,8 +5,8 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/role/store/recovery"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // stuckAfter is how far background work may be overdue before it counts against the cluster's health.
@@ -36,7 +36,7 @@ func (s *Store) overdueWork() (problems []cluster.Problem) {
 		if stats.Arrears > stuckAfter {
 			problems = append(problems, cluster.Problemf("work_overdue",
 				"The %v work of store %s is over %v behind, so its disk and memory fill. Give it more processor time, or add stores.",
-				sched.Class(class), s.host.Name, stuckAfter))
+				admit.Class(class), s.host.Name, stuckAfter))
 		}
 	}
 	return problems

@@ -12,8 +12,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/role/control/editlog"
 	"github.com/veltra-grid/wattshed/internal/role/importer"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
@@ -176,7 +176,7 @@ func (i imports) tiersOf(m *machine, times point.Span) (coldBelow, hotFrom int64
 
 // recall finds the points that an edit has posted.
 func (m *machine) recall(edit uint64) cold.Recall {
-	return func(sel point.Selector, job *sched.Job, visit func(*block.Columns) error) error {
+	return func(sel point.Selector, job *admit.Job, visit func(*block.Columns) error) error {
 		snapshot := m.engine.Snapshot()
 		defer snapshot.Release()
 		err := snapshot.EachPostedBy(edit, sel, job, visit)

@@ -15,6 +15,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/sheet"
 	"github.com/veltra-grid/wattshed/internal/replication/acks"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
@@ -243,9 +244,9 @@ func (m *machine) compareLate(calls []*lateCall, late *lateBatch, ahead []*annex
 	}
 	defer snap.Release()
 	// A sender that is up to date may be waiting for a few late points, so those go as a query does.
-	class := sched.CatchUp
+	class := admit.CatchUp
 	if pointsIn(calls) < promptPoints {
-		class = sched.Query
+		class = admit.Query
 	}
 	job := m.store.host.Scheduler.Begin(class, lateQueueTime)
 	defer job.End()

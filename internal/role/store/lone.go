@@ -14,6 +14,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/sheet"
 	"github.com/veltra-grid/wattshed/internal/replication/transfer"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
@@ -77,7 +78,7 @@ func (m *machine) inTheWay(name string) bool {
 		return false
 	}
 	defer snap.Release()
-	job := m.store.host.Scheduler.Begin(sched.Upkeep, damagePatience)
+	job := m.store.host.Scheduler.Begin(admit.Upkeep, damagePatience)
 	defer job.End()
 	from, until := m.engine.SpanOf(name)
 	corrupt, found := errors.AsType[*disk.CorruptError](block.Each(snap.Scan(point.Selector{From: from, To: until}), func(*point.Series) error {

@@ -9,6 +9,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/sheet"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
@@ -31,7 +32,7 @@ func (m *machine) vouchForConflicts(bundles, encoded []byte, from uint64) {
 	if !bytes.Contains(answer.Outcomes, []byte{byte(point.Conflict)}) {
 		return
 	}
-	job, deadline := m.store.host.Scheduler.Begin(sched.Query, vouchTime), sched.After(m.store.rt, vouchTime)
+	job, deadline := m.store.host.Scheduler.Begin(admit.Query, vouchTime), sched.After(m.store.rt, vouchTime)
 	defer job.End()
 	var call sheet.Call
 	if call.Read(bundles) != nil {

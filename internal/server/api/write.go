@@ -32,7 +32,7 @@ var writePaths = map[string]func(url.Values) (time.Duration, error){
 // ready returns why the router cannot do its job, or nil.
 func WriteRoutes(queue *intake.Queue, ready func() error) []Route {
 	routes := []Route{
-		{"POST /v1/admit", auth.Write, func(w http.ResponseWriter, r *http.Request) { admit(queue, w, r) }},
+		{"POST /v1/admit", auth.Write, func(w http.ResponseWriter, r *http.Request) { answerAdmit(queue, w, r) }},
 		{"GET /ping", auth.Public, influxPing},
 		{"GET /health", auth.Public, influxHealth(ready)},
 		{"GET /query", auth.Write, influxQuery},
@@ -131,8 +131,8 @@ func unitOfVersion3(query url.Values) (time.Duration, error) {
 	return unitOf(query)
 }
 
-// admit answers as a write would that is refused whole, but before its body is sent. Under overload it waits for room.
-func admit(queue *intake.Queue, w http.ResponseWriter, r *http.Request) {
+// answerAdmit answers as a write would that is refused whole, but before its body is sent. Under overload it waits for room.
+func answerAdmit(queue *intake.Queue, w http.ResponseWriter, r *http.Request) {
 	query := r.URL.Query()
 	bytes, err := strconv.ParseUint(query.Get("bytes"), 10, 32)
 	waited, waitedErr := strconv.ParseUint(cmp.Or(query.Get("waited_ms"), "0"), 10, 32)

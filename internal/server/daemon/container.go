@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 )
 
 // cores is how many cores the process may keep busy. Go derives that from its affinity, its
@@ -30,6 +31,11 @@ func heedContainer() {
 	if containerMemory() < math.MaxInt64 && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(containerMemory() / 10 * 9)
 	}
+}
+
+// thisMachine describes what the process runs on.
+func thisMachine() admit.Machine {
+	return admit.Machine{Cores: cores, Memory: memoryLimit(), Idle: newIdleMeter(), Used: ownCPU}
 }
 
 func ownCPU() time.Duration {

@@ -11,7 +11,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/node"
 	"github.com/veltra-grid/wattshed/internal/role/router"
 	"github.com/veltra-grid/wattshed/internal/role/store"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 )
 
 // metrics takes the samples of one scrape. The parts of a node keep plain counters, which are read
@@ -120,9 +120,9 @@ func storeMetrics(m metrics, s store.Stats) {
 	m.counter("cold_reads", "Range reads of the cold tier, by queries, merges and the scrub.", s.ColdReads)
 }
 
-func schedulerMetrics(m metrics, stats [sched.Classes]sched.ClassStats) {
+func schedulerMetrics(m metrics, stats [admit.Classes]admit.ClassStats) {
 	for class, s := range stats {
-		labels := prometheus.Labels{"class": sched.Class(class).String()}
+		labels := prometheus.Labels{"class": admit.Class(class).String()}
 		m.add(prometheus.CounterValue, "work_seconds_total", "Time granted to work other than live writes, by class.", s.Used.Seconds(), labels)
 		m.add(prometheus.GaugeValue, "work_arrears_seconds", "How far the latest job of a class is overdue.", s.Arrears.Seconds(), labels)
 	}

@@ -138,7 +138,7 @@ func (p *process) startNode(ctx context.Context, config NodeConfig) (*node.Node,
 	return node.Start(node.Config{
 		Identity: identity, Control: config.Control, Runtime: rt, FS: files, Boot: machineBoot(rt.Elapsed()),
 		Endpoint: endpoint, Problems: p.problems, Log: p.Log, Usage: newUsageMeter(files).read,
-		Cores: cores, Idle: newIdleMeter(), Used: ownCPU, AwaitCallers: func() { network.AwaitName(nameCached, nameLimit) },
+		Machine: thisMachine(), AwaitCallers: func() { network.AwaitName(nameCached, nameLimit) },
 		OpenBucket: func(url string) (bucket.Bucket, error) { return p.openBucket(url) },
 		Fatal: func(err error) {
 			p.Log.Error("the node cannot go on", "error", err)
@@ -173,7 +173,7 @@ func (p *process) nodeRoutes(n *node.Node, roles []cluster.Role, door *door) []a
 		n.Probe.Watch(func() health.Writes { return writesOf(writer.Stats()) })
 		p.collect(func(m metrics) { routerMetrics(m, writer.Stats()) })
 		routes = append(routes, api.ImportRoutes(importer.New(n.Agent))...)
-		routes = slices.Concat(routes, door.writeRoutes(writer, ready), p.queries.Track(api.ReadRoutes(newReader(n, writer, cores))), console.Routes())
+		routes = slices.Concat(routes, door.writeRoutes(writer, ready), p.queries.Track(api.ReadRoutes(newReader(n))), console.Routes())
 	}
 	return routes
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/role/store"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/server/api"
@@ -119,7 +120,7 @@ func (o operation) check(t *testing.T, got answer, status int) {
 
 func TestTheDescriptionHasEveryRouteAndNoOther(t *testing.T) {
 	p := &process{Options: Options{Log: slog.Default()}, registry: prometheus.NewRegistry()}
-	idle := &node.Node{Agent: &member.Agent{Config: member.Config{Runtime: sched.Real{}, Endpoint: new(rpc.Endpoint)}}, Store: new(store.Store), Host: new(consensus.Host)}
+	idle := &node.Node{Agent: &member.Agent{Config: member.Config{Runtime: sched.Real{}, Endpoint: new(rpc.Endpoint), Memory: admit.NewMemory(sched.Real{}, 0, true, true)}}, Store: new(store.Store), Host: new(consensus.Host)}
 	served := map[string]auth.Scope{}
 	for _, route := range p.nodeRoutes(idle, []cluster.Role{cluster.Control, cluster.Store, cluster.Router}, &door{stop: t.Context()}) {
 		served[strings.TrimSuffix(route.Pattern, "{$}")] = route.Scope

@@ -3,23 +3,16 @@ package daemon
 import (
 	"github.com/veltra-grid/wattshed/internal/node"
 	"github.com/veltra-grid/wattshed/internal/role/query"
-	"github.com/veltra-grid/wattshed/internal/role/router"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/server/bulkexport"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
-// newReader returns a Reader whose large answers give way to the writes: in the store's scheduler if the node has one.
-func newReader(n *node.Node, writer *router.Router, cores int) *query.Reader {
+// newReader returns a Reader whose large answers give way to the writes.
+func newReader(n *node.Node) *query.Reader {
 	reader := query.NewReader(n.Agent.Runtime, n.Agent)
-	if n.Store != nil {
-		reader.Schedule(n.Host.Scheduler)
-		return reader
-	}
-	machine := sched.Machine{Cores: cores, Idle: newIdleMeter(), Writes: func() int64 { return writer.Stats().Accepted }}
-	reader.Schedule(sched.NewScheduler(n.Agent.Runtime, machine))
+	reader.Schedule(n.Agent.Scheduler)
 	return reader
 }
 
@@ -40,5 +33,5 @@ func (p *process) serveExports(n *node.Node) {
 		}
 		return objects, err
 	}
-	(&bulkexport.Service{Agent: n.Agent, Reader: newReader(n, nil, cores), Open: open, Judge: final}).Serve()
+	(&bulkexport.Service{Agent: n.Agent, Reader: newReader(n), Open: open, Judge: final}).Serve()
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/region"
 )
 
@@ -47,9 +47,9 @@ func takeReserve(config *NodeConfig) error {
 }
 
 // keepReserve refills the reserve in a store's spare time, and fits the heap around it, for as long as the process runs.
-func keepReserve(bytes int64, scheduler *sched.Scheduler) {
+func keepReserve(bytes int64, scheduler *admit.Scheduler) {
 	for range time.Tick(reserveEvery) {
-		job := scheduler.Begin(sched.Upkeep, reserveWithin)
+		job := scheduler.Begin(admit.Upkeep, reserveWithin)
 		_ = fillReserve(bytes, job) // Apply reports a lack of memory, if it comes to that
 		job.End()
 		fitHeap()
@@ -69,7 +69,7 @@ func fitHeap() {
 	}
 }
 
-func fillReserve(bytes int64, job *sched.Job) (err error) {
+func fillReserve(bytes int64, job *admit.Job) (err error) {
 	for lacked := true; lacked && err == nil; job.Yield() {
 		lacked, err = region.Reserve(bytes)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	suite "github.com/veltra-grid/wattshed/test/breadth"
@@ -32,7 +33,7 @@ func TestBatchesOfMetersGiveWhatAllAtOnceDo(t *testing.T) {
 	cluster := querytest.New(querytest.Settings(time.Minute), querytest.Timeline(rand.New(rand.NewPCG(1, 1)), 3, meters, 754e9, 1999e9), points)
 	cluster.SetTiers(querytest.Tiers{ColdBelow: hour / 4})
 	reader := query.NewReader(sched.Real{}, cluster)
-	reader.Schedule(sched.NewScheduler(sched.Real{}, sched.Machine{Cores: 2 * maxBatches}))
+	reader.Schedule(admit.NewScheduler(sched.Real{}, admit.Machine{Cores: 2 * maxBatches}))
 	engine := NewEngine(reader)
 	for expr, wanted := range map[string]int{
 		`sum(avg_over_time(load[5m]))`: 1, `avg(load * voltage) / 1000`: 1, `count(voltage < 230) / count(voltage)`: 1, `-(load > 2) ^ 2`: 1,

@@ -18,7 +18,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/doubt"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
@@ -33,7 +33,7 @@ type Job struct {
 	// Own is the cluster's own bucket, through which the target is opened.
 	Own       *objstore.Store
 	Editor    *catalog.Editor
-	Scheduler *sched.Scheduler
+	Scheduler *admit.Scheduler
 	// Snapshot returns a snapshot with all of the group's points, and Portrait describes a view that control has just confirmed.
 	Snapshot func() (objstore.Snapshot, error)
 	Portrait func() (*cluster.Portrait, error)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
@@ -38,7 +39,7 @@ type ReadBackAnswer struct {
 // ReadBacks does one store's part in deep checks, in the time that its scheduler leaves for upkeep.
 type ReadBacks struct {
 	Store     *objstore.Store
-	Scheduler *sched.Scheduler
+	Scheduler *admit.Scheduler
 
 	mu      sync.Mutex
 	running int

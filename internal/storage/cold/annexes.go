@@ -3,7 +3,7 @@ package cold
 import (
 	"io"
 
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
@@ -13,7 +13,7 @@ const roundBytes = 256 << 20
 
 // NewLateMirror returns a Keeper that copies the group's new postings to the bucket. It has a task of its own, so that the copy of
 // a large block never holds them up.
-func (t *Tier) NewLateMirror(g Group, editor *catalog.Editor, scheduler *sched.Scheduler) *Keeper {
+func (t *Tier) NewLateMirror(g Group, editor *catalog.Editor, scheduler *admit.Scheduler) *Keeper {
 	k := t.newKeeper(g, editor, scheduler, catalog.MirroringLate)
 	k.chores = append(k.chores, chore{name: "mirror of late points", run: k.mirrorLate})
 	return k

@@ -11,7 +11,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
@@ -56,7 +56,7 @@ type Keeper struct {
 	tier      *Tier
 	group     Group
 	editor    *catalog.Editor
-	scheduler *sched.Scheduler
+	scheduler *admit.Scheduler
 
 	task              catalog.Task // the kind of the intents that it commits
 	clusterID, folder string
@@ -99,7 +99,7 @@ type chore struct {
 }
 
 // NewKeeper returns a Keeper for a group of a cluster that has a bucket.
-func (t *Tier) NewKeeper(g Group, editor *catalog.Editor, scheduler *sched.Scheduler) *Keeper {
+func (t *Tier) NewKeeper(g Group, editor *catalog.Editor, scheduler *admit.Scheduler) *Keeper {
 	k := t.newKeeper(g, editor, scheduler, catalog.Uploading)
 	purge, scrub := &purger{keeper: k}, &scrubber{keeper: k}
 	k.chores = append(k.chores,
@@ -124,7 +124,7 @@ func (t *Tier) NewKeeper(g Group, editor *catalog.Editor, scheduler *sched.Sched
 	return k
 }
 
-func (t *Tier) newKeeper(g Group, editor *catalog.Editor, scheduler *sched.Scheduler, task catalog.Task) *Keeper {
+func (t *Tier) newKeeper(g Group, editor *catalog.Editor, scheduler *admit.Scheduler, task catalog.Task) *Keeper {
 	k := &Keeper{tier: t, group: g, editor: editor, scheduler: scheduler, task: task, rivals: rivals{latest: map[uint64]sighting{}}}
 	k.clusterID, k.folder = g.ID()
 	k.sweeper.keeper, k.merger.keeper, k.importer.keeper = k, k, k

@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
@@ -35,7 +36,7 @@ func (b impatient) ReadAt(name string, p []byte, offset int64) error {
 
 // Relabel uploads the next version of the labels or the exchanges, reads it back and commits it. The new version is the present one plus the import's
 // batches, or only those batches if replace is set. A group must run only one Relabel at a time.
-func (t *Tier) Relabel(g Group, editor *catalog.Editor, scheduler *sched.Scheduler, work labels.Import, replace bool) (version uint64, tally labels.Tally, err error) {
+func (t *Tier) Relabel(g Group, editor *catalog.Editor, scheduler *admit.Scheduler, work labels.Import, replace bool) (version uint64, tally labels.Tally, err error) {
 	k := t.newKeeper(g, editor, nil, catalog.Labelling)
 	k.settings, k.catalog, k.ages = g.Settings(), editor.Catalog(), agesOf(g.Settings())
 	if err := k.publishEmpty(); err != nil {

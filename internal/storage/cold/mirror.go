@@ -3,14 +3,14 @@ package cold
 import (
 	"slices"
 
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 // NewMirror returns a Keeper that copies the group's blocks to the bucket, and absorbs stranded copies. It needs a task of its
 // own, since a handover or a merge of the other Keeper's may take hours.
-func (t *Tier) NewMirror(g Group, editor *catalog.Editor, scheduler *sched.Scheduler) *Keeper {
+func (t *Tier) NewMirror(g Group, editor *catalog.Editor, scheduler *admit.Scheduler) *Keeper {
 	k := t.newKeeper(g, editor, scheduler, catalog.Mirroring)
 	k.chores = append(k.chores, chore{name: "mirror", run: k.mirror}, chore{name: "stranded copy", run: (&absorber{keeper: k}).absorb},
 		chore{name: "mirror of a merged annex", run: k.mirrorMerged})

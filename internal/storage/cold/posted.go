@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 	"github.com/veltra-grid/wattshed/internal/storage/strip"
@@ -17,7 +17,7 @@ import (
 
 // A Recall visits, in order, the selected points that the group's annexes have from one edit. Unlike a leader's copies, those outlast the
 // leader. But they lack the points that the edit found stored already, and those whose posted time has gone cold.
-type Recall func(point.Selector, *sched.Job, func(*block.Columns) error) error
+type Recall func(point.Selector, *admit.Job, func(*block.Columns) error) error
 
 // maxRejoined bounds the points that do, and so their memory. A bucket that lacks some is refused.
 const maxRejoined = 1 << 21

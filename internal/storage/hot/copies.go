@@ -6,8 +6,8 @@ import (
 	"strings"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/sealed"
@@ -44,7 +44,7 @@ func (s *Snapshot) CopyBlock(w io.Writer, name string) error {
 }
 
 // Prove checks each file with points in [from, to) against its name, as held.Prove does, unless no other replica could mend it.
-func (s *Snapshot) Prove(from, to int64, job *sched.Job) error {
+func (s *Snapshot) Prove(from, to int64, job *admit.Job) error {
 	if group := s.engine.cfg.Log; group == nil || group.Alone() {
 		return nil
 	}

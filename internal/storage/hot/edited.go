@@ -4,7 +4,7 @@ import (
 	"math"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/annex"
@@ -12,7 +12,7 @@ import (
 
 // EachPostedBy visits, in order, the selected points that an import or a replace has been the last to post. That includes
 // those which have gone cold, as long as their posted time has not. Of a replace it gives only the values that it has set.
-func (s *Snapshot) EachPostedBy(edit uint64, sel point.Selector, job *sched.Job, visit func(*block.Columns) error) error {
+func (s *Snapshot) EachPostedBy(edit uint64, sel point.Selector, job *admit.Job, visit func(*block.Columns) error) error {
 	var points block.Columns
 	sel = s.withFields(sel)
 	own := func(run *point.Series, version point.Version) error {

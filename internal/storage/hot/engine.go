@@ -22,6 +22,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/sheet"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
@@ -57,7 +58,7 @@ func (s *Shared) LimitMemory(bytes int64) { s.windows.LimitMemory(bytes) }
 // Config describes an Engine.
 type Config struct {
 	Runtime      sched.Runtime
-	Scheduler    *sched.Scheduler // nil lets all work run at once
+	Scheduler    *admit.Scheduler // nil lets all work run at once
 	FS           disk.FS
 	Dir          string // must exist
 	Fields       int    // the fewest fields that a scan gives by default; points may have more

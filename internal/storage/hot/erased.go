@@ -6,7 +6,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/annex"
@@ -57,7 +57,7 @@ func (c *sharingCursor[T]) Close() {
 }
 
 // CountHidden returns how many of the stored points that are stamped in [from, to) are erased.
-func (s *Snapshot) CountHidden(from, to int64, job *sched.Job) (hidden int64, _ error) {
+func (s *Snapshot) CountHidden(from, to int64, job *admit.Job) (hidden int64, _ error) {
 	if s.version == nil {
 		return 0, ErrClosed
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/annex"
@@ -100,7 +100,7 @@ func (s *Snapshot) closed() annex.Closed {
 // Recognize compares the salvaged points whose outcome is TooOld with all of hot time, and stores none. An outcome becomes Repeat if the
 // snapshot has all the point's values or an edit has superseded them, and Conflict if the snapshot has another value in some field. The
 // others stay TooOld. The snapshot must lack no block.
-func (s *Snapshot) Recognize(points *batch.Points, version point.Version, outcomes []point.Outcome, job *sched.Job) error {
+func (s *Snapshot) Recognize(points *batch.Points, version point.Version, outcomes []point.Outcome, job *admit.Job) error {
 	if s.version == nil {
 		return ErrClosed
 	}
@@ -147,7 +147,7 @@ func (s *Snapshot) ScanPosted(sel point.Selector, since int64) point.Cursor[poin
 }
 
 // CountLate returns how many of the points stamped in [from, to) are in annexes alone.
-func (s *Snapshot) CountLate(from, to int64, job *sched.Job) (int64, error) {
+func (s *Snapshot) CountLate(from, to int64, job *admit.Job) (int64, error) {
 	if s.version == nil {
 		return 0, ErrClosed
 	}

@@ -6,8 +6,8 @@ import (
 	"io"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
@@ -16,7 +16,7 @@ import (
 // the bucket outside that time. It is for one task.
 type Labour struct {
 	*Store
-	Job *sched.Job // nil lets it run at once
+	Job *admit.Job // nil lets it run at once
 	// Meanwhile, if set, is called after each wait, and outside the slices too. It is for a duty of the task that long work would put off.
 	Meanwhile func()
 	// New, if set, keeps its uploads from replacing any object.
@@ -26,8 +26,8 @@ type Labour struct {
 }
 
 // Labour runs work in the time that a scheduler gives. The work is overdue after within.
-func (t *Store) Labour(scheduler *sched.Scheduler, within time.Duration, work func(*Labour) error) error {
-	l := &Labour{Store: t, Job: scheduler.Begin(sched.Upkeep, within)}
+func (t *Store) Labour(scheduler *admit.Scheduler, within time.Duration, work func(*Labour) error) error {
+	l := &Labour{Store: t, Job: scheduler.Begin(admit.Upkeep, within)}
 	defer l.Job.End()
 	return work(l)
 }

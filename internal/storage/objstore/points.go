@@ -5,7 +5,7 @@ import (
 	"io"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
@@ -21,24 +21,24 @@ type Snapshot interface {
 	ScanColumns(point.Selector) point.Cursor[block.Columns]
 	// ScanOnTime is Scan without what the annexes add, and CountLate counts the points of some time that are in annexes alone.
 	ScanOnTime(point.Selector) point.Cursor[point.Series]
-	CountLate(from, to int64, job *sched.Job) (int64, error)
+	CountLate(from, to int64, job *admit.Job) (int64, error)
 	// CountHidden counts the points of some time that Scan leaves out, since they are erased.
-	CountHidden(from, to int64, job *sched.Job) (int64, error)
+	CountHidden(from, to int64, job *admit.Job) (int64, error)
 	// CopyBlock writes the bytes of one of the catalog's blocks or annexes, and then checks them.
 	CopyBlock(w io.Writer, name string) error
 	// Prove checks each file with points of some time against its name.
-	Prove(from, to int64, job *sched.Job) error
+	Prove(from, to int64, job *admit.Job) error
 	Release()
 }
 
 // Yielding lets other work run between the pieces of a cursor.
-func Yielding[T any](cursor point.Cursor[T], job *sched.Job) point.Cursor[T] {
+func Yielding[T any](cursor point.Cursor[T], job *admit.Job) point.Cursor[T] {
 	return yielding[T]{cursor, job}
 }
 
 type yielding[T any] struct {
 	point.Cursor[T]
-	job *sched.Job
+	job *admit.Job
 }
 
 func (y yielding[T]) Next() (*T, error) {

@@ -10,8 +10,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
 )
 
@@ -159,7 +159,7 @@ func (in *intake) recognize(snap *hot.Snapshot) error {
 	if snap.Lacks(math.MinInt64, math.MaxInt64) {
 		return nil
 	}
-	job := in.host.Scheduler.Begin(sched.CatchUp, salvageTimeout/4)
+	job := in.host.Scheduler.Begin(admit.CatchUp, salvageTimeout/4)
 	defer job.End()
 	err := snap.Recognize(&in.points, in.version, in.outcomes, job)
 	in.replica.Files.Damage(err)

@@ -19,6 +19,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
 	"github.com/veltra-grid/wattshed/internal/replication/transfer"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -71,7 +72,7 @@ var errUnsure = rpc.Errorf(rpc.Unsure, "the store is not yet sure of the scheme 
 // salvager sends the points of one copy.
 type salvager struct {
 	*Service
-	job       *sched.Job
+	job       *admit.Job
 	engine    *hot.Engine
 	catalog   *catalog.Catalog // the copy's, as far as its log has been replayed
 	waiting   map[destination]*batch.Points
@@ -163,7 +164,7 @@ func (s *Service) salvageWithout(damaged []string, surplus quarantine.Surplus) (
 	}
 	defer v.engine.Close()
 	v.catalog, v.damaged = v.engine.Catalog(), damaged
-	v.job = s.host.Scheduler.Begin(sched.CatchUp, salvageDue)
+	v.job = s.host.Scheduler.Begin(admit.CatchUp, salvageDue)
 	defer v.job.End()
 	if surplus.InCheckpoint {
 		err = v.offerCheckpoint(surplus.Parting)

@@ -8,7 +8,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
@@ -94,7 +94,7 @@ func (snapshot) CopyBlock(io.Writer, string) error { return errors.ErrUnsupporte
 
 func (s snapshot) Fields() int { return len(s.Config.Fields) }
 
-func (snapshot) Prove(int64, int64, *sched.Job) error { return nil }
+func (snapshot) Prove(int64, int64, *admit.Job) error { return nil }
 
 func (snapshot) Release() {}
 
@@ -108,8 +108,8 @@ func (s snapshot) ScanColumns(sel point.Selector) point.Cursor[block.Columns] {
 
 func (s snapshot) ScanOnTime(sel point.Selector) point.Cursor[point.Series] { return s.Scan(sel) }
 
-func (snapshot) CountHidden(int64, int64, *sched.Job) (int64, error) { return 0, nil }
-func (snapshot) CountLate(int64, int64, *sched.Job) (int64, error)   { return 0, nil }
+func (snapshot) CountHidden(int64, int64, *admit.Job) (int64, error) { return 0, nil }
+func (snapshot) CountLate(int64, int64, *admit.Job) (int64, error)   { return 0, nil }
 
 // Commit applies the edit even when it reports a failure, as a log may.
 func (l *Leader) Commit(edit []byte) ([]byte, error) {

@@ -10,7 +10,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
@@ -35,7 +35,7 @@ type Batch struct {
 	Outcomes []point.Outcome
 	Now      int64      // cluster time
 	Known    *Vacancies // may be nil
-	Job      *sched.Job
+	Job      *admit.Job
 	// Ahead holds the annexes, made by Of, of the postings that have been proposed and may not have been applied yet, in order.
 	Ahead []*File
 	// LastAttempt dates every point as a late one, so that the posting is not void if the floor passes one on its way.
@@ -112,7 +112,7 @@ type comparison struct {
 	points *batch.Points // a copy of those to judge, in order of meter, time and place
 	places []int32       // of those in their batch
 	fields int
-	job    *sched.Job
+	job    *admit.Job
 
 	// The distinct points are numbered in that order. Those of meter m are from starts[m] up to starts[m+1].
 	meters []string
@@ -124,7 +124,7 @@ type comparison struct {
 	under  []uint32      // the partition of each
 }
 
-func newComparison(all *batch.Points, places []int32, fields int, job *sched.Job) *comparison {
+func newComparison(all *batch.Points, places []int32, fields int, job *admit.Job) *comparison {
 	sortPlaces(all, places)
 	job.Yield()
 	points := pickPoints(all, places)

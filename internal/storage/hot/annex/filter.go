@@ -9,8 +9,8 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/bloom"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // Looking up a lone late point, or one of an invented id, reads a page of every annex of its time, and hardly ever finds it. So the leader
@@ -99,7 +99,7 @@ func (f *filter) missed(meters int) {
 }
 
 // build adds as many of the annex's rows as have been paid for, if there is room for the filter.
-func (f *filter) build(annex *Source, job *sched.Job) error {
+func (f *filter) build(annex *Source, job *admit.Job) error {
 	if f == nil || f.whole || f.owed < min(f.rows, pauseRows) {
 		return nil
 	}

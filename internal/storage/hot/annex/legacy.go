@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
@@ -82,7 +82,7 @@ func (r *wholeRow) recover(previous *wholeRow, erasures catalog.Erasures) bool {
 func (s *Set) check(editor *catalog.Editor) (worked bool, err error) {
 	c, v := editor.Catalog(), s.Hold()
 	defer v.Release()
-	job := s.cfg.Scheduler.Begin(sched.Upkeep, checkWithin)
+	job := s.cfg.Scheduler.Begin(admit.Upkeep, checkWithin)
 	first, end, err := findOverlooked(v.Files, func() error {
 		job.Yield()
 		return s.leads(editor)

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
 )
@@ -213,7 +213,7 @@ func (s *Set) make(a catalog.Annex, stopped func() error) (made catalog.Annex, d
 		return made, 0, catalog.ErrOvertaken
 	}
 	// Postings stop once too many wait for a merge, so it is overdue in about the time that its inputs took to come.
-	job := s.cfg.Scheduler.Begin(sched.Upkeep, time.Duration(a.PostedTo-a.PostedFrom))
+	job := s.cfg.Scheduler.Begin(admit.Upkeep, time.Duration(a.PostedTo-a.PostedFrom))
 	defer job.End()
 	s.mu.Lock()
 	erasures := s.erasures

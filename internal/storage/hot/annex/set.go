@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
@@ -20,7 +21,7 @@ import (
 // Config describes a Set.
 type Config struct {
 	Runtime   sched.Runtime
-	Scheduler *sched.Scheduler
+	Scheduler *admit.Scheduler
 	FS        disk.FS
 	Dir       string
 	Cache     *block.Cache

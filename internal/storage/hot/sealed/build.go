@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
@@ -98,7 +98,7 @@ func (s *Shelf) write(b *build) (made []catalog.Block, err error) {
 }
 
 func (s *Shelf) fill(out io.Writer, b *build) (block.Info, error) {
-	job := s.cfg.Scheduler.Begin(sched.Upkeep, b.within)
+	job := s.cfg.Scheduler.Begin(admit.Upkeep, b.within)
 	defer job.End()
 	feed := b.feed(out)
 	defer feed.close()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
@@ -25,7 +26,7 @@ import (
 // Config describes a Shelf.
 type Config struct {
 	Runtime   sched.Runtime
-	Scheduler *sched.Scheduler
+	Scheduler *admit.Scheduler
 	FS        disk.FS
 	Dir       string
 	Fields    func() int // at least as many as any point has

@@ -6,8 +6,8 @@ import (
 	"io"
 	"slices"
 
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/meters"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/word"
@@ -21,7 +21,7 @@ import (
 type flush struct {
 	*Flush
 	cfg       *Config
-	job       *sched.Job
+	job       *admit.Job
 	files     *opener
 	lists     [][]uint32 // of each cohort
 	cohorts   []Cohort
@@ -31,7 +31,7 @@ type flush struct {
 // write writes the flush's files. It returns the names of each new run and its roster, and the files of the saved
 // table.
 func (f *flush) write() (runs [][2]string, saved Meters, err error) {
-	f.job = f.cfg.Scheduler.Begin(sched.Flush, f.cfg.Limits.FlushPeriod/2-(f.cfg.Runtime.Elapsed()-f.began))
+	f.job = f.cfg.Scheduler.Begin(admit.Flush, f.cfg.Limits.FlushPeriod/2-(f.cfg.Runtime.Elapsed()-f.began))
 	defer f.job.End()
 	saved = Meters{Identity: f.frozen.live().table.identity, BlindBelow: f.blindBelow}
 	if saved.History, err = f.create("history", f.writeHistory); err == nil {

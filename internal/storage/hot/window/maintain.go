@@ -1,7 +1,7 @@
 package window
 
 import (
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/meters"
 )
 
@@ -36,7 +36,7 @@ func (w *Window) Maintain() (worked bool, err error) {
 	if thinning != nil {
 		return false, w.thin(thinning, nil) // only the few meters that have come since
 	}
-	job := w.cfg.Scheduler.Begin(sched.Upkeep, w.cfg.LateWindow/4)
+	job := w.cfg.Scheduler.Begin(admit.Upkeep, w.cfg.LateWindow/4)
 	defer job.End()
 	if err := w.sortLists(t, job); err != nil {
 		return false, err
@@ -64,7 +64,7 @@ func (w *Window) Maintain() (worked bool, err error) {
 }
 
 // sortLists sorts the lists that no scan or flush has needed yet, so that a replica that takes the lead has few left.
-func (w *Window) sortLists(t *table, job *sched.Job) error {
+func (w *Window) sortLists(t *table, job *admit.Job) error {
 	var view *meters.View
 	w.readLocked(func() { view = t.View() })
 	for _, list := range view.Lists {
@@ -78,7 +78,7 @@ func (w *Window) sortLists(t *table, job *sched.Job) error {
 }
 
 // thin takes a thinning through all the meters so far, and leaves it to the next Freeze.
-func (w *Window) thin(thinning *meters.Thinning, job *sched.Job) (err error) {
+func (w *Window) thin(thinning *meters.Thinning, job *admit.Job) (err error) {
 	for more := true; more && err == nil; job.Yield() {
 		w.readLocked(func() { more = thinning.Visit(w.Floor()) })
 		if err = thinning.Take(); err == nil {

@@ -14,6 +14,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
@@ -93,7 +94,7 @@ func DefaultLimits(lateWindow time.Duration) Limits {
 // Config describes a Window.
 type Config struct {
 	Runtime    sched.Runtime
-	Scheduler  *sched.Scheduler
+	Scheduler  *admit.Scheduler
 	FS         disk.FS
 	Dir        string // must exist
 	LateWindow time.Duration

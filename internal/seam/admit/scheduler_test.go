@@ -1,10 +1,10 @@
-package sched_test
+package admit_test
 
 import (
 	"testing"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
@@ -12,7 +12,7 @@ const step = 250 * time.Microsecond
 
 // core is one simulated core, of which live writes take a share. A Job computes by sleeping.
 type core struct {
-	*sched.Scheduler
+	*admit.Scheduler
 	w    *sim.World
 	live float64
 	idle time.Duration
@@ -25,12 +25,12 @@ func onCore(t *testing.T, live float64, script func(*core)) {
 	err := sim.Run(1, func(w *sim.World) {
 		c := &core{w: w, live: live}
 		var writes int64
-		c.Scheduler = sched.NewScheduler(w, sched.Machine{Cores: 1, Idle: func() time.Duration { return c.idle }, Writes: func() int64 { return writes }})
+		c.Scheduler = admit.NewScheduler(w, admit.Machine{Cores: 1, Idle: func() time.Duration { return c.idle }, Writes: func() int64 { return writes }})
 		w.Go(func() {
 			for used := time.Duration(0); ; {
 				w.Sleep(20 * time.Millisecond)
 				before := used
-				used = c.used(sched.Query, sched.Flush, sched.CatchUp, sched.Scan, sched.Upkeep)
+				used = c.used(admit.Query, admit.Flush, admit.CatchUp, admit.Scan, admit.Upkeep)
 				c.idle += max(0, time.Duration((1-c.live)*float64(20*time.Millisecond))-(used-before))
 				if c.live > 0 {
 					writes++
@@ -44,7 +44,7 @@ func onCore(t *testing.T, live float64, script func(*core)) {
 	}
 }
 
-func (c *core) used(classes ...sched.Class) (sum time.Duration) {
+func (c *core) used(classes ...admit.Class) (sum time.Duration) {
 	for _, class := range classes {
 		sum += c.Stats()[class].Used
 	}
@@ -52,10 +52,10 @@ func (c *core) used(classes ...sched.Class) (sum time.Duration) {
 }
 
 // work runs a Job that computes for the given length, and returns how long it took.
-func (c *core) work(class sched.Class, within, length time.Duration) time.Duration {
+func (c *core) work(class admit.Class, within, length time.Duration) time.Duration {
 	start := c.w.Elapsed()
-	var j *sched.Job
-	if class == sched.Scan {
+	var j *admit.Job
+	if class == admit.Scan {
 		j = c.BeginScan(0)
 	} else {
 		j = c.Begin(class, within)
@@ -71,12 +71,12 @@ func (c *core) work(class sched.Class, within, length time.Duration) time.Durati
 	return c.w.Elapsed() - start
 }
 
-func (c *core) flood(class sched.Class, within time.Duration) {
+func (c *core) flood(class admit.Class, within time.Duration) {
 	c.w.Go(func() { c.work(class, within, time.Hour) })
 }
 
 // share returns the part of the core that the classes take, once they have had time to settle.
-func (c *core) share(classes ...sched.Class) float64 {
+func (c *core) share(classes ...admit.Class) float64 {
 	c.w.Sleep(2 * time.Second)
 	before := c.used(classes...)
 	c.w.Sleep(5 * time.Second)
@@ -85,10 +85,10 @@ func (c *core) share(classes ...sched.Class) float64 {
 
 func TestJobsTakeWhatLiveWritesLeaveButTheReserve(t *testing.T) {
 	onCore(t, 0, func(c *core) {
-		c.flood(sched.Upkeep, time.Hour)
+		c.flood(admit.Upkeep, time.Hour)
 		for _, want := range []struct{ live, least, most float64 }{{0, 0.99, 1.01}, {0.6, 0.2, 0.3}, {0.2, 0.6, 0.7}, {1, 0.04, 0.06}, {0, 0.99, 1.01}} {
 			c.live = want.live
-			if got := c.share(sched.Upkeep); got < want.least || got > want.most {
+			if got := c.share(admit.Upkeep); got < want.least || got > want.most {
 				t.Errorf("beside writes that take %v, a job took %.2f; want %v to %v", want.live, got, want.least, want.most)
 			}
 		}
@@ -98,17 +98,17 @@ func TestJobsTakeWhatLiveWritesLeaveButTheReserve(t *testing.T) {
 func TestAFloodOfQueriesStarvesNoClass(t *testing.T) {
 	onCore(t, 0.3, func(c *core) {
 		for range 20 {
-			c.flood(sched.Query, time.Second)
+			c.flood(admit.Query, time.Second)
 		}
-		for _, class := range []sched.Class{sched.Flush, sched.CatchUp, sched.Scan, sched.Upkeep} {
+		for _, class := range []admit.Class{admit.Flush, admit.CatchUp, admit.Scan, admit.Upkeep} {
 			c.flood(class, time.Hour)
 		}
-		for class, least := range [sched.Classes]float64{0.25, 0.09, 0.04, 0.09, 0.04} {
-			if got := c.share(sched.Class(class)); got < least {
-				t.Errorf("%v got %.3f of the core; want at least %v", sched.Class(class), got, least)
+		for class, least := range [admit.Classes]float64{0.25, 0.09, 0.04, 0.09, 0.04} {
+			if got := c.share(admit.Class(class)); got < least {
+				t.Errorf("%v got %.3f of the core; want at least %v", admit.Class(class), got, least)
 			}
 		}
-		if got := c.share(sched.Query, sched.Flush, sched.CatchUp, sched.Scan, sched.Upkeep); got > 0.62 {
+		if got := c.share(admit.Query, admit.Flush, admit.CatchUp, admit.Scan, admit.Upkeep); got > 0.62 {
 			t.Errorf("the jobs took %.2f of a core of which writes need 0.3", got)
 		}
 	})
@@ -117,9 +117,9 @@ func TestAFloodOfQueriesStarvesNoClass(t *testing.T) {
 func TestHundredsOfWaitingQueriesKeepToTheirShare(t *testing.T) {
 	onCore(t, 1, func(c *core) {
 		for range 500 {
-			c.flood(sched.Query, time.Second)
+			c.flood(admit.Query, time.Second)
 		}
-		if got := c.share(sched.Query); got < 0.18 || got > 0.22 {
+		if got := c.share(admit.Query); got < 0.18 || got > 0.22 {
 			t.Errorf("queries took %.2f of a core that writes fill", got)
 		}
 	})
@@ -127,11 +127,11 @@ func TestHundredsOfWaitingQueriesKeepToTheirShare(t *testing.T) {
 
 func TestAnOverdueJobGetsHalfOfAFullCoreAndShowsItsArrears(t *testing.T) {
 	onCore(t, 1, func(c *core) {
-		c.flood(sched.Upkeep, -time.Minute)
-		if got := c.share(sched.Upkeep); got < 0.45 || got > 0.55 {
+		c.flood(admit.Upkeep, -time.Minute)
+		if got := c.share(admit.Upkeep); got < 0.45 || got > 0.55 {
 			t.Errorf("an overdue job got %.2f of the core", got)
 		}
-		if got := c.Stats()[sched.Upkeep].Arrears; got != time.Minute+7*time.Second {
+		if got := c.Stats()[admit.Upkeep].Arrears; got != time.Minute+7*time.Second {
 			t.Errorf("the arrears are %v", got)
 		}
 	})
@@ -145,7 +145,7 @@ func TestWorkThatFallsBehindTakesOnlyWhatItNeedsAndStaysWithinItsBound(t *testin
 			for i := range 60 {
 				due, length := begin+time.Duration(i+1)*period, time.Duration(need*float64(period))
 				c.w.Sleep(due - period - c.w.Elapsed())
-				most = max(most, float64(length)/float64(c.work(sched.Upkeep, due-c.w.Elapsed(), length)))
+				most = max(most, float64(length)/float64(c.work(admit.Upkeep, due-c.w.Elapsed(), length)))
 				arrears = max(arrears, c.w.Elapsed()-due)
 			}
 			if arrears > 20*time.Second || most > need*1.2 {
@@ -165,7 +165,7 @@ func TestBytesForAPeerThatCatchesUpTakeOnlyTheRoomThatIsLeft(t *testing.T) {
 					}
 				}
 			})
-			if got := c.share(sched.CatchUp); got < want.least || got > want.most {
+			if got := c.share(admit.CatchUp); got < want.least || got > want.most {
 				t.Errorf("beside writes that take %v, sending took %.2f; want %v to %v", want.live, got, want.least, want.most)
 			}
 			if got := c.Busy(); got < want.live-0.1 || got > want.live+0.1 {
@@ -177,12 +177,12 @@ func TestBytesForAPeerThatCatchesUpTakeOnlyTheRoomThatIsLeft(t *testing.T) {
 
 func TestAShortQueryPassesLongWork(t *testing.T) {
 	onCore(t, 0.5, func(c *core) {
-		c.flood(sched.Upkeep, time.Hour)
-		c.flood(sched.Query, time.Second)
+		c.flood(admit.Upkeep, time.Hour)
+		c.flood(admit.Query, time.Second)
 		c.w.Sleep(2 * time.Second)
 		for range 100 {
 			c.w.Sleep(33 * time.Millisecond)
-			if took := c.work(sched.Query, time.Second, 2*step); took > 15*time.Millisecond {
+			if took := c.work(admit.Query, time.Second, 2*step); took > 15*time.Millisecond {
 				t.Errorf("a query of %v took %v", 2*step, took)
 			}
 		}
@@ -195,16 +195,16 @@ func TestAShortQueryPassesLongWork(t *testing.T) {
 func TestScansShareACoreEquallyWhateverTheirAge(t *testing.T) {
 	onCore(t, 0, func(c *core) {
 		for range 49 {
-			c.flood(sched.Scan, 0)
+			c.flood(admit.Scan, 0)
 		}
 		c.w.Sleep(time.Minute)
-		if took := c.work(sched.Scan, 0, 20*time.Millisecond); took > 30*time.Millisecond {
+		if took := c.work(admit.Scan, 0, 20*time.Millisecond); took > 30*time.Millisecond {
 			t.Errorf("a short scan took %v", took)
 		}
-		if took := c.work(sched.Scan, 0, time.Second); took < 45*time.Second || took > 51*time.Second {
+		if took := c.work(admit.Scan, 0, time.Second); took < 45*time.Second || took > 51*time.Second {
 			t.Errorf("a second's work took %v as one of 50 scans", took)
 		}
-		if got := c.Stats()[sched.Scan].Arrears; got != 0 {
+		if got := c.Stats()[admit.Scan].Arrears; got != 0 {
 			t.Errorf("long scans count as %v overdue", got)
 		}
 	})
@@ -213,12 +213,12 @@ func TestScansShareACoreEquallyWhateverTheirAge(t *testing.T) {
 func TestScansLeaveNoDebtForSmallQueries(t *testing.T) {
 	onCore(t, 0.7, func(c *core) {
 		for range 64 {
-			c.flood(sched.Scan, 0)
+			c.flood(admit.Scan, 0)
 		}
 		c.w.Sleep(2 * time.Second)
 		for range 50 {
 			c.w.Sleep(100 * time.Millisecond)
-			if took := c.work(sched.Query, time.Second, 4*time.Millisecond); took > 8*time.Millisecond {
+			if took := c.work(admit.Query, time.Second, 4*time.Millisecond); took > 8*time.Millisecond {
 				t.Fatalf("a query of 4 ms took %v", took)
 			}
 		}
@@ -228,8 +228,8 @@ func TestScansLeaveNoDebtForSmallQueries(t *testing.T) {
 func TestFlushesFinishOneAfterTheOther(t *testing.T) {
 	onCore(t, 0, func(c *core) {
 		var second time.Duration
-		c.w.Go(func() { second = c.work(sched.Flush, 2*time.Minute, 300*time.Millisecond) })
-		first := c.work(sched.Flush, time.Minute, 300*time.Millisecond)
+		c.w.Go(func() { second = c.work(admit.Flush, 2*time.Minute, 300*time.Millisecond) })
+		first := c.work(admit.Flush, time.Minute, 300*time.Millisecond)
 		c.w.Sleep(time.Second)
 		if first > 310*time.Millisecond || second < 590*time.Millisecond || second > 620*time.Millisecond {
 			t.Errorf("two flushes of 300 ms took %v and %v", first, second)
@@ -240,13 +240,13 @@ func TestFlushesFinishOneAfterTheOther(t *testing.T) {
 func TestAJobThatBlocksHoldsNoOtherUp(t *testing.T) {
 	onCore(t, 0, func(c *core) {
 		c.w.Go(func() {
-			j := c.Begin(sched.Query, time.Second)
+			j := c.Begin(admit.Query, time.Second)
 			j.Aside(func() { c.w.Sleep(time.Second) })
 			c.w.Sleep(time.Hour)
 		})
 		for range 20 {
 			c.w.Sleep(100 * time.Millisecond)
-			if took := c.work(sched.Upkeep, time.Hour, 10*time.Millisecond); took > 20*time.Millisecond {
+			if took := c.work(admit.Upkeep, time.Hour, 10*time.Millisecond); took > 20*time.Millisecond {
 				t.Errorf("10 ms of work took %v", took)
 			}
 		}
@@ -269,13 +269,13 @@ func TestScansGetWhatSmallQueriesLeaveOfAFifthOfAFullCore(t *testing.T) {
 		least, most float64
 	}{{time.Hour, 0.18, 0.22}, {30 * time.Millisecond, 0.13, 0.18}, {0, 0.09, 0.11}} {
 		onCore(t, 1, func(c *core) {
-			c.flood(sched.Scan, 0)
+			c.flood(admit.Scan, 0)
 			c.w.Go(func() {
 				for ; ; c.w.Sleep(want.gap) {
-					c.work(sched.Query, time.Second, time.Millisecond)
+					c.work(admit.Query, time.Second, time.Millisecond)
 				}
 			})
-			if got := c.share(sched.Scan); got < want.least || got > want.most {
+			if got := c.share(admit.Scan); got < want.least || got > want.most {
 				t.Errorf("beside a small query every %v, scans took %.2f; want %v to %v", want.gap, got, want.least, want.most)
 			}
 		})
@@ -284,14 +284,14 @@ func TestScansGetWhatSmallQueriesLeaveOfAFifthOfAFullCore(t *testing.T) {
 
 func TestHundredsOfQuickQueriesASecondPassOverdueWorkOnAFullCore(t *testing.T) {
 	onCore(t, 1, func(c *core) {
-		overdue := []sched.Class{sched.Flush, sched.CatchUp, sched.Upkeep}
+		overdue := []admit.Class{admit.Flush, admit.CatchUp, admit.Upkeep}
 		for _, class := range overdue {
 			c.flood(class, -time.Minute)
 		}
 		var longest time.Duration
 		c.w.Go(func() {
 			for ; ; c.w.Sleep(time.Second / 260) {
-				c.w.Go(func() { longest = max(longest, c.work(sched.Query, time.Second, time.Millisecond)) })
+				c.w.Go(func() { longest = max(longest, c.work(admit.Query, time.Second, time.Millisecond)) })
 			}
 		})
 		for _, class := range overdue {

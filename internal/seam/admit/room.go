@@ -1,18 +1,9 @@
-package sched
+package admit
 
 import (
 	"math"
 	"time"
 )
-
-// Machine is what a Scheduler knows of the hardware, and of the work that goes before its own.
-type Machine struct {
-	Cores int
-	// Idle returns how long the process's cores have been idle in all. It is nil where computing takes no time.
-	Idle func() time.Duration
-	// Writes returns a count that grows while the node takes live writes.
-	Writes func() int64
-}
 
 const (
 	// burst is how much unused room is kept, so that a Job runs several slices for each time that it is woken.

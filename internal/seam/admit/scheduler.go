@@ -1,4 +1,4 @@
-package sched
+package admit
 
 import (
 	"cmp"
@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // Class is a kind of work that gives way to live writes. An earlier class goes before a later one.
@@ -71,7 +73,7 @@ var classRules = [Classes]struct {
 // It runs no more Jobs at once than there are cores, and keeps a part of the machine idle for the next write.
 // A nil Scheduler lets every Job run at once.
 type Scheduler struct {
-	rt Runtime
+	rt sched.Runtime
 
 	mu      sync.Mutex
 	room    room
@@ -88,7 +90,8 @@ type classState struct {
 }
 
 // NewScheduler returns the Scheduler of a process.
-func NewScheduler(rt Runtime, machine Machine) *Scheduler {
+func NewScheduler(rt sched.Runtime, machine Machine) *Scheduler {
+	machine.Cores = max(machine.Cores, 1)
 	return &Scheduler{rt: rt, room: newRoom(machine)}
 }
 
@@ -110,7 +113,7 @@ type Job struct {
 	ran       time.Duration // in all, if it reads
 	earlier   time.Duration // how long a scan's query had run before it
 	since     time.Duration // when its present slice or wait began
-	signal    Signal
+	signal    sched.Signal
 }
 
 // Begin waits for a Job's first slice, and End must follow. The Job is overdue once within has passed, which may be negative
@@ -129,7 +132,7 @@ func (s *Scheduler) BeginScan(ran time.Duration) *Job {
 	if s == nil {
 		return nil
 	}
-	return s.begin(&Job{scheduler: s, class: Scan, due: Forever, earlier: ran}, s.rt.Elapsed())
+	return s.begin(&Job{scheduler: s, class: Scan, due: sched.Forever, earlier: ran}, s.rt.Elapsed())
 }
 
 func (s *Scheduler) begin(j *Job, now time.Duration) *Job {
@@ -243,6 +246,9 @@ func (s *Scheduler) Busy() float64 {
 	return s.room.busy
 }
 
+// Spare returns the part of the cores that more live work could have had in about the last second, from 0 to 1.
+func (s *Scheduler) Spare() float64 { return 1 - s.Busy() }
+
 // QueryWait returns how long the small query whose slice is next has been waiting for it.
 func (s *Scheduler) QueryWait() time.Duration {
 	if s == nil {
@@ -299,9 +305,9 @@ func (s *Scheduler) await(j *Job, now time.Duration) {
 	}
 	j.since, c.waiting = now, insertBy(c.waiting, j, func(j *Job) time.Duration { return j.place })
 	s.room.measure(now)
-	waited, limit := false, After(s.rt, longestWait)
+	waited, limit := false, sched.After(s.rt, longestWait)
 	if j.class.reads() {
-		limit = After(s.rt, Forever)
+		limit = sched.After(s.rt, sched.Forever)
 	}
 	for s.next(now) != j && limit.Left() > 0 {
 		timeout := limit.Left()
@@ -403,8 +409,4 @@ func (s *Scheduler) Stats() (stats [Classes]ClassStats) {
 func insertBy(jobs []*Job, j *Job, key func(*Job) time.Duration) []*Job {
 	i, _ := slices.BinarySearchFunc(jobs, key(j), func(other *Job, k time.Duration) int { return cmp.Or(cmp.Compare(key(other), k), -1) })
 	return slices.Insert(jobs, i, j)
-}
-
-func without(jobs []*Job, j *Job) []*Job {
-	return slices.DeleteFunc(jobs, func(other *Job) bool { return other == j })
 }
