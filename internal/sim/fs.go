@@ -56,7 +56,7 @@ func (f fileSystem) Create(name string) (disk.File, error) {
 	}
 	e.node = new(inode)
 	f.change(e)
-	return &file{fileSystem: f, node: e.node}, nil
+	return &file{fileSystem: f, name: name, node: e.node}, nil
 }
 
 func (f fileSystem) Open(name string) (disk.File, error) {
@@ -64,7 +64,7 @@ func (f fileSystem) Open(name string) (disk.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &file{fileSystem: f, node: e.node}, nil
+	return &file{fileSystem: f, name: name, node: e.node}, nil
 }
 
 func (f fileSystem) Remove(name string) error {
@@ -184,6 +184,7 @@ func (f fileSystem) Space() (free, total int64, err error) {
 
 type file struct {
 	fileSystem
+	name   string // as it was opened
 	node   *inode
 	closed bool
 }
@@ -203,6 +204,7 @@ func (f *file) ReadAt(p []byte, offset int64) (int, error) {
 		return 0, syscall.EIO
 	}
 	n := copy(p, f.node.data[min(int(offset), len(f.node.data)):])
+	f.process.chargeFile(f.name, n, false)
 	if n < len(p) {
 		return n, io.EOF
 	}
@@ -222,6 +224,7 @@ func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 	if len(p) == 0 {
 		return 0, err
 	}
+	f.process.chargeFile(f.name, len(p), true)
 	n.undo = append(n.undo, write{at, len(p), slices.Clone(n.data[min(at, size):min(at+len(p), size)]), size})
 	if end := at + len(p); end > cap(n.data) {
 		n.data = append(make([]byte, 0, max(end, 2*size)), n.data...)

@@ -1,0 +1,157 @@
+package trial
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/router"
+)
+
+// busyMeters is how many meters report to each group, at least.
+const busyMeters = 2000
+
+// sentRequest is one request of a busySite's load.
+type sentRequest struct {
+	due    time.Duration
+	points int
+	// took is 0 until the request has been stored.
+	took time.Duration
+	// resent counts its further attempts, and refused those that followed a router's answer.
+	resent, refused int
+}
+
+// busySender is a client. It leaves a router as the Go client does.
+type busySender struct {
+	id     uint64
+	router int
+}
+
+func (b *busySite) startLoad() {
+	var starts []string // of one partition of each group
+	seen := map[timeline.GroupID]bool{}
+	for _, p := range b.routerHosts[0].node.Agent.View().Timeline.Current() {
+		if !seen[p.Group] {
+			seen[p.Group], starts = true, append(starts, cmp.Or(p.Keys.Start, "m00000"))
+		}
+	}
+	b.Go(func() { b.keepSending(starts) })
+	if b.queries > 0 {
+		b.Go(func() { b.keepAskingForMeters(starts) })
+	}
+}
+
+// awaitNext waits for the next of some events that come at random, at a rate for each second.
+func (b *busySite) awaitNext(rate float64) {
+	b.Sleep(time.Duration(b.Random.ExpFloat64() * float64(time.Second) / rate))
+}
+
+// keepSending is an open loop: a request falls due whatever has become of the earlier ones.
+func (b *busySite) keepSending(starts []string) {
+	senders := make([]busySender, b.senders)
+	for i := range senders {
+		senders[i] = busySender{id: uint64(i), router: i % len(b.routerHosts)}
+	}
+	points, turns := cmp.Or(b.points, len(starts)), make([]int, len(starts))
+	for n := 0; !b.quiet; n++ {
+		body, group := make([]byte, 0, 80*points), b.Random.IntN(len(starts))
+		for i := range points {
+			if b.scattered {
+				group = i % len(starts)
+			}
+			turns[group]++
+			body = appendBusyLine(body, starts[group], turns[group]%max(busyMeters, 10*points), b.Now())
+		}
+		request := &sentRequest{due: b.Elapsed(), points: points}
+		b.sent = append(b.sent, request)
+		b.Go(func() { b.deliver(&senders[n%len(senders)], request, body) })
+		b.awaitNext(b.surge * b.requests * float64(len(b.routerHosts)))
+	}
+}
+
+func appendBusyLine(body []byte, prefix string, meter int, now int64) []byte {
+	body = append(append(body, "r,meter="...), prefix...)
+	body = strconv.AppendInt(body, int64(1e6+meter), 10)
+	body = strconv.AppendInt(append(body, " voltage=23"...), int64(meter*7%10), 10)
+	body = strconv.AppendInt(append(body, ".1,load=1."...), int64(meter*meter%997), 10)
+	body = strconv.AppendInt(append(body, ",temperature=2"...), int64(meter*3%10), 10)
+	return append(strconv.AppendInt(append(body, ".5 "...), now/int64(time.Millisecond), 10), '\n')
+}
+
+// deliver sends a request until it is stored.
+func (b *busySite) deliver(s *busySender, request *sentRequest, body []byte) {
+	for pause := 50 * time.Millisecond; ; request.resent++ {
+		at := s.router
+		result, better := b.submitTo(at, s.id, body)
+		switch {
+		case better >= 0:
+			s.router = better
+			continue
+		case result != nil && !result.Retryable():
+			request.took = b.Elapsed() - request.due
+			return
+		case result != nil:
+			request.refused++
+		}
+		s.router = (at + 1) % len(b.routerHosts)
+		b.Sleep(b.Between(pause/2, pause))
+		pause = min(2*pause, time.Second)
+	}
+}
+
+// submitTo returns a router's answer, if it gives one. If it is late and not ready, better is another that is, and otherwise -1.
+func (b *busySite) submitTo(at int, sender uint64, body []byte) (result *router.Result, better int) {
+	const suspectAfter, lookAgain, othersAsked = 500 * time.Millisecond, 170 * time.Millisecond, 5
+	h, done := b.routerHosts[at], b.NewSignal()
+	if !h.up() {
+		return nil, -1
+	}
+	process := h.process
+	h.spawn(func() {
+		process.Charge(b.requestCost(len(body)))
+		h.router.Submit(router.Submission{Body: body, Unit: time.Millisecond, Timeout: router.AnswerWithin, Sender: sender, Done: func(r router.Result) {
+			result = &r
+			done.Notify()
+		}})
+	})
+	isReady := func(i int) bool { return b.routerHosts[i].up() && b.routerHosts[i].node.Ready() == nil }
+	for wait := suspectAfter; !done.Wait(wait) && process.Alive(); wait = lookAgain {
+		if isReady(at) {
+			continue
+		}
+		others := b.Random.Perm(len(b.routerHosts))[:min(othersAsked, len(b.routerHosts))]
+		if i := slices.IndexFunc(others, isReady); i >= 0 {
+			return nil, others[i]
+		}
+	}
+	return result, -1
+}
+
+// requestCost is what a router spends on receiving and parsing a body: for 5,000 points, about eight packets and 2 ms.
+// The weight of points does not count, so that a few routers can fill the stores.
+func (b *busySite) requestCost(size int) time.Duration {
+	const packetBytes, perByte = 60_000, 5 * time.Nanosecond
+	return time.Duration(2+size/packetBytes)*b.packet + time.Duration(size)*perByte
+}
+
+func (b *busySite) keepAskingForMeters(starts []string) {
+	for !b.quiet {
+		b.awaitNext(b.queries)
+		h, meter := pick(b.World, b.routerHosts...), pick(b.World, starts...)+"1000001"
+		h.spawn(func() {
+			selector := point.Selector{Meters: []string{meter}, From: b.Now() - int64(time.Minute), To: b.Now()}
+			answer, err := h.reader.Readings(context.Background(), query.Query{Selector: selector, Timeout: readTimeout})
+			if err == nil {
+				defer answer.Close()
+			}
+			for rows := new(query.Rows); err == nil && rows != nil; {
+				rows, err = answer.Next()
+			}
+		})
+	}
+}
