@@ -19,6 +19,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/command/export"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/server/api"
 )
 
@@ -57,11 +58,11 @@ func (r *queryRequest) stepsNeedZone() bool {
 
 // cutsSteps reports whether an answer's range has only a part of its first or last step.
 func (r *queryRequest) cutsSteps(extent client.Extent) bool {
-	steps := query.Grouping{Period: query.Periods[r.parameters.Get("step")], Zone: r.zone}
+	steps := plan.Group{Period: plan.Periods[r.parameters.Get("step")], Zone: r.zone}
 	if width, err := api.ParseSpan(r.parameters.Get("step")); err == nil {
 		steps.Step = width
 	}
-	return steps.CutBy(extent.From.UnixNano(), extent.To.UnixNano())
+	return query.CutsSteps(steps, extent.From.UnixNano(), extent.To.UnixNano())
 }
 
 // answer writes the answer, and says on standard error how it differs from what was asked.

@@ -42,6 +42,8 @@ const (
 	FormatMicroseconds Format = 5
 	// FormatNamedUploads has intents that name the objects which an upload may still create.
 	FormatNamedUploads Format = 5
+	// FormatPlans has reads in which stores test patterns, give each row its labels, and evaluate windows.
+	FormatPlans Format = 5
 )
 
 // NewestFormat is the highest format that this program supports.

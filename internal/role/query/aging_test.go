@@ -14,6 +14,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
 	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket/membucket"
@@ -220,13 +221,13 @@ func TestAnswersSurviveBlockMergesAndTierMoves(t *testing.T) {
 
 // askAtRandom checks each kind of answer. The tiers age only up to the time by which the router rounds.
 func (w *agingWorld) askAtRandom(t *testing.T, points []querytest.Point) {
-	for _, check := range []func(*testing.T, query.Query, []querytest.Point){w.checkReadings, w.checkAggregate, w.checkLatest} {
+	for _, check := range []func(*testing.T, plan.Plan, []querytest.Point){w.checkReadings, w.checkAggregate, w.checkLatest} {
 		w.sim.Sleep(w.sim.Between(0, 4*time.Second))
 		w.Current.Clock.Time = w.written + bucket
 		sel := randomSelector(w.rng)
 		sel.To = min(sel.To, w.written-bucket)
 		sel.From = min(sel.From, sel.To-w.rng.Int64N(10*bucket))
-		check(t, query.Query{Selector: sel}, points)
+		check(t, plan.Plan{Scan: sel}, points)
 	}
 }
 

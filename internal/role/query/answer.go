@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -32,18 +33,19 @@ type Answer struct {
 	Begins int64
 	// Widened is set if the Extent is more than was asked for.
 	Widened bool
-	// SilentSince is the time by which KeepSilent judges, if that is not the one it was given.
+	// SilentSince is the time by which plan.Before or a census judges, if that is not the one it was given.
 	SilentSince int64
 	// Fields names the columns of the rows.
 	Fields []string
-	// More is set once Limit has left rows out.
+	// More is set once the plan's Limit has left rows out.
 	More bool
-	// By names the labels whose values each row has in the place of a meter. See LabelValues.
+	// By names the labels whose values each row has in the place of a meter, or else in its Labels. See LabelValues.
 	By []string
 	// Figures is set if the rows hold computed figures, such as energy, in place of Fields.
 	Figures *Figures
 
-	plan     plan
+	plan     plan.Plan
+	program  program
 	rows     cursor // see setRows
 	release  func()
 	steps    steps

@@ -3,22 +3,15 @@ package query
 import (
 	"context"
 
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
 	"github.com/veltra-grid/wattshed/internal/storage/energy"
 )
 
-// BreaksQuery asks for the unsettled breaks of one field.
-type BreaksQuery struct {
-	Query
-	Field int
-}
-
-// Breaks returns a row for each unsettled break whose step overlaps the range, by meter and then by time.
-// Its Figures are ByMeter and Timed, with the Numbers "before" and "after". Answer.EndOf gives the end of a row's step.
-// The answer is "estimated" if some time around the range could not be read, so that it may lack a break.
-func (r *Reader) Breaks(ctx context.Context, q BreaksQuery) (*Answer, error) {
-	s, err := r.energySurvey(q.Field, 0)
+// breaks runs plan.Breaks. Answer.EndOf gives the end of a row's step.
+func (r *Reader) breaks(ctx context.Context, q plan.Plan, of plan.Breaks) (*Answer, error) {
+	s, err := r.energySurvey(of.Field, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -29,7 +22,7 @@ func (r *Reader) Breaks(ctx context.Context, q BreaksQuery) (*Answer, error) {
 		return nil, errOlderFormat
 	}
 	s.byMeter, s.terms.OnlyBreaks = true, true
-	return r.openEnergy(ctx, q.Query, q.Field, Grouping{ByMeter: true}, s)
+	return r.openEnergy(ctx, q, of.Field, plan.Group{ByMeter: true}, s)
 }
 
 // listBreaks returns the rows of those of a meter's breaks whose steps overlap a time in which it is chosen.

@@ -6,28 +6,13 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 )
 
-// Silent returns the last row of each meter that has had no point from a time on. If the query chooses by labels, a meter that has
-// those and no point at all gets a row at the time Never.
-func (r *Reader) Silent(ctx context.Context, q Query, since int64) (*Answer, error) {
-	p := plan{op: opNewest}
-	if len(q.Labels) > 0 {
-		p.survey = &survey{unheard: true}
-	}
-	a, err := r.latest(ctx, q, p)
-	if err == nil {
-		a.KeepSilent(since)
-	}
-	return a, err
-}
-
-// Census counts, for each combination of the labels in by, all meters and those that are silent. A meter counts if it
-// has a label or a point. With overdue, one that has an interval is silent only once its next reading is overdue.
-func (r *Reader) Census(ctx context.Context, q Query, since int64, by []string, overdue bool) (*Answer, error) {
-	q.Skip = point.AllFields &^ 1
-	s := &survey{report: reportOfSilence, unheard: true, since: since, overdue: overdue}
-	return r.open(ctx, q, plan{op: opNewest, grouping: Grouping{By: by}, survey: s})
+func (r *Reader) census(ctx context.Context, p plan.Plan, of plan.Census) (*Answer, error) {
+	p.Skip = plan.Only(0)
+	s := &survey{report: reportOfSilence, unheard: true, since: of.Since, overdue: of.Overdue}
+	return r.open(ctx, p, program{op: opNewest, group: plan.Group{By: p.By}, survey: s})
 }
 
 // headcount is a cell of a census.
@@ -107,7 +92,6 @@ func (p *pager) fillCensus() error {
 
 // gatherCensus prepares the answer for a census. A meter is silent if every group that has had it says so.
 func (a *Answer) gatherCensus(s *survey) {
-	a.Figures = &Figures{Columns: []Figure{{Name: "meters", Kind: Integer}, {Name: "silent", Kind: Integer}, {Name: "share"}}}
 	cells := newGrid[headcount](s, &allTime, headcountBytes)
 	var key []byte
 	var heard bool

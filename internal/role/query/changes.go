@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
@@ -14,17 +15,8 @@ import (
 // The change feed is a read by posted time. A point that came on time counts as posted at its timestamp, and a late one when its
 // group stored it. No group posts anything below its floor, so such a range is final, and consecutive ranges give each point once.
 
-// Feed says how to read a Query's range as one of posted time.
-type Feed struct {
-	// Cluster, if set, is the id of the cluster that gave the range's start.
-	Cluster string
-	// LateOnly leaves out the points that came on time.
-	LateOnly bool
-	// UpToFinal makes the range end at the newest final time if that is before To, but not before From.
-	UpToFinal bool
-	// Unit is what such an end is a multiple of, so that the caller can spell it exactly. It is at least a millisecond.
-	Unit time.Duration
-}
+// feed is how a range of posted time is read.
+type feed plan.Changes
 
 // ColdError refuses a range of the feed that begins in cold time, for which nothing records when points were posted.
 type ColdError struct{ HotFrom int64 }
@@ -36,13 +28,12 @@ func (e *ColdError) Error() string {
 
 func spell(nanos int64) string { return time.Unix(0, nanos).UTC().Format(time.RFC3339Nano) }
 
-// Changes returns the points that were posted in the query's range, whole and with Posted set.
-func (r *Reader) Changes(ctx context.Context, q Query, feed Feed) (*Answer, error) {
-	if view := r.agent.View(); view.Formed() && feed.Cluster != "" && feed.Cluster != view.Cluster {
+func (r *Reader) changes(ctx context.Context, q plan.Plan, of plan.Changes) (*Answer, error) {
+	if view := r.agent.View(); view.Formed() && of.Cluster != "" && of.Cluster != view.Cluster {
 		return nil, rpc.Errorf(rpc.Conflict, "this is cluster %s, and a position in the feed of %.64q means nothing here; after a restore, "+
-			"leave out cluster and follow again from before the backup", view.Cluster, feed.Cluster)
+			"leave out cluster and follow again from before the backup", view.Cluster, of.Cluster)
 	}
-	a, err := r.open(ctx, q, plan{op: opChanges, feed: feed})
+	a, err := r.open(ctx, q, program{op: opChanges})
 	if err == nil {
 		a.setRows(a.withSharedBuckets(withPosted(a.rows)))
 	}
@@ -50,7 +41,7 @@ func (r *Reader) Changes(ctx context.Context, q Query, feed Feed) (*Answer, erro
 }
 
 // edges returns what the router can tell before it has asked the groups. Only they know what has gone cold.
-func (f Feed) edges(view *cluster.View) edges {
+func (f feed) edges(view *cluster.View) edges {
 	if f.UpToFinal {
 		return edges{final: view.DueFloor()}
 	}
@@ -59,7 +50,7 @@ func (f Feed) edges(view *cluster.View) edges {
 }
 
 // extent returns the range of posted time that all groups can answer for good.
-func (f Feed) extent(from, to int64, known edges) (Extent, error) {
+func (f feed) extent(from, to int64, known edges) (Extent, error) {
 	switch {
 	case max(from, 0) < known.cold:
 		return Extent{}, &ColdError{known.cold}
@@ -73,7 +64,7 @@ func (f Feed) extent(from, to int64, known edges) (Extent, error) {
 
 // stamps returns the timestamps that a point can have if it was posted in the extent. A late point lies in the group that its
 // timestamp names, and salvage posts points of any age, so they include all earlier time.
-func (f Feed) stamps(x Extent) point.Span {
+func (f feed) stamps(x Extent) point.Span {
 	if f.UpToFinal && x.From == x.To {
 		return point.Span{}
 	}
@@ -110,8 +101,8 @@ func withPosted(source cursor) cursor {
 // Cluster returns the id of the cluster that gave the answer.
 func (a *Answer) Cluster() string { return a.began.Cluster }
 
-// IsFeed reports whether the answer is one of Changes, whose rows have Posted.
-func (a *Answer) IsFeed() bool { return a.plan.op == opChanges }
+// IsFeed reports whether the answer is one of plan.Changes, whose rows have Posted.
+func (a *Answer) IsFeed() bool { return a.program.op == opChanges }
 
 // finalBelow returns the group's floor for a request for changes, once that is as high as it can be. It must come before any other
 // use of the source.

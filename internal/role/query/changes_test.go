@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -33,8 +34,8 @@ func closeBelow(c *querytest.Cluster, floor int64) {
 }
 
 // changes returns the points of an answer, and fails the test if one has the wrong posted time or lies outside the range.
-func changes(t *testing.T, reader *query.Reader, from, to int64, feed query.Feed) (points []querytest.Point, _ query.Extent, _ error) {
-	a, err := reader.Changes(t.Context(), query.Query{Selector: point.Selector{From: from, To: to}}, feed)
+func changes(t *testing.T, reader *query.Reader, from, to int64, feed plan.Changes) (points []querytest.Point, _ query.Extent, _ error) {
+	a, err := reader.Run(t.Context(), plan.Plan{Scan: point.Selector{From: from, To: to}}.Reduced(feed))
 	if err != nil {
 		return nil, query.Extent{}, err
 	}
@@ -70,7 +71,7 @@ func TestConsecutiveRangesOfTheFeedGiveEachPointOnce(t *testing.T) {
 		}
 		c := querytest.New(querytest.Settings(time.Duration(bucket)), querytest.Timeline(rng, 5, ids, thresholds...), somePoints)
 		c.PostedAt = postedAt
-		reader, feed := query.NewReader(sched.Real{}, c), query.Feed{UpToFinal: true, LateOnly: seed%4 == 0}
+		reader, feed := query.NewReader(sched.Real{}, c), plan.Changes{UpToFinal: true, LateOnly: seed%4 == 0}
 		reader.LimitPages(200 + rng.IntN(4000))
 		var all []querytest.Point
 		for from, floor := begin, begin; from < 2*end-begin+second; {
@@ -110,24 +111,24 @@ func TestTheFeedRefusesWhatItCannotAnswerForGood(t *testing.T) {
 		return nil
 	}
 	from := begin + 120*second
-	if _, _, err := changes(t, reader, from-1, from, query.Feed{}); !errors.As(err, new(*query.ColdError)) {
+	if _, _, err := changes(t, reader, from-1, from, plan.Changes{}); !errors.As(err, new(*query.ColdError)) {
 		t.Errorf("a cold from gave %v", err)
 	}
-	if _, _, err := changes(t, reader, from, from+30*second+1, query.Feed{}); rpc.CodeOf(err) != rpc.Unavailable {
+	if _, _, err := changes(t, reader, from, from+30*second+1, plan.Changes{}); rpc.CodeOf(err) != rpc.Unavailable {
 		t.Errorf("a to that is not final gave %v", err)
 	}
-	if _, _, err := changes(t, reader, from, from+1, query.Feed{Cluster: "theirs"}); rpc.CodeOf(err) != rpc.Conflict {
+	if _, _, err := changes(t, reader, from, from+1, plan.Changes{Cluster: "theirs"}); rpc.CodeOf(err) != rpc.Conflict {
 		t.Errorf("another cluster gave %v", err)
 	}
-	if points, _, err := changes(t, reader, from, from+30*second, query.Feed{Cluster: "ours"}); err != nil || len(points) == 0 {
+	if points, _, err := changes(t, reader, from, from+30*second, plan.Changes{Cluster: "ours"}); err != nil || len(points) == 0 {
 		t.Errorf("a final range gave %d points, %v", len(points), err)
 	}
-	if _, extent, err := changes(t, reader, end+second, math.MaxInt64, query.Feed{UpToFinal: true}); err != nil || extent.To != end+second {
+	if _, extent, err := changes(t, reader, end+second, math.MaxInt64, plan.Changes{UpToFinal: true}); err != nil || extent.To != end+second {
 		t.Errorf("a from beyond the final time gave %+v, %v", extent, err)
 	}
 
 	c.Current.Groups = []cluster.Group{{}, {ID: 1, Losses: []cluster.KnownLoss{{From: begin, Until: begin + second}}}, {ID: 2}}
-	if _, _, err := changes(t, reader, from, from+second, query.Feed{}); !errors.As(err, new(*query.LostError)) {
+	if _, _, err := changes(t, reader, from, from+second, plan.Changes{}); !errors.As(err, new(*query.LostError)) {
 		t.Errorf("a known loss at timestamps before the range gave %v", err)
 	}
 }

@@ -9,23 +9,14 @@ import (
 	"strings"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/labelling"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/labels"
 )
-
-// Label is one value of a label. An empty Value stands for none.
-type Label struct{ Name, Value string }
-
-// Choice narrows the meters of a query.
-type Choice struct {
-	// Labels with one name are alternatives, and different names must all match.
-	Labels []Label
-	// Contains is a text that the ids must have.
-	Contains string
-}
 
 // Never is the time of the row that stands for a meter with no point. It has no values.
 const Never = -1
@@ -33,51 +24,91 @@ const Never = -1
 // Unheard reports whether the rows stand for a meter with no point. See Never.
 func (r *Rows) Unheard() bool { return r.Times[0] == Never && r.Raw() }
 
-// newSurvey completes the survey of a plan by the current labels. It returns nil if the query needs none.
-func (r *Reader) newSurvey(q Query, p plan, deadline sched.Deadline) (*survey, error) {
-	s, named := p.survey, len(q.Labels)+len(p.grouping.By) > 0
-	if s == nil && !named && q.Contains == "" {
+var errOlderFilter = rpc.Errorf(rpc.Unavailable, "this choice of meters or labels needs cluster format 5; ask again once every node is upgraded")
+
+// newSurvey completes the survey of a program by the plan's filter and the current labels. It returns nil if the answer needs none.
+func (r *Reader) newSurvey(q *plan.Plan, p program, deadline sched.Deadline) (*survey, error) {
+	if p.survey == nil && len(q.Tests)+len(p.group.By) == 0 {
 		return nil, nil
 	}
-	s = new(*cmp.Or(s, &survey{}))
-	s.contains, s.atEnd, s.at = q.Contains, s.atEnd || p.op == opNewest, min(cmp.Or(s.labelsBefore, q.To)-1, r.now())
-	settings := &r.agent.View().Settings
-	usesFacts := (s.report == reportOfEnergy || s.overdue) && settings.ColdURL != ""
-	if !named && !usesFacts {
-		return s, nil
+	s, view := new(*cmp.Or(p.survey, &survey{})), r.agent.View()
+	s.atEnd = s.atEnd || p.op == opNewest
+	s.at = min(cmp.Or(s.labelsBefore, q.To)-1, r.now())
+	s.throughout = q.Throughout
+	s.labelsRows = len(p.group.By) > 0 && !s.isReport()
+	namesLabels := q.TestsLabels() || len(p.group.By) > 0
+	usesFacts := (s.report == reportOfEnergy || s.overdue) && view.Settings.ColdURL != ""
+	if namesLabels || usesFacts {
+		current, err := r.currentLabels(namesLabels, min(pageTimeout, deadline.Left()))
+		if err != nil {
+			return nil, err
+		}
+		if usesFacts {
+			s.facts = factSourcesOf(current.Current, s.terms.Kind, view.Settings.Fields[bits.TrailingZeros64(uint64(^q.Skip))])
+		}
+		if namesLabels {
+			s.labels = current.Version
+		}
 	}
-	current, err := r.currentLabels(named, min(pageTimeout, deadline.Left()))
-	if err != nil {
+	if err := cmp.Or(s.addTests(q.Tests), s.groupBy(p.group.By)); err != nil {
 		return nil, err
 	}
-	if usesFacts {
-		s.facts = factSourcesOf(current.Current, s.terms.Kind, settings.Fields[bits.TrailingZeros64(uint64(^q.Skip))])
+	if s.isExtended() && view.Format < cluster.FormatPlans {
+		return nil, errOlderFilter
 	}
-	if !named {
-		return s, nil
+	return s, nil
+}
+
+// placeOf returns that of a label in the survey's version.
+func (s *survey) placeOf(name string) (int, error) {
+	place := labels.Index(s.labels.Names, name)
+	if place < 0 {
+		known := cmp.Or(strings.Join(s.labels.Names, ", "), "none")
+		return 0, rpc.Errorf(rpc.Invalid, "there is no label %.70q for label= or by=; `wattshed labels import` has added %s", name, known)
 	}
-	s.labels = current.Version
-	place := func(name string) int {
-		i := labels.Index(s.labels.Names, name)
-		if i < 0 && err == nil {
-			err = rpc.Errorf(rpc.Invalid, "there is no label %.70q for label= or by=; `wattshed labels import` has added %s", name, cmp.Or(strings.Join(s.labels.Names, ", "), "none"))
+	return place, nil
+}
+
+// addTests gives the survey a filter's tests. A label's first list of values goes into its match, by which stores search the file of labels.
+func (s *survey) addTests(tests []plan.Test) (err error) {
+	for _, test := range tests {
+		place := placeOfID
+		if test.Label != plan.ID {
+			if place, err = s.placeOf(test.Label); err != nil {
+				return err
+			}
 		}
-		return max(i, 0)
-	}
-	for _, label := range q.Labels {
-		values := &s.match[place(label.Name)]
-		*values = append(*values, label.Value)
-	}
-	for i, values := range s.match {
-		s.match[i] = slices.Compact(slices.Sorted(slices.Values(values)))
-	}
-	for _, name := range p.grouping.By {
-		if i := place(name); err == nil && slices.Contains(s.by, i) {
-			err = rpc.Errorf(rpc.Invalid, "by=%s is given more than once", name)
+		texts := slices.Compact(slices.Sorted(slices.Values(test.Texts)))
+		isList := test.Form == plan.OneOf && !test.Not && len(texts) > 0
+		isSubstring := test.Form == plan.Substring && !test.Not && len(texts) == 1
+		switch {
+		case isList && place != placeOfID && s.match[place] == nil:
+			s.match[place] = texts
+		case isSubstring && place == placeOfID && s.contains == "":
+			s.contains = texts[0]
+		default:
+			t := textTest{place: place, form: test.Form, texts: texts, not: test.Not}
+			if err := t.compile(); err != nil {
+				return rpc.Errorf(rpc.Invalid, "%v", err)
+			}
+			s.tests = append(s.tests, t)
 		}
-		s.by = append(s.by, place(name))
 	}
-	return s, err
+	return nil
+}
+
+func (s *survey) groupBy(names []string) error {
+	for _, name := range names {
+		place, err := s.placeOf(name)
+		if err != nil {
+			return err
+		}
+		if slices.Contains(s.by, place) {
+			return rpc.Errorf(rpc.Invalid, "by=%s is given more than once", name)
+		}
+		s.by = append(s.by, place)
+	}
+	return nil
 }
 
 func (r *Reader) currentLabels(names bool, timeout time.Duration) (labelling.Listing, error) {
@@ -112,11 +143,11 @@ func (r *Reader) now() int64 {
 
 // fitSurvey gives a request the survey of this attempt at the answer, and the time that it must read for that.
 func (a *Answer) fitSurvey(req *request) {
-	if a.plan.survey == nil {
+	if a.program.survey == nil {
 		return
 	}
-	s := *a.plan.survey
-	req.survey, s.span, a.By = &s, point.Span{From: max(0, req.sel.From), To: req.sel.To}, a.plan.grouping.By
+	s := *a.program.survey
+	req.survey, s.span, a.By = &s, point.Span{From: max(0, req.sel.From), To: req.sel.To}, a.program.group.By
 	switch s.report {
 	case reportOfSums:
 		a.gatherSums(&s)
@@ -131,7 +162,7 @@ func (a *Answer) fitSurvey(req *request) {
 	}
 }
 
-// LabelValues yields the values of an answer's By labels, which its rows have in the place of a meter.
+// LabelValues yields the values of an answer's By labels, which its rows have in the place of a meter, or in their Labels.
 func LabelValues(key []byte) iter.Seq2[int, []byte] {
 	return func(yield func(int, []byte) bool) {
 		for i := 0; len(key) > 0; i++ {

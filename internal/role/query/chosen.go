@@ -132,15 +132,23 @@ func (p *pager) chosen(source cursor) cursor {
 			case in.time() < stay.From:
 				in.at = in.rows.reach(from, stay.From)
 			case from == 0 && in.rows.Times[len(in.rows.Times)-1] < stay.To:
-				in.at, p.key = len(in.rows.Times), stay.key
-				return in.rows, nil
+				in.at = len(in.rows.Times)
+				return p.keyed(in.rows, stay.key), nil
 			default:
-				in.at, p.key = in.rows.reach(from, stay.To), stay.key
-				return out.view(in.rows, from, in.at), nil
+				in.at = in.rows.reach(from, stay.To)
+				return p.keyed(out.view(in.rows, from, in.at), stay.key), nil
 			}
 		}
 		return nil, in.err
 	}
+}
+
+// keyed makes a key that of the pager, and of its rows if they carry their labels.
+func (p *pager) keyed(rows *Rows, key []byte) *Rows {
+	if p.key = key; p.req.survey.labelsRows {
+		rows.Labels = key
+	}
+	return rows
 }
 
 // withUnheard takes the place of chosen if the survey asks for unheard meters: it also adds a row for each chosen meter
@@ -178,8 +186,8 @@ func (p *pager) withUnheard(source cursor) cursor {
 				roll.Next()
 			}
 			if chosen {
-				p.key, p.labelled = roll.stays[0].key, roll.labelled
-				return row, nil
+				p.labelled = roll.labelled
+				return p.keyed(row, roll.stays[0].key), nil
 			}
 		}
 		return nil, cmp.Or(in.err, blameLabels(roll.Err))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -30,12 +31,12 @@ func TestRunsThatAreTakenUndecodedGiveTheRowsThatNextDoes(t *testing.T) {
 		}
 		reader := query.NewReader(sched.Real{}, querytest.New(querytest.Settings(time.Minute), querytest.Timeline(rng, 3, meters, 31e9, 77e9), some))
 		reader.LimitPages(100 << rng.IntN(8))
-		q := query.Query{Selector: point.Selector{To: 120e9}}
+		q := plan.Plan{Scan: point.Selector{To: 120e9}}
 		for name, ask := range map[string]func() (*query.Answer, error){
-			"readings": func() (*query.Answer, error) { return reader.Readings(t.Context(), q) },
-			"latest":   func() (*query.Answer, error) { return reader.Latest(t.Context(), q) },
+			"readings": func() (*query.Answer, error) { return reader.Run(t.Context(), q) },
+			"latest":   func() (*query.Answer, error) { return reader.Run(t.Context(), q.Reduced(plan.Last{})) },
 			"steps": func() (*query.Answer, error) {
-				return reader.Aggregate(t.Context(), q, query.Grouping{Step: time.Minute, ByMeter: true})
+				return reader.Run(t.Context(), q.Grouped(plan.Group{Step: time.Minute, ByMeter: true}, plan.Summary{}))
 			},
 		} {
 			var got, want []row

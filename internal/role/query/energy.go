@@ -9,23 +9,13 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/storage/energy"
 )
 
-// The default and the limit of an EnergyQuery's Hold.
+// The default and the limit of a plan.Energy's Hold.
 const DefaultHold, MaxHold = 15 * time.Minute, 366 * 24 * time.Hour
-
-// EnergyQuery asks for the energy of one field. Its Grouping has no Origin and no Lag.
-type EnergyQuery struct {
-	Query
-	Grouping
-	Field int
-	// Hold is the longest that a power lasts, and the longest step that is spread over several rows. If it is 0, each meter has its own.
-	Hold time.Duration
-	// PerHour divides each row by its hours, which gives its mean load.
-	PerHour bool
-}
 
 var (
 	errOlderFormat = rpc.Errorf(rpc.Unavailable, "a list of breaks, and a hold under a cold bucket, need cluster format 5; ask again once every node is upgraded")
@@ -40,14 +30,13 @@ func errShortHold(bucket int64) error {
 const uncoveredWarning = "some readings of a meter lie further apart than its hold, so the rows leave out time between them; " +
 	"give a longer hold, or declare the meter's _interval"
 
-// Energy returns a row of Figures for each step that has any energy. docs/feeders.md has the rules.
-func (r *Reader) Energy(ctx context.Context, q EnergyQuery) (*Answer, error) {
-	s, err := r.energySurvey(q.Field, q.Hold)
+func (r *Reader) energy(ctx context.Context, q plan.Plan, of plan.Energy) (*Answer, error) {
+	s, err := r.energySurvey(of.Field, of.Hold)
 	if err != nil {
 		return nil, err
 	}
-	s.byMeter, s.perHour = q.ByMeter, q.PerHour
-	return r.openEnergy(ctx, q.Query, q.Field, q.Grouping, s)
+	s.byMeter, s.perHour = q.ByMeter, of.PerHour
+	return r.openEnergy(ctx, q, of.Field, q.Group, s)
 }
 
 // energySurvey returns the survey of a field's energy, with a hold that may be 0.
@@ -75,26 +64,26 @@ func (r *Reader) energySurvey(field int, hold time.Duration) (*survey, error) {
 	return s, nil
 }
 
-func (r *Reader) openEnergy(ctx context.Context, q Query, field int, grouping Grouping, s *survey) (*Answer, error) {
-	q.Skip = point.AllFields &^ (1 << field)
+func (r *Reader) openEnergy(ctx context.Context, q plan.Plan, field int, grouping plan.Group, s *survey) (*Answer, error) {
+	q.Skip = plan.Only(field)
 	if s.terms.Kind.Quantity.IsTotal() {
 		s.margins = r.marginsOf(ctx, q, s)
-		if len(q.Meters) > 0 && len(q.Labels)+len(grouping.By) == 0 && q.Contains == "" {
+		if len(q.Meters) > 0 && len(q.Tests)+len(grouping.By) == 0 {
 			s.named = q.Meters
 		} else {
 			r.nameSilentMeters(ctx, q, s)
 		}
 	}
-	return r.open(ctx, q, plan{op: opSumByMeter, grouping: grouping, survey: s})
+	return r.open(ctx, q, program{op: opSumByMeter, group: grouping, survey: s})
 }
 
-// CutBy reports whether a range has only a part of its first or last step, whose mean load is then lower in proportion.
-func (g Grouping) CutBy(from, to int64) bool {
+// CutsSteps reports whether a range has only a part of its first or last step, whose mean load is then lower in proportion.
+func CutsSteps(g plan.Group, from, to int64) bool {
 	if g.Step <= 0 && g.Period == 0 {
 		return false
 	}
-	first, _ := g.StepAt(max(0, from))
-	_, last := g.StepAt(max(1, to) - 1)
+	first, _ := StepAt(g, max(0, from))
+	_, last := StepAt(g, max(1, to)-1)
 	return first < from || last > to
 }
 
@@ -163,15 +152,8 @@ type energyBooks struct {
 
 // gatherEnergy prepares the answer for a report of energy.
 func (a *Answer) gatherEnergy(s *survey) {
-	breaks, estimated := Figure{Name: "breaks", Kind: Integer}, Figure{Name: "estimated", Kind: Flag}
-	a.Figures = &Figures{ByMeter: s.byMeter, Timed: true, Totals: []Figure{estimated}}
-	a.Figures.Columns = []Figure{{Name: "meters"}, {Name: "value"}, {Name: "import"}, {Name: "export"}, estimated}
-	switch {
-	case s.terms.OnlyBreaks:
-		a.Figures.Columns = []Figure{{Name: "before"}, {Name: "after"}}
-	case s.terms.Kind.Quantity.IsTotal():
-		a.Figures.Columns = append(a.Figures.Columns, breaks, Figure{Name: "estimated_part", Flagged: true})
-		a.Figures.Totals = append(a.Figures.Totals, breaks, Figure{Name: "unplaced"})
+	if a.Figures == nil { // The report only serves another.
+		a.Figures = new(Figures)
 	}
 	b := &energyBooks{survey: s, answer: a, ledger: ledger{cells: newGrid[energyCell](s, &a.steps, energyCellBytes), roll: &roll{survey: s}}}
 	b.all.Estimated, a.Figures.LacksOutskirts = s.unlisted, s.unlisted

@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/storage/energy"
@@ -68,8 +69,8 @@ type energyRow struct {
 	estimated, warned                       bool
 }
 
-func energyRows(t *testing.T, c *querytest.Cluster, q query.EnergyQuery) (all map[int64]energyRow, _ error) {
-	a, err := query.NewReader(querytest.Unhurried{}, c).Energy(t.Context(), q)
+func energyRows(t *testing.T, c *querytest.Cluster, q querytest.EnergyQuery) (all map[int64]energyRow, _ error) {
+	a, err := query.NewReader(querytest.Unhurried{}, c).Run(t.Context(), q.Planned())
 	if err != nil {
 		return nil, err
 	}
@@ -126,7 +127,7 @@ func TestTheManualsCasesOfEnergy(t *testing.T) {
 			cluster := energyCluster(kindOf(t, c.kind), alternating(t), c.points)
 			coolBelow(cluster, coldBelow)
 			declare(cluster, c.facts)
-			var q query.EnergyQuery
+			var q querytest.EnergyQuery
 			q.From, q.To = longBegin, longBegin+c.days*oneDay
 			if rows, err := energyRows(t, cluster, q); err != nil || len(rows) != 1 || rows[longBegin] != c.want {
 				t.Errorf("case %s, cold below hour %d, gives %+v, want %+v: %v", c.name, (coldBelow-longBegin)/oneHour, rows, c.want, err)
@@ -148,7 +149,7 @@ func TestHoursOfFalseZerosAreMarkedInEveryRangeThoughTheirEndIsNoBreak(t *testin
 	for _, coldBelow := range []int64{longBegin - oneDay, longEnd} {
 		coolBelow(c, coldBelow)
 		for hour := range int64(12) {
-			q := query.EnergyQuery{Grouping: query.Grouping{Step: time.Hour}}
+			q := querytest.EnergyQuery{Group: plan.Group{Step: time.Hour}}
 			q.From, q.To = longBegin+hour*oneHour, longBegin+(hour+1)*oneHour
 			if rows, err := energyRows(t, c, q); math.Abs(rows[q.From].value-1.2) > 1e-9 || rows[q.From].estimated != (1 <= hour && hour < 9) {
 				t.Errorf("hour %d gives %+v: %v", hour, rows, err)
@@ -171,7 +172,7 @@ func TestALongRangeKeepsTheEnergyOfAFalseStandstillWhereverItLies(t *testing.T) 
 		c := energyCluster(kindOf(t, "register"), alternating(t), points)
 		for _, coldBelow := range []int64{longBegin - oneDay, longBegin + 7*oneDay} {
 			coolBelow(c, coldBelow)
-			q := query.EnergyQuery{Grouping: query.Grouping{Step: time.Hour}}
+			q := querytest.EnergyQuery{Group: plan.Group{Step: time.Hour}}
 			q.From, q.To = longBegin, longBegin+hours*oneHour
 			rows, err := energyRows(t, c, q)
 			for hour := first; hour < first+23; hour++ {
@@ -199,7 +200,7 @@ func TestAnExchangeThatASummaryHidesIsExactOrMarked(t *testing.T) {
 			coolBelow(cluster, coldBelow)
 			exchange := energy.Exchange{At: longBegin + 70*15*second + 1, Final: point.FromFloat(c.final), Initial: point.FromFloat(100.7)}
 			declare(cluster, energy.Facts{Exchanges: []energy.Exchange{exchange}})
-			var q query.EnergyQuery
+			var q querytest.EnergyQuery
 			q.From, q.To = longBegin, longBegin+oneDay
 			rows, err := energyRows(t, cluster, q)
 			if err != nil {
@@ -229,10 +230,10 @@ func TestAMeterWithNoReadingNearTheRangeCountsForTheFeedersOfItsTime(t *testing.
 		{Meter: "c", Values: []string{"F3"}},
 	})
 	want := map[string]float64{"F1": 6, "F2": 2, "F3": 40, "": 48}
-	var q query.EnergyQuery
+	var q querytest.EnergyQuery
 	q.From, q.To = day, day+oneDay
 	for feeder, share := range want {
-		q.Labels = []query.Label{{Name: "feeder", Value: feeder}}
+		q.Tests = []plan.Test{plan.Is("feeder", feeder)}
 		if estimated, unplaced := totalsOf(t, c, q); estimated || unplaced != share {
 			t.Errorf("the feeder %q has %v unplaced, want %v, and estimated is %v", feeder, unplaced, share, estimated)
 		}
@@ -241,7 +242,7 @@ func TestAMeterWithNoReadingNearTheRangeCountsForTheFeedersOfItsTime(t *testing.
 
 func TestAHoldIsHonouredExactlyOrRefused(t *testing.T) {
 	c := energyCluster(kindOf(t, "power"), alternating(t), readingsOf(longBegin+second, 15*second, slices.Repeat([]float64{3600}, 9)...))
-	q := query.EnergyQuery{Hold: 31 * time.Second}
+	q := querytest.EnergyQuery{Hold: 31 * time.Second}
 	q.From, q.To = longBegin, longBegin+oneHour
 	if rows, err := energyRows(t, c, q); err != nil || rows[longBegin] != (energyRow{value: 151, imported: 151}) {
 		t.Errorf("hot readings give %+v: %v", rows, err)
@@ -271,7 +272,7 @@ func TestEnergyIsServedBeforeTheClusterHasFormat5(t *testing.T) {
 			old := energyCluster(kindOf(t, c.kind), alternating(t, longBegin+5*oneHour), readingsOf(longBegin, 60*second, c.values...))
 			old.Current.Format = cluster.FormatSteps - 1
 			coolBelow(old, coldBelow)
-			var q query.EnergyQuery
+			var q querytest.EnergyQuery
 			q.From, q.To = longBegin, longBegin+9*oneHour
 			if rows, err := energyRows(t, old, q); rows[longBegin] != c.want {
 				t.Errorf("a %s gives %+v, want %+v: %v", c.kind, rows, c.want, err)
@@ -354,7 +355,7 @@ func TestEveryRowIsWhatTheRegisterTrulyCountedOrIsMarked(t *testing.T) {
 			for _, coldBelow := range []int64{longBegin, longBegin + rng.Int64N(hours)*oneHour, longBegin + (hours+1)*oneHour} {
 				coolBelow(c, coldBelow)
 				for i := range 5 {
-					q := query.EnergyQuery{Grouping: query.Grouping{Step: time.Hour}, Hold: time.Hour}
+					q := querytest.EnergyQuery{Group: plan.Group{Step: time.Hour}, Hold: time.Hour}
 					if q.From, q.To = longBegin, longBegin+hours*oneHour; i > 0 {
 						q.From += rng.Int64N(hours) * oneHour
 						q.To = min(q.To, q.From+(1+rng.Int64N(3))*oneHour)
@@ -367,7 +368,7 @@ func TestEveryRowIsWhatTheRegisterTrulyCountedOrIsMarked(t *testing.T) {
 	}
 }
 
-func (h *history) check(t *testing.T, c *querytest.Cluster, q query.EnergyQuery) {
+func (h *history) check(t *testing.T, c *querytest.Cluster, q querytest.EnergyQuery) {
 	rows, err := energyRows(t, c, q)
 	for at := q.From; at < q.To; at += oneHour {
 		row, found := rows[at]
@@ -380,7 +381,7 @@ func (h *history) check(t *testing.T, c *querytest.Cluster, q query.EnergyQuery)
 }
 
 // checkAgainstOracle checks the energy of the meter d, and any breaks.
-func checkAgainstOracle(t *testing.T, c *querytest.Cluster, q query.EnergyQuery, points []querytest.Point, facts energy.Facts, coldBelow int64) {
+func checkAgainstOracle(t *testing.T, c *querytest.Cluster, q querytest.EnergyQuery, points []querytest.Point, facts energy.Facts, coldBelow int64) {
 	t.Helper()
 	settings, reader := &c.Current.Settings, query.NewReader(querytest.Unhurried{}, c)
 	want := querytest.EnergyOracle{
@@ -391,13 +392,13 @@ func checkAgainstOracle(t *testing.T, c *querytest.Cluster, q query.EnergyQuery,
 		},
 	}
 	want.Add(points, 0)
-	a, err := reader.Energy(t.Context(), q)
+	a, err := reader.Run(t.Context(), q.Planned())
 	if err == nil {
 		defer a.Close()
 		err = want.Check(a)
 	}
 	if err == nil && want.Kind.Quantity.IsTotal() {
-		if a, err = reader.Breaks(t.Context(), query.BreaksQuery{Query: q.Query}); err == nil {
+		if a, err = reader.Run(t.Context(), q.Plan.Reduced(plan.Breaks{})); err == nil {
 			defer a.Close()
 			err = want.CheckBreaks(a)
 		}
@@ -436,7 +437,7 @@ func TestEveryKindFollowsTheManualWithAnyFacts(t *testing.T) {
 			c := energyCluster(kind, alternating(t, []int64{someTime() + 7*second}[:rng.IntN(2)]...), points)
 			declare(c, facts)
 			for range 6 {
-				q, coldBelow := query.EnergyQuery{Grouping: query.Grouping{Step: []time.Duration{5, 60, 1440}[rng.IntN(3)] * time.Minute}}, someTime()
+				q, coldBelow := querytest.EnergyQuery{Group: plan.Group{Step: []time.Duration{5, 60, 1440}[rng.IntN(3)] * time.Minute}}, someTime()
 				if q.From, q.To = someTime(), longEnd; rng.IntN(2) == 0 {
 					q.From, q.To, coldBelow = longBegin+oneDay, longEnd-oneDay, longEnd
 				}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/storage/energy"
 )
 
@@ -34,7 +35,7 @@ const (
 
 // marginsOf returns how far around a range all the meters of a total are best read. That is less than most need if it would otherwise
 // take a group, a lost span or a tier that the range can do without.
-func (r *Reader) marginsOf(ctx context.Context, q Query, s *survey) (margins [2]int64) {
+func (r *Reader) marginsOf(ctx context.Context, q plan.Plan, s *survey) (margins [2]int64) {
 	view, hold := r.View(), int64(s.terms.Hold)
 	if s.terms.OnlyBreaks || q.From >= q.To || !view.Formed() {
 		return margins
@@ -42,14 +43,14 @@ func (r *Reader) marginsOf(ctx context.Context, q Query, s *survey) (margins [2]
 	// A day more costs little if it is cold, or of a few meters.
 	cold := edgesOf(view).cold
 	before, after := energy.Margins(usualReports)
-	if short, _ := energy.Margins(frequentReports); q.From-short >= max(0, cold) && !listsFew(q.Selector) && r.reportsOften(ctx, q, short) {
+	if short, _ := energy.Margins(frequentReports); q.From-short >= max(0, cold) && !listsFew(q.Scan) && r.reportsOften(ctx, q, short) {
 		before = short
 	}
 	if near := q.From - hold; near >= cold {
 		before = min(before, q.From-roundUp(max(0, cold), int64(s.terms.Bucket)))
 	}
 	within := func(before, after int64) point.Selector {
-		sel := q.Selector
+		sel := q.Scan
 		sel.From, sel.To = around(point.Span{From: q.From, To: q.To}, max(hold, before), max(hold, after))
 		return sel
 	}
@@ -61,11 +62,11 @@ func (r *Reader) marginsOf(ctx context.Context, q Query, s *survey) (margins [2]
 }
 
 // reportsOften reports whether most of a query's first few meters have enough readings in so much time before its range.
-func (r *Reader) reportsOften(ctx context.Context, q Query, margin int64) bool {
+func (r *Reader) reportsOften(ctx context.Context, q plan.Plan, margin int64) bool {
 	const sample = 8
 	var often, all int
 	q.From, q.To, q.Wanted, q.Memory, q.Timeout = q.From-margin, q.From, sample, 0, min(downTimeout, cmp.Or(q.Timeout, DefaultTimeout))
-	r.eachRow(ctx, q, plan{op: opSumByMeter, survey: &survey{atEnd: true, labelsBefore: q.To}}, func(sum *Rows) bool {
+	r.eachRow(ctx, q, program{op: opSumByMeter, survey: &survey{atEnd: true, labelsBefore: q.To}}, func(sum *Rows) bool {
 		f := &sum.Fields[0]
 		often, all = often+int(flag(f.Counts[0] > energy.Guard, 1)), all+1
 		return all < sample
@@ -208,7 +209,7 @@ func (b *energyBooks) tryOutskirts(accounts []*account, span point.Span) (known 
 }
 
 func (b *energyBooks) readOutskirts(accounts []*account, span point.Span, timeout time.Duration) error {
-	q := Query{Selector: point.Selector{From: span.From, To: span.To, Skip: b.answer.sel.Skip}, Timeout: max(1, timeout)}
+	q := plan.Plan{Scan: plan.Scan{From: span.From, To: span.To, Skip: b.answer.sel.Skip}, Terms: plan.Terms{Timeout: max(1, timeout)}}
 	for _, c := range accounts {
 		q.Meters = append(q.Meters, string(c.meter))
 	}
@@ -217,7 +218,7 @@ func (b *energyBooks) readOutskirts(accounts []*account, span point.Span, timeou
 			accounts[i].rest.Merge(rest)
 		}
 	}}
-	a, err := b.answer.reader.open(b.answer.ctx, q, plan{op: opSumByMeter, survey: s})
+	a, err := b.answer.reader.open(b.answer.ctx, q, program{op: opSumByMeter, survey: s})
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
 	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -79,17 +80,17 @@ func newLongNetwork(seed uint64, groups, changes int) *network {
 }
 
 // checkLongEnergy holds an answer by feeder against the oracle, and returns how many rows it read for each meter and hour.
-func (n *network) checkLongEnergy(t *testing.T, asked query.EnergyQuery) float64 {
+func (n *network) checkLongEnergy(t *testing.T, asked querytest.EnergyQuery) float64 {
 	t.Helper()
 	asked.By = []string{"feeder"}
-	a, err := n.reader.Energy(t.Context(), asked)
+	a, err := n.reader.Run(t.Context(), asked.Planned())
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer a.Close()
 	want := querytest.EnergyOracle{Kind: n.Current.Settings.FieldKinds[a.Fields[0]], From: a.From, To: a.To, Hold: int64(asked.Hold), Grain: fiveMinutes, ColdBelow: longEnd}
 	want.RowOf = func(meter string, at int64) (querytest.EnergyRow, bool) {
-		key, chosen := n.keyOf(asked.Query, asked.By, meter, at)
+		key, chosen := n.keyOf(asked.Plan, asked.By, meter, at)
 		return querytest.EnergyRow{Key: key, Time: at - at%int64(asked.Step)}, chosen
 	}
 	want.Add(n.points, asked.Field)
@@ -109,14 +110,14 @@ func TestEnergyFromTheHoursIsThatOfTheReadings(t *testing.T) {
 				n := newLongNetwork(seed, 2, 2+int(seed%4))
 				n.reader.LimitWork(1 << (4 + n.rng.IntN(14)))
 				for i := range questions {
-					asked := query.EnergyQuery{Field: i % 3, Hold: []time.Duration{5, 15, 15, 15, 20, 90}[n.rng.IntN(6)] * time.Minute}
+					asked := querytest.EnergyQuery{Field: i % 3, Hold: []time.Duration{5, 15, 15, 15, 20, 90}[n.rng.IntN(6)] * time.Minute}
 					asked.Step = []time.Duration{30, 60, 180, 1440, 1440, 1440}[n.rng.IntN(6)] * time.Minute
 					asked.From = longBegin + n.rng.Int64N(20)*oneHour + n.rng.Int64N(6)/5*fiveMinutes
 					asked.To = longEnd - n.rng.Int64N(20)*oneHour - n.rng.Int64N(6)/5*fiveMinutes
 					if n.rng.IntN(3) == 0 {
-						asked.Labels = []query.Label{{Name: "feeder", Value: "F1"}}
+						asked.Tests = []plan.Test{plan.Is("feeder", "F1")}
 					}
-					if rows := n.checkLongEnergy(t, asked); rows < 3 && asked.Labels == nil {
+					if rows := n.checkLongEnergy(t, asked); rows < 3 && asked.Tests == nil {
 						byHour.Add(1)
 					}
 				}
@@ -129,7 +130,7 @@ func TestEnergyFromTheHoursIsThatOfTheReadings(t *testing.T) {
 }
 
 func TestEnergyGivesUpTheHoursIfManyOfThemAreCut(t *testing.T) {
-	asked := query.EnergyQuery{Grouping: query.Grouping{Step: 24 * time.Hour}, Hold: query.DefaultHold}
+	asked := querytest.EnergyQuery{Group: plan.Group{Step: 24 * time.Hour}, Hold: query.DefaultHold}
 	asked.From, asked.To = longBegin+oneHour, longEnd-oneHour
 	if rows := newLongNetwork(1, 1, 1).checkLongEnergy(t, asked); rows > 3 {
 		t.Errorf("with few changes it read %.1f rows for each meter and hour", rows)
@@ -171,8 +172,8 @@ func TestAllGroupsWorkAtOnceOnAReportOfSmallPages(t *testing.T) {
 	c := querytest.New(querytest.Settings(time.Duration(bucket)), line, points)
 	c.Current.Settings.FieldKinds = cluster.FieldKinds{c.Current.Settings.Fields[0]: {Quantity: point.Power}}
 	c.ImportLabels([]string{"feeder"}, rows)
-	q := query.EnergyQuery{Query: query.Query{Selector: point.Selector{From: begin, To: end}}}
-	q.Labels = []query.Label{{Name: "feeder", Value: "F0"}}
+	q := querytest.EnergyQuery{Plan: plan.Plan{Scan: point.Selector{From: begin, To: end}}}
+	q.Tests = []plan.Test{plan.Is("feeder", "F0")}
 	err = sim.Run(1, func(w *sim.World) {
 		rt, openLabels := w.NewMachine("router").Boot(), c.Stores.OpenLabels
 		c.Stores = query.NewServer(rt, admit.NewScheduler(rt, admit.Machine{Cores: groups}))
@@ -180,7 +181,7 @@ func TestAllGroupsWorkAtOnceOnAReportOfSmallPages(t *testing.T) {
 		c.Stores.LimitChosen(1)
 		rt.Go(func() {
 			began := rt.Elapsed()
-			a, err := query.NewReader(rt, pacedGroups{c, rt}).Energy(t.Context(), q)
+			a, err := query.NewReader(rt, pacedGroups{c, rt}).Run(t.Context(), q.Planned())
 			if err != nil {
 				t.Error(err)
 				return

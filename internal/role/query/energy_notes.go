@@ -54,7 +54,7 @@ func (e *energyPage) send(rest *energy.Remainder) {
 func (p *parser) remainder(s *survey) (stays []stay, rest energy.Remainder) {
 	for range p.count() {
 		from := p.Int()
-		stays = append(stays, stay{point.Span{From: from, To: from + p.Int()}, p.text()})
+		stays = append(stays, stay{Span: point.Span{From: from, To: from + p.Int()}, key: p.text()})
 	}
 	if !s.older {
 		rest.Facts = p.facts()

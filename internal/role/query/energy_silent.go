@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/labelling"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/labels"
@@ -24,7 +25,7 @@ const mostSilent = 2 * mostWaiting
 
 // nameSilentMeters has a report of energy treat as named the chosen meters that may have risen across its range. If they cannot
 // all be found out, the answer is an estimate.
-func (r *Reader) nameSilentMeters(ctx context.Context, q Query, s *survey) {
+func (r *Reader) nameSilentMeters(ctx context.Context, q plan.Plan, s *survey) {
 	if q.From >= q.To || q.To >= s.since-max(int64(s.terms.Hold), s.margins[laterSide]) || q.NoMeters {
 		return
 	}
@@ -88,10 +89,10 @@ func (b *energyBooks) labelSilent() error {
 
 // reporting returns, in order, the meters that have a reading in a query's range, but for some. If a meter's last row lacks
 // the field, any reading within a span will do. It reports whether those are all, which they are not if there are most.
-func (r *Reader) reporting(ctx context.Context, q Query, s *survey, within point.Span, except []string, most int) (meters []string, whole bool) {
+func (r *Reader) reporting(ctx context.Context, q plan.Plan, s *survey, within point.Span, except []string, most int) (meters []string, whole bool) {
 	deadline := sched.After(r.rt, q.Timeout)
 	var lacking []string
-	whole = r.eachRow(ctx, q, plan{op: opNewest, survey: s}, func(last *Rows) bool {
+	whole = r.eachRow(ctx, q, program{op: opNewest, survey: s}, func(last *Rows) bool {
 		switch _, excepted := slices.BinarySearch(except, string(last.Meter)); {
 		case excepted:
 		case last.Raw() && last.Values[0][0] == point.Missing || !last.Raw() && last.Fields[0].Counts[0] == 0:
@@ -106,8 +107,8 @@ func (r *Reader) reporting(ctx context.Context, q Query, s *survey, within point
 	for length, to := 2*hour, within.To; whole && len(lacking) > 0 && to > within.From; length = min(length, math.MaxInt64/outskirtsGrowth) * outskirtsGrowth {
 		from, known := max(within.From, roundDown(max(0, to-length), bucket)), len(meters)
 		for some := range slices.Chunk(lacking, mostWaiting) {
-			sums := Query{Selector: point.Selector{Meters: some, From: from, To: to, Skip: q.Skip}, Memory: q.Memory, Timeout: max(1, deadline.Left())}
-			whole = whole && r.eachRow(ctx, sums, plan{op: opSumByMeter, survey: s}, func(sum *Rows) bool {
+			sums := plan.Plan{Scan: plan.Scan{Meters: some, From: from, To: to, Skip: q.Skip}, Terms: plan.Terms{Memory: q.Memory, Timeout: max(1, deadline.Left())}}
+			whole = whole && r.eachRow(ctx, sums, program{op: opSumByMeter, survey: s}, func(sum *Rows) bool {
 				if sum.Fields[0].Counts[0] > 0 {
 					meters = append(meters, string(sum.Meter))
 				}
@@ -124,7 +125,7 @@ func (r *Reader) reporting(ctx context.Context, q Query, s *survey, within point
 }
 
 // eachRow yields the only row of each meter in an answer, and reports whether it came to their end.
-func (r *Reader) eachRow(ctx context.Context, q Query, p plan, yield func(*Rows) bool) bool {
+func (r *Reader) eachRow(ctx context.Context, q plan.Plan, p program, yield func(*Rows) bool) bool {
 	a, err := r.open(ctx, q, p)
 	if err != nil {
 		return false

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
 )
 
@@ -27,7 +26,7 @@ func TestARegisterIsSilentThoughItsMeterSendsOtherFields(t *testing.T) {
 	for _, coldBelow := range []int64{longBegin, longBegin + 8*far} {
 		c.Current.Clock.Time, c.Current.Settings.HotRetention = longBegin+12*far, time.Duration(longBegin+12*far-coldBelow)
 		c.SetTiers(querytest.Tiers{ColdBelow: coldBelow})
-		var q query.EnergyQuery
+		var q querytest.EnergyQuery
 		q.From, q.To = longBegin+2*far, longBegin+4*far
 		if estimated, unplaced := totalsOf(t, c, q); estimated || unplaced != 3*4 {
 			t.Errorf("cold %v: %v is unplaced, and estimated is %v", coldBelow > longBegin, unplaced, estimated)

@@ -14,6 +14,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -126,7 +127,7 @@ func TestAdjacentRangesAddUpToWhatARegisterTrulyCounted(t *testing.T) {
 			c.SetTiers(querytest.Tiers{ColdBelow: coldBelow})
 			reader, sum := query.NewReader(querytest.Unhurried{}, c), 0.0
 			for from := longBegin; from < last; {
-				q := query.EnergyQuery{Grouping: query.Grouping{Step: []time.Duration{1, 24}[rng.IntN(2)] * time.Hour}}
+				q := querytest.EnergyQuery{Group: plan.Group{Step: []time.Duration{1, 24}[rng.IntN(2)] * time.Hour}}
 				q.Meters, q.From, q.To = []string{"a", "b", "c", "d", "e"}, from, from+(1+rng.Int64N(2<<rng.IntN(11)))*fiveMinutes
 				if seed%4 >= 2 {
 					q.Meters = nil
@@ -139,7 +140,7 @@ func TestAdjacentRangesAddUpToWhatARegisterTrulyCounted(t *testing.T) {
 				for _, row := range want.Rows {
 					sum += row.Value
 				}
-				a, err := reader.Energy(t.Context(), q)
+				a, err := reader.Run(t.Context(), q.Planned())
 				if err == nil {
 					err = want.Check(a)
 					a.Close()
@@ -196,7 +197,7 @@ func TestEnergyIsCountedOnceIfAMeterLeavesAndReturnsWithinAnHoursOnlyBucket(t *t
 	n.Current.Clock = before.Clock
 	n.SetTiers(querytest.Tiers{ColdBelow: longEnd})
 	n.ImportLabels(labelNames, n.labels)
-	asked := query.EnergyQuery{Grouping: query.Grouping{Step: time.Hour}, Hold: query.DefaultHold}
+	asked := querytest.EnergyQuery{Group: plan.Group{Step: time.Hour}, Hold: query.DefaultHold}
 	asked.From, asked.To = longBegin+oneHour, longEnd-oneHour
 	n.checkLongEnergy(t, asked)
 }
@@ -205,8 +206,8 @@ func TestLabelsOfThePresentMoveOnWhileControlIsDown(t *testing.T) {
 	c := energyCluster(point.FieldKind{}, alternating(t), steadyPoints("a", longBegin, longBegin+1, 1))
 	c.ImportLabels([]string{"feeder"}, []querytest.LabelRow{{Meter: "a", Values: []string{"F1"}}, {Meter: "a", From: longBegin + fiveMinutes, Values: []string{"F2"}}})
 	c.Current.Clock.Time, c.ViewAge = longBegin, time.Hour
-	q := query.Query{Selector: point.Selector{From: longBegin, To: longEnd}, Choice: query.Choice{Labels: []query.Label{{Name: "feeder", Value: "F2"}}}}
-	if rows, _ := whole(t)(query.NewReader(querytest.Unhurried{}, c).Latest(t.Context(), q)); len(rows) != 1 {
+	q := plan.Plan{Scan: point.Selector{From: longBegin, To: longEnd}, Filter: plan.Filter{Tests: []plan.Test{plan.Is("feeder", "F2")}}}
+	if rows, _ := whole(t)(query.NewReader(querytest.Unhurried{}, c).Run(t.Context(), q.Reduced(plan.Last{}))); len(rows) != 1 {
 		t.Errorf("the new feeder has %d meters", len(rows))
 	}
 }
@@ -217,8 +218,8 @@ func TestARouterThatStartedWithoutControlTakesThePresentFromThePledges(t *testin
 	c.Current.Clock.Time, c.Current.Clock.Horizon = longBegin, longBegin+second
 	c.Current.Groups = []cluster.Group{{}, {ID: 1, Members: []cluster.Member{{Node: "s"}}}}
 	c.Current = c.Current.WithPledges(map[string]cluster.Pledge{"s": {Below: longBegin + oneHour}})
-	q := query.Query{Selector: point.Selector{From: longBegin, To: longEnd}, Choice: query.Choice{Labels: []query.Label{{Name: "feeder", Value: "F2"}}}}
-	if rows, _ := whole(t)(query.NewReader(querytest.Unhurried{}, c).Latest(t.Context(), q)); len(rows) != 1 {
+	q := plan.Plan{Scan: point.Selector{From: longBegin, To: longEnd}, Filter: plan.Filter{Tests: []plan.Test{plan.Is("feeder", "F2")}}}
+	if rows, _ := whole(t)(query.NewReader(querytest.Unhurried{}, c).Run(t.Context(), q.Reduced(plan.Last{}))); len(rows) != 1 {
 		t.Errorf("the new feeder has %d meters", len(rows))
 	}
 }
@@ -235,10 +236,10 @@ func (u unforgiving) CallGroup(id timeline.GroupID, kind rpc.Kind, timeout time.
 }
 
 // allocatedBy returns the MiB that the first pages of an answer allocate.
-func allocatedBy(t *testing.T, agent query.Agent, q query.EnergyQuery) (uint64, error) {
+func allocatedBy(t *testing.T, agent query.Agent, q querytest.EnergyQuery) (uint64, error) {
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	a, err := query.NewReader(querytest.Unhurried{}, agent).Energy(t.Context(), q)
+	a, err := query.NewReader(querytest.Unhurried{}, agent).Run(t.Context(), q.Planned())
 	if runtime.ReadMemStats(&after); err == nil {
 		a.Close()
 	}
@@ -248,7 +249,7 @@ func allocatedBy(t *testing.T, agent query.Agent, q query.EnergyQuery) (uint64, 
 func TestAPageOfEnergyTakesNoMemoryThatItWasRefused(t *testing.T) {
 	c := energyCluster(point.FieldKind{Quantity: point.Power}, alternating(t), steadyPoints("a", longBegin, longBegin+oneHour, fiveMinutes))
 	c.Stores.TakeMemory()
-	q := query.EnergyQuery{Grouping: query.Grouping{Step: time.Millisecond}}
+	q := querytest.EnergyQuery{Group: plan.Group{Step: time.Millisecond}}
 	q.From, q.To = longBegin, longBegin+oneHour
 	if size, err := allocatedBy(t, unforgiving{c}, q); err == nil || size > 16 {
 		t.Errorf("it allocated %d MiB: %v", size, err)
@@ -264,8 +265,8 @@ func TestLabelsThatChangeTogetherTakeTheMemoryOfOneHistory(t *testing.T) {
 	}
 	c := energyCluster(point.FieldKind{Quantity: point.Power}, alternating(t), steadyPoints("000", longBegin, longBegin+1, 1))
 	c.ImportLabels([]string{"tariff"}, rows)
-	var q query.EnergyQuery
-	q.From, q.To, q.Labels = longBegin, longEnd, []query.Label{{Name: "tariff", Value: labelNames[0]}}
+	var q querytest.EnergyQuery
+	q.From, q.To, q.Tests = longBegin, longEnd, []plan.Test{plan.Is("tariff", labelNames[0])}
 	_, _ = allocatedBy(t, c, q) // This fills the cache of labels.
 	if size, err := allocatedBy(t, c, q); err != nil || size > 16 {
 		t.Errorf("it allocated %d MiB: %v", size, err)
@@ -279,13 +280,13 @@ func TestARouterReadsNoFurtherAheadThanThePagesTrueSizeAllows(t *testing.T) {
 		points = append(points, steadyPoints(fmt.Sprint(m), longBegin, longEnd, 3*fiveMinutes)...)
 	}
 	c := energyCluster(point.FieldKind{Quantity: point.Power}, alternating(t), points)
-	agent, q := &weighed{Agent: c}, query.EnergyQuery{Grouping: query.Grouping{Step: time.Second, ByMeter: true}}
+	agent, q := &weighed{Agent: c}, querytest.EnergyQuery{Group: plan.Group{Step: time.Second, ByMeter: true}}
 	q.From, q.To = longBegin, longEnd
 	err := sim.Run(1, func(w *sim.World) {
 		rt := w.NewMachine("router").Boot()
 		c.Stores = query.NewServer(rt, nil)
 		rt.Go(func() {
-			a, err := query.NewReader(rt, agent).Energy(t.Context(), q)
+			a, err := query.NewReader(rt, agent).Run(t.Context(), q.Planned())
 			if err != nil {
 				t.Error(err)
 				return
@@ -304,12 +305,12 @@ func TestHotEnergyIsAnEstimateIfTheColdReadingBeforeItCannotBeHad(t *testing.T) 
 	c := energyCluster(point.FieldKind{Quantity: point.Register}, alternating(t), steadyPoints("a", longBegin, longEnd, 48*oneHour))
 	c.Current.Clock.Time, c.Current.Settings.HotRetention = longEnd, time.Duration(longEnd-longBegin-oneHour)
 	c.SetTiers(querytest.Tiers{ColdBelow: longBegin + oneHour})
-	var q query.EnergyQuery
+	var q querytest.EnergyQuery
 	q.From, q.To = longBegin+24*oneHour, longEnd
 	for _, fails := range []bool{false, true} {
 		agent := &coldless{Cluster: c}
 		c.OnColdScan = func(point.Selector) { agent.failed.Store(fails) }
-		a, err := query.NewReader(querytest.Unhurried{}, agent).Energy(t.Context(), q)
+		a, err := query.NewReader(querytest.Unhurried{}, agent).Run(t.Context(), q.Planned())
 		for rows := new(query.Rows); rows != nil && err == nil; {
 			rows, err = a.Next()
 		}
@@ -329,9 +330,9 @@ func TestANewMetersEnergyNeedsNoGroupThatItsRangeLeftLongAgo(t *testing.T) {
 		}
 		return nil
 	}
-	var q query.EnergyQuery
+	var q querytest.EnergyQuery
 	q.Meters, q.From, q.To = []string{"d"}, longBegin+8*oneHour, longBegin+10*oneHour
-	a, err := query.NewReader(querytest.Unhurried{}, c).Energy(t.Context(), q)
+	a, err := query.NewReader(querytest.Unhurried{}, c).Run(t.Context(), q.Planned())
 	for rows := new(query.Rows); rows != nil && err == nil; {
 		rows, err = a.Next()
 	}
@@ -356,9 +357,9 @@ func (c *timed) CallGroup(id timeline.GroupID, kind rpc.Kind, timeout time.Durat
 }
 
 // totalsOf returns whether a register's answer is an estimate, and its unplaced energy.
-func totalsOf(t *testing.T, agent query.Agent, q query.EnergyQuery) (estimated bool, unplaced float64) {
+func totalsOf(t *testing.T, agent query.Agent, q querytest.EnergyQuery) (estimated bool, unplaced float64) {
 	t.Helper()
-	a, err := query.NewReader(querytest.Unhurried{}, agent).Energy(t.Context(), q)
+	a, err := query.NewReader(querytest.Unhurried{}, agent).Run(t.Context(), q.Planned())
 	for rows := new(query.Rows); rows != nil && err == nil; {
 		rows, err = a.Next()
 	}
@@ -373,7 +374,7 @@ func TestPastEnergyDoesNotWaitForALaterGroupThatIsDown(t *testing.T) {
 	c := &timed{Cluster: energyCluster(point.FieldKind{Quantity: point.Register}, alternating(t, longBegin+10*oneHour), steadyPoints("d", longBegin, longBegin+9*oneHour, fiveMinutes))}
 	c.Current.Clock.Time, c.Current.Nodes = longBegin+12*oneHour, []cluster.Node{{Identity: cluster.Identity{Name: "s"}, Down: true}}
 	c.Current.Clock.Horizon, c.Current.Groups = c.Current.Clock.Time, []cluster.Group{{}, {ID: 1}, {ID: 2, Members: []cluster.Member{{Node: "s"}}}}
-	var q query.EnergyQuery
+	var q querytest.EnergyQuery
 	q.From, q.To = longBegin+oneHour, longBegin+2*oneHour
 	if estimated, _ := totalsOf(t, c, q); !estimated || c.waited.Load() > second {
 		t.Errorf("it waited %v, and estimated is %v", time.Duration(c.waited.Load()), estimated)
@@ -394,7 +395,7 @@ func TestSilentRegistersAmongThousandsAreUnplacedOrTheAnswerIsAnEstimate(t *test
 		}
 		c := energyCluster(point.FieldKind{Quantity: point.Register, Rate: 100, Slack: 1}, alternating(t), points)
 		c.Current.Clock.Time = longBegin + 12*far
-		var q query.EnergyQuery
+		var q querytest.EnergyQuery
 		q.From, q.To = longBegin+2*far, longBegin+4*far
 		if estimated, unplaced := totalsOf(t, c, q); estimated != (silent == meters) || !estimated && unplaced != float64(2*silent) {
 			t.Errorf("of %d silent meters, %v is unplaced, and estimated is %v", silent, unplaced, estimated)
@@ -429,14 +430,14 @@ func checkEveryRange(t *testing.T, kind point.FieldKind, every int64, values ...
 		c.Current.Clock.Time, c.Current.Settings.HotRetention = longEnd+oneHour, time.Duration(longEnd+oneHour-coldBelow)
 		c.SetTiers(querytest.Tiers{ColdBelow: coldBelow})
 		for from := longBegin; from < points[len(points)-1].Time; from += fiveMinutes {
-			q := query.EnergyQuery{Grouping: query.Grouping{Step: time.Duration(fiveMinutes)}}
+			q := querytest.EnergyQuery{Group: plan.Group{Step: time.Duration(fiveMinutes)}}
 			q.Meters, q.From, q.To = []string{"a"}, from, longBegin+24*oneHour
 			want := querytest.EnergyOracle{Kind: kind, From: q.From, To: q.To, Grain: fiveMinutes, ColdBelow: coldBelow}
 			want.RowOf = func(_ string, at int64) (querytest.EnergyRow, bool) {
 				return querytest.EnergyRow{Time: at - at%fiveMinutes}, true
 			}
 			want.Add(points, 0)
-			a, err := query.NewReader(querytest.Unhurried{}, c).Energy(t.Context(), q)
+			a, err := query.NewReader(querytest.Unhurried{}, c).Run(t.Context(), q.Planned())
 			if err == nil {
 				err = want.Check(a)
 				a.Close()

@@ -11,6 +11,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -21,7 +22,7 @@ import (
 const fleetRows = 1200 * 400
 
 // allTime is a bulk query, once the cluster's clock has been set.
-var allTime = query.Query{Selector: point.Selector{To: begin + 1000*second}, Timeout: 24 * time.Hour}
+var allTime = plan.Plan{Scan: point.Selector{To: begin + 1000*second}, Terms: plan.Terms{Timeout: 24 * time.Hour}}
 
 var fleetPoints = sync.OnceValue(func() []querytest.Point {
 	rng := rand.New(rand.NewPCG(1, 1))
@@ -82,7 +83,7 @@ func TestMoreGroupsMakeAnOrderedReadFaster(t *testing.T) {
 			reader.LimitPages(16 << 10)
 			c.DuringPage = func(timeline.GroupID) { w.Sleep(100 * time.Millisecond) }
 			began := w.Elapsed()
-			if n, err := countRows(reader.Readings(t.Context(), allTime)); n != fleetRows || err != nil {
+			if n, err := countRows(reader.Run(t.Context(), allTime)); n != fleetRows || err != nil {
 				t.Errorf("%d groups gave %d rows: %v", groups, n, err)
 			}
 			took[groups] = w.Elapsed() - began
@@ -100,7 +101,7 @@ func TestAColdScanLastsFromPageToPage(t *testing.T) {
 	c.OnColdScan = func(sel point.Selector) { scans[len(sel.Meters)]++ }
 	simulated(t, c, func(_ *sim.World, reader *query.Reader) {
 		reader.LimitPages(16 << 10)
-		answer, err := reader.Readings(t.Context(), allTime)
+		answer, err := reader.Run(t.Context(), allTime)
 		// The first page has a short scan of its own. The next may first have to finish that page's last meter.
 		if n, err := countRows(answer, err); n != fleetRows/10 || err != nil || answer.Explain().Pages < 100 || scans[0] > 2 || scans[1] > 1 {
 			t.Errorf("%d rows in %d pages took %d scans: %v", n, answer.Explain().Pages, scans, err)
@@ -115,7 +116,7 @@ func TestTheSecondPageOfAListGoesOnWithTheFirstPagesScan(t *testing.T) {
 	list.Meters = []string{"m0003", "m0007", "m0011"}
 	simulated(t, c, func(_ *sim.World, reader *query.Reader) {
 		reader.LimitPages(64)
-		answer, err := reader.Readings(t.Context(), list)
+		answer, err := reader.Run(t.Context(), list)
 		if n, err := countRows(answer, err); n != 120 || err != nil || answer.Explain().Pages < 3 || scans != 1 {
 			t.Errorf("%d rows in %d pages took %d scans: %v", n, answer.Explain().Pages, scans, err)
 		}
@@ -128,7 +129,7 @@ func TestABulkReadByShortStepsReadsLittleForItsFirstPage(t *testing.T) {
 		c.SetTiers(querytest.Tiers{ColdBelow: allTime.To})
 		c.OnColdScan = func(sel point.Selector) { firstReads = append(firstReads, sel.FirstRead) }
 		simulated(t, c, func(_ *sim.World, reader *query.Reader) {
-			_, err := countRows(reader.Aggregate(t.Context(), allTime, query.Grouping{Step: step, ByMeter: true}))
+			_, err := countRows(reader.Run(t.Context(), allTime.Grouped(plan.Group{Step: step, ByMeter: true}, plan.Summary{})))
 			if err != nil || firstReads[0] > 0 != sparing {
 				t.Errorf("with a step of %v, the scans expected to read %v bytes: %v", step, firstReads, err)
 			}
@@ -142,18 +143,18 @@ func TestOverloadRefusesBulkQueriesBeforeAnyPageAndAdmitsOthers(t *testing.T) {
 		c.DuringPage = func(timeline.GroupID) { pages++ }
 		open, err := 0, error(nil)
 		for ; err == nil; open++ {
-			_, err = reader.Aggregate(t.Context(), allTime, query.Grouping{ByMeter: true})
+			_, err = reader.Run(t.Context(), allTime.Grouped(plan.Group{ByMeter: true}, plan.Summary{}))
 		}
 		w.Sleep(time.Minute)
 		before, began := pages, w.Elapsed()
-		_, err = reader.Readings(t.Context(), allTime)
+		_, err = reader.Run(t.Context(), allTime)
 		if took := w.Elapsed() - began; open <= 64 || rpc.CodeOf(err) != rpc.Overloaded || pages != before || took > time.Second {
 			t.Errorf("beside %d bulk queries, another took %d pages and %v: %v", open, pages-before, took, err)
 		}
 		history := allTime
 		history.Meters = []string{"m0007"}
 		reader.LimitPages(1 << 10)
-		if n, err := countRows(reader.Readings(t.Context(), history)); n != 400 || err != nil {
+		if n, err := countRows(reader.Run(t.Context(), history)); n != 400 || err != nil {
 			t.Errorf("one meter's history gave %d rows: %v", n, err)
 		}
 	})
@@ -231,7 +232,7 @@ func TestABusyBucketIsWaitedForAndOneThatHangsIsNot(t *testing.T) {
 			_ = sched.Parallel(w, 100, 100, func(i int) error {
 				q := some
 				q.From = int64(i%2) * begin // every second one is small
-				n, err := countRows(query.NewReader(w, networked{c, w}).Readings(t.Context(), q))
+				n, err := countRows(query.NewReader(w, networked{c, w}).Run(t.Context(), q))
 				if busy && (err != nil || n != 4000) || !busy && (!strings.Contains(fmt.Sprint(err), "cold store") || w.Elapsed()-began > 10*time.Second) {
 					t.Errorf("busy %v: %d rows after %v: %v", busy, n, w.Elapsed()-began, err)
 				}

@@ -76,7 +76,7 @@ func (f *fetcher) enlarge(bytes int) {
 func (f *fetcher) sift(s sieve) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.streams == 0 || !s.suits(f.answer.plan.op, len(f.answer.Fields)) {
+	if f.streams == 0 || !s.suits(f.answer.program.op, len(f.answer.Fields)) {
 		return
 	}
 	if f.sieve.test == keepAll {

@@ -9,6 +9,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -63,7 +64,7 @@ func TestAllGroupsWorkWhileTheWindowIsStillSmall(t *testing.T) {
 		c.Stores = query.NewServer(rt, nil)
 		rt.Go(func() {
 			began := rt.Elapsed()
-			a, err := query.NewReader(rt, toilingGroups{pacedGroups{c, rt}}).Readings(t.Context(), query.Query{Selector: point.Selector{From: begin, To: end}})
+			a, err := query.NewReader(rt, toilingGroups{pacedGroups{c, rt}}).Run(t.Context(), plan.Plan{Scan: point.Selector{From: begin, To: end}})
 			if err != nil {
 				t.Error(err)
 				return

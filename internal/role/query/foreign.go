@@ -37,7 +37,7 @@ func (a *meterSpans) of(meter []byte) []point.Span {
 // unfolded asks control for the exact partitions of a report of energy that reaches into folded time. Without them the answer is the
 // same, but the router must join every bucket of a meter that moved in the same month. That costs less only for a few meters.
 func (a *Answer) unfolded(groups int) []timeline.Span {
-	s, folded := a.plan.survey, a.partitions[0].ID == 0
+	s, folded := a.program.survey, a.partitions[0].ID == 0
 	if s == nil || s.report != reportOfEnergy || !folded || groups == 1 || listsFew(a.sel) {
 		return nil
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -31,18 +32,24 @@ func askEverything(ctx context.Context, agent query.Agent) (errs []error) {
 	reader, q := query.NewReader(sched.Real{}, agent), everything
 	q.Timeout = 20 * time.Millisecond
 	for _, ask := range []func() (*query.Answer, error){
-		func() (*query.Answer, error) { return reader.Readings(ctx, q) },
-		func() (*query.Answer, error) { return reader.Latest(ctx, q) },
-		func() (*query.Answer, error) { return reader.Aggregate(ctx, q, query.Grouping{ByMeter: true}) },
-		func() (*query.Answer, error) { return reader.Aggregate(ctx, q, query.Grouping{Step: time.Minute}) },
+		func() (*query.Answer, error) { return reader.Run(ctx, q) },
+		func() (*query.Answer, error) { return reader.Run(ctx, q.Reduced(plan.Last{})) },
 		func() (*query.Answer, error) {
-			return reader.Aggregate(ctx, q, query.Grouping{Step: 7 * time.Second, ByMeter: true, Lag: 1})
+			return reader.Run(ctx, q.Grouped(plan.Group{ByMeter: true}, plan.Summary{}))
 		},
-		func() (*query.Answer, error) { return reader.Sampled(ctx, q, query.Grouping{Step: time.Minute}) },
+		func() (*query.Answer, error) {
+			return reader.Run(ctx, q.Grouped(plan.Group{Step: time.Minute}, plan.Summary{}))
+		},
+		func() (*query.Answer, error) {
+			return reader.Run(ctx, q.Grouped(plan.Group{Step: 7 * time.Second, ByMeter: true, Lag: 1}, plan.Summary{}))
+		},
+		func() (*query.Answer, error) {
+			return reader.Run(ctx, q.Grouped(plan.Group{Step: time.Minute}, plan.LastOfSteps{}))
+		},
 		func() (*query.Answer, error) {
 			hot := q
 			hot.From += 10 * bucket
-			return reader.Changes(ctx, hot, query.Feed{})
+			return reader.Run(ctx, hot.Reduced(plan.Changes{}))
 		},
 	} {
 		answer, err := ask()
@@ -89,9 +96,9 @@ func FuzzEnergyMessages(f *testing.F) {
 	ask := func(ctx context.Context, call func([]byte) ([]byte, error)) {
 		for _, c.Current.Format = range []cluster.Format{cluster.FormatSteps - 1, cluster.FormatSteps} {
 			for field := 0; field <= 2; field += 2 {
-				q := query.EnergyQuery{Field: field, Grouping: query.Grouping{Step: time.Duration(bucket)}}
+				q := querytest.EnergyQuery{Field: field, Group: plan.Group{Step: time.Duration(bucket)}}
 				q.Meters, q.From, q.To, q.Timeout = slices.Sorted(slices.Values(ids[:2])), begin, end, 20*time.Millisecond
-				if a, err := query.NewReader(sched.Real{}, pagesTapped{tapped{c, call}}).Energy(ctx, q); err == nil {
+				if a, err := query.NewReader(sched.Real{}, pagesTapped{tapped{c, call}}).Run(ctx, q.Planned()); err == nil {
 					for rows, _ := a.Next(); rows != nil; rows, _ = a.Next() {
 						continue
 					}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
 	"github.com/veltra-grid/wattshed/internal/sim"
 	"github.com/veltra-grid/wattshed/internal/storage/labels"
@@ -17,10 +18,10 @@ func TestABurstOfReadsThatWaitForTheColdStoreLeavesHotReads(t *testing.T) {
 	const hotFrom, hang = begin + 100*second, 6 * time.Second
 	oneCold, oneHot := point.Selector{Meters: ids[:1], From: begin, To: hotFrom}, point.Selector{Meters: ids[:1], From: hotFrom, To: hotFrom + second}
 	allCold, allHot := point.Selector{To: hotFrom}, point.Selector{From: hotFrom, To: hotFrom + 86400*second}
-	feeder := query.Choice{Labels: []query.Label{{Name: "feeder", Value: "F1"}}}
-	for name, waiting := range map[string]query.Query{
-		"small and cold": {Selector: oneCold}, "large and cold": {Selector: allCold},
-		"small by label": {Selector: oneHot, Choice: feeder}, "large by label": {Selector: allHot, Choice: query.Choice{Labels: []query.Label{{Name: "feeder"}}}},
+	feeder := plan.Filter{Tests: []plan.Test{plan.Is("feeder", "F1")}}
+	for name, waiting := range map[string]plan.Plan{
+		"small and cold": {Scan: oneCold}, "large and cold": {Scan: allCold},
+		"small by label": {Scan: oneHot, Filter: feeder}, "large by label": {Scan: allHot, Filter: plan.Filter{Tests: []plan.Test{plan.Is("feeder", "")}}},
 	} {
 		for token, ctx := range map[string]context.Context{"no token": t.Context(), "one token": query.WithOwner(t.Context(), "grafana")} {
 			c, _ := moved(t, somePoints)
@@ -35,12 +36,12 @@ func TestABurstOfReadsThatWaitForTheColdStoreLeavesHotReads(t *testing.T) {
 					return nil, errors.New("timed out")
 				}
 				for range 600 {
-					w.Go(func() { _, _ = countRows(reader.Readings(ctx, waiting)) })
+					w.Go(func() { _, _ = countRows(reader.Run(ctx, waiting)) })
 				}
 				w.Sleep(100 * time.Millisecond)
 				for _, sel := range []point.Selector{oneHot, allHot} {
 					began := w.Elapsed()
-					if _, err := countRows(reader.Readings(ctx, query.Query{Selector: sel})); err != nil || w.Elapsed()-began > time.Second {
+					if _, err := countRows(reader.Run(ctx, plan.Plan{Scan: sel})); err != nil || w.Elapsed()-began > time.Second {
 						t.Errorf("beside reads that are %s, with %s, a hot read of %q took %v: %v", name, token, sel.Meters, w.Elapsed()-began, err)
 					}
 				}

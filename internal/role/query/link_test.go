@@ -11,6 +11,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -61,7 +62,7 @@ func exportThrough(t *testing.T, agent func(sched.Runtime) query.Agent) {
 		rt := w.NewMachine("router").Boot()
 		rt.Go(func() {
 			reader := query.NewReader(rt, agent(rt))
-			answer, err := reader.Readings(t.Context(), query.Query{Selector: point.Selector{From: begin, To: begin + 1000*second}})
+			answer, err := reader.Run(t.Context(), plan.Plan{Scan: point.Selector{From: begin, To: begin + 1000*second}})
 			got := 0
 			if err == nil {
 				defer answer.Close()
@@ -191,7 +192,7 @@ func TestStoresThatShareASlowLinkAllGetTheirPagesThrough(t *testing.T) {
 		simulated(t, c, func(w *sim.World, _ *query.Reader) {
 			q := allTime
 			q.From = from
-			if n, err := countRows(query.NewReader(w, &sharedLink{Cluster: c, rt: w}).Readings(t.Context(), q)); n != fleetRows || err != nil {
+			if n, err := countRows(query.NewReader(w, &sharedLink{Cluster: c, rt: w}).Run(t.Context(), q)); n != fleetRows || err != nil {
 				t.Errorf("from %d: %d rows: %v", from, n, err)
 			}
 		})

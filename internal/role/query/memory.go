@@ -75,7 +75,9 @@ func (a *Answer) streamBytes(n, pageBytes int) int {
 	return min(streamMemory, n*boundBytes*len(a.steps.bounds)+pageBytes)
 }
 
-func (a *Answer) readsLabels() bool { return a.plan.survey != nil && a.plan.survey.labels.Object != "" }
+func (a *Answer) readsLabels() bool {
+	return a.program.survey != nil && a.program.survey.labels.Object != ""
+}
 
 // needsBucket reports whether the answer may have to wait for the cold store.
 func (a *Answer) needsBucket() bool { return a.mayBeCold || a.readsLabels() }

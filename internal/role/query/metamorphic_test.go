@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
 	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -87,22 +88,22 @@ func TestAnswersDependOnlyOnThePoints(t *testing.T) {
 			w := newWorld(seed, points)
 			hotFrom := begin + w.rng.Int64N(buckets+1)*bucket
 			w.Current.Clock.Time = hotFrom + w.rng.Int64N(bucket) + int64(w.Current.Settings.HotRetention)
-			for _, check := range []func(*testing.T, query.Query, []querytest.Point){w.checkReadings, w.checkAggregate, w.checkLatest} {
+			for _, check := range []func(*testing.T, plan.Plan, []querytest.Point){w.checkReadings, w.checkAggregate, w.checkLatest} {
 				for range 3 {
 					w.driftTiers(w.rng.Uint64(), hotFrom)
-					check(t, query.Query{Selector: randomSelector(w.rng)}, points)
+					check(t, plan.Plan{Scan: randomSelector(w.rng)}, points)
 				}
 			}
 		})
 	}
 }
 
-func (w *world) checkReadings(t *testing.T, q query.Query, points []querytest.Point) {
-	rows, x := whole(t)(w.reader.Readings(t.Context(), q))
+func (w *world) checkReadings(t *testing.T, q plan.Plan, points []querytest.Point) {
+	rows, x := whole(t)(w.reader.Run(t.Context(), q))
 	if x.From > q.From || x.From <= q.From-bucket || x.To < q.To || x.To >= q.To+bucket {
 		t.Fatalf("%+v was answered for %+v", q, x)
 	}
-	if err := accountFor(rows, chosen(points, q.Selector, x)); err != nil {
+	if err := accountFor(rows, chosen(points, q.Scan, x)); err != nil {
 		t.Fatalf("%+v: %v", q, err)
 	}
 	if w.Current.Settings.KeepRaw && slices.ContainsFunc(rows, func(r row) bool { return r.end != 0 }) {
@@ -110,10 +111,10 @@ func (w *world) checkReadings(t *testing.T, q query.Query, points []querytest.Po
 	}
 }
 
-func (w *world) checkAggregate(t *testing.T, q query.Query, points []querytest.Point) {
+func (w *world) checkAggregate(t *testing.T, q plan.Plan, points []querytest.Point) {
 	step, byMeter := w.rng.Int64N(5)*bucket, w.rng.IntN(2) == 0
-	rows, x := whole(t)(w.reader.Aggregate(t.Context(), q, query.Grouping{Step: time.Duration(step), ByMeter: byMeter}))
-	sameRows(t, fmt.Sprint(q, step, byMeter), rows, aggregateOf(chosen(points, q.Selector, x), byMeter, func(t int64) (int64, int64) {
+	rows, x := whole(t)(w.reader.Run(t.Context(), q.Grouped(plan.Group{Step: time.Duration(step), ByMeter: byMeter}, plan.Summary{})))
+	sameRows(t, fmt.Sprint(q, step, byMeter), rows, aggregateOf(chosen(points, q.Scan, x), byMeter, func(t int64) (int64, int64) {
 		if step == 0 {
 			return x.From, x.To
 		}
@@ -121,14 +122,14 @@ func (w *world) checkAggregate(t *testing.T, q query.Query, points []querytest.P
 	}))
 }
 
-func (w *world) checkLatest(t *testing.T, q query.Query, points []querytest.Point) {
-	rows, x := whole(t)(w.reader.Latest(t.Context(), q))
+func (w *world) checkLatest(t *testing.T, q plan.Plan, points []querytest.Point) {
+	rows, x := whole(t)(w.reader.Run(t.Context(), q.Reduced(plan.Last{})))
 	// A meter's last row must hold all its points from the row's start on.
 	starts := map[string]int64{}
 	for _, r := range rows {
 		starts[r.meter] = r.time
 	}
-	last := slices.DeleteFunc(chosen(points, q.Selector, x), func(p querytest.Point) bool { return p.Time < starts[p.Meter] })
+	last := slices.DeleteFunc(chosen(points, q.Scan, x), func(p querytest.Point) bool { return p.Time < starts[p.Meter] })
 	if err := accountFor(rows, last); err != nil || len(starts) != len(rows) {
 		t.Fatalf("%+v: %d rows for %d meters: %v", q, len(rows), len(starts), err)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -28,24 +29,16 @@ var (
 	errOldView = rpc.Errorf(rpc.Unavailable, "this router has not heard of the cluster's new fields or its backdated scheme yet; ask again")
 )
 
-// A plan says what the stores are to make of a query's points.
-type plan struct {
-	op       operation
-	grouping Grouping // of an operation that has steps
-	feed     Feed     // of opChanges
-	survey   *survey
-}
-
-func (p plan) edges(view *cluster.View) edges {
-	if p.op == opChanges {
-		return p.feed.edges(view)
+func edgesFor(q *plan.Plan, view *cluster.View) edges {
+	if changes, ok := q.Reduce.(plan.Changes); ok {
+		return feed(changes).edges(view)
 	}
 	return edgesOf(view)
 }
 
-func (p plan) extent(q Query, known edges, grain int64) (Extent, error) {
-	if p.op == opChanges {
-		return p.feed.extent(q.From, q.To, known)
+func extentFor(q *plan.Plan, known edges, grain int64) (Extent, error) {
+	if changes, ok := q.Reduce.(plan.Changes); ok {
+		return feed(changes).extent(q.From, q.To, known)
 	}
 	return known.extent(q.From, q.To, grain), nil
 }
@@ -78,8 +71,9 @@ func (e edges) extent(from, to, grain int64) Extent {
 	return x
 }
 
-// open returns an answer once every group has sent a first page that fits the answer's extent.
-func (r *Reader) open(ctx context.Context, q Query, p plan) (*Answer, error) {
+// open returns an answer once every group has sent a first page that fits the answer's extent. The program decides what
+// the stores make of the points that the plan scans and filters.
+func (r *Reader) open(ctx context.Context, q plan.Plan, p program) (*Answer, error) {
 	view := r.agent.View()
 	switch {
 	case q.From > q.To:
@@ -87,28 +81,30 @@ func (r *Reader) open(ctx context.Context, q Query, p plan) (*Answer, error) {
 	case !view.Formed():
 		return nil, rpc.Errorf(rpc.Unavailable, "the cluster has not been formed, or this router has not joined it yet")
 	}
-	known, deadline := p.edges(view), sched.After(r.rt, cmp.Or(q.Timeout, DefaultTimeout))
+	known, deadline := edgesFor(&q, view), sched.After(r.rt, cmp.Or(q.Timeout, DefaultTimeout))
 	grain := coldGrain(p.op, &view.Settings)
 	var err error
-	if p.survey, err = r.newSurvey(q, p, deadline); err != nil {
+	if p.survey, err = r.newSurvey(&q, p, deadline); err != nil {
 		return nil, err
 	}
+	summary, _ := q.Reduce.(plan.Summary)
 	for range maxAttempts {
-		extent, err := p.extent(q, known, grain)
+		extent, err := extentFor(&q, known, grain)
 		if err != nil {
 			return nil, err
 		}
 		a := &Answer{
-			Extent: extent, plan: p, Fields: kept(nil, view.Settings.Fields, q.Skip),
+			Extent: extent, plan: q, program: p, Fields: kept(nil, view.Settings.Fields, q.Skip),
 			reader: r, ctx: ctx, deadline: deadline, grain: grain, edges: known,
 		}
+		a.describeFigures()
 		a.Begins = max(a.From, a.RetainedFrom)
 		a.Widened = a.From < q.From || a.To > q.To
 		a.begin()
 		a.mayBeCold, a.calls.dispensable = a.From < known.cold, p.survey.servesEnergy()
 		a.steps.width, a.steps.edged = int64(view.Settings.ColdBucket), q.Parts
 		q.Fields = len(view.Settings.Fields)
-		streams, err := a.start(request{op: p.op, sel: q.Selector, watchZeros: p.grouping.WatchZeros, ownStart: p.op != opChanges, wantsDoubts: true}, q)
+		streams, err := a.start(request{op: p.op, sel: q.Scan, watchZeros: summary.WatchZeros, ownStart: p.op != opChanges, wantsDoubts: true}, q)
 		if err == nil && a.cost.flags&flagShifted == 0 {
 			a.coldBelow = known.cold
 			for _, s := range streams {
@@ -152,7 +148,7 @@ func (r *Reader) viewFor(g *page, query sched.Deadline) *cluster.View {
 	}
 }
 
-func (g Grouping) steps(x Extent, firstPoint int64) steps {
+func stepsOf(g plan.Group, x Extent, firstPoint int64) steps {
 	switch {
 	case g.Period != 0:
 		return calendarSteps(g.Period, g.Zone, firstPoint, x.To)
@@ -163,12 +159,12 @@ func (g Grouping) steps(x Extent, firstPoint int64) steps {
 }
 
 // start asks each group that the request touches for its first page, and waits for them all.
-func (a *Answer) start(req request, q Query) ([]*stream, error) {
-	g, feed := a.plan.grouping, a.plan.feed
+func (a *Answer) start(req request, q plan.Plan) ([]*stream, error) {
+	g := a.program.group
 	req.sel.From, req.sel.To = a.Begins, a.To
-	if a.IsFeed() {
-		req.posted, req.lateOnly = point.Span{From: a.From, To: a.To}, feed.LateOnly
-		stamps := feed.stamps(a.Extent)
+	if changes, ok := a.plan.Reduce.(plan.Changes); ok {
+		req.posted, req.lateOnly = point.Span{From: a.From, To: a.To}, changes.LateOnly
+		stamps := feed(changes).stamps(a.Extent)
 		req.sel.From, req.sel.To = stamps.From, stamps.To
 	}
 	if g.Period != 0 {
@@ -178,7 +174,7 @@ func (a *Answer) start(req request, q Query) ([]*stream, error) {
 		}
 	}
 	if req.op.stepped() {
-		req.steps = g.steps(a.Extent, req.sel.From)
+		req.steps = stepsOf(g, a.Extent, req.sel.From)
 		// The rows that stores send lie in their steps already.
 		a.steps = req.steps
 		a.steps.lag = 0
@@ -216,7 +212,7 @@ func (a *Answer) start(req request, q Query) ([]*stream, error) {
 }
 
 // admit takes the memory with which the answer begins, and sets the limits of its first pages.
-func (a *Answer) admit(req *request, groups int, q Query) error {
+func (a *Answer) admit(req *request, groups int, q plan.Plan) error {
 	size, scanned := small, req.sel
 	if a.IsFeed() {
 		scanned.From = req.posted.From

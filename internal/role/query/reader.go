@@ -13,6 +13,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -33,7 +34,7 @@ type Agent interface {
 	Reckon() int64
 }
 
-// Reader answers queries on a router. An error with the code rpc.Invalid blames the query; any other may
+// Reader runs plans on a router. An error with the code rpc.Invalid blames the query; any other may
 // pass if the query is asked again.
 type Reader struct {
 	rt           sched.Runtime
@@ -77,67 +78,6 @@ func (r *Reader) HotFrom() int64 {
 // MayBeCold reports whether a read from that time on may need the cold store.
 func (r *Reader) MayBeCold(from int64) bool { return from < edgesOf(r.agent.View()).cold }
 
-// Query chooses the points of an answer.
-type Query struct {
-	// The answer has no columns for the fields in Skip, which must leave at least one. With Parts, a cold bucket's
-	// row may begin a nanosecond late, and a point at its start then has a row of its own.
-	point.Selector
-	Choice
-	// NoMeters gives an empty answer for the range. An empty list of Meters cannot say that, since it selects by Keys.
-	NoMeters bool
-	// Timeout bounds the whole answer. Zero stands for DefaultTimeout.
-	Timeout time.Duration
-	// RefuseBulk makes a query that is likely to run for long fail with ErrBulk, before it reads anything.
-	RefuseBulk bool
-	// Memory is about how much the caller will Reserve, so that a large query is admitted only if that is free too.
-	Memory int
-	// Wanted, if set, is about how many rows the caller will read, so that stores send little more.
-	Wanted int
-}
-
-// Grouping says which points an aggregate adds up into one row. With no Step or Period it is the whole range.
-type Grouping struct {
-	Step    time.Duration
-	Origin  int64 // a time, not negative, at which a Step begins
-	Period  Period
-	Zone    *time.Location // of the Period
-	ByMeter bool
-	// By, in the place of ByMeter, names labels. Each combination of their values has rows of its own.
-	By []string
-	// Lag, if set, lets a Step cut cold buckets. Each counts whole in the step that holds its start plus
-	// Lag, which must be less than a bucket.
-	Lag time.Duration
-	// WatchZeros makes the stores look out for -0, for Answer.MayHoldNegativeZero.
-	WatchZeros bool
-}
-
-// Readings returns each chosen point, as a raw row or counted in one cold summary.
-func (r *Reader) Readings(ctx context.Context, q Query) (*Answer, error) {
-	return r.open(ctx, q, plan{op: opReadings})
-}
-
-// Aggregate returns a summary for each step that has a point.
-func (r *Reader) Aggregate(ctx context.Context, q Query, g Grouping) (*Answer, error) {
-	if !g.ByMeter && (len(g.By)+len(q.Labels) > 0 || q.Contains != "") {
-		return r.open(ctx, q, plan{op: opSumByMeter, grouping: g, survey: &survey{report: reportOfSums}})
-	}
-	if !g.ByMeter && len(q.Meters) != 1 {
-		return r.open(ctx, q, plan{op: opSumOverall, grouping: g})
-	}
-	// One meter's steps come in order, so they can stream.
-	a, err := r.open(ctx, q, plan{op: opSumByMeter, grouping: g})
-	if err == nil && !g.ByMeter {
-		a.setRows(unnamed(a.rows))
-	}
-	return a, err
-}
-
-// Sampled is Readings for hot data, but may leave out any point that has no field's last value in a step. It
-// fails as rpc.Invalid if it meets cold data.
-func (r *Reader) Sampled(ctx context.Context, q Query, g Grouping) (*Answer, error) {
-	return r.open(ctx, q, plan{op: opLastOfSteps, grouping: g})
-}
-
 func unnamed(source cursor) cursor {
 	var out Rows
 	return func() (*Rows, error) {
@@ -151,20 +91,19 @@ func unnamed(source cursor) cursor {
 	}
 }
 
-// Latest returns the last row that Readings would give for each meter.
-func (r *Reader) Latest(ctx context.Context, q Query) (*Answer, error) {
-	return r.latest(ctx, q, plan{op: opNewest})
-}
-
-func (r *Reader) latest(ctx context.Context, q Query, p plan) (*Answer, error) {
-	a, err := r.open(ctx, q, p)
+func (r *Reader) last(ctx context.Context, p plan.Plan, last plan.Last) (*Answer, error) {
+	how := program{op: opNewest, group: p.Group}
+	if last.Unheard && p.TestsLabels() {
+		how.survey = &survey{unheard: true}
+	}
+	a, err := r.open(ctx, p, how)
 	if err != nil {
 		return nil, err
 	}
 	// The answer stays plain, since only a row that was folded from several runs is changed.
-	last := a.rows
+	rows := a.rows
 	a.rows = func() (*Rows, error) {
-		row, err := last()
+		row, err := rows()
 		if err == nil && row != nil && row.mixed {
 			// A group in which the bucket is still hot sent only its last point, so the sum is short.
 			err = r.reread(a, row)
@@ -174,16 +113,10 @@ func (r *Reader) latest(ctx context.Context, q Query, p plan) (*Answer, error) {
 	return a, nil
 }
 
-// Meters returns one row for each meter that has a chosen point. Only its Meter has a meaning.
-func (r *Reader) Meters(ctx context.Context, q Query) (*Answer, error) {
-	q.Skip = point.AllFields &^ 1
-	return r.open(ctx, q, plan{op: opNewest})
-}
-
 // reread replaces the row with the last of its bucket's readings.
 func (r *Reader) reread(a *Answer, row *Rows) error {
 	sel := point.Selector{Meters: []string{string(row.Meter)}, From: row.Times[0], To: a.End(row.Times[0]), Skip: a.sel.Skip}
-	bucket, err := r.Readings(a.ctx, Query{Selector: sel, Timeout: max(1, a.deadline.Left())})
+	bucket, err := r.Run(a.ctx, plan.Plan{Scan: sel, Terms: plan.Terms{Timeout: max(1, a.deadline.Left())}})
 	if err != nil {
 		return err
 	}
@@ -192,6 +125,7 @@ func (r *Reader) reread(a *Answer, row *Rows) error {
 	if last == nil {
 		return cmp.Or(err, errMoving)
 	}
+	last.Labels = row.Labels
 	row.copyRow(last, 0)
 	return err
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -23,7 +24,7 @@ import (
 
 var (
 	somePoints = querytest.Points(rand.New(rand.NewPCG(2, 2)), ids, begin, end, time.Second)
-	everything = query.Query{Selector: point.Selector{From: begin, To: end}}
+	everything = plan.Plan{Scan: point.Selector{From: begin, To: end}}
 )
 
 // moved returns a cluster in which all meters move from group 1 to group 2 in the middle of a bucket.
@@ -72,7 +73,7 @@ func TestExtentIsOneThatEveryGroupCanServe(t *testing.T) {
 				}
 				return nil
 			}
-			rows, x := whole(t)(reader.Readings(t.Context(), query.Query{Selector: asked}))
+			rows, x := whole(t)(reader.Run(t.Context(), plan.Plan{Scan: asked}))
 			if err := accountFor(rows, chosen(somePoints, asked, x)); err != nil || x != c.want {
 				t.Fatalf("extent %+v, want %+v: %v", x, c.want, err)
 			}
@@ -93,11 +94,13 @@ func TestTimeThatExpiredEarlyCostsOnlyItsOwnGroupsPoints(t *testing.T) {
 			return nil
 		}
 		// The first pages are shifted, since the range cuts a cold bucket.
-		q := query.Query{Selector: point.Selector{From: begin + second, To: end}}
+		q := plan.Plan{Scan: point.Selector{From: begin + second, To: end}}
 		for name, ask := range map[string]func(*query.Reader) (*query.Answer, error){
-			"readings": func(r *query.Reader) (*query.Answer, error) { return r.Readings(t.Context(), q) },
-			"latest":   func(r *query.Reader) (*query.Answer, error) { return r.Latest(t.Context(), q) },
-			"a sum":    func(r *query.Reader) (*query.Answer, error) { return r.Aggregate(t.Context(), q, query.Grouping{}) },
+			"readings": func(r *query.Reader) (*query.Answer, error) { return r.Run(t.Context(), q) },
+			"latest":   func(r *query.Reader) (*query.Answer, error) { return r.Run(t.Context(), q.Reduced(plan.Last{})) },
+			"a sum": func(r *query.Reader) (*query.Answer, error) {
+				return r.Run(t.Context(), q.Grouped(plan.Group{}, plan.Summary{}))
+			},
 		} {
 			want, _ := whole(t)(ask(twinReader))
 			rows, x := whole(t)(ask(reader))
@@ -122,9 +125,9 @@ func TestBucketWhoseSidesAreInDifferentTiersIsOneRow(t *testing.T) {
 			}
 			return nil
 		}
-		rows, _ := whole(t)(reader.Readings(t.Context(), everything))
+		rows, _ := whole(t)(reader.Run(t.Context(), everything))
 		sameRows(t, "readings", rows, want)
-		rows, _ = whole(t)(reader.Latest(t.Context(), everything))
+		rows, _ = whole(t)(reader.Run(t.Context(), everything.Reduced(plan.Last{})))
 		sameRows(t, "latest", rows, want)
 	}
 }
@@ -134,14 +137,14 @@ func TestExtremeRanges(t *testing.T) {
 	cluster.SetTiers(querytest.Tiers{ColdBelow: begin + 5*bucket})
 	for _, from := range []int64{math.MinInt64, -1, 0, begin, math.MaxInt64 - 1} {
 		for _, to := range []int64{from, from + 1, math.MaxInt64} {
-			q := query.Query{Selector: point.Selector{From: from, To: to}}
-			for _, g := range []query.Grouping{{}, {Step: math.MaxInt64 / time.Hour * time.Hour}, {Period: query.Day, Zone: time.UTC}, {Period: query.Month, Zone: time.UTC}} {
-				rows, x := whole(t)(reader.Aggregate(t.Context(), q, g))
+			q := plan.Plan{Scan: point.Selector{From: from, To: to}}
+			for _, g := range []plan.Group{{}, {Step: math.MaxInt64 / time.Hour * time.Hour}, {Period: plan.Day, Zone: time.UTC}, {Period: plan.Month, Zone: time.UTC}} {
+				rows, x := whole(t)(reader.Run(t.Context(), q.Grouped(g, plan.Summary{})))
 				count := 0
 				for _, r := range rows {
 					count += int(r.count)
 				}
-				if want := len(chosen(somePoints, q.Selector, x)); count != want || x.From > from || x.To < to {
+				if want := len(chosen(somePoints, q.Scan, x)); count != want || x.From > from || x.To < to {
 					t.Errorf("[%d, %d) by %+v: %d points in %+v, want %d", from, to, g, count, x, want)
 				}
 			}
@@ -151,11 +154,11 @@ func TestExtremeRanges(t *testing.T) {
 
 func TestStepMustFitOnlyTheColdDataThatItMeets(t *testing.T) {
 	cluster, reader := moved(t, somePoints)
-	odd := query.Grouping{Step: 7 * time.Second}
+	odd := plan.Group{Step: 7 * time.Second}
 	cluster.SetTiers(querytest.Tiers{ColdBelow: begin})
-	whole(t)(reader.Aggregate(t.Context(), query.Query{Selector: point.Selector{To: end}}, odd))
+	whole(t)(reader.Run(t.Context(), plan.Plan{Scan: point.Selector{To: end}}.Grouped(odd, plan.Summary{})))
 	cluster.SetTiers(querytest.Tiers{ColdBelow: begin + bucket})
-	if _, err := reader.Aggregate(t.Context(), everything, odd); rpc.CodeOf(err) != rpc.Invalid || !strings.Contains(err.Error(), "10s") {
+	if _, err := reader.Run(t.Context(), everything.Grouped(odd, plan.Summary{})); rpc.CodeOf(err) != rpc.Invalid || !strings.Contains(err.Error(), "10s") {
 		t.Fatalf("got %v, want a refusal that names the bucket", err)
 	}
 }
@@ -178,7 +181,7 @@ func TestAnswerThatCannotBeWholeFails(t *testing.T) {
 			return nil
 		}
 		reader.LimitPages(1)
-		answer, err := reader.Readings(ctx, query.Query{Selector: point.Selector{From: begin + 1, To: end}})
+		answer, err := reader.Run(ctx, plan.Plan{Scan: point.Selector{From: begin + 1, To: end}})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -196,8 +199,8 @@ func TestDeadlineAndAdmission(t *testing.T) {
 		slow := everything
 		slow.Timeout = time.Second
 		var open []*query.Answer
-		answer, err := reader.Readings(t.Context(), slow)
-		for ; err == nil; answer, err = reader.Readings(t.Context(), everything) {
+		answer, err := reader.Run(t.Context(), slow)
+		for ; err == nil; answer, err = reader.Run(t.Context(), everything) {
 			open = append(open, answer)
 		}
 		if rpc.CodeOf(err) != rpc.Overloaded {
@@ -206,7 +209,7 @@ func TestDeadlineAndAdmission(t *testing.T) {
 		if _, err := drain(open[0]); err == nil || !strings.Contains(err.Error(), "timeout") {
 			t.Errorf("an answer past its deadline ended with %v", err)
 		}
-		if _, err := reader.Readings(t.Context(), everything); err != nil {
+		if _, err := reader.Run(t.Context(), everything); err != nil {
 			t.Errorf("after an answer was closed: %v", err)
 		}
 	})
@@ -222,11 +225,11 @@ func TestDenseMeter(t *testing.T) {
 		points[i] = querytest.Point{Meter: "a", Time: begin + int64(i), Values: values}
 	}
 	_, reader := moved(t, points)
-	answer, err := reader.Aggregate(t.Context(), everything, query.Grouping{ByMeter: true})
+	answer, err := reader.Run(t.Context(), everything.Grouped(plan.Group{ByMeter: true}, plan.Summary{}))
 	if rows, _ := whole(t)(answer, err); accountFor(rows, points) != nil || answer.Explain().Pages < 3 {
 		t.Errorf("got %+v from %+v", rows, answer.Explain())
 	}
-	answer, err = reader.Aggregate(t.Context(), everything, query.Grouping{Step: 1})
+	answer, err = reader.Run(t.Context(), everything.Grouped(plan.Group{Step: 1}, plan.Summary{}))
 	if err == nil {
 		_, err = drain(answer)
 	}
@@ -248,7 +251,7 @@ func (s *slowStores) Elapsed() time.Duration {
 func TestASlowScanEndsItsPageEarlyAndStillFinishes(t *testing.T) {
 	cluster, reader := moved(t, somePoints)
 	cluster.Stores = query.NewServer(new(slowStores), nil)
-	answer, err := reader.Readings(t.Context(), everything)
+	answer, err := reader.Run(t.Context(), everything)
 	if rows, _ := whole(t)(answer, err); accountFor(rows, somePoints) != nil || answer.Explain().Pages <= 2 {
 		t.Errorf("got %d rows from %+v", len(rows), answer.Explain())
 	}
@@ -261,7 +264,7 @@ func TestExplainNamesWhatWasRead(t *testing.T) {
 		begin:           {[]timeline.PartitionID{1, 2}, []timeline.Version{1, 2}, []string{"hot", "cold"}},
 		end - 10*bucket: {[]timeline.PartitionID{2}, []timeline.Version{2}, []string{"hot"}},
 	} {
-		answer, err := reader.Readings(t.Context(), query.Query{Selector: point.Selector{From: from, To: end}})
+		answer, err := reader.Run(t.Context(), plan.Plan{Scan: point.Selector{From: from, To: end}})
 		whole(t)(answer, err)
 		if e := answer.Explain(); !reflect.DeepEqual([]any{e.Partitions, e.Schemes, e.Tiers}, want) {
 			t.Errorf("got %+v, want %v", e, want)
@@ -283,7 +286,7 @@ func TestFoldingTheTimelineChangesNeitherTheAnswerNorItsExplanation(t *testing.T
 	cluster.Folded = *volume
 	ask := func(line *timeline.Timeline, sel point.Selector) []any {
 		cluster.Current.Timeline = line
-		answer, err := query.NewReader(sched.Real{}, cluster).Readings(t.Context(), query.Query{Selector: sel})
+		answer, err := query.NewReader(sched.Real{}, cluster).Run(t.Context(), plan.Plan{Scan: sel})
 		rows, _ := whole(t)(answer, err)
 		return []any{rows, answer.Explain().Partitions, answer.Explain().Schemes}
 	}
@@ -298,26 +301,20 @@ func TestQuestionsSeeEachMeterWhole(t *testing.T) {
 	cluster, reader := moved(t, somePoints)
 	cluster.SetTiers(querytest.Tiers{ColdBelow: begin + 12*bucket})
 	totals := aggregateOf(somePoints, true, func(int64) (int64, int64) { return begin, end })
-	narrowed := func(narrow func(*query.Answer) error) []row {
-		answer, err := reader.Aggregate(t.Context(), everything, query.Grouping{ByMeter: true})
-		rows, _ := whole(t)(answer, errors.Join(err, narrow(answer)))
-		return rows
-	}
+	sums := everything.Grouped(plan.Group{ByMeter: true}, plan.Summary{})
 	outside := slices.DeleteFunc(slices.Clone(totals), func(r row) bool { return r.fields[1].min >= -1.99 && r.fields[1].max <= 6.99 })
 	if len(outside) == 0 || len(outside) == len(totals) {
 		t.Fatal("the band tells no meters apart")
 	}
-	sameRows(t, "band", narrowed(func(a *query.Answer) error { a.KeepOutside(1, -1.99, 6.99); return nil }), outside)
+	sameRows(t, "band", rowsOf(t, reader, outsideOf(sums, 1, -1.99, 6.99)), outside)
 	for n := 1; n < len(ids)+2; n++ {
 		want := slices.Clone(totals)
 		slices.SortStableFunc(want, func(a, b row) int { return int(1000*b.fields[1].sum - 1000*a.fields[1].sum) })
-		got := narrowed(func(a *query.Answer) error { return a.KeepTop(n, query.Ranking{Field: 1, By: query.Sum}) })
+		got := rowsOf(t, reader, topOf(sums, n, plan.Ranking{Field: 1, By: plan.Sum}))
 		sameRows(t, "top by sum", got, want[:min(n, len(want))])
 		// Most meters tie on this one.
 		slices.SortStableFunc(slices.Replace(want, 0, len(want), totals...), func(a, b row) int { return int(a.fields[2].min - b.fields[2].min) })
-		got = narrowed(func(a *query.Answer) error {
-			return a.KeepTop(n, query.Ranking{Field: 2, By: query.Min, Ascending: true})
-		})
+		got = rowsOf(t, reader, topOf(sums, n, plan.Ranking{Field: 2, By: plan.Min, Ascending: true}))
 		sameRows(t, "bottom by min", got, want[:min(n, len(want))])
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
 	"github.com/veltra-grid/wattshed/internal/storage/labels"
 )
@@ -17,36 +18,23 @@ import (
 // Figures describes an answer whose rows hold figures that were worked out, and not the points' own fields. Such rows have the form
 // of raw ones, with a column of Values for each figure.
 type Figures struct {
-	Columns []Figure
-	// ByMeter is set if each row has a meter, and Timed if it has a step.
-	ByMeter, Timed bool
-	// Totals describe the whole answer. They are known once it has ended.
-	Totals      []Figure
+	plan.Table
+	// TotalValues are known once the answer has ended.
 	TotalValues []point.Value
 	// LacksOutskirts is set if readings around the range of a total could not be read. The whole answer is then an estimate.
 	LacksOutskirts bool
 }
 
-// Figure describes a column of Figures.
-type Figure struct {
-	Name string
-	Kind FigureKind
-	// Words are what the numbers of a Word stand for.
-	Words []string
-	// Flagged is set if the figure means nothing in a row whose Flag is not set.
-	Flagged bool
+// describeFigures sets the answer's Figures, if its plan has any.
+func (a *Answer) describeFigures() {
+	var kind point.FieldKind
+	if s := a.program.survey; s != nil {
+		kind = s.terms.Kind
+	}
+	if table, some := a.plan.Table(kind); some {
+		a.Figures = &Figures{Table: table}
+	}
 }
-
-// FigureKind says how a figure is spelled.
-type FigureKind uint8
-
-// The kinds of figure.
-const (
-	Number FigureKind = iota // which is infinite if it has overflowed
-	Integer
-	Flag // 0 or 1
-	Word
-)
 
 func integer(n int64) point.Value { return point.FromReduced(n, 0) }
 
@@ -99,7 +87,7 @@ func (a *Answer) gatherSums(s *survey) {
 
 // mostPageBytes returns the most that a page of the answer is asked to have.
 func (a *Answer) mostPageBytes() int {
-	if a.gatherer != nil && !a.plan.survey.byMeter {
+	if a.gatherer != nil && !a.program.survey.byMeter {
 		return a.reader.pageBytes * (maxReportBytes / maxPageBytes)
 	}
 	return a.reader.pageBytes
@@ -215,17 +203,6 @@ func (g *gatherer) nextMeter(streams *streamHeap) (rows cursor, err error) {
 		return err
 	})
 	return rows, err
-}
-
-// Names returns those of the columns that follow a row's meter or labels in a table.
-func (f *Figures) Names() (names []string) {
-	if f.Timed {
-		names = []string{"time", "end"}
-	}
-	for _, figure := range f.Columns {
-		names = append(names, figure.Name)
-	}
-	return names
 }
 
 // HasMeters reports whether a table of the answer has a column of meters.

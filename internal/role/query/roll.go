@@ -43,6 +43,8 @@ func newLabelStore(rt sched.Runtime, cores int) labelStore {
 type stay struct {
 	point.Span
 	key []byte
+	// passes is set unless the stay counts only since the survey is throughout.
+	passes bool
 }
 
 // roll tells one page when each meter is chosen.
@@ -69,7 +71,7 @@ func (p *pager) openRoll() (*roll, error) {
 	}
 	scan := labels.Scan{Keys: p.req.labelledKeys(), Cache: p.labelCache, Run: p.fetchLabels}
 	for label, values := range s.match {
-		if len(values) > 0 || slices.Contains(s.by, label) {
+		if len(values) > 0 || slices.Contains(s.by, label) || s.testsPlace(label) {
 			if scan.Labels = append(scan.Labels, label); label >= len(file.Names) {
 				return nil, errMalformed
 			}
@@ -122,7 +124,7 @@ var unlabelled = labels.Row{Blank: true}
 // call makes a meter the one in hand, and reports whether it is ever chosen.
 func (r *roll) call(meter []byte, history []labels.Row) bool {
 	s := r.survey
-	if r.stays, r.keys = r.stays[:0], r.keys[:0]; s.contains != "" && !bytes.Contains(meter, []byte(s.contains)) {
+	if r.stays, r.keys = r.stays[:0], r.keys[:0]; !s.choosesID(meter) {
 		return false
 	}
 	if s.atEnd {
@@ -134,7 +136,7 @@ func (r *roll) call(meter []byte, history []labels.Row) bool {
 				r.addStay(rowAt(history[:i], change), s.span.From, s.span.To)
 			}
 		}
-		return len(r.stays) > 0
+		return r.settle()
 	}
 	row, from := &unlabelled, s.span.From
 	for i := range history {
@@ -142,7 +144,18 @@ func (r *roll) call(meter []byte, history []labels.Row) bool {
 		row, from = &history[i], max(from, history[i].From)
 	}
 	r.addStay(row, from, s.span.To)
-	return len(r.stays) > 0
+	return r.settle()
+}
+
+// settle drops the stays of a meter that never passes the survey's tests, and reports whether it has any left.
+func (r *roll) settle() bool {
+	for i := range r.stays {
+		if r.stays[i].passes {
+			return true
+		}
+	}
+	r.stays = r.stays[:0]
+	return false
 }
 
 func rowAt(history []labels.Row, t int64) *labels.Row {
@@ -155,17 +168,21 @@ func rowAt(history []labels.Row, t int64) *labels.Row {
 }
 
 func (r *roll) addStay(row *labels.Row, from, to int64) {
-	if from >= to || !r.survey.match.Has(row) {
+	if from >= to {
+		return
+	}
+	passes := r.survey.choosesLabels(row)
+	if !passes && !r.survey.throughout {
 		return
 	}
 	start := len(r.keys)
 	for _, label := range r.survey.by {
 		r.keys = append(append(r.keys, row.Values[label]...), valueEnd)
 	}
-	if n := len(r.stays) - 1; n >= 0 && r.stays[n].To == from && bytes.Equal(r.stays[n].key, r.keys[start:]) {
+	if n := len(r.stays) - 1; n >= 0 && r.stays[n].To == from && r.stays[n].passes == passes && bytes.Equal(r.stays[n].key, r.keys[start:]) {
 		r.stays[n].To = to
 	} else {
-		r.stays = append(r.stays, stay{point.Span{From: from, To: to}, r.keys[start:]})
+		r.stays = append(r.stays, stay{point.Span{From: from, To: to}, r.keys[start:], passes})
 	}
 }
 

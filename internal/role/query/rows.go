@@ -15,6 +15,8 @@ type Rows struct {
 	Values [][]point.Value
 	// In an answer of Changes, Posted has when each row was posted, and Edits the number of the edit that made it, or 0.
 	Posted, Edits []int64
+	// Labels has the values of the answer's By labels, if its rows have meters too. See LabelValues.
+	Labels []byte
 
 	// ends has where each row ends, if those are breaks.
 	ends []int64
@@ -87,6 +89,7 @@ func (r *Rows) OwnFields() (own point.FieldSet) {
 // view makes r share the rows of src from index from up to to, and returns it.
 func (r *Rows) view(src *Rows, from, to int) *Rows {
 	r.Meter, r.Times, r.mixed, r.scales = src.Meter, src.Times[from:to], src.mixed, src.scales
+	r.Labels = src.Labels
 	r.ends = src.ends[min(from, len(src.ends)):min(to, len(src.ends))]
 	r.Values = column.Resized(r.Values, len(src.Values))
 	for f, values := range src.Values {
@@ -117,6 +120,7 @@ func (r *Rows) reset(meter []byte, fields int) {
 func (r *Rows) copyRow(src *Rows, i int) {
 	r.reset(src.Meter, len(src.Fields))
 	r.Values, r.mixed = column.Resized(r.Values, len(src.Values)), src.mixed
+	r.Labels = append(r.Labels[:0], src.Labels...)
 	r.appendPoint(src, i)
 	if !src.Raw() {
 		r.Counts = append(r.Counts, src.Counts[i])

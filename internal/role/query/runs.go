@@ -3,6 +3,7 @@ package query
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
@@ -16,13 +17,16 @@ const (
 	// A chunk of one row is nearly all headers, and most questions about many meters have one row for each.
 	onePoint
 	oneSummary
+
+	// withLabels is added to the kind of a run whose chunk begins with its Labels, as a text.
+	withLabels = 0x80
 )
 
 // rowCodec writes and reads the runs in a page's body.
 type rowCodec struct {
 	column.Codec
-	chunk []byte
-	part  Rows
+	chunk, labelled []byte
+	part            Rows
 	// own shares the columns of the fields that a run has.
 	own Rows
 }
@@ -64,7 +68,7 @@ func (c *rowCodec) appendRun(dst []byte, r *Rows) []byte {
 		c.own.Fields = among(c.own.Fields, r.Fields, fields)
 		c.chunk = c.AppendSummaries(c.chunk, &point.Summaries{Times: r.Times, Counts: r.Counts, Fields: c.own.Fields})
 	}
-	return appendFramed(dst, r.Times[0], kind, r.Meter, c.chunk)
+	return c.frame(dst, kind, r)
 }
 
 // appendPoint is appendRun for one point.
@@ -82,7 +86,16 @@ func (c *rowCodec) appendPoint(dst []byte, r *Rows) []byte {
 		}
 	}
 	c.chunk = chunk
-	return appendFramed(dst, r.Times[0], onePoint, r.Meter, chunk)
+	return c.frame(dst, onePoint, r)
+}
+
+// frame appends the run of some rows that the codec's chunk holds.
+func (c *rowCodec) frame(dst []byte, kind byte, r *Rows) []byte {
+	if len(r.Labels) == 0 {
+		return appendFramed(dst, r.Times[0], kind, r.Meter, c.chunk)
+	}
+	c.labelled = append(appendText(c.labelled[:0], r.Labels), c.chunk...)
+	return appendFramed(dst, r.Times[0], kind|withLabels, r.Meter, c.labelled)
 }
 
 // appendFramed appends a run whose chunk is already coded.
@@ -97,6 +110,7 @@ type run struct {
 	kind         byte
 	time         int64
 	meter, chunk []byte
+	labels       []byte
 }
 
 func (r *run) raw() bool { return r.kind == runOfPoints || r.kind == onePoint }
@@ -117,6 +131,13 @@ func (r *run) cut(body []byte) (rest []byte, _ error) {
 		return nil, errMalformed
 	}
 	r.time, r.kind, r.meter, r.chunk = int64(binary.LittleEndian.Uint64(body)), body[8], body[runHeadBytes:meterEnd], body[meterEnd:end]
+	if r.labels = nil; r.kind&withLabels != 0 {
+		p := parser{varint.Reader{Rest: r.chunk}}
+		r.labels = slices.Clip(p.text())
+		if r.kind, r.chunk = r.kind&^withLabels, p.Rest; p.Bad {
+			return nil, errMalformed
+		}
+	}
 	return body[end:], nil
 }
 
@@ -132,6 +153,7 @@ func (c *rowCodec) decodeRows(r *Rows, from *run, fields int) error {
 	} else {
 		r.reset(from.meter, fields)
 	}
+	r.Labels = from.labels
 	switch from.kind {
 	case runOfPoints:
 		r.layOut(fields, own, column.Rows(p.Rest))

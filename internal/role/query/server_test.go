@@ -13,6 +13,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -60,7 +61,7 @@ func TestAStoreStopsThePageOfACallerThatHasLeft(t *testing.T) {
 	ctx, leave := context.WithCancel(t.Context())
 	server, tier := query.NewServer(frozen{}, nil), &barren{settings: &c.Current.Settings, began: leave, ended: make(chan error, 1)}
 	reader := query.NewReader(sched.Real{}, tapped{c, func(message []byte) ([]byte, error) { return querytest.Serve(server, tier, message) }})
-	if _, err := reader.Readings(ctx, everything); err == nil || <-tier.ended == nil {
+	if _, err := reader.Run(ctx, everything); err == nil || <-tier.ended == nil {
 		t.Errorf("the query ended with %v", err)
 	}
 }
@@ -97,8 +98,8 @@ func TestALongListOfMetersIsAskedForInParts(t *testing.T) {
 	_, reader := moved(t, points)
 	for _, pageBytes := range []int{1 << 20, 5000} {
 		reader.LimitPages(pageBytes)
-		rows, _ := whole(t)(reader.Readings(t.Context(), q))
-		sum, _ := whole(t)(reader.Aggregate(t.Context(), q, query.Grouping{}))
+		rows, _ := whole(t)(reader.Run(t.Context(), q))
+		sum, _ := whole(t)(reader.Run(t.Context(), q.Grouped(plan.Group{}, plan.Summary{})))
 		if err := accountFor(rows, points); err != nil || int(sum[0].count) != len(points) {
 			t.Errorf("%d points were counted: %v", sum[0].count, err)
 		}
@@ -129,7 +130,7 @@ func TestAGroupIsNotReadForTheTimeThatAMeterWasAway(t *testing.T) {
 		one.Lock()
 		defer one.Unlock()
 		return querytest.Serve(c.Stores, source, message)
-	}}).Readings(t.Context(), everything))
+	}}).Run(t.Context(), everything))
 	for from, want := range map[int64]int{begin: 1, begin + bucket: 2, begin + 2*bucket: 1, end - bucket: 1} {
 		if got := len(slices.DeleteFunc(slices.Clone(source.seen), func(s point.Selector) bool { return !s.Overlaps(from, from+bucket) })); got != want {
 			t.Errorf("%d groups read the bucket from %d, want %d", got, from, want)

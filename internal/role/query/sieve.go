@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 )
 
 // A question such as top keeps few of the rows that the stores make. The router judges each, but a store first drops those that fail
@@ -26,7 +27,7 @@ const maxShared = 64
 // sieve says which rows an answer may need.
 type sieve struct {
 	test test
-	Ranking
+	plan.Ranking
 	low, high float64
 	since     int64
 }
@@ -38,7 +39,7 @@ func (s *sieve) keeps(r *Rows, i int) bool {
 	case r.Fields[s.Field].Counts[i] == 0:
 		return false
 	case s.test == keepBetter:
-		return s.score(r, i) > s.high
+		return s.Score(&r.Summaries, i) > s.high
 	}
 	return r.Fields[s.Field].Min[i].Float() < s.low || r.Fields[s.Field].Max[i].Float() > s.high
 }
@@ -58,7 +59,7 @@ func (s *sieve) append(dst []byte) []byte {
 func (p *parser) sieve() sieve {
 	s := sieve{test: test(p.Int())}
 	if s.test != keepAll {
-		s.Ranking = Ranking{int(p.Int()), Statistic(p.Int()), p.Int() != 0}
+		s.Ranking = plan.Ranking{Field: int(p.Int()), By: plan.Statistic(p.Int()), Ascending: p.Int() != 0}
 		s.low, s.high, s.since = math.Float64frombits(uint64(p.Int())), math.Float64frombits(uint64(p.Int())), p.Int()
 	}
 	return s

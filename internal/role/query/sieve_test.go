@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
 	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -58,7 +59,7 @@ func TestWhatStoresSiftOutChangesNoAnswer(t *testing.T) {
 	}
 }
 
-func (w *world) checkBandAndTop(t *testing.T, q query.Query, points []querytest.Point) {
+func (w *world) checkBandAndTop(t *testing.T, q plan.Plan, points []querytest.Point) {
 	step := []int64{0, bucket, 4 * bucket}[w.rng.IntN(3)]
 	all := slices.DeleteFunc(aggregateOf(points, true, func(t int64) (int64, int64) {
 		if step == 0 {
@@ -66,26 +67,17 @@ func (w *world) checkBandAndTop(t *testing.T, q query.Query, points []querytest.
 		}
 		return t - t%step, t - t%step + step
 	}), func(r row) bool { return r.fields[1].count == 0 })
-	narrowed := func(narrow func(*query.Answer) error) []row {
-		answer, err := w.reader.Aggregate(t.Context(), q, query.Grouping{Step: time.Duration(step), ByMeter: true})
-		if err == nil {
-			err = narrow(answer)
-		}
-		rows, _ := whole(t)(answer, err)
-		return rows
-	}
+	sums := q.Grouped(plan.Group{Step: time.Duration(step), ByMeter: true}, plan.Summary{})
 	high := 7 - 0.002*float64(int(1)<<w.rng.IntN(8))
-	sameRows(t, "band", narrowed(func(a *query.Answer) error { a.KeepOutside(1, -1.999, high); return nil }),
+	sameRows(t, "band", rowsOf(t, w.reader, outsideOf(sums, 1, -1.999, high)),
 		slices.DeleteFunc(slices.Clone(all), func(r row) bool { return r.fields[1].min >= -1.999 && r.fields[1].max <= high }))
 	// The part of a row has a lower count than the whole, and most rows tie.
 	n, sign := 1+w.rng.IntN(4), 1-2*w.rng.IntN(2)
 	slices.SortStableFunc(all, func(a, b row) int { return sign * cmp.Compare(a.fields[1].count, b.fields[1].count) })
-	sameRows(t, "top", narrowed(func(a *query.Answer) error {
-		return a.KeepTop(n, query.Ranking{Field: 1, By: query.Count, Ascending: sign > 0})
-	}), all[:n])
+	sameRows(t, "top", rowsOf(t, w.reader, topOf(sums, n, plan.Ranking{Field: 1, By: plan.Count, Ascending: sign > 0})), all[:n])
 }
 
-func (w *world) checkSilent(t *testing.T, q query.Query, points []querytest.Point) {
+func (w *world) checkSilent(t *testing.T, q plan.Plan, points []querytest.Point) {
 	since := begin + w.rng.Int64N(end-begin)
 	var want []querytest.Point
 	for i, p := range points {
@@ -93,9 +85,8 @@ func (w *world) checkSilent(t *testing.T, q query.Query, points []querytest.Poin
 			want = append(want, p)
 		}
 	}
-	answer := must(w.reader.Latest(t.Context(), q))
-	answer.KeepSilent(since)
-	if rows, _ := whole(t)(answer, nil); accountFor(rows, want) != nil {
+	q.Keep = plan.Before{Since: since}
+	if rows := rowsOf(t, w.reader, q.Reduced(plan.Last{})); accountFor(rows, want) != nil {
 		t.Errorf("silent: %v", accountFor(rows, want))
 	}
 }
@@ -108,8 +99,8 @@ func TestStoresSendFewRowsForTopAndDecodeOneField(t *testing.T) {
 	simulated(t, c, func(_ *sim.World, reader *query.Reader) {
 		reader.LimitPages(4 << 10)
 		reader.LimitWork(10_000)
-		answer := must(reader.Aggregate(t.Context(), allTime, query.Grouping{ByMeter: true, Step: 10 * time.Second}))
-		must(0, answer.KeepTop(1, query.Ranking{Field: 1, By: query.Max}))
+		sums := allTime.Grouped(plan.Group{ByMeter: true, Step: 10 * time.Second}, plan.Summary{})
+		answer := must(reader.Run(t.Context(), topOf(sums, 1, plan.Ranking{Field: 1, By: plan.Max})))
 		// All the rows would take 3 MB.
 		if sent := answer.Explain().PageBytes; sent > 200_000 || skipped&7 != 5 {
 			t.Errorf("the stores sent %d bytes, and skipped the fields %b", sent, skipped&7)
@@ -142,7 +133,7 @@ func TestAnAnswerBeginsWithEveryFieldAndKeepsItsColumns(t *testing.T) {
 			w.Sleep(time.Second)
 			router.view = new(*c.Current)
 		})
-		answer := must(reader.Readings(t.Context(), everything))
+		answer := must(reader.Run(t.Context(), everything))
 		c.BeforePage = func(timeline.GroupID, *querytest.Tiers) error { addFields(point.MaxFields); return nil }
 		count := 0
 		for rows := must(answer.Next()); rows != nil; rows = must(answer.Next()) {
@@ -159,4 +150,19 @@ func TestAnAnswerBeginsWithEveryFieldAndKeepsItsColumns(t *testing.T) {
 			t.Errorf("the answer has %d of %d points", count, len(somePoints))
 		}
 	})
+}
+
+func rowsOf(t *testing.T, reader *query.Reader, p plan.Plan) []row {
+	rows, _ := whole(t)(reader.Run(t.Context(), p))
+	return rows
+}
+
+func outsideOf(p plan.Plan, field int, low, high float64) plan.Plan {
+	p.Keep = plan.Outside{Field: field, Low: low, High: high}
+	return p
+}
+
+func topOf(p plan.Plan, n int, ranking plan.Ranking) plan.Plan {
+	p.Order, p.Limit = &ranking, n
+	return p
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -32,7 +33,7 @@ func (o *outage) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.D
 }
 
 func readFrom(t *testing.T, reader *query.Reader, from int64) error {
-	answer, err := reader.Readings(t.Context(), query.Query{Selector: point.Selector{Meters: ids[:1], From: from, To: from + 2*second}})
+	answer, err := reader.Run(t.Context(), plan.Plan{Scan: point.Selector{Meters: ids[:1], From: from, To: from + 2*second}})
 	if err == nil {
 		answer.Close()
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -31,7 +32,7 @@ func TestALongStretchOfMetersWithNoRowEndsAPageAndTheReadFinishes(t *testing.T) 
 	}
 	cluster := querytest.New(querytest.Settings(time.Minute), querytest.Timeline(rng, 1, ids), slices.Concat(points, want))
 	cluster.Stores = query.NewServer(new(slowStores), nil)
-	rows, _ := whole(t)(query.NewReader(sched.Real{}, cluster).Readings(t.Context(), query.Query{Selector: point.Selector{From: begin + second, To: begin + 2*second}}))
+	rows, _ := whole(t)(query.NewReader(sched.Real{}, cluster).Run(t.Context(), plan.Plan{Scan: point.Selector{From: begin + second, To: begin + 2*second}}))
 	if err := accountFor(rows, want); err != nil {
 		t.Error(err)
 	}
@@ -124,8 +125,8 @@ func TestThreeYearsByFiveMinutesFitAQuerysMemory(t *testing.T) {
 		points = append(points, querytest.Point{Meter: ids[i%2], Time: i * int64(step), Values: querytest.Values(1, 2, 3)})
 	}
 	cluster := querytest.New(querytest.Settings(step), querytest.Timeline(rand.New(rand.NewPCG(1, 1)), 1, ids), points)
-	all := query.Query{Selector: point.Selector{To: steps * int64(step)}}
-	if rows, _ := whole(t)(query.NewReader(sched.Real{}, cluster).Aggregate(t.Context(), all, query.Grouping{Step: step})); len(rows) != steps {
+	all := plan.Plan{Scan: point.Selector{To: steps * int64(step)}}
+	if rows, _ := whole(t)(query.NewReader(sched.Real{}, cluster).Run(t.Context(), all.Grouped(plan.Group{Step: step}, plan.Summary{}))); len(rows) != steps {
 		t.Errorf("got %d rows", len(rows))
 	}
 }
@@ -134,7 +135,7 @@ func TestALongReadOutlastsTheExpiryOfTimeThatHadNoRows(t *testing.T) {
 	cluster, reader := moved(t, somePoints)
 	cluster.SetTiers(querytest.Tiers{ColdBelow: begin + 5*bucket})
 	reader.LimitPages(1)
-	answer, err := reader.Readings(t.Context(), query.Query{Selector: point.Selector{To: end}, Wanted: 1})
+	answer, err := reader.Run(t.Context(), plan.Plan{Scan: point.Selector{To: end}, Terms: plan.Terms{Wanted: 1}})
 	cluster.SetTiers(querytest.Tiers{ColdBelow: begin + 5*bucket, RetainedFrom: begin})
 	if rows, _ := whole(t)(answer, err); accountFor(rows, somePoints) != nil {
 		t.Error(accountFor(rows, somePoints))

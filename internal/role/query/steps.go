@@ -7,6 +7,7 @@ import (
 	_ "time/tzdata" // A host may have no zone database of its own.
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 )
 
 // steps cuts time into the spans of summary rows: steps of width, one of which begins at offset, or, if width
@@ -79,39 +80,25 @@ func roundUp(t, step int64) int64 {
 	return max(t, point.AlignDown(t, step)+step)
 }
 
-// Period is a step of the local calendar.
-type Period uint8
-
-// The periods. The zero Period is none.
-const (
-	Day  Period = iota + 1
-	Week        // from Monday
-	Month
-	Year
-)
-
-// Periods maps the public name of each Period to it.
-var Periods = map[string]Period{"day": Day, "week": Week, "month": Month, "year": Year}
-
-// StepAt returns the step that holds a time. The Grouping must have a Step or a Period.
-func (g Grouping) StepAt(t int64) (start, end int64) {
-	s := g.steps(Extent{To: t + 1}, t)
+// StepAt returns the step that holds a time. The group must have a Step or a Period.
+func StepAt(g plan.Group, t int64) (start, end int64) {
+	s := stepsOf(g, Extent{To: t + 1}, t)
 	return s.span(t)
 }
 
 // calendarSteps returns the local periods that cover [from, to).
-func calendarSteps(period Period, zone *time.Location, from, to int64) steps {
+func calendarSteps(period plan.Period, zone *time.Location, from, to int64) steps {
 	local := time.Unix(0, from).In(zone)
 	year, month, day := local.Date()
 	months, days := 0, 0 // in one period
 	switch period {
-	case Day:
+	case plan.Day:
 		days = 1
-	case Week:
+	case plan.Week:
 		day, days = day-int(local.Weekday()+7-time.Monday)%7, 7
-	case Month:
+	case plan.Month:
 		day, months = 1, 1
-	case Year:
+	case plan.Year:
 		month, day, months = time.January, 1, 12
 	}
 	var bounds []int64

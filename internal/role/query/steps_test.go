@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 )
 
 // The zones change their clocks at midnight in both directions, by half an hour, and by a whole day.
@@ -17,7 +19,7 @@ func TestCalendarStepsBeginWhereTheLocalDateFirstChanges(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for period, layout := range map[Period]string{Day: time.DateOnly, Month: "2006-01"} {
+		for period, layout := range map[plan.Period]string{plan.Day: time.DateOnly, plan.Month: "2006-01"} {
 			var want []int64
 			reached := from.In(zone).Format(layout)
 			for at := from; at.Before(to); at = at.Add(15 * time.Minute) {
@@ -38,7 +40,7 @@ func TestASkippedDayIsNoStepOfARangeWithNoEnd(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	bounds := calendarSteps(Day, zone, time.Date(2011, 1, 1, 0, 0, 0, 0, zone).UnixNano(), math.MaxInt64).bounds
+	bounds := calendarSteps(plan.Day, zone, time.Date(2011, 1, 1, 0, 0, 0, 0, zone).UnixNano(), math.MaxInt64).bounds
 	for i := 1; i < len(bounds); i++ {
 		if bounds[i] <= bounds[i-1] {
 			t.Errorf("the step at %v is empty", time.Unix(0, bounds[i]).In(zone))

@@ -28,6 +28,12 @@ type survey struct {
 	throughRange bool
 	// contains is a text that the ids must have.
 	contains string
+	// tests are those that neither match nor contains can hold.
+	tests []textTest
+	// throughout chooses all the time of a meter that is chosen at any.
+	throughout bool
+	// labelsRows has each run of a meter's rows carry its labels in by.
+	labelsRows bool
 	// unheard asks for a row at the time Never for each chosen meter that has labels, and no point.
 	unheard bool
 
@@ -97,7 +103,10 @@ func (s *survey) keepsMetersWhole() bool {
 }
 
 // narrows reports whether only meters that have labels are chosen.
-func (s *survey) narrows() bool { return s != nil && !s.match.Has(new(labels.Row)) }
+func (s *survey) narrows() bool { return s != nil && !s.choosesLabels(&unlabelled) }
+
+// isExtended reports whether the survey has anything that only stores of cluster.FormatPlans know.
+func (s *survey) isExtended() bool { return len(s.tests) > 0 || s.throughout || s.labelsRows }
 
 // forGroup returns the survey to send to one group. all are the partitions that the answer touches, and own the group's
 // among them. exact has the true extents of folded partitions, if control has given them.
@@ -171,13 +180,16 @@ func (s *survey) append(dst []byte) []byte {
 			dst = appendInts(appendText(appendText(dst, r.Start), r.End), r.From, r.To)
 		}
 	}
-	hasTerms := s.report == reportOfEnergy && !s.older || s.facts.dated.Object != ""
+	hasTerms := s.report == reportOfEnergy && !s.older || s.facts.dated.Object != "" || s.isExtended()
 	if s.labels.Salt != 0 || hasTerms { // It is 0 in a file from before cluster format 4.
 		dst = appendInts(dst, int64(s.labels.Salt))
 	}
 	if hasTerms {
 		dst = appendText(s.facts.append(dst), s.terms.First.String())
 		dst = appendInts(dst, flag(s.terms.OwnHolds, 1), flag(s.terms.OnlyBreaks, 1), s.read.From, s.read.To)
+	}
+	if s.isExtended() {
+		dst = appendTests(appendInts(dst, flag(s.throughout, 1), flag(s.labelsRows, 1)), s.tests)
 	}
 	return dst
 }
@@ -221,6 +233,10 @@ func (p *parser) survey() *survey {
 		s.terms.First, _ = point.ParseFieldKind(string(p.text()))
 		s.terms.OwnHolds, s.terms.OnlyBreaks, s.read = p.Int() != 0, p.Int() != 0, point.Span{From: p.Int(), To: p.Int()}
 	}
+	if len(p.Rest) > 0 {
+		s.throughout, s.labelsRows = p.Int() != 0, p.Int() != 0
+		s.tests = p.tests()
+	}
 	return s
 }
 
@@ -233,6 +249,8 @@ func (r *request) stepsAndSurveyFit() bool {
 	case s.report >= reports || r.op == opSumOverall || r.op == opChanges || s.unheard && r.op != opNewest || len(s.by) > labels.MaxLabels:
 		return false
 	case s.hourly && s.report != reportOfEnergy:
+		return false
+	case s.labelsRows && (s.isReport() || r.op.stepped()):
 		return false
 	case s.report == noReport:
 		return covered

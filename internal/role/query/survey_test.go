@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
 	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -91,26 +93,47 @@ func someFeeder(rng *rand.Rand) string {
 }
 
 // choose returns a random query, and the labels to group it by.
-func (n *network) choose() (q query.Query, by []string) {
-	q.Selector = randomSelector(n.rng)
+func (n *network) choose() (q plan.Plan, by []string) {
+	q.Scan = randomSelector(n.rng)
+	var feeders []string
 	for range n.rng.IntN(3) {
-		q.Labels = append(q.Labels, query.Label{Name: "feeder", Value: someFeeder(n.rng)})
+		feeders = append(feeders, someFeeder(n.rng))
+	}
+	if len(feeders) > 0 {
+		q = q.Where(plan.Is("feeder", feeders...))
 	}
 	if n.rng.IntN(4) == 0 {
-		q.Labels = append(q.Labels, query.Label{Name: "region", Value: "north"})
+		q = q.Where(plan.Is("region", "north"))
 	}
 	if n.rng.IntN(8) == 0 {
-		q.Contains = "/2"
+		q = q.Where(plan.Contains("/2"))
+	}
+	if n.rng.IntN(4) == 0 {
+		others := []plan.Test{plan.Matches("feeder", "F1.*"), plan.Matches(plan.ID, ".*[1-4]"), plan.Is("feeder", "F1", "F2"), plan.Contains("1")}
+		other := others[n.rng.IntN(len(others))]
+		other.Not = n.rng.IntN(2) == 0
+		q = q.Where(other)
 	}
 	return q, [][]string{nil, {"feeder"}, {"region"}, {"region", "feeder"}}[n.rng.IntN(4)]
 }
 
 // keyOf returns the key under which a meter counts at a time, and whether the query chooses it then.
-func (n *network) keyOf(q query.Query, by []string, meter string, t int64) (key string, chosen bool) {
+func (n *network) keyOf(q plan.Plan, by []string, meter string, t int64) (key string, chosen bool) {
 	values := append(slices.Clone(querytest.LabelsAt(n.labels, meter, t)), "", "")
-	chosen = strings.Contains(meter, q.Contains) && q.Touches(point.KeyRange{Start: meter, End: meter + "\x00"})
-	for _, label := range q.Labels {
-		chosen = chosen && slices.Contains(q.Labels, query.Label{Name: label.Name, Value: values[slices.Index(labelNames, label.Name)]})
+	chosen = q.Touches(point.KeyRange{Start: meter, End: meter + "\x00"})
+	for _, test := range q.Tests {
+		text := meter
+		if test.Label != plan.ID {
+			text = values[slices.Index(labelNames, test.Label)]
+		}
+		passes := slices.Contains(test.Texts, text)
+		switch test.Form {
+		case plan.Substring:
+			passes = strings.Contains(text, test.Texts[0])
+		case plan.Pattern:
+			passes = regexp.MustCompile("^(" + test.Texts[0] + ")$").MatchString(text)
+		}
+		chosen = chosen && passes != test.Not
 	}
 	for _, name := range by {
 		key += values[slices.Index(labelNames, name)] + "\x00"
@@ -129,7 +152,7 @@ func TestReportsDependOnlyOnThePointsAndTheLabels(t *testing.T) {
 			n.Current.Settings.HotRetention = time.Duration(5 * bucket)
 			n.Current.Clock.Time = hotFrom + n.rng.Int64N(bucket) + 5*bucket
 			n.now = n.Current.Clock.Now()
-			for _, check := range []func(*testing.T, query.Query, []string){n.checkEnergy, n.checkEnergy, n.checkSums, n.checkSilence} {
+			for _, check := range []func(*testing.T, plan.Plan, []string){n.checkEnergy, n.checkEnergy, n.checkSums, n.checkSilence} {
 				for range 4 {
 					n.driftTiers(n.rng.Uint64(), hotFrom)
 					q, by := n.choose()
@@ -141,7 +164,7 @@ func TestReportsDependOnlyOnThePointsAndTheLabels(t *testing.T) {
 }
 
 func TestEnergyOfAFieldThatTheRouterHasYetToLearnIsUnavailable(t *testing.T) {
-	if _, err := newNetwork(1).reader.Energy(t.Context(), query.EnergyQuery{Field: 3}); rpc.CodeOf(err) != rpc.Unavailable {
+	if _, err := newNetwork(1).reader.Run(t.Context(), querytest.EnergyQuery{Field: 3}.Planned()); rpc.CodeOf(err) != rpc.Unavailable {
 		t.Fatal(err)
 	}
 }
@@ -159,7 +182,7 @@ func TestAPageThatIsSlowToBeginStillMovesOn(t *testing.T) {
 	reader := query.NewReader(querytest.Unhurried{}, c)
 	reader.LimitWork(16)
 	reader.LimitPages(1)
-	rows, _ := whole(t)(reader.Readings(t.Context(), query.Query{Selector: point.Selector{From: begin, To: end}, Timeout: time.Minute}))
+	rows, _ := whole(t)(reader.Run(t.Context(), plan.Plan{Scan: point.Selector{From: begin, To: end}, Terms: plan.Terms{Timeout: time.Minute}}))
 	if err := accountFor(rows, points); err != nil {
 		t.Fatal(err)
 	}
@@ -201,7 +224,7 @@ func TestEnergyOfFoldedTimeIsTheSameAndCheaperTheMoreControlRemembers(t *testing
 			agent := &weighed{Agent: n.Cluster}
 			n.Folded.Ended, n.reader, n.rng = volume.Ended[:len(volume.Ended)*min(halves, 2)/2], query.NewReader(querytest.Unhurried{}, agent), rand.New(rand.NewPCG(seed, 3))
 			for range 5 {
-				n.checkEnergy(t, query.Query{Selector: point.Selector{From: begin, To: end}}, []string{"feeder"})
+				n.checkEnergy(t, plan.Plan{Scan: point.Selector{From: begin, To: end}}, []string{"feeder"})
 			}
 			sent[halves] += agent.bytes.Load()
 		}
@@ -211,14 +234,14 @@ func TestEnergyOfFoldedTimeIsTheSameAndCheaperTheMoreControlRemembers(t *testing
 	}
 }
 
-func (n *network) checkEnergy(t *testing.T, q query.Query, by []string) {
+func (n *network) checkEnergy(t *testing.T, q plan.Plan, by []string) {
 	step, holds := n.rng.Int64N(5)*bucket, 1+n.rng.Int64N(3)
 	if n.rng.IntN(3) == 0 && q.From >= n.Current.Clock.Time-5*bucket {
 		step = 3 * second
 	}
-	asked := query.EnergyQuery{Query: q, Field: n.rng.IntN(3), Hold: time.Duration(holds*bucket + n.rng.Int64N(2)*n.rng.Int64N(bucket))}
-	asked.Grouping = query.Grouping{Step: time.Duration(step), By: by, ByMeter: by == nil && n.rng.IntN(2) == 0}
-	a, err := n.reader.Energy(t.Context(), asked)
+	asked := querytest.EnergyQuery{Plan: q, Field: n.rng.IntN(3), Hold: time.Duration(holds*bucket + n.rng.Int64N(2)*n.rng.Int64N(bucket))}
+	asked.Group = plan.Group{Step: time.Duration(step), By: by, ByMeter: by == nil && n.rng.IntN(2) == 0}
+	a, err := n.reader.Run(t.Context(), asked.Planned())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -241,10 +264,10 @@ func (n *network) checkEnergy(t *testing.T, q query.Query, by []string) {
 	}
 }
 
-func (n *network) checkSums(t *testing.T, q query.Query, by []string) {
-	g := query.Grouping{Step: time.Duration((1 + n.rng.Int64N(9)) * bucket), By: by, ByMeter: by == nil && n.rng.IntN(2) == 0}
+func (n *network) checkSums(t *testing.T, q plan.Plan, by []string) {
+	g := plan.Group{Step: time.Duration((1 + n.rng.Int64N(9)) * bucket), By: by, ByMeter: by == nil && n.rng.IntN(2) == 0}
 	labelled := func(x query.Extent, byMeter bool) (points []querytest.Point) {
-		for _, p := range chosen(n.points, q.Selector, x) {
+		for _, p := range chosen(n.points, q.Scan, x) {
 			if key, ok := n.keyOf(q, by, p.Meter, p.Time); ok && byMeter {
 				points = append(points, p)
 			} else if ok {
@@ -254,21 +277,21 @@ func (n *network) checkSums(t *testing.T, q query.Query, by []string) {
 		querytest.Sort(points)
 		return points
 	}
-	rows, x := whole(t)(n.reader.Aggregate(t.Context(), q, g))
+	rows, x := whole(t)(n.reader.Run(t.Context(), q.Grouped(g, plan.Summary{})))
 	if n.longValues {
 		return
 	}
-	sameRows(t, fmt.Sprint(q, g), rows, aggregateOf(labelled(x, g.ByMeter), true, g.StepAt))
-	rows, x = whole(t)(n.reader.Readings(t.Context(), q))
+	sameRows(t, fmt.Sprint(q, g), rows, aggregateOf(labelled(x, g.ByMeter), true, func(t int64) (int64, int64) { return query.StepAt(g, t) }))
+	rows, x = whole(t)(n.reader.Run(t.Context(), q))
 	if err := accountFor(rows, labelled(x, true)); err != nil {
 		t.Fatalf("%+v: %v", q, err)
 	}
 }
 
 // silentMeters returns whether each meter that counts is silent, and its last time if it has one.
-func (n *network) silentMeters(q query.Query, a *query.Answer, since int64) (silent map[string]bool, last map[string]int64) {
+func (n *network) silentMeters(q plan.Plan, a *query.Answer, since int64) (silent map[string]bool, last map[string]int64) {
 	at, silent, last := min(q.To-1, n.now), map[string]bool{}, map[string]int64{}
-	for _, p := range chosen(n.points, q.Selector, a.Extent) {
+	for _, p := range chosen(n.points, q.Scan, a.Extent) {
 		last[p.Meter] = p.Time
 	}
 	for _, id := range n.ids {
@@ -279,15 +302,16 @@ func (n *network) silentMeters(q query.Query, a *query.Answer, since int64) (sil
 	return silent, last
 }
 
-func (n *network) checkSilence(t *testing.T, q query.Query, by []string) {
+func (n *network) checkSilence(t *testing.T, q plan.Plan, by []string) {
 	since := begin + n.rng.Int64N(end-begin)
 	got, want := map[string][2]float64{}, map[string][2]float64{}
 	var a *query.Answer
 	var err error
 	if by == nil {
-		a, err = n.reader.Silent(t.Context(), q, since)
+		q.Keep = plan.Before{Since: since}
+		a, err = n.reader.Run(t.Context(), q.Reduced(plan.Last{Unheard: true}))
 	} else {
-		a, err = n.reader.Census(t.Context(), q, since, by, false)
+		a, err = n.reader.Run(t.Context(), q.Grouped(plan.Group{By: by}, plan.Census{Since: since}))
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -306,7 +330,7 @@ func (n *network) checkSilence(t *testing.T, q query.Query, by []string) {
 	for id, is := range silent {
 		if key, _ := n.keyOf(q, by, id, min(q.To-1, n.now)); by != nil {
 			want[key] = [2]float64{want[key][0] + 1, want[key][1] + count[is]}
-		} else if is && (last[id] > 0 || len(q.Labels) > 0) {
+		} else if is && (last[id] > 0 || q.TestsLabels()) {
 			want[id] = [2]float64{1, count[last[id] == 0]}
 		}
 	}
@@ -327,9 +351,9 @@ func TestThePagesOfScatteredFeedersGrowToHoldAllTheirCells(t *testing.T) {
 	c := querytest.New(querytest.Settings(time.Duration(bucket)), querytest.Timeline(rand.New(rand.NewPCG(1, 1)), 1, []string{"a"}), points)
 	c.Current.Settings.FieldKinds = cluster.FieldKinds{"voltage": {Quantity: point.Power}}
 	c.ImportLabels([]string{"feeder"}, rows)
-	q := query.EnergyQuery{Grouping: query.Grouping{Step: time.Duration(bucket), By: []string{"feeder"}}}
+	q := querytest.EnergyQuery{Group: plan.Group{Step: time.Duration(bucket), By: []string{"feeder"}}}
 	q.From, q.To = begin, end
-	a, err := query.NewReader(querytest.Unhurried{}, c).Energy(t.Context(), q)
+	a, err := query.NewReader(querytest.Unhurried{}, c).Run(t.Context(), q.Planned())
 	if err == nil {
 		defer a.Close()
 		_, err = a.Next()

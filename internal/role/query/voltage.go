@@ -5,34 +5,21 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
 // voltageWindow is the time over which EN 50160 takes a mean.
 const voltageWindow = 10 * time.Minute
 
-// The verdicts of a report of voltage.
-const (
-	verdictPass = iota
-	verdictFail
-	verdictUnknown
-)
-
-var voltageFigures = []Figure{
-	{Name: "windows", Kind: Integer}, {Name: "missing", Kind: Integer}, {Name: "interrupted", Kind: Integer},
-	{Name: "outside", Kind: Integer}, {Name: "beyond", Kind: Integer},
-	{Name: "verdict", Kind: Word, Words: []string{verdictPass: "pass", verdictFail: "fail", verdictUnknown: "unknown"}},
-}
-
-// Voltage judges each meter that has a point by the voltage variations of EN 50160. docs/feeders.md has the rules.
-func (r *Reader) Voltage(ctx context.Context, q Query, field int, nominal float64) (*Answer, error) {
+func (r *Reader) voltage(ctx context.Context, q plan.Plan, of plan.Voltage) (*Answer, error) {
 	const window = int64(voltageWindow)
 	if q.From%window != 0 || q.To%window != 0 {
 		return nil, rpc.Errorf(rpc.Invalid, "from and to must be whole multiples of 10 minutes, since the voltage is judged in such windows")
 	}
-	q.Skip = point.AllFields &^ (1 << field)
-	p := plan{op: opSumByMeter, grouping: Grouping{Step: voltageWindow, ByMeter: true}}
-	if len(q.Labels) > 0 {
+	q.Skip = plan.Only(of.Field)
+	p := program{op: opSumByMeter, group: plan.Group{Step: voltageWindow, ByMeter: true}}
+	if q.TestsLabels() {
 		p.survey = &survey{atEnd: true}
 	}
 	a, err := r.open(ctx, q, p)
@@ -43,8 +30,7 @@ func (r *Reader) Voltage(ctx context.Context, q Query, field int, nominal float6
 		a.Close()
 		return nil, errCutBuckets(a.grain)
 	}
-	a.Figures = &Figures{Columns: voltageFigures, ByMeter: true}
-	in, out, limits := lookahead{source: a.rows}, new(Rows), limitsAround(nominal)
+	in, out, limits := lookahead{source: a.rows}, new(Rows), limitsAround(of.Nominal)
 	a.setRows(func() (*Rows, error) {
 		if !in.more() {
 			return nil, in.err
@@ -81,7 +67,7 @@ func (c *windowCount) add(f *point.FieldSummaries, i int, limits *voltageLimits)
 	case f.Min[i].Float() < limits.interruption:
 		c.interrupted++
 	default:
-		volts := mean(f, i)
+		volts := plan.Mean.Of(f, i)
 		c.measured++
 		c.outside += flag(volts < limits.low || volts > limits.high, 1)
 		c.beyond += flag(volts < limits.lowest || volts > limits.high, 1)
@@ -92,9 +78,9 @@ func (c *windowCount) verdict() int64 {
 	overFivePercent := func(windows int64) bool { return 20*windows > c.all-c.interrupted }
 	switch missing := c.all - c.measured - c.interrupted; {
 	case c.beyond > 0 || overFivePercent(c.outside):
-		return verdictFail
+		return plan.Fail
 	case overFivePercent(c.outside+missing) || c.measured == 0:
-		return verdictUnknown
+		return plan.Unknown
 	}
-	return verdictPass
+	return plan.Pass
 }

@@ -63,7 +63,7 @@ func (b *exportBody) request(fields []string) (bulkexport.Request, error) {
 		fields: fields, precision: rfc3339,
 		values: url.Values{"from": {b.From}, "to": {b.To}, "prefix": {b.Prefix}, "step": {b.Step}, "tz": {b.Zone}, "field": b.Fields},
 	}
-	q, g := f.query(f.time("from"), f.time("to")), f.grouping()
+	q, g := f.chosen(f.time("from"), f.time("to")), f.grouping()
 	if f.skippedFields(); q.From > q.To {
 		f.fail("from must not be after to")
 	}

@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -14,6 +13,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
@@ -27,8 +27,8 @@ const (
 	replicaTimeout = 30 * time.Second
 )
 
-// question reads its parameters from the form and opens the answer.
-type question func(*query.Reader, *readForm) (*query.Answer, error)
+// question makes a plan of the form's parameters. It notes a bad one in the form.
+type question func(*readForm) plan.Plan
 
 // ReadRoutes returns a router's endpoints for reading.
 func ReadRoutes(reader *query.Reader) []Route {
@@ -41,8 +41,8 @@ func ReadRoutes(reader *query.Reader) []Route {
 	} {
 		routes = append(routes, forms.routes(path, writeReadError, func(w http.ResponseWriter, r *http.Request) {
 			form := newReadForm(r, reader.View().Settings.Fields)
-			form.printers = printers
-			answer, err := ask(reader, form)
+			form.printers, form.hotFrom = printers, reader.HotFrom()
+			answer, err := form.open(reader, ask)
 			if err != nil {
 				writeReadError(w, err)
 				return
@@ -54,6 +54,25 @@ func ReadRoutes(reader *query.Reader) []Route {
 	return routes
 }
 
+// open answers a question, unless a parameter is bad.
+func (f *readForm) open(reader *query.Reader, ask question) (*query.Answer, error) {
+	p := ask(f)
+	if f.err != nil {
+		return nil, f.err
+	}
+	answer, err := reader.Run(f.ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	switch reduce := p.Reduce.(type) {
+	case plan.Changes:
+		answer.Fields = apartFromFeedKeys(answer.Fields)
+	case plan.Energy:
+		f.cutsSteps = reduce.PerHour && query.CutsSteps(p.Group, answer.From, answer.To)
+	}
+	return answer, nil
+}
+
 func readStatus(err error) int {
 	if _, cold := errors.AsType[*query.ColdError](err); cold {
 		return http.StatusGone
@@ -63,77 +82,64 @@ func readStatus(err error) int {
 
 func writeReadError(w http.ResponseWriter, err error) { writeError(w, readStatus(err), err.Error()) }
 
-func askReadings(reader *query.Reader, f *readForm) (*query.Answer, error) {
-	q := f.query(f.time("from"), f.time("to"))
-	if f.err != nil {
-		return nil, f.err
-	}
-	rest, some := query.StartingAt(q.Selector, f.text("start_meter"))
+func askReadings(f *readForm) plan.Plan {
+	p := f.chosen(f.time("from"), f.time("to"))
+	rest, some := query.StartingAt(p.Scan, f.text("start_meter"))
 	if end := f.text("end_meter"); end != "" && some {
 		rest, some = query.EndingAt(rest, end)
 	}
-	q.Selector, q.NoMeters = rest, !some
-	return reader.Readings(f.ctx, q)
+	p.Scan, p.NoMeters = rest, !some
+	return p
 }
 
-func askAggregate(reader *query.Reader, f *readForm) (*query.Answer, error) {
-	return aggregate(reader, f, false, f.skippedFields())
+func askAggregate(f *readForm) plan.Plan {
+	skip := f.skippedFields()
+	p := f.chosen(f.time("from"), f.time("to")).Grouped(f.groupedBy(), plan.Summary{})
+	p.Skip = skip
+	return p
 }
 
-func aggregate(reader *query.Reader, f *readForm, byMeter bool, skip point.FieldSet) (*query.Answer, error) {
-	q, grouping := f.query(f.time("from"), f.time("to")), f.groupedBy()
-	q.Skip, grouping.ByMeter = skip, grouping.ByMeter || byMeter
-	if f.err != nil {
-		return nil, f.err
-	}
-	return reader.Aggregate(f.ctx, q, grouping)
+func summaryByMeter(f *readForm) plan.Plan {
+	p := f.chosen(f.time("from"), f.time("to")).Grouped(f.grouping(), plan.Summary{})
+	p.ByMeter = true
+	return p
 }
 
-func askBand(reader *query.Reader, f *readForm) (*query.Answer, error) {
-	field, low, high := f.field(f.text("field")), f.number("min", math.Inf(-1)), f.number("max", math.Inf(1))
-	if low > high || math.IsInf(low, 0) && math.IsInf(high, 0) {
+func askBand(f *readForm) plan.Plan {
+	band := plan.Outside{Field: f.field(f.text("field")), Low: f.number("min", math.Inf(-1)), High: f.number("max", math.Inf(1))}
+	if band.Low > band.High || math.IsInf(band.Low, 0) && math.IsInf(band.High, 0) {
 		f.fail("the band needs min, max or both, and min must not be above max")
 	}
-	answer, err := aggregate(reader, f, true, 0)
-	if err == nil {
-		answer.KeepOutside(field, low, high)
-	}
-	return answer, err
+	p := summaryByMeter(f)
+	p.Keep = band
+	return p
 }
 
-func askTop(reader *query.Reader, f *readForm) (*query.Answer, error) {
-	n, ranking := f.count("n", defaultTop, maxTop), query.Ranking{
-		Field: f.field(f.text("field")), By: query.Statistics[f.choice("rank", "mean", "min", "max", "sum", "count")],
+func askTop(f *readForm) plan.Plan {
+	n, ranking := f.count("n", defaultTop, maxTop), plan.Ranking{
+		Field: f.field(f.text("field")), By: plan.Statistics[f.choice("rank", "mean", "min", "max", "sum", "count")],
 		Ascending: f.choice("order", "desc", "asc") == "asc",
 	}
-	answer, err := aggregate(reader, f, true, 0)
-	if err != nil {
-		return nil, err
-	}
-	if err := answer.KeepTop(n, ranking); err != nil {
-		answer.Close()
-		return nil, err
-	}
-	return answer, nil
+	p := summaryByMeter(f)
+	p.Order, p.Limit = &ranking, n
+	return p
 }
 
-func askLatest(reader *query.Reader, f *readForm) (*query.Answer, error) {
-	return latest(reader, f, math.MaxInt, reader.Latest)
-}
+func askLatest(f *readForm) plan.Plan { return lastRows(f, 0).Reduced(plan.Last{}) }
 
-func askMeters(reader *query.Reader, f *readForm) (*query.Answer, error) {
+func askMeters(f *readForm) plan.Plan {
 	f.idsOnly = true
 	limit := defaultMeterPage
 	if f.format != "json" {
 		// A table has no way to say that there are more, so it is cut only where the caller asks.
-		limit = math.MaxInt
+		limit = 0
 	}
-	return latest(reader, f, limit, reader.Meters)
+	return lastRows(f, limit).Reduced(plan.IDs{})
 }
 
-func askSilent(reader *query.Reader, f *readForm) (*query.Answer, error) {
+func askSilent(f *readForm) plan.Plan {
 	since := f.time("since")
-	if f.text("from") == "" && since <= reader.HotFrom() {
+	if f.text("from") == "" && since <= f.hotFrom {
 		f.fail("since is older than the hot retention, so give from too: how far back to look for meters")
 	}
 	by := f.groupedBy().By
@@ -144,42 +150,29 @@ func askSilent(reader *query.Reader, f *readForm) (*query.Answer, error) {
 	if overdue && len(by) == 0 {
 		f.fail("overdue applies to counts of silent meters, so it needs by")
 	}
-	return latest(reader, f, math.MaxInt, func(ctx context.Context, q query.Query) (*query.Answer, error) {
-		if q.Wanted = 0; len(by) > 0 {
-			return reader.Census(ctx, q, since, by, overdue)
-		}
-		return reader.Silent(ctx, q, since)
-	})
+	p := lastRows(f, 0)
+	if len(by) > 0 {
+		return p.Grouped(plan.Group{By: by}, plan.Census{Since: since, Overdue: overdue})
+	}
+	p.Reduce, p.Keep = plan.Last{Unheard: true}, plan.Before{Since: since}
+	return p
 }
 
-// latest answers with the rows that read gives of each meter's last one, a page at a time.
-func latest(reader *query.Reader, f *readForm, limit int, read func(context.Context, query.Query) (*query.Answer, error)) (*query.Answer, error) {
-	q := f.query(f.timeOr("from", reader.HotFrom()), f.timeOr("to", math.MaxInt64))
+// lastRows chooses a page of the meters whose last rows are asked for. With a limit of 0, it has all unless the form says otherwise.
+func lastRows(f *readForm, limit int) plan.Plan {
+	p := f.chosen(f.timeOr("from", f.hotFrom), f.timeOr("to", math.MaxInt64))
 	f.defaultFrom = f.text("from") == ""
-	if f.defaultFrom && q.To < q.From {
+	if f.defaultFrom && p.To < p.From {
 		f.fail("to is older than the hot retention, so give from too: how far back to look for meters")
 	}
-	if f.text("limit") == "all" {
-		limit = math.MaxInt
-	} else {
-		limit = f.count("limit", limit, maxMeterPage)
-	}
-	if f.err != nil {
-		return nil, f.err
+	if f.text("limit") != "all" {
+		p.Limit = f.count("limit", limit, maxMeterPage)
 	}
 	if after := f.text("after"); after != "" {
-		rest, some := query.StartingAt(q.Selector, after+"\x00")
-		q.Selector, q.NoMeters = rest, !some
+		rest, some := query.StartingAt(p.Scan, after+"\x00")
+		p.Scan, p.NoMeters = rest, !some
 	}
-	if q.Contains == "" && len(q.Labels) == 0 && limit <= maxMeterPage {
-		q.Wanted = limit + 1
-	}
-	answer, err := read(f.ctx, q)
-	if err != nil {
-		return nil, err
-	}
-	answer.Limit(limit)
-	return answer, nil
+	return p
 }
 
 // ReplicaRoutes returns a store's endpoint for auditing placement. Scan yields all the points that the store

@@ -7,12 +7,13 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
-func askChanges(reader *query.Reader, f *readForm) (*query.Answer, error) {
-	q := f.query(f.time("from"), f.timeOr("to", math.MaxInt64))
-	feed := query.Feed{
+func askChanges(f *readForm) plan.Plan {
+	q := f.chosen(f.time("from"), f.timeOr("to", math.MaxInt64))
+	feed := plan.Changes{
 		Cluster: f.text("cluster"), LateOnly: f.choice("late", "also", "only") == "only",
 		UpToFinal: f.text("to") == "", Unit: time.Duration(f.precision),
 	}
@@ -24,14 +25,7 @@ func askChanges(reader *query.Reader, f *readForm) (*query.Answer, error) {
 			q.To = start + int64(span)
 		}
 	}
-	if f.err != nil {
-		return nil, f.err
-	}
-	answer, err := reader.Changes(f.ctx, q, feed)
-	if err == nil {
-		answer.Fields = apartFromFeedKeys(answer.Fields)
-	}
-	return answer, err
+	return q.Reduced(feed)
 }
 
 // apartFromFeedKeys renames the fields that have the name of one of the feed's own keys. No other field has a dot in its name.

@@ -17,6 +17,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -161,7 +162,7 @@ func TestTheRangesOfALargeDeleteCountAgainstTheRoutersMemory(t *testing.T) {
 	}
 	reader := query.NewReader(sched.Real{}, rig.Cluster)
 	for range 12 {
-		answer, err := reader.Changes(t.Context(), query.Query{Selector: point.Selector{From: 700e9, To: 720e9}}, query.Feed{})
+		answer, err := reader.Run(t.Context(), plan.Plan{Scan: point.Selector{From: 700e9, To: 720e9}}.Reduced(plan.Changes{}))
 		if rpc.CodeOf(err) == rpc.Overloaded {
 			return
 		} else if err != nil {

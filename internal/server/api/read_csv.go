@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 )
 
 // csvFormat spells an answer as a table whose columns do not depend on the tier: meter, time, end, count,
@@ -109,7 +110,7 @@ func appendCSVSummary(dst []byte, r *query.Rows, i int) []byte {
 	for f := range r.Fields {
 		dst = append(dst, ',')
 		if r.Fields[f].Counts[i] > 0 {
-			dst = appendValue(dst, point.FromFloat(query.Mean.Of(&r.Fields[f], i)), "")
+			dst = appendValue(dst, point.FromFloat(plan.Mean.Of(&r.Fields[f], i)), "")
 		}
 	}
 	for f := range r.Fields {

@@ -6,28 +6,33 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/storage/labels"
 )
 
-// chosenLabels returns the values of the parameter label.
-func (f *readForm) chosenLabels() (chosen []query.Label) {
+// chosenLabels returns a test for each name in the parameter label, whose values are alternatives.
+func (f *readForm) chosenLabels() (tests []plan.Test) {
 	const mostLabels = 10_000
 	if len(f.values["label"]) > mostLabels {
 		f.fail(fmt.Sprintf("label is given more than the limit of %d times", mostLabels))
 	}
+	var names []string
 	for _, text := range f.values["label"] {
 		name, value, found := strings.Cut(text, ":")
 		if !found || name == "" || len(value) > labels.MaxValueBytes {
 			f.fail(fmt.Sprintf("label=%.80q is not a name, a colon and a value of at most %d bytes, such as feeder:F1", text, labels.MaxValueBytes))
 		}
-		chosen = append(chosen, query.Label{Name: name, Value: value})
+		if i := labels.Index(names, name); i >= 0 {
+			tests[i].Texts = append(tests[i].Texts, value)
+		} else if len(tests) <= labels.MaxLabels { // With more names than that, one of these is refused.
+			names, tests = append(names, name), append(tests, plan.Is(name, value))
+		}
 	}
-	return chosen
+	return tests
 }
 
 // groupedBy returns the steps, and what the parameter by keeps apart.
-func (f *readForm) groupedBy() query.Grouping {
+func (f *readForm) groupedBy() plan.Group {
 	g := f.grouping()
 	g.By = slices.DeleteFunc(slices.Compact(slices.Clone(f.values["by"])), func(name string) bool { return name == "" })
 	switch {
@@ -41,36 +46,22 @@ func (f *readForm) groupedBy() query.Grouping {
 
 // askEnergy returns the question for energy, or with perHour for the mean load.
 func askEnergy(perHour bool) question {
-	return func(reader *query.Reader, f *readForm) (*query.Answer, error) {
-		q := query.EnergyQuery{
-			Query: f.query(f.time("from"), f.time("to")), Grouping: f.groupedBy(),
-			Field: f.field(f.text("field")), Hold: f.duration("hold", "30m"), PerHour: perHour,
-		}
-		if f.err != nil {
-			return nil, f.err
-		}
-		answer, err := reader.Energy(f.ctx, q)
-		f.cutsSteps = err == nil && perHour && q.CutBy(answer.From, answer.To)
-		return answer, err
+	return func(f *readForm) plan.Plan {
+		p, group := f.chosen(f.time("from"), f.time("to")), f.groupedBy()
+		return p.Grouped(group, plan.Energy{Field: f.field(f.text("field")), Hold: f.duration("hold", "30m"), PerHour: perHour})
 	}
 }
 
-func askBreaks(reader *query.Reader, f *readForm) (*query.Answer, error) {
-	q := query.BreaksQuery{Query: f.query(f.time("from"), f.time("to")), Field: f.field(f.text("field"))}
-	if f.err != nil {
-		return nil, f.err
-	}
-	return reader.Breaks(f.ctx, q)
+func askBreaks(f *readForm) plan.Plan {
+	return f.chosen(f.time("from"), f.time("to")).Reduced(plan.Breaks{Field: f.field(f.text("field"))})
 }
 
-func askVoltage(reader *query.Reader, f *readForm) (*query.Answer, error) {
+func askVoltage(f *readForm) plan.Plan {
 	const usualNominal, mostNominal = 230, 1e9
-	q, field, nominal := f.query(f.time("from"), f.time("to")), f.field(cmp.Or(f.text("field"), "voltage")), f.number("nominal", usualNominal)
-	if nominal <= 0 || nominal > mostNominal {
+	p := f.chosen(f.time("from"), f.time("to"))
+	voltage := plan.Voltage{Field: f.field(cmp.Or(f.text("field"), "voltage")), Nominal: f.number("nominal", usualNominal)}
+	if voltage.Nominal <= 0 || voltage.Nominal > mostNominal {
 		f.fail("nominal must be a voltage above 0, such as 230")
 	}
-	if f.err != nil {
-		return nil, f.err
-	}
-	return reader.Voltage(f.ctx, q, field, nominal)
+	return p.Reduced(voltage)
 }

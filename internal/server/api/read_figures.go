@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 )
 
 // figureFormat spells the rows of an answer that has Figures. The format that it wraps gives the headers and the end.
@@ -71,7 +72,7 @@ func (f *figureFormat) appendJSONRows(dst []byte, r *query.Rows) []byte {
 		flagged := false
 		for c := range figures.Columns {
 			if figure, v := &figures.Columns[c], r.Values[c][i]; flagged || !figure.Flagged {
-				dst, flagged = appendMember(dst, figure, v), flagged || figure.Kind == query.Flag && v != point.Zero
+				dst, flagged = appendMember(dst, figure, v), flagged || figure.Type == plan.Flag && v != point.Zero
 			}
 		}
 		dst[len(dst)-1] = '}'
@@ -80,19 +81,19 @@ func (f *figureFormat) appendJSONRows(dst []byte, r *query.Rows) []byte {
 }
 
 // appendMember appends a figure as a member of an object, and a comma. A flag that is not set is left out.
-func appendMember(dst []byte, figure *query.Figure, v point.Value) []byte {
-	if figure.Kind == query.Flag && v == point.Zero {
+func appendMember(dst []byte, figure *plan.Column, v point.Value) []byte {
+	if figure.Type == plan.Flag && v == point.Zero {
 		return dst
 	}
 	dst = append(append(append(dst, '"'), figure.Name...), `":`...)
 	return append(appendFigure(dst, figure, v, `"`, "null"), ',')
 }
 
-func appendFigure(dst []byte, figure *query.Figure, v point.Value, quote, overflow string) []byte {
-	switch figure.Kind {
-	case query.Flag:
+func appendFigure(dst []byte, figure *plan.Column, v point.Value, quote, overflow string) []byte {
+	switch figure.Type {
+	case plan.Flag:
 		return strconv.AppendBool(dst, v != point.Zero)
-	case query.Word:
+	case plan.Word:
 		return append(append(append(dst, quote...), figure.Words[int(v.Float())]...), quote...)
 	}
 	return appendValue(dst, v, overflow)

@@ -15,7 +15,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/server/parquetfile"
 )
@@ -27,6 +27,8 @@ type readForm struct {
 	ctx    context.Context
 	values url.Values
 	fields []string
+	// hotFrom is where the hot retention begins.
+	hotFrom int64
 	// unframed is set if only a Content-Length can show that an answer is cut.
 	unframed bool
 	err      error
@@ -180,9 +182,9 @@ func (f *readForm) skippedFields() point.FieldSet {
 	return ^named
 }
 
-// query returns the chosen meters over the range.
-func (f *readForm) query(from, to int64) query.Query {
-	q := query.Query{Timeout: f.duration("timeout", "30s")}
+// chosen returns the plan for the points of the chosen meters over the range.
+func (f *readForm) chosen(from, to int64) plan.Plan {
+	q := plan.Plan{Terms: plan.Terms{Timeout: f.duration("timeout", "30s")}}
 	if f.format == "parquet" {
 		q.Memory = parquetfile.UsualMemory
 	}
@@ -190,8 +192,12 @@ func (f *readForm) query(from, to int64) query.Query {
 		f.fail(fmt.Sprintf("timeout is over the limit of %v", model.Duration(maxReadTimeout)))
 	}
 	q.Meters, q.Keys, q.From, q.To = f.values["meter"], point.PrefixRange(f.text("prefix")), from, to
-	q.Labels, q.Contains = f.chosenLabels(), f.text("contains")
-	if listed := len(q.Meters) > 0; f.values.Has("prefix") == listed && (listed || len(q.Labels) == 0 && q.Contains == "") {
+	q.Tests = f.chosenLabels()
+	contains := f.text("contains")
+	if contains != "" {
+		q.Tests = append(q.Tests, plan.Contains(contains))
+	}
+	if listed := len(q.Meters) > 0; f.values.Has("prefix") == listed && (listed || len(q.Tests) == 0) {
 		f.fail("choose meters either by meter=ID, which may be repeated, or by prefix=P, which may be empty")
 	}
 	for _, meter := range q.Meters {
@@ -199,7 +205,7 @@ func (f *readForm) query(from, to int64) query.Query {
 			f.fail(fmt.Sprintf("meter=%.40q is not 1 to %d bytes of UTF-8", meter, point.MaxMeterLen))
 		}
 	}
-	if max(len(f.text("prefix")), len(q.Contains)) > point.MaxMeterLen {
+	if max(len(f.text("prefix")), len(contains)) > point.MaxMeterLen {
 		f.fail(fmt.Sprintf("contains or prefix is longer than any id, which has at most %d bytes", point.MaxMeterLen))
 	}
 	slices.Sort(q.Meters)
@@ -207,8 +213,8 @@ func (f *readForm) query(from, to int64) query.Query {
 	return q
 }
 
-func (f *readForm) grouping() query.Grouping {
-	g, zone := query.Grouping{Period: query.Periods[f.text("step")]}, f.text("tz")
+func (f *readForm) grouping() plan.Group {
+	g, zone := plan.Group{Period: plan.Periods[f.text("step")]}, f.text("tz")
 	if g.Period == 0 {
 		g.Step = f.duration("step", "15m, or day, week, month or year")
 		f.step = g.Step

@@ -11,6 +11,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
@@ -81,7 +82,7 @@ func warnOfUnplaced(header http.Header, a *query.Answer) {
 	const unknown = "the rows may leave out energy, which a JSON answer gives as unplaced," + cause
 	// No row need be marked, since the doubt may lie in what the rows leave out.
 	const estimate = "the answer is an estimate, in the rows that say so or in energy that no row has; /v1/breaks lists any breaks to settle"
-	i := slices.IndexFunc(a.Figures.Totals, func(f query.Figure) bool { return f.Name == "unplaced" })
+	i := slices.IndexFunc(a.Figures.Totals, func(f plan.Column) bool { return f.Name == "unplaced" })
 	header[name] = slices.DeleteFunc(header[name], func(warning string) bool { return strings.HasSuffix(warning, cause) || warning == estimate })
 	if i < 0 {
 		return
@@ -94,7 +95,7 @@ func warnOfUnplaced(header http.Header, a *query.Answer) {
 	if totals[i] != point.Zero {
 		header.Add(name, fmt.Sprintf("the rows leave out %v of energy,%s", totals[i].Float(), cause))
 	}
-	if totals[slices.IndexFunc(a.Figures.Totals, func(f query.Figure) bool { return f.Name == "estimated" })] != point.Zero {
+	if totals[slices.IndexFunc(a.Figures.Totals, func(f plan.Column) bool { return f.Name == "estimated" })] != point.Zero {
 		header.Add(name, estimate)
 	}
 }

@@ -167,7 +167,7 @@ func (t *plainTable) next(use func(cells []string) error) error {
 // tablePage returns the meters that a page of a table begins with, and the most that it may have.
 func (f *readForm) tablePage() (sel point.Selector, limit int) {
 	f.precision, _ = parsePrecision(f.text("precision")) // The route has checked it.
-	sel, limit = f.query(0, 0).Selector, f.count("limit", maxMeterPage, maxMeterPage)
+	sel, limit = f.chosen(0, 0).Scan, f.count("limit", maxMeterPage, maxMeterPage)
 	some := true
 	if after := f.text("after"); after != "" {
 		sel, some = query.StartingAt(sel, after+"\x00")

@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/server/parquetfile"
@@ -154,7 +155,7 @@ func (c *chain) create(ctx context.Context, name string, at position) (File, lin
 // draft is a file that is being written.
 type draft struct {
 	*chain
-	steps    query.Grouping
+	steps    plan.Group
 	at       position // where it begins
 	writer   *parquetfile.Writer
 	text     bytes.Buffer
@@ -222,7 +223,7 @@ func (d *draft) room(rows *query.Rows) int {
 		d.next = position{Meter: string(rows.Meter)}
 		return 0
 	}
-	_, stop := d.steps.StepAt(d.last)
+	_, stop := query.StepAt(d.steps, d.last)
 	// An export with no ID may be resumed by a store that cannot begin within a bucket.
 	if rows.Raw() && d.Export != "" && d.overrun >= maxOverrun {
 		stop = min(stop, rows.Times[0])

@@ -31,7 +31,7 @@ type coordinator struct {
 func (c *coordinator) run(ctx context.Context) error {
 	var (
 		f        folder
-		fixed    *plan
+		fixed    *exportPlan
 		end      *success
 		warnings []string
 	)
@@ -60,7 +60,7 @@ func (c *coordinator) run(ctx context.Context) error {
 }
 
 // complete writes what a plan still lacks, and then its end.
-func (c *coordinator) complete(ctx context.Context, f folder, p *plan, warnings []string) (*success, error) {
+func (c *coordinator) complete(ctx context.Context, f folder, p *exportPlan, warnings []string) (*success, error) {
 	if err := p.checkLosses(c.Agent.View()); err != nil {
 		return nil, err
 	}
@@ -100,7 +100,7 @@ func (c *coordinator) persist(ctx context.Context, attempt func(failures int) er
 }
 
 // propose returns a plan, once every group has shown that it can answer the request.
-func (c *coordinator) propose(ctx context.Context) (_ *plan, warnings []string, _ error) {
+func (c *coordinator) propose(ctx context.Context) (_ *exportPlan, warnings []string, _ error) {
 	r := c.Request
 	answer, err := r.open(ctx, c.Reader, r.selector(), r.Fields)
 	if err != nil {
@@ -121,7 +121,7 @@ func (c *coordinator) propose(ctx context.Context) (_ *plan, warnings []string, 
 }
 
 // writeParts has all the groups work through their own parts at once.
-func (c *coordinator) writeParts(ctx context.Context, p *plan, warnings []string) (*success, error) {
+func (c *coordinator) writeParts(ctx context.Context, p *exportPlan, warnings []string) (*success, error) {
 	view := c.Agent.View()
 	steps, _, err := p.Request.grouping(view.Settings.ColdBucket)
 	if err != nil {

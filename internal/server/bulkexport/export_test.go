@@ -96,7 +96,7 @@ func TestStoresThatRaceAndFailPutEachRowInOneFileOfItsDay(t *testing.T) {
 		for _, p := range points {
 			row := exported{Meter: p.Meter, Time: p.Time}
 			if aggregated || p.Time < 11*day+2*hour {
-				row.Time, row.End = steps.StepAt(p.Time)
+				row.Time, row.End = query.StepAt(steps, p.Time)
 			}
 			if from <= p.Time && p.Time < to && strings.HasPrefix(p.Meter, r.Prefix) {
 				want[row]++
@@ -124,7 +124,7 @@ func TestStoresThatRaceAndFailPutEachRowInOneFileOfItsDay(t *testing.T) {
 }
 
 func TestAFolderTakesOnlyItsOwnExport(t *testing.T) {
-	own := &plan{identity: identity{Cluster: "c", Request: Request{Prefix: "a", Fields: []string{"x", "y"}}}, Times: []int64{1, 2}}
+	own := &exportPlan{identity: identity{Cluster: "c", Request: Request{Prefix: "a", Fields: []string{"x", "y"}}}, Times: []int64{1, 2}}
 	for name, c := range map[string]struct {
 		object string
 		text   []byte
@@ -136,7 +136,7 @@ func TestAFolderTakesOnlyItsOwnExport(t *testing.T) {
 		"another range":            {planName, encode(identity{Cluster: "c", Request: Request{Prefix: "b"}}), "conflict"},
 		"another cluster":          {successName, encode(identity{Cluster: "d", Request: own.Request}), "conflict"},
 		"its end":                  {successName, encode(own.identity), "whole"},
-		"its first plan":           {planName, encode(plan{identity: identity{Cluster: "c", Request: Request{Prefix: "a", Fields: []string{"y", "x"}}}, Times: []int64{1, 3}}), "[1 3]"},
+		"its first plan":           {planName, encode(exportPlan{identity: identity{Cluster: "c", Request: Request{Prefix: "a", Fields: []string{"y", "x"}}}, Times: []int64{1, 3}}), "[1 3]"},
 	} {
 		f := folder{membucket.New()}
 		must(0, f.Put(c.object, bytes.NewReader(c.text), int64(len(c.text))))

@@ -74,7 +74,7 @@ func occupied(name string) error {
 }
 
 // claim returns the export's end if it is whole, and otherwise its plan: the one that the folder has, or else the proposed one.
-func (f folder) claim(proposed *plan) (*plan, *success, error) {
+func (f folder) claim(proposed *exportPlan) (*exportPlan, *success, error) {
 	stray, marked := "", false
 	err := f.List("", func(name string, _ int64) error {
 		switch {
@@ -100,7 +100,7 @@ func (f folder) claim(proposed *plan) (*plan, *success, error) {
 		return nil, nil, err
 	}
 	// A plan is deleted only after its end is written. So if there is no end after the plan was read, that is the folder's first.
-	fixed, end := new(plan), new(success)
+	fixed, end := new(exportPlan), new(success)
 	planned, planErr := f.read(planName, proposed.identity, fixed)
 	switch whole, err := f.read(successName, proposed.identity, end); {
 	case err != nil:

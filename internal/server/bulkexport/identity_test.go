@@ -34,12 +34,12 @@ func newLake(t *testing.T) *lake {
 	return &lake{t, folder{membucket.New()}, c, c.Current, query.NewReader(sched.Real{}, c)}
 }
 
-func (l *lake) plan() *plan {
+func (l *lake) plan() *exportPlan {
 	return must(newPlan(Request{From: time.Unix(0, 10*day), To: time.Unix(0, 11*day)}, l.view, 0))
 }
 
 // write writes every part, and returns the last failure.
-func (l *lake) write(p *plan, fileBytes int64) (end *success, failure error) {
+func (l *lake) write(p *exportPlan, fileBytes int64) (end *success, failure error) {
 	steps, _, _ := p.Request.grouping(5 * time.Minute)
 	end = &success{identity: p.identity}
 	for i := range p.parts() {

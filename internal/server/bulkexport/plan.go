@@ -18,6 +18,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -55,8 +56,8 @@ func encode(value any) []byte {
 }
 
 // grouping returns the steps of the rows. Readings are best cut between the cluster's buckets, which may turn into summaries at any time.
-func (r Request) grouping(bucket time.Duration) (g query.Grouping, aggregated bool, err error) {
-	g = query.Grouping{Step: cmp.Or(r.Step, bucket), Period: query.Periods[r.Period], ByMeter: true}
+func (r Request) grouping(bucket time.Duration) (g plan.Group, aggregated bool, err error) {
+	g = plan.Group{Step: cmp.Or(r.Step, bucket), Period: plan.Periods[r.Period], ByMeter: true}
 	if g.Zone, err = time.LoadLocation(r.Zone); err != nil {
 		err = rpc.Errorf(rpc.Invalid, "%v", err)
 	}
@@ -71,8 +72,8 @@ type identity struct {
 	ID string `json:"id,omitempty"`
 }
 
-// plan is all that decides which rows go into which part.
-type plan struct {
+// exportPlan is all that decides which rows go into which part.
+type exportPlan struct {
 	identity
 	Fields []string `json:"fields"`
 	// Keys and Times are the bounds of the parts, in order. Keys are bytes, since the end of a prefix need not be UTF-8.
@@ -97,12 +98,12 @@ func (p *part) selector() point.Selector {
 }
 
 // newPlan cuts the ids where the partitions at the end of the range do. It leaves out the time in which there can be no points.
-func newPlan(r Request, view *cluster.View, retainedFrom int64) (*plan, error) {
+func newPlan(r Request, view *cluster.View, retainedFrom int64) (*exportPlan, error) {
 	g, _, err := r.grouping(view.Settings.ColdBucket)
 	if err != nil {
 		return nil, err
 	}
-	p := &plan{identity: identity{Cluster: view.Cluster, Request: r, ID: rand.Text()}, Fields: r.Fields}
+	p := &exportPlan{identity: identity{Cluster: view.Cluster, Request: r, ID: rand.Text()}, Fields: r.Fields}
 	for i := range view.Groups {
 		p.Losses = append(p.Losses, view.Groups[i].LossChangedAt)
 	}
@@ -120,8 +121,8 @@ func newPlan(r Request, view *cluster.View, retainedFrom int64) (*plan, error) {
 		p.Keys = append(p.Keys, []byte(key))
 	}
 	for p.Times = []int64{from}; from < to; p.Times = append(p.Times, from) {
-		first, _ := g.StepAt(from)
-		_, end := g.StepAt(point.AlignDown(first, day) + day - 1)
+		first, _ := query.StepAt(g, from)
+		_, end := query.StepAt(g, point.AlignDown(first, day)+day-1)
 		from = min(end, to)
 	}
 	if p.parts() > maxParts {
@@ -130,18 +131,18 @@ func newPlan(r Request, view *cluster.View, retainedFrom int64) (*plan, error) {
 	return p, nil
 }
 
-func (p *plan) parts() int { return max(0, len(p.Times)-1) * max(0, len(p.Keys)-1) }
+func (p *exportPlan) parts() int { return max(0, len(p.Times)-1) * max(0, len(p.Keys)-1) }
 
 // part returns one of the parts, which are numbered day by day.
-func (p *plan) part(i int, g query.Grouping) part {
+func (p *exportPlan) part(i int, g plan.Group) part {
 	t, k := i/(len(p.Keys)-1), i%(len(p.Keys)-1)
-	first, _ := g.StepAt(p.Times[t])
+	first, _ := query.StepAt(g, p.Times[t])
 	name := fmt.Sprintf("%s=%s/part-%05d", p.dayKey(), time.Unix(0, first).UTC().Format(time.DateOnly), k)
 	return part{name, p.ID, p.Request, p.Fields, p.Keys[k], p.Keys[k+1], p.Times[t], p.Times[t+1]}
 }
 
 // dayKey returns the key in the folders' names. Readers show it in place of a column of that name, so it avoids the fields.
-func (p *plan) dayKey() string {
+func (p *exportPlan) dayKey() string {
 	key := "day"
 	for p.ID != "" && slices.ContainsFunc(p.Fields, func(field string) bool { return strings.EqualFold(field, key) }) {
 		key = "utc_" + key
@@ -151,7 +152,7 @@ func (p *plan) dayKey() string {
 
 // checkLosses fails if a group that the export reads has declared a loss since the plan was made. A file from before
 // that may lack points, even once they are back in the cluster.
-func (p *plan) checkLosses(view *cluster.View) error {
+func (p *exportPlan) checkLosses(view *cluster.View) error {
 	for _, partition := range view.Timeline.Touching(p.Request.selector()) {
 		var known int64
 		if int(partition.Group) < len(p.Losses) {
@@ -181,12 +182,12 @@ func (r Request) open(ctx context.Context, reader *query.Reader, sel point.Selec
 		}
 		sel.Skip &^= 1 << i
 	}
-	q := query.Query{Selector: sel, Timeout: sched.Forever}
+	q := plan.Plan{Scan: sel, Terms: plan.Terms{Timeout: sched.Forever}}
 	switch g, aggregated, err := r.grouping(settings.ColdBucket); {
 	case err != nil:
 		return nil, err
 	case aggregated:
-		return reader.Aggregate(ctx, q, g)
+		return reader.Run(ctx, q.Grouped(g, plan.Summary{}))
 	}
-	return reader.Readings(ctx, q)
+	return reader.Run(ctx, q)
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 )
 
 // These columns follow those of the meter or the labels. Each field's mean follows, and then figuresPerField for each field.
@@ -21,7 +22,7 @@ const (
 var (
 	textType = parquet.String().Type()
 
-	figureTypes = [...]parquet.Type{query.Number: parquet.DoubleType, query.Integer: parquet.Int(64).Type(), query.Flag: parquet.BooleanType, query.Word: textType}
+	figureTypes = [...]parquet.Type{plan.Number: parquet.DoubleType, plan.Integer: parquet.Int(64).Type(), plan.Flag: parquet.BooleanType, plan.Word: textType}
 )
 
 // Columns says which a file has.
@@ -51,7 +52,7 @@ func (c Columns) empty() (all []column) {
 			all = append(all, column{name: name, kind: kind})
 		}
 	}
-	number, integer := figureTypes[query.Number], figureTypes[query.Integer]
+	number, integer := figureTypes[plan.Number], figureTypes[plan.Integer]
 	timeType := parquet.Timestamp(parquet.Nanosecond).Type()
 	if c.Microseconds {
 		timeType = parquet.Timestamp(parquet.Microsecond).Type()
@@ -62,7 +63,7 @@ func (c Columns) empty() (all []column) {
 	}
 	if c.Figures != nil {
 		for _, figure := range c.Figures.Columns {
-			add(figureTypes[figure.Kind], figure.Name)
+			add(figureTypes[figure.Type], figure.Name)
 		}
 	} else if !c.IDsOnly {
 		add(integer, "count")

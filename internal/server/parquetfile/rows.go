@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 )
 
 // addRows gives every column its cells of the first n rows of a run.
@@ -91,7 +92,7 @@ func (w *Writer) addSummaries(columns []column, r *query.Rows, n int, end rowEnd
 		field, figures := &r.Fields[f], columns[firstMeanColumn+len(r.Fields)+figuresPerField*f:]
 		for i := range w.means {
 			// A column only turns its Values into floats, so a mean need not be given its decimal form.
-			mean := query.Mean.Of(field, i)
+			mean := plan.Mean.Of(field, i)
 			if w.means[i] = point.Value(math.Float64bits(mean)); math.IsNaN(mean) {
 				w.means[i] = point.Missing
 			}
@@ -104,16 +105,16 @@ func (w *Writer) addSummaries(columns []column, r *query.Rows, n int, end rowEnd
 	}
 }
 
-func (c *column) addFigures(figure query.Figure, values []point.Value) {
-	if figure.Kind == query.Number {
+func (c *column) addFigures(figure plan.Column, values []point.Value) {
+	if figure.Type == plan.Number {
 		c.addNumbers(values)
 		return
 	}
 	for _, v := range values {
-		switch n := int64(v.Float()); figure.Kind {
-		case query.Word:
+		switch n := int64(v.Float()); figure.Type {
+		case plan.Word:
 			c.repeatText([]byte(figure.Words[n]), 1)
-		case query.Flag:
+		case plan.Flag:
 			c.repeat(min(uint64(n), 1), 1)
 		default:
 			c.repeat(uint64(n), 1)

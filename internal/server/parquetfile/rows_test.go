@@ -15,6 +15,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 )
 
 func minuteAfter(start int64) int64 { return start + 60e9 }
@@ -123,9 +124,9 @@ func TestEveryCellComesBack(t *testing.T) {
 
 func TestFiguresKeepTheirKinds(t *testing.T) {
 	words := []string{"low", "high"}
-	figures := &query.Figures{Columns: []query.Figure{
-		{Name: "n", Kind: query.Number}, {Name: "i", Kind: query.Integer}, {Name: "f", Kind: query.Flag}, {Name: "w", Kind: query.Word, Words: words},
-	}}
+	figures := &query.Figures{Table: plan.Table{Columns: []plan.Column{
+		{Name: "n", Type: plan.Number}, {Name: "i", Type: plan.Integer}, {Name: "f", Type: plan.Flag}, {Name: "w", Type: plan.Word, Words: words},
+	}}}
 	var text bytes.Buffer
 	var want []parquet.Row
 	r := &query.Rows{Values: make([][]point.Value, 4)}

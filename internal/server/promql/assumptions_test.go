@@ -31,7 +31,7 @@ func (s selectFunc) Select(_ context.Context, sorted bool, hints *storage.Select
 // runOn runs the request as Engine.evaluate does, but gives each selection to answer. It checks that the engine names each
 // selector by the address of its first matcher, and never asks for sorted series.
 func runOn(t *testing.T, r Request, answer func(*use, *storage.SelectHints) []prom.Series) parser.Value {
-	var planned *plan
+	var planned *outline
 	source := selectFunc{storage.NoopQuerier(), func(sorted bool, hints *storage.SelectHints, matchers []*labels.Matcher) storage.SeriesSet {
 		u := planned.uses[matchers[0]]
 		if u == nil || sorted {
@@ -45,7 +45,7 @@ func runOn(t *testing.T, r Request, answer func(*use, *storage.SelectHints) []pr
 		t.Fatal(err)
 	}
 	t.Cleanup(q.Close)
-	planned = newPlan(q.Statement().(*parser.EvalStmt), nil)
+	planned = newOutline(q.Statement().(*parser.EvalStmt), nil)
 	result := q.Exec(t.Context())
 	if result.Err != nil || len(planned.uses) > 0 {
 		t.Fatalf("%s: %d selectors were not selected: %v", r.Expr, len(planned.uses), result.Err)

@@ -16,7 +16,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
 
-	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
@@ -152,8 +152,8 @@ func (b *batch) next(l *loader, matchers []*labels.Matcher) (storage.SeriesSet, 
 	q, u := l.querier, l.use
 	if len(b.sets) == len(b.selectors) {
 		key := fmt.Sprint(l.grid, matchers)
-		i := slices.IndexFunc(b.feeds, func(f *feed) bool { return f.key == key && f.statistic == query.Sum })
-		if i >= 0 && l.statistic == query.Count {
+		i := slices.IndexFunc(b.feeds, func(f *feed) bool { return f.key == key && f.statistic == plan.Sum })
+		if i >= 0 && l.statistic == plan.Count {
 			b.selectors = append(b.selectors, selected{b.feeds[i], &b.feeds[i].counts})
 		} else {
 			b.feeds = append(b.feeds, newFeed(b.ctx, l, key, b.samples/int64(len(q.uses))))

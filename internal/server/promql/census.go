@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 )
 
 // A meter's last row mostly shows all its fields. Only the meters whose last row lacks a chosen one are read in full.
@@ -22,8 +23,8 @@ type census struct {
 }
 
 // scanMeters calls more with each chosen meter and those of the chosen fields that it has, if any, until that returns false.
-func (e *Engine) scanMeters(ctx context.Context, q query.Query, c choice, notes *Notes, more func(meter string, fields []int) bool) error {
-	answer, err := e.reader.Latest(ctx, q)
+func (e *Engine) scanMeters(ctx context.Context, q plan.Plan, c choice, notes *Notes, more func(meter string, fields []int) bool) error {
+	answer, err := e.reader.Run(ctx, q.Reduced(plan.Last{}))
 	if err != nil {
 		return err
 	}
@@ -54,13 +55,13 @@ func (e *Engine) scanMeters(ctx context.Context, q query.Query, c choice, notes 
 }
 
 // complete finds the chosen fields that the meters have in earlier rows.
-func (e *Engine) complete(ctx context.Context, q query.Query, c choice, found census) error {
+func (e *Engine) complete(ctx context.Context, q plan.Plan, c choice, found census) error {
 	q.Keys, q.Wanted = point.KeyRange{}, 0
 	q.Meters = slices.DeleteFunc(slices.Clone(found.meters), func(meter string) bool { return len(found.among(meter, c.fields)) == len(c.fields) })
 	if len(q.Meters) == 0 {
 		return nil
 	}
-	answer, err := e.reader.Aggregate(ctx, q, query.Grouping{ByMeter: true})
+	answer, err := e.reader.Run(ctx, q.Grouped(plan.Group{ByMeter: true}, plan.Summary{}))
 	if err != nil {
 		return err
 	}

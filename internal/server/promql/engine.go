@@ -205,7 +205,7 @@ func (e *Engine) evaluate(ctx context.Context, r Request, prepare func(*querier)
 	if hasTinyStep(statement.Expr) {
 		return rpc.Errorf(rpc.Invalid, "a subquery's step must be at least a millisecond")
 	}
-	p := newPlan(statement, source.outerSpoiler)
+	p := newOutline(statement, source.outerSpoiler)
 	if err := p.cost.check(); err != nil {
 		return err
 	}

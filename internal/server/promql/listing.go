@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
@@ -117,7 +118,7 @@ func (e *Engine) eachMeter(ctx context.Context, l Listing, visit func(meter stri
 	for _, c := range choices {
 		wanted := l.Limit + 1
 		for i := 0; i < len(c.places) && wanted > 0 && err == nil; i++ {
-			q := query.Query{Selector: c.places[i], Timeout: Timeout, Wanted: wanted}
+			q := plan.Plan{Scan: c.places[i], Terms: plan.Terms{Timeout: Timeout, Wanted: wanted}}
 			q.From, q.To = l.From, l.To
 			err = e.scanMeters(ctx, q, c, cmp.Or(l.Notes, new(Notes)), func(meter string, fields []int) bool {
 				visit(meter, fields)

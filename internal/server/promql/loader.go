@@ -15,6 +15,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
@@ -123,7 +124,7 @@ func (l *loader) loadPlace(ctx context.Context, place point.Selector) error {
 	}
 	place.Parts = true
 	l.place = place
-	if err := l.open(ctx, query.Query{Selector: place}); err != nil {
+	if err := l.open(ctx, plan.Plan{Scan: place}); err != nil {
 		return err
 	}
 	err := l.addAnswer(place)
@@ -146,29 +147,29 @@ func (l *loader) loadPlace(ctx context.Context, place point.Selector) error {
 
 // open lets the stores reduce wide cells. A summary cannot stand for a cell's last point, nor for a part of its bucket, and raw
 // points that are kept in the cold tier are more exact than its summaries.
-func (l *loader) open(ctx context.Context, q query.Query) (err error) {
+func (l *loader) open(ctx context.Context, q plan.Plan) (err error) {
 	pooled := l.pooled && l.choice.exact && len(l.choice.fields) == 1 &&
 		(l.grid.last-l.grid.first+l.grid.reach)/l.cellWidth <= maxPooledCells
 	// The stores' totals make most pooled reads short, however many meters they cover.
 	q.RefuseBulk = !pooled && !l.request.bulk
-	cells := query.Grouping{Step: time.Duration(l.cellWidth * millisecond), Origin: after(l.cellEnd(0)), ByMeter: !pooled}
-	cells.WatchZeros, l.zeros = l.statistic == query.Max, zeroCells{pooled: pooled}
+	cells := plan.Group{Step: time.Duration(l.cellWidth * millisecond), Origin: after(l.cellEnd(0)), ByMeter: !pooled}
+	l.zeros = zeroCells{pooled: pooled}
 	if l.need == needFigures && !l.settings.KeepRaw && l.cellsAreWholeBuckets() {
 		cells.Lag = l.settings.ColdBucket - time.Millisecond
 	}
-	reduce := l.reader.Aggregate
+	var reduce plan.Reduce = plan.Summary{WatchZeros: l.statistic == plan.Max}
 	if l.need == needLast {
-		reduce = l.reader.Sampled
+		reduce = plan.LastOfSteps{}
 	}
 	if (pooled || l.cellWidth >= minSummedCell) && (cells.Lag > 0 || q.From >= l.reader.HotFrom() || l.settings.ColdURL == "") {
-		l.answer, err = reduce(ctx, q, cells)
+		l.answer, err = l.reader.Run(ctx, q.Grouped(cells, reduce))
 		if rpc.CodeOf(err) != rpc.Invalid {
 			l.reduced = true
 			return err
 		}
 	}
 	l.reduced = false
-	l.answer, err = l.reader.Readings(ctx, q)
+	l.answer, err = l.reader.Run(ctx, q)
 	return err
 }
 
@@ -229,7 +230,7 @@ func (l *loader) beginMeter(meter string) {
 		series := prom.Series{Metric: l.labels.Labels()}
 		l.series, l.meanAt = append(l.series, series), append(l.meanAt, never)
 		l.budget.addSeries(l.use)
-		if l.statistic == query.Sum {
+		if l.statistic == plan.Sum {
 			l.counts = append(l.counts, series)
 		}
 	}
@@ -286,7 +287,7 @@ func (l *loader) addRows(rows *query.Rows, field int) error {
 		if value == 0 && !rows.Raw() && l.isExtreme() {
 			l.noteZero(cellID{string(rows.Meter), field, t}, series, &rows.Fields[field], i)
 		}
-		if l.statistic == query.Sum && l.sumsMeans {
+		if l.statistic == plan.Sum && l.sumsMeans {
 			if l.magnitude += math.Abs(value); !(l.magnitude <= math.MaxFloat64) {
 				return errHuge
 			}
@@ -384,25 +385,25 @@ func (l *loader) sample(rows *query.Rows, field, i int) (t int64, value float64,
 		return 0, 0, 0
 	}
 	value = 1
-	if l.statistic != query.Count {
+	if l.statistic != plan.Count {
 		value = v.Float()
 	}
 	// Rounding up keeps a point on the right side of a window's edges, which are open on the left.
 	return (rows.Times[i] + millisecond - 1) / millisecond, value, 1
 }
 
-func (l *loader) isExtreme() bool { return l.statistic == query.Min || l.statistic == query.Max }
+func (l *loader) isExtreme() bool { return l.statistic == plan.Min || l.statistic == plan.Max }
 
 func (l *loader) fold(earlier, later float64) float64 {
 	if earlier == later && l.isExtreme() {
 		return earlier // Prometheus keeps the first of 0 and -0
 	}
 	switch l.statistic {
-	case query.Min:
+	case plan.Min:
 		return min(earlier, later)
-	case query.Max:
+	case plan.Max:
 		return max(earlier, later)
-	case query.Sum, query.Count:
+	case plan.Sum, plan.Count:
 		return earlier + later
 	}
 	return later
@@ -413,7 +414,7 @@ func (l *loader) addCell(series int, c cell) {
 		return
 	}
 	l.extend(&l.series[series], c)
-	if l.statistic == query.Sum {
+	if l.statistic == plan.Sum {
 		c.F = float64(c.count)
 		l.extend(&l.counts[series], c)
 	}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 )
 
 // Notes say how an answer is not exact.
@@ -101,13 +102,13 @@ func (q *querier) load(ctx context.Context, hints *storage.SelectHints, matchers
 	}
 	key := fmt.Sprint(l.grid, u.pooled, matchers)
 	series, loaded := q.counts[key]
-	if !loaded || u.statistic != query.Count {
+	if !loaded || u.statistic != plan.Count {
 		if err := l.load(ctx); err != nil {
 			return nil, err
 		}
 		series = l.series
 	}
-	if u.statistic == query.Sum {
+	if u.statistic == plan.Sum {
 		q.counts[key] = l.counts
 	}
 	return &seriesSet{rest: series}, q.charge(u, series)

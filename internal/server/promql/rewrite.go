@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 )
 
 // statisticLabel tells the querier which figure of a summary to give as its sample.
@@ -110,13 +110,13 @@ func unwrapped(expr parser.Expr) parser.Expr {
 }
 
 // markedStatistic returns the figure that a rewritten selector asks for.
-func markedStatistic(selector *parser.VectorSelector) query.Statistic {
+func markedStatistic(selector *parser.VectorSelector) plan.Statistic {
 	for _, m := range slices.Backward(selector.LabelMatchers) {
 		if m.Name == statisticLabel {
-			return query.Statistics[m.Value]
+			return plan.Statistics[m.Value]
 		}
 	}
-	return query.Mean
+	return plan.Mean
 }
 
 func unmarked(matchers []*labels.Matcher) []*labels.Matcher {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 )
 
 // Prometheus takes 0 and -0 for equal, so an extreme that is zero is the first zero: by time within a series, and by id
@@ -59,7 +60,7 @@ func (l *loader) noteZero(id cellID, series int, summaries *point.FieldSummaries
 	if !l.reduced {
 		return
 	}
-	doubtful := math.Signbit(least.Float()) && (l.statistic == query.Min || l.answer.MayHoldNegativeZero())
+	doubtful := math.Signbit(least.Float()) && (l.statistic == plan.Min || l.answer.MayHoldNegativeZero())
 	// A window of pooled cells takes its zero from the lowest meter in any of them, so a cell with a sure sign counts too.
 	if doubtful || z.pooled {
 		if z.series == nil {
@@ -112,7 +113,7 @@ func byTime(a, b prom.FPoint) int { return cmp.Compare(a.T, b.T) }
 // stops once it has them all.
 func (l *loader) findZeros(ctx context.Context, place point.Selector, found func(series int, zero prom.FPoint)) (err error) {
 	wanted := l.zeros.series
-	if l.answer, err = l.reader.Readings(ctx, query.Query{Selector: l.narrowToZeros(place)}); err != nil {
+	if l.answer, err = l.reader.Run(ctx, plan.Plan{Scan: l.narrowToZeros(place)}); err != nil {
 		return err
 	}
 	defer l.answer.Close()

@@ -18,6 +18,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/labelling"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
+	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/labels"
 	"github.com/veltra-grid/wattshed/test/breadth"
@@ -256,12 +258,12 @@ func byMeter(answer *query.Answer, err error) (map[string][]map[string]float64, 
 
 // checkBills holds each meter's whole energy, and its breaks, against the truth.
 func (b *billing) checkBills() {
-	q := query.Query{Selector: point.Selector{From: point.AlignDown(b.customers[0].readings[0].time, int64(time.Second)), To: b.Now()}}
+	q := plan.Plan{Scan: point.Selector{From: point.AlignDown(b.customers[0].readings[0].time, int64(time.Second)), To: b.Now()}}
 	var bills, breaks map[string][]map[string]float64
 	b.run("billing", func(h *host) (err error) {
-		ask := query.EnergyQuery{Query: q, Field: billedField, Grouping: query.Grouping{ByMeter: true}}
-		if bills, err = byMeter(h.reader.Energy(context.Background(), ask)); err == nil {
-			breaks, err = byMeter(h.reader.Breaks(context.Background(), query.BreaksQuery{Query: q, Field: billedField}))
+		ask := querytest.EnergyQuery{Plan: q, Field: billedField, Group: plan.Group{ByMeter: true}}
+		if bills, err = byMeter(h.reader.Run(context.Background(), ask.Planned())); err == nil {
+			breaks, err = byMeter(h.reader.Run(context.Background(), q.Reduced(plan.Breaks{Field: billedField})))
 		}
 		return err
 	})

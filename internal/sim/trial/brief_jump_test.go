@@ -8,6 +8,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 )
 
 func TestTheHorizonIgnoresABriefJumpAsControlResumesLate(test *testing.T) {
@@ -41,7 +42,7 @@ func TestTheFeedGoesOnAfterARecoveryThatFollowsAMendedJump(test *testing.T) {
 		t.Sleep(2 * time.Minute)
 		t.insist(router, "following the feed", func() error {
 			given := false
-			answer, err := router.reader.Changes(context.Background(), query.Query{Selector: point.Selector{From: at, To: t.Now()}}, query.Feed{UpToFinal: true})
+			answer, err := router.reader.Run(context.Background(), plan.Plan{Scan: point.Selector{From: at, To: t.Now()}}.Reduced(plan.Changes{UpToFinal: true}))
 			if _, err = rowsOf(answer, err, func(rows *query.Rows, i int) { given = given || rows.Times[i] == at }); err == nil && !given {
 				test.Errorf("the feed up to %s skips the point of %s", clock(answer.To), clock(at))
 			}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
@@ -27,9 +27,9 @@ func TestABurstOfColdQueriesWaitsItsTurn(test *testing.T) {
 		t.restoreRetentions()
 		w.Sleep(t.settings.HotRetention + t.settings.FeedLag() + 3*t.settings.ColdBucket)
 
-		q := query.Query{Selector: point.Selector{Meters: t.meters[:1], From: old - int64(time.Hour), To: w.Now()}}
+		q := plan.Plan{Scan: point.Selector{Meters: t.meters[:1], From: old - int64(time.Hour), To: w.Now()}}
 		read := func(h *host) error {
-			answer, err := h.reader.Readings(context.Background(), q)
+			answer, err := h.reader.Run(context.Background(), q)
 			if err != nil {
 				return err
 			}

@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/role/router"
 )
 
@@ -145,7 +146,7 @@ func (b *busySite) keepAskingForMeters(starts []string) {
 		h, meter := pick(b.World, b.routerHosts...), pick(b.World, starts...)+"1000001"
 		h.spawn(func() {
 			selector := point.Selector{Meters: []string{meter}, From: b.Now() - int64(time.Minute), To: b.Now()}
-			answer, err := h.reader.Readings(context.Background(), query.Query{Selector: selector, Timeout: readTimeout})
+			answer, err := h.reader.Run(context.Background(), plan.Plan{Scan: selector, Terms: plan.Terms{Timeout: readTimeout}})
 			if err == nil {
 				defer answer.Close()
 			}

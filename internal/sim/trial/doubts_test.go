@@ -16,6 +16,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
 	"github.com/veltra-grid/wattshed/internal/role/edits"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 )
 
 // From firstClashingSeed on, two disks go back, and the points that they have forgotten get other values before the third returns.
@@ -68,7 +69,7 @@ func doubted(doubts []cluster.Doubt, id identity) bool {
 // doubts returns those of a read of everything.
 func (t *trial) doubts(router *host) (doubts []cluster.Doubt, err error) {
 	err = t.ask(router, func() error {
-		answer, err := router.reader.Readings(context.Background(), query.Query{Selector: everything(), Timeout: readTimeout})
+		answer, err := router.reader.Run(context.Background(), plan.Plan{Scan: everything(), Terms: plan.Terms{Timeout: readTimeout}})
 		if err == nil {
 			doubts = answer.Doubts()
 			answer.Close()
@@ -219,7 +220,7 @@ func TestTwoOldDisksLeaveAWriteUnverifiedUntilTheThirdHasBroughtItBack(test *tes
 
 // requireNotCertain fails the run if a read is complete and has no doubt.
 func (r *ruin) requireNotCertain(sel point.Selector) {
-	answer, err := r.writer.reader.Readings(context.Background(), query.Query{Selector: sel, Timeout: readTimeout})
+	answer, err := r.writer.reader.Run(context.Background(), plan.Plan{Scan: sel, Terms: plan.Terms{Timeout: readTimeout}})
 	if lost, err := rowsOf(answer, err, func(*query.Rows, int) {}); err == nil && len(lost)+len(answer.Doubts()) == 0 {
 		r.Fail(fmt.Errorf("lost: a read of %v has neither a loss nor a doubt", sel.Meters))
 	}

@@ -12,6 +12,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/role/importer"
 	"github.com/veltra-grid/wattshed/internal/role/labelling"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
+	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
 	"github.com/veltra-grid/wattshed/internal/role/router"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/storage/labels"
@@ -139,34 +141,34 @@ func (c *editedCluster) Read(asked editors.Question) (editors.Answer, error) {
 }
 
 func putQuestion(reader *query.Reader, asked editors.Question) (*query.Answer, error) {
-	ctx, q := context.Background(), query.Query{Selector: point.Selector{From: asked.From, To: asked.To}, Timeout: readTimeout}
+	ctx, q := context.Background(), plan.Plan{Scan: point.Selector{From: asked.From, To: asked.To}, Terms: plan.Terms{Timeout: readTimeout}}
 	if len(asked.Meters) < editedMeters {
 		q.Meters = asked.Meters
 	}
 	switch asked.Call {
 	case editors.ByMeter, editors.Totals:
-		return reader.Aggregate(ctx, q, query.Grouping{Step: asked.Step, ByMeter: asked.Call == editors.ByMeter})
+		return reader.Run(ctx, q.Grouped(plan.Group{Step: asked.Step, ByMeter: asked.Call == editors.ByMeter}, plan.Summary{}))
 	case editors.ByLabel:
-		return reader.Aggregate(ctx, q, query.Grouping{Step: asked.Step, By: []string{editors.Label}})
+		return reader.Run(ctx, q.Grouped(plan.Group{Step: asked.Step, By: []string{editors.Label}}, plan.Summary{}))
 	case editors.Energy:
 		if !reader.View().Formed() {
 			return nil, errors.New("the router does not know the field yet")
 		}
-		grouping := query.Grouping{Step: asked.Step, ByMeter: true}
-		return reader.Energy(ctx, query.EnergyQuery{Query: q, Grouping: grouping, Field: firstExtraField + asked.Field, Hold: asked.Step})
+		grouping := plan.Group{Step: asked.Step, ByMeter: true}
+		return reader.Run(ctx, querytest.EnergyQuery{Plan: q, Group: grouping, Field: firstExtraField + asked.Field, Hold: asked.Step}.Planned())
 	case editors.Latest:
-		return reader.Latest(ctx, q)
+		return reader.Run(ctx, q.Reduced(plan.Last{}))
 	case editors.Listing:
-		return reader.Meters(ctx, q)
+		return reader.Run(ctx, q.Reduced(plan.IDs{}))
 	}
-	return reader.Readings(ctx, q)
+	return reader.Run(ctx, q)
 }
 
 func (c *editedCluster) Follow(from int64) (editors.Answer, []editors.Notice, error) {
 	var notices []editors.Notice
 	whole, err := through(c, func(h *host) (editors.Answer, error) {
-		q := query.Query{Selector: point.Selector{From: from, To: math.MaxInt64}, Timeout: readTimeout}
-		answer, err := h.reader.Changes(context.Background(), q, query.Feed{UpToFinal: true})
+		q := plan.Plan{Scan: point.Selector{From: from, To: math.MaxInt64}, Terms: plan.Terms{Timeout: readTimeout}}
+		answer, err := h.reader.Run(context.Background(), q.Reduced(plan.Changes{UpToFinal: true}))
 		if err != nil {
 			return editors.Answer{}, err
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/importer"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
@@ -38,7 +39,7 @@ func TestARollbackThatUndoesAnImportIsDeclared(t *testing.T) {
 		p.Sleep(20 * time.Second)
 		p.await("reading", time.Minute, func() error {
 			return p.ask(router, func() error {
-				answer, err := router.reader.Readings(context.Background(), query.Query{Selector: point.Selector{Meters: []string{"a"}, From: at, To: at + 1}})
+				answer, err := router.reader.Run(context.Background(), plan.Plan{Scan: point.Selector{Meters: []string{"a"}, From: at, To: at + 1}})
 				lost, err := rowsOf(answer, err, func(*query.Rows, int) {})
 				p.require(err != nil || len(lost) > 0, "the read lacks the imported point, and passes for whole")
 				return err

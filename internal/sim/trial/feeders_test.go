@@ -15,7 +15,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/labelling"
-	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -97,14 +97,14 @@ func (g *grid) relabel() {
 
 // check holds an answer about energy against the points and the labels.
 func (g *grid) check() {
-	q := query.EnergyQuery{Field: g.Random.IntN(3), Hold: 2 * time.Second, Grouping: query.Grouping{Step: 5 * time.Second, By: []string{"feeder"}}}
+	q := querytest.EnergyQuery{Field: g.Random.IntN(3), Hold: 2 * time.Second, Group: plan.Group{Step: 5 * time.Second, By: []string{"feeder"}}}
 	q.From, q.To = point.AlignDown(g.Now()-g.Random.Int64N(int64(g.Elapsed())), int64(time.Second)), g.Now()
 	if g.Chance(0.5) {
-		q.Labels = []query.Label{{Name: "feeder", Value: "F1"}}
+		q.Tests = []plan.Test{plan.Is("feeder", "F1")}
 	}
 	querytest.Sort(g.points)
 	g.run("asking for energy", func(h *host) error {
-		answer, err := h.reader.Energy(context.Background(), q)
+		answer, err := h.reader.Run(context.Background(), q.Planned())
 		if err != nil {
 			return err
 		}
@@ -114,7 +114,7 @@ func (g *grid) check() {
 			ColdBelow: answer.To,
 			RowOf: func(meter string, t int64) (querytest.EnergyRow, bool) {
 				feeder := strings.Join(querytest.LabelsAt(g.rows, meter, t), "")
-				return querytest.EnergyRow{Key: feeder + "\x00", Time: point.AlignDown(t, int64(q.Step))}, q.Labels == nil || feeder == "F1"
+				return querytest.EnergyRow{Key: feeder + "\x00", Time: point.AlignDown(t, int64(q.Step))}, q.Tests == nil || feeder == "F1"
 			},
 		}
 		want.Add(g.points, q.Field)

@@ -11,6 +11,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
@@ -46,8 +47,8 @@ func (t *trial) keepFollowing() {
 
 // follow takes all that has become final. A wrong row fails the run.
 func (t *trial) follow(h *host, c *consumer) error {
-	q := query.Query{Selector: point.Selector{From: c.to, To: math.MaxInt64}, Timeout: readTimeout}
-	answer, err := h.reader.Changes(context.Background(), q, query.Feed{UpToFinal: true})
+	q := plan.Plan{Scan: point.Selector{From: c.to, To: math.MaxInt64}, Terms: plan.Terms{Timeout: readTimeout}}
+	answer, err := h.reader.Run(context.Background(), q.Reduced(plan.Changes{UpToFinal: true}))
 	if err != nil {
 		return err
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/importer"
-	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
@@ -66,8 +66,8 @@ func (all importedLoads) lines() (body []byte) {
 func (t *trial) readImported(via *host, want importedLoads) error {
 	var count, sum int64
 	err := t.ask(via, func() error {
-		q := query.Query{Selector: point.Selector{Keys: point.PrefixRange(importedPrefix), To: via.node.Agent.View().Clock.Time}, Timeout: readTimeout}
-		answer, err := via.reader.Aggregate(context.Background(), q, query.Grouping{})
+		q := plan.Plan{Scan: point.Selector{Keys: point.PrefixRange(importedPrefix), To: via.node.Agent.View().Clock.Time}, Terms: plan.Terms{Timeout: readTimeout}}
+		answer, err := via.reader.Run(context.Background(), q.Grouped(plan.Group{}, plan.Summary{}))
 		if err != nil {
 			return err
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/importer"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
@@ -80,7 +81,7 @@ func (t *trial) readKept(via *host, at int64, field int) (values int, declared b
 		values = 0
 		sel := point.Selector{Meters: []string{"kept"}, From: point.AlignDown(at, int64(time.Hour))}
 		sel.To = sel.From + int64(time.Hour)
-		answer, err := via.reader.Aggregate(context.Background(), query.Query{Selector: sel}, query.Grouping{Step: time.Hour})
+		answer, err := via.reader.Run(context.Background(), plan.Plan{Scan: sel}.Grouped(plan.Group{Step: time.Hour}, plan.Summary{}))
 		lost, err := rowsOf(answer, err, func(rows *query.Rows, i int) { values += int(rows.Fields[field].Counts[i]) })
 		declared = len(lost) > 0
 		return err
@@ -334,7 +335,7 @@ func TestTheFeedGivesReadingsThatComeWhileARecoveredControlsTimeLags(test *testi
 		t.Sleep(30 * time.Second)
 		t.insist(router, "following the feed", func() error {
 			given := false
-			answer, err := router.reader.Changes(context.Background(), query.Query{Selector: point.Selector{From: position, To: t.Now()}}, query.Feed{UpToFinal: true})
+			answer, err := router.reader.Run(context.Background(), plan.Plan{Scan: point.Selector{From: position, To: t.Now()}}.Reduced(plan.Changes{UpToFinal: true}))
 			if _, err = rowsOf(answer, err, func(rows *query.Rows, i int) { given = given || rows.Times[i] == late }); err == nil && !given {
 				test.Error("the feed skips the late point")
 			}
@@ -396,7 +397,7 @@ func TestColdPointsOfALostSchemeAreDeclaredAndCountOnceAfterAnImport(test *testi
 			found := false
 			sel := point.Selector{Meters: []string{"kept"}, From: point.AlignDown(at, int64(time.Second))}
 			sel.To = sel.From + int64(time.Second)
-			answer, err := router.reader.Readings(context.Background(), query.Query{Selector: sel})
+			answer, err := router.reader.Run(context.Background(), plan.Plan{Scan: sel})
 			lost, err := rowsOf(answer, err, func(*query.Rows, int) { found = true })
 			if err == nil && !found && len(lost) == 0 {
 				test.Error("the answer is short, and passes for whole")
@@ -406,7 +407,7 @@ func TestColdPointsOfALostSchemeAreDeclaredAndCountOnceAfterAnImport(test *testi
 		count := func() (rows int) {
 			t.insist(router, "reading all meters", func() error {
 				rows = 0
-				answer, err := router.reader.Aggregate(context.Background(), query.Query{Selector: point.Selector{From: point.AlignDown(at, int64(time.Second)), To: t.Now()}}, query.Grouping{Step: time.Hour})
+				answer, err := router.reader.Run(context.Background(), plan.Plan{Scan: point.Selector{From: point.AlignDown(at, int64(time.Second)), To: t.Now()}}.Grouped(plan.Group{Step: time.Hour}, plan.Summary{}))
 				_, err = rowsOf(answer, err, func(r *query.Rows, i int) { rows += int(r.Counts[i]) })
 				return err
 			})

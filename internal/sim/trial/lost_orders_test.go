@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 )
 
 // recoverControlFromBefore keeps the first of three members down while something happens, and then recovers control from it alone.
@@ -119,7 +120,7 @@ type tiers struct{ hot, cold, doubled int }
 
 func tiersOf(via *host) (found tiers, err error) {
 	seen := map[identity]bool{}
-	answer, err := via.reader.Readings(context.Background(), query.Query{Selector: everything()})
+	answer, err := via.reader.Run(context.Background(), plan.Plan{Scan: everything()})
 	_, err = rowsOf(answer, err, func(rows *query.Rows, i int) {
 		id := identity{string(rows.Meter), rows.Times[i]}
 		switch {

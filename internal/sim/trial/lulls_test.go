@@ -11,7 +11,7 @@ import (
 	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
@@ -48,7 +48,7 @@ func TestADeadGroupHoldsUpTheFeedOfFormerMetersOnlyIfItMayHaveNews(t *testing.T)
 			f.Sleep(2 * f.settings.LateWindow)
 			if f.ask(router, func() error {
 				sel := point.Selector{Meters: meters, From: c.at.From.UnixNano(), To: math.MaxInt64}
-				_, err := router.reader.Changes(context.Background(), query.Query{Selector: sel, Timeout: time.Second}, query.Feed{UpToFinal: true})
+				_, err := router.reader.Run(context.Background(), plan.Plan{Scan: sel, Terms: plan.Terms{Timeout: time.Second}}.Reduced(plan.Changes{UpToFinal: true}))
 				return err
 			}) == nil {
 				f.Fail(errors.New("the feed passes an edit of which only the dead group can tell"))

@@ -14,6 +14,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
@@ -29,7 +30,7 @@ type orderLedger struct {
 func (l *orderLedger) hasPoint(via *host, meter string) (found, declared bool) {
 	l.insist(via, "reading", func() error {
 		found = false
-		answer, err := via.reader.Readings(context.Background(), query.Query{Selector: point.Selector{Meters: []string{meter}, To: l.Now()}})
+		answer, err := via.reader.Run(context.Background(), plan.Plan{Scan: point.Selector{Meters: []string{meter}, To: l.Now()}})
 		lost, err := rowsOf(answer, err, func(*query.Rows, int) { found = true })
 		declared = len(lost) > 0
 		return err

@@ -13,6 +13,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/sim"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
@@ -138,7 +139,7 @@ func valuesOf(rows *query.Rows, i int) (values [3]float64) {
 // survey reads every point. It fails the run if one is doubled or invented, or lacks something outside the spans that are called lost.
 func (p *poster) survey(h *host) (found readings, err error) {
 	found = readings{}
-	answer, err := h.reader.Readings(context.Background(), query.Query{Selector: everything()})
+	answer, err := h.reader.Run(context.Background(), plan.Plan{Scan: everything()})
 	lost, err := rowsOf(answer, err, func(rows *query.Rows, i int) {
 		_, doubled := found[rows.Times[i]]
 		values := valuesOf(rows, i)
@@ -164,7 +165,7 @@ func (p *poster) holds() {
 			return err
 		}
 		count, sums = 0, [3]float64{}
-		answer, err := h.reader.Aggregate(context.Background(), query.Query{Selector: everything()}, query.Grouping{Step: time.Hour})
+		answer, err := h.reader.Run(context.Background(), plan.Plan{Scan: everything()}.Grouped(plan.Group{Step: time.Hour}, plan.Summary{}))
 		_, err = rowsOf(answer, err, func(rows *query.Rows, i int) {
 			count += rows.Counts[i]
 			for field := range sums {
@@ -186,8 +187,8 @@ func (p *poster) holds() {
 func (p *poster) feeds() {
 	p.Sleep(2 * posterWindow)
 	p.run("following the feed", func(h *host) error {
-		found, q := readings{}, query.Query{Selector: point.Selector{From: p.stamp(10 * time.Minute), To: p.stamp(0)}}
-		answer, err := h.reader.Changes(context.Background(), q, query.Feed{UpToFinal: true})
+		found, q := readings{}, plan.Plan{Scan: point.Selector{From: p.stamp(10 * time.Minute), To: p.stamp(0)}}
+		answer, err := h.reader.Run(context.Background(), q.Reduced(plan.Changes{UpToFinal: true}))
 		_, err = rowsOf(answer, err, func(rows *query.Rows, i int) {
 			_, doubled := found[rows.Times[i]]
 			p.require(!doubled, "the feed doubles the point of %s", clock(rows.Times[i]))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
@@ -42,7 +43,7 @@ func TestAMemberThatRanOnOutOfSyncDoesNotVouchForOldDisks(test *testing.T) {
 		for _, l := range lines {
 			_ = r.ask(r.writer, func() error { // A refusal is no wrong answer.
 				selector := point.Selector{Meters: []string{l.meter}, From: l.time, To: l.time + 1}
-				answer, err := r.writer.reader.Readings(context.Background(), query.Query{Selector: selector, Timeout: readTimeout})
+				answer, err := r.writer.reader.Run(context.Background(), plan.Plan{Scan: selector, Terms: plan.Terms{Timeout: readTimeout}})
 				found := false
 				if lost, err := rowsOf(answer, err, func(*query.Rows, int) { found = true }); err == nil && !found && len(lost)+len(answer.Doubts()) == 0 {
 					silent++

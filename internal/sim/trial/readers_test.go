@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
@@ -58,15 +59,15 @@ func within(keys point.KeyRange, meter string) bool {
 // read asks for readings, or for each meter's sums by bucket. A wrong answer fails the run, and the error
 // returned is that of an answer that could not be had.
 func (t *trial) read(h *host, sel point.Selector, summed bool) (err error) {
-	tally, q := t.ledger.newTally(t), query.Query{Selector: sel, Timeout: readTimeout}
+	tally, q := t.ledger.newTally(t), plan.Plan{Scan: sel, Terms: plan.Terms{Timeout: readTimeout}}
 	tally.began = min(tally.began, t.disaster.owedBefore())
 	tally.optional = ^uint64(0) << t.fields // No client has sent these yet.
 	expired := t.observeCatalogs()
 	var answer *query.Answer
 	if summed {
-		answer, err = h.reader.Aggregate(context.Background(), q, query.Grouping{Step: t.settings.ColdBucket, ByMeter: true})
+		answer, err = h.reader.Run(context.Background(), q.Grouped(plan.Group{Step: t.settings.ColdBucket, ByMeter: true}, plan.Summary{}))
 	} else {
-		answer, err = h.reader.Readings(context.Background(), q)
+		answer, err = h.reader.Run(context.Background(), q)
 	}
 	if err == nil {
 		defer answer.Close()

@@ -9,6 +9,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
@@ -24,7 +25,7 @@ func TestTheFeedTellsOfLatePointsThatARebuiltGroupGotBackCold(t *testing.T) {
 		}, func() {})
 		p.run("following the feed", func(h *host) error {
 			given := false
-			answer, err := h.reader.Changes(context.Background(), query.Query{Selector: point.Selector{From: position, To: p.stamp(0)}}, query.Feed{UpToFinal: true})
+			answer, err := h.reader.Run(context.Background(), plan.Plan{Scan: point.Selector{From: position, To: p.stamp(0)}}.Reduced(plan.Changes{UpToFinal: true}))
 			if _, err = rowsOf(answer, err, func(rows *query.Rows, i int) { given = given || rows.Times[i] == late }); err != nil {
 				return err
 			}
@@ -48,7 +49,7 @@ func TestARebuiltGroupVouchesForNoColdTimeUntilItHasSearchedTheBucket(t *testing
 		p.live(10)
 		p.run("reading time that an import may have filled", func(h *host) error {
 			p.require(len(h.node.Agent.View().Lost(everything())) > 0, "no loss is declared")
-			answer, err := h.reader.Readings(context.Background(), query.Query{Selector: point.Selector{From: p.stamp(48 * time.Hour), To: p.stamp(24 * time.Hour)}})
+			answer, err := h.reader.Run(context.Background(), plan.Plan{Scan: point.Selector{From: p.stamp(48 * time.Hour), To: p.stamp(24 * time.Hour)}})
 			lost, err := rowsOf(answer, err, func(*query.Rows, int) {})
 			p.require(err != nil || len(lost) > 0, "the answer is complete")
 			return nil

@@ -13,6 +13,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/importer"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
@@ -97,7 +98,7 @@ func (t *trial) copyDisks() (putBack func(lost ...*host)) {
 // readsAreFlagged reports whether a read of the meter "kept" has a doubt.
 func (t *trial) readsAreFlagged(via *host, at int64) (flagged bool) {
 	t.insist(via, "reading", func() error {
-		answer, err := via.reader.Readings(context.Background(), query.Query{Selector: point.Selector{Meters: []string{"kept"}, From: at, To: at + 1}})
+		answer, err := via.reader.Run(context.Background(), plan.Plan{Scan: point.Selector{Meters: []string{"kept"}, From: at, To: at + 1}})
 		if _, err = rowsOf(answer, err, func(*query.Rows, int) {}); err == nil {
 			flagged = len(answer.Doubts()) > 0
 		}
@@ -202,7 +203,7 @@ func TestALostDeleteErasesNoLaterValue(test *testing.T) {
 			values := 0
 			t.insist(router, "reading", func() error {
 				values = 0
-				answer, err := router.reader.Readings(context.Background(), query.Query{Selector: point.Selector{Meters: []string{"kept"}, To: t.Now()}})
+				answer, err := router.reader.Run(context.Background(), plan.Plan{Scan: point.Selector{Meters: []string{"kept"}, To: t.Now()}})
 				_, err = rowsOf(answer, err, func(*query.Rows, int) { values++ })
 				return err
 			})
@@ -252,7 +253,7 @@ func TestSalvageCarriesOutAReplaceOnlyIfItWasTaken(test *testing.T) {
 			t.Sleep(time.Minute)
 			t.insist(router, "reading", func() error {
 				var loads []float64
-				answer, err := router.reader.Readings(context.Background(), query.Query{Selector: point.Selector{Meters: []string{"kept"}, From: at, To: at + 1}})
+				answer, err := router.reader.Run(context.Background(), plan.Plan{Scan: point.Selector{Meters: []string{"kept"}, From: at, To: at + 1}})
 				_, err = rowsOf(answer, err, func(rows *query.Rows, i int) { loads = append(loads, rows.Values[loadField][i].Float()) })
 				if err == nil && (len(loads) != 1 || c.drops != (loads[0] == 1)) {
 					test.Errorf("%+v: the loads are %v", c, loads)

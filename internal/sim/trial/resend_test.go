@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/sim"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
@@ -65,7 +66,7 @@ func (t *trial) auditRestored(target *site) error {
 		}
 	}
 	return t.ask(router, func() error {
-		answer, err := router.reader.Readings(context.Background(), query.Query{Selector: point.Selector{From: t.ago(t.settings.HotRetention), To: t.Now()}})
+		answer, err := router.reader.Run(context.Background(), plan.Plan{Scan: point.Selector{From: t.ago(t.settings.HotRetention), To: t.Now()}})
 		_, err = rowsOf(answer, err, func(rows *query.Rows, i int) {
 			if id := (identity{string(rows.Meter), rows.Times[i]}); rows.Raw() && id.time >= t.ago(t.settings.HotRetention) && !held[id] {
 				t.Fail(fmt.Errorf("misplaced: %v is restored under no partition of the timeline", id))

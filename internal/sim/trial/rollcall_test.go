@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
-	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/role/store/rollcall"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/sim"
@@ -77,7 +77,7 @@ func (t *trial) twoSides() (near, far []*host, mend func()) {
 func (t *trial) doubtsOf(via *host) ([]cluster.Doubt, error) {
 	sel := everything()
 	sel.To = sim.Epoch.Add(calmStart).UnixNano()
-	answer, err := via.reader.Readings(context.Background(), query.Query{Selector: sel, Timeout: readTimeout})
+	answer, err := via.reader.Run(context.Background(), plan.Plan{Scan: sel, Terms: plan.Terms{Timeout: readTimeout}})
 	if err != nil {
 		return nil, err
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
@@ -206,7 +207,7 @@ func (r *ruin) excused() bool { return r.blind && !r.suspects }
 // survey reads everything. A point that is missing fails the run unless its span is declared or doubted, or the cluster is excused.
 func (r *ruin) survey() (missing []*entry, lost []cluster.LostSpan, err error) {
 	tally, blind := r.ledger.newTally(r), r.excused()
-	answer, err := r.writer.reader.Readings(context.Background(), query.Query{Selector: everything(), Timeout: readTimeout})
+	answer, err := r.writer.reader.Run(context.Background(), plan.Plan{Scan: everything(), Terms: plan.Terms{Timeout: readTimeout}})
 	if err != nil {
 		return nil, nil, err
 	}

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/test/editors"
 )
 
@@ -92,8 +92,8 @@ func checkSavedEdits(archive string, h *host) error {
 	if edits, err := h.node.Edits.List(); err != nil || len(edits) != 3 {
 		return errors.Join(err, fmt.Errorf("the edits on record are %+v", edits))
 	}
-	all := query.Query{Selector: point.Selector{From: savedTime(0), To: savedTime(savedSeconds)}}
-	answer, err := h.reader.Aggregate(context.Background(), all, query.Grouping{By: []string{editors.Label}})
+	all := plan.Plan{Scan: point.Selector{From: savedTime(0), To: savedTime(savedSeconds)}}
+	answer, err := h.reader.Run(context.Background(), all.Grouped(plan.Group{By: []string{editors.Label}}, plan.Summary{}))
 	if err != nil {
 		return err
 	}

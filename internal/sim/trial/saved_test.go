@@ -26,6 +26,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
@@ -314,15 +315,15 @@ func checkSavedPoints(h *host) error {
 			}
 		}
 	}
-	all := query.Query{Selector: point.Selector{From: savedFrom.UnixNano(), To: savedFrom.Add(savedSeconds * time.Second).UnixNano()}}
-	readings, err := h.reader.Readings(context.Background(), all)
+	all := plan.Plan{Scan: point.Selector{From: savedFrom.UnixNano(), To: savedFrom.Add(savedSeconds * time.Second).UnixNano()}}
+	readings, err := h.reader.Run(context.Background(), all)
 	if err == nil {
 		err = compareCells(readings, points)
 	}
 	if err != nil {
 		return err
 	}
-	summaries, err := h.reader.Aggregate(context.Background(), all, query.Grouping{Step: savedBucket, ByMeter: true})
+	summaries, err := h.reader.Run(context.Background(), all.Grouped(plan.Group{Step: savedBucket, ByMeter: true}, plan.Summary{}))
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 )
 
 // amount is a number of points and the sum of their loads.
@@ -38,7 +39,7 @@ func (t *trial) scope(sel point.Selector, answer *query.Answer, before expiries)
 // the points that were known to be stored, and at most those that may be.
 func (t *trial) readTotals(h *host, sel point.Selector, step time.Duration) {
 	began, expired := min(t.Elapsed(), t.disaster.owedBefore()), t.observeCatalogs()
-	answer, err := h.reader.Aggregate(context.Background(), query.Query{Selector: sel, Timeout: readTimeout}, query.Grouping{Step: step})
+	answer, err := h.reader.Run(context.Background(), plan.Plan{Scan: sel, Terms: plan.Terms{Timeout: readTimeout}}.Grouped(plan.Group{Step: step}, plan.Summary{}))
 	if err != nil {
 		return
 	}
@@ -82,7 +83,7 @@ func (t *trial) readTotals(h *host, sel point.Selector, step time.Duration) {
 func (t *trial) readLatest(h *host, sel point.Selector) {
 	tally, expired := t.ledger.newTally(t), t.observeCatalogs()
 	tally.began = min(tally.began, t.disaster.owedBefore())
-	answer, err := h.reader.Latest(context.Background(), query.Query{Selector: sel, Timeout: readTimeout})
+	answer, err := h.reader.Run(context.Background(), plan.Plan{Scan: sel, Terms: plan.Terms{Timeout: readTimeout}}.Reduced(plan.Last{}))
 	if err != nil {
 		return
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
@@ -197,7 +198,7 @@ func (s *saver) readUntil(meter string, from, to int64) (stamps []int64, lost []
 }
 
 func readStamps(h *host, sel point.Selector) (stamps []int64, lost []cluster.LostSpan, _ error) {
-	answer, err := h.reader.Readings(context.Background(), query.Query{Selector: sel})
+	answer, err := h.reader.Run(context.Background(), plan.Plan{Scan: sel})
 	if err != nil {
 		return nil, nil, err
 	}

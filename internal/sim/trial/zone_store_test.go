@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
-	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 )
 
 // The store that is cut off with the router still answers probes for a while, and says that pages are pending.
@@ -23,7 +23,7 @@ func TestAStoreInItsOwnZoneDoesNotMakeACutOffRouterReady(test *testing.T) {
 			began, past := t.Elapsed(), everything()
 			past.To = t.Now()
 			router.spawn(func() {
-				if answer, err := router.reader.Readings(context.Background(), query.Query{Selector: past, Timeout: readTimeout}); err == nil {
+				if answer, err := router.reader.Run(context.Background(), plan.Plan{Scan: past, Terms: plan.Terms{Timeout: readTimeout}}); err == nil {
 					answer.Close()
 				}
 			})

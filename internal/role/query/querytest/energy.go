@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 	"github.com/veltra-grid/wattshed/internal/storage/energy"
 )
 
@@ -256,4 +257,18 @@ func (o *EnergyOracle) CheckBreaks(a *query.Answer) error {
 		return fmt.Errorf("the %d breaks are %.400s, and should be the %d of %.400s", len(got), fmt.Sprint(got), len(o.Breaks), fmt.Sprint(o.Breaks))
 	}
 	return err
+}
+
+// EnergyQuery is a plan of energy whose parts a test can change one by one.
+type EnergyQuery struct {
+	plan.Plan
+	plan.Group
+	Field   int
+	Hold    time.Duration
+	PerHour bool
+}
+
+// Planned returns the plan.
+func (q EnergyQuery) Planned() plan.Plan {
+	return q.Grouped(q.Group, plan.Energy{Field: q.Field, Hold: q.Hold, PerHour: q.PerHour})
 }

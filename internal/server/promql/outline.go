@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/plan"
 )
 
 // need is what an expression takes from a selector's points.
@@ -23,7 +23,7 @@ type use struct {
 	selector *parser.VectorSelector
 	need     need
 	// statistic is the figure that stands for a summary.
-	statistic query.Statistic
+	statistic plan.Statistic
 	// divided is set if each window is one cell, whose sum is to be divided by its count.
 	divided bool
 	// spoiler is the operation that a bucket's mean would make false, or nil if means can stand in for points.
@@ -39,8 +39,8 @@ type use struct {
 	roomOfSeries int64
 }
 
-// plan holds what can be told of a query before it reads anything.
-type plan struct {
+// outline holds what can be told of a query before it reads anything.
+type outline struct {
 	// uses is keyed by a selector's first matcher, which is all that the engine shows of the selector.
 	uses map[*labels.Matcher]*use
 	cost staticCost
@@ -80,9 +80,9 @@ func (s scope) spoiltBy(node parser.Node) scope {
 	return s
 }
 
-// newPlan may change the statement to suit the series that the engine will get.
-func newPlan(statement *parser.EvalStmt, spoiler parser.Node) *plan {
-	p := &plan{uses: map[*labels.Matcher]*use{}, cost: staticCost{labelBytes: longestLabel(statement.Expr)}}
+// newOutline may change the statement to suit the series that the engine will get.
+func newOutline(statement *parser.EvalStmt, spoiler parser.Node) *outline {
+	p := &outline{uses: map[*labels.Matcher]*use{}, cost: staticCost{labelBytes: longestLabel(statement.Expr)}}
 	p.visit(statement.Expr, scope{span: statement.End.UnixMilli() - statement.Start.UnixMilli(), step: statement.Interval.Milliseconds(), spoiler: spoiler})
 	for _, node := range p.folded {
 		if node.Op == parser.COUNT {
@@ -92,7 +92,7 @@ func newPlan(statement *parser.EvalStmt, spoiler parser.Node) *plan {
 	return p
 }
 
-func (p *plan) visit(expr parser.Expr, s scope) {
+func (p *outline) visit(expr parser.Expr, s scope) {
 	pool, stamped := s.pool, s.stamped
 	s.pool, s.stamped = 0, false
 	p.cost.spend(s.steps() * stepWork)
@@ -116,14 +116,14 @@ func (p *plan) visit(expr parser.Expr, s scope) {
 	}
 }
 
-func (p *plan) note(selector *parser.VectorSelector, s scope, u use) {
+func (p *outline) note(selector *parser.VectorSelector, s scope, u use) {
 	u.selector, u.spoiler, u.inSubquery = selector, s.spoiler, s.inSubquery
 	u.steps, u.workOfSeries = s.steps(), s.workOfSeries+s.steps()*stepWork
 	u.roomOfSeries = min(u.steps, roomySteps) + s.offspring
 	p.uses[selector.LabelMatchers[0]] = &u
 }
 
-func (p *plan) visitAggregate(node *parser.AggregateExpr, s scope) {
+func (p *outline) visitAggregate(node *parser.AggregateExpr, s scope) {
 	if node.Param != nil {
 		p.visit(node.Param, s.spoiltBy(node))
 	}
@@ -146,7 +146,7 @@ func (p *plan) visitAggregate(node *parser.AggregateExpr, s scope) {
 }
 
 // visitBinary lets means through an operation whose result is then the mean of the true results.
-func (p *plan) visitBinary(node *parser.BinaryExpr, s scope) {
+func (p *outline) visitBinary(node *parser.BinaryExpr, s scope) {
 	if node.VectorMatching != nil && len(node.VectorMatching.Include) > 0 {
 		s = s.breeding()
 	}
@@ -199,7 +199,7 @@ var keepsMeans = map[string]bool{
 // These functions look only at whether there is a sample.
 var ignoresValues = map[string]bool{"absent": true, "absent_over_time": true, "present_over_time": true, "count_over_time": true}
 
-func (p *plan) visitCall(node *parser.Call, s scope, pool parser.ItemType) {
+func (p *outline) visitCall(node *parser.Call, s scope, pool parser.ItemType) {
 	// Joining each meter's sum with its count is most of what a mean costs the engine. Where a window is one cell, the loader divides.
 	if sum, window := sumOfMean(node); sum != nil && !s.inSubquery && s.step%max(1, window.Range.Milliseconds()) == 0 {
 		node.Func, node.Args = sum.Func, sum.Args
@@ -231,7 +231,7 @@ func (p *plan) visitCall(node *parser.Call, s scope, pool parser.ItemType) {
 var pools = map[string]parser.ItemType{"min_over_time": parser.MIN, "max_over_time": parser.MAX, "sum_over_time": parser.SUM}
 
 // visitWindow visits a range selector or a subquery that is given to the function, if it has a name.
-func (p *plan) visitWindow(expr parser.Expr, s scope, function string, pool parser.ItemType) {
+func (p *outline) visitWindow(expr parser.Expr, s scope, function string, pool parser.ItemType) {
 	switch node := expr.(type) {
 	case *parser.SubqueryExpr:
 		inner := s
@@ -251,7 +251,7 @@ func (p *plan) visitWindow(expr parser.Expr, s scope, function string, pool pars
 		case function == "last_over_time":
 			u.need = needLast
 		case ignoresValues[function]:
-			u.need, u.statistic = needFigures, query.Count
+			u.need, u.statistic = needFigures, plan.Count
 		case pools[function] != 0:
 			u.need, u.statistic, u.pooled = needFigures, markedStatistic(selector), pools[function] == pool
 		}

@@ -1,0 +1,59 @@
+package plan
+
+import "slices"
+
+// Filter chooses among the scanned meters. The stores apply it, before they reduce anything.
+type Filter struct {
+	// Tests must all hold.
+	Tests []Test
+	// Throughout keeps all the rows of a meter that passes the Tests at any time of the range. Otherwise each row is tested by
+	// the labels of its own time, except that Last, IDs, Census and Voltage take those at the end of the range.
+	Throughout bool
+	// NoMeters gives an empty answer for the range. A Scan cannot say that, since with no Meters it selects by Keys.
+	NoMeters bool
+}
+
+// ID stands for the meter's id where a label is named.
+const ID = ""
+
+// A Test looks at one text of a meter. A label that the meter lacks is empty.
+type Test struct {
+	Label string
+	Form  Form
+	Texts []string
+	// Not turns the outcome round.
+	Not bool
+}
+
+// Form says how a Test reads its Texts.
+type Form uint8
+
+// The forms. All but OneOf have a single text.
+const (
+	OneOf     Form = iota
+	Substring      // the text lies anywhere within
+	Pattern        // the RE2 pattern matches the whole
+	Forms
+)
+
+// Is tests whether a label has one of some values.
+func Is(label string, values ...string) Test { return Test{Label: label, Texts: values} }
+
+// Contains tests whether the id has a text in it.
+func Contains(text string) Test { return Test{Label: ID, Form: Substring, Texts: []string{text}} }
+
+// Matches tests whether a pattern matches the whole of a label.
+func Matches(label, pattern string) Test {
+	return Test{Label: label, Form: Pattern, Texts: []string{pattern}}
+}
+
+// Where returns the plan with further tests. It can only have fewer rows, or rows of fewer points.
+func (p Plan) Where(tests ...Test) Plan {
+	p.Tests = slices.Concat(p.Tests, tests)
+	return p
+}
+
+// TestsLabels reports whether any test needs the labels.
+func (f Filter) TestsLabels() bool {
+	return slices.ContainsFunc(f.Tests, func(t Test) bool { return t.Label != ID })
+}
