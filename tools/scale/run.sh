@@ -33,6 +33,7 @@ faults=()     # each is "SECONDS_INTO_THE_LOAD ACTION WHOM": a fault_ function, 
 cut=()        # the seconds between which zone c is to be cut off. That is left to the network, or to rehearse.sh
 reserve=0     # --reserve-memory of each store
 pause=5       # seconds from that threshold to the start of the load
+sampled=0     # 1 records where each host's time goes, which needs Python and a host for each node
 patience=300  # seconds that the cluster has to form
 # shellcheck source=/dev/null
 source "$1"
@@ -110,11 +111,18 @@ inflict() {
   done
 }
 
+# sample records the host's counters, for timetable.py.
+sample() {
+  "$(dirname "$0")/sample.py" "$dir/$name.pid" "$(http_url "$line")" 2>/dev/null >"$logs/$name.samples" &
+  echo $! >"$dir/$name.sample.pid"
+}
+
 start_node() {
   local line=$1 name=$2 roles=$3 zones=(a b c)
   local zone=${zones[line % 3]}
   ((line < first_router - latecomers || line >= first_router)) && launch
   inflict >>"$logs/$name.faults" 2>&1 &
+  ((!sampled)) || sample
 }
 
 start_cold_store() {

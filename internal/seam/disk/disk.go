@@ -10,6 +10,9 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/seam/timing"
 )
 
 // FS is a tree of files. Paths are relative to the node's folder and use slashes. Creating, renaming and
@@ -163,9 +166,13 @@ func freeBytes(stat *syscall.Statfs_t) int64 {
 
 type osFile struct{ *os.File }
 
+// Syncs has the durations of this process's syncs of real files.
+var Syncs timing.Histogram
+
 // Sync retries after a signal, as the os package's calls do, since the runtime sends signals to its
 // own threads.
 func (f osFile) Sync() error {
+	defer func(began time.Time) { Syncs.Add(time.Since(began)) }(time.Now())
 	for {
 		if err := syscall.Fdatasync(int(f.Fd())); !errors.Is(err, syscall.EINTR) {
 			return err

@@ -22,6 +22,7 @@ type Endpoint struct {
 	cluster    atomic.Uint64
 	called     atomic.Uint64
 	checkOrder func(*Request, string) error
+	times      [1 << 8]*CallTimes
 
 	mu       sync.Mutex
 	lastCall uint64
@@ -42,6 +43,9 @@ func NewEndpoint(rt sched.Runtime, net Network) *Endpoint {
 	// Call numbers start at random, so that a late answer to this node's previous process matches no
 	// call of this one.
 	e := &Endpoint{rt: rt, net: net, beat: NewBeat(rt), lastCall: rt.Rand(), pending: map[uint64]*call{}}
+	for kind := range TimedKinds {
+		e.times[kind] = new(CallTimes)
+	}
 	net.Attach((*receiver)(e))
 	return e
 }
@@ -126,6 +130,9 @@ type Review func(waited time.Duration) time.Duration
 // CallWhile is Call with a review, which may be nil. A call that is withdrawn fails as Unavailable, like one that times out.
 func (e *Endpoint) CallWhile(addr string, kind Kind, timeout time.Duration, review Review, body ...[]byte) ([]byte, error) {
 	c := &call{peer: addr, kind: kind, answered: e.rt.NewSignal()}
+	if times := e.times[kind]; times != nil {
+		defer func(began time.Duration) { times.Asked.Add(e.rt.Elapsed() - began) }(e.rt.Elapsed())
+	}
 	e.mu.Lock()
 	e.lastCall++
 	id := e.lastCall
@@ -198,6 +205,9 @@ func (r *receiver) Receive(from string, header Header, body []byte) {
 	switch {
 	case header.Role != Answer:
 		request := &Request{From: from, Body: body, endpoint: e, header: header}
+		if e.times[header.Kind] != nil {
+			request.arrived = e.rt.Elapsed()
+		}
 		if err := e.refusal(header); err != nil {
 			request.Reply(nil, err)
 		} else if handler := e.handlers[header.Kind].Load(); handler != nil {
@@ -242,6 +252,7 @@ type Request struct {
 
 	endpoint *Endpoint
 	header   Header
+	arrived  time.Duration // only for one of the TimedKinds
 }
 
 // Kind returns what the request is.
@@ -255,6 +266,9 @@ func (r *Request) Sender() *Sender { return r.header.Sender }
 func (r *Request) Reply(body []byte, err error) {
 	if r.header.Role != Question {
 		return
+	}
+	if times := r.endpoint.times[r.header.Kind]; times != nil {
+		times.Answered.Add(r.endpoint.rt.Elapsed() - r.arrived)
 	}
 	header := Header{Kind: r.header.Kind, Role: Answer, Code: CodeOf(err), Call: r.header.Call}
 	if e, ok := errors.AsType[*Error](err); ok && e.Code == NotLeader {

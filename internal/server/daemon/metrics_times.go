@@ -1,0 +1,27 @@
+package daemon
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/timing"
+)
+
+// durations leaves out a histogram that is empty, since each role makes only some of the calls.
+func (m metrics) durations(name, help string, h *timing.Histogram, labels prometheus.Labels) {
+	if count, total, within := h.Read(); count > 0 {
+		described := prometheus.NewDesc("wattshed_"+name+"_duration_seconds", help, nil, labels)
+		m <- prometheus.MustNewConstHistogram(described, count, total.Seconds(), within)
+	}
+}
+
+// timeMetrics shows where a request waits: in a call, in the node that answers it, or for that node's disk.
+func timeMetrics(m metrics, endpoint *rpc.Endpoint) {
+	m.durations("sync", "Time that a sync of a file takes.", &disk.Syncs, nil)
+	for kind, name := range rpc.TimedKinds {
+		times, labels := endpoint.Times(kind), prometheus.Labels{"call": name}
+		m.durations("call", "Time from this node's call to another's answer.", &times.Asked, labels)
+		m.durations("answer", "Time from another node's call to this one's answer.", &times.Answered, labels)
+	}
+}
