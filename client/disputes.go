@@ -14,7 +14,8 @@ type Dispute struct {
 	Time  time.Time `json:"time"`
 	// Stored has the value of each field, as far as a hot point has shown it. It is nil if the time was cold when the dispute arose.
 	Stored map[string]float64 `json:"stored,omitempty"`
-	Other  map[string]float64 `json:"other"`
+	// Other is empty after a restore from the cold store, which keeps only which points are disputed.
+	Other map[string]float64 `json:"other"`
 }
 
 // Disputes returns the first 10,000 open disputes of some meters, or of all if none is given, and how many there are.

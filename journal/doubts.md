@@ -46,6 +46,17 @@ So a tail that leaves something over is salvaged a second time, from its checkpo
 
 **Cost.** A power cut during a write can now leave a dispute for an operator, if the retry had another value or the store stayed away until that time was cold. A clash with a committed entry used to make reads incomplete, and now only gives them a doubt.
 
+## Doubts in a restore
+
+A restore dropped `unverified`, and a restore from the cold store dropped disputes too. Both then called their answers certain.
+
+| Option | Outcome |
+|---|---|
+| The restored group inherits the doubt | Nothing could end it: the node that is away is no part of the new cluster |
+| Unverified time becomes a loss that is not proven | Taken. `accept-loss` ends it, and pruning keeps the last backup from before it. It covers a backup made while orders or another side are in doubt, too |
+| Manifests in the cold store have the disputes' values | Not built. A purge would have to cover manifests, which are put with no intent, so a late one could bring an erased value back |
+| They name only the disputed points | Taken. The other value is lost with the disks, like all else that had not reached the bucket, and the listing says so |
+
 ## Which losses are proven?
 
 The first rule was that a loss which names an entry is proven. But a drill's manifest names one too. So a loss is proven only by a router's acknowledgment, or by a copy that knows the entry to be committed.

@@ -92,7 +92,8 @@ func describeBackup(out io.Writer, b *backup.Run) {
 	}
 	fmt.Fprintf(out, "The backup is whole. It holds all that was acknowledged before %s%s%s", instant(b.Began), butFor(lacks), labels)
 	if unverified {
-		fmt.Fprintln(out, "That is unverified: some groups have restarted without a store, which may have more. A restored cluster will not say so. Back up again once `wattshed status` no longer does.")
+		fmt.Fprintln(out, "That includes time that is unverified, since a node that is away may have more. A restore declares it as a loss that is not proven.\n"+
+			"Back up again once reads no longer say `unverified`.")
 	}
 	if disputes > 0 {
 		fmt.Fprintf(out, "It also has the other values of the points that are disputed (%d), and a restored cluster lists those under `wattshed disputes`.\n", disputes)

@@ -73,13 +73,13 @@ func describeDisputes(out io.Writer, disputes []client.Dispute) {
 	}
 	fmt.Fprintln(out, "ID\tMETER\tTIME\tSTORED\tOTHER")
 	for _, d := range disputes {
-		fmt.Fprintf(out, "%s\t%q\t%s\t%s\t%s\n", d.ID, d.Meter, d.Time.Format(time.RFC3339Nano), describeValues(d.Stored), describeValues(d.Other))
+		fmt.Fprintf(out, "%s\t%q\t%s\t%s\t%s\n", d.ID, d.Meter, d.Time.Format(time.RFC3339Nano), describeValues(d.Stored, "(cold)"), describeValues(d.Other, "(lost)"))
 	}
 }
 
-func describeValues(values map[string]float64) string {
+func describeValues(values map[string]float64, none string) string {
 	if len(values) == 0 {
-		return "(cold)"
+		return none
 	}
 	var pairs []string
 	for _, field := range slices.Sorted(maps.Keys(values)) {

@@ -44,12 +44,26 @@ type Dispute struct {
 	// LastEdit is the number of the cluster's last edit when the dispute arose.
 	LastEdit uint64 `json:",omitempty"`
 	// Other has the copy's value of each field, and Stored the group's at that moment. Stored is empty if the time was cold.
+	// Both are empty after a restore from the cold store; see WithoutValues.
 	Other  []point.Value
 	Stored []point.Value `json:",omitempty"`
 }
 
 // OtherVersion returns the version that the copy gave the point.
 func (d *Dispute) OtherVersion() point.Version { return point.VersionOf(d.Version[0], d.Version[1]) }
+
+// WithoutValues returns one dispute for each point of some, which only names that point. That is all that the cold store may have, since
+// no delete purges its manifests.
+func WithoutValues(disputes []Dispute) (bare []Dispute) {
+	for _, d := range disputes {
+		d.Other, d.Stored = nil, nil
+		bare = append(bare, d)
+	}
+	return slices.CompactFunc(bare, func(a, b Dispute) bool { return compare(a, b) == 0 })
+}
+
+// LacksOther reports whether the other value is lost. Only an operator can then end the dispute, by keeping what is stored.
+func (d *Dispute) LacksOther() bool { return len(d.present()) == 0 }
 
 // SettledBy reports whether a row of its point shows that a later replace has set every field that is in dispute.
 func (d *Dispute) SettledBy(row point.Version) bool {
@@ -59,7 +73,7 @@ func (d *Dispute) SettledBy(row point.Version) bool {
 			return false
 		}
 	}
-	return true
+	return !d.LacksOther()
 }
 
 // ID names the dispute within its group, the same each time that a copy raises it.
@@ -115,7 +129,7 @@ var errMalformed = errors.New("a change of a group's doubts is malformed")
 // DecodeChange reverses Encode.
 func DecodeChange(encoded []byte) (c Change, _ error) {
 	unsound := func(d Dispute) bool {
-		return d.Meter == "" || len(d.present()) == 0 || max(len(d.Other), len(d.Stored)) > point.MaxFields
+		return d.Meter == "" || d.LacksOther() || max(len(d.Other), len(d.Stored)) > point.MaxFields
 	}
 	if json.Unmarshal(encoded, &c) != nil || !slices.IsSorted(c.Settle) || slices.ContainsFunc(c.Add, unsound) {
 		return Change{}, errMalformed

@@ -129,6 +129,10 @@ func (s *Service) openAmong(names []string, takeOthers bool) (map[timeline.Group
 		}
 		disputes = slices.DeleteFunc(disputes, func(d doubt.Dispute) bool { return !named[group][d.ID()] })
 		for i, d := range disputes {
+			if takeOthers && d.LacksOther() {
+				return nil, rpc.Errorf(rpc.Conflict, "the other value of %s was lost in a restore from the cold store; nothing was settled. "+
+					"Keep what is stored, and correct the point if need be", nameOf(group, d.ID()))
+			}
 			if takeOthers && i > 0 && disputes[i-1].Meter == d.Meter && disputes[i-1].Time == d.Time {
 				return nil, rpc.Errorf(rpc.Conflict, "%s and %s are other values of one point, so choose one of them; nothing was settled",
 					nameOf(group, disputes[i-1].ID()), nameOf(group, d.ID()))

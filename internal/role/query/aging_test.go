@@ -11,6 +11,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/doubt"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
@@ -150,6 +151,7 @@ func (g *agingGroup) HeldByMajority([]string) bool { return true }
 func (g *agingGroup) Alone() bool                  { return false }
 
 func (g *agingGroup) Portrait() *cluster.Portrait { return nil }
+func (g *agingGroup) OwnDoubts() doubt.Record     { return doubt.Record{} }
 
 func (g *agingGroup) SealedSnapshot() (objstore.Snapshot, error) {
 	return g.engine.SealedSnapshot(), nil

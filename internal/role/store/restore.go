@@ -40,9 +40,7 @@ func (s *Store) restoredState(r *consensus.Replica, dir string, origin *cluster.
 	}
 	saved.Version = stateVersion
 	saved.Borrowed.URL = origin.URL
-	if image.Backup != nil {
-		saved.Doubts.Disputes = image.Backup.Disputes
-	}
+	saved.Doubts.Disputes = image.Disputes
 	for _, copied := range image.Files {
 		if copied.To <= image.First.Sealed || catalog.IsAnnex(copied.Name) {
 			saved.Borrowed.Copies = append(saved.Borrowed.Copies, copied)

@@ -79,13 +79,18 @@ func (m *machine) unverified(record *doubt.Record) point.Span {
 	if !found {
 		return record.Unverified
 	}
-	// The view may be as old as the disk, so the wall clock counts too.
-	view := m.store.agent.View()
-	span := point.Span{From: from, To: max(view.Newest(), view.Clock.Horizon, m.store.rt.Now()+int64(view.Settings.FutureLimit()))}
+	span := point.Span{From: from, To: m.newestPossible()}
 	if earlier := record.Unverified; !earlier.Empty() {
 		span.From, span.To = min(span.From, earlier.From), max(span.To, earlier.To)
 	}
 	return span
+}
+
+// newestPossible returns a time above every point that any member can have taken. The view may be as old as the disk, so the wall clock
+// counts too.
+func (m *machine) newestPossible() int64 {
+	view := m.store.agent.View()
+	return max(view.Newest(), view.Clock.Horizon, m.store.rt.Now()+int64(view.Settings.FutureLimit()))
 }
 
 // awaitCheck holds a read up until a blind leader's check is in the log, or its patience is over.
@@ -149,6 +154,15 @@ func (m *machine) askMembers(nodes []string, leadership uint64) (awaited []strin
 // OpenDoubts implements backup.Group.
 func (m *machine) OpenDoubts() doubt.Record {
 	m.awaitCheck()
+	record := m.OwnDoubts()
+	if len(m.store.agent.View().Doubts(m.replica.Group)) > 0 || len(m.store.rollCalls.Doubts()) > 0 {
+		record.Unverified = point.Span{To: m.newestPossible()}
+	}
+	return record
+}
+
+// OwnDoubts implements cold.Group.
+func (m *machine) OwnDoubts() doubt.Record {
 	record := *m.doubts.Load()
 	record.Unverified = m.unverified(&record)
 	return record

@@ -596,7 +596,7 @@ paths:
                         meter: {type: string}
                         time: {type: string}
                         stored: {type: object, description: "Each field's value. It is absent if the time was cold when the dispute arose"}
-                        other: {type: object}
+                        other: {type: object, description: "It is empty after a restore from the cold store"}
         default: *error
   /v1/disputes/settle:
     post:

@@ -45,7 +45,7 @@ type Group interface {
 	Aged() int64
 	// SealedSnapshot captures the applied state at one position in the log. It may lack the time that is not sealed.
 	SealedSnapshot() (objstore.Snapshot, error)
-	// OpenDoubts returns the group's disputes, and all its time that is unverified.
+	// OpenDoubts returns the group's disputes, and all its time that a read would call unverified.
 	OpenDoubts() doubt.Record
 	// Receipt says at which site the group runs, and what its clock shows.
 	Receipt() catalog.Receipt

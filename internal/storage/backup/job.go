@@ -221,8 +221,9 @@ func (b *Job) finish(hot objstore.Snapshot, earlier *cluster.Portrait, doubts do
 	portrait.Edits = unfinish(portrait.Edits, endedIn(&earlier.Edits))
 	m.Cluster, m.Backup = portrait, &catalog.Backup{
 		ID: b.Request.ID, Number: b.Part.Number, Draft: b.Part.Draft,
-		First: b.first, Began: b.Request.Began, Groups: b.Request.Groups, Tail: tail, Disputes: doubts.Disputes,
+		First: b.first, Began: b.Request.Began, Groups: b.Request.Groups, Tail: tail,
 	}
+	m.Disputes, m.Unverified = doubts.Disputes, doubts.Unverified
 	b.Part.Disputes, b.Part.Unverified = len(doubts.Disputes), !doubts.Unverified.Empty()
 	if err := b.storePast(m); err != nil {
 		return err
@@ -243,10 +244,8 @@ func (b *Job) put(name string, data []byte) error {
 
 // lacksOf returns the times of a group's known losses and lost segments.
 func lacksOf(m *catalog.Manifest, group timeline.GroupID) (lacks []cluster.Lack) {
-	if m.Cluster != nil {
-		for _, loss := range m.Cluster.Losses[group] {
-			lacks = append(lacks, cluster.Lack{ID: loss.ID, From: loss.From, Until: loss.Until})
-		}
+	for _, loss := range m.LossesOf(group) {
+		lacks = append(lacks, cluster.Lack{ID: loss.ID, From: loss.From, Until: loss.Until})
 	}
 	for _, s := range catalog.FilesOf(&m.Catalog) {
 		if s.Damaged {

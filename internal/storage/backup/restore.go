@@ -199,7 +199,7 @@ func (p *Plan) add(group timeline.GroupID, name string, m *catalog.Manifest) {
 		}
 		keepLonger(&all.Settings, &m.Cluster.Settings)
 		// Another group's manifest may be from after the points came back.
-		all.AddLosses(group, m.Cluster.Losses[group]...)
+		all.AddLosses(group, m.LossesOf(group)...)
 		if p.FromBackup || objstore.HoldsData(&m.Catalog) { // A group with no data may have stopped writing manifests.
 			p.editEnded = append(p.editEnded, endedIn(&m.Cluster.Edits))
 		}

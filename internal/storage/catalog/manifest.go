@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/doubt"
+	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
@@ -19,6 +22,10 @@ type Manifest struct {
 	Backup  *Backup           `json:"backup,omitempty"`
 	// Timeline, if set, has the past and the first schemes of the timeline, and Cluster has only the later schemes.
 	Timeline *StoredTimeline `json:"timeline,omitempty"`
+	// Disputes are those that were open, and a restored group begins with them. They have their values only in a backup.
+	Disputes []doubt.Dispute `json:"disputes,omitempty"`
+	// Unverified is the time in which the group may have lacked acknowledged points. A restore declares it as a loss.
+	Unverified point.Span `json:"unverified,omitzero"`
 }
 
 // StoredTimeline names the copies of an encoded timeline in a bucket.
@@ -63,8 +70,19 @@ type Backup struct {
 	Groups []timeline.GroupID `json:"groups"`
 	// Tail holds the points of the open window, if it had any.
 	Tail *Copy `json:"tail,omitempty"`
-	// Disputes are those that were open. A restored group begins with them.
-	Disputes []doubt.Dispute `json:"disputes,omitempty"`
+}
+
+// LossesOf returns what a group that is restored from the manifest must declare. The node that could have verified its points is no
+// part of the restored cluster. So its unverified time is a loss that is not proven, and that no copy can close.
+func (m *Manifest) LossesOf(group timeline.GroupID) (losses []cluster.KnownLoss) {
+	if m.Cluster != nil {
+		losses = slices.Clip(m.Cluster.Losses[group])
+	}
+	if span := m.Unverified; !span.Empty() {
+		id := xxhash.Sum64(fmt.Appendf(nil, "unverified from %d", span.From)) | 1
+		losses = append(losses, cluster.KnownLoss{ID: id, From: span.From, Until: span.To, Needed: 1, CutOff: true})
+	}
+	return losses
 }
 
 // Encode returns the bytes that DecodeManifest reads.

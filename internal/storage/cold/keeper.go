@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/doubt"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/admit"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
@@ -35,6 +36,8 @@ type Group interface {
 	Aged() int64
 	// Portrait returns the part of the replica's view that a manifest carries for a restore.
 	Portrait() *cluster.Portrait
+	// OwnDoubts returns the group's disputes, and the time that its own restarts have left unverified.
+	OwnDoubts() doubt.Record
 	// SealedSnapshot captures the applied state at one position in the log. It may lack the time that is not sealed.
 	SealedSnapshot() (objstore.Snapshot, error)
 	// StoreLate stores those points of closed time that the group lacks, whatever their age. One that it cannot take yet is Unavailable.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/doubt"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
@@ -26,8 +27,8 @@ type keptTimeline struct {
 
 // manifestOf returns the manifest of a catalog, and first stores the timeline if the manifest would otherwise carry too much of it.
 func (k *Keeper) manifestOf(state *catalog.Catalog) (*catalog.Manifest, error) {
-	whole := k.group.Portrait()
-	m := &catalog.Manifest{Catalog: *state, Cluster: whole}
+	whole, doubts := k.group.Portrait(), k.group.OwnDoubts()
+	m := &catalog.Manifest{Catalog: *state, Cluster: whole, Disputes: doubt.WithoutValues(doubts.Disputes), Unverified: doubts.Unverified}
 	if whole == nil || len(whole.Schemes) == 0 {
 		return m, nil
 	}

@@ -33,8 +33,9 @@ func disputeFlags(surplus quarantine.Surplus, view *cluster.View) (flags uint64)
 // offerDisputes offers the values that the copy's own history had in dispute. The stored ones must have been sent, so that they come first.
 func (v *salvager) offerDisputes() (err error) {
 	for i := 0; err == nil && !v.deferred && i < len(v.disputes.Disputes); i++ {
-		d := &v.disputes.Disputes[i]
-		err = v.offer(d.Partition, []byte(d.Meter), d.Time, d.Other, d.OtherVersion())
+		if d := &v.disputes.Disputes[i]; !d.LacksOther() {
+			err = v.offer(d.Partition, []byte(d.Meter), d.Time, d.Other, d.OtherVersion())
+		}
 	}
 	if err != nil {
 		return err
