@@ -28,7 +28,7 @@ func TestEveryPromiseHoldsUnderFaults(t *testing.T) {
 	}
 	for _, evidence := range []string{"lines conflict", "lines too_old", "lines future", "rows cold", "rows aggregated", "replicas audited", "changes answered", "health ok", "rows of the feed that came late",
 		"lines acknowledged after the late window",
-		"lines acknowledged through the Go Writer", "lines acknowledged through the command line"} {
+		"lines acknowledged as JSON", "lines acknowledged through consume", "lines acknowledged through the Go Writer", "lines acknowledged through the command line"} {
 		if report.Seen[evidence] == 0 {
 			t.Errorf("the run had no %s", evidence)
 		}
@@ -267,7 +267,20 @@ var plants = []struct {
 		h := &r.Healths[len(r.Healths)-1]
 		h.Health, h.Start, h.End = "degraded", h.Start+int64(time.Minute), h.End+int64(time.Minute)
 	}},
+	{"a flood's count that lacks an acknowledged point", check.Durable, plantCount(record.Tally{Points: 1, Load: 9})},
+	{"a flood's count with a refused point", check.OnlySent, plantCount(record.Tally{Points: 4, Load: 9})},
+	{"a flood's count with another value", check.OnlySent, plantCount(record.Tally{Points: 3, Load: 8})},
+	{"a flood that is refused for good", check.JustRefusals, func(r *record.Record) {
+		r.Surges = []record.Surge{{Call: lastWrite(r).Call, Time: lastWrite(r).Start, Outcomes: map[string]int{"too_old": 1}}}
+	}},
 	{"a cluster that stays broken", check.Heals, func(r *record.Record) { r.Troubles = []string{"it is not settled"} }},
+}
+
+// plantCount has an audit show a tally, where two points of a flood were acknowledged and a third is uncertain.
+func plantCount(shown record.Tally) func(*record.Record) {
+	return func(r *record.Record) {
+		r.Counts = []record.Count{{Least: record.Tally{Points: 2, Load: 5}, Shown: shown, Most: record.Tally{Points: 3, Load: 9}}}
+	}
 }
 
 // plantOutage has one router fail a read every second of the run.

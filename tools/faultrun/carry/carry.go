@@ -1,4 +1,4 @@
-// Package carry takes writes to a cluster as its users do: through nginx, the Go client and the command line.
+// Package carry takes writes to a cluster as its users do: through nginx, Kafka, the Go client and the command line.
 package carry
 
 import (
@@ -30,6 +30,7 @@ type Carriers struct {
 	routers     []string
 	api         *client.Client
 	balancer    *balancer
+	pipeline    *pipeline
 }
 
 // Start prepares the carriers, which keep their files in dir. Without nginx on the path there is no balancer.
@@ -39,7 +40,10 @@ func Start(binary, dir string, routers []string) (*Carriers, error) {
 		return nil, err
 	}
 	c := &Carriers{binary: binary, dir: dir, routers: routers, api: api}
-	c.All = []load.Carrier{c.byCommand, c.byCall, c.byWriter}
+	if c.pipeline, err = startPipeline(binary, dir, routers); err != nil {
+		return nil, err
+	}
+	c.All = []load.Carrier{c.byCommand, c.byCall, c.byWriter, c.pipeline.carry}
 	c.balancer, err = startBalancer(dir, routers)
 	if errors.Is(err, exec.ErrNotFound) {
 		return c, nil
@@ -48,11 +52,12 @@ func Start(binary, dir string, routers []string) (*Carriers, error) {
 	return c, err
 }
 
-// Close ends the balancer and the client's connections.
-func (c *Carriers) Close() {
+// Close ends the carriers, and fails if one had ended by itself.
+func (c *Carriers) Close() error {
 	if c.api.Close(); c.balancer != nil {
 		c.balancer.close()
 	}
+	return c.pipeline.close()
 }
 
 // tally adds a result to what is known of a write.

@@ -72,6 +72,7 @@ func Check(r *record.Record) Report {
 	c.checkDoubts()
 	c.checkFeed()
 	c.checkEdits()
+	c.checkFlood()
 	c.checkHealth()
 	if c.Seen["lines acknowledged"] == 0 || c.Seen["answers complete"] == 0 {
 		c.fail(Heals, "the record has no acknowledged point, or no complete answer")

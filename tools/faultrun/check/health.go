@@ -160,7 +160,7 @@ func (c *checker) onlyDoubts(w *record.Write) bool {
 func (c *checker) failedCalls() (failed, doubted []record.Call) {
 	for i := range c.Writes {
 		switch w := &c.Writes[i]; {
-		case w.Status != http.StatusServiceUnavailable || w.CutOff || w.Via != "":
+		case w.Status != http.StatusServiceUnavailable || w.CutOff || w.Sampled || w.Via != "":
 		case c.onlyDoubts(w) && slices.ContainsFunc(c.Faults, func(f record.Fault) bool { return f.Control && f.Start < w.End }):
 			doubted = append(doubted, w.Call)
 		default:

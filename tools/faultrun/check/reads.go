@@ -71,6 +71,9 @@ func (c *checker) checkRead(read *record.Read) {
 		c.Seen["answers failed"]++
 		return
 	}
+	if read.URL == record.Restored {
+		c.Seen["backups restored"]++
+	}
 	c.Seen["rows of "+string(read.Asked.Kind)] += len(read.Rows)
 	shown := map[*point]bool{}
 	for i, row := range read.Rows {

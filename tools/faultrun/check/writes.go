@@ -43,6 +43,9 @@ func (c *checker) stalledWithin(start, end int64) (stalled int64) {
 }
 
 func (c *checker) checkWriteAnswer(w *record.Write) {
+	if w.Sampled {
+		return
+	}
 	if w.Via != "" {
 		c.checkCarried(w)
 		return
@@ -82,6 +85,9 @@ func (c *checker) checkWriteAnswer(w *record.Write) {
 		default:
 			status = http.StatusServiceUnavailable
 		}
+	}
+	if w.JSON {
+		c.Seen["lines acknowledged as JSON"] += accepted
 	}
 	mislabelled := func(r record.Refusal) bool { return r.Retryable == record.Final(r.Reason) }
 	if w.Status != status || status != http.StatusNoContent && (w.Accepted != accepted || len(w.Refused) == 0) || slices.ContainsFunc(w.Refused, mislabelled) {

@@ -34,6 +34,8 @@ type kind struct {
 	joins, alone bool
 	// least is the shortest time that it lasts.
 	least time.Duration
+	// brief has it undone at once.
+	brief bool
 }
 
 func (b *breaker) kinds() []kind {

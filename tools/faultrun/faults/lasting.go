@@ -92,6 +92,8 @@ func (b *breaker) slowDown(processes []*local.Process) {
 	for _, p := range processes {
 		tracer := exec.Command("strace", "-f", "-qq", "-o", os.DevNull, "-p", strconv.Itoa(p.PID()),
 			"-e", "trace=fsync,fdatasync", "-e", fmt.Sprint("inject=fsync,fdatasync:delay_exit=", slowSync.Microseconds()))
+		var said bytes.Buffer
+		tracer.Stderr = &said
 		if err := tracer.Start(); err != nil {
 			b.must(err)
 			return
@@ -99,7 +101,7 @@ func (b *breaker) slowDown(processes []*local.Process) {
 		b.undo = append(b.undo, func() {
 			_ = tracer.Process.Signal(syscall.SIGTERM) // it may have ended, which Wait tells
 			if err := tracer.Wait(); tracer.ProcessState.ExitCode() > 0 {
-				b.must(fmt.Errorf("strace could not slow %s down: %w", p.Name, err))
+				b.must(fmt.Errorf("strace could not slow %s down: %w: %s", p.Name, err, &said))
 			}
 		})
 	}

@@ -17,6 +17,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/veltra-grid/wattshed/internal/command/local"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/test/editors"
@@ -46,6 +48,12 @@ type Config struct {
 	ColdCaches bool
 	// Lasting adds faults that last a minute or more, and that must not stop service.
 	Lasting bool
+	// From, if set, is the program of an earlier release. The cluster begins on it, and is upgraded among the faults.
+	From string
+	// Backups has backups made among the faults, and each restored and read.
+	Backups bool
+	// Cores, if set, is how many processors the nodes have together.
+	Cores int
 	// Only limits the faults to those whose names it matches.
 	Only *regexp.Regexp
 	// Log gets a line for each fault.
@@ -59,6 +67,7 @@ type breaker struct {
 	network *network
 	clients *load.Clients
 	random  *rand.Rand
+	upgrade *upgrade
 
 	// These describe the round under way.
 	killed map[*local.Process]bool
@@ -82,6 +91,7 @@ func Run(ctx context.Context, config Config) (*record.Record, error) {
 	if err != nil {
 		return nil, err
 	}
+	config.Load.LinesOnly = config.From != ""
 	b.clients = load.New(config.Load)
 	formed, err := b.clusterConfig()
 	if err != nil {
@@ -97,15 +107,14 @@ func Run(ctx context.Context, config Config) (*record.Record, error) {
 	}
 	b.network.cluster, b.clients.Routers = b.cluster, b.cluster.RouterURLs()
 	b.clients.Note(func(r *record.Record) { r.Supervised = true })
-	if config.Load.Edits {
-		kinds := map[string]string{editors.Fields[0]: editors.Kinds[0], editors.Fields[1]: editors.Kinds[1]}
-		b.must(b.manage(http.MethodPatch, "/v1/settings", map[string]any{"field_kinds": kinds}, nil))
+	if b.upgrade == nil {
+		b.declareKinds()
 	}
 	carriers, err := carry.Start(b.Cluster.Binary, b.Cluster.Dir, b.clients.Routers)
 	if err != nil {
 		return nil, err
 	}
-	defer carriers.Close()
+	defer func() { b.must(carriers.Close()) }()
 	b.clients.Carriers, b.clients.Lake = carriers.All, b.cluster.Process(local.ColdStore).URL()+"/lake"
 
 	loading, stopLoad := context.WithCancel(context.Background())
@@ -114,6 +123,10 @@ func Run(ctx context.Context, config Config) (*record.Record, error) {
 		ctx, cancel := context.WithTimeout(ctx, config.Duration)
 		defer cancel()
 		b.breakUntilDone(ctx, kinds)
+		if b.upgrade != nil {
+			b.upgradeInTurn(ctx)
+			b.declareKinds() // An earlier release may not know them.
+		}
 	}()
 	if config.ColdCaches {
 		go b.keepDroppingCaches(loading)
@@ -123,6 +136,9 @@ func Run(ctx context.Context, config Config) (*record.Record, error) {
 		fleet.Go(func() { b.must(b.runFleet(ctx)) })
 	}
 	var operator sync.WaitGroup
+	if config.Backups {
+		operator.Go(func() { b.keepBackingUp(loading) })
+	}
 	settling, stopSettling := context.WithCancel(context.Background())
 	operator.Go(func() { b.keepSettlingDisputes(settling) })
 	r := b.clients.Run(loading)
@@ -133,8 +149,22 @@ func Run(ctx context.Context, config Config) (*record.Record, error) {
 	return r, nil
 }
 
-func (b *breaker) clusterConfig() (local.Config, error) {
+// declareKinds gives the editors' fields their kinds.
+func (b *breaker) declareKinds() {
+	if b.Load.Edits {
+		kinds := map[string]string{editors.Fields[0]: editors.Kinds[0], editors.Fields[1]: editors.Kinds[1]}
+		b.must(b.await(time.Minute, func() error { return b.manage(http.MethodPatch, "/v1/settings", map[string]any{"field_kinds": kinds}, nil) }))
+	}
+}
+
+func (b *breaker) clusterConfig() (config local.Config, err error) {
 	config, s := b.Cluster, b.Load.Settings
+	if config.Binary, err = b.prepareUpgrade(); err != nil {
+		return config, err
+	}
+	if config.CPUs, err = firstProcessors(b.Cores); err != nil {
+		return config, err
+	}
 	config.Advertise, config.ColdDelay = b.network.advertise, coldDelay
 	config.Settings = strings.Fields(fmt.Sprintf("--lead %v --late-window %v --max-future %v --hot-retention %v --cold-bucket %v --cold-retention %v",
 		s.Lead, s.LateWindow, s.MaxFuture, s.HotRetention, s.ColdBucket, s.ColdRetention))
@@ -146,7 +176,19 @@ func (b *breaker) clusterConfig() (local.Config, error) {
 	}
 	sample := filepath.Join(config.Dir, "meters.txt")
 	config.Settings = append(config.Settings, "--sample-meters", sample, "--partitions", fmt.Sprint(b.Load.Spread))
-	return config, errors.Join(os.MkdirAll(config.Dir, 0o750), os.WriteFile(sample, []byte(strings.Join(b.clients.Meters(), "\n")), 0o600))
+	return config, errors.Join(os.MkdirAll(config.Dir, 0o750), os.WriteFile(sample, []byte(strings.Join(append(b.clients.Meters(), b.clients.FloodSample()...), "\n")), 0o600))
+}
+
+// firstProcessors returns up to so many of those that this program may use.
+func firstProcessors(count int) (first []int, err error) {
+	var own unix.CPUSet
+	err = unix.SchedGetaffinity(0, &own)
+	for cpu := 0; len(first) < min(count, own.Count()); cpu++ {
+		if own.IsSet(cpu) {
+			first = append(first, cpu)
+		}
+	}
+	return first, err
 }
 
 // breakUntilDone deals the kinds of fault like cards, so that each comes up before any repeats.
@@ -161,6 +203,7 @@ func (b *breaker) breakUntilDone(ctx context.Context, kinds []kind) {
 				round = append(round, second)
 			}
 			b.play(ctx, round)
+			b.upgradeInTurn(ctx)
 		}
 	}
 }
@@ -170,6 +213,9 @@ func (b *breaker) play(ctx context.Context, round []kind) {
 	b.fault = record.Fault{Start: time.Now().UnixNano(), Resting: resting}
 	// Most faults are short, and a few last long enough for repair to begin.
 	length := max(round[0].least, shortestFault+b.upTo(b.upTo(b.Longest)))
+	if round[0].brief {
+		length = 0
+	}
 	var done []string
 	for _, k := range round {
 		done = append(done, k.name+" "+k.inject())
@@ -241,6 +287,9 @@ func (b *breaker) upTo(d time.Duration) time.Duration {
 
 func (b *breaker) start(p *local.Process, flags ...string) {
 	delete(b.killed, p)
+	if b.upgrade != nil {
+		b.must(b.upgrade.chooseProgram(p))
+	}
 	b.must(p.Start(flags...))
 }
 

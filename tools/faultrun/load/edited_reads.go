@@ -143,7 +143,7 @@ func (c editedCluster) export(q editors.Question) (editors.Answer, error) {
 	_, err := c.call(folder, "/_SUCCESS", "", &success)
 	answer := editors.Answer{From: q.From, To: q.To, RetainedFrom: c.surelyRetained()}
 	for _, file := range success.Files {
-		_, data, failure := c.exchange(folder+"/"+file.Path, "")
+		_, data, failure := exchange(c.web, folder+"/"+file.Path, "")
 		rows, unreadable := parquet.Read[exportedRow](bytes.NewReader(data), int64(len(data)))
 		err = errors.Join(err, failure, unreadable)
 		for _, r := range slices.DeleteFunc(rows, func(r exportedRow) bool { return !slices.Contains(q.Meters, r.Meter) }) {

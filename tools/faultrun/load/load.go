@@ -36,6 +36,10 @@ type Config struct {
 	Restful bool
 	// Fleet is how many meters the benchmark drives beside this load. The audits of replicas are then left to it.
 	Fleet int
+	// Flood is how many connections send as much as the cluster takes, beside this load. There are then no audits of replicas either.
+	Flood int
+	// LinesOnly is for routers that take no JSON.
+	LinesOnly bool
 	// Ruinous says that there will be disasters: majorities that are rolled back or damaged, restored control, clones and older buckets.
 	Ruinous bool
 	// Edits adds meters whose points are imported, corrected and erased. Lake, if set, is the URL of a bucket to export them to.
@@ -108,10 +112,15 @@ func (c *Clients) Run(ctx context.Context) *record.Record {
 	if c.Edits {
 		finishEditing = c.startEditing(start)
 	}
+	finishFlood := func(time.Time) {}
+	if c.Flood > 0 {
+		finishFlood = c.startFlood(ctx, start)
+	}
 	clients.Wait()
 	deadline := time.Now().Add(patience)
 	c.finish(deadline)
 	finishEditing(deadline)
+	finishFlood(deadline)
 	return &c.record
 }
 
@@ -166,8 +175,12 @@ func (c *Clients) anyRouter(random *rand.Rand) string { return Pick(random, c.Ro
 
 // call makes a GET, or a POST if there is a body, and decodes any JSON answer. The error says why the call was no success.
 func (c *Clients) call(base, path, body string, answer any) (record.Call, error) {
+	return callWith(c.web, base, path, body, answer)
+}
+
+func callWith(web *http.Client, base, path, body string, answer any) (record.Call, error) {
 	call := record.Call{URL: base, Start: time.Now().UnixNano()}
-	status, text, err := c.exchange(base+path, body)
+	status, text, err := exchange(web, base+path, body)
 	call.End = time.Now().UnixNano()
 	if err == nil && len(text) > 0 {
 		err = json.Unmarshal(text, answer)
@@ -183,7 +196,7 @@ func (c *Clients) call(base, path, body string, answer any) (record.Call, error)
 	return call, err
 }
 
-func (c *Clients) exchange(url, body string) (status int, text []byte, err error) {
+func exchange(web *http.Client, url, body string) (status int, text []byte, err error) {
 	method := http.MethodGet
 	if body != "" {
 		method = http.MethodPost
@@ -192,7 +205,7 @@ func (c *Clients) exchange(url, body string) (status int, text []byte, err error
 	if err != nil {
 		return 0, nil, err
 	}
-	response, err := c.web.Do(request)
+	response, err := web.Do(request)
 	if err != nil {
 		return 0, nil, err
 	}

@@ -9,6 +9,8 @@ import (
 	"github.com/veltra-grid/wattshed/tools/faultrun/record"
 )
 
+var errIncomplete = errors.New("the answer is not complete")
+
 // anyRange draws a range that may reach into the future, across the tiers or past the cold retention.
 func (c *Clients) anyRange(random *rand.Rand) record.Question {
 	s := c.Settings
@@ -59,7 +61,7 @@ func (c *Clients) read(base string, q record.Question) (err error) {
 	read.Call, err = c.call(base, path(q), "", &read.Answer)
 	c.Note(func(r *record.Record) { r.Reads = append(r.Reads, read) })
 	if err == nil && !read.Complete {
-		return errors.New("the answer is not complete")
+		return errIncomplete
 	}
 	return err
 }
@@ -68,6 +70,20 @@ func (c *Clients) read(base string, q record.Question) (err error) {
 func (c *Clients) ReadAll(router string) error {
 	from, to := c.began.Add(-time.Hour).UnixNano(), time.Now().Add(2*time.Hour).UnixNano()
 	return c.read(router, record.Question{Kind: record.Readings, Prefix: c.record.Prefix, From: from, To: to})
+}
+
+// ReadRestored reads every point from a cluster that was restored from a backup. The answer owes all that was acknowledged when the backup began.
+// The loss that it declares is that of the time since, and excuses nothing.
+func (c *Clients) ReadRestored(router string, began time.Time) (err error) {
+	read := record.Read{Asked: record.Question{Kind: record.Readings, Prefix: c.record.Prefix, From: c.began.Add(-time.Hour).UnixNano(), To: time.Now().Add(time.Minute).UnixNano()}}
+	if read.Call, err = c.call(router, path(read.Asked), "", &read.Answer); err != nil {
+		return err
+	} else if !read.Complete && len(read.Lost) == 0 {
+		return errIncomplete
+	}
+	read.URL, read.Start, read.Complete, read.Lost, read.Doubts = record.Restored, began.UnixNano(), true, nil, nil
+	c.Note(func(r *record.Record) { r.Reads = append(r.Reads, read) })
+	return nil
 }
 
 // auditSomething reads the replicas of a partition that may still hold hot points.
@@ -88,7 +104,7 @@ func (c *Clients) auditAll() error {
 
 // Audit reads, and records, what each replica of the partitions holds.
 func (c *Clients) Audit(router string, partitions ...record.Partition) error {
-	if c.Fleet > 0 {
+	if c.Fleet > 0 || c.Flood > 0 {
 		return nil
 	}
 	status, err := c.Status(router)

@@ -20,6 +20,8 @@ const (
 	retryPause       = 400 * time.Millisecond
 	maxAttempts      = 20
 	carriedEvery     = 40
+
+	linesPath, jsonPath = "/api/v2/write", "/v1/write/json?precision=ns"
 )
 
 func (c *Clients) reportInterval() time.Duration { return c.Settings.ColdBucket / reportsPerBucket }
@@ -167,7 +169,11 @@ func (c *Clients) deliver(random *rand.Rand, lines []record.Line) {
 func (c *Clients) writeSomehow(random *rand.Rand, lines []record.Line) record.Write {
 	draw := random.IntN(carriedEvery)
 	if draw >= len(c.Carriers) {
-		write, _ := c.write(c.anyRouter(random), lines)
+		path, body := linesPath, spell(lines)
+		if !c.LinesOnly && random.IntN(4) == 0 {
+			path, body = jsonPath, spellJSON(random, lines)
+		}
+		write, _ := c.write(c.anyRouter(random), path, body, lines)
 		return write
 	}
 	start := time.Now().UnixNano()
@@ -183,7 +189,7 @@ func (c *Clients) writeAllMeters(router string) error {
 	for i := range c.Feeders * metersPerFeeder {
 		lines = append(lines, record.Line{Meter: c.meterID(i/metersPerFeeder, i%metersPerFeeder), Time: now, Values: record.Values{230, 1}})
 	}
-	_, err := c.write(router, lines)
+	_, err := c.write(router, linesPath, spell(lines), lines)
 	return err
 }
 
@@ -201,10 +207,29 @@ func spell(lines []record.Line) string {
 	return body.String()
 }
 
-func (c *Clients) write(router string, lines []record.Line) (write record.Write, err error) {
+// spellJSON gives readings in an array or one after the other, with their times as numbers or as text.
+func spellJSON(random *rand.Rand, lines []record.Line) string {
+	var readings []string
+	for _, line := range lines {
+		stamp := Pick(random, []string{fmt.Sprint(line.Time), strconv.Quote(time.Unix(0, line.Time).UTC().Format(time.RFC3339Nano))})
+		reading := fmt.Sprintf(`{"meter":%q,"time":%s`, line.Meter, stamp)
+		for field, value := range line.Values {
+			if value != 0 {
+				reading += fmt.Sprintf(`,%q:%v`, record.Fields[field], value)
+			} else if random.IntN(2) == 0 {
+				reading += fmt.Sprintf(`,%q:null`, record.Fields[field])
+			}
+		}
+		readings = append(readings, reading+"}")
+	}
+	return Pick(random, []string{"[" + strings.Join(readings, ",") + "]", strings.Join(readings, "\n")})
+}
+
+func (c *Clients) write(router, path, body string, lines []record.Line) (write record.Write, err error) {
 	var answer record.Write
-	write.Call, err = c.call(router, "/api/v2/write", spell(lines), &answer)
+	write.Call, err = c.call(router, path, body, &answer)
 	write.Lines, write.Accepted, write.Refused = lines, answer.Accepted, answer.Refused
+	write.JSON = path == jsonPath
 	c.Note(func(r *record.Record) { r.Writes = append(r.Writes, write) })
 	return write, err
 }

@@ -52,6 +52,9 @@ type Record struct {
 	Losses   []Loss
 	// Choices are the calls that settled disputes for the stored value. Each span is one point.
 	Choices []Loss
+	// Surges are the writes of a flood, and Counts what its audits found. Its ids do not begin with Prefix.
+	Surges []Surge
+	Counts []Count
 	// Edits has all that concerns the edited meters, whose ids do not begin with Prefix.
 	Edits editors.History
 	// Stalls are the times in which the program that made the load did not run, and so could read no answer.
@@ -68,6 +71,9 @@ const CallTimeout = 12 * time.Second
 
 // Stall is a time in which a process stood still.
 type Stall struct{ Start, End int64 }
+
+// Restored stands for the URL in a read of a cluster that was restored from a backup.
+const Restored = "a restored backup"
 
 // Call is one HTTP exchange. A Status of 0 means that no whole answer came.
 type Call struct {
@@ -94,10 +100,41 @@ type Write struct {
 	Refused  []Refusal
 	// Via names the proxy or the program that carried the batch. Its Status is 204 for a success, and only then.
 	Via string `json:",omitempty"`
+	// Sampled means that these are some lines of a Surge. Refused then gives the outcome of each, whatever it is.
+	Sampled bool `json:",omitzero"`
+	// JSON means that the body had readings in JSON, and not line protocol.
+	JSON bool `json:",omitzero"`
 	// Due, if set, is when the router's time to answer began: after the body, and any earlier answer on the connection.
 	Due int64 `json:",omitempty"`
 	// CutOff means that the sender left before the body's end, and Dropped that the connection ended at an earlier request.
 	CutOff, Dropped bool `json:",omitzero"`
+}
+
+// Surge is a write of a flood. Its lines all bear one Time, and Outcomes says how many had each outcome.
+type Surge struct {
+	Call
+	Time     int64
+	Accepted int
+	Outcomes map[string]int
+}
+
+// Tally is a number of points, and the sum of their loads. Each load is a positive whole number.
+type Tally struct{ Points, Load int }
+
+// Add counts further points.
+func (t *Tally) Add(points, load int) { t.Points, t.Load = t.Points+points, t.Load+load }
+
+// Covers reports whether the tally can be that of the other's points, with or without some more.
+func (t Tally) Covers(other Tally) bool {
+	return t == other || t.Points > other.Points && t.Load > other.Load
+}
+
+// Count is what an answer showed of a flood in one bucket. Least was acknowledged before it, and Most was sent and not refused.
+type Count struct {
+	Call
+	Asked              Question
+	Bucket             int64
+	Least, Shown, Most Tally
 }
 
 // Refusal is one group of refused lines. Without Lines it covers the whole batch.
