@@ -38,7 +38,7 @@ func (e *Editor) Edit(random *rand.Rand, kind Kind, patience time.Duration) erro
 	if kind == Delete {
 		return e.erase(e.anySpan(random))
 	}
-	edit, err := e.begin(kind, Span{})
+	edit, _, err := e.begin(kind, Span{})
 	pieces := e.anyPieces(random, kind)
 	for i := 0; i < len(pieces) && err == nil; i++ {
 		// Each attempt sends the same requests. Others would be staged beside them, and count toward the piece.
@@ -63,20 +63,22 @@ func (e *Editor) retry(call func() error) error {
 	}
 }
 
-func (e *Editor) begin(kind Kind, erased Span) (edit Edit, err error) {
+func (e *Editor) begin(kind Kind, erased Span) (edit Edit, requests int, err error) {
 	err = e.retry(func() (err error) {
+		requests++
 		edit, err = e.cluster.Begin(fmt.Sprintf("%s-%d", e.own[0], e.turn), kind, erased)
 		return err
 	})
-	return edit, err
+	return edit, requests, err
 }
 
 func (e *Editor) erase(span Span) (err error) {
 	e.attempt(Change{Kind: Delete, Turn: e.turn, Erased: span}, func(change *Change) {
-		var edit Edit
-		if edit, err = e.begin(Delete, span); err == nil {
+		edit, requests, failure := e.begin(Delete, span)
+		if err = failure; err == nil {
 			change.Edit, change.Erased.To, change.Done = edit.Number, min(span.To, edit.To), true
 		}
+		change.Refused = requests == 1 && errors.Is(err, ErrRefused)
 	})
 	return err
 }

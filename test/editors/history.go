@@ -69,6 +69,8 @@ type Change struct {
 	// Erased is the span of an erasure, and Done means that every group was said to hide it.
 	Erased Span `json:",omitzero"`
 	Done   bool `json:",omitzero"`
+	// Refused means that the only request for an erasure was refused for good, so that it may erase nothing.
+	Refused bool `json:",omitzero"`
 }
 
 // Span is some meters over the time [From, To).

@@ -155,6 +155,9 @@ func (l ledger) sentFor(change *Change, line Line) (sent [slots]Digits) {
 }
 
 func (l ledger) addErasure(change *Change) {
+	if change.Refused {
+		return
+	}
 	span := change.Erased
 	for _, meter := range span.Meters {
 		for _, p := range l.between(meter, span.From, span.To) {
@@ -165,6 +168,23 @@ func (l ledger) addErasure(change *Change) {
 			}
 		}
 	}
+}
+
+// MayPurge reports whether a summary with these sums may be of points that a delete erases. One that has a digit of a later replace is not.
+func (h *History) MayPurge(meter string, bucket int64, sums []float64) bool {
+	hasDigit := func(line Line) bool {
+		return line.Meter == meter && h.bucketOf(line.Time) == bucket && slices.ContainsFunc(sums, func(sum float64) bool {
+			digit := uint8(uint64(sum) >> (digitBits * h.slotOf(line.Time)))
+			return digit != 0 && slices.Contains(line.Digits[:], digit)
+		})
+	}
+	return slices.ContainsFunc(h.Changes, func(erasure Change) bool {
+		names := slices.Contains(erasure.Erased.Meters, meter) && erasure.Erased.From <= bucket && bucket < erasure.Erased.To
+		storedSince := func(c Change) bool {
+			return c.Kind == Replace && c.Turn > erasure.Turn && slices.ContainsFunc(c.Lines, hasDigit)
+		}
+		return names && !erasure.Refused && (!erasure.Done || !slices.ContainsFunc(h.Changes, storedSince))
+	})
 }
 
 // mayBeAsOld reports whether the cluster may take the start of a time's bucket to have some age by then.

@@ -20,7 +20,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 	"github.com/veltra-grid/wattshed/internal/storage/summary"
-	"github.com/veltra-grid/wattshed/test/editors"
 )
 
 // bucketFaults are lasting faults that put another bucket behind the cluster, or another cluster in front of the bucket.
@@ -89,21 +88,28 @@ func (t *trial) rollBackBucket(*host) {
 	newer := contentsOf(t.cold.Objects)
 	t.cold.Objects, t.cold.Failure, t.sheltered = image.putInto(membucket.New()), 0, nil
 	t.Sleep(t.Between(0, 25*time.Second))
-	left := contentsOf(t.cold.Objects).summaries(func(string) bool { return true })
-	for _, id := range image.summaries(image.listed()) {
-		if id.time >= t.ago(t.settings.ColdRetention) && !slices.Contains(left, id) && !t.askedToErase(id) {
-			t.Fail(fmt.Errorf("lost: the restored bucket's last summary of %v was deleted", id))
+	left, listed := contentsOf(t.cold.Objects).summaries(), image.listed()
+	image.eachSummary(func(object string, s *point.Summaries) {
+		for row, at := range s.Times {
+			id := identity{path.Dir(object) + "/" + string(s.Meter), at}
+			isOwed := listed(object) && at >= t.ago(t.settings.ColdRetention)
+			if isOwed && !slices.Contains(left, id) && !t.mayPurge(s, row) {
+				t.Fail(fmt.Errorf("lost: the restored bucket's last summary of %v was deleted", id))
+			}
 		}
-	}
+	})
 	newer.putInto(t.cold.Objects)
 }
 
-// askedToErase reports whether a delete has named a summary's meter and time. Its purge must then take that out of any bucket.
-func (t *trial) askedToErase(row identity) bool {
-	return t.edits != nil && slices.ContainsFunc(t.edits.History().Changes, func(c editors.Change) bool {
-		named := slices.ContainsFunc(c.Erased.Meters, func(meter string) bool { return strings.HasSuffix(row.meter, "/"+meter) })
-		return named && c.Erased.From <= row.time && row.time < c.Erased.To
-	})
+// mayPurge reports whether a delete may have erased a row. Its purge must then take that out of any bucket.
+func (t *trial) mayPurge(s *point.Summaries, row int) bool {
+	var sums []float64
+	for _, field := range s.Fields {
+		if len(field.Counts) > 0 && field.Counts[row] > 0 {
+			sums = append(sums, field.Sum[row].Float())
+		}
+	}
+	return t.edits != nil && new(t.edits.History()).MayPurge(string(s.Meter), s.Times[row], sums)
 }
 
 // manifests returns the sound ones, by name.
@@ -131,13 +137,11 @@ func (c contents) listed() func(object string) bool {
 	return func(object string) bool { return named[object] }
 }
 
-// summaries returns the rows of the chosen objects, each with its folder in front of its meter.
-func (c contents) summaries(chosen func(object string) bool) (rows []identity) {
+// summaries returns the rows of all objects, each with its folder in front of its meter.
+func (c contents) summaries() (rows []identity) {
 	c.eachSummary(func(name string, s *point.Summaries) {
 		for _, at := range s.Times {
-			if chosen(name) {
-				rows = append(rows, identity{path.Dir(name) + "/" + string(s.Meter), at})
-			}
+			rows = append(rows, identity{path.Dir(name) + "/" + string(s.Meter), at})
 		}
 	})
 	return rows
