@@ -153,7 +153,9 @@ func Run(ctx context.Context, config Config) (*record.Record, error) {
 func (b *breaker) declareKinds() {
 	if b.Load.Edits {
 		kinds := map[string]string{editors.Fields[0]: editors.Kinds[0], editors.Fields[1]: editors.Kinds[1]}
-		b.must(b.await(time.Minute, func() error { return b.manage(http.MethodPatch, "/v1/settings", map[string]any{"field_kinds": kinds}, nil) }))
+		b.must(b.await(time.Minute, func() error {
+			return b.manage(http.MethodPatch, "/v1/settings", map[string]any{"field_kinds": kinds}, nil)
+		}))
 	}
 }
 
