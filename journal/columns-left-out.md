@@ -37,3 +37,8 @@ An interval may end at 02:00 by the old clock, unless the file also has 03:00 or
 - fastparquet pads its pages, and the library has no way to cut one, also in its newest version. Those columns are read with the library's decoders, outside its pages.
 - Floats of 16 bits came as text. The check for them had never run, since the library drops that type.
 - With `has_nulls="infer"`, fastparquet writes a schema that says "required" over pages with nulls. pyarrow and DuckDB both read the ids into the wrong rows. Such a file is refused.
+
+## An end by the old clock, with no row of the repeated hour before it
+
+The row that ends as the clocks go back was recognized only after a row of the hour that came twice. That missed files with the newest row first, steps of two hours or more, and hourly rows where the clocks go back half an hour.
+It is now also recognized when the meter's step leads to the instant of the change, and two further rows keep that step. "Halfway between its neighbours" was the first idea. But an hourly file that leaves the repeated hour out, with 01:00, 03:00 and 04:00, fits that too.

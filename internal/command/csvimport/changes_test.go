@@ -87,8 +87,7 @@ func TestIntervalsMayEndByEitherClock(t *testing.T) {
 					}
 					spelt, hours, instants = append(spelt, shown.Format("2006-01-02 15:04")), append(hours, shown.Format("2006-01-02 15")), append(instants, at)
 				}
-				// Read backward, hourly ends by the old clock begin with one time twice, which looks like a row that was sent twice.
-				checkInstants(t, Options{Zone: eve.Location()}, spelt, instants, step < time.Hour || !byOldClock)
+				checkInstants(t, Options{Zone: eve.Location()}, spelt, instants, true)
 				if step == time.Hour {
 					checkInstants(t, Options{Zone: eve.Location(), TimeFormat: mustLayout("%Y-%m-%d %H")}, hours, instants, false)
 				}

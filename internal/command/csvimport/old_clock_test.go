@@ -1,48 +1,43 @@
 package csvimport
 
 import (
-	"fmt"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 )
 
-// This is expected to fail. The row that ends as the clocks go back is told by its neighbours, which do not show it in these two files.
-func TestHourlyEndsByTheOldClockKeepTheirInstants(t *testing.T) {
-	for name, c := range map[string]struct {
-		zone, change string
-		newestFirst  bool
-	}{
-		"the clocks go back half an hour": {"Australia/Lord_Howe", "2026-04-04T15:00:00Z", false},
-		"the newest row is first":         {"Europe/Madrid", "2026-10-25T01:00:00Z", true},
+// If no row of the hour that came twice precedes the one that ends as the clocks go back, only the rows' step shows what that one means.
+func TestEndsByTheOldClockKeepTheirInstantsAtAnyStep(t *testing.T) {
+	for name, change := range map[string]time.Time{
+		"Australia/Lord_Howe": time.Date(2026, 4, 4, 15, 0, 0, 0, time.UTC), // by half an hour
+		"Europe/Madrid":       time.Date(2026, 10, 25, 1, 0, 0, 0, time.UTC),
 	} {
-		t.Run(name, func(t *testing.T) {
-			zone, err := time.LoadLocation(c.zone)
-			if err != nil {
-				t.Fatal(err)
+		zone, err := time.LoadLocation(name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, step := range []time.Duration{30 * time.Minute, time.Hour, 2 * time.Hour, 6 * time.Hour} {
+			var spelt []string
+			var instants []time.Time
+			for end := change.Add(-6 * step); !end.After(change.Add(6 * step)); end = end.Add(step) {
+				shown := end.In(time.FixedZone(end.Add(-time.Second).In(zone).Zone()))
+				spelt, instants = append(spelt, shown.Format("2006-01-02 15:04")), append(instants, end)
 			}
-			change, err := time.Parse(time.RFC3339, c.change)
-			if err != nil {
-				t.Fatal(err)
-			}
-			var rows []string
-			for hour := -6; hour <= 6; hour++ {
-				end := change.Add(time.Duration(hour) * time.Hour).In(zone)
-				shown := end.In(time.FixedZone(end.Add(-time.Hour).Zone()))
-				rows = append(rows, fmt.Sprint("m,", shown.Format("2006-01-02 15:04"), ",", hour))
-			}
-			if c.newestFirst {
-				slices.Reverse(rows)
-			}
-			got := readAll("meter,time,load\n"+strings.Join(rows, "\n")+"\n", Options{Zone: zone, Fields: []string{"load"}})
-			if !strings.Contains(got, "m "+change.Add(6*time.Hour).Format(time.RFC3339)+" [{load 6}]") {
-				t.Fatalf("the file reads as %s", got)
-			}
-			if want := "m " + c.change + " [{load 0}]"; !strings.Contains(got, want) {
-				t.Skipf("a known issue: %s is not among\n%s", want, got)
-			}
-			t.Error("this known issue is gone, so require the instant and take it out of the README")
-		})
+			checkInstants(t, Options{Zone: zone}, spelt, instants, true)
+		}
 	}
+}
+
+func TestAnEndOfTheRepeatedHourIsNotMovedWithoutAnEvenStep(t *testing.T) {
+	local := Options{Zone: paris(t)}
+	const day = " / 2026-10-25 "
+	check(t, []sample{
+		// The file leaves out the hour that came twice.
+		{"time,load" + day + "00:00,0" + day + "01:00,1" + day + "03:00,3" + day + "04:00,4", local, "{load 0} / {load 1} / T02:00:00Z [{load 3} / {load 4}"},
+		{"time,load" + day + "01:00,1" + day + "03:00,3" + day + "04:00,4" + day + "05:00,5", local, "{load 1} / T02:00:00Z [{load 3} / {load 4} / {load 5}"},
+		// The newest row is first, and one is sent twice.
+		{"time,load" + day + "03:00,3" + day + "03:00,9" + day + "02:00,2" + day + "02:00,1" + day + "01:00,0", local,
+			"T02:00:00Z [{load 3} / T02:00:00Z [{load 9} / refused: line 4 / refused: line 5 / {load 0}"},
+		{"time,load" + day + "04:00,4" + day + "03:00,3" + day + "03:00,3" + day + "02:00,2" + day + "01:00,1", local,
+			"{load 4} / T02:00:00Z [{load 3} / T02:00:00Z [{load 3} / refused: line 5 / {load 1}"},
+	})
 }

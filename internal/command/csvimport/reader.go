@@ -129,6 +129,9 @@ type Reader struct {
 	// numberedDays are the days of change, by their starts. endsByOldClock is by the instant at which the clocks went forward.
 	numberedDays   map[int64]numberedDay
 	endsByOldClock map[int64]bool
+	// cadences says whether the file's rows keep each. lastEnds has each series' last row at the end of an hour that came twice.
+	cadences map[cadence]bool
+	lastEnds map[string][]string
 	// judged has the stretches of each series up to the line judgedThrough.
 	judged        map[string][]*stretch
 	judgedThrough int
@@ -168,7 +171,7 @@ func newReader(text io.Reader, options Options) (*Reader, error) {
 	return &Reader{
 		options: options, text: source{lines: lines.NewReader(text), stream: options.Stream, checked: options.Checked}, courses: map[string]course{},
 		times: newTimeReader(options), numbers: newNumberReader(options), trails: trails{zone: options.Zone},
-		numberedDays: map[int64]numberedDay{}, endsByOldClock: map[int64]bool{},
+		numberedDays: map[int64]numberedDay{}, endsByOldClock: map[int64]bool{}, cadences: map[cadence]bool{}, lastEnds: map[string][]string{},
 		judged: map[string][]*stretch{}, titles: map[string]place{}, namedFields: map[string]string{}, spare: cmp.Or(options.Spare, new(Spare)),
 	}, nil
 }

@@ -27,7 +27,9 @@ const (
 // course is how one meter's times have run in the days around a change of the clocks.
 type course struct {
 	last            time.Time
+	step            time.Duration // that led to it
 	forth, backward bool
+	leftChange      bool // the last was the instant of the change, by the old clock
 	doubled         bool // some time outside the repeated hour came twice in a row
 }
 
@@ -35,8 +37,9 @@ func (c course) then(t time.Time) course {
 	if !c.last.IsZero() {
 		c.forth, c.backward = c.forth || t.After(c.last), c.backward || t.Before(c.last)
 		c.doubled = c.doubled || t.Equal(c.last)
+		c.step = t.Sub(c.last)
 	}
-	c.last = t
+	c.last, c.leftChange = t, false
 	return c
 }
 
@@ -53,11 +56,20 @@ func (c course) laterPass() pass { return firstPass + secondPass - c.earlierPass
 // choosePass returns the instant of the current row, which may be in doubt when the clocks go back.
 func (r *Reader) choosePass(cells []string, text string, s stamp) (time.Time, error) {
 	judged := r.passOf(cells)
-	if s.again.IsZero() && judged == unjudged {
-		if s.nearChange {
-			series := r.seriesOf(cells)
-			r.courses[series] = r.courses[series].then(s.at)
+	if !s.nearChange && judged == unjudged {
+		return s.at, nil
+	}
+	series := r.seriesOf(cells)
+	c := r.courses[series]
+	followsChange := c.leftChange && s.at.Equal(c.last.Add(c.step))
+	if s.again.IsZero() && judged == unjudged || followsChange {
+		change, meant := r.stepsToChange(series, cells, s)
+		if meant {
+			s.at = change
 		}
+		c = c.then(s.at)
+		c.leftChange = meant
+		r.courses[series] = c
 		return s.at, nil
 	}
 	if judged == unjudged {
