@@ -99,6 +99,9 @@ var storageBugs = []bug{
 	{"a thinned table forgets its meters' times", ordinary, []edit{
 		{"storage/hot/window/meters/thin.go", "*t.next.states.At(renumbered) = *s", "if s != nil {\n*t.next.states.At(renumbered) = state{until: 1}\ncontinue\n}"},
 	}},
+	{"a flush leaves the bounds of filed times as they were", ordinary, []edit{
+		{"storage/hot/window/checkpoint.go", "\t\tw.markFiled()\n", ""},
+	}},
 	{"a late point leaves its gap open", ordinary, []edit{
 		{"storage/hot/window/meters/history.go", "\t*word &^= bit\n", ""},
 	}},

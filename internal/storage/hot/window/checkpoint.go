@@ -146,6 +146,7 @@ func (c *Flush) Write(theirs func(patience time.Duration) (State, bool)) (State,
 	defer f.files.Release()
 	added := contents{saved: c.frozen.saved}
 	if c.frozen.live().points > 0 {
+		w.markFiled()
 		var err error
 		if added, err = f.obtain(theirs); err != nil {
 			return State{}, err
@@ -170,6 +171,15 @@ func (c *Flush) Write(theirs func(patience time.Duration) (State, bool)) (State,
 	})
 	c.frozen.Release()
 	return c.state, nil
+}
+
+// markFiled tells the table that the frozen points are about to leave memory. Apply continues meanwhile, which only loosens the bounds.
+func (w *Window) markFiled() {
+	v := w.acquire()
+	defer v.Release()
+	for page, more := 0, true; more; more = page != 0 {
+		w.readLocked(func() { page = v.live().table.MarkFiled(page) })
+	}
 }
 
 // obtain copies or writes the files of the frozen points, and opens them.

@@ -72,6 +72,30 @@ func TestAMeterThatWasLateBeforeARestartMayBeSoAgainAtNoCost(t *testing.T) {
 	}
 }
 
+func TestAPunctualSenderDoesNotMakeOvertakenPointsDear(t *testing.T) {
+	r := newRig(t, 15*time.Minute)
+	behind := func(seconds ...int64) (rows []reading) {
+		for _, second := range seconds {
+			rows = append(rows, reading{key{"behind", testStart + second*1e9}, 1, [...]point.Value{point.Zero, point.Zero, point.Zero}})
+		}
+		return rows
+	}
+	r.require(point.Stored, slices.Concat(behind(0, 1, 2), reports(10, 0, 1)))
+	for _, restart := range []bool{false, true} {
+		second := int64(10)
+		if r.state = flushAlone(r.window); restart {
+			second = 20
+			r.reopen()
+		}
+		r.require(point.Stored, behind(second, second+2))
+		if reads := r.require(point.Stored, behind(second+1)); reads > 0 {
+			t.Errorf("an overtaken point took %d reads", reads)
+		}
+		r.require(point.Repeat, behind(0, 1, 2, 10, 11, 12))
+		r.require(point.Stored, reports(int(second), 1, 2))
+	}
+}
+
 func TestLatePointsReadNoFileAfterHalfTheMetersHaveLeft(t *testing.T) {
 	r := newRig(t, 15*time.Minute)
 	r.require(point.Stored, reports(-10, 2000, 4000))

@@ -24,6 +24,7 @@ func (w *Window) load() {
 		loader.Free()
 		return
 	}
+	loader.MarkAllFiled()
 	t := newTable(&w.cfg, loader.Table)
 	t.foreign.reset(v.saved.Identity, t.Len())
 	t.cohorts, w.blindBelow = v.saved.Cohorts, v.saved.BlindBelow

@@ -28,13 +28,19 @@ type deferred struct {
 func (a *applier) applySuspects() error {
 	for _, s := range a.suspects {
 		holder := a.findInMemory(s)
-		if holder == nil && a.pts.Times[s.at] < a.version.filesBelow {
+		if holder == nil && a.mayBeInFiles(s) {
 			a.deferred = append(a.deferred, deferred{s, point.LeadKey(a.idOf(s)), a.idOf(s)})
 		} else if err := a.settle(s, holder); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (a *applier) mayBeInFiles(s placed) bool {
+	time := a.pts.Times[s.at]
+	unseen := time < a.blindBelow
+	return time < a.version.filesBelow && (unseen || a.version.live().table.MayBeFiled(s.meter, time))
 }
 
 // findInMemory sets stored to what the memtables have of a point, and returns the one that has it, or nil. A point that

@@ -85,6 +85,7 @@ type history struct {
 	states   region.Array[state] // by number
 	gaps     region.Array[gaps]
 	freeGaps []uint32
+	filed    []filedPage
 }
 
 // tickScale returns the factor that turns a time into its tick, as the high half of their product.

@@ -66,7 +66,7 @@ func newTable(scale uint64) *Table {
 // Bytes returns the memory in use.
 func (t *Table) Bytes() int64 {
 	return t.text.Bytes() + t.offsets.Bytes() + indexBytes(t.Len()) + t.tags.Bytes() + t.states.Bytes() + t.gaps.Bytes() +
-		4*int64(t.listed)
+		4*int64(t.listed) + 2*int64(t.Len()) // the lists, and the bounds of filed times
 }
 
 // Free gives the memory back, that of every View included.

@@ -92,5 +92,6 @@ func (t *Thinning) Finish(floor int64) (*Table, error) {
 			}
 		}
 	}
+	t.next.MarkAllFiled()
 	return t.next, nil
 }

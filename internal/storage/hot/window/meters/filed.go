@@ -1,0 +1,60 @@
+package meters
+
+import (
+	"math"
+	"math/bits"
+)
+
+// The newest time in a window's files is that of its most punctual sender, so it rules nothing out for a sender that is behind.
+// The table therefore bounds each meter's own filed times, in two bytes.
+
+// maxLag is the most units by which a meter's bound may lie below that of its page. That is over a late window.
+const maxLag = math.MaxUint16
+
+// filedPage bounds the filed times of PageMeters meters.
+type filedPage struct {
+	newest int64 // in units
+	lags   []uint16
+}
+
+// lagUnits turns a time into units, of which a tick has 32 to 64.
+func (h *history) lagUnits(time int64) int64 { return time >> max(bits.LeadingZeros64(h.scale)-5, 0) }
+
+// MarkFiled notes that all the points so far of one page of meters may go to files. It returns the next page, or 0 after the last.
+// It changes only what MayBeFiled reads, so any other call that only reads may run beside it.
+func (t *Table) MarkFiled(page int) (next int) {
+	first := page * PageMeters
+	count := min(t.Len()-first, PageMeters)
+	if page == len(t.filed) {
+		t.filed = append(t.filed, filedPage{})
+	}
+	p := &t.filed[page]
+	p.lags = append(p.lags, make([]uint16, count-len(p.lags))...)
+	for i := range p.lags {
+		p.newest = max(p.newest, t.lagUnits(t.states.At(uint32(first+i)).until))
+	}
+	for i := range p.lags {
+		p.lags[i] = uint16(min(p.newest-t.lagUnits(t.states.At(uint32(first+i)).until), maxLag))
+	}
+	if first+count == t.Len() {
+		return 0
+	}
+	return page + 1
+}
+
+// MarkAllFiled is MarkFiled for every page.
+func (t *Table) MarkAllFiled() {
+	for page := t.MarkFiled(0); page != 0; {
+		page = t.MarkFiled(page)
+	}
+}
+
+// MayBeFiled reports whether a meter may have had a point as new as the time when it was last marked.
+func (t *Table) MayBeFiled(number uint32, time int64) bool {
+	page, place := int(number/PageMeters), int(number%PageMeters)
+	if page >= len(t.filed) || place >= len(t.filed[page].lags) {
+		return false
+	}
+	p := &t.filed[page]
+	return t.lagUnits(time) <= p.newest-int64(p.lags[place])
+}
