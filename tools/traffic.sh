@@ -24,7 +24,8 @@ outage="--batch 5000 --meters 40000000 --duration 45m --warmup 18s --heat-for 0s
 
 declare -A rows=(
   [collectors]="$collectors"
-  [collectors-mixed]="$collectors --scattered --shuffle --jitter 400ms"
+  [collectors-direct]="$collectors --pooled=false --shuffle=false"
+  [collectors-mixed]="$collectors --scattered --jitter 400ms"
   [collectors-60]="$collectors --meters 40000000 --routers 60 --connections 6000 --queries 500"
   [collectors-secure]="$collectors --secure --clock-spread 50ms"
   [collapse]="$collapse"

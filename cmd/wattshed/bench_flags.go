@@ -51,7 +51,7 @@ func addTrafficFlags(set *pflag.FlagSet, c *fleet.Config) {
 	set.DurationVar(&c.MaxDelay, "max-delay", c.MaxDelay, "how late, but well inside the cluster's late window")
 	set.Float64Var(&c.ReplayShare, "replay-share", c.ReplayShare, "share of the batches that are sent twice")
 	set.DurationVar(&c.Jitter, "jitter", 0, "move each stamp by up to this much either way")
-	set.BoolVar(&c.Shuffle, "shuffle", false, "give each batch's lines a random order")
+	set.BoolVar(&c.Shuffle, "shuffle", false, "give each batch's lines a random order (default true without --batch)")
 	set.BoolVar(&c.LongDecimals, "long-decimals", false, "send values of 16 or 17 digits")
 	set.Var((*duration)(&c.Backlog), "backlog", "a tenth of the collectors deliver this much held-back data, such as 6h")
 	set.DurationVar(&c.BacklogAt, "backlog-at", 0, "when they start to (default a third of the duration)")
@@ -69,7 +69,8 @@ func addBenchFlags(cmd *cobra.Command) *benchFlags {
 	r := &f.run
 	set.Var(&r.Shard, "shard", "be generator i of n, counting from 0")
 	set.BoolVar(&r.Client.Gzip, "gzip", false, "compress the requests")
-	set.IntVar(&r.Connections, "connections", 0, "connections to the routers (default one for each collector up to 8000, or 256 with --batch)")
+	set.IntVar(&r.Connections, "connections", 0, "requests that may be in flight (default one for each collector up to 8000, or 256 with --batch)")
+	set.BoolVar(&r.Pooled, "pooled", false, "share a pool of connections to each router, as a proxy does (default true without --batch)")
 	set.BoolVar(&r.Saturate, "saturate", false, "send the last --duration of readings as fast as the cluster takes them")
 	set.DurationVar(&r.Warmup, "warmup", 0, "leave this much of the start out of the waits")
 	set.DurationVar(&r.Settle, "settle", 0, "count the servers' CPU time for this long after the writes")
@@ -110,6 +111,11 @@ func (f *benchFlags) complete(cmd *cobra.Command) (err error) {
 	for name, value := range map[string]*time.Duration{"heat-at": &c.HeatAt, "heat-for": &c.HeatFor, "backlog-at": &c.BacklogAt} {
 		if !given(name) {
 			*value = c.Duration / 3
+		}
+	}
+	for name, value := range map[string]*bool{"shuffle": &c.Shuffle, "pooled": &f.run.Pooled} {
+		if !given(name) {
+			*value = c.BatchPoints == 0
 		}
 	}
 	if c.Backlog == 0 {

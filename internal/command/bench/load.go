@@ -58,10 +58,14 @@ func newLoad(r *run) (l *load, err error) {
 	return l, err
 }
 
-// newCollectors gives each of n connections a client of its own, which stays with one router as a collector does.
+// newCollectors returns a client for each of n senders, which stays with one router as a collector does.
 func (r *run) newCollectors(n int) (collectors []*client.Client, _ error) {
 	for i := range n {
 		config := r.Client
+		if r.Pooled && i >= len(config.URLs) {
+			collectors = append(collectors, collectors[i%len(config.URLs)])
+			continue
+		}
 		first := (i + r.Shard.Index*r.Connections) % len(config.URLs)
 		config.URLs, config.InOrder = slices.Concat(config.URLs[first:], config.URLs[:first]), true
 		// With the same fallback, all the collectors of a router that stops would crowd onto one other.

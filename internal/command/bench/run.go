@@ -39,6 +39,8 @@ type Config struct {
 	Shard fleet.Shard  `json:"shard"`
 	// Connections is how many batches may be in flight. Zero picks a number that suits the mode.
 	Connections int `json:"connections"`
+	// Pooled has the collectors of each router share one pool of connections, as they do behind a proxy or a gateway.
+	Pooled bool `json:"pooled"`
 	// Saturate sends the fleet's last Duration as fast as the cluster takes it.
 	Saturate bool `json:"saturate"`
 	// Warmup is left out of the waits that are judged.
