@@ -305,6 +305,42 @@ func TestARecoveredGroupIsFilled(t *testing.T) {
 	}
 }
 
+func TestRecoveringEveryGroupFoundsNoOther(t *testing.T) {
+	for _, stores := range []int{3, 6, 7, 9, 12} {
+		for seed := range uint64(20) {
+			w := newWorld(t, seed, stores).form(1)
+			groups := len(w.view.Groups)
+			for i := range dataGroups(w.view) {
+				g := &w.view.Groups[i+1]
+				survivor := g.Members[w.rng.IntN(len(g.Members))]
+				g.Members, g.Leader = []cluster.Member{survivor}, survivor.Node
+			}
+			w.usage[storeName(1)] = cluster.Usage{CPU: float64(seed % 2)} // It is busy with starting.
+			w.run(time.Second)
+			w.usage[storeName(1)] = cluster.Usage{}
+			if w.run(20 * time.Second); len(w.view.Groups) > groups {
+				t.Fatalf("%d stores, seed %d: %d more groups", stores, seed, len(w.view.Groups)-groups)
+			}
+		}
+	}
+}
+
+func TestAStoreThatIsBusyStartingWaitsForItsPlaceInARecoveredGroup(t *testing.T) {
+	w := newWorld(t, 1, 3).form(1)
+	groups := len(w.view.Groups)
+	for i := range dataGroups(w.view) {
+		g := &w.view.Groups[i+1]
+		g.Members, g.Leader = []cluster.Member{*g.On(w.view.Node(storeName(0)).Disk)}, storeName(0)
+	}
+	w.usage[storeName(2)] = cluster.Usage{CPU: 1}
+	w.run(5 * time.Second)
+	w.usage[storeName(2)] = cluster.Usage{}
+	w.run(10 * time.Second)
+	if held := w.census().groups[storeName(2)]; len(w.view.Groups) > groups || held != groups-1 {
+		t.Fatalf("%d more groups, and the store is in %d", len(w.view.Groups)-groups, held)
+	}
+}
+
 func TestLostMembersAreReplacedOnlyIfALeaderOutlastsThem(t *testing.T) {
 	for name, lose := range map[string]func(*cluster.Node){
 		"wiped": func(n *cluster.Node) { n.Disk++ },

@@ -32,7 +32,7 @@ func (r *roster) grow() {
 	}
 	short := func(h *host) bool { return len(h.teams) < want && !h.Full }
 	// A store that is dropping a replica waits for that room, in which it may take over a slight group.
-	lacking := func(h *host) bool { return short(h) && h.outgoing <= smallBytes && !h.reserved }
+	lacking := func(h *host) bool { return short(h) && h.outgoing <= smallBytes && !h.reserved && !r.awaited(h) }
 	r.planner.newcomer.note(r.planner.now, len(r.ready) >= replicas && slices.ContainsFunc(r.ready, lacking))
 	for _, h := range r.ready {
 		h.state.displaced = h.state.displaced && short(h)
@@ -59,6 +59,11 @@ func (r *roster) grow() {
 		}
 		r.teams = append(r.teams, t)
 	}
+}
+
+// awaited reports whether a group that is short of replicas will take h, as soon as h has the processor time for the copy.
+func (r *roster) awaited(h *host) bool {
+	return slices.ContainsFunc(r.unfilled, func(t *team) bool { return t.admits(h) && h.fits(t) })
 }
 
 func (r *roster) mostGroups() int { return max(minGroups, maxGroupsPerStore*len(r.ready)) }

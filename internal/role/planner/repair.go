@@ -63,11 +63,20 @@ func (r *roster) repair() {
 		}
 	}
 	r.planner.patience = r.patience()
+	var filled []*team
 	for _, t := range able {
-		if !r.fill(t) && !r.reinstate(t) {
+		if r.fill(t) {
+			filled = append(filled, t)
+		} else if !r.reinstate(t) {
 			r.replaceMissing(t)
 		}
 	}
+	r.evenOut(filled)
+	for _, h := range r.ready {
+		// One that was too busy to get its share of those seats takes it over later.
+		h.state.displaced = h.state.displaced || len(filled) > 0
+	}
+	r.unfilled = slices.DeleteFunc(slices.Clone(able), func(t *team) bool { return len(t.members) >= r.view.Settings.Replicas })
 	for _, t := range able {
 		if t.change.Reason == "" && !t.changing() && t.allMayFence() {
 			r.replaceMisplaced(t)
@@ -105,6 +114,28 @@ func (r *roster) fill(t *team) bool {
 		t.change.Add, t.change.Reason = append(t.change.Add, h.Name), "the group is short of replicas"
 	}
 	return t.change.Reason != ""
+}
+
+// evenOut deals again the seats that fill has drafted. Filling one group after another can leave a store short and another with too
+// many, and the first would then found a group, which never ends.
+func (r *roster) evenOut(filled []*team) {
+	// Each swap lowers the sum of the squares of the stores' numbers of groups, so this ends.
+	for swapped := true; swapped; {
+		swapped = false
+		for _, t := range filled {
+			for i, name := range t.change.Add {
+				h := r.hosts[name]
+				other := r.recruit(t, h)
+				if other == nil || len(other.teams)+1 >= len(h.teams) || t.inZone(other.Zone, h) > t.inZone(h.Zone, h) {
+					continue
+				}
+				t.unseat(h)
+				t.seat(other)
+				h.incoming, other.incoming = h.incoming-t.bytes, other.incoming+t.bytes
+				t.change.Add[i], swapped = other.Name, true
+			}
+		}
+	}
 }
 
 func (t *team) changing() bool { return len(t.record.Members) > len(t.members) }

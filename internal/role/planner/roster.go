@@ -54,13 +54,14 @@ func (p *Planner) Groups(view *cluster.View, now time.Duration) []GroupChange {
 
 // A roster is a draft of who holds and leads each data group.
 type roster struct {
-	planner *Planner
-	view    *cluster.View
-	hosts   map[string]*host
-	ready   []*host  // the stores that can take a replica, in order of name
-	zones   []string // the zones of the ready stores, sorted and distinct
-	teams   []*team
-	cursor  int // where in ready the next search starts
+	planner  *Planner
+	view     *cluster.View
+	hosts    map[string]*host
+	ready    []*host  // the stores that can take a replica, in order of name
+	zones    []string // the zones of the ready stores, sorted and distinct
+	teams    []*team
+	unfilled []*team // the working groups that repair has left short of replicas
+	cursor   int     // where in ready the next search starts
 }
 
 // A host is a node in a roster.
